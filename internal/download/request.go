@@ -1,0 +1,69 @@
+// Package download fetches chunks: it finds their holders, schedules range requests across them
+// and verifies every block.
+package download
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// UnknownSize is the Request.Size of a chunk that no manifest describes.
+const UnknownSize = -1
+
+// DefaultTimeout applies when Request.Timeout is zero.
+const DefaultTimeout = 30 * time.Second
+
+var (
+	// ErrNotFound means that a read quorum has stated that nobody holds the chunk.
+	ErrNotFound = errors.New("not found")
+	// ErrTimeout means that the chunk may exist, but no holder delivered it in time.
+	ErrTimeout = errors.New("timeout")
+	// ErrWrongSize means that Request.Size contradicts the verified chunk.
+	ErrWrongSize = errors.New("wrong chunk size")
+)
+
+// Request names the bytes to fetch. Requests are served in the order in which they start, and the
+// holders of all started requests are looked up at once, so a caller looks ahead by starting more.
+type Request struct {
+	Key chunk.Key
+	// Size is the chunk's size according to its manifest, or UnknownSize.
+	Size int
+	// Offset and Length select a range. Length 0 means up to the end. Both must be 0 when Size
+	// is UnknownSize.
+	Offset, Length int
+	// Buffer is optional scratch memory, used if its capacity is at least Size. It is not
+	// touched after the Result is delivered.
+	Buffer []byte
+	// Batch, if not 0, groups requests whose order does not matter, such as the last chunks of a
+	// file. They are scheduled to finish together, so none is left waiting on slow holders.
+	Batch uint64
+	// Timeout is how long the request may wait for its holders without any progress.
+	Timeout time.Duration
+}
+
+// Result is the outcome of a Request.
+type Result struct {
+	// Data is the verified range. It may alias Request.Buffer.
+	Data  []byte
+	Err   error
+	Trace Trace
+}
+
+// Trace records where a fetch spent its time. Durations count from Start, and are 0 for an event
+// that did not happen.
+type Trace struct {
+	Start time.Time
+	// FirstHolder is the first reply from a peer that has the chunk.
+	FirstHolder time.Duration
+	// FirstBlock is the first verified block.
+	FirstBlock time.Duration
+	Finish     time.Duration
+
+	HolderCount    int // Peers that delivered data.
+	RequestCount   int
+	RejectionCount int
+	HedgeCount     int // Requests for blocks that were already requested elsewhere.
+	DuplicateBytes int
+}

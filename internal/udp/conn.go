@@ -1,0 +1,30 @@
+// Package udp defines the batched datagram socket that the transport runs on.
+package udp
+
+import "net/netip"
+
+// MaxTrainSize is the largest len(Train.Data). It fits one UDP GSO write, with room for the
+// header of an emulator that encapsulates the train.
+const MaxTrainSize = 56 << 10
+
+// Train is a run of datagrams to or from one address, laid out as for UDP GSO and GRO: Data is
+// cut into datagrams of SegmentSize bytes, of which only the last may be shorter.
+type Train struct {
+	Address     netip.AddrPort
+	Data        []byte
+	SegmentSize int
+}
+
+// Conn is an unreliable datagram socket. IPv4 addresses are never in IPv4-mapped form.
+type Conn interface {
+	// Read blocks until datagrams arrive. One goroutine calls it. The result belongs to the
+	// Conn, may be modified by the caller, and is valid until the next Read. After Close it
+	// returns net.ErrClosed.
+	Read() ([]Train, error)
+	// Write sends trains and does not retain them. It is safe for concurrent use. A datagram
+	// that cannot be sent is dropped, and does not prevent the others from being sent.
+	Write(trains []Train) error
+	// LocalAddress returns the bound address.
+	LocalAddress() netip.AddrPort
+	Close() error
+}
