@@ -1,0 +1,233 @@
+// Package transport carries request/response exchanges over encrypted, congestion-controlled
+// sessions on one UDP socket. docs/transport.md specifies the wire format and the algorithms.
+//
+// Callbacks, the Handler and Message.Release run one at a time on an endpoint goroutine with no
+// transport lock held, and never inside Start, Cancel or Respond. They must not block.
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/udp"
+)
+
+// Limits on one message.
+const (
+	MaxHeaderSize = 8 << 10
+	MaxBodySize   = 4<<20 + 64<<10
+	// SegmentSize is the unit in which Call.OnSegment delivers a body.
+	SegmentSize = 16 << 10
+	// MaxHelloSize bounds the result of Config.Hello.
+	MaxHelloSize = 300
+)
+
+// MessageType identifies the format of a message. It is less than 64.
+type MessageType uint8
+
+// TypeSet is a set of message types: bit n stands for type n.
+type TypeSet uint64
+
+// Has reports whether messageType is in s.
+func (s TypeSet) Has(messageType MessageType) bool { return s>>messageType&1 != 0 }
+
+// Class is the scheduling class of a message body. Headers are always sent as ClassControl.
+type Class uint8
+
+// ClassControl has strict priority. The others share the rest of the uplink by weight.
+const (
+	ClassControl Class = iota
+	ClassRead
+	ClassUpload
+	ClassRepair
+	classCount
+)
+
+// Message is a request or a response. The transport copies Header and borrows Body.
+type Message struct {
+	Type   MessageType
+	Header []byte
+	Body   []byte
+	Class  Class
+	// Release, if set, is called once when the transport no longer reads Body, also after an error.
+	Release func()
+}
+
+// Peer names the other side of a call. A live session with Key is used whatever Address is.
+type Peer struct {
+	Key     [32]byte
+	Address netip.AddrPort
+}
+
+// Config configures an Endpoint. Conn, PrivateKey and Types are required.
+type Config struct {
+	// Conn is owned, and closed, by the endpoint.
+	Conn udp.Conn
+	// Prologue is bound into every handshake: endpoints with different prologues cannot connect.
+	Prologue []byte
+	// PrivateKey is the static X25519 key.
+	PrivateKey [32]byte
+
+	// Types is what this endpoint decodes and advertises. Other types are dropped and counted.
+	Types TypeSet
+	// BaseTypes is what every peer decodes, so it may be sent before the peer's set is known.
+	BaseTypes TypeSet
+	// EarlyTypes are the replay-safe requests, which may travel in a session's first packet.
+	EarlyTypes TypeSet
+
+	// Hello returns up to MaxHelloSize bytes to send in each handshake message.
+	Hello func() []byte
+	// Authenticate checks a peer's hello. An error refuses the session; the value becomes
+	// Session.Value.
+	Authenticate func(key [32]byte, hello []byte) (any, error)
+	// Handler receives each request as soon as its header has arrived.
+	Handler func(*Request)
+
+	// UploadRate caps all sent IP bytes per second, and DownloadRate the bytes per second of
+	// request bodies that this endpoint asks for. Zero means no cap.
+	UploadRate, DownloadRate int64
+	// NewDestinationRate and NewDestinationBurst limit dials per second, each of which takes an
+	// entry in a home router's NAT table. A zero rate means no limit.
+	NewDestinationRate  float64
+	NewDestinationBurst int
+
+	Observer Observer
+	Controls Controls
+	Logger   *slog.Logger
+}
+
+// Controls replace a mechanism, for control runs and comparisons. The zero value is the product.
+type Controls struct {
+	// IgnoreCapabilities sends message types that the peer has not advertised.
+	IgnoreCapabilities bool
+	// CumulativeAcks ignores everything that an ACK reports after the first lost packet, and
+	// resends all of it (go-back-N). See journal/transport-acknowledgements.md.
+	CumulativeAcks bool
+	// Controller names the congestion controller: one of the Controller constants.
+	Controller string
+}
+
+// Observer receives the events that a history checker needs.
+type Observer interface {
+	// ObserveMessage is called for every request or response header received.
+	ObserveMessage(messageType MessageType, decodable bool)
+	// ObserveRequest is called for every decodable request; done is called once when it ends.
+	ObserveRequest(messageType MessageType) (done func(outcome Outcome))
+}
+
+// Outcome is how a received request ended.
+type Outcome uint8
+
+const (
+	// Answered means that a reply was queued.
+	Answered Outcome = iota
+	// Aborted means that the caller canceled or the session died first.
+	Aborted
+)
+
+// Session is a snapshot of a session's state.
+type Session struct {
+	Key     [32]byte
+	Address netip.AddrPort
+	// Types is the set that the peer advertised in this session.
+	Types TypeSet
+	// Value is what Config.Authenticate returned.
+	Value any
+	// Inbound is set if the peer dialed. Validated is set once the peer has proved that it
+	// receives at Address, which also shows that its first packet was not a replay.
+	Inbound, Validated bool
+	// The round-trip times are zero until measured.
+	MinRTT, SmoothedRTT, LatestRTT time.Duration
+}
+
+// Call is a request and the callbacks that receive its response.
+type Call struct {
+	Message Message
+	// MaxResponseBody fails the call, before anything is allocated, if the body is longer.
+	MaxResponseBody int
+	// OnHeader, if set, receives the response without its Body, before any OnSegment.
+	OnHeader func(Response)
+	// OnSegment, if set, receives each SegmentSize-aligned piece of the body once, in any order.
+	// data is valid during the call, and Response.Body stays nil.
+	OnSegment func(offset int, data []byte)
+	// OnProgress, if set, receives the count of distinct body bytes received so far, at most
+	// once per socket read.
+	OnProgress func(receivedBytes int)
+	// OnDone is called exactly once, last.
+	OnDone func(Response, error)
+}
+
+// Response is the reply to a Call.
+type Response struct {
+	Type     MessageType
+	Header   []byte
+	Body     []byte
+	BodySize int
+	Session  Session
+}
+
+// Load describes the uplink, for admission control.
+type Load struct {
+	// UplinkRate is the estimated capacity in bytes per second, or 0 while unknown.
+	UplinkRate int64
+	// SendRate is the recent rate of sent bytes per second.
+	SendRate int64
+	// QueuedBytes is the unsent body bytes of each Class.
+	QueuedBytes [classCount]int64
+	// ReadDelay is the expected wait of a new ClassRead body for the uplink.
+	ReadDelay time.Duration
+}
+
+// Stats are an endpoint's counters since its start. Bytes are IP bytes unless noted.
+type Stats struct {
+	SentBytes, SentPackets         int64
+	ReceivedBytes, ReceivedPackets int64
+	// LostPackets counts sent packets declared lost, and SpuriousLosses those acknowledged later.
+	LostPackets, SpuriousLosses int64
+	// RetransmittedBytes and DuplicateBytes count message bytes sent again and received again.
+	RetransmittedBytes, DuplicateBytes int64
+	// Handshakes counts completed key exchanges, and BusyRejections those refused for load.
+	Handshakes, BusyRejections int64
+	Drops                      Drops
+	// Sessions is the current number of sessions.
+	Sessions int
+}
+
+// Drops counts discarded input by cause.
+type Drops struct {
+	// Malformed packets could not be parsed, or violated the protocol.
+	Malformed int64
+	// Unauthenticated packets failed decryption or Config.Authenticate.
+	Unauthenticated int64
+	// UnknownSession packets named a session that does not exist.
+	UnknownSession int64
+	// Replayed packets had been received before.
+	Replayed int64
+	// Undecodable messages had a type outside Config.Types.
+	Undecodable int64
+}
+
+// Errors of calls and responses.
+var (
+	ErrUnadvertised = errors.New("the peer has not advertised the message type")
+	ErrUnresponsive = errors.New("the peer is unresponsive")
+	ErrCanceled     = errors.New("the exchange was canceled")
+	ErrNoSession    = errors.New("no session with the peer, and no address to dial")
+	ErrClosed       = errors.New("the endpoint is closed")
+	ErrReset        = errors.New("the session was reset")
+	ErrTooLarge     = errors.New("the message is too large")
+	ErrProtocol     = errors.New("the peer violated the transport protocol")
+)
+
+// BusyError reports that the peer had no capacity for a handshake or for another exchange. A
+// rejected handshake is unauthenticated, so the error is only a hint.
+type BusyError struct {
+	RetryAfter time.Duration
+}
+
+func (e *BusyError) Error() string {
+	return fmt.Sprintf("the peer is busy; retry after %v", e.RetryAfter)
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package udp
+
+import "net"
+
+func newPlatformConn(socket *net.UDPConn) Conn { return &portableConn{socket: socket} }
