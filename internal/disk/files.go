@@ -1,0 +1,96 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+)
+
+// TemporarySuffix ends the name of a file that is not completely written.
+const TemporarySuffix = ".tmp"
+
+// ReadFile returns the contents of the file at path.
+func ReadFile(fileSystem FS, path string) ([]byte, error) {
+	file, err := fileSystem.OpenFile(path, os.O_RDONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+}
+
+// WriteOptions are the parameters of ReplaceFile.
+type WriteOptions struct {
+	Mode fs.FileMode
+	// Sync makes the contents durable before the rename. The rename itself becomes durable with
+	// the next SyncDirectory.
+	Sync bool
+}
+
+// ReplaceFile writes the concatenation of parts to a temporary file and renames it to path.
+// The temporary name is fixed, so crashes leave at most one behind, and calls for the same path
+// must not overlap.
+func ReplaceFile(fileSystem FS, path string, options WriteOptions, parts ...[]byte) error {
+	temporaryPath := path + TemporarySuffix
+	file, err := fileSystem.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, options.Mode)
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		if err == nil {
+			_, err = file.Write(part)
+		}
+	}
+	if err == nil && options.Sync {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = fileSystem.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		return errors.Join(err, RemoveIfExists(fileSystem, temporaryPath))
+	}
+	return nil
+}
+
+// WriteFileAtomic durably replaces the file at path, readable only by its owner. After a crash the
+// file has either its old contents or data. Calls for the same path must not overlap.
+func WriteFileAtomic(fileSystem FS, path string, data []byte) error {
+	return WriteFileAtomicMode(fileSystem, path, data, 0o600)
+}
+
+// WriteFileAtomicMode is WriteFileAtomic with the given permissions.
+func WriteFileAtomicMode(fileSystem FS, path string, data []byte, mode fs.FileMode) error {
+	if err := ReplaceFile(fileSystem, path, WriteOptions{Mode: mode, Sync: true}, data); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// RemoveIfExists removes the file at path. A missing file is not an error.
+func RemoveIfExists(fileSystem FS, path string) error {
+	if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// MkdirAll durably creates the directory at path and its missing parents, accessible only to
+// their owner.
+func MkdirAll(fileSystem FS, path string) error {
+	path = filepath.Clean(path)
+	parent := filepath.Dir(path)
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := MkdirAll(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return fileSystem.SyncDirectory(parent)
+}

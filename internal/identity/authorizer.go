@@ -1,0 +1,108 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// maxCachedCertificates bounds the cache, although only the root key can grow it.
+const maxCachedCertificates = 1024
+
+var (
+	// ErrUnauthorized means that no publisher certified for this network has signed the chunk key.
+	ErrUnauthorized = errors.New("not authorized")
+	// ErrRevoked means that the chunk's publisher is on the revocation list.
+	ErrRevoked = errors.New("publisher revoked")
+)
+
+// Authorizer decides which chunks a node may store. It is safe for concurrent use.
+type Authorizer struct {
+	network Network
+
+	mutex             sync.Mutex // Guards the fields below.
+	certificates      map[string]bool
+	revocations       Revocations
+	signedRevocations []byte
+}
+
+// NewAuthorizer returns an Authorizer that starts with network's revocation list.
+func NewAuthorizer(network *Network) *Authorizer {
+	authorizer := &Authorizer{network: *network, certificates: map[string]bool{}}
+	_, _ = authorizer.UpdateRevocations(network.Revocations) // ParseNetwork and Revoke yield only valid lists.
+	return authorizer
+}
+
+// Verify returns nil if authorization permits storing the chunk named key, and otherwise an error
+// that wraps ErrUnauthorized or ErrRevoked.
+func (a *Authorizer) Verify(key chunk.Key, authorization Authorization) error {
+	switch {
+	case len(authorization) > MaxAuthorizationSize:
+		return fmt.Errorf("%w: authorization of %d bytes exceeds %d", ErrUnauthorized, len(authorization), MaxAuthorizationSize)
+	case a.network.Open:
+		return nil
+	case len(authorization) < ed25519.SignatureSize:
+		return fmt.Errorf("%w: this network requires a publisher key", ErrUnauthorized)
+	}
+	data, signature := splitSignature(authorization)
+	parsed, err := parseCertificate(data)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
+	}
+	if err := a.checkCertificate(parsed); err != nil {
+		return err
+	}
+	if !parsed.getKey().verify(authorizationPurpose, a.network.ID, key[:], signature) {
+		return fmt.Errorf("%w: publisher %q did not sign chunk %s", ErrUnauthorized, parsed.getName(), key)
+	}
+	return nil
+}
+
+func (a *Authorizer) checkCertificate(c certificate) error {
+	a.mutex.Lock()
+	isCached, isRevoked := a.certificates[string(c)], slices.Contains(a.revocations.Keys, c.getKey())
+	a.mutex.Unlock()
+	if isRevoked {
+		return fmt.Errorf("%w: %q, key %s", ErrRevoked, c.getName(), c.getKey())
+	}
+	if isCached {
+		return nil
+	}
+	if !c.verify(a.network.ID, a.network.RootKey) {
+		return fmt.Errorf("%w: publisher %q is not certified by this network's root key", ErrUnauthorized, c.getName())
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.certificates) >= maxCachedCertificates {
+		clear(a.certificates)
+	}
+	a.certificates[string(c)] = true
+	return nil
+}
+
+// UpdateRevocations adopts signed if it is valid and its serial exceeds the current one.
+func (a *Authorizer) UpdateRevocations(signed []byte) (isNewer bool, err error) {
+	list, err := a.network.ParseRevocations(signed)
+	if err != nil {
+		return false, err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if list.Serial <= a.revocations.Serial {
+		return false, nil
+	}
+	a.revocations, a.signedRevocations = list, bytes.Clone(signed)
+	return true, nil
+}
+
+// GetRevocations returns the current list, or 0 and nil. The caller must not modify signed.
+func (a *Authorizer) GetRevocations() (serial uint64, signed []byte) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.revocations.Serial, a.signedRevocations
+}

@@ -1,0 +1,74 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	// MaxRevocationCount keeps a signed list within one 8 KiB message header.
+	MaxRevocationCount = 240
+
+	revocationFormat     = 1
+	revocationHeaderSize = 1 + 8
+	revocationPurpose    = "revocations/1"
+)
+
+// Revocations lists the publishers that may no longer authorize uploads. Its signed form is the
+// format byte, the big-endian serial, the keys, and the root key's signature of all those.
+type Revocations struct {
+	// Serial orders lists: a node keeps the highest that it has seen. It is 0 for no list.
+	Serial uint64
+	Keys   []PublicKey
+}
+
+// ParseRevocations verifies and decodes a signed list. Empty input is the empty list.
+func (n *Network) ParseRevocations(signed []byte) (Revocations, error) {
+	if len(signed) == 0 {
+		return Revocations{}, nil
+	}
+	keysSize := len(signed) - revocationHeaderSize - ed25519.SignatureSize
+	if keysSize < 0 || keysSize%ed25519.PublicKeySize != 0 || keysSize > MaxRevocationCount*ed25519.PublicKeySize ||
+		signed[0] != revocationFormat {
+		return Revocations{}, fmt.Errorf("revocation list of %d bytes is malformed or not in format %d", len(signed), revocationFormat)
+	}
+	payload, signature := splitSignature(signed)
+	if !n.RootKey.verify(revocationPurpose, n.ID, payload, signature) {
+		return Revocations{}, errors.New("revocation list is not signed by the network's root key")
+	}
+	list := Revocations{Serial: binary.BigEndian.Uint64(payload[1:])}
+	for key := range slices.Chunk(payload[revocationHeaderSize:], ed25519.PublicKeySize) {
+		list.Keys = append(list.Keys, PublicKey(key))
+	}
+	return list, nil
+}
+
+// Revoke adds publishers to n.Revocations and signs the list with the next serial. Each list
+// replaces the one before, so n must hold the latest.
+func (n *Network) Revoke(root KeyPair, publishers ...PublicKey) error {
+	if err := n.checkRoot(root); err != nil {
+		return err
+	}
+	list, err := n.ParseRevocations(n.Revocations)
+	if err != nil {
+		return err
+	}
+	for _, key := range publishers {
+		if !slices.Contains(list.Keys, key) {
+			list.Keys = append(list.Keys, key)
+		}
+	}
+	if len(list.Keys) > MaxRevocationCount {
+		return fmt.Errorf("%d revoked publishers exceed the limit of %d", len(list.Keys), MaxRevocationCount)
+	}
+	payload := binary.BigEndian.AppendUint64([]byte{revocationFormat}, list.Serial+1)
+	for _, key := range list.Keys {
+		payload = append(payload, key[:]...)
+	}
+	signature := root.sign(revocationPurpose, n.ID, payload)
+	n.Revocations = slices.Concat(payload, signature[:])
+	return nil
+}

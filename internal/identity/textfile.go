@@ -1,0 +1,120 @@
+package identity
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"unicode/utf16"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const (
+	// fileFormat is the version of the network file and of key files.
+	fileFormat = 1
+	// maxFileSize stops a mistyped path from loading a large file into memory.
+	maxFileSize = 1 << 20
+)
+
+// loadFile reads and parses the file at path. Errors name the file as description.
+func loadFile[T any](description, path string, parse func([]byte) (T, error)) (value T, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return value, fmt.Errorf("%s: %w", description, err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if err != nil {
+		return value, fmt.Errorf("%s: %w", description, err)
+	}
+	if len(text) > maxFileSize {
+		return value, fmt.Errorf("%s %s: larger than %d bytes", description, path, maxFileSize)
+	}
+	if value, err = parse(text); err != nil {
+		return value, fmt.Errorf("%s %s: %w", description, path, err)
+	}
+	return value, nil
+}
+
+// decodeTOML decodes a file of version fileFormat into fields, and rejects unknown keys.
+// Errors never quote a line, which could hold a private key.
+func decodeTOML(text []byte, fields any) error {
+	text = convertToUTF8(text)
+	// The version comes first, because a newer format is the likely cause of an unknown key.
+	header := struct{ Format int }{Format: fileFormat}
+	err := toml.Unmarshal(text, &header)
+	if err == nil && header.Format != fileFormat {
+		return fmt.Errorf("format %d is not supported: this version of Lumen reads format %d", header.Format, fileFormat)
+	}
+	if err == nil {
+		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(fields)
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// convertToUTF8 removes a byte order mark, and converts the UTF-16 that Windows tools write.
+func convertToUTF8(text []byte) []byte {
+	var order binary.ByteOrder
+	switch {
+	case bytes.HasPrefix(text, []byte{0xff, 0xfe}):
+		order = binary.LittleEndian
+	case bytes.HasPrefix(text, []byte{0xfe, 0xff}):
+		order = binary.BigEndian
+	default:
+		return bytes.TrimPrefix(text, []byte("\ufeff"))
+	}
+	units := make([]uint16, len(text)/2-1)
+	for i := range units {
+		units[i] = order.Uint16(text[2+2*i:])
+	}
+	return []byte(string(utf16.Decode(units)))
+}
+
+// decodeHex decodes hexadecimal digits of either case, ignoring white space.
+func decodeHex(name, text string) ([]byte, error) {
+	data, err := hex.DecodeString(strings.Join(strings.Fields(text), ""))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a hexadecimal string: %w", name, err)
+	}
+	return data, nil
+}
+
+func decodeHex32(name, text string) ([32]byte, error) {
+	data, err := decodeHex(name, text)
+	switch {
+	case err != nil:
+		return [32]byte{}, err
+	case len(data) == 0:
+		return [32]byte{}, fmt.Errorf("%s is missing", name)
+	case len(data) != 32:
+		return [32]byte{}, fmt.Errorf("%s has %d hexadecimal digits, expected 64", name, 2*len(data))
+	}
+	return [32]byte(data), nil
+}
+
+// ParsePublicKey parses the result of PublicKey.String.
+func ParsePublicKey(text string) (PublicKey, error) { return parsePublicKey("public key", text) }
+
+func parsePublicKey(name, text string) (PublicKey, error) {
+	key, err := decodeHex32(name, text)
+	if err != nil {
+		return PublicKey{}, err
+	}
+	if _, err := PublicKey(key).DeriveExchangeKey(); err != nil {
+		return PublicKey{}, fmt.Errorf("%s %x is not an Ed25519 public key", name, key)
+	}
+	return key, nil
+}
