@@ -1,0 +1,129 @@
+// Package chunkfile keeps chunks as the files of one directory, and verifies what it reads. The
+// store and the cache add an index and a policy. docs/storage.md describes the format.
+package chunkfile
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strconv"
+	"strings"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+var (
+	// ErrNotFound means that this node does not have the chunk.
+	ErrNotFound = errors.New("chunk is not stored here")
+	// ErrCorrupt means that a chunk's file is missing, unreadable or fails verification.
+	ErrCorrupt = errors.New("stored chunk is corrupt")
+	// ErrRange means that the requested blocks are not a non-empty range within the chunk.
+	ErrRange = errors.New("invalid block range")
+	// ErrMismatch means that the data offered for a key is not the chunk with that key.
+	ErrMismatch = errors.New("data does not match the chunk key")
+)
+
+const (
+	// A file is the chunk, its block hashes and a trailer: the authorization's length (2 bytes), the
+	// authorization padded with zeros, and the CRC-32 of both. The trailer has a fixed size so that
+	// the file name determines the file size, and start-up needs no stat call.
+	trailerSize    = checksumOffset + 4
+	checksumOffset = 2 + identity.MaxAuthorizationSize
+
+	retiredSuffix = ".retired"
+
+	// allocationUnit is the block size of ext4, XFS, APFS and NTFS.
+	allocationUnit = 4096
+	// directoryEntrySize covers a file name in a half-full directory block.
+	directoryEntrySize = 256
+)
+
+// Entry is what the name of a chunk's file records.
+type Entry struct {
+	Key     chunk.Key
+	Size    int32
+	Retired bool
+}
+
+func (e Entry) formatName() string {
+	name := e.Key.String() + "-" + strconv.Itoa(int(e.Size))
+	if e.Retired {
+		name += retiredSuffix
+	}
+	return name
+}
+
+// parseName accepts exactly the results of formatName.
+func parseName(name string) (entry Entry, ok bool) {
+	name, entry.Retired = strings.CutSuffix(name, retiredSuffix)
+	keyText, sizeText, _ := strings.Cut(name, "-")
+	size, err := strconv.ParseUint(sizeText, 10, 32)
+	if err != nil || size > chunk.MaxSize || (sizeText[0] == '0' && sizeText != "0") ||
+		len(keyText) != hex.EncodedLen(len(entry.Key)) || keyText != strings.ToLower(keyText) {
+		return Entry{}, false
+	}
+	entry.Size = int32(size)
+	_, err = hex.Decode(entry.Key[:], []byte(keyText))
+	return entry, err == nil
+}
+
+func getFileSize(chunkSize int) int { return chunkSize + chunk.GetHashesSize(chunkSize) + trailerSize }
+
+// GetFootprint returns the disk space that a chunk of size bytes occupies.
+func GetFootprint(size int) int64 {
+	return int64((getFileSize(size)+allocationUnit-1)/allocationUnit*allocationUnit + directoryEntrySize)
+}
+
+// Verify checks that data is the chunk named key, and returns its block hashes.
+func Verify(key chunk.Key, data []byte) ([]byte, error) {
+	if len(data) > chunk.MaxSize {
+		return nil, fmt.Errorf("%w: %d bytes exceed %d", ErrMismatch, len(data), chunk.MaxSize)
+	}
+	actualKey, hashes := chunk.HashBlocks(data)
+	if actualKey != key {
+		return nil, fmt.Errorf("%w: hash is %s, expected %s", ErrMismatch, actualKey, key)
+	}
+	return hashes, nil
+}
+
+// locateBlocks returns the bytes [start, end) that count blocks from index first occupy in a chunk
+// of size bytes.
+func locateBlocks(size, first, count int) (start, end int, err error) {
+	blockCount := chunk.CountBlocks(size)
+	if first < 0 || count < 1 || count > blockCount-first {
+		return 0, 0, fmt.Errorf("%w: %d blocks from index %d of %d", ErrRange, count, first, blockCount)
+	}
+	return first * chunk.BlockSize, min((first+count)*chunk.BlockSize, size), nil
+}
+
+// CopyBlocks copies count blocks from index first of the chunk data into buffer, which it grows
+// if necessary.
+func CopyBlocks(data []byte, first, count int, buffer []byte) ([]byte, error) {
+	start, end, err := locateBlocks(len(data), first, count)
+	if err != nil {
+		return nil, err
+	}
+	return append(buffer[:0], data[start:end]...), nil
+}
+
+func encodeTrailer(authorization identity.Authorization) ([]byte, error) {
+	if len(authorization) > identity.MaxAuthorizationSize {
+		return nil, fmt.Errorf("authorization of %d bytes exceeds %d", len(authorization), identity.MaxAuthorizationSize)
+	}
+	trailer := make([]byte, checksumOffset, trailerSize)
+	binary.BigEndian.PutUint16(trailer, uint16(len(authorization)))
+	copy(trailer[2:], authorization)
+	return binary.BigEndian.AppendUint32(trailer, crc32.ChecksumIEEE(trailer)), nil
+}
+
+func decodeTrailer(trailer *[trailerSize]byte) (identity.Authorization, bool) {
+	size := int(binary.BigEndian.Uint16(trailer[:]))
+	checksum := binary.BigEndian.Uint32(trailer[checksumOffset:])
+	if size > identity.MaxAuthorizationSize || checksum != crc32.ChecksumIEEE(trailer[:checksumOffset]) {
+		return nil, false
+	}
+	return append(identity.Authorization(nil), trailer[2:2+size]...), true
+}

@@ -1,0 +1,162 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lumen-archive/lumen/internal/disk"
+)
+
+const (
+	// format is the version of the directory layout and of chunk files.
+	format = 1
+
+	lockName   = "store.lock"
+	chunksName = "chunks"
+	// The marker is written twice: the inner copy shares the fate of the chunks, and the outer copy
+	// proves that there was an inner one.
+	outerMarkerName = "store.toml"
+	innerMarkerName = chunksName + "/" + outerMarkerName
+
+	monitorInterval = 10 * time.Second
+)
+
+func (s *Store) lockDirectory() (err error) {
+	if !s.config.MustExist {
+		err = disk.MkdirAll(s.config.FS, s.config.Directory)
+	}
+	if err == nil {
+		s.lock, err = s.config.FS.Lock(s.getPath(lockName))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.explainVanished(err)
+	}
+	return err
+}
+
+func (s *Store) explainVanished(cause error) error {
+	return fmt.Errorf("%w (%w). Mount or restore the disk; or, if the chunks are lost, delete %s and %s to start with none",
+		ErrVanished, cause, s.getPath(outerMarkerName), s.getPath(chunksName))
+}
+
+// readMarker returns the epoch in the marker file called name.
+func (s *Store) readMarker(name string) (uint64, error) {
+	path := s.getPath(name)
+	text, err := disk.ReadFile(s.config.FS, path)
+	if err != nil {
+		return 0, err
+	}
+	var marker struct{ Format, Epoch int64 }
+	if err := toml.Unmarshal(text, &marker); err != nil || marker.Format < 1 || (marker.Format == format && marker.Epoch < 1) {
+		return 0, fmt.Errorf("%s: %w", path, errDamagedMarker)
+	}
+	if marker.Format != format {
+		return 0, fmt.Errorf("%s: format %d is not supported: this version of Lumen reads format %d", path, marker.Format, format)
+	}
+	return uint64(marker.Epoch), nil
+}
+
+var errDamagedMarker = errors.New("marker is damaged")
+
+func (s *Store) writeMarker(name string) error {
+	text := fmt.Appendf(nil, "# Identifies a Lumen chunk store. Do not edit.\nformat = %d\nepoch = %d\n", format, s.epoch)
+	return disk.WriteFileAtomic(s.config.FS, s.getPath(name), text)
+}
+
+// loadMarkers sets s.epoch, and creates the store if it has no marker.
+func (s *Store) loadMarkers() error {
+	outerEpoch, outerErr := s.readMarker(outerMarkerName)
+	innerEpoch, innerErr := s.readMarker(innerMarkerName)
+	for _, err := range []error{outerErr, innerErr} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamagedMarker) {
+			return err
+		}
+	}
+	switch {
+	case innerErr == nil:
+		// A different outer marker is from a crash during creation, or from moving chunks here.
+		if s.epoch = innerEpoch; outerEpoch != innerEpoch {
+			return s.writeOuterMarker()
+		}
+		return nil
+	case errors.Is(innerErr, errDamagedMarker) && outerErr == nil:
+		s.epoch = outerEpoch
+		return s.writeMarker(innerMarkerName)
+	case errors.Is(innerErr, errDamagedMarker):
+		return fmt.Errorf("%w: delete it and %s to keep the chunks under a new epoch", innerErr, s.getPath(outerMarkerName))
+	case s.config.MustExist || !errors.Is(outerErr, fs.ErrNotExist):
+		return s.explainVanished(innerErr)
+	}
+	s.isNew, s.epoch = true, 1+rand.Uint64N(math.MaxInt64) // TOML integers are signed.
+	if err := disk.MkdirAll(s.config.FS, s.getPath(chunksName)); err != nil {
+		return err
+	}
+	if err := s.writeMarker(innerMarkerName); err != nil {
+		return err
+	}
+	return s.writeOuterMarker()
+}
+
+// writeOuterMarker completes the creation of a store. It first syncs the entries that lead to the
+// chunks, since whoever made those directories may not have.
+func (s *Store) writeOuterMarker() error {
+	// A service account may be unable to open the parent of its own directory.
+	err := s.config.FS.SyncDirectory(filepath.Join(s.config.Directory, ".."))
+	if err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	if err := errors.Join(s.files.Sync(), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
+		return err
+	}
+	return s.writeMarker(outerMarkerName)
+}
+
+// checkDirectory verifies that the store's path still leads to this store.
+func (s *Store) checkDirectory() error {
+	epoch, err := s.readMarker(innerMarkerName)
+	if err == nil && epoch == s.epoch {
+		if s.directoryErr.Swap(nil) != nil {
+			s.config.Logger.Info("the store is available again", "directory", s.config.Directory)
+		}
+		return nil
+	}
+	if err == nil {
+		err = fmt.Errorf("%s has epoch %d, expected %d", s.getPath(innerMarkerName), epoch, s.epoch)
+	}
+	failure := fmt.Errorf("%w: %w", ErrVanished, err)
+	if s.directoryErr.Swap(&failure) == nil {
+		s.config.Logger.Error("refusing requests until the store is back", "error", failure)
+		s.files.CloseFiles()
+	}
+	return failure
+}
+
+func (s *Store) monitorDirectory(ctx context.Context) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			_ = s.checkDirectory() // It logs, and sets the result of Err.
+		}
+	}
+}
+
+// Err returns an error that wraps ErrVanished while the store's directory is missing, and
+// otherwise nil. Meanwhile the index is kept, and reads and changes fail with that error.
+func (s *Store) Err() error {
+	if err := s.directoryErr.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+// Package store keeps a node's replicas: crash-safe, verified on every read, and within a hard
+// quota. docs/storage.md describes the format and the failure handling.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkfile"
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+// The errors of reads and writes. The first four are also the cache's.
+var (
+	ErrNotFound = chunkfile.ErrNotFound
+	ErrCorrupt  = chunkfile.ErrCorrupt
+	ErrRange    = chunkfile.ErrRange
+	ErrMismatch = chunkfile.ErrMismatch
+	// ErrFull means that the quota or the disk has no space for the chunk.
+	ErrFull = errors.New("storage is full")
+	// ErrRetired means that the chunk is being handed off, so no receipt may be signed for it.
+	ErrRetired = errors.New("chunk is retired")
+	// ErrVanished means that the store's files are not where they were, as on an unmounted disk.
+	// The chunks may still exist, so a node must not answer that it lacks them.
+	ErrVanished = errors.New("the store's contents have vanished")
+	// ErrClosed means that Close was called.
+	ErrClosed = errors.New("store is closed")
+)
+
+// Config holds the parameters of Open.
+type Config struct {
+	// FS defaults to disk.OS.
+	FS disk.FS
+	// Directory is locked by the store, which uses the names store.lock, store.toml and chunks in it.
+	Directory string
+	// Quota limits the disk space of replicas, reservations and the cache, in bytes. With 0, or
+	// less than is in use, the store serves what it has and accepts nothing.
+	Quota int64
+	// MustExist makes Open fail with ErrVanished instead of creating a store.
+	MustExist bool
+	// OnCorrupt is optional. It is called once for each chunk that is dropped as corrupt, by the
+	// goroutine that read it, with no lock held.
+	OnCorrupt func(chunk.Key)
+	// IsAuthorized is optional. Storing a chunk again replaces its authorization only if this
+	// rejects the stored one, so a stolen publisher key cannot take over the archive's chunks.
+	IsAuthorized func(chunk.Key, identity.Authorization) bool
+	Logger       *slog.Logger
+}
+
+// Store is safe for concurrent use. Methods that do no I/O never wait for those that do.
+type Store struct {
+	config Config
+	lock   io.Closer
+	files  *chunkfile.Directory
+	epoch  uint64
+	isNew  bool
+
+	index    *index
+	space    space
+	keyLocks keyLocks
+
+	corruptCount atomic.Int64
+	// directoryErr is the failure of the latest checkDirectory, or nil.
+	directoryErr atomic.Pointer[error]
+	stopMonitor  context.CancelFunc
+	monitor      sync.WaitGroup
+}
+
+// Open opens the store in config.Directory, or creates one. Opening an existing store writes
+// nothing, so it works on a full disk.
+func Open(config Config) (*Store, error) {
+	config.FS = cmp.Or(config.FS, disk.OS)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Directory == "" || config.Quota < 0 {
+		return nil, fmt.Errorf("open store: directory %q is empty or quota %d is negative", config.Directory, config.Quota)
+	}
+	s := &Store{config: config, index: newIndex()}
+	s.files = chunkfile.NewDirectory(config.FS, s.getPath(chunksName))
+	s.space.limit = config.Quota
+	if err := s.lockDirectory(); err != nil {
+		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store in %s: %w", config.Directory, err), s.lock.Close())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stopMonitor = cancel
+	s.monitor.Go(func() { s.monitorDirectory(ctx) })
+	return s, nil
+}
+
+func (s *Store) getPath(name string) string { return filepath.Join(s.config.Directory, name) }
+
+// load builds the index from file names alone, so there is no second copy to keep consistent.
+func (s *Store) load() error {
+	if err := s.loadMarkers(); err != nil {
+		return err
+	}
+	partialPaths, err := s.files.Scan(func(entry chunkfile.Entry) {
+		s.space.used += chunkfile.GetFootprint(int(entry.Size))
+		// A restored backup can add a second name for a key. Retirement must survive that.
+		if previous, ok := s.index.get(entry.Key); !ok || !previous.Retired {
+			s.index.set(entry)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	// The sync covers a process that crashed between a rename and its own sync.
+	err = s.files.Sync()
+	for _, path := range partialPaths {
+		err = errors.Join(err, disk.RemoveIfExists(s.config.FS, path))
+	}
+	if err != nil {
+		s.config.Logger.Warn("cannot write to the store; stored chunks are still served", "error", err)
+	}
+	return nil
+}
+
+// Close waits for running changes and unlocks the directory. Later changes fail with ErrClosed.
+func (s *Store) Close() error {
+	if !s.keyLocks.close() {
+		return nil
+	}
+	s.stopMonitor()
+	s.monitor.Wait()
+	s.files.CloseFiles()
+	return s.lock.Close()
+}
+
+// Epoch identifies this store in receipts. It is random, not 0, and fixed at creation: compare
+// epochs only for equality.
+func (s *Store) Epoch() uint64 { return s.epoch }
+
+// IsNew reports whether Open created the store.
+func (s *Store) IsNew() bool { return s.isNew }
+
+// GetSize returns the size of a stored chunk, retired or not. It does no I/O.
+func (s *Store) GetSize(key chunk.Key) (size int, ok bool) {
+	entry, ok := s.index.get(key)
+	return int(entry.Size), ok
+}
+
+// IsRetired reports whether the chunk is stored and retired. It does no I/O.
+func (s *Store) IsRetired(key chunk.Key) bool {
+	entry, _ := s.index.get(key)
+	return entry.Retired
+}
+
+// ListKeys returns, in ascending order, the first limit stored keys that are greater than after.
+// No chunk has the zero key, so it lists from the start. It does no I/O.
+func (s *Store) ListKeys(after chunk.Key, limit int) []chunk.Key { return s.index.list(after, limit) }
