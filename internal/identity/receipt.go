@@ -33,7 +33,7 @@ type Receipt struct {
 	Key    chunk.Key
 	Size   uint32
 	Signer PublicKey
-	// Epoch identifies the signer's store. It changes when the signer starts on an empty disk.
+	// Epoch is the signer's storage epoch, which orders its receipts and withdrawals.
 	Epoch     uint64
 	Nonce     Nonce
 	Signature Signature

@@ -47,34 +47,34 @@ func (s *Store) explainVanished(cause error) error {
 		ErrVanished, cause, s.getPath(outerMarkerName), s.getPath(chunksName))
 }
 
-// readMarker returns the epoch in the marker file called name.
+// readMarker returns the store ID in the marker file called name.
 func (s *Store) readMarker(name string) (uint64, error) {
 	path := s.getPath(name)
 	text, err := disk.ReadFile(s.config.FS, path)
 	if err != nil {
 		return 0, err
 	}
-	var marker struct{ Format, Epoch int64 }
-	if err := toml.Unmarshal(text, &marker); err != nil || marker.Format < 1 || (marker.Format == format && marker.Epoch < 1) {
+	var marker struct{ Format, ID int64 }
+	if err := toml.Unmarshal(text, &marker); err != nil || marker.Format < 1 || (marker.Format == format && marker.ID < 1) {
 		return 0, fmt.Errorf("%s: %w", path, errDamagedMarker)
 	}
 	if marker.Format != format {
 		return 0, fmt.Errorf("%s: format %d is not supported: this version of Lumen reads format %d", path, marker.Format, format)
 	}
-	return uint64(marker.Epoch), nil
+	return uint64(marker.ID), nil
 }
 
 var errDamagedMarker = errors.New("marker is damaged")
 
 func (s *Store) writeMarker(name string) error {
-	text := fmt.Appendf(nil, "# Identifies a Lumen chunk store. Do not edit.\nformat = %d\nepoch = %d\n", format, s.epoch)
+	text := fmt.Appendf(nil, "# Identifies a Lumen chunk store. Do not edit.\nformat = %d\nid = %d\n", format, s.id)
 	return disk.WriteFileAtomic(s.config.FS, s.getPath(name), text)
 }
 
-// loadMarkers sets s.epoch, and creates the store if it has no marker.
+// loadMarkers sets s.id, and creates the store if it has no marker.
 func (s *Store) loadMarkers() error {
-	outerEpoch, outerErr := s.readMarker(outerMarkerName)
-	innerEpoch, innerErr := s.readMarker(innerMarkerName)
+	outerID, outerErr := s.readMarker(outerMarkerName)
+	innerID, innerErr := s.readMarker(innerMarkerName)
 	for _, err := range []error{outerErr, innerErr} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamagedMarker) {
 			return err
@@ -83,19 +83,19 @@ func (s *Store) loadMarkers() error {
 	switch {
 	case innerErr == nil:
 		// A different outer marker is from a crash during creation, or from moving chunks here.
-		if s.epoch = innerEpoch; outerEpoch != innerEpoch {
+		if s.id = innerID; outerID != innerID {
 			return s.writeOuterMarker()
 		}
 		return nil
 	case errors.Is(innerErr, errDamagedMarker) && outerErr == nil:
-		s.epoch = outerEpoch
+		s.id = outerID
 		return s.writeMarker(innerMarkerName)
 	case errors.Is(innerErr, errDamagedMarker):
-		return fmt.Errorf("%w: delete it and %s to keep the chunks under a new epoch", innerErr, s.getPath(outerMarkerName))
+		return fmt.Errorf("%w: delete it and %s to keep the chunks", innerErr, s.getPath(outerMarkerName))
 	case s.config.MustExist || !errors.Is(outerErr, fs.ErrNotExist):
 		return s.explainVanished(innerErr)
 	}
-	s.isNew, s.epoch = true, 1+rand.Uint64N(math.MaxInt64) // TOML integers are signed.
+	s.isNew, s.id = true, 1+rand.Uint64N(math.MaxInt64) // TOML integers are signed.
 	if err := disk.MkdirAll(s.config.FS, s.getPath(chunksName)); err != nil {
 		return err
 	}
@@ -121,15 +121,15 @@ func (s *Store) writeOuterMarker() error {
 
 // checkDirectory verifies that the store's path still leads to this store.
 func (s *Store) checkDirectory() error {
-	epoch, err := s.readMarker(innerMarkerName)
-	if err == nil && epoch == s.epoch {
+	id, err := s.readMarker(innerMarkerName)
+	if err == nil && id == s.id {
 		if s.directoryErr.Swap(nil) != nil {
 			s.config.Logger.Info("the store is available again", "directory", s.config.Directory)
 		}
 		return nil
 	}
 	if err == nil {
-		err = fmt.Errorf("%s has epoch %d, expected %d", s.getPath(innerMarkerName), epoch, s.epoch)
+		err = fmt.Errorf("%s has id %d, expected %d", s.getPath(innerMarkerName), id, s.id)
 	}
 	failure := fmt.Errorf("%w: %w", ErrVanished, err)
 	if s.directoryErr.Swap(&failure) == nil {

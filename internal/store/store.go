@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
@@ -40,7 +41,7 @@ var (
 type Config struct {
 	// FS defaults to disk.OS.
 	FS disk.FS
-	// Directory is locked by the store, which uses the names store.lock, store.toml and chunks in it.
+	// Directory is locked by the store, which uses the names store.* and chunks in it.
 	Directory string
 	// Quota limits the disk space of replicas, reservations and the cache, in bytes. With 0, or
 	// less than is in use, the store serves what it has and accepts nothing.
@@ -53,7 +54,9 @@ type Config struct {
 	// IsAuthorized is optional. Storing a chunk again replaces its authorization only if this
 	// rejects the stored one, so a stolen publisher key cannot take over the archive's chunks.
 	IsAuthorized func(chunk.Key, identity.Authorization) bool
-	Logger       *slog.Logger
+	// Now is the wall clock that seeds the epoch. It defaults to time.Now.
+	Now    func() time.Time
+	Logger *slog.Logger
 }
 
 // Store is safe for concurrent use. Methods that do no I/O never wait for those that do.
@@ -61,8 +64,11 @@ type Store struct {
 	config Config
 	lock   io.Closer
 	files  *chunkfile.Directory
-	epoch  uint64
+	id     uint64 // Random; tells this store from another at the same path.
 	isNew  bool
+
+	epoch     atomic.Uint64
+	epochLock chan struct{} // Serializes AdvanceEpoch.
 
 	index    *index
 	space    space
@@ -75,15 +81,18 @@ type Store struct {
 	monitor      sync.WaitGroup
 }
 
-// Open opens the store in config.Directory, or creates one. Opening an existing store writes
-// nothing, so it works on a full disk.
+// Open opens the store in config.Directory, or creates one. An existing store opens on a full or
+// read-only disk.
 func Open(config Config) (*Store, error) {
 	config.FS = cmp.Or(config.FS, disk.OS)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	if config.Directory == "" || config.Quota < 0 {
 		return nil, fmt.Errorf("open store: directory %q is empty or quota %d is negative", config.Directory, config.Quota)
 	}
-	s := &Store{config: config, index: newIndex()}
+	s := &Store{config: config, index: newIndex(), epochLock: make(chan struct{}, 1)}
 	s.files = chunkfile.NewDirectory(config.FS, s.getPath(chunksName))
 	s.space.limit = config.Quota
 	if err := s.lockDirectory(); err != nil {
@@ -120,7 +129,10 @@ func (s *Store) load() error {
 	for _, path := range partialPaths {
 		err = errors.Join(err, disk.RemoveIfExists(s.config.FS, path))
 	}
-	if err != nil {
+	if epochErr := s.loadEpoch(); epochErr != nil {
+		return epochErr
+	}
+	if err = errors.Join(err, s.writeEpoch(s.Epoch())); err != nil {
 		s.config.Logger.Warn("cannot write to the store; stored chunks are still served", "error", err)
 	}
 	return nil
@@ -136,10 +148,6 @@ func (s *Store) Close() error {
 	s.files.CloseFiles()
 	return s.lock.Close()
 }
-
-// Epoch identifies this store in receipts. It is random, not 0, and fixed at creation: compare
-// epochs only for equality.
-func (s *Store) Epoch() uint64 { return s.epoch }
 
 // IsNew reports whether Open created the store.
 func (s *Store) IsNew() bool { return s.isNew }
