@@ -1,0 +1,70 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// MaxRecordSize bounds an encoded peer record, so that it fits a handshake message.
+const MaxRecordSize = 300
+
+const recordHeaderSize = len(PublicKey{}) + len(Signature{})
+
+// Record is what a node states about itself.
+type Record struct {
+	Key PublicKey `cbor:"-"`
+	// Sequence orders the records of one node.
+	Sequence uint64 `cbor:"1,keyasint"`
+	// Address is set only by a node that has confirmed that it is directly reachable.
+	Address netip.AddrPort `cbor:"2,keyasint,omitzero"`
+	// Capabilities has bit t set if the node decodes message type t.
+	Capabilities uint64 `cbor:"3,keyasint"`
+	// Weight is the node's share of new replicas. It is 0 for a client, which stores none.
+	Weight   uint8 `cbor:"4,keyasint,omitempty"`
+	AlwaysOn bool  `cbor:"5,keyasint,omitempty"`
+	// Epoch identifies the contents of the node's disk.
+	Epoch uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// SignedRecord is an encoded Record: public key, signature, then CBOR fields. It is forwarded
+// byte for byte, so fields of later versions survive older nodes.
+type SignedRecord []byte
+
+// SignRecord encodes and signs record, whose Key is ignored.
+func (p KeyPair) SignRecord(network NetworkID, record Record) SignedRecord {
+	fields, err := cbor.Marshal(record)
+	if err != nil {
+		panic(fmt.Sprintf("encode peer record: %v", err))
+	}
+	key, signature := p.Public(), p.sign("record", network, fields)
+	signed := make(SignedRecord, 0, recordHeaderSize+len(fields))
+	return append(append(append(signed, key[:]...), signature[:]...), fields...)
+}
+
+// Decode parses s without checking its signature.
+func (s SignedRecord) Decode() (Record, error) {
+	if len(s) <= recordHeaderSize || len(s) > MaxRecordSize {
+		return Record{}, fmt.Errorf("peer record of %d bytes, expected %d to %d", len(s), recordHeaderSize+1, MaxRecordSize)
+	}
+	var record Record
+	if err := cbor.Unmarshal(s[recordHeaderSize:], &record); err != nil {
+		return Record{}, fmt.Errorf("peer record: %w", err)
+	}
+	if record.Address.Addr().Zone() != "" {
+		return Record{}, errors.New("peer record: address has a zone")
+	}
+	record.Key = PublicKey(s[:len(PublicKey{})])
+	return record, nil
+}
+
+// IsAuthentic reports whether s is signed by the key that it names.
+func (s SignedRecord) IsAuthentic(network NetworkID) bool {
+	if len(s) <= recordHeaderSize {
+		return false
+	}
+	key := PublicKey(s[:len(PublicKey{})])
+	return key.verify("record", network, s[recordHeaderSize:], Signature(s[len(key):recordHeaderSize]))
+}

@@ -1,0 +1,226 @@
+package lookup
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// Parallelism is Kademlia's alpha: the number of requests that a lookup keeps active.
+const Parallelism = 3
+
+const (
+	pollInterval = 20 * time.Millisecond
+	// maxBusyWait is how long a FIND_NODE lookup keeps retrying busy nodes.
+	maxBusyWait = 3 * time.Second
+	// silenceMemory is how long a silent node is left out of first attempts, whoever lists it.
+	silenceMemory = 30 * time.Second
+)
+
+// ErrNoPeers means that no node answered.
+var ErrNoPeers = errors.New("no peer answered")
+
+// ErrUnresolved means that no node knows a route to the requested node.
+var ErrUnresolved = errors.New("no route to the node")
+
+// Finder starts searches, and runs those that use FIND_NODE.
+type Finder struct {
+	endpoint  *rpc.Endpoint
+	bootstrap atomic.Pointer[[]wire.Contact]
+}
+
+// NewFinder returns a finder with no bootstrap peers.
+func NewFinder(endpoint *rpc.Endpoint) *Finder {
+	finder := &Finder{endpoint: endpoint}
+	finder.bootstrap.Store(new([]wire.Contact))
+	return finder
+}
+
+// SetBootstrapPeers sets the nodes to ask when the routing table is not enough.
+func (f *Finder) SetBootstrapPeers(contacts []wire.Contact) { f.bootstrap.Store(&contacts) }
+
+// SampleBootstrapPeers returns up to count bootstrap peers, in random order.
+func (f *Finder) SampleBootstrapPeers(count int) []wire.Contact {
+	contacts := slices.Clone(*f.bootstrap.Load())
+	rand.Shuffle(len(contacts), func(i, j int) { contacts[i], contacts[j] = contacts[j], contacts[i] })
+	return contacts[:min(count, len(contacts))]
+}
+
+// StartSearch returns a search whose candidates come from the routing table.
+func (f *Finder) StartSearch(target identity.NodeID) *Search {
+	search := NewSearch(target, f.endpoint.Self.ID)
+	search.Add(f.endpoint.Table.FindClosest(routing.Query{Target: target, Count: routing.NeighborhoodSize + 4}))
+	if len(search.candidates) < routing.NeighborhoodSize {
+		search.Add(f.SampleBootstrapPeers(routing.NeighborhoodSize / 2))
+	}
+	return search
+}
+
+// RestartSearch makes search ask everyone again, silent nodes and bootstrap peers included.
+func (f *Finder) RestartSearch(search *Search) {
+	search.Restart()
+	table := f.endpoint.Table
+	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize}))
+	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize, IncludeSilent: true}))
+	search.Add(f.SampleBootstrapPeers(routing.NeighborhoodSize))
+}
+
+// IsRecentlySilent reports whether contact has just failed to answer at the same address.
+func (f *Finder) IsRecentlySilent(contact wire.Contact, now time.Time) bool {
+	known, _ := f.endpoint.Table.Find(contact.ID)
+	return !known.IsLive() && known.Address == contact.Address && now.Sub(known.SilentAt) < silenceMemory
+}
+
+// Neighborhood is the result of a lookup.
+type Neighborhood struct {
+	// Closest are the closest nodes that answered, closest first.
+	Closest []wire.Contact
+	// Attached are NAT nodes near the target, each with a relay, closest first.
+	Attached []wire.Contact
+	// Full has the nodes that have no room for a chunk.
+	Full map[identity.NodeID]bool
+	// MemberCount is the size of the neighborhood for the purpose of quorums.
+	MemberCount int
+}
+
+// FindClosest returns the count closest nodes to target that answer, rounded up to a multiple of
+// 20 and at most MaxWidth. It returns fewer if the network is smaller.
+func (f *Finder) FindClosest(ctx context.Context, target identity.NodeID, count int) (Neighborhood, error) {
+	result := Neighborhood{Full: make(map[identity.NodeID]bool)}
+	search := f.StartSearch(target)
+	err := f.run(ctx, search, count, func(sender wire.Contact, reply *wire.Peers) bool {
+		if reply.Full {
+			result.Full[sender.ID] = true
+		}
+		for _, contact := range reply.Contacts {
+			isListed := slices.ContainsFunc(result.Attached, func(other wire.Contact) bool { return other.ID == contact.ID })
+			if contact.Attached && !isListed && contact.ID != search.self && len(result.Attached) < maxCandidates {
+				result.Attached = append(result.Attached, contact)
+			}
+		}
+		return false
+	})
+	slices.SortFunc(result.Attached, func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) })
+	result.Closest, result.MemberCount = search.ListWindow(time.Now()), search.TallyAnswers().MemberCount
+	return result, err
+}
+
+// Resolve finds a route to the node with the given ID: its address, or a relay. It passes over
+// the routes for which isExcluded, if set, is true.
+func (f *Finder) Resolve(ctx context.Context, id identity.NodeID, isExcluded func(wire.Contact) bool) (wire.Contact, error) {
+	var route wire.Contact
+	err := f.run(ctx, f.StartSearch(id), routing.NeighborhoodSize, func(sender wire.Contact, reply *wire.Peers) bool {
+		for _, contact := range append(reply.Contacts, sender) {
+			// An address counts once the node itself has answered from it.
+			isConfirmed := contact.Via != nil || sender.ID == id && contact.Address == sender.Address
+			if contact.ID == id && isConfirmed && (isExcluded == nil || !isExcluded(contact)) {
+				route = contact
+			}
+		}
+		return route.HasRoute()
+	})
+	if err == nil && !route.HasRoute() {
+		err = ErrUnresolved
+	}
+	return route, err
+}
+
+type findNodeResult struct {
+	contact wire.Contact
+	reply   wire.Peers
+	err     error
+}
+
+// run drives search until width nodes have answered, or until onReply returns true. Requests that
+// are still open are left to finish, so that the routing table learns which nodes are silent.
+func (f *Finder) run(ctx context.Context, search *Search, width int, onReply func(wire.Contact, *wire.Peers) bool) error {
+	results, done := make(chan findNodeResult, routing.NeighborhoodSize), make(chan struct{})
+	defer close(done)
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	startTime, answerCount, isRestarted := time.Now(), 0, false
+	for {
+		now := time.Now()
+		f.askNext(search, now, isRestarted, func(result findNodeResult) {
+			go func() {
+				select {
+				case results <- result:
+				case <-done:
+				}
+			}()
+		})
+		if search.IsSettled(now) {
+			switch {
+			case answerCount == 0 && !isRestarted:
+				isRestarted = true
+				f.RestartSearch(search)
+				continue
+			case answerCount == 0 && !search.HasPending():
+				return ErrNoPeers
+			case answerCount == 0:
+			case search.width < width && search.Extend(now):
+				continue
+			default:
+				return nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-ticker.C:
+		case result := <-results:
+			if retryAfter, isBusy := rpc.GetRetryAfter(result.err); isBusy && time.Since(startTime)+retryAfter < maxBusyWait {
+				search.MarkBusy(result.contact, time.Now().Add(retryAfter))
+			} else if result.err != nil {
+				search.MarkFailed(result.contact)
+			} else {
+				answerCount++
+				search.MarkAnswered(result.contact, result.reply)
+				if onReply(result.contact, &result.reply) {
+					return nil
+				}
+			}
+		}
+	}
+}
+
+// askNext sends the requests that are due. Once the window is exact, all of it is asked at once.
+func (f *Finder) askNext(search *Search, now time.Time, includeSilent bool, deliver func(findNodeResult)) {
+	parallelism := Parallelism
+	if search.IsExact() {
+		parallelism = routing.NeighborhoodSize
+	}
+	activeCount := search.CountActive(now)
+	for c := range search.iterateWindow(now, search.width) {
+		contact := c.contact
+		if activeCount >= parallelism {
+			return
+		}
+		if !search.IsReady(contact, now) {
+			continue
+		}
+		if !includeSilent && contact.ID != search.target && f.IsRecentlySilent(contact, now) {
+			search.MarkFailed(contact)
+			continue
+		}
+		activeCount++
+		search.MarkAsked(contact, now, GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID)))
+		f.endpoint.Start(contact, transport.Call{
+			Message: wire.Encode(&wire.FindNode{Target: search.target, After: search.after}),
+			OnDone: func(response transport.Response, err error) {
+				result := findNodeResult{contact: contact}
+				result.err = rpc.Decode(response, err, &result.reply)
+				deliver(result)
+			},
+		})
+	}
+}

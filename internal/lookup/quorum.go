@@ -1,0 +1,69 @@
+package lookup
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/routing"
+)
+
+// Tally summarizes the answers of the 20 closest candidates.
+type Tally struct {
+	// OwnerCount counts the answers whose list of replicas is definite.
+	OwnerCount int
+	// MemberCount is the largest neighborhood size that anyone reported or that answered.
+	MemberCount int
+	// SpillBits is the shortest prefix that a spill flag names, or -1 if there is no flag.
+	SpillBits int
+}
+
+// TallyAnswers counts the answers so far. Slow candidates keep their rank: only a failure lets a
+// farther node into the 20.
+func (s *Search) TallyAnswers() Tally {
+	tally, answerCount := Tally{SpillBits: -1}, 0
+	for c := range s.iterateWindow(time.Time{}, routing.NeighborhoodSize) {
+		if c.status != answered {
+			continue
+		}
+		answerCount++
+		tally.MemberCount = max(tally.MemberCount, answerCount, int(c.reply.MemberCount))
+		if c.reply.Owner {
+			tally.OwnerCount++
+		}
+		if bits := c.reply.SpillBits; bits != nil && (tally.SpillBits < 0 || int(*bits) < tally.SpillBits) {
+			tally.SpillBits = int(*bits)
+		}
+	}
+	return tally
+}
+
+// IsSpillCovered reports whether the window reaches past the nodes that share spillBits leading
+// bits with the target.
+func (s *Search) IsSpillCovered(now time.Time, spillBits int) bool {
+	window := s.ListWindow(now)
+	return len(window) < s.width || s.width >= MaxWidth ||
+		routing.CountCommonBits(s.target, window[len(window)-1].ID) < spillBits
+}
+
+// HasReadQuorum reports whether the replicas listed so far are all that a saved chunk can have:
+// a read quorum of owners has answered, and every spill flag has been followed.
+func (s *Search) HasReadQuorum(now time.Time) bool {
+	tally := s.TallyAnswers()
+	if tally.OwnerCount < routing.GetReadQuorum(tally.MemberCount) {
+		return false
+	}
+	if tally.SpillBits < 0 {
+		return true
+	}
+	if !s.IsSettled(now) || !s.IsSpillCovered(now, tally.SpillBits) {
+		return false
+	}
+	// Spilled records are on at least a write quorum of the nodes in the prefix, so they have
+	// been seen unless that many are silent.
+	silentCount := 0
+	for _, c := range s.candidates {
+		if c.status != answered && c.status != unasked && routing.CountCommonBits(s.target, c.contact.ID) >= tally.SpillBits {
+			silentCount++
+		}
+	}
+	return silentCount < routing.GetWriteQuorum(tally.MemberCount)
+}

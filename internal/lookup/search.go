@@ -1,0 +1,225 @@
+// Package lookup implements iterative Kademlia lookup. Search is the state machine, which does no
+// I/O; Finder runs it for FIND_NODE, and package download runs it for GET.
+package lookup
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// MaxWidth is how far outward a search extends, in nodes. It bounds spillover too.
+	MaxWidth = 8 * routing.NeighborhoodSize
+	// maxCandidates bounds what peers can add to a search.
+	maxCandidates = 2 * MaxWidth
+)
+
+type status uint8
+
+const (
+	unasked status = iota
+	pending
+	answered
+	failed
+)
+
+type candidate struct {
+	contact wire.Contact
+	status  status
+	// While pending, hedgeAt ends the request's claim on the parallelism, and slowAt the wait
+	// for it. The request stays valid after both.
+	hedgeAt, slowAt time.Time
+	retryAt         time.Time  // While unasked, after a busy rejection.
+	reply           wire.Peers // Without its Contacts.
+}
+
+// Search tracks the nodes closest to a target, and what each has answered.
+type Search struct {
+	target, self identity.NodeID
+	candidates   []*candidate // Closest first.
+	width        int
+	after        *identity.NodeID
+	// isExact is set once the closest candidates are believed to be the closest in the network.
+	isExact bool
+}
+
+// NewSearch returns a search with no candidates. It never returns self.
+func NewSearch(target, self identity.NodeID) *Search {
+	return &Search{target: target, self: self, width: routing.NeighborhoodSize}
+}
+
+func (s *Search) find(contact wire.Contact) *candidate {
+	index := s.findIndex(contact.ID)
+	for ; index < len(s.candidates) && s.candidates[index].contact.ID == contact.ID; index++ {
+		if s.candidates[index].contact.Address == contact.Address {
+			return s.candidates[index]
+		}
+	}
+	return nil
+}
+
+func (s *Search) findIndex(id identity.NodeID) int {
+	index, _ := slices.BinarySearchFunc(s.candidates, id, func(c *candidate, id identity.NodeID) int {
+		return routing.CompareDistance(s.target, c.contact.ID, id)
+	})
+	return index
+}
+
+// Add offers candidates. A node may be listed under two addresses, because either may be stale or
+// false; only one of them can count as answered.
+func (s *Search) Add(contacts []wire.Contact) {
+	for _, contact := range contacts {
+		// A client can be a cache provider, but it does not route.
+		if !contact.Address.IsValid() || contact.Weight == 0 || contact.ID == s.self || s.find(contact) != nil {
+			continue
+		}
+		index := s.findIndex(contact.ID)
+		if index+1 < len(s.candidates) && s.candidates[index+1].contact.ID == contact.ID {
+			continue
+		}
+		contact.Replica, contact.Cache = false, false
+		s.candidates = slices.Insert(s.candidates, index, &candidate{contact: contact})
+	}
+	s.candidates = s.candidates[:min(len(s.candidates), maxCandidates)]
+}
+
+// MarkExact records that the candidates came from a table that covers the target's neighborhood.
+func (s *Search) MarkExact() { s.isExact = true }
+
+// IsExact reports whether the closest candidates are believed to be the closest in the network.
+func (s *Search) IsExact() bool { return s.isExact }
+
+// GetAfter returns the After field for requests of this search.
+func (s *Search) GetAfter() *identity.NodeID { return s.after }
+
+// iterateWindow yields the closest candidates, width of them, that have neither failed nor been
+// slow to answer.
+func (s *Search) iterateWindow(now time.Time, width int) iter.Seq[*candidate] {
+	return func(yield func(*candidate) bool) {
+		count := 0
+		for _, c := range s.candidates {
+			if c.status == failed || c.status == pending && now.After(c.slowAt) {
+				continue
+			}
+			if count++; count > width || !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// ListWindow returns the closest usable candidates, whether asked or not.
+func (s *Search) ListWindow(now time.Time) []wire.Contact {
+	contacts := make([]wire.Contact, 0, s.width)
+	for c := range s.iterateWindow(now, s.width) {
+		contacts = append(contacts, c.contact)
+	}
+	return contacts
+}
+
+// IsReady reports whether contact may be asked now.
+func (s *Search) IsReady(contact wire.Contact, now time.Time) bool {
+	c := s.find(contact)
+	return c != nil && c.status == unasked && !now.Before(c.retryAt)
+}
+
+// CountActive returns the number of requests that are not yet due for a hedge.
+func (s *Search) CountActive(now time.Time) int {
+	count := 0
+	for _, c := range s.candidates {
+		if c.status == pending && now.Before(c.hedgeAt) {
+			count++
+		}
+	}
+	return count
+}
+
+// GetHedgeDelay returns how long to wait for a peer with the given RTT before asking another too.
+func GetHedgeDelay(roundTrip time.Duration) time.Duration {
+	return max(roundTrip*3/2, 20*time.Millisecond)
+}
+
+// MarkAsked records a request to contact.
+func (s *Search) MarkAsked(contact wire.Contact, now time.Time, hedgeDelay time.Duration) {
+	if c := s.find(contact); c != nil {
+		// The wait covers a peer with twice the expected RTT that loses a packet.
+		slowDelay := max(5*hedgeDelay, 300*time.Millisecond)
+		c.status, c.hedgeAt, c.slowAt = pending, now.Add(hedgeDelay), now.Add(min(slowDelay, hedgeDelay+time.Second))
+	}
+}
+
+// MarkAnswered records the reply of contact, and adds the nodes that it lists.
+func (s *Search) MarkAnswered(contact wire.Contact, reply wire.Peers) {
+	s.Add(reply.Contacts)
+	s.isExact = s.isExact || reply.Wide || reply.Owner
+	reply.Contacts = nil
+	for _, c := range s.candidates[s.findIndex(contact.ID):] {
+		if c.contact.ID != contact.ID {
+			break
+		}
+		c.status = failed
+		if c.contact.Address == contact.Address {
+			c.status, c.reply = answered, reply
+		}
+	}
+}
+
+// MarkBusy records that contact may be asked again at retryAt.
+func (s *Search) MarkBusy(contact wire.Contact, retryAt time.Time) {
+	if c := s.find(contact); c != nil && c.status == pending {
+		c.status, c.retryAt = unasked, retryAt
+	}
+}
+
+// MarkFailed records that contact gave no usable answer.
+func (s *Search) MarkFailed(contact wire.Contact) {
+	if c := s.find(contact); c != nil {
+		c.status = failed
+	}
+}
+
+// IsSettled reports whether every node in the window has answered.
+func (s *Search) IsSettled(now time.Time) bool {
+	for c := range s.iterateWindow(now, s.width) {
+		if c.status != answered {
+			return false
+		}
+	}
+	return true
+}
+
+// HasPending reports whether any request is unanswered.
+func (s *Search) HasPending() bool {
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.status == pending })
+}
+
+// Extend widens a settled search by one neighborhood. It returns false if the search is at
+// MaxWidth, or has run out of nodes.
+func (s *Search) Extend(now time.Time) bool {
+	window := slices.Collect(s.iterateWindow(now, s.width))
+	if s.width >= MaxWidth || len(window) < s.width {
+		return false
+	}
+	s.width += routing.NeighborhoodSize
+	s.after = &window[len(window)-1].contact.ID
+	// The nodes at the edge know best what lies beyond it.
+	for _, c := range window[len(window)-3:] {
+		c.status = unasked
+	}
+	return true
+}
+
+// Restart forgets every outcome, so that all candidates are asked again.
+func (s *Search) Restart() {
+	s.width, s.after = routing.NeighborhoodSize, nil
+	for _, c := range s.candidates {
+		if c.status != pending {
+			c.status, c.reply = unasked, wire.Peers{}
+		}
+	}
+}

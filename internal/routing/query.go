@@ -1,0 +1,138 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// Peer is a snapshot of a table entry.
+type Peer struct {
+	wire.Contact
+	Signed   identity.SignedRecord
+	Sequence uint64
+	// RoundTrip is 0, and HeardAt is the zero time, if the node has never been contacted.
+	RoundTrip time.Duration
+	HeardAt   time.Time
+	// SilentAt is when the node was first found silent, or the zero time if it is presumed alive.
+	SilentAt time.Time
+}
+
+// IsLive reports whether the node is presumed alive.
+func (p Peer) IsLive() bool { return p.SilentAt.IsZero() }
+
+func (e *entry) getSnapshot() Peer {
+	return Peer{
+		Contact: e.contact, Signed: e.signed, Sequence: e.sequence,
+		RoundTrip: e.roundTrip, HeardAt: e.heardAt, SilentAt: e.silentAt,
+	}
+}
+
+// Find returns the entry for id.
+func (t *Table) Find(id identity.NodeID) (Peer, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, e := t.findLocked(id); e != nil {
+		return e.getSnapshot(), true
+	}
+	return Peer{}, false
+}
+
+// Query selects nodes by their distance from Target.
+type Query struct {
+	Target identity.NodeID
+	// After, if set, skips nodes that are no farther from Target than this ID is.
+	After         *identity.NodeID
+	Count         int
+	IncludeSilent bool
+}
+
+// FindClosest returns the nodes that query selects, closest first.
+func (t *Table) FindClosest(query Query) []wire.Contact {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	contacts := make([]wire.Contact, 0, min(query.Count, len(t.entries)))
+	walkByDistance(t.entries, &query.Target, 0, func(e *entry) bool {
+		isSkipped := query.After != nil && CompareDistance(query.Target, e.contact.ID, *query.After) <= 0
+		if !isSkipped && (query.IncludeSilent || e.isLive()) {
+			contacts = append(contacts, e.contact)
+		}
+		return len(contacts) < query.Count
+	})
+	return contacts
+}
+
+// Sample returns up to count entries for which accept is true, chosen uniformly. accept runs
+// with the table locked.
+func (t *Table) Sample(count int, accept func(Peer) bool) []Peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.entries) == 0 {
+		return nil
+	}
+	// A stride that is a prime larger than the table visits every index once.
+	const stride = 2_147_483_647
+	size := uint64(len(t.entries))
+	var peers []Peer
+	for step, index := uint64(0), rand.Uint64N(size); step < size && len(peers) < count; step, index = step+1, (index+stride)%size {
+		if peer := t.entries[index].getSnapshot(); accept(peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// CountLive returns the number of nodes that are presumed alive.
+func (t *Table) CountLive() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	count := 0
+	for _, e := range t.entries {
+		if e.isLive() {
+			count++
+		}
+	}
+	return count
+}
+
+// EstimateRoundTrip returns the measured RTT to id, or else the typical RTT to other nodes.
+func (t *Table) EstimateRoundTrip(id identity.NodeID) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, e := t.findLocked(id); e != nil && e.roundTrip > 0 {
+		return e.roundTrip
+	}
+	return t.typicalRoundTrip
+}
+
+// GetHeardAt returns the time of the last direct contact with any node.
+func (t *Table) GetHeardAt() time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.heardAt
+}
+
+// RemoveSilent forgets nodes that have been silent since before cutoff, while more than
+// keptCount entries remain.
+func (t *Table) RemoveSilent(cutoff time.Time, keptCount int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for index := len(t.entries) - 1; index >= 0 && len(t.entries) > keptCount; index-- {
+		if e := t.entries[index]; !e.isLive() && e.silentAt.Before(cutoff) {
+			t.removeLocked(e.contact.ID)
+		}
+	}
+}
+
+// FindSuperseding returns the record of id that makes others disregard its record with the given
+// sequence number, or nil if there is none.
+func (t *Table) FindSuperseding(id identity.NodeID, sequence uint64) identity.SignedRecord {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, e := t.findLocked(id); e != nil && e.sequence > sequence {
+		return e.signed
+	}
+	return nil
+}

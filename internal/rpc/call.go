@@ -1,0 +1,133 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// FindSession returns the established session with the node that owns key.
+func (e *Endpoint) FindSession(key identity.PublicKey) (transport.Session, bool) {
+	exchangeKey, err := key.DeriveExchangeKey()
+	if err != nil {
+		return transport.Session{}, false
+	}
+	return e.Transport.GetSession(exchangeKey)
+}
+
+// Start begins a call, through target.Via if that is set. The rules of transport.Call apply to
+// its callbacks.
+func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Exchange {
+	nextHop := target
+	if target.Via != nil {
+		nextHop = *target.Via
+		relayed := wire.Encode(&wire.Relay{Target: target.Key, InnerType: call.Message.Type, Header: call.Message.Header})
+		call.Message.Type, call.Message.Header = relayed.Type, relayed.Header
+	}
+	var peer transport.Peer
+	// A key that is not a curve point leaves peer empty, which fails the call with ErrNoSession.
+	if exchangeKey, err := nextHop.Key.DeriveExchangeKey(); err == nil {
+		peer = transport.Peer{Key: exchangeKey, Address: nextHop.Address}
+	}
+	startTime, onDone := time.Now(), call.OnDone
+	call.OnDone = func(response transport.Response, err error) {
+		if err == nil {
+			e.reportAlive(response.Session)
+		} else if errors.Is(err, transport.ErrUnresponsive) {
+			// Silence at an address that somebody else supplied says nothing about the entry.
+			if known, _ := e.Table.Find(nextHop.ID); known.Address == nextHop.Address && known.HeardAt.Before(startTime.Add(time.Second)) {
+				e.Table.ReportSilent(nextHop.ID)
+			}
+		}
+		onDone(response, err)
+	}
+	return e.Transport.Start(peer, call)
+}
+
+// Exchange sends message and waits for the undecoded response.
+func (e *Endpoint) Exchange(ctx context.Context, target wire.Contact, message transport.Message, maxResponseBody int) (transport.Response, error) {
+	var response transport.Response
+	done := make(chan error, 1)
+	exchange := e.Start(target, transport.Call{
+		Message: message, MaxResponseBody: maxResponseBody,
+		OnDone: func(received transport.Response, err error) {
+			response = received
+			done <- err
+		},
+	})
+	defer context.AfterFunc(ctx, exchange.Cancel)()
+	err := <-done
+	if errors.Is(err, transport.ErrCanceled) && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return response, err
+}
+
+// CallWithBody sends message and decodes the response's header into reply. A rejection is
+// returned as a *wire.Reject.
+func (e *Endpoint) CallWithBody(ctx context.Context, target wire.Contact, message transport.Message, reply wire.Message, maxResponseBody int) (transport.Response, error) {
+	response, err := e.Exchange(ctx, target, message, maxResponseBody)
+	return response, Decode(response, err, reply)
+}
+
+// Call is CallWithBody for a request and a reply that have no body.
+func (e *Endpoint) Call(ctx context.Context, target wire.Contact, request, reply wire.Message) error {
+	_, err := e.CallWithBody(ctx, target, wire.Encode(request), reply, 0)
+	return err
+}
+
+// Decode turns the outcome of a call into reply or an error, and imports the contacts in either.
+// The transport's own busy signal becomes a *wire.Reject like any other.
+func Decode(response transport.Response, err error, reply wire.Message) error {
+	if busy, isBusy := errors.AsType[*transport.BusyError](err); isBusy {
+		return wire.NewBusy(busy.RetryAfter)
+	}
+	if err != nil {
+		return err
+	}
+	err = wire.Decode(response.Type, response.Header, reply)
+	if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected {
+		reply = rejection
+	}
+	switch reply := reply.(type) {
+	case *wire.Reject:
+		ImportContacts(reply.Alternatives, response.Session)
+	case *wire.Peers:
+		ImportContacts(reply.Contacts, response.Session)
+	case *wire.Data:
+		ImportContacts(reply.Providers, response.Session)
+	case *wire.Accept:
+		ImportContacts(reply.Contacts, response.Session)
+	}
+	return err
+}
+
+// GetRetryAfter reports whether err is a busy rejection, and how long to wait before a retry.
+func GetRetryAfter(err error) (delay time.Duration, isBusy bool) {
+	if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected && rejection.IsBusy() {
+		return rejection.GetRetryAfter(), true
+	}
+	return 0, false
+}
+
+// IsRejected reports whether err is a rejection for the given reason.
+func IsRejected(err error, reason wire.Reason) bool {
+	rejection, isRejected := errors.AsType[*wire.Reject](err)
+	return isRejected && rejection.Reason == reason
+}
+
+// Sleep waits for duration, and returns false if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

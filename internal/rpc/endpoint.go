@@ -1,0 +1,157 @@
+// Package rpc connects the wire messages to the transport: it authenticates peers, dispatches
+// requests, routes calls through relays, and feeds liveness into the routing table.
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// maxAdmissionPings bounds the concurrent pings that check callers for the routing table.
+const maxAdmissionPings = 32
+
+// Endpoint is one node's interface to the network.
+type Endpoint struct {
+	Self      *Self
+	Table     *routing.Table
+	Transport *transport.Endpoint
+	// Version is the protocol version that this node runs.
+	Version int
+
+	handlers  [64]func(*Request) // Read-only once isServing is closed.
+	isServing chan struct{}
+	handling  sync.WaitGroup
+
+	requestCount, rejectionCount atomic.Int64
+
+	mu        sync.Mutex
+	admitting map[identity.NodeID]struct{}
+}
+
+// NewEndpoint fills in the identity and protocol fields of config and starts the transport.
+// Requests wait until Serve is called, which has to follow at once.
+func NewEndpoint(self *Self, table *routing.Table, version int, config transport.Config) (*Endpoint, error) {
+	e := &Endpoint{
+		Self: self, Table: table, Version: version,
+		isServing: make(chan struct{}), admitting: make(map[identity.NodeID]struct{}),
+	}
+	config.Prologue = self.Network[:]
+	config.PrivateKey = self.KeyPair.DeriveExchangeSecret()
+	config.Types, config.BaseTypes, config.EarlyTypes = wire.GetTypes(version), wire.GetTypes(1), wire.EarlyTypes
+	config.Hello = func() []byte {
+		_, signed := self.GetRecord()
+		return signed
+	}
+	config.Authenticate = authenticate
+	config.Handler = e.dispatch
+	var err error
+	e.Transport, err = transport.NewEndpoint(config)
+	return e, err
+}
+
+// Serve starts dispatching to the registered handlers.
+func (e *Endpoint) Serve() { close(e.isServing) }
+
+// Close stops the transport and waits for the goroutines of Request.Go.
+func (e *Endpoint) Close() error {
+	err := e.Transport.Close()
+	e.handling.Wait()
+	return err
+}
+
+// GetCounts returns how many requests have been received, and how many of them rejected.
+func (e *Endpoint) GetCounts() (requestCount, rejectionCount int64) {
+	return e.requestCount.Load(), e.rejectionCount.Load()
+}
+
+// peerIdentity is what the peer of a session has said about itself.
+type peerIdentity struct {
+	record  identity.Record
+	signed  identity.SignedRecord
+	contact wire.Contact
+}
+
+// sessionValue is transport.Session.Value. PING and PONG replace the identity.
+type sessionValue = atomic.Pointer[peerIdentity]
+
+func getIdentity(session transport.Session) *peerIdentity {
+	return session.Value.(*sessionValue).Load()
+}
+
+func decodeIdentity(signed identity.SignedRecord) (*peerIdentity, error) {
+	record, err := signed.Decode()
+	if err != nil {
+		return nil, err
+	}
+	return &peerIdentity{record: record, signed: append(identity.SignedRecord(nil), signed...), contact: wire.NewContact(record)}, nil
+}
+
+// authenticate binds a handshake's static key to the record in its hello. The handshake proves
+// who sent the record, so its signature is checked only by those who get it second hand.
+func authenticate(exchangeKey [32]byte, hello []byte) (any, error) {
+	peer, err := decodeIdentity(hello)
+	if err != nil {
+		return nil, err
+	}
+	derivedKey, err := peer.record.Key.DeriveExchangeKey()
+	if err != nil {
+		return nil, err
+	}
+	if derivedKey != exchangeKey {
+		return nil, fmt.Errorf("record of %s does not match the handshake's key", peer.record.Key)
+	}
+	value := new(sessionValue)
+	value.Store(peer)
+	return value, nil
+}
+
+var errForeignRecord = errors.New("the record is not the sender's")
+
+// updateIdentity replaces the record of a session's peer with a later one.
+func updateIdentity(session transport.Session, signed identity.SignedRecord) error {
+	peer, err := decodeIdentity(signed)
+	if err != nil {
+		return err
+	}
+	current := getIdentity(session)
+	if peer.record.Key != current.record.Key {
+		return errForeignRecord
+	}
+	if peer.record.Sequence > current.record.Sequence {
+		session.Value.(*sessionValue).Store(peer)
+	}
+	return nil
+}
+
+// GetContact returns the peer of session, with the address that its packets come from.
+func GetContact(session transport.Session) wire.Contact {
+	contact := getIdentity(session).contact
+	contact.Address = session.Address
+	return contact
+}
+
+// IsReachable reports whether the peer of session says that anyone can dial its present address.
+func IsReachable(session transport.Session) bool {
+	return getIdentity(session).record.Address == session.Address
+}
+
+// GetRecord returns the record of the peer of session.
+func GetRecord(session transport.Session) identity.Record { return getIdentity(session).record }
+
+// reportAlive enters the peer of a validated session into the table, if it is a directly
+// reachable storage node.
+func (e *Endpoint) reportAlive(session transport.Session) {
+	peer := getIdentity(session)
+	if peer.record.Weight > 0 && peer.record.Address == session.Address {
+		e.Table.ReportAlive(peer.record, peer.signed, session.SmoothedRTT)
+	} else if known, isKnown := e.Table.Find(peer.contact.ID); isKnown && peer.record.Sequence > known.Sequence {
+		e.Table.ReportSilent(peer.contact.ID)
+	}
+}

@@ -1,0 +1,85 @@
+package rpc
+
+import (
+	"errors"
+
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// Request is a received request. Its handler must see to it that Reply or Send is called.
+type Request struct {
+	*transport.Request
+	// Caller has the address that the request came from.
+	Caller   wire.Contact
+	endpoint *Endpoint
+}
+
+// Handle registers the handler of the message type M. It runs on the packet path and must not
+// block: slow work goes in Request.Go.
+func Handle[M any, P interface {
+	*M
+	wire.Message
+}](e *Endpoint, handler func(*Request, P)) {
+	e.handlers[P(new(M)).Type()] = func(request *Request) {
+		message := P(new(M))
+		if err := wire.Decode(request.Type, request.Header, message); err != nil {
+			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
+			return
+		}
+		handler(request, message)
+	}
+}
+
+// Reply answers with a message that has no body.
+func (r *Request) Reply(message wire.Message) { r.Send(wire.Encode(message)) }
+
+// Send answers with an encoded message.
+func (r *Request) Send(message transport.Message) {
+	if message.Type == wire.TypeReject {
+		r.endpoint.rejectionCount.Add(1)
+	}
+	// Any other error means that the caller is gone.
+	if err := r.Respond(message); errors.Is(err, transport.ErrUnadvertised) || errors.Is(err, transport.ErrTooLarge) {
+		_ = r.Respond(wire.Encode(wire.NewReject(wire.ReasonUnsupported, err)))
+	}
+}
+
+// Go runs work in a goroutine that Endpoint.Close waits for. The request's context ends first.
+func (r *Request) Go(work func()) { r.endpoint.handling.Go(work) }
+
+func (e *Endpoint) dispatch(received *transport.Request) {
+	<-e.isServing
+	e.requestCount.Add(1)
+	request := &Request{Request: received, Caller: GetContact(received.Session), endpoint: e}
+	if handler := e.handlers[received.Type]; handler != nil {
+		handler(request)
+	} else {
+		request.Reply(&wire.Reject{Reason: wire.ReasonUnsupported})
+	}
+	e.considerCaller(request)
+}
+
+// considerCaller offers the caller to the routing table. A first packet may be a replay or have a
+// forged source, so its sender has to answer a ping first.
+func (e *Endpoint) considerCaller(request *Request) {
+	if request.Session.Validated {
+		e.reportAlive(request.Session)
+		return
+	}
+	caller := request.Caller
+	if caller.Weight == 0 || !IsReachable(request.Session) || !e.Table.IsUseful(caller) {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if _, isAdmitting := e.admitting[caller.ID]; isAdmitting || len(e.admitting) >= maxAdmissionPings {
+		return
+	}
+	e.admitting[caller.ID] = struct{}{}
+	e.Start(caller, transport.Call{Message: wire.Encode(&wire.Ping{}), OnDone: func(transport.Response, error) {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.admitting, caller.ID)
+	}})
+}

@@ -1,0 +1,60 @@
+package rpc
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+// Self is this node's identity and current peer record. It is safe for concurrent use.
+type Self struct {
+	Network identity.NetworkID
+	KeyPair identity.KeyPair
+	ID      identity.NodeID
+
+	mu     sync.Mutex
+	record identity.Record
+	signed identity.SignedRecord
+}
+
+// NewSelf signs the first record. Its sequence number starts at the local time in seconds, which
+// usually exceeds that of the last run without a disk write; Supersede covers the other cases.
+func NewSelf(network identity.NetworkID, keyPair identity.KeyPair, record identity.Record) *Self {
+	record.Key, record.Sequence = keyPair.Public(), uint64(max(time.Now().Unix(), 1))
+	return &Self{
+		Network: network, KeyPair: keyPair, ID: record.Key.ID(),
+		record: record, signed: keyPair.SignRecord(network, record),
+	}
+}
+
+// GetRecord returns the current record and its signed form.
+func (s *Self) GetRecord() (identity.Record, identity.SignedRecord) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.record, s.signed
+}
+
+// UpdateRecord applies update and, if that changed anything, signs the next record.
+func (s *Self) UpdateRecord(update func(*identity.Record)) (isChanged bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	record := s.record
+	if update(&record); record == s.record {
+		return false
+	}
+	record.Sequence = max(record.Sequence, s.record.Sequence+1)
+	s.record, s.signed = record, s.KeyPair.SignRecord(s.Network, record)
+	return true
+}
+
+// Supersede moves the sequence number past that of old, if old is a record of this node.
+func (s *Self) Supersede(old identity.SignedRecord) (isChanged bool) {
+	record, err := old.Decode()
+	if err != nil || record.Key != s.KeyPair.Public() || !old.IsAuthentic(s.Network) {
+		return false
+	}
+	return s.UpdateRecord(func(current *identity.Record) {
+		current.Sequence = max(current.Sequence, record.Sequence+1)
+	})
+}

@@ -1,0 +1,104 @@
+// Package wire defines the protocol's messages and the version that introduced each type.
+// docs/protocol.md is its specification.
+package wire
+
+import (
+	"fmt"
+
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+// LatestVersion is the newest protocol version.
+const LatestVersion = 3
+
+// Message types. 1 to 31 belong to version 1, 32 to 39 to version 2, and 40 to 47 to version 3.
+// 16 to 31 are the maintenance messages.
+const (
+	TypePing        transport.MessageType = 1
+	TypePong        transport.MessageType = 2
+	TypeFindNode    transport.MessageType = 3
+	TypeGet         transport.MessageType = 4
+	TypePeers       transport.MessageType = 5
+	TypeData        transport.MessageType = 6
+	TypeStore       transport.MessageType = 7
+	TypeReceipt     transport.MessageType = 8
+	TypeAddProvider transport.MessageType = 9
+	TypeAccept      transport.MessageType = 10
+	TypeReject      transport.MessageType = 11
+	TypeRelay       transport.MessageType = 12
+	TypeAttach      transport.MessageType = 13
+	TypeDialBack    transport.MessageType = 14
+	TypeRevocations transport.MessageType = 15
+
+	TypeConnect transport.MessageType = 32
+	TypeDial    transport.MessageType = 33
+	TypeForward transport.MessageType = 34
+
+	TypeSyncTable transport.MessageType = 40
+	TypeTable     transport.MessageType = 41
+	TypePushCopy  transport.MessageType = 42
+)
+
+// EarlyTypes are the requests that may travel in a handshake's first packet, which can be replayed.
+const EarlyTypes transport.TypeSet = 1<<TypePing | 1<<TypeFindNode | 1<<TypeGet
+
+type typeInfo struct {
+	name    string
+	version int
+}
+
+var typeInfos = [64]typeInfo{
+	TypePing:        {"PING", 1},
+	TypePong:        {"PONG", 1},
+	TypeFindNode:    {"FIND_NODE", 1},
+	TypeGet:         {"GET", 1},
+	TypePeers:       {"PEERS", 1},
+	TypeData:        {"DATA", 1},
+	TypeStore:       {"STORE", 1},
+	TypeReceipt:     {"RECEIPT", 1},
+	TypeAddProvider: {"ADD_PROVIDER", 1},
+	TypeAccept:      {"ACCEPT", 1},
+	TypeReject:      {"REJECT", 1},
+	TypeRelay:       {"RELAY", 1},
+	TypeAttach:      {"ATTACH", 1},
+	TypeDialBack:    {"DIAL_BACK", 1},
+	TypeRevocations: {"REVOCATIONS", 1},
+
+	TypeConnect: {"CONNECT", 2},
+	TypeDial:    {"DIAL", 2},
+	TypeForward: {"FORWARD", 2},
+
+	TypeSyncTable: {"SYNC_TABLE", 3},
+	TypeTable:     {"TABLE", 3},
+	TypePushCopy:  {"PUSH_COPY", 3},
+}
+
+// GetTypes returns the message types that a node of the given version decodes.
+func GetTypes(version int) transport.TypeSet {
+	var types transport.TypeSet
+	for messageType, info := range typeInfos {
+		if info.version != 0 && info.version <= version {
+			types |= 1 << messageType
+		}
+	}
+	return types
+}
+
+var typesByVersion = [...]transport.TypeSet{GetTypes(1), GetTypes(2), GetTypes(3)}
+
+// GetVersion returns the highest version whose types are all in capabilities, and at least 1.
+func GetVersion(capabilities uint64) uint8 {
+	version := uint8(LatestVersion)
+	for version > 1 && typesByVersion[version-1]&^transport.TypeSet(capabilities) != 0 {
+		version--
+	}
+	return version
+}
+
+// GetTypeName returns the name that docs/protocol.md gives to messageType.
+func GetTypeName(messageType transport.MessageType) string {
+	if int(messageType) < len(typeInfos) && typeInfos[messageType].name != "" {
+		return typeInfos[messageType].name
+	}
+	return fmt.Sprintf("TYPE_%d", messageType)
+}
