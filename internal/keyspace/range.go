@@ -1,0 +1,51 @@
+// Package keyspace describes regions of the key space. A key's position is its first 64 bits.
+package keyspace
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
+
+// GetPosition returns the position of a chunk key or node ID.
+func GetPosition[Key ~[32]byte](key Key) uint64 { return binary.BigEndian.Uint64(key[:8]) }
+
+// Range is the positions from First to Last. It is closed, because a half-open range of 64-bit
+// integers cannot express the whole space.
+type Range struct{ First, Last uint64 }
+
+// All is the whole key space.
+var All = Range{Last: math.MaxUint64}
+
+// NewPrefix returns the positions that share their first bitCount bits with position.
+func NewPrefix(position uint64, bitCount int) Range {
+	mask := uint64(math.MaxUint64) >> bitCount
+	return Range{First: position &^ mask, Last: position | mask}
+}
+
+// Contains reports whether position is in r.
+func (r Range) Contains(position uint64) bool { return r.First <= position && position <= r.Last }
+
+// GetFirstKey returns the smallest key in r.
+func (r Range) GetFirstKey() (key [32]byte) {
+	binary.BigEndian.PutUint64(key[:], r.First)
+	return key
+}
+
+// CountCommonBits returns the number of leading bits that position shares with all of r.
+func (r Range) CountCommonBits(position uint64) int {
+	return bits.LeadingZeros64((r.First ^ position) | (r.Last ^ position))
+}
+
+// Split divides r into at most partCount parts of width (Last-First)/partCount + 1, of which the
+// last may be narrower. partCount must be at least 2.
+func (r Range) Split(partCount int) []Range {
+	span := (r.Last - r.First) / uint64(partCount)
+	parts := make([]Range, 0, partCount)
+	for first := r.First; ; first += span + 1 {
+		if r.Last-first <= span {
+			return append(parts, Range{first, r.Last})
+		}
+		parts = append(parts, Range{first, first + span})
+	}
+}

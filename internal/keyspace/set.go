@@ -1,0 +1,130 @@
+package keyspace
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+)
+
+// RangeSize is the size of an encoded Range: First, then Last, in big-endian order.
+const RangeSize = 16
+
+// Set is a list of disjoint ranges in ascending order. Sets are immutable. The operations return
+// sets in which no two ranges are adjacent, so that equal results are equal slices.
+type Set []Range
+
+// Contains reports whether position is in s.
+func (s Set) Contains(position uint64) bool {
+	index := sort.Search(len(s), func(index int) bool { return s[index].Last >= position })
+	return index < len(s) && s[index].First <= position
+}
+
+// Covers reports whether other is a subset of s.
+func (s Set) Covers(other Set) bool { return len(other.Subtract(s)) == 0 }
+
+// Union returns the positions that are in s or in other.
+func (s Set) Union(other Set) Set { return FindCovered([]Set{s, other}, 1) }
+
+// Intersect returns the positions that are in both s and other.
+func (s Set) Intersect(other Set) Set {
+	var result Set
+	for len(s) > 0 && len(other) > 0 {
+		if overlap := (Range{max(s[0].First, other[0].First), min(s[0].Last, other[0].Last)}); overlap.First <= overlap.Last {
+			result = result.Append(overlap)
+		}
+		if s[0].Last < other[0].Last {
+			s = s[1:]
+		} else {
+			other = other[1:]
+		}
+	}
+	return result
+}
+
+// Subtract returns the positions of s that are not in other.
+func (s Set) Subtract(other Set) Set {
+	complement := make(Set, 0, len(other)+1)
+	var first uint64
+	for _, excluded := range other {
+		if excluded.First > first {
+			complement = append(complement, Range{first, excluded.First - 1})
+		}
+		if excluded.Last == math.MaxUint64 {
+			return s.Intersect(complement)
+		}
+		first = excluded.Last + 1
+	}
+	return s.Intersect(append(complement, Range{first, math.MaxUint64}))
+}
+
+// Append extends a set under construction with a range that lies after all of it.
+func (s Set) Append(next Range) Set {
+	if len(s) > 0 && s[len(s)-1].Last+1 == next.First {
+		s[len(s)-1].Last = next.Last
+		return s
+	}
+	return append(s, next)
+}
+
+// FindCovered returns the positions that are in at least minCount of sets. minCount must be positive.
+func FindCovered(sets []Set, minCount int) Set {
+	type boundary struct {
+		position uint64
+		change   int
+	}
+	var boundaries []boundary
+	for _, set := range sets {
+		for _, r := range set {
+			boundaries = append(boundaries, boundary{r.First, 1})
+			if r.Last != math.MaxUint64 {
+				boundaries = append(boundaries, boundary{r.Last + 1, -1})
+			}
+		}
+	}
+	slices.SortFunc(boundaries, func(a, b boundary) int { return cmp.Compare(a.position, b.position) })
+	var result Set
+	count := 0
+	for index, current := range boundaries {
+		count += current.change
+		segment := Range{current.position, math.MaxUint64}
+		if index+1 < len(boundaries) {
+			if boundaries[index+1].position == current.position {
+				continue
+			}
+			segment.Last = boundaries[index+1].position - 1
+		}
+		if count >= minCount {
+			result = result.Append(segment)
+		}
+	}
+	return result
+}
+
+// MarshalBinary returns RangeSize bytes for each range. It never fails.
+func (s Set) MarshalBinary() ([]byte, error) {
+	data := make([]byte, 0, len(s)*RangeSize)
+	for _, r := range s {
+		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, r.First), r.Last)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary decodes a set, and refuses ranges that are reversed, overlap or are out of order.
+func (s *Set) UnmarshalBinary(data []byte) error {
+	if len(data)%RangeSize != 0 {
+		return fmt.Errorf("range set of %d bytes, expected a multiple of %d", len(data), RangeSize)
+	}
+	var set Set
+	for encoded := range slices.Chunk(data, RangeSize) {
+		r := Range{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])}
+		if r.First > r.Last || (len(set) > 0 && set[len(set)-1].Last >= r.First) {
+			return fmt.Errorf("range %d of the set, %016x to %016x, is out of order", len(set), r.First, r.Last)
+		}
+		set = append(set, r)
+	}
+	*s = set
+	return nil
+}
