@@ -1,0 +1,264 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/upload"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func makeData(size int, seed byte) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
+
+type memoryFile []byte
+
+func (f memoryFile) WriteAt(data []byte, offset int64) (int, error) {
+	return copy(f[offset:], data), nil
+}
+
+func putBytes(t *testing.T, store *filestest.Store, data []byte) PutResult {
+	return must(PutReader(t.Context(), store, bytes.NewReader(data), PutOptions{}))
+}
+
+func openReader(t *testing.T, store *filestest.Store, cid manifest.CID) *Reader {
+	resolver := NewResolver(store, 0)
+	reader := must(resolver.Open(t.Context(), must(resolver.Stat(t.Context(), cid, ""))))
+	t.Cleanup(func() { _ = reader.Close() })
+	return reader
+}
+
+func TestFileRoundTrip(t *testing.T) {
+	for size, chunkCount := range map[int]int{0: 1, 1: 1, chunk.MaxSize: 1, chunk.MaxSize + 1: 3, 2 * chunk.MaxSize: 3} {
+		store, data := new(filestest.Store), makeData(size, 1)
+		result := putBytes(t, store, data)
+		if result.Size != int64(size) || len(result.Chunks) != chunkCount || result.Chunks[chunkCount-1].Key != result.CID.Key {
+			t.Fatalf("size %d: result %+v", size, result)
+		}
+		if chunkCount == 1 && result.CID != (manifest.CID{Key: chunk.Sum(data)}) {
+			t.Fatalf("size %d: CID %s is not the hash of the file", size, result.CID)
+		}
+		output := make(memoryFile, size)
+		if must(GetTo(t.Context(), store, result.CID, output, GetOptions{})) != int64(size) || !bytes.Equal(output, data) {
+			t.Fatalf("size %d: GetTo wrote other bytes", size)
+		}
+		if count := len(store.TakeRequests()); count != chunkCount {
+			t.Fatalf("size %d: %d fetches, expected %d", size, count, chunkCount)
+		}
+		if !bytes.Equal(must(io.ReadAll(openReader(t, store, result.CID))), data) {
+			t.Fatalf("size %d: Reader returned other bytes", size)
+		}
+	}
+}
+
+func TestTruncatedInputIsNotPublished(t *testing.T) {
+	input := io.MultiReader(bytes.NewReader([]byte("half")), iotest.ErrReader(io.ErrUnexpectedEOF))
+	if _, err := PutReader(t.Context(), new(filestest.Store), input, PutOptions{}); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Fatalf("got %v, expected the reader's error", err)
+	}
+}
+
+func TestManifestWaitsForItsChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data := makeData(2*chunk.MaxSize+1, 2)
+		root := putBytes(t, new(filestest.Store), data).CID
+		store := &filestest.Store{BeforeSave: func(_ context.Context, key chunk.Key) error {
+			if key == chunk.Sum(data[:chunk.MaxSize]) {
+				time.Sleep(time.Minute)
+				return upload.ErrRefused
+			}
+			return nil
+		}}
+		_, err := PutReader(t.Context(), store, bytes.NewReader(data), PutOptions{})
+		if _, isSaved := store.Get(root.Key); !errors.Is(err, upload.ErrRefused) || isSaved {
+			t.Fatalf("error %v, manifest saved %t", err, isSaved)
+		}
+	})
+}
+
+// addRepeatedFile stores a file that repeats one full chunk.
+func addRepeatedFile(store *filestest.Store, chunkCount int) manifest.CID {
+	link := manifest.Link{CID: manifest.CID{Key: store.Add(make([]byte, chunk.MaxSize))}, Size: chunk.MaxSize}
+	m := &manifest.Manifest{Type: manifest.TypeFile}
+	for range chunkCount {
+		m.Parts = append(m.Parts, manifest.Content{Link: link, Size: chunk.MaxSize})
+	}
+	return addManifest(store, m).CID
+}
+
+func addManifest(store *filestest.Store, m *manifest.Manifest) manifest.Link {
+	data := must(manifest.Encode(m))
+	return manifest.Link{CID: manifest.CID{Key: store.Add(data), IsManifest: true}, Size: len(data)}
+}
+
+type discardFile struct{}
+
+func (discardFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
+
+func TestSlowChunkDoesNotBlockTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		var inFlight, maxInFlight, startedCount int
+		store := &filestest.Store{BeforeFetch: func(context.Context, download.Request) error {
+			mutex.Lock()
+			inFlight, startedCount = inFlight+1, startedCount+1
+			maxInFlight = max(maxInFlight, inFlight)
+			delay := time.Second
+			if startedCount == 2 {
+				delay = time.Minute
+			}
+			mutex.Unlock()
+			time.Sleep(delay)
+			mutex.Lock()
+			defer mutex.Unlock()
+			inFlight--
+			return nil
+		}}
+		start := time.Now()
+		must(GetTo(t.Context(), store, addRepeatedFile(store, 40), discardFile{}, GetOptions{}))
+		if elapsed := time.Since(start); elapsed != time.Minute+time.Second || maxInFlight != 16 {
+			t.Fatalf("took %v with %d chunks in flight", elapsed, maxInFlight)
+		}
+		requests := store.TakeRequests()
+		for index, request := range requests {
+			if (request.Batch != 0) != (index >= len(requests)-finalBatchSize) {
+				t.Fatalf("request %d of %d has batch %d", index, len(requests), request.Batch)
+			}
+		}
+	})
+}
+
+func TestFetchErrorsKeepTheirType(t *testing.T) {
+	for _, expected := range []error{download.ErrNotFound, download.ErrTimeout} {
+		store := &filestest.Store{BeforeFetch: func(_ context.Context, request download.Request) error {
+			if request.Size == chunk.MaxSize {
+				return expected
+			}
+			return nil
+		}}
+		cid := addRepeatedFile(store, 30)
+		_, getErr := GetTo(t.Context(), store, cid, discardFile{}, GetOptions{})
+		_, readErr := io.Copy(io.Discard, openReader(t, store, cid))
+		if !errors.Is(getErr, expected) || !errors.Is(readErr, expected) {
+			t.Fatalf("got %v and %v, expected %v", getErr, readErr, expected)
+		}
+		if _, err := GetTo(t.Context(), store, cid, discardFile{}, GetOptions{MaxSize: 1 << 20}); !errors.Is(err, ErrTooLarge) {
+			t.Fatalf("got %v, expected ErrTooLarge", err)
+		}
+	}
+}
+
+func TestReaderMatchesBytesReader(t *testing.T) {
+	store, data := new(filestest.Store), makeData(2*chunk.MaxSize+12345, 3)
+	reader, model := openReader(t, store, putBytes(t, store, data).CID), bytes.NewReader(data)
+	random := rand.New(rand.NewPCG(1, 2))
+	for step := range 150 {
+		offset, length := random.Int64N(int64(len(data))+100), 1+random.IntN(1<<random.IntN(23))
+		actual, expected := make([]byte, length), make([]byte, length)
+		var count, expectedCount int
+		var err, expectedErr error
+		switch random.IntN(5) {
+		case 0:
+			must(reader.Seek(offset, io.SeekStart))
+			must(model.Seek(offset, io.SeekStart))
+		case 1:
+			count, expectedCount = int(must(reader.Seek(int64(length%999), io.SeekCurrent))), int(must(model.Seek(int64(length%999), io.SeekCurrent)))
+		case 2:
+			reader.SetReadAheadLimit(offset)
+		case 3:
+			count, err = reader.ReadAt(actual, offset)
+			expectedCount, expectedErr = model.ReadAt(expected, offset)
+		default:
+			count, err = io.ReadFull(reader, actual)
+			expectedCount, expectedErr = io.ReadFull(model, expected)
+		}
+		if count != expectedCount || !errors.Is(err, expectedErr) || !bytes.Equal(actual, expected) {
+			t.Fatalf("step %d: got %d, %v, expected %d, %v", step, count, err, expectedCount, expectedErr)
+		}
+	}
+}
+
+func TestRangeFetchesOnlyItsBytes(t *testing.T) {
+	store := new(filestest.Store)
+	reader := openReader(t, store, addRepeatedFile(store, 100))
+	store.TakeRequests()
+	must(reader.Seek(50*chunk.MaxSize-10, io.SeekStart))
+	reader.SetReadAheadLimit(50*chunk.MaxSize + 20)
+	must(io.CopyN(io.Discard, reader, 30))
+	if requests := store.TakeRequests(); len(requests) != 2 || requests[0].Length != 10 || requests[1].Length != 20 {
+		t.Fatalf("requests %+v", requests)
+	}
+}
+
+func TestCanceledCallerDoesNotFailAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &filestest.Store{BeforeFetch: func(context.Context, download.Request) error {
+			time.Sleep(time.Minute)
+			return nil
+		}}
+		resolver, cid := NewResolver(store, 0), addRepeatedFile(store, 2)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		go func() { _, _ = resolver.Stat(ctx, cid, "") }()
+		synctest.Wait()
+		if _, err := resolver.Stat(t.Context(), cid, ""); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+type memoryJournal map[chunk.Key]upload.Result
+
+func (j memoryJournal) Find(key chunk.Key) (upload.Result, bool) {
+	result, ok := j[key]
+	return result, ok
+}
+
+func (j memoryJournal) Add(result upload.Result, _ []byte) error {
+	j[result.Key] = result
+	return nil
+}
+
+func TestPutResumesFromJournal(t *testing.T) {
+	var saveCount atomic.Int32
+	store := &filestest.Store{BeforeSave: func(context.Context, chunk.Key) error {
+		saveCount.Add(1)
+		return nil
+	}}
+	data, path := makeData(2*chunk.MaxSize+1, 4), filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	first := chunk.Sum(data[:chunk.MaxSize])
+	var savedBytes int64
+	result := must(PutPath(t.Context(), store, path, PutOptions{
+		Journal: memoryJournal{first: {Key: first}}, OnProgress: func(size int64) { savedBytes = size },
+	}))
+	if saveCount.Load() != 3 || len(result.Chunks) != 4 || savedBytes != int64(len(data)) {
+		t.Fatalf("%d saves, %d chunks, progress %d", saveCount.Load(), len(result.Chunks), savedBytes)
+	}
+}

@@ -1,0 +1,102 @@
+// Package filestest provides an in-memory files.Fetcher and files.Saver for tests.
+package filestest
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/upload"
+)
+
+// Store holds chunks in memory. The zero value is ready to use.
+type Store struct {
+	// BeforeFetch and BeforeSave, if set, run concurrently before each operation, and can delay
+	// or fail it.
+	BeforeFetch func(context.Context, download.Request) error
+	BeforeSave  func(context.Context, chunk.Key) error
+
+	mutex    sync.Mutex
+	chunks   map[chunk.Key][]byte
+	requests []download.Request
+}
+
+// Add stores data without calling BeforeSave.
+func (s *Store) Add(data []byte) chunk.Key {
+	key := chunk.Sum(data)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.chunks == nil {
+		s.chunks = make(map[chunk.Key][]byte)
+	}
+	s.chunks[key] = bytes.Clone(data)
+	return key
+}
+
+// Get returns a stored chunk, which must not be modified.
+func (s *Store) Get(key chunk.Key) ([]byte, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	data, ok := s.chunks[key]
+	return data, ok
+}
+
+// TakeRequests returns the fetches that have started since the last call.
+func (s *Store) TakeRequests() []download.Request {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	requests := slices.Clone(s.requests)
+	s.requests = nil
+	return requests
+}
+
+// SaveChunk implements files.Saver. Its results have no receipts.
+func (s *Store) SaveChunk(ctx context.Context, data []byte, _ *identity.Publisher) (upload.Result, error) {
+	if s.BeforeSave != nil {
+		if err := s.BeforeSave(ctx, chunk.Sum(data)); err != nil {
+			return upload.Result{}, err
+		}
+	}
+	return upload.Result{Key: s.Add(data), Size: len(data)}, nil
+}
+
+// StartFetch implements files.Fetcher.
+func (s *Store) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
+	recorded := request
+	recorded.Buffer = nil
+	s.mutex.Lock()
+	s.requests = append(s.requests, recorded)
+	s.mutex.Unlock()
+	results := make(chan download.Result, 1)
+	go func() {
+		data, err := s.fetch(ctx, request)
+		results <- download.Result{Data: data, Err: err}
+	}()
+	return results
+}
+
+func (s *Store) fetch(ctx context.Context, request download.Request) ([]byte, error) {
+	if s.BeforeFetch != nil {
+		if err := s.BeforeFetch(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	data, ok := s.Get(request.Key)
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case !ok:
+		return nil, download.ErrNotFound
+	case request.Size != download.UnknownSize && request.Size != len(data):
+		return nil, download.ErrWrongSize
+	}
+	data = data[request.Offset:]
+	if request.Length > 0 {
+		data = data[:request.Length]
+	}
+	return append(request.Buffer[:0], data...), nil
+}

@@ -1,0 +1,116 @@
+package files
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"iter"
+	"path"
+	"strings"
+
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+// FS returns a read-only view of the tree at root. It also implements fs.StatFS and fs.ReadLinkFS,
+// and its files implement io.Seeker and io.ReaderAt. Unlike most file systems, it accepts names
+// that are not UTF-8. Every operation fails once ctx ends.
+func (r *Resolver) FS(ctx context.Context, root manifest.CID) fs.FS {
+	return &treeFS{resolver: r, ctx: ctx, root: root}
+}
+
+type treeFS struct {
+	resolver *Resolver
+	ctx      context.Context
+	root     manifest.CID
+}
+
+func (t *treeFS) resolve(operation, name string, followsLastLink bool) (Item, error) {
+	if !fs.ValidPath(strings.ToValidUTF8(name, "?")) {
+		return Item{}, &fs.PathError{Op: operation, Path: name, Err: fs.ErrInvalid}
+	}
+	item, err := t.resolver.resolve(t.ctx, t.root, name, followsLastLink)
+	if err != nil {
+		return Item{}, &fs.PathError{Op: operation, Path: name, Err: err}
+	}
+	return item, nil
+}
+
+func (t *treeFS) Open(name string) (fs.File, error) {
+	item, err := t.resolve("open", name, true)
+	if err != nil {
+		return nil, err
+	}
+	info := item.GetFileInfo(path.Base(name))
+	if item.IsDirectory() {
+		next, stop := iter.Pull2(t.resolver.List(t.ctx, item))
+		return &openDirectory{info: info, next: next, stop: stop}, nil
+	}
+	reader, err := t.resolver.Open(t.ctx, item)
+	if err != nil {
+		return nil, err
+	}
+	return openFile{Reader: reader, info: info}, nil
+}
+
+func (t *treeFS) Stat(name string) (fs.FileInfo, error)  { return t.getInfo("stat", name, true) }
+func (t *treeFS) Lstat(name string) (fs.FileInfo, error) { return t.getInfo("lstat", name, false) }
+
+func (t *treeFS) getInfo(operation, name string, followsLastLink bool) (fs.FileInfo, error) {
+	item, err := t.resolve(operation, name, followsLastLink)
+	if err != nil {
+		return nil, err
+	}
+	return item.GetFileInfo(path.Base(name)), nil
+}
+
+func (t *treeFS) ReadLink(name string) (string, error) {
+	item, err := t.resolve("readlink", name, false)
+	if err == nil && item.Type != manifest.EntrySymlink {
+		err = &fs.PathError{Op: "readlink", Path: name, Err: fs.ErrInvalid}
+	}
+	return item.Target, err
+}
+
+type openFile struct {
+	*Reader
+	info fs.FileInfo
+}
+
+func (f openFile) Stat() (fs.FileInfo, error) { return f.info, nil }
+
+type openDirectory struct {
+	info fs.FileInfo
+	next func() (Item, error, bool)
+	stop func()
+	// err persists, so that a listing that failed never appears to have ended.
+	err error
+}
+
+func (d *openDirectory) Stat() (fs.FileInfo, error) { return d.info, nil }
+
+func (d *openDirectory) Read([]byte) (int, error) {
+	return 0, &fs.PathError{Op: "read", Path: d.info.Name(), Err: ErrIsDirectory}
+}
+
+func (d *openDirectory) ReadDir(limit int) ([]fs.DirEntry, error) {
+	var entries []fs.DirEntry
+	for d.err == nil && (limit <= 0 || len(entries) < limit) {
+		item, err, ok := d.next()
+		if !ok {
+			if limit > 0 && len(entries) == 0 {
+				return nil, io.EOF
+			}
+			break
+		}
+		if d.err = err; err == nil {
+			entries = append(entries, fs.FileInfoToDirEntry(item.GetFileInfo(item.Name)))
+		}
+	}
+	return entries, d.err
+}
+
+func (d *openDirectory) Close() error {
+	d.stop()
+	d.err = fs.ErrClosed
+	return nil
+}

@@ -1,0 +1,167 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+// PartialSuffix is appended to an output path to name the directory of its unfinished download.
+const PartialSuffix = ".lumen-partial"
+
+// GetPath downloads the file or directory tree that cid names to outputPath, which appears only
+// when it is complete. Repeating an interrupted call keeps the bytes that match their hashes.
+//
+// An existing output gives an error that wraps fs.ErrExist, unless it is an empty directory or
+// options.Overwrite is set. A file and a directory never replace each other.
+func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath string, options GetOptions) (size int64, err error) {
+	outputPath = filepath.Clean(outputPath)
+	if base := filepath.Base(outputPath); base == "." || base == ".." || os.IsPathSeparator(base[0]) {
+		return 0, fmt.Errorf("output %q must end with the name of the file or directory to create", outputPath)
+	}
+	if _, err := inspectOutput(outputPath, options.Overwrite); err != nil {
+		return 0, err
+	}
+	d := newDownloader(ctx, fetcher, options)
+	item, err := d.resolve(cid)
+	if err == nil {
+		_, err = checkReplaceable(outputPath, item, options.Overwrite)
+	}
+	var partial *partialOutput
+	if err == nil {
+		partial, err = openPartialOutput(outputPath, item)
+	}
+	if err != nil {
+		return 0, d.finish(err)
+	}
+
+	err = d.finish(writeItem(d, partial.root, partial.name, item))
+	if err == nil {
+		err = partial.commit(outputPath, item, options.Overwrite)
+	}
+	isResumable := err != nil && !errors.Is(err, manifest.ErrInvalid) && !errors.Is(err, ErrUnusableName)
+	if err := errors.Join(err, partial.close(isResumable)); err != nil {
+		return 0, err
+	}
+	return d.totalBytes, nil
+}
+
+// inspectOutput describes what a download would replace at path, or returns nil for nothing.
+func inspectOutput(path string, overwrite bool) (fs.FileInfo, error) {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case !info.IsDir() && !info.Mode().IsRegular():
+		return nil, fmt.Errorf("output %s is a symbolic link or a special file, and is never replaced", path)
+	case !overwrite && !isEmptyDirectory(path, info):
+		return nil, fmt.Errorf("output %s: %w", path, fs.ErrExist)
+	}
+	return info, nil
+}
+
+func isEmptyDirectory(path string, info fs.FileInfo) bool {
+	if !info.IsDir() {
+		return false
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	_, err = directory.Readdirnames(1)
+	return errors.Is(err, io.EOF)
+}
+
+func checkReplaceable(path string, item Item, overwrite bool) (exists bool, err error) {
+	info, err := inspectOutput(path, overwrite)
+	switch {
+	case info == nil:
+		return false, err
+	case info.IsDir() && !item.IsDirectory():
+		return true, fmt.Errorf("the content is a file, but output %s %w", path, ErrIsDirectory)
+	case !info.IsDir() && item.IsDirectory():
+		return true, fmt.Errorf("the content is a directory, but output %s %w", path, ErrNotDirectory)
+	}
+	return true, nil
+}
+
+// partialOutput is the private, locked directory in which a download is assembled.
+type partialOutput struct {
+	path string
+	root *os.Root
+	lock io.Closer
+	// name is the content's entry in the directory. It depends on what is being downloaded, so
+	// the remains of other content are never taken for this one.
+	name string
+}
+
+func openPartialOutput(outputPath string, item Item) (*partialOutput, error) {
+	// Most file systems limit a name to 255 bytes.
+	const maxBaseSize = 255 - len(PartialSuffix)
+	parent, base := filepath.Split(outputPath)
+	if len(base) > maxBaseSize {
+		base = chunk.Sum([]byte(base)).String()
+	}
+	p := &partialOutput{
+		path: parent + base + PartialSuffix,
+		name: chunk.Sum([]byte(item.Root.CID.String() + "/" + item.Path())).String()[:32],
+	}
+	if err := os.MkdirAll(filepath.Dir(outputPath), 0o777); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(p.path, 0o700); err != nil {
+		if info, statErr := os.Lstat(p.path); statErr != nil || !info.IsDir() {
+			return nil, err
+		}
+	}
+	var err error
+	if p.lock, err = disk.OS.Lock(filepath.Join(p.path, "lock")); err != nil {
+		return nil, fmt.Errorf("output %s: %w", outputPath, err)
+	}
+	if p.root, err = os.OpenRoot(p.path); err != nil {
+		return nil, errors.Join(err, p.lock.Close())
+	}
+	return p, nil
+}
+
+func (p *partialOutput) commit(outputPath string, item Item, overwrite bool) error {
+	exists, err := checkReplaceable(outputPath, item, overwrite)
+	if err != nil {
+		return err
+	}
+	contentPath := filepath.Join(p.path, p.name)
+	if !exists || !item.IsDirectory() {
+		return os.Rename(contentPath, outputPath)
+	}
+	// A rename cannot replace a directory, so the old one moves aside, and is deleted by close.
+	replacedPath := filepath.Join(p.path, "replaced")
+	if err := os.RemoveAll(replacedPath); err != nil {
+		return err
+	}
+	if err := os.Rename(outputPath, replacedPath); err != nil {
+		return err
+	}
+	if err := os.Rename(contentPath, outputPath); err != nil {
+		return errors.Join(err, os.Rename(replacedPath, outputPath))
+	}
+	return nil
+}
+
+func (p *partialOutput) close(keepsFiles bool) error {
+	err := errors.Join(p.root.Close(), p.lock.Close())
+	if keepsFiles {
+		return err
+	}
+	return errors.Join(err, os.RemoveAll(p.path))
+}

@@ -1,0 +1,152 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+// maxSymlinkCount bounds the links that one path resolution follows, as Linux does.
+const maxSymlinkCount = 40
+
+var (
+	// ErrIsDirectory reports a file operation on a directory.
+	ErrIsDirectory = errors.New("is a directory")
+	// ErrNotDirectory reports a directory operation on a file.
+	ErrNotDirectory = errors.New("is not a directory")
+)
+
+// Item is a file, directory or symbolic link at or below a root CID. The root has an empty Path.
+type Item struct {
+	manifest.Entry
+	// Root is the manifest or chunk that the path was resolved from.
+	Root manifest.Link
+	// Totals covers the whole tree below Root.
+	Totals manifest.Totals
+}
+
+// IsDirectory reports whether the item is a directory.
+func (i Item) IsDirectory() bool { return i.Type == manifest.EntryDirectory }
+
+// GetCID returns the item's own CID. Subdirectories, links and packed files have none.
+func (i Item) GetCID() (manifest.CID, bool) {
+	if i.Name == "" {
+		return i.Root.CID, true
+	}
+	return i.Content.Link.CID, i.Content.IsWhole()
+}
+
+// GetMode returns the mode that a download gives the item, before the umask.
+func (i Item) GetMode() fs.FileMode {
+	switch i.Type {
+	case manifest.EntryDirectory:
+		return fs.ModeDir | 0o777
+	case manifest.EntrySymlink:
+		return fs.ModeSymlink | 0o777
+	case manifest.EntryExecutable:
+		return 0o777
+	}
+	return 0o666
+}
+
+// GetFileInfo describes the item under the given name. Its Sys method returns the Item.
+func (i Item) GetFileInfo(name string) fs.FileInfo { return fileInfo{name: name, item: i} }
+
+type fileInfo struct {
+	name string
+	item Item
+}
+
+func (f fileInfo) Name() string       { return f.name }
+func (f fileInfo) Size() int64        { return f.item.Content.Size }
+func (f fileInfo) Mode() fs.FileMode  { return f.item.GetMode() &^ 0o222 }
+func (f fileInfo) ModTime() time.Time { return time.Time{} }
+func (f fileInfo) IsDir() bool        { return f.item.IsDirectory() }
+func (f fileInfo) Sys() any           { return f.item }
+
+// Stat resolves the slash-separated path below root, following symbolic links that stay inside the
+// tree. An absent path, or a link that leaves the tree, gives an error that wraps fs.ErrNotExist.
+func (r *Resolver) Stat(ctx context.Context, root manifest.CID, path string) (Item, error) {
+	return r.resolve(ctx, root, path, true)
+}
+
+// Lstat is like Stat, but does not follow a link in the last component.
+func (r *Resolver) Lstat(ctx context.Context, root manifest.CID, path string) (Item, error) {
+	return r.resolve(ctx, root, path, false)
+}
+
+func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error) {
+	loaded, err := r.load(ctx, manifest.Link{CID: root, Size: download.UnknownSize})
+	if err != nil {
+		return Item{}, err
+	}
+	item := Item{Root: manifest.Link{CID: root, Size: loaded.size}, Totals: manifest.Totals{Size: int64(loaded.size)}}
+	if loaded.manifest != nil {
+		item.Totals = loaded.manifest.Totals
+		if loaded.manifest.Type != manifest.TypeFile {
+			item.Type = manifest.EntryDirectory
+			return item, nil
+		}
+	}
+	item.Content = manifest.Content{Link: item.Root, Size: item.Totals.Size}
+	return item, nil
+}
+
+func (r *Resolver) resolve(ctx context.Context, root manifest.CID, path string, followsLastLink bool) (Item, error) {
+	item, err := r.loadRoot(ctx, root)
+	if err != nil {
+		return Item{}, err
+	}
+	fail := func(reason string) (Item, error) {
+		return Item{}, fmt.Errorf("%s/%s: %w%s", root, path, fs.ErrNotExist, reason)
+	}
+	var parents []Item
+	names := strings.Split(path, "/")
+	for linkCount := 0; len(names) > 0; {
+		name := names[0]
+		names = names[1:]
+		switch {
+		case name == "" || name == ".":
+			continue
+		case !item.IsDirectory():
+			return fail(" (a parent is not a directory)")
+		case name == ".." && len(parents) == 0:
+			return fail(" (the path leaves the tree)")
+		case name == "..":
+			item, parents = parents[len(parents)-1], parents[:len(parents)-1]
+			continue
+		}
+		child, isFound, err := r.findChild(ctx, item, name)
+		switch {
+		case err != nil:
+			return Item{}, err
+		case !isFound:
+			return fail("")
+		case child.Type != manifest.EntrySymlink || (len(names) == 0 && !followsLastLink):
+			item, parents = child, append(parents, item)
+		case strings.HasPrefix(child.Target, "/"):
+			return fail(" (a symbolic link leaves the tree)")
+		case linkCount == maxSymlinkCount:
+			return fail(" (too many symbolic links)")
+		default:
+			linkCount++
+			names = append(strings.Split(child.Target, "/"), names...)
+		}
+	}
+	return item, nil
+}
+
+func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (child Item, isFound bool, err error) {
+	position := manifest.Position{Directory: directory.Path(), Name: name}
+	isMatch := func(candidate manifest.Position) bool { return candidate == position }
+	for child, err := range r.scan(ctx, directory, position, isMatch, false) {
+		return child, err == nil, err
+	}
+	return Item{}, false, nil
+}

@@ -1,0 +1,197 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+// manifestLookahead is the number of manifests that a traversal loads ahead of their use.
+const manifestLookahead = 16
+
+// errScanEnd ends a scan early. It never reaches a caller.
+var errScanEnd = errors.New("end of scan")
+
+// List yields the entries of directory in order of name. An error is the last element.
+func (r *Resolver) List(ctx context.Context, directory Item) iter.Seq2[Item, error] {
+	root := directory.Path()
+	isChild := func(position manifest.Position) bool { return position.Directory == root }
+	return r.scan(ctx, directory, manifest.Position{Directory: root}, isChild, false)
+}
+
+// Walk yields everything below directory, each directory's entries together and after the
+// directory itself. It follows no links. An error is the last element.
+func (r *Resolver) Walk(ctx context.Context, directory Item) iter.Seq2[Item, error] {
+	return r.walk(ctx, directory, false)
+}
+
+func (r *Resolver) walk(ctx context.Context, directory Item, loadsFileManifests bool) iter.Seq2[Item, error] {
+	root := directory.Path()
+	prefix := root + "/"
+	isBelow := func(position manifest.Position) bool {
+		return root == "" || position.Directory == root || strings.HasPrefix(position.Directory, prefix)
+	}
+	return func(yield func(Item, error) bool) {
+		parents := parentStack{{path: root}}
+		for item, err := range r.scan(ctx, directory, manifest.Position{Directory: root}, isBelow, loadsFileManifests) {
+			if err == nil {
+				err = parents.add(item.Entry)
+			}
+			if !yield(item, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// parentStack holds the directories on the path to the latest entry of a walk. It proves that each
+// entry's parent is a directory entry, and never a link or a file.
+type parentStack []parentDirectory
+
+type parentDirectory struct {
+	path           string
+	subdirectories []string // Sorted names.
+}
+
+func (s *parentStack) add(entry manifest.Entry) error {
+	stack := *s
+	if stack[len(stack)-1].path != entry.Directory {
+		parent, name := path.Split(entry.Directory)
+		parent = strings.TrimSuffix(parent, "/")
+		for len(stack) > 1 && stack[len(stack)-1].path != parent {
+			stack = stack[:len(stack)-1]
+		}
+		top := stack[len(stack)-1]
+		if _, isFound := slices.BinarySearch(top.subdirectories, name); !isFound || top.path != parent {
+			return fmt.Errorf("%w: the parent of %q is not a directory", manifest.ErrInvalid, entry.Path())
+		}
+		stack = append(stack, parentDirectory{path: entry.Directory})
+	}
+	if top := &stack[len(stack)-1]; entry.Type == manifest.EntryDirectory {
+		top.subdirectories = append(top.subdirectories, entry.Name)
+	}
+	*s = stack
+	return nil
+}
+
+// scan yields the entries from position start on, for as long as isInRange holds.
+func (r *Resolver) scan(ctx context.Context, directory Item, start manifest.Position, isInRange func(manifest.Position) bool, loadsFileManifests bool) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		if !directory.IsDirectory() {
+			yield(Item{}, fmt.Errorf("%s: %w", path.Join(directory.Root.CID.String(), directory.Path()), ErrNotDirectory))
+			return
+		}
+		s := scanner{resolver: r, start: start, isInRange: isInRange, loadsFileManifests: loadsFileManifests}
+		s.visit = func(entry manifest.Entry) bool {
+			return yield(Item{Entry: entry, Root: directory.Root, Totals: directory.Totals}, nil)
+		}
+		root, err := r.load(ctx, directory.Root)
+		if err == nil {
+			err = s.scanManifest(ctx, root.manifest, nil, 1)
+		}
+		if err != nil && !errors.Is(err, errScanEnd) {
+			yield(Item{}, err)
+		}
+	}
+}
+
+// scanner traverses a range of a directory's B-tree. It checks every page against its parent, so
+// positions strictly increase: no page can appear twice, and a small tree cannot expand.
+type scanner struct {
+	resolver           *Resolver
+	start              manifest.Position
+	isInRange          func(manifest.Position) bool
+	visit              func(manifest.Entry) bool
+	loadsFileManifests bool
+}
+
+// scanManifest scans m, whose positions are less than limit unless that is nil.
+func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, limit *manifest.Position, depth int) error {
+	if m.Type == manifest.TypeDirectory {
+		return s.scanEntries(ctx, m.Entries)
+	}
+	if depth == manifest.MaxDepth {
+		return errTooDeep
+	}
+	first, isExact := slices.BinarySearchFunc(m.Pages, s.start, func(page manifest.Page, target manifest.Position) int {
+		return page.First.Compare(target)
+	})
+	if !isExact {
+		first = max(first-1, 0)
+	}
+	isNeeded := func(index int) bool {
+		return index < len(m.Pages) && (m.Pages[index].First.Compare(s.start) <= 0 || s.isInRange(m.Pages[index].First))
+	}
+	nextLoad := first
+	for index := first; index < len(m.Pages); index++ {
+		if !isNeeded(index) {
+			return errScanEnd
+		}
+		for ; nextLoad <= index+manifestLookahead && isNeeded(nextLoad); nextLoad++ {
+			s.resolver.startLoad(ctx, m.Pages[nextLoad].Link)
+		}
+		childLimit := limit
+		if index+1 < len(m.Pages) {
+			childLimit = &m.Pages[index+1].First
+		}
+		child, err := s.loadPage(ctx, m.Pages[index], childLimit)
+		if err != nil {
+			return err
+		}
+		if err := s.scanManifest(ctx, child, childLimit, depth+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *scanner) loadPage(ctx context.Context, page manifest.Page, limit *manifest.Position) (*manifest.Manifest, error) {
+	loaded, err := s.resolver.load(ctx, page.Link)
+	if err != nil {
+		return nil, err
+	}
+	first, last := loaded.manifest.GetPositionRange()
+	if first != page.First || loaded.manifest.Totals != page.Totals || (limit != nil && last.Compare(*limit) >= 0) {
+		return nil, fmt.Errorf("%w: page %s contradicts its index", manifest.ErrInvalid, page.Link.CID)
+	}
+	return loaded.manifest, nil
+}
+
+func (s *scanner) scanEntries(ctx context.Context, entries []manifest.Entry) error {
+	first, _ := slices.BinarySearchFunc(entries, s.start, func(entry manifest.Entry, target manifest.Position) int {
+		return entry.Compare(target)
+	})
+	entries = entries[first:]
+	var upcomingLinks []manifest.Link
+	if s.loadsFileManifests {
+		for _, entry := range entries {
+			if entry.Content.Link.CID.IsManifest && s.isInRange(entry.Position) {
+				upcomingLinks = append(upcomingLinks, entry.Content.Link)
+			}
+		}
+	}
+	loadNext := func() {
+		if len(upcomingLinks) > 0 {
+			s.resolver.startLoad(ctx, upcomingLinks[0])
+			upcomingLinks = upcomingLinks[1:]
+		}
+	}
+	for range manifestLookahead {
+		loadNext()
+	}
+	for _, entry := range entries {
+		if !s.isInRange(entry.Position) || !s.visit(entry) {
+			return errScanEnd
+		}
+		if entry.Content.Link.CID.IsManifest {
+			loadNext()
+		}
+	}
+	return nil
+}
