@@ -2,16 +2,16 @@ package identity
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
-	"unicode/utf16"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -44,10 +44,13 @@ func loadFile[T any](description, path string, parse func([]byte) (T, error)) (v
 // decodeTOML decodes a file of version fileFormat into fields, and rejects unknown keys.
 // Errors never quote a line, which could hold a private key.
 func decodeTOML(text []byte, fields any) error {
-	text = convertToUTF8(text)
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	if err != nil {
+		return err
+	}
 	// The version comes first, because a newer format is the likely cause of an unknown key.
 	header := struct{ Format int }{Format: fileFormat}
-	err := toml.Unmarshal(text, &header)
+	err = toml.Unmarshal(text, &header)
 	if err == nil && header.Format != fileFormat {
 		return fmt.Errorf("format %d is not supported: this version of Lumen reads format %d", header.Format, fileFormat)
 	}
@@ -63,24 +66,6 @@ func decodeTOML(text []byte, fields any) error {
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err
-}
-
-// convertToUTF8 removes a byte order mark, and converts the UTF-16 that Windows tools write.
-func convertToUTF8(text []byte) []byte {
-	var order binary.ByteOrder
-	switch {
-	case bytes.HasPrefix(text, []byte{0xff, 0xfe}):
-		order = binary.LittleEndian
-	case bytes.HasPrefix(text, []byte{0xfe, 0xff}):
-		order = binary.BigEndian
-	default:
-		return bytes.TrimPrefix(text, []byte("\ufeff"))
-	}
-	units := make([]uint16, len(text)/2-1)
-	for i := range units {
-		units[i] = order.Uint16(text[2+2*i:])
-	}
-	return []byte(string(utf16.Decode(units)))
 }
 
 // decodeHex decodes hexadecimal digits of either case, ignoring white space.
