@@ -24,7 +24,7 @@ var (
 	ErrWrongSize = errors.New("wrong chunk size")
 )
 
-// Request names the bytes to fetch. Requests are served in the order in which they start, and the
+// Request names the bytes to fetch. A stream's requests are served in the order in which they start. The
 // holders of all started requests are looked up at once, so a caller looks ahead by starting more.
 type Request struct {
 	Key chunk.Key
@@ -36,6 +36,9 @@ type Request struct {
 	// Buffer is optional scratch memory, used if its capacity is at least Size. It is not
 	// touched after the Result is delivered.
 	Buffer []byte
+	// Stream names the job, such as one file's download, that the request belongs to. Streams
+	// share the downlink equally.
+	Stream uint64
 	// Batch, if not 0, groups requests whose order does not matter, such as the last chunks of a
 	// file. They are scheduled to finish together, so none is left waiting on slow holders.
 	Batch uint64

@@ -10,25 +10,28 @@ import (
 type Tally struct {
 	// OwnerCount counts the answers whose list of replicas is definite.
 	OwnerCount int
-	// MemberCount is the largest neighborhood size that anyone reported or that answered.
+	// MemberCount is the largest neighborhood size that anyone reported.
 	MemberCount int
 	// SpillBits is the shortest prefix that a spill flag names, or -1 if there is no flag.
 	SpillBits int
 }
 
-// TallyAnswers counts the answers so far. Slow candidates keep their rank: only a failure lets a
-// farther node into the 20.
+// TallyAnswers counts the answers so far. Slow candidates keep their rank: a farther node enters
+// the 20 only for one that has failed, or has said that it is not an owner.
 func (s *Search) TallyAnswers() Tally {
-	tally, answerCount := Tally{SpillBits: -1}, 0
-	for c := range s.iterateWindow(time.Time{}, routing.NeighborhoodSize) {
+	tally, unansweredCount := Tally{SpillBits: -1}, 0
+	for c := range s.iterateWindow(time.Time{}, OwnerWidth) {
+		if tally.OwnerCount+unansweredCount == routing.NeighborhoodSize {
+			break
+		}
 		if c.status != answered {
+			unansweredCount++
 			continue
 		}
-		answerCount++
-		tally.MemberCount = max(tally.MemberCount, answerCount, int(c.reply.MemberCount))
 		if c.reply.Owner {
 			tally.OwnerCount++
 		}
+		tally.MemberCount = max(tally.MemberCount, tally.OwnerCount, int(c.reply.MemberCount))
 		if bits := c.reply.SpillBits; bits != nil && (tally.SpillBits < 0 || int(*bits) < tally.SpillBits) {
 			tally.SpillBits = int(*bits)
 		}

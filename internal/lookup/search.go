@@ -15,6 +15,8 @@ import (
 const (
 	// MaxWidth is how far outward a search extends, in nodes. It bounds spillover too.
 	MaxWidth = 8 * routing.NeighborhoodSize
+	// OwnerWidth is how far out a key's owners can be while closer nodes are catching up.
+	OwnerWidth = 2 * routing.NeighborhoodSize
 	// maxCandidates bounds what peers can add to a search.
 	maxCandidates = 2 * MaxWidth
 )
@@ -93,6 +95,9 @@ func (s *Search) MarkExact() { s.isExact = true }
 
 // IsExact reports whether the closest candidates are believed to be the closest in the network.
 func (s *Search) IsExact() bool { return s.isExact }
+
+// GetWidth returns how many of the closest nodes the search asks.
+func (s *Search) GetWidth() int { return s.width }
 
 // GetAfter returns the After field for requests of this search.
 func (s *Search) GetAfter() *identity.NodeID { return s.after }

@@ -75,6 +75,8 @@ type Data struct {
 	SpareRate uint32 `cbor:"3,keyasint,omitempty"`
 	// Hot means that demand for the chunk is high, so cached copies are useful.
 	Hot bool `cbor:"4,keyasint,omitempty"`
+	// BlockCount, if not 0, replaces the request's: the sender has shortened the range.
+	BlockCount uint16 `cbor:"5,keyasint,omitempty"`
 }
 
 // GetBodyLayout returns how many bytes of blocks and of hashes answer g for a chunk of size bytes.

@@ -1,0 +1,251 @@
+package download
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// duplicateSizeLimit is the largest chunk that parallel first requests may each return whole.
+	duplicateSizeLimit = 2 << 10
+	// stripedSourceCount is how many holders a large chunk is fetched from.
+	stripedSourceCount = 4
+	// minStripedBlocks is the number of missing blocks from which more holders are worth finding.
+	minStripedBlocks = 8
+)
+
+// discover sends the get-or-closer requests that find holders. Each also asks for a block, so a
+// request that reaches a holder is already part of the transfer.
+func (f *fetch) discover(now time.Time) {
+	servingCount, probingCount, hasReplicaList := f.countSources(now)
+	goal := 1
+	if f.assembly != nil && f.assembly.getMissing().count() >= minStripedBlocks {
+		goal = stripedSourceCount
+	}
+	if servingCount >= goal {
+		return
+	}
+	// Until a holder answers, three requests race. After that they only add sources.
+	freeCount := goal - servingCount - probingCount
+	if servingCount == 0 {
+		freeCount = max(goal, f.downloader.controls.getParallelism()) - probingCount
+	}
+	freeCount = f.probeListed(now, freeCount, servingCount)
+	isStarved := servingCount == 0 || servingCount == 1 && now.Sub(f.progressAt) > time.Second
+	if isStarved || servingCount < 2 && goal > 1 {
+		f.resolveListed(now)
+	}
+	// A holder that has the records has named all the others.
+	if isStarved || !hasReplicaList {
+		f.probeCandidates(now, freeCount, servingCount)
+	}
+	if servingCount == 0 {
+		f.concludeSearch(now)
+	}
+}
+
+// countSources counts the sources that are delivering on time, and the probes not yet hedged.
+func (f *fetch) countSources(now time.Time) (servingCount, probingCount int, hasReplicaList bool) {
+	for _, s := range f.sources {
+		hasReplicaList = hasReplicaList || s.isReplica
+		if f.canServe(s, now) && !f.isStalled(s) {
+			servingCount++
+		}
+	}
+	for _, p := range f.pieces {
+		if p.source.state == sourceUnconfirmed && now.Before(p.lateAt) {
+			probingCount++
+		}
+	}
+	return servingCount, probingCount, hasReplicaList
+}
+
+func (f *fetch) isStalled(s *source) bool {
+	for _, p := range f.pieces {
+		if p.source == s && p.isLate {
+			return true
+		}
+	}
+	return false
+}
+
+// probeListed asks listed providers, best first, and returns how many requests are still free.
+func (f *fetch) probeListed(now time.Time, freeCount, servingCount int) int {
+	for ; freeCount > 0; freeCount-- {
+		var best *source
+		var bestCost time.Duration
+		for _, s := range f.sources {
+			if !s.isListed() || s.state != sourceUnconfirmed || s.pieceCount > 0 || !s.contact.HasRoute() || now.Before(s.peer.retryAt) {
+				continue
+			}
+			// Relaying doubles the bytes sent.
+			if s.contact.Via != nil && servingCount >= 2 {
+				continue
+			}
+			if cost := f.estimateProbeCost(s, now); best == nil || cost < bestCost {
+				best, bestCost = s, cost
+			}
+		}
+		if best == nil {
+			break
+		}
+		f.probe(best, now)
+	}
+	return freeCount
+}
+
+// estimateProbeCost ranks listed providers. The random term spreads readers across them.
+func (f *fetch) estimateProbeCost(s *source, now time.Time) time.Duration {
+	cost := s.peer.roundTrip + rand.N(100*time.Millisecond)
+	if !s.contact.AlwaysOn {
+		cost += 100 * time.Millisecond
+	}
+	if s.contact.Via != nil {
+		cost += time.Second
+	}
+	if f.downloader.finder.IsRecentlySilent(s.contact, now) {
+		cost += 2 * time.Second
+	}
+	return cost
+}
+
+// resolveListed searches for routes to the replicas that have none that works.
+func (f *fetch) resolveListed(now time.Time) {
+	const maxResolving = 5
+	resolvingCount := 0
+	for _, s := range f.sources {
+		needsRoute := s.state == sourceUnreachable || s.state == sourceUnconfirmed && (!s.contact.HasRoute() || f.isSilent(s, now))
+		if s.isReplica && needsRoute && !s.isResolving && !now.Before(s.resolveAt) && resolvingCount < maxResolving {
+			f.resolveSource(s)
+		}
+		if s.isResolving {
+			resolvingCount++
+		}
+	}
+}
+
+// isSilent reports whether a probe of s has gone unanswered for long enough to doubt its route.
+func (f *fetch) isSilent(s *source, now time.Time) bool {
+	for _, p := range f.pieces {
+		if p.source == s && now.Sub(p.sentAt) > time.Second {
+			return true
+		}
+	}
+	return false
+}
+
+// probeCandidates asks the nodes closest to the key: in order of distance while the lookup is
+// still approaching, and in order of placement once it has arrived.
+func (f *fetch) probeCandidates(now time.Time, freeCount, servingCount int) {
+	// Owners that know no replica suggest an absent key, which takes a quorum to establish.
+	if servingCount == 0 && f.search.TallyAnswers().OwnerCount >= 2 && !f.hasUntriedReplica(now) {
+		freeCount = routing.NeighborhoodSize - f.search.CountActive(now)
+	}
+	if freeCount <= 0 {
+		return
+	}
+	window := f.search.ListWindow(now)
+	if nearCount := min(len(window), routing.NeighborhoodSize); f.search.IsExact() {
+		copy(window, placement.Rank(f.request.Key, window[:nearCount]))
+	}
+	for _, contact := range window {
+		if !f.search.IsReady(contact, now) {
+			continue
+		}
+		if f.restartCount == 0 && f.downloader.finder.IsRecentlySilent(contact, now) {
+			f.search.MarkFailed(contact)
+			continue
+		}
+		s := f.ensureSource(contact)
+		if s.state == sourceLiar {
+			f.search.MarkFailed(contact)
+		}
+		if s.state == sourceLiar || s.state == sourceConfirmed || s.pieceCount > 0 || now.Before(s.peer.retryAt) {
+			continue
+		}
+		s.contact, s.state = contact, sourceUnconfirmed
+		f.probe(s, now)
+		if freeCount--; freeCount == 0 {
+			return
+		}
+	}
+}
+
+// hasUntriedReplica reports whether a listed holder may still deliver without further lookup.
+func (f *fetch) hasUntriedReplica(now time.Time) bool {
+	for _, s := range f.sources {
+		if s.isListed() && (s.state == sourceConfirmed || s.state == sourceUnconfirmed && s.contact.HasRoute() && !f.isSilent(s, now)) {
+			return true
+		}
+	}
+	return false
+}
+
+// probe asks an unconfirmed source for a block that no other request covers. If there is none,
+// it asks only whether the source has the chunk, unless the chunk is tiny.
+func (f *fetch) probe(s *source, now time.Time) {
+	claimed, hashesClaimCount := f.getClaimed()
+	get := wire.Get{Key: f.request.Key, BlockCount: 1, Providers: true, After: f.search.GetAfter()}
+	if a := f.assembly; a == nil || a.size <= chunk.BlockSize {
+		get.Hashes = a == nil
+		if claimed.has(0) {
+			get.MaxSize = duplicateSizeLimit
+		}
+	} else {
+		first, count := a.getMissing().subtract(claimed).findRun(1)
+		get.FirstBlock, get.BlockCount = uint16(first), uint16(count)
+		// No block verifies without the hashes, so two requests ask for them.
+		get.Hashes = a.needsHashes() && hashesClaimCount < 2
+	}
+	hedgeDelay := f.downloader.controls.getHedgeDelay(s.peer.roundTrip)
+	f.search.MarkAsked(s.contact, now, hedgeDelay)
+	f.startPiece(s, get, now, hedgeDelay)
+}
+
+// concludeSearch handles a lookup that has no holder: it reports not-found if that is certain,
+// and otherwise searches farther, or again.
+func (f *fetch) concludeSearch(now time.Time) {
+	replicaCount, deniedCount, hasHolder := 0, 0, false
+	for _, s := range f.sources {
+		hasHolder = hasHolder || s.state == sourceConfirmed
+		if s.isReplica {
+			replicaCount++
+			if s.state == sourceDenied {
+				deniedCount++
+			}
+		}
+	}
+	if !hasHolder && deniedCount == replicaCount && !f.hasUnlistedReplica && f.search.HasReadQuorum(now) {
+		// A holder denies a chunk that it has handed off, and the owners may have answered
+		// before they learned the new holders. Answers that follow the denials include them.
+		if replicaCount == 0 || f.isRechecked {
+			f.finish(now, nil, ErrNotFound)
+		} else if !f.search.HasPending() {
+			f.isRechecked = true
+			f.search.Restart()
+		}
+		return
+	}
+	if !f.search.IsSettled(now) {
+		return
+	}
+	tally := f.search.TallyAnswers()
+	isShortOfOwners := tally.OwnerCount < routing.GetReadQuorum(tally.MemberCount) && f.search.GetWidth() < lookup.OwnerWidth
+	isSpillOpen := tally.SpillBits >= 0 && !f.search.IsSpillCovered(now, tally.SpillBits)
+	if (isShortOfOwners || isSpillOpen) && f.search.Extend(now) {
+		return
+	}
+	if f.restartAt.IsZero() {
+		f.restartAt = now.Add(min(200*time.Millisecond<<min(f.restartCount, 4), 3*time.Second))
+	} else if now.After(f.restartAt) {
+		f.restartAt = time.Time{}
+		f.restartCount++
+		f.downloader.finder.RestartSearch(f.search)
+	}
+}

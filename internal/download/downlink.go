@@ -1,0 +1,117 @@
+package download
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+const (
+	// initialCapacity is assumed, in bytes per second, until the first measurement.
+	initialCapacity = 3.5e6
+	minCapacity     = 64e3
+
+	sampleInterval = 100 * time.Millisecond
+	// capacitySamples is the length of the maximum filter. Only intervals in which the budget was
+	// used up can push a sample out, so slow holders and idle time do not erode the estimate.
+	capacitySamples = 30
+
+	minGain, initialGain, maxGain = 1.0, 1.8, 2.4
+	gainIncrease, gainDecrease    = 0.1, 0.05
+	// fullRatio is the share of the estimated capacity from which the downlink counts as full.
+	fullRatio = 0.93
+
+	// pieceDuration is the time that one range takes on the downlink.
+	pieceDuration  = 20 * time.Millisecond
+	maxPieceBlocks = 32
+)
+
+// downlink decides how much may be requested at once. Each outstanding byte uses a rate of one
+// byte per round trip to its holder, and the sum is kept at gain × capacity. The gain rises while
+// the link is not full and falls while it is, which keeps the queue in front of it short without
+// having to measure that queue.
+type downlink struct {
+	capacity float64
+	gain     float64
+	// limit is the configured cap in bytes per second, or 0, and tokens its bucket.
+	limit, tokens float64
+	refilledAt    time.Time
+
+	samples     [capacitySamples]float64
+	sampleCount int
+
+	intervalStart time.Time
+	intervalBytes int
+	previousRate  float64
+	// isLimited is set if the budget held back a request in this interval.
+	isLimited bool
+}
+
+func newDownlink(limit int64) downlink {
+	return downlink{capacity: initialCapacity, gain: initialGain, limit: float64(limit)}
+}
+
+// resume starts a new interval after idle time.
+func (d *downlink) resume(now time.Time) {
+	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, 0, false
+}
+
+// getBudget returns the rate that outstanding requests may use, in bytes per second.
+func (d *downlink) getBudget() float64 { return d.capacity * d.gain }
+
+// getPieceBlocks returns the largest range to request, in blocks.
+func (d *downlink) getPieceBlocks() int {
+	rate := d.capacity
+	if d.limit > 0 {
+		rate = min(rate, d.limit)
+	}
+	return min(max(int(rate*pieceDuration.Seconds()/chunk.BlockSize), 1), maxPieceBlocks)
+}
+
+// hasTokens reports whether the configured cap allows another request.
+func (d *downlink) hasTokens(now time.Time) bool {
+	if d.limit == 0 {
+		return true
+	}
+	// The cap is on IP bytes, of which about 5% are headers.
+	d.tokens = min(d.tokens+0.95*d.limit*now.Sub(d.refilledAt).Seconds(), d.limit*2*tickInterval.Seconds())
+	d.refilledAt = now
+	return d.tokens > 0
+}
+
+func (d *downlink) recordRequest(size int) { d.tokens -= float64(size) }
+
+func (d *downlink) recordBytes(count int) { d.intervalBytes += count }
+
+// update closes the current interval if it is over.
+func (d *downlink) update(now time.Time) {
+	elapsed := now.Sub(d.intervalStart)
+	if elapsed < sampleInterval {
+		return
+	}
+	rate := float64(d.intervalBytes) / elapsed.Seconds()
+	// Two intervals smooth out the bursts that a late wakeup of this process causes.
+	smoothedRate := (rate + d.previousRate) / 2
+	if d.isLimited || smoothedRate > d.capacity {
+		d.addSample(smoothedRate)
+	}
+	if d.isLimited && rate < fullRatio*d.capacity {
+		d.gain = min(d.gain+gainIncrease, maxGain)
+	} else if rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate {
+		d.gain = max(d.gain-gainDecrease, minGain)
+	}
+	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, rate, false
+}
+
+func (d *downlink) addSample(rate float64) {
+	d.samples[d.sampleCount%capacitySamples] = rate
+	d.sampleCount++
+	d.capacity = minCapacity
+	// The first samples only show the round trips before any data.
+	if d.sampleCount < 8 {
+		d.capacity = initialCapacity
+	}
+	for _, sample := range d.samples {
+		d.capacity = max(d.capacity, sample)
+	}
+}

@@ -1,0 +1,184 @@
+package download
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lookup"
+)
+
+// fetch is one Request in progress. Downloader.mu guards it.
+type fetch struct {
+	downloader *Downloader
+	stream     *stream
+	request    Request
+	result     chan<- Result
+	trace      Trace
+	// ctx ends with the fetch, and stops its searches for routes.
+	ctx    context.Context
+	cancel context.CancelFunc
+	isDone bool
+
+	// assembly is nil until there is a size to assume.
+	assembly   *assembly
+	pieces     []*piece
+	progressAt time.Time
+
+	search  *lookup.Search
+	sources []*source
+	// restartAt is when an exhausted search begins again, or the zero time.
+	restartAt    time.Time
+	restartCount int
+	// isRechecked is set once the owners have been asked again after every replica's denial.
+	isRechecked        bool
+	hasUnlistedReplica bool
+	isHot              bool
+}
+
+func validateRequest(request Request) error {
+	switch {
+	case request.Size == UnknownSize && request.Offset == 0 && request.Length == 0:
+		return nil
+	case request.Size < 0 || request.Size > chunk.MaxSize:
+		return fmt.Errorf("%w: %d is outside 0 to %d", ErrWrongSize, request.Size, chunk.MaxSize)
+	case request.Offset < 0 || request.Length < 0 || request.Length > request.Size-request.Offset || request.Offset >= max(request.Size, 1):
+		return fmt.Errorf("offset %d and length %d are outside a chunk of %d bytes", request.Offset, request.Length, request.Size)
+	}
+	return nil
+}
+
+// GetRange returns the requested bytes, as [offset, end), of a chunk of size bytes.
+func (r Request) GetRange(size int) (offset, end int) {
+	if r.Length == 0 {
+		return r.Offset, size
+	}
+	return r.Offset, r.Offset + r.Length
+}
+
+// assumeSize starts to assemble the chunk as one of size bytes. If that contradicts the request,
+// only the last block is fetched, because it alone proves a size.
+func (f *fetch) assumeSize(size int) {
+	offset, end := f.request.GetRange(size)
+	if f.contradictsRequest(size) {
+		offset, end = max(size-1, 0), size
+	}
+	f.assembly = newAssembly(f.request.Key, size, offset, end, f.request.Buffer)
+}
+
+func (f *fetch) contradictsRequest(size int) bool {
+	return f.request.Size != UnknownSize && f.request.Size != size
+}
+
+// reconsiderSize adopts the size that a healthy source claims, once every source that agrees with
+// the assumed size has failed or stalled.
+func (f *fetch) reconsiderSize(now time.Time) {
+	var dissenter *source
+	for _, s := range f.sources {
+		if !s.isHealthy(now) {
+			continue
+		}
+		if s.size != f.assembly.size {
+			if dissenter == nil || s.size == f.request.Size {
+				dissenter = s
+			}
+		} else if now.Sub(f.progressAt) < 2*time.Second || !f.assembly.verified.isEmpty() {
+			return
+		}
+	}
+	// Verified blocks prove the number of blocks, so they are kept against a different number.
+	if dissenter == nil || !f.assembly.verified.isEmpty() && chunk.CountBlocks(dissenter.size) != chunk.CountBlocks(f.assembly.size) {
+		return
+	}
+	for _, s := range f.sources {
+		if s.state == sourceConfirmed && s.size == f.assembly.size {
+			s.peer.retryAt = now.Add(2 * time.Second)
+		}
+	}
+	f.assumeSize(dissenter.size)
+}
+
+// getClaimed returns the blocks that open requests are expected to deliver in time, and whether
+// one of them will deliver the hashes.
+func (f *fetch) getClaimed() (claimed blockSet, hashesClaimCount int) {
+	for _, p := range f.pieces {
+		if !p.isHedgeable && p.get.MaxSize == 0 {
+			claimed = claimed.union(p.getBlocks())
+			if p.get.Hashes {
+				hashesClaimCount++
+			}
+		}
+	}
+	return claimed, hashesClaimCount
+}
+
+// advance brings the fetch up to date after an event or a tick.
+func (f *fetch) advance(now time.Time) {
+	if a := f.assembly; a != nil {
+		if f.trace.FirstBlock == 0 && !a.verified.isEmpty() {
+			f.trace.FirstBlock = max(now.Sub(f.trace.Start), 1)
+		}
+		if a.isComplete() {
+			f.complete(now)
+			return
+		}
+		f.reconsiderSize(now)
+	}
+	if len(f.pieces) == 0 && slices.ContainsFunc(f.sources, func(s *source) bool { return f.canServe(s, now) }) {
+		// The fetch is waiting for its turn on the downlink, not for its holders.
+		f.progressAt = now
+	}
+	if now.Sub(f.progressAt) > f.request.Timeout {
+		f.finish(now, nil, fmt.Errorf("%w: %s", ErrTimeout, f.describeStall()))
+		return
+	}
+	f.discover(now)
+}
+
+// canServe reports whether s can be asked for ranges now.
+func (f *fetch) canServe(s *source, now time.Time) bool {
+	return f.assembly != nil && s.isHealthy(now) && s.size == f.assembly.size
+}
+
+func (f *fetch) complete(now time.Time) {
+	if size := f.assembly.size; f.contradictsRequest(size) {
+		f.finish(now, nil, fmt.Errorf("%w: it has %d bytes, expected %d", ErrWrongSize, size, f.request.Size))
+	} else {
+		f.finish(now, f.assembly.getRange(f.request.GetRange(size)), nil)
+	}
+}
+
+func (f *fetch) describeStall() string {
+	holderCount := 0
+	for _, s := range f.sources {
+		if s.isReplica || s.state == sourceConfirmed {
+			holderCount++
+		}
+	}
+	if holderCount > 0 {
+		return fmt.Sprintf("none of %d known holders sent data for %v (%d rejections)", holderCount, f.request.Timeout, f.trace.RejectionCount)
+	}
+	return fmt.Sprintf("no holder found in %v, and too few of the closest nodes answered to rule one out", f.request.Timeout)
+}
+
+// finish delivers the result, and cancels whatever could still carry data.
+func (f *fetch) finish(now time.Time, data []byte, err error) {
+	f.isDone = true
+	f.cancel()
+	for _, p := range slices.Clone(f.pieces) {
+		p.abandon(now)
+	}
+	for _, s := range f.sources {
+		if s.hasDelivered {
+			f.trace.HolderCount++
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("chunk %s: %w", f.request.Key, err)
+	}
+	f.trace.Finish = now.Sub(f.trace.Start)
+	f.downloader.removeFetch(f)
+	f.result <- Result{Data: data, Err: err, Trace: f.trace}
+}

@@ -1,0 +1,82 @@
+package download
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+const (
+	// defaultPeerRate is assumed, in bytes per second, for a peer that gives no estimate.
+	defaultPeerRate = 1e6
+	minPeerRate     = 16e3
+	// peerQueueTarget is how much work may wait at a holder. It covers the jitter of requests, and
+	// bounds what a holder that slows down can delay.
+	peerQueueTarget = 120 * time.Millisecond
+	maxPeerWindow   = 4 << 20
+)
+
+// peer is what all fetches know about one remote node.
+type peer struct {
+	// roundTrip is the least RTT of the path to it, or an estimate until it has answered.
+	roundTrip time.Duration
+	// rate is the estimated delivery rate, in bytes per second. It is 0 until the first DATA.
+	rate float64
+
+	outstandingBytes int
+	deliveredBytes   int64
+	// heardAt is when it last sent anything, and usedAt when it was last asked.
+	heardAt, usedAt time.Time
+	// retryAt ends the back-off after a rejection, or after a request that got no answer.
+	retryAt time.Time
+}
+
+func (p *peer) getRate() float64 {
+	if p.rate == 0 {
+		return defaultPeerRate
+	}
+	return p.rate
+}
+
+// getQueueTarget is peerQueueTarget, less on a path so short that its jitter is small.
+func (p *peer) getQueueTarget() time.Duration {
+	return min(peerQueueTarget, 10*time.Millisecond+4*p.roundTrip)
+}
+
+// getWindow returns how many bytes may be outstanding at the peer.
+func (p *peer) getWindow() int {
+	return min(max(int(p.getRate()*(p.roundTrip+p.getQueueTarget()).Seconds()), chunk.BlockSize), maxPeerWindow)
+}
+
+// getPieceBlocks returns the size of the next range, or 0 if the peer's window has no room. At
+// least three ranges fit a window, so the peer is never idle between two.
+func (p *peer) getPieceBlocks(maxBlocks int) int {
+	window := p.getWindow()
+	blocks := min(max(window/3/chunk.BlockSize, 1), maxBlocks)
+	if p.outstandingBytes > 0 && p.outstandingBytes+blocks*chunk.BlockSize/2 > window {
+		return 0
+	}
+	return blocks
+}
+
+// estimateDelay returns the time until size more bytes would have arrived.
+func (p *peer) estimateDelay(size int) time.Duration {
+	return p.roundTrip + time.Duration(float64(p.outstandingBytes+size)/p.getRate()*float64(time.Second))
+}
+
+// getUsedRate returns the share of the downlink's budget that size outstanding bytes take.
+func (p *peer) getUsedRate(size int) float64 {
+	latency := p.roundTrip + min(20*time.Millisecond, 2*time.Millisecond+p.roundTrip)
+	return float64(size) / latency.Seconds()
+}
+
+// addRateSample takes the bytes that the peer delivered while one request was open. Requests are
+// mostly too few to fill the path, so a low sample counts only if the request had to wait.
+func (p *peer) addRateSample(deliveredBytes int64, elapsed time.Duration) {
+	sample := float64(deliveredBytes) / max(elapsed, 100*time.Microsecond).Seconds()
+	if sample > p.getRate() {
+		p.rate = sample
+	} else if elapsed > p.roundTrip+p.getQueueTarget() {
+		p.rate = max((p.getRate()+sample)/2, minPeerRate)
+	}
+}

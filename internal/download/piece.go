@@ -1,0 +1,283 @@
+package download
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// piece is one GET request. Downloader.mu guards it.
+type piece struct {
+	fetch    *fetch
+	source   *source
+	contact  wire.Contact // The route that the request took.
+	get      wire.Get
+	exchange *transport.Exchange
+	isClosed bool
+
+	sentAt time.Time
+	// dueAt is when the response should be complete. From lateAt on it no longer uses the
+	// downlink's budget, and it becomes hedgeable when the hedge budget allows.
+	dueAt, lateAt       time.Time
+	isLate, isHedgeable bool
+
+	// size is the chunk's size according to the response, or -1 before its header.
+	size int
+	// expectedBytes is the part of the body that is counted in peer.outstandingBytes.
+	expectedBytes, receivedBytes int
+	deliveredAtStart             int64
+	isSampled                    bool
+	// tail collects the body from the last, short block on, where hashes are not aligned.
+	tail         []byte
+	tailReceived int
+}
+
+func (p *piece) getBlocks() blockSet {
+	return newBlockRange(int(p.get.FirstBlock), int(p.get.BlockCount))
+}
+
+func (p *piece) getOutstandingBytes() int { return max(p.expectedBytes-p.receivedBytes, 0) }
+
+// setProgress is the only writer of the byte counts, so the peer's total stays their sum.
+func (p *piece) setProgress(expectedBytes, receivedBytes int) {
+	peer := p.source.peer
+	peer.outstandingBytes -= p.getOutstandingBytes()
+	p.expectedBytes, p.receivedBytes = expectedBytes, receivedBytes
+	peer.outstandingBytes += p.getOutstandingBytes()
+}
+
+// startPiece sends get to s. The response is late after lateDelay.
+func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay time.Duration) *piece {
+	d := f.downloader
+	p := &piece{
+		fetch: f, source: s, contact: s.contact, get: get, size: -1,
+		sentAt: now, dueAt: now.Add(lateDelay), lateAt: now.Add(lateDelay), deliveredAtStart: s.peer.deliveredBytes,
+	}
+	f.pieces = append(f.pieces, p)
+	f.trace.RequestCount++
+	s.pieceCount++
+	s.peer.usedAt = now
+	p.exchange = d.endpoint.Start(s.contact, transport.Call{
+		Message:         wire.Encode(&get),
+		MaxResponseBody: int(get.BlockCount)*chunk.BlockSize + maxBlocks*chunk.HashSize,
+		OnHeader: func(response transport.Response) {
+			p.handleEvent(func(now time.Time) { p.receiveHeader(response, now) })
+		},
+		OnSegment: func(offset int, data []byte) {
+			p.handleEvent(func(now time.Time) { p.receiveSegment(offset, data, now) })
+		},
+		OnProgress: p.receiveProgress,
+		OnDone: func(response transport.Response, err error) {
+			p.handleEvent(func(now time.Time) { p.receiveEnd(response, err, now) })
+		},
+	})
+	return p
+}
+
+func (p *piece) handleEvent(handle func(now time.Time)) {
+	p.fetch.downloader.handleEvent(p.fetch, func(now time.Time) {
+		if !p.isClosed {
+			handle(now)
+		}
+	})
+}
+
+// receiveHeader handles DATA. Other responses have no body, and are handled by receiveEnd.
+func (p *piece) receiveHeader(response transport.Response, now time.Time) {
+	f, s, peer := p.fetch, p.source, p.source.peer
+	peer.heardAt = now
+	if roundTrip := response.Session.MinRTT; roundTrip > 0 {
+		if peer.roundTrip = roundTrip; p.contact.Via != nil {
+			peer.roundTrip = 2*roundTrip + 50*time.Millisecond
+		}
+	}
+	if response.Type != wire.TypeData {
+		return
+	}
+	var data wire.Data
+	err := rpc.Decode(response, nil, &data)
+	if data.BlockCount != 0 {
+		p.get.BlockCount = min(p.get.BlockCount, data.BlockCount)
+	}
+	p.size = int(min(data.Size, chunk.MaxSize+1))
+	blockBytes, hashBytes := p.get.GetBodyLayout(p.size)
+	if err != nil || p.size > chunk.MaxSize || response.BodySize != blockBytes+hashBytes {
+		f.markLiar(s, now)
+		return
+	}
+	if peer.rate == 0 && data.SpareRate > 0 {
+		// The claim is capped: a wrong one would tie up the whole budget for a round.
+		peer.rate = max(min(float64(data.SpareRate), f.downloader.downlink.capacity/2), minPeerRate)
+	}
+	if s.state != sourceConfirmed {
+		if f.trace.FirstHolder == 0 {
+			f.trace.FirstHolder = max(now.Sub(f.trace.Start), 1)
+		}
+		f.search.MarkAnswered(p.contact, wire.Peers{})
+		// On a new session the body follows one round trip later, after address validation.
+		p.expectAfter(now, peer.estimateDelay(response.BodySize))
+		p.isLate, p.isHedgeable, p.isSampled = false, false, true
+	}
+	s.state, s.size, s.contact = sourceConfirmed, p.size, p.contact
+	p.setProgress(response.BodySize, p.receivedBytes)
+	f.isHot = f.isHot || data.Hot
+	f.addProviders(data.Providers)
+	if f.assembly == nil {
+		f.assumeSize(p.size)
+	}
+	if p.size == 0 {
+		p.receiveBlock(0, nil, now)
+	}
+}
+
+// expectAfter sets the deadlines of a response that should take delay from now.
+func (p *piece) expectAfter(now time.Time, delay time.Duration) {
+	roundTrip := p.source.peer.roundTrip
+	p.dueAt = now.Add(delay + roundTrip/4 + 10*time.Millisecond)
+	// One loss costs about one more round trip, and is not a reason to ask someone else.
+	p.lateAt = now.Add(delay + delay/2 + roundTrip + 60*time.Millisecond)
+}
+
+func (p *piece) receiveSegment(offset int, data []byte, now time.Time) {
+	if p.size < 0 {
+		p.fetch.markLiar(p.source, now)
+		return
+	}
+	blockBytes, hashBytes := p.get.GetBodyLayout(p.size)
+	firstBlock, tailOffset := int(p.get.FirstBlock), blockBytes/chunk.BlockSize*chunk.BlockSize
+	if offset < tailOffset {
+		p.receiveBlock(firstBlock+offset/chunk.BlockSize, data, now)
+		return
+	}
+	if p.tail == nil {
+		p.tail = make([]byte, blockBytes+hashBytes-tailOffset)
+	}
+	if p.tailReceived += copy(p.tail[offset-tailOffset:], data); p.tailReceived < len(p.tail) {
+		return
+	}
+	lastBlock, hashes := p.tail[:blockBytes-tailOffset], p.tail[blockBytes-tailOffset:]
+	if len(lastBlock) > 0 {
+		p.receiveBlock(firstBlock+tailOffset/chunk.BlockSize, lastBlock, now)
+	}
+	if a := p.fetch.assembly; len(hashes) > 0 && a.size == p.size && a.needsHashes() {
+		for _, liar := range a.addHashes(hashes, p.source) {
+			p.fetch.markLiar(liar, now)
+		}
+	}
+}
+
+func (p *piece) receiveBlock(index int, block []byte, now time.Time) {
+	f := p.fetch
+	switch {
+	case f.assembly.size != p.size:
+	case !f.assembly.getMissing().has(index):
+		f.trace.DuplicateBytes += len(block)
+	case f.assembly.addBlock(index, block, p.source):
+		f.progressAt, p.source.hasDelivered = now, true
+		f.downloader.earnHedgeBudget(len(block))
+	default:
+		f.markLiar(p.source, now)
+	}
+}
+
+// receiveProgress runs for every batch of packets, so it skips the fetch's own bookkeeping.
+func (p *piece) receiveProgress(receivedBytes int) {
+	d, peer := p.fetch.downloader, p.source.peer
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !p.isClosed {
+		now := time.Now()
+		peer.heardAt = now
+		p.countBytes(receivedBytes, now)
+		d.assignRanges(now)
+	}
+}
+
+func (p *piece) countBytes(receivedBytes int, now time.Time) {
+	peer, newBytes := p.source.peer, receivedBytes-p.receivedBytes
+	if newBytes <= 0 {
+		return
+	}
+	peer.deliveredBytes += int64(newBytes)
+	p.fetch.downloader.downlink.recordBytes(newBytes)
+	p.setProgress(p.expectedBytes, receivedBytes)
+	// The last fifth may be waiting for retransmissions, which say nothing about the rate.
+	if !p.isSampled && 5*receivedBytes >= 4*p.expectedBytes {
+		p.isSampled = true
+		peer.addRateSample(peer.deliveredBytes-p.deliveredAtStart, now.Sub(p.sentAt))
+		if recoveredAt := now.Add(2*peer.roundTrip + 60*time.Millisecond); !p.isLate && recoveredAt.After(p.lateAt) {
+			p.lateAt = recoveredAt
+		}
+	}
+}
+
+func (p *piece) receiveEnd(response transport.Response, err error, now time.Time) {
+	f, s := p.fetch, p.source
+	if err == nil && response.Type == wire.TypeData {
+		p.countBytes(response.BodySize, now)
+		p.close()
+		return
+	}
+	p.close()
+	var peers wire.Peers
+	err = rpc.Decode(response, err, &peers)
+	rejection, isRejected := errors.AsType[*wire.Reject](err)
+	switch {
+	case err == nil:
+		s.state = sourceDenied
+		f.search.MarkAnswered(p.contact, peers)
+		f.addProviders(peers.Contacts)
+	case isRejected && rejection.IsBusy():
+		f.trace.RejectionCount++
+		s.peer.retryAt = now.Add(rejection.GetRetryAfter())
+		f.isHot = f.isHot || rejection.Hot
+		f.search.MarkBusy(p.contact, s.peer.retryAt)
+		f.addProviders(rejection.Alternatives)
+	case errors.Is(err, transport.ErrClosed):
+		f.finish(now, nil, err)
+	default:
+		f.search.MarkFailed(p.contact)
+		// A route that has been replaced since may work.
+		if s.state != sourceDenied && s.contact.Address == p.contact.Address && s.contact.Via == p.contact.Via {
+			s.state = sourceUnreachable
+		}
+	}
+}
+
+func (p *piece) close() {
+	p.isClosed = true
+	p.setProgress(0, 0)
+	p.source.pieceCount--
+	p.fetch.pieces = slices.DeleteFunc(p.fetch.pieces, func(other *piece) bool { return other == p })
+}
+
+// abandon closes a request that is no longer needed. A probe that is still unanswered is left to
+// run out, which costs one block at most and tells the routing table if the peer is gone.
+func (p *piece) abandon(now time.Time) {
+	if p.isClosed {
+		return
+	}
+	if peer := p.source.peer; p.isLate && peer.heardAt.Before(p.sentAt) {
+		peer.retryAt = now.Add(min(now.Sub(p.sentAt), 2*time.Second))
+	}
+	if p.size >= 0 || p.source.state != sourceUnconfirmed {
+		p.exchange.Cancel()
+	}
+	p.close()
+}
+
+// markLiar stops using a source that sent something wrong.
+func (f *fetch) markLiar(s *source, now time.Time) {
+	s.state = sourceLiar
+	f.search.MarkFailed(s.contact)
+	for _, p := range slices.Clone(f.pieces) {
+		if p.source == s {
+			p.abandon(now)
+		}
+	}
+}

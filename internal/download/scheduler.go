@@ -1,0 +1,202 @@
+package download
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// Each verified byte earns hedgeRatio bytes of duplicate requests, up to maxHedgeBudget.
+	hedgeRatio     = 0.04
+	maxHedgeBudget = 512 << 10
+	// forcedHedgeDelay is how long after its deadline a request is hedged whatever the budget.
+	forcedHedgeDelay = time.Second
+)
+
+func (d *Downloader) earnHedgeBudget(size int) {
+	d.hedgeBudget = min(d.hedgeBudget+hedgeRatio*float64(size), maxHedgeBudget)
+}
+
+// assignment is a range that a source could be asked for.
+type assignment struct {
+	fetch  *fetch
+	source *source
+	get    wire.Get
+}
+
+// assignRanges issues requests until the downlink's budget is used, or no holder has room.
+func (d *Downloader) assignRanges(now time.Time) {
+	d.downlink.update(now)
+	usedRate := d.sumUsedRate()
+	for d.downlink.hasTokens(now) {
+		if usedRate >= d.downlink.getBudget() {
+			d.downlink.isLimited = true
+			return
+		}
+		next, isFound := d.chooseAssignment(now)
+		if !isFound {
+			return
+		}
+		usedRate += d.startAssignment(next, now)
+	}
+}
+
+// sumUsedRate returns the budget that open requests use. Late ones use none: their holders are
+// not sending, and others must be able to fill the link meanwhile.
+func (d *Downloader) sumUsedRate() float64 {
+	rate := 0.0
+	for _, stream := range d.streams {
+		for _, f := range stream.fetches {
+			for _, p := range f.pieces {
+				if !p.isLate {
+					rate += p.source.peer.getUsedRate(p.getOutstandingBytes())
+				}
+			}
+		}
+	}
+	return rate
+}
+
+// chooseAssignment picks the least served stream that can use a holder, and its earliest fetch
+// that can. Within a batch it picks the fetch that its holders need longest to finish.
+func (d *Downloader) chooseAssignment(now time.Time) (best assignment, isFound bool) {
+	if len(d.streams) > 1 {
+		slices.SortFunc(d.streams, func(a, b *stream) int { return cmp.Compare(a.requestedBytes, b.requestedBytes) })
+	}
+	for _, stream := range d.streams {
+		longestTime := 0.0
+		for _, f := range stream.fetches {
+			if isFound && f.request.Batch != best.fetch.request.Batch {
+				continue
+			}
+			next, remainingTime, isPossible := f.planAssignment(now)
+			if isPossible && (!isFound || remainingTime > longestTime) {
+				best, longestTime, isFound = next, remainingTime, true
+			}
+			if isFound && best.fetch.request.Batch == 0 {
+				break
+			}
+		}
+		if isFound {
+			break
+		}
+	}
+	return best, isFound
+}
+
+// planAssignment returns the request that would deliver more of f soonest, and the seconds that
+// its holders together need for all that is unrequested.
+func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime float64, isPossible bool) {
+	if f.assembly == nil {
+		return best, 0, false
+	}
+	claimed, hashesClaimCount := f.getClaimed()
+	needed, needsHashes := f.assembly.getMissing().subtract(claimed), f.assembly.needsHashes() && hashesClaimCount == 0
+	if needed.isEmpty() && !needsHashes {
+		return best, 0, false
+	}
+	var bestDelay time.Duration
+	totalRate, maxBlocks := minPeerRate, f.downloader.downlink.getPieceBlocks()
+	for _, s := range f.sources {
+		if !f.canServe(s, now) {
+			continue
+		}
+		totalRate += s.peer.getRate()
+		blockCount := s.peer.getPieceBlocks(maxBlocks)
+		if blockCount == 0 {
+			continue
+		}
+		// Asking a source again for what it already owes would not bring it sooner.
+		owed, owesHashes := f.getOwed(s)
+		first, count := needed.subtract(owed).findRun(blockCount)
+		asksHashes := needsHashes && !owesHashes
+		delay := s.peer.estimateDelay(max(count, 1) * chunk.BlockSize)
+		if s.contact.Via != nil {
+			delay *= 2
+		}
+		if (count > 0 || asksHashes) && (!isPossible || delay < bestDelay) {
+			get := wire.Get{Key: f.request.Key, FirstBlock: uint16(first), BlockCount: uint16(count), Hashes: asksHashes}
+			best, bestDelay, isPossible = assignment{fetch: f, source: s, get: get}, delay, true
+		}
+	}
+	return best, float64(needed.count()*chunk.BlockSize) / totalRate, isPossible
+}
+
+// getOwed returns what the open requests to s ask for.
+func (f *fetch) getOwed(s *source) (owed blockSet, owesHashes bool) {
+	for _, p := range f.pieces {
+		if p.source == s && p.get.MaxSize == 0 {
+			owed, owesHashes = owed.union(p.getBlocks()), owesHashes || p.get.Hashes
+		}
+	}
+	return owed, owesHashes
+}
+
+// startAssignment sends the request, and returns the budget that it uses.
+func (d *Downloader) startAssignment(next assignment, now time.Time) float64 {
+	f, peer := next.fetch, next.source.peer
+	blockBytes, hashBytes := next.get.GetBodyLayout(f.assembly.size)
+	size := blockBytes + hashBytes
+	delay := peer.estimateDelay(size)
+	p := f.startPiece(next.source, next.get, now, 0)
+	p.expectAfter(now, delay)
+	p.setProgress(size, 0)
+	if slices.ContainsFunc(f.pieces, func(other *piece) bool {
+		return other != p && other.get.MaxSize == 0 && !other.getBlocks().intersect(p.getBlocks()).isEmpty()
+	}) {
+		f.trace.HedgeCount++
+	}
+	f.stream.requestedBytes += int64(size)
+	d.downlink.recordRequest(size)
+	return peer.getUsedRate(size)
+}
+
+// reviewPieces marks overdue requests, and cancels those that others have made redundant. In the
+// endgame the downlink has nothing else to do, so a request is hedged as soon as it is due.
+func (f *fetch) reviewPieces(now time.Time, isEndgame bool) {
+	d := f.downloader
+	for _, p := range slices.Clone(f.pieces) {
+		missingBytes := 0
+		if f.assembly != nil {
+			missingBytes = p.getBlocks().intersect(f.assembly.getMissing()).count() * chunk.BlockSize
+		}
+		isProbe := p.source.state != sourceConfirmed
+		if !isProbe && p.isHedgeable && missingBytes == 0 && !(p.get.Hashes && f.assembly.needsHashes()) {
+			p.abandon(now)
+			continue
+		}
+		if !p.isLate && now.After(p.lateAt) {
+			p.isLate = true
+			if peer := p.source.peer; !isProbe && !p.isSampled {
+				p.isSampled = true
+				peer.addRateSample(peer.deliveredBytes-p.deliveredAtStart, now.Sub(p.sentAt))
+			}
+		}
+		if p.isHedgeable || !p.isLate && (!isEndgame || now.Before(p.dueAt)) {
+			continue
+		}
+		// A probe that is late has most likely reached nobody, so its block is not a duplicate.
+		if isProbe {
+			p.isHedgeable = true
+		} else if cost := float64(missingBytes); cost <= d.hedgeBudget || now.Sub(p.lateAt) > forcedHedgeDelay {
+			p.isHedgeable, d.hedgeBudget = true, max(d.hedgeBudget-cost, 0)
+		}
+	}
+}
+
+// isEndgame reports whether every missing block of the stream has been requested.
+func (s *stream) isEndgame() bool {
+	for _, f := range s.fetches {
+		if f.assembly == nil {
+			continue
+		}
+		if claimed, _ := f.getClaimed(); !f.assembly.getMissing().subtract(claimed).isEmpty() {
+			return false
+		}
+	}
+	return true
+}

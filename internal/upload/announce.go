@@ -1,0 +1,183 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// announceRoundTimeout bounds the wait for one round of ADD_PROVIDER requests.
+	announceRoundTimeout = 6 * time.Second
+	// stragglerTimeout is how long a round waits for the rest once it has a quorum. Their
+	// rejections decide how far to spill.
+	stragglerTimeout = 300 * time.Millisecond
+)
+
+// announcement is the state of announcing one chunk's receipts. One goroutine owns it.
+type announcement struct {
+	uploader *Uploader
+	request  wire.AddProvider
+
+	memberCount int
+	// recorded has the nodes that persisted the records, full those that had no room, and owners
+	// the owners that persisted the records or a spill flag.
+	recorded, full, owners map[identity.NodeID]bool
+	failures               failureCauses
+}
+
+// announce repeats rounds until a write quorum of owners has the records, or a flag that leads to
+// them. neighborhood may be empty.
+func (u *Uploader) announce(ctx context.Context, authorization identity.Authorization, receipts []identity.Receipt, neighborhood lookup.Neighborhood) error {
+	key := receipts[0].Key
+	a := &announcement{
+		uploader: u, request: wire.AddProvider{Key: key, Receipts: receipts, Authorization: authorization},
+		recorded: make(map[identity.NodeID]bool), full: make(map[identity.NodeID]bool),
+		owners: make(map[identity.NodeID]bool), failures: make(failureCauses),
+	}
+	for startTime, width := time.Now(), routing.NeighborhoodSize; ; {
+		if len(neighborhood.Closest) == 0 {
+			// A failed lookup leaves the neighborhood empty, and is retried.
+			neighborhood, _ = u.findClosest(ctx, key, width)
+		}
+		if len(neighborhood.Closest) > 0 && a.runRound(ctx, neighborhood, width) {
+			return nil
+		}
+		if ctx.Err() == nil && time.Since(startTime) > retryTimeout {
+			return &RefusedError{Key: key, ReceiptCount: len(receipts), Reason: fmt.Sprintf(
+				"provider records accepted by %d of the %d nodes required%s", len(a.owners), a.getQuorum(), a.failures)}
+		}
+		if !rpc.Sleep(ctx, getRetryDelay(time.Since(startTime))) {
+			return context.Cause(ctx)
+		}
+		neighborhood, width = lookup.Neighborhood{}, lookup.OwnerWidth
+	}
+}
+
+func (a *announcement) getQuorum() int { return routing.GetWriteQuorum(a.memberCount) }
+
+func (a *announcement) hasQuorum() bool { return len(a.owners) >= a.getQuorum() }
+
+// runRound offers the records to the width closest nodes, and reports whether the chunk is saved.
+func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighborhood, width int) bool {
+	a.memberCount = max(a.memberCount, neighborhood.MemberCount)
+	var targets []wire.Contact
+	for _, contact := range neighborhood.Closest[:min(len(neighborhood.Closest), width)] {
+		if !a.owners[contact.ID] {
+			targets = append(targets, contact)
+		}
+	}
+	a.send(ctx, targets, a.request, a.hasQuorum)
+	if len(a.full) == 0 || a.uploader.controls.DisableSpillover {
+		return a.hasQuorum()
+	}
+
+	a.spill(ctx, neighborhood)
+	if len(a.recorded) < a.getQuorum() {
+		return false
+	}
+	// Flags come last, so that a flag never leads to fewer than a write quorum of records.
+	flagRequest, bits := a.request, 8*len(a.request.Key)-1
+	for id := range a.recorded {
+		bits = min(bits, routing.CountCommonBits(identity.NodeID(a.request.Key), id))
+	}
+	flagRequest.SpillBits = new(uint8(bits))
+	var fullNodes []wire.Contact
+	for _, contact := range targets {
+		if a.full[contact.ID] {
+			fullNodes = append(fullNodes, contact)
+		}
+	}
+	a.send(ctx, fullNodes, flagRequest, a.hasQuorum)
+	return a.hasQuorum()
+}
+
+// spill offers the records to the next-farther nodes, until one has accepted for each of the 20
+// closest that is full, or the network is exhausted.
+func (a *announcement) spill(ctx context.Context, neighborhood lookup.Neighborhood) {
+	goal := min(max(len(a.recorded)+len(a.full), a.getQuorum()), routing.NeighborhoodSize)
+	asked := make(map[identity.NodeID]bool)
+	for width := routing.NeighborhoodSize; len(a.recorded) < goal && a.uploader.canWiden(neighborhood, width); {
+		width *= 2
+		var err error
+		if neighborhood, err = a.uploader.findClosest(ctx, a.request.Key, width); err != nil {
+			return
+		}
+		farther := neighborhood.Closest[min(len(neighborhood.Closest), routing.NeighborhoodSize):]
+		for len(farther) > 0 && len(a.recorded) < goal {
+			var targets []wire.Contact
+			for ; len(farther) > 0 && len(a.recorded)+len(targets) < goal; farther = farther[1:] {
+				if id := farther[0].ID; !a.recorded[id] && !asked[id] {
+					asked[id] = true
+					targets = append(targets, farther[0])
+				}
+			}
+			a.send(ctx, targets, a.request, func() bool { return len(a.recorded) >= a.getQuorum() })
+		}
+	}
+}
+
+type acceptResult struct {
+	target wire.Contact
+	reply  wire.Accept
+	err    error
+}
+
+// send sends request to all targets and records the answers. Once isEnough is true it waits only
+// stragglerTimeout more; the open requests still complete.
+func (a *announcement) send(ctx context.Context, targets []wire.Contact, request wire.AddProvider, isEnough func() bool) {
+	results, message := make(chan acceptResult, len(targets)), wire.Encode(&request)
+	for _, target := range targets {
+		a.failures[target.ID] = "no answer"
+		a.uploader.endpoint.Start(target, transport.Call{Message: message, OnDone: func(response transport.Response, err error) {
+			result := acceptResult{target: target}
+			result.err = rpc.Decode(response, err, &result.reply)
+			results <- result
+		}})
+	}
+	timer := time.NewTimer(announceRoundTimeout)
+	defer timer.Stop()
+	isShortened := false
+	for range targets {
+		if !isShortened && isEnough() {
+			isShortened = true
+			timer.Reset(stragglerTimeout)
+		}
+		select {
+		case result := <-results:
+			a.recordResult(result, request.SpillBits != nil)
+		case <-timer.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *announcement) recordResult(result acceptResult, isFlag bool) {
+	id := result.target.ID
+	if result.err != nil {
+		a.failures.record(id, result.err)
+		if rpc.IsRejected(result.err, wire.ReasonFull) {
+			a.full[id] = true
+		}
+		return
+	}
+	if !isFlag {
+		a.recorded[id] = true
+		delete(a.full, id)
+	}
+	a.failures[id] = "not caught up, or not among the closest"
+	if result.reply.Owner {
+		a.owners[id] = true
+		a.memberCount = max(a.memberCount, int(result.reply.MemberCount))
+		delete(a.failures, id)
+	}
+}

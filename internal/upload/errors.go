@@ -1,0 +1,51 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// ErrRefused matches every *RefusedError.
+var ErrRefused = errors.New("write refused")
+
+// RefusedError says why a chunk is not saved.
+type RefusedError struct {
+	Key chunk.Key
+	// ReceiptCount is the number of valid receipts obtained.
+	ReceiptCount int
+	Reason       string
+}
+
+func (e *RefusedError) Error() string { return fmt.Sprintf("chunk %s: %s", e.Key, e.Reason) }
+
+// Is makes errors.Is(err, ErrRefused) true.
+func (e *RefusedError) Is(target error) bool { return target == ErrRefused }
+
+// failureCauses has the last failure of each node, for a RefusedError's Reason.
+type failureCauses map[identity.NodeID]string
+
+func (causes failureCauses) record(id identity.NodeID, err error) {
+	causes[id] = err.Error()
+	if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected && rejection.Reason != wire.ReasonUnauthorized {
+		causes[id] = rejection.Reason.String()
+	}
+}
+
+func (causes failureCauses) String() string {
+	counts := make(map[string]int)
+	for _, cause := range causes {
+		counts[cause]++
+	}
+	var text strings.Builder
+	for _, cause := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&text, "; %s (%d nodes)", cause, counts[cause])
+	}
+	return text.String()
+}

@@ -1,0 +1,81 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// storeStallTimeout ends a STORE whose peer is alive but neither takes bytes nor answers. It
+	// has to cover a relay's whole second hop.
+	storeStallTimeout = 20 * time.Second
+	progressInterval  = 250 * time.Millisecond
+	// maxBusyRetries is how often a briefly busy node is asked again before the next one is. The
+	// preferred nodes are worth a short wait, because readers look there first.
+	maxBusyRetries = 2
+)
+
+var errStalled = errors.New("no progress")
+
+// Store sends data to target, and returns the unverified receipt.
+func (u *Uploader) Store(ctx context.Context, target wire.Contact, request *wire.Store, data []byte, class transport.Class) (identity.Receipt, error) {
+	for attempt := 0; ; attempt++ {
+		receipt, err := u.sendStore(ctx, target, wire.EncodeWithBody(request, data, class))
+		retryAfter, isBusy := rpc.GetRetryAfter(err)
+		if !isBusy || attempt == maxBusyRetries || retryAfter > 500*time.Millisecond || !rpc.Sleep(ctx, retryAfter) {
+			return receipt, err
+		}
+	}
+}
+
+// sendStore holds a share of the uplink until the body is acknowledged, not until the receipt
+// arrives: the uplink would be idle while the holder syncs.
+func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message transport.Message) (identity.Receipt, error) {
+	size := int64(len(message.Body))
+	if err := u.sending.Acquire(ctx, size); err != nil {
+		return identity.Receipt{}, err
+	}
+	releaseUplink := sync.OnceFunc(func() { u.sending.Release(size) })
+
+	var reply wire.Receipt
+	done, released := make(chan error, 1), make(chan struct{})
+	message.Release = func() {
+		releaseUplink()
+		close(released)
+	}
+	exchange := u.endpoint.Start(target, transport.Call{Message: message, OnDone: func(response transport.Response, err error) {
+		done <- rpc.Decode(response, err, &reply)
+	}})
+	// The caller may reuse the body as soon as this function returns.
+	defer func() { <-released }()
+
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for acknowledgedBytes, progressAt := 0, time.Now(); ; {
+		select {
+		case err := <-done:
+			return reply.Receipt, err
+		case <-ctx.Done():
+			exchange.Cancel()
+			return identity.Receipt{}, context.Cause(ctx)
+		case now := <-ticker.C:
+			if current := exchange.GetAcknowledgedBytes(); current > acknowledgedBytes {
+				acknowledgedBytes, progressAt = current, now
+			}
+			if now.Sub(progressAt) > time.Second {
+				releaseUplink()
+			}
+			if now.Sub(progressAt) > storeStallTimeout {
+				exchange.Cancel()
+				return identity.Receipt{}, errStalled
+			}
+		}
+	}
+}

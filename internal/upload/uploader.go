@@ -1,0 +1,121 @@
+// Package upload saves chunks: it places replicas, checks their receipts, and announces them to
+// the nodes closest to the key.
+package upload
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+const (
+	// retryTimeout is how long a write is retried without getting any further.
+	retryTimeout = 30 * time.Second
+	// maxSendingBytes bounds the bodies that share the uplink. More would not raise throughput,
+	// and would occupy the holders' buffers for longer.
+	maxSendingBytes = 3 * chunk.MaxSize
+	// maxConcurrentLookups bounds the burst of requests when many chunks start together.
+	maxConcurrentLookups = 8
+)
+
+// Result is the evidence that a chunk is saved.
+type Result struct {
+	Key      chunk.Key
+	Size     int
+	Receipts []identity.Receipt
+}
+
+// Controls replace a mechanism, for control runs and comparisons. The zero value is the product.
+type Controls struct {
+	// DisableSpillover stops at the 20 closest nodes, however full they are.
+	DisableSpillover bool
+}
+
+// Uploader is safe for concurrent use.
+type Uploader struct {
+	endpoint *rpc.Endpoint
+	finder   *lookup.Finder
+	controls Controls
+	sending  *semaphore.Weighted
+	lookups  *semaphore.Weighted
+}
+
+// NewUploader returns an uploader that sends through endpoint.
+func NewUploader(endpoint *rpc.Endpoint, finder *lookup.Finder, controls Controls) *Uploader {
+	return &Uploader{
+		endpoint: endpoint, finder: finder, controls: controls,
+		sending: semaphore.NewWeighted(maxSendingBytes), lookups: semaphore.NewWeighted(maxConcurrentLookups),
+	}
+}
+
+// Job describes replicas to create.
+type Job struct {
+	Key           chunk.Key
+	Data          []byte
+	Authorization identity.Authorization
+	// Count is the number of receipts to obtain, each from a different node other than this one.
+	Count int
+	// Exclude, if set, is true for nodes that must not be asked.
+	Exclude func(identity.NodeID) bool
+	Class   transport.Class
+}
+
+// SaveChunk stores data on 5 other nodes, and returns once a write quorum has their records.
+func (u *Uploader) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (Result, error) {
+	if len(data) > chunk.MaxSize {
+		return Result{}, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", len(data), chunk.MaxSize)
+	}
+	key := chunk.Sum(data)
+	receipts, err := u.Replicate(ctx, Job{
+		Key: key, Data: data, Authorization: publisher.Authorize(u.endpoint.Self.Network, key),
+		Count: placement.ReplicaCount, Class: transport.ClassUpload,
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	return Result{Key: key, Size: len(data), Receipts: receipts}, nil
+}
+
+// Replicate obtains job.Count receipts and announces them. With an error, it returns the receipts
+// that it did obtain, which may not have been announced.
+func (u *Uploader) Replicate(ctx context.Context, job Job) ([]identity.Receipt, error) {
+	write := &write{uploader: u, job: job, nonce: identity.GenerateNonce()}
+	if err := write.placeReplicas(ctx); err != nil {
+		return write.receipts, err
+	}
+	return write.receipts, u.announce(ctx, job.Authorization, write.receipts, write.neighborhood)
+}
+
+// Announce has a write quorum persist receipts, which all name one chunk.
+func (u *Uploader) Announce(ctx context.Context, authorization identity.Authorization, receipts []identity.Receipt) error {
+	return u.announce(ctx, authorization, receipts, lookup.Neighborhood{})
+}
+
+func (u *Uploader) findClosest(ctx context.Context, key chunk.Key, width int) (lookup.Neighborhood, error) {
+	if err := u.lookups.Acquire(ctx, 1); err != nil {
+		return lookup.Neighborhood{}, err
+	}
+	defer u.lookups.Release(1)
+	return u.finder.FindClosest(ctx, identity.NodeID(key), width)
+}
+
+// canWiden reports whether a lookup of the given width may have left out nodes that could be used.
+func (u *Uploader) canWiden(neighborhood lookup.Neighborhood, width int) bool {
+	return !u.controls.DisableSpillover && width < lookup.MaxWidth && len(neighborhood.Closest) >= width
+}
+
+// getRetryDelay backs off with the time already spent. Jitter keeps concurrent writes apart.
+func getRetryDelay(elapsed time.Duration) time.Duration {
+	delay := min(50*time.Millisecond+elapsed/4, 2*time.Second)
+	return delay/2 + rand.N(delay)
+}
