@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -30,29 +29,6 @@ const (
 	// minChunkWeight is the least that a chunk counts toward windowSize, which allows 256 chunks.
 	minChunkWeight = windowSize / 256
 )
-
-// chunkBuffer holds any chunk.
-type chunkBuffer [chunk.MaxSize]byte
-
-var bufferPool = sync.Pool{New: func() any { return new(chunkBuffer) }}
-
-// needsBuffer is false for a chunk so small that allocating is cheaper than occupying a buffer.
-func needsBuffer(size int) bool { return size > chunk.MaxSize/4 }
-
-// acquireBuffer returns memory for a chunk of size bytes, or nil if it needs no buffer.
-func acquireBuffer(size int) []byte {
-	if !needsBuffer(size) {
-		return nil
-	}
-	return bufferPool.Get().(*chunkBuffer)[:size]
-}
-
-// releaseBuffer recycles a result of acquireBuffer.
-func releaseBuffer(buffer []byte) {
-	if cap(buffer) == chunk.MaxSize {
-		bufferPool.Put((*chunkBuffer)(buffer[:chunk.MaxSize]))
-	}
-}
 
 // window runs tasks concurrently while their weights total at most windowSize. The first error
 // cancels ctx.

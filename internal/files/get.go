@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -177,15 +179,15 @@ func (d *downloader) add(t task) error {
 
 func (d *downloader) start(t task, batchID uint64) error {
 	weight := t.extent.link.Size
-	if needsBuffer(weight) {
-		weight = len(chunkBuffer{})
+	if chunkbuffer.IsPooled(weight) {
+		weight = chunk.MaxSize
 	}
 	return d.window.start(weight+t.extraWeight, func() func() error {
 		request := t.extent.buildRequest()
-		request.Buffer, request.Batch = acquireBuffer(request.Size), batchID
+		request.Buffer, request.Batch = chunkbuffer.Acquire(request.Size), batchID
 		wait := d.resolver.startFetch(d.window.ctx, request)
 		return func() error {
-			defer releaseBuffer(request.Buffer)
+			defer chunkbuffer.Release(request.Buffer)
 			data, err := wait()
 			if err != nil {
 				return err

@@ -16,6 +16,8 @@ import (
 const maxSymlinkCount = 40
 
 var (
+	// ErrPathNotFound reports a path that is absent below a CID. It wraps fs.ErrNotExist.
+	ErrPathNotFound = fmt.Errorf("%w", fs.ErrNotExist)
 	// ErrIsDirectory reports a file operation on a directory.
 	ErrIsDirectory = errors.New("is a directory")
 	// ErrNotDirectory reports a directory operation on a file.
@@ -71,7 +73,7 @@ func (f fileInfo) IsDir() bool        { return f.item.IsDirectory() }
 func (f fileInfo) Sys() any           { return f.item }
 
 // Stat resolves the slash-separated path below root, following symbolic links that stay inside the
-// tree. An absent path, or a link that leaves the tree, gives an error that wraps fs.ErrNotExist.
+// tree. An absent path, or a link that leaves the tree, gives an error that wraps ErrPathNotFound.
 func (r *Resolver) Stat(ctx context.Context, root manifest.CID, path string) (Item, error) {
 	return r.resolve(ctx, root, path, true)
 }
@@ -104,7 +106,7 @@ func (r *Resolver) resolve(ctx context.Context, root manifest.CID, path string, 
 		return Item{}, err
 	}
 	fail := func(reason string) (Item, error) {
-		return Item{}, fmt.Errorf("%s/%s: %w%s", root, path, fs.ErrNotExist, reason)
+		return Item{}, fmt.Errorf("%s/%s: %w%s", root, path, ErrPathNotFound, reason)
 	}
 	var parents []Item
 	names := strings.Split(path, "/")

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -111,12 +112,12 @@ func (u *uploader) putFile(reader io.Reader) (manifest.Content, error) {
 // readChunk reads chunk.MaxSize bytes, or fewer at the end of the input. Unlike io.ReadFull, it
 // keeps the reader's own io.ErrUnexpectedEOF an error, so truncated input is never published.
 func readChunk(reader io.Reader) ([]byte, error) {
-	buffer := acquireBuffer(chunk.MaxSize)
+	buffer := chunkbuffer.Acquire(chunk.MaxSize)
 	for size := 0; size < len(buffer); {
 		count, err := reader.Read(buffer[size:])
 		size += count
 		if errors.Is(err, io.EOF) {
-			defer releaseBuffer(buffer)
+			defer chunkbuffer.Release(buffer)
 			return append([]byte{}, buffer[:size]...), nil
 		}
 		if err != nil {
@@ -130,7 +131,7 @@ func readChunk(reader io.Reader) ([]byte, error) {
 func (u *uploader) startSave(cid manifest.CID, data []byte, children []manifest.Link) error {
 	done, dependencies := u.register(cid, len(data), children)
 	if done == nil {
-		releaseBuffer(data)
+		chunkbuffer.Release(data)
 		return context.Cause(u.window.ctx)
 	}
 	return u.window.start(len(data), func() func() error {
@@ -146,7 +147,7 @@ func (u *uploader) startSave(cid manifest.CID, data []byte, children []manifest.
 			if err := u.saveChunk(cid, data); err != nil {
 				return err
 			}
-			releaseBuffer(data)
+			chunkbuffer.Release(data)
 			close(done)
 			return nil
 		}

@@ -9,6 +9,7 @@ import (
 	"path"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 )
 
 const (
@@ -118,7 +119,7 @@ func (r *Reader) peek() ([]byte, error) {
 	if len(s.data) > 0 {
 		return s.data, nil
 	}
-	releaseBuffer(s.buffer)
+	chunkbuffer.Release(s.buffer)
 	s.buffer = nil
 	// A failure to read ahead is reported when the reader reaches that offset.
 	err := r.readAhead()
@@ -156,8 +157,8 @@ func (r *Reader) readAhead() error {
 			continue
 		}
 		request := e.buildRequest()
-		if needsBuffer(e.length) {
-			request.Buffer = acquireBuffer(request.Size)
+		if chunkbuffer.IsPooled(e.length) {
+			request.Buffer = chunkbuffer.Acquire(request.Size)
 		}
 		s.pieces = append(s.pieces, piece{wait: r.resolver.startFetch(s.ctx, request), buffer: request.Buffer})
 	}
@@ -169,7 +170,7 @@ func (r *Reader) readAhead() error {
 func (r *Reader) stopStream() {
 	if r.stream != nil {
 		r.stream.cancel()
-		releaseBuffer(r.stream.buffer)
+		chunkbuffer.Release(r.stream.buffer)
 		r.stream = nil
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -233,8 +234,8 @@ func hasChunk(link manifest.Link, files []outputFile, fileOffset int64) bool {
 	if size != link.Size {
 		return false
 	}
-	buffer := acquireBuffer(chunk.MaxSize)
-	defer releaseBuffer(buffer)
+	buffer := chunkbuffer.Acquire(chunk.MaxSize)
+	defer chunkbuffer.Release(buffer)
 	for _, output := range files {
 		file, err := output.root.Open(output.getPath())
 		if err != nil {

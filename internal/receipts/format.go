@@ -1,0 +1,194 @@
+// Package receipts keeps the receipts of uploads: as a journal from which an interrupted upload
+// resumes, and as a bundle that proves offline that content was saved. docs/formats.md specifies
+// the bundle.
+package receipts
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/upload"
+)
+
+const (
+	formatVersion = 1
+	// maxLineSize holds the largest manifest in base64 with its receipts.
+	maxLineSize = 2 * manifest.MaxSize
+	// requiredSigners is the number of distinct nodes whose receipts make a chunk saved.
+	requiredSigners = 5
+)
+
+// ErrInvalid reports a bundle that is malformed or does not prove its content saved.
+var ErrInvalid = errors.New("invalid receipts")
+
+// header is a bundle's first line.
+type header struct {
+	Format  int          `json:"lumen_receipts"`
+	Network hexBytes     `json:"network"`
+	CID     manifest.CID `json:"cid"`
+}
+
+// record is a line of a journal or a bundle.
+type record struct {
+	Key      hexBytes         `json:"key"`
+	Size     int              `json:"size"`
+	Receipts []encodedReceipt `json:"receipts"`
+	Manifest []byte           `json:"manifest,omitempty"`
+}
+
+type encodedReceipt struct {
+	PublicKey hexBytes `json:"public_key"`
+	Epoch     uint64   `json:"epoch,string"`
+	Nonce     hexBytes `json:"nonce"`
+	Signature hexBytes `json:"signature"`
+}
+
+type hexBytes []byte
+
+func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+func (h *hexBytes) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// copyTo fills target, which must have the same length.
+func (h hexBytes) copyTo(name string, target []byte) error {
+	if len(h) != len(target) {
+		return fmt.Errorf("%s has %d bytes, expected %d", name, len(h), len(target))
+	}
+	copy(target, h)
+	return nil
+}
+
+func writeRecord(output io.Writer, result upload.Result, manifestData []byte) error {
+	line := record{Key: result.Key[:], Size: result.Size, Manifest: manifestData}
+	for _, receipt := range result.Receipts {
+		line.Receipts = append(line.Receipts, encodedReceipt{
+			PublicKey: receipt.Signer[:], Epoch: receipt.Epoch, Nonce: receipt.Nonce[:], Signature: receipt.Signature[:],
+		})
+	}
+	return json.NewEncoder(output).Encode(line)
+}
+
+func parseRecord(line []byte) (result upload.Result, manifestData []byte, err error) {
+	var fields record
+	if err := json.Unmarshal(line, &fields); err != nil {
+		return result, nil, err
+	}
+	if fields.Size < 0 || fields.Size > chunk.MaxSize {
+		return result, nil, fmt.Errorf("size %d is outside 0 to %d", fields.Size, chunk.MaxSize)
+	}
+	result.Size = fields.Size
+	err = fields.Key.copyTo("key", result.Key[:])
+	for _, encoded := range fields.Receipts {
+		receipt := identity.Receipt{Key: result.Key, Size: uint32(result.Size), Epoch: encoded.Epoch}
+		err = errors.Join(err,
+			encoded.PublicKey.copyTo("public_key", receipt.Signer[:]),
+			encoded.Nonce.copyTo("nonce", receipt.Nonce[:]),
+			encoded.Signature.copyTo("signature", receipt.Signature[:]))
+		result.Receipts = append(result.Receipts, receipt)
+	}
+	return result, fields.Manifest, err
+}
+
+// verifyReceipts checks that enough distinct nodes signed for a chunk.
+func verifyReceipts(network identity.NetworkID, result upload.Result) error {
+	signers := make(map[identity.PublicKey]bool)
+	for _, receipt := range result.Receipts {
+		if err := receipt.Verify(network); err != nil {
+			return err
+		}
+		signers[receipt.Signer] = true
+	}
+	if len(signers) < requiredSigners {
+		return fmt.Errorf("chunk %s has receipts from %d nodes, expected %d", result.Key, len(signers), requiredSigners)
+	}
+	return nil
+}
+
+func newLineScanner(input io.Reader) *bufio.Scanner {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(nil, maxLineSize)
+	return scanner
+}
+
+// bundleReader reads a bundle's lines, skipping empty ones.
+type bundleReader struct {
+	scanner    *bufio.Scanner
+	lineNumber int
+	header     header
+}
+
+func newBundleReader(input io.Reader) (*bundleReader, error) {
+	r := &bundleReader{scanner: newLineScanner(input)}
+	err := json.Unmarshal(r.readLine(), &r.header)
+	switch {
+	case r.header.Format == 0:
+		return nil, r.wrapError(errors.Join(errors.New("expected the header that `lumen receipts export` writes"), r.scanner.Err()))
+	case r.header.Format != formatVersion:
+		return nil, r.wrapError(fmt.Errorf("format is %d, this build reads format %d", r.header.Format, formatVersion))
+	case err != nil:
+		return nil, r.wrapError(err)
+	}
+	return r, nil
+}
+
+// readLine returns nil at the end of the input.
+func (r *bundleReader) readLine() []byte {
+	for r.scanner.Scan() {
+		r.lineNumber++
+		if line := bytes.TrimSpace(r.scanner.Bytes()); len(line) > 0 {
+			return line
+		}
+	}
+	return nil
+}
+
+func (r *bundleReader) visitRecords(visit func(result upload.Result, manifestData []byte) error) error {
+	for line := r.readLine(); line != nil; line = r.readLine() {
+		result, manifestData, err := parseRecord(line)
+		if err == nil {
+			err = visit(result, manifestData)
+		}
+		if err != nil {
+			return r.wrapError(err)
+		}
+	}
+	if errors.Is(r.scanner.Err(), bufio.ErrTooLong) {
+		return r.wrapError(fmt.Errorf("the next line exceeds %d bytes", maxLineSize))
+	}
+	return r.scanner.Err()
+}
+
+func (r *bundleReader) wrapError(err error) error {
+	return fmt.Errorf("%w: line %d: %w", ErrInvalid, max(r.lineNumber, 1), err)
+}
+
+// Read yields the chunks of a bundle without verifying them. An error is the last element.
+func Read(bundle io.Reader) iter.Seq2[upload.Result, error] {
+	return func(yield func(upload.Result, error) bool) {
+		errStop := errors.New("iteration stopped")
+		reader, err := newBundleReader(bundle)
+		if err == nil {
+			err = reader.visitRecords(func(result upload.Result, _ []byte) error {
+				if !yield(result, nil) {
+					return errStop
+				}
+				return nil
+			})
+		}
+		if err != nil && !errors.Is(err, errStop) {
+			yield(upload.Result{}, err)
+		}
+	}
+}
