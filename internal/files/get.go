@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -21,9 +20,6 @@ const finalBatchSize = 12
 
 // ErrTooLarge reports content that exceeds GetOptions.MaxSize.
 var ErrTooLarge = errors.New("content is too large")
-
-// lastBatchID makes batch IDs unique among the downloads that share a node.
-var lastBatchID atomic.Uint64
 
 // GetOptions configures a download.
 type GetOptions struct {
@@ -86,6 +82,7 @@ type downloader struct {
 	resolver *Resolver
 	options  GetOptions
 	window   *window
+	streamID uint64
 	// delayed holds the latest tasks until it is known whether they are the final batch.
 	delayed    []task
 	totalBytes int64
@@ -97,7 +94,7 @@ type downloader struct {
 func newDownloader(ctx context.Context, fetcher Fetcher, options GetOptions) *downloader {
 	resolver := NewResolver(fetcher, options.Timeout)
 	resolver.onChunk = options.OnChunk
-	return &downloader{resolver: resolver, options: options, window: newWindow(ctx)}
+	return &downloader{resolver: resolver, options: options, window: newWindow(ctx), streamID: generateStreamID()}
 }
 
 // resolve finds the item to download and checks its size.
@@ -184,7 +181,7 @@ func (d *downloader) start(t task, batchID uint64) error {
 	}
 	return d.window.start(weight+t.extraWeight, func() func() error {
 		request := t.extent.buildRequest()
-		request.Buffer, request.Batch = chunkbuffer.Acquire(request.Size), batchID
+		request.Buffer, request.Stream, request.Batch = chunkbuffer.Acquire(request.Size), d.streamID, batchID
 		wait := d.resolver.startFetch(d.window.ctx, request)
 		return func() error {
 			defer chunkbuffer.Release(request.Buffer)
@@ -203,9 +200,8 @@ func (d *downloader) start(t task, batchID uint64) error {
 
 // finish starts the final batch unless err is set, waits for every task and returns the first error.
 func (d *downloader) finish(err error) error {
-	batchID := lastBatchID.Add(1)
 	for index := 0; index < len(d.delayed) && err == nil; index++ {
-		err = d.start(d.delayed[index], batchID)
+		err = d.start(d.delayed[index], d.streamID)
 	}
 	return d.window.wait(err)
 }

@@ -38,6 +38,7 @@ type Reader struct {
 
 // stream is the read-ahead from one starting offset.
 type stream struct {
+	id          uint64
 	ctx         context.Context
 	cancel      context.CancelFunc
 	start, next int64   // next is the first offset that has not been requested.
@@ -112,7 +113,7 @@ func (r *Reader) peek() ([]byte, error) {
 	case r.offset >= r.Size():
 		return nil, io.EOF
 	case r.stream == nil:
-		r.stream = &stream{start: r.offset, next: r.offset}
+		r.stream = &stream{id: generateStreamID(), start: r.offset, next: r.offset}
 		r.stream.ctx, r.stream.cancel = context.WithCancel(r.ctx)
 	}
 	s := r.stream
@@ -157,6 +158,7 @@ func (r *Reader) readAhead() error {
 			continue
 		}
 		request := e.buildRequest()
+		request.Stream = s.id
 		if chunkbuffer.IsPooled(e.length) {
 			request.Buffer = chunkbuffer.Acquire(request.Size)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -48,9 +49,16 @@ func (e extent) buildRequest() download.Request {
 	return request
 }
 
+// generateStreamID returns a nonzero ID. It is random because several processes can share a node.
+func generateStreamID() uint64 { return rand.Uint64() | 1 }
+
 // startFetch starts request and returns a function that waits for its data.
 func (r *Resolver) startFetch(ctx context.Context, request download.Request) func() ([]byte, error) {
 	request.Timeout = r.timeout
+	if request.Stream == 0 {
+		// A stream of its own keeps a manifest or a small read from waiting behind bulk data.
+		request.Stream = generateStreamID()
+	}
 	results := r.fetcher.StartFetch(ctx, request)
 	return func() ([]byte, error) {
 		result := <-results

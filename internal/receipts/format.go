@@ -16,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -23,8 +24,6 @@ const (
 	formatVersion = 1
 	// maxLineSize holds the largest manifest in base64 with its receipts.
 	maxLineSize = 2 * manifest.MaxSize
-	// requiredSigners is the number of distinct nodes whose receipts make a chunk saved.
-	requiredSigners = 5
 )
 
 // ErrInvalid reports a bundle that is malformed or does not prove its content saved.
@@ -110,8 +109,8 @@ func verifyReceipts(network identity.NetworkID, result upload.Result) error {
 		}
 		signers[receipt.Signer] = true
 	}
-	if len(signers) < requiredSigners {
-		return fmt.Errorf("chunk %s has receipts from %d nodes, expected %d", result.Key, len(signers), requiredSigners)
+	if len(signers) < placement.ReplicaCount {
+		return fmt.Errorf("chunk %s has receipts from %d nodes, expected %d", result.Key, len(signers), placement.ReplicaCount)
 	}
 	return nil
 }

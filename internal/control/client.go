@@ -1,0 +1,156 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/download"
+)
+
+const (
+	// pingTimeout detects a node that is paused. A ping needs neither its disk nor the network.
+	pingTimeout = 2 * time.Second
+	// probeInterval is how often a call in progress checks that the node still responds.
+	probeInterval = 5 * time.Second
+	// maxMissedProbes lets a transfer outlast a short stall of the node.
+	maxMissedProbes = 4
+)
+
+// ErrNoNode reports that no node answers on a data directory's socket.
+var ErrNoNode = errors.New("no running node")
+
+// Client calls the node that runs in a data directory. It holds no connection between calls.
+type Client struct {
+	dataDirectory string
+
+	mutex sync.Mutex
+	// lastStarted is closed when the node has started the latest fetch. Each fetch waits for the
+	// one before, because the order of a stream's fetches is their priority.
+	lastStarted chan struct{}
+}
+
+// NewClient returns a client without contacting the node.
+func NewClient(dataDirectory string) *Client {
+	return &Client{dataDirectory: dataDirectory}
+}
+
+// call is one request and the destinations of its results.
+type call struct {
+	method            string
+	arguments, result any
+	body, buffer      []byte
+	onStart           func()
+}
+
+// Call invokes a method and decodes its result into result.
+func (c *Client) Call(ctx context.Context, method string, arguments any, body []byte, result any) error {
+	_, err := c.run(ctx, call{method: method, arguments: arguments, body: body, result: result})
+	return err
+}
+
+// StartFetch implements files.Fetcher. The node verifies the data.
+func (c *Client) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
+	started := make(chan struct{})
+	c.mutex.Lock()
+	previous := c.lastStarted
+	c.lastStarted = started
+	c.mutex.Unlock()
+
+	results := make(chan download.Result, 1)
+	go func() {
+		markStarted := sync.OnceFunc(func() { close(started) })
+		defer markStarted()
+		if previous != nil {
+			select {
+			case <-previous:
+			case <-ctx.Done():
+			}
+		}
+		var result download.Result
+		buffer := request.Buffer
+		request.Buffer = nil
+		result.Data, result.Err = c.run(ctx, call{method: methodFetch, arguments: request, result: &result.Trace, buffer: buffer, onStart: markStarted})
+		results <- result
+	}()
+	return results
+}
+
+func (c *Client) dial(ctx context.Context) (conn net.Conn, err error) {
+	err = withSocketPath(c.dataDirectory, func(path string) error {
+		conn, err = new(net.Dialer).DialContext(ctx, "unix", path)
+		return err
+	})
+	return conn, err
+}
+
+// Ping returns nil if the node responds promptly.
+func (c *Client) Ping(ctx context.Context) error {
+	pingCtx, cancel := context.WithTimeoutCause(ctx, pingTimeout, c.newNoNodeError(fmt.Errorf("no response within %v", pingTimeout)))
+	defer cancel()
+	return c.Call(pingCtx, methodPing, nil, nil, new(any))
+}
+
+func (c *Client) newNoNodeError(cause error) error {
+	return fmt.Errorf("%w in %s: %w", ErrNoNode, c.dataDirectory, cause)
+}
+
+// watchNode cancels a call whose node has stopped responding, which no timeout of the node's can do.
+func (c *Client) watchNode(ctx context.Context, cancel context.CancelCauseFunc) {
+	for missedCount := 0; missedCount < maxMissedProbes; missedCount++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(probeInterval):
+		}
+		if c.Ping(ctx) == nil {
+			missedCount = -1
+		}
+	}
+	cancel(fmt.Errorf("%w: the node in %s has stopped responding", download.ErrTimeout, c.dataDirectory))
+}
+
+func (c *Client) run(ctx context.Context, call call) ([]byte, error) {
+	encoded, err := json.Marshal(call.arguments)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go c.watchNode(ctx, cancel)
+
+	response, body, err := c.exchange(ctx, header{Method: call.method, Value: encoded}, call)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	case err != nil:
+		return nil, c.newNoNodeError(err)
+	case response.Error != nil:
+		return nil, response.Error
+	}
+	return body, json.Unmarshal(response.Value, call.result)
+}
+
+func (c *Client) exchange(ctx context.Context, request header, call call) (header, []byte, error) {
+	conn, err := c.dial(ctx)
+	if err != nil {
+		return header{}, nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() }) // run always cancels ctx.
+	_ = conn.(*net.UnixConn).SetWriteBuffer(socketBufferSize)
+	if err := writeFrame(conn, request, call.body); err != nil {
+		return header{}, nil, err
+	}
+	getBuffer := func(int) []byte { return call.buffer }
+	if response, _, err := readFrame(conn, getBuffer); err != nil || response.Error != nil {
+		return response, nil, err
+	}
+	if call.onStart != nil {
+		call.onStart()
+	}
+	return readFrame(conn, getBuffer)
+}

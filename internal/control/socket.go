@@ -1,0 +1,35 @@
+package control
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+const (
+	// The socket has a directory of its own, so that it is private from the moment it exists.
+	socketDirectoryName = "control"
+	socketName          = "socket"
+	// maxSocketPathSize is the smallest sun_path among the supported systems, without its NUL.
+	maxSocketPathSize = 103
+)
+
+func getSocketDirectory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, socketDirectoryName)
+}
+
+// withSocketPath calls use with a name of the socket that is valid during the call. On Linux, a
+// path that is too long for a socket address goes through a descriptor of its directory.
+func withSocketPath(dataDirectory string, use func(path string) error) error {
+	path := filepath.Join(getSocketDirectory(dataDirectory), socketName)
+	if len(path) <= maxSocketPathSize || runtime.GOOS != "linux" {
+		return use(path)
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), socketName))
+}
