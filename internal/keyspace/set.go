@@ -5,12 +5,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 )
-
-// RangeSize is the size of an encoded Range: First, then Last, in big-endian order.
-const RangeSize = 16
 
 // Set is a list of disjoint ranges in ascending order. Sets are immutable. The operations return
 // sets in which no two ranges are adjacent, so that equal results are equal slices.
@@ -24,6 +22,9 @@ func (s Set) Contains(position uint64) bool {
 
 // Covers reports whether other is a subset of s.
 func (s Set) Covers(other Set) bool { return len(other.Subtract(s)) == 0 }
+
+// Overlaps reports whether s and other have a position in common.
+func (s Set) Overlaps(other Set) bool { return len(s.Intersect(other)) > 0 }
 
 // Union returns the positions that are in s or in other.
 func (s Set) Union(other Set) Set { return FindCovered([]Set{s, other}, 1) }
@@ -103,23 +104,29 @@ func FindCovered(sets []Set, minCount int) Set {
 	return result
 }
 
-// MarshalBinary returns RangeSize bytes for each range. It never fails.
+// MarshalBinary returns First and Last+1 of each range, with their bits reversed, as varints. The
+// bounds of a prefix end in zeros, so they take 2 or 3 bytes each. It never fails.
 func (s Set) MarshalBinary() ([]byte, error) {
-	data := make([]byte, 0, len(s)*RangeSize)
+	var data []byte
 	for _, r := range s {
-		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, r.First), r.Last)
+		data = binary.AppendUvarint(binary.AppendUvarint(data, bits.Reverse64(r.First)), bits.Reverse64(r.Last+1))
 	}
 	return data, nil
 }
 
 // UnmarshalBinary decodes a set, and refuses ranges that are reversed, overlap or are out of order.
 func (s *Set) UnmarshalBinary(data []byte) error {
-	if len(data)%RangeSize != 0 {
-		return fmt.Errorf("range set of %d bytes, expected a multiple of %d", len(data), RangeSize)
-	}
 	var set Set
-	for encoded := range slices.Chunk(data, RangeSize) {
-		r := Range{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])}
+	for len(data) > 0 {
+		var bounds [2]uint64
+		for index := range bounds {
+			reversed, size := binary.Uvarint(data)
+			if size <= 0 {
+				return fmt.Errorf("range %d of the set is truncated", len(set))
+			}
+			bounds[index], data = bits.Reverse64(reversed), data[size:]
+		}
+		r := Range{bounds[0], bounds[1] - 1}
 		if r.First > r.Last || (len(set) > 0 && set[len(set)-1].Last >= r.First) {
 			return fmt.Errorf("range %d of the set, %016x to %016x, is out of order", len(set), r.First, r.Last)
 		}

@@ -1,7 +1,6 @@
 package keyspace
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"testing"
@@ -67,7 +66,9 @@ func FuzzUnmarshalSet(f *testing.F) {
 		if set.UnmarshalBinary(data) != nil {
 			return
 		}
-		if encoded, _ := set.MarshalBinary(); !bytes.Equal(encoded, data) || len(set.Subtract(set)) != 0 {
+		var decoded Set
+		encoded, _ := set.MarshalBinary()
+		if decoded.UnmarshalBinary(encoded) != nil || !slices.Equal(decoded, set) || len(set.Subtract(set)) != 0 {
 			t.Fatalf("accepted the malformed set %x", data)
 		}
 	})

@@ -13,8 +13,8 @@ import (
 const (
 	// MaxSpillFlags bounds the flags of one table to 17 KiB, which every change rewrites.
 	MaxSpillFlags = 1024
-	// SpillFlagSize is the size of an encoded flag: its range, then Bits.
-	SpillFlagSize = keyspace.RangeSize + 1
+	// SpillFlagSize is the size of an encoded flag: First, Last and Bits.
+	SpillFlagSize = 8 + 8 + 1
 )
 
 // SpillFlag says that records of keys in its range may be on any node that shares Bits leading
@@ -42,6 +42,15 @@ func (flags SpillFlags) find(position uint64) (SpillFlag, bool) {
 func (flags SpillFlags) implies(flag SpillFlag) bool {
 	existing, isFound := flags.find(flag.First)
 	return isFound && existing.Last >= flag.Last && existing.Bits <= flag.Bits
+}
+
+// GetRegion returns the positions that have a flag.
+func (flags SpillFlags) GetRegion() keyspace.Set {
+	var region keyspace.Set
+	for _, flag := range flags {
+		region = region.Append(flag.Range)
+	}
+	return region
 }
 
 // Clip returns the parts of flags that lie in region.
@@ -105,7 +114,7 @@ func (flags *SpillFlags) UnmarshalBinary(data []byte) error {
 	}
 	var decoded SpillFlags
 	for encoded := range slices.Chunk(data, SpillFlagSize) {
-		flag := SpillFlag{Bits: encoded[keyspace.RangeSize]}
+		flag := SpillFlag{Bits: encoded[16]}
 		flag.First, flag.Last = binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
 		if flag.First > flag.Last || (len(decoded) > 0 && decoded[len(decoded)-1].Last >= flag.First) {
 			return fmt.Errorf("spill flag %d, %016x to %016x, is out of order", len(decoded), flag.First, flag.Last)

@@ -15,6 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/placement"
 )
 
 // DefaultLimit is about 500 MB of disk, and over four times a node's share of 60 million chunks
@@ -175,6 +176,9 @@ func (t *Table) GetSpillFlags() SpillFlags { return t.getContents().flags }
 
 // CountRecords returns the number of records, withdrawals included.
 func (t *Table) CountRecords() int { return t.getContents().recordCount }
+
+// IsFull reports whether the table has no room for the records of another chunk.
+func (t *Table) IsFull() bool { return t.CountRecords()+placement.ReplicaCount > t.config.Limit }
 
 // GetSequence returns a number that rises with each commit. It falls only if the database is
 // lost or restored from an old copy.

@@ -29,6 +29,13 @@ const (
 	TypeAttach      transport.MessageType = 13
 	TypeDialBack    transport.MessageType = 14
 	TypeRevocations transport.MessageType = 15
+	TypeNeighbor    transport.MessageType = 16
+	TypeSummarize   transport.MessageType = 17
+	TypeSummary     transport.MessageType = 18
+	TypeListRecords transport.MessageType = 19
+	TypeRecords     transport.MessageType = 20
+	TypePushRecords transport.MessageType = 21
+	TypeRepair      transport.MessageType = 22
 
 	TypeConnect transport.MessageType = 32
 	TypeDial    transport.MessageType = 33
@@ -63,6 +70,13 @@ var typeInfos = [64]typeInfo{
 	TypeAttach:      {"ATTACH", 1},
 	TypeDialBack:    {"DIAL_BACK", 1},
 	TypeRevocations: {"REVOCATIONS", 1},
+	TypeNeighbor:    {"NEIGHBOR", 1},
+	TypeSummarize:   {"SUMMARIZE", 1},
+	TypeSummary:     {"SUMMARY", 1},
+	TypeListRecords: {"LIST_RECORDS", 1},
+	TypeRecords:     {"RECORDS", 1},
+	TypePushRecords: {"PUSH_RECORDS", 1},
+	TypeRepair:      {"REPAIR", 1},
 
 	TypeConnect: {"CONNECT", 2},
 	TypeDial:    {"DIAL", 2},

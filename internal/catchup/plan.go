@@ -1,0 +1,171 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// escapeDelay is how long a region has to lack a quorum before the claimants that remain may
+// stand in for one.
+const escapeDelay = 20 * time.Second
+
+// source is a neighbor that has claimed some of a round's region.
+type source struct {
+	contact wire.Contact
+	// region is what to fetch from it.
+	region keyspace.Set
+	// active and usable are the parts of region for which it counts toward a quorum.
+	active, usable keyspace.Set
+	isFull         bool
+	// flags are its spill flags, once it has been merged.
+	flags provider.SpillFlags
+}
+
+// round is one attempt to catch up on a region.
+type round struct {
+	region keyspace.Set
+	// escape is the part of region that needs every source, in place of a quorum.
+	escape  keyspace.Set
+	sources []source
+	// ownClaim counts toward the quorum like the claim of a source.
+	ownClaim    keyspace.Set
+	memberCount int
+	incarnation uint64
+	startedAt   time.Time
+}
+
+// planRound returns the round that is due, or nil.
+func (v *view) planRound(now time.Time) *round {
+	needed := v.target.Subtract(v.active)
+	if evictable, lowersQuorum := v.listEvictable(now); lowersQuorum && slices.ContainsFunc(evictable, func(n *neighbor) bool { return !v.hasPulledSince(n) }) {
+		needed = v.target
+	}
+	if len(needed) == 0 || v.isLeaving || v.isDiscovering(now) {
+		return nil
+	}
+	covered := keyspace.FindCovered(v.listUsableClaims(now), v.getQuorum(now))
+	r := &round{escape: v.findEscape(v.target.Subtract(v.active).Subtract(covered), now), incarnation: v.incarnation}
+	if r.region = needed.Intersect(covered).Union(r.escape); len(r.region) == 0 || v.active.Covers(r.region) && !r.region.Covers(v.target) {
+		return nil
+	}
+	r.sources = v.listSources(r.region, now)
+	return r
+}
+
+// findEscape returns the part of stuck on which the node may catch up without a quorum. That is
+// the case when the missing claims are gone for good: their nodes are back with empty or old
+// disks, or have been evicted after the mass-loss timeout. In a partition, the claimants that
+// remain all report silent members, and nothing is returned.
+func (v *view) findEscape(stuck keyspace.Set, now time.Time) keyspace.Set {
+	if len(stuck) == 0 || v.stuckAt.IsZero() || now.Sub(v.stuckAt) < escapeDelay {
+		return nil
+	}
+	claimed, voterCount, waitingCount := v.getClaim(), 0, 0
+	if claimed.Overlaps(stuck) || v.status.Waiting {
+		voterCount++
+	}
+	if v.status.Waiting {
+		waitingCount++
+	}
+	for _, n := range v.neighbors {
+		if n.isHeard(now) && n.claim.Overlaps(stuck) {
+			claimed, voterCount = claimed.Union(n.claim), voterCount+1
+			if n.status.Waiting {
+				waitingCount++
+			}
+		}
+	}
+	if waitingCount > 0 && 3*waitingCount >= voterCount {
+		return nil
+	}
+	if v.countMembers() < routing.NeighborhoodSize {
+		return stuck.Intersect(claimed) // The node may just not have found the claimants yet.
+	}
+	return stuck
+}
+
+func (v *view) listSources(region keyspace.Set, now time.Time) []source {
+	var sources []source
+	for _, n := range v.neighbors {
+		if n.isHeard(now) && n.claim.Overlaps(region) {
+			sources = append(sources, n.buildSource(region))
+		}
+	}
+	return sources
+}
+
+func (n *neighbor) buildSource(region keyspace.Set) source {
+	return source{
+		contact: n.contact, region: n.claim.Intersect(region), isFull: n.status.Full,
+		active: n.status.Active.Intersect(region), usable: n.getUsableClaim().Intersect(region),
+	}
+}
+
+// startMerging begins the part of a round that counts. A node with no active claim first asks the
+// owners that it will displace to step back, or a write could succeed on them after their listing.
+func (v *view) startMerging(r *round, now time.Time) {
+	r.sources, r.ownClaim, r.memberCount, r.startedAt = v.listSources(r.region, now), v.getClaim(), v.getQuorumBase(now), now
+	v.isJoining = len(v.active) == 0
+	v.updateStatus(now)
+}
+
+// hasActiveQuorum reports whether merged is enough without any stale claim. Otherwise the round
+// waits for every source, since the freshest one may be the slowest.
+func (r *round) hasActiveQuorum(merged []source) bool {
+	claims := make([]keyspace.Set, len(merged))
+	for index, s := range merged {
+		claims[index] = s.active
+	}
+	return len(r.escape) == 0 && keyspace.FindCovered(claims, routing.GetReadQuorum(r.memberCount)).Covers(r.region)
+}
+
+// findGain returns the keys on which merged has caught the node up.
+func (r *round) findGain(merged []source) keyspace.Set {
+	claims := []keyspace.Set{r.ownClaim}
+	for _, s := range merged {
+		claims = append(claims, s.usable)
+	}
+	gain := keyspace.FindCovered(claims, routing.GetReadQuorum(r.memberCount)).Intersect(r.region)
+	// One source that never completes must not block the escape of a large neighborhood.
+	if len(merged) >= len(r.sources)-len(r.sources)/8 {
+		gain = gain.Union(r.escape)
+	}
+	return gain
+}
+
+// selectFlags returns the spill flags that the node has to keep. It needs none for a key for which
+// so many claimants have no flag that one of them was in every write quorum, and had the records.
+// Otherwise the flags of one full node would spread to all its neighbors.
+func (r *round) selectFlags(merged []source) []provider.SpillFlag {
+	requiredCount := max(r.memberCount-routing.GetWriteQuorum(r.memberCount), 0) + 1
+	if r.memberCount == routing.NeighborhoodSize {
+		requiredCount += 2 // A margin for membership change.
+	}
+	unflagged := make([]keyspace.Set, len(merged))
+	for index, s := range merged {
+		unflagged[index] = s.usable.Subtract(s.flags.GetRegion())
+	}
+	uncertain := r.region.Subtract(keyspace.FindCovered(unflagged, requiredCount))
+	var flags []provider.SpillFlag
+	for _, s := range merged {
+		flags = append(flags, s.flags.Clip(uncertain)...)
+	}
+	return flags
+}
+
+// finishRound makes the node an owner of gain.
+func (v *view) finishRound(r *round, gain keyspace.Set, now time.Time) {
+	v.isJoining = false
+	if r.incarnation != v.incarnation || getElapsed(v.steppedAt, now) > maxStepGap {
+		return
+	}
+	v.active = v.active.Union(gain)
+	if gain.Covers(v.target) {
+		v.wholePullAt = r.startedAt
+	}
+}

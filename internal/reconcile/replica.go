@@ -1,0 +1,145 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// Replica is the local provider table as a party to reconciliation. It is safe for concurrent use.
+type Replica struct {
+	caller  Caller
+	table   *provider.Table
+	network identity.NetworkID
+	// expired are the holders whose records have been pruned, and must not come back from peers.
+	expired     atomic.Pointer[map[provider.HolderTag]bool]
+	mergedCount atomic.Int64
+}
+
+// NewReplica returns the replica of table. Register makes it answer peers.
+func NewReplica(caller Caller, table *provider.Table, network identity.NetworkID) *Replica {
+	replica := &Replica{caller: caller, table: table, network: network}
+	replica.SetExpiredHolders(nil)
+	return replica
+}
+
+// SetExpiredHolders replaces the set of holders whose records Pull ignores.
+func (r *Replica) SetExpiredHolders(holders map[provider.HolderTag]bool) { r.expired.Store(&holders) }
+
+// CountMerged returns how many records Pull has merged.
+func (r *Replica) CountMerged() int64 { return r.mergedCount.Load() }
+
+// Pull merges the peer's records in region, and returns the peer's spill flags there. For records
+// that do not fit, it stores a spill flag that leads to the peer. It never removes a receipt,
+// except on its signer's withdrawal.
+func (r *Replica) Pull(ctx context.Context, peer wire.Contact, region keyspace.Set) (provider.SpillFlags, error) {
+	var peerFlags provider.SpillFlags
+	refusedCount := 0
+	comparison := &Comparison{
+		Caller: r.caller, Peer: peer, Local: newTableScanner(r.table, nil),
+		OnFlags: func(flags provider.SpillFlags) { peerFlags = append(peerFlags, flags...) },
+	}
+	comparison.OnDifference = func(ranges keyspace.Set) error {
+		if refusedCount >= provider.MaxSpillFlags {
+			// Flags this numerous get joined anyway, so the keys are not worth downloading.
+			return r.flagRanges(ranges, peer.ID)
+		}
+		return comparison.List(ctx, ranges, true, func(groups []provider.Group) error {
+			refused, err := r.mergeListed(groups)
+			refusedCount += len(refused)
+			return errors.Join(err, r.flagRanges(refused, peer.ID))
+		})
+	}
+	err := comparison.Run(ctx, region)
+	return peerFlags, err
+}
+
+func (r *Replica) flagRanges(ranges []keyspace.Range, peer identity.NodeID) error {
+	flags := make([]provider.SpillFlag, len(ranges))
+	for index, flagged := range ranges {
+		flags[index] = provider.SpillFlag{Range: flagged, Bits: uint8(flagged.CountCommonBits(keyspace.GetPosition(peer)))}
+	}
+	return r.table.AddSpillFlags(flags)
+}
+
+// mergeListed verifies and stores the records that are news, and returns the positions of the keys
+// that did not fit.
+func (r *Replica) mergeListed(groups []provider.Group) (refused []keyspace.Range, err error) {
+	expired := *r.expired.Load()
+	var news []provider.Group
+	recordCount := 0
+	for _, group := range groups {
+		local, err := r.table.GetGroup(group.Key)
+		if err != nil {
+			return nil, err
+		}
+		group.Records = slices.DeleteFunc(group.Records, func(record provider.Record) bool {
+			return !local.IsNews(record) || (len(local.Records) > 0 && expired[provider.GetHolderTag(record.Signer)])
+		})
+		if len(group.Records) > 0 {
+			news, recordCount = append(news, group), recordCount+len(group.Records)
+		}
+	}
+	indexes, err := r.merge(news)
+	for _, index := range indexes {
+		refused = append(refused, keyspace.NewPrefix(keyspace.GetPosition(news[index].Key), 64))
+		recordCount -= len(news[index].Records)
+	}
+	if err == nil {
+		r.mergedCount.Add(int64(recordCount))
+	}
+	return refused, err
+}
+
+var errInvalidRecord = errors.New("invalid provider record")
+
+// merge verifies and stores groups, and returns the indexes of those that did not fit.
+func (r *Replica) merge(groups []provider.Group) (refused []uint16, err error) {
+	for _, group := range groups {
+		for _, record := range group.Records {
+			if err := record.Verify(r.network); err != nil {
+				return nil, fmt.Errorf("%w: %w", errInvalidRecord, err)
+			}
+		}
+	}
+	refusedKeys, err := r.table.Merge(groups)
+	isDiskFull := errors.Is(err, provider.ErrFull)
+	if err != nil && !isDiskFull {
+		return nil, err
+	}
+	for index, group := range groups {
+		if isDiskFull || slices.Contains(refusedKeys, group.Key) {
+			refused = append(refused, uint16(index))
+		}
+	}
+	return refused, nil
+}
+
+// MaxPushRecords bounds the records of one Push.
+const MaxPushRecords = 512
+
+// Push gives peer this node's own records, and returns those that did not fit.
+func Push(ctx context.Context, caller Caller, peer wire.Contact, records []provider.Record) (refused []provider.Record, err error) {
+	var body []byte
+	for index, record := range records {
+		body = provider.AppendGroup(body, provider.Group{Key: record.Key, Records: records[index : index+1]})
+	}
+	var reply wire.Records
+	if _, err := call(ctx, caller, peer, wire.EncodeWithBody(&wire.PushRecords{}, body, transport.ClassRepair), &reply, 0); err != nil {
+		return nil, err
+	}
+	for index, record := range records {
+		if slices.Contains(reply.Refused, uint16(index)) {
+			refused = append(refused, record)
+		}
+	}
+	return refused, nil
+}
