@@ -10,6 +10,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/lookup"
 )
 
+// sizeDisputeTimeout is how long sources that claim the assumed size may stall before those that
+// claim another size are tried.
+const sizeDisputeTimeout = 2 * time.Second
+
 // fetch is one Request in progress. Downloader.mu guards it.
 type fetch struct {
 	downloader *Downloader
@@ -24,6 +28,7 @@ type fetch struct {
 
 	// assembly is nil until there is a size to assume.
 	assembly   *assembly
+	sizeAssumedAt time.Time
 	pieces     []*piece
 	progressAt time.Time
 
@@ -72,32 +77,24 @@ func (f *fetch) contradictsRequest(size int) bool {
 	return f.request.Size != UnknownSize && f.request.Size != size
 }
 
-// reconsiderSize adopts the size that a healthy source claims, once every source that agrees with
+// reconsiderSize adopts the size that another source claims, once every source that agrees with
 // the assumed size has failed or stalled.
 func (f *fetch) reconsiderSize(now time.Time) {
+	isStalled := now.Sub(f.progressAt) > sizeDisputeTimeout && now.Sub(f.sizeAssumedAt) > sizeDisputeTimeout
 	var dissenter *source
 	for _, s := range f.sources {
-		if !s.isHealthy(now) {
-			continue
-		}
-		if s.size != f.assembly.size {
-			if dissenter == nil || s.size == f.request.Size {
-				dissenter = s
-			}
-		} else if now.Sub(f.progressAt) < 2*time.Second || !f.assembly.verified.isEmpty() {
+		if s.state == sourceConfirmed && s.size == f.assembly.size && !isStalled {
 			return
 		}
-	}
-	// Verified blocks prove the number of blocks, so they are kept against a different number.
-	if dissenter == nil || !f.assembly.verified.isEmpty() && chunk.CountBlocks(dissenter.size) != chunk.CountBlocks(f.assembly.size) {
-		return
-	}
-	for _, s := range f.sources {
-		if s.state == sourceConfirmed && s.size == f.assembly.size {
-			s.peer.retryAt = now.Add(2 * time.Second)
+		if s.isHealthy(now) && s.size != f.assembly.size && (dissenter == nil || s.size == f.request.Size) {
+			dissenter = s
 		}
 	}
-	f.assumeSize(dissenter.size)
+	// A verified block proves the number of blocks.
+	if dissenter != nil && (f.assembly.verified.isEmpty() || chunk.CountBlocks(dissenter.size) == chunk.CountBlocks(f.assembly.size)) {
+		f.assumeSize(dissenter.size)
+		f.sizeAssumedAt = now
+	}
 }
 
 // getClaimed returns the blocks that open requests are expected to deliver in time, and whether

@@ -64,7 +64,7 @@ func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay tim
 	s.peer.usedAt = now
 	p.exchange = d.endpoint.Start(s.contact, transport.Call{
 		Message:         wire.Encode(&get),
-		MaxResponseBody: int(get.BlockCount)*chunk.BlockSize + maxBlocks*chunk.HashSize,
+		MaxResponseBody: get.GetMaxBodySize(),
 		OnHeader: func(response transport.Response) {
 			p.handleEvent(func(now time.Time) { p.receiveHeader(response, now) })
 		},

@@ -86,8 +86,8 @@ func (g *Get) GetBodyLayout(size int) (blockBytes, hashBytes int) {
 	}
 	start := int(g.FirstBlock) * chunk.BlockSize
 	blockBytes = max(0, min(size-start, int(g.BlockCount)*chunk.BlockSize))
-	if g.Hashes && size > chunk.BlockSize {
-		hashBytes = chunk.CountBlocks(size) * chunk.HashSize
+	if g.Hashes {
+		hashBytes = chunk.GetHashesSize(size)
 	}
 	return blockBytes, hashBytes
 }
@@ -109,3 +109,8 @@ func (*Peers) Type() transport.MessageType { return TypePeers }
 
 // Type implements Message.
 func (*Data) Type() transport.MessageType { return TypeData }
+
+// GetMaxBodySize returns the size of the largest body that can answer g.
+func (g *Get) GetMaxBodySize() int {
+	return min(int(g.BlockCount), MaxRangeBlocks)*chunk.BlockSize + chunk.GetHashesSize(chunk.MaxSize)
+}

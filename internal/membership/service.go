@@ -1,0 +1,210 @@
+// Package membership keeps a node in the network: it joins, finds out whether the node is
+// reachable, fills the routing table, and rejoins after outages and address changes.
+package membership
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/nat"
+	"github.com/lumen-archive/lumen/internal/portmap"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// checkInterval is how often a storage node pings a neighbor, and a client any peer.
+	checkInterval       = 5 * time.Second
+	clientCheckInterval = 30 * time.Second
+	// rejoinInterval is how often a node that sees nothing wrong joins again anyway.
+	rejoinInterval = 10 * time.Minute
+	// silentLifetime is how long a silent node stays in the table, to be probed for its return.
+	silentLifetime = 30 * time.Minute
+	// A client's first download must not compete with table maintenance, and most clients exit
+	// after it. A client joins once it is idle after minClientAge, or at maxClientAge.
+	minClientAge, maxClientAge = time.Second, time.Minute
+)
+
+// Config holds the parameters of New.
+type Config struct {
+	Endpoint *rpc.Endpoint
+	Finder   *lookup.Finder
+	Network  *identity.Network
+	// Listen is the socket's address, and Advertise the public one if the operator states it.
+	Listen, Advertise netip.AddrPort
+	PortMapping       bool
+	// FS and Directory are where peers are remembered. A client has no Directory.
+	FS        disk.FS
+	Directory string
+	// IsIdle reports whether no download is in progress.
+	IsIdle func() bool
+	// OnPong receives every answer to a maintenance ping.
+	OnPong func(context.Context, wire.Contact, *wire.Pong)
+	Logger *slog.Logger
+}
+
+// Service runs in one goroutine, which owns the fields that are not atomic.
+type Service struct {
+	Config
+	attacher nat.Attacher
+
+	isJoined     atomic.Bool
+	reachability atomic.Uint32
+	mappedPort   atomic.Uint32
+	rejoin       chan struct{}
+
+	observed     netip.Addr // The public address at the last join.
+	mapper       *portmap.Mapper
+	stopAttacher context.CancelFunc
+	workers      sync.WaitGroup
+}
+
+// New gives the finder its bootstrap peers, so lookups work before Run has joined.
+func New(config Config) *Service {
+	s := &Service{
+		Config: config, rejoin: make(chan struct{}, 1),
+		attacher: nat.Attacher{Endpoint: config.Endpoint, Finder: config.Finder},
+	}
+	s.loadBootstrapPeers(nil)
+	s.applyKnownAddress()
+	return s
+}
+
+// IsJoined reports whether the node is in contact with the network.
+func (s *Service) IsJoined() bool { return s.isJoined.Load() }
+
+// CountRelays returns the number of relays of a node behind NAT.
+func (s *Service) CountRelays() int { return s.attacher.CountRelays() }
+
+func (s *Service) isStorageNode() bool { return s.Directory != "" }
+
+// RequestRejoin makes the node introduce itself to its neighbors again.
+func (s *Service) RequestRejoin() {
+	select {
+	case s.rejoin <- struct{}{}:
+	default:
+	}
+}
+
+// Run maintains membership until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	defer s.workers.Wait()
+	defer func() { s.mapper.Close() }()
+	s.workers.Go(func() { s.resolveBootstrapPeers(ctx) })
+	for startTime := time.Now(); !s.isStorageNode() && rpc.Sleep(ctx, minClientAge); {
+		if s.IsIdle() || time.Since(startTime) > maxClientAge {
+			break
+		}
+	}
+	s.workers.Go(func() { s.fillTable(ctx) })
+	for retryDelay := 200 * time.Millisecond; ctx.Err() == nil; {
+		if s.join(ctx) {
+			retryDelay = 200 * time.Millisecond
+			s.watch(ctx)
+			continue
+		}
+		// The first node of a network is alone until others join it.
+		s.isJoined.Store(len(s.Finder.SampleBootstrapPeers(1)) == 0 && s.isStorageNode() && len(s.Network.Bootstrap) <= 1)
+		rpc.Sleep(ctx, retryDelay/2+rand.N(retryDelay))
+		retryDelay = min(2*retryDelay, checkInterval)
+	}
+}
+
+// join introduces the node to its neighbors. It returns false if no peer answers.
+func (s *Service) join(ctx context.Context) bool {
+	self, table := s.Endpoint.Self, s.Endpoint.Table
+	candidates := s.samplePeers(4, routing.Peer.IsLive)
+	candidates = append(candidates, s.Finder.SampleBootstrapPeers(wire.MaxContacts)...)
+	helper, pong := s.pingFirst(ctx, append(candidates, s.samplePeers(16, isSilent)...))
+	if pong == nil {
+		return false
+	}
+	s.determineReachability(ctx, helper, pong.Observed)
+	if s.isStorageNode() {
+		neighborhood, err := s.Finder.FindClosest(ctx, self.ID, routing.NeighborhoodSize)
+		if err != nil {
+			return false
+		}
+		// Sessions that are already open have an older record.
+		_, _ = s.ping(ctx, helper)
+		s.pingAll(ctx, neighborhood.Closest)
+	}
+	if !s.isJoined.Swap(true) {
+		s.Logger.Info("joined the network", "reachability", s.GetReachability(), "peers", table.CountLive())
+	}
+	return true
+}
+
+// watch returns when the node has to join again.
+func (s *Service) watch(ctx context.Context) {
+	table, interval := s.Endpoint.Table, clientCheckInterval
+	if s.isStorageNode() {
+		interval = checkInterval
+	}
+	rejoinAt := time.Now().Add(rejoinInterval/2 + rand.N(rejoinInterval))
+	if s.GetReachability() == ReachabilityUnknown {
+		rejoinAt = time.Now().Add(2 * interval)
+	}
+	for checkCount := 0; time.Now().Before(rejoinAt); checkCount++ {
+		dueAt := time.Now().Add(interval/2 + rand.N(interval))
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.rejoin:
+			return
+		case <-time.After(time.Until(dueAt)):
+		}
+		// A late timer means that the process was paused, and its neighbors have given it up.
+		if time.Since(dueAt) > 2*time.Second || !s.checkContact(ctx) {
+			return
+		}
+		s.workers.Go(func() { s.probeSilent(ctx) })
+		table.RemoveSilent(time.Now().Add(-silentLifetime), 10*routing.NeighborhoodSize)
+		if checkCount == 0 || checkCount == 5 {
+			s.rememberPeers()
+		}
+	}
+}
+
+// checkContact reports whether a neighbor answers, and still sees this node at the same address.
+func (s *Service) checkContact(ctx context.Context) bool {
+	neighbors := s.Endpoint.Table.FindClosest(routing.Query{Target: s.Endpoint.Self.ID, Count: routing.NeighborhoodSize / 2})
+	rand.Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
+	before, _ := s.Endpoint.Self.GetRecord()
+	_, pong := s.pingFirst(ctx, neighbors)
+	after, _ := s.Endpoint.Self.GetRecord()
+	return pong != nil && pong.Observed.Addr() == s.observed && after.Sequence == before.Sequence
+}
+
+// probeSilent pings one silent node. If it is back, a partition may have healed, so the probing
+// doubles for as long as most probes succeed.
+func (s *Service) probeSilent(ctx context.Context) {
+	for count := 1; count <= 128; count *= 2 {
+		targets := s.samplePeers(count, isSilent)
+		if len(targets) == 0 || 2*s.pingAll(ctx, targets) <= len(targets) {
+			return
+		}
+		if count == 4 {
+			s.RequestRejoin()
+		}
+	}
+}
+
+func isSilent(peer routing.Peer) bool { return !peer.IsLive() }
+
+func (s *Service) samplePeers(count int, accept func(routing.Peer) bool) []wire.Contact {
+	var contacts []wire.Contact
+	for _, peer := range s.Endpoint.Table.Sample(count, accept) {
+		contacts = append(contacts, peer.Contact)
+	}
+	return contacts
+}

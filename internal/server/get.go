@@ -1,0 +1,161 @@
+package server
+
+import (
+	"errors"
+	"math"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// maxReadDelay is the uplink backlog from which reads are rejected. A caller with nothing
+	// queued is allowed twice as much, so that callers who fill the queue do not keep it out.
+	maxReadDelay = 250 * time.Millisecond
+	// maxRangeDuration bounds the uplink time of one range; a longer one is shortened.
+	maxRangeDuration = 100 * time.Millisecond
+	// diskReadTimeout is how long a read waits for the disk before it is rejected.
+	diskReadTimeout = 400 * time.Millisecond
+
+	// These bound the buffers of ranges from admission to acknowledgement.
+	maxReadBytes       = 32 << 20
+	maxCallerReadBytes = 8 << 20
+)
+
+// ChunkReader is the store or the cache.
+type ChunkReader interface {
+	ReadBlocks(key chunk.Key, first, count int, buffer []byte) ([]byte, error)
+	ReadHashes(key chunk.Key) ([]byte, error)
+}
+
+// FindChunk returns where this node has key, and its size. The reader is nil if it has not.
+func (s *Server) FindChunk(key chunk.Key) (ChunkReader, int) {
+	if s.Storage != nil {
+		if size, isStored := s.Storage.Store.GetSize(key); isStored {
+			return s.Storage.Store, size
+		}
+	}
+	if size, isCached := s.Cache.GetSize(key); isCached {
+		return s.Cache, size
+	}
+	return nil, 0
+}
+
+func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
+	reader, size := s.FindChunk(get.Key)
+	if reader == nil {
+		s.replyCloser(request, get)
+		return
+	}
+	load := s.Endpoint.Transport.GetLoad()
+	data := &wire.Data{Size: uint32(size), SpareRate: uint32(min(max(load.UplinkRate-load.SendRate, load.UplinkRate/4), math.MaxUint32))}
+	maxBlocks := int64(wire.MaxRangeBlocks)
+	if load.UplinkRate > 0 {
+		maxBlocks = min(max(load.UplinkRate*int64(maxRangeDuration)/int64(time.Second)/chunk.BlockSize, 1), maxBlocks)
+	}
+	if int64(get.BlockCount) > maxBlocks {
+		get.BlockCount, data.BlockCount = uint16(maxBlocks), uint16(maxBlocks)
+	}
+	blockBytes, hashBytes := get.GetBodyLayout(size)
+	// A reader that gets the whole chunk has no use for other providers.
+	if get.Providers && blockBytes < size {
+		data.Providers = s.listProviders(get.Key)
+	}
+
+	release, retryAfter := s.admitRead(request, load, blockBytes+hashBytes)
+	if release == nil {
+		s.rejectRead(request, get.Key, retryAfter)
+		return
+	}
+	if blockBytes+hashBytes == 0 {
+		release()
+		request.Reply(data)
+		return
+	}
+	request.Go(func() { s.serveRange(request, reader, get, data, release) })
+}
+
+// admitRead takes size bytes of the read gate, or returns nil and when to try again.
+func (s *Server) admitRead(request *rpc.Request, load transport.Load, size int) (release func(), retryAfter time.Duration) {
+	delayLimit := maxReadDelay
+	if request.GetQueuedBytes() == 0 {
+		delayLimit *= 2
+	}
+	// A chunk that fits a datagram or two costs about as much as its rejection would.
+	if load.ReadDelay > delayLimit && size > 2<<10 {
+		return nil, load.ReadDelay - maxReadDelay/2
+	}
+	if s.stalledReadCount.Load() > 0 {
+		return nil, diskReadTimeout
+	}
+	return s.readGate.Acquire(request.Caller.ID, max(size, chunk.BlockSize)), maxReadDelay / 2
+}
+
+func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, retryAfter time.Duration) {
+	rejection := wire.NewBusy(retryAfter)
+	rejection.Alternatives = s.listProviders(key)
+	request.Reply(rejection)
+}
+
+// serveRange reads and sends a range. release runs once its buffer is free.
+func (s *Server) serveRange(request *rpc.Request, reader ChunkReader, get *wire.Get, data *wire.Data, release func()) {
+	timer := time.AfterFunc(diskReadTimeout, func() {
+		s.stalledReadCount.Add(1)
+		s.rejectRead(request, get.Key, diskReadTimeout)
+	})
+	blockBytes, hashBytes := get.GetBodyLayout(int(data.Size))
+	buffer := acquireBuffer(blockBytes + hashBytes)
+	releaseAll := func() {
+		releaseBuffer(buffer)
+		release()
+	}
+	body, err := readRange(reader, get, blockBytes, hashBytes, (*buffer)[:0])
+	switch {
+	case !timer.Stop():
+		s.stalledReadCount.Add(-1)
+	case errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt):
+		s.replyCloser(request, get)
+	case err != nil:
+		s.Logger.Warn("cannot read a chunk", "key", get.Key, "error", err)
+		s.rejectRead(request, get.Key, time.Second)
+	default:
+		s.servedBytes.Add(int64(blockBytes))
+		message := wire.EncodeWithBody(data, body, transport.ClassRead)
+		message.Release = releaseAll
+		request.Send(message)
+		return
+	}
+	releaseAll()
+}
+
+func readRange(reader ChunkReader, get *wire.Get, blockBytes, hashBytes int, body []byte) (_ []byte, err error) {
+	if blockBytes > 0 {
+		if body, err = reader.ReadBlocks(get.Key, int(get.FirstBlock), chunk.CountBlocks(blockBytes), body); err != nil {
+			return nil, err
+		}
+	}
+	if hashBytes == 0 {
+		return body, nil
+	}
+	hashes, err := reader.ReadHashes(get.Key)
+	return append(body, hashes...), err
+}
+
+// bufferPools[n] holds buffers of 2^n bytes.
+var bufferPools [bits.UintSize]sync.Pool
+
+func acquireBuffer(size int) *[]byte {
+	class := bits.Len(uint(size - 1))
+	if buffer, isPooled := bufferPools[class].Get().(*[]byte); isPooled {
+		return buffer
+	}
+	return new(make([]byte, 1<<class))
+}
+
+func releaseBuffer(buffer *[]byte) { bufferPools[bits.Len(uint(len(*buffer)-1))].Put(buffer) }

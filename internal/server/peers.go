@@ -1,0 +1,97 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// attachedListSize is how many attached NAT nodes an answer to FIND_NODE lists.
+	attachedListSize = 4
+	// neighborsWithProviders is how many close nodes accompany a list of replicas. The reader needs
+	// them only if every replica fails, and the shorter answer fits one datagram.
+	neighborsWithProviders = 12
+)
+
+func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
+	peers := s.describeNeighborhood(chunk.Key(findNode.Target))
+	peers.Contacts = s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, After: findNode.After, Count: routing.NeighborhoodSize})
+	if s.Storage != nil {
+		peers.Contacts = append(peers.Contacts, s.Storage.Relay.ListAttached(findNode.Target, attachedListSize)...)
+		usage := s.Storage.Store.GetUsage()
+		peers.Full = usage.UsedBytes+usage.ReservedBytes+chunk.MaxSize > usage.Quota
+	}
+	request.Reply(peers)
+}
+
+func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {
+	peers := new(wire.Peers)
+	if s.Storage != nil {
+		peers.Owner, peers.MemberCount = s.Storage.Ownership.IsOwner(key), uint8(s.Storage.Ownership.CountMembers())
+	}
+	return peers
+}
+
+// replyCloser answers a GET for a chunk that this node does not have.
+func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
+	peers := s.describeNeighborhood(get.Key)
+	neighborCount := routing.NeighborhoodSize
+	if s.Storage != nil {
+		// A reader takes PEERS from a holder as its denial, which a missing disk cannot justify.
+		if s.Storage.Store.Err() != nil {
+			request.Reply(wire.NewBusy(5 * time.Second))
+			return
+		}
+		entry := s.Storage.Providers.Find(get.Key)
+		// Ownership must hold before and after the read: the table may be replaced in between.
+		peers.Owner = peers.Owner && entry.Err == nil && s.Storage.Ownership.IsOwner(get.Key)
+		if entry.Spilled {
+			peers.SpillBits = new(uint8(entry.SpillBits))
+		}
+		if peers.Contacts = s.describeReplicas(entry); len(peers.Contacts) > 0 && get.After == nil {
+			neighborCount = neighborsWithProviders
+		}
+	}
+	providers := peers.Contacts
+	for _, contact := range s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(get.Key), After: get.After, Count: neighborCount}) {
+		if !slices.ContainsFunc(providers, func(other wire.Contact) bool { return other.ID == contact.ID }) {
+			peers.Contacts = append(peers.Contacts, contact)
+		}
+	}
+	request.Reply(peers)
+}
+
+// listProviders returns the other nodes that are known to have key.
+func (s *Server) listProviders(key chunk.Key) wire.Contacts {
+	if s.Storage == nil {
+		return nil
+	}
+	return s.describeReplicas(s.Storage.Providers.Find(key))
+}
+
+// describeReplicas lists every other holder of entry. One that is silent is listed without an
+// address, so that readers try it last.
+func (s *Server) describeReplicas(entry provider.Entry) wire.Contacts {
+	contacts := make(wire.Contacts, 0, len(entry.Holders)+routing.NeighborhoodSize)
+	for _, holder := range entry.Holders {
+		contact := wire.Contact{Key: holder, ID: holder.ID()}
+		if contact.ID == s.Endpoint.Self.ID {
+			continue
+		}
+		if known, isKnown := s.Endpoint.Table.Find(contact.ID); isKnown && known.IsLive() {
+			contact = known.Contact
+		} else if attached, isAttached := s.Storage.Relay.FindAttached(contact.ID); isAttached {
+			contact = attached
+		}
+		contact.Replica = true
+		contacts = append(contacts, contact)
+	}
+	return contacts
+}

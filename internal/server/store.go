@@ -1,0 +1,98 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// These bound the bodies in memory. minStoreCost also bounds the number of small ones.
+	maxStoreBytes       = 12 * chunk.MaxSize
+	maxCallerStoreBytes = 5 * chunk.MaxSize
+	minStoreCost        = 256 << 10
+	// bodyTimeout allows a chunk to arrive at 0.2 Mbit/s.
+	bodyTimeout = 3 * time.Minute
+	// diskWriteTimeout is how long a write waits for the disk before it is rejected.
+	diskWriteTimeout = 4 * time.Second
+)
+
+func (s *Server) handleStore(request *rpc.Request, message *wire.Store) {
+	if request.BodySize > chunk.MaxSize {
+		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", request.BodySize, chunk.MaxSize)))
+		return
+	}
+	release := s.storeGate.Acquire(request.Caller.ID, max(request.BodySize, minStoreCost))
+	if release == nil {
+		request.Reply(wire.NewBusy(100 * time.Millisecond))
+		return
+	}
+	request.Go(func() {
+		defer release()
+		s.storeChunk(request, message)
+	})
+}
+
+func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
+	if err := s.authorize(message.Key, message.Authorization); err != nil {
+		request.Reply(wire.NewReject(wire.ReasonUnauthorized, err))
+		return
+	}
+	chunks := s.Storage.Store
+	if size, isStored := chunks.GetSize(message.Key); isStored {
+		replyWithin(request, diskWriteTimeout, func() wire.Message { return s.signReceipt(message, size, chunks.Confirm(message.Key)) })
+		return
+	}
+	reservation, err := chunks.Reserve(request.BodySize)
+	if err != nil {
+		request.Reply(s.signReceipt(message, 0, err))
+		return
+	}
+	defer reservation.Release()
+	ctx, cancel := context.WithTimeout(request.Context(), bodyTimeout)
+	defer cancel()
+	data, err := request.ReadBody(ctx)
+	if err != nil {
+		request.Reply(wire.NewBusy(time.Second))
+		return
+	}
+	replyWithin(request, diskWriteTimeout, func() wire.Message {
+		return s.signReceipt(message, len(data), reservation.Commit(message.Key, data, message.Authorization))
+	})
+}
+
+// signReceipt turns the outcome of a synced write into the answer. It is the only way in which a
+// STORE gets a receipt.
+func (s *Server) signReceipt(message *wire.Store, size int, writeErr error) wire.Message {
+	self := s.Endpoint.Self
+	switch {
+	case writeErr == nil:
+		return &wire.Receipt{Receipt: self.KeyPair.SignReceipt(self.Network, message.Key, uint32(size), s.Storage.Store.Epoch(), message.Nonce)}
+	case errors.Is(writeErr, store.ErrFull) || errors.Is(writeErr, store.ErrRetired):
+		return &wire.Reject{Reason: wire.ReasonFull}
+	case errors.Is(writeErr, store.ErrMismatch):
+		return wire.NewReject(wire.ReasonInvalid, store.ErrMismatch)
+	case errors.Is(writeErr, store.ErrCorrupt) || errors.Is(writeErr, store.ErrNotFound):
+		// The stored copy has been dropped, so a retry sends the body.
+		return wire.NewBusy(0)
+	}
+	s.Logger.Warn("cannot store a chunk", "key", message.Key, "error", writeErr)
+	return wire.NewBusy(5 * time.Second)
+}
+
+// authorize checks a publisher's authorization. Revocation stops new chunks only: those that the
+// network already has records of can still be repaired.
+func (s *Server) authorize(key chunk.Key, authorization identity.Authorization) error {
+	err := s.Authorizer.Verify(key, authorization)
+	if errors.Is(err, identity.ErrRevoked) && len(s.Storage.Providers.Find(key).Holders) > 0 {
+		return nil
+	}
+	return err
+}
