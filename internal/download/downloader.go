@@ -84,7 +84,7 @@ func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Res
 	request.Timeout = cmp.Or(request.Timeout, DefaultTimeout)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	err := cmp.Or(validateRequest(request), context.Cause(ctx))
+	err := cmp.Or(request.Validate(), context.Cause(ctx))
 	if d.isClosed {
 		err = transport.ErrClosed
 	}

@@ -27,10 +27,10 @@ type fetch struct {
 	isDone bool
 
 	// assembly is nil until there is a size to assume.
-	assembly   *assembly
+	assembly      *assembly
 	sizeAssumedAt time.Time
-	pieces     []*piece
-	progressAt time.Time
+	pieces        []*piece
+	progressAt    time.Time
 
 	search  *lookup.Search
 	sources []*source
@@ -43,38 +43,14 @@ type fetch struct {
 	isHot              bool
 }
 
-func validateRequest(request Request) error {
-	switch {
-	case request.Size == UnknownSize && request.Offset == 0 && request.Length == 0:
-		return nil
-	case request.Size < 0 || request.Size > chunk.MaxSize:
-		return fmt.Errorf("%w: %d is outside 0 to %d", ErrWrongSize, request.Size, chunk.MaxSize)
-	case request.Offset < 0 || request.Length < 0 || request.Length > request.Size-request.Offset || request.Offset >= max(request.Size, 1):
-		return fmt.Errorf("offset %d and length %d are outside a chunk of %d bytes", request.Offset, request.Length, request.Size)
-	}
-	return nil
-}
-
-// GetRange returns the requested bytes, as [offset, end), of a chunk of size bytes.
-func (r Request) GetRange(size int) (offset, end int) {
-	if r.Length == 0 {
-		return r.Offset, size
-	}
-	return r.Offset, r.Offset + r.Length
-}
-
 // assumeSize starts to assemble the chunk as one of size bytes. If that contradicts the request,
 // only the last block is fetched, because it alone proves a size.
 func (f *fetch) assumeSize(size int) {
 	offset, end := f.request.GetRange(size)
-	if f.contradictsRequest(size) {
+	if f.request.Contradicts(size) {
 		offset, end = max(size-1, 0), size
 	}
 	f.assembly = newAssembly(f.request.Key, size, offset, end, f.request.Buffer)
-}
-
-func (f *fetch) contradictsRequest(size int) bool {
-	return f.request.Size != UnknownSize && f.request.Size != size
 }
 
 // reconsiderSize adopts the size that another source claims, once every source that agrees with
@@ -140,7 +116,7 @@ func (f *fetch) canServe(s *source, now time.Time) bool {
 }
 
 func (f *fetch) complete(now time.Time) {
-	if size := f.assembly.size; f.contradictsRequest(size) {
+	if size := f.assembly.size; f.request.Contradicts(size) {
 		f.finish(now, nil, fmt.Errorf("%w: it has %d bytes, expected %d", ErrWrongSize, size, f.request.Size))
 	} else {
 		f.finish(now, f.assembly.getRange(f.request.GetRange(size)), nil)

@@ -4,6 +4,7 @@ package download
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -44,6 +45,30 @@ type Request struct {
 	Batch uint64
 	// Timeout is how long the request may wait for its holders without any progress.
 	Timeout time.Duration
+}
+
+// Validate checks the size and the range.
+func (r Request) Validate() error {
+	switch {
+	case r.Size == UnknownSize && r.Offset == 0 && r.Length == 0:
+		return nil
+	case r.Size < 0 || r.Size > chunk.MaxSize:
+		return fmt.Errorf("%w: %d is outside 0 to %d", ErrWrongSize, r.Size, chunk.MaxSize)
+	case r.Offset < 0 || r.Length < 0 || r.Length > r.Size-r.Offset || r.Offset >= max(r.Size, 1):
+		return fmt.Errorf("offset %d and length %d are outside a chunk of %d bytes", r.Offset, r.Length, r.Size)
+	}
+	return nil
+}
+
+// Contradicts reports whether r states a size other than size.
+func (r Request) Contradicts(size int) bool { return r.Size != UnknownSize && r.Size != size }
+
+// GetRange returns the requested bytes, as [offset, end), of a chunk of size bytes.
+func (r Request) GetRange(size int) (offset, end int) {
+	if r.Length == 0 {
+		return r.Offset, size
+	}
+	return r.Offset, r.Offset + r.Length
 }
 
 // Result is the outcome of a Request.

@@ -77,14 +77,21 @@ func (s *Search) findIndex(id identity.NodeID) int {
 func (s *Search) Add(contacts []wire.Contact) {
 	for _, contact := range contacts {
 		// A client can be a cache provider, but it does not route.
-		if !contact.Address.IsValid() || contact.Weight == 0 || contact.ID == s.self || s.find(contact) != nil {
+		if !contact.Address.IsValid() || contact.Weight == 0 || contact.ID == s.self {
+			continue
+		}
+		contact.Replica, contact.Cache = false, false
+		if known := s.find(contact); known != nil {
+			// A bootstrap peer starts with no version, and no true hints for placement.
+			if known.contact.Version == 0 {
+				known.contact = contact
+			}
 			continue
 		}
 		index := s.findIndex(contact.ID)
 		if index+1 < len(s.candidates) && s.candidates[index+1].contact.ID == contact.ID {
 			continue
 		}
-		contact.Replica, contact.Cache = false, false
 		s.candidates = slices.Insert(s.candidates, index, &candidate{contact: contact})
 	}
 	s.candidates = s.candidates[:min(len(s.candidates), maxCandidates)]

@@ -66,11 +66,11 @@ func (s *Service) setAddress(address netip.AddrPort) {
 func (s *Service) limitDials(isTranslated bool) {
 	switch {
 	case !isTranslated:
-		s.Endpoint.Transport.SetNewDestinationLimit(0, 0)
+		s.Endpoint.Transport.SetNewDestinationRate(0, 0)
 	case s.isStorageNode():
-		s.Endpoint.Transport.SetNewDestinationLimit(nodeDialRate, nodeDialBurst)
+		s.Endpoint.Transport.SetNewDestinationRate(nodeDialRate, nodeDialBurst)
 	default:
-		s.Endpoint.Transport.SetNewDestinationLimit(clientDialRate, clientDialBurst)
+		s.Endpoint.Transport.SetNewDestinationRate(clientDialRate, clientDialBurst)
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *Service) loadBootstrapPeers(resolved map[string][]netip.AddrPort) {
 		}
 		for _, address := range addresses {
 			address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
-			contacts = append(contacts, wire.Contact{Key: peer.Key, ID: peer.Key.ID(), Address: address, Version: 1, Weight: 1})
+			contacts = append(contacts, wire.Contact{Key: peer.Key, ID: peer.Key.ID(), Address: address, Weight: 1})
 		}
 	}
 	s.Finder.SetBootstrapPeers(slices.DeleteFunc(contacts, func(contact wire.Contact) bool { return contact.ID == s.Endpoint.Self.ID }))
@@ -81,8 +81,8 @@ func (s *Service) rememberPeers() {
 	if !s.isStorageNode() {
 		return
 	}
-	contacts := s.samplePeers(wire.MaxContacts/2, func(peer routing.Peer) bool { return peer.IsLive() && peer.AlwaysOn })
-	contacts = append(contacts, s.samplePeers(wire.MaxContacts-len(contacts), func(peer routing.Peer) bool { return peer.IsLive() && !peer.AlwaysOn })...)
+	contacts := s.Endpoint.Table.SampleContacts(wire.MaxContacts/2, func(peer routing.Peer) bool { return peer.IsLive() && peer.AlwaysOn })
+	contacts = append(contacts, s.Endpoint.Table.SampleContacts(wire.MaxContacts-len(contacts), func(peer routing.Peer) bool { return peer.IsLive() && !peer.AlwaysOn })...)
 	if len(contacts) == 0 {
 		return
 	}

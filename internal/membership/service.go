@@ -122,15 +122,15 @@ func (s *Service) Run(ctx context.Context) {
 // join introduces the node to its neighbors. It returns false if no peer answers.
 func (s *Service) join(ctx context.Context) bool {
 	self, table := s.Endpoint.Self, s.Endpoint.Table
-	candidates := s.samplePeers(4, routing.Peer.IsLive)
+	candidates := s.Endpoint.Table.SampleContacts(4, routing.Peer.IsLive)
 	candidates = append(candidates, s.Finder.SampleBootstrapPeers(wire.MaxContacts)...)
-	helper, pong := s.pingFirst(ctx, append(candidates, s.samplePeers(16, isSilent)...))
+	helper, pong := s.pingFirst(ctx, append(candidates, s.Endpoint.Table.SampleContacts(16, isSilent)...))
 	if pong == nil {
 		return false
 	}
 	s.determineReachability(ctx, helper, pong.Observed)
 	if s.isStorageNode() {
-		neighborhood, err := s.Finder.FindClosest(ctx, self.ID, routing.NeighborhoodSize)
+		neighborhood, err := s.Finder.FindClosest(ctx, self.ID, s.getJoinWidth())
 		if err != nil {
 			return false
 		}
@@ -142,6 +142,15 @@ func (s *Service) join(ctx context.Context) bool {
 		s.Logger.Info("joined the network", "reachability", s.GetReachability(), "peers", table.CountLive())
 	}
 	return true
+}
+
+// getJoinWidth returns how many neighbors to find. A reachable node needs all that share keys
+// with it, for catch-up; a NAT node needs only relays.
+func (s *Service) getJoinWidth() int {
+	if s.GetReachability() == ReachabilityDirect {
+		return 3 * routing.NeighborhoodSize
+	}
+	return routing.NeighborhoodSize
 }
 
 // watch returns when the node has to join again.
@@ -189,7 +198,7 @@ func (s *Service) checkContact(ctx context.Context) bool {
 // doubles for as long as most probes succeed.
 func (s *Service) probeSilent(ctx context.Context) {
 	for count := 1; count <= 128; count *= 2 {
-		targets := s.samplePeers(count, isSilent)
+		targets := s.Endpoint.Table.SampleContacts(count, isSilent)
 		if len(targets) == 0 || 2*s.pingAll(ctx, targets) <= len(targets) {
 			return
 		}
@@ -200,11 +209,3 @@ func (s *Service) probeSilent(ctx context.Context) {
 }
 
 func isSilent(peer routing.Peer) bool { return !peer.IsLive() }
-
-func (s *Service) samplePeers(count int, accept func(routing.Peer) bool) []wire.Contact {
-	var contacts []wire.Contact
-	for _, peer := range s.Endpoint.Table.Sample(count, accept) {
-		contacts = append(contacts, peer.Contact)
-	}
-	return contacts
-}

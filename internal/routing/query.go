@@ -84,6 +84,15 @@ func (t *Table) Sample(count int, accept func(Peer) bool) []Peer {
 	return peers
 }
 
+// SampleContacts is Sample for callers that only dial.
+func (t *Table) SampleContacts(count int, accept func(Peer) bool) []wire.Contact {
+	var contacts []wire.Contact
+	for _, peer := range t.Sample(count, accept) {
+		contacts = append(contacts, peer.Contact)
+	}
+	return contacts
+}
+
 // CountLive returns the number of nodes that are presumed alive.
 func (t *Table) CountLive() int {
 	t.mu.Lock()

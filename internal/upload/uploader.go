@@ -71,13 +71,13 @@ type Job struct {
 }
 
 // SaveChunk stores data on 5 other nodes, and returns once a write quorum has their records.
-func (u *Uploader) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (Result, error) {
+func (u *Uploader) SaveChunk(ctx context.Context, data []byte, authorize func(chunk.Key) identity.Authorization) (Result, error) {
 	if len(data) > chunk.MaxSize {
 		return Result{}, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", len(data), chunk.MaxSize)
 	}
 	key := chunk.Sum(data)
 	receipts, err := u.Replicate(ctx, Job{
-		Key: key, Data: data, Authorization: publisher.Authorize(u.endpoint.Self.Network, key),
+		Key: key, Data: data, Authorization: authorize(key),
 		Count: placement.ReplicaCount, Class: transport.ClassUpload,
 	})
 	if err != nil {

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/udp"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// DefaultQuota applies when Config.Quota is zero.
+const DefaultQuota = 64 << 30
+
+// Config holds the parameters of Start. Only Network and Conn are required.
+type Config struct {
+	Network *identity.Network
+	// Conn belongs to the node, which closes it, also if Start fails.
+	Conn udp.Conn
+	// DataDirectory makes the node a storage node. Without one it is a client.
+	DataDirectory string
+	// Key defaults to the one in DataDirectory, which the first start creates, or for a client
+	// to a random one.
+	Key *identity.KeyPair
+	FS  disk.FS
+	// Version is the protocol version to run. It defaults to the latest.
+	Version int
+	// Founder marks a node of a new network: with a new DataDirectory it has nothing to catch up on.
+	Founder bool
+
+	// Quota bounds replicas and cache together, and CacheSize the cache, in bytes. A CacheSize of
+	// 0 turns caching off.
+	Quota, CacheSize int64
+	// ProviderLimit is the largest number of provider records.
+	ProviderLimit int
+	// UploadRate and DownloadRate are caps in bytes per second, or 0.
+	UploadRate, DownloadRate int64
+	AlwaysOn                 bool
+	PortMapping              bool
+	// Advertise is the node's public address, if the operator states it.
+	Advertise netip.AddrPort
+
+	Logger   *slog.Logger
+	Observer transport.Observer
+	// Now is the wall clock for values that are stored or signed.
+	Now      func() time.Time
+	Controls Controls
+}
+
+// Controls replace a mechanism, for control runs and comparisons. The zero value is the product.
+type Controls struct {
+	Transport transport.Controls
+	Download  download.Controls
+	// DisableSpreading and DisableSpillover reproduce the overload of a viral key.
+	DisableSpreading, DisableSpillover bool
+	// BypassOwnCache makes every fetch use the network, so that it can be measured.
+	BypassOwnCache bool
+	// BucketWidth replaces the width of the routing table's buckets.
+	BucketWidth int
+}
+
+func (c *Config) applyDefaults() error {
+	if c.Network == nil {
+		return errors.New("node: Config.Network is required")
+	}
+	if c.Version < 0 || c.Version > wire.LatestVersion {
+		return fmt.Errorf("protocol version %d is outside 1 to %d", c.Version, wire.LatestVersion)
+	}
+	c.Version, c.Quota = cmp.Or(c.Version, wire.LatestVersion), cmp.Or(c.Quota, DefaultQuota)
+	c.FS, c.Logger = cmp.Or(c.FS, disk.OS), cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	return nil
+}
+
+func (c *Config) getBucketWidth() int {
+	return cmp.Or(c.Controls.BucketWidth, routing.NeighborhoodSize)
+}

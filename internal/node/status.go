@@ -1,0 +1,91 @@
+package node
+
+import (
+	"math"
+	"net/netip"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/membership"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+// Status is a snapshot of a node. Counters run from its start.
+type Status struct {
+	ID        identity.NodeID
+	PublicKey identity.PublicKey
+	// Address is the public address of a directly reachable node, and Listen that of the socket.
+	Address, Listen netip.AddrPort
+	Version         int
+	Reachability    membership.Reachability
+	RelayCount      int
+	// Joined means that the node is in contact with the network, or is the first node of it.
+	Joined bool
+	// CaughtUp means that the node has all provider records that it should have. Clients and
+	// nodes behind NAT keep none, so for them it follows from being usable.
+	CaughtUp  bool
+	PeerCount int
+
+	ChunkCount          int
+	UsedBytes, Quota    int64
+	CacheBytes          int64
+	ProviderRecordCount int
+	// StorageError is set while the data directory is missing.
+	StorageError error
+
+	RequestCount, RejectionCount int64
+	ServedBytes                  int64
+	Load                         transport.Load
+	Transport                    transport.Stats
+}
+
+// GetStatus returns the node's state. It does no I/O.
+func (n *Node) GetStatus() Status {
+	record, _ := n.endpoint.Self.GetRecord()
+	status := Status{
+		ID: n.endpoint.Self.ID, PublicKey: record.Key, Address: record.Address, Listen: n.config.Conn.LocalAddress(),
+		Version: n.config.Version, Reachability: n.membership.GetReachability(), RelayCount: n.membership.CountRelays(),
+		Joined: n.membership.IsJoined(), PeerCount: n.endpoint.Table.CountLive(),
+		ServedBytes: n.server.GetServedBytes(), Load: n.endpoint.Transport.GetLoad(), Transport: n.endpoint.Transport.GetStats(),
+	}
+	status.RequestCount, status.RejectionCount = n.endpoint.GetCounts()
+	_, status.CacheBytes = n.cache.GetUsage()
+	status.CaughtUp = status.Joined
+	if n.store != nil {
+		usage := n.store.GetUsage()
+		status.ChunkCount, status.UsedBytes, status.Quota = usage.ChunkCount, usage.UsedBytes, usage.Quota
+		status.ProviderRecordCount, status.StorageError = n.providers.CountRecords(), n.store.Err()
+		status.CaughtUp = status.RelayCount > 0
+		if record.Address.IsValid() {
+			status.CaughtUp = n.catchup.IsCaughtUp()
+		}
+	}
+	return status
+}
+
+// PeerStatus describes an entry of the routing table.
+type PeerStatus struct {
+	ID       identity.NodeID
+	Key      identity.PublicKey
+	Address  netip.AddrPort
+	Version  int
+	AlwaysOn bool
+	// Live is false for a peer that has stopped answering.
+	Live bool
+	// RoundTrip and LastHeard are zero for a peer that this node has never contacted.
+	RoundTrip time.Duration
+	LastHeard time.Time
+}
+
+// ListPeers returns the routing table, in no particular order.
+func (n *Node) ListPeers() []PeerStatus {
+	var peers []PeerStatus
+	for _, peer := range n.endpoint.Table.Sample(math.MaxInt, func(routing.Peer) bool { return true }) {
+		peers = append(peers, PeerStatus{
+			ID: peer.ID, Key: peer.Key, Address: peer.Address, Version: int(peer.Version), AlwaysOn: peer.AlwaysOn,
+			Live: peer.IsLive(), RoundTrip: peer.RoundTrip, LastHeard: peer.HeardAt,
+		})
+	}
+	return peers
+}

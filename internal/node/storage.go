@@ -1,0 +1,78 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/lumen-archive/lumen/internal/cache"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/store"
+)
+
+// Names within the data directory. The store has its own.
+const (
+	KeyFileName         = "node.key"
+	providersFileName   = "providers.db"
+	revocationsFileName = "revocations.bin"
+	cacheDirectoryName  = "cache"
+)
+
+func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
+
+// openStorage opens what the node keeps on disk or, for a client, in memory, and returns its key.
+func (n *Node) openStorage() (key identity.KeyPair, err error) {
+	config := &n.config
+	cacheConfig := cache.Config{FS: config.FS, MaxBytes: config.CacheSize}
+	if config.DataDirectory != "" {
+		if err := n.openTables(); err != nil {
+			return key, err
+		}
+		cacheConfig.Directory, cacheConfig.Store = n.getPath(cacheDirectoryName), n.store
+	}
+	if n.cache, err = cache.New(cacheConfig); err != nil {
+		return key, err
+	}
+	n.closers = append(n.closers, n.cache.Close)
+
+	switch {
+	case config.Key != nil:
+		return *config.Key, nil
+	case config.DataDirectory == "":
+		return identity.GenerateKeyPair(), nil
+	}
+	key, err = identity.LoadKeyPair(n.getPath(KeyFileName))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	// Provider records name the old key, so under a new one the chunks would not be found.
+	if count := n.store.GetUsage().ChunkCount; count > 0 {
+		return key, fmt.Errorf("the data directory has %d chunks but no key; restore it from a backup: %w", count, err)
+	}
+	key = identity.GenerateKeyPair()
+	return key, key.Save(n.getPath(KeyFileName))
+}
+
+func (n *Node) openTables() (err error) {
+	config := &n.config
+	n.store, err = store.Open(store.Config{
+		FS: config.FS, Directory: config.DataDirectory, Quota: config.Quota, Now: config.Now, Logger: config.Logger,
+		IsAuthorized: func(key chunk.Key, authorization identity.Authorization) bool {
+			return n.authorizer.Verify(key, authorization) == nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.store.Close)
+	n.providers, err = provider.Open(provider.Config{FS: config.FS, Path: n.getPath(providersFileName), Limit: config.ProviderLimit, Logger: config.Logger})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.providers.Close)
+	n.loadRevocations()
+	return nil
+}
