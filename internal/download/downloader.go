@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -29,6 +30,8 @@ type Controls struct {
 	Parallelism int
 	// HedgeFactor scales the delay before a lookup request is hedged, which is 1.5 RTT.
 	HedgeFactor float64
+	// DisableHints forgets where chunks were found.
+	DisableHints bool
 }
 
 func (c Controls) getParallelism() int { return cmp.Or(c.Parallelism, lookup.Parallelism) }
@@ -44,6 +47,8 @@ type Config struct {
 	// RateLimit caps the download rate in bytes per second, if it is not 0.
 	RateLimit int64
 	Controls  Controls
+	// OnChunk receives each whole chunk before its caller does. It must not block or keep data.
+	OnChunk func(key chunk.Key, data []byte, isHot bool)
 }
 
 // stream is the fetches of one Request.Stream, in the order in which they started.
@@ -59,11 +64,13 @@ type Downloader struct {
 	endpoint *rpc.Endpoint
 	finder   *lookup.Finder
 	controls Controls
+	onChunk  func(key chunk.Key, data []byte, isHot bool)
 	workers  sync.WaitGroup
 
 	mu          sync.Mutex
 	streams     []*stream
 	peers       map[identity.NodeID]*peer
+	hints       map[chunk.Key]hint
 	downlink    downlink
 	hedgeBudget float64
 	timer       *time.Timer
@@ -73,8 +80,8 @@ type Downloader struct {
 // NewDownloader returns an idle downloader.
 func NewDownloader(config Config) *Downloader {
 	return &Downloader{
-		endpoint: config.Endpoint, finder: config.Finder, controls: config.Controls,
-		peers: make(map[identity.NodeID]*peer), downlink: newDownlink(config.RateLimit),
+		endpoint: config.Endpoint, finder: config.Finder, controls: config.Controls, onChunk: config.OnChunk,
+		peers: make(map[identity.NodeID]*peer), hints: make(map[chunk.Key]hint), downlink: newDownlink(config.RateLimit),
 	}
 }
 
@@ -100,6 +107,7 @@ func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Res
 	if request.Size != UnknownSize {
 		f.assumeSize(request.Size)
 	}
+	d.applyHint(f, now)
 	d.addFetch(f, now)
 	f.advance(now)
 	return result

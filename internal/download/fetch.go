@@ -116,11 +116,17 @@ func (f *fetch) canServe(s *source, now time.Time) bool {
 }
 
 func (f *fetch) complete(now time.Time) {
-	if size := f.assembly.size; f.request.Contradicts(size) {
+	size := f.assembly.size
+	if f.request.Contradicts(size) {
 		f.finish(now, nil, fmt.Errorf("%w: it has %d bytes, expected %d", ErrWrongSize, size, f.request.Size))
-	} else {
-		f.finish(now, f.assembly.getRange(f.request.GetRange(size)), nil)
+		return
 	}
+	data := f.assembly.getRange(f.request.GetRange(size))
+	f.downloader.saveHint(f, now)
+	if len(data) == size {
+		f.downloader.onChunk(f.request.Key, data, f.isHot)
+	}
+	f.finish(now, data, nil)
 }
 
 func (f *fetch) describeStall() string {

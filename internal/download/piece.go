@@ -61,6 +61,7 @@ func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay tim
 	f.pieces = append(f.pieces, p)
 	f.trace.RequestCount++
 	s.pieceCount++
+	s.wasAsked = true
 	s.peer.usedAt = now
 	p.exchange = d.endpoint.Start(s.contact, transport.Call{
 		Message:         wire.Encode(&get),

@@ -30,9 +30,9 @@ type source struct {
 	isReplica bool
 	isCache   bool
 	// size is the chunk's size according to a confirmed source.
-	size         int
-	hasDelivered bool
-	pieceCount   int
+	size                   int
+	wasAsked, hasDelivered bool
+	pieceCount             int
 
 	isResolving bool
 	resolveAt   time.Time // The earliest time of the next search for a route.

@@ -114,6 +114,12 @@ func (f *Finder) FindClosest(ctx context.Context, target identity.NodeID, count 
 	return result, err
 }
 
+// EstimateClosest returns the 20 closest nodes to target, without a lookup if the table knows them.
+func (f *Finder) EstimateClosest(ctx context.Context, target identity.NodeID) ([]wire.Contact, error) {
+	neighborhood, err := f.FindClosest(ctx, target, routing.NeighborhoodSize)
+	return neighborhood.Closest, err
+}
+
 // Resolve finds a route to the node with the given ID: its address, or a relay. It passes over
 // the routes for which isExcluded, if set, is true.
 func (f *Finder) Resolve(ctx context.Context, id identity.NodeID, isExcluded func(wire.Contact) bool) (wire.Contact, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/catchup"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/membership"
@@ -38,6 +39,9 @@ type Node struct {
 	uploader   *upload.Uploader
 	server     *server.Server
 	membership *membership.Service
+	announcer  *hotkey.Announcer
+	// cacheGate bounds the chunks that wait to be cached.
+	cacheGate *rpc.Gate
 
 	// These are nil in a client.
 	store     *store.Store
@@ -100,14 +104,19 @@ func (n *Node) startServices() {
 	n.uploader = upload.NewUploader(n.endpoint, n.finder, upload.Controls{DisableSpillover: config.Controls.DisableSpillover})
 	n.downloader = download.NewDownloader(download.Config{
 		Endpoint: n.endpoint, Finder: n.finder, RateLimit: config.DownloadRate, Controls: config.Controls.Download,
+		OnChunk: n.cacheChunk,
 	})
+	n.announcer, n.cacheGate = &hotkey.Announcer{Endpoint: n.endpoint, Finder: n.finder}, rpc.NewGate(maxPendingCacheBytes, maxPendingCacheBytes)
 	n.membership = membership.New(membership.Config{
 		Endpoint: n.endpoint, Finder: n.finder, Network: config.Network,
 		Listen: config.Conn.LocalAddress(), Advertise: config.Advertise, PortMapping: config.PortMapping,
 		FS: config.FS, Directory: config.DataDirectory,
 		IsIdle: n.downloader.IsIdle, OnPong: n.compareRevocations, Logger: config.Logger,
 	})
-	serverConfig := server.Config{Endpoint: n.endpoint, Authorizer: n.authorizer, Cache: n.cache, Logger: config.Logger}
+	serverConfig := server.Config{
+		Endpoint: n.endpoint, Authorizer: n.authorizer, Cache: n.cache, CacheRecords: new(hotkey.Records),
+		DisableSpreading: config.Controls.DisableSpreading, Logger: config.Logger,
+	}
 	if n.store != nil {
 		replica := reconcile.NewReplica(n.endpoint, n.providers, config.Network.ID)
 		replica.Register(n.endpoint)

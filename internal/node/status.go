@@ -31,6 +31,7 @@ type Status struct {
 	UsedBytes, Quota    int64
 	CacheBytes          int64
 	ProviderRecordCount int
+	CacheRecordCount    int
 	// StorageError is set while the data directory is missing.
 	StorageError error
 
@@ -51,6 +52,7 @@ func (n *Node) GetStatus() Status {
 	}
 	status.RequestCount, status.RejectionCount = n.endpoint.GetCounts()
 	_, status.CacheBytes = n.cache.GetUsage()
+	status.CacheRecordCount = n.server.CacheRecords.Count()
 	status.CaughtUp = status.Joined
 	if n.store != nil {
 		usage := n.store.GetUsage()

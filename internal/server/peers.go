@@ -18,6 +18,7 @@ const (
 	// neighborsWithProviders is how many close nodes accompany a list of replicas. The reader needs
 	// them only if every replica fails, and the shorter answer fits one datagram.
 	neighborsWithProviders = 12
+	cacheSampleSize        = 5
 )
 
 func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
@@ -55,9 +56,10 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 		if entry.Spilled {
 			peers.SpillBits = new(uint8(entry.SpillBits))
 		}
-		if peers.Contacts = s.describeReplicas(entry); len(peers.Contacts) > 0 && get.After == nil {
-			neighborCount = neighborsWithProviders
-		}
+		peers.Contacts = s.describeReplicas(entry)
+	}
+	if peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key)...); len(peers.Contacts) > 0 && get.After == nil {
+		neighborCount = neighborsWithProviders
 	}
 	providers := peers.Contacts
 	for _, contact := range s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(get.Key), After: get.After, Count: neighborCount}) {
@@ -71,9 +73,16 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 // listProviders returns the other nodes that are known to have key.
 func (s *Server) listProviders(key chunk.Key) wire.Contacts {
 	if s.Storage == nil {
+		return s.sampleCaches(key)
+	}
+	return append(s.describeReplicas(s.Storage.Providers.Find(key)), s.sampleCaches(key)...)
+}
+
+func (s *Server) sampleCaches(key chunk.Key) wire.Contacts {
+	if s.DisableSpreading {
 		return nil
 	}
-	return s.describeReplicas(s.Storage.Providers.Find(key))
+	return s.CacheRecords.Sample(key, cacheSampleSize)
 }
 
 // describeReplicas lists every other holder of entry. One that is silent is listed without an

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -18,7 +19,7 @@ const (
 
 func (s *Server) handleAddProvider(request *rpc.Request, message *wire.AddProvider) {
 	if len(message.Receipts) == 0 {
-		request.Reply(&wire.Reject{Reason: wire.ReasonUnsupported})
+		request.Reply(s.addCacheRecord(request, message.Key))
 		return
 	}
 	release := s.recordGate.Acquire(request.Caller.ID, 1)
@@ -30,6 +31,17 @@ func (s *Server) handleAddProvider(request *rpc.Request, message *wire.AddProvid
 		defer release()
 		replyWithin(request, diskWriteTimeout, func() wire.Message { return s.addRecords(message) })
 	})
+}
+
+// addCacheRecord lists the caller itself, at the address that it has just proved.
+func (s *Server) addCacheRecord(request *rpc.Request, key chunk.Key) wire.Message {
+	if !rpc.IsReachable(request.Session) {
+		return &wire.Reject{Reason: wire.ReasonNoRoute}
+	}
+	if !s.CacheRecords.Add(key, request.Caller) {
+		return &wire.Reject{Reason: wire.ReasonFull}
+	}
+	return &wire.Accept{}
 }
 
 // addRecords accepts only after the records, or a spill flag in their place, are synced.

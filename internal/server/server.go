@@ -9,6 +9,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/provider"
@@ -33,9 +34,12 @@ type Storage struct {
 
 // Config holds the parameters of New.
 type Config struct {
-	Endpoint   *rpc.Endpoint
-	Authorizer *identity.Authorizer
-	Cache      *cache.Cache
+	Endpoint     *rpc.Endpoint
+	Authorizer   *identity.Authorizer
+	Cache        *cache.Cache
+	CacheRecords *hotkey.Records
+	// DisableSpreading stops the node from naming caches, for control runs.
+	DisableSpreading bool
 	// Storage is nil for a client, which serves only its cache.
 	Storage *Storage
 	Logger  *slog.Logger

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+const maxPendingCacheBytes = 2 * chunk.MaxSize
+
+// ErrNotCached means that the node has no copy of the chunk to announce.
+var ErrNotCached = errors.New("the chunk is not cached")
+
+// cacheChunk keeps a fetched chunk that is likely to be asked for again: one of a single block,
+// which is usually a manifest. It runs on the packet path.
+func (n *Node) cacheChunk(key chunk.Key, data []byte, _ bool) {
+	if n.config.CacheSize == 0 || len(data) > chunk.BlockSize {
+		return
+	}
+	if reader, _ := n.server.FindChunk(key); reader != nil {
+		return
+	}
+	release := n.cacheGate.Acquire(n.endpoint.Self.ID, max(len(data), chunk.BlockSize))
+	if release == nil {
+		return
+	}
+	if n.store == nil {
+		// A cache in memory does not block, and a full one is no error.
+		_ = n.cache.Put(key, data)
+		release()
+		return
+	}
+	data = bytes.Clone(data)
+	n.workers.Go(func() {
+		defer release()
+		_ = n.cache.Put(key, data)
+	})
+}
+
+// Announce offers a cached chunk to other readers for the next 30 s. It does nothing in a node
+// that cannot be dialed.
+func (n *Node) Announce(ctx context.Context, key chunk.Key) error {
+	if reader, _ := n.server.FindChunk(key); reader == nil {
+		return ErrNotCached
+	}
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	return n.announcer.Announce(ctx, key)
+}
