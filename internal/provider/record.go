@@ -48,8 +48,8 @@ func (r Record) Verify(network identity.NetworkID) error {
 	return r.Receipt.Verify(network)
 }
 
-// supersedes orders the records of one holder and key: by epoch, then a withdrawal over a receipt.
-func (r Record) supersedes(other Record) bool {
+// Supersedes orders the records of one holder and key: by epoch, then a withdrawal over a receipt.
+func (r Record) Supersedes(other Record) bool {
 	return r.Epoch > other.Epoch || (r.Epoch == other.Epoch && r.IsWithdrawal && !other.IsWithdrawal)
 }
 
@@ -71,24 +71,25 @@ func (g Group) findSigner(signer identity.PublicKey) (index int, isFound bool) {
 // IsNews reports whether merging record would change g.
 func (g Group) IsNews(record Record) bool {
 	index, isFound := g.findSigner(record.Signer)
-	return !isFound || record.supersedes(g.Records[index])
+	return !isFound || record.Supersedes(g.Records[index])
 }
 
-// merge applies record, and reports whether it fits. Only a withdrawal is ever displaced, so no
-// peer can push out another holder's receipt.
-func (g *Group) merge(record Record) bool {
+// merge applies record, and reports whether it fits. A full group gives up only withdrawals and the
+// receipts of departed holders, so no peer can push out a live holder's receipt.
+func (g *Group) merge(record Record, departed map[HolderTag]bool) bool {
 	index, isFound := g.findSigner(record.Signer)
 	if isFound {
-		if record.supersedes(g.Records[index]) {
+		if record.Supersedes(g.Records[index]) {
 			g.Records[index] = record
 		}
 		return true
 	}
 	if len(g.Records) >= MaxRecordsPerKey {
-		if record.IsWithdrawal {
-			return true // There is no receipt for it to void.
+		isExpendable := func(r Record) bool { return r.IsWithdrawal || departed[GetHolderTag(r.Signer)] }
+		if isExpendable(record) {
+			return true
 		}
-		displaced := slices.IndexFunc(g.Records, func(r Record) bool { return r.IsWithdrawal })
+		displaced := slices.IndexFunc(g.Records, isExpendable)
 		if displaced < 0 {
 			return false
 		}

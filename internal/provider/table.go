@@ -47,6 +47,7 @@ type Table struct {
 	current atomic.Pointer[contents]
 	// generation counts the databases that were set aside.
 	generation atomic.Uint64
+	departed   atomic.Pointer[map[HolderTag]bool]
 
 	operations chan *operation
 	corrupt    chan corruption
@@ -76,6 +77,7 @@ func Open(config Config) (*Table, error) {
 		stop:       make(chan struct{}),
 		stopped:    make(chan struct{}),
 	}
+	t.SetDepartedHolders(nil)
 	if err := t.openOrReplace(); err != nil && !disk.IsFull(err) {
 		return nil, err
 	}

@@ -97,6 +97,29 @@ func TestLimitsRefuseWholeGroupsAndEvictNothing(t *testing.T) {
 	}
 }
 
+func TestFullGroupGivesUpDepartedHolder(t *testing.T) {
+	table, receipts := openTable(t, Config{}), makeReceipts(makeKey(0), MaxRecordsPerKey+1)
+	requireSuccess(t, table.Add(receipts[1:]))
+	table.SetDepartedHolders(map[HolderTag]bool{GetHolderTag(receipts[7].Signer): true})
+	requireSuccess(t, table.Add(receipts))
+	if holders := table.Find(makeKey(0)).Holders; holders[0] != receipts[0].Signer || slices.Contains(holders, receipts[7].Signer) {
+		t.Errorf("holders = %v", holders)
+	}
+}
+
+func TestPruneKeepsRefreshedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := openTable(t, Config{})
+		requireSuccess(t, errors.Join(table.Add(makeReceipts(makeKey(0), 5)), table.Add(makeReceipts(makeKey(1), 3))))
+		time.Sleep(72 * time.Hour)
+		requireSuccess(t, table.Add(makeReceipts(makeKey(1), 1)))
+		requireSuccess(t, table.Prune([]chunk.Key{makeKey(0), makeKey(1), makeKey(2)}, time.Now().Add(-48*time.Hour)))
+		if table.CountRecords() != 3 || len(table.Find(makeKey(0)).Holders) != 0 {
+			t.Errorf("%d records remain, expected the 3 of the refreshed key", table.CountRecords())
+		}
+	})
+}
+
 func TestWithdrawalVoidsReceiptsUpToItsEpoch(t *testing.T) {
 	table, holder, key := openTable(t, Config{}), identity.GenerateKeyPair(), makeKey(0)
 	var network identity.NetworkID
@@ -126,8 +149,8 @@ func TestMergeOrderDoesNotChangeDigest(t *testing.T) {
 		}), 1, 30).Draw(t, "records")
 		var original, permuted Group
 		for index, record := range rapid.Permutation(records).Draw(t, "permutation") {
-			original.merge(records[index])
-			permuted.merge(record)
+			original.merge(records[index], nil)
+			permuted.merge(record, nil)
 		}
 		if original.computeDigest() != permuted.computeDigest() {
 			t.Fatalf("%+v differs from %+v", original, permuted)

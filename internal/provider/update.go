@@ -65,7 +65,7 @@ func (tx *transaction) mergeGroup(additions Group) (fits bool, err error) {
 	}
 	previousCount := len(group.Records)
 	for _, record := range additions.Records {
-		if !group.merge(record) {
+		if !group.merge(record, tx.departed) {
 			return false, nil
 		}
 	}
@@ -117,21 +117,22 @@ func (t *Table) SaveState(name string, value []byte, generation uint64) error {
 	return err
 }
 
-// Prune deletes the records of keys for which isObsolete is true. writtenAt is when the key's
-// records were last merged, to within a day.
-func (t *Table) Prune(keys []chunk.Key, isObsolete func(record Record, writtenAt time.Time) bool) error {
+// SetDepartedHolders names the holders whose receipts a key with MaxRecordsPerKey records gives up
+// for new ones. The table keeps the map, which must not change.
+func (t *Table) SetDepartedHolders(holders map[HolderTag]bool) { t.departed.Store(&holders) }
+
+// Prune deletes the records of those keys that have not been merged since cutoff, to within a day.
+func (t *Table) Prune(keys []chunk.Key, cutoff time.Time) error {
 	return t.submit(operation{apply: func(tx *transaction) error {
 		for _, key := range keys {
 			group, err := readGroup(tx.Tx, key)
 			if err != nil {
 				return err
 			}
-			previousCount := len(group.Records)
-			group.Records = slices.DeleteFunc(group.Records, func(record Record) bool { return isObsolete(record, group.writtenAt) })
-			if len(group.Records) == previousCount {
+			if len(group.Records) == 0 || group.writtenAt.After(cutoff) {
 				continue
 			}
-			tx.recordCount, tx.isModified = tx.recordCount+len(group.Records)-previousCount, true
+			tx.recordCount, tx.isModified, group.Records = tx.recordCount-len(group.Records), true, nil
 			if err := writeGroup(tx.Tx, group); err != nil {
 				return err
 			}

@@ -23,6 +23,7 @@ type transaction struct {
 	addedFlags     SpillFlags
 	generation     uint64
 	maxRecordCount int
+	departed       map[HolderTag]bool
 }
 
 type operation struct {
@@ -120,7 +121,9 @@ func (t *Table) commit(batch []*operation) error {
 			return err
 		}
 		defer func() { _ = boltTx.Rollback() }() // It fails only after a commit.
-		tx := &transaction{Tx: boltTx, contents: current, generation: t.generation.Load(), maxRecordCount: t.config.Limit}
+		tx := &transaction{
+			Tx: boltTx, contents: current, generation: t.generation.Load(), maxRecordCount: t.config.Limit, departed: *t.departed.Load(),
+		}
 		for _, op := range batch {
 			if err := op.apply(tx); err != nil {
 				return err

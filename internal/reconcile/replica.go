@@ -16,30 +16,23 @@ import (
 
 // Replica is the local provider table as a party to reconciliation. It is safe for concurrent use.
 type Replica struct {
-	caller  Caller
-	table   *provider.Table
-	network identity.NetworkID
-	// expired are the holders whose records have been pruned, and must not come back from peers.
-	expired     atomic.Pointer[map[provider.HolderTag]bool]
+	caller      Caller
+	table       *provider.Table
+	network     identity.NetworkID
 	mergedCount atomic.Int64
 }
 
 // NewReplica returns the replica of table. Register makes it answer peers.
 func NewReplica(caller Caller, table *provider.Table, network identity.NetworkID) *Replica {
-	replica := &Replica{caller: caller, table: table, network: network}
-	replica.SetExpiredHolders(nil)
-	return replica
+	return &Replica{caller: caller, table: table, network: network}
 }
-
-// SetExpiredHolders replaces the set of holders whose records Pull ignores.
-func (r *Replica) SetExpiredHolders(holders map[provider.HolderTag]bool) { r.expired.Store(&holders) }
 
 // CountMerged returns how many records Pull has merged.
 func (r *Replica) CountMerged() int64 { return r.mergedCount.Load() }
 
 // Pull merges the peer's records in region, and returns the peer's spill flags there. For records
-// that do not fit, it stores a spill flag that leads to the peer. It never removes a receipt,
-// except on its signer's withdrawal.
+// that do not fit, it stores a spill flag that leads to the peer. No peer can make it
+// remove another holder's receipt.
 func (r *Replica) Pull(ctx context.Context, peer wire.Contact, region keyspace.Set) (provider.SpillFlags, error) {
 	var peerFlags provider.SpillFlags
 	refusedCount := 0
@@ -73,7 +66,6 @@ func (r *Replica) flagRanges(ranges []keyspace.Range, peer identity.NodeID) erro
 // mergeListed verifies and stores the records that are news, and returns the positions of the keys
 // that did not fit.
 func (r *Replica) mergeListed(groups []provider.Group) (refused []keyspace.Range, err error) {
-	expired := *r.expired.Load()
 	var news []provider.Group
 	recordCount := 0
 	for _, group := range groups {
@@ -81,9 +73,7 @@ func (r *Replica) mergeListed(groups []provider.Group) (refused []keyspace.Range
 		if err != nil {
 			return nil, err
 		}
-		group.Records = slices.DeleteFunc(group.Records, func(record provider.Record) bool {
-			return !local.IsNews(record) || (len(local.Records) > 0 && expired[provider.GetHolderTag(record.Signer)])
-		})
+		group.Records = slices.DeleteFunc(group.Records, func(record provider.Record) bool { return !local.IsNews(record) })
 		if len(group.Records) > 0 {
 			news, recordCount = append(news, group), recordCount+len(group.Records)
 		}

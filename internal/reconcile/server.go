@@ -131,6 +131,11 @@ func (r *Replica) answerPush(request *rpc.Request) (transport.Message, error) {
 	if err != nil {
 		return rejectInvalid("%w", err)
 	}
+	for _, group := range groups {
+		if len(group.Records) != 1 || group.Records[0].Signer != request.Caller.Key {
+			return rejectInvalid("the records of %s are not the caller's own", group.Key)
+		}
+	}
 	refused, err := r.merge(groups)
 	if errors.Is(err, errInvalidRecord) {
 		return rejectInvalid("%w", err)

@@ -1,0 +1,182 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// The eagerRankCount closest owners of a key report it on every scan. The others stand in for
+	// owners that lack the records, and report it on one scan in lazyScanRatio.
+	eagerRankCount, lazyScanRatio = 2, 8
+	// maxReports bounds the REPAIR requests of one scan.
+	maxReports = 64
+	// pruneInterval and recordRetention govern the records of keys outside the neighborhood. Those
+	// that were spilled here stay, because their holders announce them again.
+	pruneInterval, recordRetention = 6 * time.Hour, 14 * 24 * time.Hour
+)
+
+// runMonitor is the owner's side of repair.
+func (s *Service) runMonitor(ctx context.Context) {
+	tracker, interval := s.loadHolderTracker(), s.config.GetScanInterval()
+	for scannedAt := time.Now(); rpc.Sleep(ctx, interval*3/4+rand.N(interval/2)); {
+		// A longer gap is a pause of this node, during which nothing was observed.
+		elapsed := min(time.Since(scannedAt), 2*interval+probeTimeout)
+		scannedAt = time.Now()
+		owned := s.Catchup.GetOwnedRegion()
+		if len(owned) == 0 {
+			continue
+		}
+		err := tracker.trackNewHolders(owned)
+		if tracker.probeHolders(ctx, elapsed); ctx.Err() != nil {
+			return
+		}
+		// The region is empty now if the probes failed because this node is the one cut off.
+		reports, scanErr := tracker.findShortages(s.Catchup.GetOwnedRegion(), rand.N(lazyScanRatio) == 0)
+		s.sendReports(ctx, reports)
+		if err = errors.Join(err, scanErr, tracker.save()); err == nil && rand.N(pruneInterval) < interval {
+			err = s.pruneRecords()
+		}
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot maintain provider records", "error", err)
+		}
+	}
+}
+
+func (t *holderTracker) trackNewHolders(owned keyspace.Set) error {
+	now, samples := time.Now(), make(map[provider.HolderTag]chunk.Key)
+	err := t.Table.Scan(owned, func(entry *provider.IndexEntry) bool {
+		for _, tag := range entry.Holders {
+			if h := t.holders[tag]; h != nil {
+				h.listedAt = now
+			} else if len(t.holders)+len(samples) < maxHolders {
+				samples[tag] = entry.Key
+			}
+		}
+		return true
+	})
+	for tag, key := range samples {
+		for _, signer := range t.Table.Find(key).Holders {
+			if provider.GetHolderTag(signer) == tag {
+				t.track(signer)
+			}
+		}
+	}
+	return err
+}
+
+// shortage is what the chunks of one REPAIR request have in common.
+type shortage struct {
+	holder                      *holder
+	reachableCount, targetCount int
+}
+
+// report is a uniform sample of the chunks with one shortage, so that those that cannot be
+// repaired do not hide the others.
+type report struct {
+	keys      []chunk.Key
+	seenCount int
+}
+
+func (r *report) add(key chunk.Key) {
+	if r.seenCount++; len(r.keys) < wire.MaxRepairKeys {
+		r.keys = append(r.keys, key)
+	} else if index := rand.N(r.seenCount); index < len(r.keys) {
+		r.keys[index] = key
+	}
+}
+
+// findShortages applies the policy to every owned key.
+func (t *holderTracker) findShortages(owned keyspace.Set, isLazyScan bool) (map[shortage]*report, error) {
+	self := t.Endpoint.Self.ID
+	neighbors := t.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
+	reports := make(map[shortage]*report)
+	var absences []time.Duration
+	var reachable []*holder
+	err := t.Table.Scan(owned, func(entry *provider.IndexEntry) bool {
+		absences, reachable = absences[:0], reachable[:0]
+		for _, tag := range entry.Holders {
+			var absence time.Duration
+			if h := t.holders[tag]; h != nil {
+				if absence = h.absence; absence == 0 {
+					reachable = append(reachable, h)
+				}
+			}
+			absences = append(absences, absence)
+		}
+		if len(reachable) == 0 || t.config.CountMissing(absences, 0) == 0 {
+			return true
+		}
+		key, rank := identity.NodeID(entry.Key), 0
+		for _, neighbor := range neighbors {
+			if routing.CompareDistance(key, neighbor.ID, self) < 0 {
+				rank++
+			}
+		}
+		missingCount := t.config.CountMissing(absences, min(rank, routing.NeighborhoodSize))
+		if missingCount == 0 || (rank >= eagerRankCount && !isLazyScan) {
+			return true
+		}
+		// The eager owners agree on the closest holder. The others ask the rest, in case it fails to act.
+		slices.SortFunc(reachable, func(a, b *holder) int { return routing.CompareDistance(key, a.id, b.id) })
+		found := shortage{reachable[rank/eagerRankCount%len(reachable)], len(reachable), len(reachable) + missingCount}
+		if reports[found] == nil && len(reports) < 4*maxReports {
+			reports[found] = new(report)
+		}
+		if reports[found] != nil {
+			reports[found].add(entry.Key)
+		}
+		return true
+	})
+	return reports, err
+}
+
+func (s *Service) sendReports(ctx context.Context, reports map[shortage]*report) {
+	var shortages []shortage
+	for found := range reports {
+		shortages = append(shortages, found)
+	}
+	slices.SortFunc(shortages, func(a, b shortage) int { return a.reachableCount - b.reachableCount })
+	for _, found := range shortages[:min(len(shortages), maxReports)] {
+		request := &wire.Repair{Keys: reports[found].keys, ReachableCount: uint8(found.reachableCount), TargetCount: uint8(found.targetCount)}
+		if found.holder.id == s.Endpoint.Self.ID {
+			s.enqueue(request)
+		} else if found.holder.route.HasRoute() {
+			_ = s.Endpoint.Call(ctx, found.holder.route, request, &wire.Accept{}) // The next scan is the retry.
+		}
+	}
+}
+
+// pruneRecords deletes records that the node kept from when the network was smaller. Those near
+// the owned region stay: ordinary churn brings them back into it every few minutes.
+func (s *Service) pruneRecords() error {
+	const batchSize = 1024
+	if !s.Catchup.IsCaughtUp() {
+		return nil
+	}
+	for region := (keyspace.Set{keyspace.All}).Subtract(keyspace.Set{s.Catchup.GetNeighborhood()}); ; {
+		var keys []chunk.Key
+		err := s.Table.Scan(region, func(entry *provider.IndexEntry) bool {
+			keys = append(keys, entry.Key)
+			return len(keys) < batchSize
+		})
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		if err := s.Table.Prune(keys, time.Now().Add(-recordRetention)); err != nil {
+			return err
+		}
+		region = region.Subtract(keyspace.Set{{Last: keyspace.GetPosition(keys[len(keys)-1])}})
+	}
+}

@@ -1,0 +1,92 @@
+package repair
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+)
+
+// The defaults come from the simulation in journal/repair-policy.md.
+const (
+	DefaultAbsenceTimeout = 24 * time.Hour
+	DefaultUrgentDelay    = 10 * time.Minute
+	DefaultRate           = 256 << 10
+	DefaultScrubInterval  = 30 * 24 * time.Hour
+	DefaultAuditInterval  = 6 * time.Hour
+)
+
+// urgentReplicaCount is the number of reachable replicas below which repair does not wait for
+// AbsenceTimeout.
+const urgentReplicaCount = 3
+
+// Config holds the settings of maintenance. A zero field has its default.
+type Config struct {
+	// AbsenceTimeout is how long a holder may be unreachable before its replicas are replaced.
+	AbsenceTimeout time.Duration
+	// UrgentDelay is how long a chunk may have fewer than 3 reachable replicas.
+	UrgentDelay time.Duration
+	// Rate limits the replicas that this node sends for repair, in bytes per second.
+	Rate int64
+	// ScrubInterval is the running time in which every stored chunk is verified once.
+	ScrubInterval time.Duration
+	// AuditInterval is how often a holder compares its chunks with their provider records. It also
+	// does so after each start.
+	AuditInterval time.Duration
+	// MassLossTimeout is catchup.Config.MassLossTimeout.
+	MassLossTimeout time.Duration
+}
+
+// Validate returns an error that names the first setting that is out of range.
+func (c Config) Validate() error {
+	if c.Rate < 0 {
+		return fmt.Errorf("repair rate %d is negative", c.Rate)
+	}
+	for _, setting := range []struct {
+		name  string
+		value time.Duration
+	}{
+		{"absence timeout", c.AbsenceTimeout}, {"urgent delay", c.UrgentDelay}, {"scrub interval", c.ScrubInterval},
+		{"audit interval", c.AuditInterval}, {"mass-loss timeout", c.MassLossTimeout},
+	} {
+		if setting.value != 0 && setting.value < time.Second {
+			return fmt.Errorf("repair %s is %v, expected at least 1s", setting.name, setting.value)
+		}
+	}
+	return nil
+}
+
+// WithDefaults returns c with the defaults in place of zero fields.
+func (c Config) WithDefaults() Config {
+	c.AbsenceTimeout = cmp.Or(c.AbsenceTimeout, DefaultAbsenceTimeout)
+	c.UrgentDelay = min(cmp.Or(c.UrgentDelay, DefaultUrgentDelay), c.AbsenceTimeout)
+	c.Rate = cmp.Or(c.Rate, DefaultRate)
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
+	c.AuditInterval = cmp.Or(c.AuditInterval, DefaultAuditInterval)
+	return c
+}
+
+// GetScanInterval returns how often an owner checks holders and looks for chunks to repair.
+func (c Config) GetScanInterval() time.Duration {
+	return min(max(c.UrgentDelay/4, time.Second), 5*time.Minute)
+}
+
+// CountMissing is the repair policy: it returns how many replicas to add to a chunk whose holders
+// have been unreachable for the given times, 0 for a reachable one. rank is that of the deciding
+// owner among the key's 20; the farther it is, the longer it waits, up to twice the timeouts.
+// c must have its defaults.
+func (c Config) CountMissing(absences []time.Duration, rank int) int {
+	presentCount, recentCount := 0, 0
+	for _, absence := range absences {
+		absence = absence / time.Duration(routing.NeighborhoodSize+rank) * routing.NeighborhoodSize
+		if absence < c.AbsenceTimeout {
+			presentCount++
+		}
+		if absence < c.UrgentDelay {
+			recentCount++
+		}
+	}
+	return max(placement.ReplicaCount-presentCount, urgentReplicaCount-recentCount, 0)
+}
