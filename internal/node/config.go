@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/udp"
@@ -47,6 +48,7 @@ type Config struct {
 	PortMapping              bool
 	// Advertise is the node's public address, if the operator states it.
 	Advertise netip.AddrPort
+	Repair    repair.Config
 
 	Logger   *slog.Logger
 	Observer transport.Observer
@@ -80,7 +82,7 @@ func (c *Config) applyDefaults() error {
 	if c.Now == nil {
 		c.Now = time.Now
 	}
-	return nil
+	return c.Repair.Validate()
 }
 
 func (c *Config) getBucketWidth() int {

@@ -18,7 +18,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
-	"github.com/lumen-archive/lumen/internal/reconcile"
+	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/server"
@@ -39,6 +39,7 @@ type Node struct {
 	uploader   *upload.Uploader
 	server     *server.Server
 	membership *membership.Service
+	repair     *repair.Service
 	announcer  *hotkey.Announcer
 	// cacheGate bounds the chunks that wait to be cached.
 	cacheGate *rpc.Gate
@@ -113,16 +114,12 @@ func (n *Node) startServices() {
 		FS: config.FS, Directory: config.DataDirectory,
 		IsIdle: n.downloader.IsIdle, OnPong: n.compareRevocations, Logger: config.Logger,
 	})
+	n.createMaintenance()
 	serverConfig := server.Config{
 		Endpoint: n.endpoint, Authorizer: n.authorizer, Cache: n.cache, CacheRecords: new(hotkey.Records),
 		DisableSpreading: config.Controls.DisableSpreading, Logger: config.Logger,
 	}
 	if n.store != nil {
-		replica := reconcile.NewReplica(n.endpoint, n.providers, config.Network.ID)
-		replica.Register(n.endpoint)
-		n.catchup = catchup.New(catchup.Config{
-			Endpoint: n.endpoint, Table: n.providers, Replica: replica, IsFounder: config.Founder && n.store.IsNew(), Logger: config.Logger,
-		})
 		serverConfig.Storage = &server.Storage{Store: n.store, Providers: n.providers, Ownership: n.catchup, Relay: nat.NewRelay(n.endpoint)}
 		rpc.Handle(n.endpoint, n.handleRevocations)
 	}
@@ -132,6 +129,7 @@ func (n *Node) startServices() {
 	n.workers.Go(func() { n.membership.Run(n.ctx) })
 	if n.store != nil {
 		n.workers.Go(func() { n.catchup.Run(n.ctx) })
+		n.workers.Go(func() { n.repair.Run(n.ctx) })
 	}
 }
 

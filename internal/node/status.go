@@ -7,6 +7,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/membership"
+	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/transport"
 )
@@ -34,6 +35,7 @@ type Status struct {
 	CacheRecordCount    int
 	// StorageError is set while the data directory is missing.
 	StorageError error
+	Repair       repair.Stats
 
 	RequestCount, RejectionCount int64
 	ServedBytes                  int64
@@ -58,6 +60,7 @@ func (n *Node) GetStatus() Status {
 		usage := n.store.GetUsage()
 		status.ChunkCount, status.UsedBytes, status.Quota = usage.ChunkCount, usage.UsedBytes, usage.Quota
 		status.ProviderRecordCount, status.StorageError = n.providers.CountRecords(), n.store.Err()
+		status.Repair = n.repair.GetStats()
 		status.CaughtUp = status.RelayCount > 0
 		if record.Address.IsValid() {
 			status.CaughtUp = n.catchup.IsCaughtUp()

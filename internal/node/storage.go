@@ -60,6 +60,7 @@ func (n *Node) openTables() (err error) {
 	config := &n.config
 	n.store, err = store.Open(store.Config{
 		FS: config.FS, Directory: config.DataDirectory, Quota: config.Quota, Now: config.Now, Logger: config.Logger,
+		OnCorrupt: n.reportCorrupt,
 		IsAuthorized: func(key chunk.Key, authorization identity.Authorization) bool {
 			return n.authorizer.Verify(key, authorization) == nil
 		},
