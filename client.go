@@ -1,0 +1,104 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/udp"
+)
+
+// DefaultTimeout applies when a Timeout option is zero.
+const DefaultTimeout = download.DefaultTimeout
+
+// ClientOptions configures a [Client]. The zero value is ready to use.
+type ClientOptions struct {
+	// Timeout is how long a fetch may go without progress before it fails with [ErrTimeout]. It
+	// does not limit a transfer's duration; a context does that.
+	Timeout time.Duration
+	// UploadRate and DownloadRate are caps in bytes per second. Zero means none.
+	UploadRate, DownloadRate int64
+	// Logger receives diagnostics. Nil discards them.
+	Logger *slog.Logger
+}
+
+// backend is a node in this process or in another.
+type backend interface {
+	files.Fetcher
+	files.Saver
+	PublishRevocations(ctx context.Context, signed []byte) error
+}
+
+// Client stores and fetches files. It is safe for concurrent use, and is meant to be shared: it
+// gets faster as it learns peers, and caches up to 32 MiB of manifests and small files.
+type Client struct {
+	network  *Network
+	backend  backend
+	timeout  time.Duration
+	resolver *files.Resolver
+	// ownNode is the node that Close stops, or nil if the client uses another's.
+	ownNode *node.Node
+}
+
+// NewClient joins network under a temporary identity, and stores nothing on disk. It returns at
+// once, and can be used while it joins.
+func NewClient(network *Network, options ClientOptions) (*Client, error) {
+	if len(network.Bootstrap) == 0 {
+		return nil, errors.New("the network file lists no bootstrap peers")
+	}
+	conn, err := udp.Listen(netip.AddrPortFrom(chooseListenAddress(network), 0))
+	if err != nil {
+		return nil, fmt.Errorf("open a UDP socket: %w", err)
+	}
+	ownNode, err := node.Start(node.Config{
+		Network: network, Conn: conn, UploadRate: options.UploadRate, DownloadRate: options.DownloadRate, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	client := newClient(network, ownNode, options.Timeout)
+	client.ownNode = ownNode
+	return client, nil
+}
+
+func newClient(network *Network, backend backend, timeout time.Duration) *Client {
+	return &Client{network: network, backend: backend, timeout: timeout, resolver: files.NewResolver(backend, timeout)}
+}
+
+// chooseListenAddress keeps a network that exists only on loopback off every other interface.
+func chooseListenAddress(network *Network) netip.Addr {
+	address := netip.IPv6Unspecified()
+	for _, peer := range network.Bootstrap {
+		parsed, err := netip.ParseAddrPort(peer.Address)
+		if err != nil || !parsed.Addr().IsLoopback() {
+			return netip.IPv6Unspecified()
+		}
+		if address = netip.IPv6Loopback(); parsed.Addr().Is4() {
+			address = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+		}
+	}
+	return address
+}
+
+// PublishRevocations sends the network's signed revocation list to its nodes, which pass it on.
+func (c *Client) PublishRevocations(ctx context.Context, network *Network) error {
+	if len(network.Revocations) == 0 {
+		return errors.New("the network has no revocation list")
+	}
+	return c.backend.PublishRevocations(ctx, network.Revocations)
+}
+
+// Close leaves the network, which fails the calls in progress. It does nothing for the client of
+// a [Node] or a [NodeConnection].
+func (c *Client) Close() error {
+	if c.ownNode == nil {
+		return nil
+	}
+	return c.ownNode.Close()
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// console writes results to stdout, and everything else to stderr.
+type console struct {
+	stdout, stderr  io.Writer
+	isJSON, isQuiet bool
+	// isStdoutData means that stdout carries file contents, so JSON goes to stderr.
+	isStdoutData bool
+	// openObject is set while a JSON object with a list in it awaits its last fields.
+	openObject *jsonList
+}
+
+// printResult prints value as JSON, or else the formatted text.
+func (c *console) printResult(value any, format string, arguments ...any) error {
+	if c.isJSON {
+		return c.printJSON(value)
+	}
+	_, err := fmt.Fprintf(c.stdout, format, arguments...)
+	return err
+}
+
+// printJSON prints one object. If a list is open, the object's fields follow the list instead.
+func (c *console) printJSON(value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if list := c.openObject; list != nil {
+		c.openObject = nil
+		return list.close(data)
+	}
+	output := c.stdout
+	if c.isStdoutData {
+		output = c.stderr
+	}
+	_, err = fmt.Fprintf(output, "%s\n", data)
+	return err
+}
+
+// printNote tells a person something that is not the result.
+func (c *console) printNote(format string, arguments ...any) {
+	if !c.isQuiet && !c.isJSON {
+		fmt.Fprintf(c.stderr, format+"\n", arguments...)
+	}
+}
+
+// newLogger logs to stderr. level has been validated as a flag.
+func (c *console) newLogger(level string) *slog.Logger {
+	var minLevel slog.Level
+	_ = minLevel.UnmarshalText([]byte(level))
+	options := &slog.HandlerOptions{Level: minLevel}
+	if c.isJSON {
+		return slog.New(slog.NewJSONHandler(c.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(c.stderr, options))
+}
+
+// reportError prints err and returns its exit code.
+func (c *console) reportError(err error) int {
+	report := classifyError(err)
+	if !c.isJSON || !c.isStdoutData {
+		fmt.Fprintf(c.stderr, "lumen: %s\n", strings.ReplaceAll(report.Message, "\n", "\n       "))
+	}
+	if c.isJSON {
+		_ = c.printJSON(map[string]errorReport{"error": report}) // The exit code still reports the failure.
+	}
+	return report.ExitCode
+}
+
+// jsonList streams a list that can be too long for memory. The next printJSON or reportError
+// completes the object around it, so the output is always one valid JSON document.
+type jsonList struct {
+	output    *bufio.Writer
+	separator string
+}
+
+// startList begins an object with the fields of head, followed by a list called name.
+func (c *console) startList(head any, name string) (*jsonList, error) {
+	data, err := json.Marshal(head)
+	if err != nil {
+		return nil, err
+	}
+	c.openObject = &jsonList{output: bufio.NewWriter(c.stdout)}
+	_, err = fmt.Fprintf(c.openObject.output, "%s,%q:[", data[:len(data)-1], name)
+	return c.openObject, err
+}
+
+func (l *jsonList) add(element any) error {
+	data, err := json.Marshal(element)
+	if err == nil {
+		_, err = fmt.Fprintf(l.output, "%s%s", l.separator, data)
+		l.separator = ","
+	}
+	return err
+}
+
+// close ends the list and appends the fields of a JSON object.
+func (l *jsonList) close(tail []byte) error {
+	if len(tail) > len("{}") {
+		tail[0] = ','
+	} else {
+		tail = []byte("}")
+	}
+	fmt.Fprintf(l.output, "]%s\n", tail)
+	return l.output.Flush()
+}
+
+// quoteName makes a name from the network safe to print on a terminal.
+func quoteName(name string) string {
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return strconv.QuoteToGraphic(name)
+	}
+	return name
+}

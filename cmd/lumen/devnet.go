@@ -1,0 +1,202 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/disk"
+)
+
+const (
+	nodeListFileName = "nodes.json"
+	// devnetBootstrapCount leaves bootstrap peers after any 4 signers, twice over, are killed.
+	devnetBootstrapCount = 10
+	maxDevnetNodeCount   = 2000
+	// Ports below the ephemeral range of every supported system are not handed to other sockets
+	// between their reservation and the node's start.
+	minDevnetPort, maxDevnetPort = 15000, 32000
+	devnetPollInterval           = 20 * time.Millisecond
+)
+
+type devnetCommand struct {
+	NodeCount        int           `name:"nodes" default:"10" help:"Number of node processes."`
+	Directory        string        `name:"dir" required:"" type:"path" placeholder:"DIR" help:"Directory for the network's files, data and logs. An earlier devnet in it is restarted."`
+	ProtocolVersions []int         `default:"3" placeholder:"VERSION" help:"Protocol versions that the nodes take in turn, such as 1,2,3,3,3."`
+	StartTimeout     time.Duration `default:"2m" help:"Fail if the nodes are not ready by then."`
+	NodeArguments    []string      `arg:"" optional:"" name:"node-flags" help:"Flags for every node, after --."`
+}
+
+func (cmd *devnetCommand) Run(ctx context.Context, c *console) error {
+	if cmd.NodeCount < 1 || cmd.NodeCount > maxDevnetNodeCount || len(cmd.ProtocolVersions) == 0 {
+		return newUsageError("--nodes is %d with %d protocol versions, expected 1 to %d nodes and at least one version",
+			cmd.NodeCount, len(cmd.ProtocolVersions), maxDevnetNodeCount)
+	}
+	if err := os.MkdirAll(filepath.Join(cmd.Directory, "logs"), 0o755); err != nil {
+		return err
+	}
+	lock, err := disk.OS.Lock(filepath.Join(cmd.Directory, "devnet.lock"))
+	if err != nil {
+		return fmt.Errorf("devnet directory %s: %w", cmd.Directory, err)
+	}
+	defer lock.Close()
+	// The list's presence means that the devnet is ready.
+	listPath := filepath.Join(cmd.Directory, nodeListFileName)
+	if err := disk.RemoveIfExists(disk.OS, listPath); err != nil {
+		return err
+	}
+
+	nodes, err := cmd.startNodes()
+	defer stopNodes(nodes)
+	if err != nil {
+		return err
+	}
+	if err := cmd.waitUntilReady(ctx, nodes); err != nil {
+		return err
+	}
+	list, err := json.MarshalIndent(nodes, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := disk.ReplaceFile(disk.OS, listPath, disk.WriteOptions{Mode: 0o644}, list, []byte("\n")); err != nil {
+		return err
+	}
+	networkPath, publisherPath := filepath.Join(cmd.Directory, networkFileName), filepath.Join(cmd.Directory, publisherFileName)
+	err = c.printResult(map[string]any{"network": networkPath, "publisher_key": publisherPath, "nodes": nodes},
+		"%d nodes are ready. Press Ctrl-C to stop them. In another terminal:\n  export LUMEN_NETWORK=%q LUMEN_PUBLISHER_KEY=%q\n  lumen put PATH\n",
+		len(nodes), networkPath, publisherPath)
+	if err != nil {
+		return err
+	}
+	reportExits(ctx, c, nodes)
+	return nil
+}
+
+// loadOrCreateNetwork refuses a network with real peers, whose bootstrap list would be replaced.
+func (cmd *devnetCommand) loadOrCreateNetwork(path string) (*lumen.Network, error) {
+	network, err := lumen.LoadNetwork(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return createNetwork(cmd.Directory, false)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, peer := range network.Bootstrap {
+		if address, err := netip.ParseAddrPort(peer.Address); err != nil || !address.Addr().IsLoopback() {
+			return nil, fmt.Errorf("%s is not a devnet: it lists the peer %s", path, peer.Address)
+		}
+	}
+	return network, nil
+}
+
+// startNodes also returns the nodes that it started before an error.
+func (cmd *devnetCommand) startNodes() ([]*devnetNode, error) {
+	networkPath := filepath.Join(cmd.Directory, networkFileName)
+	network, err := cmd.loadOrCreateNetwork(networkPath)
+	if err != nil {
+		return nil, err
+	}
+	// A node that is added to an earlier devnet has records to catch up on.
+	_, err = os.Stat(filepath.Join(cmd.Directory, "nodes"))
+	isFounding := errors.Is(err, fs.ErrNotExist)
+
+	nodes, reservations := make([]*devnetNode, cmd.NodeCount), make([]*net.UDPConn, cmd.NodeCount)
+	network.Bootstrap = nil
+	for index := range nodes {
+		name := fmt.Sprintf("%03d", index)
+		node := &devnetNode{DataDirectory: filepath.Join(cmd.Directory, "nodes", name), logPath: filepath.Join(cmd.Directory, "logs", name+".log")}
+		key, err := loadOrCreateNodeKey(node.DataDirectory)
+		if err != nil {
+			return nil, err
+		}
+		if reservations[index], err = reservePort(); err != nil {
+			return nil, err
+		}
+		defer reservations[index].Close()
+		node.ID, node.Address, nodes[index] = key.ID().String(), reservations[index].LocalAddr().String(), node
+		if index < devnetBootstrapCount {
+			network.Bootstrap = append(network.Bootstrap, lumen.BootstrapPeer{Key: key, Address: node.Address})
+		}
+	}
+	if err := network.Save(networkPath); err != nil {
+		return nil, err
+	}
+
+	for index, node := range nodes {
+		reservations[index].Close()
+		arguments := append([]string{
+			"node", "--network", networkPath, "--data-dir", node.DataDirectory, "--listen", node.Address,
+			"--config", os.DevNull, "--no-port-mapping", fmt.Sprintf("--founder=%t", isFounding),
+			"--protocol-version", fmt.Sprint(cmd.ProtocolVersions[index%len(cmd.ProtocolVersions)]),
+		}, cmd.NodeArguments...)
+		if err := node.start(arguments, len(nodes)); err != nil {
+			return nodes[:index], err
+		}
+	}
+	return nodes, nil
+}
+
+func reservePort() (conn *net.UDPConn, err error) {
+	for range 100 {
+		conn, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: minDevnetPort + rand.IntN(maxDevnetPort-minDevnetPort)})
+		if err == nil {
+			break
+		}
+	}
+	return conn, err
+}
+
+func (cmd *devnetCommand) waitUntilReady(ctx context.Context, nodes []*devnetNode) error {
+	deadline := time.Now().Add(cmd.StartTimeout)
+	for index := 0; index < len(nodes); {
+		err := nodes[index].checkReady(ctx)
+		if err == nil {
+			index++
+			continue
+		}
+		for _, node := range nodes {
+			if node.hasExited() {
+				return fmt.Errorf("%s: %s", node.describeExit(), node.readLastLogLine())
+			}
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: node %d is not ready after %v (%w); see %s", lumen.ErrTimeout, index, cmd.StartTimeout, err, nodes[index].logPath)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(devnetPollInterval):
+		}
+	}
+	return nil
+}
+
+// reportExits returns when ctx ends. Nodes that die are not restarted.
+func reportExits(ctx context.Context, c *console, nodes []*devnetNode) {
+	exits := make(chan *devnetNode, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			<-node.exited
+			exits <- node
+		}()
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case node := <-exits:
+			if ctx.Err() == nil {
+				c.printNote("%s", node.describeExit())
+			}
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/lumen-archive/lumen"
+)
+
+const (
+	// clientMemoryLimit makes the garbage collector keep a transfer under 200 MB. About half of it
+	// is live: the window of chunks and the manifest cache.
+	clientMemoryLimit = 150 << 20
+	// minPeersForLocalUpload applies because a node never signs for its own upload, and a small
+	// network cannot spare it as a signer.
+	minPeersForLocalUpload = 20
+)
+
+type networkFlag struct {
+	NetworkPath string `name:"network" type:"path" default:"${default_network}" placeholder:"FILE" help:"Network file (default: ${default})."`
+}
+
+func (f networkFlag) loadNetwork() (*lumen.Network, error) {
+	network, err := lumen.LoadNetwork(f.NetworkPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w (name the archive's network file with --network)", err)
+	}
+	return network, err
+}
+
+type dataDirectoryFlag struct {
+	DataDirectory string `name:"data-dir" type:"path" default:"${default_data_dir}" placeholder:"DIR" help:"Data directory of the local node (default: ${default})."`
+}
+
+func (f dataDirectoryFlag) connectNode(ctx context.Context) (*lumen.NodeConnection, error) {
+	connection, err := lumen.ConnectNode(ctx, f.DataDirectory)
+	if errors.Is(err, lumen.ErrNoNode) {
+		return nil, fmt.Errorf("%w (name the node's directory with --data-dir, and run as its user)", err)
+	}
+	return connection, err
+}
+
+type rateFlags struct {
+	UploadRate   byteRate `placeholder:"RATE" help:"Cap on outgoing traffic, such as 10Mbit/s (default: none)."`
+	DownloadRate byteRate `placeholder:"RATE" help:"Cap on incoming traffic (default: none)."`
+}
+
+// clientFlags are the flags of every command that uses the network.
+type clientFlags struct {
+	networkFlag
+	dataDirectoryFlag
+	rateFlags
+	LocalNode bool   `negatable:"" default:"true" help:"Use the node in --data-dir if it is running (default: true)."`
+	LogLevel  string `enum:"debug,info,warn,error" default:"error" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
+}
+
+// fetchFlags are the flags of every command that fetches.
+type fetchFlags struct {
+	clientFlags
+	Timeout time.Duration `default:"30s" help:"Fail after this long without progress."`
+}
+
+func (f fetchFlags) openClient(ctx context.Context, c *console) (*lumen.Client, error) {
+	if f.Timeout <= 0 {
+		return nil, newUsageError("--timeout is %v, expected a positive duration such as 30s", f.Timeout)
+	}
+	client, _, err := f.connect(ctx, c, f.Timeout, 0)
+	return client, err
+}
+
+// connect uses the local node if it is in the same network and has minPeerCount peers, and joins
+// as a new client otherwise. Without a network file, it takes the local node's network.
+func (f clientFlags) connect(ctx context.Context, c *console, timeout time.Duration, minPeerCount int) (*lumen.Client, *lumen.Network, error) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(clientMemoryLimit)
+	}
+	network, err := f.loadNetwork()
+	isDefaultMissing := errors.Is(err, fs.ErrNotExist) && f.NetworkPath == getDefaultPaths()["default_network"]
+	if f.LocalNode && (err == nil || isDefaultMissing) {
+		if connection, connectErr := lumen.ConnectNode(ctx, f.DataDirectory); connectErr == nil {
+			if isDefaultMissing {
+				network, err = connection.Network(), nil
+			}
+			// The node applies its own caps, not this command's.
+			if connection.Network().ID == network.ID && f.rateFlags == (rateFlags{}) && isUsable(ctx, connection, minPeerCount) {
+				return connection.NewClient(timeout), network, nil
+			}
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := lumen.NewClient(network, lumen.ClientOptions{
+		Timeout: timeout, UploadRate: int64(f.UploadRate), DownloadRate: int64(f.DownloadRate), Logger: c.newLogger(f.LogLevel),
+	})
+	return client, network, err
+}
+
+func isUsable(ctx context.Context, connection *lumen.NodeConnection, minPeerCount int) bool {
+	status, err := connection.GetStatus(ctx)
+	return err == nil && status.Joined && status.PeerCount >= minPeerCount
+}

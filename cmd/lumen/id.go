@@ -1,0 +1,51 @@
+package main
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/node"
+)
+
+const nodeKeyFileName = node.KeyFileName
+
+type idCommand struct {
+	dataDirectoryFlag
+	Advertise string `placeholder:"HOST:PORT" help:"The node's public address. Prints KEY@HOST:PORT, for lumen network add-peer."`
+}
+
+func (cmd *idCommand) Run(c *console) error {
+	key, err := loadOrCreateNodeKey(cmd.DataDirectory)
+	if err != nil {
+		return err
+	}
+	output := map[string]string{"id": key.ID().String(), "public_key": key.String()}
+	if cmd.Advertise == "" {
+		return c.printResult(output, "ID          %s\nPublic key  %s\n", key.ID(), key)
+	}
+	peer, err := lumen.ParseBootstrapPeer(key.String() + "@" + cmd.Advertise)
+	if err != nil {
+		return newUsageError("--advertise: %w", err)
+	}
+	output["bootstrap_peer"] = peer.String()
+	return c.printResult(output, "%s\n", peer)
+}
+
+func loadOrCreateNodeKey(dataDirectory string) (identity.PublicKey, error) {
+	path := filepath.Join(dataDirectory, nodeKeyFileName)
+	key, err := identity.LoadKeyPair(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		key = identity.GenerateKeyPair()
+		if err = disk.MkdirAll(disk.OS, dataDirectory); err == nil {
+			err = key.Save(path)
+		}
+	}
+	if err != nil {
+		return identity.PublicKey{}, err
+	}
+	return key.Public(), nil
+}

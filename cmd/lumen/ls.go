@@ -1,0 +1,94 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"unicode/utf8"
+
+	"github.com/lumen-archive/lumen"
+)
+
+type listCommand struct {
+	Content   contentPath `arg:"" name:"cid" help:"CID, or CID/PATH."`
+	Recursive bool        `short:"R" help:"List subdirectories too."`
+	fetchFlags
+}
+
+type entryOutput struct {
+	Path   string     `json:"path"`
+	Type   string     `json:"type"`
+	Size   int64      `json:"size"`
+	Target string     `json:"target,omitempty"`
+	CID    *lumen.CID `json:"cid,omitempty"`
+	// JSON strings cannot hold bytes that are not UTF-8.
+	PathBase64   []byte `json:"path_base64,omitempty"`
+	TargetBase64 []byte `json:"target_base64,omitempty"`
+}
+
+func (cmd *listCommand) Run(ctx context.Context, c *console) error {
+	client, err := cmd.openClient(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	cid, path := cmd.Content.cid, cmd.Content.path
+	top, err := client.Stat(ctx, cid, path)
+	if err != nil {
+		return err
+	}
+	entries := client.List(ctx, cid, path)
+	if !top.Mode.IsDir() {
+		entries = func(yield func(lumen.Entry, error) bool) { yield(top, nil) }
+	} else if cmd.Recursive {
+		entries = client.Walk(ctx, cid, path)
+	}
+
+	text := bufio.NewWriter(c.stdout)
+	defer text.Flush()
+	printEntry := func(entry entryOutput) error {
+		name := quoteName(cmp.Or(entry.Path, cid.String()))
+		if entry.Target != "" {
+			name += " -> " + quoteName(entry.Target)
+		}
+		_, err := fmt.Fprintf(text, "%-10s %13d  %s\n", entry.Type, entry.Size, name)
+		return err
+	}
+	if c.isJSON {
+		list, err := c.startList(map[string]any{"cid": cid}, "entries")
+		if err != nil {
+			return err
+		}
+		printEntry = func(entry entryOutput) error { return list.add(entry) }
+	}
+	for entry, err := range entries {
+		if err == nil {
+			err = printEntry(newEntryOutput(entry))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return cmp.Or(text.Flush(), c.printResult(struct{}{}, ""))
+}
+
+func newEntryOutput(entry lumen.Entry) entryOutput {
+	output := entryOutput{Path: entry.Path, Type: "file", Size: entry.Size, Target: entry.Target, CID: entry.CID}
+	switch {
+	case entry.Mode.IsDir():
+		output.Type = "directory"
+	case entry.Mode&fs.ModeSymlink != 0:
+		output.Type = "symlink"
+	case entry.Mode&0o100 != 0:
+		output.Type = "executable"
+	}
+	if !utf8.ValidString(entry.Path) {
+		output.PathBase64 = []byte(entry.Path)
+	}
+	if !utf8.ValidString(entry.Target) {
+		output.TargetBase64 = []byte(entry.Target)
+	}
+	return output
+}

@@ -1,0 +1,90 @@
+// Command lumen runs a node of a Lumen network, and stores and fetches files. docs/cli.md
+// describes every command.
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commandLine is the grammar. A command's Run method can take a context.Context and a *console.
+type commandLine struct {
+	JSON   bool   `name:"json" help:"Print results and errors as JSON."`
+	Quiet  bool   `short:"q" help:"Print no progress and no notes."`
+	Config string `type:"path" placeholder:"FILE" help:"Configuration file (default: ${default_config})."`
+
+	Put  putCommand  `cmd:"" group:"Files" help:"Store a file or directory, and print its CID."`
+	Get  getCommand  `cmd:"" group:"Files" help:"Download a file or directory."`
+	Cat  catCommand  `cmd:"" group:"Files" help:"Write a file to standard output."`
+	List listCommand `cmd:"" group:"Files" name:"ls" help:"List a directory."`
+
+	Node   nodeCommand   `cmd:"" group:"Nodes" help:"Run a storage node."`
+	ID     idCommand     `cmd:"" group:"Nodes" name:"id" help:"Print a node's identity, creating it if necessary."`
+	Status statusCommand `cmd:"" group:"Nodes" help:"Show the state of the running node."`
+	Peers  peersCommand  `cmd:"" group:"Nodes" help:"List the running node's peers."`
+	Devnet devnetCommand `cmd:"" group:"Nodes" help:"Run a network of node processes on loopback."`
+
+	Network   networkCommand   `cmd:"" group:"Coordination" help:"Create and edit a network file."`
+	Publisher publisherCommand `cmd:"" group:"Coordination" help:"Issue and revoke publisher certificates."`
+	Receipts  receiptsCommand  `cmd:"" group:"Coordination" help:"Export and verify storage receipts."`
+
+	ShowConfig configCommand     `cmd:"" name:"config" help:"Print a command's effective settings and their sources."`
+	Completion completionCommand `cmd:"" help:"Print a shell completion script."`
+	Version    versionCommand    `cmd:"" help:"Print the version."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// run executes one command and returns its exit code.
+func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	var grammar commandLine
+	settings := new(settings)
+	parser := kong.Must(&grammar,
+		kong.Name("lumen"),
+		kong.Description("Store and fetch files in a peer-to-peer network.\n\n"+
+			"Every flag can also be set as a LUMEN_* variable or in the configuration file."),
+		kong.Writers(stdout, stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.WithBeforeResolve(settings.load),
+		kong.Resolvers(kong.ResolverFunc(settings.resolveFlag)),
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
+		getDefaultPaths(),
+	)
+	if len(arguments) == 0 || arguments[0] == "help" {
+		arguments = append(slices.Clone(arguments[min(1, len(arguments)):]), "--help")
+	}
+
+	command, err := parser.Parse(arguments)
+	c := &console{stdout: stdout, stderr: stderr, isJSON: grammar.JSON, isQuiet: grammar.Quiet}
+	if err != nil {
+		c.isJSON = c.isJSON || slices.Contains(arguments, "--json") || isTrue(os.Getenv("LUMEN_JSON"))
+		return c.reportError(describeParseError(err))
+	}
+	command.BindTo(ctx, (*context.Context)(nil))
+	if err = command.Run(c, settings); err == nil {
+		return 0
+	}
+	if ctx.Err() != nil {
+		err = errInterrupted
+	}
+	return c.reportError(err)
+}
+
+func describeParseError(err error) error {
+	command := "lumen"
+	if parseErr, ok := errors.AsType[*kong.ParseError](err); ok && parseErr.Context != nil && parseErr.Context.Selected() != nil {
+		command = parseErr.Context.Selected().FullPath()
+	}
+	return newUsageError("%w (see `%s --help`)", err, command)
+}

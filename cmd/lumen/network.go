@@ -1,0 +1,149 @@
+package main
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/lumen-archive/lumen"
+)
+
+// The files of `network create`.
+const (
+	networkFileName   = "network.toml"
+	rootKeyFileName   = "root.key"
+	publisherFileName = "publisher.key"
+)
+
+type networkCommand struct {
+	Create     createNetworkCommand `cmd:"" help:"Write network.toml, root.key and publisher.key."`
+	AddPeer    addPeerCommand       `cmd:"" help:"Add bootstrap peers to the network file."`
+	RemovePeer removePeerCommand    `cmd:"" help:"Remove bootstrap peers from the network file."`
+	Show       showNetworkCommand   `cmd:"" help:"Validate the network file and print its contents."`
+}
+
+type createNetworkCommand struct {
+	Directory string `name:"dir" required:"" type:"path" placeholder:"DIR" help:"Directory for the three files."`
+	Open      bool   `help:"Let anyone upload, without a publisher key. This cannot be changed later."`
+}
+
+func (cmd *createNetworkCommand) Run(c *console) error {
+	network, err := createNetwork(cmd.Directory, cmd.Open)
+	if err != nil {
+		return err
+	}
+	c.printNote("Wrote %s, %s and %s to %s. Move %[2]s offline.\n"+
+		"Next, run `lumen id --advertise HOST:PORT` on each of the first nodes, and pass the results to `lumen network add-peer`.",
+		networkFileName, rootKeyFileName, publisherFileName, cmd.Directory)
+	return printNetwork(c, network)
+}
+
+// createNetwork writes the network file last, so that its presence means that the keys exist.
+func createNetwork(directory string, isOpen bool) (*lumen.Network, error) {
+	for _, name := range []string{networkFileName, rootKeyFileName, publisherFileName} {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+			return nil, fmt.Errorf("%s: %w, and a network's files are never replaced", filepath.Join(directory, name), fs.ErrExist)
+		}
+	}
+	network, root := lumen.CreateNetwork(isOpen)
+	publisher, err := lumen.IssuePublisher(network, root, "default")
+	if err = errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(root.Save(filepath.Join(directory, rootKeyFileName)), publisher.Save(filepath.Join(directory, publisherFileName))); err != nil {
+		return nil, err
+	}
+	return network, network.Save(filepath.Join(directory, networkFileName))
+}
+
+type addPeerCommand struct {
+	Peers []string `arg:"" name:"peer" help:"KEY@HOST:PORT, as lumen id prints it."`
+	networkFlag
+}
+
+func (cmd *addPeerCommand) Run(c *console) error {
+	return editBootstrap(c, cmd.networkFlag, cmd.Peers, func(peers []lumen.BootstrapPeer, text string) ([]lumen.BootstrapPeer, error) {
+		peer, err := lumen.ParseBootstrapPeer(text)
+		if err != nil || slices.Contains(peers, peer) {
+			return peers, err
+		}
+		return append(peers, peer), nil
+	})
+}
+
+type removePeerCommand struct {
+	Peers []string `arg:"" name:"peer" help:"KEY, HOST:PORT or KEY@HOST:PORT."`
+	networkFlag
+}
+
+func (cmd *removePeerCommand) Run(c *console) error {
+	return editBootstrap(c, cmd.networkFlag, cmd.Peers, func(peers []lumen.BootstrapPeer, text string) ([]lumen.BootstrapPeer, error) {
+		remaining := slices.DeleteFunc(peers, func(peer lumen.BootstrapPeer) bool {
+			return slices.Contains([]string{peer.String(), peer.Key.String(), peer.Address}, strings.ToLower(text))
+		})
+		if len(remaining) == len(peers) {
+			return nil, fmt.Errorf("%q is not a bootstrap peer", text)
+		}
+		return remaining, nil
+	})
+}
+
+func editBootstrap(c *console, flag networkFlag, arguments []string, edit func([]lumen.BootstrapPeer, string) ([]lumen.BootstrapPeer, error)) error {
+	network, err := flag.loadNetwork()
+	if err != nil {
+		return err
+	}
+	for _, argument := range arguments {
+		if network.Bootstrap, err = edit(network.Bootstrap, argument); err != nil {
+			return newUsageError("%w", err)
+		}
+	}
+	if err := network.Save(flag.NetworkPath); err != nil {
+		return err
+	}
+	return printNetwork(c, network)
+}
+
+type showNetworkCommand struct{ networkFlag }
+
+func (cmd *showNetworkCommand) Run(c *console) error {
+	network, err := cmd.loadNetwork()
+	if err != nil {
+		return err
+	}
+	return printNetwork(c, network)
+}
+
+type networkOutput struct {
+	ID        string   `json:"id"`
+	RootKey   string   `json:"root_key"`
+	Open      bool     `json:"open"`
+	Bootstrap []string `json:"bootstrap"`
+	Revoked   []string `json:"revoked"`
+}
+
+func printNetwork(c *console, network *lumen.Network) error {
+	revocations, err := network.ParseRevocations(network.Revocations)
+	if err != nil {
+		return err
+	}
+	output := networkOutput{
+		ID: hex.EncodeToString(network.ID[:]), RootKey: network.RootKey.String(), Open: network.Open,
+		Bootstrap: []string{}, Revoked: []string{},
+	}
+	text := fmt.Sprintf("Network    %s\nRoot key   %s\nOpen       %t\n", output.ID, output.RootKey, output.Open)
+	for _, peer := range network.Bootstrap {
+		output.Bootstrap = append(output.Bootstrap, peer.String())
+		text += fmt.Sprintf("Bootstrap  %s\n", peer)
+	}
+	for _, key := range revocations.Keys {
+		output.Revoked = append(output.Revoked, key.String())
+		text += fmt.Sprintf("Revoked    %s\n", key)
+	}
+	return c.printResult(output, "%s", text)
+}

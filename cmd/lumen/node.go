@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"github.com/lumen-archive/lumen"
+)
+
+// minRate leaves room for the requests and acknowledgements that keep a node in the network.
+const minRate = 16_000
+
+type nodeCommand struct {
+	networkFlag
+	dataDirectoryFlag
+	Listen    socketAddress `placeholder:"ADDRESS" help:"UDP address, as IP:PORT or :PORT (default: port 4747 on every interface)."`
+	Advertise socketAddress `placeholder:"ADDRESS" help:"Public IP:PORT, if peers cannot observe it."`
+	Quota     byteSize      `default:"64GiB" help:"Hard cap on disk use."`
+	CacheSize byteSize      `default:"256MB" help:"Part of the quota that may cache popular chunks."`
+	rateFlags
+	ProviderLimit   int    `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: 2000000)."`
+	AlwaysOn        bool   `help:"Declare that this node is rarely offline."`
+	PortMapping     bool   `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
+	Create          bool   `negatable:"" default:"true" help:"Start as a new node if the data directory has no key. Turn it off for a disk that may be unmounted (default: true)."`
+	Founder         bool   `help:"First start of one of the first nodes of a new network. Never use it in an existing one."`
+	ProtocolVersion int    `enum:"1,2,3" default:"3" help:"Protocol version to speak: 1, 2 or 3."`
+	LogLevel        string `enum:"debug,info,warn,error" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
+}
+
+// socketAddress is a flag value such as 192.0.2.1:4747, [::1]:4747 or :4747.
+type socketAddress struct{ netip.AddrPort }
+
+func (a *socketAddress) UnmarshalText(text []byte) (err error) {
+	address := strings.TrimSpace(string(text))
+	if _, err := strconv.Atoi(address); err == nil {
+		address = ":" + address
+	}
+	if port, ok := strings.CutPrefix(address, "localhost:"); ok {
+		address = "127.0.0.1:" + port
+	} else if strings.HasPrefix(address, ":") {
+		address = "[::]" + address
+	}
+	if a.AddrPort, err = netip.ParseAddrPort(address); err != nil {
+		return fmt.Errorf("%q is not an address such as 192.0.2.1:4747, [2001:db8::1]:4747 or :4747", text)
+	}
+	return nil
+}
+
+func (f rateFlags) Validate() error {
+	for name, rate := range map[string]byteRate{"--upload-rate": f.UploadRate, "--download-rate": f.DownloadRate} {
+		if rate != 0 && rate < minRate {
+			return fmt.Errorf("%s is %d bytes per second, minimum is %d", name, rate, minRate)
+		}
+	}
+	return nil
+}
+
+func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
+	if cmd.Quota < 1<<20 {
+		return newUsageError("--quota is %d bytes, expected at least 1MiB: add a unit, as in 500GB", cmd.Quota)
+	}
+	if cmd.Advertise.IsValid() && (cmd.Advertise.Addr().IsUnspecified() || cmd.Advertise.Port() == 0) {
+		return newUsageError("--advertise is %s, expected the IP address and port at which peers reach this node", cmd.Advertise)
+	}
+	network, err := cmd.loadNetwork()
+	if err != nil {
+		return err
+	}
+	if len(network.Bootstrap) == 0 && !cmd.Founder {
+		return fmt.Errorf("%s lists no bootstrap peers: add some with `lumen network add-peer`, or found a network with --founder", cmd.NetworkPath)
+	}
+	if _, err := os.Stat(filepath.Join(cmd.DataDirectory, nodeKeyFileName)); err != nil && !cmd.Create {
+		return fmt.Errorf("%w (is the disk mounted? --create starts a new, empty node)", err)
+	}
+	logger := c.newLogger(cmd.LogLevel)
+	node, err := lumen.StartNode(network, lumen.NodeConfig{
+		DataDirectory: cmd.DataDirectory, Listen: cmd.Listen.AddrPort, Advertise: cmd.Advertise.AddrPort,
+		Quota: int64(cmd.Quota), CacheSize: int64(cmd.CacheSize), ProviderLimit: cmd.ProviderLimit,
+		UploadRate: int64(cmd.UploadRate), DownloadRate: int64(cmd.DownloadRate), AlwaysOn: cmd.AlwaysOn,
+		PortMapping: cmd.PortMapping, Founder: cmd.Founder, ProtocolVersion: cmd.ProtocolVersion, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	status := node.GetStatus()
+	logger.Info("node started", "id", status.ID, "listen", status.ListenAddress, "data_dir", cmd.DataDirectory,
+		"version", getVersion(), "protocol_version", status.ProtocolVersion, "chunk_count", status.ChunkCount)
+	// The service is up once it serves. Joining can take as long as an outage lasts.
+	notifySupervisor(logger, daemon.SdNotifyReady+"\nSTATUS=Joining the network")
+	if node.WaitUntilReady(ctx) == nil {
+		logger.Info("node has joined and caught up", "peer_count", node.GetStatus().PeerCount)
+		notifySupervisor(logger, "STATUS=Joined and caught up")
+	}
+
+	<-ctx.Done()
+	notifySupervisor(logger, daemon.SdNotifyStopping)
+	if err := node.Close(); err != nil {
+		return err
+	}
+	logger.Info("node stopped")
+	return nil
+}
+
+// notifySupervisor does nothing unless systemd runs the node.
+func notifySupervisor(logger *slog.Logger, state string) {
+	if _, err := daemon.SdNotify(false, state); err != nil {
+		logger.Warn("cannot notify systemd", "error", err)
+	}
+}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/alecthomas/kong"
+)
+
+// getDefaultPaths returns the variables that flag defaults refer to.
+func getDefaultPaths() kong.Vars {
+	configDirectory := getUserDirectory("XDG_CONFIG_HOME", ".config")
+	return kong.Vars{
+		"default_config":        filepath.Join(configDirectory, "config.toml"),
+		"default_network":       filepath.Join(configDirectory, "network.toml"),
+		"default_publisher_key": filepath.Join(configDirectory, "publisher.key"),
+		"default_data_dir":      filepath.Join(getUserDirectory("XDG_DATA_HOME", ".local/share"), "node"),
+		"default_receipt_dir":   filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "receipts"),
+	}
+}
+
+// getUserDirectory follows the XDG base directory specification. Windows uses %LocalAppData%.
+func getUserDirectory(variable, homeRelativeDefault string) string {
+	base := os.Getenv(variable)
+	if !filepath.IsAbs(base) {
+		home, _ := os.UserHomeDir() // Without a home, the working directory stands in.
+		base = filepath.Join(home, homeRelativeDefault)
+		if runtime.GOOS == "windows" {
+			base = cmp.Or(os.Getenv("LocalAppData"), base)
+		}
+	}
+	return filepath.Join(base, "lumen")
+}

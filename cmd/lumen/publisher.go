@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+type publisherCommand struct {
+	Issue    issueCommand    `cmd:"" help:"Create a publisher key, certified by the root key. Works offline."`
+	Revoke   revokeCommand   `cmd:"" help:"Add publishers to the network file's signed revocation list. Works offline."`
+	Announce announceCommand `cmd:"" help:"Send the network file's revocation list to the running nodes."`
+}
+
+type rootFlags struct {
+	networkFlag
+	RootKey string `required:"" type:"path" placeholder:"FILE" help:"The network's root key."`
+}
+
+func (f rootFlags) load() (*lumen.Network, lumen.RootKey, error) {
+	network, err := f.loadNetwork()
+	if err != nil {
+		return nil, lumen.RootKey{}, err
+	}
+	root, err := lumen.LoadRootKey(f.RootKey)
+	return network, root, err
+}
+
+type issueCommand struct {
+	Name   string `arg:"" help:"The publisher's name."`
+	Output string `short:"o" required:"" type:"path" placeholder:"FILE" help:"Key file to create."`
+	rootFlags
+}
+
+func (cmd *issueCommand) Run(c *console) error {
+	network, root, err := cmd.load()
+	if err != nil {
+		return err
+	}
+	publisher, err := lumen.IssuePublisher(network, root, cmd.Name)
+	if err != nil {
+		return err
+	}
+	if err := publisher.Save(cmd.Output); err != nil {
+		return err
+	}
+	c.printNote("Wrote %s. Keep this public key, by which the publisher is revoked:", cmd.Output)
+	return c.printResult(map[string]string{"name": cmd.Name, "public_key": publisher.Public().String(), "output": cmd.Output}, "%s\n", publisher.Public())
+}
+
+type revokeCommand struct {
+	Publishers []string `arg:"" name:"publisher" help:"A publisher's public key, or its key file."`
+	rootFlags
+}
+
+func (cmd *revokeCommand) Run(c *console) error {
+	network, root, err := cmd.load()
+	if err != nil {
+		return err
+	}
+	var keys []identity.PublicKey
+	for _, argument := range cmd.Publishers {
+		key, keyErr := identity.ParsePublicKey(argument)
+		if keyErr != nil {
+			publisher, err := lumen.LoadPublisher(argument)
+			if err != nil {
+				return newUsageError("%q is neither a public key (%w) nor a key file (%w)", argument, keyErr, err)
+			}
+			key = publisher.Public()
+		}
+		keys = append(keys, key)
+	}
+	if err := network.Revoke(root, keys...); err != nil {
+		return err
+	}
+	if err := network.Save(cmd.NetworkPath); err != nil {
+		return err
+	}
+	c.printNote("Updated %s. Nodes learn of it when you run `lumen publisher announce` with this file.", cmd.NetworkPath)
+	return printNetwork(c, network)
+}
+
+type announceCommand struct{ clientFlags }
+
+func (cmd *announceCommand) Run(ctx context.Context, c *console) error {
+	client, network, err := cmd.connect(ctx, c, 0, 0)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err := client.PublishRevocations(ctx, network); err != nil {
+		return fmt.Errorf("announce revocations: %w", err)
+	}
+	return printNetwork(c, network)
+}

@@ -1,0 +1,95 @@
+package lumen
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/control"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+// The methods of the control socket.
+const (
+	methodNetwork     = "network"
+	methodStatus      = "status"
+	methodPeers       = "peers"
+	methodSave        = "save"
+	methodRevocations = "revocations"
+)
+
+func (n *Node) buildHandlers() map[string]control.Handler {
+	return map[string]control.Handler{
+		methodNetwork: control.NewHandler(func(context.Context, any, []byte) ([]byte, error) { return n.network.Format(), nil }),
+		methodStatus:  control.NewHandler(func(context.Context, any, []byte) (Status, error) { return n.GetStatus(), nil }),
+		methodPeers:   control.NewHandler(func(context.Context, any, []byte) ([]Peer, error) { return n.ListPeers(), nil }),
+		methodSave: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (SavedChunk, error) {
+			return n.node.SaveAuthorizedChunk(ctx, data, authorization)
+		}),
+		methodRevocations: control.NewHandler(func(ctx context.Context, signed []byte, _ []byte) (any, error) {
+			return nil, n.node.PublishRevocations(ctx, signed)
+		}),
+	}
+}
+
+// NodeConnection reaches a node in another process, through a Unix socket in its data directory
+// that only the node's user can open. It is safe for concurrent use, and needs no closing.
+type NodeConnection struct {
+	backend remoteBackend
+}
+
+// ConnectNode finds the node that runs in dataDirectory. The error wraps [ErrNoNode] if none responds.
+func ConnectNode(ctx context.Context, dataDirectory string) (*NodeConnection, error) {
+	client := control.NewClient(dataDirectory)
+	if err := client.Ping(ctx); err != nil {
+		return nil, err
+	}
+	text, err := callNode[[]byte](ctx, client, methodNetwork, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	network, err := ParseNetwork(text)
+	if err != nil {
+		return nil, fmt.Errorf("network of the node in %s: %w", dataDirectory, err)
+	}
+	return &NodeConnection{backend: remoteBackend{Client: client, network: network}}, nil
+}
+
+func callNode[Result any](ctx context.Context, client *control.Client, method string, arguments any, body []byte) (result Result, err error) {
+	err = client.Call(ctx, method, arguments, body, &result)
+	return result, err
+}
+
+// Network returns the node's network.
+func (c *NodeConnection) Network() *Network { return c.backend.network }
+
+// NewClient returns a client that uses the node's peers, cache and bandwidth caps. timeout is as
+// in [ClientOptions].
+func (c *NodeConnection) NewClient(timeout time.Duration) *Client {
+	return newClient(c.backend.network, c.backend, timeout)
+}
+
+// GetStatus calls [Node.GetStatus].
+func (c *NodeConnection) GetStatus(ctx context.Context) (Status, error) {
+	return callNode[Status](ctx, c.backend.Client, methodStatus, nil, nil)
+}
+
+// ListPeers calls [Node.ListPeers].
+func (c *NodeConnection) ListPeers(ctx context.Context) ([]Peer, error) {
+	return callNode[[]Peer](ctx, c.backend.Client, methodPeers, nil, nil)
+}
+
+type remoteBackend struct {
+	*control.Client
+	network *Network
+}
+
+// SaveChunk signs in this process, so the node never sees the publisher's private key.
+func (b remoteBackend) SaveChunk(ctx context.Context, data []byte, publisher *Publisher) (SavedChunk, error) {
+	return callNode[SavedChunk](ctx, b.Client, methodSave, publisher.Authorize(b.network.ID, chunk.Sum(data)), data)
+}
+
+func (b remoteBackend) PublishRevocations(ctx context.Context, signed []byte) error {
+	return b.Call(ctx, methodRevocations, signed, nil, new(any))
+}

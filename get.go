@@ -1,0 +1,39 @@
+package lumen
+
+import (
+	"context"
+	"io"
+
+	"github.com/lumen-archive/lumen/internal/files"
+)
+
+// GetOptions configures a download.
+type GetOptions struct {
+	// Path selects a slash-separated path below a directory's CID.
+	Path string
+	// MaxSize, if positive, fails with [ErrTooLarge] before larger content is fetched.
+	MaxSize int64
+	// Overwrite lets [Client.GetPath] replace an existing file, or a whole existing directory.
+	Overwrite bool
+	// OnProgress, if set, receives the content bytes written so far. Calls do not overlap.
+	OnProgress func(writtenBytes, totalBytes int64)
+}
+
+func (c *Client) convertGetOptions(options GetOptions) files.GetOptions {
+	return files.GetOptions{
+		Path: options.Path, Timeout: c.timeout, MaxSize: options.MaxSize, Overwrite: options.Overwrite, OnProgress: options.OnProgress,
+	}
+}
+
+// Get writes a file to output and returns its size. It calls WriteAt concurrently and out of
+// order, so one slow chunk delays no other. For bytes in order, use [Client.Open].
+func (c *Client) Get(ctx context.Context, cid CID, output io.WriterAt, options GetOptions) (int64, error) {
+	return files.GetTo(ctx, c.backend, cid, output, c.convertGetOptions(options))
+}
+
+// GetPath downloads a file or directory tree and returns its content size. outputPath appears only
+// when it is complete. Until then the data is in outputPath + ".lumen-partial", from which the
+// same call resumes. An output that is in the way gives an error that wraps [io/fs.ErrExist].
+func (c *Client) GetPath(ctx context.Context, cid CID, outputPath string, options GetOptions) (int64, error) {
+	return files.GetPath(ctx, c.backend, cid, outputPath, c.convertGetOptions(options))
+}

@@ -1,0 +1,127 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/control"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/udp"
+)
+
+const (
+	// DefaultPort is the UDP port of a node whose listen address is not set.
+	DefaultPort = 4747
+	// DefaultQuota applies when [NodeConfig.Quota] is zero.
+	DefaultQuota = node.DefaultQuota
+
+	readinessPollInterval = 20 * time.Millisecond
+)
+
+// NodeConfig configures a storage node. Only DataDirectory is required.
+type NodeConfig struct {
+	// DataDirectory holds the node's key, chunks and records. It is created if necessary.
+	DataDirectory string
+	// Listen is the UDP address. The zero value is DefaultPort on every interface, or any loopback
+	// port if all bootstrap peers are on loopback.
+	Listen netip.AddrPort
+	// Advertise is the public address, if peers cannot observe it, as behind a forwarded port.
+	Advertise netip.AddrPort
+	// Quota is a hard cap on disk use, in bytes. CacheSize bytes of it may hold popular chunks
+	// while replicas leave room.
+	Quota, CacheSize int64
+	// UploadRate and DownloadRate are hard caps in bytes per second. Zero means none.
+	UploadRate, DownloadRate int64
+	// ProviderLimit bounds the provider records that the node keeps for others. Zero is the default.
+	ProviderLimit int
+	// AlwaysOn declares that the node is rarely offline, so writers prefer it for some replicas.
+	AlwaysOn bool
+	// PortMapping lets an unreachable node ask its router for a port, with UPnP or NAT-PMP.
+	PortMapping bool
+	// Founder is for the first start of the first nodes of a new network, which have nobody to
+	// catch up from. In an existing network, it would make a new node deny chunks that exist.
+	Founder bool
+	// ProtocolVersion is 1 to LatestProtocolVersion. Zero is the latest.
+	ProtocolVersion int
+	// Logger receives diagnostics. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Node is a storage node in this process. It is safe for concurrent use.
+type Node struct {
+	node    *node.Node
+	network *Network
+	client  *Client
+	control *control.Server // nil if the socket could not be created.
+}
+
+// StartNode opens the data directory and joins network in the background. Other processes of the
+// same user can then reach the node with [ConnectNode].
+func StartNode(network *Network, config NodeConfig) (*Node, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if !config.Listen.IsValid() {
+		config.Listen = netip.AddrPortFrom(chooseListenAddress(network), DefaultPort)
+		if config.Listen.Addr().IsLoopback() {
+			config.Listen = netip.AddrPortFrom(config.Listen.Addr(), 0)
+		}
+	}
+	conn, err := udp.Listen(config.Listen)
+	if err != nil {
+		return nil, err
+	}
+	inner, err := node.Start(node.Config{
+		Network: network, Conn: conn, DataDirectory: config.DataDirectory, Advertise: config.Advertise,
+		Quota: config.Quota, CacheSize: config.CacheSize, ProviderLimit: config.ProviderLimit,
+		UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, AlwaysOn: config.AlwaysOn,
+		PortMapping: config.PortMapping && !config.Listen.Addr().IsLoopback(),
+		Founder:     config.Founder, Version: config.ProtocolVersion, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{node: inner, network: network, client: newClient(network, inner, 0)}
+	// A full disk, or a file system without sockets, must not keep the node from serving.
+	if n.control, err = control.Listen(config.DataDirectory, inner, n.buildHandlers()); err != nil && config.Logger != nil {
+		config.Logger.Warn("commands cannot reach this node: no control socket", "error", err)
+	}
+	return n, nil
+}
+
+func (config NodeConfig) validate() error {
+	switch {
+	case config.DataDirectory == "":
+		return errors.New("the node has no data directory")
+	case min(config.Quota, config.CacheSize, config.UploadRate, config.DownloadRate, int64(config.ProviderLimit)) < 0:
+		return errors.New("the quota, cache size, rates and provider limit must not be negative")
+	}
+	return nil
+}
+
+// Client returns a client that uses this node's peers and cache. It is valid until the node closes.
+func (n *Node) Client() *Client { return n.client }
+
+// WaitUntilReady returns once the node has joined and caught up. It serves chunks before that.
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	for !n.GetStatus().IsReady() {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(readinessPollInterval):
+		}
+	}
+	return nil
+}
+
+// Close stops the node. Its chunks stay on disk.
+func (n *Node) Close() error {
+	var err error
+	if n.control != nil {
+		err = n.control.Close()
+	}
+	return errors.Join(err, n.node.Close())
+}

@@ -1,0 +1,92 @@
+package lumen
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// Status is a snapshot of a node. Its counters run from the node's start.
+type Status struct {
+	// ID and PublicKey are in hexadecimal.
+	ID              string `json:"id"`
+	PublicKey       string `json:"public_key"`
+	ProtocolVersion int    `json:"protocol_version"`
+	ListenAddress   string `json:"listen_address"`
+	// Address is the public address of a node that peers can reach directly, and empty otherwise.
+	Address string `json:"address"`
+	// RelayCount is the number of peers that carry requests to a node behind NAT.
+	RelayCount int `json:"relay_count"`
+	// Joined means that the node is in contact with the network.
+	Joined bool `json:"joined"`
+	// CaughtUp means that the node has the provider records that it is responsible for.
+	CaughtUp  bool `json:"caught_up"`
+	PeerCount int  `json:"peer_count"`
+
+	ChunkCount          int   `json:"chunk_count"`
+	UsedBytes           int64 `json:"used_bytes"`
+	CacheBytes          int64 `json:"cache_bytes"`
+	Quota               int64 `json:"quota"`
+	ProviderRecordCount int   `json:"provider_record_count"`
+	// StorageError says why the data directory is unusable, and is empty otherwise.
+	StorageError string `json:"storage_error"`
+
+	RequestCount   int64 `json:"request_count"`
+	RejectionCount int64 `json:"rejection_count"`
+	ServedBytes    int64 `json:"served_bytes"`
+}
+
+// IsReady reports whether the node is a full member of the network.
+func (s Status) IsReady() bool { return s.Joined && s.CaughtUp }
+
+// GetStatus returns the node's state.
+func (n *Node) GetStatus() Status {
+	s := n.node.GetStatus()
+	status := Status{
+		ID: s.ID.String(), PublicKey: s.PublicKey.String(), ProtocolVersion: s.Version,
+		ListenAddress: formatAddress(s.Listen), Address: formatAddress(s.Address), RelayCount: s.RelayCount,
+		Joined: s.Joined, CaughtUp: s.CaughtUp, PeerCount: s.PeerCount,
+		ChunkCount: s.ChunkCount, UsedBytes: s.UsedBytes, CacheBytes: s.CacheBytes, Quota: s.Quota, ProviderRecordCount: s.ProviderRecordCount,
+		RequestCount: s.RequestCount, RejectionCount: s.RejectionCount, ServedBytes: s.ServedBytes,
+	}
+	if s.StorageError != nil {
+		status.StorageError = s.StorageError.Error()
+	}
+	return status
+}
+
+func formatAddress(address netip.AddrPort) string {
+	if !address.IsValid() {
+		return ""
+	}
+	return address.String()
+}
+
+// Peer is an entry of a node's routing table.
+type Peer struct {
+	// ID and PublicKey are in hexadecimal.
+	ID              string `json:"id"`
+	PublicKey       string `json:"public_key"`
+	Address         string `json:"address"`
+	ProtocolVersion int    `json:"protocol_version"`
+	AlwaysOn        bool   `json:"always_on"`
+	// Live is false for a peer that has stopped answering.
+	Live bool `json:"live"`
+	// RoundTrip and LastHeard are zero for a peer that the node has never contacted.
+	RoundTrip time.Duration `json:"round_trip_ns"`
+	LastHeard time.Time     `json:"last_heard,omitzero"`
+}
+
+// ListPeers returns the node's routing table, in order of ID.
+func (n *Node) ListPeers() []Peer {
+	peers := []Peer{}
+	for _, p := range n.node.ListPeers() {
+		peers = append(peers, Peer{
+			ID: p.ID.String(), PublicKey: p.Key.String(), Address: formatAddress(p.Address), ProtocolVersion: p.Version,
+			AlwaysOn: p.AlwaysOn, Live: p.Live, RoundTrip: p.RoundTrip, LastHeard: p.LastHeard,
+		})
+	}
+	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Compare(a.ID, b.ID) })
+	return peers
+}
