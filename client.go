@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
@@ -32,6 +33,8 @@ type ClientOptions struct {
 type backend interface {
 	files.Fetcher
 	files.Saver
+	CheckChunk(context.Context, ChunkKey) (repair.Health, error)
+	RepairChunk(context.Context, ChunkKey) (repair.Health, error)
 	PublishRevocations(ctx context.Context, signed []byte) error
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/control"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/repair"
 )
 
 // The methods of the control socket.
@@ -15,6 +16,9 @@ const (
 	methodNetwork     = "network"
 	methodStatus      = "status"
 	methodPeers       = "peers"
+	methodDrain       = "drain"
+	methodCheck       = "check"
+	methodRepair      = "repair"
 	methodSave        = "save"
 	methodRevocations = "revocations"
 )
@@ -24,6 +28,15 @@ func (n *Node) buildHandlers() map[string]control.Handler {
 		methodNetwork: control.NewHandler(func(context.Context, any, []byte) ([]byte, error) { return n.network.Format(), nil }),
 		methodStatus:  control.NewHandler(func(context.Context, any, []byte) (Status, error) { return n.GetStatus(), nil }),
 		methodPeers:   control.NewHandler(func(context.Context, any, []byte) ([]Peer, error) { return n.ListPeers(), nil }),
+		methodDrain: control.NewHandler(func(ctx context.Context, keptBytes int64, _ []byte) (any, error) {
+			return nil, n.Drain(ctx, keptBytes)
+		}),
+		methodCheck: control.NewHandler(func(ctx context.Context, key ChunkKey, _ []byte) (repair.Health, error) {
+			return n.node.CheckChunk(ctx, key)
+		}),
+		methodRepair: control.NewHandler(func(ctx context.Context, key ChunkKey, _ []byte) (repair.Health, error) {
+			return n.node.RepairChunk(ctx, key)
+		}),
 		methodSave: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (SavedChunk, error) {
 			return n.node.SaveAuthorizedChunk(ctx, data, authorization)
 		}),
@@ -80,6 +93,11 @@ func (c *NodeConnection) ListPeers(ctx context.Context) ([]Peer, error) {
 	return callNode[[]Peer](ctx, c.backend.Client, methodPeers, nil, nil)
 }
 
+// Drain calls [Node.Drain].
+func (c *NodeConnection) Drain(ctx context.Context, keptBytes int64) error {
+	return c.backend.Call(ctx, methodDrain, keptBytes, nil, new(any))
+}
+
 type remoteBackend struct {
 	*control.Client
 	network *Network
@@ -88,6 +106,14 @@ type remoteBackend struct {
 // SaveChunk signs in this process, so the node never sees the publisher's private key.
 func (b remoteBackend) SaveChunk(ctx context.Context, data []byte, publisher *Publisher) (SavedChunk, error) {
 	return callNode[SavedChunk](ctx, b.Client, methodSave, publisher.Authorize(b.network.ID, chunk.Sum(data)), data)
+}
+
+func (b remoteBackend) CheckChunk(ctx context.Context, key ChunkKey) (repair.Health, error) {
+	return callNode[repair.Health](ctx, b.Client, methodCheck, key, nil)
+}
+
+func (b remoteBackend) RepairChunk(ctx context.Context, key ChunkKey) (repair.Health, error) {
+	return callNode[repair.Health](ctx, b.Client, methodRepair, key, nil)
 }
 
 func (b remoteBackend) PublishRevocations(ctx context.Context, signed []byte) error {

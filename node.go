@@ -9,6 +9,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/control"
 	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
@@ -35,6 +36,9 @@ type NodeConfig struct {
 	Quota, CacheSize int64
 	// UploadRate and DownloadRate are hard caps in bytes per second. Zero means none.
 	UploadRate, DownloadRate int64
+	// RepairRate caps the replicas that the node sends to replace lost ones, in bytes per second.
+	// Zero is 256 KiB/s.
+	RepairRate int64
 	// ProviderLimit bounds the provider records that the node keeps for others. Zero is the default.
 	ProviderLimit int
 	// AlwaysOn declares that the node is rarely offline, so writers prefer it for some replicas.
@@ -80,6 +84,7 @@ func StartNode(network *Network, config NodeConfig) (*Node, error) {
 		UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, AlwaysOn: config.AlwaysOn,
 		PortMapping: config.PortMapping && !config.Listen.Addr().IsLoopback(),
 		Founder:     config.Founder, Version: config.ProtocolVersion, Logger: config.Logger,
+		Repair: repair.Config{Rate: config.RepairRate},
 	})
 	if err != nil {
 		return nil, err
@@ -96,7 +101,7 @@ func (config NodeConfig) validate() error {
 	switch {
 	case config.DataDirectory == "":
 		return errors.New("the node has no data directory")
-	case min(config.Quota, config.CacheSize, config.UploadRate, config.DownloadRate, int64(config.ProviderLimit)) < 0:
+	case min(config.Quota, config.CacheSize, config.UploadRate, config.DownloadRate, config.RepairRate, int64(config.ProviderLimit)) < 0:
 		return errors.New("the quota, cache size, rates and provider limit must not be negative")
 	}
 	return nil
@@ -116,6 +121,11 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	}
 	return nil
 }
+
+// Drain hands chunks to other nodes until at most keptBytes remain, and accepts none beyond that
+// until the node restarts. It deletes a chunk only after [ReplicaCount] other nodes have signed for
+// it. After a drain to 0, the node can be switched off for good.
+func (n *Node) Drain(ctx context.Context, keptBytes int64) error { return n.node.Drain(ctx, keptBytes) }
 
 // Close stops the node. Its chunks stay on disk.
 func (n *Node) Close() error {

@@ -18,6 +18,8 @@ type console struct {
 	isJSON, isQuiet bool
 	// isStdoutData means that stdout carries file contents, so JSON goes to stderr.
 	isStdoutData bool
+	// errorFields, if set, is a result whose fields accompany the error in JSON.
+	errorFields any
 	// openObject is set while a JSON object with a list in it awaits its last fields.
 	openObject *jsonList
 }
@@ -74,7 +76,12 @@ func (c *console) reportError(err error) int {
 		fmt.Fprintf(c.stderr, "lumen: %s\n", strings.ReplaceAll(report.Message, "\n", "\n       "))
 	}
 	if c.isJSON {
-		_ = c.printJSON(map[string]errorReport{"error": report}) // The exit code still reports the failure.
+		fields := map[string]any{}
+		if data, err := json.Marshal(c.errorFields); err == nil && c.errorFields != nil {
+			_ = json.Unmarshal(data, &fields) // It is an object.
+		}
+		fields["error"] = report
+		_ = c.printJSON(fields) // The exit code still reports the failure.
 	}
 	return report.ExitCode
 }

@@ -26,13 +26,14 @@ type nodeCommand struct {
 	Quota     byteSize      `default:"64GiB" help:"Hard cap on disk use."`
 	CacheSize byteSize      `default:"256MB" help:"Part of the quota that may cache popular chunks."`
 	rateFlags
-	ProviderLimit   int    `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: 2000000)."`
-	AlwaysOn        bool   `help:"Declare that this node is rarely offline."`
-	PortMapping     bool   `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
-	Create          bool   `negatable:"" default:"true" help:"Start as a new node if the data directory has no key. Turn it off for a disk that may be unmounted (default: true)."`
-	Founder         bool   `help:"First start of one of the first nodes of a new network. Never use it in an existing one."`
-	ProtocolVersion int    `enum:"1,2,3" default:"3" help:"Protocol version to speak: 1, 2 or 3."`
-	LogLevel        string `enum:"debug,info,warn,error" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
+	RepairRate      byteRate `default:"256KiB/s" help:"Cap on the traffic that replaces lost replicas."`
+	ProviderLimit   int      `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: 2000000)."`
+	AlwaysOn        bool     `help:"Declare that this node is rarely offline."`
+	PortMapping     bool     `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
+	Create          bool     `negatable:"" default:"true" help:"Start as a new node if the data directory has no key. Turn it off for a disk that may be unmounted (default: true)."`
+	Founder         bool     `help:"First start of one of the first nodes of a new network. Never use it in an existing one."`
+	ProtocolVersion int      `enum:"1,2,3" default:"3" help:"Protocol version to speak: 1, 2 or 3."`
+	LogLevel        string   `enum:"debug,info,warn,error" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
 }
 
 // socketAddress is a flag value such as 192.0.2.1:4747, [::1]:4747 or :4747.
@@ -84,7 +85,7 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	node, err := lumen.StartNode(network, lumen.NodeConfig{
 		DataDirectory: cmd.DataDirectory, Listen: cmd.Listen.AddrPort, Advertise: cmd.Advertise.AddrPort,
 		Quota: int64(cmd.Quota), CacheSize: int64(cmd.CacheSize), ProviderLimit: cmd.ProviderLimit,
-		UploadRate: int64(cmd.UploadRate), DownloadRate: int64(cmd.DownloadRate), AlwaysOn: cmd.AlwaysOn,
+		UploadRate: int64(cmd.UploadRate), DownloadRate: int64(cmd.DownloadRate), RepairRate: int64(cmd.RepairRate), AlwaysOn: cmd.AlwaysOn,
 		PortMapping: cmd.PortMapping, Founder: cmd.Founder, ProtocolVersion: cmd.ProtocolVersion, Logger: logger,
 	})
 	if err != nil {

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/lumen-archive/lumen"
+)
+
+type checkCommand struct {
+	CID    lumen.CID `arg:"" name:"cid" help:"The CID that put printed."`
+	Repair bool      `help:"Have the holders copy each chunk that has fewer than 5 live replicas."`
+	fetchFlags
+}
+
+type healthOutput struct {
+	Key          string         `json:"key"`
+	LiveReplicas int            `json:"live_replicas"`
+	Holders      []lumen.Holder `json:"holders"`
+	Repaired     bool           `json:"repaired"`
+	Error        string         `json:"error,omitempty"`
+}
+
+func (cmd *checkCommand) Run(ctx context.Context, c *console) error {
+	client, err := cmd.openClient(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	printChunk := func(health lumen.ChunkHealth) error {
+		if !health.IsShort() && !health.IsRepaired {
+			return nil
+		}
+		return c.printResult(nil, "%s\n", describeHealth(health))
+	}
+	if c.isJSON {
+		list, err := c.startList(map[string]any{"cid": cmd.CID}, "chunks")
+		if err != nil {
+			return err
+		}
+		printChunk = func(health lumen.ChunkHealth) error { return list.add(newHealthOutput(health)) }
+	}
+	var printErr error
+	result, err := client.Check(ctx, cmd.CID, lumen.CheckOptions{Repair: cmd.Repair, OnChunk: func(health lumen.ChunkHealth) {
+		printErr = cmp.Or(printErr, printChunk(health))
+	}})
+	if err := cmp.Or(err, printErr); err != nil {
+		return err
+	}
+	if result.ShortCount == 0 {
+		return c.printResult(result, "All %d chunks have at least %d live replicas.\n", result.ChunkCount, result.MinLiveReplicas)
+	}
+	advice := " (--repair replaces the others)"
+	if cmd.Repair {
+		advice = ""
+	}
+	c.errorFields = result
+	return fmt.Errorf("%w: %d of %d chunks have fewer than %d live replicas, and %d have none%s",
+		errUnderReplicated, result.ShortCount, result.ChunkCount, lumen.ReplicaCount, result.UnavailableCount, advice)
+}
+
+func newHealthOutput(health lumen.ChunkHealth) healthOutput {
+	output := healthOutput{
+		Key: health.Key.String(), LiveReplicas: health.LiveReplicas, Holders: append([]lumen.Holder{}, health.Holders...), Repaired: health.IsRepaired,
+	}
+	if health.Err != nil {
+		output.Error = health.Err.Error()
+	}
+	return output
+}
+
+func describeHealth(health lumen.ChunkHealth) string {
+	parts := []string{fmt.Sprintf("%s: %d live replicas", health.Key, health.LiveReplicas)}
+	if health.IsRepaired {
+		return parts[0] + " after repair"
+	}
+	for _, holder := range health.Holders {
+		if holder.Status != "verified" {
+			parts = append(parts, fmt.Sprintf("%.16s is %s", holder.NodeID, holder.Status))
+		}
+	}
+	if health.Err != nil {
+		parts = append(parts, health.Err.Error())
+	}
+	return strings.Join(parts, "; ")
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/lumen-archive/lumen"
+)
+
+const drainPollInterval = time.Second
+
+type drainCommand struct {
+	Keep byteSize `placeholder:"SIZE" help:"Stop when this much remains, to shrink instead of leaving (default: 0)."`
+	dataDirectoryFlag
+}
+
+func (cmd *drainCommand) Run(ctx context.Context, c *console) error {
+	connection, err := cmd.connectNode(ctx)
+	if err != nil {
+		return err
+	}
+	before, err := connection.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := cmd.drain(ctx, c, connection, before); err != nil {
+		c.printNote("No chunk was lost. Run the same command again to continue.")
+		return err
+	}
+	after, err := connection.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	advice := "Stop the node; its data directory can then be deleted."
+	if cmd.Keep > 0 {
+		advice = "Lower the quota in the node's configuration before its next start."
+	}
+	return c.printResult(map[string]any{"chunk_count": after.ChunkCount, "used_bytes": after.UsedBytes, "freed_bytes": before.UsedBytes - after.UsedBytes},
+		"Handed off %s; %d chunks (%s) remain. %s\n", formatSize(before.UsedBytes-after.UsedBytes), after.ChunkCount, formatSize(after.UsedBytes), advice)
+}
+
+func (cmd *drainCommand) drain(ctx context.Context, c *console, connection *lumen.NodeConnection, before lumen.Status) error {
+	progress := c.startProgress("Handed off")
+	defer progress.stop()
+	done := make(chan error, 1)
+	go func() { done <- connection.Drain(ctx, int64(cmd.Keep)) }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(drainPollInterval):
+		}
+		if status, err := connection.GetStatus(ctx); err == nil {
+			progress.update(before.UsedBytes-status.UsedBytes, before.UsedBytes-int64(cmd.Keep))
+		}
+	}
+}
