@@ -1,0 +1,77 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+func makeRecords(count int) []identity.Record {
+	random := rand.NewChaCha8([32]byte{1})
+	records := make([]identity.Record, count)
+	for index := range records {
+		records[index] = identity.Record{Sequence: 1, Weight: 1, Address: netip.MustParseAddrPort("192.0.2.1:1")}
+		_, _ = random.Read(records[index].Key[:])
+	}
+	return records
+}
+
+func TestFindClosestMatchesSort(t *testing.T) {
+	records, table := makeRecords(500), NewTable(identity.NodeID{}, 1000)
+	var liveIDs []identity.NodeID
+	for index, record := range records[:400] {
+		if table.ReportAlive(record, nil, time.Millisecond); index%4 == 0 {
+			table.ReportSilent(record.Key.ID())
+		} else {
+			liveIDs = append(liveIDs, record.Key.ID())
+		}
+	}
+	for index, record := range records[350:] {
+		target := record.Key.ID()
+		slices.SortFunc(liveIDs, func(a, b identity.NodeID) int { return CompareDistance(target, a, b) })
+		query, expected := Query{Target: target, Count: 20}, liveIDs[:20]
+		if index%2 == 1 {
+			query.After, expected = &liveIDs[index], liveIDs[index+1:index+21]
+		}
+		var actual []identity.NodeID
+		for _, contact := range table.FindClosest(query) {
+			actual = append(actual, contact.ID)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("query %d returned %v, expected %v", index, actual, expected)
+		}
+	}
+}
+
+func TestFullBucketReplacesOnlySilentNodes(t *testing.T) {
+	self, records := identity.NodeID{}, makeRecords(2000)
+	table := NewTable(self, NeighborhoodSize)
+	// The neighborhood comes first: until it is known, far buckets may hold neighbors.
+	slices.SortFunc(records, func(a, b identity.Record) int { return CompareDistance(self, a.Key.ID(), b.Key.ID()) })
+	for _, record := range records {
+		table.ReportAlive(record, nil, 0)
+	}
+	farthest := table.Sample(len(records), func(peer Peer) bool { return CountCommonBits(self, peer.ID) == 0 })
+	if len(farthest) != NeighborhoodSize {
+		t.Fatalf("bucket 0 has %d entries, expected %d", len(farthest), NeighborhoodSize)
+	}
+	newcomer := records[len(records)-1]
+	table.ReportSilent(farthest[0].ID)
+	table.ReportAlive(newcomer, nil, 0)
+	_, hasSilent := table.Find(farthest[0].ID)
+	if _, hasNewcomer := table.Find(newcomer.Key.ID()); hasSilent || !hasNewcomer {
+		t.Errorf("table has the silent node: %t, and the newcomer: %t; expected only the newcomer", hasSilent, hasNewcomer)
+	}
+}
+
+func TestQuorumsOverlap(t *testing.T) {
+	for memberCount := 1; memberCount <= NeighborhoodSize; memberCount++ {
+		if write, read := GetWriteQuorum(memberCount), GetReadQuorum(memberCount); write+read <= memberCount || max(write, read) > memberCount {
+			t.Errorf("%d members have quorums %d and %d", memberCount, write, read)
+		}
+	}
+}
