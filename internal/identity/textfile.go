@@ -48,11 +48,9 @@ func decodeTOML(text []byte, fields any) error {
 	if err != nil {
 		return err
 	}
-	// The version comes first, because a newer format is the likely cause of an unknown key.
-	header := struct{ Format int }{Format: fileFormat}
-	err = toml.Unmarshal(text, &header)
-	if err == nil && header.Format != fileFormat {
-		return fmt.Errorf("format %d is not supported: this version of Lumen reads format %d", header.Format, fileFormat)
+	var table map[string]any
+	if err = toml.Unmarshal(text, &table); err == nil {
+		err = checkTable(table)
 	}
 	if err == nil {
 		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(fields)
@@ -66,6 +64,23 @@ func decodeTOML(text []byte, fields any) error {
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err
+}
+
+// checkTable rejects another format version before its keys are reported as unknown, and keys that
+// differ only in case, of which the decoder would silently take the last.
+func checkTable(table map[string]any) error {
+	seen := map[string]bool{}
+	for key, value := range table {
+		key = strings.ToLower(key)
+		if seen[key] {
+			return fmt.Errorf("%s is defined twice", key)
+		}
+		seen[key] = true
+		if format, ok := value.(int64); ok && key == "format" && format != fileFormat {
+			return fmt.Errorf("format %d is not supported: this version of Lumen reads format %d", format, fileFormat)
+		}
+	}
+	return nil
 }
 
 // decodeHex decodes hexadecimal digits of either case, ignoring white space.
