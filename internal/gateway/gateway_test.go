@@ -1,0 +1,311 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"html"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+func generateData(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+}
+
+// putFile returns the URL path of a new file.
+func putFile(t testing.TB, store *filestest.Store, data []byte) string {
+	result, err := files.PutReader(t.Context(), store, bytes.NewReader(data), files.PutOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return "/lumen/" + result.CID.String()
+}
+
+// putTree returns the URL path of a new directory tree, without a trailing slash.
+func putTree(t testing.TB, store *filestest.Store, contents map[string]string) string {
+	root := t.TempDir()
+	for name, text := range contents {
+		path := filepath.Join(root, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	result, err := files.PutPath(t.Context(), store, root, files.PutOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return "/lumen/" + result.CID.String()
+}
+
+// sendRequest takes header names and values in turn.
+func sendRequest(handler http.Handler, method, target string, header ...string) *httptest.ResponseRecorder {
+	request, recorder := httptest.NewRequest(method, target, nil), httptest.NewRecorder()
+	for i := 0; i < len(header); i += 2 {
+		request.Header.Set(header[i], header[i+1])
+	}
+	handler.ServeHTTP(recorder, request)
+	return recorder
+}
+
+func TestRangesReturnAndFetchOnlyTheirBytes(t *testing.T) {
+	const size = 2*chunk.MaxSize + 1000
+	store, data := new(filestest.Store), generateData(size)
+	target, handler := putFile(t, store, data)+"?filename=a.pdf", New(Config{Fetcher: store})
+	etag := sendRequest(handler, http.MethodHead, target).Header().Get("Etag")
+	for _, test := range []struct {
+		header             []string
+		status, start, end int
+	}{
+		{nil, 200, 0, size},
+		{[]string{"Range", "bytes=0-0"}, 206, 0, 1},
+		{[]string{"Range", "bytes=4194300-4194309"}, 206, 4194300, 4194310},
+		{[]string{"Range", "bytes=5000000-", "If-Range", etag}, 206, 5000000, size},
+		{[]string{"Range", "bytes=-10"}, 206, size - 10, size},
+		{[]string{"Range", "bytes=1-2", "If-Range", `"other"`}, 200, 0, size},
+		{[]string{"Range", "bytes=1-2,5-6"}, 200, 0, size},
+		{[]string{"If-None-Match", etag}, 304, 0, 0},
+	} {
+		store.TakeRequests()
+		response := sendRequest(handler, http.MethodGet, target, test.header...)
+		fetchedBytes := 0
+		for _, request := range store.TakeRequests() {
+			if fetchedBytes += request.Length; request.Length == 0 {
+				fetchedBytes += request.Size - request.Offset
+			}
+		}
+		if response.Code != test.status || !bytes.Equal(response.Body.Bytes(), data[test.start:test.end]) || fetchedBytes != test.end-test.start {
+			t.Errorf("%v: status %d with %d bytes, %d fetched", test.header, response.Code, response.Body.Len(), fetchedBytes)
+		}
+		if !strings.Contains(response.Header().Get("Cache-Control"), "immutable") {
+			t.Errorf("%v: header %v", test.header, response.Header())
+		}
+	}
+	response := sendRequest(handler, http.MethodGet, target, "Range", fmt.Sprintf("bytes=%d-", size))
+	if response.Code != 416 || response.Header().Get("Cache-Control") != "no-store" {
+		t.Errorf("range past the end: status %d, header %v", response.Code, response.Header())
+	}
+}
+
+func TestContentTypesAgreeAndActiveContentIsSandboxed(t *testing.T) {
+	store := new(filestest.Store)
+	page := "<!doctype html><script>alert(1)</script>"
+	root := putTree(t, store, map[string]string{
+		"a.html": page, "a.svg": "<svg/>", "a.MP4": page, "a.pdf": page, "page": page, "empty": "", "site/index.html": page,
+	})
+	handler := New(Config{Fetcher: store})
+	etags := map[string]bool{}
+	for _, test := range []struct {
+		path, contentType string
+		isSandboxed       bool
+	}{
+		{"a.html", "text/html", true},
+		{"a.svg", "image/svg+xml", true},
+		{"a.MP4", "video/mp4", false},
+		{"a.pdf", "application/pdf", false},
+		{"a.pdf?filename=b.html", "text/html", true},
+		{"page", "text/html", true},
+		{"empty", "text/plain", true},
+		{"site/", "text/html", true},
+	} {
+		target := root + "/" + test.path
+		for _, response := range []*httptest.ResponseRecorder{
+			sendRequest(handler, http.MethodGet, target),
+			sendRequest(handler, http.MethodHead, target),
+			sendRequest(handler, http.MethodGet, target, "Range", "bytes=2-3"),
+		} {
+			header := response.Header()
+			if response.Code > 206 || !strings.HasPrefix(header.Get("Content-Type"), test.contentType) || header.Get("X-Content-Type-Options") != "nosniff" ||
+				strings.HasPrefix(header.Get("Content-Security-Policy"), "sandbox") != test.isSandboxed {
+				t.Errorf("%s: status %d, header %v", test.path, response.Code, header)
+			}
+			etags[header.Get("Etag")] = true
+		}
+	}
+	if len(etags) < 3 {
+		t.Errorf("ETags %v do not tell the three contents apart", etags)
+	}
+	disposition := sendRequest(handler, http.MethodGet, root+"/a.svg?download").Header().Get("Content-Disposition")
+	if disposition != "attachment; filename=a.svg" {
+		t.Errorf("Content-Disposition %q", disposition)
+	}
+}
+
+func TestEveryLinkInAListingLeadsToItsFile(t *testing.T) {
+	store, contents := new(filestest.Store), map[string]string{}
+	for _, name := range []string{"<b>", "javascript:x", "a b?c#d%2F", `"&'`, "ü", `a\b`} {
+		contents["sub dir/"+name] = name
+	}
+	root, handler := putTree(t, store, contents), New(Config{Fetcher: store})
+	if location := sendRequest(handler, http.MethodGet, root+"/sub%20dir?list").Header().Get("Location"); location != "./sub%20dir/?list" {
+		t.Errorf("redirect to %q", location)
+	}
+	listing := sendRequest(handler, http.MethodGet, root+"/sub%20dir/").Body.String()
+	links := regexp.MustCompile(`<a href="\./([^"]*)">([^<]*)</a>`).FindAllStringSubmatch(listing, -1)
+	if len(links) != len(contents) {
+		t.Fatalf("%d links, expected %d:\n%s", len(links), len(contents), listing)
+	}
+	for _, link := range links {
+		if body := sendRequest(handler, http.MethodGet, root+"/sub%20dir/"+html.UnescapeString(link[1])).Body.String(); body != html.UnescapeString(link[2]) {
+			t.Errorf("link %q leads to %q", link[1], body)
+		}
+	}
+}
+
+func TestErrorsHaveTheirStatusAndAreNotCached(t *testing.T) {
+	store, data := new(filestest.Store), generateData(chunk.MaxSize+1)
+	root, file := putTree(t, store, map[string]string{"a": "a"}), putFile(t, store, data)
+	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+		if request.Key == chunk.Sum(data[:chunk.MaxSize]) {
+			return download.ErrTimeout
+		}
+		return nil
+	}
+	handler := New(Config{Fetcher: store})
+	for target, expected := range map[string]int{
+		"/lumen/nonsense":                     400,
+		"/lumen/" + (manifest.CID{}).String(): 404,
+		root + "/absent":                      404,
+		root + "/a/b":                         404,
+		root + "/%2e%2e/%2e%2e/a":             404,
+		file:                                  504,
+		"/lumen/" + (manifest.CID{Key: store.Add([]byte("x")), IsManifest: true}).String(): 502,
+	} {
+		response := sendRequest(handler, http.MethodGet, target)
+		if header := response.Header(); response.Code != expected || header.Get("Cache-Control") != "no-store" || header.Get("Etag") != "" {
+			t.Errorf("%s: status %d, expected %d; header %v", target, response.Code, expected, header)
+		}
+	}
+	if status := sendRequest(handler, http.MethodPut, file).Code; status != http.StatusMethodNotAllowed {
+		t.Errorf("PUT: status %d", status)
+	}
+}
+
+func TestFailureInsideTheBodyBreaksTheConnection(t *testing.T) {
+	store, data := new(filestest.Store), generateData(chunk.MaxSize+1)
+	target := putFile(t, store, data)
+	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+		if request.Size == 1 {
+			return download.ErrNotFound
+		}
+		return nil
+	}
+	server := httptest.NewServer(New(Config{Fetcher: store}))
+	defer server.Close()
+	response, err := server.Client().Get(server.URL + target)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) || !bytes.Equal(body, data[:chunk.MaxSize]) {
+		t.Errorf("read %d bytes, %v; expected the first chunk and an error", len(body), err)
+	}
+}
+
+func TestLimitsRejectAndCanceledRequestsFreeTheirSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &filestest.Store{BeforeFetch: func(ctx context.Context, _ download.Request) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}}
+		handler := New(Config{Fetcher: store, MaxRequests: 4, MaxClientRequests: 1})
+		for range 2 {
+			ctx, cancel := context.WithCancel(t.Context())
+			for _, test := range []struct {
+				client     string
+				isRejected bool
+			}{
+				{"[2001:db8::1]:1", false}, {"[2001:db8::2]:1", true}, {"192.0.2.1:1", false}, {"[::ffff:192.0.2.1]:2", true},
+				{"127.0.0.1:1", false}, {"127.0.0.1:2", false}, {"127.0.0.1:3", true},
+			} {
+				request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/lumen/"+(manifest.CID{}).String(), nil)
+				request.RemoteAddr = test.client
+				recorder := httptest.NewRecorder()
+				go handler.ServeHTTP(recorder, request)
+				synctest.Wait()
+				if (recorder.Code == 429 && recorder.Header().Get("Retry-After") != "") != test.isRejected {
+					t.Errorf("%s: status %d", test.client, recorder.Code)
+				}
+			}
+			cancel()
+			synctest.Wait()
+		}
+	})
+}
+
+// blockedWriter stops accepting data after remainingBytes, until resume is closed.
+type blockedWriter struct {
+	remainingBytes int
+	resume         chan struct{}
+}
+
+func (w *blockedWriter) Write(data []byte) (int, error) {
+	if w.remainingBytes -= len(data); w.remainingBytes < 0 {
+		<-w.resume
+	}
+	return len(data), nil
+}
+
+func TestReadAheadIsNarrowWithoutAWideSlot(t *testing.T) {
+	const blockedChunkIndex = 2
+	store := new(filestest.Store)
+	cid, _ := manifest.ParseCID(strings.TrimPrefix(putFile(t, store, make([]byte, 10*chunk.MaxSize)), "/lumen/"))
+	for slotCount := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			g := &gateway{resolver: files.NewResolver(store, 0), wideSlots: make(chan struct{}, slotCount)}
+			item, _ := g.resolver.Stat(t.Context(), cid, "")
+			reader, _ := g.resolver.Open(t.Context(), item)
+			defer reader.Close()
+			store.TakeRequests()
+			output, result := &blockedWriter{blockedChunkIndex * chunk.MaxSize, make(chan struct{})}, make(chan error)
+			go func() { result <- g.copyRange(output, reader, reader.Size()) }()
+			synctest.Wait()
+			chunkCount := 0
+			for _, request := range store.TakeRequests() {
+				if request.Offset == 0 {
+					chunkCount++
+				}
+			}
+			close(output.resume)
+			if err := <-result; err != nil || len(g.wideSlots) != 0 || (chunkCount <= blockedChunkIndex+3) != (slotCount == 0) {
+				t.Errorf("%d slots: %d chunks requested, %v", slotCount, chunkCount, err)
+			}
+		})
+	}
+}
+
+func FuzzRequest(f *testing.F) {
+	store := new(filestest.Store)
+	root, handler := putTree(f, store, map[string]string{"a/b": "0123456789"}), New(Config{Fetcher: store})
+	f.Add("a/b", "bytes=1-4")
+	f.Add("a/?list", "")
+	f.Fuzz(func(t *testing.T, path, byteRange string) {
+		request, err := http.NewRequest(http.MethodGet, root+"/"+path, nil)
+		if err != nil {
+			return
+		}
+		request.Header.Set("Range", byteRange)
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, request)
+		if recorder.Code >= 500 || (recorder.Code == 206 && !strings.Contains("0123456789", recorder.Body.String())) {
+			t.Fatalf("status %d: %s", recorder.Code, recorder.Body)
+		}
+	})
+}
