@@ -27,7 +27,7 @@ func TestFormatIsStable(t *testing.T) {
 	path := t.TempDir()
 	entry := writeChunk(t, NewDirectory(disk.OS, path), bytes.Repeat([]byte{1}, chunk.BlockSize+1))
 	image, err := os.ReadFile(filepath.Join(path, entry.Key.String()+"-16385"))
-	const expected = "3905c4efe682abdc8967b35b59a656eeefa245dd1f4f8fb8e8c1046ef82837d8"
+	const expected = "e16e8b1070ed7698f5e8b039e21f22194fa515a0181c761ee7c4148b115e9c17"
 	if actual := chunk.Sum(image).String(); err != nil || actual != expected {
 		t.Errorf("file hash %s, %v; expected %s", actual, err, expected)
 	}

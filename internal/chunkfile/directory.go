@@ -58,13 +58,13 @@ type Contents struct {
 // Write creates or atomically replaces entry's file. With shouldSync, the file is durable after
 // the next Sync.
 func (d *Directory) Write(entry Entry, contents Contents, shouldSync bool) error {
-	trailer, err := encodeTrailer(contents.Authorization)
+	metadata, err := encodeMetadata(entry.Key, contents)
 	if err != nil {
 		return err
 	}
 	return d.change(entry, func(path string) error {
 		options := disk.WriteOptions{Mode: 0o600, Sync: shouldSync}
-		return disk.ReplaceFile(d.fs, path, options, contents.Data, slices.Concat(contents.Hashes, trailer))
+		return disk.ReplaceFile(d.fs, path, options, contents.Data, metadata)
 	})
 }
 
@@ -140,16 +140,16 @@ func (d *Directory) Read(entry Entry) (Contents, error) {
 	if err := readFull(file, image, 0); err != nil {
 		return Contents{}, err
 	}
-	data, trailerOffset := image[:size:size], len(image)-trailerSize
-	hashes, err := Verify(entry.Key, data)
-	if err != nil || !bytes.Equal(hashes, image[size:trailerOffset]) {
+	// The copy lets a caller keep the authorization without keeping the chunk in memory.
+	contents, err := decodeMetadata(entry.Key, bytes.Clone(image[size:]))
+	if err != nil {
+		return Contents{}, err
+	}
+	contents.Data = image[:size:size]
+	if hashes, err := Verify(entry.Key, contents.Data); err != nil || !bytes.Equal(hashes, contents.Hashes) {
 		return Contents{}, fmt.Errorf("%w: data or block hashes do not match the key", ErrCorrupt)
 	}
-	authorization, ok := decodeTrailer((*[trailerSize]byte)(image[trailerOffset:]))
-	if !ok {
-		return Contents{}, fmt.Errorf("%w: trailer has the wrong checksum", ErrCorrupt)
-	}
-	return Contents{Data: data, Hashes: hashes, Authorization: authorization}, nil
+	return contents, nil
 }
 
 func (d *Directory) acquire(entry Entry) (*handle, error) {
@@ -174,18 +174,15 @@ func (d *Directory) open(entry Entry) (disk.File, error) {
 }
 
 func readHashes(file disk.File, entry Entry) ([]byte, error) {
-	size := chunk.GetHashesSize(int(entry.Size))
-	if size == 0 {
+	if entry.Size <= chunk.BlockSize {
 		return nil, nil
 	}
-	hashes := make([]byte, size)
-	if err := readFull(file, hashes, int(entry.Size)); err != nil {
+	metadata := make([]byte, chunk.GetHashesSize(int(entry.Size))+trailerSize)
+	if err := readFull(file, metadata, int(entry.Size)); err != nil {
 		return nil, err
 	}
-	if !chunk.VerifyHashes(entry.Key, hashes) {
-		return nil, fmt.Errorf("%w: block hashes do not match the key", ErrCorrupt)
-	}
-	return hashes, nil
+	contents, err := decodeMetadata(entry.Key, metadata)
+	return contents.Hashes, err
 }
 
 func readFull(file disk.File, buffer []byte, offset int) error {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,7 +29,7 @@ var (
 
 const (
 	// A file is the chunk, its block hashes and a trailer: the authorization's length (2 bytes), the
-	// authorization padded with zeros, and the CRC-32 of both. The trailer has a fixed size so that
+	// authorization padded with zeros, and a checksum. The trailer has a fixed size so that
 	// the file name determines the file size, and start-up needs no stat call.
 	trailerSize    = checksumOffset + 4
 	checksumOffset = 2 + identity.MaxAuthorizationSize
@@ -109,21 +110,40 @@ func CopyBlocks(data []byte, first, count int, buffer []byte) ([]byte, error) {
 	return append(buffer[:0], data[start:end]...), nil
 }
 
-func encodeTrailer(authorization identity.Authorization) ([]byte, error) {
-	if len(authorization) > identity.MaxAuthorizationSize {
-		return nil, fmt.Errorf("authorization of %d bytes exceeds %d", len(authorization), identity.MaxAuthorizationSize)
+// encodeMetadata returns what follows the chunk in its file.
+func encodeMetadata(key chunk.Key, contents Contents) ([]byte, error) {
+	if len(contents.Authorization) > identity.MaxAuthorizationSize {
+		return nil, fmt.Errorf("authorization of %d bytes exceeds %d", len(contents.Authorization), identity.MaxAuthorizationSize)
 	}
-	trailer := make([]byte, checksumOffset, trailerSize)
-	binary.BigEndian.PutUint16(trailer, uint16(len(authorization)))
-	copy(trailer[2:], authorization)
-	return binary.BigEndian.AppendUint32(trailer, crc32.ChecksumIEEE(trailer)), nil
+	trailer := make([]byte, checksumOffset)
+	binary.BigEndian.PutUint16(trailer, uint16(len(contents.Authorization)))
+	copy(trailer[2:], contents.Authorization)
+	metadata := slices.Concat(contents.Hashes, trailer)
+	return binary.BigEndian.AppendUint32(metadata, computeChecksum(key, metadata)), nil
 }
 
-func decodeTrailer(trailer *[trailerSize]byte) (identity.Authorization, bool) {
-	size := int(binary.BigEndian.Uint16(trailer[:]))
-	checksum := binary.BigEndian.Uint32(trailer[checksumOffset:])
-	if size > identity.MaxAuthorizationSize || checksum != crc32.ChecksumIEEE(trailer[:checksumOffset]) {
-		return nil, false
+// decodeMetadata reverses encodeMetadata. The result has no Data, and aliases metadata, which is at
+// least trailerSize bytes long.
+func decodeMetadata(key chunk.Key, metadata []byte) (contents Contents, err error) {
+	hashesSize := len(metadata) - trailerSize
+	trailer := metadata[hashesSize:]
+	authorizationSize := int(binary.BigEndian.Uint16(trailer))
+	if authorizationSize > identity.MaxAuthorizationSize ||
+		binary.BigEndian.Uint32(trailer[checksumOffset:]) != computeChecksum(key, metadata[:hashesSize+checksumOffset]) {
+		return Contents{}, fmt.Errorf("%w: block hashes or authorization have the wrong checksum", ErrCorrupt)
 	}
-	return append(identity.Authorization(nil), trailer[2:2+size]...), true
+	if hashesSize > 0 {
+		contents.Hashes = slices.Clip(metadata[:hashesSize])
+	}
+	if authorizationSize > 0 {
+		contents.Authorization = slices.Clip(trailer[2 : 2+authorizationSize])
+	}
+	return contents, nil
+}
+
+// computeChecksum binds metadata, which Verify accepted before it was written, to its key. That
+// detects damage and misplaced files at a fraction of the cost of chunk.VerifyHashes
+// (journal/store-format.md).
+func computeChecksum(key chunk.Key, metadata []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(key[:]), crc32.IEEETable, metadata)
 }

@@ -27,7 +27,7 @@ func (h *handle) release() {
 }
 
 // handleCache keeps recently read files open. A reader asks for many ranges of one chunk, and
-// opening the file and verifying its block hashes costs more than reading a small range.
+// opening the file and reading its block hashes costs as much as reading a small range.
 type handleCache struct {
 	mutex   sync.Mutex // Guards the fields below. Never held during I/O.
 	handles []*handle  // Most recently used first.

@@ -129,6 +129,10 @@ func TestCorruptChunkIsReportedDroppedAndStoredAgain(t *testing.T) {
 	readHashes := func(s *Store) error { _, err := s.ReadHashes(c.key); return err }
 	read := func(s *Store) error { _, _, err := s.Read(c.key); return err }
 	confirm := func(s *Store) error { return s.Confirm(c.key) }
+	otherConfig, _ := newConfig(t)
+	otherStore, other := openStore(t, otherConfig), generateChunk(2, size)
+	expectError(t, commitChunk(otherStore, other), nil)
+	substituteOther := func(path string) error { return os.Rename(getChunkPath(t, otherStore, other), path) }
 	for name, test := range map[string]struct {
 		damage func(path string) error
 		detect func(*Store) error
@@ -137,6 +141,7 @@ func TestCorruptChunkIsReportedDroppedAndStoredAgain(t *testing.T) {
 		"block hash":    {func(path string) error { return flipByte(path, size) }, readHashes},
 		"authorization": {func(path string) error { return flipByte(path, size+2*chunk.HashSize+3) }, read},
 		"truncated":     {func(path string) error { return os.Truncate(path, 10) }, confirm},
+		"other chunk":   {substituteOther, readBlocks},
 		"deleted":       {os.Remove, readBlocks},
 	} {
 		t.Run(name, func(t *testing.T) {
