@@ -31,11 +31,13 @@ func (s *Search) TallyAnswers() Tally {
 		if c.reply.Owner {
 			tally.OwnerCount++
 		}
-		tally.MemberCount = max(tally.MemberCount, tally.OwnerCount, int(c.reply.MemberCount))
+		tally.MemberCount = max(tally.MemberCount, int(c.reply.MemberCount))
 		if bits := c.reply.SpillBits; bits != nil && (tally.SpillBits < 0 || int(*bits) < tally.SpillBits) {
 			tally.SpillBits = int(*bits)
 		}
 	}
+	// A node that understates its neighborhood must not lower the quorum.
+	tally.MemberCount = max(tally.MemberCount, tally.OwnerCount+unansweredCount)
 	return tally
 }
 
