@@ -24,7 +24,7 @@ import (
 const (
 	defaultTick = time.Millisecond
 	// maxLookahead bounds how long frames stay in the kernel's socket buffer.
-	maxLookahead = 10 * time.Millisecond
+	maxLookahead = 25 * time.Millisecond
 	maxRegions   = 256
 )
 
@@ -38,6 +38,10 @@ type Config struct {
 	// Tick is the shortest interval between deliveries, 1 ms by default. An isolated datagram is
 	// delivered on time, and a stream is up to one Tick late.
 	Tick time.Duration
+	// MinDelay promises that no one-way delay between two processes is shorter. A process whose
+	// next delivery is within that time does not wake for arrivals. The default is the lower
+	// bound that this process can derive from its own links and RegionDelays.
+	MinDelay time.Duration
 	// Underlay connects this process to others. With nil, all hosts are in this Network.
 	Underlay *Underlay
 }
@@ -217,7 +221,7 @@ func (n *Network) advance() {
 	}
 	n.scheduleAlarm(now, next)
 	// No frame that arrives from now on is due before such an alarm, so none needs a wakeup.
-	if n.alarm > now+max(n.lookahead, n.config.Tick) {
+	if n.alarm > now+max(n.lookahead, min(n.config.MinDelay, maxLookahead), n.config.Tick) {
 		n.driver.watchSocket()
 	}
 }

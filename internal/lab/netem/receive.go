@@ -130,7 +130,7 @@ func (h *Host) deliverPacket(now instant, p *packet) {
 		stats.StalePackets++
 		fits = h.unreadBytes+size <= pausedBufferSize
 	case fits:
-		stats.Lateness.record(lateness)
+		stats.Lateness.Record(lateness)
 	default:
 		stats.OverflowPackets++
 	}

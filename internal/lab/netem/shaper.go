@@ -69,7 +69,7 @@ func (s *shaper) forward(arrival instant, size int) (departure instant, ok bool)
 	case droppedByLoss:
 		s.stats.LossDrops++
 	case forwarded:
-		s.stats.QueueDelay.record(departure - s.clock - s.getServiceTime(size))
+		s.stats.QueueDelay.Record(departure - s.clock - s.getServiceTime(size))
 	}
 	return departure, result == forwarded
 }

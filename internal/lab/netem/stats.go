@@ -55,7 +55,8 @@ const (
 	mantissaBits  = 4
 )
 
-func (h *Histogram) record(value time.Duration) {
+// Record adds one sample.
+func (h *Histogram) Record(value time.Duration) {
 	units := uint64(max(value, 0) / histogramUnit)
 	shift := max(bits.Len64(units)-mantissaBits-1, 0)
 	index := shift<<mantissaBits + int(units>>shift)

@@ -86,7 +86,7 @@ func TestHeapAndHistogramAgreeWithSort(t *testing.T) {
 		var histogram Histogram
 		for _, value := range values {
 			heap.push(nil, instant(value))
-			histogram.record(time.Duration(value))
+			histogram.Record(time.Duration(value))
 		}
 		slices.Sort(values)
 		for index, value := range values {
