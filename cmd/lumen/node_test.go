@@ -64,7 +64,7 @@ func TestUsageErrors(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"invalid CID":    {"get", "bafy"},
 		"unknown flag":   {"ls", absentCID, "--recurse"},
-		"positive":       {"cat", absentCID, "--timeout", "0s"},
+		"positive":       {"ls", absentCID, "--timeout", "0s"},
 		"1,5GB":          {"node", "--quota", "1,5GB"},
 		"add a unit":     {"node", "--quota", "500"},
 		"minimum":        {"node", "--upload-rate", "10B/s"},
