@@ -35,6 +35,19 @@ type Status struct {
 	RequestCount   int64 `json:"request_count"`
 	RejectionCount int64 `json:"rejection_count"`
 	ServedBytes    int64 `json:"served_bytes"`
+
+	// SentBytes and ReceivedBytes count IP bytes, headers and retransmissions included.
+	SentBytes          int64 `json:"sent_bytes"`
+	ReceivedBytes      int64 `json:"received_bytes"`
+	RetransmittedBytes int64 `json:"retransmitted_bytes"`
+	SessionCount       int   `json:"session_count"`
+
+	// CorruptChunkCount counts the replicas that failed verification and were dropped.
+	CorruptChunkCount  int64 `json:"corrupt_chunk_count"`
+	ScrubbedChunkCount int64 `json:"scrubbed_chunk_count"`
+	// RepairQueueLength is the number of chunks for which this node still has to make replicas.
+	RepairQueueLength int   `json:"repair_queue_length"`
+	RepairedBytes     int64 `json:"repaired_bytes"`
 }
 
 // IsReady reports whether the node is a full member of the network.
@@ -49,6 +62,10 @@ func (n *Node) GetStatus() Status {
 		Joined: s.Joined, CaughtUp: s.CaughtUp, PeerCount: s.PeerCount,
 		ChunkCount: s.ChunkCount, UsedBytes: s.UsedBytes, CacheBytes: s.CacheBytes, Quota: s.Quota, ProviderRecordCount: s.ProviderRecordCount,
 		RequestCount: s.RequestCount, RejectionCount: s.RejectionCount, ServedBytes: s.ServedBytes,
+		SentBytes: s.Transport.SentBytes, ReceivedBytes: s.Transport.ReceivedBytes,
+		RetransmittedBytes: s.Transport.RetransmittedBytes, SessionCount: s.Transport.Sessions,
+		CorruptChunkCount: s.CorruptChunkCount, ScrubbedChunkCount: s.Repair.ScrubbedChunks,
+		RepairQueueLength: s.Repair.QueuedChunks, RepairedBytes: s.Repair.CreatedBytes,
 	}
 	if s.StorageError != nil {
 		status.StorageError = s.StorageError.Error()

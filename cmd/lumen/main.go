@@ -20,11 +20,12 @@ type commandLine struct {
 	Quiet  bool   `short:"q" help:"Print no progress and no notes."`
 	Config string `type:"path" placeholder:"FILE" help:"Configuration file (default: ${default_config})."`
 
-	Put   putCommand   `cmd:"" group:"Files" help:"Store a file or directory, and print its CID."`
-	Get   getCommand   `cmd:"" group:"Files" help:"Download a file or directory."`
-	Cat   catCommand   `cmd:"" group:"Files" help:"Write a file to standard output."`
-	List  listCommand  `cmd:"" group:"Files" name:"ls" help:"List a directory."`
-	Check checkCommand `cmd:"" group:"Files" help:"Have the holders prove that they have every chunk."`
+	Put     putCommand     `cmd:"" group:"Files" help:"Store a file or directory, and print its CID."`
+	Get     getCommand     `cmd:"" group:"Files" help:"Download a file or directory."`
+	Cat     catCommand     `cmd:"" group:"Files" help:"Write a file to standard output."`
+	List    listCommand    `cmd:"" group:"Files" name:"ls" help:"List a directory."`
+	Gateway gatewayCommand `cmd:"" group:"Files" help:"Serve the network's files over HTTP."`
+	Check   checkCommand   `cmd:"" group:"Files" help:"Have the holders prove that they have every chunk."`
 
 	Node   nodeCommand   `cmd:"" group:"Nodes" help:"Run a storage node."`
 	ID     idCommand     `cmd:"" group:"Nodes" name:"id" help:"Print a node's identity, creating it if necessary."`

@@ -21,10 +21,11 @@ const minRate = 16_000
 type nodeCommand struct {
 	networkFlag
 	dataDirectoryFlag
-	Listen    socketAddress `placeholder:"ADDRESS" help:"UDP address, as IP:PORT or :PORT (default: port 4747 on every interface)."`
-	Advertise socketAddress `placeholder:"ADDRESS" help:"Public IP:PORT, if peers cannot observe it."`
-	Quota     byteSize      `default:"64GiB" help:"Hard cap on disk use."`
-	CacheSize byteSize      `default:"256MB" help:"Part of the quota that may cache popular chunks."`
+	Listen      socketAddress `placeholder:"ADDRESS" help:"UDP address, as IP:PORT or :PORT (default: port 4747 on every interface)."`
+	Advertise   socketAddress `placeholder:"ADDRESS" help:"Public IP:PORT, if peers cannot observe it."`
+	AdminListen socketAddress `placeholder:"ADDRESS" help:"Loopback TCP address of the status page, metrics and profiles, such as localhost:4748 (default: none)."`
+	Quota       byteSize      `default:"64GiB" help:"Hard cap on disk use."`
+	CacheSize   byteSize      `default:"256MB" help:"Part of the quota that may cache popular chunks."`
 	rateFlags
 	RepairRate      byteRate `default:"256KiB/s" help:"Cap on the traffic that replaces lost replicas."`
 	ProviderLimit   int      `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: 2000000)."`
@@ -81,6 +82,13 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	if _, err := os.Stat(filepath.Join(cmd.DataDirectory, nodeKeyFileName)); err != nil && !cmd.Create {
 		return fmt.Errorf("%w (is the disk mounted? --create starts a new, empty node)", err)
 	}
+	adminListener, err := listenAdmin(cmd.AdminListen)
+	if err != nil {
+		return err
+	}
+	if adminListener != nil {
+		defer adminListener.Close()
+	}
 	logger := c.newLogger(cmd.LogLevel)
 	node, err := lumen.StartNode(network, lumen.NodeConfig{
 		DataDirectory: cmd.DataDirectory, Listen: cmd.Listen.AddrPort, Advertise: cmd.Advertise.AddrPort,
@@ -90,6 +98,9 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	})
 	if err != nil {
 		return err
+	}
+	if adminListener != nil {
+		defer startAdmin(ctx, adminListener, node, logger)()
 	}
 	status := node.GetStatus()
 	logger.Info("node started", "id", status.ID, "listen", status.ListenAddress, "data_dir", cmd.DataDirectory,

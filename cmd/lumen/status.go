@@ -27,7 +27,18 @@ func (cmd *statusCommand) Run(ctx context.Context, c *console) error {
 	}
 	versionCounts := countVersions(peers)
 	var text strings.Builder
-	for _, row := range [][2]string{
+	for _, row := range describeStatus(status, versionCounts) {
+		fmt.Fprintf(&text, "%-10s %s\n", row[0], row[1])
+	}
+	return c.printResult(struct {
+		lumen.Status
+		PeerVersions map[int]int `json:"peer_versions"`
+	}{status, versionCounts}, "%s", text.String())
+}
+
+// describeStatus returns the labels and texts of `lumen status` and of the status page.
+func describeStatus(status lumen.Status, versionCounts map[int]int) [][2]string {
+	return [][2]string{
 		{"State", describeState(status)},
 		{"Reachable", describeReachability(status)},
 		{"Peers", describeVersions(versionCounts)},
@@ -37,13 +48,7 @@ func (cmd *statusCommand) Run(ctx context.Context, c *console) error {
 		{"Served", fmt.Sprintf("%s since the start; %s requests, %s of them rejected",
 			formatSize(status.ServedBytes), humanize.Comma(status.RequestCount), humanize.Comma(status.RejectionCount))},
 		{"Node", fmt.Sprintf("%s, protocol version %d", status.ID, status.ProtocolVersion)},
-	} {
-		fmt.Fprintf(&text, "%-10s %s\n", row[0], row[1])
 	}
-	return c.printResult(struct {
-		lumen.Status
-		PeerVersions map[int]int `json:"peer_versions"`
-	}{status, versionCounts}, "%s", text.String())
 }
 
 func describeState(status lumen.Status) string {

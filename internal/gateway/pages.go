@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
@@ -21,7 +22,7 @@ const indexName = "index.html"
 //go:embed pages.html
 var pagesSource string
 
-var pages = template.Must(template.New("").Parse(pagesSource))
+var getPages = sync.OnceValue(func() *template.Template { return template.Must(template.New("").Parse(pagesSource)) })
 
 // serveHome shows a form that leads to a CID.
 func serveHome(w http.ResponseWriter, r *http.Request) {
@@ -31,7 +32,7 @@ func serveHome(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	_ = pages.ExecuteTemplate(w, "home", nil) // It fails only if the client is gone.
+	_ = getPages().ExecuteTemplate(w, "home", nil) // It fails only if the client is gone.
 }
 
 // serveDirectory sends the directory's index page if it has one, and otherwise a listing.
@@ -53,18 +54,18 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, root manifest.CID
 	// A directory can have millions of entries, so the page is streamed.
 	output := bufio.NewWriterSize(w, 32<<10)
 	heading := struct{ Root, Path string }{root.String(), strings.ToValidUTF8(r.PathValue("path"), "\ufffd")}
-	if err := pages.ExecuteTemplate(output, "listing", heading); err != nil {
+	if err := getPages().ExecuteTemplate(output, "listing", heading); err != nil {
 		return err
 	}
 	for item, err := range g.resolver.List(r.Context(), directory) {
 		if err == nil {
-			err = pages.ExecuteTemplate(output, "row", buildRow(item))
+			err = getPages().ExecuteTemplate(output, "row", buildRow(item))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return errors.Join(pages.ExecuteTemplate(output, "listingEnd", nil), output.Flush())
+	return errors.Join(getPages().ExecuteTemplate(output, "listingEnd", nil), output.Flush())
 }
 
 type listingRow struct{ Name, Link, Detail string }

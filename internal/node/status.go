@@ -29,6 +29,7 @@ type Status struct {
 	PeerCount int
 
 	ChunkCount          int
+	CorruptChunkCount   int64
 	UsedBytes, Quota    int64
 	CacheBytes          int64
 	ProviderRecordCount int
@@ -60,6 +61,7 @@ func (n *Node) GetStatus() Status {
 		usage := n.store.GetUsage()
 		status.ChunkCount, status.UsedBytes, status.Quota = usage.ChunkCount, usage.UsedBytes, usage.Quota
 		status.ProviderRecordCount, status.StorageError = n.providers.CountRecords(), n.store.Err()
+		status.CorruptChunkCount = usage.CorruptCount
 		status.Repair = n.repair.GetStats()
 		status.CaughtUp = status.RelayCount > 0
 		if record.Address.IsValid() {

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime/debug"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"github.com/lumen-archive/lumen"
+)
+
+type gatewayCommand struct {
+	Listen            socketAddress `default:"127.0.0.1:8080" placeholder:"ADDRESS" help:"TCP address, as IP:PORT, or :PORT for every interface (default: ${default})."`
+	MaxRequests       int           `default:"128" placeholder:"COUNT" help:"Requests in progress; further ones get status 429 (default: ${default})."`
+	MaxClientRequests int           `default:"32" placeholder:"COUNT" help:"Requests in progress from one address other than loopback (default: ${default})."`
+	fetchFlags
+}
+
+func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
+	if min(cmd.MaxRequests, cmd.MaxClientRequests) < 1 {
+		return newUsageError("--max-requests is %d and --max-client-requests is %d, expected at least 1", cmd.MaxRequests, cmd.MaxClientRequests)
+	}
+	client, err := cmd.openClient(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(math.MaxInt64) // The limit that openClient sets suits only one transfer.
+	}
+	listener, err := listenHTTP(cmd.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	url := formatURL(listener)
+	if err := c.printResult(map[string]string{"url": url}, "Serving %slumen/CID/PATH\n", url); err != nil {
+		return err
+	}
+	logger := c.newLogger(cmd.LogLevel)
+	notifySupervisor(logger, daemon.SdNotifyReady)
+	handler := client.NewGateway(lumen.GatewayOptions{MaxRequests: cmd.MaxRequests, MaxClientRequests: cmd.MaxClientRequests, Logger: logger})
+	return serveHTTP(ctx, listener, handler, logger)
+}

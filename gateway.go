@@ -1,0 +1,27 @@
+package lumen
+
+import (
+	"log/slog"
+	"net/http"
+
+	"github.com/lumen-archive/lumen/internal/gateway"
+)
+
+// GatewayOptions configures [Client.NewGateway]. The zero value is ready to use.
+type GatewayOptions struct {
+	// MaxRequests limits the requests in progress; further ones get status 429. Zero is 128.
+	MaxRequests int
+	// MaxClientRequests limits those of one IPv4 address or IPv6 /64, except loopback. Zero is 32.
+	MaxClientRequests int
+	// Logger receives failures and, at the debug level, every request. Nil discards them.
+	Logger *slog.Logger
+}
+
+// NewGateway returns the handler of `lumen gateway`, which serves verified files at /lumen/CID/PATH.
+// It is valid until the client closes.
+func (c *Client) NewGateway(options GatewayOptions) http.Handler {
+	return gateway.New(gateway.Config{
+		Fetcher: c.backend, Timeout: c.timeout,
+		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
+	})
+}

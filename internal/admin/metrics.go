@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/lumen-archive/lumen"
+)
+
+func newMetricsHandler(config Config) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(nodeCollector{config}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// Compression would cost more memory than the rest of the handler, and gains nothing on loopback.
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+}
+
+// nodeCollector derives every metric from one snapshot per scrape, so the node has no metrics code.
+type nodeCollector struct{ config Config }
+
+func (c nodeCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(c, descriptions)
+}
+
+func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
+	add := func(kind prometheus.ValueType, name, help string, value int64, labels prometheus.Labels) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("lumen_"+name, help, nil, labels), kind, float64(value))
+	}
+	addGauge := func(name, help string, value int64) { add(prometheus.GaugeValue, name, help, value, nil) }
+	addCounter := func(name, help string, value int64) { add(prometheus.CounterValue, name+"_total", help, value, nil) }
+	addFlag := func(name, help string, isSet bool) {
+		var value int64
+		if isSet {
+			value = 1
+		}
+		addGauge(name, help, value)
+	}
+
+	s := c.config.GetStatus()
+	add(prometheus.GaugeValue, "node_info", "Always 1; the labels identify the node.", 1,
+		prometheus.Labels{"id": s.ID, "version": c.config.Version, "protocol_version": strconv.Itoa(s.ProtocolVersion)})
+	addFlag("joined", "1 if the node is in contact with the network.", s.Joined)
+	addFlag("caught_up", "1 if the node has the provider records that it is responsible for.", s.CaughtUp)
+	addFlag("directly_reachable", "1 if peers reach the node without a relay.", s.Address != "")
+	addFlag("storage_available", "0 while the data directory is missing.", s.StorageError == "")
+	addGauge("relays", "Peers that carry requests to this node.", int64(s.RelayCount))
+	addGauge("sessions", "Encrypted sessions with peers.", int64(s.SessionCount))
+	peerCounts := map[int]int{}
+	for version, count := range c.config.CountPeerVersions() {
+		peerCounts[min(version, lumen.LatestProtocolVersion+1)] += count // Peers choose it, so it is bounded.
+	}
+	for version := 1; version <= lumen.LatestProtocolVersion+1; version++ {
+		label := strconv.Itoa(version)
+		if version > lumen.LatestProtocolVersion {
+			label = "newer"
+		}
+		add(prometheus.GaugeValue, "peers", "Live peers in the routing table.", int64(peerCounts[version]), prometheus.Labels{"protocol_version": label})
+	}
+
+	addGauge("stored_chunks", "Replicas on this node.", int64(s.ChunkCount))
+	addGauge("stored_bytes", "Disk space of replicas.", s.UsedBytes)
+	addGauge("cache_bytes", "Disk space of cached chunks.", s.CacheBytes)
+	addGauge("quota_bytes", "Limit on the disk space of replicas and cached chunks.", s.Quota)
+	addGauge("provider_records", "Provider records kept for other nodes.", int64(s.ProviderRecordCount))
+	addGauge("repair_queued_chunks", "Chunks for which this node still has to make replicas.", int64(s.RepairQueueLength))
+	addCounter("repaired_bytes", "Bytes of the replicas made for repair.", s.RepairedBytes)
+	addCounter("scrubbed_chunks", "Replicas verified in the background.", s.ScrubbedChunkCount)
+	addCounter("corrupt_chunks", "Replicas dropped because they failed verification.", s.CorruptChunkCount)
+
+	addCounter("requests", "Requests received from peers.", s.RequestCount)
+	addCounter("rejected_requests", "Requests answered with a rejection.", s.RejectionCount)
+	addCounter("served_bytes", "Chunk bytes served to readers.", s.ServedBytes)
+	addCounter("sent_bytes", "IP bytes sent.", s.SentBytes)
+	addCounter("received_bytes", "IP bytes received.", s.ReceivedBytes)
+	addCounter("retransmitted_bytes", "Message bytes sent again.", s.RetransmittedBytes)
+}
