@@ -49,7 +49,7 @@ func (v *view) insert(contact wire.Contact, now time.Time) *neighbor {
 		}
 		v.neighbors = slices.Delete(v.neighbors, index, index+1)
 	}
-	n := &neighbor{contact: contact, bucket: getBucket(v.position, keyspace.GetPosition(contact.ID)), probeAt: now}
+	n := &neighbor{contact: contact, bucket: getBucket(v.position, keyspace.GetPosition(contact.ID)), insertedAt: now, probeAt: now}
 	index, _ := v.findIndex(contact.ID)
 	v.neighbors = slices.Insert(v.neighbors, index, n)
 	return n
@@ -72,7 +72,7 @@ func (v *view) addCandidates(contacts []wire.Contact, now time.Time) {
 		}
 		if n := v.find(contact.ID); n != nil {
 			if n.hasFailed && n.contact.Address != contact.Address {
-				n.contact, n.probeAt = contact, now
+				n.contact, n.isProbeUrgent = contact, true
 			}
 		} else if counts[bucket] < bucketWidth && len(v.neighbors) < maxNeighbors {
 			v.insert(contact, now)
@@ -114,7 +114,7 @@ func (v *view) pruneNeighbors(now time.Time) {
 		}
 		// A member is dropped here only if 20 nearer ones remain, so the quorums stay the same.
 		isOverlapping := n.claim.Overlaps(v.target)
-		n.isRelevant = (n.isMember && isNear) || (isOverlapping && (n.isMember || n.isHeard(now)))
+		n.isRelevant = (n.isMember && (isNear || isOverlapping || n.version == 0)) || (isOverlapping && n.isHeard(now))
 		if n.isRelevant || n.isProbing {
 			return false
 		}
@@ -143,13 +143,17 @@ func (v *view) collectProbes(now time.Time) []probe {
 	var probes []probe
 	for _, n := range v.neighbors {
 		dueAt := n.probeAt
-		if n.isRelevant && !n.hasFailed {
-			dueAt = minTime(dueAt, n.heardAt.Add(v.getProbeInterval(n, now)))
+		if n.isProbeUrgent {
+			dueAt = now
+		} else if n.isRelevant && !n.hasFailed {
+			dueAt = n.heardAt.Add(v.getProbeInterval(n, now))
 		}
-		if isCandidate := n.bucket >= v.floor && !n.isMember; n.isProbing || now.Before(dueAt) || !(n.isRelevant || isCandidate) {
+		// Urgent news also goes to the nodes that track this one without being relevant to it.
+		isAddressee := n.isRelevant || n.isProbeUrgent || (n.bucket >= v.floor && !n.isMember)
+		if n.isProbing || now.Before(dueAt) || !isAddressee {
 			continue
 		}
-		n.isProbing, n.probedAt, n.probeAt = true, now, now.Add(idleProbeInterval)
+		n.isProbing, n.isProbeUrgent, n.probedAt = true, false, now
 		request := v.buildMessage(n)
 		if !now.Before(v.listAt) && !n.hasFailed {
 			request.ListMembers, v.listAt = true, now.Add(2*v.getProbeInterval(n, now))
@@ -160,13 +164,6 @@ func (v *view) collectProbes(now time.Time) []probe {
 		probes = append(probes, probe{n.contact, request})
 	}
 	return probes
-}
-
-func minTime(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
 }
 
 func (v *view) getProbeInterval(n *neighbor, now time.Time) time.Duration {
@@ -229,7 +226,7 @@ func validateMessage(message *wire.Neighbor) error {
 
 // receive applies a validated NEIGHBOR request or answer, and reports whether a step is due.
 func (v *view) receive(sender wire.Contact, message *wire.Neighbor, now time.Time) (isChanged bool) {
-	if message.Version == 0 || sender.ID == v.self {
+	if message.Version == 0 || sender.Weight == 0 || sender.ID == v.self {
 		return false
 	}
 	n := v.find(sender.ID)
@@ -238,11 +235,10 @@ func (v *view) receive(sender wire.Contact, message *wire.Neighbor, now time.Tim
 			return false
 		}
 	}
-	n.contact, n.probeAt = sender, now.Add(idleProbeInterval)
+	// A node that is still joining may not know this one, and then does not report that it has joined.
+	n.contact, n.probeAt = sender, now.Add(min(max(now.Sub(n.insertedAt)/2, time.Second), idleProbeInterval))
 	isChanged = n.update(message, now)
-	if n.version == 0 {
-		n.probeAt = now
-	}
+	n.isProbeUrgent = n.isProbeUrgent || n.version == 0
 	if v.isFounder && len(n.claim) > 0 {
 		if v.isFounder = false; v.table.isEmpty && !n.status.Empty {
 			v.dropClaim() // The network is not new after all.
@@ -253,4 +249,20 @@ func (v *view) receive(sender wire.Contact, message *wire.Neighbor, now time.Tim
 		v.updateRegions(now)
 	}
 	return isChanged
+}
+
+// answer applies a validated NEIGHBOR request, and reports whether a step is due.
+func (v *view) answer(sender wire.Contact, request *wire.Neighbor, now time.Time, table tableState) (_ *wire.Neighbor, isChanged bool) {
+	if getElapsed(v.steppedAt, now) > maxStepGap || table.generation != v.table.generation {
+		v.step(now, table) // The status is out of date.
+	}
+	isChanged = v.receive(sender, request, now)
+	answer := v.buildMessage(v.find(sender.ID))
+	if request.SeenVersion != v.version {
+		answer.Status = new(v.status)
+	}
+	if request.ListMembers {
+		answer.Members = v.listMembers(now)
+	}
+	return answer, isChanged
 }

@@ -42,16 +42,16 @@ type neighbor struct {
 	knowsSelf  bool
 	isRelevant bool
 
-	heardAt time.Time
+	insertedAt, heardAt time.Time
 	// claimedAt is when the neighbor last showed a usable claim and was not leaving.
 	claimedAt time.Time
 	joiningAt time.Time
 	// hasFailed means that a probe has failed since heardAt.
 	hasFailed bool
 	probedAt  time.Time
-	// probeAt is when the next probe is due, unless isProbing.
-	probeAt   time.Time
-	isProbing bool
+	// probeAt is when the next probe is due after a failure, or if the neighbor is not relevant.
+	probeAt                  time.Time
+	isProbing, isProbeUrgent bool
 }
 
 func (n *neighbor) isHeard(now time.Time) bool {

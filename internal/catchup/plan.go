@@ -33,7 +33,9 @@ type round struct {
 	escape  keyspace.Set
 	sources []source
 	// ownClaim counts toward the quorum like the claim of a source.
-	ownClaim    keyspace.Set
+	ownClaim keyspace.Set
+	// evicted is where only active claims count.
+	evicted     keyspace.Set
 	memberCount int
 	incarnation uint64
 	startedAt   time.Time
@@ -109,7 +111,9 @@ func (n *neighbor) buildSource(region keyspace.Set) source {
 // startMerging begins the part of a round that counts. A node with no active claim first asks the
 // owners that it will displace to step back, or a write could succeed on them after their listing.
 func (v *view) startMerging(r *round, now time.Time) {
-	r.sources, r.ownClaim, r.memberCount, r.startedAt = v.listSources(r.region, now), v.getClaim(), v.getQuorumBase(now), now
+	r.sources, r.memberCount, r.startedAt = v.listSources(r.region, now), v.getQuorumBase(now), now
+	r.evicted = v.findEvictedRegion(now)
+	r.ownClaim = discountStale(v.getClaim(), v.active, r.evicted)
 	v.isJoining = len(v.active) == 0
 	v.updateStatus(now)
 }
@@ -128,7 +132,7 @@ func (r *round) hasActiveQuorum(merged []source) bool {
 func (r *round) findGain(merged []source) keyspace.Set {
 	claims := []keyspace.Set{r.ownClaim}
 	for _, s := range merged {
-		claims = append(claims, s.usable)
+		claims = append(claims, discountStale(s.usable, s.active, r.evicted))
 	}
 	gain := keyspace.FindCovered(claims, routing.GetReadQuorum(r.memberCount)).Intersect(r.region)
 	// One source that never completes must not block the escape of a large neighborhood.
@@ -164,7 +168,10 @@ func (v *view) finishRound(r *round, gain keyspace.Set, now time.Time) {
 	if r.incarnation != v.incarnation || getElapsed(v.steppedAt, now) > maxStepGap {
 		return
 	}
-	v.active = v.active.Union(gain)
+	if v.active = v.active.Union(gain); len(gain) > 0 && r.evicted.Overlaps(v.stale) {
+		// An active claim anywhere readmits the node, which would make its stale claim count again.
+		v.stale = nil
+	}
 	if gain.Covers(v.target) {
 		v.wholePullAt = r.startedAt
 	}

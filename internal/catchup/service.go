@@ -242,24 +242,18 @@ func (s *Service) receiveAnswerLocked(response transport.Response, err error) er
 	if err := rpc.Decode(response, err, &answer); err != nil {
 		return err
 	}
-	if err := s.receiveLocked(rpc.GetContact(response.Session), &answer); err != nil {
+	if err := validateMessage(&answer); err != nil {
 		return err
 	}
 	if answer.Version == 0 {
 		return errNotEligible
 	}
+	now := time.Now()
+	isChanged := s.view.receive(rpc.GetContact(response.Session), &answer, now)
 	if len(answer.Members) > 0 {
-		s.view.addCandidates(rpc.ImportContacts(answer.Members, response.Session), time.Now())
-		signal(s.stepDue)
+		s.view.addCandidates(rpc.ImportContacts(answer.Members, response.Session), now)
 	}
-	return nil
-}
-
-func (s *Service) receiveLocked(sender wire.Contact, message *wire.Neighbor) error {
-	if err := validateMessage(message); err != nil {
-		return err
-	}
-	if now := time.Now(); sender.Weight > 0 && s.view.receive(sender, message, now) {
+	if isChanged || len(answer.Members) > 0 {
 		s.publishLocked(now)
 		signal(s.stepDue)
 	}
@@ -267,27 +261,22 @@ func (s *Service) receiveLocked(sender wire.Contact, message *wire.Neighbor) err
 }
 
 func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now()
+	if err := validateMessage(message); err != nil {
+		request.Reply(wire.NewReject(wire.ReasonInvalid, err))
+		return
+	}
 	if !s.isEligible() {
 		request.Reply(&wire.Neighbor{})
 		return
 	}
-	if getElapsed(s.view.steppedAt, now) > maxStepGap || s.view.table.generation != s.config.Table.GetGeneration() {
-		s.view.step(now, s.getTableState()) // The status is out of date.
+	s.mu.Lock()
+	now := time.Now()
+	answer, isChanged := s.view.answer(request.Caller, message, now, s.getTableState())
+	if isChanged {
+		s.publishLocked(now)
+		signal(s.stepDue)
 	}
-	if err := s.receiveLocked(request.Caller, message); err != nil {
-		request.Reply(wire.NewReject(wire.ReasonInvalid, err))
-		return
-	}
-	answer := s.view.buildMessage(s.view.find(request.Caller.ID))
-	if message.SeenVersion != answer.Version {
-		answer.Status = new(s.view.status)
-	}
-	if message.ListMembers {
-		answer.Members = s.view.listMembers(now)
-	}
+	s.mu.Unlock()
 	request.Reply(answer)
 }
 

@@ -99,7 +99,7 @@ func (v *view) step(now time.Time, table tableState) {
 	if elapsed > maxStepGap {
 		v.suspend()
 		for _, n := range v.neighbors {
-			n.heardAt, n.claimedAt, n.hasFailed, n.probeAt = now.Add(-leaseDuration), now.Add(-leaseDuration), false, now
+			n.heardAt, n.claimedAt, n.hasFailed, n.isProbeUrgent = now.Add(-leaseDuration), now.Add(-leaseDuration), false, true
 		}
 		elapsed, v.stuckAt = 0, time.Time{}
 	}
@@ -178,7 +178,7 @@ func (v *view) updateStatus(now time.Time) {
 	// Other changes can wait for the next probe: a round fetches the status of each source anyway.
 	if (len(status.Active) > 0 && len(v.status.Active) == 0) || status.Leaving != v.status.Leaving {
 		for _, n := range v.neighbors {
-			n.probeAt = now
+			n.isProbeUrgent = true
 		}
 	}
 	v.status = status
@@ -228,13 +228,34 @@ func (v *view) getClaim() keyspace.Set { return v.active.Union(v.stale) }
 
 // listUsableClaims returns the claims of this node and of the neighbors that it is in contact with.
 func (v *view) listUsableClaims(now time.Time) []keyspace.Set {
-	claims := []keyspace.Set{v.getClaim()}
+	evicted := v.findEvictedRegion(now)
+	claims := []keyspace.Set{discountStale(v.getClaim(), v.active, evicted)}
 	for _, n := range v.neighbors {
 		if n.isHeard(now) {
-			claims = append(claims, n.getUsableClaim())
+			claims = append(claims, discountStale(n.getUsableClaim(), n.status.Active, evicted))
 		}
 	}
 	return claims
+}
+
+// findEvictedRegion returns the keys whose claimants have gone on without this node. Nodes that were
+// evicted together are still mutual members, and must not make up a quorum for each other there.
+func (v *view) findEvictedRegion(now time.Time) keyspace.Set {
+	var claims []keyspace.Set
+	for _, n := range v.neighbors {
+		if n.isHeard(now) && n.isMember && !n.isRestored && !n.knowsSelf {
+			claims = append(claims, n.claim)
+		}
+	}
+	return keyspace.FindCovered(claims, 1+v.countMembers()/routing.NeighborhoodSize)
+}
+
+// discountStale returns claim without its stale part in evicted.
+func discountStale(claim, active, evicted keyspace.Set) keyspace.Set {
+	if len(evicted) == 0 {
+		return claim
+	}
+	return claim.Subtract(evicted.Subtract(active))
 }
 
 // findSilentRegion returns the keys of which a fifth of the claimants or more are silent: too many

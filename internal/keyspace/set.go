@@ -1,7 +1,6 @@
 package keyspace
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -24,7 +23,19 @@ func (s Set) Contains(position uint64) bool {
 func (s Set) Covers(other Set) bool { return len(other.Subtract(s)) == 0 }
 
 // Overlaps reports whether s and other have a position in common.
-func (s Set) Overlaps(other Set) bool { return len(s.Intersect(other)) > 0 }
+func (s Set) Overlaps(other Set) bool {
+	for len(s) > 0 && len(other) > 0 {
+		switch {
+		case s[0].Last < other[0].First:
+			s = s[1:]
+		case other[0].Last < s[0].First:
+			other = other[1:]
+		default:
+			return true
+		}
+	}
+	return false
+}
 
 // Union returns the positions that are in s or in other.
 func (s Set) Union(other Set) Set { return FindCovered([]Set{s, other}, 1) }
@@ -72,33 +83,32 @@ func (s Set) Append(next Range) Set {
 
 // FindCovered returns the positions that are in at least minCount of sets. minCount must be positive.
 func FindCovered(sets []Set, minCount int) Set {
-	type boundary struct {
-		position uint64
-		change   int
+	if len(sets) < minCount {
+		return nil
 	}
-	var boundaries []boundary
+	rangeCount := 0
+	for _, set := range sets {
+		rangeCount += len(set)
+	}
+	firsts, lasts := make([]uint64, 0, rangeCount), make([]uint64, 0, rangeCount)
 	for _, set := range sets {
 		for _, r := range set {
-			boundaries = append(boundaries, boundary{r.First, 1})
-			if r.Last != math.MaxUint64 {
-				boundaries = append(boundaries, boundary{r.Last + 1, -1})
-			}
+			firsts, lasts = append(firsts, r.First), append(lasts, r.Last)
 		}
 	}
-	slices.SortFunc(boundaries, func(a, b boundary) int { return cmp.Compare(a.position, b.position) })
+	slices.Sort(firsts)
+	slices.Sort(lasts)
+	// A position is in minCount ranges if, for some index, index+minCount ranges have begun there
+	// and at most index have ended before it.
 	var result Set
-	count := 0
-	for index, current := range boundaries {
-		count += current.change
-		segment := Range{current.position, math.MaxUint64}
-		if index+1 < len(boundaries) {
-			if boundaries[index+1].position == current.position {
-				continue
-			}
-			segment.Last = boundaries[index+1].position - 1
-		}
-		if count >= minCount {
-			result = result.Append(segment)
+	for index := 0; index+minCount <= rangeCount; index++ {
+		covered := Range{firsts[index+minCount-1], lasts[index]}
+		switch {
+		case covered.First > covered.Last:
+		case len(result) > 0 && covered.First <= result[len(result)-1].Last:
+			result[len(result)-1].Last = covered.Last
+		default:
+			result = result.Append(covered)
 		}
 	}
 	return result

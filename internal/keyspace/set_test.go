@@ -32,8 +32,8 @@ func TestSetOperationsMatchBitmaps(t *testing.T) {
 		assertEqual("Intersect", setA.Intersect(setB), a&b)
 		assertEqual("Subtract", setA.Subtract(setB), a&^b)
 		assertEqual("FindCovered", FindCovered([]Set{setA, setB, expandBitmap(c)}, 2), a&b|a&c|b&c)
-		if setA.Covers(setB) != (b&^a == 0) {
-			t.Fatalf("Covers = %t", setA.Covers(setB))
+		if setA.Covers(setB) != (b&^a == 0) || setA.Overlaps(setB) != (a&b != 0) {
+			t.Fatalf("Covers = %t, Overlaps = %t", setA.Covers(setB), setA.Overlaps(setB))
 		}
 		position := rapid.Uint64().Draw(t, "position")
 		if setA.Contains(position) != (a>>(position>>60)&1 == 1) {

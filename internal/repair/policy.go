@@ -80,7 +80,7 @@ func (c Config) GetScanInterval() time.Duration {
 func (c Config) CountMissing(absences []time.Duration, rank int) int {
 	presentCount, recentCount := 0, 0
 	for _, absence := range absences {
-		absence = absence / time.Duration(routing.NeighborhoodSize+rank) * routing.NeighborhoodSize
+		absence = scaleAbsence(absence, rank)
 		if absence < c.AbsenceTimeout {
 			presentCount++
 		}
@@ -89,4 +89,8 @@ func (c Config) CountMissing(absences []time.Duration, rank int) int {
 		}
 	}
 	return max(placement.ReplicaCount-presentCount, urgentReplicaCount-recentCount, 0)
+}
+
+func scaleAbsence(absence time.Duration, rank int) time.Duration {
+	return absence / time.Duration(routing.NeighborhoodSize+rank) * routing.NeighborhoodSize
 }
