@@ -65,7 +65,11 @@ func (b *FileBuilder) flushLevel(level int) error {
 
 // Finish returns the file's content. A file of one chunk is that chunk.
 func (b *FileBuilder) Finish() (Content, error) {
-	for level := 0; level < len(b.levels); level++ {
+	if len(b.levels) == 0 {
+		return Content{}, nil
+	}
+	// Flushing the top level adds another, so this ends at a top level of one part.
+	for level := 0; ; level++ {
 		if level == len(b.levels)-1 && len(b.levels[level]) == 1 {
 			return b.levels[level][0], nil
 		}
@@ -73,5 +77,4 @@ func (b *FileBuilder) Finish() (Content, error) {
 			return Content{}, err
 		}
 	}
-	return Content{}, nil
 }
