@@ -1,0 +1,91 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/lab/history"
+	"github.com/lumen-archive/lumen/internal/lab/report"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+)
+
+type outputFlags struct {
+	Report    string `placeholder:"FILE" help:"Write the report as JSON."`
+	HTML      string `name:"html" placeholder:"FILE" help:"Write the report as one web page."`
+	Downloads string `placeholder:"FILE" help:"Write every download and lookup as JSON Lines, slowest first."`
+}
+
+// writeReport returns an error if the run had a violation or an error.
+func (f outputFlags) writeReport(h *history.History) error {
+	built := report.Build(h)
+	err := errors.Join(built.WriteTable(os.Stdout), writeFile(f.Report, built.WriteJSON),
+		writeFile(f.HTML, built.WriteHTML), writeFile(f.Downloads, built.WriteDownloads))
+	return cmp.Or(err, checkReport(built))
+}
+
+func checkReport(built *report.Report) error {
+	if count := built.CountViolations(); count > 0 {
+		return fmt.Errorf("%w: %d violations", errViolation, count)
+	}
+	if built.ErrorCount > 0 {
+		return fmt.Errorf("%d errors of nodes or of the setup", built.ErrorCount)
+	}
+	return nil
+}
+
+// writeFile does nothing if path is empty.
+func writeFile(path string, write func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriter(file)
+	return cmp.Or(write(buffered), buffered.Flush(), file.Close())
+}
+
+type reportCommand struct {
+	Results []string    `arg:"" help:"Result files, one for each machine."`
+	Outputs outputFlags `embed:""`
+	CutOff  []string    `placeholder:"MACHINE:FROM:TO" help:"A machine that something outside the trace cut off, in seconds of the workload. Repeatable."`
+}
+
+func (c reportCommand) Run() error {
+	h, err := history.MergeResults(c.Results)
+	if err != nil {
+		return err
+	}
+	for index, text := range c.CutOff {
+		// These IDs are below those of any recorded fault.
+		if err := addCutOff(h, math.MinInt32+index, text); err != nil {
+			return fmt.Errorf("%w: --cut-off %s: %w", errUsage, text, err)
+		}
+	}
+	return c.Outputs.writeReport(h)
+}
+
+// addCutOff records an outage of a machine's storage nodes and clients.
+func addCutOff(h *history.History, id int, text string) error {
+	var machine int
+	var from, to trace.Seconds
+	if _, err := fmt.Sscanf(text, "%d:%f:%f", &machine, &from, &to); err != nil || to < from {
+		return errors.New("expected MACHINE:FROM:TO, such as 3:60:90")
+	}
+	index := slices.IndexFunc(h.Runs, func(run *history.Run) bool { return run.Machine == machine })
+	if index < 0 {
+		return fmt.Errorf("no result file is from machine %d", machine)
+	}
+	nodes := slices.Concat(h.Runs[index].StorageNodes, h.Runs[index].Clients)
+	h.Faults = append(h.Faults,
+		&history.Fault{ID: id, Kind: trace.Outage, Phase: history.Begin, Time: from, Nodes: nodes},
+		&history.Fault{ID: id, Kind: trace.Outage, Phase: history.Finish, Time: to})
+	return nil
+}

@@ -1,0 +1,167 @@
+// Package checker tests a history against the promises of the system. It shares no logic with the
+// code under test.
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/lab/history"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+)
+
+// requiredSignerCount is the number of receipts behind an acknowledgement.
+const requiredSignerCount = 5
+
+// Kinds of violation.
+const (
+	WrongData           = "wrong_data"
+	FalseNotFound       = "false_not_found"
+	UnderReceipted      = "under_receipted"
+	LostAfterAck        = "lost_after_ack"
+	UnadvertisedMessage = string(history.UnadvertisedMessage)
+	UnansweredRequest   = string(history.UnansweredRequest)
+)
+
+// Kinds lists every kind of violation.
+var Kinds = []string{WrongData, FalseNotFound, UnderReceipted, LostAfterAck, UnadvertisedMessage, UnansweredRequest}
+
+// Violation is Count breaches of one promise.
+type Violation struct {
+	Kind   string        `json:"kind"`
+	Time   trace.Seconds `json:"time"`
+	Count  int           `json:"count"`
+	Detail string        `json:"detail"`
+}
+
+// Checker holds what a history says about uploads and faults.
+type Checker struct {
+	history *history.History
+	faults  faultIndex
+	// uploads holds the first acknowledged upload of each file.
+	uploads map[int]*history.Operation
+}
+
+// New indexes h.
+func New(h *history.History) *Checker {
+	c := &Checker{history: h, faults: newFaultIndex(h), uploads: map[int]*history.Operation{}}
+	for _, operation := range h.Operations {
+		if operation.Kind == trace.Upload && operation.Outcome == history.Success {
+			if first := c.uploads[operation.File]; first == nil || operation.GetEnd() < first.GetEnd() {
+				c.uploads[operation.File] = operation
+			}
+		}
+	}
+	return c
+}
+
+// FindViolations returns every breach of a promise.
+func (c *Checker) FindViolations() []Violation {
+	var violations []Violation
+	for _, operation := range c.history.Operations {
+		add := func(kind string, count int, detail string) {
+			if count > 0 {
+				violations = append(violations, Violation{Kind: kind, Time: operation.Start, Count: count, Detail: fmt.Sprintf(
+					"%s %d of file %d by node %d (version %d, NAT %q): %s", operation.Kind, operation.ID, operation.File,
+					operation.Client.Node, operation.Client.Version, operation.Client.NAT, detail)})
+			}
+		}
+		if operation.Kind == trace.Upload {
+			checkUpload(operation, add)
+		} else {
+			c.checkFetch(operation, add)
+		}
+	}
+	for _, incident := range c.history.Incidents {
+		if slices.Contains(Kinds, string(incident.Kind)) {
+			violations = append(violations, Violation{
+				Kind: string(incident.Kind), Time: incident.Time, Count: incident.Count,
+				Detail: fmt.Sprintf("node %d: %s", incident.Node, incident.Detail),
+			})
+		}
+	}
+	return violations
+}
+
+type addViolation func(kind string, count int, detail string)
+
+func checkUpload(upload *history.Operation, add addViolation) {
+	for _, chunk := range upload.SavedChunks {
+		if len(chunk.Signers) < requiredSignerCount {
+			add(UnderReceipted, 1, fmt.Sprintf("a chunk has valid receipts only from nodes %v", chunk.Signers))
+		}
+	}
+	if upload.Outcome == history.Success && len(upload.SavedChunks) == 0 {
+		add(UnderReceipted, 1, "success without any acknowledged chunk")
+	}
+}
+
+func (c *Checker) checkFetch(fetch *history.Operation, add addViolation) {
+	outcomes := map[history.Outcome]int{fetch.Outcome: 1}
+	if fetch.Stream != nil {
+		outcomes = fetch.Stream.Outcomes
+	}
+	add(WrongData, outcomes[history.WrongData], fetch.Error)
+
+	upload := c.findUpload(fetch)
+	if upload == nil {
+		return
+	}
+	if c.hasSignerOfEveryChunk(upload, fetch, func(int) bool { return true }) {
+		add(FalseNotFound, outcomes[history.NotFound], fetch.Error)
+	}
+	// A stream overloads the signers of its own chunk, so it may time out.
+	hasFailed := slices.Contains([]history.Outcome{history.NotFound, history.Timeout, history.Refused, history.Failure}, fetch.Outcome)
+	if hasFailed && fetch.Kind != trace.Stream && c.IsPromised(fetch) {
+		add(LostAfterAck, 1, fmt.Sprintf("%s after %.1f s; the first chunk's signers are %v: %s",
+			fetch.Outcome, fetch.Elapsed, upload.SavedChunks[0].Signers, fetch.Error))
+	}
+}
+
+// findUpload returns the upload of fetch's file, if it was acknowledged before fetch started.
+func (c *Checker) findUpload(fetch *history.Operation) *history.Operation {
+	upload := c.uploads[fetch.File]
+	if upload == nil || upload.GetEnd() > fetch.Start || len(upload.SavedChunks) == 0 {
+		return nil
+	}
+	return upload
+}
+
+// IsAvailable reports whether, throughout fetch, every chunk had a signer that kept its disk and
+// was reachable from the reader.
+func (c *Checker) IsAvailable(fetch *history.Operation) bool {
+	upload := c.findUpload(fetch)
+	return upload != nil && c.hasSignerOfEveryChunk(upload, fetch, func(signer int) bool { return c.isConnected(signer, fetch) })
+}
+
+// IsPromised reports whether fetch had to succeed: it is available from signers that were not
+// overloaded, to a reader whose own link had no fault.
+func (c *Checker) IsPromised(fetch *history.Operation) bool {
+	upload, during := c.findUpload(fetch), getInterval(fetch)
+	return upload != nil && !c.faults.isOverloaded(fetch.Client.Node, during) &&
+		c.hasSignerOfEveryChunk(upload, fetch, func(signer int) bool {
+			return c.isConnected(signer, fetch) && !c.faults.isOverloaded(signer, during)
+		})
+}
+
+func (c *Checker) isConnected(signer int, fetch *history.Operation) bool {
+	reader, during := fetch.Client.Node, getInterval(fetch)
+	return !c.faults.isDisconnected(signer, reader, during) && !c.faults.isDisconnected(reader, signer, during)
+}
+
+// hasSignerOfEveryChunk considers the signers that cannot have lost the chunk by the end of fetch.
+func (c *Checker) hasSignerOfEveryChunk(upload, fetch *history.Operation, isEligible func(signer int) bool) bool {
+	for _, chunk := range upload.SavedChunks {
+		stored := interval{upload.Start, upload.Start + chunk.Time}
+		if !slices.ContainsFunc(chunk.Signers, func(signer int) bool {
+			return !c.faults.mayHaveLost(signer, stored, fetch.GetEnd()) && isEligible(signer)
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+func getInterval(operation *history.Operation) interval {
+	return interval{operation.Start, operation.GetEnd()}
+}

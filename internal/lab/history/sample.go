@@ -1,0 +1,63 @@
+package history
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+)
+
+// SampleInterval is the period of samples.
+const SampleInterval = time.Second
+
+// Counters are named amounts. Workers of other commits may lack some names, or add others.
+type Counters map[string]int64
+
+// Names of counters. Bytes sent are IP bytes, counted by the link emulator.
+const (
+	SentBytes      = "sent_bytes"
+	SentPackets    = "sent_packets"
+	DeliveredBytes = "delivered_bytes"
+	// HostDrops are packets dropped outside the emulated links.
+	HostDrops          = "host_drops"
+	Requests           = "requests"
+	Rejections         = "rejections"
+	Handshakes         = "handshakes"
+	RetransmittedBytes = "retransmitted_bytes"
+	// DuplicateBytes were received twice within one message, and HedgedBytes from two requests.
+	DuplicateBytes = "duplicate_bytes"
+	HedgedBytes    = "hedged_bytes"
+	// StorageCPU and ClientCPU are the CPU time of workers, in microseconds.
+	StorageCPU = "storage_cpu_us"
+	ClientCPU  = "client_cpu_us"
+	// MessagePrefix, followed by a type's name, counts received messages.
+	MessagePrefix = "message."
+)
+
+// Add adds factor times other, and removes the amounts that become 0.
+func (c Counters) Add(other Counters, factor int64) {
+	for name, amount := range other {
+		if c[name] += factor * amount; c[name] == 0 {
+			delete(c, name)
+		}
+	}
+}
+
+// Sample is one machine's activity in the SampleInterval up to Time.
+type Sample struct {
+	Time     trace.Seconds `json:"time"`
+	Machine  int           `json:"machine"`
+	Counters Counters      `json:"counters"`
+	// CPURatio is the busy share of all cores, other programs included; 0 where unknown.
+	CPURatio float64 `json:"cpu_ratio"`
+	// LatenessP99 is how late the link emulator delivered packets.
+	LatenessP99 trace.Seconds `json:"lateness_p99"`
+	// BusiestNodes are the storage nodes that received the most requests.
+	BusiestNodes []NodeLoad `json:"busiest_nodes,omitzero"`
+}
+
+// NodeLoad is one storage node's activity in a SampleInterval.
+type NodeLoad struct {
+	Node      int   `json:"node"`
+	Requests  int64 `json:"requests"`
+	SentBytes int64 `json:"sent_bytes"`
+}

@@ -1,0 +1,326 @@
+// Package runner executes one machine's share of a trace: it starts the workers, issues operations
+// and faults on time, and records the history.
+package runner
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/lab/checker"
+	"github.com/lumen-archive/lumen/internal/lab/history"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/lab/worker"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+const messageQueueSize = 1 << 14
+
+// Options are the settings of a run that are not part of its trace.
+type Options struct {
+	// Executable is a lumen-lab binary, for the workers.
+	Executable string
+	// WorkDirectory is where the run creates its own directory. "" is the temporary directory.
+	WorkDirectory string
+	// LogDirectory receives the workers' logs and profiles. With "", the logs are deleted.
+	LogDirectory string
+	LogLevel     slog.Level
+	// ProfileNodes, and every ProfileEvery-th worker, are profiled from the end of the warm-up.
+	ProfileNodes []int
+	ProfileEvery int
+	// HostSync makes nodes sync the real disk.
+	HostSync bool
+	// PinNodes binds each storage node to one core, on Linux.
+	PinNodes bool
+	// Progress receives a line for each phase, and periodic ones during the workload.
+	Progress io.Writer
+	// Cluster is nil for a run on one machine.
+	Cluster *Cluster
+}
+
+// Cluster is a run on several machines, which share nothing but the trace and these settings.
+type Cluster struct {
+	// Addresses holds the first port of each machine, and Machine is this machine's index.
+	Addresses []netip.AddrPort
+	Machine   int
+	// StartTime begins the setup, and the workload begins SetupTime later.
+	StartTime time.Time
+	SetupTime time.Duration
+	// MaxDatagramSize bounds the real UDP payloads; 0 suits loopback and jumbo frames.
+	MaxDatagramSize int
+}
+
+// runner's fields belong to the goroutine of Run.
+type runner struct {
+	trace     *trace.Trace
+	options   Options
+	layout    layout
+	topology  trace.Topology
+	machine   int
+	directory *runDirectory
+	launcher  *launcher
+	exchange  *exchange // nil on one machine
+	log       *history.Log
+	history   *history.History
+
+	nodes           map[int]*localNode
+	nodeList        []*localNode // in order of ID
+	clientProcesses map[int]*process
+	cids            map[int]manifest.CID
+	hasPowerLoss    bool
+	messages        chan message
+	timers          timerQueue
+	sampler         sampler
+
+	// startTime identifies the run, and zeroTime is time 0 of the workload.
+	startTime, zeroTime           time.Time
+	isWorkloadRunning, isStopping bool
+	// atWorkloadStart holds what cannot be scheduled until zeroTime is known.
+	atWorkloadStart []func()
+	// resumeTime is when this process took over a workload in progress, after outage; otherwise 0.
+	resumeTime trace.Seconds
+	outage     history.Fault
+
+	// completions are the known ends of operations, and waiters what depends on the others.
+	completions map[completionKey]completion
+	waiters     map[completionKey][]func(completion)
+	// openOperations have been sent to a worker. pendingCount counts the measured operations of
+	// this machine, and pendingPreloads its preloaded files, that have no result yet.
+	openOperations                map[int]*history.Operation
+	pendingCount, pendingPreloads int
+}
+
+// Run executes t and returns this machine's history. It leaves no process behind.
+func Run(ctx context.Context, t *trace.Trace, options Options) (h *history.History, err error) {
+	r, err := newRunner(t, options)
+	if err != nil {
+		return nil, err
+	}
+	if r.directory, err = createRunDirectory(t.Header, options); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.directory.release(err == nil)) }()
+	if err := r.openHistory(); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.log.Close()) }()
+	if err := r.openNetwork(); err != nil {
+		return nil, err
+	}
+	defer r.exchange.close()
+
+	err = r.runPhases(ctx)
+	end := &history.End{Time: r.getTime(), SetupTime: trace.ToSeconds(r.zeroTime.Sub(r.startTime))}
+	end.NodeMemory = r.stopWorkers()
+	if err != nil {
+		return nil, err
+	}
+	r.finishOpenOperations()
+	r.recordSample()
+	r.history.Add(history.Record{End: end})
+	return r.history, nil
+}
+
+func newRunner(t *trace.Trace, options Options) (*runner, error) {
+	r := &runner{
+		trace: t, options: options, topology: trace.NewTopology(t.Header.RegionDelays, t.Nodes), startTime: time.Now(),
+		nodes: map[int]*localNode{}, clientProcesses: map[int]*process{}, messages: make(chan message, messageQueueSize),
+		completions: map[completionKey]completion{}, waiters: map[completionKey][]func(completion){},
+		openOperations: map[int]*history.Operation{}, sampler: newSampler(),
+	}
+	machineCount := 1
+	if cluster := options.Cluster; cluster != nil {
+		machineCount, r.machine = len(cluster.Addresses), cluster.Machine
+		r.startTime, r.zeroTime = cluster.StartTime, cluster.StartTime.Add(cluster.SetupTime)
+		if r.machine < 0 || r.machine >= machineCount {
+			return nil, fmt.Errorf("machine index %d is not in a list of %d hosts", r.machine, machineCount)
+		}
+	}
+	for _, fault := range t.Faults {
+		r.hasPowerLoss = r.hasPowerLoss || fault.Kind == trace.PowerLoss
+		if !canPause && (fault.Kind == trace.Pause || fault.Kind == trace.CPULimit) {
+			return nil, fmt.Errorf("fault %d is of kind %s, which needs a Unix system", fault.ID, fault.Kind)
+		}
+	}
+	var err error
+	if r.layout, err = newLayout(t, machineCount); err != nil {
+		return nil, err
+	}
+	for _, node := range t.Nodes {
+		if r.isLocal(node.ID) {
+			r.nodes[node.ID] = &localNode{Node: node, fetchedFiles: map[int]bool{}}
+			r.nodeList = append(r.nodeList, r.nodes[node.ID])
+		}
+	}
+	return r, worker.CheckHeader(t.Header)
+}
+
+func (r *runner) isLocal(node int) bool { return r.layout.getMachine(node) == r.machine }
+
+func (r *runner) listNodes(roles ...trace.Role) []*localNode {
+	return slices.DeleteFunc(slices.Clone(r.nodeList), func(node *localNode) bool { return !slices.Contains(roles, node.Role) })
+}
+
+// openNetwork chooses or checks the ports, and prepares the launcher.
+func (r *runner) openNetwork() (err error) {
+	header := r.trace.Header
+	runID := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", header.Name, header.Seed, r.startTime.UnixNano()))
+	init := worker.Init{
+		ProtocolVersion: worker.ProtocolVersion, Seed: header.Seed, RunID: binary.BigEndian.Uint32(runID[:]),
+		Machines: worker.Machines{PortCount: r.layout.portCount}, RegionDelays: header.RegionDelays,
+		Controls: header.Controls, Plant: header.Plant, LogLevel: r.options.LogLevel,
+MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes,
+	}
+	for _, node := range r.trace.Nodes {
+		if node.Bootstrap {
+			init.Bootstrap = append(init.Bootstrap, worker.BootstrapPeer{Node: node.ID, Address: r.layout.getAddress(node.ID, false)})
+		}
+	}
+	logDirectory := cmp.Or(r.options.LogDirectory, r.directory.getPath("logs"))
+	if err := os.MkdirAll(logDirectory, 0o750); err != nil {
+		return err
+	}
+	if cluster := r.options.Cluster; cluster == nil {
+		init.Machines.Addresses = make([]netip.AddrPort, 1)
+		init.Machines.Addresses[0], err = findLoopbackPorts(r.layout.portCount)
+	} else if err = checkPorts(cluster.Addresses[r.machine], r.layout.portCount); err == nil {
+		init.Machines.Addresses, init.MaxDatagramSize = cluster.Addresses, cluster.MaxDatagramSize
+		r.exchange, err = openExchange(cluster.Addresses, r.machine, init.RunID)
+	}
+	r.launcher = &launcher{
+		executable: r.options.Executable, init: init, logDirectory: logDirectory,
+		verifier: checker.NewReceiptVerifier(r.trace), messages: r.messages,
+	}
+	return err
+}
+
+// findMinDelay returns twice the shortest delay of any link.
+func findMinDelay(t *trace.Trace) trace.Seconds {
+	shortest := t.Nodes[0].Link.Delay
+	for _, node := range t.Nodes {
+		shortest = min(shortest, node.Link.Delay)
+	}
+	for _, fault := range t.Faults {
+		shortest = min(shortest, cmp.Or(fault.Link.Delay, shortest))
+	}
+	return 2 * shortest
+}
+
+func (r *runner) record(record history.Record) {
+	r.history.Add(record)
+	r.log.Append(record)
+}
+
+func (r *runner) printProgress(format string, arguments ...any) {
+	if r.options.Progress != nil {
+		_, _ = fmt.Fprintf(r.options.Progress, "%6.1fs  %s\n", time.Since(r.startTime).Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// getTime returns the time of the workload.
+func (r *runner) getTime() trace.Seconds {
+	if !r.isWorkloadRunning {
+		return history.SetupTime
+	}
+	return trace.ToSeconds(time.Since(r.zeroTime))
+}
+
+// runUntil handles events and timers until isDone, which it calls after each.
+func (r *runner) runUntil(ctx context.Context, isDone func() bool) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for !isDone() {
+		timer.Reset(r.timers.getDelay())
+		select {
+		case received := <-r.messages:
+			r.handleMessage(received)
+		case received := <-r.exchange.getDatagrams():
+			r.handleDatagram(received)
+		case <-timer.C:
+			r.timers.runDue()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// runUntilTime also returns once isDone, if that is earlier.
+func (r *runner) runUntilTime(ctx context.Context, deadline time.Time, isDone func() bool) error {
+	hasExpired := false
+	r.timers.add(deadline, func() { hasExpired = true })
+	return r.runUntil(ctx, func() bool { return hasExpired || isDone != nil && isDone() })
+}
+
+func (r *runner) handleMessage(received message) {
+	switch event := received.event; {
+	case event.Sample != nil:
+		r.sampler.addSample(received.node, event.Sample)
+	case event.Result != nil:
+		r.handleResult(event.Result)
+	case event.Joined != nil && r.nodes[*event.Joined] != nil:
+		r.nodes[*event.Joined].hasJoined = true
+	case event.Drained && r.nodes[received.node] != nil:
+		r.nodes[received.node].isDrained = true
+		r.updateNode(r.nodes[received.node], transition{})
+	case event.Incident != nil:
+		r.recordIncident(*event.Incident)
+	}
+}
+
+func (r *runner) recordIncident(incident history.Incident) {
+	incident.Time = r.getTime()
+	r.record(history.Record{Incident: &incident})
+	if incident.Kind == history.NodeError || incident.Kind == history.SetupError {
+		r.printProgress("%s: %s", incident.Kind, incident.Detail)
+	}
+}
+
+// stopWorkers takes the workers' last events, and returns the memory of each storage node.
+func (r *runner) stopWorkers() (memory []trace.Bytes) {
+	r.isStopping = true
+	var exits sync.WaitGroup
+	for _, process := range r.clientProcesses {
+		exits.Go(func() { process.stop(worker.Command{Exit: true}) })
+	}
+	r.handleMessagesDuring(&exits)
+	for _, node := range r.nodeList {
+		if node.supervisor != nil {
+			close(node.supervisor.transitions)
+			exits.Go(func() { <-node.supervisor.stopped })
+		}
+	}
+	r.handleMessagesDuring(&exits)
+	for _, node := range r.nodeList {
+		if node.supervisor != nil && node.supervisor.memory > 0 {
+			memory = append(memory, node.supervisor.memory)
+		}
+	}
+	return memory
+}
+
+func (r *runner) handleMessagesDuring(group *sync.WaitGroup) {
+	done := make(chan struct{})
+	go func() {
+		group.Wait()
+		close(done)
+	}()
+	for isDone := false; !isDone || len(r.messages) > 0; {
+		select {
+		case received := <-r.messages:
+			r.handleMessage(received)
+		case <-done:
+			isDone = true
+		}
+	}
+}

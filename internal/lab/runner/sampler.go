@@ -1,0 +1,116 @@
+package runner
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/lab/history"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/lab/worker"
+)
+
+const (
+	// busiestNodeCount is shared by all machines, each of which reports at least one node.
+	busiestNodeCount = 20
+	// pauseThreshold is a gap between samples that means that the whole machine was frozen.
+	pauseThreshold = 5 * time.Second
+)
+
+// sampler sums the workers' samples of one interval.
+type sampler struct {
+	start    time.Time
+	cpu      cpuTimes
+	counters history.Counters
+	lateness netem.Histogram
+	loads    map[int]history.NodeLoad
+}
+
+func newSampler() sampler {
+	return sampler{start: time.Now(), cpu: readCPUTimes(), counters: history.Counters{}, loads: map[int]history.NodeLoad{}}
+}
+
+func (s *sampler) addSample(node int, sample *worker.Sample) {
+	s.counters.Add(sample.Counters, 1)
+	s.lateness.Merge(sample.Lateness)
+	if node != noNode {
+		s.loads[node] = history.NodeLoad{Node: node, Requests: sample.Counters[history.Requests], SentBytes: sample.Counters[history.SentBytes]}
+	}
+}
+
+func (r *runner) recordSample() {
+	previous := r.sampler
+	r.sampler = newSampler()
+	if gap := time.Since(previous.start); gap > pauseThreshold && r.options.Cluster != nil && !r.isStopping {
+		r.finishMachineFault(r.recordMachineFault(trace.Pause, r.getTime()-trace.ToSeconds(gap)))
+	}
+	loads := slices.SortedFunc(maps.Values(previous.loads), func(a, b history.NodeLoad) int { return cmp.Compare(b.Requests, a.Requests) })
+	sample := &history.Sample{
+		Time: r.getTime(), Machine: r.machine, Counters: previous.counters,
+		LatenessP99:  trace.ToSeconds(previous.lateness.GetPercentile(0.99)),
+		BusiestNodes: loads[:min(len(loads), max(busiestNodeCount/r.layout.machineCount, 1))],
+	}
+	if total := r.sampler.cpu.total - previous.cpu.total; total > 0 {
+		sample.CPURatio = float64(r.sampler.cpu.busy-previous.cpu.busy) / float64(total)
+	}
+	r.record(history.Record{Sample: sample})
+}
+
+func (r *runner) printWorkloadProgress() {
+	outcomes := map[history.Outcome]int{}
+	for _, operation := range r.history.Operations {
+		if operation.ID != 0 {
+			outcomes[operation.Outcome]++
+		}
+	}
+	if len(r.history.Samples) > 0 {
+		sample := r.history.Samples[len(r.history.Samples)-1]
+		r.printProgress("t=%.0f  sent %.0f Mbit/s  CPU %.0f%%  open %d  %s", r.getTime(), float64(sample.Counters[history.SentBytes])*8/1e6,
+			100*sample.CPURatio, len(r.openOperations), strings.TrimPrefix(fmt.Sprint(outcomes), "map"))
+	}
+}
+
+type cpuTimes struct{ busy, total int64 }
+
+// readCPUTimes returns zeros on systems without /proc.
+func readCPUTimes() (times cpuTimes) {
+	// The columns of the first line, after its label, are user, nice, system, idle, iowait, irq,
+	// softirq and steal. Later ones repeat parts of those.
+	const idleColumn, ioWaitColumn, columnCount = 3, 4, 8
+	fields := readProcFields("/proc/stat", "cpu ")
+	for column, field := range fields[:min(len(fields), columnCount)] {
+		ticks, _ := strconv.ParseInt(field, 10, 64)
+		times.total += ticks
+		if column != idleColumn && column != ioWaitColumn {
+			times.busy += ticks
+		}
+	}
+	return times
+}
+
+// readAnonymousMemory returns 0 on systems without /proc.
+func readAnonymousMemory(pid int) trace.Bytes {
+	fields := readProcFields(fmt.Sprintf("/proc/%d/status", pid), "RssAnon:")
+	if len(fields) == 0 {
+		return 0
+	}
+	kibibytes, _ := strconv.ParseInt(fields[0], 10, 64)
+	return trace.Bytes(kibibytes << 10)
+}
+
+// readProcFields returns the fields after label, on the first line that starts with it.
+func readProcFields(path, label string) []string {
+	text, _ := os.ReadFile(path)
+	for line := range strings.Lines(string(text)) {
+		if rest, ok := strings.CutPrefix(line, label); ok {
+			return strings.Fields(rest)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,11 @@
+//go:build !unix
+
+package runner
+
+import "os/exec"
+
+const canPause = false
+
+func configureChild(*exec.Cmd, bool) {}
+
+func (*process) setPaused(bool) {}

@@ -1,0 +1,234 @@
+// Package scenario reads scenario files and expands them into traces. A scenario states
+// distributions and shares; its trace, for one seed, lists every node, file, operation and fault.
+package scenario
+
+import (
+	"encoding/json"
+
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+)
+
+// Scenario is the contents of a scenario file. docs/testbed.md describes every field.
+type Scenario struct {
+	Name        string `json:"name"`
+	Description string `json:"description"`
+	// Scale multiplies link rates, and the sizes of caches and of downloaded and uploaded files.
+	Scale   float64 `json:"scale"`
+	Timing  Timing  `json:"timing"`
+	Network Network `json:"network"`
+	Nodes   Nodes   `json:"nodes"`
+	Clients Clients `json:"clients"`
+
+	Catalog      Catalog       `json:"catalog"`
+	Downloads    Arrivals      `json:"downloads"`
+	Lookups      Lookups       `json:"lookups"`
+	Absent       Arrivals      `json:"absent"`
+	Uploads      Uploads       `json:"uploads"`
+	Crowds       []Crowd       `json:"crowds"`
+	Streams      []Stream      `json:"streams"`
+	Focus        Focus         `json:"focus"`
+	SignerTrials *SignerTrials `json:"signer_trials"`
+
+	Churn    Churn    `json:"churn"`
+	Overload Overload `json:"overload"`
+	Faults   []Fault  `json:"faults"`
+
+	Controls json.RawMessage   `json:"controls"`
+	Plant    string            `json:"plant"`
+	Goals    map[string]string `json:"goals"`
+}
+
+// Timing adds to a trace's timing the load that follows the measured interval.
+type Timing struct {
+	trace.Timing
+	// CoolDown continues the arrivals, so that the last measured downloads end under load.
+	CoolDown trace.Seconds `json:"cool_down"`
+}
+
+// Range is a uniform distribution.
+type Range = [2]trace.Seconds
+
+// Network holds what all links share.
+type Network struct {
+	RegionShares []float64         `json:"region_shares"`
+	RegionDelays [][]trace.Seconds `json:"region_delays"`
+	Delay        Range             `json:"delay"`
+	Queue        Range             `json:"queue"`
+	// Link gives every link its loss and other impairments.
+	Link          trace.Link    `json:"link"`
+	NATTimeout    trace.Seconds `json:"nat_timeout"`
+	NATTableLimit int           `json:"nat_table_limit"`
+}
+
+// Class is a kind of link and disk.
+type Class struct {
+	// Uplinks are used in equal shares.
+	Uplinks   []trace.BitRate `json:"uplinks"`
+	Downlink  trace.BitRate   `json:"downlink"`
+	CacheSize trace.Bytes     `json:"cache_size"`
+	Quota     trace.Bytes     `json:"quota"`
+}
+
+// VersionShares are the weights of protocol versions 1, 2 and 3.
+type VersionShares = [trace.MaxVersion]float64
+
+// Nodes describes the storage nodes. Every share is a share of Count.
+type Nodes struct {
+	Count          int           `json:"count"`
+	BootstrapCount int           `json:"bootstrap_count"`
+	RentedShare    float64       `json:"rented_share"`
+	NATShare       float64       `json:"nat_share"`
+	FullShare      float64       `json:"full_share"`
+	Versions       VersionShares `json:"versions"`
+	Rented         Class         `json:"rented"`
+	Home           Class         `json:"home"`
+	// SubnetCount, if not 0, is the number of subnets that the nodes share.
+	SubnetCount int `json:"subnet_count"`
+	// BinaryShare of the nodes run the lumen-lab executable at Binary.
+	Binary      string  `json:"binary"`
+	BinaryShare float64 `json:"binary_share"`
+	// FounderCount, if not 0, is the size of the network at first. The others join during Join.
+	FounderCount int   `json:"founder_count"`
+	Join         Range `json:"join"`
+}
+
+// Clients describes readers and uploaders.
+type Clients struct {
+	Class
+	NATShare float64 `json:"nat_share"`
+	// StrictShare is a share of the clients that are behind NAT.
+	StrictShare float64       `json:"strict_share"`
+	Versions    VersionShares `json:"versions"`
+}
+
+// Sizes is a lognormal distribution, resampled outside Min to Max.
+type Sizes struct {
+	Median trace.Bytes `json:"median"`
+	Sigma  float64     `json:"sigma"`
+	Min    trace.Bytes `json:"min"`
+	Max    trace.Bytes `json:"max"`
+}
+
+// Catalog describes the files that exist before the run.
+type Catalog struct {
+	// Size is the total, LargeFileSize included.
+	Size  trace.Bytes `json:"size"`
+	Sizes Sizes       `json:"sizes"`
+	Zipf  float64     `json:"zipf"`
+	// LargeFileSize is that of one more file, read LargeFileReads times if the run is long enough.
+	LargeFileSize  trace.Bytes `json:"large_file_size"`
+	LargeFileReads int         `json:"large_file_reads"`
+	// SeederCount clients, of SeederVersion, upload all preloaded files.
+	SeederCount   int `json:"seeder_count"`
+	SeederVersion int `json:"seeder_version"`
+}
+
+// Arrivals is a Poisson process.
+type Arrivals struct {
+	// Rate is per second.
+	Rate float64 `json:"rate"`
+	// NewShare of the arrivals come from a new reader with no state.
+	NewShare float64 `json:"new_share"`
+}
+
+// Lookups describes small chunks that are each read once.
+type Lookups struct {
+	Arrivals
+	Size trace.Bytes `json:"size"`
+}
+
+// Uploads describes running uploaders.
+type Uploads struct {
+	UploaderCount int `json:"uploader_count"`
+	// Rate is the uploads per second of all uploaders, until Until. With 0 they write continuously.
+	Rate  float64       `json:"rate"`
+	Until trace.Seconds `json:"until"`
+	// Sizes defaults to those of the catalog.
+	Sizes Sizes `json:"sizes"`
+	// ReadBack has a new reader fetch each acknowledged upload once in each of these intervals,
+	// or at once if it is acknowledged later.
+	ReadBack []Range `json:"read_back"`
+}
+
+// Crowd is readers that all fetch one file.
+type Crowd struct {
+	At       trace.Seconds `json:"at"`
+	Window   trace.Seconds `json:"window"`
+	Count    int           `json:"count"`
+	Size     trace.Bytes   `json:"size"`
+	NewShare float64       `json:"new_share"`
+}
+
+// Stream is a high rate of requests for one chunk.
+type Stream struct {
+	Label    string        `json:"label"`
+	At       trace.Seconds `json:"at"`
+	Duration trace.Seconds `json:"duration"`
+	Size     trace.Bytes   `json:"size"`
+	Rate     float64       `json:"rate"`
+	// IdentityCount clients keep their sessions. NewSessionShare of Rate comes from further
+	// clients, which drop their sessions before each request.
+	IdentityCount   int     `json:"identity_count"`
+	NewSessionShare float64 `json:"new_session_share"`
+	Announce        bool    `json:"announce"`
+}
+
+// Focus concerns the 20 reachable nodes closest to one key: that of the first stream, if any.
+type Focus struct {
+	// HomeLinks makes them all home nodes.
+	HomeLinks bool `json:"home_links"`
+	// Full exhausts their quotas and provider tables.
+	Full bool `json:"full"`
+	// LookupRate reads other keys of theirs, before and during the first stream.
+	LookupRate float64 `json:"lookup_rate"`
+	// Uploads gives all uploads a key of theirs.
+	Uploads bool `json:"uploads"`
+}
+
+// SignerTrials fail 4 signers right after an acknowledgement, for every survivor and every kind.
+type SignerTrials struct {
+	Kinds []trace.FaultKind `json:"kinds"`
+	// Versions lists the protocol versions of the writer and the reader; each repeats all trials.
+	Versions []int       `json:"versions"`
+	Size     trace.Bytes `json:"size"`
+	// LaneCount trials run at once, with Pause between two trials of a lane.
+	LaneCount int           `json:"lane_count"`
+	Pause     trace.Seconds `json:"pause"`
+}
+
+// Churn makes home nodes leave, by crash or pause, and return.
+type Churn struct {
+	MeanSession  trace.Seconds `json:"mean_session"`
+	Availability float64       `json:"availability"`
+}
+
+// Overload keeps Share of the nodes overloaded: by a slow uplink or by disk stalls, in equal shares.
+type Overload struct {
+	Share        float64       `json:"share"`
+	MeanDuration trace.Seconds `json:"mean_duration"`
+	Uplink       trace.BitRate `json:"uplink"`
+	Stall        Range         `json:"stall"`
+}
+
+// Fault is a fault for selected nodes.
+type Fault struct {
+	trace.Effect
+	At       trace.Seconds `json:"at"`
+	Duration trace.Seconds `json:"duration"`
+	// Spread delays each node by a uniform time up to this.
+	Spread trace.Seconds `json:"spread"`
+	// Repeat is the number of occurrences, Every apart, each with a new selection.
+	Repeat int           `json:"repeat"`
+	Every  trace.Seconds `json:"every"`
+	Select Selector      `json:"select"`
+}
+
+// Selector picks nodes at random from a group: Count of them, or Share, or else all.
+type Selector struct {
+	// Group is storage (the default), home, rented, nat, bootstrap, focus or everyone.
+	Group string  `json:"group"`
+	Count int     `json:"count"`
+	Share float64 `json:"share"`
+	// Signers instead selects by rank among the signers of the first stream's chunk.
+	Signers []int `json:"signers"`
+}

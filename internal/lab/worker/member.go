@@ -1,0 +1,128 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/lab/diskem"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/node"
+)
+
+const joinPollInterval = 100 * time.Millisecond
+
+// member is a node with its link and disk. The node is given those two, its own settings and the
+// bootstrap peers, and nothing else that the testbed knows.
+type member struct {
+	spec     NodeSpec
+	node     *node.Node
+	host     *netem.Host
+	disk     *diskem.Disk // nil for a client
+	observer *observer
+	// conditions belongs to the goroutine that reads commands.
+	conditions Conditions
+}
+
+func (w *worker) startMember(spec NodeSpec) (m *member, err error) {
+	m = &member{spec: spec, conditions: spec.Conditions, observer: newObserver(spec.Version, w.init.Plant)}
+	if spec.Role == trace.RoleStorage {
+		m.disk, err = diskem.Open(diskem.Config{
+			Seed: w.init.Seed + uint64(spec.ID), JournalDirectory: spec.JournalDirectory,
+			SkipHostSync: !spec.HostSync, Conditions: convertDisk(spec.Conditions),
+		})
+		if err != nil {
+			return nil, fmt.Errorf("disk of node %d: %w", spec.ID, err)
+		}
+	}
+	m.host, err = w.links.AddHost(netem.HostConfig{
+		Address: spec.Conditions.Address, Link: ConvertLink(spec.Region, spec.Conditions), NAT: ConvertNAT(spec.NAT),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("link of node %d: %w", spec.ID, err)
+	}
+	m.host.SetPartition(convertPartition(spec.Conditions))
+	return m, w.startNode(m)
+}
+
+func (w *worker) startNode(m *member) (err error) {
+	spec, key := m.spec, trace.DeriveNodeKey(w.init.Seed, m.spec.ID)
+	config := node.Config{
+		Network: w.network, Conn: m.host, DataDirectory: spec.DataDirectory, Key: &key, Version: spec.Version,
+		Founder: spec.Founder, Quota: int64(spec.Quota), CacheSize: int64(spec.CacheSize), ProviderLimit: spec.ProviderLimit,
+		AlwaysOn: spec.AlwaysOn, Logger: w.logger.With("node", spec.ID), Observer: m.observer, Controls: w.controls,
+	}
+	config.Controls.BypassOwnCache = true
+	if m.disk != nil {
+		config.FS = m.disk
+	}
+	if offset := spec.ClockOffset.Duration(); offset != 0 {
+		config.Now = func() time.Time { return time.Now().Add(offset) }
+	}
+	if m.node, err = node.Start(config); err != nil {
+		return errors.Join(fmt.Errorf("start node %d: %w", spec.ID, err), m.host.Close())
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.members[spec.ID] = m
+	w.hasStorageNode = w.hasStorageNode || m.disk != nil
+	return nil
+}
+
+func (m *member) setConditions(conditions Conditions) error {
+	previous := m.conditions
+	m.conditions = conditions
+	if conditions.Address != previous.Address {
+		// A transient client may have closed its host meanwhile.
+		if err := m.host.SetAddress(conditions.Address); err != nil && m.spec.Role != trace.RoleTransient {
+			return err
+		}
+	}
+	if conditions.RebindCount != previous.RebindCount {
+		m.host.Rebind()
+	}
+	m.host.SetPartition(convertPartition(conditions))
+	if m.disk != nil {
+		if err := m.disk.SetConditions(convertDisk(conditions)); err != nil {
+			return err
+		}
+	}
+	return m.host.SetLink(ConvertLink(m.spec.Region, conditions))
+}
+
+func (w *worker) reportJoin(m *member) {
+	for !m.node.GetStatus().Joined {
+		select {
+		case <-time.After(joinPollInterval):
+		case <-w.ctx.Done():
+			return
+		}
+	}
+	w.send(Event{Joined: &m.spec.ID})
+}
+
+func (w *worker) findMember(id int) *member {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.members[id]
+}
+
+func (w *worker) listMembers() []*member {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Collect(maps.Values(w.members))
+}
+
+func (w *worker) closeMember(m *member) {
+	w.mutex.Lock()
+	delete(w.members, m.spec.ID)
+	w.retired.Add(m.readCounters(), 1)
+	w.mutex.Unlock()
+	w.sendIncidents(m, 0)
+	if err := m.node.Close(); err != nil {
+		w.logger.Warn("close failed", "node", m.spec.ID, "error", err)
+	}
+}

@@ -1,0 +1,120 @@
+package worker
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/lab/history"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// answerTimeout is how long a request may stay open before it counts as met with silence.
+	answerTimeout = 10 * time.Second
+	// transferTimeout replaces it for requests whose answer follows the transfer of a chunk, which
+	// takes 34 s at 1 Mbit/s and may wait behind others.
+	transferTimeout = 2 * time.Minute
+)
+
+// transferTypes are named, not numbered, because some belong to other packages of the protocol.
+var transferTypes = map[string]bool{"STORE": true, "RELAY": true, "FORWARD": true, "PUSH_COPY": true, "REPAIR": true}
+
+type openRequest struct {
+	messageType transport.MessageType
+	since       time.Duration // on the observer's clock
+}
+
+// observer records what a node receives, and whether it answers. It sits on the receive side, so it
+// does not depend on the send path that it checks.
+type observer struct {
+	version    int
+	advertised transport.TypeSet
+	plant      string
+
+	mutex sync.Mutex // guards the fields below
+	// clock advances only while the process runs, so a pause is not taken for silence.
+	clock        time.Duration
+	messages     map[transport.MessageType]int64
+	unadvertised map[transport.MessageType]int
+	requestCount int64
+	openRequests map[int64]openRequest
+}
+
+func newObserver(version int, plant string) *observer {
+	return &observer{
+		version: version, advertised: wire.GetTypes(version), plant: plant, messages: map[transport.MessageType]int64{},
+		unadvertised: map[transport.MessageType]int{}, openRequests: map[int64]openRequest{},
+	}
+}
+
+func (o *observer) ObserveMessage(messageType transport.MessageType, decodable bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.messages[messageType]++
+	if !decodable || !o.advertised.Has(messageType) {
+		o.unadvertised[messageType]++
+	}
+}
+
+func (o *observer) ObserveRequest(messageType transport.MessageType) func(transport.Outcome) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.requestCount++
+	id := o.requestCount
+	o.openRequests[id] = openRequest{messageType: messageType, since: o.clock}
+	if o.plant == plantSilence && messageType == wire.TypeFindNode {
+		return func(transport.Outcome) {}
+	}
+	return func(transport.Outcome) {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		delete(o.openRequests, id)
+	}
+}
+
+func (o *observer) addCounters(counters history.Counters) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	counters[history.Requests] += o.requestCount
+	for messageType, count := range o.messages {
+		counters[history.MessagePrefix+wire.GetTypeName(messageType)] += count
+	}
+}
+
+// takeIncidents advances the clock by elapsed, and returns the incidents that are new.
+func (o *observer) takeIncidents(elapsed time.Duration) []history.Incident {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.clock += elapsed
+	var incidents []history.Incident
+	for messageType, count := range o.unadvertised {
+		incidents = append(incidents, history.Incident{
+			Kind: history.UnadvertisedMessage, Count: count,
+			Detail: fmt.Sprintf("version %d received %s", o.version, wire.GetTypeName(messageType)),
+		})
+	}
+	clear(o.unadvertised)
+	unanswered := map[transport.MessageType]int{}
+	for id, request := range o.openRequests {
+		if o.clock-request.since > getAnswerTimeout(request.messageType) {
+			unanswered[request.messageType]++
+			delete(o.openRequests, id)
+		}
+	}
+	for messageType, count := range unanswered {
+		incidents = append(incidents, history.Incident{
+			Kind: history.UnansweredRequest, Count: count,
+			Detail: fmt.Sprintf("%s had no answer within %v", wire.GetTypeName(messageType), getAnswerTimeout(messageType)),
+		})
+	}
+	return incidents
+}
+
+func getAnswerTimeout(messageType transport.MessageType) time.Duration {
+	if transferTypes[wire.GetTypeName(messageType)] {
+		return transferTimeout
+	}
+	return answerTimeout
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package worker
+
+import "errors"
+
+func pinProcess(int) error { return errors.ErrUnsupported }

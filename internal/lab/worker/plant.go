@@ -1,0 +1,68 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+// Planted violations, named as in the report. Each makes a correct node look faulty at the boundary
+// where the harness observes it. An unadvertised message needs none: a control really sends one.
+const (
+	plantWrongData      = "wrong_data"
+	plantNotFound       = "false_not_found"
+	plantLoss           = "lost_after_ack"
+	plantRepeatedSigner = "under_receipted"
+	plantSilence        = "unanswered_request"
+)
+
+func checkPlant(plant string) error {
+	known := []string{plantWrongData, plantNotFound, plantLoss, plantRepeatedSigner, plantSilence}
+	if plant != "" && !slices.Contains(known, plant) {
+		return fmt.Errorf("plant is %q, expected one of %q", plant, known)
+	}
+	return nil
+}
+
+// plantReceipts makes one node the signer of two receipts, and leaves 4 distinct signers.
+func plantReceipts(receipts []identity.Receipt, plant string) []identity.Receipt {
+	if plant != plantRepeatedSigner || len(receipts) < 4 {
+		return receipts
+	}
+	return append(slices.Clone(receipts[:4]), receipts[0])
+}
+
+type faultyFetcher struct {
+	fetcher files.Fetcher
+	plant   string
+}
+
+func plantFetcher(fetcher files.Fetcher, plant string) files.Fetcher {
+	if plant == "" {
+		return fetcher
+	}
+	return faultyFetcher{fetcher, plant}
+}
+
+func (f faultyFetcher) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
+	original, altered := f.fetcher.StartFetch(ctx, request), make(chan download.Result, 1)
+	go func() {
+		result := <-original
+		switch {
+		case f.plant == plantWrongData && len(result.Data) > 0:
+			result.Data = bytes.Clone(result.Data)
+			result.Data[len(result.Data)-1] ^= 1
+		case f.plant == plantNotFound:
+			result = download.Result{Err: download.ErrNotFound}
+		case f.plant == plantLoss:
+			result = download.Result{Err: download.ErrTimeout}
+		}
+		altered <- result
+	}()
+	return altered
+}

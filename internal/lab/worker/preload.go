@@ -1,0 +1,111 @@
+package worker
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/upload"
+)
+
+const (
+	// seederWindow is the bytes that one seeder has in flight. A chunk weighs at least
+	// minChunkWeight, which also bounds the number of small chunks.
+	seederWindow   = 48 << 20
+	minChunkWeight = 512 << 10
+	// preloadAttemptCount covers refusals by a network that has only just formed.
+	preloadAttemptCount = 3
+)
+
+// preloader spreads chunks over all seeders, so that a large file takes no longer than the others.
+type preloader struct {
+	worker *worker
+	window *semaphore.Weighted
+	// seeders is a queue that hands them out in turn.
+	seeders chan *member
+}
+
+func (w *worker) preloadFiles(list []trace.File) {
+	members := w.listMembers()
+	p := preloader{worker: w, window: semaphore.NewWeighted(int64(len(members)) * seederWindow), seeders: make(chan *member, len(members))}
+	for _, m := range members {
+		p.seeders <- m
+	}
+	slices.SortStableFunc(list, func(a, b trace.File) int { return cmp.Compare(b.Size, a.Size) })
+	var reads errgroup.Group
+	reads.SetLimit(runtime.GOMAXPROCS(0))
+	var uploads sync.WaitGroup
+	for _, file := range list {
+		reads.Go(func() error {
+			uploads.Go(p.startFile(file))
+			return nil
+		})
+	}
+	_ = reads.Wait() // No function returns an error.
+	uploads.Wait()
+}
+
+// startFile returns once every chunk of file is in flight. Its result waits for them and reports.
+func (p *preloader) startFile(file trace.File) func() {
+	w, log := p.worker, &acknowledgementLog{start: time.Now(), plant: p.worker.init.Plant}
+	var saves errgroup.Group
+	_, readErr := splitFile(w.ctx, w.init.Seed, file, func(data []byte) error {
+		weight := int64(max(len(data), minChunkWeight))
+		if err := p.window.Acquire(w.ctx, weight); err != nil {
+			return err
+		}
+		data = bytes.Clone(data)
+		saves.Go(func() error {
+			defer p.window.Release(weight)
+			return p.saveChunk(log, data)
+		})
+		return nil
+	})
+	return func() {
+		err := cmp.Or(saves.Wait(), readErr)
+		w.send(Event{Result: &Result{File: file.ID, Result: w.buildResult(log.start, err), Acknowledgements: log.getEntries()}})
+	}
+}
+
+func (p *preloader) saveChunk(log *acknowledgementLog, data []byte) (err error) {
+	for range preloadAttemptCount {
+		seeder := <-p.seeders
+		p.seeders <- seeder
+		if _, err = log.saveChunk(p.worker.ctx, seeder.node, data, p.worker.publisher); err == nil {
+			break
+		}
+		p.worker.logger.Warn("preload attempt failed", "node", seeder.spec.ID, "error", err)
+	}
+	return err
+}
+
+// ComputeCID returns the CID that an upload of file gives.
+func ComputeCID(ctx context.Context, seed uint64, file trace.File) (manifest.CID, error) {
+	return splitFile(ctx, seed, file, func([]byte) error { return nil })
+}
+
+// splitFile calls handleChunk, concurrently, with each chunk of file, manifests included.
+func splitFile(ctx context.Context, seed uint64, file trace.File, handleChunk func(data []byte) error) (manifest.CID, error) {
+	content, err := trace.OpenContent(seed, file)
+	if err != nil {
+		return manifest.CID{}, err
+	}
+	defer content.Close()
+	saver := saverFunc(func(_ context.Context, data []byte, _ *identity.Publisher) (upload.Result, error) {
+		return upload.Result{Key: chunk.Sum(data), Size: len(data)}, handleChunk(data)
+	})
+	result, err := files.PutReader(ctx, saver, content, files.PutOptions{OmitChunks: true})
+	return result.CID, err
+}

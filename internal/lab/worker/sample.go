@@ -1,0 +1,60 @@
+package worker
+
+import (
+	"maps"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/lab/history"
+)
+
+// sendSamples sleeps instead of using a ticker, so that a paused process counts its pause as one
+// interval.
+func (w *worker) sendSamples() {
+	for w.ctx.Err() == nil {
+		time.Sleep(history.SampleInterval)
+		w.sendSample(history.SampleInterval)
+	}
+}
+
+func (w *worker) sendSample(elapsed time.Duration) {
+	for _, m := range w.listMembers() {
+		w.sendIncidents(m, elapsed)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	totals, links := maps.Clone(w.retired), w.links.GetStats()
+	for _, m := range w.members {
+		totals.Add(m.readCounters(), 1)
+	}
+	totals[history.SentBytes], totals[history.SentPackets] = links.SentBytes, links.SentPackets
+	totals[history.HostDrops] = links.UnderlayDrops + links.OverflowPackets
+	totals[history.DeliveredBytes], totals[history.HedgedBytes] = w.deliveredBytes.Load(), w.hedgedBytes.Load()
+	if w.hasStorageNode {
+		totals[history.StorageCPU] = readCPUTime().Microseconds()
+	} else {
+		totals[history.ClientCPU] = readCPUTime().Microseconds()
+	}
+	sample := &Sample{Counters: maps.Clone(totals), Lateness: links.Lateness.Subtract(w.reportedLateness)}
+	sample.Counters.Add(w.reported, -1)
+	w.reported, w.reportedLateness = totals, links.Lateness
+	w.send(Event{Sample: sample})
+}
+
+func (w *worker) sendIncidents(m *member, elapsed time.Duration) {
+	for _, incident := range m.observer.takeIncidents(elapsed) {
+		incident.Node = m.spec.ID
+		w.send(Event{Incident: &incident})
+	}
+}
+
+func (m *member) readCounters() history.Counters {
+	status := m.node.GetStatus()
+	counters := history.Counters{
+		history.Rejections:         int64(status.RejectionCount) + status.Transport.BusyRejections,
+		history.Handshakes:         status.Transport.Handshakes,
+		history.RetransmittedBytes: status.Transport.RetransmittedBytes,
+		history.DuplicateBytes:     status.Transport.DuplicateBytes,
+	}
+	m.observer.addCounters(counters)
+	return counters
+}

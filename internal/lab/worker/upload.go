@@ -1,0 +1,64 @@
+package worker
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lukechampine.com/blake3"
+
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/history"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/upload"
+)
+
+// saverFunc adapts a function to files.Saver.
+type saverFunc func(context.Context, []byte, *identity.Publisher) (upload.Result, error)
+
+func (f saverFunc) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
+	return f(ctx, data, publisher)
+}
+
+// acknowledgementLog records the saved chunks of one file.
+type acknowledgementLog struct {
+	start time.Time
+	plant string
+
+	mutex   sync.Mutex // guards entries
+	entries []Acknowledgement
+}
+
+// saveChunk hashes data itself, so that receipts for another chunk cannot pass.
+func (l *acknowledgementLog) saveChunk(ctx context.Context, saver files.Saver, data []byte, publisher *identity.Publisher) (upload.Result, error) {
+	key := blake3.Sum256(data)
+	result, err := saver.SaveChunk(ctx, data, publisher)
+	if err != nil {
+		return result, err
+	}
+	entry := Acknowledgement{Time: trace.ToSeconds(time.Since(l.start)), Key: key[:], Size: len(data)}
+	for _, receipt := range plantReceipts(result.Receipts, l.plant) {
+		encoded, _ := receipt.MarshalBinary() // It never fails.
+		entry.Receipts = append(entry.Receipts, encoded)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.entries = append(l.entries, entry)
+	return result, nil
+}
+
+func (l *acknowledgementLog) getEntries() []Acknowledgement {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.entries
+}
+
+func (w *worker) uploadFile(m *member, job Job, content trace.Content) (history.Result, []Acknowledgement) {
+	log := &acknowledgementLog{start: job.Scheduled, plant: w.init.Plant}
+	saver := saverFunc(func(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
+		return log.saveChunk(ctx, m.node, data, publisher)
+	})
+	_, err := files.PutReader(w.ctx, saver, content, files.PutOptions{Publisher: w.publisher, OmitChunks: true})
+	return w.buildResult(job.Scheduled, err), log.getEntries()
+}
