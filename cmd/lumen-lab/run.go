@@ -22,7 +22,7 @@ type runCommand struct {
 
 	WorkDir      string       `placeholder:"DIR" help:"Where the nodes' disks go, in a directory that is removed afterwards (default: the temporary directory)."`
 	HostSync     bool         `help:"Sync the real disk instead of emulating a sync of 5 ms. Always on with --hosts."`
-	PinNodes bool `help:"Bind each storage node to one core, which saves CPU on a Linux machine that runs nothing else."`
+	PinNodes     bool         `help:"Bind each storage node to one core, which saves CPU on a Linux machine that runs nothing else."`
 	Quiet        bool         `short:"q" help:"Print no progress."`
 	LogDir       string       `placeholder:"DIR" group:"Debugging" help:"Keep the workers' logs and profiles here."`
 	LogLevel     slog.Level   `default:"warn" group:"Debugging" help:"debug, info, warn or error."`

@@ -179,7 +179,7 @@ func (r *runner) openNetwork() (err error) {
 		ProtocolVersion: worker.ProtocolVersion, Seed: header.Seed, RunID: binary.BigEndian.Uint32(runID[:]),
 		Machines: worker.Machines{PortCount: r.layout.portCount}, RegionDelays: header.RegionDelays,
 		Controls: header.Controls, Plant: header.Plant, LogLevel: r.options.LogLevel,
-MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes,
+		MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes,
 	}
 	for _, node := range r.trace.Nodes {
 		if node.Bootstrap {

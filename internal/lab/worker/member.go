@@ -94,7 +94,7 @@ func (m *member) setConditions(conditions Conditions) error {
 }
 
 func (w *worker) reportJoin(m *member) {
-	for !m.node.GetStatus().Joined {
+	for status := m.node.GetStatus(); !status.Joined || !status.CaughtUp; status = m.node.GetStatus() {
 		select {
 		case <-time.After(joinPollInterval):
 		case <-w.ctx.Done():

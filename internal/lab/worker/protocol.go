@@ -50,11 +50,11 @@ type Init struct {
 	// MinDelay is a lower bound of the one-way delay between any two nodes.
 	MinDelay trace.Seconds `json:"min_delay,omitzero"`
 	// IsPinned binds the process to one core, chosen by its index.
-	IsPinned bool `json:"is_pinned,omitzero"`
-	Bootstrap       []BootstrapPeer   `json:"bootstrap"`
-	Controls        json.RawMessage   `json:"controls,omitzero"`
-	Plant           string            `json:"plant,omitzero"`
-	LogLevel        slog.Level        `json:"log_level"`
+	IsPinned  bool            `json:"is_pinned,omitzero"`
+	Bootstrap []BootstrapPeer `json:"bootstrap"`
+	Controls  json.RawMessage `json:"controls,omitzero"`
+	Plant     string          `json:"plant,omitzero"`
+	LogLevel  slog.Level      `json:"log_level"`
 }
 
 // Machines places the processes of a run. Process p is number p / len(Addresses) on machine
@@ -123,7 +123,7 @@ type Job struct {
 
 // Event is one line from a worker. Exactly one field is set.
 type Event struct {
-	// Joined is a node that has joined the network.
+	// Joined is a node that has joined the network and caught up.
 	Joined   *int              `json:"joined,omitzero"`
 	Drained  bool              `json:"drained,omitzero"`
 	Result   *Result           `json:"result,omitzero"`
