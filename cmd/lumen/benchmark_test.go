@@ -6,8 +6,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen"
 )
@@ -92,6 +97,11 @@ func listDownloadMethods(d *devnet, cid string, isDirectory bool) []downloadMeth
 	return []downloadMethod{
 		{"get", func() { d.run("get", cid, "--output", "copy") }},
 		{"local-node", func() { d.run("get", cid, "--output", "copy", "--data-dir", d.nodes[len(d.nodes)-1].DataDirectory) }},
+		{"gateway", func() {
+			url, stop := d.startGateway()
+			defer stop(syscall.SIGTERM)
+			d.mirror(url+"lumen/"+cid, isDirectory)
+		}},
 		{"api-get", withClient(func(client *lumen.Client, cid lumen.CID) error {
 			_, err := client.GetPath(d.t.Context(), cid, d.getPath("copy"), lumen.GetOptions{})
 			return err
@@ -111,4 +121,37 @@ func copyFile(path string, view fs.FS) error {
 	defer input.Close()
 	must(io.Copy(output, input))
 	return output.Close()
+}
+
+// mirror downloads url to "copy". For a directory, it requests the files that "source" has, on as
+// many connections as a browser opens.
+func (d *devnet) mirror(url string, isDirectory bool) {
+	const connectionCount = 6
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: connectionCount}}
+	defer client.CloseIdleConnections()
+	download := func(name string) error {
+		response, err := client.Get(url + name)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		output := must(os.Create(d.getPath("copy" + name)))
+		must(io.CopyBuffer(struct{ io.Writer }{output}, response.Body, make([]byte, min(response.ContentLength+1, 1<<20))))
+		return output.Close()
+	}
+	if !isDirectory {
+		must(0, download(""))
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(connectionCount)
+	must(0, filepath.WalkDir(d.getPath("source"), func(path string, entry fs.DirEntry, err error) error {
+		name := path[len(d.getPath("source")):]
+		if err == nil && entry.IsDir() {
+			return os.Mkdir(d.getPath("copy"+name), 0o755)
+		}
+		group.Go(func() error { return download(name) })
+		return err
+	}))
+	must(0, group.Wait())
 }
