@@ -141,6 +141,8 @@ type Session struct {
 	Inbound, Validated bool
 	// The round-trip times are zero until measured.
 	MinRTT, SmoothedRTT, LatestRTT time.Duration
+	// LastReceived is when the latest authenticated packet arrived.
+	LastReceived time.Time
 }
 
 // Call is a request and the callbacks that receive its response.

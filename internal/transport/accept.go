@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"github.com/flynn/noise"
+)
+
+const (
+	// Handshakes may use half of one core. maxHandshakeBacklog is the burst allowance, and
+	// maxHandshakeCost keeps a descheduled thread from counting as load.
+	maxHandshakeBacklog = 250 * time.Millisecond
+	maxHandshakeCost    = 4 * time.Millisecond
+	// maxControlDelay is the wait for the uplink above which a busy datagram, at a twentieth of
+	// the size, is more useful than a handshake response.
+	maxControlDelay = 250 * time.Millisecond
+	busyRetryAfter  = 250 * time.Millisecond
+)
+
+// initiationID includes the source, so that a copy from elsewhere cannot displace the original.
+type initiationID struct {
+	ephemeralPrefix [echoSize]byte
+	source          netip.AddrPort
+}
+
+// acceptState is the responder's side of a session whose address is not validated yet.
+type acceptState struct {
+	initiation initiationID
+	header     handshakeHeader
+	response   []byte
+	// isResponsePending makes the next datagram start with the handshake response.
+	isResponsePending bool
+	// allowance is the number of bytes that the amplification limit still permits.
+	allowance int
+}
+
+func (a *acceptState) appendResponse(buffer []byte) []byte {
+	a.isResponsePending = false
+	buffer = binary.BigEndian.AppendUint16(a.header.appendTo(buffer, typeResponse), uint16(len(a.response)))
+	return append(buffer, a.response...)
+}
+
+func (e *Endpoint) receiveInitiation(datagram []byte, source netip.AddrPort) {
+	if len(datagram) < baseDatagramSize {
+		e.stats.Drops.Malformed++
+		return
+	}
+	header, message := parseHandshakeHeader(datagram)
+	initiation := initiationID{[echoSize]byte(message), source}
+	s := e.sessionsByInitiation[initiation]
+	if s != nil {
+		s.requeuePacketsInFlight()
+	} else if s = e.acceptSession(initiation, header, message); s == nil {
+		return
+	}
+	s.accept.header, s.accept.isResponsePending = header, true
+	s.accept.allowance += amplificationFactor * baseDatagramSize
+	s.needsPing = true
+	s.schedule()
+}
+
+// acceptSession runs the key exchange and the early requests. It returns nil if it refuses.
+func (e *Endpoint) acceptSession(initiation initiationID, header handshakeHeader, message []byte) *session {
+	id, hasID := sessionID(0), false
+	if e.handshakeLoad.next-e.now <= maxHandshakeBacklog && e.getControlDelay() <= maxControlDelay {
+		id, hasID = e.allocateSessionID()
+	}
+	if !hasID {
+		e.stats.BusyRejections++
+		busy := append(header.appendTo(e.reserveDatagram(), typeBusy), initiation.ephemeralPrefix[:]...)
+		e.sendUntracked(initiation.source, binary.BigEndian.AppendUint16(busy, uint16(busyRetryAfter.Milliseconds())))
+		return nil
+	}
+	var result acceptedHandshake
+	var err error
+	startedAt := e.now
+	e.runUnlocked(func() { result, err = e.answerInitiation(id, message) })
+	e.handshakeLoad.charge(startedAt, 2*min(e.now-startedAt, maxHandshakeCost))
+	if err != nil {
+		e.stats.Drops.Unauthenticated++
+		e.config.Logger.Debug("handshake refused", "address", initiation.source, "error", err)
+		return nil
+	}
+	if e.isClosed || e.sessionsByID[id] != nil {
+		return nil
+	}
+	s := e.addSession(id, result.key, initiation.source)
+	s.isInbound, s.accept = true, &acceptState{initiation: initiation, response: result.response}
+	s.establish(result.peer, result.value, result.sending, result.arriving)
+	e.sessionsByInitiation[initiation] = s
+	if e.sessionsByKey[s.key] == nil {
+		e.sessionsByKey[s.key] = s
+	}
+	if _, err := s.receiveFrames(result.frames, e.now); err != nil {
+		s.closeForViolation(err)
+		return nil
+	}
+	return s
+}
+
+type acceptedHandshake struct {
+	key               [32]byte
+	peer              parameters
+	value             any
+	frames, response  []byte
+	sending, arriving *noise.CipherState
+}
+
+// answerInitiation is the costly part of accepting, and touches no state that mutex guards.
+func (e *Endpoint) answerInitiation(id sessionID, message []byte) (result acceptedHandshake, err error) {
+	handshake, err := e.newHandshake(nil)
+	if err != nil {
+		return result, err
+	}
+	payload, _, _, err := handshake.ReadMessage(nil, message)
+	if err != nil {
+		return result, err
+	}
+	result.key = [32]byte(handshake.PeerStatic())
+	if result.peer, result.frames, result.value, err = e.authenticatePeer(result.key, payload); err != nil {
+		return result, err
+	}
+	if payload, err = e.buildParameters(id); err != nil {
+		return result, err
+	}
+	result.response, result.arriving, result.sending, err = handshake.WriteMessage(nil, payload)
+	return result, err
+}
+
+// validateAddress runs on the first data packet, which only a recipient of the response can
+// produce. From then on the session replaces any other with the same peer.
+func (s *session) validateAddress() {
+	e := s.endpoint
+	delete(e.sessionsByInitiation, s.accept.initiation)
+	s.accept = nil
+	s.recovery.progressAt = e.now
+	e.sessionsByToken[s.peerToken] = s
+	previous := e.sessionsByKey[s.key]
+	e.sessionsByKey[s.key] = s
+	if previous != nil && previous.dial != nil {
+		// Our own dial may never get through the peer's NAT. It has sent only replay-safe requests.
+		for _, x := range previous.listCalls() {
+			x.detach()
+			x.attach(s)
+		}
+		previous.close(ErrCanceled)
+	}
+	s.schedule()
+}
+
+func (e *Endpoint) sendReset(id sessionID, address netip.AddrPort) {
+	token := e.computeResetToken(id)
+	e.sendUntracked(address, append(append(e.reserveDatagram(), typeReset), token[:]...))
+}
+
+func (e *Endpoint) receiveReset(datagram []byte) {
+	if len(datagram) != 1+len(resetToken{}) {
+		e.stats.Drops.Malformed++
+	} else if s := e.sessionsByToken[resetToken(datagram[1:])]; s != nil {
+		s.close(ErrReset)
+	} else {
+		e.stats.Drops.UnknownSession++
+	}
+}

@@ -1,0 +1,89 @@
+package transport
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// An ACK is due after packetsPerAck packets, at the end of the socket read, and is sent in
+	// the middle of a read after maxPacketsPerAck.
+	packetsPerAck    = 10
+	maxPacketsPerAck = 64
+	minAckDelay      = 5 * time.Millisecond
+	maxAckDelay      = 25 * time.Millisecond
+	// ackRepeatCount is the number of ACKs that report each packet. It takes the place of QUIC's
+	// acknowledgement of ACKs, which needs a PING per round trip from a pure receiver.
+	ackRepeatCount = 12
+)
+
+// ackState records the received packet numbers and decides when to report them.
+type ackState struct {
+	// received holds the newest maxAckRanges ranges. Numbers below floor count as duplicates.
+	received          rangeSet
+	floor             int
+	largestReceivedAt instant
+
+	// pendingCount is the number of ack-eliciting packets since the last ACK.
+	pendingCount int
+	deadline     instant
+	hasNewGap    bool
+	// sendTwice duplicates the next packet, if it is small: its loss would cost a probe timeout.
+	sendTwice bool
+	// lowestNew holds the lowest number that was new in each of the latest ACKs.
+	lowestNew   [ackRepeatCount]int32
+	lowestIndex uint8
+}
+
+func (a *ackState) getLargest() int {
+	if len(a.received) == 0 {
+		return -1
+	}
+	return a.received[len(a.received)-1].end - 1
+}
+
+func (a *ackState) isDuplicate(number int) bool {
+	return number <= a.getLargest() && (number < a.floor || a.received.contains(number, number+1))
+}
+
+func (a *ackState) addPacket(number int, now instant, isAckEliciting, ackNow bool, rtt time.Duration) {
+	largest := a.getLargest()
+	if number > largest {
+		a.largestReceivedAt = now
+	}
+	a.received.add(number, number+1)
+	if len(a.received) > maxAckRanges {
+		a.floor = a.received[0].end
+		a.received = slices.Delete(a.received, 0, 1)
+	}
+	a.hasNewGap = a.hasNewGap || number > largest+1 && largest >= 0
+	if !isAckEliciting {
+		return
+	}
+	lowest := &a.lowestNew[a.lowestIndex]
+	if a.pendingCount == 0 {
+		*lowest, a.deadline = int32(number), now+min(max(rtt/4, minAckDelay), maxAckDelay)
+	}
+	*lowest = min(*lowest, int32(number))
+	a.pendingCount++
+	if ackNow || a.hasNewGap || a.pendingCount >= packetsPerAck {
+		a.deadline = now
+	}
+	// No later ACK would repeat the news of a loss near the end of a flight.
+	a.sendTwice = a.sendTwice || ackNow && a.hasNewGap
+}
+
+func (a *ackState) getDeadline() instant {
+	if a.pendingCount == 0 {
+		return never
+	}
+	return a.deadline
+}
+
+// appendAck requires that pendingCount is positive.
+func (a *ackState) appendAck(buffer []byte, now instant) []byte {
+	first := a.received.findSpan(int(slices.Min(a.lowestNew[:])) + 1)
+	frame := ackFrame{uint32(a.largestReceivedAt.Microseconds()), now - a.largestReceivedAt, a.received[first:]}
+	a.pendingCount, a.hasNewGap, a.lowestIndex = 0, false, (a.lowestIndex+1)%ackRepeatCount
+	return frame.appendTo(buffer)
+}

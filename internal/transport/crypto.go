@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+
+	"github.com/flynn/noise"
+	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/sys/cpu"
+)
+
+// hasAESHardware selects AES-GCM, which is twice as fast as ChaCha20-Poly1305 with these
+// instructions and 14 times slower without.
+var hasAESHardware = cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ || cpu.ARM64.HasAES && cpu.ARM64.HasPMULL
+
+// keyAgreement is a noise.DHFunc for one handshake. The library's own derives the public key
+// again in every DH call, which doubles the cost of a handshake.
+type keyAgreement struct {
+	static, ephemeral *ecdh.PrivateKey
+}
+
+func (k *keyAgreement) GenerateKeypair(io.Reader) (key noise.DHKey, err error) {
+	if k.ephemeral, err = ecdh.X25519().GenerateKey(rand.Reader); err != nil {
+		return key, err
+	}
+	return convertKey(k.ephemeral), nil
+}
+
+func (k *keyAgreement) DH(privateKey, publicKey []byte) ([]byte, error) {
+	peer, err := ecdh.X25519().NewPublicKey(publicKey)
+	if err != nil {
+		return nil, err
+	}
+	if hmac.Equal(privateKey, k.static.Bytes()) {
+		return k.static.ECDH(peer)
+	}
+	return k.ephemeral.ECDH(peer)
+}
+
+func (*keyAgreement) DHLen() int     { return 32 }
+func (*keyAgreement) DHName() string { return "25519" }
+
+func convertKey(key *ecdh.PrivateKey) noise.DHKey {
+	return noise.DHKey{Private: key.Bytes(), Public: key.PublicKey().Bytes()}
+}
+
+// newHandshake starts Noise_IK_25519_ChaChaPoly_SHA256, as the initiator if peerKey is not nil.
+func (e *Endpoint) newHandshake(peerKey []byte) (*noise.HandshakeState, error) {
+	return noise.NewHandshakeState(noise.Config{
+		CipherSuite:   noise.NewCipherSuite(&keyAgreement{static: e.privateKey}, noise.CipherChaChaPoly, noise.HashSHA256),
+		Pattern:       noise.HandshakeIK,
+		Initiator:     peerKey != nil,
+		Prologue:      append([]byte("lumen/transport/1\x00"), e.config.Prologue...),
+		StaticKeypair: convertKey(e.privateKey),
+		PeerStatic:    bytes.Clone(peerKey),
+	})
+}
+
+// computeResetToken depends only on the static key and id, so it survives a restart.
+func (e *Endpoint) computeResetToken(id sessionID) resetToken {
+	mac := hmac.New(sha256.New, e.config.PrivateKey[:])
+	mac.Write(binary.BigEndian.AppendUint32([]byte("lumen/reset\x00"), uint32(id)))
+	return resetToken(mac.Sum(nil))
+}
+
+// generateNumber returns an unpredictable value of at most maxNumber.
+func generateNumber() int {
+	var random [4]byte
+	_, _ = rand.Read(random[:]) // crypto/rand.Read never fails.
+	return int(binary.BigEndian.Uint32(random[:]) & maxNumber)
+}
+
+// packetCipher protects the data packets of one direction, with the packet number as the nonce.
+type packetCipher struct {
+	aead  cipher.AEAD
+	nonce [12]byte
+}
+
+func newPacketCipher(state *noise.CipherState, useAES bool) packetCipher {
+	// The constructors fail only for other key sizes.
+	key := state.UnsafeKey()
+	if useAES {
+		block, _ := aes.NewCipher(key[:])
+		aead, _ := cipher.NewGCM(block)
+		return packetCipher{aead: aead}
+	}
+	aead, _ := chacha20poly1305.New(key[:])
+	return packetCipher{aead: aead}
+}
+
+// sealPacket encrypts packet in place and appends the tag, for which packet must have capacity.
+func (c *packetCipher) sealPacket(packet []byte) []byte {
+	copy(c.nonce[8:], packet[4:dataHeaderSize])
+	c.aead.Seal(packet[dataHeaderSize:dataHeaderSize], c.nonce[:], packet[dataHeaderSize:], packet[:dataHeaderSize])
+	return packet[:len(packet)+tagSize]
+}
+
+// openPacket decrypts packet in place and returns its frames.
+func (c *packetCipher) openPacket(packet []byte) ([]byte, error) {
+	copy(c.nonce[8:], packet[4:dataHeaderSize])
+	return c.aead.Open(packet[dataHeaderSize:dataHeaderSize], c.nonce[:], packet[dataHeaderSize:], packet[:dataHeaderSize])
+}

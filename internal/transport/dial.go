@@ -1,0 +1,292 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+)
+
+const (
+	// firstDialTimeout is just above the RTT of an intercontinental path.
+	firstDialTimeout = 280 * time.Millisecond
+	maxDialTimeout   = time.Second
+	maxDialAttempts  = 16
+	// maxDialAddresses bounds the addresses at which one dial tries a peer.
+	maxDialAddresses = 4
+	// Initiations are paced at the uplink's rate, or at slowUplinkRate until that is measured: a
+	// download starts with dozens, which would overflow a home router's queue.
+	slowUplinkRate = 5e6 / 8
+	dialBurstTime  = 30 * time.Millisecond
+)
+
+// dialState is the initiator's side of an unfinished handshake.
+type dialState struct {
+	addresses []netip.AddrPort
+	handshake *noise.HandshakeState
+	// initiation is the Noise message, which every attempt repeats. It is nil while the dial is queued.
+	initiation       []byte
+	attemptTimes     []instant
+	timeout          time.Duration
+	deadline         instant
+	hasRetriedOnData bool
+}
+
+// dialer holds dials back for the uplink and for the NAT table.
+type dialer struct {
+	queue                deque[*session]
+	uplink, destinations pacer
+	// destinationCost is the inverse of the new-destination rate.
+	destinationCost, destinationBurstTime time.Duration
+}
+
+func (d *dialer) setLimit(rate float64, burst int) {
+	d.destinationCost, d.destinations = 0, pacer{}
+	if rate > 0 {
+		d.destinationCost = getDuration(1, rate)
+	}
+	d.destinationBurstTime = d.destinationCost * time.Duration(max(burst, 1)-1)
+}
+
+func (d *dialer) getDeadline() instant {
+	if d.queue.length == 0 {
+		return never
+	}
+	return max(d.uplink.next-dialBurstTime, d.destinations.next-d.destinationBurstTime)
+}
+
+// SetNewDestinationRate replaces Config.NewDestinationRate and Config.NewDestinationBurst.
+func (e *Endpoint) SetNewDestinationRate(rate float64, burst int) {
+	e.lock()
+	defer e.unlock()
+	e.dialer.setLimit(rate, burst)
+}
+
+// getSessionForCall returns the session for a new call to peer, and queues a dial if needed.
+func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
+	address := netip.AddrPortFrom(peer.Address.Addr().Unmap(), peer.Address.Port())
+	s := e.sessionsByKey[peer.Key]
+	switch {
+	case s == nil:
+	case s.dial != nil:
+		s.addDialAddress(address)
+		return s, nil
+	case s.accept != nil && address.IsValid() && address != s.address:
+		// The session may come from a replayed initiation, so the caller's address wins.
+	case !s.isExpiring():
+		return s, nil
+	case !address.IsValid():
+		address = s.address
+	}
+	if !address.IsValid() {
+		return nil, ErrNoSession
+	}
+	id, ok := e.allocateSessionID()
+	if !ok {
+		return nil, &BusyError{RetryAfter: busyRetryAfter}
+	}
+	s = e.addSession(id, peer.Key, address)
+	s.dial = &dialState{addresses: []netip.AddrPort{address}, timeout: firstDialTimeout, deadline: never}
+	e.sessionsByKey[peer.Key] = s
+	e.dialer.queue.pushBack(s)
+	return s, nil
+}
+
+func (s *session) addDialAddress(address netip.AddrPort) {
+	d := s.dial
+	if !address.IsValid() || len(d.addresses) == maxDialAddresses || slices.Contains(d.addresses, address) {
+		return
+	}
+	d.addresses = append(d.addresses, address)
+	if d.initiation != nil {
+		s.sendInitiation()
+	}
+}
+
+func (e *Endpoint) startDials() {
+	d := &e.dialer
+	for d.getDeadline() <= e.now {
+		s := d.queue.popFront()
+		if len(s.calls) == 0 {
+			s.close(ErrCanceled)
+		}
+		if s.isClosed {
+			continue
+		}
+		d.destinations.charge(e.now, d.destinationCost)
+		d.uplink.charge(e.now, getDuration(baseDatagramSize, e.uplink.getDialRate()))
+		if err := s.startDial(); err != nil {
+			s.close(fmt.Errorf("dial %v: %w", s.address, err))
+		}
+		e.flushOutput()
+	}
+}
+
+// buildParameters calls Config.Hello, so mutex must not be held.
+func (e *Endpoint) buildParameters(id sessionID) ([]byte, error) {
+	p := parameters{id: id, types: e.config.Types, hasAES: hasAESHardware, resetToken: e.computeResetToken(id)}
+	if e.config.Hello != nil {
+		p.hello = e.config.Hello()
+	}
+	if len(p.hello) > MaxHelloSize {
+		return nil, fmt.Errorf("%w: Config.Hello returned %d bytes, above the limit of %d", ErrTooLarge, len(p.hello), MaxHelloSize)
+	}
+	return p.appendTo(make([]byte, 0, baseDatagramSize)), nil
+}
+
+// startDial sends the initiation, whose payload carries the early requests as packet number 0.
+func (s *session) startDial() (err error) {
+	const payloadSize = baseDatagramSize - handshakeHeaderSize - initiationOverhead
+	e, d := s.endpoint, s.dial
+	var payload, initiation []byte
+	e.runUnlocked(func() { payload, err = e.buildParameters(s.localID) })
+	if err != nil || s.isClosed {
+		return err
+	}
+	packet := newSentPacket(s.recovery.takeNumber(), e.now)
+	payload = s.appendFrames(payload, payloadSize, ClassControl, packet)[:payloadSize]
+	s.recovery.addPacket(packet, true)
+	e.runUnlocked(func() {
+		if d.handshake, err = e.newHandshake(s.key[:]); err == nil {
+			initiation, _, _, err = d.handshake.WriteMessage(nil, payload)
+		}
+	})
+	if err == nil && !s.isClosed {
+		d.initiation = initiation
+		s.sendInitiation()
+	}
+	return err
+}
+
+func (s *session) sendInitiation() {
+	e, d := s.endpoint, s.dial
+	if len(d.attemptTimes) < maxDialAttempts {
+		header := handshakeHeader{s.localID, byte(len(d.attemptTimes))}
+		d.attemptTimes = append(d.attemptTimes, e.now)
+		for _, address := range d.addresses {
+			e.sendUntracked(address, append(header.appendTo(e.reserveDatagram(), typeInitiation), d.initiation...))
+		}
+	}
+	d.deadline = min(e.now+d.timeout, d.attemptTimes[0]+ackTimeout)
+	s.touch()
+}
+
+func (s *session) handleDialTimer() {
+	d := s.dial
+	if len(s.calls) == 0 || s.endpoint.now >= d.attemptTimes[0]+ackTimeout {
+		s.close(ErrUnresponsive)
+		return
+	}
+	d.timeout = min(d.timeout*5/4, maxDialTimeout)
+	s.sendInitiation()
+}
+
+// handleDataBeforeResponse retransmits at once, because the packet shows that the response is lost.
+func (s *session) handleDataBeforeResponse() {
+	if d := s.dial; d.initiation != nil && !d.hasRetriedOnData {
+		d.hasRetriedOnData = true
+		s.sendInitiation()
+	}
+}
+
+// findDial returns the session whose initiation header echoes, or nil.
+func (e *Endpoint) findDial(header handshakeHeader) *session {
+	if s := e.sessionsByID[header.initiatorID]; s != nil && s.dial != nil && int(header.attempt) < len(s.dial.attemptTimes) {
+		return s
+	}
+	return nil
+}
+
+func (e *Endpoint) receiveBusy(datagram []byte) {
+	header, rest := parseHandshakeHeader(datagram)
+	s := e.findDial(header)
+	if s == nil || len(rest) < echoSize+2 || !bytes.Equal(rest[:echoSize], s.dial.initiation[:echoSize]) {
+		e.stats.Drops.UnknownSession++
+		return
+	}
+	s.close(newBusyError(int(binary.BigEndian.Uint16(rest[echoSize:]))))
+}
+
+// receiveResponse handles a handshake response and the data packet that follows it.
+func (e *Endpoint) receiveResponse(datagram []byte, source netip.AddrPort, receivedAt instant) {
+	header, rest := parseHandshakeHeader(datagram)
+	if len(rest) < 2 || int(binary.BigEndian.Uint16(rest)) > len(rest)-2 {
+		e.stats.Drops.Malformed++
+		return
+	}
+	end := 2 + int(binary.BigEndian.Uint16(rest))
+	if s := e.findDial(header); s != nil {
+		s.finishDial(rest[2:end], source, receivedAt-s.dial.attemptTimes[header.attempt])
+	}
+	if s := e.sessionsByID[header.initiatorID]; s != nil && s.dial == nil {
+		e.receiveData(rest[end:], source, receivedAt)
+	}
+}
+
+func (s *session) finishDial(message []byte, source netip.AddrPort, rtt time.Duration) {
+	e, d := s.endpoint, s.dial
+	var (
+		payload           []byte
+		sending, arriving *noise.CipherState
+		peer              parameters
+		value             any
+		readErr, err      error
+	)
+	e.runUnlocked(func() {
+		if payload, sending, arriving, readErr = d.handshake.ReadMessage(nil, message); readErr == nil {
+			peer, _, value, err = e.authenticatePeer(s.key, payload)
+		}
+	})
+	if readErr != nil || err != nil {
+		e.stats.Drops.Unauthenticated++
+	}
+	if readErr != nil || s.isClosed {
+		return
+	}
+	if err != nil {
+		s.close(fmt.Errorf("authenticate %v: %w", source, err))
+		return
+	}
+	if slices.Contains(d.addresses, source) {
+		s.address = source
+	}
+	s.dial = nil
+	s.establish(peer, value, sending, arriving)
+	s.recovery.rtt.addSample(rtt, 0)
+	s.acknowledgeInitiation()
+	// The responder sends at most three datagrams until a packet of ours validates our address.
+	s.needsPing, s.acks.sendTwice = true, true
+	for _, x := range s.listCalls() {
+		if x.request == nil {
+			x.sendRequest()
+		}
+	}
+	s.schedule()
+}
+
+// authenticatePeer calls Config.Authenticate, so mutex must not be held.
+func (e *Endpoint) authenticatePeer(key [32]byte, payload []byte) (peer parameters, frames []byte, value any, err error) {
+	peer, frames, ok := parseParameters(payload)
+	if !ok {
+		return peer, nil, nil, fmt.Errorf("%w: malformed handshake parameters", ErrProtocol)
+	}
+	if e.config.Authenticate != nil {
+		value, err = e.config.Authenticate(key, bytes.Clone(peer.hello))
+	}
+	return peer, frames, value, err
+}
+
+func (s *session) establish(peer parameters, value any, sending, arriving *noise.CipherState) {
+	useAES := peer.hasAES && hasAESHardware
+	s.sealer, s.opener = newPacketCipher(sending, useAES), newPacketCipher(arriving, useAES)
+	s.peerID, s.peerTypes, s.peerToken, s.value = peer.id, peer.types, peer.resetToken, value
+	s.lastReceivedAt = s.endpoint.now
+	s.endpoint.stats.Handshakes++
+	if s.accept == nil {
+		s.endpoint.sessionsByToken[s.peerToken] = s
+	}
+}

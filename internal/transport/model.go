@@ -1,0 +1,239 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// The constants of the model are explained, with their measurements, in
+// journal/transport-congestion-control.md.
+const (
+	minCapacity = 16 << 10
+	// maxProbeStep is the largest fraction by which a probe exceeds the capacity.
+	maxProbeStep = 3
+	// probeQueueDelay is the queue that the smallest probe builds if the capacity has not grown.
+	probeQueueDelay = 10 * time.Millisecond
+	probeTimeout    = 1500 * time.Millisecond
+	// staleCapacityAge is the time without a probe after which probing restarts at maxProbeStep.
+	staleCapacityAge = 30 * time.Second
+	// lowSampleLimit is the number of samples below the capacity that lower it, to their maximum.
+	lowSampleLimit = 6
+
+	// A queueing delay above drainThreshold is removed by sending at drainGain for long enough.
+	drainThreshold   = 6 * time.Millisecond
+	drainGain        = 0.5
+	maxDrainDuration = 400 * time.Millisecond
+	delayWindow      = 20 * time.Millisecond
+
+	initialRandomLoss = 0.03
+	maxRandomLoss     = 0.2
+	// lossMemory is the number of packets over which the random loss ratio is averaged.
+	lossMemory = 1000
+)
+
+// model estimates one bottleneck's capacity and sets the rate at which to send through it.
+//
+// It sends at the capacity, probes above it for one interval at a time, and drains whatever queue
+// it then sees. The capacity changes only on evidence: an interval sent below it and delivered in
+// full says nothing, so an application-limited sender keeps its estimate.
+type model struct {
+	// capacity is in IP bytes per second. It is a guess until isMeasured.
+	capacity   float64
+	isMeasured bool
+	current    *interval
+
+	// probeStep is the size of the next probe; zero selects the smallest.
+	probeStep   float64
+	nextProbeAt instant
+
+	// lowCount samples since the capacity was last confirmed were below it; lowRate is the best.
+	lowCount int
+	lowRate  float64
+	// collapseScore counts consecutive samples far below the capacity; collapseRate is the best.
+	collapseScore int
+	collapseRate  float64
+
+	// randomLoss is the loss ratio of packets sent below the capacity, over lossWeight packets.
+	randomLoss, lossWeight float64
+
+	// The delays of packets sent before delayValidAt predate the last drain.
+	drainUntil, delayValidAt instant
+	windowEndAt              instant
+	windowCount              int
+	windowDelay              time.Duration
+}
+
+func newModel(capacity, randomLoss float64) model {
+	return model{capacity: capacity, probeStep: maxProbeStep, randomLoss: randomLoss, lossWeight: 50}
+}
+
+func (m *model) getRate(now instant) float64 {
+	switch {
+	case now < m.drainUntil:
+		return m.capacity * drainGain
+	case m.current != nil && !m.current.isClosed:
+		return m.capacity * m.current.gain
+	}
+	return m.capacity
+}
+
+// getIntervalDuration is long against timing noise, and short against the round trip.
+func (m *model) getIntervalDuration(rtt time.Duration) time.Duration {
+	if m.current.gain > 2 {
+		return min(max(rtt/8, 2*time.Millisecond), 15*time.Millisecond)
+	}
+	return min(max(rtt/2, 15*time.Millisecond), 50*time.Millisecond)
+}
+
+// advanceInterval starts a new interval if a packet sent at now needs one.
+func (m *model) advanceInterval(now instant, rtt time.Duration) (isNew bool) {
+	previous := m.current
+	if previous != nil && !previous.isClosed && !previous.isOver(now, m.getIntervalDuration(rtt)) {
+		return false
+	}
+	gain := 1.0
+	if previous != nil {
+		m.closeInterval()
+		// Sending below the capacity removes the probe's queue, and measures the random loss.
+		if previous.gain > 1 && previous.gain <= 1.25 && previous.isUsable() && now-previous.end <= intervalGap {
+			gain = 2 - previous.gain
+			m.delayValidAt = max(m.delayValidAt, now+previous.getDuration())
+		}
+	}
+	if gain == 1 && now >= m.nextProbeAt && now >= m.drainUntil {
+		if now > m.nextProbeAt+staleCapacityAge {
+			m.probeStep = maxProbeStep
+		}
+		duration := max(getDuration(fullIntervalPackets*maxDatagramSize, m.capacity), min(rtt/2, 50*time.Millisecond))
+		gain += max(m.probeStep, min(max(float64(probeQueueDelay)/float64(duration), 0.08), 0.2))
+		m.nextProbeAt = now + probeTimeout
+	}
+	m.current = &interval{gain: gain, capacity: m.capacity}
+	return true
+}
+
+func (m *model) closeInterval() {
+	v := m.current
+	if !v.isClosed && v.gain > 1 && !v.isUsable() {
+		m.nextProbeAt = v.end
+	}
+	v.isClosed = true
+}
+
+// addPacket counts a packet that occupies the pacer from start to end, and returns its interval.
+func (m *model) addPacket(id sessionID, size int, start, end instant) *interval {
+	v := m.current
+	if v.packetCount == 0 {
+		v.start = start
+	}
+	v.addPacket(id, size, end)
+	return v
+}
+
+// resolvePacket records a packet's fate, and returns its interval's sample when that is complete.
+func (m *model) resolvePacket(now instant, v *interval, isAcked bool) (sample, bool) {
+	if isAcked {
+		v.ackedCount++
+	} else {
+		v.lostCount++
+	}
+	if v == m.current && now-v.end > 2*intervalGap+maxPacerCredit && v.isUsable() {
+		m.closeInterval()
+	}
+	if !v.isResolved() {
+		return sample{}, false
+	}
+	v.isEvaluated = true
+	if !v.isUsable() || v.getDuration() <= 0 {
+		return sample{}, false
+	}
+	s := v.computeSample(m.randomLoss)
+	count := float64(v.ackedCount + v.lostCount)
+	loss := float64(v.lostCount) / count
+	if (s.sendRate < 0.95*m.capacity || m.probeStep == maxProbeStep) && s.stretch < 1.1 && loss < 1.5*maxRandomLoss {
+		m.lossWeight = min(m.lossWeight, lossMemory) + count
+		m.randomLoss = min(m.randomLoss+(loss-m.randomLoss)*count/m.lossWeight, maxRandomLoss)
+		s = v.computeSample(m.randomLoss)
+	}
+	return s, true
+}
+
+// updateProbing makes the next probe larger and immediate if this one found capacity.
+func (m *model) updateProbing(now instant, v *interval, s sample) {
+	step := v.gain - 1
+	switch {
+	case step <= 0:
+	case s.rate >= v.capacity*(1+0.65*step) && s.isTimed:
+		m.probeStep, m.nextProbeAt = min(2.5*step, maxProbeStep), now
+	case !s.isShort && s.sendRate < v.capacity*(1+0.8*step):
+		// The sender had too little data to carry out the probe.
+		m.nextProbeAt = now
+	default:
+		m.probeStep, m.nextProbeAt = 0, now+time.Duration((3+2*rand.Float64())*float64(v.getDuration()))
+		if step > 1 && s.rate > 1.25*v.capacity {
+			// A large probe is short, so its result is imprecise.
+			m.probeStep, m.nextProbeAt = 0.25, now
+		}
+	}
+}
+
+// updateCapacity applies a sample. Unless mayLower is set it can only raise the capacity.
+func (m *model) updateCapacity(s sample, mayLower bool) {
+	if !s.isTimed {
+		s.rate = min(s.rate, 1.1*m.capacity)
+	}
+	m.lowRate = max(m.lowRate, s.rate)
+	isCollapse := s.isShort && s.rate < 0.6*s.sendRate
+	switch {
+	case s.rate >= 0.99*m.capacity:
+		m.setCapacity(max(m.capacity, s.rate))
+	case !m.isMeasured:
+		if isCollapse || s.isShort && s.sendRate >= m.capacity/2 {
+			m.setCapacity(s.rate)
+		}
+	case !mayLower:
+	case isCollapse && s.rate < m.capacity/3:
+		m.collapseRate = max(m.collapseRate, s.rate)
+		if m.collapseScore++; m.collapseScore == 2 {
+			m.setCapacity(m.collapseRate)
+		}
+	case s.sendRate >= 0.97*m.capacity || s.isShort && s.sendRate >= m.capacity/4:
+		if m.lowCount++; isCollapse {
+			m.lowCount += 2
+		}
+		if m.lowCount >= lowSampleLimit {
+			m.setCapacity(m.lowRate)
+		}
+	}
+	if s.rate > 2*m.collapseRate {
+		m.collapseScore, m.collapseRate = 0, 0
+	}
+}
+
+func (m *model) setCapacity(capacity float64) {
+	m.capacity, m.isMeasured = max(capacity, minCapacity), true
+	m.lowCount, m.lowRate, m.collapseScore, m.collapseRate = 0, 0, 0, 0
+}
+
+// addQueueDelay starts a drain if the minimum over a short window shows a standing queue. Over
+// several sessions that minimum is the delay they have in common. The drain is open-loop and the
+// next one waits for its result, so a long round trip causes no oscillation.
+func (m *model) addQueueDelay(now, sentAt instant, delay time.Duration) {
+	if sentAt < m.delayValidAt {
+		return
+	}
+	if m.windowCount == 0 || now > m.windowEndAt+maxIntervalDuration {
+		m.windowCount, m.windowEndAt, m.windowDelay = 0, now+delayWindow, delay
+	}
+	m.windowCount++
+	m.windowDelay = min(m.windowDelay, delay)
+	if now < m.windowEndAt || m.windowCount < 3 {
+		return
+	}
+	m.windowCount = 0
+	// The last packet of a burst waits for the others even when there is no standing queue.
+	if standing := m.windowDelay - getDuration(getBurstSize(m.capacity), m.capacity); standing > drainThreshold {
+		m.drainUntil = now + min(time.Duration(float64(standing)/(1-drainGain)), maxDrainDuration)
+		m.delayValidAt = m.drainUntil
+	}
+}

@@ -1,0 +1,71 @@
+package transport
+
+import "github.com/lumen-archive/lumen/internal/udp"
+
+// event is a deferred callback: function if set, else OnSegment if segment is set, else
+// OnProgress. The last two are frequent, so they avoid a closure.
+type event struct {
+	function func()
+	exchange *Exchange
+	offset   int
+	segment  []byte
+}
+
+func (e *Endpoint) queueCallback(function func()) {
+	if function != nil {
+		e.events = append(e.events, event{function: function})
+	}
+}
+
+// runPass processes trains and everything else that is due, and reports whether the endpoint is
+// closed. Callbacks precede sending, so that a prompt reply shares a datagram with the ACK or the
+// handshake response.
+func (e *Endpoint) runPass(trains []udp.Train) (isClosed bool) {
+	e.passMutex.Lock()
+	defer e.passMutex.Unlock()
+	e.lock()
+	defer e.mutex.Unlock()
+	e.isInPass = true
+	receivedAt := e.now
+	for _, train := range trains {
+		e.receiveTrain(train, receivedAt)
+	}
+	for {
+		e.runTimers()
+
+		if len(e.events) > 0 {
+			e.runEvents()
+			e.startDials()
+		}
+		e.sendPackets()
+		if len(e.events) == 0 {
+			break
+		}
+	}
+	e.isInPass = false
+	if !e.isClosed {
+		e.armTimer()
+	}
+	return e.isClosed
+}
+
+func (e *Endpoint) runEvents() {
+	events := e.events
+	e.events = e.spareEvents
+	e.runUnlocked(func() {
+		for _, event := range events {
+			switch x := event.exchange; {
+			case event.function != nil:
+				event.function()
+			case event.segment != nil:
+				x.call.OnSegment(event.offset, event.segment)
+				releaseSegment(event.segment)
+			default:
+				x.isProgressQueued = false
+				x.call.OnProgress(x.progress)
+			}
+		}
+	})
+	clear(events)
+	e.spareEvents = events[:0]
+}

@@ -1,0 +1,265 @@
+package transport
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	initialPacketThreshold = 3
+	maxPacketThreshold     = 1024
+	// maxLostPackets is how many lost packets are remembered, to recognize reordering.
+	maxLostPackets  = 128
+	maxProbeTimeout = time.Second
+)
+
+// recovery detects lost packets as in RFC 9002, section 6, with adaptive reordering thresholds.
+type recovery struct {
+	nextNumber int
+	// skipped holds numbers that were never used. An ACK of one is false.
+	skipped  [4]int32
+	nextSkip int
+
+	inFlight, lost packetList
+	bytesInFlight  int
+	largestAcked   int
+	rtt            rttEstimator
+
+	packetThreshold int
+	reorderWindow   time.Duration
+	lossDeadline    instant
+
+	lastSentAt    instant
+	wasLastAckNow bool
+	// progressAt is when a packet was last acknowledged, or when the current flight began.
+	progressAt instant
+	// probeCount is the number of consecutive probe timeouts.
+	probeCount int
+}
+
+func newRecovery() recovery {
+	return recovery{skipped: [4]int32{-1, -1, -1, -1}, nextSkip: 16 + rand.IntN(48), largestAcked: -1, packetThreshold: initialPacketThreshold}
+}
+
+// takeNumber returns the next packet number. It skips one now and then (RFC 9000, section 21.4).
+func (r *recovery) takeNumber() int {
+	if r.nextNumber == r.nextSkip {
+		copy(r.skipped[1:], r.skipped[:])
+		r.skipped[0] = int32(r.nextNumber)
+		r.nextNumber++
+		r.nextSkip += 2 + rand.IntN(min(2*r.nextNumber, 1024))
+	}
+	r.nextNumber++
+	return r.nextNumber - 1
+}
+
+func (r *recovery) addPacket(p *sentPacket, ackNow bool) {
+	if r.inFlight.length == 0 {
+		r.progressAt = p.sentAt
+	}
+	r.inFlight.pushBack(p)
+	r.bytesInFlight += p.size
+	r.lastSentAt, r.wasLastAckNow = p.sentAt, ackNow
+}
+
+func (r *recovery) getAckDeadline() instant {
+	if r.inFlight.length == 0 {
+		return never
+	}
+	return r.progressAt + ackTimeout
+}
+
+func (r *recovery) getProbeDeadline() instant {
+	if r.inFlight.length == 0 {
+		return never
+	}
+	timeout := r.rtt.getProbeTimeout()
+	if !r.wasLastAckNow {
+		timeout += maxAckDelay
+	}
+	// The first two probes are not backed off: at 3% loss, one timeout in 17 follows another.
+	timeout = max(timeout, min(timeout<<min(max(r.probeCount-1, 0), 8), maxProbeTimeout))
+	// While ACKs keep arriving, the rest of the flight is still in a queue.
+	return max(r.lastSentAt+timeout, r.progressAt+min(timeout, maxAckDelay+10*time.Millisecond))
+}
+
+func (r *recovery) getDeadline() instant {
+	if r.lossDeadline != 0 {
+		return r.lossDeadline
+	}
+	return min(r.getProbeDeadline(), r.getAckDeadline())
+}
+
+func (r *recovery) checkAck(ranges rangeSet) error {
+	if largest := ranges[len(ranges)-1].end - 1; largest >= r.nextNumber {
+		return fmt.Errorf("%w: ACK of unsent packet %d", ErrProtocol, largest)
+	}
+	for _, number := range r.skipped {
+		if ranges.contains(int(number), int(number)+1) {
+			return fmt.Errorf("%w: ACK of skipped packet %d", ErrProtocol, number)
+		}
+	}
+	return nil
+}
+
+func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
+	e, r := s.endpoint, &s.recovery
+	if err := r.checkAck(ack.ranges); err != nil {
+		return err
+	}
+	ranges, largest := ack.ranges, ack.ranges[len(ack.ranges)-1].end-1
+	if e.config.Controls.CumulativeAcks {
+		ranges = r.truncateAtFirstLoss(ranges)
+	}
+	s.handleSpuriousLosses(r.lost.removeRanges(ranges), receivedAt)
+	acked := r.inFlight.removeRanges(ranges)
+	r.largestAcked = max(r.largestAcked, largest)
+	if newest := acked.last; newest != nil {
+		r.progressAt, r.probeCount = e.now, 0
+		if newest.number == largest {
+			r.rtt.addSample(receivedAt-newest.sentAt, ack.delay)
+			s.recordDelay(newest, ack.receivedAt)
+		}
+	}
+	s.detectLosses()
+	for p := acked.first; p != nil; p = p.next {
+		r.bytesInFlight -= p.size
+		s.mtu.handleAck(p, &e.pathMTU, e.now)
+		s.recordDelivery(p, true)
+		p.acknowledgeFrames()
+	}
+	acked.releasePackets()
+	s.schedule()
+	return nil
+}
+
+// truncateAtFirstLoss keeps the ranges that a cumulative ACK could express.
+func (r *recovery) truncateAtFirstLoss(ranges rangeSet) rangeSet {
+	for p := r.inFlight.first; p != nil; p = p.next {
+		if !ranges.contains(p.number, p.number+1) {
+			return ranges[:ranges.findSpan(p.number+1)]
+		}
+	}
+	return ranges
+}
+
+// acknowledgeInitiation treats the handshake response as the ACK of packet 0.
+func (s *session) acknowledgeInitiation() {
+	s.recovery.inFlight.first.acknowledgeFrames()
+	s.recovery.inFlight.releasePackets()
+}
+
+func (p *sentPacket) acknowledgeFrames() {
+	for _, frame := range p.frames {
+		if frame.part != nil {
+			frame.part.acknowledge(frame.span)
+		}
+	}
+}
+
+// handleSpuriousLosses widens both thresholds to cover the reordering that packets underwent.
+func (s *session) handleSpuriousLosses(packets packetList, receivedAt instant) {
+	r := &s.recovery
+	for p := packets.first; p != nil; p = p.next {
+		s.endpoint.stats.SpuriousLosses++
+		r.packetThreshold = min(max(r.packetThreshold, (r.largestAcked-p.number)*3/2), maxPacketThreshold)
+		r.reorderWindow = min(max(r.reorderWindow, (receivedAt-p.sentAt-r.rtt.smoothed)*5/4), max(r.rtt.smoothed, maxAckDelay))
+		p.acknowledgeFrames()
+	}
+	packets.releasePackets()
+}
+
+func (s *session) detectLosses() {
+	e, r := s.endpoint, &s.recovery
+	rtt := max(r.rtt.smoothed, r.rtt.latest)
+	lossDelay := rtt + max(rtt/8, r.reorderWindow, time.Millisecond)
+	r.lossDeadline = 0
+	for p := r.inFlight.first; p != nil && p.number < r.largestAcked; p = r.inFlight.first {
+		if r.largestAcked-p.number < r.packetThreshold && e.now < p.sentAt+lossDelay {
+			r.lossDeadline = p.sentAt + lossDelay
+			return
+		}
+		e.stats.LostPackets++
+		s.mtu.handleLoss(p, &e.pathMTU, e.now)
+		s.recordDelivery(p, false)
+		if e.config.Controls.CumulativeAcks {
+			s.requeuePacketsInFlight()
+			return
+		}
+		r.bytesInFlight -= p.size
+		s.requeueFrames(p)
+		r.lost.pushBack(r.inFlight.removeAfter(nil))
+		if r.lost.length > maxLostPackets {
+			r.lost.removeAfter(nil).release()
+		}
+	}
+}
+
+// requeueFrames sends the unacknowledged content of p again.
+func (s *session) requeueFrames(p *sentPacket) {
+	for _, frame := range p.frames {
+		if frame.part != nil {
+			frame.part.requeue(frame.span)
+		} else {
+			s.queueControlFrame(frame.control)
+		}
+	}
+}
+
+// requeuePacketsInFlight abandons packets that the peer cannot have processed, for a reason other
+// than congestion.
+func (s *session) requeuePacketsInFlight() {
+	r := &s.recovery
+	for p := r.inFlight.first; p != nil; p = p.next {
+		s.requeueFrames(p)
+	}
+	r.inFlight.releasePackets()
+	r.bytesInFlight, r.lossDeadline, r.probeCount = 0, 0, 0
+	s.mtu.isProbeInFlight = false
+}
+
+func (s *session) handleRecoveryTimer() {
+	r := &s.recovery
+	switch {
+	case s.endpoint.now < r.getDeadline():
+	case r.lossDeadline != 0:
+		s.detectLosses()
+	default:
+		s.sendProbes()
+	}
+}
+
+// sendProbes declares nothing lost. The probe repeats the newest data, which is what a tail loss
+// takes, and its ACK reveals any other loss.
+func (s *session) sendProbes() {
+	r := &s.recovery
+	r.probeCount++
+	var newest *sentPacket
+	for p := r.inFlight.first; p != nil; p = p.next {
+		if p.hasUnacknowledgedFrames() {
+			newest = p
+		}
+	}
+	class := ClassControl
+	if newest != nil {
+		s.requeueFrames(newest)
+		if part := newest.frames[len(newest.frames)-1].part; part != nil {
+			class = part.class
+		}
+	}
+	// Probes have the base size, to pass a path whose MTU has shrunk, so a full packet needs two.
+	for range 2 {
+		s.needsPing = true
+		s.sendPacket(class, true)
+	}
+}
+
+func (p *sentPacket) hasUnacknowledgedFrames() bool {
+	for _, frame := range p.frames {
+		if frame.part == nil || !frame.part.isAcknowledged(frame.span) {
+			return true
+		}
+	}
+	return false
+}

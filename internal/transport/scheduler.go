@@ -1,0 +1,173 @@
+package transport
+
+import "time"
+
+const (
+	// controlLead is how far control traffic may run ahead of the pacer, so that it does not wait
+	// for the burst before it.
+	controlLead = 25 * time.Millisecond
+	// maxBytesPerPass lets the reader run between the passes of a sender that is short of CPU.
+	maxBytesPerPass = 512 << 10
+)
+
+// classWeights are the shares of the bulk classes while all of them have data.
+var classWeights = [classCount]int64{ClassRead: 12, ClassUpload: 4, ClassRepair: 1}
+
+// scheduler shares the uplink: control first, then weighted fair queueing between the classes,
+// round robin between the sessions of a class, and FIFO within a session.
+type scheduler struct {
+	ready [classCount]deque[*session]
+	// finishTags is each class's service so far, divided by its weight; currentTag is the latest served.
+	finishTags [classCount]int64
+	currentTag int64
+	// deadline is when the pacer next allows a waiting session to send.
+	deadline instant
+
+	queuedBytes [classCount]int64
+	// stalledBytes is the part of queuedBytes whose peers do not acknowledge.
+	stalledBytes [classCount]int64
+}
+
+// pickBulkClass returns ClassControl if no bulk class has a session ready.
+func (q *scheduler) pickBulkClass() (picked Class) {
+	for class := ClassRead; class < classCount; class++ {
+		q.finishTags[class] = max(q.finishTags[class], q.currentTag)
+		if q.ready[class].length > 0 && (picked == ClassControl || q.finishTags[class] < q.finishTags[picked]) {
+			picked = class
+		}
+	}
+	return picked
+}
+
+func (s *session) addQueuedBytes(class Class, byteCount int) {
+	q := &s.endpoint.scheduler
+	s.queuedBytes[class] += byteCount
+	q.queuedBytes[class] += int64(byteCount)
+	if s.isStalled {
+		q.stalledBytes[class] += int64(byteCount)
+	}
+}
+
+func (s *session) setStalled(isStalled bool) {
+	if s.isStalled == isStalled {
+		return
+	}
+	s.isStalled = isStalled
+	for class, byteCount := range s.queuedBytes {
+		if !isStalled {
+			byteCount = -byteCount
+		}
+		s.endpoint.scheduler.stalledBytes[class] += int64(byteCount)
+	}
+}
+
+// getFrontPart returns the next part to send in class, or nil.
+func (s *session) getFrontPart(class Class) *outgoingPart {
+	for queue := &s.parts[class]; queue.length > 0; queue.popFront().isQueued = false {
+		if part := queue.getFront(); part.hasData() {
+			return part
+		}
+	}
+	return nil
+}
+
+func (s *session) hasData(class Class) bool {
+	return class == ClassControl && (s.needsPing || s.controlFrames.length > 0) || s.getFrontPart(class) != nil
+}
+
+// canSend reports whether the session has data of class and nothing but the uplink holds it back.
+func (s *session) canSend(class Class) bool {
+	const minUsefulSize = 128
+	return !s.isClosed && s.dial == nil && s.hasData(class) &&
+		(s.accept == nil || s.accept.allowance >= minUsefulSize) &&
+		(s.migration == nil || !s.migration.isOldAddressClosed) && s.isWindowOpen(class)
+}
+
+// schedule is called whenever canSend may have become true.
+func (s *session) schedule() {
+	s.touch()
+	for class := range classCount {
+		if !s.isScheduled[class] && s.canSend(class) {
+			s.isScheduled[class] = true
+			s.endpoint.scheduler.ready[class].pushBack(s)
+		}
+	}
+}
+
+// sendPackets sends what the pacer allows and the ACKs that are due, and updates the deadlines.
+func (e *Endpoint) sendPackets() {
+	q, pacer := &e.scheduler, &e.uplink.pacer
+	q.deadline = never
+	// burstLeft lets several short turns share one wakeup.
+	for burstLeft, sentBytes := 0, 0; ; {
+		class, allowedAt := ClassControl, pacer.next-controlLead
+		if q.ready[ClassControl].length == 0 {
+			if class, allowedAt = q.pickBulkClass(), pacer.next; class == ClassControl {
+				break
+			}
+		}
+		if burstLeft <= 0 {
+			if allowedAt > e.now || sentBytes >= maxBytesPerPass {
+				q.deadline = allowedAt
+				break
+			}
+			if burstLeft = 1; class != ClassControl {
+				burstLeft = getBurstSize(e.uplink.getRate(e.now))
+			}
+		}
+		turnBytes := q.ready[class].popFront().sendTurn(class, burstLeft)
+		burstLeft, sentBytes = burstLeft-turnBytes, sentBytes+turnBytes
+		if class != ClassControl {
+			q.currentTag = q.finishTags[class]
+			q.finishTags[class] += int64(turnBytes) * classWeights[ClassRead] / classWeights[class]
+		}
+	}
+	pacer.isBacklogged = q.deadline != never
+	for _, s := range e.touched {
+		if s.acks.getDeadline() <= e.now && !s.isClosed {
+			s.sendAck()
+		}
+		s.updateDeadline()
+	}
+	clear(e.touched)
+	e.touched = e.touched[:0]
+	e.flushOutput()
+}
+
+// sendTurn sends about limit bytes of class as one train, and returns the exact count.
+func (s *session) sendTurn(class Class, limit int) (sentBytes int) {
+	for sentBytes < limit && s.canSend(class) {
+		sentBytes += s.sendPacket(class, false)
+	}
+	s.isScheduled[class] = false
+	s.schedule()
+	return sentBytes
+}
+
+// getControlDelay estimates how long a new control packet would wait for the uplink.
+func (e *Endpoint) getControlDelay() time.Duration {
+	backlog := e.scheduler.ready[ClassControl].length * baseDatagramSize / 2
+	return max(e.uplink.pacer.next-e.now, 0) + getDuration(backlog, e.uplink.getCapacity())
+}
+
+// GetLoad returns the state of the uplink.
+func (e *Endpoint) GetLoad() Load {
+	e.lock()
+	defer e.mutex.Unlock()
+	q := &e.scheduler
+	load := Load{SendRate: int64(e.uplink.meter.getRate(e.now)), QueuedBytes: q.queuedBytes}
+	if e.uplink.model.isMeasured || e.config.UploadRate > 0 {
+		load.UplinkRate = int64(e.uplink.getCapacity())
+	}
+	readBytes := q.queuedBytes[ClassRead] - q.stalledBytes[ClassRead]
+	var aheadBytes int64
+	for class := range classCount {
+		byteCount := q.queuedBytes[class] - q.stalledBytes[class]
+		if class > ClassRead {
+			byteCount = min(byteCount, readBytes*classWeights[class]/classWeights[ClassRead])
+		}
+		aheadBytes += byteCount
+	}
+	load.ReadDelay = e.getControlDelay() + time.Duration(float64(aheadBytes)/e.uplink.getCapacity()*float64(time.Second))
+	return load
+}

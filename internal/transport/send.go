@@ -1,0 +1,133 @@
+package transport
+
+import "fmt"
+
+// maxDuplicatedSize bounds the packets that ackState.sendTwice applies to.
+const maxDuplicatedSize = 320
+
+// sendPacket builds and sends one ack-eliciting packet, and returns its size in IP bytes. It holds
+// the pending ACK, then control data, then data of class.
+func (s *session) sendPacket(class Class, isProbe bool) int {
+	e, r := s.endpoint, &s.recovery
+	datagram := e.reserveDatagram()
+	size, isMTUProbe := s.chooseDatagramSize(class, isProbe)
+	if s.accept != nil && s.accept.isResponsePending {
+		datagram = s.accept.appendResponse(datagram)
+	}
+	start := len(datagram)
+	datagram = datagram[:start+dataHeaderSize]
+	if s.acks.pendingCount > 0 {
+		datagram = s.acks.appendAck(datagram, e.now)
+	}
+	packet := newSentPacket(r.takeNumber(), e.now)
+	datagram = s.appendFrames(datagram, size-tagSize, class, packet)
+	packet.size = len(datagram) + tagSize + getIPOverhead(s.address)
+	packet.isAboveBaseSize = len(datagram)+tagSize > baseDatagramSize
+	if isMTUProbe && len(datagram)+tagSize == size {
+		packet.isMTUProbe, s.mtu.isProbeInFlight = true, true
+	}
+	if s.accept != nil {
+		s.accept.allowance -= len(datagram) + tagSize
+	}
+
+	isFirst := s.recordSend(packet)
+	r.addPacket(packet, false)
+	r.wasLastAckNow = isProbe || !s.canSendMore()
+	putDataHeader(datagram[start:], s.peerID, packet.number, r.wasLastAckNow || isFirst)
+	datagram = datagram[:start+len(s.sealer.sealPacket(datagram[start:]))]
+	s.emitDatagram(datagram, packet.isRetransmission && !isProbe && s.isFinishing())
+	return packet.size
+}
+
+func (s *session) chooseDatagramSize(class Class, isProbe bool) (size int, isMTUProbe bool) {
+	size = baseDatagramSize
+	isMTUProbe = class != ClassControl && s.mtu.canProbe() && s.queuedBytes[class] > minMTUProbeBacklog
+	switch {
+	case isProbe || s.accept != nil && s.accept.isResponsePending:
+		isMTUProbe = false
+	case isMTUProbe || s.mtu.isConfirmed:
+		size = s.mtu.getCandidateSize(s.address)
+	}
+	if s.accept != nil && s.accept.allowance < size {
+		return min(s.accept.allowance, baseDatagramSize), false
+	}
+	return size, isMTUProbe
+}
+
+// canSendMore reports whether more packets follow without an ACK. A pacer only delays them.
+func (s *session) canSendMore() bool {
+	for class := range classCount {
+		if s.canSend(class) {
+			return true
+		}
+	}
+	return s.congestion.isWaiting
+}
+
+// isFinishing reports whether all that remains is to repair the losses of one large message. Those
+// retransmissions are sent twice: there are enough of them that one would probably be lost again,
+// which would cost another round trip, and the uplink is otherwise idle.
+func (s *session) isFinishing() bool {
+	const minBodySize = 1 << 20
+	if len(s.calls)+len(s.requests) != 1 || s.queuedBytes != [classCount]int{} || s.congestion.model.isMeasured {
+		return false
+	}
+	frames := s.recovery.inFlight.last.frames
+	part := frames[len(frames)-1].part
+	return part != nil && len(part.data) >= minBodySize
+}
+
+// appendFrames appends frames to buffer, up to a length of limit, and records them in packet. A
+// control packet is filled up with bulk data, so that a short reply takes one packet.
+func (s *session) appendFrames(buffer []byte, limit int, class Class, packet *sentPacket) []byte {
+	if s.needsPing {
+		s.needsPing = false
+		buffer = append(buffer, byte(framePing))
+	}
+	for s.controlFrames.length > 0 && len(buffer)+maxControlFrameSize <= limit {
+		frame := s.controlFrames.popFront()
+		buffer = frame.appendTo(buffer)
+		packet.frames = append(packet.frames, sentFrame{control: frame})
+	}
+	for current := range classCount {
+		if class != ClassControl && current != ClassControl && current != class {
+			continue
+		}
+		for limit-len(buffer) > maxFragmentOverhead {
+			part := s.getFrontPart(current)
+			if part == nil {
+				break
+			}
+			buffer = part.appendFragment(buffer, limit-len(buffer), packet)
+		}
+	}
+	return buffer
+}
+
+// sendAck sends a packet with only an ACK, which no pacer or window delays.
+func (s *session) sendAck() {
+	e := s.endpoint
+	packet := s.acks.appendAck(e.reserveDatagram()[:dataHeaderSize], e.now)
+	putDataHeader(packet, s.peerID, s.recovery.takeNumber(), false)
+	packet = s.sealer.sealPacket(packet)
+	e.uplink.recordUntracked(e.now, len(packet)+getIPOverhead(s.address))
+	s.emitDatagram(packet, false)
+}
+
+func (s *session) emitDatagram(datagram []byte, sendTwice bool) {
+	e := s.endpoint
+	if s.recovery.nextNumber > maxNumber {
+		// The nonce is about to wrap. Only a peer that ignores rekeyThreshold gets here.
+		e.queueCallback(func() {
+			e.lock()
+			defer e.unlock()
+			s.close(fmt.Errorf("%w: packet numbers are exhausted", ErrProtocol))
+		})
+		return
+	}
+	e.commitDatagram(s.address, datagram)
+	if sendTwice || s.acks.sendTwice && len(datagram) <= maxDuplicatedSize && s.accept == nil {
+		e.repeatDatagram(s.address, datagram)
+	}
+	s.acks.sendTwice = false
+}

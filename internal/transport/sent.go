@@ -1,0 +1,92 @@
+package transport
+
+import "sync"
+
+// sentFrame is what to do when a packet is acknowledged or lost: part's bytes in span, or, if part
+// is nil, a control frame.
+type sentFrame struct {
+	part    *outgoingPart
+	span    span
+	control controlFrame
+}
+
+// sentPacket records an ack-eliciting packet.
+type sentPacket struct {
+	next   *sentPacket
+	number int
+	// size is in IP bytes.
+	size int
+	// pacedAt is the pacer's virtual time, which spreads the packets of one burst.
+	sentAt, pacedAt              instant
+	uplinkInterval, pathInterval *interval
+	isAboveBaseSize, isMTUProbe  bool
+	isRetransmission             bool
+	frames                       []sentFrame
+}
+
+var sentPacketPool = sync.Pool{New: func() any { return new(sentPacket) }}
+
+func newSentPacket(number int, now instant) *sentPacket {
+	p := sentPacketPool.Get().(*sentPacket)
+	p.number, p.sentAt = number, now
+	return p
+}
+
+func (p *sentPacket) release() {
+	clear(p.frames)
+	*p = sentPacket{frames: p.frames[:0]}
+	sentPacketPool.Put(p)
+}
+
+// packetList is a singly linked list in ascending order of packet number.
+type packetList struct {
+	first, last *sentPacket
+	length      int
+}
+
+func (l *packetList) pushBack(p *sentPacket) {
+	if p.next = nil; l.last == nil {
+		l.first = p
+	} else {
+		l.last.next = p
+	}
+	l.last = p
+	l.length++
+}
+
+// removeAfter removes and returns the successor of previous, or the first packet if previous is nil.
+func (l *packetList) removeAfter(previous *sentPacket) *sentPacket {
+	link := &l.first
+	if previous != nil {
+		link = &previous.next
+	}
+	p := *link
+	if *link = p.next; l.last == p {
+		l.last = previous
+	}
+	l.length--
+	return p
+}
+
+// removeRanges moves the packets whose numbers are in ranges to a new list.
+func (l *packetList) removeRanges(ranges rangeSet) (removed packetList) {
+	var previous *sentPacket
+	for p := l.first; p != nil && len(ranges) > 0; {
+		switch next := p.next; {
+		case p.number >= ranges[0].end:
+			ranges = ranges[1:]
+		case p.number >= ranges[0].start:
+			removed.pushBack(l.removeAfter(previous))
+			p = next
+		default:
+			previous, p = p, next
+		}
+	}
+	return removed
+}
+
+func (l *packetList) releasePackets() {
+	for l.first != nil {
+		l.removeAfter(nil).release()
+	}
+}
