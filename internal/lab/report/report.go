@@ -166,13 +166,9 @@ func (b *builder) addGoals(goals map[string]string) {
 	encoded, _ := json.Marshal(b.Report) // Every figure is finite, or a Number.
 	_ = json.Unmarshal(encoded, &document)
 	for _, key := range slices.Sorted(maps.Keys(goals)) {
-		result, value := GoalResult{Key: key, Goal: goals[key]}, document
-		for name := range strings.SplitSeq(key, ".") {
-			object, _ := value.(map[string]any)
-			value = object[name]
-		}
+		result := GoalResult{Key: key, Goal: goals[key]}
 		goal, err := trace.ParseGoal(goals[key])
-		if number, ok := value.(float64); ok && err == nil {
+		if number, ok := findValue(document, key).(float64); ok && err == nil {
 			if number == infinityValue {
 				number = infinity
 			}
@@ -180,6 +176,15 @@ func (b *builder) addGoals(goals map[string]string) {
 		}
 		b.Goals = append(b.Goals, result)
 	}
+}
+
+// findValue returns what a dotted key names in a decoded JSON document, or nil.
+func findValue(document any, key string) any {
+	for name := range strings.SplitSeq(key, ".") {
+		object, _ := document.(map[string]any)
+		document = object[name]
+	}
+	return document
 }
 
 // WriteJSON writes the report.
