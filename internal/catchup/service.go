@@ -9,12 +9,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/keyspace"
@@ -60,8 +57,8 @@ type ownership struct {
 type Service struct {
 	config    Config
 	ownership atomic.Pointer[ownership]
-	// stepDue and roundDue wake the goroutines of Run.
-	stepDue, roundDue chan struct{}
+	// These wake the goroutines of Run, so that an idle node has only one timer.
+	stepDue, roundDue, saveDue chan struct{}
 
 	mu   sync.Mutex
 	view *view
@@ -70,7 +67,7 @@ type Service struct {
 // New restores the node's view and registers the NEIGHBOR handler. Nothing is sent until Run.
 func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Service{config: config, stepDue: make(chan struct{}, 1), roundDue: make(chan struct{}, 1)}
+	s := &Service{config: config, stepDue: make(chan struct{}, 1), roundDue: make(chan struct{}, 1), saveDue: make(chan struct{}, 1)}
 	now := time.Now()
 	s.view = newView(config.Endpoint.Self.ID, cmp.Or(config.MassLossTimeout, DefaultMassLossTimeout), s.getTableState(), now)
 	encoded, err := config.Table.LoadState(stateName)
@@ -187,29 +184,30 @@ func (s *Service) Run(ctx context.Context) {
 	defer group.Wait()
 	group.Go(func() { s.runRounds(ctx) })
 	group.Go(func() { s.runSaver(ctx) })
-	ticker := time.NewTicker(stepInterval)
-	defer ticker.Stop()
-	for {
+	for startTime := time.Now(); ; {
+		stepTime, delay := time.Now(), stepInterval
 		if s.isEligible() {
 			s.step()
 		} else {
-			s.mu.Lock()
-			s.view.suspend()
-			s.mu.Unlock()
-			s.ownership.Store(&ownership{})
-			signal(s.stepDue)
-			rpc.Sleep(ctx, min(time.Since(s.view.startedAt)/4, stepInterval))
-		}
-		if !rpc.Sleep(ctx, minStepInterval) {
-			return
+			s.suspend()
+			// The first test of reachability ends within seconds of the start, and later ones are rare.
+			delay = min(minStepInterval+time.Since(startTime)/8, maxStepGap/2)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(delay):
 		case <-s.stepDue:
+			rpc.Sleep(ctx, minStepInterval-time.Since(stepTime))
 		}
 	}
+}
+
+func (s *Service) suspend() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.view.suspend()
+	s.ownership.Store(&ownership{})
 }
 
 func (s *Service) step() {
@@ -224,6 +222,7 @@ func (s *Service) step() {
 	s.publishLocked(now)
 	s.mu.Unlock()
 	signal(s.roundDue)
+	signal(s.saveDue)
 	for _, due := range probes {
 		// Start reports a silent neighbor to the routing table.
 		endpoint.Start(due.contact, transport.Call{Message: wire.Encode(due.request), OnDone: func(response transport.Response, err error) {
@@ -278,34 +277,4 @@ func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
 	}
 	s.mu.Unlock()
 	request.Reply(answer)
-}
-
-// runSaver persists the view when it has changed, and once more when ctx ends.
-func (s *Service) runSaver(ctx context.Context) {
-	const sequenceInterval = 10 * time.Minute
-	var saved savedState
-	var savedAt time.Time
-	for isRunning := true; ; isRunning = rpc.Sleep(ctx, stepInterval) {
-		s.mu.Lock()
-		state, generation := s.view.exportState(), s.view.table.generation
-		s.mu.Unlock()
-		comparable := state
-		if isRunning && time.Since(savedAt) < sequenceInterval {
-			comparable.Sequences = saved.Sequences
-		}
-		if !reflect.DeepEqual(comparable, saved) {
-			encoded, err := cbor.Marshal(state)
-			if err == nil {
-				err = s.config.Table.SaveState(stateName, encoded, generation)
-			}
-			if err == nil {
-				saved, savedAt = state, time.Now()
-			} else {
-				s.config.Logger.Debug("cannot save the neighborhood view", "error", err)
-			}
-		}
-		if !isRunning {
-			return
-		}
-	}
 }

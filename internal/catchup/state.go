@@ -1,7 +1,9 @@
 package catchup
 
 import (
+	"context"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -56,4 +58,44 @@ func (v *view) importState(encoded []byte, now time.Time) error {
 		n.heardAt, n.claimedAt = now.Add(-leaseDuration), now.Add(-leaseDuration)
 	}
 	return nil
+}
+
+// runSaver persists the view when it has changed, and once more when ctx ends.
+func (s *Service) runSaver(ctx context.Context) {
+	const sequenceInterval = 10 * time.Minute
+	var saved savedState
+	var checkedAt, savedAt time.Time
+	for {
+		isLast := ctx.Err() != nil
+		if isLast || time.Since(checkedAt) >= stepInterval {
+			s.mu.Lock()
+			state, generation := s.view.exportState(), s.view.table.generation
+			s.mu.Unlock()
+			compared := state
+			if checkedAt = time.Now(); !isLast && checkedAt.Sub(savedAt) < sequenceInterval {
+				compared.Sequences = saved.Sequences
+			}
+			if !reflect.DeepEqual(compared, saved) && s.saveState(state, generation) {
+				saved, savedAt = state, checkedAt
+			}
+		}
+		if isLast {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.saveDue:
+		}
+	}
+}
+
+func (s *Service) saveState(state savedState, generation uint64) bool {
+	encoded, err := cbor.Marshal(state)
+	if err == nil {
+		err = s.config.Table.SaveState(stateName, encoded, generation)
+	}
+	if err != nil {
+		s.config.Logger.Debug("cannot save the neighborhood view", "error", err)
+	}
+	return err == nil
 }

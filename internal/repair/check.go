@@ -36,7 +36,7 @@ const (
 	Verified HolderStatus = "verified"
 	// Busy means that the holder is alive, but rejected the request for load.
 	Busy HolderStatus = "busy"
-	// Unreachable means that the holder did not answer.
+	// Unreachable means that the holder did not answer, or that its data directory is missing.
 	Unreachable HolderStatus = "unreachable"
 	// Missing means that the holder denied having the chunk, or served wrong bytes.
 	Missing HolderStatus = "missing"
@@ -183,7 +183,9 @@ func (s *Service) checkHolder(ctx context.Context, receipt identity.Receipt) Hol
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
 	holder.route, _ = s.tryRoutes(ctx, holder.ID, wire.Contact{}, true, func(route wire.Contact) bool {
-		holder.Status = s.requestProof(ctx, route, receipt, index)
+		if holder.Status = s.requestProof(ctx, route, receipt, index); holder.Status == Busy && !s.isHolderAlive(ctx, route) {
+			holder.Status = Unreachable
+		}
 		return holder.Status != Unreachable
 	})
 	return holder

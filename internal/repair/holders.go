@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/provider"
-	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -21,6 +21,8 @@ const (
 	// maxProbesPerScan bounds the traffic that records of made-up holders can cause.
 	maxProbesPerScan, maxConcurrentProbes = 256, 16
 	probeTimeout                          = 20 * time.Second
+	// A holder that is heard from anyway is probed on one scan in diskCheckRatio, for its disk.
+	diskCheckRatio = 8
 	// holderRetention is how long a holder is tracked after its last record left the owned region.
 	holderRetention = 48 * time.Hour
 	// absenceStateName carries the format version of the persisted timers.
@@ -85,7 +87,7 @@ func (t *holderTracker) probeHolders(ctx context.Context, elapsed time.Duration)
 		case time.Since(h.listedAt) > holderRetention:
 			delete(t.holders, tag)
 		case h.id == t.Endpoint.Self.ID:
-		case known.IsLive() && time.Since(known.HeardAt) < t.config.GetScanInterval():
+		case h.absence == 0 && known.IsLive() && time.Since(known.HeardAt) < t.config.GetScanInterval() && rand.N(diskCheckRatio) > 0:
 			h.markReachable(known.Contact)
 		default:
 			if h.absence > 0 {
@@ -109,11 +111,7 @@ func (t *holderTracker) probeHolder(ctx context.Context, h *holder) {
 	defer cancel()
 	// Most absences end before they matter, so lookups start only when one is about to.
 	isThorough := h.absence >= max(h.lookupDueAt, t.config.UrgentDelay*3/4)
-	route, isAlive := t.tryRoutes(ctx, h.id, h.route, isThorough, func(route wire.Contact) bool {
-		err := t.Endpoint.Call(ctx, route, &wire.Repair{}, &wire.Accept{})
-		_, isBusy := rpc.GetRetryAfter(err)
-		return err == nil || isBusy
-	})
+	route, isAlive := t.tryRoutes(ctx, h.id, h.route, isThorough, func(route wire.Contact) bool { return t.isHolderAlive(ctx, route) })
 	if isAlive {
 		h.markReachable(route)
 		return

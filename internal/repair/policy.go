@@ -13,7 +13,7 @@ import (
 const (
 	DefaultAbsenceTimeout = 24 * time.Hour
 	DefaultUrgentDelay    = 10 * time.Minute
-	DefaultRate           = 256 << 10
+	DefaultRate           = 512 << 10
 	DefaultScrubInterval  = 30 * 24 * time.Hour
 	DefaultAuditInterval  = 6 * time.Hour
 )

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -18,6 +19,13 @@ const (
 
 func isSameRoute(a, b wire.Contact) bool {
 	return a.Address == b.Address && (a.Via == nil) == (b.Via == nil) && (a.Via == nil || a.Via.ID == b.Via.ID)
+}
+
+// isHolderAlive reports whether the node at route answers, and still has its data directory.
+func (s *Service) isHolderAlive(ctx context.Context, route wire.Contact) bool {
+	err := s.Endpoint.Call(ctx, route, &wire.Repair{}, &wire.Accept{})
+	_, isBusy := rpc.GetRetryAfter(err)
+	return err == nil || isBusy
 }
 
 // tryRoutes calls attempt with routes to the node id, cheapest first, and returns the one for which

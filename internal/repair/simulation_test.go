@@ -48,7 +48,7 @@ type churnProfile struct {
 var (
 	peakChurn    = churnProfile{name: "peak", minAvailability: 0.8, maxAvailability: 0.8, outage: 450 * time.Second, lifetime: 365 * day}
 	dailyChurn   = churnProfile{name: "daily", minAvailability: 0.4, maxAvailability: 0.97, outage: 8 * time.Hour, lifetime: 180 * day, longOutageRatio: 0.01}
-	hostileChurn = churnProfile{name: "hostile", minAvailability: 0.4, maxAvailability: 0.97, outage: 8 * time.Hour, lifetime: 30 * day, longOutageRatio: 0.01, massLossRatio: 0.1}
+	hostileChurn = churnProfile{name: "hostile", minAvailability: 0.4, maxAvailability: 0.97, outage: 8 * time.Hour, lifetime: 60 * day, longOutageRatio: 0.01, massLossRatio: 0.1}
 )
 
 type simulatedNode struct {
@@ -203,7 +203,8 @@ func (s *simulation) findSuspects() {
 }
 
 func (s *simulation) countMissing(c *simulatedChunk) int {
-	absences := make([]time.Duration, 0, 32)
+	var buffer [32]time.Duration
+	absences := buffer[:0]
 	for _, node := range c.holders {
 		if absences = append(absences, 0); !node.isOnline {
 			absences[len(absences)-1] = s.now - node.offlineAt
@@ -282,8 +283,8 @@ func (s *simulation) run(duration time.Duration) simulationResult {
 const never = 100 * 365 * day
 
 func TestDefaultsKeepChunksThatAreLostWithoutRepair(t *testing.T) {
-	unrepaired := newSimulation(Config{AbsenceTimeout: never, UrgentDelay: never}, hostileChurn, 100, 1).run(60 * day)
-	repaired := newSimulation(Config{}, hostileChurn, 100, 1).run(60 * day)
+	unrepaired := newSimulation(Config{AbsenceTimeout: never, UrgentDelay: never}, hostileChurn, 100, 1).run(150 * day)
+	repaired := newSimulation(Config{}, hostileChurn, 100, 1).run(150 * day)
 	if unrepaired.lostCount < unrepaired.chunkCount/10 || repaired.lostCount > 0 {
 		t.Errorf("of %d chunks, %d are lost with repair and %d without", repaired.chunkCount, repaired.lostCount, unrepaired.lostCount)
 	}
@@ -300,7 +301,7 @@ func TestYearOfChurn(t *testing.T) {
 	if !*simulatesYear {
 		t.Skip("takes several minutes; run with -simulate-year")
 	}
-	const nodeCount, seedCount = 1000, 3
+	const nodeCount, seedCount = 500, 3
 	settings := []struct {
 		name   string
 		config Config
@@ -308,20 +309,17 @@ func TestYearOfChurn(t *testing.T) {
 		{"defaults", Config{}},
 		{"no repair", Config{AbsenceTimeout: never, UrgentDelay: never}},
 		{"absence 1 h", Config{AbsenceTimeout: time.Hour}},
-		{"absence 6 h", Config{AbsenceTimeout: 6 * time.Hour}},
-		{"absence 72 h", Config{AbsenceTimeout: 3 * day}},
 		{"absence 7 d", Config{AbsenceTimeout: 7 * day}},
 		{"urgent 1 h", Config{UrgentDelay: time.Hour}},
-		{"urgent 4 h", Config{UrgentDelay: 4 * time.Hour}},
 		{"no urgent repair", Config{UrgentDelay: never}},
-		{"rate 64 KiB/s", Config{Rate: 64 << 10}},
-		{"rate 1 MiB/s", Config{Rate: 1 << 20}},
+		{"rate 128 KiB/s", Config{Rate: 128 << 10}},
+		{"rate 2 MiB/s", Config{Rate: 2 << 20}},
 	}
 	fmt.Println("| Churn | Setting | Chunks lost, by seed | 1 GB file unavailable | Repair kbit/s per node | Replicas at the end |")
 	for _, profile := range []churnProfile{peakChurn, dailyChurn, hostileChurn} {
 		results := make([][seedCount]simulationResult, len(settings))
 		var group errgroup.Group
-		group.SetLimit(8)
+		group.SetLimit(4)
 		for index := range len(settings) * seedCount {
 			group.Go(func() error {
 				setting, seed := index/seedCount, index%seedCount

@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -31,6 +32,11 @@ const (
 func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 	if len(message.Keys) > wire.MaxRepairKeys {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("%d keys exceed the limit of %d", len(message.Keys), wire.MaxRepairKeys)))
+		return
+	}
+	if s.Store.Err() != nil {
+		// A node whose disk is gone is absent as a holder, however well it answers.
+		request.Reply(wire.NewReject(wire.ReasonUnsupported, store.ErrVanished))
 		return
 	}
 	s.enqueue(message)

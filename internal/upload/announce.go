@@ -19,6 +19,8 @@ const (
 	// stragglerTimeout is how long a round waits for the rest once it has a quorum. Their
 	// rejections decide how far to spill.
 	stragglerTimeout = 300 * time.Millisecond
+	// acceptanceLifetime is less than the time in which a silent owner is replaced.
+	acceptanceLifetime = 10 * time.Second
 )
 
 // announcement is the state of announcing one chunk's receipts. One goroutine owns it.
@@ -26,7 +28,8 @@ type announcement struct {
 	uploader *Uploader
 	request  wire.AddProvider
 
-	memberCount int
+	memberCount  int
+	countedSince time.Time
 	// recorded has the nodes that persisted the records, full those that had no room, and owners
 	// the owners that persisted the records or a spill flag.
 	recorded, full, owners map[identity.NodeID]bool
@@ -67,7 +70,12 @@ func (a *announcement) hasQuorum() bool { return len(a.owners) >= a.getQuorum() 
 
 // runRound offers the records to the width closest nodes, and reports whether the chunk is saved.
 func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighborhood, width int) bool {
-	a.memberCount = max(a.memberCount, neighborhood.MemberCount)
+	// Acceptances from before a change of membership must not add up with those from after it.
+	if neighborhood.MemberCount < a.memberCount || time.Since(a.countedSince) > acceptanceLifetime {
+		clear(a.owners)
+		a.countedSince = time.Now()
+	}
+	a.memberCount = neighborhood.MemberCount
 	var targets []wire.Contact
 	for _, contact := range neighborhood.Closest[:min(len(neighborhood.Closest), width)] {
 		if !a.owners[contact.ID] {
