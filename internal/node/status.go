@@ -96,3 +96,6 @@ func (n *Node) ListPeers() []PeerStatus {
 	}
 	return peers
 }
+
+// DropSessions forgets every session, so that the testbed can measure requests that need a handshake.
+func (n *Node) DropSessions() { n.endpoint.Transport.DropSessions() }

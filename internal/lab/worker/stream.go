@@ -30,7 +30,7 @@ func (w *worker) runStream(m *member, job Job, content trace.Content) history.Re
 		start, arrival := int32(offset.Milliseconds()), job.Scheduled.Add(offset)
 		time.Sleep(time.Until(arrival))
 		if openCount.Add(1) == 1 && operation.NewSessions {
-			any(m.node).(interface{ DropSessions() }).DropSessions()
+			m.node.DropSessions()
 		}
 		requests.Go(func() {
 			chunkTrace, err := w.fetchChunk(m, job, content, arrival)
