@@ -1,7 +1,9 @@
 package download
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -27,13 +29,17 @@ func (f *fetch) discover(now time.Time) {
 	goal := 1
 	if f.assembly != nil && f.assembly.getMissing().count() >= minStripedBlocks {
 		goal = stripedSourceCount
+		// Each source of a hot chunk is shared with many readers.
+		if f.isHot && !f.downloader.downlink.isFull {
+			goal *= 2
+		}
 	}
 	if servingCount >= goal {
 		return
 	}
-	// Until a holder answers, three requests race. After that they only add sources.
+	// Until a holder answers, three requests race, unless they would add to a known overload.
 	freeCount := goal - servingCount - probingCount
-	if servingCount == 0 {
+	if servingCount == 0 && !f.isHot {
 		freeCount = max(goal, f.downloader.controls.getParallelism()) - probingCount
 	}
 	freeCount = f.probeListed(now, freeCount, servingCount)
@@ -153,6 +159,11 @@ func (f *fetch) probeCandidates(now time.Time, freeCount, servingCount int) {
 	window := f.search.ListWindow(now)
 	if nearCount := min(len(window), routing.NeighborhoodSize); f.search.IsExact() {
 		copy(window, placement.Rank(f.request.Key, window[:nearCount]))
+	} else if f.downloader.endpoint.Version >= 3 {
+		// Any wide table knows the holders, so the nearest in time beats the nearest in ID.
+		slices.SortStableFunc(window, func(a, b wire.Contact) int {
+			return cmp.Compare(f.estimateReferralDelay(a), f.estimateReferralDelay(b))
+		})
 	}
 	for _, contact := range window {
 		if !f.search.IsReady(contact, now) {
@@ -175,6 +186,14 @@ func (f *fetch) probeCandidates(now time.Time, freeCount, servingCount int) {
 			return
 		}
 	}
+}
+
+// estimateReferralDelay returns how soon contact would name the holders, if it has a wide table.
+func (f *fetch) estimateReferralDelay(contact wire.Contact) time.Duration {
+	if contact.Version < 3 {
+		return time.Hour
+	}
+	return f.downloader.endpoint.Table.EstimateRoundTrip(contact.ID)
 }
 
 // hasUntriedReplica reports whether a listed holder may still deliver without further lookup.

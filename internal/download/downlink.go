@@ -45,6 +45,8 @@ type downlink struct {
 	previousRate  float64
 	// isLimited is set if the budget held back a request in this interval.
 	isLimited bool
+	// isFull is isLimited of the last interval.
+	isFull bool
 }
 
 func newDownlink(limit int64) downlink {
@@ -100,6 +102,7 @@ func (d *downlink) update(now time.Time) {
 	} else if rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate {
 		d.gain = max(d.gain-gainDecrease, minGain)
 	}
+	d.isFull = d.isLimited
 	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, rate, false
 }
 

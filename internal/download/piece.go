@@ -120,11 +120,14 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 			f.trace.FirstHolder = max(now.Sub(f.trace.Start), 1)
 		}
 		f.search.MarkAnswered(p.contact, wire.Peers{})
+		if s.contact.Via != nil || !s.contact.HasRoute() {
+			s.contact = p.contact
+		}
 		// On a new session the body follows one round trip later, after address validation.
 		p.expectAfter(now, peer.estimateDelay(response.BodySize))
 		p.isLate, p.isHedgeable, p.isSampled = false, false, true
 	}
-	s.state, s.size, s.contact = sourceConfirmed, p.size, p.contact
+	s.state, s.size = sourceConfirmed, p.size
 	p.setProgress(response.BodySize, p.receivedBytes)
 	f.isHot = f.isHot || data.Hot
 	f.addProviders(data.Providers)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -118,5 +120,12 @@ func (f *fetch) resolveSource(s *source) {
 				s.contact.Via = nil
 			}
 		})
+		if err != nil || route.Via == nil || f.request.Size <= minStripedBlocks*chunk.BlockSize {
+			return
+		}
+		// The relay carries the first ranges while a direct session is tried.
+		if direct := nat.Connect(f.ctx, d.endpoint, route); direct.Via == nil {
+			d.handleEvent(f, func(time.Time) { s.contact = direct })
+		}
 	})
 }

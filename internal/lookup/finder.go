@@ -59,6 +59,7 @@ func (f *Finder) SampleBootstrapPeers(count int) []wire.Contact {
 func (f *Finder) StartSearch(target identity.NodeID) *Search {
 	search := NewSearch(target, f.endpoint.Self.ID)
 	search.Add(f.endpoint.Table.FindClosest(routing.Query{Target: target, Count: routing.NeighborhoodSize + 4}))
+	search.isExact = f.endpoint.Table.Covers(target)
 	if len(search.candidates) < routing.NeighborhoodSize {
 		search.Add(f.SampleBootstrapPeers(routing.NeighborhoodSize / 2))
 	}
@@ -116,6 +117,9 @@ func (f *Finder) FindClosest(ctx context.Context, target identity.NodeID, count 
 
 // EstimateClosest returns the 20 closest nodes to target, without a lookup if the table knows them.
 func (f *Finder) EstimateClosest(ctx context.Context, target identity.NodeID) ([]wire.Contact, error) {
+	if table := f.endpoint.Table; table.Covers(target) {
+		return table.FindClosest(routing.Query{Target: target, Count: routing.NeighborhoodSize}), nil
+	}
 	neighborhood, err := f.FindClosest(ctx, target, routing.NeighborhoodSize)
 	return neighborhood.Closest, err
 }
@@ -124,7 +128,9 @@ func (f *Finder) EstimateClosest(ctx context.Context, target identity.NodeID) ([
 // the routes for which isExcluded, if set, is true.
 func (f *Finder) Resolve(ctx context.Context, id identity.NodeID, isExcluded func(wire.Contact) bool) (wire.Contact, error) {
 	var route wire.Contact
-	err := f.run(ctx, f.StartSearch(id), routing.NeighborhoodSize, func(sender wire.Contact, reply *wire.Peers) bool {
+	search := f.StartSearch(id)
+	search.isSeekingNode = true
+	err := f.run(ctx, search, routing.NeighborhoodSize, func(sender wire.Contact, reply *wire.Peers) bool {
 		for _, contact := range append(reply.Contacts, sender) {
 			// An address counts once the node itself has answered from it.
 			isConfirmed := contact.Via != nil || sender.ID == id && contact.Address == sender.Address
@@ -202,7 +208,7 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 // askNext sends the requests that are due. Once the window is exact, all of it is asked at once.
 func (f *Finder) askNext(search *Search, now time.Time, includeSilent bool, deliver func(findNodeResult)) {
 	parallelism := Parallelism
-	if search.IsExact() {
+	if search.IsExact() && !search.isSeekingNode {
 		parallelism = routing.NeighborhoodSize
 	}
 	activeCount := search.CountActive(now)

@@ -48,6 +48,8 @@ type Search struct {
 	after        *identity.NodeID
 	// isExact is set once the closest candidates are believed to be the closest in the network.
 	isExact bool
+	// isSeekingNode is set if the search can end before it has heard from the whole window.
+	isSeekingNode bool
 }
 
 // NewSearch returns a search with no candidates. It never returns self.
@@ -96,9 +98,6 @@ func (s *Search) Add(contacts []wire.Contact) {
 	}
 	s.candidates = s.candidates[:min(len(s.candidates), maxCandidates)]
 }
-
-// MarkExact records that the candidates came from a table that covers the target's neighborhood.
-func (s *Search) MarkExact() { s.isExact = true }
 
 // IsExact reports whether the closest candidates are believed to be the closest in the network.
 func (s *Search) IsExact() bool { return s.isExact }

@@ -27,7 +27,7 @@ func (s *Service) fillTable(ctx context.Context) {
 		if !s.IsJoined() {
 			continue
 		}
-		if s.refreshOnce(ctx) {
+		if !s.Endpoint.Table.IsSynced() && s.refreshOnce(ctx) {
 			delay = minRefreshDelay
 		} else {
 			delay = min(delay*3/2, maxRefreshDelay)

@@ -55,7 +55,8 @@ type Config struct {
 // Service runs in one goroutine, which owns the fields that are not atomic.
 type Service struct {
 	Config
-	attacher nat.Attacher
+	attacher  nat.Attacher
+	tableSync *tableSync // Nil before version 3.
 
 	isJoined     atomic.Bool
 	reachability atomic.Uint32
@@ -73,6 +74,9 @@ func New(config Config) *Service {
 	s := &Service{
 		Config: config, rejoin: make(chan struct{}, 1),
 		attacher: nat.Attacher{Endpoint: config.Endpoint, Finder: config.Finder},
+	}
+	if config.Endpoint.Version >= 3 {
+		s.tableSync = newTableSync(s)
 	}
 	s.loadBootstrapPeers(nil)
 	s.applyKnownAddress()
@@ -106,6 +110,11 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	}
 	s.workers.Go(func() { s.fillTable(ctx) })
+	for range partnerCount {
+		if s.tableSync != nil {
+			s.workers.Go(func() { s.tableSync.run(ctx) })
+		}
+	}
 	for retryDelay := 200 * time.Millisecond; ctx.Err() == nil; {
 		if s.join(ctx) {
 			retryDelay = 200 * time.Millisecond

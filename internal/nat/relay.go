@@ -33,7 +33,7 @@ const (
 
 // relayedTypes are the requests that mean the same whoever sends them. The attached node sees the
 // relay as their sender.
-const relayedTypes transport.TypeSet = 1<<wire.TypeGet | 1<<wire.TypeStore | 1<<wire.TypeForward | 1<<wire.TypeRepair
+const relayedTypes transport.TypeSet = 1<<wire.TypeGet | 1<<wire.TypeStore | 1<<wire.TypeRepair
 
 var errNotAttached = errors.New("the target is not attached to this node")
 
@@ -44,8 +44,8 @@ type attachment struct {
 
 // Relay passes requests on to the NAT nodes that are attached to this node.
 type Relay struct {
-	endpoint *rpc.Endpoint
-	gate     *rpc.Gate
+	endpoint       *rpc.Endpoint
+	gate, dialGate *rpc.Gate
 
 	mu          sync.Mutex
 	attachments map[identity.NodeID]attachment
@@ -55,11 +55,14 @@ type Relay struct {
 func NewRelay(endpoint *rpc.Endpoint) *Relay {
 	r := &Relay{
 		endpoint: endpoint, gate: rpc.NewGate(maxRelayedBytes, maxCallerRelayedBytes),
+		dialGate:    rpc.NewGate(maxConcurrentDials, maxConcurrentDials/2),
 		attachments: make(map[identity.NodeID]attachment),
 	}
 	rpc.Handle(endpoint, r.handleAttach)
 	rpc.Handle(endpoint, r.handleRelay)
 	rpc.Handle(endpoint, r.handleDialBack)
+	rpc.Handle(endpoint, r.handleConnect)
+	rpc.Handle(endpoint, r.handleDial)
 	return r
 }
 

@@ -13,29 +13,36 @@ const maxPendingCacheBytes = 2 * chunk.MaxSize
 // ErrNotCached means that the node has no copy of the chunk to announce.
 var ErrNotCached = errors.New("the chunk is not cached")
 
+func (n *Node) isSpreading() bool {
+	return n.config.Version >= 3 && !n.config.Controls.DisableSpreading
+}
+
 // cacheChunk keeps a fetched chunk that is likely to be asked for again: one of a single block,
-// which is usually a manifest. It runs on the packet path.
-func (n *Node) cacheChunk(key chunk.Key, data []byte, _ bool) {
-	if n.config.CacheSize == 0 || len(data) > chunk.BlockSize {
+// which is usually a manifest, or a hot one that this node can serve. It runs on the packet path.
+func (n *Node) cacheChunk(key chunk.Key, data []byte, isHot bool) {
+	record, _ := n.endpoint.Self.GetRecord()
+	isOffered := isHot && n.isSpreading() && !n.config.Controls.DisableReaderCaching && record.Address.IsValid()
+	if n.config.CacheSize == 0 || len(data) > chunk.BlockSize && !isOffered {
 		return
 	}
 	if reader, _ := n.server.FindChunk(key); reader != nil {
+		return
+	}
+	if n.store == nil && !isOffered {
+		_ = n.cache.Put(key, data) // A cache in memory does not block, and a full one is no error.
 		return
 	}
 	release := n.cacheGate.Acquire(n.endpoint.Self.ID, max(len(data), chunk.BlockSize))
 	if release == nil {
 		return
 	}
-	if n.store == nil {
-		// A cache in memory does not block, and a full one is no error.
-		_ = n.cache.Put(key, data)
-		release()
-		return
-	}
 	data = bytes.Clone(data)
 	n.workers.Go(func() {
-		defer release()
-		_ = n.cache.Put(key, data)
+		err := n.cache.Put(key, data)
+		release()
+		if err == nil && isOffered {
+			_ = n.announcer.Announce(n.ctx, key) // Readers have other sources.
+		}
 	})
 }
 

@@ -65,7 +65,11 @@ type Controls struct {
 	DisableSpreading, DisableSpillover bool
 	// BypassOwnCache makes every fetch use the network, so that it can be measured.
 	BypassOwnCache bool
-	// BucketWidth replaces the width of the routing table's buckets.
+	// DisablePush and DisableReaderCaching each turn off one half of spreading.
+	DisablePush, DisableReaderCaching bool
+	// DisableForwarding makes a writer send all five copies itself.
+	DisableForwarding bool
+	// BucketWidth replaces the width of version 3's buckets.
 	BucketWidth int
 }
 
@@ -86,5 +90,8 @@ func (c *Config) applyDefaults() error {
 }
 
 func (c *Config) getBucketWidth() int {
-	return cmp.Or(c.Controls.BucketWidth, routing.NeighborhoodSize)
+	if c.Version < 3 {
+		return routing.NeighborhoodSize
+	}
+	return cmp.Or(c.Controls.BucketWidth, routing.WideBucketWidth)
 }

@@ -102,7 +102,9 @@ func (n *Node) openEndpoint() error {
 func (n *Node) startServices() {
 	config := &n.config
 	n.finder = lookup.NewFinder(n.endpoint)
-	n.uploader = upload.NewUploader(n.endpoint, n.finder, upload.Controls{DisableSpillover: config.Controls.DisableSpillover})
+	n.uploader = upload.NewUploader(n.endpoint, n.finder, upload.Controls{
+		DisableSpillover: config.Controls.DisableSpillover, DisableForwarding: config.Controls.DisableForwarding,
+	})
 	n.downloader = download.NewDownloader(download.Config{
 		Endpoint: n.endpoint, Finder: n.finder, RateLimit: config.DownloadRate, Controls: config.Controls.Download,
 		OnChunk: n.cacheChunk,
@@ -123,7 +125,16 @@ func (n *Node) startServices() {
 		serverConfig.Storage = &server.Storage{Store: n.store, Providers: n.providers, Ownership: n.catchup, Relay: nat.NewRelay(n.endpoint)}
 		rpc.Handle(n.endpoint, n.handleRevocations)
 	}
+	if n.isSpreading() {
+		serverConfig.Spreader = hotkey.NewSpreader(hotkey.Config{
+			Endpoint: n.endpoint, Authorizer: n.authorizer, Announcer: n.announcer, Records: serverConfig.CacheRecords,
+			Cache: n.cache, CacheSize: config.CacheSize, Store: n.store, DisablePush: config.Controls.DisablePush,
+		})
+	}
 	n.server = server.New(serverConfig)
+	if n.store != nil {
+		n.uploader.ServeForwarding(n.server.ReadAuthorizedChunk)
+	}
 	n.endpoint.Serve()
 
 	n.workers.Go(func() { n.membership.Run(n.ctx) })

@@ -18,6 +18,8 @@ type Peer struct {
 	HeardAt   time.Time
 	// SilentAt is when the node was first found silent, or the zero time if it is presumed alive.
 	SilentAt time.Time
+
+	isAuthentic bool
 }
 
 // IsLive reports whether the node is presumed alive.
@@ -26,7 +28,7 @@ func (p Peer) IsLive() bool { return p.SilentAt.IsZero() }
 func (e *entry) getSnapshot() Peer {
 	return Peer{
 		Contact: e.contact, Signed: e.signed, Sequence: e.sequence,
-		RoundTrip: e.roundTrip, HeardAt: e.heardAt, SilentAt: e.silentAt,
+		RoundTrip: e.roundTrip, HeardAt: e.heardAt, SilentAt: e.silentAt, isAuthentic: e.isAuthentic,
 	}
 }
 
@@ -140,7 +142,7 @@ func (t *Table) RemoveSilent(cutoff time.Time, keptCount int) {
 func (t *Table) FindSuperseding(id identity.NodeID, sequence uint64) identity.SignedRecord {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if _, e := t.findLocked(id); e != nil && e.sequence > sequence {
+	if _, e := t.findLocked(id); e != nil && (e.sequence > sequence || e.sequence == sequence && e.isReportedSilent) {
 		return e.signed
 	}
 	return nil

@@ -28,6 +28,20 @@ type entry struct {
 	roundTrip time.Duration
 	heardAt   time.Time // Last direct contact.
 	silentAt  time.Time // Zero while the node is presumed alive.
+
+	// changedAt is when there was last news to pass on: a record, or isReportedSilent.
+	changedAt time.Time
+	// isReportedSilent lasts until a later record arrives, whatever this node hears directly.
+	isReportedSilent bool
+	// isAuthentic is set if signed came from the node itself, or has been verified.
+	isAuthentic bool
+}
+
+func (e *entry) setRecord(signed identity.SignedRecord, sequence uint64, isAuthentic bool) {
+	if isAuthentic && sequence != e.sequence {
+		e.changedAt, e.isReportedSilent = time.Now(), false
+	}
+	e.signed, e.sequence, e.isAuthentic = signed, sequence, isAuthentic
 }
 
 func (e *entry) isLive() bool { return e.silentAt.IsZero() }
@@ -43,6 +57,7 @@ type Table struct {
 	bucketSizes      [idBits]int32
 	typicalRoundTrip time.Duration
 	heardAt          time.Time // Last direct contact with any node.
+	isSynced         bool
 }
 
 // NewTable returns an empty table with bucketWidth entries per bucket.
@@ -79,8 +94,8 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 	if roundTrip > 0 {
 		e.roundTrip = roundTrip
 	}
-	if e.signed == nil || record.Sequence > e.sequence {
-		e.signed, e.sequence = signed, record.Sequence
+	if !e.isAuthentic || record.Sequence > e.sequence {
+		e.setRecord(signed, record.Sequence, true)
 	}
 }
 
@@ -88,9 +103,24 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 func (t *Table) ReportSilent(id identity.NodeID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if _, e := t.findLocked(id); e != nil && e.isLive() {
-		e.silentAt = time.Now()
+	_, e := t.findLocked(id)
+	if e == nil || !e.isLive() {
+		return
 	}
+	e.silentAt = time.Now()
+	// Only neighbors pass silence on, and only while their own link works: one node's outage must
+	// not make the whole network avoid its peers.
+	if !e.isReportedSilent && e.silentAt.Sub(t.heardAt) < 3*time.Second && t.countCloserLocked(CountCommonBits(t.self, id)) < NeighborhoodSize {
+		e.isReportedSilent, e.changedAt = true, e.silentAt
+	}
+}
+
+// countCloserLocked returns the number of entries in the buckets that are closer than bucket.
+func (t *Table) countCloserLocked(bucket int) (count int) {
+	for _, size := range t.bucketSizes[bucket+1:] {
+		count += int(size)
+	}
+	return count
 }
 
 // Remove forgets a node that has left, or is no longer directly reachable.
@@ -114,11 +144,11 @@ func (t *Table) findRoomLocked(id identity.NodeID) (hasRoom bool, evicted *entry
 	if bucket == idBits {
 		return false, nil
 	}
-	width, closerCount := t.bucketWidth, 0
-	for _, size := range t.bucketSizes[bucket+1:] {
-		closerCount += int(size)
+	width := t.bucketWidth
+	if len(t.entries) >= maxEntries {
+		width = min(width, NeighborhoodSize)
 	}
-	if closerCount < 2*NeighborhoodSize {
+	if t.countCloserLocked(bucket) < 2*NeighborhoodSize {
 		width = max(width, nearBucketWidth)
 	}
 	if int(t.bucketSizes[bucket]) < width {

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -42,6 +43,15 @@ func (r *Request) Send(message transport.Message) {
 	// Any other error means that the caller is gone.
 	if err := r.Respond(message); errors.Is(err, transport.ErrUnadvertised) || errors.Is(err, transport.ErrTooLarge) {
 		_ = r.Respond(wire.Encode(wire.NewReject(wire.ReasonUnsupported, err)))
+	}
+}
+
+// ReplyWithin answers with the result of work, or with a rejection if work takes longer than
+// timeout, as it does on a stalled disk. work always runs to its end.
+func (r *Request) ReplyWithin(timeout time.Duration, work func() wire.Message) {
+	timer := time.AfterFunc(timeout, func() { r.Reply(wire.NewBusy(time.Second)) })
+	if answer := work(); timer.Stop() {
+		r.Reply(answer)
 	}
 }
 

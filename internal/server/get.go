@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// maxReadDelay is the uplink backlog from which reads are rejected. A caller with nothing
 	// queued is allowed twice as much, so that callers who fill the queue do not keep it out.
 	maxReadDelay = 250 * time.Millisecond
+	// maxHotReadDelay sheds reads of a hot chunk to its caches before other chunks suffer.
+	maxHotReadDelay = 100 * time.Millisecond
 	// maxRangeDuration bounds the uplink time of one range; a longer one is shortened.
 	maxRangeDuration = 100 * time.Millisecond
 	// diskReadTimeout is how long a read waits for the disk before it is rejected.
@@ -63,14 +66,19 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		get.BlockCount, data.BlockCount = uint16(maxBlocks), uint16(maxBlocks)
 	}
 	blockBytes, hashBytes := get.GetBodyLayout(size)
-	// A reader that gets the whole chunk has no use for other providers.
+	// A reader that gets the whole chunk has no use for the other replicas.
 	if get.Providers && blockBytes < size {
 		data.Providers = s.listProviders(get.Key)
+	} else {
+		data.Providers = s.sampleCaches(get.Key)
+	}
+	if s.Spreader != nil {
+		data.Hot = s.Spreader.ObserveRead(request, get.Key, size, reader == ChunkReader(s.Cache), load)
 	}
 
-	release, retryAfter := s.admitRead(request, load, blockBytes+hashBytes)
+	release, retryAfter := s.admitRead(request, load, data, blockBytes+hashBytes)
 	if release == nil {
-		s.rejectRead(request, get.Key, retryAfter)
+		s.rejectRead(request, get.Key, data, retryAfter)
 		return
 	}
 	if blockBytes+hashBytes == 0 {
@@ -82,14 +90,17 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 }
 
 // admitRead takes size bytes of the read gate, or returns nil and when to try again.
-func (s *Server) admitRead(request *rpc.Request, load transport.Load, size int) (release func(), retryAfter time.Duration) {
+func (s *Server) admitRead(request *rpc.Request, load transport.Load, data *wire.Data, size int) (release func(), retryAfter time.Duration) {
 	delayLimit := maxReadDelay
 	if request.GetQueuedBytes() == 0 {
 		delayLimit *= 2
 	}
+	if data.Hot && slices.ContainsFunc(data.Providers, func(contact wire.Contact) bool { return contact.Cache }) {
+		delayLimit = maxHotReadDelay
+	}
 	// A chunk that fits a datagram or two costs about as much as its rejection would.
 	if load.ReadDelay > delayLimit && size > 2<<10 {
-		return nil, load.ReadDelay - maxReadDelay/2
+		return nil, max(load.ReadDelay-maxReadDelay/2, maxReadDelay/2)
 	}
 	if s.stalledReadCount.Load() > 0 {
 		return nil, diskReadTimeout
@@ -97,9 +108,9 @@ func (s *Server) admitRead(request *rpc.Request, load transport.Load, size int) 
 	return s.readGate.Acquire(request.Caller.ID, max(size, chunk.BlockSize)), maxReadDelay / 2
 }
 
-func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, retryAfter time.Duration) {
+func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, data *wire.Data, retryAfter time.Duration) {
 	rejection := wire.NewBusy(retryAfter)
-	rejection.Alternatives = s.listProviders(key)
+	rejection.Alternatives, rejection.Hot = s.listProviders(key), data.Hot
 	request.Reply(rejection)
 }
 
@@ -107,7 +118,7 @@ func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, retryAfter time
 func (s *Server) serveRange(request *rpc.Request, reader ChunkReader, get *wire.Get, data *wire.Data, release func()) {
 	timer := time.AfterFunc(diskReadTimeout, func() {
 		s.stalledReadCount.Add(1)
-		s.rejectRead(request, get.Key, diskReadTimeout)
+		s.rejectRead(request, get.Key, data, diskReadTimeout)
 	})
 	blockBytes, hashBytes := get.GetBodyLayout(int(data.Size))
 	buffer := acquireBuffer(blockBytes + hashBytes)
@@ -123,7 +134,7 @@ func (s *Server) serveRange(request *rpc.Request, reader ChunkReader, get *wire.
 		s.replyCloser(request, get)
 	case err != nil:
 		s.Logger.Warn("cannot read a chunk", "key", get.Key, "error", err)
-		s.rejectRead(request, get.Key, time.Second)
+		s.rejectRead(request, get.Key, data, time.Second)
 	default:
 		s.servedBytes.Add(int64(blockBytes))
 		message := wire.EncodeWithBody(data, body, transport.ClassRead)

@@ -33,7 +33,7 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 }
 
 func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {
-	peers := new(wire.Peers)
+	peers := &wire.Peers{Wide: s.Endpoint.Table.Covers(identity.NodeID(key))}
 	if s.Storage != nil {
 		peers.Owner, peers.MemberCount = s.Storage.Ownership.IsOwner(key), uint8(s.Storage.Ownership.CountMembers())
 	}

@@ -29,7 +29,7 @@ func (s *Server) handleAddProvider(request *rpc.Request, message *wire.AddProvid
 	}
 	request.Go(func() {
 		defer release()
-		replyWithin(request, diskWriteTimeout, func() wire.Message { return s.addRecords(message) })
+		request.ReplyWithin(diskWriteTimeout, func() wire.Message { return s.addRecords(message) })
 	})
 }
 

@@ -5,7 +5,6 @@ package server
 import (
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -38,6 +37,8 @@ type Config struct {
 	Authorizer   *identity.Authorizer
 	Cache        *cache.Cache
 	CacheRecords *hotkey.Records
+	// Spreader is nil before version 3.
+	Spreader *hotkey.Spreader
 	// DisableSpreading stops the node from naming caches, for control runs.
 	DisableSpreading bool
 	// Storage is nil for a client, which serves only its cache.
@@ -78,13 +79,4 @@ func (s *Server) GetServedBytes() int64 { return s.servedBytes.Load() }
 func (s *Server) handlePing(request *rpc.Request, ping *wire.Ping) {
 	serial, _ := s.Authorizer.GetRevocations()
 	s.Endpoint.AnswerPing(request, ping, serial)
-}
-
-// replyWithin answers with the result of work, or with a rejection if work takes longer than
-// timeout, as it does on a stalled disk. work always runs to its end.
-func replyWithin(request *rpc.Request, timeout time.Duration, work func() wire.Message) {
-	timer := time.AfterFunc(timeout, func() { request.Reply(wire.NewBusy(time.Second)) })
-	if answer := work(); timer.Stop() {
-		request.Reply(answer)
-	}
 }

@@ -47,7 +47,7 @@ func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
 	}
 	chunks := s.Storage.Store
 	if size, isStored := chunks.GetSize(message.Key); isStored {
-		replyWithin(request, diskWriteTimeout, func() wire.Message { return s.signReceipt(message, size, chunks.Confirm(message.Key)) })
+		request.ReplyWithin(diskWriteTimeout, func() wire.Message { return s.signReceipt(message, size, chunks.Confirm(message.Key)) })
 		return
 	}
 	reservation, err := chunks.Reserve(request.BodySize)
@@ -63,7 +63,7 @@ func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
 		request.Reply(wire.NewBusy(time.Second))
 		return
 	}
-	replyWithin(request, diskWriteTimeout, func() wire.Message {
+	request.ReplyWithin(diskWriteTimeout, func() wire.Message {
 		return s.signReceipt(message, len(data), reservation.Commit(message.Key, data, message.Authorization))
 	})
 }
@@ -95,4 +95,13 @@ func (s *Server) authorize(key chunk.Key, authorization identity.Authorization) 
 		return nil
 	}
 	return err
+}
+
+// ReadAuthorizedChunk returns a stored chunk for a writer that may store it elsewhere.
+func (s *Server) ReadAuthorizedChunk(request *wire.Store) ([]byte, error) {
+	if err := s.authorize(request.Key, request.Authorization); err != nil {
+		return nil, err
+	}
+	data, _, err := s.Storage.Store.Read(request.Key)
+	return data, err
 }

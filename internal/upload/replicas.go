@@ -26,6 +26,7 @@ type write struct {
 	neighborhood lookup.Neighborhood
 	receipts     []identity.Receipt
 	holders      []wire.Contact
+	forwarders   []*forwarder
 
 	// The rest describes the current attempt.
 	failures            failureCauses
@@ -107,54 +108,99 @@ func (w *write) rankTargets() []wire.Contact {
 }
 
 type storeResult struct {
-	target  wire.Contact
-	receipt identity.Receipt
-	err     error
+	target    wire.Contact
+	forwarder *forwarder // Nil if the writer sent the copy itself.
+	receipt   identity.Receipt
+	err       error
 }
 
-// storeOn asks targets in order, as many at once as receipts are missing.
+// storeOn asks targets in order, as many at once as receipts are missing. Where it can, it sends
+// one copy and has holders send the others.
 func (w *write) storeOn(ctx context.Context, targets []wire.Contact) {
-	results := make(chan storeResult)
 	// One node can be listed both as reachable and as attached; it must not sign twice.
-	asked := make(map[identity.NodeID]bool)
-	for activeCount := 0; ; activeCount-- {
+	isListed := make(map[identity.NodeID]bool)
+	targets = slices.DeleteFunc(targets, func(target wire.Contact) bool {
+		defer func() { isListed[target.ID] = true }()
+		return isListed[target.ID]
+	})
+	results := make(chan storeResult)
+	// seedCount counts the copies on their way to nodes that will be able to forward.
+	for activeCount, seedCount := 0, 0; ; activeCount-- {
 		for len(w.receipts)+activeCount < w.job.Count && len(targets) > 0 && ctx.Err() == nil && !w.isUnauthorized() {
-			target := targets[0]
-			if targets = targets[1:]; asked[target.ID] {
-				continue
+			via, hasForwarder := w.chooseForwarder()
+			if via == nil && (hasForwarder || seedCount > 0) {
+				break
 			}
-			asked[target.ID] = true
-			activeCount++
-			go func() {
-				receipt, err := w.uploader.Store(ctx, target, w.getStoreRequest(), w.job.Data, w.job.Class)
-				results <- storeResult{target: target, receipt: receipt, err: err}
-			}()
+			index := 0
+			if via != nil {
+				via.activeCount++
+			} else {
+				index = max(slices.IndexFunc(targets[:min(len(targets), w.job.Count-len(w.receipts)-activeCount)], w.canForward), 0)
+			}
+			result := storeResult{target: targets[index], forwarder: via}
+			targets = slices.Delete(targets, index, index+1)
+			if activeCount++; w.canForward(result.target) {
+				seedCount++
+			}
+			go func() { results <- w.sendCopy(ctx, result) }()
 		}
 		if activeCount == 0 {
 			return
 		}
-		w.recordResult(<-results)
+		result := <-results
+		if w.canForward(result.target) {
+			seedCount--
+		}
+		if !w.recordResult(result) {
+			targets = slices.Insert(targets, 0, result.target)
+		}
 	}
+}
+
+// sendCopy fills in the outcome of result.
+func (w *write) sendCopy(ctx context.Context, result storeResult) storeResult {
+	if result.forwarder != nil {
+		result.receipt, result.err = w.uploader.forward(ctx, result.forwarder.contact, result.target, w.getStoreRequest())
+	} else {
+		result.receipt, result.err = w.uploader.Store(ctx, result.target, w.getStoreRequest(), w.job.Data, w.job.Class)
+	}
+	if result.err == nil {
+		result.err = w.verifyReceipt(result.receipt, result.target)
+	}
+	return result
 }
 
 func (w *write) getStoreRequest() *wire.Store {
 	return &wire.Store{Key: w.job.Key, Nonce: w.nonce, Authorization: w.job.Authorization}
 }
 
-func (w *write) recordResult(result storeResult) {
-	if result.err == nil {
-		result.err = w.verifyReceipt(result.receipt, result.target)
+// recordResult returns false if the result says nothing about the target, which is then asked again.
+func (w *write) recordResult(result storeResult) (isSettled bool) {
+	if via := result.forwarder; via != nil {
+		if via.activeCount--; result.err != nil && !isTargetFailure(result.err) {
+			via.failureCount = maxForwardFailures
+			return false
+		}
+		if result.err != nil {
+			// The forwarder may be wrong about the target, so the refusal is not final.
+			via.failureCount++
+			w.hasTransientFailure = true
+		}
 	}
-	if result.err == nil {
+	switch {
+	case result.err == nil:
 		w.receipts, w.holders = append(w.receipts, result.receipt), append(w.holders, result.target)
-		return
-	}
-	w.failures.record(result.target.ID, result.err)
-	if rpc.IsRejected(result.err, wire.ReasonUnauthorized) {
+		if w.canForward(result.target) {
+			w.forwarders = append(w.forwarders, &forwarder{contact: result.target})
+		}
+		return true
+	case rpc.IsRejected(result.err, wire.ReasonUnauthorized):
 		w.unauthorizedCount++
-	} else if !rpc.IsRejected(result.err, wire.ReasonFull) {
+	case !rpc.IsRejected(result.err, wire.ReasonFull):
 		w.hasTransientFailure = true
 	}
+	w.failures.record(result.target.ID, result.err)
+	return true
 }
 
 // verifyReceipt accepts only the receipt that was asked for: this chunk, this write, this signer.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -26,8 +27,17 @@ var errStalled = errors.New("no progress")
 
 // Store sends data to target, and returns the unverified receipt.
 func (u *Uploader) Store(ctx context.Context, target wire.Contact, request *wire.Store, data []byte, class transport.Class) (identity.Receipt, error) {
+	if len(data) >= minForwardSize {
+		target = nat.Connect(ctx, u.endpoint, target)
+	}
+	return retryWhileBusy(ctx, func() (identity.Receipt, error) {
+		return u.sendStore(ctx, target, wire.EncodeWithBody(request, data, class))
+	})
+}
+
+func retryWhileBusy(ctx context.Context, send func() (identity.Receipt, error)) (identity.Receipt, error) {
 	for attempt := 0; ; attempt++ {
-		receipt, err := u.sendStore(ctx, target, wire.EncodeWithBody(request, data, class))
+		receipt, err := send()
 		retryAfter, isBusy := rpc.GetRetryAfter(err)
 		if !isBusy || attempt == maxBusyRetries || retryAfter > 500*time.Millisecond || !rpc.Sleep(ctx, retryAfter) {
 			return receipt, err

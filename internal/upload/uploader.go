@@ -39,6 +39,8 @@ type Result struct {
 type Controls struct {
 	// DisableSpillover stops at the 20 closest nodes, however full they are.
 	DisableSpillover bool
+	// DisableForwarding makes the writer send all five copies, as in version 1.
+	DisableForwarding bool
 }
 
 // Uploader is safe for concurrent use.

@@ -1,0 +1,201 @@
+package hotkey
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/cache"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	maxTrackedKeys = 1024
+	// trackedLifetime is how long a key is tracked without requests.
+	trackedLifetime = recordLifetime
+	// maxPushDuration keeps slow uplinks from pushing: their readers would wait longer than the
+	// new copy saves.
+	maxPushDuration = 1200 * time.Millisecond
+	pushTimeout     = 3 * time.Second
+	// minPushPause lets readers move to a new copy before the next one is judged necessary.
+	minPushPause = 150 * time.Millisecond
+	// maxIncomingPushBytes bounds the bodies in memory.
+	maxIncomingPushBytes = chunk.MaxSize + chunk.MaxSize/2
+)
+
+var errNoAuthorization = errors.New("the authorization of the cached chunk is unknown")
+
+// Config holds the parameters of NewSpreader.
+type Config struct {
+	Endpoint   *rpc.Endpoint
+	Authorizer *identity.Authorizer
+	Announcer  *Announcer
+	Records    *Records
+	Cache      *cache.Cache
+	// CacheSize is the capacity of Cache.
+	CacheSize int64
+	// Store is nil in a client, which neither sends nor accepts pushed copies.
+	Store *store.Store
+	// DisablePush leaves only the copies that readers keep. journal/hot-keys.md compares them.
+	DisablePush bool
+}
+
+// Spreader detects hot chunks and pushes copies of them to idle nodes, which do the same. The
+// number of copies therefore doubles about every second while they are all overloaded.
+type Spreader struct {
+	Config
+	gate *rpc.Gate
+
+	mu        sync.Mutex
+	demands   map[chunk.Key]*demand
+	sweptAt   time.Time
+	isPushing bool
+}
+
+// NewSpreader registers the handler of PUSH_COPY.
+func NewSpreader(config Config) *Spreader {
+	s := &Spreader{Config: config, gate: rpc.NewGate(maxIncomingPushBytes, chunk.MaxSize), demands: make(map[chunk.Key]*demand)}
+	if s.Store != nil {
+		rpc.Handle(s.Endpoint, s.handlePushCopy)
+	}
+	return s
+}
+
+func (s *Spreader) ensureDemandLocked(key chunk.Key, now time.Time) *demand {
+	if now.Sub(s.sweptAt) > time.Second {
+		s.sweptAt = now
+		lifetime := trackedLifetime
+		if len(s.demands) >= maxTrackedKeys {
+			lifetime = 2 * demandWindow
+		}
+		maps.DeleteFunc(s.demands, func(_ chunk.Key, d *demand) bool { return now.Sub(d.windowStart) > lifetime })
+	}
+	d := s.demands[key]
+	if d == nil {
+		d = &demand{windowStart: now}
+		if len(s.demands) < maxTrackedKeys {
+			s.demands[key] = d
+		}
+	}
+	return d
+}
+
+// ObserveRead counts a request for a chunk that this node has, and reports whether the chunk is
+// hot. It runs on the packet path.
+func (s *Spreader) ObserveRead(request *rpc.Request, key chunk.Key, size int, isCached bool, load transport.Load) (isHot bool) {
+	// A cache stays listed only while it is being read.
+	if isCached && s.Announcer.claimAnnouncement(key) {
+		request.Go(func() { _ = s.Announcer.announce(context.Background(), key) })
+	}
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := s.ensureDemandLocked(key, now)
+	d.addRequest(request.Caller.ID, load, now)
+	isFastEnough := float64(size) <= float64(max(load.UplinkRate, load.SendRate))*maxPushDuration.Seconds()
+	if d.overloadedAt.Equal(now) && isFastEnough && !s.isPushing && s.Store != nil && !s.DisablePush {
+		s.isPushing = true
+		authorization := d.authorization
+		request.Go(func() { s.pushAndPause(key, authorization) })
+	}
+	return d.isHot(now)
+}
+
+// pushAndPause leaves the uplink to readers for at least as long as the push took it.
+func (s *Spreader) pushAndPause(key chunk.Key, authorization identity.Authorization) {
+	startTime := time.Now()
+	s.push(key, authorization)
+	time.AfterFunc(max(time.Since(startTime), minPushPause), func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.isPushing = false
+	})
+}
+
+func (s *Spreader) push(key chunk.Key, authorization identity.Authorization) {
+	data, authorization, err := s.readChunk(key, authorization)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), pushTimeout)
+	defer cancel()
+	caches := s.Records.Sample(key, maxRecordsPerKey)
+	isCandidate := func(peer routing.Peer) bool {
+		return peer.IsLive() && peer.Version >= 3 && !slices.ContainsFunc(caches, func(other wire.Contact) bool { return other.ID == peer.ID })
+	}
+	targets := s.Endpoint.Table.SampleContacts(4, func(peer routing.Peer) bool { return peer.AlwaysOn && isCandidate(peer) })
+	for _, target := range append(targets, s.Endpoint.Table.SampleContacts(2, isCandidate)...) {
+		// The copy goes ahead of reads: it serves more readers than the same bytes sent to one.
+		message := wire.EncodeWithBody(&wire.PushCopy{Key: key, Authorization: authorization}, data, transport.ClassControl)
+		if _, err := s.Endpoint.CallWithBody(ctx, target, message, &wire.Accept{}, 0); err == nil {
+			s.Records.Add(key, target)
+			return
+		}
+	}
+}
+
+func (s *Spreader) readChunk(key chunk.Key, authorization identity.Authorization) ([]byte, identity.Authorization, error) {
+	size, isCached := s.Cache.GetSize(key)
+	if _, isStored := s.Store.GetSize(key); isStored || !isCached {
+		return s.Store.Read(key)
+	}
+	if s.Authorizer.Verify(key, authorization) != nil {
+		return nil, nil, errNoAuthorization
+	}
+	data, err := s.Cache.ReadBlocks(key, 0, chunk.CountBlocks(size), nil)
+	return data, authorization, err
+}
+
+func (s *Spreader) handlePushCopy(request *rpc.Request, push *wire.PushCopy) {
+	_, isStored := s.Store.GetSize(push.Key)
+	_, isCached := s.Cache.GetSize(push.Key)
+	if isStored || isCached || request.BodySize > chunk.MaxSize || int64(request.BodySize) >= s.CacheSize {
+		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
+		return
+	}
+	var release func()
+	if load := s.Endpoint.Transport.GetLoad(); load.ReadDelay < congestedDelay/2 && (load.UplinkRate == 0 || load.SendRate < load.UplinkRate*3/4) {
+		release = s.gate.Acquire(request.Caller.ID, max(request.BodySize, chunk.MaxSize/16))
+	}
+	if release == nil {
+		request.Reply(wire.NewBusy(time.Second))
+		return
+	}
+	request.Go(func() {
+		defer release()
+		request.ReplyWithin(pushTimeout, func() wire.Message { return s.acceptCopy(request, push) })
+		if _, isCached := s.Cache.GetSize(push.Key); isCached {
+			_ = s.Announcer.Announce(context.Background(), push.Key) // The sender lists the copy in any case.
+		}
+	})
+}
+
+func (s *Spreader) acceptCopy(request *rpc.Request, push *wire.PushCopy) wire.Message {
+	if err := s.Authorizer.Verify(push.Key, push.Authorization); err != nil {
+		return wire.NewReject(wire.ReasonUnauthorized, err)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), pushTimeout)
+	defer cancel()
+	data, err := request.ReadBody(ctx)
+	if err != nil {
+		return wire.NewBusy(time.Second)
+	}
+	if err := s.Cache.Put(push.Key, data); errors.Is(err, store.ErrMismatch) {
+		return wire.NewReject(wire.ReasonInvalid, store.ErrMismatch)
+	} else if err != nil {
+		return &wire.Reject{Reason: wire.ReasonFull}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ensureDemandLocked(push.Key, time.Now()).authorization = push.Authorization
+	return &wire.Accept{}
+}

@@ -1,0 +1,160 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// Each node pulls changes from partnerCount random peers. News then reaches 12,000 nodes in
+	// about 13 hops, and each node receives it twice.
+	partnerCount = 2
+	syncInterval = 2 * time.Second
+	// A partner is replaced after minPartnerLifetime at first, and less often as the table settles.
+	minPartnerLifetime, maxPartnerLifetime = 4 * time.Second, 10 * time.Minute
+	// partnerOverlap is how far a new partner goes back, to cover news that it had before the old
+	// partner did.
+	partnerOverlap = 45 * time.Second
+	// maxCatchUp is the longest gap that is closed by changes and not by a whole table.
+	maxCatchUp = 5 * time.Minute
+	// minBulkInterval limits how often a table that stays short is fetched whole.
+	minBulkInterval = 20 * time.Second
+	syncTimeout     = time.Minute
+	// maxSyncBytes bounds the answers in memory: two whole tables, or many sets of changes.
+	maxSyncBytes = 2 * transport.MaxBodySize
+)
+
+var errBulkNotDue = errors.New("a whole table was fetched recently")
+
+// tableSync keeps the wide routing table of protocol version 3.
+type tableSync struct {
+	service *Service
+	gate    *rpc.Gate
+	// Cursors are nanoseconds since startTime, plus a random base so that those of an earlier run
+	// are out of range.
+	startTime  time.Time
+	cursorBase uint64
+	nextBulkAt atomic.Int64 // Nanoseconds since startTime.
+}
+
+func newTableSync(service *Service) *tableSync {
+	s := &tableSync{
+		service: service, gate: rpc.NewGate(maxSyncBytes, transport.MaxBodySize),
+		startTime: time.Now(), cursorBase: rand.Uint64()>>1 + 1,
+	}
+	if service.isStorageNode() {
+		rpc.Handle(service.Endpoint, s.handleSyncTable)
+	}
+	return s
+}
+
+func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTable) {
+	now, table := time.Now(), s.service.Endpoint.Table
+	var since time.Time
+	if offset := message.Cursor - s.cursorBase; message.Cursor != 0 && offset <= uint64(now.Sub(s.startTime)) {
+		since = s.startTime.Add(time.Duration(offset) - 1)
+	} else if message.Cursor != 0 {
+		request.Reply(&wire.Reject{Reason: wire.ReasonInvalid, Detail: "unknown cursor"})
+		return
+	} else if message.MaxAgeMs != 0 {
+		since = now.Add(-time.Duration(message.MaxAgeMs) * time.Millisecond)
+	}
+	liveCount, cost := table.CountLive(), transport.SegmentSize
+	if since.IsZero() || now.Sub(since) > maxCatchUp+partnerOverlap {
+		since, cost = time.Time{}, min(max(150*liveCount, cost), transport.MaxBodySize)
+	}
+	release := s.gate.Acquire(request.Caller.ID, cost)
+	if release == nil {
+		request.Reply(wire.NewBusy(syncInterval))
+		return
+	}
+	request.Go(func() {
+		changes := table.ListChanges(since)
+		header := &wire.Table{Cursor: s.cursorBase + uint64(now.Sub(s.startTime)), LiveCount: uint32(liveCount)}
+		answer := wire.EncodeWithBody(header, changes.EncodeBody(), transport.ClassRepair)
+		answer.Release = release
+		request.Send(answer)
+	})
+}
+
+// run follows one partner after another until ctx ends.
+func (s *tableSync) run(ctx context.Context) {
+	table := s.service.Endpoint.Table
+	var syncedAt time.Time
+	for lifetime := minPartnerLifetime; rpc.Sleep(ctx, 100*time.Millisecond+rand.N(400*time.Millisecond)); {
+		if !table.IsSynced() || time.Since(syncedAt) > maxCatchUp {
+			if s.fetchWholeTable(ctx) != nil && !table.IsSynced() {
+				continue
+			}
+			syncedAt = time.Now()
+		}
+		partners := table.SampleContacts(1, isWidePeer)
+		if len(partners) == 0 {
+			rpc.Sleep(ctx, syncInterval)
+			continue
+		}
+		request := wire.SyncTable{MaxAgeMs: uint32((time.Since(syncedAt) + partnerOverlap).Milliseconds())}
+		for endTime := time.Now().Add(lifetime); time.Now().Before(endTime); {
+			reply, err := s.pull(ctx, partners[0], request)
+			if err != nil {
+				break
+			}
+			syncedAt, request = time.Now(), wire.SyncTable{Cursor: reply.Cursor}
+			if liveCount := table.CountLive(); int(reply.LiveCount) > liveCount+liveCount/20+5 {
+				_ = s.fetchWholeTable(ctx) // The next round tries again.
+			}
+			rpc.Sleep(ctx, syncInterval)
+		}
+		lifetime = min(2*lifetime, maxPartnerLifetime)
+	}
+}
+
+func isWidePeer(peer routing.Peer) bool { return peer.IsLive() && peer.Version >= 3 }
+
+// fetchWholeTable takes the table of an always-on node if there is one, to spare home uplinks.
+func (s *tableSync) fetchWholeTable(ctx context.Context) error {
+	table := s.service.Endpoint.Table
+	sources := table.SampleContacts(1, func(peer routing.Peer) bool { return isWidePeer(peer) && peer.AlwaysOn })
+	sources = append(sources, table.SampleContacts(1, isWidePeer)...)
+	now, dueAt := int64(time.Since(s.startTime)), s.nextBulkAt.Load()
+	if len(sources) == 0 || now < dueAt || !s.nextBulkAt.CompareAndSwap(dueAt, now+int64(minBulkInterval)) {
+		return errBulkNotDue
+	}
+	if _, err := s.pull(ctx, sources[0], wire.SyncTable{}); err != nil {
+		s.nextBulkAt.Store(int64(time.Since(s.startTime) + syncInterval))
+		return err
+	}
+	table.MarkSynced()
+	return nil
+}
+
+func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire.SyncTable) (reply wire.Table, err error) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	endpoint := s.service.Endpoint
+	response, err := endpoint.CallWithBody(ctx, partner, wire.Encode(&request), &reply, transport.MaxBodySize)
+	if err != nil {
+		return reply, err
+	}
+	var changes wire.TableChanges
+	if err := changes.DecodeBody(response.Body); err != nil {
+		return reply, err
+	}
+	for _, signed := range changes.Records {
+		if record, err := signed.Decode(); err == nil && record.Weight > 0 && rpc.IsDialable(record.Address, response.Session.Address.Addr()) {
+			endpoint.Table.MergeRecord(endpoint.Self.Network, record, signed, request == wire.SyncTable{})
+		}
+	}
+	for _, report := range changes.Silent {
+		endpoint.Table.MergeSilent(report)
+	}
+	return reply, nil
+}

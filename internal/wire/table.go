@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+// SyncTable asks for the receiver's routing table: all of it, or its changes. Table answers it.
+type SyncTable struct {
+	// Cursor, if not 0, asks for the changes since the Table that carried it.
+	Cursor uint64 `cbor:"1,keyasint,omitempty"`
+	// MaxAgeMs, if not 0 and Cursor is, asks for the changes of the last so many milliseconds.
+	MaxAgeMs uint32 `cbor:"2,keyasint,omitempty"`
+}
+
+// Table answers SyncTable. Its body is TableChanges, or empty if there are none.
+type Table struct {
+	// Cursor is opaque, and means something only to the sender.
+	Cursor uint64 `cbor:"1,keyasint"`
+	// LiveCount is the number of live nodes in the sender's table.
+	LiveCount uint32 `cbor:"2,keyasint"`
+}
+
+// TableChanges lists nodes that are alive, and nodes that their neighbors have found silent.
+type TableChanges struct {
+	Records []identity.SignedRecord `cbor:"1,keyasint,omitempty"`
+	Silent  []SilentNode            `cbor:"2,keyasint,omitempty"`
+}
+
+// SilentNode is an unsigned report, which any later record of the node refutes.
+type SilentNode struct {
+	_        struct{} `cbor:",toarray"`
+	ID       identity.NodeID
+	Sequence uint64
+}
+
+// EncodeBody returns c as the body of Table.
+func (c *TableChanges) EncodeBody() []byte {
+	if len(c.Records)+len(c.Silent) == 0 {
+		return nil
+	}
+	body, err := cbor.Marshal(c)
+	if err != nil {
+		panic(fmt.Sprintf("encode TABLE: %v", err))
+	}
+	return body
+}
+
+// DecodeBody parses the body of Table.
+func (c *TableChanges) DecodeBody(body []byte) error {
+	if len(body) == 0 {
+		return nil
+	}
+	return cbor.Unmarshal(body, c)
+}
+
+// Type implements Message.
+func (*SyncTable) Type() transport.MessageType { return TypeSyncTable }
+
+// Type implements Message.
+func (*Table) Type() transport.MessageType { return TypeTable }
