@@ -28,6 +28,7 @@ type runCommand struct {
 	LogLevel     slog.Level   `default:"warn" group:"Debugging" help:"debug, info, warn or error."`
 	ProfileNodes []int        `placeholder:"ID" group:"Debugging" help:"Profile the workers of these nodes, from the end of the warm-up."`
 	ProfileEvery int          `placeholder:"N" group:"Debugging" help:"Profile every Nth worker."`
+	ProfileSetup bool         `group:"Debugging" help:"Start the profiles with the upload of the preloaded files instead."`
 	Cluster      clusterFlags `embed:"" group:"Many machines"`
 }
 
@@ -78,7 +79,7 @@ func (c runCommand) loadTrace() (*trace.Trace, error) {
 func (c runCommand) buildOptions() (options runner.Options, err error) {
 	options = runner.Options{
 		WorkDirectory: c.WorkDir, LogDirectory: c.LogDir, LogLevel: c.LogLevel,
-		ProfileNodes: c.ProfileNodes, ProfileEvery: c.ProfileEvery, PinNodes: c.PinNodes,
+		ProfileNodes: c.ProfileNodes, ProfileEvery: c.ProfileEvery, ProfileSetup: c.ProfileSetup, PinNodes: c.PinNodes,
 	}
 	if !c.Quiet {
 		options.Progress = os.Stderr

@@ -32,7 +32,7 @@ const (
 	// clusterDrain is the default of MaxDrain for a cluster, whose machines stop at a fixed time
 	// because none knows when the others are done.
 	clusterDrain     = 60
-	progressInterval = 10 * time.Second
+	progressInterval = 5 * time.Second
 )
 
 func (r *runner) runPhases(ctx context.Context) error {
@@ -44,6 +44,7 @@ func (r *runner) runPhases(ctx context.Context) error {
 	if r.exchange != nil {
 		r.timers.repeat(pollInterval, r.pollMachines)
 	}
+	r.timers.repeat(progressInterval, r.printActivity)
 	var err error
 	if !r.isWorkloadRunning {
 		err = r.runSetup(ctx)
@@ -131,6 +132,9 @@ func (r *runner) runSetup(ctx context.Context) error {
 		return err
 	}
 	r.scheduleFaults(isSetupFault)
+	if r.options.ProfileSetup {
+		r.startProfiles()
+	}
 	r.startPreload()
 	if err := r.joinNodes(ctx, r.listNodes(trace.RoleClient, trace.RoleSpare), "clients"); err != nil {
 		return err
@@ -259,10 +263,11 @@ func (r *runner) beginWorkload() {
 		action()
 	}
 	r.scheduleOperations()
-	r.schedule(r.trace.Header.Timing.WarmUp, r.startProfiles)
+	if !r.options.ProfileSetup {
+		r.schedule(r.trace.Header.Timing.WarmUp, r.startProfiles)
+	}
 	r.sampler = newSampler()
 	r.timers.repeat(history.SampleInterval, r.recordSample)
-	r.timers.repeat(progressInterval, r.printWorkloadProgress)
 	r.printProgress("the workload runs: %v s of warm-up, %v s measured", r.trace.Header.Timing.WarmUp, r.trace.Header.Timing.Measure)
 }
 
@@ -272,7 +277,7 @@ func (r *runner) schedule(at trace.Seconds, action func()) { r.timers.add(r.toWa
 
 func (r *runner) startProfiles() {
 	isSelected := map[int]bool{}
-	for _, node := range r.listNodes(trace.RoleStorage, trace.RoleClient, trace.RoleSpare, trace.RoleTransient) {
+	for _, node := range r.nodeList {
 		index, every := r.layout.processes[node.ID], r.options.ProfileEvery
 		if isSelected[index] || !slices.Contains(r.options.ProfileNodes, node.ID) && (every <= 0 || index/r.layout.machineCount%every != 0) {
 			continue

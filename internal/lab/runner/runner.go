@@ -38,6 +38,8 @@ type Options struct {
 	// ProfileNodes, and every ProfileEvery-th worker, are profiled from the end of the warm-up.
 	ProfileNodes []int
 	ProfileEvery int
+	// ProfileSetup starts the profiles with the upload of the preloaded files instead.
+	ProfileSetup bool
 	// HostSync makes nodes sync the real disk.
 	HostSync bool
 	// PinNodes binds each storage node to one core, on Linux.
@@ -81,6 +83,8 @@ type runner struct {
 	messages        chan message
 	timers          timerQueue
 	sampler         sampler
+	// activity sums the samples since the latest line of progress.
+	activity history.Counters
 
 	// startTime identifies the run, and zeroTime is time 0 of the workload.
 	startTime, zeroTime           time.Time
@@ -136,7 +140,7 @@ func newRunner(t *trace.Trace, options Options) (*runner, error) {
 		trace: t, options: options, topology: trace.NewTopology(t.Header.RegionDelays, t.Nodes), startTime: time.Now(),
 		nodes: map[int]*localNode{}, clientProcesses: map[int]*process{}, messages: make(chan message, messageQueueSize),
 		completions: map[completionKey]completion{}, waiters: map[completionKey][]func(completion){},
-		openOperations: map[int]*history.Operation{}, sampler: newSampler(),
+		openOperations: map[int]*history.Operation{}, sampler: newSampler(), activity: history.Counters{},
 	}
 	machineCount := 1
 	if cluster := options.Cluster; cluster != nil {
@@ -266,6 +270,7 @@ func (r *runner) handleMessage(received message) {
 	switch event := received.event; {
 	case event.Sample != nil:
 		r.sampler.addSample(received.node, event.Sample)
+		r.activity.Add(event.Sample.Counters, 1)
 	case event.Result != nil:
 		r.handleResult(event.Result)
 	case event.Joined != nil && r.nodes[*event.Joined] != nil:

@@ -62,18 +62,22 @@ func (r *runner) recordSample() {
 	r.record(history.Record{Sample: sample})
 }
 
-func (r *runner) printWorkloadProgress() {
-	outcomes := map[history.Outcome]int{}
-	for _, operation := range r.history.Operations {
-		if operation.ID != 0 {
-			outcomes[operation.Outcome]++
+// printActivity describes the latest progressInterval.
+func (r *runner) printActivity() {
+	state := fmt.Sprintf("setup, %d files to preload", r.pendingPreloads)
+	if r.isWorkloadRunning {
+		outcomes := map[history.Outcome]int{}
+		for _, operation := range r.history.Operations {
+			if operation.ID != 0 {
+				outcomes[operation.Outcome]++
+			}
 		}
+		state = fmt.Sprintf("t=%.0f, %d open, %s", r.getTime(), len(r.openOperations), strings.TrimPrefix(fmt.Sprint(outcomes), "map"))
 	}
-	if len(r.history.Samples) > 0 {
-		sample := r.history.Samples[len(r.history.Samples)-1]
-		r.printProgress("t=%.0f  sent %.0f Mbit/s  CPU %.0f%%  open %d  %s", r.getTime(), float64(sample.Counters[history.SentBytes])*8/1e6,
-			100*sample.CPURatio, len(r.openOperations), strings.TrimPrefix(fmt.Sprint(outcomes), "map"))
-	}
+	getRate := func(name string) float64 { return float64(r.activity[name]) / progressInterval.Seconds() }
+	r.printProgress("%.0f Mbit/s, %.0f requests/s, %.0f host drops/s, cores: %.1f storage + %.1f clients; %s", getRate(history.SentBytes)*8/1e6,
+		getRate(history.Requests), getRate(history.HostDrops), getRate(history.StorageCPU)/1e6, getRate(history.ClientCPU)/1e6, state)
+	clear(r.activity)
 }
 
 type cpuTimes struct{ busy, total int64 }
