@@ -99,7 +99,8 @@ func (v *interval) isOver(now instant, minDuration time.Duration) bool {
 	if now-v.end > intervalGap && v.isUsable() {
 		return true
 	}
-	return now-v.start >= maxIntervalDuration || v.packetCount >= fullIntervalPackets && v.getDuration() >= minDuration
+	// A slow sender needs longer for a usable interval, without which its estimate could never rise.
+	return now-v.start >= maxIntervalDuration && (v.isUsable() || now-v.end > maxPacerCredit) || v.packetCount >= fullIntervalPackets && v.getDuration() >= minDuration
 }
 
 // isResolved does not wait for the last packets, whose loss takes a timeout to detect.

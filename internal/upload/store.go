@@ -17,6 +17,9 @@ const (
 	// storeStallTimeout ends a STORE whose peer is alive but neither takes bytes nor answers. It
 	// has to cover a relay's whole second hop.
 	storeStallTimeout = 20 * time.Second
+	// minProgressBytes is the least that counts as progress, so a peer cannot hold a write by
+	// taking a trickle.
+	minProgressBytes = 64 << 10
 	progressInterval  = 250 * time.Millisecond
 	// maxBusyRetries is how often a briefly busy node is asked again before the next one is. The
 	// preferred nodes are worth a short wait, because readers look there first.
@@ -76,10 +79,10 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			exchange.Cancel()
 			return identity.Receipt{}, context.Cause(ctx)
 		case now := <-ticker.C:
-			if current := exchange.GetAcknowledgedBytes(); current > acknowledgedBytes {
+			if current := exchange.GetAcknowledgedBytes(); current >= acknowledgedBytes+minProgressBytes {
 				acknowledgedBytes, progressAt = current, now
 			}
-			if now.Sub(progressAt) > time.Second {
+			if now.Sub(progressAt) > 2*time.Second {
 				releaseUplink()
 			}
 			if now.Sub(progressAt) > storeStallTimeout {

@@ -49,8 +49,11 @@ func (r *runner) computeState(node *localNode) nodeState {
 	spec, conditions := &state.spec, &state.spec.Conditions
 	*conditions = worker.Conditions{Node: node.ID, Address: r.layout.getAddress(node.ID, false), Link: node.Link, RebindCount: node.rebindCount}
 	if !r.isWorkloadRunning {
-		// The setup keeps the delays, so that nodes learn true round trips.
+		// The setup keeps delays and uplinks, so that nodes learn true round trips and capacities.
 		conditions.Link = trace.Link{Delay: node.Link.Delay, MTU: node.Link.MTU}
+		if node.Role != trace.RoleSeeder {
+			conditions.Link.Uplink, conditions.Link.Queue = node.Link.Uplink, node.Link.Queue
+		}
 	} else if !r.options.HostSync {
 		conditions.SyncLatency = emulatedSyncLatency
 	}

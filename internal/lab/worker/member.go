@@ -56,6 +56,8 @@ func (w *worker) startNode(m *member) (err error) {
 		AlwaysOn: spec.AlwaysOn, Logger: w.logger.With("node", spec.ID), Observer: m.observer, Controls: w.controls,
 	}
 	config.Controls.BypassOwnCache = true
+	// A seeder has no uplink limit, so its own five copies are quicker than forwarded ones.
+	config.Controls.DisableForwarding = config.Controls.DisableForwarding || spec.Role == trace.RoleSeeder
 	if m.disk != nil {
 		config.FS = m.disk
 	}
