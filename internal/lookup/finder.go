@@ -69,6 +69,7 @@ func (f *Finder) StartSearch(target identity.NodeID) *Search {
 // RestartSearch makes search ask everyone again, silent nodes and bootstrap peers included.
 func (f *Finder) RestartSearch(search *Search) {
 	search.Restart()
+	search.includesSilent = true
 	table := f.endpoint.Table
 	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize}))
 	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize, IncludeSilent: true}))
@@ -96,8 +97,19 @@ type Neighborhood struct {
 // FindClosest returns the count closest nodes to target that answer, rounded up to a multiple of
 // 20 and at most MaxWidth. It returns fewer if the network is smaller.
 func (f *Finder) FindClosest(ctx context.Context, target identity.NodeID, count int) (Neighborhood, error) {
-	result := Neighborhood{Full: make(map[identity.NodeID]bool)}
+	return f.findClosest(ctx, f.StartSearch(target), count)
+}
+
+// RetryClosest is FindClosest for a caller that found too few nodes. It also asks those that were
+// silent a moment ago, which after a partition are all that it lacks.
+func (f *Finder) RetryClosest(ctx context.Context, target identity.NodeID, count int) (Neighborhood, error) {
 	search := f.StartSearch(target)
+	f.RestartSearch(search)
+	return f.findClosest(ctx, search, count)
+}
+
+func (f *Finder) findClosest(ctx context.Context, search *Search, count int) (Neighborhood, error) {
+	result, target := Neighborhood{Full: make(map[identity.NodeID]bool)}, search.target
 	err := f.run(ctx, search, count, func(sender wire.Contact, reply *wire.Peers) bool {
 		if reply.Full {
 			result.Full[sender.ID] = true
@@ -159,10 +171,10 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 	defer close(done)
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	startTime, answerCount, isRestarted := time.Now(), 0, false
+	startTime, answerCount := time.Now(), 0
 	for {
 		now := time.Now()
-		f.askNext(search, now, isRestarted, func(result findNodeResult) {
+		f.askNext(search, now, func(result findNodeResult) {
 			go func() {
 				select {
 				case results <- result:
@@ -172,8 +184,7 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 		})
 		if search.IsSettled(now) {
 			switch {
-			case answerCount == 0 && !isRestarted:
-				isRestarted = true
+			case answerCount == 0 && !search.includesSilent:
 				f.RestartSearch(search)
 				continue
 			case answerCount == 0 && !search.HasPending():
@@ -206,7 +217,7 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 }
 
 // askNext sends the requests that are due. Once the window is exact, all of it is asked at once.
-func (f *Finder) askNext(search *Search, now time.Time, includeSilent bool, deliver func(findNodeResult)) {
+func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeResult)) {
 	parallelism := Parallelism
 	if search.IsExact() && !search.isSeekingNode {
 		parallelism = routing.NeighborhoodSize
@@ -220,7 +231,7 @@ func (f *Finder) askNext(search *Search, now time.Time, includeSilent bool, deli
 		if !search.IsReady(contact, now) {
 			continue
 		}
-		if !includeSilent && contact.ID != search.target && f.IsRecentlySilent(contact, now) {
+		if !search.includesSilent && contact.ID != search.target && f.IsRecentlySilent(contact, now) {
 			search.MarkFailed(contact)
 			continue
 		}

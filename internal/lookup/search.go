@@ -48,6 +48,8 @@ type Search struct {
 	after        *identity.NodeID
 	// isExact is set once the closest candidates are believed to be the closest in the network.
 	isExact bool
+	// includesSilent is set once recently silent nodes are asked too.
+	includesSilent bool
 	// isSeekingNode is set if the search can end before it has heard from the whole window.
 	isSeekingNode bool
 }

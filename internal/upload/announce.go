@@ -48,7 +48,7 @@ func (u *Uploader) announce(ctx context.Context, authorization identity.Authoriz
 	for startTime, width := time.Now(), routing.NeighborhoodSize; ; {
 		if len(neighborhood.Closest) == 0 {
 			// A failed lookup leaves the neighborhood empty, and is retried.
-			neighborhood, _ = u.findClosest(ctx, key, width)
+			neighborhood, _ = u.findClosest(ctx, key, width, width == lookup.OwnerWidth)
 		}
 		if len(neighborhood.Closest) > 0 && a.runRound(ctx, neighborhood, width) {
 			return nil
@@ -115,7 +115,7 @@ func (a *announcement) spill(ctx context.Context, neighborhood lookup.Neighborho
 	for width := routing.NeighborhoodSize; len(a.recorded) < goal && a.uploader.canWiden(neighborhood, width); {
 		width *= 2
 		var err error
-		if neighborhood, err = a.uploader.findClosest(ctx, a.request.Key, width); err != nil {
+		if neighborhood, err = a.uploader.findClosest(ctx, a.request.Key, width, false); err != nil {
 			return
 		}
 		farther := neighborhood.Closest[min(len(neighborhood.Closest), routing.NeighborhoodSize):]

@@ -40,7 +40,7 @@ func (w *write) placeReplicas(ctx context.Context) error {
 	var progressAt time.Time
 	for {
 		receiptCount := len(w.receipts)
-		lookupErr := w.attemptPlacement(ctx)
+		lookupErr := w.attemptPlacement(ctx, !progressAt.IsZero())
 		if len(w.receipts) >= w.job.Count {
 			return nil
 		}
@@ -63,10 +63,10 @@ func (w *write) placeReplicas(ctx context.Context) error {
 }
 
 // attemptPlacement asks each node once. Its error is that of a failed lookup.
-func (w *write) attemptPlacement(ctx context.Context) (err error) {
+func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (err error) {
 	w.failures, w.hasTransientFailure, w.unauthorizedCount = make(failureCauses), false, 0
 	for width := routing.NeighborhoodSize; ; width *= 2 {
-		if w.neighborhood, err = w.uploader.findClosest(ctx, w.job.Key, width); err != nil {
+		if w.neighborhood, err = w.uploader.findClosest(ctx, w.job.Key, width, isRetry); err != nil {
 			return err
 		}
 		w.storeOn(ctx, w.rankTargets())

@@ -103,11 +103,14 @@ func (u *Uploader) Announce(ctx context.Context, authorization identity.Authoriz
 	return u.announce(ctx, authorization, receipts, lookup.Neighborhood{})
 }
 
-func (u *Uploader) findClosest(ctx context.Context, key chunk.Key, width int) (lookup.Neighborhood, error) {
+func (u *Uploader) findClosest(ctx context.Context, key chunk.Key, width int, isRetry bool) (lookup.Neighborhood, error) {
 	if err := u.lookups.Acquire(ctx, 1); err != nil {
 		return lookup.Neighborhood{}, err
 	}
 	defer u.lookups.Release(1)
+	if isRetry {
+		return u.finder.RetryClosest(ctx, identity.NodeID(key), width)
+	}
 	return u.finder.FindClosest(ctx, identity.NodeID(key), width)
 }
 
