@@ -42,7 +42,7 @@ func (g *gateway) serveFile(w *response, r *http.Request, item files.Item, name 
 	}
 	query := r.URL.Query()
 	name = path.Base(cmp.Or(query.Get("filename"), name, r.PathValue("cid")))
-	contentType := mime.TypeByExtension(path.Ext(name))
+	contentType := getContentType(name)
 	// For a whole file, response detects the type from the body and saves this round trip.
 	if contentType == "" && (r.Method == http.MethodHead || r.Header.Get("Range") != "" || reader.Size() == 0) {
 		start := make([]byte, min(sniffSize, reader.Size()))
@@ -74,6 +74,15 @@ func (g *gateway) serveFile(w *response, r *http.Request, item files.Item, name 
 		return fmt.Errorf("content length: %w", err)
 	}
 	return g.copyRange(w, reader, length)
+}
+
+// getContentType returns the type that name's extension implies, or "".
+func getContentType(name string) string {
+	extension := path.Ext(name)
+	if strings.EqualFold(extension, ".webm") {
+		return "video/webm" // Package mime has audio/webm.
+	}
+	return mime.TypeByExtension(extension)
 }
 
 // formatETag names the file's bytes: its CID, or its range of a chunk that it shares with others.

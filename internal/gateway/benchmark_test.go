@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+)
+
+var compareRunCount = flag.Int("compare", 0, "runs of TestCompareWithGet for each file size")
+
+type memoryFile []byte
+
+func (f memoryFile) WriteAt(data []byte, offset int64) (int, error) {
+	return copy(f[offset:], data), nil
+}
+
+// TestCompareWithGet is a benchmark in virtual time, which testing.B does not offer. It alternates
+// get and the gateway, each as a new reader on a 50 Mbit/s link with 3% loss.
+//
+//	go test ./internal/gateway -run CompareWithGet -v -compare 5
+func TestCompareWithGet(t *testing.T) {
+	if *compareRunCount == 0 {
+		t.Skip("needs -compare")
+	}
+	getOptions := func(uplinkBits int64, roundTrip time.Duration) nodetest.Options {
+		return nodetest.Options{Link: netem.NewLink(uplinkBits, 50e6, roundTrip, 0.03)}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 40, func(index int) nodetest.Options {
+			return getOptions(5e6<<(index%4), time.Duration(20+index*37%200)*time.Millisecond)
+		})
+		writer := cluster.AddClient(getOptions(100e6, 100*time.Millisecond))
+		for _, size := range []int{1e3, 20e6, 100e6} {
+			data := cluster.MakeData(size)
+			result, err := files.PutReader(t.Context(), writer, bytes.NewReader(data), files.PutOptions{Publisher: cluster.Publisher})
+			if err != nil {
+				t.Fatal(err)
+			}
+			measure := func(download func(files.Fetcher) []byte) time.Duration {
+				time.Sleep(5 * time.Second)
+				start, reader := time.Now(), cluster.AddClient(getOptions(10e6, 100*time.Millisecond))
+				if !bytes.Equal(download(reader), data) {
+					t.Fatal("the download differs from the source")
+				}
+				return time.Since(start).Round(time.Millisecond)
+			}
+			var getTimes, gatewayTimes []time.Duration
+			for range *compareRunCount {
+				getTimes = append(getTimes, measure(func(fetcher files.Fetcher) []byte {
+					output := make(memoryFile, size)
+					_, _ = files.GetTo(t.Context(), fetcher, result.CID, output, files.GetOptions{}) // measure checks the output.
+					return output
+				}))
+				gatewayTimes = append(gatewayTimes, measure(func(fetcher files.Fetcher) []byte {
+					return sendRequest(New(Config{Fetcher: fetcher}), http.MethodGet, "/lumen/"+result.CID.String()).Body.Bytes()
+				}))
+			}
+			t.Logf("%d bytes: get %v, gateway %v", size, getTimes, gatewayTimes)
+		}
+	})
+}
+
+// BenchmarkSmallFile measures the gateway's own cost of a request for a file in a large tree.
+func BenchmarkSmallFile(b *testing.B) {
+	const fileCount = 5000
+	formatName := func(index int) string { return fmt.Sprintf("%d/%d/%d", index/500, index/20%25, index) }
+	store, contents := new(filestest.Store), map[string]string{}
+	for index := range fileCount {
+		contents[formatName(index)] = fmt.Sprintf("%1000d", index)
+	}
+	root, handler := putTree(b, store, contents), New(Config{Fetcher: store})
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		if response := sendRequest(handler, http.MethodGet, root+"/"+formatName(index%fileCount)); response.Body.Len() != 1000 {
+			b.Fatal(response.Body)
+		}
+	}
+}
