@@ -11,6 +11,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -254,6 +255,39 @@ func TestFounderOfExistingNetworkCatchesUp(t *testing.T) {
 		m.run(3 * time.Second)
 		if missing := slices.IndexFunc(m.saved[:10], func(key identity.NodeID) bool { return !late.disk.records[key] }); missing >= 0 || !late.view.owned.Covers(keyspace.Set{keyspace.All}) {
 			m.t.Fatalf("the late founder owns %x and lacks saved key %d", late.view.owned, missing)
+		}
+	})
+}
+
+func TestFlagsAreKeptOnlyWhereRecordsMayBeMissing(t *testing.T) {
+	everything := keyspace.Set{keyspace.All}
+	r := &round{region: everything, memberCount: routing.NeighborhoodSize}
+	for flaggedCount, expected := range map[int]int{1: 0, 3: 0, 4: 4, 12: 12} {
+		merged := make([]source, routing.GetReadQuorum(r.memberCount))
+		for index := range merged {
+			if merged[index].usable = everything; index < flaggedCount {
+				merged[index].flags = provider.SpillFlags{{Range: keyspace.NewPrefix(0, 4), Bits: 2}}
+			}
+		}
+		if flags := r.selectFlags(merged); len(flags) != expected {
+			t.Errorf("with %d of %d sources flagged, %d flags are kept, expected %d", flaggedCount, len(merged), len(flags), expected)
+		}
+	}
+}
+
+func FuzzAnswerNeighbor(f *testing.F) {
+	f.Add(wire.Encode(&wire.Neighbor{Version: 1, ListMembers: true, Status: &wire.NeighborStatus{Active: keyspace.Set{keyspace.All}, MemberCount: 1}}).Header)
+	f.Fuzz(func(t *testing.T, header []byte) {
+		var request wire.Neighbor
+		if wire.Decode(wire.TypeNeighbor, header, &request) != nil || validateMessage(&request) != nil {
+			return
+		}
+		now := time.Now()
+		v := newView(identity.NodeID{1}, time.Hour, tableState{}, now)
+		v.answer(wire.Contact{ID: identity.NodeID{2}, Weight: 1}, &request, now, tableState{})
+		v.step(now, tableState{})
+		if v.planRound(now); len(v.active) > 0 {
+			t.Fatalf("a message alone made the node claim %x", v.active)
 		}
 	})
 }
