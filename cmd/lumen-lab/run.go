@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/report"
 	"github.com/lumen-archive/lumen/internal/lab/runner"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/lab/worker"
 )
 
 type runCommand struct {
@@ -38,7 +40,7 @@ func (c runCommand) Run() error {
 		return err
 	}
 	options, err := c.buildOptions()
-	if err != nil {
+	if err := cmp.Or(err, worker.CheckHeader(t.Header)); err != nil {
 		return fmt.Errorf("%w: %w", errUsage, err)
 	}
 	h, err := runTrace(t, options)

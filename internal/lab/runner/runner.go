@@ -166,7 +166,7 @@ func newRunner(t *trace.Trace, options Options) (*runner, error) {
 			r.nodeList = append(r.nodeList, r.nodes[node.ID])
 		}
 	}
-	return r, worker.CheckHeader(t.Header)
+	return r, nil
 }
 
 func (r *runner) isLocal(node int) bool { return r.layout.getMachine(node) == r.machine }

@@ -130,14 +130,38 @@ func decodeDocument(document table) (*Scenario, error) {
 	if err := trace.DecodeStrict(encoded, scenario); err != nil {
 		return nil, errors.New(strings.TrimPrefix(err.Error(), "json: "))
 	}
-	return scenario, scenario.validate()
+	if err := scenario.validate(); err != nil {
+		return nil, err
+	}
+	scenario.applyTimeScale()
+	return scenario, nil
+}
+
+func (s *Scenario) applyTimeScale() {
+	times := []*trace.Seconds{&s.Timing.WarmUp, &s.Timing.Measure, &s.Timing.CoolDown, &s.Nodes.Join[0], &s.Nodes.Join[1], &s.Uploads.Until}
+	for index := range s.Uploads.ReadBack {
+		times = append(times, &s.Uploads.ReadBack[index][0], &s.Uploads.ReadBack[index][1])
+	}
+	for index := range s.Crowds {
+		times = append(times, &s.Crowds[index].At, &s.Crowds[index].Window)
+	}
+	for index := range s.Streams {
+		times = append(times, &s.Streams[index].At, &s.Streams[index].Duration)
+	}
+	for index := range s.Faults {
+		fault := &s.Faults[index]
+		times = append(times, &fault.At, &fault.Duration, &fault.Spread, &fault.Every)
+	}
+	for _, time := range times {
+		*time *= trace.Seconds(s.TimeScale)
+	}
 }
 
 // NewScenario returns the defaults: the latest version everywhere, on perfect links.
 func NewScenario() *Scenario {
 	latestOnly := VersionShares{trace.MaxVersion - 1: 1}
 	return &Scenario{
-		Scale:   1,
+		Scale: 1, TimeScale: 1,
 		Network: Network{RegionShares: []float64{1}, RegionDelays: [][]trace.Seconds{{0}}},
 		Nodes:   Nodes{BootstrapCount: 5, Versions: latestOnly},
 		Clients: Clients{Versions: latestOnly},

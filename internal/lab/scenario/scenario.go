@@ -13,11 +13,13 @@ type Scenario struct {
 	Name        string `json:"name"`
 	Description string `json:"description"`
 	// Scale multiplies link rates, and the sizes of caches and of downloaded and uploaded files.
-	Scale   float64 `json:"scale"`
-	Timing  Timing  `json:"timing"`
-	Network Network `json:"network"`
-	Nodes   Nodes   `json:"nodes"`
-	Clients Clients `json:"clients"`
+	Scale float64 `json:"scale"`
+	// TimeScale multiplies the times of phases, faults and streams, but no rate and no delay.
+	TimeScale float64 `json:"time_scale"`
+	Timing    Timing  `json:"timing"`
+	Network   Network `json:"network"`
+	Nodes     Nodes   `json:"nodes"`
+	Clients   Clients `json:"clients"`
 
 	Catalog      Catalog       `json:"catalog"`
 	Downloads    Arrivals      `json:"downloads"`

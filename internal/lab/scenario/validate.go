@@ -43,8 +43,8 @@ func (s *Scenario) validateNodes() error {
 	regionCount := len(s.Network.RegionShares)
 	hasWrongLength := func(row []trace.Seconds) bool { return len(row) != regionCount }
 	switch {
-	case s.Scale <= 0:
-		return fmt.Errorf("scale is %v, expected a positive factor", s.Scale)
+	case s.Scale <= 0 || s.TimeScale <= 0:
+		return fmt.Errorf("scale %v and time_scale %v must be positive", s.Scale, s.TimeScale)
 	case s.Nodes.Count < 1 || s.Nodes.BootstrapCount < 1:
 		return fmt.Errorf("nodes.count %d and nodes.bootstrap_count %d must be positive", s.Nodes.Count, s.Nodes.BootstrapCount)
 	case s.Nodes.RentedShare+s.Nodes.NATShare > 1:

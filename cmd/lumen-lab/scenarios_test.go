@@ -1,0 +1,101 @@
+//go:build unix
+
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/lab/checker"
+)
+
+// lightLoad keeps two or three concurrent scenarios within two cores.
+const lightLoad = "timing.settle=0.5s catalog.size=3MB catalog.sizes={median=300000,sigma=0.5,min=100000,max=1000000} " +
+	"downloads.rate=1 lookups.rate=1 catalog.seeder_count=2 "
+
+const lightUploads = lightLoad + "uploads.uploader_count=3 uploads.rate=1.5 uploads.sizes.max=200kB "
+
+func TestSmoke(t *testing.T) {
+	skipIfShort(t)
+	result := runScenario(t, 0, "smoke", "")
+	for _, goal := range result.Goals {
+		if !goal.IsMet {
+			t.Errorf("the goal for %s was missed", goal.Key)
+		}
+	}
+}
+
+// Each small version has the faults of its scenario, on fewer nodes and closer together.
+func TestFaultScenarios(t *testing.T) {
+	skipIfShort(t)
+	const shortRun = lightUploads + "nodes.count=24 time_scale=0.25 "
+	for name, overrides := range map[string]string{
+		"signer-failure": lightLoad + "nodes.count=30 timing.measure=5s signer_trials.versions=[1] signer_trials.size=50kB signer_trials.pause=0.3s",
+		"power-loss":     shortRun,
+		"stale-disk":     shortRun,
+		"spillover":      shortRun + "nodes.count=50",
+		"partition":      shortRun,
+		"growth":         shortRun + "time_scale=0.2 nodes.count=30 faults.0.select.count=15",
+		"rollback":       shortRun,
+		"overload":       shortRun + "nodes.count=12 streams.0.rate=100 streams.0.identity_count=10 streams.1.identity_count=10 streams.2.identity_count=10",
+		"absent-key":     lightLoad + "nodes.count=30 time_scale=0.2 absent.rate=5",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := runScenario(t, 0, name, overrides)
+			if result.Download.PromisedCount == 0 {
+				t.Error("no download had to succeed, so the run proves nothing")
+			}
+			if name == "absent-key" && result.Absent.SuccessRatio == 0 {
+				t.Error("no absent key gave not-found")
+			}
+		})
+	}
+}
+
+const tinyRun = lightUploads + "nodes.count=12 nodes.full_share=0 faults=[] timing.warm_up=0s timing.measure=2s " +
+	"downloads.rate=3 uploads.rate=3 uploads.until=1s uploads.read_back=[] absent.rate=0 "
+
+func TestPlantedViolationsAreCaught(t *testing.T) {
+	skipIfShort(t)
+	for kind, overrides := range map[string]string{
+		checker.WrongData:           "plant=wrong_data",
+		checker.FalseNotFound:       "plant=false_not_found",
+		checker.UnderReceipted:      "plant=under_receipted",
+		checker.LostAfterAck:        "plant=lost_after_ack",
+		checker.UnansweredRequest:   "plant=unanswered_request timing.measure=10s",
+		checker.UnadvertisedMessage: "controls.Transport.IgnoreCapabilities=true nodes.versions=[1,0,1] catalog.seeder_version=1 timing.max_drain=1s",
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			if result := runScenario(t, exitViolation, "smoke", tinyRun+overrides); result.Violations[kind] == 0 {
+				t.Errorf("violations are %v, expected %s", result.Violations, kind)
+			}
+		})
+	}
+}
+
+func TestTraceReplayWithAnotherBinary(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	directory := t.TempDir()
+	getPath := func(name string) string { return filepath.Join(directory, name) }
+	wrapper := "#!/bin/sh\ntouch '" + getPath("started") + "'\nexec '" + executable + "' \"$@\"\n"
+	if err := os.WriteFile(getPath("other"), []byte(wrapper), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	arguments := append([]string{"trace", getScenarioPath("smoke"), "--set", "nodes.binary=" + getPath("other")}, formatOverrides(tinyRun+"nodes.binary_share=0.5")...)
+	if err := os.WriteFile(getPath("trace.jsonl"), []byte(runExecutable(t, 0, arguments...)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	runExecutable(t, 0, "run", "--trace", getPath("trace.jsonl"), "--result", getPath("result"), "--report", getPath("direct.json"))
+	runExecutable(t, 0, "report", getPath("result"), "--report", getPath("merged.json"), "--html", getPath("report.html"))
+	direct, merged := readFigures(t, getPath("direct.json")), readFigures(t, getPath("merged.json"))
+	if direct.Download.Count == 0 || merged.Download.PromisedCount != direct.Download.Count {
+		t.Errorf("the run has downloads %+v, and its result file %+v", direct.Download, merged.Download)
+	}
+	if _, err := os.Stat(getPath("started")); err != nil {
+		t.Errorf("the other binary never ran: %v", err)
+	}
+}
