@@ -85,6 +85,10 @@ func (n *Node) openEndpoint() error {
 		return err
 	}
 	record := identity.Record{Capabilities: uint64(wire.GetTypes(config.Version))}
+	if config.Controls.Transport.IgnoreCapabilities {
+		// Peers choose message types by the record too, so it must tell them nothing.
+		record.Capabilities = uint64(wire.GetTypes(wire.LatestVersion))
+	}
 	if n.store != nil {
 		record.Weight, record.AlwaysOn, record.Epoch = placement.GetWeight(config.Quota), config.AlwaysOn, n.store.Epoch()
 	}

@@ -135,10 +135,14 @@ func (c *Checker) IsAvailable(fetch *history.Operation) bool {
 }
 
 // IsPromised reports whether fetch had to succeed: it is available from signers that were not
-// overloaded, to a reader whose own link had no fault.
+// overloaded, to a reader whose own link had no fault. A reader with no state reaches nobody
+// without a bootstrap peer.
 func (c *Checker) IsPromised(fetch *history.Operation) bool {
 	upload, during := c.findUpload(fetch), getInterval(fetch)
-	return upload != nil && !c.faults.isOverloaded(fetch.Client.Node, during) &&
+	canJoin := !fetch.Client.IsNew || slices.ContainsFunc(c.history.Runs[0].Bootstrap, func(peer int) bool {
+		return c.faults.isRecorded[peer] && c.isConnected(peer, fetch)
+	})
+	return upload != nil && canJoin && !c.faults.isOverloaded(fetch.Client.Node, during) &&
 		c.hasSignerOfEveryChunk(upload, fetch, func(signer int) bool {
 			return c.isConnected(signer, fetch) && !c.faults.isOverloaded(signer, during)
 		})

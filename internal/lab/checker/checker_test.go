@@ -100,6 +100,17 @@ func TestFaultsOfTheLastSigner(t *testing.T) {
 	}
 }
 
+func TestNewReaderNeedsOneBootstrapPeer(t *testing.T) {
+	h := buildHistory(history.Timeout)
+	h.Runs[0].Bootstrap, h.Operations[1].Client.IsNew = []int{0, 1}, true
+	addFault(h, trace.Crash, 15, 40, 0)
+	expectViolations(t, h, LostAfterAck)
+	addFault(h, trace.Crash, 15, 40, 1)
+	expectViolations(t, h)
+	h.Operations[1].Client.IsNew = false
+	expectViolations(t, h, LostAfterAck)
+}
+
 func TestSignersOfAMissingMachineAreNotAssumedAlive(t *testing.T) {
 	h := buildHistory(history.Timeout)
 	h.Runs[0].StorageNodes = []int{5, 6, 7, 8}

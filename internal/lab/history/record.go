@@ -34,6 +34,8 @@ type Run struct {
 	// StartTime is the same on all machines of a run.
 	StartTime time.Time `json:"start_time"`
 	CoreCount int       `json:"core_count"`
+	// Bootstrap lists the bootstrap peers of all machines.
+	Bootstrap []int `json:"bootstrap"`
 	// StorageNodes and Clients are those of this machine.
 	StorageNodes []int `json:"storage_nodes"`
 	Clients      []int `json:"clients"`

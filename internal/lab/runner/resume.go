@@ -20,6 +20,11 @@ func (r *runner) openHistory() (err error) {
 			StartTime: r.startTime, CoreCount: runtime.NumCPU(), StorageNodes: getIDs(r.listNodes(trace.RoleStorage)),
 			Clients: getIDs(r.listNodes(trace.RoleClient, trace.RoleSpare, trace.RoleTransient)),
 		}
+		for _, node := range r.trace.Nodes {
+			if node.Bootstrap {
+				run.Bootstrap = append(run.Bootstrap, node.ID)
+			}
+		}
 		r.record(history.Record{Run: run})
 	}
 	for _, operation := range r.history.Operations {
