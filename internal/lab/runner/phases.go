@@ -125,10 +125,7 @@ func (r *runner) runSetup(ctx context.Context) error {
 	if cluster := r.options.Cluster; cluster != nil {
 		preloadTime = r.startTime.Add(cluster.SetupTime / clusterJoinDivisor)
 	}
-	if err := r.runUntilTime(ctx, preloadTime, nil); err != nil {
-		return err
-	}
-	if err := r.joinNodes(ctx, r.listNodes(trace.RoleSeeder), "seeders"); err != nil {
+	if err := cmp.Or(r.joinNodes(ctx, r.listNodes(trace.RoleSeeder), "seeders"), r.runUntilTime(ctx, preloadTime, nil)); err != nil {
 		return err
 	}
 	r.scheduleFaults(isSetupFault)

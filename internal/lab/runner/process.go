@@ -75,7 +75,7 @@ func (l *launcher) startProcess(spec processSpec) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer logFile.Close() //nolint:errcheck // Only the worker writes it.
+	defer logFile.Close()
 	command := exec.Command(cmp.Or(spec.binary, l.executable), "worker")
 	command.Stderr = logFile
 	if spec.threadCount > 0 {

@@ -8,7 +8,7 @@ const idealRoundTrips = 4
 // minTimeout and timeoutFactor give the time after which a download counts as failed.
 const (
 	minTimeout    Seconds = 30
-	timeoutFactor         = 20
+	timeoutFactor Seconds = 20
 )
 
 // Topology computes ideal download times from configured values alone.

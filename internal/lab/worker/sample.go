@@ -50,7 +50,7 @@ func (w *worker) sendIncidents(m *member, elapsed time.Duration) {
 func (m *member) readCounters() history.Counters {
 	status := m.node.GetStatus()
 	counters := history.Counters{
-		history.Rejections:         int64(status.RejectionCount) + status.Transport.BusyRejections,
+		history.Rejections:         status.RejectionCount + status.Transport.BusyRejections,
 		history.Handshakes:         status.Transport.Handshakes,
 		history.RetransmittedBytes: status.Transport.RetransmittedBytes,
 		history.DuplicateBytes:     status.Transport.DuplicateBytes,
