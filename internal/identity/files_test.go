@@ -54,7 +54,8 @@ func TestNetworkFileErrorsNameTheCause(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{text, "", "id is missing"},
 		{"open =", "opne =", `line 5: unknown key "opne"`},
-		{"open = false", `open = "no"`, "line 5"},
+		{"open = false", `open = "no"`, "open must be true or false"},
+		{"format = 1", `format = "1"`, "format must be an integer"},
 		{"open = false", "open = false\nopen = true", "already defined"},
 		{"open = false", "open = false\nOPEN = true", "open is defined twice"},
 		{"format = 1", "format = 2\nfeature = 1", "format 2 is not supported"},

@@ -12,7 +12,7 @@ import (
 
 // keyFile is the format of node, root and publisher key files.
 type keyFile struct {
-	Format int `toml:"format"`
+	Format int64 `toml:"format"`
 	// PublicKey is redundant. It detects a damaged PrivateKey, which would otherwise load as
 	// another identity.
 	PublicKey   string `toml:"public_key"`

@@ -72,7 +72,7 @@ func CreateNetwork(open bool) (*Network, KeyPair) {
 }
 
 type networkFile struct {
-	Format      int      `toml:"format"`
+	Format      int64    `toml:"format"`
 	ID          string   `toml:"id"`
 	RootKey     string   `toml:"root_key"`
 	Open        bool     `toml:"open"`

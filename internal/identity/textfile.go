@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -50,7 +51,7 @@ func decodeTOML(text []byte, fields any) error {
 	}
 	var table map[string]any
 	if err = toml.Unmarshal(text, &table); err == nil {
-		err = checkTable(table)
+		err = checkTable(table, reflect.TypeOf(fields).Elem())
 	}
 	if err == nil {
 		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(fields)
@@ -66,9 +67,10 @@ func decodeTOML(text []byte, fields any) error {
 	return err
 }
 
-// checkTable rejects another format version before its keys are reported as unknown, and keys that
-// differ only in case, of which the decoder would silently take the last.
-func checkTable(table map[string]any) error {
+// checkTable rejects another format version before its keys are reported as unknown; keys that
+// differ only in case, of which the decoder would silently take the last; and values of the wrong
+// type, which the decoder would describe in terms of Go fields.
+func checkTable(table map[string]any, fields reflect.Type) error {
 	seen := map[string]bool{}
 	for key, value := range table {
 		key = strings.ToLower(key)
@@ -80,7 +82,21 @@ func checkTable(table map[string]any) error {
 			return fmt.Errorf("format %d is not supported: this version of Lumen reads format %d", format, fileFormat)
 		}
 	}
+	for key, value := range table {
+		for field := range fields.Fields() {
+			if kind := field.Type.Kind(); strings.EqualFold(field.Tag.Get("toml"), key) && kind != reflect.TypeOf(value).Kind() {
+				return fmt.Errorf("%s must be %s", key, kindDescriptions[kind])
+			}
+		}
+	}
 	return nil
+}
+
+var kindDescriptions = map[reflect.Kind]string{
+	reflect.Bool:   "true or false, without quotes",
+	reflect.Int64:  "an integer, without quotes",
+	reflect.String: "a string in quotes",
+	reflect.Slice:  `a list such as ["a", "b"]`,
 }
 
 // decodeHex decodes hexadecimal digits of either case, ignoring white space.
