@@ -8,7 +8,7 @@ import (
 const (
 	// An ACK is due after packetsPerAck packets, at the end of the socket read, and is sent in
 	// the middle of a read after maxPacketsPerAck.
-	packetsPerAck    = 10
+	packetsPerAck    = 16
 	maxPacketsPerAck = 64
 	minAckDelay      = 5 * time.Millisecond
 	maxAckDelay      = 25 * time.Millisecond
@@ -33,6 +33,10 @@ type ackState struct {
 	// lowestNew holds the lowest number that was new in each of the latest ACKs.
 	lowestNew   [ackRepeatCount]int32
 	lowestIndex uint8
+
+	// totalPacketCount is the endpoint's count of received packets at this session's latest one.
+	totalPacketCount int64
+	sharedUntil      instant
 }
 
 func (a *ackState) getLargest() int {
@@ -44,6 +48,15 @@ func (a *ackState) getLargest() int {
 
 func (a *ackState) isDuplicate(number int) bool {
 	return number <= a.getLargest() && (number < a.floor || a.received.contains(number, number+1))
+}
+
+// detectSharing notes when a train of another session arrives between two packets of one flight.
+func (a *ackState) detectSharing(now instant, totalPacketCount int64) {
+	const minOtherPackets, maxFlightGap, lifetime = 4, 20 * time.Millisecond, 500 * time.Millisecond
+	if totalPacketCount-a.totalPacketCount > minOtherPackets && now-a.largestReceivedAt < maxFlightGap {
+		a.sharedUntil = now + lifetime
+	}
+	a.totalPacketCount = totalPacketCount
 }
 
 func (a *ackState) addPacket(number int, now instant, isAckEliciting, ackNow bool, rtt time.Duration) {
@@ -83,7 +96,7 @@ func (a *ackState) getDeadline() instant {
 // appendAck requires that pendingCount is positive.
 func (a *ackState) appendAck(buffer []byte, now instant) []byte {
 	first := a.received.findSpan(int(slices.Min(a.lowestNew[:])) + 1)
-	frame := ackFrame{uint32(a.largestReceivedAt.Microseconds()), now - a.largestReceivedAt, a.received[first:]}
+	frame := ackFrame{uint32(a.largestReceivedAt.Microseconds()), now - a.largestReceivedAt, a.received[first:], now < a.sharedUntil}
 	a.pendingCount, a.hasNewGap, a.lowestIndex = 0, false, (a.lowestIndex+1)%ackRepeatCount
 	return frame.appendTo(buffer)
 }

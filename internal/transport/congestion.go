@@ -129,7 +129,7 @@ func (s *session) getWindow() int {
 	if u.isModeled {
 		rate = min(rate, u.getCapacity())
 	}
-	window := rate * (max(rtt.minimum, rtt.smoothed-c.delay.queue)*3/2 + 2*maxAckDelay).Seconds()
+	window := rate * (max(rtt.minimum, rtt.smoothed-c.delay.queue)*2 + 4*maxAckDelay).Seconds()
 	if u.isModeled && !u.model.isMeasured {
 		window = min(window, unmeasuredWindow)
 	}
@@ -159,25 +159,37 @@ func (s *session) recordSend(p *sentPacket) (isProbeStart bool) {
 	e, c, u := s.endpoint, &s.congestion, &s.endpoint.uplink
 	rtt := s.recovery.rtt.smoothed
 	s.updatePathModel()
-	isProbeStart = u.model.advanceInterval(e.now, rtt) && u.model.current.gain > 1
+	isProbeStart = u.model.advanceInterval(e.now, rtt, s.getUplinkBacklog()) && u.model.current.gain > 1
 	cost := getDuration(p.size, u.getRate(e.now))
 	p.pacedAt = u.pacer.charge(e.now, cost)
-	if c.model.advanceInterval(e.now, rtt); c.model.isMeasured {
+	if c.model.isMeasured {
+		c.model.advanceInterval(e.now, rtt, s.getQueuedBytes())
 		isProbeStart = isProbeStart || c.model.current.gain > 1 && c.model.current.packetCount == 0
 		rate := c.model.getRate(e.now)
 		if c.burstLeft <= 0 && c.pacer.next <= e.now {
-			c.burstLeft = getBurstSize(rate)
+			c.burstLeft = c.model.getBurstSize(rate)
 		}
 		c.burstLeft -= p.size
 		cost = max(cost, getDuration(p.size, rate))
 		p.pacedAt = max(p.pacedAt, c.pacer.charge(e.now, getDuration(p.size, rate)))
 		c.pacer.isBacklogged = false
 	} else {
-		c.model.current.gain = 1
+		c.model.advanceInterval(e.now, rtt, 0)
 	}
 	p.uplinkInterval = u.model.addPacket(s.localID, p.size, p.pacedAt, p.pacedAt+cost)
 	p.pathInterval = c.model.addPacket(s.localID, p.size, p.pacedAt, p.pacedAt+cost)
-	return isProbeStart && s.queuedBytes != [classCount]int{}
+	return isProbeStart
+}
+
+// getUplinkBacklog returns the bytes available for a probe of the uplink that starts with s.
+func (s *session) getUplinkBacklog() (byteCount int) {
+	if s.accept != nil {
+		return 0
+	}
+	for _, queued := range s.endpoint.scheduler.queuedBytes {
+		byteCount += int(min(queued, MaxBodySize))
+	}
+	return byteCount
 }
 
 // updatePathModel ends a session's own pacing once its bottleneck is no slower than the uplink.
@@ -185,24 +197,28 @@ func (s *session) updatePathModel() {
 	e, m := s.endpoint, &s.congestion.model
 	switch {
 	case e.uplink.isModeled:
-		if m.isMeasured && (m.capacity >= 0.8*e.uplink.getCapacity() || e.now-s.recovery.lastSentAt > pathModelLifetime) {
+		isExplained := m.capacity >= 0.8*e.uplink.getCapacity() || m.collapsedAt <= e.uplink.model.collapsedAt
+		if m.isMeasured && (isExplained || e.now-s.recovery.lastSentAt > pathModelLifetime) {
 			m.capacity, m.isMeasured = unlimitedRate, false
 		}
 	case s.congestion.reno == nil && !m.isMeasured && s.recovery.rtt.minimum > 0:
-		m.setCapacity(initialWindow / max(s.recovery.rtt.minimum, time.Millisecond).Seconds())
+		m.setCapacity(e.now, initialWindow/max(s.recovery.rtt.minimum, time.Millisecond).Seconds())
 		m.nextProbeAt = 0
 	}
 }
 
 // recordDelay handles the receive timestamp of p, the newest packet in an ACK.
-func (s *session) recordDelay(p *sentPacket, receivedAt uint32) {
+func (s *session) recordDelay(p *sentPacket, ack *ackFrame) {
 	e, c := s.endpoint, &s.congestion
-	c.delay.addSample(p.sentAt, receivedAt)
-	p.uplinkInterval.addTimestamp(s.localID, p.pacedAt, p.sentAt+c.delay.oneWay)
-	p.pathInterval.addTimestamp(s.localID, p.pacedAt, p.sentAt+c.delay.oneWay)
-	e.uplink.model.addQueueDelay(e.now, p.sentAt, c.delay.queue)
-	if c.model.isMeasured {
-		c.model.addQueueDelay(e.now, p.sentAt, c.delay.queue)
+	c.delay.addSample(p.sentAt, ack.receivedAt)
+	// A packet late in a burst waits for the earlier ones even if no queue stands.
+	point := delayPoint{p.pacedAt, max(c.delay.queue-max(p.pacedAt-p.sentAt, 0), 0)}
+	p.uplinkInterval.addDelay(s.localID, point)
+	p.uplinkInterval.isShared, p.pathInterval.isShared = ack.isShared, ack.isShared
+	p.pathInterval.addDelay(s.localID, point)
+	for _, m := range [...]*model{&e.uplink.model, &c.model} {
+		m.maxQueueDelay = max(m.maxQueueDelay, c.delay.queue)
+		m.addQueueDelay(e.now, p.sentAt, point.delay)
 	}
 }
 
@@ -221,22 +237,22 @@ func (s *session) recordDelivery(p *sentPacket, isAcked bool) {
 }
 
 func (s *session) applyPathSample(v *interval, result sample) {
-	now, c, m := s.endpoint.now, &s.congestion, &s.congestion.model
+	now, m := s.endpoint.now, &s.congestion.model
 	if m.isMeasured {
 		m.updateProbing(now, v, result)
-		m.updateCapacity(result, true)
+		m.updateCapacity(now, result, true)
 		return
 	}
-	hasLoss := v.lostCount >= 8 && result.rate*result.stretch < 0.75*result.sendRate
-	if !hasLoss && (c.delay.queue < pathQueueLimit || result.stretch < 1.3) {
+	hasLoss := v.lostCount >= 8 && (result.isOverflow || result.rate*result.stretch < 0.75*result.sendRate)
+	if !hasLoss && (v.last.delay < pathQueueLimit || result.stretch < 1.3) || v.ackedCount < 2 || v.start < s.endpoint.uplink.model.collapsedAt {
 		m.collapseScore, m.collapseRate = 0, 0
 		return
 	}
 	// One bad interval can be a loss burst or a probe of the uplink, unless it is very bad.
 	m.collapseRate = max(m.collapseRate, result.rate)
-	if m.collapseScore++; m.collapseScore == 2 || result.rate < 0.2*result.sendRate {
-		m.setCapacity(m.collapseRate)
-		m.probeStep, m.nextProbeAt = 0.5, now+s.recovery.rtt.smoothed
+	if m.collapseScore++; m.collapseScore == 2 || result.isCollapse && result.rate < 0.2*result.sendRate {
+		m.setCapacity(now, m.collapseRate)
+		m.probeStep, m.nextProbeAt, m.probePause = 0.5, now+s.recovery.rtt.smoothed, 0
 	}
 }
 
@@ -244,11 +260,12 @@ func (s *session) applyPathSample(v *interval, result sample) {
 // session that has its own bottleneck, or that shows a collapse, counts once.
 func (e *Endpoint) applyUplinkSample(v *interval, result sample) {
 	u, mayLower := &e.uplink, true
+	result.isAmbiguous = v.isShared && len(v.flows) < 4
 	if s := e.sessionsByID[result.source]; s != nil && (s.congestion.model.isMeasured || result.rate < u.model.capacity/2) {
 		if mayLower = result.isShort && u.lastLowSource != result.source; mayLower {
 			u.lastLowSource = result.source
 		}
 	}
 	u.model.updateProbing(e.now, v, result)
-	u.model.updateCapacity(result, mayLower)
+	u.model.updateCapacity(e.now, result, mayLower)
 }

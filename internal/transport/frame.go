@@ -104,7 +104,12 @@ type ackFrame struct {
 	delay time.Duration
 	// ranges is in ascending order and not empty.
 	ranges rangeSet
+	// isShared is set while other sessions take much of the receiver's downlink.
+	isShared bool
 }
+
+// ackSharedFlag is in the byte that holds the range count.
+const ackSharedFlag = 0x80
 
 // ackDelayUnit keeps a prompt ACK's delay field at one byte.
 const ackDelayUnit = 16 * time.Microsecond
@@ -123,6 +128,9 @@ func (f *ackFrame) appendTo(buffer []byte) []byte {
 		}
 		buffer = appendVarint(buffer, current.end-current.start-1)
 		buffer[start+1]++
+	}
+	if f.isShared {
+		buffer[start+1] |= ackSharedFlag
 	}
 	return buffer
 }
@@ -186,12 +194,13 @@ func (p *frameParser) parseFragment(parsedType frameType) {
 }
 
 func (p *frameParser) parseAck() {
-	rangeCount, timestamp := int(p.readByte()), p.readBytes(4)
+	flags, timestamp := p.readByte(), p.readBytes(4)
+	rangeCount := int(flags &^ ackSharedFlag)
 	if p.failed || rangeCount == 0 || rangeCount > maxAckRanges {
 		p.failed = true
 		return
 	}
-	p.ack = ackFrame{binary.BigEndian.Uint32(timestamp), time.Duration(p.readVarint()) * ackDelayUnit, p.spans[:rangeCount]}
+	p.ack = ackFrame{binary.BigEndian.Uint32(timestamp), time.Duration(p.readVarint()) * ackDelayUnit, p.spans[:rangeCount], flags&ackSharedFlag != 0}
 	for index := rangeCount - 1; index >= 0 && !p.failed; index-- {
 		end := p.readVarint() + 1
 		if index < rangeCount-1 {

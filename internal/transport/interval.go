@@ -10,6 +10,9 @@ const (
 	// with maxIntervalDuration whatever it holds.
 	fullIntervalPackets = 48
 	maxIntervalDuration = 200 * time.Millisecond
+	// With under half of fullIntervalPackets, an interval needs both of these to be usable.
+	minIntervalPackets       = 8
+	minSmallIntervalDuration = 20 * time.Millisecond
 	// intervalGap is the pause in sending that ends an interval, so that a flight of an
 	// application-limited sender is measured without the idle time around it.
 	intervalGap = 6 * time.Millisecond
@@ -27,18 +30,25 @@ type interval struct {
 	sentBytes                          int
 	packetCount, ackedCount, lostCount int
 	flows                              []intervalFlow
-	isClosed, isEvaluated              bool
+	// last is the delay of the latest packet that has one.
+	last delayPoint
+	// isShared is set if the receiver reported other traffic on its downlink.
+	isShared              bool
+	isClosed, isEvaluated bool
 }
 
-// intervalFlow is one session's part of an interval. The spans compare how far apart two of its
-// packets were sent and received: the ratio exceeds 1 when a bottleneck is slower than the sender.
+// delayPoint is how much later a packet arrived than it would have through an empty queue at the
+// pacing rate. It grows along an interval exactly when a bottleneck is slower than the sender.
+type delayPoint struct {
+	pacedAt instant
+	delay   time.Duration
+}
+
+// intervalFlow is one session's part of an interval.
 type intervalFlow struct {
-	sessionID             sessionID
-	sentBytes             int
-	isTimed               bool
-	firstPacedAt          instant
-	firstReceivedAt       time.Duration
-	sendSpan, receiveSpan time.Duration
+	sessionID   sessionID
+	sentBytes   int
+	first, last delayPoint
 }
 
 // sample is what an interval says about a bottleneck. Rates are in bytes per second.
@@ -47,9 +57,17 @@ type sample struct {
 	sendRate, rate float64
 	// isShort is set if rate is below sendRate by more than chance explains.
 	isShort bool
-	// isTimed is false if no session had two timestamps, so that only loss was visible.
-	isTimed bool
+	// isCollapse is set if it is far below.
+	isCollapse bool
+	// isOverflow is set if the losses exceed chance while the queue is long, or may be: a session
+	// that starts on a shared downlink takes the queue that it finds for the base delay.
+	isOverflow bool
+	start      instant
+	// stretch is the time to receive over the time to send. It is known only if isTimed.
 	stretch float64
+	isTimed bool
+	// isAmbiguous is set on an uplink sample with too few sessions to average out their shared downlinks.
+	isAmbiguous bool
 	// source is the session that sent nearly everything, or noSource.
 	source sessionID
 }
@@ -76,14 +94,14 @@ func (v *interval) addPacket(id sessionID, size int, end instant) {
 	}
 }
 
-// addTimestamp records that a packet paced at pacedAt arrived at receivedAt, on the peer's clock.
-func (v *interval) addTimestamp(id sessionID, pacedAt instant, receivedAt time.Duration) {
-	switch flow := v.findFlow(id); {
-	case flow == nil:
-	case !flow.isTimed:
-		flow.isTimed, flow.firstPacedAt, flow.firstReceivedAt = true, pacedAt, receivedAt
-	default:
-		flow.sendSpan, flow.receiveSpan = pacedAt-flow.firstPacedAt, receivedAt-flow.firstReceivedAt
+func (v *interval) addDelay(id sessionID, point delayPoint) {
+	if point.pacedAt > v.last.pacedAt {
+		v.last = point
+	}
+	if flow := v.findFlow(id); flow != nil {
+		if flow.last = point; flow.first.pacedAt == 0 {
+			flow.first = point
+		}
 	}
 }
 
@@ -91,16 +109,15 @@ func (v *interval) getDuration() time.Duration { return v.end - v.start }
 
 // isUsable reports whether the interval is large enough to measure anything.
 func (v *interval) isUsable() bool {
-	return v.packetCount >= fullIntervalPackets/2 || v.packetCount >= 8 && v.getDuration() >= 20*time.Millisecond
+	return v.packetCount >= fullIntervalPackets/2 || v.packetCount >= minIntervalPackets && v.getDuration() >= minSmallIntervalDuration
 }
 
 // isOver reports whether a packet sent at now belongs to the next interval.
 func (v *interval) isOver(now instant, minDuration time.Duration) bool {
-	if now-v.end > intervalGap && v.isUsable() {
+	if gap := now - v.end; gap > maxIntervalDuration || gap > intervalGap && (v.isUsable() || v.gain > 1) {
 		return true
 	}
-	// A slow sender needs longer for a usable interval, without which its estimate could never rise.
-	return now-v.start >= maxIntervalDuration && (v.isUsable() || now-v.end > maxPacerCredit) || v.packetCount >= fullIntervalPackets && v.getDuration() >= minDuration
+	return v.getDuration() >= maxIntervalDuration && v.isUsable() || v.packetCount >= fullIntervalPackets && v.getDuration() >= minDuration
 }
 
 // isResolved does not wait for the last packets, whose loss takes a timeout to detect.
@@ -110,12 +127,12 @@ func (v *interval) isResolved() bool {
 
 // computeSample attributes a loss ratio of randomLoss to causes other than congestion.
 func (v *interval) computeSample(randomLoss float64) sample {
-	s := sample{sendRate: float64(v.sentBytes) / v.getDuration().Seconds(), stretch: 1, source: noSource}
+	s := sample{sendRate: float64(v.sentBytes) / v.getDuration().Seconds(), start: v.start, stretch: 1, source: noSource}
 	var timedBytes, forwardedBytes float64
 	for _, flow := range v.flows {
-		if flow.sendSpan >= v.getDuration()/4 {
+		if span := flow.last.pacedAt - flow.first.pacedAt; span >= v.getDuration()/4 {
 			timedBytes += float64(flow.sentBytes)
-			forwardedBytes += float64(flow.sentBytes) * float64(flow.sendSpan) / float64(max(flow.receiveSpan, flow.sendSpan/2))
+			forwardedBytes += float64(flow.sentBytes) * float64(span) / float64(max(span+flow.last.delay-flow.first.delay, span/2))
 		}
 		if flow.sentBytes*5 >= v.sentBytes*4 {
 			s.source = flow.sessionID
@@ -123,10 +140,29 @@ func (v *interval) computeSample(randomLoss float64) sample {
 	}
 	if s.isTimed = timedBytes > 0; s.isTimed {
 		s.stretch = max(timedBytes/forwardedBytes, 1)
+	} else {
+		// Without two delays from one session, an empty queue late in the interval still shows that
+		// the bottleneck kept up.
+		s.isTimed = v.last.pacedAt > v.start+v.getDuration()/2 && v.last.delay < v.getDuration()/12
 	}
 	resolvedCount, lostCount := float64(v.ackedCount+v.lostCount), float64(v.lostCount)
 	expectedLosses := resolvedCount * randomLoss
 	s.rate = s.sendRate / s.stretch * min(float64(v.ackedCount)/(resolvedCount-expectedLosses), 1)
 	s.isShort = s.stretch > 1.08 || lostCount > expectedLosses+3*math.Sqrt(expectedLosses)+2
+	s.isOverflow = (v.isShared || v.last.delay > 4*drainThreshold) && lostCount > expectedLosses+2*math.Sqrt(expectedLosses)+0.5
+	// A few losses among a few packets are a loss burst, not a collapse.
+	s.isCollapse = s.rate < 0.6*s.sendRate && v.ackedCount >= 2 && (v.lostCount >= 12 || v.last.delay > 2*drainThreshold)
 	return s
+}
+
+// getWeight returns how much a sample below the capacity counts towards lowering it.
+func (s sample) getWeight() int {
+	weight := 4
+	if s.isAmbiguous && !s.isCollapse {
+		weight = 1
+	}
+	if s.isShort {
+		weight *= 2
+	}
+	return weight
 }

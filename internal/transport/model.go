@@ -13,20 +13,25 @@ const (
 	maxProbeStep = 3
 	// probeQueueDelay is the queue that the smallest probe builds if the capacity has not grown.
 	probeQueueDelay = 10 * time.Millisecond
+	maxProbePause   = 2 * time.Second
 	probeTimeout    = 1500 * time.Millisecond
 	// staleCapacityAge is the time without a probe after which probing restarts at maxProbeStep.
 	staleCapacityAge = 30 * time.Second
-	// lowSampleLimit is the number of samples below the capacity that lower it, to their maximum.
-	lowSampleLimit = 6
+	// lowSampleLimit is the total weight of the samples below the capacity that lower it, to their maximum.
+	lowSampleLimit  = 24
+	ambiguityMargin = 1.15
+	// overflowFactor is the decrease, once per round trip, on losses at a full queue.
+	overflowFactor = 0.8
 
 	// A queueing delay above drainThreshold is removed by sending at drainGain for long enough.
 	drainThreshold   = 6 * time.Millisecond
 	drainGain        = 0.5
 	maxDrainDuration = 400 * time.Millisecond
+	maxBurstDuration = 10 * time.Millisecond
 	delayWindow      = 20 * time.Millisecond
 
 	initialRandomLoss = 0.03
-	maxRandomLoss     = 0.2
+	maxRandomLoss     = 0.11
 	// lossMemory is the number of packets over which the random loss ratio is averaged.
 	lossMemory = 1000
 )
@@ -45,13 +50,16 @@ type model struct {
 	// probeStep is the size of the next probe; zero selects the smallest.
 	probeStep   float64
 	nextProbeAt instant
+	probePause  time.Duration
 
-	// lowCount samples since the capacity was last confirmed were below it; lowRate is the best.
+	// lowCount is the weight of the samples since the capacity was last reached; lowRate is the best.
 	lowCount int
 	lowRate  float64
 	// collapseScore counts consecutive samples far below the capacity; collapseRate is the best.
 	collapseScore int
 	collapseRate  float64
+	// collapsedAt is when the capacity last fell by half, and loweredAt when it fell at all.
+	collapsedAt, loweredAt instant
 
 	// randomLoss is the loss ratio of packets sent below the capacity, over lossWeight packets.
 	randomLoss, lossWeight float64
@@ -61,6 +69,8 @@ type model struct {
 	windowEndAt              instant
 	windowCount              int
 	windowDelay              time.Duration
+	// maxQueueDelay is the depth of the bottleneck's queue, once a probe has filled it.
+	maxQueueDelay time.Duration
 }
 
 func newModel(capacity, randomLoss float64) model {
@@ -85,22 +95,25 @@ func (m *model) getIntervalDuration(rtt time.Duration) time.Duration {
 	return min(max(rtt/2, 15*time.Millisecond), 50*time.Millisecond)
 }
 
-// advanceInterval starts a new interval if a packet sent at now needs one.
-func (m *model) advanceInterval(now instant, rtt time.Duration) (isNew bool) {
+// advanceInterval starts a new interval if a packet sent at now needs one. backlog is the
+// bytes that are ready to send.
+func (m *model) advanceInterval(now instant, rtt time.Duration, backlog int) (isNew bool) {
 	previous := m.current
-	if previous != nil && !previous.isClosed && !previous.isOver(now, m.getIntervalDuration(rtt)) {
+	usableSize := min(max(m.capacity*2*minSmallIntervalDuration.Seconds(), minIntervalPackets*maxDatagramSize), fullIntervalPackets/2*maxDatagramSize)
+	isProbeDue := now >= m.nextProbeAt && now >= m.drainUntil && float64(backlog) >= usableSize
+	if previous != nil && !previous.isClosed && !previous.isOver(now, m.getIntervalDuration(rtt)) && (!isProbeDue || now-previous.end <= intervalGap) {
 		return false
 	}
 	gain := 1.0
 	if previous != nil {
 		m.closeInterval()
 		// Sending below the capacity removes the probe's queue, and measures the random loss.
-		if previous.gain > 1 && previous.gain <= 1.25 && previous.isUsable() && now-previous.end <= intervalGap {
+		if previous.gain > 1 && previous.gain <= 1.5 && previous.isUsable() && now-previous.end <= intervalGap {
 			gain = 2 - previous.gain
 			m.delayValidAt = max(m.delayValidAt, now+previous.getDuration())
 		}
 	}
-	if gain == 1 && now >= m.nextProbeAt && now >= m.drainUntil {
+	if gain == 1 && isProbeDue {
 		if now > m.nextProbeAt+staleCapacityAge {
 			m.probeStep = maxProbeStep
 		}
@@ -150,7 +163,7 @@ func (m *model) resolvePacket(now instant, v *interval, isAcked bool) (sample, b
 	s := v.computeSample(m.randomLoss)
 	count := float64(v.ackedCount + v.lostCount)
 	loss := float64(v.lostCount) / count
-	if (s.sendRate < 0.95*m.capacity || m.probeStep == maxProbeStep) && s.stretch < 1.1 && loss < 1.5*maxRandomLoss {
+	if (s.sendRate < 0.95*m.capacity || m.probeStep == maxProbeStep) && s.stretch < 1.1 && v.last.delay < 3*drainThreshold && loss < 2.5*maxRandomLoss {
 		m.lossWeight = min(m.lossWeight, lossMemory) + count
 		m.randomLoss = min(m.randomLoss+(loss-m.randomLoss)*count/m.lossWeight, maxRandomLoss)
 		s = v.computeSample(m.randomLoss)
@@ -164,13 +177,20 @@ func (m *model) updateProbing(now instant, v *interval, s sample) {
 	switch {
 	case step <= 0:
 	case s.rate >= v.capacity*(1+0.65*step) && s.isTimed:
-		m.probeStep, m.nextProbeAt = min(2.5*step, maxProbeStep), now
+		m.probeStep, m.nextProbeAt, m.probePause = min(2.5*step, maxProbeStep), now, 0
 	case !s.isShort && s.sendRate < v.capacity*(1+0.8*step):
 		// The sender had too little data to carry out the probe.
 		m.nextProbeAt = now
 	default:
-		m.probeStep, m.nextProbeAt = 0, now+time.Duration((3+2*rand.Float64())*float64(v.getDuration()))
-		if step > 1 && s.rate > 1.25*v.capacity {
+		// Each probe may cost a competing flow a packet, so they become rare while they find nothing.
+		m.probePause = min(max(2*m.probePause, 3*v.getDuration()), maxProbePause)
+		if now-m.collapsedAt < staleCapacityAge {
+			m.probePause = min(m.probePause, maxProbePause/4)
+		}
+		m.probeStep, m.nextProbeAt = 0, now+m.probePause+rand.N(m.probePause/2)
+		if s.isAmbiguous {
+			m.probeStep, m.nextProbeAt, m.probePause = 0.25, now+2*v.getDuration(), 0
+		} else if step > 1 && s.rate > 1.25*v.capacity {
 			// A large probe is short, so its result is imprecise.
 			m.probeStep, m.nextProbeAt = 0.25, now
 		}
@@ -178,31 +198,34 @@ func (m *model) updateProbing(now instant, v *interval, s sample) {
 }
 
 // updateCapacity applies a sample. Unless mayLower is set it can only raise the capacity.
-func (m *model) updateCapacity(s sample, mayLower bool) {
+func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
 	if !s.isTimed {
 		s.rate = min(s.rate, 1.1*m.capacity)
 	}
+	if s.isAmbiguous && s.rate > m.capacity {
+		// A downlink queue that shrinks meanwhile hides an uplink queue that grows.
+		s.rate = max(m.capacity, s.rate/ambiguityMargin)
+	}
 	m.lowRate = max(m.lowRate, s.rate)
-	isCollapse := s.isShort && s.rate < 0.6*s.sendRate
 	switch {
 	case s.rate >= 0.99*m.capacity:
-		m.setCapacity(max(m.capacity, s.rate))
+		m.setCapacity(now, max(m.capacity, s.rate))
 	case !m.isMeasured:
-		if isCollapse || s.isShort && s.sendRate >= m.capacity/2 {
-			m.setCapacity(s.rate)
+		if s.isCollapse || s.isShort && s.sendRate >= m.capacity/2 && s.rate >= s.sendRate/4 {
+			m.setCapacity(now, s.rate)
 		}
 	case !mayLower:
-	case isCollapse && s.rate < m.capacity/3:
+	case s.isCollapse && s.rate < m.capacity/3:
 		m.collapseRate = max(m.collapseRate, s.rate)
 		if m.collapseScore++; m.collapseScore == 2 {
-			m.setCapacity(m.collapseRate)
+			m.setCapacity(now, m.collapseRate)
+			m.probeStep, m.probePause = 0.5, 0
 		}
+	case s.isOverflow && !s.isAmbiguous && s.start > m.loweredAt:
+		m.setCapacity(now, max(overflowFactor*m.capacity, s.rate))
 	case s.sendRate >= 0.97*m.capacity || s.isShort && s.sendRate >= m.capacity/4:
-		if m.lowCount++; isCollapse {
-			m.lowCount += 2
-		}
-		if m.lowCount >= lowSampleLimit {
-			m.setCapacity(m.lowRate)
+		if m.lowCount += s.getWeight(); m.lowCount >= lowSampleLimit {
+			m.setCapacity(now, max(m.lowRate, m.capacity/3))
 		}
 	}
 	if s.rate > 2*m.collapseRate {
@@ -210,7 +233,13 @@ func (m *model) updateCapacity(s sample, mayLower bool) {
 	}
 }
 
-func (m *model) setCapacity(capacity float64) {
+func (m *model) setCapacity(now instant, capacity float64) {
+	if capacity < m.capacity {
+		m.loweredAt = now
+	}
+	if capacity < m.capacity/2 {
+		m.collapsedAt = now
+	}
 	m.capacity, m.isMeasured = max(capacity, minCapacity), true
 	m.lowCount, m.lowRate, m.collapseScore, m.collapseRate = 0, 0, 0, 0
 }
@@ -231,9 +260,19 @@ func (m *model) addQueueDelay(now, sentAt instant, delay time.Duration) {
 		return
 	}
 	m.windowCount = 0
-	// The last packet of a burst waits for the others even when there is no standing queue.
-	if standing := m.windowDelay - getDuration(getBurstSize(m.capacity), m.capacity); standing > drainThreshold {
+	// The base delay may come from a packet that took less time to serialize.
+	if standing := m.windowDelay - getDuration(maxDatagramSize, m.capacity); standing > drainThreshold {
 		m.drainUntil = now + min(time.Duration(float64(standing)/(1-drainGain)), maxDrainDuration)
 		m.delayValidAt = m.drainUntil
 	}
+}
+
+// getBurstSize returns how many bytes to send per wakeup at rate. A wakeup costs as much CPU as
+// dozens of packets, while a burst waits in the bottleneck's queue, and must fit into it.
+func (m *model) getBurstSize(rate float64) int {
+	duration := maxBurstDuration
+	if m.probePause > 0 {
+		duration = min(duration, m.maxQueueDelay/2)
+	}
+	return int(max(min(rate*duration.Seconds(), 32*maxDatagramSize), maxDatagramSize+1, min(rate*0.001, 256*maxDatagramSize)))
 }

@@ -36,13 +36,6 @@ func getDuration(byteCount int, rate float64) time.Duration {
 	return time.Duration(float64(byteCount) / rate * float64(time.Second))
 }
 
-// getBurstSize returns how many bytes to send per wakeup at rate. A wakeup costs as much CPU as
-// several packets, while a burst adds its serialization time to the bottleneck's queue.
-func getBurstSize(rate float64) int {
-	const packetSize = 1500
-	return int(max(min(rate*0.008, 16*packetSize), 2*packetSize, min(rate*0.001, 256*packetSize)))
-}
-
 // rateMeter measures a recent rate as an exponentially weighted average.
 type rateMeter struct {
 	byteCount float64

@@ -79,6 +79,7 @@ func (e *Endpoint) receiveData(packet []byte, source netip.AddrPort, receivedAt 
 		s.closeForViolation(err)
 		return
 	}
+	s.acks.detectSharing(receivedAt, e.stats.ReceivedPackets)
 	s.acks.addPacket(number, receivedAt, isAckEliciting, ackNow, s.recovery.rtt.smoothed)
 	if s.acks.pendingCount >= maxPacketsPerAck {
 		s.sendAck()

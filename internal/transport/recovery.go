@@ -119,7 +119,7 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 		r.progressAt, r.probeCount = e.now, 0
 		if newest.number == largest {
 			r.rtt.addSample(receivedAt-newest.sentAt, ack.delay)
-			s.recordDelay(newest, ack.receivedAt)
+			s.recordDelay(newest, ack)
 		}
 	}
 	s.detectLosses()

@@ -57,14 +57,11 @@ func (r *Request) Context() context.Context {
 }
 
 // GetQueuedBytes returns the unsent body bytes that are queued for the request's session.
-func (r *Request) GetQueuedBytes() (byteCount int) {
+func (r *Request) GetQueuedBytes() int {
 	e := r.session.endpoint
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for _, queued := range r.session.queuedBytes {
-		byteCount += queued
-	}
-	return byteCount
+	return r.session.getQueuedBytes()
 }
 
 // ReadBody waits for the body. The peer sends a body above SegmentSize only after this call, so

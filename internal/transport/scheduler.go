@@ -48,6 +48,13 @@ func (s *session) addQueuedBytes(class Class, byteCount int) {
 	}
 }
 
+func (s *session) getQueuedBytes() (byteCount int) {
+	for _, queued := range s.queuedBytes {
+		byteCount += queued
+	}
+	return byteCount
+}
+
 func (s *session) setStalled(isStalled bool) {
 	if s.isStalled == isStalled {
 		return
@@ -112,7 +119,7 @@ func (e *Endpoint) sendPackets() {
 				break
 			}
 			if burstLeft = 1; class != ClassControl {
-				burstLeft = getBurstSize(e.uplink.getRate(e.now))
+				burstLeft = e.uplink.model.getBurstSize(e.uplink.getRate(e.now))
 			}
 		}
 		turnBytes := q.ready[class].popFront().sendTurn(class, burstLeft)

@@ -69,7 +69,7 @@ func (s *session) canSendMore() bool {
 // which would cost another round trip, and the uplink is otherwise idle.
 func (s *session) isFinishing() bool {
 	const minBodySize = 1 << 20
-	if len(s.calls)+len(s.requests) != 1 || s.queuedBytes != [classCount]int{} || s.congestion.model.isMeasured {
+	if len(s.calls)+len(s.requests) != 1 || s.getQueuedBytes() > 0 || s.congestion.model.isMeasured {
 		return false
 	}
 	frames := s.recovery.inFlight.last.frames

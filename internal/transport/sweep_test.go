@@ -10,9 +10,10 @@ import (
 )
 
 var (
-	sweepFlag      = flag.Bool("sweep", false, "run the emulated measurements, which take minutes")
-	controllerFlag = flag.String("controller", ControllerModel, "Controls.Controller of the measurements")
-	seedFlag       = flag.Uint64("seed", 1, "seed of the emulated network in the measurements")
+	sweepFlag         = flag.Bool("sweep", false, "run the emulated measurements, which take minutes")
+	controllerFlag    = flag.String("controller", ControllerModel, "Controls.Controller of the measurements")
+	transferCountFlag = flag.Int("transfers", 1000, "number of short transfers per measurement")
+	seedFlag          = flag.Uint64("seed", 1, "seed of the emulated network in the measurements")
 )
 
 func withControllerFlag(c *Config) { c.Controls.Controller = *controllerFlag }
