@@ -83,9 +83,8 @@ type packetCipher struct {
 	nonce [12]byte
 }
 
-func newPacketCipher(state *noise.CipherState, useAES bool) packetCipher {
+func newPacketCipher(key [32]byte, useAES bool) packetCipher {
 	// The constructors fail only for other key sizes.
-	key := state.UnsafeKey()
 	if useAES {
 		block, _ := aes.NewCipher(key[:])
 		aead, _ := cipher.NewGCM(block)

@@ -282,7 +282,7 @@ func (e *Endpoint) authenticatePeer(key [32]byte, payload []byte) (peer paramete
 
 func (s *session) establish(peer parameters, value any, sending, arriving *noise.CipherState) {
 	useAES := peer.hasAES && hasAESHardware
-	s.sealer, s.opener = newPacketCipher(sending, useAES), newPacketCipher(arriving, useAES)
+	s.sealer, s.opener = newPacketCipher(sending.UnsafeKey(), useAES), newPacketCipher(arriving.UnsafeKey(), useAES)
 	s.peerID, s.peerTypes, s.peerToken, s.value = peer.id, peer.types, peer.resetToken, value
 	s.lastReceivedAt = s.endpoint.now
 	s.endpoint.stats.Handshakes++

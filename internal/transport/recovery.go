@@ -17,9 +17,8 @@ const (
 // recovery detects lost packets as in RFC 9002, section 6, with adaptive reordering thresholds.
 type recovery struct {
 	nextNumber int
-	// skipped holds numbers that were never used. An ACK of one is false.
-	skipped  [4]int32
-	nextSkip int
+	// skipped is the latest number that was never used, so an ACK of it is false.
+	skipped, nextSkip int
 
 	inFlight, lost packetList
 	bytesInFlight  int
@@ -39,16 +38,18 @@ type recovery struct {
 }
 
 func newRecovery() recovery {
-	return recovery{skipped: [4]int32{-1, -1, -1, -1}, nextSkip: 16 + rand.IntN(48), largestAcked: -1, packetThreshold: initialPacketThreshold}
+	return recovery{skipped: -1, nextSkip: 16 + rand.IntN(48), largestAcked: -1, packetThreshold: initialPacketThreshold}
 }
 
-// takeNumber returns the next packet number. It skips one now and then (RFC 9000, section 21.4).
+// takeNumber returns the next packet number. It skips one now and then (RFC 9000, section 21.4),
+// but not before the peer has shown how it treats the previous one.
 func (r *recovery) takeNumber() int {
-	if r.nextNumber == r.nextSkip {
-		copy(r.skipped[1:], r.skipped[:])
-		r.skipped[0] = int32(r.nextNumber)
-		r.nextNumber++
-		r.nextSkip += 2 + rand.IntN(min(2*r.nextNumber, 1024))
+	if r.nextNumber >= r.nextSkip {
+		if r.largestAcked > r.skipped {
+			r.skipped = r.nextNumber
+			r.nextNumber++
+		}
+		r.nextSkip = r.nextNumber + 1 + rand.IntN(min(2*r.nextNumber, 1024))
 	}
 	r.nextNumber++
 	return r.nextNumber - 1
@@ -95,10 +96,8 @@ func (r *recovery) checkAck(ranges rangeSet) error {
 	if largest := ranges[len(ranges)-1].end - 1; largest >= r.nextNumber {
 		return fmt.Errorf("%w: ACK of unsent packet %d", ErrProtocol, largest)
 	}
-	for _, number := range r.skipped {
-		if ranges.contains(int(number), int(number)+1) {
-			return fmt.Errorf("%w: ACK of skipped packet %d", ErrProtocol, number)
-		}
+	if ranges.contains(r.skipped, r.skipped+1) {
+		return fmt.Errorf("%w: ACK of skipped packet %d", ErrProtocol, r.skipped)
 	}
 	return nil
 }

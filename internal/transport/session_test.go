@@ -185,12 +185,14 @@ func TestFalseAckClosesTheSession(t *testing.T) {
 	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 		a, b := n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0))
 		_, done := a.startCall(b.peer, newGet(MaxBodySize))
-		time.Sleep(3 * testRTT)
 		// Claim every number up to the largest received, as a receiver that hides loss would.
-		a.lock()
-		acks := &a.sessionsByKey[b.peer.Key].acks
-		acks.received.add(0, acks.getLargest())
-		a.unlock()
+		for ; len(done) == 0; time.Sleep(time.Millisecond) {
+			a.lock()
+			if s := a.sessionsByKey[b.peer.Key]; s != nil {
+				s.acks.received.add(0, s.acks.getLargest())
+			}
+			a.unlock()
+		}
 		if err := (<-done).err; !errors.Is(err, ErrReset) || b.GetStats().Drops.Malformed != 1 {
 			t.Errorf("error %v, stats %+v", err, b.GetStats())
 		}
