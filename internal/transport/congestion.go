@@ -87,7 +87,7 @@ func (u *uplink) recordUntracked(now instant, size int) {
 		u.pacer.charge(now, getDuration(size, u.getRate(now)))
 	}
 	if v := u.model.current; v != nil && !v.isClosed && now <= v.end+intervalGap {
-		v.sentBytes += size
+		v.sentBytes, v.untrackedBytes = v.sentBytes+size, v.untrackedBytes+size
 		v.end = max(v.end, u.pacer.next)
 	}
 }
@@ -250,9 +250,8 @@ func (s *session) applyPathSample(v *interval, result sample) {
 	}
 	// One bad interval can be a loss burst or a probe of the uplink, unless it is very bad.
 	m.collapseRate = max(m.collapseRate, result.rate)
-	if m.collapseScore++; m.collapseScore == 2 || result.isCollapse && result.rate < 0.2*result.sendRate {
-		m.setCapacity(now, m.collapseRate)
-		m.probeStep, m.nextProbeAt, m.probePause = 0.5, now+s.recovery.rtt.smoothed, 0
+	if m.collapseScore++; m.collapseScore == 2 || result.hasExcessLoss && result.rate < 0.2*result.sendRate {
+		m.collapseTo(now, m.collapseRate)
 	}
 }
 

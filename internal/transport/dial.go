@@ -224,6 +224,8 @@ func (e *Endpoint) receiveResponse(datagram []byte, source netip.AddrPort, recei
 	}
 	if s := e.sessionsByID[header.initiatorID]; s != nil && s.dial == nil {
 		e.receiveData(rest[end:], source, receivedAt)
+	} else if s == nil {
+		e.stats.Drops.UnknownSession++
 	}
 }
 

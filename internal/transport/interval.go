@@ -26,8 +26,8 @@ type interval struct {
 	start, end instant
 	// gain is the pacing rate relative to the model's capacity at the start.
 	gain, capacity float64
-	// sentBytes includes ACKs and handshakes; the packet counts do not.
-	sentBytes                          int
+	// sentBytes includes untrackedBytes, such as ACKs and handshakes; the packet counts do not.
+	sentBytes, untrackedBytes          int
 	packetCount, ackedCount, lostCount int
 	flows                              []intervalFlow
 	// last is the delay of the latest packet that has one.
@@ -55,6 +55,10 @@ type intervalFlow struct {
 type sample struct {
 	// rate is how fast the bottleneck forwarded, not counting random loss. It is at most sendRate.
 	sendRate, rate float64
+	// maxProvenRate is the most that so few bytes can show, with timers and timestamps that are
+	// good to a millisecond.
+	maxProvenRate float64
+	hasExcessLoss bool
 	// isShort is set if rate is below sendRate by more than chance explains.
 	isShort bool
 	// isCollapse is set if it is far below.
@@ -128,13 +132,14 @@ func (v *interval) isResolved() bool {
 // computeSample attributes a loss ratio of randomLoss to causes other than congestion.
 func (v *interval) computeSample(randomLoss float64) sample {
 	s := sample{sendRate: float64(v.sentBytes) / v.getDuration().Seconds(), start: v.start, stretch: 1, source: noSource}
+	s.maxProvenRate = float64(v.sentBytes) / time.Millisecond.Seconds()
 	var timedBytes, forwardedBytes float64
 	for _, flow := range v.flows {
 		if span := flow.last.pacedAt - flow.first.pacedAt; span >= v.getDuration()/4 {
 			timedBytes += float64(flow.sentBytes)
 			forwardedBytes += float64(flow.sentBytes) * float64(span) / float64(max(span+flow.last.delay-flow.first.delay, span/2))
 		}
-		if flow.sentBytes*5 >= v.sentBytes*4 {
+		if flow.sentBytes*5 >= (v.sentBytes-v.untrackedBytes)*4 {
 			s.source = flow.sessionID
 		}
 	}
@@ -148,7 +153,8 @@ func (v *interval) computeSample(randomLoss float64) sample {
 	resolvedCount, lostCount := float64(v.ackedCount+v.lostCount), float64(v.lostCount)
 	expectedLosses := resolvedCount * randomLoss
 	s.rate = s.sendRate / s.stretch * min(float64(v.ackedCount)/(resolvedCount-expectedLosses), 1)
-	s.isShort = s.stretch > 1.08 || lostCount > expectedLosses+3*math.Sqrt(expectedLosses)+2
+	s.hasExcessLoss = lostCount > expectedLosses+3*math.Sqrt(expectedLosses)+2
+	s.isShort = s.stretch > 1.08 || s.hasExcessLoss
 	s.isOverflow = (v.isShared || v.last.delay > 4*drainThreshold) && lostCount > expectedLosses+2*math.Sqrt(expectedLosses)+0.5
 	// A few losses among a few packets are a loss burst, not a collapse.
 	s.isCollapse = s.rate < 0.6*s.sendRate && v.ackedCount >= 2 && (v.lostCount >= 12 || v.last.delay > 2*drainThreshold)
@@ -165,4 +171,12 @@ func (s sample) getWeight() int {
 		weight *= 2
 	}
 	return weight
+}
+
+// getCollapseWeight discounts a sample without loss, which a stalled receiver also produces.
+func (s sample) getCollapseWeight() int {
+	if s.hasExcessLoss {
+		return collapseLimit / 2
+	}
+	return 1
 }

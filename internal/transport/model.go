@@ -8,7 +8,7 @@ import (
 // The constants of the model are explained, with their measurements, in
 // journal/transport-congestion-control.md.
 const (
-	minCapacity = 16 << 10
+	minCapacity = 32 << 10
 	// maxProbeStep is the largest fraction by which a probe exceeds the capacity.
 	maxProbeStep = 3
 	// probeQueueDelay is the queue that the smallest probe builds if the capacity has not grown.
@@ -18,7 +18,10 @@ const (
 	// staleCapacityAge is the time without a probe after which probing restarts at maxProbeStep.
 	staleCapacityAge = 30 * time.Second
 	// lowSampleLimit is the total weight of the samples below the capacity that lower it, to their maximum.
-	lowSampleLimit  = 24
+	lowSampleLimit = 24
+	// collapseLimit is the same for consecutive samples that are far below it.
+	collapseLimit = 4
+	// ambiguityMargin discounts a rise that was measured through a shared downlink.
 	ambiguityMargin = 1.15
 	// overflowFactor is the decrease, once per round trip, on losses at a full queue.
 	overflowFactor = 0.8
@@ -202,6 +205,7 @@ func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
 	if !s.isTimed {
 		s.rate = min(s.rate, 1.1*m.capacity)
 	}
+	s.rate = min(s.rate, max(m.capacity, s.maxProvenRate))
 	if s.isAmbiguous && s.rate > m.capacity {
 		// A downlink queue that shrinks meanwhile hides an uplink queue that grows.
 		s.rate = max(m.capacity, s.rate/ambiguityMargin)
@@ -212,14 +216,13 @@ func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
 		m.setCapacity(now, max(m.capacity, s.rate))
 	case !m.isMeasured:
 		if s.isCollapse || s.isShort && s.sendRate >= m.capacity/2 && s.rate >= s.sendRate/4 {
-			m.setCapacity(now, s.rate)
+			m.collapseTo(now, s.rate)
 		}
 	case !mayLower:
 	case s.isCollapse && s.rate < m.capacity/3:
 		m.collapseRate = max(m.collapseRate, s.rate)
-		if m.collapseScore++; m.collapseScore == 2 {
-			m.setCapacity(now, m.collapseRate)
-			m.probeStep, m.probePause = 0.5, 0
+		if m.collapseScore += s.getCollapseWeight(); m.collapseScore >= collapseLimit {
+			m.collapseTo(now, m.collapseRate)
 		}
 	case s.isOverflow && !s.isAmbiguous && s.start > m.loweredAt:
 		m.setCapacity(now, max(overflowFactor*m.capacity, s.rate))
@@ -231,6 +234,12 @@ func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
 	if s.rate > 2*m.collapseRate {
 		m.collapseScore, m.collapseRate = 0, 0
 	}
+}
+
+// collapseTo follows a steep fall with a large probe, in case the cause was transient.
+func (m *model) collapseTo(now instant, capacity float64) {
+	m.setCapacity(now, capacity)
+	m.probeStep, m.probePause, m.nextProbeAt = 0.5, 0, now+maxIntervalDuration
 }
 
 func (m *model) setCapacity(now instant, capacity float64) {

@@ -10,8 +10,10 @@ const (
 	initialPacketThreshold = 3
 	maxPacketThreshold     = 1024
 	// maxLostPackets is how many lost packets are remembered, to recognize reordering.
-	maxLostPackets  = 128
-	maxProbeTimeout = time.Second
+	maxLostPackets = 128
+	// silentProbeCount is the number of consecutive probe timeouts at which a peer counts as silent.
+	silentProbeCount = 2
+	maxProbeTimeout  = time.Second
 )
 
 // recovery detects lost packets as in RFC 9002, section 6, with adaptive reordering thresholds.
@@ -35,6 +37,8 @@ type recovery struct {
 	progressAt instant
 	// probeCount is the number of consecutive probe timeouts.
 	probeCount int
+	// outageEnd is the first packet number that arrived after the latest silence.
+	outageEnd int
 }
 
 func newRecovery() recovery {
@@ -114,12 +118,17 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 	s.handleSpuriousLosses(r.lost.removeRanges(ranges), receivedAt)
 	acked := r.inFlight.removeRanges(ranges)
 	r.largestAcked = max(r.largestAcked, largest)
+	// Losses during a silence of several timeouts show an outage, not a capacity.
+	wasSilent := r.probeCount >= silentProbeCount
 	if newest := acked.last; newest != nil {
 		r.progressAt, r.probeCount = e.now, 0
 		if newest.number == largest {
 			r.rtt.addSample(receivedAt-newest.sentAt, ack.delay)
 			s.recordDelay(newest, ack)
 		}
+	}
+	if wasSilent {
+		r.outageEnd = largest
 	}
 	s.detectLosses()
 	for p := acked.first; p != nil; p = p.next {
@@ -181,7 +190,9 @@ func (s *session) detectLosses() {
 		}
 		e.stats.LostPackets++
 		s.mtu.handleLoss(p, &e.pathMTU, e.now)
-		s.recordDelivery(p, false)
+		if p.number >= r.outageEnd || s.congestion.reno != nil {
+			s.recordDelivery(p, false)
+		}
 		if e.config.Controls.CumulativeAcks {
 			s.requeuePacketsInFlight()
 			return

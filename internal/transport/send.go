@@ -68,13 +68,21 @@ func (s *session) canSendMore() bool {
 // retransmissions are sent twice: there are enough of them that one would probably be lost again,
 // which would cost another round trip, and the uplink is otherwise idle.
 func (s *session) isFinishing() bool {
-	const minBodySize = 1 << 20
+	// More lost bytes than maxLostBytes at once indicate congestion.
+	const minBodySize, maxLostBytes = 1 << 20, 8 << 10
 	if len(s.calls)+len(s.requests) != 1 || s.getQueuedBytes() > 0 || s.congestion.model.isMeasured {
 		return false
 	}
 	frames := s.recovery.inFlight.last.frames
 	part := frames[len(frames)-1].part
-	return part != nil && len(part.data) >= minBodySize
+	if part == nil || len(part.data) < minBodySize {
+		return false
+	}
+	lostBytes := 0
+	for _, lost := range part.lost {
+		lostBytes += lost.end - lost.start
+	}
+	return lostBytes <= maxLostBytes
 }
 
 // appendFrames appends frames to buffer, up to a length of limit, and records them in packet. A

@@ -191,7 +191,7 @@ func (s *session) updateDeadline() {
 	if s.isClosed {
 		return
 	}
-	s.setStalled(s.recovery.probeCount >= 2)
+	s.setStalled(s.recovery.probeCount >= silentProbeCount)
 	e.timers.setDeadline(s, s.getDeadline())
 	if s.deadline != never || s.dial != nil || s.hasExchanges() || s.hasData(ClassControl) {
 		return
