@@ -245,6 +245,9 @@ func TestVanishedDirectoryIsNeverTakenForAnEmptyOne(t *testing.T) {
 		unmount()
 		time.Sleep(monitorInterval)
 		expectError(t, s.Err(), ErrVanished)
+		if s.AcquireCacheSpace(1) {
+			t.Error("the cache got space on a missing disk")
+		}
 		expectError(t, s.Close(), nil)
 		_, err = Open(config)
 		expectError(t, err, ErrVanished)
@@ -262,6 +265,7 @@ func TestMarkersRepairEachOtherAndRefuseNewerFormats(t *testing.T) {
 	expectError(t, commitChunk(s, c), nil)
 	for _, name := range []string{innerMarkerName, outerMarkerName, innerMarkerName, epochName} {
 		expectError(t, os.WriteFile(s.getPath(name), []byte("\x00damaged damaged"), 0o600), nil)
+		expectError(t, s.Confirm(c.key), nil)
 		s = reopenStore(t, s)
 		expectStored(t, s, c)
 	}

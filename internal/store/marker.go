@@ -122,7 +122,8 @@ func (s *Store) writeOuterMarker() error {
 // checkDirectory verifies that the store's path still leads to this store.
 func (s *Store) checkDirectory() error {
 	id, err := s.readMarker(innerMarkerName)
-	if err == nil && id == s.id {
+	// A damaged marker shows that the directory is there. The next Open restores it.
+	if (err == nil && id == s.id) || errors.Is(err, errDamagedMarker) {
 		if s.directoryErr.Swap(nil) != nil {
 			s.config.Logger.Info("the store is available again", "directory", s.config.Directory)
 		}

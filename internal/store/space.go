@@ -112,7 +112,9 @@ func (s *Store) AttachCache(shrink func(targetSize int64)) {
 func (s *Store) AcquireCacheSpace(size int64) bool {
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	if s.space.used+s.space.reserved+s.space.evictable+size > s.space.limit || time.Now().Before(s.space.fullUntil) {
+	isOverQuota := s.space.used+s.space.reserved+s.space.evictable+size > s.space.limit
+	// Without the store's disk, the cache would be written to the disk under its mount point.
+	if isOverQuota || time.Now().Before(s.space.fullUntil) || s.Err() != nil {
 		return false
 	}
 	s.space.evictable += size
