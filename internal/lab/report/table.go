@@ -135,7 +135,7 @@ func (r *Report) tabulateTotals() table {
 		}
 	}
 	addLine("send ratio", "%.3f for downloads, %.3f for all traffic", r.SendRatio, r.SendRatioAll)
-	addLine("host CPU", "%.0f%% of %d cores; storage nodes %.1f, clients %.1f; %.1f µs a packet",
+	addLine("host CPU", "%.0f%% busy; of %d usable cores, storage nodes took %.1f and clients %.1f; %.1f µs a packet",
 		100*host.CPURatio, host.CoreCount, host.StorageCores, host.ClientCores, host.CPUPerPacket)
 	addLine("emulator", "%d packets dropped by the host; p99 lateness %.1f ms", host.DroppedPackets, host.LatenessP99)
 	addLine("node memory", "%.1f MB median, %.1f MB maximum", host.NodeMemoryP50, host.NodeMemoryMax)

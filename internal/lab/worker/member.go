@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -30,9 +31,13 @@ type member struct {
 func (w *worker) startMember(spec NodeSpec) (m *member, err error) {
 	m = &member{spec: spec, conditions: spec.Conditions, observer: newObserver(spec.Version, w.init.Plant)}
 	if spec.Role == trace.RoleStorage {
+		conditions := convertDisk(spec.Conditions)
+		if _, err := os.Stat(spec.DataDirectory); err != nil {
+			conditions.Full = false // An empty disk has space for the node to initialize it.
+		}
 		m.disk, err = diskem.Open(diskem.Config{
 			Seed: w.init.Seed + uint64(spec.ID), JournalDirectory: spec.JournalDirectory,
-			SkipHostSync: !spec.HostSync, Conditions: convertDisk(spec.Conditions),
+			SkipHostSync: !spec.HostSync, Conditions: conditions,
 		})
 		if err != nil {
 			return nil, fmt.Errorf("disk of node %d: %w", spec.ID, err)
@@ -45,7 +50,10 @@ func (w *worker) startMember(spec NodeSpec) (m *member, err error) {
 		return nil, fmt.Errorf("link of node %d: %w", spec.ID, err)
 	}
 	m.host.SetPartition(convertPartition(spec.Conditions))
-	return m, w.startNode(m)
+	if err := w.startNode(m); err != nil || m.disk == nil {
+		return m, err
+	}
+	return m, m.disk.SetConditions(convertDisk(spec.Conditions))
 }
 
 func (w *worker) startNode(m *member) (err error) {
