@@ -20,6 +20,8 @@ const (
 	stripedSourceCount = 4
 	// minStripedBlocks is the number of missing blocks from which more holders are worth finding.
 	minStripedBlocks = 8
+	// indirectDelay is how long the downlink must have had room before relays help to fill it.
+	indirectDelay = 600 * time.Millisecond
 )
 
 // discover sends the get-or-closer requests that find holders. Each also asks for a block, so a
@@ -30,7 +32,7 @@ func (f *fetch) discover(now time.Time) {
 	if f.assembly != nil && f.assembly.getMissing().count() >= minStripedBlocks {
 		goal = stripedSourceCount
 		// Each source of a hot chunk is shared with many readers.
-		if f.isHot && !f.downloader.downlink.isFull {
+		if f.isHot && now.Sub(f.downloader.downlink.fullAt) > 2*sampleInterval {
 			goal *= 2
 		}
 	}
@@ -42,9 +44,9 @@ func (f *fetch) discover(now time.Time) {
 	if servingCount == 0 && !f.isHot {
 		freeCount = max(goal, f.downloader.controls.getParallelism()) - probingCount
 	}
-	freeCount = f.probeListed(now, freeCount, servingCount)
+	freeCount = f.probeListed(now, freeCount)
 	isStarved := servingCount == 0 || servingCount == 1 && now.Sub(f.progressAt) > time.Second
-	if isStarved || servingCount < 2 && goal > 1 {
+	if f.needsIndirectSources(now) {
 		f.resolveListed(now)
 	}
 	// A holder that has the records has named all the others.
@@ -54,6 +56,19 @@ func (f *fetch) discover(now time.Time) {
 	if servingCount == 0 {
 		f.concludeSearch(now)
 	}
+}
+
+// needsIndirectSources reports whether holders behind NAT are worth their cost: a lookup each, and
+// twice the bytes through a relay. They are if no direct holder is delivering or about to, or if
+// the direct ones leave the downlink idle.
+func (f *fetch) needsIndirectSources(now time.Time) bool {
+	if now.Sub(f.trace.Start) > indirectDelay && now.Sub(f.downloader.downlink.fullAt) > indirectDelay {
+		return true
+	}
+	return !slices.ContainsFunc(f.sources, func(s *source) bool {
+		isPromising := s.state == sourceConfirmed || s.state == sourceUnconfirmed && s.isListed() && s.contact.HasRoute()
+		return isPromising && s.contact.Via == nil && !f.isStalled(s)
+	})
 }
 
 // countSources counts the sources that are delivering on time, and the probes not yet hedged.
@@ -82,7 +97,7 @@ func (f *fetch) isStalled(s *source) bool {
 }
 
 // probeListed asks listed providers, best first, and returns how many requests are still free.
-func (f *fetch) probeListed(now time.Time, freeCount, servingCount int) int {
+func (f *fetch) probeListed(now time.Time, freeCount int) int {
 	for ; freeCount > 0; freeCount-- {
 		var best *source
 		var bestCost time.Duration
@@ -90,8 +105,7 @@ func (f *fetch) probeListed(now time.Time, freeCount, servingCount int) int {
 			if !s.isListed() || s.state != sourceUnconfirmed || s.pieceCount > 0 || !s.contact.HasRoute() || now.Before(s.peer.retryAt) {
 				continue
 			}
-			// Relaying doubles the bytes sent.
-			if s.contact.Via != nil && servingCount >= 2 {
+			if s.contact.Via != nil && !f.needsIndirectSources(now) {
 				continue
 			}
 			if cost := f.estimateProbeCost(s, now); best == nil || cost < bestCost {

@@ -22,7 +22,7 @@ const (
 	fullRatio = 0.93
 
 	// pieceDuration is the time that one range takes on the downlink.
-	pieceDuration  = 20 * time.Millisecond
+	pieceDuration  = 30 * time.Millisecond
 	maxPieceBlocks = 32
 )
 
@@ -45,8 +45,8 @@ type downlink struct {
 	previousRate  float64
 	// isLimited is set if the budget held back a request in this interval.
 	isLimited bool
-	// isFull is isLimited of the last interval.
-	isFull bool
+	// fullAt is the end of the last interval in which the link was nearly full.
+	fullAt time.Time
 }
 
 func newDownlink(limit int64) downlink {
@@ -102,7 +102,9 @@ func (d *downlink) update(now time.Time) {
 	} else if rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate {
 		d.gain = max(d.gain-gainDecrease, minGain)
 	}
-	d.isFull = d.isLimited
+	if d.isLimited && rate > 0.8*d.capacity {
+		d.fullAt = now
+	}
 	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, rate, false
 }
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	// tickInterval is the resolution of hedges and timeouts. An idle downloader does not tick.
-	tickInterval = 15 * time.Millisecond
+	tickInterval = 25 * time.Millisecond
 	// Beyond maxPeers, the estimates of peers unused for peerLifetime are dropped.
 	maxPeers     = 512
 	peerLifetime = 10 * time.Second

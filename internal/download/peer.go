@@ -49,10 +49,10 @@ func (p *peer) getWindow() int {
 }
 
 // getPieceBlocks returns the size of the next range, or 0 if the peer's window has no room. At
-// least three ranges fit a window, so the peer is never idle between two.
+// least two ranges fit a window, so the peer is never idle between two.
 func (p *peer) getPieceBlocks(maxBlocks int) int {
 	window := p.getWindow()
-	blocks := min(max(window/3/chunk.BlockSize, 1), maxBlocks)
+	blocks := min(max(window/2/chunk.BlockSize, 1), maxBlocks)
 	if p.outstandingBytes > 0 && p.outstandingBytes+blocks*chunk.BlockSize/2 > window {
 		return 0
 	}

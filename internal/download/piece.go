@@ -189,7 +189,8 @@ func (p *piece) receiveBlock(index int, block []byte, now time.Time) {
 	}
 }
 
-// receiveProgress runs for every batch of packets, so it skips the fetch's own bookkeeping.
+// receiveProgress runs for every batch of packets, so it only counts. Complete blocks are frequent
+// enough to drive the scheduler.
 func (p *piece) receiveProgress(receivedBytes int) {
 	d, peer := p.fetch.downloader, p.source.peer
 	d.mu.Lock()
@@ -198,7 +199,6 @@ func (p *piece) receiveProgress(receivedBytes int) {
 		now := time.Now()
 		peer.heardAt = now
 		p.countBytes(receivedBytes, now)
-		d.assignRanges(now)
 	}
 }
 

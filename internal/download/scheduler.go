@@ -102,7 +102,7 @@ func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime fl
 	var bestDelay time.Duration
 	totalRate, maxBlocks := minPeerRate, f.downloader.downlink.getPieceBlocks()
 	for _, s := range f.sources {
-		if !f.canServe(s, now) {
+		if !f.canServe(s, now) || s.contact.Via != nil && !f.needsIndirectSources(now) {
 			continue
 		}
 		totalRate += s.peer.getRate()

@@ -24,10 +24,12 @@ const (
 // adjacent nodes, and a hop through it would then gain one bit instead of five.
 func (s *Service) fillTable(ctx context.Context) {
 	for delay := minRefreshDelay; rpc.Sleep(ctx, delay); {
-		if !s.IsJoined() {
-			continue
+		if s.Endpoint.Table.IsSynced() {
+			return
 		}
-		if !s.Endpoint.Table.IsSynced() && s.refreshOnce(ctx) {
+		if !s.IsJoined() {
+			delay = 10 * minRefreshDelay
+		} else if s.refreshOnce(ctx) {
 			delay = minRefreshDelay
 		} else {
 			delay = min(delay*3/2, maxRefreshDelay)

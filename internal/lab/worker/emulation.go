@@ -9,6 +9,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
+// deliveryTick halves the wakeups of a busy reader, and adds 0.5 ms of lateness to the default.
+const deliveryTick = 2 * time.Millisecond
+
 // stallGap is the mean time between two stalls of a disk that stalls.
 const stallGap = time.Second
 
@@ -25,7 +28,7 @@ func ConvertDelays(regionDelays [][]trace.Seconds) [][]time.Duration {
 
 func openLinks(init Init) (*netem.Network, error) {
 	address, _ := init.Machines.LocateProcess(init.Process)
-	return netem.NewNetwork(netem.Config{Seed: init.Seed, RegionDelays: ConvertDelays(init.RegionDelays), MinDelay: init.MinDelay.Duration(), Underlay: &netem.Underlay{
+	return netem.NewNetwork(netem.Config{Seed: init.Seed, RegionDelays: ConvertDelays(init.RegionDelays), MinDelay: init.MinDelay.Duration(), Tick: deliveryTick, Underlay: &netem.Underlay{
 		Process: init.Process, Listen: GetListenAddress(address), Locate: init.Machines.LocateProcess,
 		RunID: init.RunID, MaxDatagramSize: init.MaxDatagramSize,
 	}})
