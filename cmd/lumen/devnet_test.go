@@ -116,27 +116,43 @@ func TestFetchSurvivesFourSigners(t *testing.T) {
 	}
 }
 
-func TestCheckRepairAndDrain(t *testing.T) {
+func TestDrain(t *testing.T) {
 	t.Parallel()
-	d := startDevnet(t, "--nodes", "8")
+	d := startDevnet(t, "--nodes", "6")
 	d.writeRandomFile("file", 50_000)
 	saved := decodeJSON[putOutput](d.run("put", "file", "--json"))
-	drained := d.findNode(saved.Chunks[0].Receipts[4].NodeID)
+	drained := d.findNode(saved.Chunks[0].Receipts[0].NodeID)
 	requireContains(t, d.run("drain", "--data-dir", drained.DataDirectory), "0 chunks")
-	health := decodeJSON[struct{ Chunks []healthOutput }](d.run("check", saved.CID, "--json")).Chunks[0]
-
-	// Leave 4 live replicas, however many the drain created.
-	for _, holder := range health.Holders[lumen.ReplicaCount-1:] {
-		must(0, syscall.Kill(d.findNode(holder.NodeID).PID, syscall.SIGKILL))
+	if report := d.run("check", saved.CID, "--json"); strings.Contains(report, drained.ID) {
+		t.Fatalf("the drained node is still a holder: %s", report)
 	}
+}
+
+// startShortDevnet stores one chunk, and leaves it with 4 live replicas.
+func startShortDevnet(t *testing.T) (d *devnet, cid string) {
+	d = startDevnet(t, "--nodes", "6")
+	d.writeRandomFile("file", 50_000)
+	saved := decodeJSON[putOutput](d.run("put", "file", "--json"))
+	d.signalSigners(saved.Chunks[0], len(saved.Chunks[0].Receipts)-4, syscall.SIGKILL)
+	return d, saved.CID
+}
+
+func TestCheckRepairs(t *testing.T) {
+	t.Parallel()
+	d, cid := startShortDevnet(t)
+	requireContains(t, d.run("check", cid, "--repair"), "5 live replicas after repair")
+}
+
+func TestCheckReportsShortChunks(t *testing.T) {
+	t.Parallel()
+	d, cid := startShortDevnet(t)
 	short := decodeJSON[struct {
 		lumen.CheckResult
 		errorOutput
-	}](d.runExpecting(1, "check", saved.CID, "--json"))
+	}](d.runExpecting(1, "check", cid, "--json"))
 	if short.ShortCount != 1 || short.MinLiveReplicas != 4 || short.Error.Code != "under_replicated" {
 		t.Fatalf("check printed %+v", short)
 	}
-	requireContains(t, d.run("check", saved.CID, "--repair"), "after repair")
 }
 
 func TestInterruptedTransfersResume(t *testing.T) {

@@ -75,7 +75,7 @@ func (r *Resolver) startFetch(ctx context.Context, request download.Request) fun
 		case errors.Is(result.Err, download.ErrWrongSize):
 			return nil, newSizeError(request.Key, request.Size)
 		}
-		return nil, fmt.Errorf("fetch chunk %s: %w", request.Key, result.Err)
+		return nil, result.Err
 	}
 }
 
