@@ -10,9 +10,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/repair"
 )
 
-// maxConcurrentChecks bounds the traffic of a check: each chunk costs a lookup and a block from
-// every holder.
-const maxConcurrentChecks = 16
+// A check costs a lookup and a block from every holder, and mostly waits for the silent ones. A
+// repair also copies the chunk.
+const maxConcurrentChecks, maxConcurrentRepairs = 64, 16
 
 // CheckOptions configures [Client.Check].
 type CheckOptions struct {
@@ -69,6 +69,9 @@ func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (Chec
 	var result CheckResult
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentChecks)
+	if options.Repair {
+		checks.SetLimit(maxConcurrentRepairs)
+	}
 	err := c.resolver.WalkChunks(ctx, cid, func(link manifest.Link) error {
 		checks.Go(func() error {
 			health := c.checkChunk(ctx, link.CID.Key, options.Repair)
@@ -92,15 +95,15 @@ func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (Chec
 }
 
 func (c *Client) checkChunk(ctx context.Context, key ChunkKey, repairs bool) ChunkHealth {
-	state, err := c.backend.CheckChunk(ctx, key)
-	wasShort := err == nil && !state.IsHealthy()
-	if wasShort && repairs {
-		var repaired repair.Health
-		if repaired, err = c.backend.RepairChunk(ctx, key); err == nil || len(repaired.Holders) > 0 {
-			state = repaired
-		}
+	check := c.backend.CheckChunk
+	if repairs {
+		check = c.backend.RepairChunk
 	}
-	health := ChunkHealth{Key: key, LiveReplicas: state.CountHolders(repair.Verified), IsRepaired: wasShort && state.IsHealthy(), Err: err}
+	state, err := check(ctx, key)
+	if err != nil && repairs {
+		state, _ = c.backend.CheckChunk(ctx, key) // err already says what is wrong.
+	}
+	health := ChunkHealth{Key: key, LiveReplicas: state.CountHolders(repair.Verified), IsRepaired: state.WasShort && state.IsHealthy(), Err: err}
 	for _, holder := range state.Holders {
 		health.Holders = append(health.Holders, Holder{NodeID: holder.ID.String(), Status: string(holder.Status)})
 	}

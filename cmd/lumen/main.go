@@ -67,6 +67,9 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if len(arguments) == 0 || arguments[0] == "help" {
 		arguments = append(slices.Clone(arguments[min(1, len(arguments)):]), "--help")
 	}
+	if arguments[0] == "--version" {
+		arguments = append([]string{"version"}, arguments[1:]...)
+	}
 
 	command, err := parser.Parse(arguments)
 	c := &console{stdout: stdout, stderr: stderr, isJSON: grammar.JSON, isQuiet: grammar.Quiet}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"os"
+	"os/user"
 	"path/filepath"
 	"runtime"
 
@@ -21,12 +22,23 @@ func getDefaultPaths() kong.Vars {
 	}
 }
 
+// getHomeDirectory falls back to the user database, because services often run without $HOME. It
+// never returns a relative path, which would put state into the tree that put is reading.
+func getHomeDirectory() string {
+	if home, err := os.UserHomeDir(); err == nil {
+		return home
+	}
+	if account, err := user.Current(); err == nil && account.HomeDir != "" {
+		return account.HomeDir
+	}
+	return "/nonexistent"
+}
+
 // getUserDirectory follows the XDG base directory specification. Windows uses %LocalAppData%.
 func getUserDirectory(variable, homeRelativeDefault string) string {
 	base := os.Getenv(variable)
 	if !filepath.IsAbs(base) {
-		home, _ := os.UserHomeDir() // Without a home, the working directory stands in.
-		base = filepath.Join(home, homeRelativeDefault)
+		base = filepath.Join(getHomeDirectory(), homeRelativeDefault)
 		if runtime.GOOS == "windows" {
 			base = cmp.Or(os.Getenv("LocalAppData"), base)
 		}

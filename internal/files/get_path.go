@@ -24,9 +24,6 @@ const PartialSuffix = ".lumen-partial"
 // options.Overwrite is set. A file and a directory never replace each other.
 func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath string, options GetOptions) (size int64, err error) {
 	outputPath = filepath.Clean(outputPath)
-	if base := filepath.Base(outputPath); base == "." || base == ".." || os.IsPathSeparator(base[0]) {
-		return 0, fmt.Errorf("output %q must end with the name of the file or directory to create", outputPath)
-	}
 	if _, err := inspectOutput(outputPath, options.Overwrite); err != nil {
 		return 0, err
 	}
@@ -64,10 +61,29 @@ func inspectOutput(path string, overwrite bool) (fs.FileInfo, error) {
 		return nil, err
 	case !info.IsDir() && !info.Mode().IsRegular():
 		return nil, fmt.Errorf("output %s is a symbolic link or a special file, and is never replaced", path)
+	case containsWorkingOrHomeDirectory(info):
+		return nil, fmt.Errorf("output %s is or contains the working or home directory, and is never replaced: name the file or directory to create", path)
 	case !overwrite && !isEmptyDirectory(path, info):
 		return nil, fmt.Errorf("output %s: %w", path, fs.ErrExist)
 	}
 	return info, nil
+}
+
+// containsWorkingOrHomeDirectory catches an output such as "." or "~" that was meant as the parent.
+// Overwriting it would delete everything in it.
+func containsWorkingOrHomeDirectory(output fs.FileInfo) bool {
+	for _, getDirectory := range []func() (string, error){os.Getwd, os.UserHomeDir} {
+		path, err := getDirectory()
+		if err == nil {
+			path, err = filepath.EvalSymlinks(path)
+		}
+		for previous := ""; err == nil && path != previous; previous, path = path, filepath.Dir(path) {
+			if info, err := os.Stat(path); err == nil && os.SameFile(info, output) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func isEmptyDirectory(path string, info fs.FileInfo) bool {

@@ -206,6 +206,11 @@ func TestGetOverwritesOnlyOnRequest(t *testing.T) {
 		get(fileCID, "link", true) == nil || !maps.Equal(readTree(root), before) {
 		t.Fatal("an output was replaced, or refused with the wrong error")
 	}
+	t.Chdir(filepath.Join(root, "directory"))
+	if get(directoryCID, "directory", true) == nil || get(directoryCID, ".", true) == nil || !maps.Equal(readTree(root), before) {
+		t.Fatal("the working directory or its parent was replaced")
+	}
+	t.Chdir(root)
 	must(0, errors.Join(get(fileCID, "file", true), get(directoryCID, "directory", true), get(directoryCID, "empty", false)))
 	expected := tree{".": "dir", "file": "file:new", "directory": "dir", "directory/new": "file:", "empty": "dir", "empty/new": "file:", "link": "link:file"}
 	if actual := readTree(root); !maps.Equal(actual, expected) {

@@ -56,6 +56,8 @@ type Health struct {
 	Size int
 	// Holders is empty if no provider record was found.
 	Holders []Holder
+	// WasShort means that RepairChunk had to add replicas.
+	WasShort bool
 }
 
 // CountHolders returns the number of holders that have one of the given statuses.

@@ -128,6 +128,7 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 		} else if err = s.addReplicas(ctx, health, placement.ReplicaCount); err == nil {
 			health, err = s.CheckChunk(ctx, key)
 		}
+		health.WasShort = true
 	}
 	return health, err
 }
