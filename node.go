@@ -127,7 +127,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 // it. After a drain to 0, the node can be switched off for good.
 func (n *Node) Drain(ctx context.Context, keptBytes int64) error { return n.node.Drain(ctx, keptBytes) }
 
-// Close stops the node. Its chunks stay on disk.
+// Close stops the node. Its chunks stay on disk. It can be called repeatedly.
 func (n *Node) Close() error {
 	var err error
 	if n.control != nil {

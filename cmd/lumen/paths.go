@@ -3,7 +3,7 @@ package main
 import (
 	"cmp"
 	"os"
-	"os/user"
+	osuser "os/user"
 	"path/filepath"
 	"runtime"
 
@@ -28,7 +28,7 @@ func getHomeDirectory() string {
 	if home, err := os.UserHomeDir(); err == nil {
 		return home
 	}
-	if account, err := user.Current(); err == nil && account.HomeDir != "" {
+	if account, err := osuser.Current(); err == nil && account.HomeDir != "" {
 		return account.HomeDir
 	}
 	return "/nonexistent"

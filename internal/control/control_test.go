@@ -89,7 +89,7 @@ func TestCalls(t *testing.T) {
 	}
 	<-canceled
 
-	if err := errors.Join(client.Ping(t.Context()), server.Close()); err != nil {
+	if err := errors.Join(client.Ping(t.Context()), server.Close(), server.Close()); err != nil {
 		t.Fatal(err)
 	}
 	if err := client.Ping(t.Context()); !errors.Is(err, ErrNoNode) {

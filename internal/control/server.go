@@ -46,6 +46,7 @@ type Server struct {
 	listener   *net.UnixListener
 	cancel     context.CancelFunc
 	calls      sync.WaitGroup
+	closeOnce  func() error
 }
 
 // Listen serves fetches and handlers, which it owns. The caller holds the lock of dataDirectory, so a
@@ -69,13 +70,16 @@ func Listen(dataDirectory string, fetcher files.Fetcher, handlers map[string]Han
 		return nil, errors.Join(err, s.listener.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s.cancel = cancel
+	s.cancel, s.closeOnce = cancel, sync.OnceValue(s.close)
 	s.calls.Go(func() { s.acceptCalls(ctx) })
 	return s, nil
 }
 
-// Close cancels the calls in progress, waits for them and removes the socket.
-func (s *Server) Close() error {
+// Close cancels the calls in progress, waits for them and removes the socket. A second call does
+// nothing: by then the socket can belong to another node.
+func (s *Server) Close() error { return s.closeOnce() }
+
+func (s *Server) close() error {
 	s.cancel()
 	err := s.listener.Close()
 	s.calls.Wait()
