@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ import (
 const (
 	listTimeout  = 3 * time.Second
 	proofTimeout = 15 * time.Second
+	// unreachableMemory is how long the verdict on a silent holder is reused.
+	unreachableMemory = time.Minute
 	// maxBusyWait is how long a busy holder is asked again for its proof.
 	maxBusyWait = 3 * time.Second
 )
@@ -182,15 +185,37 @@ func (s *Service) checkHolder(ctx context.Context, receipt identity.Receipt) Hol
 		}
 		return holder
 	}
-	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	if s.isRecentlyUnreachable(holder.ID) {
+		return holder
+	}
+	proofCtx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
-	holder.route, _ = s.tryRoutes(ctx, holder.ID, wire.Contact{}, true, func(route wire.Contact) bool {
-		if holder.Status = s.requestProof(ctx, route, receipt, index); holder.Status == Busy && !s.isHolderAlive(ctx, route) {
+	holder.route, _ = s.tryRoutes(proofCtx, holder.ID, wire.Contact{}, true, func(route wire.Contact) bool {
+		if holder.Status = s.requestProof(proofCtx, route, receipt, index); holder.Status == Busy && !s.isHolderAlive(proofCtx, route) {
 			holder.Status = Unreachable
 		}
 		return holder.Status != Unreachable
 	})
+	if holder.Status == Unreachable && ctx.Err() == nil {
+		s.noteUnreachable(holder.ID)
+	}
 	return holder
+}
+
+// isRecentlyUnreachable saves each of a silent holder's chunks from waiting for it again.
+func (s *Service) isRecentlyUnreachable(id identity.NodeID) bool {
+	known, _ := s.Endpoint.Table.Find(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	failedAt := s.unreachableAt[id]
+	return time.Since(failedAt) < unreachableMemory && !known.HeardAt.After(failedAt)
+}
+
+func (s *Service) noteUnreachable(id identity.NodeID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.unreachableAt, func(_ identity.NodeID, failedAt time.Time) bool { return time.Since(failedAt) > unreachableMemory })
+	s.unreachableAt[id] = time.Now()
 }
 
 func (s *Service) requestProof(ctx context.Context, route wire.Contact, receipt identity.Receipt, index int) HolderStatus {

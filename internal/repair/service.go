@@ -11,9 +11,11 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/catchup"
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -55,6 +57,8 @@ type Service struct {
 	mu sync.Mutex
 	// removedKeys are chunks whose receipts the next audit has to withdraw.
 	removedKeys []chunk.Key
+	// unreachableAt is when a check last failed to reach each holder.
+	unreachableAt map[identity.NodeID]time.Time
 }
 
 // New registers the REPAIR handler of a storage node. Nothing is sent until Run.
@@ -62,7 +66,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	dependencies.Logger = cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
 		Dependencies: dependencies, config: config.WithDefaults(), queue: newQueue(),
-		auditDue: make(chan struct{}, 1), drainSlot: make(chan struct{}, 1),
+		auditDue: make(chan struct{}, 1), drainSlot: make(chan struct{}, 1), unreachableAt: make(map[identity.NodeID]time.Time),
 	}
 	if s.Store != nil {
 		rpc.Handle(s.Endpoint, s.handleRepair)
