@@ -60,4 +60,6 @@ type NodeLoad struct {
 	Node      int   `json:"node"`
 	Requests  int64 `json:"requests"`
 	SentBytes int64 `json:"sent_bytes"`
+	// UplinkEstimate is what the node believes its uplink to carry, in bytes per second.
+	UplinkEstimate int64 `json:"uplink_estimate"`
 }

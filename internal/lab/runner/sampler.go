@@ -40,7 +40,9 @@ func (s *sampler) addSample(node int, sample *worker.Sample) {
 	s.counters.Add(sample.Counters, 1)
 	s.lateness.Merge(sample.Lateness)
 	if node != noNode {
-		s.loads[node] = history.NodeLoad{Node: node, Requests: sample.Counters[history.Requests], SentBytes: sample.Counters[history.SentBytes]}
+		s.loads[node] = history.NodeLoad{
+			Node: node, Requests: sample.Counters[history.Requests], SentBytes: sample.Counters[history.SentBytes], UplinkEstimate: sample.UplinkEstimate,
+		}
 	}
 }
 

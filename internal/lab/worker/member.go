@@ -129,7 +129,7 @@ func (w *worker) listMembers() []*member {
 func (w *worker) closeMember(m *member) {
 	w.mutex.Lock()
 	delete(w.members, m.spec.ID)
-	w.retired.Add(m.readCounters(), 1)
+	w.retired.Add(m.buildCounters(m.node.GetStatus()), 1)
 	w.mutex.Unlock()
 	w.sendIncidents(m, 0)
 	if err := m.node.Close(); err != nil {

@@ -152,4 +152,6 @@ type Acknowledgement struct {
 type Sample struct {
 	Counters history.Counters `json:"counters"`
 	Lateness netem.Histogram  `json:"lateness,omitzero"`
+	// UplinkEstimate is the storage node's own, in bytes per second.
+	UplinkEstimate int64 `json:"uplink_estimate,omitzero"`
 }

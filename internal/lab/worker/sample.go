@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/lab/history"
+	"github.com/lumen-archive/lumen/internal/node"
 )
 
 // sendSamples sleeps instead of using a ticker, so that a paused process counts its pause as one
@@ -23,8 +24,13 @@ func (w *worker) sendSample(elapsed time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	totals, links := maps.Clone(w.retired), w.links.GetStats()
+	sample := &Sample{Lateness: links.Lateness.Subtract(w.reportedLateness)}
 	for _, m := range w.members {
-		totals.Add(m.readCounters(), 1)
+		status := m.node.GetStatus()
+		totals.Add(m.buildCounters(status), 1)
+		if m.disk != nil {
+			sample.UplinkEstimate = status.Load.UplinkRate
+		}
 	}
 	totals[history.SentBytes], totals[history.SentPackets] = links.SentBytes, links.SentPackets
 	totals[history.HostDrops] = links.UnderlayDrops + links.OverflowPackets
@@ -34,7 +40,7 @@ func (w *worker) sendSample(elapsed time.Duration) {
 	} else {
 		totals[history.ClientCPU] = readCPUTime().Microseconds()
 	}
-	sample := &Sample{Counters: maps.Clone(totals), Lateness: links.Lateness.Subtract(w.reportedLateness)}
+	sample.Counters = maps.Clone(totals)
 	sample.Counters.Add(w.reported, -1)
 	w.reported, w.reportedLateness = totals, links.Lateness
 	w.send(Event{Sample: sample})
@@ -47,8 +53,7 @@ func (w *worker) sendIncidents(m *member, elapsed time.Duration) {
 	}
 }
 
-func (m *member) readCounters() history.Counters {
-	status := m.node.GetStatus()
+func (m *member) buildCounters(status node.Status) history.Counters {
 	counters := history.Counters{
 		history.Rejections:         status.RejectionCount + status.Transport.BusyRejections,
 		history.Handshakes:         status.Transport.Handshakes,
