@@ -165,7 +165,7 @@ func (v *interval) computeSample(randomLoss float64) sample {
 func (s sample) getWeight() int {
 	weight := 4
 	if s.isAmbiguous && !s.isCollapse {
-		weight = 1
+		weight = 2
 	}
 	if s.isShort {
 		weight *= 2

@@ -285,7 +285,7 @@ func (m *model) addQueueDelay(now, sentAt instant, delay time.Duration) {
 func (m *model) getBurstSize(rate float64) int {
 	duration := maxBurstDuration
 	if m.probePause > 0 {
-		duration = min(duration, m.maxQueueDelay/2)
+		duration = min(duration, m.maxQueueDelay/4)
 	}
 	return int(max(min(rate*duration.Seconds(), 32*maxDatagramSize), maxDatagramSize+1, min(rate*0.001, 256*maxDatagramSize)))
 }

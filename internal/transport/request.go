@@ -174,7 +174,8 @@ func (s *session) openRequest(f *fragment) *Request {
 	if s.seenRequests.add(f.exchangeID, f.exchangeID+1) == 0 {
 		return nil
 	}
-	isWhole := f.isHeader && len(f.data) == f.envelope.headerSize && f.envelope.bodySize == 0
+	// A request that the handler sees at once, with no body on the way, needs no reservation.
+	isWhole := f.isHeader && len(f.data) == f.envelope.headerSize && (f.envelope.bodySize == 0 || f.envelope.bodySize > SegmentSize)
 	if len(s.requests) >= maxOpenRequests || !isWhole && s.endpoint.unclaimedBytes >= maxUnclaimedBytes {
 		s.queueControlFrame(controlFrame{frameBusy, f.exchangeID, int(requestRetryAfter.Milliseconds())})
 		return nil

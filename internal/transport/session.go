@@ -19,6 +19,8 @@ const (
 	longLivedAge = 10 * time.Second
 	// ackTimeout fails a session whose packets stay unacknowledged.
 	ackTimeout = 5 * time.Second
+	// validationDelay is how long the replies queued for an unvalidated address count as load.
+	validationDelay = 400 * time.Millisecond
 	// livenessInterval is the silence after which a session with an open exchange sends a PING.
 	livenessInterval = time.Second
 	// rekeyThreshold is the packet number or exchange ID at which new calls move to a new session,
@@ -158,6 +160,8 @@ func (s *session) getDeadline() instant {
 	switch {
 	case s.dial != nil:
 		return s.dial.deadline
+	case s.accept != nil && !s.isStalled:
+		return s.createdAt + validationDelay
 	case s.accept != nil:
 		// The initiator drives recovery until its address is validated.
 		return s.createdAt + ackTimeout
@@ -171,6 +175,7 @@ func (s *session) handleTimers() {
 	switch {
 	case s.dial != nil:
 		s.handleDialTimer()
+	case s.accept != nil && now < s.createdAt+ackTimeout:
 	case s.accept != nil || now >= s.recovery.getAckDeadline():
 		s.close(ErrUnresponsive)
 	default:
@@ -191,7 +196,7 @@ func (s *session) updateDeadline() {
 	if s.isClosed {
 		return
 	}
-	s.setStalled(s.recovery.probeCount >= silentProbeCount)
+	s.setStalled(s.recovery.probeCount >= silentProbeCount || s.accept != nil && e.now >= s.createdAt+validationDelay)
 	e.timers.setDeadline(s, s.getDeadline())
 	if s.deadline != never || s.dial != nil || s.hasExchanges() || s.hasData(ClassControl) {
 		return

@@ -142,7 +142,12 @@ func TestAmplificationLimit(t *testing.T) {
 	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 		a, b := n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0))
 		a.host.SetDropHook(func(_ netip.AddrPort, payload []byte) bool { return payload[0] != typeInitiation })
-		a.runCall(b.peer, newGet(MaxBodySize))
+		a.startCall(b.peer, newGet(MaxBodySize))
+		time.Sleep(time.Second)
+		if delay := b.GetLoad().ReadDelay; delay > 10*time.Millisecond {
+			t.Errorf("ReadDelay = %v, although the only queued reply cannot be sent", delay)
+		}
+		time.Sleep(ackTimeout)
 		time.Sleep(ackTimeout)
 		if stats := b.GetStats(); stats.SentBytes > amplificationFactor*stats.ReceivedBytes || stats.Sessions != 0 {
 			t.Errorf("stats = %+v", stats)

@@ -61,8 +61,18 @@ func measureCubicShare(t *testing.T, n testNetwork, p path, queue time.Duration,
 	setLink(t, holder, startCubic)
 	time.Sleep(10 * time.Second)
 	cubicBytes := holder.host.GetStats().Up.CubicBytes
+	defer reader.Close()
+	defer d.stop()
 	own = measureGoodput(duration, d) / float64(p.megabits)
 	return float64(holder.host.GetStats().Up.CubicBytes-cubicBytes) * 8 / duration.Seconds() / float64(p.megabits*netem.Mbit), own
+}
+
+// measureCubicPair returns the fraction of the link that each of two Cubic flows gets.
+func measureCubicPair(n testNetwork, megabits int64, rtt, queue time.Duration) float64 {
+	const duration = 60 * time.Second
+	host := n.addHost(netem.HostConfig{Link: netem.Link{Up: netem.Direction{Rate: megabits * netem.Mbit, Queue: queue, CubicFlows: 2, CubicRTT: rtt}}})
+	time.Sleep(duration)
+	return float64(host.GetStats().Up.CubicBytes) * 8 / 2 / duration.Seconds() / float64(megabits*netem.Mbit)
 }
 
 func TestSweepCubic(t *testing.T) {
@@ -72,7 +82,7 @@ func TestSweepCubic(t *testing.T) {
 				for _, isCubicFirst := range []bool{false, true} {
 					runMeasurement(t, fmt.Sprintf("%dM,%v,queue=%v,first=%v", megabits, rtt, queue, isCubicFirst), func(t *testing.T, n testNetwork) string {
 						cubic, own := measureCubicShare(t, n, path{megabits: megabits, rtt: rtt}, queue, isCubicFirst)
-						return fmt.Sprintf("cubic %.2f  own %.2f", cubic, own)
+						return fmt.Sprintf("cubic %.2f  own %.2f  beside-cubic %.2f", cubic, own, measureCubicPair(n, megabits, rtt, queue))
 					})
 				}
 			}
@@ -166,8 +176,8 @@ func (r *swarmReader) requestRanges() {
 				source = &r.sources[index]
 			}
 		}
-		for source.remaining <= 0 {
-			if holder := r.holders[r.random.IntN(len(r.holders))]; holder.GetLoad().ReadDelay < 250*time.Millisecond {
+		for attempt := 0; source.remaining <= 0; attempt++ {
+			if holder := r.holders[r.random.IntN(len(r.holders))]; holder.GetLoad().ReadDelay < 250*time.Millisecond || attempt == len(r.holders) {
 				source.holder, source.remaining = holder, 1<<20
 			}
 		}
@@ -196,8 +206,8 @@ func (r *swarmReader) requestRanges() {
 	}
 }
 
-func measureSwarm(t *testing.T, n testNetwork) string {
-	const readerCount, holderCount, duration = 10, 100, 20 * time.Second
+func measureSwarm(t *testing.T, n testNetwork, holderCount int) string {
+	const readerCount, duration = 10, 20 * time.Second
 	s := &swarm{random: rand.New(rand.NewPCG(*seedFlag, 0))}
 	addNode := func(upMegabits, downMegabits int64) *testNode {
 		link := netem.NewLink(upMegabits*netem.Mbit, downMegabits*netem.Mbit, time.Duration(20+s.random.IntN(180))*time.Millisecond, 0.03)
@@ -243,4 +253,8 @@ func measureSwarm(t *testing.T, n testNetwork) string {
 		queueDelays.GetPercentile(0.95).Round(time.Millisecond), float64(n.GetStats().SentPackets-sent.SentPackets)*1e6/float64(s.receivedBytes))
 }
 
-func TestSweepSwarm(t *testing.T) { runMeasurement(t, "swarm", measureSwarm) }
+func TestSweepSwarm(t *testing.T) {
+	for _, holderCount := range []int{20, 100} {
+		runMeasurement(t, fmt.Sprintf("%d-holders", holderCount), func(t *testing.T, n testNetwork) string { return measureSwarm(t, n, holderCount) })
+	}
+}
