@@ -6,13 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
 	"os"
-	"path/filepath"
+	"os/exec"
 	"syscall"
 	"testing"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen"
 )
@@ -100,7 +97,7 @@ func listDownloadMethods(d *devnet, cid string, isDirectory bool) []downloadMeth
 		{"gateway", func() {
 			url, stop := d.startGateway()
 			defer stop(syscall.SIGTERM)
-			d.mirror(url+"lumen/"+cid, isDirectory)
+			d.downloadWithCurl(url+"lumen/"+cid, isDirectory)
 		}},
 		{"api-get", withClient(func(client *lumen.Client, cid lumen.CID) error {
 			_, err := client.GetPath(d.t.Context(), cid, d.getPath("copy"), lumen.GetOptions{})
@@ -123,35 +120,13 @@ func copyFile(path string, view fs.FS) error {
 	return output.Close()
 }
 
-// mirror downloads url to "copy". For a directory, it requests the files that "source" has, on as
-// many connections as a browser opens.
-func (d *devnet) mirror(url string, isDirectory bool) {
-	const connectionCount = 6
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: connectionCount}}
-	defer client.CloseIdleConnections()
-	download := func(name string) error {
-		response, err := client.Get(url + name)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		output := must(os.Create(d.getPath("copy" + name)))
-		must(io.CopyBuffer(struct{ io.Writer }{output}, response.Body, make([]byte, min(response.ContentLength+1, 1<<20))))
-		return output.Close()
+// downloadWithCurl downloads url to "copy", a directory as a tar stream.
+func (d *devnet) downloadWithCurl(url string, isDirectory bool) {
+	script := `curl --silent --fail --noproxy '*' --output copy "$0"`
+	if isDirectory {
+		script = `mkdir copy && curl --silent --fail --noproxy '*' "$0?download" | tar -x -C copy --strip-components 1`
 	}
-	if !isDirectory {
-		must(0, download(""))
-		return
-	}
-	var group errgroup.Group
-	group.SetLimit(connectionCount)
-	must(0, filepath.WalkDir(d.getPath("source"), func(path string, entry fs.DirEntry, err error) error {
-		name := path[len(d.getPath("source")):]
-		if err == nil && entry.IsDir() {
-			return os.Mkdir(d.getPath("copy"+name), 0o755)
-		}
-		group.Go(func() error { return download(name) })
-		return err
-	}))
-	must(0, group.Wait())
+	command := exec.Command("sh", "-c", script, url)
+	command.Dir = d.home
+	must(0, command.Run())
 }

@@ -93,8 +93,15 @@ func formatETag(item files.Item) string {
 	return fmt.Sprintf(`"%s.%d.%d"`, item.Content.Link.CID, item.Content.Offset, item.Content.Size)
 }
 
+// fileReader is the part of files.Reader that copyRange uses.
+type fileReader interface {
+	io.Seeker
+	io.WriterTo
+	SetReadAheadLimit(end int64)
+}
+
 // copyRange sends length bytes from the reader's offset.
-func (g *gateway) copyRange(output io.Writer, reader *files.Reader, length int64) error {
+func (g *gateway) copyRange(output io.Writer, reader fileReader, length int64) error {
 	offset, err := reader.Seek(0, io.SeekCurrent)
 	if err != nil || length == 0 {
 		return err
@@ -111,7 +118,7 @@ func (g *gateway) copyRange(output io.Writer, reader *files.Reader, length int64
 // rangeWriter passes a reader's bytes to output up to offset end, and limits its read-ahead.
 type rangeWriter struct {
 	output      io.Writer
-	reader      *files.Reader
+	reader      fileReader
 	offset, end int64
 	wideSlots   chan struct{}
 	hasWideSlot bool

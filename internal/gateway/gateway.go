@@ -107,6 +107,8 @@ func (g *gateway) respond(w *response, r *http.Request) error {
 	switch hasSlash := strings.HasSuffix(r.URL.EscapedPath(), "/"); {
 	case err != nil:
 		return err
+	case item.IsDirectory() && r.URL.Query().Has("download"):
+		return g.serveArchive(w, r, cid, item)
 	case item.IsDirectory() && hasSlash:
 		return g.serveDirectory(w, r, cid, item)
 	case item.IsDirectory():

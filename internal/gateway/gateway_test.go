@@ -1,18 +1,21 @@
 package gateway
 
 import (
+	"archive/tar"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"html"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -166,6 +169,23 @@ func TestEveryLinkInAListingLeadsToItsFile(t *testing.T) {
 		if body := sendRequest(handler, http.MethodGet, root+"/sub%20dir/"+html.UnescapeString(link[1])).Body.String(); body != html.UnescapeString(link[2]) {
 			t.Errorf("link %q leads to %q", link[1], body)
 		}
+	}
+}
+
+func TestArchiveHoldsExactlyTheSubtree(t *testing.T) {
+	store, large := new(filestest.Store), string(generateData(chunk.MaxSize+1))
+	root := putTree(t, store, map[string]string{"a/d/large": large, "a/d/e/ü": "small", "a/d/empty": "", "a/d2/other": "x"})
+	handler := New(Config{Fetcher: store})
+	archive, actual := tar.NewReader(sendRequest(handler, http.MethodGet, root+"/a/d?download").Body), map[string]string{}
+	for header, err := archive.Next(); !errors.Is(err, io.EOF); header, err = archive.Next() {
+		data, readErr := io.ReadAll(archive)
+		if err != nil || readErr != nil {
+			t.Fatal(err, readErr)
+		}
+		actual[header.Name] = string(data)
+	}
+	if expected := map[string]string{"d/": "", "d/large": large, "d/e/": "", "d/e/ü": "small", "d/empty": ""}; !maps.Equal(actual, expected) {
+		t.Errorf("entries %v, or their contents, are wrong", slices.Sorted(maps.Keys(actual)))
 	}
 }
 

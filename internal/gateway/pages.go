@@ -17,7 +17,12 @@ import (
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-const indexName = "index.html"
+const (
+	indexName = "index.html"
+	// generatedCacheControl is for listings and archives: their entries are immutable, but a later
+	// version may lay them out differently.
+	generatedCacheControl = "public, max-age=86400"
+)
 
 //go:embed pages.html
 var pagesSource string
@@ -47,7 +52,7 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, root manifest.CID
 		}
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Cache-Control", "public, max-age=86400") // The entries are immutable; the layout is not.
+	w.Header().Set("Cache-Control", generatedCacheControl)
 	if r.Method == http.MethodHead {
 		return nil
 	}
