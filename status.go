@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/routing"
 )
 
 // Status is a snapshot of a node. Its counters run from the node's start.
@@ -23,6 +25,9 @@ type Status struct {
 	// CaughtUp means that the node has the provider records that it is responsible for.
 	CaughtUp  bool `json:"caught_up"`
 	PeerCount int  `json:"peer_count"`
+	// NeighborhoodSize is the number of nodes, this one included and at most 20, that it knows to
+	// share its provider records.
+	NeighborhoodSize int `json:"neighborhood_size"`
 
 	ChunkCount          int   `json:"chunk_count"`
 	UsedBytes           int64 `json:"used_bytes"`
@@ -53,13 +58,20 @@ type Status struct {
 // IsReady reports whether the node is a full member of the network.
 func (s Status) IsReady() bool { return s.Joined && s.CaughtUp }
 
+// IsReadyAmong is IsReady for a member of a network of nodeCount reachable nodes that started
+// together. A founder is caught up before it has met the others, and an upload in that interval
+// makes it start over, which delays the upload by 20 s.
+func (s Status) IsReadyAmong(nodeCount int) bool {
+	return s.IsReady() && s.NeighborhoodSize >= min(nodeCount, routing.NeighborhoodSize)
+}
+
 // GetStatus returns the node's state.
 func (n *Node) GetStatus() Status {
 	s := n.node.GetStatus()
 	status := Status{
 		ID: s.ID.String(), PublicKey: s.PublicKey.String(), ProtocolVersion: s.Version,
 		ListenAddress: formatAddress(s.Listen), Address: formatAddress(s.Address), RelayCount: s.RelayCount,
-		Joined: s.Joined, CaughtUp: s.CaughtUp, PeerCount: s.PeerCount,
+		Joined: s.Joined, CaughtUp: s.CaughtUp, PeerCount: s.PeerCount, NeighborhoodSize: s.MemberCount,
 		ChunkCount: s.ChunkCount, UsedBytes: s.UsedBytes, CacheBytes: s.CacheBytes, Quota: s.Quota, ProviderRecordCount: s.ProviderRecordCount,
 		RequestCount: s.RequestCount, RejectionCount: s.RejectionCount, ServedBytes: s.ServedBytes,
 		SentBytes: s.Transport.SentBytes, ReceivedBytes: s.Transport.ReceivedBytes,

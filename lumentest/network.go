@@ -21,6 +21,7 @@ const (
 	DefaultNodeCount = 8
 
 	startTimeout = time.Minute
+	pollInterval = 10 * time.Millisecond
 )
 
 // Options configures a test network. The zero value is ready to use.
@@ -106,8 +107,12 @@ func (n *Network) start(ctx context.Context, options Options) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for index, node := range n.Nodes {
-		if err := node.WaitUntilReady(ctx); err != nil {
-			return fmt.Errorf("node %d is not ready: %w", index, err)
+		for !node.GetStatus().IsReadyAmong(len(n.Nodes)) {
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("node %d is not ready: %w", index, context.Cause(ctx))
+			case <-time.After(pollInterval):
+			}
 		}
 	}
 	n.Client, err = lumen.NewClient(n.Network, lumen.ClientOptions{})

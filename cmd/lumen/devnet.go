@@ -158,7 +158,7 @@ func reservePort() (conn *net.UDPConn, err error) {
 func (cmd *devnetCommand) waitUntilReady(ctx context.Context, nodes []*devnetNode) error {
 	deadline := time.Now().Add(cmd.StartTimeout)
 	for index := 0; index < len(nodes); {
-		err := nodes[index].checkReady(ctx)
+		err := nodes[index].checkReady(ctx, len(nodes))
 		if err == nil {
 			index++
 			continue

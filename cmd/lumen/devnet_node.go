@@ -59,14 +59,14 @@ func (n *devnetNode) start(arguments []string, nodeCount int) error {
 	return nil
 }
 
-func (n *devnetNode) checkReady(ctx context.Context) error {
+func (n *devnetNode) checkReady(ctx context.Context, nodeCount int) error {
 	connection, err := lumen.ConnectNode(ctx, n.DataDirectory)
 	if err != nil {
 		return err
 	}
 	status, err := connection.GetStatus(ctx)
-	if err == nil && !status.IsReady() {
-		return fmt.Errorf("joined: %t, caught up: %t", status.Joined, status.CaughtUp)
+	if err == nil && !status.IsReadyAmong(nodeCount) {
+		return fmt.Errorf("joined: %t, caught up: %t, neighborhood size: %d", status.Joined, status.CaughtUp, status.NeighborhoodSize)
 	}
 	return err
 }

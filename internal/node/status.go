@@ -27,6 +27,8 @@ type Status struct {
 	// nodes behind NAT keep none, so for them it follows from being usable.
 	CaughtUp  bool
 	PeerCount int
+	// MemberCount is the size of the neighborhood that catch-up knows, this node included, at most 20.
+	MemberCount int
 
 	ChunkCount          int
 	CorruptChunkCount   int64
@@ -65,7 +67,7 @@ func (n *Node) GetStatus() Status {
 		status.Repair = n.repair.GetStats()
 		status.CaughtUp = status.RelayCount > 0
 		if record.Address.IsValid() {
-			status.CaughtUp = n.catchup.IsCaughtUp()
+			status.CaughtUp, status.MemberCount = n.catchup.IsCaughtUp(), n.catchup.CountMembers()
 		}
 	}
 	return status
