@@ -64,6 +64,7 @@ func waitUntilExited(t *testing.T, pids []string) {
 
 func TestNothingOutlivesTheRunner(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for signal, expectedCode := range map[syscall.Signal]int{syscall.SIGINT: exitInterrupted, syscall.SIGKILL: -1} {
 		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()
@@ -90,6 +91,7 @@ func TestNothingOutlivesTheRunner(t *testing.T) {
 // started again with the same command.
 func TestClusterSurvivesTheLossOfAMachine(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	const machineCount, setupSeconds = 3, 15
 	directory, subnet := t.TempDir(), 1+rand.IntN(254)
 	startTime := time.Now().Unix() + 1

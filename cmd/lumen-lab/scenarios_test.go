@@ -29,7 +29,8 @@ func TestSmoke(t *testing.T) {
 // Each small version has the faults of its scenario, on fewer nodes and closer together.
 func TestFaultScenarios(t *testing.T) {
 	skipIfShort(t)
-	const shortRun = lightUploads + "nodes.count=24 time_scale=0.25 "
+	// The drain lets every download of the measured interval reach its timeout.
+	const shortRun = lightUploads + "nodes.count=24 time_scale=0.25 timing.max_drain=32s "
 	for name, overrides := range map[string]string{
 		"signer-failure": lightLoad + "nodes.count=30 timing.measure=5s signer_trials.versions=[1] signer_trials.size=50kB signer_trials.pause=0.3s",
 		"power-loss":     shortRun,
@@ -59,6 +60,7 @@ const tinyRun = lightUploads + "nodes.count=12 nodes.full_share=0 faults=[] timi
 
 func TestPlantedViolationsAreCaught(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for kind, overrides := range map[string]string{
 		checker.WrongData:           "plant=wrong_data",
 		checker.FalseNotFound:       "plant=false_not_found",

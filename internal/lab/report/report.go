@@ -22,6 +22,8 @@ const (
 	minP99SampleCount = 1000
 	// maxCPURatio is the load above which the figures measure the host.
 	maxCPURatio = 0.85
+	// maxLateness, in milliseconds, is where a late emulator starts to look like a queue to the nodes.
+	maxLateness = 10
 )
 
 // Report holds the figures of one run. docs/testbed.md defines them.
@@ -138,6 +140,7 @@ func (b *builder) addWarnings() {
 		}
 	}
 	warnIf(b.Host.CPURatio > maxCPURatio, "host CPU was %.0f%%: the figures measure the host", 100*b.Host.CPURatio)
+	warnIf(b.Host.LatenessP99 > maxLateness, "1%% of the packets were over %.0f ms late: the host delays the nodes", b.Host.LatenessP99)
 	warnIf(len(b.history.Runs) < b.MachineCount, "only %d of %d machines have results", len(b.history.Runs), b.MachineCount)
 	warnIf(b.Scale != 0 && b.Scale != 1, "link rates and file sizes are scaled by %v", b.Scale)
 	if b.Download != nil {

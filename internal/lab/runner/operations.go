@@ -92,6 +92,15 @@ func (r *runner) abandonOperation(id int, outcome history.Outcome, reason string
 	}
 }
 
+// abandonOrphans fails the operations of workers that have died.
+func (r *runner) abandonOrphans() {
+	for id, record := range r.openOperations {
+		if r.clientProcesses[r.layout.processes[record.Client.Node]].hasExited() {
+			r.abandonOperation(id, history.Failure, "its worker has exited")
+		}
+	}
+}
+
 func (r *runner) handleResult(result *worker.Result) {
 	if result.Operation == 0 {
 		r.finishPreload(result)

@@ -244,6 +244,9 @@ func (r *runner) runWorkload(ctx context.Context) error {
 func (r *runner) beginWorkload() {
 	isResumed := r.isWorkloadRunning
 	r.isWorkloadRunning = true
+	if isResumed {
+		r.resumeTime = r.getTime()
+	}
 	r.scheduleFaults(func(fault trace.Fault) bool { return isResumed || !isSetupFault(fault) })
 	if isResumed {
 		r.timers.runDue() // Replays the past faults, before any node runs.
@@ -265,6 +268,7 @@ func (r *runner) beginWorkload() {
 	}
 	r.sampler = newSampler()
 	r.timers.repeat(history.SampleInterval, r.recordSample)
+	r.timers.repeat(history.SampleInterval, r.abandonOrphans)
 	r.printProgress("the workload runs: %v s of warm-up, %v s measured", r.trace.Header.Timing.WarmUp, r.trace.Header.Timing.Measure)
 }
 

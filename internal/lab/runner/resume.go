@@ -34,13 +34,12 @@ func (r *runner) openHistory() (err error) {
 		return nil
 	}
 	r.isWorkloadRunning = true
-	r.resumeTime = r.getTime()
 	lastSeen := history.SetupTime
 	if samples := r.history.Samples; len(samples) > 0 {
 		lastSeen = samples[len(samples)-1].Time
 	}
 	r.outage = r.recordMachineFault(trace.PowerLoss, lastSeen)
-	r.printProgress("resuming at %.1f s; the history ends at %.1f s", r.resumeTime, lastSeen)
+	r.printProgress("resuming at %.1f s; the history ends at %.1f s", r.getTime(), lastSeen)
 	return nil
 }
 
