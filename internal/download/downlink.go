@@ -8,7 +8,7 @@ import (
 
 const (
 	// initialCapacity is assumed, in bytes per second, until the first measurement.
-	initialCapacity = 3.5e6
+	initialCapacity = 4e6
 	minCapacity     = 64e3
 
 	sampleInterval = 100 * time.Millisecond
@@ -17,7 +17,7 @@ const (
 	capacitySamples = 30
 
 	minGain, initialGain, maxGain = 1.0, 1.8, 2.4
-	gainIncrease, gainDecrease    = 0.1, 0.05
+	gainIncrease, gainDecrease    = 0.1, 0.03
 	// fullRatio is the share of the estimated capacity from which the downlink counts as full.
 	fullRatio = 0.93
 

@@ -45,7 +45,7 @@ func (p *peer) getQueueTarget() time.Duration {
 
 // getWindow returns how many bytes may be outstanding at the peer.
 func (p *peer) getWindow() int {
-	return min(max(int(p.getRate()*(p.roundTrip+p.getQueueTarget()).Seconds()), chunk.BlockSize), maxPeerWindow)
+	return min(max(int(p.getRate()*(p.roundTrip+p.getQueueTarget()).Seconds()), 2*chunk.BlockSize), maxPeerWindow)
 }
 
 // getPieceBlocks returns the size of the next range, or 0 if the peer's window has no room. At
@@ -71,12 +71,17 @@ func (p *peer) getUsedRate(size int) float64 {
 }
 
 // addRateSample takes the bytes that the peer delivered while one request was open. Requests are
-// mostly too few to fill the path, so a low sample counts only if the request had to wait.
+// mostly too few to fill the path, so a low sample counts only if the request had to wait, and one
+// that did not wait earns a larger window.
 func (p *peer) addRateSample(deliveredBytes int64, elapsed time.Duration) {
-	sample := float64(deliveredBytes) / max(elapsed, 100*time.Microsecond).Seconds()
-	if sample > p.getRate() {
-		p.rate = sample
-	} else if elapsed > p.roundTrip+p.getQueueTarget() {
-		p.rate = max((p.getRate()+sample)/2, minPeerRate)
+	rate, sample := p.getRate(), float64(deliveredBytes)/max(elapsed, 100*time.Microsecond).Seconds()
+	switch wait := elapsed - p.roundTrip; {
+	case wait < p.getQueueTarget():
+		p.rate = max(rate, sample, min(1.25*rate, 2*sample))
+	case wait < p.getQueueTarget()+p.roundTrip*3/2:
+		// A lost request looks the same, and says nothing about the rate.
+		p.rate = max(sample, 0.8*rate, minPeerRate)
+	default:
+		p.rate = max(sample, (rate+sample)/2, minPeerRate)
 	}
 }

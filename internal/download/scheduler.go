@@ -15,6 +15,12 @@ const (
 	maxHedgeBudget = 512 << 10
 	// forcedHedgeDelay is how long after its deadline a request is hedged whatever the budget.
 	forcedHedgeDelay = time.Second
+
+	// A fetch is critical if its holders need more than criticalRatio of the time that the downlink
+	// needs for the whole stream. The minimums keep a reader's first ranges in order.
+	criticalRatio   = 0.4
+	minCriticalTime = 2 * time.Second
+	minCriticalSize = chunk.MaxSize / 4
 )
 
 func (d *Downloader) earnHedgeBudget(size int) {
@@ -61,28 +67,42 @@ func (d *Downloader) sumUsedRate() float64 {
 	return rate
 }
 
-// chooseAssignment picks the least served stream that can use a holder, and its earliest fetch
-// that can. Within a batch it picks the fetch that its holders need longest to finish.
-func (d *Downloader) chooseAssignment(now time.Time) (best assignment, isFound bool) {
+// chooseAssignment picks the least served stream that can use a holder.
+func (d *Downloader) chooseAssignment(now time.Time) (next assignment, isFound bool) {
 	if len(d.streams) > 1 {
 		slices.SortFunc(d.streams, func(a, b *stream) int { return cmp.Compare(a.requestedBytes, b.requestedBytes) })
 	}
 	for _, stream := range d.streams {
-		longestTime := 0.0
-		for _, f := range stream.fetches {
-			if isFound && f.request.Batch != best.fetch.request.Batch {
-				continue
-			}
-			next, remainingTime, isPossible := f.planAssignment(now)
-			if isPossible && (!isFound || remainingTime > longestTime) {
-				best, longestTime, isFound = next, remainingTime, true
-			}
-			if isFound && best.fetch.request.Batch == 0 {
-				break
-			}
-		}
-		if isFound {
+		if next, isFound = stream.chooseAssignment(now, d.downlink.capacity); isFound {
 			break
+		}
+	}
+	return next, isFound
+}
+
+// chooseAssignment picks the earliest fetch that can use a holder. Two kinds go by the time that
+// their holders need instead, longest first: those of one batch, and those so slow that they would
+// end after everything ahead of them unless they start now.
+func (s *stream) chooseAssignment(now time.Time, capacity float64) (best assignment, isFound bool) {
+	missingBytes := 0
+	for _, f := range s.fetches {
+		if f.assembly != nil {
+			missingBytes += f.assembly.getMissing().count() * chunk.BlockSize
+		}
+	}
+	criticalTime := max(criticalRatio*float64(missingBytes)/capacity, minCriticalTime.Seconds())
+	longestTime := 0.0
+	for _, f := range s.fetches {
+		if isFound && f.assembly != nil && f.request.Batch == 0 && f.assembly.size < minCriticalSize {
+			continue
+		}
+		next, remainingTime, isPossible := f.planAssignment(now)
+		if !isPossible {
+			continue
+		}
+		isInBatch := isFound && f.request.Batch != 0 && f.request.Batch == best.fetch.request.Batch
+		if !isFound || remainingTime > longestTime && (isInBatch || remainingTime > criticalTime) {
+			best, longestTime, isFound = next, remainingTime, true
 		}
 	}
 	return best, isFound

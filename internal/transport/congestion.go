@@ -44,9 +44,10 @@ const (
 
 // uplink is the congestion state that all sessions share.
 type uplink struct {
-	model model
-	pacer pacer
-	meter rateMeter
+	model    model
+	pacer    pacer
+	meter    rateMeter
+	headroom headroom
 	// isModeled is false under the controllers that know only their own session.
 	isModeled bool
 	rateLimit float64
@@ -94,7 +95,8 @@ func (u *uplink) recordUntracked(now instant, size int) {
 
 // congestion is one session's congestion state.
 type congestion struct {
-	delay delayEstimator
+	startedAt instant
+	delay     delayEstimator
 	// model paces the session while model.isMeasured. Otherwise it only watches for a bottleneck.
 	model model
 	pacer pacer
@@ -106,7 +108,7 @@ type congestion struct {
 }
 
 func (s *session) resetCongestion() {
-	s.congestion = congestion{model: newModel(unlimitedRate, s.endpoint.uplink.model.randomLoss)}
+	s.congestion = congestion{startedAt: s.endpoint.now, model: newModel(unlimitedRate, s.endpoint.uplink.model.randomLoss)}
 	if s.endpoint.config.Controls.Controller == ControllerReno {
 		s.congestion.reno = newReno()
 	}
@@ -216,6 +218,9 @@ func (s *session) recordDelay(p *sentPacket, ack *ackFrame) {
 	p.uplinkInterval.addDelay(s.localID, point)
 	p.uplinkInterval.isShared, p.pathInterval.isShared = ack.isShared, ack.isShared
 	p.pathInterval.addDelay(s.localID, point)
+	if ack.isShared && e.now-c.startedAt > minHeadroomSessionAge {
+		e.uplink.addSharedDelay(e.now, p.sentAt, s.localID, point.delay)
+	}
 	for _, m := range [...]*model{&e.uplink.model, &c.model} {
 		m.maxQueueDelay = max(m.maxQueueDelay, c.delay.queue)
 		m.addQueueDelay(e.now, p.sentAt, point.delay)
@@ -266,5 +271,8 @@ func (e *Endpoint) applyUplinkSample(v *interval, result sample) {
 		}
 	}
 	u.model.updateProbing(e.now, v, result)
+	if v.isShared && result.rate < u.model.capacity && u.model.capacity >= minHeadroomCapacity && !result.discountSharedDownlink(v) {
+		return
+	}
 	u.model.updateCapacity(e.now, result, mayLower)
 }

@@ -8,7 +8,8 @@ import (
 // The constants of the model are explained, with their measurements, in
 // journal/transport-congestion-control.md.
 const (
-	minCapacity = 32 << 10
+	minCapacity      = 32 << 10
+	slowLinkCapacity = 1e6 / 8
 	// maxProbeStep is the largest fraction by which a probe exceeds the capacity.
 	maxProbeStep = 3
 	// probeQueueDelay is the queue that the smallest probe builds if the capacity has not grown.
@@ -242,7 +243,9 @@ func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
 
 // collapseTo follows a steep fall with a large probe, in case the cause was transient.
 func (m *model) collapseTo(now instant, capacity float64) {
-	m.setCapacity(now, capacity)
+	// A stalled process looks like a link of any slowness, and recovery from a very low rate is
+	// slow, so the fall to such a rate takes several steps.
+	m.setCapacity(now, max(capacity, min(m.capacity/2, slowLinkCapacity)))
 	m.probeStep, m.probePause, m.nextProbeAt = 0.5, 0, now+maxIntervalDuration
 }
 
