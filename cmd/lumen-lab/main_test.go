@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 
@@ -103,10 +105,13 @@ func runScenario(t *testing.T, expectedCode int, name, overrides string) figures
 	return readFigures(t, path)
 }
 
-func skipIfShort(t *testing.T) {
+func skipUnlessFullRun(t *testing.T) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("it runs a network of processes in real time")
+	}
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the executable is built without the race detector, so this would only repeat the plain run")
 	}
 }
 
@@ -130,7 +135,7 @@ func TestInvalidArguments(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
-	skipIfShort(t)
+	skipUnlessFullRun(t)
 	workDirectory, path := t.TempDir(), filepath.Join(t.TempDir(), "file")
 	if err := os.WriteFile(path, bytes.Repeat([]byte("lumen"), 1<<20), 0o600); err != nil {
 		t.Fatal(err)

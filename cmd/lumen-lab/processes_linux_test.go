@@ -63,7 +63,7 @@ func waitUntilExited(t *testing.T, pids []string) {
 }
 
 func TestNothingOutlivesTheRunner(t *testing.T) {
-	skipIfShort(t)
+	skipUnlessFullRun(t)
 	t.Parallel()
 	for signal, expectedCode := range map[syscall.Signal]int{syscall.SIGINT: exitInterrupted, syscall.SIGKILL: -1} {
 		t.Run(signal.String(), func(t *testing.T) {
@@ -90,7 +90,7 @@ func TestNothingOutlivesTheRunner(t *testing.T) {
 // Three runners on loopback stand for three machines. One is killed during the workload, and is
 // started again with the same command.
 func TestClusterSurvivesTheLossOfAMachine(t *testing.T) {
-	skipIfShort(t)
+	skipUnlessFullRun(t)
 	t.Parallel()
 	const machineCount, setupSeconds = 3, 15
 	directory, subnet := t.TempDir(), 1+rand.IntN(254)

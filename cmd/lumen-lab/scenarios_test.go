@@ -17,7 +17,7 @@ const lightLoad = "timing.settle=0.5s catalog.size=3MB catalog.sizes={median=300
 const lightUploads = lightLoad + "uploads.uploader_count=3 uploads.rate=1.5 uploads.sizes.max=200kB "
 
 func TestSmoke(t *testing.T) {
-	skipIfShort(t)
+	skipUnlessFullRun(t)
 	result := runScenario(t, 0, "smoke", "")
 	for _, goal := range result.Goals {
 		if !goal.IsMet {
@@ -28,7 +28,7 @@ func TestSmoke(t *testing.T) {
 
 // Each small version has the faults of its scenario, on fewer nodes and closer together.
 func TestFaultScenarios(t *testing.T) {
-	skipIfShort(t)
+	skipUnlessFullRun(t)
 	// The drain lets every download of the measured interval reach its timeout.
 	const shortRun = lightUploads + "nodes.count=24 time_scale=0.25 timing.max_drain=32s "
 	for name, overrides := range map[string]string{
@@ -59,7 +59,7 @@ const tinyRun = lightUploads + "nodes.count=12 nodes.full_share=0 faults=[] timi
 	"downloads.rate=3 uploads.rate=3 uploads.until=1s uploads.read_back=[] absent.rate=0 "
 
 func TestPlantedViolationsAreCaught(t *testing.T) {
-	skipIfShort(t)
+	skipUnlessFullRun(t)
 	t.Parallel()
 	for kind, overrides := range map[string]string{
 		checker.WrongData:           "plant=wrong_data",
@@ -79,7 +79,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 }
 
 func TestTraceReplayWithAnotherBinary(t *testing.T) {
-	skipIfShort(t)
+	skipUnlessFullRun(t)
 	t.Parallel()
 	directory := t.TempDir()
 	getPath := func(name string) string { return filepath.Join(directory, name) }

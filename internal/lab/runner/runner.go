@@ -186,6 +186,9 @@ func (r *runner) openNetwork() (err error) {
 		MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes,
 	}
 	for _, node := range r.trace.Nodes {
+		if node.Role == trace.RoleStorage && node.NAT.Type == "" && node.JoinAt == 0 {
+			init.ReachableFounderCount++
+		}
 		if node.Bootstrap {
 			init.Bootstrap = append(init.Bootstrap, worker.BootstrapPeer{Node: node.ID, Address: r.layout.getAddress(node.ID, false)})
 		}

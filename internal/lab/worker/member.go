@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/routing"
 )
 
 const joinPollInterval = 100 * time.Millisecond
@@ -104,7 +105,7 @@ func (m *member) setConditions(conditions Conditions) error {
 }
 
 func (w *worker) reportJoin(m *member) {
-	for status := m.node.GetStatus(); !status.Joined || !status.CaughtUp; status = m.node.GetStatus() {
+	for !w.hasJoined(m) {
 		select {
 		case <-time.After(joinPollInterval):
 		case <-w.ctx.Done():
@@ -112,6 +113,13 @@ func (w *worker) reportJoin(m *member) {
 		}
 	}
 	w.send(Event{Joined: &m.spec.ID})
+}
+
+// hasJoined waits for a founder's neighbors, because a founder is caught up before it has met any.
+func (w *worker) hasJoined(m *member) bool {
+	status := m.node.GetStatus()
+	needsNeighbors := m.spec.Role == trace.RoleStorage && m.spec.NAT.Type == ""
+	return status.Joined && status.CaughtUp && (!needsNeighbors || status.MemberCount >= min(w.init.ReachableFounderCount, routing.NeighborhoodSize))
 }
 
 func (w *worker) findMember(id int) *member {

@@ -47,6 +47,8 @@ type Init struct {
 	Machines        Machines          `json:"machines"`
 	MaxDatagramSize int               `json:"max_datagram_size,omitzero"`
 	RegionDelays    [][]trace.Seconds `json:"region_delays,omitzero"`
+	// ReachableFounderCount tells the harness, and not the nodes, when a node has met its neighbors.
+	ReachableFounderCount int `json:"reachable_founder_count,omitzero"`
 	// MinDelay is a lower bound of the one-way delay between any two nodes.
 	MinDelay trace.Seconds `json:"min_delay,omitzero"`
 	// IsPinned binds the process to one core, chosen by its index.
