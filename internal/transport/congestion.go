@@ -249,13 +249,16 @@ func (s *session) applyPathSample(v *interval, result sample) {
 		return
 	}
 	hasLoss := v.lostCount >= 8 && (result.isOverflow || result.rate*result.stretch < 0.75*result.sendRate)
-	if !hasLoss && (v.last.delay < pathQueueLimit || result.stretch < 1.3) || v.ackedCount < 2 || v.start < s.endpoint.uplink.model.collapsedAt {
+	if !hasLoss && (v.last.delay < pathQueueLimit || result.stretch < 1.3) || v.ackedCount < 2 || v.sentBytes < minEvidenceBytes || v.start < s.endpoint.uplink.model.collapsedAt {
 		m.collapseScore, m.collapseRate = 0, 0
 		return
 	}
 	// One bad interval can be a loss burst or a probe of the uplink, unless it is very bad.
 	m.collapseRate = max(m.collapseRate, result.rate)
 	if m.collapseScore++; m.collapseScore == 2 || result.hasExcessLoss && result.rate < 0.2*result.sendRate {
+		if !result.hasExcessLoss {
+			m.collapseRate = max(m.collapseRate, minLosslessCapacity)
+		}
 		m.collapseTo(now, m.collapseRate)
 	}
 }

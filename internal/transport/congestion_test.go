@@ -169,6 +169,21 @@ func TestUplinkEstimate(t *testing.T) {
 	})
 }
 
+func TestDelayOfSmallMessagesSaysNothingAboutTheUplink(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		link := newLink(100, 0)
+		link.Jitter = 300 * time.Millisecond
+		holder, reader := n.addNode(link), n.addNode(newLink(100, 0))
+		for range 2000 {
+			reader.Start(holder.peer, newGet(100))
+			time.Sleep(20 * time.Millisecond)
+		}
+		if rate := holder.GetLoad().UplinkRate; rate != 0 {
+			t.Errorf("UplinkRate = %d, expected it to stay unknown", rate)
+		}
+	})
+}
+
 // BenchmarkLoopback downloads ranges over a real socket. Both endpoints are in this process.
 func BenchmarkLoopback(b *testing.B) {
 	holder, reader := startLoopbackNode(b), startLoopbackNode(b)

@@ -13,6 +13,9 @@ const (
 	// With under half of fullIntervalPackets, an interval needs both of these to be usable.
 	minIntervalPackets       = 8
 	minSmallIntervalDuration = 20 * time.Millisecond
+	// Fewer than minEvidenceBytes cannot have filled a queue, so their delay and loss have another
+	// cause, such as a descheduled process.
+	minEvidenceBytes = 9000
 	// intervalGap is the pause in sending that ends an interval, so that a flight of an
 	// application-limited sender is measured without the idle time around it.
 	intervalGap = 6 * time.Millisecond
@@ -156,6 +159,9 @@ func (v *interval) computeSample(randomLoss float64) sample {
 	s.hasExcessLoss = lostCount > expectedLosses+3*math.Sqrt(expectedLosses)+2
 	s.isShort = s.stretch > 1.08 || s.hasExcessLoss
 	s.isOverflow = (v.isShared || v.last.delay > 4*drainThreshold) && lostCount > expectedLosses+2*math.Sqrt(expectedLosses)+0.5
+	if v.sentBytes < minEvidenceBytes {
+		s.rate, s.hasExcessLoss, s.isShort, s.isOverflow = s.sendRate, false, false, false
+	}
 	// A few losses among a few packets are a loss burst, not a collapse.
 	s.isCollapse = s.rate < 0.6*s.sendRate && v.ackedCount >= 2 && (v.lostCount >= 12 || v.last.delay > 2*drainThreshold)
 	return s

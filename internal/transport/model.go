@@ -8,8 +8,10 @@ import (
 // The constants of the model are explained, with their measurements, in
 // journal/transport-congestion-control.md.
 const (
-	minCapacity      = 32 << 10
-	slowLinkCapacity = 1e6 / 8
+	minCapacity = 32 << 10
+	// minLosslessCapacity is the lowest estimate that delay alone can lead to. On a host that is
+	// short of CPU, delay varies by more than any queue, and a lower estimate would stall transfers.
+	minLosslessCapacity = 1e6 / 8
 	// maxProbeStep is the largest fraction by which a probe exceeds the capacity.
 	maxProbeStep = 3
 	// probeQueueDelay is the queue that the smallest probe builds if the capacity has not grown.
@@ -32,7 +34,7 @@ const (
 	drainGain        = 0.5
 	maxDrainDuration = 400 * time.Millisecond
 	maxBurstDuration = 10 * time.Millisecond
-	delayWindow      = 20 * time.Millisecond
+	delayWindow      = 40 * time.Millisecond
 
 	initialRandomLoss = 0.03
 	maxRandomLoss     = 0.11
@@ -73,8 +75,9 @@ type model struct {
 	windowEndAt              instant
 	windowCount              int
 	windowDelay              time.Duration
-	// maxQueueDelay is the depth of the bottleneck's queue, once a probe has filled it.
+	// maxQueueDelay is the depth of the bottleneck's queue, once hasFoundLimit is set.
 	maxQueueDelay time.Duration
+	hasFoundLimit bool
 }
 
 func newModel(capacity, randomLoss float64) model {
@@ -186,6 +189,7 @@ func (m *model) updateProbing(now instant, v *interval, s sample) {
 		// The sender had too little data to carry out the probe.
 		m.nextProbeAt = now
 	default:
+		m.hasFoundLimit = true
 		// Each probe may cost a competing flow a packet, so they become rare while they find nothing.
 		m.probePause = min(max(2*m.probePause, 3*v.getDuration()), maxProbePause)
 		if now-m.collapsedAt < staleCapacityAge {
@@ -206,6 +210,9 @@ func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
 	if s.start < m.loweredAt && !s.isShort {
 		// The rate changed during the interval, so its first and last delays may hide a queue.
 		s.rate = min(s.rate, m.capacity)
+	}
+	if !s.hasExcessLoss {
+		s.rate = max(s.rate, min(s.sendRate, minLosslessCapacity))
 	}
 	if !s.isTimed {
 		s.rate = min(s.rate, 1.1*m.capacity)
@@ -245,7 +252,7 @@ func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
 func (m *model) collapseTo(now instant, capacity float64) {
 	// A stalled process looks like a link of any slowness, and recovery from a very low rate is
 	// slow, so the fall to such a rate takes several steps.
-	m.setCapacity(now, max(capacity, min(m.capacity/2, slowLinkCapacity)))
+	m.setCapacity(now, max(capacity, min(m.capacity/2, minLosslessCapacity)))
 	m.probeStep, m.probePause, m.nextProbeAt = 0.5, 0, now+maxIntervalDuration
 }
 
@@ -287,7 +294,7 @@ func (m *model) addQueueDelay(now, sentAt instant, delay time.Duration) {
 // dozens of packets, while a burst waits in the bottleneck's queue, and must fit into it.
 func (m *model) getBurstSize(rate float64) int {
 	duration := maxBurstDuration
-	if m.probePause > 0 {
+	if m.hasFoundLimit {
 		duration = min(duration, m.maxQueueDelay/4)
 	}
 	return int(max(min(rate*duration.Seconds(), 32*maxDatagramSize), maxDatagramSize+1, min(rate*0.001, 256*maxDatagramSize)))

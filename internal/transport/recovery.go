@@ -13,7 +13,7 @@ const (
 	maxLostPackets = 128
 	// silentProbeCount is the number of consecutive probe timeouts at which a peer counts as silent.
 	silentProbeCount = 2
-	maxProbeTimeout  = time.Second
+	maxProbeTimeout  = 500 * time.Millisecond
 )
 
 // recovery detects lost packets as in RFC 9002, section 6, with adaptive reordering thresholds.
