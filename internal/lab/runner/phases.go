@@ -66,7 +66,7 @@ func (r *runner) startWorkers() error {
 			continue
 		case trace.RoleSeeder:
 		default:
-			spec.threadCount = clientThreadCount
+			spec.threadCount, spec.binary = clientThreadCount, r.trace.Header.ClientBinary
 		}
 		if r.clientProcesses[spec.index] == nil {
 			started, err := r.launcher.startProcess(spec)

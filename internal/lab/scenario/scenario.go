@@ -101,6 +101,8 @@ type Clients struct {
 	// StrictShare is a share of the clients that are behind NAT.
 	StrictShare float64       `json:"strict_share"`
 	Versions    VersionShares `json:"versions"`
+	// Binary is the lumen-lab executable that runs them all.
+	Binary string `json:"binary"`
 }
 
 // Sizes is a lognormal distribution, resampled outside Min to Max.

@@ -30,6 +30,9 @@ type Header struct {
 	// Scale is the factor already applied to link rates and file sizes. It is only reported.
 	Scale  float64 `json:"scale,omitzero"`
 	Timing Timing  `json:"timing"`
+	// ClientBinary is the lumen-lab executable that runs readers and uploaders, but not seeders. The
+	// default is the runner's own.
+	ClientBinary string `json:"client_binary,omitzero"`
 	// RegionDelays[a][b] is the one-way delay between two regions.
 	RegionDelays [][]Seconds `json:"region_delays,omitzero"`
 	// Controls is a node.Controls, for every node.
