@@ -61,7 +61,8 @@ type sample struct {
 	// maxProvenRate is the most that so few bytes can show, with timers and timestamps that are
 	// good to a millisecond.
 	maxProvenRate float64
-	hasExcessLoss bool
+	// hasExcessLoss is set if the losses exceed chance, and isSmall if the interval is not full.
+	hasExcessLoss, isSmall bool
 	// isShort is set if rate is below sendRate by more than chance explains.
 	isShort bool
 	// isCollapse is set if it is far below.
@@ -136,6 +137,7 @@ func (v *interval) isResolved() bool {
 func (v *interval) computeSample(randomLoss float64) sample {
 	s := sample{sendRate: float64(v.sentBytes) / v.getDuration().Seconds(), start: v.start, stretch: 1, source: noSource}
 	s.maxProvenRate = float64(v.sentBytes) / time.Millisecond.Seconds()
+	s.isSmall = v.sentBytes < fullIntervalPackets/2*maxDatagramSize
 	var timedBytes, forwardedBytes float64
 	for _, flow := range v.flows {
 		if span := flow.last.pacedAt - flow.first.pacedAt; span >= v.getDuration()/4 {

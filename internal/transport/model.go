@@ -226,6 +226,8 @@ func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
 	switch {
 	case s.rate >= 0.99*m.capacity:
 		m.setCapacity(now, max(m.capacity, s.rate))
+	case !m.isMeasured && s.isSmall && !s.hasExcessLoss:
+		// The first estimate rests on one sample, so that must not be a stall during a few replies.
 	case !m.isMeasured:
 		if s.isCollapse || s.isShort && s.sendRate >= m.capacity/2 && s.rate >= s.sendRate/4 {
 			m.collapseTo(now, s.rate)
