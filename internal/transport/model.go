@@ -99,7 +99,7 @@ func (m *model) getIntervalDuration(rtt time.Duration) time.Duration {
 	if m.current.gain > 2 {
 		return min(max(rtt/8, 2*time.Millisecond), 15*time.Millisecond)
 	}
-	return min(max(rtt/2, 15*time.Millisecond), 50*time.Millisecond)
+	return min(max(rtt/2, 30*time.Millisecond), 50*time.Millisecond)
 }
 
 // advanceInterval starts a new interval if a packet sent at now needs one. backlog is the
