@@ -36,12 +36,17 @@ func (f *fetch) discover(now time.Time) {
 			goal *= 2
 		}
 	}
+	// While dials wait for the NAT table, each further one only delays the others.
+	isRationed := f.downloader.dialDelay > 0
+	if isRationed {
+		goal = min(goal, 2)
+	}
 	if servingCount >= goal {
 		return
 	}
 	// Until a holder answers, three requests race, unless they would add to a known overload.
 	freeCount := goal - servingCount - probingCount
-	if servingCount == 0 && !f.isHot {
+	if servingCount == 0 && !f.isHot && !isRationed {
 		freeCount = max(goal, f.downloader.controls.getParallelism()) - probingCount
 	}
 	freeCount = f.probeListed(now, freeCount)
@@ -153,7 +158,7 @@ func (f *fetch) resolveListed(now time.Time) {
 // isSilent reports whether a probe of s has gone unanswered for long enough to doubt its route.
 func (f *fetch) isSilent(s *source, now time.Time) bool {
 	for _, p := range f.pieces {
-		if p.source == s && now.Sub(p.sentAt) > time.Second {
+		if p.source == s && now.Sub(p.lateAt) > 700*time.Millisecond {
 			return true
 		}
 	}
@@ -236,7 +241,7 @@ func (f *fetch) probe(s *source, now time.Time) {
 		// No block verifies without the hashes, so two requests ask for them.
 		get.Hashes = a.needsHashes() && hashesClaimCount < 2
 	}
-	hedgeDelay := f.downloader.controls.getHedgeDelay(s.peer.roundTrip)
+	hedgeDelay := f.downloader.controls.getHedgeDelay(s.peer.roundTrip) + f.downloader.dialDelay
 	f.search.MarkAsked(s.contact, now, hedgeDelay)
 	f.startPiece(s, get, now, hedgeDelay)
 }

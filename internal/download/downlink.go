@@ -15,6 +15,8 @@ const (
 	// capacitySamples is the length of the maximum filter. Only intervals in which the budget was
 	// used up can push a sample out, so slow holders and idle time do not erode the estimate.
 	capacitySamples = 30
+	startupSamples  = 10
+	averageTime     = 400 * time.Millisecond
 
 	minGain, initialGain, maxGain = 1.0, 1.8, 2.4
 	gainIncrease, gainDecrease    = 0.1, 0.03
@@ -40,9 +42,9 @@ type downlink struct {
 	samples     [capacitySamples]float64
 	sampleCount int
 
-	intervalStart time.Time
-	intervalBytes int
-	previousRate  float64
+	intervalStart             time.Time
+	intervalBytes             int
+	previousRate, averageRate float64
 	// isLimited is set if the budget held back a request in this interval.
 	isLimited bool
 	// fullAt is the end of the last interval in which the link was nearly full.
@@ -56,6 +58,7 @@ func newDownlink(limit int64) downlink {
 // resume starts a new interval after idle time.
 func (d *downlink) resume(now time.Time) {
 	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, 0, false
+	d.averageRate = d.capacity / 2
 }
 
 // getBudget returns the rate that outstanding requests may use, in bytes per second.
@@ -92,8 +95,13 @@ func (d *downlink) update(now time.Time) {
 		return
 	}
 	rate := float64(d.intervalBytes) / elapsed.Seconds()
-	// Two intervals smooth out the bursts that a late wakeup of this process causes.
+	// A late wakeup of this process causes a burst, which must not pass for capacity. Two intervals
+	// smooth it out at the start, when the estimate has to grow quickly, and about five later.
 	smoothedRate := (rate + d.previousRate) / 2
+	d.averageRate += (rate - d.averageRate) * min(elapsed.Seconds()/averageTime.Seconds(), 1)
+	if d.sampleCount >= startupSamples {
+		smoothedRate = min(smoothedRate, 1.05*d.averageRate)
+	}
 	if d.isLimited || smoothedRate > d.capacity {
 		d.addSample(smoothedRate)
 	}
@@ -113,7 +121,7 @@ func (d *downlink) addSample(rate float64) {
 	d.sampleCount++
 	d.capacity = minCapacity
 	// The first samples only show the round trips before any data.
-	if d.sampleCount < 8 {
+	if d.sampleCount < startupSamples {
 		d.capacity = initialCapacity
 	}
 	for _, sample := range d.samples {

@@ -73,8 +73,10 @@ type Downloader struct {
 	hints       map[chunk.Key]hint
 	downlink    downlink
 	hedgeBudget float64
-	timer       *time.Timer
-	isClosed    bool
+	// dialDelay is transport.Load.DialDelay at the last tick.
+	dialDelay time.Duration
+	timer     *time.Timer
+	isClosed  bool
 }
 
 // NewDownloader returns an idle downloader.
@@ -134,7 +136,7 @@ func (d *Downloader) Close() {
 func (d *Downloader) addFetch(f *fetch, now time.Time) {
 	if len(d.streams) == 0 {
 		d.downlink.resume(now)
-		d.hedgeBudget = maxHedgeBudget / 2
+		d.hedgeBudget, d.dialDelay = maxHedgeBudget/2, 0
 		if d.timer == nil {
 			d.timer = time.AfterFunc(tickInterval, d.tick)
 		}
@@ -200,6 +202,7 @@ func (d *Downloader) tick() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
+	d.dialDelay = d.endpoint.Transport.GetLoad().DialDelay
 	for _, stream := range d.streams {
 		isEndgame := stream.isEndgame()
 		for _, f := range stream.fetches {

@@ -269,7 +269,7 @@ func (p *piece) abandon(now time.Time) {
 	if peer := p.source.peer; p.isLate && peer.heardAt.Before(p.sentAt) {
 		peer.retryAt = now.Add(min(now.Sub(p.sentAt), 2*time.Second))
 	}
-	if p.size >= 0 || p.source.state != sourceUnconfirmed {
+	if p.size >= 0 || p.source.state != sourceUnconfirmed || p.fetch.downloader.dialDelay > 0 {
 		p.exchange.Cancel()
 	}
 	p.close()

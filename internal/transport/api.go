@@ -181,6 +181,8 @@ type Load struct {
 	QueuedBytes [classCount]int64
 	// ReadDelay is the expected wait of a new ClassRead body for the uplink.
 	ReadDelay time.Duration
+	// DialDelay is the expected wait of a new dial for the limit on new destinations.
+	DialDelay time.Duration
 }
 
 // Stats are an endpoint's counters since its start. Bytes are IP bytes unless noted.

@@ -59,6 +59,10 @@ func (d *dialer) getDeadline() instant {
 	return max(d.uplink.next-dialBurstTime, d.destinations.next-d.destinationBurstTime)
 }
 
+func (d *dialer) getDelay(now instant) time.Duration {
+	return max(max(d.destinations.next, now)+time.Duration(d.queue.length)*d.destinationCost-d.destinationBurstTime-now, 0)
+}
+
 // SetNewDestinationRate replaces Config.NewDestinationRate and Config.NewDestinationBurst.
 func (e *Endpoint) SetNewDestinationRate(rate float64, burst int) {
 	e.lock()

@@ -26,8 +26,13 @@ func (e *Endpoint) runPass(trains []udp.Train) (isClosed bool) {
 	e.lock()
 	defer e.mutex.Unlock()
 	e.isInPass = true
-	receivedAt := e.now
+	readAt := e.now
 	for _, train := range trains {
+		// Delay measurements would otherwise take a late wakeup of this process for a queue.
+		receivedAt := readAt
+		if !train.ReceivedAt.IsZero() {
+			receivedAt = min(train.ReceivedAt.Sub(e.epoch), readAt)
+		}
 		e.receiveTrain(train, receivedAt)
 	}
 	for {

@@ -73,7 +73,7 @@ func (e *Endpoint) receiveData(packet []byte, source netip.AddrPort, receivedAt 
 	if source != s.address && number > s.acks.getLargest() {
 		s.challengeAddress(source)
 	}
-	s.lastReceivedAt = receivedAt
+	s.lastReceivedAt = e.now
 	isAckEliciting, err := s.receiveFrames(frames, receivedAt)
 	if err != nil {
 		s.closeForViolation(err)

@@ -166,6 +166,7 @@ func (e *Endpoint) GetLoad() Load {
 	if e.uplink.model.isMeasured || e.config.UploadRate > 0 {
 		load.UplinkRate = int64(e.uplink.getCapacity())
 	}
+	load.DialDelay = e.dialer.getDelay(e.now)
 	readBytes := q.queuedBytes[ClassRead] - q.stalledBytes[ClassRead]
 	var aheadBytes int64
 	for class := range classCount {

@@ -1,7 +1,10 @@
 // Package udp defines the batched datagram socket that the transport runs on.
 package udp
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
 
 // MaxTrainSize is the largest len(Train.Data). It fits one UDP GSO write, with room for the
 // header of an emulator that encapsulates the train.
@@ -13,6 +16,9 @@ type Train struct {
 	Address     netip.AddrPort
 	Data        []byte
 	SegmentSize int
+	// ReceivedAt is when the kernel received the train, or the zero time if that is unknown. Unlike
+	// the time of Read, it does not depend on how busy the process is.
+	ReceivedAt time.Time
 }
 
 // Conn is an unreliable datagram socket. IPv4 addresses are never in IPv4-mapped form.

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -26,11 +27,14 @@ type multiMessageHeader struct {
 	length uint32
 }
 
-// segmentControl is a UDP_SEGMENT (uint16) or UDP_GRO (int) control message.
+// segmentControl is a UDP_SEGMENT (uint16) control message.
 type segmentControl struct {
 	header unix.Cmsghdr
 	value  [8]byte
 }
+
+// receiveControl has room for an SO_TIMESTAMPNS and a UDP_GRO control message.
+type receiveControl [8]uint64
 
 // batch is the argument and result of one recvmmsg or sendmmsg call.
 type batch struct {
@@ -79,6 +83,7 @@ type batchConn struct {
 	receive  *batch
 	buffers  [][]byte
 	received []Train
+	controls [batchSize]receiveControl
 
 	sendMutex sync.Mutex
 	send      *batch
@@ -99,6 +104,7 @@ func newPlatformConn(socket *net.UDPConn) Conn {
 		_, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 		c.useGSO = err == nil
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 	})
 	return c
 }
@@ -117,19 +123,19 @@ func (c *batchConn) Read() ([]Train, error) {
 		}
 		for index, buffer := range c.buffers {
 			header := b.setMessage(index, buffer, unix.SizeofSockaddrInet6)
-			header.Control = (*byte)(unsafe.Pointer(&b.controls[index]))
-			header.SetControllen(int(unsafe.Sizeof(segmentControl{})))
+			header.Control = (*byte)(unsafe.Pointer(&c.controls[index]))
+			header.SetControllen(int(unsafe.Sizeof(receiveControl{})))
 		}
 		b.end, c.received = len(c.buffers), c.received[:0]
 		if err := c.raw.Read(b.invoke); err != nil {
 			return nil, net.ErrClosed
 		}
+		now := time.Now()
 		for index := 0; b.errno == 0 && index < b.count; index++ {
 			size := int(b.headers[index].length)
 			train := Train{Address: decodeAddress(&b.addresses[index]), Data: c.buffers[index][:size], SegmentSize: size}
-			if control := &b.controls[index]; b.headers[index].header.Controllen > 0 && control.header.Type == unix.UDP_GRO {
-				train.SegmentSize = int(binary.NativeEndian.Uint32(control.value[:]))
-			}
+			header := &b.headers[index].header
+			applyControls(&train, unsafe.Slice(header.Control, header.Controllen), now)
 			if size > 0 {
 				c.received = append(c.received, train)
 			}
@@ -137,6 +143,24 @@ func (c *batchConn) Read() ([]Train, error) {
 		if len(c.received) > 0 {
 			return c.received, nil
 		}
+	}
+}
+
+// applyControls takes the segment size and the arrival time from the control messages of a train.
+func applyControls(train *Train, controls []byte, now time.Time) {
+	for len(controls) >= unix.SizeofCmsghdr {
+		header := (*unix.Cmsghdr)(unsafe.Pointer(&controls[0]))
+		data := controls[unix.CmsgLen(0):header.Len]
+		if header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO {
+			train.SegmentSize = int(binary.NativeEndian.Uint32(data))
+		} else if header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS {
+			// The timestamp is on the wall clock. Its age converts it to the monotonic clock, unless
+			// the wall clock has just been stepped.
+			if age := time.Duration(now.UnixNano() - (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()); age >= 0 && age < time.Second {
+				train.ReceivedAt = now.Add(-age)
+			}
+		}
+		controls = controls[min(unix.CmsgSpace(len(data)), len(controls)):]
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	// minProgressBytes is the least that counts as progress, so a peer cannot hold a write by
 	// taking a trickle.
 	minProgressBytes = 64 << 10
-	progressInterval  = 250 * time.Millisecond
+	progressInterval = 250 * time.Millisecond
 	// maxBusyRetries is how often a briefly busy node is asked again before the next one is. The
 	// preferred nodes are worth a short wait, because readers look there first.
 	maxBusyRetries = 2

@@ -34,7 +34,9 @@ func (h *Host) Read() ([]udp.Train, error) {
 		h.takeUnread()
 	}
 	for _, p := range h.lastRead {
-		h.trains = append(h.trains, udp.Train{Address: p.source, Data: p.buffer[:p.size], SegmentSize: p.size})
+		h.trains = append(h.trains, udp.Train{
+			Address: p.source, Data: p.buffer[:p.size], SegmentSize: p.size, ReceivedAt: h.network.epoch.Add(p.departure),
+		})
 	}
 	return h.trains, nil
 }
