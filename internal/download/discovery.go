@@ -31,8 +31,8 @@ func (f *fetch) discover(now time.Time) {
 	goal := 1
 	if f.assembly != nil && f.assembly.getMissing().count() >= minStripedBlocks {
 		goal = stripedSourceCount
-		// Each source of a hot chunk is shared with many readers.
-		if f.isHot && now.Sub(f.downloader.downlink.fullAt) > 2*sampleInterval {
+		// Each source of a hot or starved chunk is shared with many readers.
+		if f.isHot && now.Sub(f.downloader.downlink.fullAt) > 2*sampleInterval || now.Sub(f.starvedAt) < 2*starvationInterval {
 			goal *= 2
 		}
 	}

@@ -204,9 +204,10 @@ func (d *Downloader) tick() {
 	now := time.Now()
 	d.dialDelay = d.endpoint.Transport.GetLoad().DialDelay
 	for _, stream := range d.streams {
-		isEndgame := stream.isEndgame()
+		isEndgame, remainingTime := stream.isEndgame(), stream.estimateRemainingTime(d.downlink.capacity)
 		for _, f := range stream.fetches {
 			f.reviewPieces(now, isEndgame)
+			f.reportStarvation(now, remainingTime)
 		}
 	}
 	for _, f := range d.listFetches() {

@@ -41,6 +41,9 @@ type fetch struct {
 	isRechecked        bool
 	hasUnlistedReplica bool
 	isHot              bool
+	// starvedAt is the time of the last of starvationCount reports.
+	starvedAt       time.Time
+	starvationCount int
 }
 
 // assumeSize starts to assemble the chunk as one of size bytes. If that contradicts the request,

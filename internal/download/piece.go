@@ -239,6 +239,7 @@ func (p *piece) receiveEnd(response transport.Response, err error, now time.Time
 	case isRejected && rejection.IsBusy():
 		f.trace.RejectionCount++
 		s.peer.retryAt = now.Add(rejection.GetRetryAfter())
+		s.peer.rate = max(0.8*s.peer.getRate(), minPeerRate)
 		f.isHot = f.isHot || rejection.Hot
 		f.search.MarkBusy(p.contact, s.peer.retryAt)
 		f.addProviders(rejection.Alternatives)

@@ -84,13 +84,7 @@ func (d *Downloader) chooseAssignment(now time.Time) (next assignment, isFound b
 // their holders need instead, longest first: those of one batch, and those so slow that they would
 // end after everything ahead of them unless they start now.
 func (s *stream) chooseAssignment(now time.Time, capacity float64) (best assignment, isFound bool) {
-	missingBytes := 0
-	for _, f := range s.fetches {
-		if f.assembly != nil {
-			missingBytes += f.assembly.getMissing().count() * chunk.BlockSize
-		}
-	}
-	criticalTime := max(criticalRatio*float64(missingBytes)/capacity, minCriticalTime.Seconds())
+	criticalTime := max(criticalRatio*s.estimateRemainingTime(capacity), minCriticalTime.Seconds())
 	longestTime := 0.0
 	for _, f := range s.fetches {
 		if isFound && f.assembly != nil && f.request.Batch == 0 && f.assembly.size < minCriticalSize {
@@ -108,6 +102,17 @@ func (s *stream) chooseAssignment(now time.Time, capacity float64) (best assignm
 	return best, isFound
 }
 
+// estimateRemainingTime returns the seconds that the stream's fetches need on the downlink.
+func (s *stream) estimateRemainingTime(capacity float64) float64 {
+	missingBytes := 0
+	for _, f := range s.fetches {
+		if f.assembly != nil {
+			missingBytes += f.assembly.getMissing().count() * chunk.BlockSize
+		}
+	}
+	return float64(missingBytes) / capacity
+}
+
 // planAssignment returns the request that would deliver more of f soonest, and the seconds that
 // its holders together need for all that is unrequested.
 func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime float64, isPossible bool) {
@@ -120,12 +125,11 @@ func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime fl
 		return best, 0, false
 	}
 	var bestDelay time.Duration
-	totalRate, maxBlocks := minPeerRate, f.downloader.downlink.getPieceBlocks()
+	maxBlocks := f.downloader.downlink.getPieceBlocks()
 	for _, s := range f.sources {
 		if !f.canServe(s, now) || s.contact.Via != nil && !f.needsIndirectSources(now) {
 			continue
 		}
-		totalRate += s.peer.getRate()
 		blockCount := s.peer.getPieceBlocks(maxBlocks)
 		if blockCount == 0 {
 			continue
@@ -143,7 +147,7 @@ func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime fl
 			best, bestDelay, isPossible = assignment{fetch: f, source: s, get: get}, delay, true
 		}
 	}
-	return best, float64(needed.count()*chunk.BlockSize) / totalRate, isPossible
+	return best, f.estimateRemainingTime(needed.count()), isPossible
 }
 
 // getOwed returns what the open requests to s ask for.

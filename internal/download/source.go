@@ -80,6 +80,10 @@ func (f *fetch) addProviders(contacts wire.Contacts) {
 		if contact.Replica && !s.isReplica {
 			s.isReplica, f.isRechecked = true, false
 		}
+		// A node that denied the chunk may have cached it since.
+		if contact.Cache && !s.isCache && !s.isReplica && s.state == sourceDenied {
+			s.state = sourceUnconfirmed
+		}
 		s.isCache = s.isCache || contact.Cache
 		if !s.contact.HasRoute() && contact.HasRoute() {
 			s.contact = contact

@@ -29,9 +29,15 @@ type demand struct {
 	// overloadedAt is when demand last exceeded what this node can serve.
 	overloadedAt time.Time
 
+	// starvedCallers is like callers, for the reports of starvation up to starvedAt.
+	starvedCallers uint64
+	starvedAt      time.Time
+
 	// authorization is set for a pushed copy, because the cache does not keep it.
 	authorization identity.Authorization
 }
+
+func getCallerBit(caller identity.NodeID) uint64 { return 1 << (caller[len(caller)-1] % 64) }
 
 func (d *demand) addRequest(caller identity.NodeID, load transport.Load, now time.Time) {
 	if age := now.Sub(d.windowStart); age > 2*demandWindow {
@@ -39,7 +45,7 @@ func (d *demand) addRequest(caller identity.NodeID, load transport.Load, now tim
 	} else if age > demandWindow {
 		d.windowStart, d.callers, d.requestCount = now, [2]uint64{0, d.callers[0]}, [2]int{0, d.requestCount[0]}
 	}
-	d.callers[0] |= 1 << (caller[len(caller)-1] % 64)
+	d.callers[0] |= getCallerBit(caller)
 	d.requestCount[0]++
 	isFrequent := float64(max(d.requestCount[0], d.requestCount[1])) > hotRequestRate*demandWindow.Seconds()
 	if bits.OnesCount64(d.callers[0]|d.callers[1]) >= minCallerCount && (isFrequent || load.ReadDelay > congestedDelay) {

@@ -45,8 +45,10 @@ type Config struct {
 	CacheSize int64
 	// Store is nil in a client, which neither sends nor accepts pushed copies.
 	Store *store.Store
-	// DisablePush leaves only the copies that readers keep. journal/hot-keys.md compares them.
-	DisablePush bool
+	// Pull fetches a chunk into Cache and announces it.
+	Pull func(key chunk.Key, size int)
+	// DisablePush and DisablePull are for comparisons, which journal/hot-keys.md records.
+	DisablePush, DisablePull bool
 }
 
 // Spreader detects hot chunks and pushes copies of them to idle nodes, which do the same. The
@@ -59,11 +61,15 @@ type Spreader struct {
 	demands   map[chunk.Key]*demand
 	sweptAt   time.Time
 	isPushing bool
+	pulling   map[chunk.Key]bool
 }
 
 // NewSpreader registers the handler of PUSH_COPY.
 func NewSpreader(config Config) *Spreader {
-	s := &Spreader{Config: config, gate: rpc.NewGate(maxIncomingPushBytes, chunk.MaxSize), demands: make(map[chunk.Key]*demand)}
+	s := &Spreader{
+		Config: config, gate: rpc.NewGate(maxIncomingPushBytes, chunk.MaxSize),
+		demands: make(map[chunk.Key]*demand), pulling: make(map[chunk.Key]bool),
+	}
 	if s.Store != nil {
 		rpc.Handle(s.Endpoint, s.handlePushCopy)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -168,6 +169,7 @@ func (r *Relay) pass(ctx context.Context, request *rpc.Request, target wire.Cont
 		if message.Body, err = request.ReadBody(ctx); err != nil {
 			return answer, err
 		}
+		message.Release = func() { chunkbuffer.Release(message.Body) }
 	}
 	response, err := r.endpoint.Exchange(ctx, target, message, maxResponseBody)
 	if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, transport.ErrNoSession) {

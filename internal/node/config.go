@@ -65,8 +65,8 @@ type Controls struct {
 	DisableSpreading, DisableSpillover bool
 	// BypassOwnCache makes every fetch use the network, so that it can be measured.
 	BypassOwnCache bool
-	// DisablePush and DisableReaderCaching each turn off one half of spreading.
-	DisablePush, DisableReaderCaching bool
+	// These each turn off one of the ways in which a hot chunk spreads.
+	DisablePush, DisablePull, DisableReaderCaching bool
 	// DisableForwarding makes a writer send all five copies itself.
 	DisableForwarding bool
 	// BucketWidth replaces the width of version 3's buckets.

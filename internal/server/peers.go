@@ -27,7 +27,7 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 	if s.Storage != nil {
 		peers.Contacts = append(peers.Contacts, s.Storage.Relay.ListAttached(findNode.Target, attachedListSize)...)
 		usage := s.Storage.Store.GetUsage()
-		peers.Full = usage.UsedBytes+usage.ReservedBytes+chunk.MaxSize > usage.Quota
+		peers.Full = s.isDiskFull() || usage.UsedBytes+usage.ReservedBytes+chunk.MaxSize > usage.Quota
 	}
 	request.Reply(peers)
 }
@@ -57,6 +57,9 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 			peers.SpillBits = new(uint8(entry.SpillBits))
 		}
 		peers.Contacts = s.describeReplicas(entry)
+		if get.Starved && s.Spreader != nil && len(entry.Holders) > 0 {
+			s.Spreader.ObserveStarvation(request, get.Key, entry.Size)
+		}
 	}
 	if peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key)...); len(peers.Contacts) > 0 && get.After == nil {
 		neighborCount = neighborsWithProviders

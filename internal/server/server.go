@@ -5,6 +5,7 @@ package server
 import (
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -53,6 +54,8 @@ type Server struct {
 	// stalledReadCount is the number of disk reads that have outlasted diskReadTimeout.
 	stalledReadCount atomic.Int32
 	servedBytes      atomic.Int64
+	// diskFullAt is when a write within the quota last found the disk full.
+	diskFullAt atomic.Pointer[time.Time]
 }
 
 // New registers the handlers with config.Endpoint.

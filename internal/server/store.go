@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
@@ -19,7 +20,8 @@ const (
 	maxCallerStoreBytes = 5 * chunk.MaxSize
 	minStoreCost        = 256 << 10
 	// bodyTimeout allows a chunk to arrive at 0.2 Mbit/s.
-	bodyTimeout = 3 * time.Minute
+	bodyTimeout    = 3 * time.Minute
+	diskFullMemory = time.Minute
 	// diskWriteTimeout is how long a write waits for the disk before it is rejected.
 	diskWriteTimeout = 4 * time.Second
 )
@@ -50,6 +52,10 @@ func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
 		request.ReplyWithin(diskWriteTimeout, func() wire.Message { return s.signReceipt(message, size, chunks.Confirm(message.Key)) })
 		return
 	}
+	if s.isDiskFull() {
+		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
+		return
+	}
 	reservation, err := chunks.Reserve(request.BodySize)
 	if err != nil {
 		request.Reply(s.signReceipt(message, 0, err))
@@ -63,9 +69,20 @@ func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
 		request.Reply(wire.NewBusy(time.Second))
 		return
 	}
+	defer chunkbuffer.Release(data)
 	request.ReplyWithin(diskWriteTimeout, func() wire.Message {
-		return s.signReceipt(message, len(data), reservation.Commit(message.Key, data, message.Authorization))
+		err := reservation.Commit(message.Key, data, message.Authorization)
+		if errors.Is(err, store.ErrFull) {
+			s.diskFullAt.Store(new(time.Now()))
+		}
+		return s.signReceipt(message, len(data), err)
 	})
+}
+
+// isDiskFull spares writers the sending of a chunk that the disk would refuse again.
+func (s *Server) isDiskFull() bool {
+	fullAt := s.diskFullAt.Load()
+	return fullAt != nil && time.Since(*fullAt) < diskFullMemory
 }
 
 // signReceipt turns the outcome of a synced write into the answer. It is the only way in which a
@@ -102,6 +119,6 @@ func (s *Server) ReadAuthorizedChunk(request *wire.Store) ([]byte, error) {
 	if err := s.authorize(request.Key, request.Authorization); err != nil {
 		return nil, err
 	}
-	data, _, err := s.Storage.Store.Read(request.Key)
-	return data, err
+	size, _ := s.Storage.Store.GetSize(request.Key)
+	return s.Storage.Store.ReadBlocks(request.Key, 0, chunk.CountBlocks(size), chunkbuffer.Acquire(size))
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 )
 
 const (
@@ -65,11 +67,12 @@ func (r *Request) GetQueuedBytes() int {
 }
 
 // ReadBody waits for the body. The peer sends a body above SegmentSize only after this call, so
-// rejecting a request on its header is cheap. ReadBody must not be called from a callback.
+// rejecting a request on its header is cheap. ReadBody must not be called from a callback. The
+// caller may recycle the body with chunkbuffer.Release.
 func (r *Request) ReadBody(ctx context.Context) ([]byte, error) {
 	e, m := r.session.endpoint, &r.message
 	var body []byte
-	if r.BodySize > SegmentSize {
+	if body = chunkbuffer.Acquire(r.BodySize); body == nil && r.BodySize > SegmentSize {
 		body = make([]byte, r.BodySize)
 	}
 	e.lock()

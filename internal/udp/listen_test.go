@@ -40,8 +40,8 @@ func TestTrainsArriveAsTheirDatagrams(t *testing.T) {
 				data := make([]byte, 10_000)
 				_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 				target := receiver.LocalAddress()
-				trains := []Train{{target, data, 1472}, {target, data[:7], 7}, {target, data[:700], 10}}
-				unsendable := Train{netip.AddrPortFrom(loopback.Addr(), 0), data, 1200}
+				trains := []Train{{Address: target, Data: data, SegmentSize: 1472}, {Address: target, Data: data[:7], SegmentSize: 7}, {Address: target, Data: data[:700], SegmentSize: 10}}
+				unsendable := Train{Address: netip.AddrPortFrom(loopback.Addr(), 0), Data: data, SegmentSize: 1200}
 				if err := sender.Write(slices.Insert(slices.Clone(trains), 1, unsendable)); err != nil {
 					t.Fatal(err)
 				}

@@ -18,7 +18,7 @@ const (
 	announceRoundTimeout = 6 * time.Second
 	// stragglerTimeout is how long a round waits for the rest once it has a quorum. Their
 	// rejections decide how far to spill.
-	stragglerTimeout = 300 * time.Millisecond
+	stragglerTimeout = time.Second
 	// acceptanceLifetime is less than the time in which a silent owner is replaced.
 	acceptanceLifetime = 10 * time.Second
 )
@@ -82,14 +82,29 @@ func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighbo
 			targets = append(targets, contact)
 		}
 	}
-	a.send(ctx, targets, a.request, a.hasQuorum)
-	if len(a.full) == 0 || a.uploader.controls.DisableSpillover {
+	answers := a.send(targets, a.request)
+	a.collect(ctx, answers, announceRoundTimeout, a.hasQuorum)
+	if !a.hasQuorum() {
+		a.spillRecords(ctx, neighborhood, targets)
 		return a.hasQuorum()
 	}
+	// The chunk is saved. Spilling for the full nodes among the rest only adds redundancy.
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retryTimeout)
+		defer cancel()
+		a.collect(ctx, answers, stragglerTimeout, func() bool { return false })
+		a.spillRecords(ctx, neighborhood, targets)
+	}()
+	return true
+}
 
-	a.spill(ctx, neighborhood)
-	if len(a.recorded) < a.getQuorum() {
-		return false
+// spillRecords makes up for the targets that are full, and then leaves a flag with each.
+func (a *announcement) spillRecords(ctx context.Context, neighborhood lookup.Neighborhood, targets []wire.Contact) {
+	if len(a.full) == 0 || a.uploader.controls.DisableSpillover {
+		return
+	}
+	if a.spill(ctx, neighborhood); len(a.recorded) < a.getQuorum() {
+		return
 	}
 	// Flags come last, so that a flag never leads to fewer than a write quorum of records.
 	flagRequest, bits := a.request, 8*len(a.request.Key)-1
@@ -103,8 +118,7 @@ func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighbo
 			fullNodes = append(fullNodes, contact)
 		}
 	}
-	a.send(ctx, fullNodes, flagRequest, a.hasQuorum)
-	return a.hasQuorum()
+	a.collect(ctx, a.send(fullNodes, flagRequest), announceRoundTimeout, a.hasQuorum)
 }
 
 // spill offers the records to the next-farther nodes, until one has accepted for each of the 20
@@ -127,7 +141,7 @@ func (a *announcement) spill(ctx context.Context, neighborhood lookup.Neighborho
 					targets = append(targets, farther[0])
 				}
 			}
-			a.send(ctx, targets, a.request, func() bool { return len(a.recorded) >= a.getQuorum() })
+			a.collect(ctx, a.send(targets, a.request), announceRoundTimeout/3, func() bool { return false })
 		}
 	}
 }
@@ -138,31 +152,36 @@ type acceptResult struct {
 	err    error
 }
 
-// send sends request to all targets and records the answers. Once isEnough is true it waits only
-// stragglerTimeout more; the open requests still complete.
-func (a *announcement) send(ctx context.Context, targets []wire.Contact, request wire.AddProvider, isEnough func() bool) {
-	results, message := make(chan acceptResult, len(targets)), wire.Encode(&request)
+// pendingAnswers are the open requests of one call of send.
+type pendingAnswers struct {
+	results chan acceptResult
+	count   int
+	isFlag  bool
+}
+
+func (a *announcement) send(targets []wire.Contact, request wire.AddProvider) *pendingAnswers {
+	answers := &pendingAnswers{results: make(chan acceptResult, len(targets)), count: len(targets), isFlag: request.SpillBits != nil}
+	message := wire.Encode(&request)
 	for _, target := range targets {
 		a.failures[target.ID] = "no answer"
 		a.uploader.endpoint.Start(target, transport.Call{Message: message, OnDone: func(response transport.Response, err error) {
 			result := acceptResult{target: target}
 			result.err = rpc.Decode(response, err, &result.reply)
-			results <- result
+			answers.results <- result
 		}})
 	}
-	timer := time.NewTimer(announceRoundTimeout)
-	defer timer.Stop()
-	isShortened := false
-	for range targets {
-		if !isShortened && isEnough() {
-			isShortened = true
-			timer.Reset(stragglerTimeout)
-		}
+	return answers
+}
+
+// collect records answers until isEnough is true or timeout has passed. The open requests still
+// complete.
+func (a *announcement) collect(ctx context.Context, answers *pendingAnswers, timeout time.Duration, isEnough func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ; answers.count > 0 && !isEnough(); answers.count-- {
 		select {
-		case result := <-results:
-			a.recordResult(result, request.SpillBits != nil)
-		case <-timer.C:
-			return
+		case result := <-answers.results:
+			a.recordResult(result, answers.isFlag)
 		case <-ctx.Done():
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -82,7 +83,7 @@ func isTargetFailure(err error) bool {
 }
 
 // ServeForwarding registers the handler of FORWARD. readChunk returns a stored chunk if request
-// is authorized.
+// is authorized, in a buffer that may be recycled.
 func (u *Uploader) ServeForwarding(readChunk func(request *wire.Store) ([]byte, error)) {
 	gate := rpc.NewGate(maxForwardBytes, maxForwardBytes*3/4)
 	rpc.Handle(u.endpoint, func(request *rpc.Request, message *wire.Forward) {
@@ -112,6 +113,7 @@ func (u *Uploader) ServeForwarding(readChunk func(request *wire.Store) ([]byte, 
 				if err != nil {
 					return wire.NewBusy(maxForwardBacklog)
 				}
+				defer chunkbuffer.Release(data)
 				return describeForward(u.Store(request.Context(), target, &message.Store, data, transport.ClassUpload))
 			})
 		})

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -21,6 +22,8 @@ const (
 	// taking a trickle.
 	minProgressBytes = 64 << 10
 	progressInterval = 250 * time.Millisecond
+	// handoverTime covers the round trips before a body starts to flow.
+	handoverTime = 700 * time.Millisecond
 	// maxBusyRetries is how often a briefly busy node is asked again before the next one is. The
 	// preferred nodes are worth a short wait, because readers look there first.
 	maxBusyRetries = 2
@@ -48,14 +51,24 @@ func retryWhileBusy(ctx context.Context, send func() (identity.Receipt, error)) 
 	}
 }
 
+// estimateSendingTime returns the uplink time of size bytes. Until the uplink is measured, two
+// chunks fit the budget.
+func (u *Uploader) estimateSendingTime(size int) time.Duration {
+	if rate := u.endpoint.Transport.GetLoad().UplinkRate; rate > 0 {
+		return time.Duration(size) * time.Second / time.Duration(rate)
+	}
+	return sendingBudget / 2 * time.Duration(size) / chunk.MaxSize
+}
+
 // sendStore holds a share of the uplink until the body is acknowledged, not until the receipt
 // arrives: the uplink would be idle while the holder syncs.
 func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message transport.Message) (identity.Receipt, error) {
-	size := int64(len(message.Body))
-	if err := u.sending.Acquire(ctx, size); err != nil {
+	size := len(message.Body)
+	share := int64(min(max(u.estimateSendingTime(size), sendingBudget/maxSendingChunks*time.Duration(size)/chunk.MaxSize), sendingBudget))
+	if err := u.sending.Acquire(ctx, share); err != nil {
 		return identity.Receipt{}, err
 	}
-	releaseUplink := sync.OnceFunc(func() { u.sending.Release(size) })
+	releaseUplink := sync.OnceFunc(func() { u.sending.Release(share) })
 
 	var reply wire.Receipt
 	done, released := make(chan error, 1), make(chan struct{})
@@ -71,7 +84,8 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
-	for acknowledgedBytes, progressAt := 0, time.Now(); ; {
+	startTime := time.Now()
+	for acknowledgedBytes, progressAt := 0, startTime; ; {
 		select {
 		case err := <-done:
 			return reply.Receipt, err
@@ -82,7 +96,10 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			if current := exchange.GetAcknowledgedBytes(); current >= acknowledgedBytes+minProgressBytes {
 				acknowledgedBytes, progressAt = current, now
 			}
-			if now.Sub(progressAt) > 2*time.Second {
+			// The next body starts while this one ends, or if this peer leaves the uplink idle.
+			load := u.endpoint.Transport.GetLoad()
+			isUplinkIdle := now.Sub(startTime) > time.Second && load.SendRate < load.UplinkRate/2
+			if isUplinkIdle || now.Sub(progressAt) > 2*time.Second || u.estimateSendingTime(size-acknowledgedBytes) < handoverTime {
 				releaseUplink()
 			}
 			if now.Sub(progressAt) > storeStallTimeout {

@@ -21,9 +21,11 @@ import (
 const (
 	// retryTimeout is how long a write is retried without getting any further.
 	retryTimeout = 30 * time.Second
-	// maxSendingBytes bounds the bodies that share the uplink. More would not raise throughput,
-	// and would occupy the holders' buffers for longer.
-	maxSendingBytes = 3 * chunk.MaxSize
+	// sendingBudget bounds the uplink time of the bodies that are sent together. More would not
+	// raise throughput, and would make them all finish, and be forwarded, late and at once.
+	sendingBudget = 1500 * time.Millisecond
+	// maxSendingChunks bounds the large bodies on a fast uplink.
+	maxSendingChunks = 5
 	// maxConcurrentLookups bounds the burst of requests when many chunks start together.
 	maxConcurrentLookups = 8
 )
@@ -56,7 +58,7 @@ type Uploader struct {
 func NewUploader(endpoint *rpc.Endpoint, finder *lookup.Finder, controls Controls) *Uploader {
 	return &Uploader{
 		endpoint: endpoint, finder: finder, controls: controls,
-		sending: semaphore.NewWeighted(maxSendingBytes), lookups: semaphore.NewWeighted(maxConcurrentLookups),
+		sending: semaphore.NewWeighted(int64(sendingBudget)), lookups: semaphore.NewWeighted(maxConcurrentLookups),
 	}
 }
 

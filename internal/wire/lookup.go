@@ -48,6 +48,8 @@ type Get struct {
 	// Providers asks a holder to name the other providers.
 	Providers bool             `cbor:"6,keyasint,omitempty"`
 	After     *identity.NodeID `cbor:"7,keyasint,omitempty"`
+	// Starved says that the holders are too slow for the caller. Versions before 3 ignore it.
+	Starved bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Peers answers FindNode, and a Get for a chunk that the sender does not have.
