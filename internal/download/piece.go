@@ -134,6 +134,7 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 	if f.assembly == nil {
 		f.assumeSize(p.size)
 	}
+	f.connectSource(s)
 	if p.size == 0 {
 		p.receiveBlock(0, nil, now)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -36,8 +35,8 @@ type source struct {
 	wasAsked, hasDelivered bool
 	pieceCount             int
 
-	isResolving bool
-	resolveAt   time.Time // The earliest time of the next search for a route.
+	isResolving, hasTriedConnect bool
+	resolveAt                    time.Time // The earliest time of the next search for a route.
 }
 
 func (s *source) isListed() bool { return s.isReplica || s.isCache }
@@ -124,10 +123,18 @@ func (f *fetch) resolveSource(s *source) {
 				s.contact.Via = nil
 			}
 		})
-		if err != nil || route.Via == nil || f.request.Size <= minStripedBlocks*chunk.BlockSize {
-			return
-		}
-		// The relay carries the first ranges while a direct session is tried.
+	})
+}
+
+// connectSource tries once for a direct session to a relayed holder of a large chunk. The relay
+// carries the first ranges meanwhile.
+func (f *fetch) connectSource(s *source) {
+	d, route := f.downloader, s.contact
+	if route.Via == nil || s.hasTriedConnect || f.assembly.getMissing().count() < minStripedBlocks {
+		return
+	}
+	s.hasTriedConnect = true
+	d.workers.Go(func() {
 		if direct := nat.Connect(f.ctx, d.endpoint, route); direct.Via == nil {
 			d.handleEvent(f, func(time.Time) { s.contact = direct })
 		}
