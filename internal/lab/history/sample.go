@@ -26,6 +26,8 @@ const (
 	// DuplicateBytes were received twice within one message, and HedgedBytes from two requests.
 	DuplicateBytes = "duplicate_bytes"
 	HedgedBytes    = "hedged_bytes"
+	// DrainedNodes have handed off all their chunks.
+	DrainedNodes = "drained_nodes"
 	// StorageCPU and ClientCPU are the CPU time of workers, in microseconds.
 	StorageCPU = "storage_cpu_us"
 	ClientCPU  = "client_cpu_us"

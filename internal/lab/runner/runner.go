@@ -280,6 +280,7 @@ func (r *runner) handleMessage(received message) {
 		r.nodes[*event.Joined].hasJoined = true
 	case event.Drained && r.nodes[received.node] != nil:
 		r.nodes[received.node].isDrained = true
+		r.sampler.counters[history.DrainedNodes]++
 		r.updateNode(r.nodes[received.node], transition{})
 	case event.Incident != nil:
 		r.recordIncident(*event.Incident)
