@@ -36,6 +36,9 @@ linters:
         - name: receiver-naming
         - name: superfluous-else
         - name: unreachable-code
+    staticcheck:
+      # The defaults, less QF1001: a negated conjunction is often the clearer form.
+      checks: [all, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022, -QF1001]
   exclusions:
     presets:
       - std-error-handling # Close, Flush and printing

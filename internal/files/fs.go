@@ -88,7 +88,10 @@ func (t *treeFS) loadNextPacks(item Item) {
 	root := Item{Entry: manifest.Entry{Type: manifest.EntryDirectory}, Root: item.Root}
 	seen, entryCount := map[manifest.Link]bool{item.Content.Link: true}, 0
 	isInRange := func(manifest.Position) bool { return len(seen) <= packLookahead && entryCount < maxLookaheadEntries }
-	for next := range t.resolver.scan(t.ctx, root, item.Position, isInRange, false) {
+	for next, err := range t.resolver.scan(t.ctx, root, item.Position, isInRange, false) {
+		if err != nil {
+			return
+		}
 		entryCount++
 		if link := next.Content.Link; link.Size > 0 && !link.CID.IsManifest && !seen[link] {
 			seen[link] = true
