@@ -274,3 +274,14 @@ func TestMarkersRepairEachOtherAndRefuseNewerFormats(t *testing.T) {
 		t.Errorf("error %v", err)
 	}
 }
+
+func TestDamagedMarkerOnAFullDiskStillOpens(t *testing.T) {
+	for _, name := range []string{innerMarkerName, outerMarkerName} {
+		config, emulated := newConfig(t)
+		s, c := openStore(t, config), generateChunk(1, 100)
+		expectError(t, commitChunk(s, c), nil)
+		expectError(t, os.WriteFile(s.getPath(name), []byte("\x00damaged"), 0o600), nil)
+		expectError(t, emulated.SetConditions(diskem.Conditions{Full: true}), nil)
+		expectStored(t, reopenStore(t, s), c)
+	}
+}

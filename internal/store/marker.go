@@ -84,12 +84,12 @@ func (s *Store) loadMarkers() error {
 	case innerErr == nil:
 		// A different outer marker is from a crash during creation, or from moving chunks here.
 		if s.id = innerID; outerID != innerID {
-			return s.writeOuterMarker()
+			return ignoreFullDisk(s.writeOuterMarker())
 		}
 		return nil
 	case errors.Is(innerErr, errDamagedMarker) && outerErr == nil:
 		s.id = outerID
-		return s.writeMarker(innerMarkerName)
+		return ignoreFullDisk(s.writeMarker(innerMarkerName))
 	case errors.Is(innerErr, errDamagedMarker):
 		return fmt.Errorf("%w: delete it and %s to keep the chunks", innerErr, s.getPath(outerMarkerName))
 	case s.config.MustExist || !errors.Is(outerErr, fs.ErrNotExist):
@@ -103,6 +103,14 @@ func (s *Store) loadMarkers() error {
 		return err
 	}
 	return s.writeOuterMarker()
+}
+
+// ignoreFullDisk leaves the repair of one marker to a later Open, since the other identifies the store.
+func ignoreFullDisk(err error) error {
+	if disk.IsFull(err) {
+		return nil
+	}
+	return err
 }
 
 // writeOuterMarker completes the creation of a store. It first syncs the entries that lead to the
