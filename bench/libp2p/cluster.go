@@ -131,8 +131,11 @@ func (c *cluster) joinNodes(ctx context.Context, specs []trace.Node) ([]*node, e
 func refreshTables(nodes []*node) {
 	var refreshes sync.WaitGroup
 	for _, n := range nodes {
-		// A refresh fails only without peers, which the report's table size would show.
-		refreshes.Go(func() { <-n.dht.ForceRefresh() })
+		refreshes.Go(func() {
+			if err := <-n.dht.ForceRefresh(); err != nil {
+				log.Printf("refresh the routing table of node %d: %v", n.spec.ID, err)
+			}
+		})
 	}
 	refreshes.Wait()
 }
