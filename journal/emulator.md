@@ -35,8 +35,6 @@ Delay is taken from the wall clock, which the emulator does not use.
 | Downlink, ten senders | `-senders 10 -offered 10 -down 50` | 50 Mbit/s | 50.00 |
 | Full queue | the last three | 100 ms | 100 (the histogram resolves 3%) |
 
-CROSSCHECK
-
 ## CPU
 
 The load is `-senders 1000 -receivers 100 -offered 5.5 -up 20 -down 60 -loss 0.03`: 503,000

@@ -27,6 +27,7 @@ import (
 	quic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 
+	"github.com/lumen-archive/lumen/bench/internal/packetconn"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
@@ -48,18 +49,25 @@ type node struct {
 	bitswap     *bitswap.Bitswap
 }
 
+// sourceSelector keeps libp2p from consulting the machine's routing table.
+type sourceSelector net.IP
+
+func (s sourceSelector) PreferredSourceIPForDestination(*net.UDPAddr) (net.IP, error) {
+	return net.IP(s), nil
+}
+
 // newHost returns a host whose only socket is link. It has no discovery, port mapping or relay.
 func newHost(link *netem.Host, config settings) (host.Host, error) {
 	manager, err := connmgr.NewConnManager(config.MaxConnections/3, config.MaxConnections, connmgr.WithGracePeriod(connectionGracePeriod))
 	if err != nil {
 		return nil, err
 	}
-	conn, address := &packetConn{Conn: link}, link.LocalAddress()
+	conn, address := &packetconn.Conn{Conn: link}, link.LocalAddress()
 	return libp2p.New(
 		libp2p.ListenAddrStrings(fmt.Sprintf("/ip4/%v/udp/%d/quic-v1", address.Addr(), address.Port())),
 		libp2p.Transport(quic.NewTransport),
 		libp2p.QUICReuse(quicreuse.NewConnManager,
-			quicreuse.OverrideSourceIPSelector(func() (quicreuse.SourceIPSelector, error) { return conn, nil }),
+			quicreuse.OverrideSourceIPSelector(func() (quicreuse.SourceIPSelector, error) { return sourceSelector(address.Addr().AsSlice()), nil }),
 			quicreuse.OverrideListenUDP(func(_ string, local *net.UDPAddr) (net.PacketConn, error) {
 				if local.Port != int(address.Port()) {
 					return nil, fmt.Errorf("the emulated host %v has no socket at %v", address, local)
