@@ -127,6 +127,17 @@ func (d *Directory) ReadHashes(entry Entry) ([]byte, error) {
 	return handle.hashes, nil
 }
 
+// ReadAuthorization returns the authorization without reading the chunk.
+func (d *Directory) ReadAuthorization(entry Entry) (identity.Authorization, error) {
+	file, err := d.open(entry)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	contents, err := readMetadata(file, entry)
+	return contents.Authorization, err
+}
+
 // Read verifies every byte of the file. It bypasses the handle cache, so it also notices a file
 // that was deleted or replaced, and a scrub does not displace the handles of popular chunks.
 func (d *Directory) Read(entry Entry) (Contents, error) {
@@ -177,12 +188,16 @@ func readHashes(file disk.File, entry Entry) ([]byte, error) {
 	if entry.Size <= chunk.BlockSize {
 		return nil, nil
 	}
+	contents, err := readMetadata(file, entry)
+	return contents.Hashes, err
+}
+
+func readMetadata(file disk.File, entry Entry) (Contents, error) {
 	metadata := make([]byte, chunk.GetHashesSize(int(entry.Size))+trailerSize)
 	if err := readFull(file, metadata, int(entry.Size)); err != nil {
-		return nil, err
+		return Contents{}, err
 	}
-	contents, err := decodeMetadata(entry.Key, metadata)
-	return contents.Hashes, err
+	return decodeMetadata(entry.Key, metadata)
 }
 
 func readFull(file disk.File, buffer []byte, offset int) error {

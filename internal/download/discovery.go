@@ -20,6 +20,7 @@ const (
 	stripedSourceCount = 4
 	// minStripedBlocks is the number of missing blocks from which more holders are worth finding.
 	minStripedBlocks = 8
+	sessionReuseTime = 10 * time.Second
 	// indirectDelay is how long the downlink must have had room before relays help to fill it.
 	indirectDelay = 600 * time.Millisecond
 )
@@ -27,6 +28,9 @@ const (
 // discover sends the get-or-closer requests that find holders. Each also asks for a block, so a
 // request that reaches a holder is already part of the transfer.
 func (f *fetch) discover(now time.Time) {
+	if f.isFollowing(now) {
+		return
+	}
 	servingCount, probingCount, hasReplicaList := f.countSources(now)
 	goal := 1
 	if f.assembly != nil && f.assembly.getMissing().count() >= minStripedBlocks {
@@ -128,6 +132,9 @@ func (f *fetch) probeListed(now time.Time, freeCount int) int {
 // estimateProbeCost ranks listed providers. The random term spreads readers across them.
 func (f *fetch) estimateProbeCost(s *source, now time.Time) time.Duration {
 	cost := s.peer.roundTrip + rand.N(100*time.Millisecond)
+	if now.Sub(s.peer.heardAt) > sessionReuseTime {
+		cost += s.peer.roundTrip // A handshake comes first.
+	}
 	if !s.contact.AlwaysOn {
 		cost += 100 * time.Millisecond
 	}
@@ -241,9 +248,20 @@ func (f *fetch) probe(s *source, now time.Time) {
 		// No block verifies without the hashes, so two requests ask for them.
 		get.Hashes = a.needsHashes() && hashesClaimCount < 2
 	}
-	hedgeDelay := f.downloader.controls.getHedgeDelay(s.peer.roundTrip) + f.downloader.dialDelay
+	hedgeDelay := f.scaleBackoff(f.downloader.controls.getHedgeDelay(s.peer.roundTrip), f.unansweredCount) + f.downloader.dialDelay
 	f.search.MarkAsked(s.contact, now, hedgeDelay)
 	f.startPiece(s, get, now, hedgeDelay)
+}
+
+// scaleBackoff lengthens a delay once a fetch without a holder has met more failures than bad luck
+// explains. Overload is then the likely cause, and prompt retries would sustain it.
+func (f *fetch) scaleBackoff(delay time.Duration, failureCount int) time.Duration {
+	const toleratedCount, maxFactor = 4, 12
+	if failureCount <= toleratedCount || f.assembly != nil && !f.assembly.received.isEmpty() {
+		return delay
+	}
+	delay *= time.Duration(min(failureCount-toleratedCount+1, maxFactor))
+	return delay/2 + rand.N(delay)
 }
 
 // concludeSearch handles a lookup that has no holder: it reports not-found if that is certain,

@@ -47,6 +47,9 @@ type downlink struct {
 	previousRate, averageRate float64
 	// isLimited is set if the budget held back a request in this interval.
 	isLimited bool
+	// holdersBusyAt is the last sign that requests wait at their holders. They then use up the
+	// budget without filling the link, which says nothing about its capacity.
+	holdersBusyAt time.Time
 	// fullAt is the end of the last interval in which the link was nearly full.
 	fullAt time.Time
 }
@@ -102,14 +105,19 @@ func (d *downlink) update(now time.Time) {
 	if d.sampleCount >= startupSamples {
 		smoothedRate = min(smoothedRate, 1.05*d.averageRate)
 	}
-	if d.isLimited || smoothedRate > d.capacity {
+	gainLimit, areHoldersBusy := maxGain, now.Sub(d.holdersBusyAt) < time.Second
+	if areHoldersBusy && smoothedRate < 0.7*d.capacity {
+		gainLimit *= 2
+	}
+	if d.isLimited && !areHoldersBusy || smoothedRate > d.capacity {
 		d.addSample(smoothedRate)
 	}
 	if d.isLimited && rate < fullRatio*d.capacity {
-		d.gain = min(d.gain+gainIncrease, maxGain)
+		d.gain = d.gain + gainIncrease
 	} else if rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate {
 		d.gain = max(d.gain-gainDecrease, minGain)
 	}
+	d.gain = min(d.gain, gainLimit)
 	if d.isLimited && rate > 0.8*d.capacity {
 		d.fullAt = now
 	}

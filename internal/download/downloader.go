@@ -30,7 +30,7 @@ type Controls struct {
 	Parallelism int
 	// HedgeFactor scales the delay before a lookup request is hedged, which is 1.5 RTT.
 	HedgeFactor float64
-	// DisableHints forgets where chunks were found.
+	// DisableHints makes every fetch do its own lookup.
 	DisableHints bool
 }
 
@@ -109,7 +109,7 @@ func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Res
 	if request.Size != UnknownSize {
 		f.assumeSize(request.Size)
 	}
-	d.applyHint(f, now)
+	d.applyEarlierLookups(f, now)
 	d.addFetch(f, now)
 	f.advance(now)
 	return result

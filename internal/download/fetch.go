@@ -32,15 +32,19 @@ type fetch struct {
 	pieces        []*piece
 	progressAt    time.Time
 
-	search  *lookup.Search
-	sources []*source
+	// leader is an earlier fetch of the same key whose lookup this one waits for.
+	leader *fetch
+	// unansweredCount counts the probes that had to be hedged.
+	unansweredCount int
+	search          *lookup.Search
+	sources         []*source
 	// restartAt is when an exhausted search begins again, or the zero time.
 	restartAt    time.Time
 	restartCount int
 	// isRechecked is set once the owners have been asked again after every replica's denial.
 	isRechecked        bool
 	hasUnlistedReplica bool
-	isHot              bool
+	isHot, hasHints    bool
 	// starvedAt is the time of the last of starvationCount reports.
 	starvedAt       time.Time
 	starvationCount int

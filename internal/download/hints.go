@@ -22,11 +22,8 @@ type hint struct {
 	savedAt  time.Time
 }
 
-// saveHint remembers the sources of f that delivered, and then those not yet tried.
-func (d *Downloader) saveHint(f *fetch, now time.Time) {
-	if d.controls.DisableHints {
-		return
-	}
+// makeHint lists the sources of f that delivered, and then the caches not yet tried.
+func (f *fetch) makeHint(now time.Time) hint {
 	var delivered, untried wire.Contacts
 	for _, s := range slices.Backward(f.sources) {
 		contact := s.contact
@@ -37,6 +34,11 @@ func (d *Downloader) saveHint(f *fetch, now time.Time) {
 			untried = append(untried, contact)
 		}
 	}
+	contacts := slices.Concat(delivered, untried)
+	return hint{contacts: slices.Clone(contacts[:min(len(contacts), maxHintContacts)]), isHot: f.isHot, savedAt: now}
+}
+
+func (d *Downloader) saveHint(f *fetch, now time.Time) {
 	if _, isKnown := d.hints[f.request.Key]; !isKnown && len(d.hints) >= maxHintKeys {
 		var oldest chunk.Key
 		for key, other := range d.hints {
@@ -46,13 +48,56 @@ func (d *Downloader) saveHint(f *fetch, now time.Time) {
 		}
 		delete(d.hints, oldest)
 	}
-	contacts := slices.Concat(delivered, untried)
-	d.hints[f.request.Key] = hint{contacts: slices.Clone(contacts[:min(len(contacts), maxHintContacts)]), isHot: f.isHot, savedAt: now}
+	d.hints[f.request.Key] = f.makeHint(now)
 }
 
-func (d *Downloader) applyHint(f *fetch, now time.Time) {
-	if saved, isKnown := d.hints[f.request.Key]; isKnown && now.Sub(saved.savedAt) < hintLifetime {
-		f.addProviders(saved.contacts)
-		f.isHot = saved.isHot
+// applyEarlierLookups starts f from what other fetches of its key have found, or are finding.
+func (d *Downloader) applyEarlierLookups(f *fetch, now time.Time) {
+	if d.controls.DisableHints {
+		return
 	}
+	f.leader = d.findLeader(f)
+	if saved, isKnown := d.hints[f.request.Key]; isKnown && f.leader == nil && now.Sub(saved.savedAt) < hintLifetime {
+		f.useHint(saved)
+	}
+}
+
+func (f *fetch) useHint(h hint) {
+	f.addProviders(h.contacts)
+	f.isHot, f.hasHints = h.isHot, len(h.contacts) > 0
+}
+
+// findLeader returns an earlier fetch of the same key that is still looking for a holder, or nil.
+// Sharing its lookup keeps a node's requests from multiplying just when the holders are slow.
+func (d *Downloader) findLeader(f *fetch) *fetch {
+	for _, stream := range d.streams {
+		for _, other := range stream.fetches {
+			if other != f && other.request.Key == f.request.Key && other.leader == nil && other.trace.FirstBlock == 0 && other.isLookingUp() {
+				return other
+			}
+		}
+	}
+	return nil
+}
+
+// isLookingUp is false for a fetch that is trying its hints, and has not yet been disappointed.
+func (f *fetch) isLookingUp() bool {
+	return !f.hasHints || f.unansweredCount+f.trace.RejectionCount > 1
+}
+
+// isFollowing reports whether f still waits for its leader. Afterwards it starts from the sources
+// that the leader found, and fetches its own bytes.
+func (f *fetch) isFollowing(now time.Time) bool {
+	leader := f.leader
+	if leader == nil || !leader.isDone && leader.trace.FirstBlock == 0 {
+		return leader != nil
+	}
+	if leader.trace.FirstBlock == 0 {
+		// It failed. One follower takes its place.
+		f.leader = f.downloader.findLeader(f)
+		return f.leader != nil
+	}
+	f.leader = nil
+	f.useHint(leader.makeHint(now))
+	return false
 }

@@ -54,6 +54,7 @@ func (p *piece) setProgress(expectedBytes, receivedBytes int) {
 // startPiece sends get to s. The response is late after lateDelay.
 func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay time.Duration) *piece {
 	d := f.downloader
+	get.Authorization = f.request.Authorize != nil
 	p := &piece{
 		fetch: f, source: s, contact: s.contact, get: get, size: -1,
 		sentAt: now, dueAt: now.Add(lateDelay), lateAt: now.Add(lateDelay), deliveredAtStart: s.peer.deliveredBytes,
@@ -129,8 +130,13 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 	}
 	s.state, s.size = sourceConfirmed, p.size
 	p.setProgress(response.BodySize, p.receivedBytes)
-	f.isHot = f.isHot || data.Hot
+	if data.Hot {
+		f.isHot, f.downloader.downlink.holdersBusyAt = true, now
+	}
 	f.addProviders(data.Providers)
+	if f.request.Authorize != nil && f.request.Authorize(data.Authorization) {
+		f.request.Authorize = nil
+	}
 	if f.assembly == nil {
 		f.assumeSize(p.size)
 	}
@@ -239,7 +245,8 @@ func (p *piece) receiveEnd(response transport.Response, err error, now time.Time
 		f.addProviders(peers.Contacts)
 	case isRejected && rejection.IsBusy():
 		f.trace.RejectionCount++
-		s.peer.retryAt = now.Add(rejection.GetRetryAfter())
+		s.peer.retryAt = now.Add(max(rejection.GetRetryAfter(), min(f.scaleBackoff(rejection.GetRetryAfter(), f.trace.RejectionCount/2), time.Second)))
+		f.downloader.downlink.holdersBusyAt = now
 		s.peer.rate = max(0.8*s.peer.getRate(), minPeerRate)
 		f.isHot = f.isHot || rejection.Hot
 		f.search.MarkBusy(p.contact, s.peer.retryAt)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 )
 
 // UnknownSize is the Request.Size of a chunk that no manifest describes.
@@ -43,6 +44,9 @@ type Request struct {
 	// Batch, if not 0, groups requests whose order does not matter, such as the last chunks of a
 	// file. They are scheduled to finish together, so none is left waiting on slow holders.
 	Batch uint64
+	// Authorize, if set, is offered the authorizations that holders have for the chunk, until it
+	// returns true. It must not block.
+	Authorize func(identity.Authorization) bool
 	// Timeout is how long the request may wait for its holders without any progress.
 	Timeout time.Duration
 }

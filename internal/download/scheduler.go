@@ -194,7 +194,9 @@ func (f *fetch) reviewPieces(now time.Time, isEndgame bool) {
 			continue
 		}
 		if !p.isLate && now.After(p.lateAt) {
-			p.isLate = true
+			if p.isLate = true; isProbe {
+				f.unansweredCount++
+			}
 			if peer := p.source.peer; !isProbe && !p.isSampled {
 				p.isSampled = true
 				peer.addRateSample(peer.deliveredBytes-p.deliveredAtStart, now.Sub(p.sentAt))

@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -29,22 +30,25 @@ func (f *fetch) estimateRemainingTime(blockCount int) float64 {
 	return float64(blockCount*chunk.BlockSize) / rate
 }
 
-// reportStarvation tells version 3 nodes near the key that its holders would delay the stream,
+// reportStarvation tells the closest always-on nodes of version 3 that the holders would delay the stream,
 // which needs streamTime seconds on the downlink. They answer with the caches that they know, and
 // become caches if other readers say the same. All readers choose the same nodes, so that the
 // reports add up.
 func (f *fetch) reportStarvation(now time.Time, streamTime float64) {
 	d := f.downloader
-	if d.endpoint.Version < 3 || f.trace.FirstHolder == 0 || now.Before(f.starvedAt.Add(starvationInterval)) ||
+	if d.endpoint.Version < 3 || f.trace.FirstHolder == 0 && f.trace.RejectionCount == 0 || f.assembly == nil || now.Before(f.starvedAt.Add(starvationInterval)) ||
 		now.Sub(f.trace.Start) < starvationDelay || d.dialDelay > 0 ||
-		f.estimateRemainingTime(f.assembly.getMissing().count()) < max(minStarvedTime.Seconds(), 2*criticalRatio*streamTime) {
+		f.estimateRemainingTime(f.assembly.getMissing().count()) < max(minStarvedTime.Seconds(), criticalRatio*streamTime) {
 		return
 	}
 	f.starvedAt = now
-	window := f.search.ListWindow(now)
-	candidates := slices.DeleteFunc(placement.Rank(f.request.Key, window[:min(len(window), routing.NeighborhoodSize)]), func(contact wire.Contact) bool {
+	closest := d.endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(f.request.Key), Count: lookup.MaxWidth})
+	candidates := slices.DeleteFunc(closest, func(contact wire.Contact) bool {
+		if contact.Version < 3 || !contact.AlwaysOn {
+			return true
+		}
 		s := f.findSource(contact)
-		return contact.Version < 3 || s != nil && (s.isReplica || s.state != sourceDenied && s.state != sourceUnconfirmed || s.pieceCount > 0)
+		return s != nil && (s.isReplica || s.state != sourceDenied && s.state != sourceUnconfirmed || s.pieceCount > 0)
 	})
 	if len(candidates) == 0 {
 		return

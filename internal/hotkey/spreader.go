@@ -10,6 +10,8 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -39,14 +41,13 @@ type Config struct {
 	Endpoint   *rpc.Endpoint
 	Authorizer *identity.Authorizer
 	Announcer  *Announcer
+	Downloader *download.Downloader
 	Records    *Records
 	Cache      *cache.Cache
 	// CacheSize is the capacity of Cache.
 	CacheSize int64
 	// Store is nil in a client, which neither sends nor accepts pushed copies.
 	Store *store.Store
-	// Pull fetches a chunk into Cache and announces it.
-	Pull func(key chunk.Key, size int)
 	// DisablePush and DisablePull are for comparisons, which journal/hot-keys.md records.
 	DisablePush, DisablePull bool
 }
@@ -195,13 +196,22 @@ func (s *Spreader) acceptCopy(request *rpc.Request, push *wire.PushCopy) wire.Me
 	if err != nil {
 		return wire.NewBusy(time.Second)
 	}
-	if err := s.Cache.Put(push.Key, data); errors.Is(err, store.ErrMismatch) {
+	defer chunkbuffer.Release(data)
+	if err := s.addCopy(push.Key, data, push.Authorization); errors.Is(err, store.ErrMismatch) {
 		return wire.NewReject(wire.ReasonInvalid, store.ErrMismatch)
 	} else if err != nil {
 		return &wire.Reject{Reason: wire.ReasonFull}
 	}
+	return &wire.Accept{}
+}
+
+// addCopy caches a chunk, and keeps the authorization that pushing it on will need.
+func (s *Spreader) addCopy(key chunk.Key, data []byte, authorization identity.Authorization) error {
+	if err := s.Cache.Put(key, data); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ensureDemandLocked(push.Key, time.Now()).authorization = push.Authorization
-	return &wire.Accept{}
+	s.ensureDemandLocked(key, time.Now()).authorization = authorization
+	return nil
 }

@@ -17,7 +17,9 @@ const (
 	// Each node pulls changes from partnerCount random peers. News then reaches 12,000 nodes in
 	// about 13 hops, and each node receives it twice.
 	partnerCount = 2
-	syncInterval = 2 * time.Second
+	syncInterval = 3 * time.Second
+	// Nobody pulls from a client, so its delay affects only itself.
+	clientSyncInterval = 10 * time.Second
 	// A partner is replaced after minPartnerLifetime at first, and less often as the table settles.
 	minPartnerLifetime, maxPartnerLifetime = 4 * time.Second, 10 * time.Minute
 	// partnerOverlap is how far a new partner goes back, to cover news that it had before the old
@@ -89,6 +91,10 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 func (s *tableSync) run(ctx context.Context) {
 	table := s.service.Endpoint.Table
 	var syncedAt time.Time
+	interval := clientSyncInterval
+	if s.service.isStorageNode() {
+		interval = syncInterval
+	}
 	for lifetime := minPartnerLifetime; rpc.Sleep(ctx, 100*time.Millisecond+rand.N(400*time.Millisecond)); {
 		if !table.IsSynced() || time.Since(syncedAt) > maxCatchUp {
 			if s.fetchWholeTable(ctx) != nil && !table.IsSynced() {
@@ -111,7 +117,7 @@ func (s *tableSync) run(ctx context.Context) {
 			if liveCount := table.CountLive(); int(reply.LiveCount) > liveCount+liveCount/20+5 {
 				_ = s.fetchWholeTable(ctx) // The next round tries again.
 			}
-			rpc.Sleep(ctx, syncInterval)
+			rpc.Sleep(ctx, interval)
 		}
 		lifetime = min(2*lifetime, maxPartnerLifetime)
 	}

@@ -4,17 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/chunkbuffer"
-	"github.com/lumen-archive/lumen/internal/download"
 )
 
-const (
-	maxPendingCacheBytes = 2 * chunk.MaxSize
-	pullTimeout          = 5 * time.Second
-)
+const maxPendingCacheBytes = 2 * chunk.MaxSize
 
 // ErrNotCached means that the node has no copy of the chunk to announce.
 var ErrNotCached = errors.New("the chunk is not cached")
@@ -50,16 +44,6 @@ func (n *Node) cacheChunk(key chunk.Key, data []byte, isHot bool) {
 			_ = n.announcer.Announce(n.ctx, key) // Readers have other sources.
 		}
 	})
-}
-
-// pullChunk makes this node a cache of a chunk that readers are starved of.
-func (n *Node) pullChunk(key chunk.Key, size int) {
-	buffer := chunkbuffer.Acquire(size)
-	result := <-n.downloader.StartFetch(n.ctx, download.Request{Key: key, Size: size, Buffer: buffer, Timeout: pullTimeout})
-	isCached := result.Err == nil && n.cache.Put(key, result.Data) == nil
-	if chunkbuffer.Release(buffer); isCached {
-		_ = n.announcer.Announce(n.ctx, key) // The starved readers ask here again in any case.
-	}
 }
 
 // Announce offers a cached chunk to other readers for the next 30 s. It does nothing in a node

@@ -132,7 +132,7 @@ func (n *Node) startServices() {
 	if n.isSpreading() {
 		serverConfig.Spreader = hotkey.NewSpreader(hotkey.Config{
 			Endpoint: n.endpoint, Authorizer: n.authorizer, Announcer: n.announcer, Records: serverConfig.CacheRecords,
-			Cache: n.cache, CacheSize: config.CacheSize, Store: n.store, Pull: n.pullChunk,
+			Cache: n.cache, CacheSize: config.CacheSize, Store: n.store, Downloader: n.downloader,
 			DisablePush: config.Controls.DisablePush, DisablePull: config.Controls.DisablePull,
 		})
 	}

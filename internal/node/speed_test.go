@@ -35,19 +35,18 @@ func TestVersion2BypassesTheRelay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
-				cluster, _, data := createNATCluster(t, types[0], 2)
-				sumSentBytes := func() (sum int64) {
-					for _, member := range cluster.Nodes {
-						sum += member.Host.GetStats().SentBytes
-					}
-					return sum
+				cluster, survivor, data := createNATCluster(t, types[0], 2)
+				sentBefore := make(map[*nodetest.Member]int64)
+				for _, member := range cluster.Nodes {
+					sentBefore[member] = member.Host.GetStats().SentBytes
 				}
 				link := netem.NewLink(5e6, 5e6, 40*time.Millisecond, 0)
 				reader := cluster.AddClient(nodetest.Options{NAT: types[1], Link: link, Config: node.Config{Version: 2}})
-				before := sumSentBytes()
 				assertFetched(t, <-reader.StartFetch(t.Context(), download.Request{Key: chunk.Sum(data), Size: len(data)}), data)
-				if ratio := float64(sumSentBytes()-before) / float64(len(data)); ratio > 1.7 {
-					t.Errorf("nodes sent %.2f bytes per byte, expected clearly less than a relay's 2", ratio)
+				for _, member := range cluster.Nodes {
+					if sent := member.Host.GetStats().SentBytes - sentBefore[member]; member != survivor && sent > int64(len(data))/2 {
+						t.Errorf("a node other than the holder sent %d bytes, so it relayed most of the %d", sent, len(data))
+					}
 				}
 			})
 		})

@@ -76,6 +76,10 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		data.Hot = s.Spreader.ObserveRead(request, get.Key, size, reader == ChunkReader(s.Cache), load)
 	}
 
+	class := transport.ClassRead
+	if s.copyPriority.isGranted(request, get, load) {
+		class, load.ReadDelay, data.SpareRate = transport.ClassControl, 0, uint32(min(load.UplinkRate, math.MaxUint32))
+	}
 	release, retryAfter := s.admitRead(request, load, data, blockBytes+hashBytes)
 	if release == nil {
 		s.rejectRead(request, get.Key, data, retryAfter)
@@ -86,7 +90,7 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		request.Reply(data)
 		return
 	}
-	request.Go(func() { s.serveRange(request, reader, get, data, release) })
+	request.Go(func() { s.serveRange(request, rangeRead{reader, get, data, class}, release) })
 }
 
 // admitRead takes size bytes of the read gate, or returns nil and when to try again.
@@ -114,8 +118,17 @@ func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, data *wire.Data
 	request.Reply(rejection)
 }
 
+// rangeRead is an admitted GET and the header of its answer.
+type rangeRead struct {
+	reader ChunkReader
+	get    *wire.Get
+	data   *wire.Data
+	class  transport.Class
+}
+
 // serveRange reads and sends a range. release runs once its buffer is free.
-func (s *Server) serveRange(request *rpc.Request, reader ChunkReader, get *wire.Get, data *wire.Data, release func()) {
+func (s *Server) serveRange(request *rpc.Request, read rangeRead, release func()) {
+	get, data := read.get, read.data
 	timer := time.AfterFunc(diskReadTimeout, func() {
 		s.stalledReadCount.Add(1)
 		s.rejectRead(request, get.Key, data, diskReadTimeout)
@@ -126,7 +139,11 @@ func (s *Server) serveRange(request *rpc.Request, reader ChunkReader, get *wire.
 		releaseBuffer(buffer)
 		release()
 	}
-	body, err := readRange(reader, get, blockBytes, hashBytes, (*buffer)[:0])
+	body, err := readRange(read.reader, get, blockBytes, hashBytes, (*buffer)[:0])
+	if get.Authorization && s.Storage != nil {
+		// A cached copy has none, and the caller then gets it from another source.
+		data.Authorization, _ = s.Storage.Store.ReadAuthorization(get.Key)
+	}
 	switch {
 	case !timer.Stop():
 		s.stalledReadCount.Add(-1)
@@ -137,7 +154,7 @@ func (s *Server) serveRange(request *rpc.Request, reader ChunkReader, get *wire.
 		s.rejectRead(request, get.Key, data, time.Second)
 	default:
 		s.servedBytes.Add(int64(blockBytes))
-		message := wire.EncodeWithBody(data, body, transport.ClassRead)
+		message := wire.EncodeWithBody(data, body, read.class)
 		message.Release = releaseAll
 		request.Send(message)
 		return

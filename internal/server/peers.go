@@ -42,6 +42,9 @@ func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {
 
 // replyCloser answers a GET for a chunk that this node does not have.
 func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
+	if get.Starved && s.Spreader != nil {
+		s.Spreader.ObserveStarvation(request, get.Key)
+	}
 	peers := s.describeNeighborhood(get.Key)
 	neighborCount := routing.NeighborhoodSize
 	if s.Storage != nil {
@@ -57,9 +60,6 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 			peers.SpillBits = new(uint8(entry.SpillBits))
 		}
 		peers.Contacts = s.describeReplicas(entry)
-		if get.Starved && s.Spreader != nil && len(entry.Holders) > 0 {
-			s.Spreader.ObserveStarvation(request, get.Key, entry.Size)
-		}
 	}
 	if peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key)...); len(peers.Contacts) > 0 && get.After == nil {
 		neighborCount = neighborsWithProviders

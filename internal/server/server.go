@@ -54,6 +54,7 @@ type Server struct {
 	// stalledReadCount is the number of disk reads that have outlasted diskReadTimeout.
 	stalledReadCount atomic.Int32
 	servedBytes      atomic.Int64
+	copyPriority     copyPriority
 	// diskFullAt is when a write within the quota last found the disk full.
 	diskFullAt atomic.Pointer[time.Time]
 }

@@ -56,6 +56,15 @@ func (s *Store) Read(key chunk.Key) ([]byte, identity.Authorization, error) {
 	return contents.Data, contents.Authorization, err
 }
 
+// ReadAuthorization returns the authorization that a chunk was stored with.
+func (s *Store) ReadAuthorization(key chunk.Key) (identity.Authorization, error) {
+	entry, err := s.findEntry(key)
+	if err != nil {
+		return nil, err
+	}
+	return s.files.ReadAuthorization(entry)
+}
+
 func (s *Store) findEntry(key chunk.Key) (chunkfile.Entry, error) {
 	if err := s.Err(); err != nil {
 		return chunkfile.Entry{}, err

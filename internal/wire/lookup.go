@@ -50,6 +50,8 @@ type Get struct {
 	After     *identity.NodeID `cbor:"7,keyasint,omitempty"`
 	// Starved says that the holders are too slow for the caller. Versions before 3 ignore it.
 	Starved bool `cbor:"8,keyasint,omitempty"`
+	// Authorization asks a replica to add the chunk's authorization to an answer that has a body.
+	Authorization bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Peers answers FindNode, and a Get for a chunk that the sender does not have.
@@ -78,7 +80,8 @@ type Data struct {
 	// Hot means that demand for the chunk is high, so cached copies are useful.
 	Hot bool `cbor:"4,keyasint,omitempty"`
 	// BlockCount, if not 0, replaces the request's: the sender has shortened the range.
-	BlockCount uint16 `cbor:"5,keyasint,omitempty"`
+	BlockCount    uint16                 `cbor:"5,keyasint,omitempty"`
+	Authorization identity.Authorization `cbor:"6,keyasint,omitempty"`
 }
 
 // GetBodyLayout returns how many bytes of blocks and of hashes answer g for a chunk of size bytes.
