@@ -161,11 +161,16 @@ func (s *session) recordSend(p *sentPacket) (isProbeStart bool) {
 	e, c, u := s.endpoint, &s.congestion, &s.endpoint.uplink
 	rtt := s.recovery.rtt.smoothed
 	s.updatePathModel()
-	isProbeStart = u.model.advanceInterval(e.now, rtt, s.getUplinkBacklog()) && u.model.current.gain > 1
+	// Intervals are in virtual time, so that a sender that makes up for a late timer shows no gap.
+	start := min(u.pacer.getStart(e.now), e.now)
+	if c.model.isMeasured {
+		start = max(start, min(c.pacer.getStart(e.now), e.now))
+	}
+	isProbeStart = u.model.advanceInterval(start, rtt, s.getUplinkBacklog()) && u.model.current.gain > 1
 	cost := getDuration(p.size, u.getRate(e.now))
 	p.pacedAt = u.pacer.charge(e.now, cost)
 	if c.model.isMeasured {
-		c.model.advanceInterval(e.now, rtt, s.getQueuedBytes())
+		c.model.advanceInterval(start, rtt, s.getQueuedBytes())
 		isProbeStart = isProbeStart || c.model.current.gain > 1 && c.model.current.packetCount == 0
 		rate := c.model.getRate(e.now)
 		if c.burstLeft <= 0 && c.pacer.next <= e.now {
@@ -176,7 +181,7 @@ func (s *session) recordSend(p *sentPacket) (isProbeStart bool) {
 		p.pacedAt = max(p.pacedAt, c.pacer.charge(e.now, getDuration(p.size, rate)))
 		c.pacer.isBacklogged = false
 	} else {
-		c.model.advanceInterval(e.now, rtt, 0)
+		c.model.advanceInterval(start, rtt, 0)
 	}
 	p.uplinkInterval = u.model.addPacket(s.localID, p.size, p.pacedAt, p.pacedAt+cost)
 	p.pathInterval = c.model.addPacket(s.localID, p.size, p.pacedAt, p.pacedAt+cost)

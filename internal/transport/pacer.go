@@ -21,12 +21,17 @@ type pacer struct {
 	isBacklogged bool
 }
 
-// charge accounts for one event and returns the virtual time at which it starts.
-func (p *pacer) charge(now instant, cost time.Duration) instant {
+// getStart returns the virtual time of the next event.
+func (p *pacer) getStart(now instant) instant {
 	if p.isBacklogged {
 		now -= maxPacerCredit
 	}
-	start := max(p.next, now)
+	return max(p.next, now)
+}
+
+// charge accounts for one event and returns the virtual time at which it starts.
+func (p *pacer) charge(now instant, cost time.Duration) instant {
+	start := p.getStart(now)
 	p.next = start + cost
 	return start
 }
