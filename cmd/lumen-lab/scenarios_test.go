@@ -29,6 +29,7 @@ func TestSmoke(t *testing.T) {
 // Each small version has the faults of its scenario, on fewer nodes and closer together.
 func TestFaultScenarios(t *testing.T) {
 	skipUnlessFullRun(t)
+	t.Parallel()
 	// The drain lets every download of the measured interval reach its timeout.
 	const shortRun = lightUploads + "nodes.count=24 time_scale=0.25 timing.max_drain=32s "
 	for name, overrides := range map[string]string{

@@ -76,6 +76,10 @@ func (l *launcher) startProcess(spec processSpec) (*process, error) {
 		return nil, err
 	}
 	defer logFile.Close()
+	logOffset, err := logFile.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
 	command := exec.Command(cmp.Or(spec.binary, l.executable), "worker")
 	command.Stderr = logFile
 	if spec.threadCount > 0 {
@@ -95,7 +99,7 @@ func (l *launcher) startProcess(spec processSpec) (*process, error) {
 	init.Process, init.IsPinned = spec.index, init.IsPinned && spec.threadCount == 1
 	p.send(worker.Command{Init: &init})
 	go p.writeCommands(input)
-	go l.readEvents(p, output, logPath)
+	go l.readEvents(p, output, logPath, logOffset)
 	return p, nil
 }
 
@@ -118,7 +122,7 @@ func (p *process) writeCommands(input io.Writer) {
 	}
 }
 
-func (l *launcher) readEvents(p *process, output io.Reader, logPath string) {
+func (l *launcher) readEvents(p *process, output io.Reader, logPath string, logOffset int64) {
 	defer close(p.exited)
 	for decoder := json.NewDecoder(output); ; {
 		var event worker.Event
@@ -137,7 +141,7 @@ func (l *launcher) readEvents(p *process, output io.Reader, logPath string) {
 	_ = p.command.Process.Kill() // It has exited already, unless its output was malformed.
 	err := p.command.Wait()
 	if !p.isExitExpected.Load() {
-		l.reportError(p.spec.node, fmt.Errorf("worker %s exited (%w): %s", p.spec.getName(), err, readLogExcerpt(logPath)))
+		l.reportError(p.spec.node, fmt.Errorf("worker %s exited (%w): %s", p.spec.getName(), err, readLogExcerpt(logPath, logOffset)))
 	}
 }
 
@@ -145,9 +149,11 @@ func (l *launcher) reportError(node int, err error) {
 	l.messages <- message{node, worker.Event{Incident: &history.Incident{Kind: history.NodeError, Node: node, Count: 1, Detail: err.Error()}}}
 }
 
-// readLogExcerpt returns the start of a panic, or else the end of the log.
-func readLogExcerpt(path string) []byte {
+// readLogExcerpt returns the start of a panic, or else the end of the log. Earlier processes wrote
+// what precedes firstOffset.
+func readLogExcerpt(path string, firstOffset int64) []byte {
 	log, _ := os.ReadFile(path) // Without a log, the excerpt is empty.
+	log = log[min(firstOffset, int64(len(log))):]
 	start := max(len(log)-logExcerptSize, 0)
 	offsets := []int{bytes.LastIndex(log, []byte("panic: ")), bytes.LastIndex(log, []byte("fatal error: "))}
 	if offset := slices.Max(offsets); offset >= 0 {
