@@ -122,6 +122,12 @@ func (f *Finder) findClosest(ctx context.Context, search *Search, count int) (Ne
 		}
 		return false
 	})
+	for _, c := range search.candidates {
+		// Nodes that are known to be silent may have been evicted, so they must not raise the quorum.
+		if known, _ := f.endpoint.Table.Find(c.contact.ID); c.status == pending && !known.IsLive() {
+			c.status = failed
+		}
+	}
 	slices.SortFunc(result.Attached, func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) })
 	result.Closest, result.MemberCount = search.ListWindow(time.Now()), search.TallyAnswers().MemberCount
 	return result, err

@@ -20,6 +20,8 @@ const (
 	maxRequests, maxRequestsPerCaller = 32, 4
 	// maxListedKeys bounds the keys that one answer to LIST_RECORDS examines.
 	maxListedKeys = 2048
+	// answerTimeout bounds the wait for a stalled disk or a slow body. The work runs to its end.
+	answerTimeout = 5 * time.Second
 	busyDelay     = 100 * time.Millisecond
 )
 
@@ -33,7 +35,12 @@ func (r *Replica) Register(endpoint *rpc.Endpoint) {
 			return
 		}
 		request.Go(func() {
+			timer := time.AfterFunc(answerTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
 			message, err := answer()
+			if !timer.Stop() {
+				release()
+				return
+			}
 			if rejection, isRejection := errors.AsType[*wire.Reject](err); isRejection {
 				message = wire.Encode(rejection)
 			} else if err != nil {
