@@ -161,6 +161,7 @@ func (s *session) recordSend(p *sentPacket) (isProbeStart bool) {
 	e, c, u := s.endpoint, &s.congestion, &s.endpoint.uplink
 	rtt := s.recovery.rtt.smoothed
 	s.updatePathModel()
+	previousPath, previousUplink := c.model.current, u.model.current
 	// Intervals are in virtual time, so that a sender that makes up for a late timer shows no gap.
 	start := min(u.pacer.getStart(e.now), e.now)
 	if c.model.isMeasured {
@@ -185,6 +186,8 @@ func (s *session) recordSend(p *sentPacket) (isProbeStart bool) {
 	}
 	p.uplinkInterval = u.model.addPacket(s.localID, p.size, p.pacedAt, p.pacedAt+cost)
 	p.pathInterval = c.model.addPacket(s.localID, p.size, p.pacedAt, p.pacedAt+cost)
+	// On a short path, an interval is acknowledged in full before this packet ends it.
+	s.evaluateIntervals(previousPath, previousUplink)
 	return isProbeStart
 }
 
@@ -238,11 +241,17 @@ func (s *session) recordDelivery(p *sentPacket, isAcked bool) {
 	if c.reno != nil && (isAcked || !p.isMTUProbe) {
 		c.reno.recordDelivery(e.now, p, isAcked)
 	}
-	if result, ok := c.model.resolvePacket(e.now, p.pathInterval, isAcked); ok {
-		s.applyPathSample(p.pathInterval, result)
+	c.model.resolvePacket(e.now, p.pathInterval, isAcked)
+	e.uplink.model.resolvePacket(e.now, p.uplinkInterval, isAcked)
+	s.evaluateIntervals(p.pathInterval, p.uplinkInterval)
+}
+
+func (s *session) evaluateIntervals(pathInterval, uplinkInterval *interval) {
+	if result, ok := s.congestion.model.takeSample(pathInterval); ok {
+		s.applyPathSample(pathInterval, result)
 	}
-	if result, ok := e.uplink.model.resolvePacket(e.now, p.uplinkInterval, isAcked); ok {
-		e.applyUplinkSample(p.uplinkInterval, result)
+	if result, ok := s.endpoint.uplink.model.takeSample(uplinkInterval); ok {
+		s.endpoint.applyUplinkSample(uplinkInterval, result)
 	}
 }
 

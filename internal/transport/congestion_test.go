@@ -169,6 +169,18 @@ func TestUplinkEstimate(t *testing.T) {
 	})
 }
 
+func TestShortPathReachesItsRateQuickly(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		holder, reader := path{megabits: 500, rtt: 100 * time.Microsecond}.addNodes(n)
+		for range 3 {
+			reader.mustCall(t, holder.peer, newGet(MaxBodySize))
+		}
+		if megabits := holder.GetLoad().UplinkRate * 8 / netem.Mbit; megabits < 400 {
+			t.Errorf("UplinkRate is %d Mbit/s, expected about 500", megabits)
+		}
+	})
+}
+
 func TestDelayOfSmallMessagesSaysNothingAboutTheUplink(t *testing.T) {
 	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 		link := newLink(100, 0)

@@ -97,7 +97,7 @@ func (m *model) getRate(now instant) float64 {
 // getIntervalDuration is long against timing noise, and short against the round trip.
 func (m *model) getIntervalDuration(rtt time.Duration) time.Duration {
 	if m.current.gain > 2 {
-		return min(max(rtt/8, 2*time.Millisecond), 15*time.Millisecond)
+		return min(max(rtt/8, 4*time.Millisecond), 15*time.Millisecond)
 	}
 	return min(max(rtt/2, 30*time.Millisecond), 50*time.Millisecond)
 }
@@ -150,8 +150,8 @@ func (m *model) addPacket(id sessionID, size int, start, end instant) *interval 
 	return v
 }
 
-// resolvePacket records a packet's fate, and returns its interval's sample when that is complete.
-func (m *model) resolvePacket(now instant, v *interval, isAcked bool) (sample, bool) {
+// resolvePacket records the fate of a packet of v.
+func (m *model) resolvePacket(now instant, v *interval, isAcked bool) {
 	if isAcked {
 		v.ackedCount++
 	} else {
@@ -160,7 +160,11 @@ func (m *model) resolvePacket(now instant, v *interval, isAcked bool) (sample, b
 	if v == m.current && now-v.end > 2*intervalGap+maxPacerCredit && v.isUsable() {
 		m.closeInterval()
 	}
-	if !v.isResolved() {
+}
+
+// takeSample returns the sample of v once, when it is complete.
+func (m *model) takeSample(v *interval) (sample, bool) {
+	if v == nil || !v.isResolved() {
 		return sample{}, false
 	}
 	v.isEvaluated = true
