@@ -25,6 +25,8 @@ type fetch struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	isDone bool
+	// isCopy is set if the fetch makes a copy for other readers.
+	isCopy bool
 
 	// assembly is nil until there is a size to assume.
 	assembly      *assembly

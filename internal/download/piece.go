@@ -54,7 +54,7 @@ func (p *piece) setProgress(expectedBytes, receivedBytes int) {
 // startPiece sends get to s. The response is late after lateDelay.
 func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay time.Duration) *piece {
 	d := f.downloader
-	get.Authorization = f.request.Authorize != nil
+	get.Authorization = f.isCopy
 	p := &piece{
 		fetch: f, source: s, contact: s.contact, get: get, size: -1,
 		sentAt: now, dueAt: now.Add(lateDelay), lateAt: now.Add(lateDelay), deliveredAtStart: s.peer.deliveredBytes,
@@ -115,6 +115,10 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 	if peer.rate == 0 && data.SpareRate > 0 {
 		// The claim is capped: a wrong one would tie up the whole budget for a round.
 		peer.rate = max(min(float64(data.SpareRate), f.downloader.downlink.capacity/2), minPeerRate)
+	}
+	if f.isCopy {
+		// A holder serves a copy first, so its whole uplink is available.
+		peer.rate = max(peer.rate, min(float64(data.SpareRate), 2*f.downloader.downlink.capacity))
 	}
 	if s.state != sourceConfirmed {
 		if f.trace.FirstHolder == 0 {

@@ -53,7 +53,8 @@ func (f *fetch) reportStarvation(now time.Time, streamTime float64) {
 	if len(candidates) == 0 {
 		return
 	}
-	s := f.ensureSource(candidates[f.starvationCount%min(len(candidates), starvationPeerCount)])
+	// The first nodes may be busy or unable to cache, so the choice widens while starvation lasts.
+	s := f.ensureSource(candidates[f.starvationCount%min(len(candidates), starvationPeerCount+f.starvationCount/3)])
 	f.starvationCount++
 	s.state = sourceUnconfirmed
 	f.startPiece(s, wire.Get{Key: f.request.Key, Providers: true, Starved: true}, now, 0)

@@ -48,9 +48,11 @@ func (d *demand) addRequest(caller identity.NodeID, load transport.Load, now tim
 	d.callers[0] |= getCallerBit(caller)
 	d.requestCount[0]++
 	isFrequent := float64(max(d.requestCount[0], d.requestCount[1])) > hotRequestRate*demandWindow.Seconds()
-	if bits.OnesCount64(d.callers[0]|d.callers[1]) >= minCallerCount && (isFrequent || load.ReadDelay > congestedDelay) {
+	if d.countCallers() >= minCallerCount && (isFrequent || load.ReadDelay > congestedDelay) {
 		d.overloadedAt = now
 	}
 }
 
 func (d *demand) isHot(now time.Time) bool { return now.Sub(d.overloadedAt) < hotLifetime }
+
+func (d *demand) countCallers() int { return bits.OnesCount64(d.callers[0] | d.callers[1]) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -24,17 +22,9 @@ const (
 	maxTrackedKeys = 1024
 	// trackedLifetime is how long a key is tracked without requests.
 	trackedLifetime = recordLifetime
-	// maxPushDuration keeps slow uplinks from pushing: their readers would wait longer than the
-	// new copy saves.
-	maxPushDuration = 1200 * time.Millisecond
-	pushTimeout     = 3 * time.Second
-	// minPushPause lets readers move to a new copy before the next one is judged necessary.
-	minPushPause = 150 * time.Millisecond
 	// maxIncomingPushBytes bounds the bodies in memory.
 	maxIncomingPushBytes = chunk.MaxSize + chunk.MaxSize/2
 )
-
-var errNoAuthorization = errors.New("the authorization of the cached chunk is unknown")
 
 // Config holds the parameters of NewSpreader.
 type Config struct {
@@ -108,58 +98,13 @@ func (s *Spreader) ObserveRead(request *rpc.Request, key chunk.Key, size int, is
 	defer s.mu.Unlock()
 	d := s.ensureDemandLocked(key, now)
 	d.addRequest(request.Caller.ID, load, now)
-	isFastEnough := float64(size) <= float64(max(load.UplinkRate, load.SendRate))*maxPushDuration.Seconds()
-	if d.overloadedAt.Equal(now) && isFastEnough && !s.isPushing && s.Store != nil && !s.DisablePush {
-		s.isPushing = true
-		authorization := d.authorization
-		request.Go(func() { s.pushAndPause(key, authorization) })
-	}
-	return d.isHot(now)
-}
-
-// pushAndPause leaves the uplink to readers for at least as long as the push took it.
-func (s *Spreader) pushAndPause(key chunk.Key, authorization identity.Authorization) {
-	startTime := time.Now()
-	s.push(key, authorization)
-	time.AfterFunc(max(time.Since(startTime), minPushPause), func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.isPushing = false
-	})
-}
-
-func (s *Spreader) push(key chunk.Key, authorization identity.Authorization) {
-	data, authorization, err := s.readChunk(key, authorization)
-	if err != nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), pushTimeout)
-	defer cancel()
-	caches := s.Records.Sample(key, maxRecordsPerKey)
-	isCandidate := func(peer routing.Peer) bool {
-		return peer.IsLive() && peer.Version >= 3 && !slices.ContainsFunc(caches, func(other wire.Contact) bool { return other.ID == peer.ID })
-	}
-	targets := s.Endpoint.Table.SampleContacts(4, func(peer routing.Peer) bool { return peer.AlwaysOn && isCandidate(peer) })
-	for _, target := range append(targets, s.Endpoint.Table.SampleContacts(2, isCandidate)...) {
-		// The copy goes ahead of reads: it serves more readers than the same bytes sent to one.
-		message := wire.EncodeWithBody(&wire.PushCopy{Key: key, Authorization: authorization}, data, transport.ClassControl)
-		if _, err := s.Endpoint.CallWithBody(ctx, target, message, &wire.Accept{}, 0); err == nil {
-			s.Records.Add(key, target)
-			return
+	if d.overloadedAt.Equal(now) && !s.isPushing && s.Store != nil && !s.DisablePush {
+		if plan := planPush(key, size, d, load); plan.copyCount > 0 {
+			s.isPushing = true
+			request.Go(func() { s.runPush(plan) })
 		}
 	}
-}
-
-func (s *Spreader) readChunk(key chunk.Key, authorization identity.Authorization) ([]byte, identity.Authorization, error) {
-	size, isCached := s.Cache.GetSize(key)
-	if _, isStored := s.Store.GetSize(key); isStored || !isCached {
-		return s.Store.Read(key)
-	}
-	if s.Authorizer.Verify(key, authorization) != nil {
-		return nil, nil, errNoAuthorization
-	}
-	data, err := s.Cache.ReadBlocks(key, 0, chunk.CountBlocks(size), nil)
-	return data, authorization, err
+	return d.isHot(now)
 }
 
 func (s *Spreader) handlePushCopy(request *rpc.Request, push *wire.PushCopy) {
@@ -201,6 +146,12 @@ func (s *Spreader) acceptCopy(request *rpc.Request, push *wire.PushCopy) wire.Me
 		return wire.NewReject(wire.ReasonInvalid, store.ErrMismatch)
 	} else if err != nil {
 		return &wire.Reject{Reason: wire.ReasonFull}
+	}
+	// Readers that this node turns away need other places to go.
+	for _, provider := range rpc.ImportContacts(push.Providers[:min(len(push.Providers), pushedProviderCount)], request.Session) {
+		if provider.Address.IsValid() && provider.ID != s.Endpoint.Self.ID {
+			s.Records.Add(push.Key, provider)
+		}
 	}
 	return &wire.Accept{}
 }

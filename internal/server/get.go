@@ -77,7 +77,7 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	}
 
 	class := transport.ClassRead
-	if s.copyPriority.isGranted(request, get, load) {
+	if s.copyPriority.isGranted(request, get, blockBytes, load) {
 		class, load.ReadDelay, data.SpareRate = transport.ClassControl, 0, uint32(min(load.UplinkRate, math.MaxUint32))
 	}
 	release, retryAfter := s.admitRead(request, load, data, blockBytes+hashBytes)
@@ -114,8 +114,17 @@ func (s *Server) admitRead(request *rpc.Request, load transport.Load, data *wire
 
 func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, data *wire.Data, retryAfter time.Duration) {
 	rejection := wire.NewBusy(retryAfter)
-	rejection.Alternatives, rejection.Hot = s.listProviders(key), data.Hot
+	// The other replicas of a chunk with this many caches are as overloaded as this one.
+	if rejection.Alternatives, rejection.Hot = s.sampleCaches(key), data.Hot; len(rejection.Alternatives) < cacheSampleSize || !data.Hot {
+		rejection.Alternatives = s.listProviders(key)
+	}
 	request.Reply(rejection)
+}
+
+func newHotRejection(caches wire.Contacts) *wire.Reject {
+	rejection := wire.NewBusy(2 * maxReadDelay)
+	rejection.Alternatives, rejection.Hot = caches, true
+	return rejection
 }
 
 // rangeRead is an admitted GET and the header of its answer.

@@ -58,6 +58,8 @@ type Revocations struct {
 type PushCopy struct {
 	Key           chunk.Key              `cbor:"1,keyasint"`
 	Authorization identity.Authorization `cbor:"2,keyasint,omitempty"`
+	// Providers are other caches of the chunk.
+	Providers Contacts `cbor:"3,keyasint,omitempty"`
 }
 
 // Type implements Message.
