@@ -211,8 +211,8 @@ func (m *model) updateProbing(now instant, v *interval, s sample) {
 
 // updateCapacity applies a sample. Unless mayLower is set it can only raise the capacity.
 func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
-	if s.start < m.loweredAt && !s.isShort {
-		// The rate changed during the interval, so its first and last delays may hide a queue.
+	if s.start < m.loweredAt && (!s.isShort || s.isSmall) {
+		// The rate may have changed during the interval, so its first and last delays may hide a queue.
 		s.rate = min(s.rate, m.capacity)
 	}
 	if !s.hasExcessLoss {
