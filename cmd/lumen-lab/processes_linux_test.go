@@ -92,7 +92,7 @@ func TestNothingOutlivesTheRunner(t *testing.T) {
 func TestClusterSurvivesTheLossOfAMachine(t *testing.T) {
 	skipUnlessFullRun(t)
 	t.Parallel()
-	const machineCount, setupSeconds = 3, 15
+	const machineCount, setupSeconds = 3, 27
 	directory, subnet := t.TempDir(), 1+rand.IntN(254)
 	startTime := time.Now().Unix() + 1
 	overrides := formatOverrides(lightUploads + "nodes.count=30 timing.measure=20s timing.max_drain=5s uploads.until=15s " +
