@@ -1,0 +1,49 @@
+# Command line and local transfers
+
+All timings are from a devnet of 50 processes on one 32-core machine that was also running other
+work (load average 58 to 140). They show large effects only.
+
+## Using a running node
+
+A command could copy the node's routing table and then join by itself, or send its fetches through
+the node. It does the second, because that also shares the node's cache, sessions and bandwidth caps.
+The socket carries chunk operations, not files: the node needs no access to the user's paths, and
+receives signatures instead of the publisher's key.
+
+HTTP over the socket was rejected without a trial. The order in which fetches start is their priority,
+so each needs an acknowledgement before the next, and a frame of 9 bytes plus JSON is less code.
+
+`put` bypasses a node with fewer than 20 peers. A node never signs for its own upload, so a network of
+5 would refuse it.
+
+## When a devnet is ready
+
+"Every node has joined and caught up" was not enough. A founder is caught up before it has met a
+neighbor. If an upload arrived in that second, the founders that were still empty concluded that the
+network was not new, dropped their claims, and the upload took 20 s: 3 of 8 runs of the API tests. It
+looked like a transport stall until a goroutine dump showed the wait in the announcement. Waiting
+until every node counts min(N, 20) members gave no stall in 40 networks.
+
+## A slow mode on loopback (open)
+
+One 5 GB stream took 135 s, where four other downloads of the same file took 14 to 38 s. The client
+used four times the user CPU, and its profile showed request handling, not decryption or hashing.
+
+The first guess was that the downloader allows too few outstanding bytes on a path of 0.1 ms. That
+was wrong: allowing more brings the slow mode on every time. 1 GB, three alternating runs each:
+
+| Downloader | Seconds | Client user CPU, seconds |
+|---|---|---|
+| Unchanged | 2.9, 4.0, 3.6 | 2.0 to 2.6 |
+| A flat 20 ms of latency allowance in `getUsedRate` | 12.3, 13.9, 12.8 | 7.7 to 8.4 |
+| That, and a queue target of at least 40 ms | 6.2, 8.6, 11.9 | 3.7 to 5.9 |
+
+Neither was kept. The likely cause, not proved, is feedback: the client's receive goroutine
+saturates, the delay counts against the holders, their ranges shrink, and smaller ranges cost more
+CPU. A floor on the range size for short paths has not been tried.
+
+## Overwriting
+
+`get` refused an output named `.`, but the argument parser made paths absolute first, so
+`--output . --overwrite` would have replaced the working directory. Trying the command by hand found
+it. The check now compares file identities with the working and home directories and their parents.
