@@ -59,7 +59,7 @@ func (f *fetch) discover(now time.Time) {
 		f.resolveListed(now)
 	}
 	// A holder that has the records has named all the others.
-	if isStarved || !hasReplicaList {
+	if isStarved && !f.isWaitingForCache(now) || !hasReplicaList && !f.isHot {
 		f.probeCandidates(now, freeCount, servingCount)
 	}
 	if servingCount == 0 {
@@ -77,6 +77,14 @@ func (f *fetch) needsIndirectSources(now time.Time) bool {
 	return !slices.ContainsFunc(f.sources, func(s *source) bool {
 		isPromising := s.state == sourceConfirmed || s.state == sourceUnconfirmed && s.isListed() && s.contact.HasRoute()
 		return isPromising && s.contact.Via == nil && !f.isStalled(s)
+	})
+}
+
+// isWaitingForCache reports whether a busy cache of a hot chunk will soon take a retry, which
+// spares the nodes closest to the key.
+func (f *fetch) isWaitingForCache(now time.Time) bool {
+	return f.isHot && now.Sub(f.progressAt) < 2*time.Second && slices.ContainsFunc(f.sources, func(s *source) bool {
+		return s.isCache && !s.isReplica && (s.state == sourceConfirmed || s.state == sourceUnconfirmed) && now.Before(s.peer.retryAt)
 	})
 }
 

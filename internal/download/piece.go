@@ -251,7 +251,7 @@ func (p *piece) receiveEnd(response transport.Response, err error, now time.Time
 		f.trace.RejectionCount++
 		s.peer.retryAt = now.Add(max(rejection.GetRetryAfter(), min(f.scaleBackoff(rejection.GetRetryAfter(), f.trace.RejectionCount/2), time.Second)))
 		f.downloader.downlink.holdersBusyAt = now
-		s.peer.rate = max(0.8*s.peer.getRate(), minPeerRate)
+		s.peer.rate = max(0.9*s.peer.getRate(), minPeerRate)
 		f.isHot = f.isHot || rejection.Hot
 		f.search.MarkBusy(p.contact, s.peer.retryAt)
 		f.addProviders(rejection.Alternatives)

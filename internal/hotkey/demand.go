@@ -56,3 +56,8 @@ func (d *demand) addRequest(caller identity.NodeID, load transport.Load, now tim
 func (d *demand) isHot(now time.Time) bool { return now.Sub(d.overloadedAt) < hotLifetime }
 
 func (d *demand) countCallers() int { return bits.OnesCount64(d.callers[0] | d.callers[1]) }
+
+// isBusy reports whether an uplink has too little room to serve a new copy.
+func isBusy(load transport.Load) bool {
+	return load.ReadDelay > congestedDelay/2 || load.UplinkRate != 0 && load.SendRate > load.UplinkRate*2/3
+}

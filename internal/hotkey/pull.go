@@ -27,7 +27,7 @@ const (
 // holders run old versions, or their uplinks are too slow.
 func (s *Spreader) ObserveStarvation(request *rpc.Request, key chunk.Key) {
 	load := s.Endpoint.Transport.GetLoad()
-	isSlow := load.ReadDelay > congestedDelay || load.UplinkRate != 0 && load.UplinkRate < minPullUplinkRate
+	isSlow := isBusy(load) || load.UplinkRate != 0 && load.UplinkRate < minPullUplinkRate
 	if s.DisablePull || s.Store == nil || s.CacheSize <= chunk.MaxSize || isSlow {
 		return
 	}
@@ -39,7 +39,7 @@ func (s *Spreader) ObserveStarvation(request *rpc.Request, key chunk.Key) {
 		d.starvedCallers = 0
 	}
 	d.starvedAt, d.starvedCallers = now, d.starvedCallers|getCallerBit(request.Caller.ID)
-	if bits.OnesCount64(d.starvedCallers) < minStarvedCallerCount || s.pulling[key] || len(s.pulling) >= maxPullCount {
+	if bits.OnesCount64(d.starvedCallers) < minStarvedCallerCount || s.pulling[key] || len(s.pulling) >= maxPullCount || !s.claimLargeCopyLocked(now) {
 		return
 	}
 	s.pulling[key] = true

@@ -22,6 +22,7 @@ const (
 	maxTrackedKeys = 1024
 	// trackedLifetime is how long a key is tracked without requests.
 	trackedLifetime = recordLifetime
+	copyInterval    = 8 * time.Second
 	// maxIncomingPushBytes bounds the bodies in memory.
 	maxIncomingPushBytes = chunk.MaxSize + chunk.MaxSize/2
 )
@@ -52,7 +53,9 @@ type Spreader struct {
 	demands   map[chunk.Key]*demand
 	sweptAt   time.Time
 	isPushing bool
-	pulling   map[chunk.Key]bool
+	// copiedAt is when this node last began to take a large copy.
+	copiedAt time.Time
+	pulling  map[chunk.Key]bool
 }
 
 // NewSpreader registers the handler of PUSH_COPY.
@@ -115,7 +118,7 @@ func (s *Spreader) handlePushCopy(request *rpc.Request, push *wire.PushCopy) {
 		return
 	}
 	var release func()
-	if load := s.Endpoint.Transport.GetLoad(); load.ReadDelay < congestedDelay/2 && (load.UplinkRate == 0 || load.SendRate < load.UplinkRate*3/4) {
+	if !isBusy(s.Endpoint.Transport.GetLoad()) && s.claimCopy(request.BodySize) {
 		release = s.gate.Acquire(request.Caller.ID, max(request.BodySize, chunk.MaxSize/16))
 	}
 	if release == nil {
@@ -154,6 +157,23 @@ func (s *Spreader) acceptCopy(request *rpc.Request, push *wire.PushCopy) wire.Me
 		}
 	}
 	return &wire.Accept{}
+}
+
+// claimCopy reports whether this node may take a copy of size bytes now. A large copy needs a
+// node's whole uplink to be worth its cost, and that load takes a few seconds to arrive.
+func (s *Spreader) claimCopy(size int) bool {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return size < chunk.MaxSize/8 || s.claimLargeCopyLocked(now)
+}
+
+func (s *Spreader) claimLargeCopyLocked(now time.Time) bool {
+	if now.Sub(s.copiedAt) < copyInterval {
+		return false
+	}
+	s.copiedAt = now
+	return true
 }
 
 // addCopy caches a chunk, and keeps the authorization that pushing it on will need.

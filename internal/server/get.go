@@ -19,7 +19,7 @@ const (
 	// maxReadDelay is the uplink backlog from which reads are rejected. A caller with nothing
 	// queued is allowed twice as much, so that callers who fill the queue do not keep it out.
 	maxReadDelay = 250 * time.Millisecond
-	// maxHotReadDelay sheds reads of a hot chunk to its caches before other chunks suffer.
+	// maxHotReadDelay makes a replica shed reads of a hot chunk to its caches before other chunks suffer.
 	maxHotReadDelay = 100 * time.Millisecond
 	// maxRangeDuration bounds the uplink time of one range; a longer one is shortened.
 	maxRangeDuration = 100 * time.Millisecond
@@ -52,12 +52,17 @@ func (s *Server) FindChunk(key chunk.Key) (ChunkReader, int) {
 
 func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	reader, size := s.FindChunk(get.Key)
+	load, isCached := s.Endpoint.Transport.GetLoad(), reader == ChunkReader(s.Cache)
+	isHot := reader != nil && s.Spreader != nil && s.Spreader.ObserveRead(request, get.Key, size, isCached, load)
+	if rejection := s.rejectCrowd(get.Key, reader != nil, load); rejection != nil && !get.Authorization {
+		request.Reply(rejection)
+		return
+	}
 	if reader == nil {
 		s.replyCloser(request, get)
 		return
 	}
-	load := s.Endpoint.Transport.GetLoad()
-	data := &wire.Data{Size: uint32(size), SpareRate: uint32(min(max(load.UplinkRate-load.SendRate, load.UplinkRate/4), math.MaxUint32))}
+	data := &wire.Data{Size: uint32(size), Hot: isHot, SpareRate: uint32(min(max(load.UplinkRate-load.SendRate, load.UplinkRate/4), math.MaxUint32))}
 	maxBlocks := int64(wire.MaxRangeBlocks)
 	if load.UplinkRate > 0 {
 		maxBlocks = min(max(load.UplinkRate*int64(maxRangeDuration)/int64(time.Second)/chunk.BlockSize, 1), maxBlocks)
@@ -72,15 +77,12 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	} else {
 		data.Providers = s.sampleCaches(get.Key)
 	}
-	if s.Spreader != nil {
-		data.Hot = s.Spreader.ObserveRead(request, get.Key, size, reader == ChunkReader(s.Cache), load)
-	}
 
 	class := transport.ClassRead
 	if s.copyPriority.isGranted(request, get, blockBytes, load) {
 		class, load.ReadDelay, data.SpareRate = transport.ClassControl, 0, uint32(min(load.UplinkRate, math.MaxUint32))
 	}
-	release, retryAfter := s.admitRead(request, load, data, blockBytes+hashBytes)
+	release, retryAfter := s.admitRead(request, load, isHot && !isCached && hasCache(data.Providers), blockBytes+hashBytes)
 	if release == nil {
 		s.rejectRead(request, get.Key, data, retryAfter)
 		return
@@ -93,13 +95,17 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	request.Go(func() { s.serveRange(request, rangeRead{reader, get, data, class}, release) })
 }
 
+func hasCache(providers wire.Contacts) bool {
+	return slices.ContainsFunc(providers, func(contact wire.Contact) bool { return contact.Cache })
+}
+
 // admitRead takes size bytes of the read gate, or returns nil and when to try again.
-func (s *Server) admitRead(request *rpc.Request, load transport.Load, data *wire.Data, size int) (release func(), retryAfter time.Duration) {
+func (s *Server) admitRead(request *rpc.Request, load transport.Load, isSheddable bool, size int) (release func(), retryAfter time.Duration) {
 	delayLimit := maxReadDelay
 	if request.GetQueuedBytes() == 0 {
 		delayLimit *= 2
 	}
-	if data.Hot && slices.ContainsFunc(data.Providers, func(contact wire.Contact) bool { return contact.Cache }) {
+	if isSheddable {
 		delayLimit = maxHotReadDelay
 	}
 	// A chunk that fits a datagram or two costs about as much as its rejection would.
@@ -119,12 +125,6 @@ func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, data *wire.Data
 		rejection.Alternatives = s.listProviders(key)
 	}
 	request.Reply(rejection)
-}
-
-func newHotRejection(caches wire.Contacts) *wire.Reject {
-	rejection := wire.NewBusy(2 * maxReadDelay)
-	rejection.Alternatives, rejection.Hot = caches, true
-	return rejection
 }
 
 // rangeRead is an admitted GET and the header of its answer.

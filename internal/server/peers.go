@@ -45,12 +45,6 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 	if get.Starved && s.Spreader != nil {
 		s.Spreader.ObserveStarvation(request, get.Key)
 	}
-	// On a congested uplink, a short answer that names caches helps more readers than a full one.
-	caches := s.sampleCaches(get.Key)
-	if len(caches) > 1 && s.Endpoint.Transport.GetLoad().ReadDelay > maxHotReadDelay/2 {
-		request.Reply(newHotRejection(caches))
-		return
-	}
 	peers := s.describeNeighborhood(get.Key)
 	neighborCount := routing.NeighborhoodSize
 	if s.Storage != nil {
@@ -67,7 +61,7 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 		}
 		peers.Contacts = s.describeReplicas(entry)
 	}
-	if peers.Contacts = append(peers.Contacts, caches...); len(peers.Contacts) > 0 && get.After == nil {
+	if peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key)...); len(peers.Contacts) > 0 && get.After == nil {
 		neighborCount = neighborsWithProviders
 	}
 	providers := peers.Contacts

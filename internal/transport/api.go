@@ -181,6 +181,8 @@ type Load struct {
 	QueuedBytes [classCount]int64
 	// ReadDelay is the expected wait of a new ClassRead body for the uplink.
 	ReadDelay time.Duration
+	// AnswerDelay is the same for a message with no body.
+	AnswerDelay time.Duration
 	// DialDelay is the expected wait of a new dial for the limit on new destinations.
 	DialDelay time.Duration
 }

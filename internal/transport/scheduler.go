@@ -166,7 +166,7 @@ func (e *Endpoint) GetLoad() Load {
 	if e.uplink.model.isMeasured || e.config.UploadRate > 0 {
 		load.UplinkRate = int64(e.uplink.getCapacity())
 	}
-	load.DialDelay = e.dialer.getDelay(e.now)
+	load.DialDelay, load.AnswerDelay = e.dialer.getDelay(e.now), e.getControlDelay()
 	readBytes := q.queuedBytes[ClassRead] - q.stalledBytes[ClassRead]
 	var aheadBytes int64
 	for class := range classCount {
@@ -176,6 +176,6 @@ func (e *Endpoint) GetLoad() Load {
 		}
 		aheadBytes += byteCount
 	}
-	load.ReadDelay = e.getControlDelay() + time.Duration(float64(aheadBytes)/e.uplink.getCapacity()*float64(time.Second))
+	load.ReadDelay = load.AnswerDelay + time.Duration(float64(aheadBytes)/e.uplink.getCapacity()*float64(time.Second))
 	return load
 }
