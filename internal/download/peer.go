@@ -14,6 +14,7 @@ const (
 	// bounds what a holder that slows down can delay.
 	peerQueueTarget = 120 * time.Millisecond
 	maxPeerWindow   = 4 << 20
+	localRoundTrip  = 2 * time.Millisecond
 )
 
 // peer is what all fetches know about one remote node.
@@ -45,7 +46,12 @@ func (p *peer) getQueueTarget() time.Duration {
 
 // getWindow returns how many bytes may be outstanding at the peer.
 func (p *peer) getWindow() int {
-	return min(max(int(p.getRate()*(p.roundTrip+p.getQueueTarget()).Seconds()), 2*chunk.BlockSize), maxPeerWindow)
+	minWindow := 2 * chunk.BlockSize
+	if p.roundTrip < localRoundTrip {
+		// Waits on such a path are mostly this process's own, and smaller ranges would add to them.
+		minWindow *= 16
+	}
+	return min(max(int(p.getRate()*(p.roundTrip+p.getQueueTarget()).Seconds()), minWindow), maxPeerWindow)
 }
 
 // getPieceBlocks returns the size of the next range, or 0 if the peer's window has no room. At
