@@ -47,6 +47,9 @@ seeds a key had 19 owners until the others timed it out. It now tells every node
 - After a 12 s partition healed, a writer skipped the other side for 30 s as "recently silent", and
   refused 1 chunk in 40. Retries now ask those nodes. That brought the first fault back, since their
   unanswered requests counted as members; they no longer do.
+- Keys without a quorum are taken over once few of their claimants are silent. "Few" was under 4 of
+  20, so 4 crashes together with 6 wiped disks blocked a region for a day, although 10 intact claimants
+  had every record: 55 of 157 uploads were refused in one `spillover` run. It is now under 7.
 - The slowest uploads after a partition, 40 to 190 s, were not a matter of ownership at all, which was
   the first guess. Losses during the outage had lowered the transport's uplink estimate from 2.5 MB/s
   to 16 kB/s.
@@ -59,7 +62,7 @@ index of 16-byte key digests, not an XOR, which a signer could cancel out; that 
 index per level. Fetching one copy first, and only then comparing with all claimants, keeps a new node
 from downloading its table many times.
 
-Records outside a node's region are kept for 14 days. Deleting them at once would move a twentieth of
+Records that leave a node's region are kept. Deleting them at once would move a twentieth of
 the table, 2.8 MB, on each departure nearby.
 
 Passing on every spill flag would give all nodes the coarse flags of the 10% that are full. A flag is

@@ -258,8 +258,8 @@ func discountStale(claim, active, evicted keyspace.Set) keyspace.Set {
 	return claim.Subtract(evicted.Subtract(active))
 }
 
-// findSilentRegion returns the keys of which a fifth of the claimants or more are silent: too many
-// to be sure that they hold nothing unique.
+// findSilentRegion returns the keys of which a third of the claimants or more are silent. With
+// fewer, the silent ones can neither form a quorum nor be the only ones to have a record.
 func (v *view) findSilentRegion(now time.Time) keyspace.Set {
 	var claims []keyspace.Set
 	for _, n := range v.neighbors {
@@ -271,7 +271,7 @@ func (v *view) findSilentRegion(now time.Time) keyspace.Set {
 			claims = append(claims, n.claim)
 		}
 	}
-	return keyspace.FindCovered(claims, max(v.countMembers()-1, 0)/5+1)
+	return keyspace.FindCovered(claims, max(v.countMembers()-1, 0)/3+1)
 }
 
 // listEvictable returns the members that have been gone for long enough, and whether evicting them

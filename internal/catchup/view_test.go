@@ -169,6 +169,18 @@ func TestNetworkRecoversWhenMostDisksAreWiped(t *testing.T) {
 	})
 }
 
+func TestKeysRecoverFromCrashesTogetherWithWipedDisks(t *testing.T) {
+	runModels(t, []int{26, 56}, func(m *model) {
+		for index, n := range m.findClosest(0, m.saved[0], routing.NeighborhoodSize)[:10] {
+			if m.stop(n); index >= 4 {
+				n.disk = modelDisk{}
+				m.start(n)
+			}
+		}
+		m.run(time.Minute)
+	})
+}
+
 func TestMassLossBlocksUntilTimeout(t *testing.T) {
 	runModels(t, []int{12, 36}, func(m *model) {
 		for _, n := range m.sample(len(m.nodes) * 7 / 12) {
