@@ -18,7 +18,8 @@ const (
 	startupSamples  = 10
 	averageTime     = 400 * time.Millisecond
 
-	minGain, initialGain, maxGain = 1.0, 1.7, 2.2
+	// minGain is below 1 because a holder first contacted behind a queue has that queue in its RTT.
+	minGain, initialGain, maxGain = 0.5, 1.7, 2.2
 	gainIncrease, gainDecrease    = 0.1, 0.05
 	// fullRatio is the share of the estimated capacity from which the downlink counts as full.
 	fullRatio = 0.93

@@ -37,7 +37,7 @@ type assignment struct {
 // assignRanges issues requests until the downlink's budget is used, or no holder has room.
 func (d *Downloader) assignRanges(now time.Time) {
 	d.downlink.update(now)
-	usedRate := d.sumUsedRate()
+	usedRate := d.sumUsedRate(now)
 	for d.downlink.hasTokens(now) {
 		if usedRate >= d.downlink.getBudget() {
 			d.downlink.isLimited = true
@@ -51,14 +51,14 @@ func (d *Downloader) assignRanges(now time.Time) {
 	}
 }
 
-// sumUsedRate returns the budget that open requests use. Late ones use none: their holders are
-// not sending, and others must be able to fill the link meanwhile.
-func (d *Downloader) sumUsedRate() float64 {
-	rate := 0.0
+// sumUsedRate returns the budget that open requests use. Late ones use none, so that others can
+// fill the link meanwhile, unless it is the full link that makes them late.
+func (d *Downloader) sumUsedRate(now time.Time) float64 {
+	rate, isFull := 0.0, now.Sub(d.downlink.fullAt) < 2*sampleInterval
 	for _, stream := range d.streams {
 		for _, f := range stream.fetches {
 			for _, p := range f.pieces {
-				if !p.isLate {
+				if !p.isLate || isFull && p.receivedBytes > 0 {
 					rate += p.source.peer.getUsedRate(p.getOutstandingBytes())
 				}
 			}

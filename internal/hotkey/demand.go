@@ -15,7 +15,7 @@ const (
 	// however fast, gains nothing from more copies.
 	minCallerCount = 6
 	hotRequestRate = 300
-	congestedDelay = 80 * time.Millisecond
+	congestedDelay = 150 * time.Millisecond
 	// hotLifetime is how long a chunk counts as hot after the last sign of it.
 	hotLifetime = 5 * time.Second
 )

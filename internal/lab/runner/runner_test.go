@@ -53,8 +53,8 @@ func TestStateCombinesOverlappingFaults(t *testing.T) {
 	}
 	node := r.nodes[0]
 	node.isLaunched = true
-	if spec := r.computeState(node).spec; !spec.Founder || spec.Conditions.Link != (trace.Link{Delay: 0.01}) {
-		t.Errorf("in the setup the node is %+v, expected a founder with only a delay", spec)
+	if spec := r.computeState(node).spec; !spec.Founder || spec.Conditions.Link != (trace.Link{Uplink: 20e6, Delay: 0.01}) {
+		t.Errorf("in the setup the node is %+v, expected a founder with only its uplink and delay", spec)
 	}
 	r.isWorkloadRunning = true
 	for _, effect := range []trace.Effect{
