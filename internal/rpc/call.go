@@ -10,6 +10,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// callTimeout ends a call without a body to a peer that stays alive and withholds its answer, which
+// the transport would await forever. It exceeds the time that any handler takes.
+const callTimeout = 20 * time.Second
+
 // FindSession returns the established session with the node that owns key.
 func (e *Endpoint) FindSession(key identity.PublicKey) (transport.Session, bool) {
 	exchangeKey, err := key.DeriveExchangeKey()
@@ -74,8 +78,10 @@ func (e *Endpoint) CallWithBody(ctx context.Context, target wire.Contact, messag
 	return response, Decode(response, err, reply)
 }
 
-// Call is CallWithBody for a request and a reply that have no body.
+// Call is CallWithBody for a request and a reply that have no body. It takes at most callTimeout.
 func (e *Endpoint) Call(ctx context.Context, target wire.Contact, request, reply wire.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	_, err := e.CallWithBody(ctx, target, wire.Encode(request), reply, 0)
 	return err
 }
@@ -122,6 +128,10 @@ func IsRejected(err error, reason wire.Reason) bool {
 
 // Sleep waits for duration, and returns false if ctx ends first.
 func Sleep(ctx context.Context, duration time.Duration) bool {
+	// A select on an expired timer can crash the race detector in a synctest bubble.
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {
