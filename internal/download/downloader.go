@@ -103,8 +103,9 @@ func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Res
 	}
 	f := &fetch{
 		downloader: d, request: request, result: result, trace: Trace{Start: now},
-		isCopy: request.Authorize != nil, progressAt: now, search: d.finder.StartSearch(identity.NodeID(request.Key)),
+		isCopy: request.Authorize != nil, search: d.finder.StartSearch(identity.NodeID(request.Key)),
 	}
+	f.recordProgress(now)
 	f.ctx, f.cancel = context.WithCancel(ctx)
 	if request.Size != UnknownSize {
 		f.assumeSize(request.Size)

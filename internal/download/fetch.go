@@ -14,6 +14,9 @@ import (
 // claim another size are tried.
 const sizeDisputeTimeout = 2 * time.Second
 
+// maxSizeAdoptions bounds how often one source's size is tried, so that a dispute ends.
+const maxSizeAdoptions = 4
+
 // fetch is one Request in progress. Downloader.mu guards it.
 type fetch struct {
 	downloader *Downloader
@@ -29,10 +32,11 @@ type fetch struct {
 	isCopy bool
 
 	// assembly is nil until there is a size to assume.
-	assembly      *assembly
-	sizeAssumedAt time.Time
-	pieces        []*piece
-	progressAt    time.Time
+	assembly   *assembly
+	pieces     []*piece
+	progressAt time.Time
+	// timeoutAt is postponed by the time that the fetch waits for the downlink, up to advancedAt.
+	timeoutAt, advancedAt time.Time
 
 	// leader is an earlier fetch of the same key whose lookup this one waits for.
 	leader *fetch
@@ -65,20 +69,25 @@ func (f *fetch) assumeSize(size int) {
 // reconsiderSize adopts the size that another source claims, once every source that agrees with
 // the assumed size has failed or stalled.
 func (f *fetch) reconsiderSize(now time.Time) {
-	isStalled := now.Sub(f.progressAt) > sizeDisputeTimeout && now.Sub(f.sizeAssumedAt) > sizeDisputeTimeout
+	isStalled := f.request.Timeout-f.timeoutAt.Sub(now) > sizeDisputeTimeout
 	var dissenter *source
 	for _, s := range f.sources {
 		if s.state == sourceConfirmed && s.size == f.assembly.size && !isStalled {
 			return
 		}
-		if s.isHealthy(now) && s.size != f.assembly.size && (dissenter == nil || s.size == f.request.Size) {
+		if !s.isHealthy(now) || s.size == f.assembly.size || s.sizeAdoptionCount == maxSizeAdoptions {
+			continue
+		}
+		// Dissenters take turns, so that two with false sizes cannot keep out the true one.
+		if dissenter == nil || s.sizeAdoptionCount < dissenter.sizeAdoptionCount || s.size == f.request.Size {
 			dissenter = s
 		}
 	}
 	// A verified block proves the number of blocks.
 	if dissenter != nil && (f.assembly.verified.isEmpty() || chunk.CountBlocks(dissenter.size) == chunk.CountBlocks(f.assembly.size)) {
 		f.assumeSize(dissenter.size)
-		f.sizeAssumedAt = now
+		f.recordProgress(now)
+		dissenter.sizeAdoptionCount++
 	}
 }
 
@@ -108,15 +117,27 @@ func (f *fetch) advance(now time.Time) {
 		}
 		f.reconsiderSize(now)
 	}
-	if len(f.pieces) == 0 && slices.ContainsFunc(f.sources, func(s *source) bool { return f.canServe(s, now) }) {
-		// The fetch is waiting for its turn on the downlink, not for its holders.
-		f.progressAt = now
+	if f.isWaitingForDownlink(now) {
+		// The timeout is suspended, not restarted: a holder that rejects every request looks ready
+		// after each back-off.
+		f.progressAt, f.timeoutAt = now, f.timeoutAt.Add(now.Sub(f.advancedAt))
 	}
-	if now.Sub(f.progressAt) > f.request.Timeout {
+	if f.advancedAt = now; now.After(f.timeoutAt) {
 		f.finish(now, nil, fmt.Errorf("%w: %s", ErrTimeout, f.describeStall()))
 		return
 	}
 	f.discover(now)
+}
+
+// isWaitingForDownlink reports whether a holder is ready and has not been asked. A probe that a live
+// peer never answers stays open, and must not count.
+func (f *fetch) isWaitingForDownlink(now time.Time) bool {
+	return !slices.ContainsFunc(f.pieces, func(p *piece) bool { return !p.isLate || p.source.state == sourceConfirmed }) &&
+		slices.ContainsFunc(f.sources, func(s *source) bool { return f.canServe(s, now) })
+}
+
+func (f *fetch) recordProgress(now time.Time) {
+	f.progressAt, f.timeoutAt, f.advancedAt = now, now.Add(f.request.Timeout), now
 }
 
 // canServe reports whether s can be asked for ranges now.

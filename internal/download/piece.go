@@ -108,7 +108,8 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 	}
 	p.size = int(min(data.Size, chunk.MaxSize+1))
 	blockBytes, hashBytes := p.get.GetBodyLayout(p.size)
-	if err != nil || p.size > chunk.MaxSize || response.BodySize != blockBytes+hashBytes {
+	hasChangedSize := s.state == sourceConfirmed && s.size != p.size
+	if err != nil || p.size > chunk.MaxSize || response.BodySize != blockBytes+hashBytes || hasChangedSize {
 		f.markLiar(s, now)
 		return
 	}
@@ -193,7 +194,8 @@ func (p *piece) receiveBlock(index int, block []byte, now time.Time) {
 	case !f.assembly.getMissing().has(index):
 		f.trace.DuplicateBytes += len(block)
 	case f.assembly.addBlock(index, block, p.source):
-		f.progressAt, p.source.hasDelivered = now, true
+		f.recordProgress(now)
+		p.source.hasDelivered = true
 		f.downloader.earnHedgeBudget(len(block))
 	default:
 		f.markLiar(p.source, now)

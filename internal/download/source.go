@@ -32,6 +32,7 @@ type source struct {
 	isCache   bool
 	// size is the chunk's size according to a confirmed source.
 	size                   int
+	sizeAdoptionCount      int
 	wasAsked, hasDelivered bool
 	pieceCount             int
 
