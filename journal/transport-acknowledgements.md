@@ -38,7 +38,7 @@ These come from RFC 9000, RFC 9002 and the sources of quic-go, QUICHE and libutp
 
 - **No ACK of ACKs.** A pure receiver would need a PING per round trip. Repeating each packet in 12 ACKs
   keeps duplicates under 0.01% with 30% of ACKs lost. Loss in bursts is the weak case: at 5 Mbit/s there
-  are so few ACKs that a burst covers a long time, and one of three seeds had 1.2% duplicates.
+  are so few ACKs that a burst covers a long time, and runs had up to 1.2% duplicates.
 - **A receive timestamp and a `shared` bit** in every ACK, for the
   [congestion controller](transport-congestion-control.md).
 - **The sender asks for an immediate ACK** at the end of a flight, so the probe timeout needs no allowance

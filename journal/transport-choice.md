@@ -23,7 +23,7 @@ so it was measured through Hysteria's proxy, with its handshake counted as one l
 which favors it. Its packets may be smaller than ours: stock quic-go was given 1,452 bytes, and the proxy
 has no such setting.
 
-Kernel TCP with BBR and 16 MiB buffers reached 85.7 Mbit/s beside our binary's 89.0 on a real-time
+Kernel TCP with BBR and 16 MiB buffers reached 85.7-86.0 Mbit/s beside our binary's 88.1-89.0 on a real-time
 emulator. It needs tuning that a volunteer will not do, and a second kind of NAT traversal.
 
 The fork would have solved the collapse. It would not have given us the three things that halve a short
@@ -39,7 +39,7 @@ one rate model and one scheduler for all sessions, and idle sessions without a g
 - **MTU probes carry data.** Padding the initiation to 1,472 bytes would have cost 280 ms on every PPPoE
   path. Not built.
 - **No forward error correction.** Among 4 MiB's last round trip of packets about 26 are lost, so one of
-  their retransmissions is lost in half of all transfers. Sending those twice costs about 1% of that
+  their retransmissions is lost in half of all transfers. Sending those twice costs at most 1% of that
   transfer (send ratio 1.086, against 1.076 in steady state).
 
 ## CPU
@@ -52,9 +52,10 @@ Per full packet on one core of an AMD EPYC virtual machine: AES-GCM takes 0.6 µ
 |---|---|
 | `sendmmsg` with GSO, which on loopback includes delivery | 19% |
 | AES-GCM | 13% |
-| The rest of the transport: copying, sent-packet records, ACKs | about 25% |
-| Reading the chunk file | 27% |
+| The rest of the transport: copying, sent-packet records, ACKs | about 29% |
+| Reading the chunk file | 14% |
 | Verifying its blocks | 13% |
+| The Go scheduler and the rest | 12% |
 
 The host's load average was 70 on 32 cores for that profile, which makes every cache miss count.
 

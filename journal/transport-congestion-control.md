@@ -1,0 +1,83 @@
+# Congestion control
+
+## Problem
+
+A holder sends a few ranges to a reader that it has never met, at 3% random loss. Loss cannot be the
+signal, and there is no time for slow start. Yet the holder is somebody's home link, its uplink can fall
+from 100 to 1 Mbit/s at any moment, and admission control needs to know its rate.
+
+All figures are from the real endpoint over emulated links in virtual time (`go test
+./internal/transport -v -sweep -run Sweep`). The *swarm* is the transport's share of the peak workload:
+ten 50 Mbit/s readers each keep 1.4 MB outstanding at 12 holders, and move to a new holder every
+megabyte. Runs are not exactly repeatable, because probe times and skipped numbers are random. Figures
+of intermediate versions are single runs.
+
+## Controllers and start-up
+
+`Controls.Controller` keeps all three.
+
+| | `reno` | `session-model` | `model` (chosen) |
+|---|---|---|---|
+| Start of a session | 10 packets, slow start | 10 packets per RTT, probes at 4× | the node's measured uplink |
+| 100 Mbit/s, 100 ms, 3% loss: of the loss-adjusted link | 1% | 96% (median cell) | 96% |
+| Worst cell of the sweep | under 1% | 77% | 90% |
+| 16 KiB on a new session, p50 | not run | 0.28 s | 0.20 s |
+| 256 KiB, p50 / p99 | not run | 0.71 / 1.00 s | 0.32 / 0.70 s |
+| 4 MiB, p50 / p99 | not run | 1.23 / 1.53 s | 0.66 / 0.94 s |
+| Swarm, 100 holders: goodput of 46.6 possible | 10.2 Mbit/s | 44.5 | 45.4-46.2 |
+| Swarm: range p99 | 4.9 s | 1.27 s | 1.04 s |
+| Swarm: holders' queue p95 | 14 ms | 72 ms | 29-32 ms |
+
+A node that has just restarted knows nothing about its uplink either: its first 4 MiB take 0.79 s.
+BBR itself is compared in [transport-choice.md](transport-choice.md).
+
+## Why not BBR as it is
+
+- BBR's delivery-rate samples belong to one flow. We group packets by *send* time, which adds up across
+  sessions with different round-trip times.
+- Its maximum filter forgets after ten rounds. Ours is lowered only by evidence, so a node that is idle
+  or serves small replies keeps its estimate.
+- Its probe adds a quarter of an RTT to the queue. Ours adds about 10 ms at any RTT, and grows only after
+  it has succeeded.
+- The round-trip time includes the reader's upstream queue. One-way delay does not.
+
+## What each change gained
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| ACKs name packets at any position in a burst, which looked like 10-20% stretch | Measure delay against the pacing schedule, clamped at zero; weigh short intervals double; learn random loss only at a short queue (one step) | queue p95 92 ms at 5 Mbit/s, 400 ms | under 30 ms |
+| The first probe was spent on the handshake's flight | Probe only with a backlog, and end a probe at a gap | restarted node, 4 MiB: p50 1.13 s, p99 2.77 s | 0.78, 1.06 s |
+| At a very low estimate no interval had enough packets, so it never rose | An interval lasts until it is usable | one burst-loss cell at 0.1% | above 93% |
+| Each failed probe cost a competing Cubic flow a packet | Double the pause between failed probes, up to 2-3 s | Cubic got 3-57% of the link | 11-69% |
+| Bursts took half of a 20 ms queue | A quarter of the measured depth | Cubic at 40 Mbit/s, 100 ms: 11-19% | 23-31% |
+| Busy readers pulled the estimate down to their share | The `shared` bit in ACKs, with discounted samples | swarm: median estimate 67% of the uplink | exact to 20 Mbit/s; 30 for faster links |
+| Latecomers to a full queue learned 18% as random loss | Cap it at 11%; treat excess loss at a shared downlink as overflow | 40 senders, one reader: send ratio 1.47 | 1.20-1.30 |
+| 15 ms intervals were as short as the jitter | At least 30 ms | 100 Mbit/s, 10 ms, 10 ms jitter: 81-85% | 92-94% |
+
+Estimates above 30 Mbit/s behind busy readers come from `headroom.go`; see
+[download-scheduler.md](download-scheduler.md).
+
+## Faults that virtual time hid
+
+- **A descheduled process looks like a slow link.** On an overloaded host, 14 of 60 nodes fell to 0.3-0.6
+  Mbit/s. We first guessed timestamp noise during transfers and designed a noise filter. The trace showed
+  something else: every fall was a node's *first* estimate, taken from 8 to 14 small control packets with
+  one late ACK. Few bytes cannot have caused a queue, so they are no longer evidence.
+- **On a short path, an interval is acknowledged before it ends.** Its result was never read, and the
+  probe timed out after 1.5 s. The worst of 40 loopback runs of 50 MB went from 28 to 107 MB/s.
+- **A late timer ended an interval with every packet;** see [transport-choice.md](transport-choice.md).
+
+## What is not solved
+
+- **A holder that short flows keep saturated builds a queue.** With 20 holders for ten readers, p95 is
+  96-121 ms against a goal of 30. Each new session takes the standing queue for its base delay, and the
+  readers' own queues add noise of the same size. Before `headroom.go` it was 56 ms, at 34.5 instead of
+  about 36 Mbit/s. Three remedies were tried: no increase within 400 ms of a drain (100 ms), a forced
+  drain every 600 ms (80 ms), and no increase while loss is elevated (92 ms). None was kept. The receiver
+  could report its own queue if data packets carried send times; that is untried.
+- **Cubic behind a queue of 20 ms at 100 ms RTT** keeps 14-24% of the link, where the goal is 24%. It
+  regains its window too slowly after each loss. With 50 ms of queue or more it keeps 31-73%.
+- **One reader cannot tell us that the uplink fell.** Its session slows down within a second, but `Load`
+  changes only when a second session agrees, which takes 0.4-0.7 s once there is one. The way back up
+  takes 1.6-3.3 s. We chose this because a single slow reader is common and must not make a node reject
+  everyone.
