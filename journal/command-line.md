@@ -13,6 +13,9 @@ receives signatures instead of the publisher's key.
 HTTP over the socket was rejected without a trial. The order in which fetches start is their priority,
 so each needs an acknowledgement before the next, and a frame of 9 bytes plus JSON is less code.
 
+The socket first carried `download.Request` itself as JSON. A function field added to that type broke
+every fetch through a node, so the protocol now has its own argument type.
+
 `put` bypasses a node with fewer than 20 peers. A node never signs for its own upload, so a network of
 5 would refuse it.
 

@@ -72,9 +72,9 @@ func (c *Client) StartFetch(ctx context.Context, request download.Request) <-cha
 			}
 		}
 		var result download.Result
-		buffer := request.Buffer
-		request.Buffer = nil
-		result.Data, result.Err = c.run(ctx, call{method: methodFetch, arguments: request, result: &result.Trace, buffer: buffer, onStart: markStarted})
+		result.Data, result.Err = c.run(ctx, call{
+			method: methodFetch, arguments: newFetchArguments(request), result: &result.Trace, buffer: request.Buffer, onStart: markStarted,
+		})
 		results <- result
 	}()
 	return results

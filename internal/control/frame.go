@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -35,6 +36,23 @@ type header struct {
 	Method string          `json:"method,omitempty"`
 	Value  json.RawMessage `json:"value,omitempty"`
 	Error  *remoteError    `json:"error,omitempty"`
+}
+
+// fetchArguments is the part of a download.Request that crosses the socket. It is a type of its
+// own, so that a new field of Request neither breaks nor extends the protocol.
+type fetchArguments struct {
+	Key                  chunk.Key
+	Size, Offset, Length int
+	Stream, Batch        uint64
+	Timeout              time.Duration
+}
+
+func newFetchArguments(r download.Request) fetchArguments {
+	return fetchArguments{Key: r.Key, Size: r.Size, Offset: r.Offset, Length: r.Length, Stream: r.Stream, Batch: r.Batch, Timeout: r.Timeout}
+}
+
+func (a fetchArguments) buildRequest() download.Request {
+	return download.Request{Key: a.Key, Size: a.Size, Offset: a.Offset, Length: a.Length, Stream: a.Stream, Batch: a.Batch, Timeout: a.Timeout}
 }
 
 // sentinels are the errors that keep their identity across the socket, where their text names them.

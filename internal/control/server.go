@@ -13,7 +13,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/disk"
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 )
 
@@ -129,12 +128,13 @@ func (s *Server) serveCall(ctx context.Context, conn *net.UnixConn) {
 	writeResult(conn, result, nil, err)
 }
 
-func (s *Server) serveFetch(ctx context.Context, conn net.Conn, arguments json.RawMessage) {
-	var request download.Request
-	if err := json.Unmarshal(arguments, &request); err != nil {
+func (s *Server) serveFetch(ctx context.Context, conn net.Conn, encoded json.RawMessage) {
+	var arguments fetchArguments
+	if err := json.Unmarshal(encoded, &arguments); err != nil {
 		writeResult(conn, nil, nil, err)
 		return
 	}
+	request := arguments.buildRequest()
 	request.Buffer = chunkbuffer.Acquire(request.Size)
 	defer chunkbuffer.Release(request.Buffer)
 	results := s.fetcher.StartFetch(ctx, request)
