@@ -8,7 +8,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/lookup"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -33,7 +32,7 @@ func (f *fetch) discover(now time.Time) {
 	}
 	servingCount, probingCount, hasReplicaList := f.countSources(now)
 	goal := 1
-	if f.assembly != nil && f.assembly.getMissing().count() >= minStripedBlocks {
+	if f.assembly != nil && f.assembly.getMissing().count() >= minStripedBlocks && !f.downloader.controls.DisableStriping {
 		goal = stripedSourceCount
 		// Each source of a hot or starved chunk is shared with many readers.
 		if f.isHot && now.Sub(f.downloader.downlink.fullAt) > 2*sampleInterval || now.Sub(f.starvedAt) < 2*starvationInterval {
@@ -192,7 +191,7 @@ func (f *fetch) probeCandidates(now time.Time, freeCount, servingCount int) {
 	}
 	window := f.search.ListWindow(now)
 	if nearCount := min(len(window), routing.NeighborhoodSize); f.search.IsExact() {
-		copy(window, placement.Rank(f.request.Key, window[:nearCount]))
+		copy(window, f.downloader.finder.Rank(f.request.Key, window[:nearCount]))
 	} else if f.downloader.endpoint.Version >= 3 {
 		// Any wide table knows the holders, so the nearest in time beats the nearest in ID.
 		slices.SortStableFunc(window, func(a, b wire.Contact) int {

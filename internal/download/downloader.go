@@ -30,6 +30,8 @@ type Controls struct {
 	Parallelism int
 	// HedgeFactor scales the delay before a lookup request is hedged, which is 1.5 RTT.
 	HedgeFactor float64
+	// DisableStriping fetches each chunk from one holder at a time.
+	DisableStriping bool
 	// DisableHints makes every fetch do its own lookup.
 	DisableHints bool
 }

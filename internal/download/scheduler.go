@@ -130,6 +130,9 @@ func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime fl
 		if !f.canServe(s, now) || s.contact.Via != nil && !f.needsIndirectSources(now) {
 			continue
 		}
+		if f.downloader.controls.DisableStriping && slices.ContainsFunc(f.pieces, func(p *piece) bool { return p.source != s && !p.isLate }) {
+			continue
+		}
 		blockCount := s.peer.getPieceBlocks(maxBlocks)
 		if blockCount == 0 {
 			continue

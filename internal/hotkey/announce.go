@@ -11,7 +11,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -78,7 +77,7 @@ func (a *Announcer) announce(ctx context.Context, key chunk.Key) error {
 	if err != nil {
 		return err
 	}
-	ranked := placement.Rank(key, closest[:min(len(closest), routing.NeighborhoodSize)])
+	ranked := a.Finder.Rank(key, closest[:min(len(closest), routing.NeighborhoodSize)])
 	firstCount := min(announceCount, len(ranked))
 	farther := ranked[firstCount:]
 	results := make(chan bool, firstCount)

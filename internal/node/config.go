@@ -69,6 +69,8 @@ type Controls struct {
 	DisablePush, DisablePull, DisableReaderCaching bool
 	// DisableForwarding makes a writer send all five copies itself.
 	DisableForwarding bool
+	// PlaceOnClosest replaces weighted placement with the five closest nodes.
+	PlaceOnClosest bool
 	// BucketWidth replaces the width of version 3's buckets.
 	BucketWidth int
 }

@@ -106,6 +106,9 @@ func (n *Node) openEndpoint() error {
 func (n *Node) startServices() {
 	config := &n.config
 	n.finder = lookup.NewFinder(n.endpoint)
+	if config.Controls.PlaceOnClosest {
+		n.finder.Rank = placement.RankByDistance
+	}
 	n.uploader = upload.NewUploader(n.endpoint, n.finder, upload.Controls{
 		DisableSpillover: config.Controls.DisableSpillover, DisableForwarding: config.Controls.DisableForwarding,
 	})

@@ -84,3 +84,9 @@ func getSubnet(address netip.Addr) netip.Prefix {
 	subnet, _ := address.Prefix(bits)
 	return subnet
 }
+
+// RankByDistance keeps contacts in their order, which makes the five closest nodes the holders. It
+// exists for the comparison in journal/placement.md.
+func RankByDistance(_ chunk.Key, contacts []wire.Contact) []wire.Contact {
+	return slices.Clone(contacts)
+}

@@ -126,23 +126,33 @@ func (a *announcement) spillRecords(ctx context.Context, neighborhood lookup.Nei
 func (a *announcement) spill(ctx context.Context, neighborhood lookup.Neighborhood) {
 	goal := min(max(len(a.recorded)+len(a.full), a.getQuorum()), routing.NeighborhoodSize)
 	asked := make(map[identity.NodeID]bool)
-	for width := routing.NeighborhoodSize; len(a.recorded) < goal && a.uploader.canWiden(neighborhood, width); {
-		width *= 2
-		var err error
-		if neighborhood, err = a.uploader.findClosest(ctx, a.request.Key, width, false); err != nil {
-			return
-		}
-		farther := neighborhood.Closest[min(len(neighborhood.Closest), routing.NeighborhoodSize):]
+	offerRecords := func(farther []wire.Contact) {
 		for len(farther) > 0 && len(a.recorded) < goal {
 			var targets []wire.Contact
 			for ; len(farther) > 0 && len(a.recorded)+len(targets) < goal; farther = farther[1:] {
-				if id := farther[0].ID; !a.recorded[id] && !asked[id] {
+				if id := farther[0].ID; !a.recorded[id] && !asked[id] && farther[0].Address.IsValid() {
 					asked[id] = true
 					targets = append(targets, farther[0])
 				}
 			}
 			a.collect(ctx, a.send(targets, a.request), announceRoundTimeout/3, func() bool { return false })
 		}
+	}
+	// A few more nodes usually suffice. One request names them, where a lookup would dial 20.
+	if a.hasQuorum() && len(neighborhood.Closest) >= routing.NeighborhoodSize {
+		edge := neighborhood.Closest[routing.NeighborhoodSize-1]
+		var peers wire.Peers
+		if a.uploader.endpoint.Call(ctx, edge, &wire.FindNode{Target: identity.NodeID(a.request.Key), After: &edge.ID}, &peers) == nil {
+			offerRecords(peers.Contacts)
+		}
+	}
+	for width := routing.NeighborhoodSize; len(a.recorded) < goal && a.uploader.canWiden(neighborhood, width); {
+		width *= 2
+		var err error
+		if neighborhood, err = a.uploader.findClosest(ctx, a.request.Key, width, false); err != nil {
+			return
+		}
+		offerRecords(neighborhood.Closest[min(len(neighborhood.Closest), routing.NeighborhoodSize):])
 	}
 }
 

@@ -91,8 +91,8 @@ func (w *write) rankTargets() []wire.Contact {
 		return hasFailed || w.job.Exclude != nil && w.job.Exclude(contact.ID) ||
 			slices.ContainsFunc(w.holders, func(holder wire.Contact) bool { return holder.ID == contact.ID })
 	}
-	targets := slices.DeleteFunc(placement.Rank(w.job.Key, closest[:nearCount]), isUnusable)
-	attached = slices.DeleteFunc(append(placement.Rank(w.job.Key, attached[:choiceCount]), attached[choiceCount:]...), isUnusable)
+	targets := slices.DeleteFunc(w.uploader.finder.Rank(w.job.Key, closest[:nearCount]), isUnusable)
+	attached = slices.DeleteFunc(append(w.uploader.finder.Rank(w.job.Key, attached[:choiceCount]), attached[choiceCount:]...), isUnusable)
 	// A full node is asked last, not never: it signs if it has the chunk already.
 	var fullNodes []wire.Contact
 	targets = slices.DeleteFunc(targets, func(contact wire.Contact) bool {
