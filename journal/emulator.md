@@ -35,6 +35,21 @@ Delay is taken from the wall clock, which the emulator does not use.
 | Downlink, ten senders | `-senders 10 -offered 10 -down 50` | 50 Mbit/s | 50.00 |
 | Full queue | the last three | 100 ms | 100 (the histogram resolves 3%) |
 
+### Against a kernel-path emulator
+
+The unmodified `lumen` binary ran in network namespaces, on TUN devices shaped by an independent
+emulator, while `lumen-lab` ran the same trace: 40 nodes at 20/50 Mbit/s, 100 ms RTT, 3% loss, and
+35 downloads of 20 MB by new readers, half of them behind strict NAT. Other work kept the host 80% busy.
+
+| Emulator | p50 | p90 | Worst | Send ratio | Lateness p99 |
+|---|---|---|---|---|---|
+| This one | 4.53 s | 5.17 s | 5.41 s | 1.18 | 34 ms |
+| Namespaces | 4.51 s | 5.03 s | 5.19 s | 1.22 | 13 ms |
+
+An earlier pair, of an earlier commit on a host with a load average above 100, disagreed: p50 6.0 s
+against 5.2 s, and worst 25.6 s against 11.6 s, with lateness of 143 ms against 17 ms. The emulator
+runs inside the nodes, so a starved host delays it as much as them. Check lateness before trusting a tail.
+
 ## CPU
 
 The load is `-senders 1000 -receivers 100 -offered 5.5 -up 20 -down 60 -loss 0.03`: 503,000
