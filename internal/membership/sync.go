@@ -80,8 +80,17 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 	}
 	request.Go(func() {
 		changes := table.ListChanges(since)
+		body := changes.EncodeBody()
+		// The size of the changes is known only now, and can be that of the whole table.
+		if len(body) > cost {
+			release()
+			if release = s.gate.Acquire(request.Caller.ID, min(len(body), transport.MaxBodySize)); release == nil {
+				request.Reply(wire.NewBusy(syncInterval))
+				return
+			}
+		}
 		header := &wire.Table{Cursor: s.cursorBase + uint64(now.Sub(s.startTime)), LiveCount: uint32(liveCount)}
-		answer := wire.EncodeWithBody(header, changes.EncodeBody(), transport.ClassRepair)
+		answer := wire.EncodeWithBody(header, body, transport.ClassRepair)
 		answer.Release = release
 		request.Send(answer)
 	})

@@ -1,0 +1,58 @@
+package membership
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+func startEndpoint(t *testing.T, links *netem.TestNetwork) (*rpc.Endpoint, wire.Contact) {
+	host := links.MustAddHost(netem.HostConfig{Link: netem.NewLink(2e6, 2e6, 40*time.Millisecond, 0)})
+	self := rpc.NewSelf(identity.NetworkID{}, identity.GenerateKeyPair(), identity.Record{}, time.Now())
+	endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, routing.WideBucketWidth), 3, transport.Config{Conn: host})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = endpoint.Close() })
+	return endpoint, wire.Contact{Key: self.KeyPair.Public(), Address: netip.AddrPortFrom(host.GetPublicAddress(), host.LocalAddress().Port())}
+}
+
+func TestQueuedTableChangesAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := netem.NewTestNetwork(t)
+		server, contact := startEndpoint(t, links)
+		caller, _ := startEndpoint(t, links)
+		newTableSync(&Service{Config: Config{Endpoint: server, Directory: t.TempDir()}})
+		server.Serve()
+		caller.Serve()
+		for range 1000 {
+			keyPair := identity.GenerateKeyPair()
+			record := identity.Record{Key: keyPair.Public(), Sequence: 1, Weight: 1, Address: contact.Address}
+			server.Table.ReportAlive(record, keyPair.SignRecord(identity.NetworkID{}, record), 0)
+		}
+		var rejectionCount atomic.Int32
+		for range 200 {
+			caller.Start(contact, transport.Call{
+				Message: wire.Encode(&wire.SyncTable{MaxAgeMs: 60_000}), MaxResponseBody: transport.MaxBodySize,
+				OnDone: func(response transport.Response, err error) {
+					if _, isBusy := rpc.GetRetryAfter(rpc.Decode(response, err, &wire.Table{})); isBusy {
+						rejectionCount.Add(1)
+					}
+				},
+			})
+		}
+		time.Sleep(2 * time.Second)
+		if queued := server.Transport.GetLoad().QueuedBytes[transport.ClassRepair]; queued == 0 || queued > maxSyncBytes || rejectionCount.Load() == 0 {
+			t.Errorf("%d bytes are queued and %d requests were rejected, expected 1 to %d bytes and some rejections", queued, rejectionCount.Load(), maxSyncBytes)
+		}
+	})
+}
