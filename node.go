@@ -37,7 +37,7 @@ type NodeConfig struct {
 	// UploadRate and DownloadRate are hard caps in bytes per second. Zero means none.
 	UploadRate, DownloadRate int64
 	// RepairRate caps the replicas that the node sends to replace lost ones, in bytes per second.
-	// Zero is 256 KiB/s.
+	// Zero is 512 KiB/s.
 	RepairRate int64
 	// ProviderLimit bounds the provider records that the node keeps for others. Zero is the default.
 	ProviderLimit int

@@ -27,7 +27,7 @@ type nodeCommand struct {
 	Quota       byteSize      `default:"64GiB" help:"Hard cap on disk use."`
 	CacheSize   byteSize      `default:"256MB" help:"Part of the quota that may cache popular chunks."`
 	rateFlags
-	RepairRate      byteRate `default:"256KiB/s" help:"Cap on the traffic that replaces lost replicas."`
+	RepairRate      byteRate `default:"512KiB/s" help:"Cap on the traffic that replaces lost replicas."`
 	ProviderLimit   int      `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: 2000000)."`
 	AlwaysOn        bool     `help:"Declare that this node is rarely offline."`
 	PortMapping     bool     `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
