@@ -21,6 +21,8 @@ const (
 	minRecordAge     = 5 * time.Second
 	maxRecordsPerKey = 48
 	maxRecordKeys    = 512
+	// maxKeysPerCache keeps one peer from filling the table with keys that only it announces.
+	maxKeysPerCache = maxRecordKeys / 4
 )
 
 type record struct {
@@ -43,7 +45,7 @@ func (r *Records) Add(key chunk.Key, contact wire.Contact) bool {
 	defer r.mu.Unlock()
 	r.sweepLocked(now)
 	records, isKnown := r.byKey[key]
-	if !isKnown && len(r.byKey) >= maxRecordKeys {
+	if !isKnown && !r.hasRoomForKeyLocked(contact) {
 		return false
 	}
 	records = slices.DeleteFunc(records, func(old record) bool { return old.contact.ID == contact.ID })
@@ -59,6 +61,16 @@ func (r *Records) Add(key chunk.Key, contact wire.Contact) bool {
 	}
 	r.byKey[key] = append(records, record{contact: contact, addedAt: now})
 	return true
+}
+
+func (r *Records) hasRoomForKeyLocked(contact wire.Contact) bool {
+	keyCount := 0
+	for _, records := range r.byKey {
+		if records[len(records)-1].contact.ID == contact.ID {
+			keyCount++
+		}
+	}
+	return len(r.byKey) < maxRecordKeys && keyCount < maxKeysPerCache
 }
 
 func (r *Records) sweepLocked(now time.Time) {
