@@ -64,3 +64,13 @@ an order whose weighted mean size is within 2% of the distribution's. Three seed
   time and other work beside it, the emulator's p99 lateness was 30 to 100 ms. A delay-based
   controller reads that as a queue: 100 Mbit/s holders estimated 0.4 to 3 Mbit/s, and downloads timed
   out. The report now warns above 10 ms.
+- **`growth` ended before its drains did,** with 80 of 100 nodes drained, so nothing read their
+  chunks back. Only a counter of drained nodes showed it. The last drain ends 40 s after the last
+  one starts, and the scenario now runs that long.
+
+## What it found in the product
+
+- The collapse of the uplink estimate above showed as `lost_after_ack` in five scenarios, 1 to 19
+  times each. With the transport fixed, the same seeds had none.
+- A node with one damaged store marker could not start on a full disk. `stale-disk` found it because
+  its faults overlap at random.
