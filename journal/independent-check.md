@@ -1,0 +1,76 @@
+# Independent check of the promises
+
+The testbed and its checker were written together with the product, and could share its mistakes. This
+check was made by a model that had written none of either. It listed the promises
+([docs/guarantees.md](../docs/guarantees.md)), tested them through the command line, and reviewed the code.
+
+## Real processes under faults
+
+A script, not in this repository, started `lumen devnet` on loopback with versions 1, 2 and 3, and gave a
+fifth of the nodes a quota of 12 MB. Three writers ran `put` with new data of 0 bytes to 9 MiB. Four
+readers ran `get` and `cat`, half of the time on the 3 newest files, and one asked for absent keys.
+
+Most rounds saved a file, at once hit 4 signers of one of its chunks, and then fetched it. The faults were
+SIGKILL, SIGSTOP, an emptied directory, an old copy of the directory, and corrupt chunks or
+`providers.db`. Other rounds stopped 40% of the nodes for up to 28 s, with changes of version, or killed
+all of them. At the end every file was read again.
+
+The script recorded each operation. It verified receipts with its own BLAKE3 and another library's
+Ed25519, compared each signer's file with the data, and measured quotas on the file system. A read was
+*promised* if every chunk had a signer that had kept it and was up from 10 s before the read to its end.
+
+| Run | Nodes | Code | Faults | Puts | Chunks | Promised reads | Other reads: right, not found | Absent keys: not found, timeout | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 30 | before the fixes below | 138 | 276 | 339 | 1,504 | 162, 24 | 98, 0 | 0 |
+| 2 | 50 | e04063c | 154 | 331 | 409 | 1,757 | 150, 10 | 114, 2 | 0 |
+| 3 | 14 | be54c6c | 76 | 305 | 361 | 1,283 | 181, 38 | 104, 0 | 0 |
+| 4 | 30 | 44fa074 | 114 | 300 | 366 | 1,736 | 144, 12 | 92, 2 | 0 |
+
+Each run had 120 to 150 s of faults. No put was refused; the slowest took 18 s. All 7,375 receipts were
+valid, all 62 reads after the failure of 4 signers succeeded, and no quota was exceeded.
+
+Every not-found for a saved file was for a chunk whose 5 signers had all had their copies destroyed, in
+successive rounds. That happened to 52 of the 1,212 files: repair takes minutes, and did not outrun
+disk losses this frequent. Runs 2 to 4 also searched all disks for a copy of those chunks.
+
+As a control, a build that reports not-found after one denial failed with 29 false not-founds.
+
+The first attempt at run 3 ended after 21 s, because a paused node's process no longer existed. A stopped
+process can only be killed, and the host was shared, but the script had not kept the logs and the cause
+is unknown. The same seed then passed.
+
+Not covered: NAT, packet loss, power loss (the data was on tmpfs), overload, and unadvertised message
+types, which the command line cannot observe. Only the testbed checks those.
+
+## Review
+
+The runs found nothing, and reading the code found these. Each test failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A holder that sent one block and then rejected every request, as after a disk failure, kept a fetch open forever. After each back-off the fetch seemed to wait for the downlink, which restarted its timeout. | The wait suspends the timeout. | `TestFetchTimesOutWhenItsHolderKeepsRejecting` |
+| One probe that a live peer never answered made a wait for the downlink count as a stall, so a slow reader timed out on healthy holders. | Late probes are ignored. | `TestWaitForTheDownlinkIsNotATimeout` |
+| For a chunk of unknown size, a peer with false sizes kept an honest holder from ever being used. | A change of size marks a liar, and claimed sizes take turns, 4 at most. | `TestFalseSizesCannotHideAnHonestHolder` |
+| A live peer that withheld `PONG` or `PEERS` blocked a join forever. Repair's calls had no timeout either. | Calls without a body end after 20 s. | `TestPeerThatWithholdsAnswersCannotBlockAJoin` |
+| Table changes were charged as 16 KiB whatever their size. One peer queued 22 MB from a table of 1,000 nodes, against a limit of 8.5 MB. | They are charged by size. | `TestQueuedTableChangesAreBounded` |
+| One peer could take all 512 keys of a node's cache records. | 128 per peer. | `TestOnePeerCannotFillTheCacheRecords` |
+| `go test -race ./internal/node` crashed in the Go runtime, in a select on an expired timer under synctest. | `rpc.Sleep` makes no timer for a duration that has passed. | One run since, which passed |
+| `lumen node` defaulted to a repair rate of 256 KiB/s, not the 512 that the simulation chose. | The flag's default. | None |
+
+The first fix for false sizes failed its test. It still judged a stall by the time that each back-off
+reset, which was the first fault again.
+
+Seen in the code, not reproduced, and not fixed:
+
+- Reports of silence in table sync are unsigned, so one peer can have every node marked silent until
+  each refutes it.
+- A peer that names over 1,024 keys a second can fill the table that detects hot chunks.
+- Concurrent fetches of one absent key on one node look it up one after another, so the last of many
+  can get a timeout instead of not-found.
+
+## A changed test
+
+`TestVersion2BypassesTheRelay` used to bound the bytes sent by all nodes at 1.7 times the chunk. It now
+bounds those of each node but the holder at 0.5 times. With `nat.Connect` disabled, both of its cases
+failed in 5 runs of 5, with a relay sending 1.13 times the chunk. It would miss traffic spread evenly over
+3 or more relays, which the downloader does not do, and it no longer bounds the holder's own bytes.
