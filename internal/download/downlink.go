@@ -21,8 +21,8 @@ const (
 	// minGain is below 1 because a holder first contacted behind a queue has that queue in its RTT.
 	minGain, initialGain, maxGain = 0.5, 1.7, 2.2
 	gainIncrease, gainDecrease    = 0.1, 0.05
-	// fullRatio is the share of the estimated capacity from which the downlink counts as full.
-	fullRatio = 0.93
+	// The gain rises below lowRatio of the estimated capacity, and falls above fullRatio.
+	lowRatio, fullRatio = 0.94, 0.98
 
 	// pieceDuration is the time that one range takes on the downlink.
 	pieceDuration  = 30 * time.Millisecond
@@ -113,7 +113,7 @@ func (d *downlink) update(now time.Time) {
 	if d.isLimited && !areHoldersBusy || smoothedRate > d.capacity {
 		d.addSample(smoothedRate)
 	}
-	if d.isLimited && rate < fullRatio*d.capacity {
+	if d.isLimited && rate < lowRatio*d.capacity {
 		d.gain = d.gain + gainIncrease
 	} else if rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate {
 		d.gain = max(d.gain-gainDecrease, minGain)
