@@ -39,7 +39,8 @@ type NodeConfig struct {
 	// RepairRate caps the replicas that the node sends to replace lost ones, in bytes per second.
 	// Zero is 512 KiB/s.
 	RepairRate int64
-	// ProviderLimit bounds the provider records that the node keeps for others. Zero is the default.
+	// ProviderLimit bounds the provider records that the node keeps for others. Zero derives it
+	// from a Quota of at least 1 MiB. Otherwise the records are outside the quota.
 	ProviderLimit int
 	// AlwaysOn declares that the node is rarely offline, so writers prefer it for some replicas.
 	AlwaysOn bool

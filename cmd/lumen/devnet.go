@@ -136,6 +136,7 @@ func (cmd *devnetCommand) startNodes() ([]*devnetNode, error) {
 		arguments := append([]string{
 			"node", "--network", networkPath, "--data-dir", node.DataDirectory, "--listen", node.Address,
 			"--config", os.DevNull, "--no-port-mapping", fmt.Sprintf("--founder=%t", isFounding),
+			"--state-dir", filepath.Join(cmd.Directory, "state"), "--recreate",
 			"--protocol-version", fmt.Sprint(cmd.ProtocolVersions[index%len(cmd.ProtocolVersions)]),
 		}, cmd.NodeArguments...)
 		if err := node.start(arguments, len(nodes)); err != nil {

@@ -15,10 +15,14 @@ const nodeKeyFileName = node.KeyFileName
 
 type idCommand struct {
 	dataDirectoryFlag
+	stateFlags
 	Advertise string `placeholder:"HOST:PORT" help:"The node's public address. Prints KEY@HOST:PORT, for lumen network add-peer."`
 }
 
 func (cmd *idCommand) Run(c *console) error {
+	if err := cmd.checkDataDirectory(cmd.DataDirectory); err != nil {
+		return err
+	}
 	key, err := loadOrCreateNodeKey(cmd.DataDirectory)
 	if err != nil {
 		return err

@@ -21,6 +21,7 @@ const minRate = 16_000
 type nodeCommand struct {
 	networkFlag
 	dataDirectoryFlag
+	stateFlags
 	Listen      socketAddress `placeholder:"ADDRESS" help:"UDP address, as IP:PORT or :PORT (default: port 4747 on every interface)."`
 	Advertise   socketAddress `placeholder:"ADDRESS" help:"Public IP:PORT, if peers cannot observe it."`
 	AdminListen socketAddress `placeholder:"ADDRESS" help:"Loopback TCP address of the status page, metrics and profiles, such as localhost:4748 (default: none)."`
@@ -28,10 +29,10 @@ type nodeCommand struct {
 	CacheSize   byteSize      `default:"256MB" help:"Part of the quota that may cache popular chunks."`
 	rateFlags
 	RepairRate      byteRate `default:"512KiB/s" help:"Cap on the traffic that replaces lost replicas."`
-	ProviderLimit   int      `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: 2000000)."`
+	ProviderLimit   int      `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: derived from the quota). If set, they are outside the quota."`
 	AlwaysOn        bool     `help:"Declare that this node is rarely offline."`
 	PortMapping     bool     `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
-	Create          bool     `negatable:"" default:"true" help:"Start as a new node if the data directory has no key. Turn it off for a disk that may be unmounted (default: true)."`
+	Create          bool     `negatable:"" default:"true" help:"Start as a new node if the data directory has no key and no node has run in it (default: true)."`
 	Founder         bool     `help:"First start of one of the first nodes of a new network. Never use it in an existing one."`
 	ProtocolVersion int      `enum:"1,2,3" default:"3" help:"Protocol version to speak: 1, 2 or 3."`
 	LogLevel        string   `enum:"debug,info,warn,error" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
@@ -82,6 +83,9 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	if _, err := os.Stat(filepath.Join(cmd.DataDirectory, nodeKeyFileName)); err != nil && !cmd.Create {
 		return fmt.Errorf("%w (is the disk mounted? --create starts a new, empty node)", err)
 	}
+	if err := cmd.checkDataDirectory(cmd.DataDirectory); err != nil {
+		return err
+	}
 	adminListener, err := listenAdmin(cmd.AdminListen)
 	if err != nil {
 		return err
@@ -103,6 +107,9 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 		defer startAdmin(ctx, adminListener, node, logger)()
 	}
 	status := node.GetStatus()
+	if err := cmd.recordDataDirectory(cmd.DataDirectory); err != nil {
+		logger.Warn("cannot record the data directory, so its absence at a later start may go unnoticed; set --state-dir", "error", err)
+	}
 	logger.Info("node started", "id", status.ID, "listen", status.ListenAddress, "data_dir", cmd.DataDirectory,
 		"version", getVersion(), "protocol_version", status.ProtocolVersion, "chunk_count", status.ChunkCount)
 	// The service is up once it serves. Joining can take as long as an outage lasts.

@@ -242,6 +242,7 @@ func (f *fetch) hasUntriedReplica(now time.Time) bool {
 // probe asks an unconfirmed source for a block that no other request covers. If there is none,
 // it asks only whether the source has the chunk, unless the chunk is tiny.
 func (f *fetch) probe(s *source, now time.Time) {
+	f.coveredSequence = cmp.Or(f.coveredSequence, f.downloader.fetchCount)
 	claimed, hashesClaimCount := f.getClaimed()
 	get := wire.Get{Key: f.request.Key, BlockCount: 1, Providers: true, After: f.search.GetAfter()}
 	if a := f.assembly; a == nil || a.size <= chunk.BlockSize {
@@ -288,6 +289,7 @@ func (f *fetch) concludeSearch(now time.Time) {
 		// A holder denies a chunk that it has handed off, and the owners may have answered
 		// before they learned the new holders. Answers that follow the denials include them.
 		if replicaCount == 0 || f.isRechecked {
+			f.isNotFound = true
 			f.finish(now, nil, ErrNotFound)
 		} else if !f.search.HasPending() {
 			f.isRechecked = true

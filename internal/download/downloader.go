@@ -75,6 +75,8 @@ type Downloader struct {
 	hints       map[chunk.Key]hint
 	downlink    downlink
 	hedgeBudget float64
+	// fetchCount is the sequence number of the latest fetch.
+	fetchCount uint64
 	// dialDelay is transport.Load.DialDelay at the last tick.
 	dialDelay time.Duration
 	timer     *time.Timer
@@ -103,8 +105,9 @@ func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Res
 		result <- Result{Err: err, Trace: Trace{Start: now}}
 		return result
 	}
+	d.fetchCount++
 	f := &fetch{
-		downloader: d, request: request, result: result, trace: Trace{Start: now},
+		downloader: d, request: request, result: result, trace: Trace{Start: now}, sequence: d.fetchCount,
 		isCopy: request.Authorize != nil, search: d.finder.StartSearch(identity.NodeID(request.Key)),
 	}
 	f.recordProgress(now)

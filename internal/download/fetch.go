@@ -40,6 +40,10 @@ type fetch struct {
 
 	// leader is an earlier fetch of the same key whose lookup this one waits for.
 	leader *fetch
+	// sequence numbers the fetches from 1. Those up to coveredSequence started before this one's
+	// first request, so its not-found is valid for them too.
+	sequence, coveredSequence uint64
+	isNotFound                bool
 	// unansweredCount counts the probes that had to be hedged.
 	unansweredCount int
 	search          *lookup.Search

@@ -85,15 +85,20 @@ func (f *fetch) isLookingUp() bool {
 	return !f.hasHints || f.unansweredCount+f.trace.RejectionCount > 1
 }
 
-// isFollowing reports whether f still waits for its leader. Afterwards it starts from the sources
-// that the leader found, and fetches its own bytes.
+// isFollowing reports whether f still waits for its leader, or has ended with its not-found.
+// Otherwise it starts from the sources that the leader found, and fetches its own bytes.
 func (f *fetch) isFollowing(now time.Time) bool {
 	leader := f.leader
 	if leader == nil || !leader.isDone && leader.trace.FirstBlock == 0 {
 		return leader != nil
 	}
+	if leader.isNotFound && f.sequence <= leader.coveredSequence {
+		f.finish(now, nil, ErrNotFound)
+		return true
+	}
 	if leader.trace.FirstBlock == 0 {
-		// It failed. One follower takes its place.
+		// It failed, or its answers may predate a save that completed before f started. One
+		// follower becomes the leader, and its lookup covers all the others.
 		f.leader = f.downloader.findLeader(f)
 		return f.leader != nil
 	}

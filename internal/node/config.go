@@ -37,10 +37,10 @@ type Config struct {
 	// Founder marks a node of a new network: with a new DataDirectory it has nothing to catch up on.
 	Founder bool
 
-	// Quota bounds replicas and cache together, and CacheSize the cache, in bytes. A CacheSize of
-	// 0 turns caching off.
+	// Quota bounds the data directory (see divideQuota), and CacheSize the cache, in bytes. A
+	// CacheSize of 0 turns caching off.
 	Quota, CacheSize int64
-	// ProviderLimit is the largest number of provider records.
+	// ProviderLimit is the largest number of provider records. 0 derives it from Quota.
 	ProviderLimit int
 	// UploadRate and DownloadRate are caps in bytes per second, or 0.
 	UploadRate, DownloadRate int64

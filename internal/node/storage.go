@@ -58,8 +58,9 @@ func (n *Node) openStorage() (key identity.KeyPair, err error) {
 
 func (n *Node) openTables() (err error) {
 	config := &n.config
+	budget := divideQuota(config)
 	n.store, err = store.Open(store.Config{
-		FS: config.FS, Directory: config.DataDirectory, Quota: config.Quota, Now: config.Now, Logger: config.Logger,
+		FS: config.FS, Directory: config.DataDirectory, Quota: budget.chunkBytes, Now: config.Now, Logger: config.Logger,
 		OnCorrupt: n.reportCorrupt,
 		IsAuthorized: func(key chunk.Key, authorization identity.Authorization) bool {
 			return n.authorizer.Verify(key, authorization) == nil
@@ -69,7 +70,9 @@ func (n *Node) openTables() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
-	n.providers, err = provider.Open(provider.Config{FS: config.FS, Path: n.getPath(providersFileName), Limit: config.ProviderLimit, Logger: config.Logger})
+	n.providers, err = provider.Open(provider.Config{
+		FS: config.FS, Path: n.getPath(providersFileName), Limit: budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
+	})
 	if err != nil {
 		return err
 	}

@@ -36,8 +36,10 @@ type Config struct {
 	FS   disk.FS
 	Path string
 	// Limit is the largest number of records. 0 means DefaultLimit.
-	Limit  int
-	Logger *slog.Logger
+	Limit int
+	// MaxBytes is a hard cap on the size of the file, or 0.
+	MaxBytes int
+	Logger   *slog.Logger
 }
 
 // Table is safe for concurrent use. Reads never wait for a commit.
@@ -61,8 +63,9 @@ type corruption struct {
 	cause error
 }
 
-// Open opens or creates the table. A corrupt database is renamed to Path + ".corrupt" and replaced
-// by an empty one. If the disk is too full to create one, reads fail until a write succeeds.
+// Open opens or creates the table. A corrupt database is replaced by an empty one, and kept as
+// Path + ".corrupt" unless MaxBytes is set.
+// If the disk is too full to create one, reads fail until a write succeeds.
 func Open(config Config) (*Table, error) {
 	if config.Limit < 0 {
 		return nil, fmt.Errorf("provider record limit %d is negative", config.Limit)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 )
@@ -76,7 +77,7 @@ func (t *Table) commitBatch(first *operation) {
 	if err == nil {
 		err = t.commit(batch)
 	}
-	if disk.IsFull(err) {
+	if disk.IsFull(err) || errors.Is(err, bolterrors.ErrMaxSizeReached) {
 		batch = slices.DeleteFunc(batch, func(op *operation) bool {
 			if op.needsSpace {
 				op.done <- fmt.Errorf("%w: %w", ErrFull, err)
@@ -116,6 +117,7 @@ func (t *Table) commit(batch []*operation) error {
 	}
 	return catchCorruption(func() error {
 		current := t.getContents()
+		t.limitFileSize(current.db, batch)
 		boltTx, err := current.db.Begin(true)
 		if err != nil {
 			return err
@@ -140,6 +142,18 @@ func (t *Table) commit(batch []*operation) error {
 		t.current.Store(&committed)
 		return nil
 	})
+}
+
+// limitFileSize applies Config.MaxBytes to the commit of batch. New records leave an eighth of it
+// free, because deletions and spill flags also copy pages.
+func (t *Table) limitFileSize(db *bbolt.DB, batch []*operation) {
+	if t.config.MaxBytes == 0 {
+		return
+	}
+	db.MaxSize, db.AllocSize = t.config.MaxBytes, min(growthStep, t.config.MaxBytes/16)
+	if slices.ContainsFunc(batch, func(op *operation) bool { return op.needsSpace }) {
+		db.MaxSize -= db.MaxSize / 8
+	}
 }
 
 func (tx *transaction) writeFlags() error {
@@ -171,6 +185,9 @@ func (t *Table) openOrReplace() error {
 func (t *Table) setAside(cause error) error {
 	t.config.Logger.Warn("setting the provider database aside; its records will be fetched again", "error", cause)
 	t.generation.Add(1)
+	if t.config.MaxBytes > 0 {
+		return os.Remove(t.config.Path)
+	}
 	return os.Rename(t.config.Path, t.config.Path+".corrupt")
 }
 
