@@ -27,7 +27,7 @@ const (
 	// A relay buffers whole messages, so these bound its memory.
 	maxRelayedBytes       = 6 * chunk.MaxSize
 	maxCallerRelayedBytes = 3 * chunk.MaxSize
-	relayTimeout          = 2 * time.Minute
+	relayTimeout          = 110 * time.Second
 	// maxRelayDelay is the uplink backlog from which a relay takes no more reads.
 	maxRelayDelay = 500 * time.Millisecond
 )

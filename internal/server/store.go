@@ -19,8 +19,8 @@ const (
 	maxStoreBytes       = 12 * chunk.MaxSize
 	maxCallerStoreBytes = 5 * chunk.MaxSize
 	minStoreCost        = 256 << 10
-	// bodyTimeout allows a chunk to arrive at 0.2 Mbit/s.
-	bodyTimeout    = 3 * time.Minute
+	// bodyTimeout allows a chunk to arrive at 0.35 Mbit/s.
+	bodyTimeout    = 100 * time.Second
 	diskFullMemory = time.Minute
 	// diskWriteTimeout is how long a write waits for the disk before it is rejected.
 	diskWriteTimeout = 4 * time.Second
