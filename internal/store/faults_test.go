@@ -275,6 +275,19 @@ func TestMarkersRepairEachOtherAndRefuseNewerFormats(t *testing.T) {
 	}
 }
 
+func TestTwoDamagedMarkersKeepTheChunks(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		config, emulated := newConfig(t)
+		s, c := openStore(t, config), generateChunk(1, 100)
+		expectError(t, commitChunk(s, c), nil)
+		for _, name := range []string{innerMarkerName, outerMarkerName} {
+			expectError(t, os.WriteFile(s.getPath(name), []byte("\x00damaged"), 0o600), nil)
+		}
+		expectError(t, emulated.SetConditions(diskem.Conditions{Full: isFull}), nil)
+		expectStored(t, reopenStore(t, reopenStore(t, s)), c)
+	}
+}
+
 func TestDamagedMarkerOnAFullDiskStillOpens(t *testing.T) {
 	for _, name := range []string{innerMarkerName, outerMarkerName} {
 		config, emulated := newConfig(t)

@@ -91,11 +91,16 @@ func (s *Store) loadMarkers() error {
 		s.id = outerID
 		return ignoreFullDisk(s.writeMarker(innerMarkerName))
 	case errors.Is(innerErr, errDamagedMarker):
-		return fmt.Errorf("%w: delete it and %s to keep the chunks", innerErr, s.getPath(outerMarkerName))
+		// The damaged file shows that the chunks' directory is there, and chunks verify themselves.
+		s.id = generateStoreID()
+		if err := s.writeMarker(innerMarkerName); err != nil {
+			return ignoreFullDisk(err)
+		}
+		return ignoreFullDisk(s.writeOuterMarker())
 	case s.config.MustExist || !errors.Is(outerErr, fs.ErrNotExist):
 		return s.explainVanished(innerErr)
 	}
-	s.isNew, s.id = true, 1+rand.Uint64N(math.MaxInt64) // TOML integers are signed.
+	s.isNew, s.id = true, generateStoreID()
 	if err := disk.MkdirAll(s.config.FS, s.getPath(chunksName)); err != nil {
 		return err
 	}
@@ -105,7 +110,11 @@ func (s *Store) loadMarkers() error {
 	return s.writeOuterMarker()
 }
 
-// ignoreFullDisk leaves the repair of one marker to a later Open, since the other identifies the store.
+func generateStoreID() uint64 {
+	return 1 + rand.Uint64N(math.MaxInt64) // TOML integers are signed.
+}
+
+// ignoreFullDisk leaves the repair of a damaged marker to a later Open.
 func ignoreFullDisk(err error) error {
 	if disk.IsFull(err) {
 		return nil
