@@ -138,7 +138,12 @@ func (f *fetch) probeListed(now time.Time, freeCount int) int {
 
 // estimateProbeCost ranks listed providers. The random term spreads readers across them.
 func (f *fetch) estimateProbeCost(s *source, now time.Time) time.Duration {
-	cost := s.peer.roundTrip + rand.N(100*time.Millisecond)
+	cost := s.peer.roundTrip
+	if f.isHot {
+		// The holders of a hot chunk differ more in their backlog than in their RTT.
+		cost = s.peer.estimateDelay(chunk.BlockSize)
+	}
+	cost += rand.N(100 * time.Millisecond)
 	if now.Sub(s.peer.heardAt) > sessionReuseTime {
 		cost += s.peer.roundTrip // A handshake comes first.
 	}
