@@ -52,6 +52,8 @@ type holderTracker struct {
 	*Service
 	holders map[provider.HolderTag]*holder
 	saved   []byte
+	// withdrawn samples the keys that had too few receipts on the last scan of phase 0.
+	withdrawn report
 }
 
 func (s *Service) loadHolderTracker() *holderTracker {

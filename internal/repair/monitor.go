@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -20,6 +21,10 @@ const (
 	// The eagerRankCount closest owners of a key report it on every scan. The others stand in for
 	// owners that lack the records, and report it on one scan in lazyScanRatio.
 	eagerRankCount, lazyScanRatio = 2, 8
+	// A withdrawal reaches all owners at once, and has no timer to stagger them by rank. A lazy owner
+	// reports it only if it saw the shortage lazyScanDelay scans earlier, after which the eager
+	// owners have acted. Otherwise two holders would copy the chunk concurrently.
+	lazyScanDelay = 3
 	// maxReports bounds the REPAIR requests of one scan.
 	maxReports = 64
 	// pruneInterval and recordRetention govern the records of keys outside the neighborhood. Those
@@ -30,7 +35,8 @@ const (
 // runMonitor is the owner's side of repair.
 func (s *Service) runMonitor(ctx context.Context) {
 	tracker, interval := s.loadHolderTracker(), s.config.GetScanInterval()
-	for scannedAt := time.Now(); rpc.Sleep(ctx, interval*3/4+rand.N(interval/2)); {
+	phase := rand.N(lazyScanRatio)
+	for scannedAt := time.Now(); rpc.Sleep(ctx, interval*3/4+rand.N(interval/2)); phase = (phase + 1) % lazyScanRatio {
 		// A longer gap is a pause of this node, during which nothing was observed.
 		elapsed := min(time.Since(scannedAt), 2*interval+probeTimeout)
 		scannedAt = time.Now()
@@ -43,7 +49,7 @@ func (s *Service) runMonitor(ctx context.Context) {
 			return
 		}
 		// The region is empty now if the probes failed because this node is the one cut off.
-		reports, scanErr := tracker.findShortages(s.Catchup.GetOwnedRegion(), rand.N(lazyScanRatio) == 0)
+		reports, scanErr := tracker.findShortages(s.Catchup.GetOwnedRegion(), phase)
 		s.sendReports(ctx, reports)
 		if err = errors.Join(err, scanErr, tracker.save()); err == nil && rand.N(pruneInterval) < interval {
 			err = s.pruneRecords()
@@ -97,8 +103,11 @@ func (r *report) add(key chunk.Key) {
 	}
 }
 
-// findShortages applies the policy to every owned key.
-func (t *holderTracker) findShortages(owned keyspace.Set, isLazyScan bool) (map[shortage]*report, error) {
+// findShortages applies the policy to every owned key. phase is the scan's index modulo lazyScanRatio.
+func (t *holderTracker) findShortages(owned keyspace.Set, phase int) (map[shortage]*report, error) {
+	if phase == 0 {
+		t.withdrawn = report{}
+	}
 	self := t.Endpoint.Self.ID
 	neighbors := t.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
 	reports := make(map[shortage]*report)
@@ -125,7 +134,7 @@ func (t *holderTracker) findShortages(owned keyspace.Set, isLazyScan bool) (map[
 			}
 		}
 		missingCount := t.config.CountMissing(absences, min(rank, routing.NeighborhoodSize))
-		if missingCount == 0 || (rank >= eagerRankCount && !isLazyScan) {
+		if missingCount == 0 || (rank >= eagerRankCount && !t.admitLazyReport(entry, phase)) {
 			return true
 		}
 		// The eager owners agree on the closest holder. The others ask the rest, in case it fails to act.
@@ -140,6 +149,15 @@ func (t *holderTracker) findShortages(owned keyspace.Set, isLazyScan bool) (map[
 		return true
 	})
 	return reports, err
+}
+
+// admitLazyReport reports whether a lazy owner passes on the shortage of entry in this phase.
+func (t *holderTracker) admitLazyReport(entry *provider.IndexEntry, phase int) bool {
+	hasWithdrawal := len(entry.Holders) < placement.ReplicaCount
+	if phase == 0 && hasWithdrawal {
+		t.withdrawn.add(entry.Key)
+	}
+	return phase == lazyScanDelay && (!hasWithdrawal || slices.Contains(t.withdrawn.keys, entry.Key))
 }
 
 func (s *Service) sendReports(ctx context.Context, reports map[shortage]*report) {
