@@ -13,8 +13,9 @@ const (
 	minAckDelay      = 5 * time.Millisecond
 	maxAckDelay      = 25 * time.Millisecond
 	// ackRepeatCount is the number of ACKs that report each packet. It takes the place of QUIC's
-	// acknowledgement of ACKs, which needs a PING per round trip from a pure receiver.
-	ackRepeatCount = 12
+	// acknowledgement of ACKs, which needs a PING per round trip from a pure receiver. A longer
+	// burst of lost ACKs makes the sender retransmit packets that arrived.
+	ackRepeatCount = 32
 )
 
 // ackState records the received packet numbers and decides when to report them.

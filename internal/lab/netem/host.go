@@ -85,7 +85,10 @@ func (n *Network) AddHost(config HostConfig) (*Host, error) {
 	if err := n.claimAddress(h, config.Address); err != nil {
 		return nil, err
 	}
-	h.random = rand.New(rand.NewPCG(n.config.Seed, uint64(binary.BigEndian.Uint32(h.address.AsSlice()))))
+	newRandom := func(stream uint64) *rand.Rand {
+		return rand.New(rand.NewPCG(n.config.Seed, stream<<32|uint64(binary.BigEndian.Uint32(h.address.AsSlice()))))
+	}
+	h.random, h.up.burstRandom, h.down.burstRandom = newRandom(0), newRandom(1), newRandom(2)
 	h.up.random, h.down.random = h.random, h.random
 	h.nat = newNATTable(config.NAT, h.random)
 	h.setLinkLocked(config.Link)

@@ -25,7 +25,10 @@ const (
 type shaper struct {
 	config Direction
 	random *rand.Rand
-	stats  DirectionStats
+	// burstRandom drives only this direction's loss bursts, so that the seed determines their
+	// lengths, however the packets of the two directions interleave.
+	burstRandom *rand.Rand
+	stats       DirectionStats
 
 	clock instant // the latest arrival; never decreases
 	// busyUntil is when the queue is empty, or when the policer's bucket is full.
@@ -118,9 +121,9 @@ func (s *shaper) drawLoss() bool {
 	if ratio := s.config.BurstLoss; ratio > 0 {
 		exitProbability := 1 / s.config.BurstLength
 		if s.isInBurst {
-			s.isInBurst = s.random.Float64() >= exitProbability
+			s.isInBurst = s.burstRandom.Float64() >= exitProbability
 		} else {
-			s.isInBurst = s.random.Float64()*(1-ratio) < exitProbability*ratio
+			s.isInBurst = s.burstRandom.Float64()*(1-ratio) < exitProbability*ratio
 		}
 		if s.isInBurst {
 			return true
