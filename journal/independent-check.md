@@ -74,3 +74,14 @@ Seen in the code, not reproduced, and not fixed:
 bounds those of each node but the holder at 0.5 times. With `nat.Connect` disabled, both of its cases
 failed in 5 runs of 5, with a relay sending 1.13 times the chunk. It would miss traffic spread evenly over
 3 or more relays, which the downloader does not do, and it no longer bounds the holder's own bytes.
+
+## Other changed tests
+
+A model that wrote none of these changes reviewed them from their diffs and the surrounding code.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| The checker excuses a new reader when no bootstrap peer is reachable (b0d7946). | Accepted. It is a narrower promise, and a documented one. | A reader with no state has no other address. Only `lost_after_ack` is excused: wrong data and a false not-found still count. `TestNewReaderNeedsOneBootstrapPeer` shows that one live peer, or a reader with state, restores the violation. It also excuses a fetch during which each peer was down at some time, as it does for signers. |
+| The cluster test's setup lasts 27 s, not 15 s (1b2e8d2). | Accepted, although it changes a timing. | The setup ends at a fixed time, before any fault or measured operation. The kill is still 10 s into the workload, and the workload and assertions are the same. The test no longer notices a setup that takes 15 to 27 s, which nothing promises. |
+| `growth` lasts 125 s, not 95 s (a5819fe). | Accepted. It is stricter for safety, and looser for speed. | The faults, uploads and earlier read-backs are the same, and a new read-back follows the last drain. The goal of 100 drained nodes has 30 s more, and the old length missed it by 17 s, so the scenario does not show that 100 drains end by 95 s. |
+| `TestStateCombinesOverlappingFaults` expects the uplink rate during the setup (2dc02a5). | Accepted. It is as strict. | It follows a deliberate change of the runner (5044efc), and still compares the whole link, so loss or a downlink limit in the setup would fail it. |
