@@ -1,6 +1,6 @@
 # Flaky tests
 
-`.ci/run` passed, but repeating its tests on a loaded machine showed three that failed now and then. All
+`.ci/run` passed, but repeating its tests on a loaded machine showed four that failed now and then. All
 run in virtual time, where keys, jitter and goroutine order still differ between runs. Each exposed a
 fault in the product. No limit, workload or seed value was changed.
 
@@ -46,3 +46,10 @@ flight's ACKs goes on at the pace of the probes, and can reach the 5 s timeout t
 About 0.5% of runs met such a burst, because both directions drew from one generator and the seed did not
 determine the bursts. Now it does, and seed 1 has no such burst. That makes the test repeatable; it does not
 make the transport survive them.
+
+## Not fixed: a slow descent of the uplink estimate
+
+`TestUplinkEstimate` cuts the uplink from 40 to 1 Mbit/s, and expects the estimate within 25% after 3 s. It
+failed in 6 runs of 1,680. The first decrease ends near 2.5 Mbit/s. Usually a second one follows at once,
+but in those runs only the steps of 0.8 for a full queue did, and the estimate needed up to 3.6 s. A larger
+step would also change how the transport shares a link, and has not been measured.
