@@ -23,6 +23,9 @@ const (
 	gainIncrease, gainDecrease    = 0.1, 0.05
 	// The gain rises below lowRatio of the estimated capacity, and falls above fullRatio.
 	lowRatio, fullRatio = 0.94, 0.98
+	// After longTransferTime the gain falls by half as much. That fills the last 4% of the link, but
+	// lengthens its queue; applied to all transfers, it costs drops (journal/download-scheduler.md).
+	longTransferTime = 15 * time.Second
 
 	// pieceDuration is the time that one range takes on the downlink.
 	pieceDuration  = 30 * time.Millisecond
@@ -43,7 +46,7 @@ type downlink struct {
 	samples     [capacitySamples]float64
 	sampleCount int
 
-	intervalStart             time.Time
+	resumedAt, intervalStart  time.Time
 	intervalBytes             int
 	previousRate, averageRate float64
 	// isLimited is set if the budget held back a request in this interval.
@@ -62,7 +65,7 @@ func newDownlink(limit int64) downlink {
 // resume starts a new interval after idle time.
 func (d *downlink) resume(now time.Time) {
 	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, 0, false
-	d.averageRate = d.capacity / 2
+	d.resumedAt, d.averageRate = now, d.capacity/2
 }
 
 // getBudget returns the rate that outstanding requests may use, in bytes per second.
@@ -116,7 +119,11 @@ func (d *downlink) update(now time.Time) {
 	if d.isLimited && rate < lowRatio*d.capacity {
 		d.gain = d.gain + gainIncrease
 	} else if rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate {
-		d.gain = max(d.gain-gainDecrease, minGain)
+		decrease := gainDecrease
+		if now.Sub(d.resumedAt) > longTransferTime {
+			decrease /= 2
+		}
+		d.gain = max(d.gain-decrease, minGain)
 	}
 	d.gain = min(d.gain, gainLimit)
 	if d.isLimited && rate > 0.8*d.capacity {

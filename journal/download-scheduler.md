@@ -1,0 +1,58 @@
+# The download scheduler
+
+## The problem
+
+A reader with 50 Mbit/s fetches from holders whose uplinks range from 1 to 100 Mbit/s, which other
+readers share. Asking too little leaves the downlink idle. Asking too much overflows its queue, and
+the retransmissions count against a send ratio of 1.2, of which headers and loss already take 1.075.
+
+## The choice
+
+One scheduler per node owns the downlink. Each outstanding byte is charged one byte per round trip to
+its holder, and the sum is kept at a gain times the measured capacity. The gain rises while the link is
+not full and falls while it is, so the queue never has to be measured.
+
+## The loop
+
+Each row is one run of a shortened `peak`: 1,000 nodes on twelve 8-core machines that were 48% busy,
+20-30 s of warm-up, 45-50 s measured, a 3 GB catalog and no 1 GB file. With about 360 downloads, p99 is
+the fourth worst. The seed changes in the fifth row, so only rows with one seed can be compared.
+
+| Seed | Change | p99 slowdown | Where the slowest downloads lost their time |
+|---|---|---|---|
+| 1 | Holders push copies of hot chunks | 4.48 | All in one popular chunk, whose only fast holders ran version 1 and cannot push |
+| 1 | Starved readers ask one of the 20 closest nodes to cache the chunk | 4.62 | None of the 20 was both fast and new enough |
+| 1 | They ask the closest always-on node of version 3 | 3.30 | Its own fetch took 25-38 s, behind the readers |
+| 1 | A copy has priority on its holder's uplink for a fixed time | 2.58 | The priority expired before the copy was done |
+| 2 | The priority lasts for the copy's bytes | 1.41 | Send ratio 1.231: readers' queues overflowed |
+| 2 | Gain floor 0.5, late ranges count against the budget, hot threshold 150 ms | 1.30 | Send ratio 1.193. The three were not measured apart. |
+
+The first run of all, on 200 nodes, gave p50 1.14, p99 1.91 and a send ratio of 1.39.
+
+## Changes measured by themselves
+
+| Change | Effect |
+|---|---|
+| Relayed holders are used only when direct ones leave the downlink idle | Send ratio from about 1.3 to 1.16-1.18 (140 nodes) |
+| An allowance for the reader's downlink in each delay sample | Median estimate of a 100 Mbit/s uplink from 33 to 44 Mbit/s |
+| Judging a fast uplink by the delay that all its sessions share | From 44 to about 50 Mbit/s. It raised the queue delay of a saturated holder from 56 to 100 ms at p95. |
+| Lowering the gain by 0.03 a step instead of 0.05 | 2-3% of packets dropped at readers' queues on `peak`. Rejected. |
+| Holding the gain between 94% and 98% of capacity | `lossy-transfer` 88.9% against 89.2-89.5% without it: no gain |
+| Lowering it by 0.025 or 0.0125 a step | `lossy-transfer` 92.6% and 92.8%. The one run on a fifth of `peak` was worse, but on a busier host, so it shows nothing. |
+| Lowering it by 0.025 a step only after 15 s of transfer (chosen) | `lossy-transfer` 91.8-92.0% on three seeds |
+
+## Wrong guesses
+
+- **That slow home holders make the tail.** It came from fast holders that underestimated their own
+  uplinks and were shared by many readers. A busy downlink spreads every burst out to some 30 Mbit/s, so
+  the spacing of ACKs cannot measure a faster uplink.
+- **That a busy host only adds delay.** On six machines at 94% CPU, 29% of downloads succeeded. A late
+  wakeup looked like a queue, estimates collapsed, and hedges added load. Kernel receive timestamps, a
+  floor under the estimate and rationed hedges were added together. It is not cured: later, on hosts
+  91-98% busy, 43-74% succeeded.
+
+## Not measured
+
+`download.Controls` can change the first-request parallelism and the hedge delay and turn striping off,
+and `BucketWidth` sets the table's width. None of these has been compared on `peak`. The defaults
+(3 requests, 1.5 round trips, striping, the full table) follow from the reasoning in kademlia.md.
