@@ -33,6 +33,9 @@ Every not-found for a saved file was for a chunk whose 5 signers had all had the
 successive rounds. That happened to 52 of the 1,212 files: repair takes minutes, and did not outrun
 disk losses this frequent. Runs 2 to 4 also searched all disks for a copy of those chunks.
 
+After the last fixes, at ddf3189, the same script ran once more on 30 nodes: 278 puts, 1,762 promised
+reads, 1,670 valid receipts and no violation.
+
 As a control, a build that reports not-found after one denial failed with 29 false not-founds.
 
 The first attempt at run 3 ended after 21 s, because a paused node's process no longer existed. A stopped

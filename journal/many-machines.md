@@ -1,0 +1,45 @@
+# Runs on many machines
+
+## Real power cuts
+
+At 2dc02a5, on six machines whose unsynced writes were really discarded.
+
+| Run | Cuts | Result |
+|---|---|---|
+| `power-loss`, 60 nodes | Two single machines, then all at once | 657 of 657 downloads, 244 uploads, no violation |
+| `signer-failure`, 80 nodes | One machine, then all at once | 30 trials, 2 of them unfinished when the run ended; no violation |
+| Unmodified `lumen`, one node a machine | All six during uploads; only two restarted | 15 of 15 acknowledged files came back identical. Only the first pair of machines was surely tested with four down. |
+
+## Runs that measured the host
+
+Cores of these machines carry less than those of one large machine, because packets cross a real
+interface. We sized the first runs by the large machine's 30 cores for 1,000 nodes, and were wrong.
+
+| Run | Host | Result |
+|---|---|---|
+| `peak`, 44fa074, 80 cores, 3 seeds | 91-98% busy | 74, 59 and 43% succeeded, with many `lost_after_ack`. The baseline: 11, 22 and 5%. |
+| `growth`, 44fa074, 200 nodes on 4 cores | Over 90% busy under load; packets 54-135 ms late | 18, 0 and 306 `lost_after_ack`. The same seeds have none with more cores. |
+| 5,000 nodes, `scale=0.2`, 70a49b8, 320 cores | 81% busy; packets 23 ms late | 58% succeeded, 88 `lost_after_ack` |
+
+They show a real weakness all the same. When every node is short of CPU, throughput falls below what
+the CPU could carry: in `growth`, requests doubled while bytes delivered did not rise, and 19% of bytes
+arrived twice. Late replies are hedged and retransmitted, which costs more CPU. This is not fixed.
+
+The first of these runs also found that a slow `STORE` could stay unanswered for over 2 minutes. Its
+timeout is now 100 s.
+
+Scaling links and files by 0.2 leaves the chunk size, the thresholds for copying a hot chunk and all
+maintenance traffic as they are, so it is not the same workload. The run on 20,000 nodes therefore kept
+real link rates and reduced the number of readers.
+
+## Runs cut too short
+
+With 60 s of setup, the seeder of the 1 GB file did not finish, so about 60 files were never saved and
+their reads failed. With 30 s after the measured interval, downloads of 300 MB and more were cut off at
+full speed. Both count as infinite. `peak` needs about 120 s and 90 s.
+
+| `peak` at 70a49b8, seeds 1, 2, 3 | |
+|---|---|
+| Slowdown p50 | 1.11, 1.12, 1.12 |
+| p99 of the downloads that finished | 1.53, 1.76, 1.73 |
+| Send ratio | 1.230, 1.232, 1.230 |
