@@ -36,4 +36,14 @@ The baseline's own seeders did not finish uploading the 1 GB file within 200 s o
 So `lossy-transfer` ran on a later testbed, with `nodes.binary` and `clients.binary` set to the
 baseline: the holders and the reader were baseline code, and only the upload in the setup was not.
 
-The baseline's `peak` did not finish its setup within 175 s on that machine.
+`peak` ran on forty 4-core machines, 54-61% busy, with the later testbed and baseline nodes and readers.
+The baseline has no caches, so these are its figures for `peak-cold` too; that file was not run apart.
+
+| Seeds 1, 2, 3 | Measured | Roofline |
+|---|---|---|
+| Slowdown p50 | 1.14, 1.18, 1.47 | 1.00 |
+| Slowdown p99 | 3.69, 2.74, failed (85% succeeded) | 1.02 |
+| Send ratio | 1.21, 1.24, 1.26 | 1.075 |
+| Lookup p50; p99 | 155-165 ms; 680-693 ms | one round trip, about 100 ms at the median |
+| CPU a packet | 70, 78, 80 µs | 51 µs to fit 32 cores |
+| `lost_after_ack` | 0, 7, 20 | |

@@ -27,6 +27,9 @@ the fourth worst. The seed changes in the fifth row, so only rows with one seed 
 | 2 | The priority lasts for the copy's bytes | 1.41 | Send ratio 1.231: readers' queues overflowed |
 | 2 | Gain floor 0.5, late ranges count against the budget, hot threshold 150 ms | 1.30 | Send ratio 1.193. The three were not measured apart. |
 
+The full-length `peak` is worse than the last row: p99 1.72-1.75 on three seeds, on slower machines. What
+remains is at the end of files of 20-50 MB, where the slowest 1% lose about 0.75 of their ideal time. That is the next cause to remove.
+
 The first run of all, on 200 nodes, gave p50 1.14, p99 1.91 and a send ratio of 1.39.
 
 ## Changes measured by themselves

@@ -45,7 +45,8 @@ The stalls remain possible. The emulator counts a burst in packets, not in time,
 flight's ACKs goes on at the pace of the probes, and can reach the 5 s timeout that resets the session.
 About 0.5% of runs met such a burst, because both directions drew from one generator and the seed did not
 determine the bursts. Now it does, and seed 1 has no such burst. That makes the test repeatable; it does not
-make the transport survive them.
+make the transport survive them. A second review found the loss model unchanged, and the test weaker in
+one respect: it now meets one pattern of bursts, where it used to meet a new one in each run.
 
 ## Not fixed: a slow descent of the uplink estimate
 

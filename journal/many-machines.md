@@ -18,6 +18,7 @@ interface. We sized the first runs by the large machine's 30 cores for 1,000 nod
 | Run | Host | Result |
 |---|---|---|
 | `peak`, 44fa074, 80 cores, 3 seeds | 91-98% busy | 74, 59 and 43% succeeded, with many `lost_after_ack`. The baseline: 11, 22 and 5%. |
+| `peak`, 6548b21, one idle 32-core machine | 97% busy; 70 µs a packet | Full rate for a minute, then half of it at three times the requests. 17% succeeded, 1,635 `lost_after_ack`. |
 | `growth`, 44fa074, 200 nodes on 4 cores | Over 90% busy under load; packets 54-135 ms late | 18, 0 and 306 `lost_after_ack`. The same seeds have none with more cores. |
 | 5,000 nodes, `scale=0.2`, 70a49b8, 320 cores | 81% busy; packets 23 ms late | 58% succeeded, 88 `lost_after_ack` |
 

@@ -31,6 +31,16 @@ of intermediate versions are single runs.
 A node that has just restarted knows nothing about its uplink either: its first 4 MiB take 0.79 s.
 BBR itself is compared in [transport-choice.md](transport-choice.md).
 
+On a fifth of `peak` (`peak-small`, 200 node processes, 82 downloads in 40 s, seed 1, run alternately), the
+two model-based controllers are closer than on short transfers, because files of 20 MB and more hide
+the start of each session. They were not compared at 1,000 nodes.
+
+| | `reno` (one run) | `session-model` | `model` |
+|---|---|---|---|
+| Slowdown p50 | 2.94 | 1.086, 1.090 | 1.065, 1.074 |
+| Worst slowdown | 16% unfinished | 1.21, 1.23 | 1.17, 1.15 |
+| Send ratio | 1.59 | 1.169, 1.172 | 1.180, 1.181 |
+
 ## Why not BBR as it is
 
 - BBR's delivery-rate samples belong to one flow. We group packets by *send* time, which adds up across
