@@ -55,7 +55,14 @@ func (cmd *devnetCommand) Run(ctx context.Context, c *console) error {
 		return err
 	}
 
-	nodes, err := cmd.startNodes()
+	ports := make([]net.Listener, cmd.NodeCount)
+	for index := range ports {
+		if ports[index], err = reservePort(); err != nil {
+			return fmt.Errorf("reserve a loopback port for node %d: %w", index, err)
+		}
+		defer ports[index].Close()
+	}
+	nodes, err := cmd.startNodes(ports)
 	defer stopNodes(nodes)
 	if err != nil {
 		return err
@@ -99,7 +106,7 @@ func (cmd *devnetCommand) loadOrCreateNetwork(path string) (*lumen.Network, erro
 }
 
 // startNodes also returns the nodes that it started before an error.
-func (cmd *devnetCommand) startNodes() ([]*devnetNode, error) {
+func (cmd *devnetCommand) startNodes(ports []net.Listener) ([]*devnetNode, error) {
 	networkPath := filepath.Join(cmd.Directory, networkFileName)
 	network, err := cmd.loadOrCreateNetwork(networkPath)
 	if err != nil {
@@ -109,7 +116,7 @@ func (cmd *devnetCommand) startNodes() ([]*devnetNode, error) {
 	_, err = os.Stat(filepath.Join(cmd.Directory, "nodes"))
 	isFounding := errors.Is(err, fs.ErrNotExist)
 
-	nodes, reservations := make([]*devnetNode, cmd.NodeCount), make([]*net.UDPConn, cmd.NodeCount)
+	nodes := make([]*devnetNode, cmd.NodeCount)
 	network.Bootstrap = nil
 	for index := range nodes {
 		name := fmt.Sprintf("%03d", index)
@@ -118,11 +125,7 @@ func (cmd *devnetCommand) startNodes() ([]*devnetNode, error) {
 		if err != nil {
 			return nil, err
 		}
-		if reservations[index], err = reservePort(); err != nil {
-			return nil, err
-		}
-		defer reservations[index].Close()
-		node.ID, node.Address, nodes[index] = key.ID().String(), reservations[index].LocalAddr().String(), node
+		node.ID, node.Address, nodes[index] = key.ID().String(), ports[index].Addr().String(), node
 		if index < devnetBootstrapCount {
 			network.Bootstrap = append(network.Bootstrap, lumen.BootstrapPeer{Key: key, Address: node.Address})
 		}
@@ -132,7 +135,6 @@ func (cmd *devnetCommand) startNodes() ([]*devnetNode, error) {
 	}
 
 	for index, node := range nodes {
-		reservations[index].Close()
 		arguments := append([]string{
 			"node", "--network", networkPath, "--data-dir", node.DataDirectory, "--listen", node.Address,
 			"--config", os.DevNull, "--no-port-mapping", fmt.Sprintf("--founder=%t", isFounding),
@@ -146,14 +148,21 @@ func (cmd *devnetCommand) startNodes() ([]*devnetNode, error) {
 	return nodes, nil
 }
 
-func reservePort() (conn *net.UDPConn, err error) {
+// reservePort finds a free UDP port, and returns a listener on the TCP port of the same number. The
+// listener serves nothing. It keeps other devnets off the UDP port while the node is starting or down.
+func reservePort() (listener net.Listener, err error) {
 	for range 100 {
-		conn, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: minDevnetPort + rand.IntN(maxDevnetPort-minDevnetPort)})
-		if err == nil {
-			break
+		address := fmt.Sprintf("127.0.0.1:%d", minDevnetPort+rand.IntN(maxDevnetPort-minDevnetPort))
+		if listener, err = net.Listen("tcp4", address); err != nil {
+			continue
 		}
+		var probe net.PacketConn
+		if probe, err = net.ListenPacket("udp4", address); err == nil {
+			return listener, probe.Close()
+		}
+		listener.Close()
 	}
-	return conn, err
+	return nil, err
 }
 
 func (cmd *devnetCommand) waitUntilReady(ctx context.Context, nodes []*devnetNode) error {
