@@ -27,12 +27,12 @@ func TestFoundNetwork(t *testing.T) {
 	requireContains(t, u.runExpecting(1, "network", "create", "--dir", "archive"), "never replaced")
 	requireContains(t, u.runExpecting(1, "node", "--listen", "127.0.0.1:0"), "no bootstrap peers")
 	reservation := must(reservePort())
-	address := reservation.LocalAddr().String()
+	defer reservation.Close()
+	address := reservation.Addr().String()
 	peer := strings.TrimSpace(u.run("id", "--advertise", address))
 	requireContains(t, u.run("network", "add-peer", peer), peer)
 	requireContains(t, u.runExpecting(1, "node", "--data-dir", "unmounted", "--no-create"), "mounted")
 
-	reservation.Close()
 	var log bytes.Buffer
 	command := u.buildCommand("node", "--founder", "--listen", address, "--json")
 	command.Stderr = &log
