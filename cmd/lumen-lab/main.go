@@ -63,6 +63,11 @@ func runCommandLine(arguments []string) int {
 	} else {
 		err = command.Run()
 	}
+	return reportError(err)
+}
+
+// reportError prints err, if there is one, and returns the exit status.
+func reportError(err error) int {
 	if err == nil {
 		return 0
 	}
@@ -81,8 +86,13 @@ func runCommandLine(arguments []string) int {
 
 // runTrace runs until the end of the trace, or until a signal.
 func runTrace(t *trace.Trace, options runner.Options) (h *history.History, err error) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	defer stop()
+	ctx := context.Background()
+	// A virtual clock stands still while a goroutine waits for a signal, so there a signal ends the process.
+	if !options.IsVirtual {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+	}
 	if options.Executable, err = os.Executable(); err != nil {
 		return nil, err
 	}

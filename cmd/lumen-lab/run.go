@@ -25,6 +25,7 @@ type runCommand struct {
 	WorkDir      string       `placeholder:"DIR" help:"Where the nodes' disks go, in a directory that is removed afterwards (default: the temporary directory)."`
 	HostSync     bool         `help:"Sync the real disk instead of emulating a sync of 5 ms. Always on with --hosts."`
 	PinNodes     bool         `help:"Bind each storage node to one core, which saves CPU on a Linux machine that runs nothing else."`
+	Virtual      bool         `help:"Run all nodes in one process on a virtual clock. It takes longer, and the figures do not depend on this machine."`
 	Quiet        bool         `short:"q" help:"Print no progress."`
 	LogDir       string       `placeholder:"DIR" group:"Debugging" help:"Keep the workers' logs and profiles here."`
 	LogLevel     slog.Level   `default:"warn" group:"Debugging" help:"debug, info, warn or error."`
@@ -43,6 +44,16 @@ func (c runCommand) Run() error {
 	if err := cmp.Or(err, worker.CheckHeader(t.Header)); err != nil {
 		return fmt.Errorf("%w: %w", errUsage, err)
 	}
+	if c.Virtual {
+		if err := runner.CheckVirtual(t); err != nil {
+			return fmt.Errorf("%w: %w", errUsage, err)
+		}
+		exitAfterVirtualRun(func() error { return c.runAndReport(t, options) })
+	}
+	return c.runAndReport(t, options)
+}
+
+func (c runCommand) runAndReport(t *trace.Trace, options runner.Options) error {
 	h, err := runTrace(t, options)
 	if err != nil {
 		return err
@@ -82,6 +93,7 @@ func (c runCommand) buildOptions() (options runner.Options, err error) {
 	options = runner.Options{
 		WorkDirectory: c.WorkDir, LogDirectory: c.LogDir, LogLevel: c.LogLevel,
 		ProfileNodes: c.ProfileNodes, ProfileEvery: c.ProfileEvery, ProfileSetup: c.ProfileSetup, PinNodes: c.PinNodes,
+		IsVirtual: c.Virtual,
 	}
 	if !c.Quiet {
 		options.Progress = os.Stderr
@@ -91,6 +103,8 @@ func (c runCommand) buildOptions() (options runner.Options, err error) {
 	}
 	options.HostSync = c.HostSync || options.Cluster != nil
 	switch {
+	case c.Virtual && (options.Cluster != nil || c.PinNodes || c.ProfileEvery > 0 || len(c.ProfileNodes) > 1):
+		return options, errors.New("--virtual is one process: it excludes --hosts, --pin-nodes and more than one profile")
 	case c.LogDir == "" && (len(c.ProfileNodes) > 0 || c.ProfileEvery > 0):
 		return options, errors.New("profiles need --log-dir")
 	case options.Cluster != nil && (c.Result == "" || c.Outputs != outputFlags{}):

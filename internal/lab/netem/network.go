@@ -59,6 +59,8 @@ type Underlay struct {
 	RunID uint32
 	// MaxDatagramSize bounds real UDP payloads, from 1,496 to the default of 65,507.
 	MaxDatagramSize int
+	// Fabric, if set, carries the frames in place of a socket.
+	Fabric *Fabric
 }
 
 // Network owns the hosts of one process. All methods of it and its hosts are safe for
@@ -105,6 +107,10 @@ func NewNetwork(config Config) (*Network, error) {
 		return n, nil
 	}
 	n.nextSubnet = config.Underlay.Process // consecutive processes get different subnets
+	if fabric := config.Underlay.Fabric; fabric != nil {
+		n.driver = startMemoryDriver(fabric, config.Underlay.Listen, n.advance)
+		return n, nil
+	}
 	var err error
 	if n.driver, err = startSocketDriver(config.Underlay.Listen, n.advance); err != nil {
 		return nil, fmt.Errorf("netem: open underlay socket %v: %w", config.Underlay.Listen, err)

@@ -2,12 +2,11 @@ package runner
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -38,6 +37,7 @@ type message struct {
 // launcher starts workers. It is safe for concurrent use.
 type launcher struct {
 	executable   string
+	shared       *worker.Shared // nil unless the run is in virtual time
 	init         worker.Init
 	logDirectory string
 	verifier     *checker.ReceiptVerifier
@@ -62,7 +62,7 @@ func (s processSpec) getName() string {
 // process is a running worker. Its methods are safe for concurrent use.
 type process struct {
 	spec     processSpec
-	command  *exec.Cmd
+	child    child
 	commands chan worker.Command
 	// exited is closed after the last event has been passed on.
 	exited         chan struct{}
@@ -75,26 +75,15 @@ func (l *launcher) startProcess(spec processSpec) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer logFile.Close()
 	logOffset, err := logFile.Seek(0, io.SeekEnd)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, logFile.Close())
 	}
-	command := exec.Command(cmp.Or(spec.binary, l.executable), "worker")
-	command.Stderr = logFile
-	if spec.threadCount > 0 {
-		command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", spec.threadCount))
-	}
-	configureChild(command, true)
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := cmp.Or(inputErr, outputErr); err != nil {
-		return nil, err
-	}
-	if err := command.Start(); err != nil {
+	started, input, output, err := l.startChild(spec, logFile)
+	if err != nil {
 		return nil, fmt.Errorf("start worker %s: %w", spec.getName(), err)
 	}
-	p := &process{spec: spec, command: command, commands: make(chan worker.Command, commandQueueSize), exited: make(chan struct{})}
+	p := &process{spec: spec, child: started, commands: make(chan worker.Command, commandQueueSize), exited: make(chan struct{})}
 	init := l.init
 	init.Process, init.IsPinned = spec.index, init.IsPinned && spec.threadCount == 1
 	p.send(worker.Command{Init: &init})
@@ -138,8 +127,8 @@ func (l *launcher) readEvents(p *process, output io.Reader, logPath string, logO
 		}
 		l.messages <- message{p.spec.node, event}
 	}
-	_ = p.command.Process.Kill() // It has exited already, unless its output was malformed.
-	err := p.command.Wait()
+	p.child.kill() // It has exited already, unless its output was malformed.
+	err := p.child.wait()
 	if !p.isExitExpected.Load() {
 		l.reportError(p.spec.node, fmt.Errorf("worker %s exited (%w): %s", p.spec.getName(), err, readLogExcerpt(logPath, logOffset)))
 	}
@@ -164,7 +153,7 @@ func readLogExcerpt(path string, firstOffset int64) []byte {
 
 func (p *process) kill() {
 	p.isExitExpected.Store(true)
-	_ = p.command.Process.Kill() // It fails only for a process that has exited.
+	p.child.kill()
 	<-p.exited
 }
 
@@ -173,7 +162,7 @@ func (p *process) stop(command worker.Command) {
 	p.isExitExpected.Store(true)
 	timer := time.AfterFunc(stopTimeout, p.kill)
 	defer timer.Stop()
-	p.setPaused(false)
+	p.child.setPaused(false)
 	p.send(command)
 	<-p.exited
 }

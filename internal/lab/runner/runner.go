@@ -44,6 +44,8 @@ type Options struct {
 	HostSync bool
 	// PinNodes binds each storage node to one core, on Linux.
 	PinNodes bool
+	// IsVirtual runs the workers as goroutines, without sockets, for a caller under testing/synctest.
+	IsVirtual bool
 	// Progress receives a line for each phase, and periodic ones during the workload.
 	Progress io.Writer
 	// Cluster is nil for a run on one machine.
@@ -197,7 +199,12 @@ func (r *runner) openNetwork() (err error) {
 	if err := os.MkdirAll(logDirectory, 0o750); err != nil {
 		return err
 	}
-	if cluster := r.options.Cluster; cluster == nil {
+	var shared *worker.Shared
+	if cluster := r.options.Cluster; r.options.IsVirtual {
+		init.Machines.Addresses = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1")}
+		shared = &worker.Shared{ChunkDirectory: r.directory.getPath("chunks")}
+		err = os.Mkdir(shared.ChunkDirectory, 0o750)
+	} else if cluster == nil {
 		init.Machines.Addresses = make([]netip.AddrPort, 1)
 		init.Machines.Addresses[0], err = findLoopbackPorts(r.layout.portCount)
 	} else if err = checkPorts(cluster.Addresses[r.machine], r.layout.portCount); err == nil {
@@ -205,7 +212,7 @@ func (r *runner) openNetwork() (err error) {
 		r.exchange, err = openExchange(cluster.Addresses, r.machine, init.RunID)
 	}
 	r.launcher = &launcher{
-		executable: r.options.Executable, init: init, logDirectory: logDirectory,
+		executable: r.options.Executable, shared: shared, init: init, logDirectory: logDirectory,
 		verifier: checker.NewReceiptVerifier(r.trace), messages: r.messages,
 	}
 	return err

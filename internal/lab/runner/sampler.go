@@ -58,7 +58,7 @@ func (r *runner) recordSample() {
 		LatenessP99:  trace.ToSeconds(previous.lateness.GetPercentile(0.99)),
 		BusiestNodes: loads[:min(len(loads), max(busiestNodeCount/r.layout.machineCount, 1))],
 	}
-	if total := r.sampler.cpu.total - previous.cpu.total; total > 0 {
+	if total := r.sampler.cpu.total - previous.cpu.total; total > 0 && !r.options.IsVirtual {
 		sample.CPURatio = float64(r.sampler.cpu.busy-previous.cpu.busy) / float64(total)
 	}
 	r.record(history.Record{Sample: sample})

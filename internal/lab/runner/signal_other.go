@@ -8,4 +8,4 @@ const canPause = false
 
 func configureChild(*exec.Cmd, bool) {}
 
-func (*process) setPaused(bool) {}
+func (processChild) setPaused(bool) {}

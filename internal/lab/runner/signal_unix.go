@@ -18,10 +18,10 @@ func configureChild(command *exec.Cmd, diesWithRunner bool) {
 	}
 }
 
-func (p *process) setPaused(isPaused bool) {
+func (c processChild) setPaused(isPaused bool) {
 	signal := syscall.SIGCONT
 	if isPaused {
 		signal = syscall.SIGSTOP
 	}
-	_ = p.command.Process.Signal(signal) // It fails only for a process that has exited.
+	_ = c.command.Process.Signal(signal) // It fails only for a process that has exited.
 }

@@ -67,9 +67,9 @@ func (s *supervisor) run() {
 		var nextCycle <-chan time.Time
 		if s.process != nil && s.state.cpuShare > 0 && !s.state.isPaused {
 			runTime := time.Duration(s.state.cpuShare * float64(cpuLimitPeriod))
-			s.process.setPaused(false)
+			s.process.child.setPaused(false)
 			time.Sleep(runTime)
-			s.process.setPaused(true)
+			s.process.child.setPaused(true)
 			nextCycle = time.After(cpuLimitPeriod - runTime)
 		}
 		select {
@@ -92,7 +92,7 @@ func (s *supervisor) exitProcess() {
 	case s.state.isPaused:
 		s.process.kill()
 	default:
-		s.memory = readAnonymousMemory(s.process.command.Process.Pid)
+		s.memory = s.process.child.readMemory()
 		s.process.stop(worker.Command{Exit: true})
 	}
 }
@@ -128,7 +128,7 @@ func (s *supervisor) applyFault(next transition) error {
 		return ignoreAbsence(err)
 	case trace.Restore:
 		if s.process != nil {
-			s.process.setPaused(true) // reconcile resumes it.
+			s.process.child.setPaused(true) // reconcile resumes it.
 		}
 		return errors.Join(os.RemoveAll(snapshot), ignoreAbsence(os.CopyFS(snapshot, os.DirFS(data))))
 	case trace.Drain:
@@ -176,6 +176,6 @@ func (s *supervisor) reconcile(next transition) (err error) {
 	if next.profile != "" {
 		s.process.send(worker.Command{Profile: next.profile})
 	}
-	s.process.setPaused(s.state.isPaused)
+	s.process.child.setPaused(s.state.isPaused)
 	return nil
 }

@@ -68,7 +68,9 @@ func (w *worker) startNode(m *member) (err error) {
 	// A seeder has no uplink limit, so its own five copies are quicker than forwarded ones.
 	config.Controls.DisableForwarding = config.Controls.DisableForwarding || spec.Role == trace.RoleSeeder
 	if m.disk != nil {
-		config.FS = m.disk
+		if config.FS = m.disk; w.shared != nil {
+			config.FS = linkingFS{m.disk, w.shared.ChunkDirectory}
+		}
 	}
 	if offset := spec.ClockOffset.Duration(); offset != 0 {
 		config.Now = func() time.Time { return time.Now().Add(offset) }

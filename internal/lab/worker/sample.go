@@ -35,9 +35,11 @@ func (w *worker) sendSample(elapsed time.Duration) {
 	totals[history.SentBytes], totals[history.SentPackets] = links.SentBytes, links.SentPackets
 	totals[history.HostDrops] = links.UnderlayDrops + links.OverflowPackets
 	totals[history.DeliveredBytes], totals[history.HedgedBytes] = w.deliveredBytes.Load(), w.hedgedBytes.Load()
-	if w.hasStorageNode {
+	switch {
+	case w.shared != nil: // The process's CPU time is that of all workers.
+	case w.hasStorageNode:
 		totals[history.StorageCPU] = readCPUTime().Microseconds()
-	} else {
+	default:
 		totals[history.ClientCPU] = readCPUTime().Microseconds()
 	}
 	sample.Counters = maps.Clone(totals)

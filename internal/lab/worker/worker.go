@@ -26,6 +26,7 @@ const exitTimeout = 3 * time.Second
 
 type worker struct {
 	init      Init
+	shared    *Shared // nil in a process of its own
 	network   *identity.Network
 	publisher *identity.Publisher
 	controls  node.Controls
@@ -51,14 +52,21 @@ type worker struct {
 // Run follows the commands of input until it ends. It does not close its nodes unless told to, so
 // the process must exit afterwards.
 func Run(input io.Reader, output, logOutput io.Writer) error {
+	return run(nil, input, output, logOutput)
+}
+
+func run(shared *Shared, input io.Reader, output, logOutput io.Writer) error {
 	decoder := json.NewDecoder(input)
 	var first Command
 	if err := decoder.Decode(&first); err != nil || first.Init == nil {
 		return errors.Join(errors.New("the first command must be init; lumen-lab run starts workers itself"), err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	w, err := newWorker(ctx, *first.Init, shared, output, logOutput)
+	if err == nil && shared != nil {
+		defer w.release()
+	}
 	defer cancel()
-	w, err := newWorker(ctx, *first.Init, output, logOutput)
 	if err != nil {
 		return err
 	}
@@ -81,13 +89,13 @@ func Run(input io.Reader, output, logOutput io.Writer) error {
 	return w.finish()
 }
 
-func newWorker(ctx context.Context, init Init, output, logOutput io.Writer) (*worker, error) {
+func newWorker(ctx context.Context, init Init, shared *Shared, output, logOutput io.Writer) (*worker, error) {
 	if init.ProtocolVersion != ProtocolVersion || len(init.Machines.Addresses) == 0 {
 		return nil, fmt.Errorf("the runner has protocol version %d and %d machines, expected version %d and a machine",
 			init.ProtocolVersion, len(init.Machines.Addresses), ProtocolVersion)
 	}
 	w := &worker{
-		init: init, ctx: ctx, output: json.NewEncoder(output), members: map[int]*member{},
+		init: init, shared: shared, ctx: ctx, output: json.NewEncoder(output), members: map[int]*member{},
 		retired: history.Counters{}, reported: history.Counters{},
 		logger: slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: init.LogLevel})),
 	}
@@ -113,7 +121,11 @@ func newWorker(ctx context.Context, init Init, output, logOutput io.Writer) (*wo
 	if w.publisher, err = identity.IssuePublisher(network, root, "testbed"); err != nil {
 		return nil, err
 	}
-	w.links, err = openLinks(init)
+	var fabric *netem.Fabric
+	if shared != nil {
+		fabric = &shared.Fabric
+	}
+	w.links, err = openLinks(init, fabric)
 	return w, err
 }
 
