@@ -16,8 +16,11 @@ import (
 const (
 	// ReplicaCount is the number of receipts that save a chunk.
 	ReplicaCount = 5
-	// alwaysOnCount is how many replicas go to always-on nodes where they exist.
-	alwaysOnCount = 2
+	// AlwaysOnCount is how many replicas go to always-on nodes where they exist. With two, both are
+	// overloaded at once often enough to decide the p99 of downloads (journal/placement.md).
+	AlwaysOnCount = 3
+	// alwaysOnDiscount divides the weight of further always-on nodes, which have had their share.
+	alwaysOnDiscount = 8
 
 	// Weights count weightUnit bytes of quota. The clamp bounds what a false claim can attract.
 	weightUnit = 16 << 30
@@ -28,7 +31,7 @@ const (
 func GetWeight(quota int64) uint8 { return uint8(min(max(quota/weightUnit, 1), maxWeight)) }
 
 // Rank orders contacts, normally the 20 closest to key, by preference as holders: by
-// capacity-weighted rendezvous hash, with two always-on nodes first and repeated subnets last.
+// capacity-weighted rendezvous hash, with three always-on nodes first and repeated subnets last.
 func Rank(key chunk.Key, contacts []wire.Contact) []wire.Contact {
 	type scoredContact struct {
 		index int
@@ -39,18 +42,20 @@ func Rank(key chunk.Key, contacts []wire.Contact) []wire.Contact {
 	for index := range contacts {
 		scored[index] = scoredContact{index: index, score: computeScore(key, &contacts[index])}
 	}
-	slices.SortFunc(scored, func(a, b scoredContact) int { return cmp.Compare(a.score, b.score) })
 
 	const alwaysOnTier, distinctTier, repeatedTier = -2, -1, 0
 	subnets := make([]netip.Prefix, 0, len(contacts))
 	for _, tier := range [...]int{alwaysOnTier, distinctTier} {
+		slices.SortFunc(scored, func(a, b scoredContact) int { return cmp.Compare(a.score, b.score) })
 		for rank := range scored {
 			contact := &contacts[scored[rank].index]
-			isEligible := tier == distinctTier || contact.AlwaysOn && len(subnets) < alwaysOnCount
+			isEligible := tier == distinctTier || contact.AlwaysOn && len(subnets) < AlwaysOnCount
 			subnet := getSubnet(contact.Address.Addr())
 			if isEligible && scored[rank].tier == repeatedTier && (!subnet.IsValid() || !slices.Contains(subnets, subnet)) {
 				scored[rank].tier = tier
 				subnets = append(subnets, subnet)
+			} else if contact.AlwaysOn && tier == alwaysOnTier {
+				scored[rank].score *= alwaysOnDiscount
 			}
 		}
 	}

@@ -52,7 +52,7 @@ func TestRankPrefersAlwaysOnNodesAndDistinctSubnets(t *testing.T) {
 		for _, contact := range ranked[:ReplicaCount] {
 			subnets[contact.Address] = true
 		}
-		if !ranked[0].AlwaysOn || !ranked[1].AlwaysOn || len(subnets) != ReplicaCount {
+		if !ranked[0].AlwaysOn || !ranked[1].AlwaysOn || !ranked[2].AlwaysOn || len(subnets) != ReplicaCount {
 			t.Fatalf("key %d has holders %+v", index, ranked[:ReplicaCount])
 		}
 		if !slices.Equal(ranked, Rank(makeKey(index), reversed)) {

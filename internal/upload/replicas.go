@@ -14,9 +14,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// attachedChoiceCount is how many of the closest NAT nodes compete for a chunk's NAT replica.
-const attachedChoiceCount = 8
-
 // write is the state of one Job. One goroutine owns it.
 type write struct {
 	uploader *Uploader
@@ -69,6 +66,9 @@ func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (err error) 
 		if w.neighborhood, err = w.uploader.findClosest(ctx, w.job.Key, width, isRetry); err != nil {
 			return err
 		}
+		if width == routing.NeighborhoodSize && w.uploader.canWiden(w.neighborhood, width) && w.lacksAlwaysOnTargets() {
+			continue
+		}
 		w.storeOn(ctx, w.rankTargets())
 		if len(w.receipts) >= w.job.Count || w.isUnauthorized() || !w.uploader.canWiden(w.neighborhood, width) {
 			return nil
@@ -79,32 +79,6 @@ func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (err error) 
 // isUnauthorized reports whether so many nodes deny the authorization that asking more is useless.
 func (w *write) isUnauthorized() bool {
 	return w.unauthorizedCount >= placement.ReplicaCount && len(w.receipts) == 0
-}
-
-// rankTargets orders the nodes still to be asked: the ranked 20 closest with a NAT node as the
-// fifth holder, then the other NAT nodes, then the farther nodes.
-func (w *write) rankTargets() []wire.Contact {
-	closest, attached := w.neighborhood.Closest, w.neighborhood.Attached
-	nearCount, choiceCount := min(len(closest), routing.NeighborhoodSize), min(len(attached), attachedChoiceCount)
-	isUnusable := func(contact wire.Contact) bool {
-		_, hasFailed := w.failures[contact.ID]
-		return hasFailed || w.job.Exclude != nil && w.job.Exclude(contact.ID) ||
-			slices.ContainsFunc(w.holders, func(holder wire.Contact) bool { return holder.ID == contact.ID })
-	}
-	targets := slices.DeleteFunc(w.uploader.finder.Rank(w.job.Key, closest[:nearCount]), isUnusable)
-	attached = slices.DeleteFunc(append(w.uploader.finder.Rank(w.job.Key, attached[:choiceCount]), attached[choiceCount:]...), isUnusable)
-	// A full node is asked last, not never: it signs if it has the chunk already.
-	var fullNodes []wire.Contact
-	targets = slices.DeleteFunc(targets, func(contact wire.Contact) bool {
-		if w.neighborhood.Full[contact.ID] {
-			fullNodes = append(fullNodes, contact)
-		}
-		return w.neighborhood.Full[contact.ID]
-	})
-	if natIndex := placement.ReplicaCount - 1 - len(w.receipts); len(attached) > 0 && natIndex >= 0 && natIndex <= len(targets) {
-		targets, attached = slices.Insert(targets, natIndex, attached[0]), attached[1:]
-	}
-	return slices.Concat(targets, attached, fullNodes, slices.DeleteFunc(slices.Clone(closest[nearCount:]), isUnusable))
 }
 
 type storeResult struct {
@@ -153,6 +127,8 @@ func (w *write) storeOn(ctx context.Context, targets []wire.Contact) {
 		}
 		if !w.recordResult(result) {
 			targets = slices.Insert(targets, 0, result.target)
+		} else if result.err != nil && result.target.AlwaysOn {
+			promoteAlwaysOn(targets, w.job.Count-len(w.receipts)-activeCount)
 		}
 	}
 }
