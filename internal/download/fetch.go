@@ -46,8 +46,10 @@ type fetch struct {
 	isNotFound                bool
 	// unansweredCount counts the probes that had to be hedged.
 	unansweredCount int
-	search          *lookup.Search
-	sources         []*source
+	// answeredRound is the highest piece.round that has had an answer.
+	answeredRound int
+	search        *lookup.Search
+	sources       []*source
 	// restartAt is when an exhausted search begins again, or the zero time.
 	restartAt    time.Time
 	restartCount int

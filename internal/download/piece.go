@@ -19,6 +19,8 @@ type piece struct {
 	get      wire.Get
 	exchange *transport.Exchange
 	isClosed bool
+	// round is 1 more than that of the last answer before the request.
+	round int
 
 	sentAt time.Time
 	// dueAt is when the response should be complete. From lateAt on it no longer uses the
@@ -56,7 +58,7 @@ func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay tim
 	d := f.downloader
 	get.Authorization = f.isCopy
 	p := &piece{
-		fetch: f, source: s, contact: s.contact, get: get, size: -1,
+		fetch: f, source: s, contact: s.contact, get: get, size: -1, round: f.answeredRound + 1,
 		sentAt: now, dueAt: now.Add(lateDelay), lateAt: now.Add(lateDelay), deliveredAtStart: s.peer.deliveredBytes,
 	}
 	f.pieces = append(f.pieces, p)
@@ -92,7 +94,7 @@ func (p *piece) handleEvent(handle func(now time.Time)) {
 // receiveHeader handles DATA. Other responses have no body, and are handled by receiveEnd.
 func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 	f, s, peer := p.fetch, p.source, p.source.peer
-	peer.heardAt = now
+	peer.heardAt, f.answeredRound = now, max(f.answeredRound, p.round)
 	if roundTrip := response.Session.MinRTT; roundTrip > 0 {
 		if peer.roundTrip = roundTrip; p.contact.Via != nil {
 			peer.roundTrip = 2*roundTrip + 50*time.Millisecond
@@ -123,7 +125,7 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 	}
 	if s.state != sourceConfirmed {
 		if f.trace.FirstHolder == 0 {
-			f.trace.FirstHolder = max(now.Sub(f.trace.Start), 1)
+			f.trace.FirstHolder, f.trace.RoundTripCount = max(now.Sub(f.trace.Start), 1), p.round
 		}
 		f.search.MarkAnswered(p.contact, wire.Peers{})
 		if s.contact.Via != nil || !s.contact.HasRoute() {

@@ -93,6 +93,8 @@ type Trace struct {
 	FirstBlock time.Duration
 	Finish     time.Duration
 
+	// RoundTripCount is the length of the chain of requests that led to FirstHolder.
+	RoundTripCount int
 	HolderCount    int // Peers that delivered data.
 	RequestCount   int
 	RejectionCount int

@@ -112,8 +112,8 @@ type Controls struct {
 
 // Observer receives the events that a history checker needs.
 type Observer interface {
-	// ObserveMessage is called for every request or response header received.
-	ObserveMessage(messageType MessageType, decodable bool)
+	// ObserveMessage is called for every request or response header received. size includes the body.
+	ObserveMessage(messageType MessageType, size int, decodable bool)
 	// ObserveRequest is called for every decodable request; done is called once when it ends.
 	ObserveRequest(messageType MessageType) (done func(outcome Outcome))
 }
@@ -197,7 +197,9 @@ type Stats struct {
 	RetransmittedBytes, DuplicateBytes int64
 	// Handshakes counts completed key exchanges, and BusyRejections those refused for load.
 	Handshakes, BusyRejections int64
-	Drops                      Drops
+	// SentInitiations includes retransmissions.
+	SentInitiations int64
+	Drops           Drops
 	// Sessions is the current number of sessions.
 	Sessions int
 }

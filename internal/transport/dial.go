@@ -172,6 +172,7 @@ func (s *session) sendInitiation() {
 		header := handshakeHeader{s.localID, byte(len(d.attemptTimes))}
 		d.attemptTimes = append(d.attemptTimes, e.now)
 		for _, address := range d.addresses {
+			e.stats.SentInitiations++
 			e.sendUntracked(address, append(header.appendTo(e.reserveDatagram(), typeInitiation), d.initiation...))
 		}
 	}

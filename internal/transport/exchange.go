@@ -179,7 +179,7 @@ func (x *Exchange) receiveHeaderFragment(f *fragment) error {
 	}
 	// The peer reads no more of the request once it has responded.
 	x.request.stop()
-	if x.isIgnoring = !e.observeMessage(m.envelope.messageType); x.isIgnoring {
+	if x.isIgnoring = !e.observeMessage(m); x.isIgnoring {
 		return nil
 	}
 	if onHeader := x.call.OnHeader; onHeader != nil {

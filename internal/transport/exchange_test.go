@@ -130,7 +130,7 @@ func TestUnadvertisedTypesAreNeverSent(t *testing.T) {
 
 type recordingObserver struct{ outcomes chan Outcome }
 
-func (recordingObserver) ObserveMessage(MessageType, bool) {}
+func (recordingObserver) ObserveMessage(MessageType, int, bool) {}
 
 func (o recordingObserver) ObserveRequest(MessageType) func(Outcome) {
 	return func(outcome Outcome) { o.outcomes <- outcome }

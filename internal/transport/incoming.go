@@ -127,13 +127,14 @@ func (m *incomingMessage) isComplete() bool {
 }
 
 // observeMessage counts a received header and reports whether its type is decodable.
-func (e *Endpoint) observeMessage(messageType MessageType) bool {
+func (e *Endpoint) observeMessage(m *incomingMessage) bool {
+	messageType, size := m.envelope.messageType, len(m.header)+m.envelope.bodySize
 	isDecodable := e.config.Types.Has(messageType)
 	if !isDecodable {
 		e.stats.Drops.Undecodable++
 	}
 	if observer := e.config.Observer; observer != nil {
-		e.queueCallback(func() { observer.ObserveMessage(messageType, isDecodable) })
+		e.queueCallback(func() { observer.ObserveMessage(messageType, size, isDecodable) })
 	}
 	return isDecodable
 }

@@ -227,7 +227,7 @@ func (r *Request) dispatch() error {
 	if s.accept != nil && config.Types.Has(r.Type) && !config.EarlyTypes.Has(r.Type) {
 		return fmt.Errorf("%w: message type %d in an initiation is not replay-safe", ErrProtocol, r.Type)
 	}
-	if !s.endpoint.observeMessage(r.Type) || config.Handler == nil {
+	if !s.endpoint.observeMessage(m) || config.Handler == nil {
 		r.finish(ErrCanceled)
 		return nil
 	}

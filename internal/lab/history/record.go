@@ -47,6 +47,33 @@ type End struct {
 	SetupTime trace.Seconds `json:"setup_time"`
 	// NodeMemory is the anonymous memory of each running storage node, where the system reports it.
 	NodeMemory []trace.Bytes `json:"node_memory,omitzero"`
+	Nodes      []NodeSummary `json:"nodes,omitzero"`
+}
+
+// NodeSummary describes a storage node from the end of the warm-up.
+type NodeSummary struct {
+	Node int `json:"node"`
+	// SampleCount is the number of sample intervals in which the node ran.
+	SampleCount   int   `json:"sample_count"`
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+	// Contents are those of the last sample.
+	Contents NodeContents `json:"contents"`
+	// Starts covers the whole workload, the warm-up included.
+	Starts []NodeStart `json:"starts,omitzero"`
+}
+
+// NodeContents counts a storage node's live peers, stored chunks and provider records.
+type NodeContents struct {
+	Peers   int `json:"peers"`
+	Chunks  int `json:"chunks"`
+	Records int `json:"records"`
+}
+
+// NodeStart is how long a node took to open its disk, and in all to join and catch up.
+type NodeStart struct {
+	StartDelay trace.Seconds `json:"start_delay"`
+	JoinDelay  trace.Seconds `json:"join_delay"`
 }
 
 // Outcome is how an operation ended.
@@ -109,8 +136,11 @@ type Result struct {
 	// behind earlier chunks.
 	SlowestLookup       trace.Seconds `json:"slowest_lookup,omitzero"`
 	SlowestHolderSearch trace.Seconds `json:"slowest_holder_search,omitzero"`
-	Detail              *Detail       `json:"detail,omitzero"`
-	Stream              *Stream       `json:"stream,omitzero"`
+	// RoundTripCount is the most that a chunk took to reach a holder, and RequestCount covers all chunks.
+	RoundTripCount int     `json:"round_trip_count,omitzero"`
+	RequestCount   int     `json:"request_count,omitzero"`
+	Detail         *Detail `json:"detail,omitzero"`
+	Stream         *Stream `json:"stream,omitzero"`
 }
 
 // SavedChunk is one acknowledged chunk.

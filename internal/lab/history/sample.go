@@ -14,9 +14,12 @@ type Counters map[string]int64
 
 // Names of counters. Bytes sent are IP bytes, counted by the link emulator.
 const (
-	SentBytes      = "sent_bytes"
-	SentPackets    = "sent_packets"
-	DeliveredBytes = "delivered_bytes"
+	SentBytes            = "sent_bytes"
+	SentPackets          = "sent_packets"
+	DeliveredBytes       = "delivered_bytes"
+	StorageReceivedBytes = "storage_received_bytes"
+	// Initiations are the datagrams sent to start handshakes, retransmissions included.
+	Initiations = "initiations"
 	// HostDrops are packets dropped outside the emulated links.
 	HostDrops          = "host_drops"
 	Requests           = "requests"
@@ -33,6 +36,8 @@ const (
 	ClientCPU  = "client_cpu_us"
 	// MessagePrefix, followed by a type's name, counts received messages.
 	MessagePrefix = "message."
+	// MessageBytesPrefix does the same for their headers and bodies, without any packet overhead.
+	MessageBytesPrefix = "message_bytes."
 )
 
 // Add adds factor times other, and removes the amounts that become 0.

@@ -37,6 +37,9 @@ func summarizeLatencies(d distribution) Latencies {
 type Lookups struct {
 	Latencies
 	Groups map[string]Latencies `json:"groups"`
+	// RoundTrips and Requests cover the successful lookups of each group.
+	RoundTrips map[string]Spread `json:"round_trips"`
+	Requests   map[string]Spread `json:"requests"`
 }
 
 // Absent covers keys that were never stored. Only not-found counts as success.
@@ -76,9 +79,12 @@ func (b *builder) addLookups() {
 		groups[name] = append(groups[name], lookup)
 	}
 	if len(groups) > 0 {
-		b.Lookup = &Lookups{Groups: map[string]Latencies{}}
+		b.Lookup = &Lookups{Groups: map[string]Latencies{}, RoundTrips: map[string]Spread{}, Requests: map[string]Spread{}}
 		for name, group := range groups {
 			b.Lookup.Groups[name] = summarizeLatencies(newDistribution(group, measureLatency))
+			group = filter(group, func(o *history.Operation) bool { return o.Outcome == history.Success && o.RoundTripCount > 0 })
+			b.Lookup.RoundTrips[name] = summarizeSpread(group, func(o *history.Operation) float64 { return float64(o.RoundTripCount) })
+			b.Lookup.Requests[name] = summarizeSpread(group, func(o *history.Operation) float64 { return float64(o.RequestCount) })
 		}
 		b.Lookup.Latencies = b.Lookup.Groups["version_3"]
 		for _, name := range []string{"version_3", "version_2", "version_1", "new_reader"} {

@@ -51,7 +51,8 @@ type Report struct {
 	Streams map[string]*Streams `json:"streams,omitzero"`
 	Upload  *Uploads            `json:"upload,omitzero"`
 	Traffic
-	Host Host `json:"host"`
+	Node Nodes `json:"node"`
+	Host Host  `json:"host"`
 
 	history *history.History
 	curves  []curve
@@ -94,6 +95,7 @@ func Build(h *history.History) *Report {
 	b.addStreams()
 	b.addUploads()
 	b.addTraffic()
+	b.addNodes()
 	b.addHost()
 	b.addWarnings()
 	b.addGoals(header.Goals)

@@ -45,7 +45,7 @@ func (t *table) addRow(values ...any) {
 func formatPercent(ratio Number) string { return fmt.Sprintf("%.2f%%", 100*ratio) }
 
 func (r *Report) buildTables() []table {
-	tables := []table{r.tabulateSlowdowns(), r.tabulateCauses(), r.tabulateLatencies(), r.tabulateTotals(), r.tabulateGoals(), r.tabulateViolations()}
+	tables := []table{r.tabulateSlowdowns(), r.tabulateCauses(), r.tabulateLatencies(), r.tabulateNodes(), r.tabulateTotals(), r.tabulateGoals(), r.tabulateViolations()}
 	return filter(tables, func(section table) bool { return len(section.Rows) > 0 })
 }
 
@@ -121,6 +121,23 @@ func (r *Report) tabulateLatencies() table {
 	return t
 }
 
+func (r *Report) tabulateNodes() table {
+	t := table{Header: []string{"Per storage node", "count", "mean", "p50", "p99", "max"}}
+	addSpread := func(name string, s Spread) {
+		if s.Count > 0 {
+			t.addRow(name, s.Count, s.Mean, s.P50, s.P99, s.Max)
+		}
+	}
+	addSpread("kB/s sent", r.Node.SentRate)
+	addSpread("kB/s received", r.Node.ReceivedRate)
+	addSpread("live peers", r.Node.Peers)
+	addSpread("chunks", r.Node.Chunks)
+	addSpread("provider records, if any", r.Node.Records)
+	addSpread("seconds to open the disk", r.Node.StartDelay)
+	addSpread("seconds to join and catch up", r.Node.JoinDelay)
+	return t
+}
+
 func (r *Report) tabulateTotals() table {
 	t, host := table{Header: []string{"Totals", ""}}, r.Host
 	addLine := func(name, format string, arguments ...any) { t.addRow(name, fmt.Sprintf(format, arguments...)) }
@@ -133,6 +150,10 @@ func (r *Report) tabulateTotals() table {
 		if ratios := upload.UplinkRatioByVersion; ratios != nil {
 			addLine("saved share of uplink", "%.2f, %.2f, %.2f for versions 1, 2, 3", ratios[1], ratios[2], ratios[3])
 		}
+	}
+	if lookup := r.Lookup; lookup != nil {
+		addLine("round trips of a lookup", "mean %.2f, p99 %.0f for version 3; mean %.2f, p99 %.0f for new readers", lookup.RoundTrips["version_3"].Mean,
+			lookup.RoundTrips["version_3"].P99, lookup.RoundTrips["new_reader"].Mean, lookup.RoundTrips["new_reader"].P99)
 	}
 	addLine("send ratio", "%.3f for downloads, %.3f for all traffic", r.SendRatio, r.SendRatioAll)
 	addLine("host CPU", "%.0f%% busy; of %d usable cores, storage nodes took %.1f and clients %.1f; %.1f µs a packet",

@@ -35,6 +35,7 @@ type Traffic struct {
 	DuplicateRatio Number           `json:"duplicate_ratio"`
 	Counters       history.Counters `json:"counters"`
 	Messages       history.Counters `json:"messages"`
+	MessageBytes   history.Counters `json:"message_bytes"`
 }
 
 // Host describes the machines under the run, from the end of the warm-up.
@@ -107,13 +108,16 @@ func (b *builder) listMeasuredSamples() []*history.Sample {
 }
 
 func (b *builder) addTraffic() {
-	b.Counters, b.Messages = history.Counters{}, history.Counters{}
+	b.Counters, b.Messages, b.MessageBytes = history.Counters{}, history.Counters{}, history.Counters{}
 	for _, sample := range b.listMeasuredSamples() {
 		b.Counters.Add(sample.Counters, 1)
 	}
 	for name, count := range b.Counters {
 		if typeName, ok := strings.CutPrefix(name, history.MessagePrefix); ok {
 			b.Messages[typeName] = count
+			delete(b.Counters, name)
+		} else if typeName, ok := strings.CutPrefix(name, history.MessageBytesPrefix); ok {
+			b.MessageBytes[typeName] = count
 			delete(b.Counters, name)
 		}
 	}

@@ -131,6 +131,7 @@ func Run(ctx context.Context, t *trace.Trace, options Options) (h *history.Histo
 	if err != nil {
 		return nil, err
 	}
+	end.Nodes = r.listSummaries()
 	r.finishOpenOperations()
 	r.recordSample()
 	r.history.Add(history.Record{End: end})
@@ -281,10 +282,14 @@ func (r *runner) handleMessage(received message) {
 	case event.Sample != nil:
 		r.sampler.addSample(received.node, event.Sample)
 		r.activity.Add(event.Sample.Counters, 1)
+		r.summarizeSample(received.node, event.Sample)
 	case event.Result != nil:
 		r.handleResult(event.Result)
 	case event.Joined != nil && r.nodes[*event.Joined] != nil:
-		r.nodes[*event.Joined].hasJoined = true
+		node := r.nodes[*event.Joined]
+		if node.hasJoined = true; r.isWorkloadRunning {
+			node.summary.Starts = append(node.summary.Starts, history.NodeStart{StartDelay: event.StartDelay, JoinDelay: event.JoinDelay})
+		}
 	case event.Drained && r.nodes[received.node] != nil:
 		r.nodes[received.node].isDrained = true
 		r.sampler.counters[history.DrainedNodes]++

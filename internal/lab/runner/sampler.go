@@ -46,6 +46,26 @@ func (s *sampler) addSample(node int, sample *worker.Sample) {
 	}
 }
 
+// summarizeSample adds a storage node's sample to its summary.
+func (r *runner) summarizeSample(id int, sample *worker.Sample) {
+	if node := r.nodes[id]; node != nil && r.getTime() > r.trace.Header.Timing.WarmUp && !r.isStopping {
+		summary := &node.summary
+		summary.Node, summary.Contents = id, sample.Contents
+		summary.SampleCount++
+		summary.SentBytes += sample.Counters[history.SentBytes]
+		summary.ReceivedBytes += sample.Counters[history.StorageReceivedBytes]
+	}
+}
+
+func (r *runner) listSummaries() (summaries []history.NodeSummary) {
+	for _, node := range r.nodeList {
+		if node.summary.SampleCount > 0 {
+			summaries = append(summaries, node.summary)
+		}
+	}
+	return summaries
+}
+
 func (r *runner) recordSample() {
 	previous := r.sampler
 	r.sampler = newSampler()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 
+	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/lab/worker"
 )
@@ -26,6 +27,7 @@ type localNode struct {
 	// isLaunched is set from the node's start on; for a transient client, only during its operation.
 	isLaunched, hasJoined, isDrained bool
 	faults                           []*activeFault
+	summary                          history.NodeSummary
 	rebindCount                      int
 	// downloadCount and fetchedFiles choose among spare readers.
 	downloadCount int

@@ -23,6 +23,7 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 	defer cancel()
 	detail, output := &history.Detail{}, &checkedOutput{content: content, deliveredBytes: &w.deliveredBytes}
 	var slowestLookup, slowestSearch time.Duration
+	var roundTripCount, requestCount int
 	options := files.GetOptions{OnChunk: func(request download.Request, chunkTrace download.Trace) {
 		fetch := history.ChunkFetch{
 			Trace: chunkTrace, Start: trace.ToSeconds(chunkTrace.Start.Sub(job.Scheduled)), Size: request.Size,
@@ -32,6 +33,7 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 			detail.ManifestTime = fetch.Start + trace.ToSeconds(chunkTrace.Finish)
 		}
 		slowestLookup, slowestSearch = max(slowestLookup, chunkTrace.FirstBlock), max(slowestSearch, chunkTrace.FirstHolder)
+		roundTripCount, requestCount = max(roundTripCount, chunkTrace.RoundTripCount), requestCount+chunkTrace.RequestCount
 		w.hedgedBytes.Add(int64(chunkTrace.DuplicateBytes))
 		detail.Chunks = append(detail.Chunks, fetch)
 	}}
@@ -40,6 +42,7 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 	result := w.buildResult(job.Scheduled, output.checkEnd(err))
 	detail.ReceivedBytes = stopSampling()
 	result.Detail, result.SlowestLookup, result.SlowestHolderSearch = detail, trace.ToSeconds(slowestLookup), trace.ToSeconds(slowestSearch)
+	result.RoundTripCount, result.RequestCount = roundTripCount, requestCount
 	return result
 }
 

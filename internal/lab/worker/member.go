@@ -106,7 +106,8 @@ func (m *member) setConditions(conditions Conditions) error {
 	return m.host.SetLink(ConvertLink(m.spec.Region, conditions))
 }
 
-func (w *worker) reportJoin(m *member) {
+func (w *worker) reportJoin(m *member, startTime time.Time) {
+	startDelay := trace.ToSeconds(time.Since(startTime))
 	for !w.hasJoined(m) {
 		select {
 		case <-time.After(joinPollInterval):
@@ -114,7 +115,7 @@ func (w *worker) reportJoin(m *member) {
 			return
 		}
 	}
-	w.send(Event{Joined: &m.spec.ID})
+	w.send(Event{Joined: &m.spec.ID, StartDelay: startDelay, JoinDelay: trace.ToSeconds(time.Since(startTime))})
 }
 
 // hasJoined waits for a founder's neighbors, because a founder is caught up before it has met any.

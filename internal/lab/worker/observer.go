@@ -26,6 +26,8 @@ type openRequest struct {
 	since       time.Duration // on the observer's clock
 }
 
+type messageTotal struct{ count, bytes int64 }
+
 // observer records what a node receives, and whether it answers. It sits on the receive side, so it
 // does not depend on the send path that it checks.
 type observer struct {
@@ -36,7 +38,7 @@ type observer struct {
 	mutex sync.Mutex // guards the fields below
 	// clock advances only while the process runs, so a pause is not taken for silence.
 	clock        time.Duration
-	messages     map[transport.MessageType]int64
+	messages     map[transport.MessageType]messageTotal
 	unadvertised map[transport.MessageType]int
 	requestCount int64
 	openRequests map[int64]openRequest
@@ -44,15 +46,16 @@ type observer struct {
 
 func newObserver(version int, plant string) *observer {
 	return &observer{
-		version: version, advertised: wire.GetTypes(version), plant: plant, messages: map[transport.MessageType]int64{},
+		version: version, advertised: wire.GetTypes(version), plant: plant, messages: map[transport.MessageType]messageTotal{},
 		unadvertised: map[transport.MessageType]int{}, openRequests: map[int64]openRequest{},
 	}
 }
 
-func (o *observer) ObserveMessage(messageType transport.MessageType, decodable bool) {
+func (o *observer) ObserveMessage(messageType transport.MessageType, size int, decodable bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.messages[messageType]++
+	total := o.messages[messageType]
+	o.messages[messageType] = messageTotal{count: total.count + 1, bytes: total.bytes + int64(size)}
 	if !decodable || !o.advertised.Has(messageType) {
 		o.unadvertised[messageType]++
 	}
@@ -78,8 +81,9 @@ func (o *observer) addCounters(counters history.Counters) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	counters[history.Requests] += o.requestCount
-	for messageType, count := range o.messages {
-		counters[history.MessagePrefix+wire.GetTypeName(messageType)] += count
+	for messageType, total := range o.messages {
+		counters[history.MessagePrefix+wire.GetTypeName(messageType)] += total.count
+		counters[history.MessageBytesPrefix+wire.GetTypeName(messageType)] += total.bytes
 	}
 }
 

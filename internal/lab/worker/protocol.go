@@ -123,14 +123,18 @@ type Job struct {
 	Transient *NodeSpec `json:"transient,omitzero"`
 }
 
-// Event is one line from a worker. Exactly one field is set.
+// Event is one line from a worker. It reports one thing.
 type Event struct {
 	// Joined is a node that has joined the network and caught up.
-	Joined   *int              `json:"joined,omitzero"`
-	Drained  bool              `json:"drained,omitzero"`
-	Result   *Result           `json:"result,omitzero"`
-	Sample   *Sample           `json:"sample,omitzero"`
-	Incident *history.Incident `json:"incident,omitzero"`
+	Joined *int `json:"joined,omitzero"`
+	// StartDelay and JoinDelay accompany Joined. They run from the start command until the node had opened
+	// its disk, and until it had joined.
+	StartDelay trace.Seconds     `json:"start_delay,omitzero"`
+	JoinDelay  trace.Seconds     `json:"join_delay,omitzero"`
+	Drained    bool              `json:"drained,omitzero"`
+	Result     *Result           `json:"result,omitzero"`
+	Sample     *Sample           `json:"sample,omitzero"`
+	Incident   *history.Incident `json:"incident,omitzero"`
 }
 
 // Result ends a job, or with Operation 0, the upload of a preloaded file.
@@ -155,5 +159,6 @@ type Sample struct {
 	Counters history.Counters `json:"counters"`
 	Lateness netem.Histogram  `json:"lateness,omitzero"`
 	// UplinkEstimate is the storage node's own, in bytes per second.
-	UplinkEstimate int64 `json:"uplink_estimate,omitzero"`
+	UplinkEstimate int64                `json:"uplink_estimate,omitzero"`
+	Contents       history.NodeContents `json:"contents,omitzero"`
 }

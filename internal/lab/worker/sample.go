@@ -30,6 +30,8 @@ func (w *worker) sendSample(elapsed time.Duration) {
 		totals.Add(m.buildCounters(status), 1)
 		if m.disk != nil {
 			sample.UplinkEstimate = status.Load.UplinkRate
+			sample.Contents = history.NodeContents{Peers: status.PeerCount, Chunks: status.ChunkCount, Records: status.ProviderRecordCount}
+			totals[history.StorageReceivedBytes] = m.host.GetStats().ReceivedBytes
 		}
 	}
 	totals[history.SentBytes], totals[history.SentPackets] = links.SentBytes, links.SentPackets
@@ -59,6 +61,7 @@ func (m *member) buildCounters(status node.Status) history.Counters {
 	counters := history.Counters{
 		history.Rejections:         status.RejectionCount + status.Transport.BusyRejections,
 		history.Handshakes:         status.Transport.Handshakes,
+		history.Initiations:        status.Transport.SentInitiations,
 		history.RetransmittedBytes: status.Transport.RetransmittedBytes,
 		history.DuplicateBytes:     status.Transport.DuplicateBytes,
 	}

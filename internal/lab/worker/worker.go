@@ -142,11 +142,12 @@ func CheckHeader(header trace.Header) error {
 func (w *worker) handleCommand(command Command) error {
 	switch {
 	case command.Start != nil:
+		startTime := time.Now()
 		started, err := w.startMember(*command.Start)
 		if err != nil {
 			return err
 		}
-		go w.reportJoin(started)
+		go w.reportJoin(started, startTime)
 	case command.Configure != nil:
 		if configured := w.findMember(command.Configure.Node); configured != nil {
 			return configured.setConditions(*command.Configure)

@@ -59,8 +59,8 @@ func TestObserverReportsEachIncidentOnce(t *testing.T) {
 			t.Fatalf("incidents are %+v, expected one %s of %s", incidents, kind, detail)
 		}
 	}
-	o.ObserveMessage(wire.TypeGet, true)
-	o.ObserveMessage(wire.TypeForward, true) // The node's own claim to decode it does not count.
+	o.ObserveMessage(wire.TypeGet, 0, true)
+	o.ObserveMessage(wire.TypeForward, 0, true) // The node's own claim to decode it does not count.
 	o.ObserveRequest(wire.TypePing)(transport.Answered)
 	o.ObserveRequest(wire.TypePing)(transport.Aborted)
 	o.ObserveRequest(wire.TypeGet)

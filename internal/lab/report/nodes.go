@@ -1,0 +1,59 @@
+package report
+
+import "github.com/lumen-archive/lumen/internal/lab/history"
+
+// Spread summarizes one figure over many nodes or operations.
+type Spread struct {
+	Count int    `json:"count"`
+	Mean  Number `json:"mean"`
+	P50   Number `json:"p50"`
+	P99   Number `json:"p99"`
+	Max   Number `json:"max"`
+}
+
+func summarizeSpread[T any](items []T, measure func(T) float64) Spread {
+	d, sum := newDistribution(items, measure), 0.0
+	for _, value := range d {
+		sum += value
+	}
+	return Spread{Count: len(d), Mean: divide(sum, float64(len(d))), P50: d.getPercentile(50), P99: d.getPercentile(99), Max: d.getPercentile(100)}
+}
+
+// Nodes describes the storage nodes, from the end of the warm-up.
+type Nodes struct {
+	// SentRate and ReceivedRate are each node's IP traffic while it ran, in kB/s.
+	SentRate     Spread `json:"sent_kb_per_s"`
+	ReceivedRate Spread `json:"received_kb_per_s"`
+	Peers        Spread `json:"peers"`
+	Chunks       Spread `json:"chunks"`
+	// Records leaves out the nodes with none, such as those behind NAT.
+	Records Spread `json:"records"`
+	// StartDelay and JoinDelay cover the starts during the workload.
+	StartDelay Spread `json:"start_seconds"`
+	JoinDelay  Spread `json:"join_seconds"`
+}
+
+func (b *builder) addNodes() {
+	type summary = history.NodeSummary
+	var nodes []summary
+	var starts []history.NodeStart
+	for _, end := range b.history.Ends {
+		nodes = append(nodes, end.Nodes...)
+	}
+	for _, node := range nodes {
+		starts = append(starts, node.Starts...)
+	}
+	getRate := func(size int64, node summary) float64 {
+		return float64(size) / 1000 / (float64(node.SampleCount) * history.SampleInterval.Seconds())
+	}
+	owners := filter(nodes, func(node summary) bool { return node.Contents.Records > 0 })
+	b.Node = Nodes{
+		SentRate:     summarizeSpread(nodes, func(node summary) float64 { return getRate(node.SentBytes, node) }),
+		ReceivedRate: summarizeSpread(nodes, func(node summary) float64 { return getRate(node.ReceivedBytes, node) }),
+		Peers:        summarizeSpread(nodes, func(node summary) float64 { return float64(node.Contents.Peers) }),
+		Chunks:       summarizeSpread(nodes, func(node summary) float64 { return float64(node.Contents.Chunks) }),
+		Records:      summarizeSpread(owners, func(node summary) float64 { return float64(node.Contents.Records) }),
+		StartDelay:   summarizeSpread(starts, func(start history.NodeStart) float64 { return float64(start.StartDelay) }),
+		JoinDelay:    summarizeSpread(starts, func(start history.NodeStart) float64 { return float64(start.JoinDelay) }),
+	}
+}
