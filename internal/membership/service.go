@@ -29,6 +29,8 @@ const (
 	rejoinInterval = 10 * time.Minute
 	// silentLifetime is how long a silent node stays in the table, to be probed for its return.
 	silentLifetime = 30 * time.Minute
+	// pruneCheckCount is the number of checks between two passes over the table.
+	pruneCheckCount = 12
 	// A client's first download must not compete with table maintenance, and most clients exit
 	// after it. A client joins once it is idle after minClientAge, or at maxClientAge.
 	minClientAge, maxClientAge = time.Second, time.Minute
@@ -186,7 +188,9 @@ func (s *Service) watch(ctx context.Context) {
 			return
 		}
 		s.workers.Go(func() { s.probeSilent(ctx) })
-		table.RemoveSilent(time.Now().Add(-silentLifetime), 10*routing.NeighborhoodSize)
+		if checkCount%pruneCheckCount == 0 {
+			table.Prune(silentLifetime, 10*routing.NeighborhoodSize)
+		}
 		if checkCount == 0 || checkCount == 5 {
 			s.rememberPeers()
 		}

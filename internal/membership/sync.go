@@ -26,12 +26,14 @@ const (
 	// partner did.
 	partnerOverlap = 45 * time.Second
 	// maxCatchUp is the longest gap that is closed by changes and not by a whole table.
-	maxCatchUp = 5 * time.Minute
+	maxCatchUp = routing.MaxChangeAge - partnerOverlap
 	// minBulkInterval limits how often a table that stays short is fetched whole.
 	minBulkInterval = 20 * time.Second
 	syncTimeout     = time.Minute
-	// maxSyncBytes bounds the answers in memory: two whole tables, or many sets of changes.
+	// maxSyncBytes bounds the answers in memory: a few whole tables, or many sets of changes.
 	maxSyncBytes = 2 * transport.MaxBodySize
+	// snapshotEntryCost is the memory that one node takes while a snapshot is built.
+	snapshotEntryCost = 200
 )
 
 var errBulkNotDue = errors.New("a whole table was fetched recently")
@@ -70,8 +72,8 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 		since = now.Add(-time.Duration(message.MaxAgeMs) * time.Millisecond)
 	}
 	liveCount, cost := table.CountLive(), transport.SegmentSize
-	if since.IsZero() || now.Sub(since) > maxCatchUp+partnerOverlap {
-		since, cost = time.Time{}, min(max(150*liveCount, cost), transport.MaxBodySize)
+	if since.IsZero() || now.Sub(since) > routing.MaxChangeAge {
+		since, cost = time.Time{}, min(max(snapshotEntryCost*liveCount, cost), transport.MaxBodySize)
 	}
 	release := s.gate.Acquire(request.Caller.ID, cost)
 	if release == nil {
@@ -79,7 +81,12 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 		return
 	}
 	request.Go(func() {
-		changes := table.ListChanges(since)
+		var changes wire.TableChanges
+		if since.IsZero() {
+			changes.Snapshot = table.GetSnapshot()
+		} else {
+			changes = table.ListChanges(since)
+		}
 		body := changes.EncodeBody()
 		// The size of the changes is known only now, and can be that of the whole table.
 		if len(body) > cost {
@@ -147,7 +154,6 @@ func (s *tableSync) fetchWholeTable(ctx context.Context) error {
 		s.nextBulkAt.Store(int64(time.Since(s.startTime) + syncInterval))
 		return err
 	}
-	table.MarkSynced()
 	return nil
 }
 
@@ -163,9 +169,15 @@ func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire
 	if err := changes.DecodeBody(response.Body); err != nil {
 		return reply, err
 	}
+	isUsable := func(contact wire.Contact) bool {
+		return contact.Weight > 0 && rpc.IsDialable(contact.Address, response.Session.Address.Addr())
+	}
+	if request == (wire.SyncTable{}) || len(changes.Snapshot) > 0 {
+		endpoint.Table.MergeSnapshot(changes.Snapshot, isUsable)
+	}
 	for _, signed := range changes.Records {
-		if record, err := signed.Decode(); err == nil && record.Weight > 0 && rpc.IsDialable(record.Address, response.Session.Address.Addr()) {
-			endpoint.Table.MergeRecord(endpoint.Self.Network, record, signed, request == wire.SyncTable{})
+		if record, err := signed.Decode(); err == nil && isUsable(wire.Contact{Weight: record.Weight, Address: record.Address}) {
+			endpoint.Table.MergeRecord(endpoint.Self.Network, record, signed)
 		}
 	}
 	for _, report := range changes.Silent {

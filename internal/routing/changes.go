@@ -8,24 +8,18 @@ import (
 )
 
 const (
-	// WideBucketWidth lets version 3 know all of a network of up to 16,000 reachable nodes. In a
-	// larger one the farthest buckets are samples, and lookups into them take a second hop.
-	WideBucketWidth = 8192
-	// maxEntries bounds the table, and keeps a whole one within one message body. Beyond it,
-	// buckets grow only to the width of version 1.
+	// maxEntries bounds the table. In a network of more reachable nodes the table is a sample, buckets
+	// grow only to the width of version 1, and most lookups take a second hop.
 	maxEntries = 24_000
+	// WideBucketWidth leaves maxEntries as the only limit of version 3.
+	WideBucketWidth = maxEntries
+	// MaxChangeAge is how far back ListChanges reaches.
+	MaxChangeAge = 6 * time.Minute
 	// directEvidenceLifetime is how long a direct contact outweighs a report of silence.
 	directEvidenceLifetime = 10 * time.Second
 )
 
-// MarkSynced records that the table has been filled from another node's.
-func (t *Table) MarkSynced() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.isSynced = true
-}
-
-// IsSynced reports whether MarkSynced has been called.
+// IsSynced reports whether MergeSnapshot has been called.
 func (t *Table) IsSynced() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -40,36 +34,33 @@ func (t *Table) Covers(target identity.NodeID) bool {
 	return t.isSynced && int(t.bucketSizes[bucket]) < t.bucketWidth && len(t.entries) < maxEntries
 }
 
-// ListChanges returns what changed after since or, if that is the zero time, every live node.
+// ListChanges returns what changed after since, which is at most MaxChangeAge ago.
 func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
+	after := max(since.Sub(t.epoch), 0)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, e := range t.entries {
-		isChanged := e.changedAt.After(since)
-		if e.isReportedSilent && isChanged && !since.IsZero() {
-			changes.Silent = append(changes.Silent, wire.SilentNode{ID: e.contact.ID, Sequence: e.sequence})
-		} else if !e.isReportedSilent && (isChanged || since.IsZero() && e.isLive()) {
+	for index := range t.entries {
+		switch e := &t.entries[index]; {
+		case e.changedAt <= after:
+		case e.isReportedSilent:
+			changes.Silent = append(changes.Silent, wire.SilentNode{ID: e.id, Sequence: e.sequence})
+		case e.signed != nil:
 			changes.Records = append(changes.Records, e.signed)
 		}
 	}
 	return changes
 }
 
-// MergeRecord adds a record that another node has passed on. Checking 14,000 signatures would take
-// a second, so a new entry from a whole table is taken unchecked: the handshake before its first
-// use proves its key, and until then it is never passed on as news and never displaces anything.
-func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, signed identity.SignedRecord, isBulk bool) {
+// MergeRecord verifies and adds a record that another node has passed on.
+func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, signed identity.SignedRecord) {
 	contact := wire.NewContact(record)
 	known, isKnown := t.Find(contact.ID)
+	// A sequence number from a snapshot is unverified, so it must not keep out a lower one.
 	if isKnown && (known.Sequence == record.Sequence || known.Sequence > record.Sequence && known.isAuthentic) {
 		return
 	}
-	// Signatures are checked without the lock, which the packet path needs.
-	if isKnown && known.Sequence > record.Sequence && known.Signed.IsAuthentic(network) {
-		return
-	}
-	isChecked := isKnown || !isBulk
-	if isChecked && !signed.IsAuthentic(network) {
+	// The signature is checked without the lock, which the packet path needs.
+	if !signed.IsAuthentic(network) {
 		return
 	}
 	t.mu.Lock()
@@ -78,20 +69,19 @@ func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, 
 	if e == nil && !isKnown {
 		e = t.insertLocked(contact)
 	}
-	if e == nil || e.sequence != known.Sequence {
-		return
+	if e != nil && e.sequence == known.Sequence {
+		e.setAlive(contact)
+		e.setRecord(signed, record.Sequence, t.getNow())
 	}
-	e.contact, e.silentAt = contact, time.Time{}
-	e.setRecord(signed, record.Sequence, isChecked)
 }
 
 // MergeSilent applies another node's report that a node is silent.
 func (t *Table) MergeSilent(report wire.SilentNode) {
-	now := time.Now()
+	now := t.getNow()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	_, e := t.findLocked(report.ID)
-	if e == nil || e.isReportedSilent || e.sequence > report.Sequence || e.isLive() && now.Sub(e.heardAt) < directEvidenceLifetime {
+	if e == nil || e.isReportedSilent || e.sequence > report.Sequence || e.isLive() && now-e.heardAt < directEvidenceLifetime {
 		return
 	}
 	e.isReportedSilent, e.changedAt, e.silentAt = true, now, now

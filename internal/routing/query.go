@@ -11,7 +11,6 @@ import (
 // Peer is a snapshot of a table entry.
 type Peer struct {
 	wire.Contact
-	Signed   identity.SignedRecord
 	Sequence uint64
 	// RoundTrip is 0, and HeardAt is the zero time, if the node has never been contacted.
 	RoundTrip time.Duration
@@ -25,10 +24,10 @@ type Peer struct {
 // IsLive reports whether the node is presumed alive.
 func (p Peer) IsLive() bool { return p.SilentAt.IsZero() }
 
-func (e *entry) getSnapshot() Peer {
+func (t *Table) describeEntry(e *entry) Peer {
 	return Peer{
-		Contact: e.contact, Signed: e.signed, Sequence: e.sequence,
-		RoundTrip: e.roundTrip, HeardAt: e.heardAt, SilentAt: e.silentAt, isAuthentic: e.isAuthentic,
+		Contact: e.getContact(), Sequence: e.sequence,
+		RoundTrip: e.roundTrip, HeardAt: t.toTime(e.heardAt), SilentAt: t.toTime(e.silentAt), isAuthentic: e.isAuthentic,
 	}
 }
 
@@ -37,7 +36,7 @@ func (t *Table) Find(id identity.NodeID) (Peer, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if _, e := t.findLocked(id); e != nil {
-		return e.getSnapshot(), true
+		return t.describeEntry(e), true
 	}
 	return Peer{}, false
 }
@@ -57,9 +56,9 @@ func (t *Table) FindClosest(query Query) []wire.Contact {
 	defer t.mu.Unlock()
 	contacts := make([]wire.Contact, 0, min(query.Count, len(t.entries)))
 	walkByDistance(t.entries, &query.Target, 0, func(e *entry) bool {
-		isSkipped := query.After != nil && CompareDistance(query.Target, e.contact.ID, *query.After) <= 0
+		isSkipped := query.After != nil && CompareDistance(query.Target, e.id, *query.After) <= 0
 		if !isSkipped && (query.IncludeSilent || e.isLive()) {
-			contacts = append(contacts, e.contact)
+			contacts = append(contacts, e.getContact())
 		}
 		return len(contacts) < query.Count
 	})
@@ -79,7 +78,7 @@ func (t *Table) Sample(count int, accept func(Peer) bool) []Peer {
 	size := uint64(len(t.entries))
 	var peers []Peer
 	for step, index := uint64(0), rand.Uint64N(size); step < size && len(peers) < count; step, index = step+1, (index+stride)%size {
-		if peer := t.entries[index].getSnapshot(); accept(peer) {
+		if peer := t.describeEntry(&t.entries[index]); accept(peer) {
 			peers = append(peers, peer)
 		}
 	}
@@ -100,8 +99,8 @@ func (t *Table) CountLive() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	count := 0
-	for _, e := range t.entries {
-		if e.isLive() {
+	for index := range t.entries {
+		if t.entries[index].isLive() {
 			count++
 		}
 	}
@@ -122,17 +121,22 @@ func (t *Table) EstimateRoundTrip(id identity.NodeID) time.Duration {
 func (t *Table) GetHeardAt() time.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.heardAt
+	return t.toTime(t.heardAt)
 }
 
-// RemoveSilent forgets nodes that have been silent since before cutoff, while more than
-// keptCount entries remain.
-func (t *Table) RemoveSilent(cutoff time.Time, keptCount int) {
+// Prune forgets nodes that have been silent for silentLifetime, while more than keptCount entries
+// remain. It also frees the records that ListChanges no longer returns. Those of neighbors stay, for
+// FindSuperseding.
+func (t *Table) Prune(silentLifetime time.Duration, keptCount int) {
+	now := t.getNow()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for index := len(t.entries) - 1; index >= 0 && len(t.entries) > keptCount; index-- {
-		if e := t.entries[index]; !e.isLive() && e.silentAt.Before(cutoff) {
-			t.removeLocked(e.contact.ID)
+	for index := len(t.entries) - 1; index >= 0; index-- {
+		switch e := &t.entries[index]; {
+		case !e.isLive() && now-e.silentAt > silentLifetime && len(t.entries) > keptCount:
+			t.removeLocked(e.id)
+		case e.signed != nil && now-e.changedAt > MaxChangeAge && !t.isNearLocked(CountCommonBits(t.self, e.id)):
+			e.signed = nil
 		}
 	}
 }

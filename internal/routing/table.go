@@ -20,64 +20,37 @@ const (
 	defaultRoundTrip = 150 * time.Millisecond
 )
 
-type entry struct {
-	contact  wire.Contact
-	signed   identity.SignedRecord // The highest sequence number seen.
-	sequence uint64
-	// roundTrip is the smoothed RTT, or 0 if the node has never been contacted.
-	roundTrip time.Duration
-	heardAt   time.Time // Last direct contact.
-	silentAt  time.Time // Zero while the node is presumed alive.
-
-	// changedAt is when there was last news to pass on: a record, or isReportedSilent.
-	changedAt time.Time
-	// isReportedSilent lasts until a later record arrives, whatever this node hears directly.
-	isReportedSilent bool
-	// isAuthentic is set if signed came from the node itself, or has been verified.
-	isAuthentic bool
-}
-
-func (e *entry) setRecord(signed identity.SignedRecord, sequence uint64, isAuthentic bool) {
-	if isAuthentic && sequence != e.sequence {
-		e.changedAt, e.isReportedSilent = time.Now(), false
-	}
-	e.signed, e.sequence, e.isAuthentic = signed, sequence, isAuthentic
-}
-
-func (e *entry) isLive() bool { return e.silentAt.IsZero() }
-
 // Table is safe for concurrent use. It is one sorted slice, in which a bucket is only a count, so
 // the same code serves buckets of 20 and of thousands.
 type Table struct {
 	self        identity.NodeID
 	bucketWidth int
+	epoch       time.Time
 
 	mu               sync.Mutex
-	entries          []*entry // Sorted by ID.
+	entries          []entry // Sorted by ID. A pointer to one is valid until the next insertion or removal.
 	bucketSizes      [idBits]int32
 	typicalRoundTrip time.Duration
-	heardAt          time.Time // Last direct contact with any node.
+	heardAt          instant // Last direct contact with any node.
 	isSynced         bool
 }
 
 // NewTable returns an empty table with bucketWidth entries per bucket.
 func NewTable(self identity.NodeID, bucketWidth int) *Table {
-	return &Table{self: self, bucketWidth: bucketWidth, typicalRoundTrip: defaultRoundTrip}
+	return &Table{self: self, bucketWidth: bucketWidth, epoch: time.Now().Add(-time.Hour), typicalRoundTrip: defaultRoundTrip}
 }
 
 func (t *Table) findLocked(id identity.NodeID) (index int, found *entry) {
-	index, isFound := slices.BinarySearchFunc(t.entries, id, func(e *entry, id identity.NodeID) int {
-		return bytes.Compare(e.contact.ID[:], id[:])
-	})
-	if !isFound {
+	index = sort.Search(len(t.entries), func(index int) bool { return bytes.Compare(t.entries[index].id[:], id[:]) >= 0 })
+	if index == len(t.entries) || t.entries[index].id != id {
 		return index, nil
 	}
-	return index, t.entries[index]
+	return index, &t.entries[index]
 }
 
 // ReportAlive records that the signer of record has answered from record.Address.
 func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord, roundTrip time.Duration) {
-	contact, now := wire.NewContact(record), time.Now()
+	contact, now := wire.NewContact(record), t.getNow()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.heardAt = now
@@ -90,12 +63,13 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 	if e.roundTrip == 0 && roundTrip > 0 {
 		t.typicalRoundTrip += (roundTrip - t.typicalRoundTrip) / 8
 	}
-	e.contact, e.heardAt, e.silentAt = contact, now, time.Time{}
+	e.setAlive(contact)
+	e.heardAt = now
 	if roundTrip > 0 {
 		e.roundTrip = roundTrip
 	}
-	if !e.isAuthentic || record.Sequence > e.sequence {
-		e.setRecord(signed, record.Sequence, true)
+	if !e.isAuthentic || record.Sequence >= e.sequence {
+		e.setRecord(signed, record.Sequence, now)
 	}
 }
 
@@ -107,10 +81,10 @@ func (t *Table) ReportSilent(id identity.NodeID) {
 	if e == nil || !e.isLive() {
 		return
 	}
-	e.silentAt = time.Now()
+	e.silentAt = t.getNow()
 	// Only neighbors pass silence on, and only while their own link works: one node's outage must
 	// not make the whole network avoid its peers.
-	if !e.isReportedSilent && e.silentAt.Sub(t.heardAt) < 3*time.Second && t.countCloserLocked(CountCommonBits(t.self, id)) < NeighborhoodSize {
+	if !e.isReportedSilent && e.silentAt-t.heardAt < 3*time.Second && t.countCloserLocked(CountCommonBits(t.self, id)) < NeighborhoodSize {
 		e.isReportedSilent, e.changedAt = true, e.silentAt
 	}
 }
@@ -137,6 +111,20 @@ func (t *Table) removeLocked(id identity.NodeID) {
 	}
 }
 
+// isNearLocked reports whether bucket holds neighbors.
+func (t *Table) isNearLocked(bucket int) bool {
+	return t.countCloserLocked(bucket) < 2*NeighborhoodSize
+}
+
+// hasRoomLocked reports whether bucket is below its width, in a table of entryCount entries.
+func (t *Table) hasRoomLocked(bucket, entryCount int) bool {
+	size, width := int(t.bucketSizes[bucket]), t.bucketWidth
+	if entryCount >= maxEntries {
+		width = min(width, NeighborhoodSize)
+	}
+	return size < width || size < nearBucketWidth && t.isNearLocked(bucket)
+}
+
 // findRoomLocked reports whether id fits its bucket, and which silent entry must leave for it.
 // Live entries are never displaced: long-lived nodes are the likeliest to stay.
 func (t *Table) findRoomLocked(id identity.NodeID) (hasRoom bool, evicted *entry) {
@@ -144,18 +132,11 @@ func (t *Table) findRoomLocked(id identity.NodeID) (hasRoom bool, evicted *entry
 	if bucket == idBits {
 		return false, nil
 	}
-	width := t.bucketWidth
-	if len(t.entries) >= maxEntries {
-		width = min(width, NeighborhoodSize)
-	}
-	if t.countCloserLocked(bucket) < 2*NeighborhoodSize {
-		width = max(width, nearBucketWidth)
-	}
-	if int(t.bucketSizes[bucket]) < width {
+	if t.hasRoomLocked(bucket, len(t.entries)) {
 		return true, nil
 	}
 	walkByDistance(t.entries, &id, 0, func(e *entry) bool {
-		if CountCommonBits(e.contact.ID, id) <= bucket {
+		if CountCommonBits(e.id, id) <= bucket {
 			return false
 		}
 		if !e.isLive() {
@@ -172,13 +153,12 @@ func (t *Table) insertLocked(contact wire.Contact) *entry {
 		return nil
 	}
 	if evicted != nil {
-		t.removeLocked(evicted.contact.ID)
+		t.removeLocked(evicted.id)
 	}
 	index, _ := t.findLocked(contact.ID)
-	e := &entry{contact: contact}
-	t.entries = slices.Insert(t.entries, index, e)
+	t.entries = slices.Insert(t.entries, index, entry{id: contact.ID})
 	t.bucketSizes[CountCommonBits(t.self, contact.ID)]++
-	return e
+	return &t.entries[index]
 }
 
 // IsUseful reports whether an answer from contact would add to the table or correct it.
@@ -186,7 +166,7 @@ func (t *Table) IsUseful(contact wire.Contact) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if _, e := t.findLocked(contact.ID); e != nil {
-		return !e.isLive() || e.contact.Address != contact.Address
+		return !e.isLive() || e.getAddress() != contact.Address
 	}
 	hasRoom, _ := t.findRoomLocked(contact.ID)
 	return hasRoom
@@ -194,14 +174,14 @@ func (t *Table) IsUseful(contact wire.Contact) bool {
 
 // walkByDistance visits entries, which share their first depth bits, in order of distance from
 // target, until visit returns false. It returns whether it reached the end.
-func walkByDistance(entries []*entry, target *identity.NodeID, depth int, visit func(*entry) bool) bool {
+func walkByDistance(entries []entry, target *identity.NodeID, depth int, visit func(*entry) bool) bool {
 	switch len(entries) {
 	case 0:
 		return true
 	case 1:
-		return visit(entries[0])
+		return visit(&entries[0])
 	}
-	split := sort.Search(len(entries), func(index int) bool { return getBit(&entries[index].contact.ID, depth) == 1 })
+	split := sort.Search(len(entries), func(index int) bool { return getBit(&entries[index].id, depth) == 1 })
 	near, far := entries[:split], entries[split:]
 	if getBit(target, depth) == 1 {
 		near, far = far, near

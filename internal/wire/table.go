@@ -25,10 +25,20 @@ type Table struct {
 	LiveCount uint32 `cbor:"2,keyasint"`
 }
 
-// TableChanges lists nodes that are alive, and nodes that their neighbors have found silent.
+// TableChanges has either a Snapshot, or the nodes that have signed a new record and those that their
+// neighbors have found silent.
 type TableChanges struct {
-	Records []identity.SignedRecord `cbor:"1,keyasint,omitempty"`
-	Silent  []SilentNode            `cbor:"2,keyasint,omitempty"`
+	Records  []identity.SignedRecord `cbor:"1,keyasint,omitempty"`
+	Silent   []SilentNode            `cbor:"2,keyasint,omitempty"`
+	Snapshot []SnapshotPage          `cbor:"3,keyasint,omitempty"`
+}
+
+// SnapshotPage has up to MaxContacts live nodes of a whole table, and the sequence number of each.
+// It is a third of the size of their records, whose signatures a receiver has no time to check.
+type SnapshotPage struct {
+	_         struct{} `cbor:",toarray"`
+	Contacts  Contacts
+	Sequences []uint64
 }
 
 // SilentNode is an unsigned report, which any later record of the node refutes.
@@ -40,7 +50,7 @@ type SilentNode struct {
 
 // EncodeBody returns c as the body of Table.
 func (c *TableChanges) EncodeBody() []byte {
-	if len(c.Records)+len(c.Silent) == 0 {
+	if len(c.Records)+len(c.Silent)+len(c.Snapshot) == 0 {
 		return nil
 	}
 	body, err := cbor.Marshal(c)

@@ -1,0 +1,69 @@
+package routing
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// instant is the time since a table's epoch. 0 means never.
+type instant = time.Duration
+
+func (t *Table) getNow() instant { return time.Since(t.epoch) }
+
+func (t *Table) toTime(at instant) time.Time {
+	if at == 0 {
+		return time.Time{}
+	}
+	return t.epoch.Add(at)
+}
+
+// entry is packed, and stored by value, because a wide table has up to maxEntries of them.
+type entry struct {
+	id              identity.NodeID
+	key             identity.PublicKey
+	address         [16]byte
+	port            uint16
+	version, weight uint8
+	isAlwaysOn      bool
+	// isReportedSilent lasts until a later record arrives, whatever this node hears directly.
+	isReportedSilent bool
+	// isAuthentic is set if sequence came from the node itself, or from a verified record.
+	isAuthentic bool
+
+	// sequence is the highest seen. signed is its record, or nil once that is no longer needed.
+	sequence uint64
+	signed   identity.SignedRecord
+	// roundTrip is the smoothed RTT, or 0 if the node has never been contacted.
+	roundTrip time.Duration
+	heardAt   instant // Last direct contact.
+	silentAt  instant // 0 while the node is presumed alive.
+	// changedAt is when there was last news to pass on: a record, or isReportedSilent.
+	changedAt instant
+}
+
+func (e *entry) getAddress() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom16(e.address).Unmap(), e.port)
+}
+
+func (e *entry) getContact() wire.Contact {
+	return wire.Contact{Key: e.key, ID: e.id, Address: e.getAddress(), Version: e.version, Weight: e.weight, AlwaysOn: e.isAlwaysOn}
+}
+
+// setAlive requires a contact with a valid address.
+func (e *entry) setAlive(contact wire.Contact) {
+	e.id, e.key, e.address, e.port = contact.ID, contact.Key, contact.Address.Addr().As16(), contact.Address.Port()
+	e.version, e.weight, e.isAlwaysOn, e.silentAt = contact.Version, contact.Weight, contact.AlwaysOn, 0
+}
+
+// setRecord requires an authentic record.
+func (e *entry) setRecord(signed identity.SignedRecord, sequence uint64, now instant) {
+	if sequence != e.sequence {
+		e.changedAt, e.isReportedSilent = now, false
+	}
+	e.signed, e.sequence, e.isAuthentic = signed, sequence, true
+}
+
+func (e *entry) isLive() bool { return e.silentAt == 0 }

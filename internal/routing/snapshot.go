@@ -1,0 +1,71 @@
+package routing
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// GetSnapshot returns every live node, in order of ID.
+func (t *Table) GetSnapshot() (pages []wire.SnapshotPage) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for entries := range slices.Chunk(t.entries, wire.MaxContacts) {
+		page := wire.SnapshotPage{Contacts: make(wire.Contacts, 0, len(entries)), Sequences: make([]uint64, 0, len(entries))}
+		for index := range entries {
+			if e := &entries[index]; e.isLive() && !e.isReportedSilent {
+				page.Contacts, page.Sequences = append(page.Contacts, e.getContact()), append(page.Sequences, e.sequence)
+			}
+		}
+		pages = append(pages, page)
+	}
+	return pages
+}
+
+// MergeSnapshot adds the nodes of another node's table for which isUsable is true. They are
+// unverified: the handshake before a node's first use proves its key, and until then it is never
+// passed on as news, displaces no entry, and changes the address of no live one.
+func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Contact) bool) {
+	type listedNode struct {
+		contact  *wire.Contact
+		sequence uint64
+	}
+	var nodes []listedNode
+	for _, page := range pages {
+		for index := range min(len(page.Contacts), len(page.Sequences)) {
+			if contact := &page.Contacts[index]; contact.ID != t.self && isUsable(*contact) {
+				nodes = append(nodes, listedNode{contact, page.Sequences[index]})
+			}
+		}
+	}
+	slices.SortFunc(nodes, func(a, b listedNode) int { return bytes.Compare(a.contact.ID[:], b.contact.ID[:]) })
+	nodes = slices.CompactFunc(nodes, func(a, b listedNode) bool { return a.contact.ID == b.contact.ID })
+	// A table or bucket that overflows must be a uniform sample.
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isSynced = true
+	added := nodes[:0]
+	for _, node := range nodes {
+		_, e := t.findLocked(node.contact.ID)
+		switch bucket := CountCommonBits(t.self, node.contact.ID); {
+		case e == nil && t.hasRoomLocked(bucket, len(t.entries)+len(added)):
+			added = append(added, node)
+			t.bucketSizes[bucket]++
+		case e != nil && node.sequence > e.sequence && (!e.isLive() || e.getAddress() == node.contact.Address):
+			e.setAlive(*node.contact)
+			e.sequence, e.signed, e.isAuthentic, e.isReportedSilent = node.sequence, nil, false, false
+		}
+	}
+	// One sort replaces thousands of insertions, each of which would move half of the table.
+	t.entries = slices.Grow(t.entries, len(added))
+	for _, node := range added {
+		e := entry{sequence: node.sequence}
+		e.setAlive(*node.contact)
+		t.entries = append(t.entries, e)
+	}
+	slices.SortFunc(t.entries, func(a, b entry) int { return bytes.Compare(a.id[:], b.id[:]) })
+}
