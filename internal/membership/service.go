@@ -29,6 +29,8 @@ const (
 	rejoinInterval = 10 * time.Minute
 	// silentLifetime is how long a silent node stays in the table, to be probed for its return.
 	silentLifetime = 30 * time.Minute
+	// One check in silentProbeRatio also probes a silent node.
+	silentProbeRatio = 4
 	// pruneCheckCount is the number of checks between two passes over the table.
 	pruneCheckCount = 12
 	// A client's first download must not compete with table maintenance, and most clients exit
@@ -187,7 +189,10 @@ func (s *Service) watch(ctx context.Context) {
 		if time.Since(dueAt) > 2*time.Second || !s.checkContact(ctx) {
 			return
 		}
-		s.workers.Go(func() { s.probeSilent(ctx) })
+		// Churn alone leaves a part of the table silent. A third suggests a partition.
+		if rand.N(silentProbeRatio) == 0 || 3*table.CountLive() < 2*table.CountEntries() {
+			s.workers.Go(func() { s.probeSilent(ctx) })
+		}
 		if checkCount%pruneCheckCount == 0 {
 			table.Prune(silentLifetime, 10*routing.NeighborhoodSize)
 		}

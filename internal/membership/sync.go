@@ -107,6 +107,7 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 func (s *tableSync) run(ctx context.Context) {
 	table := s.service.Endpoint.Table
 	var syncedAt time.Time
+	var shortage shortageTimer
 	interval := clientSyncInterval
 	if s.service.isStorageNode() {
 		interval = syncInterval
@@ -130,13 +131,28 @@ func (s *tableSync) run(ctx context.Context) {
 				break
 			}
 			syncedAt, request = time.Now(), wire.SyncTable{Cursor: reply.Cursor}
-			if liveCount := table.CountLive(); int(reply.LiveCount) > liveCount+liveCount/20+5 {
+			if shortage.isLasting(table.CountLive(), int(reply.LiveCount), syncedAt) {
 				_ = s.fetchWholeTable(ctx) // The next round tries again.
 			}
 			rpc.Sleep(ctx, interval)
 		}
 		lifetime = min(2*lifetime, maxPartnerLifetime)
 	}
+}
+
+// shortageTimer tells a table that lacks nodes from one that is only ahead of, or behind, its
+// partner's. After a mass failure or join, all nodes would otherwise fetch whole tables at once.
+type shortageTimer struct{ startTime time.Time }
+
+func (t *shortageTimer) isLasting(liveCount, partnerLiveCount int, now time.Time) bool {
+	if partnerLiveCount <= liveCount+liveCount/20+5 {
+		t.startTime = time.Time{}
+		return false
+	}
+	if t.startTime.IsZero() {
+		t.startTime = now
+	}
+	return partnerLiveCount > 2*liveCount || now.Sub(t.startTime) > partnerOverlap
 }
 
 func isWidePeer(peer routing.Peer) bool { return peer.IsLive() && peer.Version >= 3 }

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -39,6 +40,14 @@ func (t *Table) Find(id identity.NodeID) (Peer, bool) {
 		return t.describeEntry(e), true
 	}
 	return Peer{}, false
+}
+
+// IsSilentAt reports whether the node is known to be silent at address.
+func (t *Table) IsSilentAt(id identity.NodeID, address netip.AddrPort) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, e := t.findLocked(id)
+	return e != nil && !e.isLive() && e.getAddress() == address
 }
 
 // Query selects nodes by their distance from Target.
@@ -105,6 +114,13 @@ func (t *Table) CountLive() int {
 		}
 	}
 	return count
+}
+
+// CountEntries returns the number of nodes, silent ones included.
+func (t *Table) CountEntries() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.entries)
 }
 
 // EstimateRoundTrip returns the measured RTT to id, or else the typical RTT to other nodes.

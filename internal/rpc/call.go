@@ -36,6 +36,8 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 	// A key that is not a curve point leaves peer empty, which fails the call with ErrNoSession.
 	if exchangeKey, err := nextHop.Key.DeriveExchangeKey(); err == nil {
 		peer = transport.Peer{Key: exchangeKey, Address: nextHop.Address}
+		// Initiations to absent nodes would otherwise be most of an idle node's traffic. Reads keep every retry.
+		peer.IsPresumedDown = call.Message.Type != wire.TypeGet && call.Message.Type != wire.TypeRelay && e.Table.IsSilentAt(nextHop.ID, nextHop.Address)
 	}
 	startTime, onDone := time.Now(), call.OnDone
 	call.OnDone = func(response transport.Response, err error) {

@@ -60,6 +60,8 @@ type Message struct {
 type Peer struct {
 	Key     [32]byte
 	Address netip.AddrPort
+	// IsPresumedDown makes a dial repeat its initiation once, not 7 times, until another call joins it.
+	IsPresumedDown bool
 }
 
 // Config configures an Endpoint. Conn, PrivateKey and Types are required.

@@ -16,6 +16,8 @@ const (
 	firstDialTimeout = 280 * time.Millisecond
 	maxDialTimeout   = time.Second
 	maxDialAttempts  = 16
+	// presumedDownDialTimeout applies to a peer that will most likely not answer.
+	presumedDownDialTimeout = ackTimeout / 2
 	// maxDialAddresses bounds the addresses at which one dial tries a peer.
 	maxDialAddresses = 4
 	// Initiations are paced at the uplink's rate, or at slowUplinkRate until that is measured: a
@@ -77,6 +79,11 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 	switch {
 	case s == nil:
 	case s.dial != nil:
+		if d := s.dial; !peer.IsPresumedDown && d.timeout > maxDialTimeout {
+			if d.timeout = firstDialTimeout; d.initiation != nil {
+				s.sendInitiation()
+			}
+		}
 		s.addDialAddress(address)
 		return s, nil
 	case s.accept != nil && address.IsValid() && address != s.address:
@@ -95,6 +102,9 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 	}
 	s = e.addSession(id, peer.Key, address)
 	s.dial = &dialState{addresses: []netip.AddrPort{address}, timeout: firstDialTimeout, deadline: never}
+	if peer.IsPresumedDown {
+		s.dial.timeout = presumedDownDialTimeout
+	}
 	e.sessionsByKey[peer.Key] = s
 	e.dialer.queue.pushBack(s)
 	return s, nil
@@ -186,7 +196,7 @@ func (s *session) handleDialTimer() {
 		s.close(ErrUnresponsive)
 		return
 	}
-	d.timeout = min(d.timeout*5/4, maxDialTimeout)
+	d.timeout = max(min(d.timeout*5/4, maxDialTimeout), d.timeout)
 	s.sendInitiation()
 }
 

@@ -48,7 +48,8 @@ func (s *sampler) addSample(node int, sample *worker.Sample) {
 
 // summarizeSample adds a storage node's sample to its summary.
 func (r *runner) summarizeSample(id int, sample *worker.Sample) {
-	if node := r.nodes[id]; node != nil && r.getTime() > r.trace.Header.Timing.WarmUp && !r.isStopping {
+	// In virtual time a paused node runs on without its link.
+	if node := r.nodes[id]; node != nil && r.getTime() > r.trace.Header.Timing.WarmUp && !r.isStopping && !r.computeState(node).isPaused {
 		summary := &node.summary
 		summary.Node, summary.Contents = id, sample.Contents
 		summary.SampleCount++
