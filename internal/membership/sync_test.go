@@ -56,3 +56,20 @@ func TestQueuedTableChangesAreBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyLastingShortageFetchesWholeTable(t *testing.T) {
+	var timer shortageTimer
+	startTime := time.Now()
+	for _, step := range []struct {
+		elapsed   time.Duration
+		liveCount int
+		expected  bool
+	}{
+		{0, 800, false}, {partnerOverlap / 2, 990, false}, {partnerOverlap, 800, false},
+		{2*partnerOverlap + time.Second, 800, true}, {3 * partnerOverlap, 1000, false}, {3 * partnerOverlap, 400, true},
+	} {
+		if actual := timer.isLasting(step.liveCount, 1000, startTime.Add(step.elapsed)); actual != step.expected {
+			t.Errorf("isLasting = %t with %d of 1000 nodes after %v", actual, step.liveCount, step.elapsed)
+		}
+	}
+}

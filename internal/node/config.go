@@ -71,6 +71,8 @@ type Controls struct {
 	DisableForwarding bool
 	// PlaceOnClosest replaces weighted placement with the five closest nodes.
 	PlaceOnClosest bool
+	// FoundWithData lets a Founder start from a directory that the testbed has filled.
+	FoundWithData bool
 	// BucketWidth replaces the width of version 3's buckets.
 	BucketWidth int
 }

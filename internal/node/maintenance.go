@@ -16,7 +16,8 @@ func (n *Node) createMaintenance() {
 		replica := reconcile.NewReplica(n.endpoint, n.providers, config.Network.ID)
 		replica.Register(n.endpoint)
 		n.catchup = catchup.New(catchup.Config{
-			Endpoint: n.endpoint, Table: n.providers, Replica: replica, IsFounder: config.Founder && n.store.IsNew(),
+			Endpoint: n.endpoint, Table: n.providers, Replica: replica,
+			IsFounder:       config.Founder && (n.store.IsNew() || config.Controls.FoundWithData),
 			MassLossTimeout: config.Repair.MassLossTimeout, Logger: config.Logger,
 		})
 	}

@@ -34,7 +34,7 @@ func divideQuota(config *Config) diskBudget {
 	tableBytes := min(max(config.Quota/8, minTableBytes), provider.DefaultLimit*bytesPerRecord)
 	recordLimit := int(tableBytes / bytesPerRecord)
 	// The file never shrinks, so one from a larger quota keeps its space.
-	if info, err := os.Stat(filepath.Join(config.DataDirectory, providersFileName)); err == nil {
+	if info, err := os.Stat(filepath.Join(config.DataDirectory, ProvidersFileName)); err == nil {
 		tableBytes = max(tableBytes, info.Size())
 	}
 	return diskBudget{chunkBytes: max(config.Quota-tableBytes-smallFileBytes, 0), tableBytes: int(tableBytes), recordLimit: recordLimit}

@@ -16,7 +16,7 @@ import (
 // Names within the data directory. The store has its own.
 const (
 	KeyFileName         = "node.key"
-	providersFileName   = "providers.db"
+	ProvidersFileName   = "providers.db"
 	revocationsFileName = "revocations.bin"
 	cacheDirectoryName  = "cache"
 )
@@ -71,7 +71,7 @@ func (n *Node) openTables() (err error) {
 	}
 	n.closers = append(n.closers, n.store.Close)
 	n.providers, err = provider.Open(provider.Config{
-		FS: config.FS, Path: n.getPath(providersFileName), Limit: budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
+		FS: config.FS, Path: n.getPath(ProvidersFileName), Limit: budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lumen-archive/lumen/internal/lab/density"
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/lab/worker"
@@ -36,6 +38,9 @@ const (
 )
 
 func (r *runner) runPhases(ctx context.Context) error {
+	if err := r.fillDisks(ctx); err != nil {
+		return err
+	}
 	if err := r.startWorkers(); err != nil {
 		return err
 	}
@@ -53,6 +58,28 @@ func (r *runner) runPhases(ctx context.Context) error {
 		return err
 	}
 	return r.runWorkload(ctx)
+}
+
+// fillDisks gives this machine's founders their part of the trace's density.
+func (r *runner) fillDisks(ctx context.Context) error {
+	if r.trace.Header.Density.ChunksPerNode <= 0 || r.isWorkloadRunning {
+		return nil
+	}
+	directories, startTime := map[int]string{}, time.Now()
+	for _, node := range r.listNodes(trace.RoleStorage) {
+		if node.JoinAt == 0 {
+			directories[node.ID] = r.directory.getPath(strconv.Itoa(node.ID), dataDirectoryName)
+		}
+	}
+	keyCount, err := density.Fill(ctx, r.trace, func(node int) netip.Addr { return r.layout.getAddress(node, false) }, directories)
+	if err != nil {
+		return fmt.Errorf("fill the disks: %w", err)
+	}
+	r.printProgress("%d nodes have their part of %d keys, after %v", len(directories), keyCount, time.Since(startTime).Round(time.Second))
+	if lateness := time.Since(r.startTime); r.options.Cluster != nil && lateness > 0 {
+		r.recordSetupError("the disks were filled %v after the start time", lateness)
+	}
+	return nil
 }
 
 // startWorkers starts the processes of the clients, and the supervisors of the storage nodes.

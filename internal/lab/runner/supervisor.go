@@ -22,6 +22,7 @@ const (
 	cpuLimitPeriod = 50 * time.Millisecond
 	// transitionQueueSize keeps a node that is slow to stop from delaying the runner.
 	transitionQueueSize = 256
+	dataDirectoryName   = "data"
 )
 
 // transition is a storage node's new state, and the step that caused it, if any.
@@ -106,7 +107,7 @@ func (s *supervisor) killProcess() {
 
 // applyFault does what happens once, when a fault begins or ends.
 func (s *supervisor) applyFault(next transition) error {
-	fault, data, journal, snapshot := next.fault, s.getPath("data"), s.getPath("journal"), s.getPath("snapshot")
+	fault, data, journal, snapshot := next.fault, s.getPath(dataDirectoryName), s.getPath("journal"), s.getPath("snapshot")
 	switch {
 	case fault == nil:
 		return nil
@@ -167,7 +168,7 @@ func (s *supervisor) reconcile(next transition) (err error) {
 		if s.process, err = s.launcher.startProcess(s.spec); err != nil {
 			return err
 		}
-		spec.DataDirectory, spec.Founder, s.hasStarted = s.getPath("data"), spec.Founder && !s.hasStarted, true
+		spec.DataDirectory, spec.Founder, s.hasStarted = s.getPath(dataDirectoryName), spec.Founder && !s.hasStarted, true
 		if s.state.mayLosePower {
 			spec.JournalDirectory = s.getPath("journal")
 		}

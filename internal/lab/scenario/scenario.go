@@ -15,11 +15,12 @@ type Scenario struct {
 	// Scale multiplies link rates, and the sizes of caches and of downloaded and uploaded files.
 	Scale float64 `json:"scale"`
 	// TimeScale multiplies the times of phases, faults and streams, but no rate and no delay.
-	TimeScale float64 `json:"time_scale"`
-	Timing    Timing  `json:"timing"`
-	Network   Network `json:"network"`
-	Nodes     Nodes   `json:"nodes"`
-	Clients   Clients `json:"clients"`
+	TimeScale float64       `json:"time_scale"`
+	Timing    Timing        `json:"timing"`
+	Network   Network       `json:"network"`
+	Nodes     Nodes         `json:"nodes"`
+	Clients   Clients       `json:"clients"`
+	Density   trace.Density `json:"density"`
 
 	Catalog      Catalog       `json:"catalog"`
 	Downloads    Arrivals      `json:"downloads"`

@@ -28,8 +28,9 @@ type Header struct {
 	Description string `json:"description,omitzero"`
 	Seed        uint64 `json:"seed"`
 	// Scale is the factor already applied to link rates and file sizes. It is only reported.
-	Scale  float64 `json:"scale,omitzero"`
-	Timing Timing  `json:"timing"`
+	Scale   float64 `json:"scale,omitzero"`
+	Timing  Timing  `json:"timing"`
+	Density Density `json:"density,omitzero"`
 	// ClientBinary is the lumen-lab executable that runs readers and uploaders, but not seeders. The
 	// default is the runner's own.
 	ClientBinary string `json:"client_binary,omitzero"`
@@ -41,6 +42,14 @@ type Header struct {
 	Plant string `json:"plant,omitzero"`
 	// Goals maps a report key to a bound such as "<= 1.5".
 	Goals map[string]string `json:"goals,omitzero"`
+}
+
+// Density is what the founders' disks hold before they start.
+type Density struct {
+	// ChunksPerNode is the mean number of replicas, each of 16 bytes.
+	ChunksPerNode int `json:"chunks_per_node,omitzero"`
+	// OwnerCount nodes, at least 20, have each key's records. Long churn leaves them on about 30.
+	OwnerCount int `json:"owner_count,omitzero"`
 }
 
 // Timing divides a run. Time 0 is the end of the setup, when rate limits and loss begin.

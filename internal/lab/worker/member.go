@@ -64,7 +64,7 @@ func (w *worker) startNode(m *member) (err error) {
 		Founder: spec.Founder, Quota: int64(spec.Quota), CacheSize: int64(spec.CacheSize), ProviderLimit: spec.ProviderLimit,
 		AlwaysOn: spec.AlwaysOn, Logger: w.logger.With("node", spec.ID), Observer: m.observer, Controls: w.controls,
 	}
-	config.Controls.BypassOwnCache = true
+	config.Controls.BypassOwnCache, config.Controls.FoundWithData = true, true
 	// A seeder has no uplink limit, so its own five copies are quicker than forwarded ones.
 	config.Controls.DisableForwarding = config.Controls.DisableForwarding || spec.Role == trace.RoleSeeder
 	if m.disk != nil {

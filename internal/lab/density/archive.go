@@ -1,0 +1,73 @@
+// Package density fills the disks of a run's storage nodes with tiny chunks and their provider
+// records, as if they had been uploaded. Every machine derives the same archive from the trace, and
+// writes only its own nodes' part.
+package density
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// natChoiceCount is how many of the closest NAT nodes compete for a replica, as in an upload.
+const natChoiceCount = 8
+
+// archive says which founders hold each chunk, and which have its records.
+type archive struct {
+	seed                 uint64
+	keyCount, ownerCount int
+	keyPairs             map[identity.NodeID]identity.KeyPair
+	reachable, behindNAT *routing.Table
+}
+
+func newArchive(t *trace.Trace, getAddress func(node int) netip.Addr) *archive {
+	a := &archive{
+		seed: t.Header.Seed, ownerCount: max(t.Header.Density.OwnerCount, routing.NeighborhoodSize),
+		keyPairs:  map[identity.NodeID]identity.KeyPair{},
+		reachable: routing.NewTable(identity.NodeID{}, routing.WideBucketWidth), behindNAT: routing.NewTable(identity.NodeID{}, routing.WideBucketWidth),
+	}
+	for _, node := range t.Nodes {
+		if node.Role != trace.RoleStorage || node.JoinAt != 0 {
+			continue
+		}
+		keyPair, table := trace.DeriveNodeKey(a.seed, node.ID), a.reachable
+		if node.NAT.Type != "" {
+			table = a.behindNAT
+		}
+		a.keyPairs[keyPair.Public().ID()] = keyPair
+		table.ReportAlive(identity.Record{
+			Key: keyPair.Public(), Address: netip.AddrPortFrom(getAddress(node.ID), 1),
+			Weight: placement.GetWeight(int64(node.Quota)), AlwaysOn: node.AlwaysOn,
+		}, nil, 0)
+	}
+	a.keyCount = len(a.keyPairs) * t.Header.Density.ChunksPerNode / placement.ReplicaCount
+	return a
+}
+
+// MakeChunk returns the bytes of the chunk with the given index.
+func MakeChunk(seed uint64, index int) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, seed), uint64(index))
+}
+
+// placedChunk is a chunk and the nodes that keep it.
+type placedChunk struct {
+	key             chunk.Key
+	data            []byte
+	holders, owners []wire.Contact
+}
+
+// placeChunk chooses holders as a writer does: the best-ranked reachable nodes, and one behind NAT.
+func (a *archive) placeChunk(index int) placedChunk {
+	data := MakeChunk(a.seed, index)
+	key := chunk.Sum(data)
+	owners := a.reachable.FindClosest(routing.Query{Target: identity.NodeID(key), Count: a.ownerCount})
+	holders := placement.Rank(key, a.behindNAT.FindClosest(routing.Query{Target: identity.NodeID(key), Count: natChoiceCount}))
+	holders = append(holders[:min(len(holders), 1)], placement.Rank(key, owners[:min(len(owners), routing.NeighborhoodSize)])...)
+	return placedChunk{key: key, data: data, holders: holders[:min(len(holders), placement.ReplicaCount)], owners: owners}
+}

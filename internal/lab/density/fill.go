@@ -1,0 +1,163 @@
+package density
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lab/diskem"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// batchSize is the number of chunks that are signed before their nodes write them.
+	batchSize = 8192
+	// receiptEpoch precedes the epoch of any store, so that a holder can withdraw these receipts.
+	receiptEpoch = 1
+)
+
+// nodeDisk is the open data directory of a local node.
+type nodeDisk struct {
+	chunks *store.Store
+	table  *provider.Table
+}
+
+type filler struct {
+	*archive
+	network   identity.NetworkID
+	publisher *identity.Publisher
+	disks     map[identity.NodeID]*nodeDisk
+}
+
+// Fill writes the archive of t.Header.Density into directories, which maps this machine's founders
+// to their data directories. It returns the number of keys in the whole network.
+func Fill(ctx context.Context, t *trace.Trace, getAddress func(node int) netip.Addr, directories map[int]string) (keyCount int, err error) {
+	network, root := trace.DeriveNetwork(t.Header.Seed)
+	f := &filler{archive: newArchive(t, getAddress), network: network.ID, disks: map[identity.NodeID]*nodeDisk{}}
+	if f.publisher, err = identity.IssuePublisher(network, root, "density"); err != nil {
+		return 0, err
+	}
+	for id, directory := range directories {
+		opened, openErr := openDisk(directory, t.Nodes[id].ProviderLimit)
+		if openErr != nil {
+			return 0, fmt.Errorf("open the disk of node %d: %w", id, openErr)
+		}
+		defer func() { err = errors.Join(err, opened.table.Close(), opened.chunks.Close()) }()
+		f.disks[trace.DeriveNodeKey(f.seed, id).Public().ID()] = opened
+	}
+	for batch := range slices.Chunk(f.listInKeyOrder(), batchSize) {
+		if err := cmp.Or(context.Cause(ctx), f.writeBatch(batch)); err != nil {
+			return 0, err
+		}
+	}
+	return f.keyCount, nil
+}
+
+func openDisk(directory string, providerLimit int) (*nodeDisk, error) {
+	fileSystem, err := diskem.Open(diskem.Config{SkipHostSync: true})
+	if err != nil {
+		return nil, err
+	}
+	chunks, err := store.Open(store.Config{FS: fileSystem, Directory: directory, Quota: math.MaxInt64 / 2})
+	if err != nil {
+		return nil, err
+	}
+	// A full table gets no spill flags, because its keys have enough other owners.
+	table, err := provider.Open(provider.Config{Path: filepath.Join(directory, node.ProvidersFileName), Limit: providerLimit})
+	if err != nil {
+		return nil, errors.Join(err, chunks.Close())
+	}
+	return &nodeDisk{chunks: chunks, table: table}, nil
+}
+
+// chunkIndex names a chunk in 8 bytes, since a machine sorts up to 60 million of them.
+type chunkIndex struct{ prefix, index uint32 }
+
+// listInKeyOrder makes each batch touch few nodes, and few pages of their tables.
+func (f *filler) listInKeyOrder() []chunkIndex {
+	indexes := make([]chunkIndex, f.keyCount)
+	for index := range indexes {
+		indexes[index] = chunkIndex{prefix: uint32(keyspace.GetPosition(chunk.Sum(MakeChunk(f.seed, index))) >> 32), index: uint32(index)}
+	}
+	slices.SortFunc(indexes, func(a, b chunkIndex) int { return cmp.Compare(a.prefix, b.prefix) })
+	return indexes
+}
+
+// signedChunk has an authorization if a local node holds it, and records if a local node owns it.
+type signedChunk struct {
+	placedChunk
+	authorization identity.Authorization
+	records       []provider.Record
+}
+
+func (f *filler) signChunk(index int) signedChunk {
+	c := signedChunk{placedChunk: f.placeChunk(index)}
+	isLocal := func(contact wire.Contact) bool { return f.disks[contact.ID] != nil }
+	if slices.ContainsFunc(c.holders, isLocal) {
+		c.authorization = f.publisher.Authorize(f.network, c.key)
+	}
+	if slices.ContainsFunc(c.owners, isLocal) {
+		for _, holder := range c.holders {
+			receipt := f.keyPairs[holder.ID].SignReceipt(f.network, c.key, uint32(len(c.data)), receiptEpoch, identity.Nonce{})
+			c.records = append(c.records, provider.Record{Receipt: receipt})
+		}
+	}
+	return c
+}
+
+func (f *filler) writeBatch(batch []chunkIndex) error {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	chunks := make([]signedChunk, len(batch))
+	for offset := range batch {
+		workers.Go(func() error {
+			chunks[offset] = f.signChunk(int(batch[offset].index))
+			return nil
+		})
+	}
+	_ = workers.Wait() // No function returns an error.
+
+	replicas, groups := map[identity.NodeID][]*signedChunk{}, map[identity.NodeID][]provider.Group{}
+	for offset := range chunks {
+		c := &chunks[offset]
+		for _, holder := range c.holders {
+			replicas[holder.ID] = append(replicas[holder.ID], c)
+		}
+		for _, owner := range c.owners {
+			groups[owner.ID] = append(groups[owner.ID], provider.Group{Key: c.key, Records: c.records})
+		}
+	}
+	for id, opened := range f.disks {
+		workers.Go(func() error { return opened.write(replicas[id], groups[id]) })
+	}
+	return workers.Wait()
+}
+
+func (d *nodeDisk) write(replicas []*signedChunk, groups []provider.Group) error {
+	for _, c := range replicas {
+		reservation, err := d.chunks.Reserve(len(c.data))
+		if err == nil {
+			err = reservation.Commit(c.key, c.data, c.authorization)
+		}
+		if err != nil {
+			return fmt.Errorf("store chunk %s: %w", c.key, err)
+		}
+	}
+	_, err := d.table.Merge(groups)
+	return err
+}
