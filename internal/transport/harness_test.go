@@ -66,7 +66,7 @@ func startNode(t testing.TB, conn udp.Conn, options ...func(*Config)) *testNode 
 	t.Cleanup(func() { _ = endpoint.Close() })
 	key, _ := ecdh.X25519().NewPrivateKey(config.PrivateKey[:])
 	host, _ := conn.(*netem.Host)
-	return &testNode{endpoint, host, Peer{[32]byte(key.PublicKey().Bytes()), conn.LocalAddress()}}
+	return &testNode{endpoint, host, Peer{Key: [32]byte(key.PublicKey().Bytes()), Address: conn.LocalAddress()}}
 }
 
 type testNetwork struct {

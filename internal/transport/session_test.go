@@ -104,11 +104,27 @@ func TestExpiredNATMappingCostsOneRoundTrip(t *testing.T) {
 	})
 }
 
+func TestDialToPresumedDownPeerIsSparse(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		a, b := n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0))
+		presumedDown := Peer{Key: b.peer.Key, Address: b.peer.Address, IsPresumedDown: true}
+		b.host.SetPartition(netem.Partition{Inbound: true})
+		_, done := a.startCall(presumedDown, newGet(10))
+		if result := <-done; !errors.Is(result.err, ErrUnresponsive) || a.GetStats().SentInitiations != 2 {
+			t.Errorf("error %v after %d initiations, expected ErrUnresponsive after 2", result.err, a.GetStats().SentInitiations)
+		}
+		a.startCall(presumedDown, newGet(10))
+		time.Sleep(time.Second)
+		b.host.SetPartition(netem.Partition{})
+		checkRoundTrips(t, a.mustCall(t, b.peer, newGet(10)), 2)
+	})
+}
+
 func TestInboundSessionTakesOverABlockedDial(t *testing.T) {
 	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 		hidden := startNode(t, n.addHost(netem.HostConfig{Link: newLink(50, 0), NAT: netem.NAT{Type: netem.NATStrict}}))
 		reader := n.addNode(newLink(50, 0))
-		_, done := reader.startCall(Peer{hidden.peer.Key, netip.AddrPortFrom(hidden.host.GetPublicAddress(), 9)}, newGet(10))
+		_, done := reader.startCall(Peer{Key: hidden.peer.Key, Address: netip.AddrPortFrom(hidden.host.GetPublicAddress(), 9)}, newGet(10))
 		hidden.mustCall(t, reader.peer, newGet(0))
 		result := <-done
 		if checkRoundTrips(t, result, 2.5); result.err != nil {
