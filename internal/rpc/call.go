@@ -16,7 +16,7 @@ const callTimeout = 20 * time.Second
 
 // FindSession returns the established session with the node that owns key.
 func (e *Endpoint) FindSession(key identity.PublicKey) (transport.Session, bool) {
-	exchangeKey, err := key.DeriveExchangeKey()
+	exchangeKey, err := e.keys.deriveExchangeKey(key)
 	if err != nil {
 		return transport.Session{}, false
 	}
@@ -34,7 +34,7 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 	}
 	var peer transport.Peer
 	// A key that is not a curve point leaves peer empty, which fails the call with ErrNoSession.
-	if exchangeKey, err := nextHop.Key.DeriveExchangeKey(); err == nil {
+	if exchangeKey, err := e.keys.deriveExchangeKey(nextHop.Key); err == nil {
 		peer = transport.Peer{Key: exchangeKey, Address: nextHop.Address}
 		// Initiations to absent nodes would otherwise be most of an idle node's traffic. Reads keep every retry.
 		peer.IsPresumedDown = call.Message.Type != wire.TypeGet && call.Message.Type != wire.TypeRelay && e.Table.IsSilentAt(nextHop.ID, nextHop.Address)

@@ -31,6 +31,8 @@ type Endpoint struct {
 
 	requestCount, rejectionCount atomic.Int64
 
+	keys keyCache
+
 	mu        sync.Mutex
 	admitting map[identity.NodeID]struct{}
 }

@@ -9,13 +9,16 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/udp"
 )
 
 // Endpoint is one node's side of all its sessions.
 //
 // It has two goroutines, one that reads the socket and one that waits for the single timer.
 // Either runs a whole pass (input, timers, callbacks, output) by itself, so a packet costs one
-// wakeup. Calls from other goroutines send directly, unless a pass is about to.
+// wakeup; on a udp.AlarmConn the first does both. Calls from other goroutines send directly,
+// unless a pass is about to.
 type Endpoint struct {
 	config     Config
 	privateKey *ecdh.PrivateKey
@@ -32,8 +35,10 @@ type Endpoint struct {
 	// now is the time of the current operation.
 	now           instant
 	timerDeadline instant
-	events        []event
-	spareEvents   []event
+	// alarm, unless it is nil, takes the place of timer.
+	alarm       udp.AlarmConn
+	events      []event
+	spareEvents []event
 
 	sessionsByID    map[sessionID]*session
 	sessionsByToken map[resetToken]*session
@@ -91,6 +96,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		sessionsByInitiation: make(map[initiationID]*session),
 		uplink:               newUplink(config),
 	}
+	e.alarm, _ = config.Conn.(udp.AlarmConn)
 	e.dialer.setLimit(config.NewDestinationRate, config.NewDestinationBurst)
 	e.goroutines.Go(e.runReader)
 	e.goroutines.Go(e.runTimer)
@@ -190,10 +196,15 @@ func (e *Endpoint) runReader() {
 	for {
 		trains, err := e.config.Conn.Read()
 		if err != nil {
-			return
+			break
 		}
 		e.runPass(trains)
 	}
+	// Calls must still time out, although the alarm ended with the socket.
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.alarm, e.timerDeadline = nil, 0
+	e.timer.Reset(0)
 }
 
 func (e *Endpoint) runTimer() {
@@ -229,8 +240,13 @@ func (e *Endpoint) armTimer() {
 	if len(e.events) > 0 {
 		deadline = e.now
 	}
-	if deadline != e.timerDeadline || deadline <= e.now {
-		e.timerDeadline = deadline
+	if deadline == e.timerDeadline && deadline > e.now {
+		return
+	}
+	e.timerDeadline = deadline
+	if e.alarm != nil {
+		e.alarm.SetAlarm(deadline - time.Since(e.epoch))
+	} else {
 		e.timer.Reset(deadline - e.now)
 	}
 }

@@ -9,8 +9,6 @@ import (
 const (
 	initialPacketThreshold = 3
 	maxPacketThreshold     = 1024
-	// maxLostPackets is how many lost packets are remembered, to recognize reordering.
-	maxLostPackets = 128
 	// silentProbeCount is the number of consecutive probe timeouts at which a peer counts as silent.
 	silentProbeCount = 2
 	maxProbeTimeout  = 500 * time.Millisecond
@@ -22,10 +20,11 @@ type recovery struct {
 	// skipped is the latest number that was never used, so an ACK of it is false.
 	skipped, nextSkip int
 
-	inFlight, lost packetList
-	bytesInFlight  int
-	largestAcked   int
-	rtt            rttEstimator
+	inFlight      packetList
+	lost          lostList
+	bytesInFlight int
+	largestAcked  int
+	rtt           rttEstimator
 
 	packetThreshold int
 	reorderWindow   time.Duration
@@ -199,10 +198,7 @@ func (s *session) detectLosses() {
 		}
 		r.bytesInFlight -= p.size
 		s.requeueFrames(p)
-		r.lost.pushBack(r.inFlight.removeAfter(nil))
-		if r.lost.length > maxLostPackets {
-			r.lost.removeAfter(nil).release()
-		}
+		r.lost.addPacket(r.inFlight.removeAfter(nil))
 	}
 }
 

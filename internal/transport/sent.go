@@ -1,6 +1,9 @@
 package transport
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // sentFrame is what to do when a packet is acknowledged or lost: part's bytes in span, or, if part
 // is nil, a control frame.
@@ -89,4 +92,46 @@ func (l *packetList) releasePackets() {
 	for l.first != nil {
 		l.removeAfter(nil).release()
 	}
+}
+
+// maxLostPackets is how many lost packets are remembered, to recognize reordering.
+const maxLostPackets = 128
+
+// lostList holds lost packets in ascending order of number. Every ACK is compared with it and
+// almost none matches, so the numbers are contiguous, which spares a cache miss per packet.
+type lostList []lostPacket
+
+type lostPacket struct {
+	number int
+	packet *sentPacket
+}
+
+func (l *lostList) addPacket(p *sentPacket) {
+	if len(*l) == maxLostPackets {
+		(*l)[0].packet.release()
+		*l = slices.Delete(*l, 0, 1)
+	}
+	*l = append(*l, lostPacket{p.number, p})
+}
+
+// removeRanges moves the packets whose numbers are in ranges to a new list.
+func (l *lostList) removeRanges(ranges rangeSet) (removed packetList) {
+	*l = slices.DeleteFunc(*l, func(lost lostPacket) bool {
+		for len(ranges) > 0 && ranges[0].end <= lost.number {
+			ranges = ranges[1:]
+		}
+		isAcked := len(ranges) > 0 && ranges[0].start <= lost.number
+		if isAcked {
+			removed.pushBack(lost.packet)
+		}
+		return isAcked
+	})
+	return removed
+}
+
+func (l *lostList) releasePackets() {
+	for _, lost := range *l {
+		lost.packet.release()
+	}
+	*l = nil
 }

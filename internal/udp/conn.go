@@ -34,3 +34,11 @@ type Conn interface {
 	LocalAddress() netip.AddrPort
 	Close() error
 }
+
+// AlarmConn is a Conn with a timer of its own, so that one wakeup serves input and deadlines.
+type AlarmConn interface {
+	Conn
+	// SetAlarm replaces the alarm. Once delay has passed, Read returns even without trains. It is
+	// safe for concurrent use.
+	SetAlarm(delay time.Duration)
+}

@@ -57,12 +57,14 @@ type Host struct {
 	random    *rand.Rand
 	stats     HostStats
 	// jitterFloor is the latest exit from the uplink, which jitter may not overtake.
-	jitterFloor        instant
-	inTransit          arrivalHeap // before the downlink
-	queued             []*packet   // in the downlink queue
-	unread             []*packet   // in the socket buffer
-	unreadBytes        int
-	isActive, isClosed bool
+	jitterFloor               instant
+	inTransit                 arrivalHeap // before the downlink
+	queued                    []*packet   // in the downlink queue
+	unread                    []*packet   // in the socket buffer
+	unreadBytes               int
+	alarm                     instant // of AlarmHost
+	hasAlarm, hasAlarmExpired bool
+	isActive, isClosed        bool
 
 	// Owned by the caller of Read.
 	lastRead []*packet
@@ -81,7 +83,7 @@ func (n *Network) AddHost(config HostConfig) (*Host, error) {
 	if n.isClosed {
 		return nil, net.ErrClosed
 	}
-	h := &Host{network: n, port: cmp.Or(config.Port, DefaultPort), readable: make(chan struct{}, 1)}
+	h := &Host{network: n, port: cmp.Or(config.Port, DefaultPort), readable: make(chan struct{}, 1), alarm: never}
 	if err := n.claimAddress(h, config.Address); err != nil {
 		return nil, err
 	}
@@ -92,6 +94,7 @@ func (n *Network) AddHost(config HostConfig) (*Host, error) {
 	h.up.random, h.down.random = h.random, h.random
 	h.nat = newNATTable(config.NAT, h.random)
 	h.setLinkLocked(config.Link)
+	n.resumeScheduling()
 	return h, nil
 }
 
@@ -153,7 +156,7 @@ func (h *Host) setLinkLocked(link Link) {
 	h.up.configure(now, link.Up)
 	h.down.configure(now, link.Down)
 	for _, row := range n.config.RegionDelays {
-		n.lookahead = min(n.lookahead, row[link.Region]+link.Delay)
+		n.wakeups.lookahead = min(n.wakeups.lookahead, row[link.Region]+link.Delay+n.config.MinLinkDelay)
 	}
 }
 
@@ -220,6 +223,7 @@ func (h *Host) closeLocked() {
 	}
 	h.isClosed = true
 	h.inTransit, h.queued, h.unread = arrivalHeap{}, nil, nil
+	h.alarm, h.hasAlarmExpired = never, false
 	delete(h.network.hosts, h.address)
 	close(h.readable)
 }

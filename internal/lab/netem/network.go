@@ -23,9 +23,7 @@ import (
 
 const (
 	defaultTick = time.Millisecond
-	// maxLookahead bounds how long frames stay in the kernel's socket buffer.
-	maxLookahead = 25 * time.Millisecond
-	maxRegions   = 256
+	maxRegions  = 256
 )
 
 // Config describes one process's part of an emulated network.
@@ -38,10 +36,9 @@ type Config struct {
 	// Tick is the shortest interval between deliveries, 1 ms by default. An isolated datagram is
 	// delivered on time, and a stream is up to one Tick late.
 	Tick time.Duration
-	// MinDelay promises that no one-way delay between two processes is shorter. A process whose
-	// next delivery is within that time does not wake for arrivals. The default is the lower
-	// bound that this process can derive from its own links and RegionDelays.
-	MinDelay time.Duration
+	// MinLinkDelay promises that no host of another process has a shorter Link.Delay. It prolongs
+	// the time for which this process can leave its socket unread.
+	MinLinkDelay time.Duration
 	// Underlay connects this process to others. With nil, all hosts are in this Network.
 	Underlay *Underlay
 }
@@ -69,17 +66,16 @@ type Network struct {
 	config Config
 	epoch  time.Time
 	driver driver
+	// frameHandler is acceptFrame, bound once so that a wakeup allocates nothing.
+	frameHandler func([]byte, time.Time)
 
 	mutex       sync.Mutex // guards the fields below and all state of the hosts
 	hosts       map[netip.Addr]*Host
-	activeHosts []*Host // those with datagrams that are not yet delivered
+	activeHosts []*Host // those with an alarm, or with datagrams that are not yet delivered
 	nextSubnet  int
-	// lookahead is a lower bound of the delay that remains for any frame on arrival.
-	lookahead    time.Duration
-	alarm        instant // when the driver next calls advance
-	lastDelivery instant
-	stats        Stats
-	isClosed     bool
+	wakeups     wakeupState
+	stats       Stats
+	isClosed    bool
 }
 
 // NewNetwork binds the underlay, if any, and starts delivering.
@@ -98,8 +94,9 @@ func NewNetwork(config Config) (*Network, error) {
 	}
 	n := &Network{
 		config: config, epoch: time.Now(), hosts: map[netip.Addr]*Host{},
-		lookahead: maxLookahead, alarm: never, lastDelivery: -config.Tick,
+		wakeups: newWakeupState(),
 	}
+	n.frameHandler = n.acceptFrame
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if config.Underlay == nil {
@@ -203,44 +200,9 @@ func (n *Network) claimAddress(host *Host, address netip.Addr) error {
 	return nil
 }
 
-// advance reads the underlay, delivers what is due and sets the next alarm.
-func (n *Network) advance() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.isClosed {
-		return
-	}
-	n.driver.drain(n.acceptFrame)
-	now, next := n.getTime(), never
-	isTick := now >= n.lastDelivery+n.config.Tick
-	n.activeHosts = slices.DeleteFunc(n.activeHosts, func(host *Host) bool {
-		if isTick && host.deliverDue(now) {
-			n.lastDelivery = now
-		}
-		due := host.getNextDue()
-		next = min(next, due)
-		host.isActive = due != never
-		return !host.isActive
-	})
-	if now >= n.alarm {
-		n.alarm = never
-	}
-	n.scheduleAlarm(now, next)
-	// No frame that arrives from now on is due before such an alarm, so none needs a wakeup.
-	if n.alarm > now+max(n.lookahead, min(n.config.MinDelay, maxLookahead), n.config.Tick) {
-		n.driver.watchSocket()
-	}
-}
-
-func (n *Network) scheduleAlarm(now, due instant) {
-	if due = max(due, n.lastDelivery+n.config.Tick); due < n.alarm {
-		n.alarm = due
-		n.driver.setAlarm(due - now)
-	}
-}
-
 func (n *Network) acceptFrame(frame []byte, arrival time.Time) {
 	elapsed := arrival.Sub(n.epoch)
+	n.wakeups.arrivals = [2]instant{n.wakeups.arrivals[1], elapsed}
 	if !parseFrame(frame, n.config.Underlay.RunID, func(r record) { n.acceptRecord(elapsed, r) }) {
 		n.stats.UnderlayDrops++
 	}
@@ -254,8 +216,5 @@ func (n *Network) acceptRecord(now instant, r record) {
 		return
 	}
 	host.inTransit.push(newPacket(r), now+r.delay+n.config.RegionDelays[r.region][host.link.Region]+host.link.Delay)
-	if !host.isActive {
-		host.isActive = true
-		n.activeHosts = append(n.activeHosts, host)
-	}
+	host.activate()
 }

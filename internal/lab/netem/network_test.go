@@ -279,3 +279,30 @@ func TestInvalidHostIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestAlarmSharesWakeupWithDelivery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := NewTestNetwork(t)
+		host := AlarmHost{network.MustAddHost(HostConfig{Link: Link{Delay: 5 * time.Millisecond}})}
+		assertRead := func(expectedCount int, expectedDelay time.Duration) {
+			t.Helper()
+			start := time.Now()
+			trains, err := host.Read()
+			assertNoError(t, err)
+			assertEqual(t, "trains", len(trains), expectedCount)
+			assertEqual(t, "delay", time.Since(start), expectedDelay)
+		}
+		host.SetAlarm(3 * time.Millisecond)
+		host.SetAlarm(7 * time.Millisecond)
+		assertRead(0, 7*time.Millisecond)
+
+		sendDatagram(t, host.Host, host.LocalAddress(), 0, 100)
+		host.SetAlarm(10*time.Millisecond + defaultTick/2)
+		assertRead(1, 10*time.Millisecond+defaultTick/2)
+
+		sendDatagram(t, host.Host, host.LocalAddress(), 1, 100)
+		host.SetAlarm(time.Second)
+		assertRead(1, 10*time.Millisecond)
+		assertRead(0, time.Second-10*time.Millisecond)
+	})
+}

@@ -27,11 +27,10 @@ func (h *Host) Read() ([]udp.Train, error) {
 	clear(h.lastRead)
 	clear(h.trains)
 	h.lastRead, h.trains = h.lastRead[:0], h.trains[:0]
-	for len(h.lastRead) == 0 {
+	for !h.takeUnread() {
 		if _, isOpen := <-h.readable; !isOpen {
 			return nil, net.ErrClosed
 		}
-		h.takeUnread()
 	}
 	for _, p := range h.lastRead {
 		h.trains = append(h.trains, udp.Train{
@@ -41,24 +40,27 @@ func (h *Host) Read() ([]udp.Train, error) {
 	return h.trains, nil
 }
 
-func (h *Host) takeUnread() {
+// takeUnread reports whether Read has a reason to return.
+func (h *Host) takeUnread() bool {
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
+	if len(h.unread) == 0 && !h.hasAlarmExpired {
+		h.network.resumeScheduling()
+		return false
+	}
 	count := min(len(h.unread), maxReadBatch)
 	h.lastRead = append(h.lastRead, h.unread[:count]...)
-	h.unread = slices.Delete(h.unread, 0, count)
+	h.unread, h.hasAlarmExpired = slices.Delete(h.unread, 0, count), false
 	for _, p := range h.lastRead {
 		h.unreadBytes -= p.size + ipOverhead
 	}
-	h.signalReadable()
+	return true
 }
 
 func (h *Host) signalReadable() {
-	if len(h.unread) > 0 {
-		select {
-		case h.readable <- struct{}{}:
-		default:
-		}
+	select {
+	case h.readable <- struct{}{}:
+	default:
 	}
 }
 

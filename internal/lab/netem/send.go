@@ -75,7 +75,7 @@ func (h *Host) sendTrain(now instant, train udp.Train, output *outbox) {
 		}
 	}
 	if localHost != nil {
-		n.scheduleAlarm(now, localHost.getNextDue())
+		n.lowerAlarm(now, n.getDeliveryTime(localHost.getNextDue()))
 	}
 }
 

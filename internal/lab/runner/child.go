@@ -42,7 +42,7 @@ func (l *launcher) startChild(spec processSpec, logFile *os.File) (child, io.Wri
 	if err := cmp.Or(inputErr, outputErr); err != nil {
 		return nil, nil, nil, err
 	}
-	return processChild{command}, input, output, command.Start()
+	return processChild{command}, input, output, startWithTimerSlack(command)
 }
 
 type processChild struct{ command *exec.Cmd }

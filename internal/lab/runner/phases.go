@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	clientThreadCount = 2
 	// joinsPerCore bounds the nodes that join at once, whose handshakes would exhaust the CPU.
 	joinsPerCore = 8
 	minJoinLimit = 64
@@ -93,7 +92,7 @@ func (r *runner) startWorkers() error {
 			continue
 		case trace.RoleSeeder:
 		default:
-			spec.threadCount, spec.binary = clientThreadCount, r.trace.Header.ClientBinary
+			spec.threadCount, spec.binary = r.layout.getClientThreadCount(), r.trace.Header.ClientBinary
 		}
 		if r.clientProcesses[spec.index] == nil {
 			started, err := r.launcher.startProcess(spec)

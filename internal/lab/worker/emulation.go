@@ -28,7 +28,7 @@ func ConvertDelays(regionDelays [][]trace.Seconds) [][]time.Duration {
 
 func openLinks(init Init, fabric *netem.Fabric) (*netem.Network, error) {
 	address, _ := init.Machines.LocateProcess(init.Process)
-	return netem.NewNetwork(netem.Config{Seed: init.Seed, RegionDelays: ConvertDelays(init.RegionDelays), MinDelay: init.MinDelay.Duration(), Tick: deliveryTick, Underlay: &netem.Underlay{
+	return netem.NewNetwork(netem.Config{Seed: init.Seed, RegionDelays: ConvertDelays(init.RegionDelays), MinLinkDelay: init.MinDelay.Duration() / 2, Tick: deliveryTick, Underlay: &netem.Underlay{
 		Process: init.Process, Listen: GetListenAddress(address), Locate: init.Machines.LocateProcess,
 		RunID: init.RunID, MaxDatagramSize: init.MaxDatagramSize, Fabric: fabric,
 	}})

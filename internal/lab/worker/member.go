@@ -60,7 +60,7 @@ func (w *worker) startMember(spec NodeSpec) (m *member, err error) {
 func (w *worker) startNode(m *member) (err error) {
 	spec, key := m.spec, trace.DeriveNodeKey(w.init.Seed, m.spec.ID)
 	config := node.Config{
-		Network: w.network, Conn: m.host, DataDirectory: spec.DataDirectory, Key: &key, Version: spec.Version,
+		Network: w.network, Conn: netem.AlarmHost{Host: m.host}, DataDirectory: spec.DataDirectory, Key: &key, Version: spec.Version,
 		Founder: spec.Founder, Quota: int64(spec.Quota), CacheSize: int64(spec.CacheSize), ProviderLimit: spec.ProviderLimit,
 		AlwaysOn: spec.AlwaysOn, Logger: w.logger.With("node", spec.ID), Observer: m.observer, Controls: w.controls,
 	}

@@ -49,7 +49,7 @@ type Init struct {
 	RegionDelays    [][]trace.Seconds `json:"region_delays,omitzero"`
 	// ReachableFounderCount tells the harness, and not the nodes, when a node has met its neighbors.
 	ReachableFounderCount int `json:"reachable_founder_count,omitzero"`
-	// MinDelay is a lower bound of the one-way delay between any two nodes.
+	// MinDelay is twice the shortest delay of any link.
 	MinDelay trace.Seconds `json:"min_delay,omitzero"`
 	// IsPinned binds the process to one core, chosen by its index.
 	IsPinned  bool            `json:"is_pinned,omitzero"`
