@@ -28,6 +28,8 @@ const (
 	ambiguityMargin = 1.15
 	// overflowFactor is the decrease, once per round trip, on losses at a full queue.
 	overflowFactor = 0.8
+	// collapseOverflowFactor replaces it when the queue drops a large part of what is sent.
+	collapseOverflowFactor = 0.5
 
 	// A queueing delay above drainThreshold is removed by sending at drainGain for long enough.
 	drainThreshold   = 6 * time.Millisecond
@@ -243,7 +245,11 @@ func (m *model) updateCapacity(now instant, s sample, mayLower bool) {
 			m.collapseTo(now, m.collapseRate)
 		}
 	case s.isOverflow && !s.isAmbiguous && s.start > m.loweredAt:
-		m.setCapacity(now, max(overflowFactor*m.capacity, s.rate))
+		factor := overflowFactor
+		if s.isCollapse && s.hasExcessLoss {
+			factor = collapseOverflowFactor
+		}
+		m.setCapacity(now, max(factor*m.capacity, s.rate))
 	case s.sendRate >= 0.97*m.capacity || s.isShort && s.sendRate >= m.capacity/4:
 		if m.lowCount += s.getWeight(); m.lowCount >= lowSampleLimit {
 			m.setCapacity(now, max(m.lowRate, m.capacity/3))
