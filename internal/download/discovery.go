@@ -16,7 +16,9 @@ const (
 	// duplicateSizeLimit is the largest chunk that parallel first requests may each return whole.
 	duplicateSizeLimit = 2 << 10
 	// stripedSourceCount is how many holders a large chunk is fetched from.
-	stripedSourceCount = 4
+	stripedSourceCount = 3
+	// scarceSourceCount replaces it while the holders cannot keep up.
+	scarceSourceCount = 8
 	// minStripedBlocks is the number of missing blocks from which more holders are worth finding.
 	minStripedBlocks = 8
 	sessionReuseTime = 10 * time.Second
@@ -34,9 +36,9 @@ func (f *fetch) discover(now time.Time) {
 	goal := 1
 	if f.assembly != nil && f.assembly.getMissing().count() >= minStripedBlocks && !f.downloader.controls.DisableStriping {
 		goal = stripedSourceCount
-		// Each source of a hot or starved chunk is shared with many readers.
-		if f.isHot && now.Sub(f.downloader.downlink.fullAt) > 2*sampleInterval || now.Sub(f.starvedAt) < 2*starvationInterval {
-			goal *= 2
+		// Each source of a hot chunk is shared with many readers.
+		if f.isLagging || f.isHot && now.Sub(f.downloader.downlink.fullAt) > 2*sampleInterval || now.Sub(f.starvedAt) < 2*starvationInterval {
+			goal = scarceSourceCount
 		}
 	}
 	// While dials wait for the NAT table, each further one only delays the others.
@@ -68,9 +70,9 @@ func (f *fetch) discover(now time.Time) {
 
 // needsIndirectSources reports whether holders behind NAT are worth their cost: a lookup each, and
 // twice the bytes through a relay. They are if no direct holder is delivering or about to, or if
-// the direct ones leave the downlink idle.
+// the direct ones lag or leave the downlink idle.
 func (f *fetch) needsIndirectSources(now time.Time) bool {
-	if now.Sub(f.trace.Start) > indirectDelay && now.Sub(f.downloader.downlink.fullAt) > indirectDelay {
+	if f.isLagging || now.Sub(f.trace.Start) > indirectDelay && now.Sub(f.downloader.downlink.fullAt) > indirectDelay {
 		return true
 	}
 	return !slices.ContainsFunc(f.sources, func(s *source) bool {

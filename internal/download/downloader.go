@@ -75,6 +75,10 @@ type Downloader struct {
 	hints       map[chunk.Key]hint
 	downlink    downlink
 	hedgeBudget float64
+	// usedRate is the part of the downlink's budget that open requests use.
+	usedRate float64
+	// isDownlinkFull is as of the last tick.
+	isDownlinkFull bool
 	// fetchCount is the sequence number of the latest fetch.
 	fetchCount uint64
 	// dialDelay is transport.Load.DialDelay at the last tick.
@@ -142,7 +146,7 @@ func (d *Downloader) Close() {
 func (d *Downloader) addFetch(f *fetch, now time.Time) {
 	if len(d.streams) == 0 {
 		d.downlink.resume(now)
-		d.hedgeBudget, d.dialDelay = maxHedgeBudget/2, 0
+		d.hedgeBudget, d.dialDelay, d.usedRate = maxHedgeBudget/2, 0, 0
 		if d.timer == nil {
 			d.timer = time.AfterFunc(tickInterval, d.tick)
 		}
@@ -209,10 +213,12 @@ func (d *Downloader) tick() {
 	defer d.mu.Unlock()
 	now := time.Now()
 	d.dialDelay = d.endpoint.Transport.GetLoad().DialDelay
+	d.isDownlinkFull = now.Sub(d.downlink.fullAt) < 2*sampleInterval
 	for _, stream := range d.streams {
 		isEndgame, remainingTime := stream.isEndgame(), stream.estimateRemainingTime(d.downlink.capacity)
 		for _, f := range stream.fetches {
 			f.reviewPieces(now, isEndgame)
+			f.reviewLag(now, remainingTime)
 			f.reportStarvation(now, remainingTime)
 		}
 	}

@@ -57,6 +57,7 @@ type fetch struct {
 	isRechecked        bool
 	hasUnlistedReplica bool
 	isHot, hasHints    bool
+	isLagging          bool
 	// starvedAt is the time of the last of starvationCount reports.
 	starvedAt       time.Time
 	starvationCount int

@@ -23,6 +23,8 @@ type peer struct {
 	roundTrip time.Duration
 	// rate is the estimated delivery rate, in bytes per second. It is 0 until the first DATA.
 	rate float64
+	// spareRate is the unused uplink that it last reported, or 0 if it does not know.
+	spareRate float64
 
 	outstandingBytes int
 	deliveredBytes   int64

@@ -34,6 +34,8 @@ type piece struct {
 	expectedBytes, receivedBytes int
 	deliveredAtStart             int64
 	isSampled                    bool
+	// usedRate is the request's part of Downloader.usedRate.
+	usedRate float64
 	// tail collects the body from the last, short block on, where hashes are not aligned.
 	tail         []byte
 	tailReceived int
@@ -51,6 +53,17 @@ func (p *piece) setProgress(expectedBytes, receivedBytes int) {
 	peer.outstandingBytes -= p.getOutstandingBytes()
 	p.expectedBytes, p.receivedBytes = expectedBytes, receivedBytes
 	peer.outstandingBytes += p.getOutstandingBytes()
+	p.updateUsedRate()
+}
+
+// updateUsedRate charges the request to the downlink's budget. A late one uses none, so that others
+// can fill the link meanwhile, unless it is the full link that makes it late.
+func (p *piece) updateUsedRate() {
+	d, rate := p.fetch.downloader, 0.0
+	if !p.isLate || d.isDownlinkFull && p.receivedBytes > 0 {
+		rate = p.source.peer.getUsedRate(p.getOutstandingBytes())
+	}
+	d.usedRate, p.usedRate = d.usedRate+rate-p.usedRate, rate
 }
 
 // startPiece sends get to s. The response is late after lateDelay.
@@ -115,7 +128,7 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 		f.markLiar(s, now)
 		return
 	}
-	if peer.rate == 0 && data.SpareRate > 0 {
+	if peer.spareRate = float64(data.SpareRate); peer.rate == 0 && data.SpareRate > 0 {
 		// The claim is capped: a wrong one would tie up the whole budget for a round.
 		peer.rate = max(min(float64(data.SpareRate), f.downloader.downlink.capacity/2), minPeerRate)
 	}

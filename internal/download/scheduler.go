@@ -37,9 +37,8 @@ type assignment struct {
 // assignRanges issues requests until the downlink's budget is used, or no holder has room.
 func (d *Downloader) assignRanges(now time.Time) {
 	d.downlink.update(now)
-	usedRate := d.sumUsedRate(now)
 	for d.downlink.hasTokens(now) {
-		if usedRate >= d.downlink.getBudget() {
+		if d.usedRate >= d.downlink.getBudget() {
 			d.downlink.isLimited = true
 			return
 		}
@@ -47,24 +46,8 @@ func (d *Downloader) assignRanges(now time.Time) {
 		if !isFound {
 			return
 		}
-		usedRate += d.startAssignment(next, now)
+		d.startAssignment(next, now)
 	}
-}
-
-// sumUsedRate returns the budget that open requests use. Late ones use none, so that others can
-// fill the link meanwhile, unless it is the full link that makes them late.
-func (d *Downloader) sumUsedRate(now time.Time) float64 {
-	rate, isFull := 0.0, now.Sub(d.downlink.fullAt) < 2*sampleInterval
-	for _, stream := range d.streams {
-		for _, f := range stream.fetches {
-			for _, p := range f.pieces {
-				if !p.isLate || isFull && p.receivedBytes > 0 {
-					rate += p.source.peer.getUsedRate(p.getOutstandingBytes())
-				}
-			}
-		}
-	}
-	return rate
 }
 
 // chooseAssignment picks the least served stream that can use a holder.
@@ -125,9 +108,9 @@ func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime fl
 		return best, 0, false
 	}
 	var bestDelay time.Duration
-	maxBlocks := f.downloader.downlink.getPieceBlocks()
+	maxBlocks, minSpareRate := f.downloader.downlink.getPieceBlocks(), f.getMinSpareRate(now)
 	for _, s := range f.sources {
-		if !f.canServe(s, now) || s.contact.Via != nil && !f.needsIndirectSources(now) {
+		if !f.canServe(s, now) || s.contact.Via != nil && !f.needsIndirectSources(now) || s.peer.spareRate > 0 && s.peer.spareRate < minSpareRate {
 			continue
 		}
 		if f.downloader.controls.DisableStriping && slices.ContainsFunc(f.pieces, func(p *piece) bool { return p.source != s && !p.isLate }) {
@@ -163,8 +146,7 @@ func (f *fetch) getOwed(s *source) (owed blockSet, owesHashes bool) {
 	return owed, owesHashes
 }
 
-// startAssignment sends the request, and returns the budget that it uses.
-func (d *Downloader) startAssignment(next assignment, now time.Time) float64 {
+func (d *Downloader) startAssignment(next assignment, now time.Time) {
 	f, peer := next.fetch, next.source.peer
 	blockBytes, hashBytes := next.get.GetBodyLayout(f.assembly.size)
 	size := blockBytes + hashBytes
@@ -179,7 +161,6 @@ func (d *Downloader) startAssignment(next assignment, now time.Time) float64 {
 	}
 	f.stream.requestedBytes += int64(size)
 	d.downlink.recordRequest(size)
-	return peer.getUsedRate(size)
 }
 
 // reviewPieces marks overdue requests, and cancels those that others have made redundant. In the
@@ -205,6 +186,7 @@ func (f *fetch) reviewPieces(now time.Time, isEndgame bool) {
 				peer.addRateSample(peer.deliveredBytes-p.deliveredAtStart, now.Sub(p.sentAt))
 			}
 		}
+		p.updateUsedRate()
 		if p.isHedgeable || !p.isLate && (!isEndgame || now.Before(p.dueAt)) {
 			continue
 		}
