@@ -96,11 +96,11 @@ func formatOverrides(overrides string) (arguments []string) {
 }
 
 // runScenario takes overrides separated by spaces.
-func runScenario(t *testing.T, expectedCode int, name, overrides string) figures {
+func runScenario(t *testing.T, expectedCode int, name, overrides string, flags ...string) figures {
 	t.Helper()
 	workDirectory, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
 	arguments := []string{"run", getScenarioPath(name), "--seed", "1", "--report", path, "--work-dir", workDirectory}
-	t.Log(runExecutable(t, expectedCode, append(arguments, formatOverrides(overrides)...)...))
+	t.Log(runExecutable(t, expectedCode, slices.Concat(arguments, flags, formatOverrides(overrides))...))
 	expectEmpty(t, workDirectory)
 	return readFigures(t, path)
 }
@@ -123,6 +123,7 @@ func TestInvalidArguments(t *testing.T) {
 		`unknown field "cuont"`:             {"run", smoke, "--set", "nodes.cuont=1"},
 		`unknown field "Typo"`:              {"run", smoke, "--set", "controls.Typo=true"},
 		"not to --trace":                    {"run", "--trace", "a.jsonl", "--seed", "2"},
+		"cannot run in virtual time":        {"run", getScenarioPath("power-loss"), "--virtual"},
 		"go together":                       {"run", smoke, "--hosts", "127.0.0.1"},
 		"give --result":                     {"run", smoke, "--hosts", "127.0.0.1", "--start-time", "1"},
 		"is not a directory":                {"run", smoke, "--report", filepath.Join("missing", "report.json")},

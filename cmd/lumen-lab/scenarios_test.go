@@ -26,6 +26,18 @@ func TestSmoke(t *testing.T) {
 	}
 }
 
+// The scenario restarts nodes, which must find their disks unlocked.
+func TestVirtualTime(t *testing.T) {
+	skipUnlessFullRun(t)
+	t.Parallel()
+	if result := runScenario(t, 0, "rollback", lightUploads+"nodes.count=24", "--virtual"); result.Download.PromisedCount == 0 {
+		t.Error("no download had to succeed, so the run proves nothing")
+	}
+	if result := runScenario(t, exitViolation, "smoke", "plant=wrong_data", "--virtual"); result.Violations["wrong_data"] == 0 {
+		t.Error("the planted violation was not found")
+	}
+}
+
 // Each small version has the faults of its scenario, on fewer nodes and closer together.
 func TestFaultScenarios(t *testing.T) {
 	skipUnlessFullRun(t)
