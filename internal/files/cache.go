@@ -76,6 +76,25 @@ func (c *chunkCache) start(ctx context.Context, link manifest.Link, fetch func()
 	return load
 }
 
+// findLoaded returns the chunk of cid if it is in the cache.
+func (c *chunkCache) findLoaded(cid manifest.CID) (loaded loadedChunk, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	element := c.elements[cid]
+	if element == nil {
+		return loadedChunk{}, false
+	}
+	c.order.MoveToFront(element)
+	if load := element.Value.(*cacheEntry).load; load != nil {
+		select {
+		case <-load.done:
+			return load.chunk, true // A failed load leaves its entry before it is done.
+		default:
+		}
+	}
+	return loadedChunk{}, false
+}
+
 // countRangeRead records a partial read of cid. It returns the number so far, and whether the
 // whole chunk is cached or being loaded.
 func (c *chunkCache) countRangeRead(cid manifest.CID) (count int, hasLoad bool) {

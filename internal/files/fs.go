@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -34,17 +35,37 @@ type treeFS struct {
 	ctx      context.Context
 	root     manifest.CID
 
+	// lastParent spares the files of one directory the resolution of its path.
+	lastParent atomic.Pointer[resolvedDirectory]
+
 	mutex      sync.Mutex
 	openCounts map[manifest.CID]int // Files opened in each pack.
+}
+
+type resolvedDirectory struct {
+	name string
+	item Item
 }
 
 func (t *treeFS) resolve(operation, name string, followsLastLink bool) (Item, error) {
 	if !fs.ValidPath(strings.ToValidUTF8(name, "?")) {
 		return Item{}, &fs.PathError{Op: operation, Path: name, Err: fs.ErrInvalid}
 	}
+	parentName, base := path.Split(name)
+	if parent := t.lastParent.Load(); parent != nil && parent.name == parentName {
+		if item, isFound, _ := t.resolver.findChild(t.ctx, parent.item, base); isFound && item.Type != manifest.EntrySymlink {
+			return item, nil
+		}
+	}
 	item, err := t.resolver.resolve(t.ctx, t.root, name, followsLastLink)
 	if err != nil {
 		return Item{}, &fs.PathError{Op: operation, Path: name, Err: err}
+	}
+	// A position names only real directories, so an equal name has no symbolic link in it.
+	if item.Name != "" && item.Directory == strings.TrimSuffix(parentName, "/") {
+		parent := Item{Entry: manifest.Entry{Type: manifest.EntryDirectory}, Root: item.Root, Totals: item.Totals}
+		parent.Name = item.Directory
+		t.lastParent.Store(&resolvedDirectory{name: parentName, item: parent})
 	}
 	return item, nil
 }

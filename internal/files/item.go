@@ -143,12 +143,3 @@ func (r *Resolver) resolve(ctx context.Context, root manifest.CID, path string, 
 	}
 	return item, nil
 }
-
-func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (child Item, isFound bool, err error) {
-	position := manifest.Position{Directory: directory.Path(), Name: name}
-	isMatch := func(candidate manifest.Position) bool { return candidate == position }
-	for child, err := range r.scan(ctx, directory, position, isMatch, false) {
-		return child, err == nil, err
-	}
-	return Item{}, false, nil
-}

@@ -99,6 +99,9 @@ func (r *Resolver) startLoad(ctx context.Context, link manifest.Link) *pendingLo
 }
 
 func (r *Resolver) load(ctx context.Context, link manifest.Link) (loadedChunk, error) {
+	if loaded, isFound := r.cache.findLoaded(link.CID); isFound && ctx.Err() == nil && (link.Size == download.UnknownSize || link.Size == loaded.size) {
+		return loaded, nil
+	}
 	for ctx.Err() == nil {
 		load := r.startLoad(ctx, link)
 		select {
@@ -153,10 +156,12 @@ func (r *Resolver) loadFileManifest(ctx context.Context, content manifest.Conten
 
 // startRangeRead starts reading e through the cache. The data must not be modified.
 func (r *Resolver) startRangeRead(ctx context.Context, e extent) func() ([]byte, error) {
-	if count, hasLoad := r.cache.countRangeRead(e.link.CID); !hasLoad && count < wholeChunkThreshold {
-		return r.startFetch(ctx, e.buildRequest())
+	if count, hasLoad := r.cache.countRangeRead(e.link.CID); !hasLoad {
+		if count < wholeChunkThreshold {
+			return r.startFetch(ctx, e.buildRequest())
+		}
+		r.startLoad(ctx, e.link)
 	}
-	r.startLoad(ctx, e.link)
 	return func() ([]byte, error) {
 		loaded, err := r.load(ctx, e.link)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"path"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/lumen-archive/lumen/internal/manifest"
@@ -119,12 +120,7 @@ func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, limit 
 	if depth == manifest.MaxDepth {
 		return errTooDeep
 	}
-	first, isExact := slices.BinarySearchFunc(m.Pages, s.start, func(page manifest.Page, target manifest.Position) int {
-		return page.First.Compare(target)
-	})
-	if !isExact {
-		first = max(first-1, 0)
-	}
+	first := findPage(m.Pages, s.start)
 	isNeeded := func(index int) bool {
 		return index < len(m.Pages) && (m.Pages[index].First.Compare(s.start) <= 0 || s.isInRange(m.Pages[index].First))
 	}
@@ -140,7 +136,7 @@ func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, limit 
 		if index+1 < len(m.Pages) {
 			childLimit = &m.Pages[index+1].First
 		}
-		child, err := s.loadPage(ctx, m.Pages[index], childLimit)
+		child, err := s.resolver.loadPage(ctx, m.Pages[index], childLimit)
 		if err != nil {
 			return err
 		}
@@ -151,8 +147,45 @@ func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, limit 
 	return nil
 }
 
-func (s *scanner) loadPage(ctx context.Context, page manifest.Page, limit *manifest.Position) (*manifest.Manifest, error) {
-	loaded, err := s.resolver.load(ctx, page.Link)
+// findPage returns the index of the page that would have position.
+func findPage(pages []manifest.Page, position manifest.Position) int {
+	return max(sort.Search(len(pages), func(index int) bool { return pages[index].First.Compare(position) > 0 })-1, 0)
+}
+
+// findEntry returns the index of the first entry that is not before position.
+func findEntry(entries []manifest.Entry, position manifest.Position) int {
+	return sort.Search(len(entries), func(index int) bool { return entries[index].Compare(position) >= 0 })
+}
+
+// findChild descends to the one page that can have the entry. directory must be a directory.
+func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (child Item, isFound bool, err error) {
+	root, err := r.load(ctx, directory.Root)
+	if err != nil {
+		return Item{}, false, err
+	}
+	m, position := root.manifest, manifest.Position{Directory: directory.Path(), Name: name}
+	var limit *manifest.Position
+	for depth := 1; m.Type != manifest.TypeDirectory; depth++ {
+		if depth == manifest.MaxDepth {
+			return Item{}, false, errTooDeep
+		}
+		index := findPage(m.Pages, position)
+		if index+1 < len(m.Pages) {
+			limit = &m.Pages[index+1].First
+		}
+		if m, err = r.loadPage(ctx, m.Pages[index], limit); err != nil {
+			return Item{}, false, err
+		}
+	}
+	index := findEntry(m.Entries, position)
+	if index == len(m.Entries) || m.Entries[index].Position != position {
+		return Item{}, false, nil
+	}
+	return Item{Entry: m.Entries[index], Root: directory.Root, Totals: directory.Totals}, true, nil
+}
+
+func (r *Resolver) loadPage(ctx context.Context, page manifest.Page, limit *manifest.Position) (*manifest.Manifest, error) {
+	loaded, err := r.load(ctx, page.Link)
 	if err != nil {
 		return nil, err
 	}
@@ -164,10 +197,7 @@ func (s *scanner) loadPage(ctx context.Context, page manifest.Page, limit *manif
 }
 
 func (s *scanner) scanEntries(ctx context.Context, entries []manifest.Entry) error {
-	first, _ := slices.BinarySearchFunc(entries, s.start, func(entry manifest.Entry, target manifest.Position) int {
-		return entry.Compare(target)
-	})
-	entries = entries[first:]
+	entries = entries[findEntry(entries, s.start):]
 	var upcomingLinks []manifest.Link
 	if s.loadsFileManifests {
 		for _, entry := range entries {

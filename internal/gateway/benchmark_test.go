@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"net/http/httptest"
+	"path"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
@@ -84,4 +88,38 @@ func BenchmarkSmallFile(b *testing.B) {
 			b.Fatal(response.Body)
 		}
 	}
+}
+
+// BenchmarkTree measures the cost of reading 50,000 small files, apart from the network and the disk.
+func BenchmarkTree(b *testing.B) {
+	store, contents := new(filestest.Store), map[string]string{}
+	for index := range 50_000 {
+		contents[fmt.Sprintf("%d/%d/%d/%d", index/5000, index/500%10, index/20%25, index)] = fmt.Sprintf("%1000d", index)
+	}
+	root := putTree(b, store, contents)
+	b.Run("archive", func(b *testing.B) {
+		for b.Loop() {
+			response := httptest.NewRecorder()
+			response.Body = nil
+			New(Config{Fetcher: store}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, root+"/?download", nil))
+			if contentType := response.Header().Get("Content-Type"); contentType != "application/x-tar" {
+				b.Fatalf("Content-Type is %q, expected a tar archive", contentType)
+			}
+		}
+	})
+	b.Run("fs", func(b *testing.B) {
+		cid, err := manifest.ParseCID(path.Base(root))
+		for err == nil && b.Loop() {
+			view := files.NewResolver(store, 0).FS(b.Context(), cid)
+			err = fs.WalkDir(view, ".", func(name string, entry fs.DirEntry, err error) error {
+				if err == nil && !entry.IsDir() {
+					_, err = fs.ReadFile(view, name)
+				}
+				return err
+			})
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	})
 }
