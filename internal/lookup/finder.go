@@ -22,6 +22,8 @@ const Parallelism = 3
 
 const (
 	pollInterval = 20 * time.Millisecond
+	// maxRelays bounds the relays that a lookup keeps for one NAT node.
+	maxRelays = 8
 	// maxBusyWait is how long a FIND_NODE lookup keeps retrying busy nodes.
 	maxBusyWait = 3 * time.Second
 	// silenceMemory is how long a silent node is left out of first attempts, whoever lists it.
@@ -93,6 +95,10 @@ type Neighborhood struct {
 	Closest []wire.Contact
 	// Attached are NAT nodes near the target, each with a relay, closest first.
 	Attached []wire.Contact
+	// Relays has the relays of each node in Attached that answered.
+	Relays map[identity.NodeID][]wire.Contact
+	// SpareRates has the Peers.SpareRate of each node that answered.
+	SpareRates map[identity.NodeID]int64
 	// Full has the nodes that have no room for a chunk.
 	Full map[identity.NodeID]bool
 	// MemberCount is the size of the neighborhood for the purpose of quorums.
@@ -114,16 +120,23 @@ func (f *Finder) RetryClosest(ctx context.Context, target identity.NodeID, count
 }
 
 func (f *Finder) findClosest(ctx context.Context, search *Search, count int) (Neighborhood, error) {
-	result, target := Neighborhood{Full: make(map[identity.NodeID]bool)}, search.target
+	result, target := Neighborhood{
+		Relays: make(map[identity.NodeID][]wire.Contact), SpareRates: make(map[identity.NodeID]int64), Full: make(map[identity.NodeID]bool),
+	}, search.target
 	err := f.run(ctx, search, count, func(sender wire.Contact, reply *wire.Peers) bool {
 		if reply.Full {
 			result.Full[sender.ID] = true
 		}
+		result.SpareRates[sender.ID] = int64(reply.SpareRate)
 		for _, contact := range reply.Contacts {
-			isListed := slices.ContainsFunc(result.Attached, func(other wire.Contact) bool { return other.ID == contact.ID })
-			if contact.Attached && !isListed && contact.ID != search.self && len(result.Attached) < maxCandidates {
+			relays := result.Relays[contact.ID]
+			if !contact.Attached || contact.ID == search.self || len(relays) == maxRelays || relays == nil && len(result.Attached) == maxCandidates {
+				continue
+			}
+			if relays == nil {
 				result.Attached = append(result.Attached, contact)
 			}
+			result.Relays[contact.ID] = append(relays, *contact.Via)
 		}
 		return false
 	})

@@ -62,7 +62,7 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		s.replyCloser(request, get)
 		return
 	}
-	data := &wire.Data{Size: uint32(size), Hot: isHot, SpareRate: uint32(min(max(load.UplinkRate-load.SendRate, load.UplinkRate/4), math.MaxUint32))}
+	data := &wire.Data{Size: uint32(size), Hot: isHot, SpareRate: getSpareRate(load)}
 	maxBlocks := int64(wire.MaxRangeBlocks)
 	if load.UplinkRate > 0 {
 		maxBlocks = min(max(load.UplinkRate*int64(maxRangeDuration)/int64(time.Second)/chunk.BlockSize, 1), maxBlocks)

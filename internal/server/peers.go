@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -28,8 +30,16 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 		peers.Contacts = append(peers.Contacts, s.Storage.Relay.ListAttached(findNode.Target, attachedListSize)...)
 		usage := s.Storage.Store.GetUsage()
 		peers.Full = s.isDiskFull() || usage.UsedBytes+usage.ReservedBytes+chunk.MaxSize > usage.Quota
+		if s.Endpoint.Version >= 2 {
+			peers.SpareRate = getSpareRate(s.Endpoint.Transport.GetLoad())
+		}
 	}
 	request.Reply(peers)
+}
+
+// getSpareRate returns the bytes per second that a new transfer can expect, or 0 if that is unknown.
+func getSpareRate(load transport.Load) uint32 {
+	return uint32(min(max(load.UplinkRate-load.SendRate, load.UplinkRate/4), math.MaxUint32))
 }
 
 func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {

@@ -138,13 +138,9 @@ func (a *announcement) spill(ctx context.Context, neighborhood lookup.Neighborho
 			a.collect(ctx, a.send(targets, a.request), announceRoundTimeout/3, func() bool { return false })
 		}
 	}
-	// A few more nodes usually suffice. One request names them, where a lookup would dial 20.
+	// A few more nodes usually suffice.
 	if a.hasQuorum() && len(neighborhood.Closest) >= routing.NeighborhoodSize {
-		edge := neighborhood.Closest[routing.NeighborhoodSize-1]
-		var peers wire.Peers
-		if a.uploader.endpoint.Call(ctx, edge, &wire.FindNode{Target: identity.NodeID(a.request.Key), After: &edge.ID}, &peers) == nil {
-			offerRecords(peers.Contacts)
-		}
+		offerRecords(a.uploader.listFarther(ctx, a.request.Key, neighborhood.Closest))
 	}
 	for width := routing.NeighborhoodSize; len(a.recorded) < goal && a.uploader.canWiden(neighborhood, width); {
 		width *= 2

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -22,6 +23,8 @@ const (
 	// taking a trickle.
 	minProgressBytes = 64 << 10
 	progressInterval = 250 * time.Millisecond
+	// minActiveRate, in bytes per second, is the send rate from which no uplink counts as idle.
+	minActiveRate = 8e6 / 8
 	// handoverTime covers the round trips before a body starts to flow.
 	handoverTime = 700 * time.Millisecond
 	// maxBusyRetries is how often a briefly busy node is asked again before the next one is. The
@@ -31,13 +34,22 @@ const (
 
 var errStalled = errors.New("no progress")
 
-// Store sends data to target, and returns the unverified receipt.
-func (u *Uploader) Store(ctx context.Context, target wire.Contact, request *wire.Store, data []byte, class transport.Class) (identity.Receipt, error) {
+// storeObserver follows a STORE. The zero value observes nothing.
+type storeObserver struct {
+	// onStall is called while the STORE has left the uplink idle for stallDelay.
+	onStall    func()
+	stallDelay time.Duration
+	// onSent is called when the body no longer needs the uplink.
+	onSent func()
+}
+
+// store sends data to target, and returns the unverified receipt.
+func (u *Uploader) store(ctx context.Context, target wire.Contact, request *wire.Store, data []byte, class transport.Class, observer storeObserver) (identity.Receipt, error) {
 	if len(data) >= minForwardSize {
 		target = nat.Connect(ctx, u.endpoint, target)
 	}
 	return retryWhileBusy(ctx, func() (identity.Receipt, error) {
-		return u.sendStore(ctx, target, wire.EncodeWithBody(request, data, class))
+		return u.sendStore(ctx, target, wire.EncodeWithBody(request, data, class), observer)
 	})
 }
 
@@ -60,15 +72,25 @@ func (u *Uploader) estimateSendingTime(size int) time.Duration {
 	return sendingBudget / 2 * time.Duration(size) / chunk.MaxSize
 }
 
+// computeShare returns the weight of size bytes in the semaphores, which count uplink time.
+func (u *Uploader) computeShare(size int, limit time.Duration) int64 {
+	return int64(min(max(u.estimateSendingTime(size), sendingBudget/maxSendingChunks*time.Duration(size)/chunk.MaxSize), limit))
+}
+
 // sendStore holds a share of the uplink until the body is acknowledged, not until the receipt
 // arrives: the uplink would be idle while the holder syncs.
-func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message transport.Message) (identity.Receipt, error) {
+func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message transport.Message, observer storeObserver) (identity.Receipt, error) {
 	size := len(message.Body)
-	share := int64(min(max(u.estimateSendingTime(size), sendingBudget/maxSendingChunks*time.Duration(size)/chunk.MaxSize), sendingBudget))
+	share := u.computeShare(size, sendingBudget)
 	if err := u.sending.Acquire(ctx, share); err != nil {
 		return identity.Receipt{}, err
 	}
-	releaseUplink := sync.OnceFunc(func() { u.sending.Release(share) })
+	releaseUplink := sync.OnceFunc(func() {
+		u.sending.Release(share)
+		if observer.onSent != nil {
+			observer.onSent()
+		}
+	})
 
 	var reply wire.Receipt
 	done, released := make(chan error, 1), make(chan struct{})
@@ -85,7 +107,7 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	startTime := time.Now()
-	for acknowledgedBytes, progressAt := 0, startTime; ; {
+	for acknowledgedBytes, progressAt, activeAt := 0, startTime, startTime; ; {
 		select {
 		case err := <-done:
 			return reply.Receipt, err
@@ -98,9 +120,15 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			}
 			// The next body starts while this one ends, or if this peer leaves the uplink idle.
 			load := u.endpoint.Transport.GetLoad()
-			isUplinkIdle := now.Sub(startTime) > time.Second && load.SendRate < load.UplinkRate/2
+			isUplinkIdle := now.Sub(startTime) > time.Second && load.SendRate < load.UplinkRate*4/5
 			if isUplinkIdle || now.Sub(progressAt) > 2*time.Second || u.estimateSendingTime(size-acknowledgedBytes) < handoverTime {
 				releaseUplink()
+			}
+			// While the uplink is busy, this body may be waiting for another, and a hedge has a cost.
+			if load.SendRate > min(cmp.Or(load.UplinkRate, minActiveRate)/2, minActiveRate) {
+				activeAt = now
+			} else if observer.onStall != nil && now.Sub(activeAt) > observer.stallDelay {
+				observer.onStall()
 			}
 			if now.Sub(progressAt) > storeStallTimeout {
 				exchange.Cancel()

@@ -1,77 +1,154 @@
 package upload
 
 import (
+	"cmp"
+	"context"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// attachedChoiceCount is how many of the closest NAT nodes compete for a chunk's NAT replica.
-const attachedChoiceCount = 8
+const (
+	// attachedChoiceCount is how many of the closest NAT nodes compete for a chunk's NAT replica.
+	attachedChoiceCount = 8
+	// At least alwaysOnChoiceCount always-on nodes compete for a chunk of minLargeChunkSize or more.
+	// Where the 20 closest have few, those would otherwise carry all reads of the neighborhood. A
+	// smaller chunk costs its holders little, and its first request should reach one.
+	alwaysOnChoiceCount = 8
+	minLargeChunkSize   = 256 << 10
 
-func isAlwaysOn(contact wire.Contact) bool { return contact.AlwaysOn }
+	// Rates are in bytes per second. The defaults stand in for a node that reports none.
+	defaultAlwaysOnRate, defaultHomeRate = 60e6 / 8, 10e6 / 8
+	// minFastRate is the spare rate from which a forwarder or a relay does not delay an upload.
+	minFastRate = 35e6 / 8
+	// maxRate keeps a false report from winning every choice.
+	maxRate = 100e6 / 8
+)
 
-func (w *write) isUnusable(contact wire.Contact) bool {
-	_, hasFailed := w.failures[contact.ID]
-	return hasFailed || w.job.Exclude != nil && w.job.Exclude(contact.ID) ||
-		slices.ContainsFunc(w.holders, func(holder wire.Contact) bool { return holder.ID == contact.ID })
+// estimateSpareRate returns the rate at which contact could pass on a chunk.
+func (w *write) estimateSpareRate(contact wire.Contact) int64 {
+	if rate := w.neighborhood.SpareRates[contact.ID]; rate > 0 {
+		return min(rate, maxRate)
+	}
+	if contact.AlwaysOn {
+		return defaultAlwaysOnRate
+	}
+	return defaultHomeRate
 }
 
-// countAlwaysOn counts those of contacts that are always on and have room.
-func (w *write) countAlwaysOn(contacts []wire.Contact) (count int) {
-	for _, contact := range contacts {
-		if contact.AlwaysOn && !w.neighborhood.Full[contact.ID] {
-			count++
+// estimateTransferTime returns how long the chunk takes at rate.
+func (w *write) estimateTransferTime(rate int64) time.Duration {
+	return time.Duration(len(w.job.Data)) * time.Second / time.Duration(max(rate, 1))
+}
+
+// estimateRelayRate returns the rate of the hop from target's relay, or maxRate if a forwarder
+// would need no such hop.
+func (w *write) estimateRelayRate(target wire.Contact) int64 {
+	if target.Via == nil || w.usesForwarding() && target.Version >= 2 && target.Via.Version >= 2 {
+		return maxRate
+	}
+	return w.estimateSpareRate(*target.Via)
+}
+
+// selectCandidates returns the nodes that compete for the chunk: those of the 20 closest that have
+// room, and farther always-on nodes where they include too few.
+func (w *write) selectCandidates(ctx context.Context) (candidates []wire.Contact) {
+	closest := w.neighborhood.Closest
+	nearCount, alwaysOnCount := min(len(closest), routing.NeighborhoodSize), 0
+	addCandidate := func(contact wire.Contact) {
+		if !w.neighborhood.Full[contact.ID] {
+			if candidates = append(candidates, contact); contact.AlwaysOn {
+				alwaysOnCount++
+			}
 		}
 	}
-	return count
-}
-
-// lacksAlwaysOnTargets reports whether a wider lookup is worth its cost: the neighborhood has too
-// few always-on nodes, and the network has more.
-func (w *write) lacksAlwaysOnTargets() bool {
-	count := w.countAlwaysOn(w.neighborhood.Closest)
-	return count < placement.AlwaysOnCount &&
-		count < w.countAlwaysOn(w.uploader.endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(w.job.Key), Count: lookup.MaxWidth}))
-}
-
-// rankTargets orders the nodes still to be asked: the ranked 20 closest with a NAT node as the
-// fifth holder, then the other NAT nodes, then the farther nodes. Farther always-on nodes are
-// ranked too where the 20 closest have too few.
-func (w *write) rankTargets() []wire.Contact {
-	closest, attached, rank := w.neighborhood.Closest, w.neighborhood.Attached, w.uploader.finder.Rank
-	nearCount, choiceCount := min(len(closest), routing.NeighborhoodSize), min(len(attached), attachedChoiceCount)
-	var near, full, far []wire.Contact
-	for index, contact := range closest {
-		switch isNear := index < nearCount; {
-		case isNear && w.neighborhood.Full[contact.ID]:
-			// A full node is asked last, not never: it signs if it has the chunk already.
-			full = append(full, contact)
-		case isNear || contact.AlwaysOn && !w.neighborhood.Full[contact.ID] && w.countAlwaysOn(near) < placement.AlwaysOnCount:
-			near = append(near, contact)
-		default:
-			far = append(far, contact)
+	for _, contact := range closest[:nearCount] {
+		addCandidate(contact)
+	}
+	if alwaysOnCount >= alwaysOnChoiceCount || len(w.job.Data) < minLargeChunkSize || !w.uploader.canWiden(w.neighborhood, routing.NeighborhoodSize) {
+		return candidates
+	}
+	for _, contact := range w.uploader.listFarther(ctx, w.job.Key, closest[:nearCount]) {
+		if contact.AlwaysOn && alwaysOnCount < alwaysOnChoiceCount {
+			addCandidate(contact)
 		}
 	}
-	targets := slices.DeleteFunc(rank(w.job.Key, near), w.isUnusable)
-	attached = slices.DeleteFunc(append(rank(w.job.Key, attached[:choiceCount]), attached[choiceCount:]...), w.isUnusable)
+	return candidates
+}
+
+// rankTargets orders the nodes still to be asked, each once: the ranked candidates with a NAT node
+// as the fifth holder, then the other NAT nodes, then the other nodes that the lookup found. A full
+// node is thus asked last, not never: it signs if it has the chunk already.
+func (w *write) rankTargets(candidates []wire.Contact) []wire.Contact {
+	// One node can be listed both as reachable and as attached; it must not sign twice.
+	isListed := make(map[identity.NodeID]bool)
+	isUnusable := func(contact wire.Contact) bool {
+		defer func() { isListed[contact.ID] = true }()
+		_, hasFailed := w.failures[contact.ID]
+		return hasFailed || isListed[contact.ID] || w.hasReceipt(contact) || w.job.Exclude != nil && w.job.Exclude(contact.ID)
+	}
+	targets := slices.DeleteFunc(w.uploader.finder.Rank(w.job.Key, candidates), isUnusable)
+	attached := slices.DeleteFunc(w.rankAttached(), isUnusable)
 	if natIndex := placement.ReplicaCount - 1 - len(w.receipts); len(attached) > 0 && natIndex >= 0 && natIndex <= len(targets) {
 		targets, attached = slices.Insert(targets, natIndex, attached[0]), attached[1:]
 	}
-	return slices.Concat(targets, attached, slices.DeleteFunc(slices.Concat(full, far), w.isUnusable))
+	return slices.Concat(targets, attached, slices.DeleteFunc(slices.Clone(w.neighborhood.Closest), isUnusable))
 }
 
-// promoteAlwaysOn replaces an always-on node that failed: it moves the first such node from index
-// on to index, the last position that will be asked if no other fails.
-func promoteAlwaysOn(targets []wire.Contact, index int) {
+// promoteTarget moves the first target from index on that has room and is preferred to index.
+func (w *write) promoteTarget(targets []wire.Contact, index int, isPreferred func(wire.Contact) bool) {
 	spare := targets[min(index, len(targets)):]
-	if offset := slices.IndexFunc(spare, isAlwaysOn); offset > 0 {
+	if offset := slices.IndexFunc(spare, func(contact wire.Contact) bool { return isPreferred(contact) && !w.neighborhood.Full[contact.ID] }); offset > 0 {
 		promoted := spare[offset]
 		copy(spare[1:], spare[:offset])
 		spare[0] = promoted
 	}
+}
+
+func (w *write) isFastForwarder(contact wire.Contact) bool {
+	return w.canForward(contact) && w.estimateSpareRate(contact) >= minFastRate
+}
+
+// promoteFastForwarder makes the first count targets, at least 2, include a fast forwarder if there
+// is any. It displaces the last reachable one, because readers ask the earlier ones first.
+func (w *write) promoteFastForwarder(targets []wire.Contact, count int) {
+	if len(targets) <= count || slices.ContainsFunc(targets[:count], w.isFastForwarder) {
+		return
+	}
+	if targets[count-1].Via != nil {
+		targets[count-2], targets[count-1] = targets[count-1], targets[count-2]
+	}
+	w.promoteTarget(targets, count-1, w.isFastForwarder)
+}
+
+// rankAttached gives each NAT node its fastest relay. Of the closest, those that have a fast one
+// come first, in the order of placement.
+func (w *write) rankAttached() []wire.Contact {
+	attached := slices.Clone(w.neighborhood.Attached)
+	for index := range attached {
+		for _, relay := range w.neighborhood.Relays[attached[index].ID] {
+			route := attached[index]
+			route.Via = &relay
+			if w.compareRoutes(route, attached[index]) > 0 {
+				attached[index] = route
+			}
+		}
+	}
+	choiceCount := min(len(attached), attachedChoiceCount)
+	ranked := w.uploader.finder.Rank(w.job.Key, attached[:choiceCount])
+	if len(w.job.Data) >= minForwardSize {
+		slices.SortStableFunc(ranked, func(a, b wire.Contact) int {
+			return cmp.Compare(min(w.estimateRelayRate(b), minFastRate), min(w.estimateRelayRate(a), minFastRate))
+		})
+	}
+	return append(ranked, attached[choiceCount:]...)
+}
+
+// compareRoutes breaks ties by the relay's own rate, which applies if no direct session results.
+func (w *write) compareRoutes(a, b wire.Contact) int {
+	return cmp.Or(cmp.Compare(w.estimateRelayRate(a), w.estimateRelayRate(b)), cmp.Compare(w.estimateSpareRate(*a.Via), w.estimateSpareRate(*b.Via)))
 }

@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,8 +16,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
@@ -24,8 +28,13 @@ const (
 	// sendingBudget bounds the uplink time of the bodies that are sent together. More would not
 	// raise throughput, and would make them all finish, and be forwarded, late and at once.
 	sendingBudget = 1500 * time.Millisecond
+	// admissionBudget bounds the uplink time of the chunks that are being looked up or sent. It
+	// covers a slow lookup. An earlier lookup would give stale targets, and delay the first chunk's.
+	admissionBudget = 4 * time.Second
 	// maxSendingChunks bounds the large bodies on a fast uplink.
 	maxSendingChunks = 5
+	// listTimeout covers a round trip on an existing session, and one loss.
+	listTimeout = time.Second
 	// maxConcurrentLookups bounds the burst of requests when many chunks start together.
 	maxConcurrentLookups = 8
 )
@@ -50,6 +59,7 @@ type Uploader struct {
 	endpoint *rpc.Endpoint
 	finder   *lookup.Finder
 	controls Controls
+	admitted *semaphore.Weighted
 	sending  *semaphore.Weighted
 	lookups  *semaphore.Weighted
 }
@@ -57,7 +67,7 @@ type Uploader struct {
 // NewUploader returns an uploader that sends through endpoint.
 func NewUploader(endpoint *rpc.Endpoint, finder *lookup.Finder, controls Controls) *Uploader {
 	return &Uploader{
-		endpoint: endpoint, finder: finder, controls: controls,
+		endpoint: endpoint, finder: finder, controls: controls, admitted: semaphore.NewWeighted(int64(admissionBudget)),
 		sending: semaphore.NewWeighted(int64(sendingBudget)), lookups: semaphore.NewWeighted(maxConcurrentLookups),
 	}
 }
@@ -93,7 +103,11 @@ func (u *Uploader) SaveChunk(ctx context.Context, data []byte, authorize func(ch
 // Replicate obtains job.Count receipts and announces them. With an error, it returns the receipts
 // that it did obtain, which may not have been announced.
 func (u *Uploader) Replicate(ctx context.Context, job Job) ([]identity.Receipt, error) {
-	write := &write{uploader: u, job: job, nonce: identity.GenerateNonce()}
+	share := u.computeShare(len(job.Data), admissionBudget/2)
+	if err := u.admitted.Acquire(ctx, share); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	write := &write{uploader: u, job: job, nonce: identity.GenerateNonce(), releaseAdmission: sync.OnceFunc(func() { u.admitted.Release(share) })}
 	if err := write.placeReplicas(ctx); err != nil {
 		return write.receipts, err
 	}
@@ -114,6 +128,22 @@ func (u *Uploader) findClosest(ctx context.Context, key chunk.Key, width int, is
 		return u.finder.RetryClosest(ctx, identity.NodeID(key), width)
 	}
 	return u.finder.FindClosest(ctx, identity.NodeID(key), width)
+}
+
+// listFarther returns the nodes that follow the 20 closest, in one request at most. A lookup would
+// dial each of them, and a client behind NAT may dial only as many nodes as the 20 closest take.
+func (u *Uploader) listFarther(ctx context.Context, key chunk.Key, closest []wire.Contact) []wire.Contact {
+	target, edge := identity.NodeID(key), closest[routing.NeighborhoodSize-1]
+	if table := u.endpoint.Table; table.Covers(target) {
+		return table.FindClosest(routing.Query{Target: target, After: &edge.ID, Count: routing.NeighborhoodSize})
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	var peers wire.Peers
+	if u.endpoint.Call(ctx, edge, &wire.FindNode{Target: target, After: &edge.ID}, &peers) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(peers.Contacts, func(contact wire.Contact) bool { return !contact.Address.IsValid() || contact.ID == u.endpoint.Self.ID })
 }
 
 // canWiden reports whether a lookup of the given width may have left out nodes that could be used.

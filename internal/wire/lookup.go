@@ -68,6 +68,8 @@ type Peers struct {
 	Wide bool `cbor:"5,keyasint,omitempty"`
 	// Full means that the sender has no room for another chunk.
 	Full bool `cbor:"6,keyasint,omitempty"`
+	// SpareRate is that of Data, in an answer to FindNode from version 2 on. Zero means unknown.
+	SpareRate uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // Data answers Get. Its body is the blocks, followed by the block hashes if they were requested.
