@@ -72,7 +72,8 @@ func (f *fetch) discover(now time.Time) {
 // twice the bytes through a relay. They are if no direct holder is delivering or about to, or if
 // the direct ones lag or leave the downlink idle.
 func (f *fetch) needsIndirectSources(now time.Time) bool {
-	if f.isLagging || now.Sub(f.trace.Start) > indirectDelay && now.Sub(f.downloader.downlink.fullAt) > indirectDelay {
+	downlink := &f.downloader.downlink
+	if f.isLagging || now.Sub(f.trace.Start) > indirectDelay && now.Sub(downlink.fullAt) > indirectDelay && !downlink.isShortOfCPU() {
 		return true
 	}
 	return !slices.ContainsFunc(f.sources, func(s *source) bool {
@@ -163,7 +164,10 @@ func (f *fetch) estimateProbeCost(s *source, now time.Time) time.Duration {
 
 // resolveListed searches for routes to the replicas that have none that works.
 func (f *fetch) resolveListed(now time.Time) {
-	const maxResolving = 5
+	maxResolving := 5
+	if f.downloader.downlink.isShortOfCPU() {
+		maxResolving = 1
+	}
 	resolvingCount := 0
 	for _, s := range f.sources {
 		needsRoute := s.state == sourceUnreachable || s.state == sourceUnconfirmed && (!s.contact.HasRoute() || f.isSilent(s, now))

@@ -30,6 +30,11 @@ const (
 	// pieceDuration is the time that one range takes on the downlink.
 	pieceDuration  = 30 * time.Millisecond
 	maxPieceBlocks = 32
+
+	// Short of CPU, more outstanding bytes would only wait longer to be read, and smaller ranges
+	// would cost more per byte (journal/cpu-overload.md).
+	cpuBoundGain        = 1.3
+	cpuBoundPieceBlocks = 8
 )
 
 // downlink decides how much may be requested at once. Each outstanding byte uses a rate of one
@@ -56,7 +61,11 @@ type downlink struct {
 	holdersBusyAt time.Time
 	// fullAt is the end of the last interval in which the link was nearly full.
 	fullAt time.Time
+	// timeoutMargin is the transport's. While it is positive, the CPU limits the rate.
+	timeoutMargin time.Duration
 }
+
+func (d *downlink) isShortOfCPU() bool { return d.timeoutMargin > 0 }
 
 func newDownlink(limit int64) downlink {
 	return downlink{capacity: initialCapacity, gain: initialGain, limit: float64(limit)}
@@ -76,6 +85,8 @@ func (d *downlink) getPieceBlocks() int {
 	rate := d.capacity
 	if d.limit > 0 {
 		rate = min(rate, d.limit)
+	} else if d.isShortOfCPU() {
+		rate = max(rate, cpuBoundPieceBlocks*chunk.BlockSize/pieceDuration.Seconds())
 	}
 	return min(max(int(rate*pieceDuration.Seconds()/chunk.BlockSize), 1), maxPieceBlocks)
 }
@@ -112,6 +123,9 @@ func (d *downlink) update(now time.Time) {
 	gainLimit, areHoldersBusy := maxGain, now.Sub(d.holdersBusyAt) < time.Second
 	if areHoldersBusy && smoothedRate < 0.7*d.capacity {
 		gainLimit *= 2
+	}
+	if d.isShortOfCPU() {
+		gainLimit = cpuBoundGain
 	}
 	if d.isLimited && !areHoldersBusy || smoothedRate > d.capacity {
 		d.addSample(smoothedRate)

@@ -81,7 +81,7 @@ type Downloader struct {
 	isDownlinkFull bool
 	// fetchCount is the sequence number of the latest fetch.
 	fetchCount uint64
-	// dialDelay is transport.Load.DialDelay at the last tick.
+	// dialDelay is transport.Load.DialDelay at the last tick, plus downlink.timeoutMargin.
 	dialDelay time.Duration
 	timer     *time.Timer
 	isClosed  bool
@@ -147,6 +147,7 @@ func (d *Downloader) addFetch(f *fetch, now time.Time) {
 	if len(d.streams) == 0 {
 		d.downlink.resume(now)
 		d.hedgeBudget, d.dialDelay, d.usedRate = maxHedgeBudget/2, 0, 0
+		d.applyTimeoutMargin()
 		if d.timer == nil {
 			d.timer = time.AfterFunc(tickInterval, d.tick)
 		}
@@ -208,11 +209,18 @@ func (d *Downloader) handleEvent(f *fetch, handle func(now time.Time)) {
 	d.assignRanges(now)
 }
 
+// applyTimeoutMargin rations probes while the process is short of CPU, as while dials are queued.
+func (d *Downloader) applyTimeoutMargin() {
+	d.downlink.timeoutMargin = d.endpoint.Transport.GetTimeoutMargin()
+	d.dialDelay += d.downlink.timeoutMargin
+}
+
 func (d *Downloader) tick() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
 	d.dialDelay = d.endpoint.Transport.GetLoad().DialDelay
+	d.applyTimeoutMargin()
 	d.isDownlinkFull = now.Sub(d.downlink.fullAt) < 2*sampleInterval
 	for _, stream := range d.streams {
 		isEndgame, remainingTime := stream.isEndgame(), stream.estimateRemainingTime(d.downlink.capacity)

@@ -128,6 +128,9 @@ func (f *fetch) advance(now time.Time) {
 		// The timeout is suspended, not restarted: a holder that rejects every request looks ready
 		// after each back-off.
 		f.progressAt, f.timeoutAt = now, f.timeoutAt.Add(now.Sub(f.advancedAt))
+	} else if f.downloader.downlink.isShortOfCPU() {
+		// The wait is mostly this process's own, so only a quarter of it counts against the holders.
+		f.timeoutAt = f.timeoutAt.Add(now.Sub(f.advancedAt) * 3 / 4)
 	}
 	if f.advancedAt = now; now.After(f.timeoutAt) {
 		f.finish(now, nil, fmt.Errorf("%w: %s", ErrTimeout, f.describeStall()))

@@ -19,7 +19,7 @@ const (
 func (f *fetch) reviewLag(now time.Time, streamTime float64) {
 	if f.assembly != nil && now.Sub(f.trace.Start) > lagDelay {
 		holderTime := f.estimateRemainingTime(f.assembly.getMissing().count())
-		f.isLagging = holderTime > max(lagRatio*streamTime, minLagTime.Seconds())
+		f.isLagging = holderTime > max(lagRatio*streamTime, minLagTime.Seconds()) && !f.downloader.downlink.isShortOfCPU()
 	}
 }
 

@@ -177,7 +177,7 @@ func (f *fetch) reviewPieces(now time.Time, isEndgame bool) {
 			p.abandon(now)
 			continue
 		}
-		if !p.isLate && now.After(p.lateAt) {
+		if !p.isLate && now.Sub(p.lateAt) > d.downlink.timeoutMargin {
 			if p.isLate = true; isProbe {
 				f.unansweredCount++
 			}
@@ -187,7 +187,7 @@ func (f *fetch) reviewPieces(now time.Time, isEndgame bool) {
 			}
 		}
 		p.updateUsedRate()
-		if p.isHedgeable || !p.isLate && (!isEndgame || now.Before(p.dueAt)) {
+		if p.isHedgeable || !p.isLate && (!isEndgame || d.downlink.isShortOfCPU() || now.Before(p.dueAt)) {
 			continue
 		}
 		// A probe that is late has most likely reached nobody, so its block is not a duplicate.

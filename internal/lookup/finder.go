@@ -260,7 +260,7 @@ func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeRes
 			continue
 		}
 		activeCount++
-		search.MarkAsked(contact, now.Add(f.endpoint.Transport.GetLoad().DialDelay), GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID)))
+		search.MarkAsked(contact, now.Add(f.endpoint.Transport.GetLoad().DialDelay), GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID))+f.endpoint.Transport.GetTimeoutMargin())
 		f.endpoint.Start(contact, transport.Call{
 			Message: wire.Encode(&wire.FindNode{Target: search.target, After: search.after}),
 			OnDone: func(response transport.Response, err error) {

@@ -186,7 +186,7 @@ func (s *session) sendInitiation() {
 			e.sendUntracked(address, append(header.appendTo(e.reserveDatagram(), typeInitiation), d.initiation...))
 		}
 	}
-	d.deadline = min(e.now+d.timeout, d.attemptTimes[0]+ackTimeout)
+	d.deadline = min(e.now+d.timeout+e.getTimeoutMargin(), d.attemptTimes[0]+ackTimeout)
 	s.touch()
 }
 

@@ -55,6 +55,7 @@ type Endpoint struct {
 
 	dialer        dialer
 	handshakeLoad pacer
+	lateness      latenessMeter
 	// unclaimedBytes is the memory reserved for requests that no handler has admitted yet.
 	unclaimedBytes int
 	granter        granter
@@ -203,7 +204,7 @@ func (e *Endpoint) runReader() {
 	// Calls must still time out, although the alarm ended with the socket.
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.alarm, e.timerDeadline = nil, 0
+	e.alarm, e.timerDeadline = nil, never
 	e.timer.Reset(0)
 }
 
@@ -240,6 +241,7 @@ func (e *Endpoint) armTimer() {
 	if len(e.events) > 0 {
 		deadline = e.now
 	}
+	deadline = max(deadline, e.now)
 	if deadline == e.timerDeadline && deadline > e.now {
 		return
 	}

@@ -26,7 +26,11 @@ func (e *Endpoint) runPass(trains []udp.Train) (isClosed bool) {
 	e.lock()
 	defer e.mutex.Unlock()
 	e.isInPass = true
-	readAt := e.now
+	readAt, dueAt := e.now, e.timerDeadline
+	if len(trains) > 0 && !trains[0].ReceivedAt.IsZero() {
+		dueAt = min(dueAt, trains[0].ReceivedAt.Sub(e.epoch))
+	}
+	e.lateness.addSample(readAt, readAt-dueAt)
 	for _, train := range trains {
 		// Delay measurements would otherwise take a late wakeup of this process for a queue.
 		receivedAt := readAt

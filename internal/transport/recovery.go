@@ -36,6 +36,8 @@ type recovery struct {
 	progressAt instant
 	// probeCount is the number of consecutive probe timeouts.
 	probeCount int
+	// timeoutMargin is the endpoint's, as of the session's latest activity.
+	timeoutMargin time.Duration
 	// outageEnd is the first packet number that arrived after the latest silence.
 	outageEnd int
 }
@@ -71,7 +73,7 @@ func (r *recovery) getAckDeadline() instant {
 	if r.inFlight.length == 0 {
 		return never
 	}
-	return r.progressAt + ackTimeout
+	return r.progressAt + ackTimeout + r.timeoutMargin
 }
 
 func (r *recovery) getProbeDeadline() instant {
@@ -85,7 +87,7 @@ func (r *recovery) getProbeDeadline() instant {
 	// The first two probes are not backed off: at 3% loss, one timeout in 17 follows another.
 	timeout = max(timeout, min(timeout<<min(max(r.probeCount-1, 0), 8), maxProbeTimeout))
 	// While ACKs keep arriving, the rest of the flight is still in a queue.
-	return max(r.lastSentAt+timeout, r.progressAt+min(timeout, maxAckDelay+10*time.Millisecond))
+	return max(r.lastSentAt+timeout, r.progressAt+min(timeout, maxAckDelay+10*time.Millisecond)) + r.timeoutMargin
 }
 
 func (r *recovery) getDeadline() instant {

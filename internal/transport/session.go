@@ -197,6 +197,7 @@ func (s *session) updateDeadline() {
 		return
 	}
 	s.setStalled(s.recovery.probeCount >= silentProbeCount || s.accept != nil && e.now >= s.createdAt+validationDelay)
+	s.recovery.timeoutMargin = e.getTimeoutMargin()
 	e.timers.setDeadline(s, s.getDeadline())
 	if s.deadline != never || s.dial != nil || s.hasExchanges() || s.hasData(ClassControl) {
 		return
