@@ -34,6 +34,9 @@ const (
 	// StorageCPU and ClientCPU are the CPU time of workers, in microseconds.
 	StorageCPU = "storage_cpu_us"
 	ClientCPU  = "client_cpu_us"
+	// CacheBytes and CacheRecords are gauges: their values at the time of a sample, in storage nodes.
+	CacheBytes   = "cache_bytes"
+	CacheRecords = "cache_records"
 	// MessagePrefix, followed by a type's name, counts received messages.
 	MessagePrefix = "message."
 	// MessageBytesPrefix does the same for their headers and bodies, without any packet overhead.

@@ -50,6 +50,7 @@ type Report struct {
 	// Streams are those with another label than hot_key.
 	Streams map[string]*Streams `json:"streams,omitzero"`
 	Upload  *Uploads            `json:"upload,omitzero"`
+	Caches  Caches              `json:"caches,omitzero"`
 	Traffic
 	Node Nodes `json:"node"`
 	Host Host  `json:"host"`
@@ -97,6 +98,7 @@ func Build(h *history.History) *Report {
 	b.addTraffic()
 	b.addNodes()
 	b.addHost()
+	b.addCaches()
 	b.addWarnings()
 	b.addGoals(header.Goals)
 	return b.Report

@@ -156,6 +156,10 @@ func (r *Report) tabulateTotals() table {
 			lookup.RoundTrips["version_3"].P99, lookup.RoundTrips["new_reader"].Mean, lookup.RoundTrips["new_reader"].P99)
 	}
 	addLine("send ratio", "%.3f for downloads, %.3f for all traffic", r.SendRatio, r.SendRatioAll)
+	if caches := r.Caches; caches.Records.Peak > 0 {
+		addLine("caches", "%.1f MB and %.0f records at the peak; %.1f MB and %.0f at the end",
+			caches.Bytes.Peak/1e6, caches.Records.Peak, caches.Bytes.Final/1e6, caches.Records.Final)
+	}
 	addLine("host CPU", "%.0f%% busy; of %d usable cores, storage nodes took %.1f and clients %.1f; %.1f µs a packet",
 		100*host.CPURatio, host.CoreCount, host.StorageCores, host.ClientCores, host.CPUPerPacket)
 	addLine("emulator", "%d packets dropped by the host; p99 lateness %.1f ms", host.DroppedPackets, host.LatenessP99)

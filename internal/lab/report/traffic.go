@@ -112,6 +112,8 @@ func (b *builder) addTraffic() {
 	for _, sample := range b.listMeasuredSamples() {
 		b.Counters.Add(sample.Counters, 1)
 	}
+	delete(b.Counters, history.CacheBytes)
+	delete(b.Counters, history.CacheRecords)
 	for name, count := range b.Counters {
 		if typeName, ok := strings.CutPrefix(name, history.MessagePrefix); ok {
 			b.Messages[typeName] = count

@@ -27,7 +27,7 @@ func (s *Scenario) Expand(seed uint64) (*trace.Trace, error) {
 		ClientBinary: s.Clients.Binary, Controls: s.Controls, Plant: s.Plant, Goals: s.Goals,
 	}}}
 	for _, stream := range s.Streams {
-		e.streamFiles = append(e.streamFiles, e.addFile(stream.Size, true))
+		e.streamFiles = e.appendGroupFile(e.streamFiles, stream.ReaderGroup, stream.Size)
 	}
 	e.addStorageNodes()
 	e.topology = trace.NewTopology(s.Network.RegionDelays, e.trace.Nodes)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -96,14 +97,31 @@ func drawReaderRole(random *rand.Rand, newShare float64) trace.Role {
 	return trace.RoleClient
 }
 
+// appendGroupFile appends the file of group to those of the groups before it.
+func (e *expander) appendGroupFile(files []int, group ReaderGroup, size trace.Bytes) []int {
+	if group.SameFile {
+		return append(files, files[len(files)-1])
+	}
+	return append(files, e.addFile(size, true))
+}
+
+// addGroupOperation adds the only operation of a reader of group. A transient reader exits in any case.
+func (e *expander) addGroupOperation(group ReaderGroup, operation trace.Operation) {
+	id := e.addOperation(operation)
+	if group.Exit && e.trace.Nodes[operation.Node].Role != trace.RoleTransient {
+		e.addFault(trace.Fault{Trigger: trace.Trigger{After: id}, Nodes: []int{operation.Node}, Effect: trace.Effect{Kind: trace.Outage}})
+	}
+}
+
 func (e *expander) addCrowds() {
+	var files []int
 	for index, crowd := range e.Crowds {
 		random, source := e.newRandom("crowd", index), e.newClientSource("crowd", index)
-		file := e.addFile(scale(crowd.Size, e.Scale), true)
+		files = e.appendGroupFile(files, crowd.ReaderGroup, scale(crowd.Size, e.Scale))
 		for range crowd.Count {
-			e.addOperation(trace.Operation{
+			e.addGroupOperation(crowd.ReaderGroup, trace.Operation{
 				Kind: trace.Download, Trigger: trace.Trigger{At: drawUniform(random, Range{crowd.At, crowd.At + crowd.Window})},
-				Node: source.addClient(drawReaderRole(random, crowd.NewShare)), File: file, Label: "crowd",
+				Node: source.addClient(drawReaderRole(random, crowd.NewShare)), File: files[index], Label: cmp.Or(crowd.Label, "crowd"),
 			})
 		}
 	}
@@ -138,7 +156,7 @@ func (e *expander) addStreams() {
 		source := e.newClientSource("stream", index)
 		addClients := func(count int, rate float64, hasNewSessions bool) {
 			for range count {
-				e.addOperation(trace.Operation{
+				e.addGroupOperation(stream.ReaderGroup, trace.Operation{
 					Kind: trace.Stream, Trigger: trace.Trigger{At: stream.At}, Label: stream.Label,
 					Node: source.addClient(trace.RoleClient), File: e.streamFiles[index], Duration: stream.Duration,
 					Rate: rate / float64(count), NewSessions: hasNewSessions, Announce: stream.Announce,

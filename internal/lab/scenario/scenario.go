@@ -155,8 +155,18 @@ type Uploads struct {
 	ReadBack []Range `json:"read_back"`
 }
 
+// ReaderGroup holds what crowds and streams share.
+type ReaderGroup struct {
+	Label string `json:"label"`
+	// SameFile reads the file of the previous crowd, or stream, with other readers.
+	SameFile bool `json:"same_file"`
+	// Exit makes each reader leave without notice when its operation ends.
+	Exit bool `json:"exit"`
+}
+
 // Crowd is readers that all fetch one file.
 type Crowd struct {
+	ReaderGroup
 	At       trace.Seconds `json:"at"`
 	Window   trace.Seconds `json:"window"`
 	Count    int           `json:"count"`
@@ -166,7 +176,7 @@ type Crowd struct {
 
 // Stream is a high rate of requests for one chunk.
 type Stream struct {
-	Label    string        `json:"label"`
+	ReaderGroup
 	At       trace.Seconds `json:"at"`
 	Duration trace.Seconds `json:"duration"`
 	Size     trace.Bytes   `json:"size"`

@@ -71,6 +71,8 @@ func (s *Scenario) validateWorkload() error {
 		return errors.New("continuous uploads need limited clients.uplinks")
 	case s.Focus.Uploads && uploadSizes.Max > chunk.MaxSize:
 		return errors.New("focus.uploads needs uploads.sizes.max of at most one chunk")
+	case len(s.Crowds) > 0 && s.Crowds[0].SameFile, len(s.Streams) > 0 && s.Streams[0].SameFile:
+		return errors.New("same_file needs an earlier crowd or stream")
 	case s.Focus.LookupRate > 0 && len(s.Streams) == 0:
 		return errors.New("focus.lookup_rate needs a stream")
 	case s.Lookups.Size < minLookupSize || s.Lookups.Size > chunk.MaxSize:

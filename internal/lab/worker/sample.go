@@ -25,6 +25,7 @@ func (w *worker) sendSample(elapsed time.Duration) {
 	defer w.mutex.Unlock()
 	totals, links := maps.Clone(w.retired), w.links.GetStats()
 	sample := &Sample{Lateness: links.Lateness.Subtract(w.reportedLateness)}
+	gauges := history.Counters{}
 	for _, m := range w.members {
 		status := m.node.GetStatus()
 		totals.Add(m.buildCounters(status), 1)
@@ -32,6 +33,7 @@ func (w *worker) sendSample(elapsed time.Duration) {
 			sample.UplinkEstimate = status.Load.UplinkRate
 			sample.Contents = history.NodeContents{Peers: status.PeerCount, Chunks: status.ChunkCount, Records: status.ProviderRecordCount}
 			totals[history.StorageReceivedBytes] = m.host.GetStats().ReceivedBytes
+			gauges.Add(history.Counters{history.CacheBytes: status.CacheBytes, history.CacheRecords: int64(status.CacheRecordCount)}, 1)
 		}
 	}
 	totals[history.SentBytes], totals[history.SentPackets] = links.SentBytes, links.SentPackets
@@ -46,6 +48,7 @@ func (w *worker) sendSample(elapsed time.Duration) {
 	}
 	sample.Counters = maps.Clone(totals)
 	sample.Counters.Add(w.reported, -1)
+	sample.Counters.Add(gauges, 1)
 	w.reported, w.reportedLateness = totals, links.Lateness
 	w.send(Event{Sample: sample})
 }
