@@ -227,8 +227,8 @@ func (d *Downloader) tick() {
 		for _, f := range stream.fetches {
 			f.reviewPieces(now, isEndgame)
 			f.reviewLag(now, remainingTime)
-			f.reportStarvation(now, remainingTime)
 		}
+		d.reviewStarvation(stream, now, remainingTime)
 	}
 	for _, f := range d.listFetches() {
 		if err := context.Cause(f.ctx); err != nil {

@@ -58,9 +58,11 @@ type fetch struct {
 	hasUnlistedReplica bool
 	isHot, hasHints    bool
 	isLagging          bool
-	// starvedAt is the time of the last of starvationCount reports.
-	starvedAt       time.Time
-	starvationCount int
+	isBottleneck       bool
+	// puller is the node that got the last report of starvation, at starvedAt.
+	puller         *source
+	starvedAt      time.Time
+	reportedBlocks blockSet
 }
 
 // assumeSize starts to assemble the chunk as one of size bytes. If that contradicts the request,
@@ -118,6 +120,7 @@ func (f *fetch) advance(now time.Time) {
 		if f.trace.FirstBlock == 0 && !a.verified.isEmpty() {
 			f.trace.FirstBlock = max(now.Sub(f.trace.Start), 1)
 		}
+		f.reportBlocks()
 		if a.isComplete() {
 			f.complete(now)
 			return

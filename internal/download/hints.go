@@ -53,7 +53,9 @@ func (d *Downloader) saveHint(f *fetch, now time.Time) {
 
 // applyEarlierLookups starts f from what other fetches of its key have found, or are finding.
 func (d *Downloader) applyEarlierLookups(f *fetch, now time.Time) {
-	if d.controls.DisableHints {
+	f.addProviders(f.request.Providers)
+	// A copy needs answers of its own, which have the authorization and go ahead of readers.
+	if d.controls.DisableHints || f.isCopy {
 		return
 	}
 	f.leader = d.findLeader(f)

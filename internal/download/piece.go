@@ -69,7 +69,7 @@ func (p *piece) updateUsedRate() {
 // startPiece sends get to s. The response is late after lateDelay.
 func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay time.Duration) *piece {
 	d := f.downloader
-	get.Authorization = f.isCopy
+	get.Authorization, get.Starved = f.isCopy, get.Starved || f.isBottleneck && !get.Providers
 	p := &piece{
 		fetch: f, source: s, contact: s.contact, get: get, size: -1, round: f.answeredRound + 1,
 		sentAt: now, dueAt: now.Add(lateDelay), lateAt: now.Add(lateDelay), deliveredAtStart: s.peer.deliveredBytes,
@@ -261,7 +261,7 @@ func (p *piece) receiveEnd(response transport.Response, err error, now time.Time
 	rejection, isRejected := errors.AsType[*wire.Reject](err)
 	switch {
 	case err == nil:
-		s.state = sourceDenied
+		s.state, s.isFull = sourceDenied, s.isFull || peers.Full
 		f.search.MarkAnswered(p.contact, peers)
 		f.addProviders(peers.Contacts)
 	case isRejected && rejection.IsBusy():

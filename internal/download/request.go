@@ -9,6 +9,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // UnknownSize is the Request.Size of a chunk that no manifest describes.
@@ -47,8 +48,23 @@ type Request struct {
 	// Authorize, if set, is offered the authorizations that holders have for the chunk, until it
 	// returns true. It must not block.
 	Authorize func(identity.Authorization) bool
+	// Providers are nodes to ask before any lookup, flagged as caches or replicas.
+	Providers wire.Contacts
+	// OnBlock, if set, receives each block once, as soon as it is verified. It must not block.
+	OnBlock func(Block)
 	// Timeout is how long the request may wait for its holders without any progress.
 	Timeout time.Duration
+}
+
+// Block is one verified block of a chunk.
+type Block struct {
+	// ChunkSize is a holder's claim. Only its number of blocks is proved before the last block.
+	ChunkSize int
+	// Hashes are the chunk's block hashes, which the receiver may keep.
+	Hashes []byte
+	Index  int
+	// Data is valid during the call.
+	Data []byte
 }
 
 // Validate checks the size and the range.

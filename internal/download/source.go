@@ -30,6 +30,8 @@ type source struct {
 	// isReplica is set if any node listed a receipt of it; not-found then needs its denial.
 	isReplica bool
 	isCache   bool
+	// isFull is set once it has declined to pull a copy.
+	isFull bool
 	// size is the chunk's size according to a confirmed source.
 	size                   int
 	sizeAdoptionCount      int

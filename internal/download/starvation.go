@@ -13,10 +13,15 @@ import (
 
 const (
 	// starvationDelay lets the holders' rates be measured before they are found wanting.
-	starvationDelay     = 700 * time.Millisecond
-	starvationInterval  = 300 * time.Millisecond
-	minStarvedTime      = 1200 * time.Millisecond
-	starvationPeerCount = 2
+	starvationDelay    = 700 * time.Millisecond
+	starvationInterval = 300 * time.Millisecond
+	minStarvedTime     = 1200 * time.Millisecond
+	// shutOutRejectionCount rejections before the first block are starvation at any chunk size.
+	shutOutRejectionCount = 3
+	// pullerTimeout is how long a report may go unanswered before the next node is asked.
+	pullerTimeout = 600 * time.Millisecond
+	// A fetch is a bottleneck only if its holders need bottleneckRatio of the time of the slowest.
+	bottleneckRatio = 0.6
 )
 
 // estimateRemainingTime returns the seconds that the sources of f need for blockCount blocks.
@@ -30,32 +35,87 @@ func (f *fetch) estimateRemainingTime(blockCount int) float64 {
 	return float64(blockCount*chunk.BlockSize) / rate
 }
 
-// reportStarvation tells the closest always-on nodes of version 3 that the holders would delay the stream,
-// which needs streamTime seconds on the downlink. They answer with the caches that they know, and
-// become caches if other readers say the same. All readers choose the same nodes, so that the
-// reports add up.
-func (f *fetch) reportStarvation(now time.Time, streamTime float64) {
-	d := f.downloader
-	if d.endpoint.Version < 3 || f.trace.FirstHolder == 0 && f.trace.RejectionCount == 0 || f.assembly == nil || now.Before(f.starvedAt.Add(starvationInterval)) ||
-		now.Sub(f.trace.Start) < starvationDelay || d.dialDelay > 0 ||
-		f.estimateRemainingTime(f.assembly.getMissing().count()) < max(minStarvedTime.Seconds(), criticalRatio*streamTime) {
+func (f *fetch) estimateHolderTime() float64 {
+	if f.assembly == nil {
+		return 0
+	}
+	return f.estimateRemainingTime(f.assembly.getMissing().count())
+}
+
+// reviewStarvation finds the fetches whose holders delay a stream that needs streamTime seconds on
+// the downlink. Their range requests say so, which directs new copies to the chunks that lack them.
+func (d *Downloader) reviewStarvation(s *stream, now time.Time, streamTime float64) {
+	if d.endpoint.Version < 3 {
 		return
 	}
-	f.starvedAt = now
+	longestTime, isDownlinkIdle := 0.0, now.Sub(d.downlink.fullAt) > starvationInterval
+	for _, f := range s.fetches {
+		longestTime = max(longestTime, f.estimateHolderTime())
+	}
+	for _, f := range s.fetches {
+		holderTime := f.estimateHolderTime()
+		isCritical := holderTime > criticalRatio*streamTime
+		f.isBottleneck = holderTime >= bottleneckRatio*longestTime && (isCritical || isDownlinkIdle)
+		isSlow := isCritical && holderTime > minStarvedTime.Seconds() && f.trace.FirstHolder != 0 && now.Sub(f.trace.Start) > starvationDelay
+		isShutOut := f.trace.FirstBlock == 0 && f.trace.RejectionCount >= shutOutRejectionCount
+		if (isSlow || isShutOut) && !f.isCopy && d.dialDelay == 0 {
+			f.reportStarvation(now)
+		}
+	}
+}
+
+// reportStarvation asks the closest always-on node of version 3 that does not refuse to pull a
+// copy. All readers choose the same node, so that their reports add up and only one copy is taken
+// from the slow holders. The answer also names the caches that the node knows.
+func (f *fetch) reportStarvation(now time.Time) {
+	d := f.downloader
+	if puller := f.puller; puller != nil {
+		elapsed := now.Sub(f.starvedAt)
+		switch {
+		case puller.state == sourceConfirmed:
+			return // It pushes further copies if it is overloaded.
+		case puller.pieceCount > 0 && elapsed < pullerTimeout:
+			return
+		case puller.state == sourceDenied && !puller.isFull && puller.pieceCount == 0:
+			if elapsed >= starvationInterval {
+				f.askPuller(puller, now)
+			}
+			return
+		}
+		puller.isFull = true
+	}
+	if f.puller == nil && now.Sub(f.starvedAt) < starvationInterval {
+		return
+	}
 	closest := d.endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(f.request.Key), Count: lookup.MaxWidth})
-	candidates := slices.DeleteFunc(closest, func(contact wire.Contact) bool {
+	index := slices.IndexFunc(closest, func(contact wire.Contact) bool {
 		if contact.Version < 3 || !contact.AlwaysOn {
-			return true
+			return false
 		}
 		s := f.findSource(contact)
-		return s != nil && (s.isReplica || s.state != sourceDenied && s.state != sourceUnconfirmed || s.pieceCount > 0)
+		return s == nil || !s.isReplica && !s.isFull && s.state != sourceUnreachable && s.state != sourceLiar
 	})
-	if len(candidates) == 0 {
-		return
+	if f.puller, f.starvedAt = nil, now; index >= 0 {
+		f.askPuller(f.ensureSource(closest[index]), now)
 	}
-	// The first nodes may be busy or unable to cache, so the choice widens while starvation lasts.
-	s := f.ensureSource(candidates[f.starvationCount%min(len(candidates), starvationPeerCount+f.starvationCount/3)])
-	f.starvationCount++
-	s.state = sourceUnconfirmed
-	f.startPiece(s, wire.Get{Key: f.request.Key, Providers: true, Starved: true}, now, 0)
+}
+
+func (f *fetch) askPuller(s *source, now time.Time) {
+	if f.puller, f.starvedAt = s, now; s.state != sourceConfirmed {
+		s.state = sourceUnconfirmed
+		f.startPiece(s, wire.Get{Key: f.request.Key, Providers: true, Starved: true}, now, 0)
+	}
+}
+
+// reportBlocks passes the newly verified blocks to Request.OnBlock.
+func (f *fetch) reportBlocks() {
+	a := f.assembly
+	for f.request.OnBlock != nil {
+		index, count := a.verified.subtract(f.reportedBlocks).findRun(1)
+		if count == 0 {
+			return
+		}
+		f.reportedBlocks.add(index)
+		f.request.OnBlock(Block{ChunkSize: a.size, Hashes: a.hashes, Index: index, Data: a.getBlock(index)})
+	}
 }

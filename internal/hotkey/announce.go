@@ -70,6 +70,14 @@ func (a *Announcer) Announce(ctx context.Context, key chunk.Key) error {
 	return a.announce(ctx, key)
 }
 
+// announceInBackground is Announce for the handler of request. The node stays listed wherever it
+// already is if that fails.
+func (a *Announcer) announceInBackground(request *rpc.Request, key chunk.Key) {
+	if a.claimAnnouncement(key) {
+		request.Go(func() { _ = a.announce(context.Background(), key) })
+	}
+}
+
 func (a *Announcer) announce(ctx context.Context, key chunk.Key) error {
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
@@ -20,34 +21,60 @@ const (
 	hotLifetime = 5 * time.Second
 )
 
+// callerSet has one bit for each caller, chosen by its ID. It undercounts from about 100 callers on.
+type callerSet [4]uint64
+
+func (s *callerSet) add(caller identity.NodeID) {
+	bit := caller[len(caller)-1]
+	s[bit/64] |= 1 << (bit % 64)
+}
+
+func (s callerSet) countUnion(other callerSet) (count int) {
+	for word := range s {
+		count += bits.OnesCount64(s[word] | other[word])
+	}
+	return count
+}
+
+// requestCounts describes the requests of one window.
+type requestCounts struct {
+	callers      callerSet
+	requestCount int
+	// starvedLead is the number of range requests that set Get.Starved, minus the number that could
+	// have and did not.
+	starvedLead int
+}
+
 // demand measures the requests for one chunk over the current and the previous window.
 type demand struct {
-	windowStart time.Time
-	// callers has one bit for each caller, chosen by its ID.
-	callers      [2]uint64
-	requestCount [2]int
+	windowStart       time.Time
+	current, previous requestCounts
 	// overloadedAt is when demand last exceeded what this node can serve.
 	overloadedAt time.Time
 
-	// starvedCallers is like callers, for the reports of starvation up to starvedAt.
-	starvedCallers uint64
+	// starvedCallers have asked this node to pull the chunk, the last of them at starvedAt.
+	starvedCallers callerSet
 	starvedAt      time.Time
 
-	// authorization is set for a pushed copy, because the cache does not keep it.
+	// authorization is set for a copy, because the cache does not keep it.
 	authorization identity.Authorization
+	pushState
 }
 
-func getCallerBit(caller identity.NodeID) uint64 { return 1 << (caller[len(caller)-1] % 64) }
-
-func (d *demand) addRequest(caller identity.NodeID, load transport.Load, now time.Time) {
+func (d *demand) addRequest(caller wire.Contact, get *wire.Get, load transport.Load, now time.Time) {
 	if age := now.Sub(d.windowStart); age > 2*demandWindow {
-		d.windowStart, d.callers, d.requestCount = now, [2]uint64{}, [2]int{}
+		d.windowStart, d.current, d.previous = now, requestCounts{}, requestCounts{}
 	} else if age > demandWindow {
-		d.windowStart, d.callers, d.requestCount = now, [2]uint64{0, d.callers[0]}, [2]int{0, d.requestCount[0]}
+		d.windowStart, d.current, d.previous = now, requestCounts{}, d.current
 	}
-	d.callers[0] |= getCallerBit(caller)
-	d.requestCount[0]++
-	isFrequent := float64(max(d.requestCount[0], d.requestCount[1])) > hotRequestRate*demandWindow.Seconds()
+	d.current.callers.add(caller.ID)
+	d.current.requestCount++
+	if get.Starved {
+		d.current.starvedLead++
+	} else if caller.Version >= 3 && !get.Providers {
+		d.current.starvedLead--
+	}
+	isFrequent := float64(max(d.current.requestCount, d.previous.requestCount)) > hotRequestRate*demandWindow.Seconds()
 	if d.countCallers() >= minCallerCount && (isFrequent || load.ReadDelay > congestedDelay) {
 		d.overloadedAt = now
 	}
@@ -55,7 +82,11 @@ func (d *demand) addRequest(caller identity.NodeID, load transport.Load, now tim
 
 func (d *demand) isHot(now time.Time) bool { return now.Sub(d.overloadedAt) < hotLifetime }
 
-func (d *demand) countCallers() int { return bits.OnesCount64(d.callers[0] | d.callers[1]) }
+func (d *demand) countCallers() int { return d.current.callers.countUnion(d.previous.callers) }
+
+// isBottleneck is false if most readers say that something else limits them. More copies would
+// then take the idle nodes that another chunk of the file needs.
+func (d *demand) isBottleneck() bool { return d.current.starvedLead+d.previous.starvedLead >= 0 }
 
 // isBusy reports whether an uplink has too little room to serve a new copy.
 func isBusy(load transport.Load) bool {

@@ -2,113 +2,139 @@ package hotkey
 
 import (
 	"context"
-	"errors"
+	"maps"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// maxPushDuration keeps slow uplinks from pushing: their readers would wait longer than the
-	// new copy saves.
-	maxPushDuration = 1500 * time.Millisecond
-	pushTimeout     = 4 * time.Second
-	// minPushPause lets readers move to a new copy before the next one is judged necessary.
-	minPushPause = 150 * time.Millisecond
-	// From crowdCallerCount callers on, demand is many times the capacity. A round then makes as
-	// many copies as fit crowdPushDuration of the uplink, up to maxPushCount, and has no pause.
-	crowdCallerCount  = 20
-	crowdPushDuration = 800 * time.Millisecond
-	maxPushCount      = 6
+	// maxInlineSize is the largest chunk that travels in PUSH_COPY. The receiver pulls a larger one,
+	// from several nodes at once, and serves it while it arrives.
+	maxInlineSize = 2 * chunk.BlockSize
+
+	// A hot chunk gets one copy for every callersPerCopy callers, up to maxSharedCopyCount. Those go
+	// to the closest always-on nodes, so that all its holders choose the same ones and every chunk
+	// of a file gets as many, whatever its holders are.
+	callersPerCopy     = 6
+	maxSharedCopyCount = 24
+	// candidateWidth is the number of closest nodes among which those are sought.
+	candidateWidth = 512
+	// extraCopyInterval is how often a node that stays congested adds a copy on a random node. The
+	// number of copies doubles in that time while they all do.
+	extraCopyInterval = time.Second
+
+	reviewInterval = 50 * time.Millisecond
+	pushTimeout    = 1500 * time.Millisecond
+	// targetMemory is how long a node that was offered a copy is not offered it again.
+	targetMemory = 4 * time.Second
+	// maxOpenPushCount bounds the pushes of all keys.
+	maxOpenPushCount = 32
 	// pushedProviderCount is how many known caches accompany a copy.
 	pushedProviderCount = 12
 )
 
-var errNoAuthorization = errors.New("the authorization of the cached chunk is unknown")
-
-// pushPlan is one round of copies of a chunk.
-type pushPlan struct {
-	key           chunk.Key
-	size          int
-	authorization identity.Authorization
-	copyCount     int
-	// pause leaves the uplink to readers afterwards.
-	pause time.Duration
+// pushState is the part of a demand that decides on copies.
+type pushState struct {
+	reviewedAt, pushedAt time.Time
+	openCount            int
+	targets              map[identity.NodeID]time.Time
 }
 
-// planPush returns the round that suits the demand for a chunk. Its copyCount may be 0.
-func planPush(key chunk.Key, size int, d *demand, load transport.Load) pushPlan {
-	plan := pushPlan{key: key, size: size, authorization: d.authorization, copyCount: 1}
-	copyTime := time.Duration(max(size, 1)) * time.Second / time.Duration(max(load.UplinkRate, load.SendRate, 1))
-	plan.pause = max(copyTime, minPushPause)
-	if copyTime > maxPushDuration {
-		plan.copyCount = 0
-	} else if d.countCallers() >= crowdCallerCount {
-		plan.copyCount, plan.pause = min(max(int(crowdPushDuration/(copyTime+1)), 1), maxPushCount), minPushPause
+// relieveOverloadLocked offers copies of an overloaded chunk to as many nodes as its demand needs.
+func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, size int, d *demand, isCongested bool, now time.Time) {
+	if s.Store == nil || s.DisablePush || now.Sub(d.reviewedAt) < reviewInterval {
+		return
 	}
-	return plan
+	d.reviewedAt = now
+	maps.DeleteFunc(d.targets, func(_ identity.NodeID, at time.Time) bool { return now.Sub(at) > targetMemory })
+	missingCount := min(d.countCallers()/callersPerCopy, maxSharedCopyCount) - s.Records.CountAlwaysOn(key) - d.openCount
+	var targets []wire.Contact
+	if missingCount > 0 {
+		targets = s.listCandidates(key, d, true)
+		targets = targets[:min(len(targets), missingCount)]
+	}
+	if len(targets) == 0 && isCongested && d.isBottleneck() && now.Sub(d.pushedAt) > extraCopyInterval {
+		targets = s.chooseExtraTarget(key, d)
+		d.pushedAt = now
+	}
+	for _, target := range targets[:min(len(targets), maxOpenPushCount-s.openPushCount)] {
+		if d.targets == nil {
+			d.targets = make(map[identity.NodeID]time.Time)
+		}
+		d.targets[target.ID], d.pushedAt = now, now
+		d.openCount++
+		s.openPushCount++
+		push := &wire.PushCopy{Key: key, Authorization: d.authorization}
+		request.Go(func() {
+			s.pushCopy(target, push, size)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			d.openCount--
+			s.openPushCount--
+		})
+	}
 }
 
-// runPush carries out plan, and allows the next one after its pause.
-func (s *Spreader) runPush(plan pushPlan) {
-	if data, authorization, err := s.readChunk(plan); err == nil {
-		s.pushCopies(plan, &wire.PushCopy{Key: plan.key, Authorization: authorization}, data)
-		chunkbuffer.Release(data)
+// isCandidate reports whether contact can be offered a copy of key.
+func (s *Spreader) isCandidate(key chunk.Key, d *demand, contact wire.Contact) bool {
+	if _, wasOffered := d.targets[contact.ID]; wasOffered || contact.Version < 3 {
+		return false
 	}
-	time.AfterFunc(plan.pause, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.isPushing = false
+	_, isListed := s.Records.Find(key, contact.ID)
+	return !isListed
+}
+
+// listCandidates returns candidates near key, closest first.
+func (s *Spreader) listCandidates(key chunk.Key, d *demand, needsAlwaysOn bool) []wire.Contact {
+	closest := s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: candidateWidth})
+	return slices.DeleteFunc(closest, func(contact wire.Contact) bool {
+		return needsAlwaysOn && !contact.AlwaysOn || !s.isCandidate(key, d, contact)
 	})
 }
 
-func (s *Spreader) pushCopies(plan pushPlan, push *wire.PushCopy, data []byte) {
-	ctx, cancel := context.WithTimeout(context.Background(), pushTimeout)
-	defer cancel()
-	caches := s.Records.Sample(plan.key, maxRecordsPerKey)
-	push.Providers = caches[:min(len(caches), pushedProviderCount)]
-	isCandidate := func(peer routing.Peer) bool {
-		return peer.IsLive() && peer.Version >= 3 && !slices.ContainsFunc(caches, func(other wire.Contact) bool { return other.ID == peer.ID })
+// chooseExtraTarget returns one random candidate, always-on if there is one, or none.
+func (s *Spreader) chooseExtraTarget(key chunk.Key, d *demand) []wire.Contact {
+	targets := s.Endpoint.Table.SampleContacts(1, func(peer routing.Peer) bool {
+		return peer.IsLive() && peer.AlwaysOn && s.isCandidate(key, d, peer.Contact)
+	})
+	if len(targets) > 0 {
+		return targets
 	}
-	table, targets := s.Endpoint.Table, make(chan wire.Contact, 4*plan.copyCount)
-	candidates := table.SampleContacts(3*plan.copyCount, func(peer routing.Peer) bool { return peer.AlwaysOn && isCandidate(peer) })
-	for _, target := range append(candidates, table.SampleContacts(plan.copyCount, isCandidate)...) {
-		targets <- target
+	if targets = s.listCandidates(key, d, false); len(targets) == 0 {
+		return nil
 	}
-	close(targets)
-
-	var pushes sync.WaitGroup
-	for range plan.copyCount {
-		pushes.Go(func() {
-			for target := range targets {
-				// The copy goes ahead of reads: it serves more readers than the same bytes sent to one.
-				message := wire.EncodeWithBody(push, data, transport.ClassControl)
-				pushes.Add(1)
-				message.Release = pushes.Done
-				if _, err := s.Endpoint.CallWithBody(ctx, target, message, &wire.Accept{}, 0); err == nil {
-					s.Records.Add(plan.key, target)
-					return
-				}
-			}
-		})
-	}
-	pushes.Wait()
+	return []wire.Contact{targets[rand.IntN(len(targets))]}
 }
 
-func (s *Spreader) readChunk(plan pushPlan) (data []byte, authorization identity.Authorization, err error) {
-	readBlocks := s.Store.ReadBlocks
-	if authorization, err = s.Store.ReadAuthorization(plan.key); err != nil {
-		if authorization, readBlocks = plan.authorization, s.Cache.ReadBlocks; s.Authorizer.Verify(plan.key, authorization) != nil {
-			return nil, nil, errNoAuthorization
-		}
+// pushCopy offers a chunk of size bytes to target, and lists it if it accepts.
+func (s *Spreader) pushCopy(target wire.Contact, push *wire.PushCopy, size int) {
+	readBlocks := s.Cache.ReadBlocks
+	if authorization, err := s.Store.ReadAuthorization(push.Key); err == nil {
+		push.Authorization, readBlocks = authorization, s.Store.ReadBlocks
+	} else if s.Authorizer.Verify(push.Key, push.Authorization) != nil {
+		return // This node cached the chunk as a reader, and has no authorization to pass on.
 	}
-	data, err = readBlocks(plan.key, 0, chunk.CountBlocks(plan.size), chunkbuffer.Acquire(plan.size))
-	return data, authorization, err
+	var body []byte
+	if size > maxInlineSize {
+		push.Size = uint32(size)
+	} else if data, err := readBlocks(push.Key, 0, chunk.CountBlocks(size), nil); err == nil {
+		body = data
+	} else {
+		return
+	}
+	push.Providers = s.Records.Sample(push.Key, pushedProviderCount)
+	ctx, cancel := context.WithTimeout(context.Background(), pushTimeout)
+	defer cancel()
+	// The copy goes ahead of reads: it serves more readers than the same bytes sent to one.
+	if _, err := s.Endpoint.CallWithBody(ctx, target, wire.EncodeWithBody(push, body, transport.ClassControl), &wire.Accept{}, 0); err == nil {
+		s.Records.Add(push.Key, target)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -23,6 +24,9 @@ const (
 	maxRecordKeys    = 512
 	// maxKeysPerCache keeps one peer from filling the table with keys that only it announces.
 	maxKeysPerCache = maxRecordKeys / 4
+
+	alwaysOnWeight                = 8
+	newRecordAge, newRecordWeight = 1500 * time.Millisecond, 3
 )
 
 type record struct {
@@ -50,10 +54,11 @@ func (r *Records) Add(key chunk.Key, contact wire.Contact) bool {
 	}
 	records = slices.DeleteFunc(records, func(old record) bool { return old.contact.ID == contact.ID })
 	if len(records) == maxRecordsPerKey {
-		if now.Sub(records[0].addedAt) < minRecordAge {
+		index := findReplaceable(records, contact, now)
+		if index < 0 {
 			return false
 		}
-		records = slices.Delete(records, 0, 1)
+		records = slices.Delete(records, index, index+1)
 	}
 	contact.Cache, contact.Replica = true, false
 	if r.byKey == nil {
@@ -61,6 +66,19 @@ func (r *Records) Add(key chunk.Key, contact wire.Contact) bool {
 	}
 	r.byKey[key] = append(records, record{contact: contact, addedAt: now})
 	return true
+}
+
+// findReplaceable returns the index of the record that contact may replace, or -1. Readers come
+// and go by the thousand, and must not displace the always-on caches.
+func findReplaceable(records []record, contact wire.Contact, now time.Time) int {
+	index := slices.IndexFunc(records, func(old record) bool { return !old.contact.AlwaysOn || now.Sub(old.addedAt) > recordLifetime })
+	switch {
+	case index >= 0 && (contact.AlwaysOn || now.Sub(records[index].addedAt) >= minRecordAge):
+		return index
+	case contact.AlwaysOn && now.Sub(records[0].addedAt) >= minRecordAge:
+		return 0
+	}
+	return -1
 }
 
 func (r *Records) hasRoomForKeyLocked(contact wire.Contact) bool {
@@ -82,24 +100,74 @@ func (r *Records) sweepLocked(now time.Time) {
 	}
 }
 
-// Sample returns up to count random caches of key.
-func (r *Records) Sample(key chunk.Key, count int) wire.Contacts {
-	now := time.Now()
-	r.mu.Lock()
-	defer r.mu.Unlock()
+// listLocked returns the unexpired records of key.
+func (r *Records) listLocked(key chunk.Key, now time.Time) []record {
 	r.sweepLocked(now)
 	records := r.byKey[key]
 	for len(records) > 0 && now.Sub(records[0].addedAt) > recordLifetime {
 		records = records[1:]
 	}
-	if len(records) == 0 {
-		return nil
+	return records
+}
+
+// getWeight favors the caches that are likely to be fast and still present, and new ones, which
+// few readers know yet.
+func (r record) getWeight(now time.Time) int {
+	weight := 1
+	if r.contact.AlwaysOn {
+		weight = alwaysOnWeight
 	}
-	contacts := make(wire.Contacts, min(count, len(records)))
-	for index, recordIndex := range rand.Perm(len(records))[:len(contacts)] {
-		contacts[index] = records[recordIndex].contact
+	if now.Sub(r.addedAt) < newRecordAge {
+		weight *= newRecordWeight
+	}
+	return weight
+}
+
+// Sample returns up to count caches of key, drawn by weight without replacement.
+func (r *Records) Sample(key chunk.Key, count int) (contacts wire.Contacts) {
+	now := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	records := r.listLocked(key, now)
+	var weights [maxRecordsPerKey]int
+	totalWeight := 0
+	for index := range records {
+		weights[index] = records[index].getWeight(now)
+		totalWeight += weights[index]
+	}
+	for len(contacts) < min(count, len(records)) {
+		index := 0
+		for offset := rand.IntN(totalWeight); offset >= weights[index]; index++ {
+			offset -= weights[index]
+		}
+		contacts = append(contacts, records[index].contact)
+		totalWeight, weights[index] = totalWeight-weights[index], 0
 	}
 	return contacts
+}
+
+// Find returns the contact of id, if it is listed as a cache of key.
+func (r *Records) Find(key chunk.Key, id identity.NodeID) (contact wire.Contact, isListed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, listed := range r.listLocked(key, time.Now()) {
+		if listed.contact.ID == id {
+			return listed.contact, true
+		}
+	}
+	return contact, false
+}
+
+// CountAlwaysOn returns the number of always-on caches of key.
+func (r *Records) CountAlwaysOn(key chunk.Key) (count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, listed := range r.listLocked(key, time.Now()) {
+		if listed.contact.AlwaysOn {
+			count++
+		}
+	}
+	return count
 }
 
 // Count returns the number of records.

@@ -1,15 +1,12 @@
 package hotkey
 
 import (
-	"context"
-	"errors"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -22,9 +19,6 @@ const (
 	maxTrackedKeys = 1024
 	// trackedLifetime is how long a key is tracked without requests.
 	trackedLifetime = recordLifetime
-	copyInterval    = 8 * time.Second
-	// maxIncomingPushBytes bounds the bodies in memory.
-	maxIncomingPushBytes = chunk.MaxSize + chunk.MaxSize/2
 )
 
 // Config holds the parameters of NewSpreader.
@@ -43,26 +37,26 @@ type Config struct {
 	DisablePush, DisablePull bool
 }
 
-// Spreader detects hot chunks and pushes copies of them to idle nodes, which do the same. The
-// number of copies therefore doubles about every second while they are all overloaded.
+// Spreader detects hot chunks and offers copies of them to idle nodes, which do the same.
 type Spreader struct {
 	Config
 	gate *rpc.Gate
 
-	mu        sync.Mutex
-	demands   map[chunk.Key]*demand
-	sweptAt   time.Time
-	isPushing bool
-	// copiedAt is when this node last began to take a large copy.
-	copiedAt time.Time
-	pulling  map[chunk.Key]bool
+	mu            sync.Mutex
+	demands       map[chunk.Key]*demand
+	sweptAt       time.Time
+	openPushCount int
+	// pulledAt is when this node last began a pull.
+	pulledAt time.Time
+	// pulls has a nil value until the pull has something to offer.
+	pulls map[chunk.Key]*PartialCopy
 }
 
 // NewSpreader registers the handler of PUSH_COPY.
 func NewSpreader(config Config) *Spreader {
 	s := &Spreader{
-		Config: config, gate: rpc.NewGate(maxIncomingPushBytes, chunk.MaxSize),
-		demands: make(map[chunk.Key]*demand), pulling: make(map[chunk.Key]bool),
+		Config: config, gate: rpc.NewGate(maxIncomingPushCount, maxIncomingPushCount/4),
+		demands: make(map[chunk.Key]*demand), pulls: make(map[chunk.Key]*PartialCopy),
 	}
 	if s.Store != nil {
 		rpc.Handle(s.Endpoint, s.handlePushCopy)
@@ -91,98 +85,18 @@ func (s *Spreader) ensureDemandLocked(key chunk.Key, now time.Time) *demand {
 
 // ObserveRead counts a request for a chunk that this node has, and reports whether the chunk is
 // hot. It runs on the packet path.
-func (s *Spreader) ObserveRead(request *rpc.Request, key chunk.Key, size int, isCached bool, load transport.Load) (isHot bool) {
+func (s *Spreader) ObserveRead(request *rpc.Request, get *wire.Get, size int, isCached bool, load transport.Load) (isHot bool) {
 	// A cache stays listed only while it is being read.
-	if isCached && s.Announcer.claimAnnouncement(key) {
-		request.Go(func() { _ = s.Announcer.announce(context.Background(), key) })
+	if isCached {
+		s.Announcer.announceInBackground(request, get.Key)
 	}
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	d := s.ensureDemandLocked(key, now)
-	d.addRequest(request.Caller.ID, load, now)
-	if d.overloadedAt.Equal(now) && !s.isPushing && s.Store != nil && !s.DisablePush {
-		if plan := planPush(key, size, d, load); plan.copyCount > 0 {
-			s.isPushing = true
-			request.Go(func() { s.runPush(plan) })
-		}
+	d := s.ensureDemandLocked(get.Key, now)
+	d.addRequest(request.Caller, get, load, now)
+	if d.overloadedAt.Equal(now) {
+		s.relieveOverloadLocked(request, get.Key, size, d, load.ReadDelay > congestedDelay, now)
 	}
 	return d.isHot(now)
-}
-
-func (s *Spreader) handlePushCopy(request *rpc.Request, push *wire.PushCopy) {
-	_, isStored := s.Store.GetSize(push.Key)
-	_, isCached := s.Cache.GetSize(push.Key)
-	if isStored || isCached || request.BodySize > chunk.MaxSize || int64(request.BodySize) >= s.CacheSize {
-		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
-		return
-	}
-	var release func()
-	if !isBusy(s.Endpoint.Transport.GetLoad()) && s.claimCopy(request.BodySize) {
-		release = s.gate.Acquire(request.Caller.ID, max(request.BodySize, chunk.MaxSize/16))
-	}
-	if release == nil {
-		request.Reply(wire.NewBusy(time.Second))
-		return
-	}
-	request.Go(func() {
-		defer release()
-		request.ReplyWithin(pushTimeout, func() wire.Message { return s.acceptCopy(request, push) })
-		if _, isCached := s.Cache.GetSize(push.Key); isCached {
-			_ = s.Announcer.Announce(context.Background(), push.Key) // The sender lists the copy in any case.
-		}
-	})
-}
-
-func (s *Spreader) acceptCopy(request *rpc.Request, push *wire.PushCopy) wire.Message {
-	if err := s.Authorizer.Verify(push.Key, push.Authorization); err != nil {
-		return wire.NewReject(wire.ReasonUnauthorized, err)
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), pushTimeout)
-	defer cancel()
-	data, err := request.ReadBody(ctx)
-	if err != nil {
-		return wire.NewBusy(time.Second)
-	}
-	defer chunkbuffer.Release(data)
-	if err := s.addCopy(push.Key, data, push.Authorization); errors.Is(err, store.ErrMismatch) {
-		return wire.NewReject(wire.ReasonInvalid, store.ErrMismatch)
-	} else if err != nil {
-		return &wire.Reject{Reason: wire.ReasonFull}
-	}
-	// Readers that this node turns away need other places to go.
-	for _, provider := range rpc.ImportContacts(push.Providers[:min(len(push.Providers), pushedProviderCount)], request.Session) {
-		if provider.Address.IsValid() && provider.ID != s.Endpoint.Self.ID {
-			s.Records.Add(push.Key, provider)
-		}
-	}
-	return &wire.Accept{}
-}
-
-// claimCopy reports whether this node may take a copy of size bytes now. A large copy needs a
-// node's whole uplink to be worth its cost, and that load takes a few seconds to arrive.
-func (s *Spreader) claimCopy(size int) bool {
-	now := time.Now()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return size < chunk.MaxSize/8 || s.claimLargeCopyLocked(now)
-}
-
-func (s *Spreader) claimLargeCopyLocked(now time.Time) bool {
-	if now.Sub(s.copiedAt) < copyInterval {
-		return false
-	}
-	s.copiedAt = now
-	return true
-}
-
-// addCopy caches a chunk, and keeps the authorization that pushing it on will need.
-func (s *Spreader) addCopy(key chunk.Key, data []byte, authorization identity.Authorization) error {
-	if err := s.Cache.Put(key, data); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.ensureDemandLocked(key, time.Now()).authorization = authorization
-	return nil
 }

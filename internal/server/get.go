@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -25,13 +26,15 @@ const (
 	maxRangeDuration = 100 * time.Millisecond
 	// diskReadTimeout is how long a read waits for the disk before it is rejected.
 	diskReadTimeout = 400 * time.Millisecond
+	// partialReadTimeout is how long a read waits for blocks that this node is still pulling.
+	partialReadTimeout = 200 * time.Millisecond
 
 	// These bound the buffers of ranges from admission to acknowledgement.
 	maxReadBytes       = 32 << 20
 	maxCallerReadBytes = 8 << 20
 )
 
-// ChunkReader is the store or the cache.
+// ChunkReader is the store, the cache or a partial copy.
 type ChunkReader interface {
 	ReadBlocks(key chunk.Key, first, count int, buffer []byte) ([]byte, error)
 	ReadHashes(key chunk.Key) ([]byte, error)
@@ -53,7 +56,16 @@ func (s *Server) FindChunk(key chunk.Key) (ChunkReader, int) {
 func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	reader, size := s.FindChunk(get.Key)
 	load, isCached := s.Endpoint.Transport.GetLoad(), reader == ChunkReader(s.Cache)
-	isHot := reader != nil && s.Spreader != nil && s.Spreader.ObserveRead(request, get.Key, size, isCached, load)
+	if reader == nil && s.Spreader != nil {
+		if partial, isPulling := s.Spreader.FindPull(get.Key); partial != nil {
+			reader, size, isCached = partial, partial.Size, true
+		} else if isPulling && (!get.Starved || !get.Providers) {
+			// The caller would take PEERS as final.
+			s.rejectRead(request, get.Key, &wire.Data{}, partialReadTimeout)
+			return
+		}
+	}
+	isHot := reader != nil && s.Spreader != nil && s.Spreader.ObserveRead(request, get, size, isCached, load)
 	if rejection := s.rejectCrowd(get.Key, reader != nil, load); rejection != nil && !get.Authorization {
 		request.Reply(rejection)
 		return
@@ -72,15 +84,23 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	}
 	blockBytes, hashBytes := get.GetBodyLayout(size)
 	// A reader that gets the whole chunk has no use for the other replicas.
-	if get.Providers && blockBytes < size {
+	switch {
+	case !get.Providers:
+		data.Providers = s.sampleCaches(get.Key, rangeCacheSampleSize)
+	case blockBytes < size:
 		data.Providers = s.listProviders(get.Key)
-	} else {
-		data.Providers = s.sampleCaches(get.Key)
+	default:
+		data.Providers = s.sampleCaches(get.Key, cacheSampleSize)
 	}
 
 	class := transport.ClassRead
 	if s.copyPriority.isGranted(request, get, blockBytes, load) {
-		class, load.ReadDelay, data.SpareRate = transport.ClassControl, 0, uint32(min(load.UplinkRate, math.MaxUint32))
+		if load.ReadDelay, data.SpareRate = 0, uint32(min(load.UplinkRate, math.MaxUint32)); load.UplinkRate == 0 || load.UplinkRate >= minPreemptingRate {
+			class = transport.ClassControl
+		}
+	} else if rejection := s.redirectToCopy(get, blockBytes, load); rejection != nil {
+		request.Reply(rejection)
+		return
 	}
 	release, retryAfter := s.admitRead(request, load, isHot && !isCached && hasCache(data.Providers), blockBytes+hashBytes)
 	if release == nil {
@@ -121,7 +141,7 @@ func (s *Server) admitRead(request *rpc.Request, load transport.Load, isSheddabl
 func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, data *wire.Data, retryAfter time.Duration) {
 	rejection := wire.NewBusy(retryAfter)
 	// The other replicas of a chunk with this many caches are as overloaded as this one.
-	if rejection.Alternatives, rejection.Hot = s.sampleCaches(key), data.Hot; len(rejection.Alternatives) < cacheSampleSize || !data.Hot {
+	if rejection.Alternatives, rejection.Hot = s.sampleCaches(key, cacheSampleSize), data.Hot; len(rejection.Alternatives) < cacheSampleSize || !data.Hot {
 		rejection.Alternatives = s.listProviders(key)
 	}
 	request.Reply(rejection)
@@ -135,9 +155,27 @@ type rangeRead struct {
 	class  transport.Class
 }
 
+// awaitBlocks shortens a range of a partial copy to the blocks that arrive in time, and returns
+// false if there are none.
+func (r rangeRead) awaitBlocks() bool {
+	partial, isPartial := r.reader.(*hotkey.PartialCopy)
+	blockBytes, _ := r.get.GetBodyLayout(int(r.data.Size))
+	if !isPartial || blockBytes == 0 {
+		return true
+	}
+	count := uint16(partial.AwaitBlocks(int(r.get.FirstBlock), chunk.CountBlocks(blockBytes), partialReadTimeout))
+	r.get.BlockCount, r.data.BlockCount = count, count
+	return count > 0
+}
+
 // serveRange reads and sends a range. release runs once its buffer is free.
 func (s *Server) serveRange(request *rpc.Request, read rangeRead, release func()) {
 	get, data := read.get, read.data
+	if !read.awaitBlocks() {
+		release()
+		s.rejectRead(request, get.Key, data, partialReadTimeout)
+		return
+	}
 	timer := time.AfterFunc(diskReadTimeout, func() {
 		s.stalledReadCount.Add(1)
 		s.rejectRead(request, get.Key, data, diskReadTimeout)

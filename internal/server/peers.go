@@ -21,6 +21,8 @@ const (
 	// them only if every replica fails, and the shorter answer fits one datagram.
 	neighborsWithProviders = 12
 	cacheSampleSize        = 5
+	// rangeCacheSampleSize is smaller, because a reader gets an answer for each of many ranges.
+	rangeCacheSampleSize = 2
 )
 
 func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
@@ -52,10 +54,10 @@ func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {
 
 // replyCloser answers a GET for a chunk that this node does not have.
 func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
-	if get.Starved && s.Spreader != nil {
-		s.Spreader.ObserveStarvation(request, get.Key)
-	}
 	peers := s.describeNeighborhood(get.Key)
+	if get.Starved && get.Providers {
+		peers.Full = s.Spreader == nil || !s.Spreader.ObserveStarvation(request, get.Key)
+	}
 	neighborCount := routing.NeighborhoodSize
 	if s.Storage != nil {
 		// A reader takes PEERS from a holder as its denial, which a missing disk cannot justify.
@@ -71,7 +73,7 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 		}
 		peers.Contacts = s.describeReplicas(entry)
 	}
-	if peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key)...); len(peers.Contacts) > 0 && get.After == nil {
+	if peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key, cacheSampleSize)...); len(peers.Contacts) > 0 && get.After == nil {
 		neighborCount = neighborsWithProviders
 	}
 	providers := peers.Contacts
@@ -86,16 +88,16 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 // listProviders returns the other nodes that are known to have key.
 func (s *Server) listProviders(key chunk.Key) wire.Contacts {
 	if s.Storage == nil {
-		return s.sampleCaches(key)
+		return s.sampleCaches(key, cacheSampleSize)
 	}
-	return append(s.describeReplicas(s.Storage.Providers.Find(key)), s.sampleCaches(key)...)
+	return append(s.describeReplicas(s.Storage.Providers.Find(key)), s.sampleCaches(key, cacheSampleSize)...)
 }
 
-func (s *Server) sampleCaches(key chunk.Key) wire.Contacts {
+func (s *Server) sampleCaches(key chunk.Key, count int) wire.Contacts {
 	if s.DisableSpreading {
 		return nil
 	}
-	return s.CacheRecords.Sample(key, cacheSampleSize)
+	return s.CacheRecords.Sample(key, count)
 }
 
 // describeReplicas lists every other holder of entry. One that is silent is listed without an

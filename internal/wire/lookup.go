@@ -48,7 +48,8 @@ type Get struct {
 	// Providers asks a holder to name the other providers.
 	Providers bool             `cbor:"6,keyasint,omitempty"`
 	After     *identity.NodeID `cbor:"7,keyasint,omitempty"`
-	// Starved says that the holders are too slow for the caller. Versions before 3 ignore it.
+	// Starved says that the holders of this chunk delay the caller. With Providers it asks for a
+	// pulled copy. Versions before 3 ignore it.
 	Starved bool `cbor:"8,keyasint,omitempty"`
 	// Authorization asks a replica to add the chunk's authorization to an answer that has a body.
 	Authorization bool `cbor:"9,keyasint,omitempty"`
@@ -66,7 +67,7 @@ type Peers struct {
 	SpillBits *uint8 `cbor:"4,keyasint,omitempty"`
 	// Wide means that the sender's table covers the whole network.
 	Wide bool `cbor:"5,keyasint,omitempty"`
-	// Full means that the sender has no room for another chunk.
+	// Full means that the sender has no room for another chunk, or declines to pull a copy.
 	Full bool `cbor:"6,keyasint,omitempty"`
 	// SpareRate is that of Data, in an answer to FindNode from version 2 on. Zero means unknown.
 	SpareRate uint32 `cbor:"7,keyasint,omitempty"`

@@ -60,6 +60,8 @@ type PushCopy struct {
 	Authorization identity.Authorization `cbor:"2,keyasint,omitempty"`
 	// Providers are other caches of the chunk.
 	Providers Contacts `cbor:"3,keyasint,omitempty"`
+	// Size, if not 0, replaces the body: the receiver is to pull a chunk of this size.
+	Size uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // Type implements Message.
