@@ -23,6 +23,12 @@ type Saver interface {
 	SaveChunk(context.Context, []byte, *identity.Publisher) (upload.Result, error)
 }
 
+// EarlySaver is a Saver that can look up a manifest's holders while its children are being saved.
+type EarlySaver interface {
+	// SaveChunkWhenReady sends no data before waitUntilReady, which may be nil, has returned nil.
+	SaveChunkWhenReady(ctx context.Context, data []byte, publisher *identity.Publisher, waitUntilReady func() error) (upload.Result, error)
+}
+
 const (
 	// windowSize bounds the memory of one transfer's chunks in flight.
 	windowSize = 64 << 20

@@ -18,6 +18,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
@@ -82,6 +83,15 @@ func TestTruncatedInputIsNotPublished(t *testing.T) {
 	}
 }
 
+type earlyStore struct{ *filestest.Store }
+
+func (s earlyStore) SaveChunkWhenReady(ctx context.Context, data []byte, publisher *identity.Publisher, waitUntilReady func() error) (upload.Result, error) {
+	if err := waitUntilReady(); err != nil {
+		return upload.Result{}, err
+	}
+	return s.SaveChunk(ctx, data, publisher)
+}
+
 func TestManifestWaitsForItsChunks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		data := makeData(2*chunk.MaxSize+1, 2)
@@ -93,9 +103,11 @@ func TestManifestWaitsForItsChunks(t *testing.T) {
 			}
 			return nil
 		}}
-		_, err := PutReader(t.Context(), store, bytes.NewReader(data), PutOptions{})
-		if _, isSaved := store.Get(root.Key); !errors.Is(err, upload.ErrRefused) || isSaved {
-			t.Fatalf("error %v, manifest saved %t", err, isSaved)
+		for _, saver := range []Saver{store, earlyStore{store}} {
+			_, err := PutReader(t.Context(), saver, bytes.NewReader(data), PutOptions{})
+			if _, isSaved := store.Get(root.Key); !errors.Is(err, upload.ErrRefused) || isSaved {
+				t.Fatalf("%T: error %v, manifest saved %t", saver, err, isSaved)
+			}
 		}
 	})
 }

@@ -136,15 +136,7 @@ func (u *uploader) startSave(cid manifest.CID, data []byte, children []manifest.
 	}
 	return u.window.start(len(data), func() func() error {
 		return func() error {
-			// Only a saved chunk closes its channel. A failed one cancels the context.
-			for _, dependency := range dependencies {
-				select {
-				case <-dependency:
-				case <-u.window.ctx.Done():
-					return nil
-				}
-			}
-			if err := u.saveChunk(cid, data); err != nil {
+			if err := u.saveChunk(cid, data, dependencies); err != nil {
 				return err
 			}
 			chunkbuffer.Release(data)
@@ -173,12 +165,32 @@ func (u *uploader) register(cid manifest.CID, size int, children []manifest.Link
 	return done, dependencies
 }
 
-func (u *uploader) saveChunk(cid manifest.CID, data []byte) error {
-	result, isSaved := u.findInJournal(cid.Key)
-	var err error
-	if !isSaved {
-		result, err = u.saver.SaveChunk(u.window.ctx, data, u.options.Publisher)
+// obtainReceipts returns no result, and sends no data, before all dependencies are saved.
+func (u *uploader) obtainReceipts(key chunk.Key, data []byte, dependencies []chan struct{}) (upload.Result, error) {
+	ctx := u.window.ctx
+	waitForDependencies := func() error {
+		// Only a saved chunk closes its channel. A failed one cancels the context.
+		for _, dependency := range dependencies {
+			select {
+			case <-dependency:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
 	}
+	result, isSaved := u.findInJournal(key)
+	if saver, isEarly := u.saver.(EarlySaver); isEarly && !isSaved && len(dependencies) > 0 {
+		return saver.SaveChunkWhenReady(ctx, data, u.options.Publisher, waitForDependencies)
+	}
+	if err := waitForDependencies(); err != nil || isSaved {
+		return result, err
+	}
+	return u.saver.SaveChunk(ctx, data, u.options.Publisher)
+}
+
+func (u *uploader) saveChunk(cid manifest.CID, data []byte, dependencies []chan struct{}) error {
+	result, err := u.obtainReceipts(cid.Key, data, dependencies)
 
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
@@ -137,5 +139,25 @@ func TestForwardChecksEachAuthorizationOfASharedChunk(t *testing.T) {
 		if err := <-authorized; err != nil {
 			t.Errorf("authorized FORWARD: %v", err)
 		}
+	})
+}
+
+func TestChunkIsNotSentBeforeItIsReady(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 6, nil)
+		writer, data := cluster.AddClient(nodetest.Options{}), cluster.MakeData(1000)
+		for _, readyErr := range []error{errors.New("a child was refused"), nil} {
+			_, err := writer.SaveChunkWhenReady(t.Context(), data, cluster.Publisher, func() error {
+				time.Sleep(time.Minute)
+				if err := writer.Fetch(chunk.Sum(data)).Err; !errors.Is(err, download.ErrNotFound) {
+					t.Errorf("fetch before the chunk is ready: %v, expected not-found", err)
+				}
+				return readyErr
+			})
+			if !errors.Is(err, readyErr) {
+				t.Fatalf("error %v, expected %v", err, readyErr)
+			}
+		}
+		assertFetched(t, writer.Fetch(chunk.Sum(data)), data)
 	})
 }

@@ -65,8 +65,10 @@ func (w *write) placeReplicas(ctx context.Context) error {
 func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (err error) {
 	w.failures, w.hasTransientFailure, w.unauthorizedCount = make(failureCauses), false, 0
 	for width := routing.NeighborhoodSize; ; width *= 2 {
-		if w.neighborhood, err = w.uploader.findClosest(ctx, w.job.Key, width, isRetry); err != nil {
-			return err
+		if isRetry || width > routing.NeighborhoodSize || len(w.neighborhood.Closest) == 0 {
+			if w.neighborhood, err = w.uploader.findClosest(ctx, w.job.Key, width, isRetry); err != nil {
+				return err
+			}
 		}
 		targets := w.rankTargets(w.selectCandidates(ctx))
 		w.storeOn(ctx, targets)

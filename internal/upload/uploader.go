@@ -82,17 +82,20 @@ type Job struct {
 	// Exclude, if set, is true for nodes that must not be asked.
 	Exclude func(identity.NodeID) bool
 	Class   transport.Class
+	// WaitUntilReady, if set, is called between the first lookup and the first copy. Its error ends the job.
+	WaitUntilReady func() error
 }
 
 // SaveChunk stores data on 5 other nodes, and returns once a write quorum has their records.
-func (u *Uploader) SaveChunk(ctx context.Context, data []byte, authorize func(chunk.Key) identity.Authorization) (Result, error) {
+// waitUntilReady is that of Job.
+func (u *Uploader) SaveChunk(ctx context.Context, data []byte, authorize func(chunk.Key) identity.Authorization, waitUntilReady func() error) (Result, error) {
 	if len(data) > chunk.MaxSize {
 		return Result{}, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", len(data), chunk.MaxSize)
 	}
 	key := chunk.Sum(data)
 	receipts, err := u.Replicate(ctx, Job{
 		Key: key, Data: data, Authorization: authorize(key),
-		Count: placement.ReplicaCount, Class: transport.ClassUpload,
+		Count: placement.ReplicaCount, Class: transport.ClassUpload, WaitUntilReady: waitUntilReady,
 	})
 	if err != nil {
 		return Result{}, err
@@ -108,6 +111,14 @@ func (u *Uploader) Replicate(ctx context.Context, job Job) ([]identity.Receipt, 
 		return nil, context.Cause(ctx)
 	}
 	write := &write{uploader: u, job: job, nonce: identity.GenerateNonce(), releaseAdmission: sync.OnceFunc(func() { u.admitted.Release(share) })}
+	if job.WaitUntilReady != nil {
+		// A failed lookup leaves the neighborhood empty, and is retried.
+		write.neighborhood, _ = u.findClosest(ctx, job.Key, routing.NeighborhoodSize, false)
+		write.releaseAdmission()
+		if err := job.WaitUntilReady(); err != nil {
+			return nil, err
+		}
+	}
 	if err := write.placeReplicas(ctx); err != nil {
 		return write.receipts, err
 	}

@@ -83,7 +83,7 @@ func (p *preloader) saveChunk(log *acknowledgementLog, data []byte) (err error) 
 	for range preloadAttemptCount {
 		seeder := <-p.seeders
 		p.seeders <- seeder
-		if _, err = log.saveChunk(p.worker.ctx, seeder.node, data, p.worker.publisher); err == nil {
+		if _, err = (loggingSaver{log, seeder.node}).SaveChunk(p.worker.ctx, data, p.worker.publisher); err == nil {
 			break
 		}
 		p.worker.logger.Warn("preload attempt failed", "node", seeder.spec.ID, "error", err)

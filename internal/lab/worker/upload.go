@@ -30,10 +30,21 @@ type acknowledgementLog struct {
 	entries []Acknowledgement
 }
 
-// saveChunk hashes data itself, so that receipts for another chunk cannot pass.
-func (l *acknowledgementLog) saveChunk(ctx context.Context, saver files.Saver, data []byte, publisher *identity.Publisher) (upload.Result, error) {
+// loggingSaver is a node as a files.EarlySaver whose saved chunks are logged.
+type loggingSaver struct {
+	log  *acknowledgementLog
+	node files.EarlySaver
+}
+
+func (s loggingSaver) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
+	return s.SaveChunkWhenReady(ctx, data, publisher, nil)
+}
+
+// SaveChunkWhenReady hashes data itself, so that receipts for another chunk cannot pass.
+func (s loggingSaver) SaveChunkWhenReady(ctx context.Context, data []byte, publisher *identity.Publisher, waitUntilReady func() error) (upload.Result, error) {
+	l := s.log
 	key := blake3.Sum256(data)
-	result, err := saver.SaveChunk(ctx, data, publisher)
+	result, err := s.node.SaveChunkWhenReady(ctx, data, publisher, waitUntilReady)
 	if err != nil {
 		return result, err
 	}
@@ -56,9 +67,6 @@ func (l *acknowledgementLog) getEntries() []Acknowledgement {
 
 func (w *worker) uploadFile(m *member, job Job, content trace.Content) (history.Result, []Acknowledgement) {
 	log := &acknowledgementLog{start: job.Scheduled, plant: w.init.Plant}
-	saver := saverFunc(func(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
-		return log.saveChunk(ctx, m.node, data, publisher)
-	})
-	_, err := files.PutReader(w.ctx, saver, content, files.PutOptions{Publisher: w.publisher, OmitChunks: true})
+	_, err := files.PutReader(w.ctx, loggingSaver{log, m.node}, content, files.PutOptions{Publisher: w.publisher, OmitChunks: true})
 	return w.buildResult(job.Scheduled, err), log.getEntries()
 }
