@@ -51,7 +51,12 @@ type Comparison struct {
 	OnFlags func(provider.SpillFlags)
 	// OnDifference receives ranges that differ, a few at a time.
 	OnDifference func(keyspace.Set) error
+	// maxSurplus, if not 0, ends Run with errTooManyKeys if the peer has more than that many keys
+	// beyond the local count.
+	maxSurplus int
 }
+
+var errTooManyKeys = errors.New("the peer has more keys than are worth listing")
 
 // Run compares region, in random order, so that concurrent comparisons seldom fetch the same records.
 func (c *Comparison) Run(ctx context.Context, region keyspace.Set) error {
@@ -71,6 +76,13 @@ func (c *Comparison) compare(ctx context.Context, ranges keyspace.Set, partCount
 	local, err := summarize(c.Local, splitRanges(ranges, partCount))
 	if err != nil {
 		return err
+	}
+	surplus := 0
+	for index := range remote {
+		surplus += max(remote[index].keyCount-local[index].keyCount, 0)
+	}
+	if c.maxSurplus > 0 && surplus > c.maxSurplus {
+		return errTooManyKeys
 	}
 	var leaves, branches []part
 	for _, index := range rand.Perm(len(remote)) {

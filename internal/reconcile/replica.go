@@ -40,10 +40,12 @@ func (r *Replica) Pull(ctx context.Context, peer wire.Contact, region keyspace.S
 		Caller: r.caller, Peer: peer, Local: newTableScanner(r.table, nil),
 		OnFlags: func(flags provider.SpillFlags) { peerFlags = append(peerFlags, flags...) },
 	}
+	if r.table.IsFull() {
+		comparison.maxSurplus = provider.MaxSpillFlags
+	}
 	comparison.OnDifference = func(ranges keyspace.Set) error {
 		if refusedCount >= provider.MaxSpillFlags {
-			// Flags this numerous get joined anyway, so the keys are not worth downloading.
-			return r.flagRanges(ranges, peer.ID)
+			return errTooManyKeys
 		}
 		return comparison.List(ctx, ranges, true, func(groups []provider.Group) error {
 			refused, err := r.mergeListed(groups)
@@ -51,8 +53,17 @@ func (r *Replica) Pull(ctx context.Context, peer wire.Contact, region keyspace.S
 			return errors.Join(err, r.flagRanges(refused, peer.ID))
 		})
 	}
-	err := comparison.Run(ctx, region)
-	return peerFlags, err
+	for ranges := range slices.Chunk(region, wire.MaxSummaryParts) {
+		err := comparison.Run(ctx, ranges)
+		if errors.Is(err, errTooManyKeys) {
+			// Flags this numerous get joined anyway, so the keys are not worth finding.
+			err = r.flagRanges(ranges, peer.ID)
+		}
+		if err != nil {
+			return peerFlags, err
+		}
+	}
+	return peerFlags, nil
 }
 
 func (r *Replica) flagRanges(ranges []keyspace.Range, peer identity.NodeID) error {

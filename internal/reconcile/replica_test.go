@@ -129,6 +129,13 @@ func TestFullTableFlagsEveryKeyThatItLacks(t *testing.T) {
 	}
 }
 
+func TestFullTableCatchesUpWithoutListingKeys(t *testing.T) {
+	local, remote := createReplica(t, 50, makeKey, 0, 50), createReplica(t, 0, makeKey, 0, 2000)
+	if traffic := pull(t, local, remote, everything); traffic.callCount != 1 || !local.table.GetSpillFlags().GetRegion().Covers(everything) {
+		t.Errorf("flags are %v after %d calls, expected the whole region after 1", local.table.GetSpillFlags(), traffic.callCount)
+	}
+}
+
 func TestForgedRecordsChangeNothing(t *testing.T) {
 	local, remote := createReplica(t, 0, makeKey, 0, 1), createReplica(t, 0, makeKey, 1, 2)
 	forged := provider.NewWithdrawalRecord(identity.NewKeyPair([32]byte{2}).SignWithdrawal(testNetwork, makeKey(0), 9))
