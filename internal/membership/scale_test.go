@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -27,7 +28,19 @@ type listedNode struct {
 	isUp    bool
 }
 
-func (n *listedNode) announce(sources []*rpc.Endpoint) {
+func makeListedNodes(count int) []*listedNode {
+	nodes := make([]*listedNode, count)
+	for index := range nodes {
+		keyPair := identity.GenerateKeyPair()
+		nodes[index] = &listedNode{keyPair: keyPair, isUp: true, record: identity.Record{
+			Key: keyPair.Public(), Sequence: 1.8e9, Address: netip.MustParseAddrPort("11.0.0.1:4747"),
+			Capabilities: uint64(wire.GetTypes(1)), Weight: 5, Epoch: 1.8e15,
+		}}
+	}
+	return nodes
+}
+
+func (n *listedNode) announce(sources ...*rpc.Endpoint) {
 	if n.isUp {
 		n.record.Sequence++
 	}
@@ -36,7 +49,7 @@ func (n *listedNode) announce(sources []*rpc.Endpoint) {
 		if n.isUp {
 			source.Table.MergeRecord(identity.NetworkID{}, n.record, signed)
 		} else {
-			source.Table.MergeSilent(wire.SilentNode{ID: n.record.Key.ID(), Sequence: n.record.Sequence})
+			source.Table.MergeSilent(wire.SilentNode{Position: keyspace.GetPosition(n.record.Key.ID()), Sequence: n.record.Sequence})
 		}
 	}
 }
@@ -48,7 +61,7 @@ func runChurn(duration time.Duration, homeNodes []*listedNode, sources []*rpc.En
 		for _, n := range homeNodes {
 			if n.isUp && rand.N(1800) == 0 || !n.isUp && rand.N(450) == 0 {
 				n.isUp = !n.isUp
-				n.announce(sources)
+				n.announce(sources...)
 			}
 		}
 	}
@@ -73,7 +86,7 @@ func TestMeasureTableSync(t *testing.T) {
 }
 
 func measureTableSync(t *testing.T, nodeCount int) {
-	const measuredTime = 20 * time.Minute
+	const measuredTime = 15 * time.Minute
 	links := netem.NewTestNetwork(t)
 	follower, _ := startEndpoint(t, links)
 	var sources []*rpc.Endpoint
@@ -88,28 +101,24 @@ func measureTableSync(t *testing.T, nodeCount int) {
 		follower.Table.ReportAlive(record, signed, 0)
 		sources = append(sources, source)
 	}
-	nodes := make([]*listedNode, nodeCount*7/10)
-	for index := range nodes {
-		keyPair := identity.GenerateKeyPair()
-		nodes[index] = &listedNode{keyPair: keyPair, isUp: true, record: identity.Record{
-			Key: keyPair.Public(), Sequence: 1.8e9, Address: netip.MustParseAddrPort("11.0.0.1:4747"),
-			Capabilities: uint64(wire.GetTypes(1)), Weight: 5, Epoch: 1.8e15,
-		}}
-		nodes[index].announce(sources)
+	nodes := makeListedNodes(nodeCount * 7 / 10)
+	for _, n := range nodes {
+		n.announce(sources...)
 	}
 	homeNodes := nodes[:nodeCount/2]
 	runChurn(measuredTime, homeNodes, sources)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	service := &Service{Config: Config{Endpoint: follower, Directory: t.TempDir()}}
+	service.reachability.Store(uint32(ReachabilityDirect))
 	sync := newTableSync(service)
 	follower.Serve()
 	if err := sync.fetchWholeTable(ctx); err != nil {
 		t.Fatal(err)
 	}
 	wholeTableBytes := follower.Transport.GetStats().ReceivedBytes
-	for range partnerCount {
-		service.workers.Go(func() { sync.run(ctx) })
+	for partnerIndex := range partnerCount {
+		service.workers.Go(func() { sync.run(ctx, partnerIndex) })
 	}
 	runChurn(measuredTime, homeNodes, sources)
 	cancel()

@@ -114,9 +114,9 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	}
 	s.workers.Go(func() { s.fillTable(ctx) })
-	for range partnerCount {
+	for partnerIndex := range partnerCount {
 		if s.tableSync != nil {
-			s.workers.Go(func() { s.tableSync.run(ctx) })
+			s.workers.Go(func() { s.tableSync.run(ctx, partnerIndex) })
 		}
 	}
 	for retryDelay := 200 * time.Millisecond; ctx.Err() == nil; {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -14,10 +16,13 @@ import (
 )
 
 const (
-	// Each node pulls changes from partnerCount random peers. News then reaches 12,000 nodes in
-	// about 13 hops, and each node receives it twice.
+	// A reachable node pulls changes from partnerCount random peers, so that news reaches 12,000
+	// nodes in about 13 hops. The others pass nothing on, and need only one partner.
 	partnerCount = 2
-	syncInterval = 3 * time.Second
+	// A request names the records of the last knownAge, up to maxKnownCount, because the other
+	// partner has often sent them already.
+	knownAge, maxKnownCount = 10 * time.Second, 256
+	syncInterval            = 3 * time.Second
 	// Nobody pulls from a client, so its delay affects only itself.
 	clientSyncInterval = 10 * time.Second
 	// A partner is replaced after minPartnerLifetime at first, and less often as the table settles.
@@ -86,6 +91,7 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 			changes.Snapshot = table.GetSnapshot()
 		} else {
 			changes = table.ListChanges(since)
+			changes.Records = omitKnown(changes.Records, message.Known)
 		}
 		body := changes.EncodeBody()
 		// The size of the changes is known only now, and can be that of the whole table.
@@ -103,8 +109,35 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 	})
 }
 
-// run follows one partner after another until ctx ends.
-func (s *tableSync) run(ctx context.Context) {
+func omitKnown(records []identity.SignedRecord, tags []byte) []identity.SignedRecord {
+	isKnown := make(map[wire.RecordTag]bool)
+	for ; len(tags) >= wire.RecordTagSize; tags = tags[wire.RecordTagSize:] {
+		isKnown[wire.RecordTag(tags)] = true
+	}
+	return slices.DeleteFunc(records, func(signed identity.SignedRecord) bool { return isKnown[wire.GetRecordTag(signed)] })
+}
+
+// listKnown returns the tags of the records that have arrived in the last maxAge.
+func (s *tableSync) listKnown(maxAge time.Duration) (tags []byte) {
+	records := s.service.Endpoint.Table.ListChanges(time.Now().Add(-maxAge)).Records
+	for _, signed := range records[:min(len(records), maxKnownCount)] {
+		tag := wire.GetRecordTag(signed)
+		tags = append(tags, tag[:]...)
+	}
+	return tags
+}
+
+// countPartners returns how many partners the node needs now.
+func (s *tableSync) countPartners() int {
+	if s.service.isStorageNode() && s.service.GetReachability() == ReachabilityDirect {
+		return partnerCount
+	}
+	return 1
+}
+
+// run follows one partner after another until ctx ends, whenever the node needs more than
+// partnerIndex partners.
+func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 	table := s.service.Endpoint.Table
 	var syncedAt time.Time
 	var shortage shortageTimer
@@ -113,6 +146,11 @@ func (s *tableSync) run(ctx context.Context) {
 		interval = syncInterval
 	}
 	for lifetime := minPartnerLifetime; rpc.Sleep(ctx, 100*time.Millisecond+rand.N(400*time.Millisecond)); {
+		if partnerIndex >= s.countPartners() {
+			syncedAt = time.Now() // The first partner keeps the table up to date.
+			rpc.Sleep(ctx, interval)
+			continue
+		}
 		if !table.IsSynced() || time.Since(syncedAt) > maxCatchUp {
 			if s.fetchWholeTable(ctx) != nil && !table.IsSynced() {
 				continue
@@ -124,8 +162,12 @@ func (s *tableSync) run(ctx context.Context) {
 			rpc.Sleep(ctx, syncInterval)
 			continue
 		}
-		request := wire.SyncTable{MaxAgeMs: uint32((time.Since(syncedAt) + partnerOverlap).Milliseconds())}
+		maxAge := time.Since(syncedAt) + partnerOverlap
+		request := wire.SyncTable{MaxAgeMs: uint32(maxAge.Milliseconds()), Known: s.listKnown(maxAge)}
 		for endTime := time.Now().Add(lifetime); time.Now().Before(endTime); {
+			if request.Cursor != 0 && s.countPartners() > 1 {
+				request.Known = s.listKnown(knownAge)
+			}
 			reply, err := s.pull(ctx, partners[0], request)
 			if err != nil {
 				break
@@ -188,7 +230,7 @@ func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire
 	isUsable := func(contact wire.Contact) bool {
 		return contact.Weight > 0 && rpc.IsDialable(contact.Address, response.Session.Address.Addr())
 	}
-	if request == (wire.SyncTable{}) || len(changes.Snapshot) > 0 {
+	if request.Cursor == 0 && request.MaxAgeMs == 0 || len(changes.Snapshot) > 0 {
 		endpoint.Table.MergeSnapshot(changes.Snapshot, isUsable)
 	}
 	for _, signed := range changes.Records {

@@ -57,6 +57,34 @@ func TestQueuedTableChangesAreBounded(t *testing.T) {
 	})
 }
 
+func TestPullLeavesOutKnownRecordsAndCarriesSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := netem.NewTestNetwork(t)
+		server, contact := startEndpoint(t, links)
+		caller, _ := startEndpoint(t, links)
+		newTableSync(&Service{Config: Config{Endpoint: server, Directory: t.TempDir()}})
+		server.Serve()
+		caller.Serve()
+		nodes := makeListedNodes(100)
+		for _, n := range nodes[1:] {
+			n.announce(server, caller)
+		}
+		nodes[0].announce(server)
+		nodes[1].isUp = false
+		nodes[1].announce(server)
+		sync := newTableSync(&Service{Config: Config{Endpoint: caller}})
+		if _, err := sync.pull(t.Context(), contact, wire.SyncTable{MaxAgeMs: 1000, Known: sync.listKnown(time.Second)}); err != nil {
+			t.Fatal(err)
+		}
+		_, isAdded := caller.Table.Find(nodes[0].record.Key.ID())
+		departed, _ := caller.Table.Find(nodes[1].record.Key.ID())
+		// All records would take 14,000 bytes.
+		if size := caller.Transport.GetStats().ReceivedBytes; !isAdded || departed.IsLive() || caller.Table.CountLive() != 99 || size > 2000 {
+			t.Errorf("new node added: %t, departed node live: %t, after %d bytes", isAdded, departed.IsLive(), size)
+		}
+	})
+}
+
 func TestOnlyLastingShortageFetchesWholeTable(t *testing.T) {
 	var timer shortageTimer
 	startTime := time.Now()

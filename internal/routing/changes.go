@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
 		switch e := &t.entries[index]; {
 		case e.changedAt <= after:
 		case e.isReportedSilent:
-			changes.Silent = append(changes.Silent, wire.SilentNode{ID: e.id, Sequence: e.sequence})
+			changes.Silent = append(changes.Silent, wire.SilentNode{Position: keyspace.GetPosition(e.id), Sequence: e.sequence})
 		case e.signed != nil:
 			changes.Records = append(changes.Records, e.signed)
 		}
@@ -80,8 +81,12 @@ func (t *Table) MergeSilent(report wire.SilentNode) {
 	now := t.getNow()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	_, e := t.findLocked(report.ID)
-	if e == nil || e.isReportedSilent || e.sequence > report.Sequence || e.isLive() && now-e.heardAt < directEvidenceLifetime {
+	index, _ := t.findLocked(keyspace.Range{First: report.Position}.GetFirstKey())
+	if index == len(t.entries) || keyspace.GetPosition(t.entries[index].id) != report.Position {
+		return
+	}
+	e := &t.entries[index]
+	if e.isReportedSilent || e.sequence > report.Sequence || e.isLive() && now-e.heardAt < directEvidenceLifetime {
 		return
 	}
 	e.isReportedSilent, e.changedAt, e.silentAt = true, now, now

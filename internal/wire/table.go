@@ -15,6 +15,19 @@ type SyncTable struct {
 	Cursor uint64 `cbor:"1,keyasint,omitempty"`
 	// MaxAgeMs, if not 0 and Cursor is, asks for the changes of the last so many milliseconds.
 	MaxAgeMs uint32 `cbor:"2,keyasint,omitempty"`
+	// Known has the concatenated tags of recent records that the sender has. They are left out.
+	Known []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// RecordTagSize is the size of a RecordTag.
+const RecordTagSize = 4
+
+// RecordTag is the start of a record's signature, which nobody but its signer can predict.
+type RecordTag [RecordTagSize]byte
+
+// GetRecordTag requires a record that decodes.
+func GetRecordTag(signed identity.SignedRecord) RecordTag {
+	return RecordTag(signed[len(identity.PublicKey{}):])
 }
 
 // Table answers SyncTable. Its body is TableChanges, or empty if there are none.
@@ -43,8 +56,9 @@ type SnapshotPage struct {
 
 // SilentNode is an unsigned report, which any later record of the node refutes.
 type SilentNode struct {
-	_        struct{} `cbor:",toarray"`
-	ID       identity.NodeID
+	_ struct{} `cbor:",toarray"`
+	// Position is the first 64 bits of the node's ID.
+	Position uint64
 	Sequence uint64
 }
 
