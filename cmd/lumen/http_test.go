@@ -75,7 +75,7 @@ func TestGatewayAndAdminAddress(t *testing.T) {
 		if message := d.runExpecting(2, "node", "--admin-listen", ":4748"); !strings.Contains(message, "expected a loopback address") {
 			t.Errorf("message %q", message)
 		}
-		command := d.buildCommand("node", "--json", "--listen", "127.0.0.1:0", "--admin-listen", "localhost:0")
+		command := d.buildCommand("node", "--json", "--admin-listen", "localhost:0")
 		logs := bufio.NewScanner(must(command.StderrPipe()))
 		stop := d.start(command)
 		var url string
