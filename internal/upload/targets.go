@@ -31,13 +31,16 @@ const (
 
 // estimateSpareRate returns the rate at which contact could pass on a chunk.
 func (w *write) estimateSpareRate(contact wire.Contact) int64 {
-	if rate := w.neighborhood.SpareRates[contact.ID]; rate > 0 {
+	switch rate, hasAnswered := w.neighborhood.SpareRates[contact.ID]; {
+	case rate > 0:
 		return min(rate, maxRate)
+	case !contact.AlwaysOn:
+		return defaultHomeRate
+	case !hasAnswered:
+		// It may be full or overloaded, so any node that is known to be fast goes first.
+		return minFastRate
 	}
-	if contact.AlwaysOn {
-		return defaultAlwaysOnRate
-	}
-	return defaultHomeRate
+	return defaultAlwaysOnRate
 }
 
 // estimateTransferTime returns how long the chunk takes at rate.
