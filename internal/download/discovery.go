@@ -168,15 +168,19 @@ func (f *fetch) resolveListed(now time.Time) {
 	if f.downloader.downlink.isShortOfCPU() {
 		maxResolving = 1
 	}
-	resolvingCount := 0
+	var due []*source
 	for _, s := range f.sources {
 		needsRoute := s.state == sourceUnreachable || s.state == sourceUnconfirmed && (!s.contact.HasRoute() || f.isSilent(s, now))
-		if s.isReplica && needsRoute && !s.isResolving && !now.Before(s.resolveAt) && resolvingCount < maxResolving {
-			f.resolveSource(s)
-		}
 		if s.isResolving {
-			resolvingCount++
+			maxResolving--
+		} else if s.isReplica && needsRoute && !now.Before(s.resolveAt) {
+			due = append(due, s)
 		}
+	}
+	// Taking turns keeps holders that are gone, or never existed, from starving the last live one.
+	slices.SortStableFunc(due, func(a, b *source) int { return a.resolveAt.Compare(b.resolveAt) })
+	for _, s := range due[:min(len(due), max(maxResolving, 0))] {
+		f.resolveSource(s)
 	}
 }
 

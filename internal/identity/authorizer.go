@@ -39,7 +39,7 @@ func NewAuthorizer(network *Network) *Authorizer {
 }
 
 // Verify returns nil if authorization permits storing the chunk named key, and otherwise an error
-// that wraps ErrUnauthorized or ErrRevoked.
+// that wraps ErrUnauthorized or ErrRevoked. ErrRevoked means that authorization is otherwise valid.
 func (a *Authorizer) Verify(key chunk.Key, authorization Authorization) error {
 	switch {
 	case len(authorization) > MaxAuthorizationSize:
@@ -60,16 +60,18 @@ func (a *Authorizer) Verify(key chunk.Key, authorization Authorization) error {
 	if !parsed.getKey().verify(authorizationPurpose, a.network.ID, key[:], signature) {
 		return fmt.Errorf("%w: publisher %q did not sign chunk %s", ErrUnauthorized, parsed.getName(), key)
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if slices.Contains(a.revocations.Keys, parsed.getKey()) {
+		return fmt.Errorf("%w: %q, key %s", ErrRevoked, parsed.getName(), parsed.getKey())
+	}
 	return nil
 }
 
 func (a *Authorizer) checkCertificate(c certificate) error {
 	a.mutex.Lock()
-	isCached, isRevoked := a.certificates[string(c)], slices.Contains(a.revocations.Keys, c.getKey())
+	isCached := a.certificates[string(c)]
 	a.mutex.Unlock()
-	if isRevoked {
-		return fmt.Errorf("%w: %q, key %s", ErrRevoked, c.getName(), c.getKey())
-	}
 	if isCached {
 		return nil
 	}

@@ -124,6 +124,10 @@ func TestRevocationOverridesTheCacheAndCannotBeRolledBack(t *testing.T) {
 		if err := authorizer.Verify(testChunkKey, authorization); !errors.Is(err, ErrRevoked) {
 			t.Errorf("revoked publisher: %v", err)
 		}
+		// Nodes accept ErrRevoked for repairs, so it must not stand in for a failed signature check.
+		if err := authorizer.Verify(chunk.Key{1}, authorization); !errors.Is(err, ErrUnauthorized) {
+			t.Errorf("revoked publisher's signature of another chunk: %v, expected ErrUnauthorized", err)
+		}
 		if err := authorizer.Verify(testChunkKey, other.Authorize(network.ID, testChunkKey)); err != nil {
 			t.Errorf("other publisher: %v", err)
 		}

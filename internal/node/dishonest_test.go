@@ -18,10 +18,14 @@ import (
 
 // startScriptedPeer starts a peer that has only the handlers that register adds.
 func startScriptedPeer(t *testing.T, cluster *nodetest.Cluster, register func(*rpc.Endpoint)) (*rpc.Endpoint, identity.BootstrapPeer) {
+	return startScriptedPeerOfVersion(t, cluster, 1, register)
+}
+
+func startScriptedPeerOfVersion(t *testing.T, cluster *nodetest.Cluster, version int, register func(*rpc.Endpoint)) (*rpc.Endpoint, identity.BootstrapPeer) {
 	member := cluster.CreateMember(nodetest.Options{})
-	record := identity.Record{Capabilities: uint64(wire.GetTypes(1)), Weight: 1, Address: member.GetAddress()}
+	record := identity.Record{Capabilities: uint64(wire.GetTypes(version)), Weight: 1, Address: member.GetAddress()}
 	self := rpc.NewSelf(cluster.Network.ID, member.Key, record, time.Now())
-	endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, 20), 1, transport.Config{Conn: member.Host})
+	endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, 20), version, transport.Config{Conn: member.Host})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,6 +17,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+func getContact(member *nodetest.Member) wire.Contact {
+	return wire.Contact{Key: member.Key.Public(), ID: member.Key.Public().ID(), Address: member.GetAddress()}
+}
+
 func assertFiveDistinctSigners(t *testing.T, signers []*nodetest.Member) {
 	t.Helper()
 	isSigner := make(map[identity.PublicKey]bool)
@@ -114,9 +118,6 @@ func TestForwardChecksEachAuthorizationOfASharedChunk(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 7, nil)
 		result, signers := cluster.Save(cluster.AddClient(nodetest.Options{}), cluster.MakeData(chunk.MaxSize))
-		getContact := func(member *nodetest.Member) wire.Contact {
-			return wire.Contact{Key: member.Key.Public(), ID: member.Key.Public().ID(), Address: member.GetAddress()}
-		}
 		caller, _ := startScriptedPeer(t, cluster, func(*rpc.Endpoint) {})
 		holder := getContact(signers[0])
 		if err := caller.Call(t.Context(), holder, &wire.Ping{}, &wire.Pong{}); err != nil {
