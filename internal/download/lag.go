@@ -23,6 +23,12 @@ func (f *fetch) reviewLag(now time.Time, streamTime float64) {
 	}
 }
 
+// isDeferrable reports whether a rejection would cost the stream nothing, since it has other chunks
+// to fetch and this one has time.
+func (f *fetch) isDeferrable() bool {
+	return !f.isLagging && !f.isCopy && len(f.stream.fetches) > 1 && f.assembly != nil && f.assembly.size >= minCriticalSize
+}
+
 // getMinSpareRate returns the spare uplink below which a holder is not asked. A slow uplink is all
 // that some other chunk has, so it is left to the readers of that chunk.
 func (f *fetch) getMinSpareRate(now time.Time) float64 {

@@ -70,6 +70,7 @@ func (p *piece) updateUsedRate() {
 func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay time.Duration) *piece {
 	d := f.downloader
 	get.Authorization, get.Starved = f.isCopy, get.Starved || f.isBottleneck && !get.Providers
+	get.Deferrable = f.isDeferrable()
 	p := &piece{
 		fetch: f, source: s, contact: s.contact, get: get, size: -1, round: f.answeredRound + 1,
 		sentAt: now, dueAt: now.Add(lateDelay), lateAt: now.Add(lateDelay), deliveredAtStart: s.peer.deliveredBytes,

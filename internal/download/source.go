@@ -130,13 +130,23 @@ func (f *fetch) resolveSource(s *source) {
 }
 
 // connectSource tries once for a direct session to a relayed holder of a large chunk. The relay
-// carries the first ranges meanwhile.
+// carries the first ranges meanwhile, and a home relay is replaced by an always-on one.
 func (f *fetch) connectSource(s *source) {
 	d, route := f.downloader, s.contact
 	if route.Via == nil || s.hasTriedConnect || f.assembly.getMissing().count() < minStripedBlocks {
 		return
 	}
 	s.hasTriedConnect = true
+	if !route.Via.AlwaysOn {
+		d.workers.Go(func() {
+			faster, err := d.finder.Resolve(f.ctx, route.ID, func(other wire.Contact) bool { return other.Via == nil || !other.Via.AlwaysOn })
+			d.handleEvent(f, func(time.Time) {
+				if err == nil && s.contact.Via != nil {
+					s.contact = faster
+				}
+			})
+		})
+	}
 	d.workers.Go(func() {
 		if direct := nat.Connect(f.ctx, d.endpoint, route); direct.Via == nil {
 			d.handleEvent(f, func(time.Time) { s.contact = direct })

@@ -20,8 +20,9 @@ const (
 	// maxReadDelay is the uplink backlog from which reads are rejected. A caller with nothing
 	// queued is allowed twice as much, so that callers who fill the queue do not keep it out.
 	maxReadDelay = 250 * time.Millisecond
-	// maxHotReadDelay makes a replica shed reads of a hot chunk to its caches before other chunks suffer.
-	maxHotReadDelay = 100 * time.Millisecond
+	// maxSheddableDelay applies instead to reads that can go elsewhere: those that are deferrable,
+	// and those of a hot chunk that has caches.
+	maxSheddableDelay = 100 * time.Millisecond
 	// maxRangeDuration bounds the uplink time of one range; a longer one is shortened.
 	maxRangeDuration = 100 * time.Millisecond
 	// diskReadTimeout is how long a read waits for the disk before it is rejected.
@@ -102,7 +103,7 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		request.Reply(rejection)
 		return
 	}
-	release, retryAfter := s.admitRead(request, load, isHot && !isCached && hasCache(data.Providers), blockBytes+hashBytes)
+	release, retryAfter := s.admitRead(request, load, s.urgency.shouldDefer(get, blockBytes) || isHot && !isCached && hasCache(data.Providers), blockBytes+hashBytes)
 	if release == nil {
 		s.rejectRead(request, get.Key, data, retryAfter)
 		return
@@ -126,7 +127,7 @@ func (s *Server) admitRead(request *rpc.Request, load transport.Load, isSheddabl
 		delayLimit *= 2
 	}
 	if isSheddable {
-		delayLimit = maxHotReadDelay
+		delayLimit = maxSheddableDelay
 	}
 	// A chunk that fits a datagram or two costs about as much as its rejection would.
 	if load.ReadDelay > delayLimit && size > 2<<10 {

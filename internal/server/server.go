@@ -55,6 +55,7 @@ type Server struct {
 	stalledReadCount atomic.Int32
 	servedBytes      atomic.Int64
 	copyPriority     copyPriority
+	urgency          urgency
 	crowd            crowdDetector
 	// diskFullAt is when a write within the quota last found the disk full.
 	diskFullAt atomic.Pointer[time.Time]

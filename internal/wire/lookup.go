@@ -53,6 +53,8 @@ type Get struct {
 	Starved bool `cbor:"8,keyasint,omitempty"`
 	// Authorization asks a replica to add the chunk's authorization to an answer that has a body.
 	Authorization bool `cbor:"9,keyasint,omitempty"`
+	// Deferrable says that the caller can do without this range for now. A busy holder rejects it first.
+	Deferrable bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Peers answers FindNode, and a Get for a chunk that the sender does not have.
