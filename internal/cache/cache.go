@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
@@ -27,6 +28,8 @@ type Config struct {
 	Directory string
 	// MaxBytes limits the cache, overhead included. With 0, nothing is cached.
 	MaxBytes int64
+	// IdleTimeout, if not 0, evicts a chunk that has not been read for this long.
+	IdleTimeout time.Duration
 	// Store is optional. A cache on disk uses only the part of its quota that replicas do not need.
 	Store *store.Store
 }
@@ -39,6 +42,8 @@ type Cache struct {
 	// changeLock serializes changes, so that no write is in progress when shrink returns. It is
 	// held during I/O, and is a channel for the same reason as the store's key locks.
 	changeLock chan struct{}
+	// expiryTimer runs while the cache is not empty. changeLock guards it.
+	expiryTimer *time.Timer
 
 	mutex     sync.Mutex // Guards the fields below. Never held during I/O.
 	elements  map[chunk.Key]*list.Element
@@ -49,6 +54,7 @@ type Cache struct {
 type item struct {
 	entry    chunkfile.Entry
 	contents chunkfile.Contents // Empty on disk.
+	usedAt   time.Time
 }
 
 // New returns an empty cache. It deletes the chunks that an earlier run left in config.Directory.
@@ -91,12 +97,15 @@ func (c *Cache) Put(key chunk.Key, data []byte) error {
 	if err := c.acquireSpace(footprint); err != nil {
 		return err
 	}
-	added := &item{entry: chunkfile.Entry{Key: key, Size: int32(len(data))}}
+	added := &item{entry: chunkfile.Entry{Key: key, Size: int32(len(data))}, usedAt: time.Now()}
 	if c.files == nil {
 		added.contents = chunkfile.Contents{Data: bytes.Clone(data), Hashes: hashes}
 	} else if err := c.writeFile(added.entry, chunkfile.Contents{Data: data, Hashes: hashes}); err != nil {
 		c.releaseSpace(footprint)
 		return err
+	}
+	if c.expiryTimer == nil && c.config.IdleTimeout > 0 {
+		c.expiryTimer = time.AfterFunc(c.config.IdleTimeout, c.evictIdle)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -161,7 +170,9 @@ func (c *Cache) Remove(key chunk.Key) {
 // Close empties the cache, closes its files and makes later calls of Put fail.
 func (c *Cache) Close() error {
 	c.changeLock <- struct{}{}
-	c.config.MaxBytes = 0
+	if c.config.MaxBytes = 0; c.expiryTimer != nil {
+		c.expiryTimer.Stop()
+	}
 	<-c.changeLock
 	c.shrink(0)
 	return nil
@@ -176,7 +187,9 @@ func (c *Cache) touch(key chunk.Key) (*item, error) {
 		return nil, store.ErrNotFound
 	}
 	c.recency.MoveToFront(element)
-	return element.Value.(*item), nil
+	found := element.Value.(*item)
+	found.usedAt = time.Now()
+	return found, nil
 }
 
 // dropIfCorrupt handles the result of reading failed's file.

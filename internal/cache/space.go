@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunkfile"
 	"github.com/lumen-archive/lumen/internal/disk"
@@ -71,6 +72,29 @@ func (c *Cache) shrink(targetSize int64) {
 		if _, usedBytes := c.GetUsage(); usedBytes <= targetSize || !c.evictOldest() {
 			return
 		}
+	}
+}
+
+// evictIdle evicts the chunks that have reached the idle timeout, and sets the timer for the next.
+func (c *Cache) evictIdle() {
+	c.changeLock <- struct{}{}
+	defer func() { <-c.changeLock }()
+	for {
+		c.mutex.Lock()
+		oldest, remainingTime := c.recency.Back(), time.Duration(0)
+		if oldest != nil {
+			remainingTime = c.config.IdleTimeout - time.Since(oldest.Value.(*item).usedAt)
+		}
+		c.mutex.Unlock()
+		switch {
+		case oldest == nil || c.config.MaxBytes == 0:
+			c.expiryTimer = nil
+			return
+		case remainingTime > 0:
+			c.expiryTimer.Reset(remainingTime)
+			return
+		}
+		c.evict(oldest.Value.(*item))
 	}
 }
 

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
 	hintLifetime    = 30 * time.Second
+	closestLifetime = 2 * time.Minute
 	maxHintKeys     = 128
 	maxHintContacts = 10
 )
@@ -20,6 +22,9 @@ type hint struct {
 	contacts wire.Contacts
 	isHot    bool
 	savedAt  time.Time
+	// closest are the nodes closest to the key as of foundAt, if a lookup had to find them.
+	closest []wire.Contact
+	foundAt time.Time
 }
 
 // makeHint lists the sources of f that delivered, and then the caches not yet tried.
@@ -48,7 +53,22 @@ func (d *Downloader) saveHint(f *fetch, now time.Time) {
 		}
 		delete(d.hints, oldest)
 	}
-	d.hints[f.request.Key] = f.makeHint(now)
+	saved, previous := f.makeHint(now), d.hints[f.request.Key]
+	saved.closest, saved.foundAt = previous.closest, previous.foundAt
+	if f.search.IsExact() && !d.endpoint.Table.Covers(identity.NodeID(f.request.Key)) {
+		saved.closest, saved.foundAt = f.search.ListWindow(now), now
+	}
+	d.hints[f.request.Key] = saved
+}
+
+// ListClosest returns the nodes closest to key that a recent fetch had to look up, or nil.
+func (d *Downloader) ListClosest(key chunk.Key) []wire.Contact {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if saved := d.hints[key]; time.Since(saved.foundAt) < closestLifetime {
+		return slices.Clone(saved.closest)
+	}
+	return nil
 }
 
 // applyEarlierLookups starts f from what other fetches of its key have found, or are finding.

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -17,12 +19,14 @@ import (
 )
 
 const (
-	// announceCount nodes get a cache's record: those that readers ask first.
-	announceCount = 4
-	// maxAnnounceAttempts bounds how far each of them spills.
-	maxAnnounceAttempts = 3
-	announceTimeout     = 3 * time.Second
-	maxAnnouncedKeys    = 1024
+	// A storage node gives its record to the firstAskedCount nodes that readers ask first, and to
+	// fartherTargetCount random others of the 20. A client gives it to clientTargetCount of the first.
+	firstAskedCount, fartherTargetCount, clientTargetCount = 4, 2, 2
+	// spillAttemptCount bounds how far each of them spills, on average.
+	spillAttemptCount = 2
+	recordTimeout     = 1500 * time.Millisecond
+	announceTimeout   = 4 * time.Second
+	maxAnnouncedKeys  = 1024
 )
 
 // ErrNotAnnounced means that no node accepted a cache record.
@@ -30,8 +34,9 @@ var ErrNotAnnounced = errors.New("no node accepted the cache record")
 
 // Announcer offers this node's cached chunks to readers.
 type Announcer struct {
-	Endpoint *rpc.Endpoint
-	Finder   *lookup.Finder
+	Endpoint   *rpc.Endpoint
+	Finder     *lookup.Finder
+	Downloader *download.Downloader
 
 	mu          sync.Mutex
 	announcedAt map[chunk.Key]time.Time
@@ -61,7 +66,7 @@ func (a *Announcer) claimAnnouncement(key chunk.Key) bool {
 }
 
 // Announce gives the nodes that readers of key ask first a record of this node. Where one is
-// full, the record spills to a random node farther down the order. It does nothing while the
+// full or silent, the record spills to a random node farther down the order. It does nothing while the
 // last announcement is fresh.
 func (a *Announcer) Announce(ctx context.Context, key chunk.Key) error {
 	if !a.claimAnnouncement(key) {
@@ -81,28 +86,60 @@ func (a *Announcer) announceInBackground(request *rpc.Request, key chunk.Key) {
 func (a *Announcer) announce(ctx context.Context, key chunk.Key) error {
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
-	closest, err := a.Finder.EstimateClosest(ctx, identity.NodeID(key))
+	closest, err := a.listClosest(ctx, key)
 	if err != nil {
 		return err
 	}
 	ranked := a.Finder.Rank(key, closest[:min(len(closest), routing.NeighborhoodSize)])
-	firstCount := min(announceCount, len(ranked))
-	farther := ranked[firstCount:]
-	results := make(chan bool, firstCount)
-	for _, target := range ranked[:firstCount] {
+	firstCount := min(firstAskedCount, len(ranked))
+	first, farther := shuffleContacts(ranked[:firstCount]), shuffleContacts(ranked[firstCount:])
+	targets := first[:min(len(first), clientTargetCount)]
+	if record, _ := a.Endpoint.Self.GetRecord(); record.Weight > 0 {
+		// The first nodes are the chunk's signers, and the record has to outlive them.
+		count := min(fartherTargetCount, len(farther))
+		targets, farther = slices.Concat(first, farther[:count]), farther[count:]
+	}
+	spillTargets, results := make(chan wire.Contact, len(farther)), make(chan bool, len(targets))
+	for _, contact := range farther[:min(len(farther), spillAttemptCount*len(targets))] {
+		spillTargets <- contact
+	}
+	close(spillTargets)
+	for _, target := range targets {
 		go func() {
-			err := a.Endpoint.Call(ctx, target, &wire.AddProvider{Key: key}, &wire.Accept{})
-			for attempt := 1; attempt < maxAnnounceAttempts && len(farther) > 0 && rpc.IsRejected(err, wire.ReasonFull); attempt++ {
-				err = a.Endpoint.Call(ctx, farther[rand.IntN(len(farther))], &wire.AddProvider{Key: key}, &wire.Accept{})
+			isAccepted := a.sendRecord(ctx, target, key)
+			for hasTarget := true; !isAccepted && hasTarget; {
+				if target, hasTarget = <-spillTargets; hasTarget {
+					isAccepted = a.sendRecord(ctx, target, key)
+				}
 			}
-			results <- err == nil
+			results <- isAccepted
 		}()
 	}
 	err = ErrNotAnnounced
-	for range firstCount {
+	for range targets {
 		if <-results {
 			err = nil
 		}
 	}
 	return err
+}
+
+// listClosest prefers the result of the fetch's lookup to a new one, which would add 20 requests for
+// each reader of a crowd to the nodes that it already overloads.
+func (a *Announcer) listClosest(ctx context.Context, key chunk.Key) ([]wire.Contact, error) {
+	if closest := a.Downloader.ListClosest(key); len(closest) > 0 {
+		return closest, nil
+	}
+	return a.Finder.EstimateClosest(ctx, identity.NodeID(key))
+}
+
+func (a *Announcer) sendRecord(ctx context.Context, target wire.Contact, key chunk.Key) (isAccepted bool) {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	return a.Endpoint.Call(ctx, target, &wire.AddProvider{Key: key}, &wire.Accept{}) == nil
+}
+
+func shuffleContacts(contacts []wire.Contact) []wire.Contact {
+	rand.Shuffle(len(contacts), func(i, j int) { contacts[i], contacts[j] = contacts[j], contacts[i] })
+	return contacts
 }

@@ -4,11 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 )
 
-const maxPendingCacheBytes = 2 * chunk.MaxSize
+const (
+	maxPendingCacheBytes = 2 * chunk.MaxSize
+	// cacheIdleTimeout outlasts the records of a copy, so that demand that returns finds it again.
+	cacheIdleTimeout = 3 * time.Minute
+)
 
 // ErrNotCached means that the node has no copy of the chunk to announce.
 var ErrNotCached = errors.New("the chunk is not cached")

@@ -116,7 +116,7 @@ func (n *Node) startServices() {
 		Endpoint: n.endpoint, Finder: n.finder, RateLimit: config.DownloadRate, Controls: config.Controls.Download,
 		OnChunk: n.cacheChunk,
 	})
-	n.announcer, n.cacheGate = &hotkey.Announcer{Endpoint: n.endpoint, Finder: n.finder}, rpc.NewGate(maxPendingCacheBytes, maxPendingCacheBytes)
+	n.announcer, n.cacheGate = &hotkey.Announcer{Endpoint: n.endpoint, Finder: n.finder, Downloader: n.downloader}, rpc.NewGate(maxPendingCacheBytes, maxPendingCacheBytes)
 	n.membership = membership.New(membership.Config{
 		Endpoint: n.endpoint, Finder: n.finder, Network: config.Network,
 		Listen: config.Conn.LocalAddress(), Advertise: config.Advertise, PortMapping: config.PortMapping,

@@ -26,7 +26,7 @@ func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataD
 // openStorage opens what the node keeps on disk or, for a client, in memory, and returns its key.
 func (n *Node) openStorage() (key identity.KeyPair, err error) {
 	config := &n.config
-	cacheConfig := cache.Config{FS: config.FS, MaxBytes: config.CacheSize}
+	cacheConfig := cache.Config{FS: config.FS, MaxBytes: config.CacheSize, IdleTimeout: cacheIdleTimeout}
 	if config.DataDirectory != "" {
 		if err := n.openTables(); err != nil {
 			return key, err
