@@ -127,3 +127,26 @@ func TestReplicasDisplaceTheCacheWithinTheQuota(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyIdleChunksExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCache(t, Config{MaxBytes: 2 * testFootprint, IdleTimeout: time.Minute})
+		idleKey, idle := generateChunk(0)
+		readKey, read := generateChunk(1)
+		// The second round starts from a cache that has been emptied by expiry.
+		for range 2 {
+			expectError(t, errors.Join(c.Put(idleKey, idle), c.Put(readKey, read)), nil)
+			for range 3 {
+				time.Sleep(40 * time.Second)
+				_, err := c.ReadHashes(readKey)
+				expectError(t, err, nil)
+			}
+			_, err := c.ReadHashes(idleKey)
+			expectError(t, err, store.ErrNotFound)
+			time.Sleep(61 * time.Second)
+			if count, usedBytes := c.GetUsage(); count != 0 || usedBytes != 0 {
+				t.Fatalf("%d chunks and %d bytes remain after the idle timeout, expected 0", count, usedBytes)
+			}
+		}
+	})
+}

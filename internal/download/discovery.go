@@ -151,7 +151,8 @@ func (f *fetch) estimateProbeCost(s *source, now time.Time) time.Duration {
 		cost += s.peer.roundTrip // A handshake comes first.
 	}
 	if !s.contact.AlwaysOn {
-		cost += 100 * time.Millisecond
+		// Readers of one crowd leave together, so each silent one makes the others less likely.
+		cost += 100 * time.Millisecond * time.Duration(1+3*min(f.unansweredCount, 3))
 	}
 	if s.contact.Via != nil {
 		cost += time.Second

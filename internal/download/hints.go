@@ -39,8 +39,13 @@ func (f *fetch) makeHint(now time.Time) hint {
 			untried = append(untried, contact)
 		}
 	}
-	contacts := slices.Concat(delivered, untried)
+	// Always-on caches come first, because the others may all be readers that have left by then.
+	contacts := slices.Concat(delivered, filterContacts(untried, true), filterContacts(untried, false))
 	return hint{contacts: slices.Clone(contacts[:min(len(contacts), maxHintContacts)]), isHot: f.isHot, savedAt: now}
+}
+
+func filterContacts(contacts wire.Contacts, isAlwaysOn bool) wire.Contacts {
+	return slices.DeleteFunc(slices.Clone(contacts), func(contact wire.Contact) bool { return contact.AlwaysOn != isAlwaysOn })
 }
 
 func (d *Downloader) saveHint(f *fetch, now time.Time) {

@@ -74,10 +74,12 @@ func (f *fetch) reportStarvation(now time.Time) {
 		switch {
 		case puller.state == sourceConfirmed:
 			return // It pushes further copies if it is overloaded.
-		case puller.pieceCount > 0 && elapsed < pullerTimeout:
-			return
-		case puller.state == sourceDenied && !puller.isFull && puller.pieceCount == 0:
-			if elapsed >= starvationInterval {
+		case puller.pieceCount > 0:
+			if elapsed < pullerTimeout {
+				return
+			}
+		case !puller.isFull && (puller.state == sourceDenied || puller.state == sourceUnconfirmed):
+			if elapsed >= starvationInterval && !now.Before(puller.peer.retryAt) {
 				f.askPuller(puller, now)
 			}
 			return

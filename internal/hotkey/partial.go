@@ -16,8 +16,9 @@ const maxAwaitedLead = 64
 // follow the pull instead of competing with it. It is safe for concurrent use.
 type PartialCopy struct {
 	// Size is the size of the whole chunk.
-	Size   int
-	hashes []byte
+	Size      int
+	hashes    []byte
+	startedAt time.Time
 
 	mu         sync.Mutex
 	data       []byte
@@ -29,7 +30,7 @@ type PartialCopy struct {
 
 func newPartialCopy(first download.Block) *PartialCopy {
 	return &PartialCopy{
-		Size: first.ChunkSize, hashes: first.Hashes, changed: make(chan struct{}),
+		Size: first.ChunkSize, hashes: first.Hashes, startedAt: time.Now(), changed: make(chan struct{}),
 		data: make([]byte, first.ChunkSize), hasBlock: make([]bool, chunk.CountBlocks(first.ChunkSize)),
 	}
 }
@@ -42,6 +43,14 @@ func (p *PartialCopy) addBlock(block download.Block) {
 	p.blockCount++
 	close(p.changed)
 	p.changed = make(chan struct{})
+}
+
+// GetRate returns the bytes per second at which blocks have arrived.
+func (p *PartialCopy) GetRate() int64 {
+	const minDuration = 50 * time.Millisecond
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return int64(float64(p.blockCount*chunk.BlockSize) / max(time.Since(p.startedAt), minDuration).Seconds())
 }
 
 // AwaitBlocks waits until count blocks from first on have arrived, or until timeout. It returns how

@@ -30,6 +30,7 @@ const (
 	// extraCopyInterval is how often a node that stays congested adds a copy on a random node. The
 	// number of copies doubles in that time while they all do.
 	extraCopyInterval = time.Second
+	fastUplinkRate    = 50e6 / 8
 
 	reviewInterval = 50 * time.Millisecond
 	pushTimeout    = 1500 * time.Millisecond
@@ -49,19 +50,22 @@ type pushState struct {
 }
 
 // relieveOverloadLocked offers copies of an overloaded chunk to as many nodes as its demand needs.
-func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, size int, d *demand, isCongested bool, now time.Time) {
+func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, size int, d *demand, load transport.Load, now time.Time) {
 	if s.Store == nil || s.DisablePush || now.Sub(d.reviewedAt) < reviewInterval {
 		return
 	}
 	d.reviewedAt = now
 	maps.DeleteFunc(d.targets, func(_ identity.NodeID, at time.Time) bool { return now.Sub(at) > targetMemory })
-	missingCount := min(d.countCallers()/callersPerCopy, maxSharedCopyCount) - s.Records.CountAlwaysOn(key) - d.openCount
+	copyCount := s.Records.CountAlwaysOn(key)
+	missingCount := min(d.countCallers()/callersPerCopy, maxSharedCopyCount) - copyCount - d.openCount
 	var targets []wire.Contact
 	if missingCount > 0 {
 		targets = s.listCandidates(key, d, true)
 		targets = targets[:min(len(targets), missingCount)]
 	}
-	if len(targets) == 0 && isCongested && d.isBottleneck() && now.Sub(d.pushedAt) > extraCopyInterval {
+	// A slow uplink stays congested however many fast copies there are.
+	isShortOfCopies := load.ReadDelay > congestedDelay && (copyCount == 0 || load.UplinkRate >= fastUplinkRate)
+	if len(targets) == 0 && isShortOfCopies && d.isBottleneck() && now.Sub(d.pushedAt) > extraCopyInterval {
 		targets = s.chooseExtraTarget(key, d)
 		d.pushedAt = now
 	}

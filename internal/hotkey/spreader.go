@@ -96,7 +96,7 @@ func (s *Spreader) ObserveRead(request *rpc.Request, get *wire.Get, size int, is
 	d := s.ensureDemandLocked(get.Key, now)
 	d.addRequest(request.Caller, get, load, now)
 	if d.overloadedAt.Equal(now) {
-		s.relieveOverloadLocked(request, get.Key, size, d, load.ReadDelay > congestedDelay, now)
+		s.relieveOverloadLocked(request, get.Key, size, d, load, now)
 	}
 	return d.isHot(now)
 }

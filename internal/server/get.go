@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -27,8 +26,6 @@ const (
 	maxRangeDuration = 100 * time.Millisecond
 	// diskReadTimeout is how long a read waits for the disk before it is rejected.
 	diskReadTimeout = 400 * time.Millisecond
-	// partialReadTimeout is how long a read waits for blocks that this node is still pulling.
-	partialReadTimeout = 200 * time.Millisecond
 
 	// These bound the buffers of ranges from admission to acknowledgement.
 	maxReadBytes       = 32 << 20
@@ -57,13 +54,15 @@ func (s *Server) FindChunk(key chunk.Key) (ChunkReader, int) {
 func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	reader, size := s.FindChunk(get.Key)
 	load, isCached := s.Endpoint.Transport.GetLoad(), reader == ChunkReader(s.Cache)
-	if reader == nil && s.Spreader != nil {
-		if partial, isPulling := s.Spreader.FindPull(get.Key); partial != nil {
-			reader, size, isCached = partial, partial.Size, true
-		} else if isPulling && (!get.Starved || !get.Providers) {
-			// The caller would take PEERS as final.
-			s.rejectRead(request, get.Key, &wire.Data{}, partialReadTimeout)
+	maxRate := int64(math.MaxUint32)
+	if reader == nil {
+		partial, rejection := s.findPartialCopy(request, get)
+		if rejection != nil {
+			request.Reply(rejection)
 			return
+		}
+		if partial != nil {
+			reader, size, isCached, maxRate = partial, partial.Size, true, min(partial.GetRate(), maxRate)
 		}
 	}
 	isHot := reader != nil && s.Spreader != nil && s.Spreader.ObserveRead(request, get, size, isCached, load)
@@ -94,14 +93,15 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		data.Providers = s.sampleCaches(get.Key, cacheSampleSize)
 	}
 
-	class := transport.ClassRead
-	if s.copyPriority.isGranted(request, get, blockBytes, load) {
-		if load.ReadDelay, data.SpareRate = 0, uint32(min(load.UplinkRate, math.MaxUint32)); load.UplinkRate == 0 || load.UplinkRate >= minPreemptingRate {
-			class = transport.ClassControl
-		}
-	} else if rejection := s.redirectToCopy(get, blockBytes, load); rejection != nil {
+	if rejection := s.copyPriority.redirectToLeader(request.Caller, get, load); rejection != nil && blockBytes > 0 {
 		request.Reply(rejection)
 		return
+	}
+	class := transport.ClassRead
+	if s.copyPriority.isGranted(request, get, blockBytes, load) {
+		if load.ReadDelay, data.SpareRate = 0, uint32(min(load.UplinkRate, maxRate)); load.UplinkRate == 0 || load.UplinkRate >= minPreemptingRate {
+			class = transport.ClassControl
+		}
 	}
 	release, retryAfter := s.admitRead(request, load, s.urgency.shouldDefer(get, blockBytes) || isHot && !isCached && hasCache(data.Providers), blockBytes+hashBytes)
 	if release == nil {
@@ -156,25 +156,12 @@ type rangeRead struct {
 	class  transport.Class
 }
 
-// awaitBlocks shortens a range of a partial copy to the blocks that arrive in time, and returns
-// false if there are none.
-func (r rangeRead) awaitBlocks() bool {
-	partial, isPartial := r.reader.(*hotkey.PartialCopy)
-	blockBytes, _ := r.get.GetBodyLayout(int(r.data.Size))
-	if !isPartial || blockBytes == 0 {
-		return true
-	}
-	count := uint16(partial.AwaitBlocks(int(r.get.FirstBlock), chunk.CountBlocks(blockBytes), partialReadTimeout))
-	r.get.BlockCount, r.data.BlockCount = count, count
-	return count > 0
-}
-
 // serveRange reads and sends a range. release runs once its buffer is free.
 func (s *Server) serveRange(request *rpc.Request, read rangeRead, release func()) {
 	get, data := read.get, read.data
 	if !read.awaitBlocks() {
 		release()
-		s.rejectRead(request, get.Key, data, partialReadTimeout)
+		s.rejectRead(request, get.Key, data, partialRetryAfter)
 		return
 	}
 	timer := time.AfterFunc(diskReadTimeout, func() {

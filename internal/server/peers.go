@@ -55,7 +55,7 @@ func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {
 // replyCloser answers a GET for a chunk that this node does not have.
 func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 	peers := s.describeNeighborhood(get.Key)
-	if get.Starved && get.Providers {
+	if get.IsPullRequest() {
 		peers.Full = s.Spreader == nil || !s.Spreader.ObserveStarvation(request, get.Key)
 	}
 	neighborCount := routing.NeighborhoodSize

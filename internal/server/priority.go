@@ -1,11 +1,11 @@
 package server
 
 import (
-	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -20,25 +20,26 @@ const (
 	// minPreemptingRate keeps the other chunks of a slow uplink from waiting behind a copy.
 	minPreemptingRate = 8e6 / 8
 
-	// On an uplink below maxRedirectRate with minRedirectDelay of backlog, readers are sent to the
-	// copy for the blocks that it has asked for, and for redirectLeadBlocks more.
-	maxRedirectRate    = 25e6 / 8
-	minRedirectDelay   = 50 * time.Millisecond
-	redirectLeadBlocks = 32
-	// copyIdleTimeout ends the redirection when the copy has asked for nothing.
+	// On an uplink below maxRedirectRate with minRedirectDelay of backlog, callers are sent to the
+	// leading copy for the blocks that it has asked for, and for redirectLeadBlocks more.
+	maxRedirectRate    = 30e6 / 8
+	minRedirectDelay   = 30 * time.Millisecond
+	redirectLeadBlocks = 96
+	// A copy stops leading when it has asked for nothing in copyIdleTimeout.
 	copyIdleTimeout = 600 * time.Millisecond
 )
 
 // copyPriority lets storage nodes read ahead of all readers, to make a copy of an overloaded chunk.
-// As one reader among hundreds, a copy would finish only when they do.
+// As one reader among hundreds, a copy would finish only when they do. Only the packet path uses it.
 type copyPriority struct {
-	mu sync.Mutex
 	// debtBytes is what has been granted and not yet paid off by time, as of grantedAt.
 	debtBytes float64
-	// lastGet is the latest granted request, which lastCaller made at grantedAt.
-	lastGet    wire.Get
-	lastCaller identity.NodeID
-	grantedAt  time.Time
+	grantedAt time.Time
+
+	// leader is the active copier that is closest to leaderGet.Key. It sent leaderGet at leaderAskedAt.
+	leader        wire.Contact
+	leaderGet     wire.Get
+	leaderAskedAt time.Time
 }
 
 // isGranted reports whether get, for size bytes, goes first. Only a node that makes a copy needs
@@ -48,39 +49,33 @@ func (p *copyPriority) isGranted(request *rpc.Request, get *wire.Get, size int, 
 		return false
 	}
 	now := time.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	debtBytes := max(p.debtBytes-copyUplinkShare*float64(max(load.UplinkRate, minPreemptingRate))*now.Sub(p.grantedAt).Seconds(), 0)
+	debtBytes := max(p.debtBytes-copyUplinkShare*float64(load.UplinkRate)*now.Sub(p.grantedAt).Seconds(), 0)
 	if debtBytes > copyBurstBytes {
 		return false
 	}
-	p.debtBytes, p.lastGet, p.lastCaller, p.grantedAt = debtBytes+float64(size), *get, request.Caller.ID, now
+	p.debtBytes, p.grantedAt = debtBytes+float64(size), now
+	if rpc.IsReachable(request.Session) && (now.Sub(p.leaderAskedAt) > copyIdleTimeout || p.outranksLeader(request.Caller, get)) {
+		p.leader, p.leaderGet, p.leaderAskedAt = request.Caller, *get, now
+		p.leader.Cache = true
+	}
 	return true
 }
 
-// findCopier returns the node that is copying the chunk, if it has or soon will have the first block of get.
-func (p *copyPriority) findCopier(get *wire.Get) (copier identity.NodeID, isCovered bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	isActive := p.lastGet.Key == get.Key && time.Since(p.grantedAt) < copyIdleTimeout
-	return p.lastCaller, isActive && int(get.FirstBlock) < int(p.lastGet.FirstBlock)+redirectLeadBlocks
+// outranksLeader reports whether caller is the leader, or a copier that the leader may read from.
+func (p *copyPriority) outranksLeader(caller wire.Contact, get *wire.Get) bool {
+	return get.Authorization && get.Key == p.leaderGet.Key && routing.CompareDistance(identity.NodeID(get.Key), caller.ID, p.leader.ID) <= 0
 }
 
-// redirectToCopy returns a rejection that names the node that is pulling the chunk and serves it
-// meanwhile, or nil. Each block then crosses this congested uplink once, and not once per reader.
-func (s *Server) redirectToCopy(get *wire.Get, blockBytes int, load transport.Load) *wire.Reject {
-	if load.ReadDelay < minRedirectDelay || load.UplinkRate > maxRedirectRate || blockBytes == 0 || get.Authorization || s.DisableSpreading {
-		return nil
-	}
-	copier, isCovered := s.copyPriority.findCopier(get)
-	if !isCovered {
-		return nil
-	}
-	contact, isListed := s.CacheRecords.Find(get.Key, copier)
-	if !isListed {
+// redirectToLeader returns a rejection that names the node that is pulling the chunk and serves it
+// meanwhile, or nil. Each block then crosses this congested uplink once, and not once per caller.
+func (p *copyPriority) redirectToLeader(caller wire.Contact, get *wire.Get, load transport.Load) *wire.Reject {
+	isCongested := load.ReadDelay >= minRedirectDelay && load.UplinkRate <= maxRedirectRate
+	isCovered := get.Key == p.leaderGet.Key && time.Since(p.leaderAskedAt) < copyIdleTimeout &&
+		int(get.FirstBlock) < int(p.leaderGet.FirstBlock)+redirectLeadBlocks
+	if !isCongested || !isCovered || p.outranksLeader(caller, get) {
 		return nil
 	}
 	rejection := wire.NewBusy(copyIdleTimeout)
-	rejection.Alternatives = wire.Contacts{contact}
+	rejection.Alternatives = wire.Contacts{p.leader}
 	return rejection
 }

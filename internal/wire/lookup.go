@@ -89,6 +89,9 @@ type Data struct {
 	Authorization identity.Authorization `cbor:"6,keyasint,omitempty"`
 }
 
+// IsPullRequest reports whether g asks a node that lacks the chunk to pull a copy.
+func (g *Get) IsPullRequest() bool { return g.Starved && g.Providers }
+
 // GetBodyLayout returns how many bytes of blocks and of hashes answer g for a chunk of size bytes.
 func (g *Get) GetBodyLayout(size int) (blockBytes, hashBytes int) {
 	if g.MaxSize != 0 && size > int(g.MaxSize) {

@@ -225,3 +225,18 @@ func FuzzDecodeDocument(f *testing.F) {
 		}
 	})
 }
+
+func TestLaterCrowdReadsTheFileOfReadersThatExit(t *testing.T) {
+	expanded := expand(t, "flash-crowd-exit", 1, "nodes.count=50")
+	if len(expanded.Files) != 1 {
+		t.Fatalf("two crowds have %d files, expected 1", len(expanded.Files))
+	}
+	for _, operation := range expanded.Operations {
+		hasExit := slices.ContainsFunc(expanded.Faults, func(fault trace.Fault) bool {
+			return fault.After == operation.ID && fault.Kind == trace.Outage && slices.Equal(fault.Nodes, []int{operation.Node})
+		})
+		if expected := operation.Label == "crowd" && expanded.Nodes[operation.Node].Role == trace.RoleClient; hasExit != expected {
+			t.Errorf("operation %+v has an exit: %v, expected %v", operation, hasExit, expected)
+		}
+	}
+}
