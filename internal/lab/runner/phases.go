@@ -25,6 +25,8 @@ const (
 	// joinsPerCore bounds the nodes that join at once, whose handshakes would exhaust the CPU.
 	joinsPerCore = 8
 	minJoinLimit = 64
+	// In virtual time handshakes take no time, and the setup costs more the longer it lasts.
+	virtualJoinWaveCount = 6
 	// joinTimeout is how long the setup waits without any node joining.
 	joinTimeout    = 20 * time.Second
 	preloadTimeout = 10 * time.Minute
@@ -179,6 +181,9 @@ func (r *runner) launchNode(node *localNode) {
 
 func (r *runner) joinNodes(ctx context.Context, nodes []*localNode, description string) error {
 	limit := max(joinsPerCore*runtime.NumCPU(), minJoinLimit)
+	if r.options.IsVirtual {
+		limit = max(len(nodes)/virtualJoinWaveCount, minJoinLimit)
+	}
 	var joining []*localNode
 	hasJoined := func(node *localNode) bool { return node.hasJoined }
 	for waiting := nodes; len(waiting)+len(joining) > 0; {
