@@ -57,7 +57,7 @@ func (f *fetch) discover(now time.Time) {
 	freeCount = f.probeListed(now, freeCount)
 	isStarved := servingCount == 0 || servingCount == 1 && now.Sub(f.progressAt) > time.Second
 	if f.needsIndirectSources(now) {
-		f.resolveListed(now)
+		f.resolveListed(now, servingCount)
 	}
 	// A holder that has the records has named all the others.
 	if isStarved && !f.isWaitingForCache(now) || !hasReplicaList && !f.isHot {
@@ -164,7 +164,13 @@ func (f *fetch) estimateProbeCost(s *source, now time.Time) time.Duration {
 }
 
 // resolveListed searches for routes to the replicas that have none that works.
-func (f *fetch) resolveListed(now time.Time) {
+func (f *fetch) resolveListed(now time.Time, servingCount int) {
+	// A search costs 20 requests, and a holder that has crashed is never found. Without a back-off, a
+	// slow download floods the neighbors of every such holder.
+	maxDelay := 30 * time.Second
+	if servingCount == 0 {
+		maxDelay = 2 * time.Second
+	}
 	maxResolving := 5
 	if f.downloader.downlink.isShortOfCPU() {
 		maxResolving = 1
@@ -174,12 +180,12 @@ func (f *fetch) resolveListed(now time.Time) {
 		needsRoute := s.state == sourceUnreachable || s.state == sourceUnconfirmed && (!s.contact.HasRoute() || f.isSilent(s, now))
 		if s.isResolving {
 			maxResolving--
-		} else if s.isReplica && needsRoute && !now.Before(s.resolveAt) {
+		} else if s.isReplica && needsRoute && now.Sub(s.resolvedAt) >= min(time.Second/4<<min(2*s.resolveCount, 8), maxDelay) {
 			due = append(due, s)
 		}
 	}
 	// Taking turns keeps holders that are gone, or never existed, from starving the last live one.
-	slices.SortStableFunc(due, func(a, b *source) int { return a.resolveAt.Compare(b.resolveAt) })
+	slices.SortStableFunc(due, func(a, b *source) int { return a.resolvedAt.Compare(b.resolvedAt) })
 	for _, s := range due[:min(len(due), max(maxResolving, 0))] {
 		f.resolveSource(s)
 	}

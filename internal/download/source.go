@@ -39,7 +39,9 @@ type source struct {
 	pieceCount             int
 
 	isResolving, hasTriedConnect bool
-	resolveAt                    time.Time // The earliest time of the next search for a route.
+	// resolvedAt is the end of the last of resolveCount searches for a route.
+	resolvedAt   time.Time
+	resolveCount int
 }
 
 func (s *source) isListed() bool { return s.isReplica || s.isCache }
@@ -115,7 +117,7 @@ func (f *fetch) resolveSource(s *source) {
 			return route.Via != nil && failedRoute.Via != nil && route.Via.ID == failedRoute.Via.ID
 		})
 		d.handleEvent(f, func(now time.Time) {
-			s.isResolving, s.resolveAt = false, now.Add(time.Second)
+			s.isResolving, s.resolvedAt, s.resolveCount = false, now, s.resolveCount+1
 			if s.state != sourceUnconfirmed && s.state != sourceUnreachable {
 				return
 			}
