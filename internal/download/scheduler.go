@@ -120,6 +120,9 @@ func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime fl
 		if blockCount == 0 {
 			continue
 		}
+		if f.downloader.downlink.isShortOfCPU() {
+			blockCount = max(blockCount, min(maxBlocks, cpuBoundPieceBlocks))
+		}
 		// Asking a source again for what it already owes would not bring it sooner.
 		owed, owesHashes := f.getOwed(s)
 		first, count := needed.subtract(owed).findRun(blockCount)
