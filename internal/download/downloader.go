@@ -239,6 +239,6 @@ func (d *Downloader) tick() {
 	}
 	d.assignRanges(now)
 	if len(d.streams) > 0 {
-		d.timer.Reset(tickInterval)
+		d.timer.Reset(tickInterval + d.downlink.timeoutMargin/4)
 	}
 }

@@ -224,6 +224,7 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-ticker.C:
+			ticker.Reset(pollInterval + f.endpoint.Transport.GetTimeoutMargin()/4)
 		case result := <-results:
 			if retryAfter, isBusy := rpc.GetRetryAfter(result.err); isBusy && time.Since(startTime)+retryAfter < maxBusyWait {
 				search.MarkBusy(result.contact, time.Now().Add(retryAfter))

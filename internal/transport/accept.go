@@ -10,7 +10,8 @@ import (
 
 const (
 	// Handshakes may use half of one core. maxHandshakeBacklog is the burst allowance, and
-	// maxHandshakeCost keeps a descheduled thread from counting as load.
+	// maxHandshakeCost keeps a descheduled thread from counting as load, unless that is the rule:
+	// a process that is short of CPU spends half of what it gets.
 	maxHandshakeBacklog = 250 * time.Millisecond
 	maxHandshakeCost    = 4 * time.Millisecond
 	// maxControlDelay is the wait for the uplink above which a busy datagram, at a twentieth of
@@ -70,14 +71,14 @@ func (e *Endpoint) acceptSession(initiation initiationID, header handshakeHeader
 	if !hasID {
 		e.stats.BusyRejections++
 		busy := append(header.appendTo(e.reserveDatagram(), typeBusy), initiation.ephemeralPrefix[:]...)
-		e.sendUntracked(initiation.source, binary.BigEndian.AppendUint16(busy, uint16(busyRetryAfter.Milliseconds())))
+		e.sendUntracked(initiation.source, binary.BigEndian.AppendUint16(busy, uint16((busyRetryAfter+e.getTimeoutMargin()).Milliseconds())))
 		return nil
 	}
 	var result acceptedHandshake
 	var err error
 	startedAt := e.now
 	e.runUnlocked(func() { result, err = e.answerInitiation(id, message) })
-	e.handshakeLoad.charge(startedAt, 2*min(e.now-startedAt, maxHandshakeCost))
+	e.handshakeLoad.charge(startedAt, 2*min(e.now-startedAt, maxHandshakeCost+e.getTimeoutMargin()))
 	if err != nil {
 		e.stats.Drops.Unauthenticated++
 		e.config.Logger.Debug("handshake refused", "address", initiation.source, "error", err)

@@ -123,7 +123,7 @@ func (s *session) addDialAddress(address netip.AddrPort) {
 
 func (e *Endpoint) startDials() {
 	d := &e.dialer
-	for d.getDeadline() <= e.now {
+	for now := e.now; d.getDeadline() <= now; {
 		s := d.queue.popFront()
 		if len(s.calls) == 0 {
 			s.close(ErrCanceled)
@@ -132,7 +132,7 @@ func (e *Endpoint) startDials() {
 			continue
 		}
 		d.destinations.charge(e.now, d.destinationCost)
-		d.uplink.charge(e.now, getDuration(baseDatagramSize, e.uplink.getDialRate()))
+		d.uplink.charge(e.now, getDuration(baseDatagramSize, e.uplink.getDialRate())+e.lateness.getLateness(e.now)/latenessPerDial)
 		if err := s.startDial(); err != nil {
 			s.close(fmt.Errorf("dial %v: %w", s.address, err))
 		}

@@ -29,9 +29,10 @@ type Endpoint struct {
 	// passMutex serializes passes, and with them callbacks. It is taken before mutex.
 	passMutex sync.Mutex
 	// mutex guards every field below, and all sessions, exchanges and requests.
-	mutex    sync.Mutex
-	isInPass bool
-	isClosed bool
+	mutex         sync.Mutex
+	isInPass      bool
+	passStartedAt instant
+	isClosed      bool
 	// now is the time of the current operation.
 	now           instant
 	timerDeadline instant

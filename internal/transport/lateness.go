@@ -13,6 +13,9 @@ const (
 	latenessTimeConstant = 500 * time.Millisecond
 	// maxLatenessWeight keeps one pause from counting as a lasting shortage.
 	maxLatenessWeight = 250 * time.Millisecond
+	// latenessPerDial divides the lateness into the spacing of dials, each of which costs both sides
+	// as much CPU as dozens of packets.
+	latenessPerDial = 16
 )
 
 // latenessMeter averages how long packets and timers wait for this process. Each sample is weighted
@@ -53,6 +56,12 @@ func (m *latenessMeter) getLateness(now instant) time.Duration {
 func (e *Endpoint) GetTimeoutMargin() time.Duration {
 	e.lock()
 	defer e.mutex.Unlock()
+	// A pass that is overdue or still running cannot report itself.
+	dueAt := e.timerDeadline
+	if e.isInPass {
+		dueAt = min(dueAt, e.passStartedAt)
+	}
+	e.lateness.addSample(e.now, e.now-dueAt)
 	return e.getTimeoutMargin()
 }
 

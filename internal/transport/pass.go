@@ -25,7 +25,7 @@ func (e *Endpoint) runPass(trains []udp.Train) (isClosed bool) {
 	defer e.passMutex.Unlock()
 	e.lock()
 	defer e.mutex.Unlock()
-	e.isInPass = true
+	e.isInPass, e.passStartedAt = true, e.now
 	readAt, dueAt := e.now, e.timerDeadline
 	if len(trains) > 0 && !trains[0].ReceivedAt.IsZero() {
 		dueAt = min(dueAt, trains[0].ReceivedAt.Sub(e.epoch))
@@ -39,15 +39,15 @@ func (e *Endpoint) runPass(trains []udp.Train) (isClosed bool) {
 		}
 		e.receiveTrain(train, receivedAt)
 	}
-	for {
+	for round := 0; ; round++ {
 		e.runTimers()
-
 		if len(e.events) > 0 {
 			e.runEvents()
 			e.startDials()
 		}
 		e.sendPackets()
-		if len(e.events) == 0 {
+		// Short of CPU, callbacks can cause further ones without end, and input would never be read.
+		if len(e.events) == 0 || round > 0 && e.now-readAt > minLateness && !e.isClosed {
 			break
 		}
 	}
