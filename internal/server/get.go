@@ -97,6 +97,10 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		request.Reply(rejection)
 		return
 	}
+	if reader = s.avoidStalledDisk(request, get, reader, size); reader == nil {
+		s.rejectRead(request, get.Key, data, diskReadTimeout)
+		return
+	}
 	class := transport.ClassRead
 	if s.copyPriority.isGranted(request, get, blockBytes, load) {
 		if load.ReadDelay, data.SpareRate = 0, uint32(min(load.UplinkRate, maxRate)); load.UplinkRate == 0 || load.UplinkRate >= minPreemptingRate {
@@ -132,9 +136,6 @@ func (s *Server) admitRead(request *rpc.Request, load transport.Load, isSheddabl
 	// A chunk that fits a datagram or two costs about as much as its rejection would.
 	if load.ReadDelay > delayLimit && size > 2<<10 {
 		return nil, max(load.ReadDelay-maxReadDelay/2, maxReadDelay/2)
-	}
-	if s.stalledReadCount.Load() > 0 {
-		return nil, diskReadTimeout
 	}
 	return s.readGate.Acquire(request.Caller.ID, max(size, chunk.BlockSize)), maxReadDelay / 2
 }

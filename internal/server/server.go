@@ -56,6 +56,7 @@ type Server struct {
 	servedBytes      atomic.Int64
 	copyPriority     copyPriority
 	urgency          urgency
+	readAhead        readAhead
 	crowd            crowdDetector
 	// diskFullAt is when a write within the quota last found the disk full.
 	diskFullAt atomic.Pointer[time.Time]
