@@ -53,9 +53,10 @@ func writeFile(path string, write func(io.Writer) error) error {
 }
 
 type reportCommand struct {
-	Results []string    `arg:"" help:"Result files, one for each machine."`
-	Outputs outputFlags `embed:""`
-	CutOff  []string    `placeholder:"MACHINE:FROM:TO" help:"A machine that something outside the trace cut off, in seconds of the workload. Repeatable."`
+	Results  []string    `arg:"" help:"Result files, one for each machine."`
+	Outputs  outputFlags `embed:""`
+	CutOff   []string    `placeholder:"MACHINE:FROM:TO" help:"A machine that something outside the trace cut off, in seconds of the workload. Repeatable."`
+	Interval string      `placeholder:"FROM:TO" help:"Measure the operations that start in these seconds of the workload, and their traffic."`
 }
 
 func (c reportCommand) Run() error {
@@ -68,6 +69,13 @@ func (c reportCommand) Run() error {
 		if err := addCutOff(h, math.MinInt32+index, text); err != nil {
 			return fmt.Errorf("%w: --cut-off %s: %w", errUsage, text, err)
 		}
+	}
+	if c.Interval != "" {
+		var from, to trace.Seconds
+		if _, err := fmt.Sscanf(c.Interval, "%f:%f", &from, &to); err != nil || !(to > from) {
+			return fmt.Errorf("%w: --interval %s: expected FROM:TO, such as 60:90", errUsage, c.Interval)
+		}
+		report.SelectInterval(h, from, to)
 	}
 	return c.Outputs.writeReport(h)
 }

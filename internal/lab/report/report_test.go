@@ -120,3 +120,15 @@ func TestCausesAddUpToTheSlowdown(t *testing.T) {
 		}
 	}
 }
+
+func TestSelectedIntervalHasOnlyItsOperationsAndTraffic(t *testing.T) {
+	h := buildHistory(0)
+	SelectInterval(h, 0, 10)
+	built := Build(h)
+	if download := built.Download; download.Count != 1 || download.P50 != 9 {
+		t.Errorf("%d downloads with p50 %v, expected the one with a slowdown of 9", download.Count, download.P50)
+	}
+	if sent, saved := built.Counters[history.SentBytes], built.Upload.SavedBytes; sent != 1e9 || saved != 999 {
+		t.Errorf("%d bytes sent and %d saved, expected 1e9 and 999", sent, saved)
+	}
+}

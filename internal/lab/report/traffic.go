@@ -81,10 +81,13 @@ func (b *builder) addUploads() {
 		SuccessRatio: divide(outcomes[history.Success], len(uploads)-outcomes[history.Unfinished]-outcomes[history.Interrupted]),
 	}
 	var saved, capacity [trace.MaxVersion + 1]float64
-	isCounted := map[int]bool{}
+	isCounted, runTime := map[int]bool{}, trace.Seconds(0)
+	for _, end := range b.history.Ends {
+		runTime = max(runTime, end.Time)
+	}
 	for _, upload := range uploads {
 		client := upload.Client
-		b.Upload.SavedBytes += sumSavedBytes(upload, b.timing.WarmUp, trace.Seconds(infinity))
+		b.Upload.SavedBytes += sumSavedBytes(upload, b.timing.WarmUp, runTime)
 		if upload.Outcome != history.Success && upload.Outcome != history.Unfinished && upload.Error != "" {
 			b.Upload.ErrorExample = upload.Error
 		}
