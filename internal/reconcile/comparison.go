@@ -7,6 +7,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -21,6 +23,10 @@ const (
 	fanOut = 16
 	// maxLeafKeys is where naming the known keys, at 8 bytes each, is as cheap as another level.
 	maxLeafKeys = 40
+	// A listing of at least minSlotSurplus new keys takes one of listingSlotCount slots. It gives the
+	// slot up after slotTimeout, so that a slow peer cannot hold up the others.
+	minSlotSurplus, listingSlotCount = 16, 4
+	slotTimeout                      = 3 * time.Second
 )
 
 // Caller is the part of rpc.Endpoint that this package uses.
@@ -51,9 +57,11 @@ type Comparison struct {
 	OnFlags func(provider.SpillFlags)
 	// OnDifference receives ranges that differ, a few at a time.
 	OnDifference func(keyspace.Set) error
-	// maxSurplus, if not 0, ends Run with errTooManyKeys if the peer has more than that many keys
-	// beyond the local count.
-	maxSurplus int
+	// isFull, if set and true, ends Run with errTooManyKeys where the peer has a surplus of more than
+	// provider.MaxSpillFlags keys.
+	isFull func() bool
+	// listingSlots, if set, is a semaphore for large listings that concurrent comparisons share.
+	listingSlots chan struct{}
 }
 
 var errTooManyKeys = errors.New("the peer has more keys than are worth listing")
@@ -77,11 +85,7 @@ func (c *Comparison) compare(ctx context.Context, ranges keyspace.Set, partCount
 	if err != nil {
 		return err
 	}
-	surplus := 0
-	for index := range remote {
-		surplus += max(remote[index].keyCount-local[index].keyCount, 0)
-	}
-	if c.maxSurplus > 0 && surplus > c.maxSurplus {
+	if c.isFull != nil && c.isFull() && countSurplus(remote, local) > provider.MaxSpillFlags {
 		return errTooManyKeys
 	}
 	var leaves, branches []part
@@ -99,7 +103,7 @@ func (c *Comparison) compare(ctx context.Context, ranges keyspace.Set, partCount
 		for ; count < min(len(leaves), wire.MaxListRanges) && keyCount+maxLeafKeys <= wire.MaxKnownDigests*3/4; count++ {
 			keyCount += leaves[count].keyCount
 		}
-		if err := c.OnDifference(collectRanges(leaves[:count])); err != nil {
+		if err := c.reportLeaves(ctx, leaves[:count]); err != nil {
 			return err
 		}
 		leaves = leaves[count:]
@@ -110,6 +114,46 @@ func (c *Comparison) compare(ctx context.Context, ranges keyspace.Set, partCount
 		}
 	}
 	return nil
+}
+
+// countSurplus returns a lower bound of the number of keys that only remote has.
+func countSurplus(remote, local []part) (surplus int) {
+	for index := range remote {
+		surplus += max(remote[index].keyCount-local[index].keyCount, 0)
+	}
+	return surplus
+}
+
+// reportLeaves passes on those of the peer's leaves that still differ. A round compares with 20 to 40
+// peers at once. Without the slots and the second look, each of them would send all missing records.
+func (c *Comparison) reportLeaves(ctx context.Context, leaves []part) error {
+	slices.SortFunc(leaves, func(a, b part) int { return cmp.Compare(a.First, b.First) })
+	ranges := collectRanges(leaves)
+	local, err := summarize(c.Local, ranges)
+	if err == nil && c.listingSlots != nil && countSurplus(leaves, local) >= minSlotSurplus {
+		select {
+		case c.listingSlots <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		release := sync.OnceFunc(func() { <-c.listingSlots })
+		defer release()
+		defer time.AfterFunc(slotTimeout, release).Stop()
+		local, err = summarize(c.Local, ranges)
+	}
+	if err != nil {
+		return err
+	}
+	var differing keyspace.Set
+	for index, leaf := range leaves {
+		if leaf != local[index] {
+			differing = append(differing, leaf.Range)
+		}
+	}
+	if len(differing) == 0 {
+		return nil
+	}
+	return c.OnDifference(differing)
 }
 
 func collectRanges(parts []part) keyspace.Set {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
@@ -16,15 +17,24 @@ import (
 
 // Replica is the local provider table as a party to reconciliation. It is safe for concurrent use.
 type Replica struct {
-	caller      Caller
-	table       *provider.Table
-	network     identity.NetworkID
-	mergedCount atomic.Int64
+	caller       Caller
+	table        *provider.Table
+	network      identity.NetworkID
+	mergedCount  atomic.Int64
+	listingSlots chan struct{}
+	// diskFullAt is when a merge last found the disk full.
+	diskFullAt atomic.Pointer[time.Time]
 }
 
 // NewReplica returns the replica of table. Register makes it answer peers.
 func NewReplica(caller Caller, table *provider.Table, network identity.NetworkID) *Replica {
-	return &Replica{caller: caller, table: table, network: network}
+	return &Replica{caller: caller, table: table, network: network, listingSlots: make(chan struct{}, listingSlotCount)}
+}
+
+func (r *Replica) isFull() bool {
+	const diskFullMemory = time.Minute
+	fullAt := r.diskFullAt.Load()
+	return r.table.IsFull() || fullAt != nil && time.Since(*fullAt) < diskFullMemory
 }
 
 // CountMerged returns how many records Pull has merged.
@@ -37,11 +47,8 @@ func (r *Replica) Pull(ctx context.Context, peer wire.Contact, region keyspace.S
 	var peerFlags provider.SpillFlags
 	refusedCount := 0
 	comparison := &Comparison{
-		Caller: r.caller, Peer: peer, Local: newTableScanner(r.table, nil),
+		Caller: r.caller, Peer: peer, Local: newTableScanner(r.table, nil), isFull: r.isFull, listingSlots: r.listingSlots,
 		OnFlags: func(flags provider.SpillFlags) { peerFlags = append(peerFlags, flags...) },
-	}
-	if r.table.IsFull() {
-		comparison.maxSurplus = provider.MaxSpillFlags
 	}
 	comparison.OnDifference = func(ranges keyspace.Set) error {
 		if refusedCount >= provider.MaxSpillFlags {
@@ -113,7 +120,9 @@ func (r *Replica) merge(groups []provider.Group) (refused []uint16, err error) {
 	}
 	refusedKeys, err := r.table.Merge(groups)
 	isDiskFull := errors.Is(err, provider.ErrFull)
-	if err != nil && !isDiskFull {
+	if isDiskFull {
+		r.diskFullAt.Store(new(time.Now()))
+	} else if err != nil {
 		return nil, err
 	}
 	for index, group := range groups {

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"path/filepath"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -97,6 +100,51 @@ func TestPullFetchesOnlyTheDifference(t *testing.T) {
 	if traffic = pull(t, local, remote, everything); traffic.callCount != 1 {
 		t.Errorf("equal tables took %d calls", traffic.callCount)
 	}
+}
+
+// delayedCaller gives each call a round trip. The peer with silentID never answers LIST_RECORDS.
+type delayedCaller struct {
+	mu sync.Mutex
+	directCaller
+}
+
+var silentID = identity.NodeID{1}
+
+func (c *delayedCaller) CallWithBody(ctx context.Context, peer wire.Contact, request transport.Message, reply wire.Message, maxBody int) (transport.Response, error) {
+	if peer.ID == silentID && request.Type == wire.TypeListRecords {
+		<-ctx.Done()
+		return transport.Response{}, ctx.Err()
+	}
+	time.Sleep(100 * time.Millisecond)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.directCaller.CallWithBody(ctx, peer, request, reply, maxBody)
+}
+
+func TestConcurrentPullsFetchFewCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount, tableBytes = 3000, 475_000
+		local := createReplica(t, 0, makeKey, 0, 0)
+		caller := &delayedCaller{directCaller: directCaller{peer: createReplica(t, 0, makeKey, 0, keyCount)}}
+		local.caller = caller
+		for range listingSlotCount {
+			go func() { _, _ = local.Pull(t.Context(), wire.Contact{ID: silentID}, everything) }()
+		}
+		time.Sleep(time.Second) // The silent peers hold every slot by now.
+		var pulls sync.WaitGroup
+		for range 30 {
+			pulls.Go(func() {
+				if _, err := local.Pull(t.Context(), wire.Contact{}, everything); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		pulls.Wait()
+		t.Logf("%.1f copies", float64(caller.byteCount)/tableBytes)
+		if local.table.CountRecords() != keyCount || caller.byteCount > (listingSlotCount+1)*tableBytes {
+			t.Errorf("%d records after %d bytes, expected %d records from a table of %d bytes", local.table.CountRecords(), caller.byteCount, keyCount, tableBytes)
+		}
+	})
 }
 
 func TestPullKeepsLocalRecordsAndStaysInRegion(t *testing.T) {
