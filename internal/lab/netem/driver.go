@@ -8,6 +8,11 @@ import (
 // underlayBufferSize is requested for the real socket; the kernel may grant less.
 const underlayBufferSize = 4 << 20
 
+// alarmGrid aligns the alarms of all networks that have an Underlay. Processes then share a core's
+// timer interrupts and idle periods. In virtual time, only work that is due at the same instant runs
+// in parallel.
+const alarmGrid = time.Millisecond
+
 // driver is the clock and the real socket of a Network. It calls the advance function that it
 // was started with when the alarm expires, and may call it at any other time. Only send and
 // close run without the Network's mutex.

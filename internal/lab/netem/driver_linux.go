@@ -29,8 +29,11 @@ type socketDriver struct {
 	files                 []*os.File // own timer and poller
 	watchers              sync.WaitGroup
 	address               netip.AddrPort
-	isWatching            atomic.Bool
-	sendDrops             atomic.Int64
+	// epochReading is CLOCK_MONOTONIC at epoch, or just after it, so that no alarm expires early.
+	epoch        time.Time
+	epochReading time.Duration
+	isWatching   atomic.Bool
+	sendDrops    atomic.Int64
 	// socketLock keeps close from freeing the descriptor for reuse while send uses it.
 	socketLock sync.RWMutex
 
@@ -64,6 +67,12 @@ func (d *socketDriver) open(address netip.AddrPort, advance func()) (err error) 
 	if err := d.openSocket(address); err != nil {
 		return err
 	}
+	var reading unix.Timespec
+	d.epoch = time.Now()
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading); err != nil {
+		return os.NewSyscallError("clock_gettime", err)
+	}
+	d.epochReading = time.Duration(reading.Nano())
 	if d.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC); err != nil {
 		return os.NewSyscallError("timerfd_create", err)
 	}
@@ -129,9 +138,12 @@ func (d *socketDriver) watchFile(file *os.File, handle func()) {
 }
 
 func (d *socketDriver) setAlarm(delay time.Duration) {
-	// A zero value would disarm the timer.
-	value := unix.ItimerSpec{Value: unix.NsecToTimespec(max(delay.Nanoseconds(), 1))}
-	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(d.timer), 0, uintptr(unsafe.Pointer(&value)), 0, 0, 0)
+	expiry := d.epochReading + time.Since(d.epoch)
+	if delay > 0 {
+		expiry = (expiry + delay + alarmGrid - 1).Truncate(alarmGrid)
+	}
+	value := unix.ItimerSpec{Value: unix.NsecToTimespec(expiry.Nanoseconds())}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(d.timer), unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&value)), 0, 0, 0)
 }
 
 func (d *socketDriver) watchSocket() {

@@ -6,10 +6,6 @@ import (
 	"time"
 )
 
-// alarmGrid aligns the alarms of all networks of a Fabric. Virtual time advances only when every
-// goroutine is blocked, so only work that is due at the same instant runs in parallel.
-const alarmGrid = time.Millisecond
-
 // Fabric replaces the real sockets of Networks that share one process, as under testing/synctest.
 // The zero value is ready for use.
 type Fabric struct {

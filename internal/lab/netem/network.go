@@ -34,7 +34,7 @@ type Config struct {
 	// the same square matrix. The default is one region with no delay.
 	RegionDelays [][]time.Duration
 	// Tick is the shortest interval between deliveries, 1 ms by default. An isolated datagram is
-	// delivered on time, and a stream is up to one Tick late.
+	// delivered on time, and a stream is up to one Tick late. An Underlay adds up to 1 ms to both.
 	Tick time.Duration
 	// MinLinkDelay promises that no host of another process has a shorter Link.Delay. It prolongs
 	// the time for which this process can leave its socket unread.

@@ -79,8 +79,9 @@ func (r *runner) recordSample() {
 		LatenessP99:  trace.ToSeconds(previous.lateness.GetPercentile(0.99)),
 		BusiestNodes: loads[:min(len(loads), max(busiestNodeCount/r.layout.machineCount, 1))],
 	}
-	if total := r.sampler.cpu.total - previous.cpu.total; total > 0 && !r.options.IsVirtual {
-		sample.CPURatio = float64(r.sampler.cpu.busy-previous.cpu.busy) / float64(total)
+	if coreCount := r.sampler.cpu.coreCount; coreCount > 0 && !r.options.IsVirtual {
+		idleRatio := (r.sampler.cpu.idle - previous.cpu.idle).Seconds() / r.sampler.start.Sub(previous.start).Seconds() / float64(coreCount)
+		sample.CPURatio = min(max(1-idleRatio, 0), 1)
 	}
 	r.record(history.Record{Sample: sample})
 }
@@ -103,19 +104,27 @@ func (r *runner) printActivity() {
 	clear(r.activity)
 }
 
-type cpuTimes struct{ busy, total int64 }
+// cpuTimes has the idle time of all cores, which the kernel measures. It only samples busy time at
+// its own ticks, and so misses most of the work that the emulator's aligned alarms start.
+type cpuTimes struct {
+	idle      time.Duration
+	coreCount int
+}
 
 // readCPUTimes returns zeros on systems without /proc.
 func readCPUTimes() (times cpuTimes) {
-	// The columns of the first line, after its label, are user, nice, system, idle, iowait, irq,
-	// softirq and steal. Later ones repeat parts of those.
-	const idleColumn, ioWaitColumn, columnCount = 3, 4, 8
-	fields := readProcFields("/proc/stat", "cpu ")
-	for column, field := range fields[:min(len(fields), columnCount)] {
-		ticks, _ := strconv.ParseInt(field, 10, 64)
-		times.total += ticks
-		if column != idleColumn && column != ioWaitColumn {
-			times.busy += ticks
+	// A core's columns, after its label, are user, nice, system, idle and iowait, in USER_HZ.
+	const idleColumn, ioWaitColumn, unit = 4, 5, 10 * time.Millisecond
+	text, _ := os.ReadFile("/proc/stat")
+	for line := range strings.Lines(string(text)) {
+		if !strings.HasPrefix(line, "cpu") || strings.HasPrefix(line, "cpu ") {
+			continue
+		}
+		if fields := strings.Fields(line); len(fields) > ioWaitColumn {
+			idle, _ := strconv.ParseInt(fields[idleColumn], 10, 64)
+			ioWait, _ := strconv.ParseInt(fields[ioWaitColumn], 10, 64)
+			times.idle += time.Duration(idle+ioWait) * unit
+			times.coreCount++
 		}
 	}
 	return times
