@@ -29,6 +29,8 @@ type ackState struct {
 	pendingCount int
 	deadline     instant
 	hasNewGap    bool
+	// hasPing is set while a PING is unacknowledged.
+	hasPing bool
 	// sendTwice duplicates the next packet, if it is small: its loss would cost a probe timeout.
 	sendTwice bool
 	// lowestNew holds the lowest number that was new in each of the latest ACKs.
@@ -98,6 +100,6 @@ func (a *ackState) getDeadline() instant {
 func (a *ackState) appendAck(buffer []byte, now instant) []byte {
 	first := a.received.findSpan(int(slices.Min(a.lowestNew[:])) + 1)
 	frame := ackFrame{uint32(a.largestReceivedAt.Microseconds()), now - a.largestReceivedAt, a.received[first:], now < a.sharedUntil}
-	a.pendingCount, a.hasNewGap, a.lowestIndex = 0, false, (a.lowestIndex+1)%ackRepeatCount
+	a.pendingCount, a.hasNewGap, a.hasPing, a.lowestIndex = 0, false, false, (a.lowestIndex+1)%ackRepeatCount
 	return frame.appendTo(buffer)
 }

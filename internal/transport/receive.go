@@ -95,7 +95,13 @@ func (s *session) receiveFrames(frames []byte, receivedAt instant) (isAckEliciti
 		}
 		isAckEliciting = isAckEliciting || parsedType != frameAck && parsedType != framePadding
 		switch parsedType {
-		case framePadding, framePing:
+		case framePadding:
+		case framePing:
+			// Each probe gets an ACK of its own, since the loss of ACKs may be why it was sent.
+			if s.acks.hasPing && s.acks.pendingCount > 0 {
+				s.sendAck()
+			}
+			s.acks.hasPing = true
 		case frameAck:
 			err = s.receiveAck(&parser.ack, receivedAt)
 		case frameBody:

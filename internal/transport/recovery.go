@@ -257,7 +257,12 @@ func (s *session) sendProbes() {
 		}
 	}
 	// Probes have the base size, to pass a path whose MTU has shrunk, so a full packet needs two.
-	for range 2 {
+	// A silent peer gets more, to outlast a burst that takes a run of probes or of their ACKs.
+	packetCount := 2
+	if r.probeCount > silentProbeCount {
+		packetCount = 4
+	}
+	for range packetCount {
 		s.needsPing = true
 		s.sendPacket(class, true)
 	}

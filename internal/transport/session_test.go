@@ -235,3 +235,18 @@ func TestSessionIsReplacedBeforeItsKeysWearOut(t *testing.T) {
 		}
 	})
 }
+
+func TestSessionSurvivesBurstOfLostAcks(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, network testNetwork) {
+		reader, holder := network.addNode(newLink(50, 0)), network.addNode(newLink(50, 0))
+		reader.mustCall(t, holder.peer, newGet(100))
+		time.Sleep(time.Second)
+		// The request passes. The response exceeds the holder's window, so it needs ACKs.
+		lostIndexes := make([]int, 40)
+		for index := range lostIndexes {
+			lostIndexes[index] = index + 1
+		}
+		dropDatagrams(reader, lostIndexes...)
+		reader.mustCall(t, holder.peer, newGet(1<<20))
+	})
+}
