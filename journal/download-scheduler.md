@@ -28,7 +28,7 @@ the fourth worst. The seed changes in the fifth row, so only rows with one seed 
 | 2 | Gain floor 0.5, late ranges count against the budget, hot threshold 150 ms | 1.30 | Send ratio 1.193. The three were not measured apart. |
 
 The full-length `peak` is worse than the last row: p99 1.72-1.75 on three seeds, on slower machines. What
-remains is at the end of files of 20-50 MB, where the slowest 1% lose about 0.75 of their ideal time. That is the next cause to remove.
+remains is at the end of files of 20-50 MB, where the slowest 1% lose about 0.75 of their ideal time; see below.
 
 The first run of all, on 200 nodes, gave p50 1.14, p99 1.91 and a send ratio of 1.39.
 
@@ -51,11 +51,48 @@ The first run of all, on 200 nodes, gave p50 1.14, p99 1.91 and a send ratio of 
   the spacing of ACKs cannot measure a faster uplink.
 - **That a busy host only adds delay.** On six machines at 94% CPU, 29% of downloads succeeded. A late
   wakeup looked like a queue, estimates collapsed, and hedges added load. Kernel receive timestamps, a
-  floor under the estimate and rationed hedges were added together. It is not cured: later, on hosts
-  91-98% busy, 43-74% succeeded.
+  floor under the estimate and rationed hedges were added together. That did not cure it: later, on hosts
+  91-98% busy, 43-74% succeeded. cpu-overload.md has the remedy.
 
-## Not measured
+## The tail at the end of the file
 
-`download.Controls` can change the first-request parallelism and the hedge delay and turn striping off,
-and `BucketWidth` sets the table's width. None of these has been compared on `peak`. The defaults
-(3 requests, 1.5 round trips, striping, the full table) follow from the reasoning in kademlia.md.
+These runs are in virtual time, with 600 nodes, 6 arrivals a second, a 2 GB catalog and 45 s measured.
+Each has 240-280 downloads, so p99 is the third worst. A log of every range request showed the cause at
+once: in each of the twelve slowest downloads of seed 1, one chunk had no healthy always-on holder. The
+link was full until all other chunks were done, and then carried 1-3 Mbit/s for up to 10 s. Seeds 2 and 3
+had no such chunk, and a p99 of 1.19 and 1.21.
+
+| Change, each on top of the last | Seed 1: p95, p99, worst | No caches and 20% overloaded, seed 2 |
+|---|---|---|
+| None | 1.35, 2.16, 2.33 | |
+| Three always-on holders (placement.md) | 1.15, 1.52, 1.67 | |
+| A lagging chunk uses its NAT holder at once; other chunks spare slow holders, and start with 3 sources | 1.26, 1.60, 1.63 | |
+| Eight always-on candidates (placement.md) | 1.14, 1.17, 1.23 | 1.28, 1.70, 7.35 |
+| Deferrable ranges, and always-on relays | 1.13, 1.17, 1.21 | 1.19, 1.63, 1.77 |
+| A stalling disk reads whole chunks ahead | | 1.19, 1.31, 1.37 |
+
+The last two rows also include changes to uploads and to hot chunks that landed in between. The third
+row shows no gain by itself: seed 1's tail was then one saturated holder, which no scheduling can help.
+It stays because NAT holders were first asked 7-15 s into a download, and because the later rows need to
+know which chunks lag.
+
+- **Deferrable ranges.** Three holders at 1 Mbit/s gave the one reader that depended on them 0.8 Mbit/s
+  in all. The rest went to the first blocks of readers that had fast holders too, and a newcomer was
+  admitted first. A reader now says when it can wait.
+- **Reading ahead.** A 100 Mbit/s holder whose disk stalled half of the time delivered 2 Mbit/s, since each
+  stall shrank the reader's window.
+
+What remains is physical. In seed 3 of `peak-cold` (1,000 nodes), all three always-on holders of one chunk
+are at 1 Mbit/s for a minute while the other two do not answer, and eleven readers need 46 MB from them.
+
+## Striping
+
+Seed 1, in the same setting, after the fourth row:
+
+| | p50 | p90 | p99 | Worst | Send ratio |
+|---|---|---|---|---|---|
+| Several holders for each chunk (chosen) | 1.085 | 1.12 | 1.17 | 1.23 | 1.175 |
+| One holder at a time (`DisableStriping`) | 1.101 | 1.23 | 2.56 | 6.84 | 1.115 |
+
+The second run is of a later commit, whose uploads cost less. The first-request parallelism, the hedge delay
+and the table's width are compared in kademlia.md.

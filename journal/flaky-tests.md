@@ -48,9 +48,16 @@ determine the bursts. Now it does, and seed 1 has no such burst. That makes the 
 make the transport survive them. A second review found the loss model unchanged, and the test weaker in
 one respect: it now meets one pattern of bursts, where it used to meet a new one in each run.
 
-## Not fixed: a slow descent of the uplink estimate
+## A slow descent of the uplink estimate
 
 `TestUplinkEstimate` cuts the uplink from 40 to 1 Mbit/s, and expects the estimate within 25% after 3 s. It
 failed in 6 runs of 1,680. The first decrease ends near 2.5 Mbit/s. Usually a second one follows at once,
-but in those runs only the steps of 0.8 for a full queue did, and the estimate needed up to 3.6 s. A larger
-step would also change how the transport shares a link, and has not been measured.
+but in those runs only the steps of 0.8 for a full queue did, and the estimate needed up to 3.6 s. The step
+is now 0.5 when the queue drops over 40% of what is sent. The test then passed 1,500 runs of 1,500, and a
+competing Cubic flow's share stayed at 14-71%.
+
+## Two devnets took one port
+
+`lumen devnet` reserved a UDP port by binding it, and released it just before the node started. Another
+devnet could choose it in between, which failed one run of the checks. The reservation is now a TCP
+listener on the same number, which lasts as long as the devnet.

@@ -18,6 +18,21 @@ The third was chosen, by that reasoning. Writer and reader compute the same orde
 prediction and the provider records remain the truth. The weight is clamped to 32, which bounds what a
 false claim can attract, and repeated subnets go last.
 
+## Three always-on holders, from eight candidates
+
+A tenth of the nodes are overloaded at any time. With two always-on holders, one chunk in a hundred has
+both overloaded, and a file has twelve chunks; that was the whole tail of `peak`. The weights gave most
+chunks a third anyway, so it is the variance that mattered. Writers now take three, and discount further
+always-on nodes by 8, so that they get about 3.1 replicas of 5, as before (computed; they have 55% of the disk).
+
+That took seed 1 from a p99 of 2.16 to 1.52 (download-scheduler.md has the setting). We had expected more.
+The remaining slow downloads all had a chunk whose key began with 6: that neighborhood had only three
+always-on nodes, so *every* chunk in it had the same three. When two were overloaded, the third had a
+sixteenth of the network's reads. A large chunk now chooses among at least eight always-on nodes, from beyond
+the 20 closest if necessary, which gave 1.17. The price is that a reader's first requests miss all
+always-on holders of about 5% of large chunks (computed), which costs a round trip of a lookup that runs ahead.
+Small chunks, whose lookup is their whole time, stay within the 20 closest.
+
 ## What it does not solve
 
 On `peak`, the whole tail of one seed was a popular chunk whose two rented holders ran version 1 and so
