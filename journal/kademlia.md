@@ -36,8 +36,57 @@ was not built.
 - A whole lookup per bucket fills it with 20 adjacent nodes, so a hop through it gains one bit. Buckets
   are filled one random target at a time.
 
-## Not measured
+## Parallelism and the hedge delay
 
-Bucket widths of 20, 512 and the full table (`controls.BucketWidth`) have not been compared with
-everything else equal. Versions 1 and 2 use 20 and version 3 the full table, so docs/benchmarks.md
-shows the two ends, mixed with the versions' other differences.
+`peak` in virtual time, shortened to 200 nodes, 0.7 downloads and 50 lookups a second, and 60 s. Cells are
+p50 / p99 in ms for seeds 1 and 2, of about 1,400 lookups by version 3 and 700 by new readers.
+
+| `controls.Download` | Version 3 | New reader | Requests per lookup, version 3 |
+|---|---|---|---|
+| `Parallelism=1` | 121 / 484, 110 / 460 | 161 / 839, 180 / 728 | 1.7, 1.3 |
+| `Parallelism=2` | 93 / 292, 58 / 290 | 115 / 612, 130 / 512 | 2.6, 2.3 |
+| **3, and `HedgeFactor=1`** | 52 / 235, 49 / 230 | 112 / 548, 116 / 447 | 3.4, 3.3 |
+| `Parallelism=4` | 46 / 232, 47 / 221 | 109 / 512, 105 / 390 | 4.5, 4.3 |
+| `HedgeFactor=0.5` | 51 / 235, 50 / 225 | 113 / 476, 117 / 386 | 4.5, 4.2 |
+| `HedgeFactor=2` | 51 / 234, 50 / 232 | 112 / 453, 115 / 415 | 3.4, 3.2 |
+| `HedgeFactor=4` | 51 / 235, 49 / 230 | 112 / 456, 116 / 413 | 3.4, 3.2 |
+
+Three requests reach the floor: p99 is then the round trip between the two farthest regions. A fourth
+gains under 10% for 30% more requests. We expected the hedge delay to decide the tail, and it changes
+nothing that these runs resolve, because all three requests are rarely lost together. The p99 of new readers
+varies by 100 ms between runs. Each run had only 38 downloads, whose p50 stayed within 1.03 to 1.06.
+
+## Bucket width, and networks beyond the entry cap
+
+WIDTHRUNS
+
+Larger networks are **simulated**: `go test ./internal/lookup -simulate -run SimulateScale -v`. It runs the
+real routing table, search and placement, with `peak`'s delays, loss, versions and absences. It has no
+queues, and a short form of the downloader's choice of whom to ask. Cells are p50 / p99 in ms, and the mean
+round trips, of 4,000 lookups by version 3.
+
+| Nodes | Width 20 | Width 512 | Full, up to 24,000 entries | Full, knowing every RTT |
+|---|---|---|---|---|
+| 1,000 | 128 / 460, 1.71 | 44 / 230, 1.03 | 44 / 230, 1.03 | 42 / 220 |
+| 5,000 | 162 / 532, 2.03 | 106 / 392, 1.48 | 44 / 226, 1.02 | 40 / 210 |
+| 20,000 | 198 / 576, 2.41 | 138 / 480, 1.77 | 44 / 226, 1.02 | 44 / 230 |
+| 50,000 | 204 / 674, 2.64 | 142 / 494, 1.99 | 138 / 448, 1.65 | 98 / 356 |
+| 200,000 | 232 / 698, 3.00 | 188 / 564, 2.35 | 138 / 474, 1.77 | 96 / 376 |
+
+At 1,000 nodes the whole system measures 47 / 228 ms and 1.05 round trips in virtual time (`idle`). Only the
+full table meets the goal of 100 / 400 ms at 20,000 nodes. Beyond the cap, at about 34,000 nodes, a table is
+a sample, and the simulation assumes that reports of silence no longer spread. The first answer then
+usually comes from an owner, which names the holders, so a second hop is enough up to 200,000 nodes.
+
+The width used to be 8,192. Between 16,000 and 32,000 reachable nodes, a table fetched from the other half
+of the keyspace then had only a sample of the node's own half, yet claimed to cover it. The cap is now
+the only limit, and a table that overflows is filled in random order.
+
+## RTT estimates for peers never contacted: not built
+
+A reader assumes the typical RTT for a peer that it has not measured. Network coordinates could do better,
+but never better than the last column above, where the reader knows every RTT, asks the nearest of the
+predicted holders first, and hedges by the true value. Within the cap that gains at most 4 ms at p50 and
+16 ms at p99: asking three of four reachable holders already finds the nearest most of the time, and the
+hedge delay does not matter. Coordinates would also have to travel in table sync, the largest part of the
+idle budget. Beyond the cap the bound is 20 to 30%, so that is when to build them.

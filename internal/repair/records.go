@@ -130,7 +130,7 @@ func (s *Service) updateRecords(ctx context.Context, owner wire.Contact, region 
 				break
 			}
 			if !listed[key] {
-				err = add(signer.signReceipt(key))
+				err = add(s.getReceipt(key, signer))
 			}
 		}
 		return err
@@ -139,6 +139,18 @@ func (s *Service) updateRecords(ctx context.Context, owner wire.Contact, region 
 		return err
 	}
 	return flush(1)
+}
+
+// getReceipt prefers the receipt in this node's own table, which the other owners have too. A new
+// one would supersede theirs, and be sent in every comparison until all of them had it.
+func (s *Service) getReceipt(key chunk.Key, signer *recordSigner) (provider.Record, bool) {
+	group, _ := s.Table.GetGroup(key) // Without it, a new receipt is signed.
+	for _, record := range group.Records {
+		if record.Signer == s.Endpoint.Self.KeyPair.Public() && !record.IsWithdrawal && !s.Store.IsRetired(key) {
+			return record, true
+		}
+	}
+	return signer.signReceipt(key)
 }
 
 // mergeOwnRecords applies records to this node's own table, which lookups never return.

@@ -15,8 +15,13 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// natChoiceCount is how many of the closest NAT nodes compete for a replica, as in an upload.
-const natChoiceCount = 8
+const (
+	// natChoiceCount is how many of the closest NAT nodes compete for a replica, as in an upload.
+	natChoiceCount = 8
+	// minOwnerCount includes the 21st owner that rounded claims give some keys. A founder claims them
+	// without catching up, so it must have their records.
+	minOwnerCount = routing.NeighborhoodSize + 1
+)
 
 // archive says which founders hold each chunk, and which have its records.
 type archive struct {
@@ -28,7 +33,7 @@ type archive struct {
 
 func newArchive(t *trace.Trace, getAddress func(node int) netip.Addr) *archive {
 	a := &archive{
-		seed: t.Header.Seed, ownerCount: max(t.Header.Density.OwnerCount, routing.NeighborhoodSize),
+		seed: t.Header.Seed, ownerCount: max(t.Header.Density.OwnerCount, minOwnerCount),
 		keyPairs:  map[identity.NodeID]identity.KeyPair{},
 		reachable: routing.NewTable(identity.NodeID{}, routing.WideBucketWidth), behindNAT: routing.NewTable(identity.NodeID{}, routing.WideBucketWidth),
 	}

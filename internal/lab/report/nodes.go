@@ -56,4 +56,14 @@ func (b *builder) addNodes() {
 		StartDelay:   summarizeSpread(starts, func(start history.NodeStart) float64 { return float64(start.StartDelay) }),
 		JoinDelay:    summarizeSpread(starts, func(start history.NodeStart) float64 { return float64(start.JoinDelay) }),
 	}
+	// The means are over time, or a node that ran only while it caught up would dominate them.
+	var total summary
+	for _, node := range nodes {
+		total.SampleCount += node.SampleCount
+		total.SentBytes += node.SentBytes
+		total.ReceivedBytes += node.ReceivedBytes
+	}
+	if total.SampleCount > 0 {
+		b.Node.SentRate.Mean, b.Node.ReceivedRate.Mean = Number(getRate(total.SentBytes, total)), Number(getRate(total.ReceivedBytes, total))
+	}
 }

@@ -48,7 +48,7 @@ type Header struct {
 type Density struct {
 	// ChunksPerNode is the mean number of replicas, each of 16 bytes.
 	ChunksPerNode int `json:"chunks_per_node,omitzero"`
-	// OwnerCount nodes, at least 20, have each key's records. Long churn leaves them on about 30.
+	// OwnerCount nodes, at least 21, have each key's records. Long churn leaves them on about 30.
 	OwnerCount int `json:"owner_count,omitzero"`
 }
 
