@@ -66,6 +66,16 @@ func (d *Downloader) saveHint(f *fetch, now time.Time) {
 	d.hints[f.request.Key] = saved
 }
 
+// ListAlwaysOnCaches returns the always-on nodes that a recent fetch of key used or heard of.
+func (d *Downloader) ListAlwaysOnCaches(key chunk.Key) wire.Contacts {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if saved := d.hints[key]; time.Since(saved.savedAt) < hintLifetime {
+		return filterContacts(saved.contacts, true)
+	}
+	return nil
+}
+
 // ListClosest returns the nodes closest to key that a recent fetch had to look up, or nil.
 func (d *Downloader) ListClosest(key chunk.Key) []wire.Contact {
 	d.mu.Lock()

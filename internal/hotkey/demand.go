@@ -17,6 +17,9 @@ const (
 	minCallerCount = 6
 	hotRequestRate = 300
 	congestedDelay = 150 * time.Millisecond
+	// From crowdCallerCount callers on, a shorter backlog counts: holders shed reads before it grows.
+	crowdCallerCount    = 20
+	crowdCongestedDelay = 70 * time.Millisecond
 	// hotLifetime is how long a chunk counts as hot after the last sign of it.
 	hotLifetime = 5 * time.Second
 )
@@ -75,9 +78,13 @@ func (d *demand) addRequest(caller wire.Contact, get *wire.Get, load transport.L
 		d.current.starvedLead--
 	}
 	isFrequent := float64(max(d.current.requestCount, d.previous.requestCount)) > hotRequestRate*demandWindow.Seconds()
-	if d.countCallers() >= minCallerCount && (isFrequent || load.ReadDelay > congestedDelay) {
+	if d.countCallers() >= minCallerCount && (isFrequent || d.isCongested(load)) {
 		d.overloadedAt = now
 	}
+}
+
+func (d *demand) isCongested(load transport.Load) bool {
+	return load.ReadDelay > congestedDelay || load.ReadDelay > crowdCongestedDelay && d.countCallers() >= crowdCallerCount
 }
 
 func (d *demand) isHot(now time.Time) bool { return now.Sub(d.overloadedAt) < hotLifetime }

@@ -20,12 +20,15 @@ const (
 	// from several nodes at once, and serves it while it arrives.
 	maxInlineSize = 2 * chunk.BlockSize
 
-	// A hot chunk gets one copy for every callersPerCopy callers, up to maxSharedCopyCount. Those go
-	// to the closest always-on nodes, so that all its holders choose the same ones and every chunk
-	// of a file gets as many, whatever its holders are.
-	callersPerCopy     = 6
-	maxSharedCopyCount = 24
-	// candidateWidth is the number of closest nodes among which those are sought.
+	// A hot chunk gets one copy for every callersPerCopy callers. Those go to the closest always-on
+	// nodes, so that all its holders choose the same ones, and every chunk of a file gets as many,
+	// whatever its holders are. Beyond promptCopyCount a copy takes twice as many callers, which by
+	// then include a backlog.
+	callersPerCopy, promptCopyCount, maxSharedCopyCount = 6, 8, 24
+	// With many copies a node sees only a part of the callers. Up to maxProportionalCopyCount, the
+	// copies therefore also grow until each has saturatingCallerCount.
+	saturatingCallerCount, maxProportionalCopyCount = 44, 15
+	// candidateWidth is the number of closest nodes among which always-on ones are sought.
 	candidateWidth = 512
 	// extraCopyInterval is how often a node that stays congested adds a copy on a random node. The
 	// number of copies doubles in that time while they all do.
@@ -49,6 +52,13 @@ type pushState struct {
 	targets              map[identity.NodeID]time.Time
 }
 
+// computeSharedCopyCount returns how many always-on copies a chunk that has copyCount should have.
+func computeSharedCopyCount(callerCount, copyCount int) int {
+	count := callerCount / callersPerCopy
+	count = min(count, (count+promptCopyCount)/2, maxSharedCopyCount)
+	return max(count, min(copyCount*callerCount/saturatingCallerCount, maxProportionalCopyCount))
+}
+
 // relieveOverloadLocked offers copies of an overloaded chunk to as many nodes as its demand needs.
 func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, size int, d *demand, load transport.Load, now time.Time) {
 	if s.Store == nil || s.DisablePush || now.Sub(d.reviewedAt) < reviewInterval {
@@ -57,7 +67,7 @@ func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, si
 	d.reviewedAt = now
 	maps.DeleteFunc(d.targets, func(_ identity.NodeID, at time.Time) bool { return now.Sub(at) > targetMemory })
 	copyCount := s.Records.CountAlwaysOn(key)
-	missingCount := min(d.countCallers()/callersPerCopy, maxSharedCopyCount) - copyCount - d.openCount
+	missingCount := computeSharedCopyCount(d.countCallers(), copyCount) - copyCount - d.openCount
 	var targets []wire.Contact
 	if missingCount > 0 {
 		targets = s.listCandidates(key, d, true)

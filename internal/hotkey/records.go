@@ -124,7 +124,16 @@ func (r record) getWeight(now time.Time) int {
 }
 
 // Sample returns up to count caches of key, drawn by weight without replacement.
-func (r *Records) Sample(key chunk.Key, count int) (contacts wire.Contacts) {
+func (r *Records) Sample(key chunk.Key, count int) wire.Contacts {
+	return r.drawSample(key, count, record.getWeight)
+}
+
+// SampleEvenly is Sample for a cache that is overloaded, as the other always-on ones then are.
+func (r *Records) SampleEvenly(key chunk.Key, count int) wire.Contacts {
+	return r.drawSample(key, count, func(record, time.Time) int { return 1 })
+}
+
+func (r *Records) drawSample(key chunk.Key, count int, getWeight func(record, time.Time) int) (contacts wire.Contacts) {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -132,7 +141,7 @@ func (r *Records) Sample(key chunk.Key, count int) (contacts wire.Contacts) {
 	var weights [maxRecordsPerKey]int
 	totalWeight := 0
 	for index := range records {
-		weights[index] = records[index].getWeight(now)
+		weights[index] = getWeight(records[index], now)
 		totalWeight += weights[index]
 	}
 	for len(contacts) < min(count, len(records)) {

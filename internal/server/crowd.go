@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -13,9 +14,10 @@ const (
 	// Full answers to a crowd would take the whole uplink, and leave none for data or for copies.
 	maxAnswerDelay = 35 * time.Millisecond
 	// A key is dominant once it leads all others together by minLead requests.
-	minLead, maxLead = 24, 48
-	crowdCacheCount  = 3
-	crowdRetryAfter  = 500 * time.Millisecond
+	minLead, maxLead  = 24, 48
+	assumedUplinkRate = 5e6 / 8
+	crowdCacheCount   = 3
+	crowdRetryAfter   = 500 * time.Millisecond
 )
 
 // crowdDetector finds the key that most requests are for, by majority vote in constant space. Only
@@ -45,11 +47,11 @@ func (s *Server) rejectCrowd(key chunk.Key, isHolder bool, load transport.Load) 
 	}
 	// A node without the chunk has nothing better to tell a crowd than where the caches are.
 	isCongested := load.AnswerDelay > maxAnswerDelay
-	if !isCongested && (isHolder || load.SendRate < load.UplinkRate/2) {
+	if !isCongested && (isHolder || load.SendRate < cmp.Or(load.UplinkRate, assumedUplinkRate)/2) {
 		return nil
 	}
 	rejection := wire.NewBusy(crowdRetryAfter)
-	if rejection.Hot, rejection.Alternatives = true, s.CacheRecords.Sample(key, crowdCacheCount); !isCongested && len(rejection.Alternatives) < crowdCacheCount {
+	if rejection.Hot, rejection.Alternatives = true, s.sampleAlternatives(key, crowdCacheCount); !isCongested && len(rejection.Alternatives) < crowdCacheCount {
 		return nil
 	}
 	return rejection

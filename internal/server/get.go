@@ -107,7 +107,12 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 			class = transport.ClassControl
 		}
 	}
-	release, retryAfter := s.admitRead(request, load, s.urgency.shouldDefer(get, blockBytes) || isHot && !isCached && hasCache(data.Providers), blockBytes+hashBytes)
+	isSheddable := s.urgency.shouldDefer(get, blockBytes)
+	if isHot {
+		// A crowd that a cache defers has only other caches to turn to, which are as busy.
+		isSheddable = !isCached && (isSheddable || hasCache(data.Providers))
+	}
+	release, retryAfter := s.admitRead(request, load, isSheddable, blockBytes+hashBytes)
 	if release == nil {
 		s.rejectRead(request, get.Key, data, retryAfter)
 		return
@@ -143,7 +148,7 @@ func (s *Server) admitRead(request *rpc.Request, load transport.Load, isSheddabl
 func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, data *wire.Data, retryAfter time.Duration) {
 	rejection := wire.NewBusy(retryAfter)
 	// The other replicas of a chunk with this many caches are as overloaded as this one.
-	if rejection.Alternatives, rejection.Hot = s.sampleCaches(key, cacheSampleSize), data.Hot; len(rejection.Alternatives) < cacheSampleSize || !data.Hot {
+	if rejection.Alternatives, rejection.Hot = s.sampleAlternatives(key, cacheSampleSize), data.Hot; len(rejection.Alternatives) < cacheSampleSize || !data.Hot {
 		rejection.Alternatives = s.listProviders(key)
 	}
 	request.Reply(rejection)

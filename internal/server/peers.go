@@ -100,6 +100,15 @@ func (s *Server) sampleCaches(key chunk.Key, count int) wire.Contacts {
 	return s.CacheRecords.Sample(key, count)
 }
 
+// sampleAlternatives is sampleCaches for a rejection. A small chunk is read from one cache, so the
+// caches of readers can take what the always-on ones cannot.
+func (s *Server) sampleAlternatives(key chunk.Key, count int) wire.Contacts {
+	if size, isCached := s.Cache.GetSize(key); isCached && size <= chunk.BlockSize && !s.DisableSpreading {
+		return s.CacheRecords.SampleEvenly(key, count)
+	}
+	return s.sampleCaches(key, count)
+}
+
 // describeReplicas lists every other holder of entry. One that is silent is listed without an
 // address, so that readers try it last.
 func (s *Server) describeReplicas(entry provider.Entry) wire.Contacts {
