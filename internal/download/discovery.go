@@ -144,7 +144,7 @@ func (f *fetch) estimateProbeCost(s *source, now time.Time) time.Duration {
 	cost := s.peer.roundTrip
 	if f.isHot {
 		// The holders of a hot chunk differ more in their backlog than in their RTT.
-		cost = s.peer.estimateDelay(chunk.BlockSize)
+		cost = s.peer.estimateDelay(chunk.BlockSize) + s.peer.getBacklogPenalty(now)
 	}
 	cost += rand.N(100 * time.Millisecond)
 	if now.Sub(s.peer.heardAt) > sessionReuseTime {
@@ -279,6 +279,9 @@ func (f *fetch) probe(s *source, now time.Time) {
 		get.Hashes = a.needsHashes() && hashesClaimCount < 2
 	}
 	hedgeDelay := f.scaleBackoff(f.downloader.controls.getHedgeDelay(s.peer.roundTrip), f.unansweredCount) + f.downloader.dialDelay
+	if f.isHot {
+		hedgeDelay += hotQueueDelay
+	}
 	f.search.MarkAsked(s.contact, now, hedgeDelay)
 	f.startPiece(s, get, now, hedgeDelay)
 }

@@ -1,6 +1,8 @@
 package download
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,10 +12,14 @@ import (
 )
 
 const (
-	hintLifetime    = 30 * time.Second
-	closestLifetime = 2 * time.Minute
-	maxHintKeys     = 128
-	maxHintContacts = 10
+	hintLifetime                                = 30 * time.Second
+	closestLifetime                             = 2 * time.Minute
+	maxHintKeys                                 = 128
+	maxHintContacts                             = 10
+	maxWaitingCount                             = 16
+	backlogStep, backlogLifetime, backlogWeight = 25 * time.Millisecond, 2 * time.Second, 4
+	// hotQueueDelay is the backlog to expect at a cache of a hot chunk, which is no reason to hedge.
+	hotQueueDelay = 80 * time.Millisecond
 )
 
 // hint is where a chunk was last available. A second read of it, such as the next range, starts
@@ -93,7 +99,7 @@ func (d *Downloader) applyEarlierLookups(f *fetch, now time.Time) {
 	if d.controls.DisableHints || f.isCopy {
 		return
 	}
-	f.leader = d.findLeader(f)
+	f.leader = cmp.Or(d.findLeader(f), d.findBlocker(f))
 	if saved, isKnown := d.hints[f.request.Key]; isKnown && f.leader == nil && now.Sub(saved.savedAt) < hintLifetime {
 		f.useHint(saved)
 	}
@@ -111,6 +117,24 @@ func (d *Downloader) findLeader(f *fetch) *fetch {
 		for _, other := range stream.fetches {
 			if other != f && other.request.Key == f.request.Key && other.leader == nil && other.trace.FirstBlock == 0 && other.isLookingUp() {
 				return other
+			}
+		}
+	}
+	return nil
+}
+
+// findBlocker returns one of the fetches of the same key that wait for their first block, if there are
+// maxWaitingCount of them. A backlog would otherwise reach the caches all at once, and its rejections
+// and hedges would take the uplinks that it needs to drain.
+func (d *Downloader) findBlocker(f *fetch) *fetch {
+	var waiting [maxWaitingCount]*fetch
+	count := 0
+	for _, stream := range d.streams {
+		for _, other := range stream.fetches {
+			if other != f && other.request.Key == f.request.Key && other.leader == nil && other.trace.FirstBlock == 0 {
+				if waiting[count], count = other, count+1; count == maxWaitingCount {
+					return waiting[rand.IntN(count)]
+				}
 			}
 		}
 	}
@@ -136,10 +160,29 @@ func (f *fetch) isFollowing(now time.Time) bool {
 	if leader.trace.FirstBlock == 0 {
 		// It failed, or its answers may predate a save that completed before f started. One
 		// follower becomes the leader, and its lookup covers all the others.
-		f.leader = f.downloader.findLeader(f)
+		f.leader = cmp.Or(f.downloader.findLeader(f), f.downloader.findBlocker(f))
 		return f.leader != nil
 	}
-	f.leader = nil
+	if f.leader = f.downloader.findBlocker(f); f.leader != nil {
+		return true
+	}
 	f.useHint(leader.makeHint(now))
 	return false
+}
+
+// recordBacklog takes the delay of a probe that was answered with data. The estimate falls at once and rises in
+// steps, so that a handshake or a lost packet is not taken for a queue.
+func (p *peer) recordBacklog(closed *piece) {
+	if closed.get.Providers && closed.expectedBytes > 0 {
+		p.backlog = min(max(time.Since(closed.sentAt)-p.roundTrip, 0), p.backlog+backlogStep)
+	}
+}
+
+// getBacklogPenalty makes the readers of a hot chunk leave a cache that is slow but does not reject
+// them. They would otherwise stay with the first copies, however many more there are.
+func (p *peer) getBacklogPenalty(now time.Time) time.Duration {
+	if now.Sub(p.heardAt) > backlogLifetime {
+		return 0
+	}
+	return backlogWeight * p.backlog
 }

@@ -26,6 +26,9 @@ type peer struct {
 	// spareRate is the unused uplink that it last reported, or 0 if it does not know.
 	spareRate float64
 
+	// backlog is how much longer than a round trip its recent answers to probes took, at least.
+	backlog time.Duration
+
 	outstandingBytes int
 	deliveredBytes   int64
 	// heardAt is when it last sent anything, and usedAt when it was last asked.

@@ -286,6 +286,7 @@ func (p *piece) receiveEnd(response transport.Response, err error, now time.Time
 
 func (p *piece) close() {
 	p.isClosed = true
+	p.source.peer.recordBacklog(p)
 	p.setProgress(0, 0)
 	p.source.pieceCount--
 	p.fetch.pieces = slices.DeleteFunc(p.fetch.pieces, func(other *piece) bool { return other == p })

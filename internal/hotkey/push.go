@@ -22,8 +22,8 @@ const (
 
 	// A hot chunk gets one copy for every callersPerCopy callers. Those go to the closest always-on
 	// nodes, so that all its holders choose the same ones, and every chunk of a file gets as many,
-	// whatever its holders are. Beyond promptCopyCount a copy takes twice as many callers, which by
-	// then include a backlog.
+	// whatever its holders are. Beyond promptCopyCount a large copy takes twice as many callers,
+	// which by then include a backlog.
 	callersPerCopy, promptCopyCount, maxSharedCopyCount = 6, 8, 24
 	// With many copies a node sees only a part of the callers. Up to maxProportionalCopyCount, the
 	// copies therefore also grow until each has saturatingCallerCount.
@@ -32,8 +32,9 @@ const (
 	candidateWidth = 512
 	// extraCopyInterval is how often a node that stays congested adds a copy on a random node. The
 	// number of copies doubles in that time while they all do.
-	extraCopyInterval = time.Second
-	fastUplinkRate    = 50e6 / 8
+	extraCopyInterval, smallExtraCopyInterval = time.Second, 300 * time.Millisecond
+	smallCongestedDelay                       = 30 * time.Millisecond
+	fastUplinkRate                            = 50e6 / 8
 
 	reviewInterval = 50 * time.Millisecond
 	pushTimeout    = 1500 * time.Millisecond
@@ -53,8 +54,11 @@ type pushState struct {
 }
 
 // computeSharedCopyCount returns how many always-on copies a chunk that has copyCount should have.
-func computeSharedCopyCount(callerCount, copyCount int) int {
+func computeSharedCopyCount(size, callerCount, copyCount int) int {
 	count := callerCount / callersPerCopy
+	if size <= maxInlineSize {
+		return count // At most 42, since a callerSet counts to 256.
+	}
 	count = min(count, (count+promptCopyCount)/2, maxSharedCopyCount)
 	return max(count, min(copyCount*callerCount/saturatingCallerCount, maxProportionalCopyCount))
 }
@@ -67,15 +71,14 @@ func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, si
 	d.reviewedAt = now
 	maps.DeleteFunc(d.targets, func(_ identity.NodeID, at time.Time) bool { return now.Sub(at) > targetMemory })
 	copyCount := s.Records.CountAlwaysOn(key)
-	missingCount := computeSharedCopyCount(d.countCallers(), copyCount) - copyCount - d.openCount
+	missingCount := computeSharedCopyCount(size, d.countCallers(), copyCount) - copyCount - d.openCount
 	var targets []wire.Contact
 	if missingCount > 0 {
 		targets = s.listCandidates(key, d, true)
 		targets = targets[:min(len(targets), missingCount)]
 	}
 	// A slow uplink stays congested however many fast copies there are.
-	isShortOfCopies := load.ReadDelay > congestedDelay && (copyCount == 0 || load.UplinkRate >= fastUplinkRate)
-	if len(targets) == 0 && isShortOfCopies && d.isBottleneck() && now.Sub(d.pushedAt) > extraCopyInterval {
+	if len(targets) == 0 && (copyCount == 0 || load.UplinkRate >= fastUplinkRate) && d.isExtraCopyDue(size, load, now) {
 		targets = s.chooseExtraTarget(key, d)
 		d.pushedAt = now
 	}
@@ -95,6 +98,15 @@ func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, si
 			s.openPushCount--
 		})
 	}
+}
+
+// isExtraCopyDue is quick to say yes for a small chunk: its copies cost next to nothing, and its crowd
+// is rejected before a backlog of reads can form.
+func (d *demand) isExtraCopyDue(size int, load transport.Load, now time.Time) bool {
+	if size <= maxInlineSize {
+		return load.ReadDelay > smallCongestedDelay && now.Sub(d.pushedAt) > smallExtraCopyInterval
+	}
+	return load.ReadDelay > congestedDelay && d.isBottleneck() && now.Sub(d.pushedAt) > extraCopyInterval
 }
 
 // isCandidate reports whether contact can be offered a copy of key.

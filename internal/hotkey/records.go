@@ -25,7 +25,7 @@ const (
 	// maxKeysPerCache keeps one peer from filling the table with keys that only it announces.
 	maxKeysPerCache = maxRecordKeys / 4
 
-	alwaysOnWeight                = 8
+	defaultAlwaysOnWeight         = 8
 	newRecordAge, newRecordWeight = 1500 * time.Millisecond, 3
 )
 
@@ -75,7 +75,7 @@ func findReplaceable(records []record, contact wire.Contact, now time.Time) int 
 	switch {
 	case index >= 0 && (contact.AlwaysOn || now.Sub(records[index].addedAt) >= minRecordAge):
 		return index
-	case contact.AlwaysOn && now.Sub(records[0].addedAt) >= minRecordAge:
+	case contact.AlwaysOn && now.Sub(records[0].addedAt) >= newRecordAge:
 		return 0
 	}
 	return -1
@@ -112,28 +112,27 @@ func (r *Records) listLocked(key chunk.Key, now time.Time) []record {
 
 // getWeight favors the caches that are likely to be fast and still present, and new ones, which
 // few readers know yet.
-func (r record) getWeight(now time.Time) int {
-	weight := 1
-	if r.contact.AlwaysOn {
-		weight = alwaysOnWeight
+func (r record) getWeight(now time.Time, alwaysOnWeight int) int {
+	switch {
+	case !r.contact.AlwaysOn:
+		return 1
+	case now.Sub(r.addedAt) < newRecordAge:
+		return alwaysOnWeight * newRecordWeight
 	}
-	if now.Sub(r.addedAt) < newRecordAge {
-		weight *= newRecordWeight
-	}
-	return weight
+	return alwaysOnWeight
 }
 
 // Sample returns up to count caches of key, drawn by weight without replacement.
 func (r *Records) Sample(key chunk.Key, count int) wire.Contacts {
-	return r.drawSample(key, count, record.getWeight)
+	return r.drawSample(key, count, defaultAlwaysOnWeight)
 }
 
 // SampleEvenly is Sample for a cache that is overloaded, as the other always-on ones then are.
 func (r *Records) SampleEvenly(key chunk.Key, count int) wire.Contacts {
-	return r.drawSample(key, count, func(record, time.Time) int { return 1 })
+	return r.drawSample(key, count, 1)
 }
 
-func (r *Records) drawSample(key chunk.Key, count int, getWeight func(record, time.Time) int) (contacts wire.Contacts) {
+func (r *Records) drawSample(key chunk.Key, count, alwaysOnWeight int) (contacts wire.Contacts) {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -141,7 +140,7 @@ func (r *Records) drawSample(key chunk.Key, count int, getWeight func(record, ti
 	var weights [maxRecordsPerKey]int
 	totalWeight := 0
 	for index := range records {
-		weights[index] = getWeight(records[index], now)
+		weights[index] = records[index].getWeight(now, alwaysOnWeight)
 		totalWeight += weights[index]
 	}
 	for len(contacts) < min(count, len(records)) {
