@@ -53,6 +53,12 @@ func BenchmarkDevnet(b *testing.B) {
 					d.t = b
 					b.SetBytes(size)
 					for b.Loop() {
+						b.StopTimer()
+						// A virtual machine's first write to a free page can take four times as long as a
+						// later one, which would be charged to whichever method runs first on tmpfs.
+						d.writeRandomFile("copy", size)
+						must(0, os.Remove(d.getPath("copy")))
+						b.StartTimer()
 						method.download()
 						b.StopTimer()
 						if d.hashTree("copy") != expected {
