@@ -68,6 +68,18 @@ func (d *Directory) Write(entry Entry, contents Contents, shouldSync bool) error
 	})
 }
 
+// ProbeSpace writes and deletes a file of size bytes, under the name of a partial write, which Scan
+// reports after a crash. Calls must not overlap.
+func (d *Directory) ProbeSpace(size int) error {
+	path := d.getPath(Entry{}) + disk.TemporarySuffix
+	file, err := d.fs.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, size))
+	return errors.Join(err, file.Close(), disk.RemoveIfExists(d.fs, path))
+}
+
 // Rename gives a file the name of newEntry.
 func (d *Directory) Rename(entry, newEntry Entry) error {
 	return d.change(entry, func(path string) error { return d.fs.Rename(path, d.getPath(newEntry)) })

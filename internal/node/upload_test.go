@@ -9,6 +9,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/diskem"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -160,5 +161,37 @@ func TestChunkIsNotSentBeforeItIsReady(t *testing.T) {
 			}
 		}
 		assertFetched(t, writer.Fetch(chunk.Sum(data)), data)
+	})
+}
+
+func TestFullDiskTakesOnlyOneBodyAndRecovers(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		disk, err := diskem.Open(diskem.Config{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		cluster := nodetest.NewCluster(t, 6, func(index int) (options nodetest.Options) {
+			if index == 0 {
+				options.Config = node.Config{FS: disk, AlwaysOn: true}
+			}
+			return options
+		})
+		writer, full := cluster.AddClient(nodetest.Options{}), cluster.Nodes[0]
+		for _, step := range []struct {
+			isFull         bool
+			expectedBodies int64
+		}{{true, 1}, {true, 0}, {false, 1}} {
+			if err := disk.SetConditions(diskem.Conditions{Full: step.isFull}); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(2 * time.Minute)
+			const size = 1_000_000
+			receivedBefore := full.Host.GetStats().ReceivedBytes
+			_, signers := cluster.Save(writer, cluster.MakeData(size))
+			bodyCount := (full.Host.GetStats().ReceivedBytes - receivedBefore) / size
+			if hasSigned := slices.Contains(signers, full); bodyCount != step.expectedBodies || hasSigned == step.isFull {
+				t.Fatalf("step %+v: the node received %d bodies, signed %t", step, bodyCount, hasSigned)
+			}
+		}
 	})
 }

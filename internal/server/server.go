@@ -58,7 +58,7 @@ type Server struct {
 	urgency          urgency
 	readAhead        readAhead
 	crowd            crowdDetector
-	// diskFullAt is when a write within the quota last found the disk full.
+	// diskFullAt is when a write within the quota last found the disk full, or nil after a success.
 	diskFullAt atomic.Pointer[time.Time]
 }
 

@@ -62,6 +62,9 @@ func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
 		return
 	}
 	defer reservation.Release()
+	if s.diskFullAt.Load() != nil && !s.probeDisk(request, message, reservation) {
+		return
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), bodyTimeout)
 	defer cancel()
 	data, err := request.ReadBody(ctx)
@@ -72,11 +75,30 @@ func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
 	defer chunkbuffer.Release(data)
 	request.ReplyWithin(diskWriteTimeout, func() wire.Message {
 		err := reservation.Commit(message.Key, data, message.Authorization)
-		if errors.Is(err, store.ErrFull) {
-			s.diskFullAt.Store(new(time.Now()))
-		}
+		s.recordDiskState(err)
 		return s.signReceipt(message, len(data), err)
 	})
+}
+
+// probeDisk reports whether a disk that was full has room again, and otherwise answers request. The
+// body would tell the same, at the cost of the writer's uplink.
+func (s *Server) probeDisk(request *rpc.Request, message *wire.Store, reservation *store.Reservation) bool {
+	timer := time.AfterFunc(diskWriteTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
+	err := reservation.ProbeDisk()
+	s.recordDiskState(err)
+	isAnswered := !timer.Stop()
+	if err != nil && !isAnswered {
+		request.Reply(s.signReceipt(message, 0, err))
+	}
+	return err == nil && !isAnswered
+}
+
+func (s *Server) recordDiskState(writeErr error) {
+	if writeErr == nil {
+		s.diskFullAt.Store(nil)
+	} else if errors.Is(writeErr, store.ErrFull) {
+		s.diskFullAt.Store(new(time.Now()))
+	}
 }
 
 // isDiskFull spares writers the sending of a chunk that the disk would refuse again.

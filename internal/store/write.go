@@ -39,6 +39,13 @@ func (r *Reservation) Release() {
 	}
 }
 
+// ProbeDisk returns ErrFull if the disk has no room for the reserved size. It costs a write.
+func (r *Reservation) ProbeDisk() error {
+	s := r.store
+	s.space.evictExcess()
+	return s.change(chunk.Key{}, func() error { return s.files.ProbeSpace(r.size) })
+}
+
 // Commit stores data, and consumes the reservation whatever the outcome. A nil result means that
 // the chunk is verified and that its file and directory entry are synced, so a receipt may be
 // signed. That also holds for a chunk that was already stored. The caller checks authorization.

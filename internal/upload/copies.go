@@ -40,6 +40,7 @@ type round struct {
 	targets    []wire.Contact
 	transfers  []*transfer
 	events     chan transferEvent
+	ticker     *time.Ticker
 	hedgeCount int
 }
 
@@ -48,7 +49,8 @@ type round struct {
 func (w *write) storeOn(ctx context.Context, targets []wire.Contact) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &round{write: w, targets: targets, events: make(chan transferEvent)}
+	r := &round{write: w, targets: targets, events: make(chan transferEvent), ticker: time.NewTicker(progressInterval)}
+	defer r.ticker.Stop()
 	for r.startTransfers(ctx); len(r.transfers) > 0; r.startTransfers(ctx) {
 		r.handleNextEvent()
 		if len(w.receipts) >= w.job.Count {
@@ -58,22 +60,13 @@ func (w *write) storeOn(ctx context.Context, targets []wire.Contact) {
 }
 
 func (r *round) handleNextEvent() {
-	var next *transfer
-	for _, t := range r.transfers {
-		if !t.lateAt.IsZero() && (next == nil || t.lateAt.Before(next.lateAt)) {
-			next = t
-		}
-	}
-	var timeout <-chan time.Time
-	if next != nil {
-		timer := time.NewTimer(max(time.Until(next.lateAt), time.Millisecond))
-		defer timer.Stop()
-		timeout = timer.C
-	}
 	select {
-	case <-timeout:
-		next.lateAt = time.Time{}
-		r.hedgeTransfer(next)
+	case now := <-r.ticker.C:
+		for _, t := range r.transfers {
+			if t.forwarder != nil && now.After(t.lateAt) {
+				r.hedgeTransfer(t)
+			}
+		}
 	case event := <-r.events:
 		if event.result != nil {
 			r.finishTransfer(event.transfer, *event.result)
@@ -120,22 +113,11 @@ func (r *round) startTransfers(ctx context.Context) {
 		if via == nil && missingCount > 1 {
 			r.promoteFastForwarder(r.targets, missingCount)
 		}
-		index := r.chooseTarget(r.targets[:min(len(r.targets), missingCount)])
+		index, _ := r.findFastestForwarder(r.targets[:min(len(r.targets), missingCount)])
 		t := &transfer{target: r.targets[index], forwarder: via}
 		r.targets = slices.Delete(r.targets, index, index+1)
 		r.startTransfer(ctx, t)
 	}
-}
-
-// chooseTarget returns the index of the fastest future forwarder, or 0.
-func (r *round) chooseTarget(targets []wire.Contact) (bestIndex int) {
-	var bestRate int64
-	for index, target := range targets {
-		if rate := r.estimateSpareRate(target); rate > bestRate && r.canForward(target) {
-			bestIndex, bestRate = index, rate
-		}
-	}
-	return bestIndex
 }
 
 // chooseForwarder returns the holder with spare capacity that would send the next copy fastest, or
@@ -157,10 +139,11 @@ func (r *round) chooseForwarder() (best *forwarder, isAnyUsable bool) {
 
 // estimateLateDelay returns the time that a copy to target may take beyond that of its first hop.
 func (r *round) estimateLateDelay(target wire.Contact) time.Duration {
+	delay := lateMargin + r.uploader.endpoint.Transport.GetTimeoutMargin()
 	if target.Via == nil {
-		return lateMargin
+		return delay
 	}
-	return lateMargin + r.estimateTransferTime(r.estimateRelayRate(target))
+	return delay + r.estimateTransferTime(r.estimateRelayRate(target))
 }
 
 func (r *round) startTransfer(ctx context.Context, t *transfer) {

@@ -70,7 +70,7 @@ func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (err error) 
 				return err
 			}
 		}
-		targets := w.rankTargets(w.selectCandidates(ctx))
+		targets := w.chooseTargets(ctx)
 		w.storeOn(ctx, targets)
 		if len(w.receipts) >= w.job.Count || w.isUnauthorized() || !w.uploader.canWiden(w.neighborhood, width) {
 			return nil

@@ -72,6 +72,10 @@ func (u *Uploader) estimateSendingTime(size int) time.Duration {
 	return sendingBudget / 2 * time.Duration(size) / chunk.MaxSize
 }
 
+func isUplinkIdle(load transport.Load) bool {
+	return load.SendRate <= min(cmp.Or(load.UplinkRate, minActiveRate)/2, minActiveRate)
+}
+
 // computeShare returns the weight of size bytes in the semaphores, which count uplink time.
 func (u *Uploader) computeShare(size int, limit time.Duration) int64 {
 	return int64(min(max(u.estimateSendingTime(size), sendingBudget/maxSendingChunks*time.Duration(size)/chunk.MaxSize), limit))
@@ -120,12 +124,12 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			}
 			// The next body starts while this one ends, or if this peer leaves the uplink idle.
 			load := u.endpoint.Transport.GetLoad()
-			isUplinkIdle := now.Sub(startTime) > time.Second && load.SendRate < load.UplinkRate*4/5
-			if isUplinkIdle || now.Sub(progressAt) > 2*time.Second || u.estimateSendingTime(size-acknowledgedBytes) < handoverTime {
+			hasSpareUplink := now.Sub(startTime) > time.Second && load.SendRate < load.UplinkRate*4/5
+			if hasSpareUplink || now.Sub(progressAt) > 2*time.Second || u.estimateSendingTime(size-acknowledgedBytes) < handoverTime {
 				releaseUplink()
 			}
 			// While the uplink is busy, this body may be waiting for another, and a hedge has a cost.
-			if load.SendRate > min(cmp.Or(load.UplinkRate, minActiveRate)/2, minActiveRate) {
+			if !isUplinkIdle(load) {
 				activeAt = now
 			} else if observer.onStall != nil && now.Sub(activeAt) > observer.stallDelay {
 				observer.onStall()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -83,6 +84,37 @@ func (w *write) selectCandidates(ctx context.Context) (candidates []wire.Contact
 	return candidates
 }
 
+// queryFartherTargets learns the spare rate and room of the targets that the lookup did not ask.
+func (w *write) queryFartherTargets(ctx context.Context, targets []wire.Contact) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	replies := make([]*wire.Peers, len(targets))
+	var group sync.WaitGroup
+	for index, target := range targets {
+		if _, hasAnswered := w.neighborhood.SpareRates[target.ID]; !hasAnswered && w.canForward(target) {
+			group.Go(func() {
+				if reply := new(wire.Peers); w.uploader.endpoint.Call(ctx, target, &wire.FindNode{Target: identity.NodeID(w.job.Key)}, reply) == nil {
+					replies[index] = reply
+				}
+			})
+		}
+	}
+	group.Wait()
+	for index, reply := range replies {
+		if id := targets[index].ID; reply != nil {
+			w.neighborhood.SpareRates[id], w.neighborhood.Full[id] = int64(reply.SpareRate), reply.Full
+		}
+	}
+}
+
+// chooseTargets returns the nodes to ask, in order.
+func (w *write) chooseTargets(ctx context.Context) []wire.Contact {
+	candidates := w.selectCandidates(ctx)
+	targets := w.rankTargets(candidates)
+	w.queryFartherTargets(ctx, targets[:min(len(targets), placement.ReplicaCount)])
+	return w.rankTargets(slices.DeleteFunc(candidates, func(contact wire.Contact) bool { return w.neighborhood.Full[contact.ID] }))
+}
+
 // rankTargets orders the nodes still to be asked, each once: the ranked candidates with a NAT node
 // as the fifth holder, then the other NAT nodes, then the other nodes that the lookup found. A full
 // node is thus asked last, not never: it signs if it has the chunk already.
@@ -112,20 +144,32 @@ func (w *write) promoteTarget(targets []wire.Contact, index int, isPreferred fun
 	}
 }
 
-func (w *write) isFastForwarder(contact wire.Contact) bool {
-	return w.canForward(contact) && w.estimateSpareRate(contact) >= minFastRate
+// findFastestForwarder returns the index and rate of the fastest future forwarder, or zeros.
+func (w *write) findFastestForwarder(targets []wire.Contact) (bestIndex int, bestRate int64) {
+	for index, target := range targets {
+		if rate := w.estimateSpareRate(target); rate > bestRate && w.canForward(target) {
+			bestIndex, bestRate = index, rate
+		}
+	}
+	return bestIndex, bestRate
 }
 
-// promoteFastForwarder makes the first count targets, at least 2, include a fast forwarder if there
-// is any. It displaces the last reachable one, because readers ask the earlier ones first.
+// promoteFastForwarder adds a much faster forwarder to the first count targets, at least 2, if they
+// have no fast one. It displaces the last reachable one, because readers ask the earlier ones first.
 func (w *write) promoteFastForwarder(targets []wire.Contact, count int) {
-	if len(targets) <= count || slices.ContainsFunc(targets[:count], w.isFastForwarder) {
+	if len(targets) <= count {
+		return
+	}
+	_, currentRate := w.findFastestForwarder(targets[:count])
+	if currentRate >= minFastRate {
 		return
 	}
 	if targets[count-1].Via != nil {
 		targets[count-2], targets[count-1] = targets[count-1], targets[count-2]
 	}
-	w.promoteTarget(targets, count-1, w.isFastForwarder)
+	w.promoteTarget(targets, count-1, func(contact wire.Contact) bool {
+		return w.canForward(contact) && w.estimateSpareRate(contact) >= max(2*currentRate, minFastRate/2)
+	})
 }
 
 // rankAttached gives each NAT node its fastest relay. Of the closest, those that have a fast one
