@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"runtime"
 
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
@@ -34,8 +33,6 @@ const (
 type layout struct {
 	machineCount int
 	portCount    int
-	// clientProcessCount is per machine.
-	clientProcessCount int
 	// seederMachineCount machines, the first ones, have seeders.
 	seederMachineCount int
 	// processes and subnets are indexed by node.
@@ -50,7 +47,7 @@ func newLayout(t *trace.Trace, machineCount int) (layout, error) {
 		}
 	}
 	clientProcessCount := min(clientCount/machineCount/clientsPerProcess+1, maxClientProcesses)
-	l := layout{machineCount: machineCount, clientProcessCount: clientProcessCount, processes: make([]int, len(t.Nodes)), subnets: make([]int, len(t.Nodes))}
+	l := layout{machineCount: machineCount, processes: make([]int, len(t.Nodes)), subnets: make([]int, len(t.Nodes))}
 	ordinals, hostCounts := map[trace.Role]int{}, map[int]int{}
 	for id, node := range t.Nodes {
 		ordinal := ordinals[node.Role]
@@ -77,15 +74,6 @@ func newLayout(t *trace.Trace, machineCount int) (layout, error) {
 	}
 	l.seederMachineCount = min(ordinals[trace.RoleSeeder], machineCount)
 	return l, nil
-}
-
-// getClientThreadCount returns GOMAXPROCS of a process of clients. A second thread adds a third to
-// its CPU time, so it gets one only if the processes alone cannot use half of the cores.
-func (l layout) getClientThreadCount() int {
-	if 2*l.clientProcessCount >= runtime.NumCPU() {
-		return 1
-	}
-	return 2
 }
 
 func (l layout) getMachine(node int) int { return l.processes[node] % l.machineCount }

@@ -22,6 +22,9 @@ import (
 )
 
 const (
+	// clientThreadCount keeps one client's hashing from delaying the packets of the others in its
+	// process (journal/cpu-per-packet.md).
+	clientThreadCount = 2
 	// joinsPerCore bounds the nodes that join at once, whose handshakes would exhaust the CPU.
 	joinsPerCore = 8
 	minJoinLimit = 64
@@ -94,7 +97,7 @@ func (r *runner) startWorkers() error {
 			continue
 		case trace.RoleSeeder:
 		default:
-			spec.threadCount, spec.binary = r.layout.getClientThreadCount(), r.trace.Header.ClientBinary
+			spec.threadCount, spec.binary = clientThreadCount, r.trace.Header.ClientBinary
 		}
 		if r.clientProcesses[spec.index] == nil {
 			started, err := r.launcher.startProcess(spec)
