@@ -17,7 +17,8 @@ const (
 	maxHintKeys                                 = 128
 	maxHintContacts                             = 10
 	maxWaitingCount                             = 16
-	backlogStep, backlogLifetime, backlogWeight = 25 * time.Millisecond, 2 * time.Second, 4
+	toleratedBacklog                            = 2 * backlogStep
+	backlogStep, backlogLifetime, backlogWeight = 25 * time.Millisecond, 2 * time.Second, 6
 	// hotQueueDelay is the backlog to expect at a cache of a hot chunk, which is no reason to hedge.
 	hotQueueDelay = 80 * time.Millisecond
 )
@@ -184,5 +185,5 @@ func (p *peer) getBacklogPenalty(now time.Time) time.Duration {
 	if now.Sub(p.heardAt) > backlogLifetime {
 		return 0
 	}
-	return backlogWeight * p.backlog
+	return backlogWeight * max(p.backlog-toleratedBacklog, 0)
 }

@@ -36,6 +36,9 @@ const (
 	smallCongestedDelay                       = 30 * time.Millisecond
 	fastUplinkRate                            = 50e6 / 8
 
+	// inlinePushDuration bounds the uplink time of the bodies that are being pushed.
+	inlinePushDuration = 20 * time.Millisecond
+
 	reviewInterval = 50 * time.Millisecond
 	pushTimeout    = 1500 * time.Millisecond
 	// targetMemory is how long a node that was offered a copy is not offered it again.
@@ -72,6 +75,10 @@ func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, si
 	maps.DeleteFunc(d.targets, func(_ identity.NodeID, at time.Time) bool { return now.Sub(at) > targetMemory })
 	copyCount := s.Records.CountAlwaysOn(key)
 	missingCount := computeSharedCopyCount(size, d.countCallers(), copyCount) - copyCount - d.openCount
+	if size <= maxInlineSize {
+		// The first copies make the others, so a slow uplink need not delay its answers for them.
+		missingCount = min(missingCount, max(int(inlinePushDuration.Seconds()*float64(load.UplinkRate))/max(size, 1), 2)-d.openCount)
+	}
 	var targets []wire.Contact
 	if missingCount > 0 {
 		targets = s.listCandidates(key, d, true)
