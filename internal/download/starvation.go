@@ -18,7 +18,7 @@ const (
 	minStarvedTime     = 1200 * time.Millisecond
 	// shutOutRejectionCount rejections before the first block are starvation at any chunk size.
 	shutOutRejectionCount = 3
-	// pullerTimeout is how long a report may go unanswered before the next node is asked.
+	// pullerTimeout is how long a node may be silent after a report before the next node is asked.
 	pullerTimeout = 600 * time.Millisecond
 	// A fetch is a bottleneck only if its holders need bottleneckRatio of the time of the slowest.
 	bottleneckRatio = 0.6
@@ -75,7 +75,7 @@ func (f *fetch) reportStarvation(now time.Time) {
 		case puller.state == sourceConfirmed:
 			return // It pushes further copies if it is overloaded.
 		case puller.pieceCount > 0:
-			if elapsed < pullerTimeout {
+			if min(elapsed, now.Sub(puller.peer.heardAt)) < pullerTimeout {
 				return
 			}
 		case !puller.isFull && (puller.state == sourceDenied || puller.state == sourceUnconfirmed):
