@@ -77,14 +77,33 @@ Estimates above 30 Mbit/s behind busy readers come from `headroom.go`; see
   probe timed out after 1.5 s. The worst of 40 loopback runs of 50 MB went from 28 to 107 MB/s.
 - **A late timer ended an interval with every packet;** see [transport-choice.md](transport-choice.md).
 
+## The queue of a saturated holder
+
+With 20 holders for ten readers, the queue's p95 was 96-121 ms against a goal of 30. Each new session takes
+the standing queue for its base delay, so the least delay over all sessions shows none, and `headroom.go`
+kept raising the estimate. On `peak`, 100 Mbit/s holders sent up to 130. Three remedies failed: no increase
+within 400 ms of a drain (100 ms), a forced drain every 600 ms (80 ms), and no increase while loss is
+elevated (92 ms).
+
+*Changes* of delay need no base. `growth.go` sums their mean over the sessions, drains when the sum is too
+large, and starts again from zero, so an error cannot accumulate. Seeds 1 and 2:
+
+| Epoch, growth that starts a drain, drained multiple | Queue p95 | Goodput, Mbit/s | Range p99 |
+|---|---|---|---|
+| Off | 96, 113 ms | 35.9, 36.0 | 1.42, 1.36 s |
+| 100 ms, 20 ms, 1.5 | 42, 42 | 36.0, 37.4 | 1.18, 1.26 |
+| 50 ms, 20 ms, 1.5 | 38, 36 | 36.1, 37.3 | 1.31, 1.28 |
+| 50 ms, 12 ms, 1.5 | 27, 38 | 36.2, 36.5 | 1.21, 1.23 |
+| 50 ms, 12 ms, 2 (chosen) | 38, 27 | 35.5, 36.3 | 1.18, 1.23 |
+| 50 ms, 8 ms, 1.5, one session suffices | 28, 22 | 35.5, 35.7 | 1.19, 1.23 |
+
+The last row meets the goal, but lowers the estimate of 40 Mbit/s uplinks to 29-36, and lets one reader's
+downlink slow a holder for all. With 100 holders the p95 went from 30-32 ms to 21-24. These percentiles
+are over packets, and so favor fast holders: those of 5 and 10 Mbit/s remain at 30-100 ms.
+
 ## What is not solved
 
-- **A holder that short flows keep saturated builds a queue.** With 20 holders for ten readers, p95 is
-  96-121 ms against a goal of 30. Each new session takes the standing queue for its base delay, and the
-  readers' own queues add noise of the same size. Before `headroom.go` it was 56 ms, at 34.5 instead of
-  about 36 Mbit/s. Three remedies were tried: no increase within 400 ms of a drain (100 ms), a forced
-  drain every 600 ms (80 ms), and no increase while loss is elevated (92 ms). None was kept. The receiver
-  could report its own queue if data packets carried send times; that is untried.
+- **Slow holders that short flows keep saturated** still exceed 30 ms of queue at p95; see above.
 - **Cubic behind a queue of 20 ms at 100 ms RTT** keeps 14-24% of the link, where the goal is 24%. It
   regains its window too slowly after each loss. With 50 ms of queue or more it keeps 31-73%.
 - **One reader cannot tell us that the uplink fell.** Its session slows down within a second, but `Load`

@@ -94,7 +94,7 @@ func (n *Node) openEndpoint() error {
 	}
 	self := rpc.NewSelf(config.Network.ID, key, record, config.Now())
 	n.endpoint, err = rpc.NewEndpoint(self, routing.NewTable(self.ID, config.getBucketWidth()), config.Version, transport.Config{
-		Conn: config.Conn, UploadRate: config.UploadRate, DownloadRate: config.DownloadRate,
+		Conn: config.Conn, UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, IsDedicated: config.AlwaysOn,
 		Observer: config.Observer, Controls: config.Controls.Transport, Logger: config.Logger,
 	})
 	if err == nil {

@@ -91,6 +91,9 @@ type Config struct {
 	// UploadRate caps all sent IP bytes per second, and DownloadRate the bytes per second of
 	// request bodies that this endpoint asks for. Zero means no cap.
 	UploadRate, DownloadRate int64
+	// IsDedicated says that the uplink has no other users, so that throughput counts more than a
+	// short queue.
+	IsDedicated bool
 	// NewDestinationRate and NewDestinationBurst limit dials per second, each of which takes an
 	// entry in a home router's NAT table. A zero rate means no limit.
 	NewDestinationRate  float64

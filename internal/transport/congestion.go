@@ -48,6 +48,7 @@ type uplink struct {
 	pacer    pacer
 	meter    rateMeter
 	headroom headroom
+	growth   queueGrowth
 	// isModeled is false under the controllers that know only their own session.
 	isModeled bool
 	rateLimit float64
@@ -97,6 +98,7 @@ func (u *uplink) recordUntracked(now instant, size int) {
 type congestion struct {
 	startedAt instant
 	delay     delayEstimator
+	trend     delayTrend
 	// model paces the session while model.isMeasured. Otherwise it only watches for a bottleneck.
 	model model
 	pacer pacer
@@ -226,6 +228,9 @@ func (s *session) recordDelay(p *sentPacket, ack *ackFrame) {
 	p.uplinkInterval.addDelay(s.localID, point)
 	p.uplinkInterval.isShared, p.pathInterval.isShared = ack.isShared, ack.isShared
 	p.pathInterval.addDelay(s.localID, point)
+	if !e.config.IsDedicated {
+		e.uplink.addDelayTrend(e.now, p.sentAt, &c.trend, c.delay.oneWay-max(p.pacedAt-p.sentAt, 0))
+	}
 	if ack.isShared && e.now-c.startedAt > minHeadroomSessionAge {
 		e.uplink.addSharedDelay(e.now, p.sentAt, s.localID, point.delay)
 	}

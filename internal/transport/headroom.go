@@ -49,7 +49,7 @@ func (u *uplink) addSharedDelay(now, sentAt instant, id sessionID, delay time.Du
 	h.sampleCount = 0
 	switch utilization := u.meter.getRate(now) / m.capacity; {
 	case utilization > 0.7 && h.minDelay < emptyQueueDelay:
-		m.setCapacity(now, m.capacity*headroomStep)
+		m.setCapacity(now, m.capacity*u.growth.getHeadroomStep(now, m.capacity))
 		h.validAt = now + headroomWindow
 	case utilization > 0.5 && h.minDelay > standingQueueDelay && h.hasTwoSessions:
 		m.setCapacity(now, m.capacity/headroomStep)

@@ -238,19 +238,26 @@ func measureSwarm(t *testing.T, n testNetwork, holderCount int) string {
 	s.isStopped = true
 	var estimates [len(swarmUplinks)][]int64
 	var queueDelays netem.Histogram
+	var classDelays [len(swarmUplinks)]netem.Histogram
 	for index, holder := range s.holders {
 		estimates[index%len(estimates)] = append(estimates[index%len(estimates)], 8*holder.GetLoad().UplinkRate/100_000)
-		queueDelays.Merge(holder.host.GetStats().Up.QueueDelay.Subtract(earlierDelays[index]))
+		delays := holder.host.GetStats().Up.QueueDelay.Subtract(earlierDelays[index])
+		queueDelays.Merge(delays)
+		classDelays[index%len(estimates)].Merge(delays)
+	}
+	var classP95 []int64
+	for _, delays := range classDelays {
+		classP95 = append(classP95, delays.GetPercentile(0.95).Milliseconds())
 	}
 	var medians []float64
 	for _, values := range estimates {
 		medians = append(medians, float64(getPercentile(values, 0.5))/10)
 	}
-	return fmt.Sprintf("goodput %.1f Mbit/s  send ratio %.3f  range p50 %.2f s p99 %.2f s  median uplink estimates %v  queue p95 %v  packets per MB %.0f",
+	return fmt.Sprintf("goodput %.1f Mbit/s  send ratio %.3f  range p50 %.2f s p99 %.2f s  median uplink estimates %v  queue p95 %v, by uplink %v  packets per MB %.0f",
 		float64(s.receivedBytes)*8/1e6/duration.Seconds()/readerCount, float64(n.GetStats().SentBytes-sent.SentBytes)/float64(s.receivedBytes),
 		getPercentile(s.rangeTimes, 0.5).Seconds(), getPercentile(s.rangeTimes, 0.99).Seconds(),
 		medians,
-		queueDelays.GetPercentile(0.95).Round(time.Millisecond), float64(n.GetStats().SentPackets-sent.SentPackets)*1e6/float64(s.receivedBytes))
+		queueDelays.GetPercentile(0.95).Round(time.Millisecond), classP95, float64(n.GetStats().SentPackets-sent.SentPackets)*1e6/float64(s.receivedBytes))
 }
 
 func TestSweepSwarm(t *testing.T) {
