@@ -196,6 +196,8 @@ type Load struct {
 type Stats struct {
 	SentBytes, SentPackets         int64
 	ReceivedBytes, ReceivedPackets int64
+	// BackgroundBytes is the part of SentBytes in packets of ClassUpload and ClassRepair.
+	BackgroundBytes int64
 	// LostPackets counts sent packets declared lost, and SpuriousLosses those acknowledged later.
 	LostPackets, SpuriousLosses int64
 	// RetransmittedBytes and DuplicateBytes count message bytes sent again and received again.

@@ -30,6 +30,10 @@ func (s *session) sendPacket(class Class, isProbe bool) int {
 		s.accept.allowance -= len(datagram) + tagSize
 	}
 
+	if class > ClassRead {
+		e.stats.BackgroundBytes += int64(packet.size)
+	}
+
 	isFirst := s.recordSend(packet)
 	r.addPacket(packet, false)
 	r.wasLastAckNow = isProbe || !s.canSendMore()

@@ -26,6 +26,8 @@ const (
 	Rejections         = "rejections"
 	Handshakes         = "handshakes"
 	RetransmittedBytes = "retransmitted_bytes"
+	// BackgroundBytes are the IP bytes of the bodies of uploads, repair and maintenance, by the senders' count.
+	BackgroundBytes = "background_bytes"
 	// DuplicateBytes were received twice within one message, and HedgedBytes from two requests.
 	DuplicateBytes = "duplicate_bytes"
 	HedgedBytes    = "hedged_bytes"

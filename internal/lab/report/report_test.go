@@ -132,3 +132,11 @@ func TestSelectedIntervalHasOnlyItsOperationsAndTraffic(t *testing.T) {
 		t.Errorf("%d bytes sent and %d saved, expected 1e9 and 999", sent, saved)
 	}
 }
+
+func TestBackgroundBytesAreNotChargedToDownloads(t *testing.T) {
+	h := buildHistory(0)
+	h.Samples[1].Counters[history.BackgroundBytes] = 600
+	if built := Build(h); built.SendRatio != 1.1 || built.SendRatioBound != 1.2 {
+		t.Errorf("send ratio %v with bound %v, expected 1.1 and 1.2", built.SendRatio, built.SendRatioBound)
+	}
+}

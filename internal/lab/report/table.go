@@ -155,7 +155,7 @@ func (r *Report) tabulateTotals() table {
 		addLine("round trips of a lookup", "mean %.2f, p99 %.0f for version 3; mean %.2f, p99 %.0f for new readers", lookup.RoundTrips["version_3"].Mean,
 			lookup.RoundTrips["version_3"].P99, lookup.RoundTrips["new_reader"].Mean, lookup.RoundTrips["new_reader"].P99)
 	}
-	addLine("send ratio", "%.3f for downloads, %.3f for all traffic", r.SendRatio, r.SendRatioAll)
+	addLine("send ratio", "%.3f for downloads (upper bound %.3f), %.3f for all traffic", r.SendRatio, r.SendRatioBound, r.SendRatioAll)
 	if caches := r.Caches; caches.Records.Peak > 0 {
 		addLine("caches", "%.1f MB and %.0f records at the peak; %.1f MB and %.0f at the end",
 			caches.Bytes.Peak/1e6, caches.Records.Peak, caches.Bytes.Final/1e6, caches.Records.Final)

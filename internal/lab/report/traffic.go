@@ -25,10 +25,11 @@ type Uploads struct {
 
 // Traffic covers the time from the end of the warm-up to the end of the run.
 type Traffic struct {
-	// SendRatio charges downloads with every byte sent but five copies of the saved uploads, so it
-	// includes all maintenance and the uploads' overhead.
-	SendRatio    Number `json:"send_ratio,omitzero"`
-	SendRatioAll Number `json:"send_ratio_all,omitzero"`
+	// SendRatio charges downloads with every byte sent but the bodies of uploads, repair and maintenance.
+	SendRatio Number `json:"send_ratio,omitzero"`
+	// SendRatioBound subtracts only five copies of the saved uploads, and so relies on no node's count.
+	SendRatioBound Number `json:"send_ratio_bound,omitzero"`
+	SendRatioAll   Number `json:"send_ratio_all,omitzero"`
 	// GoodputRatio is file bytes over what the readers' downlinks could carry while they downloaded.
 	GoodputRatio Number `json:"goodput_ratio,omitzero"`
 	// DuplicateRatio is bytes received twice, by the transport or by hedging, over bytes delivered.
@@ -130,7 +131,9 @@ func (b *builder) addTraffic() {
 	if b.Upload != nil {
 		replicated = replicaCount * int64(b.Upload.SavedBytes)
 	}
-	b.SendRatio, b.SendRatioAll = divide(sent-replicated, delivered), divide(sent, delivered+replicated)
+	// Nodes of an older binary do not count their background bytes.
+	b.SendRatio = divide(sent-max(b.Counters[history.BackgroundBytes], replicated), delivered)
+	b.SendRatioBound, b.SendRatioAll = divide(sent-replicated, delivered), divide(sent, delivered+replicated)
 	b.DuplicateRatio = divide(b.Counters[history.DuplicateBytes]+b.Counters[history.HedgedBytes], delivered)
 	var fileBits, linkBits float64
 	for _, download := range b.listMeasured(trace.Download) {

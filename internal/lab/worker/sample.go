@@ -65,6 +65,7 @@ func (m *member) buildCounters(status node.Status) history.Counters {
 		history.Rejections:         status.RejectionCount + status.Transport.BusyRejections,
 		history.Handshakes:         status.Transport.Handshakes,
 		history.Initiations:        status.Transport.SentInitiations,
+		history.BackgroundBytes:    status.Transport.BackgroundBytes,
 		history.RetransmittedBytes: status.Transport.RetransmittedBytes,
 		history.DuplicateBytes:     status.Transport.DuplicateBytes,
 	}
