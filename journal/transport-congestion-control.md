@@ -94,12 +94,25 @@ large, and starts again from zero, so an error cannot accumulate. Seeds 1 and 2:
 | 100 ms, 20 ms, 1.5 | 42, 42 | 36.0, 37.4 | 1.18, 1.26 |
 | 50 ms, 20 ms, 1.5 | 38, 36 | 36.1, 37.3 | 1.31, 1.28 |
 | 50 ms, 12 ms, 1.5 | 27, 38 | 36.2, 36.5 | 1.21, 1.23 |
-| 50 ms, 12 ms, 2 (chosen) | 38, 27 | 35.5, 36.3 | 1.18, 1.23 |
+| 50 ms, 12 ms, 2 | 38, 27 | 35.5, 36.3 | 1.18, 1.23 |
 | 50 ms, 8 ms, 1.5, one session suffices | 28, 22 | 35.5, 35.7 | 1.19, 1.23 |
 
-The last row meets the goal, but lowers the estimate of 40 Mbit/s uplinks to 29-36, and lets one reader's
-downlink slow a holder for all. With 100 holders the p95 went from 30-32 ms to 21-24. These percentiles
-are over packets, and so favor fast holders: those of 5 and 10 Mbit/s remain at 30-100 ms.
+We first took the fifth row. On `peak` it was a disaster: the real scheduler makes the readers' own queues
+swing, each swing drained the holder and lowered its estimate, and 100 Mbit/s holders fell to 20-60. In
+virtual time, with 600 nodes, no caches and 20% of the nodes overloaded:
+
+| | Slowdown p50 | p95 | p99 (third worst) |
+|---|---|---|---|
+| Off, two runs | 1.099, 1.100 | 1.19, 1.18 | 1.31, 1.34 |
+| 50 ms, 12 ms, 2 | 1.234 | 1.50 | 1.92 |
+| 100 ms, 25 ms, 1.5, no fine step | 1.112 | 1.21 | 1.45 |
+| 50 ms, 12 ms, 2, home links only | 1.102 | 1.25 | 1.46 |
+| 50 ms, 20 ms, 1.5, home links only (chosen), two runs | 1.105, 1.108 | 1.19, 1.29 | 1.29, 1.53 |
+
+A rented server has no other users to be polite to, so `--always-on` turns the mechanism off. On home links
+it probably still costs a little where they are a chunk's last holders; we accept that for a queue p95 of
+36-52 ms in place of 96-113. With 100 holders it is 23-25 ms in place of 30-32. These percentiles are over
+packets, and so favor fast holders: those of 5 and 10 Mbit/s remain at 30-70 ms.
 
 ## What is not solved
 
