@@ -61,3 +61,10 @@ competing Cubic flow's share stayed at 14-71%.
 `lumen devnet` reserved a UDP port by binding it, and released it just before the node started. Another
 devnet could choose it in between, which failed one run of the checks. The reservation is now a TCP
 listener on the same number, which lasts as long as the devnet.
+
+## Ports in the tests of real processes
+
+`lumen devnet` once chose a port that another devnet was about to bind. It now holds the TCP port of the same
+number while it runs. The other tests were read for such races: the testbed takes a random loopback address for
+each run, `lumentest` and the gateways take port 0, and the NAT-PMP mock skips if its address is taken. We
+suspected the admin test's node of taking the default UDP port, wrongly: on a loopback network it picks a free one.

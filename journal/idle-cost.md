@@ -47,7 +47,7 @@ their records again. At 5,000 nodes traffic then peaked at 65 kB/s a node.
 
 ## The archive's density
 
-`density` starts 60 nodes with 180,000 keys, 900,000 replicas and real signatures. Three faults appeared that
+`density` starts 60 nodes with 180,000 keys, 900,000 replicas and real signatures. Four faults appeared that
 empty tables had hidden.
 
 | Fault | Evidence | Fix |
@@ -55,6 +55,7 @@ empty tables had hidden.
 | A full table never caught up. | It walked the digest tree of 41 sources only to store flags, and each round hit the 30 s timeout. | It flags the whole region if a peer has over 1,024 keys that do not fit: 1.9 s. |
 | A round fetched the missing records from every source at once. | Restarts took 90 s at the median on a saturated host. In `TestConcurrentPullsFetchFewCopies`, 30 sources send 6.7 copies. | Four slots for large listings, and a second comparison before each: 1.9 copies. |
 | Audits replaced good receipts. | For an owner with a full disk, each audit signed 512 receipts with a new epoch and put them in the holder's own table. Keys whose owners disagreed were then sent in every comparison. | A holder pushes the receipt that it has on record. |
+| A node back from an outage fetched everybody's records. | All members had departed in its view, so its target was every key until it had probed each again. With a fifth of the density, one table grew to 181,000 records against a median of 102,000. | The first answer after an outage resets the silence, as a pause does: 113,000 at most. |
 
 We first blamed the second fault for all the waste, and fixing it changed little. Counting the listed keys by
 cause showed five that differed for each one that was missing. Part of that was the testbed's own doing:
@@ -64,7 +65,16 @@ Records stay when their key leaves a node's region, so long churn leaves each ke
 takeover finds them in place. That is an estimate from the binomial distribution; `density.owner_count` sets it.
 A node of a long-running archive therefore has nearer 650,000 records than 430,000.
 
-DENSITYTABLE
+| Seed 1, from 120 s on, lookups included | Records a node | Mean kB/s sent / received | Restart and catch-up, p50 / max | Memory, p50 / max |
+|---|---|---|---|---|
+| Real processes, 20 owners, only the first fix, 2 cores for 60 nodes | 430,000, growing to 509,000 | 263 / 264 | 91 / 225 s | 13.8 / 25.6 MB |
+| Real processes, 30 owners, without the last fix | 647,000 | 3.1 / 2.3 | 3.0 / 4.9 s | 9.1 / 17.6 MB |
+| Virtual time, 21 owners | 450,000, growing to 503,000 | 3.3 / 2.7 | 2.0 / 4.8 s | |
+
+These networks are too small for table sync to count. At 20,000 nodes it adds about 2 kB/s each way to a reachable
+node of version 3, which also serves the nodes behind NAT, and twice the table's 2.6 MB with the garbage collector's
+headroom. That puts memory well within the goal and traffic near it, but it is a sum of parts, not a measurement.
+Repair of absent holders starts only after 10 minutes, which no run reached.
 
 A dead holder was also looked up every second for as long as a chunk lagged, 20 requests each time. With a
 back-off, one slow chunk with 4 dead holders takes 336 answers, not 2,056.

@@ -58,7 +58,16 @@ varies by 100 ms between runs. Each run had only 38 downloads, whose p50 stayed 
 
 ## Bucket width, and networks beyond the entry cap
 
-WIDTHRUNS
+The same shortened `peak` on 300 nodes, seed 1: with `controls.BucketWidth=20` version 3 takes 86 / 336 ms and
+1.54 round trips, and with the full table 52 / 240 ms and 1.08. A width of 512 is the full table below about
+1,500 nodes, so only the simulation separates the two.
+
+| `idle` in virtual time, seed 1 | Version 3 | Version 1 | New reader | Median kB/s sent / received |
+|---|---|---|---|---|
+| 1,000 nodes | 47 / 228, 1.05 | 146 / 466, 1.70 | 162 / 456, 1.99 | 2.10 / 1.65 |
+| 3,000 nodes | 49 / 238, 1.05 | 160 / 477, 1.90 | 167 / 538, 2.18 | 2.15 / 1.84 |
+
+A run on 5,000 nodes joined, and then spent its time collecting garbage under a limit of 12 GiB.
 
 Larger networks are **simulated**: `go test ./internal/lookup -simulate -run SimulateScale -v`. It runs the
 real routing table, search and placement, with `peak`'s delays, loss, versions and absences. It has no
@@ -73,14 +82,30 @@ round trips, of 4,000 lookups by version 3.
 | 50,000 | 204 / 674, 2.64 | 142 / 494, 1.99 | 138 / 448, 1.65 | 98 / 356 |
 | 200,000 | 232 / 698, 3.00 | 188 / 564, 2.35 | 138 / 474, 1.77 | 96 / 376 |
 
-At 1,000 nodes the whole system measures 47 / 228 ms and 1.05 round trips in virtual time (`idle`). Only the
-full table meets the goal of 100 / 400 ms at 20,000 nodes. Beyond the cap, at about 34,000 nodes, a table is
+The simulation agrees with the whole system at 1,000 nodes, but it is optimistic under load: real processes
+took 72 / 291 ms at 20,000 nodes. Only the full table meets the goal of 100 / 400 ms at 20,000 nodes. Beyond the cap, at about 34,000 nodes, a table is
 a sample, and the simulation assumes that reports of silence no longer spread. The first answer then
 usually comes from an owner, which names the holders, so a second hop is enough up to 200,000 nodes.
 
 The width used to be 8,192. Between 16,000 and 32,000 reachable nodes, a table fetched from the other half
 of the keyspace then had only a sample of the node's own half, yet claimed to cover it. The cap is now
 the only limit, and a table that overflows is filled in random order.
+
+## Old builds
+
+The same shortened `peak` on 300 nodes. Cells are lookup p99 in ms for seeds 1, 2 and 3; the old versions have
+only 350 to 500 samples each.
+
+| Reader | `old-builds` | `old-builds-reference` | Worst ratio (goal: 1.5) | `old-builds-control` |
+|---|---|---|---|---|
+| Version 3 | 240, 224, 241 | 240, 233, 235 | 1.03 | 242, 224, 304 |
+| Version 2 | 282, 346, 336 | 340, 334, 344 | 1.04 | 282, 382, 361 |
+| Version 1 | 393, 389, 419 | 328, 391, 461 | 1.20 | 380, 379, 395 |
+| New reader | 419, 400, 558 | 403, 390, 452 | 1.23 | 418, 409, 545 |
+| Undecodable messages | 0 | 0 | | 577, 588, 580 |
+
+The control fails by its violations, but its lookups hardly stall: a lookup uses only version 1 messages, so
+the dropped ones only delay table sync.
 
 ## RTT estimates for peers never contacted: not built
 

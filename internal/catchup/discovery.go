@@ -235,6 +235,9 @@ func (v *view) receive(sender wire.Contact, message *wire.Neighbor, now time.Tim
 			return false
 		}
 	}
+	if n.hasFailed && v.countNeighbors(func(other *neighbor) bool { return other.isHeard(now) }) == 0 {
+		v.forgetSilence(now)
+	}
 	// A node that is still joining may not know this one, and then does not report that it has joined.
 	n.contact, n.probeAt = sender, now.Add(min(max(now.Sub(n.insertedAt)/2, time.Second), idleProbeInterval))
 	isChanged = n.update(message, now)

@@ -93,14 +93,20 @@ func (v *view) dropClaim() {
 	v.incarnation++
 }
 
+// forgetSilence has every neighbor probed again before it counts as departed. It follows a pause or
+// an outage of this node, whose target would otherwise include the keys of all that it has not heard yet.
+func (v *view) forgetSilence(now time.Time) {
+	for _, n := range v.neighbors {
+		n.heardAt, n.claimedAt, n.hasFailed, n.isProbeUrgent = now.Add(-leaseDuration), now.Add(-leaseDuration), false, true
+	}
+}
+
 // step advances time. It must be called about once a second, and after other events.
 func (v *view) step(now time.Time, table tableState) {
 	elapsed := getElapsed(v.steppedAt, now)
 	if elapsed > maxStepGap {
 		v.suspend()
-		for _, n := range v.neighbors {
-			n.heardAt, n.claimedAt, n.hasFailed, n.isProbeUrgent = now.Add(-leaseDuration), now.Add(-leaseDuration), false, true
-		}
+		v.forgetSilence(now)
 		elapsed, v.stuckAt = 0, time.Time{}
 	}
 	if table.generation != v.table.generation {

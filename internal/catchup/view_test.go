@@ -303,3 +303,24 @@ func FuzzAnswerNeighbor(f *testing.F) {
 		}
 	})
 }
+
+func TestReturnFromOutageFetchesOnlyTheNodesOwnKeys(t *testing.T) {
+	runModels(t, []int{30}, func(m *model) {
+		n := m.nodes[0]
+		target := n.view.target
+		// Neighbors fall silent one by one, so the node's probes of them are due at different times.
+		for _, other := range m.nodes[1:] {
+			other.side = 1
+			m.tick()
+		}
+		m.run(3 * time.Minute)
+		for _, other := range m.nodes[1:] {
+			other.side = 0
+		}
+		for range time.Minute / modelTick {
+			if m.tick(); n.round != nil && !target.Covers(n.round.region) {
+				m.t.Fatalf("the round covers %x, expected only keys in %x", n.round.region, target)
+			}
+		}
+	})
+}
