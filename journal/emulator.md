@@ -88,6 +88,9 @@ a process, so the emulator itself takes 12 to 14 cores of this load, and only fe
   and cost 146 µs against 49 µs.
 - `lumen-lab run --pin-nodes` keeps each process's cache on one core.
 
+[Later changes](cpu-per-packet.md) made `peak` fit. They align alarms to 1 ms, so the two one-way delays
+above are now +0.75 ms p50, +1.7 ms p99 and +1.6 ms p50, +2.1 ms p99.
+
 ## A periodic sender defeated competing traffic
 
 A sender at exactly the link rate got 100% of a link that it shared with an equal constant-rate

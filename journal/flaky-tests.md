@@ -48,6 +48,11 @@ determine the bursts. Now it does, and seed 1 has no such burst. That makes the 
 make the transport survive them. A second review found the loss model unchanged, and the test weaker in
 one respect: it now meets one pattern of bursts, where it used to meet a new one in each run.
 
+The transport has since been made to outlast longer bursts. Two probes read together used to get one ACK.
+Now each gets its own, and a silent peer is sent four at a time. `TestSessionSurvivesBurstOfLostAcks` drops
+40 ACKs in a row, which reset the session before. The sweep's mean efficiency stayed at 0.959. A burst that
+outlasts 5 s of probes still resets it.
+
 ## A slow descent of the uplink estimate
 
 `TestUplinkEstimate` cuts the uplink from 40 to 1 Mbit/s, and expects the estimate within 25% after 3 s. It

@@ -24,7 +24,7 @@ interface. We sized the first runs by the large machine's 30 cores for 1,000 nod
 
 They show a real weakness all the same. When every node is short of CPU, throughput falls below what
 the CPU could carry: in `growth`, requests doubled while bytes delivered did not rise, and 19% of bytes
-arrived twice. Late replies are hedged and retransmitted, which costs more CPU. This is not fixed.
+arrived twice. Late replies are hedged and retransmitted, which costs more CPU. [The cure](cpu-overload.md) came later.
 
 The first of these runs also found that a slow `STORE` could stay unanswered for over 2 minutes. Its
 timeout is now 100 s.

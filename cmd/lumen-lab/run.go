@@ -24,7 +24,7 @@ type runCommand struct {
 
 	WorkDir      string       `placeholder:"DIR" help:"Where the nodes' disks go, in a directory that is removed afterwards (default: the temporary directory)."`
 	HostSync     bool         `help:"Sync the real disk instead of emulating a sync of 5 ms. Always on with --hosts."`
-	PinNodes     bool         `help:"Bind each storage node to one core, which saves CPU on a Linux machine that runs nothing else."`
+	PinNodes     bool         `help:"Bind each storage node to one core, on Linux."`
 	Virtual      bool         `help:"Run all nodes in one process on a virtual clock. It takes longer, and the figures do not depend on this machine."`
 	Quiet        bool         `short:"q" help:"Print no progress."`
 	LogDir       string       `placeholder:"DIR" group:"Debugging" help:"Keep the workers' logs and profiles here."`

@@ -42,7 +42,8 @@ type Options struct {
 	ProfileSetup bool
 	// HostSync makes nodes sync the real disk.
 	HostSync bool
-	// PinNodes binds each storage node to one core, on Linux.
+	// PinNodes binds each storage node to one core, on Linux. That saves CPU where processes do little
+	// but send packets. It is off because in peak it only delayed them (journal/cpu-per-packet.md).
 	PinNodes bool
 	// IsVirtual runs the workers as goroutines, without sockets, for a caller under testing/synctest.
 	IsVirtual bool
