@@ -41,3 +41,27 @@ The first version had only a request for each file. The 50,000 files then took 3
 (`BenchmarkSmallFile`), so most of that was outside it. `?download` on a directory now sends one tar
 stream. It still misses the goal: `tar -x` alone takes 1.8 to 2.2 s on a local archive, twice as long as
 `get`, and the stream resolves each file's path again on one goroutine.
+
+## Small files, again
+
+Half of the CPU time of the tar stream and of `fs.FS` was resolving each file's whole path through the scanner.
+The view now remembers the last directory, and a lookup descends without allocating. For 50,000 files without
+network or disk (`BenchmarkTree`, one core), the archive fell from 0.81 to 0.38 s and `fs.FS` from 0.63 to 0.33 s.
+
+On 50 node processes and 3 cores, three alternating runs, in seconds:
+
+| | Before | After | The consumer alone |
+|---|---|---|---|
+| `get` | 0.72, 0.89, 0.88 | 0.93, 0.77, 0.87 | |
+| Gateway into `tar -x` | 1.33, 1.41, 1.28 | 1.33, 1.23, 1.32 | `tar -x` of a local archive: 1.03-1.16 |
+| `os.CopyFS` of `Client.FS` | 1.80, 1.83, 1.83 | 1.26, 1.39, 1.46 | `os.WriteFile` in a loop: 0.80-0.89 |
+
+Both still miss the goal, and the gateway gained nothing end to end. Their consumers create files on one thread,
+which alone takes as long as `get` or longer; `get` writes its packs in parallel.
+
+## The first 5 GB download
+
+It took 18 s against 8-9 s for later ones. The likely cause is the virtual machine, whose free pages go back to
+the host: `dd` of 1 GB to tmpfs took 3.2 s on such pages and 0.85 s on pages that were just freed, which is
+12 s for 5 GB. The benchmark now writes and deletes a file of the same size first. At 1 GB the first download was
+only 14% slower without that, and 31% slower with it, so the explanation is not confirmed.

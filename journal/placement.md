@@ -38,6 +38,13 @@ Small chunks, whose lookup is their whole time, stay within the 20 closest.
 On `peak`, the whole tail of one seed was a popular chunk whose two rented holders ran version 1 and so
 could not push copies. Placement cannot know popularity in advance; hot-keys.md has the remedy.
 
-## Not measured
+## Against the five closest
 
-The control `PlaceOnClosest` selects the first option. It has not been compared on `peak`.
+`peak` in virtual time with 300 nodes, 2.9 downloads/s of up to 120 MB and 80 s measured, seeds 1 and 2. With
+about 220 downloads, p99 is the third worst. Under `controls.PlaceOnClosest` the writer still puts a fast
+forwarder in the fourth place, which favors that option.
+
+| Placement | Slowdown p50 | p99 | Lookup p50, ms | Uploads, share of the uplink |
+|---|---|---|---|---|
+| The five closest | 1.10, 1.09 | 1.47, 1.78 | 51, 70 | 0.76, 0.70 |
+| Weighted | 1.07, 1.08 | 1.13, 1.18 | 56, 62 | 0.76, 0.74 |
