@@ -6,16 +6,141 @@ Two loads look alike and are not. Thousands of requests a second for one small c
 holders' uplinks with handshakes and replies, and fill the owners' tables with announcements. Hundreds
 of readers of one large file exhaust them with payload, and a copy then takes seconds to make.
 
+Without spreading, 5,000 requests a second collapse within 3 s: under 10 a second are served, while retries
+grow to 340,000 a second. That run was stopped 7 s into the stream, because its open fetches took 11 GB.
+On 100 nodes, 2,000 a second collapsed too, and 1,000 did not (p99 858 ms).
+
 ## The choice
 
-Three mechanisms, all of which feed cache records that lookups return:
+All three mechanisms feed cache records that lookups return. docs/protocol.md has the rules.
 
-- A holder that sees 6 readers and a congested uplink, or 300 requests a second, **pushes** a copy.
-- A reader that is starved asks a fast node near the key to **pull** one. This works when the holders
-  run old builds.
+- A congested holder **offers** copies to the always-on nodes closest to the key, as many as its callers
+  need. They pull the chunk ahead of all readers, and serve each block as it arrives.
+- A starved reader **requests** a copy from the closest of those nodes. This works when the holders run
+  old builds.
 - **Readers** serve the hot chunks that they have verified.
 
-## `hot-key`
+Unless stated, the figures are single runs in virtual time, with cryptography stubbed out. Other parts of the
+node changed between rows, and two runs of one seed differ by about 0.1 in p99 and 0.015 in send ratio.
+
+## Large chunks
+
+`flash-crowd` on 300 nodes of which 180 are always-on; the full scenario has 200 of those.
+
+| Change | Seeds | p99 slowdown | Send ratio |
+|---|---|---|---|
+| The first design: push the whole chunk to a random node | 1, 2 | 3.27, 3.61 | 1.32, 1.36 |
+| Receivers forward a push at once, in a binomial tree; readers vote on which chunk gets copies | 1, 2, 3 | 3.31, 3.46, 3.36 | 1.35, 1.38, 1.42 |
+| Instead: offers to the closest nodes, one for every 6 callers; pulls; partial copies are served | 2, 3 | 2.20, 2.36 | 1.27, 1.30 |
+| Holders defer readers that have other chunks to fetch (made for `peak`); pulls are ordered | 3 | 2.45 | 1.32 |
+| Beyond 8 copies, one for every 12 callers | 3 | 2.60 | 1.29 |
+| Congestion counts from 70 ms under a crowd; a cache of a hot chunk defers nobody | 1, 3 | 2.40, 2.58 | 1.25, 1.28 |
+| Copies grow until each has 44 callers, up to 15 (chosen) | 1, 3 | 1.95, 2.42 | 1.25, 1.29 |
+
+The third row, on the full 1,000 nodes and seed 2, gave p50 1.38, p99 2.03 and 1.27.
+
+In the first design the slowest readers all waited for the same one or two chunks. A push from a saturated
+uplink took 1-2 s and not the expected 0.4, so copies grew about 2.5 times a second from whatever each chunk
+began with. Chunks with several fast new holders had taken nearly every idle node before the others started.
+
+A count that follows the callers is the same for every chunk, and a fixed order makes the holders' decisions
+add up to that count and not to five times as much. Serving partial copies lets all of them be made at once.
+The three came together and were not measured apart.
+
+What remains of the send ratio: 7% copies, 2.3% hedges, and 6-7.5% retransmissions where the links lose 3%. A
+new cache that meets 60 new sessions overestimates its uplink, at times twofold, for 2-3 s.
+
+### Each mechanism by itself
+
+The chosen design, on seeds 2 and 3. A run ends 25 s after the last arrival.
+
+| Mechanisms | Finished, of 300 | p99 slowdown | Send ratio |
+|---|---|---|---|
+| Reader caching alone | 47, 0 | | 2.24, 4.75 |
+| Offered copies alone | 300, 0 | 2.50, none | 1.27, 1.40 |
+| Offered and requested copies | 300, 300 | 2.34, 2.41 | 1.26, 1.29 |
+| All three | 300, 300 | 2.31, 2.37 | 1.28, 1.30 |
+
+In seed 3 one chunk gets its first copy only on request. Reader caching adds nothing measurable here, since
+only an eighth of the readers can serve, on home uplinks and late. It stays for networks without always-on nodes.
+
+### Slow holders
+
+Four readers of a chunk whose five holders run version 1 at 1 Mbit/s; one copy needs at least 7 s.
+
+| Change | The pull took |
+|---|---|
+| One puller for all readers, which serves blocks as they arrive; holders redirect only if they list it | 14-20 s |
+| The holders reject everybody else in favor of that pull | 9-10 s |
+
+### Cost to `peak`
+
+300 nodes, 3 downloads a second from a 1 GB catalog, no uploads; about 130 downloads a run.
+
+| Seeds 2 and 3 | p99 slowdown | Send ratio |
+|---|---|---|
+| No copies | 1.15, 1.15 | 1.138, 1.093 |
+| All three mechanisms | 1.13, 1.15 | 1.147, 1.099 |
+
+## Small chunks
+
+`hot-key` on 200 nodes without background load, for 12 s. Seed 4 was the worst of four.
+
+| Design | p99 after 5 s | p99 in the first 5 s | Neighbors' p99, over their usual |
+|---|---|---|---|
+| The first | 605 ms | 3.3 s | 1.65 |
+| Offers to the closest nodes; readers request a copy after 3 rejections | 381 ms | 1.0 s | 0.83 |
+| Chosen, with the changes below and 2.5 times the background lookups | 475 ms | 1.7 s | 1.31 |
+
+Whether the last row lost to those changes or to its background was not separated.
+
+### Raising the rate
+
+15,000 requests a second on 200 nodes gave p99 283 ms with the second design. At 50,000 it collapsed: open
+fetches piled up, and their retries and hedges were most of the traffic. The rows below have 250 nodes, 175 of
+them always-on, and 1,500 clients with 1% new sessions, because 25% would take 12,500 clients.
+
+| Change | Served per second, about 5 s after the start |
+|---|---|
+| At most 16 waiting fetches of one key in a reader; hedges allow 80 ms for the queue | 29,000, flat |
+| Extra copies from 30 ms of backlog, since the crowd is rejected before 150 ms can form | 31,000: 75 copies, but readers stayed with the first 24 |
+| Readers leave a cache whose answers queue | 32,000, and 64,000 two seconds later |
+| Up to 42 copies at once | 60,000, and 71,000 at the peak |
+
+In the last run all 800,000 requests succeeded. The backlog of the first 3 s took until second 9 to drain, so
+p99 after the first 5 s is 1.9 s and misses the goal of 1 s; p50 is 83 ms, and the neighbors' ratio 1.08. No higher
+rate was run.
+
+## Departures
+
+| Scenario | Result |
+|---|---|
+| `flash-crowd-exit`, 300 nodes | p99 2.18; the later readers 1.17 |
+| `hot-key-departures` | No failure. p99 376 ms while all five signers crash; new readers 420 ms after that, and 359 ms after the first readers' exit |
+| `hot-key-moving` | No failure. p99 443 ms for three keys at once, and 445 ms after the move |
+| 60 readers on 100 nodes, then 190 s without any | 100 MB of copies and 300 records at the peak, and none at the end |
+
+Readers that used other readers as caches had p99 1.4 s when those all left at once, because they tried the
+departed ones in turn. They now prefer always-on caches after one silence.
+
+## Wrong guesses
+
+- **That forwarding a push at once would speed up growth.** The time was in the push itself.
+- **That readers know which chunk needs copies.** As the only trigger, their votes were negative for chunks
+  whose holders rejected half of all requests. They now gate only the copies beyond the shared count.
+- **That pulls can read from each other freely.** They preferred each other's fast uplinks to the slow holders,
+  and all timed out with the same blocks missing. A small test found it, and no scenario had.
+- **That a cache sees the whole crowd.** With over 8 copies it does not, and growth paused for 3-5 s.
+
+Three ideas were not built, because the profile showed nothing to gain: a hot manifest that marks its chunks
+(in `flash-crowd` its p99 is 0.4 s, and it is not hot), asking the holders of one chunk for the others (a cache
+takes one chunk of a file on purpose), and batched announcements (about 100 a second in all).
+
+## The first design
+
+Measured in real time. A holder pushed whole chunks to random nodes.
+
+### `hot-key`
 
 5,000 requests a second for 20-30 s, with light background load; one run each.
 
@@ -28,7 +153,7 @@ Three mechanisms, all of which feed cache records that lookups return:
 
 The last row also moved from six machines to twelve, so its gain is not the change's alone.
 
-## `flash-crowd`
+### `flash-crowd`
 
 One run each, on six 8-core machines.
 
@@ -40,7 +165,7 @@ One run each, on six 8-core machines.
 
 Parallel pushes thrashed: nodes took copies of every chunk, and were overloaded before they served one.
 
-## Each mechanism by itself
+### Each mechanism by itself
 
 `flash-crowd`, seed 1, at 70a49b8, on fifteen 4-core machines that were 57-69% busy. The run ends 24 s
 after its measured interval.
@@ -56,8 +181,3 @@ Readers cannot serve a chunk until they have all of it, and a crowd that shares 
 finishes none. Pushes create the first copies. With pushes alone no reader finished, although 79% of
 the bytes arrived; that fits one chunk whose holders cannot push, but was not traced. Reader caching
 with pushes and without pulls was not run.
-
-## Not measured
-
-`hot-key-control`, rates above 5,000 requests a second, several hot keys at once, signers that crash
-during a crowd, and what spreading costs `peak` apart from the comparison with `peak-cold`.
