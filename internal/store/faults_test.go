@@ -204,6 +204,24 @@ func TestFullDiskServesReadsAndRecovers(t *testing.T) {
 	})
 }
 
+func TestProbeOfAFullDiskDisplacesTheCache(t *testing.T) {
+	const cacheBytes = 4096
+	config, emulated := newConfig(t)
+	s := openStore(t, config)
+	s.AttachCache(func(int64) {
+		s.ReleaseCacheSpace(cacheBytes)
+		expectError(t, emulated.SetConditions(diskem.Conditions{}), nil)
+	})
+	if !s.AcquireCacheSpace(cacheBytes) {
+		t.Fatalf("the cache was refused %d bytes", cacheBytes)
+	}
+	expectError(t, emulated.SetConditions(diskem.Conditions{Full: true}), nil)
+	reservation, err := s.Reserve(100)
+	expectError(t, err, nil)
+	defer reservation.Release()
+	expectError(t, reservation.ProbeDisk(), nil)
+}
+
 func TestStalledDiskDoesNotBlockTheIndex(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config, emulated := newConfig(t)

@@ -42,8 +42,9 @@ func (r *Reservation) Release() {
 // ProbeDisk returns ErrFull if the disk has no room for the reserved size. It costs a write.
 func (r *Reservation) ProbeDisk() error {
 	s := r.store
-	s.space.evictExcess()
-	return s.change(chunk.Key{}, func() error { return s.files.ProbeSpace(r.size) })
+	return s.change(chunk.Key{}, func() error {
+		return s.writeDisplacingCache(func() error { return s.files.ProbeSpace(r.size) })
+	})
 }
 
 // Commit stores data, and consumes the reservation whatever the outcome. A nil result means that
@@ -78,7 +79,8 @@ func (r *Reservation) Commit(key chunk.Key, data []byte, authorization identity.
 			}
 			isReplacement = false
 		}
-		if err := s.writeFile(entry, chunkfile.Contents{Data: data, Hashes: hashes, Authorization: authorization}); err != nil {
+		contents := chunkfile.Contents{Data: data, Hashes: hashes, Authorization: authorization}
+		if err := s.writeDisplacingCache(func() error { return s.files.Write(entry, contents, true) }); err != nil {
 			return err
 		}
 		if !isReplacement {
@@ -91,11 +93,12 @@ func (r *Reservation) Commit(key chunk.Key, data []byte, authorization identity.
 	})
 }
 
-func (s *Store) writeFile(entry chunkfile.Entry, contents chunkfile.Contents) error {
+// writeDisplacingCache runs write within the quota, and again with an empty cache if the disk is full.
+func (s *Store) writeDisplacingCache(write func() error) error {
 	s.space.evictExcess()
-	err := s.files.Write(entry, contents, true)
+	err := write()
 	if disk.IsFull(err) && s.space.evictAll() {
-		err = s.files.Write(entry, contents, true)
+		err = write()
 	}
 	return err
 }
