@@ -12,11 +12,13 @@ import (
 )
 
 const (
-	// Copies go first for copyBurstBytes, and then for copyUplinkShare of the uplink, in case their
-	// callers only pretend. From maxCopyDelay of backlog on they are rejected like readers.
-	copyBurstBytes  = 2 * chunk.MaxSize
-	copyUplinkShare = 0.5
-	maxCopyDelay    = 4 * maxReadDelay
+	// Copies go first for copyBurstBytes, and then for copyShare of the uplink and of the time, in case
+	// their callers only pretend. copyBurstDuration ends a burst well before a reader's timeout. From
+	// maxCopyDelay of backlog on they are rejected like readers.
+	copyBurstBytes    = 2 * chunk.MaxSize
+	copyBurstDuration = 15 * time.Second
+	copyShare         = 0.5
+	maxCopyDelay      = 4 * maxReadDelay
 	// minPreemptingRate keeps the other chunks of a slow uplink from waiting behind a copy.
 	minPreemptingRate = 8e6 / 8
 
@@ -29,12 +31,26 @@ const (
 	copyIdleTimeout = 600 * time.Millisecond
 )
 
+// leakyBucket limits an amount to a burst, and then to a rate.
+type leakyBucket struct {
+	level     float64
+	updatedAt time.Time
+}
+
+// tryAdd adds amount unless the level, which falls by drainRate a second, exceeds maxLevel.
+func (b *leakyBucket) tryAdd(now time.Time, amount, drainRate, maxLevel float64) bool {
+	level := max(b.level-drainRate*now.Sub(b.updatedAt).Seconds(), 0)
+	if level > maxLevel {
+		return false
+	}
+	b.level, b.updatedAt = level+amount, now
+	return true
+}
+
 // copyPriority lets storage nodes read ahead of all readers, to make a copy of an overloaded chunk.
 // As one reader among hundreds, a copy would finish only when they do. Only the packet path uses it.
 type copyPriority struct {
-	// debtBytes is what has been granted and not yet paid off by time, as of grantedAt.
-	debtBytes float64
-	grantedAt time.Time
+	grantedBytes, leadSeconds leakyBucket
 
 	// leader is the active copier that is closest to leaderGet.Key. It sent leaderGet at leaderAskedAt.
 	leader        wire.Contact
@@ -49,12 +65,16 @@ func (p *copyPriority) isGranted(request *rpc.Request, get *wire.Get, size int, 
 		return false
 	}
 	now := time.Now()
-	debtBytes := max(p.debtBytes-copyUplinkShare*float64(load.UplinkRate)*now.Sub(p.grantedAt).Seconds(), 0)
-	if debtBytes > copyBurstBytes {
+	maxSeconds, maxBytes := (1-copyShare)*copyBurstDuration.Seconds(), float64(copyBurstBytes)
+	if load.UplinkRate > 0 {
+		maxBytes = min(maxBytes, maxSeconds*float64(load.UplinkRate))
+	}
+	if !p.grantedBytes.tryAdd(now, float64(size), copyShare*float64(load.UplinkRate), maxBytes) {
 		return false
 	}
-	p.debtBytes, p.grantedAt = debtBytes+float64(size), now
-	if rpc.IsReachable(request.Session) && (now.Sub(p.leaderAskedAt) > copyIdleTimeout || p.outranksLeader(request.Caller, get)) {
+	idleTime := now.Sub(p.leaderAskedAt)
+	canLead := rpc.IsReachable(request.Session) && (idleTime > copyIdleTimeout || p.outranksLeader(request.Caller, get))
+	if canLead && p.leadSeconds.tryAdd(now, min(idleTime, copyIdleTimeout).Seconds(), copyShare, maxSeconds) {
 		p.leader, p.leaderGet, p.leaderAskedAt = request.Caller, *get, now
 		p.leader.Cache = true
 	}
