@@ -142,6 +142,19 @@ func (f *fetch) advance(now time.Time) {
 	f.discover(now)
 }
 
+// reportBlocks passes the newly verified blocks to Request.OnBlock.
+func (f *fetch) reportBlocks() {
+	a := f.assembly
+	for f.request.OnBlock != nil {
+		index, count := a.verified.subtract(f.reportedBlocks).findRun(1)
+		if count == 0 {
+			return
+		}
+		f.reportedBlocks.add(index)
+		f.request.OnBlock(Block{ChunkSize: a.size, Hashes: a.hashes, Index: index, Data: a.getBlock(index)})
+	}
+}
+
 // isWaitingForDownlink reports whether a holder is ready and has not been asked. A probe that a live
 // peer never answers stays open, and must not count.
 func (f *fetch) isWaitingForDownlink(now time.Time) bool {

@@ -2,7 +2,6 @@ package download
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,15 +11,10 @@ import (
 )
 
 const (
-	hintLifetime                                = 30 * time.Second
-	closestLifetime                             = 2 * time.Minute
-	maxHintKeys                                 = 128
-	maxHintContacts                             = 10
-	maxWaitingCount                             = 16
-	toleratedBacklog                            = 2 * backlogStep
-	backlogStep, backlogLifetime, backlogWeight = 25 * time.Millisecond, 2 * time.Second, 6
-	// hotQueueDelay is the backlog to expect at a cache of a hot chunk, which is no reason to hedge.
-	hotQueueDelay = 80 * time.Millisecond
+	hintLifetime    = 30 * time.Second
+	closestLifetime = 2 * time.Minute
+	maxHintKeys     = 128
+	maxHintContacts = 10
 )
 
 // hint is where a chunk was last available. A second read of it, such as the next range, starts
@@ -109,81 +103,4 @@ func (d *Downloader) applyEarlierLookups(f *fetch, now time.Time) {
 func (f *fetch) useHint(h hint) {
 	f.addProviders(h.contacts)
 	f.isHot, f.hasHints = h.isHot, len(h.contacts) > 0
-}
-
-// findLeader returns an earlier fetch of the same key that is still looking for a holder, or nil.
-// Sharing its lookup keeps a node's requests from multiplying just when the holders are slow.
-func (d *Downloader) findLeader(f *fetch) *fetch {
-	for _, stream := range d.streams {
-		for _, other := range stream.fetches {
-			if other != f && other.request.Key == f.request.Key && other.leader == nil && other.trace.FirstBlock == 0 && other.isLookingUp() {
-				return other
-			}
-		}
-	}
-	return nil
-}
-
-// findBlocker returns one of the fetches of the same key that wait for their first block, if there are
-// maxWaitingCount of them. A backlog would otherwise reach the caches all at once, and its rejections
-// and hedges would take the uplinks that it needs to drain.
-func (d *Downloader) findBlocker(f *fetch) *fetch {
-	var waiting [maxWaitingCount]*fetch
-	count := 0
-	for _, stream := range d.streams {
-		for _, other := range stream.fetches {
-			if other != f && other.request.Key == f.request.Key && other.leader == nil && other.trace.FirstBlock == 0 {
-				if waiting[count], count = other, count+1; count == maxWaitingCount {
-					return waiting[rand.IntN(count)]
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// isLookingUp is false for a fetch that is trying its hints, and has not yet been disappointed.
-func (f *fetch) isLookingUp() bool {
-	return !f.hasHints || f.unansweredCount+f.trace.RejectionCount > 1
-}
-
-// isFollowing reports whether f still waits for its leader, or has ended with its not-found.
-// Otherwise it starts from the sources that the leader found, and fetches its own bytes.
-func (f *fetch) isFollowing(now time.Time) bool {
-	leader := f.leader
-	if leader == nil || !leader.isDone && leader.trace.FirstBlock == 0 {
-		return leader != nil
-	}
-	if leader.isNotFound && f.sequence <= leader.coveredSequence {
-		f.finish(now, nil, ErrNotFound)
-		return true
-	}
-	if leader.trace.FirstBlock == 0 {
-		// It failed, or its answers may predate a save that completed before f started. One
-		// follower becomes the leader, and its lookup covers all the others.
-		f.leader = cmp.Or(f.downloader.findLeader(f), f.downloader.findBlocker(f))
-		return f.leader != nil
-	}
-	if f.leader = f.downloader.findBlocker(f); f.leader != nil {
-		return true
-	}
-	f.useHint(leader.makeHint(now))
-	return false
-}
-
-// recordBacklog takes the delay of a probe that was answered with data. The estimate falls at once and rises in
-// steps, so that a handshake or a lost packet is not taken for a queue.
-func (p *peer) recordBacklog(closed *piece) {
-	if closed.get.Providers && closed.expectedBytes > 0 {
-		p.backlog = min(max(time.Since(closed.sentAt)-p.roundTrip, 0), p.backlog+backlogStep)
-	}
-}
-
-// getBacklogPenalty makes the readers of a hot chunk leave a cache that is slow but does not reject
-// them. They would otherwise stay with the first copies, however many more there are.
-func (p *peer) getBacklogPenalty(now time.Time) time.Duration {
-	if now.Sub(p.heardAt) > backlogLifetime {
-		return 0
-	}
-	return backlogWeight * max(p.backlog-toleratedBacklog, 0)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// starvationDelay lets the holders' rates be measured before they are found wanting.
+	// starvationDelay lets the holders' rates be measured before they count as too slow.
 	starvationDelay    = 700 * time.Millisecond
 	starvationInterval = 300 * time.Millisecond
 	minStarvedTime     = 1200 * time.Millisecond
@@ -106,18 +106,5 @@ func (f *fetch) askPuller(s *source, now time.Time) {
 	if f.puller, f.starvedAt = s, now; s.state != sourceConfirmed {
 		s.state = sourceUnconfirmed
 		f.startPiece(s, wire.Get{Key: f.request.Key, Providers: true, Starved: true}, now, 0)
-	}
-}
-
-// reportBlocks passes the newly verified blocks to Request.OnBlock.
-func (f *fetch) reportBlocks() {
-	a := f.assembly
-	for f.request.OnBlock != nil {
-		index, count := a.verified.subtract(f.reportedBlocks).findRun(1)
-		if count == 0 {
-			return
-		}
-		f.reportedBlocks.add(index)
-		f.request.OnBlock(Block{ChunkSize: a.size, Hashes: a.hashes, Index: index, Data: a.getBlock(index)})
 	}
 }

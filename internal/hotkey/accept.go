@@ -50,7 +50,7 @@ func (s *Spreader) acceptCopy(request *rpc.Request, push *wire.PushCopy) wire.Me
 		return rejection
 	}
 	s.keepAuthorization(push.Key, push.Authorization)
-	// Readers that this node turns away need other places to go.
+	// The rejections of this node name these providers as alternatives.
 	for _, provider := range providers {
 		if provider.Address.IsValid() && provider.ID != s.Endpoint.Self.ID {
 			s.Records.Add(push.Key, provider)

@@ -24,7 +24,7 @@ type transfer struct {
 	cancel    context.CancelFunc
 	// startedAt and lateAt apply to a forwarded copy. The writer sees the progress of its own.
 	startedAt, lateAt time.Time
-	// isLate is set once another transfer may take this one's place. It goes on, and can still win.
+	// isLate is set once another transfer may replace this one. It goes on, and can still win.
 	isLate bool
 }
 
@@ -90,8 +90,8 @@ func (r *round) countMissing() int {
 	return r.job.Count - len(r.receipts) - r.countTransfers(func(*transfer) bool { return true })
 }
 
-// passOver frees the place of t for the next target, which is always on if t's target is.
-func (r *round) passOver(t *transfer) {
+// markLate lets the next target replace t's. It is an always-on node if t's target is.
+func (r *round) markLate(t *transfer) {
 	if t.isLate {
 		return
 	}
@@ -187,7 +187,7 @@ func (r *round) hedgeTransfer(t *transfer) {
 	if via := t.forwarder; via != nil && !via.hasDelivered {
 		r.abandonForwarder(via)
 	}
-	r.passOver(t)
+	r.markLate(t)
 }
 
 // abandonForwarder queues the targets of via's transfers again, all at once so that the writer can
@@ -229,7 +229,7 @@ func (r *round) finishTransfer(t *transfer, result storeResult) {
 			r.hasTransientFailure = true
 		}
 		r.recordFailure(t.target, result.err)
-		r.passOver(t)
+		r.markLate(t)
 	}
 }
 
