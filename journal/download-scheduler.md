@@ -85,6 +85,31 @@ know which chunks lag.
 What remains is physical. In seed 3 of `peak-cold` (1,000 nodes), all three always-on holders of one chunk
 are at 1 Mbit/s for a minute while the other two do not answer, and eleven readers need 46 MB from them.
 
+## Not solved: real runs get slower
+
+In `peak-cold` with real processes, the median chunk takes 42 requests at the start and 78 after 210 s, at the
+same byte rate, and rejections grow fivefold. In virtual time it stays at 37. The busiest holders' estimates of
+their uplinks stay near 80 Mbit/s throughout. On 100 real nodes, however, the estimates of nearly all rented
+nodes fell together, to 5-15 Mbit/s, when another program saturated the host for some seconds. Below 18 Mbit/s
+only a probe raises an estimate, a probe needs a backlog, and readers give none to a holder that they take for
+slow. After a real spell at 1 Mbit/s, recovery to 18 takes 3 to 29 s. So we suspect that every stall of the host
+removes some lightly loaded holders for a while. Two remedies failed:
+
+| Change | Result |
+|---|---|
+| An idle always-on node offers readers three times a low estimate | Recovery takes as long as before (virtual time, two seeds) |
+| Delay alone cannot take an always-on node below half of its peak | Estimates still fall, presumably through losses at the readers' queues. Requests per chunk: 48, 43, 54 against 47, 39, 56 (100 real nodes, side by side on a busy host). |
+
+The next thing to try is to let the reader report its own queue and losses, so that a holder need not guess
+which link they belong to.
+
+## After a crash
+
+In `peak-failure`, p90 is 1.3-1.4 and p99 near 5. In seed 1 the sixteen slowest downloads all waited for one chunk, and
+in seed 2 for six, of which five lay in one neighborhood. They had hundreds of rejections each and ended together, which
+fits a first copy that crawls out of a slow survivor; we did not trace these runs. In virtual time we did, and found a
+sole live holder at 1 Mbit/s, and a reader that looked up each dead holder every second (idle-cost.md).
+
 ## Striping
 
 Seed 1, in the same setting, after the fourth row:

@@ -181,3 +181,17 @@ Readers cannot serve a chunk until they have all of it, and a crowd that shares 
 finishes none. Pushes create the first copies. With pushes alone no reader finished, although 79% of
 the bytes arrived; that fits one chunk whose holders cannot push, but was not traced. Reader caching
 with pushes and without pulls was not run.
+
+## Commands of the variants
+
+Each is `lumen-lab run scenarios/NAME.toml --virtual`, with `--set` before each of these settings.
+
+| Run | Settings |
+|---|---|
+| Small `flash-crowd` | `nodes.count=300 nodes.rented_share=0.6 nodes.nat_share=0.1 nodes.rented.quota=100GB timing.warm_up=3s crowds.0.at=3s timing.max_drain=25s` |
+| `flash-crowd-exit`, seed 2 | The same, and `crowds.1.at=20s` |
+| Caches shrink, seed 2 | Small `flash-crowd`, and `nodes.count=100 crowds.0.count=60 timing.measure=200s` |
+| Light `hot-key`, and `hot-key-control`, seed 4 | `nodes.count=200 downloads.rate=0 uploads.uploader_count=0 lookups.rate=0 timing.warm_up=2s streams.0.at=12s streams.0.duration=12s timing.measure=22s timing.cool_down=0s focus.lookup_rate=60`. We stopped the control after 7 s, at 11 GB of memory. |
+| 15,000 requests a second | Light, and `streams.0.rate=15000 streams.0.identity_count=300 streams.0.new_session_share=0.02 streams.0.at=4s streams.0.duration=8s timing.measure=10s` |
+| 50,000 requests a second | Light, and `nodes.count=250 nodes.rented_share=0.7 nodes.nat_share=0.05 streams.0.rate=50000 streams.0.new_session_share=0.01 streams.0.at=6s streams.0.duration=16s timing.measure=20s timing.max_drain=10s` |
+| `hot-key-departures`, seed 4; `hot-key-moving`, seed 2 | None |

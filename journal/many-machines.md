@@ -44,3 +44,21 @@ full speed. Both count as infinite. `peak` needs about 120 s and 90 s.
 | Slowdown p50 | 1.11, 1.12, 1.12 |
 | p99 of the downloads that finished | 1.53, 1.76, 1.73 |
 | Send ratio | 1.230, 1.232, 1.230 |
+
+## The full load on 20,000 nodes
+
+Rehearsals on 20 machines sized it. `peak` on 60 cores, which is 1,200 at full scale, was 84% busy with packets
+44 ms late: p50 1.28, and no violation. `drill` on 500 nodes, with three machines losing power and one cut off for
+25 s, had no violation; downloads that started in those seconds had a p50 of 1.24 and a worst of 4.2.
+
+So the run used 1,600 cores, at c8e03ef. Starting the machines took longer than planned, and left time for only the
+first two phases. docs/benchmarks.md has the figures. What it showed:
+
+- On the machine that we watched, all nodes had joined after 15 s, and its files were uploaded after 55 s. No machine
+  reported an error, where the run at a fifth of the load had 21.
+- Popular files were not the problem. The three most popular had a p99 of 1.4-1.5, and those below rank 50 had 2.6.
+- We guessed that the copies of hot chunks saturate whole neighborhoods. The last chunks of 25 slow downloads lay in
+  neighborhoods with a median demand of 170 Mbit/s, against 144 for all chunks, which does not support that.
+- The median slowdown rose from 1.13 to 1.37 in a minute. From 30 s on the byte rate was nearly constant, and
+  rejections doubled. That looks like the drift of download-scheduler.md, but faster. The machines' tunnel adds a
+  varying delay that all of a node's sessions share, which is just what a node takes for its own queue.

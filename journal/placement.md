@@ -33,6 +33,11 @@ the 20 closest if necessary, which gave 1.17. The price is that a reader's first
 always-on holders of about 5% of large chunks (computed), which costs a round trip of a lookup that runs ahead.
 Small chunks, whose lookup is their whole time, stay within the 20 closest.
 
+**The full `peak` with real processes does not confirm this gain.** At c8e03ef, run alternately with a build that had the
+earlier rule, p99 was 1.21, 1.23 and 1.26 against 1.56, 1.26 and 1.21, and the host disturbed the run with 1.56. By then,
+deferrable ranges and copies that serve while they arrive covered the same chunks. We keep the rule for `peak-cold` and
+`peak-failure`, where those remedies have less to work with, but have not compared the two there.
+
 ## What it does not solve
 
 On `peak`, the whole tail of one seed was a popular chunk whose two rented holders ran version 1 and so
