@@ -88,3 +88,13 @@ A model that wrote none of these changes reviewed them from their diffs and the 
 | The cluster test's setup lasts 27 s, not 15 s (1b2e8d2). | Accepted, although it changes a timing. | The setup ends at a fixed time, before any fault or measured operation. The kill is still 10 s into the workload, and the workload and assertions are the same. The test no longer notices a setup that takes 15 to 27 s, which nothing promises. |
 | `growth` lasts 125 s, not 95 s (a5819fe). | Accepted. It is stricter for safety, and looser for speed. | The faults, uploads and earlier read-backs are the same, and a new read-back follows the last drain. The goal of 100 drained nodes has 30 s more, and the old length missed it by 17 s, so the scenario does not show that 100 drains end by 95 s. |
 | `TestStateCombinesOverlappingFaults` expects the uplink rate during the setup (2dc02a5). | Accepted. It is as strict. | It follows a deliberate change of the runner (5044efc), and still compares the whole link, so loss or a downlink limit in the setup would fail it. |
+
+## After the work on the tail, hot chunks and CPU
+
+The check of the record was repeated at 343dcfe and at edcf7af, with no violation. A second reading of the changes found
+three faults, all fixed:
+
+- A new test file had replaced one of the same name, and with it four fault tests. They were restored unchanged, and pass.
+- A peer that only pretended to make a copy could keep a slow holder redirecting every reader to it, until they timed
+  out. Copies now get half of the time after 15 s. The figures of c8e03ef predate this bound.
+- The probe of a full disk did not evict the cache first, so a cache could make a node refuse replicas.
