@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -127,6 +128,8 @@ func (c *Client) run(ctx context.Context, call call) ([]byte, error) {
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return nil, context.Cause(ctx)
+	case errors.Is(err, io.EOF): // Wrapped, it would signal the end of a file.
+		return nil, c.newNoNodeError(errors.New("it stopped during the call"))
 	case err != nil:
 		return nil, c.newNoNodeError(err)
 	case response.Error != nil:

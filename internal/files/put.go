@@ -78,7 +78,8 @@ func newUploader(ctx context.Context, saver Saver, options PutOptions) *uploader
 
 func (u *uploader) finish(cid manifest.CID, size int64, producerErr error) (PutResult, error) {
 	err := u.window.wait(producerErr)
-	if errors.Is(err, upload.ErrRefused) {
+	// The input's error or the context's cause can be another upload's refusal.
+	if errors.Is(err, upload.ErrRefused) && len(u.refusals) > 0 {
 		err = errors.Join(u.refusals...)
 	}
 	if err != nil {
@@ -109,14 +110,14 @@ func (u *uploader) putFile(reader io.Reader) (manifest.Content, error) {
 	}
 }
 
-// readChunk reads chunk.MaxSize bytes, or fewer at the end of the input. Unlike io.ReadFull, it
-// keeps the reader's own io.ErrUnexpectedEOF an error, so truncated input is never published.
+// readChunk reads chunk.MaxSize bytes, or fewer at the end of the input. Only io.EOF itself is the
+// end. A wrapped one and io.ErrUnexpectedEOF are errors, so truncated input is never published.
 func readChunk(reader io.Reader) ([]byte, error) {
 	buffer := chunkbuffer.Acquire(chunk.MaxSize)
 	for size := 0; size < len(buffer); {
 		count, err := reader.Read(buffer[size:])
 		size += count
-		if errors.Is(err, io.EOF) {
+		if err == io.EOF {
 			defer chunkbuffer.Release(buffer)
 			return append([]byte{}, buffer[:size]...), nil
 		}

@@ -157,10 +157,11 @@ func (s *sourceEntry) readFile(path string) error {
 		return nil
 	}
 	s.packedData = make([]byte, info.Size())
-	if _, err := io.ReadFull(file, s.packedData); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+	readSize, err := io.ReadFull(file, s.packedData)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return err
 	}
-	return checkUnchanged(file, info, info.Size())
+	return checkUnchanged(file, info, int64(readSize))
 }
 
 func (u *uploader) putFileAt(path string) (manifest.Content, error) {

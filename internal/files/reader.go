@@ -71,7 +71,7 @@ func (r *Reader) SetReadAheadLimit(end int64) { r.readAheadLimit = min(end, r.Si
 // Read implements io.Reader.
 func (r *Reader) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
-		return 0, context.Cause(r.ctx)
+		return 0, maskEOF(context.Cause(r.ctx))
 	}
 	data, err := r.peek()
 	count := copy(buffer, data)
@@ -109,7 +109,7 @@ func (r *Reader) advance(count int) {
 func (r *Reader) peek() ([]byte, error) {
 	switch {
 	case r.ctx.Err() != nil:
-		return nil, context.Cause(r.ctx)
+		return nil, maskEOF(context.Cause(r.ctx))
 	case r.offset >= r.Size():
 		return nil, io.EOF
 	case r.stream == nil:
@@ -131,9 +131,17 @@ func (r *Reader) peek() ([]byte, error) {
 	}
 	if err != nil {
 		r.stopStream()
-		return nil, err
+		return nil, maskEOF(err)
 	}
 	return s.data, nil
+}
+
+// maskEOF keeps a failure whose cause is io.EOF from being taken for the end of the file.
+func maskEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: %s", io.ErrUnexpectedEOF, err.Error())
+	}
+	return err
 }
 
 func (r *Reader) readAhead() error {
@@ -207,7 +215,7 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		return 0, fmt.Errorf("read at offset %d: %w", offset, fs.ErrInvalid)
 	}
 	if r.ctx.Err() != nil {
-		return 0, context.Cause(r.ctx)
+		return 0, maskEOF(context.Cause(r.ctx))
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
@@ -217,7 +225,7 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		for requested < length && len(waits) < maxConcurrentRanges {
 			e, err := r.resolver.findExtent(ctx, r.item.Content, offset+int64(requested))
 			if err != nil {
-				return count, err
+				return count, maskEOF(err)
 			}
 			e.length = min(e.length, length-requested)
 			requested += e.length
@@ -225,7 +233,7 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		}
 		data, err := waits[0]()
 		if err != nil {
-			return count, err
+			return count, maskEOF(err)
 		}
 		count += copy(buffer[count:], data)
 	}
