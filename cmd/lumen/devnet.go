@@ -19,6 +19,8 @@ import (
 
 const (
 	nodeListFileName = "nodes.json"
+	// foundingFileName exists until the devnet has been ready once, so a failed first start can be repeated.
+	foundingFileName = "founding"
 	// devnetBootstrapCount leaves bootstrap peers after any 4 signers, twice over, are killed.
 	devnetBootstrapCount = 10
 	maxDevnetNodeCount   = 2000
@@ -70,6 +72,9 @@ func (cmd *devnetCommand) Run(ctx context.Context, c *console) error {
 	if err := cmd.waitUntilReady(ctx, nodes); err != nil {
 		return err
 	}
+	if err := disk.RemoveIfExists(disk.OS, filepath.Join(cmd.Directory, foundingFileName)); err != nil {
+		return err
+	}
 	list, err := json.MarshalIndent(nodes, "", "  ")
 	if err != nil {
 		return err
@@ -105,6 +110,17 @@ func (cmd *devnetCommand) loadOrCreateNetwork(path string) (*lumen.Network, erro
 	return network, nil
 }
 
+// markIfFounding reports whether the nodes start as founders. In an earlier devnet they must not,
+// because a node that is added to it has records to catch up on.
+func (cmd *devnetCommand) markIfFounding() (bool, error) {
+	markerPath := filepath.Join(cmd.Directory, foundingFileName)
+	if _, err := os.Stat(filepath.Join(cmd.Directory, "nodes")); errors.Is(err, fs.ErrNotExist) {
+		return true, os.WriteFile(markerPath, nil, 0o644)
+	}
+	_, err := os.Stat(markerPath)
+	return err == nil, nil
+}
+
 // startNodes also returns the nodes that it started before an error.
 func (cmd *devnetCommand) startNodes(ports []net.Listener) ([]*devnetNode, error) {
 	networkPath := filepath.Join(cmd.Directory, networkFileName)
@@ -112,9 +128,10 @@ func (cmd *devnetCommand) startNodes(ports []net.Listener) ([]*devnetNode, error
 	if err != nil {
 		return nil, err
 	}
-	// A node that is added to an earlier devnet has records to catch up on.
-	_, err = os.Stat(filepath.Join(cmd.Directory, "nodes"))
-	isFounding := errors.Is(err, fs.ErrNotExist)
+	isFounding, err := cmd.markIfFounding()
+	if err != nil {
+		return nil, err
+	}
 
 	nodes := make([]*devnetNode, cmd.NodeCount)
 	network.Bootstrap = nil
