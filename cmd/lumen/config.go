@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -30,6 +31,9 @@ func (cmd *configCommand) Run(c *console, parsed *kong.Context, settings *settin
 	effective := []effectiveSetting{}
 	for _, flag := range command.Flags {
 		value, source := settings.find(flag)
+		if flag.IsBool() {
+			value = cmp.Or(value, "false")
+		}
 		setting := effectiveSetting{Key: strings.ReplaceAll(flag.Name, "-", "_"), Value: value, Source: source}
 		line := fmt.Sprintf("%s = %q", setting.Key, value)
 		if source == "" {

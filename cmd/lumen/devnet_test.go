@@ -51,7 +51,7 @@ func TestStoreAndFetch(t *testing.T) {
 	}
 	d.run("get", saved.CID, "--output", "copy")
 	d.requireSameTree("copy", "tree")
-	requireContains(t, d.runExpecting(1, "get", saved.CID, "--output", "copy"), "--overwrite")
+	requireContains(t, d.runExpecting(1, "get", saved.CID, "--output", "copy"), "--overwrite would delete")
 	d.run("get", saved.CID+"/a", "--output", "copy", "--overwrite")
 	d.requireSameTree("copy", "tree/a")
 

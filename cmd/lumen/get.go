@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"time"
 
@@ -51,6 +52,9 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 			c.printNote("Run the same command again to resume.")
 		}
 		if errors.Is(err, fs.ErrExist) && !cmd.Overwrite {
+			if info, statErr := os.Stat(cmd.Output); statErr == nil && info.IsDir() {
+				return fmt.Errorf("%w (name a new path inside that directory; --overwrite would delete its contents)", err)
+			}
 			return fmt.Errorf("%w (--overwrite replaces it)", err)
 		}
 		return err

@@ -29,7 +29,7 @@ type nodeCommand struct {
 	CacheSize   byteSize      `default:"256MB" help:"Part of the quota that may cache popular chunks."`
 	rateFlags
 	RepairRate      byteRate `default:"512KiB/s" help:"Cap on the traffic that replaces lost replicas."`
-	ProviderLimit   int      `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: derived from the quota). If set, they are outside the quota."`
+	ProviderLimit   uint32   `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: derived from the quota). If set, they are outside the quota."`
 	AlwaysOn        bool     `help:"Declare that this node is rarely offline."`
 	PortMapping     bool     `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
 	Create          bool     `negatable:"" default:"true" help:"Start as a new node if the data directory has no key and no node has run in it (default: true)."`
@@ -96,7 +96,7 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	logger := c.newLogger(cmd.LogLevel)
 	node, err := lumen.StartNode(network, lumen.NodeConfig{
 		DataDirectory: cmd.DataDirectory, Listen: cmd.Listen.AddrPort, Advertise: cmd.Advertise.AddrPort,
-		Quota: int64(cmd.Quota), CacheSize: int64(cmd.CacheSize), ProviderLimit: cmd.ProviderLimit,
+		Quota: int64(cmd.Quota), CacheSize: int64(cmd.CacheSize), ProviderLimit: int(cmd.ProviderLimit),
 		UploadRate: int64(cmd.UploadRate), DownloadRate: int64(cmd.DownloadRate), RepairRate: int64(cmd.RepairRate), AlwaysOn: cmd.AlwaysOn,
 		PortMapping: cmd.PortMapping, Founder: cmd.Founder, ProtocolVersion: cmd.ProtocolVersion, Logger: logger,
 	})

@@ -70,6 +70,7 @@ func TestUsageErrors(t *testing.T) {
 		"minimum":        {"node", "--upload-rate", "10B/s"},
 		"one of":         {"node", "--protocol-version", "4"},
 		"not an address": {"node", "--listen", "nowhere"},
+		"provider-limit": {"node", "--provider-limit=-1"},
 		"path is empty":  {"put", ""},
 	} {
 		report := decodeJSON[errorOutput](u.runExpecting(2, append(arguments, "--json")...)).Error
@@ -97,7 +98,7 @@ func TestSettingPrecedence(t *testing.T) {
 	u.variables = append(u.variables, "LUMEN_DATA_DIR=config/lumen/variable")
 	requireSource("variable")
 	requireSource("flag", "--data-dir", "config/lumen/flag")
-	requireContains(t, u.run("config", "id"), "# LUMEN_DATA_DIR")
+	requireContains(t, u.run("config", "id"), "# LUMEN_DATA_DIR", `# recreate = "false"`)
 
 	for content, expected := range map[string]string{
 		"qouta = '1GB'":                   `unknown key "qouta"`,

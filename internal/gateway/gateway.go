@@ -55,9 +55,10 @@ func New(config Config) http.Handler {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", serveHome)
-	mux.HandleFunc("GET /lumen/{cid}", g.serveContent)
-	mux.HandleFunc("GET /lumen/{cid}/{path...}", g.serveContent)
-	mux.HandleFunc("OPTIONS /lumen/{path...}", servePreflight)
+	for _, pattern := range []string{"/lumen/{cid}", "/lumen/{cid}/{path...}"} {
+		mux.HandleFunc("GET "+pattern, g.serveContent)
+		mux.HandleFunc("OPTIONS "+pattern, servePreflight)
+	}
 	return mux
 }
 

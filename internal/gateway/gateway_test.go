@@ -216,6 +216,9 @@ func TestErrorsHaveTheirStatusAndAreNotCached(t *testing.T) {
 	if status := sendRequest(handler, http.MethodPut, file).Code; status != http.StatusMethodNotAllowed {
 		t.Errorf("PUT: status %d", status)
 	}
+	if status := sendRequest(handler, http.MethodGet, "/lumen/").Code; status != http.StatusNotFound {
+		t.Errorf("GET without a CID: status %d", status)
+	}
 }
 
 func TestFailureInsideTheBodyBreaksTheConnection(t *testing.T) {
