@@ -80,12 +80,8 @@ func (c *Client) put(source string, options PutOptions, save func(files.PutOptio
 // checkPublisher applies the nodes' own check, so that a wrong key fails before anything is read.
 func (c *Client) checkPublisher(publisher *Publisher) error {
 	var key ChunkKey
-	err := identity.NewAuthorizer(c.network).Verify(key, publisher.Authorize(c.network.ID, key))
-	switch {
-	case err == nil:
-		return nil
-	case publisher == nil:
-		return fmt.Errorf("%w: this network requires a publisher key", ErrRefused)
+	if err := identity.NewAuthorizer(c.network).Verify(key, publisher.Authorize(c.network.ID, key)); err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	return fmt.Errorf("%w: %w", ErrRefused, err)
+	return nil
 }

@@ -158,15 +158,6 @@ func (c *Cache) ReadHashes(key chunk.Key) ([]byte, error) {
 	return hashes, c.dropIfCorrupt(found, err)
 }
 
-// Remove evicts a chunk, if it is cached.
-func (c *Cache) Remove(key chunk.Key) {
-	c.changeLock <- struct{}{}
-	defer func() { <-c.changeLock }()
-	if found, err := c.touch(key); err == nil {
-		c.evict(found)
-	}
-}
-
 // Close empties the cache, closes its files and makes later calls of Put fail.
 func (c *Cache) Close() error {
 	c.changeLock <- struct{}{}

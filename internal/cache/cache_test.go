@@ -59,9 +59,8 @@ func TestLeastRecentlyReadChunkIsEvicted(t *testing.T) {
 		_, err := c.ReadBlocks(evictedKey, 0, 1, nil)
 		expectError(t, err, store.ErrNotFound)
 		expectError(t, c.Put(chunk.Sum(make([]byte, 1<<20)), make([]byte, 1<<20)), store.ErrFull)
-		c.Remove(popularKey)
-		if count, usedBytes := c.GetUsage(); count != 1 || usedBytes != testFootprint {
-			t.Errorf("%d chunks in %d bytes, expected 1 in %d", count, usedBytes, testFootprint)
+		if count, usedBytes := c.GetUsage(); count != 2 || usedBytes != 2*testFootprint {
+			t.Errorf("%d chunks in %d bytes, expected 2 in %d", count, usedBytes, 2*testFootprint)
 		}
 	}
 }

@@ -78,11 +78,6 @@ func (r *Resolver) Stat(ctx context.Context, root manifest.CID, path string) (It
 	return r.resolve(ctx, root, path, true)
 }
 
-// Lstat is like Stat, but does not follow a link in the last component.
-func (r *Resolver) Lstat(ctx context.Context, root manifest.CID, path string) (Item, error) {
-	return r.resolve(ctx, root, path, false)
-}
-
 func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error) {
 	loaded, err := r.load(ctx, manifest.Link{CID: root, Size: download.UnknownSize})
 	if err != nil {

@@ -23,9 +23,6 @@ func NewPrefix(position uint64, bitCount int) Range {
 	return Range{First: position &^ mask, Last: position | mask}
 }
 
-// Contains reports whether position is in r.
-func (r Range) Contains(position uint64) bool { return r.First <= position && position <= r.Last }
-
 // GetFirstKey returns the smallest key in r.
 func (r Range) GetFirstKey() (key [32]byte) {
 	binary.BigEndian.PutUint64(key[:], r.First)

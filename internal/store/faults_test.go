@@ -270,10 +270,6 @@ func TestVanishedDirectoryIsNeverTakenForAnEmptyOne(t *testing.T) {
 		_, err = Open(config)
 		expectError(t, err, ErrVanished)
 
-		for _, directory := range []string{t.TempDir(), filepath.Join(t.TempDir(), "absent")} {
-			_, err = Open(Config{Directory: directory, MustExist: true})
-			expectError(t, err, ErrVanished)
-		}
 	})
 }
 

@@ -30,13 +30,10 @@ const (
 )
 
 func (s *Store) lockDirectory() (err error) {
-	if !s.config.MustExist {
-		err = disk.MkdirAll(s.config.FS, s.config.Directory)
-	}
-	if err == nil {
+	if err = disk.MkdirAll(s.config.FS, s.config.Directory); err == nil {
 		s.lock, err = s.config.FS.Lock(s.getPath(lockName))
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) { // The directory is a dangling symbolic link.
 		return s.explainVanished(err)
 	}
 	return err
@@ -97,7 +94,7 @@ func (s *Store) loadMarkers() error {
 			return ignoreFullDisk(err)
 		}
 		return ignoreFullDisk(s.writeOuterMarker())
-	case s.config.MustExist || !errors.Is(outerErr, fs.ErrNotExist):
+	case !errors.Is(outerErr, fs.ErrNotExist):
 		return s.explainVanished(innerErr)
 	}
 	s.isNew, s.id = true, generateStoreID()

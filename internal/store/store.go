@@ -46,8 +46,6 @@ type Config struct {
 	// Quota limits the disk space of replicas, reservations and the cache, in bytes. With 0, or
 	// less than is in use, the store serves what it has and accepts nothing.
 	Quota int64
-	// MustExist makes Open fail with ErrVanished instead of creating a store.
-	MustExist bool
 	// OnCorrupt is optional. It is called once for each chunk that is dropped as corrupt, by the
 	// goroutine that read it, with no lock held.
 	OnCorrupt func(chunk.Key)
