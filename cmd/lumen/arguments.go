@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"reflect"
+	"strconv"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -45,4 +47,23 @@ func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 func popText(context *kong.DecodeContext, description string) (string, error) {
 	token, err := context.Scan.PopValue(description)
 	return fmt.Sprint(token.Value), err
+}
+
+// socketAddress is a flag value such as 192.0.2.1:4747, [::1]:4747 or :4747.
+type socketAddress struct{ netip.AddrPort }
+
+func (a *socketAddress) UnmarshalText(text []byte) (err error) {
+	address := strings.TrimSpace(string(text))
+	if _, err := strconv.Atoi(address); err == nil {
+		address = ":" + address
+	}
+	if port, ok := strings.CutPrefix(address, "localhost:"); ok {
+		address = "127.0.0.1:" + port
+	} else if strings.HasPrefix(address, ":") {
+		address = "[::]" + address
+	}
+	if a.AddrPort, err = netip.ParseAddrPort(address); err != nil {
+		return fmt.Errorf("%q is not an address such as 192.0.2.1:4747, [2001:db8::1]:4747 or :4747", text)
+	}
+	return nil
 }

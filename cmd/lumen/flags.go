@@ -50,6 +50,18 @@ type rateFlags struct {
 	DownloadRate byteRate `placeholder:"RATE" help:"Cap on incoming traffic (default: none)."`
 }
 
+// minRate leaves room for the requests and acknowledgements that keep a node in the network.
+const minRate = 16_000
+
+func (f rateFlags) Validate() error {
+	for name, rate := range map[string]byteRate{"--upload-rate": f.UploadRate, "--download-rate": f.DownloadRate} {
+		if rate != 0 && rate < minRate {
+			return fmt.Errorf("%s is %d bytes per second, minimum is %d", name, rate, minRate)
+		}
+	}
+	return nil
+}
+
 // clientFlags are the flags of every command that uses the network.
 type clientFlags struct {
 	networkFlag

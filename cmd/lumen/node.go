@@ -3,20 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
-	"net/netip"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"github.com/lumen-archive/lumen"
 )
-
-// minRate leaves room for the requests and acknowledgements that keep a node in the network.
-const minRate = 16_000
 
 type nodeCommand struct {
 	networkFlag
@@ -36,34 +29,6 @@ type nodeCommand struct {
 	Founder         bool     `help:"First start of one of the first nodes of a new network. Never use it in an existing one."`
 	ProtocolVersion int      `enum:"1,2,3" default:"3" help:"Protocol version to speak: 1, 2 or 3."`
 	LogLevel        string   `enum:"debug,info,warn,error" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
-}
-
-// socketAddress is a flag value such as 192.0.2.1:4747, [::1]:4747 or :4747.
-type socketAddress struct{ netip.AddrPort }
-
-func (a *socketAddress) UnmarshalText(text []byte) (err error) {
-	address := strings.TrimSpace(string(text))
-	if _, err := strconv.Atoi(address); err == nil {
-		address = ":" + address
-	}
-	if port, ok := strings.CutPrefix(address, "localhost:"); ok {
-		address = "127.0.0.1:" + port
-	} else if strings.HasPrefix(address, ":") {
-		address = "[::]" + address
-	}
-	if a.AddrPort, err = netip.ParseAddrPort(address); err != nil {
-		return fmt.Errorf("%q is not an address such as 192.0.2.1:4747, [2001:db8::1]:4747 or :4747", text)
-	}
-	return nil
-}
-
-func (f rateFlags) Validate() error {
-	for name, rate := range map[string]byteRate{"--upload-rate": f.UploadRate, "--download-rate": f.DownloadRate} {
-		if rate != 0 && rate < minRate {
-			return fmt.Errorf("%s is %d bytes per second, minimum is %d", name, rate, minRate)
-		}
-	}
-	return nil
 }
 
 func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
@@ -126,11 +91,4 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	}
 	logger.Info("node stopped")
 	return nil
-}
-
-// notifySupervisor does nothing unless systemd runs the node.
-func notifySupervisor(logger *slog.Logger, state string) {
-	if _, err := daemon.SdNotify(false, state); err != nil {
-		logger.Warn("cannot notify systemd", "error", err)
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
 )
 
@@ -80,5 +79,3 @@ func formatProgress(verb string, doneBytes, totalBytes int64, rate float64) stri
 	}
 	return line
 }
-
-func formatSize(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }

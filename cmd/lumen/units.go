@@ -56,3 +56,5 @@ func (r *byteRate) UnmarshalText(text []byte) error {
 	}
 	return nil
 }
+
+func formatSize(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }

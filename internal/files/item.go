@@ -1,19 +1,13 @@
 package files
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
-
-// maxSymlinkCount bounds the links that one path resolution follows, as Linux does.
-const maxSymlinkCount = 40
 
 var (
 	// ErrPathNotFound reports a path that is absent below a CID. It wraps fs.ErrNotExist.
@@ -71,70 +65,3 @@ func (f fileInfo) Mode() fs.FileMode  { return f.item.GetMode() &^ 0o222 }
 func (f fileInfo) ModTime() time.Time { return time.Time{} }
 func (f fileInfo) IsDir() bool        { return f.item.IsDirectory() }
 func (f fileInfo) Sys() any           { return f.item }
-
-// Stat resolves the slash-separated path below root, following symbolic links that stay inside the
-// tree. An absent path, or a link that leaves the tree, gives an error that wraps ErrPathNotFound.
-func (r *Resolver) Stat(ctx context.Context, root manifest.CID, path string) (Item, error) {
-	return r.resolve(ctx, root, path, true)
-}
-
-func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error) {
-	loaded, err := r.load(ctx, manifest.Link{CID: root, Size: download.UnknownSize})
-	if err != nil {
-		return Item{}, err
-	}
-	item := Item{Root: manifest.Link{CID: root, Size: loaded.size}, Totals: manifest.Totals{Size: int64(loaded.size)}}
-	if loaded.manifest != nil {
-		item.Totals = loaded.manifest.Totals
-		if loaded.manifest.Type != manifest.TypeFile {
-			item.Type = manifest.EntryDirectory
-			return item, nil
-		}
-	}
-	item.Content = manifest.Content{Link: item.Root, Size: item.Totals.Size}
-	return item, nil
-}
-
-func (r *Resolver) resolve(ctx context.Context, root manifest.CID, path string, followsLastLink bool) (Item, error) {
-	item, err := r.loadRoot(ctx, root)
-	if err != nil {
-		return Item{}, err
-	}
-	fail := func(reason string) (Item, error) {
-		return Item{}, fmt.Errorf("%s/%s: %w%s", root, path, ErrPathNotFound, reason)
-	}
-	var parents []Item
-	names := strings.Split(path, "/")
-	for linkCount := 0; len(names) > 0; {
-		name := names[0]
-		names = names[1:]
-		switch {
-		case name == "" || name == ".":
-			continue
-		case !item.IsDirectory():
-			return fail(" (a parent is not a directory)")
-		case name == ".." && len(parents) == 0:
-			return fail(" (the path leaves the tree)")
-		case name == "..":
-			item, parents = parents[len(parents)-1], parents[:len(parents)-1]
-			continue
-		}
-		child, isFound, err := r.findChild(ctx, item, name)
-		switch {
-		case err != nil:
-			return Item{}, err
-		case !isFound:
-			return fail("")
-		case child.Type != manifest.EntrySymlink || (len(names) == 0 && !followsLastLink):
-			item, parents = child, append(parents, item)
-		case strings.HasPrefix(child.Target, "/"):
-			return fail(" (a symbolic link leaves the tree)")
-		case linkCount == maxSymlinkCount:
-			return fail(" (too many symbolic links)")
-		default:
-			linkCount++
-			names = append(strings.Split(child.Target, "/"), names...)
-		}
-	}
-	return item, nil
-}
