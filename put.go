@@ -57,7 +57,7 @@ func (c *Client) put(source string, options PutOptions, save func(files.PutOptio
 	if err := c.checkPublisher(options.Publisher); err != nil {
 		return PutResult{}, err
 	}
-	fileOptions := files.PutOptions{Publisher: options.Publisher, OnChunk: options.OnChunk, OnProgress: options.OnProgress, OmitChunks: true}
+	fileOptions := files.PutOptions{Publisher: options.Publisher, OnChunk: options.OnChunk, OnProgress: options.OnProgress}
 	var journal *receipts.Journal
 	if options.ReceiptDirectory != "" {
 		var err error

@@ -42,6 +42,10 @@ func (f memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	return copy(f[offset:], data), nil
 }
 
+type chunkList []upload.Result
+
+func (l *chunkList) add(result upload.Result) { *l = append(*l, result) }
+
 func putBytes(t *testing.T, store *filestest.Store, data []byte) PutResult {
 	return must(PutReader(t.Context(), store, bytes.NewReader(data), PutOptions{}))
 }
@@ -56,8 +60,9 @@ func openReader(t *testing.T, store *filestest.Store, cid manifest.CID) *Reader 
 func TestFileRoundTrip(t *testing.T) {
 	for size, chunkCount := range map[int]int{0: 1, 1: 1, chunk.MaxSize: 1, chunk.MaxSize + 1: 3, 2 * chunk.MaxSize: 3} {
 		store, data := new(filestest.Store), makeData(size, 1)
-		result := putBytes(t, store, data)
-		if result.Size != int64(size) || len(result.Chunks) != chunkCount || result.Chunks[chunkCount-1].Key != result.CID.Key {
+		var saved chunkList
+		result := must(PutReader(t.Context(), store, bytes.NewReader(data), PutOptions{OnChunk: saved.add}))
+		if result.Size != int64(size) || len(saved) != chunkCount || saved[chunkCount-1].Key != result.CID.Key {
 			t.Fatalf("size %d: result %+v", size, result)
 		}
 		if chunkCount == 1 && result.CID != (manifest.CID{Key: chunk.Sum(data)}) {
@@ -267,10 +272,11 @@ func TestPutResumesFromJournal(t *testing.T) {
 	}
 	first := chunk.Sum(data[:chunk.MaxSize])
 	var savedBytes int64
-	result := must(PutPath(t.Context(), store, path, PutOptions{
-		Journal: memoryJournal{first: {Key: first}}, OnProgress: func(size int64) { savedBytes = size },
+	var saved chunkList
+	must(PutPath(t.Context(), store, path, PutOptions{
+		Journal: memoryJournal{first: {Key: first}}, OnChunk: saved.add, OnProgress: func(size int64) { savedBytes = size },
 	}))
-	if saveCount.Load() != 3 || len(result.Chunks) != 4 || savedBytes != int64(len(data)) {
-		t.Fatalf("%d saves, %d chunks, progress %d", saveCount.Load(), len(result.Chunks), savedBytes)
+	if saveCount.Load() != 3 || len(saved) != 4 || savedBytes != int64(len(data)) {
+		t.Fatalf("%d saves, %d chunks, progress %d", saveCount.Load(), len(saved), savedBytes)
 	}
 }

@@ -29,14 +29,12 @@ type Journal interface {
 type PutOptions struct {
 	// Publisher authorizes the chunks. It is nil in an open network.
 	Publisher *identity.Publisher
-	// OnChunk, if set, is called for each saved chunk, one call at a time.
+	// OnChunk, if set, is called for each saved chunk, one call at a time. The root is last.
 	OnChunk func(upload.Result)
 	// OnProgress, if set, receives the content bytes saved so far, one call at a time.
 	OnProgress func(savedBytes int64)
 	// Journal, if set, makes the upload resumable.
 	Journal Journal
-	// OmitChunks leaves PutResult.Chunks empty. That list takes 1 kB per chunk.
-	OmitChunks bool
 }
 
 // PutResult describes saved content.
@@ -44,8 +42,6 @@ type PutResult struct {
 	CID manifest.CID
 	// Size is the number of content bytes.
 	Size int64
-	// Chunks lists the distinct chunks, manifests included, in order of completion. The root is last.
-	Chunks []upload.Result
 }
 
 // PutReader saves everything that reader yields as one file.
@@ -65,7 +61,6 @@ type uploader struct {
 	inFlight   map[manifest.CID]chan struct{}
 	recentCIDs map[manifest.CID]bool
 	savedBytes int64
-	chunks     []upload.Result
 	refusals   []error
 }
 
@@ -85,7 +80,7 @@ func (u *uploader) finish(cid manifest.CID, size int64, producerErr error) (PutR
 	if err != nil {
 		return PutResult{}, err
 	}
-	return PutResult{CID: cid, Size: size, Chunks: u.chunks}, nil
+	return PutResult{CID: cid, Size: size}, nil
 }
 
 func (u *uploader) putFile(reader io.Reader) (manifest.Content, error) {
@@ -216,9 +211,6 @@ func (u *uploader) saveChunk(cid manifest.CID, data []byte, dependencies []chan 
 		clear(u.recentCIDs)
 	}
 	u.recentCIDs[cid] = true
-	if !u.options.OmitChunks {
-		u.chunks = append(u.chunks, result)
-	}
 	if u.options.OnChunk != nil {
 		u.options.OnChunk(result)
 	}

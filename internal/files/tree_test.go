@@ -93,9 +93,10 @@ func TestTreeRoundTrip(t *testing.T) {
 		entries["latin\xe9/\xff"] = "file:not UTF-8"
 	}
 	store, source := new(filestest.Store), entries.create(t)
-	result := must(PutPath(t.Context(), store, source, PutOptions{}))
-	if len(result.Chunks) > 15 || result.Size != must(MeasurePath(t.Context(), source)) {
-		t.Fatalf("%d chunks, %d bytes", len(result.Chunks), result.Size)
+	var saved chunkList
+	result := must(PutPath(t.Context(), store, source, PutOptions{OnChunk: saved.add}))
+	if len(saved) > 15 || result.Size != must(MeasurePath(t.Context(), source)) {
+		t.Fatalf("%d chunks, %d bytes", len(saved), result.Size)
 	}
 	for _, path := range []string{"", "d1", "d1/two", "run", "empty", "void"} {
 		output := filepath.Join(t.TempDir(), "output")
@@ -126,8 +127,8 @@ func TestTreeRoundTrip(t *testing.T) {
 		chunkCount++
 		return nil
 	}))
-	if chunkCount != len(result.Chunks) {
-		t.Fatalf("walked %d chunks, expected %d", chunkCount, len(result.Chunks))
+	if chunkCount != len(saved) {
+		t.Fatalf("walked %d chunks, expected %d", chunkCount, len(saved))
 	}
 }
 

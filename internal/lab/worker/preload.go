@@ -106,6 +106,6 @@ func splitFile(ctx context.Context, seed uint64, file trace.File, handleChunk fu
 	saver := saverFunc(func(_ context.Context, data []byte, _ *identity.Publisher) (upload.Result, error) {
 		return upload.Result{Key: chunk.Sum(data), Size: len(data)}, handleChunk(data)
 	})
-	result, err := files.PutReader(ctx, saver, content, files.PutOptions{OmitChunks: true})
+	result, err := files.PutReader(ctx, saver, content, files.PutOptions{})
 	return result.CID, err
 }

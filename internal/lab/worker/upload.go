@@ -67,6 +67,6 @@ func (l *acknowledgementLog) getEntries() []Acknowledgement {
 
 func (w *worker) uploadFile(m *member, job Job, content trace.Content) (history.Result, []Acknowledgement) {
 	log := &acknowledgementLog{start: job.Scheduled, plant: w.init.Plant}
-	_, err := files.PutReader(w.ctx, loggingSaver{log, m.node}, content, files.PutOptions{Publisher: w.publisher, OmitChunks: true})
+	_, err := files.PutReader(w.ctx, loggingSaver{log, m.node}, content, files.PutOptions{Publisher: w.publisher})
 	return w.buildResult(job.Scheduled, err), log.getEntries()
 }
