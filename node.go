@@ -32,7 +32,7 @@ type NodeConfig struct {
 	// Advertise is the public address, if peers cannot observe it, as behind a forwarded port.
 	Advertise netip.AddrPort
 	// Quota is a hard cap on disk use, in bytes. CacheSize bytes of it may hold popular chunks
-	// while replicas leave room.
+	// while replicas do not need that space.
 	Quota, CacheSize int64
 	// UploadRate and DownloadRate are hard caps in bytes per second. Zero means none.
 	UploadRate, DownloadRate int64

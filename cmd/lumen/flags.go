@@ -17,7 +17,7 @@ const (
 	// is live: the window of chunks and the manifest cache.
 	clientMemoryLimit = 150 << 20
 	// minPeersForLocalUpload applies because a node never signs for its own upload, and a small
-	// network cannot spare it as a signer.
+	// network needs it as a signer.
 	minPeersForLocalUpload = 20
 )
 
@@ -50,7 +50,7 @@ type rateFlags struct {
 	DownloadRate byteRate `placeholder:"RATE" help:"Cap on incoming traffic (default: none)."`
 }
 
-// minRate leaves room for the requests and acknowledgements that keep a node in the network.
+// minRate covers the requests and acknowledgements that keep a node in the network.
 const minRate = 16_000
 
 func (f rateFlags) Validate() error {

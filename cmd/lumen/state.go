@@ -13,13 +13,13 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
-// stateFlags tell a data directory that has vanished from one that was never initialized.
+// stateFlags tell a data directory that is now missing from one that was never initialized.
 type stateFlags struct {
 	StateDirectory string `name:"state-dir" type:"path" default:"${default_state_dir}" placeholder:"DIR" help:"Directory that records which data directories were initialized (default: ${default})."`
 	Recreate       bool   `help:"Accept a data directory that has lost or changed its key, to start a new node in it."`
 }
 
-// getRecordPath does not resolve symbolic links, because their targets vanish with the disk.
+// getRecordPath does not resolve symbolic links, because their targets are absent while the disk is unmounted.
 func (f stateFlags) getRecordPath(dataDirectory string) string {
 	digest := sha256.Sum256([]byte(filepath.Clean(dataDirectory)))
 	return filepath.Join(f.StateDirectory, fmt.Sprintf("%x.toml", digest[:16]))

@@ -69,7 +69,7 @@ func New(config Config) (*Cache, error) {
 		return c, nil
 	}
 	c.files = chunkfile.NewDirectory(config.FS, config.Directory)
-	if err := c.removeLeftovers(); err != nil {
+	if err := c.removeStaleFiles(); err != nil {
 		return nil, fmt.Errorf("clear cache: %w", err)
 	}
 	if config.Store != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/store"
 )
 
-func (c *Cache) removeLeftovers() error {
+func (c *Cache) removeStaleFiles() error {
 	var entries []chunkfile.Entry
 	partialPaths, err := c.files.Scan(func(entry chunkfile.Entry) { entries = append(entries, entry) })
 	if errors.Is(err, fs.ErrNotExist) {

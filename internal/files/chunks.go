@@ -21,7 +21,7 @@ func (r *Resolver) WalkChunks(ctx context.Context, root manifest.CID, visit func
 		if err := visit(link); err != nil || !link.CID.IsManifest {
 			return err
 		}
-		// A file's manifests can hang below a directory's.
+		// A file's manifests can be nested below a directory's.
 		if depth == 2*manifest.MaxDepth {
 			return fmt.Errorf("%s: %w", root, errTooDeep)
 		}

@@ -35,7 +35,7 @@ type treeFS struct {
 	ctx      context.Context
 	root     manifest.CID
 
-	// lastParent spares the files of one directory the resolution of its path.
+	// lastParent avoids resolving a directory's path again for each of its files.
 	lastParent atomic.Pointer[resolvedDirectory]
 
 	mutex      sync.Mutex

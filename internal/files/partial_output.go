@@ -20,7 +20,7 @@ type partialOutput struct {
 	root *os.Root
 	lock io.Closer
 	// name is the content's entry in the directory. It depends on what is being downloaded, so
-	// the remains of other content are never taken for this one.
+	// a partial download of other content is never resumed as this one.
 	name string
 }
 
@@ -62,7 +62,7 @@ func (p *partialOutput) commit(outputPath string, item Item, overwrite bool) err
 	if !exists || !item.IsDirectory() {
 		return os.Rename(contentPath, outputPath)
 	}
-	// A rename cannot replace a directory, so the old one moves aside, and is deleted by close.
+	// A rename cannot replace a directory, so the old one is renamed first, and is deleted by close.
 	replacedPath := filepath.Join(p.path, "replaced")
 	if err := os.RemoveAll(replacedPath); err != nil {
 		return err

@@ -160,7 +160,7 @@ func (w *treeWriter) flushPacked() error {
 // writePackedFiles writes files from data, which starts at packOffset in their pack.
 func writePackedFiles(files []outputFile, data []byte, packOffset int) error {
 	for len(files) > 0 {
-		// Opening the directory once spares each file a walk along its path.
+		// Opening the directory once avoids a path resolution for each file.
 		directory, err := files[0].root.OpenRoot(files[0].directory)
 		if err != nil {
 			return err

@@ -28,7 +28,7 @@ func newWindow(ctx context.Context) *window {
 	return &window{ctx: ctx, cancel: cancel, capacity: semaphore.NewWeighted(windowSize)}
 }
 
-// start waits for room, calls begin on this goroutine, so that tasks begin in order, and runs the
+// start waits for capacity, calls begin on this goroutine, so that tasks begin in order, and runs the
 // function that it returns on another.
 func (w *window) start(weight int, begin func() (finish func() error)) error {
 	reserved := int64(min(max(weight, minChunkWeight), windowSize))

@@ -16,7 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// archiveTime stands in for the modification times that manifests lack. GNU tar warns about 1970.
+// archiveTime replaces the modification times that manifests lack. GNU tar warns about 1970.
 var archiveTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // serveArchive sends a directory tree as one tar stream, which saves a request for each file.

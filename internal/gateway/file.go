@@ -20,10 +20,10 @@ const (
 	// sniffSize is what http.DetectContentType looks at.
 	sniffSize = 512
 
-	// A reader's full read-ahead is 64 MiB. Only wideSlotCount responses get that; the others read
-	// narrowReadAhead past their current chunk.
-	wideSlotCount   = 8
-	narrowReadAhead = 2 * chunk.MaxSize
+	// A reader's full read-ahead is 64 MiB. Only fullReadAheadSlotCount responses get that; the others read
+	// reducedReadAhead past their current chunk.
+	fullReadAheadSlotCount = 8
+	reducedReadAhead       = 2 * chunk.MaxSize
 )
 
 var errRangeComplete = errors.New("range is complete")
@@ -106,8 +106,8 @@ func (g *gateway) copyRange(output io.Writer, reader fileReader, length int64) e
 	if err != nil || length == 0 {
 		return err
 	}
-	w := &rangeWriter{output: output, reader: reader, offset: offset, end: offset + length, wideSlots: g.wideSlots}
-	defer w.releaseWideSlot()
+	w := &rangeWriter{output: output, reader: reader, offset: offset, end: offset + length, readAheadSlots: g.readAheadSlots}
+	defer w.releaseReadAheadSlot()
 	w.limitReadAhead()
 	if _, err = reader.WriteTo(w); errors.Is(err, errRangeComplete) {
 		return nil
@@ -117,11 +117,11 @@ func (g *gateway) copyRange(output io.Writer, reader fileReader, length int64) e
 
 // rangeWriter passes a reader's bytes to output up to offset end, and limits its read-ahead.
 type rangeWriter struct {
-	output      io.Writer
-	reader      fileReader
-	offset, end int64
-	wideSlots   chan struct{}
-	hasWideSlot bool
+	output           io.Writer
+	reader           fileReader
+	offset, end      int64
+	readAheadSlots   chan struct{}
+	hasReadAheadSlot bool
 }
 
 func (w *rangeWriter) Write(data []byte) (int, error) {
@@ -135,21 +135,21 @@ func (w *rangeWriter) Write(data []byte) (int, error) {
 }
 
 func (w *rangeWriter) limitReadAhead() {
-	narrowEnd := w.offset - w.offset%chunk.MaxSize + chunk.MaxSize + narrowReadAhead
-	if !w.hasWideSlot && narrowEnd < w.end {
+	reducedEnd := w.offset - w.offset%chunk.MaxSize + chunk.MaxSize + reducedReadAhead
+	if !w.hasReadAheadSlot && reducedEnd < w.end {
 		select {
-		case w.wideSlots <- struct{}{}:
-			w.hasWideSlot = true
+		case w.readAheadSlots <- struct{}{}:
+			w.hasReadAheadSlot = true
 		default:
-			w.reader.SetReadAheadLimit(narrowEnd)
+			w.reader.SetReadAheadLimit(reducedEnd)
 			return
 		}
 	}
 	w.reader.SetReadAheadLimit(w.end)
 }
 
-func (w *rangeWriter) releaseWideSlot() {
-	if w.hasWideSlot {
-		<-w.wideSlots
+func (w *rangeWriter) releaseReadAheadSlot() {
+	if w.hasReadAheadSlot {
+		<-w.readAheadSlots
 	}
 }

@@ -40,18 +40,18 @@ type Config struct {
 type gateway struct {
 	resolver *files.Resolver
 	limiter  *limiter
-	// wideSlots has an element for each response that may use the reader's full read-ahead.
-	wideSlots chan struct{}
-	logger    *slog.Logger
+	// readAheadSlots has an element for each response that may use the reader's full read-ahead.
+	readAheadSlots chan struct{}
+	logger         *slog.Logger
 }
 
 // New returns the gateway's handler.
 func New(config Config) http.Handler {
 	g := &gateway{
-		resolver:  files.NewResolver(config.Fetcher, config.Timeout),
-		limiter:   newLimiter(cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)),
-		wideSlots: make(chan struct{}, wideSlotCount),
-		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		resolver:       files.NewResolver(config.Fetcher, config.Timeout),
+		limiter:        newLimiter(cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)),
+		readAheadSlots: make(chan struct{}, fullReadAheadSlotCount),
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", serveHome)

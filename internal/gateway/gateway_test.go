@@ -286,13 +286,13 @@ func (w *blockedWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func TestReadAheadIsNarrowWithoutAWideSlot(t *testing.T) {
+func TestReadAheadIsReducedWithoutASlot(t *testing.T) {
 	const blockedChunkIndex = 2
 	store := new(filestest.Store)
 	cid, _ := manifest.ParseCID(strings.TrimPrefix(putFile(t, store, make([]byte, 10*chunk.MaxSize)), "/lumen/"))
 	for slotCount := range 2 {
 		synctest.Test(t, func(t *testing.T) {
-			g := &gateway{resolver: files.NewResolver(store, 0), wideSlots: make(chan struct{}, slotCount)}
+			g := &gateway{resolver: files.NewResolver(store, 0), readAheadSlots: make(chan struct{}, slotCount)}
 			item, _ := g.resolver.Stat(t.Context(), cid, "")
 			reader, _ := g.resolver.Open(t.Context(), item)
 			defer reader.Close()
@@ -307,7 +307,7 @@ func TestReadAheadIsNarrowWithoutAWideSlot(t *testing.T) {
 				}
 			}
 			close(output.resume)
-			if err := <-result; err != nil || len(g.wideSlots) != 0 || (chunkCount <= blockedChunkIndex+3) != (slotCount == 0) {
+			if err := <-result; err != nil || len(g.readAheadSlots) != 0 || (chunkCount <= blockedChunkIndex+3) != (slotCount == 0) {
 				t.Errorf("%d slots: %d chunks requested, %v", slotCount, chunkCount, err)
 			}
 		})

@@ -114,7 +114,7 @@ func (b *DirectoryBuilder) flushPack() error {
 }
 
 func (b *DirectoryBuilder) addEntry(entry Entry) error {
-	// The first entry of a manifest can repeat a directory and a link; maxWeight leaves room.
+	// The first entry of a manifest can repeat a directory and a link; maxWeight allows for that.
 	weight := entryOverhead + len(entry.Name) + len(entry.Target)
 	if count := len(b.entries); count > 0 && b.entries[count-1].Directory != entry.Directory {
 		weight += directoryOverhead + len(entry.Directory)

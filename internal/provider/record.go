@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// MaxRecordsPerKey bounds one key's records. It leaves room for five replicas and years of
+	// MaxRecordsPerKey bounds one key's records. It allows for five replicas and years of
 	// replacements.
 	MaxRecordsPerKey = 32
 	// recordSize covers kind, signer, epoch, size, nonce and signature. The key is stored once
@@ -68,8 +68,8 @@ func (g Group) findSigner(signer identity.PublicKey) (index int, isFound bool) {
 	})
 }
 
-// IsNews reports whether merging record would change g.
-func (g Group) IsNews(record Record) bool {
+// IsChangedBy reports whether merging record would change g.
+func (g Group) IsChangedBy(record Record) bool {
 	index, isFound := g.findSigner(record.Signer)
 	return !isFound || record.Supersedes(g.Records[index])
 }

@@ -23,7 +23,7 @@ import (
 const DefaultLimit = 2_000_000
 
 var (
-	// ErrFull means that the table, the key's group or the disk has no room for a record.
+	// ErrFull means that the table, the key's group or the disk has no capacity for a record.
 	ErrFull = errors.New("provider table is full")
 	// ErrUnavailable means that the table is closed, or has no database at the moment.
 	ErrUnavailable = errors.New("provider table is unavailable")
@@ -47,7 +47,7 @@ type Table struct {
 	config Config
 	// current is nil while there is no usable database. Only the writer goroutine stores it.
 	current atomic.Pointer[contents]
-	// generation counts the databases that were set aside.
+	// generation counts the databases that were discarded.
 	generation atomic.Uint64
 	departed   atomic.Pointer[map[HolderTag]bool]
 
@@ -182,7 +182,7 @@ func (t *Table) GetSpillFlags() SpillFlags { return t.getContents().flags }
 // CountRecords returns the number of records, withdrawals included.
 func (t *Table) CountRecords() int { return t.getContents().recordCount }
 
-// IsFull reports whether the table has no room for the records of another chunk.
+// IsFull reports whether the table has no capacity for the records of another chunk.
 func (t *Table) IsFull() bool { return t.CountRecords()+placement.ReplicaCount > t.config.Limit }
 
 // GetSequence returns a number that rises with each commit. It falls only if the database is
@@ -190,5 +190,5 @@ func (t *Table) IsFull() bool { return t.CountRecords()+placement.ReplicaCount >
 func (t *Table) GetSequence() uint64 { return t.getContents().sequence }
 
 // GetGeneration returns a number that changes, before any read sees the replacement, when a
-// corrupt database is set aside.
+// corrupt database is discarded.
 func (t *Table) GetGeneration() uint64 { return t.generation.Load() }

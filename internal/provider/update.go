@@ -12,7 +12,7 @@ import (
 )
 
 // Add durably stores the verified receipts of one key, or returns ErrFull and stores none.
-// Receipts that the table already has need no room.
+// Receipts that the table already has need no capacity.
 func (t *Table) Add(receipts []identity.Receipt) error {
 	if len(receipts) == 0 {
 		return nil
@@ -60,7 +60,7 @@ func (tx *transaction) mergeGroup(additions Group) (fits bool, err error) {
 	}
 	// Rewriting an unchanged group tells Prune that a holder still relies on this copy.
 	const refreshInterval = 24 * time.Hour
-	if !slices.ContainsFunc(additions.Records, group.IsNews) && time.Since(group.writtenAt) < refreshInterval {
+	if !slices.ContainsFunc(additions.Records, group.IsChangedBy) && time.Since(group.writtenAt) < refreshInterval {
 		return true, nil
 	}
 	previousCount := len(group.Records)

@@ -168,7 +168,7 @@ func (tx *transaction) writeFlags() error {
 func (t *Table) openOrReplace() error {
 	opened, err := openDatabase(t.config.Path)
 	if errors.Is(err, errCorrupt) {
-		if err = t.setAside(err); err == nil {
+		if err = t.discardDatabase(err); err == nil {
 			opened, err = openDatabase(t.config.Path)
 		}
 	}
@@ -182,8 +182,8 @@ func (t *Table) openOrReplace() error {
 	return nil
 }
 
-func (t *Table) setAside(cause error) error {
-	t.config.Logger.Warn("setting the provider database aside; its records will be fetched again", "error", cause)
+func (t *Table) discardDatabase(cause error) error {
+	t.config.Logger.Warn("discarding the corrupt provider database; its records will be fetched again", "error", cause)
 	t.generation.Add(1)
 	if t.config.MaxBytes > 0 {
 		return os.Remove(t.config.Path)
@@ -195,7 +195,7 @@ func (t *Table) replaceCorrupt(cause error) {
 	if damaged := t.current.Swap(nil); damaged != nil {
 		_ = catchCorruption(damaged.db.Close) // Its contents are being discarded.
 	}
-	err := t.setAside(cause)
+	err := t.discardDatabase(cause)
 	if err == nil {
 		err = t.openOrReplace()
 	}

@@ -22,7 +22,7 @@ import (
 
 const (
 	journalSuffix = ".partial"
-	// maxJournalAge limits how long old receipts stand in for an upload. A receipt proves only
+	// maxJournalAge limits how long an upload can be resumed. A receipt proves only
 	// past acceptance, and nothing checks the chunks of an abandoned upload.
 	maxJournalAge = 7 * 24 * time.Hour
 )

@@ -91,7 +91,7 @@ func (r *Replica) mergeListed(groups []provider.Group) (refused []keyspace.Range
 		if err != nil {
 			return nil, err
 		}
-		group.Records = slices.DeleteFunc(group.Records, func(record provider.Record) bool { return !local.IsNews(record) })
+		group.Records = slices.DeleteFunc(group.Records, func(record provider.Record) bool { return !local.IsChangedBy(record) })
 		if len(group.Records) > 0 {
 			news, recordCount = append(news, group), recordCount+len(group.Records)
 		}

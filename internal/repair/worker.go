@@ -36,7 +36,7 @@ func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 	}
 	if s.Store.Err() != nil {
 		// A node whose disk is gone is absent as a holder, however well it answers.
-		request.Reply(wire.NewReject(wire.ReasonUnsupported, store.ErrVanished))
+		request.Reply(wire.NewReject(wire.ReasonUnsupported, store.ErrUnavailable))
 		return
 	}
 	s.enqueue(message)

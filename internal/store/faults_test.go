@@ -242,7 +242,7 @@ func TestStalledDiskDoesNotBlockTheIndex(t *testing.T) {
 	})
 }
 
-func TestVanishedDirectoryIsNeverTakenForAnEmptyOne(t *testing.T) {
+func TestMissingDirectoryIsNeverTakenForAnEmptyOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config, _ := newConfig(t)
 		s, c := openStore(t, config), generateChunk(1, 100)
@@ -254,21 +254,21 @@ func TestVanishedDirectoryIsNeverTakenForAnEmptyOne(t *testing.T) {
 
 		unmount()
 		_, err := s.ReadBlocks(c.key, 0, 1, nil)
-		expectError(t, err, ErrVanished)
-		expectError(t, commitChunk(s, generateChunk(2, 1)), ErrVanished)
+		expectError(t, err, ErrUnavailable)
+		expectError(t, commitChunk(s, generateChunk(2, 1)), ErrUnavailable)
 		expectError(t, errors.Join(os.Remove(chunksPath), os.Rename(movedPath, chunksPath)), nil)
 		time.Sleep(monitorInterval + time.Second)
 		expectStored(t, s, c)
 
 		unmount()
 		time.Sleep(monitorInterval)
-		expectError(t, s.Err(), ErrVanished)
+		expectError(t, s.Err(), ErrUnavailable)
 		if s.AcquireCacheSpace(1) {
 			t.Error("the cache got space on a missing disk")
 		}
 		expectError(t, s.Close(), nil)
 		_, err = Open(config)
-		expectError(t, err, ErrVanished)
+		expectError(t, err, ErrUnavailable)
 
 	})
 }

@@ -19,7 +19,7 @@ const (
 
 	lockName   = "store.lock"
 	chunksName = "chunks"
-	// The marker is written twice: the inner copy shares the fate of the chunks, and the outer copy
+	// The marker is written twice: the inner copy is on the same disk as the chunks, and the outer copy
 	// proves that there was an inner one.
 	outerMarkerName = "store.toml"
 	innerMarkerName = chunksName + "/" + outerMarkerName
@@ -30,14 +30,14 @@ func (s *Store) lockDirectory() (err error) {
 		s.lock, err = s.config.FS.Lock(s.getPath(lockName))
 	}
 	if errors.Is(err, fs.ErrNotExist) { // The directory is a dangling symbolic link.
-		return s.explainVanished(err)
+		return s.newUnavailableError(err)
 	}
 	return err
 }
 
-func (s *Store) explainVanished(cause error) error {
+func (s *Store) newUnavailableError(cause error) error {
 	return fmt.Errorf("%w (%w). Mount or restore the disk; or, if the chunks are lost, delete %s and %s to start with none",
-		ErrVanished, cause, s.getPath(outerMarkerName), s.getPath(chunksName))
+		ErrUnavailable, cause, s.getPath(outerMarkerName), s.getPath(chunksName))
 }
 
 // readMarker returns the store ID in the marker file called name.
@@ -91,7 +91,7 @@ func (s *Store) loadMarkers() error {
 		}
 		return ignoreFullDisk(s.writeOuterMarker())
 	case !errors.Is(outerErr, fs.ErrNotExist):
-		return s.explainVanished(innerErr)
+		return s.newUnavailableError(innerErr)
 	}
 	s.isNew, s.id = true, generateStoreID()
 	if err := disk.MkdirAll(s.config.FS, s.getPath(chunksName)); err != nil {

@@ -22,7 +22,7 @@ func (s *Store) checkDirectory() error {
 	if err == nil {
 		err = fmt.Errorf("%s has id %d, expected %d", s.getPath(innerMarkerName), id, s.id)
 	}
-	failure := fmt.Errorf("%w: %w", ErrVanished, err)
+	failure := fmt.Errorf("%w: %w", ErrUnavailable, err)
 	if s.directoryErr.Swap(&failure) == nil {
 		s.config.Logger.Error("refusing requests until the store is back", "error", failure)
 		s.files.CloseFiles()
@@ -43,7 +43,7 @@ func (s *Store) monitorDirectory(ctx context.Context) {
 	}
 }
 
-// Err returns an error that wraps ErrVanished while the store's directory is missing, and
+// Err returns an error that wraps ErrUnavailable while the store's directory is missing, and
 // otherwise nil. Meanwhile the index is kept, and reads and changes fail with that error.
 func (s *Store) Err() error {
 	if err := s.directoryErr.Load(); err != nil {

@@ -30,9 +30,9 @@ var (
 	ErrFull = errors.New("storage is full")
 	// ErrRetired means that the chunk is being handed off, so no receipt may be signed for it.
 	ErrRetired = errors.New("chunk is retired")
-	// ErrVanished means that the store's files are not where they were, as on an unmounted disk.
+	// ErrUnavailable means that the store's files are not where they were, as on an unmounted disk.
 	// The chunks may still exist, so a node must not answer that it lacks them.
-	ErrVanished = errors.New("the store's contents have vanished")
+	ErrUnavailable = errors.New("the chunk directory is missing")
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("store is closed")
 )

@@ -11,14 +11,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
-// Reservation is quota set aside for one chunk, until Commit or Release.
+// Reservation is quota allocated for one chunk, until Commit or Release.
 type Reservation struct {
 	store      *Store
 	size       int
 	isConsumed atomic.Bool
 }
 
-// Reserve sets aside space for a chunk of at most size bytes, or fails with ErrFull. It does no I/O.
+// Reserve allocates quota for a chunk of at most size bytes, or fails with ErrFull. It does no I/O.
 func (s *Store) Reserve(size int) (*Reservation, error) {
 	if size < 0 || size > chunk.MaxSize {
 		return nil, fmt.Errorf("chunk size %d is outside [0, %d]", size, chunk.MaxSize)
@@ -39,7 +39,7 @@ func (r *Reservation) Release() {
 	}
 }
 
-// ProbeDisk returns ErrFull if the disk has no room for the reserved size. It costs a write.
+// ProbeDisk returns ErrFull if the disk has no space for the reserved size. It costs a write.
 func (r *Reservation) ProbeDisk() error {
 	s := r.store
 	return s.change(chunk.Key{}, func() error {
