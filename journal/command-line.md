@@ -50,3 +50,13 @@ CPU. A floor on the range size for short paths has not been tried.
 `get` refused an output named `.`, but the argument parser made paths absolute first, so
 `--output . --overwrite` would have replaced the working directory. Trying the command by hand found
 it. The check now compares file identities with the working and home directories and their parents.
+
+## Failures that looked like success
+
+All three came from `errors.Is` on an error of another origin, and were found by reading the code.
+
+- `lumen cat` through a local node that was killed exited 0 after 4 MiB of 100 MB. The socket's `io.EOF` was wrapped
+  in the fetch error, and `Reader.WriteTo` took it for the end of the file.
+- `Put` took an input error that wrapped `io.EOF` for the end of the input, and published the truncated bytes.
+- `Put` replaced an `ErrRefused` with the list of its own refusals. When that error was the context's cause, as in an
+  `errgroup` of uploads, the list was empty, so it returned an unsaved CID without an error.

@@ -59,6 +59,24 @@ On 50 node processes and 3 cores, three alternating runs, in seconds:
 Both still miss the goal, and the gateway gained nothing end to end. Their consumers create files on one thread,
 which alone takes as long as `get` or longer; `get` writes its packs in parallel.
 
+A third attempt separated the source from the consumer: 10 node processes, tmpfs, 2 cores of a busy machine, five
+alternating runs, in seconds.
+
+| | Wall time | CPU time, consumer included |
+|---|---|---|
+| `get` | 1.73, 1.44, 1.21, 1.26, 1.08 | 2.74, 2.27, 1.94, 2.00, 1.70 |
+| Gateway, saved as one tar file | 0.85, 0.96, 0.59, 0.70, 0.56 | 1.22, 1.39, 0.77, 0.94, 0.71 |
+| Gateway into `tar -x` | 1.72, 2.28, 1.64, 1.99, 1.42 | 2.38, 3.24, 2.27, 2.69, 1.99 |
+| A local archive piped into `tar -x` | 1.29, 1.51, 1.31, 1.04, 0.96 | 1.42, 1.67, 1.44, 1.17, 1.06 |
+| `fs.ReadFile` of every file of `Client.FS` | 0.38, 0.53, 0.44, 0.42, 0.45 | 0.45, 0.65, 0.52, 0.50, 0.53 |
+| `os.CopyFS` of `Client.FS` | 1.91, 2.14, 1.83, 1.63, 1.34 | 2.13, 2.40, 2.08, 1.85, 1.52 |
+| `os.CopyFS` of a local directory | 1.54, 1.95, 1.84, 1.35, 1.88 | 1.62, 2.06, 1.93, 1.41, 1.96 |
+
+The sources take 0.56 and 0.35 of `get`'s median, and `os.CopyFS` takes as long from a local directory as from the
+network. In `BenchmarkTree`, the tar stream's goroutine takes 0.24 s of CPU: 0.09 s for `archive/tar`'s headers, 0.07 s
+for opening the files and 0.05 s for reading them. `fs.FS` takes 0.17 s. A path for cached packs that creates no
+contexts would save only part of that, so it was not built. The goal needs a consumer that creates files in parallel.
+
 ## The first 5 GB download
 
 It took 18 s against 8-9 s for later ones. The likely cause is the virtual machine, whose free pages go back to
