@@ -17,6 +17,9 @@ var (
 	ErrTimeout = download.ErrTimeout
 	// ErrRefused means that an upload is not saved: it is unauthorized, or too few nodes took it.
 	ErrRefused = upload.ErrRefused
+	// ErrPrivateKey means that an upload includes a node, root or publisher key file. No byte of
+	// that file was sent.
+	ErrPrivateKey = files.ErrPrivateKey
 	// ErrPathNotFound means that a directory tree has no such path. It wraps [io/fs.ErrNotExist].
 	ErrPathNotFound = files.ErrPathNotFound
 	// ErrIsDirectory reports a file operation on a directory.

@@ -34,7 +34,8 @@ type PutResult struct {
 }
 
 // Put stores everything that reader yields as one file. It succeeds only if [ReplicaCount] nodes
-// have signed for every chunk; otherwise the error wraps [ErrRefused].
+// have signed for every chunk; otherwise the error wraps [ErrRefused]. A Lumen key file
+// fails with [ErrPrivateKey].
 func (c *Client) Put(ctx context.Context, reader io.Reader, options PutOptions) (PutResult, error) {
 	return c.put("", options, func(options files.PutOptions) (files.PutResult, error) {
 		return files.PutReader(ctx, c.backend, reader, options)

@@ -31,6 +31,7 @@ var errorClasses = []struct {
 	{lumen.ErrPathNotFound, "not_found", 3},
 	{lumen.ErrInvalidManifest, "invalid_manifest", 1},
 	{lumen.ErrInvalidReceipts, "invalid_receipts", 1},
+	{lumen.ErrPrivateKey, "private_key", 1},
 	{lumen.ErrNoNode, "no_node", 1},
 	{errUnderReplicated, "under_replicated", 1},
 }

@@ -47,7 +47,7 @@ type PutResult struct {
 // PutReader saves everything that reader yields as one file.
 func PutReader(ctx context.Context, saver Saver, reader io.Reader, options PutOptions) (PutResult, error) {
 	u := newUploader(ctx, saver, options)
-	content, err := u.putFile(reader)
+	content, err := u.putFile("the input", reader)
 	return u.finish(content.Link.CID, content.Size, err)
 }
 
@@ -83,10 +83,13 @@ func (u *uploader) finish(cid manifest.CID, size int64, producerErr error) (PutR
 	return PutResult{CID: cid, Size: size}, nil
 }
 
-func (u *uploader) putFile(reader io.Reader) (manifest.Content, error) {
+func (u *uploader) putFile(name string, reader io.Reader) (manifest.Content, error) {
 	builder := manifest.NewFileBuilder(u.startSave)
 	for isFirst := true; ; isFirst = false {
 		data, err := readChunk(reader)
+		if err == nil && isFirst {
+			err = rejectPrivateKey(name, data)
+		}
 		if err != nil {
 			return manifest.Content{}, err
 		}

@@ -161,6 +161,9 @@ func (s *sourceEntry) readFile(path string) error {
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return err
 	}
+	if err := rejectPrivateKey(path, s.packedData); err != nil {
+		return err
+	}
 	return checkUnchanged(file, info, int64(readSize))
 }
 
@@ -170,7 +173,7 @@ func (u *uploader) putFileAt(path string) (manifest.Content, error) {
 		return manifest.Content{}, err
 	}
 	defer file.Close()
-	content, err := u.putFile(file)
+	content, err := u.putFile(path, file)
 	if err != nil || !info.Mode().IsRegular() {
 		return content, err
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/disk"
 )
 
+const keyFileComment = "Lumen private key. Keep this file secret."
+
 // keyFile is the format of node, root and publisher key files.
 type keyFile struct {
 	Format int64 `toml:"format"`
@@ -58,8 +60,8 @@ func LoadKeyPair(path string) (KeyPair, error) {
 func (p KeyPair) Save(path string) error { return saveKeyFile(path, p.formatKeyFile()) }
 
 func (p KeyPair) formatKeyFile() []byte {
-	return fmt.Appendf(nil, "# Lumen private key. Keep this file secret.\nformat = %d\npublic_key = \"%s\"\nprivate_key = \"%x\"\n",
-		fileFormat, p.Public(), p.private.Seed())
+	return fmt.Appendf(nil, "# %s\nformat = %d\npublic_key = \"%s\"\nprivate_key = \"%x\"\n",
+		keyFileComment, fileFormat, p.Public(), p.private.Seed())
 }
 
 func saveKeyFile(path string, text []byte) error {

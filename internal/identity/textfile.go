@@ -42,10 +42,21 @@ func loadFile[T any](description, path string, parse func([]byte) (T, error)) (v
 	return value, nil
 }
 
+// decodeText removes a byte order mark, and converts the UTF-16 that Windows tools write.
+func decodeText(data []byte) ([]byte, error) {
+	for _, mark := range []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"} {
+		if bytes.HasPrefix(data, []byte(mark)) {
+			text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+			return text, err
+		}
+	}
+	return data, nil // Without a copy, because IsKeyFile runs for every uploaded file.
+}
+
 // decodeTOML decodes a file of version fileFormat into fields, and rejects unknown keys.
 // Errors never quote a line, which could hold a private key.
 func decodeTOML(text []byte, fields any) error {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	text, err := decodeText(text)
 	if err != nil {
 		return err
 	}
