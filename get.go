@@ -34,6 +34,7 @@ func (c *Client) Get(ctx context.Context, cid CID, output io.WriterAt, options G
 // GetPath downloads a file or directory tree and returns its content size. outputPath appears only
 // when it is complete. Until then the data is in outputPath + ".lumen-partial", from which the
 // same call resumes. An output that is in the way gives an error that wraps [io/fs.ErrExist].
+// If outputPath ends in a separator, a file fails with [ErrNotDirectory].
 func (c *Client) GetPath(ctx context.Context, cid CID, outputPath string, options GetOptions) (int64, error) {
 	return files.GetPath(ctx, c.backend, cid, outputPath, c.convertGetOptions(options))
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"path/filepath"
 	"reflect"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/files"
 )
 
 // contentPath is an argument of the form CID or CID/PATH.
@@ -34,7 +36,11 @@ func (p *contentPath) Decode(context *kong.DecodeContext) error {
 func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 	path, err := popText(context, "path")
 	if path != "" && path != "-" {
-		path = kong.ExpandPath(path)
+		// ExpandPath removes the trailing separator that forbids an output to be a file.
+		requiresDirectory := context.Value.Name == "output" && files.IsDirectoryPath(path)
+		if path = kong.ExpandPath(path); requiresDirectory && !files.IsDirectoryPath(path) {
+			path += string(filepath.Separator)
+		}
 	} else if path == "" && context.Value.Required && err == nil {
 		err = errors.New("the path is empty")
 	}

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/lumen-archive/lumen"
@@ -48,7 +50,7 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	})
 	progress.stop()
 	if err != nil {
-		if progress.doneBytes.Load() > 0 && (ctx.Err() != nil || errors.Is(err, lumen.ErrTimeout)) {
+		if progress.doneBytes.Load() > 0 && (ctx.Err() != nil || errors.Is(err, lumen.ErrTimeout) || errors.Is(err, syscall.ENOSPC)) {
 			c.printNote("Run the same command again to resume.")
 		}
 		if errors.Is(err, fs.ErrExist) && !cmd.Overwrite {
@@ -63,5 +65,5 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	if progress.isVisible {
 		c.printNote("Fetched %s in %v to %s", formatSize(size), elapsed.Round(time.Millisecond), quoteName(cmd.Output))
 	}
-	return c.printResult(getOutput{CID: cmd.Content.cid, Path: cmd.Content.path, Output: cmd.Output, Size: size, Seconds: elapsed.Seconds()}, "")
+	return c.printResult(getOutput{CID: cmd.Content.cid, Path: cmd.Content.path, Output: filepath.Clean(cmd.Output), Size: size, Seconds: elapsed.Seconds()}, "")
 }

@@ -171,7 +171,7 @@ func (d *openDirectory) ReadDir(limit int) ([]fs.DirEntry, error) {
 			}
 			break
 		}
-		if d.err = err; err == nil {
+		if d.err = maskEOF(err); err == nil {
 			entries = append(entries, fs.FileInfoToDirEntry(item.GetFileInfo(item.Name)))
 		}
 	}

@@ -16,8 +16,10 @@ import (
 // when it is complete. Repeating an interrupted call keeps the bytes that match their hashes.
 //
 // An existing output gives an error that wraps fs.ErrExist, unless it is an empty directory or
-// options.Overwrite is set. A file and a directory never replace each other.
+// options.Overwrite is set. A file and a directory never replace each other, and a file is never
+// written to an outputPath that satisfies IsDirectoryPath.
 func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath string, options GetOptions) (size int64, err error) {
+	requiresDirectory := IsDirectoryPath(outputPath)
 	outputPath = filepath.Clean(outputPath)
 	if _, err := inspectOutput(outputPath, options.Overwrite); err != nil {
 		return 0, err
@@ -26,6 +28,9 @@ func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath 
 	item, err := d.resolve(cid)
 	if err == nil {
 		_, err = checkReplaceable(outputPath, item, options.Overwrite)
+	}
+	if err == nil && requiresDirectory && !item.IsDirectory() {
+		err = fmt.Errorf("output %s%c names a directory, but the content %w: name the file to create", outputPath, filepath.Separator, ErrNotDirectory)
 	}
 	var partial *partialOutput
 	if err == nil {
@@ -44,6 +49,12 @@ func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath 
 		return 0, err
 	}
 	return d.totalBytes, nil
+}
+
+// IsDirectoryPath reports whether path ends in a separator, "." or "..", which filepath.Clean removes.
+func IsDirectoryPath(path string) bool {
+	_, name := filepath.Split(path)
+	return name == "" || name == "." || name == ".."
 }
 
 // inspectOutput describes what a download would replace at path, or returns nil for nothing.

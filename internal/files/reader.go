@@ -136,7 +136,7 @@ func (r *Reader) peek() ([]byte, error) {
 	return s.data, nil
 }
 
-// maskEOF keeps a failure whose cause is io.EOF from being taken for the end of the file.
+// maskEOF keeps a failure whose cause is io.EOF from being taken for the end of a file or directory.
 func maskEOF(err error) error {
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: %s", io.ErrUnexpectedEOF, err.Error())
