@@ -6,8 +6,6 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/netutil"
 )
 
 const (
@@ -22,7 +20,7 @@ func listenHTTP(address socketAddress) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return netutil.LimitListener(listener, maxConnections), nil
+	return newLimitedListener(listener, maxConnections), nil
 }
 
 func formatURL(listener net.Listener) string { return "http://" + listener.Addr().String() + "/" }

@@ -88,9 +88,22 @@ func (g *gateway) serveContent(w http.ResponseWriter, r *http.Request) {
 	g.logger.Log(r.Context(), level, "gateway request", "method", r.Method, "url", r.URL.RequestURI(),
 		"status", response.status, "bytes", response.sentBytes, "duration", time.Since(start), "error", err)
 	if err != nil && response.isStarted {
-		// Only a broken connection tells the client that the body is incomplete.
-		panic(http.ErrAbortHandler)
+		abortResponse(w, r)
 	}
+}
+
+// abortResponse breaks the connection, which alone tells the client that the body is incomplete.
+func abortResponse(w http.ResponseWriter, r *http.Request) {
+	// In HTTP/1.0, an orderly close is the regular end of a body without a length, so send a reset.
+	if !r.ProtoAtLeast(1, 1) && w.Header().Get("Content-Length") == "" {
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			if socket, ok := conn.(interface{ SetLinger(seconds int) error }); ok {
+				_ = socket.SetLinger(0) // Fails only on a closed connection.
+			}
+			conn.Close()
+		}
+	}
+	panic(http.ErrAbortHandler)
 }
 
 func (g *gateway) respond(w *response, r *http.Request) error {
