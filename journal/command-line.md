@@ -60,3 +60,25 @@ All three came from `errors.Is` on an error of another origin, and were found by
 - `Put` took an input error that wrapped `io.EOF` for the end of the input, and published the truncated bytes.
 - `Put` replaced an `ErrRefused` with the list of its own refusals. When that error was the context's cause, as in an
   `errgroup` of uploads, the list was empty, so it returned an unsaved CID without an error.
+
+A second search found two more. Full disks and closed pipes were tried too, and already failed correctly.
+
+- `ReadDir` of `Client.FS` returned the context's cause, so a cause of `io.EOF` ended the listing cleanly.
+- The gateway aborted a tar stream by closing the connection, which in HTTP/1.0 is the regular end of the body. It
+  now sends a reset. `netutil.LimitListener` hides `SetLinger`, so the command has its own listener.
+
+## Private keys in an upload
+
+A warning in the manual was the only protection against uploading `publisher.key`. The check has no override, so it
+must not match other programs' files: a `private_key` value counts only if the file loads as a key or has Lumen's
+comment. It runs on bytes that `put` has read anyway. A pass over the tree before the upload would fail earlier, but
+would open every file twice, and was not built.
+
+50,000 new random files of 4 KiB to a devnet of 6 nodes, all on 2 cores of a busy machine, in alternating runs:
+
+| `put` | Seconds |
+|---|---|
+| Without the check | 7.3, 6.1, 5.2, 6.4, 5.3, 7.4 |
+| With it | 4.7, 6.4, 7.1, 5.7, 5.7, 6.9 |
+
+A profile of `BenchmarkPutSmallFiles`, which has no network, gives the check 1.2 µs per file, or 3% of the CPU time.
