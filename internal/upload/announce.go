@@ -36,9 +36,9 @@ type announcement struct {
 	failures               failureCauses
 }
 
-// announce repeats rounds until a write quorum of owners has the records, or a flag that leads to
-// them. neighborhood may be empty.
-func (u *Uploader) announce(ctx context.Context, authorization identity.Authorization, receipts []identity.Receipt, neighborhood lookup.Neighborhood) error {
+// announceReceipts repeats rounds until a write quorum of owners has the records, or a flag that
+// leads to them. neighborhood may be empty.
+func (u *Uploader) announceReceipts(ctx context.Context, authorization identity.Authorization, receipts []identity.Receipt, neighborhood lookup.Neighborhood) error {
 	key := receipts[0].Key
 	a := &announcement{
 		uploader: u, request: wire.AddProvider{Key: key, Receipts: receipts, Authorization: authorization},
@@ -82,8 +82,8 @@ func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighbo
 			targets = append(targets, contact)
 		}
 	}
-	answers := a.send(targets, a.request)
-	a.collect(ctx, answers, announceRoundTimeout, a.hasQuorum)
+	answers := a.sendRequests(targets, a.request)
+	a.collectAnswers(ctx, answers, announceRoundTimeout, a.hasQuorum)
 	if !a.hasQuorum() {
 		a.spillRecords(ctx, neighborhood, targets)
 		return a.hasQuorum()
@@ -92,64 +92,10 @@ func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighbo
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retryTimeout)
 		defer cancel()
-		a.collect(ctx, answers, stragglerTimeout, func() bool { return false })
+		a.collectAnswers(ctx, answers, stragglerTimeout, func() bool { return false })
 		a.spillRecords(ctx, neighborhood, targets)
 	}()
 	return true
-}
-
-// spillRecords makes up for the targets that are full, and then leaves a flag with each.
-func (a *announcement) spillRecords(ctx context.Context, neighborhood lookup.Neighborhood, targets []wire.Contact) {
-	if len(a.full) == 0 || a.uploader.controls.DisableSpillover {
-		return
-	}
-	if a.spill(ctx, neighborhood); len(a.recorded) < a.getQuorum() {
-		return
-	}
-	// Flags come last, so that a flag never leads to fewer than a write quorum of records.
-	flagRequest, bits := a.request, 8*len(a.request.Key)-1
-	for id := range a.recorded {
-		bits = min(bits, routing.CountCommonBits(identity.NodeID(a.request.Key), id))
-	}
-	flagRequest.SpillBits = new(uint8(bits))
-	var fullNodes []wire.Contact
-	for _, contact := range targets {
-		if a.full[contact.ID] {
-			fullNodes = append(fullNodes, contact)
-		}
-	}
-	a.collect(ctx, a.send(fullNodes, flagRequest), announceRoundTimeout, a.hasQuorum)
-}
-
-// spill offers the records to the next-farther nodes, until one has accepted for each of the 20
-// closest that is full, or the network is exhausted.
-func (a *announcement) spill(ctx context.Context, neighborhood lookup.Neighborhood) {
-	goal := min(max(len(a.recorded)+len(a.full), a.getQuorum()), routing.NeighborhoodSize)
-	asked := make(map[identity.NodeID]bool)
-	offerRecords := func(farther []wire.Contact) {
-		for len(farther) > 0 && len(a.recorded) < goal {
-			var targets []wire.Contact
-			for ; len(farther) > 0 && len(a.recorded)+len(targets) < goal; farther = farther[1:] {
-				if id := farther[0].ID; !a.recorded[id] && !asked[id] && farther[0].Address.IsValid() {
-					asked[id] = true
-					targets = append(targets, farther[0])
-				}
-			}
-			a.collect(ctx, a.send(targets, a.request), announceRoundTimeout/3, func() bool { return false })
-		}
-	}
-	// A few more nodes usually suffice.
-	if a.hasQuorum() && len(neighborhood.Closest) >= routing.NeighborhoodSize {
-		offerRecords(a.uploader.listFarther(ctx, a.request.Key, neighborhood.Closest))
-	}
-	for width := routing.NeighborhoodSize; len(a.recorded) < goal && a.uploader.canWiden(neighborhood, width); {
-		width *= 2
-		var err error
-		if neighborhood, err = a.uploader.findClosest(ctx, a.request.Key, width, false); err != nil {
-			return
-		}
-		offerRecords(neighborhood.Closest[min(len(neighborhood.Closest), routing.NeighborhoodSize):])
-	}
 }
 
 type acceptResult struct {
@@ -158,14 +104,14 @@ type acceptResult struct {
 	err    error
 }
 
-// pendingAnswers are the open requests of one call of send.
+// pendingAnswers are the open requests of one call of sendRequests.
 type pendingAnswers struct {
 	results chan acceptResult
 	count   int
 	isFlag  bool
 }
 
-func (a *announcement) send(targets []wire.Contact, request wire.AddProvider) *pendingAnswers {
+func (a *announcement) sendRequests(targets []wire.Contact, request wire.AddProvider) *pendingAnswers {
 	answers := &pendingAnswers{results: make(chan acceptResult, len(targets)), count: len(targets), isFlag: request.SpillBits != nil}
 	message := wire.Encode(&request)
 	for _, target := range targets {
@@ -179,9 +125,9 @@ func (a *announcement) send(targets []wire.Contact, request wire.AddProvider) *p
 	return answers
 }
 
-// collect records answers until isEnough is true or timeout has passed. The open requests still
+// collectAnswers records answers until isEnough is true or timeout has passed. The open requests still
 // complete.
-func (a *announcement) collect(ctx context.Context, answers *pendingAnswers, timeout time.Duration, isEnough func() bool) {
+func (a *announcement) collectAnswers(ctx context.Context, answers *pendingAnswers, timeout time.Duration, isEnough func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for ; answers.count > 0 && !isEnough(); answers.count-- {

@@ -5,16 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
-)
-
-const (
-	// lateMargin covers the round trips of a copy, a lost packet and the target's sync.
-	lateMargin = 1200 * time.Millisecond
-	// maxHedgeCount bounds the late copies of one round that get a competitor, so that hedging
-	// cannot multiply an overload.
-	maxHedgeCount = 4
 )
 
 // transfer is one copy on its way to a target.
@@ -26,6 +18,11 @@ type transfer struct {
 	startedAt, lateAt time.Time
 	// isLate is set once another transfer may replace this one. It goes on, and can still win.
 	isLate bool
+}
+
+type storeResult struct {
+	receipt identity.Receipt
+	err     error
 }
 
 // transferEvent reports that a transfer is late or, with a result, that it has ended.
@@ -44,9 +41,9 @@ type round struct {
 	hedgeCount int
 }
 
-// storeOn asks targets in order, as many at once as receipts are missing. Where it can, it sends
+// storeOnTargets asks targets in order, as many at once as receipts are missing. Where it can, it sends
 // one copy and has holders send the others. No transfer uses the data after it returns.
-func (w *write) storeOn(ctx context.Context, targets []wire.Contact) {
+func (w *write) storeOnTargets(ctx context.Context, targets []wire.Contact) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &round{write: w, targets: targets, events: make(chan transferEvent), ticker: time.NewTicker(progressInterval)}
@@ -90,16 +87,6 @@ func (r *round) countMissing() int {
 	return r.job.Count - len(r.receipts) - r.countTransfers(func(*transfer) bool { return true })
 }
 
-// markLate lets the next target replace t's. It is an always-on node if t's target is.
-func (r *round) markLate(t *transfer) {
-	if t.isLate {
-		return
-	}
-	if t.isLate = true; t.target.AlwaysOn {
-		r.promoteTarget(r.targets, max(r.countMissing()-1, 0), func(contact wire.Contact) bool { return contact.AlwaysOn })
-	}
-}
-
 func (r *round) startTransfers(ctx context.Context) {
 	for len(r.targets) > 0 && ctx.Err() == nil && !r.isUnauthorized() {
 		missingCount := r.countMissing()
@@ -137,15 +124,6 @@ func (r *round) chooseForwarder() (best *forwarder, isAnyUsable bool) {
 	return best, isAnyUsable
 }
 
-// estimateLateDelay returns the time that a copy to target may take beyond that of its first hop.
-func (r *round) estimateLateDelay(target wire.Contact) time.Duration {
-	delay := lateMargin + r.uploader.endpoint.Transport.GetTimeoutMargin()
-	if target.Via == nil {
-		return delay
-	}
-	return delay + r.estimateTransferTime(r.estimateRelayRate(target))
-}
-
 func (r *round) startTransfer(ctx context.Context, t *transfer) {
 	ctx, t.cancel = context.WithCancel(ctx)
 	r.transfers = append(r.transfers, t)
@@ -165,40 +143,16 @@ func (r *round) startTransfer(ctx context.Context, t *transfer) {
 		defer t.cancel()
 		var result storeResult
 		if via := t.forwarder; via != nil {
-			result.receipt, result.err = r.uploader.forward(ctx, via.contact, t.target, r.getStoreRequest())
+			result.receipt, result.err = r.uploader.forwardChunk(ctx, via.contact, t.target, r.getStoreRequest())
 		} else {
 			observer := storeObserver{stallDelay: stallDelay, onStall: reportLate, onSent: r.releaseAdmission}
-			result.receipt, result.err = r.uploader.store(ctx, t.target, r.getStoreRequest(), r.job.Data, r.job.Class, observer)
+			result.receipt, result.err = r.uploader.storeChunk(ctx, t.target, r.getStoreRequest(), r.job.Data, r.job.Class, observer)
 		}
 		if result.err == nil {
 			result.err = r.verifyReceipt(result.receipt, t.target)
 		}
 		r.events <- transferEvent{transfer: t, result: &result}
 	}()
-}
-
-// hedgeTransfer lets another transfer compete with t: to the same target if t's forwarder has
-// delivered nothing yet, and otherwise to the next one. Nobody waits for a repair, so it has no hedges.
-func (r *round) hedgeTransfer(t *transfer) {
-	if t.isLate || !slices.Contains(r.transfers, t) || r.hedgeCount == maxHedgeCount || r.job.Class != transport.ClassUpload {
-		return
-	}
-	r.hedgeCount++
-	if via := t.forwarder; via != nil && !via.hasDelivered {
-		r.abandonForwarder(via)
-	}
-	r.markLate(t)
-}
-
-// abandonForwarder queues the targets of via's transfers again, all at once so that the writer can
-// choose one of them to forward to the others.
-func (r *round) abandonForwarder(via *forwarder) {
-	via.failureCount = maxForwardFailures
-	for _, t := range slices.Backward(r.transfers) {
-		if t.forwarder == via && !t.isLate {
-			t.isLate, r.targets = true, slices.Insert(r.targets, 0, t.target)
-		}
-	}
 }
 
 func (r *round) finishTransfer(t *transfer, result storeResult) {
@@ -219,7 +173,7 @@ func (r *round) finishTransfer(t *transfer, result storeResult) {
 			}
 		}
 	case via != nil && !isTargetFailure(result.err):
-		// A target that was passed over has had no verdict, so another attempt may succeed.
+		// A skipped target has not refused, so another attempt may succeed.
 		r.hasTransientFailure = r.hasTransientFailure || t.isLate
 		r.abandonForwarder(via)
 	default:
@@ -230,15 +184,5 @@ func (r *round) finishTransfer(t *transfer, result storeResult) {
 		}
 		r.recordFailure(t.target, result.err)
 		r.markLate(t)
-	}
-}
-
-// recordDelivery replaces the estimates for the copies that shared a forwarder's uplink with t.
-func (r *round) recordDelivery(t *transfer) {
-	t.forwarder.hasDelivered = true
-	for _, other := range r.transfers {
-		if other.forwarder == t.forwarder && other.startedAt.Sub(t.startedAt) < progressInterval {
-			other.lateAt = time.Now().Add(r.estimateLateDelay(other.target))
-		}
 	}
 }

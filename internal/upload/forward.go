@@ -46,8 +46,8 @@ func (w *write) canForward(contact wire.Contact) bool {
 	return w.usesForwarding() && contact.Version >= 2 && contact.Via == nil
 }
 
-// forward has holder store the chunk on target, and returns the unverified receipt.
-func (u *Uploader) forward(ctx context.Context, holder, target wire.Contact, store *wire.Store) (identity.Receipt, error) {
+// forwardChunk has holder store the chunk on target, and returns the unverified receipt.
+func (u *Uploader) forwardChunk(ctx context.Context, holder, target wire.Contact, store *wire.Store) (identity.Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	request := &wire.Forward{Store: *store, Route: wire.Contacts{target}}

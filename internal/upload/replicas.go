@@ -71,7 +71,7 @@ func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (err error) 
 			}
 		}
 		targets := w.chooseTargets(ctx)
-		w.storeOn(ctx, targets)
+		w.storeOnTargets(ctx, targets)
 		if len(w.receipts) >= w.job.Count || w.isUnauthorized() || !w.uploader.canWiden(w.neighborhood, width) {
 			return nil
 		}
@@ -81,11 +81,6 @@ func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (err error) 
 // isUnauthorized reports whether so many nodes deny the authorization that asking more is useless.
 func (w *write) isUnauthorized() bool {
 	return w.unauthorizedCount >= placement.ReplicaCount && len(w.receipts) == 0
-}
-
-type storeResult struct {
-	receipt identity.Receipt
-	err     error
 }
 
 func (w *write) getStoreRequest() *wire.Store {

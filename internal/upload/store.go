@@ -1,13 +1,11 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -19,17 +17,16 @@ const (
 	// storeStallTimeout ends a STORE whose peer is alive but neither takes bytes nor answers. It
 	// has to cover a relay's whole second hop.
 	storeStallTimeout = 20 * time.Second
-	// minProgressBytes is the least that counts as progress, so a peer cannot hold a write by
-	// taking a trickle.
+	// minProgressBytes is the least that counts as progress, so a peer cannot block a write by
+	// acknowledging a few bytes at a time.
 	minProgressBytes = 64 << 10
 	progressInterval = 250 * time.Millisecond
-	// minActiveRate, in bytes per second, is the send rate from which no uplink counts as idle.
-	minActiveRate = 8e6 / 8
 	// handoverTime covers the round trips before a body starts to flow.
 	handoverTime = 700 * time.Millisecond
 	// maxBusyRetries is how often a briefly busy node is asked again before the next one is. The
 	// preferred nodes are worth a short wait, because readers look there first.
 	maxBusyRetries = 2
+	maxBusyDelay   = 500 * time.Millisecond
 )
 
 var errStalled = errors.New("no progress")
@@ -43,8 +40,8 @@ type storeObserver struct {
 	onSent func()
 }
 
-// store sends data to target, and returns the unverified receipt.
-func (u *Uploader) store(ctx context.Context, target wire.Contact, request *wire.Store, data []byte, class transport.Class, observer storeObserver) (identity.Receipt, error) {
+// storeChunk sends data to target, and returns the unverified receipt.
+func (u *Uploader) storeChunk(ctx context.Context, target wire.Contact, request *wire.Store, data []byte, class transport.Class, observer storeObserver) (identity.Receipt, error) {
 	if len(data) >= minForwardSize {
 		target = nat.Connect(ctx, u.endpoint, target)
 	}
@@ -57,28 +54,10 @@ func retryWhileBusy(ctx context.Context, send func() (identity.Receipt, error)) 
 	for attempt := 0; ; attempt++ {
 		receipt, err := send()
 		retryAfter, isBusy := rpc.GetRetryAfter(err)
-		if !isBusy || attempt == maxBusyRetries || retryAfter > 500*time.Millisecond || !rpc.Sleep(ctx, retryAfter) {
+		if !isBusy || attempt == maxBusyRetries || retryAfter > maxBusyDelay || !rpc.Sleep(ctx, retryAfter) {
 			return receipt, err
 		}
 	}
-}
-
-// estimateSendingTime returns the uplink time of size bytes. Until the uplink is measured, two
-// chunks fit the budget.
-func (u *Uploader) estimateSendingTime(size int) time.Duration {
-	if rate := u.endpoint.Transport.GetLoad().UplinkRate; rate > 0 {
-		return time.Duration(size) * time.Second / time.Duration(rate)
-	}
-	return sendingBudget / 2 * time.Duration(size) / chunk.MaxSize
-}
-
-func isUplinkIdle(load transport.Load) bool {
-	return load.SendRate <= min(cmp.Or(load.UplinkRate, minActiveRate)/2, minActiveRate)
-}
-
-// computeShare returns the weight of size bytes in the semaphores, which count uplink time.
-func (u *Uploader) computeShare(size int, limit time.Duration) int64 {
-	return int64(min(max(u.estimateSendingTime(size), sendingBudget/maxSendingChunks*time.Duration(size)/chunk.MaxSize), limit))
 }
 
 // sendStore holds a share of the uplink until the body is acknowledged, not until the receipt

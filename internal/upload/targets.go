@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -82,29 +81,6 @@ func (w *write) selectCandidates(ctx context.Context) (candidates []wire.Contact
 		}
 	}
 	return candidates
-}
-
-// queryFartherTargets learns the spare rate and room of the targets that the lookup did not ask.
-func (w *write) queryFartherTargets(ctx context.Context, targets []wire.Contact) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	replies := make([]*wire.Peers, len(targets))
-	var group sync.WaitGroup
-	for index, target := range targets {
-		if _, hasAnswered := w.neighborhood.SpareRates[target.ID]; !hasAnswered && w.canForward(target) {
-			group.Go(func() {
-				if reply := new(wire.Peers); w.uploader.endpoint.Call(ctx, target, &wire.FindNode{Target: identity.NodeID(w.job.Key)}, reply) == nil {
-					replies[index] = reply
-				}
-			})
-		}
-	}
-	group.Wait()
-	for index, reply := range replies {
-		if id := targets[index].ID; reply != nil {
-			w.neighborhood.SpareRates[id], w.neighborhood.Full[id] = int64(reply.SpareRate), reply.Full
-		}
-	}
 }
 
 // chooseTargets returns the nodes to ask, in order.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,24 +18,11 @@ import (
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
 	// retryTimeout is how long a write is retried without getting any further.
 	retryTimeout = 30 * time.Second
-	// sendingBudget bounds the uplink time of the bodies that are sent together. More would not
-	// raise throughput, and would make them all finish, and be forwarded, late and at once.
-	sendingBudget = 1500 * time.Millisecond
-	// admissionBudget bounds the uplink time of the chunks that are being looked up or sent. It
-	// covers a slow lookup. An earlier lookup would give stale targets, and delay the first chunk's.
-	admissionBudget = 4 * time.Second
-	// maxSendingChunks bounds the large bodies on a fast uplink.
-	maxSendingChunks = 5
-	// listTimeout covers a round trip on an existing session, and one loss.
-	listTimeout = time.Second
-	// maxConcurrentLookups bounds the burst of requests when many chunks start together.
-	maxConcurrentLookups = 8
 )
 
 // Result is the evidence that a chunk is saved.
@@ -122,44 +108,12 @@ func (u *Uploader) Replicate(ctx context.Context, job Job) ([]identity.Receipt, 
 	if err := write.placeReplicas(ctx); err != nil {
 		return write.receipts, err
 	}
-	return write.receipts, u.announce(ctx, job.Authorization, write.receipts, write.neighborhood)
+	return write.receipts, u.announceReceipts(ctx, job.Authorization, write.receipts, write.neighborhood)
 }
 
 // Announce has a write quorum persist receipts, which all name one chunk.
 func (u *Uploader) Announce(ctx context.Context, authorization identity.Authorization, receipts []identity.Receipt) error {
-	return u.announce(ctx, authorization, receipts, lookup.Neighborhood{})
-}
-
-func (u *Uploader) findClosest(ctx context.Context, key chunk.Key, width int, isRetry bool) (lookup.Neighborhood, error) {
-	if err := u.lookups.Acquire(ctx, 1); err != nil {
-		return lookup.Neighborhood{}, err
-	}
-	defer u.lookups.Release(1)
-	if isRetry {
-		return u.finder.RetryClosest(ctx, identity.NodeID(key), width)
-	}
-	return u.finder.FindClosest(ctx, identity.NodeID(key), width)
-}
-
-// listFarther returns the nodes that follow the 20 closest, in one request at most. A lookup would
-// dial each of them, and a client behind NAT may dial only as many nodes as the 20 closest take.
-func (u *Uploader) listFarther(ctx context.Context, key chunk.Key, closest []wire.Contact) []wire.Contact {
-	target, edge := identity.NodeID(key), closest[routing.NeighborhoodSize-1]
-	if table := u.endpoint.Table; table.Covers(target) {
-		return table.FindClosest(routing.Query{Target: target, After: &edge.ID, Count: routing.NeighborhoodSize})
-	}
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	var peers wire.Peers
-	if u.endpoint.Call(ctx, edge, &wire.FindNode{Target: target, After: &edge.ID}, &peers) != nil {
-		return nil
-	}
-	return slices.DeleteFunc(peers.Contacts, func(contact wire.Contact) bool { return !contact.Address.IsValid() || contact.ID == u.endpoint.Self.ID })
-}
-
-// canWiden reports whether a lookup of the given width may have left out nodes that could be used.
-func (u *Uploader) canWiden(neighborhood lookup.Neighborhood, width int) bool {
-	return !u.controls.DisableSpillover && width < lookup.MaxWidth && len(neighborhood.Closest) >= width
+	return u.announceReceipts(ctx, authorization, receipts, lookup.Neighborhood{})
 }
 
 // getRetryDelay backs off with the time already spent. Jitter keeps concurrent writes apart.

@@ -1,0 +1,70 @@
+package upload
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// lateMargin covers the round trips of a copy, a lost packet and the target's sync.
+	lateMargin = 1200 * time.Millisecond
+	// maxHedgeCount bounds the late copies of one round that are hedged, so that hedging
+	// cannot multiply an overload.
+	maxHedgeCount = 4
+)
+
+// estimateLateDelay returns the time that a copy to target may take beyond that of its first hop.
+func (r *round) estimateLateDelay(target wire.Contact) time.Duration {
+	delay := lateMargin + r.uploader.endpoint.Transport.GetTimeoutMargin()
+	if target.Via == nil {
+		return delay
+	}
+	return delay + r.estimateTransferTime(r.estimateRelayRate(target))
+}
+
+// hedgeTransfer lets another transfer compete with t: to the same target if t's forwarder has
+// delivered nothing yet, and otherwise to the next one. Nobody waits for a repair, so it has no hedges.
+func (r *round) hedgeTransfer(t *transfer) {
+	if t.isLate || !slices.Contains(r.transfers, t) || r.hedgeCount == maxHedgeCount || r.job.Class != transport.ClassUpload {
+		return
+	}
+	r.hedgeCount++
+	if via := t.forwarder; via != nil && !via.hasDelivered {
+		r.abandonForwarder(via)
+	}
+	r.markLate(t)
+}
+
+// markLate lets the next target replace t's. It is an always-on node if t's target is.
+func (r *round) markLate(t *transfer) {
+	if t.isLate {
+		return
+	}
+	if t.isLate = true; t.target.AlwaysOn {
+		r.promoteTarget(r.targets, max(r.countMissing()-1, 0), func(contact wire.Contact) bool { return contact.AlwaysOn })
+	}
+}
+
+// abandonForwarder queues the targets of via's transfers again, all at once so that the writer can
+// choose one of them to forward to the others.
+func (r *round) abandonForwarder(via *forwarder) {
+	via.failureCount = maxForwardFailures
+	for _, t := range slices.Backward(r.transfers) {
+		if t.forwarder == via && !t.isLate {
+			t.isLate, r.targets = true, slices.Insert(r.targets, 0, t.target)
+		}
+	}
+}
+
+// recordDelivery replaces the estimates for the copies that shared a forwarder's uplink with t.
+func (r *round) recordDelivery(t *transfer) {
+	t.forwarder.hasDelivered = true
+	for _, other := range r.transfers {
+		if other.forwarder == t.forwarder && other.startedAt.Sub(t.startedAt) < progressInterval {
+			other.lateAt = time.Now().Add(r.estimateLateDelay(other.target))
+		}
+	}
+}

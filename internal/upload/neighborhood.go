@@ -1,0 +1,76 @@
+package upload
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// listTimeout covers a round trip on an existing session, and one loss.
+	listTimeout = time.Second
+	// maxConcurrentLookups bounds the burst of requests when many chunks start together.
+	maxConcurrentLookups = 8
+)
+
+func (u *Uploader) findClosest(ctx context.Context, key chunk.Key, width int, isRetry bool) (lookup.Neighborhood, error) {
+	if err := u.lookups.Acquire(ctx, 1); err != nil {
+		return lookup.Neighborhood{}, err
+	}
+	defer u.lookups.Release(1)
+	if isRetry {
+		return u.finder.RetryClosest(ctx, identity.NodeID(key), width)
+	}
+	return u.finder.FindClosest(ctx, identity.NodeID(key), width)
+}
+
+// listFarther returns the nodes that follow the 20 closest, in one request at most. A lookup would
+// dial each of them, and a client behind NAT may dial only as many nodes as the 20 closest take.
+func (u *Uploader) listFarther(ctx context.Context, key chunk.Key, closest []wire.Contact) []wire.Contact {
+	target, edge := identity.NodeID(key), closest[routing.NeighborhoodSize-1]
+	if table := u.endpoint.Table; table.Covers(target) {
+		return table.FindClosest(routing.Query{Target: target, After: &edge.ID, Count: routing.NeighborhoodSize})
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	var peers wire.Peers
+	if u.endpoint.Call(ctx, edge, &wire.FindNode{Target: target, After: &edge.ID}, &peers) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(peers.Contacts, func(contact wire.Contact) bool { return !contact.Address.IsValid() || contact.ID == u.endpoint.Self.ID })
+}
+
+// canWiden reports whether a lookup of the given width may have left out nodes that could be used.
+func (u *Uploader) canWiden(neighborhood lookup.Neighborhood, width int) bool {
+	return !u.controls.DisableSpillover && width < lookup.MaxWidth && len(neighborhood.Closest) >= width
+}
+
+// queryFartherTargets learns the spare rate and room of the targets that the lookup did not ask.
+func (w *write) queryFartherTargets(ctx context.Context, targets []wire.Contact) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	replies := make([]*wire.Peers, len(targets))
+	var group sync.WaitGroup
+	for index, target := range targets {
+		if _, hasAnswered := w.neighborhood.SpareRates[target.ID]; !hasAnswered && w.canForward(target) {
+			group.Go(func() {
+				if reply := new(wire.Peers); w.uploader.endpoint.Call(ctx, target, &wire.FindNode{Target: identity.NodeID(w.job.Key)}, reply) == nil {
+					replies[index] = reply
+				}
+			})
+		}
+	}
+	group.Wait()
+	for index, reply := range replies {
+		if id := targets[index].ID; reply != nil {
+			w.neighborhood.SpareRates[id], w.neighborhood.Full[id] = int64(reply.SpareRate), reply.Full
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package upload
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+const (
+	// sendingBudget bounds the uplink time of the bodies that are sent together. More would not
+	// raise throughput, and would make them all finish, and be forwarded, late and at once.
+	sendingBudget = 1500 * time.Millisecond
+	// admissionBudget bounds the uplink time of the chunks that are being looked up or sent. It
+	// covers a slow lookup. An earlier lookup would give stale targets, and delay the first chunk's.
+	admissionBudget = 4 * time.Second
+	// maxSendingChunks bounds the large bodies on a fast uplink.
+	maxSendingChunks = 5
+	// minActiveRate, in bytes per second, is the send rate from which no uplink counts as idle.
+	minActiveRate = 8e6 / 8
+)
+
+// estimateSendingTime returns the uplink time of size bytes. Until the uplink is measured, two
+// chunks fit the budget.
+func (u *Uploader) estimateSendingTime(size int) time.Duration {
+	if rate := u.endpoint.Transport.GetLoad().UplinkRate; rate > 0 {
+		return time.Duration(size) * time.Second / time.Duration(rate)
+	}
+	return sendingBudget / 2 * time.Duration(size) / chunk.MaxSize
+}
+
+func isUplinkIdle(load transport.Load) bool {
+	return load.SendRate <= min(cmp.Or(load.UplinkRate, minActiveRate)/2, minActiveRate)
+}
+
+// computeShare returns the weight of size bytes in the semaphores, which count uplink time.
+func (u *Uploader) computeShare(size int, limit time.Duration) int64 {
+	return int64(min(max(u.estimateSendingTime(size), sendingBudget/maxSendingChunks*time.Duration(size)/chunk.MaxSize), limit))
+}
