@@ -84,7 +84,8 @@ func reportError(err error) int {
 	}
 }
 
-// runTrace runs until the end of the trace, or until a signal.
+// runTrace runs until the end of the trace, or until a signal. After a signal during the workload, it
+// returns both the history so far and an error.
 func runTrace(t *trace.Trace, options runner.Options) (h *history.History, err error) {
 	ctx := context.Background()
 	// A virtual clock stands still while a goroutine waits for a signal, so there a signal ends the process.
@@ -97,7 +98,7 @@ func runTrace(t *trace.Trace, options runner.Options) (h *history.History, err e
 		return nil, err
 	}
 	if h, err = runner.Run(ctx, t, options); err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("interrupted: %w", context.Canceled)
+		return h, fmt.Errorf("interrupted: %w", context.Canceled)
 	}
 	return h, err
 }

@@ -22,8 +22,9 @@ type outputFlags struct {
 }
 
 // writeReport returns an error if the run had a violation or an error.
-func (f outputFlags) writeReport(h *history.History) error {
+func (f outputFlags) writeReport(h *history.History, warnings ...string) error {
 	built := report.Build(h)
+	built.Warnings = append(built.Warnings, warnings...)
 	err := errors.Join(built.WriteTable(os.Stdout), writeFile(f.Report, built.WriteJSON),
 		writeFile(f.HTML, built.WriteHTML), writeFile(f.Downloads, built.WriteDownloads))
 	return cmp.Or(err, checkReport(built))
@@ -57,6 +58,8 @@ type reportCommand struct {
 	Outputs  outputFlags `embed:""`
 	CutOff   []string    `placeholder:"MACHINE:FROM:TO" help:"A machine that something outside the trace cut off, in seconds of the workload. Repeatable."`
 	Interval string      `placeholder:"FROM:TO" help:"Measure the operations that start in these seconds of the workload, and their traffic."`
+	Label    string      `help:"Measure only the downloads with this label."`
+	Headroom float64     `placeholder:"FACTOR" help:"Measure only the downloads that started at least FACTOR times their ideal time before the end of the run."`
 }
 
 func (c reportCommand) Run() error {
@@ -70,12 +73,23 @@ func (c reportCommand) Run() error {
 			return fmt.Errorf("%w: --cut-off %s: %w", errUsage, text, err)
 		}
 	}
+	endTime := h.GetEndTime()
 	if c.Interval != "" {
 		var from, to trace.Seconds
 		if _, err := fmt.Sscanf(c.Interval, "%f:%f", &from, &to); err != nil || !(to > from) {
 			return fmt.Errorf("%w: --interval %s: expected FROM:TO, such as 60:90", errUsage, c.Interval)
 		}
 		report.SelectInterval(h, from, to)
+	}
+	if c.Label != "" {
+		report.ExcludeDownloads(h, func(download *history.Operation) bool { return download.Label != c.Label })
+	}
+	if c.Headroom > 0 {
+		// The test ignores how a download ended, so it favors no outcome.
+		count := report.ExcludeDownloads(h, func(download *history.Operation) bool {
+			return download.Start+trace.Seconds(c.Headroom)*download.Ideal > endTime
+		})
+		return c.Outputs.writeReport(h, fmt.Sprintf("%d downloads are left out, which had less than %v times their ideal time", count, c.Headroom))
 	}
 	return c.Outputs.writeReport(h)
 }

@@ -55,15 +55,14 @@ func (c runCommand) Run() error {
 
 func (c runCommand) runAndReport(t *trace.Trace, options runner.Options) error {
 	h, err := runTrace(t, options)
-	if err != nil {
+	if h == nil {
 		return err
 	}
 	if options.Cluster != nil {
-		// One machine's history cannot be checked alone: it lacks the others' uploads and faults.
-		report.TrimDetails(h)
-		return writeFile(c.Result, h.WriteResult)
+		report.TrimHistory(h)
 	}
-	if err := writeFile(c.Result, h.WriteResult); err != nil {
+	// One machine's history cannot be checked alone: it lacks the others' uploads and faults.
+	if err := errors.Join(err, writeFile(c.Result, h.WriteResult)); err != nil || options.Cluster != nil {
 		return err
 	}
 	return c.Outputs.writeReport(h)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,12 +61,13 @@ func Fill(ctx context.Context, t *trace.Trace, getAddress func(node int) netip.A
 		defer func() { err = errors.Join(err, opened.table.Close(), opened.chunks.Close()) }()
 		f.disks[trace.DeriveNodeKey(f.seed, id).Public().ID()] = opened
 	}
-	for batch := range slices.Chunk(f.listInKeyOrder(), batchSize) {
+	indexes := f.listInKeyOrder(t.Header.Density)
+	for batch := range slices.Chunk(indexes, batchSize) {
 		if err := cmp.Or(context.Cause(ctx), f.writeBatch(batch)); err != nil {
 			return 0, err
 		}
 	}
-	return f.keyCount, nil
+	return len(indexes), nil
 }
 
 func openDisk(directory string, providerLimit int) (*nodeDisk, error) {
@@ -88,12 +90,22 @@ func openDisk(directory string, providerLimit int) (*nodeDisk, error) {
 // chunkIndex names a chunk in 8 bytes, since a machine sorts up to 60 million of them.
 type chunkIndex struct{ prefix, index uint32 }
 
-// listInKeyOrder makes each batch touch few nodes, and few pages of their tables.
-func (f *filler) listInKeyOrder() []chunkIndex {
-	indexes := make([]chunkIndex, f.keyCount)
-	for index := range indexes {
-		indexes[index] = chunkIndex{prefix: uint32(keyspace.GetPosition(chunk.Sum(MakeChunk(f.seed, index))) >> 32), index: uint32(index)}
+// listInKeyOrder returns the chunks that density covers. The order makes each batch touch few nodes, and
+// few pages of their tables.
+func (f *filler) listInKeyOrder(density trace.Density) []chunkIndex {
+	parts := make([][]chunkIndex, runtime.GOMAXPROCS(0))
+	var workers sync.WaitGroup
+	for part := range parts {
+		workers.Go(func() {
+			for index := part; index < f.keyCount; index += len(parts) {
+				if key := chunk.Sum(MakeChunk(f.seed, index)); density.Covers(key) {
+					parts[part] = append(parts[part], chunkIndex{prefix: uint32(keyspace.GetPosition(key) >> 32), index: uint32(index)})
+				}
+			}
+		})
 	}
+	workers.Wait()
+	indexes := slices.Concat(parts...)
 	slices.SortFunc(indexes, func(a, b chunkIndex) int { return cmp.Compare(a.prefix, b.prefix) })
 	return indexes
 }

@@ -10,6 +10,8 @@ import (
 	"io"
 	"os"
 	"slices"
+
+	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
 // History is the records of one machine, or of several.
@@ -37,6 +39,14 @@ func (h *History) Add(record Record) {
 	h.Incidents = appendIfSet(h.Incidents, record.Incident)
 	h.Samples = appendIfSet(h.Samples, record.Sample)
 	h.Ends = appendIfSet(h.Ends, record.End)
+}
+
+// GetEndTime returns when the last machine ended.
+func (h *History) GetEndTime() (latest trace.Seconds) {
+	for _, end := range h.Ends {
+		latest = max(latest, end.Time)
+	}
+	return latest
 }
 
 func encodeAll[T any](encoder *json.Encoder, name string, values []*T) error {

@@ -59,6 +59,10 @@ type NodeSummary struct {
 	ReceivedBytes int64 `json:"received_bytes"`
 	// Contents are those of the last sample.
 	Contents NodeContents `json:"contents"`
+	// IsDense marks a node in the range of a density that covers part of the key space.
+	IsDense bool `json:"is_dense,omitzero"`
+	// Memory is anonymous memory at the end, or 0 if the node was down or the system does not report it.
+	Memory trace.Bytes `json:"memory,omitzero"`
 	// Starts covers the whole workload, the warm-up included.
 	Starts []NodeStart `json:"starts,omitzero"`
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
@@ -31,6 +32,9 @@ const (
 	// DuplicateBytes were received twice within one message, and HedgedBytes from two requests.
 	DuplicateBytes = "duplicate_bytes"
 	HedgedBytes    = "hedged_bytes"
+	// AnsweredProbes and LostProbes crossed the real network between machines.
+	AnsweredProbes = "answered_probes"
+	LostProbes     = "lost_probes"
 	// DrainedNodes have handed off all their chunks.
 	DrainedNodes = "drained_nodes"
 	// StorageCPU and ClientCPU are the CPU time of workers, in microseconds.
@@ -63,6 +67,8 @@ type Sample struct {
 	CPURatio float64 `json:"cpu_ratio"`
 	// LatenessP99 is how late the link emulator delivered packets.
 	LatenessP99 trace.Seconds `json:"lateness_p99"`
+	// RoundTrips are those of the answered probes.
+	RoundTrips netem.Histogram `json:"round_trips,omitzero"`
 	// BusiestNodes are the storage nodes that received the most requests.
 	BusiestNodes []NodeLoad `json:"busiest_nodes,omitzero"`
 }

@@ -156,20 +156,3 @@ func (r *Report) WriteDownloads(writer io.Writer) error {
 	}
 	return nil
 }
-
-// TrimDetails keeps the details of the slowest 5% of the measured downloads and of every tenth one,
-// so that the result files of hundreds of machines stay small.
-func TrimDetails(h *history.History) {
-	const slowestDivisor, sampleDivisor = 20, 10
-	downloads := filter(h.Operations, func(o *history.Operation) bool { return o.Kind == trace.Download && !o.Background })
-	isSlow := map[int]bool{}
-	for _, download := range sortBySlowdown(downloads)[:(len(downloads)+slowestDivisor-1)/slowestDivisor] {
-		isSlow[download.ID] = true
-	}
-	for _, operation := range h.Operations {
-		isSampled := operation.Kind == trace.Download && !operation.Background && operation.ID%sampleDivisor == 0
-		if !isSlow[operation.ID] && !isSampled {
-			operation.Detail = nil
-		}
-	}
-}

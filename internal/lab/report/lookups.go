@@ -69,24 +69,34 @@ func (b *builder) listLookups(label string) []*history.Operation {
 	return filter(b.listMeasured(trace.Lookup), func(o *history.Operation) bool { return o.Label == label })
 }
 
-func (b *builder) addLookups() {
+// groupLookups groups the lookups of a label by their readers.
+func (b *builder) groupLookups(label string) map[string][]*history.Operation {
 	groups := map[string][]*history.Operation{}
-	for _, lookup := range b.listLookups("") {
+	for _, lookup := range b.listLookups(label) {
 		name := fmt.Sprintf("version_%d", lookup.Client.Version)
 		if lookup.Client.IsNew {
 			groups["new_reader"], name = append(groups["new_reader"], lookup), "new_reader_"+name
 		}
 		groups[name] = append(groups[name], lookup)
 	}
-	if len(groups) > 0 {
-		b.Lookup = &Lookups{Groups: map[string]Latencies{}, RoundTrips: map[string]Spread{}, Requests: map[string]Spread{}}
-		for name, group := range groups {
-			b.Lookup.Groups[name] = summarizeLatencies(newDistribution(group, measureLatency))
-			group = filter(group, func(o *history.Operation) bool { return o.Outcome == history.Success && o.RoundTripCount > 0 })
-			b.Lookup.RoundTrips[name] = summarizeSpread(group, func(o *history.Operation) float64 { return float64(o.RoundTripCount) })
-			b.Lookup.Requests[name] = summarizeSpread(group, func(o *history.Operation) float64 { return float64(o.RequestCount) })
-		}
-		b.Lookup.Latencies = b.Lookup.Groups["version_3"]
+	return groups
+}
+
+func summarizeLookups(groups map[string][]*history.Operation) *Lookups {
+	summary := &Lookups{Groups: map[string]Latencies{}, RoundTrips: map[string]Spread{}, Requests: map[string]Spread{}}
+	for name, group := range groups {
+		summary.Groups[name] = summarizeLatencies(newDistribution(group, measureLatency))
+		group = filter(group, func(o *history.Operation) bool { return o.Outcome == history.Success && o.RoundTripCount > 0 })
+		summary.RoundTrips[name] = summarizeSpread(group, func(o *history.Operation) float64 { return float64(o.RoundTripCount) })
+		summary.Requests[name] = summarizeSpread(group, func(o *history.Operation) float64 { return float64(o.RequestCount) })
+	}
+	summary.Latencies = summary.Groups["version_3"]
+	return summary
+}
+
+func (b *builder) addLookups() {
+	if groups := b.groupLookups(""); len(groups) > 0 {
+		b.Lookup = summarizeLookups(groups)
 		for _, name := range []string{"version_3", "version_2", "version_1", "new_reader"} {
 			b.addCurve(latencyChart, name, newDistribution(groups[name], measureLatency))
 		}

@@ -1,6 +1,9 @@
 package report
 
-import "github.com/lumen-archive/lumen/internal/lab/history"
+import (
+	"github.com/lumen-archive/lumen/internal/lab/history"
+	"github.com/lumen-archive/lumen/internal/lab/trace"
+)
 
 // Spread summarizes one figure over many nodes or operations.
 type Spread struct {
@@ -24,8 +27,10 @@ type Nodes struct {
 	// SentRate and ReceivedRate are each node's IP traffic while it ran, in kB/s.
 	SentRate     Spread `json:"sent_kb_per_s"`
 	ReceivedRate Spread `json:"received_kb_per_s"`
-	Peers        Spread `json:"peers"`
-	Chunks       Spread `json:"chunks"`
+	// Memory is anonymous memory at the end, in MB.
+	Memory Spread `json:"memory_mb"`
+	Peers  Spread `json:"peers"`
+	Chunks Spread `json:"chunks"`
 	// Records leaves out the nodes with none, such as those behind NAT.
 	Records Spread `json:"records"`
 	// StartDelay and JoinDelay cover the starts during the workload.
@@ -33,13 +38,26 @@ type Nodes struct {
 	JoinDelay  Spread `json:"join_seconds"`
 }
 
+// Dense covers the nodes and the keys in the range of a density that fills part of the key space.
+type Dense struct {
+	Node   Nodes    `json:"node"`
+	Lookup *Lookups `json:"lookup"`
+}
+
 func (b *builder) addNodes() {
-	type summary = history.NodeSummary
-	var nodes []summary
-	var starts []history.NodeStart
+	var nodes []history.NodeSummary
 	for _, end := range b.history.Ends {
 		nodes = append(nodes, end.Nodes...)
 	}
+	b.Node = summarizeNodes(nodes)
+	if dense := filter(nodes, func(node history.NodeSummary) bool { return node.IsDense }); len(dense) > 0 {
+		b.Dense = &Dense{Node: summarizeNodes(dense), Lookup: summarizeLookups(b.groupLookups(trace.LabelDense))}
+	}
+}
+
+func summarizeNodes(nodes []history.NodeSummary) Nodes {
+	type summary = history.NodeSummary
+	var starts []history.NodeStart
 	for _, node := range nodes {
 		starts = append(starts, node.Starts...)
 	}
@@ -47,7 +65,9 @@ func (b *builder) addNodes() {
 		return float64(size) / 1000 / (float64(node.SampleCount) * history.SampleInterval.Seconds())
 	}
 	owners := filter(nodes, func(node summary) bool { return node.Contents.Records > 0 })
-	b.Node = Nodes{
+	running := filter(nodes, func(node summary) bool { return node.Memory > 0 })
+	result := Nodes{
+		Memory:       summarizeSpread(running, func(node summary) float64 { return float64(node.Memory) / 1e6 }),
 		SentRate:     summarizeSpread(nodes, func(node summary) float64 { return getRate(node.SentBytes, node) }),
 		ReceivedRate: summarizeSpread(nodes, func(node summary) float64 { return getRate(node.ReceivedBytes, node) }),
 		Peers:        summarizeSpread(nodes, func(node summary) float64 { return float64(node.Contents.Peers) }),
@@ -64,6 +84,7 @@ func (b *builder) addNodes() {
 		total.ReceivedBytes += node.ReceivedBytes
 	}
 	if total.SampleCount > 0 {
-		b.Node.SentRate.Mean, b.Node.ReceivedRate.Mean = Number(getRate(total.SentBytes, total)), Number(getRate(total.ReceivedBytes, total))
+		result.SentRate.Mean, result.ReceivedRate.Mean = Number(getRate(total.SentBytes, total)), Number(getRate(total.ReceivedBytes, total))
 	}
+	return result
 }

@@ -52,8 +52,9 @@ type Report struct {
 	Upload  *Uploads            `json:"upload,omitzero"`
 	Caches  Caches              `json:"caches,omitzero"`
 	Traffic
-	Node Nodes `json:"node"`
-	Host Host  `json:"host"`
+	Node  Nodes  `json:"node"`
+	Dense *Dense `json:"dense,omitzero"`
+	Host  Host   `json:"host"`
 
 	history *history.History
 	curves  []curve

@@ -45,7 +45,11 @@ func (t *table) addRow(values ...any) {
 func formatPercent(ratio Number) string { return fmt.Sprintf("%.2f%%", 100*ratio) }
 
 func (r *Report) buildTables() []table {
-	tables := []table{r.tabulateSlowdowns(), r.tabulateCauses(), r.tabulateLatencies(), r.tabulateNodes(), r.tabulateTotals(), r.tabulateGoals(), r.tabulateViolations()}
+	tables := []table{r.tabulateSlowdowns(), r.tabulateCauses(), r.tabulateLatencies(), tabulateNodes("Per storage node", r.Node)}
+	if r.Dense != nil {
+		tables = append(tables, tabulateNodes("Per node in the dense range", r.Dense.Node))
+	}
+	tables = append(tables, r.tabulateTotals(), r.tabulateGoals(), r.tabulateViolations())
 	return filter(tables, func(section table) bool { return len(section.Rows) > 0 })
 }
 
@@ -97,10 +101,16 @@ func (r *Report) tabulateLatencies() table {
 			t.addRow(name, l.Count, formatPercent(l.SuccessRatio), l.P50, l.P90, l.P99, l.Max)
 		}
 	}
-	if r.Lookup != nil {
-		for _, name := range slices.Sorted(maps.Keys(r.Lookup.Groups)) {
-			addGroup("lookup, "+name, r.Lookup.Groups[name])
+	addLookups := func(prefix string, lookups *Lookups) {
+		for _, name := range slices.Sorted(maps.Keys(lookups.Groups)) {
+			addGroup(prefix+name, lookups.Groups[name])
 		}
+	}
+	if r.Lookup != nil {
+		addLookups("lookup, ", r.Lookup)
+	}
+	if r.Dense != nil {
+		addLookups("lookup in the dense range, ", r.Dense.Lookup)
 	}
 	if r.Download != nil {
 		addGroup("slowest holder search of a file", r.Download.SlowestHolderSearch)
@@ -121,20 +131,21 @@ func (r *Report) tabulateLatencies() table {
 	return t
 }
 
-func (r *Report) tabulateNodes() table {
-	t := table{Header: []string{"Per storage node", "count", "mean", "p50", "p99", "max"}}
+func tabulateNodes(title string, nodes Nodes) table {
+	t := table{Header: []string{title, "count", "mean", "p50", "p99", "max"}}
 	addSpread := func(name string, s Spread) {
 		if s.Count > 0 {
 			t.addRow(name, s.Count, s.Mean, s.P50, s.P99, s.Max)
 		}
 	}
-	addSpread("kB/s sent", r.Node.SentRate)
-	addSpread("kB/s received", r.Node.ReceivedRate)
-	addSpread("live peers", r.Node.Peers)
-	addSpread("chunks", r.Node.Chunks)
-	addSpread("provider records, if any", r.Node.Records)
-	addSpread("seconds to open the disk", r.Node.StartDelay)
-	addSpread("seconds to join and catch up", r.Node.JoinDelay)
+	addSpread("kB/s sent", nodes.SentRate)
+	addSpread("kB/s received", nodes.ReceivedRate)
+	addSpread("MB of anonymous memory", nodes.Memory)
+	addSpread("live peers", nodes.Peers)
+	addSpread("chunks", nodes.Chunks)
+	addSpread("provider records, if any", nodes.Records)
+	addSpread("seconds to open the disk", nodes.StartDelay)
+	addSpread("seconds to join and catch up", nodes.JoinDelay)
 	return t
 }
 
@@ -163,7 +174,10 @@ func (r *Report) tabulateTotals() table {
 	addLine("host CPU", "%.0f%% busy; of %d usable cores, storage nodes took %.1f and clients %.1f; %.1f µs a packet",
 		100*host.CPURatio, host.CoreCount, host.StorageCores, host.ClientCores, host.CPUPerPacket)
 	addLine("emulator", "%d packets dropped by the host; p99 lateness %.1f ms", host.DroppedPackets, host.LatenessP99)
-	addLine("node memory", "%.1f MB median, %.1f MB maximum", host.NodeMemoryP50, host.NodeMemoryMax)
+	if paths := host.Paths; paths.ProbeCount > 0 {
+		addLine("real network", "round trip p50 %.1f ms, p90 %.1f ms, p99 %.1f ms; %s of %d probes lost",
+			paths.P50, paths.P90, paths.P99, formatPercent(paths.LossRatio), paths.ProbeCount)
+	}
 	addLine("time", "%.0f s of setup, %.0f s of workload", host.SetupTime, host.RunTime)
 	return t
 }

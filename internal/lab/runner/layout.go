@@ -55,7 +55,10 @@ func newLayout(t *trace.Trace, machineCount int) (layout, error) {
 		var process int
 		switch node.Role {
 		case trace.RoleStorage:
-			process = (firstClientOffset+clientProcessCount)*machineCount + ordinal
+			// Each round starts one machine later. Otherwise a property that cycles with the ID, such as
+			// the uplink, would be equal in all nodes of a machine.
+			round := ordinal / machineCount
+			process = (firstClientOffset+clientProcessCount+round)*machineCount + (ordinal+round)%machineCount
 		case trace.RoleSeeder:
 			process = seederOffset*machineCount + ordinal%machineCount
 		default:

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/lab/checker"
 	"github.com/lumen-archive/lumen/internal/lab/history"
+	"github.com/lumen-archive/lumen/internal/lab/pathprobe"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/lab/worker"
 	"github.com/lumen-archive/lumen/internal/manifest"
@@ -74,7 +75,8 @@ type runner struct {
 	machine   int
 	directory *runDirectory
 	launcher  *launcher
-	exchange  *exchange // nil on one machine
+	exchange  *exchange         // nil on one machine
+	prober    *pathprobe.Prober // nil on one machine
 	log       *history.Log
 	history   *history.History
 
@@ -87,7 +89,7 @@ type runner struct {
 	timers          timerQueue
 	sampler         sampler
 	// activity sums the samples since the latest line of progress.
-	activity history.Counters
+	activity activity
 
 	// startTime identifies the run, and zeroTime is time 0 of the workload.
 	startTime, zeroTime           time.Time
@@ -107,7 +109,8 @@ type runner struct {
 	pendingCount, pendingPreloads int
 }
 
-// Run executes t and returns this machine's history. It leaves no process behind.
+// Run executes t and returns this machine's history. It leaves no process behind. If ctx ends during
+// the workload, it returns both the history so far and an error.
 func Run(ctx context.Context, t *trace.Trace, options Options) (h *history.History, err error) {
 	r, err := newRunner(t, options)
 	if err != nil {
@@ -125,18 +128,24 @@ func Run(ctx context.Context, t *trace.Trace, options Options) (h *history.Histo
 		return nil, err
 	}
 	defer r.exchange.close()
+	if options.Cluster != nil {
+		if err := r.startProber(); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, r.prober.Close()) }()
+	}
 
 	err = r.runPhases(ctx)
 	end := &history.End{Time: r.getTime(), SetupTime: trace.ToSeconds(r.zeroTime.Sub(r.startTime))}
 	end.NodeMemory = r.stopWorkers()
-	if err != nil {
+	if err != nil && (ctx.Err() == nil || !r.isWorkloadRunning) {
 		return nil, err
 	}
 	end.Nodes = r.listSummaries()
 	r.finishOpenOperations()
 	r.recordSample()
 	r.history.Add(history.Record{End: end})
-	return r.history, nil
+	return r.history, err
 }
 
 func newRunner(t *trace.Trace, options Options) (*runner, error) {
@@ -144,7 +153,7 @@ func newRunner(t *trace.Trace, options Options) (*runner, error) {
 		trace: t, options: options, topology: trace.NewTopology(t.Header.RegionDelays, t.Nodes), startTime: time.Now(),
 		nodes: map[int]*localNode{}, clientProcesses: map[int]*process{}, messages: make(chan message, messageQueueSize),
 		completions: map[completionKey]completion{}, waiters: map[completionKey][]func(completion){},
-		openOperations: map[int]*history.Operation{}, sampler: newSampler(), activity: history.Counters{},
+		openOperations: map[int]*history.Operation{}, sampler: newSampler(), activity: newActivity(),
 	}
 	machineCount := 1
 	if cluster := options.Cluster; cluster != nil {
@@ -179,12 +188,16 @@ func (r *runner) listNodes(roles ...trace.Role) []*localNode {
 	return slices.DeleteFunc(slices.Clone(r.nodeList), func(node *localNode) bool { return !slices.Contains(roles, node.Role) })
 }
 
+func (r *runner) getRunID() uint32 {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", r.trace.Header.Name, r.trace.Header.Seed, r.startTime.UnixNano()))
+	return binary.BigEndian.Uint32(digest[:])
+}
+
 // openNetwork chooses or checks the ports, and prepares the launcher.
 func (r *runner) openNetwork() (err error) {
 	header := r.trace.Header
-	runID := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", header.Name, header.Seed, r.startTime.UnixNano()))
 	init := worker.Init{
-		ProtocolVersion: worker.ProtocolVersion, Seed: header.Seed, RunID: binary.BigEndian.Uint32(runID[:]),
+		ProtocolVersion: worker.ProtocolVersion, Seed: header.Seed, RunID: r.getRunID(),
 		Machines: worker.Machines{PortCount: r.layout.portCount}, RegionDelays: header.RegionDelays,
 		Controls: header.Controls, Plant: header.Plant, LogLevel: r.options.LogLevel,
 		MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes,
@@ -237,12 +250,6 @@ func (r *runner) record(record history.Record) {
 	r.log.Append(record)
 }
 
-func (r *runner) printProgress(format string, arguments ...any) {
-	if r.options.Progress != nil {
-		_, _ = fmt.Fprintf(r.options.Progress, "%6.1fs  %s\n", time.Since(r.startTime).Seconds(), fmt.Sprintf(format, arguments...))
-	}
-}
-
 // getTime returns the time of the workload.
 func (r *runner) getTime() trace.Seconds {
 	if !r.isWorkloadRunning {
@@ -282,7 +289,7 @@ func (r *runner) handleMessage(received message) {
 	switch event := received.event; {
 	case event.Sample != nil:
 		r.sampler.addSample(received.node, event.Sample)
-		r.activity.Add(event.Sample.Counters, 1)
+		r.activity.addSample(event.Sample)
 		r.summarizeSample(received.node, event.Sample)
 	case event.Result != nil:
 		r.handleResult(event.Result)

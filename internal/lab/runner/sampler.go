@@ -2,12 +2,8 @@ package runner
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/lab/history"
@@ -23,22 +19,33 @@ const (
 	pauseThreshold = 5 * time.Second
 )
 
-// sampler sums the workers' samples of one interval.
+// activity sums the workers' samples and the results of probes.
+type activity struct {
+	counters             history.Counters
+	lateness, roundTrips netem.Histogram
+}
+
+func newActivity() activity { return activity{counters: history.Counters{}} }
+
+func (a *activity) addSample(sample *worker.Sample) {
+	a.counters.Add(sample.Counters, 1)
+	a.lateness.Merge(sample.Lateness)
+}
+
+// sampler covers one history.SampleInterval.
 type sampler struct {
-	start    time.Time
-	cpu      cpuTimes
-	counters history.Counters
-	lateness netem.Histogram
-	loads    map[int]history.NodeLoad
+	activity
+	start time.Time
+	cpu   cpuTimes
+	loads map[int]history.NodeLoad
 }
 
 func newSampler() sampler {
-	return sampler{start: time.Now(), cpu: readCPUTimes(), counters: history.Counters{}, loads: map[int]history.NodeLoad{}}
+	return sampler{activity: newActivity(), start: time.Now(), cpu: readCPUTimes(), loads: map[int]history.NodeLoad{}}
 }
 
 func (s *sampler) addSample(node int, sample *worker.Sample) {
-	s.counters.Add(sample.Counters, 1)
-	s.lateness.Merge(sample.Lateness)
+	s.activity.addSample(sample)
 	if node != noNode {
 		s.loads[node] = history.NodeLoad{
 			Node: node, Requests: sample.Counters[history.Requests], SentBytes: sample.Counters[history.SentBytes], UplinkEstimate: sample.UplinkEstimate,
@@ -61,6 +68,8 @@ func (r *runner) summarizeSample(id int, sample *worker.Sample) {
 func (r *runner) listSummaries() (summaries []history.NodeSummary) {
 	for _, node := range r.nodeList {
 		if node.summary.SampleCount > 0 {
+			header := r.trace.Header
+			node.summary.Memory, node.summary.IsDense = node.supervisor.memory, header.Density.PrefixBits > 0 && header.IsDenseNode(node.ID)
 			summaries = append(summaries, node.summary)
 		}
 	}
@@ -68,6 +77,7 @@ func (r *runner) listSummaries() (summaries []history.NodeSummary) {
 }
 
 func (r *runner) recordSample() {
+	r.collectProbes()
 	previous := r.sampler
 	r.sampler = newSampler()
 	if gap := time.Since(previous.start); gap > pauseThreshold && r.options.Cluster != nil && !r.isStopping {
@@ -75,7 +85,7 @@ func (r *runner) recordSample() {
 	}
 	loads := slices.SortedFunc(maps.Values(previous.loads), func(a, b history.NodeLoad) int { return cmp.Compare(b.Requests, a.Requests) })
 	sample := &history.Sample{
-		Time: r.getTime(), Machine: r.machine, Counters: previous.counters,
+		Time: r.getTime(), Machine: r.machine, Counters: previous.counters, RoundTrips: previous.roundTrips,
 		LatenessP99:  trace.ToSeconds(previous.lateness.GetPercentile(0.99)),
 		BusiestNodes: loads[:min(len(loads), max(busiestNodeCount/r.layout.machineCount, 1))],
 	}
@@ -84,69 +94,4 @@ func (r *runner) recordSample() {
 		sample.CPURatio = min(max(1-idleRatio, 0), 1)
 	}
 	r.record(history.Record{Sample: sample})
-}
-
-// printActivity describes the latest progressInterval.
-func (r *runner) printActivity() {
-	state := fmt.Sprintf("setup, %d files to preload", r.pendingPreloads)
-	if r.isWorkloadRunning {
-		outcomes := map[history.Outcome]int{}
-		for _, operation := range r.history.Operations {
-			if operation.ID != 0 {
-				outcomes[operation.Outcome]++
-			}
-		}
-		state = fmt.Sprintf("t=%.0f, %d open, %s", r.getTime(), len(r.openOperations), strings.TrimPrefix(fmt.Sprint(outcomes), "map"))
-	}
-	getRate := func(name string) float64 { return float64(r.activity[name]) / progressInterval.Seconds() }
-	r.printProgress("%.0f Mbit/s, %.0f requests/s, %.0f host drops/s, cores: %.1f storage + %.1f clients; %s", getRate(history.SentBytes)*8/1e6,
-		getRate(history.Requests), getRate(history.HostDrops), getRate(history.StorageCPU)/1e6, getRate(history.ClientCPU)/1e6, state)
-	clear(r.activity)
-}
-
-// cpuTimes has the idle time of all cores, which the kernel measures. It only samples busy time at
-// its own ticks, and so misses most of the work that the emulator's aligned alarms start.
-type cpuTimes struct {
-	idle      time.Duration
-	coreCount int
-}
-
-// readCPUTimes returns zeros on systems without /proc.
-func readCPUTimes() (times cpuTimes) {
-	// A core's columns, after its label, are user, nice, system, idle and iowait, in USER_HZ.
-	const idleColumn, ioWaitColumn, unit = 4, 5, 10 * time.Millisecond
-	text, _ := os.ReadFile("/proc/stat")
-	for line := range strings.Lines(string(text)) {
-		if !strings.HasPrefix(line, "cpu") || strings.HasPrefix(line, "cpu ") {
-			continue
-		}
-		if fields := strings.Fields(line); len(fields) > ioWaitColumn {
-			idle, _ := strconv.ParseInt(fields[idleColumn], 10, 64)
-			ioWait, _ := strconv.ParseInt(fields[ioWaitColumn], 10, 64)
-			times.idle += time.Duration(idle+ioWait) * unit
-			times.coreCount++
-		}
-	}
-	return times
-}
-
-// readAnonymousMemory returns 0 on systems without /proc.
-func readAnonymousMemory(pid int) trace.Bytes {
-	fields := readProcFields(fmt.Sprintf("/proc/%d/status", pid), "RssAnon:")
-	if len(fields) == 0 {
-		return 0
-	}
-	kibibytes, _ := strconv.ParseInt(fields[0], 10, 64)
-	return trace.Bytes(kibibytes << 10)
-}
-
-// readProcFields returns the fields after label, on the first line that starts with it.
-func readProcFields(path, label string) []string {
-	text, _ := os.ReadFile(path)
-	for line := range strings.Lines(string(text)) {
-		if rest, ok := strings.CutPrefix(line, label); ok {
-			return strings.Fields(rest)
-		}
-	}
-	return nil
 }

@@ -26,8 +26,12 @@ func (s *Scenario) Expand(seed uint64) (*trace.Trace, error) {
 		Timing: s.Timing.Timing, Density: s.Density, RegionDelays: s.Network.RegionDelays,
 		ClientBinary: s.Clients.Binary, Controls: s.Controls, Plant: s.Plant, Goals: s.Goals,
 	}}}
+	var file int
 	for _, stream := range s.Streams {
-		e.streamFiles = e.appendGroupFile(e.streamFiles, stream.ReaderGroup, stream.Size)
+		if !stream.SameFile {
+			file = e.addFile(stream.Size, true)
+		}
+		e.streamFiles = append(e.streamFiles, file)
 	}
 	e.addStorageNodes()
 	e.topology = trace.NewTopology(s.Network.RegionDelays, e.trace.Nodes)

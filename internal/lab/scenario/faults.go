@@ -89,10 +89,11 @@ func (e *expander) listGroup(name string) ([]int, error) {
 		"nat":       func(node trace.Node) bool { return isStorage(node) && node.NAT.Type != "" },
 		"bootstrap": func(node trace.Node) bool { return node.Bootstrap },
 		"focus":     func(node trace.Node) bool { return slices.Contains(e.focus.getClosest(), node.ID) },
+		"dense":     func(node trace.Node) bool { return isStorage(node) && e.trace.Header.IsDenseNode(node.ID) },
 		"everyone":  func(node trace.Node) bool { return node.Role != trace.RoleSeeder },
 	}[name]
 	if !ok {
-		return nil, fmt.Errorf("select.group %q is not storage, home, rented, nat, bootstrap, focus or everyone", name)
+		return nil, fmt.Errorf("select.group %q is not storage, home, rented, nat, bootstrap, focus, dense or everyone", name)
 	}
 	var members []int
 	for _, node := range e.trace.Nodes {

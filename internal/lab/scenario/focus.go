@@ -73,10 +73,16 @@ func (f focusArea) exchangeRentedNodes(classes []int) {
 	}
 }
 
-// moveNearFocus searches the variants of a file of one chunk for a key that neighbors the focus key.
+// moveNearFocus gives a file of one chunk a key that neighbors the focus key.
 func (e *expander) moveNearFocus(id int) {
-	file := &e.trace.Files[id]
-	for len(e.focus.nodes) > 0 && compareDistances(e.focus.measureDistance(e.hashFile(*file)), e.focus.radius) > 0 {
+	e.selectVariant(id, func(key [32]byte) bool {
+		return len(e.focus.nodes) == 0 || compareDistances(e.focus.measureDistance(key), e.focus.radius) <= 0
+	})
+}
+
+// selectVariant searches the variants of a file of one chunk for an accepted key.
+func (e *expander) selectVariant(id int, isAccepted func(key [32]byte) bool) {
+	for file := &e.trace.Files[id]; !isAccepted(e.hashFile(*file)); {
 		file.Variant++
 	}
 }

@@ -138,7 +138,7 @@ func decodeDocument(document table) (*Scenario, error) {
 }
 
 func (s *Scenario) applyTimeScale() {
-	times := []*trace.Seconds{&s.Timing.WarmUp, &s.Timing.Measure, &s.Timing.CoolDown, &s.Nodes.Join[0], &s.Nodes.Join[1], &s.Uploads.Until}
+	times := []*trace.Seconds{&s.Timing.LoadStart, &s.Timing.WarmUp, &s.Timing.Measure, &s.Timing.CoolDown, &s.Nodes.Join[0], &s.Nodes.Join[1], &s.Uploads.Until}
 	for index := range s.Uploads.ReadBack {
 		times = append(times, &s.Uploads.ReadBack[index][0], &s.Uploads.ReadBack[index][1])
 	}

@@ -29,9 +29,9 @@ func (e *expander) addDownloads() {
 	cumulative := accumulate(weights)
 	firstFile := len(e.trace.Files)
 	for _, size := range sizes {
-		e.addFile(scale(size, e.Scale), true)
+		e.addScaledFile(size)
 	}
-	for at := range drawArrivals(random, e.Downloads.Rate, Range{0, e.getLoadEnd()}) {
+	for at := range drawArrivals(random, e.Downloads.Rate, Range{e.Timing.LoadStart, e.getLoadEnd()}) {
 		file := firstFile + findWeighted(cumulative, random.Float64())
 		e.addOperation(trace.Operation{
 			Kind: trace.Download, Trigger: trace.Trigger{At: at}, File: file,
@@ -40,6 +40,13 @@ func (e *expander) addDownloads() {
 		})
 	}
 	e.addLargeFileReads(random)
+}
+
+// addScaledFile adds a preloaded file of the given size before scaling.
+func (e *expander) addScaledFile(size trace.Bytes) int {
+	id := e.addFile(scale(size, e.Scale), true)
+	e.trace.Files[id].ChunkSize = scale(e.Catalog.ChunkSize, e.Scale)
+	return id
 }
 
 // drawCatalog returns file sizes in order of popularity, and their Zipf weights. The mean size of a
@@ -81,7 +88,7 @@ func (e *expander) addLargeFileReads(random *rand.Rand) {
 	if size == 0 || e.Catalog.LargeFileReads == 0 || latestStart < e.Timing.WarmUp {
 		return
 	}
-	file, source := e.addFile(size, true), e.newClientSource("large", 0)
+	file, source := e.addScaledFile(e.Catalog.LargeFileSize), e.newClientSource("large", 0)
 	for range e.Catalog.LargeFileReads {
 		e.addOperation(trace.Operation{
 			Kind: trace.Download, Trigger: trace.Trigger{At: drawUniform(random, Range{e.Timing.WarmUp, latestStart})},
@@ -97,14 +104,6 @@ func drawReaderRole(random *rand.Rand, newShare float64) trace.Role {
 	return trace.RoleClient
 }
 
-// appendGroupFile appends the file of group to those of the groups before it.
-func (e *expander) appendGroupFile(files []int, group ReaderGroup, size trace.Bytes) []int {
-	if group.SameFile {
-		return append(files, files[len(files)-1])
-	}
-	return append(files, e.addFile(size, true))
-}
-
 // addGroupOperation adds the only operation of a reader of group. A transient reader exits in any case.
 func (e *expander) addGroupOperation(group ReaderGroup, operation trace.Operation) {
 	id := e.addOperation(operation)
@@ -114,14 +113,18 @@ func (e *expander) addGroupOperation(group ReaderGroup, operation trace.Operatio
 }
 
 func (e *expander) addCrowds() {
-	var files []int
+	var file int
 	for index, crowd := range e.Crowds {
 		random, source := e.newRandom("crowd", index), e.newClientSource("crowd", index)
-		files = e.appendGroupFile(files, crowd.ReaderGroup, scale(crowd.Size, e.Scale))
+		if !crowd.SameFile {
+			file = e.addScaledFile(crowd.Size)
+		}
 		for range crowd.Count {
+			at := drawUniform(random, Range{crowd.At, crowd.At + crowd.Window})
+			reader := source.addClient(drawReaderRole(random, crowd.NewShare))
+			e.trace.Nodes[reader].CacheSize = scale(cmp.Or(crowd.CacheSize, e.Clients.CacheSize), e.Scale)
 			e.addGroupOperation(crowd.ReaderGroup, trace.Operation{
-				Kind: trace.Download, Trigger: trace.Trigger{At: drawUniform(random, Range{crowd.At, crowd.At + crowd.Window})},
-				Node: source.addClient(drawReaderRole(random, crowd.NewShare)), File: files[index], Label: cmp.Or(crowd.Label, "crowd"),
+				Kind: trace.Download, Trigger: trace.Trigger{At: at}, Node: reader, File: file, Label: cmp.Or(crowd.Label, "crowd"),
 			})
 		}
 	}
@@ -130,6 +133,9 @@ func (e *expander) addCrowds() {
 func (e *expander) addLookups() {
 	e.addLookupSeries("", e.Lookups.Arrivals, e.getMeasuredInterval())
 	e.addLookupSeries(trace.LabelAbsent, e.Absent, e.getMeasuredInterval())
+	if e.Density.PrefixBits > 0 {
+		e.addLookupSeries(trace.LabelDense, e.Lookups.Arrivals, e.getMeasuredInterval())
+	}
 	if e.Focus.LookupRate > 0 {
 		stream, arrivals := e.Streams[0], Arrivals{Rate: e.Focus.LookupRate}
 		e.addLookupSeries(trace.LabelNeighborBefore, arrivals, Range{e.Timing.WarmUp, stream.At})
@@ -141,8 +147,11 @@ func (e *expander) addLookupSeries(label string, arrivals Arrivals, interval Ran
 	random := e.newRandom("lookups/"+label, 0)
 	for at := range drawArrivals(random, arrivals.Rate, interval) {
 		file := e.addFile(e.Lookups.Size, label != trace.LabelAbsent)
-		if label == trace.LabelNeighbor || label == trace.LabelNeighborBefore {
+		switch label {
+		case trace.LabelNeighbor, trace.LabelNeighborBefore:
 			e.moveNearFocus(file)
+		case trace.LabelDense:
+			e.selectVariant(file, e.Density.Covers)
 		}
 		e.addOperation(trace.Operation{
 			Kind: trace.Lookup, Trigger: trace.Trigger{At: at}, File: file, Label: label,

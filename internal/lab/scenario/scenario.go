@@ -41,9 +41,11 @@ type Scenario struct {
 	Goals    map[string]string `json:"goals"`
 }
 
-// Timing adds to a trace's timing the load that follows the measured interval.
+// Timing adds to a trace's timing the load around the measured interval.
 type Timing struct {
 	trace.Timing
+	// LoadStart is when the uploads and the downloads of the catalog begin.
+	LoadStart trace.Seconds `json:"load_start"`
 	// CoolDown continues the arrivals, so that the last measured downloads end under load.
 	CoolDown trace.Seconds `json:"cool_down"`
 }
@@ -123,6 +125,9 @@ type Catalog struct {
 	// LargeFileSize is that of one more file, read LargeFileReads times if the run is long enough.
 	LargeFileSize  trace.Bytes `json:"large_file_size"`
 	LargeFileReads int         `json:"large_file_reads"`
+	// ChunkSize, if not 0, is that of these files and of those of crowds. Scale applies to it, so that
+	// a scaled file keeps its numbers of chunks, holders and lookups.
+	ChunkSize trace.Bytes `json:"chunk_size"`
 	// SeederCount clients, of SeederVersion, upload all preloaded files.
 	SeederCount   int `json:"seeder_count"`
 	SeederVersion int `json:"seeder_version"`
@@ -172,6 +177,8 @@ type Crowd struct {
 	Count    int           `json:"count"`
 	Size     trace.Bytes   `json:"size"`
 	NewShare float64       `json:"new_share"`
+	// CacheSize, if not 0, replaces that of Clients for these readers.
+	CacheSize trace.Bytes `json:"cache_size"`
 }
 
 // Stream is a high rate of requests for one chunk.
@@ -240,7 +247,7 @@ type Fault struct {
 
 // Selector picks nodes at random from a group: Count of them, or Share, or else all.
 type Selector struct {
-	// Group is storage (the default), home, rented, nat, bootstrap, focus or everyone.
+	// Group is storage (the default), home, rented, nat, bootstrap, focus, dense or everyone.
 	Group string  `json:"group"`
 	Count int     `json:"count"`
 	Share float64 `json:"share"`

@@ -77,6 +77,8 @@ func (s *Scenario) validateWorkload() error {
 		return errors.New("focus.lookup_rate needs a stream")
 	case s.Lookups.Size < minLookupSize || s.Lookups.Size > chunk.MaxSize:
 		return fmt.Errorf("lookups.size %d is outside %d to %d", s.Lookups.Size, minLookupSize, chunk.MaxSize)
+	case s.Density.PrefixBits > trace.MaxPrefixBits:
+		return fmt.Errorf("density.prefix_bits %d is above %d", s.Density.PrefixBits, trace.MaxPrefixBits)
 	case s.SignerTrials != nil && s.SignerTrials.LaneCount < 1:
 		return errors.New("signer_trials.lane_count must be positive")
 	}

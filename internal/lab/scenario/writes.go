@@ -21,16 +21,16 @@ func (e *expander) addUploads() {
 		uploaders[index] = source.addClient(trace.RoleClient)
 	}
 	if config.Rate > 0 && len(uploaders) > 0 {
-		for at := range drawArrivals(random, config.Rate, Range{0, cmp.Or(config.Until, e.Timing.GetEnd())}) {
+		for at := range drawArrivals(random, config.Rate, Range{e.Timing.LoadStart, cmp.Or(config.Until, e.Timing.GetEnd())}) {
 			e.addUpload(random, source, trace.Operation{Trigger: trace.Trigger{At: at}, Node: uploaders[random.IntN(len(uploaders))]})
 		}
 		return
 	}
 	for _, node := range uploaders {
 		// A chain of uploads that would fill the uplink until the end of the load.
-		capacity := trace.Bytes(float64(e.trace.Nodes[node].Link.Uplink) / 8 * float64(e.getLoadEnd()))
+		capacity := trace.Bytes(float64(e.trace.Nodes[node].Link.Uplink) / 8 * float64(e.getLoadEnd()-e.Timing.LoadStart))
 		for previous := 0; capacity > 0; {
-			previous = e.addUpload(random, source, trace.Operation{Trigger: trace.Trigger{After: previous}, Node: node, Background: true})
+			previous = e.addUpload(random, source, trace.Operation{Trigger: trace.Trigger{At: e.Timing.LoadStart, After: previous}, Node: node, Background: true})
 			capacity -= e.trace.Files[e.trace.Operations[previous-1].File].Size
 		}
 	}

@@ -6,6 +6,9 @@ package trace
 import (
 	"cmp"
 	"encoding/json"
+	"math/bits"
+
+	"github.com/lumen-archive/lumen/internal/keyspace"
 )
 
 // Format is the version of the trace format.
@@ -50,6 +53,18 @@ type Density struct {
 	ChunksPerNode int `json:"chunks_per_node,omitzero"`
 	// OwnerCount nodes, at least 21, have each key's records. Long churn leaves them on about 30.
 	OwnerCount int `json:"owner_count,omitzero"`
+	// PrefixBits limits the density to the keys and the nodes whose IDs start with this many zero bits.
+	PrefixBits int `json:"prefix_bits,omitzero"`
+}
+
+// Covers reports whether a key or a node ID is in the filled range.
+func (d Density) Covers(key [32]byte) bool {
+	return bits.LeadingZeros64(keyspace.GetPosition(key)) >= d.PrefixBits
+}
+
+// IsDenseNode reports whether a node's ID is in the range of h.Density.
+func (h Header) IsDenseNode(node int) bool {
+	return h.Density.Covers(DeriveNodeKey(h.Seed, node).Public().ID())
 }
 
 // Timing divides a run. Time 0 is the end of the setup, when rate limits and loss begin.
@@ -164,6 +179,8 @@ type File struct {
 	Path string `json:"path,omitzero"`
 	// Preloaded files are uploaded during the setup.
 	Preloaded bool `json:"preloaded,omitzero"`
+	// ChunkSize, if not 0, splits a preloaded file into smaller chunks than an upload does.
+	ChunkSize Bytes `json:"chunk_size,omitzero"`
 }
 
 // Trigger is a start time: At, or with After, the later of At and Delay after the end of
@@ -191,6 +208,7 @@ const (
 // Labels that the report knows. Any other label only groups operations.
 const (
 	LabelAbsent         = "absent"
+	LabelDense          = "dense"
 	LabelHotKey         = "hot_key"
 	LabelNeighbor       = "neighbor"
 	LabelNeighborBefore = "neighbor_before"

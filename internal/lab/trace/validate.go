@@ -11,6 +11,9 @@ import (
 // MaxVersion is the newest protocol version that a trace may name.
 const MaxVersion = 3
 
+// MaxPrefixBits bounds Density.PrefixBits, and so the search for a key in its range.
+const MaxPrefixBits = 10
+
 // Validate checks that every reference resolves and every value is in range.
 func (t *Trace) Validate() error {
 	if err := t.Header.validate(); err != nil {
@@ -31,6 +34,8 @@ func (t *Trace) Validate() error {
 			return fmt.Errorf("file %d: id is %d; files count from 0, in order", index, file.ID)
 		case file.Size < 0:
 			return fmt.Errorf("file %d: size %d is negative", index, file.Size)
+		case file.ChunkSize != 0 && (!file.Preloaded || file.ChunkSize < chunk.BlockSize || file.ChunkSize > chunk.MaxSize):
+			return fmt.Errorf("file %d: chunk_size %d needs a preloaded file, and must be %d to %d", index, file.ChunkSize, chunk.BlockSize, chunk.MaxSize)
 		case file.Preloaded && !hasSeeder:
 			return fmt.Errorf("file %d is preloaded, but no node is a seeder", index)
 		}
@@ -55,6 +60,9 @@ func (h Header) validate() error {
 	}
 	if min(h.Timing.Settle, h.Timing.WarmUp, h.Timing.Measure, h.Timing.MaxDrain) < 0 {
 		return fmt.Errorf("timing %+v has a negative duration", h.Timing)
+	}
+	if h.Density.PrefixBits < 0 || h.Density.PrefixBits > MaxPrefixBits {
+		return fmt.Errorf("density.prefix_bits %d is outside 0 to %d", h.Density.PrefixBits, MaxPrefixBits)
 	}
 	for region, row := range h.RegionDelays {
 		if len(row) != len(h.RegionDelays) || slices.Min(row) < 0 {

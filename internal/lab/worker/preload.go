@@ -3,7 +3,6 @@ package worker
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"runtime"
 	"slices"
 	"sync"
@@ -12,12 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/files"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
-	"github.com/lumen-archive/lumen/internal/manifest"
-	"github.com/lumen-archive/lumen/internal/upload"
 )
 
 const (
@@ -61,7 +55,7 @@ func (w *worker) preloadFiles(list []trace.File) {
 func (p *preloader) startFile(file trace.File) func() {
 	w, log := p.worker, &acknowledgementLog{start: time.Now(), plant: p.worker.init.Plant}
 	var saves errgroup.Group
-	_, readErr := splitFile(w.ctx, w.init.Seed, file, func(data []byte) error {
+	_, readErr := splitFile(w.init.Seed, file, func(data []byte) error {
 		weight := int64(max(len(data), minChunkWeight))
 		if err := p.window.Acquire(w.ctx, weight); err != nil {
 			return err
@@ -89,23 +83,4 @@ func (p *preloader) saveChunk(log *acknowledgementLog, data []byte) (err error) 
 		p.worker.logger.Warn("preload attempt failed", "node", seeder.spec.ID, "error", err)
 	}
 	return err
-}
-
-// ComputeCID returns the CID that an upload of file gives.
-func ComputeCID(ctx context.Context, seed uint64, file trace.File) (manifest.CID, error) {
-	return splitFile(ctx, seed, file, func([]byte) error { return nil })
-}
-
-// splitFile calls handleChunk, concurrently, with each chunk of file, manifests included.
-func splitFile(ctx context.Context, seed uint64, file trace.File, handleChunk func(data []byte) error) (manifest.CID, error) {
-	content, err := trace.OpenContent(seed, file)
-	if err != nil {
-		return manifest.CID{}, err
-	}
-	defer content.Close()
-	saver := saverFunc(func(_ context.Context, data []byte, _ *identity.Publisher) (upload.Result, error) {
-		return upload.Result{Key: chunk.Sum(data), Size: len(data)}, handleChunk(data)
-	})
-	result, err := files.PutReader(ctx, saver, content, files.PutOptions{})
-	return result.CID, err
 }

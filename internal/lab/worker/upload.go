@@ -14,13 +14,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
-// saverFunc adapts a function to files.Saver.
-type saverFunc func(context.Context, []byte, *identity.Publisher) (upload.Result, error)
-
-func (f saverFunc) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
-	return f(ctx, data, publisher)
-}
-
 // acknowledgementLog records the saved chunks of one file.
 type acknowledgementLog struct {
 	start time.Time

@@ -23,3 +23,14 @@ func SelectInterval(h *history.History, from, to trace.Seconds) {
 		end.Time = min(end.Time, to)
 	}
 }
+
+// ExcludeDownloads stops measuring the downloads that match, and returns their number.
+func ExcludeDownloads(h *history.History, isExcluded func(*history.Operation) bool) (count int) {
+	for _, operation := range h.Operations {
+		if operation.Kind == trace.Download && !operation.Background && isExcluded(operation) {
+			operation.Background = true
+			count++
+		}
+	}
+	return count
+}
