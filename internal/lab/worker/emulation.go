@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
-// deliveryTick halves the wakeups of a busy reader, and adds 0.5 ms of lateness to the default.
-const deliveryTick = 2 * time.Millisecond
+// defaultTick halves the wakeups of a busy reader, and adds 0.5 ms of lateness to netem's default.
+const defaultTick = 2 * time.Millisecond
 
 // stallGap is the mean time between two stalls of a disk that stalls.
 const stallGap = time.Second
@@ -28,7 +29,7 @@ func ConvertDelays(regionDelays [][]trace.Seconds) [][]time.Duration {
 
 func openLinks(init Init, fabric *netem.Fabric) (*netem.Network, error) {
 	address, _ := init.Machines.LocateProcess(init.Process)
-	return netem.NewNetwork(netem.Config{Seed: init.Seed, RegionDelays: ConvertDelays(init.RegionDelays), MinLinkDelay: init.MinDelay.Duration() / 2, Tick: deliveryTick, Underlay: &netem.Underlay{
+	return netem.NewNetwork(netem.Config{Seed: init.Seed, RegionDelays: ConvertDelays(init.RegionDelays), MinLinkDelay: init.MinDelay.Duration() / 2, Tick: cmp.Or(init.Tick.Duration(), defaultTick), Underlay: &netem.Underlay{
 		Process: init.Process, Listen: GetListenAddress(address), Locate: init.Machines.LocateProcess,
 		RunID: init.RunID, MaxDatagramSize: init.MaxDatagramSize, Fabric: fabric,
 	}})

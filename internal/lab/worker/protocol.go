@@ -51,6 +51,8 @@ type Init struct {
 	ReachableFounderCount int `json:"reachable_founder_count,omitzero"`
 	// MinDelay is twice the shortest delay of any link.
 	MinDelay trace.Seconds `json:"min_delay,omitzero"`
+	// Tick, if not 0, is the shortest interval between two deliveries of packets.
+	Tick trace.Seconds `json:"tick,omitzero"`
 	// IsPinned binds the process to one core, chosen by its index.
 	IsPinned  bool            `json:"is_pinned,omitzero"`
 	Bootstrap []BootstrapPeer `json:"bootstrap"`
