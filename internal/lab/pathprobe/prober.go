@@ -16,10 +16,9 @@ import (
 const (
 	// Timeout is the time after which a probe counts as lost.
 	Timeout = time.Second
-	// probeInterval reaches each of 1,000 machines every 10 s.
-	probeInterval = 10 * time.Millisecond
-	// firstRoundInterval is longer, because a network may have to set up state for each new path.
-	firstRoundInterval = 25 * time.Millisecond
+	// probeInterval reaches each of 1,000 machines every 20 s. With the replies, each path carries two packets
+	// in that time. A higher rate is a noticeable load on a machine of one core.
+	probeInterval = 20 * time.Millisecond
 )
 
 // packet is a probe or its reply.
@@ -62,16 +61,13 @@ func Start(conn udp.Conn, addresses []netip.AddrPort, machine int, runID uint32)
 
 func (p *Prober) sendProbes() {
 	peerCount := len(p.addresses) - 1
-	ticker := time.NewTicker(firstRoundInterval)
+	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for sequence := 0; ; sequence++ {
 		select {
 		case <-ticker.C:
 		case <-p.closed:
 			return
-		}
-		if sequence == peerCount {
-			ticker.Reset(probeInterval)
 		}
 		p.mutex.Lock()
 		p.sendTimes[uint32(sequence)] = time.Now()

@@ -29,7 +29,7 @@ func TestProberMeasuresRoundTripsAndLoss(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		probers[0].TakeStats()
-		time.Sleep(10 * time.Second)
+		time.Sleep(20 * time.Second)
 		stats := probers[0].TakeStats()
 		if math.Abs(float64(stats.AnsweredCount-750)) > 2 || math.Abs(float64(stats.LostCount-250)) > 2 {
 			t.Errorf("%d probes were answered and %d lost, expected 750 and 250", stats.AnsweredCount, stats.LostCount)
