@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/lumen-archive/lumen/internal/lab/report"
 	"github.com/lumen-archive/lumen/internal/lab/runner"
@@ -23,18 +22,17 @@ type runCommand struct {
 	Outputs   outputFlags    `embed:"" group:"Outputs"`
 	Result    string         `placeholder:"FILE" group:"Outputs" help:"Write this machine's history, for the report command."`
 
-	WorkDir      string        `placeholder:"DIR" help:"Where the nodes' disks go, in a directory that is removed afterwards (default: the temporary directory)."`
-	HostSync     bool          `help:"Sync the real disk instead of emulating a sync of 5 ms. Always on with --hosts."`
-	PinNodes     bool          `help:"Bind each storage node to one core, on Linux."`
-	Tick         time.Duration `help:"Shortest interval between deliveries of packets to a process (default 2ms). A longer one saves CPU, and delays packets."`
-	Virtual      bool          `help:"Run all nodes in one process on a virtual clock. It takes longer, and the figures do not depend on this machine."`
-	Quiet        bool          `short:"q" help:"Print no progress."`
-	LogDir       string        `placeholder:"DIR" group:"Debugging" help:"Keep the workers' logs and profiles here."`
-	LogLevel     slog.Level    `default:"warn" group:"Debugging" help:"debug, info, warn or error."`
-	ProfileNodes []int         `placeholder:"ID" group:"Debugging" help:"Profile the workers of these nodes, from the end of the warm-up."`
-	ProfileEvery int           `placeholder:"N" group:"Debugging" help:"Profile every Nth worker."`
-	ProfileSetup bool          `group:"Debugging" help:"Start the profiles with the upload of the preloaded files instead."`
-	Cluster      clusterFlags  `embed:"" group:"Many machines"`
+	WorkDir      string       `placeholder:"DIR" help:"Where the nodes' disks go, in a directory that is removed afterwards (default: the temporary directory)."`
+	HostSync     bool         `help:"Sync the real disk instead of emulating a sync of 5 ms. Always on with --hosts."`
+	PinNodes     bool         `help:"Bind each storage node to one core, on Linux."`
+	Virtual      bool         `help:"Run all nodes in one process on a virtual clock. It takes longer, and the figures do not depend on this machine."`
+	Quiet        bool         `short:"q" help:"Print no progress."`
+	LogDir       string       `placeholder:"DIR" group:"Debugging" help:"Keep the workers' logs and profiles here."`
+	LogLevel     slog.Level   `default:"warn" group:"Debugging" help:"debug, info, warn or error."`
+	ProfileNodes []int        `placeholder:"ID" group:"Debugging" help:"Profile the workers of these nodes, from the end of the warm-up."`
+	ProfileEvery int          `placeholder:"N" group:"Debugging" help:"Profile every Nth worker."`
+	ProfileSetup bool         `group:"Debugging" help:"Start the profiles with the upload of the preloaded files instead."`
+	Cluster      clusterFlags `embed:"" group:"Many machines"`
 }
 
 func (c runCommand) Run() error {
@@ -94,7 +92,7 @@ func (c runCommand) buildOptions() (options runner.Options, err error) {
 	options = runner.Options{
 		WorkDirectory: c.WorkDir, LogDirectory: c.LogDir, LogLevel: c.LogLevel,
 		ProfileNodes: c.ProfileNodes, ProfileEvery: c.ProfileEvery, ProfileSetup: c.ProfileSetup, PinNodes: c.PinNodes,
-		IsVirtual: c.Virtual, Tick: c.Tick,
+		IsVirtual: c.Virtual,
 	}
 	if !c.Quiet {
 		options.Progress = os.Stderr

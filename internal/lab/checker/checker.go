@@ -45,14 +45,32 @@ type Checker struct {
 // New indexes h.
 func New(h *history.History) *Checker {
 	c := &Checker{history: h, faults: newFaultIndex(h), uploads: map[int]*history.Operation{}}
-	for _, operation := range h.Operations {
-		if operation.Kind == trace.Upload && operation.Outcome == history.Success {
-			if first := c.uploads[operation.File]; first == nil || operation.GetEnd() < first.GetEnd() {
-				c.uploads[operation.File] = operation
+	parts := map[int][]*history.Operation{}
+	for _, upload := range h.Operations {
+		if upload.Kind != trace.Upload || upload.Outcome != history.Success {
+			continue
+		}
+		if upload.PartCount > 0 {
+			if parts[upload.File] = append(parts[upload.File], upload); len(parts[upload.File]) < upload.PartCount {
+				continue
 			}
+			upload = joinParts(parts[upload.File])
+		}
+		if first := c.uploads[upload.File]; first == nil || upload.GetEnd() < first.GetEnd() {
+			c.uploads[upload.File] = upload
 		}
 	}
 	return c
+}
+
+// joinParts returns the upload of a whole preloaded file. Its parts all have the time of the setup.
+func joinParts(parts []*history.Operation) *history.Operation {
+	whole := *parts[0]
+	whole.SavedChunks = nil
+	for _, part := range parts {
+		whole.SavedChunks = append(whole.SavedChunks, part.SavedChunks...)
+	}
+	return &whole
 }
 
 // FindViolations returns every breach of a promise.

@@ -62,12 +62,19 @@ func Fill(ctx context.Context, t *trace.Trace, getAddress func(node int) netip.A
 		f.disks[trace.DeriveNodeKey(f.seed, id).Public().ID()] = opened
 	}
 	indexes := f.listInKeyOrder(t.Header.Density)
-	for batch := range slices.Chunk(indexes, batchSize) {
-		if err := cmp.Or(context.Cause(ctx), f.writeBatch(batch)); err != nil {
-			return 0, err
-		}
+	// Each worker takes a contiguous range of keys, and so mostly other nodes than the rest.
+	workers, ctx := errgroup.WithContext(ctx)
+	for keyRange := range slices.Chunk(indexes, len(indexes)/runtime.GOMAXPROCS(0)+1) {
+		workers.Go(func() error {
+			for batch := range slices.Chunk(keyRange, batchSize) {
+				if err := cmp.Or(context.Cause(ctx), f.writeBatch(batch)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
-	return len(indexes), nil
+	return len(indexes), workers.Wait()
 }
 
 func openDisk(directory string, providerLimit int) (*nodeDisk, error) {
@@ -133,20 +140,9 @@ func (f *filler) signChunk(index int) signedChunk {
 }
 
 func (f *filler) writeBatch(batch []chunkIndex) error {
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	chunks := make([]signedChunk, len(batch))
-	for offset := range batch {
-		workers.Go(func() error {
-			chunks[offset] = f.signChunk(int(batch[offset].index))
-			return nil
-		})
-	}
-	_ = workers.Wait() // No function returns an error.
-
 	replicas, groups := map[identity.NodeID][]*signedChunk{}, map[identity.NodeID][]provider.Group{}
-	for offset := range chunks {
-		c := &chunks[offset]
+	for _, entry := range batch {
+		c := new(f.signChunk(int(entry.index)))
 		for _, holder := range c.holders {
 			replicas[holder.ID] = append(replicas[holder.ID], c)
 		}
@@ -155,9 +151,11 @@ func (f *filler) writeBatch(batch []chunkIndex) error {
 		}
 	}
 	for id, opened := range f.disks {
-		workers.Go(func() error { return opened.write(replicas[id], groups[id]) })
+		if err := opened.write(replicas[id], groups[id]); err != nil {
+			return err
+		}
 	}
-	return workers.Wait()
+	return nil
 }
 
 func (d *nodeDisk) write(replicas []*signedChunk, groups []provider.Group) error {

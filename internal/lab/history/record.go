@@ -120,6 +120,8 @@ type Operation struct {
 	// Start is the scheduled time.
 	Start trace.Seconds `json:"start"`
 	Ideal trace.Seconds `json:"ideal,omitzero"`
+	// PartCount, if not 0, is the number of machines that each uploaded a part of this preloaded file.
+	PartCount int `json:"part_count,omitzero"`
 	// SharedLink marks a download whose reader was still busy with another.
 	SharedLink bool `json:"shared_link,omitzero"`
 	Result

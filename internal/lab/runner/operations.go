@@ -124,23 +124,6 @@ func (r *runner) finishOperation(record *history.Operation, result history.Resul
 	r.complete(r.buildCompletion(record))
 }
 
-func (r *runner) finishPreload(result *worker.Result) {
-	record := &history.Operation{
-		Kind: trace.Upload, Background: true, File: result.File, Size: r.trace.Files[result.File].Size,
-		Start: history.SetupTime, Result: result.Result,
-	}
-	record.Elapsed = 0
-	for index := range record.SavedChunks {
-		record.SavedChunks[index].Time = 0
-	}
-	if record.Outcome != history.Success && record.Outcome != history.Unfinished {
-		r.recordSetupError("upload of preloaded file %d: %s", record.File, record.Error)
-	}
-	r.pendingPreloads--
-	r.record(history.Record{Operation: record})
-	r.complete(r.buildCompletion(record))
-}
-
 // finishOpenOperations records every measured operation that has no result, started or not.
 func (r *runner) finishOpenOperations() {
 	for _, id := range slices.Sorted(maps.Keys(r.openOperations)) {

@@ -46,8 +46,6 @@ type Options struct {
 	// PinNodes binds each storage node to one core, on Linux. That saves CPU where processes do little
 	// but send packets. It is off because in peak it only delayed them (journal/cpu-per-packet.md).
 	PinNodes bool
-	// Tick, if not 0, is the shortest interval between two deliveries of packets to a process.
-	Tick time.Duration
 	// IsVirtual runs the workers as goroutines, without sockets, for a caller under testing/synctest.
 	IsVirtual bool
 	// Progress receives a line for each phase, and periodic ones during the workload.
@@ -202,7 +200,7 @@ func (r *runner) openNetwork() (err error) {
 		ProtocolVersion: worker.ProtocolVersion, Seed: header.Seed, RunID: r.getRunID(),
 		Machines: worker.Machines{PortCount: r.layout.portCount}, RegionDelays: header.RegionDelays,
 		Controls: header.Controls, Plant: header.Plant, LogLevel: r.options.LogLevel,
-		MinDelay: findMinDelay(r.trace), Tick: trace.ToSeconds(r.options.Tick), IsPinned: r.options.PinNodes,
+		MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes,
 	}
 	for _, node := range r.trace.Nodes {
 		if node.Role == trace.RoleStorage && node.NAT.Type == "" && node.JoinAt == 0 {

@@ -29,7 +29,7 @@ func (e *expander) addDownloads() {
 	cumulative := accumulate(weights)
 	firstFile := len(e.trace.Files)
 	for _, size := range sizes {
-		e.addScaledFile(size)
+		e.addFile(scale(size, e.Scale), true)
 	}
 	for at := range drawArrivals(random, e.Downloads.Rate, Range{e.Timing.LoadStart, e.getLoadEnd()}) {
 		file := firstFile + findWeighted(cumulative, random.Float64())
@@ -40,13 +40,6 @@ func (e *expander) addDownloads() {
 		})
 	}
 	e.addLargeFileReads(random)
-}
-
-// addScaledFile adds a preloaded file of the given size before scaling.
-func (e *expander) addScaledFile(size trace.Bytes) int {
-	id := e.addFile(scale(size, e.Scale), true)
-	e.trace.Files[id].ChunkSize = scale(e.Catalog.ChunkSize, e.Scale)
-	return id
 }
 
 // drawCatalog returns file sizes in order of popularity, and their Zipf weights. The mean size of a
@@ -88,7 +81,7 @@ func (e *expander) addLargeFileReads(random *rand.Rand) {
 	if size == 0 || e.Catalog.LargeFileReads == 0 || latestStart < e.Timing.WarmUp {
 		return
 	}
-	file, source := e.addScaledFile(e.Catalog.LargeFileSize), e.newClientSource("large", 0)
+	file, source := e.addFile(size, true), e.newClientSource("large", 0)
 	for range e.Catalog.LargeFileReads {
 		e.addOperation(trace.Operation{
 			Kind: trace.Download, Trigger: trace.Trigger{At: drawUniform(random, Range{e.Timing.WarmUp, latestStart})},
@@ -117,7 +110,7 @@ func (e *expander) addCrowds() {
 	for index, crowd := range e.Crowds {
 		random, source := e.newRandom("crowd", index), e.newClientSource("crowd", index)
 		if !crowd.SameFile {
-			file = e.addScaledFile(crowd.Size)
+			file = e.addFile(scale(crowd.Size, e.Scale), true)
 		}
 		for range crowd.Count {
 			at := drawUniform(random, Range{crowd.At, crowd.At + crowd.Window})

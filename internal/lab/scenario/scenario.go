@@ -125,9 +125,6 @@ type Catalog struct {
 	// LargeFileSize is that of one more file, read LargeFileReads times if the run is long enough.
 	LargeFileSize  trace.Bytes `json:"large_file_size"`
 	LargeFileReads int         `json:"large_file_reads"`
-	// ChunkSize, if not 0, is that of these files and of those of crowds. Scale applies to it, so that
-	// a scaled file keeps its numbers of chunks, holders and lookups.
-	ChunkSize trace.Bytes `json:"chunk_size"`
 	// SeederCount clients, of SeederVersion, upload all preloaded files.
 	SeederCount   int `json:"seeder_count"`
 	SeederVersion int `json:"seeder_version"`

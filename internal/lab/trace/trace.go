@@ -179,8 +179,6 @@ type File struct {
 	Path string `json:"path,omitzero"`
 	// Preloaded files are uploaded during the setup.
 	Preloaded bool `json:"preloaded,omitzero"`
-	// ChunkSize, if not 0, splits a preloaded file into smaller chunks than an upload does.
-	ChunkSize Bytes `json:"chunk_size,omitzero"`
 }
 
 // Trigger is a start time: At, or with After, the later of At and Delay after the end of

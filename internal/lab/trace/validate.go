@@ -34,8 +34,6 @@ func (t *Trace) Validate() error {
 			return fmt.Errorf("file %d: id is %d; files count from 0, in order", index, file.ID)
 		case file.Size < 0:
 			return fmt.Errorf("file %d: size %d is negative", index, file.Size)
-		case file.ChunkSize != 0 && (!file.Preloaded || file.ChunkSize < chunk.BlockSize || file.ChunkSize > chunk.MaxSize):
-			return fmt.Errorf("file %d: chunk_size %d needs a preloaded file, and must be %d to %d", index, file.ChunkSize, chunk.BlockSize, chunk.MaxSize)
 		case file.Preloaded && !hasSeeder:
 			return fmt.Errorf("file %d is preloaded, but no node is a seeder", index)
 		}

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
@@ -10,8 +9,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
-// defaultTick halves the wakeups of a busy reader, and adds 0.5 ms of lateness to netem's default.
-const defaultTick = 2 * time.Millisecond
+// deliveryTick halves the wakeups of a busy reader, and adds 0.5 ms of lateness to the default.
+const deliveryTick = 2 * time.Millisecond
 
 // stallGap is the mean time between two stalls of a disk that stalls.
 const stallGap = time.Second
@@ -29,7 +28,7 @@ func ConvertDelays(regionDelays [][]trace.Seconds) [][]time.Duration {
 
 func openLinks(init Init, fabric *netem.Fabric) (*netem.Network, error) {
 	address, _ := init.Machines.LocateProcess(init.Process)
-	return netem.NewNetwork(netem.Config{Seed: init.Seed, RegionDelays: ConvertDelays(init.RegionDelays), MinLinkDelay: init.MinDelay.Duration() / 2, Tick: cmp.Or(init.Tick.Duration(), defaultTick), Underlay: &netem.Underlay{
+	return netem.NewNetwork(netem.Config{Seed: init.Seed, RegionDelays: ConvertDelays(init.RegionDelays), MinLinkDelay: init.MinDelay.Duration() / 2, Tick: deliveryTick, Underlay: &netem.Underlay{
 		Process: init.Process, Listen: GetListenAddress(address), Locate: init.Machines.LocateProcess,
 		RunID: init.RunID, MaxDatagramSize: init.MaxDatagramSize, Fabric: fabric,
 	}})

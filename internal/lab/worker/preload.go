@@ -10,8 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
 const (
@@ -31,13 +29,13 @@ type preloader struct {
 	seeders chan *member
 }
 
-func (w *worker) preloadFiles(list []trace.File) {
+func (w *worker) preloadFiles(list []FilePart) {
 	members := w.listMembers()
 	p := preloader{worker: w, window: semaphore.NewWeighted(int64(len(members)) * seederWindow), seeders: make(chan *member, len(members))}
 	for _, m := range members {
 		p.seeders <- m
 	}
-	slices.SortStableFunc(list, func(a, b trace.File) int { return cmp.Compare(b.Size, a.Size) })
+	slices.SortStableFunc(list, func(a, b FilePart) int { return cmp.Compare(b.Size, a.Size) })
 	var reads errgroup.Group
 	reads.SetLimit(runtime.GOMAXPROCS(0))
 	var uploads sync.WaitGroup
@@ -52,7 +50,7 @@ func (w *worker) preloadFiles(list []trace.File) {
 }
 
 // startFile returns once every chunk of file is in flight. Its result waits for them and reports.
-func (p *preloader) startFile(file trace.File) func() {
+func (p *preloader) startFile(file FilePart) func() {
 	w, log := p.worker, &acknowledgementLog{start: time.Now(), plant: p.worker.init.Plant}
 	var saves errgroup.Group
 	_, readErr := splitFile(w.init.Seed, file, func(data []byte) error {

@@ -27,7 +27,7 @@ type Command struct {
 	Configure *Conditions `json:"configure,omitzero"`
 	Job       *Job        `json:"job,omitzero"`
 	// Preload uploads files through all running nodes.
-	Preload []trace.File `json:"preload,omitzero"`
+	Preload []FilePart `json:"preload,omitzero"`
 	// Drain makes the storage node hand off all its chunks.
 	Drain bool `json:"drain,omitzero"`
 	// Profile is the path prefix of a CPU profile from now on, and of a heap profile at the end.
@@ -36,6 +36,13 @@ type Command struct {
 	Stop bool `json:"stop,omitzero"`
 	// Exit reports the jobs in progress as unfinished, and exits without closing the nodes.
 	Exit bool `json:"exit,omitzero"`
+}
+
+// FilePart is the chunks of a file whose index is Part, modulo PartCount. With a PartCount of 0 it is the whole file.
+type FilePart struct {
+	trace.File
+	Part      int `json:"part,omitzero"`
+	PartCount int `json:"part_count,omitzero"`
 }
 
 // Init holds what all nodes of a worker share.
@@ -51,8 +58,6 @@ type Init struct {
 	ReachableFounderCount int `json:"reachable_founder_count,omitzero"`
 	// MinDelay is twice the shortest delay of any link.
 	MinDelay trace.Seconds `json:"min_delay,omitzero"`
-	// Tick, if not 0, is the shortest interval between two deliveries of packets.
-	Tick trace.Seconds `json:"tick,omitzero"`
 	// IsPinned binds the process to one core, chosen by its index.
 	IsPinned  bool            `json:"is_pinned,omitzero"`
 	Bootstrap []BootstrapPeer `json:"bootstrap"`

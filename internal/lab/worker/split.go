@@ -1,10 +1,8 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"io"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
@@ -13,27 +11,36 @@ import (
 
 // ComputeCID returns the CID that an upload of file gives.
 func ComputeCID(ctx context.Context, seed uint64, file trace.File) (manifest.CID, error) {
-	return splitFile(seed, file, func([]byte) error { return context.Cause(ctx) })
+	return splitFile(seed, FilePart{File: file}, func([]byte) error { return context.Cause(ctx) })
 }
 
-// splitFile calls handleChunk with each chunk of file, manifests included. It reuses data afterwards.
-func splitFile(seed uint64, file trace.File, handleChunk func(data []byte) error) (manifest.CID, error) {
-	content, err := trace.OpenContent(seed, file)
+// splitFile calls handleChunk with each chunk of part, and reuses data afterwards. Only part 0 has
+// the manifests, and a CID.
+func splitFile(seed uint64, part FilePart, handleChunk func(data []byte) error) (manifest.CID, error) {
+	content, err := trace.OpenContent(seed, part.File)
 	if err != nil {
 		return manifest.CID{}, err
 	}
 	defer content.Close()
 	builder := manifest.NewFileBuilder(func(_ manifest.CID, data []byte, _ []manifest.Link) error { return handleChunk(data) })
-	chunkSize := cmp.Or(file.ChunkSize, chunk.MaxSize)
-	buffer := make([]byte, min(chunkSize, file.Size))
+	buffer := make([]byte, min(chunk.MaxSize, part.Size))
 	// An empty file has one empty chunk.
-	for offset := trace.Bytes(0); offset < max(file.Size, 1); offset += chunkSize {
-		data := buffer[:min(chunkSize, file.Size-offset)]
-		if _, err := io.ReadFull(content, data); err != nil {
-			return manifest.CID{}, fmt.Errorf("read file %d at offset %d: %w", file.ID, offset, err)
+	for offset := int64(0); offset < max(content.Size(), 1); offset += chunk.MaxSize {
+		isInPart := int(offset/chunk.MaxSize)%max(part.PartCount, 1) == part.Part
+		if !isInPart && part.Part > 0 {
+			continue
 		}
-		link := manifest.Link{CID: manifest.CID{Key: chunk.Sum(data)}, Size: len(data)}
-		if err := cmp.Or(handleChunk(data), builder.AddChunk(link)); err != nil {
+		data := buffer[:min(chunk.MaxSize, content.Size()-offset)]
+		if count, err := content.ReadAt(data, offset); count < len(data) {
+			return manifest.CID{}, fmt.Errorf("read file %d at offset %d: %w", part.ID, offset, err)
+		}
+		if isInPart {
+			err = handleChunk(data)
+		}
+		if err == nil && part.Part == 0 {
+			err = builder.AddChunk(manifest.Link{CID: manifest.CID{Key: chunk.Sum(data)}, Size: len(data)})
+		}
+		if err != nil {
 			return manifest.CID{}, err
 		}
 	}
