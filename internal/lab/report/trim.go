@@ -14,12 +14,15 @@ func TrimHistory(h *history.History) {
 	coarsenSamples(h.Samples)
 }
 
-// trimDetails keeps the details of the slowest 5% of the measured downloads, and of every tenth one.
+// trimDetails keeps the details of the slowest 5% of the measured downloads, or at least of three, and of every tenth one.
 func trimDetails(h *history.History) {
-	const slowestDivisor, sampleDivisor = 20, 10
-	downloads := filter(h.Operations, func(o *history.Operation) bool { return o.Kind == trace.Download && !o.Background })
+	const slowestDivisor, minSlowCount, sampleDivisor = 20, 3, 10
+	// Those that the end of the run cut off would displace the slow ones.
+	downloads := filter(h.Operations, func(o *history.Operation) bool {
+		return o.Kind == trace.Download && !o.Background && o.Outcome != history.Unfinished
+	})
 	isSlow := map[int]bool{}
-	for _, download := range sortBySlowdown(downloads)[:(len(downloads)+slowestDivisor-1)/slowestDivisor] {
+	for _, download := range sortBySlowdown(downloads)[:min(max(len(downloads)/slowestDivisor, minSlowCount), len(downloads))] {
 		isSlow[download.ID] = true
 	}
 	for _, operation := range h.Operations {

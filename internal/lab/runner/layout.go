@@ -1,11 +1,14 @@
 package runner
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/lab/worker"
@@ -75,8 +78,29 @@ func newLayout(t *trace.Trace, machineCount int) (layout, error) {
 			return layout{}, fmt.Errorf("the trace needs more than %d processes", netem.MaxProcesses)
 		}
 	}
+	if t.Header.Density.PrefixBits > 0 {
+		l.groupDenseNodes(t)
+	}
 	l.seederMachineCount = min(ordinals[trace.RoleSeeder], machineCount)
 	return l, nil
+}
+
+// groupDenseNodes permutes the processes of the dense nodes, so that each machine has a contiguous range
+// of IDs. Every machine with an owner of a key signs its receipts, which is most of the cost of filling.
+func (l layout) groupDenseNodes(t *trace.Trace) {
+	var nodes, processes []int
+	positions := map[int]uint64{}
+	for _, node := range t.Nodes {
+		if node.Role == trace.RoleStorage && t.Header.IsDenseNode(node.ID) {
+			nodes, processes = append(nodes, node.ID), append(processes, l.processes[node.ID])
+			positions[node.ID] = keyspace.GetPosition(trace.DeriveNodeKey(t.Header.Seed, node.ID).Public().ID())
+		}
+	}
+	slices.SortFunc(nodes, func(a, b int) int { return cmp.Compare(positions[a], positions[b]) })
+	slices.SortStableFunc(processes, func(a, b int) int { return a%l.machineCount - b%l.machineCount })
+	for index, node := range nodes {
+		l.processes[node] = processes[index]
+	}
 }
 
 func (l layout) getMachine(node int) int { return l.processes[node] % l.machineCount }

@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -91,7 +92,7 @@ func (r *runner) recordSample() {
 	}
 	if coreCount := r.sampler.cpu.coreCount; coreCount > 0 && !r.options.IsVirtual {
 		idleRatio := (r.sampler.cpu.idle - previous.cpu.idle).Seconds() / r.sampler.start.Sub(previous.start).Seconds() / float64(coreCount)
-		sample.CPURatio = min(max(1-idleRatio, 0), 1)
+		sample.CPURatio = math.Round(100*min(max(1-idleRatio, 0), 1)) / 100
 	}
 	r.record(history.Record{Sample: sample})
 }
