@@ -23,9 +23,13 @@ const (
 	gainIncrease, gainDecrease    = 0.1, 0.05
 	// The gain rises below lowRatio of the estimated capacity, and falls above fullRatio.
 	lowRatio, fullRatio = 0.94, 0.98
-	// After longTransferTime the gain falls by half as much. That fills the last 4% of the link, but
-	// lengthens its queue; applied to all transfers, it costs drops (journal/download-scheduler.md).
-	longTransferTime = 15 * time.Second
+	// Timing noise inflates the capacity beyond the reach of fullRatio. The link is therefore also
+	// full if it has minFullQueue at queuedRatio. A queue at a lower rate is another flow's.
+	minFullQueue = 15 * time.Millisecond
+	queuedRatio  = 0.85
+	// gainDecrease applies at a queue of targetQueue, and is proportional to it within these factors.
+	targetQueue                          = 40 * time.Millisecond
+	minDecreaseFactor, maxDecreaseFactor = 0.4, 3
 
 	// pieceDuration is the time that one range takes on the downlink.
 	pieceDuration  = 30 * time.Millisecond
@@ -39,11 +43,11 @@ const (
 
 // downlink decides how much may be requested at once. Each outstanding byte uses a rate of one
 // byte per round trip to its holder, and the sum is kept at gain × capacity. The gain rises while
-// the link is not full and falls while it is, which keeps the queue in front of it short without
-// having to measure that queue.
+// the link is not full and falls while it is, the faster the longer the queue in front of it.
 type downlink struct {
 	capacity float64
 	gain     float64
+	queue    queueMeter
 	// limit is the configured cap in bytes per second, or 0, and tokens its bucket.
 	limit, tokens float64
 	refilledAt    time.Time
@@ -51,7 +55,7 @@ type downlink struct {
 	samples     [capacitySamples]float64
 	sampleCount int
 
-	resumedAt, intervalStart  time.Time
+	intervalStart             time.Time
 	intervalBytes             int
 	previousRate, averageRate float64
 	// isLimited is set if the budget held back a request in this interval.
@@ -74,7 +78,7 @@ func newDownlink(limit int64) downlink {
 // resume starts a new interval after idle time.
 func (d *downlink) resume(now time.Time) {
 	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, 0, false
-	d.resumedAt, d.averageRate = now, d.capacity/2
+	d.queue, d.averageRate = queueMeter{}, d.capacity/2
 }
 
 // getBudget returns the rate that outstanding requests may use, in bytes per second.
@@ -127,17 +131,16 @@ func (d *downlink) update(now time.Time) {
 	if d.isShortOfCPU() {
 		gainLimit = cpuBoundGain
 	}
-	if d.isLimited && !areHoldersBusy || smoothedRate > d.capacity {
+	queueDelay := d.queue.getDelay()
+	isQueued := queueDelay > minFullQueue && d.averageRate > queuedRatio*d.capacity
+	if d.isLimited && (!areHoldersBusy || isQueued) || smoothedRate > d.capacity {
 		d.addSample(smoothedRate)
 	}
-	if d.isLimited && rate < lowRatio*d.capacity {
-		d.gain = d.gain + gainIncrease
-	} else if rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate {
-		decrease := gainDecrease
-		if now.Sub(d.resumedAt) > longTransferTime {
-			decrease /= 2
-		}
-		d.gain = max(d.gain-decrease, minGain)
+	if isQueued || rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate {
+		factor := min(max(float64(queueDelay)/float64(targetQueue), minDecreaseFactor), maxDecreaseFactor)
+		d.gain = max(d.gain-factor*gainDecrease, minGain)
+	} else if d.isLimited && rate < lowRatio*d.capacity {
+		d.gain += gainIncrease
 	}
 	d.gain = min(d.gain, gainLimit)
 	if d.isLimited && rate > 0.8*d.capacity {

@@ -137,7 +137,9 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 		// A holder serves a copy first, so its whole uplink is available.
 		peer.rate = max(peer.rate, min(float64(data.SpareRate), 2*f.downloader.downlink.capacity))
 	}
-	if s.state != sourceConfirmed {
+	if s.state == sourceConfirmed {
+		f.downloader.downlink.queue.addSample(response.Session.LatestRTT - response.Session.MinRTT)
+	} else {
 		if f.trace.FirstHolder == 0 {
 			f.trace.FirstHolder, f.trace.RoundTripCount = max(now.Sub(f.trace.Start), 1), p.round
 		}
