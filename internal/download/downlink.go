@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/transport"
 )
 
 const (
@@ -58,6 +59,9 @@ type downlink struct {
 	intervalStart             time.Time
 	intervalBytes             int
 	previousRate, averageRate float64
+	// getStats returns the transport's counters, which were startStats at intervalStart.
+	getStats   func() transport.Stats
+	startStats transport.Stats
 	// isLimited is set if the budget held back a request in this interval.
 	isLimited bool
 	// holdersBusyAt is the last sign that requests wait at their holders. They then use up the
@@ -71,8 +75,8 @@ type downlink struct {
 
 func (d *downlink) isShortOfCPU() bool { return d.timeoutMargin > 0 }
 
-func newDownlink(limit int64) downlink {
-	return downlink{capacity: initialCapacity, gain: initialGain, limit: float64(limit)}
+func newDownlink(limit int64, getStats func() transport.Stats) downlink {
+	return downlink{capacity: initialCapacity, gain: initialGain, limit: float64(limit), getStats: getStats}
 }
 
 // resume starts a new interval after idle time.
@@ -110,15 +114,28 @@ func (d *downlink) recordRequest(size int) { d.tokens -= float64(size) }
 
 func (d *downlink) recordBytes(count int) { d.intervalBytes += count }
 
+// measureRate returns the rate of the interval that ends now. A process that wakes up late reads
+// faster than its link delivers, so the rate is bounded by that at which the packets arrived.
+func (d *downlink) measureRate(elapsed time.Duration) float64 {
+	start, end := d.startStats, d.getStats()
+	d.startStats = end
+	rate := float64(d.intervalBytes) / elapsed.Seconds()
+	if d.previousRate == 0 {
+		return rate // The previous arrival precedes idle time.
+	}
+	arrivalRate := float64(end.ReceivedBytes-start.ReceivedBytes) / max(end.ReceivedAt-start.ReceivedAt, 1).Seconds()
+	return min(rate, transport.PayloadRatio*arrivalRate)
+}
+
 // update closes the current interval if it is over.
 func (d *downlink) update(now time.Time) {
 	elapsed := now.Sub(d.intervalStart)
 	if elapsed < sampleInterval {
 		return
 	}
-	rate := float64(d.intervalBytes) / elapsed.Seconds()
-	// A late wakeup of this process causes a burst, which must not pass for capacity. Two intervals
-	// smooth it out at the start, when the estimate has to grow quickly, and about five later.
+	rate := d.measureRate(elapsed)
+	// A burst must not pass for capacity. Two intervals smooth it out at the start, when the estimate
+	// has to grow quickly, and about five later.
 	smoothedRate := (rate + d.previousRate) / 2
 	d.averageRate += (rate - d.averageRate) * min(elapsed.Seconds()/averageTime.Seconds(), 1)
 	if d.sampleCount >= startupSamples {

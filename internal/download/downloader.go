@@ -91,7 +91,8 @@ type Downloader struct {
 func NewDownloader(config Config) *Downloader {
 	return &Downloader{
 		endpoint: config.Endpoint, finder: config.Finder, controls: config.Controls, onChunk: config.OnChunk,
-		peers: make(map[identity.NodeID]*peer), hints: make(map[chunk.Key]hint), downlink: newDownlink(config.RateLimit),
+		peers: make(map[identity.NodeID]*peer), hints: make(map[chunk.Key]hint),
+		downlink: newDownlink(config.RateLimit, config.Endpoint.Transport.GetStats),
 	}
 }
 

@@ -25,6 +25,9 @@ const (
 	MaxHelloSize = 300
 )
 
+// PayloadRatio is the share of a full packet's IP bytes that a body gets.
+const PayloadRatio = 0.96
+
 // MessageType identifies the format of a message. It is less than 64.
 type MessageType uint8
 
@@ -196,6 +199,8 @@ type Load struct {
 type Stats struct {
 	SentBytes, SentPackets         int64
 	ReceivedBytes, ReceivedPackets int64
+	// ReceivedAt is when the last of ReceivedBytes reached the host, however late it was read.
+	ReceivedAt time.Duration
 	// BackgroundBytes is the part of SentBytes in packets of ClassUpload and ClassRepair.
 	BackgroundBytes int64
 	// LostPackets counts sent packets declared lost, and SpuriousLosses those acknowledged later.

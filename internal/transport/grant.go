@@ -39,8 +39,7 @@ func (e *Endpoint) resumeGrants(r *Request) {
 }
 
 func (e *Endpoint) issueGrants() {
-	// The rate counts IP bytes, of which a full packet's payload is 96%.
-	g, rate := &e.granter, 0.96*float64(e.config.DownloadRate)
+	g, rate := &e.granter, PayloadRatio*float64(e.config.DownloadRate)
 	for g.getDeadline() <= e.now {
 		r := g.queue[0]
 		if g.queue = slices.Delete(g.queue, 0, 1); r.needsGrant() {

@@ -8,6 +8,7 @@ import (
 )
 
 func (e *Endpoint) receiveTrain(train udp.Train, receivedAt instant) {
+	e.stats.ReceivedAt = receivedAt
 	for data := train.Data; len(data) > 0 && !e.isClosed; {
 		size := len(data)
 		if train.SegmentSize > 0 {
