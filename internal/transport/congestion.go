@@ -49,6 +49,7 @@ type uplink struct {
 	meter    rateMeter
 	headroom headroom
 	growth   queueGrowth
+	overflow overflowDetector
 	// isModeled is false under the controllers that know only their own session.
 	isModeled bool
 	rateLimit float64
@@ -99,6 +100,7 @@ type congestion struct {
 	startedAt instant
 	delay     delayEstimator
 	trend     delayTrend
+	losses    sessionLosses
 	// model paces the session while model.isMeasured. Otherwise it only watches for a bottleneck.
 	model model
 	pacer pacer
@@ -248,6 +250,9 @@ func (s *session) recordDelivery(p *sentPacket, isAcked bool) {
 	}
 	c.model.resolvePacket(e.now, p.pathInterval, isAcked)
 	e.uplink.model.resolvePacket(e.now, p.uplinkInterval, isAcked)
+	if p.uplinkInterval.isShared {
+		e.uplink.addSharedDelivery(e.now, p, &c.losses, isAcked)
+	}
 	s.evaluateIntervals(p.pathInterval, p.uplinkInterval)
 }
 
@@ -294,7 +299,9 @@ func (e *Endpoint) applyUplinkSample(v *interval, result sample) {
 	}
 	u.model.updateProbing(e.now, v, result)
 	if v.isShared && result.rate < u.model.capacity && u.model.capacity >= minHeadroomCapacity && !result.discountSharedDownlink(v) {
+		u.model.forgetLowSamples()
 		return
 	}
+	result.isOverflow = result.isOverflow && !v.isShared
 	u.model.updateCapacity(e.now, result, mayLower)
 }

@@ -59,7 +59,7 @@ type sample struct {
 	// rate is how fast the bottleneck forwarded, not counting random loss. It is at most sendRate.
 	sendRate, rate float64
 	// maxProvenRate is the most that so few bytes can show, with timers and timestamps that are
-	// good to a millisecond.
+	// good to a millisecond, and a shared queue that varies by more.
 	maxProvenRate float64
 	// hasExcessLoss is set if the losses exceed chance, and isSmall if the interval is not full.
 	hasExcessLoss, isSmall bool
@@ -136,7 +136,11 @@ func (v *interval) isResolved() bool {
 // computeSample attributes a loss ratio of randomLoss to causes other than congestion.
 func (v *interval) computeSample(randomLoss float64) sample {
 	s := sample{sendRate: float64(v.sentBytes) / v.getDuration().Seconds(), start: v.start, stretch: 1, source: noSource}
-	s.maxProvenRate = float64(v.sentBytes) / time.Millisecond.Seconds()
+	timingError := time.Millisecond
+	if v.isShared {
+		timingError = max(timingError, min(v.last.delay, downlinkJitter))
+	}
+	s.maxProvenRate = float64(v.sentBytes) / timingError.Seconds()
 	s.isSmall = v.sentBytes < fullIntervalPackets/2*maxDatagramSize
 	var timedBytes, forwardedBytes float64
 	for _, flow := range v.flows {
@@ -155,12 +159,11 @@ func (v *interval) computeSample(randomLoss float64) sample {
 		// the bottleneck kept up.
 		s.isTimed = v.last.pacedAt > v.start+v.getDuration()/2 && v.last.delay < v.getDuration()/12
 	}
-	resolvedCount, lostCount := float64(v.ackedCount+v.lostCount), float64(v.lostCount)
-	expectedLosses := resolvedCount * randomLoss
-	s.rate = s.sendRate / s.stretch * min(float64(v.ackedCount)/(resolvedCount-expectedLosses), 1)
-	s.hasExcessLoss = lostCount > expectedLosses+3*math.Sqrt(expectedLosses)+2
+	losses := lossCount{v.ackedCount + v.lostCount, v.lostCount}
+	s.rate = s.sendRate / s.stretch * min(float64(v.ackedCount)/(float64(losses.packetCount)*(1-randomLoss)), 1)
+	s.hasExcessLoss = losses.exceedsChance(randomLoss, 3, 2)
 	s.isShort = s.stretch > 1.08 || s.hasExcessLoss
-	s.isOverflow = (v.isShared || v.last.delay > 4*drainThreshold) && lostCount > expectedLosses+2*math.Sqrt(expectedLosses)+0.5
+	s.isOverflow = (v.isShared || v.last.delay > 4*drainThreshold) && losses.exceedsChance(randomLoss, 2, 0.5)
 	if v.sentBytes < minEvidenceBytes {
 		s.rate, s.hasExcessLoss, s.isShort, s.isOverflow = s.sendRate, false, false, false
 	}

@@ -276,6 +276,11 @@ func (m *model) setCapacity(now instant, capacity float64) {
 		m.collapsedAt = now
 	}
 	m.capacity, m.isMeasured = max(capacity, minCapacity), true
+	m.forgetLowSamples()
+}
+
+// forgetLowSamples ends a run of samples below the capacity. Only consecutive ones may lower it.
+func (m *model) forgetLowSamples() {
 	m.lowCount, m.lowRate, m.collapseScore, m.collapseRate = 0, 0, 0, 0
 }
 
