@@ -24,13 +24,13 @@ const (
 	gainIncrease, gainDecrease    = 0.1, 0.05
 	// The gain rises below lowRatio of the estimated capacity, and falls above fullRatio.
 	lowRatio, fullRatio = 0.94, 0.98
-	// Timing noise inflates the capacity beyond the reach of fullRatio. The link is therefore also
-	// full if it has minFullQueue at queuedRatio. A queue at a lower rate is another flow's.
-	minFullQueue = 15 * time.Millisecond
+	// Timing noise can keep a full link below fullRatio, so it is also full with minFullQueue at
+	// queuedRatio. A queue at a lower rate is another flow's. See journal/link-estimates.md.
+	minFullQueue = 20 * time.Millisecond
 	queuedRatio  = 0.85
 	// gainDecrease applies at a queue of targetQueue, and is proportional to it within these factors.
-	targetQueue                          = 40 * time.Millisecond
-	minDecreaseFactor, maxDecreaseFactor = 0.4, 3
+	targetQueue                          = 60 * time.Millisecond
+	minDecreaseFactor, maxDecreaseFactor = 0.3, 3
 
 	// pieceDuration is the time that one range takes on the downlink.
 	pieceDuration  = 30 * time.Millisecond
@@ -64,8 +64,8 @@ type downlink struct {
 	startStats transport.Stats
 	// isLimited is set if the budget held back a request in this interval.
 	isLimited bool
-	// holdersBusyAt is the last sign that requests wait at their holders. They then use up the
-	// budget without filling the link, which says nothing about its capacity.
+	// holdersBusyAt is the last sign that requests wait at their holders. Unless the link has a queue,
+	// they then use up the budget without filling it, which says nothing about its capacity.
 	holdersBusyAt time.Time
 	// fullAt is the end of the last interval in which the link was nearly full.
 	fullAt time.Time
@@ -141,29 +141,36 @@ func (d *downlink) update(now time.Time) {
 	if d.sampleCount >= startupSamples {
 		smoothedRate = min(smoothedRate, 1.05*d.averageRate)
 	}
-	gainLimit, areHoldersBusy := maxGain, now.Sub(d.holdersBusyAt) < time.Second
-	if areHoldersBusy && smoothedRate < 0.7*d.capacity {
-		gainLimit *= 2
-	}
-	if d.isShortOfCPU() {
-		gainLimit = cpuBoundGain
-	}
-	queueDelay := d.queue.getDelay()
-	isQueued := queueDelay > minFullQueue && d.averageRate > queuedRatio*d.capacity
-	if d.isLimited && (!areHoldersBusy || isQueued) || smoothedRate > d.capacity {
+	hasQueue := d.queue.getDelay() > minFullQueue
+	areHoldersBusy := now.Sub(d.holdersBusyAt) < time.Second && !hasQueue
+	// A link far below initialCapacity fills before the budget is used up.
+	isBottleneck := d.isLimited && !areHoldersBusy || hasQueue && d.sampleCount < startupSamples
+	if isBottleneck || smoothedRate > d.capacity {
 		d.addSample(smoothedRate)
 	}
-	if isQueued || rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate {
-		factor := min(max(float64(queueDelay)/float64(targetQueue), minDecreaseFactor), maxDecreaseFactor)
-		d.gain = max(d.gain-factor*gainDecrease, minGain)
-	} else if d.isLimited && rate < lowRatio*d.capacity {
-		d.gain += gainIncrease
+	gainLimit := maxGain
+	if d.isShortOfCPU() {
+		gainLimit = cpuBoundGain
+	} else if areHoldersBusy && smoothedRate < 0.7*d.capacity {
+		gainLimit *= 2
 	}
-	d.gain = min(d.gain, gainLimit)
+	d.gain = min(max(d.gain+d.computeGainChange(rate), minGain), gainLimit)
 	if d.isLimited && rate > 0.8*d.capacity {
 		d.fullAt = now
 	}
 	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, rate, false
+}
+
+func (d *downlink) computeGainChange(rate float64) float64 {
+	queueDelay := d.queue.getDelay()
+	isQueued := queueDelay > minFullQueue && d.averageRate > queuedRatio*d.capacity
+	switch {
+	case isQueued || rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate:
+		return -gainDecrease * min(max(float64(queueDelay)/float64(targetQueue), minDecreaseFactor), maxDecreaseFactor)
+	case d.isLimited && rate < lowRatio*d.capacity:
+		return gainIncrease
+	}
+	return 0
 }
 
 func (d *downlink) addSample(rate float64) {

@@ -7,7 +7,7 @@ import (
 
 // Behind busy readers, the losses of one interval are mostly chance or one reader's full queue. The
 // uplink's own queue overflows only if they last, and affect more than one session.
-// journal/uplink-estimate.md has the measurements.
+// journal/link-estimates.md has the measurements.
 const (
 	overflowWindow     = 200 * time.Millisecond
 	minOverflowPackets = 40
