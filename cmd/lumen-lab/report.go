@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
-	"slices"
 
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/report"
@@ -67,12 +65,6 @@ func (c reportCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	for index, text := range c.CutOff {
-		// These IDs are below those of any recorded fault.
-		if err := addCutOff(h, math.MinInt32+index, text); err != nil {
-			return fmt.Errorf("%w: --cut-off %s: %w", errUsage, text, err)
-		}
-	}
 	endTime := h.GetEndTime()
 	if c.Interval != "" {
 		var from, to trace.Seconds
@@ -80,6 +72,11 @@ func (c reportCommand) Run() error {
 			return fmt.Errorf("%w: --interval %s: expected FROM:TO, such as 60:90", errUsage, c.Interval)
 		}
 		report.SelectInterval(h, from, to)
+	}
+	for _, text := range c.CutOff {
+		if err := addCutOff(h, text); err != nil {
+			return fmt.Errorf("%w: --cut-off %s: %w", errUsage, text, err)
+		}
 	}
 	if c.Label != "" {
 		report.ExcludeDownloads(h, func(download *history.Operation) bool { return download.Label != c.Label })
@@ -94,20 +91,11 @@ func (c reportCommand) Run() error {
 	return c.Outputs.writeReport(h)
 }
 
-// addCutOff records an outage of a machine's storage nodes and clients.
-func addCutOff(h *history.History, id int, text string) error {
+func addCutOff(h *history.History, text string) error {
 	var machine int
 	var from, to trace.Seconds
 	if _, err := fmt.Sscanf(text, "%d:%f:%f", &machine, &from, &to); err != nil || to < from {
 		return errors.New("expected MACHINE:FROM:TO, such as 3:60:90")
 	}
-	index := slices.IndexFunc(h.Runs, func(run *history.Run) bool { return run.Machine == machine })
-	if index < 0 {
-		return fmt.Errorf("no result file is from machine %d", machine)
-	}
-	nodes := slices.Concat(h.Runs[index].StorageNodes, h.Runs[index].Clients)
-	h.Faults = append(h.Faults,
-		&history.Fault{ID: id, Kind: trace.Outage, Phase: history.Begin, Time: from, Nodes: nodes},
-		&history.Fault{ID: id, Kind: trace.Outage, Phase: history.Finish, Time: to})
-	return nil
+	return report.AddCutOff(h, machine, from, to)
 }

@@ -63,11 +63,12 @@ func New(h *history.History) *Checker {
 	return c
 }
 
-// joinParts returns the upload of a whole preloaded file. Its parts all have the time of the setup.
+// joinParts returns the upload of a whole preloaded file. Its parts have the same start.
 func joinParts(parts []*history.Operation) *history.Operation {
 	whole := *parts[0]
 	whole.SavedChunks = nil
 	for _, part := range parts {
+		whole.Elapsed = max(whole.Elapsed, part.Elapsed)
 		whole.SavedChunks = append(whole.SavedChunks, part.SavedChunks...)
 	}
 	return &whole
@@ -144,6 +145,9 @@ func (c *Checker) findUpload(fetch *history.Operation) *history.Operation {
 	}
 	return upload
 }
+
+// IsSaved reports whether fetch's file was acknowledged before fetch started.
+func (c *Checker) IsSaved(fetch *history.Operation) bool { return c.findUpload(fetch) != nil }
 
 // IsAvailable reports whether, throughout fetch, every chunk had a signer that kept its disk and
 // was reachable from the reader.

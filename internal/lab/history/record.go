@@ -61,6 +61,8 @@ type NodeSummary struct {
 	Contents NodeContents `json:"contents"`
 	// IsDense marks a node in the range of a density that covers part of the key space.
 	IsDense bool `json:"is_dense,omitzero"`
+	// Counters are kept only for such a node.
+	Counters Counters `json:"counters,omitzero"`
 	// Memory is anonymous memory at the end, or 0 if the node was down or the system does not report it.
 	Memory trace.Bytes `json:"memory,omitzero"`
 	// Starts covers the whole workload, the warm-up included.

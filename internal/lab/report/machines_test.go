@@ -50,3 +50,23 @@ func TestExcludedDownloadsAreNotMeasured(t *testing.T) {
 		t.Errorf("%d downloads were excluded and %d remain, expected 50 and 150", count, remaining)
 	}
 }
+
+func TestReadsOfAMachineThatIsCutOffAreNotMeasured(t *testing.T) {
+	h := buildHistory(0)
+	h.Runs[0].Clients = []int{0}
+	if err := AddCutOff(h, 0, 170, 400); err != nil {
+		t.Fatal(err)
+	}
+	if count := Build(h).Download.Count; count != 50 {
+		t.Errorf("%d downloads are measured, expected the 50 that ended by 170 s", count)
+	}
+}
+
+func TestReadsOfFilesThatTheSetupLacksAreNotMeasured(t *testing.T) {
+	h := buildHistory(0)
+	h.Incidents = []*history.Incident{{Kind: history.SetupError}}
+	h.Operations[len(h.Operations)-1].File = 1 // The only one with an upload.
+	if built := Build(h); built.Download.Count != 1 || built.ErrorCount != 1 {
+		t.Errorf("%d downloads and %d errors, expected 1 of each", built.Download.Count, built.ErrorCount)
+	}
+}

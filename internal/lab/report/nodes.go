@@ -42,6 +42,7 @@ type Nodes struct {
 type Dense struct {
 	Node   Nodes    `json:"node"`
 	Lookup *Lookups `json:"lookup"`
+	Totals
 }
 
 func (b *builder) addNodes() {
@@ -51,7 +52,10 @@ func (b *builder) addNodes() {
 	}
 	b.Node = summarizeNodes(nodes)
 	if dense := filter(nodes, func(node history.NodeSummary) bool { return node.IsDense }); len(dense) > 0 {
-		b.Dense = &Dense{Node: summarizeNodes(dense), Lookup: summarizeLookups(b.groupLookups(trace.LabelDense))}
+		b.Dense = &Dense{
+			Node: summarizeNodes(dense), Lookup: summarizeLookups(b.groupLookups(trace.LabelDense)),
+			Totals: sumCounters(dense, func(node history.NodeSummary) history.Counters { return node.Counters }),
+		}
 	}
 }
 

@@ -91,6 +91,7 @@ func Build(h *history.History) *Report {
 	b.measured = filter(h.Operations, func(operation *history.Operation) bool {
 		return !operation.Background && operation.Outcome != history.Interrupted && operation.Outcome != history.Skipped
 	})
+	b.excludeUnsavedReads()
 	b.addViolations()
 	b.addDownloads()
 	b.addLookups()
@@ -103,6 +104,22 @@ func Build(h *history.History) *Report {
 	b.addWarnings()
 	b.addGoals(header.Goals)
 	return b.Report
+}
+
+// excludeUnsavedReads leaves out the reads of files that a failed setup had not uploaded in time. That
+// is known only with the results of all machines.
+func (b *builder) excludeUnsavedReads() {
+	isSetupError := func(incident *history.Incident) bool { return incident.Kind == history.SetupError }
+	if len(b.history.Runs) < b.MachineCount || !slices.ContainsFunc(b.history.Incidents, isSetupError) {
+		return
+	}
+	count := len(b.measured)
+	b.measured = filter(b.measured, func(o *history.Operation) bool {
+		return o.Kind == trace.Upload || o.Label == trace.LabelAbsent || b.checker.IsSaved(o)
+	})
+	if count > len(b.measured) {
+		b.Warnings = append(b.Warnings, fmt.Sprintf("%d reads are left out, whose files the setup had not uploaded", count-len(b.measured)))
+	}
 }
 
 func (b *builder) listMeasured(kind trace.OperationKind) []*history.Operation {

@@ -1,6 +1,8 @@
 package report
 
 import (
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/lab/history"
@@ -33,4 +35,24 @@ func ExcludeDownloads(h *history.History, isExcluded func(*history.Operation) bo
 		}
 	}
 	return count
+}
+
+// AddCutOff records an outage of a machine's storage nodes and clients. Their own reads during it are no
+// longer measured, like those of a machine without power.
+func AddCutOff(h *history.History, machine int, from, to trace.Seconds) error {
+	index := slices.IndexFunc(h.Runs, func(run *history.Run) bool { return run.Machine == machine })
+	if index < 0 {
+		return fmt.Errorf("no result file is from machine %d", machine)
+	}
+	nodes := slices.Concat(h.Runs[index].StorageNodes, h.Runs[index].Clients)
+	id := math.MinInt32 + len(h.Faults) // Below that of any recorded fault.
+	h.Faults = append(h.Faults,
+		&history.Fault{ID: id, Kind: trace.Outage, Phase: history.Begin, Time: from, Nodes: nodes},
+		&history.Fault{ID: id, Kind: trace.Outage, Phase: history.Finish, Time: to})
+	for _, o := range h.Operations {
+		if o.Kind != trace.Upload && o.Start < to && o.GetEnd() > from && slices.Contains(h.Runs[index].Clients, o.Client.Node) {
+			o.Background = true
+		}
+	}
+	return nil
 }

@@ -20,32 +20,42 @@ type Traffic struct {
 	// GoodputRatio is file bytes over what the readers' downlinks could carry while they downloaded.
 	GoodputRatio Number `json:"goodput_ratio,omitzero"`
 	// DuplicateRatio is bytes received twice, by the transport or by hedging, over bytes delivered.
-	DuplicateRatio Number           `json:"duplicate_ratio"`
-	Counters       history.Counters `json:"counters"`
-	Messages       history.Counters `json:"messages"`
-	MessageBytes   history.Counters `json:"message_bytes"`
+	DuplicateRatio Number `json:"duplicate_ratio"`
+	Totals
+}
+
+// Totals are sums of counters, with received messages and their bytes by type.
+type Totals struct {
+	Counters     history.Counters `json:"counters"`
+	Messages     history.Counters `json:"messages"`
+	MessageBytes history.Counters `json:"message_bytes"`
 }
 
 func (b *builder) listMeasuredSamples() []*history.Sample {
 	return filter(b.history.Samples, func(sample *history.Sample) bool { return sample.Time > b.timing.WarmUp })
 }
 
-func (b *builder) addTraffic() {
-	b.Counters, b.Messages, b.MessageBytes = history.Counters{}, history.Counters{}, history.Counters{}
-	for _, sample := range b.listMeasuredSamples() {
-		b.Counters.Add(sample.Counters, 1)
+func sumCounters[T any](items []T, getCounters func(T) history.Counters) Totals {
+	totals := Totals{Counters: history.Counters{}, Messages: history.Counters{}, MessageBytes: history.Counters{}}
+	for _, item := range items {
+		totals.Counters.Add(getCounters(item), 1)
 	}
-	delete(b.Counters, history.CacheBytes)
-	delete(b.Counters, history.CacheRecords)
-	for name, count := range b.Counters {
+	delete(totals.Counters, history.CacheBytes)
+	delete(totals.Counters, history.CacheRecords)
+	for name, count := range totals.Counters {
 		if typeName, ok := strings.CutPrefix(name, history.MessagePrefix); ok {
-			b.Messages[typeName] = count
-			delete(b.Counters, name)
+			totals.Messages[typeName] = count
+			delete(totals.Counters, name)
 		} else if typeName, ok := strings.CutPrefix(name, history.MessageBytesPrefix); ok {
-			b.MessageBytes[typeName] = count
-			delete(b.Counters, name)
+			totals.MessageBytes[typeName] = count
+			delete(totals.Counters, name)
 		}
 	}
+	return totals
+}
+
+func (b *builder) addTraffic() {
+	b.Totals = sumCounters(b.listMeasuredSamples(), func(sample *history.Sample) history.Counters { return sample.Counters })
 	sent, delivered, replicated := b.Counters[history.SentBytes], b.Counters[history.DeliveredBytes], int64(0)
 	if b.Upload != nil {
 		replicated = replicaCount * int64(b.Upload.SavedBytes)

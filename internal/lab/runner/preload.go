@@ -51,6 +51,7 @@ func (r *runner) startPreload() {
 	if r.pendingPreloads = len(list); len(list) > 0 {
 		r.getSeederProcess().send(worker.Command{Preload: list})
 	}
+	r.stopIdleSeeders()
 }
 
 func (r *runner) awaitPreload(ctx context.Context) error {
@@ -67,9 +68,15 @@ func (r *runner) awaitPreload(ctx context.Context) error {
 	if r.pendingPreloads > 0 {
 		r.recordSetupError("%d preloaded files were not uploaded by the end of the setup", r.pendingPreloads)
 	}
-	r.printProgress("the preloaded files are uploaded")
-	go seeders.stop(worker.Command{Exit: true})
 	return nil
+}
+
+// stopIdleSeeders lets late uploads continue into the workload, where they fail fewer reads than absent files.
+func (r *runner) stopIdleSeeders() {
+	if seeders := r.getSeederProcess(); seeders != nil && r.pendingPreloads == 0 && !r.isStopping {
+		r.printProgress("the preloaded files are uploaded")
+		go seeders.stop(worker.Command{Exit: true})
+	}
 }
 
 func (r *runner) finishPreload(result *worker.Result) {
@@ -78,14 +85,15 @@ func (r *runner) finishPreload(result *worker.Result) {
 		Kind: trace.Upload, Background: true, File: result.File, Size: part.Size, PartCount: part.PartCount,
 		Start: history.SetupTime, Result: result.Result,
 	}
-	record.Elapsed = 0
+	record.Elapsed = r.getTime() - history.SetupTime
 	for index := range record.SavedChunks {
-		record.SavedChunks[index].Time = 0
+		record.SavedChunks[index].Time = record.Elapsed
 	}
 	if record.Outcome != history.Success && record.Outcome != history.Unfinished {
 		r.recordSetupError("upload of preloaded file %d: %s", record.File, record.Error)
 	}
 	r.pendingPreloads--
+	r.stopIdleSeeders()
 	r.record(history.Record{Operation: record})
 	r.complete(r.buildCompletion(record))
 }

@@ -175,8 +175,11 @@ func newRunner(t *trace.Trace, options Options) (*runner, error) {
 	}
 	for _, node := range t.Nodes {
 		if r.isLocal(node.ID) {
-			r.nodes[node.ID] = &localNode{Node: node, fetchedFiles: map[int]bool{}}
-			r.nodeList = append(r.nodeList, r.nodes[node.ID])
+			local := &localNode{Node: node, fetchedFiles: map[int]bool{}}
+			if t.Header.Density.PrefixBits > 0 && t.Header.IsDenseNode(node.ID) {
+				local.summary = history.NodeSummary{IsDense: true, Counters: history.Counters{}}
+			}
+			r.nodes[node.ID], r.nodeList = local, append(r.nodeList, local)
 		}
 	}
 	return r, nil

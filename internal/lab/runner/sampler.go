@@ -63,14 +63,16 @@ func (r *runner) summarizeSample(id int, sample *worker.Sample) {
 		summary.SampleCount++
 		summary.SentBytes += sample.Counters[history.SentBytes]
 		summary.ReceivedBytes += sample.Counters[history.StorageReceivedBytes]
+		if summary.IsDense {
+			summary.Counters.Add(sample.Counters, 1)
+		}
 	}
 }
 
 func (r *runner) listSummaries() (summaries []history.NodeSummary) {
 	for _, node := range r.nodeList {
 		if node.summary.SampleCount > 0 {
-			header := r.trace.Header
-			node.summary.Memory, node.summary.IsDense = node.supervisor.memory, header.Density.PrefixBits > 0 && header.IsDenseNode(node.ID)
+			node.summary.Memory = node.supervisor.memory
 			summaries = append(summaries, node.summary)
 		}
 	}
