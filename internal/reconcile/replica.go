@@ -22,6 +22,8 @@ type Replica struct {
 	network      identity.NetworkID
 	mergedCount  atomic.Int64
 	listingSlots chan struct{}
+	// merging keeps concurrent pulls from verifying the same records, which is most of their cost.
+	merging rangeLock
 	// diskFullAt is when a merge last found the disk full.
 	diskFullAt atomic.Pointer[time.Time]
 }
@@ -40,6 +42,9 @@ func (r *Replica) isFull() bool {
 // CountMerged returns how many records Pull has merged.
 func (r *Replica) CountMerged() int64 { return r.mergedCount.Load() }
 
+// IsMerging reports whether a Pull is verifying or storing records that it has received.
+func (r *Replica) IsMerging() bool { return r.merging.isHeld() }
+
 // Pull merges the peer's records in region, and returns the peer's spill flags there. For records
 // that do not fit, it stores a spill flag that leads to the peer. No peer can make it
 // remove another holder's receipt.
@@ -55,7 +60,7 @@ func (r *Replica) Pull(ctx context.Context, peer wire.Contact, region keyspace.S
 			return errTooManyKeys
 		}
 		return comparison.List(ctx, ranges, true, func(groups []provider.Group) error {
-			refused, err := r.mergeListed(groups)
+			refused, err := r.mergeListed(ctx, ranges, groups)
 			refusedCount += len(refused)
 			return errors.Join(err, r.flagRanges(refused, peer.ID))
 		})
@@ -82,8 +87,13 @@ func (r *Replica) flagRanges(ranges []keyspace.Range, peer identity.NodeID) erro
 }
 
 // mergeListed verifies and stores the records that are news, and returns the positions of the keys
-// that did not fit.
-func (r *Replica) mergeListed(groups []provider.Group) (refused []keyspace.Range, err error) {
+// that did not fit. groups lie in ranges.
+func (r *Replica) mergeListed(ctx context.Context, ranges keyspace.Set, groups []provider.Group) (refused []keyspace.Range, err error) {
+	unlock, err := r.merging.lock(ctx, ranges)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	var news []provider.Group
 	recordCount := 0
 	for _, group := range groups {
