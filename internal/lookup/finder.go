@@ -173,6 +173,9 @@ func (f *Finder) Resolve(ctx context.Context, id identity.NodeID, isExcluded fun
 			if contact.ID == id && isConfirmed && (isExcluded == nil || !isExcluded(contact)) {
 				route = contact
 			}
+			if contact.ID == id && contact.Address.IsValid() && search.targetListedAt.IsZero() {
+				search.targetListedAt = time.Now()
+			}
 		}
 		return route.HasRoute()
 	})
@@ -247,10 +250,10 @@ func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeRes
 	if search.IsExact() && !search.isSeekingNode {
 		parallelism = routing.NeighborhoodSize
 	}
-	activeCount := search.CountActive(now)
+	activeCount, isAwaitingTarget := search.CountActive(now), search.isAwaitingTarget(now)
 	for c := range search.iterateWindow(now, search.width) {
 		contact := c.contact
-		if activeCount >= parallelism {
+		if activeCount >= parallelism || isAwaitingTarget && contact.ID != search.target {
 			return
 		}
 		if !search.IsReady(contact, now) {

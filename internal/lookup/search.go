@@ -19,6 +19,8 @@ const (
 	OwnerWidth = 2 * routing.NeighborhoodSize
 	// maxCandidates bounds what peers can add to a search.
 	maxCandidates = 2 * MaxWidth
+	// targetTimeout bounds how long a stale or false address of the target can suspend a search.
+	targetTimeout = 3 * time.Second
 )
 
 type status uint8
@@ -52,6 +54,8 @@ type Search struct {
 	includesSilent bool
 	// isSeekingNode is set if the search can end before it has heard from the whole window.
 	isSeekingNode bool
+	// targetListedAt is when an answer first gave an address of the node that the search seeks.
+	targetListedAt time.Time
 }
 
 // NewSearch returns a search with no candidates. It never returns self.
@@ -204,6 +208,14 @@ func (s *Search) IsSettled(now time.Time) bool {
 		}
 	}
 	return true
+}
+
+// isAwaitingTarget reports whether the node that the search seeks is listed as live, and may still
+// answer. It is then most likely just slow, and further nodes would only list the same address.
+func (s *Search) isAwaitingTarget(now time.Time) bool {
+	return now.Sub(s.targetListedAt) < targetTimeout && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return c.contact.ID == s.target && (c.status == unasked || c.status == pending)
+	})
 }
 
 // HasPending reports whether any request is unanswered.
