@@ -169,7 +169,7 @@ func (v *view) collectProbes(now time.Time) []probe {
 func (v *view) getProbeInterval(n *neighbor, now time.Time) time.Duration {
 	switch {
 	case v.isLeaving && len(v.active)+len(v.stale) > 0:
-		return time.Second
+		return min(max(now.Sub(v.leavingAt)/3, time.Second), probeInterval)
 	case !v.stuckAt.IsZero():
 		return min(max(now.Sub(v.stuckAt)/2, time.Second), probeInterval)
 	case keyspace.GetPosition(n.contact.ID) < v.position:

@@ -61,6 +61,8 @@ type view struct {
 	version uint32
 
 	startedAt, steppedAt time.Time
+	// leavingAt is when status.Leaving was last set.
+	leavingAt time.Time
 	// wholePullAt is when the last round that covered all of target began.
 	wholePullAt time.Time
 	// stuckAt is when a part of target was first found to have no quorum, or the zero time.
@@ -187,6 +189,9 @@ func (v *view) updateStatus(now time.Time) {
 			n.isProbeUrgent = true
 		}
 	}
+	if status.Leaving && !v.status.Leaving {
+		v.leavingAt = now
+	}
 	v.status = status
 	v.version++
 }
@@ -258,7 +263,7 @@ func (v *view) findEvictedRegion(now time.Time) keyspace.Set {
 
 // discountStale returns claim without its stale part in evicted.
 func discountStale(claim, active, evicted keyspace.Set) keyspace.Set {
-	if len(evicted) == 0 {
+	if len(evicted) == 0 || slices.Equal(claim, active) {
 		return claim
 	}
 	return claim.Subtract(evicted.Subtract(active))

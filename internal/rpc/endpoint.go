@@ -31,7 +31,8 @@ type Endpoint struct {
 
 	requestCount, rejectionCount atomic.Int64
 
-	keys keyCache
+	keys     keyCache
+	throttle throttle
 
 	mu        sync.Mutex
 	admitting map[identity.NodeID]struct{}
@@ -44,6 +45,7 @@ func NewEndpoint(self *Self, table *routing.Table, version int, config transport
 		Self: self, Table: table, Version: version,
 		isServing: make(chan struct{}), admitting: make(map[identity.NodeID]struct{}),
 	}
+	e.throttle.measure = e.measureCPUShortage
 	config.Prologue = self.Network[:]
 	config.PrivateKey = self.KeyPair.DeriveExchangeSecret()
 	config.Types, config.BaseTypes, config.EarlyTypes = wire.GetTypes(version), wire.GetTypes(1), wire.EarlyTypes
