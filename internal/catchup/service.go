@@ -224,15 +224,15 @@ func (s *Service) step() {
 	signal(s.roundDue)
 	signal(s.saveDue)
 	for _, due := range probes {
-		// Start reports a silent neighbor to the routing table.
-		endpoint.Start(due.contact, transport.Call{Message: wire.Encode(due.request), OnDone: func(response transport.Response, err error) {
+		// StartCall reports a silent neighbor to the routing table.
+		endpoint.StartCall(due.contact, due.request, func(response transport.Response, err error) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			err = s.receiveAnswerLocked(response, err)
 			if s.view.finishProbe(due.contact.ID, err == nil, time.Now()); err != nil {
 				signal(s.stepDue)
 			}
-		}})
+		})
 	}
 }
 

@@ -265,13 +265,10 @@ func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeRes
 		}
 		activeCount++
 		search.MarkAsked(contact, now.Add(f.endpoint.Transport.GetLoad().DialDelay), GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID))+f.endpoint.Transport.GetTimeoutMargin())
-		f.endpoint.Start(contact, transport.Call{
-			Message: wire.Encode(&wire.FindNode{Target: search.target, After: search.after}),
-			OnDone: func(response transport.Response, err error) {
-				result := findNodeResult{contact: contact}
-				result.err = rpc.Decode(response, err, &result.reply)
-				deliver(result)
-			},
+		f.endpoint.StartCall(contact, &wire.FindNode{Target: search.target, After: search.after}, func(response transport.Response, err error) {
+			result := findNodeResult{contact: contact}
+			result.err = rpc.Decode(response, err, &result.reply)
+			deliver(result)
 		})
 	}
 }

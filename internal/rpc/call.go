@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -52,6 +53,21 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 		onDone(response, err)
 	}
 	return e.Transport.Start(peer, call)
+}
+
+// StartCall is Start for a request and a response that have no body. It cancels the call after
+// callTimeout.
+func (e *Endpoint) StartCall(target wire.Contact, request wire.Message, onDone func(transport.Response, error)) {
+	var exchange atomic.Pointer[transport.Exchange]
+	timer := time.AfterFunc(callTimeout, func() {
+		if started := exchange.Load(); started != nil {
+			started.Cancel()
+		}
+	})
+	exchange.Store(e.Start(target, transport.Call{Message: wire.Encode(request), OnDone: func(response transport.Response, err error) {
+		timer.Stop()
+		onDone(response, err)
+	}}))
 }
 
 // Exchange sends message and waits for the undecoded response.

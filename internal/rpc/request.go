@@ -87,9 +87,9 @@ func (e *Endpoint) considerCaller(request *Request) {
 		return
 	}
 	e.admitting[caller.ID] = struct{}{}
-	e.Start(caller, transport.Call{Message: wire.Encode(&wire.Ping{}), OnDone: func(transport.Response, error) {
+	e.StartCall(caller, &wire.Ping{}, func(transport.Response, error) {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		delete(e.admitting, caller.ID)
-	}})
+	})
 }
