@@ -99,9 +99,9 @@ func (s *Service) audit(ctx context.Context) (hasSpilled bool, err error) {
 		err = pass.checkCoverage()
 	}
 	if err != nil {
-		s.mu.Lock()
-		s.removedKeys = removedKeys
-		s.mu.Unlock()
+		for _, key := range removedKeys {
+			s.noteRemoved(key)
+		}
 		return false, err
 	}
 	return pass.announceSpilled(ctx)

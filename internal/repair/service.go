@@ -102,6 +102,18 @@ func (s *Service) ReportRemoved(key chunk.Key) {
 	signal(s.auditDue)
 }
 
+// reportStaleReceipt schedules an audit for a key of which a peer claims to have this node's receipt.
+// The claim is unproved, and each key can cost a lookup and an exchange with 20 owners.
+func (s *Service) reportStaleReceipt(key chunk.Key) {
+	const maxReportedKeys = 8
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.removedKeys) < maxReportedKeys {
+		s.removedKeys = append(s.removedKeys, key)
+	}
+	signal(s.auditDue)
+}
+
 func (s *Service) noteRemoved(key chunk.Key) {
 	// An audit covers whole ranges, so a sample of the keys leads it to all of them.
 	const maxRemovedKeys = 1024

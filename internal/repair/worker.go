@@ -48,7 +48,7 @@ func (s *Service) enqueue(message *wire.Repair) {
 		if _, isStored := s.Store.GetSize(key); isStored {
 			s.queue.push(task{key, min(int(message.TargetCount), placement.ReplicaCount)}, int(message.ReachableCount))
 		} else {
-			s.ReportRemoved(key) // The sender has a receipt that should have been withdrawn.
+			s.reportStaleReceipt(key)
 		}
 	}
 }
