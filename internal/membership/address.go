@@ -97,7 +97,7 @@ func (s *Service) determineReachability(ctx context.Context, helper wire.Contact
 		candidate = netip.AddrPortFrom(observed.Addr(), uint16(port))
 	}
 	verdict := nat.Reachable
-	if !observed.Addr().IsLoopback() {
+	if !observed.Addr().IsLoopback() || !helper.Address.Addr().IsLoopback() {
 		verdict = nat.Unreachable
 		if s.isStorageNode() || !isTranslated {
 			verdict = nat.TestReachability(ctx, s.Endpoint, helper, candidate.Port())

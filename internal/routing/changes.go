@@ -56,8 +56,9 @@ func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
 func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, signed identity.SignedRecord) {
 	contact := wire.NewContact(record)
 	known, isKnown := t.Find(contact.ID)
-	// A sequence number from a snapshot is unverified, so it must not keep out a lower one.
-	if isKnown && (known.Sequence == record.Sequence || known.Sequence > record.Sequence && known.isAuthentic) {
+	// An entry from a snapshot is unverified, so it must not keep out a record that differs from it.
+	isEqual := known.Sequence == record.Sequence && known.Address == record.Address
+	if isKnown && (isEqual || known.Sequence >= record.Sequence && known.isAuthentic) {
 		return
 	}
 	// The signature is checked without the lock, which the packet path needs.
