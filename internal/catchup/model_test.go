@@ -68,7 +68,7 @@ type model struct {
 func newModel(t *testing.T, seed uint64, founderCount int) *model {
 	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1e9, 0), byKey: make(map[identity.PublicKey]*modelNode)}
 	for range founderCount {
-		m.addNode().view.found()
+		m.addNode().view.claimAllKeys()
 	}
 	for range 6 {
 		m.tick()

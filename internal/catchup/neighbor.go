@@ -77,7 +77,7 @@ func (n *neighbor) hasDeparted(now time.Time, delay time.Duration) bool {
 	return n.status.Leaving || (isConfirmed && now.Sub(n.claimedAt) >= delay)
 }
 
-// isRanked reports whether the neighbor takes one of the 20 places of the keys that it is close to.
+// isRanked reports whether the neighbor takes one of the 20 ranks of the keys that it is close to.
 func (n *neighbor) isRanked(now time.Time) bool {
 	return n.isMember && !n.hasDeparted(now, departureDelay)
 }

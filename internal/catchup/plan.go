@@ -59,23 +59,23 @@ func (v *view) planRound(now time.Time) *round {
 	return r
 }
 
-// findEscape returns the part of stuck on which the node may catch up without a quorum. That is
-// the case when the missing claims are gone for good: their nodes are back with empty or old
+// findEscape returns the part of uncovered on which the node may catch up without a quorum. That is
+// the case when the missing claims are permanently gone: their nodes are back with empty or old
 // disks, or have been evicted after the mass-loss timeout. In a partition, the claimants that
 // remain all report silent members, and nothing is returned.
-func (v *view) findEscape(stuck keyspace.Set, now time.Time) keyspace.Set {
-	if len(stuck) == 0 || v.stuckAt.IsZero() || now.Sub(v.stuckAt) < escapeDelay {
+func (v *view) findEscape(uncovered keyspace.Set, now time.Time) keyspace.Set {
+	if len(uncovered) == 0 || v.quorumLostAt.IsZero() || now.Sub(v.quorumLostAt) < escapeDelay {
 		return nil
 	}
 	claimed, voterCount, waitingCount := v.getClaim(), 0, 0
-	if claimed.Overlaps(stuck) || v.status.Waiting {
+	if claimed.Overlaps(uncovered) || v.status.Waiting {
 		voterCount++
 	}
 	if v.status.Waiting {
 		waitingCount++
 	}
 	for _, n := range v.neighbors {
-		if n.isHeard(now) && n.claim.Overlaps(stuck) {
+		if n.isHeard(now) && n.claim.Overlaps(uncovered) {
 			claimed, voterCount = claimed.Union(n.claim), voterCount+1
 			if n.status.Waiting {
 				waitingCount++
@@ -86,9 +86,9 @@ func (v *view) findEscape(stuck keyspace.Set, now time.Time) keyspace.Set {
 		return nil
 	}
 	if v.countMembers() < routing.NeighborhoodSize {
-		return stuck.Intersect(claimed) // The node may just not have found the claimants yet.
+		return uncovered.Intersect(claimed) // The node may just not have found the claimants yet.
 	}
-	return stuck
+	return uncovered
 }
 
 func (v *view) listSources(region keyspace.Set, now time.Time) []source {
@@ -109,7 +109,7 @@ func (n *neighbor) buildSource(region keyspace.Set) source {
 }
 
 // startMerging begins the part of a round that counts. A node with no active claim first asks the
-// owners that it will displace to step back, or a write could succeed on them after their listing.
+// owners that it will displace to stop accepting, or a write could succeed on them after their listing.
 func (v *view) startMerging(r *round, now time.Time) {
 	r.sources, r.memberCount, r.startedAt = v.listSources(r.region, now), v.getQuorumBase(now), now
 	r.evicted = v.findEvictedRegion(now)

@@ -74,7 +74,7 @@ func New(config Config) *Service {
 	if encoded != nil {
 		err = s.view.importState(encoded, now)
 	} else if err == nil && config.IsFounder {
-		s.view.found()
+		s.view.claimAllKeys()
 	}
 	if err != nil {
 		config.Logger.Warn("catching up as a new node", "error", err)
@@ -130,7 +130,7 @@ func (s *Service) Leave(ctx context.Context) error {
 	s.update(func(v *view, _ time.Time) { v.isLeaving = true })
 	for isDone := !s.isEligible(); !isDone; {
 		if !rpc.Sleep(ctx, stepInterval) {
-			s.Resume()
+			s.cancelLeave()
 			return fmt.Errorf("hand over provider records: %w", context.Cause(ctx))
 		}
 		s.update(func(v *view, now time.Time) { isDone = v.isHandedOver(now) })
@@ -139,8 +139,8 @@ func (s *Service) Leave(ctx context.Context) error {
 	return nil
 }
 
-// Resume reverses Leave. The node has missed writes, so it catches up first.
-func (s *Service) Resume() {
+// cancelLeave reverses Leave. The node has missed writes, so it catches up first.
+func (s *Service) cancelLeave() {
 	s.update(func(v *view, _ time.Time) {
 		if v.isLeaving {
 			v.suspend()
@@ -154,14 +154,7 @@ func (s *Service) update(change func(*view, time.Time)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change(s.view, time.Now())
-	signal(s.stepDue)
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	rpc.Signal(s.stepDue)
 }
 
 // isEligible reports whether anyone can dial this node, without which it keeps no records.
@@ -221,8 +214,8 @@ func (s *Service) step() {
 	probes := s.view.collectProbes(now)
 	s.publishLocked(now)
 	s.mu.Unlock()
-	signal(s.roundDue)
-	signal(s.saveDue)
+	rpc.Signal(s.roundDue)
+	rpc.Signal(s.saveDue)
 	for _, due := range probes {
 		// StartCall reports a silent neighbor to the routing table.
 		endpoint.StartCall(due.contact, due.request, func(response transport.Response, err error) {
@@ -230,7 +223,7 @@ func (s *Service) step() {
 			defer s.mu.Unlock()
 			err = s.receiveAnswerLocked(response, err)
 			if s.view.finishProbe(due.contact.ID, err == nil, time.Now()); err != nil {
-				signal(s.stepDue)
+				rpc.Signal(s.stepDue)
 			}
 		})
 	}
@@ -254,7 +247,7 @@ func (s *Service) receiveAnswerLocked(response transport.Response, err error) er
 	}
 	if isChanged || len(answer.Members) > 0 {
 		s.publishLocked(now)
-		signal(s.stepDue)
+		rpc.Signal(s.stepDue)
 	}
 	return nil
 }
@@ -273,7 +266,7 @@ func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
 	answer, isChanged := s.view.answer(request.Caller, message, now, s.getTableState())
 	if isChanged {
 		s.publishLocked(now)
-		signal(s.stepDue)
+		rpc.Signal(s.stepDue)
 	}
 	s.mu.Unlock()
 	request.Reply(answer)

@@ -65,8 +65,8 @@ type view struct {
 	leavingAt time.Time
 	// wholePullAt is when the last round that covered all of target began.
 	wholePullAt time.Time
-	// stuckAt is when a part of target was first found to have no quorum, or the zero time.
-	stuckAt time.Time
+	// quorumLostAt is when a part of target was first found to have no quorum, or the zero time.
+	quorumLostAt time.Time
 	// degradedFor is how long, across restarts, a part of target has had no quorum of active claims.
 	degradedFor time.Duration
 	listAt      time.Time // When to ask a neighbor for its members.
@@ -79,8 +79,8 @@ func newView(self identity.NodeID, massLossTimeout time.Duration, table tableSta
 	}
 }
 
-// found makes the node caught up on everything, because a new network has no records.
-func (v *view) found() { v.active, v.isFounder = keyspace.Set{keyspace.All}, true }
+// claimAllKeys makes the node caught up on everything, because a new network has no records.
+func (v *view) claimAllKeys() { v.active, v.isFounder = keyspace.Set{keyspace.All}, true }
 
 // suspend withdraws the node's claim until it has caught up again.
 func (v *view) suspend() {
@@ -109,7 +109,7 @@ func (v *view) step(now time.Time, table tableState) {
 	if elapsed > maxStepGap {
 		v.suspend()
 		v.forgetSilence(now)
-		elapsed, v.stuckAt = 0, time.Time{}
+		elapsed, v.quorumLostAt = 0, time.Time{}
 	}
 	if table.generation != v.table.generation {
 		v.dropClaim()
@@ -124,9 +124,9 @@ func (v *view) step(now time.Time, table tableState) {
 		v.active, v.stale = v.active.Subtract(lapsed), v.stale.Union(lapsed)
 	}
 	if covered.Covers(v.target.Subtract(v.active)) {
-		v.stuckAt = time.Time{}
-	} else if v.stuckAt.IsZero() {
-		v.stuckAt = now
+		v.quorumLostAt = time.Time{}
+	} else if v.quorumLostAt.IsZero() {
+		v.quorumLostAt = now
 	}
 	isHealthy := v.active.Covers(v.target) && covered.Covers(v.target)
 	if isHealthy {

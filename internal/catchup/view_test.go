@@ -263,7 +263,7 @@ func TestRandomFaultsNeverDenySavedKey(t *testing.T) {
 func TestFounderOfExistingNetworkCatchesUp(t *testing.T) {
 	runModels(t, []int{6}, func(m *model) {
 		late := m.addNode()
-		late.view.found()
+		late.view.claimAllKeys()
 		m.run(3 * time.Second)
 		if missing := slices.IndexFunc(m.saved[:10], func(key identity.NodeID) bool { return !late.disk.records[key] }); missing >= 0 || !late.view.owned.Covers(keyspace.Set{keyspace.All}) {
 			m.t.Fatalf("the late founder owns %x and lacks saved key %d", late.view.owned, missing)

@@ -26,8 +26,8 @@ const (
 	maxRelays = 8
 	// maxBusyWait is how long a FIND_NODE lookup keeps retrying busy nodes.
 	maxBusyWait = 3 * time.Second
-	// silenceMemory is how long a silent node is left out of first attempts, whoever lists it.
-	silenceMemory = 30 * time.Second
+	// silenceLifetime is how long a silent node is left out of first attempts, whoever lists it.
+	silenceLifetime = 30 * time.Second
 )
 
 // ErrNoPeers means that no node answered.
@@ -86,7 +86,7 @@ func (f *Finder) RestartSearch(search *Search) {
 // IsRecentlySilent reports whether contact has just failed to answer at the same address.
 func (f *Finder) IsRecentlySilent(contact wire.Contact, now time.Time) bool {
 	known, _ := f.endpoint.Table.Find(contact.ID)
-	return !known.IsLive() && known.Address == contact.Address && now.Sub(known.SilentAt) < silenceMemory
+	return !known.IsLive() && known.Address == contact.Address && now.Sub(known.SilentAt) < silenceLifetime
 }
 
 // Neighborhood is the result of a lookup.

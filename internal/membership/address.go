@@ -88,7 +88,7 @@ func (s *Service) determineReachability(ctx context.Context, helper wire.Contact
 			Listen: s.Listen, Observed: observed.Addr(), Bootstrap: s.Network.Bootstrap, Logger: s.Logger,
 			OnChange: func(external netip.AddrPort) {
 				s.mappedPort.Store(uint32(external.Port()))
-				s.RequestRejoin()
+				s.requestRejoin()
 			},
 		})
 	}

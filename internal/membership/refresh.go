@@ -52,19 +52,19 @@ func (s *Service) refreshOnce(ctx context.Context) (isAdded bool) {
 		return false
 	}
 	var peers wire.Peers
-	if s.callBriefly(ctx, closest[0], &wire.FindNode{Target: target}, &peers) != nil {
+	if s.callWithRefreshTimeout(ctx, closest[0], &wire.FindNode{Target: target}, &peers) != nil {
 		return false
 	}
 	for _, contact := range peers.Contacts {
 		if contact.Address.IsValid() && table.IsUseful(contact) && !s.Finder.IsRecentlySilent(contact, time.Now()) {
-			return s.callBriefly(ctx, contact, &wire.Ping{}, &wire.Pong{}) == nil
+			return s.callWithRefreshTimeout(ctx, contact, &wire.Ping{}, &wire.Pong{}) == nil
 		}
 	}
 	return false
 }
 
-// callBriefly waits only refreshTimeout. The call runs on, so that the table learns of silence.
-func (s *Service) callBriefly(ctx context.Context, target wire.Contact, request, reply wire.Message) error {
+// callWithRefreshTimeout waits only refreshTimeout. The call runs on, so that the table learns of silence.
+func (s *Service) callWithRefreshTimeout(ctx context.Context, target wire.Contact, request, reply wire.Message) error {
 	done := make(chan error, 1)
 	s.workers.Go(func() { done <- s.Endpoint.Call(ctx, target, request, reply) })
 	select {

@@ -96,13 +96,8 @@ func (s *Service) CountRelays() int { return s.attacher.CountRelays() }
 
 func (s *Service) isStorageNode() bool { return s.Directory != "" }
 
-// RequestRejoin makes the node introduce itself to its neighbors again.
-func (s *Service) RequestRejoin() {
-	select {
-	case s.rejoin <- struct{}{}:
-	default:
-	}
-}
+// requestRejoin makes the node introduce itself to its neighbors again.
+func (s *Service) requestRejoin() { rpc.Signal(s.rejoin) }
 
 // Run maintains membership until ctx ends.
 func (s *Service) Run(ctx context.Context) {
@@ -222,7 +217,7 @@ func (s *Service) probeSilent(ctx context.Context) {
 			return
 		}
 		if count == 4 {
-			s.RequestRejoin()
+			s.requestRejoin()
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A reachable node pulls changes from partnerCount random peers, so that news reaches 12,000
+	// A reachable node pulls changes from partnerCount random peers, so that a change reaches 12,000
 	// nodes in about 13 hops. The others pass nothing on, and need only one partner.
 	partnerCount = 2
 	// A request names the records of the last knownAge, up to maxKnownCount, because the other
@@ -27,7 +27,7 @@ const (
 	clientSyncInterval = 10 * time.Second
 	// A partner is replaced after minPartnerLifetime at first, and less often as the table settles.
 	minPartnerLifetime, maxPartnerLifetime = 4 * time.Second, 10 * time.Minute
-	// partnerOverlap is how far a new partner goes back, to cover news that it had before the old
+	// partnerOverlap is how far a new partner goes back, to cover changes that it had before the old
 	// partner did.
 	partnerOverlap = 45 * time.Second
 	// maxCatchUp is the longest gap that is closed by changes and not by a whole table.

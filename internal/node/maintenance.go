@@ -50,7 +50,7 @@ func (n *Node) RepairChunk(ctx context.Context, key chunk.Key) (repair.Health, e
 }
 
 // Drain hands chunks off to other nodes until at most targetBytes remain. After a drain to 0, the
-// node can be switched off for good.
+// node can be shut down permanently.
 func (n *Node) Drain(ctx context.Context, targetBytes int64) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()

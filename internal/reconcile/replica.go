@@ -34,9 +34,9 @@ func NewReplica(caller Caller, table *provider.Table, network identity.NetworkID
 }
 
 func (r *Replica) isFull() bool {
-	const diskFullMemory = time.Minute
+	const diskFullLifetime = time.Minute
 	fullAt := r.diskFullAt.Load()
-	return r.table.IsFull() || fullAt != nil && time.Since(*fullAt) < diskFullMemory
+	return r.table.IsFull() || fullAt != nil && time.Since(*fullAt) < diskFullLifetime
 }
 
 // CountMerged returns how many records Pull has merged.
@@ -86,7 +86,7 @@ func (r *Replica) flagRanges(ranges []keyspace.Range, peer identity.NodeID) erro
 	return r.table.AddSpillFlags(flags)
 }
 
-// mergeListed verifies and stores the records that are news, and returns the positions of the keys
+// mergeListed verifies and stores the records that are new, and returns the positions of the keys
 // that did not fit. groups lie in ranges.
 func (r *Replica) mergeListed(ctx context.Context, ranges keyspace.Set, groups []provider.Group) (refused []keyspace.Range, err error) {
 	unlock, err := r.merging.lock(ctx, ranges)
@@ -94,7 +94,7 @@ func (r *Replica) mergeListed(ctx context.Context, ranges keyspace.Set, groups [
 		return nil, err
 	}
 	defer unlock()
-	var news []provider.Group
+	var additions []provider.Group
 	recordCount := 0
 	for _, group := range groups {
 		local, err := r.table.GetGroup(group.Key)
@@ -103,13 +103,13 @@ func (r *Replica) mergeListed(ctx context.Context, ranges keyspace.Set, groups [
 		}
 		group.Records = slices.DeleteFunc(group.Records, func(record provider.Record) bool { return !local.IsChangedBy(record) })
 		if len(group.Records) > 0 {
-			news, recordCount = append(news, group), recordCount+len(group.Records)
+			additions, recordCount = append(additions, group), recordCount+len(group.Records)
 		}
 	}
-	indexes, err := r.merge(news)
+	indexes, err := r.merge(additions)
 	for _, index := range indexes {
-		refused = append(refused, keyspace.NewPrefix(keyspace.GetPosition(news[index].Key), 64))
-		recordCount -= len(news[index].Records)
+		refused = append(refused, keyspace.NewPrefix(keyspace.GetPosition(additions[index].Key), 64))
+		recordCount -= len(additions[index].Records)
 	}
 	if err == nil {
 		r.mergedCount.Add(int64(recordCount))

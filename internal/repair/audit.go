@@ -100,7 +100,7 @@ func (s *Service) audit(ctx context.Context) (hasSpilled bool, err error) {
 	}
 	if err != nil {
 		for _, key := range removedKeys {
-			s.noteRemoved(key)
+			s.addRemovedKey(key)
 		}
 		return false, err
 	}
@@ -187,7 +187,7 @@ func (p *auditPass) auditOwner(ctx context.Context, owner wire.Contact) error {
 // go to whichever farther nodes have room now, so spilled records follow membership too.
 func (p *auditPass) announceSpilled(ctx context.Context) (hasSpilled bool, err error) {
 	recorded := keyspace.FindCovered(p.recorded, max(routing.GetWriteQuorum(p.memberCount)/2, 1))
-	sample := new(report)
+	sample := new(keySample)
 	for key := range p.iterateKeys(keyspace.Set{keyspace.All}.Subtract(recorded)) {
 		sample.add(key)
 	}

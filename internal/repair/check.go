@@ -25,8 +25,8 @@ import (
 const (
 	listTimeout  = 3 * time.Second
 	proofTimeout = 15 * time.Second
-	// unreachableMemory is how long the verdict on a silent holder is reused.
-	unreachableMemory = time.Minute
+	// unreachableLifetime is how long a silent holder counts as Unreachable without a new request.
+	unreachableLifetime = time.Minute
 	// maxBusyWait is how long a busy holder is asked again for its proof.
 	maxBusyWait = 3 * time.Second
 )
@@ -197,7 +197,7 @@ func (s *Service) checkHolder(ctx context.Context, receipt identity.Receipt) Hol
 		return holder.Status != Unreachable
 	})
 	if holder.Status == Unreachable && ctx.Err() == nil {
-		s.noteUnreachable(holder.ID)
+		s.recordUnreachable(holder.ID)
 	}
 	return holder
 }
@@ -208,13 +208,13 @@ func (s *Service) isRecentlyUnreachable(id identity.NodeID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	failedAt := s.unreachableAt[id]
-	return time.Since(failedAt) < unreachableMemory && !known.HeardAt.After(failedAt)
+	return time.Since(failedAt) < unreachableLifetime && !known.HeardAt.After(failedAt)
 }
 
-func (s *Service) noteUnreachable(id identity.NodeID) {
+func (s *Service) recordUnreachable(id identity.NodeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.unreachableAt, func(_ identity.NodeID, failedAt time.Time) bool { return time.Since(failedAt) > unreachableMemory })
+	maps.DeleteFunc(s.unreachableAt, func(_ identity.NodeID, failedAt time.Time) bool { return time.Since(failedAt) > unreachableLifetime })
 	s.unreachableAt[id] = time.Now()
 }
 

@@ -21,17 +21,17 @@ import (
 const (
 	// Handoffs in progress hold at most maxHandoffBytes, and each counts as at least minHandoffBytes.
 	maxHandoffBytes, minHandoffBytes = 8 * chunk.MaxSize, chunk.MaxSize / 4
-	// maxFailureRun is how many handoffs in a row may fail before a pass is given up.
-	maxFailureRun = 32
-	// maxFruitlessPasses is how many passes in a row may hand off nothing.
-	maxFruitlessPasses = 2
-	withdrawalTimeout  = time.Minute
-	leaveTimeout       = 10 * time.Minute
+	// maxConsecutiveFailures is how many handoffs in a row may fail before a pass is given up.
+	maxConsecutiveFailures = 32
+	// maxFailedPasses is how many passes in a row may hand off nothing.
+	maxFailedPasses   = 2
+	withdrawalTimeout = time.Minute
+	leaveTimeout      = 10 * time.Minute
 )
 
 // Drain hands chunks off until the store uses at most targetBytes, and accepts none beyond that
 // until the node restarts. With 0, other nodes also take over its provider records, after which it
-// can be switched off for good. On an error, the node keeps the remaining chunks and its old quota.
+// can be shut down permanently. On an error, the node keeps the remaining chunks and its old quota.
 func (s *Service) Drain(ctx context.Context, targetBytes int64) error {
 	if s.Store == nil {
 		return errors.New("drain: a client stores no chunks")
@@ -74,16 +74,16 @@ func (s *Service) finishDrain(ctx context.Context, isLeaving bool) error {
 }
 
 func (s *Service) handOffChunks(ctx context.Context, targetBytes int64) error {
-	for fruitlessCount := 0; ; {
+	for failedPassCount := 0; ; {
 		usage := s.Store.GetUsage()
 		if usage.ReservedBytes == 0 && (usage.ChunkCount == 0 || usage.UsedBytes <= targetBytes) {
 			return nil
 		}
 		successCount, err := s.runHandoffPass(ctx, targetBytes)
-		if fruitlessCount++; successCount > 0 || err == nil {
-			fruitlessCount = 0
+		if failedPassCount++; successCount > 0 || err == nil {
+			failedPassCount = 0
 		}
-		if fruitlessCount == maxFruitlessPasses {
+		if failedPassCount == maxFailedPasses {
 			return fmt.Errorf("%d chunks remain: %w", s.Store.GetUsage().ChunkCount, err)
 		}
 		// Uploads that were admitted before the quota fell may still be arriving.
@@ -98,7 +98,7 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) (succes
 	var mu sync.Mutex
 	var group sync.WaitGroup
 	var pendingBytes int64
-	failureRun, buffers := 0, semaphore.NewWeighted(maxHandoffBytes)
+	failureCount, buffers := 0, semaphore.NewWeighted(maxHandoffBytes)
 	for key := range s.iterateKeys(keyspace.Set{keyspace.All}) {
 		size, _ := s.Store.GetSize(key)
 		weight := int64(max(size, minHandoffBytes))
@@ -106,7 +106,7 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) (succes
 			break
 		}
 		mu.Lock()
-		isDone := failureRun >= maxFailureRun || s.Store.GetUsage().UsedBytes-pendingBytes <= targetBytes
+		isDone := failureCount >= maxConsecutiveFailures || s.Store.GetUsage().UsedBytes-pendingBytes <= targetBytes
 		pendingBytes += int64(size)
 		mu.Unlock()
 		if isDone {
@@ -118,9 +118,9 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) (succes
 			mu.Lock()
 			defer mu.Unlock()
 			if pendingBytes -= int64(size); err == nil {
-				successCount, failureRun = successCount+1, 0
+				successCount, failureCount = successCount+1, 0
 			} else {
-				lastErr, failureRun = err, failureRun+1
+				lastErr, failureCount = err, failureCount+1
 			}
 		})
 	}
@@ -146,7 +146,7 @@ func (s *Service) handOff(ctx context.Context, key chunk.Key) error {
 	if err := s.Store.Delete(key); err != nil {
 		return err
 	}
-	s.noteRemoved(key)
+	s.addRemovedKey(key)
 	return nil
 }
 

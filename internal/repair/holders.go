@@ -53,7 +53,7 @@ type holderTracker struct {
 	holders map[provider.HolderTag]*holder
 	saved   []byte
 	// withdrawn samples the keys that had too few receipts on the last scan of phase 0.
-	withdrawn report
+	withdrawn keySample
 }
 
 func (s *Service) loadHolderTracker() *holderTracker {

@@ -27,9 +27,6 @@ const (
 	lazyScanDelay = 3
 	// maxReports bounds the REPAIR requests of one scan.
 	maxReports = 64
-	// pruneInterval and recordRetention govern the records of keys outside the neighborhood. Those
-	// that were spilled here stay, because their holders announce them again.
-	pruneInterval, recordRetention = 6 * time.Hour, 14 * 24 * time.Hour
 )
 
 // runMonitor is the owner's side of repair.
@@ -88,29 +85,14 @@ type shortage struct {
 	reachableCount, targetCount int
 }
 
-// report is a uniform sample of the chunks with one shortage, so that those that cannot be
-// repaired do not hide the others.
-type report struct {
-	keys      []chunk.Key
-	seenCount int
-}
-
-func (r *report) add(key chunk.Key) {
-	if r.seenCount++; len(r.keys) < wire.MaxRepairKeys {
-		r.keys = append(r.keys, key)
-	} else if index := rand.N(r.seenCount); index < len(r.keys) {
-		r.keys[index] = key
-	}
-}
-
 // findShortages applies the policy to every owned key. phase is the scan's index modulo lazyScanRatio.
-func (t *holderTracker) findShortages(owned keyspace.Set, phase int) (map[shortage]*report, error) {
+func (t *holderTracker) findShortages(owned keyspace.Set, phase int) (map[shortage]*keySample, error) {
 	if phase == 0 {
-		t.withdrawn = report{}
+		t.withdrawn = keySample{}
 	}
 	self := t.Endpoint.Self.ID
 	neighbors := t.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
-	reports := make(map[shortage]*report)
+	reports := make(map[shortage]*keySample)
 	var absences []time.Duration
 	var reachable []*holder
 	err := t.Table.Scan(owned, func(entry *provider.IndexEntry) bool {
@@ -141,7 +123,7 @@ func (t *holderTracker) findShortages(owned keyspace.Set, phase int) (map[shorta
 		slices.SortFunc(reachable, func(a, b *holder) int { return routing.CompareDistance(key, a.id, b.id) })
 		found := shortage{reachable[rank/eagerRankCount%len(reachable)], len(reachable), len(reachable) + missingCount}
 		if reports[found] == nil && len(reports) < 4*maxReports {
-			reports[found] = new(report)
+			reports[found] = new(keySample)
 		}
 		if reports[found] != nil {
 			reports[found].add(entry.Key)
@@ -160,7 +142,7 @@ func (t *holderTracker) admitLazyReport(entry *provider.IndexEntry, phase int) b
 	return phase == lazyScanDelay && (!hasWithdrawal || slices.Contains(t.withdrawn.keys, entry.Key))
 }
 
-func (s *Service) sendReports(ctx context.Context, reports map[shortage]*report) {
+func (s *Service) sendReports(ctx context.Context, reports map[shortage]*keySample) {
 	var shortages []shortage
 	for found := range reports {
 		shortages = append(shortages, found)
@@ -173,28 +155,5 @@ func (s *Service) sendReports(ctx context.Context, reports map[shortage]*report)
 		} else if found.holder.route.HasRoute() {
 			_ = s.Endpoint.Call(ctx, found.holder.route, request, &wire.Accept{}) // The next scan is the retry.
 		}
-	}
-}
-
-// pruneRecords deletes records that the node kept from when the network was smaller. Those near
-// the owned region stay: ordinary churn brings them back into it every few minutes.
-func (s *Service) pruneRecords() error {
-	const batchSize = 1024
-	if !s.Catchup.IsCaughtUp() {
-		return nil
-	}
-	for region := (keyspace.Set{keyspace.All}).Subtract(keyspace.Set{s.Catchup.GetNeighborhood()}); ; {
-		var keys []chunk.Key
-		err := s.Table.Scan(region, func(entry *provider.IndexEntry) bool {
-			keys = append(keys, entry.Key)
-			return len(keys) < batchSize
-		})
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		if err := s.Table.Prune(keys, time.Now().Add(-recordRetention)); err != nil {
-			return err
-		}
-		region = region.Subtract(keyspace.Set{{Last: keyspace.GetPosition(keys[len(keys)-1])}})
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
 // maxQueuedPerLevel bounds each priority. Owners repeat what does not fit.
@@ -38,7 +39,7 @@ func (q *queue) push(pushed task, reachableCount int) {
 	}
 	if len(*level) < maxQueuedPerLevel {
 		(*level)[pushed.key] = max((*level)[pushed.key], pushed.targetCount)
-		signal(q.isReady)
+		rpc.Signal(q.isReady)
 	}
 }
 

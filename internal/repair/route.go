@@ -35,7 +35,7 @@ func (s *Service) tryRoutes(ctx context.Context, id identity.NodeID, cached wire
 	hasFailed := func(route wire.Contact) bool {
 		return slices.ContainsFunc(failed, func(other wire.Contact) bool { return isSameRoute(route, other) })
 	}
-	succeeds := func(route wire.Contact) bool {
+	tryRoute := func(route wire.Contact) bool {
 		if !route.HasRoute() || hasFailed(route) {
 			return false
 		}
@@ -45,7 +45,7 @@ func (s *Service) tryRoutes(ctx context.Context, id identity.NodeID, cached wire
 
 	known, isKnown := s.Endpoint.Table.Find(id)
 	for _, route := range []wire.Contact{cached, known.Contact} {
-		if succeeds(route) {
+		if tryRoute(route) {
 			return route, true
 		}
 	}
@@ -56,7 +56,7 @@ func (s *Service) tryRoutes(ctx context.Context, id identity.NodeID, cached wire
 				continue
 			}
 			index := slices.IndexFunc(peers.Contacts, func(contact wire.Contact) bool { return contact.ID == id })
-			if index >= 0 && succeeds(peers.Contacts[index]) {
+			if index >= 0 && tryRoute(peers.Contacts[index]) {
 				return peers.Contacts[index], true
 			}
 		}
@@ -66,7 +66,7 @@ func (s *Service) tryRoutes(ctx context.Context, id identity.NodeID, cached wire
 		if err != nil {
 			break
 		}
-		if succeeds(route) {
+		if tryRoute(route) {
 			return route, true
 		}
 	}

@@ -98,8 +98,8 @@ func (s *Service) GetStats() Stats {
 
 // ReportRemoved schedules the withdrawal of a chunk that the store no longer has.
 func (s *Service) ReportRemoved(key chunk.Key) {
-	s.noteRemoved(key)
-	signal(s.auditDue)
+	s.addRemovedKey(key)
+	rpc.Signal(s.auditDue)
 }
 
 // reportStaleReceipt schedules an audit for a key of which a peer claims to have this node's receipt.
@@ -111,10 +111,10 @@ func (s *Service) reportStaleReceipt(key chunk.Key) {
 	if len(s.removedKeys) < maxReportedKeys {
 		s.removedKeys = append(s.removedKeys, key)
 	}
-	signal(s.auditDue)
+	rpc.Signal(s.auditDue)
 }
 
-func (s *Service) noteRemoved(key chunk.Key) {
+func (s *Service) addRemovedKey(key chunk.Key) {
 	// An audit covers whole ranges, so a sample of the keys leads it to all of them.
 	const maxRemovedKeys = 1024
 	s.mu.Lock()
@@ -123,12 +123,5 @@ func (s *Service) noteRemoved(key chunk.Key) {
 		s.removedKeys = append(s.removedKeys, key)
 	} else {
 		s.removedKeys[rand.N(maxRemovedKeys)] = key
-	}
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

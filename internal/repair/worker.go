@@ -135,7 +135,7 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 
 // requestRepair asks holder for replicas, and returns the health once they exist or are overdue.
 func (s *Service) requestRepair(ctx context.Context, health Health, holder wire.Contact) (Health, error) {
-	// The holder may first have to pay off its previous repair.
+	// The holder may first have to wait for its rate limit.
 	const timeout = 45 * time.Second
 	request := &wire.Repair{Keys: []chunk.Key{health.Key}, TargetCount: placement.ReplicaCount}
 	if err := s.Endpoint.Call(ctx, holder, request, &wire.Accept{}); err != nil {

@@ -40,7 +40,7 @@ type entry struct {
 	roundTrip time.Duration
 	heardAt   instant // Last direct contact.
 	silentAt  instant // 0 while the node is presumed alive.
-	// changedAt is when there was last news to pass on: a record, or isReportedSilent.
+	// changedAt is when there was last a change to pass on: a record, or isReportedSilent.
 	changedAt instant
 }
 

@@ -133,30 +133,6 @@ func (t *Table) EstimateRoundTrip(id identity.NodeID) time.Duration {
 	return t.typicalRoundTrip
 }
 
-// GetHeardAt returns the time of the last direct contact with any node.
-func (t *Table) GetHeardAt() time.Time {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.toTime(t.heardAt)
-}
-
-// Prune forgets nodes that have been silent for silentLifetime, while more than keptCount entries
-// remain. It also frees the records that ListChanges no longer returns. Those of neighbors stay, for
-// FindSuperseding.
-func (t *Table) Prune(silentLifetime time.Duration, keptCount int) {
-	now := t.getNow()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for index := len(t.entries) - 1; index >= 0; index-- {
-		switch e := &t.entries[index]; {
-		case !e.isLive() && now-e.silentAt > silentLifetime && len(t.entries) > keptCount:
-			t.removeLocked(e.id)
-		case e.signed != nil && now-e.changedAt > MaxChangeAge && !t.isNearLocked(CountCommonBits(t.self, e.id)):
-			e.signed = nil
-		}
-	}
-}
-
 // FindSuperseding returns the record of id that makes others disregard its record with the given
 // sequence number, or nil if there is none.
 func (t *Table) FindSuperseding(id identity.NodeID, sequence uint64) identity.SignedRecord {

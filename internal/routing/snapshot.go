@@ -26,7 +26,7 @@ func (t *Table) GetSnapshot() (pages []wire.SnapshotPage) {
 
 // MergeSnapshot adds the nodes of another node's table for which isUsable is true. They are
 // unverified: the handshake before a node's first use proves its key, and until then it is never
-// passed on as news, displaces no entry, and changes the address of no live one.
+// passed on as a change, displaces no entry, and changes the address of no live one.
 func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Contact) bool) {
 	type listedNode struct {
 		contact  *wire.Contact

@@ -97,11 +97,21 @@ func (t *Table) countCloserLocked(bucket int) (count int) {
 	return count
 }
 
-// Remove forgets a node that has left, or is no longer directly reachable.
-func (t *Table) Remove(id identity.NodeID) {
+// Prune forgets nodes that have been silent for silentLifetime, while more than keptCount entries
+// remain. It also frees the records that ListChanges no longer returns. Those of neighbors stay, for
+// FindSuperseding.
+func (t *Table) Prune(silentLifetime time.Duration, keptCount int) {
+	now := t.getNow()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.removeLocked(id)
+	for index := len(t.entries) - 1; index >= 0; index-- {
+		switch e := &t.entries[index]; {
+		case !e.isLive() && now-e.silentAt > silentLifetime && len(t.entries) > keptCount:
+			t.removeLocked(e.id)
+		case e.signed != nil && now-e.changedAt > MaxChangeAge && !t.isNearLocked(CountCommonBits(t.self, e.id)):
+			e.signed = nil
+		}
+	}
 }
 
 func (t *Table) removeLocked(id identity.NodeID) {

@@ -143,19 +143,3 @@ func IsRejected(err error, reason wire.Reason) bool {
 	rejection, isRejected := errors.AsType[*wire.Reject](err)
 	return isRejected && rejection.Reason == reason
 }
-
-// Sleep waits for duration, and returns false if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	// A select on an expired timer can crash the race detector in a synctest bubble.
-	if duration <= 0 {
-		return ctx.Err() == nil
-	}
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
