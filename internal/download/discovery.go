@@ -163,34 +163,6 @@ func (f *fetch) estimateProbeCost(s *source, now time.Time) time.Duration {
 	return cost
 }
 
-// resolveListed searches for routes to the replicas that have none that works.
-func (f *fetch) resolveListed(now time.Time, servingCount int) {
-	// A search costs 20 requests, and a holder that has crashed is never found. Without a back-off, a
-	// slow download floods the neighbors of every such holder.
-	maxDelay := 30 * time.Second
-	if servingCount == 0 {
-		maxDelay = 2 * time.Second
-	}
-	maxResolving := 5
-	if f.downloader.downlink.isShortOfCPU() {
-		maxResolving = 1
-	}
-	var due []*source
-	for _, s := range f.sources {
-		needsRoute := s.state == sourceUnreachable || s.state == sourceUnconfirmed && (!s.contact.HasRoute() || f.isSilent(s, now))
-		if s.isResolving {
-			maxResolving--
-		} else if s.isReplica && needsRoute && now.Sub(s.resolvedAt) >= min(time.Second/4<<min(2*s.resolveCount, 8), maxDelay) {
-			due = append(due, s)
-		}
-	}
-	// Taking turns keeps holders that are gone, or never existed, from starving the last live one.
-	slices.SortStableFunc(due, func(a, b *source) int { return a.resolvedAt.Compare(b.resolvedAt) })
-	for _, s := range due[:min(len(due), max(maxResolving, 0))] {
-		f.resolveSource(s)
-	}
-}
-
 // isSilent reports whether a probe of s has gone unanswered for long enough to doubt its route.
 func (f *fetch) isSilent(s *source, now time.Time) bool {
 	for _, p := range f.pieces {

@@ -163,7 +163,7 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 	if f.assembly == nil {
 		f.assumeSize(p.size)
 	}
-	f.connectSource(s)
+	f.reviewRelay(s, now)
 	if p.size == 0 {
 		p.receiveBlock(0, nil, now)
 	}
@@ -264,7 +264,9 @@ func (p *piece) receiveEnd(response transport.Response, err error, now time.Time
 	rejection, isRejected := errors.AsType[*wire.Reject](err)
 	switch {
 	case err == nil:
-		s.state, s.isFull = sourceDenied, s.isFull || peers.Full
+		if s.state = sourceDenied; peers.Full {
+			s.declinedAt = now
+		}
 		f.search.MarkAnswered(p.contact, peers)
 		f.addProviders(peers.Contacts)
 	case isRejected && rejection.IsBusy():

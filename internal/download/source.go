@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -30,18 +29,15 @@ type source struct {
 	// isReplica is set if any node listed a receipt of it; not-found then needs its denial.
 	isReplica bool
 	isCache   bool
-	// isFull is set once it has declined to pull a copy.
-	isFull bool
+	// declinedAt is when it last refused, or failed to answer, a request to pull a copy.
+	declinedAt time.Time
 	// size is the chunk's size according to a confirmed source.
 	size                   int
 	sizeAdoptionCount      int
 	wasAsked, hasDelivered bool
 	pieceCount             int
 
-	isResolving, hasTriedConnect bool
-	// resolvedAt is the end of the last of resolveCount searches for a route.
-	resolvedAt   time.Time
-	resolveCount int
+	routeSearch
 }
 
 func (s *source) isListed() bool { return s.isReplica || s.isCache }
@@ -105,53 +101,4 @@ func (f *fetch) hasRoomFor(contact wire.Contact) bool {
 	// A replica that is left out may have the chunk, so not-found can no longer be concluded.
 	f.hasUnlistedReplica = f.hasUnlistedReplica || contact.Replica && count >= maxSources
 	return count < maxSources
-}
-
-// resolveSource searches in the background for a route to a holder that is behind NAT, or has
-// changed its address.
-func (f *fetch) resolveSource(s *source) {
-	d, failedRoute := f.downloader, s.contact
-	s.isResolving = true
-	d.workers.Go(func() {
-		route, err := d.finder.Resolve(f.ctx, failedRoute.ID, func(route wire.Contact) bool {
-			return route.Via != nil && failedRoute.Via != nil && route.Via.ID == failedRoute.Via.ID
-		})
-		d.handleEvent(f, func(now time.Time) {
-			s.isResolving, s.resolvedAt, s.resolveCount = false, now, s.resolveCount+1
-			if s.state != sourceUnconfirmed && s.state != sourceUnreachable {
-				return
-			}
-			if err == nil {
-				s.contact, s.state = route, sourceUnconfirmed
-			} else {
-				// The only relay may be the one that failed; the next search accepts it again.
-				s.contact.Via = nil
-			}
-		})
-	})
-}
-
-// connectSource tries once for a direct session to a relayed holder of a large chunk. The relay
-// carries the first ranges meanwhile, and a home relay is replaced by an always-on one.
-func (f *fetch) connectSource(s *source) {
-	d, route := f.downloader, s.contact
-	if route.Via == nil || s.hasTriedConnect || f.assembly.getMissing().count() < minStripedBlocks {
-		return
-	}
-	s.hasTriedConnect = true
-	if !route.Via.AlwaysOn {
-		d.workers.Go(func() {
-			faster, err := d.finder.Resolve(f.ctx, route.ID, func(other wire.Contact) bool { return other.Via == nil || !other.Via.AlwaysOn })
-			d.handleEvent(f, func(time.Time) {
-				if err == nil && s.contact.Via != nil {
-					s.contact = faster
-				}
-			})
-		})
-	}
-	d.workers.Go(func() {
-		if direct := nat.Connect(f.ctx, d.endpoint, route); direct.Via == nil {
-			d.handleEvent(f, func(time.Time) { s.contact = direct })
-		}
-	})
 }

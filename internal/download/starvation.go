@@ -1,7 +1,6 @@
 package download
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -20,6 +19,9 @@ const (
 	shutOutRejectionCount = 3
 	// pullerTimeout is how long a node may be silent after a report before the next node is asked.
 	pullerTimeout = 600 * time.Millisecond
+	// After declineLifetime a reader returns to a closer node. Readers that were refused at different
+	// times would otherwise stay with different nodes, none of which has enough reports to pull.
+	declineLifetime = 2 * time.Second
 	// A fetch is a bottleneck only if its holders need bottleneckRatio of the time of the slowest.
 	bottleneckRatio = 0.6
 )
@@ -68,43 +70,38 @@ func (d *Downloader) reviewStarvation(s *stream, now time.Time, streamTime float
 // copy. All readers choose the same node, so that their reports add up and only one copy is taken
 // from the slow holders. The answer also names the caches that the node knows.
 func (f *fetch) reportStarvation(now time.Time) {
-	d := f.downloader
-	if puller := f.puller; puller != nil {
-		elapsed := now.Sub(f.starvedAt)
-		switch {
-		case puller.state == sourceConfirmed:
-			return // It pushes further copies if it is overloaded.
-		case puller.pieceCount > 0:
-			if min(elapsed, now.Sub(puller.peer.heardAt)) < pullerTimeout {
-				return
-			}
-		case !puller.isFull && (puller.state == sourceDenied || puller.state == sourceUnconfirmed):
-			if elapsed >= starvationInterval && !now.Before(puller.peer.retryAt) {
-				f.askPuller(puller, now)
-			}
+	puller, elapsed := f.puller, now.Sub(f.starvedAt)
+	switch {
+	case puller != nil && puller.state == sourceConfirmed:
+		return // It pushes further copies if it is overloaded.
+	case puller != nil && puller.pieceCount > 0:
+		if min(elapsed, now.Sub(puller.peer.heardAt)) < pullerTimeout {
 			return
 		}
-		puller.isFull = true
-	}
-	if f.puller == nil && now.Sub(f.starvedAt) < starvationInterval {
+		puller.declinedAt = now
+	case elapsed < starvationInterval && (puller == nil || puller.mayPull(now)):
 		return
 	}
-	closest := d.endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(f.request.Key), Count: lookup.MaxWidth})
-	index := slices.IndexFunc(closest, func(contact wire.Contact) bool {
-		if contact.Version < 3 || !contact.AlwaysOn {
-			return false
-		}
-		s := f.findSource(contact)
-		return s == nil || !s.isReplica && !s.isFull && s.state != sourceUnreachable && s.state != sourceLiar
-	})
-	if f.puller, f.starvedAt = nil, now; index >= 0 {
-		f.askPuller(f.ensureSource(closest[index]), now)
-	}
-}
-
-func (f *fetch) askPuller(s *source, now time.Time) {
-	if f.puller, f.starvedAt = s, now; s.state != sourceConfirmed {
+	f.puller, f.starvedAt = f.choosePuller(now), now
+	if s := f.puller; s != nil && s.state != sourceConfirmed && s.pieceCount == 0 && !now.Before(s.peer.retryAt) {
 		s.state = sourceUnconfirmed
 		f.startPiece(s, wire.Get{Key: f.request.Key, Providers: true, Starved: true}, now, 0)
 	}
+}
+
+// choosePuller returns nil if no node near the key can be asked.
+func (f *fetch) choosePuller(now time.Time) *source {
+	query := routing.Query{Target: identity.NodeID(f.request.Key), Count: lookup.MaxWidth}
+	for _, contact := range f.downloader.endpoint.Table.FindClosest(query) {
+		if s := f.findSource(contact); contact.Version >= 3 && contact.AlwaysOn && (s == nil || s.mayPull(now)) {
+			return f.ensureSource(contact)
+		}
+	}
+	return nil
+}
+
+// mayPull is false while s has declined recently, or has still not answered since then.
+func (s *source) mayPull(now time.Time) bool {
+	hasDeclined := now.Sub(s.declinedAt) < declineLifetime || !s.declinedAt.IsZero() && s.state == sourceUnconfirmed && s.pieceCount > 0
+	return !hasDeclined && !s.isReplica && s.state != sourceUnreachable && s.state != sourceLiar
 }

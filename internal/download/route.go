@@ -1,0 +1,133 @@
+package download
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/nat"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// A relay is replaced if it delivers under slowRelayRatio of its holder's spare rate for
+	// relayReviewInterval.
+	relayReviewInterval = 1500 * time.Millisecond
+	slowRelayRatio      = 0.4
+	maxRelayChanges     = 4
+)
+
+// routeSearch is the state of the searches for a route to one source.
+type routeSearch struct {
+	isResolving bool
+	// resolvedAt is the end of the last of resolveCount searches for a first route.
+	resolvedAt   time.Time
+	resolveCount int
+
+	// reviewedBytes is what the source had delivered at the last review of its relay, at reviewedAt.
+	reviewedAt    time.Time
+	reviewedBytes int64
+	slowRelays    []identity.NodeID
+}
+
+// resolveListed searches for routes to the replicas that have none that works.
+func (f *fetch) resolveListed(now time.Time, servingCount int) {
+	// A search costs 20 requests, and a holder that has crashed is never found. Without a back-off, a
+	// slow download floods the neighbors of every such holder.
+	maxDelay := 30 * time.Second
+	if servingCount == 0 {
+		maxDelay = 2 * time.Second
+	}
+	maxResolving := 5
+	if f.downloader.downlink.isShortOfCPU() {
+		maxResolving = 1
+	}
+	var due []*source
+	for _, s := range f.sources {
+		needsRoute := s.state == sourceUnreachable || s.state == sourceUnconfirmed && (!s.contact.HasRoute() || f.isSilent(s, now))
+		if s.isResolving {
+			maxResolving--
+		} else if s.isReplica && needsRoute && now.Sub(s.resolvedAt) >= min(time.Second/4<<min(2*s.resolveCount, 8), maxDelay) {
+			due = append(due, s)
+		}
+	}
+	// Taking turns keeps holders that are gone, or never existed, from starving the last live one.
+	slices.SortStableFunc(due, func(a, b *source) int { return a.resolvedAt.Compare(b.resolvedAt) })
+	for _, s := range due[:min(len(due), max(maxResolving, 0))] {
+		f.resolveSource(s)
+	}
+}
+
+// resolveSource searches in the background for a route to a holder that is behind NAT, or has
+// changed its address.
+func (f *fetch) resolveSource(s *source) {
+	d, failedRoute := f.downloader, s.contact
+	s.isResolving = true
+	d.workers.Go(func() {
+		route, err := d.finder.Resolve(f.ctx, failedRoute.ID, func(route wire.Contact) bool {
+			return route.Via != nil && failedRoute.Via != nil && route.Via.ID == failedRoute.Via.ID
+		})
+		d.handleEvent(f, func(now time.Time) {
+			s.isResolving, s.resolvedAt, s.resolveCount = false, now, s.resolveCount+1
+			if s.state != sourceUnconfirmed && s.state != sourceUnreachable {
+				return
+			}
+			if err == nil {
+				s.contact, s.state = route, sourceUnconfirmed
+			} else {
+				// The only relay may be the one that failed; the next search accepts it again.
+				s.contact.Via = nil
+			}
+		})
+	})
+}
+
+// reviewRelay looks for a better route to a relayed holder of a large chunk: at first a direct
+// session or an always-on relay, and later any other relay if this one delays the stream. The relay
+// carries the ranges meanwhile.
+func (f *fetch) reviewRelay(s *source, now time.Time) {
+	route, elapsed := s.contact, now.Sub(s.reviewedAt)
+	if route.Via == nil || elapsed < relayReviewInterval || f.assembly.getMissing().count() < minStripedBlocks {
+		return
+	}
+	isFirstReview, rate := s.reviewedAt.IsZero(), float64(s.peer.deliveredBytes-s.reviewedBytes)/elapsed.Seconds()
+	s.reviewedAt, s.reviewedBytes = now, s.peer.deliveredBytes
+	switch {
+	case isFirstReview:
+		f.connectSource(s)
+		if !route.Via.AlwaysOn {
+			f.replaceRelay(s, func(relay *wire.Contact) bool { return relay.AlwaysOn })
+		}
+	case f.isLagging && rate < slowRelayRatio*s.peer.spareRate && len(s.slowRelays) < maxRelayChanges:
+		s.slowRelays = append(s.slowRelays, route.Via.ID)
+		slowRelays := slices.Clone(s.slowRelays)
+		f.replaceRelay(s, func(relay *wire.Contact) bool { return !slices.Contains(slowRelays, relay.ID) })
+	}
+}
+
+// replaceRelay searches in the background for a relay of s that isAccepted.
+func (f *fetch) replaceRelay(s *source, isAccepted func(relay *wire.Contact) bool) {
+	d, id := f.downloader, s.contact.ID
+	d.workers.Go(func() {
+		route, err := d.finder.Resolve(f.ctx, id, func(other wire.Contact) bool { return other.Via == nil || !isAccepted(other.Via) })
+		d.handleEvent(f, func(time.Time) {
+			if err != nil || s.contact.Via == nil {
+				return
+			}
+			// The previous relay may have been too old or too congested to arrange a direct session.
+			if s.contact = route; f.isLagging {
+				f.connectSource(s)
+			}
+		})
+	})
+}
+
+// connectSource tries in the background to replace the relay of s with a direct session.
+func (f *fetch) connectSource(s *source) {
+	d, route := f.downloader, s.contact
+	d.workers.Go(func() {
+		if direct := nat.Connect(f.ctx, d.endpoint, route); direct.Via == nil {
+			d.handleEvent(f, func(time.Time) { s.contact = direct })
+		}
+	})
+}
