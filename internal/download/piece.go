@@ -134,12 +134,12 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 		peer.rate = max(min(float64(data.SpareRate), f.downloader.downlink.capacity/2), minPeerRate)
 	}
 	if f.isCopy {
-		// A holder serves a copy first, so its whole uplink is available.
+		// A holder serves a copy first, so its whole uplink is available, and any queue is that uplink's.
 		peer.rate = max(peer.rate, min(float64(data.SpareRate), 2*f.downloader.downlink.capacity))
-	}
-	if s.state == sourceConfirmed {
+	} else if s.state == sourceConfirmed {
 		f.downloader.downlink.queue.addSample(response.Session.LatestRTT - response.Session.MinRTT)
-	} else {
+	}
+	if s.state != sourceConfirmed {
 		if f.trace.FirstHolder == 0 {
 			f.trace.FirstHolder, f.trace.RoundTripCount = max(now.Sub(f.trace.Start), 1), p.round
 		}
