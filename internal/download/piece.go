@@ -263,7 +263,8 @@ func (p *piece) receiveEnd(response transport.Response, err error, now time.Time
 	err = rpc.Decode(response, err, &peers)
 	rejection, isRejected := errors.AsType[*wire.Reject](err)
 	switch {
-	case err == nil:
+	// A relayed answer is not authenticated, and any node can pose as a relay, so it is never a denial.
+	case err == nil && p.contact.Via == nil:
 		if s.state = sourceDenied; peers.Full {
 			s.declinedAt = now
 		}
