@@ -10,7 +10,7 @@ the retransmissions count against a send ratio of 1.2, of which headers and loss
 
 One scheduler per node owns the downlink. Each outstanding byte is charged one byte per round trip to
 its holder, and the sum is kept at a gain times the measured capacity. The gain rises while the link is
-not full and falls while it is, so the queue never has to be measured.
+not full and falls while it is, without measuring the queue. That was not enough (link-estimates.md).
 
 ## The loop
 
@@ -85,7 +85,7 @@ know which chunks lag.
 What remains is physical. In seed 3 of `peak-cold` (1,000 nodes), all three always-on holders of one chunk
 are at 1 Mbit/s for a minute while the other two do not answer, and eleven readers need 46 MB from them.
 
-## Not solved: real runs get slower
+## Real runs got slower
 
 In `peak-cold` with real processes, the median chunk takes 42 requests at the start and 78 after 210 s, at the
 same byte rate, and rejections grow fivefold. In virtual time it stays at 37. The busiest holders' estimates of
@@ -100,8 +100,7 @@ removes some lightly loaded holders for a while. Two remedies failed:
 | An idle always-on node offers readers three times a low estimate | Recovery takes as long as before (virtual time, two seeds) |
 | Delay alone cannot take an always-on node below half of its peak | Estimates still fall, presumably through losses at the readers' queues. Requests per chunk: 48, 43, 54 against 47, 39, 56 (100 real nodes, side by side on a busy host). |
 
-The next thing to try is to let the reader report its own queue and losses, so that a holder need not guess
-which link they belong to.
+The cause turned out to be in the reader: see link-estimates.md.
 
 ## After a crash
 
@@ -109,6 +108,15 @@ In `peak-failure`, p90 is 1.3-1.4 and p99 near 5. In seed 1 the sixteen slowest 
 in seed 2 for six, of which five lay in one neighborhood. They had hundreds of rejections each and ended together, which
 fits a first copy that crawls out of a slow survivor; we did not trace these runs. In virtual time we did, and found a
 sole live holder at 1 Mbit/s, and a reader that looked up each dead holder every second (idle-cost.md).
+
+Later we logged the sources of every lagging fetch, in virtual time with 300 nodes of which 30% crash. Placement
+varies between runs of one seed, so only the runs in which the same chunk was left on the same holder compare.
+
+| Sole holder | What we saw | Change | Worst slowdown |
+|---|---|---|---|
+| 5 Mbit/s behind strict NAT | All readers and the copy stayed with one slow relay, and got 0.2 Mbit/s each while the holder was idle | Replace a relay that delivers under 40% of the holder's spare rate, and try again for a direct session | 6.2 and 7.2 before; 2.8 and 3.2 after |
+| Cut to 1 Mbit/s, with two chunks of one file | Three copies and the rejections of 40 readers shared the uplink. The two chunks alone need 68 s; they took 96. | Redirect for up to 2 s instead of 0.6 s | 10.3 and 11.1 before; 11.0 after. Rejected. |
+| 10 Mbit/s, version 2 (real processes) | Each reader had been refused by different nodes, and asked a different one to pull. None had two reports. | A refusal expires after 2 s | No gain shown: the case did not occur again in virtual time |
 
 ## Striping
 
