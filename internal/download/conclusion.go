@@ -1,0 +1,51 @@
+package download
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/routing"
+)
+
+// concludeSearch handles a lookup that has no holder: it reports not-found if that is certain,
+// and otherwise searches farther, or again.
+func (f *fetch) concludeSearch(now time.Time) {
+	replicaCount, deniedCount, hasHolder := 0, 0, false
+	for _, s := range f.sources {
+		hasHolder = hasHolder || s.state == sourceConfirmed
+		if s.isReplica {
+			replicaCount++
+			if s.state == sourceDenied {
+				deniedCount++
+			}
+		}
+	}
+	if !hasHolder && deniedCount == replicaCount && !f.hasUnlistedReplica && f.search.HasReadQuorum(now) {
+		// A holder denies a chunk that it has handed off, and the owners may have answered
+		// before they learned the new holders. Answers that follow the denials include them.
+		if replicaCount == 0 || f.isRechecked {
+			f.isNotFound = true
+			f.finish(now, nil, ErrNotFound)
+		} else if !f.search.HasPending() {
+			f.isRechecked = true
+			f.search.Restart()
+		}
+		return
+	}
+	if !f.search.IsSettled(now) {
+		return
+	}
+	tally := f.search.TallyAnswers()
+	isShortOfOwners := tally.OwnerCount < routing.GetReadQuorum(tally.MemberCount) && f.search.GetWidth() < lookup.OwnerWidth
+	isSpillOpen := tally.SpillBits >= 0 && !f.search.IsSpillCovered(now, tally.SpillBits)
+	if (isShortOfOwners || isSpillOpen) && f.search.Extend(now) {
+		return
+	}
+	if f.restartAt.IsZero() {
+		f.restartAt = now.Add(min(200*time.Millisecond<<min(f.restartCount, 4), 3*time.Second))
+	} else if now.After(f.restartAt) {
+		f.restartAt = time.Time{}
+		f.restartCount++
+		f.downloader.finder.RestartSearch(f.search)
+	}
+}
