@@ -73,13 +73,6 @@ func Open(config Config) (*Disk, error) {
 	return d, nil
 }
 
-// GetConditions returns the conditions as they were last set.
-func (d *Disk) GetConditions() Conditions {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.conditions
-}
-
 // SetConditions replaces the conditions. A stall in progress runs to its end.
 func (d *Disk) SetConditions(c Conditions) error {
 	switch {

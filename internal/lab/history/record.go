@@ -45,9 +45,7 @@ type Run struct {
 type End struct {
 	Time      trace.Seconds `json:"time"`
 	SetupTime trace.Seconds `json:"setup_time"`
-	// NodeMemory is the anonymous memory of each running storage node, where the system reports it.
-	NodeMemory []trace.Bytes `json:"node_memory,omitzero"`
-	Nodes      []NodeSummary `json:"nodes,omitzero"`
+	Nodes     []NodeSummary `json:"nodes,omitzero"`
 }
 
 // NodeSummary describes a storage node from the end of the warm-up.

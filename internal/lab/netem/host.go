@@ -160,17 +160,6 @@ func (h *Host) setLinkLocked(link Link) {
 	}
 }
 
-// SetNAT replaces the NAT, and with it every mapping.
-func (h *Host) SetNAT(config NAT) error {
-	if err := config.validate(); err != nil {
-		return fmt.Errorf("netem: %w", err)
-	}
-	h.network.mutex.Lock()
-	defer h.network.mutex.Unlock()
-	h.nat = newNATTable(config, h.random)
-	return nil
-}
-
 // Rebind makes the NAT forget every mapping and choose new ports, as a router restart does.
 func (h *Host) Rebind() {
 	h.network.mutex.Lock()

@@ -96,7 +96,7 @@ func (r *Report) buildLoadTimelines(measure func(history.NodeLoad) float64) []cu
 		}
 		return measure(s.BusiestNodes[0])
 	})
-	mean := r.buildTimeline("mean of the busiest 20", sum, func(s *history.Sample) (total float64) {
+	mean := r.buildTimeline("mean of the busiest", sum, func(s *history.Sample) (total float64) {
 		for _, load := range s.BusiestNodes {
 			total += measure(load) / float64(len(s.BusiestNodes)*len(r.history.Runs))
 		}

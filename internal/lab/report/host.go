@@ -31,10 +31,8 @@ type Host struct {
 func (b *builder) addHost() {
 	host, samples := &b.Host, b.listMeasuredSamples()
 	host.RunTime = b.history.GetEndTime()
-	var memory []trace.Bytes
 	for _, end := range b.history.Ends {
 		host.SetupTime = max(host.SetupTime, end.SetupTime)
-		memory = append(memory, end.NodeMemory...)
 	}
 	cpuSums, sampleCounts := map[int]float64{}, map[int]float64{}
 	for _, sample := range samples {
@@ -53,8 +51,7 @@ func (b *builder) addHost() {
 	host.CPUPerPacket, host.DroppedPackets = divide(storageCPU+clientCPU, b.Counters[history.SentPackets]), b.Counters[history.HostDrops]
 	host.LatenessP99 = newDistribution(samples, func(sample *history.Sample) float64 { return 1000 * float64(sample.LatenessP99) }).getPercentile(50)
 	host.Paths = b.summarizePaths(samples)
-	megabytes := newDistribution(memory, func(size trace.Bytes) float64 { return float64(size) / 1e6 })
-	host.NodeMemoryP50, host.NodeMemoryMax = megabytes.getPercentile(50), megabytes.getPercentile(100)
+	host.NodeMemoryP50, host.NodeMemoryMax = b.Node.Memory.P50, b.Node.Memory.Max
 }
 
 // Paths describes the real network between the machines, whose delay and loss add to the emulated ones.

@@ -6,25 +6,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/lumen-archive/lumen/internal/lab/checker"
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
-const (
-	// examplesPerKind bounds the violations and the errors that a report describes.
-	examplesPerKind = 10
-	// minP99SampleCount is the number of samples below which a 99th percentile is only indicative.
-	minP99SampleCount = 1000
-	// maxCPURatio is the load above which the figures measure the host.
-	maxCPURatio = 0.85
-	// maxLateness, in milliseconds, is where a late emulator starts to look like a queue to the nodes.
-	maxLateness = 10
-)
+// examplesPerKind bounds the violations and the errors that a report describes.
+const examplesPerKind = 10
 
 // Report holds the figures of one run. docs/testbed.md defines them.
 type Report struct {
@@ -58,15 +48,6 @@ type Report struct {
 
 	history *history.History
 	curves  []curve
-}
-
-// GoalResult compares a figure with the scenario's goal for it.
-type GoalResult struct {
-	Key  string `json:"key"`
-	Goal string `json:"goal"`
-	// Value is nil if the run produced no such figure.
-	Value *Number `json:"value"`
-	IsMet bool    `json:"is_met"`
 }
 
 // builder holds what all sections are computed from.
@@ -155,61 +136,12 @@ func (r *Report) CountViolations() (total int) {
 	return total
 }
 
-func (b *builder) addWarnings() {
-	warnIf := func(condition bool, format string, arguments ...any) {
-		if condition {
-			b.Warnings = append(b.Warnings, fmt.Sprintf(format, arguments...))
-		}
-	}
-	warnIf(b.Host.CPURatio > maxCPURatio, "host CPU was %.0f%%: the figures measure the host", 100*b.Host.CPURatio)
-	warnIf(b.Host.LatenessP99 > maxLateness, "1%% of the packets were over %.0f ms late: the host delays the nodes", b.Host.LatenessP99)
-	warnIf(len(b.history.Runs) < b.MachineCount, "only %d of %d machines have results", len(b.history.Runs), b.MachineCount)
-	warnIf(b.Scale != 0 && b.Scale != 1, "link rates and file sizes are scaled by %v", b.Scale)
-	if b.Download != nil {
-		warnIf(b.Download.Count < minP99SampleCount, "download p99 rests on %d samples, fewer than %d", b.Download.Count, minP99SampleCount)
-	}
-	if b.Lookup != nil {
-		warnIf(b.Lookup.Count < minP99SampleCount, "lookup p99 rests on %d samples, fewer than %d", b.Lookup.Count, minP99SampleCount)
-	}
-	counts := countOutcomes(b.history.Operations)
-	warnIf(counts[history.Interrupted] > 0, "%d operations were due while their machine was down", counts[history.Interrupted])
-	warnIf(counts[history.Skipped] > 0, "%d downloads were skipped because their upload failed", counts[history.Skipped])
-	sharedCount := len(filter(b.measured, func(operation *history.Operation) bool { return operation.SharedLink }))
-	warnIf(sharedCount > 0, "%d downloads shared a link with an earlier, slow one", sharedCount)
-}
-
 func countOutcomes(operations []*history.Operation) map[history.Outcome]int {
 	counts := map[history.Outcome]int{}
 	for _, operation := range operations {
 		counts[operation.Outcome]++
 	}
 	return counts
-}
-
-func (b *builder) addGoals(goals map[string]string) {
-	var document any
-	encoded, _ := json.Marshal(b.Report) // Every figure is finite, or a Number.
-	_ = json.Unmarshal(encoded, &document)
-	for _, key := range slices.Sorted(maps.Keys(goals)) {
-		result := GoalResult{Key: key, Goal: goals[key]}
-		goal, err := trace.ParseGoal(goals[key])
-		if number, ok := findValue(document, key).(float64); ok && err == nil {
-			if number == infinityValue {
-				number = infinity
-			}
-			result.Value, result.IsMet = new(Number(number)), goal.IsMet(number)
-		}
-		b.Goals = append(b.Goals, result)
-	}
-}
-
-// findValue returns what a dotted key names in a decoded JSON document, or nil.
-func findValue(document any, key string) any {
-	for name := range strings.SplitSeq(key, ".") {
-		object, _ := document.(map[string]any)
-		document = object[name]
-	}
-	return document
 }
 
 // WriteJSON writes the report.

@@ -92,8 +92,7 @@ func (r *runner) abandonOperation(id int, outcome history.Outcome, reason string
 	}
 }
 
-// abandonOrphans fails the operations of workers that have died.
-func (r *runner) abandonOrphans() {
+func (r *runner) failOperationsOfExitedWorkers() {
 	for id, record := range r.openOperations {
 		if r.clientProcesses[r.layout.processes[record.Client.Node]].hasExited() {
 			r.abandonOperation(id, history.Failure, "its worker has exited")

@@ -3,14 +3,10 @@ package runner
 import (
 	"cmp"
 	"context"
-	"path/filepath"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
-	"github.com/lumen-archive/lumen/internal/lab/worker"
 )
 
 const (
@@ -43,30 +39,6 @@ func (r *runner) runPhases(ctx context.Context) error {
 		return err
 	}
 	return r.runWorkload(ctx)
-}
-
-// startWorkers starts the processes of the clients, and the supervisors of the storage nodes.
-func (r *runner) startWorkers() error {
-	for _, node := range r.nodeList {
-		spec := processSpec{index: r.layout.processes[node.ID], node: noNode}
-		switch node.Role {
-		case trace.RoleStorage:
-			spec.node, spec.threadCount = node.ID, storageThreadCount
-			node.supervisor = startSupervisor(r.launcher, spec, r.directory.getPath(strconv.Itoa(node.ID)))
-			continue
-		case trace.RoleSeeder:
-		default:
-			spec.threadCount, spec.binary = clientThreadCount, r.trace.Header.ClientBinary
-		}
-		if r.clientProcesses[spec.index] == nil {
-			started, err := r.launcher.startProcess(spec)
-			if err != nil {
-				return err
-			}
-			r.clientProcesses[spec.index] = started
-		}
-	}
-	return nil
 }
 
 func (r *runner) runWorkload(ctx context.Context) error {
@@ -121,26 +93,10 @@ func (r *runner) beginWorkload() {
 	r.collectProbes() // Those of the setup belong to no sample.
 	r.sampler = newSampler()
 	r.timers.repeat(history.SampleInterval, r.recordSample)
-	r.timers.repeat(history.SampleInterval, r.abandonOrphans)
+	r.timers.repeat(history.SampleInterval, r.failOperationsOfExitedWorkers)
 	r.printProgress("the workload runs: %v s of warm-up, %v s measured", r.trace.Header.Timing.WarmUp, r.trace.Header.Timing.Measure)
 }
 
 func (r *runner) toWallTime(at trace.Seconds) time.Time { return r.zeroTime.Add(at.Duration()) }
 
 func (r *runner) schedule(at trace.Seconds, action func()) { r.timers.add(r.toWallTime(at), action) }
-
-func (r *runner) startProfiles() {
-	isSelected := map[int]bool{}
-	for _, node := range r.nodeList {
-		index, every := r.layout.processes[node.ID], r.options.ProfileEvery
-		if isSelected[index] || !slices.Contains(r.options.ProfileNodes, node.ID) && (every <= 0 || index/r.layout.machineCount%every != 0) {
-			continue
-		}
-		isSelected[index] = true
-		if node.supervisor != nil {
-			r.updateNode(node, transition{profile: filepath.Join(r.launcher.logDirectory, processSpec{node: node.ID}.getName())})
-		} else {
-			r.sendToClient(node.ID, worker.Command{Profile: filepath.Join(r.launcher.logDirectory, r.clientProcesses[index].spec.getName())})
-		}
-	}
-}

@@ -3,68 +3,21 @@
 package runner
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
-	"net/netip"
-	"os"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/lab/checker"
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/pathprobe"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
-	"github.com/lumen-archive/lumen/internal/lab/worker"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 const messageQueueSize = 1 << 14
-
-// Options are the settings of a run that are not part of its trace.
-type Options struct {
-	// Executable is a lumen-lab binary, for the workers.
-	Executable string
-	// WorkDirectory is where the run creates its own directory. "" is the temporary directory.
-	WorkDirectory string
-	// LogDirectory receives the workers' logs and profiles. With "", the logs are deleted.
-	LogDirectory string
-	LogLevel     slog.Level
-	// ProfileNodes, and every ProfileEvery-th worker, are profiled from the end of the warm-up.
-	ProfileNodes []int
-	ProfileEvery int
-	// ProfileSetup starts the profiles with the upload of the preloaded files instead.
-	ProfileSetup bool
-	// HostSync makes nodes sync the real disk.
-	HostSync bool
-	// PinNodes binds each storage node to one core, on Linux. That saves CPU where processes do little
-	// but send packets. It is off because in peak it only delayed them (journal/cpu-per-packet.md).
-	PinNodes bool
-	// IsVirtual runs the workers as goroutines, without sockets, for a caller under testing/synctest.
-	IsVirtual bool
-	// Progress receives a line for each phase, and periodic ones during the workload.
-	Progress io.Writer
-	// Cluster is nil for a run on one machine.
-	Cluster *Cluster
-}
-
-// Cluster is a run on several machines, which share nothing but the trace and these settings.
-type Cluster struct {
-	// Addresses holds the first port of each machine, and Machine is this machine's index.
-	Addresses []netip.AddrPort
-	Machine   int
-	// StartTime begins the setup, and the workload begins SetupTime later.
-	StartTime time.Time
-	SetupTime time.Duration
-	// MaxDatagramSize bounds the real UDP payloads; 0 suits loopback and jumbo frames.
-	MaxDatagramSize int
-}
 
 // runner's fields belong to the goroutine of Run.
 type runner struct {
@@ -137,7 +90,7 @@ func Run(ctx context.Context, t *trace.Trace, options Options) (h *history.Histo
 
 	err = r.runPhases(ctx)
 	end := &history.End{Time: r.getTime(), SetupTime: trace.ToSeconds(r.zeroTime.Sub(r.startTime))}
-	end.NodeMemory = r.stopWorkers()
+	r.stopWorkers()
 	if err != nil && (ctx.Err() == nil || !r.isWorkloadRunning) {
 		return nil, err
 	}
@@ -194,58 +147,6 @@ func (r *runner) listNodes(roles ...trace.Role) []*localNode {
 func (r *runner) getRunID() uint32 {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", r.trace.Header.Name, r.trace.Header.Seed, r.startTime.UnixNano()))
 	return binary.BigEndian.Uint32(digest[:])
-}
-
-// openNetwork chooses or checks the ports, and prepares the launcher.
-func (r *runner) openNetwork() (err error) {
-	header := r.trace.Header
-	init := worker.Init{
-		ProtocolVersion: worker.ProtocolVersion, Seed: header.Seed, RunID: r.getRunID(),
-		Machines: worker.Machines{PortCount: r.layout.portCount}, RegionDelays: header.RegionDelays,
-		Controls: header.Controls, Plant: header.Plant, LogLevel: r.options.LogLevel,
-		MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes,
-	}
-	for _, node := range r.trace.Nodes {
-		if node.Role == trace.RoleStorage && node.NAT.Type == "" && node.JoinAt == 0 {
-			init.ReachableFounderCount++
-		}
-		if node.Bootstrap {
-			init.Bootstrap = append(init.Bootstrap, worker.BootstrapPeer{Node: node.ID, Address: r.layout.getAddress(node.ID, false)})
-		}
-	}
-	logDirectory := cmp.Or(r.options.LogDirectory, r.directory.getPath("logs"))
-	if err := os.MkdirAll(logDirectory, 0o750); err != nil {
-		return err
-	}
-	var shared *worker.Shared
-	if cluster := r.options.Cluster; r.options.IsVirtual {
-		init.Machines.Addresses = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1")}
-		shared = &worker.Shared{ChunkDirectory: r.directory.getPath("chunks")}
-		err = os.Mkdir(shared.ChunkDirectory, 0o750)
-	} else if cluster == nil {
-		init.Machines.Addresses = make([]netip.AddrPort, 1)
-		init.Machines.Addresses[0], err = findLoopbackPorts(r.layout.portCount)
-	} else if err = checkPorts(cluster.Addresses[r.machine], r.layout.portCount); err == nil {
-		init.Machines.Addresses, init.MaxDatagramSize = cluster.Addresses, cluster.MaxDatagramSize
-		r.exchange, err = openExchange(cluster.Addresses, r.machine, init.RunID)
-	}
-	r.launcher = &launcher{
-		executable: r.options.Executable, shared: shared, init: init, logDirectory: logDirectory,
-		verifier: checker.NewReceiptVerifier(r.trace), messages: r.messages,
-	}
-	return err
-}
-
-// findMinDelay returns twice the shortest delay of any link.
-func findMinDelay(t *trace.Trace) trace.Seconds {
-	shortest := t.Nodes[0].Link.Delay
-	for _, node := range t.Nodes {
-		shortest = min(shortest, node.Link.Delay)
-	}
-	for _, fault := range t.Faults {
-		shortest = min(shortest, cmp.Or(fault.Link.Delay, shortest))
-	}
-	return 2 * shortest
 }
 
 func (r *runner) record(record history.Record) {
@@ -315,44 +216,5 @@ func (r *runner) recordIncident(incident history.Incident) {
 	r.record(history.Record{Incident: &incident})
 	if incident.Kind == history.NodeError || incident.Kind == history.SetupError {
 		r.printProgress("%s: %s", incident.Kind, incident.Detail)
-	}
-}
-
-// stopWorkers takes the workers' last events, and returns the memory of each storage node.
-func (r *runner) stopWorkers() (memory []trace.Bytes) {
-	r.isStopping = true
-	var exits sync.WaitGroup
-	for _, process := range r.clientProcesses {
-		exits.Go(func() { process.stop(worker.Command{Exit: true}) })
-	}
-	r.handleMessagesDuring(&exits)
-	for _, node := range r.nodeList {
-		if node.supervisor != nil {
-			close(node.supervisor.transitions)
-			exits.Go(func() { <-node.supervisor.stopped })
-		}
-	}
-	r.handleMessagesDuring(&exits)
-	for _, node := range r.nodeList {
-		if node.supervisor != nil && node.supervisor.memory > 0 {
-			memory = append(memory, node.supervisor.memory)
-		}
-	}
-	return memory
-}
-
-func (r *runner) handleMessagesDuring(group *sync.WaitGroup) {
-	done := make(chan struct{})
-	go func() {
-		group.Wait()
-		close(done)
-	}()
-	for isDone := false; !isDone || len(r.messages) > 0; {
-		select {
-		case received := <-r.messages:
-			r.handleMessage(received)
-		case <-done:
-			isDone = true
-		}
 	}
 }

@@ -79,7 +79,7 @@ func (r *runner) computeCIDs(ctx context.Context) error {
 	return group.Wait()
 }
 
-// runSetup forms the network and uploads the preloaded files, over links without rate limits or loss.
+// runSetup forms the network and uploads the preloaded files, over links without downlink limits or loss.
 func (r *runner) runSetup(ctx context.Context) error {
 	var bootstrapNodes, otherNodes []*localNode
 	for _, node := range r.listNodes(trace.RoleStorage) {

@@ -8,7 +8,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
-// Scenario is the contents of a scenario file. docs/testbed.md describes every field.
+// Scenario is the contents of a scenario file. docs/testbed-formats.md describes every field.
 type Scenario struct {
 	Name        string `json:"name"`
 	Description string `json:"description"`
