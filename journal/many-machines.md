@@ -62,3 +62,46 @@ first two phases. docs/benchmarks.md has the figures. What it showed:
 - The median slowdown rose from 1.13 to 1.37 in a minute. From 30 s on the byte rate was nearly constant, and
   rejections doubled. That looks like the drift of download-scheduler.md, but faster. The machines' tunnel adds a
   varying delay that all of a node's sessions share, which is just what a node takes for its own queue.
+
+## Machines of one core
+
+We meant to fit `peak-full` on 1,000 machines of one core by scaling links and files. That was wrong: no scale fits.
+Rehearsals had 20 nodes a machine, on 20 machines; single runs at seed 1.
+
+| Scale; share of the readers and uploaders | Host CPU | Lateness p99 | Real round trip, p50 / p99 | Slowdown p50 |
+|---|---|---|---|---|
+| 0.2 with scaled chunks; 100% | 93% | 60 ms | 2.5 / 45 ms | 3.2 |
+| 0.4 with scaled chunks; 100%, but a seventh of the reads had no file | 88% | 50 ms | 2.5 / 42 ms | 2.2 |
+| 0.3; 100% | 82% | 42 ms | 2.2 / 37 ms | 2.07 |
+| 1; 100% (10 machines, half the catalog) | 87% | 42 ms | 1.6 / 39 ms | 1.3-1.5 |
+| 1; 40% | 57% | 11 ms | 1.6 / 25 ms | 1.16 |
+| 1; 25% | 35% | 3 ms | 1.7 / 6 ms | 1.09 |
+
+Such a machine is 20% busy with 20 idle nodes, and its cost follows datagrams and requests, not bytes. From about 60% it
+stalls as a whole for 20 to 40 ms, while the hypervisor withholds up to a fifth of the core. The probes exclude
+the wait of both probers for a core, and still show those stalls.
+
+Slower links also multiply requests. In virtual time, with 200 nodes and 65 downloads:
+
+| Scale | Slowdown p50 / p90 | Of p50, the tail | Send ratio | `GET`, `REJECT`, `FIND_NODE` a second, per 20 nodes |
+|---|---|---|---|---|
+| 1 | 1.10 / 1.12 | 0.01 | 1.18 | 108, 3, 9 |
+| 0.4 | 1.27 / 2.17 | 0.22 | 1.37 | 306, 89, 36 |
+| 0.4, scaled chunks | 1.51 / 2.13 | 0.40 | 1.45 | 461, 188, 80 |
+| 0.2, scaled chunks | 2.11 / 3.19 | 0.88 | 1.65 | 468, 280, 148 |
+
+That is a weakness of the product at a6d3d1f on uplinks of 1 to 4 Mbit/s. We guess that a few blocks of 16 KiB already exceed the
+backlog that a holder admits.
+
+| Tried | Outcome |
+|---|---|
+| Scaling chunks too, to keep the numbers of holders and lookups | Worse, as above. Removed; it is in a138993. |
+| A delivery tick of 8 ms, with `SCHED_BATCH` and without returning memory to the kernel | 72% busy against 74%, at equal traffic. Removed; the tick is in 2205687. |
+| 100 probes a second | Their datagrams were a seventh of all at half load. Halved. |
+| One machine uploads each preloaded file | 200 MB took 48 s, and 400 MB did not fit 53 s. In parts of 16 MiB, 1 GB and a catalog of 630 MB took 42 s. |
+
+Since uplinks cycle with the ID, every home node of a machine had the same uplink whenever the number of machines was a
+multiple of 4, as it was in the run on 200. Each round of the layout now starts one machine later.
+
+The whole `drill` at 40%, with two machines without power and two cut off for 68 s, had no violation. Downloads of the
+next 60 s had a p50 of 1.26 and a worst of 2.13 (55), and the crowd 1.19 and 1.51 (40).
