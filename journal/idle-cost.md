@@ -78,3 +78,25 @@ Repair of absent holders starts only after 10 minutes, which no run reached.
 
 A dead holder was also looked up every second for as long as a chunk lagged, 20 requests each time. With a
 back-off, one slow chunk with 4 dead holders takes 336 answers, not 2,056.
+
+## Real processes on several machines
+
+Single runs with the product of a6d3d1f, measured from 70 to 130 s, with 42 lookups a second and as many again in the dense range.
+The hosts were 19 and 31% busy.
+
+| | Version 3 lookup, p50 / p99 (samples) | Mean kB/s sent / received | Memory, p50 / max |
+|---|---|---|---|
+| 1,000 nodes | 57 / 318 ms (1,173) | 2.0 / 1.6 | 8.4 / 17.5 MB |
+| 5,000 nodes, outside the dense range | 57 / 283 ms (880) | 2.0 / 1.7 | 9.0 / 23.7 MB |
+| The 156 of them that store 469,394 keys | 94 / 267 ms (747) | 8.8 / 7.0 | 12.9 / 34.0 MB |
+
+We sized the machines by the cost of an idle node, and were wrong: joining took 0.45 s of a core per node among 1,000, and 0.92 s
+among 5,000. With 125 nodes a core we gave up, and with 89 the setup lacked the time to upload 1,565 of the lookups' files. The
+searches for those are in the traffic above.
+
+We blamed them for the dense nodes' miss, but it remains with 1 lookup a second (240 nodes in virtual time, f2ed9f2): a mean of
+11.0 / 8.3 kB/s and a median of 4.7 / 2.5. `RECORDS` are 4.9 kB/s of what a node receives, and traffic had one burst of 10 s while
+four nodes restarted. Whether that is a takeover, or a remainder of the mass join, is not known.
+
+Filling disks is mostly signing, since every machine with an owner of a key signs its five receipts. Each machine therefore gets
+a contiguous range of the dense nodes; the gain was not timed by itself. `density-full` has not been run at its own size.
