@@ -92,6 +92,9 @@ func (v *view) updateSparseness(contacts []wire.Contact, now time.Time) {
 	for _, n := range v.neighbors {
 		if n.isRanked(now) {
 			ranked[n.bucket]++
+		} else if n.status.Leaving && n.isHeard(now) {
+			// It stays in the routing table while it waits for others to take over its keys.
+			known[n.bucket]--
 		}
 	}
 	bucket := ranked.findFullBucket() - 1
