@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -31,7 +32,7 @@ func (v *view) collectProbes(now time.Time) []probe {
 		}
 		n.isProbing, n.isProbeUrgent, n.probedAt = true, false, now
 		request := v.buildMessage(n)
-		if !now.Before(v.listAt) && !n.hasFailed {
+		if !now.Before(v.listAt) && !n.hasFailed && v.shouldListMembers(n, now) {
 			request.ListMembers, v.listAt = true, now.Add(2*v.getProbeInterval(n, now))
 			if v.quorumLostAt.IsZero() {
 				v.listAt = now.Add(idleProbeInterval)
@@ -40,6 +41,13 @@ func (v *view) collectProbes(now time.Time) []probe {
 		probes = append(probes, probe{n.contact, request})
 	}
 	return probes
+}
+
+// shouldListMembers prefers a claimant of the keys that lack a quorum. It knows their other owners,
+// which a nearer neighbor may not, and the node would take those keys over without them.
+func (v *view) shouldListMembers(n *neighbor, now time.Time) bool {
+	isClaimant := func(n *neighbor) bool { return n.isHeard(now) && !n.hasFailed && n.claim.Overlaps(v.uncovered) }
+	return isClaimant(n) || !slices.ContainsFunc(v.neighbors, isClaimant)
 }
 
 func (v *view) getProbeInterval(n *neighbor, now time.Time) time.Duration {

@@ -65,7 +65,9 @@ type view struct {
 	leavingAt time.Time
 	// wholePullAt is when the last round that covered all of target began.
 	wholePullAt time.Time
-	// quorumLostAt is when a part of target was first found to have no quorum, or the zero time.
+	// uncovered is the part of target that is not active and has no quorum of claimants.
+	uncovered keyspace.Set
+	// quorumLostAt is since when uncovered has not been empty, or the zero time.
 	quorumLostAt time.Time
 	// degradedFor is how long, across restarts, a part of target has had no quorum of active claims.
 	degradedFor time.Duration
@@ -123,10 +125,10 @@ func (v *view) step(now time.Time, table tableState) {
 		lapsed = lapsed.Intersect(v.findSilentRegion(now))
 		v.active, v.stale = v.active.Subtract(lapsed), v.stale.Union(lapsed)
 	}
-	if covered.Covers(v.target.Subtract(v.active)) {
+	if v.uncovered = v.target.Subtract(v.active).Subtract(covered); len(v.uncovered) == 0 {
 		v.quorumLostAt = time.Time{}
 	} else if v.quorumLostAt.IsZero() {
-		v.quorumLostAt = now
+		v.quorumLostAt, v.listAt = now, now
 	}
 	isHealthy := v.active.Covers(v.target) && covered.Covers(v.target)
 	if isHealthy {
