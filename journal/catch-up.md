@@ -54,6 +54,17 @@ seeds a key had 19 owners until the others timed it out. It now tells every node
   the first guess. Losses during the outage had lowered the transport's uplink estimate from 2.5 MB/s
   to 16 kB/s.
 
+## Mass drains
+
+The logs of `growth` showed one to three escapes in every virtual run, although no disk is lost there.
+
+- The first guess was a bucket that a drain leaves almost empty. It was a fault, but another one: leaving
+  nodes stay in the routing table, so the full bucket beside it never took over. In the model, 5 seeds of
+  25 deadlocked, with a quarter of the keys unwritable in the first. None does once leaving nodes are discounted.
+- The escapes came from nodes whose own half had shrunk below a full bucket. They knew 3 to 17 of some 40
+  members of the other half, took themselves for owners there, and asked only near neighbors for more. They
+  now ask a claimant of those keys. In one run since, no node lacked a quorum for 8 s.
+
 ## Digests, not cursors
 
 A cursor for each peer breaks when either disk is restored, and makes a returning node fetch what it

@@ -66,7 +66,7 @@ reset, which was the first fault again.
 Seen in the code, not reproduced, and not fixed:
 
 - Reports of silence in table sync are unsigned, so one peer can have every node marked silent until
-  each refutes it.
+  each refutes it. That still holds; `TestFalseReportsOfSilenceCostOnlyTime` has since shown that it costs only time.
 - A peer that names over 1,024 keys a second can fill the table that detects hot chunks.
 - Concurrent fetches of one absent key on one node look it up one after another, so the last of many
   can get a timeout instead of not-found.
