@@ -47,10 +47,47 @@ share of successful downloads, and `lost_after_ack`.
   node with 1% of a core therefore never refused one, and left requests unanswered for 10 s.
 - Spacing the catch-up steps by the margin gained nothing in `growth` (31% against 35%).
 
+## Background work
+
+In `growth`, the five founders hold the whole catalog, and together need a fifth of a core. A fair
+scheduler gives them a twentieth once a hundred other processes are runnable. Those are too light to be
+late themselves, and go on. Readers then take the founders for gone, and search for routes to them.
+
+| Change | Effect by itself |
+|---|---|
+| Pulls lock their ranges while they verify | 8 concurrent pulls of 300 records verify 300, not 1,200. On 3 cores, verification took the same 20 s. |
+| A search for a node waits for its listed address | At most 5 handshakes for a slow node, not 21. Holders that are reported silent are not listed, so a collapse still has 43,000 such requests, against 59,000. |
+| All background work waits in `rpc.Endpoint.Yield` | Not measured alone. |
+
+Together they do not measurably lower `lost_after_ack`. Other work on the host changed the speed of the
+cores by more than the changes did: the same old code lost 31 downloads on 2 cores of a quieter host.
+
+| Cores, seed | Before | After |
+|---|---|---|
+| 3, 1 | 10 | 0 |
+| 3, 2 | 0 | 0 |
+| 3, 3 | 0, 0, and 12 under a profiler | 3, 10 |
+| 2, 1 | | 697 |
+| 2, 2 | | 562 |
+| 2, 3 | 541 | 761 |
+
+In virtual time nothing yields. Joins take 3.1 s in the mean (3.2 s before), and drains 13.7 s in the
+median and 52 s at most (15.6 s and 49 s).
+
+What did not work:
+
+- The timeout margin as the only signal (178 lost on 2 cores). The founders had one, and at first only
+  15% of the other nodes.
+- Charging a step after it had begun: 100 drains each started their first handoff at once.
+- Late wakeups as an early signal. A process that sleeps is scheduled first, so on a saturated host its
+  wakeups stayed under about 3 ms until the founders were already late. The run queue's waiting time
+  would show it sooner, but needs Linux and has not been tried.
+
 ## Not fixed
 
-`growth` on 2 cores still collapses. It needs about 2.3, of which handshakes take a quarter and the
-verification of receipts a seventh. Catch-up, repair and draining do not yield to reads, and a process of
-clients gets no larger share than one node.
+`growth` on 2 cores still collapses, and on 3 it sometimes loses a few downloads. In a collapse, about a
+third of the requests are `NEIGHBOR`, which leases do not let wait, a fifth are readers' searches for
+routes, and a fifth are `GET`. Handshakes take a fifth of the CPU, and the rest of the profile is flat. A
+process of clients gets no larger share than one node.
 
 A node reacts only to its own lateness. A fast reader of late holders sees them as slow, as before.
