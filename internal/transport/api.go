@@ -55,6 +55,9 @@ type Message struct {
 	Header []byte
 	Body   []byte
 	Class  Class
+	// Source, in a Call, is the request of this endpoint whose OpenBody returned Body. Each segment
+	// is sent once it has arrived. The call fails with ErrSourceAborted if the rest never does.
+	Source *Request
 	// Release, if set, is called once when the transport no longer reads Body, also after an error.
 	Release func()
 }
@@ -232,14 +235,15 @@ type Drops struct {
 
 // Errors of calls and responses.
 var (
-	ErrUnadvertised = errors.New("the peer has not advertised the message type")
-	ErrUnresponsive = errors.New("the peer is unresponsive")
-	ErrCanceled     = errors.New("the exchange was canceled")
-	ErrNoSession    = errors.New("no session with the peer, and no address to dial")
-	ErrClosed       = errors.New("the endpoint is closed")
-	ErrReset        = errors.New("the session was reset")
-	ErrTooLarge     = errors.New("the message is too large")
-	ErrProtocol     = errors.New("the peer violated the transport protocol")
+	ErrUnadvertised  = errors.New("the peer has not advertised the message type")
+	ErrUnresponsive  = errors.New("the peer is unresponsive")
+	ErrCanceled      = errors.New("the exchange was canceled")
+	ErrNoSession     = errors.New("no session with the peer, and no address to dial")
+	ErrClosed        = errors.New("the endpoint is closed")
+	ErrReset         = errors.New("the session was reset")
+	ErrTooLarge      = errors.New("the message is too large")
+	ErrSourceAborted = errors.New("the request that supplied the body was aborted")
+	ErrProtocol      = errors.New("the peer violated the transport protocol")
 )
 
 // BusyError reports that the peer had no capacity for a handshake or for another exchange. A

@@ -35,6 +35,8 @@ func (e *Endpoint) Start(peer Peer, call Call) *Exchange {
 	defer e.unlock()
 	if err := checkMessage(&call.Message); err != nil {
 		x.finish(Response{}, err)
+	} else if err := x.subscribeToSource(); err != nil {
+		x.finish(Response{}, err)
 	} else {
 		x.connect()
 	}

@@ -22,8 +22,11 @@ type outgoingPart struct {
 	message *outgoingMessage
 	class   Class
 	data    []byte
-	// next is the offset of the first byte never sent, and limit the end of what the peer allows.
-	next, limit int
+	// source, if set, is the request from which data is still arriving.
+	source *Request
+	// next is the offset of the first byte never sent, and limit the lesser of grant, the end of what
+	// the peer allows, and available, the end of what source has supplied.
+	next, limit, grant, available int
 	// needsEnvelope is set for an empty header, which must be sent although it has no bytes.
 	needsEnvelope bool
 	lost, acked   rangeSet
@@ -55,8 +58,8 @@ func (s *session) sendMessage(m *Message, exchangeID int, isResponse bool) (*out
 	}
 	o := &outgoingMessage{session: s, exchangeID: exchangeID, isResponse: isResponse, envelope: envelope{m.Type, len(m.Header), len(m.Body)}}
 	o.header = outgoingPart{message: o, data: m.Header, limit: len(m.Header), needsEnvelope: len(m.Header) == 0}
-	o.body = outgoingPart{message: o, class: m.Class, data: m.Body, isComplete: len(m.Body) == 0}
-	s.addQueuedBytes(m.Class, len(m.Body))
+	o.body = outgoingPart{message: o, class: m.Class, data: m.Body, source: m.Source, isComplete: len(m.Body) == 0}
+	o.body.updateAvailable()
 	o.header.enqueue(false)
 	if isResponse || len(m.Body) <= SegmentSize {
 		o.body.raiseLimit(len(m.Body))
@@ -70,7 +73,7 @@ func (o *outgoingMessage) stop() {
 		return
 	}
 	o.isStopped = true
-	o.session.addQueuedBytes(o.body.class, o.body.next-len(o.body.data))
+	o.session.addQueuedBytes(o.body.class, o.body.next-o.body.available)
 	o.header.data, o.body.data = nil, nil
 }
 
@@ -91,9 +94,20 @@ func (p *outgoingPart) enqueue(isRetransmission bool) {
 	s.schedule()
 }
 
-func (p *outgoingPart) raiseLimit(limit int) {
-	p.limit = max(p.limit, min(limit, len(p.data)))
+func (p *outgoingPart) raiseLimit(grant int) {
+	p.grant = max(p.grant, min(grant, len(p.data)))
+	p.limit = min(p.grant, p.available)
 	p.enqueue(false)
+}
+
+// updateAvailable queues the new bytes of a body. Those that have not arrived delay no other message.
+func (p *outgoingPart) updateAvailable() {
+	previous := p.available
+	if p.available = len(p.data); p.source != nil {
+		p.available = p.source.message.getContiguousSize()
+	}
+	p.message.session.addQueuedBytes(p.class, p.available-previous)
+	p.raiseLimit(p.grant)
 }
 
 // appendFragment appends one frame of at most room bytes, lost data first.

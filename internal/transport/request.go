@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
@@ -32,7 +33,10 @@ type Request struct {
 	id          int
 	message     incomingMessage
 	isUnclaimed bool
-	// bodyDone, created by ReadBody, is closed when the body is complete or will never be.
+	openOnce    sync.Once
+	// subscribers are the calls whose Message.Source is this request, while it is receiving.
+	subscribers []*Exchange
+	// bodyDone, created by OpenBody, is closed when the body is complete or will never be.
 	bodyDone chan struct{}
 	response *outgoingMessage
 	release  func()
@@ -66,26 +70,36 @@ func (r *Request) GetQueuedBytes() int {
 	return r.session.getQueuedBytes()
 }
 
-// ReadBody waits for the body. The peer sends a body above SegmentSize only after this call, so
-// rejecting a request on its header is cheap. ReadBody must not be called from a callback. The
-// caller may recycle the body with chunkbuffer.Release.
-func (r *Request) ReadBody(ctx context.Context) ([]byte, error) {
+// OpenBody lets the peer send a body above SegmentSize, so rejecting a request on its header is
+// cheap. It returns the body's buffer, or nil if the request has ended. Until ReadBody succeeds, the
+// buffer may only be used with Message.Source. Once the request has its body or a response, the
+// caller may recycle the buffer with chunkbuffer.Release.
+func (r *Request) OpenBody() []byte {
+	r.openOnce.Do(r.allocateBody)
+	return r.message.body
+}
+
+func (r *Request) allocateBody() {
 	e, m := r.session.endpoint, &r.message
 	var body []byte
 	if body = chunkbuffer.Acquire(r.BodySize); body == nil && r.BodySize > SegmentSize {
 		body = make([]byte, r.BodySize)
 	}
 	e.lock()
-	if r.bodyDone == nil {
-		r.bodyDone = make(chan struct{})
-		if r.isReceiving() && body != nil {
-			m.setBody(body)
-			r.setUnclaimed(false)
-			e.grantBody(r)
-		}
-		r.signalBody()
+	defer e.unlock()
+	r.bodyDone = make(chan struct{})
+	if r.isReceiving() && body != nil {
+		m.setBody(body)
+		r.setUnclaimed(false)
+		e.grantBody(r)
 	}
-	e.unlock()
+	r.signalBody()
+}
+
+// ReadBody calls OpenBody and waits for the body. It must not be called from a callback.
+func (r *Request) ReadBody(ctx context.Context) ([]byte, error) {
+	e, m := r.session.endpoint, &r.message
+	r.OpenBody()
 	select {
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
@@ -139,6 +153,7 @@ func (r *Request) signalBody() {
 	case <-r.bodyDone:
 	default:
 		close(r.bodyDone)
+		r.releaseSubscribers()
 	}
 }
 
@@ -208,6 +223,7 @@ func (s *session) receiveRequestFragment(f *fragment) (err error) {
 	} else {
 		err = m.addBodyFragment(f, &e.stats)
 		e.resumeGrants(r)
+		r.notifySubscribers()
 	}
 	if err == nil && m.hasHeader && !hadHeader {
 		err = r.dispatch()
