@@ -141,7 +141,7 @@ func (n *Node) startServices() {
 	}
 	n.server = server.New(serverConfig)
 	if n.store != nil {
-		n.uploader.ServeForwarding(n.server.ReadAuthorizedChunk)
+		n.uploader.ServeForwarding(n.server)
 	}
 	n.endpoint.Serve()
 

@@ -57,6 +57,7 @@ type Server struct {
 	copyPriority     copyPriority
 	urgency          urgency
 	readAhead        readAhead
+	arrivals         arrivalTable
 	crowd            crowdDetector
 	// diskFullAt is when a write within the quota last found the disk full, or nil after a success.
 	diskFullAt atomic.Pointer[time.Time]

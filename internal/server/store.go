@@ -65,6 +65,8 @@ func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
 	if s.diskFullAt.Load() != nil && !s.probeDisk(request, message, reservation) {
 		return
 	}
+	unregister := s.arrivals.register(request, message)
+	defer unregister()
 	ctx, cancel := context.WithTimeout(request.Context(), bodyTimeout)
 	defer cancel()
 	data, err := request.ReadBody(ctx)
@@ -72,7 +74,6 @@ func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
 		request.Reply(wire.NewBusy(time.Second))
 		return
 	}
-	defer chunkbuffer.Release(data)
 	request.ReplyWithin(diskWriteTimeout, func() wire.Message {
 		err := reservation.Commit(message.Key, data, message.Authorization)
 		s.recordDiskState(err)

@@ -13,7 +13,9 @@ import (
 type transfer struct {
 	target    wire.Contact
 	forwarder *forwarder // Nil if the writer sends the copy itself.
-	cancel    context.CancelFunc
+	// earlyForwarder is the target, once it may forward the body that it is still receiving.
+	earlyForwarder *forwarder
+	cancel         context.CancelFunc
 	// startedAt and lateAt apply to a forwarded copy. The writer sees the progress of its own.
 	startedAt, lateAt time.Time
 	// isLate is set once another transfer may replace this one. It goes on, and can still win.
@@ -25,10 +27,11 @@ type storeResult struct {
 	err     error
 }
 
-// transferEvent reports that a transfer is late or, with a result, that it has ended.
+// transferEvent reports that a transfer has ended with a result, is near its end, or else is late.
 type transferEvent struct {
-	transfer *transfer
-	result   *storeResult
+	transfer  *transfer
+	result    *storeResult
+	isNearEnd bool
 }
 
 // round offers the chunk to a list of targets. One goroutine owns it.
@@ -60,15 +63,18 @@ func (r *round) handleNextEvent() {
 	select {
 	case now := <-r.ticker.C:
 		for _, t := range r.transfers {
-			if t.forwarder != nil && now.After(t.lateAt) {
+			if t.isOverdue(now) {
 				r.hedgeTransfer(t)
 			}
 		}
 	case event := <-r.events:
-		if event.result != nil {
-			r.finishTransfer(event.transfer, *event.result)
-		} else {
-			r.hedgeTransfer(event.transfer)
+		switch t := event.transfer; {
+		case event.result != nil:
+			r.finishTransfer(t, *event.result)
+		case !event.isNearEnd:
+			r.hedgeTransfer(t)
+		case !t.isLate && t.earlyForwarder == nil && r.canForward(t.target):
+			t.earlyForwarder = r.addForwarder(t.target)
 		}
 	}
 }
@@ -117,7 +123,7 @@ func (r *round) chooseForwarder() (best *forwarder, isAnyUsable bool) {
 		}
 		isAnyUsable = true
 		activeCount := r.countTransfers(func(t *transfer) bool { return t.forwarder == f })
-		if rate := f.rate / int64(activeCount+1); activeCount < f.getCapacity() && (best == nil || rate > bestRate) {
+		if rate := min(f.rate/int64(activeCount+1), sufficientCopyRate); activeCount < f.getCapacity() && (best == nil || rate > bestRate) {
 			best, bestRate = f, rate
 		}
 	}
@@ -127,9 +133,9 @@ func (r *round) chooseForwarder() (best *forwarder, isAnyUsable bool) {
 func (r *round) startTransfer(ctx context.Context, t *transfer) {
 	ctx, t.cancel = context.WithCancel(ctx)
 	r.transfers = append(r.transfers, t)
-	reportLate := func() {
+	reportEvent := func(event transferEvent) {
 		select {
-		case r.events <- transferEvent{transfer: t}:
+		case r.events <- event:
 		case <-ctx.Done():
 		}
 	}
@@ -138,6 +144,9 @@ func (r *round) startTransfer(ctx context.Context, t *transfer) {
 		copyRate := min(via.rate/int64(min(via.getCapacity(), r.job.Count-len(r.receipts))), maxCopyRate)
 		t.startedAt = time.Now()
 		t.lateAt = t.startedAt.Add(stallDelay + r.estimateTransferTime(copyRate)*3/2)
+		if r.canForward(t.target) && r.neighborhood.SpareRates[t.target.ID] >= minPipelineRate {
+			t.earlyForwarder = r.addForwarder(t.target)
+		}
 	}
 	go func() {
 		defer t.cancel()
@@ -145,8 +154,12 @@ func (r *round) startTransfer(ctx context.Context, t *transfer) {
 		if via := t.forwarder; via != nil {
 			result.receipt, result.err = r.uploader.forwardChunk(ctx, via.contact, t.target, r.getStoreRequest())
 		} else {
-			observer := storeObserver{stallDelay: stallDelay, onStall: reportLate, onSent: r.releaseAdmission}
-			result.receipt, result.err = r.uploader.storeChunk(ctx, t.target, r.getStoreRequest(), r.job.Data, r.job.Class, observer)
+			observer := storeObserver{
+				stallDelay: stallDelay, onSent: r.releaseAdmission,
+				onStall:   func() { reportEvent(transferEvent{transfer: t}) },
+				onNearEnd: func() { reportEvent(transferEvent{transfer: t, isNearEnd: true}) },
+			}
+			result.receipt, result.err = r.uploader.storeChunk(ctx, t.target, wire.EncodeWithBody(r.getStoreRequest(), r.job.Data, r.job.Class), observer)
 		}
 		if result.err == nil {
 			result.err = r.verifyReceipt(result.receipt, t.target)
@@ -157,14 +170,24 @@ func (r *round) startTransfer(ctx context.Context, t *transfer) {
 
 func (r *round) finishTransfer(t *transfer, result storeResult) {
 	defer func() { r.transfers = slices.DeleteFunc(r.transfers, func(other *transfer) bool { return other == t }) }()
-	via := t.forwarder
+	via, early := t.forwarder, t.earlyForwarder
+	if early != nil {
+		if early.receivedAt = time.Now(); result.err != nil {
+			early.failureCount = maxForwardFailures
+			r.abandonDependents(t)
+		}
+	}
 	switch {
 	case len(r.receipts) >= r.job.Count || r.hasReceipt(t.target):
 	case result.err == nil:
 		if via != nil {
 			r.recordDelivery(t)
 		}
-		r.recordReceipt(t.target, result.receipt)
+		r.receipts = append(r.receipts, result.receipt)
+		// An older build rejects FORWARD until it has stored the chunk, so it gets a second attempt.
+		if r.canForward(t.target) && (early == nil || early.failureCount >= maxForwardFailures) {
+			r.addForwarder(t.target).receivedAt = time.Now()
+		}
 		r.targets = slices.DeleteFunc(r.targets, func(target wire.Contact) bool { return target.ID == t.target.ID })
 		for _, other := range r.transfers {
 			if other.target.ID == t.target.ID {

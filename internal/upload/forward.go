@@ -16,19 +16,28 @@ const (
 	// minCopyRate is the least that concurrent copies of one forwarder get, and maxCopyRate the most
 	// that a target is expected to take, in bytes per second.
 	minCopyRate, maxCopyRate = 8e6 / 8, 40e6 / 8
+	// sufficientCopyRate keeps up with the writer, so a faster forwarder is not worth another hop.
+	sufficientCopyRate = 30e6 / 8
+	// minPipelineRate is the spare rate from which a target forwards a forwarded copy as it arrives.
+	minPipelineRate = 12e6 / 8
+	// forwardLeadTime is how long before the end of the writer's copy its target starts to forward.
+	// It covers four copies on a busy uplink. More would hold the targets' memory for a slow writer.
+	forwardLeadTime = 4 * time.Second
 	// forwardTimeout is how long a writer waits for a forwarded copy before it uses another way.
 	forwardTimeout = 15 * time.Second
 	// maxForwardFailures bounds how many targets a faulty forwarder can make a writer pass over.
 	maxForwardFailures = 3
 )
 
-// forwarder is a holder that can send further copies for a write.
+// forwarder is a node that has the chunk or is receiving it, and can send further copies for a write.
 type forwarder struct {
 	contact wire.Contact
 	// rate is the holder's spare uplink in bytes per second.
 	rate         int64
 	failureCount int
 	hasDelivered bool
+	// receivedAt is when the copy to the forwarder ended, or zero until then.
+	receivedAt time.Time
 }
 
 // getCapacity returns how many copies the holder is asked to send at once. A slow uplink sends

@@ -16,6 +16,12 @@ const (
 	maxHedgeCount = 4
 )
 
+// isOverdue reports whether a forwarded copy has taken too long. It cannot end before its source.
+func (t *transfer) isOverdue(now time.Time) bool {
+	via := t.forwarder
+	return via != nil && now.After(t.lateAt) && (via.hasDelivered || !via.receivedAt.IsZero() && now.Sub(via.receivedAt) > lateMargin)
+}
+
 // estimateLateDelay returns the time that a copy to target may take beyond that of its first hop.
 func (r *round) estimateLateDelay(target wire.Contact) time.Duration {
 	delay := lateMargin + r.uploader.endpoint.Transport.GetTimeoutMargin()
@@ -35,6 +41,7 @@ func (r *round) hedgeTransfer(t *transfer) {
 	if via := t.forwarder; via != nil && !via.hasDelivered {
 		r.abandonForwarder(via)
 	}
+	r.abandonDependents(t)
 	r.markLate(t)
 }
 
@@ -54,8 +61,16 @@ func (r *round) abandonForwarder(via *forwarder) {
 	via.failureCount = maxForwardFailures
 	for _, t := range slices.Backward(r.transfers) {
 		if t.forwarder == via && !t.isLate {
+			r.abandonDependents(t)
 			t.isLate, r.targets = true, slices.Insert(r.targets, 0, t.target)
 		}
+	}
+}
+
+// abandonDependents abandons t's target as a forwarder if it may still depend on t for the body.
+func (r *round) abandonDependents(t *transfer) {
+	if early := t.earlyForwarder; early != nil && !early.hasDelivered {
+		r.abandonForwarder(early)
 	}
 }
 

@@ -91,11 +91,10 @@ func (w *write) hasReceipt(target wire.Contact) bool {
 	return slices.ContainsFunc(w.receipts, func(receipt identity.Receipt) bool { return receipt.Signer == target.Key })
 }
 
-func (w *write) recordReceipt(target wire.Contact, receipt identity.Receipt) {
-	w.receipts = append(w.receipts, receipt)
-	if w.canForward(target) {
-		w.forwarders = append(w.forwarders, &forwarder{contact: target, rate: w.estimateSpareRate(target)})
-	}
+func (w *write) addForwarder(contact wire.Contact) *forwarder {
+	added := &forwarder{contact: contact, rate: w.estimateSpareRate(contact)}
+	w.forwarders = append(w.forwarders, added)
+	return added
 }
 
 func (w *write) recordFailure(target wire.Contact, err error) {

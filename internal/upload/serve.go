@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -21,11 +22,18 @@ const (
 	forwardRetryAfter = 400 * time.Millisecond
 )
 
-// ServeForwarding registers the handler of FORWARD. readChunk returns a stored chunk if request
-// is authorized, in a buffer that may be recycled.
-func (u *Uploader) ServeForwarding(readChunk func(request *wire.Store) ([]byte, error)) {
+// ChunkSource supplies the chunks that a node forwards, if request is authorized.
+type ChunkSource interface {
+	// OpenArrivingChunk returns the Body, Source and Release of a chunk that is still being received.
+	OpenArrivingChunk(ctx context.Context, request *wire.Store) (body transport.Message, isArriving bool)
+	// ReadAuthorizedChunk returns a stored chunk, in a buffer that may be recycled.
+	ReadAuthorizedChunk(request *wire.Store) ([]byte, error)
+}
+
+// ServeForwarding registers the handler of FORWARD.
+func (u *Uploader) ServeForwarding(source ChunkSource) {
 	gate := rpc.NewGate(maxForwardCount, maxForwardCount*3/4)
-	chunks := &sharedChunks{read: readChunk, gate: rpc.NewGate(maxForwardBytes, maxForwardBytes*3/4), entries: make(map[sharedChunkKey]*sharedChunk)}
+	chunks := &sharedChunks{read: source.ReadAuthorizedChunk, gate: rpc.NewGate(maxForwardBytes, maxForwardBytes*3/4), entries: make(map[sharedChunkKey]*sharedChunk)}
 	rpc.Handle(u.endpoint, func(request *rpc.Request, message *wire.Forward) {
 		route := rpc.ImportContacts(message.Route, request.Session)
 		if len(route) == 0 || len(route) > 2 || !route[len(route)-1].Address.IsValid() {
@@ -48,17 +56,18 @@ func (u *Uploader) ServeForwarding(readChunk func(request *wire.Store) ([]byte, 
 		}
 		request.Go(func() {
 			defer release()
-			shared := chunks.acquireChunk(request.Caller.ID, &message.Store)
-			if shared == nil {
-				request.Reply(wire.NewBusy(forwardRetryAfter))
-				return
-			}
-			defer chunks.releaseChunk(shared)
 			request.ReplyWithin(forwardTimeout, func() wire.Message {
-				if <-shared.loaded; shared.err != nil {
-					return wire.NewBusy(maxForwardBacklog)
+				body, isArriving := source.OpenArrivingChunk(request.Context(), &message.Store)
+				if !isArriving {
+					var rejection *wire.Reject
+					if body, rejection = chunks.openChunk(request.Caller.ID, &message.Store); rejection != nil {
+						return rejection
+					}
 				}
-				return buildForwardReply(u.storeChunk(request.Context(), target, &message.Store, shared.data, transport.ClassUpload, storeObserver{}))
+				defer body.Release()
+				store := wire.EncodeWithBody(&message.Store, body.Body, transport.ClassUpload)
+				store.Source = body.Source
+				return buildForwardReply(u.storeChunk(request.Context(), target, store, storeObserver{}))
 			})
 		})
 	})
@@ -71,6 +80,9 @@ func buildForwardReply(receipt identity.Receipt, err error) wire.Message {
 	}
 	if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected && isTargetFailure(err) {
 		return rejection
+	}
+	if errors.Is(err, transport.ErrSourceAborted) {
+		return wire.NewBusy(maxForwardBacklog)
 	}
 	return wire.NewReject(wire.ReasonNoRoute, err)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -36,6 +37,19 @@ type sharedChunks struct {
 
 	mutex   sync.Mutex
 	entries map[sharedChunkKey]*sharedChunk
+}
+
+// openChunk returns the Body and Release of a stored chunk.
+func (c *sharedChunks) openChunk(caller identity.NodeID, request *wire.Store) (transport.Message, *wire.Reject) {
+	shared := c.acquireChunk(caller, request)
+	if shared == nil {
+		return transport.Message{}, wire.NewBusy(forwardRetryAfter)
+	}
+	if <-shared.loaded; shared.err != nil {
+		c.releaseChunk(shared)
+		return transport.Message{}, wire.NewBusy(maxForwardBacklog)
+	}
+	return transport.Message{Body: shared.data, Release: func() { c.releaseChunk(shared) }}, nil
 }
 
 // acquireChunk returns nil if there is no room for another chunk.

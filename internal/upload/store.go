@@ -36,17 +36,19 @@ type storeObserver struct {
 	// onStall is called while the STORE has left the uplink idle for stallDelay.
 	onStall    func()
 	stallDelay time.Duration
+	// onNearEnd is called once, when the target is expected to have the body within forwardLeadTime.
+	onNearEnd func()
 	// onSent is called when the body no longer needs the uplink.
 	onSent func()
 }
 
-// storeChunk sends data to target, and returns the unverified receipt.
-func (u *Uploader) storeChunk(ctx context.Context, target wire.Contact, request *wire.Store, data []byte, class transport.Class, observer storeObserver) (identity.Receipt, error) {
-	if len(data) >= minForwardSize {
+// storeChunk sends the STORE in message to target, and returns the unverified receipt.
+func (u *Uploader) storeChunk(ctx context.Context, target wire.Contact, message transport.Message, observer storeObserver) (identity.Receipt, error) {
+	if len(message.Body) >= minForwardSize {
 		target = nat.Connect(ctx, u.endpoint, target)
 	}
 	return retryWhileBusy(ctx, func() (identity.Receipt, error) {
-		return u.sendStore(ctx, target, wire.EncodeWithBody(request, data, class), observer)
+		return u.sendStore(ctx, target, message, observer)
 	})
 }
 
@@ -65,6 +67,10 @@ func retryWhileBusy(ctx context.Context, send func() (identity.Receipt, error)) 
 func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message transport.Message, observer storeObserver) (identity.Receipt, error) {
 	size := len(message.Body)
 	share := u.computeShare(size, sendingBudget)
+	if message.Source != nil {
+		// The source sets the rate, so waiting would not speed up the other bodies.
+		share = 0
+	}
 	if err := u.sending.Acquire(ctx, share); err != nil {
 		return identity.Receipt{}, err
 	}
@@ -100,6 +106,10 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 		case now := <-ticker.C:
 			if current := exchange.GetAcknowledgedBytes(); current >= acknowledgedBytes+minProgressBytes {
 				acknowledgedBytes, progressAt = current, now
+			}
+			if observer.onNearEnd != nil && now.Sub(startTime)*time.Duration(size-acknowledgedBytes) < forwardLeadTime*time.Duration(acknowledgedBytes) {
+				observer.onNearEnd()
+				observer.onNearEnd = nil
 			}
 			// The next body starts while this one ends, or if this peer leaves the uplink idle.
 			load := u.endpoint.Transport.GetLoad()
