@@ -150,7 +150,15 @@ func (r *Relay) handleRelay(request *rpc.Request, relay *wire.Relay) {
 		ctx, cancel := context.WithTimeout(request.Context(), relayTimeout)
 		defer cancel()
 		message := transport.Message{Type: relay.InnerType, Header: relay.Header, Class: class}
-		answer, err := r.pass(ctx, request, target, message, maxResponseBody)
+		if request.BodySize > 0 {
+			message.Body, message.Source = request.OpenBody(), request.Request
+			defer chunkbuffer.Release(message.Body)
+		}
+		response, err := r.endpoint.Exchange(ctx, target, message, maxResponseBody)
+		if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, transport.ErrNoSession) {
+			r.detach(target.ID)
+		}
+		answer := transport.Message{Type: response.Type, Header: response.Header, Body: response.Body, Class: class}
 		if retryAfter, isBusy := rpc.GetRetryAfter(rpc.Decode(transport.Response{}, err, &wire.Accept{})); isBusy {
 			answer = wire.Encode(wire.NewBusy(retryAfter))
 		} else if errors.Is(err, transport.ErrUnadvertised) {
@@ -161,19 +169,4 @@ func (r *Relay) handleRelay(request *rpc.Request, relay *wire.Relay) {
 		answer.Release = release
 		request.Send(answer)
 	})
-}
-
-// pass sends message to target with the body of request, and returns the answer for the caller.
-func (r *Relay) pass(ctx context.Context, request *rpc.Request, target wire.Contact, message transport.Message, maxResponseBody int) (answer transport.Message, err error) {
-	if request.BodySize > 0 {
-		if message.Body, err = request.ReadBody(ctx); err != nil {
-			return answer, err
-		}
-		message.Release = func() { chunkbuffer.Release(message.Body) }
-	}
-	response, err := r.endpoint.Exchange(ctx, target, message, maxResponseBody)
-	if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, transport.ErrNoSession) {
-		r.detach(target.ID)
-	}
-	return transport.Message{Type: response.Type, Header: response.Header, Body: response.Body, Class: message.Class}, err
 }
