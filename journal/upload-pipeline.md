@@ -57,10 +57,62 @@ chunks whose first four targets cannot forward, of which the writer would send e
 
 Storing a manifest beside its children would save another 0.5 s, but a manifest must imply its chunks.
 
+Before the disk probe, 1,000 nodes gave 0.64-0.68 in virtual time and 0.50 in one real-time run. The difference is
+not explained: 200 nodes with few readers gave 0.73 in real time, at 40 Mbit/s.
+
+## Forwarding while the body arrives
+
+`peak` on 1,000 nodes still gave 0.67-0.75. We traced every copy in virtual time, with stubbed cryptography, at
+54206c1: 300 nodes, 2.8 downloads/s of up to 120 MB, no lookup stream, and 12 uploaders, which is 2.7 times the
+upload load of `peak` per node. *Long* runs measure 100 s after 30 s, and *short* ones 45 s after 15 s.
+
+Mean seconds per finished file of versions 2 and 3, before → after (long, three seeds together):
+
+| Uplink | Files | Bytes at 100% | First lookup | Sending below 92.5% | Last byte to last receipt | Announcement | Manifest | Ratio |
+|---|---|---|---|---|---|---|---|---|
+| 40 Mbit/s | 42 → 52 | 11.7 → 12.4 | 0.4 | 1.0 | **6.3 → 2.9** | 0.2 | 0.7 → 0.5 | 0.55 → 0.68 |
+| 20 | 21 → 23 | 25.0 → 24.3 | 0.6 | 2.0 | 4.9 → 2.4 | 0.2 | 0.5 → 0.7 | 0.71 → 0.76 |
+| 10 | 17 | 40.3 | 0.6 → 0.7 | 1.7 → 2.2 | 3.7 → 1.6 | 0.2 | 0.7 → 0.6 | 0.80 → 0.82 |
+| 5 | 6 | 54.2 | 0.9 → 1.0 | 2.8 → 2.6 | 12.2 → 5.4 | 0.2 | 0.7 → 0.8 | 0.72 → 0.79 |
+
+Version and NAT mattered little: at 40 Mbit/s, version 2 had 0.51 against 0.56, and strict NAT the same as none. An
+always-on target reported a median spare rate of 24 Mbit/s, and a file waits for the slowest of its last chunks.
+
+So a holder now sends the body on as it arrives, its targets do the same, and so does a relay. The bytes are
+unverified on the way, but each signer verifies its own copy. No message changed.
+
+*Delay* is the mean time from the end of the writer's copy to the fifth receipt, at 20 and 40 Mbit/s, over 60-400
+chunks a run. It is more precise than the ratio, which one slow file moves by 0.04. Seeds 1, 2, 3:
+
+| Short runs | Delay, s | Ratio |
+|---|---|---|
+| Before | 4.18, 4.50, 4.09 | 0.76, 0.75, 0.66 |
+| The first holder and relays stream | 1.85, 1.57, 1.96 | 0.78, 0.81, 0.69 |
+| Also targets with 12 Mbit/s to spare, as a tree | 1.33, 1.82, 1.51 | 0.81, 0.80, 0.74 |
+| Failed: no tree, and the next body starts only when the whole queue is short (seeds 1, 2) | 2.25, 2.04 | 0.75, 0.83 |
+
+| Long runs | Delay, s | Ratio | Slowdown p99 of about 280 | Send ratio: downloads; all traffic |
+|---|---|---|---|---|
+| Before | 4.20, 3.78, 4.05 | 0.63, 0.73, 0.64 | 1.18, 1.17, 1.13 | 1.099, 1.098, 1.081; 1.118, 1.114, 1.104 |
+| The tree, with relays that buffer | 1.60, 1.89, 1.50 | 0.74, 0.79, 0.73 | 1.17, 1.18, 1.16 | 1.105, 1.098, 1.090; 1.108, 1.115, 1.104 |
+| **Chosen:** relays stream too | 1.40, 1.78, 1.42 | 0.75, 0.75, 0.74 | 1.19, 1.17, 1.15 | 1.104, 1.098, 1.086; 1.105, 1.115, 1.098 |
+| Failed: only targets with 20 Mbit/s to spare forward | 1.64, 1.52, 1.61 | 0.75, 0.81, 0.75 | 1.30, 1.15, 1.15 | 1.103, 1.102, 1.086; 1.106, 1.112, 1.096 |
+| At f784738, with its better uplink estimate (70 s; seeds 1, 4) | 3.67, 3.68 | 0.73, 0.72 | 1.13, 1.16 | 1.085, 1.096; 1.107, 1.109 |
+| The same with streaming | 1.20, 1.49 | 0.80, 0.79 | 1.14, 1.15 | 1.094, 1.100; 1.109, 1.111 |
+
+On 54206c1, the slowest download of seed 1 was 1.35-1.51 in all six runs with streaming, and 1.15-1.20 in the two
+without. Those that we examined stalled for a second on their last blocks, at 41-46 s, when several nodes become
+overloaded. We did not find the cause; it did not occur on f784738.
+
+## A short window
+
+Seconds 25-55 of the long runs without streaming give 0.71, 0.72, 0.60, and seconds 60-130 give 0.61, 0.73, 0.65: the
+window itself has no visible bias. But a worker reports saved chunks only when its upload or the worker ends. Counting
+only the uploads that had ended by 90 s, as for a run that is killed then, gives 0.71, 0.62, 0.51.
+
 ## What remains
 
-**Full `peak` still misses the goal.** Before the disk probe, 1,000 nodes gave 0.64-0.68 in virtual time and
-0.50 in one real-time run. The difference is not explained: 200 nodes with few readers give 0.73 in real time,
-at 40 Mbit/s. Under load a file still ends with about 4.5 s of forwarding, because readers outweigh uploads 12
-to 4 on the forwarder. Forwarding while the body arrives would save over a second, but needs streamed bodies
-in the transport. A caller that has several files should put them concurrently, or as one directory.
+- At 40 Mbit/s a file still ends with 2.9 s of waiting, for a forwarder that has become slow or a dead NAT target.
+- A client behind NAT dials 24 new nodes a second, and a chunk takes 25 or more in a large network. By calculation,
+  that limits it to 32 Mbit/s or less. A network of 300 nodes cannot show this.
+- A caller that has several files should put them concurrently, or as one directory.
