@@ -57,7 +57,7 @@ late themselves, and go on. Readers then take the founders for gone, and search 
 |---|---|
 | Pulls lock their ranges while they verify | 8 concurrent pulls of 300 records verify 300, not 1,200. On 3 cores, verification took the same 20 s. |
 | A search for a node waits for its listed address | At most 5 handshakes for a slow node, not 21. Holders that are reported silent are not listed, so a collapse still has 43,000 such requests, against 59,000. |
-| All background work waits in `rpc.Endpoint.Yield` | Not measured alone. |
+| All background work waits in `rpc.Endpoint.Yield` | Not measured alone. It is in 5aceb96, and was removed again: it showed no gain, and delayed catch-up and the replacement of relays on any busy host. |
 
 Together they do not measurably lower `lost_after_ack`. Other work on the host changed the speed of the
 cores by more than the changes did: the same old code lost 31 downloads on 2 cores of a quieter host.

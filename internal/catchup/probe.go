@@ -53,7 +53,7 @@ func (v *view) shouldListMembers(n *neighbor, now time.Time) bool {
 func (v *view) getProbeInterval(n *neighbor, now time.Time) time.Duration {
 	switch {
 	case v.isLeaving && len(v.active)+len(v.stale) > 0:
-		return min(max(now.Sub(v.leavingAt)/3, time.Second), probeInterval)
+		return time.Second
 	case !v.quorumLostAt.IsZero():
 		return min(max(now.Sub(v.quorumLostAt)/2, time.Second), probeInterval)
 	case keyspace.GetPosition(n.contact.ID) < v.position:

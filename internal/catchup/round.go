@@ -23,8 +23,6 @@ const (
 	// each failed round, for links on which one page takes longer.
 	bulkIdleTimeout = 1500 * time.Millisecond
 	mergeTimeout    = 30 * time.Second
-	// roundYieldCost is a quarter of a round's requests, because writes to its keys wait for it.
-	roundYieldCost = 12
 	// stragglerDelay is how long a round that has its quorum waits for the other sources.
 	stragglerDelay = 300 * time.Millisecond
 	retryDelay     = 500 * time.Millisecond
@@ -46,14 +44,9 @@ func (s *Service) runRounds(ctx context.Context) {
 			return
 		case <-s.roundDue:
 		}
-		r := s.planRound()
-		if r != nil {
-			// The changes of membership during the delay share one round.
-			if !s.config.Endpoint.Yield(ctx, roundYieldCost) {
-				return
-			}
-			r = s.planRound()
-		}
+		s.mu.Lock()
+		r := s.view.planRound(time.Now())
+		s.mu.Unlock()
 		switch {
 		case r != nil && s.runRound(ctx, r, bulkIdleTimeout<<min(failureCount, 3)):
 			compareAt, failureCount = time.Now().Add(followUpDelay), 0
@@ -65,12 +58,6 @@ func (s *Service) runRounds(ctx context.Context) {
 			group.Go(func() { s.compareWithNeighbor(ctx) })
 		}
 	}
-}
-
-func (s *Service) planRound() *round {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.view.planRound(time.Now())
 }
 
 // runRound reports whether the node has caught up on all of the round's region.
@@ -149,10 +136,10 @@ func (s *Service) fetchBulk(ctx context.Context, r *round, idleTimeout time.Dura
 	}
 	for ; remainingCount.Load() > 0; idleTimeout = max(idleTimeout, 3*bulkIdleTimeout) {
 		mergedCount := s.config.Replica.CountMerged()
-		if !rpc.Sleep(ctx, idleTimeout+s.config.Endpoint.Transport.GetTimeoutMargin()) {
+		if !rpc.Sleep(ctx, idleTimeout) {
 			return !errors.Is(ctx.Err(), context.DeadlineExceeded)
 		}
-		if s.config.Replica.CountMerged() == mergedCount && !s.config.Replica.IsMerging() {
+		if s.config.Replica.CountMerged() == mergedCount {
 			break
 		}
 	}

@@ -61,8 +61,6 @@ type view struct {
 	version uint32
 
 	startedAt, steppedAt time.Time
-	// leavingAt is when status.Leaving was last set.
-	leavingAt time.Time
 	// wholePullAt is when the last round that covered all of target began.
 	wholePullAt time.Time
 	// uncovered is the part of target that is not active and has no quorum of claimants.
@@ -191,9 +189,6 @@ func (v *view) updateStatus(now time.Time) {
 			n.isProbeUrgent = true
 		}
 	}
-	if status.Leaving && !v.status.Leaving {
-		v.leavingAt = now
-	}
 	v.status = status
 	v.version++
 }
@@ -265,7 +260,7 @@ func (v *view) findEvictedRegion(now time.Time) keyspace.Set {
 
 // discountStale returns claim without its stale part in evicted.
 func discountStale(claim, active, evicted keyspace.Set) keyspace.Set {
-	if len(evicted) == 0 || slices.Equal(claim, active) {
+	if len(evicted) == 0 {
 		return claim
 	}
 	return claim.Subtract(evicted.Subtract(active))

@@ -44,7 +44,7 @@ func (s *Service) pingFirst(ctx context.Context, candidates []wire.Contact) (wir
 			if pendingCount--; result.pong != nil {
 				return result.target, result.pong
 			}
-		case <-time.After(pingStagger + s.Endpoint.Transport.GetTimeoutMargin()):
+		case <-time.After(pingStagger):
 		}
 	}
 	return wire.Contact{}, nil

@@ -18,14 +18,12 @@ const (
 	minRefreshDelay = 50 * time.Millisecond
 	maxRefreshDelay = 20 * time.Second
 	refreshTimeout  = time.Second
-	// requestsPerRefresh counts a FIND_NODE and a PING.
-	requestsPerRefresh = 2
 )
 
 // fillTable adds peers one random target at a time. A whole lookup would fill a bucket with 20
 // adjacent nodes, and a hop through it would then gain one bit instead of five.
 func (s *Service) fillTable(ctx context.Context) {
-	for delay := minRefreshDelay; rpc.Sleep(ctx, delay) && s.Endpoint.Yield(ctx, requestsPerRefresh); {
+	for delay := minRefreshDelay; rpc.Sleep(ctx, delay); {
 		if s.Endpoint.Table.IsSynced() {
 			return
 		}

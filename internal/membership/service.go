@@ -25,7 +25,6 @@ const (
 	// checkInterval is how often a storage node pings a neighbor, and a client any peer.
 	checkInterval       = 5 * time.Second
 	clientCheckInterval = 30 * time.Second
-	maxTimerLateness    = 2 * time.Second
 	// rejoinInterval is how often a node that sees nothing wrong joins again anyway.
 	rejoinInterval = 10 * time.Minute
 	// silentLifetime is how long a silent node stays in the table, to be probed for its return.
@@ -182,7 +181,7 @@ func (s *Service) watch(ctx context.Context) {
 		case <-time.After(time.Until(dueAt)):
 		}
 		// A late timer means that the process was paused, and its neighbors have given it up.
-		if time.Since(dueAt) > maxTimerLateness+s.Endpoint.Transport.GetTimeoutMargin() || !s.checkContact(ctx) {
+		if time.Since(dueAt) > 2*time.Second || !s.checkContact(ctx) {
 			return
 		}
 		// Churn alone leaves a part of the table silent. A third suggests a partition.
@@ -213,7 +212,7 @@ func (s *Service) checkContact(ctx context.Context) bool {
 func (s *Service) probeSilent(ctx context.Context) {
 	for count := 1; count <= 128; count *= 2 {
 		targets := s.Endpoint.Table.SampleContacts(count, isSilent)
-		if len(targets) == 0 || !s.Endpoint.Yield(ctx, len(targets)) || 2*s.pingAll(ctx, targets) <= len(targets) {
+		if len(targets) == 0 || 2*s.pingAll(ctx, targets) <= len(targets) {
 			return
 		}
 		if count == 4 {

@@ -22,8 +22,6 @@ const (
 	attachTimeout     = 2500 * time.Millisecond
 	// relayLookupInterval is how often the relays are compared with the closest nodes.
 	relayLookupInterval = 2 * time.Minute
-	// lookupYieldTimeout keeps a lookup that has to yield from delaying the next keepalive.
-	lookupYieldTimeout = time.Second
 )
 
 // Attacher keeps a NAT node attached to the reachable nodes closest to its ID, which is where
@@ -43,11 +41,10 @@ func (a *Attacher) Run(ctx context.Context) {
 	defer a.relayCount.Store(0)
 	self := a.Endpoint.Self.ID
 	var relays []wire.Contact
-	var lookupAt time.Time
-	for isLookupDue := true; ; {
+	for lookupAt := time.Now(); ; {
 		startTime := time.Now()
 		candidates := a.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: routing.NeighborhoodSize})
-		if isLookupDue || len(relays) < RelayCount && len(candidates) < routing.NeighborhoodSize {
+		if startTime.After(lookupAt) || len(relays) < RelayCount && len(candidates) < routing.NeighborhoodSize {
 			if neighborhood, err := a.Finder.FindClosest(ctx, self, routing.NeighborhoodSize); err == nil {
 				candidates, lookupAt = neighborhood.Closest, startTime.Add(relayLookupInterval)
 			}
@@ -64,10 +61,7 @@ func (a *Attacher) Run(ctx context.Context) {
 		if a.relayCount.Store(int32(len(relays))); len(relays) < RelayCount && len(candidates) > 0 {
 			lookupAt = startTime
 		}
-		yieldCtx, cancel := context.WithTimeout(ctx, lookupYieldTimeout)
-		isLookupDue = !time.Now().Before(lookupAt) && (len(relays) == 0 || a.Endpoint.Yield(yieldCtx, routing.NeighborhoodSize))
-		cancel()
-		if !rpc.Sleep(ctx, keepaliveInterval-time.Since(startTime)) {
+		if !rpc.Sleep(ctx, keepaliveInterval-time.Since(startTime)) || ctx.Err() != nil {
 			return
 		}
 	}
@@ -75,7 +69,7 @@ func (a *Attacher) Run(ctx context.Context) {
 
 // attach returns the candidates that accept this node.
 func (a *Attacher) attach(ctx context.Context, candidates []wire.Contact) []wire.Contact {
-	callCtx, cancel := context.WithTimeout(ctx, attachTimeout+a.Endpoint.Transport.GetTimeoutMargin())
+	callCtx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
 	accepted := make([]wire.Contact, len(candidates))
 	var calls sync.WaitGroup

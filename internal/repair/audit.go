@@ -27,8 +27,6 @@ const (
 	minAuditGap         = 10 * time.Second
 	ownerAuditTimeout   = 2 * time.Minute
 	maxConcurrentOwners = 4
-	// requestsPerOwner counts NEIGHBOR and SUMMARIZE, which suffice if the records are up to date.
-	requestsPerOwner = 2
 )
 
 // runAuditor keeps this node's own provider records equal to the contents of its store.
@@ -116,9 +114,6 @@ func (s *Service) findFirstKey(region keyspace.Set) (chunk.Key, bool) {
 
 // visitOwners audits the nodes closest to key, and returns what remains of unvisited.
 func (p *auditPass) visitOwners(ctx context.Context, key chunk.Key, width int, unvisited keyspace.Set) (keyspace.Set, error) {
-	if !p.Endpoint.Yield(ctx, width) {
-		return nil, context.Cause(ctx)
-	}
 	neighborhood, err := p.Finder.FindClosest(ctx, identity.NodeID(key), width)
 	if err != nil {
 		return nil, err
@@ -127,7 +122,7 @@ func (p *auditPass) visitOwners(ctx context.Context, key chunk.Key, width int, u
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentOwners)
 	for _, contact := range neighborhood.Closest {
-		if !p.visited[contact.ID] && p.Endpoint.Yield(ctx, requestsPerOwner) {
+		if !p.visited[contact.ID] {
 			p.visited[contact.ID] = true
 			group.Go(func() error { return p.auditOwner(ctx, contact) })
 		}
@@ -192,9 +187,6 @@ func (p *auditPass) announceSpilled(ctx context.Context) (hasSpilled bool, err e
 		sample.add(key)
 	}
 	for _, key := range sample.keys {
-		if !p.Endpoint.Yield(ctx, requestsPerChunk) {
-			return true, context.Cause(ctx)
-		}
 		_, authorization, err := p.Store.Read(key)
 		receipt, isSigned := p.signer.signReceipt(key)
 		if err != nil || !isSigned {

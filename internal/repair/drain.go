@@ -102,7 +102,7 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) (succes
 	for key := range s.iterateKeys(keyspace.Set{keyspace.All}) {
 		size, _ := s.Store.GetSize(key)
 		weight := int64(max(size, minHandoffBytes))
-		if buffers.Acquire(ctx, weight) != nil || !s.Endpoint.Yield(ctx, requestsPerChunk) {
+		if buffers.Acquire(ctx, weight) != nil {
 			break
 		}
 		mu.Lock()

@@ -38,7 +38,7 @@ func (s *Service) runMonitor(ctx context.Context) {
 		elapsed := min(time.Since(scannedAt), 2*interval+probeTimeout)
 		scannedAt = time.Now()
 		owned := s.Catchup.GetOwnedRegion()
-		if len(owned) == 0 || !s.Endpoint.Yield(ctx, min(len(tracker.holders), maxProbesPerScan)) {
+		if len(owned) == 0 {
 			continue
 		}
 		err := tracker.trackNewHolders(owned)

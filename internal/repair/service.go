@@ -18,15 +18,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/provider"
-	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
-
-// requestsPerChunk is about the cost of checking, replicating or announcing one chunk: a lookup, and
-// a request to each owner.
-const requestsPerChunk = 2 * routing.NeighborhoodSize
 
 // Dependencies are the parts of a node that maintenance uses. A client has only the first two.
 type Dependencies struct {

@@ -65,7 +65,7 @@ func (s *Service) runWorker(ctx context.Context) {
 		if time.Since(clearedAt) > min(failureBackoff, s.config.AbsenceTimeout) || len(failed) >= maxFailedChunks {
 			failed, clearedAt = make(map[chunk.Key]bool), time.Now()
 		}
-		if failed[next.key] || !s.Endpoint.Yield(ctx, requestsPerChunk) {
+		if failed[next.key] {
 			continue
 		}
 		startTime, createdBytes := time.Now(), s.createdBytes.Load()

@@ -31,8 +31,7 @@ type Endpoint struct {
 
 	requestCount, rejectionCount atomic.Int64
 
-	keys     keyCache
-	throttle throttle
+	keys keyCache
 
 	mu        sync.Mutex
 	admitting map[identity.NodeID]struct{}
@@ -45,7 +44,6 @@ func NewEndpoint(self *Self, table *routing.Table, version int, config transport
 		Self: self, Table: table, Version: version,
 		isServing: make(chan struct{}), admitting: make(map[identity.NodeID]struct{}),
 	}
-	e.throttle.measure = e.measureCPUShortage
 	config.Prologue = self.Network[:]
 	config.PrivateKey = self.KeyPair.DeriveExchangeSecret()
 	config.Types, config.BaseTypes, config.EarlyTypes = wire.GetTypes(version), wire.GetTypes(1), wire.EarlyTypes
