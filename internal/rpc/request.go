@@ -35,14 +35,16 @@ func Handle[M any, P interface {
 // Reply answers with a message that has no body.
 func (r *Request) Reply(message wire.Message) { r.Send(wire.Encode(message)) }
 
-// Send answers with an encoded message.
+// Send answers with an encoded message. Afterwards the transport no longer writes to the request's body.
 func (r *Request) Send(message transport.Message) {
 	if message.Type == wire.TypeReject {
 		r.endpoint.rejectionCount.Add(1)
 	}
 	// Any other error means that the caller is gone.
 	if err := r.Respond(message); errors.Is(err, transport.ErrUnadvertised) || errors.Is(err, transport.ErrTooLarge) {
-		_ = r.Respond(wire.Encode(wire.NewReject(wire.ReasonUnsupported, err)))
+		if r.Respond(wire.Encode(wire.NewReject(wire.ReasonUnsupported, err))) != nil {
+			r.Abort() // The caller has not advertised REJECT either.
+		}
 	}
 }
 

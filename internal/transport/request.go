@@ -136,6 +136,17 @@ func (r *Request) Respond(message Message) error {
 	return nil
 }
 
+// Abort ends a request that has no response, without notice to the peer.
+func (r *Request) Abort() {
+	e := r.session.endpoint
+	e.lock()
+	defer e.unlock()
+	if r.getStateError() == nil {
+		r.finish(ErrCanceled)
+		r.session.touch()
+	}
+}
+
 func (r *Request) getStateError() error {
 	if r.response != nil {
 		return errAlreadyResponded
