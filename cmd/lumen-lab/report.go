@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/report"
@@ -73,22 +74,47 @@ func (c reportCommand) Run() error {
 		}
 		report.SelectInterval(h, from, to)
 	}
+	var warnings []string
+	measured := slices.DeleteFunc(slices.Clone(h.Operations), isBackground)
+	addWarning := func(flag string) {
+		warnings = append(warnings, describeExclusion(flag, measured))
+		measured = slices.DeleteFunc(measured, isBackground)
+	}
 	for _, text := range c.CutOff {
 		if err := addCutOff(h, text); err != nil {
 			return fmt.Errorf("%w: --cut-off %s: %w", errUsage, text, err)
 		}
 	}
+	if len(c.CutOff) > 0 {
+		addWarning("--cut-off")
+	}
 	if c.Label != "" {
 		report.ExcludeDownloads(h, func(download *history.Operation) bool { return download.Label != c.Label })
+		addWarning("--label " + c.Label)
 	}
 	if c.Headroom > 0 {
-		// The test ignores how a download ended, so it favors no outcome.
-		count := report.ExcludeDownloads(h, func(download *history.Operation) bool {
+		// The test ignores how a download ended, so it favors no outcome. It does favor small files.
+		report.ExcludeDownloads(h, func(download *history.Operation) bool {
 			return download.Start+trace.Seconds(c.Headroom)*download.Ideal > endTime
 		})
-		return c.Outputs.writeReport(h, fmt.Sprintf("%d downloads are left out, which had less than %v times their ideal time", count, c.Headroom))
+		addWarning(fmt.Sprintf("--headroom %v", c.Headroom))
 	}
-	return c.Outputs.writeReport(h)
+	return c.Outputs.writeReport(h, warnings...)
+}
+
+func isBackground(operation *history.Operation) bool { return operation.Background }
+
+// describeExclusion counts the operations in measured that flag has turned into background load.
+func describeExclusion(flag string, measured []*history.Operation) string {
+	excludedCount, unsuccessfulCount := 0, 0
+	for _, operation := range measured {
+		if operation.Background {
+			if excludedCount++; operation.Outcome != history.Success {
+				unsuccessfulCount++
+			}
+		}
+	}
+	return fmt.Sprintf("%s leaves out %d reads, %d of them unsuccessful", flag, excludedCount, unsuccessfulCount)
 }
 
 func addCutOff(h *history.History, text string) error {
