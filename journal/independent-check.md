@@ -98,3 +98,63 @@ three faults, all fixed:
 - A peer that only pretended to make a copy could keep a slow holder redirecting every reader to it, until they timed
   out. Copies now get half of the time after 15 s. The figures of c8e03ef predate this bound.
 - The probe of a full disk did not evict the cache first, so a cache could make a node refuse replicas.
+
+## After streamed forwarding
+
+Another model, which had written none of the code, wrote a new script and read the changes from 54206c1 to 6b0292d.
+
+The script follows the method above, with 130 s of faults a run and the data on a disk. It adds directories, standard
+input, ranges, the gateway and its tar streams, commands through a local node, 30 concurrent readers of one file, and
+upload caps of 25 Mbit/s on 2 nodes in 7. Further faults are SIGTERM, a new key, and the fifth signer going down too,
+when not-found is still a violation. One line is added to the build, to log a message type that a node cannot decode.
+
+| Seed | Nodes | Code | Faults | Saved files | Valid receipts | Promised reads (after 4 signers failed) | Other reads: right, not found, failed | Absent keys: not found, timeout | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 30 | e5744f8 | 110 | 197 | 1,435 | 1,691 (39) | 204, 0, 0 | 101, 1 | 0 |
+| 4 | 50 | 1b54849 | 153 | 233 | 1,710 | 1,833 (42) | 224, 0, 0 | 98, 0 | 0 |
+| 5 | 14 | 1b54849 | 82 | 263 | 2,065 | 1,543 (39) | 347, 9, 3 | 134, 0 | 0 |
+| 6 | 30 | 1b54849 | 117 | 214 | 1,580 | 1,708 (45) | 283, 0, 0 | 108, 1 | 0 |
+| 3, `-race`, 100 s | 14 | 1b54849 | 35 | 81 | 720 | 488 (21) | 42, 0, 0 | 85, 0 | 0 |
+
+No put was refused, and the slowest took 25 s. Six puts and two reads failed because their local node was down. The 9
+not-founds were for 6 files with a chunk whose 5 signed copies had all been destroyed, within 2 minutes: repair is slower.
+
+The first run of seed 3 reported 3 chunks with 4 signers, which was the script's mistake. It discounted the local node's
+receipt, but with fewer than 20 peers `put` joins as a client, and that node is not the writer.
+
+Two broken builds served as controls (seed 2, 24 nodes, 70 s):
+
+| Defect | Violations |
+|---|---|
+| Not-found after one holder's denial | 36 false not-founds, 1 failed promised read |
+| Receipts without a write, a bit flipped after verification, and `FORWARD` sent to version 1 | 193 missing replicas, 89 false not-founds, 11 failed promised reads, 28 wrong reads, 1 node with an undecodable message |
+
+NAT and relays, packet loss, power loss and answers under overload are still checked only by tests and the testbed.
+
+### Review
+
+| Fault | Fix | Test |
+|---|---|---|
+| `STORE` and `RELAY` now recycle an incomplete body after their reply. If the caller had not advertised `REJECT`, the reply failed and the request went on receiving. That peer could write into a pooled buffer, and so into another chunk after its verification. | A request that cannot be answered is aborted. | `TestReplyEndsTheBodyOfACallerThatLacksReject`, which showed the late writes, not a corrupt replica |
+| `report --cut-off` and `--label` removed reads from the figures without a warning. | Each selection states how many reads it leaves out, and how many of those were unsuccessful. | `TestExclusionsAreStatedAndHideNoViolation` |
+
+Seen in the code, not reproduced, and not fixed: `check` and repair take a relayed `PEERS` as proof that a replica is
+missing, although a fetch no longer does. A false relay can cause a wrong count and a needless copy.
+
+No exclusion hides a violation, because the checker reads every operation. Each can improve a figure:
+
+| Exclusion | Bias |
+|---|---|
+| `--headroom F` | It ignores outcomes, but removes large files and slow links first. An unfinished download that remains counts as infinitely slow, so a percentile is exact up to F, and an upper bound above it. |
+| Reads by a cut-off machine | A read that began before the cut is removed only if it lasted until then, which removes slow ones first. The declared outage also excuses timeouts, as it did before, so its times must be true. |
+| Reads of files that a failed setup lacked | The late files may be the large ones, or those of slow holders. The report states the count, and the run fails. |
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `TestStoreAndFetch`, `TestUsageErrors`, `TestSettingPrecedence`, `TestErrorsHaveTheirStatusAndAreNotCached` | Stricter: each asserts more. |
+| `TestFileRoundTrip`, `TestPutResumesFromJournal`, `TestTreeRoundTrip` | As strict. The same assertions read `OnChunk`, since the list of chunks is gone. |
+| The catch-up model, `TestFounderOfExistingNetworkCatchesUp`, `TestReadAheadIsReducedWithoutASlot` | Renames only. |
+| `TestLeastRecentlyReadChunkIsEvicted`, `TestMissingDirectoryIsNeverTakenForAnEmptyOne` | As strict for the code that remains. They lost the assertions on `Cache.Remove` and `MustExist`, which only tests used. |
+| `rpc/throttle_test.go` | Added and deleted with the throttle that it tested. |
