@@ -1,6 +1,6 @@
 # The baseline and its rooflines
 
-The baseline is commit `d3ac5a7a3af6cee0c280bff79b90b925c11cceef`, tagged `baseline`: protocol
+The baseline is commit `d3ac5a7a3af6cee0c280bff79b90b925c11cceef`, called `baseline`: protocol
 version 1, before any tuning. Later versions are measured against it.
 
 ## Rooflines

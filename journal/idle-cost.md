@@ -99,4 +99,7 @@ We blamed them for the dense nodes' miss, but it remains with 1 lookup a second 
 four nodes restarted. Whether that is a takeover, or a remainder of the mass join, is not known.
 
 Filling disks is mostly signing, since every machine with an owner of a key signs its five receipts. Each machine therefore gets
-a contiguous range of the dense nodes; the gain was not timed by itself. `density-full` has not been run at its own size.
+a contiguous range of the dense nodes; the gain was not timed by itself.
+
+With a setup that finishes, the miss is gone: 3.1 / 2.5 kB/s among 1,000 real nodes (e5744f8, 375,000 keys), and 3.8 / 3.5 among 20,000.
+The estimate from the parts had been 15 MB and 4-6 kB/s; the median was 19 MB.

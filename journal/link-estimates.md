@@ -51,6 +51,16 @@ The queue at which the gain falls by 0.05 a step trades time for bytes (`peak-co
 | 60 ms, and the budget itself shrinks with the queue | 1.066 | 1.137 |
 | 40 ms, and ranges of 18 ms instead of 30 | 1.078 | 1.130 |
 
+Full `peak-cold`, old (54206c1) and new (f784738) alternately on an otherwise idle machine, seeds 1, 2 and 3:
+
+| | Slowdown p99 | Send ratio | Uploads |
+|---|---|---|---|
+| Old | 4.23, 1.21, 1.30 | 1.167, 1.135, 1.138 | 60, 74, 68% |
+| New | 1.15, 1.18, 1.24 | 1.123, 1.128, 1.128 | 73, 78, 72% |
+
+The hypervisor withheld CPU during the first old run only, so that pair shows the fault, but not the size of the gain. On a
+quiet host the gain is small.
+
 ## Wrong guesses and costs
 
 - **We fixed the holders first.** Alone, that left their p10 estimate at 4-8 Mbit/s on the noisy host. Its log showed why:

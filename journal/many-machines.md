@@ -105,3 +105,21 @@ multiple of 4, as it was in the run on 200. Each round of the layout now starts 
 
 The whole `drill` at 40%, with two machines without power and two cut off for 68 s, had no violation. Downloads of the
 next 60 s had a p50 of 1.26 and a worst of 2.13 (55), and the crowd 1.19 and 1.51 (40).
+
+## 200 machines of four cores
+
+We could not get 1,600 cores again, so three runs shared 800, at 6b0292d. docs/benchmarks.md has the figures.
+
+- **The drift is gone.** At the full load per node, the median slowdown of each 10 s stayed at 1.09-1.11, where it had risen
+  from 1.13 to 1.37, and a machine rejected 9 requests a second throughout. The real network added 3 ms at the median and
+  16 ms at p99, so it was not the cause that we had suspected. The layout of uplinks was also corrected in between, and we
+  cannot say what that contributed.
+- **A failure costs CPU 15 s later.** Requests doubled from 140 to 160 s, which is when neighbors take over the keys of silent
+  owners. Lookup p99 rose to 1.1 s then, and downloads hardly changed.
+- **Lookups depend on the setup.** A quarter took a second round trip. On one machine, 100 seeders in one saturated process
+  gave 1.32 round trips, 1.12 after a longer pause, and 12 seeders 1.01. We first blamed a change of that day, but the older
+  code gave 1.24. Whether stale tables or hedged copies misplace the replicas is not known.
+- **Rare events become certain.** Among 7,000 reachable nodes, some neighborhoods lose about half of their owners when churn
+  starts, and refuse writes. We checked two of the five refused keys: 8 and 11 of their 20 closest nodes were down.
+- **A mass join needs cores.** On 208 cores, 20,000 nodes took 190 s to join and still saturated them 50 s later, so we gave up.
+  On 800 they took about 30 s, and then idled at 20%.
