@@ -35,8 +35,6 @@ const (
 	extraCopyInterval, smallExtraCopyInterval = time.Second, 300 * time.Millisecond
 	smallCongestedDelay                       = 30 * time.Millisecond
 	fastUplinkRate                            = 50e6 / 8
-	// saturatedExtraCopyInterval applies once a crowd saturates maxProportionalCopyCount copies.
-	saturatedExtraCopyInterval = 150 * time.Millisecond
 
 	// inlinePushDuration bounds the uplink time of the bodies that are being pushed.
 	inlinePushDuration = 20 * time.Millisecond
@@ -87,7 +85,7 @@ func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, si
 		targets = targets[:min(len(targets), missingCount)]
 	}
 	// A slow uplink stays congested however many fast copies there are.
-	if len(targets) == 0 && (copyCount == 0 || load.UplinkRate >= fastUplinkRate) && d.isExtraCopyDue(size, copyCount, load, now) {
+	if len(targets) == 0 && (copyCount == 0 || load.UplinkRate >= fastUplinkRate) && d.isExtraCopyDue(size, load, now) {
 		targets = s.chooseExtraTarget(key, d)
 		d.pushedAt = now
 	}
@@ -111,12 +109,9 @@ func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, si
 
 // isExtraCopyDue is quick to say yes for a small chunk: its copies cost next to nothing, and its crowd
 // is rejected before a backlog of reads can form.
-func (d *demand) isExtraCopyDue(size, copyCount int, load transport.Load, now time.Time) bool {
+func (d *demand) isExtraCopyDue(size int, load transport.Load, now time.Time) bool {
 	if size <= maxInlineSize {
 		return load.ReadDelay > smallCongestedDelay && now.Sub(d.pushedAt) > smallExtraCopyInterval
-	}
-	if copyCount >= maxProportionalCopyCount && d.countCallers() >= saturatingCallerCount {
-		return now.Sub(d.pushedAt) > saturatedExtraCopyInterval
 	}
 	return load.ReadDelay > congestedDelay && d.isBottleneck() && now.Sub(d.pushedAt) > extraCopyInterval
 }
