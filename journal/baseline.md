@@ -47,3 +47,14 @@ The baseline has no caches, so these are its figures for `peak-cold` too; that f
 | Lookup p50; p99 | 155-165 ms; 680-693 ms | one round trip, about 100 ms at the median |
 | CPU a packet | 70, 78, 80 µs | 51 µs to fit 32 cores |
 | `lost_after_ack` | 0, 7, 20 | |
+
+## Against the current code
+
+docs/benchmarks.md has the figures. Both ran in the current testbed, with `B` set to their own `lumen-lab`. The hypervisor
+withheld CPU during the runs of seeds 1 and 2, and not during those of seed 3.
+
+```sh
+lumen-lab run scenarios/peak.toml --seed N --work-dir /dev/shm $(printf -- '--set %s ' nodes.binary=$B nodes.binary_share=1 \
+    clients.binary=$B nodes.count=300 downloads.rate=2.5 uploads.uploader_count=5 catalog.size=1200MB catalog.large_file_size=0 \
+    catalog.sizes.max=200MB lookups.rate=20 timing.warm_up=20s timing.measure=120s timing.cool_down=20s)
+```

@@ -82,6 +82,24 @@ Four readers of a chunk whose five holders run version 1 at 1 Mbit/s; one copy n
 | No copies | 1.15, 1.15 | 1.138, 1.093 |
 | All three mechanisms | 1.13, 1.15 | 1.147, 1.099 |
 
+## A crowd of 2,000
+
+On 20,000 nodes its p99 was 5.3. Throughput grew by only 4 Gbit/s each second, because beyond 24 shared copies a chunk gets one
+more a second from each congested node. We tried faster copies from nodes with 44 callers or more. The large crowd is 800 readers
+in 4 s on 800 nodes, 65% of them rented, in virtual time; the small one is `flash-crowd` with real processes.
+
+| Interval | Large: mean of the slowest 5%, seeds 1, 2 | Its send ratio | Small: p99, seeds 1, 2, 3 | Its send ratio |
+|---|---|---|---|---|
+| 1 s (kept) | 3.82, 4.06 | 1.32, 1.32 | 2.08, 2.13, 2.53 | 1.24, 1.26, 1.28 |
+| 300 ms | 3.38 | 1.33 | | |
+| 120 ms | 3.32, 3.10 | 1.38, 1.35 | | |
+| 500 ms, whatever the backlog | 3.33 | 1.36 | | |
+| 150 ms, whatever the backlog | 2.94 | 1.38 | 2.23, 1.91, 2.40 | 1.30, 1.29, 1.34 |
+| The same, only from 15 copies on (c6ad166) | 3.11, 3.11 | 1.39, 1.39 | 2.34, 2.09, 2.60 | 1.32, 1.33, 1.36 |
+
+The last two gain a fifth, which would not bring 5.3 to 3, and they cost the small crowd its goal of 1.3. Copies made late are
+probably wasted, since the crowd ends before they pay. The second row may be nearly free, but has only this one run.
+
 ## Small chunks
 
 `hot-key` on 200 nodes without background load, for 12 s. Seed 4 was the worst of four.
