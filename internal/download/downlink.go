@@ -141,7 +141,8 @@ func (d *downlink) update(now time.Time) {
 	if d.sampleCount >= startupSamples {
 		smoothedRate = min(smoothedRate, 1.05*d.averageRate)
 	}
-	hasQueue := d.queue.getDelay() > minFullQueue
+	queueDelay := d.queue.getDelay()
+	hasQueue := queueDelay > minFullQueue
 	areHoldersBusy := now.Sub(d.holdersBusyAt) < time.Second && !hasQueue
 	// A link far below initialCapacity fills before the budget is used up.
 	isBottleneck := d.isLimited && !areHoldersBusy || hasQueue && d.sampleCount < startupSamples
@@ -154,15 +155,14 @@ func (d *downlink) update(now time.Time) {
 	} else if areHoldersBusy && smoothedRate < 0.7*d.capacity {
 		gainLimit *= 2
 	}
-	d.gain = min(max(d.gain+d.computeGainChange(rate), minGain), gainLimit)
+	d.gain = min(max(d.gain+d.computeGainChange(rate, queueDelay), minGain), gainLimit)
 	if d.isLimited && rate > 0.8*d.capacity {
 		d.fullAt = now
 	}
 	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, rate, false
 }
 
-func (d *downlink) computeGainChange(rate float64) float64 {
-	queueDelay := d.queue.getDelay()
+func (d *downlink) computeGainChange(rate float64, queueDelay time.Duration) float64 {
 	isQueued := queueDelay > minFullQueue && d.averageRate > queuedRatio*d.capacity
 	switch {
 	case isQueued || rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate:

@@ -24,9 +24,9 @@ type outgoingPart struct {
 	data    []byte
 	// source, if set, is the request from which data is still arriving.
 	source *Request
-	// next is the offset of the first byte never sent, and limit the lesser of grant, the end of what
-	// the peer allows, and available, the end of what source has supplied.
-	next, limit, grant, available int
+	// next is the offset of the first byte never sent, grant the end of what the peer allows, and
+	// available the end of what source has supplied.
+	next, grant, available int
 	// needsEnvelope is set for an empty header, which must be sent although it has no bytes.
 	needsEnvelope bool
 	lost, acked   rangeSet
@@ -57,7 +57,7 @@ func (s *session) sendMessage(m *Message, exchangeID int, isResponse bool) (*out
 		return nil, fmt.Errorf("message type %d: %w", m.Type, ErrUnadvertised)
 	}
 	o := &outgoingMessage{session: s, exchangeID: exchangeID, isResponse: isResponse, envelope: envelope{m.Type, len(m.Header), len(m.Body)}}
-	o.header = outgoingPart{message: o, data: m.Header, limit: len(m.Header), needsEnvelope: len(m.Header) == 0}
+	o.header = outgoingPart{message: o, data: m.Header, grant: len(m.Header), available: len(m.Header), needsEnvelope: len(m.Header) == 0}
 	o.body = outgoingPart{message: o, class: m.Class, data: m.Body, source: m.Source, isComplete: len(m.Body) == 0}
 	o.body.updateAvailable()
 	o.header.enqueue(false)
@@ -78,7 +78,7 @@ func (o *outgoingMessage) stop() {
 }
 
 func (p *outgoingPart) hasData() bool {
-	return !p.message.isStopped && (p.next < p.limit || len(p.lost) > 0 || p.needsEnvelope)
+	return !p.message.isStopped && (p.next < p.getLimit() || len(p.lost) > 0 || p.needsEnvelope)
 }
 
 func (p *outgoingPart) enqueue(isRetransmission bool) {
@@ -94,9 +94,11 @@ func (p *outgoingPart) enqueue(isRetransmission bool) {
 	s.schedule()
 }
 
+// getLimit returns the end of the bytes that may be sent.
+func (p *outgoingPart) getLimit() int { return min(p.grant, p.available) }
+
 func (p *outgoingPart) raiseLimit(grant int) {
 	p.grant = max(p.grant, min(grant, len(p.data)))
-	p.limit = min(p.grant, p.available)
 	p.enqueue(false)
 }
 
@@ -107,13 +109,13 @@ func (p *outgoingPart) updateAvailable() {
 		p.available = p.source.message.getContiguousSize()
 	}
 	p.message.session.addQueuedBytes(p.class, p.available-previous)
-	p.raiseLimit(p.grant)
+	p.enqueue(false)
 }
 
 // appendFragment appends one frame of at most room bytes, lost data first.
 func (p *outgoingPart) appendFragment(buffer []byte, room int, packet *sentPacket) []byte {
 	o := p.message
-	pending := span{p.next, p.limit}
+	pending := span{p.next, p.getLimit()}
 	if len(p.lost) > 0 {
 		pending = p.lost[0]
 	}
