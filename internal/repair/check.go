@@ -191,10 +191,13 @@ func (s *Service) checkHolder(ctx context.Context, receipt identity.Receipt) Hol
 	proofCtx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
 	holder.route, _ = s.tryRoutes(proofCtx, holder.ID, wire.Contact{}, true, func(route wire.Contact) bool {
-		if holder.Status = s.requestProof(proofCtx, route, receipt, index); holder.Status == Busy && !s.isHolderAlive(proofCtx, route) {
-			holder.Status = Unreachable
+		status := s.requestProof(proofCtx, route, receipt, index)
+		if status == Unreachable || status == Busy && !s.isHolderAlive(proofCtx, route) {
+			return false
 		}
-		return holder.Status != Unreachable
+		holder.Status = status
+		// Any relayed answer but a proof may be the relay's own, so other relays are asked too.
+		return status == Verified || route.Via == nil
 	})
 	if holder.Status == Unreachable && ctx.Err() == nil {
 		s.recordUnreachable(holder.ID)
