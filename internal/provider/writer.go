@@ -185,10 +185,13 @@ func (t *Table) openOrReplace() error {
 func (t *Table) discardDatabase(cause error) error {
 	t.config.Logger.Warn("discarding the corrupt provider database; its records will be fetched again", "error", cause)
 	t.generation.Add(1)
-	if t.config.MaxBytes > 0 {
-		return os.Remove(t.config.Path)
+	// Windows can rename, but not delete, a file that bbolt left mapped when it panicked.
+	discardedPath := t.config.Path + ".corrupt"
+	err := os.Rename(t.config.Path, discardedPath)
+	if err == nil && t.config.MaxBytes > 0 {
+		_ = os.Remove(discardedPath)
 	}
-	return os.Rename(t.config.Path, t.config.Path+".corrupt")
+	return err
 }
 
 func (t *Table) replaceCorrupt(cause error) {
