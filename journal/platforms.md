@@ -5,7 +5,7 @@ without systemd. These checks were made once, at 345d800.
 
 | Platform | Check | Result |
 |---|---|---|
-| systemd: Debian 12 in an emulated machine | Install; start without a network file; both services; status, metrics, `cat` and the gateway; SIGKILL; upgrade; stop; a second disk; drain; purge | All work under the units' sandbox. Following the steps for a second disk started a new, empty node, so they now copy the data. |
+| systemd: Debian 12 in an emulated machine | Install; start without a network file; both services; status, metrics, `cat` and the gateway; SIGKILL; upgrade; stop; a second disk; drain; purge | All work under the units' sandbox. Following the steps for a second disk started a new, empty node, so they now copy the data, which keeps its identity and chunks. |
 | 32 bits: `GOARCH=386 go test ./...` | Every test | All pass. |
 | `arm64` and `armv7` under `qemu-user` | A node in a network of `amd64` nodes; `put` and `get` | Right bytes. |
 | Windows, under Wine 8 | 10 nodes; `put`, `get`, `cat`, `ls` and `check` of a file and a tree | Right bytes, and the same CID as on Linux. |
@@ -23,6 +23,6 @@ the file. It is now renamed first. On Windows that leaves `providers.db.corrupt`
 - It has no Unix sockets, so the control socket, and with it `status`, `drain` and the readiness of `devnet`, did not run.
 - Go needed three stand-ins: a `ProcessPrng` library, ignoring the failure of `SIO_UDP_NETRESET`, and its own fallback for
   deleting files. So this was not the released binary.
-- The tests of `store` timed out in the crash test, still making progress. The NAT-PMP test got no answer from its mock, for a reason that we did not trace. One gateway
-  test uses a file name that Windows forbids. Two `provider` tests cannot remove or replace the mapped file.
+- The first test of `store` timed out, so the others did not run, and the NAT-PMP test got no answer from its mock. We traced
+  neither. One gateway test uses a file name that Windows forbids. Two `provider` tests cannot remove or replace the mapped file.
 - Its speed says nothing about Windows, and neither does its `fsync`.
