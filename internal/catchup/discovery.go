@@ -125,9 +125,13 @@ func (v *view) pruneNeighbors(now time.Time) {
 	})
 }
 
-// isDiscovering reports whether first answers are still due that may change the target.
+// isDiscovering reports whether answers are still due that may change the target: first ones, or
+// those of silent members after one has returned.
 func (v *view) isDiscovering(now time.Time) bool {
 	return slices.ContainsFunc(v.neighbors, func(n *neighbor) bool {
+		if n.isSilentMember(now) && (n.isProbeUrgent && n.probedAt.Before(v.returnedAt) || now.Sub(v.returnedAt) < time.Second) {
+			return true
+		}
 		return n.isProbing && !n.isHeard(now) && !n.hasFailed && now.Sub(n.probedAt) < time.Second
 	})
 }

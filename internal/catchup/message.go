@@ -33,7 +33,7 @@ func (v *view) listMembers(now time.Time) wire.Contacts {
 }
 
 func validateMessage(message *wire.Neighbor) error {
-	if status := message.Status; status != nil && max(len(status.Active), len(status.Stale)) > wire.MaxClaimRanges {
+	if status := message.Status; status != nil && max(len(status.Active), len(status.Stale), len(status.Recovering), len(status.Pending)) > wire.MaxClaimRanges {
 		return fmt.Errorf("claim of more than %d ranges", wire.MaxClaimRanges)
 	}
 	return nil
@@ -52,6 +52,11 @@ func (v *view) receive(sender wire.Contact, message *wire.Neighbor, now time.Tim
 	}
 	if n.hasFailed && v.countNeighbors(func(other *neighbor) bool { return other.isHeard(now) }) == 0 {
 		v.forgetSilence(now)
+	}
+	if n.isSilentMember(now) && n.hasFailed {
+		// A partition may have healed. Its other members would narrow the target.
+		v.returnedAt = now
+		v.probeSilentMembers(now)
 	}
 	// A node that is still joining may not know this one, and then does not report that it has joined.
 	n.contact, n.probeAt = sender, now.Add(min(max(now.Sub(n.insertedAt)/2, time.Second), idleProbeInterval))

@@ -63,10 +63,12 @@ type model struct {
 	nodes  []*modelNode
 	byKey  map[identity.PublicKey]*modelNode
 	saved  []identity.NodeID
+	// massLossTimeout applies to the nodes that start from now on.
+	massLossTimeout time.Duration
 }
 
 func newModel(t *testing.T, seed uint64, founderCount int) *model {
-	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1e9, 0), byKey: make(map[identity.PublicKey]*modelNode)}
+	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1e9, 0), byKey: make(map[identity.PublicKey]*modelNode), massLossTimeout: modelMassLossTimeout}
 	for range founderCount {
 		m.addNode().view.claimAllKeys()
 	}
@@ -93,7 +95,7 @@ func (m *model) start(n *modelNode) {
 	if n.disk.records == nil {
 		n.disk.records = make(map[identity.NodeID]bool)
 	}
-	n.view, n.timeouts, n.round = newView(n.contact.ID, modelMassLossTimeout, n.getTableState(), m.now), make(map[identity.NodeID]time.Time), nil
+	n.view, n.timeouts, n.round = newView(n.contact.ID, m.massLossTimeout, n.getTableState(), m.now), make(map[identity.NodeID]time.Time), nil
 	if n.disk.state != nil {
 		if err := n.view.importState(n.disk.state, m.now); err != nil {
 			m.t.Fatal(err)
@@ -146,6 +148,7 @@ func (m *model) stepNode(n *modelNode) {
 	v.updateSparseness(candidates, m.now)
 	v.step(m.now, n.getTableState())
 	v.addCandidates(candidates, m.now)
+	m.pollWitnesses(n)
 	for _, due := range v.collectProbes(m.now) {
 		if m.exchange(n, due.contact, due.request) {
 			v.finishProbe(due.contact.ID, true, m.now)

@@ -48,7 +48,8 @@ type neighbor struct {
 	joiningAt time.Time
 	// hasFailed means that a probe has failed since heardAt.
 	hasFailed bool
-	probedAt  time.Time
+	// probedAt is when the last probe began, and failedProbeAt when the last failed one did.
+	probedAt, failedProbeAt time.Time
 	// probeAt is when the next probe is due after a failure, or if the neighbor is not relevant.
 	probeAt                  time.Time
 	isProbing, isProbeUrgent bool
@@ -57,6 +58,8 @@ type neighbor struct {
 func (n *neighbor) isHeard(now time.Time) bool {
 	return n.version != 0 && now.Sub(n.heardAt) < leaseDuration
 }
+
+func (n *neighbor) isSilentMember(now time.Time) bool { return n.isMember && !n.isHeard(now) }
 
 // isMutual reports whether the neighbor and this node have stayed in each other's views.
 func (n *neighbor) isMutual() bool { return n.isMember && !n.isRestored && n.knowsSelf }
@@ -69,6 +72,12 @@ func (n *neighbor) getUsableClaim() keyspace.Set {
 	}
 	return n.status.Active
 }
+
+// getVeto returns the keys on which the neighbor allows no stale claim to count.
+func (n *neighbor) getVeto() keyspace.Set { return n.getUsableClaim().Subtract(n.status.Recovering) }
+
+// getPossibleClaim returns the keys that the neighbor may have caught up on since it was last heard.
+func (n *neighbor) getPossibleClaim() keyspace.Set { return n.claim.Union(n.status.Pending) }
 
 // hasDeparted reports whether the member has left, or shown no claim for the given time.
 func (n *neighbor) hasDeparted(now time.Time, delay time.Duration) bool {

@@ -93,3 +93,35 @@ func TestSpillFlagsFollowMembership(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesResumeAfterHalfOfTheOwnersCrash(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 40, func(index int) nodetest.Options {
+			return nodetest.Options{Config: node.Config{Version: 1 + index%3}}
+		})
+		time.Sleep(30 * time.Second) // Nodes sample their witnesses.
+		data := cluster.MakeData(100)
+		owners := slices.Clone(cluster.Nodes)
+		slices.SortFunc(owners, func(a, b *nodetest.Member) int {
+			return routing.CompareDistance(identity.NodeID(chunk.Sum(data)), a.Key.Public().ID(), b.Key.Public().ID())
+		})
+		for _, member := range owners[:10] {
+			member.SetCutOff(true)
+		}
+		time.Sleep(20 * time.Second)
+		saved, _ := cluster.Save(cluster.AddClient(nodetest.Options{}), data)
+
+		// The owners that missed the write return, and must catch up before they answer.
+		for _, member := range owners[:10] {
+			member.SetCutOff(false)
+		}
+		for range 20 {
+			if result := cluster.AddClient(nodetest.Options{}).Fetch(saved.Key); !bytes.Equal(result.Data, data) {
+				t.Fatalf("fetch after the owners returned: %v", result.Err)
+			}
+			time.Sleep(time.Second)
+		}
+		cluster.WaitUntilReady(owners...)
+	})
+}

@@ -21,7 +21,9 @@ type source struct {
 	region keyspace.Set
 	// active and usable are the parts of region for which it counts toward a quorum.
 	active, usable keyspace.Set
-	isFull         bool
+	// vetoed is where it allows no stale claim to count.
+	vetoed keyspace.Set
+	isFull bool
 	// flags are its spill flags, once it has been merged.
 	flags provider.SpillFlags
 }
@@ -30,11 +32,13 @@ type source struct {
 type round struct {
 	region keyspace.Set
 	// escape is the part of region that needs every source, in place of a quorum.
-	escape  keyspace.Set
-	sources []source
-	// ownClaim counts toward the quorum like the claim of a source.
-	ownClaim keyspace.Set
-	// evicted is where only active claims count.
+	escape keyspace.Set
+	// witnessed is where halfQuorum of the sources suffice.
+	witnessed keyspace.Set
+	sources   []source
+	// own counts toward the quorum like a source.
+	own source
+	// evicted is where the claimants have gone on without this node.
 	evicted     keyspace.Set
 	memberCount int
 	incarnation uint64
@@ -50,7 +54,7 @@ func (v *view) planRound(now time.Time) *round {
 	if len(needed) == 0 || v.isLeaving || v.isDiscovering(now) {
 		return nil
 	}
-	covered := keyspace.FindCovered(v.listUsableClaims(now), v.getQuorum(now))
+	covered, _ := v.findQuorumRegions(v.findVetoedRegion(now), now)
 	r := &round{escape: v.findEscape(v.target.Subtract(v.active).Subtract(covered), now), incarnation: v.incarnation}
 	if r.region = needed.Intersect(covered).Union(r.escape); len(r.region) == 0 || v.active.Covers(r.region) && !r.region.Covers(v.target) {
 		return nil
@@ -77,7 +81,8 @@ func (v *view) findEscape(uncovered keyspace.Set, now time.Time) keyspace.Set {
 	for _, n := range v.neighbors {
 		if n.isHeard(now) && n.claim.Overlaps(uncovered) {
 			claimed, voterCount = claimed.Union(n.claim), voterCount+1
-			if n.status.Waiting {
+			// A neighbor that still counts on a quorum may not have noticed the silence yet.
+			if n.status.Waiting || n.getVeto().Overlaps(uncovered) {
 				waitingCount++
 			}
 		}
@@ -103,7 +108,7 @@ func (v *view) listSources(region keyspace.Set, now time.Time) []source {
 
 func (n *neighbor) buildSource(region keyspace.Set) source {
 	return source{
-		contact: n.contact, region: n.claim.Intersect(region), isFull: n.status.Full,
+		contact: n.contact, region: n.claim.Intersect(region), isFull: n.status.Full, vetoed: n.getVeto(),
 		active: n.status.Active.Intersect(region), usable: n.getUsableClaim().Intersect(region),
 	}
 }
@@ -112,9 +117,9 @@ func (n *neighbor) buildSource(region keyspace.Set) source {
 // owners that it will displace to stop accepting, or a write could succeed on them after their listing.
 func (v *view) startMerging(r *round, now time.Time) {
 	r.sources, r.memberCount, r.startedAt = v.listSources(r.region, now), v.getQuorumBase(now), now
-	r.evicted = v.findEvictedRegion(now)
-	r.ownClaim = discountStale(v.getClaim(), v.active, r.evicted)
-	v.isJoining = len(v.active) == 0
+	r.own = source{active: v.active, usable: v.getClaim(), vetoed: v.findVetoedRegion(now)}
+	r.evicted, r.witnessed = v.findEvictedRegion(now), v.findWitnessedRegion(v.listUsableClaims(r.own.vetoed, now), now)
+	v.isJoining, v.pending = len(v.active) == 0, limitRanges(r.region.Subtract(v.getClaim()))
 	v.updateStatus(now)
 }
 
@@ -130,11 +135,16 @@ func (r *round) hasActiveQuorum(merged []source) bool {
 
 // findGain returns the keys on which merged has caught the node up.
 func (r *round) findGain(merged []source) keyspace.Set {
-	claims := []keyspace.Set{r.ownClaim}
+	vetoed := r.own.vetoed.Union(r.evicted)
 	for _, s := range merged {
-		claims = append(claims, discountStale(s.usable, s.active, r.evicted))
+		vetoed = vetoed.Union(s.vetoed)
 	}
-	gain := keyspace.FindCovered(claims, routing.GetReadQuorum(r.memberCount)).Intersect(r.region)
+	claims := []keyspace.Set{discountStale(r.own.usable, r.own.active, vetoed)}
+	for _, s := range merged {
+		claims = append(claims, discountStale(s.usable, s.active, vetoed))
+	}
+	gain := keyspace.FindCovered(claims, routing.GetReadQuorum(r.memberCount)).
+		Union(keyspace.FindCovered(claims, halfQuorum).Intersect(r.witnessed)).Intersect(r.region)
 	// One source that never completes must not block the escape of a large neighborhood.
 	if len(merged) >= len(r.sources)-len(r.sources)/8 {
 		gain = gain.Union(r.escape)
@@ -164,7 +174,7 @@ func (r *round) selectFlags(merged []source) []provider.SpillFlag {
 
 // finishRound makes the node an owner of gain.
 func (v *view) finishRound(r *round, gain keyspace.Set, now time.Time) {
-	v.isJoining = false
+	v.isJoining, v.pending = false, nil
 	if r.incarnation != v.incarnation || getElapsed(v.steppedAt, now) > maxStepGap {
 		return
 	}

@@ -43,6 +43,12 @@ func (v *view) collectProbes(now time.Time) []probe {
 	return probes
 }
 
+func (v *view) probeSilentMembers(now time.Time) {
+	for _, n := range v.neighbors {
+		n.isProbeUrgent = n.isProbeUrgent || n.isSilentMember(now)
+	}
+}
+
 // shouldListMembers prefers a claimant of the keys that lack a quorum. It knows their other owners,
 // which a nearer neighbor may not, and the node would take those keys over without them.
 func (v *view) shouldListMembers(n *neighbor, now time.Time) bool {
@@ -73,7 +79,7 @@ func (v *view) finishProbe(id identity.NodeID, isAnswered bool, now time.Time) {
 	if n.isProbing = false; isAnswered || n.heardAt.After(n.probedAt) {
 		return
 	}
-	n.hasFailed, n.probeAt = true, now.Add(probeInterval)
+	n.hasFailed, n.failedProbeAt, n.probeAt = true, n.probedAt, now.Add(probeInterval)
 	if !n.heardAt.IsZero() {
 		n.probeAt = now.Add(min(max(now.Sub(n.heardAt)/16, 200*time.Millisecond), idleProbeInterval))
 	}

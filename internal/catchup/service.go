@@ -211,7 +211,8 @@ func (s *Service) step() {
 	s.view.updateSparseness(candidates, now)
 	s.view.step(now, s.getTableState())
 	s.view.addCandidates(candidates, now)
-	probes := s.view.collectProbes(now)
+	s.view.refreshWitnesses(now, func(count int) []wire.Contact { return endpoint.Table.SampleContacts(count, routing.Peer.IsLive) })
+	probes, polled := s.view.collectProbes(now), s.view.startPoll(now)
 	s.publishLocked(now)
 	s.mu.Unlock()
 	rpc.Signal(s.roundDue)
@@ -224,6 +225,13 @@ func (s *Service) step() {
 			err = s.receiveAnswerLocked(response, err)
 			if s.view.finishProbe(due.contact.ID, err == nil, time.Now()); err != nil {
 				rpc.Signal(s.stepDue)
+			}
+		})
+	}
+	for _, witness := range polled {
+		endpoint.StartCall(witness, &wire.Ping{}, func(_ transport.Response, err error) {
+			if err == nil {
+				s.update(func(v *view, answeredAt time.Time) { v.countWitness(now, answeredAt) })
 			}
 		})
 	}

@@ -30,7 +30,8 @@ type tableState struct {
 // view is the membership state machine. It does no I/O.
 //
 // Invariant: active shrinks freely, but grows only in finishRound, by keys for which the listings
-// of a read quorum of their claimants have been merged, or by the escape that findEscape allows.
+// of a quorum of their claimants have been merged, or by the escape that findEscape allows. A quorum
+// is a read quorum, or half of the claimants where findWitnessedRegion allows it.
 type view struct {
 	self            identity.NodeID
 	position        uint64
@@ -42,6 +43,8 @@ type view struct {
 	// active is where this node is caught up. stale is where it was until it restarted, paused or
 	// lost contact with a quorum.
 	active, stale keyspace.Set
+	// pending is what the round in progress may add to active.
+	pending keyspace.Set
 	// target is where this node is among the 20 closest members that have not departed.
 	target keyspace.Set
 	// owned is active without the keys from which joining nodes are about to displace this node.
@@ -54,6 +57,9 @@ type view struct {
 	// isFounder is set while the claim on everything has not been checked against a neighbor.
 	isFounder            bool
 	isJoining, isLeaving bool
+	// isHealthy means that all of target is active, and has a read quorum of claimants.
+	isHealthy bool
+	witnesses witnesses
 	// incarnation changes whenever the results of a round in progress become worthless.
 	incarnation uint64
 
@@ -67,6 +73,8 @@ type view struct {
 	uncovered keyspace.Set
 	// quorumLostAt is since when uncovered has not been empty, or the zero time.
 	quorumLostAt time.Time
+	// returnedAt is when a silent member was last heard again.
+	returnedAt time.Time
 	// degradedFor is how long, across restarts, a part of target has had no quorum of active claims.
 	degradedFor time.Duration
 	listAt      time.Time // When to ask a neighbor for its members.
@@ -88,6 +96,7 @@ func (v *view) suspend() {
 		v.active, v.stale, v.owned = nil, v.stale.Union(v.active), nil
 		v.incarnation++
 	}
+	v.witnesses = witnesses{}
 }
 
 func (v *view) dropClaim() {
@@ -118,9 +127,11 @@ func (v *view) step(now time.Time, table tableState) {
 
 	v.updateRegions(now)
 	v.pruneNeighbors(now)
-	covered := keyspace.FindCovered(v.listUsableClaims(now), v.getQuorum(now))
+	covered, readCovered := v.findQuorumRegions(v.findVetoedRegion(now), now)
 	if lapsed := v.active.Subtract(covered); len(lapsed) > 0 {
-		lapsed = lapsed.Intersect(v.findSilentRegion(now))
+		// The lease ignores the vetoes of neighbors, who may just be the first to see a recovery end.
+		leased, _ := v.findQuorumRegions(v.findOwnVeto(now), now)
+		lapsed = lapsed.Subtract(leased).Intersect(v.findSilentRegion(now))
 		v.active, v.stale = v.active.Subtract(lapsed), v.stale.Union(lapsed)
 	}
 	if v.uncovered = v.target.Subtract(v.active).Subtract(covered); len(v.uncovered) == 0 {
@@ -128,14 +139,13 @@ func (v *view) step(now time.Time, table tableState) {
 	} else if v.quorumLostAt.IsZero() {
 		v.quorumLostAt, v.listAt = now, now
 	}
-	isHealthy := v.active.Covers(v.target) && covered.Covers(v.target)
-	if isHealthy {
+	if v.isHealthy = v.active.Covers(v.target) && readCovered.Covers(v.target); v.isHealthy {
 		v.degradedFor = 0
 	} else if v.countNeighbors(func(n *neighbor) bool { return n.isHeard(now) })+1 >= placement.ReplicaCount {
 		// A node that is cut off alone must never conclude that it is the whole network.
 		v.degradedFor += elapsed
 	}
-	if isExpired := v.degradedFor >= v.massLossTimeout; isHealthy || isExpired {
+	if isExpired := v.degradedFor >= v.massLossTimeout; v.isHealthy || isExpired {
 		v.evictMembers(now, isExpired)
 	}
 	v.updateRegions(now)
@@ -178,7 +188,7 @@ func (v *view) updateStatus(now time.Time) {
 	status := wire.NeighborStatus{
 		Active: v.active, Stale: v.stale, MemberCount: uint8(v.countMembers()),
 		Joining: v.isJoining, Leaving: v.isLeaving, Empty: v.table.isEmpty, Full: v.table.isFull,
-		Waiting: v.findSilentRegion(now).Overlaps(v.target),
+		Waiting: v.findSilentRegion(now).Overlaps(v.target), Recovering: v.findRecovering(now), Pending: v.pending,
 	}
 	if reflect.DeepEqual(status, v.status) {
 		return
@@ -234,52 +244,32 @@ func (v *view) getQuorum(now time.Time) int { return routing.GetReadQuorum(v.get
 
 func (v *view) getClaim() keyspace.Set { return v.active.Union(v.stale) }
 
-// listUsableClaims returns the claims of this node and of the neighbors that it is in contact with.
-func (v *view) listUsableClaims(now time.Time) []keyspace.Set {
-	evicted := v.findEvictedRegion(now)
-	claims := []keyspace.Set{discountStale(v.getClaim(), v.active, evicted)}
-	for _, n := range v.neighbors {
-		if n.isHeard(now) {
-			claims = append(claims, discountStale(n.getUsableClaim(), n.status.Active, evicted))
-		}
-	}
-	return claims
-}
-
-// findEvictedRegion returns the keys whose claimants have gone on without this node. Nodes that were
-// evicted together are still mutual members, and must not make up a quorum for each other there.
-func (v *view) findEvictedRegion(now time.Time) keyspace.Set {
-	var claims []keyspace.Set
-	for _, n := range v.neighbors {
-		if n.isHeard(now) && n.isMember && !n.isRestored && !n.knowsSelf {
-			claims = append(claims, n.claim)
-		}
-	}
-	return keyspace.FindCovered(claims, 1+v.countMembers()/routing.NeighborhoodSize)
-}
-
-// discountStale returns claim without its stale part in evicted.
-func discountStale(claim, active, evicted keyspace.Set) keyspace.Set {
-	if len(evicted) == 0 {
-		return claim
-	}
-	return claim.Subtract(evicted.Subtract(active))
+// findQuorumRegions returns the keys whose usable claims are a quorum, and those where they are a read quorum.
+func (v *view) findQuorumRegions(vetoed keyspace.Set, now time.Time) (covered, readCovered keyspace.Set) {
+	claims := v.listUsableClaims(vetoed, now)
+	readCovered = keyspace.FindCovered(claims, v.getQuorum(now))
+	return readCovered.Union(v.findWitnessedRegion(claims, now)), readCovered
 }
 
 // findSilentRegion returns the keys of which a third of the claimants or more are silent. With
 // fewer, the silent ones can neither form a quorum nor be the only ones to have a record.
 func (v *view) findSilentRegion(now time.Time) keyspace.Set {
+	return keyspace.FindCovered(v.listSilentClaims(now, func(*neighbor) bool { return true }), max(v.countMembers()-1, 0)/3+1)
+}
+
+// listSilentClaims returns the last claims of the selected silent members. An unknown one is all keys.
+func (v *view) listSilentClaims(now time.Time, isSelected func(*neighbor) bool) []keyspace.Set {
 	var claims []keyspace.Set
 	for _, n := range v.neighbors {
 		switch {
-		case !n.isMember || n.isHeard(now):
+		case !n.isSilentMember(now) || !isSelected(n):
 		case n.version == 0:
 			claims = append(claims, keyspace.Set{keyspace.All})
 		default:
-			claims = append(claims, n.claim)
+			claims = append(claims, n.getPossibleClaim())
 		}
 	}
-	return keyspace.FindCovered(claims, max(v.countMembers()-1, 0)/3+1)
+	return claims
 }
 
 // listEvictable returns the members that have been gone for long enough, and whether evicting them

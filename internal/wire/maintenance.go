@@ -58,6 +58,10 @@ type NeighborStatus struct {
 	// Empty and Full describe the provider table.
 	Empty bool `cbor:"7,keyasint,omitempty"`
 	Full  bool `cbor:"8,keyasint,omitempty"`
+	// Recovering has the keys of the claim on which the sender lets stale claims count toward a quorum.
+	Recovering keyspace.Set `cbor:"9,keyasint,omitempty"`
+	// Pending has the keys that the sender is about to add to its claim.
+	Pending keyspace.Set `cbor:"10,keyasint,omitempty"`
 }
 
 // Summarize asks for digests of the receiver's records. Summary answers it.
