@@ -107,12 +107,13 @@ func (a *Announcer) announce(ctx context.Context, key chunk.Key) error {
 		spillTargets <- contact
 	}
 	close(spillTargets)
+	cacheRecord := &wire.AddProvider{Key: key}
 	for _, target := range targets {
 		go func() {
-			isAccepted := a.sendRecord(ctx, target, key)
+			isAccepted := a.sendRecord(ctx, target, cacheRecord)
 			for hasTarget := true; !isAccepted && hasTarget; {
 				if target, hasTarget = <-spillTargets; hasTarget {
-					isAccepted = a.sendRecord(ctx, target, key)
+					isAccepted = a.sendRecord(ctx, target, cacheRecord)
 				}
 			}
 			results <- isAccepted
@@ -136,10 +137,10 @@ func (a *Announcer) listClosest(ctx context.Context, key chunk.Key) ([]wire.Cont
 	return a.Finder.EstimateClosest(ctx, identity.NodeID(key))
 }
 
-func (a *Announcer) sendRecord(ctx context.Context, target wire.Contact, key chunk.Key) (isAccepted bool) {
+func (a *Announcer) sendRecord(ctx context.Context, target wire.Contact, record *wire.AddProvider) (isAccepted bool) {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	return a.Endpoint.Call(ctx, target, &wire.AddProvider{Key: key}, &wire.Accept{}) == nil
+	return a.Endpoint.Call(ctx, target, record, &wire.Accept{}) == nil
 }
 
 func shuffleContacts(contacts []wire.Contact) []wire.Contact {

@@ -125,8 +125,10 @@ func (p *pull) addBlock(block download.Block) {
 		p.partial.addBlock(block)
 	}
 	if s := p.spreader; p.isAuthorized && !p.isOffered {
+		load := s.Endpoint.Transport.GetLoad()
 		s.mu.Lock()
 		s.pulls[p.key], p.isOffered = p.partial, true
+		s.reportSpareRateLocked(p.request, p.key, p.partial.Size, load, time.Now())
 		s.mu.Unlock()
 		s.Announcer.announceInBackground(p.request, p.key)
 	}

@@ -54,6 +54,9 @@ type pushState struct {
 	reviewedAt, pushedAt time.Time
 	openCount            int
 	targets              map[identity.NodeID]time.Time
+	// splitCount copies have been offered in the splitInterval that began at splitAt.
+	splitAt    time.Time
+	splitCount int
 }
 
 // computeSharedCopyCount returns how many always-on copies a chunk that has copyCount should have.
@@ -85,10 +88,20 @@ func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, si
 		targets = targets[:min(len(targets), missingCount)]
 	}
 	// A slow uplink stays congested however many fast copies there are.
-	if len(targets) == 0 && (copyCount == 0 || load.UplinkRate >= fastUplinkRate) && d.isExtraCopyDue(size, load, now) {
+	if len(targets) == 0 && (copyCount == 0 || load.UplinkRate >= fastUplinkRate) && d.isExtraCopyDue(size, load, now) && s.Records.SumSpareRates(key) == 0 {
 		targets = s.chooseExtraTarget(key, d)
 		d.pushedAt = now
 	}
+	s.startPushesLocked(request, key, size, d, targets, 0)
+	if size > maxInlineSize {
+		// A random node that accepts is almost surely new to the crowd, and has all its uplink to give.
+		s.startPushesLocked(request, key, size, d, s.chooseSplitTargets(key, d, copyCount, load, now), maxSpareRate)
+	}
+}
+
+// startPushesLocked offers copies to targets, and lists those that accept with spareRate.
+func (s *Spreader) startPushesLocked(request *rpc.Request, key chunk.Key, size int, d *demand, targets []wire.Contact, spareRate uint32) {
+	now := time.Now()
 	for _, target := range targets[:min(len(targets), maxOpenPushCount-s.openPushCount)] {
 		if d.targets == nil {
 			d.targets = make(map[identity.NodeID]time.Time)
@@ -98,7 +111,9 @@ func (s *Spreader) relieveOverloadLocked(request *rpc.Request, key chunk.Key, si
 		s.openPushCount++
 		push := &wire.PushCopy{Key: key, Authorization: d.authorization}
 		request.Go(func() {
-			s.pushCopy(target, push, size)
+			if s.pushCopy(target, push, size) {
+				s.Records.AddWithSpareRate(key, target, spareRate)
+			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			d.openCount--
@@ -133,11 +148,16 @@ func (s *Spreader) listCandidates(key chunk.Key, d *demand, needsAlwaysOn bool) 
 	})
 }
 
-// chooseExtraTarget returns one random candidate, always-on if there is one, or none.
-func (s *Spreader) chooseExtraTarget(key chunk.Key, d *demand) []wire.Contact {
-	targets := s.Endpoint.Table.SampleContacts(1, func(peer routing.Peer) bool {
+// sampleAlwaysOnCandidates returns up to count random always-on candidates from the whole network.
+func (s *Spreader) sampleAlwaysOnCandidates(key chunk.Key, d *demand, count int) []wire.Contact {
+	return s.Endpoint.Table.SampleContacts(count, func(peer routing.Peer) bool {
 		return peer.IsLive() && peer.AlwaysOn && s.isCandidate(key, d, peer.Contact)
 	})
+}
+
+// chooseExtraTarget returns one random candidate, always-on if there is one, or none.
+func (s *Spreader) chooseExtraTarget(key chunk.Key, d *demand) []wire.Contact {
+	targets := s.sampleAlwaysOnCandidates(key, d, 1)
 	if len(targets) > 0 {
 		return targets
 	}
@@ -147,13 +167,13 @@ func (s *Spreader) chooseExtraTarget(key chunk.Key, d *demand) []wire.Contact {
 	return []wire.Contact{targets[rand.IntN(len(targets))]}
 }
 
-// pushCopy offers a chunk of size bytes to target, and lists it if it accepts.
-func (s *Spreader) pushCopy(target wire.Contact, push *wire.PushCopy, size int) {
+// pushCopy offers a chunk of size bytes to target.
+func (s *Spreader) pushCopy(target wire.Contact, push *wire.PushCopy, size int) (isAccepted bool) {
 	readBlocks := s.Cache.ReadBlocks
 	if authorization, err := s.Store.ReadAuthorization(push.Key); err == nil {
 		push.Authorization, readBlocks = authorization, s.Store.ReadBlocks
 	} else if s.Authorizer.Verify(push.Key, push.Authorization) != nil {
-		return // This node cached the chunk as a reader, and has no authorization to pass on.
+		return false // This node cached the chunk as a reader, and has no authorization to pass on.
 	}
 	var body []byte
 	if size > maxInlineSize {
@@ -161,13 +181,12 @@ func (s *Spreader) pushCopy(target wire.Contact, push *wire.PushCopy, size int) 
 	} else if data, err := readBlocks(push.Key, 0, chunk.CountBlocks(size), nil); err == nil {
 		body = data
 	} else {
-		return
+		return false
 	}
 	push.Providers = s.Records.Sample(push.Key, pushedProviderCount)
 	ctx, cancel := context.WithTimeout(context.Background(), pushTimeout)
 	defer cancel()
 	// The copy goes ahead of reads: it serves more readers than the same bytes sent to one.
-	if _, err := s.Endpoint.CallWithBody(ctx, target, wire.EncodeWithBody(push, body, transport.ClassControl), &wire.Accept{}, 0); err == nil {
-		s.Records.Add(push.Key, target)
-	}
+	_, err := s.Endpoint.CallWithBody(ctx, target, wire.EncodeWithBody(push, body, transport.ClassControl), &wire.Accept{}, 0)
+	return err == nil
 }

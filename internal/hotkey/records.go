@@ -32,10 +32,13 @@ const (
 type record struct {
 	contact wire.Contact
 	addedAt time.Time
+	// spareRate is the unused uplink that the cache reported at reportedAt, in bytes per second.
+	spareRate  int
+	reportedAt time.Time
 }
 
 // Records lists the nodes that have recently had a cached copy of a chunk. It is in memory, at
-// most 3 MB, and separate from the replicas' records, which it therefore cannot displace.
+// most 5 MB, and separate from the replicas' records, which it therefore cannot displace.
 type Records struct {
 	mu      sync.Mutex
 	byKey   map[chunk.Key][]record // Oldest first, never empty.
@@ -44,6 +47,12 @@ type Records struct {
 
 // Add records contact as a cache of key, and returns false if there is no room.
 func (r *Records) Add(key chunk.Key, contact wire.Contact) bool {
+	return r.AddWithSpareRate(key, contact, 0)
+}
+
+// AddWithSpareRate is Add for a cache that reports spareRate bytes per second of unused uplink. With
+// 0, or if contact is not always-on, any previous report remains.
+func (r *Records) AddWithSpareRate(key chunk.Key, contact wire.Contact, spareRate uint32) bool {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -52,7 +61,11 @@ func (r *Records) Add(key chunk.Key, contact wire.Contact) bool {
 	if !isKnown && !r.hasRoomForKeyLocked(contact) {
 		return false
 	}
-	records = slices.DeleteFunc(records, func(old record) bool { return old.contact.ID == contact.ID })
+	var added record
+	if index := slices.IndexFunc(records, func(old record) bool { return old.contact.ID == contact.ID }); index >= 0 {
+		added = records[index]
+		records = slices.Delete(records, index, index+1)
+	}
 	if len(records) == maxRecordsPerKey {
 		index := findReplaceable(records, contact, now)
 		if index < 0 {
@@ -64,7 +77,11 @@ func (r *Records) Add(key chunk.Key, contact wire.Contact) bool {
 	if r.byKey == nil {
 		r.byKey = make(map[chunk.Key][]record)
 	}
-	r.byKey[key] = append(records, record{contact: contact, addedAt: now})
+	added.contact, added.addedAt = contact, now
+	if spareRate > 0 && contact.AlwaysOn {
+		added.spareRate, added.reportedAt = int(min(spareRate, maxSpareRate)), now
+	}
+	r.byKey[key] = append(records, added)
 	return true
 }
 
@@ -110,12 +127,14 @@ func (r *Records) listLocked(key chunk.Key, now time.Time) []record {
 	return records
 }
 
-// getWeight favors the caches that are likely to be fast and still present, and new ones, which
-// few readers know yet.
+// getWeight favors the caches that are likely to be fast and still present, those with spare
+// uplink, and new ones, which few readers know yet.
 func (r record) getWeight(now time.Time, alwaysOnWeight int) int {
 	switch {
 	case !r.contact.AlwaysOn:
 		return 1
+	case r.getSpareRate(now) > 0:
+		return alwaysOnWeight * (1 + r.getSpareRate(now)*spareWeight/maxSpareRate)
 	case now.Sub(r.addedAt) < newRecordAge:
 		return alwaysOnWeight * newRecordWeight
 	}

@@ -48,6 +48,8 @@ type Spreader struct {
 	openPushCount int
 	// pulledAt is when this node last began a pull.
 	pulledAt time.Time
+	// reportedAt is when it last reported its spare uplink, for any key.
+	reportedAt time.Time
 	// pulls has a nil value until the pull has something to offer.
 	pulls map[chunk.Key]*PartialCopy
 }
@@ -95,6 +97,9 @@ func (s *Spreader) ObserveRead(request *rpc.Request, get *wire.Get, size int, is
 	defer s.mu.Unlock()
 	d := s.ensureDemandLocked(get.Key, now)
 	d.addRequest(request.Caller, get, load, now)
+	if isCached {
+		s.reportSpareRateLocked(request, get.Key, size, load, now)
+	}
 	if d.overloadedAt.Equal(now) {
 		s.relieveOverloadLocked(request, get.Key, size, d, load, now)
 	}

@@ -105,8 +105,9 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	}
 	isSheddable := s.urgency.shouldDefer(get, blockBytes)
 	if isHot {
-		// A crowd that a cache defers has only other caches to turn to, which are as busy.
-		isSheddable = !isCached && (isSheddable || hasCache(data.Providers))
+		// A crowd that a cache defers has only other caches to turn to, which are as busy unless they
+		// report otherwise.
+		isSheddable = !isCached && (isSheddable || hasCache(data.Providers)) || !get.Authorization && s.CacheRecords.SumSpareRates(get.Key) > 0
 	}
 	release, retryAfter := s.admitRead(request, load, isSheddable, blockBytes+hashBytes)
 	if release == nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -19,7 +18,7 @@ const (
 
 func (s *Server) handleAddProvider(request *rpc.Request, message *wire.AddProvider) {
 	if len(message.Receipts) == 0 {
-		request.Reply(s.addCacheRecord(request, message.Key))
+		request.Reply(s.addCacheRecord(request, message))
 		return
 	}
 	release := s.recordGate.Acquire(request.Caller.ID, 1)
@@ -34,11 +33,14 @@ func (s *Server) handleAddProvider(request *rpc.Request, message *wire.AddProvid
 }
 
 // addCacheRecord lists the caller itself, at the address that it has just proved.
-func (s *Server) addCacheRecord(request *rpc.Request, key chunk.Key) wire.Message {
+func (s *Server) addCacheRecord(request *rpc.Request, message *wire.AddProvider) wire.Message {
 	if !rpc.IsReachable(request.Session) {
 		return &wire.Reject{Reason: wire.ReasonNoRoute}
 	}
-	if !s.CacheRecords.Add(key, request.Caller) {
+	if s.Spreader == nil {
+		message.SpareRate = 0 // The field is of version 3.
+	}
+	if !s.CacheRecords.AddWithSpareRate(message.Key, request.Caller, message.SpareRate) {
 		return &wire.Reject{Reason: wire.ReasonFull}
 	}
 	return &wire.Accept{}

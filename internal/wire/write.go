@@ -37,6 +37,9 @@ type AddProvider struct {
 	SpillBits *uint8 `cbor:"3,keyasint,omitempty"`
 	// Authorization lets a node that holds no replica refuse records of unauthorized chunks.
 	Authorization identity.Authorization `cbor:"4,keyasint,omitempty"`
+	// SpareRate, in a cache record, is the unused part of the caller's uplink, in bytes per second.
+	// Versions before 3 ignore it.
+	SpareRate uint32 `cbor:"5,keyasint,omitempty"`
 }
 
 // Accept is the positive answer to requests that return no data.
