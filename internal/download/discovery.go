@@ -46,6 +46,7 @@ func (f *fetch) discover(now time.Time) {
 		goal = min(goal, 2)
 	}
 	if servingCount >= goal {
+		f.exploreCaches(now)
 		return
 	}
 	// Until a holder answers, three requests race, unless they would add to a known overload.

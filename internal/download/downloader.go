@@ -58,6 +58,7 @@ type stream struct {
 	id             uint64
 	fetches        []*fetch
 	requestedBytes int64
+	isCrowded      bool
 }
 
 // Downloader runs all of a node's fetches, because they share one downlink. It has no goroutine
@@ -229,6 +230,7 @@ func (d *Downloader) tick() {
 			f.reviewPieces(now, isEndgame)
 			f.reviewLag(now, remainingTime)
 		}
+		stream.reviewCrowding()
 		d.reviewStarvation(stream, now, remainingTime)
 	}
 	for _, f := range d.listFetches() {

@@ -59,6 +59,8 @@ type fetch struct {
 	isHot, hasHints    bool
 	isLagging          bool
 	isBottleneck       bool
+	// exploredAt is when exploreCaches last asked a cache.
+	exploredAt time.Time
 	// puller is the node that got the last report of starvation, at starvedAt.
 	puller         *source
 	starvedAt      time.Time

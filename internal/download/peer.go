@@ -29,6 +29,9 @@ type peer struct {
 	// backlog is how much longer than a round trip its recent answers to probes took, at least.
 	backlog time.Duration
 
+	// isCrowded is set if its last answer was to a crowded stream.
+	isCrowded bool
+
 	outstandingBytes int
 	deliveredBytes   int64
 	// heardAt is when it last sent anything, and usedAt when it was last asked.
@@ -78,7 +81,7 @@ func (p *peer) estimateDelay(size int) time.Duration {
 // getUsedRate returns the share of the downlink's budget that size outstanding bytes take.
 func (p *peer) getUsedRate(size int) float64 {
 	latency := p.roundTrip + min(20*time.Millisecond, 2*time.Millisecond+p.roundTrip)
-	return float64(size) / latency.Seconds()
+	return float64(size) / max(latency, p.getMinLatency()).Seconds()
 }
 
 // addRateSample takes the bytes that the peer delivered while one request was open. Requests are

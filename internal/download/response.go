@@ -38,6 +38,7 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 		// The claim is capped: a wrong one would tie up the whole budget for a round.
 		peer.rate = max(min(float64(data.SpareRate), f.downloader.downlink.capacity/2), minPeerRate)
 	}
+	peer.isCrowded = f.stream.isCrowded
 	if f.isCopy {
 		// A holder serves a copy first, so its whole uplink is available, and any queue is that uplink's.
 		peer.rate = max(peer.rate, min(float64(data.SpareRate), 2*f.downloader.downlink.capacity))

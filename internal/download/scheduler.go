@@ -136,7 +136,7 @@ func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime fl
 			best, bestDelay, isPossible = assignment{fetch: f, source: s, get: get}, delay, true
 		}
 	}
-	return best, f.estimateRemainingTime(needed.count()), isPossible
+	return best, f.computePriority(needed.count(), bestDelay), isPossible
 }
 
 // getOwed returns what the open requests to s ask for.
