@@ -84,8 +84,97 @@ Four readers of a chunk whose five holders run version 1 at 1 Mbit/s; one copy n
 
 ## A crowd of 2,000
 
-On 20,000 nodes its p99 was 5.3. Throughput grew by only 4 Gbit/s each second, because beyond 24 shared copies a chunk gets one
-more a second from each congested node. We tried faster copies from nodes with 44 callers or more. The large crowd is 800 readers
+On 20,000 nodes its p99 was 5.3, and throughput grew by only 4 Gbit/s each second. We first blamed the rate at which copies
+are made. The larger faults were that late copies got no readers, and that readers left idle sources unused.
+
+### The roofline
+
+200 readers a second need 6.7 Gbit/s of each 4 MiB chunk. A rented node gives about 88 Mbit/s, so that is 76 copies of each, and
+0.04 of send ratio. One copy takes 0.37 s of an uplink, and a hop about 0.15 s. A pipelined tree of fan-out 3 thus makes
+80 copies in 3 × 0.37 + 4 × 0.15 = 1.7 s, after about 0.5 s to detect the crowd. The first readers would have a slowdown of about 1.6.
+
+### Where the time went
+
+We logged every range, rejection, offer and pull, and the state of some readers. The networks are under
+[Commands](#commands-of-the-variants); all figures are single runs in virtual time. In the *long* crowd:
+
+| Second | 1 | 2 | 3 | 4 | 6 | 8 | 10 |
+|---|---|---|---|---|---|---|---|
+| Before: copies begun, of all five chunks | 95 | 132 | 162 | 219 | 346 | 457 | 508 |
+| Before: nodes that sent over 70 Mbit/s | 62 | 75 | 105 | 126 | 165 | 199 | 204 |
+| Before: Gbit/s to readers | 6.4 | 8.6 | 11.0 | 12.6 | 17.0 | 23.7 | 28.1 |
+| After: copies begun | 274 | 387 | 461 | 521 | 637 | 677 | 708 |
+| After: nodes that sent over 70 Mbit/s | 93 | 174 | 261 | 331 | 417 | 320 | 180 |
+| After: Gbit/s to readers | 7.1 | 14.8 | 25.1 | 32.9 | 39.4 | 38.1 | 29.7 |
+
+1. **Late copies were unknown.** Every cache inherits the records of the first 16, but only its parent and six owners list a later
+   one. The first had 400-500 ms of backlog while those made after second 3 sent under 11 Mbit/s.
+2. **Copies did not double.** An offer to a node that already had the chunk postponed the extra copy, and readers' votes gated it.
+3. **The crowd moved as one.** Each reader gave its budget to the chunks with the slowest sources, so all asked for the same two or
+   three. Those got 150 copies each, while the caches of the others idled; then the crowd turned to the others.
+4. **Queued requests used up the budget.** It assumes that a request takes one round trip, so one that waits 300 ms at a near cache
+   costs several times its rate. Readers with 15 sources for each chunk received 15 Mbit/s.
+5. **The first readers stayed with the first copies.** With 8 sources they sought no others, and got 10 Mbit/s while later readers got 40.
+
+### Options
+
+docs/protocol.md has the chosen rules: splits, spare rates, and readers in a crowd. A row builds on the one that it names. A split
+with gain *g* makes *g* × (callers / 44 − 1) copies a second, less a discount for each 100 Mbit/s of reported spare rate. Each cell is
+p99 slowdown / send ratio. Runs of one design differ by about 0.15 and 0.015.
+
+| | Change | Burst | Small, seed 2 | Long |
+|---|---|---|---|---|
+| 0 | Before | 3.72 / 1.36 | 2.35 / 1.26 | 5.84 / 1.33 |
+| 1 | Spare rates, and splits with gain 1 from 150 ms of backlog (on a network with 420 candidates, where row 0 has 3.63 / 1.32) | 2.88 / 1.36 | | |
+| 2 | 1, splits from 70 ms; readers prefer the caches named last; a parent names its child at once | 2.62 / 1.39 | | |
+| 3 | 2, caches reject from 100 ms if they know of spare uplink | 2.73 / 1.42 | | |
+| 4 | 2, from 150 ms, discount 0.1 | 2.86 / 1.40 | 2.54 / 1.28 | |
+| 5 | 4, discount 0.5 | 2.94 / 1.38 | 2.46 / 1.26 | |
+| 6 | 4, discount 1.5 | 3.08 / 1.35 | | |
+| 7 | 4, discount 0.25, reports to 8 caches with weight 100 | 2.88 / 1.38 | | |
+| 8 | 4, from 70 ms; a congested cache states 64 KiB / backlog as its spare rate, and readers adopt it | 3.07 / 1.49 | 2.68 / 1.31 | |
+| 9 | 8, with 128 KiB; or readers ignore such a cache's RTT; or do not count it as a source | | 2.63 / 1.32; 2.51 / 1.30; 2.51 / 1.31 | |
+| 10 | 4, discount 0.25; chunks advance together; readers ignore a congested cache's RTT | 2.63 / 1.34 | 2.23 / 1.27 | |
+| 11 | 10, with the rates of 8, and the budget charges at most 1.5 times a source's rate | 2.47 / 1.40 | 2.25 / 1.27 | |
+| 12 | 10, with the rates of 8, and prompt sources first | 2.95 / 1.35 | 2.24 / 1.26 | |
+| 13 | 10, with that budget and prompt sources first | 2.58 / 1.34 | 1.86 / 1.24 | 3.16 / 1.26 |
+| 14 | 13, charging at most the rate itself; 50 callers, discount 0.5 | 2.64 / 1.35 | | |
+| 15 | 13, 4 sources a chunk and not 8; 30 callers | 2.53 / 1.37 | 1.94 / 1.25 | |
+| 16 | 13, with the rejections of 3; splits from 70 ms, discount 1 | 2.61 / 1.33 | | |
+| 17 | 13, gain 3, discount 0.3; all RTTs count; the readers' rules apply only to crowded streams | 2.32 / 1.38 | 2.08 / 1.27 | |
+| 18 | 17, with the changes of 16 | 2.22 / 1.38 | 1.92 / 1.26 | 2.29 / 1.25 |
+| 19 | 18, readers try another cache every 500 ms | | 1.93 / 1.26 | 2.18 / 1.25 |
+| 20 | 19 without periodic reports of spare rate | 2.14 / 1.40 | | |
+| 21 | 19 without the preference for the caches named last (chosen) | 2.23 / 1.38 | 1.87 / 1.26 | |
+| 22 | 21 without periodic reports | | 1.95 / 1.27 | |
+
+- The long crowd's network has only 720 candidates, which might hide an excess of copies. With 1,340 (*wide*, seed 2), row 19 made 917
+  copies and had p50 1.11, p99 1.88 and 1.27. Gain 2 made 908, and had 2.11 and 1.28: slower copies meet a larger backlog.
+- Periodic reports save copies, not time, since a parent names its own child. Without them (row 22) the small crowd made 121 and 129 copies
+  on seeds 1 and 2, against 106 and 113. The wide one had made 1,152 when we stopped it after 10 s.
+- **The cost** is in the burst, which ends when its copies are ready. They take 0.18 of its send ratio, and 0.08 to 0.10 of the long crowd's.
+- Honest rates (row 8) were the wrong guess. They made readers concentrate even more on the congested chunks.
+- Retransmissions are still 5 to 7%. A cache with 150 to 250 sessions estimates its 100 Mbit/s uplink at anything from 50 to 300.
+- Not built: a coordinator that counts the crowd, since one false count would cause a hundred copies; copies on home nodes, whose caches
+  are smaller than a chunk in these scenarios; readers that serve partial chunks, since the 18% that can serve have uplinks for a fifth of the demand.
+
+Other scenarios, before and with row 19:
+
+| Run | Figure | Before | After |
+|---|---|---|---|
+| `flash-crowd`, real processes, seeds 1, 2, 3 | p99 slowdown | 2.20, 3.07, 2.49 | 2.47, 1.72, 1.88 |
+| | Send ratio | 1.23, 1.26, 1.27 | 1.20, 1.24, 1.22 |
+| `hot-key`, real processes, seed 1 | p99; neighbors' ratio | 1,222 ms; 3.80 | 635 ms; 2.07 |
+| Light `hot-key` with a 200 MB catalog, virtual, seeds 1, 4 | p99 | 471, 486 ms | 457, 489 ms |
+| | Neighbors' ratio | 0.81, 1.40 | 0.86, 1.23 |
+| `peak`, virtual, 600 nodes, no uploads, 587 downloads | p99 slowdown; send ratio | 1.18; 1.105 | 1.19; 1.105 |
+
+Other work kept the host 76 to 92% busy during the runs of real processes, so they show only that nothing broke. Small chunks
+follow the same rules as before.
+
+### Faster extra copies alone
+
+This was the first attempt: faster copies from nodes with 44 callers or more. The large crowd is 800 readers
 in 4 s on 800 nodes, 65% of them rented, in virtual time; the small one is `flash-crowd` with real processes.
 
 | Interval | Large: mean of the slowest 5%, seeds 1, 2 | Its send ratio | Small: p99, seeds 1, 2, 3 | Its send ratio |
@@ -207,7 +296,11 @@ Each is `lumen-lab run scenarios/NAME.toml --virtual`, with `--set` before each 
 | Run | Settings |
 |---|---|
 | Small `flash-crowd` | `nodes.count=300 nodes.rented_share=0.6 nodes.nat_share=0.1 nodes.rented.quota=100GB timing.warm_up=3s crowds.0.at=3s timing.max_drain=25s` |
-| `flash-crowd-exit`, seed 2 | The same, and `crowds.1.at=20s` |
+| Small crowd, in "A crowd of 2,000" | `nodes.count=330 nodes.rented_share=0.6 nodes.nat_share=0.1 nodes.rented.quota=100GB timing.warm_up=1s crowds.0.at=1s timing.max_drain=25s`; 3 s and not 1 s up to row 9 |
+| Long crowd, seed 1 | That, and `nodes.count=900 nodes.rented_share=0.9 nodes.nat_share=0.05 nodes.versions=[0.1,0.1,0.8] crowds.0.count=2000`; 7 to 10 minutes |
+| Burst, seed 1 | Long, and `crowds.0.count=800 crowds.0.window=4s`; 4 minutes |
+| Wide, seed 2 | Long, and `nodes.count=1500 nodes.rented_share=0.95 nodes.nat_share=0.03 nodes.versions=[0.03,0.03,0.94]` |
+| `flash-crowd-exit`, seed 2 | Small `flash-crowd`, and `crowds.1.at=20s` |
 | Caches shrink, seed 2 | Small `flash-crowd`, and `nodes.count=100 crowds.0.count=60 timing.measure=200s` |
 | Light `hot-key`, and `hot-key-control`, seed 4 | `nodes.count=200 downloads.rate=0 uploads.uploader_count=0 lookups.rate=0 timing.warm_up=2s streams.0.at=12s streams.0.duration=12s timing.measure=22s timing.cool_down=0s focus.lookup_rate=60`. We stopped the control after 7 s, at 11 GB of memory. |
 | 15,000 requests a second | Light, and `streams.0.rate=15000 streams.0.identity_count=300 streams.0.new_session_share=0.02 streams.0.at=4s streams.0.duration=8s timing.measure=10s` |

@@ -27,6 +27,10 @@ For tuning we also replaced the cipher, the signature check and the block hash b
 `go build -overlay`. That changes nothing in virtual time, and is not in the repository. With it, 600
 nodes took 95 s to set up and 2.5 s for each second of load.
 
+For a crowd, the readers of a chunk also shared one buffer, and their output was not compared. 2,000 readers then
+took 14 GB six seconds after their start. With a buffer each and `GOMEMLIMIT` near the live heap, 800 readers spent over half of the CPU in the
+garbage collector.
+
 ## What it hides
 
 Computing takes no time, so nothing that is caused by a late process appears; cpu-overload.md is about
