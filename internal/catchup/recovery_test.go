@@ -15,8 +15,11 @@ func TestReplacedOwnersFormNoSecondQuorum(t *testing.T) {
 		key, owners := m.selectOwners()
 		for _, currentCount := range []int{4, 8} {
 			m.splitNetwork(owners, 8, len(m.nodes)/3)
-			m.run(23 * time.Second)
-			current, _ := m.findOwners(0, key)
+			// The second split follows the takeover at once, before the new claims have been probed.
+			var current []*modelNode
+			for deadline := m.now.Add(evictionDelay); len(current) < 20 && m.now.Before(deadline); m.run(modelTick) {
+				current, _ = m.findOwners(0, key)
+			}
 			if len(current) != 20 {
 				m.t.Fatalf("key %s has %d owners after the first split, expected 20", key, len(current))
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -98,34 +99,23 @@ func TestWitnessesDoNotReplaceMostOwners(t *testing.T) {
 	})
 }
 
-func TestPollAfterAHealedPartitionRevivesNoStaleClaim(t *testing.T) {
-	runModels(t, []int{30, 60}, func(m *model) {
-		_, owners := m.selectOwners()
+// A poll also passes when a partition heals, before the silent owners have been heard again.
+func TestPollCountsOnlyAfterSilentOwnersFailAnotherProbe(t *testing.T) {
+	runModels(t, []int{30}, func(m *model) {
+		key, owners := m.selectOwners()
 		m.splitNetwork(owners, halfQuorum, len(m.nodes)/3)
-		m.run(3 * time.Minute)
-		// The polls come first, and the probes of silent members as late as their backoff allows.
-		for _, n := range m.nodes {
-			if n.side == 1 {
-				n.view.witnesses.polledAt = time.Time{}
-				for _, other := range n.view.neighbors {
-					other.probeAt = m.now.Add(idleProbeInterval)
-				}
-			}
-		}
-		missed := slices.Clone(m.saved)
-		for _, n := range m.nodes {
-			n.side = 0
-		}
-		for range 20 * time.Second / modelTick {
-			m.tick()
-			for _, key := range missed[len(missed)-200:] {
-				owners, _ := m.findOwners(0, key)
-				// The writer leaves out at most 6 owners of 20, and rounding adds a few.
-				if lacking := slices.DeleteFunc(owners, func(n *modelNode) bool { return n.disk.records[key] }); len(lacking) >= halfQuorum {
-					m.t.Fatalf("%d owners lack saved key %s", len(lacking), key)
-				}
-			}
-		}
 		m.run(time.Minute)
+		for _, n := range owners[:halfQuorum] {
+			v := n.view
+			v.witnesses.polledAt = time.Time{}
+			for range v.startPoll(m.now) {
+				v.countWitness(m.now, m.now)
+			}
+			witnessed := v.findWitnessedRegion(v.listUsableClaims(nil, m.now), m.now)
+			if v.witnesses.passedAt.IsZero() || witnessed.Contains(keyspace.GetPosition(key)) {
+				m.t.Fatalf("the poll passed at %v and made a quorum of %x, expected a pass and no quorum", v.witnesses.passedAt, witnessed)
+			}
+		}
+		m.healNetwork()
 	})
 }

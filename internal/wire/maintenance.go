@@ -9,7 +9,7 @@ import (
 
 // Limits of the maintenance messages, which docs/maintenance.md specifies.
 const (
-	// MaxClaimRanges bounds each set in a NeighborStatus, so that two fit a header with Members.
+	// MaxClaimRanges bounds each set in a NeighborStatus, so that they fit a header with Members.
 	MaxClaimRanges = 128
 	// MaxSummaryParts bounds the parts of one Summary.
 	MaxSummaryParts = 256
