@@ -79,9 +79,62 @@ the table, 2.8 MB, on each departure nearby.
 Passing on every spill flag would give all nodes the coarse flags of the 10% that are full. A flag is
 kept only where fewer than 9 sources lack it.
 
-## The price
+## Partitions that last
 
-When 9 of a key's 20 owners fail within 25 s, nobody may take it over. After 20% of all nodes crash at
-once that is 1.0% of keys (binomial), which refuse writes until owners return or a day has passed. A
-takeover quorum of 11 would make it 0.26%, but two sides could then both reach it while a key has 22
-claimants.
+The model's random faults changed every few seconds, and `partition` heals after 12 s. So nothing had tested a split that
+outlasts a takeover. A test for the witnesses below did, and failed. We took that for a fault of the new code, but it failed as
+often without it: **the existing protocol denied saved chunks**, in 8 of 18 runs of the model. With whole nodes in virtual time,
+`long-partition` had 77, 25 and 4 false not-founds at 345d800, for seeds 1 to 3, and has none now.
+
+Eight owners are cut off and replaced. The others evict them only once *all* their own keys have a quorum, which in a large
+split is rare, and an active claim on any key readmits them. Their stale claims thus still count. In the next split they and
+4 current owners are 12, and so are the other 16. Both sides then go on with the key.
+
+| Design | Outcome |
+|---|---|
+| A set of replaced keys for each member | Not built. It has to be stored, and an owner learns of a replacement up to 12 s late. |
+| A logical time for each claim | Not built. The same window, and a disk write every few seconds. |
+| No stale claims where a claimant knows 24 or more | Not built. It cannot count those that it has evicted. |
+| **Every claimant must agree that the key has no active quorum, and that the silent claimants cannot be one** | Chosen. It needs no stored state, and the set is empty in a stable neighborhood. |
+
+Each rule was then removed alone, on 40 nodes (`go test ./internal/catchup -run ChangingPartitions/nodes=40 -seeds N`):
+
+| Without | Seeds that deny a saved key |
+|---|---|
+| Nothing | 0 of 300 |
+| The agreement of claimants | 30 of 60 |
+| `pending`, which tells the sources of a round about the new claim at once | 0 of 60; but `TestReplacedOwnersFormNoSecondQuorum` fails 6 of 8 |
+| Counting a claimant that does not agree against an escape | 1 of 60 |
+| Probing all silent members, and waiting for them, when one returns | 1 of 60. With the probes but no wait, 2 of 100, and none of 100 each on 26 and 70 nodes. |
+
+What failed on the way:
+
+- Applying the neighbors' vetoes to the lease. The first node to see 12 active claims ends its agreement, others had not seen
+  them yet and lost their lease, and the key's owners oscillated.
+- A further veto where 22 claimants are known and 9 are silent. The newcomers of a takeover triggered it, and deadlocked the key.
+  Without it, two sides that each have exactly 10 current and 2 readmitted owners can still both go on. No run showed that.
+- Requiring the vote on an escape to hold for 20 s. It delayed the recovery after a plain partition from seconds to half a minute.
+
+The last two denials came within 3 s of a heal. Nodes that had not yet heard the other side took over keys, which then had 26 owners. The
+wait makes that rarer, but nothing bounds the number of owners. A real reader asks only the 20 closest, of which 9 and 10 denied.
+
+In one of those three virtual runs, four downloads missed their deadline of 30 s, which the checker counts as `lost_after_ack`. They
+began together as the network split. They made progress, and we infer from other runs of that seed that their side's only signer had 5 Mbit/s.
+
+## Witnesses
+
+With a takeover quorum of 12, a key whose owners lose 9 within 25 s refused writes until they returned or a day had passed. After 20% of all
+nodes crash that is 1.0% of keys (binomial), and so 92% of 1 GB files. On 20,000 nodes it refused 17 of 124 uploads.
+
+| Takeover quorum | Keys blocked after 20% crash (binomial) | |
+|---|---|---|
+| 11 | 0.26% | Both sides reach it while a key has 22 claimants. |
+| 10, and two thirds of the node's own view | | The view includes the 9 silent owners, so a third of such nodes would fail the test. |
+| **10, and 5 in 8 of 128 random nodes** | 0.056% | Chosen. At most 10 are silent, so no other side has 12, or passes the poll. |
+| 9 or fewer | 0.01% | The other side could have 12 of 21 claimants. |
+
+That still blocks 13% of 1 GB files. In the model with 400 nodes, of which 30% crash, the share of unwritable keys after 80 s was
+0, 0, 1.1, 4.0, 0.5 and 2.7% for six seeds, against 4.2, 12.9, 16.4, 10.3, 10.8 and 15.6% without the poll. It has not run on many machines.
+
+The sample has to predate the failure, because a routing table soon lists only its own side. And a poll also passes when a partition
+has just healed, so the silent owners are probed once more after it.
