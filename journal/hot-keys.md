@@ -145,11 +145,13 @@ p99 slowdown / send ratio. Runs of one design differ by about 0.15 and 0.015.
 | 18 | 17, with the changes of 16 | 2.22 / 1.38 | 1.92 / 1.26 | 2.29 / 1.25 |
 | 19 | 18, readers try another cache every 500 ms | | 1.93 / 1.26 | 2.18 / 1.25 |
 | 20 | 19 without periodic reports of spare rate | 2.14 / 1.40 | | |
-| 21 | 19 without the preference for the caches named last (chosen) | 2.23 / 1.38 | 1.87 / 1.26 | |
+| 21 | 19 without the preference for the caches named last (chosen) | 2.23 / 1.38 | 1.87 / 1.26 | 2.42 / 1.26 |
 | 22 | 21 without periodic reports | | 1.95 / 1.27 | |
 
 - The long crowd's network has only 720 candidates, which might hide an excess of copies. With 1,340 (*wide*, seed 2), row 19 made 917
   copies and had p50 1.11, p99 1.88 and 1.27. Gain 2 made 908, and had 2.11 and 1.28: slower copies meet a larger backlog.
+- Row 21 is simpler than row 19 and equal in the two shorter crowds. Its one long run is 0.24 worse, which may not be noise, and it has no
+  wide run. The rows marked "After" in the first table are of row 19.
 - Periodic reports save copies, not time, since a parent names its own child. Without them (row 22) the small crowd made 121 and 129 copies
   on seeds 1 and 2, against 106 and 113. The wide one had made 1,152 when we stopped it after 10 s.
 - **The cost** is in the burst, which ends when its copies are ready. They take 0.18 of its send ratio, and 0.08 to 0.10 of the long crowd's.
@@ -158,7 +160,15 @@ p99 slowdown / send ratio. Runs of one design differ by about 0.15 and 0.015.
 - Not built: a coordinator that counts the crowd, since one false count would cause a hundred copies; copies on home nodes, whose caches
   are smaller than a chunk in these scenarios; readers that serve partial chunks, since the 18% that can serve have uplinks for a fifth of the demand.
 
-Other scenarios, before and with row 19:
+`flash-crowd` with real processes, alternately, on a host that was 67 to 86% busy, partly with other work:
+
+| Seeds 1, 2, 3 | Before | Row 21 |
+|---|---|---|
+| p50 slowdown | 1.59, 1.44, 1.55 | 1.15, 1.12, 1.23 |
+| p99 slowdown | 2.38, 2.12, 2.39 | 1.73, 1.64, 1.79 |
+| Send ratio | 1.27, 1.24, 1.28 | 1.24, 1.24, 1.25 |
+
+Before and with row 19:
 
 | Run | Figure | Before | After |
 |---|---|---|---|
@@ -169,7 +179,7 @@ Other scenarios, before and with row 19:
 | | Neighbors' ratio | 0.81, 1.40 | 0.86, 1.23 |
 | `peak`, virtual, 600 nodes, no uploads, 587 downloads | p99 slowdown; send ratio | 1.18; 1.105 | 1.19; 1.105 |
 
-Other work kept the host 76 to 92% busy during the runs of real processes, so they show only that nothing broke. Small chunks
+Other work kept the host 76 to 92% busy during these runs of real processes, so they show only that nothing broke. Small chunks
 follow the same rules as before.
 
 ### Faster extra copies alone
