@@ -66,7 +66,7 @@ type Message struct {
 type Peer struct {
 	Key     [32]byte
 	Address netip.AddrPort
-	// IsPresumedDown makes a dial repeat its initiation once, not 7 times, until another call joins it.
+	// IsPresumedDown makes a dial repeat its initiation once, not up to 7 times, until another call joins it.
 	IsPresumedDown bool
 }
 
@@ -194,7 +194,8 @@ type Load struct {
 	ReadDelay time.Duration
 	// AnswerDelay is the same for a message with no body.
 	AnswerDelay time.Duration
-	// DialDelay is the expected wait of a new dial for the limit on new destinations.
+	// DialDelay is the expected wait of a new dial for the limit on new destinations, or for the
+	// backoff after busy datagrams.
 	DialDelay time.Duration
 }
 

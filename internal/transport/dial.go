@@ -38,10 +38,11 @@ type dialState struct {
 	hasRetriedOnData bool
 }
 
-// dialer holds dials back for the uplink and for the NAT table.
+// dialer holds dials back for the uplink, for the NAT table and for overloaded peers.
 type dialer struct {
 	queue                deque[*session]
 	uplink, destinations pacer
+	backoff              dialBackoff
 	// destinationCost is the inverse of the new-destination rate.
 	destinationCost, destinationBurstTime time.Duration
 }
@@ -58,11 +59,11 @@ func (d *dialer) getDeadline() instant {
 	if d.queue.length == 0 {
 		return never
 	}
-	return max(d.uplink.next-dialBurstTime, d.destinations.next-d.destinationBurstTime)
+	return max(d.uplink.next-dialBurstTime, d.destinations.next-d.destinationBurstTime, d.backoff.resumeAt)
 }
 
 func (d *dialer) getDelay(now instant) time.Duration {
-	return max(max(d.destinations.next, now)+time.Duration(d.queue.length)*d.destinationCost-d.destinationBurstTime-now, 0)
+	return max(max(d.destinations.next, now)+time.Duration(d.queue.length)*d.destinationCost-d.destinationBurstTime-now, d.backoff.resumeAt-now, 0)
 }
 
 // SetNewDestinationRate replaces Config.NewDestinationRate and Config.NewDestinationBurst.
@@ -131,6 +132,7 @@ func (e *Endpoint) startDials() {
 		if s.isClosed {
 			continue
 		}
+		d.backoff.suspendDials(e.now)
 		d.destinations.charge(e.now, d.destinationCost)
 		d.uplink.charge(e.now, getDuration(baseDatagramSize, e.uplink.getDialRate())+e.lateness.getLateness(e.now)/latenessPerDial)
 		if err := s.startDial(); err != nil {
@@ -186,18 +188,29 @@ func (s *session) sendInitiation() {
 			e.sendUntracked(address, append(header.appendTo(e.reserveDatagram(), typeInitiation), d.initiation...))
 		}
 	}
+	s.resetDialTimer()
+}
+
+func (s *session) resetDialTimer() {
+	e, d := s.endpoint, s.dial
 	d.deadline = min(e.now+d.timeout+e.getTimeoutMargin(), d.attemptTimes[0]+ackTimeout)
 	s.touch()
 }
 
 func (s *session) handleDialTimer() {
-	d := s.dial
-	if len(s.calls) == 0 || s.endpoint.now >= d.attemptTimes[0]+ackTimeout {
+	e, d := s.endpoint, s.dial
+	if len(s.calls) == 0 || e.now >= d.attemptTimes[0]+ackTimeout {
 		s.close(ErrUnresponsive)
 		return
 	}
 	d.timeout = max(min(d.timeout*5/4, maxDialTimeout), d.timeout)
-	s.sendInitiation()
+	// One lost packet must not fail a dial, whatever the budget.
+	isOverdue := len(d.attemptTimes) == 1 && e.now-d.attemptTimes[0] >= presumedDownDialTimeout
+	if isOverdue || e.dialer.backoff.tryRetry(e.now, d.attemptTimes[0]) {
+		s.sendInitiation()
+	} else {
+		s.resetDialTimer()
+	}
 }
 
 // handleDataBeforeResponse retransmits at once, because the packet shows that the response is lost.
@@ -223,6 +236,7 @@ func (e *Endpoint) receiveBusy(datagram []byte) {
 		e.stats.Drops.UnknownSession++
 		return
 	}
+	e.dialer.backoff.recordBusy(e.now)
 	s.close(newBusyError(int(binary.BigEndian.Uint16(rest[echoSize:]))))
 }
 
@@ -271,6 +285,7 @@ func (s *session) finishDial(message []byte, source netip.AddrPort, rtt time.Dur
 	if slices.Contains(d.addresses, source) {
 		s.address = source
 	}
+	e.dialer.backoff.recordHandshake(e.now, rtt)
 	s.dial = nil
 	s.establish(peer, value, sending, arriving)
 	s.recovery.rtt.addSample(rtt, 0)

@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// The constants are explained, with their measurements, in journal/retry-storms.md.
+const (
+	// A handshake within maxPromptHandshake shows that its responder has no backlog. The dials that
+	// are pending or start within promptLifetime of it attribute silence to packet loss.
+	maxPromptHandshake = 500 * time.Millisecond
+	promptLifetime     = time.Second
+	// Other dials share retryBurstCount retransmissions, and one more per retryInterval.
+	retryBurstCount = 3
+	retryInterval   = 2 * time.Second
+
+	// Beyond toleratedBusyCount busy datagrams, each suspends new dials for twice as long as the last.
+	toleratedBusyCount = 2
+	minBusyBackoff     = 250 * time.Millisecond
+	maxBusyBackoff     = 2 * time.Second
+	maxBusyCount       = toleratedBusyCount + 4
+	// busyLifetime is the time without a busy datagram after which the count restarts.
+	busyLifetime = 3 * maxBusyBackoff
+)
+
+// dialBackoff keeps initiations from sustaining an overload of their responders. An initiation is
+// 25 times as large as the busy datagram that refuses it, and waits in the same socket buffer as its
+// own retransmissions.
+type dialBackoff struct {
+	// promptAt is the end of the latest handshake that took at most maxPromptHandshake.
+	promptAt instant
+	retries  pacer
+	// busyCount counts the busy datagrams up to busyAt. Each handshake subtracts 1.
+	busyCount int
+	busyAt    instant
+	// resumeAt is the earliest start of a new dial.
+	resumeAt instant
+}
+
+func (b *dialBackoff) recordHandshake(now instant, roundTrip time.Duration) {
+	b.busyCount = max(b.busyCount-1, 0)
+	if roundTrip <= maxPromptHandshake {
+		b.promptAt, b.resumeAt = now, 0
+	}
+}
+
+func (b *dialBackoff) recordBusy(now instant) {
+	if now-b.busyAt > busyLifetime {
+		b.busyCount = 0
+	}
+	b.busyCount, b.busyAt = min(b.busyCount+1, maxBusyCount), now
+	b.suspendDials(now)
+}
+
+// isActive reports whether most recent dials were refused.
+func (b *dialBackoff) isActive(now instant) bool {
+	return b.busyCount > toleratedBusyCount && now-b.busyAt <= busyLifetime
+}
+
+// suspendDials follows each busy datagram and each dial, so that dials start one at a time.
+func (b *dialBackoff) suspendDials(now instant) {
+	if b.isActive(now) && now >= b.resumeAt {
+		delay := min(minBusyBackoff<<(b.busyCount-toleratedBusyCount-1), maxBusyBackoff)
+		b.resumeAt = now + delay/2 + rand.N(delay)
+	}
+}
+
+// tryRetry reports whether a dial that started at startAt may retransmit, and charges the budget.
+func (b *dialBackoff) tryRetry(now, startAt instant) bool {
+	if b.isActive(now) {
+		return false
+	}
+	if b.promptAt > startAt-promptLifetime {
+		return true
+	}
+	if b.retries.next-now > (retryBurstCount-1)*retryInterval {
+		return false
+	}
+	b.retries.charge(now, retryInterval)
+	return true
+}

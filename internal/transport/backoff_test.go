@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+)
+
+// dialSilentPeers starts calls to peerCount peers that receive nothing.
+func dialSilentPeers(n testNetwork, caller *testNode, peerCount int) (results []<-chan callResult) {
+	for range peerCount {
+		silent := n.addNode(newLink(50, 0))
+		silent.host.SetPartition(netem.Partition{Inbound: true})
+		_, done := caller.startCall(silent.peer, newGet(10))
+		results = append(results, done)
+	}
+	return results
+}
+
+func TestUnansweredDialsShareARetransmissionBudget(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		const peerCount = 10
+		caller := n.addNode(newLink(50, 0))
+		for _, done := range dialSilentPeers(n, caller, peerCount) {
+			if err := (<-done).err; !errors.Is(err, ErrUnresponsive) {
+				t.Errorf("error %v, expected ErrUnresponsive", err)
+			}
+		}
+		maxCount := int64(2*peerCount + retryBurstCount + ackTimeout/retryInterval)
+		if count := caller.GetStats().SentInitiations; count < 2*peerCount || count > maxCount {
+			t.Errorf("%d initiations, expected %d to %d", count, 2*peerCount, maxCount)
+		}
+	})
+}
+
+func TestSilentPeersDoNotDelayARetransmissionWhileOthersAnswer(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		caller, lossy := n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0))
+		dialSilentPeers(n, caller, 10)
+		time.Sleep(time.Second)
+		caller.mustCall(t, n.addNode(newLink(50, 0)).peer, newGet(10))
+		lossy.host.SetPartition(netem.Partition{Inbound: true})
+		time.AfterFunc(firstDialTimeout/2, func() { lossy.host.SetPartition(netem.Partition{}) })
+		checkRoundTrips(t, caller.mustCall(t, lossy.peer, newGet(10)), 3.8)
+	})
+}
+
+func TestBusyResponderSlowsDials(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		const overloadDuration = 10 * time.Second
+		caller, responder := n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0))
+		responder.lock()
+		responder.handshakeLoad.charge(responder.now, overloadDuration)
+		responder.unlock()
+		startTime := time.Now()
+		for caller.runCall(responder.peer, newGet(1)).err != nil {
+		}
+		if count := caller.GetStats().SentInitiations; count > 16 {
+			t.Errorf("%d initiations in %v, expected at most 16", count, overloadDuration)
+		}
+		if elapsed := time.Since(startTime); elapsed > overloadDuration+2*maxBusyBackoff {
+			t.Errorf("the call succeeded after %v, expected within %v", elapsed, overloadDuration+2*maxBusyBackoff)
+		}
+		checkRoundTrips(t, caller.mustCall(t, n.addNode(newLink(50, 0)).peer, newGet(1)), 1)
+	})
+}
