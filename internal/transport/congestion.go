@@ -44,12 +44,13 @@ const (
 
 // uplink is the congestion state that all sessions share.
 type uplink struct {
-	model    model
-	pacer    pacer
-	meter    rateMeter
-	headroom headroom
-	growth   queueGrowth
-	overflow overflowDetector
+	model     model
+	pacer     pacer
+	meter     rateMeter
+	headroom  headroom
+	growth    queueGrowth
+	overflow  overflowDetector
+	heavyLoss heavyLossDetector
 	// isModeled is false under the controllers that know only their own session.
 	isModeled bool
 	rateLimit float64
@@ -100,7 +101,8 @@ type congestion struct {
 	startedAt instant
 	delay     delayEstimator
 	trend     delayTrend
-	losses    sessionLosses
+	// losses belongs to the uplink's overflowDetector, and heavyLosses to its heavyLossDetector.
+	losses, heavyLosses sessionLosses
 	// model paces the session while model.isMeasured. Otherwise it only watches for a bottleneck.
 	model model
 	pacer pacer

@@ -136,6 +136,7 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 		r.bytesInFlight -= p.size
 		s.mtu.handleAck(p, &e.pathMTU, e.now)
 		s.recordDelivery(p, true)
+		e.uplink.detectHeavyLoss(e.now, p, &s.congestion.heavyLosses, true)
 		p.acknowledgeFrames()
 	}
 	acked.releasePackets()
@@ -191,6 +192,7 @@ func (s *session) detectLosses() {
 		}
 		e.stats.LostPackets++
 		s.mtu.handleLoss(p, &e.pathMTU, e.now)
+		e.uplink.detectHeavyLoss(e.now, p, &s.congestion.heavyLosses, false)
 		if p.number >= r.outageEnd || s.congestion.reno != nil {
 			s.recordDelivery(p, false)
 		}
