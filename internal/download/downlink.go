@@ -35,6 +35,8 @@ const (
 	// pieceDuration is the time that one range takes on the downlink.
 	pieceDuration  = 30 * time.Millisecond
 	maxPieceBlocks = 32
+	// rangePayloadRatio converts the cap on IP bytes. It allows for a range's header and short last packet.
+	rangePayloadRatio = 0.99 * transport.PayloadRatio
 
 	// Short of CPU, more outstanding bytes would only wait longer to be read, and smaller ranges
 	// would cost more per byte (journal/cpu-overload.md).
@@ -104,8 +106,7 @@ func (d *downlink) hasTokens(now time.Time) bool {
 	if d.limit == 0 {
 		return true
 	}
-	// The cap is on IP bytes, of which about 5% are headers.
-	d.tokens = min(d.tokens+0.95*d.limit*now.Sub(d.refilledAt).Seconds(), d.limit*2*tickInterval.Seconds())
+	d.tokens = min(d.tokens+rangePayloadRatio*d.limit*now.Sub(d.refilledAt).Seconds(), d.limit*2*tickInterval.Seconds())
 	d.refilledAt = now
 	return d.tokens > 0
 }

@@ -133,16 +133,6 @@ func (e *Endpoint) GetSession(key [32]byte) (Session, bool) {
 	return Session{}, false
 }
 
-// DropSession ends the session with key. Its calls fail with ErrCanceled.
-func (e *Endpoint) DropSession(key [32]byte) {
-	e.lock()
-	defer e.unlock()
-	if s := e.sessionsByKey[key]; s != nil {
-		s.sendReset()
-		s.close(ErrCanceled)
-	}
-}
-
 // DropSessions ends every session. Their calls fail with ErrCanceled.
 func (e *Endpoint) DropSessions() {
 	e.lock()

@@ -198,7 +198,7 @@ func (r *swarmReader) requestRanges() {
 			source.outstanding, r.outstanding = source.outstanding-missing, r.outstanding-missing
 			r.rangeTimes = append(r.rangeTimes, time.Since(start))
 			if isLast {
-				time.AfterFunc(time.Second, func() { r.node.DropSession(key) })
+				time.AfterFunc(time.Second, func() { r.node.dropSession(key) })
 			}
 			r.requestRanges()
 		}
@@ -263,5 +263,15 @@ func measureSwarm(t *testing.T, n testNetwork, holderCount int) string {
 func TestSweepSwarm(t *testing.T) {
 	for _, holderCount := range []int{20, 100} {
 		runMeasurement(t, fmt.Sprintf("%d-holders", holderCount), func(t *testing.T, n testNetwork) string { return measureSwarm(t, n, holderCount) })
+	}
+}
+
+// dropSession ends the session with key. Its calls fail with ErrCanceled.
+func (n *testNode) dropSession(key [32]byte) {
+	n.lock()
+	defer n.unlock()
+	if s := n.sessionsByKey[key]; s != nil {
+		s.sendReset()
+		s.close(ErrCanceled)
 	}
 }
