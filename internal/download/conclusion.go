@@ -7,6 +7,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/routing"
 )
 
+const minRestartDelay, maxRestartDelay = 200 * time.Millisecond, 3 * time.Second
+
 // concludeSearch handles a lookup that has no holder: it reports not-found if that is certain,
 // and otherwise searches farther, or again.
 func (f *fetch) concludeSearch(now time.Time) {
@@ -42,7 +44,11 @@ func (f *fetch) concludeSearch(now time.Time) {
 		return
 	}
 	if f.restartAt.IsZero() {
-		f.restartAt = now.Add(min(200*time.Millisecond<<min(f.restartCount, 4), 3*time.Second))
+		delay := min(minRestartDelay<<min(f.restartCount, 4), maxRestartDelay)
+		if f.hasUntriedReplica(now) {
+			delay = maxRestartDelay // The same nodes would list the same slow holders.
+		}
+		f.restartAt = now.Add(delay)
 	} else if now.After(f.restartAt) {
 		f.restartAt = time.Time{}
 		f.restartCount++

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -21,7 +22,8 @@ const (
 	// minStripedBlocks is the number of missing blocks from which more holders are worth finding.
 	minStripedBlocks = 8
 	sessionReuseTime = 10 * time.Second
-	// indirectDelay is how long the downlink must have had room before relays help to fill it.
+	// indirectDelay is how long the downlink must have had room, and no direct block have
+	// arrived, before relays help to fill it.
 	indirectDelay = 600 * time.Millisecond
 )
 
@@ -49,10 +51,14 @@ func (f *fetch) discover(now time.Time) {
 		f.exploreCaches(now)
 		return
 	}
-	// Until a holder answers, three requests race, unless they would add to a known overload.
+	// Until a holder answers, three requests race, unless they would add to a known overload, or a
+	// holder has just delivered the chunk.
 	freeCount := goal - servingCount - probingCount
-	if servingCount == 0 && !f.isHot && !isRationed {
+	if servingCount == 0 && !f.isHot && !isRationed && f.isLookingUp() {
 		freeCount = max(goal, f.downloader.controls.getParallelism()) - probingCount
+	}
+	if f.isUnanswered() {
+		freeCount = min(freeCount, 1-probingCount)
 	}
 	freeCount = f.probeListed(now, freeCount)
 	isStarved := servingCount == 0 || servingCount == 1 && now.Sub(f.progressAt) > time.Second
@@ -68,12 +74,17 @@ func (f *fetch) discover(now time.Time) {
 	}
 }
 
+// isUnanswered reports whether the first probes are all overdue, which dead nodes alone rarely explain.
+func (f *fetch) isUnanswered() bool {
+	return f.answeredRound == 0 && f.unansweredCount >= lookup.Parallelism
+}
+
 // needsIndirectSources reports whether holders behind NAT are worth their cost: a lookup each, and
 // twice the bytes through a relay. They are if no direct holder is delivering or about to, or if
-// the direct ones lag or leave the downlink idle.
+// the direct ones lag, or deliver nothing while the downlink is idle.
 func (f *fetch) needsIndirectSources(now time.Time) bool {
 	downlink := &f.downloader.downlink
-	if f.isLagging || now.Sub(f.trace.Start) > indirectDelay && now.Sub(downlink.fullAt) > indirectDelay && !downlink.isShortOfCPU() {
+	if f.isLagging || now.Sub(f.directBlockAt) > indirectDelay && now.Sub(downlink.fullAt) > indirectDelay && !downlink.isShortOfCPU() {
 		return true
 	}
 	return !slices.ContainsFunc(f.sources, func(s *source) bool {
@@ -82,11 +93,18 @@ func (f *fetch) needsIndirectSources(now time.Time) bool {
 	})
 }
 
+// needsRelay reports whether to read from the relayed holder s. A relay that is serving the chunk
+// itself would spend the same uplink on relayed blocks.
+func (f *fetch) needsRelay(s *source, now time.Time) bool {
+	relay := f.findSource(*s.contact.Via)
+	return (relay == nil || !f.canServe(relay, now) || f.isStalled(relay)) && f.needsIndirectSources(now)
+}
+
 // isWaitingForCache reports whether a busy cache of a hot chunk will soon take a retry, which
 // spares the nodes closest to the key.
 func (f *fetch) isWaitingForCache(now time.Time) bool {
 	return f.isHot && now.Sub(f.progressAt) < 2*time.Second && slices.ContainsFunc(f.sources, func(s *source) bool {
-		return s.isCache && !s.isReplica && (s.state == sourceConfirmed || s.state == sourceUnconfirmed) && now.Before(s.peer.retryAt)
+		return s.isCache && !s.isReplica && (s.state == sourceConfirmed || s.state == sourceUnconfirmed) && !s.peer.isAccepting(f.request.Key, now)
 	})
 }
 
@@ -94,7 +112,7 @@ func (f *fetch) isWaitingForCache(now time.Time) bool {
 func (f *fetch) countSources(now time.Time) (servingCount, probingCount int, hasReplicaList bool) {
 	for _, s := range f.sources {
 		hasReplicaList = hasReplicaList || s.isReplica
-		if f.canServe(s, now) && !f.isStalled(s) {
+		if f.canServe(s, now) && !f.isStalled(s) && (s.contact.Via == nil || f.needsRelay(s, now)) {
 			servingCount++
 		}
 	}
@@ -121,10 +139,10 @@ func (f *fetch) probeListed(now time.Time, freeCount int) int {
 		var best *source
 		var bestCost time.Duration
 		for _, s := range f.sources {
-			if !s.isListed() || s.state != sourceUnconfirmed || s.pieceCount > 0 || !s.contact.HasRoute() || now.Before(s.peer.retryAt) {
+			if !s.isListed() || s.state != sourceUnconfirmed || s.pieceCount > 0 || !s.contact.HasRoute() || !s.peer.isAccepting(f.request.Key, now) {
 				continue
 			}
-			if s.contact.Via != nil && !f.needsIndirectSources(now) {
+			if s.contact.Via != nil && !f.needsRelay(s, now) {
 				continue
 			}
 			if cost := f.estimateProbeCost(s, now); best == nil || cost < bestCost {
@@ -204,7 +222,7 @@ func (f *fetch) probeCandidates(now time.Time, freeCount, servingCount int) {
 		if s.state == sourceLiar {
 			f.search.MarkFailed(contact)
 		}
-		if s.state == sourceLiar || s.state == sourceConfirmed || s.pieceCount > 0 || now.Before(s.peer.retryAt) {
+		if s.state == sourceLiar || s.state == sourceConfirmed || s.pieceCount > 0 || !s.peer.isAccepting(f.request.Key, now) {
 			continue
 		}
 		s.contact, s.state = contact, sourceUnconfirmed
@@ -226,7 +244,8 @@ func (f *fetch) estimateReferralDelay(contact wire.Contact) time.Duration {
 // hasUntriedReplica reports whether a listed holder may still deliver without further lookup.
 func (f *fetch) hasUntriedReplica(now time.Time) bool {
 	for _, s := range f.sources {
-		if s.isListed() && (s.state == sourceConfirmed || s.state == sourceUnconfirmed && s.contact.HasRoute() && !f.isSilent(s, now)) {
+		mayAnswer := s.state == sourceUnconfirmed && s.contact.HasRoute() && (s.isReplica && !f.needsRoute(s, now) || !f.isSilent(s, now))
+		if s.isListed() && (s.state == sourceConfirmed || mayAnswer) {
 			return true
 		}
 	}
@@ -251,6 +270,9 @@ func (f *fetch) probe(s *source, now time.Time) {
 		get.Hashes = a.needsHashes() && hashesClaimCount < 2
 	}
 	hedgeDelay := f.scaleBackoff(f.downloader.controls.getHedgeDelay(s.peer.roundTrip), f.unansweredCount) + f.downloader.dialDelay
+	if f.isUnanswered() {
+		hedgeDelay *= 2
+	}
 	if f.isHot {
 		hedgeDelay += hotQueueDelay
 	}

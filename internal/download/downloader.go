@@ -113,7 +113,7 @@ func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Res
 	}
 	d.fetchCount++
 	f := &fetch{
-		downloader: d, request: request, result: result, trace: Trace{Start: now}, sequence: d.fetchCount,
+		downloader: d, request: request, result: result, trace: Trace{Start: now}, sequence: d.fetchCount, directBlockAt: now,
 		isCopy: request.Authorize != nil, search: d.finder.StartSearch(identity.NodeID(request.Key)),
 	}
 	f.recordProgress(now)
@@ -148,8 +148,8 @@ func (d *Downloader) Close() {
 func (d *Downloader) addFetch(f *fetch, now time.Time) {
 	if len(d.streams) == 0 {
 		d.downlink.resume(now)
-		d.hedgeBudget, d.dialDelay, d.usedRate = maxHedgeBudget/2, 0, 0
-		d.applyTimeoutMargin()
+		d.hedgeBudget, d.usedRate = initialHedgeBudget, 0
+		d.updateDelays()
 		if d.timer == nil {
 			d.timer = time.AfterFunc(tickInterval, d.tick)
 		}
@@ -211,18 +211,17 @@ func (d *Downloader) handleEvent(f *fetch, handle func(now time.Time)) {
 	d.assignRanges(now)
 }
 
-// applyTimeoutMargin rations probes while the process is short of CPU, as while dials are queued.
-func (d *Downloader) applyTimeoutMargin() {
+// updateDelays rations probes while dials are queued or suspended, or the process is short of CPU.
+func (d *Downloader) updateDelays() {
 	d.downlink.timeoutMargin = d.endpoint.Transport.GetTimeoutMargin()
-	d.dialDelay += d.downlink.timeoutMargin
+	d.dialDelay = d.endpoint.Transport.GetLoad().DialDelay + d.downlink.timeoutMargin
 }
 
 func (d *Downloader) tick() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
-	d.dialDelay = d.endpoint.Transport.GetLoad().DialDelay
-	d.applyTimeoutMargin()
+	d.updateDelays()
 	d.isDownlinkFull = now.Sub(d.downlink.fullAt) < 2*sampleInterval
 	for _, stream := range d.streams {
 		isEndgame, remainingTime := stream.isEndgame(), stream.estimateRemainingTime(d.downlink.capacity)

@@ -35,6 +35,8 @@ type fetch struct {
 	assembly   *assembly
 	pieces     []*piece
 	progressAt time.Time
+	// directBlockAt is when a block last arrived without a relay, or else the start.
+	directBlockAt time.Time
 	// timeoutAt is postponed by the time that the fetch waits for the downlink, up to advancedAt.
 	timeoutAt, advancedAt time.Time
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
@@ -15,6 +16,10 @@ const (
 	peerQueueTarget = 120 * time.Millisecond
 	maxPeerWindow   = 4 << 20
 	localRoundTrip  = 2 * time.Millisecond
+	// After toleratedRejectionCount consecutive rejections, a peer gets one request per key at a time,
+	// unless that is unanswered for trialTimeout.
+	toleratedRejectionCount = 2
+	trialTimeout            = time.Second
 )
 
 // peer is what all fetches know about one remote node.
@@ -38,6 +43,22 @@ type peer struct {
 	heardAt, usedAt time.Time
 	// retryAt ends the back-off after a rejection, or after a request that got no answer.
 	retryAt time.Time
+	// rejectionCount counts its rejections since its last other answer. While it is rejecting, the fetches of
+	// trialKey wait until trialEndAt for the answer to one request.
+	rejectionCount int
+	trialKey       chunk.Key
+	trialEndAt     time.Time
+
+	// resolver is the fetch that is searching for a route to it, or nil. route is the result of the last
+	// search, at routeAt.
+	resolver *fetch
+	route    wire.Contact
+	routeAt  time.Time
+}
+
+// isAccepting reports whether the peer may be asked for key now.
+func (p *peer) isAccepting(key chunk.Key, now time.Time) bool {
+	return !now.Before(p.retryAt) && (!now.Before(p.trialEndAt) || key != p.trialKey)
 }
 
 func (p *peer) getRate() float64 {

@@ -77,6 +77,9 @@ func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay tim
 	s.pieceCount++
 	s.wasAsked = true
 	s.peer.usedAt = now
+	if s.peer.rejectionCount >= toleratedRejectionCount {
+		s.peer.trialKey, s.peer.trialEndAt = get.Key, now.Add(trialTimeout)
+	}
 	p.exchange = d.endpoint.Start(s.contact, transport.Call{
 		Message:         wire.Encode(&get),
 		MaxResponseBody: get.GetMaxBodySize(),

@@ -19,6 +19,10 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 			peer.roundTrip = 2*roundTrip + 50*time.Millisecond
 		}
 	}
+	peer.trialEndAt = time.Time{}
+	if response.Type != wire.TypeReject {
+		peer.rejectionCount = 0
+	}
 	if response.Type != wire.TypeData {
 		return
 	}
@@ -120,6 +124,9 @@ func (p *piece) receiveBlock(index int, block []byte, now time.Time) {
 	case f.assembly.addBlock(index, block, p.source):
 		f.recordProgress(now)
 		p.source.hasDelivered = true
+		if p.contact.Via == nil {
+			f.directBlockAt = now
+		}
 		f.downloader.earnHedgeBudget(len(block))
 	default:
 		f.markLiar(p.source, now)
@@ -178,6 +185,7 @@ func (p *piece) receiveEnd(response transport.Response, err error, now time.Time
 		f.addProviders(peers.Contacts)
 	case isRejected && rejection.IsBusy():
 		f.trace.RejectionCount++
+		s.peer.rejectionCount++
 		s.peer.retryAt = now.Add(max(rejection.GetRetryAfter(), min(f.scaleBackoff(rejection.GetRetryAfter(), f.trace.RejectionCount/2), time.Second)))
 		f.downloader.downlink.holdersBusyAt = now
 		s.peer.rate = max(0.9*s.peer.getRate(), minPeerRate)

@@ -15,11 +15,14 @@ const (
 	relayReviewInterval = 1500 * time.Millisecond
 	slowRelayRatio      = 0.4
 	maxRelayChanges     = 4
+	// routeLifetime is how long the result of a search serves later fetches.
+	routeLifetime = 10 * time.Second
 )
 
 // routeSearch is the state of the searches for a route to one source.
 type routeSearch struct {
-	isResolving bool
+	// isRouteDisputed is set once an answer has listed the source without the address that it has here.
+	isRouteDisputed bool
 	// resolvedAt is the end of the last of resolveCount searches for a first route.
 	resolvedAt   time.Time
 	resolveCount int
@@ -39,15 +42,18 @@ func (f *fetch) resolveListed(now time.Time, servingCount int) {
 		maxDelay = 2 * time.Second
 	}
 	maxResolving := 5
-	if f.downloader.downlink.isShortOfCPU() {
+	if f.downloader.dialDelay > 0 {
 		maxResolving = 1
 	}
 	var due []*source
 	for _, s := range f.sources {
-		needsRoute := s.state == sourceUnreachable || s.state == sourceUnconfirmed && (!s.contact.HasRoute() || f.isSilent(s, now))
-		if s.isResolving {
+		switch {
+		case s.peer.resolver == f:
 			maxResolving--
-		} else if s.isReplica && needsRoute && now.Sub(s.resolvedAt) >= min(time.Second/4<<min(2*s.resolveCount, 8), maxDelay) {
+		case !s.isReplica || !f.needsRoute(s, now):
+		case !s.contact.HasRoute() && s.resolveCount == 0 && s.peer.route.HasRoute() && now.Sub(s.peer.routeAt) < routeLifetime:
+			s.contact, s.state = s.peer.route, sourceUnconfirmed
+		case s.peer.resolver == nil && now.Sub(s.resolvedAt) >= min(time.Second/4<<min(2*s.resolveCount, 8), maxDelay):
 			due = append(due, s)
 		}
 	}
@@ -58,28 +64,52 @@ func (f *fetch) resolveListed(now time.Time, servingCount int) {
 	}
 }
 
+// needsRoute reports whether a search could improve the route to s. The nodes that list a holder are
+// its neighbors, which a search would ask too. While they all give one address, silence there means
+// that the holder is slow or has just crashed, and a search would only add to the load.
+func (f *fetch) needsRoute(s *source, now time.Time) bool {
+	isDoubtful := (s.contact.Via != nil || s.isRouteDisputed) && f.isSilent(s, now)
+	return s.state == sourceUnreachable || s.state == sourceUnconfirmed && (!s.contact.HasRoute() || isDoubtful)
+}
+
 // resolveSource searches in the background for a route to a holder that is behind NAT, or has
-// changed its address.
+// changed its address. All fetches that wait for that holder share the search.
 func (f *fetch) resolveSource(s *source) {
 	d, failedRoute := f.downloader, s.contact
-	s.isResolving = true
+	s.peer.resolver = f
 	d.workers.Go(func() {
 		route, err := d.finder.Resolve(f.ctx, failedRoute.ID, func(route wire.Contact) bool {
 			return route.Via != nil && failedRoute.Via != nil && route.Via.ID == failedRoute.Via.ID
 		})
-		d.handleEvent(f, func(now time.Time) {
-			s.isResolving, s.resolvedAt, s.resolveCount = false, now, s.resolveCount+1
-			if s.state != sourceUnconfirmed && s.state != sourceUnreachable {
-				return
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		now := time.Now()
+		s.peer.resolver = nil
+		if err != nil && f.ctx.Err() != nil {
+			return // Another fetch searches again at the next tick.
+		}
+		s.peer.route, s.peer.routeAt = route, now
+		for _, waiting := range d.listFetches() {
+			if other := waiting.findSource(failedRoute); other != nil && (other == s || waiting.needsRoute(other, now)) {
+				other.applyRoute(route, now)
+				waiting.advance(now)
 			}
-			if err == nil {
-				s.contact, s.state = route, sourceUnconfirmed
-			} else {
-				// The only relay may be the one that failed; the next search accepts it again.
-				s.contact.Via = nil
-			}
-		})
+		}
+		d.assignRanges(now)
 	})
+}
+
+// applyRoute takes the result of a search, which has no route if that failed.
+func (s *source) applyRoute(route wire.Contact, now time.Time) {
+	s.resolvedAt, s.resolveCount = now, s.resolveCount+1
+	switch {
+	case s.state != sourceUnconfirmed && s.state != sourceUnreachable:
+	case route.HasRoute():
+		s.contact, s.state, s.isRouteDisputed = route, sourceUnconfirmed, false
+	default:
+		// The only relay may be the one that failed; the next search accepts it again.
+		s.contact.Via = nil
+	}
 }
 
 // reviewRelay looks for a better route to a relayed holder of a large chunk: at first a direct

@@ -13,6 +13,8 @@ const (
 	// Each verified byte earns hedgeRatio bytes of duplicate requests, up to maxHedgeBudget.
 	hedgeRatio     = 0.04
 	maxHedgeBudget = 512 << 10
+	// initialHedgeBudget is small, because it is a large share of a small file.
+	initialHedgeBudget = 2 * chunk.BlockSize
 	// forcedHedgeDelay is how long after its deadline a request is hedged whatever the budget.
 	forcedHedgeDelay = time.Second
 
@@ -110,7 +112,7 @@ func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime fl
 	var bestDelay time.Duration
 	maxBlocks, minSpareRate := f.downloader.downlink.getPieceBlocks(), f.getMinSpareRate(now)
 	for _, s := range f.sources {
-		if !f.canServe(s, now) || s.contact.Via != nil && !f.needsIndirectSources(now) || s.peer.spareRate > 0 && s.peer.spareRate < minSpareRate {
+		if !f.canServe(s, now) || !s.peer.isAccepting(f.request.Key, now) || s.contact.Via != nil && !f.needsRelay(s, now) || s.peer.spareRate > 0 && s.peer.spareRate < minSpareRate {
 			continue
 		}
 		if f.downloader.controls.DisableStriping && slices.ContainsFunc(f.pieces, func(p *piece) bool { return p.source != s && !p.isLate }) {

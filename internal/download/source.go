@@ -88,6 +88,7 @@ func (f *fetch) addProviders(contacts wire.Contacts) {
 		if !s.contact.HasRoute() && contact.HasRoute() {
 			s.contact = contact
 		}
+		s.isRouteDisputed = s.isRouteDisputed || contact.Address != s.contact.Address
 	}
 }
 
