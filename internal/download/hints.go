@@ -30,7 +30,7 @@ type hint struct {
 
 // makeHint lists the sources of f that delivered, and then the caches not yet tried.
 func (f *fetch) makeHint(now time.Time) hint {
-	var delivered, untried wire.Contacts
+	var delivered, untried, busy wire.Contacts
 	for _, s := range slices.Backward(f.sources) {
 		contact := s.contact
 		contact.Replica, contact.Cache = false, true
@@ -38,7 +38,13 @@ func (f *fetch) makeHint(now time.Time) hint {
 			delivered = append(delivered, contact)
 		} else if s.isCache && s.state == sourceUnconfirmed && !s.wasAsked {
 			untried = append(untried, contact)
+		} else if s.isReplica && contact.Via == nil && (s.state == sourceConfirmed || s.state == sourceUnconfirmed) && s.peer.rejectionCount > 0 {
+			busy = append(busy, contact)
 		}
+	}
+	// A holder behind NAT names no other replicas, so later fetches would all stay with its relay.
+	if !slices.ContainsFunc(delivered, func(contact wire.Contact) bool { return contact.Via == nil }) {
+		delivered = append(delivered, busy...)
 	}
 	// Always-on caches come first, because the others may all be readers that have left by then.
 	contacts := slices.Concat(delivered, filterContacts(untried, true), filterContacts(untried, false))
