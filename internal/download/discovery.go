@@ -84,7 +84,8 @@ func (f *fetch) isUnanswered() bool {
 // the direct ones lag, or deliver nothing while the downlink is idle.
 func (f *fetch) needsIndirectSources(now time.Time) bool {
 	downlink := &f.downloader.downlink
-	if f.isLagging || now.Sub(f.directBlockAt) > indirectDelay && now.Sub(downlink.fullAt) > indirectDelay && !downlink.isShortOfCPU() {
+	isIdle := now.Sub(f.directBlockAt) > indirectDelay && now.Sub(downlink.fullAt) > indirectDelay && !downlink.isShortOfCPU()
+	if f.isLagging || isIdle && f.hasRelayBudget(now) {
 		return true
 	}
 	return !slices.ContainsFunc(f.sources, func(s *source) bool {

@@ -76,6 +76,8 @@ type Downloader struct {
 	hints       map[chunk.Key]hint
 	downlink    downlink
 	hedgeBudget float64
+	// relayBudgetFullAt is when the budget of relayed blocks will have refilled.
+	relayBudgetFullAt time.Time
 	// usedRate is the part of the downlink's budget that open requests use.
 	usedRate float64
 	// isDownlinkFull is as of the last tick.

@@ -80,6 +80,9 @@ func (f *fetch) startPiece(s *source, get wire.Get, now time.Time, lateDelay tim
 	if s.peer.rejectionCount >= toleratedRejectionCount {
 		s.peer.trialKey, s.peer.trialEndAt = get.Key, now.Add(trialTimeout)
 	}
+	if s.contact.Via != nil && !f.isLagging {
+		d.chargeRelayBudget(now, int(get.BlockCount))
+	}
 	p.exchange = d.endpoint.Start(s.contact, transport.Call{
 		Message:         wire.Encode(&get),
 		MaxResponseBody: get.GetMaxBodySize(),

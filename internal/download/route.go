@@ -17,6 +17,10 @@ const (
 	maxRelayChanges     = 4
 	// routeLifetime is how long the result of a search serves later fetches.
 	routeLifetime = 10 * time.Second
+	// While direct holders answer, the fetches that do not lag share relayBurstBlocks relayed blocks,
+	// and one more per relayBlockInterval. journal/retry-storms.md has the measurements.
+	relayBurstBlocks   = 4
+	relayBlockInterval = time.Second
 )
 
 // routeSearch is the state of the searches for a route to one source.
@@ -110,6 +114,18 @@ func (s *source) applyRoute(route wire.Contact, now time.Time) {
 		// The only relay may be the one that failed; the next search accepts it again.
 		s.contact.Via = nil
 	}
+}
+
+// hasRelayBudget reports whether f may use a relay although a direct holder is only busy. A relay
+// doubles the bytes just when the holders are overloaded. Half of the timeout overrides the budget.
+func (f *fetch) hasRelayBudget(now time.Time) bool {
+	return f.downloader.relayBudgetFullAt.Sub(now) < relayBurstBlocks*relayBlockInterval || now.Sub(f.directBlockAt) > f.request.Timeout/2
+}
+
+// chargeRelayBudget accounts for a relayed request of blockCount blocks. The debt is at most one burst.
+func (d *Downloader) chargeRelayBudget(now time.Time, blockCount int) {
+	refillTime := max(d.relayBudgetFullAt.Sub(now), 0) + time.Duration(blockCount)*relayBlockInterval
+	d.relayBudgetFullAt = now.Add(min(refillTime, 2*relayBurstBlocks*relayBlockInterval))
 }
 
 // reviewRelay looks for a better route to a relayed holder of a large chunk: at first a direct
