@@ -24,9 +24,6 @@ const (
 	sessionReuseTime = 10 * time.Second
 	// indirectDelay is how long the downlink must have had room, and no direct block have
 	// arrived, before relays help to fill it.
-	// lateHolderTimeout is how long a holder that is short of CPU may send no block.
-	lateHolderTimeout = 5 * time.Second
-	// indirectDelay is how long the downlink must have had room before relays help to fill it.
 	indirectDelay = 600 * time.Millisecond
 )
 
@@ -69,7 +66,7 @@ func (f *fetch) discover(now time.Time) {
 		f.resolveListed(now, servingCount)
 	}
 	// A holder that has the records has named all the others.
-	if isStarved && !f.isWaitingForCache(now) && !f.hasLateHolder(now) || !hasReplicaList && !f.isHot {
+	if isStarved && !f.isWaitingForCache(now) || !hasReplicaList && !f.isHot {
 		f.probeCandidates(now, freeCount, servingCount)
 	}
 	if servingCount == 0 {
@@ -102,14 +99,6 @@ func (f *fetch) needsIndirectSources(now time.Time) bool {
 func (f *fetch) needsRelay(s *source, now time.Time) bool {
 	relay := f.findSource(*s.contact.Via)
 	return (relay == nil || !f.canServe(relay, now) || f.isStalled(relay)) && f.needsIndirectSources(now)
-}
-
-// hasLateHolder reports whether a holder is short of CPU and still answers. Its ranges will arrive,
-// and each further node would cost a handshake only to name the same holders.
-func (f *fetch) hasLateHolder(now time.Time) bool {
-	return now.Sub(f.progressAt) < lateHolderTimeout && slices.ContainsFunc(f.sources, func(s *source) bool {
-		return s.state == sourceConfirmed && s.peer.timeoutMargin > 0
-	})
 }
 
 // isWaitingForCache reports whether a busy cache of a hot chunk will soon take a retry, which

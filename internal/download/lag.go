@@ -18,8 +18,7 @@ const (
 // seconds on the downlink. A lagging fetch uses every holder, whatever that costs.
 func (f *fetch) reviewLag(now time.Time, streamTime float64) {
 	if f.assembly != nil && now.Sub(f.trace.Start) > lagDelay {
-		f.isLagging = f.estimateHolderTime() > max(lagRatio*streamTime, minLagTime.Seconds()) &&
-			!f.downloader.downlink.isShortOfCPU() && !f.hasLateHolder(now)
+		f.isLagging = f.estimateHolderTime() > max(lagRatio*streamTime, minLagTime.Seconds()) && !f.downloader.downlink.isShortOfCPU()
 	}
 }
 

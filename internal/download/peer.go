@@ -16,8 +16,6 @@ const (
 	peerQueueTarget = 120 * time.Millisecond
 	maxPeerWindow   = 4 << 20
 	localRoundTrip  = 2 * time.Millisecond
-	// maxPeerMargin bounds how long a peer can postpone the hedges of its ranges.
-	maxPeerMargin = 2 * time.Second
 	// After toleratedRejectionCount consecutive rejections, a peer gets one request per key at a time,
 	// unless that is unanswered for trialTimeout.
 	toleratedRejectionCount = 2
@@ -32,8 +30,6 @@ type peer struct {
 	rate float64
 	// spareRate is the unused uplink that it last reported, or 0 if it does not know.
 	spareRate float64
-	// timeoutMargin is the delay that it last reported for being short of CPU.
-	timeoutMargin time.Duration
 
 	// backlog is how much longer than a round trip its recent answers to probes took, at least.
 	backlog time.Duration
@@ -72,10 +68,9 @@ func (p *peer) getRate() float64 {
 	return p.rate
 }
 
-// getQueueTarget is peerQueueTarget, less on a path so short that its jitter is small, and more
-// while requests wait for the peer's CPU.
+// getQueueTarget is peerQueueTarget, less on a path so short that its jitter is small.
 func (p *peer) getQueueTarget() time.Duration {
-	return min(peerQueueTarget, 10*time.Millisecond+4*p.roundTrip) + p.timeoutMargin
+	return min(peerQueueTarget, 10*time.Millisecond+4*p.roundTrip)
 }
 
 // getWindow returns how many bytes may be outstanding at the peer.
@@ -84,8 +79,6 @@ func (p *peer) getWindow() int {
 	if p.roundTrip < localRoundTrip {
 		// Waits on such a path are mostly this process's own, and smaller ranges would add to them.
 		minWindow *= 16
-	} else if p.timeoutMargin > 0 {
-		minWindow = 2 * cpuBoundPieceBlocks * chunk.BlockSize
 	}
 	return min(max(int(p.getRate()*(p.roundTrip+p.getQueueTarget()).Seconds()), minWindow), maxPeerWindow)
 }
@@ -94,9 +87,6 @@ func (p *peer) getWindow() int {
 // least two ranges fit a window, so the peer is never idle between two.
 func (p *peer) getPieceBlocks(maxBlocks int) int {
 	window := p.getWindow()
-	if p.timeoutMargin > 0 {
-		maxBlocks = max(maxBlocks, cpuBoundPieceBlocks)
-	}
 	blocks := min(max(window/2/chunk.BlockSize, 1), maxBlocks)
 	if p.outstandingBytes > 0 && p.outstandingBytes+blocks*chunk.BlockSize/2 > window {
 		return 0
@@ -106,12 +96,12 @@ func (p *peer) getPieceBlocks(maxBlocks int) int {
 
 // estimateDelay returns the time until size more bytes would have arrived.
 func (p *peer) estimateDelay(size int) time.Duration {
-	return p.roundTrip + p.timeoutMargin + time.Duration(float64(p.outstandingBytes+size)/p.getRate()*float64(time.Second))
+	return p.roundTrip + time.Duration(float64(p.outstandingBytes+size)/p.getRate()*float64(time.Second))
 }
 
 // getUsedRate returns the share of the downlink's budget that size outstanding bytes take.
 func (p *peer) getUsedRate(size int) float64 {
-	latency := p.roundTrip + min(20*time.Millisecond, 2*time.Millisecond+p.roundTrip) + p.timeoutMargin/2
+	latency := p.roundTrip + min(20*time.Millisecond, 2*time.Millisecond+p.roundTrip)
 	return float64(size) / max(latency, p.getMinLatency()).Seconds()
 }
 

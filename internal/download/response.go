@@ -43,13 +43,10 @@ func (p *piece) receiveHeader(response transport.Response, now time.Time) {
 		peer.rate = max(min(float64(data.SpareRate), f.downloader.downlink.capacity/2), minPeerRate)
 	}
 	peer.isCrowded = f.stream.isCrowded
-	if peer.timeoutMargin = min(time.Duration(data.TimeoutMarginMs)*time.Millisecond, maxPeerMargin); peer.timeoutMargin > 0 {
-		f.downloader.downlink.holdersBusyAt = now
-	}
 	if f.isCopy {
 		// A holder serves a copy first, so its whole uplink is available, and any queue is that uplink's.
 		peer.rate = max(peer.rate, min(float64(data.SpareRate), 2*f.downloader.downlink.capacity))
-	} else if s.state == sourceConfirmed && peer.timeoutMargin == 0 {
+	} else if s.state == sourceConfirmed {
 		f.downloader.downlink.queue.addSample(response.Session.LatestRTT - response.Session.MinRTT)
 	}
 	if s.state != sourceConfirmed {
@@ -161,7 +158,7 @@ func (p *piece) countBytes(receivedBytes int, now time.Time) {
 	if !p.isSampled && 5*receivedBytes >= 4*p.expectedBytes {
 		p.isSampled = true
 		peer.addRateSample(peer.deliveredBytes-p.deliveredAtStart, now.Sub(p.sentAt))
-		if recoveredAt := now.Add(2*peer.roundTrip + peer.timeoutMargin + 60*time.Millisecond); !p.isLate && recoveredAt.After(p.lateAt) {
+		if recoveredAt := now.Add(2*peer.roundTrip + 60*time.Millisecond); !p.isLate && recoveredAt.After(p.lateAt) {
 			p.lateAt = recoveredAt
 		}
 	}

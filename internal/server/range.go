@@ -54,7 +54,6 @@ func (s *Server) serveRange(request *rpc.Request, read rangeRead, release func()
 		s.rejectRead(request, get.Key, data, time.Second)
 	default:
 		s.servedBytes.Add(int64(blockBytes))
-		data.TimeoutMarginMs = uint32(s.Endpoint.Transport.GetTimeoutMargin().Milliseconds())
 		message := wire.EncodeWithBody(data, body, read.class)
 		message.Release = releaseAll
 		request.Send(message)

@@ -16,8 +16,6 @@ const (
 	// latenessPerDial divides the lateness into the spacing of dials, each of which costs both sides
 	// as much CPU as dozens of packets.
 	latenessPerDial = 16
-	// maxExtraCredit keeps the burst of a late wakeup within a short router queue.
-	maxExtraCredit = 40 * time.Millisecond
 )
 
 // latenessMeter averages how long packets and timers wait for this process. Each sample is weighted

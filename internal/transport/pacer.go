@@ -19,14 +19,12 @@ type pacer struct {
 	next instant
 	// isBacklogged is set while work waits for the pacer. Idle time earns no credit.
 	isBacklogged bool
-	// extraCredit is added to maxPacerCredit while the process is short of CPU.
-	extraCredit time.Duration
 }
 
 // getStart returns the virtual time of the next event.
 func (p *pacer) getStart(now instant) instant {
 	if p.isBacklogged {
-		now -= maxPacerCredit + p.extraCredit
+		now -= maxPacerCredit
 	}
 	return max(p.next, now)
 }

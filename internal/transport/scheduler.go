@@ -104,7 +104,7 @@ func (s *session) schedule() {
 // sendPackets sends what the pacer allows and the ACKs that are due, and updates the deadlines.
 func (e *Endpoint) sendPackets() {
 	q, pacer := &e.scheduler, &e.uplink.pacer
-	q.deadline, pacer.extraCredit = never, min(e.lateness.getLateness(e.now), maxExtraCredit)
+	q.deadline = never
 	// burstLeft lets several short turns share one wakeup.
 	for burstLeft, sentBytes := 0, 0; ; {
 		class, allowedAt := ClassControl, pacer.next-controlLead

@@ -87,8 +87,6 @@ type Data struct {
 	// BlockCount, if not 0, replaces the request's: the sender has shortened the range.
 	BlockCount    uint16                 `cbor:"5,keyasint,omitempty"`
 	Authorization identity.Authorization `cbor:"6,keyasint,omitempty"`
-	// TimeoutMarginMs is how much later than usual the sender answers, because it is short of CPU.
-	TimeoutMarginMs uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // IsPullRequest reports whether g asks a node that lacks the chunk to pull a copy.
