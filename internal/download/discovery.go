@@ -75,8 +75,9 @@ func (f *fetch) discover(now time.Time) {
 }
 
 // isUnanswered reports whether the first probes are all overdue, which dead nodes alone rarely explain.
+// The caches of a hot chunk are the exception, because the readers of a crowd leave together.
 func (f *fetch) isUnanswered() bool {
-	return f.answeredRound == 0 && f.unansweredCount >= lookup.Parallelism
+	return !f.isHot && f.answeredRound == 0 && f.unansweredCount >= lookup.Parallelism
 }
 
 // needsIndirectSources reports whether holders behind NAT are worth their cost: a lookup each, and
