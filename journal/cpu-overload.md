@@ -91,3 +91,4 @@ routes, and a fifth are `GET`. Handshakes take a fifth of the CPU, and the rest 
 process of clients gets no larger share than one node.
 
 A node reacts only to its own lateness. A fast reader of late holders sees them as slow, as before.
+[retry-storms.md](retry-storms.md) has a later attempt at that, and at the readers' searches. Neither ended the collapse.
