@@ -22,6 +22,9 @@ const (
 	maxBusyCount       = toleratedBusyCount + 4
 	// busyLifetime is the time without a busy datagram after which the count restarts.
 	busyLifetime = 3 * maxBusyBackoff
+	// maxBackoffWait bounds the backoff of one dial, which may be queued behind any number of dials to
+	// busy peers.
+	maxBackoffWait = ackTimeout
 )
 
 // dialBackoff keeps initiations from sustaining an overload of their responders. An initiation is

@@ -29,6 +29,7 @@ const (
 // dialState is the initiator's side of an unfinished handshake.
 type dialState struct {
 	addresses []netip.AddrPort
+	queuedAt  instant
 	handshake *noise.HandshakeState
 	// initiation is the Noise message, which every attempt repeats. It is nil while the dial is queued.
 	initiation       []byte
@@ -59,7 +60,8 @@ func (d *dialer) getDeadline() instant {
 	if d.queue.length == 0 {
 		return never
 	}
-	return max(d.uplink.next-dialBurstTime, d.destinations.next-d.destinationBurstTime, d.backoff.resumeAt)
+	resumeAt := min(d.backoff.resumeAt, d.queue.getFront().dial.queuedAt+maxBackoffWait)
+	return max(d.uplink.next-dialBurstTime, d.destinations.next-d.destinationBurstTime, resumeAt)
 }
 
 func (d *dialer) getDelay(now instant) time.Duration {
@@ -102,7 +104,7 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 		return nil, &BusyError{RetryAfter: busyRetryAfter}
 	}
 	s = e.addSession(id, peer.Key, address)
-	s.dial = &dialState{addresses: []netip.AddrPort{address}, timeout: firstDialTimeout, deadline: never}
+	s.dial = &dialState{addresses: []netip.AddrPort{address}, queuedAt: e.now, timeout: firstDialTimeout, deadline: never}
 	if peer.IsPresumedDown {
 		s.dial.timeout = presumedDownDialTimeout
 	}
