@@ -85,6 +85,18 @@ With hot chunks excepted from the rule for three unanswered probes, it is 417 ms
 
 A relay that has the chunk could answer a relayed `GET` itself. We did not try it: checks of replicas go through relays too.
 
+## Two limits that caused timeouts
+
+A review found these, in virtual time. The results above predate both bounds.
+
+| Limit | Case | 345d800 | Unbounded | Bounded |
+|---|---|---|---|---|
+| One probe at a time, now only for a quarter of the timeout | The holder is the last of 20 peers, and the others are cut off | 5-8 s | Timeout | 12-16 s |
+| The backoff after Busy, now at most 5 s for each dial | A call to an idle peer, while 20 busy ones are being retried | 0.1 s | 37-44 s | Under 6 s |
+
+The rule of one request per key remembers one key for each peer. With 8 fetches of each of two keys, a rejecting
+holder still has 8 requests of one key open. A set of keys has not been tried.
+
 ## `growth` on too few cores
 
 With 5 cores, `growth` uses 2.1 on average and 4.4 during the drains. Each row is runs side by side. The host's speed

@@ -57,7 +57,7 @@ func (f *fetch) discover(now time.Time) {
 	if servingCount == 0 && !f.isHot && !isRationed && f.isLookingUp() {
 		freeCount = max(goal, f.downloader.controls.getParallelism()) - probingCount
 	}
-	if f.isUnanswered() {
+	if f.isUnanswered(now) {
 		freeCount = min(freeCount, 1-probingCount)
 	}
 	freeCount = f.probeListed(now, freeCount)
@@ -76,8 +76,9 @@ func (f *fetch) discover(now time.Time) {
 
 // isUnanswered reports whether the first probes are all overdue, which dead nodes alone rarely explain.
 // The caches of a hot chunk are the exception, because the readers of a crowd leave together.
-func (f *fetch) isUnanswered() bool {
-	return !f.isHot && f.answeredRound == 0 && f.unansweredCount >= lookup.Parallelism
+// It is false after a quarter of the timeout, which one probe at a time could spend on dead nodes.
+func (f *fetch) isUnanswered(now time.Time) bool {
+	return !f.isHot && f.answeredRound == 0 && f.unansweredCount >= lookup.Parallelism && now.Sub(f.trace.Start) < f.request.Timeout/4
 }
 
 // needsIndirectSources reports whether holders behind NAT are worth their cost: a lookup each, and
@@ -272,7 +273,7 @@ func (f *fetch) probe(s *source, now time.Time) {
 		get.Hashes = a.needsHashes() && hashesClaimCount < 2
 	}
 	hedgeDelay := f.scaleBackoff(f.downloader.controls.getHedgeDelay(s.peer.roundTrip), f.unansweredCount) + f.downloader.dialDelay
-	if f.isUnanswered() {
+	if f.isUnanswered(now) {
 		hedgeDelay *= 2
 	}
 	if f.isHot {
