@@ -138,3 +138,14 @@ That still blocks 13% of 1 GB files. In the model with 400 nodes, of which 30% c
 
 The sample has to predate the failure, because a routing table soon lists only its own side. And a poll also passes when a partition
 has just healed, so the silent owners are probed once more after it.
+
+An independent review of the first version (ee72ff4) then found four faults in the model:
+
+| Fault | Reproduced with real processes | Fix |
+|---|---|---|
+| Nine members of a shrunken network vetoed the escape of 15 that returned, so the healed network refused every write. | Yes | A veto does not count if its smaller quorum is in sight. |
+| A split by ID prefix let one half take over the other's keys without any claimant. 345d800 did so too. | Yes: 76 false not-founds | Such an escape waits for `MassLossTimeout`. |
+| Ten replaced owners passed a later poll, when their successors were cut off instead. | No | A failed poll is final, and polls end after 90 s. |
+| Nodes that stayed healthy on the smaller side sampled only that side. | Not tried | A sample that has lost 3 in 8 is kept. A table that notices silence slowly can still drift to one side. |
+
+The seeds and shares above are of that first version.

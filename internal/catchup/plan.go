@@ -81,8 +81,7 @@ func (v *view) findEscape(uncovered keyspace.Set, now time.Time) keyspace.Set {
 	for _, n := range v.neighbors {
 		if n.isHeard(now) && n.claim.Overlaps(uncovered) {
 			claimed, voterCount = claimed.Union(n.claim), voterCount+1
-			// A neighbor that still counts on a quorum may not have noticed the silence yet.
-			if n.status.Waiting || n.getVeto().Overlaps(uncovered) {
+			if n.status.Waiting || v.reliesOnSilentQuorum(n, uncovered, now) {
 				waitingCount++
 			}
 		}
@@ -90,10 +89,21 @@ func (v *view) findEscape(uncovered keyspace.Set, now time.Time) keyspace.Set {
 	if waitingCount > 0 && 3*waitingCount >= voterCount {
 		return nil
 	}
-	if v.countMembers() < routing.NeighborhoodSize {
-		return uncovered.Intersect(claimed) // The node may just not have found the claimants yet.
+	if v.countMembers() < routing.NeighborhoodSize || v.degradedFor < v.massLossTimeout {
+		return uncovered.Intersect(claimed) // The node may not have found the claimants, or be cut off from all.
 	}
 	return uncovered
+}
+
+// reliesOnSilentQuorum reports whether n sees a quorum in region that this node does not, so that n
+// may not have noticed the silence yet. n's quorum is smaller if its network has shrunk.
+func (v *view) reliesOnSilentQuorum(n *neighbor, region keyspace.Set, now time.Time) bool {
+	vetoed := n.getVeto().Intersect(region)
+	if len(vetoed) == 0 {
+		return false
+	}
+	activeClaims := v.listUsableClaims(keyspace.Set{keyspace.All}, now)
+	return !keyspace.FindCovered(activeClaims, routing.GetReadQuorum(int(n.status.MemberCount))).Covers(vetoed)
 }
 
 func (v *view) listSources(region keyspace.Set, now time.Time) []source {

@@ -41,11 +41,7 @@ func TestReplacedOwnersFormNoSecondQuorum(t *testing.T) {
 // Partitions last long enough for takeovers, and change their sides without healing.
 func TestChangingPartitionsNeverDenySavedKey(t *testing.T) {
 	runModels(t, []int{26, 40, 70}, func(m *model) {
-		// A minority that outlasts this timeout gives up its silent owners by design.
-		m.massLossTimeout = DefaultMassLossTimeout
-		for _, n := range m.nodes {
-			n.view.massLossTimeout = m.massLossTimeout
-		}
+		m.useDefaultMassLossTimeout()
 		m.run(witnessSampleAge)
 		for range 10 {
 			minorityPercent := []int{0, 25, 33, 36, 50}[m.random.IntN(5)]

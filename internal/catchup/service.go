@@ -211,7 +211,7 @@ func (s *Service) step() {
 	s.view.updateSparseness(candidates, now)
 	s.view.step(now, s.getTableState())
 	s.view.addCandidates(candidates, now)
-	s.view.refreshWitnesses(now, func(count int) []wire.Contact { return endpoint.Table.SampleContacts(count, routing.Peer.IsLive) })
+	s.view.refreshWitnesses(endpoint.Table, now)
 	probes, polled := s.view.collectProbes(now), s.view.startPoll(now)
 	s.publishLocked(now)
 	s.mu.Unlock()

@@ -3,6 +3,7 @@ package catchup
 import (
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -18,16 +19,18 @@ const (
 	// witnessSampleAge exceeds leaseDuration, so the sample in use predates the failure. A later one
 	// would favor this node's side.
 	witnessSampleAge = 30 * time.Second
-	// A poll is repeated no sooner than minPollInterval, and counts for pollLifetime.
-	minPollInterval = 30 * time.Second
-	pollLifetime    = 45 * time.Second
+	// A poll that has passed counts for pollLifetime. It is repeated for owners that fall silent later,
+	// but only within pollPeriod: the longer the wait, the likelier that another side has taken over.
+	pollInterval = 30 * time.Second
+	pollLifetime = 45 * time.Second
+	pollPeriod   = 90 * time.Second
 )
 
 // witnesses is a sample of the network, and the latest poll of it.
 type witnesses struct {
 	// contacts is the sample in use, and next the one that replaces it.
-	contacts, next []wire.Contact
-	sampledAt      time.Time
+	contacts, next         []wire.Contact
+	sampledAt, refreshedAt time.Time
 
 	polledAt time.Time
 	// missingCount is how many more answers the poll needs.
@@ -36,24 +39,47 @@ type witnesses struct {
 	passedAt time.Time
 }
 
-// refreshWitnesses calls sample for up to the given number of live nodes when a new sample is due.
-func (v *view) refreshWitnesses(now time.Time, sample func(count int) []wire.Contact) {
-	if w := &v.witnesses; v.isHealthy && now.Sub(w.sampledAt) >= witnessSampleAge {
-		*w = witnesses{contacts: w.next, next: sample(witnessCount), sampledAt: now}
+// witnessSource is the part of the routing table that sampling needs.
+type witnessSource interface {
+	SampleContacts(count int, accept func(routing.Peer) bool) []wire.Contact
+	Find(id identity.NodeID) (routing.Peer, bool)
+}
+
+func getWitnessQuorum(contacts []wire.Contact) int { return (5*len(contacts) + 7) / 8 }
+
+// refreshWitnesses forgets the last poll of a healthy node, and takes a new sample when one is due.
+func (v *view) refreshWitnesses(table witnessSource, now time.Time) {
+	w := &v.witnesses
+	if !v.isHealthy || now.Sub(w.refreshedAt) < witnessSampleAge {
+		return
+	}
+	*w = witnesses{contacts: w.contacts, next: w.next, sampledAt: w.sampledAt, refreshedAt: now}
+	liveCount := 0
+	for _, contact := range w.next {
+		if peer, isKnown := table.Find(contact.ID); isKnown && peer.IsLive() {
+			liveCount++
+		}
+	}
+	// A node can be healthy on the smaller side of a partition, and must not sample only that side.
+	if liveCount >= getWitnessQuorum(w.next) || now.Sub(w.sampledAt) >= v.massLossTimeout {
+		w.contacts, w.next, w.sampledAt = w.next, table.SampleContacts(witnessCount, routing.Peer.IsLive), now
 	}
 }
 
 // startPoll returns the witnesses to ping now. Each answer must be passed to countWitness.
 func (v *view) startPoll(now time.Time) []wire.Contact {
 	w := &v.witnesses
-	if v.isHealthy || len(w.contacts) < routing.NeighborhoodSize-1 || now.Sub(w.polledAt) < max(minPollInterval, v.degradedFor/4) {
+	if v.isHealthy || v.degradedFor > pollPeriod || len(w.contacts) < routing.NeighborhoodSize-1 || now.Sub(w.polledAt) < pollInterval {
 		return nil
 	}
-	claims := v.listUsableClaims(v.findVetoedRegion(now), now)
-	if !v.findHalfClaimed(claims, now).Subtract(keyspace.FindCovered(claims, v.getQuorum(now))).Overlaps(v.target) {
+	// A failed poll is final, because the other side may have passed its own. So a node also polls
+	// when it has too few claims to gain from it.
+	hasFailed := !w.polledAt.IsZero() && w.passedAt.IsZero()
+	_, readCovered := v.findQuorumRegions(v.findVetoedRegion(now), now)
+	if hasFailed || !v.findSilentRegion(now).Subtract(readCovered).Overlaps(v.target) {
 		return nil
 	}
-	w.polledAt, w.missingCount, w.passedAt = now, (5*len(w.contacts)+7)/8, time.Time{}
+	w.polledAt, w.missingCount, w.passedAt = now, getWitnessQuorum(w.contacts), time.Time{}
 	return w.contacts
 }
 

@@ -11,17 +11,28 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// pollWitnesses samples from a routing table that has already dropped every unreachable node, which
-// is the worst case for a late sample.
-func (m *model) pollWitnesses(n *modelNode) {
-	n.view.refreshWitnesses(m.now, func(count int) (contacts []wire.Contact) {
-		for _, other := range m.findClosest(n.side, m.drawKey(), len(m.nodes)) {
-			if other != n && len(contacts) < count {
-				contacts = append(contacts, other.contact)
-			}
+// modelTable is a routing table that has already dropped every unreachable node, which is the worst
+// case for a late sample.
+type modelTable struct {
+	*model
+	self *modelNode
+}
+
+func (t modelTable) SampleContacts(count int, _ func(routing.Peer) bool) (contacts []wire.Contact) {
+	for _, other := range t.findClosest(t.self.side, t.drawKey(), len(t.nodes)) {
+		if other != t.self && len(contacts) < count {
+			contacts = append(contacts, other.contact)
 		}
-		return contacts
-	})
+	}
+	return contacts
+}
+
+func (t modelTable) Find(id identity.NodeID) (routing.Peer, bool) {
+	return routing.Peer{}, slices.ContainsFunc(t.nodes, func(n *modelNode) bool { return n.side == t.self.side && n.isRunning() && n.contact.ID == id })
+}
+
+func (m *model) pollWitnesses(n *modelNode) {
+	n.view.refreshWitnesses(modelTable{m, n}, m.now)
 	for _, contact := range n.view.startPoll(m.now) {
 		if witness := m.byKey[contact.Key]; witness.isRunning() && witness.side == n.side {
 			n.view.countWitness(m.now, m.now)
@@ -117,5 +128,37 @@ func TestPollCountsOnlyAfterSilentOwnersFailAnotherProbe(t *testing.T) {
 			}
 		}
 		m.healNetwork()
+	})
+}
+
+func TestPollAfterAHealedPartitionRevivesNoStaleClaim(t *testing.T) {
+	runModels(t, []int{30, 60}, func(m *model) {
+		_, owners := m.selectOwners()
+		m.splitNetwork(owners, halfQuorum, len(m.nodes)/3)
+		m.run(3 * time.Minute)
+		// The polls come first, and the probes of silent members as late as their backoff allows.
+		for _, n := range m.nodes {
+			if n.side == 1 {
+				n.view.witnesses.polledAt = time.Time{}
+				for _, other := range n.view.neighbors {
+					other.probeAt = m.now.Add(idleProbeInterval)
+				}
+			}
+		}
+		missed := slices.Clone(m.saved)
+		for _, n := range m.nodes {
+			n.side = 0
+		}
+		for range 20 * time.Second / modelTick {
+			m.tick()
+			for _, key := range missed[len(missed)-200:] {
+				owners, _ := m.findOwners(0, key)
+				// The writer leaves out at most 6 owners of 20, and rounding adds a few.
+				if lacking := slices.DeleteFunc(owners, func(n *modelNode) bool { return n.disk.records[key] }); len(lacking) >= halfQuorum {
+					m.t.Fatalf("%d owners lack saved key %s", len(lacking), key)
+				}
+			}
+		}
+		m.run(time.Minute)
 	})
 }
