@@ -148,4 +148,7 @@ An independent review of the first version (ee72ff4) then found four faults in t
 | Ten replaced owners passed a later poll, when their successors were cut off instead. | No | A failed poll is final, and polls end after 90 s. |
 | Nodes that stayed healthy on the smaller side sampled only that side. | Not tried | A sample that has lost 3 in 8 is kept. A table that notices silence slowly can still drift to one side. |
 
+One more showed with further seeds. Members that are cut off together pass their leases up to 12 s apart, so a claimant saw its quorum
+lost at the ninth and agreed until the eleventh. It now counts a member as silent until that has been heard after the others' failure.
+
 The seeds and shares above are of that first version.

@@ -10,7 +10,9 @@ import (
 // A node stops relying on a silent neighbor (leaseDuration) before the neighbor's side of a
 // partition starts to replace it (departureDelay).
 const (
-	probeInterval  = 10 * time.Second
+	probeInterval = 10 * time.Second
+	// maxProbeGap is the longest time between two exchanges with a live neighbor.
+	maxProbeGap    = probeInterval + 3*time.Second
 	leaseDuration  = 18 * time.Second
 	departureDelay = 21 * time.Second
 	// evictionDelay leaves the replacements time to catch up while the member's return would still help.

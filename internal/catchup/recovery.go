@@ -18,12 +18,21 @@ func (v *view) findRecovering(now time.Time) keyspace.Set {
 	if v.isHealthy && !v.hasStaleClaims(now) {
 		return nil
 	}
+	// Members that were cut off together pass their leases up to one probe interval apart. Until a
+	// member has been heard after that, it may be among them.
+	var doubtfulUntil time.Time
+	for _, n := range v.neighbors {
+		if until := n.heardAt.Add(maxProbeGap); n.isSilentMember(now) && until.After(doubtfulUntil) {
+			doubtfulUntil = until
+		}
+	}
 	active := []keyspace.Set{v.active}
 	var silent []keyspace.Set
 	for _, n := range v.neighbors {
 		if n.isHeard(now) {
 			active = append(active, n.status.Active)
-		} else if n.isMember {
+		}
+		if n.isMember && n.heardAt.Before(doubtfulUntil) {
 			silent = append(silent, n.getPossibleClaim())
 		}
 	}
