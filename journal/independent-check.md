@@ -158,3 +158,29 @@ No exclusion hides a violation, because the checker reads every operation. Each 
 | The catch-up model, `TestFounderOfExistingNetworkCatchesUp`, `TestReadAheadIsReducedWithoutASlot` | Renames only. |
 | `TestLeastRecentlyReadChunkIsEvicted`, `TestMissingDirectoryIsNeverTakenForAnEmptyOne` | As strict for the code that remains. They lost the assertions on `Cache.Remove` and `MustExist`, which only tests used. |
 | `rpc/throttle_test.go` | Added and deleted with the throttle that it tested. |
+
+## With partitions
+
+A third model, which had written none of the code, wrote a check with 45 nodes in network namespaces, 8 writers and 16 readers.
+It kills 10 of a key's 20 closest nodes, and then runs four partitions of 32 to 50 s that change their sides without healing. It
+checks receipts, replicas on disk, every byte read, not-found answers, and that writes resume within 70 s.
+
+| Code | Seed | Acknowledged puts | Right reads | False not-founds | Writes after the kill |
+|---|---|---|---|---|---|
+| 345d800, as a control | 1, 2 | 660, 578 | 5,439, 4,774 | 393, 234 | None in 70 s |
+| ee72ff4 | 1, 2, 3 | 592, 642, 741 | 4,856, 4,988, 5,374 | 0, 0, 0 | After 29, 26 and 27 s |
+FINALROWS
+
+Both runs of seed 1 also reported missing receipts, because the script assumed that a bundle lists chunks in file order. NAT, loss,
+power loss, overload and message types are checked only by tests and the testbed. [catch-up.md](catch-up.md#witnesses) has the four
+faults that its review found. It found no test weakened, but asked to restore one that a narrower test had replaced.
+
+A fourth model reviewed the changes for crowds and overload, and found no test weakened.
+
+| Fault | Outcome |
+|---|---|
+| After three unanswered probes, a fetch probed one peer at a time for good, and timed out with 19 of 20 peers cut off. | Fixed: the rule ends after a quarter of the timeout. |
+| The backoff after Busy held a dial to an idle peer for 40 s. | Fixed: at most 5 s. |
+| A rejecting holder is limited to one request only for one key at a time. | Not fixed. |
+| With one live bootstrap peer in 30, a new reader's fetch times out 2 times in 16, as it did before. | Not fixed; docs/guarantees.md states it. |
+| A fetch with no confirmed holder bypasses the budget of relayed reads. | Not fixed. |

@@ -53,3 +53,12 @@ interval. Lumen is commit 685296b; its running-reader lookups are the 570 or so 
 At 3% loss the download result mostly measures NewReno; TCP with BBR would do far better, and the
 emulator cannot carry it. Without loss, Lumen's download p99 is only 1.6 times lower than libp2p's
 best, and it sends more bytes. Both of Lumen's runs were on a host 85% busy.
+
+## Alternately, on a machine of their own
+
+At 345d800; docs/benchmarks.md has the figures. Without loss, libp2p was as before within 18%, so the busy host had not been its
+problem. Its two runs with loss met a hypervisor that withheld much CPU: the accelerated client did not finish its crawl, and the run
+with pieces dropped 23,524 packets outside the links. The first two rows with loss there are still those of the table above.
+
+Against libtorrent, Lumen's worst of 60 was 3.1 s at 44fa074, and is 3.6 to 3.8 s. The driver is a new one, so we do not know whether
+that is the code. A similar workload in the testbed, in virtual time, had a worst of 2.9 s.
