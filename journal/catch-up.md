@@ -152,3 +152,9 @@ One more showed with further seeds. Members that are cut off together pass their
 lost at the ninth and agreed until the eleventh. It now counts a member as silent until that has been heard after the others' failure.
 
 The seeds and shares above are of that first version.
+
+## What the new rules cost
+
+In seed 3 of `spillover`, where crashes coincide with wiped disks, one region took writes again after about 63 s and not 50, so 5 and 10 of 157
+uploads were refused in two runs at df39ecf, and none at 345d800. We did not trace which rule delays it. `power-loss` refused 3 and 22 uploads
+for seeds 2 and 3, against 2 and 15, side by side. `long-partition` refuses more too, since a key now has owners on at most one side.
