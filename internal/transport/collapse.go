@@ -12,17 +12,11 @@ const (
 	minHeavyLossPackets  = 24
 )
 
-// heavyLossDetector collects the fates of the packets of all sessions in one window.
+// heavyLossDetector counts only full packets, since a queue that drops them may still take small ones.
 type heavyLossDetector struct {
-	startAt instant
-	// total counts full packets, since a queue that drops them may still take small ones. worst is
-	// the count of the session with the most losses.
-	total, worst lossCount
-	ackedBytes   int
-	// lossyCount is the number of consecutive earlier windows with heavy loss, and bestRate the
-	// highest delivered rate among them.
-	lossyCount int
-	bestRate   float64
+	lossWindow
+	// bestRate is the highest delivered rate among the earlier windows with heavy loss.
+	bestRate float64
 }
 
 // detectHeavyLoss takes the fate of p, and lowers the capacity to the delivered rate if heavy loss
@@ -30,10 +24,7 @@ type heavyLossDetector struct {
 func (u *uplink) detectHeavyLoss(now instant, p *sentPacket, losses *sessionLosses, isAcked bool) {
 	d, m := &u.heavyLoss, &u.model
 	if now > d.startAt+4*heavyLossWindow {
-		*d = heavyLossDetector{startAt: now}
-	}
-	if losses.startAt != d.startAt {
-		*losses = sessionLosses{startAt: d.startAt}
+		*d = heavyLossDetector{lossWindow: lossWindow{startAt: now}}
 	}
 	if isAcked {
 		d.ackedBytes += p.size
@@ -41,18 +32,14 @@ func (u *uplink) detectHeavyLoss(now instant, p *sentPacket, losses *sessionLoss
 	if p.size < baseDatagramSize {
 		return
 	}
-	d.total.addPacket(isAcked)
-	if losses.addPacket(isAcked); losses.lostCount >= d.worst.lostCount {
-		d.worst = losses.lossCount
-	}
+	d.addPacket(losses, isAcked)
 	if now < d.startAt+heavyLossWindow || d.total.packetCount < minHeavyLossPackets {
 		return
 	}
-	others := lossCount{d.total.packetCount - d.worst.packetCount, d.total.lostCount - d.worst.lostCount}
-	next := heavyLossDetector{startAt: now}
-	if others.exceedsChance(heavyLossRatio, 0, 2) {
+	next := heavyLossDetector{lossWindow: lossWindow{startAt: now}}
+	if d.getOtherSessions().exceedsChance(heavyLossRatio, 0, 2) {
 		next.lossyCount = d.lossyCount + 1
-		next.bestRate = max(d.bestRate, float64(d.ackedBytes)/(now-d.startAt).Seconds()/(1-m.randomLoss))
+		next.bestRate = max(d.bestRate, d.getDeliveredRate(now, m.randomLoss))
 	}
 	if *d = next; d.lossyCount == heavyLossWindowCount {
 		if d.bestRate < m.capacity {

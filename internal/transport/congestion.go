@@ -49,7 +49,7 @@ type uplink struct {
 	meter     rateMeter
 	headroom  headroom
 	growth    queueGrowth
-	overflow  overflowDetector
+	overflow  lossWindow
 	heavyLoss heavyLossDetector
 	// isModeled is false under the controllers that know only their own session.
 	isModeled bool
@@ -101,7 +101,7 @@ type congestion struct {
 	startedAt instant
 	delay     delayEstimator
 	trend     delayTrend
-	// losses belongs to the uplink's overflowDetector, and heavyLosses to its heavyLossDetector.
+	// losses belongs to the uplink's overflow, and heavyLosses to its heavyLoss.
 	losses, heavyLosses sessionLosses
 	// model paces the session while model.isMeasured. Otherwise it only watches for a bottleneck.
 	model model

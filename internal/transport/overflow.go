@@ -37,8 +37,8 @@ type sessionLosses struct {
 	startAt instant
 }
 
-// overflowDetector collects the losses of one window.
-type overflowDetector struct {
+// lossWindow collects the fates of the packets of all sessions in one window.
+type lossWindow struct {
 	startAt    instant
 	total      lossCount
 	ackedBytes int
@@ -48,35 +48,48 @@ type overflowDetector struct {
 	lossyCount int
 }
 
+// addPacket counts a packet of the session that losses belongs to.
+func (w *lossWindow) addPacket(losses *sessionLosses, isAcked bool) {
+	if losses.startAt != w.startAt {
+		*losses = sessionLosses{startAt: w.startAt}
+	}
+	w.total.addPacket(isAcked)
+	if losses.addPacket(isAcked); losses.lostCount >= w.worst.lostCount {
+		w.worst = losses.lossCount
+	}
+}
+
+// getOtherSessions leaves out the session with the most losses, whose own path may cause them.
+func (w *lossWindow) getOtherSessions() lossCount {
+	return lossCount{w.total.packetCount - w.worst.packetCount, w.total.lostCount - w.worst.lostCount}
+}
+
+func (w *lossWindow) getDeliveredRate(now instant, randomLoss float64) float64 {
+	return float64(w.ackedBytes) / (now - w.startAt).Seconds() / (1 - randomLoss)
+}
+
 // addSharedDelivery takes the fate of p, and lowers the capacity towards the delivered rate if the
 // uplink's queue overflows.
 func (u *uplink) addSharedDelivery(now instant, p *sentPacket, losses *sessionLosses, isAcked bool) {
 	d, m := &u.overflow, &u.model
 	if now > d.startAt+10*overflowWindow {
-		*d = overflowDetector{startAt: now}
+		*d = lossWindow{startAt: now}
 	}
-	if losses.startAt != d.startAt {
-		*losses = sessionLosses{startAt: d.startAt}
-	}
-	d.total.addPacket(isAcked)
-	if losses.addPacket(isAcked); losses.lostCount >= d.worst.lostCount {
-		d.worst = losses.lossCount
-	}
+	d.addPacket(losses, isAcked)
 	if isAcked {
 		d.ackedBytes += p.size
 	}
 	if now < d.startAt+overflowWindow || d.total.packetCount < minOverflowPackets {
 		return
 	}
-	others := lossCount{d.total.packetCount - d.worst.packetCount, d.total.lostCount - d.worst.lostCount}
-	deliveredRate := float64(d.ackedBytes) / (now - d.startAt).Seconds() / (1 - m.randomLoss)
+	deliveredRate := d.getDeliveredRate(now, m.randomLoss)
 	lossyCount := 0
-	if others.exceedsChance(m.randomLoss, 2, 0.5) {
+	if d.getOtherSessions().exceedsChance(m.randomLoss, 2, 0.5) {
 		lossyCount = d.lossyCount + 1
 	}
 	if lossyCount == overflowWindowCount {
 		m.setCapacity(now, min(max(deliveredRate, collapseOverflowFactor*m.capacity), m.capacity/headroomStep))
 		lossyCount = 0
 	}
-	*d = overflowDetector{startAt: now, lossyCount: lossyCount}
+	*d = lossWindow{startAt: now, lossyCount: lossyCount}
 }
