@@ -171,10 +171,11 @@ checks receipts, replicas on disk, every byte read, not-found answers, and that 
 | ee72ff4 | 1, 2, 3 | 592, 642, 741 | 4,856, 4,988, 5,374 | 0, 0, 0 | After 29, 26 and 27 s |
 | df39ecf | 4 | 1,090 | 6,761 | 0 | After 24 s |
 | df39ecf, three more runs with debug logs | 4 | 680, 666, 800 | 5,349, 5,344, 5,470 | 0, 0, 0 | After 25, 24 and 26 s |
+| df39ecf | 5, 6 | 715, 687 | 5,198, 5,551 | 0, 0 | After 26 and 27 s |
 | df39ecf, 100 nodes split by ID prefix | 1 | 544 | 2,392 | 0 | No kill |
 
 **The first run at df39ecf failed one condition**: a node did not report that it had caught up within 60 s of the heal. All reads and writes of
-that run were right. It kept no logs. The three further runs were meant to trace it, but all their nodes caught up within 14 s, and within 19 s
+that run were right. It kept no logs. The five further runs on 45 nodes were meant to trace it, but all their nodes caught up within 16 s, and within 19 s
 in 48 runs of the model. The cause is unknown. One candidate is a false verdict of the reachability test while the partition changed, which stands for up to 15 minutes.
 
 Both runs of seed 1 also reported missing receipts, because the script assumed that a bundle lists chunks in file order. NAT, loss,
