@@ -48,9 +48,6 @@ func (v *view) hasStaleClaims(now time.Time) bool {
 
 // findOwnVeto returns the keys on which this node's own view allows no stale claim to count.
 func (v *view) findOwnVeto(now time.Time) keyspace.Set {
-	if !v.hasStaleClaims(now) {
-		return nil
-	}
 	return v.findEvictedRegion(now).Union(v.getClaim().Subtract(v.findRecovering(now)))
 }
 

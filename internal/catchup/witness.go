@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -74,9 +75,11 @@ func (v *view) startPoll(now time.Time) []wire.Contact {
 	}
 	// A failed poll is final, because the other side may have passed its own. So a node also polls
 	// when it has too few claims to gain from it.
-	hasFailed := !w.polledAt.IsZero() && w.passedAt.IsZero()
+	if !w.polledAt.IsZero() && w.passedAt.IsZero() {
+		return nil
+	}
 	_, readCovered := v.findQuorumRegions(v.findVetoedRegion(now), now)
-	if hasFailed || !v.findSilentRegion(now).Subtract(readCovered).Overlaps(v.target) {
+	if !v.findSilentRegion(now).Subtract(readCovered).Overlaps(v.target) {
 		return nil
 	}
 	w.polledAt, w.missingCount, w.passedAt = now, getWitnessQuorum(w.contacts), time.Time{}
@@ -100,7 +103,7 @@ func (v *view) countWitness(polledAt, now time.Time) {
 func (v *view) findHalfClaimed(claims []keyspace.Set, now time.Time) keyspace.Set {
 	silent := v.listSilentClaims(now, func(*neighbor) bool { return true })
 	return keyspace.FindCovered(claims, halfQuorum).
-		Intersect(keyspace.FindCovered(append(silent[:len(silent):len(silent)], claims...), routing.NeighborhoodSize)).
+		Intersect(keyspace.FindCovered(slices.Concat(silent, claims), routing.NeighborhoodSize)).
 		Subtract(keyspace.FindCovered(silent, halfQuorum+1))
 }
 
