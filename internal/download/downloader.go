@@ -103,6 +103,9 @@ func NewDownloader(config Config) *Downloader {
 func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Result {
 	result, now := make(chan Result, 1), time.Now()
 	request.Timeout = cmp.Or(request.Timeout, DefaultTimeout)
+	if request.IsUnordered && request.FollowingBytes < 12*chunk.MaxSize {
+		request.Batch = request.Stream
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	err := cmp.Or(request.Validate(), context.Cause(ctx))

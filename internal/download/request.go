@@ -45,6 +45,18 @@ type Request struct {
 	// Batch, if not 0, groups requests whose order does not matter, such as the last chunks of a
 	// file. They are scheduled to finish together, so none is left waiting on slow holders.
 	Batch uint64
+	// IsUnordered says that the stream's requests may finish in any order, as when a whole file is
+	// written to disk. Otherwise they are served in the order in which they start.
+	IsUnordered bool
+	// FollowingBytes is how many bytes the stream will request after this request. Holders serve the
+	// download with the fewest remaining bytes first.
+	FollowingBytes int64
+	// IsResumed says that Buffer[:Size] holds the output of an earlier attempt. Its blocks that match
+	// the chunk's block hashes are neither fetched nor passed to OnBlock. It needs a whole chunk of known size.
+	IsResumed bool
+	// OnLate, if set, is called at most once, when the chunk's sources are missing, or would finish
+	// well after the rest of the stream. The fetch continues. It must not block.
+	OnLate func()
 	// Authorize, if set, is offered the authorizations that holders have for the chunk, until it
 	// returns true. It must not block.
 	Authorize func(identity.Authorization) bool
@@ -70,6 +82,8 @@ type Block struct {
 // Validate checks the size and the range.
 func (r Request) Validate() error {
 	switch {
+	case r.IsResumed && (r.Size < 0 || cap(r.Buffer) < r.Size || r.Offset != 0 || r.Length != 0):
+		return fmt.Errorf("IsResumed needs a whole chunk in Buffer, but Size is %d and Buffer has a capacity of %d", r.Size, cap(r.Buffer))
 	case r.Size == UnknownSize && r.Offset == 0 && r.Length == 0:
 		return nil
 	case r.Size < 0 || r.Size > chunk.MaxSize:
