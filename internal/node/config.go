@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -53,7 +55,9 @@ type Config struct {
 	Logger   *slog.Logger
 	Observer transport.Observer
 	// Now is the wall clock for values that are stored or signed.
-	Now      func() time.Time
+	Now func() time.Time
+	// Seed makes the random choices of the node reproducible. 0 selects a random seed. Keys never derive from it.
+	Seed     uint64
 	Controls Controls
 }
 
@@ -90,7 +94,13 @@ func (c *Config) applyDefaults() error {
 	if c.Now == nil {
 		c.Now = time.Now
 	}
+	c.Seed = cmp.Or(c.Seed, rand.Uint64())
 	return c.Repair.Validate()
+}
+
+// newRandom returns an independent generator for the named service, which must serialize its use.
+func (c *Config) newRandom(service string) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, c.Seed, service))))
 }
 
 func (c *Config) getBucketWidth() int {

@@ -3,28 +3,30 @@ package node
 import (
 	"context"
 
-	"github.com/lumen-archive/lumen/internal/catchup"
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/reconcile"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/upload"
 )
 
-// createMaintenance creates catch-up and repair. A client gets only the means to check chunks.
+// replicaServices create and maintain replicas.
+type replicaServices struct {
+	uploader *upload.Uploader
+	repair   *repair.Service
+}
+
+// createMaintenance creates upload and repair. A client gets only the means to check chunks.
 func (n *Node) createMaintenance() {
 	config := &n.config
-	if n.store != nil {
-		replica := reconcile.NewReplica(n.endpoint, n.providers, config.Network.ID)
-		replica.Register(n.endpoint)
-		n.catchup = catchup.New(catchup.Config{
-			Endpoint: n.endpoint, Table: n.providers, Replica: replica,
-			IsFounder:       config.Founder && (n.store.IsNew() || config.Controls.FoundWithData),
-			MassLossTimeout: config.Repair.MassLossTimeout, Logger: config.Logger,
-		})
-	}
+	n.uploader = upload.NewUploader(n.endpoint, n.finder, upload.Controls{
+		DisableSpillover: config.Controls.DisableSpillover, DisableForwarding: config.Controls.DisableForwarding,
+	})
 	n.repair = repair.New(config.Repair, repair.Dependencies{
 		Endpoint: n.endpoint, Finder: n.finder, Uploader: n.uploader,
 		Store: n.store, Table: n.providers, Catchup: n.catchup, Logger: config.Logger,
 	})
+	if n.store != nil {
+		n.addWorker(n.repair.Run)
+	}
 }
 
 func (n *Node) reportCorrupt(key chunk.Key) {

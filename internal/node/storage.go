@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/server"
 	"github.com/lumen-archive/lumen/internal/store"
 )
 
@@ -21,22 +21,36 @@ const (
 	cacheDirectoryName  = "cache"
 )
 
+// storageServices keep replicas. A client has only the authorizer.
+type storageServices struct {
+	authorizer *identity.Authorizer
+	store      *store.Store
+	// revocationsMu is a semaphore that orders writes of the revocation list.
+	revocationsMu  chan struct{}
+	revocationGate *rpc.Gate
+}
+
+func (n *Node) createStorageServices() {
+	n.revocationsMu = make(chan struct{}, 1)
+	n.revocationGate = rpc.NewGate(8, 1)
+	if n.store != nil {
+		rpc.Handle(n.endpoint, n.handleRevocations)
+	}
+}
+
+func (n *Node) getStoreConfig() server.StoreConfig { return server.StoreConfig{Store: n.store} }
+
 func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
 
 // openStorage opens what the node keeps on disk or, for a client, in memory, and returns its key.
 func (n *Node) openStorage() (key identity.KeyPair, err error) {
 	config := &n.config
-	cacheConfig := cache.Config{FS: config.FS, MaxBytes: config.CacheSize, IdleTimeout: cacheIdleTimeout}
+	n.authorizer = identity.NewAuthorizer(config.Network)
 	if config.DataDirectory != "" {
 		if err := n.openTables(); err != nil {
 			return key, err
 		}
-		cacheConfig.Directory, cacheConfig.Store = n.getPath(cacheDirectoryName), n.store
 	}
-	if n.cache, err = cache.New(cacheConfig); err != nil {
-		return key, err
-	}
-	n.closers = append(n.closers, n.cache.Close)
 
 	switch {
 	case config.Key != nil:
@@ -70,13 +84,9 @@ func (n *Node) openTables() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
-	n.providers, err = provider.Open(provider.Config{
-		FS: config.FS, Path: n.getPath(ProvidersFileName), Limit: budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
-	})
-	if err != nil {
+	if err := n.openProviders(budget); err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.providers.Close)
 	n.loadRevocations()
 	return nil
 }

@@ -46,7 +46,7 @@ func NewEndpoint(self *Self, table *routing.Table, version int, config transport
 	}
 	config.Prologue = self.Network[:]
 	config.PrivateKey = self.KeyPair.DeriveExchangeSecret()
-	config.Types, config.BaseTypes, config.EarlyTypes = wire.GetTypes(version), wire.GetTypes(1), wire.EarlyTypes
+	config.Types, config.BaseTypes, config.EarlyTypes = wire.GetTypes(version), wire.BaseTypes, wire.EarlyTypes
 	config.Hello = func() []byte {
 		_, signed := self.GetRecord()
 		return signed

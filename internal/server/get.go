@@ -3,9 +3,12 @@ package server
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -27,6 +30,35 @@ const (
 	maxReadBytes       = 32 << 20
 	maxCallerReadBytes = 8 << 20
 )
+
+// ReadConfig has what answers reads, apart from the store.
+type ReadConfig struct {
+	Cache        *cache.Cache
+	CacheRecords *hotkey.Records
+	// Spreader is nil before version 3.
+	Spreader *hotkey.Spreader
+	// DisableSpreading stops the node from naming caches, for control runs.
+	DisableSpreading bool
+}
+
+type readState struct {
+	readGate *rpc.Gate
+	// stalledReadCount is the number of disk reads that have outlasted diskReadTimeout.
+	stalledReadCount atomic.Int32
+	servedBytes      atomic.Int64
+	copyPriority     copyPriority
+	urgency          urgency
+	readAhead        readAhead
+	crowd            crowdDetector
+}
+
+func (s *Server) registerReadHandlers() {
+	s.readGate = rpc.NewGate(maxReadBytes, maxCallerReadBytes)
+	rpc.Handle(s.Endpoint, s.handleGet)
+}
+
+// GetServedBytes returns the bytes of chunk data that have been queued for readers.
+func (s *Server) GetServedBytes() int64 { return s.servedBytes.Load() }
 
 // ChunkReader is the store, the cache or a partial copy.
 type ChunkReader interface {

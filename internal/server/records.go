@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -15,6 +16,27 @@ const (
 	maxRecordRequests       = 512
 	maxCallerRecordRequests = 256
 )
+
+// Ownership tells for which keys this node's answers count toward quorums.
+type Ownership interface {
+	IsOwner(chunk.Key) bool
+	CountMembers() int
+}
+
+// RecordConfig has what keeps provider records.
+type RecordConfig struct {
+	Providers *provider.Table
+	Ownership Ownership
+}
+
+type recordState struct {
+	recordGate *rpc.Gate
+}
+
+func (s *Server) registerRecordHandlers() {
+	s.recordGate = rpc.NewGate(maxRecordRequests, maxCallerRecordRequests)
+	rpc.Handle(s.Endpoint, s.handleAddProvider)
+}
 
 func (s *Server) handleAddProvider(request *rpc.Request, message *wire.AddProvider) {
 	if len(message.Receipts) == 0 {

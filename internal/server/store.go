@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -25,6 +26,23 @@ const (
 	// diskWriteTimeout is how long a write waits for the disk before it is rejected.
 	diskWriteTimeout = 4 * time.Second
 )
+
+// StoreConfig has what stores replicas.
+type StoreConfig struct {
+	Store *store.Store
+}
+
+type storeState struct {
+	storeGate *rpc.Gate
+	arrivals  arrivalTable
+	// diskFullAt is when a write within the quota last found the disk full, or nil after a success.
+	diskFullAt atomic.Pointer[time.Time]
+}
+
+func (s *Server) registerStoreHandlers() {
+	s.storeGate = rpc.NewGate(maxStoreBytes, maxCallerStoreBytes)
+	rpc.Handle(s.Endpoint, s.handleStore)
+}
 
 func (s *Server) handleStore(request *rpc.Request, message *wire.Store) {
 	if request.BodySize > chunk.MaxSize {

@@ -1,60 +1,15 @@
 package wire
 
 import (
-	"net/netip"
-
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/transport"
 )
-
-// MaxRangeBlocks is the largest Get.BlockCount.
-const MaxRangeBlocks = 64
-
-// Ping checks liveness, and exchanges records that may have changed since the handshake.
-type Ping struct {
-	Record identity.SignedRecord `cbor:"1,keyasint,omitempty"`
-}
-
-// Pong answers Ping.
-type Pong struct {
-	Record identity.SignedRecord `cbor:"1,keyasint"`
-	// Observed is the address that the Ping came from.
-	Observed netip.AddrPort `cbor:"2,keyasint"`
-	// Supersede is a record of the caller, whose sequence number the caller has to move past:
-	// it is newer than the one in the Ping, or has been reported silent.
-	Supersede identity.SignedRecord `cbor:"3,keyasint,omitempty"`
-	// RevocationSerial is the serial number of the sender's revocation list.
-	RevocationSerial uint64 `cbor:"4,keyasint,omitempty"`
-}
 
 // FindNode asks for the nodes closest to Target, and for attached NAT nodes near it.
 type FindNode struct {
 	Target identity.NodeID `cbor:"1,keyasint"`
 	// After, if set, skips nodes that are no farther from Target than this ID is.
 	After *identity.NodeID `cbor:"2,keyasint,omitempty"`
-}
-
-// Get is the get-or-closer request. Data answers it if the receiver has the chunk, else Peers.
-type Get struct {
-	Key chunk.Key `cbor:"1,keyasint"`
-	// FirstBlock and BlockCount select a range, which is cut at the end of the chunk.
-	FirstBlock uint16 `cbor:"2,keyasint,omitempty"`
-	BlockCount uint16 `cbor:"3,keyasint,omitempty"`
-	// Hashes asks for the chunk's block hashes.
-	Hashes bool `cbor:"4,keyasint,omitempty"`
-	// MaxSize, if not 0, asks for an empty body if the chunk is larger than this many bytes.
-	MaxSize uint32 `cbor:"5,keyasint,omitempty"`
-	// Providers asks a holder to name the other providers.
-	Providers bool             `cbor:"6,keyasint,omitempty"`
-	After     *identity.NodeID `cbor:"7,keyasint,omitempty"`
-	// Starved says that the holders of this chunk delay the caller. With Providers it asks for a
-	// pulled copy. Versions before 3 ignore it.
-	Starved bool `cbor:"8,keyasint,omitempty"`
-	// Authorization asks a replica to add the chunk's authorization to an answer that has a body.
-	Authorization bool `cbor:"9,keyasint,omitempty"`
-	// Deferrable says that the caller can do without this range for now. A busy holder rejects it first.
-	Deferrable bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Peers answers FindNode, and a Get for a chunk that the sender does not have.
@@ -75,55 +30,8 @@ type Peers struct {
 	SpareRate uint32 `cbor:"7,keyasint,omitempty"`
 }
 
-// Data answers Get. Its body is the blocks, followed by the block hashes if they were requested.
-type Data struct {
-	// Size is the size of the whole chunk, as the sender claims it.
-	Size      uint32   `cbor:"1,keyasint,omitempty"`
-	Providers Contacts `cbor:"2,keyasint,omitempty"`
-	// SpareRate is the rate that the sender expects to give the caller, in bytes per second.
-	SpareRate uint32 `cbor:"3,keyasint,omitempty"`
-	// Hot means that demand for the chunk is high, so cached copies are useful.
-	Hot bool `cbor:"4,keyasint,omitempty"`
-	// BlockCount, if not 0, replaces the request's: the sender has shortened the range.
-	BlockCount    uint16                 `cbor:"5,keyasint,omitempty"`
-	Authorization identity.Authorization `cbor:"6,keyasint,omitempty"`
-}
-
-// IsPullRequest reports whether g asks a node that lacks the chunk to pull a copy.
-func (g *Get) IsPullRequest() bool { return g.Starved && g.Providers }
-
-// GetBodyLayout returns how many bytes of blocks and of hashes answer g for a chunk of size bytes.
-func (g *Get) GetBodyLayout(size int) (blockBytes, hashBytes int) {
-	if g.MaxSize != 0 && size > int(g.MaxSize) {
-		return 0, 0
-	}
-	start := int(g.FirstBlock) * chunk.BlockSize
-	blockBytes = max(0, min(size-start, int(g.BlockCount)*chunk.BlockSize))
-	if g.Hashes {
-		hashBytes = chunk.GetHashesSize(size)
-	}
-	return blockBytes, hashBytes
-}
-
-// Type implements Message.
-func (*Ping) Type() transport.MessageType { return TypePing }
-
-// Type implements Message.
-func (*Pong) Type() transport.MessageType { return TypePong }
-
 // Type implements Message.
 func (*FindNode) Type() transport.MessageType { return TypeFindNode }
 
 // Type implements Message.
-func (*Get) Type() transport.MessageType { return TypeGet }
-
-// Type implements Message.
 func (*Peers) Type() transport.MessageType { return TypePeers }
-
-// Type implements Message.
-func (*Data) Type() transport.MessageType { return TypeData }
-
-// GetMaxBodySize returns the size of the largest body that can answer g.
-func (g *Get) GetMaxBodySize() int {
-	return min(int(g.BlockCount), MaxRangeBlocks)*chunk.BlockSize + chunk.GetHashesSize(chunk.MaxSize)
-}

@@ -18,8 +18,6 @@ const (
 	MaxKnownDigests = 768
 	// MaxRecordsBody bounds the body of Records and of PushRecords.
 	MaxRecordsBody = 256 << 10
-	// MaxRepairKeys bounds Repair.Keys.
-	MaxRepairKeys = 128
 )
 
 // Neighbor is the periodic exchange between directly reachable storage nodes, and its own answer.
@@ -103,16 +101,6 @@ type Records struct {
 // PushRecords carries groups of the caller's own receipts and withdrawals as its body.
 type PushRecords struct{}
 
-// Repair tells a holder that chunks seem to lack replicas. With no keys, it checks that the
-// holder is alive. Accept answers it.
-type Repair struct {
-	Keys []chunk.Key `cbor:"1,keyasint,omitempty"`
-	// ReachableCount is how many holders of each chunk the sender can reach. It sets the priority.
-	ReachableCount uint8 `cbor:"2,keyasint,omitempty"`
-	// TargetCount is how many reachable holders each chunk should have, at most 5.
-	TargetCount uint8 `cbor:"3,keyasint,omitempty"`
-}
-
 // Type implements Message.
 func (*Neighbor) Type() transport.MessageType { return TypeNeighbor }
 
@@ -130,6 +118,3 @@ func (*Records) Type() transport.MessageType { return TypeRecords }
 
 // Type implements Message.
 func (*PushRecords) Type() transport.MessageType { return TypePushRecords }
-
-// Type implements Message.
-func (*Repair) Type() transport.MessageType { return TypeRepair }

@@ -49,6 +49,13 @@ const (
 // EarlyTypes are the requests that may travel in a handshake's first packet, which can be replayed.
 const EarlyTypes transport.TypeSet = 1<<TypePing | 1<<TypeFindNode | 1<<TypeGet
 
+// releasedTypes are those of the first release. They alone define a peer's version: each later type
+// is a capability of its own.
+const releasedTypes transport.TypeSet = (2<<TypeRepair - 1<<TypePing) | (2<<TypeForward - 1<<TypeConnect) | (2<<TypePushCopy - 1<<TypeSyncTable)
+
+// BaseTypes are those that every build decodes, so they may be sent before the peer's list arrives.
+const BaseTypes = releasedTypes & (1<<TypeConnect - 1)
+
 type typeInfo struct {
 	name    string
 	version int
@@ -100,10 +107,10 @@ func GetTypes(version int) transport.TypeSet {
 
 var typesByVersion = [...]transport.TypeSet{GetTypes(1), GetTypes(2), GetTypes(3)}
 
-// GetVersion returns the highest version whose types are all in capabilities, and at least 1.
+// GetVersion returns the highest version whose released types are all in capabilities, and at least 1.
 func GetVersion(capabilities uint64) uint8 {
 	version := uint8(LatestVersion)
-	for version > 1 && typesByVersion[version-1]&^transport.TypeSet(capabilities) != 0 {
+	for version > 1 && typesByVersion[version-1]&releasedTypes&^transport.TypeSet(capabilities) != 0 {
 		version--
 	}
 	return version

@@ -1,0 +1,31 @@
+package wire
+
+import (
+	"net/netip"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+// Ping checks liveness, and exchanges records that may have changed since the handshake.
+type Ping struct {
+	Record identity.SignedRecord `cbor:"1,keyasint,omitempty"`
+}
+
+// Pong answers Ping.
+type Pong struct {
+	Record identity.SignedRecord `cbor:"1,keyasint"`
+	// Observed is the address that the Ping came from.
+	Observed netip.AddrPort `cbor:"2,keyasint"`
+	// Supersede is a record of the caller, whose sequence number the caller has to move past:
+	// it is newer than the one in the Ping, or has been reported silent.
+	Supersede identity.SignedRecord `cbor:"3,keyasint,omitempty"`
+	// RevocationSerial is the serial number of the sender's revocation list.
+	RevocationSerial uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*Ping) Type() transport.MessageType { return TypePing }
+
+// Type implements Message.
+func (*Pong) Type() transport.MessageType { return TypePong }

@@ -1,0 +1,39 @@
+package wire
+
+import (
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+// MaxReceipts bounds AddProvider.Receipts.
+const MaxReceipts = 16
+
+// AddProvider announces replicas of one chunk or, with no receipts, the caller's cached copy.
+// Accept answers it.
+type AddProvider struct {
+	Key      chunk.Key          `cbor:"1,keyasint"`
+	Receipts []identity.Receipt `cbor:"2,keyasint,omitempty"`
+	// SpillBits, if set, lets a full node accept by persisting a spill flag in place of the records.
+	SpillBits *uint8 `cbor:"3,keyasint,omitempty"`
+	// Authorization lets a node that holds no replica refuse records of unauthorized chunks.
+	Authorization identity.Authorization `cbor:"4,keyasint,omitempty"`
+	// SpareRate, in a cache record, is the unused part of the caller's uplink, in bytes per second.
+	// Versions before 3 ignore it.
+	SpareRate uint32 `cbor:"5,keyasint,omitempty"`
+}
+
+// Accept is the positive answer to requests that return no data.
+type Accept struct {
+	// Owner and MemberCount are those of Peers, in an answer to AddProvider.
+	Owner       bool  `cbor:"1,keyasint,omitempty"`
+	MemberCount uint8 `cbor:"2,keyasint,omitempty"`
+	// Contacts has the target's observed address, in an answer to Connect.
+	Contacts Contacts `cbor:"3,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*AddProvider) Type() transport.MessageType { return TypeAddProvider }
+
+// Type implements Message.
+func (*Accept) Type() transport.MessageType { return TypeAccept }
