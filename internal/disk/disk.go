@@ -30,6 +30,13 @@ type FS interface {
 	Lock(path string) (io.Closer, error)
 }
 
+// Space is the size of a file system in bytes. The zero value means that it reports none.
+type Space struct {
+	Total int64
+	// Available is the free space that an unprivileged user may allocate.
+	Available int64
+}
+
 // File is the subset of *os.File that a node uses.
 type File interface {
 	io.ReaderAt

@@ -63,12 +63,20 @@ func (osFS) SyncDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	err = directory.Sync()
+	// A file system without this operation, such as SMB, completes directory changes before it returns.
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
+	return errors.Join(err, directory.Close())
 }
 
 func (osFS) Lock(path string) (io.Closer, error) {
 	lock := flock.New(path)
 	isLocked, err := lock.TryLock()
+	if errors.Is(err, syscall.ENOLCK) || errors.Is(err, errors.ErrUnsupported) {
+		return nil, fmt.Errorf("lock %s: the file system has no file locks (%w); use a local disk, or mount it with locking enabled", path, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -76,13 +84,4 @@ func (osFS) Lock(path string) (io.Closer, error) {
 		return nil, fmt.Errorf("lock %s: %w", path, ErrLocked)
 	}
 	return lock, nil
-}
-
-// IsFull reports whether err means that the file system, or the user's share of it, has no space.
-func IsFull(err error) bool {
-	const errorHandleDiskFull, errorDiskFull = syscall.Errno(39), syscall.Errno(112)
-	if runtime.GOOS == "windows" && (errors.Is(err, errorHandleDiskFull) || errors.Is(err, errorDiskFull)) {
-		return true
-	}
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

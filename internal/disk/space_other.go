@@ -1,0 +1,5 @@
+//go:build !linux && !darwin && !freebsd && !windows
+
+package disk
+
+func (osFS) GetSpace(string) (Space, error) { return Space{}, nil }
