@@ -11,8 +11,7 @@ import (
 // LatestVersion is the newest protocol version.
 const LatestVersion = 3
 
-// Message types. 1 to 31 belong to version 1, 32 to 39 to version 2, and 40 to 47 to version 3.
-// 16 to 31 are the maintenance messages.
+// Message types. typeInfos has the version of each.
 const (
 	TypePing        transport.MessageType = 1
 	TypePong        transport.MessageType = 2
@@ -44,6 +43,9 @@ const (
 	TypeSyncTable transport.MessageType = 40
 	TypeTable     transport.MessageType = 41
 	TypePushCopy  transport.MessageType = 42
+
+	// Each later type is a capability of its own, whatever its number.
+	TypeMergeRevocations transport.MessageType = 30
 )
 
 // EarlyTypes are the requests that may travel in a handshake's first packet, which can be replayed.
@@ -89,9 +91,10 @@ var typeInfos = [64]typeInfo{
 	TypeDial:    {"DIAL", 2},
 	TypeForward: {"FORWARD", 2},
 
-	TypeSyncTable: {"SYNC_TABLE", 3},
-	TypeTable:     {"TABLE", 3},
-	TypePushCopy:  {"PUSH_COPY", 3},
+	TypeSyncTable:        {"SYNC_TABLE", 3},
+	TypeTable:            {"TABLE", 3},
+	TypePushCopy:         {"PUSH_COPY", 3},
+	TypeMergeRevocations: {"MERGE_REVOCATIONS", 1},
 }
 
 // GetTypes returns the message types that a node of the given version decodes.
