@@ -12,6 +12,9 @@ const minRestartDelay, maxRestartDelay = 200 * time.Millisecond, 3 * time.Second
 // concludeSearch handles a lookup that has no holder: it reports not-found if that is certain,
 // and otherwise searches farther, or again.
 func (f *fetch) concludeSearch(now time.Time) {
+	if f.isConfirming {
+		return
+	}
 	replicaCount, deniedCount, hasHolder := 0, 0, false
 	for _, s := range f.sources {
 		hasHolder = hasHolder || s.state == sourceConfirmed
@@ -22,12 +25,11 @@ func (f *fetch) concludeSearch(now time.Time) {
 			}
 		}
 	}
-	if !hasHolder && deniedCount == replicaCount && !f.hasUnlistedReplica && f.search.HasReadQuorum(now) {
+	if !hasHolder && deniedCount == replicaCount && !f.hasUnlistedReplica && f.restartAt.IsZero() && f.search.HasReadQuorum(now) {
 		// A holder denies a chunk that it has handed off, and the owners may have answered
 		// before they learned the new holders. Answers that follow the denials include them.
 		if replicaCount == 0 || f.isRechecked {
-			f.isNotFound = true
-			f.finish(now, nil, ErrNotFound)
+			f.confirmAbsence()
 		} else if !f.search.HasPending() {
 			f.isRechecked = true
 			f.search.Restart()
@@ -54,4 +56,21 @@ func (f *fetch) concludeSearch(now time.Time) {
 		f.restartCount++
 		f.downloader.finder.RestartSearch(f.search)
 	}
+}
+
+// confirmAbsence reports not-found if Config.ConfirmAbsence agrees, and otherwise schedules another search.
+func (f *fetch) confirmAbsence() {
+	d := f.downloader
+	f.isConfirming = true
+	d.workers.Go(func() {
+		isAbsent := d.confirmAbsence(f.ctx, f.request.Key)
+		d.handleEvent(f, func(now time.Time) {
+			f.isConfirming = false
+			f.isNotFound = isAbsent && f.trace.FirstHolder == 0
+			f.restartAt = now.Add(min(minRestartDelay<<min(f.restartCount, 4), maxRestartDelay))
+			if f.isNotFound {
+				f.finish(now, nil, ErrNotFound)
+			}
+		})
+	})
 }

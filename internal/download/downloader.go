@@ -51,6 +51,9 @@ type Config struct {
 	Controls  Controls
 	// OnChunk receives each whole chunk before its caller does. It must not block or keep data.
 	OnChunk func(key chunk.Key, data []byte, isHot bool)
+	// ConfirmAbsence reports whether key, of which a settled lookup has found no receipt, was never
+	// saved. It may block until ctx ends. After false, the fetch looks up and asks again until its timeout.
+	ConfirmAbsence func(ctx context.Context, key chunk.Key) bool
 }
 
 // stream is the fetches of one Request.Stream, in the order in which they started.
@@ -69,6 +72,8 @@ type Downloader struct {
 	controls Controls
 	onChunk  func(key chunk.Key, data []byte, isHot bool)
 	workers  sync.WaitGroup
+
+	confirmAbsence func(ctx context.Context, key chunk.Key) bool
 
 	mu          sync.Mutex
 	streams     []*stream
@@ -95,7 +100,7 @@ func NewDownloader(config Config) *Downloader {
 	return &Downloader{
 		endpoint: config.Endpoint, finder: config.Finder, controls: config.Controls, onChunk: config.OnChunk,
 		peers: make(map[identity.NodeID]*peer), hints: make(map[chunk.Key]hint),
-		downlink: newDownlink(config.RateLimit, config.Endpoint.Transport.GetStats),
+		downlink: newDownlink(config.RateLimit, config.Endpoint.Transport.GetStats), confirmAbsence: config.ConfirmAbsence,
 	}
 }
 

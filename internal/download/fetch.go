@@ -45,7 +45,7 @@ type fetch struct {
 	// sequence numbers the fetches from 1. Those up to coveredSequence started before this one's
 	// first request, so its not-found is valid for them too.
 	sequence, coveredSequence uint64
-	isNotFound                bool
+	isNotFound, isConfirming  bool
 	// unansweredCount counts the probes that had to be hedged.
 	unansweredCount int
 	// answeredRound is the highest piece.round that has had an answer.

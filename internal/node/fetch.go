@@ -11,7 +11,7 @@ import (
 func (n *Node) createDownloader() {
 	n.downloader = download.NewDownloader(download.Config{
 		Endpoint: n.endpoint, Finder: n.finder, RateLimit: n.config.DownloadRate, Controls: n.config.Controls.Download,
-		OnChunk: n.cacheChunk,
+		OnChunk: n.cacheChunk, ConfirmAbsence: n.confirmAbsence,
 	})
 }
 
