@@ -37,16 +37,14 @@ func (s *Service) runMonitor(ctx context.Context) {
 		// A longer gap is a pause of this node, during which nothing was observed.
 		elapsed := min(time.Since(scannedAt), 2*interval+probeTimeout)
 		scannedAt = time.Now()
-		owned := s.Catchup.GetOwnedRegion()
-		if len(owned) == 0 {
+		if !s.isConnected(interval) {
 			continue
 		}
-		err := tracker.trackNewHolders(owned)
+		err := tracker.trackNewHolders(keyspace.Set{keyspace.All})
 		if tracker.probeHolders(ctx, elapsed); ctx.Err() != nil {
 			return
 		}
-		// The region is empty now if the probes failed because this node is the one cut off.
-		reports, scanErr := tracker.findShortages(s.Catchup.GetOwnedRegion(), phase)
+		reports, scanErr := tracker.findShortages(keyspace.Set{keyspace.All}, phase)
 		s.sendReports(ctx, reports)
 		if err = errors.Join(err, scanErr, tracker.save()); err == nil && rand.N(pruneInterval) < interval {
 			err = s.pruneRecords()
@@ -55,6 +53,14 @@ func (s *Service) runMonitor(ctx context.Context) {
 			s.Logger.Warn("cannot maintain provider records", "error", err)
 		}
 	}
+}
+
+// isConnected reports whether any peer has been heard within maxAge or a minute.
+func (s *Service) isConnected(maxAge time.Duration) bool {
+	isHeard := func(peer routing.Peer) bool {
+		return peer.IsLive() && time.Since(peer.HeardAt) < max(maxAge, time.Minute)
+	}
+	return len(s.Endpoint.Table.Sample(1, isHeard)) > 0
 }
 
 func (t *holderTracker) trackNewHolders(owned keyspace.Set) error {

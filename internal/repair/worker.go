@@ -105,7 +105,7 @@ func (s *Service) addReplicas(ctx context.Context, health Health, targetCount in
 		// Too few nodes had room, but each new replica helps.
 		err = errors.Join(err, s.Uploader.Announce(ctx, authorization, receipts))
 	}
-	if s.Catchup.IsOwner(health.Key) {
+	if len(s.Table.Find(health.Key).Holders) > 0 {
 		_ = s.Table.Add(receipts) // The uploader skips this node. On failure, anti-entropy follows.
 	}
 	return err
