@@ -1,0 +1,88 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// State is what is known about one node's replica of a chunk.
+type State uint8
+
+const (
+	// Unknown means that the node is alive, but has neither shown nor denied a replica.
+	Unknown State = iota
+	// Verified means that the node has just proved its replica, or signed a fresh receipt.
+	Verified
+	// Absent means that the node is of no use now: it is unreachable, leaving, or has refused.
+	Absent
+)
+
+// Holder is a node that has, or was expected to have, a replica.
+type Holder struct {
+	Contact wire.Contact
+	State   State
+}
+
+// Goal says when a chunk has enough replicas.
+type Goal struct {
+	Count int
+	// CountsUnknown lets Unknown holders count, so that background repair does not answer an
+	// overload with copies. Whoever acknowledges or deletes a replica must not set it.
+	CountsUnknown bool
+	// Spreads asks for further copies of a chunk that IsConcentrated.
+	Spreads bool
+}
+
+// Input describes one chunk and the nodes that could take it.
+type Input struct {
+	Key     chunk.Key
+	Size    int
+	Goal    Goal
+	Holders []Holder
+	// Reachable starts with the 20 directly reachable nodes closest to Key. Farther ones follow in
+	// order of distance, and may be only the always-on ones.
+	Reachable []wire.Contact
+	// Attached are nodes behind NAT, in order of preference.
+	Attached []wire.Contact
+	// Full has the nodes that report no room. They are asked last, not never: one may have the chunk.
+	Full map[identity.NodeID]bool
+}
+
+// Plan lists the copies that reach a Goal.
+type Plan struct {
+	CopyCount int
+	// Targets has the CopyCount nodes to ask, and then their substitutes. It is empty if CopyCount is 0.
+	Targets []wire.Contact
+}
+
+// PlanCopies is the planner of uploads, repairs, checks and drains. It completes the holders that
+// exist toward 3 always-on nodes, another directly reachable one and one behind NAT, in distinct
+// failure domains.
+func PlanCopies(input Input) Plan {
+	var counted []wire.Contact
+	for _, holder := range input.Holders {
+		if holder.State == Verified || holder.State == Unknown && input.Goal.CountsUnknown {
+			counted = append(counted, holder.Contact)
+		}
+	}
+	if copyCount := input.Goal.Count - len(counted); copyCount > 0 {
+		return Plan{CopyCount: copyCount, Targets: orderTargets(&input, counted)}
+	}
+	if !input.Goal.Spreads {
+		return Plan{}
+	}
+	for _, level := range []domainLevel{subnetLevel, hostLevel} {
+		if copyCount := level.countMissingDomains(counted, input.Reachable); copyCount > 0 {
+			used, _ := level.listDomains(counted)
+			targets := slices.DeleteFunc(orderTargets(&input, counted), func(target wire.Contact) bool {
+				return slices.Contains(used, level.getDomain(&target))
+			})
+			// One copy at a time, since a substitute may share the domain of an earlier target.
+			return Plan{CopyCount: 1, Targets: targets}
+		}
+	}
+	return Plan{}
+}
