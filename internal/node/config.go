@@ -90,7 +90,6 @@ func (c *Config) applyDefaults() error {
 	}
 	c.Version, c.Quota = cmp.Or(c.Version, wire.LatestVersion), cmp.Or(c.Quota, DefaultQuota)
 	c.FS, c.Logger = cmp.Or(c.FS, disk.OS), cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	c.Controls.Download.DisableHints = c.Controls.Download.DisableHints || c.Controls.DisableSpreading
 	if c.Now == nil {
 		c.Now = time.Now
 	}

@@ -33,6 +33,9 @@ type Config struct {
 type Conditions struct {
 	// Latency is added to every operation, and SyncLatency also to each sync.
 	Latency, SyncLatency time.Duration
+	// SeekTime occupies the device for each open or lookup of a path, and for each transfer that does
+	// not continue the previous one. FlushTime occupies it for each sync.
+	SeekTime, FlushTime time.Duration
 	// Rate bounds the sum of reads and writes, in bytes per second. 0 is unlimited.
 	Rate int64
 	// If MaxStall is not 0, stalls of uniform length in [MinStall, MaxStall] block every operation.
@@ -54,6 +57,20 @@ type Disk struct {
 	random     *rand.Rand
 	busyUntil  time.Time
 	nextStall  time.Time
+	head       position
+}
+
+// position is a location on the device. The zero value is that of the file system's metadata.
+type position struct {
+	path   string
+	offset int64
+}
+
+// access is one operation of the device. The zero value changes only cached metadata.
+type access struct {
+	position
+	byteCount        int
+	isLookup, isSync bool
 }
 
 var _ disk.FS = (*Disk)(nil)
@@ -76,7 +93,7 @@ func Open(config Config) (*Disk, error) {
 // SetConditions replaces the conditions. A stall in progress runs to its end.
 func (d *Disk) SetConditions(c Conditions) error {
 	switch {
-	case min(c.Latency, c.SyncLatency, c.MinStall, c.StallGap) < 0 || c.Rate < 0:
+	case min(c.Latency, c.SyncLatency, c.SeekTime, c.FlushTime, c.MinStall, c.StallGap) < 0 || c.Rate < 0:
 		return fmt.Errorf("diskem: conditions %+v have a negative duration or Rate", c)
 	case c.MaxStall < c.MinStall:
 		return fmt.Errorf("diskem: MaxStall %v is below MinStall %v", c.MaxStall, c.MinStall)
@@ -108,8 +125,8 @@ func getLater(a, b time.Time) time.Time {
 	return b
 }
 
-// waitForDevice sleeps for the duration of an operation that transfers byteCount bytes.
-func (d *Disk) waitForDevice(byteCount int) Conditions {
+// waitForDevice sleeps until the device has completed a.
+func (d *Disk) waitForDevice(a access) Conditions {
 	d.mutex.Lock()
 	now, c := time.Now(), d.conditions
 	for c.MaxStall > 0 && !d.nextStall.After(now) {
@@ -117,8 +134,16 @@ func (d *Disk) waitForDevice(byteCount int) Conditions {
 		d.busyUntil, d.nextStall = getLater(d.busyUntil, end), end.Add(d.drawStallGap())
 	}
 	d.busyUntil = getLater(d.busyUntil, now)
+	if a.isSync {
+		d.busyUntil = d.busyUntil.Add(c.FlushTime)
+	} else if a.isLookup || a.byteCount > 0 && a.position != d.head {
+		d.busyUntil = d.busyUntil.Add(c.SeekTime)
+	}
+	if a != (access{}) {
+		d.head = position{a.path, a.offset + int64(a.byteCount)}
+	}
 	if c.Rate > 0 {
-		d.busyUntil = d.busyUntil.Add(time.Duration(int64(byteCount) * int64(time.Second) / c.Rate))
+		d.busyUntil = d.busyUntil.Add(time.Duration(int64(a.byteCount) * int64(time.Second) / c.Rate))
 	}
 	delay := d.busyUntil.Sub(now) + c.Latency
 	d.mutex.Unlock()
@@ -132,7 +157,7 @@ func newFullError(operation, path string) error {
 
 // OpenFile implements disk.FS.
 func (d *Disk) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, error) {
-	isFull := d.waitForDevice(0).Full
+	isFull := d.waitForDevice(access{isLookup: true}).Full
 	var createdPaths []string
 	if flag&os.O_CREATE != 0 {
 		if _, err := os.Stat(path); err != nil && isFull {
@@ -160,13 +185,13 @@ func (d *Disk) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, err
 
 // Stat implements disk.FS.
 func (d *Disk) Stat(path string) (fs.FileInfo, error) {
-	d.waitForDevice(0)
+	d.waitForDevice(access{isLookup: true})
 	return disk.OS.Stat(path)
 }
 
 // Rename implements disk.FS. With a journal, oldPath must not be a directory.
 func (d *Disk) Rename(oldPath, newPath string) error {
-	d.waitForDevice(0)
+	d.waitForDevice(access{})
 	if d.journal != nil {
 		if info, err := os.Stat(oldPath); err == nil && info.IsDir() {
 			return fmt.Errorf("diskem: the journal cannot undo the rename of directory %s", oldPath)
@@ -177,13 +202,13 @@ func (d *Disk) Rename(oldPath, newPath string) error {
 
 // Remove implements disk.FS.
 func (d *Disk) Remove(path string) error {
-	d.waitForDevice(0)
+	d.waitForDevice(access{})
 	return d.journal.changeEntries([]string{path}, func() error { return disk.OS.Remove(path) })
 }
 
 // Mkdir implements disk.FS.
 func (d *Disk) Mkdir(path string, mode fs.FileMode) error {
-	if d.waitForDevice(0).Full {
+	if d.waitForDevice(access{}).Full {
 		if _, err := os.Stat(path); err != nil {
 			return newFullError("mkdir", path)
 		}
@@ -193,7 +218,7 @@ func (d *Disk) Mkdir(path string, mode fs.FileMode) error {
 
 // ListDirectory implements disk.FS.
 func (d *Disk) ListDirectory(path string, visit func(name string)) error {
-	d.waitForDevice(0)
+	d.waitForDevice(access{isLookup: true})
 	return disk.OS.ListDirectory(path, visit)
 }
 
@@ -209,7 +234,7 @@ func (d *Disk) SyncDirectory(path string) error {
 // sync takes the weakest reading of fsync: changes made before it starts are durable once it ends.
 func (d *Disk) sync(target fs.FileInfo, syncHost func() error) error {
 	sequence := d.journal.getSequence()
-	time.Sleep(d.waitForDevice(0).SyncLatency)
+	time.Sleep(d.waitForDevice(access{isSync: true}).SyncLatency)
 	if !d.skipHostSync {
 		if err := syncHost(); err != nil {
 			return err

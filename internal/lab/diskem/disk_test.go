@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -173,7 +174,7 @@ func TestSlowDisk(t *testing.T) {
 		var stalled time.Duration
 		for start = time.Now(); time.Since(start) < 10*time.Minute; time.Sleep(20 * time.Millisecond) {
 			callStart := time.Now()
-			d.waitForDevice(0)
+			d.waitForDevice(access{})
 			stalled += time.Since(callStart)
 		}
 		if ratio := stalled.Minutes() / 10; ratio < 0.45 || ratio > 0.55 {
@@ -219,4 +220,28 @@ func TestCorruptionFlipsOneBit(t *testing.T) {
 		t.Fatalf("CorruptFiles changed %v (%v), expected %s", paths, err, path)
 	}
 	assertOneBit(disk.OS)
+}
+
+func TestHardDiskSeeksOnlyBetweenDiscontiguousTransfers(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	assertNoError(t, os.WriteFile(path, make([]byte, 4000), 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		d := openDisk(t, Config{Conditions: Conditions{SeekTime: 10 * time.Millisecond, FlushTime: 30 * time.Millisecond, Rate: 1e6}})
+		start := time.Now()
+		file, err := d.OpenFile(path, os.O_RDWR, 0)
+		assertNoError(t, err)
+		defer file.Close()
+		for _, offset := range []int64{0, 1000, 3000} {
+			_, err = file.ReadAt(make([]byte, 1000), offset)
+			assertNoError(t, err)
+		}
+		var syncs sync.WaitGroup
+		for range 2 {
+			syncs.Go(func() { assertNoError(t, file.Sync()) })
+		}
+		syncs.Wait()
+		if elapsed, expected := time.Since(start), (3*10+3*1+2*30)*time.Millisecond; elapsed != expected {
+			t.Errorf("an open, three reads and two syncs took %v, expected %v", elapsed, expected)
+		}
+	})
 }

@@ -5,19 +5,25 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"sync/atomic"
 )
 
 type file struct {
-	disk        *Disk
-	inner       *os.File
-	handle      string // the journal's hard link to the file, if it is writable
-	isAppending bool
-	position    int64 // of the next Write; guarded by the journal's mutex, and unused without one
+	disk         *Disk
+	inner        *os.File
+	handle       string // the journal's hard link to the file, if it is writable
+	isAppending  bool
+	position     int64        // of the next Write; guarded by the journal's mutex, and unused without one
+	writtenBytes atomic.Int64 // by Write
+}
+
+func (f *file) describeTransfer(offset int64, byteCount int) access {
+	return access{position: position{f.inner.Name(), offset}, byteCount: byteCount}
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.inner.ReadAt(buffer, offset)
-	if ratio := f.disk.waitForDevice(count).ReadCorruptionRatio; ratio > 0 && count > 0 {
+	if ratio := f.disk.waitForDevice(f.describeTransfer(offset, count)).ReadCorruptionRatio; ratio > 0 && count > 0 {
 		f.disk.mutex.Lock()
 		defer f.disk.mutex.Unlock()
 		if f.disk.random.Float64() < ratio {
@@ -28,7 +34,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
-	return f.write(&offset, data, func() (int, error) { return f.inner.WriteAt(data, offset) })
+	return f.write(&offset, offset, data, func() (int, error) { return f.inner.WriteAt(data, offset) })
 }
 
 func (f *file) Write(data []byte) (int, error) {
@@ -36,7 +42,7 @@ func (f *file) Write(data []byte) (int, error) {
 	if f.isAppending {
 		offset = new(int64(math.MaxInt64)) // overwrites nothing
 	}
-	return f.write(offset, data, func() (int, error) {
+	return f.write(offset, f.writtenBytes.Add(int64(len(data)))-int64(len(data)), data, func() (int, error) {
 		count, err := f.inner.Write(data)
 		if f.handle != "" {
 			f.position += int64(count)
@@ -45,8 +51,8 @@ func (f *file) Write(data []byte) (int, error) {
 	})
 }
 
-func (f *file) write(offset *int64, data []byte, apply func() (int, error)) (count int, err error) {
-	if f.disk.waitForDevice(len(data)).Full {
+func (f *file) write(offset *int64, deviceOffset int64, data []byte, apply func() (int, error)) (count int, err error) {
+	if f.disk.waitForDevice(f.describeTransfer(deviceOffset, len(data))).Full {
 		return 0, newFullError("write", f.inner.Name())
 	}
 	err = f.disk.journal.changeContents(f.handle, offset, int64(len(data)), func() (err error) {
@@ -57,7 +63,7 @@ func (f *file) write(offset *int64, data []byte, apply func() (int, error)) (cou
 }
 
 func (f *file) Truncate(size int64) error {
-	f.disk.waitForDevice(0)
+	f.disk.waitForDevice(access{})
 	return f.truncate(size)
 }
 

@@ -51,6 +51,11 @@ type End struct {
 // NodeSummary describes a storage node from the end of the warm-up.
 type NodeSummary struct {
 	Node int `json:"node"`
+	// Class is rented, home or nat, followed by the uplink rate. KeyPart is that of the node's ID.
+	Class   string `json:"class,omitzero"`
+	KeyPart int    `json:"key_part,omitzero"`
+	// UplinkBytes is what the uplink could have carried while the node ran, or 0 if it is unlimited.
+	UplinkBytes int64 `json:"uplink_bytes,omitzero"`
 	// SampleCount is the number of sample intervals in which the node ran.
 	SampleCount   int   `json:"sample_count"`
 	SentBytes     int64 `json:"sent_bytes"`
@@ -66,6 +71,9 @@ type NodeSummary struct {
 	// Starts covers the whole workload, the warm-up included.
 	Starts []NodeStart `json:"starts,omitzero"`
 }
+
+// GetKeyPart returns the eighth of the key space, from 1 to 8, that has key.
+func GetKeyPart(key [32]byte) int { return 1 + int(key[0]>>5) }
 
 // NodeContents counts a storage node's live peers, stored chunks and provider records.
 type NodeContents struct {
@@ -142,6 +150,8 @@ type Result struct {
 	// behind earlier chunks.
 	SlowestLookup       trace.Seconds `json:"slowest_lookup,omitzero"`
 	SlowestHolderSearch trace.Seconds `json:"slowest_holder_search,omitzero"`
+	// LastKeyPart is that of the chunk whose fetch ended last.
+	LastKeyPart int `json:"last_key_part,omitzero"`
 	// RoundTripCount is the most that a chunk took to reach a holder, and RequestCount covers all chunks.
 	RoundTripCount int     `json:"round_trip_count,omitzero"`
 	RequestCount   int     `json:"request_count,omitzero"`

@@ -63,7 +63,7 @@ type Sample struct {
 	Time     trace.Seconds `json:"time"`
 	Machine  int           `json:"machine"`
 	Counters Counters      `json:"counters"`
-	// CPURatio is the busy share of all cores, other programs included; 0 where unknown.
+	// CPURatio is the busy share of the usable cores, other programs included; 0 where unknown.
 	CPURatio float64 `json:"cpu_ratio"`
 	// LatenessP99 is how late the link emulator delivered packets.
 	LatenessP99 trace.Seconds `json:"lateness_p99"`

@@ -8,6 +8,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
+// recoveryTime separates the end of a surge's backlog from the group after_surge.
+const recoveryTime = 60
+
 // Slowdowns summarizes a group of downloads.
 type Slowdowns struct {
 	Count        int    `json:"count"`
@@ -27,6 +30,8 @@ type Downloads struct {
 	SecondsP99 Number `json:"seconds_p99"`
 	// OfferedConcurrency is the mean number in progress if every slowdown were 1.
 	OfferedConcurrency Number `json:"offered_concurrency"`
+	// BacklogEnd is when the last download of a surge ended.
+	BacklogEnd trace.Seconds `json:"backlog_end,omitzero"`
 	// PromisedCount had to succeed, by the promise of availability. The others prove nothing about it.
 	PromisedCount int `json:"promised_count"`
 	// Available downloads had a live signer of every chunk throughout.
@@ -75,10 +80,21 @@ func (b *builder) addDownloads() {
 	}
 	b.Download.Typical, b.Download.Slowest = explainDownloads(downloads)
 
+	for _, download := range downloads {
+		if download.Label == trace.LabelSurge {
+			b.Download.BacklogEnd = max(b.Download.BacklogEnd, download.GetEnd())
+		}
+	}
 	firstStarts, groups := b.findFirstStarts(), map[string][]*history.Operation{}
 	for _, download := range downloads {
 		b.Download.OfferedConcurrency += divide(download.Ideal, b.timing.Measure)
-		names := append(describeClient(download.Client), describeSize(download.Size))
+		names := append(describeClient(download.Client), describeSize(download.Size), "downlink_"+download.Client.Link.Downlink.FormatKey())
+		if download.LastKeyPart > 0 {
+			names = append(names, fmt.Sprintf("last_chunk_in_key_part_%d", download.LastKeyPart))
+		}
+		if b.Download.BacklogEnd > 0 && download.Start >= b.Download.BacklogEnd+recoveryTime {
+			names = append(names, "after_surge")
+		}
 		if download.Start == firstStarts[download.File] {
 			names = append(names, "first_access")
 		}

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -16,6 +17,13 @@ type GoalResult struct {
 	// Value is nil if the run produced no such figure.
 	Value *Number `json:"value"`
 	IsMet bool    `json:"is_met"`
+}
+
+func (g GoalResult) formatValue() string {
+	if g.Value == nil {
+		return "none"
+	}
+	return strings.ToLower(fmt.Sprintf("%.4g", *g.Value))
 }
 
 func (b *builder) addGoals(goals map[string]string) {

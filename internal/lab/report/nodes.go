@@ -1,6 +1,9 @@
 package report
 
 import (
+	"fmt"
+	"strings"
+
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
@@ -27,6 +30,8 @@ type Nodes struct {
 	// SentRate and ReceivedRate are each node's IP traffic while it ran, in kB/s.
 	SentRate     Spread `json:"sent_kb_per_s"`
 	ReceivedRate Spread `json:"received_kb_per_s"`
+	// UplinkUse is the used share of each uplink: by class, and for rented nodes by part of the key space.
+	UplinkUse map[string]Spread `json:"uplink_use,omitzero"`
 	// Memory is anonymous memory at the end, in MB.
 	Memory Spread `json:"memory_mb"`
 	Peers  Spread `json:"peers"`
@@ -71,6 +76,7 @@ func summarizeNodes(nodes []history.NodeSummary) Nodes {
 	owners := filter(nodes, func(node summary) bool { return node.Contents.Records > 0 })
 	running := filter(nodes, func(node summary) bool { return node.Memory > 0 })
 	result := Nodes{
+		UplinkUse:    summarizeUplinkUse(nodes),
 		Memory:       summarizeSpread(running, func(node summary) float64 { return float64(node.Memory) / 1e6 }),
 		SentRate:     summarizeSpread(nodes, func(node summary) float64 { return getRate(node.SentBytes, node) }),
 		ReceivedRate: summarizeSpread(nodes, func(node summary) float64 { return getRate(node.ReceivedBytes, node) }),
@@ -91,4 +97,20 @@ func summarizeNodes(nodes []history.NodeSummary) Nodes {
 		result.SentRate.Mean, result.ReceivedRate.Mean = Number(getRate(total.SentBytes, total)), Number(getRate(total.ReceivedBytes, total))
 	}
 	return result
+}
+
+func summarizeUplinkUse(nodes []history.NodeSummary) map[string]Spread {
+	groups := map[string][]history.NodeSummary{}
+	for _, node := range filter(nodes, func(node history.NodeSummary) bool { return node.UplinkBytes > 0 }) {
+		groups[node.Class] = append(groups[node.Class], node)
+		if strings.HasPrefix(node.Class, "rented") {
+			name := fmt.Sprintf("rented_in_key_part_%d", node.KeyPart)
+			groups[name] = append(groups[name], node)
+		}
+	}
+	spreads := map[string]Spread{}
+	for name, group := range groups {
+		spreads[name] = summarizeSpread(group, func(node history.NodeSummary) float64 { return float64(divide(node.SentBytes, node.UplinkBytes)) })
+	}
+	return spreads
 }

@@ -82,10 +82,26 @@ func drawChart(title, unit string, curves []curve, hasNinesAxis bool) chart {
 	return c
 }
 
+// listFailures returns a sentence for each way in which the run fell short.
+func (r *Report) listFailures() (failures []string) {
+	if r.CountViolations()+r.ErrorCount > 0 {
+		failures = append(failures, fmt.Sprintf("Violations of a promise: %d. Errors: %d.", r.CountViolations(), r.ErrorCount))
+	}
+	if d := r.Download; d != nil && d.SuccessRatio < 1 {
+		failures = append(failures, fmt.Sprintf("Only %s of the downloads succeeded: %s.", formatPercent(d.SuccessRatio), formatCounts(d.Outcomes)))
+	}
+	for _, goal := range r.Goals {
+		if !goal.IsMet {
+			failures = append(failures, fmt.Sprintf("Missed goal: %s is %s, expected %s.", goal.Key, goal.formatValue(), goal.Goal))
+		}
+	}
+	return failures
+}
+
 // WriteHTML writes the report as one page that needs no script and no other file.
 func (r *Report) WriteHTML(writer io.Writer) error {
 	return pageTemplate.Execute(writer, map[string]any{
-		"Title": r.formatTitle(), "Description": r.Description, "ViolationCount": r.CountViolations(), "ErrorCount": r.ErrorCount,
+		"Title": r.formatTitle(), "Description": r.Description, "Failures": r.listFailures(),
 		"Notes": r.listNotes(), "Charts": r.buildCharts(), "Tables": r.buildTables(),
 	})
 }

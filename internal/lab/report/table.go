@@ -140,6 +140,9 @@ func tabulateNodes(title string, nodes Nodes) table {
 	}
 	addSpread("kB/s sent", nodes.SentRate)
 	addSpread("kB/s received", nodes.ReceivedRate)
+	for _, name := range slices.Sorted(maps.Keys(nodes.UplinkUse)) {
+		addSpread("uplink use, "+name, nodes.UplinkUse[name])
+	}
 	addSpread("MB of anonymous memory", nodes.Memory)
 	addSpread("live peers", nodes.Peers)
 	addSpread("chunks", nodes.Chunks)
@@ -193,14 +196,11 @@ func formatCounts[Name ~string](counts map[Name]int) string {
 func (r *Report) tabulateGoals() table {
 	t := table{Header: []string{"Goals", "goal", "measured", ""}}
 	for _, result := range r.Goals {
-		value, verdict := "none", "MISSED"
-		if result.Value != nil {
-			value = strings.ToLower(fmt.Sprintf("%.4g", *result.Value))
-		}
+		verdict := "MISSED"
 		if result.IsMet {
 			verdict = "met"
 		}
-		t.addRow(result.Key, result.Goal, value, verdict)
+		t.addRow(result.Key, result.Goal, result.formatValue(), verdict)
 	}
 	return t
 }

@@ -52,7 +52,9 @@ func (r *runner) beginFault(fault *trace.Fault, nodes []int, at trace.Seconds) {
 		if r.isLocal(node) {
 			active.localNodes = append(active.localNodes, node)
 		}
-		if fault.Kind == trace.Partition {
+	}
+	if fault.Kind == trace.Partition {
+		for _, node := range slices.Concat(nodes, fault.Bridges) {
 			active.side = append(active.side, r.layout.getAddress(node, false), r.layout.getAddress(node, true))
 		}
 	}

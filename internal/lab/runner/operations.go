@@ -12,6 +12,9 @@ import (
 // lostResultMargin is how long after its timeout a fetch whose worker has not reported counts as failed.
 const lostResultMargin = 10
 
+// linkReuseDelay lets the worker of a transient client close it, and its peers stop sending to it.
+const linkReuseDelay = 10
+
 func (r *runner) scheduleOperations() {
 	for _, operation := range r.trace.Operations {
 		if _, isDone := r.completions[completionKey(operation.ID)]; isDone || !r.isLocal(operation.Node) {
@@ -61,11 +64,20 @@ func (r *runner) startOperation(operation trace.Operation, at trace.Seconds, pre
 	}
 }
 
-// findSpareReader returns the operation's own reader if no spare is idle and lacks the file.
+// findSpareReader returns an idle spare that lacks the file. Under a backlog there is none, and a new
+// reader then starts on the link of a transient client that has ended. The last resort is the
+// operation's own reader.
 func (r *runner) findSpareReader(operation trace.Operation) int {
-	for _, node := range r.nodeList {
-		if node.Role == trace.RoleSpare && node.downloadCount == 0 && !node.fetchedFiles[operation.File] {
-			return node.ID
+	for _, isUsable := range []func(*localNode) bool{
+		func(node *localNode) bool {
+			return node.Role == trace.RoleSpare && node.downloadCount == 0 && !node.fetchedFiles[operation.File]
+		},
+		func(node *localNode) bool {
+			return node.exitTime > 0 && !node.isLaunched && r.getTime() > node.exitTime+linkReuseDelay
+		},
+	} {
+		if index := slices.IndexFunc(r.nodeList, isUsable); index >= 0 {
+			return r.nodeList[index].ID
 		}
 	}
 	return operation.Node
@@ -112,7 +124,10 @@ func (r *runner) finishOperation(record *history.Operation, result history.Resul
 	record.Result = result
 	delete(r.openOperations, record.ID)
 	node := r.nodes[record.Client.Node]
-	node.isLaunched = node.isLaunched && node.Role != trace.RoleTransient
+	if node.Role == trace.RoleTransient {
+		node.isLaunched = false
+		node.exitTime = r.getTime()
+	}
 	if record.Kind == trace.Download {
 		node.downloadCount--
 	}

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"math/big"
 	"os"
 	"strconv"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
-// cpuTimes has the idle time of all cores, which the kernel measures. It only samples busy time at
+// cpuTimes has the idle time of the usable cores, which the kernel measures. It only samples busy time at
 // its own ticks, and so misses most of the work that the emulator's aligned alarms start.
 type cpuTimes struct {
 	idle      time.Duration
@@ -18,12 +19,21 @@ type cpuTimes struct {
 }
 
 // readCPUTimes returns zeros on systems without /proc.
-func readCPUTimes() (times cpuTimes) {
-	// A core's columns, after its label, are user, nice, system, idle and iowait, in USER_HZ.
-	const idleColumn, ioWaitColumn, unit = 4, 5, 10 * time.Millisecond
+func readCPUTimes() cpuTimes {
 	text, _ := os.ReadFile("/proc/stat")
-	for line := range strings.Lines(string(text)) {
-		if !strings.HasPrefix(line, "cpu") || strings.HasPrefix(line, "cpu ") {
+	return parseCPUTimes(string(text), strings.Join(readProcFields("/proc/self/status", "Cpus_allowed:"), ""))
+}
+
+// parseCPUTimes counts the cores of affinityMask, which is hexadecimal with commas.
+func parseCPUTimes(stat, affinityMask string) (times cpuTimes) {
+	// A core's columns, after its label, are user, nice, system, idle and iowait.
+	const idleColumn, ioWaitColumn, unit = 4, 5, 10 * time.Millisecond
+	var affinity big.Int
+	affinity.SetString(strings.ReplaceAll(affinityMask, ",", ""), 16)
+	for line := range strings.Lines(stat) {
+		label, _, _ := strings.Cut(line, " ")
+		core, err := strconv.Atoi(strings.TrimPrefix(label, "cpu"))
+		if err != nil || affinity.Bit(core) == 0 {
 			continue
 		}
 		if fields := strings.Fields(line); len(fields) > ioWaitColumn {

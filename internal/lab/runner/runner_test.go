@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -78,5 +79,26 @@ func TestCleanAfterRefusesOtherDirectories(t *testing.T) {
 	}
 	if _, err := os.Stat(directory); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestCPUTimesCoverOnlyTheUsableCores(t *testing.T) {
+	const stat = "cpu  9 9 9 900 0\ncpu0 1 1 1 100 0\ncpu1 1 1 1 200 1\ncpu32 1 1 1 400 0\nintr 1 2 3 4 5\n"
+	if actual, expected := parseCPUTimes(stat, "01,00000002"), (cpuTimes{idle: 6010 * time.Millisecond, coreCount: 2}); actual != expected {
+		t.Errorf("parsed %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestBackloggedDownloadTakesTheLinkOfAnEndedClient(t *testing.T) {
+	r := &runner{nodeList: []*localNode{
+		{Node: trace.Node{ID: 1, Role: trace.RoleSpare}, downloadCount: 1},
+		{Node: trace.Node{ID: 2, Role: trace.RoleTransient}},
+		{Node: trace.Node{ID: 3, Role: trace.RoleTransient}, exitTime: 1, isLaunched: true},
+		{Node: trace.Node{ID: 4, Role: trace.RoleTransient}, exitTime: 1},
+	}}
+	r.isWorkloadRunning = true
+	r.zeroTime = time.Now().Add(-time.Minute)
+	if reader := r.findSpareReader(trace.Operation{}); reader != 4 {
+		t.Errorf("chose node %d, expected 4", reader)
 	}
 }

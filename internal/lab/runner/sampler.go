@@ -61,6 +61,7 @@ func (r *runner) summarizeSample(id int, sample *worker.Sample) {
 		summary := &node.summary
 		summary.Node, summary.Contents = id, sample.Contents
 		summary.SampleCount++
+		summary.UplinkBytes += int64(float64(r.computeState(node).spec.Conditions.Link.Uplink) / 8 * history.SampleInterval.Seconds())
 		summary.SentBytes += sample.Counters[history.SentBytes]
 		summary.ReceivedBytes += sample.Counters[history.StorageReceivedBytes]
 		if summary.IsDense {
@@ -72,11 +73,23 @@ func (r *runner) summarizeSample(id int, sample *worker.Sample) {
 func (r *runner) listSummaries() (summaries []history.NodeSummary) {
 	for _, node := range r.nodeList {
 		if node.summary.SampleCount > 0 {
+			node.summary.Class = describeClass(node.Node)
+			node.summary.KeyPart = history.GetKeyPart(trace.DeriveNodeKey(r.trace.Header.Seed, node.ID).Public().ID())
 			node.summary.Memory = node.supervisor.memory
 			summaries = append(summaries, node.summary)
 		}
 	}
 	return summaries
+}
+
+func describeClass(node trace.Node) string {
+	class := "home"
+	if node.Rented || node.AlwaysOn {
+		class = "rented"
+	} else if node.NAT.Type != "" {
+		class = "nat"
+	}
+	return class + "_" + node.Link.Uplink.FormatKey()
 }
 
 func (r *runner) recordSample() {

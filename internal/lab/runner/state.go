@@ -32,6 +32,8 @@ type localNode struct {
 	// downloadCount and fetchedFiles choose among spare readers.
 	downloadCount int
 	fetchedFiles  map[int]bool
+	// exitTime is when a transient client last ended, or 0.
+	exitTime trace.Seconds
 }
 
 // nodeState is a function of a node's description and of the faults in force, so faults can overlap
@@ -56,6 +58,8 @@ func (r *runner) computeState(node *localNode) nodeState {
 		if node.Role != trace.RoleSeeder {
 			conditions.Link.Uplink, conditions.Link.Queue = node.Link.Uplink, node.Link.Queue
 		}
+	} else if r.trace.Header.Disk != (trace.Disk{}) {
+		conditions.Disk = r.trace.Header.Disk
 	} else if !r.options.HostSync {
 		conditions.SyncLatency = emulatedSyncLatency
 	}

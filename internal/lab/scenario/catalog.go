@@ -27,14 +27,23 @@ func (e *expander) addDownloads() {
 	for _, size := range sizes {
 		e.addFile(scale(size, e.Scale), true)
 	}
-	for at := range drawArrivals(random, e.Downloads.Rate, Range{e.Timing.LoadStart, e.getLoadEnd()}) {
-		file := firstFile + findWeighted(cumulative, random.Float64())
-		e.addOperation(trace.Operation{
-			Kind: trace.Download, Trigger: trace.Trigger{At: at}, File: file,
-			Node:       e.assignReader(random, e.Downloads.NewShare, file, at),
-			Background: at < e.Timing.WarmUp || at >= e.Timing.GetEnd(),
-		})
+	addSeries := func(label string, rate float64, interval Range) {
+		for at := range drawArrivals(random, rate, interval) {
+			file := firstFile + findWeighted(cumulative, random.Float64())
+			e.addOperation(trace.Operation{
+				Kind: trace.Download, Trigger: trace.Trigger{At: at}, File: file, Label: label,
+				Node:       e.assignReader(random, e.Downloads.NewShare, file, at),
+				Background: at < e.Timing.WarmUp || at >= e.Timing.GetEnd(),
+			})
+		}
 	}
+	start := e.Timing.LoadStart
+	if surge := e.Surge; surge.Factor > 0 {
+		addSeries("", e.Downloads.Rate, Range{start, surge.At})
+		start = surge.At + surge.Duration
+		addSeries(trace.LabelSurge, surge.Factor*e.Downloads.Rate, Range{surge.At, start})
+	}
+	addSeries("", e.Downloads.Rate, Range{start, e.getLoadEnd()})
 	e.addLargeFileReads(random)
 }
 
@@ -69,10 +78,10 @@ func (e *expander) drawCatalog(random *rand.Rand) (sizes []trace.Bytes, weights 
 	return sizes, weights
 }
 
-// addLargeFileReads starts each read early enough for its ideal time to fit the measured interval.
+// addLargeFileReads starts each read early enough for a median reader's ideal time to fit the measured interval.
 func (e *expander) addLargeFileReads(random *rand.Rand) {
 	size := scale(e.Catalog.LargeFileSize, e.Scale)
-	reader := e.buildNode(random, trace.RoleClient, e.Clients.Class, 0)
+	reader := e.buildNode(random, trace.RoleClient, e.Clients.Class, len(e.Clients.Downlinks)/2)
 	latestStart := e.Timing.GetEnd() - e.topology.ComputeIdeal(reader, size)
 	if size == 0 || e.Catalog.LargeFileReads == 0 || latestStart < e.Timing.WarmUp {
 		return

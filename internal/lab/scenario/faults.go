@@ -65,6 +65,10 @@ func (e *expander) addSelectedFault(random *rand.Rand, config Fault) error {
 		case len(config.Select.Signers) > 0:
 			fault.File, fault.Signers = e.streamFiles[0], config.Select.Signers
 			e.addFault(fault)
+		case config.BridgeShare > 0:
+			fault.Nodes = slices.Sorted(slices.Values(candidates[:count]))
+			shuffle(random, candidates)
+			e.addBridgedPartition(fault, candidates[:int(config.BridgeShare*float64(len(candidates)))], config.BridgeDuration)
 		case config.Spread == 0:
 			fault.Nodes = slices.Sorted(slices.Values(candidates[:count]))
 			e.addFault(fault)
@@ -79,13 +83,26 @@ func (e *expander) addSelectedFault(random *rand.Rand, config Fault) error {
 	return nil
 }
 
+// addBridgedPartition adds partition in two steps. In the first, bridges reach both sides.
+func (e *expander) addBridgedPartition(partition trace.Fault, bridges []int, bridgeDuration trace.Seconds) {
+	first := partition
+	first.Duration = min(bridgeDuration+faultSettleTime, partition.Duration)
+	first.Bridges = slices.Sorted(slices.Values(bridges))
+	first.Nodes = slices.DeleteFunc(slices.Clone(partition.Nodes), func(node int) bool { return slices.Contains(bridges, node) })
+	e.addFault(first)
+	// A node's latest partition is the one in force, so the steps overlap and leave no gap.
+	partition.At += bridgeDuration
+	partition.Duration -= bridgeDuration
+	e.addFault(partition)
+}
+
 func (e *expander) listGroup(name string) ([]int, error) {
 	isStorage := func(node trace.Node) bool { return node.Role == trace.RoleStorage }
 	isMember, ok := map[string]func(trace.Node) bool{
 		"":          isStorage,
 		"storage":   isStorage,
-		"home":      func(node trace.Node) bool { return isStorage(node) && !node.AlwaysOn },
-		"rented":    func(node trace.Node) bool { return node.AlwaysOn },
+		"home":      func(node trace.Node) bool { return isStorage(node) && !node.Rented },
+		"rented":    func(node trace.Node) bool { return node.Rented },
 		"nat":       func(node trace.Node) bool { return isStorage(node) && node.NAT.Type != "" },
 		"bootstrap": func(node trace.Node) bool { return node.Bootstrap },
 		"focus":     func(node trace.Node) bool { return slices.Contains(e.focus.getClosest(), node.ID) },

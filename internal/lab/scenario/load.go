@@ -39,7 +39,7 @@ func Load(path string, overrides []string) (*Scenario, error) {
 	return scenario, nil
 }
 
-// readDocument returns the file at path merged over the file that it extends. Tables merge, except
+// readDocument returns the file at path merged over the files that it extends. Tables merge, except
 // that goals, like arrays, replace the inherited ones.
 func readDocument(path string, depth int) (table, error) {
 	text, err := os.ReadFile(path)
@@ -54,16 +54,20 @@ func readDocument(path string, depth int) (table, error) {
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	parentName, ok := document["extends"].(string)
-	if !ok {
-		return document, nil
+	parentNames, isList := document["extends"].([]any)
+	if !isList && document["extends"] != nil {
+		parentNames = []any{document["extends"]}
 	}
-	if depth == maxExtendsDepth {
-		return nil, fmt.Errorf("%s: extends is nested more than %d deep", path, maxExtendsDepth)
-	}
-	parent, err := readDocument(filepath.Join(filepath.Dir(path), parentName), depth+1)
-	if err != nil {
-		return nil, err
+	parent := table{}
+	for _, name := range parentNames {
+		if depth == maxExtendsDepth {
+			return nil, fmt.Errorf("%s: extends is nested more than %d deep", path, maxExtendsDepth)
+		}
+		layer, err := readDocument(filepath.Join(filepath.Dir(path), fmt.Sprint(name)), depth+1)
+		if err != nil {
+			return nil, err
+		}
+		mergeTables(parent, layer)
 	}
 	delete(document, "extends")
 	if _, hasGoals := document["goals"]; hasGoals {
@@ -138,7 +142,7 @@ func decodeDocument(document table) (*Scenario, error) {
 }
 
 func (s *Scenario) applyTimeScale() {
-	times := []*trace.Seconds{&s.Timing.LoadStart, &s.Timing.WarmUp, &s.Timing.Measure, &s.Timing.CoolDown, &s.Nodes.Join[0], &s.Nodes.Join[1], &s.Uploads.Until}
+	times := []*trace.Seconds{&s.Timing.LoadStart, &s.Timing.WarmUp, &s.Timing.Measure, &s.Timing.CoolDown, &s.Nodes.Join[0], &s.Nodes.Join[1], &s.Uploads.Until, &s.Surge.At, &s.Surge.Duration}
 	for index := range s.Uploads.ReadBack {
 		times = append(times, &s.Uploads.ReadBack[index][0], &s.Uploads.ReadBack[index][1])
 	}
@@ -150,7 +154,7 @@ func (s *Scenario) applyTimeScale() {
 	}
 	for index := range s.Faults {
 		fault := &s.Faults[index]
-		times = append(times, &fault.At, &fault.Duration, &fault.Spread, &fault.Every)
+		times = append(times, &fault.At, &fault.Duration, &fault.Spread, &fault.Every, &fault.BridgeDuration)
 	}
 	for _, time := range times {
 		*time *= trace.Seconds(s.TimeScale)

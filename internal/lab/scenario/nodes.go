@@ -41,7 +41,8 @@ func (e *expander) addStorageNodes() {
 		switch class {
 		case classRented:
 			node = e.buildNode(random, trace.RoleStorage, config.Rented, id)
-			node.AlwaysOn = true
+			node.Rented = true
+			node.AlwaysOn = !config.DefaultSettings
 		case classHomeNAT:
 			node.NAT = e.buildNAT(trace.NATStrict)
 		}
@@ -66,7 +67,7 @@ func (e *expander) markBootstrapPeers() {
 	for _, isRented := range []bool{true, false} {
 		for id := range e.trace.Nodes {
 			node := &e.trace.Nodes[id]
-			if remaining > 0 && node.AlwaysOn == isRented && node.NAT.Type == "" && node.JoinAt == 0 {
+			if remaining > 0 && node.Rented == isRented && node.NAT.Type == "" && node.JoinAt == 0 {
 				node.Bootstrap = true
 				remaining--
 			}
@@ -97,13 +98,20 @@ func (e *expander) markFullNodes(random *rand.Rand) {
 	}
 }
 
-// buildNode returns a node of class. ordinal cycles through the class's uplinks.
+// buildNode returns a node of class. ordinal cycles through the class's rates.
 func (e *expander) buildNode(random *rand.Rand, role trace.Role, class Class, ordinal int) trace.Node {
 	link := trace.Link{Downlink: class.Downlink, Delay: drawUniform(random, e.Network.Delay), Queue: drawUniform(random, e.Network.Queue)}
 	if len(class.Uplinks) > 0 {
 		link.Uplink = class.Uplinks[ordinal%len(class.Uplinks)]
 	}
-	return trace.Node{Role: role, Link: e.scaleLink(e.Network.Link.Override(link)), Quota: class.Quota, CacheSize: scale(class.CacheSize, e.Scale)}
+	if len(class.Downlinks) > 0 {
+		link.Downlink = class.Downlinks[ordinal%len(class.Downlinks)]
+	}
+	link = e.Network.Link.Override(link)
+	if bounds := e.Network.LossRange; bounds[1] > 0 {
+		link.Loss = bounds[0] + random.Float64()*(bounds[1]-bounds[0])
+	}
+	return trace.Node{Role: role, Link: e.scaleLink(link), Quota: class.Quota, CacheSize: scale(class.CacheSize, e.Scale)}
 }
 
 func (e *expander) scaleLink(link trace.Link) trace.Link {

@@ -21,9 +21,11 @@ type Scenario struct {
 	Nodes     Nodes         `json:"nodes"`
 	Clients   Clients       `json:"clients"`
 	Density   trace.Density `json:"density"`
+	Disk      trace.Disk    `json:"disk"`
 
 	Catalog      Catalog       `json:"catalog"`
 	Downloads    Arrivals      `json:"downloads"`
+	Surge        Surge         `json:"surge"`
 	Lookups      Lookups       `json:"lookups"`
 	Absent       Arrivals      `json:"absent"`
 	Uploads      Uploads       `json:"uploads"`
@@ -60,7 +62,9 @@ type Network struct {
 	Delay        Range             `json:"delay"`
 	Queue        Range             `json:"queue"`
 	// Link gives every link its loss and other impairments.
-	Link          trace.Link    `json:"link"`
+	Link trace.Link `json:"link"`
+	// LossRange, if set, gives each link a uniform loss instead of that of Link.
+	LossRange     [2]float64    `json:"loss_range"`
 	NATTimeout    trace.Seconds `json:"nat_timeout"`
 	NATTableLimit int           `json:"nat_table_limit"`
 }
@@ -68,8 +72,10 @@ type Network struct {
 // Class is a kind of link and disk.
 type Class struct {
 	// Uplinks are used in equal shares.
-	Uplinks   []trace.BitRate `json:"uplinks"`
-	Downlink  trace.BitRate   `json:"downlink"`
+	Uplinks  []trace.BitRate `json:"uplinks"`
+	Downlink trace.BitRate   `json:"downlink"`
+	// Downlinks replaces Downlink. It cycles like Uplinks, so lists of equal length form pairs.
+	Downlinks []trace.BitRate `json:"downlinks"`
 	CacheSize trace.Bytes     `json:"cache_size"`
 	Quota     trace.Bytes     `json:"quota"`
 }
@@ -87,6 +93,8 @@ type Nodes struct {
 	Versions       VersionShares `json:"versions"`
 	Rented         Class         `json:"rented"`
 	Home           Class         `json:"home"`
+	// DefaultSettings keeps rented nodes from declaring always_on.
+	DefaultSettings bool `json:"default_settings"`
 	// SubnetCount, if not 0, is the number of subnets that the nodes share.
 	SubnetCount int `json:"subnet_count"`
 	// BinaryShare of the nodes run the lumen-lab executable at Binary.
@@ -136,6 +144,13 @@ type Arrivals struct {
 	Rate float64 `json:"rate"`
 	// NewShare of the arrivals come from a new reader with no state.
 	NewShare float64 `json:"new_share"`
+}
+
+// Surge multiplies the rate of downloads by Factor, from At for Duration.
+type Surge struct {
+	At       trace.Seconds `json:"at"`
+	Duration trace.Seconds `json:"duration"`
+	Factor   float64       `json:"factor"`
 }
 
 // Lookups describes small chunks that are each read once.
@@ -240,6 +255,9 @@ type Fault struct {
 	Repeat int           `json:"repeat"`
 	Every  trace.Seconds `json:"every"`
 	Select Selector      `json:"select"`
+	// BridgeShare of the selector's group reach both sides of a partition for its first BridgeDuration.
+	BridgeShare    float64       `json:"bridge_share"`
+	BridgeDuration trace.Seconds `json:"bridge_duration"`
 }
 
 // Selector picks nodes at random from a group: Count of them, or Share, or else all.

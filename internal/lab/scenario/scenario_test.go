@@ -240,3 +240,23 @@ func TestLaterCrowdReadsTheFileOfReadersThatExit(t *testing.T) {
 		}
 	}
 }
+
+func TestDiverseNodesDeclareNothing(t *testing.T) {
+	nodes := expand(t, "peak-diverse", 1).Nodes
+	expectNear(t, "always-on nodes", countIf(nodes, func(n trace.Node) bool { return n.AlwaysOn }), 0, 0)
+	expectNear(t, "fast rented nodes", countIf(nodes, func(n trace.Node) bool { return n.Rented && n.Link.Uplink == 1e9 && n.Link.Downlink == 1e9 }), 100, 0)
+	expectNear(t, "share of low-loss links", countIf(nodes, func(n trace.Node) bool { return n.Link.Loss < 0.03 })/float64(len(nodes)), 0.5, 0.05)
+}
+
+func TestSurgeMultipliesTheArrivals(t *testing.T) {
+	operations := expand(t, "peak-surge", 1).Operations
+	expectNear(t, "downloads of the surge", countIf(operations, func(o trace.Operation) bool { return o.Label == trace.LabelSurge }), 6*1.52*180, 130)
+}
+
+func TestBridgesBelongToNeitherSideAtFirst(t *testing.T) {
+	expanded := expand(t, "two-step-partition", 1)
+	first, second := expanded.Faults[0], expanded.Faults[1]
+	expectNear(t, "share of bridges", float64(len(first.Bridges))/float64(2*len(second.Nodes)), 0.3, 0.01)
+	expectNear(t, "bridges that are cut off", countIf(first.Bridges, func(node int) bool { return slices.Contains(first.Nodes, node) }), 0, 0)
+	expectNear(t, "delay of the second step", float64(second.At-first.At), 35, 0)
+}

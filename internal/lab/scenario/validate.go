@@ -18,10 +18,14 @@ func (s *Scenario) validate() error {
 		"clients.nat_share": s.Clients.NATShare, "clients.strict_share": s.Clients.StrictShare,
 		"downloads.new_share": s.Downloads.NewShare, "lookups.new_share": s.Lookups.NewShare,
 		"absent.new_share": s.Absent.NewShare, "churn.availability": s.Churn.Availability,
-		"overload.share": s.Overload.Share,
+		"overload.share": s.Overload.Share, "network.loss_range.0": s.Network.LossRange[0], "network.loss_range.1": s.Network.LossRange[1],
 	}
 	for index, fault := range s.Faults {
 		shares[fmt.Sprintf("faults.%d.select.share", index)] = fault.Select.Share
+		shares[fmt.Sprintf("faults.%d.bridge_share", index)] = fault.BridgeShare
+		if fault.BridgeShare > 0 && (fault.Kind != trace.Partition || fault.Duration <= fault.BridgeDuration) {
+			return fmt.Errorf("faults.%d.bridge_share needs a partition whose duration exceeds bridge_duration", index)
+		}
 	}
 	for index, stream := range s.Streams {
 		shares[fmt.Sprintf("streams.%d.new_session_share", index)] = stream.NewSessionShare
@@ -65,6 +69,8 @@ func (s *Scenario) validateWorkload() error {
 	switch {
 	case s.Downloads.Rate > 0 && (s.Catalog.Size <= s.Catalog.LargeFileSize || !s.Catalog.Sizes.isValid()):
 		return errors.New("downloads need catalog.size above catalog.large_file_size, and 0 < min <= median <= max in catalog.sizes")
+	case s.Surge != Surge{} && (s.Surge.At < s.Timing.LoadStart || s.Surge.Factor <= 0):
+		return errors.New("surge needs a positive factor, and cannot begin before timing.load_start")
 	case s.Uploads.UploaderCount > 0 && !uploadSizes.isValid():
 		return errors.New("uploads need 0 < min <= median <= max in uploads.sizes")
 	case s.Uploads.UploaderCount > 0 && s.Uploads.Rate == 0 && hasZeroUplink:

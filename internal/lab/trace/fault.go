@@ -61,6 +61,8 @@ type Fault struct {
 	Until    int     `json:"until,omitzero"`
 
 	Nodes []int `json:"nodes,omitzero"`
+	// Bridges are the nodes that a partition does not cut off from Nodes.
+	Bridges []int `json:"bridges,omitzero"`
 	// Signers selects by rank among the signers of the first chunk of File. Signers behind NAT
 	// come first, then lower IDs.
 	Signers []int `json:"signers,omitzero"`

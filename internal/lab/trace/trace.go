@@ -34,6 +34,7 @@ type Header struct {
 	Scale   float64 `json:"scale,omitzero"`
 	Timing  Timing  `json:"timing"`
 	Density Density `json:"density,omitzero"`
+	Disk    Disk    `json:"disk,omitzero"`
 	// ClientBinary is the lumen-lab executable that runs readers and uploaders, but not seeders. The
 	// default is the runner's own.
 	ClientBinary string `json:"client_binary,omitzero"`
@@ -45,6 +46,16 @@ type Header struct {
 	Plant string `json:"plant,omitzero"`
 	// Goals maps a report key to a bound such as "<= 1.5".
 	Goals map[string]string `json:"goals,omitzero"`
+}
+
+// Disk is the device of every storage node during the workload. It runs one operation at a time,
+// and has no page cache. The zero value is a solid-state disk.
+type Disk struct {
+	// Seek precedes each open, and each transfer that does not continue the previous one.
+	Seek Seconds `json:"seek,omitzero"`
+	Sync Seconds `json:"sync,omitzero"`
+	// Rate is in bytes per second.
+	Rate Bytes `json:"rate,omitzero"`
 }
 
 // Density is what the founders' disks hold before they start.
@@ -112,6 +123,8 @@ type Node struct {
 	NAT       NAT   `json:"nat,omitzero"`
 	CacheSize Bytes `json:"cache_size,omitzero"`
 
+	// Rented is the testbed's own knowledge. AlwaysOn is what the node's operator declares.
+	Rented        bool  `json:"rented,omitzero"`
 	Bootstrap     bool  `json:"bootstrap,omitzero"`
 	AlwaysOn      bool  `json:"always_on,omitzero"`
 	Quota         Bytes `json:"quota,omitzero"`
@@ -212,6 +225,7 @@ const (
 	LabelNeighborBefore = "neighbor_before"
 	LabelReadBack       = "read_back"
 	LabelSignerTrial    = "signer_trial"
+	LabelSurge          = "surge"
 )
 
 // Operation is one request of a client.

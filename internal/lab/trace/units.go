@@ -77,3 +77,6 @@ func decodeQuantity[T ~float64 | ~int64](data []byte, target *T, expected string
 	*target = T(value)
 	return nil
 }
+
+// FormatKey returns r as part of a report's key. Such keys sort by rate.
+func (r BitRate) FormatKey() string { return fmt.Sprintf("%04.0f_mbit", float64(r)/1e6) }

@@ -150,7 +150,7 @@ func (t *Trace) validateFault(id int, fault Fault) error {
 	case fault.Kind == Restore && fault.Duration == 0 && fault.Until == 0:
 		return errors.New("a restore fault needs a duration or until")
 	}
-	for _, node := range fault.Nodes {
+	for _, node := range slices.Concat(fault.Nodes, fault.Bridges) {
 		if node < 0 || node >= len(t.Nodes) {
 			return fmt.Errorf("node %d does not exist", node)
 		}

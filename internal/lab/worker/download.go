@@ -17,7 +17,8 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 	defer cancel()
 	detail, output := &history.Detail{}, &checkedOutput{content: content, deliveredBytes: &w.deliveredBytes}
 	var slowestLookup, slowestSearch time.Duration
-	var roundTripCount, requestCount int
+	var roundTripCount, requestCount, lastKeyPart int
+	var lastEnd time.Time
 	options := files.GetOptions{OnChunk: func(request download.Request, chunkTrace download.Trace) {
 		fetch := history.ChunkFetch{
 			Trace: chunkTrace, Start: trace.ToSeconds(chunkTrace.Start.Sub(job.Scheduled)), Size: request.Size,
@@ -28,6 +29,10 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 		}
 		slowestLookup, slowestSearch = max(slowestLookup, chunkTrace.FirstBlock), max(slowestSearch, chunkTrace.FirstHolder)
 		roundTripCount, requestCount = max(roundTripCount, chunkTrace.RoundTripCount), requestCount+chunkTrace.RequestCount
+		if end := chunkTrace.Start.Add(chunkTrace.Finish); end.After(lastEnd) {
+			lastEnd = end
+			lastKeyPart = history.GetKeyPart(request.Key)
+		}
 		w.hedgedBytes.Add(int64(chunkTrace.DuplicateBytes))
 		detail.Chunks = append(detail.Chunks, fetch)
 	}}
@@ -37,6 +42,7 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 	detail.ReceivedBytes = stopSampling()
 	result.Detail, result.SlowestLookup, result.SlowestHolderSearch = detail, trace.ToSeconds(slowestLookup), trace.ToSeconds(slowestSearch)
 	result.RoundTripCount, result.RequestCount = roundTripCount, requestCount
+	result.LastKeyPart = lastKeyPart
 	return result
 }
 

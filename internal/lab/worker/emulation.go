@@ -81,6 +81,7 @@ func convertPartition(conditions Conditions) netem.Partition {
 func convertDisk(conditions Conditions) diskem.Conditions {
 	return diskem.Conditions{
 		Full: conditions.DiskFull, SyncLatency: conditions.SyncLatency.Duration(),
+		SeekTime: conditions.Disk.Seek.Duration(), FlushTime: conditions.Disk.Sync.Duration(), Rate: int64(conditions.Disk.Rate),
 		MinStall: conditions.DiskStall[0].Duration(), MaxStall: conditions.DiskStall[1].Duration(), StallGap: stallGap,
 	}
 }

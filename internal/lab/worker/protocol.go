@@ -113,6 +113,7 @@ type Conditions struct {
 	// RebindCount rebinds the NAT whenever it changes.
 	RebindCount int `json:"rebind_count,omitzero"`
 
+	Disk        trace.Disk       `json:"disk,omitzero"`
 	DiskFull    bool             `json:"disk_full,omitzero"`
 	DiskStall   [2]trace.Seconds `json:"disk_stall,omitzero"`
 	SyncLatency trace.Seconds    `json:"sync_latency,omitzero"`
