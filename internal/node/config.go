@@ -51,6 +51,8 @@ type Config struct {
 	// Advertise is the node's public address, if the operator states it.
 	Advertise netip.AddrPort
 	Repair    repair.Config
+	// VoterExpiry is how long a voter may be unresponsive before its seat expires. 0 selects 24 hours.
+	VoterExpiry time.Duration
 
 	Logger   *slog.Logger
 	Observer transport.Observer

@@ -46,6 +46,8 @@ const (
 
 	// Each later type is a capability of its own, whatever its number.
 	TypeMergeRevocations transport.MessageType = 30
+	TypeVoterCall        transport.MessageType = 23
+	TypeVoterReply       transport.MessageType = 24
 )
 
 // EarlyTypes are the requests that may travel in a handshake's first packet, which can be replayed.
@@ -95,6 +97,8 @@ var typeInfos = [64]typeInfo{
 	TypeTable:            {"TABLE", 3},
 	TypePushCopy:         {"PUSH_COPY", 3},
 	TypeMergeRevocations: {"MERGE_REVOCATIONS", 1},
+	TypeVoterCall:        {"VOTER_CALL", 1},
+	TypeVoterReply:       {"VOTER_REPLY", 1},
 }
 
 // GetTypes returns the message types that a node of the given version decodes.

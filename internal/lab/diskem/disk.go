@@ -245,3 +245,14 @@ func (d *Disk) sync(target fs.FileInfo, syncHost func() error) error {
 
 // Lock implements disk.FS. Lock files are not subject to faults.
 func (d *Disk) Lock(path string) (io.Closer, error) { return disk.OS.Lock(path) }
+
+// GetSpace implements disk.FS. The host's disk is shared by many nodes, so its own space says nothing.
+func (d *Disk) GetSpace(string) (disk.Space, error) {
+	const size = 1 << 50
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.conditions.Full {
+		return disk.Space{Total: size}, nil
+	}
+	return disk.Space{Total: size, Available: size}, nil
+}
