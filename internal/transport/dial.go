@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -25,6 +26,14 @@ const (
 	slowUplinkRate = 5e6 / 8
 	dialBurstTime  = 30 * time.Millisecond
 )
+
+// ErrUnauthenticated accompanies a BusyError that does not prove that the peer is alive: anyone on the
+// path can send a busy datagram, and a lack of sessions is local.
+var ErrUnauthenticated = errors.New("no handshake was completed")
+
+func newUnauthenticatedError(busy *BusyError) error {
+	return fmt.Errorf("%w: %w", ErrUnauthenticated, busy)
+}
 
 // dialState is the initiator's side of an unfinished handshake.
 type dialState struct {
@@ -101,7 +110,7 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 	}
 	id, ok := e.allocateSessionID()
 	if !ok {
-		return nil, &BusyError{RetryAfter: busyRetryAfter}
+		return nil, newUnauthenticatedError(&BusyError{RetryAfter: busyRetryAfter})
 	}
 	s = e.addSession(id, peer.Key, address)
 	s.dial = &dialState{addresses: []netip.AddrPort{address}, queuedAt: e.now, timeout: firstDialTimeout, deadline: never}
@@ -239,7 +248,7 @@ func (e *Endpoint) receiveBusy(datagram []byte) {
 		return
 	}
 	e.dialer.backoff.recordBusy(e.now)
-	s.close(newBusyError(int(binary.BigEndian.Uint16(rest[echoSize:]))))
+	s.close(newUnauthenticatedError(newBusyError(int(binary.BigEndian.Uint16(rest[echoSize:])))))
 }
 
 // receiveResponse handles a handshake response and the data packet that follows it.

@@ -196,6 +196,7 @@ func (s *session) updateDeadline() {
 	if s.isClosed {
 		return
 	}
+	s.reclaimKey()
 	s.setStalled(s.recovery.probeCount >= silentProbeCount || s.accept != nil && e.now >= s.createdAt+validationDelay)
 	s.recovery.timeoutMargin = e.getTimeoutMargin()
 	e.timers.setDeadline(s, s.getDeadline())
@@ -209,6 +210,18 @@ func (s *session) updateDeadline() {
 		s.idleList = &e.idleSessions[1]
 	}
 	s.idleElement = s.idleList.PushBack(s)
+}
+
+// reclaimKey gives new calls to the session on which the peer sends. After a simultaneous open each
+// side prefers another session, and the unused one expires.
+func (s *session) reclaimKey() {
+	if s.dial != nil || s.accept != nil || s.isExpiring() {
+		return
+	}
+	current := s.endpoint.sessionsByKey[s.key]
+	if current == nil || current.dial == nil && s.lastReceivedAt-current.lastReceivedAt > ackTimeout {
+		s.endpoint.sessionsByKey[s.key] = s
+	}
 }
 
 func (s *session) queueControlFrame(frame controlFrame) {

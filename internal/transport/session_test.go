@@ -250,3 +250,32 @@ func TestSessionSurvivesBurstOfLostAcks(t *testing.T) {
 		reader.mustCall(t, holder.peer, newGet(1<<20))
 	})
 }
+
+// A relay calls an attached node by key alone, so it needs the session that carries the keepalives.
+func TestLiveSessionIsFoundByKeyAfterSimultaneousOpen(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		relay, attached := n.addNode(newLink(100, 0)), n.addNode(newLink(100, 0))
+		relay.startCall(attached.peer, newGet(10))
+		for startTime := time.Now(); time.Since(startTime) < 2*idleTimeout; {
+			attached.mustCall(t, relay.peer, newGet(10))
+			time.Sleep(5 * time.Second)
+			if _, isFound := relay.GetSession(attached.peer.Key); !isFound {
+				t.Fatalf("no session by key after %v", time.Since(startTime))
+			}
+		}
+		relay.mustCall(t, Peer{Key: attached.peer.Key}, newGet(10))
+	})
+}
+
+func TestBusyDatagramIsUnauthenticated(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		caller, responder := n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0))
+		responder.lock()
+		responder.handshakeLoad.charge(responder.now, time.Hour)
+		responder.unlock()
+		err := caller.runCall(responder.peer, newGet(1)).err
+		if _, isBusy := errors.AsType[*BusyError](err); !isBusy || !errors.Is(err, ErrUnauthenticated) {
+			t.Errorf("error %v, expected a BusyError and ErrUnauthenticated", err)
+		}
+	})
+}
