@@ -27,6 +27,8 @@ type Record struct {
 	AlwaysOn bool  `cbor:"5,keyasint,omitempty"`
 	// Epoch identifies the contents of the node's disk.
 	Epoch uint64 `cbor:"6,keyasint,omitempty"`
+	// UplinkRate is the node's measured uplink in bytes per second, or 0 if that is unknown.
+	UplinkRate uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // SignedRecord is an encoded Record: public key, signature, then CBOR fields. It is forwarded

@@ -2,8 +2,6 @@ package membership
 
 import (
 	"context"
-	"crypto/rand"
-	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -44,7 +42,7 @@ func (s *Service) refreshOnce(ctx context.Context) (isAdded bool) {
 	if len(neighbors) == 0 {
 		return false
 	}
-	target := makeRandomID(self, mathrand.IntN(routing.CountCommonBits(self, neighbors[len(neighbors)-1].ID)+1))
+	target := s.makeRandomID(s.Random.IntN(routing.CountCommonBits(self, neighbors[len(neighbors)-1].ID) + 1))
 	closest := table.FindClosest(routing.Query{Target: target, Count: 1})
 	if len(closest) == 0 {
 		return false
@@ -73,9 +71,12 @@ func (s *Service) callWithRefreshTimeout(ctx context.Context, target wire.Contac
 	}
 }
 
-// makeRandomID returns an ID that shares exactly commonBits leading bits with self.
-func makeRandomID(self identity.NodeID, commonBits int) (id identity.NodeID) {
-	_, _ = rand.Read(id[:])
+// makeRandomID returns an ID that shares exactly commonBits leading bits with that of this node.
+func (s *Service) makeRandomID(commonBits int) (id identity.NodeID) {
+	self := s.Endpoint.Self.ID
+	for index := range id {
+		id[index] = byte(s.Random.Uint32())
+	}
 	index, bit := commonBits/8, byte(0x80)>>(commonBits%8)
 	copy(id[:index], self[:index])
 	id[index] = (self[index]^bit)&^(bit-1) | id[index]&(bit-1)

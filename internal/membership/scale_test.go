@@ -95,7 +95,7 @@ func measureTableSync(t *testing.T, nodeCount int) {
 		source.Self.UpdateRecord(func(record *identity.Record) {
 			record.Address, record.Weight, record.Capabilities = contact.Address, 1, uint64(wire.GetTypes(3))
 		})
-		newTableSync(&Service{Config: Config{Endpoint: source, Directory: t.TempDir()}})
+		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: source, Directory: t.TempDir()}})
 		source.Serve()
 		record, signed := source.Self.GetRecord()
 		follower.Table.ReportAlive(record, signed, 0)
@@ -109,7 +109,7 @@ func measureTableSync(t *testing.T, nodeCount int) {
 	runChurn(measuredTime, homeNodes, sources)
 
 	ctx, cancel := context.WithCancel(t.Context())
-	service := &Service{Config: Config{Endpoint: follower, Directory: t.TempDir()}}
+	service := &Service{Config: Config{Random: newRandom(), Endpoint: follower, Directory: t.TempDir()}}
 	service.reachability.Store(uint32(ReachabilityDirect))
 	sync := newTableSync(service)
 	follower.Serve()
@@ -125,7 +125,7 @@ func measureTableSync(t *testing.T, nodeCount int) {
 	service.workers.Wait()
 	stats, entryCount := follower.Transport.GetStats(), follower.Table.CountEntries()
 	_ = follower.Close() // No callback may use the table from here on.
-	follower.Table.Prune(silentLifetime, 0)
+	follower.Table.Prune()
 	heapBytes := readLiveHeap()
 	follower.Table = routing.NewTable(identity.NodeID{}, 1)
 	fmt.Printf("%d nodes: %d entries in %d kB; whole table %d kB; changes %.0f B/s received, %.0f B/s sent\n", nodeCount, entryCount, (heapBytes-readLiveHeap())/1000,

@@ -27,8 +27,6 @@ const (
 	clientCheckInterval = 30 * time.Second
 	// rejoinInterval is how often a node that sees nothing wrong joins again anyway.
 	rejoinInterval = 10 * time.Minute
-	// silentLifetime is how long a silent node stays in the table, to be probed for its return.
-	silentLifetime = 30 * time.Minute
 	// One check in silentProbeRatio also probes a silent node.
 	silentProbeRatio = 4
 	// pruneCheckCount is the number of checks between two passes over the table.
@@ -53,6 +51,8 @@ type Config struct {
 	IsIdle func() bool
 	// OnPong receives every answer to a maintenance ping.
 	OnPong func(context.Context, wire.Contact, *wire.Pong)
+	// Random is used only by this service.
+	Random *rand.Rand
 	Logger *slog.Logger
 }
 
@@ -67,14 +67,16 @@ type Service struct {
 	mappedPort   atomic.Uint32
 	rejoin       chan struct{}
 
-	observed     netip.Addr // The public address at the last join.
-	mapper       *portmap.Mapper
-	stopAttacher context.CancelFunc
-	workers      sync.WaitGroup
+	observed          netip.Addr // The public address at the last join.
+	announcedSequence uint64
+	mapper            *portmap.Mapper
+	stopAttacher      context.CancelFunc
+	workers           sync.WaitGroup
 }
 
 // New gives the finder its bootstrap peers, so lookups work before Run has joined.
 func New(config Config) *Service {
+	config.Random = rand.New(&lockedSource{source: config.Random})
 	s := &Service{
 		Config: config, rejoin: make(chan struct{}, 1),
 		attacher: nat.Attacher{Endpoint: config.Endpoint, Finder: config.Finder},
@@ -109,6 +111,9 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	}
 	s.workers.Go(func() { s.fillTable(ctx) })
+	if s.isStorageNode() {
+		s.workers.Go(func() { s.monitorNeighbors(ctx) })
+	}
 	for partnerIndex := range partnerCount {
 		if s.tableSync != nil {
 			s.workers.Go(func() { s.tableSync.run(ctx, partnerIndex) })
@@ -122,7 +127,7 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		// The first node of a network is alone until others join it.
 		s.isJoined.Store(len(s.Finder.SampleBootstrapPeers(1)) == 0 && s.isStorageNode() && len(s.Network.Bootstrap) <= 1)
-		rpc.Sleep(ctx, retryDelay/2+rand.N(retryDelay))
+		rpc.Sleep(ctx, s.addJitter(retryDelay))
 		retryDelay = min(2*retryDelay, checkInterval)
 	}
 }
@@ -142,9 +147,10 @@ func (s *Service) join(ctx context.Context) bool {
 		if err != nil {
 			return false
 		}
-		// Sessions that are already open have an older record.
-		_, _ = s.ping(ctx, helper)
-		s.pingAll(ctx, neighborhood.Closest)
+		s.announceRecord(ctx, append(neighborhood.Closest, helper))
+	}
+	if s.IsJoined() {
+		s.workers.Go(func() { s.probeBootstrapPeers(ctx) })
 	}
 	if !s.isJoined.Swap(true) {
 		s.Logger.Info("joined the network", "reachability", s.GetReachability(), "peers", table.CountLive())
@@ -153,9 +159,9 @@ func (s *Service) join(ctx context.Context) bool {
 }
 
 // getJoinWidth returns how many neighbors to find. A reachable node needs all that share keys
-// with it, for catch-up; a NAT node needs only relays.
+// with it; a NAT node needs only relays.
 func (s *Service) getJoinWidth() int {
-	if s.GetReachability() == ReachabilityDirect {
+	if s.hasAddress() {
 		return 3 * routing.NeighborhoodSize
 	}
 	return routing.NeighborhoodSize
@@ -167,12 +173,12 @@ func (s *Service) watch(ctx context.Context) {
 	if s.isStorageNode() {
 		interval = checkInterval
 	}
-	rejoinAt := time.Now().Add(rejoinInterval/2 + rand.N(rejoinInterval))
+	rejoinAt := time.Now().Add(s.addJitter(rejoinInterval))
 	if s.GetReachability() == ReachabilityUnknown {
 		rejoinAt = time.Now().Add(2 * interval)
 	}
 	for checkCount := 0; time.Now().Before(rejoinAt); checkCount++ {
-		dueAt := time.Now().Add(interval/2 + rand.N(interval))
+		dueAt := time.Now().Add(s.addJitter(interval))
 		select {
 		case <-ctx.Done():
 			return
@@ -184,12 +190,15 @@ func (s *Service) watch(ctx context.Context) {
 		if time.Since(dueAt) > 2*time.Second || !s.checkContact(ctx) {
 			return
 		}
+		if record, _ := s.Endpoint.Self.GetRecord(); record.Sequence != s.announcedSequence && s.isStorageNode() {
+			s.announceRecord(ctx, s.sampleNeighbors(s.getJoinWidth()))
+		}
 		// Churn alone leaves a part of the table silent. A third suggests a partition.
-		if rand.N(silentProbeRatio) == 0 || 3*table.CountLive() < 2*table.CountEntries() {
+		if s.Random.IntN(silentProbeRatio) == 0 || 3*table.CountLive() < 2*table.CountEntries() {
 			s.workers.Go(func() { s.probeSilent(ctx) })
 		}
 		if checkCount%pruneCheckCount == 0 {
-			table.Prune(silentLifetime, 10*routing.NeighborhoodSize)
+			table.Prune()
 		}
 		if checkCount == 0 || checkCount == 5 {
 			s.rememberPeers()
@@ -200,25 +209,15 @@ func (s *Service) watch(ctx context.Context) {
 // checkContact reports whether a neighbor answers, and still sees this node at the same address.
 func (s *Service) checkContact(ctx context.Context) bool {
 	neighbors := s.Endpoint.Table.FindClosest(routing.Query{Target: s.Endpoint.Self.ID, Count: routing.NeighborhoodSize / 2})
-	rand.Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
-	before, _ := s.Endpoint.Self.GetRecord()
+	// Two processes with one identity prefer the same few neighbors, which tell them of each other.
+	s.Random.Shuffle(min(len(neighbors), nat.RelayCount), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
 	_, pong := s.pingFirst(ctx, neighbors)
-	after, _ := s.Endpoint.Self.GetRecord()
-	return pong != nil && pong.Observed.Addr() == s.observed && after.Sequence == before.Sequence
+	return pong != nil && pong.Observed.Addr() == s.observed
 }
 
-// probeSilent pings one silent node. If it is back, a partition may have healed, so the probing
-// doubles for as long as most probes succeed.
-func (s *Service) probeSilent(ctx context.Context) {
-	for count := 1; count <= 128; count *= 2 {
-		targets := s.Endpoint.Table.SampleContacts(count, isSilent)
-		if len(targets) == 0 || 2*s.pingAll(ctx, targets) <= len(targets) {
-			return
-		}
-		if count == 4 {
-			s.requestRejoin()
-		}
-	}
+// announceRecord sends the node's record to neighbors, whose open sessions have an older one.
+func (s *Service) announceRecord(ctx context.Context, neighbors []wire.Contact) {
+	record, _ := s.Endpoint.Self.GetRecord()
+	s.announcedSequence = record.Sequence
+	s.pingAll(ctx, neighbors)
 }
-
-func isSilent(peer routing.Peer) bool { return !peer.IsLive() }

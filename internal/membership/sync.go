@@ -3,7 +3,6 @@ package membership
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -57,7 +56,7 @@ type tableSync struct {
 func newTableSync(service *Service) *tableSync {
 	s := &tableSync{
 		service: service, gate: rpc.NewGate(maxSyncBytes, transport.MaxBodySize),
-		startTime: time.Now(), cursorBase: rand.Uint64()>>1 + 1,
+		startTime: time.Now(), cursorBase: service.Random.Uint64()>>1 + 1,
 	}
 	if service.isStorageNode() {
 		rpc.Handle(service.Endpoint, s.handleSyncTable)
@@ -145,7 +144,7 @@ func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 	if s.service.isStorageNode() {
 		interval = syncInterval
 	}
-	for lifetime := minPartnerLifetime; rpc.Sleep(ctx, 100*time.Millisecond+rand.N(400*time.Millisecond)); {
+	for lifetime := minPartnerLifetime; rpc.Sleep(ctx, s.service.addJitter(300*time.Millisecond)); {
 		if partnerIndex >= s.countPartners() {
 			syncedAt = time.Now() // The first partner keeps the table up to date.
 			rpc.Sleep(ctx, interval)

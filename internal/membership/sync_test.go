@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
+
+func newRandom() *rand.Rand { return rand.New(&lockedSource{source: rand.NewPCG(1, 1)}) }
 
 func startEndpoint(t *testing.T, links *netem.TestNetwork) (*rpc.Endpoint, wire.Contact) {
 	host := links.MustAddHost(netem.HostConfig{Link: netem.NewLink(2e6, 2e6, 40*time.Millisecond, 0)})
@@ -31,7 +34,7 @@ func TestQueuedTableChangesAreBounded(t *testing.T) {
 		links := netem.NewTestNetwork(t)
 		server, contact := startEndpoint(t, links)
 		caller, _ := startEndpoint(t, links)
-		newTableSync(&Service{Config: Config{Endpoint: server, Directory: t.TempDir()}})
+		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: server, Directory: t.TempDir()}})
 		server.Serve()
 		caller.Serve()
 		for range 1000 {
@@ -62,7 +65,7 @@ func TestPullLeavesOutKnownRecordsAndCarriesSilence(t *testing.T) {
 		links := netem.NewTestNetwork(t)
 		server, contact := startEndpoint(t, links)
 		caller, _ := startEndpoint(t, links)
-		newTableSync(&Service{Config: Config{Endpoint: server, Directory: t.TempDir()}})
+		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: server, Directory: t.TempDir()}})
 		server.Serve()
 		caller.Serve()
 		nodes := makeListedNodes(100)
@@ -72,7 +75,7 @@ func TestPullLeavesOutKnownRecordsAndCarriesSilence(t *testing.T) {
 		nodes[0].announce(server)
 		nodes[1].isUp = false
 		nodes[1].announce(server)
-		sync := newTableSync(&Service{Config: Config{Endpoint: caller}})
+		sync := newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: caller}})
 		if _, err := sync.pull(t.Context(), contact, wire.SyncTable{MaxAgeMs: 1000, Known: sync.listKnown(time.Second)}); err != nil {
 			t.Fatal(err)
 		}

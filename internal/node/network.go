@@ -27,7 +27,9 @@ func (n *Node) openEndpoint(key identity.KeyPair) (err error) {
 		record.Weight, record.AlwaysOn, record.Epoch = placement.GetWeight(config.Quota), config.AlwaysOn, n.store.Epoch()
 	}
 	self := rpc.NewSelf(config.Network.ID, key, record, config.Now())
-	n.endpoint, err = rpc.NewEndpoint(self, routing.NewTable(self.ID, config.getBucketWidth()), config.Version, transport.Config{
+	table := routing.NewTable(self.ID, config.getBucketWidth())
+	table.SetRandom(config.newRandom("routing"))
+	n.endpoint, err = rpc.NewEndpoint(self, table, config.Version, transport.Config{
 		Conn: config.Conn, UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, IsDedicated: config.AlwaysOn,
 		Observer: config.Observer, Controls: config.Controls.Transport, Logger: config.Logger,
 	})
@@ -43,7 +45,7 @@ func (n *Node) createMembership() {
 		Endpoint: n.endpoint, Finder: n.finder, Network: config.Network,
 		Listen: config.Conn.LocalAddress(), Advertise: config.Advertise, PortMapping: config.PortMapping,
 		FS: config.FS, Directory: config.DataDirectory,
-		IsIdle: n.downloader.IsIdle, OnPong: n.compareRevocations, Logger: config.Logger,
+		IsIdle: n.downloader.IsIdle, OnPong: n.compareRevocations, Random: config.newRandom("membership"), Logger: config.Logger,
 	})
 	n.addWorker(n.membership.Run)
 }

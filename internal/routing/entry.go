@@ -25,6 +25,7 @@ type entry struct {
 	id              identity.NodeID
 	key             identity.PublicKey
 	address         [16]byte
+	uplinkRate      uint32
 	port            uint16
 	version, weight uint8
 	isAlwaysOn      bool
@@ -49,13 +50,20 @@ func (e *entry) getAddress() netip.AddrPort {
 }
 
 func (e *entry) getContact() wire.Contact {
-	return wire.Contact{Key: e.key, ID: e.id, Address: e.getAddress(), Version: e.version, Weight: e.weight, AlwaysOn: e.isAlwaysOn}
+	return wire.Contact{Key: e.key, ID: e.id, Address: e.getAddress(), Version: e.version, Weight: e.weight, AlwaysOn: e.isAlwaysOn, UplinkRate: e.uplinkRate}
 }
 
 // setAlive requires a contact with a valid address.
 func (e *entry) setAlive(contact wire.Contact) {
-	e.id, e.key, e.address, e.port = contact.ID, contact.Key, contact.Address.Addr().As16(), contact.Address.Port()
-	e.version, e.weight, e.isAlwaysOn, e.silentAt = contact.Version, contact.Weight, contact.AlwaysOn, 0
+	e.id = contact.ID
+	e.key = contact.Key
+	e.address = contact.Address.Addr().As16()
+	e.port = contact.Address.Port()
+	e.version = contact.Version
+	e.weight = contact.Weight
+	e.isAlwaysOn = contact.AlwaysOn
+	e.uplinkRate = contact.UplinkRate
+	e.silentAt = 0
 }
 
 // setRecord requires an authentic record.

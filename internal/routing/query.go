@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -74,6 +73,22 @@ func (t *Table) FindClosest(query Query) []wire.Contact {
 	return contacts
 }
 
+// ListNeighbors returns the liveCount live nodes that are closest to this one, and the unresponsive
+// nodes between them, closest first.
+func (t *Table) ListNeighbors(liveCount int) (peers []Peer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	peers = make([]Peer, 0, min(liveCount, len(t.entries)))
+	walkByDistance(t.entries, &t.self, 0, func(e *entry) bool {
+		peers = append(peers, t.describeEntry(e))
+		if e.isLive() {
+			liveCount--
+		}
+		return liveCount > 0
+	})
+	return peers
+}
+
 // Sample returns up to count entries for which accept is true, chosen uniformly. accept runs
 // with the table locked.
 func (t *Table) Sample(count int, accept func(Peer) bool) []Peer {
@@ -86,7 +101,7 @@ func (t *Table) Sample(count int, accept func(Peer) bool) []Peer {
 	const stride = 2_147_483_647
 	size := uint64(len(t.entries))
 	var peers []Peer
-	for step, index := uint64(0), rand.Uint64N(size); step < size && len(peers) < count; step, index = step+1, (index+stride)%size {
+	for step, index := uint64(0), t.random.Uint64N(size); step < size && len(peers) < count; step, index = step+1, (index+stride)%size {
 		if peer := t.describeEntry(&t.entries[index]); accept(peer) {
 			peers = append(peers, peer)
 		}

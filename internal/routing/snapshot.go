@@ -2,7 +2,6 @@ package routing
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -42,11 +41,11 @@ func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Cont
 	}
 	slices.SortFunc(nodes, func(a, b listedNode) int { return bytes.Compare(a.contact.ID[:], b.contact.ID[:]) })
 	nodes = slices.CompactFunc(nodes, func(a, b listedNode) bool { return a.contact.ID == b.contact.ID })
-	// A table or bucket that overflows must be a uniform sample.
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	// A table or bucket that overflows must be a uniform sample.
+	t.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	t.isSynced = true
 	added := nodes[:0]
 	for _, node := range nodes {

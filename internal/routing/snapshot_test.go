@@ -72,11 +72,11 @@ func TestPruneKeepsOnlyNeighborsRecords(t *testing.T) {
 		}
 		near := table.FindClosest(Query{Count: NeighborhoodSize})[NeighborhoodSize-1].ID
 		far := table.FindClosest(Query{Target: identity.NodeID{0xff}, Count: 1})[0].ID
-		if table.Prune(time.Hour, 0); table.FindSuperseding(far, 0) == nil {
+		if table.Prune(); table.FindSuperseding(far, 0) == nil {
 			t.Error("a record was freed while it was news")
 		}
 		time.Sleep(MaxChangeAge + time.Second)
-		if table.Prune(time.Hour, 0); table.FindSuperseding(far, 0) != nil || table.FindSuperseding(near, 0) == nil {
+		if table.Prune(); table.FindSuperseding(far, 0) != nil || table.FindSuperseding(near, 0) == nil {
 			t.Error("expected only the neighbor's record to remain")
 		}
 	})

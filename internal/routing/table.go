@@ -3,6 +3,7 @@ package routing
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
@@ -18,6 +19,12 @@ const (
 	nearBucketWidth = 4 * NeighborhoodSize
 	// defaultRoundTrip stands in until a round trip has been measured.
 	defaultRoundTrip = 150 * time.Millisecond
+
+	// An unresponsive node stays for unresponsiveTTL, to be probed for its return. The closest
+	// retainedCount stay for retainedTTL: after a long partition they lead back to its other side.
+	unresponsiveTTL = 30 * time.Minute
+	retainedTTL     = 7 * 24 * time.Hour
+	retainedCount   = 3 * NeighborhoodSize
 )
 
 // Table is safe for concurrent use. It is one sorted slice, in which a bucket is only a count, so
@@ -33,11 +40,22 @@ type Table struct {
 	typicalRoundTrip time.Duration
 	heardAt          instant // Last direct contact with any node.
 	isSynced         bool
+	random           *rand.Rand
 }
 
 // NewTable returns an empty table with bucketWidth entries per bucket.
 func NewTable(self identity.NodeID, bucketWidth int) *Table {
-	return &Table{self: self, bucketWidth: bucketWidth, epoch: time.Now().Add(-time.Hour), typicalRoundTrip: defaultRoundTrip}
+	return &Table{
+		self: self, bucketWidth: bucketWidth, epoch: time.Now().Add(-time.Hour),
+		typicalRoundTrip: defaultRoundTrip, random: rand.New(rand.NewChaCha8(self)),
+	}
+}
+
+// SetRandom replaces the generator behind samples, which by default depends only on the node's ID.
+func (t *Table) SetRandom(random *rand.Rand) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.random = random
 }
 
 func (t *Table) findLocked(id identity.NodeID) (index int, found *entry) {
@@ -84,9 +102,22 @@ func (t *Table) ReportSilent(id identity.NodeID) {
 	e.silentAt = t.getNow()
 	// Only neighbors pass silence on, and only while their own link works: one node's outage must
 	// not make the whole network avoid its peers.
-	if !e.isReportedSilent && e.silentAt-t.heardAt < 3*time.Second && t.countCloserLocked(CountCommonBits(t.self, id)) < NeighborhoodSize {
+	if !e.isReportedSilent && e.silentAt-t.heardAt < 3*time.Second && t.isNeighborLocked(id) {
 		e.isReportedSilent, e.changedAt = true, e.silentAt
 	}
+}
+
+// isNeighborLocked reports whether fewer than NeighborhoodSize live nodes are in closer buckets than id.
+func (t *Table) isNeighborLocked(id identity.NodeID) bool {
+	bucket, closerCount := CountCommonBits(t.self, id), 0
+	walkByDistance(t.entries, &t.self, 0, func(e *entry) bool {
+		isCloser := CountCommonBits(t.self, e.id) > bucket
+		if isCloser && e.isLive() {
+			closerCount++
+		}
+		return isCloser && closerCount < NeighborhoodSize
+	})
+	return closerCount < NeighborhoodSize
 }
 
 // countCloserLocked returns the number of entries in the buckets that are closer than bucket.
@@ -97,21 +128,31 @@ func (t *Table) countCloserLocked(bucket int) (count int) {
 	return count
 }
 
-// Prune forgets nodes that have been silent for silentLifetime, while more than keptCount entries
-// remain. It also frees the records that ListChanges no longer returns. Those of neighbors stay, for
-// FindSuperseding.
-func (t *Table) Prune(silentLifetime time.Duration, keptCount int) {
+// Prune removes the unresponsive nodes that have expired. It also frees the records that ListChanges
+// no longer returns. Those of neighbors stay, for FindSuperseding.
+func (t *Table) Prune() {
 	now := t.getNow()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for index := len(t.entries) - 1; index >= 0; index-- {
-		switch e := &t.entries[index]; {
-		case !e.isLive() && now-e.silentAt > silentLifetime && len(t.entries) > keptCount:
-			t.removeLocked(e.id)
-		case e.signed != nil && now-e.changedAt > MaxChangeAge && !t.isNearLocked(CountCommonBits(t.self, e.id)):
+	isExpired := make(map[identity.NodeID]bool)
+	liveCount, keptCount := 0, 0
+	walkByDistance(t.entries, &t.self, 0, func(e *entry) bool {
+		switch age := now - e.silentAt; {
+		case e.isLive():
+			liveCount++
+		case age <= unresponsiveTTL:
+		case age <= retainedTTL && keptCount < retainedCount:
+			keptCount++
+		default:
+			isExpired[e.id] = true
+			t.bucketSizes[CountCommonBits(t.self, e.id)]--
+		}
+		if now-e.changedAt > MaxChangeAge && liveCount > nearBucketWidth {
 			e.signed = nil
 		}
-	}
+		return true
+	})
+	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool { return isExpired[e.id] })
 }
 
 func (t *Table) removeLocked(id identity.NodeID) {

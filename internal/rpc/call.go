@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -15,13 +16,31 @@ import (
 // the transport would await forever. It exceeds the time that any handler takes.
 const callTimeout = 20 * time.Second
 
+// ErrWrongIdentity means that a call was answered under another key than its target's. An Ed25519 key
+// and its negation share one X25519 key, so the handshake alone does not tell them apart.
+var ErrWrongIdentity = errors.New("the peer answered under another identity")
+
+func (e *Endpoint) deriveExchangeKey(key identity.PublicKey) ([32]byte, error) {
+	if exchangeKey, isCached := e.exchangeKeys.Get(key); isCached {
+		return exchangeKey, nil
+	}
+	exchangeKey, err := key.DeriveExchangeKey()
+	if err == nil {
+		e.exchangeKeys.Add(key, exchangeKey)
+	}
+	return exchangeKey, err
+}
+
 // FindSession returns the established session with the node that owns key.
 func (e *Endpoint) FindSession(key identity.PublicKey) (transport.Session, bool) {
-	exchangeKey, err := e.keys.deriveExchangeKey(key)
+	exchangeKey, err := e.deriveExchangeKey(key)
 	if err != nil {
 		return transport.Session{}, false
 	}
-	return e.Transport.GetSession(exchangeKey)
+	if session, isFound := e.Transport.GetSession(exchangeKey); isFound && GetRecord(session).Key == key {
+		return session, true
+	}
+	return transport.Session{}, false
 }
 
 // Start begins a call, through target.Via if that is set. The rules of transport.Call apply to
@@ -35,16 +54,19 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 	}
 	var peer transport.Peer
 	// A key that is not a curve point leaves peer empty, which fails the call with ErrNoSession.
-	if exchangeKey, err := e.keys.deriveExchangeKey(nextHop.Key); err == nil {
+	if exchangeKey, err := e.deriveExchangeKey(nextHop.Key); err == nil {
 		peer = transport.Peer{Key: exchangeKey, Address: nextHop.Address}
 		// Initiations to absent nodes would otherwise be most of an idle node's traffic. Reads keep every retry.
 		peer.IsPresumedDown = call.Message.Type != wire.TypeGet && call.Message.Type != wire.TypeRelay && e.Table.IsSilentAt(nextHop.ID, nextHop.Address)
 	}
 	startTime, onDone := time.Now(), call.OnDone
 	call.OnDone = func(response transport.Response, err error) {
+		if err == nil && GetRecord(response.Session).Key != nextHop.Key {
+			response, err = transport.Response{}, ErrWrongIdentity
+		}
 		if err == nil {
 			e.reportAlive(response.Session)
-		} else if errors.Is(err, transport.ErrUnresponsive) {
+		} else if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, ErrWrongIdentity) {
 			// Silence at an address that somebody else supplied says nothing about the entry.
 			if known, _ := e.Table.Find(nextHop.ID); known.Address == nextHop.Address && known.HeardAt.Before(startTime.Add(time.Second)) {
 				e.Table.ReportSilent(nextHop.ID)
@@ -105,9 +127,12 @@ func (e *Endpoint) Call(ctx context.Context, target wire.Contact, request, reply
 }
 
 // Decode turns the outcome of a call into reply or an error, and imports the contacts in either.
-// The transport's own busy signal becomes a *wire.Reject like any other.
+// The transport's own busy signal becomes a *wire.Reject, and keeps transport.ErrUnauthenticated.
 func Decode(response transport.Response, err error, reply wire.Message) error {
 	if busy, isBusy := errors.AsType[*transport.BusyError](err); isBusy {
+		if errors.Is(err, transport.ErrUnauthenticated) {
+			return fmt.Errorf("%w: %w", wire.NewBusy(busy.RetryAfter), transport.ErrUnauthenticated)
+		}
 		return wire.NewBusy(busy.RetryAfter)
 	}
 	if err != nil {
@@ -128,6 +153,13 @@ func Decode(response transport.Response, err error, reply wire.Message) error {
 		ImportContacts(reply.Contacts, response.Session)
 	}
 	return err
+}
+
+// IsAnsweredBy reports whether err, the result of Decode for a call to target, proves that target is
+// alive: it has answered or rejected in an authenticated session. A relay can forge either.
+func IsAnsweredBy(target wire.Contact, err error) bool {
+	_, isRejected := errors.AsType[*wire.Reject](err)
+	return target.Via == nil && (err == nil || isRejected && !errors.Is(err, transport.ErrUnauthenticated))
 }
 
 // GetRetryAfter reports whether err is a busy rejection, and how long to wait before a retry.

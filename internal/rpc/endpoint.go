@@ -8,14 +8,21 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// maxAdmissionPings bounds the concurrent pings that check callers for the routing table.
-const maxAdmissionPings = 32
+const (
+	// maxAdmissionPings bounds the concurrent pings that check callers for the routing table.
+	maxAdmissionPings = 32
+	// latestRecordCount covers a node's neighbors, and the nodes that it relays for.
+	latestRecordCount = 256
+	exchangeKeyCount  = 256
+)
 
 // Endpoint is one node's interface to the network.
 type Endpoint struct {
@@ -31,7 +38,9 @@ type Endpoint struct {
 
 	requestCount, rejectionCount atomic.Int64
 
-	keys keyCache
+	// exchangeKeys saves a derivation that takes longer than the rest of a call.
+	exchangeKeys  *lru.Cache[identity.PublicKey, [32]byte]
+	latestRecords *lru.Cache[identity.NodeID, *peerIdentity]
 
 	mu        sync.Mutex
 	admitting map[identity.NodeID]struct{}
@@ -44,6 +53,9 @@ func NewEndpoint(self *Self, table *routing.Table, version int, config transport
 		Self: self, Table: table, Version: version,
 		isServing: make(chan struct{}), admitting: make(map[identity.NodeID]struct{}),
 	}
+	// lru.New fails only for a size below 1.
+	e.exchangeKeys, _ = lru.New[identity.PublicKey, [32]byte](exchangeKeyCount)
+	e.latestRecords, _ = lru.New[identity.NodeID, *peerIdentity](latestRecordCount)
 	config.Prologue = self.Network[:]
 	config.PrivateKey = self.KeyPair.DeriveExchangeSecret()
 	config.Types, config.BaseTypes, config.EarlyTypes = wire.GetTypes(version), wire.BaseTypes, wire.EarlyTypes

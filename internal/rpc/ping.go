@@ -1,8 +1,10 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -30,14 +32,39 @@ func (e *Endpoint) Ping(ctx context.Context, target wire.Contact) (*wire.Pong, e
 
 // AnswerPing takes the caller's record from ping, and answers with this node's.
 func (e *Endpoint) AnswerPing(request *Request, ping *wire.Ping, revocationSerial uint64) {
+	e.AnswerPingWith(request, ping, wire.Pong{RevocationSerial: revocationSerial})
+}
+
+// AnswerPingWith is AnswerPing for a pong whose revocation fields the caller has set.
+func (e *Endpoint) AnswerPingWith(request *Request, ping *wire.Ping, pong wire.Pong) {
 	if ping.Record != nil {
 		if err := updateIdentity(request.Session, ping.Record); err != nil {
 			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
 			return
 		}
 	}
-	_, signed := e.Self.GetRecord()
-	pong := &wire.Pong{Record: signed, Observed: request.Session.Address, RevocationSerial: revocationSerial}
-	pong.Supersede = e.Table.FindSuperseding(request.Caller.ID, GetRecord(request.Session).Sequence)
-	request.Reply(pong)
+	_, pong.Record = e.Self.GetRecord()
+	pong.Observed = request.Session.Address
+	if ping.Record != nil {
+		pong.Supersede = e.findSuperseding(getIdentity(request.Session))
+	}
+	request.Reply(&pong)
+}
+
+// findSuperseding returns a record whose sequence number caller has to move past, or nil. Nodes behind
+// NAT are in no routing table, so the latest records of recent callers are kept as well.
+func (e *Endpoint) findSuperseding(caller *peerIdentity) identity.SignedRecord {
+	if caller.record.Weight == 0 {
+		return nil
+	}
+	id, sequence := caller.contact.ID, caller.record.Sequence
+	latest, isKnown := e.latestRecords.Get(id)
+	if !isKnown || sequence > latest.record.Sequence {
+		latest = caller
+		e.latestRecords.Add(id, caller)
+	}
+	if signed := e.Table.FindSuperseding(id, sequence); signed != nil || bytes.Equal(latest.signed, caller.signed) {
+		return signed
+	}
+	return latest.signed
 }

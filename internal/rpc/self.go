@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
@@ -13,9 +14,10 @@ type Self struct {
 	KeyPair identity.KeyPair
 	ID      identity.NodeID
 
-	mu     sync.Mutex
-	record identity.Record
-	signed identity.SignedRecord
+	mu         sync.Mutex
+	record     identity.Record
+	signed     identity.SignedRecord
+	duplicates duplicateDetector
 }
 
 // NewSelf signs the first record. Its sequence number starts at now in seconds, which usually
@@ -40,12 +42,18 @@ func (s *Self) UpdateRecord(update func(*identity.Record)) (isChanged bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	record := s.record
-	if update(&record); record == s.record {
+	update(&record)
+	if record == s.record {
 		return false
 	}
-	record.Sequence = max(record.Sequence, s.record.Sequence+1)
-	s.record, s.signed = record, s.KeyPair.SignRecord(s.Network, record)
+	s.signLocked(record, s.record.Sequence+1)
 	return true
+}
+
+func (s *Self) signLocked(record identity.Record, minSequence uint64) {
+	record.Sequence = max(record.Sequence, minSequence)
+	s.record = record
+	s.signed = s.KeyPair.SignRecord(s.Network, record)
 }
 
 // Supersede moves the sequence number past that of old, if old is a record of this node.
@@ -54,7 +62,15 @@ func (s *Self) Supersede(old identity.SignedRecord) (isChanged bool) {
 	if err != nil || record.Key != s.KeyPair.Public() || !old.IsAuthentic(s.Network) {
 		return false
 	}
-	return s.UpdateRecord(func(current *identity.Record) {
-		current.Sequence = max(current.Sequence, record.Sequence+1)
-	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if record.Sequence < s.record.Sequence {
+		return false
+	}
+	// This process has signed only one record with so high a sequence number.
+	if !bytes.Equal(old, s.signed) {
+		s.duplicates.addForeignRecord(record.Address, time.Now())
+	}
+	s.signLocked(s.record, record.Sequence+1)
+	return true
 }

@@ -21,6 +21,8 @@ type Contact struct {
 	Version  uint8
 	Weight   uint8
 	AlwaysOn bool
+	// UplinkRate is that of the node's record. Lists do not carry it.
+	UplinkRate uint32
 	// Attached means that the node is behind NAT, and that the list's sender relays for it.
 	Attached bool
 	// Replica means that the list's sender has this node's receipt for the requested key.
@@ -35,7 +37,7 @@ type Contact struct {
 func NewContact(record identity.Record) Contact {
 	return Contact{
 		Key: record.Key, ID: record.Key.ID(), Address: record.Address,
-		Version: GetVersion(record.Capabilities), Weight: record.Weight, AlwaysOn: record.AlwaysOn,
+		Version: GetVersion(record.Capabilities), Weight: record.Weight, AlwaysOn: record.AlwaysOn, UplinkRate: record.UplinkRate,
 	}
 }
 

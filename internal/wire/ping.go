@@ -22,6 +22,8 @@ type Pong struct {
 	Supersede identity.SignedRecord `cbor:"3,keyasint,omitempty"`
 	// RevocationSerial is the serial number of the sender's revocation list.
 	RevocationSerial uint64 `cbor:"4,keyasint,omitempty"`
+	// RevocationDigest identifies the set of revocations that the sender knows.
+	RevocationDigest uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Type implements Message.
