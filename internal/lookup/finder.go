@@ -26,6 +26,8 @@ const (
 	maxRelays = 8
 	// maxBusyWait is how long a FIND_NODE lookup keeps retrying busy nodes.
 	maxBusyWait = 3 * time.Second
+	// minPeerWait lets membership find a live bootstrap peer before a lookup fails with ErrNoPeers.
+	minPeerWait = 3 * time.Second
 	// silenceLifetime is how long a silent node is left out of first attempts, whoever lists it.
 	silenceLifetime = 30 * time.Second
 )
@@ -66,6 +68,7 @@ func (f *Finder) SampleBootstrapPeers(count int) []wire.Contact {
 func (f *Finder) StartSearch(target identity.NodeID) *Search {
 	search := NewSearch(target, f.endpoint.Self.ID)
 	search.Add(f.endpoint.Table.FindClosest(routing.Query{Target: target, Count: routing.NeighborhoodSize + 4}))
+	search.hasTablePeers = len(search.candidates) > 0
 	search.isExact = f.endpoint.Table.Covers(target)
 	if len(search.candidates) < routing.NeighborhoodSize {
 		search.Add(f.SampleBootstrapPeers(routing.NeighborhoodSize / 2))
@@ -81,6 +84,18 @@ func (f *Finder) RestartSearch(search *Search) {
 	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize}))
 	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize, IncludeSilent: true}))
 	search.Add(f.SampleBootstrapPeers(routing.NeighborhoodSize))
+}
+
+// AddNewPeers adds to search the closest nodes that have entered the routing table since it began, and
+// returns those to ask at once. A search that nobody has answered may know only dead bootstrap peers.
+func (f *Finder) AddNewPeers(search *Search) []wire.Contact {
+	if search.hasTablePeers {
+		return nil
+	}
+	peers := f.endpoint.Table.FindClosest(routing.Query{Target: search.target, Count: Parallelism})
+	search.Add(peers)
+	search.hasTablePeers = len(peers) > 0
+	return slices.DeleteFunc(peers, func(peer wire.Contact) bool { return !search.IsReady(peer, time.Now()) })
 }
 
 // IsRecentlySilent reports whether contact has just failed to answer at the same address.
@@ -101,6 +116,9 @@ type Neighborhood struct {
 	SpareRates map[identity.NodeID]int64
 	// Full has the nodes that have no room for a chunk.
 	Full map[identity.NodeID]bool
+	// Replicas are the nodes whose receipts any answer listed, in a result of FindHolders. Each has the
+	// best route that was listed, or none.
+	Replicas []wire.Contact
 	// MemberCount is the size of the neighborhood for the purpose of quorums.
 	MemberCount int
 }
@@ -119,16 +137,38 @@ func (f *Finder) RetryClosest(ctx context.Context, target identity.NodeID, count
 	return f.findClosest(ctx, search, count)
 }
 
+// FindHolders is FindClosest for the 20 closest nodes that also fills in Replicas. It continues past
+// full provider tables, and Closest then has more than 20 nodes.
+func (f *Finder) FindHolders(ctx context.Context, key chunk.Key) (Neighborhood, error) {
+	search := f.StartSearch(identity.NodeID(key))
+	search.isSeekingProviders = true
+	return f.findClosest(ctx, search, routing.NeighborhoodSize)
+}
+
+// addReplica keeps an address over a relay, and a relay over no route.
+func (n *Neighborhood) addReplica(contact wire.Contact) {
+	index := slices.IndexFunc(n.Replicas, func(known wire.Contact) bool { return known.ID == contact.ID })
+	switch {
+	case index < 0 && len(n.Replicas) < maxCandidates:
+		n.Replicas = append(n.Replicas, contact)
+	case index >= 0 && !n.Replicas[index].Address.IsValid() && contact.HasRoute():
+		n.Replicas[index] = contact
+	}
+}
+
 func (f *Finder) findClosest(ctx context.Context, search *Search, count int) (Neighborhood, error) {
 	result, target := Neighborhood{
 		Relays: make(map[identity.NodeID][]wire.Contact), SpareRates: make(map[identity.NodeID]int64), Full: make(map[identity.NodeID]bool),
 	}, search.target
-	err := f.run(ctx, search, count, func(sender wire.Contact, reply *wire.Peers) bool {
+	onReply := func(sender wire.Contact, reply *wire.Peers) {
 		if reply.Full {
 			result.Full[sender.ID] = true
 		}
 		result.SpareRates[sender.ID] = int64(reply.SpareRate)
 		for _, contact := range reply.Contacts {
+			if contact.Replica {
+				result.addReplica(contact)
+			}
 			relays := result.Relays[contact.ID]
 			if !contact.Attached || contact.ID == search.self || len(relays) == maxRelays || relays == nil && len(result.Attached) == maxCandidates {
 				continue
@@ -138,8 +178,8 @@ func (f *Finder) findClosest(ctx context.Context, search *Search, count int) (Ne
 			}
 			result.Relays[contact.ID] = append(relays, *contact.Via)
 		}
-		return false
-	})
+	}
+	err := f.run(ctx, search, count, onReply, func(time.Time) bool { return false })
 	for _, c := range search.candidates {
 		// Nodes that are known to be silent may have been evicted, so they must not raise the quorum.
 		if known, _ := f.endpoint.Table.Find(c.contact.ID); c.status == pending && !known.IsLive() {
@@ -160,13 +200,13 @@ func (f *Finder) EstimateClosest(ctx context.Context, target identity.NodeID) ([
 	return neighborhood.Closest, err
 }
 
-// Resolve finds a route to the node with the given ID: its address, or a relay. It passes over
+// Resolve finds a route to the node with the given ID: its address, or else a relay. It passes over
 // the routes for which isExcluded, if set, is true.
 func (f *Finder) Resolve(ctx context.Context, id identity.NodeID, isExcluded func(wire.Contact) bool) (wire.Contact, error) {
 	var route wire.Contact
 	search := f.StartSearch(id)
 	search.isSeekingNode = true
-	err := f.run(ctx, search, routing.NeighborhoodSize, func(sender wire.Contact, reply *wire.Peers) bool {
+	onReply := func(sender wire.Contact, reply *wire.Peers) {
 		for _, contact := range append(reply.Contacts, sender) {
 			// An address counts once the node itself has answered from it.
 			isConfirmed := contact.Via != nil || sender.ID == id && contact.Address == sender.Address
@@ -177,7 +217,9 @@ func (f *Finder) Resolve(ctx context.Context, id identity.NodeID, isExcluded fun
 				search.targetListedAt = time.Now()
 			}
 		}
-		return route.HasRoute()
+	}
+	err := f.run(ctx, search, routing.NeighborhoodSize, onReply, func(now time.Time) bool {
+		return route.HasRoute() && (route.Via == nil || !search.mayReachTarget(now))
 	})
 	if err == nil && !route.HasRoute() {
 		err = ErrUnresolved
@@ -191,33 +233,42 @@ type findNodeResult struct {
 	err     error
 }
 
-// run drives search until width nodes have answered, or until onReply returns true. Requests that
+// run drives search until width nodes have answered, or until isDone returns true. Requests that
 // are still open are left to finish, so that the routing table learns which nodes are silent.
-func (f *Finder) run(ctx context.Context, search *Search, width int, onReply func(wire.Contact, *wire.Peers) bool) error {
+func (f *Finder) run(ctx context.Context, search *Search, width int, onReply func(wire.Contact, *wire.Peers), isDone func(time.Time) bool) error {
 	results, done := make(chan findNodeResult, routing.NeighborhoodSize), make(chan struct{})
 	defer close(done)
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	startTime, answerCount := time.Now(), 0
+	deliver := func(result findNodeResult) {
+		go func() {
+			select {
+			case results <- result:
+			case <-done:
+			}
+		}()
+	}
 	for {
 		now := time.Now()
-		f.askNext(search, now, func(result findNodeResult) {
-			go func() {
-				select {
-				case results <- result:
-				case <-done:
-				}
-			}()
-		})
+		if isDone(now) {
+			return nil
+		}
+		if answerCount == 0 {
+			for _, contact := range f.AddNewPeers(search) {
+				f.ask(search, contact, now, deliver)
+			}
+		}
+		f.askNext(search, now, deliver)
 		if search.IsSettled(now) {
 			switch {
 			case answerCount == 0 && !search.includesSilent:
 				f.RestartSearch(search)
 				continue
-			case answerCount == 0 && !search.HasPending():
+			case answerCount == 0 && !search.HasPending() && now.Sub(startTime) >= minPeerWait:
 				return ErrNoPeers
 			case answerCount == 0:
-			case search.width < width && search.Extend(now):
+			case (search.width < width || !search.IsComplete(now)) && search.Extend(now):
 				continue
 			default:
 				return nil
@@ -236,17 +287,16 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 			} else {
 				answerCount++
 				search.MarkAnswered(result.contact, result.reply)
-				if onReply(result.contact, &result.reply) {
-					return nil
-				}
+				onReply(result.contact, &result.reply)
 			}
 		}
 	}
 }
 
 // askNext sends the requests that are due. Once the window is exact, all of it is asked at once.
+// Before that, each overdue request makes room for two, so dead nodes cost logarithmic time.
 func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeResult)) {
-	parallelism := Parallelism
+	parallelism := Parallelism + search.countOverdue(now)
 	if search.IsExact() && !search.isSeekingNode {
 		parallelism = routing.NeighborhoodSize
 	}
@@ -264,11 +314,17 @@ func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeRes
 			continue
 		}
 		activeCount++
-		search.MarkAsked(contact, now.Add(f.endpoint.Transport.GetLoad().DialDelay), GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID))+f.endpoint.Transport.GetTimeoutMargin())
-		f.endpoint.StartCall(contact, &wire.FindNode{Target: search.target, After: search.after}, func(response transport.Response, err error) {
-			result := findNodeResult{contact: contact}
-			result.err = rpc.Decode(response, err, &result.reply)
-			deliver(result)
-		})
+		f.ask(search, contact, now, deliver)
 	}
+}
+
+func (f *Finder) ask(search *Search, contact wire.Contact, now time.Time, deliver func(findNodeResult)) {
+	hedgeDelay := GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID)) + f.endpoint.Transport.GetTimeoutMargin()
+	search.MarkAsked(contact, now.Add(f.endpoint.Transport.GetLoad().DialDelay), hedgeDelay)
+	request := &wire.FindNode{Target: search.target, After: search.after, Providers: search.isSeekingProviders}
+	f.endpoint.StartCall(contact, request, func(response transport.Response, err error) {
+		result := findNodeResult{contact: contact}
+		result.err = rpc.Decode(response, err, &result.reply)
+		deliver(result)
+	})
 }

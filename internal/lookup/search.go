@@ -40,6 +40,7 @@ type candidate struct {
 	hedgeAt, slowAt time.Time
 	retryAt         time.Time  // While unasked, after a busy rejection.
 	reply           wire.Peers // Without its Contacts.
+	listsReplica    bool
 }
 
 // Search tracks the nodes closest to a target, and what each has answered.
@@ -48,12 +49,18 @@ type Search struct {
 	candidates   []*candidate // Closest first.
 	width        int
 	after        *identity.NodeID
+	// hasShortFirstPage is set once an answer has listed providers, and so fewer close nodes.
+	hasShortFirstPage bool
 	// isExact is set once the closest candidates are believed to be the closest in the network.
 	isExact bool
 	// includesSilent is set once recently silent nodes are asked too.
 	includesSilent bool
 	// isSeekingNode is set if the search can end before it has heard from the whole window.
 	isSeekingNode bool
+	// isSeekingProviders is set if FIND_NODE requests ask for the target's replicas.
+	isSeekingProviders bool
+	// hasTablePeers is set once the routing table has supplied a candidate.
+	hasTablePeers bool
 	// targetListedAt is when an answer first gave an address of the node that the search seeks.
 	targetListedAt time.Time
 }
@@ -156,6 +163,17 @@ func (s *Search) CountActive(now time.Time) int {
 	return count
 }
 
+// countOverdue returns the number of unanswered requests that are due for a hedge.
+func (s *Search) countOverdue(now time.Time) int {
+	count := 0
+	for _, c := range s.candidates {
+		if c.status == pending && !now.Before(c.hedgeAt) {
+			count++
+		}
+	}
+	return count
+}
+
 // GetHedgeDelay returns how long to wait for a peer with the given RTT before asking another too.
 func GetHedgeDelay(roundTrip time.Duration) time.Duration {
 	return max(roundTrip*3/2, 20*time.Millisecond)
@@ -173,7 +191,14 @@ func (s *Search) MarkAsked(contact wire.Contact, now time.Time, hedgeDelay time.
 // MarkAnswered records the reply of contact, and adds the nodes that it lists.
 func (s *Search) MarkAnswered(contact wire.Contact, reply wire.Peers) {
 	s.Add(reply.Contacts)
-	s.isExact = s.isExact || reply.Wide || reply.Owner
+	listsReplica := slices.ContainsFunc(reply.Contacts, func(listed wire.Contact) bool { return listed.Replica })
+	listsCache := slices.ContainsFunc(reply.Contacts, func(listed wire.Contact) bool { return listed.Cache })
+	if s.after == nil && (listsReplica || listsCache) {
+		s.hasShortFirstPage = true
+	}
+	if reply.Wide || listsReplica || s.ranksItselfAmongClosest(contact, reply.Contacts) {
+		s.isExact = true
+	}
 	reply.Contacts = nil
 	for _, c := range s.candidates[s.findIndex(contact.ID):] {
 		if c.contact.ID != contact.ID {
@@ -181,9 +206,17 @@ func (s *Search) MarkAnswered(contact wire.Contact, reply wire.Peers) {
 		}
 		c.status = failed
 		if c.contact.Address == contact.Address {
-			c.status, c.reply = answered, reply
+			*c = candidate{contact: c.contact, status: answered, reply: reply, listsReplica: listsReplica}
 		}
 	}
+}
+
+// ranksItselfAmongClosest reports whether sender is closer to the target than a node that it lists.
+// The target is then in its neighborhood, which every routing table knows completely.
+func (s *Search) ranksItselfAmongClosest(sender wire.Contact, listed []wire.Contact) bool {
+	return slices.ContainsFunc(listed, func(other wire.Contact) bool {
+		return other.Address.IsValid() && !other.Cache && routing.CompareDistance(s.target, sender.ID, other.ID) < 0
+	})
 }
 
 // MarkBusy records that contact may be asked again at retryAt.
@@ -218,25 +251,18 @@ func (s *Search) isAwaitingTarget(now time.Time) bool {
 	})
 }
 
+// mayReachTarget reports whether an address of the target is known that has neither answered, failed
+// nor been slow.
+func (s *Search) mayReachTarget(now time.Time) bool {
+	for c := range s.iterateWindow(now, 1) {
+		return c.contact.ID == s.target && c.status != answered
+	}
+	return false
+}
+
 // HasPending reports whether any request is unanswered.
 func (s *Search) HasPending() bool {
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.status == pending })
-}
-
-// Extend widens a settled search by one neighborhood. It returns false if the search is at
-// MaxWidth, or has run out of nodes.
-func (s *Search) Extend(now time.Time) bool {
-	window := slices.Collect(s.iterateWindow(now, s.width))
-	if s.width >= MaxWidth || len(window) < s.width {
-		return false
-	}
-	s.width += routing.NeighborhoodSize
-	s.after = &window[len(window)-1].contact.ID
-	// The nodes at the edge know best what lies beyond it.
-	for _, c := range window[len(window)-3:] {
-		c.status = unasked
-	}
-	return true
 }
 
 // Restart forgets every outcome, so that all candidates are asked again.
@@ -244,7 +270,7 @@ func (s *Search) Restart() {
 	s.width, s.after = routing.NeighborhoodSize, nil
 	for _, c := range s.candidates {
 		if c.status != pending {
-			c.status, c.reply = unasked, wire.Peers{}
+			*c = candidate{contact: c.contact}
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -17,10 +19,7 @@ import (
 const (
 	// attachedListSize is how many attached NAT nodes an answer to FIND_NODE lists.
 	attachedListSize = 4
-	// neighborsWithProviders is how many close nodes accompany a list of replicas. The reader needs
-	// them only if every replica fails, and the shorter answer fits one datagram.
-	neighborsWithProviders = 12
-	cacheSampleSize        = 5
+	cacheSampleSize  = 5
 	// rangeCacheSampleSize is smaller, because a reader gets an answer for each of many ranges.
 	rangeCacheSampleSize = 2
 )
@@ -28,8 +27,14 @@ const (
 func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 	peers := s.describeNeighborhood(chunk.Key(findNode.Target))
 	peers.Contacts = s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, After: findNode.After, Count: routing.NeighborhoodSize})
+	if findNode.AlwaysOn {
+		peers.Contacts = placement.SelectAlwaysOn(s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, Count: placement.SearchWidth}))
+	}
 	if s.Storage != nil {
 		peers.Contacts = append(peers.Contacts, s.Storage.Relay.ListAttached(findNode.Target, attachedListSize)...)
+		if findNode.Providers {
+			s.addReplicas(peers, chunk.Key(findNode.Target))
+		}
 		usage := s.Storage.Store.GetUsage()
 		peers.Full = s.isDiskFull() || usage.UsedBytes+usage.ReservedBytes+chunk.MaxSize > usage.Quota
 		if s.Endpoint.Version >= 2 {
@@ -37,6 +42,27 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 		}
 	}
 	request.Reply(peers)
+}
+
+// addReplicas flags the holders of key among the contacts of peers, and appends the others.
+func (s *Server) addReplicas(peers *wire.Peers, key chunk.Key) {
+	entry := s.Storage.Providers.Find(key)
+	if entry.Spilled {
+		peers.SpillBits = new(uint8(entry.SpillBits))
+	}
+	replicas := s.describeReplicas(entry)
+	if _, isStored := s.Storage.Store.GetSize(key); isStored {
+		record, _ := s.Endpoint.Self.GetRecord()
+		replicas = append(replicas, wire.NewContact(record))
+	}
+	for _, replica := range replicas {
+		replica.Replica = true
+		if index := slices.IndexFunc(peers.Contacts, func(listed wire.Contact) bool { return listed.ID == replica.ID }); index >= 0 {
+			peers.Contacts[index].Replica = true
+		} else if len(peers.Contacts) < wire.MaxContacts {
+			peers.Contacts = append(peers.Contacts, replica)
+		}
+	}
 }
 
 // getSpareRate returns the bytes per second that a new transfer can expect, or 0 if that is unknown.
@@ -74,7 +100,7 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 		peers.Contacts = s.describeReplicas(entry)
 	}
 	if peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key, cacheSampleSize)...); len(peers.Contacts) > 0 && get.After == nil {
-		neighborCount = neighborsWithProviders
+		neighborCount = lookup.NeighborsWithProviders
 	}
 	providers := peers.Contacts
 	for _, contact := range s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(get.Key), After: get.After, Count: neighborCount}) {

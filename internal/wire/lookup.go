@@ -10,6 +10,10 @@ type FindNode struct {
 	Target identity.NodeID `cbor:"1,keyasint"`
 	// After, if set, skips nodes that are no farther from Target than this ID is.
 	After *identity.NodeID `cbor:"2,keyasint,omitempty"`
+	// Providers asks for the replicas and SpillBits that an answer to Get would have.
+	Providers bool `cbor:"3,keyasint,omitempty"`
+	// AlwaysOn asks for the always-on candidates for a replica of Target, in place of the 20 closest nodes.
+	AlwaysOn bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Peers answers FindNode, and a Get for a chunk that the sender does not have.
