@@ -98,9 +98,6 @@ func (a *Announcer) announce(ctx context.Context, key chunk.Key) error {
 		// The first nodes are the chunk's signers, and the record has to outlive them.
 		count := min(fartherTargetCount, len(farther))
 		targets, farther = slices.Concat(first, farther[:count]), farther[count:]
-	} else if caches := a.Downloader.ListAlwaysOnCaches(key); len(caches) > 0 && len(targets) > 0 {
-		// A cache names its records when it is overloaded, so the room for them grows with the copies.
-		targets[0] = caches[rand.IntN(len(caches))]
 	}
 	spillTargets, results := make(chan wire.Contact, len(farther)), make(chan bool, len(targets))
 	for _, contact := range farther[:min(len(farther), spillAttemptCount*len(targets))] {

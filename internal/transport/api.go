@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -55,6 +56,9 @@ type Message struct {
 	Header []byte
 	Body   []byte
 	Class  Class
+	// RemainingBytes orders the bodies of ClassRead: it is what the peer's whole download still
+	// lacks, and the lowest goes first.
+	RemainingBytes uint64
 	// Source, in a Call, is the request of this endpoint whose OpenBody returned Body. Each segment
 	// is sent once it has arrived. The call fails with ErrSourceAborted if the rest never does.
 	Source *Request
@@ -100,11 +104,14 @@ type Config struct {
 	// IsDedicated says that the uplink has no other users, so that throughput counts more than a
 	// short queue.
 	IsDedicated bool
-	// NewDestinationRate and NewDestinationBurst limit dials per second, each of which takes an
-	// entry in a home router's NAT table. A zero rate means no limit.
+	// NewDestinationRate and NewDestinationBurst limit the entries that dials take in a home router's
+	// NAT table: while NewDestinationBurst of them are live, dials start at NewDestinationRate a
+	// second. A zero rate means no limit.
 	NewDestinationRate  float64
 	NewDestinationBurst int
 
+	// Random is used under the endpoint's mutex. It defaults to a randomly seeded generator.
+	Random   *rand.Rand
 	Observer Observer
 	Controls Controls
 	Logger   *slog.Logger
@@ -152,6 +159,8 @@ type Session struct {
 	Inbound, Validated bool
 	// The round-trip times are zero until measured.
 	MinRTT, SmoothedRTT, LatestRTT time.Duration
+	// OutboundQueueDelay is the part of LatestRTT that the packet spent in queues on its way to the peer.
+	OutboundQueueDelay time.Duration
 	// LastReceived is when the latest authenticated packet arrived.
 	LastReceived time.Time
 }
@@ -190,13 +199,15 @@ type Load struct {
 	SendRate int64
 	// QueuedBytes is the unsent body bytes of each Class.
 	QueuedBytes [classCount]int64
-	// ReadDelay is the expected wait of a new ClassRead body for the uplink.
+	// ReadDelay is the time that the uplink needs for the ClassRead bodies that wait for it.
 	ReadDelay time.Duration
-	// AnswerDelay is the same for a message with no body.
+	// AnswerDelay is the expected wait of a new message with no body.
 	AnswerDelay time.Duration
 	// DialDelay is the expected wait of a new dial for the limit on new destinations, or for the
 	// backoff after busy datagrams.
 	DialDelay time.Duration
+	// IsCPUBound is set while packets and timers wait for this process.
+	IsCPUBound bool
 }
 
 // Stats are an endpoint's counters since its start. Bytes are IP bytes unless noted.
@@ -209,6 +220,8 @@ type Stats struct {
 	BackgroundBytes int64
 	// LostPackets counts sent packets declared lost, and SpuriousLosses those acknowledged later.
 	LostPackets, SpuriousLosses int64
+	// MissedPackets counts the packet numbers that were passed over on receipt.
+	MissedPackets int64
 	// RetransmittedBytes and DuplicateBytes count message bytes sent again and received again.
 	RetransmittedBytes, DuplicateBytes int64
 	// Handshakes counts completed key exchanges, and BusyRejections those refused for load.

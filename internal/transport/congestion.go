@@ -111,6 +111,8 @@ type congestion struct {
 	// isWaiting is set while data waits for pacer.
 	isWaiting bool
 	reno      *reno
+	// readShare is the session's part of readQueue.flowCount.
+	readShare timeAverage
 }
 
 func (s *session) resetCongestion() {

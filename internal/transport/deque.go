@@ -8,6 +8,18 @@ type deque[T any] struct {
 
 func (d *deque[T]) getFront() T { return d.ring[d.head] }
 
+// getSlot returns the element that is index positions behind the front.
+func (d *deque[T]) getSlot(index int) *T { return &d.ring[(d.head+index)&(len(d.ring)-1)] }
+
+// moveToFront keeps the order of the other elements.
+func (d *deque[T]) moveToFront(index int) {
+	value := *d.getSlot(index)
+	for ; index > 0; index-- {
+		*d.getSlot(index) = *d.getSlot(index - 1)
+	}
+	*d.getSlot(0) = value
+}
+
 func (d *deque[T]) pushBack(value T) {
 	d.reserveSlot()
 	d.ring[(d.head+d.length)&(len(d.ring)-1)] = value

@@ -7,12 +7,13 @@ import (
 
 // outgoingMessage is a request or response that the peer has not fully acknowledged.
 type outgoingMessage struct {
-	session      *session
-	exchangeID   int
-	isResponse   bool
-	envelope     envelope
-	header, body outgoingPart
-	isStopped    bool
+	session        *session
+	exchangeID     int
+	isResponse     bool
+	envelope       envelope
+	header, body   outgoingPart
+	isStopped      bool
+	remainingBytes uint64
 	// onAcknowledged, if set, runs when the peer has the whole message.
 	onAcknowledged func()
 }
@@ -57,6 +58,7 @@ func (s *session) sendMessage(m *Message, exchangeID int, isResponse bool) (*out
 		return nil, fmt.Errorf("message type %d: %w", m.Type, ErrUnadvertised)
 	}
 	o := &outgoingMessage{session: s, exchangeID: exchangeID, isResponse: isResponse, envelope: envelope{m.Type, len(m.Header), len(m.Body)}}
+	o.remainingBytes = m.RemainingBytes
 	o.header = outgoingPart{message: o, data: m.Header, grant: len(m.Header), available: len(m.Header), needsEnvelope: len(m.Header) == 0}
 	o.body = outgoingPart{message: o, class: m.Class, data: m.Body, source: m.Source, isComplete: len(m.Body) == 0}
 	o.body.updateAvailable()

@@ -14,9 +14,12 @@ const (
 var classWeights = [classCount]int64{ClassRead: 12, ClassUpload: 4, ClassRepair: 1}
 
 // scheduler shares the uplink: control first, then weighted fair queueing between the classes,
-// round robin between the sessions of a class, and FIFO within a session.
+// turns between the sessions of a class, and FIFO within a session. chooseReader assigns the turns
+// of ClassRead; those of the other classes rotate.
 type scheduler struct {
-	ready [classCount]deque[*session]
+	// ready holds the sessions that wait only for the uplink, the longest wait first.
+	ready [classCount]deque[readySession]
+	reads readQueue
 	// finishTags is each class's service so far, divided by its weight; currentTag is the latest served.
 	finishTags [classCount]int64
 	currentTag int64
@@ -26,6 +29,11 @@ type scheduler struct {
 	queuedBytes [classCount]int64
 	// stalledBytes is the part of queuedBytes whose peers do not acknowledge.
 	stalledBytes [classCount]int64
+}
+
+type readySession struct {
+	*session
+	readyAt instant
 }
 
 // pickBulkClass returns ClassControl if no bulk class has a session ready.
@@ -92,11 +100,15 @@ func (s *session) canSend(class Class) bool {
 
 // schedule is called whenever canSend may have become true.
 func (s *session) schedule() {
+	e := s.endpoint
 	s.touch()
 	for class := range classCount {
 		if !s.isScheduled[class] && s.canSend(class) {
 			s.isScheduled[class] = true
-			s.endpoint.scheduler.ready[class].pushBack(s)
+			if class == ClassRead {
+				s.countFlow(1)
+			}
+			e.scheduler.ready[class].pushBack(readySession{s, e.now})
 		}
 	}
 }
@@ -122,8 +134,14 @@ func (e *Endpoint) sendPackets() {
 				burstLeft = e.uplink.model.getBurstSize(e.uplink.getRate(e.now))
 			}
 		}
-		turnBytes := q.ready[class].popFront().sendTurn(class, burstLeft)
-		burstLeft, sentBytes = burstLeft-turnBytes, sentBytes+turnBytes
+		var turnBytes int
+		if class == ClassRead {
+			turnBytes = e.sendReadTurn(burstLeft)
+		} else {
+			turnBytes = e.sendTurn(class, burstLeft)
+		}
+		burstLeft -= turnBytes
+		sentBytes += turnBytes
 		if class != ClassControl {
 			q.currentTag = q.finishTags[class]
 			q.finishTags[class] += int64(turnBytes) * classWeights[ClassRead] / classWeights[class]
@@ -141,14 +159,28 @@ func (e *Endpoint) sendPackets() {
 	e.flushOutput()
 }
 
-// sendTurn sends about limit bytes of class as one train, and returns the exact count.
-func (s *session) sendTurn(class Class, limit int) (sentBytes int) {
+// sendTurn sends about limit bytes of the first ready session of class, and returns the exact count.
+func (e *Endpoint) sendTurn(class Class, limit int) int {
+	sentBytes := e.scheduler.ready[class].getFront().sendTrain(class, limit)
+	if class != ClassControl {
+		e.scheduler.reads.backgroundMeter.addBytes(e.now, sentBytes)
+	}
+	e.endTurn(class)
+	return sentBytes
+}
+
+func (s *session) sendTrain(class Class, limit int) (sentBytes int) {
 	for sentBytes < limit && s.canSend(class) {
 		sentBytes += s.sendPacket(class, false)
 	}
+	return sentBytes
+}
+
+// endTurn moves the first ready session of class to the back, or removes it if it cannot send.
+func (e *Endpoint) endTurn(class Class) {
+	s := e.scheduler.ready[class].popFront()
 	s.isScheduled[class] = false
 	s.schedule()
-	return sentBytes
 }
 
 // getControlDelay estimates how long a new control packet would wait for the uplink.
@@ -167,14 +199,16 @@ func (e *Endpoint) GetLoad() Load {
 		load.UplinkRate = int64(e.uplink.getCapacity())
 	}
 	load.DialDelay, load.AnswerDelay = e.dialer.getDelay(e.now), e.getControlDelay()
-	readBytes := q.queuedBytes[ClassRead] - q.stalledBytes[ClassRead]
-	var aheadBytes int64
-	for class := range classCount {
-		byteCount := q.queuedBytes[class] - q.stalledBytes[class]
-		if class > ClassRead {
-			byteCount = min(byteCount, readBytes*classWeights[class]/classWeights[ClassRead])
+	load.IsCPUBound = e.lateness.getLateness(e.now) > 0
+	var readBytes int64
+	for index := range q.ready[ClassRead].length {
+		if s := q.ready[ClassRead].getSlot(index); !s.isStalled {
+			readBytes += int64(s.queuedBytes[ClassRead])
 		}
-		aheadBytes += byteCount
+	}
+	aheadBytes := readBytes + q.queuedBytes[ClassControl] - q.stalledBytes[ClassControl]
+	for class := ClassRead + 1; class < classCount; class++ {
+		aheadBytes += min(q.queuedBytes[class]-q.stalledBytes[class], readBytes*classWeights[class]/classWeights[ClassRead])
 	}
 	load.ReadDelay = load.AnswerDelay + time.Duration(float64(aheadBytes)/e.uplink.getCapacity()*float64(time.Second))
 	return load

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -29,6 +31,22 @@ type Get struct {
 	Authorization bool `cbor:"9,keyasint,omitempty"`
 	// Deferrable says that the caller can do without this range for now. A busy holder rejects it first.
 	Deferrable bool `cbor:"10,keyasint,omitempty"`
+	// RemainingBytes is what the caller's whole download still lacks, or 0 if it does not say.
+	RemainingBytes uint64 `cbor:"11,keyasint,omitempty"`
+	// Copy says that the caller is making a copy of a hot chunk, which it will serve to others.
+	Copy bool `cbor:"12,keyasint,omitempty"`
+}
+
+// defaultRemainingBytes orders a Get without RemainingBytes. Such a reader has this much open at once.
+const defaultRemainingBytes = 16 * chunk.MaxSize
+
+// GetPriority returns the transport.Message.RemainingBytes of the answer to g. A copy goes before the
+// readers of more than a block: as one of a crowd, it would be complete only when nobody needs it.
+func (g *Get) GetPriority() uint64 {
+	if g.Copy {
+		return chunk.BlockSize
+	}
+	return cmp.Or(g.RemainingBytes, defaultRemainingBytes)
 }
 
 // Data answers Get. Its body is the blocks, followed by the block hashes if they were requested.
@@ -43,6 +61,9 @@ type Data struct {
 	// BlockCount, if not 0, replaces the request's: the sender has shortened the range.
 	BlockCount    uint16                 `cbor:"5,keyasint,omitempty"`
 	Authorization identity.Authorization `cbor:"6,keyasint,omitempty"`
+	// Damaged means that the sender's replica has blocks that fail verification, outside this range.
+	Damaged bool `cbor:"7,keyasint,omitempty"`
+	LoadReport
 }
 
 // IsPullRequest reports whether g asks a node that lacks the chunk to pull a copy.

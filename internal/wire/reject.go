@@ -18,9 +18,10 @@ const (
 	ReasonInvalid                    // The request is malformed.
 	ReasonNoRoute                    // The node cannot reach the target of a relayed request.
 	ReasonUnsupported                // The node does not offer this service.
+	ReasonDamaged                    // The replica lacks the first requested block, or its block hashes.
 )
 
-var reasonNames = [...]string{"busy", "full", "unauthorized", "invalid request", "no route", "unsupported"}
+var reasonNames = [...]string{"busy", "full", "unauthorized", "invalid request", "no route", "unsupported", "damaged replica"}
 
 func (r Reason) String() string {
 	if int(r) >= len(reasonNames) {
@@ -38,6 +39,8 @@ type Reject struct {
 	Detail       string   `cbor:"4,keyasint,omitempty"`
 	// Hot means that demand for the requested chunk exceeds what its providers can serve.
 	Hot bool `cbor:"5,keyasint,omitempty"`
+	// LoadReport is set in an answer to Get.
+	LoadReport
 }
 
 // NewBusy returns a rejection that asks the caller to retry after the given time.

@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"math"
+	"time"
+)
+
+// journal/read-order.md compares this order with the alternatives.
+const (
+	// Every rotationPeriod-th turn goes to the reader that has waited longest, so that none starves.
+	rotationPeriod = 5
+	// Once that wait exceeds maxRotationWait, every second turn does. With many readers, a rotation
+	// would otherwise outlast their timeouts.
+	maxRotationWait = 2 * time.Second
+	// maxScannedParts bounds the work of finding a session's most urgent body.
+	maxScannedParts = 16
+)
+
+// readFlow describes a session whose ClassRead bodies wait only for the uplink.
+type readFlow struct {
+	// remainingBytes is the least Message.RemainingBytes among them.
+	remainingBytes uint64
+	// waitTime is the time since its last turn.
+	waitTime time.Duration
+	// hasLoss is set if it has data to retransmit.
+	hasLoss bool
+}
+
+// chooseReader returns the index of the flow that gets turn turnIndex. flows is not empty, and is
+// sorted by descending waitTime.
+func chooseReader(flows []readFlow, turnIndex int) (chosen int) {
+	for index, flow := range flows {
+		// One packet completes a segment that the uplink has already paid for.
+		if flow.hasLoss {
+			return index
+		}
+		if flow.remainingBytes < flows[chosen].remainingBytes {
+			chosen = index
+		}
+	}
+	period := rotationPeriod
+	if flows[0].waitTime > maxRotationWait {
+		period = 2
+	}
+	if turnIndex%period == 0 {
+		return 0
+	}
+	return chosen
+}
+
+// readQueue is the scheduler's state for ClassRead.
+type readQueue struct {
+	// turnIndex counts the turns that sent new data.
+	turnIndex int
+	// turnLeft is what the first ready session may still send in its turn, in body bytes.
+	turnLeft int
+	// flows is scratch memory.
+	flows []readFlow
+	// flowCount averages the number of ready sessions.
+	flowCount timeAverage
+	// backgroundMeter measures ClassUpload and ClassRepair.
+	backgroundMeter rateMeter
+}
+
+func (s *session) countFlow(change float64) {
+	e := s.endpoint
+	e.scheduler.reads.flowCount.addLevel(e.now, change)
+	s.congestion.readShare.setLevel(e.now, max(change, 0))
+}
+
+func (s readySession) describeFlow() readFlow {
+	flow := readFlow{remainingBytes: math.MaxUint64, waitTime: s.endpoint.now - s.readyAt}
+	parts := &s.parts[ClassRead]
+	if front := s.getFrontPart(ClassRead); front != nil {
+		flow.hasLoss = len(front.lost) > 0
+	}
+	for index := max(parts.length-maxScannedParts, 0); index < parts.length; index++ {
+		if part := *parts.getSlot(index); part.hasData() {
+			flow.remainingBytes = min(flow.remainingBytes, part.message.remainingBytes)
+		}
+	}
+	return flow
+}
+
+// sendReadTurn is sendTurn for ClassRead. A turn lasts to the end of a segment, over several bursts
+// if need be, since a reader that cancels a request loses its incomplete segments.
+func (e *Endpoint) sendReadTurn(limit int) (sentBytes int) {
+	q, ready := &e.scheduler.reads, &e.scheduler.ready[ClassRead]
+	if q.turnLeft <= 0 {
+		e.beginReadTurn(limit)
+	}
+	s := ready.getFront()
+	for sentBytes < limit && (sentBytes == 0 || q.turnLeft > 0) && s.canSend(ClassRead) {
+		queuedBytes := s.queuedBytes[ClassRead]
+		sentBytes += s.sendPacket(ClassRead, false)
+		q.turnLeft -= queuedBytes - s.queuedBytes[ClassRead]
+	}
+	if q.turnLeft <= 0 || !s.canSend(ClassRead) {
+		q.turnLeft = 0
+		s.countFlow(-1)
+		e.endTurn(ClassRead)
+	}
+	return sentBytes
+}
+
+// beginReadTurn moves the chosen session to the front. A turn for a retransmission is one packet.
+func (e *Endpoint) beginReadTurn(burstSize int) {
+	q, ready := &e.scheduler.reads, &e.scheduler.ready[ClassRead]
+	q.flows = q.flows[:0]
+	for index := range ready.length {
+		q.flows = append(q.flows, ready.getSlot(index).describeFlow())
+	}
+	ready.moveToFront(chooseReader(q.flows, q.turnIndex))
+	if part := ready.getFront().getFrontPart(ClassRead); part != nil && len(part.lost) == 0 {
+		end := (part.next/SegmentSize + max(burstSize/SegmentSize, 1)) * SegmentSize
+		q.turnLeft = min(end, len(part.data)) - part.next
+		q.turnIndex++
+	}
+}
+
+// ReadPosition describes where a new ClassRead response would stand. Rates are body bytes per second.
+type ReadPosition struct {
+	// UplinkRate is what uploads and repair leave of the uplink, or 0 while that is unknown.
+	UplinkRate int64
+	// FlowCount is the number of other sessions that wait for the uplink, averaged over a second.
+	FlowCount float64
+	// Rate is what the request's session can expect. It is positive.
+	Rate float64
+	// OwnBytes is what the session already has queued.
+	OwnBytes int
+	// Delay is the expected wait behind OwnBytes and the bodies that are at least as urgent.
+	Delay time.Duration
+}
+
+// GetReadPosition returns the position of a response with the given Message.RemainingBytes.
+func (r *Request) GetReadPosition(remainingBytes uint64) ReadPosition {
+	e := r.session.endpoint
+	e.lock()
+	defer e.mutex.Unlock()
+	q, ready := &e.scheduler.reads, &e.scheduler.ready[ClassRead]
+	var aheadCount, aheadBytes int
+	for index := range ready.length {
+		s := ready.getSlot(index)
+		if s.session != r.session && !s.isStalled && s.describeFlow().remainingBytes <= remainingBytes {
+			aheadCount++
+			aheadBytes += s.queuedBytes[ClassRead]
+		}
+	}
+	capacity := e.uplink.getCapacity()
+	minReadShare := float64(classWeights[ClassRead]) / float64(classWeights[ClassRead]+classWeights[ClassUpload])
+	uplinkRate := PayloadRatio * max(capacity-q.backgroundMeter.getRate(e.now), minReadShare*capacity)
+	pathRate := min(uplinkRate, PayloadRatio*r.session.congestion.model.capacity)
+	position := ReadPosition{
+		FlowCount: max(q.flowCount.getAverage(e.now)-r.session.congestion.readShare.getAverage(e.now), 0),
+		Rate:      min(uplinkRate/float64(1+aheadCount), pathRate),
+		OwnBytes:  r.session.queuedBytes[ClassRead],
+	}
+	position.Delay = e.getControlDelay() + getDuration(aheadBytes, uplinkRate) + getDuration(position.OwnBytes, pathRate)
+	if e.uplink.model.isMeasured || e.config.UploadRate > 0 {
+		position.UplinkRate = int64(uplinkRate)
+	}
+	return position
+}
+
+// timeAverage is the exponentially weighted average of a step function, with a time constant of 1 s.
+type timeAverage struct {
+	level, average float64
+	changedAt      instant
+}
+
+func (a *timeAverage) getAverage(now instant) float64 {
+	if now == a.changedAt {
+		return a.average
+	}
+	return a.level + (a.average-a.level)*math.Exp(-(now-a.changedAt).Seconds())
+}
+
+func (a *timeAverage) setLevel(now instant, level float64) {
+	*a = timeAverage{level: level, average: a.getAverage(now), changedAt: now}
+}
+
+func (a *timeAverage) addLevel(now instant, change float64) { a.setLevel(now, a.level+change) }
