@@ -9,6 +9,9 @@ import (
 
 // GatewayOptions configures [Client.NewGateway]. The zero value is ready to use.
 type GatewayOptions struct {
+	// Domain is the gateway's host name. Each tree is then also served at CID.lumen.Domain, an origin
+	// of its own in which scripts run. CID.lumen.localhost is always served.
+	Domain string
 	// MaxRequests limits the requests in progress; further ones get status 429. Zero is 128.
 	MaxRequests int
 	// MaxClientRequests limits those of one IPv4 address or IPv6 /64, except loopback. Zero is 32.
@@ -21,7 +24,7 @@ type GatewayOptions struct {
 // It is valid until the client closes.
 func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	return gateway.New(gateway.Config{
-		Fetcher: c.backend, Timeout: c.timeout,
+		Fetcher: c.backend, Timeout: c.timeout, Domain: options.Domain,
 		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"os"
+	"regexp"
 	"runtime/debug"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -11,8 +12,11 @@ import (
 	"github.com/lumen-archive/lumen"
 )
 
+var hostNamePattern = regexp.MustCompile(`^([A-Za-z0-9-]+\.?)*$`)
+
 type gatewayCommand struct {
 	Listen            socketAddress `default:"127.0.0.1:8080" placeholder:"ADDRESS" help:"TCP address, as IP:PORT, or :PORT for every interface (default: ${default})."`
+	Domain            string        `placeholder:"NAME" help:"Host name of the gateway, such as example.org. Sites are then served at CID.lumen.NAME."`
 	MaxRequests       int           `default:"128" placeholder:"COUNT" help:"Requests in progress; further ones get status 429 (default: ${default})."`
 	MaxClientRequests int           `default:"32" placeholder:"COUNT" help:"Requests in progress from one address other than loopback (default: ${default})."`
 	fetchFlags
@@ -21,6 +25,9 @@ type gatewayCommand struct {
 func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if min(cmd.MaxRequests, cmd.MaxClientRequests) < 1 {
 		return newUsageError("--max-requests is %d and --max-client-requests is %d, expected at least 1", cmd.MaxRequests, cmd.MaxClientRequests)
+	}
+	if !hostNamePattern.MatchString(cmd.Domain) {
+		return newUsageError("--domain is %q, expected a host name such as example.org, without a scheme or port", cmd.Domain)
 	}
 	client, err := cmd.openClient(ctx, c)
 	if err != nil {
@@ -41,6 +48,6 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	}
 	logger := c.newLogger(cmd.LogLevel)
 	notifySupervisor(logger, daemon.SdNotifyReady)
-	handler := client.NewGateway(lumen.GatewayOptions{MaxRequests: cmd.MaxRequests, MaxClientRequests: cmd.MaxClientRequests, Logger: logger})
+	handler := client.NewGateway(lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.MaxRequests, MaxClientRequests: cmd.MaxClientRequests, Logger: logger})
 	return serveHTTP(ctx, listener, handler, logger)
 }

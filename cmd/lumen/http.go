@@ -16,11 +16,7 @@ const (
 )
 
 func listenHTTP(address socketAddress) (net.Listener, error) {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address.AddrPort))
-	if err != nil {
-		return nil, err
-	}
-	return newLimitedListener(listener, maxConnections), nil
+	return net.Listen("tcp", net.TCPAddrFromAddrPort(address.AddrPort).String())
 }
 
 func formatURL(listener net.Listener) string { return "http://" + listener.Addr().String() + "/" }
@@ -39,7 +35,8 @@ func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler,
 			handler.ServeHTTP(w, r)
 		}),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 32 << 10,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ConnState: newConnectionLimiter(maxConnections).observeState,
+		ErrorLog:  slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
 	failure := make(chan error, 1)

@@ -1,51 +1,46 @@
 package main
 
 import (
-	"context"
 	"net"
+	"net/http"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-// limitedListener bounds the number of open connections. Unlike netutil.LimitListener, it keeps
-// their SetLinger method, with which the gateway resets a truncated response.
-type limitedListener struct {
-	*net.TCPListener
-	slots  *semaphore.Weighted
-	ctx    context.Context // Ends on Close.
-	cancel context.CancelFunc
+// connectionLimiter bounds a server's open connections. At the limit it closes the one that has
+// waited longest for a request, so idle connections cannot keep a new client out.
+type connectionLimiter struct {
+	limit int
+
+	mutex     sync.Mutex // Guards the fields below.
+	openCount int
+	waiting   *simplelru.LRU[net.Conn, struct{}]
 }
 
-func newLimitedListener(listener *net.TCPListener, connectionLimit int64) *limitedListener {
-	ctx, cancel := context.WithCancel(context.Background())
-	return &limitedListener{TCPListener: listener, slots: semaphore.NewWeighted(connectionLimit), ctx: ctx, cancel: cancel}
+func newConnectionLimiter(limit int) *connectionLimiter {
+	waiting, _ := simplelru.NewLRU[net.Conn, struct{}](limit+1, nil) // Fails only for a size below 1.
+	return &connectionLimiter{limit: limit, waiting: waiting}
 }
 
-func (l *limitedListener) Accept() (net.Conn, error) {
-	if l.slots.Acquire(l.ctx, 1) != nil {
-		return nil, net.ErrClosed
+// observeState is an http.Server.ConnState.
+func (l *connectionLimiter) observeState(conn net.Conn, state http.ConnState) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch state {
+	case http.StateNew:
+		l.openCount++
+		l.waiting.Add(conn, struct{}{})
+		if l.openCount > l.limit {
+			oldest, _, _ := l.waiting.RemoveOldest()
+			oldest.Close()
+		}
+	case http.StateIdle:
+		l.waiting.Add(conn, struct{}{})
+	case http.StateActive:
+		l.waiting.Remove(conn)
+	case http.StateClosed, http.StateHijacked:
+		l.waiting.Remove(conn)
+		l.openCount--
 	}
-	releaseSlot := sync.OnceFunc(func() { l.slots.Release(1) })
-	conn, err := l.AcceptTCP()
-	if err != nil {
-		releaseSlot()
-		return nil, err
-	}
-	return &limitedConn{TCPConn: conn, releaseSlot: releaseSlot}, nil
-}
-
-func (l *limitedListener) Close() error {
-	l.cancel()
-	return l.TCPListener.Close()
-}
-
-type limitedConn struct {
-	*net.TCPConn
-	releaseSlot func()
-}
-
-func (c *limitedConn) Close() error {
-	defer c.releaseSlot()
-	return c.TCPConn.Close()
 }

@@ -3,15 +3,18 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -20,8 +23,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/gateway"
 )
 
-// HTTP/1.0 has no chunked encoding, so an orderly close would mark the archive as complete.
-func TestTruncatedArchiveResetsHTTP10Connection(t *testing.T) {
+// HTTP/1.0 has no chunked encoding, so only a stated length reveals a truncation, whatever its cause.
+func TestTruncatedArchiveIsDetectableInHTTP10(t *testing.T) {
 	u, store := newUser(t), new(filestest.Store)
 	u.writeRandomFile("tree/large", chunk.MaxSize+1)
 	cid := must(files.PutPath(t.Context(), store, u.getPath("tree"), files.PutOptions{})).CID
@@ -38,25 +41,28 @@ func TestTruncatedArchiveResetsHTTP10Connection(t *testing.T) {
 	conn := must(net.Dial("tcp", listener.Addr().String()))
 	defer conn.Close()
 	must(fmt.Fprintf(conn, "GET /lumen/%s?download HTTP/1.0\r\n\r\n", cid))
-	if reply, err := io.ReadAll(conn); err == nil || !strings.HasPrefix(string(reply), "HTTP/1.0 200") {
-		t.Fatalf("got %.15q, %d bytes and error %v, expected status 200 and a connection reset", reply, len(reply), err)
+	response := must(http.ReadResponse(bufio.NewReader(conn), nil)) //nolint:bodyclose // The connection is closed.
+	if body, err := io.ReadAll(response.Body); err == nil || response.StatusCode != http.StatusOK || response.ContentLength <= int64(len(body)) {
+		t.Fatalf("got status %d, %d of %d bytes and error %v, expected a short body", response.StatusCode, len(body), response.ContentLength, err)
 	}
 }
 
-func TestListenerLimitsOpenConnections(t *testing.T) {
-	listener := newLimitedListener(must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})), 1)
-	for range 3 {
-		defer must(net.Dial("tcp", listener.Addr().String())).Close()
+func TestIdleConnectionsYieldToANewClient(t *testing.T) {
+	const limit = 4
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.Config.ConnState = newConnectionLimiter(limit).observeState
+	server.Start()
+	defer server.Close()
+	var idle []net.Conn
+	for range limit {
+		idle = append(idle, must(net.Dial("tcp", server.Listener.Addr().String())))
+		defer idle[len(idle)-1].Close()
 	}
-	first := must(listener.Accept())
-	first.Close()
-	defer must(listener.Accept()).Close()
-	first.Close()
-	if listener.slots.TryAcquire(1) {
-		t.Fatal("a slot is free at the connection limit")
+	if status, _ := fetchURL(t, server.URL); status != http.StatusOK {
+		t.Fatalf("status %d at the connection limit", status)
 	}
-	go listener.Close()
-	if _, err := listener.Accept(); !errors.Is(err, net.ErrClosed) {
-		t.Fatalf("Accept at the connection limit: got %v, expected net.ErrClosed", err)
+	must(0, idle[0].SetReadDeadline(time.Now().Add(time.Minute)))
+	if _, err := idle[0].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("the oldest idle connection gave %v, expected EOF", err)
 	}
 }

@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"archive/tar"
-	"bufio"
 	"cmp"
-	"errors"
-	"io/fs"
+	"io"
 	"mime"
 	"net/http"
 	"path"
@@ -16,6 +14,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
+const tarBlockSize = 512
+
 // archiveTime replaces the modification times that manifests lack. GNU tar warns about 1970.
 var archiveTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
@@ -25,28 +25,40 @@ func (g *gateway) serveArchive(w *response, r *http.Request, root manifest.CID, 
 	w.Header().Set("Content-Type", "application/x-tar")
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name + ".tar"}))
 	w.Header().Set("Cache-Control", generatedCacheControl)
-	if r.Method == http.MethodHead {
-		return nil
-	}
-	output := bufio.NewWriterSize(w, writeSize)
-	archive := tar.NewWriter(output)
-	// The view loads the next packs of small files ahead of their use.
-	view := g.resolver.FS(r.Context(), root)
-	if err := g.addToArchive(archive, view, directory, name); err != nil {
-		return err
-	}
-	for item, err := range g.resolver.Walk(r.Context(), directory) {
-		if err == nil {
-			err = g.addToArchive(archive, view, item, path.Join(name, strings.TrimPrefix(item.Path(), directory.Path())))
+	return sendGenerated(w, r, func(output io.Writer) error {
+		archive := tar.NewWriter(output)
+		add := func(item files.Item) error {
+			header := buildTarHeader(item, path.Join(name, strings.TrimPrefix(item.Path(), directory.Path())))
+			if counter, isMeasuring := output.(*byteCounter); isMeasuring {
+				*counter += byteCounter((header.Size + tarBlockSize - 1) / tarBlockSize * tarBlockSize)
+				return tar.NewWriter(counter).WriteHeader(header)
+			}
+			if err := archive.WriteHeader(header); err != nil || header.Size == 0 {
+				return err
+			}
+			reader, err := g.resolver.Open(r.Context(), item)
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			return g.copyRange(archive, reader, header.Size)
 		}
-		if err != nil {
+		if err := add(directory); err != nil {
 			return err
 		}
-	}
-	return errors.Join(archive.Close(), output.Flush())
+		for item, err := range g.resolver.Walk(r.Context(), directory) {
+			if err == nil {
+				err = add(item)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return archive.Close()
+	})
 }
 
-func (g *gateway) addToArchive(archive *tar.Writer, view fs.FS, item files.Item, name string) error {
+func buildTarHeader(item files.Item, name string) *tar.Header {
 	header := &tar.Header{Typeflag: tar.TypeReg, Name: name, Size: item.Content.Size, Mode: 0o755, ModTime: archiveTime}
 	switch item.Type {
 	case manifest.EntryDirectory:
@@ -56,17 +68,5 @@ func (g *gateway) addToArchive(archive *tar.Writer, view fs.FS, item files.Item,
 	case manifest.EntryFile:
 		header.Mode = 0o644
 	}
-	if err := archive.WriteHeader(header); err != nil || header.Size == 0 {
-		return err
-	}
-	file, err := view.Open(item.Path())
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	reader, ok := file.(fileReader)
-	if !ok {
-		return &fs.PathError{Op: "open", Path: item.Path(), Err: files.ErrIsDirectory}
-	}
-	return g.copyRange(archive, reader, header.Size)
+	return header
 }

@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// sniffSize is what http.DetectContentType looks at.
-	sniffSize = 512
-
 	// A reader's full read-ahead is 64 MiB. Only fullReadAheadSlotCount responses get that; the others read
 	// reducedReadAhead past their current chunk.
 	fullReadAheadSlotCount = 8
@@ -28,61 +25,91 @@ const (
 
 var errRangeComplete = errors.New("range is complete")
 
-// serveFile sends item, whose content type follows from name or else from its first bytes.
-func (g *gateway) serveFile(w *response, r *http.Request, item files.Item, name string) error {
+// serveFile sends item, whose content type follows from its name or else from its first bytes.
+func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.Item) error {
+	header := w.Header()
+	header.Set("Etag", formatETag(item))
+	header.Set("Cache-Control", "public, max-age=31536000, immutable")
+	offset, length := evaluateConditions(w, r, item.Content.Size)
+	if w.status != http.StatusOK && w.status != http.StatusPartialContent {
+		return nil
+	}
 	reader, err := g.resolver.Open(r.Context(), item)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-
-	// A server may ignore Range. Many ranges in one request would each cost a round trip.
-	if strings.Contains(r.Header.Get("Range"), ",") {
-		r.Header.Del("Range")
+	if _, err := reader.Seek(offset, io.SeekStart); err != nil {
+		return err
 	}
-	query := r.URL.Query()
-	name = path.Base(cmp.Or(query.Get("filename"), name, r.PathValue("cid")))
-	contentType := getContentType(name)
-	// For a whole file, response detects the type from the body and saves this round trip.
-	if contentType == "" && (r.Method == http.MethodHead || r.Header.Get("Range") != "" || reader.Size() == 0) {
-		start := make([]byte, min(sniffSize, reader.Size()))
-		if _, err := reader.ReadAt(start, 0); err != nil {
+	reader.SetReadAheadLimit(offset + length)
+
+	name := cmp.Or(r.URL.Query().Get("filename"), t.path)
+	var head, bodyStart []byte
+	if needsHead(findMediaType(name)) && item.Content.Size > 0 {
+		head = make([]byte, min(headSize, item.Content.Size))
+		if offset == 0 && length >= int64(len(head)) { // This saves a round trip.
+			bodyStart = head
+			_, err = io.ReadFull(reader, head)
+		} else {
+			_, err = reader.ReadAt(head, 0)
+		}
+		if err != nil {
 			return err
 		}
-		contentType = http.DetectContentType(start)
 	}
-	header := w.Header()
-	header.Set("Content-Type", contentType)
-	header.Set("Etag", formatETag(item))
-	header.Set("Cache-Control", "public, max-age=31536000, immutable")
-	if query.Has("download") {
-		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
-	} else if query.Has("filename") {
-		header.Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": name}))
+	describeFile(header, r, t, name, head)
+	if len(bodyStart) > 0 {
+		if _, err := w.Write(bodyStart); err != nil {
+			return err
+		}
 	}
-
-	// ServeContent evaluates the preconditions and the range, and seeks. It is told that this is a
-	// HEAD request, because it would copy the body through a small buffer and discard any error.
-	headRequest := *r
-	headRequest.Method = http.MethodHead
-	http.ServeContent(w, &headRequest, name, time.Time{}, reader)
-	if r.Method == http.MethodHead || (w.status != http.StatusOK && w.status != http.StatusPartialContent) {
-		return nil
-	}
-	length, err := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
-	if err != nil {
-		return fmt.Errorf("content length: %w", err)
-	}
-	return g.copyRange(w, reader, length)
+	return g.copyRange(w, reader, length-int64(len(bodyStart)))
 }
 
-// getContentType returns the type that name's extension implies, or "".
-func getContentType(name string) string {
-	extension := path.Ext(name)
-	if strings.EqualFold(extension, ".webm") {
-		return "video/webm" // Package mime has audio/webm.
+// evaluateConditions applies the preconditions and the range of r to a file of size bytes. It sets
+// the status and headers of w, and returns the part of the file that is the body.
+func evaluateConditions(w *response, r *http.Request, size int64) (offset, length int64) {
+	// ServeContent is told that this is a HEAD request, because it would copy the body through a
+	// small buffer and discard any error.
+	request := r.Clone(r.Context())
+	request.Method = http.MethodHead
+	request.Header.Del("Range")
+	// RFC 9110, section 14.2: only GET has ranges, and an unknown unit is ignored. So are several
+	// ranges, which would each cost a round trip.
+	unit, ranges, _ := strings.Cut(r.Header.Get("Range"), "=")
+	if r.Method == http.MethodGet && strings.EqualFold(unit, "bytes") && !strings.Contains(ranges, ",") {
+		if ranges == "-0" { // ServeContent takes the empty suffix for satisfiable.
+			ranges = fmt.Sprintf("%d-", size)
+		}
+		request.Header.Set("Range", "bytes="+ranges)
 	}
-	return mime.TypeByExtension(extension)
+	w.Header()["Content-Type"] = nil // ServeContent then reads nothing.
+	position := io.NewSectionReader(nil, 0, size)
+	http.ServeContent(w, request, "", time.Time{}, position)
+	if r.Method == http.MethodHead {
+		return 0, 0
+	}
+	// Neither fails for a status that has a body.
+	offset, _ = position.Seek(0, io.SeekCurrent)
+	length, _ = strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64)
+	return offset, length
+}
+
+// describeFile sets the headers that follow from a file's name, which may be empty, and its head.
+func describeFile(header http.Header, r *http.Request, t target, name string, head []byte) {
+	mediaType := findMediaType(name)
+	if mediaType == "" {
+		mediaType = detectMediaType(head)
+	}
+	header.Set("Content-Type", formatContentType(mediaType, head))
+	restrictContent(header, t.view, mediaType)
+	parameters := map[string]string{"filename": path.Base(cmp.Or(name, t.root.String()+getMediaTypes().extensions[mediaType]))}
+	if hasFlag(r, "download") {
+		header.Set("Content-Disposition", mime.FormatMediaType("attachment", parameters))
+	} else if name == "" || name != t.path {
+		header.Set("Content-Disposition", mime.FormatMediaType("inline", parameters))
+	}
 }
 
 // formatETag names the file's bytes: its CID, or its range of a chunk that it shares with others.

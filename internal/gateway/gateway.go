@@ -1,19 +1,15 @@
-// Package gateway serves a network's files over HTTP, at /lumen/CID/PATH. It sends only verified
-// bytes. docs/gateway.md describes its behavior.
+// Package gateway serves a network's files over HTTP. It sends only verified bytes.
+// docs/gateway.md describes its behavior.
 package gateway
 
 import (
 	"cmp"
-	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -29,6 +25,8 @@ type Config struct {
 	Fetcher files.Fetcher
 	// Timeout is how long a chunk may make no progress. Zero selects download.DefaultTimeout.
 	Timeout time.Duration
+	// Domain serves each tree at CID.lumen.Domain, as is always done for localhost.
+	Domain string
 	// MaxRequests limits the requests in progress, and so the memory in use.
 	MaxRequests int
 	// MaxClientRequests limits those of one IPv4 address or IPv6 /64. Loopback clients are exempt,
@@ -40,6 +38,7 @@ type Config struct {
 type gateway struct {
 	resolver *files.Resolver
 	limiter  *limiter
+	domain   string
 	// readAheadSlots has an element for each response that may use the reader's full read-ahead.
 	readAheadSlots chan struct{}
 	logger         *slog.Logger
@@ -50,16 +49,29 @@ func New(config Config) http.Handler {
 	g := &gateway{
 		resolver:       files.NewResolver(config.Fetcher, config.Timeout),
 		limiter:        newLimiter(cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)),
+		domain:         normalizeHost(config.Domain),
 		readAheadSlots: make(chan struct{}, fullReadAheadSlotCount),
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", serveHome)
-	for _, pattern := range []string{"/lumen/{cid}", "/lumen/{cid}/{path...}"} {
-		mux.HandleFunc("GET "+pattern, g.serveContent)
-		mux.HandleFunc("OPTIONS "+pattern, servePreflight)
+	paths := http.NewServeMux()
+	paths.Handle("GET /{$}", g.adapt(g.serveHome))
+	paths.Handle("GET /", g.adapt(func(*response, *http.Request) error { return errUnknownURL }))
+	paths.HandleFunc("OPTIONS /", servePreflight)
+	for _, view := range []view{pathView, mirrorView} {
+		paths.Handle("GET /"+string(view)+"/{cid}", g.handleContent(view))
+		paths.Handle("GET /"+string(view)+"/{cid}/{path...}", g.handleContent(view))
 	}
-	return mux
+	// A site's origin serves nothing but its own tree, or its scripts could take over other content.
+	sites := http.NewServeMux()
+	sites.Handle("GET /{path...}", g.handleContent(siteView))
+	sites.HandleFunc("OPTIONS /", servePreflight)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, _, isSite := g.splitSiteHost(r.Host); isSite {
+			sites.ServeHTTP(w, r)
+		} else {
+			paths.ServeHTTP(w, r)
+		}
+	})
 }
 
 func servePreflight(w http.ResponseWriter, _ *http.Request) {
@@ -68,91 +80,74 @@ func servePreflight(w http.ResponseWriter, _ *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
-func (g *gateway) serveContent(w http.ResponseWriter, r *http.Request) {
-	header := w.Header()
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Access-Control-Allow-Origin", "*")
-	header.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag")
-	start := time.Now()
-	response := &response{writer: w, header: http.Header{}, status: http.StatusOK}
-	err := g.respond(response, r)
-	if err == nil {
-		response.sendHeader(nil)
-	} else if !response.isStarted {
-		response.status = sendError(w, err)
-	}
-	level := slog.LevelDebug
-	if err != nil && r.Context().Err() == nil && (response.isStarted || response.status >= http.StatusInternalServerError) {
-		level = slog.LevelWarn
-	}
-	g.logger.Log(r.Context(), level, "gateway request", "method", r.Method, "url", r.URL.RequestURI(),
-		"status", response.status, "bytes", response.sentBytes, "duration", time.Since(start), "error", err)
-	if err != nil && response.isStarted {
-		abortResponse(w, r)
-	}
-}
-
-// abortResponse breaks the connection, which alone tells the client that the body is incomplete.
-func abortResponse(w http.ResponseWriter, r *http.Request) {
-	// In HTTP/1.0, an orderly close is the regular end of a body without a length, so send a reset.
-	if !r.ProtoAtLeast(1, 1) && w.Header().Get("Content-Length") == "" {
-		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
-			if socket, ok := conn.(interface{ SetLinger(seconds int) error }); ok {
-				_ = socket.SetLinger(0) // Fails only on a closed connection.
-			}
-			conn.Close()
+// adapt turns an error of respond into a status code or, once the body has begun, a broken connection.
+func (g *gateway) adapt(respond func(*response, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag")
+		start := time.Now()
+		response := newResponse(w)
+		err := respond(response, r)
+		isTruncated := err != nil && response.isStarted
+		if err != nil && !isTruncated {
+			response = newResponse(w)
+			g.sendError(response, r, err)
+		}
+		response.sendHeader()
+		level := slog.LevelDebug
+		if r.Context().Err() == nil && (isTruncated || response.status >= http.StatusInternalServerError) {
+			level = slog.LevelWarn
+		}
+		g.logger.Log(r.Context(), level, "gateway request", "method", r.Method, "host", r.Host, "url", r.URL.RequestURI(),
+			"status", response.status, "bytes", response.sentBytes, "duration", time.Since(start), "error", err)
+		if isTruncated {
+			panic(http.ErrAbortHandler)
 		}
 	}
-	panic(http.ErrAbortHandler)
 }
 
-func (g *gateway) respond(w *response, r *http.Request) error {
-	cid, err := manifest.ParseCID(r.PathValue("cid"))
-	if err != nil {
-		return err
-	}
-	release, err := g.limiter.acquire(r.RemoteAddr)
-	if err != nil {
-		return err
-	}
-	defer release()
-	path := r.PathValue("path")
-	item, err := g.resolver.Stat(r.Context(), cid, path)
-	switch hasSlash := strings.HasSuffix(r.URL.EscapedPath(), "/"); {
+func (g *gateway) handleContent(view view) http.Handler {
+	return g.adapt(func(w *response, r *http.Request) error {
+		label, _, _ := g.splitSiteHost(r.Host)
+		root, err := manifest.ParseCID(cmp.Or(r.PathValue("cid"), label))
+		if err != nil {
+			return err
+		}
+		release, err := g.limiter.acquire(r.RemoteAddr)
+		if err != nil {
+			return err
+		}
+		defer release()
+		return g.serveContent(w, r, target{view: view, root: root, path: r.PathValue("path")})
+	})
+}
+
+func (g *gateway) serveContent(w *response, r *http.Request, t target) error {
+	item, err := g.resolver.Stat(r.Context(), t.root, t.path)
+	escapedPath := r.URL.EscapedPath()
+	switch hasSlash := strings.HasSuffix(escapedPath, "/"); {
 	case err != nil:
 		return err
-	case item.IsDirectory() && r.URL.Query().Has("download"):
-		return g.serveArchive(w, r, cid, item)
-	case item.IsDirectory() && hasSlash:
-		return g.serveDirectory(w, r, cid, item)
-	case item.IsDirectory():
-		// Links in the page are relative. So is the redirect, for a proxy that adds a prefix.
-		escapedPath := r.URL.EscapedPath()
-		location := "." + escapedPath[strings.LastIndex(escapedPath, "/"):] + "/"
-		w.Header().Set("Location", strings.TrimSuffix(location+"?"+r.URL.RawQuery, "?"))
-		w.WriteHeader(http.StatusMovedPermanently)
-		return nil
+	case !item.IsDirectory() && hasSlash && escapedPath != "/":
+		return files.ErrNotDirectory
+	case !item.IsDirectory():
+		return g.serveFile(w, r, t, item)
+	case hasFlag(r, "download"):
+		return g.serveArchive(w, r, t.root, item)
+	case hasSlash:
+		return g.serveDirectory(w, r, t, item)
 	}
-	return g.serveFile(w, r, item, path)
+	// Links in the page are relative. So is the redirect, for a proxy that adds a prefix.
+	location := "." + escapedPath[strings.LastIndex(escapedPath, "/"):] + "/"
+	w.Header().Set("Location", strings.TrimSuffix(location+"?"+r.URL.RawQuery, "?"))
+	w.WriteHeader(http.StatusMovedPermanently)
+	return nil
 }
 
-// sendError answers with err, and returns the status code.
-func sendError(w http.ResponseWriter, err error) int {
-	status := http.StatusBadGateway
-	switch {
-	case errors.Is(err, manifest.ErrInvalidCID), errors.Is(err, fs.ErrInvalid):
-		status = http.StatusBadRequest
-	case errors.Is(err, download.ErrNotFound), errors.Is(err, files.ErrPathNotFound), errors.Is(err, files.ErrNotDirectory):
-		status = http.StatusNotFound
-	case errors.Is(err, errBusy):
-		status = http.StatusTooManyRequests
-		w.Header().Set("Retry-After", "1")
-	case errors.Is(err, download.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
-		status = http.StatusGatewayTimeout
-		w.Header().Set("Retry-After", "30")
-	}
-	// Even a missing chunk may be uploaded a moment later.
-	w.Header().Set("Cache-Control", "no-store")
-	http.Error(w, fmt.Sprintf("%d %s: %v", status, http.StatusText(status), err), status)
-	return status
+// hasFlag reports whether the query has the parameter name, with no value that means false.
+func hasFlag(r *http.Request, name string) bool {
+	query := r.URL.Query()
+	return query.Has(name) && !slices.Contains([]string{"0", "false", "no", "off"}, strings.ToLower(query.Get(name)))
 }

@@ -47,7 +47,7 @@ func putTree(t testing.TB, store *filestest.Store, contents map[string]string) s
 	root := t.TempDir()
 	for name, text := range contents {
 		path := filepath.Join(root, name)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600)); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(text), 0o644)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -161,7 +161,7 @@ func TestEveryLinkInAListingLeadsToItsFile(t *testing.T) {
 		t.Errorf("redirect to %q", location)
 	}
 	listing := sendRequest(handler, http.MethodGet, root+"/sub%20dir/").Body.String()
-	links := regexp.MustCompile(`<a href="\./([^"]*)">([^<]*)</a>`).FindAllStringSubmatch(listing, -1)
+	links := regexp.MustCompile(`<a href="([^"]*)">([^<]*)</a>`).FindAllStringSubmatch(listing, -1)
 	if len(links) != len(contents) {
 		t.Fatalf("%d links, expected %d:\n%s", len(links), len(contents), listing)
 	}

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"bufio"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 )
 
@@ -13,10 +15,6 @@ const (
 	// its read-ahead. A paused video player resumes with a range request.
 	writeTimeout = time.Minute
 	writeSize    = 256 << 10
-
-	// sandboxPolicy gives stored content an origin of its own, without scripts or forms, and keeps
-	// it from loading anything from other servers, which would reveal its readers.
-	sandboxPolicy = "sandbox allow-downloads allow-popups; default-src 'self' data: 'unsafe-inline'; script-src 'none'"
 )
 
 // response holds back the status and header until the first byte of the body, so that a failure
@@ -29,11 +27,15 @@ type response struct {
 	sentBytes int64
 }
 
+func newResponse(writer http.ResponseWriter) *response {
+	return &response{writer: writer, header: http.Header{}, status: http.StatusOK}
+}
+
 func (r *response) Header() http.Header    { return r.header }
 func (r *response) WriteHeader(status int) { r.status = status }
 
 func (r *response) Write(data []byte) (count int, err error) {
-	r.sendHeader(data)
+	r.sendHeader()
 	controller := http.NewResponseController(r.writer)
 	for part := range slices.Chunk(data, writeSize) {
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // Fails only if the write does.
@@ -50,29 +52,45 @@ func (r *response) Write(data []byte) (count int, err error) {
 	return count, err
 }
 
-// sendHeader starts the response, once. It detects a missing content type from bodyStart.
-func (r *response) sendHeader(bodyStart []byte) {
+// sendHeader starts the response, once.
+func (r *response) sendHeader() {
 	if r.isStarted {
 		return
 	}
 	r.isStarted = true
-	if r.header.Get("Content-Type") == "" && len(bodyStart) > 0 {
-		r.header.Set("Content-Type", http.DetectContentType(bodyStart))
-	}
+	// Even a missing chunk may be uploaded a moment later.
 	if r.status >= http.StatusBadRequest {
 		r.header.Set("Cache-Control", "no-store")
-	}
-	// A 304 has no content type, and its header would be merged into the cached response's.
-	if r.status != http.StatusNotModified && needsSandbox(r.header.Get("Content-Type")) {
-		r.header.Set("Content-Security-Policy", sandboxPolicy)
 	}
 	maps.Copy(r.writer.Header(), r.header)
 	r.writer.WriteHeader(r.status)
 }
 
-// needsSandbox exempts only the types whose built-in browser viewers fail in a sandbox. They
-// cannot run scripts in the gateway's origin.
-func needsSandbox(contentType string) bool {
-	isMedia := strings.HasPrefix(contentType, "video/") || strings.HasPrefix(contentType, "audio/") || contentType == "application/ogg"
-	return contentType != "application/pdf" && (!isMedia || strings.Contains(contentType, "xml"))
+// byteCounter measures a body instead of sending it.
+type byteCounter int64
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
+}
+
+// sendGenerated sends the body that generate writes, such that a client detects its truncation,
+// even if this process is killed. HTTP/1.0 has no chunked encoding, so there generate is first
+// called with a *byteCounter, to state the length.
+func sendGenerated(w *response, r *http.Request, generate func(io.Writer) error) error {
+	if r.Method == http.MethodHead {
+		return nil
+	}
+	if !r.ProtoAtLeast(1, 1) {
+		var length byteCounter
+		if err := generate(&length); err != nil {
+			return err
+		}
+		w.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
+	}
+	output := bufio.NewWriterSize(w, writeSize/4)
+	if err := generate(output); err != nil {
+		return err
+	}
+	return output.Flush()
 }

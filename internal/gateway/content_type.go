@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"cmp"
+	_ "embed"
+	"net/http"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// headSize is how much of a file decides its type and encoding.
+const headSize = chunk.BlockSize
+
+//go:embed media_types.txt
+var mediaTypesSource string
+
+// mediaTypes is the gateway's own table, since responses are cached for a year and must not
+// depend on the host's.
+type mediaTypes struct{ byExtension, extensions map[string]string }
+
+var getMediaTypes = sync.OnceValue(func() mediaTypes {
+	table := mediaTypes{byExtension: map[string]string{}, extensions: map[string]string{}}
+	for line := range strings.Lines(mediaTypesSource) {
+		fields := strings.Fields(line)
+		table.extensions[fields[0]] = "." + fields[1]
+		for _, extension := range fields[1:] {
+			table.byExtension["."+extension] = cmp.Or(table.byExtension["."+extension], fields[0])
+		}
+	}
+	return table
+})
+
+// findMediaType returns the type that name's extension implies, or "".
+func findMediaType(name string) string {
+	return getMediaTypes().byExtension[strings.ToLower(path.Ext(name))]
+}
+
+// needsHead reports whether the Content-Type of a file of mediaType depends on its first bytes.
+func needsHead(mediaType string) bool {
+	return mediaType == "" || strings.HasPrefix(mediaType, "text/")
+}
+
+func detectMediaType(head []byte) string {
+	mediaType, _, _ := strings.Cut(http.DetectContentType(head), ";")
+	return mediaType
+}
+
+var encodingDeclaration = regexp.MustCompile(`(?i)charset\s*=|@charset|<\?xml`)
+
+// formatContentType names the charset only of text that is UTF-8 and does not say otherwise,
+// because the header overrides a declaration in the file.
+func formatContentType(mediaType string, head []byte) string {
+	if len(head) == headSize { // The last character may be incomplete.
+		end := headSize - 1
+		for end > headSize-utf8.UTFMax && !utf8.RuneStart(head[end]) {
+			end--
+		}
+		head = head[:end]
+	}
+	isUTF8 := strings.HasPrefix(mediaType, "text/") && utf8.Valid(head)
+	if slices.Contains([]string{"text/html", "text/xml", "text/css", "text/javascript"}, mediaType) {
+		// These can also inherit an encoding, so an ASCII head decides nothing.
+		isUTF8 = isUTF8 && utf8.RuneCount(head) < len(head) && !encodingDeclaration.Match(head)
+	}
+	if isUTF8 {
+		return mediaType + "; charset=utf-8"
+	}
+	return mediaType
+}

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"strings"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+var errUnknownURL = errors.New("unknown URL")
+
+// failure is what a client learns of an error, whose own text can name the server's files.
+type failure struct {
+	Status          int
+	Cause, NextStep string
+	retryAfter      string
+}
+
+func describeError(err error) failure {
+	switch {
+	case errors.Is(err, manifest.ErrInvalidCID):
+		return failure{Status: http.StatusBadRequest, Cause: "This is not a valid CID.",
+			NextStep: "A CID has 59 characters, and starts with bafkr4i or bafyr4i. Check that it was copied whole."}
+	case errors.Is(err, fs.ErrInvalid):
+		return failure{Status: http.StatusBadRequest, Cause: "The path is not valid.", NextStep: "Check its spelling."}
+	case errors.Is(err, errUnknownURL):
+		return failure{Status: http.StatusNotFound, Cause: "This gateway serves files at /lumen/CID/PATH.",
+			NextStep: "If a link in an archived site led here, enter the site's CID and open it as a website."}
+	case errors.Is(err, download.ErrNotFound):
+		return failure{Status: http.StatusNotFound, Cause: "The archive does not have this content.",
+			NextStep: "Check the CID, and that it belongs to the archive that this gateway serves."}
+	case errors.Is(err, files.ErrPathNotFound):
+		return failure{Status: http.StatusNotFound, Cause: "The CID has no file or directory at this path.",
+			NextStep: "Check the path's spelling and letter case."}
+	case errors.Is(err, files.ErrNotDirectory):
+		return failure{Status: http.StatusNotFound, Cause: "This is a file, not a directory.", NextStep: "Remove the slash at the end of the URL."}
+	case errors.Is(err, errBusy):
+		return failure{Status: http.StatusTooManyRequests, Cause: "There are " + err.Error() + ".", NextStep: "Try again in a moment.", retryAfter: "1"}
+	case errors.Is(err, download.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
+		return failure{Status: http.StatusGatewayTimeout, Cause: "No node with this content answered in time.",
+			NextStep: "The content may exist. Try again in a minute.", retryAfter: "30"}
+	case errors.Is(err, manifest.ErrInvalid):
+		return failure{Status: http.StatusBadGateway, Cause: "The CID does not name a valid file or directory.", NextStep: "Tell its publisher."}
+	}
+	return failure{Status: http.StatusBadGateway, Cause: "The gateway cannot reach the archive.",
+		NextStep: "Try again later, or tell the gateway's operator, whose log has the details."}
+}
+
+func (g *gateway) sendError(w *response, r *http.Request, err error) {
+	f := describeError(err)
+	w.WriteHeader(f.Status)
+	if f.retryAfter != "" {
+		w.Header().Set("Retry-After", f.retryAfter)
+	}
+	// Either write fails only if the client is gone.
+	if strings.Contains(r.Header.Get("Accept"), "text/html") {
+		_ = sendPage(w, r, "error", map[string]any{"Failure": f, "Title": http.StatusText(f.Status), "Form": g.buildForm(r)})
+		return
+	}
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	_ = sendGenerated(w, r, func(output io.Writer) error {
+		_, err := fmt.Fprintf(output, "%d %s: %s %s\n", f.Status, http.StatusText(f.Status), f.Cause, f.NextStep)
+		return err
+	})
+}

@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+const (
+	indexName          = "index.html"
+	maxBreadcrumbCount = 32
+	// generatedCacheControl is for listings and archives: their entries are immutable, but a later
+	// version may lay them out differently.
+	generatedCacheControl = "public, max-age=86400"
+)
+
+// serveDirectory sends the directory's index page if it has one, and otherwise a listing. A
+// directory can have millions of entries, so listings are streamed.
+func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directory files.Item) error {
+	isJSON := strings.EqualFold(r.URL.Query().Get("format"), "json")
+	if t.view != mirrorView && !hasFlag(r, "list") && !isJSON {
+		index := target{view: t.view, root: t.root, path: path.Join(directory.Path(), indexName)}
+		item, err := g.resolver.Stat(r.Context(), t.root, index.path)
+		if err == nil && !item.IsDirectory() {
+			return g.serveFile(w, r, index, item)
+		}
+		if err != nil && !errors.Is(err, files.ErrPathNotFound) {
+			return err
+		}
+	}
+	w.Header().Set("Cache-Control", generatedCacheControl)
+	w.Header().Set("Vary", "Accept")
+	if isJSON || strings.HasPrefix(r.Header.Get("Accept"), "application/json") {
+		w.Header().Set("Content-Type", "application/json")
+		return sendGenerated(w, r, func(output io.Writer) error { return g.writeJSONListing(r.Context(), output, directory) })
+	}
+	// The totals load every manifest of the directory, so a missing one gives an error page.
+	heading, err := g.buildHeading(r, t, directory)
+	if err != nil {
+		return err
+	}
+	setPageHeader(w)
+	return sendGenerated(w, r, func(output io.Writer) error {
+		if err := getPages().ExecuteTemplate(output, "listing", heading); err != nil {
+			return err
+		}
+		for item, err := range g.resolver.List(r.Context(), directory) {
+			if err == nil {
+				err = g.writeRow(r.Context(), output, t.root, item, heading.Query)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return getPages().ExecuteTemplate(output, "listingEnd", nil)
+	})
+}
+
+type link struct{ Name, URL string }
+
+type listingHeading struct {
+	Path, Summary, SiteURL string
+	// Query is added to the links to directories.
+	Query   string
+	Parents []link
+	Name    string
+}
+
+func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) (listingHeading, error) {
+	heading := listingHeading{Path: formatName(t.path), Name: t.root.String()}
+	if hasFlag(r, "list") {
+		heading.Query = "?list"
+	}
+	if suffix := g.findSiteSuffix(r); suffix != "" && t.view != siteView {
+		heading.SiteURL = (&url.URL{Host: t.root.String() + suffix, Path: "/" + t.path}).String()
+	}
+	names := strings.FieldsFunc(t.path, func(character rune) bool { return character == '/' })
+	for index, name := range names {
+		// The URLs of all parents together would grow with the square of the depth.
+		if distance := len(names) - index; index == 0 || distance <= maxBreadcrumbCount {
+			heading.Parents = append(heading.Parents, link{Name: heading.Name, URL: strings.Repeat("../", distance) + heading.Query})
+		}
+		heading.Name = formatName(name)
+	}
+	var directoryCount, fileCount, size int64
+	for item, err := range g.resolver.List(r.Context(), directory) {
+		switch {
+		case err != nil:
+			return heading, err
+		case item.IsDirectory():
+			directoryCount++
+		default:
+			fileCount++
+			size += item.Content.Size
+		}
+	}
+	heading.Summary = fmt.Sprintf("%s, and %s of %s", english.Plural(int(directoryCount), "directory", "directories"),
+		english.Plural(int(fileCount), "file", ""), humanize.IBytes(uint64(size)))
+	return heading, nil
+}
+
+func formatName(name string) string { return strings.ToValidUTF8(name, "\ufffd") }
+
+func (g *gateway) writeRow(ctx context.Context, output io.Writer, root manifest.CID, item files.Item, directoryQuery string) error {
+	// Programs such as fsspec take the attribute's text as it is, so it has no prefix and needs no entity.
+	entry := link{Name: formatName(item.Name), URL: strings.ReplaceAll(url.QueryEscape(item.Name), "+", "%20")}
+	var detail string
+	if item.Type == manifest.EntrySymlink {
+		detail = "→ " + formatName(item.Target)
+		linkPath := item.Path()
+		var err error
+		item, err = g.resolver.Stat(ctx, root, linkPath)
+		if err != nil && !errors.Is(err, files.ErrPathNotFound) {
+			return err
+		}
+		// A link to a parent would lead a mirroring program into a cycle.
+		if err != nil || item.Path() == "" || strings.HasPrefix(linkPath, item.Path()+"/") {
+			entry.URL = ""
+		}
+	} else if !item.IsDirectory() {
+		detail = humanize.IBytes(uint64(item.Content.Size))
+	}
+	if item.IsDirectory() && entry.URL != "" {
+		entry.Name += "/"
+		entry.URL += "/" + directoryQuery
+	}
+	return getPages().ExecuteTemplate(output, "row", struct {
+		Entry  link
+		Detail string
+	}{entry, detail})
+}
+
+type jsonEntry struct {
+	Name   string `json:"name"`
+	Type   string `json:"type"`
+	Size   int64  `json:"size"`
+	Target string `json:"target,omitempty"`
+}
+
+func (g *gateway) writeJSONListing(ctx context.Context, output io.Writer, directory files.Item) error {
+	if _, err := io.WriteString(output, `{"entries":[`); err != nil {
+		return err
+	}
+	separator := ""
+	for item, err := range g.resolver.List(ctx, directory) {
+		if err != nil {
+			return err
+		}
+		entry := jsonEntry{Name: item.Name, Type: "file", Size: item.Content.Size, Target: item.Target}
+		if item.IsDirectory() {
+			entry.Type = "directory"
+		} else if item.Type == manifest.EntrySymlink {
+			entry.Type = "symlink"
+		}
+		encoded, _ := json.Marshal(entry) // Strings and integers always encode.
+		if _, err := fmt.Fprintf(output, "%s\n%s", separator, encoded); err != nil {
+			return err
+		}
+		separator = ","
+	}
+	_, err := io.WriteString(output, "\n]}\n")
+	return err
+}

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"net/http"
+	"net/netip"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+// view is one of the URL spaces in which a tree is served.
+type view string
+
+const (
+	// pathView shares the gateway's origin, so its pages are sandboxed.
+	pathView view = "lumen"
+	// mirrorView is pathView with a listing for every directory.
+	mirrorView view = "list"
+	// siteView gives each tree an origin of its own.
+	siteView view = "site"
+)
+
+// siteInfix separates the CID from the gateway's domain in the host of a site.
+const siteInfix = ".lumen."
+
+// target is what a URL names.
+type target struct {
+	view view
+	root manifest.CID
+	path string
+}
+
+func normalizeHost(host string) string { return strings.TrimSuffix(strings.ToLower(host), ".") }
+
+// splitSiteHost divides CID.lumen.DOMAIN:PORT into the CID and DOMAIN:PORT.
+func (g *gateway) splitSiteHost(host string) (label, gatewayHost string, isSite bool) {
+	label, gatewayHost, isSite = strings.Cut(strings.ToLower(host), siteInfix)
+	return label, gatewayHost, isSite && g.hasSites(gatewayHost)
+}
+
+func (g *gateway) hasSites(host string) bool {
+	name := normalizeHost((&url.URL{Host: host}).Hostname())
+	return name != "" && (name == "localhost" || name == g.domain)
+}
+
+// findSiteSuffix returns what follows the CID in the host of a site, or "" if the client of r has no way to one.
+func (g *gateway) findSiteSuffix(r *http.Request) string {
+	requested := url.URL{Host: r.Host}
+	if _, gatewayHost, isSite := g.splitSiteHost(r.Host); isSite {
+		return siteInfix + gatewayHost
+	}
+	if address, err := netip.ParseAddr(requested.Hostname()); err == nil && address.IsLoopback() {
+		return strings.TrimSuffix(siteInfix+"localhost:"+requested.Port(), ":")
+	}
+	if g.hasSites(r.Host) {
+		return siteInfix + r.Host
+	}
+	return ""
+}
+
+// formatHomeURL returns a relative URL, for a proxy that adds a prefix.
+func (g *gateway) formatHomeURL(r *http.Request) string {
+	if _, gatewayHost, isSite := g.splitSiteHost(r.Host); isSite {
+		return "//" + gatewayHost + "/"
+	}
+	return "./" + strings.Repeat("../", max(strings.Count(r.URL.EscapedPath(), "/")-1, 0))
+}
+
+// parseLink finds a CID and a path in what a reader has pasted: CID/PATH, or any gateway's URL of it.
+func parseLink(text string) (root manifest.CID, filePath string, err error) {
+	segments := strings.Split(strings.TrimSpace(text), "/")
+	for index, segment := range segments {
+		label := segment[:strings.IndexAny(segment+".", ".?#")]
+		if root, err = manifest.ParseCID(label); err != nil {
+			continue
+		}
+		filePath = strings.Join(segments[index+1:], "/")
+		if index > 0 { // Only a URL has a query or a fragment.
+			filePath = filePath[:strings.IndexAny(filePath+"?", "?#")]
+		}
+		if decoded, err := url.PathUnescape(filePath); err == nil {
+			filePath = decoded
+		}
+		return root, path.Clean("/" + filePath), nil
+	}
+	return root, "", err
+}
