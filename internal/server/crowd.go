@@ -51,7 +51,7 @@ func (s *Server) rejectCrowd(key chunk.Key, isHolder bool, load transport.Load) 
 		return nil
 	}
 	rejection := wire.NewBusy(crowdRetryAfter)
-	if rejection.Hot, rejection.Alternatives = true, s.sampleAlternatives(key, crowdCacheCount); !isCongested && len(rejection.Alternatives) < crowdCacheCount {
+	if rejection.Hot, rejection.Alternatives = true, s.sampleCaches(key, crowdCacheCount); !isCongested && len(rejection.Alternatives) < crowdCacheCount {
 		return nil
 	}
 	return rejection

@@ -9,26 +9,23 @@ import (
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/hotkey"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// maxReadDelay is the uplink backlog from which reads are rejected. A caller with nothing
-	// queued is allowed twice as much, so that callers who fill the queue do not keep it out.
 	maxReadDelay = 250 * time.Millisecond
 	// maxSheddableDelay applies instead to reads that can go elsewhere: those that are deferrable,
 	// and those of a hot chunk that has caches.
 	maxSheddableDelay = 100 * time.Millisecond
-	// maxRangeDuration bounds the uplink time of one range; a longer one is shortened.
-	maxRangeDuration = 100 * time.Millisecond
 	// diskReadTimeout is how long a read waits for the disk before it is rejected.
 	diskReadTimeout = 400 * time.Millisecond
 
 	// These bound the buffers of ranges from admission to acknowledgement.
-	maxReadBytes       = 32 << 20
-	maxCallerReadBytes = 8 << 20
+	maxReadBytes       = 96 << 20
+	maxCallerReadBytes = 32 << 20
 )
 
 // ReadConfig has what answers reads, apart from the store.
@@ -47,13 +44,14 @@ type readState struct {
 	stalledReadCount atomic.Int32
 	servedBytes      atomic.Int64
 	copyPriority     copyPriority
-	urgency          urgency
+	pendingReads     pendingReads
 	readAhead        readAhead
 	crowd            crowdDetector
 }
 
 func (s *Server) registerReadHandlers() {
 	s.readGate = rpc.NewGate(maxReadBytes, maxCallerReadBytes)
+	s.pendingReads.byCaller = make(map[identity.NodeID]int)
 	rpc.Handle(s.Endpoint, s.handleGet)
 }
 
@@ -98,19 +96,24 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		request.Reply(rejection)
 		return
 	}
+	if reader == nil && get.IsPullRequest() && s.Spreader != nil && !s.Spreader.ObserveStarvation(request, get.Key) {
+		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
+		return
+	}
 	if reader == nil {
 		s.replyCloser(request, get)
 		return
 	}
-	data := &wire.Data{Size: uint32(size), Hot: isHot, SpareRate: getSpareRate(load)}
-	maxBlocks := int64(wire.MaxRangeBlocks)
-	if load.UplinkRate > 0 {
-		maxBlocks = min(max(load.UplinkRate*int64(maxRangeDuration)/int64(time.Second)/chunk.BlockSize, 1), maxBlocks)
-	}
-	if int64(get.BlockCount) > maxBlocks {
-		get.BlockCount, data.BlockCount = uint16(maxBlocks), uint16(maxBlocks)
-	}
+	position := request.GetReadPosition(get.GetPriority())
+	position.OwnBytes += s.pendingReads.getBytes(request.Caller.ID)
+	data := &wire.Data{Size: uint32(size), Hot: isHot, SpareRate: getSpareRate(load), LoadReport: wire.NewLoadReport(position)}
 	blockBytes, hashBytes := get.GetBodyLayout(size)
+	decision := admitRead(position, load.ReadDelay, blockBytes+hashBytes)
+	if decision.blockCount > 0 && int(get.BlockCount) > decision.blockCount {
+		get.BlockCount = uint16(decision.blockCount)
+		data.BlockCount = get.BlockCount
+	}
+	blockBytes, hashBytes = get.GetBodyLayout(size)
 	// A reader that gets the whole chunk has no use for the other replicas.
 	switch {
 	case !get.Providers:
@@ -135,15 +138,17 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 			class = transport.ClassControl
 		}
 	}
-	isSheddable := s.urgency.shouldDefer(get, blockBytes)
-	if isHot {
-		// A crowd that a cache defers has only other caches to turn to, which are as busy unless they
-		// report otherwise.
-		isSheddable = !isCached && (isSheddable || hasCache(data.Providers)) || !get.Authorization && s.CacheRecords.SumSpareRates(get.Key) > 0
+	isSheddable := isHot && !get.Authorization && (!isCached && hasCache(data.Providers) || s.CacheRecords.SumSpareRates(get.Key) > 0)
+	if isSheddable && position.Delay > maxSheddableDelay && blockBytes > maxFreeSize {
+		decision = admission{retryAfter: maxReadDelay}
 	}
-	release, retryAfter := s.admitRead(request, load, isSheddable, blockBytes+hashBytes)
+	if decision.blockCount == 0 {
+		s.rejectRead(request, get.Key, data, decision.retryAfter)
+		return
+	}
+	release := s.readGate.Acquire(request.Caller.ID, max(blockBytes+hashBytes, chunk.BlockSize))
 	if release == nil {
-		s.rejectRead(request, get.Key, data, retryAfter)
+		s.rejectRead(request, get.Key, data, maxReadDelay)
 		return
 	}
 	if blockBytes+hashBytes == 0 {
@@ -151,33 +156,22 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		request.Reply(data)
 		return
 	}
-	request.Go(func() { s.serveRange(request, rangeRead{reader, get, data, class}, release) })
+	s.pendingReads.addBytes(request.Caller.ID, blockBytes)
+	request.Go(func() {
+		defer s.pendingReads.addBytes(request.Caller.ID, -blockBytes)
+		s.serveRange(request, rangeRead{reader, get, data, class}, release)
+	})
 }
 
 func hasCache(providers wire.Contacts) bool {
 	return slices.ContainsFunc(providers, func(contact wire.Contact) bool { return contact.Cache })
 }
 
-// admitRead takes size bytes of the read gate, or returns nil and when to try again.
-func (s *Server) admitRead(request *rpc.Request, load transport.Load, isSheddable bool, size int) (release func(), retryAfter time.Duration) {
-	delayLimit := maxReadDelay
-	if request.GetQueuedBytes() == 0 {
-		delayLimit *= 2
-	}
-	if isSheddable {
-		delayLimit = maxSheddableDelay
-	}
-	// A chunk that fits a datagram or two costs about as much as its rejection would.
-	if load.ReadDelay > delayLimit && size > 2<<10 {
-		return nil, max(load.ReadDelay-maxReadDelay/2, maxReadDelay/2)
-	}
-	return s.readGate.Acquire(request.Caller.ID, max(size, chunk.BlockSize)), maxReadDelay / 2
-}
-
 func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, data *wire.Data, retryAfter time.Duration) {
 	rejection := wire.NewBusy(retryAfter)
+	rejection.LoadReport = data.LoadReport
 	// The other replicas of a chunk with this many caches are as overloaded as this one.
-	if rejection.Alternatives, rejection.Hot = s.sampleAlternatives(key, cacheSampleSize), data.Hot; len(rejection.Alternatives) < cacheSampleSize || !data.Hot {
+	if rejection.Alternatives, rejection.Hot = s.sampleCaches(key, cacheSampleSize), data.Hot; len(rejection.Alternatives) < cacheSampleSize || !data.Hot {
 		rejection.Alternatives = s.listProviders(key)
 	}
 	request.Reply(rejection)

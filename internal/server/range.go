@@ -56,6 +56,7 @@ func (s *Server) serveRange(request *rpc.Request, read rangeRead, release func()
 		s.servedBytes.Add(int64(blockBytes))
 		message := wire.EncodeWithBody(data, body, read.class)
 		message.Release = releaseAll
+		message.RemainingBytes = get.GetPriority()
 		request.Send(message)
 		return
 	}

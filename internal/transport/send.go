@@ -107,13 +107,19 @@ func (s *session) appendFrames(buffer []byte, limit int, class Class, packet *se
 		}
 		for limit-len(buffer) > maxFragmentOverhead {
 			part := s.getFrontPart(current)
-			if part == nil {
+			if part == nil || current != class && current != ClassControl && !s.mayJumpQueue(part, limit-len(buffer)) {
 				break
 			}
 			buffer = part.appendFragment(buffer, limit-len(buffer), packet)
 		}
 	}
 	return buffer
+}
+
+// mayJumpQueue reports whether part may take the room bytes that a control packet has left: only if
+// that completes it or delays nobody. A crowd's headers would otherwise take the whole uplink.
+func (s *session) mayJumpQueue(part *outgoingPart, room int) bool {
+	return len(part.data)-part.next < room || s.endpoint.scheduler.ready[ClassRead].length <= 1
 }
 
 // sendAck sends a packet with only an ACK, which no pacer or window delays.
