@@ -30,6 +30,8 @@ type Config struct {
 	Conn udp.Conn
 	// DataDirectory makes the node a storage node. Without one it is a client.
 	DataDirectory string
+	// PeerDirectory is where a client remembers the peers that it has used. Networks and processes may share it.
+	PeerDirectory string
 	// Key defaults to the one in DataDirectory, which the first start creates, or for a client
 	// to a random one.
 	Key *identity.KeyPair

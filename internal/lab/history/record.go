@@ -153,10 +153,18 @@ type Result struct {
 	// LastKeyPart is that of the chunk whose fetch ended last.
 	LastKeyPart int `json:"last_key_part,omitzero"`
 	// RoundTripCount is the most that a chunk took to reach a holder, and RequestCount covers all chunks.
-	RoundTripCount int     `json:"round_trip_count,omitzero"`
-	RequestCount   int     `json:"request_count,omitzero"`
-	Detail         *Detail `json:"detail,omitzero"`
-	Stream         *Stream `json:"stream,omitzero"`
+	RoundTripCount int      `json:"round_trip_count,omitzero"`
+	RequestCount   int      `json:"request_count,omitzero"`
+	Detail         *Detail  `json:"detail,omitzero"`
+	Stream         *Stream  `json:"stream,omitzero"`
+	Playback       Playback `json:"playback,omitzero"`
+}
+
+// Playback is what the viewer of a video saw.
+type Playback struct {
+	FirstByte trace.Seconds `json:"first_byte"`
+	// Stall is the total time in which the buffer was empty, after it had first been filled.
+	Stall trace.Seconds `json:"stall"`
 }
 
 // SavedChunk is one acknowledged chunk.

@@ -40,6 +40,9 @@ const (
 	// StorageCPU and ClientCPU are the CPU time of workers, in microseconds.
 	StorageCPU = "storage_cpu_us"
 	ClientCPU  = "client_cpu_us"
+	// NodeSamples counts the samples of nodes and clients, and ThrottledSamples those in which one was CPU-bound.
+	NodeSamples      = "node_samples"
+	ThrottledSamples = "throttled_samples"
 	// CacheBytes and CacheRecords are gauges: their values at the time of a sample, in storage nodes.
 	CacheBytes   = "cache_bytes"
 	CacheRecords = "cache_records"

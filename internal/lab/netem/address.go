@@ -9,6 +9,8 @@ const (
 	MaxProcesses = 1 << 16
 	// MaxSubnets bounds subnet numbers, and so the addresses of one process.
 	MaxSubnets = firstOctetCount << 8
+	// PrefixStride separates the numbers of subnets that share a first octet.
+	PrefixStride = firstOctetCount
 
 	// No address from 11.0.0.0 to 99.255.255.255 is private or reserved.
 	firstOctetBase  = 11

@@ -14,6 +14,8 @@ type Host struct {
 	CPURatio  Number `json:"cpu_ratio"`
 	// BusiestCPURatio is that of the busiest machine.
 	BusiestCPURatio Number `json:"busiest_cpu_ratio"`
+	// ThrottledRatio is the share of their time in which nodes and clients were CPU-bound.
+	ThrottledRatio Number `json:"throttled_ratio"`
 	// StorageCores and ClientCores are the mean CPU use of the workers.
 	StorageCores   Number `json:"storage_cores"`
 	ClientCores    Number `json:"client_cores"`
@@ -50,6 +52,7 @@ func (b *builder) addHost() {
 	host.StorageCores, host.ClientCores = divide(storageCPU, microseconds), divide(clientCPU, microseconds)
 	host.CPUPerPacket, host.DroppedPackets = divide(storageCPU+clientCPU, b.Counters[history.SentPackets]), b.Counters[history.HostDrops]
 	host.LatenessP99 = newDistribution(samples, func(sample *history.Sample) float64 { return 1000 * float64(sample.LatenessP99) }).getPercentile(50)
+	host.ThrottledRatio = divide(b.Counters[history.ThrottledSamples], b.Counters[history.NodeSamples])
 	host.Paths = b.summarizePaths(samples)
 	host.NodeMemoryP50, host.NodeMemoryMax = b.Node.Memory.P50, b.Node.Memory.Max
 }

@@ -38,9 +38,10 @@ type Report struct {
 	Absent   *Absent    `json:"absent,omitzero"`
 	HotKey   *HotKey    `json:"hot_key,omitzero"`
 	// Streams are those with another label than hot_key.
-	Streams map[string]*Streams `json:"streams,omitzero"`
-	Upload  *Uploads            `json:"upload,omitzero"`
-	Caches  Caches              `json:"caches,omitzero"`
+	Streams  map[string]*Streams `json:"streams,omitzero"`
+	Playback *Playback           `json:"playback,omitzero"`
+	Upload   *Uploads            `json:"upload,omitzero"`
+	Caches   Caches              `json:"caches,omitzero"`
 	Traffic
 	Node  Nodes  `json:"node"`
 	Dense *Dense `json:"dense,omitzero"`
@@ -77,6 +78,7 @@ func Build(h *history.History) *Report {
 	b.addDownloads()
 	b.addLookups()
 	b.addStreams()
+	b.addPlayback()
 	b.addUploads()
 	b.addTraffic()
 	b.addNodes()

@@ -116,6 +116,10 @@ func (r *Report) tabulateLatencies() table {
 		addGroup("slowest holder search of a file", r.Download.SlowestHolderSearch)
 		addGroup("slowest first block of a file", r.Download.SlowestLookup)
 	}
+	if r.Playback != nil {
+		addGroup("video, first byte", r.Playback.FirstByte)
+		addGroup("video, stalled", r.Playback.Stall)
+	}
 	if r.Absent != nil {
 		addGroup("absent key", r.Absent.Latencies)
 	}
@@ -176,7 +180,8 @@ func (r *Report) tabulateTotals() table {
 	}
 	addLine("host CPU", "%.0f%% busy; of %d usable cores, storage nodes took %.1f and clients %.1f; %.1f µs a packet",
 		100*host.CPURatio, host.CoreCount, host.StorageCores, host.ClientCores, host.CPUPerPacket)
-	addLine("emulator", "%d packets dropped by the host; p99 lateness %.1f ms", host.DroppedPackets, host.LatenessP99)
+	addLine("emulator", "%d packets dropped by the host; p99 lateness %.1f ms; nodes CPU-bound %s of the time",
+		host.DroppedPackets, host.LatenessP99, formatPercent(host.ThrottledRatio))
 	if paths := host.Paths; paths.ProbeCount > 0 {
 		addLine("real network", "round trip p50 %.1f ms, p90 %.1f ms, p99 %.1f ms; %s of %d probes lost",
 			paths.P50, paths.P90, paths.P99, formatPercent(paths.LossRatio), paths.ProbeCount)

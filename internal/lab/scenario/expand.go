@@ -16,7 +16,8 @@ type expander struct {
 	focus    focusArea
 	readers  readerPool
 	// streamFiles[i] is the file of Streams[i].
-	streamFiles []int
+	streamFiles   []int
+	providerNodes []int
 }
 
 // Expand returns the trace of s for seed. It depends on nothing else.
@@ -39,6 +40,7 @@ func (s *Scenario) Expand(seed uint64) (*trace.Trace, error) {
 	e.addCrowds()
 	e.addLookups()
 	e.addStreams()
+	e.addPlayback()
 	e.addUploads()
 	e.addSignerTrials()
 	e.addSpareReaders()

@@ -103,6 +103,7 @@ func (e *expander) listGroup(name string) ([]int, error) {
 		"storage":   isStorage,
 		"home":      func(node trace.Node) bool { return isStorage(node) && !node.Rented },
 		"rented":    func(node trace.Node) bool { return node.Rented },
+		"provider":  func(node trace.Node) bool { return slices.Contains(e.providerNodes, node.ID) },
 		"nat":       func(node trace.Node) bool { return isStorage(node) && node.NAT.Type != "" },
 		"bootstrap": func(node trace.Node) bool { return node.Bootstrap },
 		"focus":     func(node trace.Node) bool { return slices.Contains(e.focus.getClosest(), node.ID) },
@@ -110,7 +111,7 @@ func (e *expander) listGroup(name string) ([]int, error) {
 		"everyone":  func(node trace.Node) bool { return node.Role != trace.RoleSeeder },
 	}[name]
 	if !ok {
-		return nil, fmt.Errorf("select.group %q is not storage, home, rented, nat, bootstrap, focus, dense or everyone", name)
+		return nil, fmt.Errorf("select.group %q is not storage, home, rented, provider, nat, bootstrap, focus, dense or everyone", name)
 	}
 	var members []int
 	for _, node := range e.trace.Nodes {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
@@ -19,6 +20,9 @@ const setupTime = -1
 
 // minJoinTime keeps a late node distinct from a founder, whose JoinAt is 0.
 const minJoinTime = 0.001
+
+// providerSubnetCount is the number of subnets of the hosting provider.
+const providerSubnetCount = 100
 
 // exhaustedLimit is a quota or a provider limit that is used up at once. 0 would select the default.
 const exhaustedLimit = 1
@@ -52,6 +56,10 @@ func (e *expander) addStorageNodes() {
 		}
 		if config.SubnetCount > 0 {
 			node.Subnet = 1 + random.IntN(config.SubnetCount)
+		}
+		if count := len(e.providerNodes); node.Rented && float64(count+1) <= config.ProviderShare*float64(id+1) {
+			node.Subnet = netem.PrefixStride * (1 + count%providerSubnetCount)
+			e.providerNodes = append(e.providerNodes, id)
 		}
 		if config.FounderCount > 0 && id >= config.FounderCount {
 			node.JoinAt = max(drawUniform(random, config.Join), minJoinTime)

@@ -94,3 +94,16 @@ func (e *expander) addStreams() {
 		}
 	}
 }
+
+func (e *expander) addPlayback() {
+	if e.Playback.Count <= 0 {
+		return
+	}
+	file, source := e.addFile(e.Playback.Size, true), e.newClientSource("playback", 0)
+	for range e.Playback.Count {
+		e.addOperation(trace.Operation{
+			Kind: trace.Playback, Trigger: trace.Trigger{At: e.Timing.WarmUp}, Node: source.addClient(trace.RoleClient), File: file,
+			Rate: float64(e.Playback.Rate) / 8, Duration: e.Timing.Measure,
+		})
+	}
+}

@@ -31,6 +31,7 @@ type Scenario struct {
 	Uploads      Uploads       `json:"uploads"`
 	Crowds       []Crowd       `json:"crowds"`
 	Streams      []Stream      `json:"streams"`
+	Playback     Playback      `json:"playback"`
 	Focus        Focus         `json:"focus"`
 	SignerTrials *SignerTrials `json:"signer_trials"`
 
@@ -95,6 +96,8 @@ type Nodes struct {
 	Home           Class         `json:"home"`
 	// DefaultSettings keeps rented nodes from declaring always_on.
 	DefaultSettings bool `json:"default_settings"`
+	// ProviderShare of the rented nodes are at one hosting provider: in different subnets of adjacent /16 prefixes.
+	ProviderShare float64 `json:"provider_share"`
 	// SubnetCount, if not 0, is the number of subnets that the nodes share.
 	SubnetCount int `json:"subnet_count"`
 	// BinaryShare of the nodes run the lumen-lab executable at Binary.
@@ -207,6 +210,13 @@ type Stream struct {
 	Announce        bool    `json:"announce"`
 }
 
+// Playback is readers that play one video throughout the measured interval, each from a random offset.
+type Playback struct {
+	Count int           `json:"count"`
+	Size  trace.Bytes   `json:"size"`
+	Rate  trace.BitRate `json:"rate"`
+}
+
 // Focus concerns the 20 reachable nodes closest to one key: that of the first stream, if any.
 type Focus struct {
 	// HomeLinks makes them all home nodes.
@@ -262,7 +272,7 @@ type Fault struct {
 
 // Selector picks nodes at random from a group: Count of them, or Share, or else all.
 type Selector struct {
-	// Group is storage (the default), home, rented, nat, bootstrap, focus, dense or everyone.
+	// Group is storage (the default), home, rented, provider, nat, bootstrap, focus, dense or everyone.
 	Group string  `json:"group"`
 	Count int     `json:"count"`
 	Share float64 `json:"share"`

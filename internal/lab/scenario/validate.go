@@ -14,7 +14,7 @@ import (
 func (s *Scenario) validate() error {
 	shares := map[string]float64{
 		"nodes.rented_share": s.Nodes.RentedShare, "nodes.nat_share": s.Nodes.NATShare,
-		"nodes.full_share": s.Nodes.FullShare, "nodes.binary_share": s.Nodes.BinaryShare,
+		"nodes.provider_share": s.Nodes.ProviderShare, "nodes.full_share": s.Nodes.FullShare, "nodes.binary_share": s.Nodes.BinaryShare,
 		"clients.nat_share": s.Clients.NATShare, "clients.strict_share": s.Clients.StrictShare,
 		"downloads.new_share": s.Downloads.NewShare, "lookups.new_share": s.Lookups.NewShare,
 		"absent.new_share": s.Absent.NewShare, "churn.availability": s.Churn.Availability,

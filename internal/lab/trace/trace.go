@@ -214,6 +214,8 @@ const (
 	Upload OperationKind = "upload"
 	// Stream fetches one chunk repeatedly, with Poisson arrivals.
 	Stream OperationKind = "stream"
+	// Playback reads a file in order at Rate bytes per second, for Duration, as a video player does.
+	Playback OperationKind = "playback"
 )
 
 // Labels that the report knows. Any other label only groups operations.

@@ -111,7 +111,7 @@ func (t *Trace) validateOperation(id int, operation Operation, usedTransients ma
 	switch {
 	case operation.ID != id:
 		return fmt.Errorf("id is %d; operations count from 1, in order", operation.ID)
-	case !slices.Contains([]OperationKind{Download, Lookup, Upload, Stream}, operation.Kind):
+	case !slices.Contains([]OperationKind{Download, Lookup, Upload, Stream, Playback}, operation.Kind):
 		return fmt.Errorf("unknown kind %q", operation.Kind)
 	case operation.Node < 0 || operation.Node >= len(t.Nodes):
 		return fmt.Errorf("node %d does not exist", operation.Node)
@@ -121,7 +121,7 @@ func (t *Trace) validateOperation(id int, operation Operation, usedTransients ma
 		return fmt.Errorf("after is %d, expected an earlier operation", operation.After)
 	case operation.At < 0 || operation.Delay < 0:
 		return fmt.Errorf("at %v or delay %v is negative", operation.At, operation.Delay)
-	case operation.Kind == Stream && (operation.Rate <= 0 || operation.Duration <= 0):
+	case (operation.Kind == Stream || operation.Kind == Playback) && (operation.Rate <= 0 || operation.Duration <= 0):
 		return errors.New("a stream needs a positive rate and duration")
 	case operation.Kind == Stream && t.Files[operation.File].Size > chunk.MaxSize:
 		return fmt.Errorf("a stream's file must fit one chunk of %d bytes", chunk.MaxSize)

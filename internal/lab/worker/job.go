@@ -52,6 +52,10 @@ func (w *worker) runJob(m *member, job Job, result *Result) {
 		result.Result, result.Acknowledgements = w.uploadFile(m, job, content)
 	case trace.Stream:
 		result.Result = w.runStream(m, job, content)
+	case trace.Playback:
+		playback, err := w.playFile(m, job, content)
+		result.Result = w.buildResult(job.Scheduled, err)
+		result.Playback = playback
 	default:
 		result.Result = w.downloadFile(m, job, content)
 	}

@@ -29,6 +29,10 @@ func (w *worker) sendSample(elapsed time.Duration) {
 	for _, m := range w.members {
 		status := m.node.GetStatus()
 		totals.Add(m.buildCounters(status), 1)
+		gauges[history.NodeSamples]++
+		if status.Load.IsCPUBound {
+			gauges[history.ThrottledSamples]++
+		}
 		if m.disk != nil {
 			sample.UplinkEstimate = status.Load.UplinkRate
 			sample.Contents = history.NodeContents{Peers: status.PeerCount, Chunks: status.ChunkCount, Records: status.ProviderRecordCount}
