@@ -63,6 +63,7 @@ func (w *worker) startNode(m *member) (err error) {
 		Network: w.network, Conn: netem.AlarmHost{Host: m.host}, DataDirectory: spec.DataDirectory, Key: &key, Version: spec.Version,
 		Founder: spec.Founder, Quota: int64(spec.Quota), CacheSize: int64(spec.CacheSize), ProviderLimit: spec.ProviderLimit,
 		AlwaysOn: spec.AlwaysOn, Logger: w.logger.With("node", spec.ID), Observer: m.observer, Controls: w.controls,
+		Seed: w.init.Seed<<32 + uint64(spec.ID) + 1,
 	}
 	config.Controls.BypassOwnCache, config.Controls.FoundWithData = true, true
 	// A seeder has no uplink limit, so its own five copies are quicker than forwarded ones.
@@ -118,11 +119,12 @@ func (w *worker) reportJoin(m *member, startTime time.Time) {
 	w.send(Event{Joined: &m.spec.ID, StartDelay: startDelay, JoinDelay: trace.ToSeconds(time.Since(startTime))})
 }
 
-// hasJoined waits for a founder's neighbors, because a founder is caught up before it has met any.
+// hasJoined also waits for a node's neighbors, because five founders are caught up without the others.
 func (w *worker) hasJoined(m *member) bool {
 	status := m.node.GetStatus()
 	needsNeighbors := m.spec.Role == trace.RoleStorage && m.spec.NAT.Type == ""
-	return status.Joined && status.CaughtUp && (!needsNeighbors || status.MemberCount >= min(w.init.ReachableFounderCount, routing.NeighborhoodSize))
+	hasNeighbors := status.PeerCount+1 >= min(w.init.ReachableFounderCount, routing.NeighborhoodSize)
+	return status.Joined && status.CaughtUp && (hasNeighbors || !needsNeighbors)
 }
 
 func (w *worker) findMember(id int) *member {

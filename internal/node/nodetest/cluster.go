@@ -16,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/voter"
 )
 
 // Options describe one member. The zero value is a reachable node on a 100 Mbit/s link.
@@ -49,7 +50,8 @@ type Cluster struct {
 }
 
 // NewCluster founds a network of nodeCount nodes, and waits until they are ready. getOptions may
-// be nil. Keys and data are the same in every run.
+// be nil. Keys and data are the same in every run. Founding needs five reachable nodes, so it adds
+// any that are missing. Those have no space for a chunk, and are not in Nodes.
 func NewCluster(t testing.TB, nodeCount int, getOptions func(index int) Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, Links: netem.NewTestNetwork(t), random: rand.NewChaCha8([32]byte{})}
@@ -58,22 +60,32 @@ func NewCluster(t testing.TB, nodeCount int, getOptions func(index int) Options)
 	if c.Publisher, err = identity.IssuePublisher(c.Network, c.Root, "test"); err != nil {
 		t.Fatal(err)
 	}
+	var founders []*Member
+	addFounder := func(options Options) {
+		options.Config.Founder = true
+		options.Config.DataDirectory = t.TempDir()
+		member := c.CreateMember(options)
+		founders = append(founders, member)
+		if options.NAT == netem.NATNone && len(c.Network.Bootstrap) < voter.QuorumSize {
+			c.Network.Bootstrap = append(c.Network.Bootstrap, identity.BootstrapPeer{Key: member.Key.Public(), Address: member.GetAddress().String()})
+		}
+	}
 	for index := range nodeCount {
 		var options Options
 		if getOptions != nil {
 			options = getOptions(index)
 		}
-		options.Config.Founder, options.Config.DataDirectory = true, t.TempDir()
-		member := c.CreateMember(options)
-		if c.Nodes = append(c.Nodes, member); options.NAT == netem.NATNone && len(c.Network.Bootstrap) < 5 {
-			c.Network.Bootstrap = append(c.Network.Bootstrap, identity.BootstrapPeer{Key: member.Key.Public(), Address: member.GetAddress().String()})
-		}
+		addFounder(options)
 	}
-	for _, member := range c.Nodes {
+	c.Nodes = slices.Clone(founders)
+	for nodeCount > 0 && len(c.Network.Bootstrap) < voter.QuorumSize {
+		addFounder(Options{Config: node.Config{Quota: 1}})
+	}
+	for _, member := range founders {
 		c.Start(member)
 	}
 	time.Sleep(15 * time.Second)
-	c.WaitUntilReady(c.Nodes...)
+	c.WaitUntilReady(founders...)
 	return c
 }
 

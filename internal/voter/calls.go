@@ -1,0 +1,163 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// maxBodySize holds one page of marks, or maxBatchLength lists.
+	maxBodySize    = 1 << 20
+	maxBatchLength = ShardCount
+	// maxControlSize is the largest body that is sent ahead of chunks.
+	maxControlSize = 4 << 10
+	callTimeout    = 10 * time.Second
+	pageTimeout    = time.Minute
+)
+
+// batch is the requests of one call.
+type batch struct {
+	target    peer
+	requests  []wire.ShardRequest
+	callbacks []func(*wire.ShardAnswer)
+}
+
+// batchKey separates durable requests, so that a stalled disk does not delay a denial.
+type batchKey struct {
+	target    identity.PublicKey
+	isDurable bool
+	index     int
+}
+
+func isPage(request wire.ShardRequest) bool {
+	return len(request.Buckets)+len(request.BucketDigests) > 0
+}
+
+func getClass(body []byte) transport.Class {
+	if len(body) <= maxControlSize {
+		return transport.ClassControl
+	}
+	return transport.ClassUpload
+}
+
+func (b *batch) canAdd(request wire.ShardRequest) bool {
+	return len(b.requests) < maxBatchLength && !isPage(request) && !isPage(b.requests[0])
+}
+
+func (s *Service) sendRequest(target peer, request wire.ShardRequest, onAnswer func(*wire.ShardAnswer)) {
+	key := batchKey{target: target.Key, isDurable: request.IsDurable}
+	for s.batches[key] != nil && !s.batches[key].canAdd(request) {
+		key.index++
+	}
+	if s.batches[key] == nil {
+		s.batches[key] = &batch{target: target}
+	}
+	pending := s.batches[key]
+	pending.requests = append(pending.requests, request)
+	pending.callbacks = append(pending.callbacks, onAnswer)
+}
+
+func (s *Service) sendBatch(ctx context.Context, b *batch) {
+	timeout := callTimeout
+	if isPage(b.requests[0]) {
+		timeout = pageTimeout
+	}
+	var answers []*wire.ShardAnswer
+	var err error
+	if b.target.Key == s.machine.key {
+		answers, err = s.answerBatch(ctx, caller{key: b.target.Key}, b.requests)
+	} else {
+		err = s.call(ctx, b.target, timeout, wire.VoterCall{}, encode(b.requests), &answers)
+	}
+	if rpc.IsRejected(err, wire.ReasonUnauthorized) {
+		s.refusal.Store(&err)
+	}
+	s.postEvent(func() {
+		for index, onAnswer := range b.callbacks {
+			switch {
+			case errors.Is(err, transport.ErrUnadvertised):
+				onAnswer(unsupportedAnswer)
+			case err != nil || index >= len(answers):
+				onAnswer(nil)
+			default:
+				onAnswer(answers[index])
+			}
+		}
+	})
+}
+
+// call decodes the body of the reply into result.
+func (s *Service) call(ctx context.Context, target peer, timeout time.Duration, header wire.VoterCall, body []byte, result any) error {
+	if active := s.repair.Load(); active != nil {
+		header.RepairAuthorization = active.authorization
+		if err := active.calls.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer active.calls.Release(1)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	message := wire.EncodeWithBody(&header, body, getClass(body))
+	response, err := s.config.Endpoint.CallWithBody(ctx, s.resolvePeer(target), message, &wire.VoterReply{}, maxBodySize)
+	if err != nil {
+		return err
+	}
+	if err := cbor.Unmarshal(response.Body, result); err != nil {
+		return fmt.Errorf("decode VOTER_REPLY: %w", err)
+	}
+	return nil
+}
+
+// resolvePeer prefers the routing table to the address in a seat. Lists come from anywhere, so a
+// private address is dialed only in a network that has a bootstrap peer of that scope.
+func (s *Service) resolvePeer(target peer) wire.Contact {
+	contact := wire.Contact{Key: target.Key, ID: target.Key.ID(), Address: target.Address}
+	if known, isKnown := s.config.Endpoint.Table.Find(contact.ID); isKnown && (known.IsLive() || known.Address == target.Address) {
+		return known.Contact
+	}
+	isInScope := func(source wire.Contact) bool { return rpc.IsDialable(target.Address, source.Address.Addr()) }
+	if !slices.ContainsFunc(s.config.Finder.SampleBootstrapPeers(math.MaxInt), isInScope) {
+		contact.Address = netip.AddrPort{}
+	}
+	return contact
+}
+
+func convertContact(contact wire.Contact) peer {
+	return peer{Key: contact.Key, Address: contact.Address, AlwaysOn: contact.AlwaysOn}
+}
+
+func (s *Service) samplePeers(count int, accept func(peer) bool) (peers []peer) {
+	for _, entry := range s.config.Endpoint.Table.Sample(count, func(p routing.Peer) bool { return p.IsLive() && accept(convertContact(p.Contact)) }) {
+		peers = append(peers, convertContact(entry.Contact))
+	}
+	return peers
+}
+
+// listBootstrapPeers leaves the address of a peer empty until its name has been resolved.
+func (s *Service) listBootstrapPeers() (peers []peer) {
+	resolved := s.config.Finder.SampleBootstrapPeers(math.MaxInt)
+	for _, listed := range s.config.Network.Bootstrap {
+		if containsKey(peers, listed.Key) {
+			continue
+		}
+		next := peer{Key: listed.Key}
+		if index := slices.IndexFunc(resolved, func(contact wire.Contact) bool { return contact.Key == listed.Key }); index >= 0 {
+			next.Address = resolved[index].Address
+		}
+		peers = append(peers, next)
+	}
+	return peers
+}

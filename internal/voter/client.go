@@ -1,0 +1,161 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// maxSavedKeyCount bounds the keys of one request.
+	maxSavedKeyCount = 64
+	// maxWriteCount bounds the concurrent writes to a shard. Further keys wait, and share a write.
+	maxWriteCount = 2
+	// clientTimeout is how long an operation is retried.
+	clientTimeout = 30 * time.Second
+	// listHedgeDelay is how long a client waits for a list before it asks other nodes too.
+	listHedgeDelay = 500 * time.Millisecond
+)
+
+const repairAdvice = "a publisher has to run `lumen network repair`"
+
+var errNoList = fmt.Errorf("no peer answered with a voter list: check the connection; a new network needs %d directly "+
+	"reachable nodes that were started with --founder, and one of an earlier release needs %[1]d upgraded nodes", QuorumSize)
+
+// client is the part of every node that writes and looks up marks.
+type client struct {
+	shards []*clientShard
+	// sources were last asked for a list, so there are sessions with them.
+	sources []peer
+}
+
+// newClient starts from the lists of local, unless it is nil.
+func newClient(m *machine, shardCount int, local *member) *client {
+	c := new(client)
+	for index := range shardCount {
+		c.shards = append(c.shards, &clientShard{client: c, replica: replica{machine: m, index: uint8(index), list: noList}})
+		if local != nil {
+			c.shards[index].local = &local.shards[index].replica
+		}
+	}
+	return c
+}
+
+// clientShard fetches its list when it needs one. Any list is safe to start from, so it is only a cache.
+type clientShard struct {
+	replica
+	client *client
+	// local is the same shard of this storage node, or nil.
+	local *replica
+	// queued is the write that new keys join, or nil.
+	queued     *markWrite
+	writeCount int
+	// nextFetchTime limits the requests for the list.
+	nextFetchTime time.Duration
+}
+
+type markWrite struct {
+	keys []wire.SavedKey
+	task *task
+	err  error
+}
+
+// retry calls attempt, with a list, until it succeeds or clientTimeout has passed.
+func (c *clientShard) retry(t *task, attempt func() error) error {
+	if c.local != nil {
+		c.adoptList(c.local.list)
+	}
+	err := errNoList
+	for startTime := c.now; c.now < startTime+clientTimeout && !t.isCanceled; {
+		c.outdatedList = nil
+		previous := c.list
+		if previous != noList {
+			if err = attempt(); err == nil {
+				return nil
+			}
+		}
+		if c.list != previous {
+			continue
+		}
+		c.fetchList(c.now > startTime)
+		t.waitUntil(c.getRetryTime(startTime, time.Second), func() bool { return c.list != previous })
+		if c.outdatedList != nil && c.list == previous {
+			// The voters may never learn a change whose author has stopped.
+			c.list = c.outdatedList
+		}
+	}
+	return err
+}
+
+// fetchList asks other nodes than the voters, which may all have been replaced.
+func (c *clientShard) fetchList(isRetry bool) {
+	if c.now < c.nextFetchTime {
+		return
+	}
+	c.nextFetchTime = c.now + listHedgeDelay
+	if isRetry || len(c.client.sources) == 0 {
+		c.client.sources = c.sampleSources(2)
+	}
+	c.exchangeLists(c.client.sources)
+}
+
+func (c *clientShard) waitForList(t *task) error {
+	return c.retry(t, func() error { return nil })
+}
+
+// prepareWrite fetches the first list and dials its voters.
+func (c *clientShard) prepareWrite(t *task) {
+	if c.list == noList && c.waitForList(t) == nil {
+		c.exchangeLists(c.list.listVoters())
+	}
+}
+
+func (c *clientShard) writeMark(t *task, key wire.SavedKey) error {
+	if c.queued == nil || len(c.queued.keys) == maxSavedKeyCount {
+		c.queued = c.startWrite()
+	}
+	write := c.queued
+	write.keys = append(write.keys, key)
+	if !t.waitUntil(noDeadline, func() bool { return write.task.isDone }) {
+		return errors.New("the write of the mark was canceled")
+	}
+	return write.err
+}
+
+func (c *clientShard) startWrite() *markWrite {
+	write := new(markWrite)
+	write.task = c.startTask(func(t *task) {
+		t.waitUntil(c.now+time.Second, func() bool { return c.writeCount < maxWriteCount })
+		if c.queued == write {
+			c.queued = nil
+		}
+		c.writeCount++
+		write.err = c.retry(t, func() error {
+			first := &round{request: wire.ShardRequest{Saved: write.keys}, hasQuorum: (*round).hasWriteQuorum}
+			if c.write(t, first) {
+				return nil
+			}
+			return fmt.Errorf("%d of the %d voters of shard %d confirmed the mark, expected %d; if the others are permanently gone, %s",
+				min(first.countAnswers(isOpen), c.quorumSize-1), len(first.targets), c.index, c.quorumSize, repairAdvice)
+		})
+		c.writeCount--
+	})
+	return write
+}
+
+// findMark returns false without an error only if no write of the mark had completed at its start.
+func (c *clientShard) findMark(t *task, p position) (isMarked bool, err error) {
+	err = c.retry(t, func() error {
+		read := &round{request: wire.ShardRequest{Query: new(uint64(p))}, hasQuorum: func(r *round) bool {
+			return r.countAnswers(hasMark) > 0 || r.list.IsComplete && r.hasReadQuorum()
+		}}
+		if !c.runRound(t, read) {
+			return fmt.Errorf("%d of the %d voters of shard %d denied the mark, which is no quorum", read.countAnswers(isMerged), len(read.targets), c.index)
+		}
+		isMarked = read.countAnswers(hasMark) > 0
+		return nil
+	})
+	return isMarked, err
+}

@@ -1,0 +1,81 @@
+package voter
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// conditionLifetime is several times what gossip takes to reach 20,000 nodes. A node that gets no
+// newer condition in this time has no voter left that probes.
+const conditionLifetime = 30 * time.Minute
+
+// Condition says which operations a shard supports. It is only reported, and decides nothing.
+type Condition uint8
+
+// Conditions. Those up to ConditionNoWriteQuorum are results of probes, and appear in messages.
+const (
+	ConditionUnknown Condition = iota
+	ConditionHealthy
+	ConditionNoReadQuorum
+	ConditionNoWriteQuorum
+	ConditionIncomplete
+	ConditionNoList
+)
+
+func (c Condition) String() string {
+	return [...]string{"unknown", "healthy", "no_read_quorum", "no_write_quorum", "incomplete", "no_list"}[c]
+}
+
+// getCondition evaluates a probe. Voters that all answer will soon be open and merged.
+func (r *round) getCondition() Condition {
+	switch {
+	case !r.hasWriteQuorum():
+		return ConditionNoWriteQuorum
+	case !r.hasReadQuorum() && !r.isUnanimous():
+		return ConditionNoReadQuorum
+	}
+	return ConditionHealthy
+}
+
+// getCondition combines the result of a probe with what the list itself shows.
+func (l *list) getCondition(probed Condition) Condition {
+	switch {
+	case l == noList:
+		return ConditionNoList
+	case len(l.Seats) == 0 || probed == ConditionNoWriteQuorum:
+		return ConditionNoWriteQuorum
+	case !l.IsComplete:
+		return ConditionIncomplete
+	}
+	return probed
+}
+
+func (s *shard) getCondition() Condition {
+	if s.now-s.conditionTime >= conditionLifetime {
+		return s.list.getCondition(ConditionNoWriteQuorum)
+	}
+	return s.list.getCondition(s.condition)
+}
+
+// observeAnswer takes the more recent of two conditions, so that no node but a voter has to probe.
+func (s *shard) observeAnswer(answer *wire.ShardAnswer) {
+	// The allowance for the delay of the answer keeps a condition from circulating without aging.
+	probeTime := s.now - time.Duration(answer.ConditionAgeMs)*time.Millisecond - time.Second
+	condition := Condition(answer.Condition)
+	isProbed := condition != ConditionUnknown && condition <= ConditionNoWriteQuorum
+	if isProbed && (probeTime > s.conditionTime || s.condition == ConditionUnknown) {
+		s.condition = condition
+		s.conditionTime = probeTime
+	}
+}
+
+func (s *shard) hasWriteQuorum() bool {
+	return s.condition == ConditionHealthy || s.condition == ConditionNoReadQuorum
+}
+
+// isCatchingUp is true while the shard has no write quorum, or has a vacancy for this node.
+func (s *shard) isCatchingUp() bool {
+	expectsSeat := s.isActive() || len(s.list.listNodes(seat.isActive)) < s.seatCount
+	return !s.hasWriteQuorum() || expectsSeat && s.member.isEligible() && !s.hasJoined()
+}

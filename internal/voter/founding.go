@@ -1,0 +1,102 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// foundingStagger separates the times at which founders act, so that usually only one does.
+const foundingStagger = 500 * time.Millisecond
+
+// foundingState is what a node without a list has found out so far.
+type foundingState struct {
+	task *task
+	// founders are the directly reachable founders that answered the last round.
+	founders             []peer
+	hasBootstrapMajority bool
+	// dueTime is when this node acts on a quorum. It is 0 until the node has seen one.
+	dueTime time.Duration
+}
+
+func (m *member) isFounder() bool { return m.origin.IsFounder || m.origin.IsUpgraded }
+
+// startFounding asks a few nodes for the missing lists. A founder that gets none then tries to create them.
+func (m *member) startFounding() {
+	sources := m.sampleSources(1)
+	if m.founding.task.isRunning() {
+		for _, s := range m.shards {
+			s.exchangeLists(sources)
+		}
+		return
+	}
+	m.founding.task = m.startTask(func(t *task) {
+		if len(sources) > 0 {
+			runForEach(t, m.shards, func(t *task, s *shard) {
+				s.runRound(t, &round{targets: sources, acceptsAnyList: true, hasQuorum: func(*round) bool { return true }})
+			})
+		}
+		if m.isFounder() && m.isEligible() && m.lacksList() {
+			targets := m.listFoundingTargets()
+			runForEach(t, m.shards, func(t *task, s *shard) { s.found(t, targets) })
+		}
+	})
+}
+
+func (m *member) listFoundingTargets() []peer {
+	targets := []peer{m.profile.peer}
+	for _, p := range slices.Concat(m.samplePeers(m.seatCount, acceptAnyPeer), m.founding.founders, m.listFoundingBootstrapPeers()) {
+		if !containsKey(targets, p.Key) {
+			targets = append(targets, p)
+		}
+	}
+	return targets
+}
+
+// found creates the first list if quorumSize founders and most bootstrap peers have none.
+func (s *shard) found(t *task, targets []peer) {
+	survey := &round{targets: targets}
+	if s.list != noList || !s.runRound(t, survey) {
+		return
+	}
+	state := &s.member.founding
+	founders := survey.listTargets(func(answer *wire.ShardAnswer) bool { return isEligible(answer) && answer.IsFounder })
+	state.founders = selectBest(founders, 0, s.seatCount)
+	state.hasBootstrapMajority = survey.hasBootstrapMajority()
+	if len(state.founders) < s.quorumSize || !state.hasBootstrapMajority {
+		return
+	}
+	if state.dueTime == 0 {
+		state.dueTime = s.now + s.member.getFoundingDelay()
+		s.member.changeTime = s.now
+	}
+	if s.now < state.dueTime {
+		return
+	}
+
+	// Two lists that are founded concurrently share a bootstrap peer. No voter opens without it, so
+	// they merge before either is used.
+	voters := slices.Clone(state.founders)
+	bootstrapPeers := s.listFoundingBootstrapPeers()
+	for _, p := range survey.listTargets(hasAnswered) {
+		if containsKey(bootstrapPeers, p.Key) {
+			voters = append(voters, p)
+		}
+	}
+	contents := listContents{Epoch: foundingEpoch, IsComplete: true}
+	if survey.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.HasHistory }) > 0 {
+		contents = listContents{Epoch: upgradeEpoch}
+	}
+	s.commitList(t, newList(contents).addSeats(voters, contents.Epoch))
+}
+
+// getFoundingDelay lets the bootstrap peers act first, in their order.
+func (m *member) getFoundingDelay() time.Duration {
+	peers := m.listFoundingBootstrapPeers()
+	index := slices.IndexFunc(peers, func(p peer) bool { return p.Key == m.key })
+	if index < 0 {
+		index = len(peers) + m.random.IntN(4*len(peers)+1)
+	}
+	return time.Duration(index) * foundingStagger
+}

@@ -1,0 +1,120 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// syncTimeout is how long an answer waits for the disk before the call is rejected.
+const syncTimeout = 3 * time.Second
+
+func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
+	if request.BodySize > maxBodySize {
+		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("body of %d bytes exceeds the limit of %d", request.BodySize, maxBodySize)))
+		return
+	}
+	release := s.gate.Acquire(request.Caller.ID, request.BodySize+2*maxControlSize)
+	if release == nil {
+		request.Reply(wire.NewBusy(time.Second))
+		return
+	}
+	request.Go(func() {
+		defer release()
+		result, err := s.answerCall(request, header)
+		if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected {
+			request.Reply(rejection)
+		} else if err != nil {
+			request.Reply(wire.NewBusy(time.Second))
+		} else {
+			body := encode(result)
+			request.Send(wire.EncodeWithBody(&wire.VoterReply{}, body, getClass(body)))
+		}
+	})
+}
+
+func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall) (result any, err error) {
+	from := caller{key: request.Caller.Key, isReachable: request.Caller.Weight > 0 && rpc.IsReachable(request.Session)}
+	if header.RepairAuthorization != nil || header.InventoryStart != nil {
+		if err := s.publishers.Verify(deriveCallerStatement(from.key), header.RepairAuthorization); err != nil {
+			return nil, wire.NewReject(wire.ReasonUnauthorized, err)
+		}
+		from.isRepair = true
+	}
+	if header.InventoryStart != nil {
+		return s.config.Storage.ListPositions(*header.InventoryStart, inventoryPageLength)
+	}
+
+	ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
+	defer cancel()
+	body, err := request.ReadBody(ctx)
+	if err != nil {
+		return nil, err
+	}
+	requests, err := decodeRequests(body)
+	if err != nil {
+		return nil, wire.NewReject(wire.ReasonInvalid, err)
+	}
+	for _, shardRequest := range requests {
+		for _, saved := range shardRequest.Saved {
+			if err := s.config.Authorizer.Verify(saved.Key, saved.Authorization); err != nil {
+				return nil, wire.NewReject(wire.ReasonUnauthorized, err)
+			}
+		}
+	}
+	return s.answerBatch(ctx, from, requests)
+}
+
+// requestDecoder bounds what a short body can make a node allocate. No valid array is longer.
+var requestDecoder, _ = cbor.DecOptions{MaxArrayElements: bucketCount}.DecMode()
+
+func decodeRequests(body []byte) (requests []wire.ShardRequest, err error) {
+	if err := requestDecoder.Unmarshal(body, &requests); err != nil {
+		return nil, err
+	}
+	if len(requests) > maxBatchLength || len(requests) > 1 && slices.ContainsFunc(requests, isPage) {
+		return nil, fmt.Errorf("call has %d requests, expected at most %d, or one page", len(requests), maxBatchLength)
+	}
+	for _, request := range requests {
+		isForeign := func(saved wire.SavedKey) bool { return getPosition(saved.Key).getShardIndex() != request.Shard }
+		if request.Shard >= ShardCount || len(request.Saved) > maxSavedKeyCount || slices.ContainsFunc(request.Saved, isForeign) {
+			return nil, fmt.Errorf("request has shard %d and %d keys, expected a shard below %d and at most %d of its keys",
+				request.Shard, len(request.Saved), ShardCount, maxSavedKeyCount)
+		}
+	}
+	return requests, nil
+}
+
+func (s *Service) answerBatch(ctx context.Context, from caller, requests []wire.ShardRequest) ([]*wire.ShardAnswer, error) {
+	if s.member == nil {
+		return nil, &wire.Reject{Reason: wire.ReasonUnsupported}
+	}
+	answers := make([]*wire.ShardAnswer, len(requests))
+	answered := make(chan struct{}, len(requests))
+	s.postEvent(func() {
+		s.member.updateProfile()
+		for index, request := range requests {
+			s.member.shards[request.Shard].handleRequest(from, request, func(answer *wire.ShardAnswer) {
+				answers[index] = answer
+				answered <- struct{}{}
+			})
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	for range requests {
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return answers, nil
+}

@@ -1,0 +1,129 @@
+package voter
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	inventoryPageLength = 1 << 14
+	// maxInventoryPageCount bounds the marks that one node supplies, to 8 million.
+	maxInventoryPageCount = 512
+	inventoryAttemptCount = 3
+	inventoryConcurrency  = 32
+	// maxPrefixBits ends the search for nodes among IDs that were chosen to share a prefix.
+	maxPrefixBits = 32
+)
+
+// listAllNodes looks up the first ID of ever longer prefixes, until each has under 20 nodes.
+func (s *Service) listAllNodes(ctx context.Context) ([]peer, error) {
+	var mu sync.Mutex
+	nodes := make(map[identity.PublicKey]peer)
+	prefixes := []uint64{0}
+	for bitCount := 0; len(prefixes) > 0 && bitCount < maxPrefixBits; bitCount++ {
+		var longerPrefixes []uint64
+		lookups, ctx := errgroup.WithContext(ctx)
+		lookups.SetLimit(inventoryConcurrency)
+		for _, prefix := range prefixes {
+			lookups.Go(func() error {
+				var target identity.NodeID
+				binary.BigEndian.PutUint64(target[:], prefix)
+				found, err := s.config.Finder.RetryClosest(ctx, target, 2*routing.NeighborhoodSize)
+				mu.Lock()
+				defer mu.Unlock()
+				insideCount := 0
+				for _, contact := range found.Closest {
+					nodes[contact.Key] = convertContact(contact)
+					if routing.CountCommonBits(target, contact.ID) >= bitCount {
+						insideCount++
+					}
+				}
+				if insideCount >= routing.NeighborhoodSize {
+					longerPrefixes = append(longerPrefixes, prefix, prefix|1<<(63-bitCount))
+				}
+				return err
+			})
+		}
+		if err := lookups.Wait(); err != nil {
+			return nil, err
+		}
+		prefixes = longerPrefixes
+	}
+	return slices.Collect(maps.Values(nodes)), nil
+}
+
+// checkCoverage requires half of the nodes. The 20 provider tables of a key then all are missed with
+// a probability of at most one in a million.
+func checkCoverage(inventoryCount, nodeCount int) error {
+	if 2*inventoryCount < nodeCount {
+		return fmt.Errorf("%d of %d directly reachable nodes can list their chunks, expected at least half: upgrade more nodes", inventoryCount, nodeCount)
+	}
+	return nil
+}
+
+// collectMarks adds the marks of all nodes' chunks and provider records to repairs.
+func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, nodeCount int) error {
+	var byShard [ShardCount]*shardRepair
+	for _, r := range repairs {
+		byShard[r.index] = r
+	}
+	var isFull atomic.Bool
+	addMarks := func(positions []position) error {
+		return s.runTask(ctx, func(*task) error {
+			for _, p := range positions {
+				if r := byShard[p.getShardIndex()]; r != nil && !r.storeMarks(maxCopiedMarkCount, p.getMark()) {
+					isFull.Store(true)
+				}
+			}
+			return nil
+		})
+	}
+	var inventoryCount atomic.Int64
+	var inventories errgroup.Group
+	inventories.SetLimit(inventoryConcurrency)
+	for _, node := range repairs[0].census.listTargets(hasAnswered) {
+		inventories.Go(func() error {
+			for range inventoryAttemptCount {
+				if s.readInventory(ctx, node, addMarks) == nil {
+					inventoryCount.Add(1)
+					break
+				}
+			}
+			return context.Cause(ctx)
+		})
+	}
+	if err := inventories.Wait(); err != nil {
+		return err
+	}
+	if isFull.Load() {
+		return fmt.Errorf("the nodes list more than %d keys with one 12-bit prefix", maxCopiedMarkCount)
+	}
+	return checkCoverage(int(inventoryCount.Load()), nodeCount)
+}
+
+func (s *Service) readInventory(ctx context.Context, node peer, addMarks func([]position) error) error {
+	var start uint64
+	for range maxInventoryPageCount {
+		var page []position
+		if err := s.call(ctx, node, pageTimeout, wire.VoterCall{InventoryStart: &start}, nil, &page); err != nil {
+			return err
+		}
+		if err := addMarks(page); err != nil || len(page) < inventoryPageLength || page[len(page)-1] == math.MaxUint64 {
+			return err
+		}
+		start = uint64(page[len(page)-1]) + 1
+	}
+	return fmt.Errorf("the inventory has more than %d pages", maxInventoryPageCount)
+}

@@ -1,0 +1,185 @@
+package voter
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// FileName is that of the journal in the data directory.
+	FileName      = "voters.log"
+	journalHeader = "lumen voters 1\n"
+	// A record is its length, its CRC-32C and a CBOR journalRecord.
+	recordHeaderSize = 8
+	// minAppendedSize is how much may be appended to a snapshot, besides a quarter of its size.
+	minAppendedSize = 32 << 10
+	// maxPendingSize and maxWaiterCount bound the memory that a stalled disk takes.
+	maxPendingSize = 1 << 20
+	maxWaiterCount = 4096
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// origin is what a node remembers of how it came to the network.
+type origin struct {
+	IsFounder bool `cbor:"1,keyasint,omitempty"`
+	// IsUpgraded means that a build without voters created the data directory.
+	IsUpgraded bool `cbor:"2,keyasint,omitempty"`
+}
+
+// journalRecord has an Origin, a List with its OpenNonce, or Marks.
+type journalRecord struct {
+	Origin    *origin          `cbor:"1,keyasint,omitempty"`
+	Shard     uint8            `cbor:"2,keyasint,omitempty"`
+	List      []byte           `cbor:"3,keyasint,omitempty"`
+	OpenNonce uint64           `cbor:"4,keyasint,omitempty"`
+	Marks     *wire.MarkBucket `cbor:"5,keyasint,omitempty"`
+}
+
+// journal is the state of the file, which has a snapshot followed by changes. Every prefix of the
+// file is a valid earlier state. One write is in progress at a time.
+type journal struct {
+	pending []byte
+	// needsSnapshot makes the next write replace the file. It is set at the start, and after a
+	// failure, since a repeated fsync proves nothing about earlier writes.
+	needsSnapshot      bool
+	size, snapshotSize int
+	isWriting          bool
+	hasFailed          bool
+	// waiters depend on the next write, and currentWaiters on the one in progress.
+	waiters, currentWaiters []func(isSynced bool)
+}
+
+// journalWrite is data to write at offset and sync. An offset of 0 replaces the file atomically.
+type journalWrite struct {
+	offset int
+	data   []byte
+}
+
+func appendRecord(buffer []byte, record journalRecord) []byte {
+	payload := encode(record)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(payload)))
+	buffer = binary.BigEndian.AppendUint32(buffer, crc32.Checksum(payload, checksumTable))
+	return append(buffer, payload...)
+}
+
+// cutRecord returns false if data does not begin with an intact record.
+func cutRecord(data []byte) (record journalRecord, rest []byte, ok bool) {
+	if len(data) < recordHeaderSize || int64(binary.BigEndian.Uint32(data)) > int64(len(data)-recordHeaderSize) {
+		return record, data, false
+	}
+	payload := data[recordHeaderSize:][:binary.BigEndian.Uint32(data)]
+	if crc32.Checksum(payload, checksumTable) != binary.BigEndian.Uint32(data[4:]) || cbor.Unmarshal(payload, &record) != nil {
+		return record, data, false
+	}
+	return record, data[recordHeaderSize+len(payload):], true
+}
+
+func (j *journal) addRecord(record journalRecord) {
+	if j.needsSnapshot {
+		return
+	}
+	j.pending = appendRecord(j.pending, record)
+	j.needsSnapshot = len(j.pending) > maxPendingSize || j.size+len(j.pending) > j.snapshotSize*5/4+minAppendedSize
+}
+
+func (j *journal) isDirty() bool { return j.needsSnapshot || len(j.pending) > 0 }
+
+// notifyWhenSynced calls notify once the present state is on disk, or cannot be written.
+func (j *journal) notifyWhenSynced(notify func(isSynced bool)) {
+	switch {
+	case len(j.waiters)+len(j.currentWaiters) >= maxWaiterCount:
+		notify(false)
+	case j.isDirty():
+		j.waiters = append(j.waiters, notify)
+	case j.isWriting:
+		j.currentWaiters = append(j.currentWaiters, notify)
+	default:
+		notify(true)
+	}
+}
+
+// startWrite returns the write that is due, if any. The caller passes its outcome to finishWrite.
+func (m *member) startWrite() (write journalWrite, isDue bool) {
+	j := &m.journal
+	if j.isWriting || !j.isDirty() || m.now < m.nextWriteTime {
+		return write, false
+	}
+	write = journalWrite{offset: j.size, data: j.pending}
+	if j.needsSnapshot {
+		write = journalWrite{data: m.encodeSnapshot()}
+		j.snapshotSize = len(write.data)
+	}
+	*j = journal{
+		size: write.offset + len(write.data), snapshotSize: j.snapshotSize,
+		isWriting: true, hasFailed: j.hasFailed, currentWaiters: j.waiters,
+	}
+	return write, true
+}
+
+func (m *member) finishWrite(isSynced bool) {
+	j := &m.journal
+	j.isWriting = false
+	j.hasFailed = !isSynced
+	if !isSynced {
+		j.needsSnapshot = true
+		m.nextWriteTime = m.now + maxTickInterval
+	}
+	for _, notify := range j.currentWaiters {
+		notify(isSynced)
+	}
+	j.currentWaiters = nil
+}
+
+func (m *member) encodeSnapshot() []byte {
+	data := appendRecord([]byte(journalHeader), journalRecord{Origin: &m.origin})
+	for _, s := range m.shards {
+		data = appendRecord(data, s.getListRecord())
+	}
+	for _, s := range m.shards {
+		for index := range bucketCount {
+			if b, isUsed := s.marks.buckets[uint8(index)]; isUsed {
+				data = appendRecord(data, journalRecord{Shard: s.index, Marks: &wire.MarkBucket{Index: uint8(index), Suffixes: b.suffixes}})
+			}
+		}
+	}
+	return data
+}
+
+// replayJournal applies data up to the first damaged record, which has the effect of an old disk.
+// It returns the number of bytes that it ignored.
+func (m *member) replayJournal(data []byte) (ignoredSize int) {
+	data, ok := bytes.CutPrefix(data, []byte(journalHeader))
+	for ok {
+		var record journalRecord
+		record, data, ok = cutRecord(data)
+		ok = ok && int(record.Shard) < len(m.shards) && m.shards[record.Shard].replayRecord(record)
+	}
+	return len(data)
+}
+
+func (s *shard) replayRecord(record journalRecord) bool {
+	switch {
+	case record.Origin != nil:
+		s.member.origin = *record.Origin
+	case record.Marks != nil:
+		s.marks.add(*record.Marks, maxCopiedMarkCount)
+	default:
+		stored, err := decodeList(record.List)
+		if err != nil {
+			return false
+		}
+		s.list = stored
+		s.openNonce = record.OpenNonce
+	}
+	return true
+}
+
+func (s *shard) getListRecord() journalRecord {
+	return journalRecord{Shard: s.index, List: s.list.merge(s.proposal).encode(), OpenNonce: s.openNonce}
+}

@@ -1,0 +1,170 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+func (s *shard) startDueTasks(due tick) {
+	if s.member.profile.role == RoleDuplicate {
+		s.isMerged = false
+		return
+	}
+	if !s.isVoter() {
+		return
+	}
+	if due.isPeriodic {
+		clear(s.declined)
+	}
+	if !s.isMerged && !s.merging.isRunning() {
+		s.merging = s.startTask(s.mergeMarks)
+	}
+	if due.isRetry && s.needsSeatUpdate() && !s.updating.isRunning() {
+		s.updating = s.startTask(s.updateSeat)
+	}
+	if s.maintaining.isRunning() {
+		return
+	}
+	if due.isPeriodic || s.needsProbe || due.isRetry && s.needsMaintenance() || s.hasCandidates() {
+		s.maintaining = s.startTask(func(t *task) { s.maintainList(t, due) })
+	}
+}
+
+// mergeMarks restores the marks that an old or empty disk has lost. Until then the node denies nothing.
+func (s *shard) mergeMarks(t *task) {
+	s.isMerged = s.runRound(t, &round{transfer: transferPull, hasQuorum: (*round).hasMergeQuorum, isPersistent: true})
+}
+
+// needsSeatUpdate reports whether updateSeat has work.
+func (s *shard) needsSeatUpdate() bool {
+	if s.member.profile.role == RoleIneligible {
+		return !s.hasLeft()
+	}
+	return s.isActive() && !s.hasJoined() || slices.ContainsFunc(s.list.Seats, s.isOutdatedOwnSeat)
+}
+
+func (s *shard) isOutdatedOwnSeat(other seat) bool {
+	return other.Key == s.key && other.isActive() && s.member.isEligible() && other.peer != s.member.profile.peer
+}
+
+// updateSeat takes one step toward a seat that agrees with the node's profile.
+func (s *shard) updateSeat(t *task) {
+	switch isIneligible := s.member.profile.role == RoleIneligible; {
+	case isIneligible && s.isActive():
+		// A leave that cannot succeed must not interrupt the writes that depend on this voter.
+		if s.runRound(t, &round{hasQuorum: (*round).hasHandoffQuorum}) {
+			s.leave(t)
+		}
+	case isIneligible:
+		s.isLeaveWritten = s.write(t, &round{hasQuorum: (*round).hasWriteQuorum})
+	case slices.ContainsFunc(s.list.Seats, s.isOutdatedOwnSeat):
+		s.commitList(t, s.list.updateSeats(s.isOutdatedOwnSeat, func(own *seat) {
+			own.peer = s.member.profile.peer
+			own.Revision++
+		}))
+	default:
+		s.join(t)
+	}
+}
+
+// join opens the node's seat once a write quorum knows of it. Every read quorum of an earlier list
+// then includes a voter that no longer answers with that list.
+func (s *shard) join(t *task) {
+	index := slices.IndexFunc(s.list.Seats, func(own seat) bool { return own.Key == s.key && own.isActive() })
+	if index >= 0 && s.write(t, &round{hasQuorum: (*round).hasWriteQuorum}) {
+		s.openNonce = s.list.Seats[index].Nonce
+		s.member.journal.addRecord(s.getListRecord())
+	}
+}
+
+// leave closes the node's seats once other voters have all of its marks.
+func (s *shard) leave(t *task) {
+	if s.isLeaving {
+		return
+	}
+	s.isLeaving = true
+	if s.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasHandoffQuorum}) {
+		isOwn := func(own seat) bool { return own.Key == s.key && own.isActive() }
+		s.commitList(t, s.list.updateSeats(isOwn, func(own *seat) { own.State = seatLeft }))
+	}
+	s.isLeaving = false
+}
+
+func (s *shard) needsMaintenance() bool {
+	hasClosedSeat := slices.ContainsFunc(s.list.Seats, seat.isClosed)
+	return s.condition != ConditionHealthy || hasClosedSeat && s.isLeader() || s.isOutranked(s.list.listNodes(seat.isActive))
+}
+
+// isOutranked reports whether this node is active, and seatCount of voters outrank it.
+func (s *shard) isOutranked(voters []peer) bool {
+	better := slices.DeleteFunc(voters, func(p peer) bool { return compareRank(s.index, p, s.member.profile.peer) >= 0 })
+	return len(better) >= s.seatCount && s.isActive()
+}
+
+// isLeader reports whether this node is the first responsive voter, active ones before closed
+// ones. Any voter may compact and recruit: a single leader only avoids repeated work.
+func (s *shard) isLeader() bool {
+	for _, maxState := range []seatState{seatActive, seatLeft} {
+		for _, other := range s.list.Seats {
+			if _, isUnresponsive := s.unresponsiveSince[other.Key]; other.State <= maxState && !isUnresponsive {
+				return other.Key == s.key
+			}
+		}
+	}
+	return false
+}
+
+// maintainList probes the voters, and makes at most one change of the list.
+func (s *shard) maintainList(t *task, due tick) {
+	s.needsProbe = false
+	// The probe is durable, so that a voter whose disk has failed expires too.
+	probe := &round{request: wire.ShardRequest{IsDurable: true}}
+	if !s.runRound(t, probe) {
+		return
+	}
+	longestAbsence := s.recordProbe(probe)
+	switch {
+	case longestAbsence >= s.member.expiryTimeout && probe.hasExpiryQuorum():
+		// With steady turnover, closing only the oldest absence would always leave an active voter
+		// that blocks compaction.
+		isUnresponsive := func(other seat) bool { return other.isActive() && probe.answers[other.Key] == nil }
+		s.commitList(t, s.list.updateSeats(isUnresponsive, func(other *seat) { other.State = seatExpired }))
+	case s.isOutranked(probe.listTargets(isOpen)):
+		s.leave(t)
+	case !s.isLeader():
+	case slices.ContainsFunc(s.list.Seats, seat.isClosed) && probe.hasCompactionQuorum():
+		s.compact(t)
+	case probe.hasWriteQuorum() && (due.isPeriodic || probe.countAnswers(isMerged) == len(probe.answers)):
+		s.recruit(t)
+	}
+}
+
+// recordProbe returns the longest time for which an active voter has been unresponsive.
+func (s *shard) recordProbe(probe *round) (longestAbsence time.Duration) {
+	s.condition = probe.getCondition()
+	s.conditionTime = s.now
+	previous := s.unresponsiveSince
+	s.unresponsiveSince = make(map[identity.PublicKey]time.Duration)
+	for _, voter := range probe.listTargets(func(answer *wire.ShardAnswer) bool { return answer == nil }) {
+		since, isKnown := previous[voter.Key]
+		if !isKnown {
+			since = s.now
+		}
+		s.unresponsiveSince[voter.Key] = since
+		if s.list.hasSeat(voter.Key, seat.isActive) {
+			longestAbsence = max(longestAbsence, s.now-since)
+		}
+	}
+	return longestAbsence
+}
+
+// compact removes the closed seats, once every active voter knows of them and has every mark.
+func (s *shard) compact(t *task) {
+	pull := &round{request: wire.ShardRequest{IsDurable: true}, transfer: transferPull, hasQuorum: (*round).hasCompactionQuorum}
+	if s.runRound(t, pull) && s.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasCompactionQuorum}) {
+		s.commitList(t, s.list.removeClosedSeats())
+	}
+}

@@ -1,0 +1,154 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+const (
+	// probeInterval is how often a voter asks all others, and a storage node one random peer.
+	probeInterval = 32 * time.Second
+	// maxTickInterval bounds the delay until a node acts on a change of its role or its peers.
+	maxTickInterval = 2 * time.Second
+)
+
+// Role says whether a storage node is to have seats.
+type Role uint8
+
+// Roles.
+const (
+	// RoleUndetermined keeps the node's seats, and takes no new one.
+	RoleUndetermined Role = iota
+	RoleEligible
+	// RoleIneligible gives up the node's seats.
+	RoleIneligible
+	// RoleDuplicate is that of a node whose key another process uses too. It is neither open nor merged.
+	RoleDuplicate
+)
+
+// profile is the state of a storage node outside this package.
+type profile struct {
+	peer
+	role Role
+	// hasData means that the node has chunks or provider records.
+	hasData bool
+}
+
+// member is the part of a storage node that keeps all lists, and votes in the shards that list it.
+type member struct {
+	*machine
+	getProfile func() profile
+	// expiryTimeout is how long a voter has to be unresponsive before its seat is closed.
+	expiryTimeout time.Duration
+
+	// bootID tells the answers of this process from those of its predecessors.
+	bootID        uint32
+	shards        []*shard
+	origin        origin
+	journal       journal
+	nextWriteTime time.Duration
+	// profile is the result of getProfile at the last tick.
+	profile profile
+	// changeTime is when a list or the profile last changed. Retries back off from it.
+	changeTime time.Duration
+	// leaveCount is the number of calls of leaveSeats in progress.
+	leaveCount int
+	isCaughtUp bool
+	founding   foundingState
+}
+
+// restore creates the shards from the contents of the journal. The caller then starts runTicks.
+func (m *member) restore(shardCount int, contents []byte, flags origin) (ignoredSize int) {
+	for index := range shardCount {
+		s := &shard{member: m, proposal: noList, declined: make(map[identity.PublicKey]bool)}
+		s.replica = replica{machine: m.machine, index: uint8(index), list: noList, sendsLists: true, observer: s}
+		m.shards = append(m.shards, s)
+	}
+	ignoredSize = m.replayJournal(contents)
+	m.origin.IsFounder = m.origin.IsFounder || flags.IsFounder
+	m.origin.IsUpgraded = m.origin.IsUpgraded || flags.IsUpgraded
+	m.journal.needsSnapshot = true
+	m.bootID = m.random.Uint32()
+	return ignoredSize
+}
+
+// tick says which work is due. All shards get the same ticks, so that their requests share calls.
+type tick struct {
+	// isPeriodic is set once in probeInterval. isRetry is set more often after a change.
+	isPeriodic, isRetry bool
+}
+
+func (m *member) runTicks(t *task) {
+	var nextProbeTime, nextRetryTime, lastChangeTime time.Duration
+	for {
+		m.updateProfile()
+		due := tick{isPeriodic: m.now >= nextProbeTime, isRetry: m.now >= nextRetryTime || m.changeTime != lastChangeTime}
+		nextProbeTime = m.now.Truncate(probeInterval) + probeInterval
+		lastChangeTime = m.changeTime
+		if due.isRetry {
+			nextRetryTime = m.getRetryTime(m.changeTime, probeInterval)
+		}
+
+		m.isCaughtUp = m.isCaughtUp || !slices.ContainsFunc(m.shards, (*shard).isCatchingUp)
+		if due.isRetry && m.lacksList() {
+			m.startFounding()
+		} else if due.isPeriodic || due.isRetry && !m.isCaughtUp {
+			m.gossipLists()
+		}
+		for _, s := range m.shards {
+			s.startDueTasks(due)
+		}
+
+		t.waitUntil(m.getRetryTime(m.changeTime, maxTickInterval), func() bool { return m.changeTime != lastChangeTime })
+		if m.changeTime != lastChangeTime {
+			t.backOff(m.now) // Changes arrive in bursts.
+		}
+		if t.isCanceled {
+			return
+		}
+	}
+}
+
+func (m *member) updateProfile() {
+	current := m.getProfile()
+	if m.leaveCount > 0 {
+		current.role = RoleIneligible
+	}
+	if current != m.profile {
+		m.profile = current
+		m.changeTime = m.now
+	}
+}
+
+func (m *member) isEligible() bool { return m.profile.role == RoleEligible && !m.journal.hasFailed }
+
+func (m *member) lacksList() bool {
+	return slices.ContainsFunc(m.shards, func(s *shard) bool { return s.list == noList })
+}
+
+func (m *member) gossipLists() {
+	targets := m.samplePeers(1, acceptAnyPeer)
+	for _, s := range m.shards {
+		s.exchangeLists(targets)
+	}
+}
+
+// leaveSeats returns the number of shards whose voters do not know of the leave by deadline.
+func (m *member) leaveSeats(t *task, deadline time.Duration) (remainingCount int) {
+	m.leaveCount++
+	defer func() { m.leaveCount-- }()
+	m.updateProfile()
+	m.changeTime = m.now
+	countRemaining := func() (count int) {
+		for _, s := range m.shards {
+			if s.isVoter() && !s.hasLeft() {
+				count++
+			}
+		}
+		return count
+	}
+	t.waitUntil(deadline, func() bool { return countRemaining() == 0 })
+	return countRemaining()
+}

@@ -1,0 +1,75 @@
+package voter
+
+import "github.com/lumen-archive/lumen/internal/wire"
+
+// maxBootstrapCount is how many of the network file's peers take part in founding.
+const maxBootstrapCount = 5
+
+func hasAnswered(answer *wire.ShardAnswer) bool { return answer != nil && answer != unsupportedAnswer }
+
+func isOpen(answer *wire.ShardAnswer) bool { return answer != nil && answer.IsOpen }
+
+func isMerged(answer *wire.ShardAnswer) bool { return answer != nil && answer.IsMerged }
+
+func isEligible(answer *wire.ShardAnswer) bool { return answer != nil && answer.IsEligible }
+
+func hasMark(answer *wire.ShardAnswer) bool { return answer != nil && answer.HasMark }
+
+func (r *round) isUnanimous() bool { return len(r.answers) > 0 && len(r.answers) == len(r.targets) }
+
+// hasWriteQuorum accepts all voters in place of open ones, so that the first voters can open.
+func (r *round) hasWriteQuorum() bool {
+	return r.countAnswers(isOpen) >= r.replica.quorumSize || r.isUnanimous()
+}
+
+// intersectsWrites reports whether the merged voters that answered include one of every write quorum.
+func (r *round) intersectsWrites() bool {
+	return r.countAnswers(isMerged) > max(0, len(r.targets)-r.replica.quorumSize)
+}
+
+// hasReadQuorum needs at least quorumSize denials, so that no single voter of a short list decides.
+func (r *round) hasReadQuorum() bool {
+	return r.intersectsWrites() && r.countAnswers(isMerged) >= r.replica.quorumSize
+}
+
+// hasMergeQuorum accepts all voters in place of merged ones, so that all can restart at once.
+func (r *round) hasMergeQuorum() bool { return r.intersectsWrites() || r.isUnanimous() }
+
+// hasHandoffQuorum reports whether quorumSize open voters other than the caller have answered.
+func (r *round) hasHandoffQuorum() bool {
+	openCount := r.countAnswers(isOpen)
+	if isOpen(r.answers[r.replica.key]) {
+		openCount--
+	}
+	return openCount >= r.replica.quorumSize
+}
+
+// countUnresponsive counts the nodes without an answer that have a seat in at most maxState.
+func (r *round) countUnresponsive(maxState seatState) int {
+	return len(r.list.listNodes(func(s seat) bool { return s.State <= maxState && r.answers[s.Key] == nil }))
+}
+
+// hasExpiryQuorum reports whether the voters that answered can write, and the others cannot.
+func (r *round) hasExpiryQuorum() bool {
+	return r.countAnswers(isOpen) >= r.replica.quorumSize && r.countUnresponsive(seatExpired) < r.replica.quorumSize
+}
+
+func (r *round) hasCompactionQuorum() bool {
+	return r.hasExpiryQuorum() && r.countUnresponsive(seatActive) == 0
+}
+
+func (r *round) hasBootstrapMajority() bool {
+	peers := r.replica.listFoundingBootstrapPeers()
+	answerCount := 0
+	for _, p := range peers {
+		if r.answers[p.Key] != nil {
+			answerCount++
+		}
+	}
+	return len(peers) == 0 || 2*answerCount > len(peers)
+}
+
+func (m *machine) listFoundingBootstrapPeers() []peer {
+	peers := m.listBootstrapPeers()
+	return peers[:min(len(peers), maxBootstrapCount)]
+}

@@ -1,0 +1,192 @@
+package voter
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// maxResendDelay bounds the time between two requests of one round to one target.
+const maxResendDelay = 16 * time.Second
+
+// replica is what a voter, a client or a repair knows of one shard.
+type replica struct {
+	*machine
+	index uint8
+	list  *list
+	marks markSet
+	// sendsLists is false for a client, whose lists no node accepts.
+	sendsLists bool
+	// outdatedList is the last list in an answer that lacked a part of list.
+	outdatedList *list
+	// observer is set in a storage node.
+	observer replicaObserver
+}
+
+type replicaObserver interface {
+	observeList(previous *list)
+	observeMarks(added wire.MarkBucket)
+	observeAnswer(answer *wire.ShardAnswer)
+}
+
+func (r *replica) adoptList(other *list) {
+	previous := r.list
+	merged := previous.merge(other)
+	if merged == previous || len(merged.Seats) > maxSeatCount {
+		return
+	}
+	r.list = merged
+	if r.observer != nil {
+		r.observer.observeList(previous)
+	}
+}
+
+// receiveList adopts and returns a peer's list. It treats an invalid one as no list.
+func (r *replica) receiveList(encoded []byte) *list {
+	received, err := decodeList(encoded)
+	if err != nil || received.Epoch > max(r.list.Epoch, upgradeEpoch) && !r.isEpochAuthorized(received.Epoch, received.Authorization) {
+		return noList
+	}
+	r.adoptList(received)
+	return received
+}
+
+// storeMarks returns false if a bucket would exceed maxCount.
+func (r *replica) storeMarks(maxCount int, buckets ...wire.MarkBucket) bool {
+	for _, marks := range buckets {
+		added, ok := r.marks.add(marks, maxCount)
+		if !ok {
+			return false
+		}
+		if len(added.Suffixes) > 0 && r.observer != nil {
+			r.observer.observeMarks(added)
+		}
+	}
+	return true
+}
+
+// round sends one request to many nodes, and collects the answers that have the caller's list.
+type round struct {
+	// targets defaults to the voters.
+	targets  []peer
+	request  wire.ShardRequest
+	transfer transferMode
+	// hasQuorum ends the round. If it is nil, each target is asked once, and the round succeeds when
+	// all have answered or failed.
+	hasQuorum func(*round) bool
+	// isPersistent continues a round in which all targets have answered or failed without a quorum.
+	isPersistent bool
+	// acceptsAnyList is for rounds that decide nothing by a quorum.
+	acceptsAnyList bool
+
+	replica *replica
+	list    *list
+	answers map[identity.PublicKey]*wire.ShardAnswer
+	// attempted has the targets that have answered or failed, and retries those to ask again.
+	attempted map[identity.PublicKey]bool
+	retries   []peer
+	isQuorate bool
+	isOver    bool
+}
+
+// runRound returns false if the round ends without a quorum, or if the list changes.
+func (r *replica) runRound(t *task, current *round) bool {
+	current.start(r)
+	defer func() { current.isOver = true }()
+	for startTime := r.now; ; {
+		if !t.waitUntil(r.getRetryTime(startTime, maxResendDelay), current.isDecided) {
+			return false
+		}
+		if current.isDecided() {
+			return !current.isObsolete() && (current.isQuorate || current.hasQuorum == nil)
+		}
+		if current.hasQuorum != nil {
+			for _, target := range current.retries {
+				current.startExchange(target)
+			}
+		}
+		current.retries = nil
+	}
+}
+
+// write runs first as a durable round, and then checks that the same processes still have the
+// list. There was then an instant at which the whole quorum held the write, which a disk that is
+// restored between two answers of one round would prevent.
+func (r *replica) write(t *task, first *round) bool {
+	first.request.IsDurable = true
+	if !r.runRound(t, first) {
+		return false
+	}
+	return r.runRound(t, &round{targets: first.listTargets(hasAnswered), hasQuorum: func(second *round) bool {
+		confirmed := *first
+		confirmed.answers = make(map[identity.PublicKey]*wire.ShardAnswer)
+		for key, answer := range second.answers {
+			if answer.BootID == first.answers[key].BootID {
+				confirmed.answers[key] = first.answers[key]
+			}
+		}
+		return first.hasQuorum(&confirmed)
+	}})
+}
+
+// exchangeLists merges the lists of this node and of each target, in the background.
+func (r *replica) exchangeLists(targets []peer) {
+	if len(targets) > 0 {
+		(&round{targets: targets, acceptsAnyList: true}).start(r)
+	}
+}
+
+func (r *round) start(owner *replica) {
+	r.replica = owner
+	r.list = owner.list
+	r.answers = make(map[identity.PublicKey]*wire.ShardAnswer)
+	r.attempted = make(map[identity.PublicKey]bool)
+	if r.targets == nil {
+		r.targets = r.list.listVoters()
+	}
+	for _, target := range r.targets {
+		r.startExchange(target)
+	}
+}
+
+func (r *round) isObsolete() bool { return !r.acceptsAnyList && r.replica.list != r.list }
+
+func (r *round) isDecided() bool {
+	return r.isQuorate || r.isObsolete() || !r.isPersistent && len(r.attempted) == len(r.targets)
+}
+
+// recordOutcome takes the answer of target, or nil for a failure.
+func (r *round) recordOutcome(target peer, answer *wire.ShardAnswer) {
+	if r.isOver || r.isQuorate {
+		return
+	}
+	r.attempted[target.Key] = true
+	if answer != nil {
+		r.answers[target.Key] = answer
+		r.isQuorate = r.hasQuorum != nil && r.hasQuorum(r)
+	}
+	if !isOpen(answer) || !isMerged(answer) {
+		r.retries = append(r.retries, target)
+	}
+}
+
+// listTargets never returns nil. accept gets nil for a target without an answer.
+func (r *round) listTargets(accept func(*wire.ShardAnswer) bool) []peer {
+	targets := []peer{}
+	for _, target := range r.targets {
+		if accept(r.answers[target.Key]) {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+func (r *round) countAnswers(accept func(*wire.ShardAnswer) bool) (count int) {
+	for _, answer := range r.answers {
+		if accept(answer) {
+			count++
+		}
+	}
+	return count
+}

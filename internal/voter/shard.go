@@ -1,0 +1,162 @@
+package voter
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// shard is a storage node's state for one shard.
+type shard struct {
+	replica
+	member *member
+	// proposal is this node's latest change of the list. It is on disk before list includes it.
+	proposal *list
+	// openNonce is that of the seat with which the node has joined, or 0.
+	openNonce uint64
+	// isMerged means that the node has copied the marks of a quorum since it started or got its seat.
+	isMerged  bool
+	isLeaving bool
+	// isLeaveWritten means that a write quorum knows that the node's seats are closed.
+	isLeaveWritten bool
+
+	merging, updating, maintaining *task
+	// needsProbe is set when a client has another list, which the other voters may have too.
+	needsProbe bool
+	// unresponsiveSince has the voters that missed the last probe, and the time of their first miss.
+	unresponsiveSince map[identity.PublicKey]time.Duration
+	// declined has the peers that did not accept a seat in this probeInterval.
+	declined          map[identity.PublicKey]bool
+	lastRebalanceTime time.Duration
+
+	// condition is the result of the latest known probe by any voter, which ended at conditionTime.
+	condition     Condition
+	conditionTime time.Duration
+}
+
+// caller is the authenticated sender of a request.
+type caller struct {
+	key identity.PublicKey
+	// isReachable means a directly reachable storage node, and isRepair a publisher's repair.
+	isReachable, isRepair bool
+}
+
+func (s *shard) isVoter() bool { return s.list.hasSeat(s.key, seat.isListed) }
+
+func (s *shard) isActive() bool { return s.list.hasSeat(s.key, seat.isActive) }
+
+func (s *shard) hasJoined() bool {
+	return s.list.hasSeat(s.key, func(own seat) bool { return own.Nonce == s.openNonce && own.isActive() })
+}
+
+func (s *shard) hasLeft() bool { return s.isLeaveWritten && !s.isActive() }
+
+// handleRequest calls reply once, with nil if the marks cannot be stored. The authorizations in
+// request.Saved have been verified.
+func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func(*wire.ShardAnswer)) {
+	if request.ListDigest != s.list.digest && (from.isReachable || s.isVoterOrRepair(from)) {
+		s.receiveList(request.List)
+	}
+	answer := s.createAnswer()
+	if request.ListDigest != s.list.digest {
+		s.needsProbe = s.needsProbe || request.Query != nil || len(request.Saved) > 0
+		answer.List = s.list.encode()
+		reply(answer)
+		return
+	}
+
+	if isPage(request) && !s.isVoterOrRepair(from) || s.isVoter() && !s.storeRequestMarks(request) {
+		reply(nil)
+		return
+	}
+	answer.HasMark = request.Query != nil && s.marks.contains(position(*request.Query))
+	answer.MarkDigest = s.marks.digest
+	answer.Buckets, answer.ComparedCount = s.marks.compareDigests(request.FirstBucket, request.BucketDigests)
+	if !request.IsDurable {
+		reply(answer)
+		return
+	}
+	s.member.journal.notifyWhenSynced(func(isSynced bool) {
+		if !isSynced {
+			answer = nil
+		}
+		reply(answer)
+	})
+}
+
+func (s *shard) isVoterOrRepair(from caller) bool {
+	return from.isRepair || s.list.hasSeat(from.key, seat.isListed)
+}
+
+func (s *shard) storeRequestMarks(request wire.ShardRequest) bool {
+	for _, saved := range request.Saved {
+		if !s.storeMarks(maxSavedMarkCount, getPosition(saved.Key).getMark()) {
+			return false
+		}
+	}
+	return s.storeMarks(maxCopiedMarkCount, request.Buckets...)
+}
+
+func (s *shard) createAnswer() *wire.ShardAnswer {
+	m := s.member
+	answer := &wire.ShardAnswer{ListDigest: s.list.digest, BootID: m.bootID, IsEligible: m.isEligible()}
+	if m.profile.role != RoleDuplicate {
+		answer.IsOpen = s.hasJoined() && !s.isLeaving
+		answer.IsMerged = s.isMerged
+	}
+	if s.list == noList {
+		answer.IsFounder = m.isFounder()
+		answer.HasHistory = m.origin.IsUpgraded || m.profile.hasData
+	}
+	if age := s.now - s.conditionTime; age < conditionLifetime {
+		answer.Condition = uint8(s.condition)
+		answer.ConditionAgeMs = uint32(age.Milliseconds())
+	}
+	return answer
+}
+
+func (s *shard) observeList(previous *list) {
+	s.member.changeTime = s.now
+	s.isLeaveWritten = s.hasLeft()
+	keepsSeat := previous.hasSeat(s.key, func(old seat) bool {
+		return old.isListed() && s.list.hasSeat(s.key, func(own seat) bool { return own.isListed() && own.Nonce == old.Nonce })
+	})
+	if !keepsSeat {
+		s.isMerged = false
+		s.openNonce = 0
+	}
+	if previous.Epoch != s.list.Epoch {
+		s.condition = ConditionUnknown
+		s.conditionTime = s.now
+	}
+	// A repair collects the marks of former voters until it completes the list.
+	if !s.isVoter() && s.list.IsComplete && s.marks.buckets != nil {
+		s.marks = markSet{}
+		s.member.journal.needsSnapshot = true
+	}
+	s.member.journal.addRecord(s.getListRecord())
+}
+
+func (s *shard) observeMarks(added wire.MarkBucket) {
+	s.member.journal.addRecord(journalRecord{Shard: s.index, Marks: &added})
+}
+
+// commitList syncs this node's own change before any node can see it, so that a crash never makes
+// the author forget it.
+func (s *shard) commitList(t *task, changed *list) {
+	s.proposal = s.proposal.merge(changed)
+	s.member.journal.addRecord(s.getListRecord())
+	for isSynced := false; !isSynced; {
+		isNotified := false
+		s.member.journal.notifyWhenSynced(func(ok bool) {
+			isNotified = true
+			isSynced = ok
+		})
+		if !t.waitUntil(noDeadline, func() bool { return isNotified }) || !isSynced && !t.backOff(0) {
+			return
+		}
+	}
+	s.adoptList(changed)
+	s.exchangeLists(s.list.listNodes(func(other seat) bool { return other.State != seatObsolete && other.Key != s.key }))
+}

@@ -1,0 +1,54 @@
+package voter
+
+import "fmt"
+
+// Problem is a condition that some shards are in, with its cause and its remedy.
+type Problem struct {
+	Condition Condition
+	Message   string
+}
+
+// IsCaughtUp reports whether every shard has had a write quorum, and this storage node has taken
+// the seats that were vacant.
+func (s *Service) IsCaughtUp() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.member.isCaughtUp
+}
+
+// ListProblems returns what this storage node knows to be wrong with the shards.
+func (s *Service) ListProblems() (problems []Problem) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	counts := make(map[Condition]int)
+	for _, state := range s.member.shards {
+		counts[state.getCondition()]++
+	}
+	if counts[ConditionNoList] > 0 {
+		problems = append(problems, Problem{ConditionNoList, "uploads are refused, because the node has no voter list: " + s.member.describeFounding()})
+	}
+	for _, problem := range []Problem{
+		{ConditionNoWriteQuorum, "uploads are refused, because too few voters answer in %d of %d shards; if they are permanently gone, %s"},
+		{ConditionNoReadQuorum, "absent keys time out, because too few voters answer in %d of %d shards; if they are permanently gone, %s"},
+		{ConditionIncomplete, "absent keys time out, because %d of %d shards lack the marks of older chunks; once every publisher has upgraded, %s"},
+	} {
+		if count := counts[problem.Condition]; count > 0 {
+			problems = append(problems, Problem{problem.Condition, fmt.Sprintf(problem.Message, count, ShardCount, repairAdvice)})
+		}
+	}
+	return problems
+}
+
+func (m *member) describeFounding() string {
+	switch {
+	case !m.isFounder():
+		return fmt.Sprintf("if the network is new, restart its first %d nodes with --founder", m.quorumSize)
+	case !m.isEligible():
+		return "this founder is not directly reachable, or cannot write to its disk"
+	case len(m.founding.founders) < m.quorumSize:
+		return fmt.Sprintf("%d directly reachable founders are connected, expected %d; start more nodes with --founder, or upgrade more", len(m.founding.founders), m.quorumSize)
+	case !m.founding.hasBootstrapMajority:
+		return fmt.Sprintf("founding needs a majority of the first %d bootstrap peers; start them, or remove them from the network file", maxBootstrapCount)
+	}
+	return "founding is in progress"
+}

@@ -1,0 +1,108 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+// VoterCall has a CBOR array of ShardRequest as its body. VoterReply answers it. docs/not-found.md
+// specifies both.
+type VoterCall struct {
+	// RepairAuthorization is a publisher's signature of the caller's key.
+	RepairAuthorization identity.Authorization `cbor:"1,keyasint,omitempty"`
+	// InventoryStart, if set, replaces the body. It asks for the positions of the receiver's chunks
+	// and provider records, from this position on.
+	InventoryStart *uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// VoterReply has a CBOR array as its body: one ShardAnswer for each request, or ascending positions.
+type VoterReply struct{}
+
+// Type implements Message.
+func (*VoterCall) Type() transport.MessageType { return TypeVoterCall }
+
+// Type implements Message.
+func (*VoterReply) Type() transport.MessageType { return TypeVoterReply }
+
+// ShardRequest is one request of a round. The receiver acts on the fields after List only if its
+// own list then has ListDigest.
+type ShardRequest struct {
+	Shard      uint8  `cbor:"1,keyasint,omitempty"`
+	ListDigest uint64 `cbor:"2,keyasint,omitempty"`
+	List       []byte `cbor:"3,keyasint,omitempty"`
+	// IsDurable delays the answer until the state that it describes is synced.
+	IsDurable bool `cbor:"4,keyasint,omitempty"`
+	// Saved has the keys whose marks to store.
+	Saved []SavedKey `cbor:"5,keyasint,omitempty"`
+	// Query is the position of the key whose mark to look up.
+	Query *uint64 `cbor:"6,keyasint,omitempty"`
+	// Buckets has marks to store without an authorization.
+	Buckets []MarkBucket `cbor:"7,keyasint,omitempty"`
+	// BucketDigests are those of the caller's buckets from FirstBucket on, modulo 256.
+	FirstBucket   uint8    `cbor:"8,keyasint,omitempty"`
+	BucketDigests []uint64 `cbor:"9,keyasint,omitempty"`
+}
+
+// SavedKey is the key of a chunk that has its receipts.
+type SavedKey struct {
+	Key           chunk.Key              `cbor:"1,keyasint"`
+	Authorization identity.Authorization `cbor:"2,keyasint,omitempty"`
+}
+
+// ShardAnswer is the state of the receiver of a ShardRequest.
+type ShardAnswer struct {
+	ListDigest uint64 `cbor:"1,keyasint,omitempty"`
+	// List is set if ListDigest is not that of the request.
+	List     []byte `cbor:"2,keyasint,omitempty"`
+	BootID   uint32 `cbor:"3,keyasint,omitempty"`
+	IsOpen   bool   `cbor:"4,keyasint,omitempty"`
+	IsMerged bool   `cbor:"5,keyasint,omitempty"`
+	// IsEligible means that the node accepts a seat.
+	IsEligible bool `cbor:"6,keyasint,omitempty"`
+	// IsFounder and HasHistory are set only by a node without a list. HasHistory means that chunks
+	// without marks may exist.
+	IsFounder  bool   `cbor:"7,keyasint,omitempty"`
+	HasHistory bool   `cbor:"8,keyasint,omitempty"`
+	HasMark    bool   `cbor:"9,keyasint,omitempty"`
+	MarkDigest uint64 `cbor:"10,keyasint,omitempty"`
+	// Buckets are those that differ among the first ComparedCount of the request's BucketDigests.
+	ComparedCount uint16       `cbor:"11,keyasint,omitempty"`
+	Buckets       []MarkBucket `cbor:"12,keyasint,omitempty"`
+	// Condition is the latest result of a voter's probe that the node knows of.
+	Condition      uint8  `cbor:"13,keyasint,omitempty"`
+	ConditionAgeMs uint32 `cbor:"14,keyasint,omitempty"`
+}
+
+// MarkBucket has marks of one shard that share the 8 bits of Index.
+type MarkBucket struct {
+	Index    uint8        `cbor:"1,keyasint,omitempty"`
+	Suffixes MarkSuffixes `cbor:"2,keyasint,omitempty"`
+}
+
+// MarkSuffixes are the last 32 bits of marks, strictly ascending, packed into one byte string.
+type MarkSuffixes []uint32
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (suffixes MarkSuffixes) MarshalBinary() ([]byte, error) {
+	return binary.Append(nil, binary.BigEndian, []uint32(suffixes))
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (suffixes *MarkSuffixes) UnmarshalBinary(data []byte) error {
+	if len(data)%4 != 0 {
+		return fmt.Errorf("mark suffixes have %d bytes, expected a multiple of 4", len(data))
+	}
+	decoded := make(MarkSuffixes, len(data)/4)
+	for index := range decoded {
+		decoded[index] = binary.BigEndian.Uint32(data[4*index:])
+		if index > 0 && decoded[index] <= decoded[index-1] {
+			return fmt.Errorf("mark suffix %d is not in ascending order", index)
+		}
+	}
+	*suffixes = decoded
+	return nil
+}
