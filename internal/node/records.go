@@ -49,3 +49,9 @@ func (n *Node) createRecords() {
 func (n *Node) getRecordConfig() server.RecordConfig {
 	return server.RecordConfig{Providers: n.providers, Ownership: n.catchup}
 }
+
+// isRecordTableCaughtUp reports whether a directly reachable storage node has copied its neighbors' records.
+func (n *Node) isRecordTableCaughtUp() bool { return n.catchup.IsCaughtUp() }
+
+// countNeighborhood returns the number of live, directly reachable nodes, this one included, at most 20.
+func (n *Node) countNeighborhood() int { return n.catchup.CountMembers() }
