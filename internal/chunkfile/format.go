@@ -21,6 +21,8 @@ var (
 	ErrNotFound = errors.New("chunk is not stored here")
 	// ErrCorrupt means that a chunk's file is missing, unreadable or fails verification.
 	ErrCorrupt = errors.New("stored chunk is corrupt")
+	// ErrCorruptBlock is the case of ErrCorrupt in which the file's other blocks may be readable.
+	ErrCorruptBlock = fmt.Errorf("%w: damaged block", ErrCorrupt)
 	// ErrRange means that the requested blocks are not a non-empty range within the chunk.
 	ErrRange = errors.New("invalid block range")
 	// ErrMismatch means that the data offered for a key is not the chunk with that key.
@@ -35,6 +37,8 @@ const (
 	checksumOffset = 2 + identity.MaxAuthorizationSize
 
 	retiredSuffix = ".retired"
+	// damagedSuffix names an empty file beside a damaged one.
+	damagedSuffix = ".damaged"
 
 	// allocationUnit is the block size of ext4, XFS, APFS and NTFS.
 	allocationUnit = 4096
@@ -135,10 +139,17 @@ func decodeMetadata(key chunk.Key, metadata []byte) (contents Contents, err erro
 	if hashesSize > 0 {
 		contents.Hashes = slices.Clip(metadata[:hashesSize])
 	}
-	if authorizationSize > 0 {
-		contents.Authorization = slices.Clip(trailer[2 : 2+authorizationSize])
-	}
+	contents.Authorization = parseAuthorization(trailer)
 	return contents, nil
+}
+
+// parseAuthorization returns a slice of trailer, or nil if its length field is 0 or out of range.
+func parseAuthorization(trailer []byte) []byte {
+	size := int(binary.BigEndian.Uint16(trailer))
+	if size == 0 || size > identity.MaxAuthorizationSize {
+		return nil
+	}
+	return slices.Clip(trailer[2 : 2+size])
 }
 
 // computeChecksum binds metadata, which Verify accepted before it was written, to its key. That

@@ -76,13 +76,16 @@ func (c *handleCache) removeLocked(index int) *handle {
 	return removed
 }
 
-func (c *handleCache) invalidate(entry Entry) {
+// invalidate closes entry's handle, and returns the argument for add.
+func (c *handleCache) invalidate(entry Entry) uint64 {
 	c.mutex.Lock()
 	c.generation++
+	generation := c.generation
 	if index := c.findLocked(entry); index >= 0 {
 		defer c.removeLocked(index).release()
 	}
 	c.mutex.Unlock()
+	return generation
 }
 
 func (c *handleCache) invalidateAll() {

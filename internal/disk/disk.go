@@ -25,6 +25,8 @@ type FS interface {
 	// ListDirectory calls visit with the name of each entry, in no particular order.
 	ListDirectory(path string, visit func(name string)) error
 	SyncDirectory(path string) error
+	// GetSpace returns the size of the file system that has path.
+	GetSpace(path string) (Space, error)
 	// Lock creates the file if necessary and locks it until Close or the end of the process.
 	// It returns ErrLocked instead of waiting.
 	Lock(path string) (io.Closer, error)

@@ -70,6 +70,19 @@ func WriteFileAtomicMode(fileSystem FS, path string, data []byte, mode fs.FileMo
 	return fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
+// SetMarkerFile creates or removes an empty file, which usually works on a full disk. The change is
+// durable after the next SyncDirectory.
+func SetMarkerFile(fileSystem FS, path string, shouldExist bool) error {
+	if !shouldExist {
+		return RemoveIfExists(fileSystem, path)
+	}
+	file, err := fileSystem.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
 // RemoveIfExists removes the file at path. A missing file is not an error.
 func RemoveIfExists(fileSystem FS, path string) error {
 	if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {

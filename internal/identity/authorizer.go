@@ -1,12 +1,11 @@
 package identity
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 )
@@ -25,15 +24,15 @@ var (
 type Authorizer struct {
 	network Network
 
-	mutex             sync.Mutex // Guards the fields below.
-	certificates      map[string]bool
-	revocations       Revocations
-	signedRevocations []byte
+	mutex        sync.Mutex // Guards certificates, and serializes the changes of revocations.
+	certificates map[string]bool
+	revocations  atomic.Pointer[RevocationSet]
 }
 
 // NewAuthorizer returns an Authorizer that starts with network's revocation list.
 func NewAuthorizer(network *Network) *Authorizer {
 	authorizer := &Authorizer{network: *network, certificates: map[string]bool{}}
+	authorizer.revocations.Store(new(RevocationSet))
 	_, _ = authorizer.UpdateRevocations(network.Revocations) // ParseNetwork and Revoke yield only valid lists.
 	return authorizer
 }
@@ -60,9 +59,7 @@ func (a *Authorizer) Verify(key chunk.Key, authorization Authorization) error {
 	if !parsed.getKey().verify(authorizationPurpose, a.network.ID, key[:], signature) {
 		return fmt.Errorf("%w: publisher %q did not sign chunk %s", ErrUnauthorized, parsed.getName(), key)
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if slices.Contains(a.revocations.Keys, parsed.getKey()) {
+	if a.IsRevoked(parsed.getKey()) {
 		return fmt.Errorf("%w: %q, key %s", ErrRevoked, parsed.getName(), parsed.getKey())
 	}
 	return nil
@@ -87,24 +84,37 @@ func (a *Authorizer) checkCertificate(c certificate) error {
 	return nil
 }
 
-// UpdateRevocations adopts signed if it is valid and its serial exceeds the current one.
-func (a *Authorizer) UpdateRevocations(signed []byte) (isNewer bool, err error) {
-	list, err := a.network.ParseRevocations(signed)
+// IsRevoked reports whether any known list revokes publisher.
+func (a *Authorizer) IsRevoked(publisher PublicKey) bool {
+	return a.GetRevocationSet().Contains(publisher)
+}
+
+// UpdateRevocations is MergeRevocations for one signed list.
+func (a *Authorizer) UpdateRevocations(signed []byte) (isChanged bool, err error) {
+	set, err := a.network.NewRevocationSet(signed)
 	if err != nil {
 		return false, err
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if list.Serial <= a.revocations.Serial {
-		return false, nil
-	}
-	a.revocations, a.signedRevocations = list, bytes.Clone(signed)
-	return true, nil
+	return a.MergeRevocations(set)
 }
 
-// GetRevocations returns the current list, or 0 and nil. The caller must not modify signed.
-func (a *Authorizer) GetRevocations() (serial uint64, signed []byte) {
+// MergeRevocations adds set to the known revocations. No list can undo another.
+func (a *Authorizer) MergeRevocations(set *RevocationSet) (isChanged bool, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.revocations.Serial, a.signedRevocations
+	merged := a.GetRevocationSet()
+	for _, list := range set.getAllLists() {
+		if merged, err = merged.addList(list); err != nil {
+			return false, err
+		}
+	}
+	return a.revocations.Swap(merged) != merged, nil
+}
+
+// GetRevocationSet returns the known revocations.
+func (a *Authorizer) GetRevocationSet() *RevocationSet { return a.revocations.Load() }
+
+// GetRevocations returns the list with the highest serial, or 0 and nil. The caller must not modify signed.
+func (a *Authorizer) GetRevocations() (serial uint64, signed []byte) {
+	return a.GetRevocationSet().GetLatest()
 }

@@ -29,6 +29,16 @@ const (
 // publisher's signature of the chunk key. It is empty in an open network.
 type Authorization []byte
 
+// IsSignedFor reports whether a's publisher, certified or not, has signed key for network.
+func (a Authorization) IsSignedFor(network NetworkID, key chunk.Key) bool {
+	if len(a) < ed25519.SignatureSize {
+		return false
+	}
+	data, signature := splitSignature(a)
+	parsed, err := parseCertificate(data)
+	return err == nil && parsed.getKey().verify(authorizationPurpose, network, key[:], signature)
+}
+
 // certificate is the format byte, the publisher's public key and name, and the root key's
 // signature of those three. It has no expiry, because nothing may depend on synchronized clocks.
 type certificate []byte

@@ -20,7 +20,7 @@ const (
 // Revocations lists the publishers that may no longer authorize uploads. Its signed form is the
 // format byte, the big-endian serial, the keys, and the root key's signature of all those.
 type Revocations struct {
-	// Serial orders lists: a node keeps the highest that it has seen. It is 0 for no list.
+	// Serial orders lists for the first release, which keeps only the highest. It is 0 for no list.
 	Serial uint64
 	Keys   []PublicKey
 }
@@ -46,8 +46,7 @@ func (n *Network) ParseRevocations(signed []byte) (Revocations, error) {
 	return list, nil
 }
 
-// Revoke adds publishers to n.Revocations and signs the list with the next serial. Each list
-// replaces the one before, so n must hold the latest.
+// Revoke adds publishers to n.Revocations and signs the list with a higher serial.
 func (n *Network) Revoke(root KeyPair, publishers ...PublicKey) error {
 	if err := n.checkRoot(root); err != nil {
 		return err
@@ -64,7 +63,9 @@ func (n *Network) Revoke(root KeyPair, publishers ...PublicKey) error {
 	if len(list.Keys) > MaxRevocationCount {
 		return fmt.Errorf("%d revoked publishers exceed the limit of %d", len(list.Keys), MaxRevocationCount)
 	}
-	payload := binary.BigEndian.AppendUint64([]byte{revocationFormat}, list.Serial+1)
+	// With the key count, a list that unites diverging ones has a higher serial than each of them.
+	serial := max(list.Serial+1, uint64(len(list.Keys)))
+	payload := binary.BigEndian.AppendUint64([]byte{revocationFormat}, serial)
 	for _, key := range list.Keys {
 		payload = append(payload, key[:]...)
 	}

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -17,120 +19,195 @@ import (
 )
 
 const (
-	// maxRevocationsSize makes the list travel with its request, with no extra round trip.
-	maxRevocationsSize = transport.SegmentSize
+	revocationSetFileName = "revocation-set.bin"
+	// latestRevocationsFileName has the list with the highest serial, which is all that the first release reads.
+	latestRevocationsFileName = "revocations.bin"
+
 	// revocationFanout is how many peers a node tells of a new list. Pings repair any gaps.
 	revocationFanout  = 8
-	revocationTimeout = 5 * time.Second
+	revocationTimeout = 10 * time.Second
+	// These bound the requests in memory, and the number of small ones.
+	maxRevocationBytes = 8 * identity.MaxRevocationSetSize
+	minRevocationCost  = identity.MaxRevocationSetSize / 8
 )
 
-func (n *Node) loadRevocations() {
-	signed, err := disk.ReadFile(n.config.FS, n.getPath(revocationsFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return
+// revocationDecoder verifies a file or a message body.
+type revocationDecoder func([]byte) (*identity.RevocationSet, error)
+
+func (n *Node) decodeRevocationList(signed []byte) (*identity.RevocationSet, error) {
+	return n.config.Network.NewRevocationSet(signed)
+}
+
+func (n *Node) loadRevocations(fileName string, decode revocationDecoder) {
+	data, err := disk.ReadFile(n.config.FS, n.getPath(fileName))
+	var set *identity.RevocationSet
+	if err == nil {
+		set, err = decode(data)
 	}
 	if err == nil {
-		_, err = n.authorizer.UpdateRevocations(signed)
+		_, err = n.authorizer.MergeRevocations(set)
 	}
-	if err != nil {
-		n.config.Logger.Warn("ignoring the stored revocation list; peers will supply it", "error", err)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.config.Logger.Warn("ignoring stored revocations; peers will supply them", "file", fileName, "error", err)
 	}
 }
 
-// adoptRevocations applies and persists a list, if it is authentic and newer.
-func (n *Node) adoptRevocations(signed []byte) (isNewer bool, err error) {
-	if isNewer, err = n.authorizer.UpdateRevocations(signed); !isNewer || n.store == nil {
-		return isNewer, err
+// adoptRevocations merges data into this node's revocations, and persists any change.
+func (n *Node) adoptRevocations(data []byte, decode revocationDecoder) (received *identity.RevocationSet, isChanged bool, err error) {
+	if received, err = decode(data); err != nil {
+		return nil, false, err
+	}
+	if isChanged, err = n.authorizer.MergeRevocations(received); !isChanged || n.store == nil {
+		return received, isChanged, err
 	}
 	n.revocationsMu <- struct{}{}
 	defer func() { <-n.revocationsMu }()
-	_, latest := n.authorizer.GetRevocations()
-	if err := disk.WriteFileAtomic(n.config.FS, n.getPath(revocationsFileName), latest); err != nil {
-		n.config.Logger.Warn("cannot save the revocation list", "error", err)
+	merged := n.authorizer.GetRevocationSet()
+	_, latest := merged.GetLatest()
+	writeErr := n.store.Err() // Without its disk, the files would be written under the mount point.
+	if writeErr == nil {
+		writeErr = errors.Join(
+			disk.WriteFileAtomic(n.config.FS, n.getPath(revocationSetFileName), merged.Encode()),
+			disk.WriteFileAtomic(n.config.FS, n.getPath(latestRevocationsFileName), latest))
 	}
-	return true, nil
+	if writeErr != nil {
+		n.config.Logger.Warn("cannot save the revocations; peers will supply them after a restart", "error", writeErr)
+	}
+	return received, true, nil
 }
 
-// PublishRevocations gives a root-signed list to several nodes, which pass it on to all others.
+// PublishRevocations gives a root-signed list to several nodes, which pass it on to all others. It
+// returns nil only if most of them answer, and each of those enforces every known revocation.
 func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	if _, err := n.adoptRevocations(signed); err != nil {
+	published, _, err := n.adoptRevocations(signed, n.decodeRevocationList)
+	if err != nil {
 		return err
 	}
 	neighborhood, err := n.finder.FindClosest(ctx, n.endpoint.Self.ID, routing.NeighborhoodSize)
 	if err != nil {
 		return fmt.Errorf("publish revocations: %w", err)
 	}
-	if n.exchangeRevocations(ctx, neighborhood.Closest) == 0 {
-		return fmt.Errorf("publish revocations: none of %d nodes accepted the list", len(neighborhood.Closest))
+	// The first round collects what any node knows, and the second confirms the union.
+	n.exchangeRevocations(ctx, neighborhood.Closest)
+	peerSets := n.exchangeRevocations(ctx, neighborhood.Closest)
+	answerCount := len(peerSets)
+	if 2*answerCount <= len(neighborhood.Closest) {
+		return fmt.Errorf("only %d of %d nodes confirmed the revocations; try again", answerCount, len(neighborhood.Closest))
 	}
-	return nil
+	merged := n.authorizer.GetRevocationSet()
+	incomplete := slices.DeleteFunc(peerSets, func(set *identity.RevocationSet) bool { return set.Digest() == merged.Digest() })
+	if len(incomplete) == 0 {
+		return nil
+	}
+	absentKeys := merged.ListKeysAbsentFrom(published)
+	if len(absentKeys) == 0 { // The file is complete, and only needs a higher serial.
+		absentKeys = merged.ListKeysAbsentFrom(incomplete[0])
+	}
+	return fmt.Errorf("%d of %d nodes still accept a revoked publisher, because their release cannot merge lists from different copies "+
+		"of the network file. With this file, run `lumen publisher revoke %s`, and announce again",
+		len(incomplete), answerCount, strings.Trim(fmt.Sprint(absentKeys), "[]"))
 }
 
-// exchangeRevocations leaves this node and each target with the newer of their lists, and returns
-// how many targets answered.
-func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) int {
+// exchangeRevocations returns what each target that answered enforces afterwards.
+func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) []*identity.RevocationSet {
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	serial, signed := n.authorizer.GetRevocations()
+	peerSets := make([]*identity.RevocationSet, len(targets))
 	var calls sync.WaitGroup
-	var answerCount atomic.Int32
-	for _, target := range targets {
+	for index, target := range targets {
 		calls.Go(func() {
-			message := wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassRepair)
-			response, err := n.endpoint.CallWithBody(ctx, target, message, &wire.Revocations{}, maxRevocationsSize)
-			if err == nil && len(response.Body) > 0 {
-				_, err = n.adoptRevocations(response.Body)
+			set, err := n.exchangeRevocationSet(ctx, target)
+			if errors.Is(err, transport.ErrUnadvertised) {
+				set, err = n.exchangeLatestRevocations(ctx, target)
 			}
 			if err == nil {
-				answerCount.Add(1)
+				peerSets[index] = set
 			}
 		})
 	}
 	calls.Wait()
-	return int(answerCount.Load())
+	return slices.DeleteFunc(peerSets, func(set *identity.RevocationSet) bool { return set == nil })
+}
+
+func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact) (*identity.RevocationSet, error) {
+	message := wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassRepair)
+	response, err := n.endpoint.CallWithBody(ctx, target, message, &wire.MergeRevocations{}, identity.MaxRevocationSetSize)
+	if err != nil {
+		return nil, err
+	}
+	set, _, err := n.adoptRevocations(response.Body, n.config.Network.DecodeRevocationSet)
+	return set, err
+}
+
+// exchangeLatestRevocations offers one list to a node of the first release, and reads back its own.
+func (n *Node) exchangeLatestRevocations(ctx context.Context, target wire.Contact) (*identity.RevocationSet, error) {
+	serial, signed := n.authorizer.GetRevocationSet().GetLatest()
+	offer := wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassRepair)
+	if _, err := n.endpoint.CallWithBody(ctx, target, offer, &wire.Revocations{}, transport.SegmentSize); err != nil {
+		return nil, err
+	}
+	response, err := n.endpoint.CallWithBody(ctx, target, wire.Encode(&wire.Revocations{}), &wire.Revocations{}, transport.SegmentSize)
+	if err != nil {
+		return nil, err
+	}
+	set, _, err := n.adoptRevocations(response.Body, n.decodeRevocationList)
+	return set, err
 }
 
 func (n *Node) compareRevocations(ctx context.Context, peer wire.Contact, pong *wire.Pong) {
-	if serial, _ := n.authorizer.GetRevocations(); n.store != nil && serial != pong.RevocationSerial {
+	set := n.authorizer.GetRevocationSet()
+	serial, _ := set.GetLatest()
+	// The first release sends no digest.
+	hasOtherKeys := pong.RevocationDigest != 0 && pong.RevocationDigest != set.Digest()
+	if n.store != nil && (serial != pong.RevocationSerial || hasOtherKeys) {
 		n.exchangeRevocations(ctx, []wire.Contact{peer})
 	}
 }
 
+func (n *Node) handleMergeRevocations(request *rpc.Request, _ *wire.MergeRevocations) {
+	n.receiveRevocations(request, n.config.Network.DecodeRevocationSet, func() transport.Message {
+		return wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassRepair)
+	})
+}
+
 func (n *Node) handleRevocations(request *rpc.Request, message *wire.Revocations) {
-	serial, signed := n.authorizer.GetRevocations()
-	if message.Serial <= serial {
-		if message.Serial == serial {
+	n.receiveRevocations(request, n.decodeRevocationList, func() transport.Message {
+		serial, signed := n.authorizer.GetRevocationSet().GetLatest()
+		if serial <= message.Serial {
 			signed = nil
 		}
-		request.Send(wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassRepair))
+		return wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassRepair)
+	})
+}
+
+// receiveRevocations adopts the body of request, answers, and passes any change on.
+func (n *Node) receiveRevocations(request *rpc.Request, decode revocationDecoder, buildAnswer func() transport.Message) {
+	if request.BodySize > identity.MaxRevocationSetSize {
+		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("revocations of %d bytes exceed the limit of %d", request.BodySize, identity.MaxRevocationSetSize)))
 		return
 	}
-	if request.BodySize > maxRevocationsSize {
-		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("list of %d bytes exceeds the limit of %d", request.BodySize, maxRevocationsSize)))
-		return
-	}
-	release := n.revocationGate.Acquire(request.Caller.ID, 1)
+	release := n.revocationGate.Acquire(request.Caller.ID, max(request.BodySize, minRevocationCost))
 	if release == nil {
 		request.Reply(wire.NewBusy(time.Second))
 		return
 	}
 	request.Go(func() {
-		defer release()
 		ctx, cancel := context.WithTimeout(request.Context(), revocationTimeout)
 		defer cancel()
-		received, err := request.ReadBody(ctx)
-		isNewer := false
+		body, err := request.ReadBody(ctx)
+		isChanged := false
 		if err == nil {
-			isNewer, err = n.adoptRevocations(received)
+			_, isChanged, err = n.adoptRevocations(body, decode)
 		}
+		release()
 		if err != nil {
 			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
 			return
 		}
-		request.Reply(&wire.Revocations{Serial: message.Serial})
-		if isNewer {
+		request.Send(buildAnswer())
+		if isChanged {
 			n.exchangeRevocations(n.ctx, n.endpoint.Table.SampleContacts(revocationFanout, routing.Peer.IsLive))
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/server"
@@ -15,10 +14,9 @@ import (
 
 // Names within the data directory. The store has its own.
 const (
-	KeyFileName         = "node.key"
-	ProvidersFileName   = "providers.db"
-	revocationsFileName = "revocations.bin"
-	cacheDirectoryName  = "cache"
+	KeyFileName        = "node.key"
+	ProvidersFileName  = "providers.db"
+	cacheDirectoryName = "cache"
 )
 
 // storageServices keep replicas. A client has only the authorizer.
@@ -32,13 +30,21 @@ type storageServices struct {
 
 func (n *Node) createStorageServices() {
 	n.revocationsMu = make(chan struct{}, 1)
-	n.revocationGate = rpc.NewGate(8, 1)
+	n.revocationGate = rpc.NewGate(maxRevocationBytes, identity.MaxRevocationSetSize)
 	if n.store != nil {
 		rpc.Handle(n.endpoint, n.handleRevocations)
+		rpc.Handle(n.endpoint, n.handleMergeRevocations)
+		n.addWorker(n.runMender)
+		n.addProblemSource(n.listStorageProblems)
 	}
 }
 
-func (n *Node) getStoreConfig() server.StoreConfig { return server.StoreConfig{Store: n.store} }
+func (n *Node) getStoreConfig() server.StoreConfig {
+	return server.StoreConfig{Store: n.store, IsSaved: n.isSaved}
+}
+
+// RestartRequired is closed once a storage node has to be closed and started again to use its disk.
+func (n *Node) RestartRequired() <-chan struct{} { return n.store.ReopenRequired() }
 
 func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
 
@@ -75,18 +81,21 @@ func (n *Node) openTables() (err error) {
 	budget := divideQuota(config)
 	n.store, err = store.Open(store.Config{
 		FS: config.FS, Directory: config.DataDirectory, Quota: budget.chunkBytes, Now: config.Now, Logger: config.Logger,
-		OnCorrupt: n.reportCorrupt,
-		IsAuthorized: func(key chunk.Key, authorization identity.Authorization) bool {
-			return n.authorizer.Verify(key, authorization) == nil
-		},
+		OnCorrupt:           n.reportCorrupt,
+		VerifyAuthorization: n.authorizer.Verify,
+		IsSuspended:         func() bool { return n.endpoint.Self.HasDuplicate() },
 	})
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
+	if err := n.bindToNetwork(); err != nil {
+		return err
+	}
 	if err := n.openProviders(budget); err != nil {
 		return err
 	}
-	n.loadRevocations()
+	n.loadRevocations(revocationSetFileName, config.Network.DecodeRevocationSet)
+	n.loadRevocations(latestRevocationsFileName, n.decodeRevocationList)
 	return nil
 }

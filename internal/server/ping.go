@@ -6,6 +6,7 @@ import (
 )
 
 func (s *Server) handlePing(request *rpc.Request, ping *wire.Ping) {
-	serial, _ := s.Authorizer.GetRevocations()
-	s.Endpoint.AnswerPing(request, ping, serial)
+	revocations := s.Authorizer.GetRevocationSet()
+	serial, _ := revocations.GetLatest()
+	s.Endpoint.AnswerPingWith(request, ping, wire.Pong{RevocationSerial: serial, RevocationDigest: revocations.Digest()})
 }

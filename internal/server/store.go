@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
@@ -16,13 +16,10 @@ import (
 )
 
 const (
-	// These bound the bodies in memory. minStoreCost also bounds the number of small ones.
-	maxStoreBytes       = 12 * chunk.MaxSize
-	maxCallerStoreBytes = 5 * chunk.MaxSize
-	minStoreCost        = 256 << 10
-	// bodyTimeout allows a chunk to arrive at 0.35 Mbit/s.
-	bodyTimeout    = 100 * time.Second
-	diskFullMemory = time.Minute
+	// A body may take any time, if it gains minBodyProgress bytes in each bodyProgressTimeout. At
+	// 128 kbit/s that allows about 90 bodies to share one link.
+	minBodyProgress     = chunk.BlockSize
+	bodyProgressTimeout = 100 * time.Second
 	// diskWriteTimeout is how long a write waits for the disk before it is rejected.
 	diskWriteTimeout = 4 * time.Second
 )
@@ -30,17 +27,17 @@ const (
 // StoreConfig has what stores replicas.
 type StoreConfig struct {
 	Store *store.Store
+	// IsSaved reports whether the network has saved a chunk before. An error means unknown.
+	IsSaved func(ctx context.Context, key chunk.Key, size int) (bool, error)
 }
 
 type storeState struct {
-	storeGate *rpc.Gate
-	arrivals  arrivalTable
-	// diskFullAt is when a write within the quota last found the disk full, or nil after a success.
-	diskFullAt atomic.Pointer[time.Time]
+	uploadSlots *uploadSlots
+	arrivals    arrivalTable
 }
 
 func (s *Server) registerStoreHandlers() {
-	s.storeGate = rpc.NewGate(maxStoreBytes, maxCallerStoreBytes)
+	s.uploadSlots = newUploadSlots()
 	rpc.Handle(s.Endpoint, s.handleStore)
 }
 
@@ -49,82 +46,106 @@ func (s *Server) handleStore(request *rpc.Request, message *wire.Store) {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", request.BodySize, chunk.MaxSize)))
 		return
 	}
-	release := s.storeGate.Acquire(request.Caller.ID, max(request.BodySize, minStoreCost))
+	ctx, cancel := context.WithCancel(request.Context())
+	release := s.uploadSlots.admit(&uploadSlot{
+		caller: request.Caller.ID, bodySize: request.BodySize, startedAt: time.Now(), getReceivedBytes: request.GetReceivedBytes, abort: cancel,
+	})
 	if release == nil {
+		cancel()
 		request.Reply(wire.NewBusy(100 * time.Millisecond))
 		return
 	}
 	request.Go(func() {
 		defer release()
-		s.storeChunk(request, message)
+		defer cancel()
+		s.storeChunk(ctx, request, message)
 	})
 }
 
-func (s *Server) storeChunk(request *rpc.Request, message *wire.Store) {
-	if err := s.authorize(message.Key, message.Authorization); err != nil {
+func (s *Server) storeChunk(ctx context.Context, request *rpc.Request, message *wire.Store) {
+	err := s.Authorizer.Verify(message.Key, message.Authorization)
+	isRevoked := errors.Is(err, identity.ErrRevoked)
+	if err != nil && !isRevoked {
 		request.Reply(wire.NewReject(wire.ReasonUnauthorized, err))
 		return
 	}
-	chunks := s.Storage.Store
-	if size, isStored := chunks.GetSize(message.Key); isStored {
-		request.ReplyWithin(diskWriteTimeout, func() wire.Message { return s.signReceipt(message, size, chunks.Confirm(message.Key)) })
+	size, isStored := s.Storage.Store.GetSize(message.Key)
+	if isStored && s.confirmChunk(request, message, size) {
 		return
 	}
-	if s.isDiskFull() {
-		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
+	// A request without a body asks only for a receipt of a stored chunk.
+	if request.BodySize == 0 && message.Key != chunk.Sum(nil) {
+		request.Reply(wire.NewReject(wire.ReasonInvalid, store.ErrMismatch))
 		return
 	}
-	reservation, err := chunks.Reserve(request.BodySize)
+	if isRevoked && !isStored {
+		if rejection := s.rejectUnsavedChunk(ctx, message.Key, request.BodySize, err); rejection != nil {
+			request.Reply(rejection)
+			return
+		}
+	}
+	s.receiveChunk(ctx, request, message)
+}
+
+// confirmChunk answers request from the stored replica, unless that needs the body to be replaced.
+func (s *Server) confirmChunk(request *rpc.Request, message *wire.Store, size int) (isAnswered bool) {
+	timer := time.AfterFunc(diskWriteTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
+	err := s.Storage.Store.ConfirmAuthorized(message.Key, message.Authorization)
+	if !timer.Stop() {
+		return true
+	}
+	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrNotFound) {
+		return false
+	}
+	request.Reply(s.signReceipt(message, size, err))
+	return true
+}
+
+// rejectUnsavedChunk returns nil if a revoked publisher's chunk is a repair, and not a new upload.
+func (s *Server) rejectUnsavedChunk(ctx context.Context, key chunk.Key, size int, revocation error) *wire.Reject {
+	isSaved, err := s.Storage.IsSaved(ctx, key, size)
+	switch {
+	case err != nil:
+		return wire.NewReject(wire.ReasonUnauthorized, fmt.Errorf("%w, and no holder of the chunk answers", revocation))
+	case !isSaved:
+		return wire.NewReject(wire.ReasonUnauthorized, revocation)
+	}
+	return nil
+}
+
+func (s *Server) receiveChunk(ctx context.Context, request *rpc.Request, message *wire.Store) {
+	reservation, err := s.Storage.Store.Reserve(request.BodySize)
 	if err != nil {
 		request.Reply(s.signReceipt(message, 0, err))
 		return
 	}
 	defer reservation.Release()
-	if s.diskFullAt.Load() != nil && !s.probeDisk(request, message, reservation) {
-		return
-	}
 	unregister := s.arrivals.register(request, message)
 	defer unregister()
-	ctx, cancel := context.WithTimeout(request.Context(), bodyTimeout)
-	defer cancel()
-	data, err := request.ReadBody(ctx)
+	data, err := readBody(ctx, request)
 	if err != nil {
 		request.Reply(wire.NewBusy(time.Second))
 		return
 	}
 	request.ReplyWithin(diskWriteTimeout, func() wire.Message {
-		err := reservation.Commit(message.Key, data, message.Authorization)
-		s.recordDiskState(err)
-		return s.signReceipt(message, len(data), err)
+		return s.signReceipt(message, len(data), reservation.Commit(message.Key, data, message.Authorization))
 	})
 }
 
-// probeDisk reports whether a disk that was full has room again, and otherwise answers request. The
-// body would tell the same, at the cost of the writer's uplink.
-func (s *Server) probeDisk(request *rpc.Request, message *wire.Store, reservation *store.Reservation) bool {
-	timer := time.AfterFunc(diskWriteTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
-	err := reservation.ProbeDisk()
-	s.recordDiskState(err)
-	isAnswered := !timer.Stop()
-	if err != nil && !isAnswered {
-		request.Reply(s.signReceipt(message, 0, err))
-	}
-	return err == nil && !isAnswered
-}
-
-func (s *Server) recordDiskState(writeErr error) {
-	if writeErr == nil {
-		s.diskFullAt.Store(nil)
-	} else if errors.Is(writeErr, store.ErrFull) {
-		s.diskFullAt.Store(new(time.Now()))
+// readBody waits for as long as the body makes progress.
+func readBody(ctx context.Context, request *rpc.Request) ([]byte, error) {
+	for {
+		previousBytes := request.GetReceivedBytes()
+		intervalCtx, cancel := context.WithTimeout(ctx, bodyProgressTimeout)
+		data, err := request.ReadBody(intervalCtx)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || request.GetReceivedBytes()-previousBytes < minBodyProgress {
+			return data, err
+		}
 	}
 }
 
-// isDiskFull spares writers the sending of a chunk that the disk would refuse again.
-func (s *Server) isDiskFull() bool {
-	fullAt := s.diskFullAt.Load()
-	return fullAt != nil && time.Since(*fullAt) < diskFullMemory
-}
+func (s *Server) isDiskFull() bool { return s.Storage.Store.GetWriteError() != nil }
 
 // signReceipt turns the outcome of a synced write into the answer. It is the only way in which a
 // STORE gets a receipt.
@@ -133,26 +154,22 @@ func (s *Server) signReceipt(message *wire.Store, size int, writeErr error) wire
 	switch {
 	case writeErr == nil:
 		return &wire.Receipt{Receipt: self.KeyPair.SignReceipt(self.Network, message.Key, uint32(size), s.Storage.Store.Epoch(), message.Nonce)}
-	case errors.Is(writeErr, store.ErrFull) || errors.Is(writeErr, store.ErrRetired):
+	case errors.Is(writeErr, store.ErrFull), errors.Is(writeErr, store.ErrRetired), errors.Is(writeErr, store.ErrSuspended), disk.IsReadOnly(writeErr):
 		return &wire.Reject{Reason: wire.ReasonFull}
 	case errors.Is(writeErr, store.ErrMismatch):
 		return wire.NewReject(wire.ReasonInvalid, store.ErrMismatch)
-	case errors.Is(writeErr, store.ErrCorrupt) || errors.Is(writeErr, store.ErrNotFound):
-		// The stored copy has been dropped, so a retry sends the body.
-		return wire.NewBusy(0)
 	}
-	s.Logger.Warn("cannot store a chunk", "key", message.Key, "error", writeErr)
+	s.Logger.Debug("cannot store a chunk", "key", message.Key, "error", writeErr)
 	return wire.NewBusy(5 * time.Second)
 }
 
-// authorize checks a publisher's authorization. Revocation stops new chunks only: those that the
-// network already has records of can still be repaired.
+// authorize checks the signatures of an authorization, for a chunk that has been admitted already.
+// Revocation stops new chunks only.
 func (s *Server) authorize(key chunk.Key, authorization identity.Authorization) error {
-	err := s.Authorizer.Verify(key, authorization)
-	if errors.Is(err, identity.ErrRevoked) && len(s.Storage.Providers.Find(key).Holders) > 0 {
-		return nil
+	if err := s.Authorizer.Verify(key, authorization); !errors.Is(err, identity.ErrRevoked) {
+		return err
 	}
-	return err
+	return nil
 }
 
 // ReadAuthorizedChunk returns a stored chunk for a writer that may store it elsewhere.

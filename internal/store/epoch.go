@@ -26,11 +26,15 @@ func (s *Store) AdvanceEpoch(minimum uint64) (uint64, error) {
 	if minimum > math.MaxInt64 {
 		return 0, fmt.Errorf("minimum epoch %d exceeds %d", minimum, int64(math.MaxInt64))
 	}
+	defer s.watchdog.beginOperation().end()
+	if s.config.IsSuspended() {
+		return 0, ErrSuspended
+	}
 	if err := s.checkDirectory(); err != nil {
 		return 0, err
 	}
 	epoch := max(s.Epoch()+1, minimum)
-	if err := s.writeEpoch(epoch); err != nil {
+	if err := ignoreReadOnly(s.writeEpoch(epoch)); err != nil {
 		return 0, fmt.Errorf("advance epoch: %w", err)
 	}
 	s.epoch.Store(epoch)

@@ -122,27 +122,29 @@ func flipByte(path string, offset int) error {
 	return os.WriteFile(path, image, 0o600)
 }
 
-func TestCorruptChunkIsReportedDroppedAndStoredAgain(t *testing.T) {
+func TestCorruptChunkIsKeptAsDamagedAndStoredAgain(t *testing.T) {
 	const size = 2 * chunk.BlockSize
 	c := generateChunk(1, size)
 	readBlocks := func(s *Store) error { _, err := s.ReadBlocks(c.key, 1, 1, nil); return err }
 	readHashes := func(s *Store) error { _, err := s.ReadHashes(c.key); return err }
 	read := func(s *Store) error { _, _, err := s.Read(c.key); return err }
 	confirm := func(s *Store) error { return s.Confirm(c.key) }
+	attest := func(s *Store) error { _, _, err := s.Attest(c.key); return err }
 	otherConfig, _ := newConfig(t)
 	otherStore, other := openStore(t, otherConfig), generateChunk(2, size)
 	expectError(t, commitChunk(otherStore, other), nil)
 	substituteOther := func(path string) error { return os.Rename(getChunkPath(t, otherStore, other), path) }
 	for name, test := range map[string]struct {
-		damage func(path string) error
-		detect func(*Store) error
+		damage   func(path string) error
+		detect   func(*Store) error
+		expected error
 	}{
-		"data":          {func(path string) error { return flipByte(path, size-1) }, readBlocks},
-		"block hash":    {func(path string) error { return flipByte(path, size) }, readHashes},
-		"authorization": {func(path string) error { return flipByte(path, size+2*chunk.HashSize+3) }, read},
-		"truncated":     {func(path string) error { return os.Truncate(path, 10) }, confirm},
-		"other chunk":   {substituteOther, readBlocks},
-		"deleted":       {os.Remove, readBlocks},
+		"data":          {func(path string) error { return flipByte(path, size-1) }, readBlocks, ErrCorrupt},
+		"block hash":    {func(path string) error { return flipByte(path, size) }, readHashes, nil},
+		"authorization": {func(path string) error { return flipByte(path, size+2*chunk.HashSize+3) }, read, nil},
+		"truncated":     {func(path string) error { return os.Truncate(path, 10) }, confirm, ErrCorrupt},
+		"other chunk":   {substituteOther, readBlocks, ErrCorrupt},
+		"empty":         {func(path string) error { return os.Truncate(path, 0) }, attest, ErrCorrupt},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config, _ := newConfig(t)
@@ -151,13 +153,17 @@ func TestCorruptChunkIsReportedDroppedAndStoredAgain(t *testing.T) {
 			s := openStore(t, config)
 			expectError(t, commitChunk(s, c), nil)
 			expectError(t, test.damage(getChunkPath(t, s, c)), nil)
-			expectError(t, test.detect(s), ErrCorrupt)
-			expectError(t, test.detect(s), ErrNotFound)
-			if usage := s.GetUsage(); len(reported) != 1 || reported[0] != c.key || usage != (Usage{Quota: config.Quota, CorruptCount: 1}) {
-				t.Errorf("reported %v with usage %+v", reported, usage)
+			expectError(t, test.detect(s), test.expected)
+			expectError(t, test.detect(s), test.expected)
+			if usage := s.GetUsage(); len(reported) != 0 || usage.CorruptCount != 1 || usage.DamagedCount != 1 || s.IsIntact(c.key) {
+				t.Errorf("reported %v with usage %+v, expected one damaged chunk", reported, usage)
 			}
+			if s = reopenStore(t, s); !s.IsDamaged(c.key) {
+				t.Error("IsDamaged is false after a restart")
+			}
+			expectError(t, s.Confirm(c.key), ErrCorrupt)
 			expectError(t, commitChunk(s, c), nil)
-			expectStored(t, s, c)
+			checkAgainstModel(t, reopenStore(t, s), []testChunk{c}, map[chunk.Key]bool{c.key: false})
 		})
 	}
 }
@@ -169,6 +175,9 @@ func TestCommitRepairsUndetectedCorruption(t *testing.T) {
 	expectStored(t, s, c)
 	expectError(t, flipByte(getChunkPath(t, s, c), 0), nil)
 	expectError(t, commitChunk(s, c), nil)
+	if count := s.corruptCount.Swap(0); count != 1 {
+		t.Errorf("CorruptCount %d, expected 1", count)
+	}
 	checkAgainstModel(t, s, []testChunk{c}, map[chunk.Key]bool{c.key: false})
 }
 
@@ -181,6 +190,8 @@ func TestResourceErrorsDoNotDropChunks(t *testing.T) {
 	failing.remainingCount = 0
 	_, _, err := s.Read(c.key)
 	expectError(t, err, syscall.EMFILE)
+	expectError(t, s.Confirm(c.key), syscall.EMFILE)
+	expectError(t, s.Err(), nil)
 	failing.remainingCount = 1000
 	expectStored(t, s, c)
 }
@@ -199,12 +210,13 @@ func TestFullDiskServesReadsAndRecovers(t *testing.T) {
 		checkAgainstModel(t, s, []testChunk{stored, refused}, map[chunk.Key]bool{stored.key: false})
 
 		expectError(t, emulated.SetConditions(diskem.Conditions{}), nil)
-		time.Sleep(fullDiskBackoff)
+		time.Sleep(monitorInterval)
+		synctest.Wait()
 		expectError(t, commitChunk(s, refused), nil)
 	})
 }
 
-func TestProbeOfAFullDiskDisplacesTheCache(t *testing.T) {
+func TestWriteToAFullDiskDisplacesTheCache(t *testing.T) {
 	const cacheBytes = 4096
 	config, emulated := newConfig(t)
 	s := openStore(t, config)
@@ -216,10 +228,7 @@ func TestProbeOfAFullDiskDisplacesTheCache(t *testing.T) {
 		t.Fatalf("the cache was refused %d bytes", cacheBytes)
 	}
 	expectError(t, emulated.SetConditions(diskem.Conditions{Full: true}), nil)
-	reservation, err := s.Reserve(100)
-	expectError(t, err, nil)
-	defer reservation.Release()
-	expectError(t, reservation.ProbeDisk(), nil)
+	expectError(t, commitChunk(s, generateChunk(1, 100)), nil)
 }
 
 func TestStalledDiskDoesNotBlockTheIndex(t *testing.T) {

@@ -29,6 +29,11 @@ func (s *Store) lockDirectory() (err error) {
 	if err = disk.MkdirAll(s.config.FS, s.config.Directory); err == nil {
 		s.lock, err = s.config.FS.Lock(s.getPath(lockName))
 	}
+	if err == nil {
+		if s.lockInfo, err = s.config.FS.Stat(s.getPath(lockName)); err != nil {
+			return errors.Join(err, s.lock.Close())
+		}
+	}
 	if errors.Is(err, fs.ErrNotExist) { // The directory is a dangling symbolic link.
 		return s.newUnavailableError(err)
 	}
@@ -77,19 +82,19 @@ func (s *Store) loadMarkers() error {
 	case innerErr == nil:
 		// A different outer marker is from a crash during creation, or from moving chunks here.
 		if s.id = innerID; outerID != innerID {
-			return ignoreFullDisk(s.writeOuterMarker())
+			return ignoreUnwritableDisk(s.writeOuterMarker())
 		}
 		return nil
 	case errors.Is(innerErr, errDamagedMarker) && outerErr == nil:
 		s.id = outerID
-		return ignoreFullDisk(s.writeMarker(innerMarkerName))
+		return ignoreUnwritableDisk(s.writeMarker(innerMarkerName))
 	case errors.Is(innerErr, errDamagedMarker):
 		// The damaged file shows that the chunks' directory is there, and chunks verify themselves.
 		s.id = generateStoreID()
 		if err := s.writeMarker(innerMarkerName); err != nil {
-			return ignoreFullDisk(err)
+			return ignoreUnwritableDisk(err)
 		}
-		return ignoreFullDisk(s.writeOuterMarker())
+		return ignoreUnwritableDisk(s.writeOuterMarker())
 	case !errors.Is(outerErr, fs.ErrNotExist):
 		return s.newUnavailableError(innerErr)
 	}
@@ -107,9 +112,9 @@ func generateStoreID() uint64 {
 	return 1 + rand.Uint64N(math.MaxInt64) // TOML integers are signed.
 }
 
-// ignoreFullDisk leaves the repair of a damaged marker to a later Open.
-func ignoreFullDisk(err error) error {
-	if disk.IsFull(err) {
+// ignoreUnwritableDisk leaves the repair of a damaged marker to a later Open.
+func ignoreUnwritableDisk(err error) error {
+	if disk.IsFull(err) || disk.IsReadOnly(err) {
 		return nil
 	}
 	return err

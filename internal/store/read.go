@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
@@ -10,97 +9,61 @@ import (
 )
 
 // ReadBlocks returns count verified blocks from index first; the chunk's last block may be short.
-// The result uses buffer's memory if its capacity suffices.
+// With ErrCorrupt, it returns the verified blocks before the damaged one. The result uses buffer's
+// memory if its capacity suffices.
 func (s *Store) ReadBlocks(key chunk.Key, first, count int, buffer []byte) ([]byte, error) {
-	entry, err := s.findEntry(key)
-	if err != nil {
-		return nil, err
-	}
-	data, err := s.files.ReadBlocks(entry, first, count, buffer)
-	if !errors.Is(err, ErrCorrupt) {
-		return data, err
-	}
-	contents, err := s.recheck(key)
-	if err != nil {
-		return nil, err
-	}
-	return chunkfile.CopyBlocks(contents.Data, first, count, buffer)
+	return readPart(s, key,
+		func(entry chunkfile.Entry) ([]byte, error) { return s.files.ReadBlocks(entry, first, count, buffer) },
+		func(contents chunkfile.Contents) ([]byte, error) {
+			return chunkfile.CopyBlocks(contents.Data, first, count, buffer)
+		})
 }
 
 // ReadHashes returns the verified block hashes, which the caller must not modify. They are nil
 // for a chunk of one block.
 func (s *Store) ReadHashes(key chunk.Key) ([]byte, error) {
-	entry, err := s.findEntry(key)
-	if err != nil {
-		return nil, err
-	}
-	hashes, err := s.files.ReadHashes(entry)
-	if !errors.Is(err, ErrCorrupt) {
-		return hashes, err
-	}
-	contents, err := s.recheck(key)
-	return contents.Hashes, err
+	return readPart(s, key, s.files.ReadHashes, func(contents chunkfile.Contents) ([]byte, error) { return contents.Hashes, nil })
 }
 
-// Read returns a whole chunk and its authorization. It verifies all of the file, so it also
-// serves as the scrub of one chunk.
+// Read returns a whole chunk and its authorization, which is nil if damage has destroyed it. It
+// verifies all of the file, so it also serves as the scrub of one chunk.
 func (s *Store) Read(key chunk.Key) ([]byte, identity.Authorization, error) {
-	entry, err := s.findEntry(key)
-	if err != nil {
-		return nil, nil, err
-	}
-	contents, err := s.files.Read(entry)
-	if errors.Is(err, ErrCorrupt) {
-		contents, err = s.recheck(key)
-	}
+	contents, err := readPart(s, key, s.files.Read, func(contents chunkfile.Contents) (chunkfile.Contents, error) { return contents, nil })
 	return contents.Data, contents.Authorization, err
 }
 
 // ReadAuthorization returns the authorization that a chunk was stored with.
 func (s *Store) ReadAuthorization(key chunk.Key) (identity.Authorization, error) {
-	entry, err := s.findEntry(key)
-	if err != nil {
-		return nil, err
-	}
-	return s.files.ReadAuthorization(entry)
+	return readPart(s, key, s.files.ReadAuthorization,
+		func(contents chunkfile.Contents) (identity.Authorization, error) { return contents.Authorization, nil })
 }
 
-func (s *Store) findEntry(key chunk.Key) (chunkfile.Entry, error) {
-	if err := s.Err(); err != nil {
-		return chunkfile.Entry{}, err
+// readPart returns the result of read. If that finds damage, it inspects the whole file, and returns
+// the result of extract if the chunk's data is intact.
+func readPart[T any](s *Store, key chunk.Key, read func(chunkfile.Entry) (T, error), extract func(chunkfile.Contents) (T, error)) (T, error) {
+	var none T
+	if err := s.hangFault.get(); err != nil {
+		return none, err
 	}
-	entry, ok := s.index.get(key)
-	if !ok {
-		return entry, ErrNotFound
+	defer s.watchdog.beginOperation().end()
+	stored, isStored := s.index.get(key)
+	if !isStored {
+		if err := s.Err(); err != nil {
+			return none, err
+		}
+		return none, ErrNotFound
 	}
-	return entry, nil
-}
-
-// recheck reads a chunk again after a failed read, and drops it if it fails again. The first
-// failure proves nothing: reads take no lock, so it may have raced with a rename, and a missing
-// disk must not empty the index.
-func (s *Store) recheck(key chunk.Key) (contents chunkfile.Contents, err error) {
-	err = s.changeEntry(key, func(entry chunkfile.Entry) error {
-		s.files.CloseFiles() // A cached handle may refer to a file that was replaced.
-		var readErr error
-		if contents, readErr = s.files.Read(entry); !errors.Is(readErr, ErrCorrupt) {
-			return readErr
-		}
-		if err := s.checkDirectory(); err != nil {
-			return err
-		}
-		if err := s.removeLocked(entry); err != nil {
-			s.index.remove(entry) // The file keeps its share of the quota.
-			s.config.Logger.Warn("cannot delete a corrupt chunk", "key", key, "error", err)
-		}
-		return fmt.Errorf("chunk %s: %w", key, readErr)
-	})
-	if errors.Is(err, ErrCorrupt) {
-		s.corruptCount.Add(1)
-		s.config.Logger.Error("dropped a corrupt chunk", "error", err)
-		if s.config.OnCorrupt != nil {
-			s.config.OnCorrupt(key)
-		}
+	part, err := read(stored.Entry)
+	isKnownDamage := stored.condition == damaged && errors.Is(err, chunkfile.ErrCorruptBlock)
+	if !errors.Is(err, ErrCorrupt) || isKnownDamage {
+		return part, err
 	}
-	return contents, err
+	salvaged, err := s.Salvage(key)
+	switch {
+	case err != nil:
+		return none, err
+	case salvaged.IsDataIntact:
+		return extract(salvaged.Contents)
+	}
+	return read(stored.Entry) // Salvage may have recovered the block hashes.
 }

@@ -2,13 +2,11 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"sync"
-	"time"
-)
 
-// fullDiskBackoff is how long reservations fail after the disk itself ran out of space, so that
-// uploads are rejected before their bodies are sent.
-const fullDiskBackoff = 10 * time.Second
+	"github.com/lumen-archive/lumen/internal/disk"
+)
 
 // space accounts for the quota, in bytes of disk footprint. Replicas are admitted as if there
 // were no cache; the cache is then evicted before they are written.
@@ -18,16 +16,13 @@ type space struct {
 	used      int64
 	reserved  int64
 	evictable int64
-	fullUntil time.Time
+	disk      disk.Space
 	evict     func(targetSize int64)
 }
 
 func (s *space) reserve(size int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if time.Now().Before(s.fullUntil) {
-		return fmt.Errorf("%w: no space left on the disk", ErrFull)
-	}
 	if s.used+s.reserved+size > s.limit {
 		return fmt.Errorf("%w: %d bytes needed, %d of %d in use", ErrFull, size, s.used+s.reserved, s.limit)
 	}
@@ -64,10 +59,15 @@ func (s *space) evictAll() bool {
 	return size > 0
 }
 
-func (s *space) markDiskFull() {
+// setDiskSpace returns the bytes that replicas can take from the file system and the cache.
+func (s *space) setDiskSpace(diskSpace disk.Space) int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.fullUntil = time.Now().Add(fullDiskBackoff)
+	s.disk = diskSpace
+	if diskSpace.Total == 0 {
+		return math.MaxInt64
+	}
+	return diskSpace.Available + s.evictable
 }
 
 // Usage describes a store's disk space in bytes, with file system overhead.
@@ -78,8 +78,10 @@ type Usage struct {
 	ReservedBytes int64
 	CacheBytes    int64
 	Quota         int64
-	// CorruptCount is the number of chunks dropped since Open.
+	// CorruptCount is the number of chunks found damaged or deleted since Open, and DamagedCount the
+	// number that are damaged now.
 	CorruptCount int64
+	DamagedCount int
 }
 
 // GetUsage returns the current usage. It does no I/O.
@@ -88,8 +90,15 @@ func (s *Store) GetUsage() Usage {
 	defer s.space.mutex.Unlock()
 	return Usage{
 		ChunkCount: s.index.count(), UsedBytes: s.space.used, ReservedBytes: s.space.reserved,
-		CacheBytes: s.space.evictable, Quota: s.space.limit, CorruptCount: s.corruptCount.Load(),
+		CacheBytes: s.space.evictable, Quota: s.space.limit, CorruptCount: s.corruptCount.Load(), DamagedCount: s.index.countDamaged(),
 	}
+}
+
+// GetDiskSpace returns the size of the chunks' file system, as the monitor last saw it.
+func (s *Store) GetDiskSpace() disk.Space {
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	return s.space.disk
 }
 
 // SetQuota changes the quota. It evicts cached chunks that no longer fit, but never a replica.
@@ -114,7 +123,7 @@ func (s *Store) AcquireCacheSpace(size int64) bool {
 	defer s.space.mutex.Unlock()
 	isOverQuota := s.space.used+s.space.reserved+s.space.evictable+size > s.space.limit
 	// Without the store's disk, the cache would be written to the disk under its mount point.
-	if isOverQuota || time.Now().Before(s.space.fullUntil) || s.Err() != nil {
+	if isOverQuota || s.writeFault.get() != nil || s.Err() != nil {
 		return false
 	}
 	s.space.evictable += size

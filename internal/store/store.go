@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -28,11 +29,16 @@ var (
 	ErrMismatch = chunkfile.ErrMismatch
 	// ErrFull means that the quota or the disk has no space for the chunk.
 	ErrFull = errors.New("storage is full")
+	// ErrDiskFull and ErrDrained are the cases of ErrFull that a larger quota does not end.
+	ErrDiskFull = fmt.Errorf("%w: the file system has no free space", ErrFull)
+	ErrDrained  = fmt.Errorf("%w: the node is drained", ErrFull)
+	// ErrSuspended means that Config.IsSuspended is true.
+	ErrSuspended = errors.New("the node signs no receipts or withdrawals")
 	// ErrRetired means that the chunk is being handed off, so no receipt may be signed for it.
 	ErrRetired = errors.New("chunk is retired")
-	// ErrUnavailable means that the store's files are not where they were, as on an unmounted disk.
+	// ErrUnavailable means that the store's files cannot be read, as on an unmounted or hung disk.
 	// The chunks may still exist, so a node must not answer that it lacks them.
-	ErrUnavailable = errors.New("the chunk directory is missing")
+	ErrUnavailable = errors.New("the chunk directory is unavailable")
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("store is closed")
 )
@@ -46,12 +52,14 @@ type Config struct {
 	// Quota limits the disk space of replicas, reservations and the cache, in bytes. With 0, or
 	// less than is in use, the store serves what it has and accepts nothing.
 	Quota int64
-	// OnCorrupt is optional. It is called once for each chunk that is dropped as corrupt, by the
-	// goroutine that read it, with no lock held.
+	// OnCorrupt is optional. It is called once for each chunk whose file has disappeared, by the
+	// goroutine that noticed, with no lock held.
 	OnCorrupt func(chunk.Key)
-	// IsAuthorized is optional. Storing a chunk again replaces its authorization only if this
-	// rejects the stored one, so a stolen publisher key cannot take over the archive's chunks.
-	IsAuthorized func(chunk.Key, identity.Authorization) bool
+	// VerifyAuthorization is identity.Authorizer.Verify. By default every authorization is valid.
+	VerifyAuthorization func(chunk.Key, identity.Authorization) error
+	// IsSuspended is optional and must not block. While it is true, every operation that precedes a
+	// receipt or a withdrawal fails. Open does not call it.
+	IsSuspended func() bool
 	// Now is the wall clock that seeds the epoch. It defaults to time.Now.
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -59,11 +67,13 @@ type Config struct {
 
 // Store is safe for concurrent use. Methods that do no I/O never wait for those that do.
 type Store struct {
-	config Config
-	lock   io.Closer
-	files  *chunkfile.Directory
-	id     uint64 // Random; tells this store from another at the same path.
-	isNew  bool
+	config   Config
+	lock     io.Closer
+	lockInfo fs.FileInfo
+	files    *chunkfile.Directory
+	id       uint64 // Random; tells this store from another at the same path.
+
+	isNew, wasReadOnlyAtOpen, hasSyncFailedAtOpen bool
 
 	epoch     atomic.Uint64
 	epochLock chan struct{} // Serializes AdvanceEpoch.
@@ -71,12 +81,19 @@ type Store struct {
 	index    *index
 	space    space
 	keyLocks keyLocks
+	syncer   directorySyncer
+	watchdog watchdog
 
-	corruptCount atomic.Int64
-	// directoryErr is the failure of the latest checkDirectory, or nil.
-	directoryErr atomic.Pointer[error]
-	stopMonitor  context.CancelFunc
-	monitor      sync.WaitGroup
+	directoryFault, hangFault, readFault, writeFault fault
+
+	isDrained      atomic.Bool
+	corruptCount   atomic.Int64
+	damageFound    chan struct{}
+	reopenRequired chan struct{}
+	requireReopen  func()
+
+	stopMonitor context.CancelFunc
+	monitor     sync.WaitGroup
 }
 
 // Open opens the store in config.Directory, or creates one. An existing store opens on a full or
@@ -87,10 +104,20 @@ func Open(config Config) (*Store, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	if config.IsSuspended == nil {
+		config.IsSuspended = func() bool { return false }
+	}
+	if config.VerifyAuthorization == nil {
+		config.VerifyAuthorization = func(chunk.Key, identity.Authorization) error { return nil }
+	}
 	if config.Directory == "" || config.Quota < 0 {
 		return nil, fmt.Errorf("open store: directory %q is empty or quota %d is negative", config.Directory, config.Quota)
 	}
-	s := &Store{config: config, index: newIndex(), epochLock: make(chan struct{}, 1)}
+	s := &Store{
+		config: config, index: newIndex(), epochLock: make(chan struct{}, 1),
+		damageFound: make(chan struct{}, 1), reopenRequired: make(chan struct{}),
+	}
+	s.requireReopen = sync.OnceFunc(func() { close(s.reopenRequired) })
 	s.files = chunkfile.NewDirectory(config.FS, s.getPath(chunksName))
 	s.space.limit = config.Quota
 	if err := s.lockDirectory(); err != nil {
@@ -101,37 +128,53 @@ func Open(config Config) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopMonitor = cancel
-	s.monitor.Go(func() { s.monitorDirectory(ctx) })
+	s.monitor.Go(func() { s.runMonitor(ctx) })
+	s.monitor.Go(func() { s.runWatchdog(ctx) })
 	return s, nil
 }
 
 func (s *Store) getPath(name string) string { return filepath.Join(s.config.Directory, name) }
 
-// load builds the index from file names alone, so there is no second copy to keep consistent.
 func (s *Store) load() error {
 	if err := s.loadMarkers(); err != nil {
 		return err
 	}
-	partialPaths, err := s.files.Scan(func(entry chunkfile.Entry) {
+	if err := errors.Join(s.loadIndex(), s.loadEpoch(), s.loadDrained()); err != nil {
+		return err
+	}
+	// The sync covers a process that crashed between a rename and its own sync.
+	syncErr := s.files.Sync()
+	s.hasSyncFailedAtOpen = ignoreReadOnly(syncErr) != nil
+	if err := cmp.Or(s.checkWritable(), syncErr, s.writeEpoch(s.Epoch())); err != nil {
+		s.wasReadOnlyAtOpen = disk.IsReadOnly(err)
+		_ = s.recordWriteFailure(err) // Stored chunks are still served.
+	}
+	return nil
+}
+
+// loadIndex builds the index from file names alone, so there is no second copy to keep consistent.
+func (s *Store) loadIndex() error {
+	listing, err := s.files.List(func(entry chunkfile.Entry) {
 		s.space.used += chunkfile.GetFootprint(int(entry.Size))
 		// A restored backup can add a second name for a key. Retirement must survive that.
-		if previous, ok := s.index.get(entry.Key); !ok || !previous.Retired {
-			s.index.set(entry)
+		if !s.IsRetired(entry.Key) {
+			s.index.set(replica{Entry: entry, isRetired: entry.Retired})
 		}
 	})
 	if err != nil {
 		return err
 	}
-	// The sync covers a process that crashed between a rename and its own sync.
-	err = s.files.Sync()
-	for _, path := range partialPaths {
-		err = errors.Join(err, disk.RemoveIfExists(s.config.FS, path))
+	// A file that cannot be removed is tried again at the next Open.
+	for _, path := range listing.PartialPaths {
+		_ = disk.RemoveIfExists(s.config.FS, path)
 	}
-	if epochErr := s.loadEpoch(); epochErr != nil {
-		return epochErr
-	}
-	if err = errors.Join(err, s.writeEpoch(s.Epoch())); err != nil {
-		s.config.Logger.Warn("cannot write to the store; stored chunks are still served", "error", err)
+	for _, entry := range listing.Damaged {
+		if stored, isStored := s.index.get(entry.Key); isStored {
+			stored.condition = damaged
+			s.index.set(stored)
+		} else {
+			_ = s.files.SetDamageMarker(entry, false)
+		}
 	}
 	return nil
 }
@@ -159,7 +202,7 @@ func (s *Store) GetSize(key chunk.Key) (size int, ok bool) {
 // IsRetired reports whether the chunk is stored and retired. It does no I/O.
 func (s *Store) IsRetired(key chunk.Key) bool {
 	entry, _ := s.index.get(key)
-	return entry.Retired
+	return entry.isRetired
 }
 
 // ListKeys returns, in ascending order, the first limit stored keys that are greater than after.

@@ -197,7 +197,12 @@ func TestReservationsCountTowardTheQuota(t *testing.T) {
 func TestAuthorizationIsReplacedOnlyWhenInvalid(t *testing.T) {
 	config, _ := newConfig(t)
 	isRevoked := false
-	config.IsAuthorized = func(chunk.Key, identity.Authorization) bool { return !isRevoked }
+	config.VerifyAuthorization = func(_ chunk.Key, authorization identity.Authorization) error {
+		if isRevoked && string(authorization) == "first" {
+			return identity.ErrRevoked
+		}
+		return nil
+	}
 	s, c := openStore(t, config), generateChunk(1, 100)
 	reservation, _ := s.Reserve(100)
 	expectError(t, reservation.Commit(c.key, c.data, []byte("first")), nil)
@@ -206,8 +211,8 @@ func TestAuthorizationIsReplacedOnlyWhenInvalid(t *testing.T) {
 		t.Errorf("authorization %q, expected the first", authorization)
 	}
 	isRevoked = true
-	expectError(t, s.Confirm(c.key), ErrNotFound)
-	expectError(t, commitChunk(s, c), nil)
+	expectError(t, s.Confirm(c.key), nil)
+	expectError(t, s.ConfirmAuthorized(c.key, testAuthorization), nil)
 	checkAgainstModel(t, s, []testChunk{c}, map[chunk.Key]bool{c.key: false})
 }
 

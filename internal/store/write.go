@@ -18,18 +18,23 @@ type Reservation struct {
 	isConsumed atomic.Bool
 }
 
-// Reserve allocates quota for a chunk of at most size bytes, or fails with ErrFull. It does no I/O.
+// Reserve allocates quota for a chunk of at most size bytes, or fails with ErrFull or the result of
+// GetWriteError. It does no I/O.
 func (s *Store) Reserve(size int) (*Reservation, error) {
 	if size < 0 || size > chunk.MaxSize {
 		return nil, fmt.Errorf("chunk size %d is outside [0, %d]", size, chunk.MaxSize)
 	}
-	if err := s.Err(); err != nil {
-		return nil, err
+	// The quota is taken first, so that a drain that has set its state sees every admitted upload.
+	quotaErr := s.space.reserve(chunkfile.GetFootprint(size))
+	reservation := &Reservation{store: s, size: size}
+	reservation.isConsumed.Store(quotaErr != nil)
+	for _, err := range []error{s.GetWriteError(), quotaErr} {
+		if err != nil {
+			reservation.Release()
+			return nil, err
+		}
 	}
-	if err := s.space.reserve(chunkfile.GetFootprint(size)); err != nil {
-		return nil, err
-	}
-	return &Reservation{store: s, size: size}, nil
+	return reservation, nil
 }
 
 // Release frees the space. It does nothing after Commit or Release, so it can be deferred.
@@ -39,14 +44,6 @@ func (r *Reservation) Release() {
 	}
 }
 
-// ProbeDisk returns ErrFull if the disk has no space for the reserved size. It costs a write.
-func (r *Reservation) ProbeDisk() error {
-	s := r.store
-	return s.change(chunk.Key{}, func() error {
-		return s.writeDisplacingCache(func() error { return s.files.ProbeSpace(r.size) })
-	})
-}
-
 // Commit stores data, and consumes the reservation whatever the outcome. A nil result means that
 // the chunk is verified and that its file and directory entry are synced, so a receipt may be
 // signed. That also holds for a chunk that was already stored. The caller checks authorization.
@@ -54,8 +51,10 @@ func (r *Reservation) Commit(key chunk.Key, data []byte, authorization identity.
 	if r.isConsumed.Swap(true) {
 		return errors.New("reservation is already committed or released")
 	}
-	s, reserved := r.store, chunkfile.GetFootprint(r.size)
-	defer func() { s.space.adjust(0, -reserved) }()
+	s := r.store
+	var addedBytes int64
+	// Invariant: an upload counts in Usage.ReservedBytes until it counts in Usage.ChunkCount.
+	defer func() { s.space.adjust(addedBytes, -chunkfile.GetFootprint(r.size)) }()
 	if len(data) > r.size {
 		return fmt.Errorf("%w: %d bytes exceed the reserved %d", ErrMismatch, len(data), r.size)
 	}
@@ -64,136 +63,89 @@ func (r *Reservation) Commit(key chunk.Key, data []byte, authorization identity.
 		return err
 	}
 	return s.change(key, func() error {
-		previous, isReplacement := s.index.get(key)
-		if previous.Retired {
-			return ErrRetired
-		}
-		// A damaged copy is replaced in place, so its provider records stay true.
-		if isReplacement && s.confirmLocked(previous) == nil {
-			return nil
+		err := s.confirmLocked(key, authorization)
+		if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) {
+			return err
 		}
 		entry := chunkfile.Entry{Key: key, Size: int32(len(data))}
-		if isReplacement && previous != entry {
-			if err := s.removeLocked(previous); err != nil {
+		stored, isReplacement := s.index.get(key)
+		if isReplacement && stored.Size != entry.Size { // The file name is wrong.
+			if err := s.removeLocked(stored); err != nil {
 				return err
 			}
 			isReplacement = false
 		}
-		contents := chunkfile.Contents{Data: data, Hashes: hashes, Authorization: authorization}
-		if err := s.writeDisplacingCache(func() error { return s.files.Write(entry, contents, true) }); err != nil {
-			return err
-		}
 		if !isReplacement {
-			s.space.adjust(chunkfile.GetFootprint(len(data)), -reserved)
-			reserved = 0
+			stored = replica{Entry: entry}
 		}
-		// The file exists even if the sync fails, and every later confirmation syncs again.
-		defer s.index.set(entry)
-		return s.files.Sync()
+		contents := chunkfile.Contents{Data: data, Hashes: hashes, Authorization: authorization}
+		err = s.writeLocked(stored, func() error { return s.writeFile(stored.Entry, contents) })
+		if _, isStored := s.index.get(key); isStored && !isReplacement {
+			addedBytes = chunkfile.GetFootprint(len(data))
+		}
+		return err
 	})
 }
 
-// writeDisplacingCache runs write within the quota, and again with an empty cache if the disk is full.
-func (s *Store) writeDisplacingCache(write func() error) error {
+// writeFile writes within the quota, and again with an empty cache if the disk is full.
+func (s *Store) writeFile(entry chunkfile.Entry, contents chunkfile.Contents) error {
 	s.space.evictExcess()
-	err := write()
+	err := s.files.Write(entry, contents, true)
 	if disk.IsFull(err) && s.space.evictAll() {
-		err = write()
+		err = s.files.Write(entry, contents, true)
 	}
 	return err
 }
 
-// Confirm is Commit for a chunk that is already stored: it needs neither the data nor free space.
-// It fails with ErrNotFound or ErrCorrupt if the chunk has to be committed instead.
-func (s *Store) Confirm(key chunk.Key) error {
-	err := s.changeEntry(key, func(entry chunkfile.Entry) error {
-		if entry.Retired {
-			return ErrRetired
-		}
-		return s.confirmLocked(entry)
-	})
-	if errors.Is(err, ErrCorrupt) {
-		_, _ = s.recheck(key) // The result is already known; this drops and reports the chunk.
+// writeLocked runs write, which leaves a verified and synced file, and makes its name durable.
+func (s *Store) writeLocked(stored replica, write func() error) error {
+	failureCount := s.syncer.getFailureCount()
+	if err := write(); err != nil {
+		return s.recordWriteFailure(err)
 	}
-	return err
-}
-
-func (s *Store) confirmLocked(entry chunkfile.Entry) error {
-	contents, err := s.files.Read(entry)
-	if err != nil {
-		return err
+	if err := s.syncer.sync(failureCount, s.files.Sync); err != nil {
+		// The file exists, but the kernel may have discarded its directory entry's dirty page, in
+		// which case a second sync succeeds without writing. Only a rewrite makes it durable.
+		s.markDamagedLocked(stored, err)
+		return s.recordWriteFailure(err)
 	}
-	if s.config.IsAuthorized != nil && !s.config.IsAuthorized(entry.Key, contents.Authorization) {
-		return fmt.Errorf("%w with a valid authorization", ErrNotFound)
+	if stored.condition == damaged {
+		_ = s.files.SetDamageMarker(stored.Entry, false) // A stale marker costs one rewrite after a restart.
+		s.config.Logger.Info("rewrote a damaged replica", "key", stored.Key)
 	}
-	return s.files.Sync()
-}
-
-// Retire durably records that no more receipts may be signed for the chunk, which is the first
-// step of a handoff. The chunk stays readable.
-func (s *Store) Retire(key chunk.Key) error { return s.setRetired(key, true) }
-
-// Unretire durably reverses Retire.
-func (s *Store) Unretire(key chunk.Key) error { return s.setRetired(key, false) }
-
-func (s *Store) setRetired(key chunk.Key, isRetired bool) error {
-	return s.changeEntry(key, func(entry chunkfile.Entry) error {
-		if renamed := (chunkfile.Entry{Key: key, Size: entry.Size, Retired: isRetired}); renamed != entry {
-			if err := s.files.Rename(entry, renamed); err != nil {
-				return err
-			}
-			s.index.set(renamed)
-		}
-		return s.files.Sync()
-	})
-}
-
-// Delete durably removes a chunk, if it is stored. A handoff calls it only after Retire, once
-// other nodes have signed for the chunk.
-func (s *Store) Delete(key chunk.Key) error {
-	return s.change(key, func() error {
-		if entry, ok := s.index.get(key); ok {
-			if err := s.removeLocked(entry); err != nil {
-				return err
-			}
-		}
-		return s.files.Sync()
-	})
-}
-
-func (s *Store) removeLocked(entry chunkfile.Entry) error {
-	if err := s.files.Remove(entry); err != nil {
-		return err
-	}
-	s.index.remove(entry)
-	s.space.adjust(-chunkfile.GetFootprint(int(entry.Size)), 0)
+	stored.condition = durable
+	s.index.set(stored)
 	return nil
 }
 
 // change runs apply with key locked, and only if the store's directory is still in place.
-func (s *Store) change(key chunk.Key, apply func() error) error {
+func (s *Store) change(key chunk.Key, apply func() error) (err error) {
+	if err := s.hangFault.get(); err != nil {
+		return err
+	}
 	if err := s.keyLocks.lock(key); err != nil {
 		return err
 	}
-	defer s.keyLocks.unlock(key)
+	defer func() {
+		s.keyLocks.unlock(key)
+		if errors.Is(err, errFileGone) {
+			s.reportGone(key)
+		}
+	}()
+	defer s.watchdog.beginOperation().end()
 	if err := s.checkDirectory(); err != nil {
 		return err
 	}
-	err := apply()
-	if disk.IsFull(err) {
-		s.space.markDiskFull()
-		return fmt.Errorf("%w: %w", ErrFull, err)
-	}
-	return err
+	return apply()
 }
 
-// changeEntry is change for a chunk that must be stored.
-func (s *Store) changeEntry(key chunk.Key, apply func(chunkfile.Entry) error) error {
+// changeReplica is change for a chunk that must be stored.
+func (s *Store) changeReplica(key chunk.Key, apply func(replica) error) error {
 	return s.change(key, func() error {
-		entry, ok := s.index.get(key)
-		if !ok {
+		stored, isStored := s.index.get(key)
+		if !isStored {
 			return ErrNotFound
 		}
-		return apply(entry)
+		return apply(stored)
 	})
 }

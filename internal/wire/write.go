@@ -31,6 +31,13 @@ type Revocations struct {
 	Serial uint64 `cbor:"1,keyasint,omitempty"`
 }
 
+// MergeRevocations carries the sender's identity.RevocationSet as its body. The answer is
+// MergeRevocations too, with the union that the receiver now enforces.
+type MergeRevocations struct{}
+
+// Type implements Message.
+func (*MergeRevocations) Type() transport.MessageType { return TypeMergeRevocations }
+
 // Type implements Message.
 func (*Store) Type() transport.MessageType { return TypeStore }
 

@@ -1,0 +1,117 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/rpc"
+)
+
+const (
+	// The delay before another attempt at one chunk doubles between these.
+	minMendDelay, maxMendDelay = 30 * time.Second, time.Hour
+	// maxConcurrentMends keeps chunks whose holders are away from delaying the others.
+	maxConcurrentMends = 4
+	// defaultMendRate is in bytes per second. An explicit repair rate replaces it.
+	defaultMendRate = 512 << 10
+)
+
+type mendBackoff struct {
+	delay time.Duration
+	dueAt time.Time
+}
+
+// runMender rewrites this node's damaged replicas with blocks from the other holders.
+func (n *Node) runMender(ctx context.Context) {
+	backoffs := make(map[chunk.Key]mendBackoff)
+	for {
+		var mends errgroup.Group
+		mends.SetLimit(maxConcurrentMends)
+		for _, key := range n.store.ListDamagedKeys() {
+			if time.Now().Before(backoffs[key].dueAt) {
+				continue
+			}
+			delay := min(max(2*backoffs[key].delay, minMendDelay), maxMendDelay)
+			backoffs[key] = mendBackoff{delay: delay, dueAt: time.Now().Add(delay)}
+			mends.Go(func() error { return n.mendChunk(ctx, key) })
+			size, _ := n.store.GetSize(key)
+			if !rpc.Sleep(ctx, time.Duration(size)*time.Second/time.Duration(cmp.Or(n.config.Repair.Rate, defaultMendRate))) {
+				break
+			}
+		}
+		if err := mends.Wait(); err != nil && ctx.Err() == nil {
+			n.config.Logger.Warn("cannot rewrite a damaged replica yet", "error", err)
+		}
+		maps.DeleteFunc(backoffs, func(key chunk.Key, _ mendBackoff) bool { return !n.store.IsDamaged(key) })
+		var retry <-chan time.Time
+		if len(backoffs) > 0 {
+			retry = time.After(minMendDelay)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.store.DamageFound():
+		case <-retry:
+		}
+	}
+}
+
+func (n *Node) mendChunk(ctx context.Context, key chunk.Key) error {
+	salvaged, err := n.store.Salvage(key)
+	if err != nil {
+		return err
+	}
+	data, authorization := salvaged.Data, salvaged.Authorization
+	if !salvaged.IsDataIntact {
+		result := <-n.downloader.StartFetch(ctx, download.Request{Key: key, Size: len(data), Buffer: data, IsResumed: true})
+		if result.Err != nil {
+			return result.Err
+		}
+		data = result.Data
+	}
+	if !n.isAuthentic(key, authorization) {
+		// Without an authorization no other node would accept a copy, so the replica stays damaged.
+		if authorization, err = n.fetchAuthorization(ctx, key, len(data)); err != nil {
+			return err
+		}
+	}
+	if err := n.store.Mend(key, data, authorization); err != nil {
+		// This disk takes no writes, so another node has to take this replica's place.
+		_, repairErr := n.RepairChunk(ctx, key)
+		return errors.Join(err, repairErr)
+	}
+	return nil
+}
+
+// isAuthentic reports whether a publisher of this network, revoked or not, has signed authorization.
+func (n *Node) isAuthentic(key chunk.Key, authorization identity.Authorization) bool {
+	err := n.authorizer.Verify(key, authorization)
+	return err == nil || errors.Is(err, identity.ErrRevoked)
+}
+
+func (n *Node) fetchAuthorization(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error) {
+	var found atomic.Pointer[identity.Authorization]
+	request := download.Request{Key: key, Size: size, Length: min(size, chunk.BlockSize)}
+	request.Authorize = func(offered identity.Authorization) bool {
+		if n.isAuthentic(key, offered) {
+			found.Store(new(identity.Authorization(bytes.Clone(offered))))
+		}
+		return found.Load() != nil
+	}
+	result := <-n.downloader.StartFetch(ctx, request)
+	if found.Load() == nil {
+		return nil, errors.Join(fmt.Errorf("no holder has supplied the authorization of chunk %s", key), result.Err)
+	}
+	return *found.Load(), nil
+}
