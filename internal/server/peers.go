@@ -81,9 +81,6 @@ func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {
 // replyCloser answers a GET for a chunk that this node does not have.
 func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 	peers := s.describeNeighborhood(get.Key)
-	if get.IsPullRequest() {
-		peers.Full = s.Spreader == nil || !s.Spreader.ObserveStarvation(request, get.Key)
-	}
 	neighborCount := routing.NeighborhoodSize
 	if s.Storage != nil {
 		// A reader takes PEERS from a holder as its denial, which a missing disk cannot justify.
@@ -124,15 +121,6 @@ func (s *Server) sampleCaches(key chunk.Key, count int) wire.Contacts {
 		return nil
 	}
 	return s.CacheRecords.Sample(key, count)
-}
-
-// sampleAlternatives is sampleCaches for a rejection. A small chunk is read from one cache, so the
-// caches of readers can take what the always-on ones cannot.
-func (s *Server) sampleAlternatives(key chunk.Key, count int) wire.Contacts {
-	if size, isCached := s.Cache.GetSize(key); isCached && size <= chunk.BlockSize && !s.DisableSpreading {
-		return s.CacheRecords.SampleEvenly(key, count)
-	}
-	return s.sampleCaches(key, count)
 }
 
 // describeReplicas lists every other holder of entry. One that is silent is listed without an

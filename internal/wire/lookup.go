@@ -28,7 +28,7 @@ type Peers struct {
 	SpillBits *uint8 `cbor:"4,keyasint,omitempty"`
 	// Wide means that the sender's table covers the whole network.
 	Wide bool `cbor:"5,keyasint,omitempty"`
-	// Full means that the sender has no room for another chunk, or declines to pull a copy.
+	// Full means that the sender has no room for another chunk.
 	Full bool `cbor:"6,keyasint,omitempty"`
 	// SpareRate is that of Data, in an answer to FindNode from version 2 on. Zero means unknown.
 	SpareRate uint32 `cbor:"7,keyasint,omitempty"`
