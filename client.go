@@ -1,6 +1,7 @@
 package lumen
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,12 @@ import (
 // DefaultTimeout applies when a Timeout option is zero.
 const DefaultTimeout = download.DefaultTimeout
 
+// The default and the minimum of [ClientOptions.MemoryLimit].
+const (
+	DefaultMemoryLimit = files.DefaultMemoryLimit
+	MinMemoryLimit     = files.MinMemoryLimit
+)
+
 // ClientOptions configures a [Client]. The zero value is ready to use.
 type ClientOptions struct {
 	// Timeout is how long a fetch may go without progress before it fails with [ErrTimeout]. It
@@ -25,6 +32,9 @@ type ClientOptions struct {
 	Timeout time.Duration
 	// UploadRate and DownloadRate are caps in bytes per second. Zero means none.
 	UploadRate, DownloadRate int64
+	// MemoryLimit is the budget in bytes that all transfers, open files and gateways of the client
+	// share with its cache. Zero is [DefaultMemoryLimit], and the minimum is [MinMemoryLimit].
+	MemoryLimit int
 	// Logger receives diagnostics. Nil discards them.
 	Logger *slog.Logger
 }
@@ -39,11 +49,12 @@ type backend interface {
 }
 
 // Client stores and fetches files. It is safe for concurrent use, and is meant to be shared: it
-// gets faster as it learns peers, and caches up to 32 MiB of manifests and small files.
+// gets faster as it learns peers, and its readers share one cache.
 type Client struct {
 	network  *Network
 	backend  backend
 	timeout  time.Duration
+	memory   *files.Memory
 	resolver *files.Resolver
 	// ownNode is the node that Close stops, or nil if the client uses another's.
 	ownNode *node.Node
@@ -65,13 +76,18 @@ func NewClient(network *Network, options ClientOptions) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := newClient(network, ownNode, options.Timeout)
+	client := newClientWithOptions(network, ownNode, options)
 	client.ownNode = ownNode
 	return client, nil
 }
 
 func newClient(network *Network, backend backend, timeout time.Duration) *Client {
-	return &Client{network: network, backend: backend, timeout: timeout, resolver: files.NewResolver(backend, timeout)}
+	return newClientWithOptions(network, backend, ClientOptions{Timeout: timeout})
+}
+
+func newClientWithOptions(network *Network, backend backend, options ClientOptions) *Client {
+	memory := files.NewMemory(max(cmp.Or(options.MemoryLimit, DefaultMemoryLimit), MinMemoryLimit))
+	return &Client{network: network, backend: backend, timeout: options.Timeout, memory: memory, resolver: memory.NewResolver(backend, options.Timeout)}
 }
 
 // chooseListenAddress keeps a network that exists only on loopback off every other interface.

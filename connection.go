@@ -83,6 +83,11 @@ func (c *NodeConnection) NewClient(timeout time.Duration) *Client {
 	return newClient(c.backend.network, c.backend, timeout)
 }
 
+// NewClientWithOptions is like [NodeConnection.NewClient]. Of options, only Timeout and MemoryLimit apply.
+func (c *NodeConnection) NewClientWithOptions(options ClientOptions) *Client {
+	return newClientWithOptions(c.backend.network, c.backend, options)
+}
+
 // GetStatus calls [Node.GetStatus].
 func (c *NodeConnection) GetStatus(ctx context.Context) (Status, error) {
 	return callNode[Status](ctx, c.backend.Client, methodStatus, nil, nil)

@@ -20,6 +20,15 @@ var (
 	// ErrPrivateKey means that an upload includes a node, root or publisher key file. No byte of
 	// that file was sent.
 	ErrPrivateKey = files.ErrPrivateKey
+	// ErrLikelySecret means that the name, content or mode of an entry suggests that it is private.
+	// [PutOptions.Exclude] leaves it out, and [PutOptions.Include] publishes it.
+	ErrLikelySecret = files.ErrLikelySecret
+	// ErrExternalLink means that a symbolic link is absolute or leaves the tree. The same options apply.
+	ErrExternalLink = files.ErrExternalLink
+	// ErrUnsupportedEntry means that the output's file system cannot hold an entry's name, type or size.
+	ErrUnsupportedEntry = files.ErrUnsupportedEntry
+	// ErrIncomplete means that an output lacks the entries that were passed to [GetOptions.OnSkip].
+	ErrIncomplete = files.ErrIncomplete
 	// ErrPathNotFound means that a directory tree has no such path. It wraps [io/fs.ErrNotExist].
 	ErrPathNotFound = files.ErrPathNotFound
 	// ErrIsDirectory reports a file operation on a directory.
@@ -41,3 +50,7 @@ var (
 // RefusedError gives the Key, ReceiptCount and Reason of a chunk that was not saved. Find it with
 // [errors.As]; it matches [ErrRefused].
 type RefusedError = upload.RefusedError
+
+// ScanError has the Findings that stopped an upload, each with the Path of an entry and its Err. Find
+// it with [errors.As]; it matches the Err of each finding.
+type ScanError = files.ScanError

@@ -73,8 +73,8 @@ func (c *Client) scan(ctx context.Context, cid CID, path string, listItems func(
 // [fs.StatFS] and [fs.ReadLinkFS], and its files have the methods of [File].
 func (c *Client) FS(ctx context.Context, cid CID) fs.FS { return c.resolver.FS(ctx, cid) }
 
-// File is an open file. Sequential reads fetch up to 64 MiB ahead. ReadAt is safe for concurrent
-// use; the other methods are not.
+// File is an open file. Sequential reads fetch ahead within the client's memory limit. ReadAt is safe
+// for concurrent use; the other methods are not.
 type File interface {
 	io.ReadSeekCloser
 	io.ReaderAt

@@ -11,17 +11,24 @@ import (
 type GetOptions struct {
 	// Path selects a slash-separated path below a directory's CID.
 	Path string
-	// MaxSize, if positive, fails with [ErrTooLarge] before larger content is fetched.
+	// MaxSize, if positive, fails with [ErrTooLarge] before larger content is fetched. It also limits
+	// a tree to 256 entries plus one for each 4 KiB.
 	MaxSize int64
-	// Overwrite lets [Client.GetPath] replace an existing file, or a whole existing directory.
+	// Overwrite lets [Client.GetPath] replace an existing file, or a whole existing directory. The new
+	// copy is synced first, and each entry keeps the permissions of the one that it replaces.
 	Overwrite bool
+	// OnSkip, if set, makes [Client.GetPath] leave out the entries of a tree that are unavailable, or
+	// that the file system cannot hold, and receives each of them. The output then has the others, unless
+	// it would replace an existing one, and the error wraps [ErrIncomplete]. Calls do not overlap.
+	OnSkip func(path string, cause error)
 	// OnProgress, if set, receives the content bytes written so far. Calls do not overlap.
 	OnProgress func(writtenBytes, totalBytes int64)
 }
 
 func (c *Client) convertGetOptions(options GetOptions) files.GetOptions {
 	return files.GetOptions{
-		Path: options.Path, Timeout: c.timeout, MaxSize: options.MaxSize, Overwrite: options.Overwrite, OnProgress: options.OnProgress,
+		Path: options.Path, Timeout: c.timeout, MaxSize: options.MaxSize, Overwrite: options.Overwrite,
+		Memory: c.memory, OnSkip: options.OnSkip, OnProgress: options.OnProgress,
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -15,11 +14,22 @@ import (
 type PutOptions struct {
 	// Publisher authorizes the upload. Only an open network needs none.
 	Publisher *Publisher
-	// ReceiptDirectory, if set, keeps the upload's receipts for [OpenReceipts], and lets an
-	// interrupted upload of the same path skip the chunks that it has saved.
+	// ReceiptDirectory, if set, keeps the upload's receipts for [OpenReceipts]. If they cannot be
+	// written there, the upload goes on, and [PutResult.ReceiptErr] says why. It is never published.
 	ReceiptDirectory string
-	// Restart saves every chunk again, even if an interrupted upload has its receipts.
+	// Restart has no effect: every upload gets fresh receipts, and sends no chunk to a node that has it.
 	Restart bool
+	// Exclude leaves out entries of a tree, in addition to its .lumenignore files. Patterns have the
+	// syntax of .gitignore, and are relative to the tree. A malformed one gives [path.ErrBadPattern].
+	Exclude []string
+	// Include has patterns of entries to publish despite [ErrLikelySecret] or [ErrExternalLink].
+	Include []string
+	// AllowOwnerOnly publishes entries whose only sign of secrecy is a mode such as 0600.
+	AllowOwnerOnly bool
+	// OnScan, if set, receives the content size of a path before any of it is sent.
+	OnScan func(totalBytes int64)
+	// OnEntry, if set, receives each entry of a tree once it has been read, in the order of [Client.Walk].
+	OnEntry func(Entry)
 	// OnChunk, if set, receives each saved chunk, the root last. Calls do not overlap.
 	OnChunk func(SavedChunk)
 	// OnProgress, if set, receives the content bytes saved so far. Calls do not overlap.
@@ -31,51 +41,94 @@ type PutResult struct {
 	CID CID `json:"cid"`
 	// Size is the number of content bytes.
 	Size int64 `json:"size"`
+	// ExcludedCount is the number of a tree's entries that were left out. A directory counts as one.
+	ExcludedCount int `json:"excluded_count,omitempty"`
+	// ReceiptErr is set if the content is saved, but its receipts are not in [PutOptions.ReceiptDirectory].
+	ReceiptErr error `json:"-"`
 }
 
 // Put stores everything that reader yields as one file. It succeeds only if [ReplicaCount] nodes
 // have signed for every chunk; otherwise the error wraps [ErrRefused]. A Lumen key file
-// fails with [ErrPrivateKey].
+// fails with [ErrPrivateKey]. Put returns when ctx ends even if reader blocks, so after a failure one
+// call of reader.Read can still be in progress.
 func (c *Client) Put(ctx context.Context, reader io.Reader, options PutOptions) (PutResult, error) {
-	return c.put("", options, func(options files.PutOptions) (files.PutResult, error) {
-		return files.PutReader(ctx, c.backend, reader, options)
-	})
+	return c.put(ctx, newReaderSource(reader), options)
 }
 
 // PutPath is like [Client.Put] for the file or directory tree at path. A tree keeps its names,
-// executable bits, symbolic links and empty directories, but no times or owners.
+// executable bits, symbolic links and empty directories, but no times or owners. It is scanned before
+// anything is sent: likely secrets, links that leave it and entries that cannot be stored give a
+// [*ScanError].
 func (c *Client) PutPath(ctx context.Context, path string, options PutOptions) (PutResult, error) {
-	source, err := filepath.Abs(path)
+	return c.put(ctx, newPathSource(path), options)
+}
+
+// Preview returns what [Client.Put] would, without a network.
+func Preview(ctx context.Context, reader io.Reader) (PutResult, error) {
+	return newReaderSource(reader).save(ctx, files.DiscardSaver{}, PutOptions{}, files.PutOptions{})
+}
+
+// PreviewPath returns what [Client.PutPath] would, without a network. It writes no receipts, and does
+// not call OnChunk.
+func PreviewPath(ctx context.Context, path string, options PutOptions) (PutResult, error) {
+	return newPathSource(path).save(ctx, files.DiscardSaver{}, options, files.PutOptions{})
+}
+
+// source is the input of an upload.
+type source func(context.Context, files.Saver, files.PutOptions) (files.PutResult, error)
+
+func newReaderSource(reader io.Reader) source {
+	return func(ctx context.Context, saver files.Saver, options files.PutOptions) (files.PutResult, error) {
+		return files.PutReader(ctx, saver, reader, options)
+	}
+}
+
+func newPathSource(path string) source {
+	return func(ctx context.Context, saver files.Saver, options files.PutOptions) (files.PutResult, error) {
+		return files.PutPath(ctx, saver, path, options)
+	}
+}
+
+// save adds to fileOptions those options that need no network.
+func (s source) save(ctx context.Context, saver files.Saver, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
+	fileOptions.Selection = files.Selection{
+		Exclude: options.Exclude, Include: options.Include, AllowOwnerOnly: options.AllowOwnerOnly, ReceiptDirectory: options.ReceiptDirectory,
+	}
+	fileOptions.OnProgress = options.OnProgress
+	if options.OnEntry != nil {
+		fileOptions.OnEntry = func(item files.Item) { options.OnEntry(newEntry(item)) }
+	}
+	var excludedCount int
+	fileOptions.OnScan = func(summary files.ScanSummary) error {
+		excludedCount = summary.ExcludedCount
+		if options.OnScan != nil {
+			options.OnScan(summary.Size)
+		}
+		return nil
+	}
+	result, err := s(ctx, saver, fileOptions)
 	if err != nil {
 		return PutResult{}, err
 	}
-	return c.put(source, options, func(options files.PutOptions) (files.PutResult, error) {
-		return files.PutPath(ctx, c.backend, path, options)
-	})
+	return PutResult{CID: result.CID, Size: result.Size, ExcludedCount: excludedCount}, nil
 }
 
-func (c *Client) put(source string, options PutOptions, save func(files.PutOptions) (files.PutResult, error)) (PutResult, error) {
+func (c *Client) put(ctx context.Context, input source, options PutOptions) (PutResult, error) {
 	if err := c.checkPublisher(options.Publisher); err != nil {
 		return PutResult{}, err
 	}
-	fileOptions := files.PutOptions{Publisher: options.Publisher, OnChunk: options.OnChunk, OnProgress: options.OnProgress}
-	var journal *receipts.Journal
-	if options.ReceiptDirectory != "" {
-		var err error
-		if journal, err = receipts.OpenJournal(options.ReceiptDirectory, c.network.ID, source, !options.Restart); err != nil {
-			return PutResult{}, err
-		}
-		defer journal.Close()
-		fileOptions.Journal = journal
+	fileOptions := files.PutOptions{Publisher: options.Publisher, Memory: c.memory, OnChunk: options.OnChunk}
+	if options.ReceiptDirectory == "" {
+		return input.save(ctx, c.backend, options, fileOptions)
 	}
-	result, err := save(fileOptions)
-	if err == nil && journal != nil {
-		err = journal.Commit(result.CID)
+	journal := receipts.OpenJournal(options.ReceiptDirectory, c.network.ID)
+	defer journal.Close()
+	fileOptions.Journal = journal
+	result, err := input.save(ctx, c.backend, options, fileOptions)
+	if err == nil {
+		result.ReceiptErr = journal.Commit(result.CID)
 	}
-	if err != nil {
-		return PutResult{}, err
-	}
-	return PutResult{CID: result.CID, Size: result.Size}, nil
+	return result, err
 }
 
 // checkPublisher applies the nodes' own check, so that a wrong key fails before anything is read.

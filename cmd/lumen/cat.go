@@ -18,6 +18,7 @@ type catCommand struct {
 
 func (cmd *catCommand) Run(ctx context.Context, c *console) error {
 	c.isStdoutData = true
+	cmd.memoryLimit = streamMemoryLimit
 	client, err := cmd.openClient(ctx, c)
 	if err != nil {
 		return err

@@ -53,7 +53,7 @@ func (c *console) printJSON(value any) error {
 // printNote tells a person something that is not the result.
 func (c *console) printNote(format string, arguments ...any) {
 	if !c.isQuiet && !c.isJSON {
-		fmt.Fprintf(c.stderr, format+"\n", arguments...)
+		fmt.Fprintln(c.stderr, escapeControls(fmt.Sprintf(format, arguments...)))
 	}
 }
 
@@ -72,7 +72,7 @@ func (c *console) newLogger(level string) *slog.Logger {
 func (c *console) reportError(err error) int {
 	report := classifyError(err)
 	if !c.isJSON || !c.isStdoutData {
-		fmt.Fprintf(c.stderr, "lumen: %s\n", strings.ReplaceAll(report.Message, "\n", "\n       "))
+		fmt.Fprintf(c.stderr, "lumen: %s\n", strings.ReplaceAll(escapeControls(report.Message), "\n", "\n       "))
 	}
 	if c.isJSON {
 		fields := map[string]any{}
@@ -91,4 +91,17 @@ func quoteName(name string) string {
 		return strconv.QuoteToGraphic(name)
 	}
 	return name
+}
+
+// escapeControls makes a message that can contain file names safe to print on a terminal.
+func escapeControls(message string) string {
+	var text strings.Builder
+	for _, r := range message {
+		if unicode.IsGraphic(r) || r == '\n' {
+			text.WriteRune(r)
+		} else {
+			text.WriteString(strings.Trim(strconv.QuoteRuneToGraphic(r), "'"))
+		}
+	}
+	return text.String()
 }

@@ -32,6 +32,9 @@ var errorClasses = []struct {
 	{lumen.ErrInvalidManifest, "invalid_manifest", 1},
 	{lumen.ErrInvalidReceipts, "invalid_receipts", 1},
 	{lumen.ErrPrivateKey, "private_key", 1},
+	{lumen.ErrLikelySecret, "likely_secret", 1},
+	{lumen.ErrExternalLink, "external_link", 1},
+	{lumen.ErrUnsupportedEntry, "unsupported_entry", 1},
 	{lumen.ErrNoNode, "no_node", 1},
 	{errUnderReplicated, "under_replicated", 1},
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,9 +14,10 @@ import (
 )
 
 const (
-	// clientMemoryLimit makes the garbage collector keep a transfer under 200 MB. About half of it
-	// is live: the window of chunks and the manifest cache.
-	clientMemoryLimit = 150 << 20
+	// runtimeMemory is what the garbage collector allows beyond the client's memory limit.
+	runtimeMemory = 48 << 20
+	// streamMemoryLimit is the memory limit of a command that reads or writes one stream, in order.
+	streamMemoryLimit = 96 << 20
 	// minPeersForLocalUpload applies because a node never signs for its own upload, and a small
 	// network needs it as a signer.
 	minPeersForLocalUpload = 20
@@ -69,6 +71,8 @@ type clientFlags struct {
 	rateFlags
 	LocalNode bool   `negatable:"" default:"true" help:"Use the node in --data-dir if it is running (default: true)."`
 	LogLevel  string `enum:"debug,info,warn,error" default:"error" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
+	// memoryLimit is the command's lumen.ClientOptions.MemoryLimit.
+	memoryLimit int
 }
 
 // fetchFlags are the flags of every command that fetches.
@@ -89,7 +93,11 @@ func (f fetchFlags) openClient(ctx context.Context, c *console) (*lumen.Client, 
 // as a new client otherwise. Without a network file, it takes the local node's network.
 func (f clientFlags) connect(ctx context.Context, c *console, timeout time.Duration, minPeerCount int) (*lumen.Client, *lumen.Network, error) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(clientMemoryLimit)
+		debug.SetMemoryLimit(int64(cmp.Or(f.memoryLimit, lumen.DefaultMemoryLimit)) + runtimeMemory)
+	}
+	options := lumen.ClientOptions{
+		Timeout: timeout, UploadRate: int64(f.UploadRate), DownloadRate: int64(f.DownloadRate), MemoryLimit: f.memoryLimit,
+		Logger: c.newLogger(f.LogLevel),
 	}
 	network, err := f.loadNetwork()
 	isDefaultMissing := errors.Is(err, fs.ErrNotExist) && f.NetworkPath == getDefaultPaths()["default_network"]
@@ -100,16 +108,14 @@ func (f clientFlags) connect(ctx context.Context, c *console, timeout time.Durat
 			}
 			// The node applies its own caps, not this command's.
 			if connection.Network().ID == network.ID && f.rateFlags == (rateFlags{}) && isUsable(ctx, connection, minPeerCount) {
-				return connection.NewClient(timeout), network, nil
+				return connection.NewClientWithOptions(options), network, nil
 			}
 		}
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	client, err := lumen.NewClient(network, lumen.ClientOptions{
-		Timeout: timeout, UploadRate: int64(f.UploadRate), DownloadRate: int64(f.DownloadRate), Logger: c.newLogger(f.LogLevel),
-	})
+	client, err := lumen.NewClient(network, options)
 	return client, network, err
 }
 

@@ -8,16 +8,19 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"syscall"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/disk"
 )
 
 type getCommand struct {
 	Content   contentPath `arg:"" name:"cid" help:"CID, or CID/PATH."`
 	Output    string      `short:"o" type:"path" placeholder:"PATH" help:"File or directory to create, or - for standard output (default: the last name in PATH, or the CID)."`
 	Overwrite bool        `help:"Replace an existing file, or a whole existing directory."`
+	KeepGoing bool        `help:"Leave out the entries of a directory that are unavailable or that the file system cannot hold, and list them."`
 	MaxSize   byteSize    `placeholder:"SIZE" help:"Refuse content larger than this, such as 10GB (default: no limit)."`
 	fetchFlags
 }
@@ -28,6 +31,11 @@ type getOutput struct {
 	Output  string    `json:"output"`
 	Size    int64     `json:"size"`
 	Seconds float64   `json:"seconds"`
+}
+
+type skippedOutput struct {
+	Path  string      `json:"path"`
+	Error errorReport `json:"error"`
 }
 
 func (cmd *getCommand) Run(ctx context.Context, c *console) error {
@@ -45,25 +53,54 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	defer client.Close()
 
 	progress := c.startProgress("Fetched")
-	size, err := client.GetPath(ctx, cmd.Content.cid, cmd.Output, lumen.GetOptions{
-		Path: cmd.Content.path, MaxSize: int64(cmd.MaxSize), Overwrite: cmd.Overwrite, OnProgress: progress.update,
-	})
+	options := lumen.GetOptions{Path: cmd.Content.path, MaxSize: int64(cmd.MaxSize), Overwrite: cmd.Overwrite, OnProgress: progress.update}
+	var skipped []skippedOutput
+	if cmd.KeepGoing {
+		options.OnSkip = func(path string, cause error) {
+			skipped = append(skipped, skippedOutput{Path: path, Error: classifyError(cause)})
+		}
+	}
+	size, err := client.GetPath(ctx, cmd.Content.cid, cmd.Output, options)
 	progress.stop()
+	reportSkipped(c, skipped)
 	if err != nil {
-		if progress.doneBytes.Load() > 0 && (ctx.Err() != nil || errors.Is(err, lumen.ErrTimeout) || errors.Is(err, syscall.ENOSPC)) {
+		isResumable := ctx.Err() != nil || errors.Is(err, lumen.ErrTimeout) || disk.IsFull(err)
+		if isResumable && progress.doneBytes.Load() > 0 && !errors.Is(err, lumen.ErrIncomplete) {
 			c.printNote("Run the same command again to resume.")
 		}
-		if errors.Is(err, fs.ErrExist) && !cmd.Overwrite {
-			if info, statErr := os.Stat(cmd.Output); statErr == nil && info.IsDir() {
-				return fmt.Errorf("%w (name a new path inside that directory; --overwrite would delete its contents)", err)
-			}
-			return fmt.Errorf("%w (--overwrite replaces it)", err)
-		}
-		return err
+		return cmd.addRemedy(err)
 	}
 	elapsed := time.Since(start)
 	if progress.isVisible {
 		c.printNote("Fetched %s in %v to %s", formatSize(size), elapsed.Round(time.Millisecond), quoteName(cmd.Output))
 	}
 	return c.printResult(getOutput{CID: cmd.Content.cid, Path: cmd.Content.path, Output: filepath.Clean(cmd.Output), Size: size, Seconds: elapsed.Seconds()}, "")
+}
+
+func reportSkipped(c *console, skipped []skippedOutput) {
+	if len(skipped) == 0 {
+		return
+	}
+	slices.SortFunc(skipped, func(a, b skippedOutput) int { return strings.Compare(a.Path, b.Path) })
+	c.errorFields = map[string]any{"skipped": skipped}
+	for _, entry := range skipped {
+		fmt.Fprintf(c.stderr, "Left out %s: %s\n", quoteName(entry.Path), escapeControls(entry.Error.Message))
+	}
+}
+
+func (cmd *getCommand) addRemedy(err error) error {
+	switch {
+	case errors.Is(err, lumen.ErrUnsupportedEntry) && !cmd.KeepGoing:
+		return fmt.Errorf("%w (--keep-going fetches the other entries, or name an output on another file system)", err)
+	case !errors.Is(err, fs.ErrExist):
+		return err
+	case errors.Is(err, lumen.ErrIncomplete):
+		return fmt.Errorf("%w (an incomplete copy replaces nothing: name a new output)", err)
+	case cmd.Overwrite:
+		return err
+	}
+	if info, statErr := os.Stat(cmd.Output); statErr == nil && info.IsDir() {
+		return fmt.Errorf("%w (name a new path inside that directory; --overwrite would delete its contents)", err)
+	}
+	return fmt.Errorf("%w (--overwrite replaces it)", err)
 }

@@ -28,6 +28,15 @@ type entryOutput struct {
 	TargetBase64 []byte `json:"target_base64,omitempty"`
 }
 
+// String returns the entry's line of a listing.
+func (e entryOutput) String() string {
+	name := quoteName(e.Path)
+	if e.Target != "" {
+		name += " -> " + quoteName(e.Target)
+	}
+	return fmt.Sprintf("%-10s %13d  %s", e.Type, e.Size, name)
+}
+
 func (cmd *listCommand) Run(ctx context.Context, c *console) error {
 	client, err := cmd.openClient(ctx, c)
 	if err != nil {
@@ -49,11 +58,8 @@ func (cmd *listCommand) Run(ctx context.Context, c *console) error {
 	text := bufio.NewWriter(c.stdout)
 	defer text.Flush()
 	printEntry := func(entry entryOutput) error {
-		name := quoteName(cmp.Or(entry.Path, cid.String()))
-		if entry.Target != "" {
-			name += " -> " + quoteName(entry.Target)
-		}
-		_, err := fmt.Fprintf(text, "%-10s %13d  %s\n", entry.Type, entry.Size, name)
+		entry.Path = cmp.Or(entry.Path, cid.String())
+		_, err := fmt.Fprintln(text, entry)
 		return err
 	}
 	if c.isJSON {

@@ -1,12 +1,17 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/hex"
 	"errors"
-	"io"
+	"fmt"
 	"io/fs"
 	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/files"
@@ -17,7 +22,19 @@ type putCommand struct {
 	clientFlags
 	PublisherKey string `type:"path" default:"${default_publisher_key}" placeholder:"FILE" help:"Publisher key; an open network needs none (default: ${default})."`
 	receiptDirectoryFlag
-	Resume bool `negatable:"" default:"true" help:"Skip the chunks that an interrupted put of this path has saved (default: true)."`
+	// A comma is common in a file name, so it does not separate patterns.
+	Exclude        []string `type:"pattern" sep:"\n" placeholder:"PATTERN" help:"Leave out the entries that match, as a line of a .lumenignore file does. Repeatable."`
+	Include        []string `type:"pattern" sep:"\n" placeholder:"PATTERN" help:"Publish the entries that match, although they look like secrets or are links that leave the tree. Repeatable."`
+	AllowOwnerOnly bool     `help:"Do not take a mode such as 0600 for the sign of a secret."`
+	DryRun         bool     `short:"n" help:"Print the entries, the size and the CID, and send nothing."`
+	// Every upload resumes, because holders sign again for the chunks that they have.
+	Resume bool `negatable:"" default:"true" hidden:""`
+}
+
+type putSummary struct {
+	lumen.PutResult
+	ReceiptError string `json:"receipt_error,omitempty"`
+	IsDryRun     bool   `json:"dry_run,omitempty"`
 }
 
 type chunkOutput struct {
@@ -32,41 +49,104 @@ type receiptOutput struct {
 }
 
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
-	client, network, err := cmd.connect(ctx, c, 0, minPeersForLocalUpload)
+	options := lumen.PutOptions{
+		ReceiptDirectory: cmd.ReceiptDirectory, AllowOwnerOnly: cmd.AllowOwnerOnly,
+		Exclude: cmd.expandPatterns(cmd.Exclude), Include: cmd.expandPatterns(cmd.Include),
+	}
+	run := cmd.upload
+	if cmd.DryRun {
+		run = cmd.preview
+	}
+	err := run(ctx, c, options)
+	_, isScanError := errors.AsType[*lumen.ScanError](err)
+	switch {
+	case errors.Is(err, path.ErrBadPattern):
+		return newUsageError("%w", err)
+	case errors.Is(err, lumen.ErrLikelySecret) || errors.Is(err, lumen.ErrExternalLink):
+		return fmt.Errorf("%w\n(--exclude PATTERN or a line in .lumenignore leaves an entry out; --include PATTERN publishes it; --allow-owner-only ignores modes)", err)
+	case isScanError:
+		return fmt.Errorf("%w\n(in a directory, --exclude PATTERN or a line in .lumenignore leaves an entry out)", err)
+	}
+	return err
+}
+
+// expandPatterns lets a pattern also be a path from the working directory, as a shell completes it.
+func (cmd *putCommand) expandPatterns(patterns []string) []string {
+	var expanded []string
+	for _, pattern := range patterns {
+		expanded = append(expanded, pattern)
+		relative, isInside := files.GetRelativePath(cmd.Path, kong.ExpandPath(pattern))
+		if isInside && relative != path.Clean(filepath.ToSlash(pattern)) && relative != "." {
+			expanded = append(expanded, "/"+relative)
+		}
+	}
+	return expanded
+}
+
+func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.PutOptions) error {
+	cmd.memoryLimit = streamMemoryLimit
+	client, _, err := cmd.connect(ctx, c, 0, minPeersForLocalUpload)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	options := lumen.PutOptions{ReceiptDirectory: cmd.ReceiptDirectory, Restart: !cmd.Resume}
-	if options.Publisher, err = cmd.loadPublisher(); err != nil {
+	options.Publisher, err = cmd.loadPublisher()
+	if err != nil {
 		return err
 	}
-	// The upload matters more than a local copy of its receipts.
-	var chunks []lumen.SavedChunk
-	if err := os.MkdirAll(cmd.ReceiptDirectory, 0o700); err != nil {
-		c.printNote("Receipts are not kept, and this upload cannot resume: %v", err)
-		options.ReceiptDirectory = ""
-		options.OnChunk = func(chunk lumen.SavedChunk) { chunks = append(chunks, chunk) }
+	chunks := &deferredList[lumen.SavedChunk, chunkOutput]{console: c, name: "chunks", convert: newChunkOutput}
+	if c.isJSON {
+		options.OnChunk = chunks.add
 	}
+	progress := c.startProgress("Saved")
+	options.OnProgress = progress.doneBytes.Store
+	options.OnScan = progress.totalBytes.Store
+	var result lumen.PutResult
+	if cmd.Path == "-" {
+		result, err = client.Put(ctx, os.Stdin, options)
+	} else {
+		result, err = client.PutPath(ctx, cmd.Path, options)
+	}
+	progress.stop()
+	if err != nil {
+		return err
+	}
+	if result.ExcludedCount > 0 {
+		c.printNote("Excluded entries: %d.", result.ExcludedCount)
+	}
+	output := putSummary{PutResult: result}
+	if result.ReceiptErr != nil {
+		output.ReceiptError = result.ReceiptErr.Error()
+		c.printNote("The upload is saved, but its receipts are not kept: %v (repeat the command with another --receipt-dir to get them).", result.ReceiptErr)
+	}
+	if c.isJSON {
+		return chunks.finish(output)
+	}
+	return c.printResult(nil, "%s\n", result.CID)
+}
 
-	result, err := cmd.upload(ctx, c, client, options)
-	if err != nil {
+// preview needs neither a network nor a publisher key.
+func (cmd *putCommand) preview(ctx context.Context, c *console, options lumen.PutOptions) (err error) {
+	entries := &deferredList[lumen.Entry, entryOutput]{console: c, name: "entries", convert: newEntryOutput}
+	text := bufio.NewWriter(c.stdout)
+	options.OnEntry = func(entry lumen.Entry) { fmt.Fprintln(text, newEntryOutput(entry)) }
+	if c.isJSON {
+		options.OnEntry = entries.add
+	}
+	var result lumen.PutResult
+	if cmd.Path == "-" {
+		result, err = lumen.Preview(ctx, os.Stdin)
+	} else {
+		result, err = lumen.PreviewPath(ctx, cmd.Path, options)
+	}
+	switch {
+	case err != nil:
 		return err
+	case c.isJSON:
+		return entries.finish(putSummary{PutResult: result, IsDryRun: true})
 	}
-	if !c.isJSON {
-		return c.printResult(nil, "%s\n", result.CID)
-	}
-	list, err := c.startList(result, "chunks")
-	for index := 0; index < len(chunks) && err == nil; index++ {
-		err = list.add(newChunkOutput(chunks[index]))
-	}
-	if err == nil && options.ReceiptDirectory != "" {
-		err = cmd.addStoredChunks(list, network, result.CID)
-	}
-	if err != nil {
-		return err
-	}
-	return c.printJSON(struct{}{})
+	fmt.Fprintf(text, "Would publish %d bytes (%s). Excluded entries: %d. Nothing was sent.\n%s\n", result.Size, formatSize(result.Size), result.ExcludedCount, result.CID)
+	return text.Flush()
 }
 
 // loadPublisher returns nil if no key was named and the default one does not exist.
@@ -76,54 +156,6 @@ func (cmd *putCommand) loadPublisher() (*lumen.Publisher, error) {
 		return nil, nil
 	}
 	return publisher, err
-}
-
-func (cmd *putCommand) upload(ctx context.Context, c *console, client *lumen.Client, options lumen.PutOptions) (lumen.PutResult, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	progress := c.startProgress("Saved")
-	defer progress.stop()
-	options.OnProgress = progress.doneBytes.Store
-	if cmd.Path == "-" {
-		return client.Put(ctx, newInterruptibleReader(ctx, os.Stdin), options)
-	}
-	if progress.isVisible {
-		go func() {
-			if size, err := files.MeasurePath(ctx, cmd.Path); err == nil {
-				progress.totalBytes.Store(size)
-			}
-		}()
-	}
-	return client.PutPath(ctx, cmd.Path, options)
-}
-
-// newInterruptibleReader fails once ctx ends, even while input blocks.
-func newInterruptibleReader(ctx context.Context, input io.Reader) io.Reader {
-	reader, writer := io.Pipe()
-	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
-	go func() {
-		_, err := io.CopyBuffer(writer, struct{ io.Reader }{input}, make([]byte, 1<<20))
-		writer.CloseWithError(err)
-	}()
-	return reader
-}
-
-// addStoredChunks streams the chunks from disk, so that their number does not affect memory.
-func (cmd *putCommand) addStoredChunks(list *jsonList, network *lumen.Network, cid lumen.CID) error {
-	bundle, err := lumen.OpenReceipts(cmd.ReceiptDirectory, network, cid)
-	if err != nil {
-		return err
-	}
-	defer bundle.Close()
-	for chunk, err := range lumen.ReadReceipts(bundle) {
-		if err == nil {
-			err = list.add(newChunkOutput(chunk))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func newChunkOutput(chunk lumen.SavedChunk) chunkOutput {

@@ -20,6 +20,22 @@ func Acquire(size int) []byte {
 	return pool.Get().(*[chunk.MaxSize]byte)[:size]
 }
 
+// Allocate is Acquire for any size.
+func Allocate(size int) []byte {
+	if IsPooled(size) {
+		return Acquire(size)
+	}
+	return make([]byte, size)
+}
+
+// GetWeight returns the memory that Allocate takes for size bytes.
+func GetWeight(size int) int {
+	if IsPooled(size) {
+		return chunk.MaxSize
+	}
+	return size
+}
+
 // Release recycles a buffer that nothing uses any more. It ignores one of another capacity.
 func Release(buffer []byte) {
 	if cap(buffer) == chunk.MaxSize {

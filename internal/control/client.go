@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +22,8 @@ const (
 	probeInterval = 5 * time.Second
 	// maxMissedProbes lets a transfer outlast a short stall of the node.
 	maxMissedProbes = 4
+	// maxTransferAttempts covers a node that has dropped a fetch or a save while this process was suspended.
+	maxTransferAttempts = 3
 )
 
 // ErrNoNode reports that no node answers on a data directory's socket.
@@ -28,16 +32,17 @@ var ErrNoNode = errors.New("no running node")
 // Client calls the node that runs in a data directory. It holds no connection between calls.
 type Client struct {
 	dataDirectory string
+	id            uint64
 
 	mutex sync.Mutex
-	// lastStarted is closed when the node has started the latest fetch. Each fetch waits for the
-	// one before, because the order of a stream's fetches is their priority.
-	lastStarted chan struct{}
+	// lastStarted has a channel for each stream, which is closed when the node has started its latest
+	// fetch. Each fetch waits for the one before, because a stream's order is its priority.
+	lastStarted map[uint64]chan struct{}
 }
 
 // NewClient returns a client without contacting the node.
 func NewClient(dataDirectory string) *Client {
-	return &Client{dataDirectory: dataDirectory}
+	return &Client{dataDirectory: dataDirectory, id: rand.Uint64(), lastStarted: make(map[uint64]chan struct{})}
 }
 
 // call is one request and the destinations of its results.
@@ -46,39 +51,14 @@ type call struct {
 	arguments, result any
 	body, buffer      []byte
 	onStart           func()
+	// onEvent must consume bodySize bytes of body.
+	onEvent func(event header, bodySize int, body io.Reader) error
 }
 
 // Call invokes a method and decodes its result into result.
 func (c *Client) Call(ctx context.Context, method string, arguments any, body []byte, result any) error {
 	_, err := c.run(ctx, call{method: method, arguments: arguments, body: body, result: result})
 	return err
-}
-
-// StartFetch implements files.Fetcher. The node verifies the data.
-func (c *Client) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
-	started := make(chan struct{})
-	c.mutex.Lock()
-	previous := c.lastStarted
-	c.lastStarted = started
-	c.mutex.Unlock()
-
-	results := make(chan download.Result, 1)
-	go func() {
-		markStarted := sync.OnceFunc(func() { close(started) })
-		defer markStarted()
-		if previous != nil {
-			select {
-			case <-previous:
-			case <-ctx.Done():
-			}
-		}
-		var result download.Result
-		result.Data, result.Err = c.run(ctx, call{
-			method: methodFetch, arguments: newFetchArguments(request), result: &result.Trace, buffer: request.Buffer, onStart: markStarted,
-		})
-		results <- result
-	}()
-	return results
 }
 
 func (c *Client) dial(ctx context.Context) (conn net.Conn, err error) {
@@ -124,11 +104,19 @@ func (c *Client) run(ctx context.Context, call call) ([]byte, error) {
 	defer cancel(nil)
 	go c.watchNode(ctx, cancel)
 
-	response, body, err := c.exchange(ctx, header{Method: call.method, Value: encoded}, call)
+	request := header{Method: call.method, Value: encoded, Caller: c.id}
+	response, body, err := c.exchange(ctx, request, call)
+	isTransfer := call.method == methodFetch || len(call.body) > 0
+	for attempt := 1; attempt < maxTransferAttempts && isTransfer; attempt++ {
+		if err == nil || c.Ping(ctx) != nil {
+			break
+		}
+		response, body, err = c.exchange(ctx, request, call)
+	}
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return nil, context.Cause(ctx)
-	case errors.Is(err, io.EOF): // Wrapped, it would signal the end of a file.
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF): // Wrapped, it would signal the end of a file.
 		return nil, c.newNoNodeError(errors.New("it stopped during the call"))
 	case err != nil:
 		return nil, c.newNoNodeError(err)
@@ -148,12 +136,29 @@ func (c *Client) exchange(ctx context.Context, request header, call call) (heade
 	if err := writeFrame(conn, request, call.body); err != nil {
 		return header{}, nil, err
 	}
-	getBuffer := func(int) []byte { return call.buffer }
-	if response, _, err := readFrame(conn, getBuffer); err != nil || response.Error != nil {
+	if response, _, err := readHeader(conn); err != nil || response.Error != nil {
 		return response, nil, err
 	}
 	if call.onStart != nil {
 		call.onStart()
 	}
-	return readFrame(conn, getBuffer)
+	return readResult(conn, call)
+}
+
+// readResult reads the body into call.buffer if that is large enough.
+func readResult(input io.Reader, call call) (header, []byte, error) {
+	for {
+		response, bodySize, err := readHeader(input)
+		if err != nil {
+			return header{}, nil, err
+		}
+		if response.Method == "" || call.onEvent == nil {
+			body := slices.Grow(call.buffer[:0], bodySize)[:bodySize]
+			_, err = io.ReadFull(input, body)
+			return response, body, err
+		}
+		if err := call.onEvent(response, bodySize, input); err != nil {
+			return header{}, nil, err
+		}
+	}
 }

@@ -102,7 +102,8 @@ func FuzzReadFrame(f *testing.F) {
 	_ = writeFrame(&frame, header{Method: methodFetch, Error: newRemoteError(download.ErrTimeout)}, []byte("body"))
 	f.Add(frame.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, body, err := readFrame(bytes.NewReader(data), func(int) []byte { return nil }); err == nil && !bytes.Contains(data, body) {
+		receiver := &eventReceiver{request: download.Request{Size: 8, Buffer: make([]byte, 8), OnBlock: func(download.Block) {}}}
+		if _, body, err := readResult(bytes.NewReader(data), call{onEvent: receiver.receiveEvent}); err == nil && !bytes.Contains(data, body) {
 			t.Fatal("the body is not part of the input")
 		}
 	})

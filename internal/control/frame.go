@@ -2,7 +2,8 @@
 // owner can open.
 //
 // Each call has a connection of its own, and closing it cancels the call. The caller sends one
-// frame. The node sends an empty frame once the call has started, and then the result.
+// frame. The node sends an empty frame once the call has started, then any events that the caller
+// has asked for, and then the result.
 package control
 
 import (
@@ -13,7 +14,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -36,23 +36,10 @@ type header struct {
 	Method string          `json:"method,omitempty"`
 	Value  json.RawMessage `json:"value,omitempty"`
 	Error  *remoteError    `json:"error,omitempty"`
-}
-
-// fetchArguments is the part of a download.Request that crosses the socket. It is a type of its
-// own, so that a new field of Request neither breaks nor extends the protocol.
-type fetchArguments struct {
-	Key                  chunk.Key
-	Size, Offset, Length int
-	Stream, Batch        uint64
-	Timeout              time.Duration
-}
-
-func newFetchArguments(r download.Request) fetchArguments {
-	return fetchArguments{Key: r.Key, Size: r.Size, Offset: r.Offset, Length: r.Length, Stream: r.Stream, Batch: r.Batch, Timeout: r.Timeout}
-}
-
-func (a fetchArguments) buildRequest() download.Request {
-	return download.Request{Key: a.Key, Size: a.Size, Offset: a.Offset, Length: a.Length, Stream: a.Stream, Batch: a.Batch, Timeout: a.Timeout}
+	// Caller is the same for the calls of one client, which share its part of the node's memory.
+	Caller uint64 `json:"caller,omitempty"`
+	// Offset is the position of an event's body in its chunk.
+	Offset int `json:"offset,omitempty"`
 }
 
 // sentinels are the errors that keep their identity across the socket, where their text names them.
@@ -98,30 +85,22 @@ func writeFrame(output io.Writer, h header, body []byte) error {
 	return err
 }
 
-// readFrame reads the body into the result of getBuffer if that is large enough.
-func readFrame(input io.Reader, getBuffer func(size int) []byte) (h header, body []byte, err error) {
+// readHeader reads a frame up to its body, and returns the size of that.
+func readHeader(input io.Reader) (h header, size int, err error) {
 	var prefix [prefixSize]byte
 	if _, err := io.ReadFull(input, prefix[:]); err != nil {
-		return h, nil, err
+		return h, 0, err
 	}
 	headerSize, bodySize := binary.BigEndian.Uint32(prefix[1:]), binary.BigEndian.Uint32(prefix[5:])
 	if prefix[0] != frameVersion {
-		return h, nil, fmt.Errorf("control protocol version is %d, expected %d", prefix[0], frameVersion)
+		return h, 0, fmt.Errorf("control protocol version is %d, expected %d", prefix[0], frameVersion)
 	}
 	if headerSize > maxHeaderSize || bodySize > chunk.MaxSize {
-		return h, nil, fmt.Errorf("frame with a header of %d bytes and a body of %d is too large", headerSize, bodySize)
+		return h, 0, fmt.Errorf("frame with a header of %d bytes and a body of %d is too large", headerSize, bodySize)
 	}
 	encoded, err := io.ReadAll(io.LimitReader(input, int64(headerSize)))
 	if err == nil {
 		err = json.Unmarshal(encoded, &h)
 	}
-	if err != nil {
-		return h, nil, err
-	}
-	size := int(bodySize)
-	if body = getBuffer(size); cap(body) < size {
-		body = make([]byte, size)
-	}
-	_, err = io.ReadFull(input, body[:size])
-	return h, body[:size], err
+	return h, int(bodySize), err
 }

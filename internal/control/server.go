@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -21,6 +22,11 @@ const (
 	socketBufferSize = 1 << 20
 	// acceptRetryDelay applies when the process is out of descriptors.
 	acceptRetryDelay = 100 * time.Millisecond
+	// stallTimeout ends a call whose caller is suspended in the middle of a frame, and frees its memory.
+	stallTimeout = 10 * time.Second
+	// minCallWeight covers a call's goroutines and lookup state, and the usual chunk of unknown size,
+	// a manifest.
+	minCallWeight = 256 << 10
 )
 
 // Handler answers a call. It must not use body after it returns.
@@ -46,6 +52,7 @@ type Server struct {
 	cancel     context.CancelFunc
 	calls      sync.WaitGroup
 	closeOnce  func() error
+	admission  admission
 }
 
 // Listen serves fetches and handlers, which it owns. The caller holds the lock of dataDirectory, so a
@@ -95,61 +102,98 @@ func (s *Server) acceptCalls(ctx context.Context) {
 	}
 }
 
-// serveCall ignores write errors: they mean that the caller is gone.
+// serverCall is a call whose header has been read, and whose body has not.
+type serverCall struct {
+	ctx      context.Context
+	cancel   context.CancelFunc
+	conn     net.Conn
+	request  header
+	bodySize int
+}
+
 func (s *Server) serveCall(ctx context.Context, conn *net.UnixConn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	_ = conn.SetWriteBuffer(socketBufferSize)
 
-	request, body, err := readFrame(conn, chunkbuffer.Acquire)
+	request, bodySize, err := readHeader(conn)
+	c := &serverCall{ctx: ctx, cancel: cancel, conn: conn, request: request, bodySize: bodySize}
+	if err == nil && request.Method == methodFetch {
+		err = s.serveFetch(c)
+	} else if err == nil {
+		err = s.serveHandler(c)
+	}
+	// When the node stops, the closed connection tells the caller so, and not the handler's error.
+	if err != nil && ctx.Err() == nil {
+		sendFrame(conn, header{Error: newRemoteError(err)}, nil)
+	}
+}
+
+// admitCall waits until the caller may use a buffer of at least size bytes, and reads the call's body
+// into it. A call that needs no buffer, such as a ping, never waits.
+func (s *Server) admitCall(c *serverCall, size int) (buffer []byte, release func(), err error) {
+	size = max(size, c.bodySize)
+	watchCaller := func() {
+		_, _ = c.conn.Read(make([]byte, 1)) // Returns when either side closes.
+		c.cancel()
+	}
+	if c.bodySize == 0 {
+		s.calls.Go(watchCaller)
+	}
+	if size == 0 && c.request.Method != methodFetch {
+		return nil, func() {}, nil
+	}
+	release, err = s.admission.acquire(c.ctx, c.request.Caller, max(chunkbuffer.GetWeight(size), minCallWeight))
 	if err != nil {
-		_ = writeFrame(conn, header{Error: newRemoteError(err)}, nil)
-		return
+		return nil, nil, err
 	}
-	s.calls.Go(func() {
-		_, _ = conn.Read(make([]byte, 1)) // Returns when either side closes.
-		cancel()
-	})
-	if request.Method == methodFetch {
-		s.serveFetch(ctx, conn, request.Value)
-		return
+	buffer = chunkbuffer.Allocate(size)
+	if c.bodySize == 0 {
+		return buffer, release, nil
 	}
-	handle := s.handlers[request.Method]
+	_ = c.conn.SetReadDeadline(time.Now().Add(stallTimeout))
+	if _, err := io.ReadFull(c.conn, buffer[:c.bodySize]); err != nil {
+		c.cancel()
+		release()
+		return nil, nil, err
+	}
+	_ = c.conn.SetReadDeadline(time.Time{})
+	s.calls.Go(watchCaller)
+	return buffer, release, nil
+}
+
+func (s *Server) serveHandler(c *serverCall) error {
+	body, release, err := s.admitCall(c, 0)
+	if err != nil {
+		return err
+	}
+	defer release()
+	handle := s.handlers[c.request.Method]
 	if handle == nil {
-		writeResult(conn, nil, nil, fmt.Errorf("the running node has no method %q: restart it with this version of Lumen", request.Method))
-		return
+		return fmt.Errorf("the running node has no method %q: restart it with this version of Lumen", c.request.Method)
 	}
-	_ = writeFrame(conn, header{}, nil)
-	result, err := handle(ctx, request.Value, body)
-	if err == nil {
-		chunkbuffer.Release(body)
-	}
-	writeResult(conn, result, nil, err)
-}
-
-func (s *Server) serveFetch(ctx context.Context, conn net.Conn, encoded json.RawMessage) {
-	var arguments fetchArguments
-	if err := json.Unmarshal(encoded, &arguments); err != nil {
-		writeResult(conn, nil, nil, err)
-		return
-	}
-	request := arguments.buildRequest()
-	request.Buffer = chunkbuffer.Acquire(request.Size)
-	defer chunkbuffer.Release(request.Buffer)
-	results := s.fetcher.StartFetch(ctx, request)
-	_ = writeFrame(conn, header{}, nil)
-	result := <-results
-	writeResult(conn, result.Trace, result.Data, result.Err)
-}
-
-func writeResult(conn net.Conn, value any, body []byte, err error) {
-	var response header
-	if err == nil {
-		response.Value, err = json.Marshal(value)
-	}
+	sendFrame(c.conn, header{}, nil)
+	result, err := handle(c.ctx, c.request.Value, body)
 	if err != nil {
-		response, body = header{Error: newRemoteError(err)}, nil
+		return err
 	}
-	_ = writeFrame(conn, response, body)
+	chunkbuffer.Release(body)
+	return sendResult(c.conn, result, nil)
+}
+
+func sendResult(conn net.Conn, value any, body []byte) error {
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		sendFrame(conn, header{Value: encoded}, body)
+	}
+	return err
+}
+
+// sendFrame closes the connection, which cancels the call, if the caller is gone or does not read.
+func sendFrame(conn net.Conn, h header, body []byte) {
+	_ = conn.SetWriteDeadline(time.Now().Add(stallTimeout))
+	if writeFrame(conn, h, body) != nil {
+		_ = conn.Close()
+	}
 }

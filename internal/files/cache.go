@@ -3,130 +3,226 @@ package files
 import (
 	"container/list"
 	"context"
-	"sync"
+	"slices"
 
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// cacheSize bounds a Resolver's manifests and whole chunks, in bytes of memory.
-const cacheSize = 32 << 20
+// segmentOverhead is the memory of a segment apart from its content, in bytes.
+const segmentOverhead = 1 << 10
 
-// loadedChunk is a decoded manifest or the data of a raw chunk.
-type loadedChunk struct {
-	manifest *manifest.Manifest
-	data     []byte
-	size     int
-}
+// segment is the unit of the cache: a decoded manifest, or consecutive blocks of a raw chunk.
+// Segments do not overlap, so everyone who needs a block shares one fetch of it. A segment that is
+// pinned is never evicted, and its fetch is canceled when the last pin is released.
+type segment struct {
+	// extent changes only when a chunk of unknown size arrives.
+	extent
+	cancel context.CancelFunc
+	// done is closed once content and err are set.
+	done chan struct{}
+	segmentContent
+	err error
 
-func (c loadedChunk) estimateMemory() int {
-	if c.manifest == nil {
-		return cap(c.data)
-	}
-	const elementSize = 128
-	return c.size + elementSize*(len(c.manifest.Parts)+len(c.manifest.Entries)+len(c.manifest.Pages))
-}
-
-// pendingLoad is shared by everyone who needs the same chunk. done is closed once the rest is set.
-type pendingLoad struct {
-	done          chan struct{}
-	requestedSize int
-	chunk         loadedChunk
-	err           error
-	isCanceled    bool // The context of the caller that started the load ended.
-}
-
-type cacheEntry struct {
-	cid            manifest.CID
-	load           *pendingLoad // nil if only ranges of the chunk have been read.
-	rangeReadCount int
-	weight         int
-}
-
-// chunkCache is an LRU cache that merges concurrent loads of one chunk. It keeps no failures.
-type chunkCache struct {
-	mutex    sync.Mutex
-	elements map[manifest.CID]*list.Element
-	order    list.List // Of *cacheEntry, most recently used first.
+	// Guarded by Memory.mutex.
+	isLoaded bool
+	pinCount int
 	weight   int
+	element  *list.Element // Set while the segment is evictable.
 }
 
-// start returns the load of link's chunk, and runs fetch on a new goroutine if there is none.
-func (c *chunkCache) start(ctx context.Context, link manifest.Link, fetch func() (loadedChunk, error)) *pendingLoad {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	entry := c.touchLocked(link.CID)
-	if entry.load != nil {
-		return entry.load
-	}
-	load := &pendingLoad{done: make(chan struct{}), requestedSize: link.Size}
-	entry.load = load
-	go func() {
-		defer close(load.done)
-		load.chunk, load.err = fetch()
-		load.isCanceled = load.err != nil && ctx.Err() != nil
-
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if load.err != nil {
-			entry.load = nil
-		} else if element := c.elements[link.CID]; element != nil && element.Value == entry {
-			c.addWeightLocked(entry, load.chunk.estimateMemory())
-		}
-	}()
-	return load
+type segmentContent struct {
+	manifest *manifest.Manifest
+	// data is valid only while the segment is pinned, because eviction recycles it.
+	data      []byte
+	chunkSize int
 }
 
-// findLoaded returns the chunk of cid if it is in the cache.
-func (c *chunkCache) findLoaded(cid manifest.CID) (loaded loadedChunk, isFound bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	element := c.elements[cid]
-	if element == nil {
-		return loadedChunk{}, false
+func (c segmentContent) estimateWeight() int {
+	if c.manifest == nil {
+		return segmentOverhead + cap(c.data)
 	}
-	c.order.MoveToFront(element)
-	if load := element.Value.(*cacheEntry).load; load != nil {
-		select {
-		case <-load.done:
-			return load.chunk, true // A failed load leaves its entry before it is done.
-		default:
+	const elementSize = 136
+	return segmentOverhead + c.chunkSize + elementSize*len(c.manifest.Offsets)
+}
+
+// contains reports whether the segment has the first byte of e. A caller whose manifest lists
+// another chunk size gets a segment of its own, so that a false size fails no other caller.
+func (s *segment) contains(e extent) bool {
+	if e.link.Size == download.UnknownSize {
+		return s.link == e.link || (s.isLoaded && s.isWhole())
+	}
+	return s.link == e.link && s.offset <= e.offset && e.offset < s.offset+s.length
+}
+
+func (m *Memory) findSegmentLocked(e extent) *segment {
+	for _, s := range m.segments[e.link.CID] {
+		if s.contains(e) {
+			return s
 		}
 	}
-	return loadedChunk{}, false
+	return nil
 }
 
-// countRangeRead records a partial read of cid. It returns the number so far, and whether the
-// whole chunk is cached or being loaded.
-func (c *chunkCache) countRangeRead(cid manifest.CID) (count int, hasLoad bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	entry := c.touchLocked(cid)
-	entry.rangeReadCount++
-	return entry.rangeReadCount, entry.load != nil
-}
-
-func (c *chunkCache) touchLocked(cid manifest.CID) *cacheEntry {
-	if element := c.elements[cid]; element != nil {
-		c.order.MoveToFront(element)
-		return element.Value.(*cacheEntry)
+// findLoaded returns the manifest and the size of a chunk that is cached whole.
+func (m *Memory) findLoaded(link manifest.Link) (content segmentContent, isFound bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	s := m.findSegmentLocked(newWholeExtent(link))
+	if s == nil || !s.isLoaded {
+		return segmentContent{}, false
 	}
-	if c.elements == nil {
-		c.elements = make(map[manifest.CID]*list.Element)
+	if s.element != nil {
+		m.getEvictionList(s).order.MoveToFront(s.element)
 	}
-	// The base weight makes read counts expire: at most 2,048 chunks are tracked.
-	const baseWeight = 16 << 10
-	entry := &cacheEntry{cid: cid}
-	c.elements[cid] = c.order.PushFront(entry)
-	c.addWeightLocked(entry, baseWeight)
-	return entry
+	return s.segmentContent, true
 }
 
-func (c *chunkCache) addWeightLocked(entry *cacheEntry, weight int) {
-	entry.weight += weight
-	c.weight += weight
-	for c.weight > cacheSize {
-		oldest := c.order.Remove(c.order.Back()).(*cacheEntry)
-		delete(c.elements, oldest.cid)
-		c.weight -= oldest.weight
+// copyIfLoaded copies e to buffer if one loaded segment has all of it.
+func (m *Memory) copyIfLoaded(e extent, buffer []byte) bool {
+	m.mutex.Lock()
+	s := m.findSegmentLocked(e)
+	if s == nil || !s.isLoaded || e.offset+e.length > s.offset+s.length {
+		m.mutex.Unlock()
+		return false
+	}
+	m.addPinLocked(s)
+	m.mutex.Unlock()
+	defer m.unpin(s)
+	copy(buffer, s.data[e.offset-s.offset:])
+	return true
+}
+
+// pin returns the segment that has the first byte of e. If it is new, fetchCtx is not nil, and the
+// caller must fetch its extent and call complete.
+func (m *Memory) pin(ctx context.Context, e extent) (s *segment, fetchCtx context.Context) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	s = m.findSegmentLocked(e)
+	if s == nil {
+		s = &segment{extent: m.alignLocked(e), done: make(chan struct{})}
+		s.weight = segmentOverhead + s.length
+		// The fetch can outlive this caller.
+		fetchCtx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
+		m.segments[e.link.CID] = append(m.segments[e.link.CID], s)
+	}
+	m.addPinLocked(s)
+	return s, fetchCtx
+}
+
+func (m *Memory) addPinLocked(s *segment) {
+	s.pinCount++
+	if s.pinCount == 1 {
+		m.removeEvictableLocked(s)
+		m.reservedBytes += s.weight
+		m.evictLocked()
+	}
+}
+
+// alignLocked extends e to whole blocks, and ends it before the next segment of its chunk.
+func (m *Memory) alignLocked(e extent) extent {
+	if e.link.Size == download.UnknownSize {
+		return e
+	}
+	e = e.alignToBlocks()
+	for _, next := range m.segments[e.link.CID] {
+		if next.link == e.link && next.offset > e.offset {
+			e.length = min(e.length, next.offset-e.offset)
+		}
+	}
+	return e
+}
+
+// complete stores the result of a segment's fetch. The cache keeps no failures.
+func (m *Memory) complete(s *segment, content segmentContent, err error) {
+	defer s.cancel()
+	defer close(s.done)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	s.err = err
+	if err != nil || s.pinCount == 0 {
+		m.removeFromIndexLocked(s)
+		return
+	}
+	s.segmentContent = content
+	s.isLoaded = true
+	if s.link.Size == download.UnknownSize {
+		s.extent = newWholeExtent(manifest.Link{CID: s.link.CID, Size: content.chunkSize})
+	}
+	m.reservedBytes += content.estimateWeight() - s.weight
+	s.weight = content.estimateWeight()
+	m.evictLocked()
+}
+
+func (m *Memory) unpin(s *segment) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	s.pinCount--
+	if s.pinCount > 0 {
+		return
+	}
+	m.reservedBytes -= s.weight
+	if !s.isLoaded {
+		s.cancel()
+		m.removeFromIndexLocked(s)
+		return
+	}
+	evictable := m.getEvictionList(s)
+	s.element = evictable.order.PushFront(s)
+	evictable.weight += s.weight
+	m.evictLocked()
+}
+
+// getChargedBytes divides the weight of each range's segment among those who have pinned it, so
+// that readers of the same bytes pool their shares.
+func (m *Memory) getChargedBytes(ranges ...pinnedRange) int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	total := 0
+	for _, pinned := range ranges {
+		total += pinned.segment.weight / pinned.segment.pinCount
+	}
+	return total
+}
+
+func (m *Memory) getEvictionList(s *segment) *evictionList {
+	if s.link.CID.IsManifest {
+		return &m.evictableManifests
+	}
+	return &m.evictableData
+}
+
+func (m *Memory) evictLocked() {
+	for m.reservedBytes+m.evictableData.weight+m.evictableManifests.weight > m.limit {
+		evictable := &m.evictableData
+		if m.evictableManifests.weight > m.limit/4 {
+			evictable = &m.evictableManifests
+		}
+		if evictable.weight == 0 {
+			return
+		}
+		oldest := evictable.order.Back().Value.(*segment)
+		m.removeEvictableLocked(oldest)
+		m.removeFromIndexLocked(oldest)
+		chunkbuffer.Release(oldest.data)
+	}
+}
+
+func (m *Memory) removeEvictableLocked(s *segment) {
+	if s.element == nil {
+		return
+	}
+	evictable := m.getEvictionList(s)
+	evictable.order.Remove(s.element)
+	evictable.weight -= s.weight
+	s.element = nil
+}
+
+func (m *Memory) removeFromIndexLocked(s *segment) {
+	cid := s.link.CID
+	m.segments[cid] = slices.DeleteFunc(m.segments[cid], func(other *segment) bool { return other == s })
+	if len(m.segments[cid]) == 0 {
+		delete(m.segments, cid)
 	}
 }

@@ -25,3 +25,11 @@ type EarlySaver interface {
 	// SaveChunkWhenReady sends no data before waitUntilReady, which may be nil, has returned nil.
 	SaveChunkWhenReady(ctx context.Context, data []byte, publisher *identity.Publisher, waitUntilReady func() error) (upload.Result, error)
 }
+
+// DiscardSaver saves nothing. An upload to it computes the CID.
+type DiscardSaver struct{}
+
+// SaveChunk implements Saver. Its results have no key and no receipts.
+func (DiscardSaver) SaveChunk(_ context.Context, data []byte, _ *identity.Publisher) (upload.Result, error) {
+	return upload.Result{Size: len(data)}, nil
+}

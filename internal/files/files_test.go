@@ -6,10 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -156,14 +153,14 @@ func TestSlowChunkDoesNotBlockTheWindow(t *testing.T) {
 			return nil
 		}}
 		start := time.Now()
-		must(GetTo(t.Context(), store, addRepeatedFile(store, 40), discardFile{}, GetOptions{}))
-		if elapsed := time.Since(start); elapsed != time.Minute+time.Second || maxInFlight != 16 {
+		must(GetTo(t.Context(), store, putBytes(t, store, makeData(36*chunk.MaxSize, 1)).CID, discardFile{}, GetOptions{}))
+		if elapsed := time.Since(start); elapsed != time.Minute+time.Second || maxInFlight != 32 {
 			t.Fatalf("took %v with %d chunks in flight", elapsed, maxInFlight)
 		}
-		requests := store.TakeRequests()
+		requests := store.TakeRequests()[1:]
 		for index, request := range requests {
-			if (request.Batch != 0) != (index >= len(requests)-finalBatchSize) {
-				t.Fatalf("request %d of %d has batch %d", index, len(requests), request.Batch)
+			if !request.IsUnordered || request.FollowingBytes != int64(len(requests)-1-index)*chunk.MaxSize {
+				t.Fatalf("request %d of %d is %+v", index, len(requests), request)
 			}
 		}
 	})
@@ -219,14 +216,14 @@ func TestReaderMatchesBytesReader(t *testing.T) {
 	}
 }
 
-func TestRangeFetchesOnlyItsBytes(t *testing.T) {
+func TestRangeFetchesOnlyItsBlocks(t *testing.T) {
 	store := new(filestest.Store)
 	reader := openReader(t, store, addRepeatedFile(store, 100))
 	store.TakeRequests()
 	must(reader.Seek(50*chunk.MaxSize-10, io.SeekStart))
 	reader.SetReadAheadLimit(50*chunk.MaxSize + 20)
 	must(io.CopyN(io.Discard, reader, 30))
-	if requests := store.TakeRequests(); len(requests) != 2 || requests[0].Length != 10 || requests[1].Length != 20 {
+	if requests := store.TakeRequests(); len(requests) != 2 || requests[0].Length != chunk.BlockSize || requests[1].Length != chunk.BlockSize {
 		t.Fatalf("requests %+v", requests)
 	}
 }
@@ -246,37 +243,4 @@ func TestCanceledCallerDoesNotFailAnother(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-}
-
-type memoryJournal map[chunk.Key]upload.Result
-
-func (j memoryJournal) Find(key chunk.Key) (upload.Result, bool) {
-	result, ok := j[key]
-	return result, ok
-}
-
-func (j memoryJournal) Add(result upload.Result, _ []byte) error {
-	j[result.Key] = result
-	return nil
-}
-
-func TestPutResumesFromJournal(t *testing.T) {
-	var saveCount atomic.Int32
-	store := &filestest.Store{BeforeSave: func(context.Context, chunk.Key) error {
-		saveCount.Add(1)
-		return nil
-	}}
-	data, path := makeData(2*chunk.MaxSize+1, 4), filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	first := chunk.Sum(data[:chunk.MaxSize])
-	var savedBytes int64
-	var saved chunkList
-	must(PutPath(t.Context(), store, path, PutOptions{
-		Journal: memoryJournal{first: {Key: first}}, OnChunk: saved.add, OnProgress: func(size int64) { savedBytes = size },
-	}))
-	if saveCount.Load() != 3 || len(saved) != 4 || savedBytes != int64(len(data)) {
-		t.Fatalf("%d saves, %d chunks, progress %d", saveCount.Load(), len(saved), savedBytes)
-	}
 }

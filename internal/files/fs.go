@@ -7,27 +7,16 @@ import (
 	"iter"
 	"path"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/lumen-archive/lumen/internal/manifest"
-)
-
-const (
-	// packLookahead is the number of chunks that are loaded ahead of a caller that reads one small
-	// file after another. They take at most half of the cache.
-	packLookahead = 4
-	// maxLookaheadEntries ends the search for those chunks in a tree of few small files.
-	maxLookaheadEntries = 64 << 10
-	// maxCountedPacks bounds treeFS.openCounts.
-	maxCountedPacks = 1024
 )
 
 // FS returns a read-only view of the tree at root. It also implements fs.StatFS and fs.ReadLinkFS,
 // and its files implement io.Seeker and io.ReaderAt. Unlike most file systems, it accepts names
 // that are not UTF-8. Every operation fails once ctx ends.
 func (r *Resolver) FS(ctx context.Context, root manifest.CID) fs.FS {
-	return &treeFS{resolver: r, ctx: ctx, root: root, openCounts: make(map[manifest.CID]int)}
+	return &treeFS{resolver: r, ctx: ctx, root: root}
 }
 
 type treeFS struct {
@@ -37,9 +26,6 @@ type treeFS struct {
 
 	// lastParent avoids resolving a directory's path again for each of its files.
 	lastParent atomic.Pointer[resolvedDirectory]
-
-	mutex      sync.Mutex
-	openCounts map[manifest.CID]int // Files opened in each pack.
 }
 
 type resolvedDirectory struct {
@@ -63,7 +49,7 @@ func (t *treeFS) resolve(operation, name string, followsLastLink bool) (Item, er
 	}
 	// A position names only real directories, so an equal name has no symbolic link in it.
 	if item.Name != "" && item.Directory == strings.TrimSuffix(parentName, "/") {
-		parent := Item{Entry: manifest.Entry{Type: manifest.EntryDirectory}, Root: item.Root, Totals: item.Totals}
+		parent := item.getRootDirectory()
 		parent.Name = item.Directory
 		t.lastParent.Store(&resolvedDirectory{name: parentName, item: parent})
 	}
@@ -84,41 +70,7 @@ func (t *treeFS) Open(name string) (fs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.isTraversingPack(item.Content) {
-		go t.loadNextPacks(item)
-	}
 	return openFile{Reader: reader, info: info}, nil
-}
-
-// isTraversingPack is true once per pack, when enough of its files have been opened.
-func (t *treeFS) isTraversingPack(content manifest.Content) bool {
-	if content.Size == 0 || content.IsWhole() {
-		return false
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.openCounts) == maxCountedPacks {
-		clear(t.openCounts)
-	}
-	t.openCounts[content.Link.CID]++
-	return t.openCounts[content.Link.CID] == wholeChunkThreshold
-}
-
-// loadNextPacks caches the raw chunks that follow item's. Errors surface when they are read.
-func (t *treeFS) loadNextPacks(item Item) {
-	root := Item{Entry: manifest.Entry{Type: manifest.EntryDirectory}, Root: item.Root}
-	seen, entryCount := map[manifest.Link]bool{item.Content.Link: true}, 0
-	isInRange := func(manifest.Position) bool { return len(seen) <= packLookahead && entryCount < maxLookaheadEntries }
-	for next, err := range t.resolver.scan(t.ctx, root, item.Position, isInRange, false) {
-		if err != nil {
-			return
-		}
-		entryCount++
-		if link := next.Content.Link; link.Size > 0 && !link.CID.IsManifest && !seen[link] {
-			seen[link] = true
-			t.resolver.startLoad(t.ctx, link)
-		}
-	}
 }
 
 func (t *treeFS) Stat(name string) (fs.FileInfo, error)  { return t.getInfo("stat", name, true) }

@@ -8,18 +8,29 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// finalBatchSize is the number of chunks at the end of a download that are scheduled to finish
-// together.
-const finalBatchSize = 12
+const (
+	// downloadWindowSize bounds the memory of one download's open chunks.
+	downloadWindowSize = 128 << 20
+	// maxSpansPerBatch bounds the spans that are collected before their chunks are requested.
+	maxSpansPerBatch = 16 << 10
 
-// ErrTooLarge reports content that exceeds GetOptions.MaxSize.
-var ErrTooLarge = errors.New("content is too large")
+	// MaxSize allows one entry for each entryDiskSize bytes, the block that it takes on common file
+	// systems, in addition to freeEntryCount.
+	entryDiskSize  = 4 << 10
+	freeEntryCount = 256
+)
+
+var (
+	// ErrTooLarge reports content that exceeds GetOptions.MaxSize.
+	ErrTooLarge = errors.New("content is too large")
+	// ErrIncomplete reports an output that lacks the entries passed to GetOptions.OnSkip.
+	ErrIncomplete = errors.New("the output is incomplete")
+)
 
 // GetOptions configures a download.
 type GetOptions struct {
@@ -27,10 +38,16 @@ type GetOptions struct {
 	Path string
 	// Timeout is how long a chunk may make no progress. Zero selects download.DefaultTimeout.
 	Timeout time.Duration
-	// MaxSize, if positive, refuses larger content before any of it is fetched.
+	// Memory is the budget that the download shares with others. Nil gives it one of its own.
+	Memory *Memory
+	// MaxSize, if positive, refuses larger content, or a tree whose entries alone would take more
+	// disk space, before any of it is fetched.
 	MaxSize int64
 	// Overwrite lets GetPath replace an existing output.
 	Overwrite bool
+	// OnSkip, if set, lets GetPath leave out the entries of a tree that are unavailable or that the
+	// file system cannot hold. It receives each one, one call at a time.
+	OnSkip func(path string, cause error)
 	// OnChunk, if set, is called when each fetch ends, manifests included, one call at a time.
 	OnChunk func(download.Request, download.Trace)
 	// OnProgress, if set, receives the content bytes written so far, one call at a time.
@@ -46,7 +63,7 @@ func GetTo(ctx context.Context, fetcher Fetcher, cid manifest.CID, output io.Wri
 		err = fmt.Errorf("%s: %w", cid, ErrIsDirectory)
 	}
 	if err == nil {
-		err = d.addFile(item, &writerDestination{output})
+		err = d.planFile(item, nil, func(t *task) error { return d.startWriterTask(t, output) })
 	}
 	if err := d.finish(err); err != nil {
 		return 0, err
@@ -54,47 +71,51 @@ func GetTo(ctx context.Context, fetcher Fetcher, cid manifest.CID, output io.Wri
 	return d.totalBytes, nil
 }
 
-// destination receives one file's bytes.
-type destination interface {
-	io.WriterAt
-	// hasExtent reports whether an earlier download already wrote e at offset.
-	hasExtent(e extent, offset int64) bool
+// span maps length bytes of a chunk to a file.
+type span struct {
+	file                *outputFile // nil for GetTo.
+	fileOffset          int64
+	chunkOffset, length int
 }
 
-type writerDestination struct{ io.WriterAt }
-
-func (*writerDestination) hasExtent(extent, int64) bool { return false }
-
-// task is the download of one extent.
+// task is the download of one extent, which covers its spans.
 type task struct {
-	extent extent
-	// extraWeight is the task's memory apart from the chunk.
-	extraWeight int
+	extent
+	spans []span
 	// size is the number of content bytes that the task writes.
 	size int64
-	// isComplete, if set, reports whether an earlier download already did the work.
-	isComplete func() bool
-	write      func(data []byte) error
+}
+
+func (t *task) addSpan(e extent, file *outputFile, fileOffset int64) {
+	if len(t.spans) == 0 {
+		t.extent = e
+	}
+	end := max(t.offset+t.length, e.offset+e.length)
+	t.offset = min(t.offset, e.offset)
+	t.length = end - t.offset
+	t.spans = append(t.spans, span{file: file, fileOffset: fileOffset, chunkOffset: e.offset, length: e.length})
+	t.size += int64(e.length)
 }
 
 // downloader fetches the extents of one download in a window, in any order of completion.
 type downloader struct {
-	resolver *Resolver
-	options  GetOptions
-	window   *window
-	streamID uint64
-	// delayed holds the latest tasks until it is known whether they are the final batch.
-	delayed    []task
+	resolver   *Resolver
+	options    GetOptions
+	window     *window
+	streamID   uint64
 	totalBytes int64
+	// startedBytes is the content of the tasks that have entered the window.
+	startedBytes int64
 
 	progressMutex sync.Mutex
 	writtenBytes  int64
 }
 
 func newDownloader(ctx context.Context, fetcher Fetcher, options GetOptions) *downloader {
-	resolver := NewResolver(fetcher, options.Timeout)
-	resolver.onChunk = options.OnChunk
-	return &downloader{resolver: resolver, options: options, window: newWindow(ctx), streamID: generateStreamID()}
+	memory := ensureMemory(options.Memory)
+	resolver := memory.NewResolver(fetcher, options.Timeout)
+	resolver.setOnChunk(options.OnChunk)
+	return &downloader{resolver: resolver, options: options, window: newWindow(ctx, memory, downloadWindowSize), streamID: generateStreamID()}
 }
 
 // resolve finds the item to download and checks its size.
@@ -103,106 +124,132 @@ func (d *downloader) resolve(cid manifest.CID) (Item, error) {
 	if err != nil {
 		return Item{}, err
 	}
-	switch {
-	case item.Name == "":
-		d.totalBytes = item.Totals.Size
-	case !item.IsDirectory():
-		d.totalBytes = item.Content.Size
-	default:
-		for child, err := range d.resolver.Walk(d.window.ctx, item) {
-			if err != nil {
-				return Item{}, err
-			}
-			d.totalBytes += child.Content.Size
-		}
+	totals, err := d.measure(item)
+	if err == nil {
+		err = d.checkLimits(totals)
 	}
-	if d.options.MaxSize > 0 && d.totalBytes > d.options.MaxSize {
-		return Item{}, fmt.Errorf("%w: %d bytes, limit is %d", ErrTooLarge, d.totalBytes, d.options.MaxSize)
+	if err != nil {
+		return Item{}, err
 	}
+	d.totalBytes = totals.Size
 	d.addProgress(0)
 	return item, nil
 }
 
-// addFile queues the extents of item.
-func (d *downloader) addFile(item Item, output destination) error {
-	if item.Name == "" && !item.Root.CID.IsManifest {
-		// Resolving a raw CID has fetched its chunk.
-		root, err := d.resolver.load(d.window.ctx, item.Root)
-		if err != nil {
-			return err
-		}
-		if _, err := output.WriteAt(root.data, 0); err != nil {
-			return err
-		}
-		d.addProgress(item.Content.Size)
-		return nil
+// measure stops counting once the totals exceed the limits.
+func (d *downloader) measure(item Item) (manifest.Totals, error) {
+	switch {
+	case item.Name == "":
+		return item.Totals, nil
+	case !item.IsDirectory():
+		return manifest.Totals{Size: item.Content.Size}, nil
 	}
-	for next := int64(0); next < item.Content.Size; {
-		offset := next
-		e, err := d.resolver.findExtent(d.window.ctx, item.Content, offset)
-		if err != nil {
-			return err
+	var totals manifest.Totals
+	for child, err := range d.resolver.Walk(d.window.ctx, item) {
+		totals.Size += child.Content.Size
+		totals.EntryCount++
+		if err != nil || d.checkLimits(totals) != nil {
+			return totals, err
 		}
-		next += int64(e.length)
-		err = d.add(task{
-			extent: e, size: int64(e.length),
-			isComplete: func() bool { return output.hasExtent(e, offset) },
-			write: func(data []byte) error {
-				_, err := output.WriteAt(data, offset)
+	}
+	return totals, nil
+}
+
+func (d *downloader) checkLimits(totals manifest.Totals) error {
+	maxSize := d.options.MaxSize
+	maxEntryCount := freeEntryCount + maxSize/entryDiskSize
+	switch {
+	case maxSize <= 0:
+		return nil
+	case totals.Size > maxSize:
+		return fmt.Errorf("%w: %d bytes, limit is %d", ErrTooLarge, totals.Size, maxSize)
+	case totals.EntryCount > maxEntryCount:
+		return fmt.Errorf("%w: %d entries, and a limit of %d bytes allows %d", ErrTooLarge, totals.EntryCount, maxSize, maxEntryCount)
+	}
+	return nil
+}
+
+// planFile passes one task for each distinct chunk of item to start, in order of first use.
+func (d *downloader) planFile(item Item, file *outputFile, start func(*task) error) error {
+	for offset := int64(0); offset < item.Content.Size; {
+		var batch []*task
+		tasks := make(map[manifest.Link]*task)
+		for spanCount := 0; spanCount < maxSpansPerBatch && offset < item.Content.Size; spanCount++ {
+			e, err := d.resolver.findExtent(d.window.ctx, item.Content, offset)
+			if err != nil {
 				return err
-			},
-		})
-		if err != nil {
-			return err
+			}
+			if tasks[e.link] == nil {
+				tasks[e.link] = new(task)
+				batch = append(batch, tasks[e.link])
+			}
+			tasks[e.link].addSpan(e, file, offset)
+			offset += int64(e.length)
+		}
+		for _, t := range batch {
+			if err := start(t); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (d *downloader) add(t task) error {
-	if t.isComplete != nil && t.isComplete() {
-		d.addProgress(t.size)
-		return context.Cause(d.window.ctx)
-	}
-	d.delayed = append(d.delayed, t)
-	if len(d.delayed) <= finalBatchSize {
-		return nil
-	}
-	oldest := d.delayed[0]
-	d.delayed[0] = task{}
-	d.delayed = d.delayed[1:]
-	return d.start(oldest, 0)
-}
-
-func (d *downloader) start(t task, batchID uint64) error {
-	weight := t.extent.link.Size
-	if chunkbuffer.IsPooled(weight) {
-		weight = chunk.MaxSize
-	}
-	return d.window.start(weight+t.extraWeight, func() func() error {
-		request := t.extent.buildRequest()
-		request.Buffer, request.Stream, request.Batch = chunkbuffer.Acquire(request.Size), d.streamID, batchID
-		wait := d.resolver.startFetch(d.window.ctx, request)
+// startTask waits for capacity, and calls begin with a request for the blocks that cover t. The
+// request's buffer has exactly their size, and is valid until finish returns.
+func (d *downloader) startTask(t *task, begin func(download.Request) (finish func() error)) error {
+	// spanWeight covers a span and its outputFile. minTaskWeight allows for the first.
+	const spanWeight = 192
+	t.extent = t.alignToBlocks()
+	d.startedBytes += t.size
+	return d.window.start(chunkbuffer.GetWeight(t.length)+spanWeight*(len(t.spans)-1), func() func() error {
+		request := t.buildRequest()
+		request.Buffer = chunkbuffer.Allocate(t.length)
+		request.Stream = d.streamID
+		request.IsUnordered = true
+		request.FollowingBytes = d.totalBytes - d.startedBytes
+		finish := begin(request)
 		return func() error {
 			defer chunkbuffer.Release(request.Buffer)
+			return finish()
+		}
+	})
+}
+
+// startFetch takes the data from the cache if it is there, as the chunk of a raw CID is.
+func (d *downloader) startFetch(t *task, request download.Request) func() ([]byte, error) {
+	if d.resolver.memory.copyIfLoaded(t.extent, request.Buffer) {
+		return func() ([]byte, error) { return request.Buffer, nil }
+	}
+	return d.resolver.startFetch(d.window.ctx, request)
+}
+
+func (d *downloader) startWriterTask(t *task, output io.WriterAt) error {
+	return d.startTask(t, func(request download.Request) func() error {
+		wait := d.startFetch(t, request)
+		return func() error {
 			data, err := wait()
 			if err != nil {
 				return err
 			}
-			if err := t.write(data); err != nil {
-				return err
+			for _, s := range t.spans {
+				if _, err := output.WriteAt(data[s.chunkOffset-t.offset:][:s.length], s.fileOffset); err != nil {
+					return err
+				}
+				d.addProgress(int64(s.length))
+				if d.window.ctx.Err() != nil {
+					return context.Cause(d.window.ctx)
+				}
 			}
-			d.addProgress(t.size)
 			return nil
 		}
 	})
 }
 
-// finish starts the final batch unless err is set, waits for every task and returns the first error.
+// finish waits for every task and returns the first error.
 func (d *downloader) finish(err error) error {
-	for index := 0; index < len(d.delayed) && err == nil; index++ {
-		err = d.start(d.delayed[index], d.streamID)
-	}
+	// A manifest that was loaded ahead can still arrive.
+	defer d.resolver.setOnChunk(nil)
 	return d.window.wait(err)
 }
 

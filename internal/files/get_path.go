@@ -40,12 +40,17 @@ func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath 
 		return 0, d.finish(err)
 	}
 
-	err = d.finish(writeItem(d, partial.root, partial.name, item))
+	skipErr, err := writeItem(d, partial.root, partial.name, item)
 	if err == nil {
-		err = partial.commit(outputPath, item, options.Overwrite)
+		// An incomplete copy never replaces an existing one.
+		err = partial.commit(ctx, outputPath, item, options.Overwrite && skipErr == nil)
 	}
-	isResumable := err != nil && !errors.Is(err, manifest.ErrInvalid) && !errors.Is(err, ErrUnusableName)
-	if err := errors.Join(err, partial.close(isResumable)); err != nil {
+	if err == nil || errors.Is(err, manifest.ErrInvalid) {
+		err = errors.Join(err, partial.remove())
+	} else {
+		err = errors.Join(err, partial.close())
+	}
+	if err := errors.Join(skipErr, err); err != nil {
 		return 0, err
 	}
 	return d.totalBytes, nil
@@ -71,6 +76,11 @@ func inspectOutput(path string, overwrite bool) (fs.FileInfo, error) {
 		return nil, fmt.Errorf("output %s is or contains the working or home directory, and is never replaced: name the file or directory to create", path)
 	case !overwrite && !isEmptyDirectory(path, info):
 		return nil, fmt.Errorf("output %s: %w", path, fs.ErrExist)
+	case !info.IsDir():
+		return info, nil
+	}
+	if err := checkNoMountPoint(path); err != nil {
+		return nil, err
 	}
 	return info, nil
 }

@@ -25,6 +25,13 @@ type Item struct {
 	Root manifest.Link
 	// Totals covers the whole tree below Root.
 	Totals manifest.Totals
+	// treeOffset is the size of the files that precede the entry in the tree.
+	treeOffset int64
+}
+
+// getRootDirectory returns the root of the tree that the item is in.
+func (i Item) getRootDirectory() Item {
+	return Item{Entry: manifest.Entry{Type: manifest.EntryDirectory}, Root: i.Root, Totals: i.Totals}
 }
 
 // IsDirectory reports whether the item is a directory.

@@ -1,24 +1,38 @@
 package files
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
+
+	"github.com/gofrs/flock"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// PartialSuffix is appended to an output path to name the directory of its unfinished download.
-const PartialSuffix = ".lumen-partial"
+const (
+	// PartialSuffix is appended to an output path to name the directory of its unfinished download.
+	PartialSuffix = ".lumen-partial"
+	// lockName is the first entry of a partial output to be created, and the last to be removed.
+	lockName = "lock"
+	// maxLockAttempts bounds the retries while other downloads keep removing the directory.
+	maxLockAttempts = 16
+)
 
-// partialOutput is the private, locked directory in which a download is assembled.
+// partialOutput is the private, locked directory in which a download is assembled. Only the holder
+// of the lock changes it.
 type partialOutput struct {
 	path string
 	root *os.Root
-	lock io.Closer
+	lock *flock.Flock
 	// name is the content's entry in the directory. It depends on what is being downloaded, so
 	// a partial download of other content is never resumed as this one.
 	name string
@@ -38,48 +52,95 @@ func openPartialOutput(outputPath string, item Item) (*partialOutput, error) {
 	if err := os.MkdirAll(filepath.Dir(outputPath), 0o777); err != nil {
 		return nil, err
 	}
-	if err := os.Mkdir(p.path, 0o700); err != nil {
-		if info, statErr := os.Lstat(p.path); statErr != nil || !info.IsDir() {
-			return nil, err
-		}
+	err := p.acquireLock()
+	for attempt := 1; attempt < maxLockAttempts && errors.Is(err, fs.ErrNotExist); attempt++ {
+		err = p.acquireLock()
 	}
-	var err error
-	if p.lock, err = disk.OS.Lock(filepath.Join(p.path, "lock")); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("output %s: %w", outputPath, err)
 	}
-	if p.root, err = os.OpenRoot(p.path); err != nil {
+	p.root, err = os.OpenRoot(p.path)
+	if err != nil {
 		return nil, errors.Join(err, p.lock.Close())
 	}
 	return p, nil
 }
 
-func (p *partialOutput) commit(outputPath string, item Item, overwrite bool) error {
-	exists, err := checkReplaceable(outputPath, item, overwrite)
+// acquireLock fails with fs.ErrNotExist if another download has just removed the directory.
+func (p *partialOutput) acquireLock() error {
+	err := os.Mkdir(p.path, 0o700)
+	if errors.Is(err, fs.ErrExist) {
+		err = p.checkExisting()
+	}
 	if err != nil {
 		return err
 	}
-	contentPath := filepath.Join(p.path, p.name)
-	if !exists || !item.IsDirectory() {
-		return os.Rename(contentPath, outputPath)
+	p.lock = flock.New(filepath.Join(p.path, lockName))
+	if isLocked, err := p.lock.TryLock(); !isLocked {
+		return cmp.Or(err, disk.ErrLocked)
 	}
-	// A rename cannot replace a directory, so the old one is renamed first, and is deleted by close.
-	replacedPath := filepath.Join(p.path, "replaced")
-	if err := os.RemoveAll(replacedPath); err != nil {
-		return err
-	}
-	if err := os.Rename(outputPath, replacedPath); err != nil {
-		return err
-	}
-	if err := os.Rename(contentPath, outputPath); err != nil {
-		return errors.Join(err, os.Rename(replacedPath, outputPath))
+	// The previous holder can have unlinked the file after it was opened here.
+	locked, lockedErr := p.lock.Stat()
+	current, err := os.Stat(p.lock.Path())
+	if lockedErr != nil || err != nil || !os.SameFile(locked, current) {
+		return errors.Join(cmp.Or(lockedErr, err, fs.ErrNotExist), p.lock.Close())
 	}
 	return nil
 }
 
-func (p *partialOutput) close(keepsFiles bool) error {
-	err := errors.Join(p.root.Close(), p.lock.Close())
-	if keepsFiles {
+// checkExisting refuses a directory whose contents a download may not delete.
+func (p *partialOutput) checkExisting() error {
+	errForeign := fmt.Errorf("%s exists and is not a partial download: move it away", p.path)
+	if info, err := os.Lstat(p.path); err != nil || !info.IsDir() {
+		return cmp.Or(err, errForeign)
+	}
+	entries, err := os.ReadDir(p.path)
+	if err != nil || len(entries) == 0 {
 		return err
 	}
-	return errors.Join(err, os.RemoveAll(p.path))
+	if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == lockName }) {
+		return errForeign
+	}
+	return checkNoMountPoint(p.path)
+}
+
+// close releases the lock, and keeps the files for a later download.
+func (p *partialOutput) close() error { return errors.Join(p.root.Close(), p.lock.Close()) }
+
+// remove deletes the files while it holds the lock, and then closes the directory.
+func (p *partialOutput) remove() error {
+	entries, err := fs.ReadDir(p.root.FS(), ".")
+	for _, entry := range entries {
+		if entry.Name() != lockName {
+			err = errors.Join(err, removeTree(p.root, entry.Name()))
+		}
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("remove %s: %w", p.path, err), p.close())
+	}
+	// These removals fail if the next download has begun to use the directory.
+	if runtime.GOOS == "windows" {
+		// Windows cannot remove a file that any process has open.
+		err = p.close()
+		_ = os.Remove(p.lock.Path())
+	} else {
+		err = errors.Join(os.Remove(p.lock.Path()), p.close())
+	}
+	_ = os.Remove(p.path)
+	return err
+}
+
+// removeTree is RemoveAll for a tree that can have read-only directories.
+func removeTree(parent *os.Root, name string) error {
+	if err := parent.RemoveAll(name); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	makeWritable := func(parent *os.Root, position manifest.Position, info fs.FileInfo) error {
+		if info.IsDir() {
+			_ = parent.Chmod(position.Name, 0o700)
+		}
+		return nil
+	}
+	_ = walkDisk(context.Background(), parent, name, makeWritable, nil) // RemoveAll reports what remains.
+	return parent.RemoveAll(name)
 }

@@ -23,7 +23,7 @@ func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error
 	if err != nil {
 		return Item{}, err
 	}
-	item := Item{Root: manifest.Link{CID: root, Size: loaded.size}, Totals: manifest.Totals{Size: int64(loaded.size)}}
+	item := Item{Root: manifest.Link{CID: root, Size: loaded.chunkSize}, Totals: manifest.Totals{Size: int64(loaded.chunkSize)}}
 	if loaded.manifest != nil {
 		item.Totals = loaded.manifest.Totals
 		if loaded.manifest.Type != manifest.TypeFile {

@@ -14,26 +14,39 @@ import (
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
-// maxRecentCIDs bounds the set that deduplicates chunks. A duplicate outside it is saved again.
-const maxRecentCIDs = 1 << 16
+const (
+	// uploadWindowSize bounds the memory of one upload's chunks in flight.
+	uploadWindowSize = 64 << 20
+	// maxRecentCIDs bounds the set that deduplicates chunks. A duplicate outside it is saved again.
+	maxRecentCIDs = 1 << 16
+)
 
-// Journal records saved chunks, so that an interrupted upload can resume. Calls are serialized.
+// errStopped ends the work that depends on a refused chunk. It never reaches a caller.
+var errStopped = errors.New("another chunk of the upload was refused")
+
+// Journal records the saved chunks of an upload. Calls are serialized.
 type Journal interface {
-	// Find returns the result of an earlier upload of key.
-	Find(key chunk.Key) (upload.Result, bool)
-	// Add records a chunk of this upload, resumed or not. manifestData is nil for a raw chunk.
-	Add(result upload.Result, manifestData []byte) error
+	// Add records a chunk. manifestData is nil for a raw chunk.
+	Add(result upload.Result, manifestData []byte)
 }
 
 // PutOptions configures an upload.
 type PutOptions struct {
 	// Publisher authorizes the chunks. It is nil in an open network.
 	Publisher *identity.Publisher
+	// Memory is the budget that the upload shares with others. Nil gives it one of its own.
+	Memory *Memory
+	// Selection applies to a directory tree.
+	Selection Selection
+	// OnScan, if set, receives what PutPath is about to send. An error ends the upload.
+	OnScan func(ScanSummary) error
+	// OnEntry, if set, receives each entry of a tree once it has been read, in order.
+	OnEntry func(Item)
 	// OnChunk, if set, is called for each saved chunk, one call at a time. The root is last.
 	OnChunk func(upload.Result)
 	// OnProgress, if set, receives the content bytes saved so far, one call at a time.
 	OnProgress func(savedBytes int64)
-	// Journal, if set, makes the upload resumable.
+	// Journal, if set, keeps the receipts.
 	Journal Journal
 }
 
@@ -44,7 +57,8 @@ type PutResult struct {
 	Size int64
 }
 
-// PutReader saves everything that reader yields as one file.
+// PutReader saves everything that reader yields as one file. If it fails, one call of reader.Read
+// can still be in progress.
 func PutReader(ctx context.Context, saver Saver, reader io.Reader, options PutOptions) (PutResult, error) {
 	u := newUploader(ctx, saver, options)
 	content, err := u.putFile("the input", reader)
@@ -56,6 +70,10 @@ type uploader struct {
 	saver   Saver
 	options PutOptions
 	window  *window
+	// ctx ends with the window's, and also at the first refusal. The chunks in flight then go on, so
+	// that each reports its own outcome.
+	ctx  context.Context
+	stop context.CancelCauseFunc
 
 	mutex      sync.Mutex // Guards the fields below, and serializes the callbacks in options.
 	inFlight   map[manifest.CID]chan struct{}
@@ -65,17 +83,21 @@ type uploader struct {
 }
 
 func newUploader(ctx context.Context, saver Saver, options PutOptions) *uploader {
-	return &uploader{
-		saver: saver, options: options, window: newWindow(ctx),
+	u := &uploader{
+		saver: saver, options: options, window: newWindow(ctx, ensureMemory(options.Memory), uploadWindowSize),
 		inFlight: make(map[manifest.CID]chan struct{}), recentCIDs: make(map[manifest.CID]bool),
 	}
+	u.ctx, u.stop = context.WithCancelCause(u.window.ctx)
+	return u
 }
 
 func (u *uploader) finish(cid manifest.CID, size int64, producerErr error) (PutResult, error) {
+	if errors.Is(producerErr, errStopped) {
+		producerErr = nil
+	}
 	err := u.window.wait(producerErr)
-	// The input's error or the context's cause can be another upload's refusal.
-	if errors.Is(err, upload.ErrRefused) && len(u.refusals) > 0 {
-		err = errors.Join(u.refusals...)
+	if len(u.refusals) > 0 {
+		err = errors.Join(append(u.refusals, err)...)
 	}
 	if err != nil {
 		return PutResult{}, err
@@ -86,12 +108,12 @@ func (u *uploader) finish(cid manifest.CID, size int64, producerErr error) (PutR
 func (u *uploader) putFile(name string, reader io.Reader) (manifest.Content, error) {
 	builder := manifest.NewFileBuilder(u.startSave)
 	for isFirst := true; ; isFirst = false {
-		data, err := readChunk(reader)
-		if err == nil && isFirst {
-			err = rejectPrivateKey(name, data)
-		}
+		data, err := runInterruptibly(u.ctx, func() ([]byte, error) { return readChunk(u.ctx, reader) })
 		if err != nil {
 			return manifest.Content{}, err
+		}
+		if isFirst && identity.IsKeyFile(data) {
+			return manifest.Content{}, &ScanError{Findings: []Finding{{Path: name, Err: ErrPrivateKey}}}
 		}
 		link := manifest.Link{CID: manifest.CID{Key: chunk.Sum(data)}, Size: len(data)}
 		if link.Size > 0 || isFirst {
@@ -108,36 +130,23 @@ func (u *uploader) putFile(name string, reader io.Reader) (manifest.Content, err
 	}
 }
 
-// readChunk reads chunk.MaxSize bytes, or fewer at the end of the input. Only io.EOF itself is the
-// end. A wrapped one and io.ErrUnexpectedEOF are errors, so truncated input is never published.
-func readChunk(reader io.Reader) ([]byte, error) {
-	buffer := chunkbuffer.Acquire(chunk.MaxSize)
-	for size := 0; size < len(buffer); {
-		count, err := reader.Read(buffer[size:])
-		size += count
-		if err == io.EOF {
-			defer chunkbuffer.Release(buffer)
-			return append([]byte{}, buffer[:size]...), nil
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return buffer, nil
-}
-
 // startSave is the upload's manifest.SaveFunc. It returns once the chunk has entered the window.
 func (u *uploader) startSave(cid manifest.CID, data []byte, children []manifest.Link) error {
 	done, dependencies := u.register(cid, len(data), children)
 	if done == nil {
 		chunkbuffer.Release(data)
-		return context.Cause(u.window.ctx)
+		return context.Cause(u.ctx)
 	}
 	return u.window.start(len(data), func() func() error {
+		if u.ctx.Err() != nil {
+			return func() error { return nil }
+		}
 		return func() error {
-			if err := u.saveChunk(cid, data, dependencies); err != nil {
-				return err
+			result, err := u.obtainReceipts(data, dependencies)
+			if err != nil {
+				return u.recordFailure(cid, err)
 			}
+			u.recordSaved(cid, data, result)
 			chunkbuffer.Release(data)
 			close(done)
 			return nil
@@ -165,49 +174,51 @@ func (u *uploader) register(cid manifest.CID, size int, children []manifest.Link
 }
 
 // obtainReceipts returns no result, and sends no data, before all dependencies are saved.
-func (u *uploader) obtainReceipts(key chunk.Key, data []byte, dependencies []chan struct{}) (upload.Result, error) {
-	ctx := u.window.ctx
+func (u *uploader) obtainReceipts(data []byte, dependencies []chan struct{}) (upload.Result, error) {
+	// Only a saved chunk closes its channel. A failed one ends u.ctx.
 	waitForDependencies := func() error {
-		// Only a saved chunk closes its channel. A failed one cancels the context.
 		for _, dependency := range dependencies {
 			select {
 			case <-dependency:
-			case <-ctx.Done():
-				return ctx.Err()
+			case <-u.ctx.Done():
+				return context.Cause(u.ctx)
 			}
 		}
 		return nil
 	}
-	result, isSaved := u.findInJournal(key)
-	if saver, isEarly := u.saver.(EarlySaver); isEarly && !isSaved && len(dependencies) > 0 {
-		return saver.SaveChunkWhenReady(ctx, data, u.options.Publisher, waitForDependencies)
+	if saver, isEarly := u.saver.(EarlySaver); isEarly && len(dependencies) > 0 {
+		return saver.SaveChunkWhenReady(u.window.ctx, data, u.options.Publisher, waitForDependencies)
 	}
-	if err := waitForDependencies(); err != nil || isSaved {
-		return result, err
+	if err := waitForDependencies(); err != nil {
+		return upload.Result{}, err
 	}
-	return u.saver.SaveChunk(ctx, data, u.options.Publisher)
+	return u.saver.SaveChunk(u.window.ctx, data, u.options.Publisher)
 }
 
-func (u *uploader) saveChunk(cid manifest.CID, data []byte, dependencies []chan struct{}) error {
-	result, err := u.obtainReceipts(cid.Key, data, dependencies)
-
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if errors.Is(err, upload.ErrRefused) {
-		u.refusals = append(u.refusals, err)
-		return err
-	}
-	if err != nil {
+// recordFailure returns the error that cancels the chunks in flight, if any.
+func (u *uploader) recordFailure(cid manifest.CID, err error) error {
+	switch {
+	case u.window.ctx.Err() != nil || errors.Is(err, errStopped):
+		return nil
+	case !errors.Is(err, upload.ErrRefused):
 		return fmt.Errorf("save chunk %s: %w", cid.Key, err)
 	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.refusals = append(u.refusals, err)
+	u.stop(errStopped)
+	return nil
+}
+
+func (u *uploader) recordSaved(cid manifest.CID, data []byte, result upload.Result) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
 	if u.options.Journal != nil {
 		var manifestData []byte
 		if cid.IsManifest {
 			manifestData = data
 		}
-		if err := u.options.Journal.Add(result, manifestData); err != nil {
-			return err
-		}
+		u.options.Journal.Add(result, manifestData)
 	}
 	delete(u.inFlight, cid)
 	if len(u.recentCIDs) == maxRecentCIDs {
@@ -218,16 +229,6 @@ func (u *uploader) saveChunk(cid manifest.CID, data []byte, dependencies []chan 
 		u.options.OnChunk(result)
 	}
 	u.addProgressLocked(cid, len(data))
-	return nil
-}
-
-func (u *uploader) findInJournal(key chunk.Key) (upload.Result, bool) {
-	if u.options.Journal == nil {
-		return upload.Result{}, false
-	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return u.options.Journal.Find(key)
 }
 
 func (u *uploader) addProgressLocked(cid manifest.CID, size int) {

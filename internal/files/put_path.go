@@ -1,205 +1,114 @@
 package files
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// smallFileLookahead is the number of small files that are read at once. It hides the latency of
-// a cold disk in at most 16 MiB.
-const smallFileLookahead = 16
+// ScanSummary describes what PutPath is about to send.
+type ScanSummary struct {
+	// Size is the number of content bytes. It is 0 for a pipe or a device.
+	Size int64
+	// ExcludedCount is the number of entries that are left out. A directory counts as one.
+	ExcludedCount int
+}
 
 // PutPath saves the file or directory tree at path. A symbolic link is followed only if path
-// itself is one; inside a tree, links are stored as links.
+// itself is one; inside a tree, links are stored as links. A tree is scanned before anything is
+// sent, and gives a *ScanError if some of its entries may not be published.
 func PutPath(ctx context.Context, saver Saver, path string, options PutOptions) (PutResult, error) {
-	info, err := os.Stat(path)
+	info, err := runInterruptibly(ctx, func() (fs.FileInfo, error) { return os.Stat(path) })
 	if err != nil {
 		return PutResult{}, err
 	}
 	u := newUploader(ctx, saver, options)
 	if !info.IsDir() {
-		content, err := u.putFileAt(path)
+		content, err := u.putNamedFile(path)
 		return u.finish(content.Link.CID, content.Size, err)
 	}
-	root, err := u.putDirectory(path)
+	root, err := u.putTree(path)
 	return u.finish(root.Link.CID, root.Totals.Size, err)
 }
 
-// MeasurePath returns the number of content bytes that PutPath would save.
-func MeasurePath(ctx context.Context, path string) (int64, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return 0, err
+func (u *uploader) reportScan(summary ScanSummary) error {
+	if u.options.OnScan == nil {
+		return nil
 	}
-	if !info.IsDir() {
-		return info.Size(), nil
-	}
-	var size int64
-	err = walkSource(path, "", func(_ manifest.Position, entry fs.DirEntry) error {
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
-			size += info.Size()
+	return u.options.OnScan(summary)
+}
+
+// putNamedFile saves a file that the caller has named, which can also be a pipe or a device.
+func (u *uploader) putNamedFile(path string) (manifest.Content, error) {
+	file, err := runInterruptibly(u.ctx, func() (*os.File, error) {
+		file, err := os.Open(path)
+		if err == nil {
+			context.AfterFunc(u.ctx, func() { _ = file.Close() }) // The caller may have stopped waiting.
 		}
-		return ctx.Err()
+		return file, err
 	})
-	return size, err
-}
-
-// walkSource visits the entries below root/directory in the order of manifest.Position.Compare.
-func walkSource(root, directory string, visit func(manifest.Position, fs.DirEntry) error) error {
-	entries, err := os.ReadDir(joinSourcePath(root, directory))
 	if err != nil {
-		return err
+		return manifest.Content{}, err
 	}
-	var subdirectories []string
-	for _, entry := range entries {
-		position := manifest.Position{Directory: directory, Name: entry.Name()}
-		if err := visit(position, entry); err != nil {
-			return err
-		}
-		if entry.IsDir() {
-			subdirectories = append(subdirectories, position.Path())
-		}
+	defer file.Close()
+	source, err := newSourceFile(file)
+	if err != nil {
+		return manifest.Content{}, err
 	}
-	for _, subdirectory := range subdirectories {
-		if err := walkSource(root, subdirectory, visit); err != nil {
-			return err
-		}
+	var input io.Reader = file
+	var summary ScanSummary
+	if source.info.Mode().IsRegular() {
+		input = source
+		summary.Size = source.info.Size()
 	}
-	return nil
+	if err := u.reportScan(summary); err != nil {
+		return manifest.Content{}, err
+	}
+	return u.putFile(path, input)
 }
 
-// joinSourcePath does not clean root, which would change the meaning of "link/..".
-func joinSourcePath(root, path string) string {
-	if !os.IsPathSeparator(root[len(root)-1]) {
-		root += string(filepath.Separator)
+func (u *uploader) putTree(path string) (manifest.Page, error) {
+	tree, err := openSourceTree(path, u.options.Selection)
+	if err != nil {
+		return manifest.Page{}, err
 	}
-	return root + filepath.FromSlash(path)
-}
-
-// sourceEntry is a directory entry as read from disk.
-type sourceEntry struct {
-	entry      manifest.Entry
-	packedData []byte
-	isLarge    bool
-	err        error
-}
-
-func (u *uploader) putDirectory(root string) (manifest.Page, error) {
+	defer tree.root.Close()
+	summary, err := tree.scan(u.ctx)
+	if err == nil {
+		err = u.reportScan(summary)
+	}
+	if err != nil {
+		return manifest.Page{}, err
+	}
 	builder := manifest.NewDirectoryBuilder(u.startSave)
-	reads := make(chan chan sourceEntry, smallFileLookahead)
-	addNext := func() error {
-		source := <-<-reads
-		if source.err == nil && source.isLarge {
-			source.entry.Content, source.err = u.putFileAt(joinSourcePath(root, source.entry.Path()))
-		}
-		if source.err != nil {
-			return source.err
-		}
-		return builder.Add(source.entry, source.packedData)
-	}
-	err := walkSource(root, "", func(position manifest.Position, entry fs.DirEntry) error {
-		if len(reads) == cap(reads) {
-			if err := addNext(); err != nil {
-				return err
-			}
-		}
-		result := make(chan sourceEntry, 1)
-		reads <- result
-		go func() {
-			source := sourceEntry{entry: manifest.Entry{Position: position}}
-			source.err = source.read(joinSourcePath(root, position.Path()), entry.Type())
-			result <- source
-		}()
-		return context.Cause(u.window.ctx)
-	})
-	for err == nil && len(reads) > 0 {
-		err = addNext()
-	}
+	_, err = tree.walk(u.ctx, manifest.MaxPackedSize, func(source *sourceEntry) error { return u.addEntry(builder, source) })
 	if err != nil {
 		return manifest.Page{}, err
 	}
 	return builder.Finish()
 }
 
-func (s *sourceEntry) read(path string, mode fs.FileMode) (err error) {
-	switch mode.Type() {
-	case fs.ModeDir:
-		s.entry.Type = manifest.EntryDirectory
-		return nil
-	case fs.ModeSymlink:
-		s.entry.Type = manifest.EntrySymlink
-		s.entry.Target, err = os.Readlink(path)
-		s.entry.Target = filepath.ToSlash(s.entry.Target)
-		return err
-	case 0:
-		return s.readFile(path)
+func (u *uploader) addEntry(builder *manifest.DirectoryBuilder, source *sourceEntry) (err error) {
+	if source.err != nil {
+		return fmt.Errorf("the tree changed after it was scanned: %w", &ScanError{Findings: []Finding{source.getFinding()}})
 	}
-	return fmt.Errorf("%s is a socket, device or named pipe: only regular files, directories and symbolic links can be stored", path)
-}
-
-func (s *sourceEntry) readFile(path string) error {
-	file, info, err := openSource(path)
-	if err != nil {
-		return err
+	packedData := source.head
+	if source.size > manifest.MaxPackedSize {
+		packedData = nil
+		source.Content, err = u.putFile(source.localPath, io.MultiReader(bytes.NewReader(source.head), source.file))
+		if err != nil {
+			return err
+		}
 	}
-	defer file.Close()
-	if info.Mode()&0o100 != 0 {
-		s.entry.Type = manifest.EntryExecutable
+	if u.options.OnEntry != nil {
+		item := Item{Entry: source.Entry}
+		item.Content.Size = source.size
+		u.options.OnEntry(item)
 	}
-	if s.isLarge = info.Size() > manifest.MaxPackedSize; s.isLarge {
-		return nil
-	}
-	s.packedData = make([]byte, info.Size())
-	readSize, err := io.ReadFull(file, s.packedData)
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-		return err
-	}
-	if err := rejectPrivateKey(path, s.packedData); err != nil {
-		return err
-	}
-	return checkUnchanged(file, info, int64(readSize))
-}
-
-func (u *uploader) putFileAt(path string) (manifest.Content, error) {
-	file, info, err := openSource(path)
-	if err != nil {
-		return manifest.Content{}, err
-	}
-	defer file.Close()
-	content, err := u.putFile(path, file)
-	if err != nil || !info.Mode().IsRegular() {
-		return content, err
-	}
-	return content, checkUnchanged(file, info, content.Size)
-}
-
-func openSource(path string) (*os.File, fs.FileInfo, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, nil, errors.Join(err, file.Close())
-	}
-	return file, info, nil
-}
-
-// checkUnchanged fails if the bytes read may mix two versions of the file.
-func checkUnchanged(file *os.File, before fs.FileInfo, readSize int64) error {
-	after, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if after.Size() != readSize || before.Size() != readSize || !after.ModTime().Equal(before.ModTime()) {
-		return fmt.Errorf("%s changed while it was being read", file.Name())
-	}
-	return nil
+	return builder.Add(source.Entry, packedData)
 }

@@ -89,12 +89,12 @@ func (r *Resolver) scan(ctx context.Context, directory Item, start manifest.Posi
 			return
 		}
 		s := scanner{resolver: r, start: start, isInRange: isInRange, loadsFileManifests: loadsFileManifests}
-		s.visit = func(entry manifest.Entry) bool {
-			return yield(Item{Entry: entry, Root: directory.Root, Totals: directory.Totals}, nil)
+		s.visit = func(entry manifest.Entry, treeOffset int64) bool {
+			return yield(Item{Entry: entry, Root: directory.Root, Totals: directory.Totals, treeOffset: treeOffset}, nil)
 		}
 		root, err := r.load(ctx, directory.Root)
 		if err == nil {
-			err = s.scanManifest(ctx, root.manifest, nil, 1)
+			err = s.scanManifest(ctx, root.manifest, 0, nil, 1)
 		}
 		if err != nil && !errors.Is(err, errScanEnd) {
 			yield(Item{}, err)
@@ -108,14 +108,14 @@ type scanner struct {
 	resolver           *Resolver
 	start              manifest.Position
 	isInRange          func(manifest.Position) bool
-	visit              func(manifest.Entry) bool
+	visit              func(entry manifest.Entry, treeOffset int64) bool
 	loadsFileManifests bool
 }
 
 // scanManifest scans m, whose positions are less than limit unless that is nil.
-func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, limit *manifest.Position, depth int) error {
+func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, treeOffset int64, limit *manifest.Position, depth int) error {
 	if m.Type == manifest.TypeDirectory {
-		return s.scanEntries(ctx, m.Entries)
+		return s.scanEntries(ctx, m, treeOffset)
 	}
 	if depth == manifest.MaxDepth {
 		return errTooDeep
@@ -140,7 +140,7 @@ func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, limit 
 		if err != nil {
 			return err
 		}
-		if err := s.scanManifest(ctx, child, childLimit, depth+1); err != nil {
+		if err := s.scanManifest(ctx, child, treeOffset+m.Offsets[index], childLimit, depth+1); err != nil {
 			return err
 		}
 	}
@@ -165,11 +165,13 @@ func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (
 	}
 	m, position := root.manifest, manifest.Position{Directory: directory.Path(), Name: name}
 	var limit *manifest.Position
+	var treeOffset int64
 	for depth := 1; m.Type != manifest.TypeDirectory; depth++ {
 		if depth == manifest.MaxDepth {
 			return Item{}, false, errTooDeep
 		}
 		index := findPage(m.Pages, position)
+		treeOffset += m.Offsets[index]
 		if index+1 < len(m.Pages) {
 			limit = &m.Pages[index+1].First
 		}
@@ -181,7 +183,7 @@ func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (
 	if index == len(m.Entries) || m.Entries[index].Position != position {
 		return Item{}, false, nil
 	}
-	return Item{Entry: m.Entries[index], Root: directory.Root, Totals: directory.Totals}, true, nil
+	return Item{Entry: m.Entries[index], Root: directory.Root, Totals: directory.Totals, treeOffset: treeOffset + m.Offsets[index]}, true, nil
 }
 
 func (r *Resolver) loadPage(ctx context.Context, page manifest.Page, limit *manifest.Position) (*manifest.Manifest, error) {
@@ -196,8 +198,9 @@ func (r *Resolver) loadPage(ctx context.Context, page manifest.Page, limit *mani
 	return loaded.manifest, nil
 }
 
-func (s *scanner) scanEntries(ctx context.Context, entries []manifest.Entry) error {
-	entries = entries[findEntry(entries, s.start):]
+func (s *scanner) scanEntries(ctx context.Context, m *manifest.Manifest, treeOffset int64) error {
+	first := findEntry(m.Entries, s.start)
+	entries := m.Entries[first:]
 	var upcomingLinks []manifest.Link
 	if s.loadsFileManifests {
 		for _, entry := range entries {
@@ -215,8 +218,8 @@ func (s *scanner) scanEntries(ctx context.Context, entries []manifest.Entry) err
 	for range manifestLookahead {
 		loadNext()
 	}
-	for _, entry := range entries {
-		if !s.isInRange(entry.Position) || !s.visit(entry) {
+	for index, entry := range entries {
+		if !s.isInRange(entry.Position) || !s.visit(entry, treeOffset+m.Offsets[first+index]) {
 			return errScanEnd
 		}
 		if entry.Content.Link.CID.IsManifest {

@@ -70,7 +70,7 @@ func readTree(root string) tree {
 }
 
 func putTree(t *testing.T, store *filestest.Store, source string) manifest.CID {
-	return must(PutPath(t.Context(), store, source, PutOptions{})).CID
+	return must(PutPath(t.Context(), store, source, PutOptions{Selection: Selection{Include: []string{"*"}}})).CID
 }
 
 func makeWideTree(fileCount, fileSize int) tree {
@@ -94,8 +94,15 @@ func TestTreeRoundTrip(t *testing.T) {
 	}
 	store, source := new(filestest.Store), entries.create(t)
 	var saved chunkList
-	result := must(PutPath(t.Context(), store, source, PutOptions{OnChunk: saved.add}))
-	if len(saved) > 15 || result.Size != must(MeasurePath(t.Context(), source)) {
+	var scanned ScanSummary
+	result := must(PutPath(t.Context(), store, source, PutOptions{
+		Selection: Selection{Include: []string{"dangling", "up"}}, OnChunk: saved.add,
+		OnScan: func(summary ScanSummary) error {
+			scanned = summary
+			return nil
+		},
+	}))
+	if len(saved) > 15 || result.Size != scanned.Size {
 		t.Fatalf("%d chunks, %d bytes", len(saved), result.Size)
 	}
 	for _, path := range []string{"", "d1", "d1/two", "run", "empty", "void"} {
@@ -277,12 +284,11 @@ func TestCollidingEntryIsNeverReused(t *testing.T) {
 	outside := t.TempDir()
 	root := must(os.OpenRoot(tree{"d/link": "link:" + outside, "d/file": "file:first"}.create(t)))
 	defer root.Close()
-	w := &treeWriter{root: root}
-	directory := Item{Entry: manifest.Entry{Type: manifest.EntryDirectory}}
-	otherSpelling := map[string]fs.FileMode{"LINK": fs.ModeDir, "FILE": 0}
-	directoryErr := w.addItem(w.locate("d", "link", directory, otherSpelling), directory)
-	fileErr := w.addItem(w.locate("d", "file", Item{}, otherSpelling), Item{})
-	if !errors.Is(directoryErr, ErrUnusableName) || !errors.Is(fileErr, ErrUnusableName) || !bytes.Equal(must(root.ReadFile("d/file")), []byte("first")) {
-		t.Fatalf("got %v and %v, expected ErrUnusableName", directoryErr, fileErr)
+	cursor := newDirectoryCursor(root)
+	defer cursor.close()
+	directoryErr := (&outputFile{position: manifest.Position{Directory: "d", Name: "link"}, mode: fs.ModeDir}).createDirectoryOrLink(cursor, "")
+	fileErr := (&outputFile{position: manifest.Position{Directory: "d", Name: "file"}}).allocate(cursor, 0)
+	if !errors.Is(directoryErr, ErrUnsupportedEntry) || !errors.Is(fileErr, ErrUnsupportedEntry) || !bytes.Equal(must(root.ReadFile("d/file")), []byte("first")) {
+		t.Fatalf("got %v and %v, expected ErrUnsupportedEntry", directoryErr, fileErr)
 	}
 }

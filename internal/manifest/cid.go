@@ -22,6 +22,11 @@ type CID struct {
 
 // ParseCID parses a CIDv1 in any multibase encoding.
 func ParseCID(text string) (CID, error) {
+	// Base 2 is the longest encoding. Decoding some bases takes quadratic time.
+	const maxTextSize = 1 + 8*(4+len(chunk.Key{}))
+	if len(text) > maxTextSize {
+		return CID{}, fmt.Errorf("%w %.100q: it has %d characters, expected 59", ErrInvalidCID, text, len(text))
+	}
 	decoded, err := cid.Decode(text)
 	if err != nil {
 		return CID{}, fmt.Errorf("%w %.100q: expected 59 characters that start with bafkr4i or bafyr4i", ErrInvalidCID, text)

@@ -166,8 +166,10 @@ type Manifest struct {
 	Parts   []Content
 	Entries []Entry
 	Pages   []Page
-	// Totals is derived by Encode and Decode.
-	Totals Totals
+	// Totals is derived by Encode and Decode, and so is Offsets: for each element of the list, the
+	// content bytes of those before it.
+	Totals  Totals
+	Offsets []int64
 }
 
 // GetPositionRange returns the first and last position that a directory or index manifest lists.
@@ -207,6 +209,7 @@ func (m *Manifest) ListLinks() []Link {
 // validate checks every rule that involves only this manifest, and sets Totals.
 func (m *Manifest) validate() error {
 	m.Totals = Totals{}
+	m.Offsets = make([]int64, 0, len(m.Parts)+len(m.Entries)+len(m.Pages))
 	switch m.Type {
 	case TypeFile:
 		return m.validateParts()
@@ -229,7 +232,7 @@ func (m *Manifest) validateParts() error {
 		if part.Size < minPartSize && index < len(m.Parts)-1 {
 			return fmt.Errorf("part %d has %d bytes, minimum is %d", index, part.Size, minPartSize)
 		}
-		if err := cmp.Or(part.validate(), m.Totals.add(Totals{Size: part.Size})); err != nil {
+		if err := cmp.Or(part.validate(), m.addElement(Totals{Size: part.Size})); err != nil {
 			return fmt.Errorf("part %d: %w", index, err)
 		}
 	}
@@ -244,7 +247,7 @@ func (m *Manifest) validateEntries() error {
 		if err := entry.Validate(); err != nil {
 			return err
 		}
-		if err := cmp.Or(entry.validateFields(), m.Totals.add(Totals{Size: entry.Content.Size, EntryCount: 1})); err != nil {
+		if err := cmp.Or(entry.validateFields(), m.addElement(Totals{Size: entry.Content.Size, EntryCount: 1})); err != nil {
 			return fmt.Errorf("entry %q: %w", entry.Path(), err)
 		}
 	}
@@ -262,7 +265,7 @@ func (m *Manifest) validatePages() error {
 		if !page.Link.CID.IsManifest || page.Totals.EntryCount == 0 {
 			return fmt.Errorf("page %d is empty or not a manifest", index)
 		}
-		if err := cmp.Or(page.First.Validate(), page.Link.validate(), m.Totals.add(page.Totals)); err != nil {
+		if err := cmp.Or(page.First.Validate(), page.Link.validate(), m.addElement(page.Totals)); err != nil {
 			return fmt.Errorf("page %d: %w", index, err)
 		}
 	}
@@ -303,6 +306,11 @@ func (l Link) validate() error {
 		return fmt.Errorf("chunk %s has size %d, expected 1 to %d", l.CID, l.Size, limit)
 	}
 	return nil
+}
+
+func (m *Manifest) addElement(totals Totals) error {
+	m.Offsets = append(m.Offsets, m.Totals.Size)
+	return m.Totals.add(totals)
 }
 
 func (t *Totals) add(other Totals) error {

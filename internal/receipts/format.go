@@ -1,6 +1,5 @@
-// Package receipts keeps the receipts of uploads: as a journal from which an interrupted upload
-// resumes, and as a bundle that proves offline that content was saved. docs/formats.md specifies
-// the bundle.
+// Package receipts keeps the receipts of an upload as a bundle, which proves offline that content was
+// saved. docs/formats.md specifies it.
 package receipts
 
 import (

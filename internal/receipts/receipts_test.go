@@ -32,24 +32,16 @@ func (seeds signingSaver) SaveChunk(_ context.Context, data []byte, _ *identity.
 
 var fiveSigners = signingSaver{1, 2, 3, 4, 5}
 
-func openJournal(t testing.TB, directory, source string, resumes bool) *Journal {
-	journal, err := OpenJournal(directory, testNetwork, source, resumes)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(journal.Close)
-	return journal
-}
-
 // makeBundle returns the bundle of a file of two chunks.
 func makeBundle(t testing.TB, saver signingSaver) string {
 	directory := t.TempDir()
-	journal := openJournal(t, directory, "source", true)
+	journal := OpenJournal(directory, testNetwork)
 	result, err := files.PutReader(t.Context(), saver, bytes.NewReader(make([]byte, chunk.MaxSize+1)), files.PutOptions{Journal: journal})
 	if err != nil {
 		t.Fatal(err)
 	}
 	commitErr := journal.Commit(result.CID)
+	journal.Close()
 	bundle, err := os.ReadFile(GetBundlePath(directory, testNetwork, result.CID))
 	remaining, _ := filepath.Glob(filepath.Join(directory, "*", "uploads", "*"))
 	if err != nil || commitErr != nil || len(remaining) > 0 {
@@ -84,26 +76,20 @@ func TestVerify(t *testing.T) {
 	}
 }
 
-func TestJournalResumesOnlyVerifiedChunks(t *testing.T) {
+func TestFailedJournalStoresNoBundle(t *testing.T) {
 	directory := t.TempDir()
-	saved, _ := fiveSigners.SaveChunk(t.Context(), []byte("saved"), nil)
-	short, _ := fiveSigners[:4].SaveChunk(t.Context(), []byte("short"), nil)
-	interrupted := openJournal(t, directory, "source", true)
-	_, tornErr := interrupted.file.WriteString("{\"key\":\"12\n")
-	if err := errors.Join(tornErr, interrupted.Add(short, nil), interrupted.Add(saved, nil)); err != nil {
-		t.Fatal(err)
-	}
-	interrupted.Close()
-
-	resumed := openJournal(t, directory, "source", true)
-	if result, ok := resumed.Find(saved.Key); !ok || !slices.Equal(result.Receipts, saved.Receipts) {
-		t.Fatalf("got %+v, %t", result, ok)
-	}
-	_, hasShort := resumed.Find(short.Key)
-	_, inOtherSource := openJournal(t, directory, "other", true).Find(saved.Key)
-	_, withoutResume := openJournal(t, directory, "source", false).Find(saved.Key)
-	if hasShort || inOtherSource || withoutResume {
-		t.Fatalf("found short %t, in another source %t, without resume %t", hasShort, inOtherSource, withoutResume)
+	unwritable := OpenJournal(directory, testNetwork)
+	_ = unwritable.file.Close()
+	for _, journal := range []*Journal{OpenJournal(unwritable.file.Name(), testNetwork), unwritable} {
+		result, err := files.PutReader(t.Context(), fiveSigners, strings.NewReader("content"), files.PutOptions{Journal: journal})
+		if err != nil {
+			t.Fatalf("the upload failed with its journal: %v", err)
+		}
+		commitErr := journal.Commit(result.CID)
+		journal.Close()
+		if _, err := os.Stat(GetBundlePath(directory, testNetwork, result.CID)); commitErr == nil || err == nil {
+			t.Fatalf("Commit returned %v, and the bundle's status is %v", commitErr, err)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -19,6 +20,10 @@ type Store struct {
 	// or fail it.
 	BeforeFetch func(context.Context, download.Request) error
 	BeforeSave  func(context.Context, chunk.Key) error
+	// BeforeBlock, if set, is like BeforeFetch for each block that a fetch transfers.
+	BeforeBlock func(ctx context.Context, key chunk.Key, index int) error
+	// BlockCount is the number of blocks that fetches have transferred.
+	BlockCount atomic.Int64
 
 	mutex    sync.Mutex
 	chunks   map[chunk.Key][]byte
@@ -35,6 +40,13 @@ func (s *Store) Add(data []byte) chunk.Key {
 	}
 	s.chunks[key] = bytes.Clone(data)
 	return key
+}
+
+// Remove deletes a chunk.
+func (s *Store) Remove(key chunk.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.chunks, key)
 }
 
 // Get returns a stored chunk, which must not be modified.
@@ -94,9 +106,34 @@ func (s *Store) fetch(ctx context.Context, request download.Request) ([]byte, er
 	case request.Size != download.UnknownSize && request.Size != len(data):
 		return nil, download.ErrWrongSize
 	}
-	data = data[request.Offset:]
-	if request.Length > 0 {
-		data = data[:request.Length]
+	return s.transferBlocks(ctx, request, data)
+}
+
+// transferBlocks uses the request's buffer and callback as the downloader does.
+func (s *Store) transferBlocks(ctx context.Context, request download.Request, data []byte) ([]byte, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
 	}
-	return append(request.Buffer[:0], data...), nil
+	offset, end := request.GetRange(len(data))
+	firstIndex := offset / chunk.BlockSize
+	source := data[firstIndex*chunk.BlockSize : min(chunk.CountBlocks(end)*chunk.BlockSize, len(data))]
+	buffer := slices.Grow(request.Buffer[:0], len(source))[:len(source)]
+	for start := 0; start < len(source); start += chunk.BlockSize {
+		index := firstIndex + start/chunk.BlockSize
+		block := buffer[start:min(start+chunk.BlockSize, len(source))]
+		if request.IsResumed && bytes.HasPrefix(source[start:], block) {
+			continue
+		}
+		if s.BeforeBlock != nil {
+			if err := s.BeforeBlock(ctx, request.Key, index); err != nil {
+				return nil, err
+			}
+		}
+		copy(block, source[start:])
+		s.BlockCount.Add(1)
+		if request.OnBlock != nil {
+			request.OnBlock(download.Block{ChunkSize: len(data), Index: index, Data: block})
+		}
+	}
+	return buffer[offset%chunk.BlockSize:][:end-offset], nil
 }

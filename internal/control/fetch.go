@@ -1,0 +1,228 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
+	"github.com/lumen-archive/lumen/internal/download"
+)
+
+const (
+	// blockInterval is how often the node passes on the blocks of a fetch in progress.
+	blockInterval = 200 * time.Millisecond
+
+	// Events are the frames between the start of a fetch and its result.
+	eventBlocks = "blocks"
+	eventLate   = "late"
+)
+
+// fetchArguments is the part of a download.Request that crosses the socket. It is a type of its
+// own, so that a new field of Request neither breaks nor extends the protocol.
+type fetchArguments struct {
+	Key                  chunk.Key
+	Size, Offset, Length int
+	Stream               uint64
+	Timeout              time.Duration
+	IsUnordered          bool
+	FollowingBytes       int64
+	// IsResumed means that the call's body is the request's buffer.
+	IsResumed bool
+	// The caller asks for each kind of event.
+	SendsBlocks, SendsLate bool
+}
+
+func newFetchArguments(r download.Request) fetchArguments {
+	offset, end := r.GetRange(r.Size)
+	isAligned := offset%chunk.BlockSize == 0 && (end%chunk.BlockSize == 0 || end == r.Size)
+	return fetchArguments{
+		Key: r.Key, Size: r.Size, Offset: r.Offset, Length: r.Length, Stream: r.Stream, Timeout: r.Timeout,
+		IsUnordered: r.IsUnordered, FollowingBytes: r.FollowingBytes, IsResumed: r.IsResumed,
+		SendsBlocks: r.OnBlock != nil && isAligned && len(r.Buffer) == end-offset, SendsLate: r.OnLate != nil,
+	}
+}
+
+func (a fetchArguments) buildRequest() download.Request {
+	return download.Request{
+		Key: a.Key, Size: a.Size, Offset: a.Offset, Length: a.Length, Stream: a.Stream, Timeout: a.Timeout,
+		IsUnordered: a.IsUnordered, FollowingBytes: a.FollowingBytes,
+	}
+}
+
+// StartFetch implements files.Fetcher. The node verifies the data. OnBlock is called only if the
+// request's range consists of whole blocks and has the length of Buffer, and gets no block hashes.
+func (c *Client) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
+	previous, markStarted := c.joinStream(request.Stream)
+	results := make(chan download.Result, 1)
+	go func() {
+		defer markStarted()
+		if previous != nil {
+			select {
+			case <-previous:
+			case <-ctx.Done():
+			}
+		}
+		results <- c.fetch(ctx, request, markStarted)
+	}()
+	return results
+}
+
+// joinStream returns the channel that is closed when the stream's previous fetch has started.
+func (c *Client) joinStream(streamID uint64) (previous <-chan struct{}, markStarted func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	started := make(chan struct{})
+	previous = c.lastStarted[streamID]
+	c.lastStarted[streamID] = started
+	return previous, sync.OnceFunc(func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		close(started)
+		if c.lastStarted[streamID] == started {
+			delete(c.lastStarted, streamID)
+		}
+	})
+}
+
+func (c *Client) fetch(ctx context.Context, request download.Request, onStart func()) (result download.Result) {
+	if err := request.Validate(); err != nil {
+		return download.Result{Err: err}
+	}
+	receiver := &eventReceiver{request: request}
+	fetchCall := call{
+		method: methodFetch, arguments: newFetchArguments(request), result: &result.Trace, buffer: request.Buffer,
+		onStart: onStart, onEvent: receiver.receiveEvent,
+	}
+	if request.IsResumed {
+		fetchCall.body = request.Buffer[:request.Size]
+	}
+	result.Data, result.Err = c.run(ctx, fetchCall)
+	if result.Err == nil && receiver.hasBlocks {
+		result.Data = request.Buffer
+	}
+	return result
+}
+
+// eventReceiver passes the events of a fetch to its request's callbacks, each once.
+type eventReceiver struct {
+	request           download.Request
+	blocks            chunk.BlockTracker
+	hasBlocks, isLate bool
+}
+
+func (r *eventReceiver) receiveEvent(event header, bodySize int, body io.Reader) error {
+	if event.Method == eventLate {
+		if !r.isLate && r.request.OnLate != nil {
+			r.request.OnLate()
+		}
+		r.isLate = true
+		return nil
+	}
+	start := event.Offset - r.request.Offset
+	if r.request.OnBlock == nil || start < 0 || start > len(r.request.Buffer)-bodySize {
+		return fmt.Errorf("event %q with %d bytes at offset %d is outside the request", event.Method, bodySize, event.Offset)
+	}
+	data := r.request.Buffer[start:][:bodySize]
+	if _, err := io.ReadFull(body, data); err != nil {
+		return err
+	}
+	r.hasBlocks = true
+	index := event.Offset / chunk.BlockSize
+	for block := range slices.Chunk(data, chunk.BlockSize) {
+		if !r.blocks.IsVerified(index) {
+			r.blocks.MarkVerified(index)
+			r.request.OnBlock(download.Block{ChunkSize: r.request.Size, Index: index, Data: block})
+		}
+		index++
+	}
+	return nil
+}
+
+// getFetchSize returns the size of the blocks that cover a valid request, or 0 if it is unknown.
+func getFetchSize(request download.Request) int {
+	if request.Size == download.UnknownSize {
+		return 0
+	}
+	offset, end := request.GetRange(request.Size)
+	return min(chunk.CountBlocks(end)*chunk.BlockSize, request.Size) - offset/chunk.BlockSize*chunk.BlockSize
+}
+
+func (s *Server) serveFetch(c *serverCall) error {
+	var arguments fetchArguments
+	if err := json.Unmarshal(c.request.Value, &arguments); err != nil {
+		return err
+	}
+	request := arguments.buildRequest()
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	buffer, release, err := s.admitCall(c, getFetchSize(request))
+	if err != nil {
+		return err
+	}
+	defer release()
+	defer chunkbuffer.Release(buffer)
+	request.Buffer = buffer
+	request.IsResumed = arguments.IsResumed
+
+	sender := &eventSender{conn: c.conn, offset: request.Offset, late: make(chan struct{}, 1)}
+	if arguments.SendsBlocks {
+		request.OnBlock = func(block download.Block) {
+			sender.blocks.MarkIfInBuffer(block.Index, block.Data, buffer, sender.offset)
+		}
+	}
+	if arguments.SendsLate {
+		request.OnLate = func() { sender.late <- struct{}{} }
+	}
+	results := s.fetcher.StartFetch(c.ctx, request)
+	sendFrame(c.conn, header{}, nil)
+	result := sender.waitForResult(results, buffer)
+	switch {
+	case result.Err != nil:
+		sender.sendBlocks(buffer)
+		return result.Err
+	case arguments.SendsBlocks:
+		sender.blocks.MarkRangeVerified(request.Offset, request.Offset+len(result.Data))
+		sender.sendBlocks(result.Data)
+		result.Data = nil
+	}
+	return sendResult(c.conn, result.Trace, result.Data)
+}
+
+// eventSender sends the events of a fetch from the call's goroutine, because callbacks may not block.
+type eventSender struct {
+	conn   net.Conn
+	offset int
+	blocks chunk.BlockTracker
+	late   chan struct{}
+}
+
+func (s *eventSender) waitForResult(results <-chan download.Result, buffer []byte) download.Result {
+	ticker := time.NewTicker(blockInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case result := <-results:
+			return result
+		case <-ticker.C:
+			s.sendBlocks(buffer)
+		case <-s.late:
+			sendFrame(s.conn, header{Method: eventLate}, nil)
+		}
+	}
+}
+
+// sendBlocks sends the verified blocks of data that it has not sent yet.
+func (s *eventSender) sendBlocks(data []byte) {
+	for start, end := range s.blocks.TakeRuns(s.offset + len(data)) {
+		start = max(start, s.offset)
+		sendFrame(s.conn, header{Method: eventBlocks, Offset: start}, data[start-s.offset:end-s.offset])
+	}
+}

@@ -1,0 +1,180 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+)
+
+const (
+	// checkpointInterval is the most progress that a killed download loses.
+	checkpointInterval = 500 * time.Millisecond
+	// maxFirstCopies bounds the chunks that are remembered so that a repeated one is not fetched.
+	maxFirstCopies = 64 << 10
+)
+
+// firstCopy is where a whole chunk is in the output once done is closed.
+type firstCopy struct {
+	span span
+	done <-chan struct{}
+}
+
+// diskTask writes one task's extent to its files. It writes blocks as they arrive, because a
+// download's open chunks finish together, and an interruption would otherwise lose them all.
+type diskTask struct {
+	*task
+	writer  *treeWriter
+	request download.Request
+	blocks  chunk.BlockTracker
+}
+
+func (w *treeWriter) startDiskTask(t *task) error {
+	done := make(chan struct{})
+	first, isRepeated := w.firstCopies[t.link]
+	if !isRepeated && t.spans[0].length == t.link.Size {
+		if len(w.firstCopies) == maxFirstCopies {
+			clear(w.firstCopies)
+		}
+		w.firstCopies[t.link] = firstCopy{span: t.spans[0], done: done}
+	}
+	return w.startTask(t, func(request download.Request) func() error {
+		d := &diskTask{task: t, writer: w, request: request}
+		run := d.resume
+		switch {
+		case isRepeated && t.isWhole():
+			run = func() error { return d.copyFrom(first) }
+		case !w.isResumed || !t.isWhole():
+			run = d.startFetch()
+		}
+		return func() error {
+			defer close(done)
+			return d.skipOrFail(run())
+		}
+	})
+}
+
+func (d *diskTask) skipOrFail(cause error) (err error) {
+	for index := 0; index < len(d.spans) && cause != nil && err == nil; index++ {
+		err = d.writer.skipOrFail(cause, d.spans[index].file)
+	}
+	return err
+}
+
+// copyFrom takes the chunk from another file of the output.
+func (d *diskTask) copyFrom(first firstCopy) error {
+	<-first.done
+	d.readSpans([]span{first.span})
+	if chunk.Sum(d.request.Buffer) != d.link.CID.Key {
+		return d.startFetch()()
+	}
+	return d.writeRemainder(d.request.Buffer)
+}
+
+// resume keeps what an earlier download wrote. It trusts nothing but the chunk's key, so it needs no
+// journal and survives a power loss.
+func (d *diskTask) resume() error {
+	data := d.request.Buffer
+	isOnlyCopy := d.readSpans(d.spans)
+	switch {
+	case chunk.Sum(data) != d.link.CID.Key:
+		// Checking blocks costs a round trip for their hashes.
+		d.request.IsResumed = bytes.Count(data, []byte{0}) < len(data)
+		return d.startFetch()()
+	case isOnlyCopy:
+		d.writer.addProgress(d.size)
+		return nil
+	}
+	return d.writeRemainder(data)
+}
+
+// readSpans fills the buffer of a whole chunk from disk. It reports whether it has read every byte
+// of spans, each to another position.
+func (d *diskTask) readSpans(spans []span) (isOnlyCopy bool) {
+	cursor := newDirectoryCursor(d.writer.root)
+	defer cursor.close()
+	isOnlyCopy = true
+	end := 0
+	for _, s := range spans {
+		if s.chunkOffset < end || !s.file.readAt(cursor, d.request.Buffer[s.chunkOffset:][:s.length], s.fileOffset) {
+			isOnlyCopy = false
+		}
+		end = max(end, s.chunkOffset+s.length)
+	}
+	return isOnlyCopy
+}
+
+func (d *diskTask) startFetch() (finish func() error) {
+	d.request.OnBlock = func(block download.Block) {
+		d.blocks.MarkIfInBuffer(block.Index, block.Data, d.request.Buffer, d.offset)
+	}
+	wait := d.writer.startFetch(d.task, d.request)
+	results := make(chan download.Result, 1)
+	go func() {
+		data, err := wait()
+		results <- download.Result{Data: data, Err: err}
+	}()
+	return func() error {
+		checkpoints := time.NewTicker(checkpointInterval)
+		defer checkpoints.Stop()
+		for {
+			select {
+			case <-checkpoints.C:
+				if err := d.writeVerified(d.request.Buffer); err != nil {
+					d.writer.window.cancel(err) // The fetch still owns the buffer.
+				}
+			case result := <-results:
+				if result.Err != nil {
+					return cmp.Or(d.writeVerified(d.request.Buffer), result.Err)
+				}
+				return d.writeRemainder(result.Data)
+			}
+		}
+	}
+}
+
+// writeRemainder writes the blocks of the verified extent that no checkpoint has written.
+func (d *diskTask) writeRemainder(data []byte) error {
+	d.blocks.MarkRangeVerified(d.offset, d.offset+d.length)
+	return d.writeVerified(data)
+}
+
+// writeVerified writes each run of verified blocks that is not on disk yet.
+func (d *diskTask) writeVerified(data []byte) error {
+	cursor := newDirectoryCursor(d.writer.root)
+	defer cursor.close()
+	for start, end := range d.blocks.TakeRuns(d.link.Size) {
+		if err := d.writeRange(cursor, data, start, end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeRange writes the chunk's bytes from start to end. data begins at the extent's offset.
+func (d *diskTask) writeRange(cursor *directoryCursor, data []byte, start, end int) error {
+	writtenBytes := 0
+	for _, s := range d.spans {
+		from, to := max(start, s.chunkOffset), min(end, s.chunkOffset+s.length)
+		if from >= to {
+			continue
+		}
+		// An interrupted download saves one copy of its blocks, but not every repetition.
+		if ctx := d.writer.window.ctx; writtenBytes >= chunk.MaxSize && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		err := s.file.writeAt(cursor, data[from-d.offset:to-d.offset], s.fileOffset+int64(from-s.chunkOffset))
+		if err != nil {
+			err = d.writer.skipOrFail(err, s.file)
+		}
+		if err != nil {
+			return err
+		}
+		writtenBytes = min(writtenBytes+to-from, chunk.MaxSize)
+		d.writer.addProgress(int64(to - from))
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+var errSpecialFile = errors.New("is a socket, device or named pipe: only regular files, directories and symbolic links can be stored")
+
+// sourceEntry is an entry of a tree on disk.
+type sourceEntry struct {
+	manifest.Entry
+	// localPath names the entry in messages.
+	localPath string
+	scope     directoryScope
+	size      int64
+	// head is a small file's content, or the start of a large one, whose remainder is in file.
+	head []byte
+	file *sourceFile
+	// err says why the entry may not be published.
+	err error
+}
+
+func (s *sourceEntry) getFinding() Finding {
+	err := s.err
+	if pathErr, hasPath := errors.AsType[*fs.PathError](err); hasPath {
+		err = pathErr.Err
+	}
+	return Finding{Path: s.localPath, Err: err}
+}
+
+func (s *sourceEntry) close() {
+	if s.file != nil {
+		_ = s.file.file.Close() // It was only read.
+	}
+}
+
+// inspect reads and checks the entry that info describes. A file of at most maxWholeSize bytes is
+// read whole.
+func (s *sourceEntry) inspect(tree *sourceTree, parent *os.Root, info fs.FileInfo, maxWholeSize int64) (err error) {
+	if err := s.Validate(); err != nil {
+		return err
+	}
+	switch info.Mode().Type() {
+	case fs.ModeDir:
+		s.Type = manifest.EntryDirectory
+	case fs.ModeSymlink:
+		return s.readLink(tree.root, parent)
+	case 0:
+		err = s.readFile(parent, info, maxWholeSize)
+	default:
+		return errSpecialFile
+	}
+	switch {
+	case err != nil:
+		return err
+	case identity.IsKeyFile(s.head):
+		return ErrPrivateKey
+	case s.scope.isIncluded:
+		return nil
+	}
+	reason := cmp.Or(describeSecretContent(s.head), describeSecretName(s.Position))
+	if reason == "" && !s.scope.allowsOwnerOnly && isOwnerOnly(info.Mode()) {
+		reason = fmt.Sprintf("only its owner may read it, mode %04o", info.Mode().Perm())
+	}
+	if reason != "" {
+		return fmt.Errorf("%w (%s)", ErrLikelySecret, reason)
+	}
+	return nil
+}
+
+func isOwnerOnly(mode fs.FileMode) bool { return mode&0o044 == 0 }
+
+func (s *sourceEntry) readFile(parent *os.Root, listed fs.FileInfo, maxWholeSize int64) error {
+	// The entry can have become a link or a named pipe since it was listed.
+	file, err := parent.OpenFile(s.Name, os.O_RDONLY|nonblockingFlag, 0)
+	if err != nil {
+		return err
+	}
+	s.file, err = newSourceFile(file)
+	if err != nil {
+		return err
+	}
+	info := s.file.info
+	if !os.SameFile(info, listed) || info.Mode() != listed.Mode() {
+		return errChanged
+	}
+	if info.Mode()&0o100 != 0 {
+		s.Type = manifest.EntryExecutable
+	}
+	s.size = info.Size()
+	// The extra byte makes an empty file be read too, because it may only report a size of 0.
+	bufferSize := s.size + 1
+	if s.size > maxWholeSize {
+		bufferSize = secretScanSize
+	}
+	buffer := make([]byte, bufferSize)
+	count, _, err := fillBuffer(context.Background(), s.file, buffer)
+	s.head = buffer[:count]
+	return err
+}
+
+func (s *sourceEntry) readLink(root, parent *os.Root) error {
+	target, err := parent.Readlink(s.Name)
+	if err != nil {
+		return err
+	}
+	s.Type = manifest.EntrySymlink
+	s.Target = filepath.ToSlash(target)
+	if !s.scope.isIncluded && s.leavesTree(root) {
+		return fmt.Errorf("%w (only its target %q would be published, without the content)", ErrExternalLink, target)
+	}
+	return nil
+}
+
+func (s *sourceEntry) leavesTree(root *os.Root) bool {
+	switch {
+	case path.IsAbs(s.Target) || filepath.VolumeName(s.Target) != "":
+		return true
+	case !strings.Contains(s.Target, ".."):
+		return false
+	case strings.HasPrefix(path.Join(s.Directory, s.Target)+"/", "../"):
+		return true
+	}
+	// ".." after another link can leave the tree too. That is the one failure without an errno.
+	_, err := root.Stat(s.Path())
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return err != nil && !isErrno
+}

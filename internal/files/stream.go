@@ -1,0 +1,128 @@
+package files
+
+import (
+	"context"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+const (
+	// firstRangeSize is fetched by itself after a seek, so that the first bytes do not wait for a
+	// whole chunk.
+	firstRangeSize = 256 << 10
+	// The read-ahead starts at initialReadAhead if the caller has declared how far it will read, and
+	// otherwise at minRangeSize. It grows with the bytes that were read in sequence, so a reader that
+	// soon seeks again wastes little.
+	initialReadAhead = 2 * chunk.MaxSize
+	maxReadAhead     = 64 << 20
+	// maxStreamRanges bounds the requests of a stream whose chunks are partly cached.
+	maxStreamRanges = 128
+)
+
+// stream reads a file in sequence from one offset, and keeps the segments ahead of it pinned.
+type stream struct {
+	resolver *Resolver
+	item     Item
+	id       uint64
+	// ranges covers the file from offset to next, in order.
+	start, offset, next int64
+	ranges              []pinnedRange
+	// isFilled means that no range has been consumed since the last fill.
+	isFilled bool
+	// isTransfer means that the stream counts toward Memory.transferCount.
+	isTransfer bool
+}
+
+func (r *Resolver) newStream(item Item, offset int64) *stream {
+	return &stream{resolver: r, item: item, id: generateStreamID(), start: offset, offset: offset, next: offset}
+}
+
+// read copies at least one byte to buffer, or fails. The offset is less than the file's size.
+func (s *stream) read(ctx context.Context, buffer []byte, declaredEnd int64) (int, error) {
+	if !s.isFilled {
+		// A failure to read ahead is reported when the reader reaches that offset.
+		if err := s.fill(ctx, len(buffer), declaredEnd); len(s.ranges) == 0 {
+			return 0, err
+		}
+		s.isFilled = true
+	}
+	head := s.ranges[0]
+	select {
+	case <-head.segment.done:
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+	if head.segment.err != nil {
+		return 0, head.segment.err
+	}
+	count := copy(buffer, head.getData())
+	s.advance(int64(count))
+	return count, nil
+}
+
+// fill pins the ranges of the read-ahead, as far as the stream's share of the memory allows.
+func (s *stream) fill(ctx context.Context, readSize int, declaredEnd int64) error {
+	memory := s.resolver.memory
+	consumedBytes := s.offset - s.start
+	readAhead := min(max(initialReadAhead, int64(readSize))+4*consumedBytes, maxReadAhead)
+	limit := declaredEnd
+	if declaredEnd <= s.offset {
+		readAhead = min(readAhead, max(minRangeSize, int64(readSize))+16*consumedBytes)
+		limit = s.item.Content.Size
+	}
+	if readAhead < chunk.MaxSize {
+		limit = min(limit, s.offset+readAhead)
+	}
+	if !s.isTransfer && limit-s.offset > firstRangeSize {
+		s.isTransfer = true
+		memory.addTransfers(1)
+	}
+	rangeSize := memory.getRangeSize()
+	ownBytes := memory.getChargedBytes(s.ranges...)
+	for s.next < min(limit, s.offset+readAhead) && len(s.ranges) < maxStreamRanges {
+		e, err := s.resolver.findExtent(ctx, s.item.Content, s.next)
+		if err != nil {
+			return err
+		}
+		e.length = int(min(int64(e.length), int64(rangeSize-e.offset%rangeSize), limit-s.next))
+		if s.next == s.start && e.length > 4*firstRangeSize {
+			e.length = firstRangeSize
+		}
+		if !memory.hasCapacity(ownBytes, e.length) {
+			if len(s.ranges) > 0 {
+				return nil
+			}
+			e.length = min(e.length, minRangeSize)
+		}
+		pinned := s.resolver.pinRange(ctx, e, s.id)
+		s.ranges = append(s.ranges, pinned)
+		s.next += int64(pinned.length)
+		ownBytes += memory.getChargedBytes(pinned)
+	}
+	return nil
+}
+
+// advance discards count bytes, which ranges must cover.
+func (s *stream) advance(count int64) {
+	s.offset += count
+	for count > 0 {
+		head := &s.ranges[0]
+		if count < int64(head.length) {
+			head.offset += int(count)
+			head.length -= int(count)
+			return
+		}
+		count -= int64(head.length)
+		s.resolver.memory.unpin(head.segment)
+		head.segment = nil
+		s.ranges = s.ranges[1:]
+		s.isFilled = false
+	}
+}
+
+func (s *stream) close() {
+	s.advance(s.next - s.offset)
+	if s.isTransfer {
+		s.resolver.memory.addTransfers(-1)
+	}
+}
