@@ -35,6 +35,9 @@ type ClientOptions struct {
 	// MemoryLimit is the budget in bytes that all transfers, open files and gateways of the client
 	// share with its cache. Zero is [DefaultMemoryLimit], and the minimum is [MinMemoryLimit].
 	MemoryLimit int
+	// PeerDirectory, if set, is where the client remembers peers, so that a later one can join
+	// although every bootstrap peer is gone. Clients and networks can share it.
+	PeerDirectory string
 	// Logger receives diagnostics. Nil discards them.
 	Logger *slog.Logger
 }
@@ -60,7 +63,7 @@ type Client struct {
 	ownNode *node.Node
 }
 
-// NewClient joins network under a temporary identity, and stores nothing on disk. It returns at
+// NewClient joins network under a temporary identity, and needs no disk. It returns at
 // once, and can be used while it joins.
 func NewClient(network *Network, options ClientOptions) (*Client, error) {
 	if len(network.Bootstrap) == 0 {
@@ -72,6 +75,7 @@ func NewClient(network *Network, options ClientOptions) (*Client, error) {
 	}
 	ownNode, err := node.Start(node.Config{
 		Network: network, Conn: conn, UploadRate: options.UploadRate, DownloadRate: options.DownloadRate, Logger: options.Logger,
+		PeerDirectory: options.PeerDirectory,
 	})
 	if err != nil {
 		return nil, err

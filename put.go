@@ -17,6 +17,9 @@ type PutOptions struct {
 	// ReceiptDirectory, if set, keeps the upload's receipts for [OpenReceipts]. If they cannot be
 	// written there, the upload goes on, and [PutResult.ReceiptErr] says why. It is never published.
 	ReceiptDirectory string
+	// StateDirectories are further directories that change during the upload, such as
+	// [ClientOptions.PeerDirectory]. They are left out of a tree, with any parents that hold nothing else.
+	StateDirectories []string
 	// Restart has no effect: every upload gets fresh receipts, and sends no chunk to a node that has it.
 	Restart bool
 	// Exclude leaves out entries of a tree, in addition to its .lumenignore files. Patterns have the
@@ -92,7 +95,8 @@ func newPathSource(path string) source {
 // save adds to fileOptions those options that need no network.
 func (s source) save(ctx context.Context, saver files.Saver, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
 	fileOptions.Selection = files.Selection{
-		Exclude: options.Exclude, Include: options.Include, AllowOwnerOnly: options.AllowOwnerOnly, ReceiptDirectory: options.ReceiptDirectory,
+		Exclude: options.Exclude, Include: options.Include, AllowOwnerOnly: options.AllowOwnerOnly,
+		StateDirectories: append([]string{options.ReceiptDirectory}, options.StateDirectories...),
 	}
 	fileOptions.OnProgress = options.OnProgress
 	if options.OnEntry != nil {

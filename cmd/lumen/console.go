@@ -8,7 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
-	"unicode/utf8"
+
+	"github.com/lumen-archive/lumen/internal/files"
 )
 
 // console writes results to stdout, and everything else to stderr.
@@ -85,13 +86,7 @@ func (c *console) reportError(err error) int {
 	return report.ExitCode
 }
 
-// quoteName makes a name from the network safe to print on a terminal.
-func quoteName(name string) string {
-	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsGraphic(r) }) {
-		return strconv.QuoteToGraphic(name)
-	}
-	return name
-}
+func quoteName(name string) string { return files.QuoteName(name) }
 
 // escapeControls makes a message that can contain file names safe to print on a terminal.
 func escapeControls(message string) string {

@@ -69,8 +69,9 @@ type clientFlags struct {
 	networkFlag
 	dataDirectoryFlag
 	rateFlags
-	LocalNode bool   `negatable:"" default:"true" help:"Use the node in --data-dir if it is running (default: true)."`
-	LogLevel  string `enum:"debug,info,warn,error" default:"error" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
+	PeerDirectory string `name:"peer-dir" type:"path" default:"${default_peer_dir}" placeholder:"DIR" help:"Where peers are remembered, in case the bootstrap peers are gone (default: ${default})."`
+	LocalNode     bool   `negatable:"" default:"true" help:"Use the node in --data-dir if it is running (default: true)."`
+	LogLevel      string `enum:"debug,info,warn,error" default:"error" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
 	// memoryLimit is the command's lumen.ClientOptions.MemoryLimit.
 	memoryLimit int
 }
@@ -97,7 +98,7 @@ func (f clientFlags) connect(ctx context.Context, c *console, timeout time.Durat
 	}
 	options := lumen.ClientOptions{
 		Timeout: timeout, UploadRate: int64(f.UploadRate), DownloadRate: int64(f.DownloadRate), MemoryLimit: f.memoryLimit,
-		Logger: c.newLogger(f.LogLevel),
+		PeerDirectory: f.PeerDirectory, Logger: c.newLogger(f.LogLevel),
 	}
 	network, err := f.loadNetwork()
 	isDefaultMissing := errors.Is(err, fs.ErrNotExist) && f.NetworkPath == getDefaultPaths()["default_network"]

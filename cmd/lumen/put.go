@@ -50,7 +50,7 @@ type receiptOutput struct {
 
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	options := lumen.PutOptions{
-		ReceiptDirectory: cmd.ReceiptDirectory, AllowOwnerOnly: cmd.AllowOwnerOnly,
+		ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
 		Exclude: cmd.expandPatterns(cmd.Exclude), Include: cmd.expandPatterns(cmd.Include),
 	}
 	run := cmd.upload
@@ -62,6 +62,8 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	switch {
 	case errors.Is(err, path.ErrBadPattern):
 		return newUsageError("%w", err)
+	case errors.Is(err, lumen.ErrPrivateKey):
+		return fmt.Errorf("%w\n(move the key out of the content to upload, or leave it out with --exclude PATTERN)", err)
 	case errors.Is(err, lumen.ErrLikelySecret) || errors.Is(err, lumen.ErrExternalLink):
 		return fmt.Errorf("%w\n(--exclude PATTERN or a line in .lumenignore leaves an entry out; --include PATTERN publishes it; --allow-owner-only ignores modes)", err)
 	case isScanError:

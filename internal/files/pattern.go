@@ -97,7 +97,7 @@ func extractIgnoreFiles(parent *os.Root, directory string, entries []fs.DirEntry
 		}
 		patterns, err := readIgnoreFile(parent, directory, entry.Name())
 		if err != nil {
-			return nil, nil, fmt.Errorf("its %s cannot be used: %s", entry.Name(), err.Error())
+			return nil, nil, fmt.Errorf("has an unusable %s: %s", entry.Name(), err.Error())
 		}
 		inherited = slices.Concat(inherited, patterns)
 	}

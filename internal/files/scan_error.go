@@ -3,7 +3,10 @@ package files
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // maxFindings bounds the memory and the length of a ScanError.
@@ -22,7 +25,8 @@ var (
 type Finding struct {
 	// Path is the entry's path on this machine.
 	Path string
-	Err  error
+	// Err reads as the predicate of a sentence about Path.
+	Err error
 }
 
 // ScanError lists the entries that stopped an upload. No byte of them was sent.
@@ -44,7 +48,7 @@ func (e *ScanError) Error() string {
 	var text strings.Builder
 	text.WriteString("uploads are public and permanent, and these entries stopped this one:")
 	for _, finding := range e.Findings {
-		fmt.Fprintf(&text, "\n%q: %v", finding.Path, finding.Err)
+		fmt.Fprintf(&text, "\n%s %v", QuoteName(finding.Path), finding.Err)
 	}
 	if e.OmittedCount > 0 {
 		fmt.Fprintf(&text, "\nand %d more", e.OmittedCount)
@@ -59,4 +63,12 @@ func (e *ScanError) Unwrap() []error {
 		causes[index] = finding.Err
 	}
 	return causes
+}
+
+// QuoteName makes a file name safe to print on a terminal.
+func QuoteName(name string) string {
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return strconv.QuoteToGraphic(name)
+	}
+	return name
 }

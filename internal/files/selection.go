@@ -20,50 +20,59 @@ type Selection struct {
 	Include []string
 	// AllowOwnerOnly accepts entries whose only sign of secrecy is their mode.
 	AllowOwnerOnly bool
-	// ReceiptDirectory is left out if it is inside the tree, because the upload writes to it.
-	ReceiptDirectory string
+	// StateDirectories are written to by the upload itself, and are left out if they are in the tree.
+	StateDirectories []string
 }
 
 // selector is a Selection for one tree.
 type selector struct {
 	excluded, included patternList
 	allowsOwnerOnly    bool
-	// receiptPath is the entry that holds only the receipt directory, or empty.
-	receiptPath string
+	// statePaths has the entries that hold only state directories.
+	statePaths map[string]bool
 }
 
 func newSelector(treePath string, selection Selection) (selector, error) {
 	excluded, excludeErr := parsePatterns("", selection.Exclude)
 	included, includeErr := parsePatterns("", selection.Include)
-	receiptPath, err := findReceiptPath(treePath, selection.ReceiptDirectory)
-	return selector{excluded: excluded, included: included, allowsOwnerOnly: selection.AllowOwnerOnly, receiptPath: receiptPath},
+	statePaths, err := findStatePaths(treePath, selection.StateDirectories)
+	return selector{excluded: excluded, included: included, allowsOwnerOnly: selection.AllowOwnerOnly, statePaths: statePaths},
 		errors.Join(excludeErr, includeErr, err)
 }
 
 func (s selector) isExcluded(path string, isDirectory bool, ignored patternList) bool {
-	return path == s.receiptPath || s.excluded.match(path, isDirectory, ignored.match(path, isDirectory, false))
+	return s.statePaths[path] || s.excluded.match(path, isDirectory, ignored.match(path, isDirectory, false))
 }
 
-// findReceiptPath returns the slash-separated path of receiptDirectory in the tree, or that of its
-// highest ancestor that holds nothing else. So creating the directory does not change the CID.
-func findReceiptPath(treePath, receiptDirectory string) (string, error) {
-	if receiptDirectory == "" {
-		return "", nil
-	}
-	tree, receipts := resolvePath(treePath), resolvePath(receiptDirectory)
-	if _, isInside := GetRelativePath(receipts, tree); isInside {
-		return "", fmt.Errorf("%s is in the receipt directory %s, which the upload changes: name another receipt directory", treePath, receiptDirectory)
-	}
-	relative, isInside := GetRelativePath(tree, receipts)
-	for isInside && path.Dir(relative) != "." {
-		siblings, err := os.ReadDir(filepath.Join(tree, path.Dir(relative)))
-		hasOthers := slices.ContainsFunc(siblings, func(sibling fs.DirEntry) bool { return sibling.Name() != path.Base(relative) })
-		if hasOthers || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
-			break
+// findStatePaths returns the slash-separated paths of the state directories in the tree, and of their
+// ancestors that hold nothing else. So creating a state directory does not change the CID.
+func findStatePaths(treePath string, directories []string) (map[string]bool, error) {
+	tree, paths := resolvePath(treePath), make(map[string]bool)
+	for _, directory := range directories {
+		if directory == "" {
+			continue
 		}
-		relative = path.Dir(relative)
+		resolved := resolvePath(directory)
+		if _, isInside := GetRelativePath(resolved, tree); isInside {
+			return nil, fmt.Errorf("%s is in %s, where the upload keeps its receipts or peers: name another directory for those", treePath, directory)
+		}
+		relative, isState := GetRelativePath(tree, resolved)
+		for isState && relative != "." {
+			paths[relative] = true
+			relative = path.Dir(relative)
+			isState = holdsOnly(tree, relative, paths)
+		}
 	}
-	return relative, nil
+	return paths, nil
+}
+
+// holdsOnly reports whether every entry of the tree's directory is in paths.
+func holdsOnly(tree, directory string, paths map[string]bool) bool {
+	entries, err := os.ReadDir(filepath.Join(tree, directory))
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	return !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !paths[directory+"/"+entry.Name()] })
 }
 
 // GetRelativePath returns the slash-separated path of target in directory, if it is lexically inside.

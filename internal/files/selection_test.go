@@ -99,13 +99,14 @@ func TestReceiptDirectoryIsNeverPublished(t *testing.T) {
 	expected := computeCID(t, source, Selection{})
 	alias := filepath.Join(t.TempDir(), "alias")
 	must(0, os.Symlink(source, alias))
-	selection := Selection{ReceiptDirectory: alias + "/state/lumen/receipts"}
-	must(0, os.MkdirAll(selection.ReceiptDirectory, 0o700))
-	must(0, os.WriteFile(selection.ReceiptDirectory+"/bundle", []byte("receipts"), 0o644))
+	selection := Selection{StateDirectories: []string{alias + "/state/lumen/receipts", source + "/state/lumen/peers"}}
+	must(0, os.MkdirAll(selection.StateDirectories[1], 0o700))
+	must(0, os.MkdirAll(selection.StateDirectories[0], 0o700))
+	must(0, os.WriteFile(selection.StateDirectories[0]+"/bundle", []byte("receipts"), 0o644))
 	if computeCID(t, source, selection) != expected {
 		t.Fatal("the receipt directory changed the CID")
 	}
-	if _, err := PutPath(t.Context(), DiscardSaver{}, selection.ReceiptDirectory, PutOptions{Selection: selection}); err == nil {
+	if _, err := PutPath(t.Context(), DiscardSaver{}, selection.StateDirectories[0], PutOptions{Selection: selection}); err == nil {
 		t.Fatal("the receipt directory itself was published")
 	}
 }

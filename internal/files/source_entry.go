@@ -37,6 +37,9 @@ func (s *sourceEntry) getFinding() Finding {
 	if pathErr, hasPath := errors.AsType[*fs.PathError](err); hasPath {
 		err = pathErr.Err
 	}
+	if _, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		err = fmt.Errorf("cannot be read: %w", err)
+	}
 	return Finding{Path: s.localPath, Err: err}
 }
 
@@ -50,7 +53,7 @@ func (s *sourceEntry) close() {
 // read whole.
 func (s *sourceEntry) inspect(tree *sourceTree, parent *os.Root, info fs.FileInfo, maxWholeSize int64) (err error) {
 	if err := s.Validate(); err != nil {
-		return err
+		return fmt.Errorf("cannot be stored: %w", err)
 	}
 	switch info.Mode().Type() {
 	case fs.ModeDir:

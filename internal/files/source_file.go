@@ -52,7 +52,7 @@ func (f *sourceFile) checkUnchanged(isEnd bool) error {
 	case current.changeTime != f.changeTime || current.info.Size() != size || !current.info.ModTime().Equal(f.info.ModTime()):
 		return errChanged
 	case f.readBytes > size || (isEnd && f.readBytes < size):
-		return fmt.Errorf("its content does not have the %d bytes that the file system reports: upload a copy of it", size)
+		return fmt.Errorf("does not have the %d bytes that the file system reports: upload a copy of it", size)
 	}
 	return nil
 }

@@ -1,0 +1,78 @@
+//go:build unix
+
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lumen-archive/lumen"
+)
+
+func TestPutPublishesOnlyWhatIsMeant(t *testing.T) {
+	t.Parallel()
+	d := startDevnet(t, "--nodes", "5")
+	for _, name := range []string{"letter", ".env", "a, b.txt", "drafts/x", "\x1b[2J.env"} {
+		d.writeFile("tree/"+name, name)
+	}
+	message := d.runExpecting(1, "put", "tree")
+	requireContains(t, message, "tree/.env is likely a secret", `\x1b[2J.env`, "--exclude", "--include")
+	if message += d.runExpecting(1, "put", "absent\x1b"); strings.Contains(message, "\x1b") {
+		t.Fatalf("the message has an escape sequence: %q", message)
+	}
+	d.runExpecting(2, "put", "tree", "--exclude", "[")
+
+	arguments := []string{
+		"put", "tree", "--json", "--exclude", "?*.env", "--include", ".env", "--exclude", "a, b.txt", "--exclude", "tree/drafts",
+		"--receipt-dir", "tree/state/receipts", "--peer-dir", "tree/state/peers",
+	}
+	preview := decodeJSON[struct {
+		putOutput
+		Entries []entryOutput
+	}](d.run(append(arguments, "--dry-run", "--network", "absent.toml")...))
+	if len(preview.Entries) != 2 || preview.Size != int64(len(".env"+"letter")) {
+		t.Fatalf("the dry run printed %+v", preview)
+	}
+	d.runExpecting(3, "ls", preview.CID)
+	for range 2 {
+		if saved := decodeJSON[putOutput](d.run(arguments...)); saved.CID != preview.CID {
+			t.Fatalf("CID is %s, but %s in the dry run", saved.CID, preview.CID)
+		}
+	}
+	requireContains(t, d.run("put", "tree/letter", "--json", "--receipt-dir", "tree/letter/receipts"), `"receipt_error"`, `"signature"`)
+}
+
+func TestRepeatedPutGetsFreshReceipts(t *testing.T) {
+	t.Parallel()
+	d := startDevnet(t, "--nodes", "11")
+	d.writeRandomFile("file", lumen.MaxChunkSize+1000)
+
+	// The input stalls after one chunk, so the upload is interrupted at a known point.
+	must(0, syscall.Mkfifo(d.getPath("pipe"), 0o600))
+	stop := d.start(d.buildCommand("put", "pipe"))
+	input, file := must(os.OpenFile(d.getPath("pipe"), os.O_WRONLY, 0)), must(os.Open(d.getPath("file")))
+	defer input.Close()
+	defer file.Close()
+	must(io.Copy(input, file))
+	var journal []byte
+	waitUntil(t, "the first chunk is saved", func() bool {
+		for _, path := range must(filepath.Glob(d.getPath(".local/state/lumen/receipts/*/uploads/*"))) {
+			journal = must(os.ReadFile(path))
+		}
+		return strings.HasSuffix(string(journal), "\n")
+	})
+	if code := stop(os.Interrupt); code != 130 {
+		t.Fatalf("exit code is %d, expected 130", code)
+	}
+	for chunk, err := range lumen.ReadReceipts(strings.NewReader(`{"lumen_receipts":1}` + "\n" + string(journal))) {
+		d.signalSigners(newChunkOutput(must(chunk, err)), len(chunk.Receipts), syscall.SIGKILL)
+	}
+
+	must(0, os.Rename(d.getPath("file"), d.getPath("pipe")))
+	d.run("get", d.put("pipe"), "--output", "copy")
+	d.requireSameTree("copy", "pipe")
+}
