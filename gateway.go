@@ -24,7 +24,7 @@ type GatewayOptions struct {
 // It is valid until the client closes.
 func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	return gateway.New(gateway.Config{
-		Fetcher: c.backend, Timeout: c.timeout, Domain: options.Domain,
+		Resolver: c.resolver, Domain: options.Domain,
 		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
 	})
 }

@@ -44,7 +44,7 @@ func serveTree(t *testing.T, contents map[string]string) tree {
 		must(0, os.WriteFile(path, []byte(text), 0o644))
 	}
 	cid := must(files.PutPath(t.Context(), store, directory, files.PutOptions{})).CID
-	server := httptest.NewServer(gateway.New(gateway.Config{Fetcher: store}))
+	server := httptest.NewServer(gateway.New(gateway.Config{Resolver: files.NewResolver(store, 0)}))
 	t.Cleanup(server.Close)
 	return tree{store: store, server: server, cid: cid.String()}
 }

@@ -19,6 +19,7 @@ type gatewayCommand struct {
 	Domain            string        `placeholder:"NAME" help:"Host name of the gateway, such as example.org. Sites are then served at CID.lumen.NAME."`
 	MaxRequests       int           `default:"128" placeholder:"COUNT" help:"Requests in progress; further ones get status 429 (default: ${default})."`
 	MaxClientRequests int           `default:"32" placeholder:"COUNT" help:"Requests in progress from one address other than loopback (default: ${default})."`
+	Memory            byteSize      `default:"512MiB" placeholder:"SIZE" help:"Memory for the cache and for all downloads' read-ahead (default: ${default})."`
 	fetchFlags
 }
 
@@ -29,13 +30,17 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if !hostNamePattern.MatchString(cmd.Domain) {
 		return newUsageError("--domain is %q, expected a host name such as example.org, without a scheme or port", cmd.Domain)
 	}
+	if cmd.Memory < lumen.MinMemoryLimit || cmd.Memory > math.MaxInt/2 {
+		return newUsageError("--memory is %d bytes, expected %d to %d", int64(cmd.Memory), lumen.MinMemoryLimit, math.MaxInt/2)
+	}
+	cmd.memoryLimit = int(cmd.Memory)
 	client, err := cmd.openClient(ctx, c)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(math.MaxInt64) // The limit that openClient sets suits only one transfer.
+		debug.SetMemoryLimit(math.MaxInt64) // The limit that openClient sets leaves no room for connections.
 	}
 	listener, err := listenHTTP(cmd.Listen)
 	if err != nil {

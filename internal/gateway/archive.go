@@ -41,7 +41,8 @@ func (g *gateway) serveArchive(w *response, r *http.Request, root manifest.CID, 
 				return err
 			}
 			defer reader.Close()
-			return g.copyRange(archive, reader, header.Size)
+			reader.SetReadAheadLimit(header.Size)
+			return copyBody(archive, reader, header.Size)
 		}
 		if err := add(directory); err != nil {
 			return err

@@ -65,7 +65,7 @@ func TestCompareWithGet(t *testing.T) {
 					return output
 				}))
 				gatewayTimes = append(gatewayTimes, measure(func(fetcher files.Fetcher) []byte {
-					return sendRequest(New(Config{Fetcher: fetcher}), http.MethodGet, "/lumen/"+result.CID.String()).Body.Bytes()
+					return sendRequest(New(Config{Resolver: files.NewResolver(fetcher, 0)}), http.MethodGet, "/lumen/"+result.CID.String()).Body.Bytes()
 				}))
 			}
 			t.Logf("%d bytes: get %v, gateway %v", size, getTimes, gatewayTimes)
@@ -81,7 +81,7 @@ func BenchmarkSmallFile(b *testing.B) {
 	for index := range fileCount {
 		contents[formatName(index)] = fmt.Sprintf("%1000d", index)
 	}
-	root, handler := putTree(b, store, contents), New(Config{Fetcher: store})
+	root, handler := putTree(b, store, contents), New(Config{Resolver: files.NewResolver(store, 0)})
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
 		if response := sendRequest(handler, http.MethodGet, root+"/"+formatName(index%fileCount)); response.Body.Len() != 1000 {
@@ -101,7 +101,7 @@ func BenchmarkTree(b *testing.B) {
 		for b.Loop() {
 			response := httptest.NewRecorder()
 			response.Body = nil
-			New(Config{Fetcher: store}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, root+"/?download", nil))
+			New(Config{Resolver: files.NewResolver(store, 0)}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, root+"/?download", nil))
 			if contentType := response.Header().Get("Content-Type"); contentType != "application/x-tar" {
 				b.Fatalf("Content-Type is %q, expected a tar archive", contentType)
 			}

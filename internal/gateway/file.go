@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -10,20 +9,13 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
 )
 
-const (
-	// A reader's full read-ahead is 64 MiB. Only fullReadAheadSlotCount responses get that; the others read
-	// reducedReadAhead past their current chunk.
-	fullReadAheadSlotCount = 8
-	reducedReadAhead       = 2 * chunk.MaxSize
-)
-
-var errRangeComplete = errors.New("range is complete")
+var copyBuffers = sync.Pool{New: func() any { return new([writeSize]byte) }}
 
 // serveFile sends item, whose content type follows from its name or else from its first bytes.
 func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.Item) error {
@@ -64,7 +56,7 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 			return err
 		}
 	}
-	return g.copyRange(w, reader, length-int64(len(bodyStart)))
+	return copyBody(w, reader, length-int64(len(bodyStart)))
 }
 
 // evaluateConditions applies the preconditions and the range of r to a file of size bytes. It sets
@@ -120,63 +112,10 @@ func formatETag(item files.Item) string {
 	return fmt.Sprintf(`"%s.%d.%d"`, item.Content.Link.CID, item.Content.Offset, item.Content.Size)
 }
 
-// fileReader is the part of files.Reader that copyRange uses.
-type fileReader interface {
-	io.Seeker
-	io.WriterTo
-	SetReadAheadLimit(end int64)
-}
-
-// copyRange sends length bytes from the reader's offset.
-func (g *gateway) copyRange(output io.Writer, reader fileReader, length int64) error {
-	offset, err := reader.Seek(0, io.SeekCurrent)
-	if err != nil || length == 0 {
-		return err
-	}
-	w := &rangeWriter{output: output, reader: reader, offset: offset, end: offset + length, readAheadSlots: g.readAheadSlots}
-	defer w.releaseReadAheadSlot()
-	w.limitReadAhead()
-	if _, err = reader.WriteTo(w); errors.Is(err, errRangeComplete) {
-		return nil
-	}
-	return cmp.Or(err, io.ErrUnexpectedEOF)
-}
-
-// rangeWriter passes a reader's bytes to output up to offset end, and limits its read-ahead.
-type rangeWriter struct {
-	output           io.Writer
-	reader           fileReader
-	offset, end      int64
-	readAheadSlots   chan struct{}
-	hasReadAheadSlot bool
-}
-
-func (w *rangeWriter) Write(data []byte) (int, error) {
-	count, err := w.output.Write(data[:min(int64(len(data)), w.end-w.offset)])
-	w.offset += int64(count)
-	if err == nil && w.offset == w.end {
-		return count, errRangeComplete
-	}
-	w.limitReadAhead()
-	return count, err
-}
-
-func (w *rangeWriter) limitReadAhead() {
-	reducedEnd := w.offset - w.offset%chunk.MaxSize + chunk.MaxSize + reducedReadAhead
-	if !w.hasReadAheadSlot && reducedEnd < w.end {
-		select {
-		case w.readAheadSlots <- struct{}{}:
-			w.hasReadAheadSlot = true
-		default:
-			w.reader.SetReadAheadLimit(reducedEnd)
-			return
-		}
-	}
-	w.reader.SetReadAheadLimit(w.end)
-}
-
-func (w *rangeWriter) releaseReadAheadSlot() {
-	if w.hasReadAheadSlot {
-		<-w.readAheadSlots
-	}
+// copyBody sends the next length bytes of reader.
+func copyBody(output io.Writer, reader *files.Reader, length int64) error {
+	buffer := copyBuffers.Get().(*[writeSize]byte)
+	defer copyBuffers.Put(buffer)
+	_, err := io.CopyBuffer(output, io.LimitReader(reader, length), buffer[:])
+	return err
 }

@@ -22,12 +22,10 @@ const (
 
 // Config holds the parameters of New.
 type Config struct {
-	Fetcher files.Fetcher
-	// Timeout is how long a chunk may make no progress. Zero selects download.DefaultTimeout.
-	Timeout time.Duration
+	Resolver *files.Resolver
 	// Domain serves each tree at CID.lumen.Domain, as is always done for localhost.
 	Domain string
-	// MaxRequests limits the requests in progress, and so the memory in use.
+	// MaxRequests limits the requests in progress.
 	MaxRequests int
 	// MaxClientRequests limits those of one IPv4 address or IPv6 /64. Loopback clients are exempt,
 	// because one of them may be a reverse proxy.
@@ -39,19 +37,16 @@ type gateway struct {
 	resolver *files.Resolver
 	limiter  *limiter
 	domain   string
-	// readAheadSlots has an element for each response that may use the reader's full read-ahead.
-	readAheadSlots chan struct{}
-	logger         *slog.Logger
+	logger   *slog.Logger
 }
 
 // New returns the gateway's handler.
 func New(config Config) http.Handler {
 	g := &gateway{
-		resolver:       files.NewResolver(config.Fetcher, config.Timeout),
-		limiter:        newLimiter(cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)),
-		domain:         normalizeHost(config.Domain),
-		readAheadSlots: make(chan struct{}, fullReadAheadSlotCount),
-		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		resolver: config.Resolver,
+		limiter:  newLimiter(cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)),
+		domain:   normalizeHost(config.Domain),
+		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
 	paths := http.NewServeMux()
 	paths.Handle("GET /{$}", g.adapt(g.serveHome))

@@ -3,6 +3,7 @@ package gateway
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -68,10 +71,18 @@ func sendRequest(handler http.Handler, method, target string, header ...string) 
 	return recorder
 }
 
-func TestRangesReturnAndFetchOnlyTheirBytes(t *testing.T) {
+// takeFetchedBytes leaves out root manifests, whose size no request states.
+func takeFetchedBytes(store *filestest.Store) (total int) {
+	for _, request := range store.TakeRequests() {
+		total += cmp.Or(request.Length, max(request.Size-request.Offset, 0))
+	}
+	return total
+}
+
+func TestRangesReturnAndFetchOnlyTheirBlocks(t *testing.T) {
 	const size = 2*chunk.MaxSize + 1000
 	store, data := new(filestest.Store), generateData(size)
-	target, handler := putFile(t, store, data)+"?filename=a.pdf", New(Config{Fetcher: store})
+	target, handler := putFile(t, store, data)+"?filename=a.pdf", New(Config{Resolver: files.NewResolver(store, 0)})
 	etag := sendRequest(handler, http.MethodHead, target).Header().Get("Etag")
 	for _, test := range []struct {
 		header             []string
@@ -87,14 +98,10 @@ func TestRangesReturnAndFetchOnlyTheirBytes(t *testing.T) {
 		{[]string{"If-None-Match", etag}, 304, 0, 0},
 	} {
 		store.TakeRequests()
-		response := sendRequest(handler, http.MethodGet, target, test.header...)
-		fetchedBytes := 0
-		for _, request := range store.TakeRequests() {
-			if fetchedBytes += request.Length; request.Length == 0 {
-				fetchedBytes += request.Size - request.Offset
-			}
-		}
-		if response.Code != test.status || !bytes.Equal(response.Body.Bytes(), data[test.start:test.end]) || fetchedBytes != test.end-test.start {
+		response := sendRequest(New(Config{Resolver: files.NewResolver(store, 0)}), http.MethodGet, target, test.header...)
+		fetchedBytes := takeFetchedBytes(store)
+		blockBytes := min((test.end+chunk.BlockSize-1)/chunk.BlockSize*chunk.BlockSize, size) - test.start/chunk.BlockSize*chunk.BlockSize
+		if response.Code != test.status || !bytes.Equal(response.Body.Bytes(), data[test.start:test.end]) || fetchedBytes != blockBytes {
 			t.Errorf("%v: status %d with %d bytes, %d fetched", test.header, response.Code, response.Body.Len(), fetchedBytes)
 		}
 		if !strings.Contains(response.Header().Get("Cache-Control"), "immutable") {
@@ -113,7 +120,7 @@ func TestContentTypesAgreeAndActiveContentIsSandboxed(t *testing.T) {
 	root := putTree(t, store, map[string]string{
 		"a.html": page, "a.svg": "<svg/>", "a.MP4": page, "a.pdf": page, "page": page, "empty": "", "site/index.html": page,
 	})
-	handler := New(Config{Fetcher: store})
+	handler := New(Config{Resolver: files.NewResolver(store, 0)})
 	etags := map[string]bool{}
 	for _, test := range []struct {
 		path, contentType string
@@ -156,7 +163,7 @@ func TestEveryLinkInAListingLeadsToItsFile(t *testing.T) {
 	for _, name := range []string{"<b>", "javascript:x", "a b?c#d%2F", `"&'`, "ü", `a\b`} {
 		contents["sub dir/"+name] = name
 	}
-	root, handler := putTree(t, store, contents), New(Config{Fetcher: store})
+	root, handler := putTree(t, store, contents), New(Config{Resolver: files.NewResolver(store, 0)})
 	if location := sendRequest(handler, http.MethodGet, root+"/sub%20dir?list").Header().Get("Location"); location != "./sub%20dir/?list" {
 		t.Errorf("redirect to %q", location)
 	}
@@ -175,7 +182,7 @@ func TestEveryLinkInAListingLeadsToItsFile(t *testing.T) {
 func TestArchiveHoldsExactlyTheSubtree(t *testing.T) {
 	store, large := new(filestest.Store), string(generateData(chunk.MaxSize+1))
 	root := putTree(t, store, map[string]string{"a/d/large": large, "a/d/e/ü": "small", "a/d/empty": "", "a/d2/other": "x"})
-	handler := New(Config{Fetcher: store})
+	handler := New(Config{Resolver: files.NewResolver(store, 0)})
 	archive, actual := tar.NewReader(sendRequest(handler, http.MethodGet, root+"/a/d?download").Body), map[string]string{}
 	for header, err := archive.Next(); !errors.Is(err, io.EOF); header, err = archive.Next() {
 		data, readErr := io.ReadAll(archive)
@@ -198,7 +205,7 @@ func TestErrorsHaveTheirStatusAndAreNotCached(t *testing.T) {
 		}
 		return nil
 	}
-	handler := New(Config{Fetcher: store})
+	handler := New(Config{Resolver: files.NewResolver(store, 0)})
 	for target, expected := range map[string]int{
 		"/lumen/nonsense":                     400,
 		"/lumen/" + (manifest.CID{}).String(): 404,
@@ -230,7 +237,7 @@ func TestFailureInsideTheBodyBreaksTheConnection(t *testing.T) {
 		}
 		return nil
 	}
-	server := httptest.NewServer(New(Config{Fetcher: store}))
+	server := httptest.NewServer(New(Config{Resolver: files.NewResolver(store, 0)}))
 	defer server.Close()
 	response, err := server.Client().Get(server.URL + target)
 	if err != nil {
@@ -248,7 +255,7 @@ func TestLimitsRejectAndCanceledRequestsFreeTheirSlots(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		}}
-		handler := New(Config{Fetcher: store, MaxRequests: 4, MaxClientRequests: 1})
+		handler := New(Config{Resolver: files.NewResolver(store, 0), MaxRequests: 4, MaxClientRequests: 1})
 		for range 2 {
 			ctx, cancel := context.WithCancel(t.Context())
 			for _, test := range []struct {
@@ -273,50 +280,44 @@ func TestLimitsRejectAndCanceledRequestsFreeTheirSlots(t *testing.T) {
 	})
 }
 
-// blockedWriter stops accepting data after remainingBytes, until resume is closed.
-type blockedWriter struct {
-	remainingBytes int
-	resume         chan struct{}
-}
-
-func (w *blockedWriter) Write(data []byte) (int, error) {
-	if w.remainingBytes -= len(data); w.remainingBytes < 0 {
-		<-w.resume
+func TestEachDistinctBlockIsFetchedAboutOnce(t *testing.T) {
+	const smallSize, smallCount = 20_000, 1000
+	store, data, contents := new(filestest.Store), generateData(smallSize*smallCount), map[string]string{}
+	for index := range smallCount {
+		contents[strconv.Itoa(index)] = string(data[index*smallSize:][:smallSize])
 	}
-	return len(data), nil
-}
-
-func TestReadAheadIsReducedWithoutASlot(t *testing.T) {
-	const blockedChunkIndex = 2
-	store := new(filestest.Store)
-	cid, _ := manifest.ParseCID(strings.TrimPrefix(putFile(t, store, make([]byte, 10*chunk.MaxSize)), "/lumen/"))
-	for slotCount := range 2 {
-		synctest.Test(t, func(t *testing.T) {
-			g := &gateway{resolver: files.NewResolver(store, 0), readAheadSlots: make(chan struct{}, slotCount)}
-			item, _ := g.resolver.Stat(t.Context(), cid, "")
-			reader, _ := g.resolver.Open(t.Context(), item)
-			defer reader.Close()
-			store.TakeRequests()
-			output, result := &blockedWriter{blockedChunkIndex * chunk.MaxSize, make(chan struct{})}, make(chan error)
-			go func() { result <- g.copyRange(output, reader, reader.Size()) }()
-			synctest.Wait()
-			chunkCount := 0
-			for _, request := range store.TakeRequests() {
-				if request.Offset == 0 {
-					chunkCount++
+	root := putTree(t, store, contents)
+	var randomFiles []string
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(smallCount)[:50] {
+		randomFiles = append(randomFiles, root+"/"+strconv.Itoa(index))
+	}
+	for name, test := range map[string]struct {
+		targets       []string
+		distinctBytes int
+	}{
+		"popular file":          {slices.Repeat([]string{putFile(t, store, data)}, 16), len(data)},
+		"random files of packs": {randomFiles, len(randomFiles) * (smallSize + chunk.BlockSize)},
+		"repeated chunk":        {[]string{putFile(t, store, make([]byte, 20*chunk.MaxSize))}, chunk.MaxSize},
+	} {
+		handler := New(Config{Resolver: files.NewResolver(store, 0), MaxClientRequests: len(test.targets)})
+		var requests sync.WaitGroup
+		for _, target := range test.targets {
+			requests.Go(func() {
+				if status := sendRequest(handler, http.MethodGet, target).Code; status != http.StatusOK {
+					t.Errorf("%s: status %d", name, status)
 				}
-			}
-			close(output.resume)
-			if err := <-result; err != nil || len(g.readAheadSlots) != 0 || (chunkCount <= blockedChunkIndex+3) != (slotCount == 0) {
-				t.Errorf("%d slots: %d chunks requested, %v", slotCount, chunkCount, err)
-			}
-		})
+			})
+		}
+		requests.Wait()
+		if fetchedBytes := takeFetchedBytes(store); fetchedBytes > test.distinctBytes*12/10 {
+			t.Errorf("%s: fetched %d bytes for %d", name, fetchedBytes, test.distinctBytes)
+		}
 	}
 }
 
 func FuzzRequest(f *testing.F) {
 	store := new(filestest.Store)
-	root, handler := putTree(f, store, map[string]string{"a/b": "0123456789"}), New(Config{Fetcher: store})
+	root, handler := putTree(f, store, map[string]string{"a/b": "0123456789"}), New(Config{Resolver: files.NewResolver(store, 0)})
 	f.Add("a/b", "bytes=1-4")
 	f.Add("a/?list", "")
 	f.Fuzz(func(t *testing.T, path, byteRange string) {

@@ -14,13 +14,14 @@ import (
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 func TestRequestsFollowRFC9110(t *testing.T) {
 	store := new(filestest.Store)
-	file, handler := putTree(t, store, map[string]string{"a": "0123456789"})+"/a", New(Config{Fetcher: store})
+	file, handler := putTree(t, store, map[string]string{"a": "0123456789"})+"/a", New(Config{Resolver: files.NewResolver(store, 0)})
 	for _, test := range []struct {
 		method, suffix, byteRange string
 		status                    int
@@ -37,7 +38,7 @@ func TestRequestsFollowRFC9110(t *testing.T) {
 
 func TestCharsetNeverOverridesTheFile(t *testing.T) {
 	store := new(filestest.Store)
-	handler, padding := New(Config{Fetcher: store}), strings.Repeat(" ", headSize)
+	handler, padding := New(Config{Resolver: files.NewResolver(store, 0)}), strings.Repeat(" ", headSize)
 	for _, test := range []struct{ name, text, expected string }{
 		{"a.html", "<meta charset=latin1>Ã©", "text/html"},
 		{"a.html", padding + "\xe9", "text/html"},
@@ -63,7 +64,7 @@ func TestCharsetNeverOverridesTheFile(t *testing.T) {
 func TestBareCIDIsSavedWithAnExtension(t *testing.T) {
 	store := new(filestest.Store)
 	target := putFile(t, store, []byte("%PDF-1.4"))
-	if actual := sendRequest(New(Config{Fetcher: store}), http.MethodGet, target).Header().Get("Content-Disposition"); actual != "inline; filename="+path.Base(target)+".pdf" {
+	if actual := sendRequest(New(Config{Resolver: files.NewResolver(store, 0)}), http.MethodGet, target).Header().Get("Content-Disposition"); actual != "inline; filename="+path.Base(target)+".pdf" {
 		t.Errorf("Content-Disposition %q", actual)
 	}
 }
@@ -74,7 +75,7 @@ func TestEveryHTTP10ResponseStatesItsLength(t *testing.T) {
 	for _, target := range []string{"/", "/absent", root + "/", root + "/?format=json", root + "?download"} {
 		request, response := httptest.NewRequest(http.MethodGet, target, nil), httptest.NewRecorder()
 		request.ProtoMinor = 0
-		New(Config{Fetcher: store}).ServeHTTP(response, request)
+		New(Config{Resolver: files.NewResolver(store, 0)}).ServeHTTP(response, request)
 		if length := response.Header().Get("Content-Length"); length != strconv.Itoa(response.Body.Len()) {
 			t.Errorf("%s: Content-Length %q for %d bytes", target, length, response.Body.Len())
 		}
@@ -85,14 +86,14 @@ func TestJSONListing(t *testing.T) {
 	store := new(filestest.Store)
 	root := putTree(t, store, map[string]string{"d/a": "", "index.html": "123"})
 	var listing struct{ Entries []jsonEntry }
-	err := json.NewDecoder(sendRequest(New(Config{Fetcher: store}), http.MethodGet, root+"/?format=json").Body).Decode(&listing)
+	err := json.NewDecoder(sendRequest(New(Config{Resolver: files.NewResolver(store, 0)}), http.MethodGet, root+"/?format=json").Body).Decode(&listing)
 	if expected := []jsonEntry{{Name: "d", Type: "directory"}, {Name: "index.html", Type: "file", Size: 3}}; err != nil || !slices.Equal(listing.Entries, expected) {
 		t.Errorf("listed %+v, %v", listing, err)
 	}
 }
 
 func TestFormAcceptsLinks(t *testing.T) {
-	cid, handler := manifest.CID{}.String(), New(Config{Fetcher: new(filestest.Store)})
+	cid, handler := manifest.CID{}.String(), New(Config{Resolver: files.NewResolver(new(filestest.Store), 0)})
 	for _, text := range []string{
 		" CID/a b ", "CID/a%20b", "/lumen/CID/a%20b", "https://example.org/prefix/lumen/CID/a%20b?list#top", "http://CID.lumen.localhost:8080/a%20b",
 	} {
@@ -106,7 +107,7 @@ func TestFormAcceptsLinks(t *testing.T) {
 func TestSiteServesOnlyItsOwnTree(t *testing.T) {
 	store := new(filestest.Store)
 	root, other := putTree(t, store, map[string]string{"index.html": "own"}), putFile(t, store, []byte("other"))
-	handler := New(Config{Fetcher: store, Domain: "Example.org"})
+	handler := New(Config{Resolver: files.NewResolver(store, 0), Domain: "Example.org"})
 	for _, domain := range []string{"localhost:8080", "example.ORG"} {
 		site := "http://" + path.Base(root) + ".lumen." + domain
 		if body, status := sendRequest(handler, http.MethodGet, site+"/").Body.String(), sendRequest(handler, http.MethodGet, site+other).Code; body != "own" || status != 404 {
@@ -118,7 +119,7 @@ func TestSiteServesOnlyItsOwnTree(t *testing.T) {
 func TestErrorsRevealNothingOfTheServer(t *testing.T) {
 	store := &filestest.Store{BeforeFetch: func(context.Context, download.Request) error { return errors.New("dial /private/socket") }}
 	for _, accept := range []string{"*/*", "text/html"} {
-		response := sendRequest(New(Config{Fetcher: store}), http.MethodGet, "/lumen/"+manifest.CID{}.String()+"/%3Cscript%3E", "Accept", accept)
+		response := sendRequest(New(Config{Resolver: files.NewResolver(store, 0)}), http.MethodGet, "/lumen/"+manifest.CID{}.String()+"/%3Cscript%3E", "Accept", accept)
 		if body := response.Body.String(); response.Code != 502 || strings.Contains(body, "/private") || strings.Contains(body, "<script>") {
 			t.Errorf("status %d: %s", response.Code, body)
 		}
