@@ -17,6 +17,9 @@ type assembly struct {
 	hashes     []byte
 
 	required, received, verified blockSet
+	// isResumed is set if data may already hold some blocks. reused are those that the hashes confirmed.
+	isResumed bool
+	reused    blockSet
 	// senders names who sent each block that is waiting for the hashes.
 	senders map[int]*source
 }
@@ -37,6 +40,14 @@ func newAssembly(key chunk.Key, size, offset, end int, buffer []byte) *assembly 
 func (a *assembly) needsHashes() bool { return a.hashes == nil && a.size > chunk.BlockSize }
 
 func (a *assembly) getMissing() blockSet { return a.required.subtract(a.received) }
+
+// getRequestable is getMissing, but empty until a resumed assembly knows which blocks it has.
+func (a *assembly) getRequestable() blockSet {
+	if a.isResumed && a.needsHashes() {
+		return blockSet{}
+	}
+	return a.getMissing()
+}
 
 func (a *assembly) isComplete() bool { return a.verified == a.required }
 
@@ -70,7 +81,7 @@ func (a *assembly) addBlock(index int, block []byte, sender *source) bool {
 
 // addHashes stores the block hashes, and verifies the blocks that were waiting for them. It
 // returns the sources that sent something wrong.
-func (a *assembly) addHashes(hashes []byte, sender *source) (liars []*source) {
+func (a *assembly) addHashes(hashes []byte, sender *source) (faulty []*source) {
 	if len(hashes) != chunk.GetHashesSize(a.size) || !chunk.VerifyHashes(a.key, hashes) {
 		return []*source{sender}
 	}
@@ -79,9 +90,16 @@ func (a *assembly) addHashes(hashes []byte, sender *source) (liars []*source) {
 		if chunk.VerifyBlock(a.key, a.hashes, index, a.getBlock(index)) {
 			a.verified.add(index)
 		} else {
-			liars = append(liars, blockSender)
+			faulty = append(faulty, blockSender)
 		}
 	}
-	a.received, a.senders = a.verified, nil
-	return liars
+	for index := 0; a.isResumed && index < maxBlocks; index++ {
+		if a.getMissing().has(index) && chunk.VerifyBlock(a.key, a.hashes, index, a.getBlock(index)) {
+			a.reused.add(index)
+		}
+	}
+	a.verified = a.verified.union(a.reused)
+	a.received = a.verified
+	a.senders = nil
+	return faulty
 }

@@ -1,76 +1,66 @@
 package download
 
-import (
-	"time"
-
-	"github.com/lumen-archive/lumen/internal/lookup"
-	"github.com/lumen-archive/lumen/internal/routing"
-)
+import "time"
 
 const minRestartDelay, maxRestartDelay = 200 * time.Millisecond, 3 * time.Second
 
-// concludeSearch handles a lookup that has no holder: it reports not-found if that is certain,
-// and otherwise searches farther, or again.
-func (f *fetch) concludeSearch(now time.Time) {
-	if f.isConfirming {
-		return
-	}
-	replicaCount, deniedCount, hasHolder := 0, 0, false
-	for _, s := range f.sources {
-		hasHolder = hasHolder || s.state == sourceConfirmed
-		if s.isReplica {
-			replicaCount++
-			if s.state == sourceDenied {
-				deniedCount++
-			}
+// absenceCheck is the state of Config.ConfirmAbsence in one pass of a search.
+type absenceCheck uint8
+
+const (
+	absenceUnasked absenceCheck = iota
+	absencePending
+	absenceUnconfirmed
+)
+
+// concludeSearch handles a search that has asked all the closest nodes. If they know no receipt it
+// asks whether the key is absent, and otherwise it searches farther, or again.
+func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
+	switch {
+	case !f.search.IsSettled(now):
+	case !f.restartAt.IsZero():
+		if now.After(f.restartAt) {
+			f.restartSearch()
 		}
-	}
-	if !hasHolder && deniedCount == replicaCount && !f.hasUnlistedReplica && f.restartAt.IsZero() && f.search.HasReadQuorum(now) {
-		// A holder denies a chunk that it has handed off, and the owners may have answered
-		// before they learned the new holders. Answers that follow the denials include them.
-		if replicaCount == 0 || f.isRechecked {
-			f.confirmAbsence()
-		} else if !f.search.HasPending() {
-			f.isRechecked = true
-			f.search.Restart()
+	case f.absence == absenceUnasked && !f.hasEvidence() && f.search.IsComplete(now) && f.search.HasReadQuorum(now):
+		f.absence = absencePending
+		f.engine.emit(confirmAbsence{f})
+	case f.absence == absencePending && !f.isStalled():
+	case !hasLiveHolder && (!f.hasEvidence() || f.isStalled()) && f.search.Extend(now):
+	default:
+		delay := minRestartDelay << min(f.restartCount, 4)
+		if f.hasEvidence() {
+			delay = maxRestartDelay // The same nodes would list the same holders.
 		}
-		return
-	}
-	if !f.search.IsSettled(now) {
-		return
-	}
-	tally := f.search.TallyAnswers()
-	isShortOfOwners := tally.OwnerCount < routing.GetReadQuorum(tally.MemberCount) && f.search.GetWidth() < lookup.OwnerWidth
-	isSpillOpen := tally.SpillBits >= 0 && !f.search.IsSpillCovered(now, tally.SpillBits)
-	if (isShortOfOwners || isSpillOpen) && f.search.Extend(now) {
-		return
-	}
-	if f.restartAt.IsZero() {
-		delay := min(minRestartDelay<<min(f.restartCount, 4), maxRestartDelay)
-		if f.hasUntriedReplica(now) {
-			delay = maxRestartDelay // The same nodes would list the same slow holders.
-		}
-		f.restartAt = now.Add(delay)
-	} else if now.After(f.restartAt) {
-		f.restartAt = time.Time{}
-		f.restartCount++
-		f.downloader.finder.RestartSearch(f.search)
+		f.restartAt = now.Add(min(delay, maxRestartDelay))
 	}
 }
 
-// confirmAbsence reports not-found if Config.ConfirmAbsence agrees, and otherwise schedules another search.
-func (f *fetch) confirmAbsence() {
-	d := f.downloader
-	f.isConfirming = true
-	d.workers.Go(func() {
-		isAbsent := d.confirmAbsence(f.ctx, f.request.Key)
-		d.handleEvent(f, func(now time.Time) {
-			f.isConfirming = false
-			f.isNotFound = isAbsent && f.trace.FirstHolder == 0
-			f.restartAt = now.Add(min(minRestartDelay<<min(f.restartCount, 4), maxRestartDelay))
-			if f.isNotFound {
-				f.finish(now, nil, ErrNotFound)
-			}
-		})
-	})
+func (f *fetch) restartSearch() {
+	f.restartAt = time.Time{}
+	f.restartCount++
+	if f.absence == absenceUnconfirmed {
+		f.absence = absenceUnasked
+	}
+	f.engine.directory.RestartSearch(f.search)
+}
+
+// hasEvidence reports whether a node has listed a receipt of the chunk, or claims to have it.
+func (f *fetch) hasEvidence() bool {
+	return len(f.replicas) > 0 || !f.reportedBlocks.isEmpty() || f.countSources(func(s *source) bool { return s.state == sourceConfirmed }) > 0
+}
+
+// receiveAbsence takes the result of Config.ConfirmAbsence.
+func (f *fetch) receiveAbsence(now time.Time, isAbsent bool) {
+	f.absence = absenceUnconfirmed
+	if !isAbsent || f.hasEvidence() {
+		return
+	}
+	for _, follower := range f.followers {
+		// The answers may predate a save that completed before a later fetch started.
+		if follower.phase == phaseFollowing && follower.sequence <= f.coveredSequence {
+			follower.finish(now, nil, ErrNotFound)
+		}
+	}
+	f.finish(now, nil, ErrNotFound)
 }

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -8,181 +9,209 @@ import (
 )
 
 const (
-	// initialCapacity is assumed, in bytes per second, until the first measurement.
-	initialCapacity = 4e6
-	minCapacity     = 64e3
+	// initialWindow is requested in the first round trip, before anything has been measured.
+	initialWindow = 12 * chunk.BlockSize
+	// The queue in front of the downlink is kept between minQueueDelay and maxQueueDelay.
+	minQueueDelay = 8 * time.Millisecond
+	maxQueueDelay = 20 * time.Millisecond
+	// Requests are paced at pacingGain times the capacity, in bursts of at most pacingBurst.
+	pacingGain  = 1.5
+	pacingBurst = 30 * time.Millisecond
+	// The link is full from fullRatio of the capacity on.
+	fullRatio = 0.9
+	// gainStep is the share of the error of the gain that is corrected in one latency.
+	gainStep = 0.5
 
-	sampleInterval = 100 * time.Millisecond
-	// capacitySamples is the length of the maximum filter. Only intervals in which the budget was
-	// used up can push a sample out, so slow holders and idle time do not erode the estimate.
-	capacitySamples = 30
-	startupSamples  = 10
-	averageTime     = 400 * time.Millisecond
+	// minCapacity, in bytes per second, is one block in 4 s.
+	minCapacity = chunk.BlockSize / 4
+	// maxLossRatio is above any random loss that the transport tolerates.
+	maxLossRatio = 0.2
 
-	// minGain is below 1 because a holder first contacted behind a queue has that queue in its RTT.
-	minGain, initialGain, maxGain = 0.5, 1.7, 2.2
-	gainIncrease, gainDecrease    = 0.1, 0.05
-	// The gain rises below lowRatio of the estimated capacity, and falls above fullRatio.
-	lowRatio, fullRatio = 0.94, 0.98
-	// Timing noise can keep a full link below fullRatio, so it is also full with minFullQueue at
-	// queuedRatio. A queue at a lower rate is another flow's. See journal/link-estimates.md.
-	minFullQueue = 20 * time.Millisecond
-	queuedRatio  = 0.85
-	// gainDecrease applies at a queue of targetQueue, and is proportional to it within these factors.
-	targetQueue                          = 60 * time.Millisecond
-	minDecreaseFactor, maxDecreaseFactor = 0.3, 3
+	// An interval has at least minIntervalDuration and minIntervalPackets.
+	minIntervalDuration = 100 * time.Millisecond
+	minIntervalPackets  = 8
+	// minJitter is the least error that is assumed of arrival times.
+	minJitter = 2 * time.Millisecond
 
-	// pieceDuration is the time that one range takes on the downlink.
-	pieceDuration  = 30 * time.Millisecond
-	maxPieceBlocks = 32
-	// rangePayloadRatio converts the cap on IP bytes. It allows for a range's header and short last packet.
-	rangePayloadRatio = 0.99 * transport.PayloadRatio
-
-	// Short of CPU, more outstanding bytes would only wait longer to be read, and smaller ranges
-	// would cost more per byte (journal/cpu-overload.md).
-	cpuBoundGain        = 1.3
-	cpuBoundPieceBlocks = 8
+	// minGain is below 1 because the RTT of a session that began behind a queue includes that queue.
+	minGain, maxGain = 0.5, 8
 )
 
-// downlink decides how much may be requested at once. Each outstanding byte uses a rate of one
-// byte per round trip to its holder, and the sum is kept at gain × capacity. The gain rises while
-// the link is not full and falls while it is, the faster the longer the queue in front of it.
+// arrivals are the host's cumulative counters of received packets.
+type arrivals struct {
+	byteCount, packetCount, missedCount int64
+	// lastAt is when the latest packet reached the host, however late the process read it.
+	lastAt time.Duration
+}
+
+// computeRate returns the payload bytes per second since start, had they taken extraTime longer.
+func (a arrivals) computeRate(start arrivals, extraTime time.Duration) float64 {
+	return transport.PayloadRatio * float64(a.byteCount-start.byteCount) / max(a.lastAt-start.lastAt+extraTime, 1).Seconds()
+}
+
+// downlink estimates the capacity of the node's downlink, and decides when a request may be sent.
+//
+// The capacity rises whenever bytes arrive faster than it allows. It falls only while a queue or heavy
+// loss shows that the link is the bottleneck, so slow, busy or dead sources never lower it.
 type downlink struct {
+	// capacity is in payload bytes per second.
 	capacity float64
-	gain     float64
-	queue    queueMeter
-	// limit is the configured cap in bytes per second, or 0, and tokens its bucket.
-	limit, tokens float64
-	refilledAt    time.Time
+	// congestedRates are the rates of the latest intervals in which the link was the bottleneck.
+	congestedRates [12]float64
+	congestedCount int
+	// jitter is added to the duration of a burst. It grows with congestion, so that a link that
+	// delivers in batches is not overestimated again and again.
+	jitter     time.Duration
+	burstStart arrivals
+	queueDelay time.Duration
 
-	samples     [capacitySamples]float64
-	sampleCount int
+	// Each outstanding byte is charged one byte per latency of its path. chargedRate is their sum,
+	// which may reach gain times the capacity.
+	chargedRate  float64
+	chargedBytes int
+	gain         float64
+	// limitedTime is how long the charges have held back requests.
+	limitedTime time.Duration
 
-	intervalStart             time.Time
-	intervalBytes             int
-	previousRate, averageRate float64
-	// getStats returns the transport's counters, which were startStats at intervalStart.
-	getStats   func() transport.Stats
-	startStats transport.Stats
-	// isLimited is set if the budget held back a request in this interval.
+	// rateLimit is the configured cap in payload bytes per second, or 0.
+	rateLimit  float64
+	tokens     float64
+	refilledAt time.Time
+
+	interval     interval
+	previousRate float64
+}
+
+// interval collects the evidence for one update of the capacity and the gain.
+type interval struct {
+	startedAt   time.Time
+	start       arrivals
+	queueDelays []time.Duration
+	// isLimited is set if the charges held back a request.
 	isLimited bool
-	// holdersBusyAt is the last sign that requests wait at their holders. Unless the link has a queue,
-	// they then use up the budget without filling it, which says nothing about its capacity.
-	holdersBusyAt time.Time
-	// fullAt is the end of the last interval in which the link was nearly full.
-	fullAt time.Time
-	// timeoutMargin is the transport's. While it is positive, the CPU limits the rate.
-	timeoutMargin time.Duration
 }
 
-func (d *downlink) isShortOfCPU() bool { return d.timeoutMargin > 0 }
-
-func newDownlink(limit int64, getStats func() transport.Stats) downlink {
-	return downlink{capacity: initialCapacity, gain: initialGain, limit: float64(limit), getStats: getStats}
+func newDownlink(rateLimit int64) downlink {
+	// The factor allows for the header and the short last packet of a range.
+	return downlink{gain: 1, jitter: minJitter, rateLimit: 0.99 * transport.PayloadRatio * float64(rateLimit)}
 }
 
-// resume starts a new interval after idle time.
-func (d *downlink) resume(now time.Time) {
-	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, 0, false
-	d.queue, d.averageRate = queueMeter{}, d.capacity/2
-}
-
-// getBudget returns the rate that outstanding requests may use, in bytes per second.
-func (d *downlink) getBudget() float64 { return d.capacity * d.gain }
-
-// getPieceBlocks returns the largest range to request, in blocks.
-func (d *downlink) getPieceBlocks() int {
-	rate := d.capacity
-	if d.limit > 0 {
-		rate = min(rate, d.limit)
-	} else if d.isShortOfCPU() {
-		rate = max(rate, cpuBoundPieceBlocks*chunk.BlockSize/pieceDuration.Seconds())
+// resume starts an interval after idle time. roundTrip is the expected RTT to a source.
+func (d *downlink) resume(now time.Time, current arrivals, roundTrip time.Duration) {
+	if d.capacity == 0 {
+		d.capacity = initialWindow / (roundTrip + sourceQueueDelay).Seconds()
 	}
-	return min(max(int(rate*pieceDuration.Seconds()/chunk.BlockSize), 1), maxPieceBlocks)
+	d.interval = interval{startedAt: now, start: current}
+	d.burstStart = current
+	d.chargedRate = 0 // This drops the rounding errors.
+	d.queueDelay = 0
+	d.gain = min(d.gain, 1)
 }
 
-// hasTokens reports whether the configured cap allows another request.
-func (d *downlink) hasTokens(now time.Time) bool {
-	if d.limit == 0 {
-		return true
+// getRate returns the rate at which the node can download.
+func (d *downlink) getRate() float64 {
+	if d.rateLimit > 0 {
+		return min(d.capacity, d.rateLimit)
 	}
-	d.tokens = min(d.tokens+rangePayloadRatio*d.limit*now.Sub(d.refilledAt).Seconds(), d.limit*2*tickInterval.Seconds())
+	return d.capacity
+}
+
+// getTransferTime returns how long size bytes occupy the downlink.
+func (d *downlink) getTransferTime(size int64) time.Duration {
+	return toDuration(float64(size) / d.getRate())
+}
+
+// admitRequest reports whether the charges and the pacing allow another request.
+func (d *downlink) admitRequest(now time.Time) bool {
+	if d.chargedRate >= d.gain*d.capacity {
+		d.interval.isLimited = true
+		return false
+	}
+	rate := pacingGain * d.capacity
+	if d.rateLimit > 0 {
+		rate = min(rate, d.rateLimit)
+	}
+	d.tokens = min(d.tokens+rate*now.Sub(d.refilledAt).Seconds(), d.getRate()*pacingBurst.Seconds())
 	d.refilledAt = now
 	return d.tokens > 0
 }
 
-func (d *downlink) recordRequest(size int) { d.tokens -= float64(size) }
-
-func (d *downlink) recordBytes(count int) { d.intervalBytes += count }
-
-// measureRate returns the rate of the interval that ends now. A process that wakes up late reads
-// faster than its link delivers, so the rate is bounded by that at which the packets arrived.
-func (d *downlink) measureRate(elapsed time.Duration) float64 {
-	start, end := d.startStats, d.getStats()
-	d.startStats = end
-	rate := float64(d.intervalBytes) / elapsed.Seconds()
-	if d.previousRate == 0 {
-		return rate // The previous arrival precedes idle time.
-	}
-	arrivalRate := float64(end.ReceivedBytes-start.ReceivedBytes) / max(end.ReceivedAt-start.ReceivedAt, 1).Seconds()
-	return min(rate, transport.PayloadRatio*arrivalRate)
+// addQueueSample takes the queueing delay that one packet met on its way to this node.
+func (d *downlink) addQueueSample(delay time.Duration) {
+	d.interval.queueDelays = append(d.interval.queueDelays, max(delay, 0))
 }
 
-// update closes the current interval if it is over.
-func (d *downlink) update(now time.Time) {
-	elapsed := now.Sub(d.intervalStart)
-	if elapsed < sampleInterval {
+// observeArrivals takes the counters after some packets have been read.
+func (d *downlink) observeArrivals(now time.Time, current arrivals) {
+	if current.lastAt > d.burstStart.lastAt && current.computeRate(d.burstStart, 0) < d.capacity {
+		d.burstStart = current
+	}
+	d.capacity = max(d.capacity, current.computeRate(d.burstStart, d.jitter))
+
+	start, elapsed := d.interval.start, now.Sub(d.interval.startedAt)
+	missedCount := current.missedCount - start.missedCount
+	packetCount := current.packetCount - start.packetCount + missedCount
+	if elapsed < minIntervalDuration || packetCount < minIntervalPackets {
 		return
 	}
-	rate := d.measureRate(elapsed)
-	// A burst must not pass for capacity. Two intervals smooth it out at the start, when the estimate
-	// has to grow quickly, and about five later.
-	smoothedRate := (rate + d.previousRate) / 2
-	d.averageRate += (rate - d.averageRate) * min(elapsed.Seconds()/averageTime.Seconds(), 1)
-	if d.sampleCount >= startupSamples {
-		smoothedRate = min(smoothedRate, 1.05*d.averageRate)
+	if delays := d.interval.queueDelays; len(delays) > 0 {
+		// The downlink's queue is in every sample, and a source's own only in some.
+		slices.Sort(delays)
+		d.queueDelay = delays[len(delays)/3]
 	}
-	queueDelay := d.queue.getDelay()
-	hasQueue := queueDelay > minFullQueue
-	areHoldersBusy := now.Sub(d.holdersBusyAt) < time.Second && !hasQueue
-	// A link far below initialCapacity fills before the budget is used up.
-	isBottleneck := d.isLimited && !areHoldersBusy || hasQueue && d.sampleCount < startupSamples
-	if isBottleneck || smoothedRate > d.capacity {
-		d.addSample(smoothedRate)
+	rate := current.computeRate(start, 0)
+	if current.lastAt-start.lastAt > 2*elapsed {
+		rate = current.computeRate(start, elapsed-(current.lastAt-start.lastAt)) // start precedes idle time.
 	}
-	gainLimit := maxGain
-	if d.isShortOfCPU() {
-		gainLimit = cpuBoundGain
-	} else if areHoldersBusy && smoothedRate < 0.7*d.capacity {
-		gainLimit *= 2
-	}
-	d.gain = min(max(d.gain+d.computeGainChange(rate, queueDelay), minGain), gainLimit)
-	if d.isLimited && rate > 0.8*d.capacity {
-		d.fullAt = now
-	}
-	d.intervalStart, d.intervalBytes, d.previousRate, d.isLimited = now, 0, rate, false
+	isLossy := float64(missedCount) > maxLossRatio*float64(packetCount)
+	d.updateCapacity(rate, isLossy || d.queueDelay > maxQueueDelay)
+	d.updateGain(rate, isLossy, elapsed)
+	d.previousRate = rate
+	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
 }
 
-func (d *downlink) computeGainChange(rate float64, queueDelay time.Duration) float64 {
-	isQueued := queueDelay > minFullQueue && d.averageRate > queuedRatio*d.capacity
+func (d *downlink) updateCapacity(rate float64, isCongested bool) {
+	if !isCongested {
+		if d.queueDelay < minQueueDelay {
+			d.jitter = max(d.jitter*4/5, minJitter)
+		}
+		return
+	}
+	// The link may have been idle for a part of one of the two intervals.
+	d.congestedRates[d.congestedCount%len(d.congestedRates)] = max(rate, d.previousRate)
+	d.congestedCount++
+	d.capacity = max(slices.Max(d.congestedRates[:]), minCapacity)
+	d.jitter = min(2*d.jitter, minIntervalDuration)
+}
+
+// updateGain lowers the gain while the link is full and has a queue, and raises it while requests
+// wait somewhere else. A queue at a rate well below the capacity is another flow's.
+func (d *downlink) updateGain(rate float64, isLossy bool, elapsed time.Duration) {
+	if d.chargedBytes == 0 {
+		return
+	}
+	latency := float64(d.chargedBytes) / d.chargedRate
+	isFull := rate >= fullRatio*d.capacity
+	// A rate shows the requests of one latency ago.
+	isLimited := d.interval.isLimited && d.limitedTime.Seconds() >= latency
+	d.limitedTime += elapsed
+	if !d.interval.isLimited {
+		d.limitedTime = 0
+	}
+	var change float64
 	switch {
-	case isQueued || rate >= fullRatio*d.capacity && rate < 1.1*d.previousRate:
-		return -gainDecrease * min(max(float64(queueDelay)/float64(targetQueue), minDecreaseFactor), maxDecreaseFactor)
-	case d.isLimited && rate < lowRatio*d.capacity:
-		return gainIncrease
+	case isLossy:
+		change = -maxLossRatio
+	case isFull && d.queueDelay > maxQueueDelay:
+		change = max((maxQueueDelay-d.queueDelay).Seconds()/latency, -0.5)
+	case isLimited && (!isFull || d.queueDelay < minQueueDelay):
+		change = max(1-rate/d.capacity, min(minQueueDelay.Seconds()/latency, 0.1))
 	}
-	return 0
+	// A change takes one latency to show.
+	weight := gainStep * min(elapsed.Seconds()/latency, 1)
+	d.gain = min(max(d.gain*(1+weight*change), minGain), maxGain)
 }
 
-func (d *downlink) addSample(rate float64) {
-	d.samples[d.sampleCount%capacitySamples] = rate
-	d.sampleCount++
-	d.capacity = minCapacity
-	// The first samples only show the round trips before any data.
-	if d.sampleCount < startupSamples {
-		d.capacity = initialCapacity
-	}
-	for _, sample := range d.samples {
-		d.capacity = max(d.capacity, sample)
-	}
+func toDuration(seconds float64) time.Duration {
+	return time.Duration(min(seconds, 1e6) * float64(time.Second))
 }

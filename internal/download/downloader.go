@@ -3,49 +3,33 @@ package download
 import (
 	"cmp"
 	"context"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-const (
-	// tickInterval is the resolution of hedges and timeouts. An idle downloader does not tick.
-	tickInterval = 25 * time.Millisecond
-	// Beyond maxPeers, the estimates of peers unused for peerLifetime are dropped.
-	maxPeers     = 512
-	peerLifetime = 10 * time.Second
-)
+// tickInterval is the resolution of hedges and timeouts. An idle downloader does not tick.
+const tickInterval = 20 * time.Millisecond
 
 // Controls replace a mechanism, for comparisons. The zero value is the product.
-// journal/download-scheduler.md has what each alternative measured.
 type Controls struct {
-	// Parallelism is the number of first requests for a chunk. The default is 3.
-	Parallelism int
-	// HedgeFactor scales the delay before a lookup request is hedged, which is 1.5 RTT.
-	HedgeFactor float64
-	// DisableStriping fetches each chunk from one holder at a time.
-	DisableStriping bool
-	// DisableHints makes every fetch do its own lookup.
+	// DisableHints makes every fetch do its own lookup, so that a testbed's client acts as many
+	// distinct readers. It multiplies the requests for a hot key (journal/hot-keys.md).
 	DisableHints bool
-}
-
-func (c Controls) getParallelism() int { return cmp.Or(c.Parallelism, lookup.Parallelism) }
-
-func (c Controls) getHedgeDelay(roundTrip time.Duration) time.Duration {
-	return time.Duration(float64(lookup.GetHedgeDelay(roundTrip)) * cmp.Or(c.HedgeFactor, 1))
 }
 
 // Config holds the parameters of NewDownloader.
 type Config struct {
 	Endpoint *rpc.Endpoint
 	Finder   *lookup.Finder
+	Random   *rand.Rand
 	// RateLimit caps the download rate in bytes per second, if it is not 0.
 	RateLimit int64
 	Controls  Controls
@@ -56,84 +40,67 @@ type Config struct {
 	ConfirmAbsence func(ctx context.Context, key chunk.Key) bool
 }
 
-// stream is the fetches of one Request.Stream, in the order in which they started.
-type stream struct {
-	id             uint64
-	fetches        []*fetch
-	requestedBytes int64
-	isCrowded      bool
+// Downloader runs all of a node's fetches, because they share one downlink. It is the driver of an
+// engine: it has the lock, the timer and the I/O, and makes no decisions.
+type Downloader struct {
+	config Config
+	// ctx ends at Close, which then waits for workers.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	mu      sync.Mutex
+	engine  *engine
+	callers map[*fetch]caller
+	calls   map[*exchange]*transport.Exchange
+	timer   *time.Timer
 }
 
-// Downloader runs all of a node's fetches, because they share one downlink. It has no goroutine
-// of its own: transport callbacks and a timer drive it.
-type Downloader struct {
-	endpoint *rpc.Endpoint
-	finder   *lookup.Finder
-	controls Controls
-	onChunk  func(key chunk.Key, data []byte, isHot bool)
-	workers  sync.WaitGroup
-
-	confirmAbsence func(ctx context.Context, key chunk.Key) bool
-
-	mu          sync.Mutex
-	streams     []*stream
-	peers       map[identity.NodeID]*peer
-	hints       map[chunk.Key]hint
-	downlink    downlink
-	hedgeBudget float64
-	// relayBudgetFullAt is when the budget of relayed blocks will have refilled.
-	relayBudgetFullAt time.Time
-	// usedRate is the part of the downlink's budget that open requests use.
-	usedRate float64
-	// isDownlinkFull is as of the last tick.
-	isDownlinkFull bool
-	// fetchCount is the sequence number of the latest fetch.
-	fetchCount uint64
-	// dialDelay is transport.Load.DialDelay at the last tick, plus downlink.timeoutMargin.
-	dialDelay time.Duration
-	timer     *time.Timer
-	isClosed  bool
+// caller is whoever waits for a fetch.
+type caller struct {
+	// ctx ends with the fetch.
+	ctx     context.Context
+	release func()
+	result  chan<- Result
 }
 
 // NewDownloader returns an idle downloader.
 func NewDownloader(config Config) *Downloader {
-	return &Downloader{
-		endpoint: config.Endpoint, finder: config.Finder, controls: config.Controls, onChunk: config.OnChunk,
-		peers: make(map[identity.NodeID]*peer), hints: make(map[chunk.Key]hint),
-		downlink: newDownlink(config.RateLimit, config.Endpoint.Transport.GetStats), confirmAbsence: config.ConfirmAbsence,
+	endpoint := config.Endpoint
+	d := &Downloader{
+		config:  config,
+		engine:  newEngine(endpoint.Self.ID, tableDirectory{config.Finder, endpoint.Table, endpoint.Version}, config),
+		callers: make(map[*fetch]caller),
+		calls:   make(map[*exchange]*transport.Exchange),
 	}
+	d.ctx, d.cancel = context.WithCancelCause(context.Background())
+	return d
 }
 
 // StartFetch begins a fetch, and returns the channel that receives its one Result.
 func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Result {
-	result, now := make(chan Result, 1), time.Now()
-	request.Timeout = cmp.Or(request.Timeout, DefaultTimeout)
-	if request.IsUnordered && request.FollowingBytes < 12*chunk.MaxSize {
-		request.Batch = request.Stream
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	err := cmp.Or(request.Validate(), context.Cause(ctx))
-	if d.isClosed {
-		err = transport.ErrClosed
-	}
-	if err != nil {
-		result <- Result{Err: err, Trace: Trace{Start: now}}
-		return result
-	}
-	d.fetchCount++
-	f := &fetch{
-		downloader: d, request: request, result: result, trace: Trace{Start: now}, sequence: d.fetchCount, directBlockAt: now,
-		isCopy: request.Authorize != nil, search: d.finder.StartSearch(identity.NodeID(request.Key)),
-	}
-	f.recordProgress(now)
-	f.ctx, f.cancel = context.WithCancel(ctx)
-	if request.Size != UnknownSize {
-		f.assumeSize(request.Size)
-	}
-	d.applyEarlierLookups(f, now)
-	d.addFetch(f, now)
-	f.advance(now)
+	result := make(chan Result, 1)
+	d.handleEvent(func(now time.Time) {
+		if err := cmp.Or(context.Cause(d.ctx), request.Validate(), context.Cause(ctx)); err != nil {
+			result <- Result{Err: err, Trace: Trace{Start: now}}
+			return
+		}
+		if d.engine.isIdle() {
+			d.engine.resume(now, d.measureHost())
+		}
+		if d.timer == nil {
+			d.timer = time.AfterFunc(tickInterval, func() { d.handleEvent(d.tick) })
+		}
+		f := d.engine.addFetch(now, request)
+		fetchContext, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(ctx, func() {
+			d.handleFetchEvent(f, func(now time.Time) { f.finish(now, nil, context.Cause(ctx)) })
+		})
+		d.callers[f] = caller{ctx: fetchContext, result: result, release: func() {
+			stop()
+			cancel()
+		}}
+	})
 	return result
 }
 
@@ -141,116 +108,77 @@ func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Res
 func (d *Downloader) IsIdle() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.streams) == 0
+	return d.engine.isIdle()
+}
+
+// ListClosest returns the nodes closest to key that a recent fetch looked up, or nil.
+func (d *Downloader) ListClosest(key chunk.Key) []wire.Contact {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if saved, _ := d.engine.hints.Peek(key); time.Since(saved.foundAt) < closestTTL {
+		return slices.Clone(saved.closest)
+	}
+	return nil
 }
 
 // Close fails all fetches with transport.ErrClosed.
 func (d *Downloader) Close() {
-	d.mu.Lock()
-	d.isClosed = true
-	for _, f := range d.listFetches() {
-		f.finish(time.Now(), nil, transport.ErrClosed)
-	}
-	d.mu.Unlock()
+	d.handleEvent(func(now time.Time) {
+		d.cancel(transport.ErrClosed)
+		clear(d.engine.leaders) // No follower takes over.
+		for _, f := range d.engine.listFetches() {
+			f.finish(now, nil, transport.ErrClosed)
+		}
+	})
 	d.workers.Wait()
 }
 
-func (d *Downloader) addFetch(f *fetch, now time.Time) {
-	if len(d.streams) == 0 {
-		d.downlink.resume(now)
-		d.hedgeBudget, d.usedRate = initialHedgeBudget, 0
-		d.updateDelays()
-		if d.timer == nil {
-			d.timer = time.AfterFunc(tickInterval, d.tick)
-		}
-		d.timer.Reset(tickInterval)
+// handleEvent passes one event to the engine under the lock, and performs the resulting actions.
+func (d *Downloader) handleEvent(apply func(now time.Time)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	apply(now)
+	actions := d.engine.step(now)
+	for _, a := range actions {
+		a.perform(d)
 	}
-	index := slices.IndexFunc(d.streams, func(s *stream) bool { return s.id == f.request.Stream })
-	if index < 0 {
-		// A new stream starts level with the least served one, not with credit for the past.
-		added := &stream{id: f.request.Stream}
-		if len(d.streams) > 0 {
-			added.requestedBytes = d.streams[0].requestedBytes
-		}
-		index, d.streams = 0, slices.Insert(d.streams, 0, added)
-	}
-	f.stream = d.streams[index]
-	f.stream.fetches = append(f.stream.fetches, f)
-}
-
-func (d *Downloader) removeFetch(f *fetch) {
-	f.stream.fetches = slices.DeleteFunc(f.stream.fetches, func(other *fetch) bool { return other == f })
-	d.streams = slices.DeleteFunc(d.streams, func(s *stream) bool { return len(s.fetches) == 0 })
-	if len(d.streams) == 0 {
+	clear(actions)
+	if d.timer != nil && d.engine.isIdle() {
 		d.timer.Stop()
+		d.timer = nil
 	}
 }
 
-func (d *Downloader) listFetches() []*fetch {
-	var fetches []*fetch
-	for _, stream := range d.streams {
-		fetches = append(fetches, stream.fetches...)
-	}
-	return fetches
-}
-
-func (d *Downloader) ensurePeer(id identity.NodeID) *peer {
-	if known := d.peers[id]; known != nil {
-		return known
-	}
-	now := time.Now()
-	if len(d.peers) >= maxPeers && len(d.peers)%64 == 0 {
-		maps.DeleteFunc(d.peers, func(_ identity.NodeID, p *peer) bool { return now.Sub(p.usedAt) > peerLifetime })
-	}
-	added := &peer{roundTrip: d.endpoint.Table.EstimateRoundTrip(id), usedAt: now}
-	d.peers[id] = added
-	return added
-}
-
-// handleEvent runs handle under the lock if f is still in progress, then acts on the new state.
-func (d *Downloader) handleEvent(f *fetch, handle func(now time.Time)) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now := time.Now()
-	if !f.isDone {
-		handle(now)
-	}
-	if !f.isDone {
-		f.advance(now)
-	}
-	d.assignRanges(now)
-}
-
-// updateDelays rations probes while dials are queued or suspended, or the process is short of CPU.
-func (d *Downloader) updateDelays() {
-	d.downlink.timeoutMargin = d.endpoint.Transport.GetTimeoutMargin()
-	d.dialDelay = d.endpoint.Transport.GetLoad().DialDelay + d.downlink.timeoutMargin
-}
-
-func (d *Downloader) tick() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now := time.Now()
-	d.updateDelays()
-	d.isDownlinkFull = now.Sub(d.downlink.fullAt) < 2*sampleInterval
-	for _, stream := range d.streams {
-		isEndgame, remainingTime := stream.isEndgame(), stream.estimateRemainingTime(d.downlink.capacity)
-		for _, f := range stream.fetches {
-			f.reviewPieces(now, isEndgame)
-			f.reviewLag(now, remainingTime)
-		}
-		stream.reviewCrowding()
-		d.reviewStarvation(stream, now, remainingTime)
-	}
-	for _, f := range d.listFetches() {
-		if err := context.Cause(f.ctx); err != nil {
-			f.finish(now, nil, err)
-		} else {
+// handleFetchEvent is handleEvent for an event that is void once f has ended.
+func (d *Downloader) handleFetchEvent(f *fetch, apply func(now time.Time)) {
+	d.handleEvent(func(now time.Time) {
+		if f.phase != phaseDone {
+			apply(now)
 			f.advance(now)
 		}
+	})
+}
+
+func (d *Downloader) tick(now time.Time) {
+	if d.timer != nil {
+		d.engine.tick(now, d.measureHost())
+		d.timer.Reset(tickInterval + d.engine.host.timeoutMargin/4)
 	}
-	d.assignRanges(now)
-	if len(d.streams) > 0 {
-		d.timer.Reset(tickInterval + d.downlink.timeoutMargin/4)
+}
+
+func (d *Downloader) measureHost() hostState {
+	endpoint := d.config.Endpoint
+	margin := endpoint.Transport.GetTimeoutMargin()
+	return hostState{
+		roundTrip:     endpoint.Table.EstimateRoundTrip(endpoint.Self.ID), // It has no entry, so this is the typical RTT.
+		timeoutMargin: margin,
+		dialDelay:     endpoint.Transport.GetLoad().DialDelay + margin,
+		arrivals:      d.countArrivals(),
 	}
+}
+
+func (d *Downloader) countArrivals() arrivals {
+	stats := d.config.Endpoint.Transport.GetStats()
+	return arrivals{byteCount: stats.ReceivedBytes, packetCount: stats.ReceivedPackets, missedCount: stats.MissedPackets, lastAt: stats.ReceivedAt}
 }

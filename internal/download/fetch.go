@@ -1,223 +1,219 @@
 package download
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/identity"
 )
 
-// sizeDisputeTimeout is how long sources that claim the assumed size may stall before those that
-// claim another size are tried.
-const sizeDisputeTimeout = 2 * time.Second
+const (
+	// stallThreshold without a block makes a fetch try what it otherwise finds too costly or unlikely.
+	stallThreshold = 2 * time.Second
+	// maxSizeAdoptions bounds how often one source's size is tried, so that a dispute ends.
+	maxSizeAdoptions = 4
+)
 
-// maxSizeAdoptions bounds how often one source's size is tried, so that a dispute ends.
-const maxSizeAdoptions = 4
+type phase uint8
 
-// fetch is one Request in progress. Downloader.mu guards it.
+const (
+	phaseQueued    phase = iota // It is beyond its stream's lookahead.
+	phaseFollowing              // It waits for the lookup of another fetch of its key.
+	phaseRunning
+	phaseDone
+)
+
+// fetch is one Request in progress.
 type fetch struct {
-	downloader *Downloader
-	stream     *stream
-	request    Request
-	result     chan<- Result
-	trace      Trace
-	// ctx ends with the fetch, and stops its searches for routes.
-	ctx    context.Context
-	cancel context.CancelFunc
-	isDone bool
+	engine  *engine
+	request Request
+	trace   Trace
+	phase   phase
 	// isCopy is set if the fetch makes a copy for other readers.
 	isCopy bool
+	isHot  bool
+
+	stream *stream
+	// endOffset is the position of its last byte in the stream. The other three count the stream's
+	// missing bytes: before this fetch, until it is due, and as stated to holders.
+	endOffset, precedingBytes, dueBytes, remainingBytes int64
 
 	// assembly is nil until there is a size to assume.
-	assembly   *assembly
-	pieces     []*piece
-	progressAt time.Time
-	// directBlockAt is when a block last arrived without a relay, or else the start.
-	directBlockAt time.Time
-	// timeoutAt is postponed by the time that the fetch waits for the downlink, up to advancedAt.
-	timeoutAt, advancedAt time.Time
-
-	// leader is an earlier fetch of the same key whose lookup this one waits for.
-	leader *fetch
-	// sequence numbers the fetches from 1. Those up to coveredSequence started before this one's
-	// first request, so its not-found is valid for them too.
-	sequence, coveredSequence uint64
-	isNotFound, isConfirming  bool
-	// unansweredCount counts the probes that had to be hedged.
-	unansweredCount int
-	// answeredRound is the highest piece.round that has had an answer.
-	answeredRound int
-	search        *lookup.Search
-	sources       []*source
-	// restartAt is when an exhausted search begins again, or the zero time.
-	restartAt    time.Time
-	restartCount int
-	// isRechecked is set once the owners have been asked again after every replica's denial.
-	isRechecked        bool
-	hasUnlistedReplica bool
-	isHot, hasHints    bool
-	isLagging          bool
-	isBottleneck       bool
-	// exploredAt is when exploreCaches last asked a cache.
-	exploredAt time.Time
-	// puller is the node that got the last report of starvation, at starvedAt.
-	puller         *source
-	starvedAt      time.Time
+	assembly       *assembly
 	reportedBlocks blockSet
+	exchanges      []*exchange
+
+	sources    []*source
+	replicas   []identity.NodeID
+	cacheCount int
+	supply     supply
+
+	// As of tickedAt, it has waited for its sources for stallTime since the last block, and for
+	// directStallTime since the last one without a relay. Its supply has been insufficient for limitedTime.
+	stallTime, directStallTime, limitedTime time.Duration
+	tickedAt                                time.Time
+
+	discovery
+	sharing
+	copyRequest copyRequest
 }
 
 // assumeSize starts to assemble the chunk as one of size bytes. If that contradicts the request,
 // only the last block is fetched, because it alone proves a size.
 func (f *fetch) assumeSize(size int) {
-	offset, end := f.request.GetRange(size)
-	if f.request.Contradicts(size) {
-		offset, end = max(size-1, 0), size
+	request, previous := &f.request, f.assembly
+	if request.Contradicts(size) {
+		f.assembly = newAssembly(request.Key, size, max(size-1, 0), size, nil)
+	} else {
+		offset, end := request.GetRange(size)
+		f.assembly = newAssembly(request.Key, size, offset, end, request.Buffer)
+		f.assembly.isResumed = request.IsResumed || !f.reportedBlocks.isEmpty()
 	}
-	f.assembly = newAssembly(f.request.Key, size, offset, end, f.request.Buffer)
+	if previous != nil && !f.reportedBlocks.isEmpty() {
+		f.assembly.addHashes(previous.hashes, nil)
+	}
 }
 
 // reconsiderSize adopts the size that another source claims, once every source that agrees with
 // the assumed size has failed or stalled.
-func (f *fetch) reconsiderSize(now time.Time) {
-	isStalled := f.request.Timeout-f.timeoutAt.Sub(now) > sizeDisputeTimeout
-	var dissenter *source
+func (f *fetch) reconsiderSize() {
+	var chosen *source
 	for _, s := range f.sources {
-		if s.state == sourceConfirmed && s.size == f.assembly.size && !isStalled {
+		if f.canServe(s) && !f.isStalled() {
 			return
 		}
-		if !s.isHealthy(now) || s.size == f.assembly.size || s.sizeAdoptionCount == maxSizeAdoptions {
+		if s.state != sourceConfirmed || f.canServe(s) || s.sizeAdoptionCount == maxSizeAdoptions {
 			continue
 		}
-		// Dissenters take turns, so that two with false sizes cannot keep out the true one.
-		if dissenter == nil || s.sizeAdoptionCount < dissenter.sizeAdoptionCount || s.size == f.request.Size {
-			dissenter = s
+		// Conflicting sources take turns, so that two with false sizes cannot keep out the true one.
+		if chosen == nil || s.sizeAdoptionCount < chosen.sizeAdoptionCount || s.size == f.request.Size {
+			chosen = s
 		}
 	}
 	// A verified block proves the number of blocks.
-	if dissenter != nil && (f.assembly.verified.isEmpty() || chunk.CountBlocks(dissenter.size) == chunk.CountBlocks(f.assembly.size)) {
-		f.assumeSize(dissenter.size)
-		f.recordProgress(now)
-		dissenter.sizeAdoptionCount++
+	if chosen != nil && (f.reportedBlocks.isEmpty() || chunk.CountBlocks(chosen.size) == chunk.CountBlocks(f.assembly.size)) {
+		f.assumeSize(chosen.size)
+		f.stallTime = 0
+		chosen.sizeAdoptionCount++
 	}
 }
 
-// getClaimed returns the blocks that open requests are expected to deliver in time, and whether
-// one of them will deliver the hashes.
-func (f *fetch) getClaimed() (claimed blockSet, hashesClaimCount int) {
-	for _, p := range f.pieces {
-		if !p.isHedgeable && p.get.MaxSize == 0 {
-			claimed = claimed.union(p.getBlocks())
-			if p.get.Hashes {
-				hashesClaimCount++
-			}
-		}
-	}
-	return claimed, hashesClaimCount
-}
-
-// advance brings the fetch up to date after an event or a tick.
+// advance acts on the state of a running fetch after an event.
 func (f *fetch) advance(now time.Time) {
-	if a := f.assembly; a != nil {
-		if f.trace.FirstBlock == 0 && !a.verified.isEmpty() {
-			f.trace.FirstBlock = max(now.Sub(f.trace.Start), 1)
-		}
-		f.reportBlocks()
-		if a.isComplete() {
-			f.complete(now)
-			return
-		}
-		f.reconsiderSize(now)
-	}
-	if f.isWaitingForDownlink(now) {
-		// The timeout is suspended, not restarted: a holder that rejects every request looks ready
-		// after each back-off.
-		f.progressAt, f.timeoutAt = now, f.timeoutAt.Add(now.Sub(f.advancedAt))
-	} else if f.downloader.downlink.isShortOfCPU() {
-		// The wait is mostly this process's own, so only a quarter of it counts against the holders.
-		f.timeoutAt = f.timeoutAt.Add(now.Sub(f.advancedAt) * 3 / 4)
-	}
-	if f.advancedAt = now; now.After(f.timeoutAt) {
-		f.finish(now, nil, fmt.Errorf("%w: %s", ErrTimeout, f.describeStall()))
+	f.reportProgress(now)
+	if f.phase != phaseRunning {
 		return
 	}
-	f.discover(now)
+	if f.assembly != nil {
+		f.reconsiderSize()
+	}
+	if f.trace.FirstHolder != 0 {
+		f.releaseFollowers(now)
+	}
+	f.updateSupply(now)
+	f.discoverSources(now)
 }
 
-// reportBlocks passes the newly verified blocks to Request.OnBlock.
-func (f *fetch) reportBlocks() {
+// tick applies the passage of time.
+func (f *fetch) tick(now time.Time) {
+	elapsed := now.Sub(f.tickedAt)
+	f.tickedAt = now
+	if f.phase == phaseQueued {
+		f.startIfDue(now)
+		return
+	}
+	for _, x := range slices.Clone(f.exchanges) {
+		if !x.isClosed {
+			x.checkDeadlines(now)
+		}
+	}
+	if f.engine.host.isCPUBound() {
+		elapsed /= 4 // The wait is mostly this process's own.
+	}
+	if !f.isWaitingForTurn(now) {
+		f.stallTime += elapsed
+		f.directStallTime += elapsed
+	}
+	f.limitedTime += elapsed
+	if f.stallTime > f.request.Timeout {
+		f.finish(now, nil, fmt.Errorf("%w: %s", ErrTimeout, f.describeStall()))
+	}
+	f.advance(now)
+}
+
+func (f *fetch) isStalled() bool { return f.stallTime > min(stallThreshold, f.request.Timeout/4) }
+
+// isWaitingForTurn reports whether only this node's other requests keep f from asking a source. That
+// suspends the timeout, and does not restart it: a source that always rejects has room after each backoff.
+func (f *fetch) isWaitingForTurn(now time.Time) bool {
+	if slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source.state == sourceConfirmed }) {
+		return false
+	}
+	return slices.ContainsFunc(f.sources, func(s *source) bool {
+		if !f.canServe(s) || !f.mayUse(s) || now.Before(s.retryAt) {
+			return false
+		}
+		isOccupied := f.engine.isDownlinkFull
+		if !s.hasRoom(now) {
+			isOccupied = s.rejectionCount == 0 && now.Sub(s.path.deliveredAt) < f.request.Timeout/2
+		}
+		return isOccupied && (f.assembly.needsHashes() || !f.assembly.getMissing().subtract(s.damaged).isEmpty())
+	})
+}
+
+// reportProgress passes the newly verified blocks to Request.OnBlock, and ends a complete fetch.
+func (f *fetch) reportProgress(now time.Time) {
 	a := f.assembly
-	for f.request.OnBlock != nil {
+	if a == nil || f.phase != phaseRunning {
+		return
+	}
+	if f.request.Contradicts(a.size) {
+		if a.isComplete() {
+			f.finish(now, nil, fmt.Errorf("%w: it has %d bytes, expected %d", ErrWrongSize, a.size, f.request.Size))
+		}
+		return
+	}
+	for {
 		index, count := a.verified.subtract(f.reportedBlocks).findRun(1)
 		if count == 0 {
-			return
+			break
+		}
+		if f.reportedBlocks.isEmpty() {
+			f.trace.FirstBlock = max(now.Sub(f.trace.Start), 1)
 		}
 		f.reportedBlocks.add(index)
-		f.request.OnBlock(Block{ChunkSize: a.size, Hashes: a.hashes, Index: index, Data: a.getBlock(index)})
+		if f.request.OnBlock != nil && !a.reused.has(index) {
+			f.request.OnBlock(Block{ChunkSize: a.size, Hashes: a.hashes, Index: index, Data: a.getBlock(index)})
+		}
 	}
-}
-
-// isWaitingForDownlink reports whether a holder is ready and has not been asked. A probe that a live
-// peer never answers stays open, and must not count.
-func (f *fetch) isWaitingForDownlink(now time.Time) bool {
-	return !slices.ContainsFunc(f.pieces, func(p *piece) bool { return !p.isLate || p.source.state == sourceConfirmed }) &&
-		slices.ContainsFunc(f.sources, func(s *source) bool { return f.canServe(s, now) })
-}
-
-func (f *fetch) recordProgress(now time.Time) {
-	f.progressAt, f.timeoutAt, f.advancedAt = now, now.Add(f.request.Timeout), now
-}
-
-// canServe reports whether s can be asked for ranges now.
-func (f *fetch) canServe(s *source, now time.Time) bool {
-	return f.assembly != nil && s.isHealthy(now) && s.size == f.assembly.size
-}
-
-func (f *fetch) complete(now time.Time) {
-	size := f.assembly.size
-	if f.request.Contradicts(size) {
-		f.finish(now, nil, fmt.Errorf("%w: it has %d bytes, expected %d", ErrWrongSize, size, f.request.Size))
-		return
+	if a.isComplete() {
+		f.engine.saveHint(now, f)
+		f.finish(now, a.getRange(f.request.GetRange(a.size)), nil)
 	}
-	data := f.assembly.getRange(f.request.GetRange(size))
-	f.downloader.saveHint(f, now)
-	if len(data) == size {
-		f.downloader.onChunk(f.request.Key, data, f.isHot)
-	}
-	f.finish(now, data, nil)
 }
 
 func (f *fetch) describeStall() string {
-	holderCount := 0
-	for _, s := range f.sources {
-		if s.isReplica || s.state == sourceConfirmed {
-			holderCount++
-		}
-	}
+	holderCount := max(len(f.replicas), f.countSources(func(s *source) bool { return s.state == sourceConfirmed }))
 	if holderCount > 0 {
 		return fmt.Sprintf("none of %d known holders sent data for %v (%d rejections)", holderCount, f.request.Timeout, f.trace.RejectionCount)
 	}
-	return fmt.Sprintf("no holder found in %v, and too few of the closest nodes answered to rule one out", f.request.Timeout)
+	return fmt.Sprintf("no holder found in %v, and too few nodes answered to rule one out", f.request.Timeout)
 }
 
 // finish delivers the result, and cancels whatever could still carry data.
 func (f *fetch) finish(now time.Time, data []byte, err error) {
-	f.isDone = true
-	f.cancel()
-	for _, p := range slices.Clone(f.pieces) {
-		p.abandon(now)
+	f.phase = phaseDone
+	for _, x := range slices.Clone(f.exchanges) {
+		x.cancel(now)
 	}
-	for _, s := range f.sources {
-		if s.hasDelivered {
-			f.trace.HolderCount++
-		}
-	}
+	f.trace.HolderCount = f.countSources(func(s *source) bool { return s.hasDelivered })
+	f.trace.Finish = now.Sub(f.trace.Start)
 	if err != nil {
 		err = fmt.Errorf("chunk %s: %w", f.request.Key, err)
 	}
-	f.trace.Finish = now.Sub(f.trace.Start)
-	f.downloader.removeFetch(f)
-	f.result <- Result{Data: data, Err: err, Trace: f.trace}
+	f.engine.removeFetch(f)
+	f.engine.emit(deliverResult{fetch: f, result: Result{Data: data, Err: err, Trace: f.trace}})
+	f.releaseFollowers(now)
 }

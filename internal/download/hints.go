@@ -1,112 +1,147 @@
 package download
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	hintLifetime    = 30 * time.Second
-	closestLifetime = 2 * time.Minute
-	maxHintKeys     = 128
+	hintTTL         = 30 * time.Second
+	closestTTL      = 2 * time.Minute
 	maxHintContacts = 10
 )
 
-// hint is where a chunk was last available. A second read of it, such as the next range, starts
+// hint is what a fetch has learned about a chunk. Another read of it, such as the next range, starts
 // there and not at the nodes closest to the key.
 type hint struct {
-	contacts wire.Contacts
-	isHot    bool
-	savedAt  time.Time
-	// closest are the nodes closest to the key as of foundAt, if a lookup had to find them.
+	// serving had the chunk, of size bytes. others were listed, and have neither denied it nor failed.
+	serving, others wire.Contacts
+	replicas        []identity.NodeID
+	size            int
+	// hashes are kept after the fetch of a range.
+	hashes  []byte
+	isHot   bool
+	savedAt time.Time
+	// closest are the nodes closest to the key as of foundAt.
 	closest []wire.Contact
 	foundAt time.Time
 }
 
-// makeHint lists the sources of f that delivered, and then the caches not yet tried.
+// sharing lets concurrent fetches of one key use one lookup, which keeps a node's requests from
+// multiplying just when the holders are slow.
+type sharing struct {
+	followers []*fetch
+	// sequence numbers the fetches from 1. Those up to coveredSequence started before this one's
+	// first request, so its not-found is valid for them too.
+	sequence, coveredSequence uint64
+}
+
 func (f *fetch) makeHint(now time.Time) hint {
-	var delivered, untried, busy wire.Contacts
+	h := hint{replicas: slices.Clone(f.replicas), size: f.assembly.size, isHot: f.isHot, savedAt: now}
+	// The newest caches have the fewest readers.
 	for _, s := range slices.Backward(f.sources) {
-		contact := s.contact
-		contact.Replica, contact.Cache = false, true
-		if s.hasDelivered && s.isHealthy(now) {
-			delivered = append(delivered, contact)
-		} else if s.isCache && s.state == sourceUnconfirmed && !s.wasAsked {
-			untried = append(untried, contact)
-		} else if s.isReplica && contact.Via == nil && (s.state == sourceConfirmed || s.state == sourceUnconfirmed) && s.peer.rejectionCount > 0 {
-			busy = append(busy, contact)
+		if f.isServing(s) {
+			h.serving = append(h.serving, s.contact)
+		} else if s.isListed && s.mayHaveChunk() && !f.isOverdue(s) && len(h.others) < maxHintContacts {
+			h.others = append(h.others, s.contact)
 		}
 	}
-	// A holder behind NAT names no other replicas, so later fetches would all stay with its relay.
-	if !slices.ContainsFunc(delivered, func(contact wire.Contact) bool { return contact.Via == nil }) {
-		delivered = append(delivered, busy...)
-	}
-	// Always-on caches come first, because the others may all be readers that have left by then.
-	contacts := slices.Concat(delivered, filterContacts(untried, true), filterContacts(untried, false))
-	return hint{contacts: slices.Clone(contacts[:min(len(contacts), maxHintContacts)]), isHot: f.isHot, savedAt: now}
+	return h
 }
 
-func filterContacts(contacts wire.Contacts, isAlwaysOn bool) wire.Contacts {
-	return slices.DeleteFunc(slices.Clone(contacts), func(contact wire.Contact) bool { return contact.AlwaysOn != isAlwaysOn })
+func (e *engine) saveHint(now time.Time, f *fetch) {
+	saved := f.makeHint(now)
+	if len(f.assembly.data) < f.assembly.size {
+		saved.hashes = f.assembly.hashes
+	}
+	previous, _ := e.hints.Peek(f.request.Key)
+	saved.closest = previous.closest
+	saved.foundAt = previous.foundAt
+	if f.search.IsExact() && !f.lookupAt.IsZero() {
+		saved.closest = f.search.ListWindow(now)
+		saved.foundAt = now
+	}
+	e.hints.Add(f.request.Key, saved)
 }
 
-func (d *Downloader) saveHint(f *fetch, now time.Time) {
-	if _, isKnown := d.hints[f.request.Key]; !isKnown && len(d.hints) >= maxHintKeys {
-		var oldest chunk.Key
-		for key, other := range d.hints {
-			if oldest == (chunk.Key{}) || other.savedAt.Before(d.hints[oldest].savedAt) {
-				oldest = key
-			}
-		}
-		delete(d.hints, oldest)
+func (f *fetch) applyHint(now time.Time, h hint) {
+	f.isHot = h.isHot
+	if f.assembly == nil {
+		f.assumeSize(h.size)
 	}
-	saved, previous := f.makeHint(now), d.hints[f.request.Key]
-	saved.closest, saved.foundAt = previous.closest, previous.foundAt
-	if f.search.IsExact() && !d.endpoint.Table.Covers(identity.NodeID(f.request.Key)) {
-		saved.closest, saved.foundAt = f.search.ListWindow(now), now
+	if h.hashes != nil {
+		f.assembly.addHashes(h.hashes, nil)
 	}
-	d.hints[f.request.Key] = saved
+	for _, id := range h.replicas {
+		f.addReplica(now, id)
+	}
+	for _, contact := range slices.Concat(h.serving, h.others) {
+		f.addListedSource(contact)
+	}
+	if h.isHot {
+		return // Probes spread the readers over the caches.
+	}
+	for _, contact := range h.serving {
+		s := f.ensureSource(contact)
+		s.state = sourceConfirmed
+		s.size = h.size
+	}
 }
 
-// ListAlwaysOnCaches returns the always-on nodes that a recent fetch of key used or heard of.
-func (d *Downloader) ListAlwaysOnCaches(key chunk.Key) wire.Contacts {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if saved := d.hints[key]; time.Since(saved.savedAt) < hintLifetime {
-		return filterContacts(saved.contacts, true)
+// startIfDue starts a queued fetch once it is within its stream's lookahead.
+func (f *fetch) startIfDue(now time.Time) {
+	if f.precedingBytes <= f.engine.getLookaheadBytes() {
+		f.start(now)
 	}
-	return nil
 }
 
-// ListClosest returns the nodes closest to key that a recent fetch had to look up, or nil.
-func (d *Downloader) ListClosest(key chunk.Key) []wire.Contact {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if saved := d.hints[key]; time.Since(saved.foundAt) < closestLifetime {
-		return slices.Clone(saved.closest)
+// start runs f from what other fetches of its key have found, or makes it wait for their lookup.
+func (f *fetch) start(now time.Time) {
+	e, key := f.engine, f.request.Key
+	saved, hasHint := e.hints.Get(key)
+	switch leader := e.leaders[key]; {
+	case f.isCopy || e.controls.DisableHints:
+		// A copy needs answers of its own, which have the authorization.
+		f.run(now, nil)
+	case leader != nil:
+		f.phase = phaseFollowing
+		leader.followers = append(leader.followers, f)
+	case hasHint && now.Sub(saved.savedAt) < hintTTL:
+		f.run(now, &saved)
+	default:
+		e.leaders[key] = f
+		f.run(now, nil)
 	}
-	return nil
 }
 
-// applyEarlierLookups starts f from what other fetches of its key have found, or are finding.
-func (d *Downloader) applyEarlierLookups(f *fetch, now time.Time) {
-	f.addProviders(f.request.Providers)
-	// A copy needs answers of its own, which have the authorization and go ahead of readers.
-	if d.controls.DisableHints || f.isCopy {
+func (f *fetch) run(now time.Time, h *hint) {
+	f.phase = phaseRunning
+	f.search = f.engine.directory.StartSearch(identity.NodeID(f.request.Key))
+	f.addProviders(now, f.request.Providers)
+	if h != nil {
+		f.applyHint(now, *h)
+	}
+	f.advance(now)
+}
+
+// releaseFollowers runs once f has found a holder, or has ended. In the second case one follower
+// becomes the leader of the others.
+func (f *fetch) releaseFollowers(now time.Time) {
+	if f.engine.leaders[f.request.Key] != f {
 		return
 	}
-	f.leader = cmp.Or(d.findLeader(f), d.findBlocker(f))
-	if saved, isKnown := d.hints[f.request.Key]; isKnown && f.leader == nil && now.Sub(saved.savedAt) < hintLifetime {
-		f.useHint(saved)
+	delete(f.engine.leaders, f.request.Key)
+	for _, follower := range f.followers {
+		switch {
+		case follower.phase != phaseFollowing:
+		case f.trace.FirstHolder != 0:
+			follower.run(now, new(f.makeHint(now)))
+		default:
+			follower.start(now)
+		}
 	}
-}
-
-func (f *fetch) useHint(h hint) {
-	f.addProviders(h.contacts)
-	f.isHot, f.hasHints = h.isHot, len(h.contacts) > 0
+	f.followers = nil
 }

@@ -27,8 +27,8 @@ var (
 	ErrWrongSize = errors.New("wrong chunk size")
 )
 
-// Request names the bytes to fetch. A stream's requests are served in the order in which they start. The
-// holders of all started requests are looked up at once, so a caller looks ahead by starting more.
+// Request names the bytes to fetch. The holders of started requests are looked up ahead of their
+// turn, so a caller looks ahead by starting more.
 type Request struct {
 	Key chunk.Key
 	// Size is the chunk's size according to its manifest, or UnknownSize.
@@ -42,9 +42,6 @@ type Request struct {
 	// Stream names the job, such as one file's download, that the request belongs to. Streams
 	// share the downlink equally.
 	Stream uint64
-	// Batch, if not 0, groups requests whose order does not matter, such as the last chunks of a
-	// file. They are scheduled to finish together, so none is left waiting on slow holders.
-	Batch uint64
 	// IsUnordered says that the stream's requests may finish in any order, as when a whole file is
 	// written to disk. Otherwise they are served in the order in which they start.
 	IsUnordered bool

@@ -1,204 +1,213 @@
 package download
 
 import (
-	"errors"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/rpc"
-	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// receiveHeader handles DATA. Other responses have no body, and are handled by receiveEnd.
-func (p *piece) receiveHeader(response transport.Response, now time.Time) {
-	f, s, peer := p.fetch, p.source, p.source.peer
-	peer.heardAt, f.answeredRound = now, max(f.answeredRound, p.round)
-	if roundTrip := response.Session.MinRTT; roundTrip > 0 {
-		if peer.roundTrip = roundTrip; p.contact.Via != nil {
-			peer.roundTrip = 2*roundTrip + 50*time.Millisecond
-		}
+// maxBackoff bounds the exponential part of the wait after a rejection.
+const maxBackoff = time.Second
+
+// timing is what the transport had measured of a session when an answer arrived.
+type timing struct {
+	// roundTrip is the least RTT, or 0 if it is unknown.
+	roundTrip time.Duration
+	// queueDelay is how long the latest packet waited on its way to this node.
+	queueDelay time.Duration
+}
+
+// recordAnswer runs for every answer, before the handler of its type.
+func (x *exchange) recordAnswer(now time.Time, measured timing) {
+	path := x.source.path
+	switch {
+	case !x.source.isRelayed() && measured.roundTrip > 0:
+		path.roundTrip = measured.roundTrip
+	case x.source.isRelayed() && (path.lastSeenAt.IsZero() || now.Sub(x.sentAt) < path.roundTrip):
+		path.roundTrip = now.Sub(x.sentAt) // The session ends at the relay.
 	}
-	peer.trialEndAt = time.Time{}
-	if response.Type != wire.TypeReject {
-		peer.rejectionCount = 0
-	}
-	if response.Type != wire.TypeData {
-		return
-	}
-	var data wire.Data
-	err := rpc.Decode(response, nil, &data)
+	path.lastSeenAt = now
+	path.isRejecting = false
+	x.fetch.answeredRound = max(x.fetch.answeredRound, x.round)
+}
+
+// receiveData handles the header of DATA, whose body has bodySize bytes.
+func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, measured timing) {
+	f, s := x.fetch, x.source
+	x.recordAnswer(now, measured)
 	if data.BlockCount != 0 {
-		p.get.BlockCount = min(p.get.BlockCount, data.BlockCount)
+		x.get.BlockCount = min(x.get.BlockCount, data.BlockCount)
 	}
-	p.size = int(min(data.Size, chunk.MaxSize+1))
-	blockBytes, hashBytes := p.get.GetBodyLayout(p.size)
-	hasChangedSize := s.state == sourceConfirmed && s.size != p.size
-	if err != nil || p.size > chunk.MaxSize || response.BodySize != blockBytes+hashBytes || hasChangedSize {
-		f.markLiar(s, now)
+	x.size = int(min(data.Size, chunk.MaxSize+1))
+	blockBytes, hashBytes := x.get.GetBodyLayout(x.size)
+	hasChangedSize := s.state == sourceConfirmed && s.size != x.size
+	if x.size > chunk.MaxSize || bodySize != blockBytes+hashBytes || hasChangedSize {
+		f.failSource(now, s, sourceFaulty)
 		return
 	}
-	if peer.spareRate = float64(data.SpareRate); peer.rate == 0 && data.SpareRate > 0 {
-		// The claim is capped: a wrong one would tie up the whole budget for a round.
-		peer.rate = max(min(float64(data.SpareRate), f.downloader.downlink.capacity/2), minPeerRate)
-	}
-	peer.isCrowded = f.stream.isCrowded
-	if f.isCopy {
-		// A holder serves a copy first, so its whole uplink is available, and any queue is that uplink's.
-		peer.rate = max(peer.rate, min(float64(data.SpareRate), 2*f.downloader.downlink.capacity))
-	} else if s.state == sourceConfirmed {
-		f.downloader.downlink.queue.addSample(response.Session.LatestRTT - response.Session.MinRTT)
-	}
-	if s.state != sourceConfirmed {
-		if f.trace.FirstHolder == 0 {
-			f.trace.FirstHolder, f.trace.RoundTripCount = max(now.Sub(f.trace.Start), 1), p.round
-		}
-		f.search.MarkAnswered(p.contact, wire.Peers{})
-		if s.contact.Via != nil || !s.contact.HasRoute() {
-			s.contact = p.contact
-		}
+	s.path.applyReport(now, data.LoadReport, data.SpareRate)
+	if x.isProbe() {
+		f.search.MarkAnswered(s.contact, wire.Peers{})
 		// On a new session the body follows one round trip later, after address validation.
-		p.expectAfter(now, peer.estimateDelay(response.BodySize))
-		p.isLate, p.isHedgeable, p.isSampled = false, false, true
+		x.setDeadlines(now, bodySize)
+		x.isOverdue = false
+	} else {
+		f.engine.downlink.addQueueSample(measured.queueDelay)
 	}
-	s.state, s.size = sourceConfirmed, p.size
-	p.setProgress(response.BodySize, p.receivedBytes)
-	if data.Hot {
-		f.isHot, f.downloader.downlink.holdersBusyAt = true, now
+	x.backlog -= x.expectedBytes - bodySize
+	x.setProgress(bodySize, x.receivedBytes)
+	s.state = sourceConfirmed
+	s.size = x.size
+
+	if f.trace.FirstHolder == 0 {
+		f.trace.FirstHolder = max(now.Sub(f.trace.Start), 1)
+		f.trace.RoundTripCount = x.round
 	}
-	f.addProviders(data.Providers)
 	if f.request.Authorize != nil && f.request.Authorize(data.Authorization) {
 		f.request.Authorize = nil
 	}
 	if f.assembly == nil {
-		f.assumeSize(p.size)
+		f.assumeSize(x.size)
 	}
-	f.reviewRelay(s, now)
-	if p.size == 0 {
-		p.receiveBlock(0, nil, now)
+	f.isHot = f.isHot || data.Hot
+	f.addProviders(now, data.Providers)
+	if x.size == 0 {
+		x.receiveBlock(now, 0, nil)
 	}
 }
 
-// expectAfter sets the deadlines of a response that should take delay from now.
-func (p *piece) expectAfter(now time.Time, delay time.Duration) {
-	roundTrip := p.source.peer.roundTrip
-	p.dueAt = now.Add(delay + roundTrip/4 + 10*time.Millisecond)
-	// One loss costs about one more round trip, and is not a reason to ask someone else.
-	p.lateAt = now.Add(delay + delay/2 + roundTrip + 60*time.Millisecond)
-}
-
-func (p *piece) receiveSegment(offset int, data []byte, now time.Time) {
-	if p.size < 0 {
-		p.fetch.markLiar(p.source, now)
+// receiveSegment handles a part of the body that starts at a multiple of chunk.BlockSize.
+func (x *exchange) receiveSegment(now time.Time, offset int, data []byte) {
+	f := x.fetch
+	if x.size == UnknownSize {
+		f.failSource(now, x.source, sourceFaulty) // Only DATA has a body.
 		return
 	}
-	blockBytes, hashBytes := p.get.GetBodyLayout(p.size)
-	firstBlock, tailOffset := int(p.get.FirstBlock), blockBytes/chunk.BlockSize*chunk.BlockSize
+	blockBytes, hashBytes := x.get.GetBodyLayout(x.size)
+	firstBlock, tailOffset := int(x.get.FirstBlock), blockBytes/chunk.BlockSize*chunk.BlockSize
 	if offset < tailOffset {
-		p.receiveBlock(firstBlock+offset/chunk.BlockSize, data, now)
+		x.receiveBlock(now, firstBlock+offset/chunk.BlockSize, data)
 		return
 	}
-	if p.tail == nil {
-		p.tail = make([]byte, blockBytes+hashBytes-tailOffset)
+	if x.tail == nil {
+		x.tail = make([]byte, blockBytes+hashBytes-tailOffset)
 	}
-	if p.tailReceived += copy(p.tail[offset-tailOffset:], data); p.tailReceived < len(p.tail) {
+	x.tailReceived += copy(x.tail[offset-tailOffset:], data)
+	if x.tailReceived < len(x.tail) {
 		return
 	}
-	lastBlock, hashes := p.tail[:blockBytes-tailOffset], p.tail[blockBytes-tailOffset:]
+	lastBlock, hashes := x.tail[:blockBytes-tailOffset], x.tail[blockBytes-tailOffset:]
 	if len(lastBlock) > 0 {
-		p.receiveBlock(firstBlock+tailOffset/chunk.BlockSize, lastBlock, now)
+		x.receiveBlock(now, firstBlock+tailOffset/chunk.BlockSize, lastBlock)
 	}
-	if a := p.fetch.assembly; len(hashes) > 0 && a.size == p.size && a.needsHashes() {
-		for _, liar := range a.addHashes(hashes, p.source) {
-			p.fetch.markLiar(liar, now)
+	if len(hashes) > 0 && f.assembly.size == x.size && f.assembly.needsHashes() {
+		for _, faulty := range f.assembly.addHashes(hashes, x.source) {
+			f.failSource(now, faulty, sourceFaulty)
 		}
 	}
 }
 
-func (p *piece) receiveBlock(index int, block []byte, now time.Time) {
-	f := p.fetch
+func (x *exchange) receiveBlock(now time.Time, index int, block []byte) {
+	f, s := x.fetch, x.source
 	switch {
-	case f.assembly.size != p.size:
+	case f.assembly.size != x.size:
 	case !f.assembly.getMissing().has(index):
 		f.trace.DuplicateBytes += len(block)
-	case f.assembly.addBlock(index, block, p.source):
-		f.recordProgress(now)
-		p.source.hasDelivered = true
-		if p.contact.Via == nil {
-			f.directBlockAt = now
+	case f.assembly.addBlock(index, block, s):
+		f.stallTime = 0
+		if !s.isRelayed() {
+			f.directStallTime = 0
 		}
-		f.downloader.earnHedgeBudget(len(block))
+		s.hasDelivered = true
+		s.rejectionCount = 0
+		s.path.deliveredAt = now
+		f.engine.earnOverhead(len(block))
 	default:
-		f.markLiar(p.source, now)
+		f.failSource(now, s, sourceFaulty)
 	}
 }
 
-// receiveProgress runs for every batch of packets, so it only counts. Complete blocks are frequent
-// enough to drive the scheduler.
-func (p *piece) receiveProgress(receivedBytes int) {
-	d, peer := p.fetch.downloader, p.source.peer
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if !p.isClosed {
-		now := time.Now()
-		peer.heardAt = now
-		p.countBytes(receivedBytes, now)
-	}
-}
-
-func (p *piece) countBytes(receivedBytes int, now time.Time) {
-	peer, newBytes := p.source.peer, receivedBytes-p.receivedBytes
-	if newBytes <= 0 {
+// receiveProgress takes the count of body bytes that have arrived, in whole blocks or not.
+func (x *exchange) receiveProgress(now time.Time, receivedBytes int) {
+	if receivedBytes <= x.receivedBytes {
 		return
 	}
-	peer.deliveredBytes += int64(newBytes)
-	p.fetch.downloader.downlink.recordBytes(newBytes)
-	p.setProgress(p.expectedBytes, receivedBytes)
+	path, downlink := x.source.path, &x.fetch.engine.downlink
+	path.lastSeenAt = now
+	path.receivedBytes += int64(receivedBytes - x.receivedBytes)
+	x.progressAt = now
+	x.setProgress(x.expectedBytes, receivedBytes)
 	// The last fifth may be waiting for retransmissions, which say nothing about the rate.
-	if !p.isSampled && 5*receivedBytes >= 4*p.expectedBytes {
-		p.isSampled = true
-		peer.addRateSample(peer.deliveredBytes-p.deliveredAtStart, now.Sub(p.sentAt))
-		if recoveredAt := now.Add(2*peer.roundTrip + 60*time.Millisecond); !p.isLate && recoveredAt.After(p.lateAt) {
-			p.lateAt = recoveredAt
-		}
+	if x.needsSample && 5*receivedBytes >= 4*x.expectedBytes {
+		x.needsSample = false
+		elapsed := max(now.Sub(x.sentAt), 100*time.Microsecond)
+		linkDelay := downlink.queueDelay + toDuration(float64(receivedBytes)/downlink.capacity)
+		path.addRateSample(now, float64(path.receivedBytes-x.pathBytes)/elapsed.Seconds(), elapsed-path.roundTrip-linkDelay)
 	}
 }
 
-func (p *piece) receiveEnd(response transport.Response, err error, now time.Time) {
-	f, s := p.fetch, p.source
-	if err == nil && response.Type == wire.TypeData {
-		p.countBytes(response.BodySize, now)
-		p.close()
+// receiveEnd handles the end of the body of DATA.
+func (x *exchange) receiveEnd(now time.Time) {
+	x.receiveProgress(now, x.expectedBytes)
+	x.close()
+}
+
+func (x *exchange) receivePeers(now time.Time, peers *wire.Peers, measured timing) {
+	f, s := x.fetch, x.source
+	if s.isRelayed() {
+		// A relayed answer is not authenticated, and any node can pose as a relay, so it is never a denial.
+		x.receiveFailure(now)
 		return
 	}
-	p.close()
-	var peers wire.Peers
-	err = rpc.Decode(response, err, &peers)
-	rejection, isRejected := errors.AsType[*wire.Reject](err)
-	switch {
-	// A relayed answer is not authenticated, and any node can pose as a relay, so it is never a denial.
-	case err == nil && p.contact.Via == nil:
-		if s.state = sourceDenied; peers.Full {
-			s.declinedAt = now
-		}
-		f.search.MarkAnswered(p.contact, peers)
-		f.addProviders(peers.Contacts)
-	case isRejected && rejection.IsBusy():
-		f.trace.RejectionCount++
-		s.peer.rejectionCount++
-		s.peer.retryAt = now.Add(max(rejection.GetRetryAfter(), min(f.scaleBackoff(rejection.GetRetryAfter(), f.trace.RejectionCount/2), time.Second)))
-		f.downloader.downlink.holdersBusyAt = now
-		s.peer.rate = max(0.9*s.peer.getRate(), minPeerRate)
-		f.isHot = f.isHot || rejection.Hot
-		f.search.MarkBusy(p.contact, s.peer.retryAt)
-		f.addProviders(rejection.Alternatives)
-	case errors.Is(err, transport.ErrClosed):
-		f.finish(now, nil, err)
-	default:
-		f.search.MarkFailed(p.contact)
-		// A route that has been replaced since may work.
-		if s.state != sourceDenied && s.contact.Address == p.contact.Address && s.contact.Via == p.contact.Via {
-			s.state = sourceUnreachable
-		}
+	x.recordAnswer(now, measured)
+	x.close()
+	s.state = sourceDenied
+	f.search.MarkAnswered(s.contact, *peers)
+	f.addProviders(now, peers.Contacts)
+	if peers.Full {
+		f.copyRequest.recordRefusal(s)
 	}
+}
+
+func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measured timing) {
+	f, s := x.fetch, x.source
+	f.addProviders(now, rejection.Alternatives)
+	isDamaged := rejection.Reason == wire.ReasonDamaged
+	if !isDamaged && !rejection.IsBusy() {
+		x.receiveFailure(now)
+		return
+	}
+	x.recordAnswer(now, measured)
+	x.close()
+	if s.state == sourceProbing {
+		s.state = sourceUnconfirmed
+	}
+	f.trace.RejectionCount++
+	f.isHot = f.isHot || rejection.Hot
+	if isDamaged && x.get.BlockCount > 0 && !s.damaged.has(int(x.get.FirstBlock)) {
+		s.damaged.add(int(x.get.FirstBlock))
+	} else {
+		x.backOff(now, rejection)
+	}
+	f.search.MarkBusy(s.contact, s.retryAt)
+}
+
+// backOff makes the fetch wait longer than the path, so that other chunks get their turns.
+func (x *exchange) backOff(now time.Time, rejection *wire.Reject) {
+	s, retryAfter := x.source, rejection.GetRetryAfter()
+	s.path.applyReport(now, rejection.LoadReport, 0)
+	s.path.isRejecting = true
+	s.path.retryAt = now.Add(retryAfter)
+	if !now.Before(s.retryAt) {
+		s.rejectionCount++ // The rejections of one window count once.
+	}
+	backoff := min(retryAfter<<min(s.rejectionCount, 8)/4, maxBackoff)
+	s.retryAt = s.path.retryAt.Add(x.fetch.engine.drawDuration(backoff))
+}
+
+func (x *exchange) receiveFailure(now time.Time) {
+	x.close()
+	x.fetch.copyRequest.recordRefusal(x.source)
+	x.fetch.failSource(now, x.source, sourceUnreachable)
 }

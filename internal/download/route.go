@@ -5,175 +5,157 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/nat"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// A relay is replaced if it delivers under slowRelayRatio of its holder's spare rate for
-	// relayReviewInterval.
-	relayReviewInterval = 1500 * time.Millisecond
-	slowRelayRatio      = 0.4
-	maxRelayChanges     = 4
-	// routeLifetime is how long the result of a search serves later fetches.
-	routeLifetime = 10 * time.Second
-	// While direct holders answer, the fetches that do not lag share relayBurstBlocks relayed blocks,
-	// and one more per relayBlockInterval. journal/retry-storms.md has the measurements.
-	relayBurstBlocks   = 4
-	relayBlockInterval = time.Second
+	// routeTTL is how long the result of a search serves later fetches, and a failed attempt at a
+	// direct session is not repeated.
+	routeTTL = 20 * time.Second
+	// relayTrialTime is how long a relay is measured before the search for a further one.
+	relayTrialTime = 1500 * time.Millisecond
+	// maxRelayCount bounds the relays through which one holder is read at once.
+	maxRelayCount = 3
 )
 
-// routeSearch is the state of the searches for a route to one source.
+// routeSearch is the state of the searches for routes to one holder. All fetches share it.
 type routeSearch struct {
-	// isRouteDisputed is set once an answer has listed the source without the address that it has here.
-	isRouteDisputed bool
-	// resolvedAt is the end of the last of resolveCount searches for a first route.
-	resolvedAt   time.Time
-	resolveCount int
-
-	// reviewedBytes is what the source had delivered at the last review of its relay, at reviewedAt.
-	reviewedAt    time.Time
-	reviewedBytes int64
-	slowRelays    []identity.NodeID
+	isRunning bool
+	// endedAt is the end of the last search, and failureCount the number in a row that found nothing.
+	endedAt      time.Time
+	failureCount int
+	// contact is the last route that was found, at foundAt.
+	contact wire.Contact
+	foundAt time.Time
 }
 
-// resolveListed searches for routes to the replicas that have none that works.
-func (f *fetch) resolveListed(now time.Time, servingCount int) {
-	// A search costs 20 requests, and a holder that has crashed is never found. Without a back-off, a
-	// slow download floods the neighbors of every such holder.
-	maxDelay := 30 * time.Second
-	if servingCount == 0 {
-		maxDelay = 2 * time.Second
+// getDelay returns the time between two searches. One costs up to 20 requests, and a holder that has
+// crashed is never found, so without a backoff a slow download floods that holder's neighbors.
+func (r *routeSearch) getDelay(isUrgent bool) time.Duration {
+	delay := time.Second / 4 << min(2*r.failureCount, 7)
+	if isUrgent {
+		return min(delay, stallThreshold)
 	}
-	maxResolving := 5
-	if f.downloader.dialDelay > 0 {
-		maxResolving = 1
+	return max(delay, relayTrialTime)
+}
+
+func (e *engine) findRecentRoute(now time.Time, id identity.NodeID) (contact wire.Contact, isKnown bool) {
+	if search, hasSearch := e.routeSearches.Peek(id); hasSearch && now.Sub(search.foundAt) < routeTTL {
+		return search.contact, true
 	}
-	var due []*source
+	return contact, false
+}
+
+func (e *engine) ensureRouteSearch(id identity.NodeID) *routeSearch {
+	search, hasSearch := e.routeSearches.Get(id)
+	if !hasSearch {
+		search = new(routeSearch)
+		e.routeSearches.Add(id, search)
+	}
+	return search
+}
+
+// improveRoutes looks for routes to the replicas that are behind NAT or have moved, and tries to
+// replace relays with direct sessions.
+func (f *fetch) improveRoutes(now time.Time) {
+	e := f.engine
+	for _, s := range f.sources {
+		isWorthwhile := s.isRelayed() && s.mayHaveChunk() && f.getMissingBytes() >= minStripedBytes
+		if isWorthwhile && now.Sub(s.path.connectedAt) > routeTTL {
+			s.path.connectedAt = now
+			e.emit(connectDirectly{s.contact})
+		}
+	}
+	freeCount := placement.ReplicaCount
+	if e.host.dialDelay > 0 {
+		freeCount = 1
+	}
+	isUrgent := f.supply == supplyNone && !slices.ContainsFunc(f.sources, f.canServe)
+	var next identity.NodeID
+	var nextSearch *routeSearch
+	for _, id := range f.replicas {
+		if !f.needsRoute(id) {
+			continue
+		}
+		search := e.ensureRouteSearch(id)
+		if search.isRunning {
+			freeCount--
+		} else if now.Sub(search.endedAt) >= search.getDelay(isUrgent) && (nextSearch == nil || search.endedAt.Before(nextSearch.endedAt)) {
+			// Taking turns keeps holders that are gone, or never existed, from starving the last live one.
+			next = id
+			nextSearch = search
+		}
+	}
+	if nextSearch != nil && freeCount > 0 {
+		nextSearch.isRunning = true
+		e.emit(findRoute{id: next, knownRelays: f.listRelays(next)})
+	}
+}
+
+// needsRoute reports whether a search could add a useful source for the replica id. Its neighbors list
+// its address, and a search would ask them too, so that address is given until its dial fails.
+func (f *fetch) needsRoute(id identity.NodeID) bool {
+	relayCount := 0
 	for _, s := range f.sources {
 		switch {
-		case s.peer.resolver == f:
-			maxResolving--
-		case !s.isReplica || !f.needsRoute(s, now):
-		case !s.contact.HasRoute() && s.resolveCount == 0 && s.peer.route.HasRoute() && now.Sub(s.peer.routeAt) < routeLifetime:
-			s.contact, s.state = s.peer.route, sourceUnconfirmed
-		case s.peer.resolver == nil && now.Sub(s.resolvedAt) >= min(time.Second/4<<min(2*s.resolveCount, 8), maxDelay):
-			due = append(due, s)
+		case s.contact.ID != id || s.state == sourceUnreachable:
+		case !s.isRelayed():
+			return false
+		case !s.mayHaveChunk() || f.isRedundant(s):
+		case s.state == sourceConfirmed || s.rejectionCount > 0 || f.isOverdue(s):
+			relayCount++
+		default:
+			return false // This relay has not been tried yet.
 		}
 	}
-	// Taking turns keeps holders that are gone, or never existed, from starving the last live one.
-	slices.SortStableFunc(due, func(a, b *source) int { return a.resolvedAt.Compare(b.resolvedAt) })
-	for _, s := range due[:min(len(due), max(maxResolving, 0))] {
-		f.resolveSource(s)
-	}
+	return relayCount == 0 || relayCount < maxRelayCount && f.limitedTime > relayTrialTime
 }
 
-// needsRoute reports whether a search could improve the route to s. The nodes that list a holder are
-// its neighbors, which a search would ask too. While they all give one address, silence there means
-// that the holder is slow or has just crashed, and a search would only add to the load.
-func (f *fetch) needsRoute(s *source, now time.Time) bool {
-	isDoubtful := (s.contact.Via != nil || s.isRouteDisputed) && f.isSilent(s, now)
-	return s.state == sourceUnreachable || s.state == sourceUnconfirmed && (!s.contact.HasRoute() || isDoubtful)
-}
-
-// resolveSource searches in the background for a route to a holder that is behind NAT, or has
-// changed its address. All fetches that wait for that holder share the search.
-func (f *fetch) resolveSource(s *source) {
-	d, failedRoute := f.downloader, s.contact
-	s.peer.resolver = f
-	d.workers.Go(func() {
-		route, err := d.finder.Resolve(f.ctx, failedRoute.ID, func(route wire.Contact) bool {
-			return route.Via != nil && failedRoute.Via != nil && route.Via.ID == failedRoute.Via.ID
-		})
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		now := time.Now()
-		s.peer.resolver = nil
-		if err != nil && f.ctx.Err() != nil {
-			return // Another fetch searches again at the next tick.
+func (f *fetch) listRelays(id identity.NodeID) (relays []identity.NodeID) {
+	for _, s := range f.sources {
+		if s.contact.ID == id && s.isRelayed() {
+			relays = append(relays, s.contact.Via.ID)
 		}
-		s.peer.route, s.peer.routeAt = route, now
-		for _, waiting := range d.listFetches() {
-			if other := waiting.findSource(failedRoute); other != nil && (other == s || waiting.needsRoute(other, now)) {
-				other.applyRoute(route, now)
-				waiting.advance(now)
-			}
-		}
-		d.assignRanges(now)
-	})
-}
-
-// applyRoute takes the result of a search, which has no route if that failed.
-func (s *source) applyRoute(route wire.Contact, now time.Time) {
-	s.resolvedAt, s.resolveCount = now, s.resolveCount+1
-	switch {
-	case s.state != sourceUnconfirmed && s.state != sourceUnreachable:
-	case route.HasRoute():
-		s.contact, s.state, s.isRouteDisputed = route, sourceUnconfirmed, false
-	default:
-		// The only relay may be the one that failed; the next search accepts it again.
-		s.contact.Via = nil
 	}
+	return relays
 }
 
-// hasRelayBudget reports whether f may use a relay although a direct holder is only busy. A relay
-// doubles the bytes just when the holders are overloaded. Half of the timeout overrides the budget.
-func (f *fetch) hasRelayBudget(now time.Time) bool {
-	return f.downloader.relayBudgetFullAt.Sub(now) < relayBurstBlocks*relayBlockInterval || now.Sub(f.directBlockAt) > f.request.Timeout/2
-}
-
-// chargeRelayBudget accounts for a relayed request of blockCount blocks. The debt is at most one burst.
-func (d *Downloader) chargeRelayBudget(now time.Time, blockCount int) {
-	refillTime := max(d.relayBudgetFullAt.Sub(now), 0) + time.Duration(blockCount)*relayBlockInterval
-	d.relayBudgetFullAt = now.Add(min(refillTime, 2*relayBurstBlocks*relayBlockInterval))
-}
-
-// reviewRelay looks for a better route to a relayed holder of a large chunk: at first a direct
-// session or an always-on relay, and later any other relay if this one delays the stream. The relay
-// carries the ranges meanwhile.
-func (f *fetch) reviewRelay(s *source, now time.Time) {
-	route, elapsed := s.contact, now.Sub(s.reviewedAt)
-	if route.Via == nil || elapsed < relayReviewInterval || f.assembly.getMissing().count() < minStripedBlocks {
+// receiveSearchResult takes the outcome of findRoute. contact has no route if the search failed.
+func (e *engine) receiveSearchResult(now time.Time, id identity.NodeID, contact wire.Contact) {
+	search := e.ensureRouteSearch(id)
+	search.isRunning = false
+	search.endedAt = now
+	if contact.HasRoute() {
+		search.failureCount = 0
+		e.receiveRoute(now, contact)
 		return
 	}
-	isFirstReview, rate := s.reviewedAt.IsZero(), float64(s.peer.deliveredBytes-s.reviewedBytes)/elapsed.Seconds()
-	s.reviewedAt, s.reviewedBytes = now, s.peer.deliveredBytes
-	switch {
-	case isFirstReview:
-		f.connectSource(s)
-		if !route.Via.AlwaysOn {
-			f.replaceRelay(s, func(relay *wire.Contact) bool { return relay.AlwaysOn })
+	search.failureCount++
+	// The routes that failed are all there are, so they get another try.
+	for _, f := range e.listFetches() {
+		for _, s := range f.sources {
+			if s.contact.ID == id && s.state == sourceUnreachable {
+				s.state = sourceUnconfirmed
+			}
 		}
-	case f.isLagging && rate < slowRelayRatio*s.peer.spareRate && len(s.slowRelays) < maxRelayChanges:
-		s.slowRelays = append(s.slowRelays, route.Via.ID)
-		slowRelays := slices.Clone(s.slowRelays)
-		f.replaceRelay(s, func(relay *wire.Contact) bool { return !slices.Contains(slowRelays, relay.ID) })
 	}
 }
 
-// replaceRelay searches in the background for a relay of s that isAccepted.
-func (f *fetch) replaceRelay(s *source, isAccepted func(relay *wire.Contact) bool) {
-	d, id := f.downloader, s.contact.ID
-	d.workers.Go(func() {
-		route, err := d.finder.Resolve(f.ctx, id, func(other wire.Contact) bool { return other.Via == nil || !isAccepted(other.Via) })
-		d.handleEvent(f, func(time.Time) {
-			if err != nil || s.contact.Via == nil {
-				return
-			}
-			// The previous relay may have been too old or too congested to arrange a direct session.
-			if s.contact = route; f.isLagging {
-				f.connectSource(s)
-			}
-		})
-	})
-}
-
-// connectSource tries in the background to replace the relay of s with a direct session.
-func (f *fetch) connectSource(s *source) {
-	d, route := f.downloader, s.contact
-	d.workers.Go(func() {
-		if direct := nat.Connect(f.ctx, d.endpoint, route); direct.Via == nil {
-			d.handleEvent(f, func(time.Time) { s.contact = direct })
+// receiveRoute offers a route to every fetch that its node has a replica for.
+func (e *engine) receiveRoute(now time.Time, contact wire.Contact) {
+	search := e.ensureRouteSearch(contact.ID)
+	search.contact = contact
+	search.foundAt = now
+	for _, f := range e.listFetches() {
+		if !slices.Contains(f.replicas, contact.ID) {
+			continue
 		}
-	})
+		s := f.ensureSource(contact)
+		s.isListed = true
+		if s.state == sourceUnreachable {
+			s.state = sourceUnconfirmed
+		}
+		f.advance(now)
+	}
 }

@@ -10,209 +10,206 @@ import (
 )
 
 const (
-	// Each verified byte earns hedgeRatio bytes of duplicate requests, up to maxHedgeBudget.
-	hedgeRatio     = 0.04
-	maxHedgeBudget = 512 << 10
-	// initialHedgeBudget is small, because it is a large share of a small file.
-	initialHedgeBudget = 2 * chunk.BlockSize
-	// forcedHedgeDelay is how long after its deadline a request is hedged whatever the budget.
-	forcedHedgeDelay = time.Second
+	// rangeDuration is how long one range occupies the downlink.
+	rangeDuration = 20 * time.Millisecond
+	// cpuBoundRangeBlocks is the least range of a CPU-bound process, whose cost is mostly per request.
+	cpuBoundRangeBlocks = 8
 
-	// A fetch is critical if its holders need more than criticalRatio of the time that the downlink
-	// needs for the whole stream. The minimums keep a reader's first ranges in order.
-	criticalRatio   = 0.4
-	minCriticalTime = 2 * time.Second
-	minCriticalSize = chunk.MaxSize / 4
+	// Hedged and relayed bytes are sent twice. Each delivered byte earns overheadRatio of them, which
+	// leaves room for headers and retransmissions below a send ratio of 1.5.
+	overheadRatio         = 0.2
+	initialOverheadBudget = 2 * chunk.BlockSize
+	maxOverheadBudget     = chunk.MaxSize
 )
 
-func (d *Downloader) earnHedgeBudget(size int) {
-	d.hedgeBudget = min(d.hedgeBudget+hedgeRatio*float64(size), maxHedgeBudget)
+func (e *engine) earnOverhead(deliveredBytes int) {
+	e.overheadBudget = min(e.overheadBudget+overheadRatio*float64(deliveredBytes), maxOverheadBudget)
+}
+
+func (e *engine) spendOverhead(size int) {
+	e.overheadBudget = max(e.overheadBudget-float64(size), -initialOverheadBudget)
 }
 
 // assignment is a range that a source could be asked for.
 type assignment struct {
-	fetch  *fetch
-	source *source
-	get    wire.Get
+	fetch   *fetch
+	source  *source
+	get     wire.Get
+	isHedge bool
 }
 
-// assignRanges issues requests until the downlink's budget is used, or no holder has room.
-func (d *Downloader) assignRanges(now time.Time) {
-	d.downlink.update(now)
-	for d.downlink.hasTokens(now) {
-		if d.usedRate >= d.downlink.getBudget() {
-			d.downlink.isLimited = true
+// assignRanges sends requests until the downlink is full, or no source has room.
+func (e *engine) assignRanges(now time.Time) {
+	e.isDownlinkFull = true
+	for !e.isIdle() && e.downlink.admitRequest(now) {
+		next := e.chooseAssignment(now)
+		if next.source == nil {
+			e.isDownlinkFull = false
 			return
 		}
-		next, isFound := d.chooseAssignment(now)
-		if !isFound {
-			return
+		x := next.fetch.openExchange(now, next.source, next.get)
+		if next.isHedge {
+			next.fetch.trace.HedgeCount++
+			e.spendOverhead(x.expectedBytes)
 		}
-		d.startAssignment(next, now)
 	}
 }
 
-// chooseAssignment picks the least served stream that can use a holder.
-func (d *Downloader) chooseAssignment(now time.Time) (next assignment, isFound bool) {
-	if len(d.streams) > 1 {
-		slices.SortFunc(d.streams, func(a, b *stream) int { return cmp.Compare(a.requestedBytes, b.requestedBytes) })
-	}
-	for _, stream := range d.streams {
-		if next, isFound = stream.chooseAssignment(now, d.downlink.capacity); isFound {
-			break
+// chooseAssignment serves the least served stream that can use a source.
+func (e *engine) chooseAssignment(now time.Time) assignment {
+	slices.SortStableFunc(e.streams, func(a, b *stream) int { return cmp.Compare(a.requestedBytes, b.requestedBytes) })
+	for _, s := range e.streams {
+		if next := s.chooseAssignment(now); next.source != nil {
+			return next
 		}
 	}
-	return next, isFound
+	return assignment{}
 }
 
-// chooseAssignment picks the earliest fetch that can use a holder. Two kinds go by the time that
-// their holders need instead, longest first: those of one batch, and those so slow that they would
-// end after everything ahead of them unless they start now.
-func (s *stream) chooseAssignment(now time.Time, capacity float64) (best assignment, isFound bool) {
-	criticalTime := max(criticalRatio*s.estimateRemainingTime(capacity), minCriticalTime.Seconds())
-	longestTime := 0.0
+// chooseAssignment serves the first fetch that can use a source or, if their order does not matter,
+// the one that needs the largest share of the downlink to be complete when it is due.
+func (s *stream) chooseAssignment(now time.Time) (best assignment) {
+	bestUrgency := -1.0
 	for _, f := range s.fetches {
-		if isFound && f.assembly != nil && f.request.Batch == 0 && f.assembly.size < minCriticalSize {
+		if f.phase != phaseRunning || f.assembly == nil {
 			continue
 		}
-		next, remainingTime, isPossible := f.planAssignment(now)
-		if !isPossible {
+		unrequested := f.getUnrequested()
+		urgency := float64(max(unrequested.count(), 1)) / float64(f.dueBytes)
+		if f.assembly.received.isEmpty() && unrequested == f.assembly.getRequestable() {
+			urgency = 1 // Its first range measures its sources.
+		}
+		if urgency <= bestUrgency {
 			continue
 		}
-		isInBatch := isFound && f.request.Batch != 0 && f.request.Batch == best.fetch.request.Batch
-		if !isFound || remainingTime > longestTime && (isInBatch || remainingTime > criticalTime) {
-			best, longestTime, isFound = next, remainingTime, true
+		next := f.planAssignment(now, unrequested)
+		if next.source == nil {
+			continue
 		}
+		if !f.request.IsUnordered {
+			return next
+		}
+		best = next
+		bestUrgency = urgency
 	}
-	return best, isFound
+	return best
 }
 
-// estimateRemainingTime returns the seconds that the stream's fetches need on the downlink.
-func (s *stream) estimateRemainingTime(capacity float64) float64 {
-	missingBytes := 0
-	for _, f := range s.fetches {
-		if f.assembly != nil {
-			missingBytes += f.assembly.getMissing().count() * chunk.BlockSize
+// getUnrequested returns the missing blocks that no open request is expected to deliver. An overdue
+// probe has most likely reached nobody.
+func (f *fetch) getUnrequested() blockSet {
+	blocks := f.assembly.getRequestable()
+	for _, x := range f.exchanges {
+		if !x.isOverdue || x.source.state == sourceConfirmed {
+			blocks = blocks.subtract(x.getBlocks())
 		}
 	}
-	return float64(missingBytes) / capacity
+	return blocks
 }
 
-// planAssignment returns the request that would deliver more of f soonest, and the seconds that
-// its holders together need for all that is unrequested.
-func (f *fetch) planAssignment(now time.Time) (best assignment, remainingTime float64, isPossible bool) {
-	if f.assembly == nil {
-		return best, 0, false
-	}
-	claimed, hashesClaimCount := f.getClaimed()
-	needed, needsHashes := f.assembly.getMissing().subtract(claimed), f.assembly.needsHashes() && hashesClaimCount == 0
-	if needed.isEmpty() && !needsHashes {
-		return best, 0, false
-	}
-	var bestDelay time.Duration
-	maxBlocks, minSpareRate := f.downloader.downlink.getPieceBlocks(), f.getMinSpareRate(now)
+// planAssignment returns a request to the least loaded source that can help f now, if there is one.
+func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assignment) {
+	var bestLoad float64
 	for _, s := range f.sources {
-		if !f.canServe(s, now) || !s.peer.isAccepting(f.request.Key, now) || s.contact.Via != nil && !f.needsRelay(s, now) || s.peer.spareRate > 0 && s.peer.spareRate < minSpareRate {
+		if !f.canServe(s) || !s.hasRoom(now) {
 			continue
 		}
-		if f.downloader.controls.DisableStriping && slices.ContainsFunc(f.pieces, func(p *piece) bool { return p.source != s && !p.isLate }) {
+		load := s.path.getLoad()
+		if unrequested.isEmpty() {
+			load = s.path.estimateDelay(chunk.BlockSize).Seconds()
+		}
+		if best.source != nil && load >= bestLoad || !f.mayUse(s) {
 			continue
 		}
-		blockCount := s.peer.getPieceBlocks(maxBlocks)
-		if blockCount == 0 {
+		blocks := unrequested.subtract(s.damaged)
+		isHedge := blocks.isEmpty()
+		if isHedge {
+			blocks = f.getHedgeable(now, s)
+		} else if f.wouldDelay(now, s, blocks.count()) {
 			continue
 		}
-		if f.downloader.downlink.isShortOfCPU() {
-			blockCount = max(blockCount, min(maxBlocks, cpuBoundPieceBlocks))
-		}
-		// Asking a source again for what it already owes would not bring it sooner.
-		owed, owesHashes := f.getOwed(s)
-		first, count := needed.subtract(owed).findRun(blockCount)
-		asksHashes := needsHashes && !owesHashes
-		delay := s.peer.estimateDelay(max(count, 1) * chunk.BlockSize)
-		if s.contact.Via != nil {
-			delay *= 2
-		}
-		if (count > 0 || asksHashes) && (!isPossible || delay < bestDelay) {
-			get := wire.Get{Key: f.request.Key, FirstBlock: uint16(first), BlockCount: uint16(count), Hashes: asksHashes}
-			best, bestDelay, isPossible = assignment{fetch: f, source: s, get: get}, delay, true
+		first, count := blocks.findRun(f.getRangeBlocks(s))
+		get := wire.Get{FirstBlock: uint16(first), BlockCount: uint16(count), Hashes: f.needsHashesFrom(s)}
+		if count > 0 || get.Hashes {
+			best = assignment{fetch: f, source: s, get: get, isHedge: isHedge && count > 0}
+			bestLoad = load
 		}
 	}
-	return best, f.computePriority(needed.count(), bestDelay), isPossible
+	return best
 }
 
-// getOwed returns what the open requests to s ask for.
-func (f *fetch) getOwed(s *source) (owed blockSet, owesHashes bool) {
-	for _, p := range f.pieces {
-		if p.source == s && p.get.MaxSize == 0 {
-			owed, owesHashes = owed.union(p.getBlocks()), owesHashes || p.get.Hashes
-		}
+// getRangeBlocks returns the size of the next range. Two fit a window, so s is never idle between them.
+func (f *fetch) getRangeBlocks(s *source) int {
+	size := min(s.path.getWindow()/2, int(f.engine.downlink.getRate()*rangeDuration.Seconds()))
+	switch {
+	case s.path.isRejecting:
+		return 1
+	case f.engine.host.isCPUBound():
+		size = max(size, cpuBoundRangeBlocks*chunk.BlockSize)
 	}
-	return owed, owesHashes
+	return min(max(size/chunk.BlockSize, 1), wire.MaxRangeBlocks)
 }
 
-func (d *Downloader) startAssignment(next assignment, now time.Time) {
-	f, peer := next.fetch, next.source.peer
-	blockBytes, hashBytes := next.get.GetBodyLayout(f.assembly.size)
-	size := blockBytes + hashBytes
-	delay := peer.estimateDelay(size)
-	p := f.startPiece(next.source, next.get, now, 0)
-	p.expectAfter(now, delay)
-	p.setProgress(size, 0)
-	if slices.ContainsFunc(f.pieces, func(other *piece) bool {
-		return other != p && other.get.MaxSize == 0 && !other.getBlocks().intersect(p.getBlocks()).isEmpty()
-	}) {
-		f.trace.HedgeCount++
+// wouldDelay reports whether a block from s, with one retransmission, would arrive after f is due,
+// and after the other sources could have delivered all blockCount unrequested blocks.
+func (f *fetch) wouldDelay(now time.Time, s *source, blockCount int) bool {
+	delay := s.path.estimateDelay(chunk.BlockSize) + s.path.roundTrip
+	if delay <= f.getDueTime() {
+		return false
 	}
-	f.stream.requestedBytes += int64(size)
-	d.downlink.recordRequest(size)
+	deliverableBytes := 0.0
+	for _, other := range f.sources {
+		// The lead is positive only for a faster source, so the fastest never waits for another.
+		lead := delay - other.path.estimateDelay(chunk.BlockSize) - other.path.roundTrip - max(other.path.retryAt.Sub(now), 0)
+		isUsable := other.damaged.isEmpty() && f.isServing(other)
+		if lead > 0 && isUsable && f.mayUse(other) {
+			deliverableBytes += chunk.BlockSize + min(other.path.rate, f.engine.downlink.getRate())*lead.Seconds()
+		}
+	}
+	return deliverableBytes > float64(blockCount*chunk.BlockSize)
 }
 
-// reviewPieces marks overdue requests, and cancels those that others have made redundant. In the
-// endgame the downlink has nothing else to do, so a request is hedged as soon as it is due.
-func (f *fetch) reviewPieces(now time.Time, isEndgame bool) {
-	d := f.downloader
-	for _, p := range slices.Clone(f.pieces) {
-		missingBytes := 0
-		if f.assembly != nil {
-			missingBytes = p.getBlocks().intersect(f.assembly.getMissing()).count() * chunk.BlockSize
-		}
-		isProbe := p.source.state != sourceConfirmed
-		if !isProbe && p.isHedgeable && missingBytes == 0 && !(p.get.Hashes && f.assembly.needsHashes()) {
-			p.abandon(now)
-			continue
-		}
-		if !p.isLate && now.Sub(p.lateAt) > d.downlink.timeoutMargin {
-			if p.isLate = true; isProbe {
-				f.unansweredCount++
-			}
-			if peer := p.source.peer; !isProbe && !p.isSampled {
-				p.isSampled = true
-				peer.addRateSample(peer.deliveredBytes-p.deliveredAtStart, now.Sub(p.sentAt))
-			}
-		}
-		p.updateUsedRate()
-		if p.isHedgeable || !p.isLate && (!isEndgame || d.downlink.isShortOfCPU() || now.Before(p.dueAt)) {
-			continue
-		}
-		// A probe that is late has most likely reached nobody, so its block is not a duplicate.
-		if isProbe {
-			p.isHedgeable = true
-		} else if cost := float64(missingBytes); cost <= d.hedgeBudget || now.Sub(p.lateAt) > forcedHedgeDelay {
-			p.isHedgeable, d.hedgeBudget = true, max(d.hedgeBudget-cost, 0)
+// getHedgeable returns the missing blocks that s would probably deliver before their open requests
+// do. In the endgame the downlink has nothing else to do, so a request need not be overdue.
+func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
+	if f.engine.overheadBudget <= 0 && !f.isStalled() {
+		return blockSet{}
+	}
+	blocks, delay := f.assembly.getRequestable().subtract(s.damaged), s.path.estimateDelay(chunk.BlockSize)
+	isEndgame := f.stream.isEndgame && !f.engine.host.isCPUBound()
+	for _, x := range f.exchanges {
+		if x.source == s || !x.isOverdue && !isEndgame || x.estimateRemainingTime(now) < delay+f.engine.downlink.queueDelay+sourceQueueDelay {
+			blocks = blocks.subtract(x.getBlocks())
 		}
 	}
+	return blocks
 }
 
-// isEndgame reports whether every missing block of the stream has been requested.
-func (s *stream) isEndgame() bool {
-	for _, f := range s.fetches {
-		if f.assembly == nil {
-			continue
-		}
-		if claimed, _ := f.getClaimed(); !f.assembly.getMissing().subtract(claimed).isEmpty() {
-			return false
-		}
+// estimateRemainingTime expects a response that is past its due time to need a retransmission, and
+// one that is overdue to take as long again.
+func (x *exchange) estimateRemainingTime(now time.Time) time.Duration {
+	switch {
+	case x.isOverdue:
+		return now.Sub(x.sentAt)
+	case now.After(x.dueAt):
+		return x.source.path.roundTrip
 	}
-	return true
+	return x.dueAt.Sub(now)
+}
+
+// needsHashesFrom reports whether a request to s should ask for the block hashes.
+func (f *fetch) needsHashesFrom(s *source) bool {
+	return f.assembly.needsHashes() && !slices.ContainsFunc(f.exchanges, func(x *exchange) bool {
+		return x.get.Hashes && x.get.MaxSize == 0 && (x.source == s || !x.isOverdue)
+	})
+}
+
+// mayUse is false for a relayed source that is not worth twice the bytes.
+func (f *fetch) mayUse(s *source) bool {
+	if !s.isRelayed() {
+		return true
+	}
+	// The budget never causes a timeout.
+	isAffordable := f.engine.overheadBudget > 0 || f.supply == supplyNone || f.directStallTime > f.request.Timeout/4
+	return f.supply != supplySufficient && isAffordable && !f.isRedundant(s)
 }

@@ -4,102 +4,146 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// maxSources bounds what peers can add to one fetch. Replicas and caches each have this many
-// entries, so neither can crowd out the other.
-const maxSources = 64
+const (
+	// maxProviderCount bounds the replicas of one fetch, and its caches, so neither can crowd out the other.
+	maxProviderCount = 64
+	// maxRouteCount bounds the sources that lists can add for one node.
+	maxRouteCount = 4
+)
 
 type sourceState uint8
 
 const (
-	sourceUnconfirmed sourceState = iota // Listed or predicted.
-	sourceConfirmed                      // Answered DATA.
-	sourceDenied                         // Answered PEERS.
+	sourceUnconfirmed sourceState = iota // Not asked yet, or it has only rejected.
+	sourceProbing                        // Its first request is open.
+	sourceConfirmed                      // It answered DATA.
+	sourceDenied                         // It answered PEERS.
 	sourceUnreachable                    // Its route failed.
-	sourceLiar                           // Sent something that failed verification.
+	sourceFaulty                         // It sent something that failed verification.
 )
 
-// source is a node that may have the chunk of one fetch.
+// source is one route to a node that may have the chunk of a fetch. A holder with two relays is two
+// sources, each with its own rate, so the scheduler also chooses among relays.
 type source struct {
 	contact wire.Contact
-	peer    *peer
+	path    *path
 	state   sourceState
-	// isReplica is set if any node listed a receipt of it; not-found then needs its denial.
-	isReplica bool
-	isCache   bool
-	// declinedAt is when it last refused, or failed to answer, a request to pull a copy.
-	declinedAt time.Time
+	// isListed is set if an answer named the node as a replica or a cache.
+	isListed bool
 	// size is the chunk's size according to a confirmed source.
-	size                   int
-	sizeAdoptionCount      int
-	wasAsked, hasDelivered bool
-	pieceCount             int
-
-	routeSearch
+	size              int
+	sizeAdoptionCount int
+	hasDelivered      bool
+	// damaged are the blocks that it has said it lacks.
+	damaged blockSet
+	// retryAt ends the backoff after rejectionCount rejections in a row.
+	rejectionCount int
+	retryAt        time.Time
 }
 
-func (s *source) isListed() bool { return s.isReplica || s.isCache }
+func (s *source) isRelayed() bool { return s.contact.Via != nil }
 
-// isHealthy reports whether s has the chunk and can be asked now.
-func (s *source) isHealthy(now time.Time) bool {
-	return s.state == sourceConfirmed && !now.Before(s.peer.retryAt)
-}
+// mayHaveChunk is false once s has denied the chunk or failed.
+func (s *source) mayHaveChunk() bool { return s.state <= sourceConfirmed }
+
+// hasRoom reports whether s may get another request.
+func (s *source) hasRoom(now time.Time) bool { return !now.Before(s.retryAt) && s.path.hasRoom(now) }
 
 func (f *fetch) findSource(contact wire.Contact) *source {
-	if index := slices.IndexFunc(f.sources, func(s *source) bool { return s.contact.ID == contact.ID }); index >= 0 {
-		return f.sources[index]
+	for _, s := range f.sources {
+		if s.contact.ID == contact.ID && getRoute(s.contact) == getRoute(contact) {
+			return s
+		}
 	}
 	return nil
 }
 
-// ensureSource returns the source for contact, which it adds if necessary.
+// ensureSource returns the source for the route of contact, which it adds if necessary.
 func (f *fetch) ensureSource(contact wire.Contact) *source {
 	s := f.findSource(contact)
 	if s == nil {
-		s = &source{contact: contact, peer: f.downloader.ensurePeer(contact.ID)}
+		s = &source{contact: contact, path: f.engine.ensurePath(contact)}
 		f.sources = append(f.sources, s)
 	}
 	return s
 }
 
-// addProviders takes the providers out of a received list.
-func (f *fetch) addProviders(contacts wire.Contacts) {
-	for _, contact := range contacts {
-		if !contact.Replica && !contact.Cache || contact.ID == f.downloader.endpoint.Self.ID {
-			continue
-		}
-		s := f.findSource(contact)
-		if (s == nil || contact.Replica && !s.isReplica) && !f.hasRoomFor(contact) {
-			continue
-		}
-		if s == nil {
-			s = f.ensureSource(contact)
-		}
-		if contact.Replica && !s.isReplica {
-			s.isReplica, f.isRechecked = true, false
-		}
-		// A node that denied the chunk may have cached it since.
-		if contact.Cache && !s.isCache && !s.isReplica && s.state == sourceDenied {
-			s.state = sourceUnconfirmed
-		}
-		s.isCache = s.isCache || contact.Cache
-		if !s.contact.HasRoute() && contact.HasRoute() {
-			s.contact = contact
-		}
-		s.isRouteDisputed = s.isRouteDisputed || contact.Address != s.contact.Address
-	}
-}
-
-func (f *fetch) hasRoomFor(contact wire.Contact) bool {
-	count := 0
+func (f *fetch) countSources(isCounted func(*source) bool) (count int) {
 	for _, s := range f.sources {
-		if s.isListed() && s.isReplica == contact.Replica {
+		if isCounted(s) {
 			count++
 		}
 	}
-	// A replica that is left out may have the chunk, so not-found can no longer be concluded.
-	f.hasUnlistedReplica = f.hasUnlistedReplica || contact.Replica && count >= maxSources
-	return count < maxSources
+	return count
+}
+
+// addProviders takes the replicas and caches out of a received list.
+func (f *fetch) addProviders(now time.Time, contacts wire.Contacts) {
+	for _, contact := range contacts {
+		switch {
+		case contact.ID == f.engine.self:
+		case contact.Replica && f.addReplica(now, contact.ID):
+			f.addListedSource(contact)
+		case contact.Cache && f.cacheCount < maxProviderCount && f.addListedSource(contact):
+			f.cacheCount++
+		}
+	}
+}
+
+// addReplica returns false if f has no room for the replica.
+func (f *fetch) addReplica(now time.Time, id identity.NodeID) bool {
+	if slices.Contains(f.replicas, id) {
+		return true
+	}
+	if len(f.replicas) == maxProviderCount {
+		return false
+	}
+	f.replicas = append(f.replicas, id)
+	if contact, isKnown := f.engine.findRecentRoute(now, id); isKnown {
+		f.addListedSource(contact)
+	}
+	return true
+}
+
+// addListedSource reports whether contact is a newly listed source.
+func (f *fetch) addListedSource(contact wire.Contact) bool {
+	if !contact.HasRoute() || f.countSources(func(s *source) bool { return s.contact.ID == contact.ID }) >= maxRouteCount {
+		return false
+	}
+	s := f.ensureSource(contact)
+	if s.isListed {
+		return false
+	}
+	s.isListed = true
+	if s.state == sourceDenied {
+		s.state = sourceUnconfirmed // It has obtained the chunk since.
+	}
+	return true
+}
+
+// canServe reports whether s has the chunk, at the assumed size.
+func (f *fetch) canServe(s *source) bool {
+	return s.state == sourceConfirmed && s.size == f.assembly.size
+}
+
+// isOverdue reports whether a request of f to s is.
+func (f *fetch) isOverdue(s *source) bool {
+	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source == s && x.isOverdue })
+}
+
+// isServing reports whether s has the chunk, and is neither rejecting nor late.
+func (f *fetch) isServing(s *source) bool {
+	return f.canServe(s) && s.rejectionCount == 0 && !f.isOverdue(s)
+}
+
+// isRedundant reports whether s would use an uplink that serves f directly: its own node's or its relay's.
+func (f *fetch) isRedundant(s *source) bool {
+	return slices.ContainsFunc(f.sources, func(other *source) bool {
+		sharesUplink := other.contact.ID == s.contact.ID || s.isRelayed() && other.contact.ID == s.contact.Via.ID
+		return sharesUplink && !other.isRelayed() && f.isServing(other)
+	})
 }

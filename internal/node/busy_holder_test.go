@@ -94,14 +94,13 @@ func (n *relayedNetwork) startFetches(ctx context.Context, chunks [][]byte, prov
 
 func TestRelayBudgetDelaysFetchesButCausesNoTimeout(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		// At one block a second, the chunks would take twice the timeout.
 		n := createRelayedNetwork(t, 60)
-		// A fetch without a confirmed holder lags, which exempts it from the budget.
+		// The 60 direct blocks earn 12 relayed ones, and each of those a fifth of another.
 		n.directBlockCount.Store(1)
 		results := n.startFetches(t.Context(), n.chunks, n.direct, n.relayed)
 		time.Sleep(5 * time.Second)
-		if count := n.relayedCount.Load(); count < 4 || count > 10 {
-			t.Errorf("%d relayed requests in 5 s, expected 4 to 10", count)
+		if count := n.relayedCount.Load(); count < 4 || count > 18 {
+			t.Errorf("%d relayed requests in 5 s, expected 4 to 18", count)
 		}
 		for index, result := range results {
 			assertFetched(t, <-result, n.chunks[index])

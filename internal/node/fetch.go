@@ -10,7 +10,8 @@ import (
 
 func (n *Node) createDownloader() {
 	n.downloader = download.NewDownloader(download.Config{
-		Endpoint: n.endpoint, Finder: n.finder, RateLimit: n.config.DownloadRate, Controls: n.config.Controls.Download,
+		Endpoint: n.endpoint, Finder: n.finder, Random: n.config.newRandom("download"),
+		RateLimit: n.config.DownloadRate, Controls: n.config.Controls.Download,
 		OnChunk: n.cacheChunk, ConfirmAbsence: n.confirmAbsence,
 	})
 }

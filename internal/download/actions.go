@@ -1,0 +1,152 @@
+package download
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/nat"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// lingerTime outlasts a dial, so that its failure reaches the routing table.
+const lingerTime = 6 * time.Second
+
+// The perform methods run under Downloader.mu, and do not block.
+
+func (a sendRequest) perform(d *Downloader) {
+	c := call{downloader: d, exchange: a.exchange}
+	d.calls[a.exchange] = d.config.Endpoint.Start(a.exchange.source.contact, transport.Call{
+		Message: wire.Encode(&a.exchange.get), MaxResponseBody: a.exchange.get.GetMaxBodySize(),
+		OnHeader: c.handleHeader, OnSegment: c.handleSegment, OnProgress: c.handleProgress, OnDone: c.handleEnd,
+	})
+}
+
+func (a cancelRequest) perform(d *Downloader) {
+	if started := d.calls[a.exchange]; started != nil && a.mayLinger {
+		time.AfterFunc(lingerTime, started.Cancel)
+	} else if started != nil {
+		started.Cancel()
+	}
+	delete(d.calls, a.exchange)
+}
+
+func (a findRoute) perform(d *Downloader) {
+	d.workers.Go(func() {
+		// After an error the contact has no route.
+		contact, _ := d.config.Finder.Resolve(d.ctx, a.id, func(route wire.Contact) bool {
+			return route.Via != nil && slices.Contains(a.knownRelays, route.Via.ID)
+		})
+		d.handleEvent(func(now time.Time) { d.engine.receiveSearchResult(now, a.id, contact) })
+	})
+}
+
+func (a connectDirectly) perform(d *Downloader) {
+	d.workers.Go(func() {
+		if direct := nat.Connect(d.ctx, d.config.Endpoint, a.contact); direct.Via == nil {
+			d.handleEvent(func(now time.Time) { d.engine.receiveRoute(now, direct) })
+		}
+	})
+}
+
+func (a confirmAbsence) perform(d *Downloader) {
+	ctx, key := d.callers[a.fetch].ctx, a.fetch.request.Key
+	d.workers.Go(func() {
+		isAbsent := d.config.ConfirmAbsence(ctx, key)
+		d.handleFetchEvent(a.fetch, func(now time.Time) { a.fetch.receiveAbsence(now, isAbsent) })
+	})
+}
+
+func (a deliverResult) perform(d *Downloader) {
+	f, waiting := a.fetch, d.callers[a.fetch]
+	if a.result.Err == nil && len(a.result.Data) == f.assembly.size {
+		d.config.OnChunk(f.request.Key, a.result.Data, f.isHot)
+	}
+	delete(d.callers, f)
+	waiting.release()
+	waiting.result <- a.result
+}
+
+// call turns the transport's callbacks into the events of an exchange.
+type call struct {
+	downloader *Downloader
+	exchange   *exchange
+}
+
+func getTiming(session transport.Session) timing {
+	return timing{roundTrip: session.MinRTT, queueDelay: session.LatestRTT - session.MinRTT - session.OutboundQueueDelay}
+}
+
+// handleEvent drops the callbacks that were already queued when the exchange was canceled.
+func (c call) handleEvent(apply func(now time.Time, x *exchange)) {
+	c.downloader.handleEvent(func(now time.Time) {
+		if !c.exchange.isClosed {
+			apply(now, c.exchange)
+		}
+	})
+}
+
+// handleHeader handles DATA. Other responses have no body, and are left to handleEnd.
+func (c call) handleHeader(response transport.Response) {
+	if response.Type != wire.TypeData {
+		return
+	}
+	var data wire.Data
+	err := rpc.Decode(response, nil, &data)
+	c.handleEvent(func(now time.Time, x *exchange) {
+		if err != nil {
+			x.fetch.failSource(now, x.source, sourceFaulty)
+		} else {
+			x.receiveData(now, &data, response.BodySize, getTiming(response.Session))
+		}
+		x.fetch.advance(now)
+	})
+}
+
+func (c call) handleSegment(offset int, data []byte) {
+	c.handleEvent(func(now time.Time, x *exchange) {
+		x.receiveSegment(now, offset, data)
+		x.fetch.reportProgress(now)
+	})
+}
+
+// handleProgress runs for every batch of packets, so it only counts. Whole blocks and ticks are
+// frequent enough to drive the scheduler.
+func (c call) handleProgress(receivedBytes int) {
+	d := c.downloader
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !c.exchange.isClosed {
+		now := time.Now()
+		d.engine.downlink.observeArrivals(now, d.countArrivals())
+		c.exchange.receiveProgress(now, receivedBytes)
+	}
+}
+
+func (c call) handleEnd(response transport.Response, err error) {
+	isData := err == nil && response.Type == wire.TypeData
+	var peers wire.Peers
+	if !isData {
+		err = rpc.Decode(response, err, &peers)
+	}
+	rejection, isRejected := errors.AsType[*wire.Reject](err)
+	c.handleEvent(func(now time.Time, x *exchange) {
+		delete(c.downloader.calls, x)
+		switch {
+		case isData:
+			x.receiveEnd(now)
+			return
+		case err == nil:
+			x.receivePeers(now, &peers, getTiming(response.Session))
+		case isRejected:
+			x.receiveRejection(now, rejection, getTiming(response.Session))
+		case errors.Is(err, transport.ErrClosed):
+			x.fetch.finish(now, nil, err)
+		default:
+			x.receiveFailure(now)
+		}
+		x.fetch.advance(now)
+	})
+}

@@ -1,0 +1,80 @@
+package download
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// directory is what the engine asks about other nodes. It answers from memory.
+type directory interface {
+	StartSearch(target identity.NodeID) *lookup.Search
+	RestartSearch(search *lookup.Search)
+	AddNewPeers(search *lookup.Search) []wire.Contact
+	IsRecentlySilent(contact wire.Contact, now time.Time) bool
+	estimateRoundTrip(id identity.NodeID) time.Duration
+	// sortReferrers orders the candidates of a search that is not exact yet, best first.
+	sortReferrers(window []wire.Contact)
+	// predictHolders returns the likely holders of a chunk, given the nodes closest to its key.
+	predictHolders(key chunk.Key, size int, closest []wire.Contact) []wire.Contact
+	// listCopyTargets returns the nodes that may be asked to cache a chunk, best first.
+	listCopyTargets(key chunk.Key) []wire.Contact
+}
+
+// tableDirectory answers from the routing table of a node that runs the given protocol version.
+type tableDirectory struct {
+	*lookup.Finder
+	table   *routing.Table
+	version int
+}
+
+func (t tableDirectory) findClosest(key chunk.Key, count int) []wire.Contact {
+	return t.table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: count})
+}
+
+func (t tableDirectory) estimateRoundTrip(id identity.NodeID) time.Duration {
+	return t.table.EstimateRoundTrip(id)
+}
+
+func (t tableDirectory) sortReferrers(window []wire.Contact) {
+	if t.version < 3 {
+		return
+	}
+	// Any wide table knows the closest nodes, so the nearest in time beats the nearest in ID.
+	estimateDelay := func(contact wire.Contact) time.Duration {
+		if contact.Version < 3 {
+			return time.Hour
+		}
+		return t.estimateRoundTrip(contact.ID)
+	}
+	slices.SortStableFunc(window, func(a, b wire.Contact) int { return cmp.Compare(estimateDelay(a), estimateDelay(b)) })
+}
+
+func (t tableDirectory) predictHolders(key chunk.Key, size int, closest []wire.Contact) []wire.Contact {
+	if size >= placement.MinLargeChunkSize && t.table.Covers(identity.NodeID(key)) {
+		closest = t.findClosest(key, placement.SearchWidth)
+	}
+	return placement.Predict(key, size, closest)
+}
+
+func (t tableDirectory) listCopyTargets(key chunk.Key) []wire.Contact {
+	if t.version < 3 {
+		return nil
+	}
+	var alwaysOn, others []wire.Contact
+	for _, contact := range t.findClosest(key, lookup.MaxWidth) {
+		if contact.Version >= 3 && contact.AlwaysOn {
+			alwaysOn = append(alwaysOn, contact)
+		} else if contact.Version >= 3 {
+			others = append(others, contact)
+		}
+	}
+	return append(alwaysOn, others...)
+}

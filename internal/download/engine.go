@@ -1,0 +1,200 @@
+package download
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// These bound what the engine remembers between fetches.
+const (
+	maxPathCount        = 1024
+	maxRouteSearchCount = 512
+	maxHintCount        = 128
+)
+
+// action is I/O that the engine asks of its driver.
+type action interface{ perform(*Downloader) }
+
+type (
+	// sendRequest starts an exchange, whose receive methods take the response.
+	sendRequest struct{ exchange *exchange }
+	// cancelRequest ends an exchange: at once, or after a dial's timeout if mayLinger is set.
+	cancelRequest struct {
+		exchange  *exchange
+		mayLinger bool
+	}
+	// findRoute searches for an address or a further relay of a node, for engine.receiveSearchResult.
+	findRoute struct {
+		id          identity.NodeID
+		knownRelays []identity.NodeID
+	}
+	// connectDirectly tries for a direct session with a relayed node, for engine.receiveRoute.
+	connectDirectly struct{ contact wire.Contact }
+	// confirmAbsence calls Config.ConfirmAbsence, for fetch.receiveAbsence.
+	confirmAbsence struct{ fetch *fetch }
+	// deliverResult ends a fetch.
+	deliverResult struct {
+		fetch  *fetch
+		result Result
+	}
+)
+
+// hostState is what the driver measures of the node at each tick.
+type hostState struct {
+	// roundTrip is the typical RTT to another node.
+	roundTrip time.Duration
+	// timeoutMargin is positive while answers wait for the process's CPU. dialDelay is the wait of a
+	// new dial, and includes it.
+	timeoutMargin, dialDelay time.Duration
+	arrivals                 arrivals
+}
+
+func (h hostState) isCPUBound() bool { return h.timeoutMargin > 0 }
+
+// engine is the state machine of all of a node's fetches. It has no lock, clock or I/O: the driver
+// passes each event and its time to the engine, a fetch or an exchange, and then calls step.
+type engine struct {
+	self      identity.NodeID
+	directory directory
+	random    *rand.Rand
+	controls  Controls
+
+	host     hostState
+	downlink downlink
+	// isDownlinkFull says that the last step ended for lack of downlink, not of sources.
+	isDownlinkFull bool
+	streams        []*stream
+	// overheadBudget is how many bytes may be hedged or relayed.
+	overheadBudget float64
+	// fetchCount is the sequence number of the latest fetch.
+	fetchCount uint64
+	// leaders has the fetch that is looking up each key.
+	leaders map[chunk.Key]*fetch
+
+	paths         *simplelru.LRU[route, *path]
+	routeSearches *simplelru.LRU[identity.NodeID, *routeSearch]
+	hints         *simplelru.LRU[chunk.Key, hint]
+
+	actions []action
+}
+
+func newEngine(self identity.NodeID, directory directory, config Config) *engine {
+	return &engine{
+		self: self, directory: directory, random: config.Random, controls: config.Controls,
+		downlink:      newDownlink(config.RateLimit),
+		leaders:       make(map[chunk.Key]*fetch),
+		paths:         newLRU[route, *path](maxPathCount),
+		routeSearches: newLRU[identity.NodeID, *routeSearch](maxRouteSearchCount),
+		hints:         newLRU[chunk.Key, hint](maxHintCount),
+	}
+}
+
+func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
+	cache, _ := simplelru.NewLRU[K, V](size, nil) // It fails only if size is not positive.
+	return cache
+}
+
+func (e *engine) isIdle() bool { return len(e.streams) == 0 }
+
+// resume must precede the first fetch after idle time.
+func (e *engine) resume(now time.Time, host hostState) {
+	e.host = host
+	e.downlink.resume(now, host.arrivals, host.roundTrip)
+	e.overheadBudget = initialOverheadBudget
+}
+
+// addFetch starts a valid request.
+func (e *engine) addFetch(now time.Time, request Request) *fetch {
+	request.Timeout = cmp.Or(request.Timeout, DefaultTimeout)
+	f := &fetch{engine: e, request: request, trace: Trace{Start: now}, tickedAt: now, isCopy: request.Authorize != nil}
+	e.fetchCount++
+	f.sequence = e.fetchCount
+	if request.Size != UnknownSize {
+		f.assumeSize(request.Size)
+	}
+	index := slices.IndexFunc(e.streams, func(s *stream) bool { return s.id == request.Stream })
+	if index < 0 {
+		// A new stream starts level with the least served one, not with credit for the past.
+		added := &stream{id: request.Stream}
+		if !e.isIdle() {
+			added.requestedBytes = e.streams[0].requestedBytes
+		}
+		e.streams = slices.Insert(e.streams, 0, added)
+		index = 0
+	}
+	e.streams[index].addFetch(f)
+	f.stream.updateDeadlines(e.getLookaheadBytes())
+	f.startIfDue(now)
+	return f
+}
+
+func (e *engine) removeFetch(f *fetch) {
+	f.stream.fetches = slices.DeleteFunc(f.stream.fetches, func(other *fetch) bool { return other == f })
+	e.streams = slices.DeleteFunc(e.streams, func(s *stream) bool { return len(s.fetches) == 0 })
+}
+
+func (e *engine) listFetches() (fetches []*fetch) {
+	for _, s := range e.streams {
+		fetches = append(fetches, s.fetches...)
+	}
+	return fetches
+}
+
+func (e *engine) getLookaheadBytes() int64 {
+	return int64(e.downlink.getRate() * lookaheadTime.Seconds())
+}
+
+func (e *engine) ensurePath(contact wire.Contact) *path {
+	p, isKnown := e.paths.Get(getRoute(contact))
+	if isKnown {
+		return p
+	}
+	p = &path{roundTrip: e.directory.estimateRoundTrip(contact.ID)}
+	if contact.Via != nil {
+		// The first request also waits for the handshake with the relay.
+		p.roundTrip += 2 * e.directory.estimateRoundTrip(contact.Via.ID)
+	}
+	p.rate = initialWindow / 2 / p.getLatency().Seconds()
+	e.paths.Add(getRoute(contact), p)
+	return p
+}
+
+// tick applies the passage of time to every fetch.
+func (e *engine) tick(now time.Time, host hostState) {
+	e.host = host
+	e.downlink.observeArrivals(now, host.arrivals)
+	if host.isCPUBound() {
+		e.downlink.gain = min(e.downlink.gain, 1) // More outstanding bytes would only wait longer to be read.
+	}
+	for _, s := range e.streams {
+		s.updateDeadlines(e.getLookaheadBytes())
+	}
+	for _, f := range e.listFetches() {
+		if f.phase != phaseDone {
+			f.tick(now)
+		}
+	}
+}
+
+// drawDuration returns a random duration up to limit.
+func (e *engine) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(e.random.Float64() * float64(limit))
+}
+
+func (e *engine) emit(a action) { e.actions = append(e.actions, a) }
+
+// step fills the downlink, and returns the actions since the last step. They are valid until the next event.
+func (e *engine) step(now time.Time) []action {
+	e.assignRanges(now)
+	actions := e.actions
+	e.actions = e.actions[:0]
+	return actions
+}

@@ -1,0 +1,177 @@
+package download
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// exchangeTimeout ends a request to a peer that stays alive and sends none of its answer, which the
+// transport would await for ever.
+const exchangeTimeout = 20 * time.Second
+
+// exchange is one GET and its response.
+type exchange struct {
+	fetch  *fetch
+	source *source
+	get    wire.Get
+	// round is 1 more than that of the last answer before the request.
+	round int
+
+	sentAt, progressAt time.Time
+	// dueAt is when the response should be complete. From overdueAt on, it is not charged to the
+	// downlink, and other sources may be asked for its blocks.
+	dueAt, overdueAt    time.Time
+	isOverdue, isClosed bool
+
+	// size is the chunk's size according to the response, or UnknownSize before its header.
+	size                         int
+	expectedBytes, receivedBytes int
+	// charge and chargedBytes are its parts of downlink.chargedRate and downlink.chargedBytes.
+	charge       float64
+	chargedBytes int
+	// needsSample is set until the exchange has measured its path, which had received pathBytes and
+	// owed backlog bytes when it was sent.
+	needsSample bool
+	pathBytes   int64
+	backlog     int
+
+	// tail collects the body from the last, short block on, where hashes are not aligned.
+	tail         []byte
+	tailReceived int
+}
+
+// isProbe reports whether x is the first request to its source, which also looks up the chunk.
+func (x *exchange) isProbe() bool { return x.get.Providers }
+
+// getBlocks returns the blocks that x is expected to deliver.
+func (x *exchange) getBlocks() blockSet {
+	if x.get.MaxSize != 0 {
+		return blockSet{}
+	}
+	return newBlockRange(int(x.get.FirstBlock), int(x.get.BlockCount))
+}
+
+func (x *exchange) getOutstandingBytes() int { return max(x.expectedBytes-x.receivedBytes, 0) }
+
+// setProgress is the only writer of the byte counts, so the totals of the path and the downlink stay
+// their sums.
+func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
+	path, downlink := x.source.path, &x.fetch.engine.downlink
+	downlink.tokens -= float64(expectedBytes - x.expectedBytes)
+	downlink.chargedRate -= x.charge
+	downlink.chargedBytes -= x.chargedBytes
+	path.outstandingBytes -= x.getOutstandingBytes()
+
+	x.expectedBytes = expectedBytes
+	x.receivedBytes = receivedBytes
+	x.chargedBytes = 0
+	if !x.isOverdue {
+		x.chargedBytes = x.getOutstandingBytes()
+	}
+	x.charge = float64(x.chargedBytes) / max(path.getLatency(), x.dueAt.Sub(x.sentAt)/2).Seconds()
+
+	path.outstandingBytes += x.getOutstandingBytes()
+	downlink.chargedBytes += x.chargedBytes
+	downlink.chargedRate += x.charge
+}
+
+// openExchange sends get to s.
+func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
+	get.Key = f.request.Key
+	get.RemainingBytes = uint64(f.remainingBytes)
+	get.Copy = f.isCopy
+	get.Authorization = f.isCopy
+	x := &exchange{
+		fetch: f, source: s, get: get, size: UnknownSize, round: f.answeredRound + 1,
+		sentAt: now, progressAt: now, needsSample: !get.Providers, pathBytes: s.path.receivedBytes,
+	}
+	bodySize := 0
+	if f.assembly != nil {
+		blockBytes, hashBytes := get.GetBodyLayout(f.assembly.size)
+		bodySize = blockBytes + hashBytes
+	}
+	x.setDeadlines(now, bodySize)
+	x.setProgress(bodySize, 0)
+	x.backlog = s.path.outstandingBytes
+	s.path.openCount++
+	f.exchanges = append(f.exchanges, x)
+	f.stream.requestedBytes += int64(bodySize)
+	f.trace.RequestCount++
+	if s.isRelayed() {
+		f.engine.spendOverhead(bodySize)
+	}
+	f.engine.emit(sendRequest{x})
+	return x
+}
+
+// setDeadlines expects a body of bodySize bytes that is requested now. One loss costs one more round
+// trip, and is no reason to ask another source.
+func (x *exchange) setDeadlines(now time.Time, bodySize int) {
+	path, downlink := x.source.path, &x.fetch.engine.downlink
+	linkDelay := downlink.queueDelay + toDuration(float64(bodySize)/downlink.capacity)
+	x.dueAt = now.Add(max(path.estimateDelay(bodySize), path.roundTrip+linkDelay))
+	x.overdueAt = now.Add(2 * (path.getLatency() + linkDelay))
+}
+
+func (x *exchange) close() {
+	x.isClosed = true
+	x.setProgress(x.receivedBytes, x.receivedBytes)
+	x.source.path.openCount--
+	x.fetch.exchanges = slices.DeleteFunc(x.fetch.exchanges, func(other *exchange) bool { return other == x })
+}
+
+// cancel closes an exchange that is no longer needed.
+func (x *exchange) cancel(now time.Time) {
+	e, path := x.fetch.engine, x.source.path
+	isUnanswered := path.lastSeenAt.Before(x.sentAt)
+	if isUnanswered && x.isOverdue {
+		path.retryAt = now.Add(min(now.Sub(x.sentAt), 2*time.Second))
+	}
+	x.close()
+	// An unanswered probe costs one block at most, and tells the routing table if the peer is gone.
+	e.emit(cancelRequest{exchange: x, mayLinger: isUnanswered && x.isProbe() && e.host.dialDelay == 0})
+}
+
+// isNeeded reports whether x can still deliver anything that its fetch lacks.
+func (x *exchange) isNeeded() bool {
+	a := x.fetch.assembly
+	if x.source.state != sourceConfirmed || x.get.Hashes && a.needsHashes() {
+		return true
+	}
+	return !newBlockRange(int(x.get.FirstBlock), int(x.get.BlockCount)).intersect(a.getMissing()).isEmpty()
+}
+
+// checkDeadlines runs at each tick.
+func (x *exchange) checkDeadlines(now time.Time) {
+	f, path := x.fetch, x.source.path
+	switch {
+	case !x.isNeeded():
+		x.cancel(now)
+	case now.Sub(x.progressAt) > exchangeTimeout+f.engine.host.dialDelay:
+		x.cancel(now)
+		f.failSource(now, x.source, sourceUnreachable)
+	case now.Sub(x.overdueAt) > f.engine.host.timeoutMargin:
+		if !x.isOverdue && x.source.state == sourceProbing {
+			f.unansweredCount++
+		}
+		x.isOverdue = true
+		x.setProgress(x.expectedBytes, x.receivedBytes)
+		if x.needsSample {
+			path.rate = max(min(path.rate, float64(x.backlog)/now.Sub(x.sentAt).Seconds()), minPathRate)
+			path.sampledAt = now
+		}
+	}
+}
+
+// failSource stops using s.
+func (f *fetch) failSource(now time.Time, s *source, state sourceState) {
+	s.state = state
+	f.search.MarkFailed(s.contact)
+	for _, x := range slices.Clone(f.exchanges) {
+		if x.source == s {
+			x.cancel(now)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package download
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// sourceQueueDelay is how much work may wait at a source. It covers the jitter of requests, and
+// bounds what a source that slows down can delay.
+const sourceQueueDelay = 50 * time.Millisecond
+
+const (
+	// minPathRate, in bytes per second, keeps estimated delays finite.
+	minPathRate = chunk.BlockSize / 16
+	// maxWindow is half of what a holder admits from one caller.
+	maxWindow = 4 << 20
+	// rateTTL is how long a measured rate outranks the source's load report.
+	rateTTL = time.Second
+	// waitPerFlow converts the wait at a source that reports no load to a number of flows.
+	waitPerFlow = 30 * time.Millisecond
+)
+
+// route identifies one way to reach a node: at an address, or through a relay.
+type route struct {
+	id, relayID identity.NodeID
+	address     netip.AddrPort
+}
+
+func getRoute(contact wire.Contact) route {
+	if contact.Via != nil {
+		return route{id: contact.ID, relayID: contact.Via.ID}
+	}
+	return route{id: contact.ID, address: contact.Address}
+}
+
+// path is what all fetches know about one route. Rates are in bytes per second.
+type path struct {
+	// roundTrip is the least RTT, or an estimate until the first answer.
+	roundTrip time.Duration
+	// rate is what the path is expected to deliver to this node, as measured at sampledAt.
+	rate      float64
+	sampledAt time.Time
+	// uplinkRate is the node's reported uplink, or 0, and flowCount its number of other readers.
+	uplinkRate, flowCount float64
+
+	openCount        int
+	outstandingBytes int
+	receivedBytes    int64
+	// lastSeenAt is when it last sent anything, and deliveredAt when it last sent a missing block.
+	lastSeenAt, deliveredAt time.Time
+	// retryAt ends the backoff after a rejection, or after a request that got no answer.
+	retryAt time.Time
+	// isRejecting is set if its last answer was a rejection. It then gets one block's request at a time.
+	isRejecting bool
+	// connectedAt is the last attempt to replace a relayed path with a direct session.
+	connectedAt time.Time
+}
+
+// getLatency returns how long a request takes while the window is full. A path so short that its
+// jitter is small needs less than sourceQueueDelay.
+func (p *path) getLatency() time.Duration {
+	return p.roundTrip + min(sourceQueueDelay, 10*time.Millisecond+4*p.roundTrip)
+}
+
+// getWindow returns how many bytes may be outstanding.
+func (p *path) getWindow() int { return min(int(p.rate*p.getLatency().Seconds()), maxWindow) }
+
+// hasRoom reports whether the path may get another request.
+func (p *path) hasRoom(now time.Time) bool {
+	if now.Before(p.retryAt) {
+		return false
+	}
+	if p.isRejecting {
+		return p.openCount == 0
+	}
+	return p.outstandingBytes < p.getWindow()
+}
+
+// getLoad ranks paths: the node's other readers, plus the used share of this node's window.
+func (p *path) getLoad() float64 {
+	return p.flowCount + float64(p.outstandingBytes)/float64(p.getWindow())
+}
+
+// estimateDelay returns the time until size more bytes would have arrived.
+func (p *path) estimateDelay(size int) time.Duration {
+	return p.roundTrip + toDuration(float64(size)/p.rate) + max(toDuration(float64(p.outstandingBytes)/p.rate)-p.roundTrip, 0)
+}
+
+// applyReport takes the load that an answer states. spareRate is what older builds state instead.
+func (p *path) applyReport(now time.Time, report wire.LoadReport, spareRate uint32) {
+	offeredRate := float64(spareRate)
+	p.uplinkRate = float64(report.UplinkRate)
+	if p.uplinkRate > 0 {
+		p.flowCount = report.GetFlowCount()
+		offeredRate = p.uplinkRate / (1 + p.flowCount)
+	}
+	if offeredRate > 0 && now.Sub(p.sampledAt) > rateTTL+2*p.roundTrip {
+		p.rate = max(offeredRate, minPathRate)
+	}
+}
+
+// addRateSample takes the rate of the path while one request was open, which waited for wait beyond
+// its round trip. Requests are often too few to fill the path, so a low sample counts only after a long wait.
+func (p *path) addRateSample(now time.Time, sample float64, wait time.Duration) {
+	p.sampledAt = now
+	if p.uplinkRate == 0 {
+		p.flowCount = (p.flowCount + max(float64(wait)/float64(waitPerFlow), 0)) / 2
+	}
+	switch {
+	case wait < sourceQueueDelay/2:
+		p.rate = max(p.rate, 2*sample)
+	case wait < sourceQueueDelay*3/2:
+		p.rate = max(p.rate, sample)
+	default:
+		// A lost request looks the same, so one sample is not conclusive.
+		p.rate = max(sample, min((p.rate+sample)/2, 3*sample), minPathRate)
+	}
+}

@@ -1,0 +1,72 @@
+package download
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// lookaheadTime is how far ahead of the downlink a stream looks up and reads chunks. On a slow link
+// the answers of further lookups would delay the data, and be stale before their turn.
+const lookaheadTime = 30 * time.Second
+
+// stream is the fetches of one Request.Stream, in the order in which they started.
+type stream struct {
+	id      uint64
+	fetches []*fetch
+	// totalBytes counts the bytes of all its fetches so far, and followingBytes those still to start.
+	totalBytes, followingBytes int64
+	// requestedBytes decides which stream's turn it is.
+	requestedBytes int64
+	// isEndgame is set while no fetch that has a source has an unrequested block.
+	isEndgame bool
+}
+
+func (s *stream) addFetch(f *fetch) {
+	s.fetches = append(s.fetches, f)
+	s.totalBytes += f.getMissingBytes()
+	s.followingBytes = max(f.request.FollowingBytes, 0)
+	f.stream = s
+	f.endOffset = s.totalBytes
+}
+
+// updateDeadlines computes when each fetch should be complete, in bytes of the stream from now.
+//
+// In order, that is after the fetches before it. Otherwise a fetch may fall behind by the lookahead,
+// so that all sources work at once and the last chunks finish together. While the caller has further
+// requests to start, the slack is at most half of its window, which so keeps moving.
+func (s *stream) updateDeadlines(lookaheadBytes int64) {
+	var missingBytes int64
+	s.isEndgame = true
+	for _, f := range s.fetches {
+		f.precedingBytes = missingBytes
+		missingBytes += f.getMissingBytes()
+		if f.trace.FirstHolder != 0 && !f.getUnrequested().isEmpty() {
+			s.isEndgame = false
+		}
+	}
+	slack := lookaheadBytes
+	if s.followingBytes > 0 {
+		slack = min(slack, (s.totalBytes-s.fetches[0].endOffset)/2)
+	}
+	for _, f := range s.fetches {
+		f.dueBytes = f.precedingBytes + f.getMissingBytes()
+		f.remainingBytes = f.dueBytes
+		if f.request.IsUnordered {
+			dueBytes := f.endOffset + slack - (s.totalBytes - missingBytes)
+			f.dueBytes = max(min(dueBytes, missingBytes+s.followingBytes), f.dueBytes)
+			f.remainingBytes = missingBytes + s.followingBytes
+		}
+	}
+}
+
+// getMissingBytes is at least one block, also while the size is unknown or only the hashes are missing.
+func (f *fetch) getMissingBytes() int64 {
+	if f.assembly == nil {
+		return chunk.BlockSize
+	}
+	return int64(max(f.assembly.getMissing().count(), 1)) * chunk.BlockSize
+}
+
+// getDueTime returns how long f may still take without delaying its stream.
+func (f *fetch) getDueTime() time.Duration { return f.engine.downlink.getTransferTime(f.dueBytes) }
