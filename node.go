@@ -3,11 +3,13 @@ package lumen
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/control"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/udp"
@@ -46,8 +48,7 @@ type NodeConfig struct {
 	AlwaysOn bool
 	// PortMapping lets an unreachable node ask its router for a port, with UPnP or NAT-PMP.
 	PortMapping bool
-	// Founder is for the first start of the first nodes of a new network, which have nobody to
-	// catch up from. In an existing network, it would make a new node deny chunks that exist.
+	// Founder marks one of the first nodes of a new network. It has no effect once that is founded.
 	Founder bool
 	// ProtocolVersion is 1 to LatestProtocolVersion. Zero is the latest.
 	ProtocolVersion int
@@ -68,6 +69,10 @@ type Node struct {
 func StartNode(network *Network, config NodeConfig) (*Node, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
+	}
+	// The lock file cannot tell this for a disk that was mounted again under a running node.
+	if control.NewClient(config.DataDirectory).Ping(context.Background()) == nil {
+		return nil, fmt.Errorf("data directory %s: %w", config.DataDirectory, disk.ErrLocked)
 	}
 	if !config.Listen.IsValid() {
 		config.Listen = netip.AddrPortFrom(chooseListenAddress(network), DefaultPort)
@@ -122,6 +127,11 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	}
 	return nil
 }
+
+// RestartRequired is closed once the node's disk is back after a disconnection, or has become
+// writable since the start. The node serves its chunks, but stores none until the caller closes it and
+// calls [StartNode] again.
+func (n *Node) RestartRequired() <-chan struct{} { return n.node.RestartRequired() }
 
 // Drain hands chunks to other nodes until at most keptBytes remain, and accepts none beyond that
 // until the node restarts. It deletes a chunk only after [ReplicaCount] other nodes have signed for

@@ -2,6 +2,7 @@ package lumen
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/lumen-archive/lumen/internal/routing"
 )
@@ -33,6 +34,14 @@ type Status struct {
 	ProviderRecordCount int   `json:"provider_record_count"`
 	// StorageError says why the data directory is unusable, and is empty otherwise.
 	StorageError string `json:"storage_error"`
+	// AcceptsChunks means that the node would store a chunk of [MaxChunkSize] bytes now.
+	AcceptsChunks bool `json:"accepts_chunks"`
+	// Drained means that the node has handed off all its chunks, and takes none until that is canceled.
+	Drained bool `json:"drained"`
+	// DiskBytes and DiskFreeBytes describe the chunks' file system. Both are 0 if it reports no size.
+	DiskBytes     int64    `json:"disk_bytes"`
+	DiskFreeBytes int64    `json:"disk_free_bytes"`
+	Problems      Problems `json:"problems"`
 
 	RequestCount   int64 `json:"request_count"`
 	RejectionCount int64 `json:"rejection_count"`
@@ -44,7 +53,9 @@ type Status struct {
 	RetransmittedBytes int64 `json:"retransmitted_bytes"`
 	SessionCount       int   `json:"session_count"`
 
-	// CorruptChunkCount counts the replicas that failed verification and were dropped.
+	// DamagedChunkCount is the number of replicas that wait to be rewritten from other holders.
+	DamagedChunkCount int `json:"damaged_chunk_count"`
+	// CorruptChunkCount counts the replicas that were found damaged or deleted.
 	CorruptChunkCount  int64 `json:"corrupt_chunk_count"`
 	ScrubbedChunkCount int64 `json:"scrubbed_chunk_count"`
 	// RepairQueueLength is the number of chunks for which this node still has to make replicas.
@@ -55,11 +66,16 @@ type Status struct {
 // IsReady reports whether the node is a full member of the network.
 func (s Status) IsReady() bool { return s.Joined && s.CaughtUp }
 
+// IsHealthy reports whether the node is ready and has no critical problem.
+func (s Status) IsHealthy() bool {
+	return s.IsReady() && s.StorageError == "" && !slices.ContainsFunc(s.Problems.List(), func(p Problem) bool { return p.Critical })
+}
+
 // IsReadyAmong is IsReady for a member of a network of nodeCount reachable nodes that started
-// together. A founder is caught up before it has met the others, and an upload in that interval
-// makes it start over, which delays the upload by 20 s.
+// together: it has also met the others. Fewer than [ReplicaCount] nodes never catch up.
 func (s Status) IsReadyAmong(nodeCount int) bool {
-	return s.IsReady() && s.NeighborhoodSize >= min(nodeCount, routing.NeighborhoodSize)
+	hasMetOthers := s.PeerCount+1 >= min(nodeCount, routing.NeighborhoodSize)
+	return s.Joined && hasMetOthers && (s.CaughtUp || nodeCount < ReplicaCount)
 }
 
 // GetStatus returns the node's state.
@@ -74,6 +90,8 @@ func (n *Node) GetStatus() Status {
 		SentBytes: s.Transport.SentBytes, ReceivedBytes: s.Transport.ReceivedBytes,
 		RetransmittedBytes: s.Transport.RetransmittedBytes, SessionCount: s.Transport.Sessions,
 		CorruptChunkCount: s.CorruptChunkCount, ScrubbedChunkCount: s.Repair.ScrubbedChunks,
+		AcceptsChunks: s.AcceptsChunks, Drained: s.Drained, DamagedChunkCount: s.DamagedChunkCount,
+		DiskBytes: s.DiskSpace.Total, DiskFreeBytes: s.DiskSpace.Available, Problems: exportProblems(s.Problems),
 		RepairQueueLength: s.Repair.QueuedChunks, RepairedBytes: s.Repair.CreatedBytes,
 	}
 	if s.StorageError != nil {

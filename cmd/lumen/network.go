@@ -37,10 +37,19 @@ func (cmd *createNetworkCommand) Run(c *console) error {
 	if err != nil {
 		return err
 	}
-	c.printNote("Wrote %s, %s and %s to %s. Move %[2]s offline.\n"+
+	publisher, err := lumen.LoadPublisher(filepath.Join(cmd.Directory, publisherFileName))
+	if err != nil {
+		return err
+	}
+	output, text, err := describeNetwork(network)
+	if err != nil {
+		return err
+	}
+	output.PublisherKey = publisher.Public().String()
+	c.printNote("Wrote %s, %s and %s to %s. Move %[2]s offline, with the publisher's public key below, by which it can be revoked.\n"+
 		"Next, run `lumen id --advertise HOST:PORT` on each of the first nodes, and pass the results to `lumen network add-peer`.",
 		networkFileName, rootKeyFileName, publisherFileName, cmd.Directory)
-	return printNetwork(c, network)
+	return c.printResult(output, "%sPublisher  %s\n", text, output.PublisherKey)
 }
 
 // createNetwork writes the network file last, so that its presence means that the keys exist.
@@ -125,12 +134,22 @@ type networkOutput struct {
 	Open      bool     `json:"open"`
 	Bootstrap []string `json:"bootstrap"`
 	Revoked   []string `json:"revoked"`
+	// PublisherKey is the public key of the first publisher, which only `network create` knows.
+	PublisherKey string `json:"publisher_public_key,omitempty"`
 }
 
 func printNetwork(c *console, network *lumen.Network) error {
-	revocations, err := network.ParseRevocations(network.Revocations)
+	output, text, err := describeNetwork(network)
 	if err != nil {
 		return err
+	}
+	return c.printResult(output, "%s", text)
+}
+
+func describeNetwork(network *lumen.Network) (networkOutput, string, error) {
+	revocations, err := network.ParseRevocations(network.Revocations)
+	if err != nil {
+		return networkOutput{}, "", err
 	}
 	output := networkOutput{
 		ID: hex.EncodeToString(network.ID[:]), RootKey: network.RootKey.String(), Open: network.Open,
@@ -145,5 +164,5 @@ func printNetwork(c *console, network *lumen.Network) error {
 		output.Revoked = append(output.Revoked, key.String())
 		text += fmt.Sprintf("Revoked    %s\n", key)
 	}
-	return c.printResult(output, "%s", text)
+	return output, text, nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/lumen-archive/lumen"
 )
+
+var errRestartRequired = errors.New("the node has to restart")
 
 type nodeCommand struct {
 	networkFlag
@@ -26,7 +29,7 @@ type nodeCommand struct {
 	AlwaysOn        bool     `help:"Declare that this node is rarely offline."`
 	PortMapping     bool     `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
 	Create          bool     `negatable:"" default:"true" help:"Start as a new node if the data directory has no key and no node has run in it (default: true)."`
-	Founder         bool     `help:"First start of one of the first nodes of a new network. Never use it in an existing one."`
+	Founder         bool     `help:"One of the first nodes of a new network. It has no effect in a network that has been founded."`
 	ProtocolVersion int      `enum:"1,2,3" default:"3" help:"Protocol version to speak: 1, 2 or 3."`
 	LogLevel        string   `enum:"debug,info,warn,error" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
 }
@@ -38,6 +41,15 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	if cmd.Advertise.IsValid() && (cmd.Advertise.Addr().IsUnspecified() || cmd.Advertise.Port() == 0) {
 		return newUsageError("--advertise is %s, expected the IP address and port at which peers reach this node", cmd.Advertise)
 	}
+	for {
+		if err := cmd.runNode(ctx, c); !errors.Is(err, errRestartRequired) {
+			return err
+		}
+		cmd.Recreate = false
+	}
+}
+
+func (cmd *nodeCommand) runNode(ctx context.Context, c *console) error {
 	network, err := cmd.loadNetwork()
 	if err != nil {
 		return err
@@ -79,12 +91,14 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 		"version", getVersion(), "protocol_version", status.ProtocolVersion, "chunk_count", status.ChunkCount)
 	// The service is up once it serves. Joining can take as long as an outage lasts.
 	notifySupervisor(logger, daemon.SdNotifyReady+"\nSTATUS=Joining the network")
-	if node.WaitUntilReady(ctx) == nil {
-		logger.Info("node has joined and caught up", "peer_count", node.GetStatus().PeerCount)
-		notifySupervisor(logger, "STATUS=Joined and caught up")
+	if note := describeExcessQuota(status); note != "" {
+		logger.Warn(note)
 	}
-
-	<-ctx.Done()
+	if isRestartRequired := superviseNode(ctx, node, logger); isRestartRequired {
+		// Closing files of a disconnected disk can fail, which loses nothing that was acknowledged.
+		logger.Warn("restarting, because the disk of the data directory was mounted again", "close_error", node.Close())
+		return errRestartRequired
+	}
 	notifySupervisor(logger, daemon.SdNotifyStopping)
 	if err := node.Close(); err != nil {
 		return err

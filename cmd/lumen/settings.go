@@ -23,6 +23,9 @@ import (
 // maxConfigSize stops a mistyped path from loading a large file into memory.
 const maxConfigSize = 1 << 20
 
+// systemConfigPath is the configuration of the packaged service. Tests replace it.
+var systemConfigPath = "/etc/lumen/config.toml"
+
 // settings supplies the flags that the command line leaves out: from LUMEN_* variables, then from
 // the command's table in the configuration file, then from the file's top level.
 type settings struct {
@@ -41,6 +44,9 @@ func (s *settings) load(command *kong.Context) error {
 	explicitPath = cmp.Or(explicitPath, os.Getenv("LUMEN_CONFIG"))
 	s.path = kong.ExpandPath(cmp.Or(explicitPath, getDefaultPaths()["default_config"]))
 	s.values = make(map[*kong.Flag]string)
+	if explicitPath == "" && shouldUseSystemConfig(command) {
+		s.path = systemConfigPath
+	}
 
 	file, err := os.Open(s.path)
 	if errors.Is(err, fs.ErrNotExist) && explicitPath == "" {
@@ -54,6 +60,22 @@ func (s *settings) load(command *kong.Context) error {
 		return fmt.Errorf("configuration file %s: %w", s.path, err)
 	}
 	return nil
+}
+
+// shouldUseSystemConfig reports whether a user with no Lumen files means the packaged service. A command
+// that runs a node never does, so that it cannot create files in the service's directory.
+func shouldUseSystemConfig(command *kong.Context) bool {
+	name, _, _ := strings.Cut(command.Command(), " ")
+	if slices.Contains([]string{"node", "id", "devnet", "config"}, name) {
+		return false
+	}
+	for _, variable := range []string{"default_config", "default_network", "default_data_dir"} {
+		if _, err := os.Stat(getDefaultPaths()[variable]); err == nil {
+			return false
+		}
+	}
+	file, err := os.Open(systemConfigPath)
+	return err == nil && file.Close() == nil
 }
 
 // decodeText removes a byte order mark, and converts the UTF-16 that Windows tools write.
@@ -89,7 +111,7 @@ func (s *settings) addTable(table map[string]any, command *kong.Node, prefix str
 			nestedKeys = append(nestedKeys, key)
 			continue
 		}
-		name := strings.ReplaceAll(key, "_", "-")
+		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
 		if other, ok := spellings[name]; ok {
 			return fmt.Errorf("keys %q and %q are the same setting", prefix+other, prefix+key)
 		}
@@ -118,7 +140,7 @@ func (s *settings) addTable(table map[string]any, command *kong.Node, prefix str
 
 func findSubcommand(command *kong.Node, name string) *kong.Node {
 	for _, child := range command.Children {
-		if child.Name == name {
+		if strings.EqualFold(child.Name, name) {
 			return child
 		}
 	}
@@ -156,11 +178,39 @@ func (s *settings) setValue(flag *kong.Flag, value any) error {
 		}
 		text = kong.JoinEscaped(elements, flag.Tag.Sep)
 	}
+	text = normalizeValue(flag, text)
 	if flag.Tag.Type == "path" && text != "" && text != "-" && !filepath.IsAbs(text) && !strings.HasPrefix(text, "~/") {
 		text = filepath.Join(filepath.Dir(s.path), text)
 	}
 	s.values[flag] = text
 	return validateValue(flag, text)
+}
+
+// normalizeValue ignores letter case in a value from a fixed set, and spaces around all but a path.
+func normalizeValue(flag *kong.Flag, text string) string {
+	if flag.Enum != "" {
+		text = strings.ToLower(text)
+	}
+	if flag.Tag.Type != "path" && !flag.IsSlice() {
+		text = strings.TrimSpace(text)
+	}
+	if flag.Name == "log-level" && text == "warning" {
+		return "warn"
+	}
+	return text
+}
+
+// decodeString applies normalizeValue to the enumerations of the command line.
+func decodeString(decoding *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := decoding.Scan.PopValueInto("string", &text); err != nil {
+		return err
+	}
+	if flag := decoding.Value.Flag; flag != nil && flag.Enum != "" {
+		text = normalizeValue(flag, text)
+	}
+	target.SetString(text)
+	return nil
 }
 
 func validateValue(flag *kong.Flag, text string) error {
@@ -175,7 +225,7 @@ func validateValue(flag *kong.Flag, text string) error {
 func (s *settings) find(flag *kong.Flag) (value, source string) {
 	variable := "LUMEN_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 	if value := os.Getenv(variable); value != "" && isConfigurable(flag) {
-		return value, variable
+		return normalizeValue(flag, value), variable
 	}
 	if value, ok := s.values[flag]; ok {
 		return value, s.path

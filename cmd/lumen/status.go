@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/chunkfile"
 )
 
 type statusCommand struct{ dataDirectoryFlag }
@@ -38,8 +39,14 @@ func (cmd *statusCommand) Run(ctx context.Context, c *console) error {
 
 // describeStatus returns the labels and texts of `lumen status` and of the status page.
 func describeStatus(status lumen.Status, versionCounts map[int]int) [][2]string {
-	return [][2]string{
-		{"State", describeState(status)},
+	rows := [][2]string{{"State", describeState(status)}}
+	for _, problem := range status.Problems.List() {
+		rows = append(rows, [2]string{"Problem", problem.Message})
+	}
+	if note := describeExcessQuota(status); note != "" {
+		rows = append(rows, [2]string{"Note", note})
+	}
+	return append(rows, [][2]string{
 		{"Reachable", describeReachability(status)},
 		{"Peers", describeVersions(versionCounts)},
 		{"Stored", fmt.Sprintf("%s chunks, %s of %s (and %s of cache)",
@@ -48,25 +55,41 @@ func describeStatus(status lumen.Status, versionCounts map[int]int) [][2]string 
 		{"Served", fmt.Sprintf("%s since the start; %s requests, %s of them rejected",
 			formatSize(status.ServedBytes), humanize.Comma(status.RequestCount), humanize.Comma(status.RejectionCount))},
 		{"Node", fmt.Sprintf("%s, protocol version %d", status.ID, status.ProtocolVersion)},
-	}
+	}...)
 }
 
 func describeState(status lumen.Status) string {
 	switch {
 	case status.StorageError != "":
-		return "Not storing or serving: " + status.StorageError
-	case !status.Joined:
+		return "Not storing or serving: the disk is unavailable."
+	case status.Drained:
+		return "Drained: it accepts no chunks, and can be switched off. `lumen drain --cancel` undoes that."
+	case !status.Joined || status.PeerCount == 0:
 		return "Not connected: no peer answers. Check the network file, and that outgoing UDP is allowed."
 	case !status.CaughtUp:
 		return "Connected and serving, but still catching up."
-	case status.Quota-status.UsedBytes < lumen.MaxChunkSize:
+	case status.AcceptsChunks:
+		return "Caught up, serving and accepting chunks."
+	case status.UsedBytes+chunkfile.GetFootprint(lumen.MaxChunkSize) > status.Quota:
 		return "Caught up and serving. The quota is full, so it accepts no new chunks."
 	}
-	return "Caught up, serving and accepting chunks."
+	return "Caught up and serving, but it accepts no new chunks."
+}
+
+// describeExcessQuota returns "" unless the file system will be full before the quota is.
+func describeExcessQuota(status lumen.Status) string {
+	unusedQuota := status.Quota - status.UsedBytes - status.CacheBytes
+	if status.DiskBytes == 0 || unusedQuota <= status.DiskFreeBytes {
+		return ""
+	}
+	return fmt.Sprintf("The quota allows %s more, but the disk has only %s free. Lower the quota, or the node will fill the disk.",
+		formatSize(unusedQuota), formatSize(status.DiskFreeBytes))
 }
 
 func describeReachability(status lumen.Status) string {
 	switch {
+	case status.PeerCount == 0:
+		return "Unknown, because no peer answers; listening on " + status.ListenAddress
 	case status.Address != "":
 		return "Yes, directly at " + status.Address
 	case status.RelayCount > 0:

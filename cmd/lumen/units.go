@@ -10,6 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
+const secondsPerMonth = 30 * 24 * 60 * 60
+
 // byteSize is a flag value such as 500GB or 1.5TiB.
 type byteSize int64
 
@@ -46,6 +48,9 @@ func (r *byteRate) UnmarshalText(text []byte) error {
 	switch {
 	case ok && value == 0 && unit == "":
 		*r = 0
+	case ok && unit == "B" && value >= humanize.GByte:
+		return fmt.Errorf("%q is an amount of data, expected a rate per second such as 20Mbit/s; that amount a month is %s/s",
+			text, formatSize(value/secondsPerMonth))
 	case ok && (unit == "B/s" || unit == "B" || unit == "Bps"):
 		*r = byteRate(value)
 	case ok && (unit == "bps" || unit == "b/s" || strings.EqualFold(strings.TrimSuffix(unit, "/s"), "bit")):

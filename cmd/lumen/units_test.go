@@ -24,7 +24,7 @@ func TestRates(t *testing.T) {
 	const invalid = -1
 	for text, expected := range map[string]byteRate{
 		"0": 0, "2MB/s": 2e6, "2MB": 2e6, "256KiB/s": 256 << 10, "8Mbit/s": 1e6, "8 Mbps": 1e6, "8mbit": 1e6, "8Mb/s": 1e6,
-		"10": invalid, "10M": invalid, "10mb": invalid, "1,5MB/s": invalid, "2MB/h": invalid,
+		"10": invalid, "10M": invalid, "10mb": invalid, "1,5MB/s": invalid, "2MB/h": invalid, "500GB": invalid, "1TB": invalid, "1GB/s": 1e9,
 	} {
 		actual := byteRate(invalid)
 		if err := actual.UnmarshalText([]byte(text)); actual != expected || (err != nil) != (expected == invalid) {

@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/lumen-archive/lumen"
@@ -39,13 +40,13 @@ func New(config Config) http.Handler {
 		status := config.GetStatus()
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		_ = page.Execute(w, map[string]any{
-			"Version": config.Version, "IsHealthy": isHealthy(status), "Rows": config.Describe(status, config.CountPeerVersions()),
+			"Version": config.Version, "IsHealthy": status.IsHealthy(), "Rows": config.Describe(status, config.CountPeerVersions()),
 		})
 	})
 	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
 		status := config.GetStatus()
 		w.Header().Set("Content-Type", "application/json")
-		if !isHealthy(status) {
+		if !status.IsHealthy() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_ = json.NewEncoder(w).Encode(status)
@@ -68,8 +69,6 @@ func New(config Config) http.Handler {
 	})
 }
 
-func isHealthy(status lumen.Status) bool { return status.IsReady() && status.StorageError == "" }
-
 // checkLocal refuses other machines, and web pages that use the operator's browser as a proxy.
 func checkLocal(r *http.Request) error {
 	if remote, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !remote.Addr().IsLoopback() {
@@ -82,7 +81,8 @@ func checkLocal(r *http.Request) error {
 		return fmt.Errorf("host %q is neither localhost nor a loopback address", host)
 	}
 	// Another site cannot read a response, but it could keep the profiler running.
-	if site := r.Header.Get("Sec-Fetch-Site"); r.URL.Path != "/" && site != "" && site != "none" && site != "same-origin" {
+	isLinkToPage := r.URL.Path == "/" && r.Header.Get("Sec-Fetch-Mode") == "navigate"
+	if site := r.Header.Get("Sec-Fetch-Site"); !isLinkToPage && !slices.Contains([]string{"", "none", "same-origin"}, site) {
 		return fmt.Errorf("request comes from another web page (Sec-Fetch-Site: %s)", site)
 	}
 	return nil

@@ -11,6 +11,8 @@ import (
 	"github.com/lumen-archive/lumen"
 )
 
+var criticalProblem = lumen.Problem{Code: "duplicate_identity", Critical: true}
+
 func newHandler(status lumen.Status) http.Handler {
 	return New(Config{
 		Version:           "1.2.3",
@@ -63,8 +65,10 @@ func TestOnlyLocalClientsAreServed(t *testing.T) {
 
 func TestReadinessNeedsMembershipAndStorage(t *testing.T) {
 	for status, expected := range map[lumen.Status]int{
-		{Joined: true, CaughtUp: true}:                      200,
-		{Joined: true}:                                      503,
+		{Joined: true, CaughtUp: true}: 200,
+		{Joined: true, CaughtUp: true, Problems: lumen.NewProblems(lumen.Problem{Code: "disk_full"})}: 200,
+		{Joined: true, CaughtUp: true, Problems: lumen.NewProblems(criticalProblem)}:                  503,
+		{Joined: true}: 503,
 		{Joined: true, CaughtUp: true, StorageError: "<b>"}: 503,
 	} {
 		handler := newHandler(status)
@@ -77,8 +81,10 @@ func TestReadinessNeedsMembershipAndStorage(t *testing.T) {
 }
 
 func TestMetricsHaveTheStatusValuesAndAreDocumented(t *testing.T) {
-	text := sendRequest(newHandler(lumen.Status{Joined: true, ChunkCount: 7, ServedBytes: 9}), newLocalRequest("/metrics")).Body.String()
+	status := lumen.Status{Joined: true, ChunkCount: 7, ServedBytes: 9, Problems: lumen.NewProblems(criticalProblem, criticalProblem)}
+	text := sendRequest(newHandler(status), newLocalRequest("/metrics")).Body.String()
 	for _, line := range []string{
+		`lumen_problem{code="duplicate_identity",critical="true"} 1`,
 		"lumen_joined 1", "lumen_caught_up 0", "lumen_stored_chunks 7", "lumen_served_bytes_total 9",
 		`lumen_peers{protocol_version="1"} 4`, `lumen_peers{protocol_version="2"} 0`, `lumen_peers{protocol_version="newer"} 3`,
 	} {

@@ -21,9 +21,8 @@ func newMetricsHandler(config Config) http.Handler {
 // nodeCollector derives every metric from one snapshot per scrape, so the node has no metrics code.
 type nodeCollector struct{ config Config }
 
-func (c nodeCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	prometheus.DescribeByCollect(c, descriptions)
-}
+// Describe sends nothing, which makes the collector unchecked: its set of metrics varies.
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	add := func(kind prometheus.ValueType, name, help string, value int64, labels prometheus.Labels) {
@@ -45,7 +44,16 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	addFlag("joined", "1 if the node is in contact with the network.", s.Joined)
 	addFlag("caught_up", "1 if the node has the provider records that it is responsible for.", s.CaughtUp)
 	addFlag("directly_reachable", "1 if peers reach the node without a relay.", s.Address != "")
-	addFlag("storage_available", "0 while the data directory is missing.", s.StorageError == "")
+	addFlag("storage_available", "0 while the disk is missing, unreadable or hung.", s.StorageError == "")
+	addFlag("accepting_chunks", "1 if the node would store another chunk.", s.AcceptsChunks)
+	addFlag("drained", "1 if the node has handed off all its chunks, and takes none.", s.Drained)
+	isCriticalByCode := map[string]bool{}
+	for _, problem := range s.Problems.List() {
+		isCriticalByCode[problem.Code] = problem.Critical
+	}
+	for code, isCritical := range isCriticalByCode {
+		add(prometheus.GaugeValue, "problem", "1 for each present fault.", 1, prometheus.Labels{"code": code, "critical": strconv.FormatBool(isCritical)})
+	}
 	addGauge("relays", "Peers that carry requests to this node.", int64(s.RelayCount))
 	addGauge("sessions", "Encrypted sessions with peers.", int64(s.SessionCount))
 	peerCounts := map[int]int{}
@@ -64,11 +72,13 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("stored_bytes", "Disk space of replicas.", s.UsedBytes)
 	addGauge("cache_bytes", "Disk space of cached chunks.", s.CacheBytes)
 	addGauge("quota_bytes", "Limit on the disk space of replicas and cached chunks.", s.Quota)
+	addGauge("disk_free_bytes", "Free space of the file system that has the chunks.", s.DiskFreeBytes)
+	addGauge("damaged_chunks", "Replicas that wait to be rewritten.", int64(s.DamagedChunkCount))
 	addGauge("provider_records", "Provider records kept for other nodes.", int64(s.ProviderRecordCount))
 	addGauge("repair_queued_chunks", "Chunks for which this node still has to make replicas.", int64(s.RepairQueueLength))
 	addCounter("repaired_bytes", "Bytes of the replicas made for repair.", s.RepairedBytes)
 	addCounter("scrubbed_chunks", "Replicas verified in the background.", s.ScrubbedChunkCount)
-	addCounter("corrupt_chunks", "Replicas dropped because they failed verification.", s.CorruptChunkCount)
+	addCounter("corrupt_chunks", "Replicas found damaged or deleted.", s.CorruptChunkCount)
 
 	addCounter("requests", "Requests received from peers.", s.RequestCount)
 	addCounter("rejected_requests", "Requests answered with a rejection.", s.RejectionCount)

@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkfile"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/membership"
 	"github.com/lumen-archive/lumen/internal/repair"
@@ -27,7 +30,7 @@ type Status struct {
 	// nodes behind NAT keep none, so for them it follows from being usable.
 	CaughtUp  bool
 	PeerCount int
-	// MemberCount is the size of the neighborhood that catch-up knows, this node included, at most 20.
+	// MemberCount is the size of the neighborhood that shares its records, this node included, at most 20.
 	MemberCount int
 
 	ChunkCount          int
@@ -36,9 +39,15 @@ type Status struct {
 	CacheBytes          int64
 	ProviderRecordCount int
 	CacheRecordCount    int
-	// StorageError is set while the data directory is missing.
+	// StorageError is set while the disk is missing, unreadable or hung.
 	StorageError error
-	Repair       repair.Stats
+	// AcceptsChunks means that the node would store a chunk of the largest size now.
+	AcceptsChunks     bool
+	Drained           bool
+	DamagedChunkCount int
+	DiskSpace         disk.Space
+	Problems          []Problem
+	Repair            repair.Stats
 
 	RequestCount, RejectionCount int64
 	ServedBytes                  int64
@@ -58,17 +67,24 @@ func (n *Node) GetStatus() Status {
 	status.RequestCount, status.RejectionCount = n.endpoint.GetCounts()
 	_, status.CacheBytes = n.cache.GetUsage()
 	status.CacheRecordCount = n.server.CacheRecords.Count()
+	status.Problems = n.ListProblems()
 	status.CaughtUp = status.Joined
 	if n.store != nil {
 		usage := n.store.GetUsage()
 		status.ChunkCount, status.UsedBytes, status.Quota = usage.ChunkCount, usage.UsedBytes, usage.Quota
 		status.ProviderRecordCount, status.StorageError = n.providers.CountRecords(), n.store.Err()
 		status.CorruptChunkCount = usage.CorruptCount
+		status.DamagedChunkCount = usage.DamagedCount
+		status.AcceptsChunks = n.store.GetWriteError() == nil && usage.UsedBytes+chunkfile.GetFootprint(chunk.MaxSize) <= usage.Quota
+		status.Drained = n.store.IsDrained()
+		status.DiskSpace = n.store.GetDiskSpace()
 		status.Repair = n.repair.GetStats()
 		status.CaughtUp = status.RelayCount > 0
 		if record.Address.IsValid() {
-			status.CaughtUp, status.MemberCount = n.catchup.IsCaughtUp(), n.catchup.CountMembers()
+			status.CaughtUp = n.isRecordTableCaughtUp()
+			status.MemberCount = n.countNeighborhood()
 		}
+		status.CaughtUp = status.CaughtUp && n.voters.IsCaughtUp()
 	}
 	return status
 }

@@ -3,18 +3,23 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/store"
 )
 
-// The codes of the problems that keep a node from doing its job until its operator acts.
 const (
-	ProblemStorageUnavailable = "storage_unavailable"
-	ProblemStorageUnwritable  = "storage_unwritable"
-	ProblemDuplicateIdentity  = "duplicate_identity"
+	problemStorageUnavailable = "storage_unavailable"
+	problemStorageUnwritable  = "storage_unwritable"
+	problemDuplicateIdentity  = "duplicate_identity"
 )
+
+// IsCritical reports whether the problem is this node's own, and keeps it from doing its job.
+func (p Problem) IsCritical() bool {
+	return slices.Contains([]string{problemStorageUnavailable, problemStorageUnwritable, problemDuplicateIdentity, "provider_table_failing"}, p.Code)
+}
 
 func (n *Node) listStorageProblems() (problems []Problem) {
 	addProblem := func(code, format string, arguments ...any) {
@@ -22,20 +27,20 @@ func (n *Node) listStorageProblems() (problems []Problem) {
 	}
 	switch readErr, writeErr := n.store.Err(), n.store.GetDiskWriteError(); {
 	case readErr != nil:
-		addProblem(ProblemStorageUnavailable, "Check that the disk is connected and mounted: %v", readErr)
+		addProblem(problemStorageUnavailable, "Check that the disk is connected and mounted: %v", readErr)
 	case errors.Is(writeErr, store.ErrDiskFull):
 		addProblem("disk_full", "The file system is full before the quota is. Free space on it, or lower the quota.")
 	case disk.IsReadOnly(writeErr):
-		addProblem(ProblemStorageUnwritable, "The file system is read-only, which often means that the disk is failing. Run `lumen drain`, or repair and remount it.")
+		addProblem(problemStorageUnwritable, "The file system is read-only, which often means that the disk is failing. Run `lumen drain`, or repair and remount it.")
 	case writeErr != nil:
-		addProblem(ProblemStorageUnwritable, "Writes fail: %v", writeErr)
+		addProblem(problemStorageUnwritable, "Writes fail: %v", writeErr)
 	}
 	if duplicate, _ := n.endpoint.Self.GetDuplicate(time.Now()); duplicate.IsConfirmed {
 		location := "behind NAT"
 		if duplicate.Address.IsValid() {
 			location = "at " + duplicate.Address.String()
 		}
-		addProblem(ProblemDuplicateIdentity, "Another process %s runs a copy of this data directory, with the same node key. Stop one of them; until then neither signs for chunks.", location)
+		addProblem(problemDuplicateIdentity, "Another process %s runs a copy of this data directory, with the same node key. Stop one of them; until then neither signs for chunks.", location)
 	}
 	if count := n.store.GetUsage().DamagedCount; count > 0 {
 		addProblem("damaged_replicas", "Damaged replicas: %d. They are rewritten once other holders supply their blocks. Check the disk.", count)
