@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"reflect"
 	"slices"
 	"syscall"
 
@@ -62,6 +63,7 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		kong.WithBeforeResolve(settings.load),
 		kong.Resolvers(kong.ResolverFunc(settings.resolveFlag)),
 		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
+		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
 		getDefaultPaths(),
 	)
 	if len(arguments) == 0 || arguments[0] == "help" {
