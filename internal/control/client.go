@@ -66,6 +66,11 @@ func (c *Client) dial(ctx context.Context) (conn net.Conn, err error) {
 		conn, err = new(net.Dialer).DialContext(ctx, "unix", path)
 		return err
 	})
+	if err != nil {
+		if abstractConn, abstractErr := dialAbstract(ctx, c.dataDirectory); abstractErr == nil {
+			return abstractConn, nil
+		}
+	}
 	return conn, err
 }
 

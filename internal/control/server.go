@@ -9,11 +9,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/files"
 )
 
@@ -48,7 +48,7 @@ type Server struct {
 	fetcher    files.Fetcher
 	handlers   map[string]Handler
 	socketPath string
-	listener   *net.UnixListener
+	listeners  []*net.UnixListener
 	cancel     context.CancelFunc
 	calls      sync.WaitGroup
 	closeOnce  func() error
@@ -61,23 +61,17 @@ func Listen(dataDirectory string, fetcher files.Fetcher, handlers map[string]Han
 	directory := getSocketDirectory(dataDirectory)
 	handlers[methodPing] = func(context.Context, json.RawMessage, []byte) (any, error) { return nil, nil }
 	s := &Server{fetcher: fetcher, handlers: handlers, socketPath: filepath.Join(directory, socketName)}
-	if err := errors.Join(os.MkdirAll(directory, 0o700), os.Chmod(directory, 0o700), disk.RemoveIfExists(disk.OS, s.socketPath)); err != nil {
-		return nil, err
+	fileListener, fileErr := listenFile(dataDirectory)
+	abstractListener, abstractErr := listenAbstract(dataDirectory)
+	if fileErr != nil && abstractErr != nil {
+		return nil, fileErr
 	}
-	err := withSocketPath(dataDirectory, func(path string) (err error) {
-		s.listener, err = net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: path})
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	s.listener.SetUnlinkOnClose(false) // The name that it was bound under may no longer be valid.
-	if err := os.Chmod(s.socketPath, 0o600); err != nil {
-		return nil, errors.Join(err, s.listener.Close())
-	}
+	s.listeners = slices.DeleteFunc([]*net.UnixListener{fileListener, abstractListener}, func(l *net.UnixListener) bool { return l == nil })
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel, s.closeOnce = cancel, sync.OnceValue(s.close)
-	s.calls.Go(func() { s.acceptCalls(ctx) })
+	for _, listener := range s.listeners {
+		s.calls.Go(func() { s.acceptCalls(ctx, listener) })
+	}
 	return s, nil
 }
 
@@ -87,16 +81,24 @@ func (s *Server) Close() error { return s.closeOnce() }
 
 func (s *Server) close() error {
 	s.cancel()
-	err := s.listener.Close()
+	var err error
+	for _, listener := range s.listeners {
+		err = errors.Join(err, listener.Close())
+	}
 	s.calls.Wait()
-	return errors.Join(err, disk.RemoveIfExists(disk.OS, s.socketPath))
+	_ = os.Remove(s.socketPath) // The disk may be read-only or gone. Listen replaces a stale socket.
+	return err
 }
 
-func (s *Server) acceptCalls(ctx context.Context) {
-	for ctx.Err() == nil {
-		if conn, err := s.listener.AcceptUnix(); err == nil {
+func (s *Server) acceptCalls(ctx context.Context, listener *net.UnixListener) {
+	for {
+		conn, err := listener.AcceptUnix()
+		switch {
+		case err == nil:
 			s.calls.Go(func() { s.serveCall(ctx, conn) })
-		} else if ctx.Err() == nil {
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
 			time.Sleep(acceptRetryDelay)
 		}
 	}
@@ -115,6 +117,9 @@ func (s *Server) serveCall(ctx context.Context, conn *net.UnixConn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if ctx.Err() != nil || !isCallerAllowed(conn) {
+		return
+	}
 	_ = conn.SetWriteBuffer(socketBufferSize)
 
 	request, bodySize, err := readHeader(conn)

@@ -1,10 +1,14 @@
 package control
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"github.com/lumen-archive/lumen/internal/disk"
 )
 
 const (
@@ -32,4 +36,24 @@ func withSocketPath(dataDirectory string, use func(path string) error) error {
 	}
 	defer directory.Close()
 	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), socketName))
+}
+
+func listenFile(dataDirectory string) (listener *net.UnixListener, err error) {
+	directory := getSocketDirectory(dataDirectory)
+	socketPath := filepath.Join(directory, socketName)
+	if err := errors.Join(os.MkdirAll(directory, 0o700), os.Chmod(directory, 0o700), disk.RemoveIfExists(disk.OS, socketPath)); err != nil {
+		return nil, err
+	}
+	err = withSocketPath(dataDirectory, func(path string) (err error) {
+		listener, err = net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: path})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	listener.SetUnlinkOnClose(false) // The name that it was bound under may no longer be valid.
+	if err := os.Chmod(socketPath, 0o600); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
 }
