@@ -3,149 +3,102 @@ package cache
 import (
 	"bytes"
 	"errors"
-	"os"
-	"path/filepath"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
-	"github.com/lumen-archive/lumen/internal/lab/diskem"
-	"github.com/lumen-archive/lumen/internal/store"
 )
 
-const testChunkSize = 2*chunk.BlockSize + 1
+const testSize = 3*chunk.BlockSize + 100
 
-var testFootprint = chunkfile.GetFootprint(testChunkSize)
-
-func generateChunk(seed int) (chunk.Key, []byte) {
-	data := bytes.Repeat([]byte{byte(seed)}, testChunkSize)
+func makeChunk(fill byte) (chunk.Key, []byte) {
+	data := bytes.Repeat([]byte{fill}, testSize)
 	return chunk.Sum(data), data
 }
 
-func expectError(t *testing.T, actual, expected error) {
+func createCache(t *testing.T, chunkCount int64) *Cache {
 	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error %v, expected %v", actual, expected)
+	c, err := New(chunkCount*chunkfile.GetFootprint(testSize), time.Minute)
+	if err != nil {
+		t.Fatal(err)
 	}
-}
-
-func newCache(t *testing.T, config Config) *Cache {
-	c, err := New(config)
-	expectError(t, err, nil)
-	t.Cleanup(func() { expectError(t, c.Close(), nil) })
+	t.Cleanup(func() { _ = c.Close() })
 	return c
 }
 
+func mustPut(t *testing.T, c *Cache, fill byte) chunk.Key {
+	t.Helper()
+	key, data := makeChunk(fill)
+	if err := c.Put(key, data); err != nil {
+		t.Fatal(err)
+	}
+	clear(data) // The cache must have its own copy.
+	return key
+}
+
 func TestLeastRecentlyReadChunkIsEvicted(t *testing.T) {
-	for _, directory := range []string{"", filepath.Join(t.TempDir(), "cache")} {
-		c := newCache(t, Config{Directory: directory, MaxBytes: 2 * testFootprint})
-		popularKey, popular := generateChunk(0)
-		reused := bytes.Clone(popular)
-		expectError(t, c.Put(chunk.Key{1}, popular), store.ErrMismatch)
-		expectError(t, c.Put(popularKey, reused), nil)
-		reused[chunk.BlockSize] = 1
-		for seed := 1; seed <= 3; seed++ {
-			expectError(t, c.Put(generateChunk(seed)), nil)
-			blocks, blocksErr := c.ReadBlocks(popularKey, 1, 2, nil)
-			hashes, hashesErr := c.ReadHashes(popularKey)
-			if !bytes.Equal(blocks, popular[chunk.BlockSize:]) || !chunk.VerifyHashes(popularKey, hashes) {
-				t.Fatalf("the popular chunk reads back differently: %v, %v", blocksErr, hashesErr)
-			}
-		}
-		evictedKey, _ := generateChunk(2)
-		_, err := c.ReadBlocks(evictedKey, 0, 1, nil)
-		expectError(t, err, store.ErrNotFound)
-		expectError(t, c.Put(chunk.Sum(make([]byte, 1<<20)), make([]byte, 1<<20)), store.ErrFull)
-		if count, usedBytes := c.GetUsage(); count != 2 || usedBytes != 2*testFootprint {
-			t.Errorf("%d chunks in %d bytes, expected 2 in %d", count, usedBytes, 2*testFootprint)
-		}
+	c := createCache(t, 2)
+	first, second := mustPut(t, c, 1), mustPut(t, c, 2)
+	c.Get(first)
+	mustPut(t, c, 3)
+	mustPut(t, c, 3)
+	if count, usedBytes := c.GetUsage(); count != 2 || usedBytes != 2*chunkfile.GetFootprint(testSize) || c.Get(second) != nil {
+		t.Fatalf("%d chunks in %d bytes, expected the first and the third", count, usedBytes)
+	}
+	_, expected := makeChunk(1)
+	if actual, err := c.Get(first).ReadBlocks(first, 2, 2, nil); err != nil || !bytes.Equal(actual, expected[2*chunk.BlockSize:]) {
+		t.Errorf("ReadBlocks returned %d bytes, error %v", len(actual), err)
 	}
 }
 
-func TestCorruptChunkIsDroppedAndRestartClearsOnlyChunks(t *testing.T) {
-	directory := t.TempDir()
-	c := newCache(t, Config{Directory: directory, MaxBytes: 1 << 20})
-	key, data := generateChunk(1)
-	expectError(t, c.Put(key, data), nil)
-	paths, _ := filepath.Glob(filepath.Join(directory, "*"))
-	expectError(t, os.Truncate(paths[0], 0), nil)
-	_, err := c.ReadBlocks(key, 0, 1, nil)
-	expectError(t, err, store.ErrCorrupt)
-	if _, ok := c.GetSize(key); ok {
-		t.Error("a corrupt chunk is still claimed")
+func TestInvalidAdditionsAreRefused(t *testing.T) {
+	c := createCache(t, 1)
+	key := mustPut(t, c, 1)
+	large := make([]byte, 2*testSize)
+	if err := c.Put(chunk.Sum(large), large); !errors.Is(err, ErrTooLarge) || c.Get(key) == nil {
+		t.Errorf("Put of an oversized chunk returned %v, expected ErrTooLarge and no eviction", err)
 	}
-
-	expectError(t, errors.Join(c.Put(key, data), os.WriteFile(filepath.Join(directory, "other"), nil, 0o600)), nil)
-	newCache(t, Config{Directory: directory})
-	if entries, _ := os.ReadDir(directory); len(entries) != 1 || entries[0].Name() != "other" {
-		t.Errorf("entries %v after a restart", entries)
+	if err := c.Put(key, []byte("other")); err == nil {
+		t.Error("Put accepted data that does not match its key")
+	}
+	_ = c.Close()
+	if err := c.Put(makeChunk(2)); err == nil || c.Get(key) != nil {
+		t.Error("the cache is not empty after Close")
+	}
+	if _, err := New(-1, time.Minute); err == nil {
+		t.Error("New accepted a negative size")
 	}
 }
 
-func TestReplicasDisplaceTheCacheWithinTheQuota(t *testing.T) {
+func TestIdleChunksExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const capacity = 6
-		emulated, err := diskem.Open(diskem.Config{SkipHostSync: true, Conditions: diskem.Conditions{Latency: time.Millisecond}})
-		expectError(t, err, nil)
-		directory := t.TempDir()
-		replicas, err := store.Open(store.Config{FS: emulated, Directory: directory, Quota: capacity * testFootprint})
-		expectError(t, err, nil)
-		defer replicas.Close()
-		c := newCache(t, Config{FS: emulated, Directory: filepath.Join(directory, "cache"), MaxBytes: 1 << 30, Store: replicas})
-
-		var group sync.WaitGroup
-		group.Go(func() {
-			for seed := range 100 {
-				if err := c.Put(generateChunk(100 + seed)); err != nil && !errors.Is(err, store.ErrFull) {
-					t.Error(err)
-				}
+		c := createCache(t, 2)
+		read := mustPut(t, c, 1)
+		mustPut(t, c, 2)
+		time.Sleep(40 * time.Second)
+		c.Get(read)
+		for _, expected := range []int{1, 0} {
+			time.Sleep(40 * time.Second)
+			if count, _ := c.GetUsage(); count != expected {
+				t.Errorf("%d chunks are cached, expected %d", count, expected)
 			}
-		})
-		for seed := range capacity {
-			group.Go(func() {
-				time.Sleep(time.Duration(50+seed) * time.Millisecond)
-				reservation, err := replicas.Reserve(testChunkSize)
-				if key, data := generateChunk(seed); err != nil || reservation.Commit(key, data, nil) != nil {
-					t.Errorf("replica %d was refused: %v", seed, err)
-				}
-			})
-		}
-		maxFileCount := 0
-		for range 400 {
-			time.Sleep(time.Millisecond / 2)
-			synctest.Wait()
-			paths, _ := filepath.Glob(filepath.Join(directory, "c*", "*-*")) // Partial files too.
-			maxFileCount = max(maxFileCount, len(paths))
-		}
-		group.Wait()
-		if usage := replicas.GetUsage(); maxFileCount != capacity || usage.ChunkCount != capacity || usage.CacheBytes != 0 {
-			t.Errorf("up to %d files with final usage %+v, expected %d replicas", maxFileCount, usage, capacity)
 		}
 	})
 }
 
-func TestOnlyIdleChunksExpire(t *testing.T) {
+func TestIncompleteChunkIsReadUpToItsFirstGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCache(t, Config{MaxBytes: 2 * testFootprint, IdleTimeout: time.Minute})
-		idleKey, idle := generateChunk(0)
-		readKey, read := generateChunk(1)
-		// The second round starts from a cache that has been emptied by expiry.
-		for range 2 {
-			expectError(t, errors.Join(c.Put(idleKey, idle), c.Put(readKey, read)), nil)
-			for range 3 {
-				time.Sleep(40 * time.Second)
-				_, err := c.ReadHashes(readKey)
-				expectError(t, err, nil)
-			}
-			_, err := c.ReadHashes(idleKey)
-			expectError(t, err, store.ErrNotFound)
-			time.Sleep(61 * time.Second)
-			if count, usedBytes := c.GetUsage(); count != 0 || usedBytes != 0 {
-				t.Fatalf("%d chunks and %d bytes remain after the idle timeout, expected 0", count, usedBytes)
-			}
+		_, data := makeChunk(1)
+		partial := NewChunk(testSize, nil)
+		partial.AddBlock(1, data[:chunk.BlockSize])
+		if count := partial.AwaitBlocks(0, 4, time.Second); count != 0 {
+			t.Errorf("AwaitBlocks = %d without block 0, expected 0", count)
+		}
+		time.AfterFunc(time.Millisecond, func() { partial.AddBlock(0, data[:chunk.BlockSize]) })
+		if count := partial.AwaitBlocks(0, 4, time.Second); count != 2 || partial.CountMissingBlocks() != 2 {
+			t.Errorf("AwaitBlocks = %d with blocks 0 and 1, expected 2", count)
 		}
 	})
 }

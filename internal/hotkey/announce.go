@@ -3,11 +3,12 @@ package hotkey
 import (
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -21,7 +22,7 @@ import (
 const (
 	// A storage node gives its record to the firstAskedCount nodes that readers ask first, and to
 	// fartherTargetCount random others of the 20. A client gives it to clientTargetCount nodes.
-	firstAskedCount, fartherTargetCount, clientTargetCount = 4, 2, 2
+	firstAskedCount, fartherTargetCount, clientTargetCount = 4, 4, 2
 	// spillAttemptCount bounds how far each of them spills, on average.
 	spillAttemptCount = 2
 	recordTimeout     = 1500 * time.Millisecond
@@ -34,34 +35,33 @@ var ErrNotAnnounced = errors.New("no node accepted the cache record")
 
 // Announcer offers this node's cached chunks to readers.
 type Announcer struct {
-	Endpoint   *rpc.Endpoint
-	Finder     *lookup.Finder
-	Downloader *download.Downloader
+	endpoint   *rpc.Endpoint
+	finder     *lookup.Finder
+	downloader *download.Downloader
 
 	mu          sync.Mutex
-	announcedAt map[chunk.Key]time.Time
+	announcedAt *simplelru.LRU[chunk.Key, time.Time]
+	random      *rand.Rand
+}
+
+// NewAnnouncer returns an announcer that chooses its targets with random.
+func NewAnnouncer(endpoint *rpc.Endpoint, finder *lookup.Finder, downloader *download.Downloader, random *rand.Rand) *Announcer {
+	return &Announcer{endpoint: endpoint, finder: finder, downloader: downloader, announcedAt: newLRU[chunk.Key, time.Time](maxAnnouncedKeys), random: random}
 }
 
 // claimAnnouncement reports whether key is due for an announcement, and if so postpones the next.
 // A node that cannot be dialed has nothing to offer.
 func (a *Announcer) claimAnnouncement(key chunk.Key) bool {
-	if record, _ := a.Endpoint.Self.GetRecord(); !record.Address.IsValid() {
+	if record, _ := a.endpoint.Self.GetRecord(); !record.Address.IsValid() {
 		return false
 	}
 	now := time.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if now.Sub(a.announcedAt[key]) < recordLifetime/2 {
+	if announcedAt, _ := a.announcedAt.Peek(key); now.Sub(announcedAt) < recordTTL/2 {
 		return false
 	}
-	if a.announcedAt == nil {
-		a.announcedAt = make(map[chunk.Key]time.Time)
-	}
-	maps.DeleteFunc(a.announcedAt, func(_ chunk.Key, at time.Time) bool { return now.Sub(at) > recordLifetime })
-	if len(a.announcedAt) >= maxAnnouncedKeys {
-		return false
-	}
-	a.announcedAt[key] = now
+	a.announcedAt.Add(key, now)
 	return true
 }
 
@@ -72,29 +72,27 @@ func (a *Announcer) Announce(ctx context.Context, key chunk.Key) error {
 	if !a.claimAnnouncement(key) {
 		return nil
 	}
-	return a.announce(ctx, key)
+	return a.announce(ctx, key, 0)
 }
 
-// announceInBackground is Announce for the handler of request. The node stays listed wherever it
-// already is if that fails.
-func (a *Announcer) announceInBackground(request *rpc.Request, key chunk.Key) {
-	if a.claimAnnouncement(key) {
-		request.Go(func() { _ = a.announce(context.Background(), key) })
-	}
+// announceInBackground follows claimAnnouncement in the handler of request. rate is the bytes per second
+// that this node can give to the chunk. If it fails, the node stays listed wherever it already is.
+func (a *Announcer) announceInBackground(request *rpc.Request, key chunk.Key, rate float64) {
+	request.Go(func() { _ = a.announce(context.Background(), key, max(wire.EncodeRate(rate), 1)) })
 }
 
-func (a *Announcer) announce(ctx context.Context, key chunk.Key) error {
+func (a *Announcer) announce(ctx context.Context, key chunk.Key, rate uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
 	closest, err := a.listClosest(ctx, key)
 	if err != nil {
 		return err
 	}
-	ranked := a.Finder.Rank(key, closest[:min(len(closest), routing.NeighborhoodSize)])
+	ranked := a.finder.Rank(key, closest[:min(len(closest), routing.NeighborhoodSize)])
 	firstCount := min(firstAskedCount, len(ranked))
-	first, farther := shuffleContacts(ranked[:firstCount]), shuffleContacts(ranked[firstCount:])
+	first, farther := a.shuffleContacts(ranked[:firstCount]), a.shuffleContacts(ranked[firstCount:])
 	targets := first[:min(len(first), clientTargetCount)]
-	if record, _ := a.Endpoint.Self.GetRecord(); record.Weight > 0 {
+	if record, _ := a.endpoint.Self.GetRecord(); record.Weight > 0 {
 		// The first nodes are the chunk's signers, and the record has to outlive them.
 		count := min(fartherTargetCount, len(farther))
 		targets, farther = slices.Concat(first, farther[:count]), farther[count:]
@@ -104,7 +102,7 @@ func (a *Announcer) announce(ctx context.Context, key chunk.Key) error {
 		spillTargets <- contact
 	}
 	close(spillTargets)
-	cacheRecord := &wire.AddProvider{Key: key}
+	cacheRecord := &wire.AddProvider{Key: key, SpareRate: rate}
 	for _, target := range targets {
 		go func() {
 			isAccepted := a.sendRecord(ctx, target, cacheRecord)
@@ -128,19 +126,21 @@ func (a *Announcer) announce(ctx context.Context, key chunk.Key) error {
 // listClosest prefers the result of the fetch's lookup to a new one, which would add 20 requests for
 // each reader of a crowd to the nodes that it already overloads.
 func (a *Announcer) listClosest(ctx context.Context, key chunk.Key) ([]wire.Contact, error) {
-	if closest := a.Downloader.ListClosest(key); len(closest) > 0 {
+	if closest := a.downloader.ListClosest(key); len(closest) > 0 {
 		return closest, nil
 	}
-	return a.Finder.EstimateClosest(ctx, identity.NodeID(key))
+	return a.finder.EstimateClosest(ctx, identity.NodeID(key))
 }
 
 func (a *Announcer) sendRecord(ctx context.Context, target wire.Contact, record *wire.AddProvider) (isAccepted bool) {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	return a.Endpoint.Call(ctx, target, record, &wire.Accept{}) == nil
+	return a.endpoint.Call(ctx, target, record, &wire.Accept{}) == nil
 }
 
-func shuffleContacts(contacts []wire.Contact) []wire.Contact {
-	rand.Shuffle(len(contacts), func(i, j int) { contacts[i], contacts[j] = contacts[j], contacts[i] })
+func (a *Announcer) shuffleContacts(contacts []wire.Contact) []wire.Contact {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.random.Shuffle(len(contacts), func(i, j int) { contacts[i], contacts[j] = contacts[j], contacts[i] })
 	return contacts
 }

@@ -1,101 +1,76 @@
 package hotkey
 
 import (
-	"math/bits"
+	"cmp"
+	"math"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// journal/hot-copies.md has the measurements behind these constants.
 const (
-	demandWindow = 500 * time.Millisecond
-	// A chunk is hot if minCallerCount readers want it from a congested uplink, or if that many
-	// ask for it hotRequestRate times a second, which loads the CPU and the downlink. One reader,
-	// however fast, gains nothing from more copies.
-	minCallerCount = 6
-	hotRequestRate = 300
-	congestedDelay = 150 * time.Millisecond
-	// From crowdCallerCount callers on, a shorter backlog counts: holders shed reads before it grows.
-	crowdCallerCount    = 20
-	crowdCongestedDelay = 70 * time.Millisecond
-	// hotLifetime is how long a chunk counts as hot after the last sign of it.
-	hotLifetime = 5 * time.Second
+	// rateWindow averages rates, and popularityWindow the number of readers.
+	rateWindow       = time.Second
+	popularityWindow = 20 * time.Second
+	// capacityMargin is the supply that a unit of demand needs, since readers spread unevenly.
+	capacityMargin = 1.25
+	// A copy costs as many bytes as a reader, so readersPerCopy bounds the overhead of copies.
+	readersPerCopy = 5
+	// maxSourceRate is the most that one source counts for: 8 chunks or 2,048 small requests a second.
+	// A crowd thus never depends on one node's claim, CPU or survival.
+	maxSourceRate = 8 * chunk.MaxSize
 )
 
-// callerSet has one bit for each caller, chosen by its ID. It undercounts from about 100 callers on.
-type callerSet [4]uint64
-
-func (s *callerSet) add(caller identity.NodeID) {
-	bit := caller[len(caller)-1]
-	s[bit/64] |= 1 << (bit % 64)
+// decayingSum weights each addend by exp(-age/window).
+type decayingSum struct {
+	sum       float64
+	updatedAt time.Time
 }
 
-func (s callerSet) countUnion(other callerSet) (count int) {
-	for word := range s {
-		count += bits.OnesCount64(s[word] | other[word])
-	}
-	return count
+func (s decayingSum) getSum(now time.Time, window time.Duration) float64 {
+	return s.sum * math.Exp(-float64(now.Sub(s.updatedAt))/float64(window))
 }
 
-// requestCounts describes the requests of one window.
-type requestCounts struct {
-	callers      callerSet
-	requestCount int
-	// starvedLead is the number of range requests that set Get.Starved, minus the number that could
-	// have and did not.
-	starvedLead int
+func (s *decayingSum) add(now time.Time, window time.Duration, addend float64) {
+	*s = decayingSum{sum: s.getSum(now, window) + addend, updatedAt: now}
 }
 
-// demand measures the requests for one chunk over the current and the previous window.
+// demand measures the readers of one chunk. What a source sends says nothing about those that it
+// cannot serve, so demand is the rate at which readers arrive times the bytes that each needs.
 type demand struct {
-	windowStart       time.Time
-	current, previous requestCounts
-	// overloadedAt is when demand last exceeded what this node can serve.
-	overloadedAt time.Time
-
-	// starvedCallers have asked this node to pull the chunk, the last of them at starvedAt.
-	starvedCallers callerSet
-	starvedAt      time.Time
-
-	// authorization is set for a copy, because the cache does not keep it.
-	authorization identity.Authorization
-	pushState
+	neededBytes, readerCount decayingSum
 }
 
-func (d *demand) addRequest(caller wire.Contact, get *wire.Get, load transport.Load, now time.Time) {
-	if age := now.Sub(d.windowStart); age > 2*demandWindow {
-		d.windowStart, d.current, d.previous = now, requestCounts{}, requestCounts{}
-	} else if age > demandWindow {
-		d.windowStart, d.current, d.previous = now, requestCounts{}, d.current
-	}
-	d.current.callers.add(caller.ID)
-	d.current.requestCount++
-	if get.Starved {
-		d.current.starvedLead++
-	} else if caller.Version >= 3 && !get.Providers {
-		d.current.starvedLead--
-	}
-	isFrequent := float64(max(d.current.requestCount, d.previous.requestCount)) > hotRequestRate*demandWindow.Seconds()
-	if d.countCallers() >= minCallerCount && (isFrequent || d.isCongested(load)) {
-		d.overloadedAt = now
-	}
+func (d *demand) addArrival(now time.Time, get *wire.Get, size int) {
+	// The handshake and the headers of a small read cost about as much as a block.
+	neededBytes := max(min(uint64(size), cmp.Or(get.RemainingBytes, chunk.MaxSize)), chunk.BlockSize)
+	d.neededBytes.add(now, rateWindow, float64(neededBytes))
+	// A reader of a short range pays for only that part of a copy.
+	d.readerCount.add(now, popularityWindow, float64(neededBytes)/float64(max(size, chunk.BlockSize)))
 }
 
-func (d *demand) isCongested(load transport.Load) bool {
-	return load.ReadDelay > congestedDelay || load.ReadDelay > crowdCongestedDelay && d.countCallers() >= crowdCallerCount
+// getRate returns bytes per second. While waitingCount readers wait for this node, it is at least what
+// would serve them within maxServingTime, even if no more arrive.
+func (d *demand) getRate(now time.Time, size int, waitingCount float64) float64 {
+	waitingBytes := min(waitingCount, d.readerCount.getSum(now, popularityWindow)) * float64(size)
+	return max(d.neededBytes.getSum(now, rateWindow)/rateWindow.Seconds(), waitingBytes/maxServingTime.Seconds())
 }
 
-func (d *demand) isHot(now time.Time) bool { return now.Sub(d.overloadedAt) < hotLifetime }
+// countAffordableCopies returns how many copies the recent readers justify.
+func (d *demand) countAffordableCopies(now time.Time) int {
+	return int(d.readerCount.getSum(now, popularityWindow) / readersPerCopy)
+}
 
-func (d *demand) countCallers() int { return d.current.callers.countUnion(d.previous.callers) }
-
-// isBottleneck is false if most readers say that something else limits them. More copies would
-// then take the idle nodes that another chunk of the file needs.
-func (d *demand) isBottleneck() bool { return d.current.starvedLead+d.previous.starvedLead >= 0 }
-
-// isBusy reports whether an uplink has too little room to serve a new copy.
-func isBusy(load transport.Load) bool {
-	return load.ReadDelay > congestedDelay/2 || load.UplinkRate != 0 && load.SendRate > load.UplinkRate*2/3
+// planCopies is the replication rule. candidateRates are the rates that other nodes can give to the
+// chunk, in order of preference. It returns how many of them must have a copy to cancel the deficit,
+// and whether they do.
+func planCopies(demandRate, ownRate float64, candidateRates []float64, maxCount int) (copyCount int, isCovered bool) {
+	deficit := capacityMargin*demandRate - min(ownRate, maxSourceRate)
+	for deficit > 0 && copyCount < min(maxCount, len(candidateRates)) {
+		deficit -= min(candidateRates[copyCount], maxSourceRate)
+		copyCount++
+	}
+	return copyCount, deficit <= 0
 }

@@ -2,134 +2,251 @@ package hotkey
 
 import (
 	"context"
-	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// MaxSmallSize is the largest chunk that costs about as much to return as to redirect.
+const MaxSmallSize = 2 * chunk.BlockSize
+
 const (
-	// minStarvedCallerCount readers must complain before a node spends its downlink on a chunk.
-	minStarvedCallerCount = 2
-	starvationWindow      = 3 * time.Second
-	// minPullUplinkRate keeps nodes that could not serve a copy faster than its holders from taking one.
-	minPullUplinkRate = 15e6 / 8
-	// pullInterval separates two pulls. A large copy needs a node's whole uplink to be worth its
-	// cost, and that load takes a few seconds to arrive.
-	pullInterval = 4 * time.Second
-	maxPullCount = 2
+	// maxIncomingOffers bounds the offers that wait for a signature check.
+	maxIncomingOffers = 32
+	// maxPullCount bounds the pulls in progress, and those that start in a second.
+	maxPullCount = 4
 	pullTimeout  = 5 * time.Second
+	// pullRetryInterval separates two pulls of one key.
+	pullRetryInterval = 10 * time.Second
+	// reservationTTL is about the time that readers need to find a new copy.
+	reservationTTL = 3 * time.Second
+	// A copy is worth its cost only on a node that can send it within maxServingTime.
+	maxServingTime = 4 * time.Second
+	// Two readers must ask for a copy within starvationWindow: one alone would gain nothing from it.
+	starvationWindow = 3 * time.Second
 )
 
-// ObserveStarvation counts a reader that gets a chunk too slowly from its holders. If there are
-// several, this node pulls the chunk. That helps where the holders cannot offer copies, because they
-// run old versions. It returns false if the reader should ask another node.
-func (s *Spreader) ObserveStarvation(request *rpc.Request, key chunk.Key) (isAccepted bool) {
+type reservation struct {
+	rate  float64
+	until time.Time
+}
+
+// pullState is the part of a keyState that concerns this node's own copy.
+type pullState struct {
+	// A listed copy is for the readers that other nodes send here. Its last pull began at pulledAt.
+	isListed, isPulling bool
+	pulledAt            time.Time
+	// unlistedPullAt is the start of the last pull for this node's own callers.
+	unlistedPullAt time.Time
+	// starvedCaller is the last reader that asked for a copy, at starvedAt.
+	starvedCaller identity.NodeID
+	starvedAt     time.Time
+}
+
+func isWorthCopying(size int, rate float64) bool {
+	return rate*maxServingTime.Seconds() >= float64(max(size, chunk.BlockSize))
+}
+
+// ObserveMiss counts a request for a chunk that this node lacks. It starts a copy of a small chunk
+// that is asked for repeatedly, and of any chunk that several readers get too slowly, which helps
+// where the holders run versions that make no offers. It returns a rejection if PEERS would mislead
+// the caller: this node is about to have the chunk, or declines the caller's request for a copy.
+func (s *Spreader) ObserveMiss(request *rpc.Request, get *wire.Get) *wire.Reject {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, isPulling := s.pulls[key]; isPulling {
-		return true
+	state := s.ensureStateLocked(get.Key)
+	switch {
+	case state.isPulling:
+	case get.Starved:
+		if s.findRoomLocked(chunk.MaxSize, now) == 0 {
+			return &wire.Reject{Reason: wire.ReasonFull}
+		}
+		isSecondCaller := now.Sub(state.starvedAt) < starvationWindow && state.starvedCaller != request.Caller.ID
+		state.starvedCaller = request.Caller.ID
+		state.starvedAt = now
+		if isSecondCaller && !s.startPullLocked(state, &pull{request: request, key: get.Key, maxSize: chunk.MaxSize, isListed: true}) {
+			return &wire.Reject{Reason: wire.ReasonFull}
+		}
+	case get.RemainingBytes <= MaxSmallSize && s.isArrivalLocked(request.Caller.ID, get, MaxSmallSize, now):
+		state.addArrival(now, get, chunk.BlockSize)
+		if state.countAffordableCopies(now) > 0 {
+			s.startPullLocked(state, &pull{request: request, key: get.Key, maxSize: MaxSmallSize})
+		}
 	}
-	if s.DisablePull || s.Store == nil || s.CacheSize <= chunk.MaxSize || !s.canPullLocked(now) {
-		return false
+	if state.isPulling {
+		return &wire.Reject{RetryAfterMs: uint32(2 * planInterval.Milliseconds()), Hot: true}
 	}
-	d := s.ensureDemandLocked(key, now)
-	if now.Sub(d.starvedAt) > starvationWindow {
-		d.starvedCallers = callerSet{}
-	}
-	d.starvedCallers.add(request.Caller.ID)
-	if d.starvedAt = now; d.starvedCallers.countUnion(callerSet{}) >= minStarvedCallerCount {
-		s.startPullLocked(&pull{request: request, key: key}, nil)
-	}
-	return true
-}
-
-// startOfferedPull answers a PUSH_COPY without a body, whose authorization has been verified.
-func (s *Spreader) startOfferedPull(request *rpc.Request, push *wire.PushCopy, providers wire.Contacts) *wire.Reject {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if _, isPulling := s.pulls[push.Key]; isPulling {
-		return nil
-	}
-	if !s.canPullLocked(time.Now()) {
-		return wire.NewBusy(time.Second)
-	}
-	sender := request.Caller
-	sender.Cache = true
-	s.startPullLocked(&pull{request: request, key: push.Key, isAuthorized: true}, append(slices.Clone(providers), sender))
 	return nil
 }
 
-func (s *Spreader) canPullLocked(now time.Time) bool {
-	load := s.Endpoint.Transport.GetLoad()
-	isSlow := isBusy(load) || load.UplinkRate != 0 && load.UplinkRate < minPullUplinkRate
-	return !isSlow && len(s.pulls) < maxPullCount && now.Sub(s.pulledAt) >= pullInterval
-}
-
-// FindPull reports whether this node is pulling key. partial is nil until there is a block to offer.
-func (s *Spreader) FindPull(key chunk.Key) (partial *PartialCopy, isPulling bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	partial, isPulling = s.pulls[key]
-	return partial, isPulling
-}
-
-// pull is one copy in progress. It is offered and cached only once a publisher's authorization has
-// been seen. The downloader calls its methods one at a time.
-type pull struct {
-	spreader                *Spreader
-	request                 *rpc.Request
-	key                     chunk.Key
-	isAuthorized, isOffered bool
-	partial                 *PartialCopy
-}
-
-func (s *Spreader) startPullLocked(p *pull, providers wire.Contacts) {
-	p.spreader, s.pulls[p.key], s.pulledAt = s, nil, time.Now()
-	p.request.Go(func() {
-		buffer := chunkbuffer.Acquire(chunk.MaxSize)
-		defer chunkbuffer.Release(buffer)
-		result := <-s.Downloader.StartFetch(context.Background(), download.Request{
-			Key: p.key, Size: download.UnknownSize, Buffer: buffer, Timeout: pullTimeout,
-			Providers: providers, Authorize: p.authorize, OnBlock: p.addBlock,
-		})
-		if result.Err == nil && p.isAuthorized {
-			_ = s.Cache.Put(p.key, result.Data) // Without room, readers are told that the chunk is gone.
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.pulls, p.key)
+func (s *Spreader) handlePushCopy(request *rpc.Request, offer *wire.PushCopy) {
+	// Released builds send a small chunk as the body instead of its size. It is pulled like any other.
+	size := max(int(min(offer.Size, chunk.MaxSize+1)), request.BodySize)
+	if size > chunk.MaxSize || !s.Cache.Fits(size) {
+		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
+		return
+	}
+	release := s.gate.Acquire(request.Caller.ID, 1)
+	if release == nil {
+		request.Reply(wire.NewBusy(busyTTL))
+		return
+	}
+	request.Go(func() {
+		defer release()
+		request.Reply(s.acceptOffer(request, offer, size))
 	})
 }
 
-func (p *pull) authorize(authorization identity.Authorization) bool {
-	if !p.isAuthorized && p.spreader.Authorizer.Verify(p.key, authorization) == nil {
-		p.isAuthorized = true
-		p.spreader.keepAuthorization(p.key, authorization)
+// acceptOffer also accepts a chunk that this node has already copied, to state its current rate.
+func (s *Spreader) acceptOffer(request *rpc.Request, offer *wire.PushCopy, size int) wire.Message {
+	if err := s.Authorizer.Verify(offer.Key, offer.Authorization); err != nil {
+		return wire.NewReject(wire.ReasonUnauthorized, err)
 	}
-	return p.isAuthorized
+	if _, isStored := s.Store.GetSize(offer.Key); isStored {
+		return wire.NewBusy(busyTTL) // Readers already ask this replica.
+	}
+	providers := rpc.ImportContacts(offer.Providers[:min(len(offer.Providers), offeredProviderCount)], request.Session)
+	sender := request.Caller
+	sender.Cache = true
+	started := &pull{
+		request: request, key: offer.Key, maxSize: size, isListed: true,
+		authorization: offer.Authorization, providers: append(wire.Contacts{sender}, providers...),
+	}
+
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state := s.ensureStateLocked(offer.Key)
+	if !state.isPulling && s.Cache.Get(offer.Key) == nil && !s.startPullLocked(state, started) {
+		return wire.NewBusy(busyTTL)
+	}
+	state.isListed = true
+	for _, provider := range providers {
+		if provider.Address.IsValid() && provider.ID != s.Endpoint.Self.ID {
+			s.Records.Add(offer.Key, provider)
+		}
+	}
+	statedRate := s.computeStatedRateLocked(offer.Key, size, s.Endpoint.Transport.GetLoad(), now)
+	return &wire.CopyAccept{Rate: max(wire.EncodeRate(statedRate), 1)}
+}
+
+// findRoomLocked returns the rate that this node could give to a new copy of size bytes, or 0 if it
+// has too little. A large copy needs half of what a source can give: the copies of a file would
+// otherwise pile up on the same nodes.
+func (s *Spreader) findRoomLocked(size int, now time.Time) (rate float64) {
+	load := s.Endpoint.Transport.GetLoad()
+	rate = min(s.computeSpareRateLocked(load, now), maxSourceRate)
+	switch {
+	case s.pullCount >= maxPullCount || !s.Cache.Fits(size) || !isWorthCopying(size, rate):
+		return 0
+	case size > MaxSmallSize && rate < min(getUplinkRate(load), maxSourceRate)/2:
+		return 0
+	}
+	return rate
+}
+
+// pull is one copy in progress. It is served only once a publisher's authorization has been seen. The
+// downloader calls its methods one at a time.
+type pull struct {
+	spreader *Spreader
+	request  *rpc.Request
+	key      chunk.Key
+	// The pull is canceled if the chunk turns out larger than maxSize.
+	maxSize       int
+	cancel        context.CancelFunc
+	providers     wire.Contacts
+	authorization identity.Authorization
+	isListed      bool
+	rate          float64
+	chunk         *cache.Chunk
+	isCached      bool
+}
+
+func (s *Spreader) startPullLocked(state *keyState, p *pull) (isStarted bool) {
+	now := time.Now()
+	p.spreader = s
+	pulledAt := &state.unlistedPullAt
+	if p.isListed {
+		pulledAt = &state.pulledAt
+	}
+	if now.Sub(*pulledAt) < pullRetryInterval {
+		return false
+	}
+	p.rate = s.findRoomLocked(p.maxSize, now)
+	if p.rate == 0 || !s.pullLimiter.AllowN(now, 1) {
+		return false
+	}
+	if p.maxSize > MaxSmallSize {
+		s.reservations[p.key] = reservation{rate: p.rate, until: now.Add(reservationTTL)}
+	}
+	s.pullCount++
+	*pulledAt = now
+	if p.isListed {
+		state.isPulling = true
+		state.isListed = true
+	}
+	p.request.Go(func() {
+		p.run()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.pullCount--
+		state.isPulling = state.isPulling && !p.isListed
+	})
+	return true
+}
+
+func (p *pull) run() {
+	s := p.spreader
+	var ctx context.Context
+	ctx, p.cancel = context.WithCancel(context.Background())
+	defer p.cancel()
+	<-s.Downloader.StartFetch(ctx, download.Request{
+		Key: p.key, Size: download.UnknownSize, Timeout: pullTimeout,
+		Providers: p.providers, Authorize: p.authorize, OnBlock: p.addBlock,
+	})
+	p.publish()
+	if p.isCached && p.chunk.CountMissingBlocks() > 0 {
+		s.Cache.Remove(p.key)
+	}
+}
+
+func (p *pull) authorize(authorization identity.Authorization) bool {
+	if p.authorization == nil && p.spreader.Authorizer.Verify(p.key, authorization) == nil {
+		p.authorization = append(identity.Authorization{}, authorization...)
+	}
+	return p.authorization != nil
 }
 
 func (p *pull) addBlock(block download.Block) {
-	if p.partial == nil {
-		p.partial = newPartialCopy(block)
+	if block.ChunkSize > p.maxSize {
+		p.cancel()
+		return
 	}
-	// If the first holder gave a false size, readers get the later blocks elsewhere.
-	if block.ChunkSize == p.partial.Size {
-		p.partial.addBlock(block)
+	if p.chunk == nil {
+		p.chunk = cache.NewChunk(block.ChunkSize, block.Hashes)
 	}
-	if s := p.spreader; p.isAuthorized && !p.isOffered {
-		load := s.Endpoint.Transport.GetLoad()
-		s.mu.Lock()
-		s.pulls[p.key], p.isOffered = p.partial, true
-		s.reportSpareRateLocked(p.request, p.key, p.partial.Size, load, time.Now())
-		s.mu.Unlock()
-		s.Announcer.announceInBackground(p.request, p.key)
+	// If the first source gave a false size, the copy stays incomplete.
+	if block.ChunkSize == p.chunk.Size {
+		p.chunk.AddBlock(block.Index, block.Data)
+	}
+	p.publish()
+}
+
+// publish lets readers have the blocks that have arrived and will arrive.
+func (p *pull) publish() {
+	s := p.spreader
+	if p.isCached || p.chunk == nil || p.authorization == nil {
+		return
+	}
+	p.chunk.Authorization = p.authorization
+	p.isCached = s.Cache.Add(p.key, p.chunk) == nil
+	if p.isCached && p.isListed && s.Announcer.claimAnnouncement(p.key) {
+		s.Announcer.announceInBackground(p.request, p.key, p.rate)
 	}
 }

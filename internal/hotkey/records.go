@@ -1,13 +1,16 @@
-// Package hotkey makes a chunk's serving capacity grow with its demand. Records and Announce are
+// Package hotkey makes a chunk's serving capacity grow with its demand. Records and Announcer are
 // protocol version 1, so that every reader can be sent to a cache; Spreader is version 3.
+// docs/serving.md specifies the rules.
 package hotkey
 
 import (
-	"maps"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -15,34 +18,52 @@ import (
 )
 
 const (
-	// recordLifetime is short, because a cache can leave without notice.
-	recordLifetime = 30 * time.Second
+	// recordTTL is short, because a cache can leave without notice.
+	recordTTL = 30 * time.Second
 	// minRecordAge protects a record from replacement, so a flood of announcements spills outward
 	// instead of churning the list.
-	minRecordAge     = 5 * time.Second
-	maxRecordsPerKey = 48
-	maxRecordKeys    = 512
+	minRecordAge = 5 * time.Second
+	// Clients come and go by the thousand, so their records have a limit of their own for each key.
+	maxNodeRecords, maxClientRecords = 192, 48
+	maxRecordKeys                    = 512
+	maxRecordCount                   = maxRecordKeys * maxClientRecords
 	// maxKeysPerCache keeps one peer from filling the table with keys that only it announces.
 	maxKeysPerCache = maxRecordKeys / 4
-
-	defaultAlwaysOnWeight         = 8
-	newRecordAge, newRecordWeight = 1500 * time.Millisecond, 3
 )
 
 type record struct {
 	contact wire.Contact
 	addedAt time.Time
-	// spareRate is the unused uplink that the cache reported at reportedAt, in bytes per second.
-	spareRate  int
-	reportedAt time.Time
+	// statedRate is the bytes per second that the cache can give to the chunk, or 0 if it has not said.
+	statedRate uint32
 }
 
-// Records lists the nodes that have recently had a cached copy of a chunk. It is in memory, at
-// most 5 MB, and separate from the replicas' records, which it therefore cannot displace.
+func (r record) getRate() float64 {
+	return float64(min(cmp.Or(r.statedRate, r.contact.UplinkRate, assumedUplinkRate), maxSourceRate))
+}
+
+// keyRecords are the caches of one key, oldest first.
+type keyRecords struct {
+	nodes, clients []record
+	// lastCache announced the key last, at updatedAt.
+	lastCache identity.NodeID
+	updatedAt time.Time
+	// hasShortage is set while the nodes do not cover the demand.
+	hasShortage bool
+}
+
+// Records lists the nodes that have recently had a cached copy of a chunk. It is in memory, at most
+// 5 MB, and separate from the replicas' records, which it therefore cannot displace.
 type Records struct {
-	mu      sync.Mutex
-	byKey   map[chunk.Key][]record // Oldest first, never empty.
-	sweptAt time.Time
+	mu          sync.Mutex
+	byKey       *simplelru.LRU[chunk.Key, *keyRecords] // In the order of updatedAt.
+	recordCount int
+	random      *rand.Rand
+}
+
+// NewRecords returns an empty table that draws its samples from random.
+func NewRecords(random *rand.Rand) *Records {
+	return &Records{byKey: newLRU[chunk.Key, *keyRecords](maxRecordKeys), random: random}
 }
 
 // Add records contact as a cache of key, and returns false if there is no room.
@@ -50,160 +71,157 @@ func (r *Records) Add(key chunk.Key, contact wire.Contact) bool {
 	return r.AddWithSpareRate(key, contact, 0)
 }
 
-// AddWithSpareRate is Add for a cache that reports spareRate bytes per second of unused uplink. With
-// 0, or if contact is not always-on, any previous report remains.
+// AddWithSpareRate is Add for a cache that can give spareRate bytes per second to the chunk. With 0,
+// any previous rate remains.
 func (r *Records) AddWithSpareRate(key chunk.Key, contact wire.Contact, spareRate uint32) bool {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sweepLocked(now)
-	records, isKnown := r.byKey[key]
-	if !isKnown && !r.hasRoomForKeyLocked(contact) {
-		return false
-	}
-	var added record
-	if index := slices.IndexFunc(records, func(old record) bool { return old.contact.ID == contact.ID }); index >= 0 {
-		added = records[index]
-		records = slices.Delete(records, index, index+1)
-	}
-	if len(records) == maxRecordsPerKey {
-		index := findReplaceable(records, contact, now)
-		if index < 0 {
+	entry := r.findLocked(key, now)
+	if entry == nil {
+		if !r.hasRoomForKeyLocked(contact.ID) {
 			return false
 		}
-		records = slices.Delete(records, index, index+1)
+		entry = new(keyRecords)
 	}
-	contact.Cache, contact.Replica = true, false
-	if r.byKey == nil {
-		r.byKey = make(map[chunk.Key][]record)
+	list, limit := &entry.nodes, maxNodeRecords
+	if contact.Weight == 0 {
+		list, limit = &entry.clients, maxClientRecords
 	}
-	added.contact, added.addedAt = contact, now
-	if spareRate > 0 && contact.AlwaysOn {
-		added.spareRate, added.reportedAt = int(min(spareRate, maxSpareRate)), now
+	index := findRecord(*list, contact.ID)
+	switch {
+	case index >= 0:
+		spareRate = cmp.Or(spareRate, (*list)[index].statedRate)
+		r.deleteLocked(list, index)
+	case len(*list) < limit && r.recordCount < maxRecordCount:
+	case len(*list) > 0 && now.Sub((*list)[0].addedAt) >= minRecordAge:
+		r.deleteLocked(list, 0)
+	default:
+		return false
 	}
-	r.byKey[key] = append(records, added)
+	contact.Cache = true
+	contact.Replica = false
+	*list = append(*list, record{contact: contact, addedAt: now, statedRate: spareRate})
+	r.recordCount++
+	entry.lastCache = contact.ID
+	entry.updatedAt = now
+	r.byKey.Add(key, entry)
 	return true
 }
 
-// findReplaceable returns the index of the record that contact may replace, or -1. Readers come
-// and go by the thousand, and must not displace the always-on caches.
-func findReplaceable(records []record, contact wire.Contact, now time.Time) int {
-	index := slices.IndexFunc(records, func(old record) bool { return !old.contact.AlwaysOn || now.Sub(old.addedAt) > recordLifetime })
-	switch {
-	case index >= 0 && (contact.AlwaysOn || now.Sub(records[index].addedAt) >= minRecordAge):
-		return index
-	case contact.AlwaysOn && now.Sub(records[0].addedAt) >= newRecordAge:
-		return 0
-	}
-	return -1
+func findRecord(records []record, id identity.NodeID) int {
+	return slices.IndexFunc(records, func(listed record) bool { return listed.contact.ID == id })
 }
 
-func (r *Records) hasRoomForKeyLocked(contact wire.Contact) bool {
+func (r *Records) deleteLocked(list *[]record, index int) {
+	*list = slices.Delete(*list, index, index+1)
+	r.recordCount--
+}
+
+func (r *Records) hasRoomForKeyLocked(id identity.NodeID) bool {
 	keyCount := 0
-	for _, records := range r.byKey {
-		if records[len(records)-1].contact.ID == contact.ID {
+	for _, entry := range r.byKey.Values() {
+		if entry.lastCache == id {
 			keyCount++
 		}
 	}
-	return len(r.byKey) < maxRecordKeys && keyCount < maxKeysPerCache
+	return r.byKey.Len() < maxRecordKeys && keyCount < maxKeysPerCache
 }
 
-func (r *Records) sweepLocked(now time.Time) {
-	if now.Sub(r.sweptAt) > time.Second {
-		r.sweptAt = now
-		maps.DeleteFunc(r.byKey, func(_ chunk.Key, records []record) bool {
-			return now.Sub(records[len(records)-1].addedAt) > recordLifetime
-		})
+func (r *Records) expireKeysLocked(now time.Time) {
+	for r.byKey.Len() > 0 {
+		_, oldest, _ := r.byKey.GetOldest()
+		if now.Sub(oldest.updatedAt) <= recordTTL {
+			return
+		}
+		r.recordCount -= len(oldest.nodes) + len(oldest.clients)
+		r.byKey.RemoveOldest()
 	}
 }
 
-// listLocked returns the unexpired records of key.
-func (r *Records) listLocked(key chunk.Key, now time.Time) []record {
-	r.sweepLocked(now)
-	records := r.byKey[key]
-	for len(records) > 0 && now.Sub(records[0].addedAt) > recordLifetime {
-		records = records[1:]
+// findLocked returns the unexpired records of key, or nil.
+func (r *Records) findLocked(key chunk.Key, now time.Time) *keyRecords {
+	r.expireKeysLocked(now)
+	entry, isKnown := r.byKey.Peek(key)
+	if !isKnown {
+		return nil
 	}
-	return records
-}
-
-// getWeight favors the caches that are likely to be fast and still present, those with spare
-// uplink, and new ones, which few readers know yet.
-func (r record) getWeight(now time.Time, alwaysOnWeight int) int {
-	switch {
-	case !r.contact.AlwaysOn:
-		return 1
-	case r.getSpareRate(now) > 0:
-		return alwaysOnWeight * (1 + r.getSpareRate(now)*spareWeight/maxSpareRate)
-	case now.Sub(r.addedAt) < newRecordAge:
-		return alwaysOnWeight * newRecordWeight
+	for _, list := range [...]*[]record{&entry.nodes, &entry.clients} {
+		for len(*list) > 0 && now.Sub((*list)[0].addedAt) > recordTTL {
+			r.deleteLocked(list, 0)
+		}
 	}
-	return alwaysOnWeight
+	return entry
 }
 
-// Sample returns up to count caches of key, drawn by weight without replacement.
-func (r *Records) Sample(key chunk.Key, count int) wire.Contacts {
-	return r.drawSample(key, count, defaultAlwaysOnWeight)
-}
-
-// SampleEvenly is Sample for a cache that is overloaded, as the other always-on ones then are.
-func (r *Records) SampleEvenly(key chunk.Key, count int) wire.Contacts {
-	return r.drawSample(key, count, 1)
-}
-
-func (r *Records) drawSample(key chunk.Key, count, alwaysOnWeight int) (contacts wire.Contacts) {
-	now := time.Now()
+// updateEntry applies update to the records of key, if it has any.
+func (r *Records) updateEntry(key chunk.Key, update func(*keyRecords)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	records := r.listLocked(key, now)
-	var weights [maxRecordsPerKey]int
-	totalWeight := 0
-	for index := range records {
-		weights[index] = records[index].getWeight(now, alwaysOnWeight)
-		totalWeight += weights[index]
+	if entry := r.findLocked(key, time.Now()); entry != nil {
+		update(entry)
 	}
-	for len(contacts) < min(count, len(records)) {
-		index := 0
-		for offset := rand.IntN(totalWeight); offset >= weights[index]; index++ {
-			offset -= weights[index]
+}
+
+// Sample returns up to count caches of key, drawn in proportion to their rates. A client may exit at
+// any moment, so clients are drawn only while storage nodes do not suffice.
+func (r *Records) Sample(key chunk.Key, count int) (contacts wire.Contacts) {
+	r.updateEntry(key, func(entry *keyRecords) {
+		records := entry.nodes
+		if entry.hasShortage || len(records) == 0 {
+			records = slices.Concat(records, entry.clients)
 		}
-		contacts = append(contacts, records[index].contact)
-		totalWeight, weights[index] = totalWeight-weights[index], 0
-	}
+		weights, totalWeight := make([]int64, len(records)), int64(0)
+		for index, listed := range records {
+			weights[index] = int64(listed.getRate())
+			totalWeight += weights[index]
+		}
+		for range min(count, len(records)) {
+			index := 0
+			for offset := r.random.Int64N(totalWeight); offset >= weights[index]; index++ {
+				offset -= weights[index]
+			}
+			contacts = append(contacts, records[index].contact)
+			totalWeight -= weights[index]
+			weights[index] = 0
+		}
+	})
 	return contacts
 }
 
-// Find returns the contact of id, if it is listed as a cache of key.
-func (r *Records) Find(key chunk.Key, id identity.NodeID) (contact wire.Contact, isListed bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, listed := range r.listLocked(key, time.Now()) {
-		if listed.contact.ID == id {
-			return listed.contact, true
+// SumRates returns the bytes per second that the caches of key on storage nodes can give to it.
+func (r *Records) SumRates(key chunk.Key) (totalRate float64) {
+	r.updateEntry(key, func(entry *keyRecords) {
+		for _, listed := range entry.nodes {
+			totalRate += listed.getRate()
 		}
-	}
-	return contact, false
+	})
+	return totalRate
 }
 
-// CountAlwaysOn returns the number of always-on caches of key.
-func (r *Records) CountAlwaysOn(key chunk.Key) (count int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, listed := range r.listLocked(key, time.Now()) {
-		if listed.contact.AlwaysOn {
-			count++
+// listNodes returns the records of key on storage nodes, the fastest first.
+func (r *Records) listNodes(key chunk.Key) (records []record) {
+	r.updateEntry(key, func(entry *keyRecords) { records = slices.Clone(entry.nodes) })
+	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(b.getRate(), a.getRate()) })
+	return records
+}
+
+func (r *Records) remove(key chunk.Key, id identity.NodeID) {
+	r.updateEntry(key, func(entry *keyRecords) {
+		if index := findRecord(entry.nodes, id); index >= 0 {
+			r.deleteLocked(&entry.nodes, index)
 		}
-	}
-	return count
+	})
+}
+
+func (r *Records) setShortage(key chunk.Key, hasShortage bool) {
+	r.updateEntry(key, func(entry *keyRecords) { entry.hasShortage = hasShortage })
 }
 
 // Count returns the number of records.
-func (r *Records) Count() (count int) {
+func (r *Records) Count() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sweepLocked(time.Now())
-	for _, records := range r.byKey {
-		count += len(records)
-	}
-	return count
+	r.expireKeysLocked(time.Now())
+	return r.recordCount
 }

@@ -1,9 +1,12 @@
 package hotkey
 
 import (
-	"maps"
+	"cmp"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -17,8 +20,14 @@ import (
 
 const (
 	maxTrackedKeys = 1024
-	// trackedLifetime is how long a key is tracked without requests.
-	trackedLifetime = recordLifetime
+	// congestedDelay is the backlog of reads from which an uplink counts as congested.
+	congestedDelay = 40 * time.Millisecond
+	// saturatingFlowCount readers wait on average for an uplink that is about 90% used.
+	saturatingFlowCount = 8
+	// hotTTL is how long a chunk counts as hot after its readers last congested this node.
+	hotTTL = 5 * time.Second
+	// assumedUplinkRate stands in for a rate that a node has not measured or not stated.
+	assumedUplinkRate = maxSourceRate / 8
 )
 
 // Config holds the parameters of NewSpreader.
@@ -29,79 +38,143 @@ type Config struct {
 	Downloader *download.Downloader
 	Records    *Records
 	Cache      *cache.Cache
-	// CacheSize is the capacity of Cache.
-	CacheSize int64
-	// Store is nil in a client, which neither sends nor accepts pushed copies.
-	Store *store.Store
-	// DisablePush and DisablePull are for comparisons, which journal/hot-keys.md records.
-	DisablePush, DisablePull bool
+	Store      *store.Store
 }
 
-// Spreader detects hot chunks and offers copies of them to idle nodes, which do the same.
+// Spreader offers copies of a storage node's hot chunks to nodes with spare uplink, and makes the
+// copies that it is offered or asked for.
 type Spreader struct {
 	Config
-	gate *rpc.Gate
+	gate                      *rpc.Gate
+	offerLimiter, pullLimiter *rate.Limiter
 
-	mu            sync.Mutex
-	demands       map[chunk.Key]*demand
-	sweptAt       time.Time
-	openPushCount int
-	// pulledAt is when this node last began a pull.
-	pulledAt time.Time
-	// reportedAt is when it last reported its spare uplink, for any key.
-	reportedAt time.Time
-	// pulls has a nil value until the pull has something to offer.
-	pulls map[chunk.Key]*PartialCopy
+	mu      sync.Mutex
+	keys    *simplelru.LRU[chunk.Key, *keyState]
+	askedAt *simplelru.LRU[readerID, time.Time]
+	// declinedUntil holds the nodes that get no offers for now.
+	declinedUntil *simplelru.LRU[identity.NodeID, time.Time]
+	// reservations are the parts of the uplink that new copies count on, until their readers arrive.
+	reservations map[chunk.Key]reservation
+	pullCount    int
+}
+
+type readerID struct {
+	caller identity.NodeID
+	key    chunk.Key
+}
+
+// keyState is what a Spreader knows about one key. Spreader.mu guards it.
+type keyState struct {
+	demand
+	requestedBytes decayingSum
+	hotUntil       time.Time
+	offerState
+	pullState
 }
 
 // NewSpreader registers the handler of PUSH_COPY.
 func NewSpreader(config Config) *Spreader {
 	s := &Spreader{
-		Config: config, gate: rpc.NewGate(maxIncomingPushCount, maxIncomingPushCount/4),
-		demands: make(map[chunk.Key]*demand), pulls: make(map[chunk.Key]*PartialCopy),
+		Config:        config,
+		gate:          rpc.NewGate(maxIncomingOffers, maxIncomingOffers/2),
+		offerLimiter:  rate.NewLimiter(maxOfferRate, maxOfferBurst),
+		pullLimiter:   rate.NewLimiter(maxPullCount, maxPullCount),
+		keys:          newLRU[chunk.Key, *keyState](maxTrackedKeys),
+		declinedUntil: newLRU[identity.NodeID, time.Time](2 * candidateWidth),
+		askedAt:       newLRU[readerID, time.Time](maxTrackedKeys),
+		reservations:  make(map[chunk.Key]reservation),
 	}
-	if s.Store != nil {
-		rpc.Handle(s.Endpoint, s.handlePushCopy)
-	}
+	rpc.Handle(s.Endpoint, s.handlePushCopy)
 	return s
 }
 
-func (s *Spreader) ensureDemandLocked(key chunk.Key, now time.Time) *demand {
-	if now.Sub(s.sweptAt) > time.Second {
-		s.sweptAt = now
-		lifetime := trackedLifetime
-		if len(s.demands) >= maxTrackedKeys {
-			lifetime = 2 * demandWindow
-		}
-		maps.DeleteFunc(s.demands, func(_ chunk.Key, d *demand) bool { return now.Sub(d.windowStart) > lifetime })
-	}
-	d := s.demands[key]
-	if d == nil {
-		d = &demand{windowStart: now}
-		if len(s.demands) < maxTrackedKeys {
-			s.demands[key] = d
-		}
-	}
-	return d
+func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
+	lru, _ := simplelru.NewLRU[K, V](size, nil) // It fails only if size is not positive.
+	return lru
 }
 
-// ObserveRead counts a request for a chunk that this node has, and reports whether the chunk is
-// hot. It runs on the packet path.
-func (s *Spreader) ObserveRead(request *rpc.Request, get *wire.Get, size int, isCached bool, load transport.Load) (isHot bool) {
-	// A cache stays listed only while it is being read.
-	if isCached {
-		s.Announcer.announceInBackground(request, get.Key)
+func (s *Spreader) ensureStateLocked(key chunk.Key) *keyState {
+	state, isTracked := s.keys.Get(key)
+	if !isTracked {
+		state = new(keyState)
+		s.keys.Add(key, state)
 	}
+	return state
+}
+
+// ObserveRead counts a request for a chunk of size bytes that this node has, and reports whether the
+// chunk is hot. It runs on the packet path.
+func (s *Spreader) ObserveRead(request *rpc.Request, get *wire.Get, size int, load transport.Load) (isHot bool) {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	d := s.ensureDemandLocked(get.Key, now)
-	d.addRequest(request.Caller, get, load, now)
-	if isCached {
-		s.reportSpareRateLocked(request, get.Key, size, load, now)
+	state := s.ensureStateLocked(get.Key)
+	blockBytes, _ := get.GetBodyLayout(size)
+	state.requestedBytes.add(now, rateWindow, float64(blockBytes))
+	if s.isArrivalLocked(request.Caller.ID, get, size, now) {
+		state.addArrival(now, get, size)
 	}
-	if d.overloadedAt.Equal(now) {
-		s.relieveOverloadLocked(request, get.Key, size, d, load, now)
+	// A copy stays listed only while it is being read.
+	if state.isListed && s.Announcer.claimAnnouncement(get.Key) {
+		s.Announcer.announceInBackground(request, get.Key, s.computeStatedRateLocked(get.Key, size, load, now))
 	}
-	return d.isHot(now)
+	if isCongested(load) && state.countAffordableCopies(now) > 0 {
+		state.hotUntil = now.Add(hotTTL)
+		s.offerCopiesLocked(request, wire.PushCopy{Key: get.Key, Size: uint32(size)}, state, load)
+	}
+	return now.Before(state.hotUntil)
+}
+
+// isArrivalLocked reports whether get begins a read. A small chunk takes one request. A large one takes
+// many, the first of which may not know the chunk's size, and claims to need one block.
+func (s *Spreader) isArrivalLocked(caller identity.NodeID, get *wire.Get, size int, now time.Time) bool {
+	if get.Copy || size <= MaxSmallSize {
+		return !get.Copy && get.Providers
+	}
+	if get.RemainingBytes == chunk.BlockSize {
+		return false
+	}
+	id := readerID{caller, get.Key}
+	askedAt, _ := s.askedAt.Peek(id)
+	s.askedAt.Add(id, now)
+	return now.Sub(askedAt) > hotTTL
+}
+
+func isCongested(load transport.Load) bool { return load.ReadDelay > congestedDelay || load.IsCPUBound }
+
+func getUplinkRate(load transport.Load) float64 {
+	return transport.PayloadRatio * float64(cmp.Or(load.UplinkRate, assumedUplinkRate))
+}
+
+// computeSpareRateLocked returns the bytes per second that are neither in use nor reserved.
+func (s *Spreader) computeSpareRateLocked(load transport.Load, now time.Time) float64 {
+	if isCongested(load) {
+		return 0
+	}
+	spareRate := getUplinkRate(load) - float64(load.SendRate)
+	for key, reserved := range s.reservations {
+		if now.Before(reserved.until) {
+			spareRate -= reserved.rate
+		} else {
+			delete(s.reservations, key)
+		}
+	}
+	return max(spareRate, 0)
+}
+
+// computeOwnRateLocked returns the bytes per second that this node can give to key.
+func (s *Spreader) computeOwnRateLocked(key chunk.Key, state *keyState, load transport.Load, now time.Time) float64 {
+	spareRate := s.computeSpareRateLocked(load, now)
+	usedRate := min(state.requestedBytes.getSum(now, rateWindow)/rateWindow.Seconds(), float64(load.SendRate))
+	return min(spareRate+max(usedRate, s.reservations[key].rate), getUplinkRate(load))
+}
+
+// computeStatedRateLocked returns the rate that other sources of key may count on from this node. They
+// do not see all of its readers: those of a small chunk ask one source only, and a long queue shows
+// that those of a large chunk already need more than this node has.
+func (s *Spreader) computeStatedRateLocked(key chunk.Key, size int, load transport.Load, now time.Time) float64 {
+	if size <= MaxSmallSize {
+		return max(s.computeSpareRateLocked(load, now), getUplinkRate(load)/(2*saturatingFlowCount))
+	}
+	return s.computeOwnRateLocked(key, s.ensureStateLocked(key), load, now) / max(load.FlowCount/saturatingFlowCount, 1)
 }

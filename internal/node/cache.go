@@ -4,16 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 )
 
-const (
-	maxPendingCacheBytes = 2 * chunk.MaxSize
-	// cacheIdleTimeout outlasts the records of a copy, so that demand that returns finds it again.
-	cacheIdleTimeout = 3 * time.Minute
-)
+const maxPendingCacheBytes = 2 * chunk.MaxSize
 
 // ErrNotCached means that the node has no copy of the chunk to announce.
 var ErrNotCached = errors.New("the chunk is not cached")
@@ -26,15 +21,15 @@ func (n *Node) isSpreading() bool {
 // which is usually a manifest, or a hot one that this node can serve. It runs on the packet path.
 func (n *Node) cacheChunk(key chunk.Key, data []byte, isHot bool) {
 	record, _ := n.endpoint.Self.GetRecord()
-	isOffered := isHot && n.isSpreading() && !n.config.Controls.DisableReaderCaching && record.Address.IsValid()
-	if n.config.CacheSize == 0 || len(data) > chunk.BlockSize && !isOffered {
+	isOffered := isHot && n.isSpreading() && record.Address.IsValid()
+	if !n.cache.Fits(len(data)) || len(data) > chunk.BlockSize && !isOffered {
 		return
 	}
 	if reader, _ := n.server.FindChunk(key); reader != nil {
 		return
 	}
-	if n.store == nil && !isOffered {
-		_ = n.cache.Put(key, data) // A cache in memory does not block, and a full one is no error.
+	if !isOffered {
+		_ = n.cache.Put(key, data) // It fails only once the node is closed.
 		return
 	}
 	release := n.cacheGate.Acquire(n.endpoint.Self.ID, max(len(data), chunk.BlockSize))

@@ -1,28 +1,59 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
+	"time"
+
 	"github.com/lumen-archive/lumen/internal/cache"
+	"github.com/lumen-archive/lumen/internal/chunkfile"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/server"
 )
 
+const (
+	// maxNodeCacheBytes bounds a storage node's cache, which is in memory. That holds more hot chunks
+	// than its uplink can serve at once.
+	maxNodeCacheBytes = 64 << 20
+	// cacheIdleTimeout outlasts the records of a copy, so that demand that returns finds it again.
+	cacheIdleTimeout = 3 * time.Minute
+)
+
 // servingServices answer reads, and spread hot chunks.
 type servingServices struct {
-	cache *cache.Cache
+	cache     *cache.Cache
+	announcer *hotkey.Announcer
 	// cacheGate bounds the chunks that wait to be cached.
 	cacheGate *rpc.Gate
-	announcer *hotkey.Announcer
 }
 
 // openCache follows openStorage.
 func (n *Node) openCache() (err error) {
-	config := cache.Config{FS: n.config.FS, MaxBytes: n.config.CacheSize, IdleTimeout: cacheIdleTimeout}
+	maxBytes := n.config.CacheSize
 	if n.store != nil {
-		config.Directory, config.Store = n.getPath(cacheDirectoryName), n.store
+		maxBytes = min(maxBytes, maxNodeCacheBytes)
+		if err := n.removeDiskCache(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			n.config.Logger.Warn("cannot delete the disk cache of an earlier release", "error", err)
+		}
 	}
-	if n.cache, err = cache.New(config); err == nil {
+	if n.cache, err = cache.New(maxBytes, cacheIdleTimeout); err == nil {
 		n.closers = append(n.closers, n.cache.Close)
+	}
+	return err
+}
+
+// removeDiskCache deletes the chunks that an earlier release cached, which the quota does not count.
+func (n *Node) removeDiskCache() error {
+	directory := chunkfile.NewDirectory(n.config.FS, n.getPath(cacheDirectoryName))
+	var entries []chunkfile.Entry
+	listing, err := directory.List(func(entry chunkfile.Entry) { entries = append(entries, entry) })
+	for _, path := range listing.PartialPaths {
+		err = errors.Join(err, disk.RemoveIfExists(n.config.FS, path))
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, directory.Remove(entry))
 	}
 	return err
 }
@@ -30,14 +61,15 @@ func (n *Node) openCache() (err error) {
 // configureServing fills in the parts of serverConfig that answer reads.
 func (n *Node) configureServing(serverConfig *server.Config) {
 	config := &n.config
-	n.announcer = &hotkey.Announcer{Endpoint: n.endpoint, Finder: n.finder, Downloader: n.downloader}
+	n.announcer = hotkey.NewAnnouncer(n.endpoint, n.finder, n.downloader, config.newRandom("announcer"))
 	n.cacheGate = rpc.NewGate(maxPendingCacheBytes, maxPendingCacheBytes)
-	serverConfig.ReadConfig = server.ReadConfig{Cache: n.cache, CacheRecords: new(hotkey.Records), DisableSpreading: config.Controls.DisableSpreading}
-	if n.isSpreading() {
+	serverConfig.ReadConfig = server.ReadConfig{
+		Cache: n.cache, CacheRecords: hotkey.NewRecords(config.newRandom("cache records")), DisableSpreading: config.Controls.DisableSpreading,
+	}
+	if n.isSpreading() && n.store != nil {
 		serverConfig.Spreader = hotkey.NewSpreader(hotkey.Config{
 			Endpoint: n.endpoint, Authorizer: n.authorizer, Announcer: n.announcer, Records: serverConfig.CacheRecords,
-			Cache: n.cache, CacheSize: config.CacheSize, Store: n.store, Downloader: n.downloader,
-			DisablePush: config.Controls.DisablePush, DisablePull: config.Controls.DisablePull,
+			Cache: n.cache, Store: n.store, Downloader: n.downloader,
 		})
 	}
 }

@@ -18,6 +18,9 @@ const (
 	// maxUplinkBacklog bounds the wait of a caller with nothing queued to half of a reader's timeout,
 	// since half of the turns then rotate.
 	maxUplinkBacklog = 8 * time.Second
+	// maxRedirectDelay is the wait from which a reader is better off with a copy elsewhere.
+	maxRedirectDelay   = 100 * time.Millisecond
+	redirectRetryAfter = 500 * time.Millisecond
 	// A body of up to maxFreeSize bytes costs about as much as its rejection would.
 	maxFreeSize = 2 << 10
 )
@@ -31,10 +34,12 @@ type admission struct {
 
 // admitRead decides on a body of size bytes. The transport orders what is admitted, so a caller with
 // nothing queued need not be rejected however low its priority is: it gets one block, in its turn.
-func admitRead(position transport.ReadPosition, uplinkBacklog time.Duration, size int) admission {
+func admitRead(position transport.ReadPosition, uplinkBacklog time.Duration, size int, canRedirect bool) admission {
 	ownBacklog := time.Duration(float64(position.OwnBytes) / position.Rate * float64(time.Second))
 	switch {
 	case size <= maxFreeSize:
+	case canRedirect && position.Delay > maxRedirectDelay:
+		return admission{retryAfter: redirectRetryAfter}
 	case ownBacklog > maxCallerBacklog:
 		return admission{retryAfter: ownBacklog / 2}
 	case uplinkBacklog > maxUplinkBacklog && position.Delay > maxCallerBacklog:

@@ -1,10 +1,10 @@
 package server
 
 import (
-	"math"
-	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -16,163 +16,170 @@ import (
 )
 
 const (
-	maxReadDelay = 250 * time.Millisecond
-	// maxSheddableDelay applies instead to reads that can go elsewhere: those that are deferrable,
-	// and those of a hot chunk that has caches.
-	maxSheddableDelay = 100 * time.Millisecond
-	// diskReadTimeout is how long a read waits for the disk before it is rejected.
-	diskReadTimeout = 400 * time.Millisecond
-
 	// These bound the buffers of ranges from admission to acknowledgement.
 	maxReadBytes       = 96 << 20
 	maxCallerReadBytes = 32 << 20
+
+	// From a backlog of answers of shortAnswerDelay on, a node that lacks a chunk names a few of its
+	// caches instead of its own neighbors. From maxAnswerDelay on, it rejects even if it knows none.
+	shortAnswerDelay = 35 * time.Millisecond
+	maxAnswerDelay   = 500 * time.Millisecond
+	// redirectSampleSize keeps a redirection to a fifth of the size of PEERS.
+	redirectSampleSize = 3
+	// exemptionRate is the number of requests a second that are served although copies could serve them.
+	exemptionRate = 4
 )
 
 // ReadConfig has what answers reads, apart from the store.
 type ReadConfig struct {
 	Cache        *cache.Cache
 	CacheRecords *hotkey.Records
-	// Spreader is nil before version 3.
+	// Spreader is nil in a client, and before version 3.
 	Spreader *hotkey.Spreader
 	// DisableSpreading stops the node from naming caches, for control runs.
 	DisableSpreading bool
 }
 
 type readState struct {
-	readGate *rpc.Gate
-	// stalledReadCount is the number of disk reads that have outlasted diskReadTimeout.
-	stalledReadCount atomic.Int32
-	servedBytes      atomic.Int64
-	copyPriority     copyPriority
+	readGate         *rpc.Gate
 	pendingReads     pendingReads
-	readAhead        readAhead
-	crowd            crowdDetector
+	exemptionLimiter *rate.Limiter
+	servedBytes      atomic.Int64
+	// disk is nil in a client.
+	disk *diskReader
 }
 
 func (s *Server) registerReadHandlers() {
 	s.readGate = rpc.NewGate(maxReadBytes, maxCallerReadBytes)
+	s.exemptionLimiter = rate.NewLimiter(exemptionRate, 1)
 	s.pendingReads.byCaller = make(map[identity.NodeID]int)
+	if s.Storage != nil {
+		s.disk = newDiskReader(s.Storage.Store)
+	}
 	rpc.Handle(s.Endpoint, s.handleGet)
 }
 
 // GetServedBytes returns the bytes of chunk data that have been queued for readers.
 func (s *Server) GetServedBytes() int64 { return s.servedBytes.Load() }
 
-// ChunkReader is the store, the cache or a partial copy.
+// ChunkReader is the store or a cached chunk.
 type ChunkReader interface {
 	ReadBlocks(key chunk.Key, first, count int, buffer []byte) ([]byte, error)
 	ReadHashes(key chunk.Key) ([]byte, error)
+	ReadAuthorization(key chunk.Key) (identity.Authorization, error)
 }
 
-// FindChunk returns where this node has key, and its size. The reader is nil if it has not.
+// FindChunk returns where this node has all of key, and its size. The reader is nil if it has not.
 func (s *Server) FindChunk(key chunk.Key) (ChunkReader, int) {
+	switch cached, size, isFound := s.locateChunk(key); {
+	case !isFound || cached != nil && cached.CountMissingBlocks() > 0:
+		return nil, 0
+	case cached != nil:
+		return cached, size
+	default:
+		return s.Storage.Store, size
+	}
+}
+
+// locateChunk returns a nil cached for a replica.
+func (s *Server) locateChunk(key chunk.Key) (cached *cache.Chunk, size int, isFound bool) {
 	if s.Storage != nil {
 		if size, isStored := s.Storage.Store.GetSize(key); isStored {
-			return s.Storage.Store, size
+			return nil, size, true
 		}
 	}
-	if size, isCached := s.Cache.GetSize(key); isCached {
-		return s.Cache, size
+	if cached = s.Cache.Get(key); cached != nil {
+		return cached, cached.Size, true
 	}
-	return nil, 0
+	return nil, 0, false
 }
 
 func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
-	reader, size := s.FindChunk(get.Key)
-	load, isCached := s.Endpoint.Transport.GetLoad(), reader == ChunkReader(s.Cache)
-	maxRate := int64(math.MaxUint32)
-	if reader == nil {
-		partial, rejection := s.findPartialCopy(request, get)
-		if rejection != nil {
-			request.Reply(rejection)
-			return
-		}
-		if partial != nil {
-			reader, size, isCached, maxRate = partial, partial.Size, true, min(partial.GetRate(), maxRate)
-		}
-	}
-	isHot := reader != nil && s.Spreader != nil && s.Spreader.ObserveRead(request, get, size, isCached, load)
-	if rejection := s.rejectCrowd(get.Key, reader != nil, load); rejection != nil && !get.Authorization {
-		request.Reply(rejection)
+	request.LimitRate(get.MaxRate)
+	load := s.Endpoint.Transport.GetLoad()
+	cached, size, isFound := s.locateChunk(get.Key)
+	if !isFound {
+		s.answerMiss(request, get, load)
 		return
 	}
-	if reader == nil && get.IsPullRequest() && s.Spreader != nil && !s.Spreader.ObserveStarvation(request, get.Key) {
-		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
-		return
-	}
-	if reader == nil {
-		s.replyCloser(request, get)
-		return
+	if get.RemainingBytes == 0 {
+		inferPriority(get, size)
 	}
 	position := request.GetReadPosition(get.GetPriority())
 	position.OwnBytes += s.pendingReads.getBytes(request.Caller.ID)
-	data := &wire.Data{Size: uint32(size), Hot: isHot, SpareRate: getSpareRate(load), LoadReport: wire.NewLoadReport(position)}
-	blockBytes, hashBytes := get.GetBodyLayout(size)
-	decision := admitRead(position, load.ReadDelay, blockBytes+hashBytes)
-	if decision.blockCount > 0 && int(get.BlockCount) > decision.blockCount {
-		get.BlockCount = uint16(decision.blockCount)
-		data.BlockCount = get.BlockCount
-	}
-	blockBytes, hashBytes = get.GetBodyLayout(size)
-	// A reader that gets the whole chunk has no use for the other replicas.
-	switch {
-	case !get.Providers:
-		data.Providers = s.sampleCaches(get.Key, rangeCacheSampleSize)
-	case blockBytes < size:
-		data.Providers = s.listProviders(get.Key)
-	default:
-		data.Providers = s.sampleCaches(get.Key, cacheSampleSize)
-	}
-
-	if rejection := s.copyPriority.redirectToLeader(request.Caller, get, load); rejection != nil && blockBytes > 0 {
-		request.Reply(rejection)
-		return
-	}
-	if reader = s.avoidStalledDisk(request, get, reader, size); reader == nil {
-		s.rejectRead(request, get.Key, data, diskReadTimeout)
-		return
-	}
-	class := transport.ClassRead
-	if s.copyPriority.isGranted(request, get, blockBytes, load) {
-		if load.ReadDelay, data.SpareRate = 0, uint32(min(load.UplinkRate, maxRate)); load.UplinkRate == 0 || load.UplinkRate >= minPreemptingRate {
-			class = transport.ClassControl
-		}
-	}
-	isSheddable := isHot && !get.Authorization && (!isCached && hasCache(data.Providers) || s.CacheRecords.SumSpareRates(get.Key) > 0)
-	if isSheddable && position.Delay > maxSheddableDelay && blockBytes > maxFreeSize {
-		decision = admission{retryAfter: maxReadDelay}
-	}
+	read := &rangeRead{request: request, get: get, cached: cached, data: &wire.Data{
+		Size: uint32(size), LoadReport: wire.NewLoadReport(position),
+		SpareRate: min(getSpareRate(load), wire.EncodeRate(position.Rate)),
+		Hot:       s.Spreader != nil && s.Spreader.ObserveRead(request, get, size, load),
+	}}
+	decision := admitRead(position, load.ReadDelay, read.getBodySize(), s.shouldRedirect(read, position))
 	if decision.blockCount == 0 {
-		s.rejectRead(request, get.Key, data, decision.retryAfter)
+		s.rejectRead(read, decision.retryAfter)
 		return
 	}
-	release := s.readGate.Acquire(request.Caller.ID, max(blockBytes+hashBytes, chunk.BlockSize))
-	if release == nil {
-		s.rejectRead(request, get.Key, data, maxReadDelay)
-		return
-	}
-	if blockBytes+hashBytes == 0 {
-		release()
-		request.Reply(data)
-		return
-	}
-	s.pendingReads.addBytes(request.Caller.ID, blockBytes)
-	request.Go(func() {
-		defer s.pendingReads.addBytes(request.Caller.ID, -blockBytes)
-		s.serveRange(request, rangeRead{reader, get, data, class}, release)
-	})
+	read.shorten(decision.blockCount)
+	s.startRange(read)
 }
 
-func hasCache(providers wire.Contacts) bool {
-	return slices.ContainsFunc(providers, func(contact wire.Contact) bool { return contact.Cache })
+// inferPriority completes a request from a build that states no priority. Such a build asks for the
+// authorization only to make a copy, and a small chunk is probably a manifest that a download waits for.
+func inferPriority(get *wire.Get, size int) {
+	get.Copy = get.Copy || get.Authorization
+	if size <= hotkey.MaxSmallSize {
+		get.RemainingBytes = chunk.BlockSize
+	}
 }
 
-func (s *Server) rejectRead(request *rpc.Request, key chunk.Key, data *wire.Data, retryAfter time.Duration) {
-	rejection := wire.NewBusy(retryAfter)
-	rejection.LoadReport = data.LoadReport
-	// The other replicas of a chunk with this many caches are as overloaded as this one.
-	if rejection.Alternatives, rejection.Hot = s.sampleCaches(key, cacheSampleSize), data.Hot; len(rejection.Alternatives) < cacheSampleSize || !data.Hot {
-		rejection.Alternatives = s.listProviders(key)
+// shouldRedirect exempts a few of the callers that have nothing queued, so that readers make progress
+// even if the listed copies are false or gone.
+func (s *Server) shouldRedirect(read *rangeRead, position transport.ReadPosition) bool {
+	return s.canRedirect(read) && (position.OwnBytes > 0 || !s.exemptionLimiter.Allow())
+}
+
+// canRedirect reports whether the chunk's copies can serve more than this node. The copies of a large
+// chunk admit everyone, so that no reader goes in circles.
+func (s *Server) canRedirect(read *rangeRead) bool {
+	if read.get.Copy || s.DisableSpreading {
+		return false
 	}
+	isLargeCopy := read.cached != nil && read.cached.Size > hotkey.MaxSmallSize
+	return !isLargeCopy && s.CacheRecords.SumRates(read.get.Key) > float64(read.data.UplinkRate)
+}
+
+// answerMiss answers a GET for a chunk that this node lacks. Full answers to a crowd would take the
+// whole uplink.
+func (s *Server) answerMiss(request *rpc.Request, get *wire.Get, load transport.Load) {
+	var rejection *wire.Reject
+	if s.Spreader != nil {
+		rejection = s.Spreader.ObserveMiss(request, get)
+	}
+	caches := s.sampleCaches(get.Key, redirectSampleSize)
+	isCongested := load.AnswerDelay > maxAnswerDelay || load.AnswerDelay > shortAnswerDelay && len(caches) > 0
+	if rejection == nil && isCongested {
+		rejection = wire.NewBusy(redirectRetryAfter)
+		rejection.Hot = len(caches) > 0
+	}
+	if rejection == nil {
+		s.replyCloser(request, get)
+		return
+	}
+	rejection.Alternatives = caches
 	request.Reply(rejection)
+}
+
+func (s *Server) rejectRead(read *rangeRead, retryAfter time.Duration) {
+	s.sendRejection(read, wire.NewBusy(retryAfter))
+}
+
+func (s *Server) sendRejection(read *rangeRead, rejection *wire.Reject) {
+	rejection.LoadReport = read.data.LoadReport
+	rejection.Hot = read.data.Hot
+	if s.canRedirect(read) {
+		// The other replicas of such a chunk are as busy as this one.
+		rejection.Alternatives = s.sampleCaches(read.get.Key, redirectSampleSize)
+		rejection.Hot = true
+	} else {
+		rejection.Alternatives = s.listProviders(read.get.Key)
+	}
+	read.request.Reply(rejection)
 }

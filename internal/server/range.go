@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
@@ -13,67 +14,157 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// rangeRead is an admitted GET and the header of its answer.
+// missingBlockTimeout is how long a read waits for a block that this node is still copying.
+const missingBlockTimeout = 200 * time.Millisecond
+
+// rangeRead is a GET for a chunk that this node has, and the header of its answer.
 type rangeRead struct {
-	reader ChunkReader
-	get    *wire.Get
-	data   *wire.Data
-	class  transport.Class
+	request *rpc.Request
+	get     *wire.Get
+	data    *wire.Data
+	// cached is nil for a replica.
+	cached *cache.Chunk
 }
 
-// serveRange reads and sends a range. release runs once its buffer is free.
-func (s *Server) serveRange(request *rpc.Request, read rangeRead, release func()) {
-	get, data := read.get, read.data
-	if !read.awaitBlocks() {
-		release()
-		s.rejectRead(request, get.Key, data, partialRetryAfter)
+func (r *rangeRead) getLayout() (blockBytes, hashBytes int) {
+	return r.get.GetBodyLayout(int(r.data.Size))
+}
+
+func (r *rangeRead) getBodySize() int {
+	blockBytes, hashBytes := r.getLayout()
+	return blockBytes + hashBytes
+}
+
+// shorten limits the range to blockCount blocks, which is positive.
+func (r *rangeRead) shorten(blockCount int) {
+	if int(r.get.BlockCount) > blockCount {
+		r.get.BlockCount = uint16(blockCount)
+		r.data.BlockCount = uint16(blockCount)
+	}
+}
+
+// startRange answers an admitted read, from a goroutine if the answer has a body.
+func (s *Server) startRange(read *rangeRead) {
+	caller, size := read.request.Caller.ID, read.getBodySize()
+	if size == 0 {
+		s.describeChunk(read)
+		read.request.Reply(read.data)
 		return
 	}
-	timer := time.AfterFunc(diskReadTimeout, func() {
-		s.stalledReadCount.Add(1)
-		s.rejectRead(request, get.Key, data, diskReadTimeout)
-	})
-	blockBytes, hashBytes := get.GetBodyLayout(int(data.Size))
-	buffer := acquireBuffer(blockBytes + hashBytes)
-	releaseAll := func() {
-		releaseBuffer(buffer)
-		release()
+	release := s.readGate.Acquire(caller, max(size, chunk.BlockSize))
+	if release == nil {
+		s.rejectRead(read, maxRangeDuration)
+		return
 	}
-	body, err := readRange(read.reader, get, blockBytes, hashBytes, (*buffer)[:0])
-	if get.Authorization && s.Storage != nil {
-		// A cached copy has none, and the caller then gets it from another source.
-		data.Authorization, _ = s.Storage.Store.ReadAuthorization(get.Key)
-	}
-	switch {
-	case !timer.Stop():
-		s.stalledReadCount.Add(-1)
-	case errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt):
-		s.replyCloser(request, get)
-	case err != nil:
-		s.Logger.Warn("cannot read a chunk", "key", get.Key, "error", err)
-		s.rejectRead(request, get.Key, data, time.Second)
-	default:
+	s.pendingReads.addBytes(caller, size)
+	read.request.Go(func() {
+		buffer := acquireBuffer(size)
+		releaseAll := func() {
+			releaseBuffer(buffer)
+			release()
+		}
+		body, err := s.readBody(read, (*buffer)[:0])
+		s.pendingReads.addBytes(caller, -size)
+		if err != nil {
+			releaseAll()
+			s.answerFailedRead(read, err)
+			return
+		}
+		s.describeChunk(read)
+		blockBytes, _ := read.getLayout()
 		s.servedBytes.Add(int64(blockBytes))
-		message := wire.EncodeWithBody(data, body, read.class)
+		message := wire.EncodeWithBody(read.data, body, transport.ClassRead)
+		message.RemainingBytes = read.get.GetPriority()
 		message.Release = releaseAll
-		message.RemainingBytes = get.GetPriority()
-		request.Send(message)
-		return
-	}
-	releaseAll()
+		read.request.Send(message)
+	})
 }
 
-func readRange(reader ChunkReader, get *wire.Get, blockBytes, hashBytes int, body []byte) (_ []byte, err error) {
+// describeChunk completes the header.
+func (s *Server) describeChunk(read *rangeRead) {
+	key := read.get.Key
+	read.data.Damaged = read.cached == nil && s.Storage.Store.IsDamaged(key)
+	switch blockBytes, _ := read.getLayout(); {
+	case !read.get.Providers:
+		read.data.Providers = s.sampleCaches(key, rangeCacheSampleSize)
+	case blockBytes < int(read.data.Size):
+		read.data.Providers = s.listProviders(key)
+	default:
+		// A reader that gets the whole chunk has no use for the other replicas.
+		read.data.Providers = s.sampleCaches(key, redirectSampleSize)
+	}
+}
+
+func (s *Server) readBody(read *rangeRead, buffer []byte) ([]byte, error) {
+	if read.cached == nil {
+		// The timer gets copies, because the read goes on and may shorten the range.
+		timedOut := &rangeRead{request: read.request, get: new(*read.get), data: new(*read.data)}
+		timer := time.AfterFunc(diskReadTimeout, func() { s.rejectRead(timedOut, diskReadTimeout) })
+		body, err := read.readFrom(s.disk.openChunk(read), buffer)
+		if !timer.Stop() {
+			return nil, errAnswered
+		}
+		return body, err
+	}
+	if blockBytes, _ := read.getLayout(); blockBytes > 0 {
+		timeout := missingBlockTimeout
+		// Two copies must not wait for each other, so only the one that is behind does.
+		if read.get.Copy && read.get.RemainingBytes <= uint64(read.cached.CountMissingBlocks()*chunk.BlockSize) {
+			timeout = 0
+		}
+		blockCount := read.cached.AwaitBlocks(int(read.get.FirstBlock), chunk.CountBlocks(blockBytes), timeout)
+		if blockCount == 0 {
+			return nil, errNotReady
+		}
+		read.shorten(blockCount)
+	}
+	return read.readFrom(read.cached, buffer)
+}
+
+// readFrom returns the body. It shortens the range to the blocks before a damaged one.
+func (r *rangeRead) readFrom(reader ChunkReader, body []byte) (_ []byte, err error) {
+	key := r.get.Key
+	blockBytes, hashBytes := r.getLayout()
 	if blockBytes > 0 {
-		if body, err = reader.ReadBlocks(get.Key, int(get.FirstBlock), chunk.CountBlocks(blockBytes), body); err != nil {
+		body, err = reader.ReadBlocks(key, int(r.get.FirstBlock), chunk.CountBlocks(blockBytes), body)
+		if err != nil && (len(body) == 0 || !errors.Is(err, store.ErrCorrupt)) {
 			return nil, err
 		}
+		if len(body) < blockBytes {
+			r.shorten(chunk.CountBlocks(len(body)))
+		}
+	}
+	// A copy asks with every range, and one answer from each source is enough.
+	if r.get.Authorization && (r.get.Providers || !r.get.Copy) {
+		r.data.Authorization, _ = reader.ReadAuthorization(key) // The caller has other sources.
 	}
 	if hashBytes == 0 {
 		return body, nil
 	}
-	hashes, err := reader.ReadHashes(get.Key)
+	hashes, err := reader.ReadHashes(key)
 	return append(body, hashes...), err
+}
+
+var (
+	errAnswered = errors.New("the read has been rejected meanwhile")
+	errNotReady = errors.New("the blocks are not in memory yet")
+)
+
+func (s *Server) answerFailedRead(read *rangeRead, err error) {
+	switch {
+	case errors.Is(err, errAnswered):
+	case errors.Is(err, errNotReady):
+		s.rejectRead(read, maxRangeDuration)
+	case errors.Is(err, store.ErrNotFound):
+		s.replyCloser(read.request, read.get)
+	case errors.Is(err, store.ErrCorrupt):
+		rejection := wire.NewBusy(time.Second)
+		rejection.Reason = wire.ReasonDamaged
+		s.sendRejection(read, rejection)
+	default:
+		s.Logger.Warn("cannot read a chunk", "key", read.get.Key, "error", err)
+		s.rejectRead(read, time.Second)
+	}
 }
 
 // bufferPools[n] holds buffers of 2^n bytes.

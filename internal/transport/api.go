@@ -201,6 +201,8 @@ type Load struct {
 	QueuedBytes [classCount]int64
 	// ReadDelay is the time that the uplink needs for the ClassRead bodies that wait for it.
 	ReadDelay time.Duration
+	// FlowCount is the number of sessions whose reads wait for the uplink, averaged over a second.
+	FlowCount float64
 	// AnswerDelay is the expected wait of a new message with no body.
 	AnswerDelay time.Duration
 	// DialDelay is the expected wait of a new dial for the limit on new destinations, or for the

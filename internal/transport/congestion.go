@@ -129,6 +129,17 @@ func (c *congestion) getDeadline() instant {
 	return c.pacer.next
 }
 
+// LimitRate paces the request's session at no more than rate bytes per second, because the peer has
+// asked for that. 0 means no limit.
+func (r *Request) LimitRate(rate uint32) {
+	e := r.session.endpoint
+	e.lock()
+	defer e.mutex.Unlock()
+	if rate > 0 {
+		r.session.congestion.model.setCapacity(e.now, float64(rate))
+	}
+}
+
 // getWindow bounds the bytes in flight when ACKs stop. In normal operation the pacers limit first.
 func (s *session) getWindow() int {
 	c, u, rtt := &s.congestion, &s.endpoint.uplink, &s.recovery.rtt

@@ -58,8 +58,8 @@ type readQueue struct {
 	flows []readFlow
 	// flowCount averages the number of ready sessions.
 	flowCount timeAverage
-	// backgroundMeter measures ClassUpload and ClassRepair.
-	backgroundMeter rateMeter
+	// controlMeter measures ClassControl, and backgroundMeter ClassUpload and ClassRepair.
+	controlMeter, backgroundMeter rateMeter
 }
 
 func (s *session) countFlow(change float64) {
@@ -120,7 +120,7 @@ func (e *Endpoint) beginReadTurn(burstSize int) {
 
 // ReadPosition describes where a new ClassRead response would stand. Rates are body bytes per second.
 type ReadPosition struct {
-	// UplinkRate is what uploads and repair leave of the uplink, or 0 while that is unknown.
+	// UplinkRate is what the other classes leave of the uplink, or 0 while that is unknown.
 	UplinkRate int64
 	// FlowCount is the number of other sessions that wait for the uplink, averaged over a second.
 	FlowCount float64
@@ -146,7 +146,7 @@ func (r *Request) GetReadPosition(remainingBytes uint64) ReadPosition {
 			aheadBytes += s.queuedBytes[ClassRead]
 		}
 	}
-	capacity := e.uplink.getCapacity()
+	capacity := max(e.uplink.getCapacity()-q.controlMeter.getRate(e.now), e.uplink.getCapacity()/16)
 	minReadShare := float64(classWeights[ClassRead]) / float64(classWeights[ClassRead]+classWeights[ClassUpload])
 	uplinkRate := PayloadRatio * max(capacity-q.backgroundMeter.getRate(e.now), minReadShare*capacity)
 	pathRate := min(uplinkRate, PayloadRatio*r.session.congestion.model.capacity)

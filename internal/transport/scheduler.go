@@ -162,7 +162,9 @@ func (e *Endpoint) sendPackets() {
 // sendTurn sends about limit bytes of the first ready session of class, and returns the exact count.
 func (e *Endpoint) sendTurn(class Class, limit int) int {
 	sentBytes := e.scheduler.ready[class].getFront().sendTrain(class, limit)
-	if class != ClassControl {
+	if class == ClassControl {
+		e.scheduler.reads.controlMeter.addBytes(e.now, sentBytes)
+	} else {
 		e.scheduler.reads.backgroundMeter.addBytes(e.now, sentBytes)
 	}
 	e.endTurn(class)
@@ -200,6 +202,7 @@ func (e *Endpoint) GetLoad() Load {
 	}
 	load.DialDelay, load.AnswerDelay = e.dialer.getDelay(e.now), e.getControlDelay()
 	load.IsCPUBound = e.lateness.getLateness(e.now) > 0
+	load.FlowCount = q.reads.flowCount.getAverage(e.now)
 	var readBytes int64
 	for index := range q.ready[ClassRead].length {
 		if s := q.ready[ClassRead].getSlot(index); !s.isStalled {

@@ -24,8 +24,8 @@ type Get struct {
 	// Providers asks a holder to name the other providers.
 	Providers bool             `cbor:"6,keyasint,omitempty"`
 	After     *identity.NodeID `cbor:"7,keyasint,omitempty"`
-	// Starved says that the holders of this chunk delay the caller. With Providers it asks for a
-	// pulled copy. Versions before 3 ignore it.
+	// Starved says that the chunk's sources delay the caller. A node of version 3 that lacks the chunk
+	// may make a copy of it; if it cannot, it rejects with ReasonFull.
 	Starved bool `cbor:"8,keyasint,omitempty"`
 	// Authorization asks a replica to add the chunk's authorization to an answer that has a body.
 	Authorization bool `cbor:"9,keyasint,omitempty"`
@@ -35,6 +35,9 @@ type Get struct {
 	RemainingBytes uint64 `cbor:"11,keyasint,omitempty"`
 	// Copy says that the caller is making a copy of a hot chunk, which it will serve to others.
 	Copy bool `cbor:"12,keyasint,omitempty"`
+	// MaxRate, if not 0, asks the next hop to send to the caller at no more than this many bytes per
+	// second, for the next few seconds. A relay applies it and does not pass it on.
+	MaxRate uint32 `cbor:"13,keyasint,omitempty"`
 }
 
 // defaultRemainingBytes orders a Get without RemainingBytes. Such a reader has this much open at once.
@@ -42,9 +45,10 @@ const defaultRemainingBytes = 16 * chunk.MaxSize
 
 // GetPriority returns the transport.Message.RemainingBytes of the answer to g. A copy goes before the
 // readers of more than a block: as one of a crowd, it would be complete only when nobody needs it.
+// Among copies the most advanced goes first, and the others read from that one.
 func (g *Get) GetPriority() uint64 {
 	if g.Copy {
-		return chunk.BlockSize
+		return chunk.BlockSize + min(g.RemainingBytes, chunk.MaxSize)/chunk.BlockSize
 	}
 	return cmp.Or(g.RemainingBytes, defaultRemainingBytes)
 }
@@ -93,15 +97,24 @@ func (g *Get) GetMaxBodySize() int {
 // Type implements Message.
 func (*Data) Type() transport.MessageType { return TypeData }
 
-// PushCopy offers the hot chunk in its body to the receiver's cache. Accept answers it.
+// PushCopy offers a hot chunk to the receiver, which pulls it into its cache. CopyAccept answers it.
 type PushCopy struct {
 	Key           chunk.Key              `cbor:"1,keyasint"`
 	Authorization identity.Authorization `cbor:"2,keyasint,omitempty"`
 	// Providers are other caches of the chunk.
 	Providers Contacts `cbor:"3,keyasint,omitempty"`
-	// Size, if not 0, replaces the body: the receiver is to pull a chunk of this size.
+	// Size is the size of the chunk. If it is 0, the size of the body counts instead.
 	Size uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // Type implements Message.
 func (*PushCopy) Type() transport.MessageType { return TypePushCopy }
+
+// CopyAccept is the Accept that answers PushCopy.
+type CopyAccept struct {
+	// Rate is the bytes per second that the sender can give to the chunk, or 0 if it does not say.
+	Rate uint32 `cbor:"16,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*CopyAccept) Type() transport.MessageType { return TypeAccept }
