@@ -36,13 +36,3 @@ func isRemotePeer(peer identity.BootstrapPeer) bool {
 	}
 	return !strings.HasSuffix("."+strings.TrimSuffix(strings.ToLower(host), "."), ".localhost")
 }
-
-func listLocalAddresses() (addresses []netip.Addr) {
-	interfaceAddresses, _ := net.InterfaceAddrs() // Without them, only a wildcard socket qualifies.
-	for _, interfaceAddress := range interfaceAddresses {
-		if prefix, err := netip.ParsePrefix(interfaceAddress.String()); err == nil {
-			addresses = append(addresses, prefix.Addr())
-		}
-	}
-	return addresses
-}

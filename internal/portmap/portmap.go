@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/udp"
 )
 
 const (
@@ -40,7 +41,9 @@ type Config struct {
 	// OnChange receives the mapped public address, or the zero value when the mapping is lost. It
 	// runs on the Mapper's goroutine. Only a reachability test proves that the mapping works.
 	OnChange func(external netip.AddrPort)
-	Logger   *slog.Logger
+	// Random chooses other external ports. Nil selects a randomly seeded generator.
+	Random *rand.Rand
+	Logger *slog.Logger
 }
 
 // router is one protocol of one router.
@@ -71,7 +74,7 @@ type Mapper struct {
 // Start returns at once. It returns nil, and sends nothing, unless the node is behind an IPv4 NAT
 // and its peers are on the Internet: a local or emulated network never causes discovery.
 func Start(config Config) *Mapper {
-	if !isBehindNAT(config, listLocalAddresses()) {
+	if !isBehindNAT(config, udp.InspectHost().Addresses) {
 		return nil
 	}
 	return startMapper(config, findNATPMPRouters, findUPnPRouters)
@@ -79,6 +82,7 @@ func Start(config Config) *Mapper {
 
 func startMapper(config Config, finders ...func(context.Context) ([]router, error)) *Mapper {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Random = cmp.Or(config.Random, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Mapper{config: config, finders: finders, cancel: cancel, done: make(chan struct{})}
 	go m.maintain(ctx)
@@ -154,7 +158,7 @@ func (m *Mapper) create(ctx context.Context, candidate router) (granted mapping,
 		if granted, err = m.request(candidate, port); err == nil || errors.Is(err, errSecondNAT) || ctx.Err() != nil {
 			break
 		}
-		port = 20000 + rand.N[uint16](40000)
+		port = uint16(20000 + m.config.Random.IntN(40000))
 	}
 	return granted, err
 }

@@ -10,6 +10,11 @@ import (
 // header of an emulator that encapsulates the train.
 const MaxTrainSize = 56 << 10
 
+// MaxFragmentedSize is the size up to which a datagram may be fragmented on a path with a smaller MTU.
+// The transport needs that size on every path. It probes for larger ones, which must arrive whole or
+// not at all.
+const MaxFragmentedSize = 1232
+
 // Train is a run of datagrams to or from one address, laid out as for UDP GSO and GRO: Data is
 // cut into datagrams of SegmentSize bytes, of which only the last may be shorter.
 type Train struct {
@@ -41,4 +46,21 @@ type AlarmConn interface {
 	// SetAlarm replaces the alarm. Once delay has passed, Read returns even without trains. It is
 	// safe for concurrent use.
 	SetAlarm(delay time.Duration)
+}
+
+// HostConn is a Conn on the operating system's network stack.
+type HostConn interface {
+	Conn
+	// SetDefaultSource makes a wildcard socket send from address, which is one of the host's, to
+	// destinations of its family. A reply always leaves from the address that the peer sent to.
+	SetDefaultSource(address netip.Addr)
+	GetBufferStats() BufferStats
+}
+
+// BufferStats describes a socket's receive buffer. It is zero where the system does not report it.
+type BufferStats struct {
+	// Size is below BufferSize if the system has clamped it.
+	Size int
+	// DropCount is the number of received datagrams that did not fit.
+	DropCount int64
 }

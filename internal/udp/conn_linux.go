@@ -2,9 +2,10 @@ package udp
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
-	"sync"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -27,21 +28,31 @@ type multiMessageHeader struct {
 	length uint32
 }
 
-// segmentControl is a UDP_SEGMENT (uint16) control message.
-type segmentControl struct {
-	header unix.Cmsghdr
-	value  [8]byte
+// controlBuffer has room for the control messages of one train: its segment size, its arrival time,
+// and its local address in both families. Its elements align it.
+type controlBuffer [16]uint64
+
+func (b *controlBuffer) getBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(b)), unsafe.Sizeof(*b))
 }
 
-// receiveControl has room for an SO_TIMESTAMPNS and a UDP_GRO control message.
-type receiveControl [8]uint64
+// appendControl requires a slice of a controlBuffer.
+func appendControl[T any](controls []byte, level, controlType int32, value T) []byte {
+	start, size := len(controls), int(unsafe.Sizeof(value))
+	controls = controls[:start+unix.CmsgSpace(size)]
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&controls[start]))
+	*header = unix.Cmsghdr{Level: level, Type: controlType}
+	header.SetLen(unix.CmsgLen(size))
+	*(*T)(unsafe.Pointer(&controls[start+unix.CmsgLen(0)])) = value
+	return controls
+}
 
 // batch is the argument and result of one recvmmsg or sendmmsg call.
 type batch struct {
 	headers   [batchSize]multiMessageHeader
 	vectors   [batchSize]unix.Iovec
 	addresses [batchSize]unix.RawSockaddrInet6
-	controls  [batchSize]segmentControl
+	controls  [batchSize]controlBuffer
 
 	start, end int
 	count      int
@@ -74,45 +85,64 @@ func (b *batch) setMessage(index int, data []byte, addressSize uint32) *unix.Msg
 
 // batchConn uses recvmmsg, sendmmsg, GRO and GSO.
 type batchConn struct {
-	portableConn
-	raw    syscall.RawConn
-	isIPv6 bool
+	*portableConn
+	isIPv6  bool
+	sources *sourceTable
 
 	// Owned by the goroutine that calls Read. buffers grows only when a read fills it, so an
 	// idle socket holds two.
 	receive  *batch
 	buffers  [][]byte
 	received []Train
-	controls [batchSize]receiveControl
 
-	sendMutex sync.Mutex
-	send      *batch
-	pending   []Train // the messages in send
-	useGSO    bool
+	// Guarded by sendMutex.
+	send    *batch
+	pending []message // the messages in send
+	useGSO  bool
 }
 
-func newPlatformConn(socket *net.UDPConn) Conn {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return &portableConn{socket: socket}
-	}
-	c := &batchConn{raw: raw, receive: newBatch(unix.SYS_RECVMMSG), send: newBatch(unix.SYS_SENDMMSG)}
-	c.socket = socket
-	_ = raw.Control(func(descriptor uintptr) {
-		domain, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DOMAIN)
-		c.isIPv6 = domain == unix.AF_INET6
-		_, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_SEGMENT)
-		c.useGSO = err == nil
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
-	})
+// message is a train to send. If source is invalid, the kernel chooses one.
+type message struct {
+	Train
+	source netip.Addr
+}
+
+func newPlatformConn(conn *portableConn) HostConn {
+	c := &batchConn{portableConn: conn, sources: newSourceTable(), receive: newBatch(unix.SYS_RECVMMSG), send: newBatch(unix.SYS_SENDMMSG)}
+	_ = c.raw.Control(func(descriptor uintptr) { c.configureSocket(int(descriptor)) })
 	return c
 }
 
-// disableFragmentation makes an oversized path MTU probe fail instead of arriving in fragments.
-func disableFragmentation(descriptor uintptr) {
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+func (c *batchConn) configureSocket(descriptor int) {
+	domain, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	c.isIPv6 = domain == unix.AF_INET6
+	_, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
+	c.useGSO = err == nil
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	// With CAP_NET_ADMIN, net.core.rmem_max and wmem_max do not apply.
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, BufferSize)
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, BufferSize)
+	switch {
+	case !c.LocalAddress().Addr().IsUnspecified():
+	case c.isIPv6:
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+	default:
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	}
+}
+
+func (c *batchConn) SetDefaultSource(address netip.Addr) { c.sources.setDefault(address) }
+
+func (c *batchConn) GetBufferStats() BufferStats {
+	var values [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(values))
+	_ = c.raw.Control(func(descriptor uintptr) {
+		_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
+	})
+	// The kernel doubles the requested size, for its own overhead.
+	return BufferStats{Size: int(values[unix.SK_MEMINFO_RCVBUF] / 2), DropCount: int64(values[unix.SK_MEMINFO_DROPS])}
 }
 
 func (c *batchConn) Read() ([]Train, error) {
@@ -123,8 +153,8 @@ func (c *batchConn) Read() ([]Train, error) {
 		}
 		for index, buffer := range c.buffers {
 			header := b.setMessage(index, buffer, unix.SizeofSockaddrInet6)
-			header.Control = (*byte)(unsafe.Pointer(&c.controls[index]))
-			header.SetControllen(int(unsafe.Sizeof(receiveControl{})))
+			header.Control = (*byte)(unsafe.Pointer(&b.controls[index]))
+			header.SetControllen(int(unsafe.Sizeof(controlBuffer{})))
 		}
 		b.end, c.received = len(c.buffers), c.received[:0]
 		if err := c.raw.Read(b.invoke); err != nil {
@@ -135,7 +165,9 @@ func (c *batchConn) Read() ([]Train, error) {
 			size := int(b.headers[index].length)
 			train := Train{Address: decodeAddress(&b.addresses[index]), Data: c.buffers[index][:size], SegmentSize: size}
 			header := &b.headers[index].header
-			applyControls(&train, unsafe.Slice(header.Control, header.Controllen), now)
+			if local := applyControls(&train, unsafe.Slice(header.Control, header.Controllen), now); local.IsValid() {
+				c.sources.recordArrival(train.Address, local, now)
+			}
 			if size > 0 {
 				c.received = append(c.received, train)
 			}
@@ -147,13 +179,19 @@ func (c *batchConn) Read() ([]Train, error) {
 }
 
 // applyControls takes the segment size and the arrival time from the control messages of a train.
-func applyControls(train *Train, controls []byte, now time.Time) {
+// It returns the local address, which only a wildcard socket asks for.
+func applyControls(train *Train, controls []byte, now time.Time) (local netip.Addr) {
 	for len(controls) >= unix.SizeofCmsghdr {
 		header := (*unix.Cmsghdr)(unsafe.Pointer(&controls[0]))
 		data := controls[unix.CmsgLen(0):header.Len]
-		if header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO {
+		switch {
+		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO:
+			local = netip.AddrFrom4((*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])).Spec_dst)
+		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:
+			local = netip.AddrFrom16((*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])).Addr).Unmap()
+		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO:
 			train.SegmentSize = int(binary.NativeEndian.Uint32(data))
-		} else if header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS {
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
 			// The timestamp is on the wall clock. Its age converts it to the monotonic clock, unless
 			// the wall clock has just been stepped.
 			if age := time.Duration(now.UnixNano() - (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()); age >= 0 && age < time.Second {
@@ -162,11 +200,13 @@ func applyControls(train *Train, controls []byte, now time.Time) {
 		}
 		controls = controls[min(unix.CmsgSpace(len(data)), len(controls)):]
 	}
+	return local
 }
 
 func (c *batchConn) Write(trains []Train) error {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
+	now := time.Now()
 	for _, train := range trains {
 		if !c.isIPv6 && !train.Address.Addr().Is4() {
 			continue
@@ -174,59 +214,94 @@ func (c *batchConn) Write(trains []Train) error {
 		if train.SegmentSize <= 0 {
 			train.SegmentSize = len(train.Data)
 		}
-		limit := train.SegmentSize
-		if c.useGSO {
-			limit *= maxSegments
-		}
-		for data := train.Data; len(data) > 0; data = data[len(train.Data):] {
-			train.Data = data[:min(len(data), limit)]
-			c.addMessage(train)
-			if len(c.pending) == batchSize {
-				if err := c.flushMessages(); err != nil {
-					return err
-				}
-			}
+		if err := c.queueMessage(message{train, c.sources.selectSource(train.Address, now)}); err != nil {
+			return err
 		}
 	}
 	return c.flushMessages()
 }
 
-func (c *batchConn) addMessage(train Train) {
-	b, index := c.send, len(c.pending)
-	c.pending = append(c.pending, train)
-	header := b.setMessage(index, train.Data, encodeAddress(&b.addresses[index], train.Address, c.isIPv6))
-	if len(train.Data) > train.SegmentSize {
-		control := &b.controls[index]
-		control.header.Level, control.header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-		control.header.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(control.value[:], uint16(train.SegmentSize))
-		header.Control = (*byte)(unsafe.Pointer(control))
-		header.SetControllen(unix.CmsgSpace(2))
+func (c *batchConn) queueMessage(m message) error {
+	limit := m.SegmentSize
+	if c.useGSO {
+		limit *= maxSegments
 	}
+	for data := m.Data; len(data) > 0; data = data[len(m.Data):] {
+		if len(c.pending) == batchSize || c.needsOtherFragmentation(m.SegmentSize) {
+			if err := c.flushMessages(); err != nil {
+				return err
+			}
+			c.selectFragmentation(m.SegmentSize)
+		}
+		m.Data = data[:min(len(data), limit)]
+		c.encodeMessage(len(c.pending), m)
+		c.pending = append(c.pending, m)
+	}
+	return nil
+}
+
+func (c *batchConn) encodeMessage(index int, m message) {
+	b := c.send
+	header := b.setMessage(index, m.Data, encodeAddress(&b.addresses[index], m.Address, c.isIPv6))
+	controls := b.controls[index].getBytes()[:0]
+	if len(m.Data) > m.SegmentSize {
+		controls = appendControl(controls, unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(m.SegmentSize))
+	}
+	switch {
+	case !m.source.IsValid():
+	case c.isIPv6:
+		controls = appendControl(controls, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: m.source.As16()})
+	default:
+		controls = appendControl(controls, unix.IPPROTO_IP, unix.IP_PKTINFO, unix.Inet4Pktinfo{Spec_dst: m.source.As4()})
+	}
+	header.Control = unsafe.SliceData(controls)
+	header.SetControllen(len(controls))
 }
 
 func (c *batchConn) flushMessages() error {
-	b, pending := c.send, c.pending
+	pending := c.pending
 	c.pending = c.pending[:0]
-	for b.start, b.end = 0, len(pending); b.start < b.end; {
-		if err := c.raw.Write(b.invoke); err != nil {
-			return net.ErrClosed
+	for index := 0; index < len(pending); {
+		count, err := c.sendMessages(index, len(pending))
+		if errors.Is(err, net.ErrClosed) {
+			return err
 		}
-		if b.errno == 0 {
-			b.start += b.count
-			continue
+		if err != nil {
+			// EIO means that the device cannot segment.
+			c.useGSO = c.useGSO && !errors.Is(err, unix.EIO)
+			c.resendMessage(index, pending[index])
+			count = 1
 		}
-		// The first message failed. EIO means that the device cannot segment; other errors may
-		// concern only some of a train's datagrams.
-		if train := pending[b.start : b.start+1]; len(train[0].Data) > train[0].SegmentSize {
-			c.useGSO = c.useGSO && b.errno != unix.EIO
-			if err := c.portableConn.Write(train); err != nil {
-				return err
-			}
-		}
-		b.start++
+		index += count
 	}
 	return nil
+}
+
+// sendMessages returns how many of the messages from start to end were sent, or the error of the first.
+func (c *batchConn) sendMessages(start, end int) (count int, err error) {
+	b := c.send
+	b.start, b.end = start, end
+	if c.raw.Write(b.invoke) != nil {
+		return 0, net.ErrClosed
+	}
+	if b.errno != 0 {
+		return 0, b.errno
+	}
+	return b.count, nil
+}
+
+// resendMessage sends the datagrams of a failed message one by one, since the error may concern only
+// some. It also tries without the source address, which the host may have lost.
+func (c *batchConn) resendMessage(index int, m message) {
+	for datagram := range slices.Chunk(m.Data, m.SegmentSize) {
+		m.Data = datagram
+		for _, source := range slices.Compact([]netip.Addr{m.source, {}}) {
+			c.encodeMessage(index, message{m.Train, source})
+			if _, err := c.sendMessages(index, index+1); err == nil {
+				break
+			}
+		}
+	}
 }
 
 func encodeAddress(raw *unix.RawSockaddrInet6, address netip.AddrPort, isIPv6 bool) (size uint32) {

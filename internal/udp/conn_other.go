@@ -2,6 +2,4 @@
 
 package udp
 
-import "net"
-
-func newPlatformConn(socket *net.UDPConn) Conn { return &portableConn{socket: socket} }
+func newPlatformConn(conn *portableConn) HostConn { return conn }

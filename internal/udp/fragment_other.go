@@ -2,5 +2,8 @@
 
 package udp
 
-// disableFragmentation does nothing here: a datagram above the path MTU arrives in fragments.
-func disableFragmentation(uintptr) {}
+// A datagram above the path MTU arrives in fragments here.
+
+func disableIPv6Fragmentation(uintptr) {}
+
+func setDontFragment(uintptr, bool) {}

@@ -5,22 +5,24 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync"
+	"syscall"
 )
 
-// socketBufferSize holds about 30 ms of traffic at 1 Gbit/s. The kernel allocates only what is
+// BufferSize holds about 30 ms of traffic at 1 Gbit/s. The kernel allocates only what is
 // queued, and may clamp the value.
-const socketBufferSize = 4 << 20
+const BufferSize = 4 << 20
 
 // Listen opens a UDP socket. An unspecified or zero address listens on IPv4 and IPv6.
 func Listen(address netip.AddrPort) (Conn, error) {
-	socket, err := openSocket(address)
+	conn, err := openPortableConn(address)
 	if err != nil {
 		return nil, err
 	}
-	return newPlatformConn(socket), nil
+	return newPlatformConn(conn), nil
 }
 
-func openSocket(address netip.AddrPort) (*net.UDPConn, error) {
+func openPortableConn(address netip.AddrPort) (*portableConn, error) {
 	local := &net.UDPAddr{Port: int(address.Port())}
 	if ip := address.Addr().Unmap(); ip.IsValid() && !ip.IsUnspecified() {
 		local.IP, local.Zone = ip.AsSlice(), ip.Zone()
@@ -30,19 +32,41 @@ func openSocket(address netip.AddrPort) (*net.UDPConn, error) {
 		return nil, fmt.Errorf("open the UDP socket: %w", err)
 	}
 	// A smaller buffer only costs packets under load.
-	_ = socket.SetReadBuffer(socketBufferSize)
-	_ = socket.SetWriteBuffer(socketBufferSize)
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(disableFragmentation)
-	}
-	return socket, nil
+	_ = socket.SetReadBuffer(BufferSize)
+	_ = socket.SetWriteBuffer(BufferSize)
+	raw, _ := socket.SyscallConn() // It fails only for a nil socket.
+	_ = raw.Control(disableIPv6Fragmentation)
+	c := &portableConn{socket: socket, raw: raw}
+	c.selectFragmentation(MaxTrainSize)
+	return c, nil
 }
 
 // portableConn makes one system call per datagram.
 type portableConn struct {
 	socket *net.UDPConn
+	raw    syscall.RawConn
 	buffer [2048]byte
 	trains [1]Train
+
+	sendMutex sync.Mutex
+	// isDontFragment is the socket's present setting of the IPv4 flag. sendMutex guards it.
+	isDontFragment bool
+}
+
+// needsOtherFragmentation reports whether the socket's setting is wrong for a datagram of size bytes.
+// Any setting suits an ACK, so a bulk transfer never changes it.
+func (c *portableConn) needsOtherFragmentation(size int) bool {
+	const minIPv4PayloadSize = 576 - 28
+	return size > minIPv4PayloadSize && c.isDontFragment != (size > MaxFragmentedSize)
+}
+
+// selectFragmentation prepares the socket for a datagram of size bytes. IPv4 has no control message
+// that sets the flag for one datagram.
+func (c *portableConn) selectFragmentation(size int) {
+	if c.needsOtherFragmentation(size) {
+		c.isDontFragment = !c.isDontFragment
+		_ = c.raw.Control(func(descriptor uintptr) { setDontFragment(descriptor, c.isDontFragment) })
+	}
 }
 
 func (c *portableConn) Read() ([]Train, error) {
@@ -60,12 +84,15 @@ func (c *portableConn) Read() ([]Train, error) {
 }
 
 func (c *portableConn) Write(trains []Train) error {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
 	for _, train := range trains {
 		for data := train.Data; len(data) > 0; {
 			size := len(data)
 			if train.SegmentSize > 0 {
 				size = min(size, train.SegmentSize)
 			}
+			c.selectFragmentation(size)
 			if _, err := c.socket.WriteToUDPAddrPort(data[:size], train.Address); errors.Is(err, net.ErrClosed) {
 				return net.ErrClosed
 			}
@@ -78,6 +105,11 @@ func (c *portableConn) Write(trains []Train) error {
 func (c *portableConn) LocalAddress() netip.AddrPort {
 	return unmapAddress(c.socket.LocalAddr().(*net.UDPAddr).AddrPort())
 }
+
+// SetDefaultSource leaves the choice to the system.
+func (c *portableConn) SetDefaultSource(netip.Addr) {}
+
+func (c *portableConn) GetBufferStats() BufferStats { return BufferStats{} }
 
 func (c *portableConn) Close() error { return c.socket.Close() }
 

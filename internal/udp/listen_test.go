@@ -11,8 +11,7 @@ import (
 )
 
 func listenPortable(address netip.AddrPort) (Conn, error) {
-	socket, err := openSocket(address)
-	return &portableConn{socket: socket}, err
+	return openPortableConn(address)
 }
 
 func splitTrains(trains []Train) (datagrams [][]byte) {
