@@ -7,10 +7,10 @@ import (
 
 // The constants are explained, with their measurements, in journal/retry-storms.md.
 const (
-	// A handshake within maxPromptHandshake shows that its responder has no backlog. The dials that
-	// are pending or start within promptLifetime of it attribute silence to packet loss.
-	maxPromptHandshake = 500 * time.Millisecond
-	promptLifetime     = time.Second
+	// A handshake within maxFastHandshake shows that its responder has no backlog. The dials that
+	// are pending or start within fastHandshakeTTL of it attribute silence to packet loss.
+	maxFastHandshake = 500 * time.Millisecond
+	fastHandshakeTTL = time.Second
 	// Other dials share retryBurstCount retransmissions, and one more per retryInterval.
 	retryBurstCount = 3
 	retryInterval   = 2 * time.Second
@@ -20,8 +20,8 @@ const (
 	minBusyBackoff     = 250 * time.Millisecond
 	maxBusyBackoff     = 2 * time.Second
 	maxBusyCount       = toleratedBusyCount + 4
-	// busyLifetime is the time without a busy datagram after which the count restarts.
-	busyLifetime = 3 * maxBusyBackoff
+	// busyTTL is the time without a busy datagram after which the count restarts.
+	busyTTL = 3 * maxBusyBackoff
 	// maxBackoffWait bounds the backoff of one dial, which may be queued behind any number of dials to
 	// busy peers.
 	maxBackoffWait = ackTimeout
@@ -31,9 +31,9 @@ const (
 // 25 times as large as the busy datagram that refuses it, and waits in the same socket buffer as its
 // own retransmissions.
 type dialBackoff struct {
-	// promptAt is the end of the latest handshake that took at most maxPromptHandshake.
-	promptAt instant
-	retries  pacer
+	// fastHandshakeAt is the end of the latest handshake that took at most maxFastHandshake.
+	fastHandshakeAt instant
+	retries         pacer
 	// busyCount counts the busy datagrams up to busyAt. Each handshake subtracts 1.
 	busyCount int
 	busyAt    instant
@@ -43,29 +43,29 @@ type dialBackoff struct {
 
 func (b *dialBackoff) recordHandshake(now instant, roundTrip time.Duration) {
 	b.busyCount = max(b.busyCount-1, 0)
-	if roundTrip <= maxPromptHandshake {
-		b.promptAt, b.resumeAt = now, 0
+	if roundTrip <= maxFastHandshake {
+		b.fastHandshakeAt, b.resumeAt = now, 0
 	}
 }
 
-func (b *dialBackoff) recordBusy(now instant) {
-	if now-b.busyAt > busyLifetime {
+func (b *dialBackoff) recordBusy(now instant, random *rand.Rand) {
+	if now-b.busyAt > busyTTL {
 		b.busyCount = 0
 	}
 	b.busyCount, b.busyAt = min(b.busyCount+1, maxBusyCount), now
-	b.suspendDials(now)
+	b.suspendDials(now, random)
 }
 
 // isActive reports whether most recent dials were refused.
 func (b *dialBackoff) isActive(now instant) bool {
-	return b.busyCount > toleratedBusyCount && now-b.busyAt <= busyLifetime
+	return b.busyCount > toleratedBusyCount && now-b.busyAt <= busyTTL
 }
 
 // suspendDials follows each busy datagram and each dial, so that dials start one at a time.
-func (b *dialBackoff) suspendDials(now instant) {
+func (b *dialBackoff) suspendDials(now instant, random *rand.Rand) {
 	if b.isActive(now) && now >= b.resumeAt {
 		delay := min(minBusyBackoff<<(b.busyCount-toleratedBusyCount-1), maxBusyBackoff)
-		b.resumeAt = now + delay/2 + rand.N(delay)
+		b.resumeAt = now + delay/2 + time.Duration(random.Int64N(int64(delay)))
 	}
 }
 
@@ -74,7 +74,7 @@ func (b *dialBackoff) tryRetry(now, startAt instant) bool {
 	if b.isActive(now) {
 		return false
 	}
-	if b.promptAt > startAt-promptLifetime {
+	if b.fastHandshakeAt > startAt-fastHandshakeTTL {
 		return true
 	}
 	if b.retries.next-now > (retryBurstCount-1)*retryInterval {

@@ -46,23 +46,31 @@ type dialState struct {
 	timeout          time.Duration
 	deadline         instant
 	hasRetriedOnData bool
+	isPresumedDown   bool
 }
 
 // dialer holds dials back for the uplink, for the NAT table and for overloaded peers.
 type dialer struct {
-	queue                deque[*session]
-	uplink, destinations pacer
-	backoff              dialBackoff
-	// destinationCost is the inverse of the new-destination rate.
-	destinationCost, destinationBurstTime time.Duration
+	queue    deque[*session]
+	uplink   pacer
+	mappings mappingBudget
+	backoff  dialBackoff
+	// roundTrips are those of the latest handshakes, newest first.
+	roundTrips [3]time.Duration
 }
 
-func (d *dialer) setLimit(rate float64, burst int) {
-	d.destinationCost, d.destinations = 0, pacer{}
-	if rate > 0 {
-		d.destinationCost = getDuration(1, rate)
-	}
-	d.destinationBurstTime = d.destinationCost * time.Duration(max(burst, 1)-1)
+func (d *dialer) setLimit(rate float64, burst int) { d.mappings.setLimit(rate, burst) }
+
+func (d *dialer) recordHandshake(now instant, roundTrip time.Duration) {
+	d.backoff.recordHandshake(now, roundTrip)
+	copy(d.roundTrips[1:], d.roundTrips[:])
+	d.roundTrips[0] = roundTrip
+}
+
+// getFirstTimeout returns the wait for a first handshake response. A delay that all of the latest
+// handshakes had is that of this node's own link, and the next will have it too.
+func (d *dialer) getFirstTimeout() time.Duration {
+	return min(max(firstDialTimeout, slices.Min(d.roundTrips[:])*9/8), presumedDownDialTimeout)
 }
 
 func (d *dialer) getDeadline() instant {
@@ -70,11 +78,11 @@ func (d *dialer) getDeadline() instant {
 		return never
 	}
 	resumeAt := min(d.backoff.resumeAt, d.queue.getFront().dial.queuedAt+maxBackoffWait)
-	return max(d.uplink.next-dialBurstTime, d.destinations.next-d.destinationBurstTime, resumeAt)
+	return max(d.uplink.next-dialBurstTime, d.mappings.getDeadline(), resumeAt)
 }
 
 func (d *dialer) getDelay(now instant) time.Duration {
-	return max(max(d.destinations.next, now)+time.Duration(d.queue.length)*d.destinationCost-d.destinationBurstTime-now, d.backoff.resumeAt-now, 0)
+	return max(d.mappings.getDelay(d.queue.length, now), d.backoff.resumeAt-now, 0)
 }
 
 // SetNewDestinationRate replaces Config.NewDestinationRate and Config.NewDestinationBurst.
@@ -91,8 +99,10 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 	switch {
 	case s == nil:
 	case s.dial != nil:
-		if d := s.dial; !peer.IsPresumedDown && d.timeout > maxDialTimeout {
-			if d.timeout = firstDialTimeout; d.initiation != nil {
+		if d := s.dial; d.isPresumedDown && !peer.IsPresumedDown {
+			d.isPresumedDown = false
+			d.timeout = e.dialer.getFirstTimeout()
+			if d.initiation != nil {
 				s.sendInitiation()
 			}
 		}
@@ -113,8 +123,9 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 		return nil, newUnauthenticatedError(&BusyError{RetryAfter: busyRetryAfter})
 	}
 	s = e.addSession(id, peer.Key, address)
-	s.dial = &dialState{addresses: []netip.AddrPort{address}, queuedAt: e.now, timeout: firstDialTimeout, deadline: never}
+	s.dial = &dialState{addresses: []netip.AddrPort{address}, queuedAt: e.now, timeout: e.dialer.getFirstTimeout(), deadline: never}
 	if peer.IsPresumedDown {
+		s.dial.isPresumedDown = true
 		s.dial.timeout = presumedDownDialTimeout
 	}
 	e.sessionsByKey[peer.Key] = s
@@ -143,8 +154,8 @@ func (e *Endpoint) startDials() {
 		if s.isClosed {
 			continue
 		}
-		d.backoff.suspendDials(e.now)
-		d.destinations.charge(e.now, d.destinationCost)
+		d.backoff.suspendDials(e.now, e.config.Random)
+		d.mappings.recordDial(s.address, e.now)
 		d.uplink.charge(e.now, getDuration(baseDatagramSize, e.uplink.getDialRate())+e.lateness.getLateness(e.now)/latenessPerDial)
 		if err := s.startDial(); err != nil {
 			s.close(fmt.Errorf("dial %v: %w", s.address, err))
@@ -247,7 +258,7 @@ func (e *Endpoint) receiveBusy(datagram []byte) {
 		e.stats.Drops.UnknownSession++
 		return
 	}
-	e.dialer.backoff.recordBusy(e.now)
+	e.dialer.backoff.recordBusy(e.now, e.config.Random)
 	s.close(newUnauthenticatedError(newBusyError(int(binary.BigEndian.Uint16(rest[echoSize:])))))
 }
 
@@ -296,7 +307,7 @@ func (s *session) finishDial(message []byte, source netip.AddrPort, rtt time.Dur
 	if slices.Contains(d.addresses, source) {
 		s.address = source
 	}
-	e.dialer.backoff.recordHandshake(e.now, rtt)
+	e.dialer.recordHandshake(e.now, rtt)
 	s.dial = nil
 	s.establish(peer, value, sending, arriving)
 	s.recovery.rtt.addSample(rtt, 0)

@@ -12,8 +12,8 @@ const (
 	maxMTUProbeLosses = 3
 	// maxLargeLosses is the number of losses at different times, with no large packet acknowledged
 	// in between, after which the path is assumed to have shrunk.
-	maxLargeLosses    = 4
-	mtuMemoryLifetime = time.Minute
+	maxLargeLosses  = 4
+	confirmedMTUTTL = time.Minute
 	// minMTUProbeBacklog keeps a probe from delaying a reply that fits the first flight.
 	minMTUProbeBacklog = amplificationFactor * baseDatagramSize
 )
@@ -61,7 +61,7 @@ func (m *mtuState) handleAck(p *sentPacket, memory *mtuMemory, now instant) {
 	}
 	m.lossCount, m.largestAcked = 0, max(m.largestAcked, p.number)
 	if !m.isConfirmed && (now >= memory.expiresAt || m.index < memory.index) {
-		*memory = mtuMemory{m.index, now + mtuMemoryLifetime}
+		*memory = mtuMemory{m.index, now + confirmedMTUTTL}
 	}
 	m.isConfirmed = true
 }

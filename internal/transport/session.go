@@ -118,7 +118,7 @@ func (s *session) getSnapshot() Session {
 	return Session{
 		Key: s.key, Address: s.address, Types: s.peerTypes, Value: s.value,
 		Inbound: s.isInbound, Validated: s.dial == nil && s.accept == nil,
-		MinRTT: rtt.minimum, SmoothedRTT: rtt.smoothed, LatestRTT: rtt.latest,
+		MinRTT: rtt.minimum, SmoothedRTT: rtt.smoothed, LatestRTT: rtt.latest, OutboundQueueDelay: s.congestion.delay.queue,
 		LastReceived: s.endpoint.epoch.Add(s.lastReceivedAt),
 	}
 }
@@ -197,6 +197,9 @@ func (s *session) updateDeadline() {
 		return
 	}
 	s.reclaimKey()
+	if s.dial == nil && !s.isInbound {
+		e.dialer.mappings.recordTraffic(s.address, e.now)
+	}
 	s.setStalled(s.recovery.probeCount >= silentProbeCount || s.accept != nil && e.now >= s.createdAt+validationDelay)
 	s.recovery.timeoutMargin = e.getTimeoutMargin()
 	e.timers.setDeadline(s, s.getDeadline())
