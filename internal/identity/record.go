@@ -18,7 +18,7 @@ type Record struct {
 	Key PublicKey `cbor:"-"`
 	// Sequence orders the records of one node.
 	Sequence uint64 `cbor:"1,keyasint"`
-	// Address is set only by a node that has confirmed that it is directly reachable.
+	// Address is not set by a node behind NAT.
 	Address netip.AddrPort `cbor:"2,keyasint,omitzero"`
 	// Capabilities has bit t set if the node decodes message type t.
 	Capabilities uint64 `cbor:"3,keyasint"`
@@ -29,6 +29,17 @@ type Record struct {
 	Epoch uint64 `cbor:"6,keyasint,omitempty"`
 	// UplinkRate is the node's measured uplink in bytes per second, or 0 if that is unknown.
 	UplinkRate uint32 `cbor:"7,keyasint,omitempty"`
+	// Alternate is the confirmed address of a dual-stack node in the other family than Address.
+	Alternate netip.AddrPort `cbor:"8,keyasint,omitzero"`
+	// Families are those in which the node can send.
+	Families Families `cbor:"9,keyasint,omitempty"`
+	// NeedsFallback asks the node's neighbors to relay for callers that cannot reach Address.
+	NeedsFallback bool `cbor:"10,keyasint,omitempty"`
+}
+
+// HasAddress reports whether address, which is valid, is one of the node's.
+func (r *Record) HasAddress(address netip.AddrPort) bool {
+	return r.Address == address || r.Alternate == address
 }
 
 // SignedRecord is an encoded Record: public key, signature, then CBOR fields. It is forwarded
@@ -55,8 +66,12 @@ func (s SignedRecord) Decode() (Record, error) {
 	if err := cbor.Unmarshal(s[recordHeaderSize:], &record); err != nil {
 		return Record{}, fmt.Errorf("peer record: %w", err)
 	}
-	if record.Address.Addr().Zone() != "" {
+	address, alternate := record.Address.Addr(), record.Alternate.Addr()
+	if address.Zone() != "" || alternate.Zone() != "" {
 		return Record{}, errors.New("peer record: address has a zone")
+	}
+	if alternate.IsValid() && GetFamily(address)|GetFamily(alternate) != FamilyIPv4|FamilyIPv6 {
+		return Record{}, fmt.Errorf("peer record: alternate address %v requires an address of the other family", alternate)
 	}
 	record.Key = PublicKey(s[:len(PublicKey{})])
 	return record, nil

@@ -2,65 +2,52 @@ package membership
 
 import (
 	"context"
-	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/portmap"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// Reachability says whether other nodes can dial this one.
-type Reachability uint32
-
-// Reachabilities.
+// A router keeps a NAT entry for up to 120 s after its last packet, so there are at most
+// burst + 120 × rate of them: 500 for a storage node, which runs for months behind the same router,
+// and 1,000 for a client, whose uploads contact 25 new nodes per chunk.
 const (
-	// ReachabilityUnknown lasts until a test is conclusive. A storage node uses relays meanwhile.
-	ReachabilityUnknown Reachability = iota
-	ReachabilityDirect
-	ReachabilityNAT
+	nodeDialRate, nodeDialBurst     = 1.5, 320
+	clientDialRate, clientDialBurst = 3, 640
 )
 
-func (r Reachability) String() string { return [...]string{"unknown", "direct", "nat"}[r] }
+// maxAlternateCount bounds the local addresses that are tested as the alternate.
+const maxAlternateCount = 2
 
-// MarshalText implements encoding.TextMarshaler.
-func (r Reachability) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+// GetAddressState returns the conclusion from the latest tests.
+func (s *Service) GetAddressState() AddressState { return *s.state.Load() }
 
-// A router keeps a NAT entry for 30 s after its last packet, so a token bucket holds at most
-// burst + 30 × rate of them: 510 for a storage node, which runs for months behind the same router,
-// and 1,020 for a client, whose uploads contact 25 new nodes per chunk.
-const (
-	nodeDialRate, nodeDialBurst     = 12, 150
-	clientDialRate, clientDialBurst = 24, 300
-)
+// GetReachability returns GetAddressState().Reachability.
+func (s *Service) GetReachability() Reachability { return s.GetAddressState().Reachability }
 
-// GetReachability returns the result of the last test.
-func (s *Service) GetReachability() Reachability { return Reachability(s.reachability.Load()) }
-
-// applyKnownAddress sets an address that needs no test: the operator's, the one that the network
-// file lists for this node, or a loopback address.
+// applyKnownAddress publishes, until the first test, the operator's address, a loopback address, or the
+// one that the network file lists for this node.
 func (s *Service) applyKnownAddress() {
-	for _, peer := range s.Network.Bootstrap {
-		if address, err := netip.ParseAddrPort(peer.Address); err == nil && peer.Key == s.Endpoint.Self.KeyPair.Public() {
-			s.setAddress(address)
-		}
-	}
-	if s.Listen.Addr().IsLoopback() {
-		s.setAddress(s.Listen)
+	addresses := s.bootstrap.listOwnAddresses()
+	if listen := s.Conn.LocalAddress(); listen.Addr().IsLoopback() {
+		addresses = append(addresses, listen)
 	}
 	if s.Advertise.IsValid() {
-		s.setAddress(s.Advertise)
+		addresses = append(addresses, s.Advertise)
 	}
-	s.limitDials(s.GetReachability() != ReachabilityDirect)
-}
-
-func (s *Service) setAddress(address netip.AddrPort) {
-	s.Endpoint.Self.UpdateRecord(func(record *identity.Record) { record.Address = address })
-	if address.IsValid() {
-		s.reachability.Store(uint32(ReachabilityDirect))
+	var state AddressState
+	for _, address := range addresses {
+		s.preferSource(address.Addr())
+		state.Published = address
 	}
+	s.state.Store(&state)
+	s.Endpoint.Self.UpdateRecord(func(record *identity.Record) { record.Address = state.Published })
+	s.limitDials(!state.Published.IsValid())
 }
 
 func (s *Service) limitDials(isTranslated bool) {
@@ -74,76 +61,140 @@ func (s *Service) limitDials(isTranslated bool) {
 	}
 }
 
-// determineReachability decides which address, if any, the node's record has. observed is where
+// determineReachability decides which addresses, if any, the node's record has. observed is where
 // helper sees the node.
 func (s *Service) determineReachability(ctx context.Context, helper wire.Contact, observed netip.AddrPort) {
-	s.observed = observed.Addr()
+	// More hosts have working IPv4 than IPv6, so a record's first address is IPv4 if the network allows.
+	if !observed.Addr().Is4() {
+		if other, pong := s.findIPv4Helper(ctx, helper); pong != nil && pong.Observed.Addr().Is4() {
+			helper, observed = other, pong.Observed
+		}
+	}
+	s.observed = observed
 	isTranslated := !s.isLocalAddress(observed)
 	s.limitDials(isTranslated)
-	if s.Advertise.IsValid() {
-		return
-	}
-	if isTranslated && s.PortMapping && s.mapper == nil && s.isStorageNode() {
+	if isTranslated && s.PortMapping && !s.Advertise.IsValid() && s.mapper == nil && s.isStorageNode() {
 		s.mapper = portmap.Start(portmap.Config{
-			Listen: s.Listen, Observed: observed.Addr(), Bootstrap: s.Network.Bootstrap, Logger: s.Logger,
+			Listen: s.Conn.LocalAddress(), Observed: observed.Addr(), Bootstrap: s.Network.Bootstrap, Random: s.Random, Logger: s.Logger,
 			OnChange: func(external netip.AddrPort) {
 				s.mappedPort.Store(uint32(external.Port()))
 				s.requestRejoin()
 			},
 		})
 	}
-	candidate := netip.AddrPortFrom(observed.Addr(), s.Listen.Port())
-	if port := s.mappedPort.Load(); port != 0 {
-		candidate = netip.AddrPortFrom(observed.Addr(), uint16(port))
-	}
-	verdict := nat.Reachable
-	if !observed.Addr().IsLoopback() || !helper.Address.Addr().IsLoopback() {
-		verdict = nat.Unreachable
-		if s.isStorageNode() || !isTranslated {
-			verdict = nat.TestReachability(ctx, s.Endpoint, helper, candidate.Port())
-		}
-	}
-	if verdict == nat.Inconclusive {
-		// In a small network every peer has been contacted. The last result stands; without one,
-		// an address that is not translated, or is mapped, is most likely reachable.
-		record, _ := s.Endpoint.Self.GetRecord()
-		if s.GetReachability() == ReachabilityNAT && isTranslated && s.mappedPort.Load() == 0 {
-			verdict = nat.Unreachable
-		} else if record.Address == candidate || !isTranslated || s.mappedPort.Load() != 0 {
-			verdict = nat.Reachable
-		}
-	}
-	s.applyVerdict(ctx, verdict, candidate)
+	s.testAddresses(ctx, helper, observed)
 }
 
-func (s *Service) applyVerdict(ctx context.Context, verdict nat.Verdict, candidate netip.AddrPort) {
-	if verdict == nat.Reachable {
-		s.setAddress(candidate)
-		if s.stopAttacher != nil {
-			s.stopAttacher()
-			s.stopAttacher = nil
+// findIPv4Helper pings the IPv4 nodes that source lists. A session that is open on IPv6 rules one out.
+func (s *Service) findIPv4Helper(ctx context.Context, source wire.Contact) (wire.Contact, *wire.Pong) {
+	var peers wire.Peers
+	if s.getFamilies() == identity.FamilyIPv6 || s.Endpoint.Call(ctx, source, &wire.FindNode{Target: s.Endpoint.Self.ID}, &peers) != nil {
+		return wire.Contact{}, nil
+	}
+	return s.pingFirst(ctx, slices.DeleteFunc(peers.Contacts, func(contact wire.Contact) bool {
+		session, _ := s.Endpoint.FindSession(contact.Key)
+		return !contact.Address.Addr().Is4() || session.Address.Addr().Is6() || contact.ID == s.Endpoint.Self.ID
+	}))
+}
+
+// hasMovedTo reports whether observed shows that the node's public address has changed.
+func (s *Service) hasMovedTo(observed netip.AddrPort) bool {
+	if observed.Addr() == s.observed.Addr() || observed.Addr().Is4() != s.observed.Addr().Is4() {
+		return false
+	}
+	return !s.isLocalAddress(observed) || !s.isLocalAddress(s.observed)
+}
+
+func (s *Service) getAddressCandidate() addressCandidate {
+	candidate := addressCandidate{address: netip.AddrPortFrom(s.observed.Addr(), s.Conn.LocalAddress().Port()), isStated: true}
+	listed := s.bootstrap.listOwnAddresses()
+	listedIndex := slices.IndexFunc(listed, func(address netip.AddrPort) bool { return address.Addr() == s.observed.Addr() })
+	switch mappedPort := uint16(s.mappedPort.Load()); {
+	case s.Advertise.IsValid():
+		candidate.address = s.Advertise
+	case mappedPort != 0:
+		candidate.address = netip.AddrPortFrom(s.observed.Addr(), mappedPort)
+	case listedIndex >= 0 && !s.isLocalAddress(s.observed):
+		candidate.address = listed[listedIndex]
+	default:
+		candidate.isStated = listedIndex >= 0
+	}
+	candidate.isTranslated = !s.isLocalAddress(candidate.address)
+	return candidate
+}
+
+// testAddresses tests the node's addresses, and updates its record and its use of relays.
+func (s *Service) testAddresses(ctx context.Context, helper wire.Contact, observed netip.AddrPort) {
+	candidate := s.getAddressCandidate()
+	test := nat.ReachabilityTest{
+		Endpoint: s.Endpoint, Address: candidate.address, Helper: helper, Observed: observed.Addr(),
+		Region: s.makeRandomID(0), Expected: s.history.getExpected(candidate.address),
+	}
+	var verdict nat.Verdict
+	switch {
+	case candidate.address.Addr().IsLoopback() && helper.Address.Addr().IsLoopback():
+		verdict = nat.Reachable
+	case candidate.isTranslated && !s.isStorageNode():
+		verdict = nat.Unreachable
+	default:
+		verdict = test.Run(ctx)
+	}
+	state, delay := s.history.addVerdict(candidate, verdict)
+	var alternate netip.AddrPort
+	if state.Published.IsValid() && s.isStorageNode() {
+		alternate = s.findAlternate(ctx, test)
+	}
+	s.nextTestAt = time.Now().Add(delay)
+	if previous := s.state.Swap(&state); state.Lost.IsValid() && !previous.Lost.IsValid() {
+		s.Logger.Warn("peers cannot reach the node's address; it uses relays", "address", state.Lost)
+	}
+	isConfirmed := state.Reachability == ReachabilityDirect
+	s.Endpoint.Self.UpdateRecord(func(record *identity.Record) {
+		record.Address = state.Published
+		record.Alternate = alternate
+		record.NeedsFallback = state.Published.IsValid() && (candidate.isTranslated || !isConfirmed)
+	})
+	s.setAttaching(ctx, s.isStorageNode() && !isConfirmed && (candidate.isTranslated || !state.Published.IsValid()))
+}
+
+// findAlternate returns a reachable address of the other family than that of test, or the zero value.
+// The present one stays until a test refutes it: few probers may have its family.
+func (s *Service) findAlternate(ctx context.Context, test nat.ReachabilityTest) netip.AddrPort {
+	record, _ := s.Endpoint.Self.GetRecord()
+	for _, address := range s.listAlternateCandidates(test.Address, record.Alternate) {
+		test.Address = address
+		test.Expected = nat.Reachable // No mapping can admit a new port, so one answered ping is proof.
+		if verdict := test.Run(ctx); verdict == nat.Reachable || verdict == nat.Inconclusive && address == record.Alternate {
+			s.preferSource(address.Addr())
+			return address
 		}
-		return
 	}
-	s.setAddress(netip.AddrPort{})
-	s.reachability.Store(uint32(ReachabilityUnknown))
-	if verdict == nat.Unreachable {
-		s.reachability.Store(uint32(ReachabilityNAT))
+	return netip.AddrPort{}
+}
+
+// listAlternateCandidates returns local addresses of the same scope as primary, and of the other family.
+func (s *Service) listAlternateCandidates(primary, preferred netip.AddrPort) (candidates []netip.AddrPort) {
+	for _, local := range s.listLocalAddresses() {
+		address := netip.AddrPortFrom(local, s.Conn.LocalAddress().Port())
+		hasSameScope := rpc.IsDialable(address, primary.Addr()) && rpc.IsDialable(primary, local)
+		switch {
+		case !hasSameScope || local.IsLoopback() || local.Is4() == primary.Addr().Is4():
+		case address == preferred:
+			candidates = slices.Insert(candidates, 0, address)
+		default:
+			candidates = append(candidates, address)
+		}
 	}
-	if s.stopAttacher == nil && s.isStorageNode() {
+	return candidates[:min(len(candidates), maxAlternateCount)]
+}
+
+func (s *Service) setAttaching(ctx context.Context, isAttaching bool) {
+	switch {
+	case isAttaching && s.stopAttacher == nil:
 		ctx, s.stopAttacher = context.WithCancel(ctx)
 		s.workers.Go(func() { s.attacher.Run(ctx) })
+	case !isAttaching && s.stopAttacher != nil:
+		s.stopAttacher()
+		s.stopAttacher = nil
 	}
-}
-
-// isLocalAddress reports whether observed is the socket's own address, so nothing translates it.
-func (s *Service) isLocalAddress(observed netip.AddrPort) bool {
-	if !s.Listen.Addr().IsUnspecified() || observed.Port() != s.Listen.Port() {
-		return observed == s.Listen
-	}
-	addresses, _ := net.InterfaceAddrs() // Without them the reachability test decides.
-	return slices.ContainsFunc(addresses, func(address net.Addr) bool {
-		prefix, err := netip.ParsePrefix(address.String())
-		return err == nil && prefix.Addr().Unmap() == observed.Addr()
-	})
 }

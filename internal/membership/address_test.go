@@ -4,21 +4,93 @@ import (
 	"net/netip"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/nat"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 func TestRemotePeerCannotAssignALoopbackAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		links := netem.NewTestNetwork(t)
-		endpoint, own := startEndpoint(t, links)
-		remote, helper := startEndpoint(t, links)
-		endpoint.Serve()
-		remote.Serve()
-		service := &Service{Config: Config{Endpoint: endpoint, Listen: own.Address}}
-		service.determineReachability(t.Context(), helper, netip.MustParseAddrPort("127.0.0.1:1"))
-		if record, _ := endpoint.Self.GetRecord(); record.Address.IsValid() {
+		network := newTestNetwork(t, 1, 4, 2)
+		node := network.nodes[3]
+		service := New(node.Config)
+		helper, _ := node.Endpoint.Table.Find(network.nodes[0].getID())
+		service.determineReachability(t.Context(), helper.Contact, netip.MustParseAddrPort("127.0.0.1:1"))
+		t.Cleanup(service.workers.Wait)
+		if record, _ := node.Endpoint.Self.GetRecord(); record.Address.IsValid() {
 			t.Errorf("the node advertises %v, expected no address", record.Address)
 		}
 	})
+}
+
+func TestNodeWithoutPeersIsNotReachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 3, 1, 1)
+		if actual := network.nodes[0].GetReachability(); actual != ReachabilityUnknown {
+			t.Errorf("the only node's reachability is %v, expected unknown", actual)
+		}
+		var last *testNode
+		for range 6 {
+			last = network.start(network.createNode(netem.NATNone))
+			time.Sleep(5 * time.Second)
+		}
+		waitUntil(t, time.Second, "the last node is reachable", func() bool { return last.GetReachability() == ReachabilityDirect })
+		last.host.SetPartition(netem.Partition{Inbound: true})
+		waitUntil(t, 30*time.Second, "its reachability is unknown", func() bool { return last.GetReachability() == ReachabilityUnknown })
+	})
+}
+
+func TestNeighborsRelayForAnUnconfirmedAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 3, 3, 1)
+		target, reader := network.nodes[2], network.createNode(netem.NATStrict)
+		readerAddress := reader.host.GetPublicAddress()
+		target.host.SetPartition(netem.Partition{Inbound: true, Contains: func(peer netip.Addr) bool { return peer == readerAddress }})
+		reader.isClient = true
+		network.start(reader)
+		route, err := reader.Finder.Resolve(t.Context(), target.getID(), nil)
+		if err != nil || route.Via == nil {
+			t.Fatalf("route %+v and error %v, expected a relay", route, err)
+		}
+		// The target has no handler for GET. A relay without a route would say so.
+		if err := reader.Endpoint.Call(t.Context(), route, &wire.Get{}, &wire.Data{}); !rpc.IsRejected(err, wire.ReasonUnsupported) {
+			t.Errorf("error %v, expected the target's rejection", err)
+		}
+	})
+}
+
+func TestVerdictHistory(t *testing.T) {
+	address := netip.MustParseAddrPort("192.0.2.1:4747")
+	public, translated := addressCandidate{address: address}, addressCandidate{address: address, isTranslated: true}
+	stated := addressCandidate{address: address, isTranslated: true, isStated: true}
+	direct, lost := AddressState{Reachability: ReachabilityDirect, Published: address}, AddressState{Reachability: ReachabilityNAT, Lost: address}
+	for name, test := range map[string]struct {
+		candidate addressCandidate
+		verdicts  []nat.Verdict
+		expected  AddressState
+		delay     time.Duration
+	}{
+		"untested public address": {public, []nat.Verdict{nat.Inconclusive}, AddressState{Published: address}, minTestInterval},
+		"untested NAT":            {translated, []nat.Verdict{nat.Inconclusive}, AddressState{}, minTestInterval},
+		"public address":          {public, []nat.Verdict{nat.Reachable}, direct, testInterval},
+		"port forward":            {translated, []nat.Verdict{nat.Reachable}, direct, forwardTestInterval},
+		"lost port forward":       {translated, []nat.Verdict{nat.Reachable, nat.Unreachable}, lost, forwardTestInterval},
+		"wrong stated address":    {stated, []nat.Verdict{nat.Unreachable}, lost, forwardTestInterval},
+		"one inconclusive test":   {translated, []nat.Verdict{nat.Reachable, nat.Inconclusive}, direct, minTestInterval},
+		"expired success":         {translated, []nat.Verdict{nat.Reachable, nat.Inconclusive, nat.Inconclusive}, AddressState{Published: address}, 2 * minTestInterval},
+		"NAT stays":               {translated, []nat.Verdict{nat.Unreachable, nat.Inconclusive, nat.Inconclusive}, AddressState{Reachability: ReachabilityNAT}, 2 * minTestInterval},
+	} {
+		var history verdictHistory
+		var state AddressState
+		var delay time.Duration
+		for _, verdict := range test.verdicts {
+			state, delay = history.addVerdict(test.candidate, verdict)
+		}
+		if state != test.expected || delay != test.delay {
+			t.Errorf("%s: state %+v and delay %v, expected %+v and %v", name, state, delay, test.expected, test.delay)
+		}
+	}
 }

@@ -4,90 +4,125 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-const (
-	// peersFileName holds peersFormatVersion, then a list of contacts in their wire format.
-	peersFileName      = "peers.bin"
-	peersFormatVersion = 1
-)
+// resolveInterval is how often a node that is out of contact resolves a host name again.
+const resolveInterval = 15 * time.Second
 
-// loadBootstrapPeers gives the finder the network file's peers and the remembered ones. resolved
-// has the addresses of host names.
-func (s *Service) loadBootstrapPeers(resolved map[string][]netip.AddrPort) {
-	var contacts wire.Contacts
-	if s.isStorageNode() {
-		// The file is only a hint, so one that is missing or damaged is ignored.
-		if data, err := disk.ReadFile(s.FS, filepath.Join(s.Directory, peersFileName)); err == nil && len(data) > 0 && data[0] == peersFormatVersion {
-			_ = contacts.UnmarshalBinary(data[1:])
+// Resolver is the part of net.Resolver that resolves the names of bootstrap peers.
+type Resolver interface {
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+// bootstrapPeers are the nodes to ask when the routing table is not enough.
+type bootstrapPeers struct {
+	self identity.NodeID
+
+	mu sync.Mutex
+	// listed has, for each peer of the network file, a contact for each of its addresses.
+	listed     [][]wire.Contact
+	remembered []wire.Contact
+}
+
+// listOwnAddresses returns the addresses that the network file gives for this node.
+func (b *bootstrapPeers) listOwnAddresses() (addresses []netip.AddrPort) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, contact := range slices.Concat(b.listed...) {
+		if contact.ID == b.self {
+			addresses = append(addresses, contact.Address)
 		}
 	}
-	for _, peer := range s.Network.Bootstrap {
-		addresses := resolved[peer.Address]
+	return addresses
+}
+
+func newBootstrapContact(key identity.PublicKey, address netip.Addr, port uint16) wire.Contact {
+	return wire.Contact{Key: key, ID: key.ID(), Address: netip.AddrPortFrom(address.Unmap(), port), Weight: 1}
+}
+
+// loadBootstrapPeers takes the remembered peers, and those that the network file lists by address.
+func (s *Service) loadBootstrapPeers() {
+	b := &s.bootstrap
+	b.self = s.Endpoint.Self.ID
+	b.remembered = s.loadRememberedPeers()
+	b.listed = make([][]wire.Contact, len(s.Network.Bootstrap))
+	for index, peer := range s.Network.Bootstrap {
 		if address, err := netip.ParseAddrPort(peer.Address); err == nil {
-			addresses = []netip.AddrPort{address}
-		}
-		for _, address := range addresses {
-			address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
-			contacts = append(contacts, wire.Contact{Key: peer.Key, ID: peer.Key.ID(), Address: address, Weight: 1})
+			b.listed[index] = []wire.Contact{newBootstrapContact(peer.Key, address.Addr(), address.Port())}
 		}
 	}
-	s.Finder.SetBootstrapPeers(slices.DeleteFunc(contacts, func(contact wire.Contact) bool { return contact.ID == s.Endpoint.Self.ID }))
+	s.updateBootstrapPeers()
 }
 
-// resolveBootstrapPeers keeps the addresses of bootstrap peers that are given by name up to date.
-func (s *Service) resolveBootstrapPeers(ctx context.Context) {
-	named := slices.DeleteFunc(slices.Clone(s.Network.Bootstrap), func(peer identity.BootstrapPeer) bool {
-		_, err := netip.ParseAddrPort(peer.Address)
-		return err == nil
+// updateBootstrapPeers gives the finder the bootstrap peers that this node can dial.
+func (s *Service) updateBootstrapPeers() {
+	b := &s.bootstrap
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s.Finder.SetBootstrapPeers(s.selectDialable(append(slices.Concat(b.listed...), b.remembered...)))
+}
+
+func (s *Service) selectDialable(contacts []wire.Contact) []wire.Contact {
+	families := s.getFamilies()
+	return slices.DeleteFunc(slices.Clone(contacts), func(contact wire.Contact) bool {
+		return contact.ID == s.Endpoint.Self.ID || !families.Contains(contact.Address.Addr())
 	})
-	for resolved := make(map[string][]netip.AddrPort); len(named) > 0; {
-		for _, peer := range named {
-			host, portText, _ := net.SplitHostPort(peer.Address) // The network file has been validated.
-			port, _ := strconv.ParseUint(portText, 10, 16)
-			addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-			if err != nil {
-				s.Logger.Warn("cannot resolve a bootstrap peer", "address", peer.Address, "error", err)
-				continue
-			}
-			resolved[peer.Address] = nil
-			for _, address := range addresses {
-				resolved[peer.Address] = append(resolved[peer.Address], netip.AddrPortFrom(address, uint16(port)))
-			}
-			s.loadBootstrapPeers(resolved)
-		}
-		// Names matter only to a node that is out of contact.
-		for isWaiting := true; isWaiting; isWaiting = s.IsJoined() {
-			if !rpc.Sleep(ctx, 15*time.Second) {
-				return
-			}
-		}
+}
+
+// findFirstPeer pings candidates unless a peer answers the node's first requests. Those try a few
+// bootstrap peers at a time, and go on with whichever enters the table.
+func (s *Service) findFirstPeer(ctx context.Context, candidates []wire.Contact) {
+	if rpc.Sleep(ctx, minHedgeDelay) && s.Endpoint.Table.CountLive() == 0 {
+		s.pingFirst(ctx, candidates)
 	}
 }
 
-// rememberPeers saves live peers, always-on ones first, so that the node can rejoin after a
-// restart without the network file's peers.
-func (s *Service) rememberPeers() {
-	if !s.isStorageNode() {
+// startResolvers resolves all host names at once, so that one that hangs delays no other.
+func (s *Service) startResolvers(ctx context.Context) {
+	for index, peer := range s.Network.Bootstrap {
+		if _, err := netip.ParseAddrPort(peer.Address); err == nil {
+			continue
+		}
+		s.workers.Go(func() {
+			s.resolveBootstrapPeer(ctx, index)
+			for rpc.Sleep(ctx, resolveInterval) {
+				if !s.IsJoined() {
+					s.resolveBootstrapPeer(ctx, index)
+				}
+			}
+		})
+	}
+}
+
+func (s *Service) resolveBootstrapPeer(ctx context.Context, index int) {
+	peer := s.Network.Bootstrap[index]
+	host, portText, _ := net.SplitHostPort(peer.Address) // The network file has been validated.
+	port, _ := strconv.ParseUint(portText, 10, 16)
+	addresses, err := s.Resolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		if ctx.Err() == nil {
+			s.Logger.Warn("cannot resolve a bootstrap peer", "address", peer.Address, "error", err)
+		}
 		return
 	}
-	contacts := s.Endpoint.Table.SampleContacts(wire.MaxContacts/2, func(peer routing.Peer) bool { return peer.IsLive() && peer.AlwaysOn })
-	contacts = append(contacts, s.Endpoint.Table.SampleContacts(wire.MaxContacts-len(contacts), func(peer routing.Peer) bool { return peer.IsLive() && !peer.AlwaysOn })...)
-	if len(contacts) == 0 {
-		return
+	var contacts []wire.Contact
+	for _, address := range addresses {
+		contacts = append(contacts, newBootstrapContact(peer.Key, address, uint16(port)))
+		if peer.Key == s.Endpoint.Self.KeyPair.Public() && !s.Advertise.IsValid() {
+			s.preferSource(address.Unmap())
+		}
 	}
-	data, _ := wire.Contacts(contacts).MarshalBinary()
-	if err := disk.WriteFileAtomic(s.FS, filepath.Join(s.Directory, peersFileName), append([]byte{peersFormatVersion}, data...)); err != nil {
-		s.Logger.Warn("cannot save known peers", "error", err)
-	}
+	s.bootstrap.mu.Lock()
+	s.bootstrap.listed[index] = contacts
+	s.bootstrap.mu.Unlock()
+	s.updateBootstrapPeers()
+	s.findFirstPeer(ctx, s.selectDialable(contacts))
 }

@@ -32,9 +32,11 @@ type testNetwork struct {
 
 type testNode struct {
 	*Service
-	host *netem.Host
-	key  identity.KeyPair
-	stop func()
+	host     *netem.Host
+	key      identity.KeyPair
+	isClient bool
+	relay    *nat.Relay
+	stop     func()
 }
 
 // newTestNetwork starts nodeCount reachable nodes, of which the first bootstrapCount are listed.
@@ -73,10 +75,9 @@ func (node *testNode) hasLive(other *testNode) bool {
 	return isKnown && peer.IsLive()
 }
 
-// start runs node as a storage node, unless an option clears Config.Directory.
 func (n *testNetwork) start(node *testNode, options ...func(*Config)) *testNode {
 	config := Config{
-		Network: n.file, Listen: node.host.LocalAddress(), FS: disk.OS, Directory: n.t.TempDir(),
+		Network: n.file, Conn: node.host, FS: disk.OS, Directory: n.t.TempDir(),
 		IsIdle: func() bool { return true }, OnPong: func(context.Context, wire.Contact, *wire.Pong) {},
 		Random: rand.New(rand.NewPCG(1, uint64(slices.Index(n.nodes, node)))), Logger: slog.New(slog.DiscardHandler),
 	}
@@ -84,7 +85,7 @@ func (n *testNetwork) start(node *testNode, options ...func(*Config)) *testNode 
 		option(&config)
 	}
 	record := identity.Record{Capabilities: uint64(wire.GetTypes(n.version))}
-	if config.Directory != "" {
+	if !node.isClient {
 		record.Weight = 1
 		record.Epoch = uint64(time.Now().UnixMicro())
 	}
@@ -100,11 +101,11 @@ func (n *testNetwork) start(node *testNode, options ...func(*Config)) *testNode 
 	config.Endpoint = endpoint
 	config.Finder = lookup.NewFinder(endpoint)
 	node.Service = New(config)
-	relay := nat.NewRelay(endpoint)
+	node.relay = nat.NewRelay(endpoint)
 	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPingWith(request, ping, wire.Pong{}) })
 	rpc.Handle(endpoint, func(request *rpc.Request, findNode *wire.FindNode) {
 		closest := table.FindClosest(routing.Query{Target: findNode.Target, After: findNode.After, Count: routing.NeighborhoodSize})
-		request.Reply(&wire.Peers{Contacts: append(closest, relay.ListAttached(findNode.Target, 4)...)})
+		request.Reply(&wire.Peers{Contacts: append(closest, node.relay.ListAttached(findNode.Target, 4)...)})
 	})
 	endpoint.Serve()
 

@@ -88,14 +88,14 @@ func TestMeasureTableSync(t *testing.T) {
 func measureTableSync(t *testing.T, nodeCount int) {
 	const measuredTime = 15 * time.Minute
 	links := netem.NewTestNetwork(t)
-	follower, _ := startEndpoint(t, links)
+	follower, followerContact := startEndpoint(t, links)
 	var sources []*rpc.Endpoint
 	for range 4 {
 		source, contact := startEndpoint(t, links)
 		source.Self.UpdateRecord(func(record *identity.Record) {
 			record.Address, record.Weight, record.Capabilities = contact.Address, 1, uint64(wire.GetTypes(3))
 		})
-		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: source, Directory: t.TempDir()}})
+		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: source}})
 		source.Serve()
 		record, signed := source.Self.GetRecord()
 		follower.Table.ReportAlive(record, signed, 0)
@@ -109,8 +109,8 @@ func measureTableSync(t *testing.T, nodeCount int) {
 	runChurn(measuredTime, homeNodes, sources)
 
 	ctx, cancel := context.WithCancel(t.Context())
-	service := &Service{Config: Config{Random: newRandom(), Endpoint: follower, Directory: t.TempDir()}}
-	service.reachability.Store(uint32(ReachabilityDirect))
+	service := &Service{Config: Config{Random: newRandom(), Endpoint: follower}}
+	follower.Self.UpdateRecord(func(record *identity.Record) { record.Address = followerContact.Address })
 	sync := newTableSync(service)
 	follower.Serve()
 	if err := sync.fetchWholeTable(ctx); err != nil {

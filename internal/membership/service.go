@@ -3,9 +3,12 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -18,6 +21,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/portmap"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/udp"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -41,16 +45,20 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	Finder   *lookup.Finder
 	Network  *identity.Network
-	// Listen is the socket's address, and Advertise the public one if the operator states it.
-	Listen, Advertise netip.AddrPort
-	PortMapping       bool
-	// FS and Directory are where peers are remembered. A client has no Directory.
+	// Conn is the endpoint's socket.
+	Conn udp.Conn
+	// Advertise is the public address, if the operator states it.
+	Advertise   netip.AddrPort
+	PortMapping bool
+	// FS and Directory are where peers are remembered. A client may have no Directory.
 	FS        disk.FS
 	Directory string
 	// IsIdle reports whether no download is in progress.
 	IsIdle func() bool
 	// OnPong receives every answer to a maintenance ping.
 	OnPong func(context.Context, wire.Contact, *wire.Pong)
+	// Resolver defaults to that of the system.
+	Resolver Resolver
 	// Random is used only by this service.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -62,12 +70,17 @@ type Service struct {
 	attacher  nat.Attacher
 	tableSync *tableSync // Nil before version 3.
 
+	bootstrap bootstrapPeers
+
 	isJoined     atomic.Bool
-	reachability atomic.Uint32
+	state        atomic.Pointer[AddressState]
 	mappedPort   atomic.Uint32
+	interfaceMTU atomic.Int32
 	rejoin       chan struct{}
 
-	observed          netip.Addr // The public address at the last join.
+	observed          netip.AddrPort // The public address at the last join.
+	history           verdictHistory
+	nextTestAt        time.Time
 	announcedSequence uint64
 	mapper            *portmap.Mapper
 	stopAttacher      context.CancelFunc
@@ -77,6 +90,7 @@ type Service struct {
 // New gives the finder its bootstrap peers, so lookups work before Run has joined.
 func New(config Config) *Service {
 	config.Random = rand.New(&lockedSource{source: config.Random})
+	config.Resolver = cmp.Or[Resolver](config.Resolver, net.DefaultResolver)
 	s := &Service{
 		Config: config, rejoin: make(chan struct{}, 1),
 		attacher: nat.Attacher{Endpoint: config.Endpoint, Finder: config.Finder},
@@ -84,7 +98,8 @@ func New(config Config) *Service {
 	if config.Endpoint.Version >= 3 {
 		s.tableSync = newTableSync(s)
 	}
-	s.loadBootstrapPeers(nil)
+	s.loadBootstrapPeers()
+	s.inspectInterfaces()
 	s.applyKnownAddress()
 	return s
 }
@@ -95,7 +110,10 @@ func (s *Service) IsJoined() bool { return s.isJoined.Load() }
 // CountRelays returns the number of relays of a node behind NAT.
 func (s *Service) CountRelays() int { return s.attacher.CountRelays() }
 
-func (s *Service) isStorageNode() bool { return s.Directory != "" }
+func (s *Service) isStorageNode() bool {
+	record, _ := s.Endpoint.Self.GetRecord()
+	return record.Weight > 0
+}
 
 // requestRejoin makes the node introduce itself to its neighbors again.
 func (s *Service) requestRejoin() { rpc.Signal(s.rejoin) }
@@ -104,7 +122,11 @@ func (s *Service) requestRejoin() { rpc.Signal(s.rejoin) }
 func (s *Service) Run(ctx context.Context) {
 	defer s.workers.Wait()
 	defer func() { s.mapper.Close() }()
-	s.workers.Go(func() { s.resolveBootstrapPeers(ctx) })
+	s.startResolvers(ctx)
+	if !s.isStorageNode() {
+		defer s.rememberPeers()
+		s.workers.Go(func() { s.findFirstPeer(ctx, s.Finder.SampleBootstrapPeers(math.MaxInt)) })
+	}
 	for startTime := time.Now(); !s.isStorageNode() && rpc.Sleep(ctx, minClientAge); {
 		if s.IsIdle() || time.Since(startTime) > maxClientAge {
 			break
@@ -125,6 +147,7 @@ func (s *Service) Run(ctx context.Context) {
 			s.watch(ctx)
 			continue
 		}
+		s.state.Store(new(AddressState))
 		// The first node of a network is alone until others join it.
 		s.isJoined.Store(len(s.Finder.SampleBootstrapPeers(1)) == 0 && s.isStorageNode() && len(s.Network.Bootstrap) <= 1)
 		rpc.Sleep(ctx, s.addJitter(retryDelay))
@@ -135,8 +158,9 @@ func (s *Service) Run(ctx context.Context) {
 // join introduces the node to its neighbors. It returns false if no peer answers.
 func (s *Service) join(ctx context.Context) bool {
 	self, table := s.Endpoint.Self, s.Endpoint.Table
+	s.inspectInterfaces()
 	candidates := s.Endpoint.Table.SampleContacts(4, routing.Peer.IsLive)
-	candidates = append(candidates, s.Finder.SampleBootstrapPeers(wire.MaxContacts)...)
+	candidates = append(candidates, s.Finder.SampleBootstrapPeers(math.MaxInt)...)
 	helper, pong := s.pingFirst(ctx, append(candidates, s.Endpoint.Table.SampleContacts(16, isSilent)...))
 	if pong == nil {
 		return false
@@ -174,9 +198,6 @@ func (s *Service) watch(ctx context.Context) {
 		interval = checkInterval
 	}
 	rejoinAt := time.Now().Add(s.addJitter(rejoinInterval))
-	if s.GetReachability() == ReachabilityUnknown {
-		rejoinAt = time.Now().Add(2 * interval)
-	}
 	for checkCount := 0; time.Now().Before(rejoinAt); checkCount++ {
 		dueAt := time.Now().Add(s.addJitter(interval))
 		select {
@@ -206,13 +227,20 @@ func (s *Service) watch(ctx context.Context) {
 	}
 }
 
-// checkContact reports whether a neighbor answers, and still sees this node at the same address.
+// checkContact reports whether a neighbor answers, and still sees this node at the same address. It
+// repeats the reachability test when that is due.
 func (s *Service) checkContact(ctx context.Context) bool {
 	neighbors := s.Endpoint.Table.FindClosest(routing.Query{Target: s.Endpoint.Self.ID, Count: routing.NeighborhoodSize / 2})
 	// Two processes with one identity prefer the same few neighbors, which tell them of each other.
 	s.Random.Shuffle(min(len(neighbors), nat.RelayCount), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
-	_, pong := s.pingFirst(ctx, neighbors)
-	return pong != nil && pong.Observed.Addr() == s.observed
+	helper, pong := s.pingFirst(ctx, neighbors)
+	if pong == nil || s.hasMovedTo(pong.Observed) {
+		return false
+	}
+	if s.isStorageNode() && time.Now().After(s.nextTestAt) {
+		s.testAddresses(ctx, helper, pong.Observed)
+	}
+	return true
 }
 
 // announceRecord sends the node's record to neighbors, whose open sessions have an older one.

@@ -87,7 +87,9 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 	request.Go(func() {
 		var changes wire.TableChanges
 		if since.IsZero() {
-			changes.Snapshot = table.GetSnapshot()
+			// A storage node passes alternate addresses on. A client needs them only without IPv4.
+			caller := rpc.GetRecord(request.Session)
+			changes.Snapshot = table.GetSnapshot(caller.Weight > 0 || caller.Families == identity.FamilyIPv6)
 		} else {
 			changes = table.ListChanges(since)
 			changes.Records = omitKnown(changes.Records, message.Known)
@@ -128,7 +130,7 @@ func (s *tableSync) listKnown(maxAge time.Duration) (tags []byte) {
 
 // countPartners returns how many partners the node needs now.
 func (s *tableSync) countPartners() int {
-	if s.service.isStorageNode() && s.service.GetReachability() == ReachabilityDirect {
+	if s.service.isStorageNode() && s.service.hasAddress() {
 		return partnerCount
 	}
 	return 1
@@ -233,7 +235,7 @@ func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire
 		endpoint.Table.MergeSnapshot(changes.Snapshot, isUsable)
 	}
 	for _, signed := range changes.Records {
-		if record, err := signed.Decode(); err == nil && isUsable(wire.Contact{Weight: record.Weight, Address: record.Address}) {
+		if record, err := signed.Decode(); err == nil && record.Weight > 0 && rpc.IsRecordDialable(&record, response.Session.Address.Addr()) {
 			endpoint.Table.MergeRecord(endpoint.Self.Network, record, signed)
 		}
 	}

@@ -20,7 +20,7 @@ func newRandom() *rand.Rand { return rand.New(&lockedSource{source: rand.NewPCG(
 
 func startEndpoint(t *testing.T, links *netem.TestNetwork) (*rpc.Endpoint, wire.Contact) {
 	host := links.MustAddHost(netem.HostConfig{Link: netem.NewLink(2e6, 2e6, 40*time.Millisecond, 0)})
-	self := rpc.NewSelf(identity.NetworkID{}, identity.GenerateKeyPair(), identity.Record{}, time.Now())
+	self := rpc.NewSelf(identity.NetworkID{}, identity.GenerateKeyPair(), identity.Record{Weight: 1}, time.Now())
 	endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, routing.WideBucketWidth), 3, transport.Config{Conn: host})
 	if err != nil {
 		t.Fatal(err)
@@ -34,7 +34,7 @@ func TestQueuedTableChangesAreBounded(t *testing.T) {
 		links := netem.NewTestNetwork(t)
 		server, contact := startEndpoint(t, links)
 		caller, _ := startEndpoint(t, links)
-		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: server, Directory: t.TempDir()}})
+		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: server}})
 		server.Serve()
 		caller.Serve()
 		for range 1000 {
@@ -65,7 +65,7 @@ func TestPullLeavesOutKnownRecordsAndCarriesSilence(t *testing.T) {
 		links := netem.NewTestNetwork(t)
 		server, contact := startEndpoint(t, links)
 		caller, _ := startEndpoint(t, links)
-		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: server, Directory: t.TempDir()}})
+		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: server}})
 		server.Serve()
 		caller.Serve()
 		nodes := makeListedNodes(100)

@@ -2,7 +2,6 @@ package nat
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,8 @@ const (
 	// keepaliveInterval is below the shortest NAT timeouts reported, and is how soon a lost relay
 	// is noticed.
 	keepaliveInterval = 5 * time.Second
-	attachTimeout     = 2500 * time.Millisecond
+	// minAttachHedgeDelay allows for a lost packet before a farther node is asked too.
+	minAttachHedgeDelay = 700 * time.Millisecond
 	// relayLookupInterval is how often the relays are compared with the closest nodes.
 	relayLookupInterval = 2 * time.Minute
 )
@@ -31,6 +31,7 @@ type Attacher struct {
 	Finder   *lookup.Finder
 
 	relayCount atomic.Int32
+	calls      sync.WaitGroup
 }
 
 // CountRelays returns the number of relays that accepted the last keepalive.
@@ -38,50 +39,31 @@ func (a *Attacher) CountRelays() int { return int(a.relayCount.Load()) }
 
 // Run maintains the relays until ctx ends.
 func (a *Attacher) Run(ctx context.Context) {
+	defer a.calls.Wait()
 	defer a.relayCount.Store(0)
 	self := a.Endpoint.Self.ID
-	var relays []wire.Contact
-	for lookupAt := time.Now(); ; {
+	// The nodes that answer a lookup enter the table.
+	findNeighbors := func() { _, _ = a.Finder.FindClosest(ctx, self, routing.NeighborhoodSize) }
+	findNeighbors()
+	for lookupAt := time.Now().Add(relayLookupInterval); ctx.Err() == nil; {
 		startTime := time.Now()
 		candidates := a.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: routing.NeighborhoodSize})
-		if startTime.After(lookupAt) || len(relays) < RelayCount && len(candidates) < routing.NeighborhoodSize {
-			if neighborhood, err := a.Finder.FindClosest(ctx, self, routing.NeighborhoodSize); err == nil {
-				candidates, lookupAt = neighborhood.Closest, startTime.Add(relayLookupInterval)
-			}
+		a.relayCount.Store(int32(len(a.attach(ctx, candidates))))
+		if startTime.After(lookupAt) || a.CountRelays() < RelayCount {
+			lookupAt = startTime.Add(relayLookupInterval)
+			a.calls.Go(findNeighbors)
 		}
-		relays = nil
-		for len(relays) < RelayCount && len(candidates) > 0 && ctx.Err() == nil {
-			count := min(RelayCount-len(relays), len(candidates))
-			relays, candidates = append(relays, a.attach(ctx, candidates[:count])...), candidates[count:]
-			// The first relays must not expire while replacements for the others are tried.
-			if time.Since(startTime) > keepaliveInterval {
-				break
-			}
-		}
-		if a.relayCount.Store(int32(len(relays))); len(relays) < RelayCount && len(candidates) > 0 {
-			lookupAt = startTime
-		}
-		if !rpc.Sleep(ctx, keepaliveInterval-time.Since(startTime)) || ctx.Err() != nil {
-			return
-		}
+		rpc.Sleep(ctx, keepaliveInterval-time.Since(startTime))
 	}
 }
 
-// attach returns the candidates that accept this node.
+// attach returns the first RelayCount candidates that accept this node. It takes at most
+// keepaliveInterval, so that the first relays do not expire while others are tried.
 func (a *Attacher) attach(ctx context.Context, candidates []wire.Contact) []wire.Contact {
-	callCtx, cancel := context.WithTimeout(ctx, attachTimeout)
+	roundCtx, cancel := context.WithTimeout(ctx, keepaliveInterval)
 	defer cancel()
-	accepted := make([]wire.Contact, len(candidates))
-	var calls sync.WaitGroup
-	for index, candidate := range candidates {
-		calls.Go(func() {
-			if a.Endpoint.Call(callCtx, candidate, &wire.Attach{}, &wire.Accept{}) == nil {
-				accepted[index] = candidate
-			} else if callCtx.Err() != nil && ctx.Err() == nil {
-				a.Endpoint.Table.ReportSilent(candidate.ID)
-			}
-		})
-	}
-	calls.Wait()
-	return slices.DeleteFunc(accepted, func(contact wire.Contact) bool { return !contact.HasRoute() })
+	options := rpc.HedgeOptions{Count: RelayCount, Delay: a.Endpoint.GetHedgeDelay(candidates, minAttachHedgeDelay), Workers: &a.calls}
+	return rpc.Hedge(roundCtx, candidates, options, func(candidate wire.Contact) (wire.Contact, error) {
+		return candidate, a.Endpoint.Call(ctx, candidate, &wire.Attach{}, &wire.Accept{})
+	})
 }

@@ -2,24 +2,22 @@ package nat
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"net/netip"
+	"slices"
+	"sync"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// dialBackTimeout is how long a prober waits for the answer to its ping.
-	dialBackTimeout = 2 * time.Second
-	// dialBackCost is a DIAL_BACK's share of the relay's gate: it allows 12 at once per caller.
-	dialBackCost = chunk.MaxSize / 4
-	proberCount  = 4
-	// proberQuarantine outlasts the NAT mapping that an earlier contact may have left.
-	proberQuarantine = 10 * time.Minute
+	proberCount = 4
+	// A verdict needs verdictQuorum probers: one may be cut off, or may have been contacted after all.
+	verdictQuorum = 2
+	// mappingTTL outlasts the NAT mapping that an earlier contact may have left.
+	mappingTTL = 10 * time.Minute
 )
 
 // Verdict is the result of a reachability test.
@@ -27,106 +25,101 @@ type Verdict uint8
 
 // Verdicts.
 const (
-	// Inconclusive means that too few peers could be found that this node has never sent to.
+	// Inconclusive means that too few peers could run the test, or that they disagree.
 	Inconclusive Verdict = iota
 	Reachable
 	Unreachable
 )
 
-// TestReachability has peers that this node has never sent to ping it at the given port of its
-// public address. helper relays the requests, so no NAT mapping to a prober is opened.
-func TestReachability(ctx context.Context, endpoint *rpc.Endpoint, helper wire.Contact, port uint16) Verdict {
-	var findNode wire.FindNode
-	_, _ = rand.Read(findNode.Target[:])
+// ReachabilityTest asks peers to ping this node from an address that it has never sent to.
+type ReachabilityTest struct {
+	Endpoint *rpc.Endpoint
+	Address  netip.AddrPort
+	// Helper is a live peer, which sees this node at Observed. It lists the probers, which are the
+	// nodes closest to the random ID Region.
+	Helper   wire.Contact
+	Observed netip.Addr
+	Region   identity.NodeID
+	// Expected is the last verdict on Address. One prober that agrees with it is enough.
+	Expected Verdict
+}
+
+// Run prefers probers that this node has not contacted, to which the helper relays the request. In a
+// small network there are none, and known peers ping from a new port. A NAT that filters by address
+// alone lets those through.
+func (t ReachabilityTest) Run(ctx context.Context) Verdict {
 	var peers wire.Peers
-	if endpoint.Call(ctx, helper, &findNode, &peers) != nil {
+	if t.Endpoint.Call(ctx, t.Helper, &wire.FindNode{Target: t.Region}, &peers) != nil {
 		return Inconclusive
 	}
-	results, pendingCount := make(chan error, proberCount), 0
-	for _, prober := range peers.Contacts {
-		known, _ := endpoint.Table.Find(prober.ID)
-		_, hasSession := endpoint.FindSession(prober.Key)
-		isNew := !hasSession && (known.HeardAt.IsZero() || time.Since(known.HeardAt) > proberQuarantine)
-		if isNew && prober.Address.IsValid() && prober.ID != endpoint.Self.ID && pendingCount < proberCount {
-			pendingCount++
-			go func() {
-				results <- endpoint.Call(ctx, helper, &wire.DialBack{Prober: wire.Contacts{prober}, Port: port}, &wire.Accept{})
-			}()
+	probers := slices.DeleteFunc(peers.Contacts, func(prober wire.Contact) bool {
+		return !prober.Address.IsValid() || prober.ID == t.Endpoint.Self.ID || prober.ID == t.Helper.ID
+	})
+	if t.Observed == t.Address.Addr() {
+		verdict := t.pollProbers(ctx, slices.DeleteFunc(slices.Clone(probers), t.wasContacted), func(ctx context.Context, prober wire.Contact) error {
+			return t.Endpoint.Call(ctx, t.Helper, &wire.DialBack{Prober: wire.Contacts{prober}, Port: t.Address.Port()}, &wire.Accept{})
+		})
+		if verdict != Inconclusive {
+			return verdict
 		}
 	}
-	// Either verdict needs two probers: one may be cut off, or may have been contacted after all.
-	successCount, failureCount := 0, 0
-	for ; pendingCount > 0 && successCount < 2; pendingCount-- {
-		if err := <-results; err == nil {
-			successCount++
-		} else if rpc.IsRejected(err, wire.ReasonNoRoute) {
-			failureCount++
+	request := &wire.DialBack{Target: wire.Contacts{{Key: t.Endpoint.Self.KeyPair.Public(), Address: t.Address}}, NewSocket: true}
+	return t.pollProbers(ctx, append(probers, t.Helper), func(ctx context.Context, prober wire.Contact) error {
+		return t.Endpoint.Call(ctx, prober, request, &wire.Accept{})
+	})
+}
+
+func (t ReachabilityTest) wasContacted(prober wire.Contact) bool {
+	known, _ := t.Endpoint.Table.Find(prober.ID)
+	_, hasSession := t.Endpoint.FindSession(prober.Key)
+	return hasSession || time.Since(known.HeardAt) < mappingTTL
+}
+
+// pollProbers asks one prober to confirm the expected verdict, and otherwise up to proberCount.
+func (t ReachabilityTest) pollProbers(ctx context.Context, probers []wire.Contact, ask func(context.Context, wire.Contact) error) Verdict {
+	var counts verdictCounts
+	probers = probers[:min(len(probers), proberCount)]
+	if t.Expected != Inconclusive && len(probers) > 0 {
+		verdict := classifyProbe(ask(ctx, probers[0]))
+		if verdict == t.Expected {
+			return verdict
 		}
+		counts[verdict]++
+		probers = probers[1:]
 	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	verdicts := make(chan Verdict, len(probers))
+	for _, prober := range probers {
+		calls.Go(func() { verdicts <- classifyProbe(ask(ctx, prober)) })
+	}
+	for index := 0; index < len(probers) && counts.decide() != Reachable; index++ {
+		counts[<-verdicts]++
+	}
+	return counts.decide()
+}
+
+func classifyProbe(err error) Verdict {
 	switch {
-	case successCount >= 2:
+	case err == nil:
 		return Reachable
-	case failureCount >= 2 && successCount == 0:
+	case rpc.IsRejected(err, wire.ReasonNoRoute):
 		return Unreachable
 	}
 	return Inconclusive
 }
 
-var errDialBackTarget = errors.New("expected one prober or one target, at an address that may be dialed")
+// verdictCounts has the number of probers with each Verdict.
+type verdictCounts [Unreachable + 1]int
 
-// handleDialBack plays the helper if the request names a prober, and else the prober. Only a ping
-// that goes unanswered is reported as ReasonNoRoute.
-func (r *Relay) handleDialBack(request *rpc.Request, dialBack *wire.DialBack) {
-	contacts := rpc.ImportContacts(append(dialBack.Prober, dialBack.Target...), request.Session)
-	if len(contacts) != 1 || !contacts[0].Address.IsValid() {
-		request.Reply(wire.NewReject(wire.ReasonInvalid, errDialBackTarget))
-		return
-	}
-	release := r.gate.Acquire(request.Caller.ID, dialBackCost)
-	if release == nil {
-		request.Reply(wire.NewBusy(time.Second))
-		return
-	}
-	request.Go(func() {
-		defer release()
-		if len(dialBack.Prober) == 1 {
-			request.Reply(r.askProber(request, contacts[0], dialBack.Port))
-		} else {
-			request.Reply(r.probe(request.Context(), contacts[0]))
-		}
-	})
-}
-
-func (r *Relay) askProber(request *rpc.Request, prober wire.Contact, port uint16) wire.Message {
-	target := request.Caller
-	if port != 0 {
-		target.Address = netip.AddrPortFrom(target.Address.Addr(), port)
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), dialBackTimeout+time.Second)
-	defer cancel()
-	err := r.endpoint.Call(ctx, prober, &wire.DialBack{Target: wire.Contacts{target}}, &wire.Accept{})
+func (c verdictCounts) decide() Verdict {
 	switch {
-	case err == nil:
-		return &wire.Accept{}
-	case rpc.IsRejected(err, wire.ReasonNoRoute):
-		return &wire.Reject{Reason: wire.ReasonNoRoute}
+	case c[Reachable] >= verdictQuorum:
+		return Reachable
+	case c[Unreachable] >= verdictQuorum && c[Reachable] == 0:
+		return Unreachable
 	}
-	return wire.NewBusy(time.Second)
-}
-
-func (r *Relay) probe(ctx context.Context, target wire.Contact) wire.Message {
-	// An existing session may have been opened from inside the NAT, and would prove nothing.
-	if _, hasSession := r.endpoint.FindSession(target.Key); hasSession {
-		return wire.NewBusy(time.Second)
-	}
-	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
-	defer cancel()
-	response, err := r.endpoint.CallWithBody(ctx, target, wire.Encode(&wire.Ping{}), &wire.Pong{}, 0)
-	switch {
-	case err == nil && !response.Session.Inbound:
-		return &wire.Accept{}
-	case ctx.Err() != nil:
-		return &wire.Reject{Reason: wire.ReasonNoRoute}
-	}
-	return wire.NewBusy(time.Second)
+	return Inconclusive
 }

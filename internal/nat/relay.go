@@ -22,12 +22,17 @@ import (
 
 const (
 	maxAttachments = 256
-	// attachmentLifetime allows for one keepalive that fails.
-	attachmentLifetime = 2*keepaliveInterval + 4*time.Second
+	// attachmentTTL allows for one keepalive that fails.
+	attachmentTTL = 2*keepaliveInterval + 4*time.Second
+	// fallbackTTL is the shortest usual lifetime of a NAT mapping.
+	fallbackTTL = 30 * time.Second
 	// A relay buffers whole messages, so these bound its memory.
 	maxRelayedBytes       = 6 * chunk.MaxSize
 	maxCallerRelayedBytes = 3 * chunk.MaxSize
-	relayTimeout          = 110 * time.Second
+	// A relayed call gets relayTimeout, and the time of its bodies at minRelayRate bytes per second, which
+	// is an eighth of a link of 128 kbit/s.
+	relayTimeout = 30 * time.Second
+	minRelayRate = 2000
 	// maxRelayDelay is the uplink backlog from which a relay takes no more reads.
 	maxRelayDelay = 500 * time.Millisecond
 )
@@ -76,17 +81,45 @@ func (r *Relay) handleAttach(request *rpc.Request, _ *wire.Attach) {
 		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
 		return
 	}
-	r.attachments[request.Caller.ID] = attachment{contact: request.Caller, expiresAt: now.Add(attachmentLifetime)}
+	r.attachments[request.Caller.ID] = attachment{contact: request.Caller, expiresAt: now.Add(attachmentTTL)}
 	request.Reply(&wire.Accept{})
 }
 
 // findAttached returns an attached node with no address: only its own session reaches it.
 func (r *Relay) findAttached(id identity.NodeID) (contact wire.Contact, mapping netip.AddrPort, isAttached bool) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	a := r.attachments[id]
-	mapping, a.contact.Address = a.contact.Address, netip.AddrPort{}
+	r.mu.Unlock()
+	if !time.Now().Before(a.expiresAt) {
+		a = r.findFallback(id)
+	}
+	mapping = a.contact.Address
+	a.contact.Address = netip.AddrPort{}
 	return a.contact, mapping, time.Now().Before(a.expiresAt)
+}
+
+// findFallback returns the implied attachment of a neighbor whose record asks for one. The pings
+// between neighbors keep its NAT mapping open.
+func (r *Relay) findFallback(id identity.NodeID) attachment {
+	known, isKnown := r.endpoint.Table.Find(id)
+	if !isKnown || !known.IsLive() {
+		return attachment{}
+	}
+	session, hasSession := r.endpoint.FindSession(known.Key)
+	if !hasSession || !rpc.GetRecord(session).NeedsFallback {
+		return attachment{}
+	}
+	return attachment{contact: rpc.GetContact(session), expiresAt: known.HeardAt.Add(fallbackTTL)}
+}
+
+// findTarget returns the next hop of a relayed request: an attached node, or one of the table that has
+// no address family in common with the caller.
+func (r *Relay) findTarget(request *rpc.Request, id identity.NodeID) (wire.Contact, bool) {
+	if target, _, isAttached := r.findAttached(id); isAttached {
+		return target, true
+	}
+	known, isKnown := r.endpoint.Table.Find(id)
+	return known.Contact, isKnown && !request.GetFamilies().Contains(known.Address.Addr())
 }
 
 // FindAttached returns the entry for id in a list of contacts, if that node is attached here.
@@ -98,13 +131,18 @@ func (r *Relay) FindAttached(id identity.NodeID) (wire.Contact, bool) {
 
 // ListAttached returns up to count attached nodes, closest to target first.
 func (r *Relay) ListAttached(target identity.NodeID, count int) []wire.Contact {
+	var contacts []wire.Contact
+	// A fallback is listed only to a caller that seeks that very node.
+	if contact, isAttached := r.FindAttached(target); isAttached {
+		contacts = append(contacts, contact)
+	}
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var contacts []wire.Contact
-	for _, a := range r.attachments {
-		if now.Before(a.expiresAt) {
-			a.contact.Address, a.contact.Attached = netip.AddrPort{}, true
+	for id, a := range r.attachments {
+		if id != target && now.Before(a.expiresAt) {
+			a.contact.Address = netip.AddrPort{}
+			a.contact.Attached = true
 			contacts = append(contacts, a.contact)
 		}
 	}
@@ -119,8 +157,8 @@ func (r *Relay) detach(id identity.NodeID) {
 }
 
 func (r *Relay) handleRelay(request *rpc.Request, relay *wire.Relay) {
-	target, _, isAttached := r.findAttached(relay.Target.ID())
-	if !isAttached {
+	target, isFound := r.findTarget(request, relay.Target.ID())
+	if !isFound {
 		request.Reply(wire.NewReject(wire.ReasonNoRoute, errNotAttached))
 		return
 	}
@@ -128,45 +166,84 @@ func (r *Relay) handleRelay(request *rpc.Request, relay *wire.Relay) {
 		request.Reply(&wire.Reject{Reason: wire.ReasonUnsupported})
 		return
 	}
-	class, maxResponseBody := transport.ClassUpload, 0
-	if relay.InnerType == wire.TypeGet {
-		var get wire.Get
-		if err := wire.Decode(relay.InnerType, relay.Header, &get); err != nil {
-			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
-			return
-		}
-		if delay := r.endpoint.Transport.GetLoad().ReadDelay; delay > maxRelayDelay {
-			request.Reply(wire.NewBusy(delay - maxRelayDelay/2))
-			return
-		}
-		class, maxResponseBody = transport.ClassRead, get.GetMaxBodySize()
+	call := relayedCall{
+		request: request, target: target,
+		message: transport.Message{Type: relay.InnerType, Header: relay.Header, Class: transport.ClassUpload},
 	}
-	release := r.gate.Acquire(request.Caller.ID, request.BodySize+maxResponseBody+chunk.BlockSize)
+	if relay.InnerType == wire.TypeGet {
+		if rejection := call.admitRead(); rejection != nil {
+			request.Reply(rejection)
+			return
+		}
+	}
+	release := r.gate.Acquire(request.Caller.ID, request.BodySize+call.maxResponseBody+chunk.BlockSize)
 	if release == nil {
 		request.Reply(wire.NewBusy(time.Second))
 		return
 	}
 	request.Go(func() {
-		ctx, cancel := context.WithTimeout(request.Context(), relayTimeout)
-		defer cancel()
-		message := transport.Message{Type: relay.InnerType, Header: relay.Header, Class: class}
-		if request.BodySize > 0 {
-			message.Body, message.Source = request.OpenBody(), request.Request
-			defer chunkbuffer.Release(message.Body)
-		}
-		response, err := r.endpoint.Exchange(ctx, target, message, maxResponseBody)
-		if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, transport.ErrNoSession) {
-			r.detach(target.ID)
-		}
-		answer := transport.Message{Type: response.Type, Header: response.Header, Body: response.Body, Class: class}
-		if retryAfter, isBusy := rpc.GetRetryAfter(rpc.Decode(transport.Response{}, err, &wire.Accept{})); isBusy {
-			answer = wire.Encode(wire.NewBusy(retryAfter))
-		} else if errors.Is(err, transport.ErrUnadvertised) {
-			answer = wire.Encode(wire.NewReject(wire.ReasonUnsupported, err))
-		} else if err != nil {
-			answer = wire.Encode(wire.NewReject(wire.ReasonNoRoute, err))
-		}
+		answer := r.forwardCall(call)
 		answer.Release = release
 		request.Send(answer)
 	})
+}
+
+// relayedCall is the second hop of a RELAY request.
+type relayedCall struct {
+	request *rpc.Request
+	target  wire.Contact
+	message transport.Message
+	// These are 0 unless the message is a GET.
+	maxResponseBody int
+	priority        uint64
+}
+
+// admitRead returns nil if the relay takes the GET. A caller with nothing queued here is always
+// admitted, so that none starves.
+func (c *relayedCall) admitRead() *wire.Reject {
+	var get wire.Get
+	if err := wire.Decode(c.message.Type, c.message.Header, &get); err != nil {
+		return wire.NewReject(wire.ReasonInvalid, err)
+	}
+	c.message.Class = transport.ClassRead
+	c.maxResponseBody = get.GetMaxBodySize()
+	c.priority = get.GetPriority()
+	if position := c.request.GetReadPosition(c.priority); position.OwnBytes > 0 && position.Delay > maxRelayDelay {
+		return wire.NewBusy(position.Delay - maxRelayDelay/2)
+	}
+	return nil
+}
+
+// forwardCall returns the target's answer, or a rejection.
+func (r *Relay) forwardCall(call relayedCall) transport.Message {
+	request, message := call.request, call.message
+	ctx, cancel := context.WithTimeout(request.Context(), relayTimeout+time.Duration(request.BodySize+call.maxResponseBody)*time.Second/minRelayRate)
+	defer cancel()
+	if request.BodySize > 0 {
+		message.Body = request.OpenBody()
+		message.Source = request.Request
+		defer chunkbuffer.Release(message.Body)
+	}
+	response, err := r.endpoint.Exchange(ctx, call.target, message, call.maxResponseBody)
+	if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, transport.ErrNoSession) {
+		r.detach(call.target.ID)
+	}
+	if err != nil {
+		return wire.Encode(newRelayRejection(err))
+	}
+	answer := transport.Message{Type: response.Type, Header: response.Header, Body: response.Body, Class: message.Class, RemainingBytes: call.priority}
+	if message.Type == wire.TypeGet {
+		answer.Header = wire.AddRelayLoad(response.Type, response.Header, wire.NewLoadReport(request.GetReadPosition(call.priority)))
+	}
+	return answer
+}
+
+func newRelayRejection(err error) *wire.Reject {
+	if busy, isBusy := errors.AsType[*transport.BusyError](err); isBusy {
+		return wire.NewBusy(busy.RetryAfter)
+	}
+	if errors.Is(err, transport.ErrUnadvertised) {
+		return wire.NewReject(wire.ReasonUnsupported, err)
+	}
+	return wire.NewReject(wire.ReasonNoRoute, err)
 }

@@ -1,12 +1,16 @@
 package node
 
 import (
+	"cmp"
+	"fmt"
+
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/membership"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/udp"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -31,7 +35,7 @@ func (n *Node) openEndpoint(key identity.KeyPair) (err error) {
 	table.SetRandom(config.newRandom("routing"))
 	n.endpoint, err = rpc.NewEndpoint(self, table, config.Version, transport.Config{
 		Conn: config.Conn, UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, IsDedicated: config.AlwaysOn,
-		Observer: config.Observer, Controls: config.Controls.Transport, Logger: config.Logger,
+		Random: config.newRandom("transport"), Observer: config.Observer, Controls: config.Controls.Transport, Logger: config.Logger,
 	})
 	if err == nil {
 		n.closers = append(n.closers, n.endpoint.Close)
@@ -43,9 +47,31 @@ func (n *Node) createMembership() {
 	config := &n.config
 	n.membership = membership.New(membership.Config{
 		Endpoint: n.endpoint, Finder: n.finder, Network: config.Network,
-		Listen: config.Conn.LocalAddress(), Advertise: config.Advertise, PortMapping: config.PortMapping,
-		FS: config.FS, Directory: config.DataDirectory,
+		Conn: config.Conn, Advertise: config.Advertise, PortMapping: config.PortMapping,
+		FS: config.FS, Directory: cmp.Or(config.DataDirectory, config.PeerDirectory),
 		IsIdle: n.downloader.IsIdle, OnPong: n.compareRevocations, Random: config.newRandom("membership"), Logger: config.Logger,
 	})
 	n.addWorker(n.membership.Run)
+	n.addProblemSource(n.listNetworkProblems)
+}
+
+func (n *Node) listNetworkProblems() (problems []Problem) {
+	addProblem := func(code, format string, arguments ...any) {
+		problems = append(problems, Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
+	}
+	state := n.membership.GetAddressState()
+	if state.Lost.IsValid() {
+		addProblem("address_unreachable", "peers cannot reach this node at %v, so it uses relays; check the firewall and the router's UDP port forward", state.Lost)
+	}
+	if mtu := n.membership.GetInterfaceMTU(); mtu > 0 && mtu < udp.MinUnfragmentedMTU {
+		addProblem("small_mtu", "the network interface has an MTU of %d, so packets are fragmented, which some routers and peers do not allow; raise it to at least %d", mtu, udp.MinUnfragmentedMTU)
+	}
+	if conn, isOnHost := n.config.Conn.(udp.HostConn); isOnHost {
+		// Links lose a few percent, so rarer overflows cost nothing.
+		buffer := conn.GetBufferStats()
+		if buffer.Size < udp.BufferSize && 100*buffer.DropCount > n.endpoint.Transport.GetStats().ReceivedPackets {
+			addProblem("socket_buffer_overflow", "the system limits the UDP receive buffer to %d bytes, and %d packets did not fit; run `sysctl -w net.core.rmem_max=%d` and restart", buffer.Size, buffer.DropCount, udp.BufferSize)
+		}
+	}
+	return problems
 }

@@ -55,9 +55,13 @@ func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
 // MergeRecord verifies and adds a record that another node has passed on.
 func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, signed identity.SignedRecord) {
 	contact := wire.NewContact(record)
+	alternate, isDialable := t.selectAddress(&contact, record.Alternate)
 	known, isKnown := t.Find(contact.ID)
+	if !isDialable && !isKnown {
+		return
+	}
 	// An entry from a snapshot is unverified, so it must not keep out a record that differs from it.
-	isEqual := known.Sequence == record.Sequence && known.Address == record.Address
+	isEqual := known.Sequence == record.Sequence && known.Address == contact.Address
 	if isKnown && (isEqual || known.Sequence >= record.Sequence && known.isAuthentic) {
 		return
 	}
@@ -72,8 +76,11 @@ func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, 
 		e = t.insertLocked(contact)
 	}
 	if e != nil && e.sequence == known.Sequence {
-		e.setAlive(contact)
+		e.setAlive(contact, alternate)
 		e.setRecord(signed, record.Sequence, t.getNow())
+		if !isDialable {
+			t.removeLocked(contact.ID)
+		}
 	}
 }
 

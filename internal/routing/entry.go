@@ -22,13 +22,13 @@ func (t *Table) toTime(at instant) time.Time {
 
 // entry is packed, and stored by value, because a wide table has up to maxEntries of them.
 type entry struct {
-	id              identity.NodeID
-	key             identity.PublicKey
-	address         [16]byte
-	uplinkRate      uint32
-	port            uint16
-	version, weight uint8
-	isAlwaysOn      bool
+	id  identity.NodeID
+	key identity.PublicKey
+	// address is the one that this node dials, and alternate the other one of a dual-stack node.
+	address, alternate packedAddress
+	uplinkRate         uint32
+	version, weight    uint8
+	isAlwaysOn         bool
 	// isReportedSilent lasts until a later record arrives, whatever this node hears directly.
 	isReportedSilent bool
 	// isAuthentic is set if sequence came from the node itself, or from a verified record.
@@ -45,20 +45,18 @@ type entry struct {
 	changedAt instant
 }
 
-func (e *entry) getAddress() netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom16(e.address).Unmap(), e.port)
-}
+func (e *entry) getAddress() netip.AddrPort { return e.address.unpack() }
 
 func (e *entry) getContact() wire.Contact {
 	return wire.Contact{Key: e.key, ID: e.id, Address: e.getAddress(), Version: e.version, Weight: e.weight, AlwaysOn: e.isAlwaysOn, UplinkRate: e.uplinkRate}
 }
 
 // setAlive requires a contact with a valid address.
-func (e *entry) setAlive(contact wire.Contact) {
+func (e *entry) setAlive(contact wire.Contact, alternate netip.AddrPort) {
 	e.id = contact.ID
 	e.key = contact.Key
-	e.address = contact.Address.Addr().As16()
-	e.port = contact.Address.Port()
+	e.address = packAddress(contact.Address)
+	e.alternate = packAddress(alternate)
 	e.version = contact.Version
 	e.weight = contact.Weight
 	e.isAlwaysOn = contact.AlwaysOn

@@ -2,21 +2,28 @@ package routing
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// GetSnapshot returns every live node, in order of ID.
-func (t *Table) GetSnapshot() (pages []wire.SnapshotPage) {
+// GetSnapshot returns every live node, in order of ID. Few callers need alternate addresses.
+func (t *Table) GetSnapshot(includesAlternates bool) (pages []wire.SnapshotPage) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for entries := range slices.Chunk(t.entries, wire.MaxContacts) {
 		page := wire.SnapshotPage{Contacts: make(wire.Contacts, 0, len(entries)), Sequences: make([]uint64, 0, len(entries))}
+		alternates := make([]netip.AddrPort, 0, wire.MaxContacts)
 		for index := range entries {
 			if e := &entries[index]; e.isLive() && !e.isReportedSilent {
-				page.Contacts, page.Sequences = append(page.Contacts, e.getContact()), append(page.Sequences, e.sequence)
+				page.Contacts = append(page.Contacts, e.getContact())
+				page.Sequences = append(page.Sequences, e.sequence)
+				alternates = append(alternates, e.alternate.unpack())
 			}
+		}
+		if includesAlternates && slices.ContainsFunc(alternates, netip.AddrPort.IsValid) {
+			page.Alternates = slices.Clone(alternates)
 		}
 		pages = append(pages, page)
 	}
@@ -28,14 +35,20 @@ func (t *Table) GetSnapshot() (pages []wire.SnapshotPage) {
 // passed on as a change, displaces no entry, and changes the address of no live one.
 func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Contact) bool) {
 	type listedNode struct {
-		contact  *wire.Contact
-		sequence uint64
+		contact   *wire.Contact
+		alternate netip.AddrPort
+		sequence  uint64
 	}
 	var nodes []listedNode
 	for _, page := range pages {
 		for index := range min(len(page.Contacts), len(page.Sequences)) {
-			if contact := &page.Contacts[index]; contact.ID != t.self && isUsable(*contact) {
-				nodes = append(nodes, listedNode{contact, page.Sequences[index]})
+			contact, alternate := &page.Contacts[index], netip.AddrPort{}
+			if index < len(page.Alternates) && isUsable(wire.Contact{Weight: contact.Weight, Address: page.Alternates[index]}) {
+				alternate = page.Alternates[index]
+			}
+			alternate, isDialable := t.selectAddress(contact, alternate)
+			if isDialable && contact.ID != t.self && isUsable(*contact) {
+				nodes = append(nodes, listedNode{contact, alternate, page.Sequences[index]})
 			}
 		}
 	}
@@ -55,7 +68,7 @@ func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Cont
 			added = append(added, node)
 			t.bucketSizes[bucket]++
 		case e != nil && node.sequence > e.sequence && (!e.isLive() || e.getAddress() == node.contact.Address):
-			e.setAlive(*node.contact)
+			e.setAlive(*node.contact, node.alternate)
 			e.sequence, e.signed, e.isAuthentic, e.isReportedSilent = node.sequence, nil, false, false
 		}
 	}
@@ -63,7 +76,7 @@ func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Cont
 	t.entries = slices.Grow(t.entries, len(added))
 	for _, node := range added {
 		e := entry{sequence: node.sequence}
-		e.setAlive(*node.contact)
+		e.setAlive(*node.contact, node.alternate)
 		t.entries = append(t.entries, e)
 	}
 	slices.SortFunc(t.entries, func(a, b entry) int { return bytes.Compare(a.id[:], b.id[:]) })

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -33,6 +34,7 @@ type Table struct {
 	self        identity.NodeID
 	bucketWidth int
 	epoch       time.Time
+	families    atomic.Uint32 // identity.Families
 
 	mu               sync.Mutex
 	entries          []entry // Sorted by ID. A pointer to one is valid until the next insertion or removal.
@@ -66,9 +68,10 @@ func (t *Table) findLocked(id identity.NodeID) (index int, found *entry) {
 	return index, &t.entries[index]
 }
 
-// ReportAlive records that the signer of record has answered from record.Address.
+// ReportAlive records that the signer of record has answered from one of its addresses.
 func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord, roundTrip time.Duration) {
 	contact, now := wire.NewContact(record), t.getNow()
+	alternate, _ := t.selectAddress(&contact, record.Alternate)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.heardAt = now
@@ -81,7 +84,7 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 	if e.roundTrip == 0 && roundTrip > 0 {
 		t.typicalRoundTrip += (roundTrip - t.typicalRoundTrip) / 8
 	}
-	e.setAlive(contact)
+	e.setAlive(contact, alternate)
 	e.heardAt = now
 	if roundTrip > 0 {
 		e.roundTrip = roundTrip

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -74,4 +75,24 @@ func TestQuorumsOverlap(t *testing.T) {
 			t.Errorf("%d members have quorums %d and %d", memberCount, write, read)
 		}
 	}
+}
+
+func TestPruneRetainsFewUnresponsiveNodesForALimitedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(identity.NodeID{}, WideBucketWidth)
+		for _, record := range makeRecords(500) {
+			table.ReportAlive(record, nil, 0)
+			table.ReportSilent(record.Key.ID())
+		}
+		for _, step := range []struct {
+			delay    time.Duration
+			expected int
+		}{{unresponsiveTTL, 500}, {time.Second, retainedCount}, {retainedTTL, 0}} {
+			time.Sleep(step.delay)
+			table.Prune()
+			if actual := table.CountEntries(); actual != step.expected {
+				t.Errorf("%d entries after a further %v, expected %d", actual, step.delay, step.expected)
+			}
+		}
+	})
 }

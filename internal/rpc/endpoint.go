@@ -5,14 +5,17 @@ package rpc
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/udp"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -32,6 +35,7 @@ type Endpoint struct {
 	// Version is the protocol version that this node runs.
 	Version int
 
+	conn      udp.Conn
 	handlers  [64]func(*Request) // Read-only once isServing is closed.
 	isServing chan struct{}
 	handling  sync.WaitGroup
@@ -50,7 +54,7 @@ type Endpoint struct {
 // Requests wait until Serve is called, which has to follow at once.
 func NewEndpoint(self *Self, table *routing.Table, version int, config transport.Config) (*Endpoint, error) {
 	e := &Endpoint{
-		Self: self, Table: table, Version: version,
+		Self: self, Table: table, Version: version, conn: config.Conn,
 		isServing: make(chan struct{}), admitting: make(map[identity.NodeID]struct{}),
 	}
 	// lru.New fails only for a size below 1.
@@ -68,6 +72,25 @@ func NewEndpoint(self *Self, table *routing.Table, version int, config transport
 	var err error
 	e.Transport, err = transport.NewEndpoint(config)
 	return e, err
+}
+
+// OpenProbe starts a temporary client on a new socket of the same host. It fails with
+// errors.ErrUnsupported if the node's own socket is not one of the operating system.
+func (e *Endpoint) OpenProbe() (*Endpoint, error) {
+	if _, isOnHost := e.conn.(udp.HostConn); !isOnHost {
+		return nil, errors.ErrUnsupported
+	}
+	conn, err := udp.Listen(netip.AddrPortFrom(e.conn.LocalAddress().Addr(), 0))
+	if err != nil {
+		return nil, err
+	}
+	self := NewSelf(e.Self.Network, identity.GenerateKeyPair(), identity.Record{}, time.Now())
+	probe, err := NewEndpoint(self, routing.NewTable(self.ID, 1), 1, transport.Config{Conn: conn})
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	probe.Serve()
+	return probe, nil
 }
 
 // Serve starts dispatching to the registered handlers.
@@ -153,7 +176,10 @@ func GetContact(session transport.Session) wire.Contact {
 
 // IsReachable reports whether the peer of session says that anyone can dial its present address.
 func IsReachable(session transport.Session) bool {
-	return getIdentity(session).record.Address == session.Address
+	record := &getIdentity(session).record
+	// The session proves only one of the two addresses of a dual-stack node.
+	isInScope := !record.Alternate.IsValid() || IsRecordDialable(record, session.Address.Addr())
+	return isInScope && record.HasAddress(session.Address)
 }
 
 // GetRecord returns the record of the peer of session.
@@ -163,7 +189,7 @@ func GetRecord(session transport.Session) identity.Record { return getIdentity(s
 // reachable storage node.
 func (e *Endpoint) reportAlive(session transport.Session) {
 	peer := getIdentity(session)
-	if peer.record.Weight > 0 && peer.record.Address == session.Address {
+	if peer.record.Weight > 0 && IsReachable(session) {
 		e.Table.ReportAlive(peer.record, peer.signed, session.SmoothedRTT)
 	} else if known, isKnown := e.Table.Find(peer.contact.ID); isKnown && peer.record.Sequence > known.Sequence {
 		e.Table.ReportSilent(peer.contact.ID)

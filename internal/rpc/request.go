@@ -32,8 +32,16 @@ func Handle[M any, P interface {
 	}
 }
 
-// Reply answers with a message that has no body.
-func (r *Request) Reply(message wire.Message) { r.Send(wire.Encode(message)) }
+// Reply answers with a message that has no body, and exports the contacts in it.
+func (r *Request) Reply(message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Peers:
+		r.ExportContacts(message.Contacts)
+	case *wire.Reject:
+		r.ExportContacts(message.Alternatives)
+	}
+	r.Send(wire.Encode(message))
+}
 
 // Send answers with an encoded message. Afterwards the transport no longer writes to the request's body.
 func (r *Request) Send(message transport.Message) {

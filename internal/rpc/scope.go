@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -42,6 +43,11 @@ func getScope(address netip.Addr) scope {
 func IsDialable(address netip.AddrPort, source netip.Addr) bool {
 	addressScope := getScope(address.Addr())
 	return address.Port() != 0 && addressScope != scopeNone && addressScope >= getScope(source)
+}
+
+// IsRecordDialable is IsDialable for the one or two addresses of record.
+func IsRecordDialable(record *identity.Record, source netip.Addr) bool {
+	return IsDialable(record.Address, source) && (!record.Alternate.IsValid() || IsDialable(record.Alternate, source))
 }
 
 // ImportContacts prepares, in place, a list received on session: it erases addresses that must

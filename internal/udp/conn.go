@@ -15,6 +15,11 @@ const MaxTrainSize = 56 << 10
 // not at all.
 const MaxFragmentedSize = 1232
 
+// MinUnfragmentedMTU is the smallest IPv4 MTU that causes no fragments.
+const MinUnfragmentedMTU = MaxFragmentedSize + ipv4Overhead
+
+const ipv4Overhead = 28
+
 // Train is a run of datagrams to or from one address, laid out as for UDP GSO and GRO: Data is
 // cut into datagrams of SegmentSize bytes, of which only the last may be shorter.
 type Train struct {

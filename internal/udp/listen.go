@@ -56,7 +56,7 @@ type portableConn struct {
 // needsOtherFragmentation reports whether the socket's setting is wrong for a datagram of size bytes.
 // Any setting suits an ACK, so a bulk transfer never changes it.
 func (c *portableConn) needsOtherFragmentation(size int) bool {
-	const minIPv4PayloadSize = 576 - 28
+	const minIPv4PayloadSize = 576 - ipv4Overhead
 	return size > minIPv4PayloadSize && c.isDontFragment != (size > MaxFragmentedSize)
 }
 

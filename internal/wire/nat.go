@@ -24,6 +24,9 @@ type DialBack struct {
 	Target Contacts `cbor:"2,keyasint,omitempty"`
 	// Port, if not 0, replaces the observed port: the node has mapped or forwarded it.
 	Port uint16 `cbor:"3,keyasint,omitempty"`
+	// NewSocket asks for the ping to come from a new port, which a NAT has no mapping for. The node can
+	// then send the request to any prober itself.
+	NewSocket bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Connect asks a relay to have an attached node dial the caller. Accept answers it.

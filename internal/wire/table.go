@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"net/netip"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -52,6 +53,15 @@ type SnapshotPage struct {
 	_         struct{} `cbor:",toarray"`
 	Contacts  Contacts
 	Sequences []uint64
+	// Alternates is empty, or has the identity.Record.Alternate of each contact.
+	Alternates []netip.AddrPort `cbor:"-"`
+}
+
+// tableBody carries the Alternates of each page separately, since released builds require pages of two
+// elements.
+type tableBody struct {
+	TableChanges
+	Alternates [][]netip.AddrPort `cbor:"4,keyasint,omitempty"`
 }
 
 // SilentNode is an unsigned report, which any later record of the node refutes.
@@ -67,7 +77,11 @@ func (c *TableChanges) EncodeBody() []byte {
 	if len(c.Records)+len(c.Silent)+len(c.Snapshot) == 0 {
 		return nil
 	}
-	body, err := cbor.Marshal(c)
+	content := tableBody{TableChanges: *c}
+	for _, page := range c.Snapshot {
+		content.Alternates = append(content.Alternates, page.Alternates)
+	}
+	body, err := cbor.Marshal(content)
 	if err != nil {
 		panic(fmt.Sprintf("encode TABLE: %v", err))
 	}
@@ -79,7 +93,15 @@ func (c *TableChanges) DecodeBody(body []byte) error {
 	if len(body) == 0 {
 		return nil
 	}
-	return cbor.Unmarshal(body, c)
+	var content tableBody
+	if err := cbor.Unmarshal(body, &content); err != nil {
+		return err
+	}
+	*c = content.TableChanges
+	for index := range min(len(c.Snapshot), len(content.Alternates)) {
+		c.Snapshot[index].Alternates = content.Alternates[index]
+	}
+	return nil
 }
 
 // Type implements Message.
