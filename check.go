@@ -1,6 +1,7 @@
 package lumen
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -16,7 +17,7 @@ const maxConcurrentChecks, maxConcurrentRepairs = 64, 16
 
 // CheckOptions configures [Client.Check].
 type CheckOptions struct {
-	// Repair asks holders to copy each chunk that is short. It needs no publisher key.
+	// Repair asks holders to copy each chunk that is short or concentrated. It needs no publisher key.
 	Repair bool
 	// OnChunk, if set, receives each chunk's final state. Calls do not overlap.
 	OnChunk func(ChunkHealth)
@@ -28,9 +29,12 @@ type ChunkHealth struct {
 	// LiveReplicas is the number of holders that proved that they have the chunk.
 	LiveReplicas int
 	Holders      []Holder
-	// IsRepaired means that the chunk was short before this check, and no longer is.
+	// IsConcentrated means that the chunk has enough live replicas, but on fewer than 3 hosts or
+	// subnets, although the network has more.
+	IsConcentrated bool
+	// IsRepaired means that the chunk was short or concentrated before this check, and no longer is.
 	IsRepaired bool
-	// Err says why the chunk could not be checked or repaired.
+	// Err says why the chunk could not be repaired.
 	Err error
 }
 
@@ -41,7 +45,7 @@ func (h ChunkHealth) IsShort() bool { return h.LiveReplicas < ReplicaCount }
 type Holder struct {
 	// NodeID is in hexadecimal.
 	NodeID string `json:"node_id"`
-	// Status is "verified", "busy", "unreachable" or "missing".
+	// Status is "verified", "busy", "unreachable", "damaged" or "missing".
 	Status string `json:"status"`
 }
 
@@ -53,13 +57,16 @@ type CheckResult struct {
 	ShortCount       int `json:"short_count"`
 	UnavailableCount int `json:"unavailable_count"`
 	RepairedCount    int `json:"repaired_count"`
+	// ConcentratedCount is the number of chunks for which [ChunkHealth.IsConcentrated] is true.
+	ConcentratedCount int `json:"concentrated_count"`
 	// MinLiveReplicas is the lowest count of any chunk.
 	MinLiveReplicas int `json:"min_live_replicas"`
 }
 
 // Check has every holder of every chunk of cid, manifests included, return a random block, which
 // must match the chunk's key. Chunks that are short are counted in the result, and are no error.
-// A manifest that cannot be fetched is one, because the chunks below it are unknown.
+// A manifest that cannot be fetched is one, because the chunks below it are unknown, and so is
+// a chunk that cannot be checked, as when the local node stops.
 func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (CheckResult, error) {
 	// Stat distinguishes content that does not exist from content without replicas.
 	if _, err := c.resolver.Stat(ctx, cid, ""); err != nil {
@@ -67,16 +74,16 @@ func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (Chec
 	}
 	var mutex sync.Mutex
 	var result CheckResult
-	var checks errgroup.Group
+	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxConcurrentChecks)
 	if options.Repair {
 		checks.SetLimit(maxConcurrentRepairs)
 	}
 	err := c.resolver.WalkChunks(ctx, cid, func(link manifest.Link) error {
 		checks.Go(func() error {
-			health := c.checkChunk(ctx, link.CID.Key, options.Repair)
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
+			health, err := c.checkChunk(ctx, link.CID.Key, options.Repair)
+			if err != nil {
+				return cmp.Or(context.Cause(ctx), err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -88,30 +95,39 @@ func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (Chec
 		})
 		return context.Cause(ctx)
 	})
-	if checkErr := checks.Wait(); err == nil {
-		err = checkErr
-	}
-	return result, err
+	return result, cmp.Or(checks.Wait(), err)
 }
 
-func (c *Client) checkChunk(ctx context.Context, key ChunkKey, repairs bool) ChunkHealth {
+// checkChunk fails if the chunk's health is unknown.
+func (c *Client) checkChunk(ctx context.Context, key ChunkKey, repairs bool) (ChunkHealth, error) {
 	check := c.backend.CheckChunk
 	if repairs {
 		check = c.backend.RepairChunk
 	}
-	state, err := check(ctx, key)
-	if err != nil && repairs {
-		state, _ = c.backend.CheckChunk(ctx, key) // err already says what is wrong.
+	state, firstErr := check(ctx, key)
+	if firstErr != nil {
+		// This gives the state after a failed repair, and keeps one failed lookup from ending a long check.
+		var err error
+		if state, err = c.backend.CheckChunk(ctx, key); err != nil {
+			return ChunkHealth{}, err
+		}
 	}
-	health := ChunkHealth{Key: key, LiveReplicas: state.CountHolders(repair.Verified), IsRepaired: state.WasShort && state.IsHealthy(), Err: err}
+	health := ChunkHealth{
+		Key: key, LiveReplicas: state.CountHolders(repair.Verified),
+		IsConcentrated: state.IsConcentrated, IsRepaired: state.WasShort && state.IsHealthy(),
+	}
+	if repairs && !state.IsHealthy() {
+		health.Err = firstErr
+	}
 	for _, holder := range state.Holders {
 		health.Holders = append(health.Holders, Holder{NodeID: holder.ID.String(), Status: string(holder.Status)})
 	}
-	return health
+	return health, nil
 }
 
 func (r *CheckResult) add(health ChunkHealth) {
-	if r.ChunkCount++; r.ChunkCount == 1 || health.LiveReplicas < r.MinLiveReplicas {
+	r.ChunkCount++
+	if r.ChunkCount == 1 || health.LiveReplicas < r.MinLiveReplicas {
 		r.MinLiveReplicas = health.LiveReplicas
 	}
 	if health.IsShort() {
@@ -119,6 +135,9 @@ func (r *CheckResult) add(health ChunkHealth) {
 	}
 	if health.LiveReplicas == 0 {
 		r.UnavailableCount++
+	}
+	if health.IsConcentrated {
+		r.ConcentratedCount++
 	}
 	if health.IsRepaired {
 		r.RepairedCount++

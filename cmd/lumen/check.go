@@ -11,7 +11,7 @@ import (
 
 type checkCommand struct {
 	CID    lumen.CID `arg:"" name:"cid" help:"The CID that put printed."`
-	Repair bool      `help:"Have the holders copy each chunk that has fewer than 5 live replicas."`
+	Repair bool      `help:"Have the holders copy each chunk that has fewer than 5 live replicas, or has them on too few hosts."`
 	fetchFlags
 }
 
@@ -19,6 +19,7 @@ type healthOutput struct {
 	Key          string         `json:"key"`
 	LiveReplicas int            `json:"live_replicas"`
 	Holders      []lumen.Holder `json:"holders"`
+	Concentrated bool           `json:"concentrated"`
 	Repaired     bool           `json:"repaired"`
 	Error        string         `json:"error,omitempty"`
 }
@@ -30,7 +31,7 @@ func (cmd *checkCommand) Run(ctx context.Context, c *console) error {
 	}
 	defer client.Close()
 	printChunk := func(health lumen.ChunkHealth) error {
-		if !health.IsShort() && !health.IsRepaired {
+		if !health.IsShort() && !health.IsConcentrated && !health.IsRepaired {
 			return nil
 		}
 		return c.printResult(nil, "%s\n", describeHealth(health))
@@ -49,21 +50,32 @@ func (cmd *checkCommand) Run(ctx context.Context, c *console) error {
 	if err := cmp.Or(err, printErr); err != nil {
 		return err
 	}
-	if result.ShortCount == 0 {
+	if result.ShortCount+result.ConcentratedCount == 0 {
 		return c.printResult(result, "All %d chunks have at least %d live replicas.\n", result.ChunkCount, result.MinLiveReplicas)
 	}
-	advice := " (--repair replaces the others)"
-	if cmd.Repair {
-		advice = ""
-	}
 	c.errorFields = result
-	return fmt.Errorf("%w: %d of %d chunks have fewer than %d live replicas, and %d have none%s",
-		errUnderReplicated, result.ShortCount, result.ChunkCount, lumen.ReplicaCount, result.UnavailableCount, advice)
+	return fmt.Errorf("%w: %s", errUnderReplicated, cmd.describeFaults(result))
+}
+
+func (cmd *checkCommand) describeFaults(result lumen.CheckResult) string {
+	var faults []string
+	if result.ShortCount > 0 {
+		faults = append(faults, fmt.Sprintf("%d of %d chunks have fewer than %d live replicas, and %d have none",
+			result.ShortCount, result.ChunkCount, lumen.ReplicaCount, result.UnavailableCount))
+	}
+	if result.ConcentratedCount > 0 {
+		faults = append(faults, fmt.Sprintf("%d of %d chunks have their replicas on too few hosts or subnets", result.ConcentratedCount, result.ChunkCount))
+	}
+	if !cmd.Repair && result.ShortCount+result.ConcentratedCount > result.UnavailableCount {
+		faults = append(faults, "--repair makes further copies")
+	}
+	return strings.Join(faults, "; ")
 }
 
 func newHealthOutput(health lumen.ChunkHealth) healthOutput {
 	output := healthOutput{
-		Key: health.Key.String(), LiveReplicas: health.LiveReplicas, Holders: append([]lumen.Holder{}, health.Holders...), Repaired: health.IsRepaired,
+		Key: health.Key.String(), LiveReplicas: health.LiveReplicas, Holders: append([]lumen.Holder{}, health.Holders...),
+		Concentrated: health.IsConcentrated, Repaired: health.IsRepaired,
 	}
 	if health.Err != nil {
 		output.Error = health.Err.Error()
@@ -75,6 +87,9 @@ func describeHealth(health lumen.ChunkHealth) string {
 	parts := []string{fmt.Sprintf("%s: %d live replicas", health.Key, health.LiveReplicas)}
 	if health.IsRepaired {
 		return parts[0] + " after repair"
+	}
+	if health.IsConcentrated {
+		parts[0] += " on too few hosts or subnets"
 	}
 	for _, holder := range health.Holders {
 		if holder.Status != "verified" {

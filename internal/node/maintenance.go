@@ -21,8 +21,9 @@ func (n *Node) createMaintenance() {
 		DisableSpillover: config.Controls.DisableSpillover, DisableForwarding: config.Controls.DisableForwarding,
 	})
 	n.repair = repair.New(config.Repair, repair.Dependencies{
-		Endpoint: n.endpoint, Finder: n.finder, Uploader: n.uploader,
-		Store: n.store, Table: n.providers, Catchup: n.catchup, Logger: config.Logger,
+		Endpoint: n.endpoint, Finder: n.finder, Random: config.newRandom("repair"), Logger: config.Logger,
+		Store: n.store, Table: n.providers, Uploader: n.uploader, Catchup: n.catchup,
+		LeaveSeats: n.leaveSeats, FS: config.FS, Directory: config.DataDirectory,
 	})
 	if n.store != nil {
 		n.addWorker(n.repair.Run)
@@ -32,7 +33,7 @@ func (n *Node) createMaintenance() {
 func (n *Node) reportCorrupt(key chunk.Key) {
 	// The audit after each start covers what the store drops while it opens.
 	if n.repair != nil {
-		n.repair.ReportRemoved(key)
+		n.repair.Records.ReportRemoved(key)
 	}
 }
 
@@ -57,4 +58,21 @@ func (n *Node) Drain(ctx context.Context, targetBytes int64) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	return n.repair.Drain(ctx, targetBytes)
+}
+
+// CancelDrain stops a drain, finished or not, so that the node accepts chunks again.
+func (n *Node) CancelDrain(ctx context.Context) error {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	return n.repair.CancelDrain(ctx)
+}
+
+// isDrained is true from the start of a drain to 0 until it fails or is canceled. It does no I/O.
+func (n *Node) isDrained() bool { return n.repair.IsLeaving() }
+
+// CheckSpace returns an *upload.RefusedError if the network has no room for size more bytes of content.
+func (n *Node) CheckSpace(ctx context.Context, size int64) error {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	return n.repair.CheckSpace(ctx, size)
 }

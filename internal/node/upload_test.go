@@ -164,7 +164,7 @@ func TestChunkIsNotSentBeforeItIsReady(t *testing.T) {
 	})
 }
 
-func TestFullDiskTakesOnlyOneBodyAndRecovers(t *testing.T) {
+func TestFullDiskTakesNoBodyAndRecovers(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		disk, err := diskem.Open(diskem.Config{})
 		if err != nil {
@@ -180,7 +180,7 @@ func TestFullDiskTakesOnlyOneBodyAndRecovers(t *testing.T) {
 		for _, step := range []struct {
 			isFull         bool
 			expectedBodies int64
-		}{{true, 1}, {true, 0}, {false, 1}} {
+		}{{true, 0}, {true, 0}, {false, 1}} {
 			if err := disk.SetConditions(diskem.Conditions{Full: step.isFull}); err != nil {
 				t.Fatal(err)
 			}

@@ -56,6 +56,12 @@ func (l domainLevel) countMissingDomains(holders, closest []wire.Contact) int {
 	return max(min(len(available), len(holders), minDomainCount)-len(used)-unknownCount, 0)
 }
 
+// SharesDomains reports whether holders span so few subnets that IsConcentrated may be true.
+func SharesDomains(holders []wire.Contact) bool {
+	used, unknownCount := subnetLevel.listDomains(holders)
+	return len(used)+unknownCount < min(len(holders), minDomainCount)
+}
+
 // IsConcentrated reports whether holders share hosts or subnets so that they span fewer than 3,
 // although the nodes closest to the key offer more.
 func IsConcentrated(holders, closest []wire.Contact) bool {

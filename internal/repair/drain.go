@@ -5,168 +5,113 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/rpc"
-	"github.com/lumen-archive/lumen/internal/store"
-	"github.com/lumen-archive/lumen/internal/transport"
-	"github.com/lumen-archive/lumen/internal/upload"
 )
 
-const (
-	// Handoffs in progress hold at most maxHandoffBytes, and each counts as at least minHandoffBytes.
-	maxHandoffBytes, minHandoffBytes = 8 * chunk.MaxSize, chunk.MaxSize / 4
-	// maxConsecutiveFailures is how many handoffs in a row may fail before a pass is given up.
-	maxConsecutiveFailures = 32
-	// maxFailedPasses is how many passes in a row may hand off nothing.
-	maxFailedPasses   = 2
-	withdrawalTimeout = time.Minute
-	leaveTimeout      = 10 * time.Minute
+var (
+	errNoStore       = errors.New("a client stores no chunks")
+	errDrainCanceled = errors.New("canceled by another command")
 )
 
-// Drain hands chunks off until the store uses at most targetBytes, and accepts none beyond that
-// until the node restarts. With 0, other nodes also take over its provider records, after which it
-// can be shut down permanently. On an error, the node keeps the remaining chunks and its old quota.
+// drainState orders drains and their cancellation.
+type drainState struct {
+	// slot is held while chunks may be retired.
+	slot *semaphore.Weighted
+	// configuredQuota is the store's quota before any drain.
+	configuredQuota int64
+	isLeaving       atomic.Bool
+
+	mu sync.Mutex
+	// cancel ends the latest drain that has acquired slot.
+	cancel context.CancelCauseFunc
+}
+
+// IsLeaving reports whether a drain to zero is in progress, or has finished and not been canceled.
+func (s *Service) IsLeaving() bool {
+	return s.Store != nil && (s.drain.isLeaving.Load() || s.Store.IsDrained())
+}
+
+// Drain hands chunks off until the store uses at most targetBytes, and accepts none beyond that until
+// the node restarts. With 0, other nodes also take over its provider records and its seats, and it
+// accepts nothing until CancelDrain. On an error, it keeps the remaining chunks and its old quota.
 func (s *Service) Drain(ctx context.Context, targetBytes int64) error {
 	if s.Store == nil {
-		return errors.New("drain: a client stores no chunks")
+		return fmt.Errorf("drain: %w", errNoStore)
 	}
 	if targetBytes < 0 {
 		return fmt.Errorf("drain: target of %d bytes is negative", targetBytes)
 	}
-	select {
-	case s.drainSlot <- struct{}{}:
-		defer func() { <-s.drainSlot }()
-	case <-ctx.Done():
+	if s.drain.slot.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}
+	defer s.drain.slot.Release(1)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.drain.mu.Lock()
+	s.drain.cancel = cancel
+	s.drain.mu.Unlock()
+
 	quota := s.Store.GetUsage().Quota
 	s.Store.SetQuota(min(quota, targetBytes))
-	err := s.handOffChunks(ctx, targetBytes)
-	if err == nil {
-		err = s.finishDrain(ctx, targetBytes == 0)
-	}
-	if err != nil {
+	s.drain.isLeaving.Store(targetBytes == 0)
+	defer s.drain.isLeaving.Store(false)
+	if err := s.runDrain(ctx, targetBytes); err != nil {
 		s.Store.SetQuota(quota)
+		if !s.Store.IsDrained() {
+			s.Records.Resume()
+		}
 		return fmt.Errorf("drain: %w", err)
 	}
 	return nil
 }
 
-func (s *Service) finishDrain(ctx context.Context, isLeaving bool) error {
-	auditCtx, cancelAudit := context.WithTimeout(ctx, withdrawalTimeout)
-	defer cancelAudit()
-	if _, err := s.audit(auditCtx); err != nil {
-		// A receipt that is left behind costs a reader one request, and no data.
-		s.Logger.Warn("some receipts of drained chunks are not withdrawn yet", "error", err)
-	}
-	if !isLeaving {
-		return context.Cause(ctx)
-	}
-	leaveCtx, cancelLeave := context.WithTimeout(ctx, leaveTimeout)
-	defer cancelLeave()
-	return s.Catchup.Leave(leaveCtx)
-}
-
-func (s *Service) handOffChunks(ctx context.Context, targetBytes int64) error {
-	for failedPassCount := 0; ; {
-		usage := s.Store.GetUsage()
-		if usage.ReservedBytes == 0 && (usage.ChunkCount == 0 || usage.UsedBytes <= targetBytes) {
-			return nil
-		}
-		successCount, err := s.runHandoffPass(ctx, targetBytes)
-		if failedPassCount++; successCount > 0 || err == nil {
-			failedPassCount = 0
-		}
-		if failedPassCount == maxFailedPasses {
-			return fmt.Errorf("%d chunks remain: %w", s.Store.GetUsage().ChunkCount, err)
-		}
-		// Uploads that were admitted before the quota fell may still be arriving.
-		if !rpc.Sleep(ctx, 100*time.Millisecond) {
-			return context.Cause(ctx)
-		}
-	}
-}
-
-// runHandoffPass tries each chunk once, and returns the last error.
-func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) (successCount int, lastErr error) {
-	var mu sync.Mutex
-	var group sync.WaitGroup
-	var pendingBytes int64
-	failureCount, buffers := 0, semaphore.NewWeighted(maxHandoffBytes)
-	for key := range s.iterateKeys(keyspace.Set{keyspace.All}) {
-		size, _ := s.Store.GetSize(key)
-		weight := int64(max(size, minHandoffBytes))
-		if buffers.Acquire(ctx, weight) != nil {
-			break
-		}
-		mu.Lock()
-		isDone := failureCount >= maxConsecutiveFailures || s.Store.GetUsage().UsedBytes-pendingBytes <= targetBytes
-		pendingBytes += int64(size)
-		mu.Unlock()
-		if isDone {
-			break
-		}
-		group.Go(func() {
-			defer buffers.Release(weight)
-			err := s.handOff(ctx, key)
-			mu.Lock()
-			defer mu.Unlock()
-			if pendingBytes -= int64(size); err == nil {
-				successCount, failureCount = successCount+1, 0
-			} else {
-				lastErr, failureCount = err, failureCount+1
-			}
-		})
-	}
-	group.Wait()
-	return successCount, lastErr
-}
-
-// handOff deletes a chunk only after 5 other nodes have signed for it afresh and a write quorum has
-// their records. Retiring it first keeps two draining holders from each counting on the other.
-func (s *Service) handOff(ctx context.Context, key chunk.Key) error {
-	if err := s.Store.Retire(key); err != nil {
-		return ignoreAbsence(err)
-	}
-	data, authorization, err := s.Store.Read(key)
-	if err == nil {
-		_, err = s.Uploader.Replicate(ctx, upload.Job{
-			Key: key, Data: data, Authorization: authorization, Count: placement.ReplicaCount, Class: transport.ClassRepair,
-		})
-	}
-	if err != nil {
-		return errors.Join(ignoreAbsence(err), ignoreAbsence(s.Store.Unretire(key)))
-	}
-	if err := s.Store.Delete(key); err != nil {
+func (s *Service) runDrain(ctx context.Context, targetBytes int64) error {
+	if err := s.handOffChunks(ctx, targetBytes); err != nil {
 		return err
 	}
-	s.addRemovedKey(key)
-	return nil
-}
-
-// ignoreAbsence drops the errors of a chunk that the store has discarded as corrupt.
-func ignoreAbsence(err error) error {
-	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
+	if err := s.Records.HandOver(ctx, targetBytes == 0); err != nil {
+		return fmt.Errorf("hand over provider records: %w", err)
+	}
+	if targetBytes > 0 {
 		return nil
 	}
-	return err
+	if err := s.LeaveSeats(ctx); err != nil {
+		return fmt.Errorf("hand over voter seats: %w", err)
+	}
+	return s.Store.SetDrained(true)
+}
+
+// CancelDrain stops a drain in progress, and lets the node use its whole quota again.
+func (s *Service) CancelDrain(ctx context.Context) error {
+	if s.Store == nil {
+		return fmt.Errorf("cancel the drain: %w", errNoStore)
+	}
+	s.drain.mu.Lock()
+	if s.drain.cancel != nil {
+		s.drain.cancel(errDrainCanceled)
+	}
+	s.drain.mu.Unlock()
+	if s.drain.slot.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer s.drain.slot.Release(1)
+	if err := s.Store.SetDrained(false); err != nil {
+		return fmt.Errorf("cancel the drain: %w", err)
+	}
+	s.Store.SetQuota(s.drain.configuredQuota)
+	s.Records.Resume()
+	return nil
 }
 
 // unretireChunks undoes the handoffs that a crash interrupted.
 func (s *Service) unretireChunks(ctx context.Context) {
-	select {
-	case s.drainSlot <- struct{}{}:
-		defer func() { <-s.drainSlot }()
-	case <-ctx.Done():
+	if s.drain.slot.Acquire(ctx, 1) != nil {
 		return
 	}
-	for key := range s.iterateKeys(keyspace.Set{keyspace.All}) {
+	defer s.drain.slot.Release(1)
+	for key := range s.iterateStoredKeys {
 		if !s.Store.IsRetired(key) {
 			continue
 		}

@@ -2,10 +2,10 @@ package repair
 
 import (
 	"context"
-	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -13,153 +13,169 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
-	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// The eagerRankCount closest owners of a key report it on every scan. The others stand in for
-	// owners that lack the records, and report it on one scan in lazyScanRatio.
-	eagerRankCount, lazyScanRatio = 2, 8
-	// A withdrawal reaches all owners at once, and has no timer to stagger them by rank. A lazy owner
-	// reports it only if it saw the shortage lazyScanDelay scans earlier, after which the eager
-	// owners have acted. Otherwise two holders would copy the chunk concurrently.
-	lazyScanDelay = 3
-	// maxReports bounds the REPAIR requests of one scan.
-	maxReports = 64
+	// eagerKeeperCount is how many of a key's record keepers report a shortage without delay.
+	eagerKeeperCount = 2
+	// staggerScans exceeds the difference between two nodes' timers of the same absence.
+	staggerScans = 3
+	// maxReportedKeys bounds the REPAIR requests of one scan to 256 KiB.
+	maxReportedKeys = 8192
 )
 
-// runMonitor is the owner's side of repair.
+// monitor finds the chunks that lack replicas, both among this node's provider records and among its
+// own chunks. One goroutine owns it.
+type monitor struct {
+	*Service
+	recordedSchedule, storedSchedule reportSchedule
+	// These are buffers of assessHolders.
+	reachable []wire.Contact
+	absences  []time.Duration
+}
+
 func (s *Service) runMonitor(ctx context.Context) {
-	tracker, interval := s.loadHolderTracker(), s.config.GetScanInterval()
-	phase := rand.N(lazyScanRatio)
-	for scannedAt := time.Now(); rpc.Sleep(ctx, interval*3/4+rand.N(interval/2)); phase = (phase + 1) % lazyScanRatio {
+	interval := s.config.GetScanInterval()
+	schedule := reportSchedule{maxInterval: int(max(s.config.AbsenceTimeout/4/interval, staggerScans))}
+	m := &monitor{Service: s, recordedSchedule: schedule, storedSchedule: schedule}
+	for scannedAt := time.Now(); s.sleepWithJitter(ctx, interval); {
 		// A longer gap is a pause of this node, during which nothing was observed.
 		elapsed := min(time.Since(scannedAt), 2*interval+probeTimeout)
 		scannedAt = time.Now()
-		if !s.isConnected(interval) {
+		if !s.isConnected() {
 			continue
 		}
-		err := tracker.trackNewHolders(keyspace.Set{keyspace.All})
-		if tracker.probeHolders(ctx, elapsed); ctx.Err() != nil {
-			return
+		s.presence.advanceClock(elapsed)
+		s.trackHolders()
+		m.scanStoredChunks()
+		m.sendReports(ctx, m.scanRecords())
+	}
+}
+
+// assessHolders applies the policy to a chunk. reachable is valid until the next call.
+func (m *monitor) assessHolders(tags []provider.HolderTag) (reachable []wire.Contact, missingCount int) {
+	m.reachable = m.reachable[:0]
+	m.absences = m.absences[:0]
+	for _, tag := range tags {
+		holder, absence := m.presence.findHolder(tag)
+		m.absences = append(m.absences, absence)
+		if holder.State == placement.Verified {
+			m.reachable = append(m.reachable, holder.Contact)
 		}
-		reports, scanErr := tracker.findShortages(keyspace.Set{keyspace.All}, phase)
-		s.sendReports(ctx, reports)
-		if err = errors.Join(err, scanErr, tracker.save()); err == nil && rand.N(pruneInterval) < interval {
-			err = s.pruneRecords()
+	}
+	return m.reachable, m.config.CountMissing(m.absences)
+}
+
+// scanStoredChunks is the holder's side. It needs no provider table, and since every holder queues a
+// shortage in the end, those that finish their own share take over that of the slower ones.
+func (m *monitor) scanStoredChunks() {
+	m.storedSchedule.startScan()
+	self := m.Endpoint.Self
+	var coholders []identity.PublicKey
+	var tags []provider.HolderTag
+	for key := range m.iterateStoredKeys {
+		var isIndexed bool
+		coholders, isIndexed = m.coholders.appendCoholders(append(coholders[:0], self.KeyPair.Public()), key)
+		tags = tags[:0]
+		for _, coholder := range coholders {
+			tags = append(tags, provider.GetHolderTag(coholder))
 		}
-		if err != nil && ctx.Err() == nil {
-			s.Logger.Warn("cannot maintain provider records", "error", err)
+		reachable, missingCount := m.assessHolders(tags)
+		if !isIndexed || missingCount == 0 && !m.seemsConcentrated(key, reachable) {
+			continue
+		}
+		getRank := func() int {
+			return slices.IndexFunc(placement.Rank(key, reachable), func(holder wire.Contact) bool { return holder.ID == self.ID })
+		}
+		if _, isDue := m.storedSchedule.observeShortage(key, missingCount, func() int { return staggerScans * (1 + getRank()) }); isDue {
+			m.storedSchedule.recordReport(key)
+			m.enqueueChunk(key, len(reachable), len(reachable)+missingCount)
 		}
 	}
 }
 
-// isConnected reports whether any peer has been heard within maxAge or a minute.
-func (s *Service) isConnected(maxAge time.Duration) bool {
-	isHeard := func(peer routing.Peer) bool {
-		return peer.IsLive() && time.Since(peer.HeardAt) < max(maxAge, time.Minute)
-	}
-	return len(s.Endpoint.Table.Sample(1, isHeard)) > 0
+func (m *monitor) seemsConcentrated(key chunk.Key, reachable []wire.Contact) bool {
+	return len(reachable) >= placement.ReplicaCount && placement.SharesDomains(reachable) &&
+		placement.IsConcentrated(reachable, m.listKnownClosest(key))
 }
 
-func (t *holderTracker) trackNewHolders(owned keyspace.Set) error {
-	now, samples := time.Now(), make(map[provider.HolderTag]chunk.Key)
-	err := t.Table.Scan(owned, func(entry *provider.IndexEntry) bool {
-		for _, tag := range entry.Holders {
-			if h := t.holders[tag]; h != nil {
-				h.listedAt = now
-			} else if len(t.holders)+len(samples) < maxHolders {
-				samples[tag] = entry.Key
-			}
-		}
-		return true
-	})
-	for tag, key := range samples {
-		for _, signer := range t.Table.Find(key).Holders {
-			if provider.GetHolderTag(signer) == tag {
-				t.track(signer)
-			}
-		}
-	}
-	return err
+func (s *Service) listKnownClosest(key chunk.Key) []wire.Contact {
+	return s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: routing.NeighborhoodSize})
 }
 
 // shortage is what the chunks of one REPAIR request have in common.
 type shortage struct {
-	holder                      *holder
+	source                      provider.HolderTag
 	reachableCount, targetCount int
 }
 
-// findShortages applies the policy to every owned key. phase is the scan's index modulo lazyScanRatio.
-func (t *holderTracker) findShortages(owned keyspace.Set, phase int) (map[shortage]*keySample, error) {
-	if phase == 0 {
-		t.withdrawn = keySample{}
-	}
-	self := t.Endpoint.Self.ID
-	neighbors := t.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
-	reports := make(map[shortage]*keySample)
-	var absences []time.Duration
-	var reachable []*holder
-	err := t.Table.Scan(owned, func(entry *provider.IndexEntry) bool {
-		absences, reachable = absences[:0], reachable[:0]
-		for _, tag := range entry.Holders {
-			var absence time.Duration
-			if h := t.holders[tag]; h != nil {
-				if absence = h.absence; absence == 0 {
-					reachable = append(reachable, h)
-				}
-			}
-			absences = append(absences, absence)
-		}
-		if len(reachable) == 0 || t.config.CountMissing(absences, 0) == 0 {
+type report struct {
+	key chunk.Key
+	shortage
+}
+
+// scanRecords is the record keeper's side. It notices withdrawals, and serves holders that do not
+// watch each other. It returns the reports that are due, most urgent first.
+func (m *monitor) scanRecords() (reports []report) {
+	m.recordedSchedule.startScan()
+	self := m.Endpoint.Self.ID
+	neighbors := m.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
+	m.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
+		reachable, missingCount := m.assessHolders(entry.Holders)
+		if missingCount == 0 || len(reachable) == 0 {
 			return true
 		}
-		key, rank := identity.NodeID(entry.Key), 0
-		for _, neighbor := range neighbors {
-			if routing.CompareDistance(key, neighbor.ID, self) < 0 {
-				rank++
-			}
-		}
-		missingCount := t.config.CountMissing(absences, min(rank, routing.NeighborhoodSize))
-		if missingCount == 0 || (rank >= eagerRankCount && !t.admitLazyReport(entry, phase)) {
-			return true
-		}
-		// The eager owners agree on the closest holder. The others ask the rest, in case it fails to act.
-		slices.SortFunc(reachable, func(a, b *holder) int { return routing.CompareDistance(key, a.id, b.id) })
-		found := shortage{reachable[rank/eagerRankCount%len(reachable)], len(reachable), len(reachable) + missingCount}
-		if reports[found] == nil && len(reports) < 4*maxReports {
-			reports[found] = new(keySample)
-		}
-		if reports[found] != nil {
-			reports[found].add(entry.Key)
+		attemptCount, isDue := m.recordedSchedule.observeShortage(entry.Key, missingCount, func() int { return computeKeeperDelay(entry.Key, self, neighbors) })
+		if isDue {
+			// The placement order puts always-on holders first, and differs from key to key.
+			source := placement.Rank(entry.Key, reachable)[attemptCount%len(reachable)]
+			reports = append(reports, report{entry.Key, shortage{provider.GetHolderTag(source.Key), len(reachable), len(reachable) + missingCount}})
 		}
 		return true
 	})
-	return reports, err
+	slices.SortStableFunc(reports, func(a, b report) int { return a.reachableCount - b.reachableCount })
+	return reports[:min(len(reports), maxReportedKeys)]
 }
 
-// admitLazyReport reports whether a lazy owner passes on the shortage of entry in this phase.
-func (t *holderTracker) admitLazyReport(entry *provider.IndexEntry, phase int) bool {
-	hasWithdrawal := len(entry.Holders) < placement.ReplicaCount
-	if phase == 0 && hasWithdrawal {
-		t.withdrawn.add(entry.Key)
-	}
-	return phase == lazyScanDelay && (!hasWithdrawal || slices.Contains(t.withdrawn.keys, entry.Key))
-}
-
-func (s *Service) sendReports(ctx context.Context, reports map[shortage]*keySample) {
-	var shortages []shortage
-	for found := range reports {
-		shortages = append(shortages, found)
-	}
-	slices.SortFunc(shortages, func(a, b shortage) int { return a.reachableCount - b.reachableCount })
-	for _, found := range shortages[:min(len(shortages), maxReports)] {
-		request := &wire.Repair{Keys: reports[found].keys, ReachableCount: uint8(found.reachableCount), TargetCount: uint8(found.targetCount)}
-		if found.holder.id == s.Endpoint.Self.ID {
-			s.enqueue(request)
-		} else if found.holder.route.HasRoute() {
-			_ = s.Endpoint.Call(ctx, found.holder.route, request, &wire.Accept{}) // The next scan is the retry.
+// computeKeeperDelay returns the scans for which a keeper leaves a shortage to closer ones.
+func computeKeeperDelay(key chunk.Key, self identity.NodeID, neighbors []wire.Contact) int {
+	rank := 0
+	for _, neighbor := range neighbors {
+		if routing.CompareDistance(identity.NodeID(key), neighbor.ID, self) < 0 {
+			rank++
 		}
 	}
+	if rank < eagerKeeperCount {
+		return 0
+	}
+	return staggerScans + min(rank, routing.NeighborhoodSize)
+}
+
+func (m *monitor) sendReports(ctx context.Context, reports []report) {
+	var shortages []shortage
+	keys := make(map[shortage][]chunk.Key)
+	for _, due := range reports {
+		m.recordedSchedule.recordReport(due.key)
+		if keys[due.shortage] == nil {
+			shortages = append(shortages, due.shortage)
+		}
+		keys[due.shortage] = append(keys[due.shortage], due.key)
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentProbes)
+	for _, found := range shortages {
+		source, _ := m.presence.findHolder(found.source)
+		for batch := range slices.Chunk(keys[found], wire.MaxRepairKeys) {
+			request := &wire.Repair{Keys: batch, ReachableCount: uint8(found.reachableCount), TargetCount: uint8(found.targetCount)}
+			if source.Contact.ID == m.Endpoint.Self.ID {
+				m.enqueueRequest(request)
+			} else {
+				group.Go(func() error { return m.Endpoint.Call(ctx, source.Contact, request, &wire.Accept{}) })
+			}
+		}
+	}
+	_ = group.Wait() // The next report is the retry.
 }

@@ -4,19 +4,17 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
-	"github.com/lumen-archive/lumen/internal/lab/diskem"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -37,7 +35,7 @@ func runNetwork(t *testing.T, nodeCount, natCount int, settings repair.Config, t
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, nodeCount, func(index int) nodetest.Options {
-			options := nodetest.Options{Config: node.Config{Repair: settings}}
+			options := nodetest.Options{Config: node.Config{Repair: settings, FS: &faultFS{FS: disk.OS}}}
 			if index >= nodeCount-natCount {
 				options.NAT = netem.NATStrict
 			}
@@ -108,17 +106,12 @@ func TestOnlySurvivorBehindNATRepairsUrgently(t *testing.T) {
 	})
 }
 
-func TestScrubbedCorruptionIsWithdrawnAndRepaired(t *testing.T) {
+func TestScrubbedLossOfAFileIsWithdrawnAndRepaired(t *testing.T) {
 	settings := testSettings
 	settings.ScrubInterval = 20 * time.Second
 	runNetwork(t, 8, 0, settings, func(n *network) {
 		saved, signers := n.Save(n.client, n.MakeData(100_000))
-		requireSuccess(n.t, filepath.WalkDir(signers[0].Options.Config.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && strings.Contains(entry.Name(), saved.Key.String()[8:]) {
-				_, err = diskem.CorruptFiles(path, 1, 1)
-			}
-			return err
-		}))
+		requireSuccess(n.t, os.Remove(findChunkPath(signers[0], saved.Key)))
 		time.Sleep(70 * time.Second)
 		n.assertHolders(saved.Key, 5, 5)
 		createdCount := int64(0)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/routing"
 )
 
 // The defaults come from the simulation in journal/repair-policy.md.
@@ -28,7 +27,8 @@ type Config struct {
 	AbsenceTimeout time.Duration
 	// UrgentDelay is how long a chunk may have fewer than 3 reachable replicas.
 	UrgentDelay time.Duration
-	// Rate limits the replicas that this node sends for repair, in bytes per second.
+	// Rate limits the replicas that this node sends for repair, in bytes per second. With 0, the
+	// limit is DefaultRate, and on an always-on node half of its spare uplink if that is more.
 	Rate int64
 	// ScrubInterval is the running time in which every stored chunk is verified once.
 	ScrubInterval time.Duration
@@ -58,29 +58,30 @@ func (c Config) Validate() error {
 	return nil
 }
 
-// WithDefaults returns c with the defaults in place of zero fields.
+// WithDefaults returns c with the defaults in place of zero durations.
 func (c Config) WithDefaults() Config {
 	c.AbsenceTimeout = cmp.Or(c.AbsenceTimeout, DefaultAbsenceTimeout)
 	c.UrgentDelay = min(cmp.Or(c.UrgentDelay, DefaultUrgentDelay), c.AbsenceTimeout)
-	c.Rate = cmp.Or(c.Rate, DefaultRate)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.AuditInterval = cmp.Or(c.AuditInterval, DefaultAuditInterval)
 	return c
 }
 
-// GetScanInterval returns how often an owner checks holders and looks for chunks to repair.
+// GetScanInterval returns how often a node checks holders and looks for chunks to repair.
 func (c Config) GetScanInterval() time.Duration {
 	return min(max(c.UrgentDelay/4, time.Second), 5*time.Minute)
 }
 
+// getSlowInterval returns the period of the work that no urgent repair depends on: 1 hour by default.
+func (c Config) getSlowInterval() time.Duration {
+	return max(c.AbsenceTimeout/24, c.GetScanInterval())
+}
+
 // CountMissing is the repair policy: it returns how many replicas to add to a chunk whose holders
-// have been unreachable for the given times, 0 for a reachable one. rank is that of the deciding
-// owner among the key's 20; the farther it is, the longer it waits, up to twice the timeouts.
-// c must have its defaults.
-func (c Config) CountMissing(absences []time.Duration, rank int) int {
+// have been unreachable for the given times, 0 for a reachable one. c must have its defaults.
+func (c Config) CountMissing(absences []time.Duration) int {
 	presentCount, recentCount := 0, 0
 	for _, absence := range absences {
-		absence = scaleAbsence(absence, rank)
 		if absence < c.AbsenceTimeout {
 			presentCount++
 		}
@@ -89,8 +90,4 @@ func (c Config) CountMissing(absences []time.Duration, rank int) int {
 		}
 	}
 	return max(placement.ReplicaCount-presentCount, urgentReplicaCount-recentCount, 0)
-}
-
-func scaleAbsence(absence time.Duration, rank int) time.Duration {
-	return absence / time.Duration(routing.NeighborhoodSize+rank) * routing.NeighborhoodSize
 }

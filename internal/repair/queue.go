@@ -5,81 +5,148 @@ import (
 	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
-// maxQueuedPerLevel bounds each priority. Owners repeat what does not fit.
-const maxQueuedPerLevel = 1024
+const (
+	// A task's level is the number of reachable holders, or one of these.
+	userLevel    = 0
+	refreshLevel = placement.ReplicaCount + 1
+	// maxQueuedPerLevel bounds memory to a few megabytes. What does not fit is reported again.
+	maxQueuedPerLevel = 32 << 10
+	// maxQueuedRefreshes is lower, because those tasks have hints.
+	maxQueuedRefreshes = 2 << 10
+)
 
-// task is a chunk that should have targetCount reachable holders.
-type task struct {
-	key         chunk.Key
-	targetCount int
+// repairTask is a stored chunk that should have targetCount reachable holders. At refreshLevel, only its
+// entry in the co-holder index needs an update.
+type repairTask struct {
+	size               int32
+	level, targetCount uint8
+	// hints are nodes that a peer has named as holders.
+	hints []identity.PublicKey
 }
 
-// queue yields the least-replicated chunks first. Within a level the order is random, so that two
-// holders that were told about the same chunks seldom copy the same one at once.
+// estimateBytes returns the size of the copies that the task is expected to make.
+func (t repairTask) estimateBytes() int64 {
+	if t.level == refreshLevel {
+		return 0
+	}
+	return int64(t.size) * max(int64(t.targetCount)-int64(max(t.level, 1)), 1)
+}
+
+// queue yields the least-replicated chunks first, and no chunk to two workers at once. Within a level
+// the order is random, so that two holders of the same chunks seldom copy the same one at once.
 type queue struct {
 	isReady chan struct{}
 
 	mu sync.Mutex
-	// levels[n] has the target counts of chunks with n reachable holders.
-	levels [placement.ReplicaCount]map[chunk.Key]int
+	// A key is in at most one level. It may be in active as well.
+	levels [refreshLevel + 1]map[chunk.Key]repairTask
+	active map[chunk.Key]repairTask
 }
 
-func newQueue() *queue { return &queue{isReady: make(chan struct{}, 1)} }
+func newQueue() *queue {
+	return &queue{isReady: make(chan struct{}, 1), active: make(map[chunk.Key]repairTask)}
+}
 
-func (q *queue) push(pushed task, reachableCount int) {
+// pushTask merges pushed with a waiting task of the same key.
+func (q *queue) pushTask(key chunk.Key, pushed repairTask) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	level := &q.levels[min(reachableCount, len(q.levels)-1)]
-	if *level == nil {
-		*level = make(map[chunk.Key]int)
+	limit := maxQueuedPerLevel
+	if pushed.level == refreshLevel {
+		limit = maxQueuedRefreshes
 	}
-	if len(*level) < maxQueuedPerLevel {
-		(*level)[pushed.key] = max((*level)[pushed.key], pushed.targetCount)
-		rpc.Signal(q.isReady)
+	if len(q.levels[pushed.level]) >= limit {
+		return
 	}
+	for _, level := range q.levels {
+		if waiting, isWaiting := level[key]; isWaiting {
+			delete(level, key)
+			pushed.level = min(pushed.level, waiting.level)
+			pushed.targetCount = max(pushed.targetCount, waiting.targetCount)
+			if pushed.hints == nil {
+				pushed.hints = waiting.hints
+			}
+		}
+	}
+	if q.levels[pushed.level] == nil {
+		q.levels[pushed.level] = make(map[chunk.Key]repairTask)
+	}
+	q.levels[pushed.level][key] = pushed
+	rpc.Signal(q.isReady)
 }
 
-// pop waits for a task, and returns false if ctx ends first.
-func (q *queue) pop(ctx context.Context) (task, bool) {
+// popTask waits for a task, and returns false if ctx ends first. The caller must call finishTask.
+func (q *queue) popTask(ctx context.Context) (chunk.Key, repairTask, bool) {
 	for ctx.Err() == nil {
-		if popped, isFound := q.tryPop(); isFound {
-			return popped, true
+		if key, popped, isFound := q.tryPopTask(); isFound {
+			rpc.Signal(q.isReady) // There may be more for another worker.
+			return key, popped, true
 		}
 		select {
 		case <-q.isReady:
 		case <-ctx.Done():
 		}
 	}
-	return task{}, false
+	return chunk.Key{}, repairTask{}, false
 }
 
-func (q *queue) tryPop() (task, bool) {
+func (q *queue) tryPopTask() (chunk.Key, repairTask, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, level := range q.levels {
-		for key := range level {
-			popped := task{key: key}
-			for _, other := range q.levels {
-				popped.targetCount = max(popped.targetCount, other[key])
-				delete(other, key)
+	for index, level := range q.levels {
+		for key, popped := range level {
+			if _, isActive := q.active[key]; isActive {
+				continue
 			}
-			return popped, true
+			delete(level, key)
+			if len(level) == 0 {
+				q.levels[index] = nil // A map never shrinks.
+			}
+			q.active[key] = popped
+			return key, popped, true
 		}
 	}
-	return task{}, false
+	return chunk.Key{}, repairTask{}, false
 }
 
-// Len returns the number of tasks.
-func (q *queue) Len() int {
+func (q *queue) finishTask(key chunk.Key) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	count := 0
-	for _, level := range q.levels {
-		count += len(level)
+	delete(q.active, key)
+	rpc.Signal(q.isReady)
+}
+
+// hasUserTask reports whether a user's request for key is waiting or in progress.
+func (q *queue) hasUserTask(key chunk.Key) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	_, isWaiting := q.levels[userLevel][key]
+	running, isActive := q.active[key]
+	return isWaiting || isActive && running.level == userLevel
+}
+
+// measureBacklog counts the chunks that are waiting for copies or getting them.
+func (q *queue) measureBacklog() (chunkCount int, byteCount int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, running := range q.active {
+		if running.level < refreshLevel {
+			chunkCount++
+			byteCount += running.estimateBytes()
+		}
 	}
-	return count
+	for _, level := range q.levels[:refreshLevel] {
+		for key, waiting := range level {
+			if _, isActive := q.active[key]; !isActive {
+				chunkCount++
+				byteCount += waiting.estimateBytes()
+			}
+		}
+	}
+	return chunkCount, byteCount
 }

@@ -1,7 +1,6 @@
-// Package repair keeps saved chunks alive without a coordinator or their publisher. The owners of
-// a key's records watch its holders and tell one of them when replicas are missing; holders copy
-// chunks, keep their own records up to date, scrub their disks, and hand chunks off when they
-// drain. docs/maintenance.md describes the protocol.
+// Package repair keeps saved chunks alive without a coordinator or their publisher. Record keepers
+// and holders watch a chunk's holders; a holder copies the chunk when replicas are missing, scrubs
+// its disk, and hands its chunks off when it drains. docs/maintenance.md describes the protocol.
 package repair
 
 import (
@@ -13,32 +12,61 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
 	"github.com/lumen-archive/lumen/internal/catchup"
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// Dependencies are the parts of a node that maintenance uses. A client has only the first two.
+// RecordKeeper maintains this node's provider records.
+type RecordKeeper interface {
+	// ReportRemoved schedules the withdrawal of a chunk that the store no longer has.
+	ReportRemoved(chunk.Key)
+	// ReportStaleReceipt passes on a peer's unproved claim to have a receipt of a chunk that is not stored.
+	ReportStaleReceipt(chunk.Key)
+	// HandOver withdraws the receipts of removed chunks. If isLeaving, it also returns only once other
+	// nodes have this node's table, and takes no more records until Resume.
+	HandOver(ctx context.Context, isLeaving bool) error
+	Resume()
+}
+
+// Dependencies are the parts of a node that maintenance uses.
 type Dependencies struct {
 	Endpoint *rpc.Endpoint
 	Finder   *lookup.Finder
+	Records  RecordKeeper
+	Random   *rand.Rand
+	Logger   *slog.Logger
 
-	Uploader *upload.Uploader
+	// A client has a nil Store, and needs none of the rest.
 	Store    *store.Store
 	Table    *provider.Table
+	Uploader *upload.Uploader
 	Catchup  *catchup.Service
-	Logger   *slog.Logger
+	// LeaveSeats returns once other nodes have taken over this node's duties as a voter.
+	LeaveSeats func(context.Context) error
+	// FS and Directory locate the state files.
+	FS        disk.FS
+	Directory string
 }
 
-// Stats are a service's counters since its start.
+// Stats are a service's backlog, and its counters since its start.
 type Stats struct {
-	// QueuedChunks wait for repair by this node.
+	// QueuedChunks wait for repair by this node, and QueuedBytes is the size of their missing replicas.
 	QueuedChunks int
+	QueuedBytes  int64
+	// ExpectedDuration is the time that this node alone would take for the backlog.
+	ExpectedDuration time.Duration
 	// CreatedReplicas and CreatedBytes count the replicas that this node has made for repair.
 	CreatedReplicas, CreatedBytes int64
 	ScrubbedChunks                int64
@@ -47,76 +75,127 @@ type Stats struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Dependencies
+	auditState
 	config Config
-	queue  *queue
-	// auditDue and drainSlot have capacity 1. drainSlot is full while chunks may be retired.
-	auditDue, drainSlot chan struct{}
+	random lockedRandom
+	router *lookup.Router
+	proofs *semaphore.Weighted
+
+	presence    *presenceTracker
+	coholders   coholderIndex
+	queue       *queue
+	budget      *budget
+	refusals    *lru.Cache[chunk.Key, refusal]
+	failureLog  rate.Sometimes
+	drain       drainState
+	scrubCursor atomic.Pointer[chunk.Key]
 
 	createdReplicas, createdBytes, scrubbedChunks atomic.Int64
-
-	mu sync.Mutex
-	// removedKeys are chunks whose receipts the next audit has to withdraw.
-	removedKeys []chunk.Key
-	// unreachableAt is when a check last failed to reach each holder.
-	unreachableAt map[identity.NodeID]time.Time
 }
 
-// New registers the REPAIR handler of a storage node. Nothing is sent until Run.
+// New loads the state of a storage node and registers its REPAIR handler. Nothing is sent until Run.
 func New(config Config, dependencies Dependencies) *Service {
-	dependencies.Logger = cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
-		Dependencies: dependencies, config: config.WithDefaults(), queue: newQueue(),
-		auditDue: make(chan struct{}, 1), drainSlot: make(chan struct{}, 1), unreachableAt: make(map[identity.NodeID]time.Time),
+		Dependencies: dependencies, config: config.WithDefaults(), random: lockedRandom{source: dependencies.Random},
+		router: lookup.NewRouter(dependencies.Finder), proofs: semaphore.NewWeighted(maxConcurrentProofs),
 	}
-	if s.Store != nil {
-		rpc.Handle(s.Endpoint, s.handleRepair)
+	if s.Store == nil {
+		return s
 	}
+	s.presence = newPresenceTracker(s.config)
+	s.coholders.coholderContents = newCoholderContents()
+	s.FS = cmp.Or(s.FS, disk.OS)
+	s.queue = newQueue()
+	s.budget = newBudget(s.getRate)
+	s.refusals, _ = lru.New[chunk.Key, refusal](maxRefusedChunks) // Only a size below 1 is an error.
+	s.failureLog.Interval = time.Minute
+	s.drain.slot = semaphore.NewWeighted(1)
+	s.drain.configuredQuota = s.Store.GetUsage().Quota
+	s.scrubCursor.Store(new(chunk.Key))
+	if err := s.loadState(); err != nil {
+		s.Logger.Warn("relearning the state of repair", "error", err)
+	}
+	s.auditDue = make(chan struct{}, 1)
+	s.Records = auditAdapter{s}
+	rpc.Handle(s.Endpoint, s.handleRepair)
 	return s
 }
 
 // Run does a storage node's maintenance until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){s.runMonitor, s.runWorker, s.runAuditor, s.runScrubber} {
+	for _, run := range []func(context.Context){s.runAuditor, s.runProber, s.runMonitor, s.runLearner, s.runScrubber, s.runSaver} {
 		group.Go(func() { run(ctx) })
+	}
+	for range workerCount {
+		group.Go(func() { s.runWorker(ctx) })
 	}
 	group.Wait()
 }
 
-// GetStats returns a snapshot of the counters.
+// GetStats returns a snapshot of a storage node's counters.
 func (s *Service) GetStats() Stats {
-	return Stats{
-		QueuedChunks: s.queue.Len(), CreatedReplicas: s.createdReplicas.Load(),
-		CreatedBytes: s.createdBytes.Load(), ScrubbedChunks: s.scrubbedChunks.Load(),
+	stats := Stats{CreatedReplicas: s.createdReplicas.Load(), CreatedBytes: s.createdBytes.Load(), ScrubbedChunks: s.scrubbedChunks.Load()}
+	stats.QueuedChunks, stats.QueuedBytes = s.queue.measureBacklog()
+	stats.ExpectedDuration = s.budget.estimateDuration(stats.QueuedBytes + int64(stats.QueuedChunks)*proofSurveyBytes)
+	return stats
+}
+
+// GetAbsence returns the running time for which a holder has failed every probe while this node was
+// connected, or 0 if it is present. isKnown is false if it has not been probed.
+func (s *Service) GetAbsence(tag provider.HolderTag) (absence time.Duration, isKnown bool) {
+	holder, absence := s.presence.findHolder(tag)
+	if holder.State == placement.Unknown {
+		return 0, false
+	}
+	return absence, true
+}
+
+// isStored also works in a client.
+func (s *Service) isStored(key chunk.Key) bool {
+	if s.Store == nil {
+		return false
+	}
+	_, isStored := s.Store.GetSize(key)
+	return isStored
+}
+
+// iterateStoredKeys yields the keys of the store in ascending order.
+func (s *Service) iterateStoredKeys(yield func(chunk.Key) bool) {
+	const pageSize = 1024
+	for page := s.Store.ListKeys(chunk.Key{}, pageSize); len(page) > 0; page = s.Store.ListKeys(page[len(page)-1], pageSize) {
+		for _, key := range page {
+			if !yield(key) {
+				return
+			}
+		}
 	}
 }
 
-// ReportRemoved schedules the withdrawal of a chunk that the store no longer has.
-func (s *Service) ReportRemoved(key chunk.Key) {
-	s.addRemovedKey(key)
-	rpc.Signal(s.auditDue)
+// getOwnContact returns this node as the planner sees it. Behind NAT, its relay is a placeholder.
+func (s *Service) getOwnContact() wire.Contact {
+	record, _ := s.Endpoint.Self.GetRecord()
+	contact := wire.NewContact(record)
+	if !contact.HasRoute() {
+		contact.Via = new(wire.Contact)
+	}
+	return contact
 }
 
-// reportStaleReceipt schedules an audit for a key of which a peer claims to have this node's receipt.
-// The claim is unproved, and each key can cost a lookup and an exchange with 20 owners.
-func (s *Service) reportStaleReceipt(key chunk.Key) {
-	const maxReportedKeys = 8
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.removedKeys) < maxReportedKeys {
-		s.removedKeys = append(s.removedKeys, key)
-	}
-	rpc.Signal(s.auditDue)
+// sleepWithJitter keeps the nodes of a network out of phase. It returns false if ctx ends.
+func (s *Service) sleepWithJitter(ctx context.Context, mean time.Duration) bool {
+	return rpc.Sleep(ctx, mean*time.Duration(750+s.random.drawIndex(500))/1000)
 }
 
-func (s *Service) addRemovedKey(key chunk.Key) {
-	// An audit covers whole ranges, so a sample of the keys leads it to all of them.
-	const maxRemovedKeys = 1024
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.removedKeys) < maxRemovedKeys {
-		s.removedKeys = append(s.removedKeys, key)
-	} else {
-		s.removedKeys[rand.N(maxRemovedKeys)] = key
-	}
+// lockedRandom serializes the use of the node's generator.
+type lockedRandom struct {
+	mu     sync.Mutex
+	source *rand.Rand
+}
+
+// drawIndex returns a uniform number from 0 to count - 1.
+func (r *lockedRandom) drawIndex(count int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.source.IntN(count)
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -26,8 +27,6 @@ const (
 	simulationStep = 5 * time.Minute
 	// Each node starts with sampledChunksPerNode replicas, which stand for realChunksPerNode of 4 MiB.
 	sampledChunksPerNode, realChunksPerNode = 100, 15_000
-	// decidingRank is the mean rank of a key's closest always-on owner, whose timers run out first.
-	decidingRank = 4
 	// chunksPerFile is a file of 1 GB.
 	chunksPerFile = 239
 )
@@ -99,7 +98,7 @@ func (s *simulation) drawDuration(mean time.Duration) time.Duration {
 }
 
 func (s *simulation) createNode(slot int, position uint64) *simulatedNode {
-	node := &simulatedNode{isOnline: true, contact: wire.Contact{Weight: placement.GetWeight(100 << 30), AlwaysOn: slot%5 == 0}}
+	node := &simulatedNode{isOnline: true, contact: wire.Contact{Weight: placement.ComputeWeight(100<<30, 0), AlwaysOn: slot%5 == 0}}
 	binary.BigEndian.PutUint64(node.contact.ID[:], position)
 	binary.BigEndian.PutUint64(node.contact.ID[8:], s.random.Uint64())
 	availability := s.profile.minAvailability + s.random.Float64()*(s.profile.maxAvailability-s.profile.minAvailability)
@@ -107,7 +106,7 @@ func (s *simulation) createNode(slot int, position uint64) *simulatedNode {
 	node.outage, node.longOutageRatio = s.profile.outage, s.profile.longOutageRatio
 	if node.contact.AlwaysOn {
 		availability, lifetime, node.outage, node.longOutageRatio = 0.99, 2*lifetime, 2*time.Hour, 0
-		node.contact.Weight = placement.GetWeight(500 << 30)
+		node.contact.Weight = placement.ComputeWeight(500<<30, 0)
 	}
 	node.session = time.Duration(float64(node.outage) * availability / (1 - availability))
 	node.toggleAt, node.departAt = s.now+s.drawDuration(node.session), s.now+s.drawDuration(lifetime)
@@ -190,7 +189,7 @@ func (s *simulation) findSuspects() {
 		if node.isOnline {
 			return true
 		}
-		if scaleAbsence(s.now-node.offlineAt, decidingRank) >= thresholds[node.passedThresholdCount] {
+		if s.now-node.offlineAt >= thresholds[node.passedThresholdCount] {
 			node.passedThresholdCount++
 			for _, c := range node.chunks {
 				if !c.isSuspect && s.countMissing(c) > 0 {
@@ -210,7 +209,7 @@ func (s *simulation) countMissing(c *simulatedChunk) int {
 			absences[len(absences)-1] = s.now - node.offlineAt
 		}
 	}
-	return s.config.CountMissing(absences, decidingRank)
+	return s.config.CountMissing(absences)
 }
 
 func (c *simulatedChunk) countHolders(isCounted func(*simulatedNode) bool) (count int) {
@@ -240,7 +239,7 @@ func (s *simulation) stepRepair() {
 	})
 	for _, c := range slices.Concat(levels[1:]...) {
 		source, missingCount := c.holders[slices.IndexFunc(c.holders, isOnline)], s.countMissing(c)
-		if source.busyAt != s.now && s.random.Float64() < float64(s.config.Rate)*simulationStep.Seconds()/(sampleBytes*float64(missingCount)) {
+		if source.busyAt != s.now && s.random.Float64() < float64(cmp.Or(s.config.Rate, DefaultRate))*simulationStep.Seconds()/(sampleBytes*float64(missingCount)) {
 			s.placeReplicas(c, missingCount)
 		}
 		source.busyAt = s.now

@@ -3,151 +3,160 @@ package repair
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/rpc"
-	"github.com/lumen-archive/lumen/internal/store"
-	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// checkCost is about the traffic of a check, which is charged to the budget so that false
-	// requests cannot exceed it either.
-	checkCost = 128 << 10
-	// failureBackoff keeps chunks that cannot be placed from using the budget on every scan.
-	failureBackoff    = time.Hour
-	maxFailedChunks   = 4096
-	repairPollDelay   = time.Second
-	maxRepairAttempts = 3
+	// workerCount overlaps the round trips of some chunks with the bytes of others.
+	workerCount = 6
+	// These are about the traffic of a survey of claims and of one with records and proofs. They are
+	// charged to the budget, so that false requests cannot exceed it either.
+	claimSurveyBytes, proofSurveyBytes = 4 << 10, 128 << 10
+	// announceTimeout keeps full provider tables from slowing the copies of other chunks.
+	announceTimeout = 10 * time.Second
+	// maxRefusedChunks bounds the chunks that wait for a retry after nobody had room for them.
+	maxRefusedChunks = 4096
 )
 
-// handleRepair takes the request as a hint: the worker counts the holders itself.
-func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
-	if len(message.Keys) > wire.MaxRepairKeys {
-		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("%d keys exceed the limit of %d", len(message.Keys), wire.MaxRepairKeys)))
-		return
-	}
-	if s.Store.Err() != nil {
-		// A node whose disk is gone is absent as a holder, however well it answers.
-		request.Reply(wire.NewReject(wire.ReasonUnsupported, store.ErrUnavailable))
-		return
-	}
-	s.enqueue(message)
-	request.Reply(&wire.Accept{})
-}
-
-func (s *Service) enqueue(message *wire.Repair) {
-	for _, key := range message.Keys {
-		if _, isStored := s.Store.GetSize(key); isStored {
-			s.queue.push(task{key, min(int(message.TargetCount), placement.ReplicaCount)}, int(message.ReachableCount))
-		} else {
-			s.reportStaleReceipt(key)
-		}
-	}
-}
-
-// runWorker repairs one chunk at a time. It waits for the budget after each chunk, because a check
-// made before a long wait would be out of date.
 func (s *Service) runWorker(ctx context.Context) {
-	failed, clearedAt := make(map[chunk.Key]bool), time.Now()
 	for {
-		next, isRunning := s.queue.pop(ctx)
-		if !isRunning {
+		key, next, isRunning := s.queue.popTask(ctx)
+		if !isRunning || !s.waitForCPU(ctx) {
 			return
 		}
-		if time.Since(clearedAt) > min(failureBackoff, s.config.AbsenceTimeout) || len(failed) >= maxFailedChunks {
-			failed, clearedAt = make(map[chunk.Key]bool), time.Now()
-		}
-		if failed[next.key] {
-			continue
-		}
-		startTime, createdBytes := time.Now(), s.createdBytes.Load()
-		health, err := s.CheckChunk(ctx, next.key)
-		if err == nil {
-			err = s.addReplicas(ctx, health, next.targetCount)
+		err := s.runTask(ctx, key, next)
+		s.queue.finishTask(key)
+		if errors.Is(err, upload.ErrRefused) {
+			s.refusals.Add(key, refusal{time.Now(), next.level})
 		}
 		if err != nil && ctx.Err() == nil {
-			failed[next.key] = errors.Is(err, upload.ErrRefused)
-			s.Logger.Warn("cannot repair a chunk", "key", next.key, "error", err)
+			s.failureLog.Do(func() { s.Logger.Warn("cannot repair a chunk", "key", key, "error", err) })
 		}
-		cost := float64(s.createdBytes.Load() - createdBytes + checkCost)
-		rpc.Sleep(ctx, time.Duration(cost/float64(s.config.Rate)*float64(time.Second))-time.Since(startTime))
 	}
 }
 
-// addReplicas copies a stored chunk until targetCount holders are reachable. Absent holders keep
-// their records, and count again when they return.
-func (s *Service) addReplicas(ctx context.Context, health Health, targetCount int) error {
-	missingCount := targetCount - health.CountHolders(Verified, Busy)
-	if missingCount <= 0 {
+// refusal is a repair that found too few nodes with room.
+type refusal struct {
+	at    time.Time
+	level uint8
+}
+
+// runTask first asks the co-holders for their claims, which settles outdated and duplicate reports.
+func (s *Service) runTask(ctx context.Context, key chunk.Key, next repairTask) error {
+	if next.level == userLevel {
+		return s.restoreReplicas(ctx, key, userGoal, int64(next.size))
+	}
+	last, _ := s.refusals.Peek(key)
+	if next.hints == nil && next.level >= last.level && time.Since(last.at) < s.config.getSlowInterval() {
 		return nil
 	}
-	data, authorization, err := s.Store.Read(health.Key)
-	if err != nil {
+	if err := s.budget.acquireBytes(ctx, claimSurveyBytes); err != nil {
 		return err
 	}
-	receipts, err := s.Uploader.Replicate(ctx, upload.Job{
-		Key: health.Key, Data: data, Authorization: authorization, Count: missingCount, Class: transport.ClassRepair,
-		Exclude: func(id identity.NodeID) bool {
-			return slices.ContainsFunc(health.Holders, func(holder Holder) bool { return holder.ID == id && holder.Status != Missing })
-		},
-	})
-	s.createdReplicas.Add(int64(len(receipts)))
-	s.createdBytes.Add(int64(len(receipts) * len(data)))
-	if err != nil && len(receipts) > 0 && len(receipts) < missingCount {
-		// Too few nodes had room, but each new replica helps.
-		err = errors.Join(err, s.Uploader.Announce(ctx, authorization, receipts))
+	claims := &survey{key: key, closest: s.listKnownClosest(key)}
+	claims.addNamed(next.hints...)
+	s.runSurvey(ctx, claims, claimDepth)
+	s.coholders.setCoholders(key, s.listCoholders(claims, nil))
+
+	goal := placement.Goal{Count: int(next.targetCount), CountsUnknown: true, Spreads: next.targetCount == placement.ReplicaCount}
+	copyCount := claims.countCopies(goal)
+	if copyCount == 0 {
+		return nil
 	}
-	if len(s.Table.Find(health.Key).Holders) > 0 {
-		_ = s.Table.Add(receipts) // The uploader skips this node. On failure, anti-entropy follows.
+	return s.restoreReplicas(ctx, key, goal, min(int64(copyCount)*int64(next.size), next.estimateBytes()))
+}
+
+// restoreReplicas waits for the budget before the survey, which would otherwise be out of date.
+func (s *Service) restoreReplicas(ctx context.Context, key chunk.Key, goal placement.Goal, expectedBytes int64) error {
+	if err := s.budget.acquireBytes(ctx, proofSurveyBytes+expectedBytes); err != nil {
+		return err
 	}
+	createdBytes, err := s.copyChunk(ctx, key, goal)
+	s.budget.adjustBytes(createdBytes - expectedBytes)
 	return err
 }
 
-// ErrUnrepairable means that no holder of a chunk is reachable, or that none could copy it.
-var ErrUnrepairable = errors.New("cannot repair the chunk")
-
-// RepairChunk brings key to 5 reachable holders without waiting for absent ones, and returns its
-// health afterwards. A node that lacks the chunk asks the holders in turn.
-func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error) {
-	health, err := s.CheckChunk(ctx, key)
-	for attempt := 0; err == nil && health.CountHolders(Verified, Busy) < placement.ReplicaCount; attempt++ {
-		sources := slices.DeleteFunc(slices.Clone(health.Holders), func(holder Holder) bool { return holder.Status != Verified })
-		if len(sources) == 0 || attempt == maxRepairAttempts {
-			return health, fmt.Errorf("%w %s: %d of %d replicas are reachable", ErrUnrepairable, key, len(sources), placement.ReplicaCount)
-		}
-		if !slices.ContainsFunc(sources, func(holder Holder) bool { return holder.ID == s.Endpoint.Self.ID }) {
-			health, err = s.requestRepair(ctx, health, sources[attempt%len(sources)].route)
-		} else if err = s.addReplicas(ctx, health, placement.ReplicaCount); err == nil {
-			health, err = s.CheckChunk(ctx, key)
-		}
-		health.WasShort = true
+// copyChunk copies a stored chunk until it reaches goal. Absent holders count again when they return.
+func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.Goal) (createdBytes int64, err error) {
+	depth := fullDepth
+	if goal.CountsUnknown {
+		depth = proofDepth
 	}
-	return health, err
+	v, err := s.surveyChunk(ctx, key, depth)
+	if err != nil {
+		return 0, err
+	}
+	s.coholders.setCoholders(key, s.listCoholders(v, nil))
+	if v.countCopies(goal) == 0 {
+		return 0, nil
+	}
+	data, authorization, err := s.Store.Read(key)
+	if err != nil {
+		return 0, err
+	}
+	receipts, err := s.Uploader.Replicate(ctx, upload.Job{
+		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: goal, Holders: v.listHolders(), IsRepair: true,
+	})
+	if len(receipts) == 0 {
+		return 0, err
+	}
+	coholders := s.listCoholders(v, receipts)
+	s.coholders.setCoholders(key, coholders)
+	s.notifyHolders(ctx, key, slices.Insert(coholders, 0, s.Endpoint.Self.KeyPair.Public()))
+	createdCount := int64(v.countNewSigners(receipts))
+	s.createdReplicas.Add(createdCount)
+	s.createdBytes.Add(createdCount * int64(len(data)))
+	// If too few nodes had room, each new replica still helps. Its holder retries a failed announcement.
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	if announceErr := s.Uploader.Announce(ctx, authorization, receipts); announceErr != nil {
+		s.Logger.Debug("cannot announce new replicas", "key", key, "error", announceErr)
+	}
+	return createdCount * int64(len(data)), err
 }
 
-// requestRepair asks holder for replicas, and returns the health once they exist or are overdue.
-func (s *Service) requestRepair(ctx context.Context, health Health, holder wire.Contact) (Health, error) {
-	// The holder may first have to wait for its rate limit.
-	const timeout = 45 * time.Second
-	request := &wire.Repair{Keys: []chunk.Key{health.Key}, TargetCount: placement.ReplicaCount}
-	if err := s.Endpoint.Call(ctx, holder, request, &wire.Accept{}); err != nil {
-		return health, ctx.Err()
-	}
-	for deadline := time.Now().Add(timeout); health.CountHolders(Verified, Busy) < placement.ReplicaCount && time.Now().Before(deadline); {
-		rpc.Sleep(ctx, repairPollDelay)
-		current, err := s.CheckChunk(ctx, health.Key)
-		if err != nil {
-			return health, err
+// countNewSigners leaves out the busy holders, which sign for the replica that they already have.
+func (v *survey) countNewSigners(receipts []identity.Receipt) (count int) {
+	for _, receipt := range receipts {
+		if index := v.findHolder(receipt.Signer); index < 0 || v.holders[index].status != Busy {
+			count++
 		}
-		health = current
 	}
-	return health, nil
+	return count
+}
+
+// notifyHolders tells each of a chunk's holders about the others. One that misses it sees a shortage
+// later, and learns the same from its survey.
+func (s *Service) notifyHolders(ctx context.Context, key chunk.Key, holders []identity.PublicKey) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	request := &wire.Repair{Query: &key}
+	for _, holder := range holders[:min(len(holders), maxCoholders+1)] {
+		// The receiver's timer of a holder starts at 0, so one that has ceased to count is left out.
+		if tracked, absence := s.presence.findHolder(provider.GetHolderTag(holder)); tracked.State != placement.Absent || absence < s.config.AbsenceTimeout {
+			request.Holders = append(request.Holders, newContact(holder))
+		}
+	}
+	var group sync.WaitGroup
+	for _, holder := range request.Holders {
+		if holder.ID == s.Endpoint.Self.ID || s.presence.isAbsent(holder.Key) {
+			continue
+		}
+		group.Go(func() {
+			s.router.TryRoutes(ctx, holder, false, func(route wire.Contact) bool {
+				response, err := s.Endpoint.Exchange(ctx, route, wire.Encode(request), 0)
+				return err == nil && response.Type != wire.TypeReject
+			})
+		})
+	}
+	group.Wait()
 }

@@ -37,23 +37,25 @@ type transferEvent struct {
 // round offers the chunk to a list of targets. One goroutine owns it.
 type round struct {
 	*write
-	targets    []wire.Contact
-	transfers  []*transfer
-	events     chan transferEvent
-	ticker     *time.Ticker
-	hedgeCount int
+	// receiptGoal is the length of receipts at which the round ends.
+	receiptGoal int
+	targets     []wire.Contact
+	transfers   []*transfer
+	events      chan transferEvent
+	ticker      *time.Ticker
+	hedgeCount  int
 }
 
 // storeOnTargets asks targets in order, as many at once as receipts are missing. Where it can, it sends
 // one copy and has holders send the others. No transfer uses the data after it returns.
-func (w *write) storeOnTargets(ctx context.Context, targets []wire.Contact) {
+func (w *write) storeOnTargets(ctx context.Context, targets []wire.Contact, receiptGoal int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &round{write: w, targets: targets, events: make(chan transferEvent), ticker: time.NewTicker(progressInterval)}
+	r := &round{write: w, receiptGoal: receiptGoal, targets: targets, events: make(chan transferEvent), ticker: time.NewTicker(progressInterval)}
 	defer r.ticker.Stop()
 	for r.startTransfers(ctx); len(r.transfers) > 0; r.startTransfers(ctx) {
 		r.handleNextEvent()
-		if len(w.receipts) >= w.job.Count {
+		if len(w.receipts) >= receiptGoal {
 			cancel()
 		}
 	}
@@ -90,7 +92,7 @@ func (r *round) countTransfers(isCounted func(*transfer) bool) (count int) {
 
 // countMissing returns the number of receipts that no transfer is expected to bring.
 func (r *round) countMissing() int {
-	return r.job.Count - len(r.receipts) - r.countTransfers(func(*transfer) bool { return true })
+	return r.receiptGoal - len(r.receipts) - r.countTransfers(func(*transfer) bool { return true })
 }
 
 func (r *round) startTransfers(ctx context.Context) {
@@ -141,7 +143,7 @@ func (r *round) startTransfer(ctx context.Context, t *transfer) {
 	}
 	stallDelay := r.estimateLateDelay(t.target)
 	if via := t.forwarder; via != nil {
-		copyRate := min(via.rate/int64(min(via.getCapacity(), r.job.Count-len(r.receipts))), maxCopyRate)
+		copyRate := min(via.rate/int64(min(via.getCapacity(), r.receiptGoal-len(r.receipts))), maxCopyRate)
 		t.startedAt = time.Now()
 		t.lateAt = t.startedAt.Add(stallDelay + r.estimateTransferTime(copyRate)*3/2)
 		if r.canForward(t.target) && r.neighborhood.SpareRates[t.target.ID] >= minPipelineRate {
@@ -159,7 +161,7 @@ func (r *round) startTransfer(ctx context.Context, t *transfer) {
 				onStall:   func() { reportEvent(transferEvent{transfer: t}) },
 				onNearEnd: func() { reportEvent(transferEvent{transfer: t, isNearEnd: true}) },
 			}
-			result.receipt, result.err = r.uploader.storeChunk(ctx, t.target, wire.EncodeWithBody(r.getStoreRequest(), r.job.Data, r.job.Class), observer)
+			result.receipt, result.err = r.uploader.storeChunk(ctx, t.target, wire.EncodeWithBody(r.getStoreRequest(), r.job.Data, r.job.getClass()), observer)
 		}
 		if result.err == nil {
 			result.err = r.verifyReceipt(result.receipt, t.target)
@@ -172,18 +174,19 @@ func (r *round) finishTransfer(t *transfer, result storeResult) {
 	defer func() { r.transfers = slices.DeleteFunc(r.transfers, func(other *transfer) bool { return other == t }) }()
 	via, early := t.forwarder, t.earlyForwarder
 	if early != nil {
-		if early.receivedAt = time.Now(); result.err != nil {
+		early.receivedAt = time.Now()
+		if result.err != nil {
 			early.failureCount = maxForwardFailures
 			r.abandonDependents(t)
 		}
 	}
 	switch {
-	case len(r.receipts) >= r.job.Count || r.hasReceipt(t.target):
+	case len(r.receipts) >= r.receiptGoal || r.hasReceipt(t.target):
 	case result.err == nil:
 		if via != nil {
 			r.recordDelivery(t)
 		}
-		r.receipts = append(r.receipts, result.receipt)
+		r.addReceipt(t.target, result.receipt)
 		// An older build rejects FORWARD until it has stored the chunk, so it gets a second attempt.
 		if r.canForward(t.target) && (early == nil || early.failureCount >= maxForwardFailures) {
 			r.addForwarder(t.target).receivedAt = time.Now()

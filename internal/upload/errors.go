@@ -15,15 +15,34 @@ import (
 // ErrRefused matches every *RefusedError.
 var ErrRefused = errors.New("write refused")
 
+// Cause classifies a refusal.
+type Cause string
+
+const (
+	// CauseUnavailable means that too few nodes answered, so a retry may succeed.
+	CauseUnavailable Cause = ""
+	// CauseUnauthorized means that nodes denied the publisher's authorization.
+	CauseUnauthorized Cause = "unauthorized"
+	// CauseFull means that too few nodes have room.
+	CauseFull Cause = "full"
+)
+
 // RefusedError says why a chunk is not saved.
 type RefusedError struct {
+	// Key is zero if a whole upload is refused before its first chunk.
 	Key chunk.Key
 	// ReceiptCount is the number of valid receipts obtained.
 	ReceiptCount int
+	Cause        Cause
 	Reason       string
 }
 
-func (e *RefusedError) Error() string { return fmt.Sprintf("chunk %s: %s", e.Key, e.Reason) }
+func (e *RefusedError) Error() string {
+	if e.Key == (chunk.Key{}) {
+		return e.Reason
+	}
+	return fmt.Sprintf("chunk %s: %s", e.Key, e.Reason)
+}
 
 // Is makes errors.Is(err, ErrRefused) true.
 func (e *RefusedError) Is(target error) bool { return target == ErrRefused }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -34,7 +33,7 @@ func (r *round) estimateLateDelay(target wire.Contact) time.Duration {
 // hedgeTransfer lets another transfer compete with t: to the same target if t's forwarder has
 // delivered nothing yet, and otherwise to the next one. Nobody waits for a repair, so it has no hedges.
 func (r *round) hedgeTransfer(t *transfer) {
-	if t.isLate || !slices.Contains(r.transfers, t) || r.hedgeCount == maxHedgeCount || r.job.Class != transport.ClassUpload {
+	if t.isLate || !slices.Contains(r.transfers, t) || r.hedgeCount == maxHedgeCount || r.job.IsRepair {
 		return
 	}
 	r.hedgeCount++
@@ -50,7 +49,8 @@ func (r *round) markLate(t *transfer) {
 	if t.isLate {
 		return
 	}
-	if t.isLate = true; t.target.AlwaysOn {
+	t.isLate = true
+	if t.target.AlwaysOn {
 		r.promoteTarget(r.targets, max(r.countMissing()-1, 0), func(contact wire.Contact) bool { return contact.AlwaysOn })
 	}
 }
@@ -62,7 +62,8 @@ func (r *round) abandonForwarder(via *forwarder) {
 	for _, t := range slices.Backward(r.transfers) {
 		if t.forwarder == via && !t.isLate {
 			r.abandonDependents(t)
-			t.isLate, r.targets = true, slices.Insert(r.targets, 0, t.target)
+			t.isLate = true
+			r.targets = slices.Insert(r.targets, 0, t.target)
 		}
 	}
 }

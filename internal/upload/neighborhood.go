@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -29,6 +31,42 @@ func (u *Uploader) findClosest(ctx context.Context, key chunk.Key, width int, is
 		return u.finder.RetryClosest(ctx, identity.NodeID(key), width)
 	}
 	return u.finder.FindClosest(ctx, identity.NodeID(key), width)
+}
+
+// findHolders is findClosest that also lists the recorded holders of key.
+func (u *Uploader) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighborhood, error) {
+	if err := u.lookups.Acquire(ctx, 1); err != nil {
+		return lookup.Neighborhood{}, err
+	}
+	defer u.lookups.Release(1)
+	return u.finder.FindHolders(ctx, key)
+}
+
+// listFartherAlwaysOn returns the always-on candidates beyond closest, from this node's table if it
+// is wide, and otherwise from that of the nearest version 3 node in closest.
+func (u *Uploader) listFartherAlwaysOn(ctx context.Context, key chunk.Key, closest []wire.Contact) []wire.Contact {
+	target, edge, table := identity.NodeID(key), closest[len(closest)-1].ID, u.endpoint.Table
+	var listed []wire.Contact
+	if table.Covers(target) {
+		listed = table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
+	} else {
+		informant := slices.MinFunc(closest, func(a, b wire.Contact) int {
+			return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(table.EstimateRoundTrip(a.ID), table.EstimateRoundTrip(b.ID)))
+		})
+		ctx, cancel := context.WithTimeout(ctx, listTimeout+table.EstimateRoundTrip(informant.ID))
+		defer cancel()
+		// A node that ignores AlwaysOn lists the 20 nodes after the edge.
+		var peers wire.Peers
+		if u.endpoint.Call(ctx, informant, &wire.FindNode{Target: target, After: &edge, AlwaysOn: true}, &peers) != nil {
+			return nil
+		}
+		listed = peers.Contacts
+		slices.SortFunc(listed, func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) })
+		listed = slices.CompactFunc(listed, func(a, b wire.Contact) bool { return a.ID == b.ID })
+	}
+	return slices.DeleteFunc(placement.SelectAlwaysOn(listed), func(contact wire.Contact) bool {
+		return routing.CompareDistance(target, contact.ID, edge) <= 0 || !contact.Address.IsValid() || contact.ID == u.endpoint.Self.ID
+	})
 }
 
 // listFarther returns the nodes that follow the 20 closest, in one request at most. A lookup would
@@ -70,7 +108,8 @@ func (w *write) queryFartherTargets(ctx context.Context, targets []wire.Contact)
 	group.Wait()
 	for index, reply := range replies {
 		if id := targets[index].ID; reply != nil {
-			w.neighborhood.SpareRates[id], w.neighborhood.Full[id] = int64(reply.SpareRate), reply.Full
+			w.neighborhood.SpareRates[id] = int64(reply.SpareRate)
+			w.neighborhood.Full[id] = reply.Full
 		}
 	}
 }

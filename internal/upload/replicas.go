@@ -14,6 +14,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// minFailedAttempts applies besides retryTimeout, which one attempt on a slow link can exceed.
+const minFailedAttempts = 2
+
 // write is the state of one Job. One goroutine owns it.
 type write struct {
 	uploader *Uploader
@@ -23,37 +26,37 @@ type write struct {
 	releaseAdmission func()
 
 	neighborhood lookup.Neighborhood
-	receipts     []identity.Receipt
-	forwarders   []*forwarder
+	// signers[i] has signed receipts[i].
+	receipts   []identity.Receipt
+	signers    []wire.Contact
+	forwarders []*forwarder
+	// denials has the nodes that were said to have the chunk, and did not confirm it.
+	denials map[identity.NodeID]bool
 
 	// The rest describes the current attempt.
-	failures            failureCauses
-	hasTransientFailure bool
-	unauthorizedCount   int
+	failures                     failureCauses
+	hasTransientFailure          bool
+	unauthorizedCount, fullCount int
 }
 
-// placeReplicas moves outward from the key until enough nodes have signed, and starts over while
-// busy or silent nodes may yet do so.
+// placeReplicas moves outward from the key until the goal is reached, and starts over while busy
+// or silent nodes may yet sign.
 func (w *write) placeReplicas(ctx context.Context) error {
 	var progressAt time.Time
-	for {
+	for failedCount := 0; ; failedCount++ {
 		receiptCount := len(w.receipts)
-		lookupErr := w.attemptPlacement(ctx, !progressAt.IsZero())
+		isComplete, lookupErr := w.attemptPlacement(ctx, !progressAt.IsZero())
 		w.releaseAdmission()
-		if len(w.receipts) >= w.job.Count {
+		if isComplete {
 			return nil
 		}
 		if progressAt.IsZero() || len(w.receipts) > receiptCount {
 			progressAt = time.Now()
+			failedCount = 0
 		}
-		nodeCount := len(w.neighborhood.Closest) + len(w.neighborhood.Attached)
-		isDefinite := w.isUnauthorized() || lookupErr == nil && !w.hasTransientFailure && nodeCount >= w.job.Count && len(w.failures) > 0
-		if ctx.Err() == nil && (isDefinite || time.Since(progressAt) > retryTimeout) {
-			reason := fmt.Sprintf("%d of %d receipts, %d storage nodes found%s", len(w.receipts), w.job.Count, nodeCount, w.failures)
-			if lookupErr != nil {
-				reason += "; " + lookupErr.Error()
-			}
-			return &RefusedError{Key: w.job.Key, ReceiptCount: len(w.receipts), Reason: reason}
+		isExhausted := time.Since(progressAt) > retryTimeout && failedCount >= minFailedAttempts
+		if ctx.Err() == nil && (isExhausted || lookupErr == nil && w.isDefinitelyRefused()) {
+			return w.buildRefusal(lookupErr)
 		}
 		if !rpc.Sleep(ctx, getRetryDelay(time.Since(progressAt))) {
 			return context.Cause(ctx)
@@ -62,29 +65,109 @@ func (w *write) placeReplicas(ctx context.Context) error {
 }
 
 // attemptPlacement asks each node once. Its error is that of a failed lookup.
-func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (err error) {
-	w.failures, w.hasTransientFailure, w.unauthorizedCount = make(failureCauses), false, 0
-	for width := routing.NeighborhoodSize; ; width *= 2 {
-		if isRetry || width > routing.NeighborhoodSize || len(w.neighborhood.Closest) == 0 {
-			if w.neighborhood, err = w.uploader.findClosest(ctx, w.job.Key, width, isRetry); err != nil {
-				return err
-			}
+func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (isComplete bool, err error) {
+	w.failures = make(failureCauses)
+	w.hasTransientFailure = false
+	w.unauthorizedCount = 0
+	w.fullCount = 0
+	if isRetry {
+		w.neighborhood, err = w.uploader.findClosest(ctx, w.job.Key, routing.NeighborhoodSize, true)
+	}
+	if err == nil && (isRetry || len(w.neighborhood.Closest) == 0) {
+		w.neighborhood, err = w.uploader.findHolders(ctx, w.job.Key)
+	}
+	if err != nil {
+		return false, err
+	}
+	w.confirmHolders(ctx)
+	for width := routing.NeighborhoodSize; !w.sendCopies(ctx); width *= 2 {
+		if !w.canSendCopies() || !w.uploader.canWiden(w.neighborhood, width) {
+			return false, nil
 		}
-		targets := w.chooseTargets(ctx)
-		w.storeOnTargets(ctx, targets)
-		if len(w.receipts) >= w.job.Count || w.isUnauthorized() || !w.uploader.canWiden(w.neighborhood, width) {
-			return nil
+		if w.neighborhood, err = w.uploader.findClosest(ctx, w.job.Key, 2*width, isRetry); err != nil {
+			return false, err
 		}
 	}
+	return true, nil
+}
+
+// sendCopies carries out plans on the current neighborhood, and reports whether the goal is reached.
+func (w *write) sendCopies(ctx context.Context) bool {
+	for w.planCopies(w.neighborhood.Closest).CopyCount > 0 {
+		if !w.canSendCopies() {
+			return false
+		}
+		plan := w.chooseTargets(ctx)
+		receiptGoal := len(w.receipts) + plan.CopyCount
+		w.storeOnTargets(ctx, plan.Targets, receiptGoal)
+		if len(w.receipts) < receiptGoal {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *write) canSendCopies() bool { return len(w.job.Data) == w.job.Size && !w.isUnauthorized() }
+
+// listHolders returns the nodes that count toward the goal, or are not to be asked in this attempt.
+func (w *write) listHolders() []placement.Holder {
+	holders := slices.DeleteFunc(slices.Clone(w.job.Holders), func(holder placement.Holder) bool {
+		return holder.State == placement.Unknown && !w.job.Goal.CountsUnknown
+	})
+	for _, signer := range w.signers {
+		holders = append(holders, placement.Holder{Contact: signer, State: placement.Verified})
+	}
+	for id := range w.failures {
+		holders = append(holders, placement.Holder{Contact: wire.Contact{ID: id}, State: placement.Absent})
+	}
+	return holders
+}
+
+func (w *write) countVerified() int {
+	count := len(w.receipts)
+	for _, holder := range w.job.Holders {
+		if holder.State == placement.Verified {
+			count++
+		}
+	}
+	return count
 }
 
 // isUnauthorized reports whether so many nodes deny the authorization that asking more is useless.
+// A repair goes on, because only some nodes accept the chunks of a revoked publisher.
 func (w *write) isUnauthorized() bool {
-	return w.unauthorizedCount >= placement.ReplicaCount && len(w.receipts) == 0
+	return w.unauthorizedCount >= placement.ReplicaCount && len(w.receipts) == 0 && !w.job.IsRepair
+}
+
+func (w *write) countNodes() int { return len(w.neighborhood.Closest) + len(w.neighborhood.Attached) }
+
+func (w *write) isDefinitelyRefused() bool {
+	return !w.canSendCopies() || !w.hasTransientFailure && w.countNodes() >= w.job.Goal.Count
+}
+
+func (w *write) buildRefusal(lookupErr error) *RefusedError {
+	refusal := &RefusedError{
+		Key: w.job.Key, ReceiptCount: len(w.receipts),
+		Reason: fmt.Sprintf("%d of %d receipts, %d storage nodes found%s", w.countVerified(), w.job.Goal.Count, w.countNodes(), w.failures),
+	}
+	switch {
+	case lookupErr != nil:
+		refusal.Reason += "; " + lookupErr.Error()
+	case w.unauthorizedCount > w.fullCount:
+		refusal.Cause = CauseUnauthorized
+	case w.fullCount > 0:
+		refusal.Cause = CauseFull
+	}
+	return refusal
 }
 
 func (w *write) getStoreRequest() *wire.Store {
 	return &wire.Store{Key: w.job.Key, Nonce: w.nonce, Authorization: w.job.Authorization}
+}
+
+func (w *write) addReceipt(signer wire.Contact, receipt identity.Receipt) {
+	w.signers = append(w.signers, signer)
+	w.receipts = append(w.receipts, receipt)
 }
 
 func (w *write) hasReceipt(target wire.Contact) bool {
@@ -98,9 +181,12 @@ func (w *write) addForwarder(contact wire.Contact) *forwarder {
 }
 
 func (w *write) recordFailure(target wire.Contact, err error) {
-	if rpc.IsRejected(err, wire.ReasonUnauthorized) {
+	switch {
+	case rpc.IsRejected(err, wire.ReasonUnauthorized):
 		w.unauthorizedCount++
-	} else if !rpc.IsRejected(err, wire.ReasonFull) {
+	case rpc.IsRejected(err, wire.ReasonFull):
+		w.fullCount++
+	default:
 		w.hasTransientFailure = true
 	}
 	w.failures.record(target.ID, err)
@@ -108,7 +194,7 @@ func (w *write) recordFailure(target wire.Contact, err error) {
 
 // verifyReceipt accepts only the receipt that was asked for: this chunk, this write, this signer.
 func (w *write) verifyReceipt(receipt identity.Receipt, target wire.Contact) error {
-	if receipt.Key != w.job.Key || int(receipt.Size) != len(w.job.Data) || receipt.Nonce != w.nonce || receipt.Signer != target.Key {
+	if receipt.Key != w.job.Key || int(receipt.Size) != w.job.Size || receipt.Nonce != w.nonce || receipt.Signer != target.Key {
 		return fmt.Errorf("%w: it does not match the request", identity.ErrInvalidReceipt)
 	}
 	return receipt.Verify(w.uploader.endpoint.Self.Network)

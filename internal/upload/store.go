@@ -14,12 +14,14 @@ import (
 )
 
 const (
-	// storeStallTimeout ends a STORE whose peer is alive but neither takes bytes nor answers. It
-	// has to cover a relay's whole second hop.
+	// A STORE ends once its peer has neither answered nor taken minProgressBytes in storeStallTimeout
+	// of its share of the uplink.
 	storeStallTimeout = 20 * time.Second
-	// minProgressBytes is the least that counts as progress, so a peer cannot block a write by
-	// acknowledging a few bytes at a time.
-	minProgressBytes = 64 << 10
+	minProgressBytes  = 16 << 10
+	// minRelayRate, in bytes per second, is the slowest second hop that a STORE waits for.
+	minRelayRate = 100e3 / 8
+	// maxAckGap is the time without any acknowledged byte after which a body no longer uses the uplink.
+	maxAckGap        = 2 * time.Second
 	progressInterval = 250 * time.Millisecond
 	// handoverTime covers the round trips before a body starts to flow.
 	handoverTime = 700 * time.Millisecond
@@ -83,7 +85,9 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 
 	var reply wire.Receipt
 	done, released := make(chan error, 1), make(chan struct{})
+	u.bodyCount.Add(1)
 	message.Release = func() {
+		u.bodyCount.Add(-1)
 		releaseUplink()
 		close(released)
 	}
@@ -95,8 +99,8 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
-	startTime := time.Now()
-	for acknowledgedBytes, progressAt, activeAt := 0, startTime, startTime; ; {
+	progress := newBodyProgress(size, time.Now())
+	for {
 		select {
 		case err := <-done:
 			return reply.Receipt, err
@@ -104,29 +108,72 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			exchange.Cancel()
 			return identity.Receipt{}, context.Cause(ctx)
 		case now := <-ticker.C:
-			if current := exchange.GetAcknowledgedBytes(); current >= acknowledgedBytes+minProgressBytes {
-				acknowledgedBytes, progressAt = current, now
-			}
-			if observer.onNearEnd != nil && now.Sub(startTime)*time.Duration(size-acknowledgedBytes) < forwardLeadTime*time.Duration(acknowledgedBytes) {
+			progress.recordAcknowledged(exchange.GetAcknowledgedBytes(), u.bodyCount.Load(), now)
+			if observer.onNearEnd != nil && progress.endsWithin(forwardLeadTime, now) {
 				observer.onNearEnd()
 				observer.onNearEnd = nil
 			}
 			// The next body starts while this one ends, or if this peer leaves the uplink idle.
 			load := u.endpoint.Transport.GetLoad()
-			hasSpareUplink := now.Sub(startTime) > time.Second && load.SendRate < load.UplinkRate*4/5
-			if hasSpareUplink || now.Sub(progressAt) > 2*time.Second || u.estimateSendingTime(size-acknowledgedBytes) < handoverTime {
+			hasSpareUplink := now.Sub(progress.startedAt) > time.Second && load.SendRate < load.UplinkRate*4/5
+			if hasSpareUplink || now.Sub(progress.acknowledgedAt) > maxAckGap || u.estimateSendingTime(size-progress.acknowledgedBytes) < handoverTime {
 				releaseUplink()
 			}
 			// While the uplink is busy, this body may be waiting for another, and a hedge has a cost.
 			if !isUplinkIdle(load) {
-				activeAt = now
-			} else if observer.onStall != nil && now.Sub(activeAt) > observer.stallDelay {
+				progress.uplinkBusyAt = now
+			} else if observer.onStall != nil && now.Sub(progress.uplinkBusyAt) > observer.stallDelay {
 				observer.onStall()
 			}
-			if now.Sub(progressAt) > storeStallTimeout {
+			if progress.isStalled(target.Via != nil, now) {
 				exchange.Cancel()
 				return identity.Receipt{}, errStalled
 			}
 		}
 	}
+}
+
+// bodyProgress follows the acknowledgements of one STORE's body.
+type bodyProgress struct {
+	size, acknowledgedBytes int
+	// milestoneBytes advances by at least minProgressBytes. stalledTime is this body's share of the
+	// uplink's time since it last did.
+	milestoneBytes int
+	stalledTime    time.Duration
+
+	startedAt, acknowledgedAt, updatedAt, uplinkBusyAt time.Time
+}
+
+func newBodyProgress(size int, now time.Time) *bodyProgress {
+	return &bodyProgress{size: size, startedAt: now, acknowledgedAt: now, updatedAt: now, uplinkBusyAt: now}
+}
+
+func (p *bodyProgress) recordAcknowledged(acknowledgedBytes int, bodyCount int64, now time.Time) {
+	if acknowledgedBytes >= p.size {
+		bodyCount = 1
+	}
+	p.stalledTime += now.Sub(p.updatedAt) / time.Duration(max(bodyCount, 1))
+	p.updatedAt = now
+	if acknowledgedBytes > p.acknowledgedBytes {
+		p.acknowledgedBytes = acknowledgedBytes
+		p.acknowledgedAt = now
+	}
+	if acknowledgedBytes >= p.milestoneBytes+minProgressBytes {
+		p.milestoneBytes = acknowledgedBytes
+		p.stalledTime = 0
+	}
+}
+
+// endsWithin extrapolates the mean rate so far.
+func (p *bodyProgress) endsWithin(duration time.Duration, now time.Time) bool {
+	return now.Sub(p.startedAt)*time.Duration(p.size-p.acknowledgedBytes) < duration*time.Duration(p.acknowledgedBytes)
+}
+
+// isStalled allows a relay that has the whole body the time for a second hop, which the sender cannot see.
+func (p *bodyProgress) isStalled(isRelayed bool, now time.Time) bool {
+	timeout := storeStallTimeout
+	if isRelayed && p.acknowledgedBytes >= p.size {
+		timeout += time.Duration(p.size) * time.Second / minRelayRate
+	}
+	return p.stalledTime > timeout
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -15,11 +14,6 @@ import (
 const (
 	// attachedChoiceCount is how many of the closest NAT nodes compete for a chunk's NAT replica.
 	attachedChoiceCount = 8
-	// At least alwaysOnChoiceCount always-on nodes compete for a chunk of minLargeChunkSize or more.
-	// Where the 20 closest have few, those would otherwise carry all reads of the neighborhood. A
-	// smaller chunk costs its holders little, and its first request should reach one.
-	alwaysOnChoiceCount = 8
-	minLargeChunkSize   = 256 << 10
 
 	// Rates are in bytes per second. The defaults stand in for a node that reports none.
 	defaultAlwaysOnRate, defaultHomeRate = 60e6 / 8, 10e6 / 8
@@ -57,57 +51,25 @@ func (w *write) estimateRelayRate(target wire.Contact) int64 {
 	return w.estimateSpareRate(*target.Via)
 }
 
-// selectCandidates returns the nodes that compete for the chunk: those of the 20 closest that have
-// room, and farther always-on nodes where they include too few.
-func (w *write) selectCandidates(ctx context.Context) (candidates []wire.Contact) {
-	closest := w.neighborhood.Closest
-	nearCount, alwaysOnCount := min(len(closest), routing.NeighborhoodSize), 0
-	addCandidate := func(contact wire.Contact) {
-		if !w.neighborhood.Full[contact.ID] {
-			if candidates = append(candidates, contact); contact.AlwaysOn {
-				alwaysOnCount++
-			}
-		}
-	}
-	for _, contact := range closest[:nearCount] {
-		addCandidate(contact)
-	}
-	if alwaysOnCount >= alwaysOnChoiceCount || len(w.job.Data) < minLargeChunkSize || !w.uploader.canWiden(w.neighborhood, routing.NeighborhoodSize) {
-		return candidates
-	}
-	for _, contact := range w.uploader.listFarther(ctx, w.job.Key, closest[:nearCount]) {
-		if contact.AlwaysOn && alwaysOnCount < alwaysOnChoiceCount {
-			addCandidate(contact)
-		}
-	}
-	return candidates
+// planCopies applies the planner to the holders so far. reachable is that of placement.Input.
+func (w *write) planCopies(reachable []wire.Contact) placement.Plan {
+	return placement.PlanCopies(placement.Input{
+		Key: w.job.Key, Size: w.job.Size, Goal: w.job.Goal, Holders: w.listHolders(),
+		Reachable: reachable, Attached: w.rankAttached(), Full: w.neighborhood.Full,
+	})
 }
 
-// chooseTargets returns the nodes to ask, in order.
-func (w *write) chooseTargets(ctx context.Context) []wire.Contact {
-	candidates := w.selectCandidates(ctx)
-	targets := w.rankTargets(candidates)
-	w.queryFartherTargets(ctx, targets[:min(len(targets), placement.ReplicaCount)])
-	return w.rankTargets(slices.DeleteFunc(candidates, func(contact wire.Contact) bool { return w.neighborhood.Full[contact.ID] }))
-}
-
-// rankTargets orders the nodes still to be asked, each once: the ranked candidates with a NAT node
-// as the fifth holder, then the other NAT nodes, then the other nodes that the lookup found. A full
-// node is thus asked last, not never: it signs if it has the chunk already.
-func (w *write) rankTargets(candidates []wire.Contact) []wire.Contact {
-	// One node can be listed both as reachable and as attached; it must not sign twice.
-	isListed := make(map[identity.NodeID]bool)
-	isUnusable := func(contact wire.Contact) bool {
-		defer func() { isListed[contact.ID] = true }()
-		_, hasFailed := w.failures[contact.ID]
-		return hasFailed || isListed[contact.ID] || w.hasReceipt(contact) || w.job.Exclude != nil && w.job.Exclude(contact.ID)
+// chooseTargets plans with the always-on nodes beyond the lookup too, of which only those chosen
+// are contacted.
+func (w *write) chooseTargets(ctx context.Context) placement.Plan {
+	reachable := w.neighborhood.Closest
+	if w.job.Size < placement.MinLargeChunkSize || !w.uploader.canWiden(w.neighborhood, routing.NeighborhoodSize) {
+		return w.planCopies(reachable)
 	}
-	targets := slices.DeleteFunc(w.uploader.finder.Rank(w.job.Key, candidates), isUnusable)
-	attached := slices.DeleteFunc(w.rankAttached(), isUnusable)
-	if natIndex := placement.ReplicaCount - 1 - len(w.receipts); len(attached) > 0 && natIndex >= 0 && natIndex <= len(targets) {
-		targets, attached = slices.Insert(targets, natIndex, attached[0]), attached[1:]
-	}
-	return slices.Concat(targets, attached, slices.DeleteFunc(slices.Clone(w.neighborhood.Closest), isUnusable))
+	reachable = slices.Concat(reachable, w.uploader.listFartherAlwaysOn(ctx, w.job.Key, reachable))
+	plan := w.planCopies(reachable)
+	w.queryFartherTargets(ctx, plan.Targets[:min(len(plan.Targets), plan.CopyCount)])
+	return w.planCopies(reachable)
 }
 
 // promoteTarget moves the first target from index on that has room and is preferred to index.
@@ -162,7 +124,7 @@ func (w *write) rankAttached() []wire.Contact {
 		}
 	}
 	choiceCount := min(len(attached), attachedChoiceCount)
-	ranked := w.uploader.finder.Rank(w.job.Key, attached[:choiceCount])
+	ranked := placement.Rank(w.job.Key, attached[:choiceCount])
 	if len(w.job.Data) >= minForwardSize {
 		slices.SortStableFunc(ranked, func(a, b wire.Contact) int {
 			return cmp.Compare(min(w.estimateRelayRate(b), minFastRate), min(w.estimateRelayRate(a), minFastRate))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,7 +16,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 )
@@ -44,71 +44,91 @@ type Controls struct {
 type Uploader struct {
 	endpoint *rpc.Endpoint
 	finder   *lookup.Finder
+	router   *lookup.Router
 	controls Controls
 	admitted *semaphore.Weighted
 	sending  *semaphore.Weighted
 	lookups  *semaphore.Weighted
+	// bodyCount is the number of bodies that share the uplink.
+	bodyCount atomic.Int64
 }
 
 // NewUploader returns an uploader that sends through endpoint.
 func NewUploader(endpoint *rpc.Endpoint, finder *lookup.Finder, controls Controls) *Uploader {
 	return &Uploader{
-		endpoint: endpoint, finder: finder, controls: controls, admitted: semaphore.NewWeighted(int64(admissionBudget)),
+		endpoint: endpoint, finder: finder, router: lookup.NewRouter(finder), controls: controls, admitted: semaphore.NewWeighted(int64(admissionBudget)),
 		sending: semaphore.NewWeighted(int64(sendingBudget)), lookups: semaphore.NewWeighted(maxConcurrentLookups),
 	}
 }
 
-// Job describes replicas to create.
+// Job describes the replicas that a chunk should have.
 type Job struct {
-	Key           chunk.Key
+	Key  chunk.Key
+	Size int
+	// Data is nil if the caller cannot read the chunk, so that only existing holders can sign.
 	Data          []byte
 	Authorization identity.Authorization
-	// Count is the number of receipts to obtain, each from a different node other than this one.
-	Count int
-	// Exclude, if set, is true for nodes that must not be asked.
-	Exclude func(identity.NodeID) bool
-	Class   transport.Class
+	Goal          placement.Goal
+	// Holders is what the caller knows. Unless Goal counts them, the Unknown ones are asked for a
+	// fresh receipt, as are the other holders that the lookup finds.
+	Holders []placement.Holder
+	// IsRepair marks copies of a chunk that is already saved, for which nobody waits.
+	IsRepair bool
 	// WaitUntilReady, if set, is called between the first lookup and the first copy. Its error ends the job.
 	WaitUntilReady func() error
 }
 
-// SaveChunk stores data on 5 other nodes, and returns once a write quorum has their records.
+func (j *Job) getClass() transport.Class {
+	if j.IsRepair {
+		return transport.ClassRepair
+	}
+	return transport.ClassUpload
+}
+
+// SaveChunk obtains fresh receipts for data from 5 other nodes, and returns once readers can find them.
 // waitUntilReady is that of Job.
 func (u *Uploader) SaveChunk(ctx context.Context, data []byte, authorize func(chunk.Key) identity.Authorization, waitUntilReady func() error) (Result, error) {
 	if len(data) > chunk.MaxSize {
 		return Result{}, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", len(data), chunk.MaxSize)
 	}
 	key := chunk.Sum(data)
-	receipts, err := u.Replicate(ctx, Job{
-		Key: key, Data: data, Authorization: authorize(key),
-		Count: placement.ReplicaCount, Class: transport.ClassUpload, WaitUntilReady: waitUntilReady,
+	write, err := u.runJob(ctx, Job{
+		Key: key, Size: len(data), Data: data, Authorization: authorize(key),
+		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: waitUntilReady,
 	})
+	if err == nil {
+		err = u.announceReceipts(ctx, write.job.Authorization, write.receipts, write.neighborhood)
+	}
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{Key: key, Size: len(data), Receipts: receipts}, nil
+	return Result{Key: key, Size: len(data), Receipts: write.receipts}, nil
 }
 
-// Replicate obtains job.Count receipts and announces them. With an error, it returns the receipts
-// that it did obtain, which may not have been announced.
+// Replicate reaches job.Goal, and returns the new receipts, each from a different node other than
+// this one. With an error, it returns those that it did obtain. The caller announces them.
 func (u *Uploader) Replicate(ctx context.Context, job Job) ([]identity.Receipt, error) {
+	write, err := u.runJob(ctx, job)
+	return write.receipts, err
+}
+
+// runJob returns the final state of the write, also with an error.
+func (u *Uploader) runJob(ctx context.Context, job Job) (*write, error) {
+	w := &write{uploader: u, job: job, nonce: identity.GenerateNonce(), denials: make(map[identity.NodeID]bool)}
 	share := u.computeShare(len(job.Data), admissionBudget/2)
 	if err := u.admitted.Acquire(ctx, share); err != nil {
-		return nil, context.Cause(ctx)
+		return w, context.Cause(ctx)
 	}
-	write := &write{uploader: u, job: job, nonce: identity.GenerateNonce(), releaseAdmission: sync.OnceFunc(func() { u.admitted.Release(share) })}
+	w.releaseAdmission = sync.OnceFunc(func() { u.admitted.Release(share) })
 	if job.WaitUntilReady != nil {
 		// A failed lookup leaves the neighborhood empty, and is retried.
-		write.neighborhood, _ = u.findClosest(ctx, job.Key, routing.NeighborhoodSize, false)
-		write.releaseAdmission()
+		w.neighborhood, _ = u.findHolders(ctx, job.Key)
+		w.releaseAdmission()
 		if err := job.WaitUntilReady(); err != nil {
-			return nil, err
+			return w, err
 		}
 	}
-	if err := write.placeReplicas(ctx); err != nil {
-		return write.receipts, err
-	}
-	return write.receipts, u.announceReceipts(ctx, job.Authorization, write.receipts, write.neighborhood)
+	return w, w.placeReplicas(ctx)
 }
 
 // Announce has a write quorum persist receipts, which all name one chunk.

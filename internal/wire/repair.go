@@ -8,15 +8,39 @@ import (
 // MaxRepairKeys bounds Repair.Keys.
 const MaxRepairKeys = 128
 
-// Repair tells a holder that chunks seem to lack replicas. With no keys, it checks that the
-// holder is alive. Accept answers it.
+// Repair tells a holder that chunks seem to lack replicas. With no fields, it checks that the
+// holder is alive and can read its disk. Accept answers it, or Holding if Query is set.
 type Repair struct {
 	Keys []chunk.Key `cbor:"1,keyasint,omitempty"`
 	// ReachableCount is how many holders of each chunk the sender can reach. It sets the priority.
+	// 0 marks the request of a user, who is waiting.
 	ReachableCount uint8 `cbor:"2,keyasint,omitempty"`
 	// TargetCount is how many reachable holders each chunk should have, at most 5.
 	TargetCount uint8 `cbor:"3,keyasint,omitempty"`
+
+	// Query asks about one chunk. It is a field, not a message type, so that every relay passes it
+	// on. A build that ignores it answers Accept.
+	Query *chunk.Key `cbor:"4,keyasint,omitempty"`
+	// Holders, if set, says that the holders of Query have changed to these. It is only a hint.
+	Holders Contacts `cbor:"5,keyasint,omitempty"`
+}
+
+// Holding answers Repair.Query. It has the type of Repair, and fields of its own.
+type Holding struct {
+	// HasReplica is false for a cached copy. IsDamaged means that some of its blocks are unreadable.
+	HasReplica bool   `cbor:"6,keyasint,omitempty"`
+	Size       uint32 `cbor:"7,keyasint,omitempty"`
+	IsDamaged  bool   `cbor:"8,keyasint,omitempty"`
+	// Coholders are the other holders that the sender knows, and has not found absent.
+	Coholders Contacts `cbor:"9,keyasint,omitempty"`
+	// IsQueued means that a repair of the chunk that a user requested is waiting or in progress.
+	IsQueued bool `cbor:"10,keyasint,omitempty"`
+	// FreeBytes is the sender's room for replicas.
+	FreeBytes uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 // Type implements Message.
 func (*Repair) Type() transport.MessageType { return TypeRepair }
+
+// Type implements Message.
+func (*Holding) Type() transport.MessageType { return TypeRepair }

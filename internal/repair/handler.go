@@ -1,0 +1,76 @@
+package repair
+
+import (
+	"fmt"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// handleRepair takes every claim as a hint: a worker asks the holders itself. It does no I/O.
+func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
+	if len(message.Keys) > wire.MaxRepairKeys {
+		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("%d keys exceed the limit of %d", len(message.Keys), wire.MaxRepairKeys)))
+		return
+	}
+	if s.Store.Err() != nil {
+		// A node whose disk is missing or hung is absent as a holder, however well it answers.
+		request.Reply(wire.NewReject(wire.ReasonUnsupported, store.ErrUnavailable))
+		return
+	}
+	s.enqueueRequest(message)
+	if message.Query == nil {
+		request.Reply(&wire.Accept{})
+		return
+	}
+	s.enqueueRefresh(*message.Query, message.Holders)
+	request.Reply(s.describeHolding(*message.Query))
+}
+
+func (s *Service) enqueueRequest(message *wire.Repair) {
+	for _, key := range message.Keys {
+		s.enqueueChunk(key, int(message.ReachableCount), int(message.TargetCount))
+	}
+}
+
+func (s *Service) enqueueChunk(key chunk.Key, reachableCount, targetCount int) {
+	size, isStored := s.Store.GetSize(key)
+	if !isStored {
+		s.Records.ReportStaleReceipt(key)
+		return
+	}
+	s.queue.pushTask(key, repairTask{
+		size: int32(size), level: uint8(min(reachableCount, placement.ReplicaCount)), targetCount: uint8(min(targetCount, placement.ReplicaCount)),
+	})
+}
+
+func (s *Service) enqueueRefresh(key chunk.Key, holders wire.Contacts) {
+	size, isStored := s.Store.GetSize(key)
+	if !isStored || len(holders) == 0 {
+		return
+	}
+	hints := make([]identity.PublicKey, min(len(holders), maxCoholders+1))
+	for index := range hints {
+		hints[index] = holders[index].Key
+	}
+	s.queue.pushTask(key, repairTask{size: int32(size), level: refreshLevel, hints: hints})
+}
+
+func (s *Service) describeHolding(key chunk.Key) *wire.Holding {
+	size, isStored := s.Store.GetSize(key)
+	holding := &wire.Holding{HasReplica: isStored, Size: uint32(size), IsDamaged: s.Store.IsDamaged(key), IsQueued: s.queue.hasUserTask(key)}
+	if usage := s.Store.GetUsage(); s.Store.GetWriteError() == nil {
+		holding.FreeBytes = uint64(max(usage.Quota-usage.UsedBytes-usage.ReservedBytes, 0))
+	}
+	coholders, _ := s.coholders.appendCoholders(nil, key)
+	for _, coholder := range coholders {
+		if !s.presence.isAbsent(coholder) {
+			holding.Coholders = append(holding.Coholders, wire.Contact{Key: coholder})
+		}
+	}
+	return holding
+}

@@ -1,0 +1,176 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// Handoffs in progress hold at most maxHandoffBytes, and each counts as at least minHandoffBytes.
+	maxHandoffBytes, minHandoffBytes = 8 * chunk.MaxSize, chunk.MaxSize / 4
+	// maxConsecutiveFailures is how many handoffs in a row may fail before a pass is given up.
+	maxConsecutiveFailures = 32
+	// maxFailedPasses is how many passes in a row may hand off nothing.
+	maxFailedPasses = 2
+	// passInterval lets the uploads that were admitted before the quota fell arrive.
+	passInterval = 100 * time.Millisecond
+)
+
+// handOffChunks returns nil once the store is within targetBytes, and no upload is in progress.
+func (s *Service) handOffChunks(ctx context.Context, targetBytes int64) error {
+	for failedPassCount := 0; ; {
+		if err := s.Store.Err(); err != nil {
+			return err
+		}
+		usage := s.Store.GetUsage()
+		if usage.ReservedBytes == 0 && (usage.ChunkCount == 0 || usage.UsedBytes <= targetBytes) {
+			return nil
+		}
+		pass := s.runHandoffPass(ctx, targetBytes)
+		if !rpc.Sleep(ctx, passInterval) {
+			return context.Cause(ctx)
+		}
+		failedPassCount++
+		if pass.successCount > 0 || pass.lastErr == nil {
+			failedPassCount = 0
+		}
+		if failedPassCount == maxFailedPasses {
+			return fmt.Errorf("%d chunks remain: %w", s.Store.GetUsage().ChunkCount, pass.lastErr)
+		}
+	}
+}
+
+// handoffPass is the progress of trying each chunk once.
+type handoffPass struct {
+	mu           sync.Mutex
+	pendingBytes int64
+	// failureCount counts the failures since the last success.
+	successCount, failureCount int
+	lastErr                    error
+}
+
+// admitChunk reports whether to start a handoff of size bytes while excessBytes have to leave.
+func (p *handoffPass) admitChunk(size int, excessBytes int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.failureCount >= maxConsecutiveFailures || p.pendingBytes >= excessBytes {
+		return false
+	}
+	p.pendingBytes += int64(size)
+	return true
+}
+
+func (p *handoffPass) recordResult(size int, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pendingBytes -= int64(size)
+	if err != nil {
+		p.lastErr = err
+		p.failureCount++
+		return
+	}
+	p.successCount++
+	p.failureCount = 0
+}
+
+func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handoffPass {
+	pass, buffers := new(handoffPass), semaphore.NewWeighted(maxHandoffBytes)
+	var group sync.WaitGroup
+	for key := range s.iterateStoredKeys {
+		size, _ := s.Store.GetSize(key)
+		weight := int64(max(size, minHandoffBytes))
+		if buffers.Acquire(ctx, weight) != nil || !s.waitForCPU(ctx) || !pass.admitChunk(size, s.Store.GetUsage().UsedBytes-targetBytes) {
+			break
+		}
+		group.Go(func() {
+			defer buffers.Release(weight)
+			pass.recordResult(size, s.handOffChunk(ctx, key, size))
+		})
+	}
+	group.Wait()
+	return pass
+}
+
+// handOffChunk deletes a chunk only after 5 other nodes have signed for it afresh, and readers can
+// find each of them. Retiring it first keeps two draining holders from each counting on the other.
+func (s *Service) handOffChunk(ctx context.Context, key chunk.Key, size int) error {
+	if err := s.Store.Retire(key); err != nil {
+		return ignoreAbsence(err)
+	}
+	signers, err := s.replaceOwnReplica(ctx, key, size)
+	if err != nil {
+		return errors.Join(ignoreAbsence(err), ignoreAbsence(s.Store.Unretire(key)))
+	}
+	if err := s.Store.Delete(key); err != nil {
+		return err
+	}
+	s.Records.ReportRemoved(key)
+	s.notifyHolders(ctx, key, signers)
+	return nil
+}
+
+// replaceOwnReplica returns 5 other signers of a stored chunk.
+func (s *Service) replaceOwnReplica(ctx context.Context, key chunk.Key, size int) (signers []identity.PublicKey, err error) {
+	job := upload.Job{Key: key, Size: size, Goal: placement.Goal{Count: placement.ReplicaCount}, IsRepair: true}
+	job.Data, job.Authorization, err = s.Store.Read(key)
+	if errors.Is(err, store.ErrCorrupt) {
+		// A damaged replica may have the last copy of some blocks, so the others must replace it.
+		job.Data = nil
+		_, err = s.RepairChunk(ctx, key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(job.Authorization) == 0 && s.Store.IsDamaged(key) {
+		job.Authorization = s.fetchAuthorization(ctx, key)
+	}
+	coholders, _ := s.coholders.appendCoholders(nil, key)
+	for _, coholder := range coholders {
+		job.Holders = append(job.Holders, placement.Holder{Contact: newContact(coholder)})
+	}
+	receipts, err := s.Uploader.Replicate(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	for _, receipt := range receipts {
+		signers = append(signers, receipt.Signer)
+	}
+	return signers, s.Uploader.Announce(ctx, job.Authorization, receipts)
+}
+
+// fetchAuthorization returns the first authorization of key that another holder supplies, or nil.
+// The nodes that receive it verify it.
+func (s *Service) fetchAuthorization(ctx context.Context, key chunk.Key) identity.Authorization {
+	v, err := s.surveyChunk(ctx, key, proofDepth)
+	if err != nil {
+		return nil
+	}
+	for _, holder := range v.listContacts(Verified) {
+		var data wire.Data
+		if _, err := s.callWhileBusy(ctx, holder, &wire.Get{Key: key, Authorization: true}, &data, 0); err == nil && len(data.Authorization) > 0 {
+			return data.Authorization
+		}
+	}
+	return nil
+}
+
+// ignoreAbsence drops the error of a chunk whose file is gone. Its withdrawal starts a repair.
+func ignoreAbsence(err error) error {
+	if errors.Is(err, store.ErrNotFound) {
+		return nil
+	}
+	return err
+}

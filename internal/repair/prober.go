@@ -1,0 +1,96 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// These bound the traffic that records of made-up holders can cause in one round.
+	maxProbesPerState, maxUntrackedProbes = 256, 64
+	maxConcurrentProbes                   = 32
+	probeTimeout                          = 20 * time.Second
+	// maxNeighborSilence exceeds the interval at which membership hears from neighbors or relays.
+	maxNeighborSilence = time.Minute
+)
+
+// runProber keeps the tracker's states current. It is apart from the monitor, because a round can
+// spend minutes on absent holders.
+func (s *Service) runProber(ctx context.Context) {
+	for s.sleepWithJitter(ctx, s.config.GetScanInterval()/2) {
+		if s.isConnected() {
+			s.probeHolders(ctx)
+		}
+	}
+}
+
+func (s *Service) probeHolders(ctx context.Context) {
+	untracked := s.trackHolders()
+	probes := s.presence.listDueProbes(maxProbesPerState, s.getMembership)
+	for range min(len(untracked), maxUntrackedProbes) {
+		probes = append(probes, probe{contact: newContact(untracked[s.random.drawIndex(len(untracked))])})
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentProbes)
+	for _, due := range probes {
+		if !s.waitForCPU(ctx) {
+			break
+		}
+		group.Go(func() error {
+			if route := s.probeHolder(ctx, due); ctx.Err() == nil {
+				s.presence.recordProbe(due, route)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No probe returns an error.
+}
+
+// trackHolders returns the recorded holders for which the tracker has no room.
+func (s *Service) trackHolders() (untracked []identity.PublicKey) {
+	self := s.getOwnContact()
+	untracked = s.presence.setHolders(s.listRecordedHolders(), append(s.coholders.listAll(), self.Key))
+	s.presence.recordProbe(probe{contact: self}, self)
+	return untracked
+}
+
+// probeHolder returns a route on which the holder accepts a probe, or the zero Contact. A busy answer
+// does not count: the transport's is unauthenticated, and a relayed one may be the relay's own.
+func (s *Service) probeHolder(ctx context.Context, due probe) wire.Contact {
+	if due.contact.ID == s.Endpoint.Self.ID {
+		return s.getOwnContact()
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	route, _ := s.router.TryRoutes(ctx, due.contact, due.isThorough, func(route wire.Contact) bool {
+		return s.Endpoint.Call(ctx, route, &wire.Repair{}, &wire.Accept{}) == nil
+	})
+	return route
+}
+
+// getMembership returns Unknown for a node whose departure the routing table would not notice.
+func (s *Service) getMembership(id identity.NodeID) placement.State {
+	table := s.Endpoint.Table
+	switch peer, isKnown := table.Find(id); {
+	case !isKnown:
+		return placement.Unknown
+	case !peer.IsLive():
+		return placement.Absent
+	case table.Covers(id) || time.Since(peer.HeardAt) < s.config.GetScanInterval()/2:
+		return placement.Verified
+	}
+	return placement.Unknown
+}
+
+// isConnected reports whether the silence of others can be told from this node's own isolation.
+func (s *Service) isConnected() bool {
+	isHeard := func(peer routing.Peer) bool { return peer.IsLive() && time.Since(peer.HeardAt) < maxNeighborSilence }
+	return len(s.Endpoint.Table.Sample(1, isHeard)) > 0
+}

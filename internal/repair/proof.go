@@ -1,0 +1,174 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// routeTimeout bounds the search for a route on which a holder answers.
+	routeTimeout = 15 * time.Second
+	// maxConcurrentProofs blocks arrive within proofTimeout at 128 kbit/s.
+	maxConcurrentProofs = 32
+	proofTimeout        = time.Minute
+	// maxBusyWait is how long a busy holder is asked again.
+	maxBusyWait = 3 * time.Second
+)
+
+// examineHolder returns holder with its status and, if it answers, its route and co-holders.
+func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surveyedHolder, depth surveyDepth) surveyedHolder {
+	id := holder.contact.ID
+	if id == s.Endpoint.Self.ID && s.Store != nil {
+		holder.contact = s.getOwnContact()
+		holder.size, _ = s.Store.GetSize(key)
+		holder.status = s.examineOwnReplica(key, holder.size)
+		return holder
+	}
+	holder.status = Unreachable
+	isKnownAbsent := depth < fullDepth && s.presence.isAbsent(holder.contact.Key) && s.getMembership(id) != placement.Verified
+	// A relay that lists the holder has just heard from it.
+	if holder.contact.Via == nil && (isKnownAbsent || s.router.IsRecentlyUnreachable(id)) {
+		return holder
+	}
+	routeCtx, cancel := context.WithTimeout(ctx, routeTimeout)
+	defer cancel()
+	hasAnswered := false
+	s.router.TryRoutes(routeCtx, holder.contact, depth > claimDepth, func(route wire.Contact) bool {
+		holding, err := s.queryHolder(routeCtx, route, key)
+		_, isBusy := rpc.GetRetryAfter(err)
+		switch {
+		case err != nil && !rpc.IsAnsweredBy(route, err):
+			return false
+		case isBusy:
+			holder.status = Busy
+		case err == nil:
+			holder.examination = s.examineReplica(ctx, route, key, holding, depth)
+		}
+		holder.contact = route
+		hasAnswered = true
+		// A relayed denial may be the relay's own, so other relays are asked too.
+		return route.Via == nil || holder.status == Verified || depth == claimDepth
+	})
+	if !hasAnswered && depth > claimDepth && ctx.Err() == nil {
+		s.router.ReportUnreachable(id)
+	}
+	return holder
+}
+
+// examineReplica follows a query of the node at route. holding is its answer, or nil from an older build.
+func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding, depth surveyDepth) examination {
+	switch {
+	case holding == nil:
+		// A GET for no blocks gives the size.
+		result, _ := s.requestBlocks(ctx, route, &wire.Get{Key: key}, 0)
+		if result.status != Verified {
+			return result
+		}
+		return s.requestProof(ctx, route, key, result.size)
+	case !holding.HasReplica:
+		return examination{status: Missing, hasDenied: true, coholders: holding.Coholders}
+	case holding.IsDamaged:
+		return examination{status: Damaged, coholders: holding.Coholders}
+	case depth == claimDepth:
+		return examination{status: Busy, coholders: holding.Coholders}
+	}
+	result := s.requestProof(ctx, route, key, int(min(holding.Size, chunk.MaxSize)))
+	result.coholders = holding.Coholders
+	return result
+}
+
+func (s *Service) examineOwnReplica(key chunk.Key, size int) HolderStatus {
+	if s.Store.Err() != nil {
+		return Unreachable
+	}
+	_, hashErr := s.Store.ReadHashes(key)
+	_, blockErr := s.Store.ReadBlocks(key, s.random.drawIndex(chunk.CountBlocks(size)), 1, nil)
+	switch err := errors.Join(hashErr, blockErr); {
+	case errors.Is(err, store.ErrNotFound):
+		return Missing
+	case s.Store.IsDamaged(key):
+		return Damaged
+	case err != nil:
+		return Unreachable
+	}
+	return Verified
+}
+
+// queryHolder returns a nil Holding if the node at route is alive, but its build ignores queries.
+func (s *Service) queryHolder(ctx context.Context, route wire.Contact, key chunk.Key) (*wire.Holding, error) {
+	if route.ID == s.Endpoint.Self.ID && s.Store != nil {
+		return s.describeHolding(key), nil
+	}
+	holding := new(wire.Holding)
+	response, err := s.callWhileBusy(ctx, route, &wire.Repair{Query: &key}, holding, 0)
+	if response.Type == wire.TypeAccept {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return holding, nil
+}
+
+// requestProof asks for a random block of a chunk of the given size.
+func (s *Service) requestProof(ctx context.Context, route wire.Contact, key chunk.Key, size int) examination {
+	index := s.random.drawIndex(chunk.CountBlocks(size))
+	request := &wire.Get{Key: key, FirstBlock: uint16(index), BlockCount: 1, Hashes: true}
+	blockBytes, hashBytes := request.GetBodyLayout(size)
+	result, body := s.requestBlocks(ctx, route, request, blockBytes+hashBytes)
+	if result.status == Verified && (len(body) != blockBytes+hashBytes || !isValidProof(key, index, body[:blockBytes], body[blockBytes:])) {
+		result.status = Missing
+	}
+	return result
+}
+
+// requestBlocks returns the status Verified with a body that the caller has yet to verify.
+func (s *Service) requestBlocks(ctx context.Context, route wire.Contact, request *wire.Get, maxBodySize int) (examination, []byte) {
+	if s.proofs.Acquire(ctx, 1) != nil {
+		return examination{status: Busy}, nil
+	}
+	defer s.proofs.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	var data wire.Data
+	response, err := s.callWhileBusy(ctx, route, request, &data, maxBodySize)
+	_, isBusy := rpc.GetRetryAfter(err)
+	switch {
+	case data.Damaged || rpc.IsRejected(err, wire.ReasonDamaged):
+		return examination{status: Damaged}, nil
+	case isBusy:
+		return examination{status: Busy}, nil
+	case response.Type == wire.TypePeers:
+		return examination{status: Missing, hasDenied: true}, nil
+	case err != nil:
+		return examination{status: Unreachable}, nil
+	}
+	return examination{status: Verified, size: int(min(data.Size, chunk.MaxSize))}, response.Body
+}
+
+// isValidProof takes empty hashes for a chunk of one block.
+func isValidProof(key chunk.Key, index int, block, hashes []byte) bool {
+	if len(hashes) == 0 {
+		return chunk.VerifyBlock(key, nil, index, block)
+	}
+	return chunk.VerifyHashes(key, hashes) && chunk.VerifyBlock(key, hashes, index, block)
+}
+
+// callWhileBusy repeats a request that is rejected as busy, for up to maxBusyWait.
+func (s *Service) callWhileBusy(ctx context.Context, route wire.Contact, request, reply wire.Message, maxBodySize int) (transport.Response, error) {
+	for startTime := time.Now(); ; {
+		response, err := s.Endpoint.CallWithBody(ctx, route, wire.Encode(request), reply, maxBodySize)
+		delay, isBusy := rpc.GetRetryAfter(err)
+		if !isBusy || time.Since(startTime)+delay > maxBusyWait || !rpc.Sleep(ctx, delay) {
+			return response, err
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// maxSurveyedHolders bounds the requests that false lists of holders can cause.
+const maxSurveyedHolders = 128
+
+// surveyDepth says how much a survey spends on each holder.
+type surveyDepth int
+
+const (
+	// claimDepth takes a holder's word for its replica, at a few hundred bytes each. Such a holder is Busy.
+	claimDepth surveyDepth = iota
+	// proofDepth requires a block, and searches thoroughly for routes.
+	proofDepth
+	// fullDepth also waits for the holders whose last probe failed.
+	fullDepth
+)
+
+// examination is what one node has said and shown of its replica.
+type examination struct {
+	status HolderStatus
+	// size is the chunk's size according to a Verified holder.
+	size int
+	// hasDenied means that the node says it has no replica, so that it can take one.
+	hasDenied bool
+	coholders wire.Contacts
+}
+
+// surveyedHolder is one node's part of a survey.
+type surveyedHolder struct {
+	contact wire.Contact
+	// isRecorded means that a provider table names the node.
+	isRecorded bool
+	examination
+}
+
+// survey is the state of a chunk's holders. Callers add those that they know of, and runSurvey adds
+// those that the holders name.
+type survey struct {
+	key     chunk.Key
+	holders []surveyedHolder
+	// closest are the nodes nearest to key.
+	closest []wire.Contact
+}
+
+func (v *survey) findHolder(key identity.PublicKey) int {
+	return slices.IndexFunc(v.holders, func(holder surveyedHolder) bool { return holder.contact.Key == key })
+}
+
+// addRecorded must precede addNamed.
+func (v *survey) addRecorded(contacts []wire.Contact) {
+	for _, contact := range contacts {
+		if len(v.holders) < maxSurveyedHolders-2*maxCoholders && v.findHolder(contact.Key) < 0 {
+			v.holders = append(v.holders, surveyedHolder{contact: contact, isRecorded: true})
+		}
+	}
+}
+
+// addNamed adds holders that are known from other holders.
+func (v *survey) addNamed(keys ...identity.PublicKey) {
+	for _, key := range keys {
+		if len(v.holders) < maxSurveyedHolders && v.findHolder(key) < 0 {
+			v.holders = append(v.holders, surveyedHolder{contact: newContact(key)})
+		}
+	}
+}
+
+// runSurvey adds this node and its co-holders to v, if it has the chunk, and asks every holder.
+func (s *Service) runSurvey(ctx context.Context, v *survey, depth surveyDepth) {
+	if s.isStored(v.key) {
+		coholders, _ := s.coholders.appendCoholders([]identity.PublicKey{s.Endpoint.Self.KeyPair.Public()}, v.key)
+		v.addNamed(coholders...)
+	}
+	results := make(chan surveyedHolder)
+	for startedCount, finishedCount := 0, 0; finishedCount < len(v.holders); finishedCount++ {
+		for _, holder := range v.holders[startedCount:] {
+			go func() { results <- s.examineHolder(ctx, v.key, holder, depth) }()
+		}
+		startedCount = len(v.holders)
+		result := <-results
+		v.holders[v.findHolder(result.contact.Key)] = result
+		for _, coholder := range result.coholders[:min(len(result.coholders), maxCoholders)] {
+			v.addNamed(coholder.Key)
+		}
+	}
+	slices.SortFunc(v.holders, func(a, b surveyedHolder) int {
+		return routing.CompareDistance(identity.NodeID(v.key), a.contact.ID, b.contact.ID)
+	})
+}
+
+func (v *survey) listContacts(statuses ...HolderStatus) (contacts []wire.Contact) {
+	for _, holder := range v.holders {
+		if slices.Contains(statuses, holder.status) {
+			contacts = append(contacts, holder.contact)
+		}
+	}
+	return contacts
+}
+
+// listHolders returns the survey as the planner's input.
+func (v *survey) listHolders() (holders []placement.Holder) {
+	for _, holder := range v.holders {
+		if !holder.hasDenied {
+			holders = append(holders, placement.Holder{Contact: holder.contact, State: holder.status.getState()})
+		}
+	}
+	return holders
+}
+
+func (v *survey) countCopies(goal placement.Goal) int {
+	return placement.PlanCopies(placement.Input{Key: v.key, Goal: goal, Holders: v.listHolders(), Reachable: v.closest}).CopyCount
+}
+
+// listCoholders returns the nodes that have or may have the chunk, the most recently seen first.
+func (s *Service) listCoholders(v *survey, receipts []identity.Receipt) []identity.PublicKey {
+	var present, unreachable []identity.PublicKey
+	for _, receipt := range receipts {
+		present = append(present, receipt.Signer)
+	}
+	for _, holder := range v.holders {
+		switch {
+		case holder.contact.ID == s.Endpoint.Self.ID || slices.Contains(present, holder.contact.Key):
+		case holder.status == Verified || holder.status == Busy:
+			present = append(present, holder.contact.Key)
+		case holder.status == Unreachable && !s.hasDeparted(holder.contact.Key):
+			unreachable = append(unreachable, holder.contact.Key)
+		}
+	}
+	slices.SortStableFunc(unreachable, s.compareAbsences)
+	return append(present, unreachable...)
+}
+
+func (s *Service) compareAbsences(a, b identity.PublicKey) int {
+	_, first := s.presence.findHolder(provider.GetHolderTag(a))
+	_, second := s.presence.findHolder(provider.GetHolderTag(b))
+	return cmp.Compare(first, second)
+}
