@@ -1,9 +1,9 @@
 package node
 
 import (
-	"os"
 	"path/filepath"
 
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/provider"
 )
 
@@ -11,12 +11,15 @@ const (
 	// minDividedQuota is the smallest quota that holds a provider table. Smaller ones model a full
 	// chunk store in tests.
 	minDividedQuota = 1 << 20
-	// bytesPerRecord is twice the usual size of a record, which leaves room for keys with a single
-	// record and for the pages that a commit copies.
+	// bytesPerRecord is three times the usual size of a record, which leaves room for keys with a single
+	// record, for withdrawals and for compaction.
 	bytesPerRecord = 512
 	minTableBytes  = 512 << 10
-	// smallFileBytes covers the key, the markers, the revocations and the directories.
-	smallFileBytes = 128 << 10
+	// smallFileBytes covers the key, the markers, the revocations, the voter lists and the directories.
+	smallFileBytes = 256 << 10
+	// A voter's marks get one part in markQuotaRatio, up to maxMarkBytes.
+	markQuotaRatio = 256
+	maxMarkBytes   = 64 << 20
 )
 
 // diskBudget is the division of Config.Quota. A tableBytes of 0 means no cap.
@@ -31,11 +34,27 @@ func divideQuota(config *Config) diskBudget {
 	if config.ProviderLimit != 0 || config.Quota < minDividedQuota {
 		return diskBudget{chunkBytes: config.Quota, recordLimit: config.ProviderLimit}
 	}
-	tableBytes := min(max(config.Quota/8, minTableBytes), provider.DefaultLimit*bytesPerRecord)
-	recordLimit := int(tableBytes / bytesPerRecord)
-	// The file never shrinks, so one from a larger quota keeps its space.
-	if info, err := os.Stat(filepath.Join(config.DataDirectory, ProvidersFileName)); err == nil {
-		tableBytes = max(tableBytes, info.Size())
+	share := min(max(config.Quota/8, minTableBytes), provider.DefaultLimit*bytesPerRecord)
+	// The legacy table stays for a rollback. It takes up to half of the share, and the rest from chunks.
+	legacyBytes := getFileSize(config.FS, filepath.Join(config.DataDirectory, ProvidersFileName))
+	tableBytes := max(share-legacyBytes, share/2)
+	// A table from a larger quota keeps its space.
+	recordBytes := legacyBytes + max(tableBytes, sumFileSizes(config.FS, filepath.Join(config.DataDirectory, RecordsDirectoryName)))
+	reservedBytes := recordBytes + smallFileBytes + min(config.Quota/markQuotaRatio, maxMarkBytes)
+	return diskBudget{chunkBytes: max(config.Quota-reservedBytes, 0), tableBytes: int(tableBytes), recordLimit: int(share / bytesPerRecord)}
+}
+
+// getFileSize returns 0 for a missing file.
+func getFileSize(fileSystem disk.FS, path string) int64 {
+	info, err := fileSystem.Stat(path)
+	if err != nil {
+		return 0
 	}
-	return diskBudget{chunkBytes: max(config.Quota-tableBytes-smallFileBytes, 0), tableBytes: int(tableBytes), recordLimit: recordLimit}
+	return info.Size()
+}
+
+// sumFileSizes returns 0 for a missing directory.
+func sumFileSizes(fileSystem disk.FS, directory string) (size int64) {
+	_ = fileSystem.ListDirectory(directory, func(name string) { size += getFileSize(fileSystem, filepath.Join(directory, name)) })
+	return size
 }

@@ -1,25 +1,40 @@
 package node
 
 import (
-	"github.com/lumen-archive/lumen/internal/catchup"
+	"fmt"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
-	"github.com/lumen-archive/lumen/internal/reconcile"
+	"github.com/lumen-archive/lumen/internal/records"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/server"
 )
+
+// RecordsDirectoryName is the provider table's directory within the data directory.
+const RecordsDirectoryName = "records"
 
 // recordServices find and keep provider records. A client has only the finder.
 type recordServices struct {
 	finder    *lookup.Finder
 	providers *provider.Table
-	catchup   *catchup.Service
+	records   *records.Service
 }
 
 func (n *Node) openProviders(budget diskBudget) (err error) {
 	config := &n.config
+	absenceTimeout := config.Repair.WithDefaults().AbsenceTimeout
 	n.providers, err = provider.Open(provider.Config{
-		FS: config.FS, Path: n.getPath(ProvidersFileName), Limit: budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
+		FS: config.FS, Directory: n.getPath(RecordsDirectoryName), CheckParent: n.store.Err,
+		Limit: budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
+		IsAuthorized: func(publisher identity.PublicKey) bool {
+			return config.Network.Open || publisher != identity.PublicKey{} && !n.authorizer.IsRevoked(publisher)
+		},
+		IsAbsent: func(holder provider.HolderTag) bool {
+			absence, _ := n.getHolderAbsence(holder)
+			return absence >= absenceTimeout
+		},
 	})
 	if err != nil {
 		return err
@@ -28,30 +43,45 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 	return nil
 }
 
+// getHolderAbsence binds n.repair late, because repair is created after the services that call it.
+func (n *Node) getHolderAbsence(holder provider.HolderTag) (time.Duration, bool) {
+	return n.repair.GetAbsence(holder)
+}
+
 func (n *Node) createRecords() {
 	config := &n.config
 	n.finder = lookup.NewFinder(n.endpoint)
-	if config.Controls.PlaceOnClosest {
-		n.finder.Rank = placement.RankByDistance
+	if n.store == nil {
+		return
 	}
-	if n.store != nil {
-		replica := reconcile.NewReplica(n.endpoint, n.providers, config.Network.ID)
-		replica.Register(n.endpoint)
-		n.catchup = catchup.New(catchup.Config{
-			Endpoint: n.endpoint, Table: n.providers, Replica: replica,
-			IsFounder:       config.Founder && (n.store.IsNew() || config.Controls.FoundWithData),
-			MassLossTimeout: config.Repair.MassLossTimeout, Logger: config.Logger,
-		})
-		n.addWorker(n.catchup.Run)
+	settings := config.Repair.WithDefaults()
+	n.records = records.New(records.Config{
+		Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer, Table: n.providers, Store: n.store,
+		LegacyPath: n.getPath(ProvidersFileName), IsJoined: func() bool { return n.membership.IsJoined() },
+		GetAbsence: n.getHolderAbsence, AbsenceTimeout: settings.AbsenceTimeout, AuditInterval: settings.AuditInterval,
+		Random: config.newRandom("records"), Logger: config.Logger,
+	})
+	n.addWorker(n.records.Run)
+	n.addProblemSource(n.listRecordProblems)
+}
+
+func (n *Node) listRecordProblems() []Problem {
+	err := n.providers.GetStatus().Err
+	if err == nil {
+		return nil
 	}
+	return []Problem{{Code: "provider_table_failing", Message: fmt.Sprintf(
+		"The provider table cannot be read or written, so other nodes take its records. Check the disk: %v", err)}}
 }
 
 func (n *Node) getRecordConfig() server.RecordConfig {
-	return server.RecordConfig{Providers: n.providers, Ownership: n.catchup}
+	return server.RecordConfig{Providers: n.providers}
 }
 
 // isRecordTableCaughtUp reports whether a directly reachable storage node has copied its neighbors' records.
-func (n *Node) isRecordTableCaughtUp() bool { return n.catchup.IsCaughtUp() }
+func (n *Node) isRecordTableCaughtUp() bool { return n.records.IsCaughtUp() }
 
 // countNeighborhood returns the number of live, directly reachable nodes, this one included, at most 20.
-func (n *Node) countNeighborhood() int { return n.catchup.CountMembers() }
+func (n *Node) countNeighborhood() int {
+	return min(n.endpoint.Table.CountLive()+1, routing.NeighborhoodSize)
+}

@@ -2,35 +2,31 @@ package provider
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
-	"fmt"
 	"slices"
-
-	"lukechampine.com/blake3"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 )
 
-const (
-	// MaxRecordsPerKey bounds one key's records. It allows for five replicas and years of
-	// replacements.
-	MaxRecordsPerKey = 32
-	// recordSize covers kind, signer, epoch, size, nonce and signature. The key is stored once
-	// per group.
-	recordSize = 1 + 32 + 8 + 4 + 16 + 64
-	// MaxGroupSize is the size of the largest encoded Group.
-	MaxGroupSize = groupHeaderSize + MaxRecordsPerKey*recordSize
+// MaxRecordsPerKey bounds one key's records, withdrawals included.
+const MaxRecordsPerKey = 32
 
-	groupHeaderSize = len(chunk.Key{}) + 1
-)
+// HolderTag is the first 8 bytes of a holder's public key.
+type HolderTag uint64
 
-// Record is the latest statement of one holder about one chunk: a receipt, or a withdrawal, whose
-// Size and Nonce are zero.
+// GetHolderTag returns the tag of holder.
+func GetHolderTag(holder identity.PublicKey) HolderTag {
+	return HolderTag(keyspace.GetPosition(holder))
+}
+
+// Record is the latest statement of one holder about one chunk: a receipt or a withdrawal. A
+// withdrawal's Size is zero, and its Nonce, which is not signed, is that of the receipt that it voids.
 type Record struct {
 	identity.Receipt
 	IsWithdrawal bool
+	// IsFromSigner means that the signer itself has just sent the record. It is never encoded.
+	IsFromSigner bool
 }
 
 // NewWithdrawalRecord returns withdrawal as a record.
@@ -48,18 +44,32 @@ func (r Record) Verify(network identity.NetworkID) error {
 	return r.Receipt.Verify(network)
 }
 
-// Supersedes orders the records of one holder and key: by epoch, then a withdrawal over a receipt.
+// Supersedes reports whether r replaces other, a record of the same holder and key.
 func (r Record) Supersedes(other Record) bool {
-	return r.Epoch > other.Epoch || (r.Epoch == other.Epoch && r.IsWithdrawal && !other.IsWithdrawal)
+	switch {
+	case r.IsWithdrawal:
+		return !other.IsWithdrawal && r.voids(other)
+	case other.IsWithdrawal:
+		return !other.voids(r)
+	}
+	return r.Epoch > other.Epoch
 }
 
-// Digest summarizes the records of one key, or of a range of keys.
-type Digest [16]byte
+// voids reports whether the withdrawal r applies to receipt. The epoch alone does not decide it: a
+// holder with a wiped disk and a clock that went back signs new receipts with a lower epoch.
+func (r Record) voids(receipt Record) bool {
+	return r.Epoch >= receipt.Epoch && (r.IsFromSigner || r.Nonce == receipt.Nonce)
+}
 
-// Group is the records of one key, at most one per holder, in ascending order of holder.
+func isWithdrawal(r Record) bool { return r.IsWithdrawal }
+
+// Group is the records of one key. In a table or a message there is at most one for each holder, in
+// ascending order of holder.
 type Group struct {
 	Key     chunk.Key
 	Records []Record
+	// Authorization is empty if none is known. Its publisher may be revoked.
+	Authorization identity.Authorization
 }
 
 func (g Group) findSigner(signer identity.PublicKey) (index int, isFound bool) {
@@ -68,107 +78,55 @@ func (g Group) findSigner(signer identity.PublicKey) (index int, isFound bool) {
 	})
 }
 
-// IsChangedBy reports whether merging record would change g.
+// IsChangedBy reports whether merging record would change g. A withdrawal only ever replaces a receipt,
+// so one that has expired does not return from a neighbor.
 func (g Group) IsChangedBy(record Record) bool {
 	index, isFound := g.findSigner(record.Signer)
-	return !isFound || record.Supersedes(g.Records[index])
+	if !isFound {
+		return !record.IsWithdrawal
+	}
+	return record.Supersedes(g.Records[index])
 }
 
-// merge applies record, and reports whether it fits. A full group gives up only withdrawals and the
-// receipts of departed holders, so no peer can push out a live holder's receipt.
-func (g *Group) merge(record Record, departed map[HolderTag]bool) bool {
-	index, isFound := g.findSigner(record.Signer)
-	if isFound {
-		if record.Supersedes(g.Records[index]) {
-			g.Records[index] = record
+// Subtract returns g with only those records that would change other.
+func (g Group) Subtract(other Group) Group {
+	g.Records = slices.DeleteFunc(slices.Clone(g.Records), func(record Record) bool { return !other.IsChangedBy(record) })
+	return g
+}
+
+// ListHolders returns the tags of the signers of g's receipts.
+func (g Group) ListHolders() (holders []HolderTag) {
+	for _, record := range g.Records {
+		if !record.IsWithdrawal {
+			holders = append(holders, GetHolderTag(record.Signer))
 		}
+	}
+	return holders
+}
+
+// mergeRecord may leave g with more than MaxRecordsPerKey records.
+func (g *Group) mergeRecord(record Record) (isChanged bool) {
+	if !g.IsChangedBy(record) {
+		return false
+	}
+	record.IsFromSigner = false
+	index, isFound := g.findSigner(record.Signer)
+	if !isFound {
+		g.Records = slices.Insert(g.Records, index, record)
 		return true
 	}
-	if len(g.Records) >= MaxRecordsPerKey {
-		isExpendable := func(r Record) bool { return r.IsWithdrawal || departed[GetHolderTag(r.Signer)] }
-		if isExpendable(record) {
-			return true
-		}
-		displaced := slices.IndexFunc(g.Records, isExpendable)
-		if displaced < 0 {
-			return false
-		}
-		g.Records = slices.Delete(g.Records, displaced, displaced+1)
-		index, _ = g.findSigner(record.Signer)
+	if record.IsWithdrawal {
+		record.Nonce = g.Records[index].Nonce
 	}
-	g.Records = slices.Insert(g.Records, index, record)
+	g.Records[index] = record
 	return true
 }
 
-// computeDigest omits nonces and signatures, so that two receipts of one epoch are equivalent.
-func (g Group) computeDigest() Digest {
-	buffer := append(make([]byte, 0, 512), g.Key[:]...)
-	for _, record := range g.Records {
-		buffer = record.appendVersion(buffer)
+// removeFirst removes the first record for which matches is true, and reports whether there was one.
+func (g *Group) removeFirst(matches func(Record) bool) bool {
+	index := slices.IndexFunc(g.Records, matches)
+	if index >= 0 {
+		g.Records = slices.Delete(g.Records, index, index+1)
 	}
-	sum := blake3.Sum256(buffer)
-	return Digest(sum[:len(Digest{})])
-}
-
-func (r Record) appendVersion(buffer []byte) []byte {
-	var kind byte
-	if r.IsWithdrawal {
-		kind = 1
-	}
-	return binary.BigEndian.AppendUint64(append(append(buffer, kind), r.Signer[:]...), r.Epoch)
-}
-
-func appendRecords(buffer []byte, records []Record) []byte {
-	for _, record := range records {
-		buffer = binary.BigEndian.AppendUint32(record.appendVersion(buffer), record.Size)
-		buffer = append(append(buffer, record.Nonce[:]...), record.Signature[:]...)
-	}
-	return buffer
-}
-
-func decodeRecords(key chunk.Key, data []byte) (Group, error) {
-	if len(data) == 0 || len(data)%recordSize != 0 || len(data) > MaxRecordsPerKey*recordSize {
-		return Group{}, fmt.Errorf("records of %s: %d bytes, expected 1 to %d records of %d", key, len(data), MaxRecordsPerKey, recordSize)
-	}
-	group := Group{Key: key, Records: make([]Record, 0, len(data)/recordSize)}
-	for encoded := range slices.Chunk(data, recordSize) {
-		record := Record{IsWithdrawal: encoded[0] == 1, Receipt: identity.Receipt{
-			Key:       key,
-			Signer:    identity.PublicKey(encoded[1:]),
-			Epoch:     binary.BigEndian.Uint64(encoded[33:]),
-			Size:      binary.BigEndian.Uint32(encoded[41:]),
-			Nonce:     identity.Nonce(encoded[45:]),
-			Signature: identity.Signature(encoded[61:]),
-		}}
-		if encoded[0] > 1 {
-			return Group{}, fmt.Errorf("records of %s: unknown kind %d", key, encoded[0])
-		}
-		if count := len(group.Records); count > 0 && bytes.Compare(group.Records[count-1].Signer[:], record.Signer[:]) >= 0 {
-			return Group{}, fmt.Errorf("records of %s: holder %s is out of order", key, record.Signer)
-		}
-		group.Records = append(group.Records, record)
-	}
-	return group, nil
-}
-
-// AppendGroup appends the key, the number of records and the records to buffer.
-func AppendGroup(buffer []byte, group Group) []byte {
-	return appendRecords(append(append(buffer, group.Key[:]...), byte(len(group.Records))), group.Records)
-}
-
-// DecodeGroups parses a sequence of groups without verifying their signatures.
-func DecodeGroups(data []byte) ([]Group, error) {
-	var groups []Group
-	for len(data) > 0 {
-		if len(data) < groupHeaderSize || len(data) < groupHeaderSize+int(data[groupHeaderSize-1])*recordSize {
-			return nil, errors.New("truncated group of provider records")
-		}
-		end := groupHeaderSize + int(data[groupHeaderSize-1])*recordSize
-		group, err := decodeRecords(chunk.Key(data), data[groupHeaderSize:end])
-		if err != nil {
-			return nil, err
-		}
-		groups, data = append(groups, group), data[end:]
-	}
-	return groups, nil
+	return index >= 0
 }

@@ -1,4 +1,6 @@
-// Package provider is a node's durable table of provider records: which nodes hold which chunks.
+// Package provider is a node's table of provider records: which nodes hold which chunks. The keys and
+// holders are in memory, and the signed records in checksummed log files, one for each range of keys.
+// docs/records.md specifies the format.
 package provider
 
 import (
@@ -8,64 +10,90 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-
-	"go.etcd.io/bbolt"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/placement"
 )
 
-// DefaultLimit is about 500 MB of disk, and over four times a node's share of 60 million chunks
-// in a network of 20,000.
-const DefaultLimit = 2_000_000
+const (
+	// DefaultLimit is about 400 MB of disk, and over four times a node's share of 60 million chunks
+	// in a network of 20,000.
+	DefaultLimit = 2_000_000
+	// writeErrorTTL is how long a failed write is reported if no other write follows.
+	writeErrorTTL = time.Minute
+)
 
 var (
-	// ErrFull means that the table, the key's group or the disk has no capacity for a record.
+	// ErrFull means that the table, the key's group or the disk takes no further record.
 	ErrFull = errors.New("provider table is full")
-	// ErrUnavailable means that the table is closed, or has no database at the moment.
-	ErrUnavailable = errors.New("provider table is unavailable")
+	// ErrClosed means that Close was called.
+	ErrClosed = errors.New("provider table is closed")
 )
 
-// Config holds the parameters of Open.
+// Config holds the parameters of Open. Only Directory is required.
 type Config struct {
-	// FS defaults to disk.OS. The database is memory-mapped, so it is always a file of the
-	// operating system; another FS only contributes its delays and errors to each commit.
-	FS   disk.FS
-	Path string
-	// Limit is the largest number of records. 0 means DefaultLimit.
+	FS disk.FS
+	// Directory is created by the first write, if CheckParent is nil or returns nil.
+	Directory   string
+	CheckParent func() error
+	// Limit is the largest number of receipts. 0 means DefaultLimit. Authorized keys may exceed it by
+	// what the other records occupy.
 	Limit int
-	// MaxBytes is a hard cap on the size of the file, or 0.
+	// MaxBytes bounds the total size of the files, unless it is 0.
 	MaxBytes int
+	// IsAuthorized reports whether publisher may write now. The zero key stands for a missing
+	// authorization. The default is true for every key, as in an open network.
+	IsAuthorized func(publisher identity.PublicKey) bool
+	// IsAbsent reports whether a key without capacity gives up holder's receipt for a new one.
+	IsAbsent func(holder HolderTag) bool
 	Logger   *slog.Logger
 }
 
-// Table is safe for concurrent use. Reads never wait for a commit.
+// Status is a snapshot of a table's counters and faults.
+type Status struct {
+	ReceiptCount, WithdrawalCount int
+	// DamageCount is how often records have been lost to a damaged or unreadable file since Open.
+	DamageCount int
+	// Err is set while a file is unreadable, and after a failed write.
+	Err error
+	// IsFull means that the table may refuse the records of another chunk.
+	IsFull bool
+}
+
+// published is what the I/O goroutine shares. It is immutable.
+type published struct {
+	index      Index
+	status     Status
+	writeErr   error
+	writeErrAt time.Time
+}
+
+// Table is safe for concurrent use. One goroutine does all its I/O, and methods that say so do none.
 type Table struct {
-	config Config
-	// current is nil while there is no usable database. Only the writer goroutine stores it.
-	current atomic.Pointer[contents]
-	// generation counts the databases that were discarded.
-	generation atomic.Uint64
-	departed   atomic.Pointer[map[HolderTag]bool]
+	config     Config
+	current    atomic.Pointer[published]
+	isRefusing atomic.Bool
 
-	operations chan *operation
-	corrupt    chan corruption
-	stop       chan struct{}
-	stopped    chan struct{}
-	stopOnce   sync.Once
+	tasks    chan func()
+	updates  chan *update
+	stop     chan struct{}
+	stopped  chan struct{}
+	stopOnce sync.Once
+
+	// The I/O goroutine owns the rest.
+	next  published
+	usage usage
+	// isListed is set once the names of the files are known.
+	isListed bool
+	// compactionFailedAt delays the next attempt, each of which reads a whole file.
+	compactionFailedAt time.Time
 }
 
-type corruption struct {
-	db    *bbolt.DB
-	cause error
-}
-
-// Open opens or creates the table. A corrupt database is replaced by an empty one, and kept as
-// Path + ".corrupt" unless MaxBytes is set.
-// If the disk is too full to create one, reads fail until a write succeeds.
+// Open reads the table. It fails only for an invalid config: files that are unreadable now are read
+// later, and nothing has to be writable.
 func Open(config Config) (*Table, error) {
 	if config.Limit < 0 {
 		return nil, fmt.Errorf("provider record limit %d is negative", config.Limit)
@@ -73,122 +101,90 @@ func Open(config Config) (*Table, error) {
 	config.FS = cmp.Or(config.FS, disk.OS)
 	config.Limit = cmp.Or(config.Limit, DefaultLimit)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	t := &Table{
-		config:     config,
-		operations: make(chan *operation),
-		corrupt:    make(chan corruption, 1),
-		stop:       make(chan struct{}),
-		stopped:    make(chan struct{}),
+	if config.IsAuthorized == nil {
+		config.IsAuthorized = func(identity.PublicKey) bool { return true }
 	}
-	t.SetDepartedHolders(nil)
-	if err := t.openOrReplace(); err != nil && !disk.IsFull(err) {
-		return nil, err
+	if config.IsAbsent == nil {
+		config.IsAbsent = func(HolderTag) bool { return false }
 	}
-	go t.runWriter()
+	t := &Table{config: config, tasks: make(chan func()), updates: make(chan *update), stop: make(chan struct{}), stopped: make(chan struct{})}
+	t.usage = newUsage(&t.config)
+	t.next.index.shards = []*shard{{}}
+	t.recoverFiles()
+	go t.runIO()
 	return t, nil
 }
 
-// Close waits for the commit in progress and closes the database.
+// Close waits for the I/O in progress. The table keeps no file open, so it never fails.
 func (t *Table) Close() error {
 	t.stopOnce.Do(func() { close(t.stop) })
 	<-t.stopped
-	if current := t.current.Swap(nil); current != nil {
-		return current.db.Close()
-	}
 	return nil
 }
 
-// view runs a read transaction, and hands a corrupt database to the writer goroutine.
-func (t *Table) view(read func(*bbolt.Tx) error) error {
-	current := t.current.Load()
-	if current == nil {
-		return ErrUnavailable
-	}
-	err := catchCorruption(func() error { return current.db.View(read) })
-	if errors.Is(err, errCorrupt) {
-		select {
-		case t.corrupt <- corruption{current.db, err}:
-		default:
-		}
-	}
-	return err
+func (t *Table) publishState() {
+	t.next.status.ReceiptCount = t.usage.receiptCount
+	t.next.status.WithdrawalCount = t.usage.withdrawalCount
+	t.next.status.IsFull = t.usage.isFull()
+	t.next.status.Err = t.next.index.err
+	t.current.Store(new(t.next))
 }
+
+// GetStatus does no I/O.
+func (t *Table) GetStatus() Status {
+	current := t.current.Load()
+	status := current.status
+	if current.writeErr != nil && time.Since(current.writeErrAt) < writeErrorTTL {
+		status.Err = current.writeErr
+	}
+	status.IsFull = status.IsFull || t.isRefusing.Load() || errors.Is(status.Err, ErrFull)
+	return status
+}
+
+// CountRecords returns the number of receipts. It does no I/O.
+func (t *Table) CountRecords() int { return t.current.Load().status.ReceiptCount }
+
+// GetIndex returns the keys and holders as of the last commit. It does no I/O.
+func (t *Table) GetIndex() *Index { return &t.current.Load().index }
 
 // Entry is what the table knows about one key.
 type Entry struct {
-	// Holders have a receipt that they have not withdrawn.
+	// Holders have a receipt that they have not withdrawn. That there are none proves nothing.
 	Holders []identity.PublicKey
-	// Size is the chunk size that most holders state.
-	Size int
-	// Spilled means that records may be on any node that shares SpillBits leading bits with the key.
-	Spilled   bool
-	SpillBits int
-	// Err means that the table could not be read, so an empty Holders is not a "no".
-	Err error
 }
 
-// Find returns the entry for key.
-func (t *Table) Find(key chunk.Key) Entry {
-	group, err := t.GetGroup(key)
-	flag, isSpilled := t.GetSpillFlags().find(keyspace.GetPosition(key))
-	entry := Entry{Spilled: isSpilled, SpillBits: int(flag.Bits), Err: err}
-	lead := 0 // Boyer-Moore majority vote.
-	for _, record := range group.Records {
-		if record.IsWithdrawal {
-			continue
-		}
-		entry.Holders = append(entry.Holders, record.Signer)
-		if lead == 0 {
-			entry.Size = int(record.Size)
-		}
-		if entry.Size == int(record.Size) {
-			lead++
-		} else {
-			lead--
-		}
+// Find returns the entry for key. It does no I/O.
+func (t *Table) Find(key chunk.Key) Entry { return Entry{Holders: t.GetIndex().FindHolders(key)} }
+
+// Scan is Index.Scan on the current index.
+func (t *Table) Scan(region keyspace.Set, visit func(*IndexEntry) bool) error {
+	return t.GetIndex().Scan(region, visit)
+}
+
+// IsAuthorized calls Config.IsAuthorized.
+func (t *Table) IsAuthorized(publisher identity.PublicKey) bool {
+	return t.config.IsAuthorized(publisher)
+}
+
+// ReadGroups returns the group of each key, withdrawals included. An unknown key has no records.
+// Keys in ascending order take the fewest reads.
+func (t *Table) ReadGroups(keys []chunk.Key) (groups []Group, err error) {
+	if len(keys) == 0 {
+		return nil, nil
 	}
-	return entry
-}
-
-// GetGroup returns the records of key, withdrawals included.
-func (t *Table) GetGroup(key chunk.Key) (Group, error) {
-	var group storedGroup
-	err := t.view(func(tx *bbolt.Tx) (err error) {
-		group, err = readGroup(tx, key)
+	err = t.runTask(func() error {
+		stored, err := t.readGroups(keys)
+		for _, group := range stored {
+			groups = append(groups, group.Group)
+		}
 		return err
 	})
-	return group.Group, err
+	return groups, err
 }
 
-// LoadState returns the value that SaveState last stored under name, or nil.
-func (t *Table) LoadState(name string) (value []byte, err error) {
-	err = t.view(func(tx *bbolt.Tx) error {
-		value, err = readMeta(tx, name)
-		return err
-	})
-	return value, err
+// SetRefusing sets whether the table refuses every new receipt. It returns after the commit in
+// progress, so the index then has all that was ever acknowledged.
+func (t *Table) SetRefusing(isRefusing bool) {
+	t.isRefusing.Store(isRefusing)
+	_ = t.runTask(func() error { return nil }) // A closed table commits nothing either.
 }
-
-func (t *Table) getContents() contents {
-	if current := t.current.Load(); current != nil {
-		return *current
-	}
-	return contents{}
-}
-
-// GetSpillFlags returns all spill flags.
-func (t *Table) GetSpillFlags() SpillFlags { return t.getContents().flags }
-
-// CountRecords returns the number of records, withdrawals included.
-func (t *Table) CountRecords() int { return t.getContents().recordCount }
-
-// IsFull reports whether the table has no capacity for the records of another chunk.
-func (t *Table) IsFull() bool { return t.CountRecords()+placement.ReplicaCount > t.config.Limit }
-
-// GetSequence returns a number that rises with each commit. It falls only if the database is
-// lost or restored from an old copy.
-func (t *Table) GetSequence() uint64 { return t.getContents().sequence }
-
-// GetGeneration returns a number that changes, before any read sees the replacement, when a
-// corrupt database is discarded.
-func (t *Table) GetGeneration() uint64 { return t.generation.Load() }

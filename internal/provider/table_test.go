@@ -1,300 +1,385 @@
 package provider
 
 import (
-	"bytes"
+	"encoding/binary"
 	"errors"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lab/diskem"
 )
 
-func makeKey(index int) chunk.Key { return chunk.Sum([]byte{byte(index), byte(index >> 8)}) }
+// The table verifies nothing, so the records and authorizations of these tests are unsigned.
 
-func makeReceipts(key chunk.Key, holderCount int) []identity.Receipt {
-	receipts := make([]identity.Receipt, holderCount)
-	for index := range receipts {
-		receipts[index] = identity.Receipt{Key: key, Size: 100, Signer: identity.PublicKey{byte(index + 1)}, Epoch: 7}
-	}
-	return receipts
+func makeKey(index int) chunk.Key { return chunk.Sum(binary.AppendUvarint(nil, uint64(index))) }
+
+func makeHolder(index int) (holder identity.PublicKey) {
+	binary.BigEndian.PutUint64(holder[:], uint64(index))
+	return holder
 }
 
-func openTable(t *testing.T, config Config) *Table {
-	t.Helper()
-	if config.Path == "" {
-		config.Path = filepath.Join(t.TempDir(), "providers.db")
-	}
-	table, err := Open(config)
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, table.Close()) })
-	return table
+func makeAuthorization(publisher byte) identity.Authorization {
+	authorization := make(identity.Authorization, 170)
+	authorization[1] = publisher
+	return authorization
 }
 
-func requireSuccess(t *testing.T, err error) {
+// makeGroup returns receipts of holderCount holders from firstHolder on, authorized by publisher 1.
+func makeGroup(keyIndex, firstHolder, holderCount int) Group {
+	group := Group{Key: makeKey(keyIndex), Authorization: makeAuthorization(1)}
+	for index := range holderCount {
+		group.Records = append(group.Records, Record{Receipt: identity.Receipt{
+			Key: group.Key, Size: 100, Signer: makeHolder(firstHolder + index), Epoch: 10, Nonce: identity.Nonce{1},
+		}})
+	}
+	return group
+}
+
+func makeGroups(count int) (groups []Group) {
+	for index := range count {
+		groups = append(groups, makeGroup(index, index%100, 5))
+	}
+	return groups
+}
+
+func removeAuthorization(group Group) Group {
+	group.Authorization = nil
+	return group
+}
+
+// makeWithdrawals returns what the holders of group send when they lose the chunk.
+func makeWithdrawals(group Group) Group {
+	withdrawals := Group{Key: group.Key}
+	for _, record := range group.Records {
+		withdrawals.Records = append(withdrawals.Records, Record{
+			IsWithdrawal: true, IsFromSigner: true, Receipt: identity.Receipt{Key: group.Key, Signer: record.Signer, Epoch: record.Epoch},
+		})
+	}
+	return withdrawals
+}
+
+func requireSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
+func openDisk(t testing.TB, config diskem.Config) *diskem.Disk {
+	t.Helper()
+	config.SkipHostSync = true
+	opened, err := diskem.Open(config)
+	requireSuccess(t, err)
+	return opened
+}
+
+// openTable defaults to a new directory in a network that requires an authorization.
+func openTable(t testing.TB, config Config) *Table {
+	t.Helper()
+	if config.Directory == "" {
+		config.Directory = filepath.Join(t.TempDir(), "records")
+	}
+	if config.FS == nil {
+		config.FS = openDisk(t, diskem.Config{})
+	}
+	if config.IsAuthorized == nil {
+		config.IsAuthorized = func(publisher identity.PublicKey) bool { return publisher != identity.PublicKey{} }
+	}
+	table, err := Open(config)
+	requireSuccess(t, err)
+	t.Cleanup(func() { _ = table.Close() })
+	return table
+}
+
+func reopenTable(t testing.TB, table *Table) *Table {
+	t.Helper()
+	requireSuccess(t, table.Close())
+	return openTable(t, table.config)
+}
+
+func mergeAll(t testing.TB, table *Table, groups []Group) {
+	t.Helper()
+	if refused, err := table.Merge(groups); err != nil || len(refused) > 0 {
+		t.Fatalf("Merge refused %d of %d groups: %v", len(refused), len(groups), err)
+	}
+}
+
+func readAll(t testing.TB, table *Table) map[chunk.Key]Group {
+	t.Helper()
+	var keys []chunk.Key
+	requireSuccess(t, table.Scan(keyspace.Set{keyspace.All}, func(entry *IndexEntry) bool {
+		keys = append(keys, entry.Key)
+		return true
+	}))
+	if !slices.IsSortedFunc(keys, compareKeys) {
+		t.Fatal("Scan visited keys out of order")
+	}
+	groups, err := table.ReadGroups(keys)
+	requireSuccess(t, err)
+	return indexGroups(groups)
+}
+
+func indexGroups(groups []Group) map[chunk.Key]Group {
+	byKey := make(map[chunk.Key]Group)
+	for _, group := range groups {
+		if len(group.Records) > 0 {
+			byKey[group.Key] = group
+		}
+	}
+	return byKey
+}
+
+func assertContents(t testing.TB, table *Table, expected map[chunk.Key]Group) {
+	t.Helper()
+	receiptCount := 0
+	for _, group := range expected {
+		receiptCount += len(group.ListHolders())
+	}
+	if actual := readAll(t, table); !reflect.DeepEqual(actual, expected) || table.CountRecords() != receiptCount {
+		t.Fatalf("the table has %d keys and %d receipts, which differ from the expected %d and %d", len(actual), table.CountRecords(), len(expected), receiptCount)
+	}
+}
+
+func assertHolderCount(t *testing.T, table *Table, key chunk.Key, expected int) {
+	t.Helper()
+	if count := len(table.Find(key).Holders); count != expected {
+		t.Fatalf("%d holders, expected %d", count, expected)
+	}
+}
+
+func assertFull(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, ErrFull) {
+		t.Fatalf("error = %v, expected ErrFull", err)
+	}
+}
+
+func sumFileSizes(t testing.TB, table *Table) (size int) {
+	t.Helper()
+	table.SetRefusing(false) // Waits for a compaction.
+	entries, err := os.ReadDir(table.config.Directory)
+	requireSuccess(t, err)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		requireSuccess(t, err)
+		size += int(info.Size())
+	}
+	return size
+}
+
 func TestConcurrentAddsSurviveReopening(t *testing.T) {
-	table := openTable(t, Config{})
-	var group sync.WaitGroup
-	for index := range 200 {
-		group.Go(func() {
-			if err := table.Add(makeReceipts(makeKey(index), 5)); err != nil {
-				t.Error(err)
+	table, groups := openTable(t, Config{}), makeGroups(300)
+	var adds sync.WaitGroup
+	for _, group := range groups {
+		adds.Go(func() {
+			if err := table.Add(group); err != nil || len(table.Find(group.Key).Holders) != 5 {
+				t.Errorf("Add = %v, with %d holders afterwards", err, len(table.Find(group.Key).Holders))
 			}
 		})
 	}
-	group.Wait()
-	requireSuccess(t, table.AddSpillFlag(makeKey(1000), 9))
-	requireSuccess(t, table.SaveState("state", []byte("value"), table.GetGeneration()))
-	sequence := table.GetSequence()
-	requireSuccess(t, table.Close())
+	adds.Wait()
+	assertContents(t, reopenTable(t, table), indexGroups(groups))
+}
 
-	table = openTable(t, table.config)
-	if table.CountRecords() != 1000 || table.GetSequence() != sequence {
-		t.Fatalf("%d records at sequence %d, expected 1000 at %d", table.CountRecords(), table.GetSequence(), sequence)
+func TestTableMatchesAMapThroughSplitsAndCompactions(t *testing.T) {
+	const maxBytes, keyCount = 512 << 10, 250
+	table, model := openTable(t, Config{MaxBytes: maxBytes}), make(map[chunk.Key]Group)
+	random := rand.New(rand.NewPCG(1, 0))
+	for step := range 3000 {
+		addition := makeGroup(random.IntN(keyCount), random.IntN(4), 1+random.IntN(5))
+		if random.IntN(4) == 0 {
+			requireSuccess(t, table.Remove([]chunk.Key{addition.Key}, func(Record) bool { return true }))
+			delete(model, addition.Key)
+		} else {
+			requireSuccess(t, table.Add(addition))
+			for _, record := range model[addition.Key].Records {
+				addition.mergeRecord(record)
+			}
+			model[addition.Key] = addition
+		}
+		if step%500 == 499 {
+			assertContents(t, table, model)
+			table = reopenTable(t, table)
+		}
 	}
-	if entry := table.Find(makeKey(3)); len(entry.Holders) != 5 || entry.Size != 100 || entry.Spilled || entry.Err != nil {
-		t.Errorf("stored key: %+v", entry)
+	assertContents(t, table, model)
+	if size := sumFileSizes(t, table); size > maxBytes || len(table.GetIndex().shards) < 5 {
+		t.Errorf("%d bytes in %d files, expected at most %d bytes in at least 5", size, len(table.GetIndex().shards), maxBytes)
 	}
-	if entry := table.Find(makeKey(1000)); len(entry.Holders) != 0 || !entry.Spilled || entry.SpillBits != 9 {
-		t.Errorf("spilled key: %+v", entry)
+}
+
+func TestFilesStayWithinMaxBytesAndShrink(t *testing.T) {
+	const maxBytes = 512 << 10
+	table, groups := openTable(t, Config{MaxBytes: maxBytes}), makeGroups(1000)
+	refused, err := table.Merge(groups)
+	if size := sumFileSizes(t, table); err != nil || len(refused) == 0 || size > maxBytes || !table.GetStatus().IsFull {
+		t.Fatalf("%d groups refused (error %v) at %d bytes, expected a full table within %d", len(refused), err, size, maxBytes)
 	}
-	if value, err := table.LoadState("state"); string(value) != "value" {
-		t.Errorf("LoadState = %q, %v", value, err)
+	requireSuccess(t, table.Remove(ListKeys(groups), func(Record) bool { return true }))
+	if size := sumFileSizes(t, table); size > maxBytes/10 || table.GetStatus().IsFull {
+		t.Errorf("the emptied table has %d bytes, expected at most %d", size, maxBytes/10)
 	}
+	assertContents(t, reopenTable(t, table), indexGroups(nil))
 }
 
 func TestLimitsRefuseWholeGroupsAndEvictNothing(t *testing.T) {
-	table := openTable(t, Config{Limit: MaxRecordsPerKey + 4})
-	receipts := makeReceipts(makeKey(0), MaxRecordsPerKey+1)
-	requireSuccess(t, table.Add(receipts[1:]))
-	for name, refused := range map[string][]identity.Receipt{"per key": receipts[:1], "total": makeReceipts(makeKey(1), 5)} {
-		if err := table.Add(refused); !errors.Is(err, ErrFull) {
-			t.Errorf("beyond the %s limit: %v, expected ErrFull", name, err)
+	table := openTable(t, Config{Limit: 7})
+	requireSuccess(t, table.Add(makeGroup(0, 0, 5)))
+	assertFull(t, table.Add(makeGroup(1, 0, 5)))
+	requireSuccess(t, table.Add(makeGroup(0, 0, 5)))
+	assertContents(t, table, indexGroups(makeGroups(1)))
+
+	table = openTable(t, Config{})
+	requireSuccess(t, table.Add(makeGroup(0, 0, MaxRecordsPerKey)))
+	assertFull(t, table.Add(makeGroup(0, MaxRecordsPerKey, 1)))
+}
+
+func TestReplacementDisplacesOnlyAnAbsentHolder(t *testing.T) {
+	for _, limits := range []struct{ table, holderCount int }{{5, 5}, {1000, MaxRecordsPerKey}} {
+		absent := makeHolder(2)
+		table := openTable(t, Config{Limit: limits.table, IsAbsent: func(holder HolderTag) bool { return holder == GetHolderTag(absent) }})
+		requireSuccess(t, table.Add(makeGroup(0, 0, limits.holderCount)))
+		requireSuccess(t, table.Add(makeGroup(0, 100, 1)))
+		assertFull(t, table.Add(makeGroup(0, 101, 1)))
+		if holders := table.Find(makeKey(0)).Holders; len(holders) != limits.holderCount || slices.Contains(holders, absent) {
+			t.Errorf("holders = %v, expected %d without the absent one", holders, limits.holderCount)
 		}
 	}
-	requireSuccess(t, table.Add(receipts[1:]))
-	if table.CountRecords() != MaxRecordsPerKey {
-		t.Errorf("%d records, expected %d", table.CountRecords(), MaxRecordsPerKey)
+}
+
+func TestUnauthorizedRecordsNeverCrowdOutAuthorizedOnes(t *testing.T) {
+	const limit = 1000
+	table := openTable(t, Config{Limit: limit})
+	flood := func(getHolder func(index int) int, expectedCount int) {
+		t.Helper()
+		var groups []Group
+		for index := range 2 * limit {
+			groups = append(groups, removeAuthorization(makeGroup(10_000+index, getHolder(index), 1)))
+		}
+		if _, err := table.Merge(groups); err != nil || table.CountRecords() != expectedCount {
+			t.Fatalf("%d records after the flood (error %v), expected %d", table.CountRecords(), err, expectedCount)
+		}
+	}
+	flood(func(int) int { return 0 }, limit/10)
+	flood(func(index int) int { return index }, limit/2)
+	mergeAll(t, reopenTable(t, table), makeGroups(limit/5))
+}
+
+func TestSurplusReceiptsOfAuthorizedKeysLeaveRoomForNewKeys(t *testing.T) {
+	table := openTable(t, Config{Limit: 2 * MaxRecordsPerKey})
+	mergeAll(t, table, []Group{makeGroup(100, 0, MaxRecordsPerKey), makeGroup(101, 0, MaxRecordsPerKey)})
+	mergeAll(t, table, makeGroups((2*MaxRecordsPerKey-2*protectedPerKey)/5))
+}
+
+func TestRevocationFreesTheCapacityOfAPublisher(t *testing.T) {
+	var revoked identity.PublicKey
+	table := openTable(t, Config{Limit: 100, IsAuthorized: func(publisher identity.PublicKey) bool {
+		return publisher != revoked && publisher != identity.PublicKey{}
+	}})
+	mergeAll(t, table, makeGroups(20))
+	successor := makeGroup(100, 0, 5)
+	successor.Authorization = makeAuthorization(2)
+	assertFull(t, table.Add(successor))
+	revoked = makeAuthorization(1).GetPublisher()
+	requireSuccess(t, table.Add(successor))
+	assertFull(t, table.Add(makeGroup(101, 0, 5)))
+
+	reauthorized := makeGroup(0, 0, 5)
+	reauthorized.Authorization = successor.Authorization
+	requireSuccess(t, table.Add(reauthorized))
+	requireSuccess(t, table.Add(makeGroup(0, 0, 5)))
+	if stored := readAll(t, table)[reauthorized.Key]; !reflect.DeepEqual(stored, reauthorized) {
+		t.Errorf("the key has the authorization of %s, expected the current publisher's", stored.Authorization.GetPublisher())
 	}
 }
 
-func TestFullGroupGivesUpDepartedHolder(t *testing.T) {
-	table, receipts := openTable(t, Config{}), makeReceipts(makeKey(0), MaxRecordsPerKey+1)
-	requireSuccess(t, table.Add(receipts[1:]))
-	table.SetDepartedHolders(map[HolderTag]bool{GetHolderTag(receipts[7].Signer): true})
-	requireSuccess(t, table.Add(receipts))
-	if holders := table.Find(makeKey(0)).Holders; holders[0] != receipts[0].Signer || slices.Contains(holders, receipts[7].Signer) {
-		t.Errorf("holders = %v", holders)
-	}
-}
-
-func TestPruneKeepsRefreshedKeys(t *testing.T) {
+func TestWithdrawalsFreeCapacityAreBoundedAndExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table := openTable(t, Config{})
-		requireSuccess(t, errors.Join(table.Add(makeReceipts(makeKey(0), 5)), table.Add(makeReceipts(makeKey(1), 3))))
-		time.Sleep(72 * time.Hour)
-		requireSuccess(t, table.Add(makeReceipts(makeKey(1), 1)))
-		requireSuccess(t, table.Prune([]chunk.Key{makeKey(0), makeKey(1), makeKey(2)}, time.Now().Add(-48*time.Hour)))
-		if table.CountRecords() != 3 || len(table.Find(makeKey(0)).Holders) != 0 {
-			t.Errorf("%d records remain, expected the 3 of the refreshed key", table.CountRecords())
+		table, groups := openTable(t, Config{Limit: 5}), makeGroups(100)
+		for _, group := range groups {
+			mergeAll(t, table, []Group{group, makeWithdrawals(group)})
 		}
+		expire := func() int {
+			requireSuccess(t, table.ExpireWithdrawals(ListKeys(groups), time.Hour))
+			return table.GetStatus().WithdrawalCount
+		}
+		table = reopenTable(t, table)
+		if count := expire(); count == 0 || count > MaxRecordsPerKey+5 {
+			t.Fatalf("%d withdrawals, expected 1 to %d", count, MaxRecordsPerKey+5)
+		}
+		mergeAll(t, table, groups[:1])
+		assertHolderCount(t, table, groups[0].Key, 0)
+		time.Sleep(time.Hour)
+		expire()
+		mergeAll(t, table, []Group{makeWithdrawals(groups[0])})
+		assertContents(t, table, indexGroups(nil))
 	})
 }
 
-func TestWithdrawalVoidsReceiptsUpToItsEpoch(t *testing.T) {
-	table, holder, key := openTable(t, Config{}), identity.GenerateKeyPair(), makeKey(0)
-	var network identity.NetworkID
-	withdrawal := NewWithdrawalRecord(holder.SignWithdrawal(network, key, 5))
-	requireSuccess(t, withdrawal.Verify(network))
-	if (Record{Receipt: withdrawal.Receipt}).Verify(network) == nil {
-		t.Error("a withdrawal verifies as a receipt")
-	}
-	_, err := table.Merge([]Group{{key, []Record{withdrawal}}})
-	requireSuccess(t, err)
-	for epoch := uint64(4); epoch <= 6; epoch++ {
-		requireSuccess(t, table.Add([]identity.Receipt{holder.SignReceipt(network, key, 1, epoch, identity.Nonce{})}))
-		if holders := table.Find(key).Holders; (len(holders) == 1) != (epoch > 5) {
-			t.Errorf("holders after a receipt of epoch %d: %v", epoch, holders)
-		}
-	}
-}
-
-func TestMergeOrderDoesNotChangeDigest(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		records := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Record {
-			return Record{IsWithdrawal: rapid.Bool().Draw(t, "isWithdrawal"), Receipt: identity.Receipt{
-				Signer: identity.PublicKey{rapid.ByteMax(5).Draw(t, "signer")},
-				Epoch:  rapid.Uint64Max(3).Draw(t, "epoch"),
-				Nonce:  identity.Nonce{rapid.Byte().Draw(t, "nonce")},
-			}}
-		}), 1, 30).Draw(t, "records")
-		var original, permuted Group
-		for index, record := range rapid.Permutation(records).Draw(t, "permutation") {
-			original.merge(records[index], nil)
-			permuted.merge(record, nil)
-		}
-		if original.computeDigest() != permuted.computeDigest() {
-			t.Fatalf("%+v differs from %+v", original, permuted)
-		}
-	})
-}
-
-func TestSpillFlagsCoarsenWithoutLosingKeys(t *testing.T) {
-	var flags, added SpillFlags
-	for index := range 3 * MaxSpillFlags {
-		position := keyspace.GetPosition(makeKey(index))
-		added = append(added, SpillFlag{keyspace.Range{First: position, Last: position}, uint8(index % 11)})
-		flags = flags.add(added[index:])
-		if len(flags) != min(index+1, MaxSpillFlags) {
-			t.Fatalf("%d flags after %d additions", len(flags), index+1)
-		}
-	}
-	for _, flag := range added {
-		if !flags.implies(flag) {
-			t.Fatalf("flag %+v was lost", flag)
-		}
-	}
-}
-
-func TestCorruptPageNeverGivesFalseAnswer(t *testing.T) {
-	const keyCount = 60
+func TestOldWithdrawalCannotVoidANewReceiptOfALowerEpoch(t *testing.T) {
+	original, renewed := makeGroup(0, 0, 1), makeGroup(0, 0, 1)
+	renewed.Records[0].Epoch = 1
+	renewed.Records[0].Nonce = identity.Nonce{2}
 	table := openTable(t, Config{})
-	for index := range keyCount {
-		requireSuccess(t, table.Add(makeReceipts(makeKey(index), 5)))
-	}
-	requireSuccess(t, table.SaveState("state", []byte("value"), 0))
-	requireSuccess(t, table.Close())
-	intact, err := os.ReadFile(table.config.Path)
-	requireSuccess(t, err)
-	random, replacedCount := rand.NewChaCha8([32]byte{}), 0
-	for offset := 0; offset < len(bytes.TrimRight(intact, "\x00")); offset += 2048 {
-		damaged := slices.Clone(intact)
-		_, _ = random.Read(damaged[offset : offset+200])
-		requireSuccess(t, os.WriteFile(table.config.Path, damaged, 0o600))
-		reopened := openTable(t, table.config)
-		if state, _ := reopened.LoadState("state"); state == nil {
-			replacedCount++
-		} else {
-			for index := range keyCount {
-				if entry := reopened.Find(makeKey(index)); len(entry.Holders) != 5 && entry.Err == nil {
-					t.Fatalf("damage at offset %d: key %d has %d holders", offset, index, len(entry.Holders))
-				}
-			}
-		}
-		requireSuccess(t, reopened.Close())
-	}
-	if replacedCount == 0 {
-		t.Error("no damage was detected")
-	}
+	mergeAll(t, table, []Group{original, makeWithdrawals(original)})
+	copiedWithdrawal := readAll(t, table)[original.Key]
+	mergeAll(t, table, []Group{renewed, copiedWithdrawal})
+	assertHolderCount(t, table, original.Key, 1)
+
+	neighbor := openTable(t, Config{})
+	mergeAll(t, neighbor, []Group{original, copiedWithdrawal})
+	assertHolderCount(t, neighbor, original.Key, 0)
 }
 
-func TestCorruptionWhileOpenReplacesDatabase(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := openTable(t, Config{})
-		requireSuccess(t, table.Add(makeReceipts(makeKey(0), 5)))
-		file, err := os.OpenFile(table.config.Path, os.O_WRONLY, 0)
-		requireSuccess(t, err)
-		_, err = file.WriteAt(bytes.Repeat([]byte{0xa5}, 16*os.Getpagesize()), 2*int64(os.Getpagesize()))
-		requireSuccess(t, errors.Join(err, file.Close()))
-		if entry := table.Find(makeKey(0)); entry.Err == nil {
-			t.Fatalf("Find on a corrupt database = %+v", entry)
-		}
-		synctest.Wait()
-		if table.GetGeneration() != 1 || table.CountRecords() != 0 {
-			t.Errorf("generation %d with %d records, expected 1 with 0", table.GetGeneration(), table.CountRecords())
-		}
-		if err := table.SaveState("state", []byte("value"), 0); !errors.Is(err, ErrUnavailable) {
-			t.Errorf("SaveState for the old generation: %v", err)
-		}
-		requireSuccess(t, table.Add(makeReceipts(makeKey(0), 5)))
-	})
+func TestReplayCannotRemoveALaterReceipt(t *testing.T) {
+	original, later := makeGroup(0, 0, 1), makeGroup(0, 0, 1)
+	later.Records[0].Epoch++
+	table := openTable(t, Config{})
+	mergeAll(t, table, []Group{later, original, makeWithdrawals(original)})
+	assertHolderCount(t, table, original.Key, 1)
 }
 
-// slowFS delays every commit by a second, and fails it while isFull is set.
-type slowFS struct {
-	disk.FS
-	isFull atomic.Bool
-}
-
-func (s *slowFS) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, error) {
-	time.Sleep(time.Second)
-	if s.isFull.Load() {
-		return nil, syscall.ENOSPC
-	}
-	return s.FS.OpenFile(path, flag, mode)
-}
-
-func TestSlowAndFullDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fileSystem := &slowFS{FS: disk.OS}
-		table, start := openTable(t, Config{FS: fileSystem}), time.Now()
-		var group sync.WaitGroup
-		for index := range 50 {
-			group.Go(func() { _ = table.Add(makeReceipts(makeKey(index), 1)) })
-		}
-		synctest.Wait()
-		if entry := table.Find(makeKey(0)); len(entry.Holders) != 0 || time.Since(start) != 0 {
-			t.Errorf("Find during a commit = %+v after %v", entry, time.Since(start))
-		}
-		group.Wait()
-		if table.CountRecords() != 50 || time.Since(start) != time.Second {
-			t.Errorf("%d records after %v, expected 50 in one commit", table.CountRecords(), time.Since(start))
-		}
-		fileSystem.isFull.Store(true)
-		if err := table.Add(makeReceipts(makeKey(50), 1)); !errors.Is(err, ErrFull) {
-			t.Errorf("Add on a full disk: %v, expected ErrFull", err)
-		}
-		requireSuccess(t, table.AddSpillFlag(makeKey(50), 3))
-		if !table.Find(makeKey(50)).Spilled {
-			t.Error("the spill flag was not stored on a full disk")
-		}
-	})
+func TestRefusingTableTakesOnlyWithdrawals(t *testing.T) {
+	table, group := openTable(t, Config{}), makeGroup(0, 0, 5)
+	requireSuccess(t, table.Add(group))
+	table.SetRefusing(true)
+	assertFull(t, table.Add(makeGroup(1, 0, 5)))
+	requireSuccess(t, table.Add(makeWithdrawals(group)))
+	assertHolderCount(t, table, group.Key, 0)
 }
 
 func FuzzDecodeGroups(f *testing.F) {
-	f.Add(AppendGroup(nil, Group{Records: []Record{{}, {Receipt: identity.Receipt{Signer: identity.PublicKey{1}}}}}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		groups, err := DecodeGroups(data)
+	f.Add(AppendGroup(nil, makeGroup(0, 0, 3), true), true)
+	f.Add(AppendGroup(nil, makeWithdrawals(makeGroup(0, 0, 3)), false), false)
+	f.Fuzz(func(t *testing.T, data []byte, hasAuthorizations bool) {
+		groups, err := DecodeGroups(data, hasAuthorizations)
 		var encoded []byte
 		for _, group := range groups {
-			encoded = AppendGroup(encoded, group)
+			encoded = AppendGroup(encoded, group, hasAuthorizations)
 		}
-		if err == nil && !bytes.Equal(encoded, data) {
-			t.Fatalf("%x encodes back as %x", data, encoded)
+		if err == nil && !slices.Equal(encoded, data) {
+			t.Fatalf("encoded %x, expected %x", encoded, data)
 		}
 	})
 }
 
-func FuzzUnmarshalSpillFlags(f *testing.F) {
-	f.Add(make([]byte, SpillFlagSize))
+func FuzzParseShard(f *testing.F) {
+	f.Add(appendFrame(appendFrame(nil, storedGroup{Group: makeGroup(0, 0, 2)}), storedGroup{Group: Group{Key: makeKey(1)}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var flags SpillFlags
-		if flags.UnmarshalBinary(data) != nil {
-			return
-		}
-		merged := SpillFlags{}.add(flags)
-		for _, flag := range flags {
-			if !merged.implies(flag) {
-				t.Fatalf("flag %+v was lost", flag)
+		parsed, _ := parseShard(chunk.Key{}, data, func(chunk.Key) bool { return true })
+		for _, e := range parsed.entries {
+			if group, isValid := decodeFrame(data[e.offset:]); !isValid || group.Key != e.key {
+				t.Fatalf("the entry of %s has no frame at offset %d", e.key, e.offset)
 			}
 		}
 	})

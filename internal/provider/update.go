@@ -1,29 +1,34 @@
 package provider
 
 import (
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/keyspace"
 )
 
-// Add durably stores the verified receipts of one key, or returns ErrFull and stores none.
-// Receipts that the table already has need no capacity.
-func (t *Table) Add(receipts []identity.Receipt) error {
-	if len(receipts) == 0 {
-		return nil
-	}
-	group := Group{Key: receipts[0].Key}
+// NewGroup returns receipts of key as an argument for Add or Merge.
+func NewGroup(key chunk.Key, authorization identity.Authorization, receipts ...identity.Receipt) Group {
+	group := Group{Key: key, Authorization: authorization}
 	for _, receipt := range receipts {
-		if receipt.Key != group.Key {
-			return fmt.Errorf("receipts for both %s and %s in one call", group.Key, receipt.Key)
-		}
-		group.Records = append(group.Records, Record{Receipt: receipt})
+		group.mergeRecord(Record{Receipt: receipt})
 	}
+	return group
+}
+
+// ListKeys returns the key of each group.
+func ListKeys(groups []Group) []chunk.Key {
+	keys := make([]chunk.Key, len(groups))
+	for index, group := range groups {
+		keys[index] = group.Key
+	}
+	return keys
+}
+
+// Add durably stores a verified group, or returns ErrFull and stores none of it. Receipts that the
+// table already has need no capacity.
+func (t *Table) Add(group Group) error {
 	refused, err := t.Merge([]Group{group})
 	if err == nil && len(refused) > 0 {
 		return ErrFull
@@ -31,112 +36,84 @@ func (t *Table) Add(receipts []identity.Receipt) error {
 	return err
 }
 
-// Merge durably stores verified records, and returns the keys whose groups did not fit. The error
-// is ErrFull if the disk is full.
-func (t *Table) Merge(groups []Group) (refused []chunk.Key, err error) {
-	if len(groups) == 0 {
-		return nil, nil
-	}
-	err = t.submit(operation{needsSpace: true, apply: func(tx *transaction) error {
-		refused = nil
-		for _, group := range groups {
-			fits, err := tx.mergeGroup(group)
-			if err != nil {
-				return err
-			}
-			if !fits {
-				refused = append(refused, group.Key)
-			}
+// Merge durably stores verified groups, and returns the indexes of those that did not fit. The error
+// is ErrFull if the disk is full or read-only.
+func (t *Table) Merge(groups []Group) (refused []int, err error) {
+	return t.mergeGroups(groups, t.usage.admits)
+}
+
+func (t *Table) mergeGroups(groups []Group, admits func(before, after *IndexEntry) bool) (refused []int, err error) {
+	err = t.updateGroups(ListKeys(groups), func(index int, group storedGroup) storedGroup {
+		merged := t.mergeGroup(group, groups[index])
+		if !t.fitGroup(&merged, group.summarize(), groups[index], admits) {
+			refused = append(refused, index)
+			return group
 		}
-		return nil
-	}})
+		return merged
+	})
 	return refused, err
 }
 
-func (tx *transaction) mergeGroup(additions Group) (fits bool, err error) {
-	group, err := readGroup(tx.Tx, additions.Key)
-	if err != nil {
-		return false, err
-	}
-	// Rewriting an unchanged group tells Prune that a holder still relies on this copy.
-	const refreshInterval = 24 * time.Hour
-	if !slices.ContainsFunc(additions.Records, group.IsChangedBy) && time.Since(group.writtenAt) < refreshInterval {
-		return true, nil
-	}
-	previousCount := len(group.Records)
+func (t *Table) mergeGroup(group storedGroup, additions Group) storedGroup {
+	group.Records = slices.Clone(group.Records)
 	for _, record := range additions.Records {
-		if !group.merge(record, tx.departed) {
-			return false, nil
+		if group.mergeRecord(record) && record.IsWithdrawal {
+			group.withdrawnAt = uint32(time.Now().Unix())
 		}
 	}
-	growth := len(group.Records) - previousCount
-	if growth > 0 && tx.recordCount+growth > tx.maxRecordCount {
-		return false, nil
+	if !t.usage.admitsWithdrawal() {
+		group.Records = slices.DeleteFunc(group.Records, isWithdrawal)
 	}
-	group.writtenAt = time.Now()
-	tx.recordCount, tx.isModified = tx.recordCount+growth, true
-	return true, writeGroup(tx.Tx, group)
-}
-
-// AddSpillFlag durably notes that key's records are on nodes that share prefixBits leading bits
-// with it.
-func (t *Table) AddSpillFlag(key chunk.Key, prefixBits int) error {
-	position := keyspace.GetPosition(key)
-	return t.AddSpillFlags(SpillFlags{{
-		Range: keyspace.Range{First: position, Last: position},
-		Bits:  uint8(min(max(prefixBits, 0), math.MaxUint8)),
-	}})
-}
-
-// AddSpillFlags durably adds flags, which may be in any order.
-func (t *Table) AddSpillFlags(flags []SpillFlag) error {
-	flags = slices.DeleteFunc(slices.Clone(flags), t.GetSpillFlags().implies)
-	if len(flags) == 0 {
-		return nil
+	if len(group.ListHolders()) == 0 {
+		group.Authorization = nil
+	} else if t.PrefersAuthorization(additions.Authorization, group.Authorization) {
+		group.Authorization = additions.Authorization
 	}
-	return t.submit(operation{apply: func(tx *transaction) error {
-		tx.addedFlags = append(tx.addedFlags, flags...)
-		return nil
-	}})
+	return group
 }
 
-// SaveState durably stores value under name. A statement about the records belongs here, because
-// it is then lost and restored together with them. It fails if GetGeneration is no longer generation.
-func (t *Table) SaveState(name string, value []byte, generation uint64) error {
-	isCurrent := false
-	err := t.submit(operation{apply: func(tx *transaction) error {
-		if isCurrent = tx.generation == generation; !isCurrent {
-			return nil
+// PrefersAuthorization reports whether the table would replace stored with offered, if that is authentic.
+func (t *Table) PrefersAuthorization(offered, stored identity.Authorization) bool {
+	if len(offered) == 0 || t.IsAuthorized(stored.GetPublisher()) {
+		return false
+	}
+	return len(stored) == 0 || t.IsAuthorized(offered.GetPublisher())
+}
+
+// fitGroup reports whether group is within the limits, after giving up as few records as necessary.
+// Only withdrawals and the receipts of absent holders give way, so no peer can displace a live holder.
+func (t *Table) fitGroup(group *storedGroup, before *IndexEntry, additions Group, admits func(before, after *IndexEntry) bool) bool {
+	isNewHolder := func(holder HolderTag) bool { return !slices.Contains(before.Holders, holder) }
+	if t.isRefusing.Load() && slices.ContainsFunc(group.ListHolders(), isNewHolder) {
+		return false
+	}
+	isDisplaceable := func(record Record) bool {
+		_, isAdded := additions.findSigner(record.Signer)
+		return !isAdded && t.config.IsAbsent(GetHolderTag(record.Signer))
+	}
+	for len(group.Records) > MaxRecordsPerKey || !admits(before, group.summarize()) {
+		if !group.removeFirst(isWithdrawal) && !group.removeFirst(isDisplaceable) {
+			return false
 		}
-		tx.isModified = true
-		return writeMeta(tx.Tx, name, value)
-	}})
-	if err == nil && !isCurrent {
-		return ErrUnavailable
 	}
-	return err
+	return true
 }
 
-// SetDepartedHolders names the holders whose receipts a key with MaxRecordsPerKey records gives up
-// for new ones. The table keeps the map, which must not change.
-func (t *Table) SetDepartedHolders(holders map[HolderTag]bool) { t.departed.Store(&holders) }
+// Remove deletes those records of keys for which isRemoved is true. isRemoved must not block.
+func (t *Table) Remove(keys []chunk.Key, isRemoved func(Record) bool) error {
+	return t.updateGroups(keys, func(_ int, group storedGroup) storedGroup {
+		group.Records = slices.DeleteFunc(group.Records, isRemoved)
+		return group
+	})
+}
 
-// Prune deletes the records of those keys that have not been merged since cutoff, to within a day.
-func (t *Table) Prune(keys []chunk.Key, cutoff time.Time) error {
-	return t.submit(operation{apply: func(tx *transaction) error {
-		for _, key := range keys {
-			group, err := readGroup(tx.Tx, key)
-			if err != nil {
-				return err
-			}
-			if len(group.Records) == 0 || group.writtenAt.After(cutoff) {
-				continue
-			}
-			tx.recordCount, tx.isModified, group.Records = tx.recordCount-len(group.Records), true, nil
-			if err := writeGroup(tx.Tx, group); err != nil {
-				return err
-			}
+// ExpireWithdrawals deletes the withdrawals of those keys that have had no new one for ttl.
+func (t *Table) ExpireWithdrawals(keys []chunk.Key, ttl time.Duration) error {
+	return t.updateGroups(keys, func(_ int, group storedGroup) storedGroup {
+		// A time in the future is from before the clock went back.
+		if time.Since(time.Unix(int64(group.withdrawnAt), 0)).Abs() >= ttl {
+			group.Records = slices.DeleteFunc(group.Records, isWithdrawal)
 		}
-		return nil
-	}})
+		return group
+	})
 }

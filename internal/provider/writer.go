@@ -3,206 +3,209 @@ package provider
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"slices"
+	"time"
 
-	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
-
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 )
 
-// maxBatchSize bounds the dirty pages of one commit.
-const maxBatchSize = 256
-
-// transaction is one group commit. contents is a private copy until the commit succeeds.
-type transaction struct {
-	*bbolt.Tx
-	contents
-	isModified     bool
-	addedFlags     SpillFlags
-	generation     uint64
-	maxRecordCount int
-	departed       map[HolderTag]bool
+// update is a change to the groups of some keys.
+type update struct {
+	keys []chunk.Key
+	// change returns the new group of keys[index]. It runs on the I/O goroutine, and may modify the
+	// records of its argument.
+	change func(index int, group storedGroup) storedGroup
+	done   chan error
 }
 
-type operation struct {
-	// apply may run more than once. If it returns an error, the whole commit fails.
-	apply func(*transaction) error
-	// needsSpace is false for changes that reuse free pages, which a full disk must not block.
-	needsSpace bool
-	done       chan error
-}
-
-// submit returns after op is durable.
-func (t *Table) submit(op operation) error {
-	op.done = make(chan error, 1)
-	select {
-	case t.operations <- &op:
-		return <-op.done
-	case <-t.stop:
-		return ErrUnavailable
-	}
-}
-
-// runWriter commits together all operations that arrived during the previous commit.
-func (t *Table) runWriter() {
+func (t *Table) runIO() {
 	defer close(t.stopped)
+	var retryDue <-chan time.Time
 	for {
+		if retryDue == nil && t.next.index.err != nil {
+			retryDue = time.After(retryInterval)
+		}
 		select {
 		case <-t.stop:
 			return
-		case report := <-t.corrupt:
-			if report.db == t.getContents().db {
-				t.replaceCorrupt(report.cause)
+		case <-retryDue:
+			retryDue = nil
+			t.recoverFiles()
+		case task := <-t.tasks:
+			task()
+		case first := <-t.updates:
+			batch := t.collectBatch(first)
+			err := t.commitBatch(batch)
+			t.publishState()
+			for _, u := range batch {
+				u.done <- err
 			}
-		case first := <-t.operations:
-			t.commitBatch(first)
+			t.compactFiles()
 		}
 	}
 }
 
-func (t *Table) commitBatch(first *operation) {
-	err := t.probeDisk()
-	batch := []*operation{first}
-	for isWaiting := true; isWaiting && len(batch) < maxBatchSize; {
+func (t *Table) runTask(task func() error) error {
+	done := make(chan error, 1)
+	select {
+	case t.tasks <- func() { done <- task() }:
+		return <-done
+	case <-t.stop:
+		return ErrClosed
+	}
+}
+
+// getBatchKeyCount bounds an update, so that one commit adds less than getShardBytes to the files.
+func (t *Table) getBatchKeyCount() int { return t.getShardBytes() / MaxGroupSize / 2 }
+
+// updateGroups returns after the changes are durable. After an error, some of them may be.
+func (t *Table) updateGroups(keys []chunk.Key, change func(index int, group storedGroup) storedGroup) error {
+	for first := 0; first < len(keys); first += t.getBatchKeyCount() {
+		u := &update{
+			keys:   keys[first:min(first+t.getBatchKeyCount(), len(keys))],
+			change: func(index int, group storedGroup) storedGroup { return change(first+index, group) },
+			done:   make(chan error, 1),
+		}
 		select {
-		case op := <-t.operations:
-			batch = append(batch, op)
-		default:
-			isWaiting = false
+		case t.updates <- u:
+		case <-t.stop:
+			return ErrClosed
 		}
-	}
-	if err == nil {
-		err = t.commit(batch)
-	}
-	if disk.IsFull(err) || errors.Is(err, bolterrors.ErrMaxSizeReached) {
-		batch = slices.DeleteFunc(batch, func(op *operation) bool {
-			if op.needsSpace {
-				op.done <- fmt.Errorf("%w: %w", ErrFull, err)
-			}
-			return op.needsSpace
-		})
-		err = t.commit(batch)
-	}
-	if errors.Is(err, errCorrupt) {
-		t.replaceCorrupt(err)
-	}
-	for _, op := range batch {
-		op.done <- err
-	}
-}
-
-// probeDisk syncs one byte through Config.FS, which bbolt bypasses.
-func (t *Table) probeDisk() error {
-	if t.config.FS == disk.OS {
-		return nil
-	}
-	file, err := t.config.FS.OpenFile(t.config.Path+".probe", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	if _, err = file.Write([]byte{0}); err == nil {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
-}
-
-func (t *Table) commit(batch []*operation) error {
-	if t.current.Load() == nil {
-		if err := t.openOrReplace(); err != nil {
+		if err := <-u.done; err != nil {
 			return err
 		}
 	}
-	return catchCorruption(func() error {
-		current := t.getContents()
-		t.limitFileSize(current.db, batch)
-		boltTx, err := current.db.Begin(true)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = boltTx.Rollback() }() // It fails only after a commit.
-		tx := &transaction{
-			Tx: boltTx, contents: current, generation: t.generation.Load(), maxRecordCount: t.config.Limit, departed: *t.departed.Load(),
-		}
-		for _, op := range batch {
-			if err := op.apply(tx); err != nil {
-				return err
-			}
-		}
-		if err := tx.writeFlags(); err != nil || !tx.isModified {
-			return err
-		}
-		tx.sequence = uint64(tx.ID())
-		if err := tx.Commit(); err != nil {
-			return err
-		}
-		committed := tx.contents
-		t.current.Store(&committed)
-		return nil
-	})
-}
-
-// limitFileSize applies Config.MaxBytes to the commit of batch. New records leave an eighth of it
-// free, because deletions and spill flags also copy pages.
-func (t *Table) limitFileSize(db *bbolt.DB, batch []*operation) {
-	if t.config.MaxBytes == 0 {
-		return
-	}
-	db.MaxSize, db.AllocSize = t.config.MaxBytes, min(growthStep, t.config.MaxBytes/16)
-	if slices.ContainsFunc(batch, func(op *operation) bool { return op.needsSpace }) {
-		db.MaxSize -= db.MaxSize / 8
-	}
-}
-
-func (tx *transaction) writeFlags() error {
-	if len(tx.addedFlags) == 0 {
-		return nil
-	}
-	tx.flags, tx.isModified = tx.flags.add(tx.addedFlags), true
-	encoded, _ := tx.flags.MarshalBinary()
-	return writeMeta(tx.Tx, flagsName, encoded)
-}
-
-func (t *Table) openOrReplace() error {
-	opened, err := openDatabase(t.config.Path)
-	if errors.Is(err, errCorrupt) {
-		if err = t.discardDatabase(err); err == nil {
-			opened, err = openDatabase(t.config.Path)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	if err := disk.OS.SyncDirectory(filepath.Dir(t.config.Path)); err != nil {
-		return errors.Join(err, opened.db.Close())
-	}
-	t.current.Store(opened)
 	return nil
 }
 
-func (t *Table) discardDatabase(cause error) error {
-	t.config.Logger.Warn("discarding the corrupt provider database; its records will be fetched again", "error", cause)
-	t.generation.Add(1)
-	// Windows can rename, but not delete, a file that bbolt left mapped when it panicked.
-	discardedPath := t.config.Path + ".corrupt"
-	err := os.Rename(t.config.Path, discardedPath)
-	if err == nil && t.config.MaxBytes > 0 {
-		_ = os.Remove(discardedPath)
+// collectBatch adds the updates that arrived during the previous commit, so that they share a sync.
+func (t *Table) collectBatch(first *update) []*update {
+	batch := []*update{first}
+	for keyCount := len(first.keys); keyCount < t.getBatchKeyCount(); {
+		select {
+		case u := <-t.updates:
+			batch = append(batch, u)
+			keyCount += len(u.keys)
+		default:
+			return batch
+		}
+	}
+	return batch
+}
+
+// countInFirstShard returns the length of the prefix of keys that belongs to one shard.
+func (t *Table) countInFirstShard(keys []chunk.Key) int {
+	count := 1
+	for s := t.next.index.findShard(keys[0]); count < len(keys) && t.next.index.findShard(keys[count]) == s; {
+		count++
+	}
+	return count
+}
+
+func (t *Table) readGroups(keys []chunk.Key) ([]storedGroup, error) {
+	groups := make([]storedGroup, 0, len(keys))
+	hasRecovered := false
+	for len(groups) < len(keys) {
+		remaining := keys[len(groups):]
+		read, err := t.readShardGroups(remaining[:t.countInFirstShard(remaining)])
+		if err != nil && hasRecovered {
+			return nil, err
+		}
+		hasRecovered = err != nil
+		if err != nil {
+			t.recoverFiles()
+		}
+		groups = append(groups, read...)
+	}
+	return groups, nil
+}
+
+func (t *Table) readShardGroups(keys []chunk.Key) ([]storedGroup, error) {
+	s := t.next.index.findShard(keys[0])
+	if !t.isListed || !s.failedAt.IsZero() {
+		return nil, t.next.index.err
+	}
+	groups, err := t.readFrames(s, keys)
+	if err != nil {
+		t.markUnreadable(s, err)
+	}
+	return groups, err
+}
+
+func (t *Table) commitBatch(batch []*update) error {
+	var keys []chunk.Key
+	for _, u := range batch {
+		keys = append(keys, u.keys...)
+	}
+	slices.SortFunc(keys, compareKeys)
+	keys = slices.Compact(keys)
+	before, err := t.readGroups(keys)
+	if err != nil {
+		return err
+	}
+	after := slices.Clone(before)
+	for _, u := range batch {
+		for updateIndex, key := range u.keys {
+			index, _ := slices.BinarySearchFunc(keys, key, compareKeys)
+			group := after[index]
+			group.Records = slices.Clone(group.Records)
+			group = u.change(updateIndex, group)
+			t.usage.replaceGroup(after[index], group)
+			after[index] = group
+		}
+	}
+	for first := 0; first < len(keys); {
+		end := first + t.countInFirstShard(keys[first:])
+		err = errors.Join(err, t.commitShard(before[first:end], after[first:end]))
+		first = end
 	}
 	return err
 }
 
-func (t *Table) replaceCorrupt(cause error) {
-	if damaged := t.current.Swap(nil); damaged != nil {
-		_ = catchCorruption(damaged.db.Close) // Its contents are being discarded.
+// commitShard writes the changed groups of one shard, which t.usage already counts. It also syncs for
+// unchanged records, which may come from the page cache of a process that crashed.
+func (t *Table) commitShard(before, after []storedGroup) error {
+	s := t.next.index.findShard(before[0].Key)
+	var changed []storedGroup
+	var frames []byte
+	for index, group := range after {
+		if !group.isEqual(before[index]) {
+			changed = append(changed, group)
+			frames = appendFrame(frames, group)
+		}
 	}
-	err := t.discardDatabase(cause)
-	if err == nil {
-		err = t.openOrReplace()
+	if len(changed) == 0 && (s.isSynced || s.fileSize == 0) {
+		return nil
 	}
-	if err != nil {
-		t.config.Logger.Error("cannot replace the provider database", "error", err)
+	if err := t.appendFrames(s, frames); err != nil {
+		for index := range after {
+			t.usage.replaceGroup(after[index], before[index])
+		}
+		return t.recordWriteError(s, err)
 	}
+	builder := newShardBuilder(*s)
+	builder.isSynced = true
+	for _, group := range changed {
+		builder.addFrame(group)
+	}
+	t.replaceShard(s, builder.buildShard())
+	t.next.writeErr = nil
+	return nil
+}
+
+// recordWriteError returns err, wrapped in ErrFull if a retry is unlikely to succeed.
+func (t *Table) recordWriteError(s *shard, err error) error {
+	if errors.Is(err, fs.ErrNotExist) && s.fileSize > 0 {
+		t.markUnreadable(s, err)
+	} else {
+		t.markUnsynced(s)
+	}
+	if disk.IsFull(err) || disk.IsReadOnly(err) || errors.Is(err, fs.ErrPermission) {
+		err = fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	t.next.writeErr = err
+	t.next.writeErrAt = time.Now()
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -18,10 +19,12 @@ import (
 const (
 	// Each admitted request holds at most wire.MaxRecordsBody, until its answer has been delivered.
 	maxRequests, maxRequestsPerCaller = 32, 4
-	// maxListedKeys bounds the keys that one answer to LIST_RECORDS examines.
-	maxListedKeys = 2048
-	// answerTimeout bounds the wait for a stalled disk or a slow body. The work runs to its end.
+	// maxListedKeys bounds the keys of one answer to LIST_RECORDS. Groups of 5 records then fill its body.
+	maxListedKeys = 300
+	// answerTimeout bounds the wait for a stalled disk. The work runs to its end.
 	answerTimeout = 5 * time.Second
+	// A body adds its transfer time at minBodyRate, which is a quarter of 128 kbit/s in bytes per second.
+	minBodyRate = 4000
 	busyDelay     = 100 * time.Millisecond
 )
 
@@ -35,7 +38,7 @@ func (r *Replica) Register(endpoint *rpc.Endpoint) {
 			return
 		}
 		request.Go(func() {
-			timer := time.AfterFunc(answerTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
+			timer := time.AfterFunc(answerTimeout+time.Duration(min(request.BodySize, 2*maxPushSize)/minBodyRate)*time.Second, func() { request.Reply(wire.NewBusy(time.Second)) })
 			message, err := answer()
 			if !timer.Stop() {
 				release()
@@ -56,8 +59,8 @@ func (r *Replica) Register(endpoint *rpc.Endpoint) {
 	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.ListRecords) {
 		serve(request, func() (transport.Message, error) { return r.answerList(message) })
 	})
-	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.PushRecords) {
-		serve(request, func() (transport.Message, error) { return r.answerPush(request) })
+	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.PushRecords) {
+		serve(request, func() (transport.Message, error) { return r.receivePush(request, message) })
 	})
 }
 
@@ -69,56 +72,53 @@ func (r *Replica) answerSummarize(request *wire.Summarize) (transport.Message, e
 	if partCount := len(request.Ranges) * max(1, int(request.PartCount)); partCount > wire.MaxSummaryParts {
 		return rejectInvalid("%d parts exceed the limit of %d", partCount, wire.MaxSummaryParts)
 	}
-	parts, err := summarize(newTableScanner(r.table, request.Holder), splitRanges(request.Ranges, int(request.PartCount)))
-	var flags []byte
-	if request.Flags {
-		flags, _ = r.table.GetSpillFlags().Clip(request.Ranges).MarshalBinary()
+	scanner := NewTableScanner(r.Table, newAbsentSet(request.Absent))
+	if request.Holder != nil {
+		scanner = newHolderScanner(r.Table, *request.Holder, request.Format)
 	}
-	return wire.EncodeWithBody(encodeSummary(parts), flags, transport.ClassUpload), err
+	parts, err := summarize(scanner, splitRanges(request.Ranges, int(request.PartCount)))
+	return wire.Encode(encodeSummary(parts)), err
 }
 
 func (r *Replica) answerList(request *wire.ListRecords) (transport.Message, error) {
-	if len(request.Ranges) > wire.MaxListRanges || len(request.Known)%knownSize != 0 {
-		return rejectInvalid("%d ranges and %d bytes of digests, expected at most %d and a multiple of %d",
-			len(request.Ranges), len(request.Known), wire.MaxListRanges, knownSize)
+	if len(request.Ranges) > wire.MaxRanges {
+		return rejectInvalid("%d ranges exceed the limit of %d", len(request.Ranges), wire.MaxRanges)
 	}
 	keys, err := r.selectKeys(request)
 	if err != nil {
 		return transport.Message{}, err
 	}
-	var reply wire.Records
+	groups, err := r.Table.ReadGroups(keys)
+	if err != nil {
+		return transport.Message{}, err
+	}
+	reply := wire.Records{Format: min(request.Format, wire.RecordFormat)}
 	var body []byte
-	for index, key := range keys {
-		group, err := r.table.GetGroup(key)
-		if err != nil {
-			return transport.Message{}, err
-		}
+	for index, group := range groups {
 		if request.Holder != nil {
 			group.Records = slices.DeleteFunc(group.Records, func(record provider.Record) bool { return record.Signer != *request.Holder })
 		}
 		if len(group.Records) > 0 {
-			body = provider.AppendGroup(body, group)
+			body = provider.AppendGroup(body, group, reply.Format == wire.RecordFormat)
 		}
 		if index+1 == maxListedKeys || len(body) > wire.MaxRecordsBody-provider.MaxGroupSize {
-			reply.Next = &key
+			reply.Next = &group.Key
 			break
 		}
 	}
-	// Uploads wait for an owner's catch-up, so a listing has their priority and not that of repair.
+	// Readers depend on the records that a new node copies, so a listing precedes the copies of repair.
 	return wire.EncodeWithBody(&reply, body, transport.ClassUpload), nil
 }
 
 func (r *Replica) selectKeys(request *wire.ListRecords) (keys []chunk.Key, err error) {
-	known := make(map[[knownSize]byte]bool)
-	for digest := range slices.Chunk(request.Known, knownSize) {
-		known[[knownSize]byte(digest)] = true
-	}
 	region := request.Ranges
 	if request.After != nil {
 		region = region.Intersect(keyspace.Set{{First: keyspace.GetPosition(*request.After), Last: keyspace.All.Last}})
 	}
-	err = r.table.Scan(region, func(entry *provider.IndexEntry) bool {
-		if !known[[knownSize]byte(entry.Digest[:])] && (request.After == nil || bytes.Compare(entry.Key[:], request.After[:]) > 0) {
+	err = r.Table.Scan(region, func(entry *provider.IndexEntry) bool {
+		isAfter := request.After == nil || bytes.Compare(entry.Key[:], request.After[:]) > 0
+		mayMatch := request.Holder == nil || entry.WithdrawalCount > 0 || slices.Contains(entry.Holders, provider.GetHolderTag(*request.Holder))
+		if isAfter && mayMatch {
 			keys = append(keys, entry.Key)
 		}
 		return len(keys) < maxListedKeys
@@ -126,7 +126,7 @@ func (r *Replica) selectKeys(request *wire.ListRecords) (keys []chunk.Key, err e
 	return keys, err
 }
 
-func (r *Replica) answerPush(request *rpc.Request) (transport.Message, error) {
+func (r *Replica) receivePush(request *rpc.Request, push *wire.PushRecords) (transport.Message, error) {
 	if request.BodySize > wire.MaxRecordsBody {
 		return rejectInvalid("body of %d bytes exceeds the limit of %d", request.BodySize, wire.MaxRecordsBody)
 	}
@@ -134,16 +134,20 @@ func (r *Replica) answerPush(request *rpc.Request) (transport.Message, error) {
 	if err != nil {
 		return transport.Message{}, err
 	}
-	groups, err := provider.DecodeGroups(body)
+	return r.answerPush(request.Caller.Key, push, body)
+}
+
+func (r *Replica) answerPush(caller identity.PublicKey, push *wire.PushRecords, body []byte) (transport.Message, error) {
+	groups, err := provider.DecodeGroups(body, push.Format == wire.RecordFormat)
 	if err != nil {
 		return rejectInvalid("%w", err)
 	}
 	for _, group := range groups {
-		if len(group.Records) != 1 || group.Records[0].Signer != request.Caller.Key {
-			return rejectInvalid("the records of %s are not the caller's own", group.Key)
+		for index, record := range group.Records {
+			group.Records[index].IsFromSigner = record.Signer == caller
 		}
 	}
-	refused, err := r.merge(groups)
+	_, refused, err := r.MergeGroups(groups)
 	if errors.Is(err, errInvalidRecord) {
 		return rejectInvalid("%w", err)
 	}

@@ -5,37 +5,109 @@ package reconcile
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-const (
-	digestSize = len(provider.Digest{})
-	// knownSize is the size of an entry of wire.ListRecords.Known.
-	knownSize = 8
-)
+const digestSize = 16
 
-// Scanner visits the keys in region in ascending order, each with a digest of its records, until
-// visit returns false.
-type Scanner func(region keyspace.Set, visit func(chunk.Key, provider.Digest) bool) error
+// Digest summarizes the holders of one key, or of a range of keys.
+type Digest [digestSize]byte
+
+// Scanner visits the keys in region in ascending order, each with its digest, until visit returns false.
+type Scanner func(region keyspace.Set, visit func(chunk.Key, Digest) bool) error
 
 // GetKeyDigest returns the digest that stands for key when only one holder's receipts are compared.
-func GetKeyDigest(key chunk.Key) provider.Digest { return provider.Digest(key[digestSize:]) }
+func GetKeyDigest(key chunk.Key) Digest { return Digest(key[digestSize:]) }
 
-// newTableScanner scans all of table or, if holder is set, the keys that have a receipt of holder.
-func newTableScanner(table *provider.Table, holder *identity.PublicKey) Scanner {
-	return func(region keyspace.Set, visit func(chunk.Key, provider.Digest) bool) error {
+// AbsentSet has the holders that a comparison ignores in keys with enough other holders. Tables drop a
+// departed holder at different times, and would otherwise copy its receipts back and forth.
+type AbsentSet map[provider.HolderTag]bool
+
+func newAbsentSet(tags []uint64) AbsentSet {
+	set := make(AbsentSet, len(tags))
+	for _, tag := range tags {
+		set[provider.HolderTag(tag)] = true
+	}
+	return set
+}
+
+// ListTags returns the wire form of a.
+func (a AbsentSet) ListTags() (tags []uint64) {
+	for tag := range a {
+		tags = append(tags, uint64(tag))
+	}
+	slices.Sort(tags)
+	return tags
+}
+
+// isApplicable reports whether enough of holders remain without those in a.
+func (a AbsentSet) isApplicable(holders []provider.HolderTag) bool {
+	if len(a) == 0 || len(holders) <= placement.ReplicaCount {
+		return false
+	}
+	count := 0
+	for _, holder := range holders {
+		if !a[holder] {
+			count++
+		}
+	}
+	return count >= placement.ReplicaCount
+}
+
+// FilterGroup returns group without the records that a comparison ignores.
+func (a AbsentSet) FilterGroup(group provider.Group) provider.Group {
+	if a.isApplicable(group.ListHolders()) {
+		group.Records = slices.DeleteFunc(slices.Clone(group.Records), func(record provider.Record) bool {
+			return a[provider.GetHolderTag(record.Signer)]
+		})
+	}
+	return group
+}
+
+// NewTableScanner scans the keys of table that have a receipt. A key's digest covers its holders and not
+// their epochs, because any receipt of a holder serves a reader equally well.
+func NewTableScanner(table *provider.Table, absent AbsentSet) Scanner {
+	return func(region keyspace.Set, visit func(chunk.Key, Digest) bool) error {
+		var buffer []byte
 		return table.Scan(region, func(entry *provider.IndexEntry) bool {
-			if holder == nil {
-				return visit(entry.Key, entry.Digest)
+			if len(entry.Holders) == 0 {
+				return true
 			}
-			return !slices.Contains(entry.Holders, provider.GetHolderTag(*holder)) || visit(entry.Key, GetKeyDigest(entry.Key))
+			buffer = append(buffer[:0], entry.Key[:]...)
+			isFiltered := absent.isApplicable(entry.Holders)
+			for _, holder := range entry.Holders {
+				if !isFiltered || !absent[holder] {
+					buffer = binary.BigEndian.AppendUint64(buffer, uint64(holder))
+				}
+			}
+			sum := sha256.Sum256(buffer)
+			return visit(entry.Key, Digest(sum[:]))
+		})
+	}
+}
+
+// newHolderScanner scans the keys that have a receipt of holder. From wire.RecordFormat on, a key that
+// lacks its authorization has the zero digest, so that the holder finds it and supplies one.
+func newHolderScanner(table *provider.Table, holder identity.PublicKey, format uint8) Scanner {
+	needsAuthorization := format >= wire.RecordFormat && !table.IsAuthorized(identity.PublicKey{})
+	return func(region keyspace.Set, visit func(chunk.Key, Digest) bool) error {
+		return table.Scan(region, func(entry *provider.IndexEntry) bool {
+			switch {
+			case !slices.Contains(entry.Holders, provider.GetHolderTag(holder)):
+				return true
+			case needsAuthorization && entry.Publisher == identity.PublicKey{}:
+				return visit(entry.Key, Digest{})
+			}
+			return visit(entry.Key, GetKeyDigest(entry.Key))
 		})
 	}
 }
@@ -44,7 +116,7 @@ func newTableScanner(table *provider.Table, holder *identity.PublicKey) Scanner 
 type part struct {
 	keyspace.Range
 	keyCount int
-	digest   provider.Digest
+	digest   Digest
 }
 
 func splitRanges(ranges keyspace.Set, partCount int) keyspace.Set {
@@ -62,12 +134,12 @@ func splitRanges(ranges keyspace.Set, partCount int) keyspace.Set {
 // no way to craft records that cancel out another's.
 func summarize(scan Scanner, ranges keyspace.Set) ([]part, error) {
 	parts, hasher := make([]part, len(ranges)), sha256.New()
-	var buffer provider.Digest
+	var buffer Digest
 	for index, r := range ranges {
 		current := &parts[index]
 		current.Range = r
 		hasher.Reset()
-		err := scan(ranges[index:index+1], func(_ chunk.Key, digest provider.Digest) bool {
+		err := scan(ranges[index:index+1], func(_ chunk.Key, digest Digest) bool {
 			buffer = digest
 			hasher.Write(buffer[:])
 			current.keyCount++
@@ -77,7 +149,7 @@ func summarize(scan Scanner, ranges keyspace.Set) ([]part, error) {
 			return nil, err
 		}
 		if current.keyCount > 0 {
-			current.digest = provider.Digest(hasher.Sum(nil))
+			current.digest = Digest(hasher.Sum(nil))
 		}
 	}
 	return parts, nil
@@ -107,7 +179,7 @@ func decodeSummary(summary wire.Summary, ranges keyspace.Set) ([]part, error) {
 		if len(digests) < digestSize {
 			return nil, fmt.Errorf("summary has no digest for part %d", index)
 		}
-		parts[index].digest, digests = provider.Digest(digests), digests[digestSize:]
+		parts[index].digest, digests = Digest(digests), digests[digestSize:]
 	}
 	return parts, nil
 }

@@ -46,11 +46,8 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 
 // addReplicas flags the holders of key among the contacts of peers, and appends the others.
 func (s *Server) addReplicas(peers *wire.Peers, key chunk.Key) {
-	entry := s.Storage.Providers.Find(key)
-	if entry.Spilled {
-		peers.SpillBits = new(uint8(entry.SpillBits))
-	}
-	replicas := s.describeReplicas(entry)
+	peers.SpillBits = s.getSpillBits()
+	replicas := s.describeReplicas(s.Storage.Providers.Find(key))
 	if _, isStored := s.Storage.Store.GetSize(key); isStored {
 		record, _ := s.Endpoint.Self.GetRecord()
 		replicas = append(replicas, wire.NewContact(record))
@@ -70,12 +67,17 @@ func getSpareRate(load transport.Load) uint32 {
 	return uint32(min(max(load.UplinkRate-load.SendRate, load.UplinkRate/4), math.MaxUint32))
 }
 
+// describeNeighborhood never sets Owner, so a legacy reader cannot take an answer as a denial.
 func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {
-	peers := &wire.Peers{Wide: s.Endpoint.Table.Covers(identity.NodeID(key))}
-	if s.Storage != nil {
-		peers.Owner, peers.MemberCount = s.Storage.Ownership.IsOwner(key), uint8(s.Storage.Ownership.CountMembers())
+	return &wire.Peers{Wide: s.Endpoint.Table.Covers(identity.NodeID(key))}
+}
+
+// getSpillBits says that a full table may have refused records, which can then be on any node.
+func (s *Server) getSpillBits() *uint8 {
+	if s.Storage.Providers.GetStatus().IsFull {
+		return new(uint8(0))
 	}
-	return peers
+	return nil
 }
 
 // replyCloser answers a GET for a chunk that this node does not have.
@@ -88,15 +90,11 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 			request.Reply(wire.NewBusy(5 * time.Second))
 			return
 		}
-		entry := s.Storage.Providers.Find(get.Key)
-		// Ownership must hold before and after the read: the table may be replaced in between.
-		peers.Owner = peers.Owner && entry.Err == nil && s.Storage.Ownership.IsOwner(get.Key)
-		if entry.Spilled {
-			peers.SpillBits = new(uint8(entry.SpillBits))
-		}
-		peers.Contacts = s.describeReplicas(entry)
+		peers.SpillBits = s.getSpillBits()
+		peers.Contacts = s.describeReplicas(s.Storage.Providers.Find(get.Key))
 	}
-	if peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key, cacheSampleSize)...); len(peers.Contacts) > 0 && get.After == nil {
+	peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key, cacheSampleSize)...)
+	if len(peers.Contacts) > 0 && get.After == nil {
 		neighborCount = lookup.NeighborsWithProviders
 	}
 	providers := peers.Contacts

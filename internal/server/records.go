@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -17,16 +17,9 @@ const (
 	maxCallerRecordRequests = 256
 )
 
-// Ownership tells for which keys this node's answers count toward quorums.
-type Ownership interface {
-	IsOwner(chunk.Key) bool
-	CountMembers() int
-}
-
 // RecordConfig has what keeps provider records.
 type RecordConfig struct {
 	Providers *provider.Table
-	Ownership Ownership
 }
 
 type recordState struct {
@@ -68,29 +61,24 @@ func (s *Server) addCacheRecord(request *rpc.Request, message *wire.AddProvider)
 	return &wire.Accept{}
 }
 
-// addRecords accepts only after the records, or a spill flag in their place, are synced.
+// addRecords accepts only after the records are synced. Those of a revoked publisher's chunk, which
+// repair announces, go to the table's share for keys without a current authorization.
 func (s *Server) addRecords(message *wire.AddProvider) wire.Message {
 	if err := s.verifyReceipts(message); err != nil {
 		return wire.NewReject(wire.ReasonInvalid, err)
 	}
-	if err := s.authorize(message.Key, message.Authorization); err != nil {
+	if err := s.Authorizer.Verify(message.Key, message.Authorization); err != nil && !errors.Is(err, identity.ErrRevoked) {
 		return wire.NewReject(wire.ReasonUnauthorized, err)
 	}
-	table := s.Storage.Providers
-	generation := table.GetGeneration()
-	err := table.Add(message.Receipts)
-	if errors.Is(err, provider.ErrFull) && message.SpillBits != nil {
-		err = table.AddSpillFlag(message.Key, int(*message.SpillBits))
-	}
+	err := s.Storage.Providers.Add(provider.NewGroup(message.Key, message.Authorization, message.Receipts...))
 	if errors.Is(err, provider.ErrFull) {
 		return &wire.Reject{Reason: wire.ReasonFull}
 	}
-	if err != nil || table.GetGeneration() != generation {
-		s.Logger.Warn("cannot store provider records", "key", message.Key, "error", err)
+	if err != nil {
+		s.Logger.Debug("cannot store provider records", "key", message.Key, "error", err)
 		return wire.NewBusy(time.Second)
 	}
-	peers := s.describeNeighborhood(message.Key)
-	return &wire.Accept{Owner: peers.Owner, MemberCount: peers.MemberCount}
+	return &wire.Accept{}
 }
 
 func (s *Server) verifyReceipts(message *wire.AddProvider) error {

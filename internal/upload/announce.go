@@ -7,6 +7,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -16,91 +17,79 @@ import (
 const (
 	// announceRoundTimeout bounds the wait for one round of ADD_PROVIDER requests.
 	announceRoundTimeout = 6 * time.Second
-	// stragglerTimeout is how long a round waits for the rest once it has a quorum. Their
+	// stragglerTimeout is how long a round waits for the rest once enough nodes have accepted. Their
 	// rejections decide how far to spill.
 	stragglerTimeout = time.Second
-	// acceptanceLifetime is less than the time in which a silent owner is replaced.
-	acceptanceLifetime = 10 * time.Second
 )
 
 // announcement is the state of announcing one chunk's receipts. One goroutine owns it.
 type announcement struct {
 	uploader *Uploader
 	request  wire.AddProvider
-
-	memberCount  int
-	countedSince time.Time
-	// recorded has the nodes that persisted the records, full those that had no room, and owners
-	// the owners that persisted the records or a spill flag.
-	recorded, full, owners map[identity.NodeID]bool
-	failures               failureCauses
+	// requiredCount tables must have the records, so that one remains when 4 signers fail. It is below 5
+	// only if no lookup has found that many nodes, silent ones included.
+	requiredCount int
+	// recorded has the nodes that have synced the records, and full those that had no room.
+	recorded, full map[identity.NodeID]bool
+	failures       failureCauses
 }
 
-// announceReceipts repeats rounds until a write quorum of owners has the records, or a flag that
-// leads to them. neighborhood may be empty.
+// announceReceipts repeats rounds until readers can find each signer without the others. neighborhood
+// may be empty.
 func (u *Uploader) announceReceipts(ctx context.Context, authorization identity.Authorization, receipts []identity.Receipt, neighborhood lookup.Neighborhood) error {
 	key := receipts[0].Key
 	a := &announcement{
 		uploader: u, request: wire.AddProvider{Key: key, Receipts: receipts, Authorization: authorization},
-		recorded: make(map[identity.NodeID]bool), full: make(map[identity.NodeID]bool),
-		owners: make(map[identity.NodeID]bool), failures: make(failureCauses),
+		requiredCount: 1,
+		recorded:      make(map[identity.NodeID]bool), full: make(map[identity.NodeID]bool), failures: make(failureCauses),
 	}
-	for startTime, width := time.Now(), routing.NeighborhoodSize; ; {
-		if len(neighborhood.Closest) == 0 {
-			// A failed lookup leaves the neighborhood empty, and is retried.
-			neighborhood, _ = u.findClosest(ctx, key, width, width == lookup.OwnerWidth)
+	for startTime, isRetry := time.Now(), false; ; isRetry = true {
+		// A failed lookup leaves the neighborhood empty, and is retried.
+		if len(neighborhood.Closest) == 0 && !isRetry {
+			neighborhood, _ = u.findClosest(ctx, key, routing.NeighborhoodSize, false)
 		}
-		if len(neighborhood.Closest) > 0 && a.runRound(ctx, neighborhood, width) {
+		if len(neighborhood.Closest) < placement.ReplicaCount || isRetry {
+			neighborhood, _ = u.findClosest(ctx, key, routing.NeighborhoodSize, true)
+		}
+		a.requiredCount = min(max(len(neighborhood.Closest), a.requiredCount), placement.ReplicaCount)
+		if len(neighborhood.Closest) > 0 && a.runRound(ctx, neighborhood) {
 			return nil
 		}
 		if ctx.Err() == nil && time.Since(startTime) > retryTimeout {
 			return &RefusedError{Key: key, ReceiptCount: len(receipts), Reason: fmt.Sprintf(
-				"provider records accepted by %d of the %d nodes required%s", len(a.owners), a.getQuorum(), a.failures)}
+				"provider records accepted by %d of the %d nodes required%s", len(a.recorded), a.requiredCount, a.failures)}
 		}
 		if !rpc.Sleep(ctx, getRetryDelay(time.Since(startTime))) {
 			return context.Cause(ctx)
 		}
-		neighborhood, width = lookup.Neighborhood{}, lookup.OwnerWidth
 	}
 }
 
-func (a *announcement) getQuorum() int { return routing.GetWriteQuorum(a.memberCount) }
+func (a *announcement) isFindable() bool { return len(a.recorded) >= a.requiredCount }
 
-func (a *announcement) hasQuorum() bool { return len(a.owners) >= a.getQuorum() }
-
-// runRound offers the records to the width closest nodes, and reports whether the chunk is saved.
-func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighborhood, width int) bool {
-	// Acceptances from before a change of membership must not add up with those from after it.
-	if neighborhood.MemberCount < a.memberCount || time.Since(a.countedSince) > acceptanceLifetime {
-		clear(a.owners)
-		a.countedSince = time.Now()
+// runRound offers the records to the 20 closest nodes, and reports whether readers can find them.
+func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighborhood) bool {
+	closest := neighborhood.Closest[:min(len(neighborhood.Closest), routing.NeighborhoodSize)]
+	hasMajority := func() bool { return a.isFindable() && 2*len(a.recorded) > len(closest) }
+	answers := a.sendRequests(closest, a.request)
+	a.collectAnswers(ctx, answers, announceRoundTimeout, a.isFindable)
+	a.collectAnswers(ctx, answers, stragglerTimeout, hasMajority)
+	if !hasMajority() {
+		a.spillRecords(ctx, neighborhood, closest)
+		return a.isFindable()
 	}
-	a.memberCount = neighborhood.MemberCount
-	var targets []wire.Contact
-	for _, contact := range neighborhood.Closest[:min(len(neighborhood.Closest), width)] {
-		if !a.owners[contact.ID] {
-			targets = append(targets, contact)
-		}
-	}
-	answers := a.sendRequests(targets, a.request)
-	a.collectAnswers(ctx, answers, announceRoundTimeout, a.hasQuorum)
-	if !a.hasQuorum() {
-		a.spillRecords(ctx, neighborhood, targets)
-		return a.hasQuorum()
-	}
-	// The chunk is saved. Spilling for the full nodes among the rest only adds redundancy.
+	// Spilling for the full nodes among the rest only adds redundancy.
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retryTimeout)
 		defer cancel()
 		a.collectAnswers(ctx, answers, stragglerTimeout, func() bool { return false })
-		a.spillRecords(ctx, neighborhood, targets)
+		a.spillRecords(ctx, neighborhood, closest)
 	}()
 	return true
 }
 
 type acceptResult struct {
-	target wire.Contact
-	reply  wire.Accept
+	target identity.NodeID
 	err    error
 }
 
@@ -108,25 +97,28 @@ type acceptResult struct {
 type pendingAnswers struct {
 	results chan acceptResult
 	count   int
-	isFlag  bool
+	// isFlag means that an acceptance is for a spill flag, and not for the records.
+	isFlag bool
 }
 
+// sendRequests leaves out the targets that have the records.
 func (a *announcement) sendRequests(targets []wire.Contact, request wire.AddProvider) *pendingAnswers {
-	answers := &pendingAnswers{results: make(chan acceptResult, len(targets)), count: len(targets), isFlag: request.SpillBits != nil}
-	message := wire.Encode(&request)
+	answers := &pendingAnswers{results: make(chan acceptResult, len(targets)), isFlag: request.SpillBits != nil}
 	for _, target := range targets {
+		if a.recorded[target.ID] {
+			continue
+		}
+		answers.count++
 		a.failures[target.ID] = "no answer"
-		a.uploader.endpoint.Start(target, transport.Call{Message: message, OnDone: func(response transport.Response, err error) {
-			result := acceptResult{target: target}
-			result.err = rpc.Decode(response, err, &result.reply)
-			answers.results <- result
-		}})
+		a.uploader.endpoint.StartCall(target, &request, func(response transport.Response, err error) {
+			answers.results <- acceptResult{target: target.ID, err: rpc.Decode(response, err, &wire.Accept{})}
+		})
 	}
 	return answers
 }
 
-// collectAnswers records answers until isEnough is true or timeout has passed. The open requests still
-// complete.
+// collectAnswers records answers until isEnough is true or timeout has passed. The open requests run on
+// until their own timeout.
 func (a *announcement) collectAnswers(ctx context.Context, answers *pendingAnswers, timeout time.Duration, isEnough func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -141,22 +133,17 @@ func (a *announcement) collectAnswers(ctx context.Context, answers *pendingAnswe
 }
 
 func (a *announcement) recordResult(result acceptResult, isFlag bool) {
-	id := result.target.ID
-	if result.err != nil {
+	switch id := result.target; {
+	case result.err != nil:
 		a.failures.record(id, result.err)
 		if rpc.IsRejected(result.err, wire.ReasonFull) {
 			a.full[id] = true
 		}
-		return
-	}
-	if !isFlag {
+	case isFlag:
+		a.failures[id] = wire.ReasonFull.String()
+	default:
 		a.recorded[id] = true
 		delete(a.full, id)
-	}
-	a.failures[id] = "not caught up, or not among the closest"
-	if result.reply.Owner {
-		a.owners[id] = true
-		a.memberCount = max(a.memberCount, int(result.reply.MemberCount))
 		delete(a.failures, id)
 	}
 }

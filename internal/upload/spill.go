@@ -9,15 +9,16 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// spillRecords makes up for the targets that are full, and then leaves a flag with each.
+// spillRecords makes up for the targets that are full. It then tells each how far the records went,
+// without which a legacy node would deny the key to legacy readers.
 func (a *announcement) spillRecords(ctx context.Context, neighborhood lookup.Neighborhood, targets []wire.Contact) {
 	if len(a.full) == 0 || a.uploader.controls.DisableSpillover {
 		return
 	}
-	if a.offerToFartherNodes(ctx, neighborhood); len(a.recorded) < a.getQuorum() {
+	a.offerToFartherNodes(ctx, neighborhood)
+	if !a.isFindable() {
 		return
 	}
-	// Flags come last, so that a flag never leads to fewer than a write quorum of records.
 	flagRequest, bits := a.request, 8*len(a.request.Key)-1
 	for id := range a.recorded {
 		bits = min(bits, routing.CountCommonBits(identity.NodeID(a.request.Key), id))
@@ -29,13 +30,13 @@ func (a *announcement) spillRecords(ctx context.Context, neighborhood lookup.Nei
 			fullNodes = append(fullNodes, contact)
 		}
 	}
-	a.collectAnswers(ctx, a.sendRequests(fullNodes, flagRequest), announceRoundTimeout, a.hasQuorum)
+	a.collectAnswers(ctx, a.sendRequests(fullNodes, flagRequest), stragglerTimeout, func() bool { return false })
 }
 
 // offerToFartherNodes sends the records outward, until one has accepted for each of the 20
 // closest that is full, or the network is exhausted.
 func (a *announcement) offerToFartherNodes(ctx context.Context, neighborhood lookup.Neighborhood) {
-	goal := min(max(len(a.recorded)+len(a.full), a.getQuorum()), routing.NeighborhoodSize)
+	goal := min(max(len(a.recorded)+len(a.full), a.requiredCount), routing.NeighborhoodSize)
 	asked := make(map[identity.NodeID]bool)
 	offerRecords := func(farther []wire.Contact) {
 		for len(farther) > 0 && len(a.recorded) < goal {
@@ -50,7 +51,7 @@ func (a *announcement) offerToFartherNodes(ctx context.Context, neighborhood loo
 		}
 	}
 	// A few more nodes usually suffice.
-	if a.hasQuorum() && len(neighborhood.Closest) >= routing.NeighborhoodSize {
+	if a.isFindable() && len(neighborhood.Closest) >= routing.NeighborhoodSize {
 		offerRecords(a.uploader.listFarther(ctx, a.request.Key, neighborhood.Closest))
 	}
 	for width := routing.NeighborhoodSize; len(a.recorded) < goal && a.uploader.canWiden(neighborhood, width); {

@@ -7,70 +7,57 @@ import (
 	"github.com/lumen-archive/lumen/internal/transport"
 )
 
-// Limits of the maintenance messages, which docs/maintenance.md specifies.
+// Limits of the messages that exchange provider records, which docs/records.md specifies.
 const (
-	// MaxClaimRanges bounds each set in a NeighborStatus, so that they fit a header with Members.
-	MaxClaimRanges = 128
+	// MaxRanges bounds each set in a NeighborStatus, a Summarize or a ListRecords.
+	MaxRanges = 64
 	// MaxSummaryParts bounds the parts of one Summary.
 	MaxSummaryParts = 256
-	// MaxListRanges and MaxKnownDigests bound a ListRecords.
-	MaxListRanges   = 64
-	MaxKnownDigests = 768
+	// MaxAbsentHolders bounds each list of absent holders, so that it fits a header beside two sets.
+	MaxAbsentHolders = 512
 	// MaxRecordsBody bounds the body of Records and of PushRecords.
 	MaxRecordsBody = 256 << 10
 )
 
-// Neighbor is the periodic exchange between directly reachable storage nodes, and its own answer.
-// With no fields, it only asks for the receiver's status.
+// Neighbor asks for the status of a provider table, and is its own answer. Keys 1, 2 and 4 to 7 are
+// reserved: a legacy node takes an answer with key 1 as a bid for its quorums.
 type Neighbor struct {
-	// Version names the sender's status. It starts at a random value on each run. It is 0 if the
-	// sender keeps no records.
-	Version uint32 `cbor:"1,keyasint,omitempty"`
-	// SeenVersion is the version of the receiver's status that the sender has.
-	SeenVersion uint32 `cbor:"2,keyasint,omitempty"`
-	// Status is left out if the receiver has seen Version.
+	// Status is missing from the answer of a node that is not directly reachable.
 	Status *NeighborStatus `cbor:"3,keyasint,omitempty"`
-	// Sequence counts the commits of the sender's provider table.
-	Sequence uint64 `cbor:"4,keyasint,omitempty"`
-	// Known means that the receiver is a member in the sender's view, and has not come back with
-	// an older Sequence.
-	Known bool `cbor:"5,keyasint,omitempty"`
-	// ListMembers asks for Members in the answer.
-	ListMembers bool     `cbor:"6,keyasint,omitempty"`
-	Members     Contacts `cbor:"7,keyasint,omitempty"`
+	// ListAbsent asks for NeighborStatus.Absent.
+	ListAbsent bool `cbor:"8,keyasint,omitempty"`
 }
 
-// NeighborStatus says which keys a node has caught up on.
+// NeighborStatus describes a provider table. Keys 3, 4, 6, 9 and 10 are reserved.
 type NeighborStatus struct {
-	// Active is where the node is caught up, and Stale where it was until a restart or an outage.
+	// Active has the keys whose records the node has copied from its neighbors. Stale, which only a
+	// legacy node sends, has those that it had copied before a restart or an outage.
 	Active keyspace.Set `cbor:"1,keyasint,omitempty"`
 	Stale  keyspace.Set `cbor:"2,keyasint,omitempty"`
-	// MemberCount is the size of the node's view, at most 20.
-	MemberCount uint8 `cbor:"3,keyasint,omitempty"`
-	// Joining asks the nodes that the sender is about to displace to stop acting as owners.
-	Joining bool `cbor:"4,keyasint,omitempty"`
-	// Leaving asks the receiver to take over the sender's keys.
+	// Leaving means that the node may stop at any time, so its records count for nothing.
 	Leaving bool `cbor:"5,keyasint,omitempty"`
-	// Waiting means that so many members are silent that they may have records that nobody else has.
-	Waiting bool `cbor:"6,keyasint,omitempty"`
-	// Empty and Full describe the provider table.
-	Empty bool `cbor:"7,keyasint,omitempty"`
-	Full  bool `cbor:"8,keyasint,omitempty"`
-	// Recovering has the keys of the claim on which the sender lets stale claims count toward a quorum.
-	Recovering keyspace.Set `cbor:"9,keyasint,omitempty"`
-	// Pending has the keys that the sender is about to add to its claim.
-	Pending keyspace.Set `cbor:"10,keyasint,omitempty"`
+	Empty   bool `cbor:"7,keyasint,omitempty"`
+	Full    bool `cbor:"8,keyasint,omitempty"`
+	// Format is RecordFormat, or 0 from a legacy node.
+	Format uint8 `cbor:"11,keyasint,omitempty"`
+	// Absent has the tags of holders that the node has itself seen absent for its absence timeout.
+	Absent []uint64 `cbor:"12,keyasint,omitempty"`
 }
 
-// Summarize asks for digests of the receiver's records. Summary answers it.
+// RecordFormat is the value of the Format fields. It selects groups that end with an authorization, and
+// digests of holders in place of digests of records. A legacy node ignores it.
+const RecordFormat = 1
+
+// Summarize asks for digests of the receiver's records. Summary answers it. Key 4 is reserved.
 type Summarize struct {
 	Ranges keyspace.Set `cbor:"1,keyasint"`
 	// PartCount, if above 1, divides each range into that many parts.
 	PartCount uint8 `cbor:"2,keyasint,omitempty"`
 	// Holder, if set, selects only the keys that have a receipt of that node.
 	Holder *identity.PublicKey `cbor:"3,keyasint,omitempty"`
-	// Flags asks for the spill flags in Ranges, as the body of the answer.
-	Flags bool `cbor:"4,keyasint,omitempty"`
+	Format uint8               `cbor:"5,keyasint,omitempty"`
+	// Absent has the tags of holders to leave out of keys that have 5 other holders.
+	Absent []uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Summary has a key count for each part, and a 16-byte digest for each part that has keys.
@@ -79,15 +66,15 @@ type Summary struct {
 	Digests   []byte   `cbor:"2,keyasint,omitempty"`
 }
 
-// ListRecords asks for the receiver's records, in ascending order of key. Records answers it.
+// ListRecords asks for the receiver's records, in ascending order of key. Records answers it. Key 3 is
+// reserved.
 type ListRecords struct {
 	Ranges keyspace.Set `cbor:"1,keyasint"`
 	// Holder, if set, selects only that node's records.
 	Holder *identity.PublicKey `cbor:"2,keyasint,omitempty"`
-	// Known has the first 8 bytes of the digests of keys to leave out.
-	Known []byte `cbor:"3,keyasint,omitempty"`
 	// After, if set, leaves out the keys up to and including it.
-	After *chunk.Key `cbor:"4,keyasint,omitempty"`
+	After  *chunk.Key `cbor:"4,keyasint,omitempty"`
+	Format uint8      `cbor:"5,keyasint,omitempty"`
 }
 
 // Records answers ListRecords, with groups of records as its body, and PushRecords.
@@ -96,10 +83,13 @@ type Records struct {
 	Next *chunk.Key `cbor:"1,keyasint,omitempty"`
 	// Refused are the indexes of the pushed groups that did not fit.
 	Refused []uint16 `cbor:"2,keyasint,omitempty"`
+	Format  uint8    `cbor:"3,keyasint,omitempty"`
 }
 
-// PushRecords carries groups of the caller's own receipts and withdrawals as its body.
-type PushRecords struct{}
+// PushRecords carries groups of records as its body. A legacy node takes only the caller's own.
+type PushRecords struct {
+	Format uint8 `cbor:"1,keyasint,omitempty"`
+}
 
 // Type implements Message.
 func (*Neighbor) Type() transport.MessageType { return TypeNeighbor }

@@ -14,7 +14,7 @@ const MaxReceipts = 16
 type AddProvider struct {
 	Key      chunk.Key          `cbor:"1,keyasint"`
 	Receipts []identity.Receipt `cbor:"2,keyasint,omitempty"`
-	// SpillBits, if set, lets a full node accept by persisting a spill flag in place of the records.
+	// SpillBits, if set, lets a full legacy node accept by persisting a spill flag in place of the records.
 	SpillBits *uint8 `cbor:"3,keyasint,omitempty"`
 	// Authorization lets a node that holds no replica refuse records of unauthorized chunks.
 	Authorization identity.Authorization `cbor:"4,keyasint,omitempty"`
@@ -23,11 +23,8 @@ type AddProvider struct {
 	SpareRate uint32 `cbor:"5,keyasint,omitempty"`
 }
 
-// Accept is the positive answer to requests that return no data.
+// Accept is the positive answer to requests that return no data. Keys 1 and 2 are reserved.
 type Accept struct {
-	// Owner and MemberCount are those of Peers, in an answer to AddProvider.
-	Owner       bool  `cbor:"1,keyasint,omitempty"`
-	MemberCount uint8 `cbor:"2,keyasint,omitempty"`
 	// Contacts has the target's observed address, in an answer to Connect.
 	Contacts Contacts `cbor:"3,keyasint,omitempty"`
 }

@@ -18,8 +18,8 @@ import (
 const (
 	// natChoiceCount is how many of the closest NAT nodes compete for a replica, as in an upload.
 	natChoiceCount = 8
-	// minOwnerCount includes the 21st owner that rounded claims give some keys. A founder claims them
-	// without catching up, so it must have their records.
+	// minOwnerCount includes the 21st table that rounded regions give some keys, which would otherwise
+	// copy their records during the run.
 	minOwnerCount = routing.NeighborhoodSize + 1
 )
 

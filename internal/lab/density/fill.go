@@ -86,8 +86,11 @@ func openDisk(directory string, providerLimit int) (*nodeDisk, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A full table gets no spill flags, because its keys have enough other owners.
-	table, err := provider.Open(provider.Config{Path: filepath.Join(directory, node.ProvidersFileName), Limit: providerLimit})
+	// A full table needs no spilling, because its keys are in enough other tables.
+	table, err := provider.Open(provider.Config{
+		FS: fileSystem, Directory: filepath.Join(directory, node.RecordsDirectoryName), Limit: providerLimit,
+		IsAuthorized: func(publisher identity.PublicKey) bool { return publisher != identity.PublicKey{} },
+	})
 	if err != nil {
 		return nil, errors.Join(err, chunks.Close())
 	}
@@ -98,7 +101,7 @@ func openDisk(directory string, providerLimit int) (*nodeDisk, error) {
 type chunkIndex struct{ prefix, index uint32 }
 
 // listInKeyOrder returns the chunks that density covers. The order makes each batch touch few nodes, and
-// few pages of their tables.
+// few files of their tables.
 func (f *filler) listInKeyOrder(density trace.Density) []chunkIndex {
 	parts := make([][]chunkIndex, runtime.GOMAXPROCS(0))
 	var workers sync.WaitGroup
@@ -117,7 +120,7 @@ func (f *filler) listInKeyOrder(density trace.Density) []chunkIndex {
 	return indexes
 }
 
-// signedChunk has an authorization if a local node holds it, and records if a local node owns it.
+// signedChunk has an authorization if a local node holds it or has its records, and records in the latter case.
 type signedChunk struct {
 	placedChunk
 	authorization identity.Authorization
@@ -127,7 +130,7 @@ type signedChunk struct {
 func (f *filler) signChunk(index int) signedChunk {
 	c := signedChunk{placedChunk: f.placeChunk(index)}
 	isLocal := func(contact wire.Contact) bool { return f.disks[contact.ID] != nil }
-	if slices.ContainsFunc(c.holders, isLocal) {
+	if slices.ContainsFunc(c.holders, isLocal) || slices.ContainsFunc(c.owners, isLocal) {
 		c.authorization = f.publisher.Authorize(f.network, c.key)
 	}
 	if slices.ContainsFunc(c.owners, isLocal) {
@@ -147,7 +150,7 @@ func (f *filler) writeBatch(batch []chunkIndex) error {
 			replicas[holder.ID] = append(replicas[holder.ID], c)
 		}
 		for _, owner := range c.owners {
-			groups[owner.ID] = append(groups[owner.ID], provider.Group{Key: c.key, Records: c.records})
+			groups[owner.ID] = append(groups[owner.ID], provider.Group{Key: c.key, Records: c.records, Authorization: c.authorization})
 		}
 	}
 	for id, opened := range f.disks {

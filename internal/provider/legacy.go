@@ -1,0 +1,193 @@
+package provider
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+)
+
+// The legacy table is a bbolt database. Its leaf pages have elements of this form:
+//
+//	key (32) ‖ hour of the last write (4) ‖ records ‖ CRC-32C of all that (4)
+//
+// It is read page by page, without following a pointer, so damage costs only the elements that it hits.
+// Free pages add earlier versions of a key, which the later ones supersede.
+const (
+	// legacyPageSize divides every page size that bbolt uses.
+	legacyPageSize = 4096
+	// legacyHeaderSize is the size of a page's header, and of each element's header after it.
+	legacyHeaderSize = 16
+	legacyLeafFlags  = 2
+	// A window overlaps the next by legacyOverlap, which exceeds a leaf with its overflow pages.
+	legacyWindowSize = 4 << 20
+	legacyOverlap    = 128 << 10
+	// importMarkerName holds the SHA-256 of the first legacyOverlap bytes of the imported file. They
+	// include both of its meta pages, one of which every commit changes.
+	importMarkerName = "imported"
+)
+
+// legacyElement locates the element of a key in the file.
+type legacyElement struct {
+	position uint64
+	offset   int64
+	size     int
+}
+
+func decodeLegacyElement(data []byte) (_ Group, isValid bool) {
+	const recordsStart = len(chunk.Key{}) + 4
+	end := len(data) - crc32.Size
+	if end <= recordsStart || crc32.Checksum(data[:end], checksumTable) != binary.BigEndian.Uint32(data[end:]) {
+		return Group{}, false
+	}
+	group, err := decodeRecords(chunk.Key(data), data[recordsStart:end])
+	return group, err == nil
+}
+
+// scanLegacyPage visits the intact elements of the page at the start of data, which is at offset.
+func scanLegacyPage(data []byte, offset int64, visit func(legacyElement, Group)) {
+	if len(data) < legacyHeaderSize || binary.NativeEndian.Uint16(data[8:]) != legacyLeafFlags {
+		return
+	}
+	count := min(int(binary.NativeEndian.Uint16(data[10:])), min(len(data), legacyOverlap)/legacyHeaderSize-1)
+	for index := 1; index <= count; index++ {
+		header := data[index*legacyHeaderSize:]
+		start := int64(index*legacyHeaderSize) + int64(binary.NativeEndian.Uint32(header[4:]))
+		size := int64(binary.NativeEndian.Uint32(header[8:])) + int64(binary.NativeEndian.Uint32(header[12:]))
+		if size > int64(MaxGroupSize) || start+size > int64(len(data)) {
+			continue
+		}
+		if group, isValid := decodeLegacyElement(data[start : start+size]); isValid {
+			visit(legacyElement{position: keyspace.GetPosition(group.Key), offset: offset + start, size: int(size)}, group)
+		}
+	}
+}
+
+// scanLegacyFile visits the intact elements of file, until its end or until isDone is true.
+func scanLegacyFile(file io.ReaderAt, isDone func() bool, visit func(legacyElement, Group)) error {
+	for offset := int64(0); !isDone(); offset += legacyWindowSize {
+		window, err := readRange(file, offset, legacyWindowSize+legacyOverlap)
+		if err != nil {
+			return err
+		}
+		for start := 0; start < min(len(window), legacyWindowSize); start += legacyPageSize {
+			scanLegacyPage(window[start:], offset+int64(start), visit)
+		}
+		if len(window) <= legacyWindowSize {
+			break
+		}
+	}
+	return nil
+}
+
+// SampleLegacyReceipts returns up to limit unverified receipts from the legacy table at path.
+func SampleLegacyReceipts(fileSystem disk.FS, path string, limit int) (receipts []identity.Receipt, err error) {
+	file, err := fileSystem.OpenFile(path, os.O_RDONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	isDone := func() bool { return len(receipts) >= limit }
+	err = scanLegacyFile(file, isDone, func(_ legacyElement, group Group) {
+		for _, record := range group.Records {
+			if !record.IsWithdrawal && !isDone() {
+				receipts = append(receipts, record.Receipt)
+			}
+		}
+	})
+	return receipts, err
+}
+
+// ImportLegacy merges the legacy table at path, unless it is missing or unchanged since the last
+// import. It never writes to that file, which a rollback needs.
+func (t *Table) ImportLegacy(ctx context.Context, path string) error {
+	file, err := t.config.FS.OpenFile(path, os.O_RDONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	head, err := readRange(file, 0, legacyOverlap)
+	if err != nil {
+		return err
+	}
+	marker, markerPath := sha256.Sum256(head), filepath.Join(t.config.Directory, importMarkerName)
+	if saved, err := disk.ReadFile(t.config.FS, markerPath); err == nil && bytes.Equal(saved, marker[:]) {
+		return nil
+	}
+	var elements []legacyElement
+	isCanceled := func() bool { return ctx.Err() != nil }
+	err = scanLegacyFile(file, isCanceled, func(element legacyElement, _ Group) { elements = append(elements, element) })
+	// In key order, each commit appends to one file.
+	slices.SortFunc(elements, func(a, b legacyElement) int { return cmp.Compare(a.position, b.position) })
+	for len(elements) > 0 && err == nil && !isCanceled() {
+		count := min(len(elements), t.getBatchKeyCount())
+		for count < len(elements) && elements[count].position == elements[count-1].position {
+			count++
+		}
+		err = t.importElements(file, elements[:count])
+		elements = elements[count:]
+	}
+	if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+		return err
+	}
+	if err := t.createDirectory(); err != nil {
+		return err
+	}
+	t.config.Logger.Info("imported provider records", "file", path, "records", t.CountRecords())
+	return disk.WriteFileAtomic(t.config.FS, markerPath, marker[:])
+}
+
+// importElements merges elements, which include every version of their keys.
+func (t *Table) importElements(file io.ReaderAt, elements []legacyElement) error {
+	var groups []Group
+	indexes := make(map[chunk.Key]int)
+	for _, element := range elements {
+		data, err := readRange(file, element.offset, element.size)
+		if err != nil {
+			return err
+		}
+		version, isValid := decodeLegacyElement(data)
+		if !isValid {
+			return errDamaged
+		}
+		if index, isKnown := indexes[version.Key]; isKnown {
+			groups[index].mergeLegacyVersion(version)
+		} else {
+			indexes[version.Key] = len(groups)
+			groups = append(groups, version)
+		}
+	}
+	// The records were acknowledged without an authorization, so they may exceed the share of such records.
+	_, err := t.mergeGroups(groups, func(before, after *IndexEntry) bool {
+		return t.usage.hasBytes(after.frameSize - before.frameSize)
+	})
+	return err
+}
+
+// mergeLegacyVersion orders records as the legacy table did: by epoch, then a withdrawal over a receipt.
+func (g *Group) mergeLegacyVersion(version Group) {
+	for _, record := range version.Records {
+		index, isFound := g.findSigner(record.Signer)
+		if !isFound {
+			g.Records = slices.Insert(g.Records, index, record)
+		} else if known := g.Records[index]; record.Epoch > known.Epoch || record.Epoch == known.Epoch && record.IsWithdrawal {
+			g.Records[index] = record
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package records_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/routing"
+)
+
+// spilledChunk is a saved chunk whose closest tables are all full.
+type spilledChunk struct {
+	data     []byte
+	key      chunk.Key
+	signers  []*nodetest.Member
+	survivor *nodetest.Member
+}
+
+func putLastTwoBehindNAT(nodeCount int) func(int, *nodetest.Options) {
+	return func(index int, options *nodetest.Options) {
+		if index >= nodeCount-2 {
+			options.NAT = netem.NATStrict
+		}
+	}
+}
+
+func (n *network) saveSpilledChunk(fullCount int) spilledChunk {
+	c := spilledChunk{data: n.MakeData(20_000)}
+	c.key = chunk.Sum(c.data)
+	full := n.listTables(c.key)[:fullCount]
+	for _, member := range full {
+		member.Options.Config.ProviderLimit = 1
+	}
+	n.restartNodes(full...)
+	time.Sleep(20 * time.Second) // NAT nodes attach to the restarted relays.
+	c.signers = n.saveChunk(c.data)
+	c.survivor = n.findNATSigner(c.signers)
+	return c
+}
+
+func (n *network) listSpillTargets(c spilledChunk) []*nodetest.Member {
+	return n.selectTables(n.listTables(c.key), c.key, c.survivor.Key.Public())
+}
+
+func (n *network) drainNodes(members []*nodetest.Member) {
+	var drains errgroup.Group
+	for _, member := range members {
+		drains.Go(func() error { return member.Drain(n.t.Context(), 0) })
+	}
+	requireSuccess(n.t, drains.Wait())
+	n.stopNodes(members...)
+}
+
+func TestSpilledRecordsLeadToTheLastSigner(t *testing.T) {
+	runNetwork(t, 56, putLastTwoBehindNAT(56), func(n *network) {
+		c := n.saveSpilledChunk(24)
+		n.stopAllExcept(c.signers, c.survivor)
+		n.assertFetchable(c.data)
+	})
+}
+
+func TestSpilledRecordsSurviveJoinsAndTheDrainOfEverySpillTarget(t *testing.T) {
+	for name, providerLimit := range map[string]int{"new tables have room": 0, "new tables are full": 1} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 50, putLastTwoBehindNAT(50), func(n *network) {
+				c := n.saveSpilledChunk(routing.NeighborhoodSize)
+				targets := n.listSpillTargets(c)
+				n.addNodesNear(c.key, routing.NeighborhoodSize, node.Config{ProviderLimit: providerLimit})
+				n.drainNodes(targets)
+				n.stopAllExcept(slices.DeleteFunc(slices.Clone(n.Nodes), func(m *nodetest.Member) bool { return m.GetStatus().ChunkCount == 0 }), c.survivor)
+				time.Sleep(20 * time.Second) // The survivor replaces its relays.
+				n.assertFetchable(c.data)
+			})
+		})
+	}
+}
+
+func TestSpilledRecordsAreRenewed(t *testing.T) {
+	runNetwork(t, 64, putLastTwoBehindNAT(64), func(n *network) {
+		c := n.saveSpilledChunk(routing.NeighborhoodSize)
+		isRenewed := func() bool { return len(n.listSpillTargets(c)) >= routing.NeighborhoodSize/2 }
+		n.stopNodes(n.listSpillTargets(c)...)
+		n.waitUntil(10*time.Minute, "the holder has spilled its record again", isRenewed)
+		n.assertFetchable(c.data)
+
+		n.stopNodes(c.signers...)
+		n.stopNodes(n.listSpillTargets(c)[3:]...)
+		n.waitUntil(10*time.Minute, "the last tables have passed on the record of a stopped holder", isRenewed)
+	})
+}
+
+func TestDistantRecordsArePrunedOnlyOnceCloserTablesHaveThem(t *testing.T) {
+	runNetwork(t, 7, putLastTwoBehindNAT(7), func(n *network) {
+		data := n.MakeData(100)
+		key, founders := chunk.Sum(data), n.listTables(chunk.Key{})
+		holder := n.findNATSigner(n.saveChunk(data))
+		n.stopNodes(holder)
+		countFounders := func() int { return len(n.selectTables(founders, key, holder.Key.Public())) }
+
+		added := n.addNodesNear(key, 32, node.Config{ProviderLimit: 1})
+		time.Sleep(2 * time.Minute)
+		if count := countFounders(); count != len(founders) {
+			n.t.Fatalf("%d of %d founders kept a record that no closer table has", count, len(founders))
+		}
+		for _, member := range added {
+			member.Options.Config.ProviderLimit = 0
+		}
+		n.restartNodes(added...)
+		n.addNodesNear(key, 1, node.Config{})
+		n.waitUntil(15*time.Minute, "the founders have pruned the record", func() bool { return countFounders() == 0 })
+		if closest := n.listTables(key)[:routing.NeighborhoodSize]; len(n.selectTables(closest, key, holder.Key.Public())) < len(closest)/2 {
+			n.t.Error("the record was pruned before half of the closest tables had it")
+		}
+	})
+}
+
+func TestDrainFailsIfNoTableTakesItsRecords(t *testing.T) {
+	configure := func(index int, options *nodetest.Options) {
+		if index == 5 {
+			options.Config.Quota = noChunkQuota
+		}
+	}
+	runNetwork(t, 6, configure, func(n *network) {
+		data, drained, others := n.MakeData(100), n.Nodes[5], n.Nodes[:5]
+		n.saveChunk(data)
+		time.Sleep(time.Second)
+		n.stopNodes(others...)
+		for _, member := range others {
+			member.Options.Config.ProviderLimit = 1
+			n.deleteTable(member)
+		}
+		n.restartNodes(others...)
+		if err := drained.Drain(n.t.Context(), 0); err == nil || drained.GetStatus().ProviderRecordCount != 5 {
+			n.t.Fatalf("Drain = %v, leaving %d records; expected an error and 5", err, drained.GetStatus().ProviderRecordCount)
+		}
+	})
+}
+
+func (n *network) deleteTable(member *nodetest.Member) {
+	requireSuccess(n.t, os.RemoveAll(filepath.Join(member.Options.Config.DataDirectory, node.RecordsDirectoryName)))
+}
+
+func TestNewNodeHasTheRecordsWhenItIsReady(t *testing.T) {
+	runNetwork(t, 5, nil, func(n *network) {
+		n.saveChunk(n.MakeData(100))
+		startTime, added := time.Now(), n.AddNode(n.makeOptions(node.Config{}))
+		n.WaitUntilReady(added)
+		if count := added.GetStatus().ProviderRecordCount; count != 5 || time.Since(startTime) > 5*time.Second {
+			n.t.Fatalf("a new node had %d records after %v, expected 5 within 5s", count, time.Since(startTime))
+		}
+	})
+}
+
+func TestWritesContinueAfterHalfOfTheClosestNodesFail(t *testing.T) {
+	runNetwork(t, 42, putLastTwoBehindNAT(42), func(n *network) {
+		data := n.MakeData(100)
+		key := chunk.Sum(data)
+		failed := n.listTables(key)[:routing.NeighborhoodSize/2]
+		for _, member := range failed {
+			member.SetCutOff(true)
+		}
+		signers := n.saveChunk(data)
+		for _, member := range failed {
+			member.SetCutOff(false)
+		}
+		n.assertFetchable(data)
+		n.stopNodes(signers...)
+		n.waitUntil(10*time.Minute, "the nodes that missed the write have copied it", func() bool {
+			return len(n.selectTables(failed, key, signers[0].Key.Public())) == len(failed)
+		})
+	})
+}

@@ -1,0 +1,209 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/reconcile"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	handoverInterval = 30 * time.Second
+	// A drain makes up to drainAttemptCount passes, drainRetryDelay apart.
+	drainAttemptCount = 4
+	drainRetryDelay   = 3 * time.Second
+)
+
+// runHandover passes on the records of keys for which this node is not among the 20 closest: those that
+// were spilled to it, and those from before closer nodes joined. It runs after a change of neighbors.
+func (s *Service) runHandover(ctx context.Context) {
+	var publishedFor []wire.Contact
+	var publishedAt time.Time
+	for delay := s.addJitter(handoverInterval); rpc.Sleep(ctx, delay); {
+		meter, neighbors := &trafficMeter{endpoint: s.Endpoint}, s.listNeighbors()
+		isUnchanged := slices.EqualFunc(neighbors, publishedFor, func(a, b wire.Contact) bool { return a.ID == b.ID })
+		if !s.isLeaving.Load() && (!isUnchanged || time.Since(publishedAt) > s.AuditInterval) && s.publishDistantRecords(ctx, meter, neighbors) {
+			publishedFor = neighbors
+			publishedAt = time.Now()
+		}
+		delay = s.getRepeatDelay(meter, handoverInterval)
+	}
+}
+
+// publishDistantRecords also deletes the records that enough closer tables have. It reports success.
+func (s *Service) publishDistantRecords(ctx context.Context, meter *trafficMeter, neighbors []wire.Contact) bool {
+	distant := keyspace.Set{keyspace.All}
+	if s.isReachable() {
+		distant = distant.Subtract(computeRegion(s.Endpoint.Self.ID, neighbors, routing.NeighborhoodSize))
+	}
+	published := s.Table.GetIndex()
+	p := s.newTablePublication(meter)
+	err := p.publishRegion(ctx, distant)
+	if err == nil {
+		err = pruneRecords(s.Table, published, p.replaced)
+	}
+	if err != nil {
+		s.Logger.Debug("cannot pass on provider records", "error", err)
+	}
+	return err == nil && !p.hasFailure.Load() && s.countVitalKeys(p.unsafe) == 0
+}
+
+// pruneRecords deletes the receipts in region that published has. Later ones have not been passed on.
+func pruneRecords(table *provider.Table, published *provider.Index, region keyspace.Set) error {
+	var keys []chunk.Key
+	scanErr := published.Scan(region, func(entry *provider.IndexEntry) bool {
+		keys = append(keys, entry.Key)
+		return true
+	})
+	return errors.Join(scanErr, table.Remove(keys, func(record provider.Record) bool {
+		return record.IsWithdrawal || slices.Contains(published.FindHolders(record.Key), record.Signer)
+	}))
+}
+
+// countVitalKeys returns how many keys of region may be saved chunks. Anyone can make up the others,
+// so tables may refuse them without failing a drain.
+func (s *Service) countVitalKeys(region keyspace.Set) (count int) {
+	// The records of an unreadable file cannot be handed over, and other tables have them too.
+	_ = s.Table.Scan(region, func(entry *provider.IndexEntry) bool {
+		if len(entry.Holders) >= placement.ReplicaCount || len(entry.Holders) > 0 && s.Table.IsAuthorized(entry.Publisher) {
+			count++
+		}
+		return true
+	})
+	return count
+}
+
+// HandOver withdraws the receipts of removed chunks. If isLeaving, it also returns only once other
+// tables have the records of this one, which takes no more until Resume or an error.
+func (s *Service) HandOver(ctx context.Context, isLeaving bool) error {
+	if isLeaving {
+		s.setLeaving(true)
+	}
+	if err := retryForDrain(ctx, func() error { return s.auditAll(ctx, true) }); err != nil && ctx.Err() == nil {
+		// A receipt that is left behind costs a reader one request, and no data.
+		s.Logger.Warn("some receipts of drained chunks are not withdrawn yet", "error", err)
+	}
+	if !isLeaving {
+		return context.Cause(ctx)
+	}
+	if err := retryForDrain(ctx, func() error { return s.publishTable(ctx) }); err != nil {
+		s.Resume()
+		return fmt.Errorf("hand over provider records: %w", err)
+	}
+	return nil
+}
+
+// Resume makes the table take records again after HandOver.
+func (s *Service) Resume() { s.setLeaving(false) }
+
+func (s *Service) setLeaving(isLeaving bool) {
+	s.isLeaving.Store(isLeaving)
+	s.Table.SetRefusing(isLeaving)
+}
+
+func retryForDrain(ctx context.Context, attempt func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := attempt()
+		if err == nil || attemptCount == drainAttemptCount || !rpc.Sleep(ctx, drainRetryDelay) {
+			return err
+		}
+	}
+}
+
+func (s *Service) publishTable(ctx context.Context) error {
+	p := s.newTablePublication(&trafficMeter{endpoint: s.Endpoint})
+	p.needsLookups = true
+	if err := p.publishRegion(ctx, keyspace.Set{keyspace.All}); err != nil {
+		return err
+	}
+	if count := s.countVitalKeys(p.unsafe); count > 0 {
+		return fmt.Errorf("too few nodes accept the records of %d chunks; their provider tables are full or unreachable", count)
+	}
+	return nil
+}
+
+func (s *Service) newTablePublication(meter *trafficMeter) *publication {
+	return &publication{Service: s, source: tableSource{s, s.listAbsentHolders(true)}, meter: meter, firstWidth: copyGoal}
+}
+
+// tableSource is the recordSource of the provider table.
+type tableSource struct {
+	*Service
+	absent reconcile.AbsentSet
+}
+
+func (t tableSource) findAnyKey(region keyspace.Set) (key chunk.Key, isFound bool) {
+	// An unreadable file fails the comparison of any key that is found.
+	_ = t.Table.Scan(region, func(entry *provider.IndexEntry) bool {
+		key = entry.Key
+		isFound = len(entry.Holders) > 0
+		return !isFound
+	})
+	return key, isFound
+}
+
+func (t tableSource) updateTable(x *exchange, share, needed keyspace.Set) (lacking []chunk.Key, err error) {
+	comparison := reconcile.Comparison{
+		Peer: x.Peer, Local: reconcile.NewTableScanner(t.Table, t.absent), Absent: t.absent, Direction: reconcile.ToPeer,
+		OnDifference: func(ranges keyspace.Set) error {
+			missing, err := t.findMissingKeys(x, ranges)
+			if err != nil {
+				return err
+			}
+			offered, skipped := partitionKeys(missing, needed)
+			if x.IsLegacy { // It takes a record only from its signer.
+				offered, skipped = partitionKeys(missing, nil)
+			}
+			refused, err := x.offerKeys(offered, t.readGroups)
+			lacking = append(append(lacking, skipped...), refused...)
+			return err
+		},
+	}
+	err = comparison.Run(x.ctx, share)
+	return lacking, err
+}
+
+func (t tableSource) readGroups(keys []chunk.Key) ([]provider.Group, error) {
+	groups, err := t.Table.ReadGroups(keys)
+	for index, group := range groups {
+		groups[index] = t.absent.FilterGroup(group)
+	}
+	return slices.DeleteFunc(groups, func(group provider.Group) bool { return len(group.Records) == 0 }), err
+}
+
+// findMissingKeys returns the keys in ranges of which the neighbor lacks a holder. It first merges the
+// neighbor's records of the same keys, because writes no longer reach a distant table.
+func (t tableSource) findMissingKeys(x *exchange, ranges keyspace.Set) (missing []chunk.Key, err error) {
+	listed, err := x.listDifference(ranges, nil)
+	if err != nil {
+		return nil, err
+	}
+	listed = slices.DeleteFunc(listed, func(group provider.Group) bool { return len(t.Table.Find(group.Key).Holders) == 0 })
+	if err := t.mergeCopies(x, listed); err != nil {
+		return nil, err
+	}
+	holders := make(map[chunk.Key][]provider.HolderTag, len(listed))
+	for _, group := range listed {
+		holders[group.Key] = group.ListHolders()
+	}
+	err = t.Table.Scan(ranges, func(entry *provider.IndexEntry) bool {
+		known := holders[entry.Key]
+		if slices.ContainsFunc(entry.Holders, func(holder provider.HolderTag) bool {
+			return !slices.Contains(known, holder) && (!t.absent[holder] || len(known) < placement.ReplicaCount)
+		}) {
+			missing = append(missing, entry.Key)
+		}
+		return true
+	})
+	return missing, err
+}

@@ -1,0 +1,169 @@
+package records_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+const fetchTimeout = 30 * time.Second
+
+// saveSpilledFile founds a network in which the 24 tables closest to data are full, and saves data.
+func (n *processNetwork) saveSpilledFile(data []byte) (cid string, reachable []*nodeProcess) {
+	reachable = n.createNodes(chunk.Sum(data), 50, *currentBinary, firstOpenPort, "--founder")
+	firewalled := n.createNodes(chunk.Sum(data), 2, *currentBinary, firstFirewalledPort)
+	for _, p := range reachable[:24] {
+		p.arguments = append(p.arguments, "--provider-limit=1")
+	}
+	n.foundNetwork(reachable[45:])
+	cid = n.putFile(*currentBinary, data)
+	if len(n.selectNodes(firewalled, hasChunks)) == 0 {
+		n.t.Fatal("no signer is behind the firewall")
+	}
+	return cid, reachable
+}
+
+func TestProcessesFindTheLastSignerThroughSpilledRecords(t *testing.T) {
+	runProcessNetwork(t, func(n *processNetwork) {
+		data := []byte("spilled")
+		cid, reachable := n.saveSpilledFile(data)
+		n.stopNodes(n.selectNodes(reachable, hasChunks)...)
+		for range 10 {
+			n.assertFetchable(*currentBinary, cid, data, fetchTimeout)
+		}
+	})
+}
+
+func TestProcessesHandOverSpilledRecords(t *testing.T) {
+	runProcessNetwork(t, func(n *processNetwork) {
+		data := []byte("handed over")
+		cid, reachable := n.saveSpilledFile(data)
+		targets := n.selectNodes(reachable[24:45], hasRecords)
+		added := n.createNodes(chunk.Sum(data), 20, *currentBinary, firstOpenPort)
+		n.startNodes(added...)
+		var drains errgroup.Group
+		for _, p := range targets {
+			drains.Go(func() error {
+				_, err := n.runCommand(p.binary, "drain", "--data-dir", p.directory)
+				return err
+			})
+		}
+		requireSuccess(t, drains.Wait())
+		t.Logf("drained %d spill targets", len(targets))
+		n.stopNodes(targets...)
+		n.stopNodes(n.selectNodes(slices.Concat(reachable, added), hasChunks)...)
+		for range 10 {
+			n.assertFetchable(*currentBinary, cid, data, fetchTimeout)
+		}
+	})
+}
+
+// foundWithFirewalledHolder returns 5 reachable nodes, and one that only a provider record leads to.
+func (n *processNetwork) foundWithFirewalledHolder(binary string) (reachable []*nodeProcess, holder *nodeProcess) {
+	reachable = n.createNodes(chunk.Key{}, 5, binary, firstOpenPort, "--founder")
+	holder = n.createNodes(chunk.Key{}, 1, binary, firstFirewalledPort)[0]
+	n.foundNetwork(reachable)
+	return reachable, holder
+}
+
+// listHolders returns those of nodes that have the chunk data.
+func listHolders(nodes []*nodeProcess, data []byte) []*nodeProcess {
+	key := chunk.Sum(data)
+	return slices.DeleteFunc(slices.Clone(nodes), func(p *nodeProcess) bool {
+		_, err := os.Stat(filepath.Join(p.directory, "chunks", fmt.Sprintf("%x-%d", key[:], len(data))))
+		return err != nil
+	})
+}
+
+func TestProcessesFindAReplicaAfterAnOldCopyOfItsDirectoryHasRun(t *testing.T) {
+	runProcessNetwork(t, func(n *processNetwork) {
+		reachable, holder := n.foundWithFirewalledHolder(*currentBinary)
+		oldCopy := &nodeProcess{binary: holder.binary, directory: holder.directory + "-copy", port: holder.port + 1}
+		n.nodes = append(n.nodes, oldCopy)
+		n.mustRun("cp", "-a", holder.directory, oldCopy.directory)
+		data := []byte("intact")
+		cid := n.putFile(*currentBinary, data)
+		n.startNodes(oldCopy)
+		time.Sleep(30 * time.Second)
+		n.stopNodes(append(listHolders(reachable, data), oldCopy)...)
+		n.assertFetchable(*currentBinary, cid, data, 3*fetchTimeout)
+	})
+}
+
+// assertFetchableFromHolder stops the reachable holders of data while both binaries fetch it.
+func (n *processNetwork) assertFetchableFromHolder(reachable []*nodeProcess, cid string, data []byte) {
+	n.t.Helper()
+	stopped := listHolders(reachable, data)
+	n.stopNodes(stopped...)
+	n.assertFetchable(*currentBinary, cid, data, fetchTimeout)
+	n.assertFetchable(*legacyBinary, cid, data, fetchTimeout)
+	n.startNodes(stopped...)
+	time.Sleep(20 * time.Second) // The holder attaches to them again.
+}
+
+func TestProcessesUpgradeRollBackAndUpgradeAgain(t *testing.T) {
+	if *legacyBinary == "" {
+		t.Skip("needs -legacy-lumen")
+	}
+	runProcessNetwork(t, func(n *processNetwork) {
+		reachable, holder := n.foundWithFirewalledHolder(*legacyBinary)
+		files := [][]byte{[]byte("before the upgrade"), []byte("after the upgrade"), []byte("after the rollback")}
+		cids := []string{n.putFile(*legacyBinary, files[0])}
+		isCaughtUp := func(status processStatus) bool { return status.CaughtUp }
+
+		// The holder is stopped, so its receipts can only come from the import.
+		upgradeNodes := func() {
+			n.stopNodes(holder)
+			n.restartNodes(*currentBinary, reachable...)
+			n.waitForStatus(reachable, 5*time.Second, "every record", func(status processStatus) bool { return status.RecordCount >= 5*len(cids) })
+			n.restartNodes(*currentBinary, holder)
+			n.waitForStatus(n.nodes, time.Minute, "caught up", isCaughtUp)
+			time.Sleep(10 * time.Second)
+		}
+		upgradeNodes()
+		cids = append(cids, n.putFile(*currentBinary, files[1]))
+
+		n.restartNodes(*legacyBinary, n.nodes...)
+		n.waitForStatus(reachable, 2*time.Minute, "republished records", func(status processStatus) bool { return status.CaughtUp && status.RecordCount >= 10 })
+		cids = append(cids, n.putFile(*legacyBinary, files[2]))
+		time.Sleep(time.Second)
+
+		upgradeNodes()
+		for index, data := range files {
+			n.assertFetchableFromHolder(reachable, cids[index], data)
+		}
+	})
+}
+
+func TestProcessesKeepALegacyHolderFindableAndRepairable(t *testing.T) {
+	if *legacyBinary == "" {
+		t.Skip("needs -legacy-lumen")
+	}
+	runProcessNetwork(t, func(n *processNetwork) {
+		legacy, _ := n.foundWithFirewalledHolder(*legacyBinary)
+		data := []byte("on legacy holders")
+		cid := n.putFile(*legacyBinary, data)
+		current := n.createNodes(chunk.Key{}, 7, *currentBinary, firstOpenPort)
+		n.startNodes(current...)
+		n.waitForStatus(current, time.Minute, "copied records", func(status processStatus) bool { return status.RecordCount >= 5 })
+		n.addBootstrapPeers(current)
+		n.assertFetchableFromHolder(legacy, cid, data)
+
+		n.stopNodes(legacy...)
+		time.Sleep(30 * time.Second) // The holder replaces its relays.
+		n.assertFetchable(*currentBinary, cid, data, fetchTimeout)
+		n.assertFetchable(*legacyBinary, cid, data, fetchTimeout)
+		output, err := n.runCommand(*currentBinary, "check", "--repair", cid)
+		t.Logf("%s%v", output, err)
+		if count := len(listHolders(current, data)); err != nil || count < 4 {
+			t.Errorf("%d new replicas (error %v), expected 4", count, err)
+		}
+	})
+}

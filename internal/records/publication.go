@@ -1,0 +1,213 @@
+package records
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// copyGoal is the number of tables with a record below which a publication spills it farther.
+	copyGoal = routing.NeighborhoodSize / 2
+	// zoneNodeCount nodes around a key include the 20 closest to every key of some prefix: a zone.
+	zoneNodeCount          = 3 * routing.NeighborhoodSize
+	maxConcurrentExchanges = 4
+	// lookupBytesPerNode is about the traffic of one FIND_NODE.
+	lookupBytesPerNode = 1200
+)
+
+// recordSource is a set of records that other tables should have.
+type recordSource interface {
+	// findAnyKey returns a key of region that is worth a comparison.
+	findAnyKey(region keyspace.Set) (chunk.Key, bool)
+	// updateTable corrects a neighbor's records in share, and adds the missing ones in needed. It returns
+	// the keys of share whose records the neighbor still lacks.
+	updateTable(x *exchange, share, needed keyspace.Set) (lacking []chunk.Key, err error)
+}
+
+// publication brings the records of a source to the closest nodes that have room, in one comparison for
+// each node if they are there already.
+type publication struct {
+	*Service
+	source recordSource
+	meter  *trafficMeter
+	// firstWidth is how many of the closest nodes get the records in any case.
+	firstWidth int
+	// needsLookups is set if the routing table may be out of date.
+	needsLookups bool
+
+	destinations map[identity.NodeID]*destination
+	hasFailure   atomic.Bool
+	// unsafe has the keys whose records too few tables have confirmed. replaced has those that copyGoal
+	// tables have confirmed, all of them well closer than this node.
+	unsafe, replaced keyspace.Set
+}
+
+// destination is the state of one table in a publication.
+type destination struct {
+	// neighbor is nil if the node takes no part.
+	neighbor           *neighbor
+	isQueried          bool
+	visited, confirmed keyspace.Set
+}
+
+// publishRegion fails only if no node can be found for a key.
+func (p *publication) publishRegion(ctx context.Context, region keyspace.Set) error {
+	p.destinations = make(map[identity.NodeID]*destination)
+	for ctx.Err() == nil {
+		key, isFound := p.source.findAnyKey(region)
+		if !isFound {
+			break
+		}
+		nodes, err := p.findNodes(ctx, key, zoneNodeCount)
+		if err != nil {
+			return err
+		}
+		zone := region.Intersect(keyspace.Set{computeZone(key, nodes)})
+		if err := p.publishZone(ctx, key, zone, nodes); err != nil {
+			return err
+		}
+		region = region.Subtract(zone)
+	}
+	return context.Cause(ctx)
+}
+
+// findNodes returns the count closest live nodes to key, closest first.
+func (p *publication) findNodes(ctx context.Context, key chunk.Key, count int) ([]wire.Contact, error) {
+	target := identity.NodeID(key)
+	known := p.listClosest(target, count)
+	// Every routing table has the nodes near its own ID, which introduce themselves if they can reach it.
+	isNear := count <= zoneNodeCount && p.isReachable() &&
+		computeRegion(p.Endpoint.Self.ID, known, 2*routing.NeighborhoodSize).Contains(keyspace.GetPosition(key))
+	if len(known) > 0 && !p.needsLookups && (isNear || p.Endpoint.Table.Covers(target)) {
+		return known, nil
+	}
+	neighborhood, err := p.Finder.FindClosest(ctx, target, count)
+	p.meter.byteCount.Add(int64(len(neighborhood.Closest)) * lookupBytesPerNode)
+	return neighborhood.Closest, err
+}
+
+// computeZone returns the prefix around key for whose keys nodes has the closest ones.
+func computeZone(key chunk.Key, nodes []wire.Contact) keyspace.Range {
+	if len(nodes) < zoneNodeCount {
+		return keyspace.All
+	}
+	bitCount := routing.CountCommonBits(identity.NodeID(key), nodes[len(nodes)-1].ID) + 1
+	return keyspace.NewPrefix(keyspace.GetPosition(key), min(bitCount, 64))
+}
+
+// publishZone moves outward until copyGoal tables with room have each key. Full tables that have a record
+// count against spilling it, but do not end the search, which must also reach the records spilled earlier.
+func (p *publication) publishZone(ctx context.Context, key chunk.Key, zone keyspace.Set, nodes []wire.Contact) (err error) {
+	open, needed := zone, zone
+	for width := p.firstWidth; width <= max(len(nodes)+copyGoal-1, p.firstWidth+copyGoal); width += copyGoal {
+		if _, isFound := p.source.findAnyKey(open); !isFound {
+			break
+		}
+		if width > routing.NeighborhoodSize+copyGoal && len(nodes) == zoneNodeCount {
+			if nodes, err = p.findNodes(ctx, key, lookup.MaxWidth); err != nil {
+				return err
+			}
+		}
+		p.visitNodes(ctx, nodes, width, open, needed)
+		all, withRoom := p.listConfirmed(nodes)
+		covered := keyspace.FindCovered(all, copyGoal).Intersect(needed)
+		nearby := computeRegion(p.Endpoint.Self.ID, nodes, max(width, routing.NeighborhoodSize)+copyGoal)
+		p.replaced = p.replaced.Union(covered.Subtract(nearby))
+		needed = needed.Subtract(covered)
+		open = open.Subtract(keyspace.FindCovered(withRoom, copyGoal))
+	}
+	all, withRoom := p.listConfirmed(nodes)
+	p.unsafe = p.unsafe.Union(zone.Subtract(keyspace.FindCovered(all, min(max(len(withRoom), 1), placement.ReplicaCount))))
+	return nil
+}
+
+// listConfirmed returns the confirmed keys of each table among nodes, and of each that is not full.
+func (p *publication) listConfirmed(nodes []wire.Contact) (all, withRoom []keyspace.Set) {
+	for _, contact := range nodes {
+		if d := p.destinations[contact.ID]; d != nil && d.neighbor != nil {
+			all = append(all, d.confirmed)
+			if !d.neighbor.Full {
+				withRoom = append(withRoom, d.confirmed)
+			}
+		}
+	}
+	return all, withRoom
+}
+
+// visitNodes updates each node on the keys of open for which it is among the width closest.
+func (p *publication) visitNodes(ctx context.Context, nodes []wire.Contact, width int, open, needed keyspace.Set) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	slots := semaphore.NewWeighted(maxConcurrentExchanges)
+	for _, contact := range nodes {
+		if p.destinations[contact.ID] == nil {
+			p.destinations[contact.ID] = new(destination)
+		}
+		d := p.destinations[contact.ID]
+		share := computeRegion(contact.ID, nodes, width).Intersect(open).Subtract(d.visited)
+		if _, isFound := p.source.findAnyKey(share); !isFound {
+			continue
+		}
+		group.Go(func() {
+			if !p.queryDestination(ctx, d, contact) || slots.Acquire(ctx, 1) != nil {
+				return
+			}
+			defer slots.Release(1)
+			// A node that is still copying these keys is about to have them anyway.
+			if width == p.firstWidth {
+				share = share.Intersect(d.neighbor.getRegion())
+			}
+			p.updateDestination(ctx, d, share, needed)
+		})
+	}
+}
+
+// queryDestination reports whether the node takes part.
+func (p *publication) queryDestination(ctx context.Context, d *destination, contact wire.Contact) bool {
+	if !d.isQueried {
+		d.isQueried = true
+		if found := p.meter.fetchStatus(ctx, contact, &wire.Neighbor{}); found != nil && !found.Leaving {
+			d.neighbor = found
+		}
+	}
+	return d.neighbor != nil
+}
+
+func (p *publication) updateDestination(ctx context.Context, d *destination, share, needed keyspace.Set) {
+	var lacking []chunk.Key
+	err := p.meter.runExchange(ctx, d.neighbor, func(x *exchange) (err error) {
+		lacking, err = p.source.updateTable(x, share, needed)
+		return err
+	})
+	if err != nil {
+		p.Logger.Debug("cannot update provider records", "peer", d.neighbor.Contact.ID, "error", err)
+		p.hasFailure.Store(true)
+		d.visited = keyspace.Set{keyspace.All}
+		return
+	}
+	d.visited = d.visited.Union(share)
+	d.confirmed = d.confirmed.Union(share.Subtract(keyspace.NewPositionSet(lacking)))
+}
+
+// partitionKeys returns the keys that are in region, and the others.
+func partitionKeys(keys []chunk.Key, region keyspace.Set) (inside, outside []chunk.Key) {
+	for _, key := range keys {
+		if region.Contains(keyspace.GetPosition(key)) {
+			inside = append(inside, key)
+		} else {
+			outside = append(outside, key)
+		}
+	}
+	return inside, outside
+}
