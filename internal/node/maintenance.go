@@ -22,8 +22,8 @@ func (n *Node) createMaintenance() {
 	})
 	n.repair = repair.New(config.Repair, repair.Dependencies{
 		Endpoint: n.endpoint, Finder: n.finder, Random: config.newRandom("repair"), Logger: config.Logger,
-		Store: n.store, Table: n.providers, Uploader: n.uploader, Catchup: n.catchup,
-		LeaveSeats: n.leaveSeats, FS: config.FS, Directory: config.DataDirectory,
+		Store: n.store, Table: n.providers, Uploader: n.uploader, Records: n.records,
+		LeaveSeats: n.leaveSeats, FetchAuthorization: n.fetchAuthorization, FS: config.FS, Directory: config.DataDirectory,
 	})
 	if n.store != nil {
 		n.addWorker(n.repair.Run)
@@ -32,8 +32,8 @@ func (n *Node) createMaintenance() {
 
 func (n *Node) reportCorrupt(key chunk.Key) {
 	// The audit after each start covers what the store drops while it opens.
-	if n.repair != nil {
-		n.repair.Records.ReportRemoved(key)
+	if n.records != nil {
+		n.records.ReportRemoved(key)
 	}
 }
 

@@ -104,11 +104,8 @@ func TestChunkSurvivesSequentialFailuresWithFullProviderTables(t *testing.T) {
 				for _, member := range n.Nodes {
 					requireSuccess(n.t, member.Close())
 					member.Options.Config.ProviderLimit = providerLimit
-					paths, _ := filepath.Glob(filepath.Join(member.Options.Config.DataDirectory, "provider*"))
-					for _, path := range paths {
-						if providerLimit == 1 {
-							requireSuccess(n.t, os.RemoveAll(path))
-						}
+					if providerLimit == 1 {
+						requireSuccess(n.t, os.RemoveAll(getTablePath(member)))
 					}
 				}
 				for _, member := range n.Nodes {

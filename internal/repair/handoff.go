@@ -15,7 +15,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/upload"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
@@ -135,7 +134,7 @@ func (s *Service) replaceOwnReplica(ctx context.Context, key chunk.Key, size int
 		return nil, err
 	}
 	if len(job.Authorization) == 0 && s.Store.IsDamaged(key) {
-		job.Authorization = s.fetchAuthorization(ctx, key)
+		job.Authorization, _ = s.FetchAuthorization(ctx, key, size) // Without it, holders may refuse.
 	}
 	coholders, _ := s.coholders.appendCoholders(nil, key)
 	for _, coholder := range coholders {
@@ -149,22 +148,6 @@ func (s *Service) replaceOwnReplica(ctx context.Context, key chunk.Key, size int
 		signers = append(signers, receipt.Signer)
 	}
 	return signers, s.Uploader.Announce(ctx, job.Authorization, receipts)
-}
-
-// fetchAuthorization returns the first authorization of key that another holder supplies, or nil.
-// The nodes that receive it verify it.
-func (s *Service) fetchAuthorization(ctx context.Context, key chunk.Key) identity.Authorization {
-	v, err := s.surveyChunk(ctx, key, proofDepth)
-	if err != nil {
-		return nil
-	}
-	for _, holder := range v.listContacts(Verified) {
-		var data wire.Data
-		if _, err := s.callWhileBusy(ctx, holder, &wire.Get{Key: key, Authorization: true}, &data, 0); err == nil && len(data.Authorization) > 0 {
-			return data.Authorization
-		}
-	}
-	return nil
 }
 
 // ignoreAbsence drops the error of a chunk whose file is gone. Its withdrawal starts a repair.

@@ -121,7 +121,8 @@ func (m *monitor) scanRecords() (reports []report) {
 	m.recordedSchedule.startScan()
 	self := m.Endpoint.Self.ID
 	neighbors := m.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
-	m.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
+	// The table reports its own faults.
+	_ = m.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
 		reachable, missingCount := m.assessHolders(entry.Holders)
 		if missingCount == 0 || len(reachable) == 0 {
 			return true

@@ -169,7 +169,7 @@ func TestHoldersRestoreRecordsThatEveryOwnerLost(t *testing.T) {
 		data := n.MakeData(1000)
 		saved, _ := n.Save(n.client, data)
 		for _, member := range n.Nodes[1:] {
-			requireSuccess(n.t, errors.Join(member.Close(), os.WriteFile(filepath.Join(member.Options.Config.DataDirectory, "providers.db"), n.MakeData(20_000), 0o600)))
+			requireSuccess(n.t, errors.Join(member.Close(), os.RemoveAll(getTablePath(member))))
 		}
 		for _, member := range n.Nodes[1:] {
 			n.Start(member)

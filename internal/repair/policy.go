@@ -35,8 +35,6 @@ type Config struct {
 	// AuditInterval is how often a holder compares its chunks with their provider records. It also
 	// does so after each start.
 	AuditInterval time.Duration
-	// MassLossTimeout is catchup.Config.MassLossTimeout.
-	MassLossTimeout time.Duration
 }
 
 // Validate returns an error that names the first setting that is out of range.
@@ -49,7 +47,7 @@ func (c Config) Validate() error {
 		value time.Duration
 	}{
 		{"absence timeout", c.AbsenceTimeout}, {"urgent delay", c.UrgentDelay}, {"scrub interval", c.ScrubInterval},
-		{"audit interval", c.AuditInterval}, {"mass-loss timeout", c.MassLossTimeout},
+		{"audit interval", c.AuditInterval},
 	} {
 		if setting.value != 0 && setting.value < time.Second {
 			return fmt.Errorf("repair %s is %v, expected at least 1s", setting.name, setting.value)

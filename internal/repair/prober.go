@@ -6,8 +6,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -59,6 +62,26 @@ func (s *Service) trackHolders() (untracked []identity.PublicKey) {
 	untracked = s.presence.setHolders(s.listRecordedHolders(), append(s.coholders.listAll(), self.Key))
 	s.presence.recordProbe(probe{contact: self}, self)
 	return untracked
+}
+
+// listRecordedHolders returns every holder that the provider table names.
+func (s *Service) listRecordedHolders() (holders []identity.PublicKey) {
+	samples := make(map[provider.HolderTag]chunk.Key)
+	// A table that cannot be read names nobody.
+	_ = s.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
+		for _, tag := range entry.Holders {
+			samples[tag] = entry.Key
+		}
+		return true
+	})
+	for tag, key := range samples {
+		for _, signer := range s.Table.Find(key).Holders {
+			if provider.GetHolderTag(signer) == tag {
+				holders = append(holders, signer)
+			}
+		}
+	}
+	return holders
 }
 
 // probeHolder returns a route on which the holder accepts a probe, or the zero Contact. A busy answer

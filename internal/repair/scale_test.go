@@ -3,7 +3,6 @@ package repair_test
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -96,11 +95,11 @@ func signGroups(network identity.NetworkID, holder identity.KeyPair, first, end 
 }
 
 func getTablePath(member *nodetest.Member) string {
-	return filepath.Join(member.Options.Config.DataDirectory, "providers.db")
+	return filepath.Join(member.Options.Config.DataDirectory, node.RecordsDirectoryName)
 }
 
 func fillTable(t *testing.T, path string, groups []provider.Group) {
-	table, err := provider.Open(provider.Config{Path: path})
+	table, err := provider.Open(provider.Config{Directory: path})
 	requireSuccess(t, err)
 	for batch := range slices.Chunk(groups, 8192) {
 		_, err = table.Merge(batch)
@@ -201,7 +200,7 @@ func TestMeasureFootprint(t *testing.T) {
 	directory := t.TempDir()
 	for _, size := range []struct{ chunkCount, keyCount int }{{0, 0}, {scaleChunkCount, scaleKeyCount}, {1_000_000, scaleKeyCount}} {
 		fillStore(t, directory, size.chunkCount, func(chunk.Key) identity.Authorization { return nil })
-		fillTable(t, filepath.Join(directory, "providers.db"), signGroups(identity.NetworkID{}, identity.NewKeyPair([32]byte{}), 0, size.keyCount))
+		fillTable(t, filepath.Join(directory, node.RecordsDirectoryName), signGroups(identity.NetworkID{}, identity.NewKeyPair([32]byte{}), 0, size.keyCount))
 		for range 3 {
 			output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=TestMeasureFootprint", "-idle-directory="+directory).CombinedOutput()
 			requireSuccess(t, err)
@@ -222,10 +221,9 @@ func runIdleNode(t *testing.T) {
 	startDuration := time.Since(startTime)
 	time.Sleep(10 * time.Second)
 	processStatus, readErr := os.ReadFile("/proc/self/status")
-	table, statErr := os.Stat(filepath.Join(*idleDirectory, "providers.db"))
-	requireSuccess(t, errors.Join(readErr, statErr))
+	requireSuccess(t, readErr)
 	status := started.GetStatus()
-	fmt.Printf("%d chunks, %d records (%d MB on disk): started in %.2f s, anonymous memory %s kB\n",
-		status.ChunkCount, status.ProviderRecordCount, table.Size()/1e6, startDuration.Seconds(), regexp.MustCompile(`RssAnon:\s*(\d+)`).FindSubmatch(processStatus)[1])
+	fmt.Printf("%d chunks, %d records: started in %.2f s, anonymous memory %s kB\n",
+		status.ChunkCount, status.ProviderRecordCount, startDuration.Seconds(), regexp.MustCompile(`RssAnon:\s*(\d+)`).FindSubmatch(processStatus)[1])
 	requireSuccess(t, started.Close())
 }

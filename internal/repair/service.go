@@ -4,7 +4,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -16,35 +15,23 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/lumen-archive/lumen/internal/catchup"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/records"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// RecordKeeper maintains this node's provider records.
-type RecordKeeper interface {
-	// ReportRemoved schedules the withdrawal of a chunk that the store no longer has.
-	ReportRemoved(chunk.Key)
-	// ReportStaleReceipt passes on a peer's unproved claim to have a receipt of a chunk that is not stored.
-	ReportStaleReceipt(chunk.Key)
-	// HandOver withdraws the receipts of removed chunks. If isLeaving, it also returns only once other
-	// nodes have this node's table, and takes no more records until Resume.
-	HandOver(ctx context.Context, isLeaving bool) error
-	Resume()
-}
-
 // Dependencies are the parts of a node that maintenance uses.
 type Dependencies struct {
 	Endpoint *rpc.Endpoint
 	Finder   *lookup.Finder
-	Records  RecordKeeper
 	Random   *rand.Rand
 	Logger   *slog.Logger
 
@@ -52,9 +39,11 @@ type Dependencies struct {
 	Store    *store.Store
 	Table    *provider.Table
 	Uploader *upload.Uploader
-	Catchup  *catchup.Service
+	Records  *records.Service
 	// LeaveSeats returns once other nodes have taken over this node's duties as a voter.
 	LeaveSeats func(context.Context) error
+	// FetchAuthorization gets the authorization of a damaged replica from its other holders.
+	FetchAuthorization func(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error)
 	// FS and Directory locate the state files.
 	FS        disk.FS
 	Directory string
@@ -75,7 +64,6 @@ type Stats struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Dependencies
-	auditState
 	config Config
 	random lockedRandom
 	router *lookup.Router
@@ -104,7 +92,6 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.presence = newPresenceTracker(s.config)
 	s.coholders.coholderContents = newCoholderContents()
-	s.FS = cmp.Or(s.FS, disk.OS)
 	s.queue = newQueue()
 	s.budget = newBudget(s.getRate)
 	s.refusals, _ = lru.New[chunk.Key, refusal](maxRefusedChunks) // Only a size below 1 is an error.
@@ -115,8 +102,6 @@ func New(config Config, dependencies Dependencies) *Service {
 	if err := s.loadState(); err != nil {
 		s.Logger.Warn("relearning the state of repair", "error", err)
 	}
-	s.auditDue = make(chan struct{}, 1)
-	s.Records = auditAdapter{s}
 	rpc.Handle(s.Endpoint, s.handleRepair)
 	return s
 }
@@ -124,7 +109,7 @@ func New(config Config, dependencies Dependencies) *Service {
 // Run does a storage node's maintenance until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){s.runAuditor, s.runProber, s.runMonitor, s.runLearner, s.runScrubber, s.runSaver} {
+	for _, run := range []func(context.Context){s.unretireChunks, s.runProber, s.runMonitor, s.runLearner, s.runScrubber, s.runSaver} {
 		group.Go(func() { run(ctx) })
 	}
 	for range workerCount {
