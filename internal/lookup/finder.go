@@ -119,8 +119,6 @@ type Neighborhood struct {
 	// Replicas are the nodes whose receipts any answer listed, in a result of FindHolders. Each has the
 	// best route that was listed, or none.
 	Replicas []wire.Contact
-	// MemberCount is the size of the neighborhood for the purpose of quorums.
-	MemberCount int
 }
 
 // FindClosest returns the count closest nodes to target that answer, rounded up to a multiple of
@@ -187,7 +185,7 @@ func (f *Finder) findClosest(ctx context.Context, search *Search, count int) (Ne
 		}
 	}
 	slices.SortFunc(result.Attached, func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) })
-	result.Closest, result.MemberCount = search.ListWindow(time.Now()), search.TallyAnswers().MemberCount
+	result.Closest = search.ListWindow(time.Now())
 	return result, err
 }
 

@@ -15,8 +15,6 @@ import (
 const (
 	// MaxWidth is how far outward a search extends, in nodes. It bounds spillover too.
 	MaxWidth = 8 * routing.NeighborhoodSize
-	// OwnerWidth is how far out a key's owners can be while closer nodes are catching up.
-	OwnerWidth = 2 * routing.NeighborhoodSize
 	// maxCandidates bounds what peers can add to a search.
 	maxCandidates = 2 * MaxWidth
 	// targetTimeout bounds how long a stale or false address of the target can suspend a search.

@@ -209,8 +209,9 @@ func (s *simulation) lookUp(reader simulatedReader) (elapsed time.Duration, roun
 			if slices.Contains(holders, reply.node.Contact) {
 				return elapsed, reply.round
 			}
-			peers := wire.Peers{Owner: slices.Contains(owners, reply.node.Contact)}
-			if peers.Contacts, peers.Wide = s.listKnown(reply.node, target); peers.Owner {
+			var peers wire.Peers
+			peers.Contacts, peers.Wide = s.listKnown(reply.node, target)
+			if slices.Contains(owners, reply.node.Contact) {
 				listed = slices.DeleteFunc(slices.Clone(holders), func(holder wire.Contact) bool { return s.byID[holder.ID].isReported })
 				search.Add(listed)
 			}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -26,25 +25,6 @@ func TestSaveEndsIfItsOnlyPeerWithholdsAnswers(t *testing.T) {
 		defer cancel()
 		_, err := cluster.AddClient(nodetest.Options{}).SaveChunk(ctx, cluster.MakeData(100), cluster.Publisher)
 		assertRefused(t, err, lookup.ErrNoPeers.Error())
-	})
-}
-
-func TestMemberThatWithholdsItsStatusIsEvicted(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		cluster := nodetest.NewCluster(t, 5, nil)
-		peer, _ := startScriptedPeer(t, cluster, func(endpoint *rpc.Endpoint) {
-			rpc.Handle(endpoint, func(*rpc.Request, *wire.Neighbor) {})
-		})
-		claim := &wire.Neighbor{Version: 1, Status: &wire.NeighborStatus{Active: keyspace.Set{keyspace.All}}}
-		for _, member := range cluster.Nodes {
-			if err := peer.Call(t.Context(), getContact(member), claim, &wire.Neighbor{}); err != nil || member.GetStatus().MemberCount != 6 {
-				t.Fatalf("NEIGHBOR gave %v and %d members, expected 6", err, member.GetStatus().MemberCount)
-			}
-		}
-		time.Sleep(time.Minute)
-		if count := cluster.Nodes[0].GetStatus().MemberCount; count != 5 {
-			t.Errorf("%d members after a minute, expected 5", count)
-		}
 	})
 }
 

@@ -228,6 +228,20 @@ func TestForgedRecordsChangeNothing(t *testing.T) {
 	}
 }
 
+func TestSizeTagSelectsKeys(t *testing.T) {
+	caller := &directCaller{replica: createReplica(t, signGroups(testHolder, makeKey, 0, 3))}
+	for tag, expected := range map[uint8]int{1: 3, 2: 0} {
+		count := 0
+		requireSuccess(t, Peer{Caller: caller, SizeTag: &tag}.ListGroups(t.Context(), everything, nil, func(groups []provider.Group) error {
+			count += len(groups)
+			return nil
+		}))
+		if count != expected {
+			t.Errorf("size tag %d selected %d keys, expected %d", tag, count, expected)
+		}
+	}
+}
+
 func TestRepeatedCursorEndsListing(t *testing.T) {
 	caller := &directCaller{replica: createReplica(t, nil), tamper: func(answer *transport.Message) {
 		*answer = wire.Encode(&wire.Records{Next: &chunk.Key{1}})

@@ -98,7 +98,7 @@ func (r *Replica) answerList(request *wire.ListRecords) (transport.Message, erro
 		if request.Holder != nil {
 			group.Records = slices.DeleteFunc(group.Records, func(record provider.Record) bool { return record.Signer != *request.Holder })
 		}
-		if len(group.Records) > 0 {
+		if len(group.Records) > 0 && (request.SizeTag == nil || hasSizeTag(group, *request.SizeTag)) {
 			body = provider.AppendGroup(body, group, reply.Format == wire.RecordFormat)
 		}
 		if index+1 == maxListedKeys || len(body) > wire.MaxRecordsBody-provider.MaxGroupSize {
@@ -108,6 +108,12 @@ func (r *Replica) answerList(request *wire.ListRecords) (transport.Message, erro
 	}
 	// Readers depend on the records that a new node copies, so a listing precedes the copies of repair.
 	return wire.EncodeWithBody(&reply, body, transport.ClassUpload), nil
+}
+
+func hasSizeTag(group provider.Group, tag uint8) bool {
+	return slices.ContainsFunc(group.Records, func(record provider.Record) bool {
+		return !record.IsWithdrawal && record.Size < chunk.MaxSize && uint8(record.Size) == tag
+	})
 }
 
 func (r *Replica) selectKeys(request *wire.ListRecords) (keys []chunk.Key, err error) {

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// attachedListSize is how many attached NAT nodes an answer to FIND_NODE lists.
+	// attachedListSize is how many attached NAT nodes an answer to FIND_NODE lists. In a small network,
+	// where every NAT node has the same relays, more take the room of the missing close nodes.
 	attachedListSize = 4
 	cacheSampleSize  = 5
 	// rangeCacheSampleSize is smaller, because a reader gets an answer for each of many ranges.
@@ -31,7 +32,8 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 		peers.Contacts = placement.SelectAlwaysOn(s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, Count: placement.SearchWidth}))
 	}
 	if s.Storage != nil {
-		peers.Contacts = append(peers.Contacts, s.Storage.Relay.ListAttached(findNode.Target, attachedListSize)...)
+		attachedCount := attachedListSize + max(routing.NeighborhoodSize-len(peers.Contacts), 0)
+		peers.Contacts = append(peers.Contacts, s.Storage.Relay.ListAttached(findNode.Target, attachedCount)...)
 		if findNode.Providers {
 			s.addReplicas(peers, chunk.Key(findNode.Target))
 		}

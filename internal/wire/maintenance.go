@@ -75,6 +75,8 @@ type ListRecords struct {
 	// After, if set, leaves out the keys up to and including it.
 	After  *chunk.Key `cbor:"4,keyasint,omitempty"`
 	Format uint8      `cbor:"5,keyasint,omitempty"`
+	// SizeTag, if set, selects the keys with a receipt whose size is below chunk.MaxSize, and equal to it modulo 256.
+	SizeTag *uint8 `cbor:"6,keyasint,omitempty"`
 }
 
 // Records answers ListRecords, with groups of records as its body, and PushRecords.
