@@ -69,11 +69,11 @@ func TestStoredChunkIsSignedWithoutItsBody(t *testing.T) {
 	})
 }
 
-func TestSaveWithoutAWriteQuorumIsRefused(t *testing.T) {
+func TestSaveThatNoProviderTableAcceptsIsRefused(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 6, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{ProviderLimit: 1}} })
 		_, err := cluster.AddClient(nodetest.Options{}).SaveChunk(t.Context(), cluster.MakeData(100), cluster.Publisher)
-		assertRefused(t, err, "provider records accepted by 0 of the 4 nodes required")
+		assertRefused(t, err, "provider records accepted by 0 of the 5 nodes required")
 	})
 }
 
