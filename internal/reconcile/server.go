@@ -25,7 +25,7 @@ const (
 	answerTimeout = 5 * time.Second
 	// A body adds its transfer time at minBodyRate, which is a quarter of 128 kbit/s in bytes per second.
 	minBodyRate = 4000
-	busyDelay     = 100 * time.Millisecond
+	busyDelay   = 100 * time.Millisecond
 )
 
 // Register makes endpoint answer SUMMARIZE, LIST_RECORDS and PUSH_RECORDS from the replica.
