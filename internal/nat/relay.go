@@ -205,6 +205,12 @@ func (c *relayedCall) admitRead() *wire.Reject {
 	if err := wire.Decode(c.message.Type, c.message.Header, &get); err != nil {
 		return wire.NewReject(wire.ReasonInvalid, err)
 	}
+	// The rate applies to the caller's session. The session with the target carries other readers too.
+	c.request.LimitRate(get.MaxRate)
+	if get.MaxRate != 0 {
+		get.MaxRate = 0
+		c.message = wire.Encode(&get)
+	}
 	c.message.Class = transport.ClassRead
 	c.maxResponseBody = get.GetMaxBodySize()
 	c.priority = get.GetPriority()

@@ -33,17 +33,3 @@ func CountCommonBits(a, b identity.NodeID) int {
 }
 
 func getBit(id *identity.NodeID, index int) byte { return id[index/8] >> (7 - index%8) & 1 }
-
-// GetWriteQuorum returns how many of a key's owners must persist its records. With
-// GetReadQuorum it overlaps by 6 of 20, which leaves room for membership change.
-func GetWriteQuorum(memberCount int) int { return getQuorum(memberCount, 14) }
-
-// GetReadQuorum returns how many of a key's owners must deny it before it is not found.
-func GetReadQuorum(memberCount int) int { return getQuorum(memberCount, 12) }
-
-func getQuorum(memberCount, fullQuorum int) int {
-	if memberCount >= NeighborhoodSize {
-		return fullQuorum
-	}
-	return memberCount/2 + 1
-}

@@ -69,14 +69,6 @@ func TestFullBucketReplacesOnlySilentNodes(t *testing.T) {
 	}
 }
 
-func TestQuorumsOverlap(t *testing.T) {
-	for memberCount := 1; memberCount <= NeighborhoodSize; memberCount++ {
-		if write, read := GetWriteQuorum(memberCount), GetReadQuorum(memberCount); write+read <= memberCount || max(write, read) > memberCount {
-			t.Errorf("%d members have quorums %d and %d", memberCount, write, read)
-		}
-	}
-}
-
 func TestPruneRetainsFewUnresponsiveNodesForALimitedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := NewTable(identity.NodeID{}, WideBucketWidth)
