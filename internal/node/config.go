@@ -65,24 +65,20 @@ type Config struct {
 	Controls Controls
 }
 
-// Controls replace a mechanism, for control runs and comparisons. The zero value is the product.
+// Controls serve only the testbed. The zero value is the product.
 type Controls struct {
 	Transport transport.Controls
 	Download  download.Controls
-	// DisableSpreading and DisableSpillover reproduce the overload of a viral key.
+	// DisableSpreading and DisableSpillover gain nothing. The control run of a viral key sets them, to
+	// show that its scenario overloads a network without the remedy (journal/hot-keys.md).
 	DisableSpreading, DisableSpillover bool
-	// BypassOwnCache makes every fetch use the network, so that it can be measured.
+	// BypassOwnCache makes every fetch use the network. That costs users time, so only measured
+	// readers set it (journal/testbed-design.md).
 	BypassOwnCache bool
-	// These each turn off one of the ways in which a hot chunk spreads.
-	DisablePush, DisablePull, DisableReaderCaching bool
-	// DisableForwarding makes a writer send all five copies itself.
+	// DisableForwarding makes a writer send all five copies itself. That saves a hop but takes five times
+	// the uplink, so only the testbed's seeders, which have no limit, set it (journal/upload-pipeline.md).
 	DisableForwarding bool
-	// PlaceOnClosest replaces weighted placement with the five closest nodes.
-	PlaceOnClosest bool
-	// FoundWithData lets a Founder start from a directory that the testbed has filled.
-	FoundWithData bool
-	// BucketWidth replaces the width of version 3's buckets.
-	BucketWidth int
+	FoundWithData     bool
 }
 
 func (c *Config) applyDefaults() error {
@@ -110,5 +106,5 @@ func (c *Config) getBucketWidth() int {
 	if c.Version < 3 {
 		return routing.NeighborhoodSize
 	}
-	return cmp.Or(c.Controls.BucketWidth, routing.WideBucketWidth)
+	return routing.WideBucketWidth
 }
