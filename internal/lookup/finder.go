@@ -217,7 +217,8 @@ func (f *Finder) Resolve(ctx context.Context, id identity.NodeID, isExcluded fun
 		}
 	}
 	err := f.run(ctx, search, routing.NeighborhoodSize, onReply, func(now time.Time) bool {
-		return route.HasRoute() && (route.Via == nil || !search.mayReachTarget(now))
+		mayBeDirect := search.mayReachTarget(now) || search.isAwaitingTarget(now)
+		return route.HasRoute() && (route.Via == nil || !mayBeDirect)
 	})
 	if err == nil && !route.HasRoute() {
 		err = ErrUnresolved

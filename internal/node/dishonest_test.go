@@ -61,7 +61,7 @@ func TestDishonestPeersCostOnlyTime(t *testing.T) {
 					sendRange(r, get, data[:len(data)-1], hashes)
 				}
 			},
-			"denies as the only owner": func(r *rpc.Request, _ *wire.Get) { r.Reply(&wire.Peers{Owner: true, MemberCount: 1}) },
+			"claims to know no other node": func(r *rpc.Request, _ *wire.Get) { r.Reply(&wire.Peers{Wide: true}) },
 			"names false providers": func(r *rpc.Request, _ *wire.Get) {
 				var contacts wire.Contacts
 				for index := range wire.MaxContacts {

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,6 +33,7 @@ const (
 	// legacyHeaderSize is the size of a page's header, and of each element's header after it.
 	legacyHeaderSize = 16
 	legacyLeafFlags  = 2
+	legacyBucketName = "records"
 	// A window overlaps the next by legacyOverlap, which exceeds a leaf with its overflow pages.
 	legacyWindowSize = 4 << 20
 	legacyOverlap    = 128 << 10
@@ -59,19 +61,38 @@ func decodeLegacyElement(data []byte) (_ Group, isValid bool) {
 
 // scanLegacyPage visits the intact elements of the page at the start of data, which is at offset.
 func scanLegacyPage(data []byte, offset int64, visit func(legacyElement, Group)) {
-	if len(data) < legacyHeaderSize || binary.NativeEndian.Uint16(data[8:]) != legacyLeafFlags {
-		return
-	}
-	count := min(int(binary.NativeEndian.Uint16(data[10:])), min(len(data), legacyOverlap)/legacyHeaderSize-1)
-	for index := 1; index <= count; index++ {
-		header := data[index*legacyHeaderSize:]
-		start := int64(index*legacyHeaderSize) + int64(binary.NativeEndian.Uint32(header[4:]))
-		size := int64(binary.NativeEndian.Uint32(header[8:])) + int64(binary.NativeEndian.Uint32(header[12:]))
-		if size > int64(MaxGroupSize) || start+size > int64(len(data)) {
-			continue
+	for start, element := range iterateLeafElements(data) {
+		// A small bucket has its only page within its parent's element, after its name and a header.
+		if page, isBucket := bytes.CutPrefix(element, []byte(legacyBucketName)); isBucket && len(page) > legacyHeaderSize {
+			pageOffset := offset + start + int64(len(legacyBucketName)+legacyHeaderSize)
+			for start, element := range iterateLeafElements(page[legacyHeaderSize:]) {
+				visitLegacyElement(element, pageOffset+start, visit)
+			}
 		}
-		if group, isValid := decodeLegacyElement(data[start : start+size]); isValid {
-			visit(legacyElement{position: keyspace.GetPosition(group.Key), offset: offset + start, size: int(size)}, group)
+		visitLegacyElement(element, offset+start, visit)
+	}
+}
+
+func visitLegacyElement(element []byte, offset int64, visit func(legacyElement, Group)) {
+	if group, isValid := decodeLegacyElement(element); isValid {
+		visit(legacyElement{position: keyspace.GetPosition(group.Key), offset: offset, size: len(element)}, group)
+	}
+}
+
+// iterateLeafElements yields the offset and the bytes of each key and value of the page at the start of data.
+func iterateLeafElements(data []byte) iter.Seq2[int64, []byte] {
+	return func(yield func(int64, []byte) bool) {
+		if len(data) < legacyHeaderSize || binary.NativeEndian.Uint16(data[8:]) != legacyLeafFlags {
+			return
+		}
+		count := min(int(binary.NativeEndian.Uint16(data[10:])), min(len(data), legacyOverlap)/legacyHeaderSize-1)
+		for index := 1; index <= count; index++ {
+			header := data[index*legacyHeaderSize:]
+			start := int64(index*legacyHeaderSize) + int64(binary.NativeEndian.Uint32(header[4:]))
+			size := int64(binary.NativeEndian.Uint32(header[8:])) + int64(binary.NativeEndian.Uint32(header[12:]))
+			if size <= int64(MaxGroupSize) && start+size <= int64(len(data)) && !yield(start, data[start:start+size]) {
+				return
+			}
 		}
 	}
 }

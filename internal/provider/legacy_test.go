@@ -66,6 +66,24 @@ func TestImportRunsAgainOnlyAfterARollbackWithWrites(t *testing.T) {
 	assertContents(t, table, indexGroups(groups[1:]))
 }
 
+func TestImportOfSmallTables(t *testing.T) {
+	for keyCount := range 8 {
+		path, groups := filepath.Join(t.TempDir(), "providers.db"), makeLegacyGroups(keyCount)
+		writeLegacyTable(t, path, groups)
+		table := openTable(t, Config{})
+		requireSuccess(t, table.ImportLegacy(t.Context(), path))
+		assertContents(t, table, indexGroups(groups))
+	}
+}
+
+func TestImportOfAFileThatTheFirstReleaseWrote(t *testing.T) {
+	table := openTable(t, Config{})
+	requireSuccess(t, table.ImportLegacy(t.Context(), "../node/testdata/released/node/providers.db"))
+	if count := table.CountRecords(); count != 10 {
+		t.Errorf("%d records, expected 10", count)
+	}
+}
+
 func TestImportOfADamagedFileKeepsTheIntactRecords(t *testing.T) {
 	path, groups := filepath.Join(t.TempDir(), "providers.db"), makeLegacyGroups(300)
 	writeLegacyTable(t, path, groups)

@@ -58,13 +58,14 @@ func (r *Replica) verifyAddition(offered, stored provider.Group) (provider.Group
 			return provider.Group{}, fmt.Errorf("%w: %w", errInvalidRecord, err)
 		}
 	}
-	if !r.Table.PrefersAuthorization(offered.Authorization, stored.Authorization) || !r.isAuthentic(offered) {
+	if !r.Table.PrefersAuthorization(offered.Authorization, stored.Authorization) || !r.IsAuthentic(offered) {
 		addition.Authorization = nil
 	}
 	return addition, nil
 }
 
-func (r *Replica) isAuthentic(group provider.Group) bool {
+// IsAuthentic reports whether a publisher, revoked or not, has signed the authorization of group.
+func (r *Replica) IsAuthentic(group provider.Group) bool {
 	err := r.Authorizer.Verify(group.Key, group.Authorization)
 	return err == nil || errors.Is(err, identity.ErrRevoked)
 }

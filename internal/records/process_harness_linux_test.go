@@ -26,11 +26,16 @@ var (
 	isInNamespace = flag.Bool("in-namespace", false, "set by a test that has started itself in a network namespace")
 )
 
-// Nodes listen on consecutive ports. A stateful firewall covers those from firstFirewalledPort on.
+// Nodes listen on consecutive ports of publicHost or, behind a NAT with a new port for each destination,
+// of privateHost.
 const (
-	firstOpenPort       = 20000
-	firstFirewalledPort = 21000
-	firewallRules       = `table inet test { chain input { type filter hook input priority 0; udp dport 21000-21999 ct state new drop; }; }`
+	firstPort   = 20000
+	publicHost  = "10.0.0.1"
+	privateHost = "192.168.0.2"
+	natRules    = `table ip test {
+		chain input { type filter hook input priority 0; ip daddr { 192.168.0.2, 10.0.0.2 } ct state new drop; }
+		chain postrouting { type nat hook postrouting priority 100; ip saddr 192.168.0.2 snat to 10.0.0.2 fully-random; }
+	}`
 )
 
 // processNetwork runs lumen processes on the loopback interface of a network namespace.
@@ -42,6 +47,7 @@ type processNetwork struct {
 
 type nodeProcess struct {
 	binary, directory string
+	host              string
 	port              int
 	arguments         []string
 	key               identity.PublicKey
@@ -80,7 +86,10 @@ func runProcessNetwork(t *testing.T, test func(*processNetwork)) {
 	defer os.RemoveAll(directory)
 	defer func() { n.stopNodes(n.nodes...) }()
 	n.mustRun("ip", "link", "set", "lo", "up")
-	n.mustRun("nft", firewallRules)
+	for _, address := range []string{publicHost, "10.0.0.2", privateHost} {
+		n.mustRun("ip", "address", "add", address, "dev", "lo")
+	}
+	n.mustRun("nft", natRules)
 	n.mustRun(*currentBinary, "network", "create", "--dir", directory)
 	test(n)
 }
@@ -112,10 +121,10 @@ func (n *processNetwork) mustRun(binary string, arguments ...string) []byte {
 }
 
 // createNodes returns count nodes that have not been started, closest to key first.
-func (n *processNetwork) createNodes(key chunk.Key, count int, binary string, firstPort int, arguments ...string) (created []*nodeProcess) {
+func (n *processNetwork) createNodes(key chunk.Key, count int, binary, host string, arguments ...string) (created []*nodeProcess) {
 	for range count {
 		port := firstPort + len(n.nodes)
-		p := &nodeProcess{binary: binary, directory: filepath.Join(n.directory, fmt.Sprint(port)), port: port, arguments: slices.Clone(arguments)}
+		p := &nodeProcess{binary: binary, directory: filepath.Join(n.directory, fmt.Sprint(port)), host: host, port: port, arguments: slices.Clone(arguments)}
 		n.mustRun(binary, "id", "--data-dir", p.directory)
 		keyPair, err := identity.LoadKeyPair(filepath.Join(p.directory, node.KeyFileName))
 		requireSuccess(n.t, err)
@@ -129,7 +138,7 @@ func (n *processNetwork) createNodes(key chunk.Key, count int, binary string, fi
 	return created
 }
 
-func (p *nodeProcess) getAddress() string { return fmt.Sprintf("127.0.0.1:%d", p.port) }
+func (p *nodeProcess) getAddress() string { return fmt.Sprintf("%s:%d", p.host, p.port) }
 
 func (n *processNetwork) addBootstrapPeers(peers []*nodeProcess) {
 	for _, p := range peers {

@@ -17,15 +17,15 @@ const fetchTimeout = 30 * time.Second
 
 // saveSpilledFile founds a network in which the 24 tables closest to data are full, and saves data.
 func (n *processNetwork) saveSpilledFile(data []byte) (cid string, reachable []*nodeProcess) {
-	reachable = n.createNodes(chunk.Sum(data), 50, *currentBinary, firstOpenPort, "--founder")
-	firewalled := n.createNodes(chunk.Sum(data), 2, *currentBinary, firstFirewalledPort)
+	reachable = n.createNodes(chunk.Sum(data), 50, *currentBinary, publicHost, "--founder")
+	behindNAT := n.createNodes(chunk.Sum(data), 2, *currentBinary, privateHost)
 	for _, p := range reachable[:24] {
 		p.arguments = append(p.arguments, "--provider-limit=1")
 	}
 	n.foundNetwork(reachable[45:])
 	cid = n.putFile(*currentBinary, data)
-	if len(n.selectNodes(firewalled, hasChunks)) == 0 {
-		n.t.Fatal("no signer is behind the firewall")
+	if len(n.selectNodes(behindNAT, hasChunks)) == 0 {
+		n.t.Fatal("no signer is behind NAT")
 	}
 	return cid, reachable
 }
@@ -46,7 +46,7 @@ func TestProcessesHandOverSpilledRecords(t *testing.T) {
 		data := []byte("handed over")
 		cid, reachable := n.saveSpilledFile(data)
 		targets := n.selectNodes(reachable[24:45], hasRecords)
-		added := n.createNodes(chunk.Sum(data), 20, *currentBinary, firstOpenPort)
+		added := n.createNodes(chunk.Sum(data), 20, *currentBinary, publicHost)
 		n.startNodes(added...)
 		var drains errgroup.Group
 		for _, p := range targets {
@@ -65,10 +65,10 @@ func TestProcessesHandOverSpilledRecords(t *testing.T) {
 	})
 }
 
-// foundWithFirewalledHolder returns 5 reachable nodes, and one that only a provider record leads to.
-func (n *processNetwork) foundWithFirewalledHolder(binary string) (reachable []*nodeProcess, holder *nodeProcess) {
-	reachable = n.createNodes(chunk.Key{}, 5, binary, firstOpenPort, "--founder")
-	holder = n.createNodes(chunk.Key{}, 1, binary, firstFirewalledPort)[0]
+// foundWithNATHolder returns 5 reachable nodes, and one that only a provider record leads to.
+func (n *processNetwork) foundWithNATHolder(binary string) (reachable []*nodeProcess, holder *nodeProcess) {
+	reachable = n.createNodes(chunk.Key{}, 5, binary, publicHost, "--founder")
+	holder = n.createNodes(chunk.Key{}, 1, binary, privateHost)[0]
 	n.foundNetwork(reachable)
 	return reachable, holder
 }
@@ -84,8 +84,8 @@ func listHolders(nodes []*nodeProcess, data []byte) []*nodeProcess {
 
 func TestProcessesFindAReplicaAfterAnOldCopyOfItsDirectoryHasRun(t *testing.T) {
 	runProcessNetwork(t, func(n *processNetwork) {
-		reachable, holder := n.foundWithFirewalledHolder(*currentBinary)
-		oldCopy := &nodeProcess{binary: holder.binary, directory: holder.directory + "-copy", port: holder.port + 1}
+		reachable, holder := n.foundWithNATHolder(*currentBinary)
+		oldCopy := &nodeProcess{binary: holder.binary, directory: holder.directory + "-copy", host: holder.host, port: holder.port + 1}
 		n.nodes = append(n.nodes, oldCopy)
 		n.mustRun("cp", "-a", holder.directory, oldCopy.directory)
 		data := []byte("intact")
@@ -113,13 +113,14 @@ func TestProcessesUpgradeRollBackAndUpgradeAgain(t *testing.T) {
 		t.Skip("needs -legacy-lumen")
 	}
 	runProcessNetwork(t, func(n *processNetwork) {
-		reachable, holder := n.foundWithFirewalledHolder(*legacyBinary)
+		reachable, holder := n.foundWithNATHolder(*legacyBinary)
 		files := [][]byte{[]byte("before the upgrade"), []byte("after the upgrade"), []byte("after the rollback")}
 		cids := []string{n.putFile(*legacyBinary, files[0])}
 		isCaughtUp := func(status processStatus) bool { return status.CaughtUp }
 
 		// The holder is stopped, so its receipts can only come from the import.
 		upgradeNodes := func() {
+			time.Sleep(time.Second) // The last upload reaches every table.
 			n.stopNodes(holder)
 			n.restartNodes(*currentBinary, reachable...)
 			n.waitForStatus(reachable, 5*time.Second, "every record", func(status processStatus) bool { return status.RecordCount >= 5*len(cids) })
@@ -133,7 +134,6 @@ func TestProcessesUpgradeRollBackAndUpgradeAgain(t *testing.T) {
 		n.restartNodes(*legacyBinary, n.nodes...)
 		n.waitForStatus(reachable, 2*time.Minute, "republished records", func(status processStatus) bool { return status.CaughtUp && status.RecordCount >= 10 })
 		cids = append(cids, n.putFile(*legacyBinary, files[2]))
-		time.Sleep(time.Second)
 
 		upgradeNodes()
 		for index, data := range files {
@@ -147,10 +147,10 @@ func TestProcessesKeepALegacyHolderFindableAndRepairable(t *testing.T) {
 		t.Skip("needs -legacy-lumen")
 	}
 	runProcessNetwork(t, func(n *processNetwork) {
-		legacy, _ := n.foundWithFirewalledHolder(*legacyBinary)
+		legacy, _ := n.foundWithNATHolder(*legacyBinary)
 		data := []byte("on legacy holders")
 		cid := n.putFile(*legacyBinary, data)
-		current := n.createNodes(chunk.Key{}, 7, *currentBinary, firstOpenPort)
+		current := n.createNodes(chunk.Key{}, 7, *currentBinary, publicHost)
 		n.startNodes(current...)
 		n.waitForStatus(current, time.Minute, "copied records", func(status processStatus) bool { return status.RecordCount >= 5 })
 		n.addBootstrapPeers(current)

@@ -43,7 +43,7 @@ func TestMadeUpRecordsBlockNoWriteAndAreCollected(t *testing.T) {
 func (n *network) replaceTables() {
 	for _, replaced := range n.listTables(chunk.Key{}) {
 		n.updateBootstrapPeers(chunk.Key{})
-		n.WaitUntilReady(n.AddNode(n.makeOptions(node.Config{Quota: noChunkQuota, Repair: shortTimers})))
+		n.AddNode(n.makeOptions(node.Config{Quota: noChunkQuota, Repair: shortTimers}))
 		time.Sleep(30 * time.Second)
 		n.stopNodes(replaced)
 	}

@@ -69,7 +69,6 @@ func getSpareRate(load transport.Load) uint32 {
 	return uint32(min(max(load.UplinkRate-load.SendRate, load.UplinkRate/4), math.MaxUint32))
 }
 
-// describeNeighborhood never sets Owner, so a legacy reader cannot take an answer as a denial.
 func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {
 	return &wire.Peers{Wide: s.Endpoint.Table.Covers(identity.NodeID(key))}
 }

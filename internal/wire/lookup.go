@@ -16,13 +16,10 @@ type FindNode struct {
 	AlwaysOn bool `cbor:"4,keyasint,omitempty"`
 }
 
-// Peers answers FindNode, and a Get for a chunk that the sender does not have.
+// Peers answers FindNode, and a Get for a chunk that the sender does not have. Keys 2 and 3 are
+// reserved: a legacy reader counts an answer with key 2 as a denial.
 type Peers struct {
 	Contacts Contacts `cbor:"1,keyasint,omitempty"`
-	// Owner means that the sender has caught up on the key, so its list of replicas is definite.
-	Owner bool `cbor:"2,keyasint,omitempty"`
-	// MemberCount is the size of the sender's neighborhood, at most 20. It sets the quorums.
-	MemberCount uint8 `cbor:"3,keyasint,omitempty"`
 	// SpillBits, if set, says that records may be on any node that shares this many leading bits
 	// with the key.
 	SpillBits *uint8 `cbor:"4,keyasint,omitempty"`

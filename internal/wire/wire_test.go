@@ -24,7 +24,7 @@ func TestEncodingsAreStable(t *testing.T) {
 	zeros := "00000000000000000000000000000000000000000000000000000000000000"
 	for expected, message := range map[string]Message{
 		"a4015820" + "07" + zeros + "0202030104f5":                &Get{Key: chunk.Key{7}, FirstBlock: 2, BlockCount: 1, Hashes: true},
-		"a2015829" + "01" + zeros + "150304c00002010fa1" + "02f5": &Peers{Contacts: makeContacts()[:1], Owner: true},
+		"a2015829" + "01" + zeros + "150304c00002010fa1" + "05f5": &Peers{Contacts: makeContacts()[:1], Wide: true},
 		"a201010218fa": &Reject{Reason: ReasonFull, RetryAfterMs: 250},
 	} {
 		if actual := hex.EncodeToString(Encode(message).Header); actual != expected {
