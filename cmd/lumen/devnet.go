@@ -19,8 +19,6 @@ import (
 
 const (
 	nodeListFileName = "nodes.json"
-	// foundingFileName exists until the devnet has been ready once, so a failed first start can be repeated.
-	foundingFileName = "founding"
 	// devnetBootstrapCount leaves bootstrap peers after any 4 signers, twice over, are killed.
 	devnetBootstrapCount = 10
 	maxDevnetNodeCount   = 2000
@@ -72,9 +70,6 @@ func (cmd *devnetCommand) Run(ctx context.Context, c *console) error {
 	if err := cmd.waitUntilReady(ctx, nodes); err != nil {
 		return err
 	}
-	if err := disk.RemoveIfExists(disk.OS, filepath.Join(cmd.Directory, foundingFileName)); err != nil {
-		return err
-	}
 	list, err := json.MarshalIndent(nodes, "", "  ")
 	if err != nil {
 		return err
@@ -110,25 +105,10 @@ func (cmd *devnetCommand) loadOrCreateNetwork(path string) (*lumen.Network, erro
 	return network, nil
 }
 
-// markIfFounding reports whether the nodes start as founders. In an earlier devnet they must not,
-// because a node that is added to it has records to catch up on.
-func (cmd *devnetCommand) markIfFounding() (bool, error) {
-	markerPath := filepath.Join(cmd.Directory, foundingFileName)
-	if _, err := os.Stat(filepath.Join(cmd.Directory, "nodes")); errors.Is(err, fs.ErrNotExist) {
-		return true, os.WriteFile(markerPath, nil, 0o644)
-	}
-	_, err := os.Stat(markerPath)
-	return err == nil, nil
-}
-
 // startNodes also returns the nodes that it started before an error.
 func (cmd *devnetCommand) startNodes(ports []net.Listener) ([]*devnetNode, error) {
 	networkPath := filepath.Join(cmd.Directory, networkFileName)
 	network, err := cmd.loadOrCreateNetwork(networkPath)
-	if err != nil {
-		return nil, err
-	}
-	isFounding, err := cmd.markIfFounding()
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +134,7 @@ func (cmd *devnetCommand) startNodes(ports []net.Listener) ([]*devnetNode, error
 	for index, node := range nodes {
 		arguments := append([]string{
 			"node", "--network", networkPath, "--data-dir", node.DataDirectory, "--listen", node.Address,
-			"--config", os.DevNull, "--no-port-mapping", fmt.Sprintf("--founder=%t", isFounding),
+			"--config", os.DevNull, "--no-port-mapping", "--founder",
 			"--state-dir", filepath.Join(cmd.Directory, "state"), "--recreate",
 			"--protocol-version", fmt.Sprint(cmd.ProtocolVersions[index%len(cmd.ProtocolVersions)]),
 		}, cmd.NodeArguments...)

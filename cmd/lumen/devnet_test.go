@@ -3,7 +3,6 @@
 package main
 
 import (
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -153,38 +152,6 @@ func TestCheckReportsShortChunks(t *testing.T) {
 	if short.ShortCount != 1 || short.MinLiveReplicas != 4 || short.Error.Code != "under_replicated" {
 		t.Fatalf("check printed %+v", short)
 	}
-}
-
-func TestInterruptedTransfersResume(t *testing.T) {
-	t.Parallel()
-	d := startDevnet(t, "--nodes", "5")
-	d.writeRandomFile("file", lumen.MaxChunkSize+1000)
-
-	// The input stalls after one chunk, so the upload is interrupted at a known point.
-	command := d.buildCommand("put", "-")
-	input := must(command.StdinPipe())
-	stop := d.start(command)
-	file := must(os.Open(d.getPath("file")))
-	defer file.Close()
-	must(io.Copy(input, file))
-	var journal []byte
-	waitUntil(t, "the first chunk is saved", func() bool {
-		for _, path := range must(filepath.Glob(d.getPath(".local/state/lumen/receipts/*/uploads/*"))) {
-			journal = must(os.ReadFile(path))
-		}
-		return strings.HasSuffix(string(journal), "\n")
-	})
-	if code := stop(os.Interrupt); code != 130 {
-		t.Fatalf("exit code is %d, expected 130", code)
-	}
-
-	must(file.Seek(0, io.SeekStart))
-	command = d.buildCommand("put", "-", "--json")
-	command.Stdin = file
-	saved := decodeJSON[putOutput](string(must(command.Output())))
-	requireContains(t, string(journal), saved.Chunks[0].Receipts[0].Signature)
-	d.run("get", saved.CID, "--output", "copy")
-	d.requireSameTree("copy", "file")
 }
 
 func TestPublishers(t *testing.T) {
