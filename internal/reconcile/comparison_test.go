@@ -86,12 +86,12 @@ func createReplica(t testing.TB, groups []provider.Group) *Replica {
 	t.Cleanup(func() { _ = table.Close() })
 	_, err = table.Merge(groups)
 	requireSuccess(t, err)
-	return &Replica{Table: table, Authorizer: identity.NewAuthorizer(testNetwork), Network: testNetwork.ID}
+	return &Replica{Table: table, Authorizer: identity.NewAuthorizer(testNetwork), Network: testNetwork.ID, IsUnreachable: func(provider.HolderTag) bool { return false }}
 }
 
 func pullRecords(local *Replica, peer Peer, region keyspace.Set, absent AbsentSet) error {
 	comparison := Comparison{
-		Peer: peer, Local: NewTableScanner(local.Table, absent), Absent: absent, Direction: FromPeer,
+		Peer: peer, Local: local.NewScanner(absent, 1), Absent: absent, Direction: FromPeer,
 		OnDifference: func(ranges keyspace.Set) error {
 			return peer.ListGroups(context.Background(), ranges, nil, func(groups []provider.Group) error {
 				_, _, err := local.MergeGroups(groups)
@@ -164,6 +164,16 @@ func TestReceiptsOfAReplacedHolderCauseNoTraffic(t *testing.T) {
 	measurePull(t, local, remote, everything, absent)
 	if len(local.Table.Find(makeKey(200)).Holders) != 1 {
 		t.Error("the only receipt of a key was not copied")
+	}
+}
+
+func TestUnauthorizedKeysOfUnreachableHoldersAreNotCopied(t *testing.T) {
+	local := createReplica(t, nil)
+	remote := createReplica(t, slices.Concat(signGroups(testHolder, makeKey, 0, 50), signGroups(identity.NewKeyPair([32]byte{2}), makeKey, 50, 53)))
+	remote.IsUnreachable = func(holder provider.HolderTag) bool { return holder == provider.GetHolderTag(testHolder.Public()) }
+	requireSuccess(t, pullRecords(local, Peer{Caller: &directCaller{replica: remote}, IsCopying: true}, everything, nil))
+	if count := local.Table.CountRecords(); count != 3 {
+		t.Errorf("%d records were copied, expected the 3 of the reachable holder", count)
 	}
 }
 

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/provider"
@@ -15,6 +16,17 @@ type Replica struct {
 	Table      *provider.Table
 	Authorizer *identity.Authorizer
 	Network    identity.NetworkID
+	// IsUnreachable reports whether this node's latest attempt to reach a holder has failed.
+	IsUnreachable func(provider.HolderTag) bool
+}
+
+// IsOffered reports whether other tables may copy entry. Made-up records would otherwise outlive their
+// signer, by moving to each new node before the older ones drop them.
+func (r *Replica) IsOffered(entry *provider.IndexEntry) bool {
+	if len(entry.Holders) > 0 && r.Table.IsAuthorized(entry.Publisher) {
+		return true
+	}
+	return slices.ContainsFunc(entry.Holders, func(holder provider.HolderTag) bool { return !r.IsUnreachable(holder) })
 }
 
 // MergeGroups verifies and stores what is new in groups. It returns how many of them changed the table,

@@ -72,7 +72,7 @@ func (r *Replica) answerSummarize(request *wire.Summarize) (transport.Message, e
 	if partCount := len(request.Ranges) * max(1, int(request.PartCount)); partCount > wire.MaxSummaryParts {
 		return rejectInvalid("%d parts exceed the limit of %d", partCount, wire.MaxSummaryParts)
 	}
-	scanner := NewTableScanner(r.Table, newAbsentSet(request.Absent))
+	scanner := r.NewScanner(newAbsentSet(request.Absent), 1)
 	if request.Holder != nil {
 		scanner = newHolderScanner(r.Table, *request.Holder, request.Format)
 	}
@@ -124,7 +124,7 @@ func (r *Replica) selectKeys(request *wire.ListRecords) (keys []chunk.Key, err e
 	err = r.Table.Scan(region, func(entry *provider.IndexEntry) bool {
 		isAfter := request.After == nil || bytes.Compare(entry.Key[:], request.After[:]) > 0
 		mayMatch := request.Holder == nil || entry.WithdrawalCount > 0 || slices.Contains(entry.Holders, provider.GetHolderTag(*request.Holder))
-		if isAfter && mayMatch {
+		if isAfter && mayMatch && (!request.Copy || r.IsOffered(entry)) {
 			keys = append(keys, entry.Key)
 		}
 		return len(keys) < maxListedKeys

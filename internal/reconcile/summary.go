@@ -73,13 +73,13 @@ func (a AbsentSet) FilterGroup(group provider.Group) provider.Group {
 	return group
 }
 
-// NewTableScanner scans the keys of table that have a receipt. A key's digest covers its holders and not
-// their epochs, because any receipt of a holder serves a reader equally well.
-func NewTableScanner(table *provider.Table, absent AbsentSet) Scanner {
+// NewScanner scans the offered keys that have at least minHolderCount holders. A key's digest covers its
+// holders and not their epochs, because any receipt of a holder serves a reader equally well.
+func (r *Replica) NewScanner(absent AbsentSet, minHolderCount int) Scanner {
 	return func(region keyspace.Set, visit func(chunk.Key, Digest) bool) error {
 		var buffer []byte
-		return table.Scan(region, func(entry *provider.IndexEntry) bool {
-			if len(entry.Holders) == 0 {
+		return r.Table.Scan(region, func(entry *provider.IndexEntry) bool {
+			if len(entry.Holders) < minHolderCount || !r.IsOffered(entry) {
 				return true
 			}
 			buffer = append(buffer[:0], entry.Key[:]...)

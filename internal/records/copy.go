@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/reconcile"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -151,13 +152,20 @@ func (s *Service) compareWithNeighbor(ctx context.Context, meter *trafficMeter) 
 
 // pullRecords merges the records that source has in region.
 func (s *Service) pullRecords(ctx context.Context, meter *trafficMeter, source *neighbor, region keyspace.Set) error {
-	if source.Empty || s.Table.GetStatus().IsFull {
+	if s.Table.GetStatus().IsFull {
 		return nil
 	}
+	minHolderCount := 1
+	if source.IsLegacy { // Only key counts are compared, so a key that lacks holders must count as missing.
+		minHolderCount = placement.ReplicaCount
+	} else if source.Empty {
+		return nil
+	}
+	source.IsCopying = true
 	return meter.runExchange(ctx, source, func(x *exchange) error {
 		absent := s.listAbsentHolders(true)
 		comparison := reconcile.Comparison{
-			Peer: x.Peer, Local: reconcile.NewTableScanner(s.Table, absent), Absent: absent, Direction: reconcile.FromPeer,
+			Peer: x.Peer, Local: s.replica.NewScanner(absent, minHolderCount), Absent: absent, Direction: reconcile.FromPeer,
 			OnDifference: func(ranges keyspace.Set) error {
 				if s.Table.GetStatus().IsFull {
 					return nil

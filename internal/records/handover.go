@@ -50,7 +50,7 @@ func (s *Service) publishDistantRecords(ctx context.Context, meter *trafficMeter
 	p := s.newTablePublication(meter)
 	err := p.publishRegion(ctx, distant)
 	if err == nil {
-		err = pruneRecords(s.Table, published, p.replaced)
+		err = s.pruneRecords(published, p.replaced)
 	}
 	if err != nil {
 		s.Logger.Debug("cannot pass on provider records", "error", err)
@@ -59,13 +59,15 @@ func (s *Service) publishDistantRecords(ctx context.Context, meter *trafficMeter
 }
 
 // pruneRecords deletes the receipts in region that published has. Later ones have not been passed on.
-func pruneRecords(table *provider.Table, published *provider.Index, region keyspace.Set) error {
+func (s *Service) pruneRecords(published *provider.Index, region keyspace.Set) error {
 	var keys []chunk.Key
 	scanErr := published.Scan(region, func(entry *provider.IndexEntry) bool {
-		keys = append(keys, entry.Key)
+		if s.replica.IsOffered(entry) {
+			keys = append(keys, entry.Key)
+		}
 		return true
 	})
-	return errors.Join(scanErr, table.Remove(keys, func(record provider.Record) bool {
+	return errors.Join(scanErr, s.Table.Remove(keys, func(record provider.Record) bool {
 		return record.IsWithdrawal || slices.Contains(published.FindHolders(record.Key), record.Signer)
 	}))
 }
@@ -75,7 +77,7 @@ func pruneRecords(table *provider.Table, published *provider.Index, region keysp
 func (s *Service) countVitalKeys(region keyspace.Set) (count int) {
 	// The records of an unreadable file cannot be handed over, and other tables have them too.
 	_ = s.Table.Scan(region, func(entry *provider.IndexEntry) bool {
-		if len(entry.Holders) >= placement.ReplicaCount || len(entry.Holders) > 0 && s.Table.IsAuthorized(entry.Publisher) {
+		if s.replica.IsOffered(entry) && (len(entry.Holders) >= placement.ReplicaCount || s.Table.IsAuthorized(entry.Publisher)) {
 			count++
 		}
 		return true
@@ -146,7 +148,7 @@ func (t tableSource) findAnyKey(region keyspace.Set) (key chunk.Key, isFound boo
 	// An unreadable file fails the comparison of any key that is found.
 	_ = t.Table.Scan(region, func(entry *provider.IndexEntry) bool {
 		key = entry.Key
-		isFound = len(entry.Holders) > 0
+		isFound = t.replica.IsOffered(entry)
 		return !isFound
 	})
 	return key, isFound
@@ -154,7 +156,7 @@ func (t tableSource) findAnyKey(region keyspace.Set) (key chunk.Key, isFound boo
 
 func (t tableSource) updateTable(x *exchange, share, needed keyspace.Set) (lacking []chunk.Key, err error) {
 	comparison := reconcile.Comparison{
-		Peer: x.Peer, Local: reconcile.NewTableScanner(t.Table, t.absent), Absent: t.absent, Direction: reconcile.ToPeer,
+		Peer: x.Peer, Local: t.replica.NewScanner(t.absent, 1), Absent: t.absent, Direction: reconcile.ToPeer,
 		OnDifference: func(ranges keyspace.Set) error {
 			missing, err := t.findMissingKeys(x, ranges)
 			if err != nil {
@@ -198,9 +200,10 @@ func (t tableSource) findMissingKeys(x *exchange, ranges keyspace.Set) (missing 
 	}
 	err = t.Table.Scan(ranges, func(entry *provider.IndexEntry) bool {
 		known := holders[entry.Key]
-		if slices.ContainsFunc(entry.Holders, func(holder provider.HolderTag) bool {
+		isMissing := func(holder provider.HolderTag) bool {
 			return !slices.Contains(known, holder) && (!t.absent[holder] || len(known) < placement.ReplicaCount)
-		}) {
+		}
+		if slices.ContainsFunc(entry.Holders, isMissing) && t.replica.IsOffered(entry) {
 			missing = append(missing, entry.Key)
 		}
 		return true

@@ -68,6 +68,10 @@ func New(config Config) *Service {
 		absent:  make(map[provider.HolderTag]absentHolder),
 		replica: &reconcile.Replica{Table: config.Table, Authorizer: config.Authorizer, Network: config.Endpoint.Self.Network},
 	}
+	s.replica.IsUnreachable = func(holder provider.HolderTag) bool {
+		absence, _ := s.GetAbsence(holder)
+		return absence > 0
+	}
 	s.replica.Register(s.Endpoint)
 	rpc.Handle(s.Endpoint, s.handleNeighbor)
 	s.setLeaving(s.Store.IsDrained())

@@ -77,6 +77,8 @@ type ListRecords struct {
 	Format uint8      `cbor:"5,keyasint,omitempty"`
 	// SizeTag, if set, selects the keys with a receipt whose size is below chunk.MaxSize, and equal to it modulo 256.
 	SizeTag *uint8 `cbor:"6,keyasint,omitempty"`
+	// Copy leaves out the keys without a current authorization of which the receiver can reach no holder.
+	Copy bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Records answers ListRecords, with groups of records as its body, and PushRecords.

@@ -25,7 +25,7 @@ func TestFilledNetworkServesItsChunks(t *testing.T) {
 		machines := []map[int]string{{}, {}}
 		for id := range nodeCount {
 			spec := trace.Node{ID: id, Role: trace.RoleStorage}
-			options := nodetest.Options{Config: node.Config{DataDirectory: t.TempDir(), Founder: true, Controls: node.Controls{FoundWithData: true}}}
+			options := nodetest.Options{Config: node.Config{DataDirectory: t.TempDir(), Founder: true}}
 			if id >= nodeCount-natCount {
 				spec.NAT.Type, options.NAT = trace.NATStrict, netem.NATStrict
 			}
