@@ -57,11 +57,11 @@ func (s *Service) probeBootstrapPeers(ctx context.Context) {
 	}
 }
 
-// probeSilent pings one unresponsive node. If it is back, a partition may have healed, so it is asked
+// probeUnresponsive pings one unresponsive node. If it is back, a partition may have healed, so it is asked
 // for neighbors, and the probing doubles for as long as over a quarter of the probes succeed.
-func (s *Service) probeSilent(ctx context.Context) {
+func (s *Service) probeUnresponsive(ctx context.Context) {
 	for count := 1; count <= maxProbeBatchSize; count *= 2 {
-		targets := s.Endpoint.Table.SampleContacts(count, isSilent)
+		targets := s.Endpoint.Table.SampleContacts(count, isUnresponsive)
 		if 4*s.pingAll(ctx, targets) <= len(targets) {
 			return
 		}
@@ -71,4 +71,4 @@ func (s *Service) probeSilent(ctx context.Context) {
 	}
 }
 
-func isSilent(peer routing.Peer) bool { return !peer.IsLive() }
+func isUnresponsive(peer routing.Peer) bool { return !peer.IsLive() }

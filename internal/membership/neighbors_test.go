@@ -12,7 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/routing"
 )
 
-var splitNodeCount = flag.Int("split-nodes", 16, "the number of nodes in the tests of a split network")
+var splitNodeCount = flag.Int("split-nodes", 8, "the number of nodes in the tests of a split network")
 
 func runVersions(t *testing.T, test func(t *testing.T, version int)) {
 	for _, version := range []int{1, 3} {

@@ -59,7 +59,7 @@ func (s *Service) refreshOnce(ctx context.Context) (isAdded bool) {
 	return false
 }
 
-// callWithRefreshTimeout waits only refreshTimeout. The call runs on, so that the table learns of silence.
+// callWithRefreshTimeout waits only refreshTimeout. The call runs on, so that the table learns of a timeout.
 func (s *Service) callWithRefreshTimeout(ctx context.Context, target wire.Contact, request, reply wire.Message) error {
 	done := make(chan error, 1)
 	s.workers.Go(func() { done <- s.Endpoint.Call(ctx, target, request, reply) })

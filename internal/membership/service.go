@@ -31,8 +31,8 @@ const (
 	clientCheckInterval = 30 * time.Second
 	// rejoinInterval is how often a node that sees nothing wrong joins again anyway.
 	rejoinInterval = 10 * time.Minute
-	// One check in silentProbeRatio also probes a silent node.
-	silentProbeRatio = 4
+	// One check in unresponsiveProbeRatio also probes an unresponsive node.
+	unresponsiveProbeRatio = 4
 	// pruneCheckCount is the number of checks between two passes over the table.
 	pruneCheckCount = 12
 	// A client's first download must not compete with table maintenance, and most clients exit
@@ -161,7 +161,7 @@ func (s *Service) join(ctx context.Context) bool {
 	s.inspectInterfaces()
 	candidates := s.Endpoint.Table.SampleContacts(4, routing.Peer.IsLive)
 	candidates = append(candidates, s.Finder.SampleBootstrapPeers(math.MaxInt)...)
-	helper, pong := s.pingFirst(ctx, append(candidates, s.Endpoint.Table.SampleContacts(16, isSilent)...))
+	helper, pong := s.pingFirst(ctx, append(candidates, s.Endpoint.Table.SampleContacts(16, isUnresponsive)...))
 	if pong == nil {
 		return false
 	}
@@ -207,16 +207,16 @@ func (s *Service) watch(ctx context.Context) {
 			return
 		case <-time.After(time.Until(dueAt)):
 		}
-		// A late timer means that the process was paused, and its neighbors have given it up.
+		// A late timer means that the process was paused, and its neighbors have marked it unresponsive.
 		if time.Since(dueAt) > 2*time.Second || !s.checkContact(ctx) {
 			return
 		}
 		if record, _ := s.Endpoint.Self.GetRecord(); record.Sequence != s.announcedSequence && s.isStorageNode() {
 			s.announceRecord(ctx, s.sampleNeighbors(s.getJoinWidth()))
 		}
-		// Churn alone leaves a part of the table silent. A third suggests a partition.
-		if s.Random.IntN(silentProbeRatio) == 0 || 3*table.CountLive() < 2*table.CountEntries() {
-			s.workers.Go(func() { s.probeSilent(ctx) })
+		// Churn alone leaves a part of the table unresponsive. A third suggests a partition.
+		if s.Random.IntN(unresponsiveProbeRatio) == 0 || 3*table.CountLive() < 2*table.CountEntries() {
+			s.workers.Go(func() { s.probeUnresponsive(ctx) })
 		}
 		if checkCount%pruneCheckCount == 0 {
 			table.Prune()

@@ -31,7 +31,7 @@ const (
 	partnerOverlap = 45 * time.Second
 	// maxCatchUp is the longest gap that is closed by changes and not by a whole table.
 	maxCatchUp = routing.MaxChangeAge - partnerOverlap
-	// minBulkInterval limits how often a table that stays short is fetched whole.
+	// minBulkInterval limits how often a table that lacks nodes is fetched whole.
 	minBulkInterval = 20 * time.Second
 	syncTimeout     = time.Minute
 	// maxSyncBytes bounds the answers in memory: a few whole tables, or many sets of changes.
@@ -141,7 +141,7 @@ func (s *tableSync) countPartners() int {
 func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 	table := s.service.Endpoint.Table
 	var syncedAt time.Time
-	var shortage shortageTimer
+	var deficit deficitTimer
 	interval := clientSyncInterval
 	if s.service.isStorageNode() {
 		interval = syncInterval
@@ -174,7 +174,7 @@ func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 				break
 			}
 			syncedAt, request = time.Now(), wire.SyncTable{Cursor: reply.Cursor}
-			if shortage.isLasting(table.CountLive(), int(reply.LiveCount), syncedAt) {
+			if deficit.isPersistent(table.CountLive(), int(reply.LiveCount), syncedAt) {
 				_ = s.fetchWholeTable(ctx) // The next round tries again.
 			}
 			rpc.Sleep(ctx, interval)
@@ -183,11 +183,11 @@ func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 	}
 }
 
-// shortageTimer tells a table that lacks nodes from one that is only ahead of, or behind, its
+// deficitTimer tells a table that lacks nodes from one that is only ahead of, or behind, its
 // partner's. After a mass failure or join, all nodes would otherwise fetch whole tables at once.
-type shortageTimer struct{ startTime time.Time }
+type deficitTimer struct{ startTime time.Time }
 
-func (t *shortageTimer) isLasting(liveCount, partnerLiveCount int, now time.Time) bool {
+func (t *deficitTimer) isPersistent(liveCount, partnerLiveCount int, now time.Time) bool {
 	if partnerLiveCount <= liveCount+liveCount/20+5 {
 		t.startTime = time.Time{}
 		return false

@@ -60,7 +60,7 @@ func TestQueuedTableChangesAreBounded(t *testing.T) {
 	})
 }
 
-func TestPullLeavesOutKnownRecordsAndCarriesSilence(t *testing.T) {
+func TestPullLeavesOutKnownRecordsAndCarriesDepartures(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		links := netem.NewTestNetwork(t)
 		server, contact := startEndpoint(t, links)
@@ -88,8 +88,8 @@ func TestPullLeavesOutKnownRecordsAndCarriesSilence(t *testing.T) {
 	})
 }
 
-func TestOnlyLastingShortageFetchesWholeTable(t *testing.T) {
-	var timer shortageTimer
+func TestOnlyPersistentDeficitFetchesWholeTable(t *testing.T) {
+	var timer deficitTimer
 	startTime := time.Now()
 	for _, step := range []struct {
 		elapsed   time.Duration
@@ -99,8 +99,8 @@ func TestOnlyLastingShortageFetchesWholeTable(t *testing.T) {
 		{0, 800, false}, {partnerOverlap / 2, 990, false}, {partnerOverlap, 800, false},
 		{2*partnerOverlap + time.Second, 800, true}, {3 * partnerOverlap, 1000, false}, {3 * partnerOverlap, 400, true},
 	} {
-		if actual := timer.isLasting(step.liveCount, 1000, startTime.Add(step.elapsed)); actual != step.expected {
-			t.Errorf("isLasting = %t with %d of 1000 nodes after %v", actual, step.liveCount, step.elapsed)
+		if actual := timer.isPersistent(step.liveCount, 1000, startTime.Add(step.elapsed)); actual != step.expected {
+			t.Errorf("isPersistent = %t with %d of 1000 nodes after %v", actual, step.liveCount, step.elapsed)
 		}
 	}
 }

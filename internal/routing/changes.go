@@ -16,7 +16,7 @@ const (
 	WideBucketWidth = maxEntries
 	// MaxChangeAge is how far back ListChanges reaches.
 	MaxChangeAge = 6 * time.Minute
-	// directEvidenceLifetime is how long a direct contact outweighs a report of silence.
+	// directEvidenceLifetime is how long a direct contact outweighs a report that the node is unresponsive.
 	directEvidenceLifetime = 10 * time.Second
 )
 
@@ -43,7 +43,7 @@ func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
 	for index := range t.entries {
 		switch e := &t.entries[index]; {
 		case e.changedAt <= after:
-		case e.isReportedSilent:
+		case e.isReportedUnresponsive:
 			changes.Silent = append(changes.Silent, wire.SilentNode{Position: keyspace.GetPosition(e.id), Sequence: e.sequence})
 		case e.signed != nil:
 			changes.Records = append(changes.Records, e.signed)
@@ -84,7 +84,7 @@ func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, 
 	}
 }
 
-// MergeSilent applies another node's report that a node is silent.
+// MergeSilent applies another node's report that a node is unresponsive.
 func (t *Table) MergeSilent(report wire.SilentNode) {
 	now := t.getNow()
 	t.mu.Lock()
@@ -94,8 +94,8 @@ func (t *Table) MergeSilent(report wire.SilentNode) {
 		return
 	}
 	e := &t.entries[index]
-	if e.isReportedSilent || e.sequence > report.Sequence || e.isLive() && now-e.heardAt < directEvidenceLifetime {
+	if e.isReportedUnresponsive || e.sequence > report.Sequence || e.isLive() && now-e.lastSeenAt < directEvidenceLifetime {
 		return
 	}
-	e.isReportedSilent, e.changedAt, e.silentAt = true, now, now
+	e.isReportedUnresponsive, e.changedAt, e.unresponsiveAt = true, now, now
 }

@@ -29,8 +29,8 @@ type entry struct {
 	uplinkRate         uint32
 	version, weight    uint8
 	isAlwaysOn         bool
-	// isReportedSilent lasts until a later record arrives, whatever this node hears directly.
-	isReportedSilent bool
+	// isReportedUnresponsive lasts until a later record arrives, despite any direct contact.
+	isReportedUnresponsive bool
 	// isAuthentic is set if sequence came from the node itself, or from a verified record.
 	isAuthentic bool
 
@@ -38,10 +38,10 @@ type entry struct {
 	sequence uint64
 	signed   identity.SignedRecord
 	// roundTrip is the smoothed RTT, or 0 if the node has never been contacted.
-	roundTrip time.Duration
-	heardAt   instant // Last direct contact.
-	silentAt  instant // 0 while the node is presumed alive.
-	// changedAt is when there was last a change to pass on: a record, or isReportedSilent.
+	roundTrip      time.Duration
+	lastSeenAt     instant // Last direct contact.
+	unresponsiveAt instant // 0 while the node is presumed alive.
+	// changedAt is when there was last a change to pass on: a record, or isReportedUnresponsive.
 	changedAt instant
 }
 
@@ -61,15 +61,15 @@ func (e *entry) setAlive(contact wire.Contact, alternate netip.AddrPort) {
 	e.weight = contact.Weight
 	e.isAlwaysOn = contact.AlwaysOn
 	e.uplinkRate = contact.UplinkRate
-	e.silentAt = 0
+	e.unresponsiveAt = 0
 }
 
 // setRecord requires an authentic record.
 func (e *entry) setRecord(signed identity.SignedRecord, sequence uint64, now instant) {
 	if sequence != e.sequence {
-		e.changedAt, e.isReportedSilent = now, false
+		e.changedAt, e.isReportedUnresponsive = now, false
 	}
 	e.signed, e.sequence, e.isAuthentic = signed, sequence, true
 }
 
-func (e *entry) isLive() bool { return e.silentAt == 0 }
+func (e *entry) isLive() bool { return e.unresponsiveAt == 0 }

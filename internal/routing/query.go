@@ -15,7 +15,7 @@ type Peer struct {
 	// RoundTrip is 0, and HeardAt is the zero time, if the node has never been contacted.
 	RoundTrip time.Duration
 	HeardAt   time.Time
-	// SilentAt is when the node was first found silent, or the zero time if it is presumed alive.
+	// SilentAt is when the node was first found unresponsive, or the zero time if it is presumed alive.
 	SilentAt time.Time
 
 	isAuthentic bool
@@ -27,7 +27,7 @@ func (p Peer) IsLive() bool { return p.SilentAt.IsZero() }
 func (t *Table) describeEntry(e *entry) Peer {
 	return Peer{
 		Contact: e.getContact(), Sequence: e.sequence,
-		RoundTrip: e.roundTrip, HeardAt: t.toTime(e.heardAt), SilentAt: t.toTime(e.silentAt), isAuthentic: e.isAuthentic,
+		RoundTrip: e.roundTrip, HeardAt: t.toTime(e.lastSeenAt), SilentAt: t.toTime(e.unresponsiveAt), isAuthentic: e.isAuthentic,
 	}
 }
 
@@ -41,7 +41,7 @@ func (t *Table) Find(id identity.NodeID) (Peer, bool) {
 	return Peer{}, false
 }
 
-// IsSilentAt reports whether the node is known to be silent at address.
+// IsSilentAt reports whether the node is known to be unresponsive at address.
 func (t *Table) IsSilentAt(id identity.NodeID, address netip.AddrPort) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -131,7 +131,7 @@ func (t *Table) CountLive() int {
 	return count
 }
 
-// CountEntries returns the number of nodes, silent ones included.
+// CountEntries returns the number of nodes, unresponsive ones included.
 func (t *Table) CountEntries() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -153,7 +153,7 @@ func (t *Table) EstimateRoundTrip(id identity.NodeID) time.Duration {
 func (t *Table) FindSuperseding(id identity.NodeID, sequence uint64) identity.SignedRecord {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if _, e := t.findLocked(id); e != nil && (e.sequence > sequence || e.sequence == sequence && e.isReportedSilent) {
+	if _, e := t.findLocked(id); e != nil && (e.sequence > sequence || e.sequence == sequence && e.isReportedUnresponsive) {
 		return e.signed
 	}
 	return nil

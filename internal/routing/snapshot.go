@@ -16,7 +16,7 @@ func (t *Table) GetSnapshot(includesAlternates bool) (pages []wire.SnapshotPage)
 		page := wire.SnapshotPage{Contacts: make(wire.Contacts, 0, len(entries)), Sequences: make([]uint64, 0, len(entries))}
 		alternates := make([]netip.AddrPort, 0, wire.MaxContacts)
 		for index := range entries {
-			if e := &entries[index]; e.isLive() && !e.isReportedSilent {
+			if e := &entries[index]; e.isLive() && !e.isReportedUnresponsive {
 				page.Contacts = append(page.Contacts, e.getContact())
 				page.Sequences = append(page.Sequences, e.sequence)
 				alternates = append(alternates, e.alternate.unpack())
@@ -69,7 +69,7 @@ func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Cont
 			t.bucketSizes[bucket]++
 		case e != nil && node.sequence > e.sequence && (!e.isLive() || e.getAddress() == node.contact.Address):
 			e.setAlive(*node.contact, node.alternate)
-			e.sequence, e.signed, e.isAuthentic, e.isReportedSilent = node.sequence, nil, false, false
+			e.sequence, e.signed, e.isAuthentic, e.isReportedUnresponsive = node.sequence, nil, false, false
 		}
 	}
 	// One sort replaces thousands of insertions, each of which would move half of the table.

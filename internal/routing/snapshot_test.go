@@ -24,7 +24,7 @@ func makeSnapshot(t *testing.T, records ...identity.Record) []wire.SnapshotPage 
 	return received.Snapshot
 }
 
-func TestSnapshotIsCompleteAndIsNotNews(t *testing.T) {
+func TestSnapshotIsCompleteAndIsNotAChange(t *testing.T) {
 	records, table := makeRecords(1000), NewTable(identity.NodeID{}, WideBucketWidth)
 	pages := makeSnapshot(t, records...)
 	table.MergeSnapshot(append(pages, pages...), acceptAll)
@@ -73,7 +73,7 @@ func TestPruneKeepsOnlyNeighborsRecords(t *testing.T) {
 		near := table.FindClosest(Query{Count: NeighborhoodSize})[NeighborhoodSize-1].ID
 		far := table.FindClosest(Query{Target: identity.NodeID{0xff}, Count: 1})[0].ID
 		if table.Prune(); table.FindSuperseding(far, 0) == nil {
-			t.Error("a record was freed while it was news")
+			t.Error("a record was freed while ListChanges returned it")
 		}
 		time.Sleep(MaxChangeAge + time.Second)
 		if table.Prune(); table.FindSuperseding(far, 0) != nil || table.FindSuperseding(near, 0) == nil {

@@ -40,7 +40,7 @@ type Table struct {
 	entries          []entry // Sorted by ID. A pointer to one is valid until the next insertion or removal.
 	bucketSizes      [idBits]int32
 	typicalRoundTrip time.Duration
-	heardAt          instant // Last direct contact with any node.
+	lastSeenAt       instant // Last direct contact with any node.
 	isSynced         bool
 	random           *rand.Rand
 }
@@ -74,7 +74,7 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 	alternate, _ := t.selectAddress(&contact, record.Alternate)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.heardAt = now
+	t.lastSeenAt = now
 	_, e := t.findLocked(contact.ID)
 	if e == nil {
 		if e = t.insertLocked(contact); e == nil {
@@ -85,7 +85,7 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 		t.typicalRoundTrip += (roundTrip - t.typicalRoundTrip) / 8
 	}
 	e.setAlive(contact, alternate)
-	e.heardAt = now
+	e.lastSeenAt = now
 	if roundTrip > 0 {
 		e.roundTrip = roundTrip
 	}
@@ -102,11 +102,11 @@ func (t *Table) ReportSilent(id identity.NodeID) {
 	if e == nil || !e.isLive() {
 		return
 	}
-	e.silentAt = t.getNow()
-	// Only neighbors pass silence on, and only while their own link works: one node's outage must
+	e.unresponsiveAt = t.getNow()
+	// Only neighbors pass a timeout on, and only while their own link works: one node's outage must
 	// not make the whole network avoid its peers.
-	if !e.isReportedSilent && e.silentAt-t.heardAt < 3*time.Second && t.isNeighborLocked(id) {
-		e.isReportedSilent, e.changedAt = true, e.silentAt
+	if !e.isReportedUnresponsive && e.unresponsiveAt-t.lastSeenAt < 3*time.Second && t.isNeighborLocked(id) {
+		e.isReportedUnresponsive, e.changedAt = true, e.unresponsiveAt
 	}
 }
 
@@ -140,7 +140,7 @@ func (t *Table) Prune() {
 	isExpired := make(map[identity.NodeID]bool)
 	liveCount, keptCount := 0, 0
 	walkByDistance(t.entries, &t.self, 0, func(e *entry) bool {
-		switch age := now - e.silentAt; {
+		switch age := now - e.unresponsiveAt; {
 		case e.isLive():
 			liveCount++
 		case age <= unresponsiveTTL:
@@ -179,7 +179,7 @@ func (t *Table) hasRoomLocked(bucket, entryCount int) bool {
 	return size < width || size < nearBucketWidth && t.isNearLocked(bucket)
 }
 
-// findRoomLocked reports whether id fits its bucket, and which silent entry must leave for it.
+// findRoomLocked reports whether id fits its bucket, and which unresponsive entry must leave for it.
 // Live entries are never displaced: long-lived nodes are the likeliest to stay.
 func (t *Table) findRoomLocked(id identity.NodeID) (hasRoom bool, evicted *entry) {
 	bucket := CountCommonBits(t.self, id)

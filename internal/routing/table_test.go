@@ -48,7 +48,7 @@ func TestFindClosestMatchesSort(t *testing.T) {
 	}
 }
 
-func TestFullBucketReplacesOnlySilentNodes(t *testing.T) {
+func TestFullBucketReplacesOnlyUnresponsiveNodes(t *testing.T) {
 	self, records := identity.NodeID{}, makeRecords(2000)
 	table := NewTable(self, NeighborhoodSize)
 	// The neighborhood comes first: until it is known, far buckets may hold neighbors.
@@ -63,9 +63,9 @@ func TestFullBucketReplacesOnlySilentNodes(t *testing.T) {
 	newcomer := records[len(records)-1]
 	table.ReportSilent(farthest[0].ID)
 	table.ReportAlive(newcomer, nil, 0)
-	_, hasSilent := table.Find(farthest[0].ID)
-	if _, hasNewcomer := table.Find(newcomer.Key.ID()); hasSilent || !hasNewcomer {
-		t.Errorf("table has the silent node: %t, and the newcomer: %t; expected only the newcomer", hasSilent, hasNewcomer)
+	_, hasUnresponsive := table.Find(farthest[0].ID)
+	if _, hasNewcomer := table.Find(newcomer.Key.ID()); hasUnresponsive || !hasNewcomer {
+		t.Errorf("table has the unresponsive node: %t, and the newcomer: %t; expected only the newcomer", hasUnresponsive, hasNewcomer)
 	}
 }
 

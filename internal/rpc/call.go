@@ -67,7 +67,7 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 		if err == nil {
 			e.reportAlive(response.Session)
 		} else if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, ErrWrongIdentity) {
-			// Silence at an address that somebody else supplied says nothing about the entry.
+			// A timeout at an address that somebody else supplied says nothing about the entry.
 			if known, _ := e.Table.Find(nextHop.ID); known.Address == nextHop.Address && known.HeardAt.Before(startTime.Add(time.Second)) {
 				e.Table.ReportSilent(nextHop.ID)
 			}

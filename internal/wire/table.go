@@ -40,7 +40,7 @@ type Table struct {
 }
 
 // TableChanges has either a Snapshot, or the nodes that have signed a new record and those that their
-// neighbors have found silent.
+// neighbors have found unresponsive.
 type TableChanges struct {
 	Records  []identity.SignedRecord `cbor:"1,keyasint,omitempty"`
 	Silent   []SilentNode            `cbor:"2,keyasint,omitempty"`
