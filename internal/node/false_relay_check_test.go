@@ -21,9 +21,13 @@ import (
 func addFalseRelay(t *testing.T, cluster *nodetest.Cluster, holder *nodetest.Member, handleRelay func(*rpc.Request, *wire.Relay)) {
 	attached := getContact(holder)
 	attached.Address, attached.Weight, attached.Attached = netip.AddrPort{}, 1, true
+	attached.Replica = true
 	for {
 		_, relay := startScriptedPeer(t, cluster, func(endpoint *rpc.Endpoint) {
-			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.FindNode) { r.Reply(&wire.Peers{Contacts: wire.Contacts{attached}}) })
+			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.FindNode) {
+				// A lookup keeps the last route that it receives.
+				time.AfterFunc(100*time.Millisecond, func() { r.Reply(&wire.Peers{Contacts: wire.Contacts{attached}}) })
+			})
 			rpc.Handle(endpoint, handleRelay)
 		})
 		isCloser := func(m *nodetest.Member) bool {

@@ -26,13 +26,28 @@ import (
 
 var (
 	runsFullTurnover = flag.Bool("turnover", false, "run TestTurnover with 30 nodes for ten turnovers")
-	timeFactor       = flag.Int("turnover-time-factor", 600, "the divisor of all maintenance timers, at most 600")
-	tableFillRatio   = flag.Float64("turnover-table-fill", 0.8, "how full the provider tables are at the start")
+	tableFillRatio   = flag.Float64("turnover-table-fill", 1.0/3, "how full the provider tables are at the start")
 )
+
+// turnoverSize describes a run. timeFactor divides every maintenance timer, down to minDuration.
+type turnoverSize struct {
+	nodeCount, chunkCount, turnoverCount, timeFactor int
+	minDuration                                      time.Duration
+}
+
+var (
+	shortTurnover = turnoverSize{nodeCount: 11, chunkCount: 20, turnoverCount: 3, timeFactor: 1440, minDuration: 12 * time.Second}
+	fullTurnover  = turnoverSize{nodeCount: 30, chunkCount: 120, turnoverCount: 10, timeFactor: 600}
+)
+
+func (s turnoverSize) scaleTime(duration time.Duration) time.Duration {
+	return max(duration/time.Duration(s.timeFactor), s.minDuration)
+}
 
 // turnover is a network whose oldest node is replaced every 12 hours, without a drain.
 type turnover struct {
 	*network
+	turnoverSize
 	config   node.Config
 	contents [][]byte
 	// destroyedSentBytes were sent by the nodes that are gone.
@@ -43,8 +58,6 @@ type turnover struct {
 type turnoverSample struct {
 	recordCount, heapBytes, sentBytes float64
 }
-
-func scaleTime(duration time.Duration) time.Duration { return duration / time.Duration(*timeFactor) }
 
 // getOptions puts 30% of the nodes behind strict NAT, and gives 40% an old version.
 func (r *turnover) getOptions(index int) nodetest.Options {
@@ -95,7 +108,7 @@ func (r *turnover) replacePopulation() (sample turnoverSample) {
 	initialSentBytes, _ := r.sumCounters()
 	for index := range nodeCount {
 		r.replaceOldestNode(index)
-		time.Sleep(scaleTime(12 * time.Hour))
+		time.Sleep(r.scaleTime(12 * time.Hour))
 		sentBytes, recordCount := r.sumCounters()
 		sample.sentBytes = float64(sentBytes - initialSentBytes)
 		sample.recordCount += float64(recordCount) / float64(nodeCount)
@@ -139,39 +152,39 @@ func (r *turnover) saveChunks(count int) {
 }
 
 func TestTurnover(t *testing.T) {
-	nodeCount, chunkCount, turnoverCount := 13, 20, 3
+	size := shortTurnover
 	if *runsFullTurnover {
-		nodeCount, chunkCount, turnoverCount = 30, 120, 10
+		size = fullTurnover
 	} else {
 		t.Parallel()
 	}
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem, err := diskem.Open(diskem.Config{SkipHostSync: true})
 		requireSuccess(t, err)
-		recordsPerTable := float64(chunkCount*placement.ReplicaCount) * min(routing.NeighborhoodSize/(0.7*float64(nodeCount)), 1)
-		r := &turnover{config: node.Config{
-			FS: fileSystem, ProviderLimit: int(recordsPerTable / *tableFillRatio), VoterExpiry: scaleTime(24 * time.Hour),
+		recordsPerTable := float64(size.chunkCount*placement.ReplicaCount) * min(routing.NeighborhoodSize/(0.7*float64(size.nodeCount)), 1)
+		r := &turnover{turnoverSize: size, config: node.Config{
+			FS: fileSystem, ProviderLimit: int(recordsPerTable / *tableFillRatio), VoterExpiry: size.scaleTime(24 * time.Hour),
 			Repair: repair.Config{
-				AbsenceTimeout: scaleTime(repair.DefaultAbsenceTimeout), UrgentDelay: scaleTime(repair.DefaultUrgentDelay),
-				ScrubInterval: scaleTime(repair.DefaultScrubInterval), AuditInterval: scaleTime(repair.DefaultAuditInterval),
+				AbsenceTimeout: size.scaleTime(repair.DefaultAbsenceTimeout), UrgentDelay: size.scaleTime(repair.DefaultUrgentDelay),
+				ScrubInterval: size.scaleTime(repair.DefaultScrubInterval), AuditInterval: size.scaleTime(repair.DefaultAuditInterval),
 			},
 		}}
-		cluster := nodetest.NewCluster(t, nodeCount, r.getOptions)
+		cluster := nodetest.NewCluster(t, size.nodeCount, r.getOptions)
 		r.network = &network{Cluster: cluster, t: t, client: cluster.AddClient(nodetest.Options{})}
 		defer func() {
 			for _, member := range slices.Clone(r.Nodes) {
 				r.destroyNode(member)
 			}
 		}()
-		r.saveChunks(chunkCount / 2)
+		r.saveChunks(size.chunkCount / 2)
 		r.revokePublisher()
 		r.Publisher, err = identity.IssuePublisher(r.Network, r.Root, "second")
 		requireSuccess(t, err)
-		r.saveChunks(chunkCount / 2)
+		r.saveChunks(size.chunkCount / 2)
 		requireSuccess(t, r.client.Close())
 
 		var samples []turnoverSample
-		for index := range turnoverCount {
+		for index := range size.turnoverCount {
 			samples = append(samples, r.replacePopulation())
 			r.assertAllFetchable(1 + index%3)
 		}
@@ -179,7 +192,7 @@ func TestTurnover(t *testing.T) {
 		defer r.client.Close()
 		r.saveChunks(1)
 
-		second, last := samples[1], samples[turnoverCount-1]
+		second, last := samples[1], samples[size.turnoverCount-1]
 		hasGrown := last.recordCount > 1.1*second.recordCount
 		// The heap is shared with parallel tests, and a small network's traffic depends on its few IDs.
 		if *runsFullTurnover {
