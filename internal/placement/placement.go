@@ -105,9 +105,3 @@ func computeScore(key chunk.Key, contact *wire.Contact) float64 {
 	uniform := float64(mixed>>11+1) / (1 << 53)
 	return -math.Log(uniform) / float64(min(max(contact.Weight, 1), maxWeight))
 }
-
-// RankByDistance keeps contacts in their order, which makes the five closest nodes the holders. It
-// exists for the comparison in journal/placement.md.
-func RankByDistance(_ chunk.Key, contacts []wire.Contact) []wire.Contact {
-	return slices.Clone(contacts)
-}

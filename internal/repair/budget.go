@@ -87,7 +87,7 @@ func (s *Service) getRate() int64 {
 
 // waitForCPU delays one step of maintenance while reads need the CPU. It returns false if ctx ends.
 func (s *Service) waitForCPU(ctx context.Context) bool {
-	for deadline := time.Now().Add(maxCPUWait); s.Endpoint.Transport.GetTimeoutMargin() > 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(maxCPUWait); s.Endpoint.Transport.GetLoad().IsCPUBound && time.Now().Before(deadline); {
 		if !rpc.Sleep(ctx, rateSampleInterval) {
 			break
 		}

@@ -109,6 +109,9 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			return identity.Receipt{}, context.Cause(ctx)
 		case now := <-ticker.C:
 			progress.recordAcknowledged(exchange.GetAcknowledgedBytes(), u.bodyCount.Load(), now)
+			if rate := progress.getMeanRate(); rate > u.bestBodyRate.Load() {
+				u.bestBodyRate.Store(rate)
+			}
 			if observer.onNearEnd != nil && progress.endsWithin(forwardLeadTime, now) {
 				observer.onNearEnd()
 				observer.onNearEnd = nil
@@ -120,60 +123,16 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 				releaseUplink()
 			}
 			// While the uplink is busy, this body may be waiting for another, and a hedge has a cost.
-			if !isUplinkIdle(load) {
+			// Its estimate can be far too high, so only a faster body shows that it does not limit this one.
+			if !isUplinkIdle(load) || progress.isAdvancing(now) && 2*progress.getMeanRate() >= u.bestBodyRate.Load() {
 				progress.uplinkBusyAt = now
 			} else if observer.onStall != nil && now.Sub(progress.uplinkBusyAt) > observer.stallDelay {
 				observer.onStall()
 			}
-			if progress.isStalled(target.Via != nil, now) {
+			if progress.isStalled(target.Via != nil) {
 				exchange.Cancel()
 				return identity.Receipt{}, errStalled
 			}
 		}
 	}
-}
-
-// bodyProgress follows the acknowledgements of one STORE's body.
-type bodyProgress struct {
-	size, acknowledgedBytes int
-	// milestoneBytes advances by at least minProgressBytes. stalledTime is this body's share of the
-	// uplink's time since it last did.
-	milestoneBytes int
-	stalledTime    time.Duration
-
-	startedAt, acknowledgedAt, updatedAt, uplinkBusyAt time.Time
-}
-
-func newBodyProgress(size int, now time.Time) *bodyProgress {
-	return &bodyProgress{size: size, startedAt: now, acknowledgedAt: now, updatedAt: now, uplinkBusyAt: now}
-}
-
-func (p *bodyProgress) recordAcknowledged(acknowledgedBytes int, bodyCount int64, now time.Time) {
-	if acknowledgedBytes >= p.size {
-		bodyCount = 1
-	}
-	p.stalledTime += now.Sub(p.updatedAt) / time.Duration(max(bodyCount, 1))
-	p.updatedAt = now
-	if acknowledgedBytes > p.acknowledgedBytes {
-		p.acknowledgedBytes = acknowledgedBytes
-		p.acknowledgedAt = now
-	}
-	if acknowledgedBytes >= p.milestoneBytes+minProgressBytes {
-		p.milestoneBytes = acknowledgedBytes
-		p.stalledTime = 0
-	}
-}
-
-// endsWithin extrapolates the mean rate so far.
-func (p *bodyProgress) endsWithin(duration time.Duration, now time.Time) bool {
-	return now.Sub(p.startedAt)*time.Duration(p.size-p.acknowledgedBytes) < duration*time.Duration(p.acknowledgedBytes)
-}
-
-// isStalled allows a relay that has the whole body the time for a second hop, which the sender cannot see.
-func (p *bodyProgress) isStalled(isRelayed bool, now time.Time) bool {
-	timeout := storeStallTimeout
-	if isRelayed && p.acknowledgedBytes >= p.size {
-		timeout += time.Duration(p.size) * time.Second / minRelayRate
-	}
-	return p.stalledTime > timeout
 }

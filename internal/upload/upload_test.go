@@ -69,6 +69,9 @@ func TestUploadFinishesOnSlowLinks(t *testing.T) {
 	}{
 		{3, chunk.MaxSize, 3, 128e3, 0},
 		{3, 20_000, 16, 128e3, 0},
+		{3, 400_000, 1, 128e3, 0},
+		{3, 1_700_000, 1, 128e3, 0},
+		{3, chunk.MaxSize, 1, 1e6, 0},
 		{1, 1 << 20, 2, 128e3, 0},
 		{3, chunk.MaxSize, 3, 1e6, 0},
 		{3, chunk.MaxSize, 2, 100e6, 40_000},
