@@ -33,13 +33,13 @@ type NodeConfig struct {
 	Listen netip.AddrPort
 	// Advertise is the public address, if peers cannot observe it, as behind a forwarded port.
 	Advertise netip.AddrPort
-	// Quota is a hard cap on disk use, in bytes. CacheSize bytes of it may hold popular chunks
-	// while replicas do not need that space.
+	// Quota is a hard cap on disk use, in bytes. CacheSize is the memory for popular chunks, of which
+	// at most 64 MiB are used. Zero turns caching off.
 	Quota, CacheSize int64
 	// UploadRate and DownloadRate are hard caps in bytes per second. Zero means none.
 	UploadRate, DownloadRate int64
 	// RepairRate caps the replicas that the node sends to replace lost ones, in bytes per second.
-	// Zero is 512 KiB/s.
+	// Zero is 512 KiB/s or, for an AlwaysOn node, half of its spare uplink if that is more.
 	RepairRate int64
 	// ProviderLimit bounds the provider records that the node keeps for others. Zero derives it
 	// from a Quota of at least 1 MiB. Otherwise the records are outside the quota.
@@ -135,8 +135,12 @@ func (n *Node) RestartRequired() <-chan struct{} { return n.node.RestartRequired
 
 // Drain hands chunks to other nodes until at most keptBytes remain, and accepts none beyond that
 // until the node restarts. It deletes a chunk only after [ReplicaCount] other nodes have signed for
-// it. After a drain to 0, the node can be switched off for good.
+// it. After a drain to 0, the node can be switched off for good: it accepts no chunks, also after a
+// restart, until [Node.CancelDrain].
 func (n *Node) Drain(ctx context.Context, keptBytes int64) error { return n.node.Drain(ctx, keptBytes) }
+
+// CancelDrain lets a drained node accept chunks again.
+func (n *Node) CancelDrain(ctx context.Context) error { return n.node.CancelDrain(ctx) }
 
 // Close stops the node. Its chunks stay on disk. It can be called repeatedly.
 func (n *Node) Close() error {

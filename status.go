@@ -16,6 +16,8 @@ type Status struct {
 	ListenAddress   string `json:"listen_address"`
 	// Address is the public address of a node that peers can reach directly, and empty otherwise.
 	Address string `json:"address"`
+	// Reachability is "direct" or "nat" after a recent conclusive test, and otherwise "unknown".
+	Reachability string `json:"reachability"`
 	// RelayCount is the number of peers that carry requests to a node behind NAT.
 	RelayCount int `json:"relay_count"`
 	// Joined means that the node is in contact with the network.
@@ -27,11 +29,12 @@ type Status struct {
 	// share its provider records.
 	NeighborhoodSize int `json:"neighborhood_size"`
 
-	ChunkCount          int   `json:"chunk_count"`
-	UsedBytes           int64 `json:"used_bytes"`
-	CacheBytes          int64 `json:"cache_bytes"`
-	Quota               int64 `json:"quota"`
-	ProviderRecordCount int   `json:"provider_record_count"`
+	ChunkCount            int   `json:"chunk_count"`
+	UsedBytes             int64 `json:"used_bytes"`
+	CacheBytes            int64 `json:"cache_bytes"`
+	Quota                 int64 `json:"quota"`
+	ProviderRecordCount   int   `json:"provider_record_count"`
+	RevokedPublisherCount int   `json:"revoked_publisher_count"`
 	// StorageError says why the data directory is unusable, and is empty otherwise.
 	StorageError string `json:"storage_error"`
 	// AcceptsChunks means that the node would store a chunk of [MaxChunkSize] bytes now.
@@ -60,11 +63,17 @@ type Status struct {
 	ScrubbedChunkCount int64 `json:"scrubbed_chunk_count"`
 	// RepairQueueLength is the number of chunks for which this node still has to make replicas.
 	RepairQueueLength int   `json:"repair_queue_length"`
-	RepairedBytes     int64 `json:"repaired_bytes"`
+	RepairQueueBytes  int64 `json:"repair_queue_bytes"`
+	// RepairRemainingSeconds estimates when that queue will be empty.
+	RepairRemainingSeconds int64 `json:"repair_remaining_seconds"`
+	RepairedBytes          int64 `json:"repaired_bytes"`
 }
 
 // IsReady reports whether the node is a full member of the network.
 func (s Status) IsReady() bool { return s.Joined && s.CaughtUp }
+
+// IsDirectlyReachable reports whether a recent test has shown that peers need no relay.
+func (s Status) IsDirectlyReachable() bool { return s.Reachability == "direct" }
 
 // IsHealthy reports whether the node is ready and has no critical problem.
 func (s Status) IsHealthy() bool {
@@ -90,6 +99,8 @@ func (n *Node) GetStatus() Status {
 		SentBytes: s.Transport.SentBytes, ReceivedBytes: s.Transport.ReceivedBytes,
 		RetransmittedBytes: s.Transport.RetransmittedBytes, SessionCount: s.Transport.Sessions,
 		CorruptChunkCount: s.CorruptChunkCount, ScrubbedChunkCount: s.Repair.ScrubbedChunks,
+		Reachability: s.Reachability.String(), RevokedPublisherCount: s.RevokedPublisherCount,
+		RepairQueueBytes: s.Repair.QueuedBytes, RepairRemainingSeconds: int64(s.Repair.ExpectedDuration.Seconds()),
 		AcceptsChunks: s.AcceptsChunks, Drained: s.Drained, DamagedChunkCount: s.DamagedChunkCount,
 		DiskBytes: s.DiskSpace.Total, DiskFreeBytes: s.DiskSpace.Available, Problems: exportProblems(s.Problems),
 		RepairQueueLength: s.Repair.QueuedChunks, RepairedBytes: s.Repair.CreatedBytes,

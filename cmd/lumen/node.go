@@ -22,9 +22,9 @@ type nodeCommand struct {
 	Advertise   socketAddress `placeholder:"ADDRESS" help:"Public IP:PORT, if peers cannot observe it."`
 	AdminListen socketAddress `placeholder:"ADDRESS" help:"Loopback TCP address of the status page, metrics and profiles, such as localhost:4748 (default: none)."`
 	Quota       byteSize      `default:"64GiB" help:"Hard cap on disk use."`
-	CacheSize   byteSize      `default:"256MB" help:"Part of the quota that may cache popular chunks."`
+	CacheSize   byteSize      `default:"64MiB" help:"Memory for popular chunks, at most 64MiB; 0 turns caching off."`
 	rateFlags
-	RepairRate      byteRate `default:"512KiB/s" help:"Cap on the traffic that replaces lost replicas."`
+	RepairRate      byteRate `placeholder:"RATE" help:"Cap on the traffic that replaces lost replicas (default: 512KiB/s; an always-on node uses half of its spare uplink if that is more)."`
 	ProviderLimit   uint32   `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: derived from the quota). If set, they are outside the quota."`
 	AlwaysOn        bool     `help:"Declare that this node is rarely offline."`
 	PortMapping     bool     `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -49,9 +50,10 @@ func describeStatus(status lumen.Status, versionCounts map[int]int) [][2]string 
 	return append(rows, [][2]string{
 		{"Reachable", describeReachability(status)},
 		{"Peers", describeVersions(versionCounts)},
-		{"Stored", fmt.Sprintf("%s chunks, %s of %s (and %s of cache)",
+		{"Stored", fmt.Sprintf("%s chunks, %s of %s (and %s cached in memory)",
 			humanize.Comma(int64(status.ChunkCount)), formatSize(status.UsedBytes), formatSize(status.Quota), formatSize(status.CacheBytes))},
 		{"Records", humanize.Comma(int64(status.ProviderRecordCount)) + " provider records"},
+		{"Repair", describeRepair(status)},
 		{"Served", fmt.Sprintf("%s since the start; %s requests, %s of them rejected",
 			formatSize(status.ServedBytes), humanize.Comma(status.RequestCount), humanize.Comma(status.RejectionCount))},
 		{"Node", fmt.Sprintf("%s, protocol version %d", status.ID, status.ProtocolVersion)},
@@ -78,7 +80,7 @@ func describeState(status lumen.Status) string {
 
 // describeExcessQuota returns "" unless the file system will be full before the quota is.
 func describeExcessQuota(status lumen.Status) string {
-	unusedQuota := status.Quota - status.UsedBytes - status.CacheBytes
+	unusedQuota := status.Quota - status.UsedBytes
 	if status.DiskBytes == 0 || unusedQuota <= status.DiskFreeBytes {
 		return ""
 	}
@@ -90,10 +92,20 @@ func describeReachability(status lumen.Status) string {
 	switch {
 	case status.PeerCount == 0:
 		return "Unknown, because no peer answers; listening on " + status.ListenAddress
-	case status.Address != "":
+	case status.IsDirectlyReachable():
 		return "Yes, directly at " + status.Address
+	case status.Address != "":
+		return "Not confirmed: too few peers could test " + status.Address
 	case status.RelayCount > 0:
 		return fmt.Sprintf("Through %d relays. Forwarding UDP to %s would make the node more useful.", status.RelayCount, status.ListenAddress)
 	}
 	return "Not yet; listening on " + status.ListenAddress
+}
+
+func describeRepair(status lumen.Status) string {
+	if status.RepairQueueLength == 0 {
+		return fmt.Sprintf("Nothing queued; %s copied since the start", formatSize(status.RepairedBytes))
+	}
+	return fmt.Sprintf("%s chunks (%s) queued, done in about %v; %s copied since the start", humanize.Comma(int64(status.RepairQueueLength)),
+		formatSize(status.RepairQueueBytes), time.Duration(status.RepairRemainingSeconds)*time.Second, formatSize(status.RepairedBytes))
 }

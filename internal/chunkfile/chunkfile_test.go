@@ -17,7 +17,7 @@ func writeChunk(t testing.TB, directory *Directory, data []byte) Entry {
 	t.Helper()
 	key, hashes := chunk.HashBlocks(data)
 	entry := Entry{Key: key, Size: int32(len(data))}
-	if err := directory.Write(entry, Contents{Data: data, Hashes: hashes, Authorization: []byte("auth")}, false); err != nil {
+	if err := directory.Write(entry, Contents{Data: data, Hashes: hashes, Authorization: []byte("auth")}); err != nil {
 		t.Fatal(err)
 	}
 	return entry

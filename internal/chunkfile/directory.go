@@ -53,12 +53,6 @@ func (d *Directory) List(visit func(Entry)) (listing Listing, err error) {
 	return listing, err
 }
 
-// Scan is List for a directory without damage markers.
-func (d *Directory) Scan(visit func(Entry)) (partialPaths []string, err error) {
-	listing, err := d.List(visit)
-	return listing.PartialPaths, err
-}
-
 // SetDamageMarker records for List whether entry's file is damaged.
 func (d *Directory) SetDamageMarker(entry Entry, isDamaged bool) error {
 	entry.Retired = false
@@ -73,15 +67,14 @@ type Contents struct {
 	Authorization identity.Authorization
 }
 
-// Write creates or atomically replaces entry's file. With shouldSync, the file is durable after
-// the next Sync.
-func (d *Directory) Write(entry Entry, contents Contents, shouldSync bool) error {
+// Write creates or atomically replaces entry's file. The file is durable after the next Sync.
+func (d *Directory) Write(entry Entry, contents Contents) error {
 	metadata, err := encodeMetadata(entry.Key, contents)
 	if err != nil {
 		return err
 	}
 	return d.change(entry, func(path string) error {
-		options := disk.WriteOptions{Mode: 0o600, Sync: shouldSync}
+		options := disk.WriteOptions{Mode: 0o600, Sync: true}
 		return disk.ReplaceFile(d.fs, path, options, contents.Data, metadata)
 	})
 }
@@ -115,7 +108,7 @@ func (d *Directory) SyncFile(entry Entry) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// ProbeSpace writes, syncs and deletes a file of size bytes, under the name of a partial write, which Scan
+// ProbeSpace writes, syncs and deletes a file of size bytes, under the name of a partial write, which List
 // reports after a crash. Calls must not overlap.
 func (d *Directory) ProbeSpace(size int) error {
 	path := d.getPath(Entry{}) + disk.TemporarySuffix

@@ -1,5 +1,5 @@
 // Package chunkfile keeps chunks as the files of one directory, and verifies what it reads. The
-// store and the cache add an index and a policy. docs/storage.md describes the format.
+// store adds an index and a policy. docs/storage.md describes the format.
 package chunkfile
 
 import (

@@ -113,8 +113,3 @@ func (a *Authorizer) MergeRevocations(set *RevocationSet) (isChanged bool, err e
 
 // GetRevocationSet returns the known revocations.
 func (a *Authorizer) GetRevocationSet() *RevocationSet { return a.revocations.Load() }
-
-// GetRevocations returns the list with the highest serial, or 0 and nil. The caller must not modify signed.
-func (a *Authorizer) GetRevocations() (serial uint64, signed []byte) {
-	return a.GetRevocationSet().GetLatest()
-}

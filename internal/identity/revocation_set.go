@@ -44,6 +44,9 @@ func (s *RevocationSet) Contains(publisher PublicKey) bool {
 	return isFound
 }
 
+// Len returns the number of revoked publishers.
+func (s *RevocationSet) Len() int { return len(s.keys) }
+
 // ListKeysAbsentFrom returns the keys of s that other lacks.
 func (s *RevocationSet) ListKeysAbsentFrom(other *RevocationSet) []PublicKey {
 	return slices.DeleteFunc(slices.Clone(s.keys), other.Contains)

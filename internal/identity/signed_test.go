@@ -131,7 +131,7 @@ func TestRevocationOverridesTheCacheAndCannotBeRolledBack(t *testing.T) {
 		if err := authorizer.Verify(testChunkKey, other.Authorize(network.ID, testChunkKey)); err != nil {
 			t.Errorf("other publisher: %v", err)
 		}
-		if serial, signed := authorizer.GetRevocations(); serial != 2 || !bytes.Equal(signed, network.Revocations) {
+		if serial, signed := authorizer.GetRevocationSet().GetLatest(); serial != 2 || !bytes.Equal(signed, network.Revocations) {
 			t.Errorf("serial %d, expected 2", serial)
 		}
 	}

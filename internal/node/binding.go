@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/provider"
 )
 
 const (
@@ -57,6 +58,10 @@ func (n *Node) hasOnlyForeignSignatures() bool {
 		if authorization, _ := n.store.ReadAuthorization(key); len(authorization) > 0 {
 			validities = append(validities, authorization.IsSignedFor(n.config.Network.ID, key))
 		}
+	}
+	receipts, _ := provider.SampleLegacyReceipts(n.config.FS, n.getPath(ProvidersFileName), signatureSampleSize) // An unreadable table proves nothing.
+	for _, receipt := range receipts {
+		validities = append(validities, receipt.Verify(n.config.Network.ID) == nil)
 	}
 	return len(validities) > 0 && !slices.Contains(validities, true)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
@@ -23,8 +24,6 @@ const (
 	minMendDelay, maxMendDelay = 30 * time.Second, time.Hour
 	// maxConcurrentMends keeps chunks whose holders are away from delaying the others.
 	maxConcurrentMends = 4
-	// defaultMendRate is in bytes per second. An explicit repair rate replaces it.
-	defaultMendRate = 512 << 10
 )
 
 type mendBackoff struct {
@@ -46,7 +45,7 @@ func (n *Node) runMender(ctx context.Context) {
 			backoffs[key] = mendBackoff{delay: delay, dueAt: time.Now().Add(delay)}
 			mends.Go(func() error { return n.mendChunk(ctx, key) })
 			size, _ := n.store.GetSize(key)
-			if !rpc.Sleep(ctx, time.Duration(size)*time.Second/time.Duration(cmp.Or(n.config.Repair.Rate, defaultMendRate))) {
+			if !rpc.Sleep(ctx, time.Duration(size)*time.Second/time.Duration(cmp.Or(n.config.Repair.Rate, repair.DefaultRate))) {
 				break
 			}
 		}
@@ -101,6 +100,9 @@ func (n *Node) isAuthentic(key chunk.Key, authorization identity.Authorization) 
 }
 
 func (n *Node) fetchAuthorization(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error) {
+	if recorded := n.records.FindAuthorization(ctx, key); recorded != nil {
+		return recorded, nil
+	}
 	var found atomic.Pointer[identity.Authorization]
 	request := download.Request{Key: key, Size: size, Length: min(size, chunk.BlockSize)}
 	request.Authorize = func(offered identity.Authorization) bool {

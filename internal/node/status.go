@@ -33,12 +33,13 @@ type Status struct {
 	// MemberCount is the size of the neighborhood that shares its records, this node included, at most 20.
 	MemberCount int
 
-	ChunkCount          int
-	CorruptChunkCount   int64
-	UsedBytes, Quota    int64
-	CacheBytes          int64
-	ProviderRecordCount int
-	CacheRecordCount    int
+	ChunkCount            int
+	CorruptChunkCount     int64
+	UsedBytes, Quota      int64
+	CacheBytes            int64
+	ProviderRecordCount   int
+	RevokedPublisherCount int
+	CacheRecordCount      int
 	// StorageError is set while the disk is missing, unreadable or hung.
 	StorageError error
 	// AcceptsChunks means that the node would store a chunk of the largest size now.
@@ -67,6 +68,7 @@ func (n *Node) GetStatus() Status {
 	status.RequestCount, status.RejectionCount = n.endpoint.GetCounts()
 	_, status.CacheBytes = n.cache.GetUsage()
 	status.CacheRecordCount = n.server.CacheRecords.Count()
+	status.RevokedPublisherCount = n.authorizer.GetRevocationSet().Len()
 	status.Problems = n.ListProblems()
 	status.CaughtUp = status.Joined
 	if n.store != nil {

@@ -119,7 +119,7 @@ func (s *Store) rewriteLocked(stored replica, contents chunkfile.Contents) error
 		footprint := chunkfile.GetFootprint(int(stored.Size))
 		if s.space.reserve(footprint) == nil {
 			defer s.space.adjust(0, -footprint)
-			if err := s.writeFile(stored.Entry, contents); !disk.IsFull(err) {
+			if err := s.files.Write(stored.Entry, contents); !disk.IsFull(err) {
 				return err
 			}
 		}

@@ -216,21 +216,6 @@ func TestFullDiskServesReadsAndRecovers(t *testing.T) {
 	})
 }
 
-func TestWriteToAFullDiskDisplacesTheCache(t *testing.T) {
-	const cacheBytes = 4096
-	config, emulated := newConfig(t)
-	s := openStore(t, config)
-	s.AttachCache(func(int64) {
-		s.ReleaseCacheSpace(cacheBytes)
-		expectError(t, emulated.SetConditions(diskem.Conditions{}), nil)
-	})
-	if !s.AcquireCacheSpace(cacheBytes) {
-		t.Fatalf("the cache was refused %d bytes", cacheBytes)
-	}
-	expectError(t, emulated.SetConditions(diskem.Conditions{Full: true}), nil)
-	expectError(t, commitChunk(s, generateChunk(1, 100)), nil)
-}
-
 func TestStalledDiskDoesNotBlockTheIndex(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config, emulated := newConfig(t)
@@ -272,9 +257,6 @@ func TestMissingDirectoryIsNeverTakenForAnEmptyOne(t *testing.T) {
 		unmount()
 		time.Sleep(monitorInterval)
 		expectError(t, s.Err(), ErrUnavailable)
-		if s.AcquireCacheSpace(1) {
-			t.Error("the cache got space on a missing disk")
-		}
 		expectError(t, s.Close(), nil)
 		_, err = Open(config)
 		expectError(t, err, ErrUnavailable)

@@ -104,7 +104,8 @@ func (s *Store) checkWritable() error {
 	}
 	// Without a figure, a full disk is noticed at the first failed write.
 	space, _ := s.config.FS.GetSpace(s.getPath(chunksName))
-	if s.space.setDiskSpace(space) < chunkfile.GetFootprint(chunk.MaxSize) {
+	s.space.setDiskSpace(space)
+	if space.Total > 0 && space.Available < chunkfile.GetFootprint(chunk.MaxSize) {
 		return fmt.Errorf("%d bytes are free: %w", space.Available, syscall.ENOSPC)
 	}
 	return nil

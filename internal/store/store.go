@@ -21,7 +21,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
-// The errors of reads and writes. The first four are also the cache's.
+// The errors of reads and writes.
 var (
 	ErrNotFound = chunkfile.ErrNotFound
 	ErrCorrupt  = chunkfile.ErrCorrupt
@@ -49,7 +49,7 @@ type Config struct {
 	FS disk.FS
 	// Directory is locked by the store, which uses the names store.* and chunks in it.
 	Directory string
-	// Quota limits the disk space of replicas, reservations and the cache, in bytes. With 0, or
+	// Quota limits the disk space of replicas and reservations, in bytes. With 0, or
 	// less than is in use, the store serves what it has and accepts nothing.
 	Quota int64
 	// OnCorrupt is optional. It is called once for each chunk whose file has disappeared, by the

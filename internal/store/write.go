@@ -7,7 +7,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
@@ -79,22 +78,12 @@ func (r *Reservation) Commit(key chunk.Key, data []byte, authorization identity.
 			stored = replica{Entry: entry}
 		}
 		contents := chunkfile.Contents{Data: data, Hashes: hashes, Authorization: authorization}
-		err = s.writeLocked(stored, func() error { return s.writeFile(stored.Entry, contents) })
+		err = s.writeLocked(stored, func() error { return s.files.Write(stored.Entry, contents) })
 		if _, isStored := s.index.get(key); isStored && !isReplacement {
 			addedBytes = chunkfile.GetFootprint(len(data))
 		}
 		return err
 	})
-}
-
-// writeFile writes within the quota, and again with an empty cache if the disk is full.
-func (s *Store) writeFile(entry chunkfile.Entry, contents chunkfile.Contents) error {
-	s.space.evictExcess()
-	err := s.files.Write(entry, contents, true)
-	if disk.IsFull(err) && s.space.evictAll() {
-		err = s.files.Write(entry, contents, true)
-	}
-	return err
 }
 
 // writeLocked runs write, which leaves a verified and synced file, and makes its name durable.
