@@ -83,7 +83,7 @@ func (f *Finder) RestartSearch(search *Search) {
 	table := f.endpoint.Table
 	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize}))
 	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize, IncludeSilent: true}))
-	search.Add(f.SampleBootstrapPeers(routing.NeighborhoodSize))
+	search.Add(f.SampleBootstrapPeers(wire.MaxContacts))
 }
 
 // AddNewPeers adds to search the closest nodes that have entered the routing table since it began, and

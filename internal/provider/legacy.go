@@ -11,6 +11,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,17 +38,12 @@ const (
 	// A window overlaps the next by legacyOverlap, which exceeds a leaf with its overflow pages.
 	legacyWindowSize = 4 << 20
 	legacyOverlap    = 128 << 10
+	// legacyPassSize is the number of elements, about 1 kB each, that one pass over the file keeps in memory.
+	legacyPassSize = 20_000
 	// importMarkerName holds the SHA-256 of the first legacyOverlap bytes of the imported file. They
 	// include both of its meta pages, one of which every commit changes.
 	importMarkerName = "imported"
 )
-
-// legacyElement locates the element of a key in the file.
-type legacyElement struct {
-	position uint64
-	offset   int64
-	size     int
-}
 
 func decodeLegacyElement(data []byte) (_ Group, isValid bool) {
 	const recordsStart = len(chunk.Key{}) + 4
@@ -59,29 +55,27 @@ func decodeLegacyElement(data []byte) (_ Group, isValid bool) {
 	return group, err == nil
 }
 
-// scanLegacyPage visits the intact elements of the page at the start of data, which is at offset.
-func scanLegacyPage(data []byte, offset int64, visit func(legacyElement, Group)) {
-	for start, element := range iterateLeafElements(data) {
+// scanLegacyPage visits the intact elements of the page at the start of data.
+func scanLegacyPage(data []byte, visit func(Group)) {
+	visitElement := func(element []byte) {
+		if group, isValid := decodeLegacyElement(element); isValid {
+			visit(group)
+		}
+	}
+	for element := range iterateLeafElements(data) {
+		visitElement(element)
 		// A small bucket has its only page within its parent's element, after its name and a header.
 		if page, isBucket := bytes.CutPrefix(element, []byte(legacyBucketName)); isBucket && len(page) > legacyHeaderSize {
-			pageOffset := offset + start + int64(len(legacyBucketName)+legacyHeaderSize)
-			for start, element := range iterateLeafElements(page[legacyHeaderSize:]) {
-				visitLegacyElement(element, pageOffset+start, visit)
+			for inlined := range iterateLeafElements(page[legacyHeaderSize:]) {
+				visitElement(inlined)
 			}
 		}
-		visitLegacyElement(element, offset+start, visit)
 	}
 }
 
-func visitLegacyElement(element []byte, offset int64, visit func(legacyElement, Group)) {
-	if group, isValid := decodeLegacyElement(element); isValid {
-		visit(legacyElement{position: keyspace.GetPosition(group.Key), offset: offset, size: len(element)}, group)
-	}
-}
-
-// iterateLeafElements yields the offset and the bytes of each key and value of the page at the start of data.
-func iterateLeafElements(data []byte) iter.Seq2[int64, []byte] {
-	return func(yield func(int64, []byte) bool) {
+// iterateLeafElements yields each key, followed by its value, of the page at the start of data.
+func iterateLeafElements(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
 		if len(data) < legacyHeaderSize || binary.NativeEndian.Uint16(data[8:]) != legacyLeafFlags {
 			return
 		}
@@ -90,7 +84,7 @@ func iterateLeafElements(data []byte) iter.Seq2[int64, []byte] {
 			header := data[index*legacyHeaderSize:]
 			start := int64(index*legacyHeaderSize) + int64(binary.NativeEndian.Uint32(header[4:]))
 			size := int64(binary.NativeEndian.Uint32(header[8:])) + int64(binary.NativeEndian.Uint32(header[12:]))
-			if size <= int64(MaxGroupSize) && start+size <= int64(len(data)) && !yield(start, data[start:start+size]) {
+			if size <= int64(MaxGroupSize) && start+size <= int64(len(data)) && !yield(data[start:start+size]) {
 				return
 			}
 		}
@@ -98,14 +92,14 @@ func iterateLeafElements(data []byte) iter.Seq2[int64, []byte] {
 }
 
 // scanLegacyFile visits the intact elements of file, until its end or until isDone is true.
-func scanLegacyFile(file io.ReaderAt, isDone func() bool, visit func(legacyElement, Group)) error {
+func scanLegacyFile(file io.ReaderAt, isDone func() bool, visit func(Group)) error {
 	for offset := int64(0); !isDone(); offset += legacyWindowSize {
 		window, err := readRange(file, offset, legacyWindowSize+legacyOverlap)
 		if err != nil {
 			return err
 		}
 		for start := 0; start < min(len(window), legacyWindowSize); start += legacyPageSize {
-			scanLegacyPage(window[start:], offset+int64(start), visit)
+			scanLegacyPage(window[start:], visit)
 		}
 		if len(window) <= legacyWindowSize {
 			break
@@ -122,7 +116,7 @@ func SampleLegacyReceipts(fileSystem disk.FS, path string, limit int) (receipts 
 	}
 	defer file.Close()
 	isDone := func() bool { return len(receipts) >= limit }
-	err = scanLegacyFile(file, isDone, func(_ legacyElement, group Group) {
+	err = scanLegacyFile(file, isDone, func(group Group) {
 		for _, record := range group.Records {
 			if !record.IsWithdrawal && !isDone() {
 				receipts = append(receipts, record.Receipt)
@@ -151,20 +145,7 @@ func (t *Table) ImportLegacy(ctx context.Context, path string) error {
 	if saved, err := disk.ReadFile(t.config.FS, markerPath); err == nil && bytes.Equal(saved, marker[:]) {
 		return nil
 	}
-	var elements []legacyElement
-	isCanceled := func() bool { return ctx.Err() != nil }
-	err = scanLegacyFile(file, isCanceled, func(element legacyElement, _ Group) { elements = append(elements, element) })
-	// In key order, each commit appends to one file.
-	slices.SortFunc(elements, func(a, b legacyElement) int { return cmp.Compare(a.position, b.position) })
-	for len(elements) > 0 && err == nil && !isCanceled() {
-		count := min(len(elements), t.getBatchKeyCount())
-		for count < len(elements) && elements[count].position == elements[count-1].position {
-			count++
-		}
-		err = t.importElements(file, elements[:count])
-		elements = elements[count:]
-	}
-	if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+	if err := t.importFile(ctx, file, legacyPassSize); err != nil {
 		return err
 	}
 	if err := t.createDirectory(); err != nil {
@@ -174,31 +155,35 @@ func (t *Table) ImportLegacy(ctx context.Context, path string) error {
 	return disk.WriteFileAtomic(t.config.FS, markerPath, marker[:])
 }
 
-// importElements merges elements, which include every version of their keys.
-func (t *Table) importElements(file io.ReaderAt, elements []legacyElement) error {
-	var groups []Group
-	indexes := make(map[chunk.Key]int)
-	for _, element := range elements {
-		data, err := readRange(file, element.offset, element.size)
-		if err != nil {
+// importFile reads file once for each range of about passSize elements. In key order, each commit appends
+// to one file, but reading the elements in that order would take a seek for each.
+func (t *Table) importFile(ctx context.Context, file io.ReaderAt, passSize int) error {
+	isCanceled := func() bool { return ctx.Err() != nil }
+	var positions []uint64
+	err := scanLegacyFile(file, isCanceled, func(group Group) { positions = append(positions, keyspace.GetPosition(group.Key)) })
+	if err != nil {
+		return err
+	}
+	slices.Sort(positions)
+	for pass := range slices.Chunk(slices.Compact(positions), passSize) {
+		latest := make(map[chunk.Key]Group, len(pass))
+		err := scanLegacyFile(file, isCanceled, func(version Group) {
+			if position := keyspace.GetPosition(version.Key); position >= pass[0] && position <= pass[len(pass)-1] {
+				version.mergeLegacyVersion(latest[version.Key])
+				latest[version.Key] = version
+			}
+		})
+		if err != nil || isCanceled() {
+			return cmp.Or(err, context.Cause(ctx))
+		}
+		groups := slices.SortedFunc(maps.Values(latest), func(a, b Group) int { return compareKeys(a.Key, b.Key) })
+		// The records were acknowledged without an authorization, so they may exceed the share of such records.
+		hasBytes := func(before, after *IndexEntry) bool { return t.usage.hasBytes(after.frameSize - before.frameSize) }
+		if _, err := t.mergeGroups(groups, hasBytes); err != nil {
 			return err
 		}
-		version, isValid := decodeLegacyElement(data)
-		if !isValid {
-			return errDamaged
-		}
-		if index, isKnown := indexes[version.Key]; isKnown {
-			groups[index].mergeLegacyVersion(version)
-		} else {
-			indexes[version.Key] = len(groups)
-			groups = append(groups, version)
-		}
 	}
-	// The records were acknowledged without an authorization, so they may exceed the share of such records.
-	_, err := t.mergeGroups(groups, func(before, after *IndexEntry) bool {
-		return t.usage.hasBytes(after.frameSize - before.frameSize)
-	})
-	return err
+	return context.Cause(ctx)
 }
 
 // mergeLegacyVersion orders records as the legacy table did: by epoch, then a withdrawal over a receipt.

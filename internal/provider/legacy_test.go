@@ -66,6 +66,17 @@ func TestImportRunsAgainOnlyAfterARollbackWithWrites(t *testing.T) {
 	assertContents(t, table, indexGroups(groups[1:]))
 }
 
+func TestImportInSeveralPasses(t *testing.T) {
+	path, groups := filepath.Join(t.TempDir(), "providers.db"), makeLegacyGroups(250)
+	writeLegacyTable(t, path, groups)
+	file, err := os.Open(path)
+	requireSuccess(t, err)
+	defer file.Close()
+	table := openTable(t, Config{})
+	requireSuccess(t, table.importFile(t.Context(), file, 60))
+	assertContents(t, table, indexGroups(groups))
+}
+
 func TestImportOfSmallTables(t *testing.T) {
 	for keyCount := range 8 {
 		path, groups := filepath.Join(t.TempDir(), "providers.db"), makeLegacyGroups(keyCount)
@@ -125,9 +136,9 @@ func FuzzScanLegacyPage(f *testing.F) {
 		f.Add(page)
 	}
 	f.Fuzz(func(t *testing.T, page []byte) {
-		scanLegacyPage(page, 0, func(element legacyElement, group Group) {
-			if _, isValid := decodeLegacyElement(page[element.offset:][:element.size]); !isValid || len(group.Records) == 0 {
-				t.Fatalf("the element at offset %d is not valid", element.offset)
+		scanLegacyPage(page, func(group Group) {
+			if _, err := DecodeGroups(AppendGroup(nil, group, false), false); err != nil {
+				t.Fatalf("the group of %s is not valid: %v", group.Key, err)
 			}
 		})
 	})

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -108,7 +110,26 @@ func (s *Service) auditAll(ctx context.Context, needsLookups bool) error {
 	if err != nil {
 		s.addSuspect(suspect)
 	}
+	s.dropOwnStaleReceipts()
 	return err
+}
+
+// dropOwnStaleReceipts corrects this node's own table, which no lookup returns.
+func (s *Service) dropOwnStaleReceipts() {
+	self := s.Endpoint.Self.KeyPair.Public()
+	isStale := func(key chunk.Key) bool {
+		_, isStored := s.Store.GetSize(key)
+		return !isStored
+	}
+	var keys []chunk.Key
+	// After an error, the table still copies the withdrawals from its neighbors.
+	_ = s.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
+		if slices.Contains(entry.Holders, provider.GetHolderTag(self)) && isStale(entry.Key) {
+			keys = append(keys, entry.Key)
+		}
+		return true
+	})
+	_ = s.Table.Remove(keys, func(record provider.Record) bool { return record.Signer == self && isStale(record.Key) })
 }
 
 // getHorizon returns the smallest prefix that has this node and all of nodes, which are closest first,

@@ -14,6 +14,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // spilledChunk is a saved chunk whose closest tables are all full.
@@ -176,5 +178,18 @@ func TestWritesContinueAfterHalfOfTheClosestNodesFail(t *testing.T) {
 		n.waitUntil(10*time.Minute, "the nodes that missed the write have copied it", func() bool {
 			return len(n.selectTables(failed, key, signers[0].Key.Public())) == len(failed)
 		})
+	})
+}
+
+func TestWriterCancelsAnAnnouncementThatIsNeverAnswered(t *testing.T) {
+	runNetwork(t, 5, nil, func(n *network) {
+		withheld := make(chan *rpc.Request, 1)
+		n.startScriptedNode(func(endpoint *rpc.Endpoint) {
+			rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.AddProvider) { withheld <- request })
+		})
+		time.Sleep(time.Second)
+		n.Save(n.AddClient(nodetest.Options{}), n.MakeData(100))
+		ctx := (<-withheld).Context()
+		n.waitUntil(30*time.Second, "the exchange has ended", func() bool { return ctx.Err() != nil })
 	})
 }

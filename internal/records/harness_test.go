@@ -220,3 +220,18 @@ func (n *network) findChunkPath(holder *nodetest.Member, key chunk.Key) string {
 	}
 	return paths[0]
 }
+
+// startScriptedNode starts a storage node that routes, and has the handlers of register.
+func (n *network) startScriptedNode(register func(*rpc.Endpoint)) *nodetest.Member {
+	member := n.CreateMember(nodetest.Options{})
+	endpoint := n.startEndpoint(member, identity.Record{Weight: 1, Address: member.GetAddress()}, func(endpoint *rpc.Endpoint) {
+		rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) { request.Reply(&wire.Peers{Full: true}) })
+		rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPingWith(request, ping, wire.Pong{}) })
+		register(endpoint)
+	})
+	for _, table := range n.listTables(chunk.Key{}) {
+		_, err := endpoint.Ping(n.t.Context(), getContact(table))
+		requireSuccess(n.t, err)
+	}
+	return member
+}

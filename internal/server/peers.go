@@ -38,7 +38,7 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 			s.addReplicas(peers, chunk.Key(findNode.Target))
 		}
 		usage := s.Storage.Store.GetUsage()
-		peers.Full = s.isDiskFull() || usage.UsedBytes+usage.ReservedBytes+chunk.MaxSize > usage.Quota
+		peers.Full = s.Storage.Store.GetWriteError() != nil || usage.UsedBytes+usage.ReservedBytes+chunk.MaxSize > usage.Quota
 		if s.Endpoint.Version >= 2 {
 			peers.SpareRate = getSpareRate(s.Endpoint.Transport.GetLoad())
 		}
