@@ -17,6 +17,7 @@ const (
 	methodStatus      = "status"
 	methodPeers       = "peers"
 	methodDrain       = "drain"
+	methodCancelDrain = "cancel_drain"
 	methodCheck       = "check"
 	methodRepair      = "repair"
 	methodSave        = "save"
@@ -30,6 +31,9 @@ func (n *Node) buildHandlers() map[string]control.Handler {
 		methodPeers:   control.NewHandler(func(context.Context, any, []byte) ([]Peer, error) { return n.ListPeers(), nil }),
 		methodDrain: control.NewHandler(func(ctx context.Context, keptBytes int64, _ []byte) (any, error) {
 			return nil, n.Drain(ctx, keptBytes)
+		}),
+		methodCancelDrain: control.NewHandler(func(ctx context.Context, _ any, _ []byte) (any, error) {
+			return nil, n.node.CancelDrain(ctx)
 		}),
 		methodCheck: control.NewHandler(func(ctx context.Context, key ChunkKey, _ []byte) (repair.Health, error) {
 			return n.node.CheckChunk(ctx, key)
@@ -101,6 +105,11 @@ func (c *NodeConnection) ListPeers(ctx context.Context) ([]Peer, error) {
 // Drain calls [Node.Drain].
 func (c *NodeConnection) Drain(ctx context.Context, keptBytes int64) error {
 	return c.backend.Call(ctx, methodDrain, keptBytes, nil, new(any))
+}
+
+// CancelDrain lets a drained node accept chunks again.
+func (c *NodeConnection) CancelDrain(ctx context.Context) error {
+	return c.backend.Call(ctx, methodCancelDrain, nil, nil, new(any))
 }
 
 type remoteBackend struct {
