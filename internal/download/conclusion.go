@@ -22,7 +22,7 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 		if now.After(f.restartAt) {
 			f.restartSearch()
 		}
-	case f.absence == absenceUnasked && !f.hasEvidence() && f.search.IsComplete(now) && f.search.HasReadQuorum(now):
+	case f.absence == absenceUnasked && !f.hasEvidence() && f.search.IsComplete(now):
 		f.absence = absencePending
 		f.engine.emit(confirmAbsence{f})
 	case f.absence == absencePending && !f.isStalled():

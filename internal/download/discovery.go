@@ -133,7 +133,7 @@ func (f *fetch) mayProbe(now time.Time, s *source) bool {
 	if s.path.isRejecting || f.isHot && f.getMissingBytes() == chunk.BlockSize {
 		return s.hasRoom(now)
 	}
-	return !now.Before(s.retryAt) && !now.Before(s.path.retryAt)
+	return !now.Before(s.getRetryTime())
 }
 
 // estimateProbeCost ranks listed providers. The random term spreads readers across them.

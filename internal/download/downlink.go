@@ -1,6 +1,7 @@
 package download
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,13 +11,17 @@ import (
 
 const (
 	// initialWindow is requested in the first round trip, before anything has been measured.
-	initialWindow = 12 * chunk.BlockSize
+	initialWindow = 16 * chunk.BlockSize
 	// The queue in front of the downlink is kept between minQueueDelay and maxQueueDelay.
 	minQueueDelay = 8 * time.Millisecond
 	maxQueueDelay = 20 * time.Millisecond
-	// Requests are paced at pacingGain times the capacity, in bursts of at most pacingBurst.
-	pacingGain  = 1.5
-	pacingBurst = 30 * time.Millisecond
+	// Requests are paced, in bursts of at most pacingBurst. They may exceed the capacity by up to
+	// maxPacingGain, but by no more than would build a queue of pacingQueueDelay in one latency.
+	pacingBurst      = 30 * time.Millisecond
+	maxPacingGain    = 2
+	pacingQueueDelay = 75 * time.Millisecond
+	// One source may send at senderGain times the capacity.
+	senderGain = 1.25
 	// The link is full from fullRatio of the capacity on.
 	fullRatio = 0.9
 	// gainStep is the share of the error of the gain that is corrected in one latency.
@@ -24,14 +29,14 @@ const (
 
 	// minCapacity, in bytes per second, is one block in 4 s.
 	minCapacity = chunk.BlockSize / 4
-	// maxLossRatio is above any random loss that the transport tolerates.
-	maxLossRatio = 0.2
+	// Loss that is significantly above maxLossRatio shows a policer, or a queue too short to measure.
+	maxLossRatio = 0.08
 
 	// An interval has at least minIntervalDuration and minIntervalPackets.
 	minIntervalDuration = 100 * time.Millisecond
 	minIntervalPackets  = 8
 	// minJitter is the least error that is assumed of arrival times.
-	minJitter = 2 * time.Millisecond
+	minJitter = time.Millisecond
 
 	// minGain is below 1 because the RTT of a session that began behind a queue includes that queue.
 	minGain, maxGain = 0.5, 8
@@ -63,7 +68,9 @@ type downlink struct {
 	// delivers in batches is not overestimated again and again.
 	jitter     time.Duration
 	burstStart arrivals
-	queueDelay time.Duration
+	// queueDelay is the median of the last interval. otherSample is the latest of another path than lastSample.
+	queueDelay              time.Duration
+	lastSample, otherSample queueSample
 
 	// Each outstanding byte is charged one byte per latency of its path. chargedRate is their sum,
 	// which may reach gain times the capacity.
@@ -80,6 +87,11 @@ type downlink struct {
 
 	interval     interval
 	previousRate float64
+}
+
+type queueSample struct {
+	origin *path
+	delay  time.Duration
 }
 
 // interval collects the evidence for one update of the capacity and the gain.
@@ -105,6 +117,7 @@ func (d *downlink) resume(now time.Time, current arrivals, roundTrip time.Durati
 	d.burstStart = current
 	d.chargedRate = 0 // This drops the rounding errors.
 	d.queueDelay = 0
+	d.lastSample = queueSample{}
 	d.gain = min(d.gain, 1)
 }
 
@@ -121,13 +134,21 @@ func (d *downlink) getTransferTime(size int64) time.Duration {
 	return toDuration(float64(size) / d.getRate())
 }
 
+// getLatency returns the mean latency of the charged bytes, in seconds.
+func (d *downlink) getLatency() float64 {
+	if d.chargedBytes == 0 {
+		return sourceQueueDelay.Seconds()
+	}
+	return float64(d.chargedBytes) / d.chargedRate
+}
+
 // admitRequest reports whether the charges and the pacing allow another request.
 func (d *downlink) admitRequest(now time.Time) bool {
 	if d.chargedRate >= d.gain*d.capacity {
 		d.interval.isLimited = true
 		return false
 	}
-	rate := pacingGain * d.capacity
+	rate := d.capacity * min(1+pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain)
 	if d.rateLimit > 0 {
 		rate = min(rate, d.rateLimit)
 	}
@@ -136,9 +157,26 @@ func (d *downlink) admitRequest(now time.Time) bool {
 	return d.tokens > 0
 }
 
-// addQueueSample takes the queueing delay that one packet met on its way to this node.
-func (d *downlink) addQueueSample(delay time.Duration) {
+// addQueueSample takes the queueing delay that one packet from origin met. The downlink's queue is
+// common to all paths, so it is at most the latest delay of another one.
+func (d *downlink) addQueueSample(origin *path, delay time.Duration) {
+	if origin != d.lastSample.origin {
+		d.otherSample = d.lastSample
+	}
+	d.lastSample = queueSample{origin, delay}
+	if d.otherSample.origin != nil {
+		delay = min(delay, d.otherSample.delay)
+	}
 	d.interval.queueDelays = append(d.interval.queueDelays, max(delay, 0))
+}
+
+// getSenderLimit returns wire.Get.MaxRate. Once the capacity is known, a source that sent a range much
+// faster would overflow a short queue.
+func (d *downlink) getSenderLimit() uint32 {
+	if d.congestedCount < 2 {
+		return 0
+	}
+	return uint32(min(senderGain*d.capacity, math.MaxUint32))
 }
 
 // observeArrivals takes the counters after some packets have been read.
@@ -155,15 +193,15 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 		return
 	}
 	if delays := d.interval.queueDelays; len(delays) > 0 {
-		// The downlink's queue is in every sample, and a source's own only in some.
 		slices.Sort(delays)
-		d.queueDelay = delays[len(delays)/3]
+		d.queueDelay = delays[len(delays)/2]
 	}
 	rate := current.computeRate(start, 0)
 	if current.lastAt-start.lastAt > 2*elapsed {
 		rate = current.computeRate(start, elapsed-(current.lastAt-start.lastAt)) // start precedes idle time.
 	}
-	isLossy := float64(missedCount) > maxLossRatio*float64(packetCount)
+	toleratedCount := maxLossRatio * float64(packetCount)
+	isLossy := float64(missedCount) > toleratedCount+1.5*math.Sqrt(toleratedCount)
 	d.updateCapacity(rate, isLossy || d.queueDelay > maxQueueDelay)
 	d.updateGain(rate, isLossy, elapsed)
 	d.previousRate = rate
@@ -187,10 +225,7 @@ func (d *downlink) updateCapacity(rate float64, isCongested bool) {
 // updateGain lowers the gain while the link is full and has a queue, and raises it while requests
 // wait somewhere else. A queue at a rate well below the capacity is another flow's.
 func (d *downlink) updateGain(rate float64, isLossy bool, elapsed time.Duration) {
-	if d.chargedBytes == 0 {
-		return
-	}
-	latency := float64(d.chargedBytes) / d.chargedRate
+	latency := d.getLatency()
 	isFull := rate >= fullRatio*d.capacity
 	// A rate shows the requests of one latency ago.
 	isLimited := d.interval.isLimited && d.limitedTime.Seconds() >= latency
@@ -200,12 +235,13 @@ func (d *downlink) updateGain(rate float64, isLossy bool, elapsed time.Duration)
 	}
 	var change float64
 	switch {
-	case isLossy:
-		change = -maxLossRatio
+	case isLossy && (isFull || d.gain > 1):
+		change = -0.2
 	case isFull && d.queueDelay > maxQueueDelay:
 		change = max((maxQueueDelay-d.queueDelay).Seconds()/latency, -0.5)
 	case isLimited && (!isFull || d.queueDelay < minQueueDelay):
-		change = max(1-rate/d.capacity, min(minQueueDelay.Seconds()/latency, 0.1))
+		// The second term probes for more capacity, the faster the longer ago the last congestion was.
+		change = max(0.99-rate/d.capacity, 0.1*float64(minJitter)/float64(d.jitter))
 	}
 	// A change takes one latency to show.
 	weight := gainStep * min(elapsed.Seconds()/latency, 1)

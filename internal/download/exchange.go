@@ -81,6 +81,7 @@ func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
 func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	get.Key = f.request.Key
 	get.RemainingBytes = uint64(f.remainingBytes)
+	get.MaxRate = f.engine.downlink.getSenderLimit()
 	get.Copy = f.isCopy
 	get.Authorization = f.isCopy
 	x := &exchange{

@@ -152,14 +152,13 @@ func (f *fetch) isWaitingForTurn(now time.Time) bool {
 		return false
 	}
 	return slices.ContainsFunc(f.sources, func(s *source) bool {
-		if !f.canServe(s) || !f.mayUse(s) || now.Before(s.retryAt) {
+		switch {
+		case !f.canServe(s) || !f.mayDeliver(s) || !f.mayUse(s):
 			return false
+		case s.hasRoom(now):
+			return f.engine.isDownlinkFull
 		}
-		isOccupied := f.engine.isDownlinkFull
-		if !s.hasRoom(now) {
-			isOccupied = s.rejectionCount == 0 && now.Sub(s.path.deliveredAt) < f.request.Timeout/2
-		}
-		return isOccupied && (f.assembly.needsHashes() || !f.assembly.getMissing().subtract(s.damaged).isEmpty())
+		return s.rejectionCount == 0 && now.Sub(s.path.deliveredAt) < f.request.Timeout/2
 	})
 }
 

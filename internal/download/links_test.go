@@ -78,6 +78,7 @@ var linkCases = map[string]linkCase{
 	"5 ms queue":       {down: netem.Direction{Rate: 20e6, Queue: 5 * time.Millisecond}, size: 20e6, maxSlowdown: 1.5, isLong: true},
 	"policer":          {down: netem.Direction{Rate: 20e6, PolicerBurst: 100e3}, size: 20e6, maxSlowdown: 1.5, isLong: true},
 	"Cubic flow":       {down: netem.Direction{Rate: 20e6, CubicFlows: 1}, size: 20e6, maxSlowdown: 3},
+	"15% loss":         {down: netem.Direction{Rate: 20e6}, loss: 0.15, size: 40e6, maxSlowdown: 1.5, isLong: true},
 	"600 ms":           {down: netem.Direction{Rate: 20e6}, roundTrip: 600 * time.Millisecond, loss: 0.03, size: 5e6, maxSlowdown: 2},
 	"2 s":              {down: netem.Direction{Rate: 20e6}, roundTrip: 2 * time.Second, loss: 0.03, size: 30e6, maxSlowdown: 2},
 }

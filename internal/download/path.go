@@ -69,15 +69,13 @@ func (p *path) getLatency() time.Duration {
 // getWindow returns how many bytes may be outstanding.
 func (p *path) getWindow() int { return min(int(p.rate*p.getLatency().Seconds()), maxWindow) }
 
-// hasRoom reports whether the path may get another request.
-func (p *path) hasRoom(now time.Time) bool {
-	if now.Before(p.retryAt) {
-		return false
-	}
+// hasRoom reports whether the path may get another request, once its backoff has ended.
+func (p *path) hasRoom() bool {
 	if p.isRejecting {
 		return p.openCount == 0
 	}
-	return p.outstandingBytes < p.getWindow()
+	// A source sends whole blocks in turn, and a reader with none queued loses its turn.
+	return p.outstandingBytes < p.getWindow()+min(chunk.BlockSize, int(p.rate/2))
 }
 
 // getLoad ranks paths: the node's other readers, plus the used share of this node's window.
@@ -118,5 +116,9 @@ func (p *path) addRateSample(now time.Time, sample float64, wait time.Duration) 
 	default:
 		// A lost request looks the same, so one sample is not conclusive.
 		p.rate = max(sample, min((p.rate+sample)/2, 3*sample), minPathRate)
+	}
+	if p.uplinkRate > 0 {
+		// The excess lets the source find out that its uplink is faster than it thinks.
+		p.rate = max(min(p.rate, 1.5*max(p.uplinkRate, sample)), minPathRate)
 	}
 }

@@ -54,6 +54,9 @@ type Request struct {
 	// OnLate, if set, is called at most once, when the chunk's sources are missing, or would finish
 	// well after the rest of the stream. The fetch continues. It must not block.
 	OnLate func()
+	// OnMissing is like OnLate, but is called only when no source that answers has a missing block. A busy
+	// source answers.
+	OnMissing func()
 	// Authorize, if set, is offered the authorizations that holders have for the chunk, until it
 	// returns true. It must not block.
 	Authorize func(identity.Authorization) bool

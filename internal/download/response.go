@@ -53,7 +53,7 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 		x.setDeadlines(now, bodySize)
 		x.isOverdue = false
 	} else {
-		f.engine.downlink.addQueueSample(measured.queueDelay)
+		f.engine.downlink.addQueueSample(s.path, measured.queueDelay)
 	}
 	x.backlog -= x.expectedBytes - bodySize
 	x.setProgress(bodySize, x.receivedBytes)
@@ -121,6 +121,7 @@ func (x *exchange) receiveBlock(now time.Time, index int, block []byte) {
 		}
 		s.hasDelivered = true
 		s.rejectionCount = 0
+		s.backoff = 0
 		s.path.deliveredAt = now
 		f.engine.earnOverhead(len(block))
 	default:
@@ -143,6 +144,9 @@ func (x *exchange) receiveProgress(now time.Time, receivedBytes int) {
 		x.needsSample = false
 		elapsed := max(now.Sub(x.sentAt), 100*time.Microsecond)
 		linkDelay := downlink.queueDelay + toDuration(float64(receivedBytes)/downlink.capacity)
+		if path.uplinkRate > 0 {
+			linkDelay += toDuration(chunk.BlockSize / path.uplinkRate)
+		}
 		path.addRateSample(now, float64(path.receivedBytes-x.pathBytes)/elapsed.Seconds(), elapsed-path.roundTrip-linkDelay)
 	}
 }
@@ -190,20 +194,19 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 	} else {
 		x.backOff(now, rejection)
 	}
-	f.search.MarkBusy(s.contact, s.retryAt)
+	f.search.MarkBusy(s.contact, s.getRetryTime())
 }
 
-// backOff makes the fetch wait longer than the path, so that other chunks get their turns.
 func (x *exchange) backOff(now time.Time, rejection *wire.Reject) {
 	s, retryAfter := x.source, rejection.GetRetryAfter()
 	s.path.applyReport(now, rejection.LoadReport, 0)
-	s.path.isRejecting = true
-	s.path.retryAt = now.Add(retryAfter)
-	if !now.Before(s.retryAt) {
+	if s.rejectionCount == 0 || now.After(s.path.retryAt) {
 		s.rejectionCount++ // The rejections of one window count once.
 	}
 	backoff := min(retryAfter<<min(s.rejectionCount, 8)/4, maxBackoff)
-	s.retryAt = s.path.retryAt.Add(x.fetch.engine.drawDuration(backoff))
+	s.backoff = backoff/2 + x.fetch.engine.drawDuration(backoff/2)
+	s.path.retryAt = now.Add(retryAfter)
+	s.path.isRejecting = true
 }
 
 func (x *exchange) receiveFailure(now time.Time) {

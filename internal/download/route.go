@@ -109,6 +109,9 @@ func (f *fetch) needsRoute(id identity.NodeID) bool {
 			return false // This relay has not been tried yet.
 		}
 	}
+	if f.supply == supplyLimited && relayCount > 1 {
+		return false // The direct holders are busy, and further relays would load their neighbors.
+	}
 	return relayCount == 0 || relayCount < maxRelayCount && f.limitedTime > relayTrialTime
 }
 

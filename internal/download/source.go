@@ -40,9 +40,10 @@ type source struct {
 	hasDelivered      bool
 	// damaged are the blocks that it has said it lacks.
 	damaged blockSet
-	// retryAt ends the backoff after rejectionCount rejections in a row.
+	// After rejectionCount rejections in a row, the fetch waits backoff longer than the path does, so
+	// that other chunks get their turns.
 	rejectionCount int
-	retryAt        time.Time
+	backoff        time.Duration
 }
 
 func (s *source) isRelayed() bool { return s.contact.Via != nil }
@@ -50,8 +51,12 @@ func (s *source) isRelayed() bool { return s.contact.Via != nil }
 // mayHaveChunk is false once s has denied the chunk or failed.
 func (s *source) mayHaveChunk() bool { return s.state <= sourceConfirmed }
 
+func (s *source) getRetryTime() time.Time { return s.path.retryAt.Add(s.backoff) }
+
 // hasRoom reports whether s may get another request.
-func (s *source) hasRoom(now time.Time) bool { return !now.Before(s.retryAt) && s.path.hasRoom(now) }
+func (s *source) hasRoom(now time.Time) bool {
+	return !now.Before(s.getRetryTime()) && s.path.hasRoom()
+}
 
 func (f *fetch) findSource(contact wire.Contact) *source {
 	for _, s := range f.sources {
@@ -130,6 +135,14 @@ func (f *fetch) canServe(s *source) bool {
 	return s.state == sourceConfirmed && s.size == f.assembly.size
 }
 
+// mayDeliver reports whether s has answered as a holder, busy or not, and has a block that f lacks.
+func (f *fetch) mayDeliver(s *source) bool {
+	if s.state != sourceConfirmed && (s.rejectionCount == 0 || !s.mayHaveChunk()) {
+		return false
+	}
+	return s.damaged.isEmpty() || f.assembly != nil && !f.assembly.getMissing().subtract(s.damaged).isEmpty()
+}
+
 // isOverdue reports whether a request of f to s is.
 func (f *fetch) isOverdue(s *source) bool {
 	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source == s && x.isOverdue })
@@ -137,7 +150,7 @@ func (f *fetch) isOverdue(s *source) bool {
 
 // isServing reports whether s has the chunk, and is neither rejecting nor late.
 func (f *fetch) isServing(s *source) bool {
-	return f.canServe(s) && s.rejectionCount == 0 && !f.isOverdue(s)
+	return f.canServe(s) && f.mayDeliver(s) && s.rejectionCount == 0 && !f.isOverdue(s)
 }
 
 // isRedundant reports whether s would use an uplink that serves f directly: its own node's or its relay's.

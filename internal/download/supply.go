@@ -39,6 +39,7 @@ func (f *fetch) updateSupply(now time.Time) {
 			if f.isServing(s) {
 				relayedRate += s.path.rate
 			}
+		case !s.damaged.isEmpty() && !f.mayDeliver(s):
 		case s.rejectionCount > 0:
 			isAlive = true
 		case s.state == sourceConfirmed:
@@ -66,15 +67,23 @@ func (f *fetch) updateSupply(now time.Time) {
 	if f.supply == supplySufficient {
 		f.limitedTime = 0
 	}
+	if f.stallTime > limitedDelay+8*roundTrip+f.engine.host.dialDelay && !slices.ContainsFunc(f.sources, f.mayDeliver) {
+		callOnce(&f.request.OnMissing)
+	}
 	if f.limitedTime < limitedDelay+2*roundTrip || directRate+relayedRate >= requiredRate/2 {
 		return
 	}
 	if isAlive {
 		f.requestCopy(now)
 	}
-	if onLate := f.request.OnLate; onLate != nil {
-		f.request.OnLate = nil
-		onLate()
+	callOnce(&f.request.OnLate)
+}
+
+// callOnce clears *callback and calls it, unless it is nil.
+func callOnce(callback *func()) {
+	if call := *callback; call != nil {
+		*callback = nil
+		call()
 	}
 }
 
@@ -97,9 +106,6 @@ func (c *copyRequest) recordRefusal(s *source) {
 // node, so that their requests add up and only one copy is taken from the slow holders.
 func (f *fetch) requestCopy(now time.Time) {
 	c := &f.copyRequest
-	if c.target != nil && c.target.state == sourceProbing && f.isOverdue(c.target) {
-		c.recordRefusal(c.target)
-	}
 	if f.isCopy || now.Before(c.nextAt) || len(c.refusals) >= maxCopyRefusals {
 		return
 	}
@@ -118,8 +124,8 @@ func (f *fetch) requestCopy(now time.Time) {
 		if c.target.state == sourceUnconfirmed || c.target.state == sourceDenied {
 			c.target.state = sourceProbing
 			f.openExchange(now, c.target, wire.Get{Providers: true, Starved: true})
-		} else if c.target.state != sourceProbing {
-			c.recordRefusal(c.target)
+		} else {
+			c.recordRefusal(c.target) // It has failed, or has still not answered the last request.
 		}
 		return
 	}
