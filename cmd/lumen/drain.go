@@ -10,7 +10,8 @@ import (
 const drainPollInterval = time.Second
 
 type drainCommand struct {
-	Keep byteSize `placeholder:"SIZE" help:"Stop when this much remains, to shrink instead of leaving (default: 0)."`
+	Keep   byteSize `xor:"mode" placeholder:"SIZE" help:"Stop when this much remains, to shrink instead of leaving (default: 0)."`
+	Cancel bool     `xor:"mode" help:"Stop a drain, finished or not, so that the node accepts chunks again."`
 	dataDirectoryFlag
 }
 
@@ -18,6 +19,12 @@ func (cmd *drainCommand) Run(ctx context.Context, c *console) error {
 	connection, err := cmd.connectNode(ctx)
 	if err != nil {
 		return err
+	}
+	if cmd.Cancel {
+		if err := connection.CancelDrain(ctx); err != nil {
+			return err
+		}
+		return c.printResult(map[string]any{"canceled": true}, "The node accepts chunks again.\n")
 	}
 	before, err := connection.GetStatus(ctx)
 	if err != nil {
@@ -31,7 +38,7 @@ func (cmd *drainCommand) Run(ctx context.Context, c *console) error {
 	if err != nil {
 		return err
 	}
-	advice := "Stop the node; its data directory can then be deleted."
+	advice := "Stop the node; its data directory can then be deleted. It accepts no chunks until `lumen drain --cancel`."
 	if cmd.Keep > 0 {
 		advice = "Lower the quota in the node's configuration before its next start."
 	}

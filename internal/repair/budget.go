@@ -73,7 +73,7 @@ func (b *budget) estimateDuration(byteCount int64) time.Duration {
 }
 
 // getRate returns the bytes per second that repair may send now. SendRate includes repair itself, so
-// an always-on node settles at half of the uplink that its other traffic leaves.
+// an always-on node settles at three quarters of the uplink that its other traffic leaves.
 func (s *Service) getRate() int64 {
 	if s.config.Rate > 0 {
 		return s.config.Rate
@@ -82,7 +82,7 @@ func (s *Service) getRate() int64 {
 		return DefaultRate
 	}
 	load := s.Endpoint.Transport.GetLoad()
-	return max(load.UplinkRate-load.SendRate, DefaultRate)
+	return max(3*(load.UplinkRate-load.SendRate), DefaultRate)
 }
 
 // waitForCPU delays one step of maintenance while reads need the CPU. It returns false if ctx ends.

@@ -63,6 +63,7 @@ func (s *Service) enqueueRefresh(key chunk.Key, holders wire.Contacts) {
 func (s *Service) describeHolding(key chunk.Key) *wire.Holding {
 	size, isStored := s.Store.GetSize(key)
 	holding := &wire.Holding{HasReplica: isStored, Size: uint32(size), IsDamaged: s.Store.IsDamaged(key), IsQueued: s.queue.hasUserTask(key)}
+	_, holding.IsCopying = s.copying.Load(key)
 	if usage := s.Store.GetUsage(); s.Store.GetWriteError() == nil {
 		holding.FreeBytes = uint64(max(usage.Quota-usage.UsedBytes-usage.ReservedBytes, 0))
 	}

@@ -28,7 +28,7 @@ type Config struct {
 	// UrgentDelay is how long a chunk may have fewer than 3 reachable replicas.
 	UrgentDelay time.Duration
 	// Rate limits the replicas that this node sends for repair, in bytes per second. With 0, the
-	// limit is DefaultRate, and on an always-on node half of its spare uplink if that is more.
+	// limit is DefaultRate, and on an always-on node three quarters of its spare uplink if that is more.
 	Rate int64
 	// ScrubInterval is the running time in which every stored chunk is verified once.
 	ScrubInterval time.Duration

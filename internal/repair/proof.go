@@ -82,6 +82,7 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 	}
 	result := s.requestProof(ctx, route, key, int(min(holding.Size, chunk.MaxSize)))
 	result.coholders = holding.Coholders
+	result.isCopying = holding.IsCopying && result.status == Verified
 	return result
 }
 

@@ -74,9 +74,12 @@ type Service struct {
 	queue       *queue
 	budget      *budget
 	refusals    *lru.Cache[chunk.Key, refusal]
+	deferrals   *lru.Cache[chunk.Key, time.Time]
 	failureLog  rate.Sometimes
 	drain       drainState
 	scrubCursor atomic.Pointer[chunk.Key]
+	// copying has the keys of the chunks that workers are sending.
+	copying sync.Map
 
 	createdReplicas, createdBytes, scrubbedChunks atomic.Int64
 }
@@ -94,7 +97,8 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.coholders.coholderContents = newCoholderContents()
 	s.queue = newQueue()
 	s.budget = newBudget(s.getRate)
-	s.refusals, _ = lru.New[chunk.Key, refusal](maxRefusedChunks) // Only a size below 1 is an error.
+	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
+	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
 	s.failureLog.Interval = time.Minute
 	s.drain.slot = semaphore.NewWeighted(1)
 	s.drain.configuredQuota = s.Store.GetUsage().Quota

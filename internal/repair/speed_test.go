@@ -1,6 +1,8 @@
 package repair_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +18,7 @@ import (
 // TestMeasureRepairSpeed destroys a fifth of 30 nodes, of which a fifth are rented, in virtual time.
 func TestMeasureRepairSpeed(t *testing.T) {
 	requireMeasurement(t)
-	const nodeCount, survivorCount, chunkCount = 30, 24, 180
+	const nodeCount, survivorCount, chunkCount = 30, 24, 720
 	settings := repair.Config{AbsenceTimeout: 30 * time.Second, UrgentDelay: 4 * time.Second}
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem, err := diskem.Open(diskem.Config{SkipHostSync: true})
@@ -36,8 +38,9 @@ func TestMeasureRepairSpeed(t *testing.T) {
 		writer := cluster.AddClient(nodetest.Options{})
 		var keys []chunk.Key
 		for range chunkCount {
-			saved, _ := cluster.Save(writer, cluster.MakeData(chunk.MaxSize))
+			saved, signers := cluster.Save(writer, cluster.MakeData(chunk.MaxSize))
 			keys = append(keys, saved.Key)
+			linkReplicas(t, saved.Key, signers)
 		}
 		for _, member := range cluster.Nodes[survivorCount:] {
 			member.SetCutOff(true)
@@ -53,6 +56,16 @@ func TestMeasureRepairSpeed(t *testing.T) {
 		t.Logf("%d replicas were lost, and %d created by %v after the absence timeout; %.2f bytes were sent for each byte created",
 			5*chunkCount-initialCount, createdCount, time.Since(dueAt), float64(sumSentBytes(n.Nodes)-initialSentBytes)/float64(createdCount*chunk.MaxSize))
 	})
+}
+
+// linkReplicas makes the replicas of key share one file, which saves 12 GB of the host's disk.
+func linkReplicas(t *testing.T, key chunk.Key, holders []*nodetest.Member) {
+	source := findChunkPath(holders[0], key)
+	for _, holder := range holders[1:] {
+		link := filepath.Join(holder.Options.Config.DataDirectory, "link")
+		requireSuccess(t, os.Link(source, link))
+		requireSuccess(t, os.Rename(link, findChunkPath(holder, key)))
+	}
 }
 
 func sumSentBytes(members []*nodetest.Member) (byteCount int64) {

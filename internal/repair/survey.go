@@ -36,6 +36,7 @@ type examination struct {
 	// hasDenied means that the node says it has no replica, so that it can take one.
 	hasDenied bool
 	coholders wire.Contacts
+	isCopying bool
 }
 
 // surveyedHolder is one node's part of a survey.

@@ -16,15 +16,16 @@ import (
 )
 
 const (
-	// workerCount overlaps the round trips of some chunks with the bytes of others.
-	workerCount = 6
+	// workerCount keeps a fast uplink busy while some copies wait for slow targets. Only those that
+	// the budget has admitted hold a chunk in memory.
+	workerCount = 16
 	// These are about the traffic of a survey of claims and of one with records and proofs. They are
 	// charged to the budget, so that false requests cannot exceed it either.
 	claimSurveyBytes, proofSurveyBytes = 4 << 10, 128 << 10
 	// announceTimeout keeps full provider tables from slowing the copies of other chunks.
 	announceTimeout = 10 * time.Second
-	// maxRefusedChunks bounds the chunks that wait for a retry after nobody had room for them.
-	maxRefusedChunks = 4096
+	// maxDelayedChunks bounds the chunks whose refusal, or whose deferral, is remembered.
+	maxDelayedChunks = 4096
 )
 
 func (s *Service) runWorker(ctx context.Context) {
@@ -96,9 +97,11 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 		return 0, err
 	}
 	s.coholders.setCoholders(key, s.listCoholders(v, nil))
-	if v.countCopies(goal) == 0 {
+	if v.countCopies(goal) == 0 || goal.CountsUnknown && s.defersToCoholder(v) {
 		return 0, nil
 	}
+	s.copying.Store(key, nil)
+	defer s.copying.Delete(key)
 	data, authorization, err := s.Store.Read(key)
 	if err != nil {
 		return 0, err
@@ -122,6 +125,16 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 		s.Logger.Debug("cannot announce new replicas", "key", key, "error", announceErr)
 	}
 	return createdCount * int64(len(data)), err
+}
+
+// defersToCoholder reports whether to leave a chunk to a holder that is copying it. It does so for a
+// limited time, so that a false or stuck holder cannot prevent the repair.
+func (s *Service) defersToCoholder(v *survey) bool {
+	if !slices.ContainsFunc(v.holders, func(holder surveyedHolder) bool { return holder.isCopying }) {
+		return false
+	}
+	deferredAt, wasDeferred, _ := s.deferrals.PeekOrAdd(v.key, time.Now())
+	return !wasDeferred || time.Since(deferredAt) < s.config.UrgentDelay
 }
 
 // countNewSigners leaves out the busy holders, which sign for the replica that they already have.

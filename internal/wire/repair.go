@@ -37,6 +37,8 @@ type Holding struct {
 	IsQueued bool `cbor:"10,keyasint,omitempty"`
 	// FreeBytes is the sender's room for replicas.
 	FreeBytes uint64 `cbor:"11,keyasint,omitempty"`
+	// IsCopying means that the sender is sending further replicas of the chunk now.
+	IsCopying bool `cbor:"12,keyasint,omitempty"`
 }
 
 // Type implements Message.
