@@ -11,6 +11,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/udp"
@@ -45,7 +46,10 @@ type ClientOptions struct {
 // backend is a node in this process or in another.
 type backend interface {
 	files.Fetcher
+	files.ParityFinder
 	files.Saver
+	SaveAuthorizedChunk(context.Context, []byte, identity.Authorization) (SavedChunk, error)
+	CheckSpace(ctx context.Context, size int64) error
 	CheckChunk(context.Context, ChunkKey) (repair.Health, error)
 	RepairChunk(context.Context, ChunkKey) (repair.Health, error)
 	PublishRevocations(ctx context.Context, signed []byte) error
@@ -80,7 +84,7 @@ func NewClient(network *Network, options ClientOptions) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := newClientWithOptions(network, ownNode, options)
+	client := newClientWithOptions(network, diagnosingBackend{ownNode}, options)
 	client.ownNode = ownNode
 	return client, nil
 }

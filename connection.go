@@ -8,6 +8,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/control"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/repair"
 )
 
@@ -20,6 +21,8 @@ const (
 	methodCancelDrain = "cancel_drain"
 	methodCheck       = "check"
 	methodRepair      = "repair"
+	methodSpace       = "space"
+	methodParity      = "parity"
 	methodSave        = "save"
 	methodRevocations = "revocations"
 )
@@ -40,6 +43,12 @@ func (n *Node) buildHandlers() map[string]control.Handler {
 		}),
 		methodRepair: control.NewHandler(func(ctx context.Context, key ChunkKey, _ []byte) (repair.Health, error) {
 			return n.node.RepairChunk(ctx, key)
+		}),
+		methodSpace: control.NewHandler(func(ctx context.Context, size int64, _ []byte) (any, error) {
+			return nil, n.node.CheckSpace(ctx, size)
+		}),
+		methodParity: control.NewHandler(func(ctx context.Context, query parity.Query, _ []byte) ([]parity.Ref, error) {
+			return n.node.FindParityLists(ctx, query)
 		}),
 		methodSave: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (SavedChunk, error) {
 			return n.node.SaveAuthorizedChunk(ctx, data, authorization)
@@ -119,7 +128,19 @@ type remoteBackend struct {
 
 // SaveChunk signs in this process, so the node never sees the publisher's private key.
 func (b remoteBackend) SaveChunk(ctx context.Context, data []byte, publisher *Publisher) (SavedChunk, error) {
-	return callNode[SavedChunk](ctx, b.Client, methodSave, publisher.Authorize(b.network.ID, chunk.Sum(data)), data)
+	return b.SaveAuthorizedChunk(ctx, data, publisher.Authorize(b.network.ID, chunk.Sum(data)))
+}
+
+func (b remoteBackend) SaveAuthorizedChunk(ctx context.Context, data []byte, authorization identity.Authorization) (SavedChunk, error) {
+	return callNode[SavedChunk](ctx, b.Client, methodSave, authorization, data)
+}
+
+func (b remoteBackend) CheckSpace(ctx context.Context, size int64) error {
+	return b.Call(ctx, methodSpace, size, nil, new(any))
+}
+
+func (b remoteBackend) FindParityLists(ctx context.Context, query parity.Query) ([]parity.Ref, error) {
+	return callNode[[]parity.Ref](ctx, b.Client, methodParity, query, nil)
 }
 
 func (b remoteBackend) CheckChunk(ctx context.Context, key ChunkKey) (repair.Health, error) {

@@ -1,7 +1,10 @@
 package lumen
 
 import (
+	"errors"
+
 	"github.com/lumen-archive/lumen/internal/control"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/manifest"
@@ -47,10 +50,29 @@ var (
 	ErrNoNode = control.ErrNoNode
 )
 
-// RefusedError gives the Key, ReceiptCount and Reason of a chunk that was not saved. Find it with
-// [errors.As]; it matches [ErrRefused].
+// RefusedError gives the Key, ReceiptCount, Cause and Reason of a chunk that was not saved. Key is zero
+// if the whole upload was refused at once. Find it with [errors.As]; it matches [ErrRefused].
 type RefusedError = upload.RefusedError
 
 // ScanError has the Findings that stopped an upload, each with the Path of an entry and its Err. Find
 // it with [errors.As]; it matches the Err of each finding.
 type ScanError = files.ScanError
+
+// The values of a [RefusedError]'s Cause.
+const (
+	// CauseUnavailable means that too few nodes answered.
+	CauseUnavailable = upload.CauseUnavailable
+	// CauseUnauthorized means that the publisher key is missing, revoked or for another network.
+	CauseUnauthorized = upload.CauseUnauthorized
+	// CauseFull means that too few nodes have space.
+	CauseFull = upload.CauseFull
+)
+
+// IsRetryable reports whether the call that returned err may succeed later without anyone's action:
+// nodes did not answer, the local node was not running, or another download had locked the output.
+func IsRetryable(err error) bool {
+	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		return refused.Cause == CauseUnavailable
+	}
+	return errors.Is(err, ErrTimeout) || errors.Is(err, ErrNoNode) || errors.Is(err, disk.ErrLocked)
+}

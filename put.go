@@ -29,11 +29,14 @@ type PutOptions struct {
 	Include []string
 	// AllowOwnerOnly publishes entries whose only sign of secrecy is a mode such as 0600.
 	AllowOwnerOnly bool
+	// OmitParity saves no parity, with which readers do without lost and slow chunks. It takes about 11%
+	// more time and space, and never more than 25%.
+	OmitParity bool
 	// OnScan, if set, receives the content size of a path before any of it is sent.
 	OnScan func(totalBytes int64)
 	// OnEntry, if set, receives each entry of a tree once it has been read, in the order of [Client.Walk].
 	OnEntry func(Entry)
-	// OnChunk, if set, receives each saved chunk, the root last. Calls do not overlap.
+	// OnChunk, if set, receives each saved chunk except parity, the root last. Calls do not overlap.
 	OnChunk func(SavedChunk)
 	// OnProgress, if set, receives the content bytes saved so far. Calls do not overlap.
 	OnProgress func(savedBytes int64)
@@ -46,6 +49,10 @@ type PutResult struct {
 	Size int64 `json:"size"`
 	// ExcludedCount is the number of a tree's entries that were left out. A directory counts as one.
 	ExcludedCount int `json:"excluded_count,omitempty"`
+	// ParitySize is the number of bytes that were saved as parity. It is 0 for content below about 17 MB.
+	ParitySize int64 `json:"parity_size,omitempty"`
+	// ParityErr is set if the content is saved, but some of its parity is not. [Client.Check] can add it.
+	ParityErr error `json:"-"`
 	// ReceiptErr is set if the content is saved, but its receipts are not in [PutOptions.ReceiptDirectory].
 	ReceiptErr error `json:"-"`
 }
@@ -61,20 +68,27 @@ func (c *Client) Put(ctx context.Context, reader io.Reader, options PutOptions) 
 // PutPath is like [Client.Put] for the file or directory tree at path. A tree keeps its names,
 // executable bits, symbolic links and empty directories, but no times or owners. It is scanned before
 // anything is sent: likely secrets, links that leave it and entries that cannot be stored give a
-// [*ScanError].
+// [*ScanError], and content that the network has no space for gives [ErrRefused].
 func (c *Client) PutPath(ctx context.Context, path string, options PutOptions) (PutResult, error) {
 	return c.put(ctx, newPathSource(path), options)
 }
 
 // Preview returns what [Client.Put] would, without a network.
 func Preview(ctx context.Context, reader io.Reader) (PutResult, error) {
-	return newReaderSource(reader).save(ctx, files.DiscardSaver{}, PutOptions{}, files.PutOptions{})
+	return newReaderSource(reader).save(ctx, files.DiscardSaver{}, PutOptions{}, files.PutOptions{OmitParity: true})
 }
 
 // PreviewPath returns what [Client.PutPath] would, without a network. It writes no receipts, and does
 // not call OnChunk.
 func PreviewPath(ctx context.Context, path string, options PutOptions) (PutResult, error) {
-	return newPathSource(path).save(ctx, files.DiscardSaver{}, options, files.PutOptions{})
+	return newPathSource(path).save(ctx, files.DiscardSaver{}, options, files.PutOptions{OmitParity: true})
+}
+
+func (o PutOptions) getSelection() files.Selection {
+	return files.Selection{
+		Exclude: o.Exclude, Include: o.Include, AllowOwnerOnly: o.AllowOwnerOnly,
+		StateDirectories: append([]string{o.ReceiptDirectory}, o.StateDirectories...),
+	}
 }
 
 // source is the input of an upload.
@@ -94,34 +108,38 @@ func newPathSource(path string) source {
 
 // save adds to fileOptions those options that need no network.
 func (s source) save(ctx context.Context, saver files.Saver, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
-	fileOptions.Selection = files.Selection{
-		Exclude: options.Exclude, Include: options.Include, AllowOwnerOnly: options.AllowOwnerOnly,
-		StateDirectories: append([]string{options.ReceiptDirectory}, options.StateDirectories...),
-	}
+	fileOptions.Selection = options.getSelection()
 	fileOptions.OnProgress = options.OnProgress
 	if options.OnEntry != nil {
 		fileOptions.OnEntry = func(item files.Item) { options.OnEntry(newEntry(item)) }
 	}
 	var excludedCount int
+	checkScan := fileOptions.OnScan
 	fileOptions.OnScan = func(summary files.ScanSummary) error {
 		excludedCount = summary.ExcludedCount
 		if options.OnScan != nil {
 			options.OnScan(summary.Size)
 		}
-		return nil
+		if checkScan == nil {
+			return nil
+		}
+		return checkScan(summary)
 	}
 	result, err := s(ctx, saver, fileOptions)
 	if err != nil {
 		return PutResult{}, err
 	}
-	return PutResult{CID: result.CID, Size: result.Size, ExcludedCount: excludedCount}, nil
+	return PutResult{CID: result.CID, Size: result.Size, ExcludedCount: excludedCount, ParitySize: result.ParitySize, ParityErr: result.ParityErr}, nil
 }
 
 func (c *Client) put(ctx context.Context, input source, options PutOptions) (PutResult, error) {
 	if err := c.checkPublisher(options.Publisher); err != nil {
 		return PutResult{}, err
 	}
-	fileOptions := files.PutOptions{Publisher: options.Publisher, Memory: c.memory, OnChunk: options.OnChunk}
+	fileOptions := files.PutOptions{
+		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
+		OnScan: func(summary files.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
+	}
 	if options.ReceiptDirectory == "" {
 		return input.save(ctx, c.backend, options, fileOptions)
 	}
@@ -139,7 +157,7 @@ func (c *Client) put(ctx context.Context, input source, options PutOptions) (Put
 func (c *Client) checkPublisher(publisher *Publisher) error {
 	var key ChunkKey
 	if err := identity.NewAuthorizer(c.network).Verify(key, publisher.Authorize(c.network.ID, key)); err != nil {
-		return fmt.Errorf("%w: %w", ErrRefused, err)
+		return fmt.Errorf("%w: %w", ErrRefused, &RefusedError{Cause: CauseUnauthorized, Reason: err.Error()})
 	}
 	return nil
 }

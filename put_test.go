@@ -1,13 +1,19 @@
 package lumen_test
 
 import (
+	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/lumentest"
 )
 
 func TestConcurrentPutsShareAReceiptDirectory(t *testing.T) {
@@ -30,5 +36,44 @@ func TestConcurrentPutsShareAReceiptDirectory(t *testing.T) {
 	}
 	if err := uploads.Wait(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestUploadThatCannotFitSendsNothing(t *testing.T) {
+	network := lumentest.Start(t, lumentest.Options{NodeCount: lumen.ReplicaCount, Configure: func(_ int, config *lumen.NodeConfig) {
+		config.Quota = 20e6
+		config.ProviderLimit = 1000
+	}})
+	path, options := filepath.Join(t.TempDir(), "file"), lumen.PutOptions{Publisher: network.Publisher}
+	data := make([]byte, 24e6)
+	must(rand.Read(data))
+	must(0, os.WriteFile(path, data, 0o644))
+	_, err := network.Client.PutPath(t.Context(), path, options)
+	refused, isRefused := errors.AsType[*lumen.RefusedError](err)
+	if !isRefused || refused.Cause != lumen.CauseFull || lumen.IsRetryable(err) || network.Nodes[0].GetStatus().ChunkCount > 0 {
+		t.Fatalf("got %v, and a node has %d chunks", err, network.Nodes[0].GetStatus().ChunkCount)
+	}
+
+	// The first upload fits only without parity, and the second only because it is stored.
+	must(0, os.Truncate(path, 18e6))
+	for range 2 {
+		if saved, err := network.Client.PutPath(t.Context(), path, options); err != nil || saved.ParityErr == nil {
+			t.Fatalf("got %+v, %v", saved, err)
+		}
+	}
+}
+
+func TestOnlyTransientRefusalsAreRetryable(t *testing.T) {
+	_, unauthorizedErr := testNetwork.Client.Put(t.Context(), strings.NewReader("x"), lumen.PutOptions{})
+	if refused, isRefused := errors.AsType[*lumen.RefusedError](unauthorizedErr); !isRefused || refused.Cause != lumen.CauseUnauthorized {
+		t.Fatalf("got %v, expected CauseUnauthorized", unauthorizedErr)
+	}
+	for err, expected := range map[error]bool{
+		unauthorizedErr: false, lumen.ErrNotFound: false, context.Canceled: false, lumen.ErrTimeout: true, lumen.ErrNoNode: true,
+		fmt.Errorf("upload: %w", &lumen.RefusedError{Cause: lumen.CauseUnavailable}): true,
+	} {
+		if lumen.IsRetryable(err) != expected {
+			t.Errorf("IsRetryable(%v) is %t", err, !expected)
+		}
 	}
 }

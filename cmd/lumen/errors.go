@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -43,13 +44,22 @@ type errorReport struct {
 	Code     string `json:"code"`
 	Message  string `json:"message"`
 	ExitCode int    `json:"exit_code"`
+	// Cause classifies a refusal.
+	Cause       string `json:"cause,omitempty"`
+	IsRetryable bool   `json:"retryable"`
 }
 
 func classifyError(err error) errorReport {
+	report := errorReport{Code: "failure", Message: err.Error(), ExitCode: 1, IsRetryable: lumen.IsRetryable(err)}
+	if refused, isRefused := errors.AsType[*lumen.RefusedError](err); isRefused {
+		report.Cause = cmp.Or(string(refused.Cause), "unavailable")
+	}
 	for _, class := range errorClasses {
 		if errors.Is(err, class.err) {
-			return errorReport{Code: class.code, Message: err.Error(), ExitCode: class.exitCode}
+			report.Code = class.code
+			report.ExitCode = class.exitCode
+			break
 		}
 	}
-	return errorReport{Code: "failure", Message: err.Error(), ExitCode: 1}
+	return report
 }

@@ -47,6 +47,19 @@ func (f dataDirectoryFlag) connectNode(ctx context.Context) (*lumen.NodeConnecti
 	return connection, err
 }
 
+type publisherKeyFlag struct {
+	PublisherKey string `type:"path" default:"${default_publisher_key}" placeholder:"FILE" help:"Publisher key; an open network needs none (default: ${default})."`
+}
+
+// loadPublisher returns nil if no key was named and the default one does not exist.
+func (f publisherKeyFlag) loadPublisher() (*lumen.Publisher, error) {
+	publisher, err := lumen.LoadPublisher(f.PublisherKey)
+	if errors.Is(err, fs.ErrNotExist) && f.PublisherKey == getDefaultPaths()["default_publisher_key"] {
+		return nil, nil
+	}
+	return publisher, err
+}
+
 type rateFlags struct {
 	UploadRate   byteRate `placeholder:"RATE" help:"Cap on outgoing traffic, such as 10Mbit/s (default: none)."`
 	DownloadRate byteRate `placeholder:"RATE" help:"Cap on incoming traffic (default: none)."`

@@ -37,6 +37,12 @@ func (l *jsonList) add(element any) error {
 	return err
 }
 
+// startNext ends the list, and begins another called name in the same object.
+func (l *jsonList) startNext(name string) {
+	fmt.Fprintf(l.output, "],%q:[", name)
+	l.separator = ""
+}
+
 // close ends the list and appends the fields of a JSON object.
 func (l *jsonList) close(tail []byte) error {
 	if len(tail) > len("{}") {

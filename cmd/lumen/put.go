@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -20,12 +19,13 @@ import (
 type putCommand struct {
 	Path string `arg:"" type:"path" help:"File or directory to store, or - for standard input."`
 	clientFlags
-	PublisherKey string `type:"path" default:"${default_publisher_key}" placeholder:"FILE" help:"Publisher key; an open network needs none (default: ${default})."`
+	publisherKeyFlag
 	receiptDirectoryFlag
 	// A comma is common in a file name, so it does not separate patterns.
 	Exclude        []string `type:"pattern" sep:"\n" placeholder:"PATTERN" help:"Leave out the entries that match, as a line of a .lumenignore file does. Repeatable."`
 	Include        []string `type:"pattern" sep:"\n" placeholder:"PATTERN" help:"Publish the entries that match, although they look like secrets or are links that leave the tree. Repeatable."`
 	AllowOwnerOnly bool     `help:"Do not take a mode such as 0600 for the sign of a secret."`
+	Parity         bool     `negatable:"" default:"true" help:"Add parity, with which readers do without lost chunks (default: true)."`
 	DryRun         bool     `short:"n" help:"Print the entries, the size and the CID, and send nothing."`
 	// Every upload resumes, because holders sign again for the chunks that they have.
 	Resume bool `negatable:"" default:"true" hidden:""`
@@ -34,6 +34,7 @@ type putCommand struct {
 type putSummary struct {
 	lumen.PutResult
 	ReceiptError string `json:"receipt_error,omitempty"`
+	ParityError  string `json:"parity_error,omitempty"`
 	IsDryRun     bool   `json:"dry_run,omitempty"`
 }
 
@@ -51,7 +52,7 @@ type receiptOutput struct {
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	options := lumen.PutOptions{
 		ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
-		Exclude: cmd.expandPatterns(cmd.Exclude), Include: cmd.expandPatterns(cmd.Include),
+		Exclude: cmd.expandPatterns(cmd.Exclude), Include: cmd.expandPatterns(cmd.Include), OmitParity: !cmd.Parity,
 	}
 	run := cmd.upload
 	if cmd.DryRun {
@@ -121,6 +122,10 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 		output.ReceiptError = result.ReceiptErr.Error()
 		c.printNote("The upload is saved, but its receipts are not kept: %v (repeat the command with another --receipt-dir to get them).", result.ReceiptErr)
 	}
+	if result.ParityErr != nil {
+		output.ParityError = result.ParityErr.Error()
+		c.printNote("The upload is saved, but not all of its parity: %v (`lumen check --repair` adds it later).", result.ParityErr)
+	}
 	if c.isJSON {
 		return chunks.finish(output)
 	}
@@ -149,15 +154,6 @@ func (cmd *putCommand) preview(ctx context.Context, c *console, options lumen.Pu
 	}
 	fmt.Fprintf(text, "Would publish %d bytes (%s). Excluded entries: %d. Nothing was sent.\n%s\n", result.Size, formatSize(result.Size), result.ExcludedCount, result.CID)
 	return text.Flush()
-}
-
-// loadPublisher returns nil if no key was named and the default one does not exist.
-func (cmd *putCommand) loadPublisher() (*lumen.Publisher, error) {
-	publisher, err := lumen.LoadPublisher(cmd.PublisherKey)
-	if errors.Is(err, fs.ErrNotExist) && cmd.PublisherKey == getDefaultPaths()["default_publisher_key"] {
-		return nil, nil
-	}
-	return publisher, err
 }
 
 func newChunkOutput(chunk lumen.SavedChunk) chunkOutput {

@@ -20,8 +20,9 @@ const (
 	blockInterval = 200 * time.Millisecond
 
 	// Events are the frames between the start of a fetch and its result.
-	eventBlocks = "blocks"
-	eventLate   = "late"
+	eventBlocks  = "blocks"
+	eventLate    = "late"
+	eventMissing = "missing"
 )
 
 // fetchArguments is the part of a download.Request that crosses the socket. It is a type of its
@@ -36,7 +37,7 @@ type fetchArguments struct {
 	// IsResumed means that the call's body is the request's buffer.
 	IsResumed bool
 	// The caller asks for each kind of event.
-	SendsBlocks, SendsLate bool
+	SendsBlocks, SendsSupply bool
 }
 
 func newFetchArguments(r download.Request) fetchArguments {
@@ -45,7 +46,7 @@ func newFetchArguments(r download.Request) fetchArguments {
 	return fetchArguments{
 		Key: r.Key, Size: r.Size, Offset: r.Offset, Length: r.Length, Stream: r.Stream, Timeout: r.Timeout,
 		IsUnordered: r.IsUnordered, FollowingBytes: r.FollowingBytes, IsResumed: r.IsResumed,
-		SendsBlocks: r.OnBlock != nil && isAligned && len(r.Buffer) == end-offset, SendsLate: r.OnLate != nil,
+		SendsBlocks: r.OnBlock != nil && isAligned && len(r.Buffer) == end-offset, SendsSupply: r.OnLate != nil || r.OnMissing != nil,
 	}
 }
 
@@ -112,17 +113,18 @@ func (c *Client) fetch(ctx context.Context, request download.Request, onStart fu
 
 // eventReceiver passes the events of a fetch to its request's callbacks, each once.
 type eventReceiver struct {
-	request           download.Request
-	blocks            chunk.BlockTracker
-	hasBlocks, isLate bool
+	request   download.Request
+	blocks    chunk.BlockTracker
+	hasBlocks bool
 }
 
 func (r *eventReceiver) receiveEvent(event header, bodySize int, body io.Reader) error {
-	if event.Method == eventLate {
-		if !r.isLate && r.request.OnLate != nil {
-			r.request.OnLate()
-		}
-		r.isLate = true
+	switch event.Method {
+	case eventLate:
+		callOnce(&r.request.OnLate)
+		return nil
+	case eventMissing:
+		callOnce(&r.request.OnMissing)
 		return nil
 	}
 	start := event.Offset - r.request.Offset
@@ -143,6 +145,13 @@ func (r *eventReceiver) receiveEvent(event header, bodySize int, body io.Reader)
 		index++
 	}
 	return nil
+}
+
+func callOnce(callback *func()) {
+	if *callback != nil {
+		(*callback)()
+		*callback = nil
+	}
 }
 
 // getFetchSize returns the size of the blocks that cover a valid request, or 0 if it is unknown.
@@ -172,14 +181,15 @@ func (s *Server) serveFetch(c *serverCall) error {
 	request.Buffer = buffer
 	request.IsResumed = arguments.IsResumed
 
-	sender := &eventSender{conn: c.conn, offset: request.Offset, late: make(chan struct{}, 1)}
+	sender := &eventSender{conn: c.conn, offset: request.Offset, supplyEvents: make(chan string, 2)}
 	if arguments.SendsBlocks {
 		request.OnBlock = func(block download.Block) {
 			sender.blocks.MarkIfInBuffer(block.Index, block.Data, buffer, sender.offset)
 		}
 	}
-	if arguments.SendsLate {
-		request.OnLate = func() { sender.late <- struct{}{} }
+	if arguments.SendsSupply {
+		request.OnLate = func() { sender.supplyEvents <- eventLate }
+		request.OnMissing = func() { sender.supplyEvents <- eventMissing }
 	}
 	results := s.fetcher.StartFetch(c.ctx, request)
 	sendFrame(c.conn, header{}, nil)
@@ -198,10 +208,10 @@ func (s *Server) serveFetch(c *serverCall) error {
 
 // eventSender sends the events of a fetch from the call's goroutine, because callbacks may not block.
 type eventSender struct {
-	conn   net.Conn
-	offset int
-	blocks chunk.BlockTracker
-	late   chan struct{}
+	conn         net.Conn
+	offset       int
+	blocks       chunk.BlockTracker
+	supplyEvents chan string // Has capacity for both.
 }
 
 func (s *eventSender) waitForResult(results <-chan download.Result, buffer []byte) download.Result {
@@ -213,8 +223,8 @@ func (s *eventSender) waitForResult(results <-chan download.Result, buffer []byt
 			return result
 		case <-ticker.C:
 			s.sendBlocks(buffer)
-		case <-s.late:
-			sendFrame(s.conn, header{Method: eventLate}, nil)
+		case event := <-s.supplyEvents:
+			sendFrame(s.conn, header{Method: event}, nil)
 		}
 	}
 }

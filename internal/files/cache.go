@@ -20,6 +20,7 @@ type segment struct {
 	// extent changes only when a chunk of unknown size arrives.
 	extent
 	cancel context.CancelFunc
+	supply supply
 	// done is closed once content and err are set.
 	done chan struct{}
 	segmentContent
@@ -101,7 +102,7 @@ func (m *Memory) pin(ctx context.Context, e extent) (s *segment, fetchCtx contex
 	defer m.mutex.Unlock()
 	s = m.findSegmentLocked(e)
 	if s == nil {
-		s = &segment{extent: m.alignLocked(e), done: make(chan struct{})}
+		s = &segment{extent: m.alignLocked(e), supply: newSupply(), done: make(chan struct{})}
 		s.weight = segmentOverhead + s.length
 		// The fetch can outlive this caller.
 		fetchCtx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))

@@ -3,45 +3,97 @@ package files
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// WalkChunks calls visit once for each distinct chunk of the content at root, each manifest before
-// its children. It fetches only manifests. The root's size is download.UnknownSize.
+// WalkChunks calls visit once for each distinct chunk of the content at root. It fetches only
+// manifests. The root's size is download.UnknownSize.
 func (r *Resolver) WalkChunks(ctx context.Context, root manifest.CID, visit func(manifest.Link) error) error {
-	seen := make(map[manifest.CID]bool)
-	var walk func(link manifest.Link, depth int) error
-	walk = func(link manifest.Link, depth int) error {
-		if seen[link.CID] {
-			return nil
-		}
-		seen[link.CID] = true
-		if err := visit(link); err != nil || !link.CID.IsManifest {
-			return err
-		}
-		// A file's manifests can be nested below a directory's.
-		if depth == 2*manifest.MaxDepth {
-			return fmt.Errorf("%s: %w", root, errTooDeep)
-		}
-		loaded, err := r.load(ctx, link)
-		if err != nil {
-			return err
-		}
-		children := loaded.manifest.ListLinks()
-		nextLoad := 0
-		for index, child := range children {
-			for ; nextLoad < min(index+manifestLookahead, len(children)); nextLoad++ {
-				if next := children[nextLoad]; next.CID.IsManifest && !seen[next.CID] {
-					r.startLoad(ctx, next)
-				}
-			}
-			if err := walk(child, depth+1); err != nil {
-				return err
-			}
-		}
+	walker := chunkWalker{resolver: r, visit: func(link manifest.Link, _ manifest.CID) error { return visit(link) }}
+	return walker.walkRoot(ctx, manifest.Link{CID: root, Size: download.UnknownSize})
+}
+
+// chunkWalker visits each distinct chunk below a root once, each manifest after its children.
+type chunkWalker struct {
+	resolver *Resolver
+	// selected, if not zero, limits the walk to that entry of a tree and those below it.
+	selected manifest.Position
+	// visit receives the manifest whose parity lists cover the chunk.
+	visit func(link manifest.Link, scope manifest.CID) error
+	// onProtectedFile, if set, receives the size of each file of a tree that is a scope of its own, in
+	// place of a visit of its chunks.
+	onProtectedFile func(size int64)
+	seen            map[manifest.CID]bool
+}
+
+func (w chunkWalker) walkRoot(ctx context.Context, root manifest.Link) error {
+	return w.walkScoped(ctx, newScopedExtent(root, root.CID))
+}
+
+func (w chunkWalker) walkScoped(ctx context.Context, top extent) error {
+	w.seen = make(map[manifest.CID]bool)
+	return w.walk(ctx, top, 0)
+}
+
+func (w chunkWalker) walk(ctx context.Context, parent extent, depth int) error {
+	if w.seen[parent.link.CID] {
 		return nil
 	}
-	return walk(manifest.Link{CID: root, Size: download.UnknownSize}, 0)
+	w.seen[parent.link.CID] = true
+	if !parent.link.CID.IsManifest {
+		return w.visit(parent.link, parent.scope)
+	}
+	// A file's manifests can be nested below a directory's.
+	if depth == 2*manifest.MaxDepth {
+		return fmt.Errorf("%s: %w", parent.link.CID, errTooDeep)
+	}
+	loaded, err := w.resolver.load(ctx, parent.link, parent.scope)
+	if err != nil {
+		return err
+	}
+	children := w.listChildren(loaded.manifest, parent.scope)
+	nextLoad := 0
+	for index, child := range children {
+		for ; nextLoad < min(index+manifestLookahead, len(children)); nextLoad++ {
+			if next := children[nextLoad]; next.link.CID.IsManifest && !w.seen[next.link.CID] {
+				w.resolver.startLoad(ctx, next.link, next.scope)
+			}
+		}
+		if err := w.walk(ctx, child, depth+1); err != nil {
+			return err
+		}
+	}
+	return w.visit(parent.link, parent.scope)
+}
+
+func (w chunkWalker) listChildren(m *manifest.Manifest, scope manifest.CID) (children []extent) {
+	for _, part := range m.Parts {
+		children = append(children, newScopedExtent(part.Link, scope))
+	}
+	ownPage, firstChildPage := findPage(m.Pages, w.selected), findPage(m.Pages, manifest.Position{Directory: w.selected.Path()})
+	for index, page := range m.Pages {
+		if index == ownPage || index == firstChildPage || w.isSelected(page.First) {
+			children = append(children, newScopedExtent(page.Link, scope))
+		}
+	}
+	for _, entry := range m.Entries {
+		switch content := entry.Content; {
+		case content.Size == 0 || !w.isSelected(entry.Position):
+		case !hasOwnScope(content):
+			children = append(children, newScopedExtent(content.Link, scope))
+		case w.onProtectedFile != nil:
+			w.onProtectedFile(content.Size)
+		default:
+			children = append(children, newScopedExtent(content.Link, content.Link.CID))
+		}
+	}
+	return slices.Compact(children)
+}
+
+func (w chunkWalker) isSelected(position manifest.Position) bool {
+	return w.selected.Name == "" || strings.HasPrefix(position.Path()+"/", w.selected.Path()+"/")
 }

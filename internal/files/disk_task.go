@@ -10,18 +10,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 )
 
-const (
-	// checkpointInterval is the most progress that a killed download loses.
-	checkpointInterval = 500 * time.Millisecond
-	// maxFirstCopies bounds the chunks that are remembered so that a repeated one is not fetched.
-	maxFirstCopies = 64 << 10
-)
-
-// firstCopy is where a whole chunk is in the output once done is closed.
-type firstCopy struct {
-	span span
-	done <-chan struct{}
-}
+// checkpointInterval is the most progress that a killed download loses.
+const checkpointInterval = 500 * time.Millisecond
 
 // diskTask writes one task's extent to its files. It writes blocks as they arrive, because a
 // download's open chunks finish together, and an interruption would otherwise lose them all.
@@ -29,31 +19,19 @@ type diskTask struct {
 	*task
 	writer  *treeWriter
 	request download.Request
-	blocks  chunk.BlockTracker
 }
 
 func (w *treeWriter) startDiskTask(t *task) error {
-	done := make(chan struct{})
-	first, isRepeated := w.firstCopies[t.link]
-	if !isRepeated && t.spans[0].length == t.link.Size {
-		if len(w.firstCopies) == maxFirstCopies {
-			clear(w.firstCopies)
-		}
-		w.firstCopies[t.link] = firstCopy{span: t.spans[0], done: done}
-	}
 	return w.startTask(t, func(request download.Request) func() error {
 		d := &diskTask{task: t, writer: w, request: request}
 		run := d.resume
 		switch {
-		case isRepeated && t.isWhole():
-			run = func() error { return d.copyFrom(first) }
+		case t.earlier != nil && t.isWhole():
+			run = d.copyEarlier
 		case !w.isResumed || !t.isWhole():
 			run = d.startFetch()
 		}
-		return func() error {
-			defer close(done)
-			return d.skipOrFail(run())
-		}
+		return func() error { return d.skipOrFail(run()) }
 	})
 }
 
@@ -64,10 +42,10 @@ func (d *diskTask) skipOrFail(cause error) (err error) {
 	return err
 }
 
-// copyFrom takes the chunk from another file of the output.
-func (d *diskTask) copyFrom(first firstCopy) error {
-	<-first.done
-	d.readSpans([]span{first.span})
+// copyEarlier takes the chunk from another file of the output.
+func (d *diskTask) copyEarlier() error {
+	<-d.earlier.done
+	d.writer.output.readSpans(d.earlier.spans, d.request.Buffer, 0)
 	if chunk.Sum(d.request.Buffer) != d.link.CID.Key {
 		return d.startFetch()()
 	}
@@ -78,39 +56,21 @@ func (d *diskTask) copyFrom(first firstCopy) error {
 // journal and survives a power loss.
 func (d *diskTask) resume() error {
 	data := d.request.Buffer
-	isOnlyCopy := d.readSpans(d.spans)
+	isOnlyCopy := d.writer.output.readSpans(d.spans, data, 0) && d.size == int64(len(data))
 	switch {
 	case chunk.Sum(data) != d.link.CID.Key:
 		// Checking blocks costs a round trip for their hashes.
 		d.request.IsResumed = bytes.Count(data, []byte{0}) < len(data)
 		return d.startFetch()()
 	case isOnlyCopy:
+		d.isWritten = true
 		d.writer.addProgress(d.size)
 		return nil
 	}
 	return d.writeRemainder(data)
 }
 
-// readSpans fills the buffer of a whole chunk from disk. It reports whether it has read every byte
-// of spans, each to another position.
-func (d *diskTask) readSpans(spans []span) (isOnlyCopy bool) {
-	cursor := newDirectoryCursor(d.writer.root)
-	defer cursor.close()
-	isOnlyCopy = true
-	end := 0
-	for _, s := range spans {
-		if s.chunkOffset < end || !s.file.readAt(cursor, d.request.Buffer[s.chunkOffset:][:s.length], s.fileOffset) {
-			isOnlyCopy = false
-		}
-		end = max(end, s.chunkOffset+s.length)
-	}
-	return isOnlyCopy
-}
-
 func (d *diskTask) startFetch() (finish func() error) {
-	d.request.OnBlock = func(block download.Block) {
-		d.blocks.MarkIfInBuffer(block.Index, block.Data, d.request.Buffer, d.offset)
-	}
 	wait := d.writer.startFetch(d.task, d.request)
 	results := make(chan download.Result, 1)
 	go func() {
@@ -139,7 +99,9 @@ func (d *diskTask) startFetch() (finish func() error) {
 // writeRemainder writes the blocks of the verified extent that no checkpoint has written.
 func (d *diskTask) writeRemainder(data []byte) error {
 	d.blocks.MarkRangeVerified(d.offset, d.offset+d.length)
-	return d.writeVerified(data)
+	err := d.writeVerified(data)
+	d.isWritten = err == nil
+	return err
 }
 
 // writeVerified writes each run of verified blocks that is not on disk yet.

@@ -8,15 +8,35 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/parity"
 )
 
 // extent is a range of a chunk.
 type extent struct {
 	link           manifest.Link
 	offset, length int
+	// scope is the manifest whose parity lists cover the chunk. Any other CID means that none does.
+	scope manifest.CID
 }
 
 func newWholeExtent(link manifest.Link) extent { return extent{link: link, length: link.Size} }
+
+func newScopedExtent(link manifest.Link, scope manifest.CID) extent {
+	return extent{link: link, length: link.Size, scope: scope}
+}
+
+// hasOwnScope reports whether a file has the same parity inside a tree as it has by itself.
+func hasOwnScope(content manifest.Content) bool { return content.Size >= parity.MinFileSize }
+
+func (i Item) getScope() manifest.CID {
+	switch {
+	case hasOwnScope(i.Content):
+		return i.Content.Link.CID
+	case i.Totals.Size <= chunk.MaxSize:
+		return manifest.CID{}
+	}
+	return i.Root.CID
+}
 
 func (e extent) isWhole() bool { return e.length == e.link.Size }
 
@@ -37,14 +57,15 @@ func (e extent) buildRequest() download.Request {
 	return request
 }
 
-// findExtent returns the bytes of content from offset to the end of their chunk. offset is less
-// than content.Size.
-func (r *Resolver) findExtent(ctx context.Context, content manifest.Content, offset int64) (extent, error) {
+// findExtent returns the bytes of a file from offset to the end of their chunk. offset is less
+// than the file's size.
+func (r *Resolver) findExtent(ctx context.Context, file Item, offset int64) (extent, error) {
+	content, scope := file.Content, file.getScope()
 	for depth := 0; content.Link.CID.IsManifest; depth++ {
 		if depth == manifest.MaxDepth {
 			return extent{}, errTooDeep
 		}
-		m, err := r.loadFileManifest(ctx, content)
+		m, err := r.loadFileManifest(ctx, content, scope)
 		if err != nil {
 			return extent{}, err
 		}
@@ -52,11 +73,11 @@ func (r *Resolver) findExtent(ctx context.Context, content manifest.Content, off
 		content = m.Parts[nextIndex-1]
 		offset -= m.Offsets[nextIndex-1]
 	}
-	return extent{link: content.Link, offset: content.Offset + int(offset), length: int(content.Size - offset)}, nil
+	return extent{link: content.Link, offset: content.Offset + int(offset), length: int(content.Size - offset), scope: scope}, nil
 }
 
-func (r *Resolver) loadFileManifest(ctx context.Context, content manifest.Content) (*manifest.Manifest, error) {
-	loaded, err := r.load(ctx, content.Link)
+func (r *Resolver) loadFileManifest(ctx context.Context, content manifest.Content, scope manifest.CID) (*manifest.Manifest, error) {
+	loaded, err := r.load(ctx, content.Link, scope)
 	if err != nil {
 		return nil, err
 	}

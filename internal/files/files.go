@@ -7,12 +7,19 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
 // Fetcher fetches verified chunks. The returned channel has capacity for its one result.
 type Fetcher interface {
 	StartFetch(context.Context, download.Request) <-chan download.Result
+}
+
+// ParityFinder is a Fetcher whose readers can use parity.
+type ParityFinder interface {
+	// FindParityLists returns some candidates that query does not know, or none if there are no more.
+	FindParityLists(context.Context, parity.Query) ([]parity.Ref, error)
 }
 
 // Saver stores a chunk durably. It does not use the data after it returns without an error.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
@@ -55,9 +56,13 @@ type GetOptions struct {
 }
 
 // GetTo writes the file that cid names to output. It calls WriteAt concurrently, for disjoint
-// ranges, and only with verified bytes.
+// ranges, and only with verified bytes. If output is also an io.ReaderAt, reconstructing a chunk reads
+// the rest of its parity group from there, and not from the network.
 func GetTo(ctx context.Context, fetcher Fetcher, cid manifest.CID, output io.WriterAt, options GetOptions) (size int64, err error) {
 	d := newDownloader(ctx, fetcher, options)
+	if reader, isReadable := output.(io.ReaderAt); isReadable {
+		d.output = newReaderIndex(reader)
+	}
 	item, err := d.resolve(cid)
 	if err == nil && item.IsDirectory() {
 		err = fmt.Errorf("%s: %w", cid, ErrIsDirectory)
@@ -84,6 +89,12 @@ type task struct {
 	spans []span
 	// size is the number of content bytes that the task writes.
 	size int64
+
+	supply supply
+	blocks *chunk.BlockTracker
+	// earlier is the task of the chunk's first occurrence, if this is another.
+	earlier   *outputChunk
+	isWritten bool
 }
 
 func (t *task) addSpan(e extent, file *outputFile, fileOffset int64) {
@@ -104,6 +115,8 @@ type downloader struct {
 	window     *window
 	streamID   uint64
 	totalBytes int64
+	// output is nil if what has been written cannot be read.
+	output *outputIndex
 	// startedBytes is the content of the tasks that have entered the window.
 	startedBytes int64
 
@@ -175,7 +188,7 @@ func (d *downloader) planFile(item Item, file *outputFile, start func(*task) err
 		var batch []*task
 		tasks := make(map[manifest.Link]*task)
 		for spanCount := 0; spanCount < maxSpansPerBatch && offset < item.Content.Size; spanCount++ {
-			e, err := d.resolver.findExtent(d.window.ctx, item.Content, offset)
+			e, err := d.resolver.findExtent(d.window.ctx, item, offset)
 			if err != nil {
 				return err
 			}
@@ -201,6 +214,9 @@ func (d *downloader) startTask(t *task, begin func(download.Request) (finish fun
 	// spanWeight covers a span and its outputFile. minTaskWeight allows for the first.
 	const spanWeight = 192
 	t.extent = t.alignToBlocks()
+	t.supply = newSupply()
+	t.blocks = new(chunk.BlockTracker)
+	t.earlier = d.output.find(t.link)
 	d.startedBytes += t.size
 	return d.window.start(chunkbuffer.GetWeight(t.length)+spanWeight*(len(t.spans)-1), func() func() error {
 		request := t.buildRequest()
@@ -208,10 +224,14 @@ func (d *downloader) startTask(t *task, begin func(download.Request) (finish fun
 		request.Stream = d.streamID
 		request.IsUnordered = true
 		request.FollowingBytes = d.totalBytes - d.startedBytes
+		request.OnBlock = func(block download.Block) { t.blocks.MarkIfInBuffer(block.Index, block.Data, request.Buffer, t.offset) }
+		recordEnd := d.output.add(t)
 		finish := begin(request)
 		return func() error {
 			defer chunkbuffer.Release(request.Buffer)
-			return finish()
+			err := finish()
+			recordEnd(t.isWritten)
+			return err
 		}
 	})
 }
@@ -221,7 +241,7 @@ func (d *downloader) startFetch(t *task, request download.Request) func() ([]byt
 	if d.resolver.memory.copyIfLoaded(t.extent, request.Buffer) {
 		return func() ([]byte, error) { return request.Buffer, nil }
 	}
-	return d.resolver.startFetch(d.window.ctx, request)
+	return d.resolver.startFetch(d.window.ctx, fetch{extent: t.extent, request: request, output: d.output, blocks: t.blocks, supply: t.supply})
 }
 
 func (d *downloader) startWriterTask(t *task, output io.WriterAt) error {
@@ -241,6 +261,7 @@ func (d *downloader) startWriterTask(t *task, output io.WriterAt) error {
 					return context.Cause(d.window.ctx)
 				}
 			}
+			t.isWritten = true
 			return nil
 		}
 	})

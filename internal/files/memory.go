@@ -5,6 +5,9 @@ import (
 	"math/bits"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -17,6 +20,8 @@ const (
 
 	// minRangeSize is what a stream requests at a time when the memory is exhausted.
 	minRangeSize = 4 * chunk.BlockSize
+	// maxReconstructions bounds the memory that decoding parity takes beyond the limit.
+	maxReconstructions = 2
 )
 
 // Memory is the one budget of a client's transfers, read-ahead and cache. It is safe for concurrent
@@ -28,7 +33,9 @@ const (
 type Memory struct {
 	limit int
 	// unknownSizeSlots bounds the fetches of raw chunks whose size is known only on arrival.
-	unknownSizeSlots chan struct{}
+	unknownSizeSlots    *semaphore.Weighted
+	reconstructionSlots *semaphore.Weighted
+	paritySearches      *lru.Cache[chunk.Key, *paritySearch]
 
 	mutex         sync.Mutex
 	reservedBytes int // Buffers of transfers, and pinned segments.
@@ -44,12 +51,15 @@ type evictionList struct {
 	weight int
 }
 
-// NewMemory returns a budget of limit bytes.
+// NewMemory returns a budget of limit bytes, which is at least MinMemoryLimit.
 func NewMemory(limit int) *Memory {
+	searches, _ := lru.New[chunk.Key, *paritySearch](maxParitySearches) // The size is positive.
 	return &Memory{
-		limit:            limit,
-		unknownSizeSlots: make(chan struct{}, max(limit/chunk.MaxSize, 1)),
-		segments:         make(map[manifest.CID][]*segment),
+		limit:               limit,
+		unknownSizeSlots:    semaphore.NewWeighted(int64(limit / chunk.MaxSize)),
+		reconstructionSlots: semaphore.NewWeighted(maxReconstructions),
+		paritySearches:      searches,
+		segments:            make(map[manifest.CID][]*segment),
 	}
 }
 

@@ -19,7 +19,7 @@ func (r *Resolver) Stat(ctx context.Context, root manifest.CID, path string) (It
 }
 
 func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error) {
-	loaded, err := r.load(ctx, manifest.Link{CID: root, Size: download.UnknownSize})
+	loaded, err := r.load(ctx, manifest.Link{CID: root, Size: download.UnknownSize}, root)
 	if err != nil {
 		return Item{}, err
 	}

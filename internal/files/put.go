@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -34,11 +35,17 @@ type Journal interface {
 type PutOptions struct {
 	// Publisher authorizes the chunks. It is nil in an open network.
 	Publisher *identity.Publisher
+	// Network is where Publisher is certified. Parity keeps authorizations for it, with which anyone can
+	// store a lost chunk again.
+	Network identity.NetworkID
+	// OmitParity saves only the content's own chunks.
+	OmitParity bool
 	// Memory is the budget that the upload shares with others. Nil gives it one of its own.
 	Memory *Memory
 	// Selection applies to a directory tree.
 	Selection Selection
-	// OnScan, if set, receives what PutPath is about to send. An error ends the upload.
+	// OnScan, if set, receives what PutPath is about to send. An error other than ErrSkipParity
+	// ends the upload.
 	OnScan func(ScanSummary) error
 	// OnEntry, if set, receives each entry of a tree once it has been read, in order.
 	OnEntry func(Item)
@@ -55,13 +62,16 @@ type PutResult struct {
 	CID manifest.CID
 	// Size is the number of content bytes.
 	Size int64
+	// ParitySize is the number of bytes that were saved as parity, and ParityErr says why some were not.
+	ParitySize int64
+	ParityErr  error
 }
 
 // PutReader saves everything that reader yields as one file. If it fails, one call of reader.Read
 // can still be in progress.
 func PutReader(ctx context.Context, saver Saver, reader io.Reader, options PutOptions) (PutResult, error) {
 	u := newUploader(ctx, saver, options)
-	content, err := u.putFile("the input", reader)
+	content, err := u.putProtectedFile("the input", reader)
 	return u.finish(content.Link.CID, content.Size, err)
 }
 
@@ -75,11 +85,13 @@ type uploader struct {
 	ctx  context.Context
 	stop context.CancelCauseFunc
 
-	mutex      sync.Mutex // Guards the fields below, and serializes the callbacks in options.
-	inFlight   map[manifest.CID]chan struct{}
-	recentCIDs map[manifest.CID]bool
-	savedBytes int64
-	refusals   []error
+	mutex       sync.Mutex // Guards the fields below, and serializes the callbacks in options.
+	inFlight    map[manifest.CID]chan struct{}
+	recentCIDs  map[manifest.CID]bool
+	savedBytes  int64
+	refusals    []error
+	parityBytes int64
+	parityErr   error
 }
 
 func newUploader(ctx context.Context, saver Saver, options PutOptions) *uploader {
@@ -102,11 +114,21 @@ func (u *uploader) finish(cid manifest.CID, size int64, producerErr error) (PutR
 	if err != nil {
 		return PutResult{}, err
 	}
-	return PutResult{CID: cid, Size: size}, nil
+	return PutResult{CID: cid, Size: size, ParitySize: u.parityBytes, ParityErr: u.parityErr}, nil
 }
 
-func (u *uploader) putFile(name string, reader io.Reader) (manifest.Content, error) {
-	builder := manifest.NewFileBuilder(u.startSave)
+// putProtectedFile saves a file as a scope of its own.
+func (u *uploader) putProtectedFile(name string, reader io.Reader) (manifest.Content, error) {
+	scope := u.newScopeWriter()
+	content, err := u.putFile(name, reader, scope.save)
+	if err != nil {
+		return manifest.Content{}, err
+	}
+	return content, scope.finish()
+}
+
+func (u *uploader) putFile(name string, reader io.Reader, save manifest.SaveFunc) (manifest.Content, error) {
+	builder := manifest.NewFileBuilder(save)
 	for isFirst := true; ; isFirst = false {
 		data, err := runInterruptibly(u.ctx, func() ([]byte, error) { return readChunk(u.ctx, reader) })
 		if err != nil {
@@ -117,7 +139,7 @@ func (u *uploader) putFile(name string, reader io.Reader) (manifest.Content, err
 		}
 		link := manifest.Link{CID: manifest.CID{Key: chunk.Sum(data)}, Size: len(data)}
 		if link.Size > 0 || isFirst {
-			if err := u.startSave(link.CID, data, nil); err != nil {
+			if err := save(link.CID, data, nil); err != nil {
 				return manifest.Content{}, err
 			}
 			if err := builder.AddChunk(link); err != nil {
@@ -130,27 +152,32 @@ func (u *uploader) putFile(name string, reader io.Reader) (manifest.Content, err
 	}
 }
 
-// startSave is the upload's manifest.SaveFunc. It returns once the chunk has entered the window.
+// startSave returns once the chunk has entered the window.
 func (u *uploader) startSave(cid manifest.CID, data []byte, children []manifest.Link) error {
 	done, dependencies := u.register(cid, len(data), children)
 	if done == nil {
 		chunkbuffer.Release(data)
 		return context.Cause(u.ctx)
 	}
-	return u.window.start(len(data), func() func() error {
+	return u.startTask(len(data), func() error {
+		result, err := u.obtainReceipts(data, dependencies)
+		if err != nil {
+			return u.recordFailure(cid, err)
+		}
+		u.recordSaved(cid, data, result)
+		chunkbuffer.Release(data)
+		close(done)
+		return nil
+	})
+}
+
+// startTask runs save in the window, unless a chunk has been refused by then.
+func (u *uploader) startTask(weight int, save func() error) error {
+	return u.window.start(weight, func() func() error {
 		if u.ctx.Err() != nil {
 			return func() error { return nil }
 		}
-		return func() error {
-			result, err := u.obtainReceipts(data, dependencies)
-			if err != nil {
-				return u.recordFailure(cid, err)
-			}
-			u.recordSaved(cid, data, result)
-			chunkbuffer.Release(data)
-			close(done)
-			return nil
-		}
+		return save
 	})
 }
 
@@ -163,14 +190,18 @@ func (u *uploader) register(cid manifest.CID, size int, children []manifest.Link
 		u.addProgressLocked(cid, size)
 		return nil, nil
 	}
+	done = make(chan struct{})
+	u.inFlight[cid] = done
+	return done, u.listDependenciesLocked(children)
+}
+
+func (u *uploader) listDependenciesLocked(children []manifest.Link) (dependencies []chan struct{}) {
 	for _, child := range children {
 		if dependency := u.inFlight[child.CID]; dependency != nil {
 			dependencies = append(dependencies, dependency)
 		}
 	}
-	done = make(chan struct{})
-	u.inFlight[cid] = done
-	return done, dependencies
+	return dependencies
 }
 
 // obtainReceipts returns no result, and sends no data, before all dependencies are saved.
@@ -205,7 +236,12 @@ func (u *uploader) recordFailure(cid manifest.CID, err error) error {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.refusals = append(u.refusals, err)
+	// errors.As finds the first refusal, so one that a retry cannot cure goes there.
+	index := len(u.refusals)
+	if refused, hasCause := errors.AsType[*upload.RefusedError](err); hasCause && refused.Cause != upload.CauseUnavailable {
+		index = 0
+	}
+	u.refusals = slices.Insert(u.refusals, index, err)
 	u.stop(errStopped)
 	return nil
 }

@@ -3,6 +3,7 @@ package files
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -40,7 +41,13 @@ func (u *uploader) reportScan(summary ScanSummary) error {
 	if u.options.OnScan == nil {
 		return nil
 	}
-	return u.options.OnScan(summary)
+	err := u.options.OnScan(summary)
+	if !errors.Is(err, ErrSkipParity) {
+		return err
+	}
+	u.options.OmitParity = true
+	u.parityErr = err
+	return nil
 }
 
 // putNamedFile saves a file that the caller has named, which can also be a pipe or a device.
@@ -69,7 +76,7 @@ func (u *uploader) putNamedFile(path string) (manifest.Content, error) {
 	if err := u.reportScan(summary); err != nil {
 		return manifest.Content{}, err
 	}
-	return u.putFile(path, input)
+	return u.putProtectedFile(path, input)
 }
 
 func (u *uploader) putTree(path string) (manifest.Page, error) {
@@ -85,22 +92,37 @@ func (u *uploader) putTree(path string) (manifest.Page, error) {
 	if err != nil {
 		return manifest.Page{}, err
 	}
-	builder := manifest.NewDirectoryBuilder(u.startSave)
-	_, err = tree.walk(u.ctx, manifest.MaxPackedSize, func(source *sourceEntry) error { return u.addEntry(builder, source) })
+	scope := u.newScopeWriter()
+	builder := manifest.NewDirectoryBuilder(scope.save)
+	_, err = tree.walk(u.ctx, manifest.MaxPackedSize, func(source *sourceEntry) error { return u.addEntry(builder, scope, source) })
 	if err != nil {
 		return manifest.Page{}, err
 	}
-	return builder.Finish()
+	root, err := builder.Finish()
+	if err != nil {
+		return manifest.Page{}, err
+	}
+	return root, scope.finish()
 }
 
-func (u *uploader) addEntry(builder *manifest.DirectoryBuilder, source *sourceEntry) (err error) {
+// putLargeFile saves a file of a tree that is not packed.
+func (u *uploader) putLargeFile(tree *scopeWriter, source *sourceEntry) (manifest.Content, error) {
+	input := io.MultiReader(bytes.NewReader(source.head), source.file)
+	if !hasOwnScope(manifest.Content{Size: source.size}) {
+		return u.putFile(source.localPath, input, tree.save)
+	}
+	tree.builder.AddProtectedFile(source.size)
+	return u.putProtectedFile(source.localPath, input)
+}
+
+func (u *uploader) addEntry(builder *manifest.DirectoryBuilder, scope *scopeWriter, source *sourceEntry) (err error) {
 	if source.err != nil {
 		return fmt.Errorf("the tree changed after it was scanned: %w", &ScanError{Findings: []Finding{source.getFinding()}})
 	}
 	packedData := source.head
 	if source.size > manifest.MaxPackedSize {
 		packedData = nil
-		source.Content, err = u.putFile(source.localPath, io.MultiReader(bytes.NewReader(source.head), source.file))
+		source.Content, err = u.putLargeFile(scope, source)
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package files
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -44,25 +43,6 @@ func (m *Memory) NewResolver(fetcher Fetcher, timeout time.Duration) *Resolver {
 // generateStreamID returns a nonzero ID. It is random because several processes can share a node.
 func generateStreamID() uint64 { return rand.Uint64() | 1 }
 
-// startFetch starts request, bypassing the cache, and returns a function that waits for its data.
-func (r *Resolver) startFetch(ctx context.Context, request download.Request) func() ([]byte, error) {
-	request.Timeout = r.timeout
-	results := r.fetcher.StartFetch(ctx, request)
-	return func() ([]byte, error) {
-		result := <-results
-		r.reportChunk(request, result.Trace)
-		switch {
-		case result.Err == nil:
-			return result.Data, nil
-		case ctx.Err() != nil:
-			return nil, context.Cause(ctx)
-		case errors.Is(result.Err, download.ErrWrongSize):
-			return nil, fmt.Errorf("%w: chunk %s does not have the listed size of %d bytes", manifest.ErrInvalid, request.Key, request.Size)
-		}
-		return nil, result.Err
-	}
-}
-
 func (r *Resolver) setOnChunk(onChunk func(download.Request, download.Trace)) {
 	r.onChunkMutex.Lock()
 	defer r.onChunkMutex.Unlock()
@@ -103,12 +83,13 @@ func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *s
 	if s.length == chunk.MaxSize {
 		request.Buffer = chunkbuffer.Acquire(s.length)
 	}
+	f := fetch{extent: s.extent, request: request, supply: s.supply}
 	var wait func() ([]byte, error)
 	if e.link.Size == download.UnknownSize && !e.link.CID.IsManifest {
-		wait = func() ([]byte, error) { return r.fetchUnknownSize(fetchCtx, request) }
+		wait = func() ([]byte, error) { return r.fetchUnknownSize(fetchCtx, f) }
 	} else {
 		// The fetch starts on this goroutine, because a stream's order is its priority.
-		wait = r.startFetch(fetchCtx, request)
+		wait = r.startFetch(fetchCtx, f)
 	}
 	go func() {
 		var content segmentContent
@@ -123,14 +104,12 @@ func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *s
 	return s
 }
 
-func (r *Resolver) fetchUnknownSize(ctx context.Context, request download.Request) ([]byte, error) {
-	select {
-	case r.memory.unknownSizeSlots <- struct{}{}:
-		defer func() { <-r.memory.unknownSizeSlots }()
-		return r.startFetch(ctx, request)()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+func (r *Resolver) fetchUnknownSize(ctx context.Context, f fetch) ([]byte, error) {
+	if err := r.memory.unknownSizeSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
+	defer r.memory.unknownSizeSlots.Release(1)
+	return r.startFetch(ctx, f)()
 }
 
 func decodeSegment(link manifest.Link, data []byte) (segmentContent, error) {
@@ -145,8 +124,8 @@ func decodeSegment(link manifest.Link, data []byte) (segmentContent, error) {
 }
 
 // pinWhole gives the chunk a stream of its own, so that it does not wait behind bulk data.
-func (r *Resolver) pinWhole(ctx context.Context, link manifest.Link) *segment {
-	return r.pinSegment(ctx, newWholeExtent(link), generateStreamID())
+func (r *Resolver) pinWhole(ctx context.Context, link manifest.Link, scope manifest.CID) *segment {
+	return r.pinSegment(ctx, newScopedExtent(link, scope), generateStreamID())
 }
 
 // waitAndUnpin returns the error of the segment's fetch, or the cause of ctx.
@@ -161,22 +140,22 @@ func (r *Resolver) waitAndUnpin(ctx context.Context, s *segment) error {
 }
 
 // startLoad starts loading a manifest into the cache. An error surfaces when load is called for it.
-func (r *Resolver) startLoad(ctx context.Context, link manifest.Link) {
+func (r *Resolver) startLoad(ctx context.Context, link manifest.Link, scope manifest.CID) {
 	if _, isFound := r.memory.findLoaded(link); !isFound {
-		s := r.pinWhole(ctx, link)
+		s := r.pinWhole(ctx, link, scope)
 		go func() { _ = r.waitAndUnpin(ctx, s) }()
 	}
 }
 
 // load returns the size and the manifest of a chunk. link.Size can be download.UnknownSize.
-func (r *Resolver) load(ctx context.Context, link manifest.Link) (segmentContent, error) {
+func (r *Resolver) load(ctx context.Context, link manifest.Link, scope manifest.CID) (segmentContent, error) {
 	if ctx.Err() != nil {
 		return segmentContent{}, context.Cause(ctx)
 	}
 	if loaded, isFound := r.memory.findLoaded(link); isFound {
 		return loaded, nil
 	}
-	s := r.pinWhole(ctx, link)
+	s := r.pinWhole(ctx, link, scope)
 	if err := r.waitAndUnpin(ctx, s); err != nil {
 		return segmentContent{}, err
 	}

@@ -88,11 +88,11 @@ func (r *Resolver) scan(ctx context.Context, directory Item, start manifest.Posi
 			yield(Item{}, fmt.Errorf("%s: %w", path.Join(directory.Root.CID.String(), directory.Path()), ErrNotDirectory))
 			return
 		}
-		s := scanner{resolver: r, start: start, isInRange: isInRange, loadsFileManifests: loadsFileManifests}
+		s := scanner{resolver: r, root: directory.getRootDirectory(), start: start, isInRange: isInRange, loadsFileManifests: loadsFileManifests}
 		s.visit = func(entry manifest.Entry, treeOffset int64) bool {
 			return yield(Item{Entry: entry, Root: directory.Root, Totals: directory.Totals, treeOffset: treeOffset}, nil)
 		}
-		root, err := r.load(ctx, directory.Root)
+		root, err := r.load(ctx, directory.Root, directory.Root.CID)
 		if err == nil {
 			err = s.scanManifest(ctx, root.manifest, 0, nil, 1)
 		}
@@ -106,6 +106,7 @@ func (r *Resolver) scan(ctx context.Context, directory Item, start manifest.Posi
 // positions strictly increase: no page can appear twice, and a small tree cannot expand.
 type scanner struct {
 	resolver           *Resolver
+	root               Item
 	start              manifest.Position
 	isInRange          func(manifest.Position) bool
 	visit              func(entry manifest.Entry, treeOffset int64) bool
@@ -130,13 +131,13 @@ func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, treeOf
 			return errScanEnd
 		}
 		for ; nextLoad <= index+manifestLookahead && isNeeded(nextLoad); nextLoad++ {
-			s.resolver.startLoad(ctx, m.Pages[nextLoad].Link)
+			s.resolver.startLoad(ctx, m.Pages[nextLoad].Link, s.root.getScope())
 		}
 		childLimit := limit
 		if index+1 < len(m.Pages) {
 			childLimit = &m.Pages[index+1].First
 		}
-		child, err := s.resolver.loadPage(ctx, m.Pages[index], childLimit)
+		child, err := s.resolver.loadPage(ctx, s.root, m.Pages[index], childLimit)
 		if err != nil {
 			return err
 		}
@@ -159,7 +160,7 @@ func findEntry(entries []manifest.Entry, position manifest.Position) int {
 
 // findChild descends to the one page that can have the entry. directory must be a directory.
 func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (child Item, isFound bool, err error) {
-	root, err := r.load(ctx, directory.Root)
+	root, err := r.load(ctx, directory.Root, directory.Root.CID)
 	if err != nil {
 		return Item{}, false, err
 	}
@@ -175,7 +176,7 @@ func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (
 		if index+1 < len(m.Pages) {
 			limit = &m.Pages[index+1].First
 		}
-		if m, err = r.loadPage(ctx, m.Pages[index], limit); err != nil {
+		if m, err = r.loadPage(ctx, directory, m.Pages[index], limit); err != nil {
 			return Item{}, false, err
 		}
 	}
@@ -186,8 +187,8 @@ func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (
 	return Item{Entry: m.Entries[index], Root: directory.Root, Totals: directory.Totals, treeOffset: treeOffset + m.Offsets[index]}, true, nil
 }
 
-func (r *Resolver) loadPage(ctx context.Context, page manifest.Page, limit *manifest.Position) (*manifest.Manifest, error) {
-	loaded, err := r.load(ctx, page.Link)
+func (r *Resolver) loadPage(ctx context.Context, directory Item, page manifest.Page, limit *manifest.Position) (*manifest.Manifest, error) {
+	loaded, err := r.load(ctx, page.Link, directory.getScope())
 	if err != nil {
 		return nil, err
 	}
@@ -201,18 +202,20 @@ func (r *Resolver) loadPage(ctx context.Context, page manifest.Page, limit *mani
 func (s *scanner) scanEntries(ctx context.Context, m *manifest.Manifest, treeOffset int64) error {
 	first := findEntry(m.Entries, s.start)
 	entries := m.Entries[first:]
-	var upcomingLinks []manifest.Link
+	var upcomingFiles []manifest.Entry
 	if s.loadsFileManifests {
 		for _, entry := range entries {
 			if entry.Content.Link.CID.IsManifest && s.isInRange(entry.Position) {
-				upcomingLinks = append(upcomingLinks, entry.Content.Link)
+				upcomingFiles = append(upcomingFiles, entry)
 			}
 		}
 	}
 	loadNext := func() {
-		if len(upcomingLinks) > 0 {
-			s.resolver.startLoad(ctx, upcomingLinks[0])
-			upcomingLinks = upcomingLinks[1:]
+		if len(upcomingFiles) > 0 {
+			file := s.root
+			file.Entry = upcomingFiles[0]
+			s.resolver.startLoad(ctx, file.Content.Link, file.getScope())
+			upcomingFiles = upcomingFiles[1:]
 		}
 	}
 	for range manifestLookahead {

@@ -159,7 +159,7 @@ func TestChangeWithRestoredTimeIsDetected(t *testing.T) {
 	source := must(newSourceFile(file))
 	must(source.Read(make([]byte, 3)))
 	// The file system's clock can be coarse.
-	for must(getChangeTime(file)) == source.changeTime {
+	for must(getFileVersion(file)) == source.version {
 		must(0, errors.Join(os.WriteFile(path, []byte("new new"), 0), os.Chtimes(path, source.info.ModTime(), source.info.ModTime())))
 	}
 	if _, err := source.Read(make([]byte, 9)); !errors.Is(err, errChanged) {

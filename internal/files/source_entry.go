@@ -46,6 +46,7 @@ func (s *sourceEntry) getFinding() Finding {
 func (s *sourceEntry) close() {
 	if s.file != nil {
 		_ = s.file.file.Close() // It was only read.
+		s.file = nil
 	}
 }
 
@@ -111,6 +112,9 @@ func (s *sourceEntry) readFile(parent *os.Root, listed fs.FileInfo, maxWholeSize
 	buffer := make([]byte, bufferSize)
 	count, _, err := fillBuffer(context.Background(), s.file, buffer)
 	s.head = buffer[:count]
+	if s.size <= manifest.MaxPackedSize {
+		s.close() // Here it runs concurrently with other reads.
+	}
 	return err
 }
 

@@ -12,16 +12,22 @@ var errChanged = errors.New("changed while it was being read")
 
 // sourceFile reads a regular file to its end, and fails if the bytes may mix two versions of it.
 type sourceFile struct {
-	file       *os.File
-	info       fs.FileInfo
-	changeTime int64
-	readBytes  int64
+	file      *os.File
+	info      fs.FileInfo
+	version   fileVersion
+	readBytes int64
 }
 
+// fileVersion differs after every write. No program can set the change time.
+type fileVersion struct{ size, modificationTime, changeTime int64 }
+
 func newSourceFile(file *os.File) (*sourceFile, error) {
-	changeTime, err := getChangeTime(file)
-	info, statErr := file.Stat()
-	return &sourceFile{file: file, info: info, changeTime: changeTime}, errors.Join(err, statErr)
+	info, err := file.Stat()
+	source := &sourceFile{file: file, info: info}
+	if err == nil && info.Mode().IsRegular() {
+		source.version, err = getFileVersion(file)
+	}
+	return source, err
 }
 
 // Read returns io.EOF together with the last bytes, once a further read has confirmed the end.
@@ -44,12 +50,12 @@ func (f *sourceFile) Read(buffer []byte) (int, error) {
 }
 
 func (f *sourceFile) checkUnchanged(isEnd bool) error {
-	current, err := newSourceFile(f.file)
+	current, err := getFileVersion(f.file)
 	size := f.info.Size()
 	switch {
 	case err != nil:
 		return err
-	case current.changeTime != f.changeTime || current.info.Size() != size || !current.info.ModTime().Equal(f.info.ModTime()):
+	case current != f.version || current.size != size:
 		return errChanged
 	case f.readBytes > size || (isEnd && f.readBytes < size):
 		return fmt.Errorf("does not have the %d bytes that the file system reports: upload a copy of it", size)

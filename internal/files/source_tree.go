@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// sourceLookahead is the number of entries that are read at once. It hides the latency of a cold
-// disk in at most 16 MiB.
-const sourceLookahead = 16
+// A walk reads up to lookaheadSize bytes and lookaheadCount entries ahead. That hides the latency of a
+// cold disk, and the time that each full pack takes to hash and encode.
+const lookaheadSize, lookaheadCount = 16 << 20, 256
 
 // sourceTree is a directory tree to upload. Every access goes through root, and every entry that is
 // opened must be the one that was listed, so a change during the upload cannot publish anything else.
@@ -65,23 +67,24 @@ func (t *sourceTree) scan(ctx context.Context) (summary ScanSummary, err error) 
 func (t *sourceTree) walk(ctx context.Context, maxWholeSize int64, visit func(*sourceEntry) error) (excludedCount int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	w := &sourceWalker{sourceTree: t, ctx: ctx, maxWholeSize: maxWholeSize, cursor: newDirectoryCursor(t.root), queue: make(chan chan *sourceEntry, sourceLookahead)}
+	w := &sourceWalker{
+		sourceTree: t, ctx: ctx, maxWholeSize: maxWholeSize, cursor: newDirectoryCursor(t.root),
+		queue: make(chan *queuedEntry, lookaheadCount), capacity: semaphore.NewWeighted(lookaheadSize),
+	}
 	go func() {
 		defer close(w.queue)
 		defer w.cursor.close()
 		w.walkDirectory(&sourceEntry{localPath: t.prefix, scope: directoryScope{allowsOwnerOnly: t.allowsOwnerOnly}}, nil)
 	}()
-	for {
-		result, isOpen := receive(ctx, w.queue)
-		if !isOpen {
+	defer func() { go w.discardQueue() }()
+	for queued, isOpen := receive(ctx, w.queue); isOpen; queued, isOpen = receive(ctx, w.queue) {
+		if !waitFor(ctx, queued.done) {
+			go queued.discard()
 			break
 		}
-		source, isOpen := receive(ctx, result)
-		if !isOpen {
-			break
-		}
-		err := visit(source)
-		source.close()
+		err := visit(queued.source)
+		queued.source.close()
+		w.capacity.Release(queued.weight)
 		if err != nil {
 			return 0, err
 		}
@@ -108,24 +111,36 @@ type sourceWalker struct {
 	ctx           context.Context
 	maxWholeSize  int64
 	cursor        *directoryCursor
-	queue         chan chan *sourceEntry
+	queue         chan *queuedEntry
+	capacity      *semaphore.Weighted
 	excludedCount int
 }
 
+// queuedEntry is a position of the walk. done is closed once source has been inspected.
+type queuedEntry struct {
+	source *sourceEntry
+	weight int64
+	done   chan struct{}
+}
+
+func (q *queuedEntry) discard() {
+	<-q.done
+	q.source.close()
+}
+
+func (w *sourceWalker) discardQueue() {
+	for queued := range w.queue {
+		queued.discard()
+	}
+}
+
 // enqueue reserves the next position of the walk for source, and returns the function that delivers it.
-func (w *sourceWalker) enqueue(source *sourceEntry) (deliver func()) {
-	result := make(chan *sourceEntry)
-	select {
-	case w.queue <- result:
-	case <-w.ctx.Done():
-	}
-	return func() {
-		select {
-		case result <- source:
-		case <-w.ctx.Done():
-			source.close()
-		}
-	}
+func (w *sourceWalker) enqueue(source *sourceEntry, size int64) (deliver func()) {
+	weight := min(max(size, lookaheadSize/lookaheadCount), manifest.MaxPackedSize)
+	queued := &queuedEntry{source: source, weight: weight, done: make(chan struct{})}
+	_ = w.capacity.Acquire(w.ctx, weight) // After a cancellation, the queue is only discarded.
+	w.queue <- queued
+	return func() { close(queued.done) }
 }
 
 // listedEntry is a directory entry as it was when its parent was listed.
@@ -138,7 +153,7 @@ type listedEntry struct {
 func (w *sourceWalker) walkDirectory(directory *sourceEntry, listed fs.FileInfo) {
 	subdirectories, err := w.enqueueChildren(directory, listed)
 	if err != nil {
-		go w.enqueue(&sourceEntry{localPath: directory.localPath, err: err})()
+		w.enqueue(&sourceEntry{localPath: directory.localPath, err: err}, 0)()
 	}
 	for _, subdirectory := range subdirectories {
 		if w.ctx.Err() == nil {
@@ -172,11 +187,10 @@ func (w *sourceWalker) enqueueChildren(directory *sourceEntry, listed fs.FileInf
 		source.localPath = w.prefix + filepath.FromSlash(source.Path())
 		source.scope.isIncluded = w.included.match(source.Path(), isDirectory, scope.isIncluded)
 		info, infoErr := entries[index].Info()
-		deliver := w.enqueue(source)
 		switch {
 		case infoErr != nil:
 			source.err = infoErr
-			go deliver()
+			w.enqueue(source, 0)()
 		case info.IsDir():
 			source.err = source.inspect(w.sourceTree, parent, info, w.maxWholeSize)
 			// The finding for a directory stands for the modes of everything in it.
@@ -184,8 +198,9 @@ func (w *sourceWalker) enqueueChildren(directory *sourceEntry, listed fs.FileInf
 			if source.err == nil || errors.Is(source.err, ErrLikelySecret) {
 				subdirectories = append(subdirectories, listedEntry{source: source, info: info})
 			}
-			go deliver()
+			w.enqueue(source, 0)()
 		default:
+			deliver := w.enqueue(source, info.Size())
 			reads.Go(func() {
 				source.err = source.inspect(w.sourceTree, parent, info, w.maxWholeSize)
 				deliver()

@@ -15,11 +15,10 @@ const nonblockingFlag = syscall.O_NONBLOCK
 
 func hasHardLinks(_ *os.Root, info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 1 }
 
-// getChangeTime returns a time that every write advances, and that no program can set.
-func getChangeTime(file *os.File) (int64, error) {
+func getFileVersion(file *os.File) (fileVersion, error) {
 	var status unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &status)
-	return status.Ctim.Nano(), err
+	return fileVersion{size: status.Size, modificationTime: status.Mtim.Nano(), changeTime: status.Ctim.Nano()}, err
 }
 
 func openForCommit(parent *os.Root, info fs.FileInfo) (*os.File, error) {

@@ -25,14 +25,17 @@ func hasHardLinks(parent *os.Root, info fs.FileInfo) bool {
 	return windows.GetFileInformationByHandle(windows.Handle(file.Fd()), &status) != nil || status.NumberOfLinks > 1
 }
 
-// getChangeTime returns a time that every write advances, and that SetFileTime does not restore.
-func getChangeTime(file *os.File) (int64, error) {
+func getFileVersion(file *os.File) (fileVersion, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return fileVersion{}, err
+	}
 	// FILE_BASIC_INFO.
 	var status struct {
-		_, _, _, changeTime, _ int64
+		_, _, writeTime, changeTime, _ int64
 	}
-	err := windows.GetFileInformationByHandleEx(windows.Handle(file.Fd()), windows.FileBasicInfo, (*byte)(unsafe.Pointer(&status)), uint32(unsafe.Sizeof(status)))
-	return status.changeTime, err
+	err = windows.GetFileInformationByHandleEx(windows.Handle(file.Fd()), windows.FileBasicInfo, (*byte)(unsafe.Pointer(&status)), uint32(unsafe.Sizeof(status)))
+	return fileVersion{size: info.Size(), modificationTime: status.writeTime, changeTime: status.changeTime}, err
 }
 
 // openForCommit opens a file with the write access that FlushFileBuffers needs.

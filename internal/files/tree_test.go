@@ -70,7 +70,7 @@ func readTree(root string) tree {
 }
 
 func putTree(t *testing.T, store *filestest.Store, source string) manifest.CID {
-	return must(PutPath(t.Context(), store, source, PutOptions{Selection: Selection{Include: []string{"*"}}})).CID
+	return must(PutPath(t.Context(), store, source, PutOptions{Selection: Selection{Include: []string{"*"}}, OmitParity: true})).CID
 }
 
 func makeWideTree(fileCount, fileSize int) tree {

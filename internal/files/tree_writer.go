@@ -29,7 +29,6 @@ type treeWriter struct {
 	// These belong to the goroutine that walks the tree.
 	cursor             *directoryCursor
 	packTask           *task // Files of one pack that have not been requested yet.
-	firstCopies        map[manifest.Link]firstCopy
 	skippedDirectories map[string]bool
 
 	skipMutex      sync.Mutex
@@ -42,9 +41,10 @@ type treeWriter struct {
 func writeItem(d *downloader, root *os.Root, name string, item Item) (skipErr, err error) {
 	w := &treeWriter{
 		downloader: d, root: root, top: item, topName: name, cursor: newDirectoryCursor(root), packTask: new(task),
-		firstCopies: make(map[manifest.Link]firstCopy), skippedDirectories: make(map[string]bool), skipped: make(map[*outputFile]bool),
+		skippedDirectories: make(map[string]bool), skipped: make(map[*outputFile]bool),
 	}
 	defer w.cursor.close()
+	d.output = newDirectoryIndex(root)
 	if err := d.finish(w.addTree()); err != nil || len(w.skipped) == 0 {
 		return nil, err
 	}
@@ -166,7 +166,7 @@ func (w *treeWriter) addWholeFile(file *outputFile, item Item) error {
 
 // addPackedFile adds a file to the task that fetches the part of a pack that its files span.
 func (w *treeWriter) addPackedFile(file *outputFile, item Item) error {
-	e, err := w.resolver.findExtent(w.window.ctx, item.Content, 0)
+	e, err := w.resolver.findExtent(w.window.ctx, item, 0)
 	if err == nil && (len(w.packTask.spans) == maxSpansPerBatch || w.packTask.link != e.link) {
 		err = w.flushPack()
 	}

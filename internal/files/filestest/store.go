@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -74,6 +75,19 @@ func (s *Store) SaveChunk(ctx context.Context, data []byte, _ *identity.Publishe
 		}
 	}
 	return upload.Result{Key: s.Add(data), Size: len(data)}, nil
+}
+
+// FindParityLists implements files.ParityFinder.
+func (s *Store) FindParityLists(_ context.Context, query parity.Query) (found []parity.Ref, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, data := range s.chunks {
+		if ref := (parity.Ref{Key: key, Size: len(data)}); query.Accepts(ref) {
+			found = append(found, ref)
+		}
+	}
+	slices.SortFunc(found, func(a, b parity.Ref) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	return found, nil
 }
 
 // StartFetch implements files.Fetcher.

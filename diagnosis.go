@@ -1,0 +1,37 @@
+package lumen
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/node"
+)
+
+// diagnosingBackend is a client's own node. It has no status command, so its errors name its problems.
+type diagnosingBackend struct{ *node.Node }
+
+func (b diagnosingBackend) addProblems(err error) error {
+	if !IsRetryable(err) {
+		return err
+	}
+	for _, problem := range b.ListProblems() {
+		err = fmt.Errorf("%w; %s", err, problem.Message)
+	}
+	return err
+}
+
+func (b diagnosingBackend) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
+	results, diagnosed := b.Node.StartFetch(ctx, request), make(chan download.Result, 1)
+	go func() {
+		result := <-results
+		result.Err = b.addProblems(result.Err)
+		diagnosed <- result
+	}()
+	return diagnosed
+}
+
+func (b diagnosingBackend) SaveChunk(ctx context.Context, data []byte, publisher *Publisher) (SavedChunk, error) {
+	saved, err := b.Node.SaveChunk(ctx, data, publisher)
+	return saved, b.addProblems(err)
+}

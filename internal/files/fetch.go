@@ -1,0 +1,86 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+// fetch gets the blocks of an extent from the chunk's holders or from parity, whichever is first.
+type fetch struct {
+	extent
+	request download.Request
+	// output is what the fetch's download has written, or nil if that cannot be read.
+	output *outputIndex
+	// blocks, if not nil, has the verified blocks of request.Buffer.
+	blocks *chunk.BlockTracker
+	supply
+}
+
+// supply is how badly a chunk's holders serve a fetch. Each state implies those before it.
+type supply struct{ late, missing, failed *latch }
+
+func newSupply() supply { return supply{late: newLatch(), missing: newLatch(), failed: newLatch()} }
+
+func (s supply) markMissing() {
+	s.missing.set()
+	s.late.set()
+}
+
+// startFetch starts f, bypassing the cache, and returns a function that waits for its data.
+func (r *Resolver) startFetch(ctx context.Context, f fetch) func() ([]byte, error) {
+	f.request.Timeout = r.timeout
+	f.request.OnLate = f.late.set
+	f.request.OnMissing = f.markMissing
+	fetchCtx, cancel := context.WithCancel(ctx)
+	results := r.fetcher.StartFetch(fetchCtx, f.request)
+	return func() ([]byte, error) {
+		result := r.waitForResult(fetchCtx, cancel, f, results)
+		r.reportChunk(f.request, result.Trace)
+		switch {
+		case result.Err == nil:
+			return result.Data, nil
+		case ctx.Err() != nil:
+			return nil, context.Cause(ctx)
+		case errors.Is(result.Err, download.ErrWrongSize):
+			return nil, fmt.Errorf("%w: chunk %s does not have the listed size of %d bytes", manifest.ErrInvalid, f.request.Key, f.request.Size)
+		}
+		return nil, result.Err
+	}
+}
+
+// waitForResult races the holders against a recovery. A failed recovery never replaces their error.
+func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc, f fetch, results <-chan download.Result) download.Result {
+	defer cancel()
+	var recovered []byte
+	var recovering sync.WaitGroup
+	recovery := &recovery{resolver: r, fetch: f}
+	if f.scope.IsManifest {
+		recovering.Go(func() {
+			recovered = recovery.run(ctx)
+			if recovered != nil {
+				cancel()
+			}
+		})
+	}
+	result := <-results
+	isFinal := !isUnavailable(result.Err) && !errors.Is(result.Err, context.Canceled)
+	if isFinal {
+		cancel()
+	}
+	if result.Err != nil {
+		recovery.isDenied.Store(errors.Is(result.Err, download.ErrNotFound))
+		f.failed.set()
+		f.markMissing()
+	}
+	recovering.Wait()
+	if isFinal || recovered == nil {
+		return result
+	}
+	return download.Result{Data: recovered, Trace: result.Trace}
+}

@@ -1,0 +1,132 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/parity"
+)
+
+// ErrSkipParity, returned by PutOptions.OnScan, makes the upload go on without parity.
+var ErrSkipParity = errors.New("the network has no space for parity")
+
+// scopeWriter saves the chunks below one manifest, and their parity.
+type scopeWriter struct {
+	*uploader
+	builder *parity.Builder
+	// The latest manifest is not a member yet, because it may be the scope's own.
+	lastManifest []byte
+	lastChildren []manifest.Link
+}
+
+func (u *uploader) newParityBuilder() *parity.Builder {
+	return &parity.Builder{
+		Authorize: func(key chunk.Key) identity.Authorization {
+			return u.options.Publisher.Authorize(u.options.Network, key)
+		},
+		Save: func(data []byte) error { return u.startParitySave(data, nil) },
+	}
+}
+
+func (u *uploader) newScopeWriter() *scopeWriter {
+	return &scopeWriter{uploader: u, builder: u.newParityBuilder()}
+}
+
+// save is the scope's manifest.SaveFunc.
+func (s *scopeWriter) save(cid manifest.CID, data []byte, children []manifest.Link) error {
+	if s.options.OmitParity {
+		return s.startSave(cid, data, children)
+	}
+	err := s.builder.Add(chunk.Sum(s.lastManifest), s.lastManifest)
+	s.lastManifest = nil
+	if cid.IsManifest {
+		s.lastManifest = data
+		s.lastChildren = children
+	} else if err == nil {
+		err = s.builder.Add(cid.Key, data)
+	}
+	if err != nil {
+		return err
+	}
+	return s.startSave(cid, data, children)
+}
+
+// finish saves the remaining parity, after the scope's manifest has been passed to save.
+func (s *scopeWriter) finish() error {
+	if s.lastManifest == nil {
+		return nil
+	}
+	return s.saveParityLists(s.builder, s.lastManifest, s.lastChildren)
+}
+
+// saveParityLists makes the lists wait for children as the manifest does, because they have a copy of it.
+func (u *uploader) saveParityLists(builder *parity.Builder, manifestData []byte, children []manifest.Link) error {
+	lists, err := builder.Finish(manifestData)
+	for index := 0; index < len(lists) && err == nil; index++ {
+		err = u.startParitySave(lists[index], children)
+	}
+	return err
+}
+
+// startParitySave is startSave for a chunk that can be computed again. It has no receipts in the
+// journal, and its failure does not fail the upload.
+func (u *uploader) startParitySave(data []byte, children []manifest.Link) error {
+	u.mutex.Lock()
+	dependencies := u.listDependenciesLocked(children)
+	u.mutex.Unlock()
+	return u.startTask(cap(data), func() error {
+		_, err := u.obtainReceipts(data, dependencies)
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.parityErr = cmp.Or(u.parityErr, err)
+		if err == nil {
+			u.parityBytes += int64(len(data))
+		}
+		return nil
+	})
+}
+
+// addParity reads the chunks of scope again, and saves their parity. It returns the bytes that it saved.
+func (r *Resolver) addParity(ctx context.Context, scope manifest.Link, saver Saver, options PutOptions) (int64, error) {
+	u := newUploader(ctx, saver, options)
+	result, err := u.finish(scope.CID, 0, r.encodeScope(u, scope))
+	return result.ParitySize, cmp.Or(err, result.ParityErr)
+}
+
+func (r *Resolver) encodeScope(u *uploader, scope manifest.Link) error {
+	builder := u.newParityBuilder()
+	var links []manifest.Link
+	walker := chunkWalker{resolver: r, onProtectedFile: builder.AddProtectedFile, visit: func(link manifest.Link, _ manifest.CID) error {
+		links = append(links, link)
+		return nil
+	}}
+	if err := walker.walkRoot(u.ctx, scope); err != nil {
+		return err
+	}
+	const lookahead = 4
+	var waits []func() ([]byte, error)
+	streamID := generateStreamID()
+	for index, link := range links {
+		for len(waits) < min(index+lookahead, len(links)) {
+			f := fetch{extent: newScopedExtent(links[len(waits)], scope.CID), supply: newSupply()}
+			f.request = f.buildRequest()
+			f.request.Stream = streamID
+			waits = append(waits, r.startFetch(u.ctx, f))
+		}
+		data, err := waits[index]()
+		waits[index] = nil
+		if err == nil && link == scope {
+			err = u.saveParityLists(builder, data, nil)
+		} else if err == nil {
+			err = builder.Add(link.CID.Key, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

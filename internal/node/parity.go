@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/parity"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/reconcile"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// A search for parity lists asks the quickSearchWidth closest nodes. An exhaustive one goes on to
+	// those that have records which full tables have spilled.
+	quickSearchWidth      = 6
+	exhaustiveSearchWidth = 3 * routing.NeighborhoodSize
+	// listingHedgeDelay is when a further node is asked although others have not answered.
+	listingHedgeDelay = 200 * time.Millisecond
+	listingTimeout    = 10 * time.Second
+	// maxListedKeys bounds the traffic of one search, to about 2 MB. In an archive of 60 million chunks,
+	// a node that ignores the size tag lists 260 keys.
+	maxListedKeys = 2500
+	// maxCandidatesPerAnswer keeps one node from supplying all the candidates that a reader tries.
+	maxCandidatesPerAnswer = 4
+)
+
+var errTooManyKeys = errors.New("the search has listed too many keys")
+
+// FindParityLists implements files.ParityFinder, with the provider records of the manifest's neighborhood.
+func (n *Node) FindParityLists(ctx context.Context, query parity.Query) ([]parity.Ref, error) {
+	ctx, cancel := n.bindContext(ctx)
+	search := &listSearch{node: n, query: query, isAsked: make(map[identity.NodeID]bool)}
+	defer search.requests.Wait()
+	defer cancel()
+	closest, err := n.finder.EstimateClosest(ctx, identity.NodeID(query.Manifest))
+	if err != nil {
+		return nil, err
+	}
+	found := search.askInOrder(ctx, closest[:min(len(closest), quickSearchWidth)])
+	if len(found) > 0 || !query.IsExhaustive {
+		return found, context.Cause(ctx)
+	}
+	neighborhood, err := n.finder.FindClosest(ctx, identity.NodeID(query.Manifest), exhaustiveSearchWidth)
+	if err != nil {
+		return nil, err
+	}
+	return search.askInOrder(ctx, neighborhood.Closest), context.Cause(ctx)
+}
+
+// listSearch is one call of FindParityLists.
+type listSearch struct {
+	node           *Node
+	query          parity.Query
+	isAsked        map[identity.NodeID]bool
+	requests       sync.WaitGroup
+	listedKeyCount atomic.Int64
+}
+
+// askInOrder returns the first answer that has candidates. Each other answer starts two more requests.
+func (s *listSearch) askInOrder(ctx context.Context, contacts []wire.Contact) []parity.Ref {
+	contacts = slices.DeleteFunc(contacts, func(contact wire.Contact) bool { return s.isAsked[contact.ID] })
+	answers := make(chan []parity.Ref, len(contacts))
+	hedges := time.NewTicker(listingHedgeDelay)
+	defer hedges.Stop()
+	askedCount, allowedCount := 0, 2
+	for answerCount := 0; answerCount < len(contacts); {
+		for ; askedCount < min(allowedCount, len(contacts)); askedCount++ {
+			contact := contacts[askedCount]
+			s.isAsked[contact.ID] = true
+			s.requests.Go(func() { answers <- s.listCandidates(ctx, contact) })
+		}
+		select {
+		case found := <-answers:
+			if len(found) > 0 {
+				return found
+			}
+			answerCount++
+			allowedCount += 2
+		case <-hedges.C:
+			allowedCount++
+		}
+	}
+	return nil
+}
+
+// listCandidates verifies no receipt: a false one costs a fetch. A failure counts as an empty answer.
+func (s *listSearch) listCandidates(ctx context.Context, contact wire.Contact) (found []parity.Ref) {
+	if ctx.Err() != nil || s.listedKeyCount.Load() > maxListedKeys {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	peer := reconcile.Peer{Caller: s.node.endpoint, Contact: contact, SizeTag: new(parity.GetSizeTag(s.query.Manifest))}
+	_ = peer.ListGroups(ctx, keyspace.Set{parity.GetKeyRange(s.query.Manifest)}, nil, func(groups []provider.Group) error {
+		for _, group := range groups {
+			found = s.appendCandidate(found, group)
+		}
+		if s.listedKeyCount.Add(int64(len(groups))) > maxListedKeys {
+			return errTooManyKeys
+		}
+		return nil
+	})
+	return found[:min(len(found), maxCandidatesPerAnswer)]
+}
+
+func (s *listSearch) appendCandidate(found []parity.Ref, group provider.Group) []parity.Ref {
+	for _, record := range group.Records {
+		if ref := (parity.Ref{Key: group.Key, Size: int(record.Size)}); s.query.Accepts(ref) {
+			return append(found, ref)
+		}
+	}
+	return found
+}

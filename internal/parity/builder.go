@@ -1,0 +1,184 @@
+package parity
+
+import (
+	"bytes"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+const (
+	// Parity costs at most one byte in budgetDivisor of the content.
+	budgetDivisor = 4
+	// memberOverhead bounds what a member adds to the metadata and the lists, apart from its hashes.
+	memberOverhead = 1 << 10
+	// MinFileSize is a size from which a file can afford a parity chunk. In a tree, such a file has
+	// groups and lists of its own, and smaller ones share the tree's.
+	MinFileSize = budgetDivisor*chunk.MaxSize + 256<<10
+
+	groupsPerPage = 64
+	// maxSeenKeys bounds the set that keeps a repeated chunk from joining a second group.
+	maxSeenKeys = 1 << 16
+)
+
+// countParity returns the number of parity chunks for memberCount members, if the budget allows.
+func countParity(memberCount int64) int64 {
+	return (memberCount*MaxParityCount + MaxMemberCount - 1) / MaxMemberCount
+}
+
+// EstimateSize returns an upper bound on the bytes that parity adds to a file of size bytes.
+func EstimateSize(size int64) int64 {
+	chunkCount := size/chunk.MaxSize + 1
+	return min(countParity(chunkCount)*chunk.MaxSize+chunkCount*getMemberCost(chunk.MaxSize), size/budgetDivisor)
+}
+
+func getMemberCost(size int) int64 { return int64(chunk.GetHashesSize(size) + memberOverhead) }
+
+// Builder computes the parity of the chunks below one manifest, in 20 MiB. The same chunks in the
+// same order give the same parity, so a repeated upload adds nothing.
+type Builder struct {
+	// Authorize signs a chunk's key for the publisher.
+	Authorize func(chunk.Key) identity.Authorization
+	// Save receives each parity chunk, metadata chunk and page. It owns data.
+	Save func(data []byte) error
+
+	list       List
+	seen       map[chunk.Key]bool
+	totalBytes int64
+	budget     int64
+
+	// The open group.
+	members []Ref
+	hashes  []byte
+	sums    *rows
+	// deferred has the members until there are enough to be worth the memory of sums.
+	deferred [][]byte
+}
+
+// AddProtectedFile lets the groups use the budget that a file with parity of its own leaves over.
+func (b *Builder) AddProtectedFile(size int64) {
+	b.totalBytes += size
+	b.budget += size/budgetDivisor - EstimateSize(size)
+}
+
+// Add appends a chunk to the open group. It does not keep data.
+func (b *Builder) Add(key chunk.Key, data []byte) error {
+	if b.seen[key] || len(data) == 0 {
+		return nil
+	}
+	if b.seen == nil || len(b.seen) == maxSeenKeys {
+		b.seen = make(map[chunk.Key]bool)
+	}
+	b.seen[key] = true
+	b.totalBytes += int64(len(data))
+	b.budget += int64(len(data))/budgetDivisor - getMemberCost(len(data))
+	b.members = append(b.members, Ref{Key: key, Size: len(data)})
+	if b.sums == nil && len(b.members) < MaxParityCount {
+		b.deferred = append(b.deferred, bytes.Clone(data))
+		return nil
+	}
+	b.deferred = append(b.deferred, data)
+	b.encodeDeferred(chunk.MaxSize)
+	if len(b.members) < MaxMemberCount {
+		return nil
+	}
+	return b.closeGroup()
+}
+
+func (b *Builder) encodeDeferred(shardSize int) {
+	if b.sums == nil {
+		b.sums = newRows(shardSize)
+	}
+	for index, data := range b.deferred {
+		b.sums.addMember(len(b.members)-len(b.deferred)+index, 0, data)
+		_, hashes := chunk.HashBlocks(data)
+		b.hashes = append(b.hashes, hashes...)
+	}
+	b.deferred = nil
+}
+
+func (b *Builder) resetGroup() {
+	b.members = nil
+	b.hashes = nil
+	b.sums = nil
+	b.deferred = nil
+}
+
+// closeGroup saves as many parity chunks of the open group as the budget allows.
+func (b *Builder) closeGroup() error {
+	defer b.resetGroup()
+	group := Group{Members: b.members}
+	shardSize := max(group.getShardSize(), 1)
+	parityCount := min(countParity(int64(len(b.members))), b.budget/int64(shardSize))
+	if parityCount <= 0 || b.totalBytes <= chunk.MaxSize {
+		return nil
+	}
+	b.budget -= parityCount * int64(shardSize)
+	b.encodeDeferred(shardSize)
+	for _, row := range b.sums[:parityCount] {
+		ref, err := b.saveChunk(row[:shardSize])
+		if err != nil {
+			return err
+		}
+		group.Parity = append(group.Parity, ref)
+	}
+	metadata, err := b.saveMetadata(group)
+	if err != nil {
+		return err
+	}
+	group.Metadata = metadata
+	b.list.Groups = append(b.list.Groups, group)
+	if len(b.list.Groups) < groupsPerPage {
+		return nil
+	}
+	return b.savePage()
+}
+
+func (b *Builder) saveChunk(data []byte) (Ref, error) {
+	ref := Ref{Key: chunk.Sum(data), Size: len(data)}
+	return ref, b.Save(data)
+}
+
+func (b *Builder) saveMetadata(group Group) (Ref, error) {
+	var authorizations []identity.Authorization
+	for _, shard := range group.ListShards() {
+		authorizations = append(authorizations, b.Authorize(shard.Key))
+	}
+	encoded, err := cbor.Marshal(authorizations)
+	if err != nil {
+		return Ref{}, err
+	}
+	return b.saveChunk(append(b.hashes, encoded...))
+}
+
+func (b *Builder) savePage() error {
+	var copies [CopyCount]Ref
+	for index := range copies {
+		data, err := List{Groups: b.list.Groups}.encodeCopy(index)
+		if err == nil {
+			copies[index], err = b.saveChunk(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	b.list.Pages = append(b.list.Pages, copies)
+	b.list.Groups = nil
+	return nil
+}
+
+// Finish saves the last group, and returns the copies of the list for the caller to save. It returns
+// none for content that is too small to afford parity.
+func (b *Builder) Finish(manifest []byte) ([][]byte, error) {
+	if err := b.closeGroup(); err != nil {
+		return nil, err
+	}
+	if len(b.list.Groups)+len(b.list.Pages) == 0 && b.totalBytes < MinFileSize {
+		return nil, nil
+	}
+	b.list.Manifest = manifest
+	b.list.Authorization = b.Authorize(chunk.Sum(manifest))
+	return b.list.Encode()
+}

@@ -1,0 +1,88 @@
+package parity
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+// Ref names a chunk of Size bytes.
+type Ref struct {
+	_    struct{} `cbor:",toarray"`
+	Key  chunk.Key
+	Size int
+}
+
+// Group is a set of chunks, of which as many may be lost as it has parity chunks.
+type Group struct {
+	_       struct{} `cbor:",toarray"`
+	Members []Ref
+	// Parity chunks have the size of the largest member.
+	Parity []Ref
+	// Metadata has what a lost chunk's holders would have supplied: the block hashes of each member,
+	// which verify a reconstructed range, and then the authorization of each shard.
+	Metadata Ref
+}
+
+// ListShards returns the members, followed by the parity chunks.
+func (g Group) ListShards() []Ref { return slices.Concat(g.Members, g.Parity) }
+
+// Equal reports whether both groups list the same chunks.
+func (g Group) Equal(other Group) bool {
+	return g.Metadata == other.Metadata && slices.Equal(g.Members, other.Members) && slices.Equal(g.Parity, other.Parity)
+}
+
+// GetHashesOffset returns where the metadata has the block hashes of the member at index.
+func (g Group) GetHashesOffset(index int) int {
+	offset := 0
+	for _, member := range g.Members[:index] {
+		offset += chunk.GetHashesSize(member.Size)
+	}
+	return offset
+}
+
+// FindAuthorization returns the unverified authorization of the shard at index.
+func (g Group) FindAuthorization(metadata []byte, index int) (identity.Authorization, error) {
+	var authorizations []identity.Authorization
+	if err := cbor.Unmarshal(metadata[g.GetHashesOffset(len(g.Members)):], &authorizations); err != nil {
+		return nil, fmt.Errorf("parity metadata %s: %w", g.Metadata.Key, err)
+	}
+	if index >= len(authorizations) {
+		return nil, fmt.Errorf("parity metadata %s has no authorization at index %d", g.Metadata.Key, index)
+	}
+	return authorizations[index], nil
+}
+
+func (g Group) getShardSize() int {
+	size := 0
+	for _, member := range g.Members {
+		size = max(size, member.Size)
+	}
+	return size
+}
+
+func (g Group) validate() error {
+	switch {
+	case len(g.Members) > MaxMemberCount || len(g.Parity) == 0 || len(g.Parity) > MaxParityCount:
+		return fmt.Errorf("a group has %d members and %d parity chunks", len(g.Members), len(g.Parity))
+	case slices.ContainsFunc(g.Parity, func(row Ref) bool { return row.Size != g.getShardSize() }):
+		return errors.New("a parity chunk does not have the size of the largest member")
+	case g.Metadata.Size <= g.GetHashesOffset(len(g.Members)):
+		return fmt.Errorf("metadata of %d bytes cannot hold the block hashes", g.Metadata.Size)
+	}
+	return validateRefs(append(g.ListShards(), g.Metadata), chunk.MaxSize)
+}
+
+func validateRefs(refs []Ref, maxSize int) error {
+	for _, ref := range refs {
+		if ref.Size <= 0 || ref.Size > maxSize {
+			return fmt.Errorf("chunk %s has size %d, expected 1 to %d", ref.Key, ref.Size, maxSize)
+		}
+	}
+	return nil
+}

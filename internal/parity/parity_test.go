@@ -1,0 +1,140 @@
+package parity
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func makeData(random *rand.Rand, size int) []byte {
+	data := make([]byte, size)
+	for index := range data {
+		data[index] = byte(random.Uint32())
+	}
+	return data
+}
+
+type chunkMap map[chunk.Key][]byte
+
+// buildList protects members with an unlimited budget, and returns the first copy of their list.
+func (chunks chunkMap) buildList(members [][]byte) []byte {
+	save := func(data []byte) error {
+		chunks[chunk.Sum(data)] = data
+		return nil
+	}
+	builder := Builder{Save: save, Authorize: func(key chunk.Key) identity.Authorization { return key[:] }}
+	builder.AddProtectedFile(1 << 40)
+	for _, data := range members {
+		must(0, errors.Join(save(data), builder.Add(chunk.Sum(data), data)))
+	}
+	return must(builder.Finish([]byte("manifest")))[0]
+}
+
+func TestAnyShardsUpToTheParityCountAreReconstructed(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, memberCount := range []int{1, 4, 13, 37, MaxMemberCount} {
+		var members [][]byte
+		for range memberCount {
+			members = append(members, makeData(random, 8+random.IntN(3*chunk.BlockSize)))
+		}
+		chunks := chunkMap{}
+		group := must(DecodeList(chunks.buildList(members))).Groups[0]
+		shards := group.ListShards()
+		for range 40 {
+			lost := random.Perm(len(shards))[:1+random.IntN(len(group.Parity)+1)]
+			decoder := NewDecoder(group, group.getShardSize())
+			for index, shard := range shards {
+				switch isLost := slices.Contains(lost, index); {
+				case index < memberCount && isLost:
+					decoder.Erase(index)
+				case index < memberCount:
+					decoder.AddMember(index, 0, chunks[shard.Key])
+				case !isLost && decoder.CountRequiredRows() > 0:
+					decoder.AddParity(index-memberCount, chunks[shard.Key])
+				}
+			}
+			target := shards[lost[0]]
+			data, err := decoder.Decode(lost[0])
+			if isDecoded := err == nil && bytes.HasPrefix(data, chunks[target.Key]); isDecoded != (len(lost) <= len(group.Parity)) {
+				t.Fatalf("%d members, lost %v: decoded %t, error %v", memberCount, lost, isDecoded, err)
+			}
+			if !bytes.Equal(must(group.FindAuthorization(chunks[group.Metadata.Key], lost[0])), target.Key[:]) {
+				t.Fatalf("shard %d has another's authorization", lost[0])
+			}
+		}
+	}
+}
+
+// Stored parity is permanent, so neither the code nor the encoding may change with a library.
+func TestFormatIsStable(t *testing.T) {
+	chunks := chunkMap{}
+	data := chunks.buildList([][]byte{{1}, {0, 1}})
+	// The inverses of 60 xor 0 and 60 xor 1 in GF(2^8).
+	if actual := chunks[must(DecodeList(data)).Groups[0].Parity[0].Key]; !bytes.Equal(actual, []byte{0xab, 0x0c}) {
+		t.Errorf("parity is %x", actual)
+	}
+	if key := chunk.Sum(data).String(); key != "0d194d25b1e145a1783d6f90d65a5ca064e32a431643d1907ecc95446c8a21c9" {
+		t.Errorf("the list's key is %s", key)
+	}
+}
+
+func TestTrailerMakesACandidateOfAnySize(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, size := range []int{1, 900, 1024, 4000, 33_000} {
+		manifest := chunk.Key(makeData(random, 32))
+		data := appendTrailer(makeData(random, size), manifest)
+		if !IsCandidate(manifest, Ref{Key: chunk.Sum(data), Size: len(data)}) || len(data) > size+maxTrailerSize {
+			t.Errorf("size %d: key %s and size %d do not match manifest %s", size, chunk.Sum(data), len(data), manifest)
+		}
+	}
+}
+
+func TestCostOverTheCatalogOfPeak(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	var contentBytes, parityBytes int64
+	for range 100_000 {
+		if size := int64(50e6 * math.Exp(0.8*random.NormFloat64())); size >= 20e6 && size <= 1e9 {
+			contentBytes += size
+			parityBytes += EstimateSize(size)
+		}
+	}
+	ratio := float64(parityBytes) / float64(contentBytes)
+	t.Logf("parity adds %.1f%%", 100*ratio)
+	if ratio > 0.12 {
+		t.Error("expected at most 12%")
+	}
+}
+
+func FuzzDecodeList(f *testing.F) {
+	f.Add(chunkMap{}.buildList([][]byte{{1}, make([]byte, 2*chunk.BlockSize)}))
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		list, err := DecodeList(data)
+		if err != nil {
+			return
+		}
+		for _, group := range list.Groups {
+			// A valid group makes no offset exceed its metadata.
+			_, _ = group.FindAuthorization(make([]byte, group.Metadata.Size), 0)
+		}
+	})
+}
+
+func BenchmarkAppendTrailer(b *testing.B) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for b.Loop() {
+		appendTrailer(makeData(random, 1400), chunk.Key(makeData(random, 32)))
+	}
+}
