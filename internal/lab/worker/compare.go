@@ -59,6 +59,19 @@ func (o *checkedOutput) WriteAt(data []byte, offset int64) (int, error) {
 	return len(data), nil
 }
 
+// ReadAt returns what a file would. The written bytes equal the original's, and no others can be read.
+func (o *checkedOutput) ReadAt(buffer []byte, offset int64) (int, error) {
+	o.mutex.Lock()
+	isWritten := slices.ContainsFunc(o.ranges, func(written [2]int64) bool {
+		return written[0] <= offset && offset+int64(len(buffer)) <= written[1]
+	})
+	o.mutex.Unlock()
+	if !isWritten {
+		return 0, fmt.Errorf("the %d bytes at offset %d have not been written", len(buffer), offset)
+	}
+	return o.content.ReadAt(buffer, offset)
+}
+
 // checkEnd returns the error of a download that ended with err: a mismatch, even if the download
 // ignored it, or a success that left a gap.
 func (o *checkedOutput) checkEnd(err error) error {

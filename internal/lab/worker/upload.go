@@ -2,11 +2,13 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"lukechampine.com/blake3"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/history"
@@ -60,6 +62,10 @@ func (l *acknowledgementLog) getEntries() []Acknowledgement {
 
 func (w *worker) uploadFile(m *member, job Job, content trace.Content) (history.Result, []Acknowledgement) {
 	log := &acknowledgementLog{start: job.Scheduled, plant: w.init.Plant}
-	_, err := files.PutReader(w.ctx, loggingSaver{log, m.node}, content, files.PutOptions{Publisher: w.publisher})
-	return w.buildResult(job.Scheduled, err), log.getEntries()
+	isContent := make(map[chunk.Key]bool)
+	options := files.PutOptions{Publisher: w.publisher, Network: w.network.ID, OnChunk: func(saved upload.Result) { isContent[saved.Key] = true }}
+	_, err := files.PutReader(w.ctx, loggingSaver{log, m.node}, content, options)
+	// The promises are about the file's own chunks, so the history leaves parity out.
+	entries := slices.DeleteFunc(log.getEntries(), func(entry Acknowledgement) bool { return !isContent[chunk.Key(entry.Key)] })
+	return w.buildResult(job.Scheduled, err), entries
 }
