@@ -91,7 +91,7 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 // IsCaughtUp reports whether a directly reachable node has copied its neighbors' records since its start.
-func (s *Service) IsCaughtUp() bool { return s.isCaughtUp.Load() }
+func (s *Service) IsCaughtUp() bool { return s.isCaughtUp.Load() || s.isLeaving.Load() }
 
 // isReachable reports whether anyone can dial this node, without which nobody asks for its records.
 func (s *Service) isReachable() bool {
