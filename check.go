@@ -3,11 +3,11 @@ package lumen
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/repair"
 )
 
@@ -17,11 +17,25 @@ const maxConcurrentChecks, maxConcurrentRepairs = 64, 16
 
 // CheckOptions configures [Client.Check].
 type CheckOptions struct {
-	// Repair asks holders to copy each chunk that is short or concentrated. It needs no publisher key.
+	// Path limits the check to a slash-separated path below a directory's CID.
+	Path string
+	// Repair asks holders to copy each chunk that is short or concentrated, and restores from parity each
+	// that has no live replica. It needs no publisher key.
 	Repair bool
-	// OnChunk, if set, receives each chunk's final state. Calls do not overlap.
-	OnChunk func(ChunkHealth)
+	// Publisher lets Repair add parity to content whose own is absent or incomplete, which downloads that
+	// content. An open network needs none.
+	Publisher *Publisher
+	// OnChunk, if set, receives each chunk's final state, and OnParityChunk that of each other chunk that
+	// the content's parity consists of or covers. No two calls overlap.
+	OnChunk, OnParityChunk func(ChunkHealth)
+	// OnFile, if set, receives each file that is not empty, after all chunks.
+	OnFile func(FileHealth)
 }
+
+// FileHealth has a file's Path below the CID, the keys of its LostChunks, which have no live replica, and
+// its Margin: the number of further chunks that parity can replace, whichever they are. Margin is 0 for a
+// file without parity, and negative for one that is unreadable.
+type FileHealth = files.FileHealth
 
 // ChunkHealth is the state of one chunk's replicas.
 type ChunkHealth struct {
@@ -34,6 +48,8 @@ type ChunkHealth struct {
 	IsConcentrated bool
 	// IsRepaired means that the chunk was short or concentrated before this check, and no longer is.
 	IsRepaired bool
+	// IsRestored means that the chunk had no live replica, and was reconstructed from parity.
+	IsRestored bool
 	// Err says why the chunk could not be repaired.
 	Err error
 }
@@ -61,6 +77,19 @@ type CheckResult struct {
 	ConcentratedCount int `json:"concentrated_count"`
 	// MinLiveReplicas is the lowest count of any chunk.
 	MinLiveReplicas int `json:"min_live_replicas"`
+	// RestoredCount is the part of RepairedCount that was reconstructed from parity.
+	RestoredCount int `json:"restored_count"`
+
+	// FileCount is the number of files that are not empty, and MinMargin their lowest margin.
+	FileCount           int `json:"file_count"`
+	MinMargin           int `json:"min_margin"`
+	UnreadableFileCount int `json:"unreadable_file_count"`
+	// The chunks of [CheckOptions.OnParityChunk] are counted only here.
+	ParityChunkCount int `json:"parity_chunk_count"`
+	ShortParityCount int `json:"short_parity_count"`
+	// AddedParitySize is the number of bytes that were saved as parity, and ParityErr says why some were not.
+	AddedParitySize int64 `json:"added_parity_size"`
+	ParityErr       error `json:"-"`
 }
 
 // Check has every holder of every chunk of cid, manifests included, return a random block, which
@@ -69,33 +98,107 @@ type CheckResult struct {
 // a chunk that cannot be checked, as when the local node stops.
 func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (CheckResult, error) {
 	// Stat distinguishes content that does not exist from content without replicas.
-	if _, err := c.resolver.Stat(ctx, cid, ""); err != nil {
+	item, err := c.resolver.Stat(ctx, cid, options.Path)
+	if err != nil {
 		return CheckResult{}, err
 	}
-	var mutex sync.Mutex
-	var result CheckResult
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(maxConcurrentChecks)
+	k := &checker{client: c, options: options}
+	audit := files.AuditOptions{CheckChunk: k.checkChunk, Concurrency: maxConcurrentChecks, OnFile: k.recordFile, OnParityAdded: k.recordAddedParity}
 	if options.Repair {
-		checks.SetLimit(maxConcurrentRepairs)
+		audit.Concurrency = maxConcurrentRepairs
+		audit.Upload = files.PutOptions{Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory}
+		audit.Saver = k.getParitySaver()
 	}
-	err := c.resolver.WalkChunks(ctx, cid, func(link manifest.Link) error {
-		checks.Go(func() error {
-			health, err := c.checkChunk(ctx, link.CID.Key, options.Repair)
-			if err != nil {
-				return cmp.Or(context.Cause(ctx), err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			result.add(health)
-			if options.OnChunk != nil {
-				options.OnChunk(health)
-			}
-			return nil
-		})
-		return context.Cause(ctx)
-	})
-	return result, cmp.Or(checks.Wait(), err)
+	err = c.resolver.Audit(ctx, item, audit)
+	return k.result, err
+}
+
+// checker collects the result of one call of Check.
+type checker struct {
+	client  *Client
+	options CheckOptions
+	mutex   sync.Mutex // Guards result, and serializes the callbacks in options.
+	result  CheckResult
+}
+
+// getParitySaver returns nil if the caller may not upload.
+func (k *checker) getParitySaver() files.Saver {
+	err := k.client.checkPublisher(k.options.Publisher)
+	if err == nil {
+		return k.client.backend
+	}
+	if k.options.Publisher != nil {
+		k.result.ParityErr = err
+	}
+	return nil
+}
+
+func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (isAvailable bool, err error) {
+	health, err := k.client.checkChunk(ctx, audited.Key, k.options.Repair)
+	if err != nil {
+		return false, cmp.Or(context.Cause(ctx), err)
+	}
+	if k.options.Repair && health.LiveReplicas == 0 {
+		health = k.restoreChunk(ctx, audited, health)
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	report := k.options.OnChunk
+	if audited.IsParity {
+		report = k.options.OnParityChunk
+		k.result.addParity(health)
+	} else {
+		k.result.add(health)
+	}
+	if report != nil {
+		report(health)
+	}
+	return health.LiveReplicas > 0, nil
+}
+
+func (k *checker) restoreChunk(ctx context.Context, audited files.AuditedChunk, lost ChunkHealth) ChunkHealth {
+	saved, err := k.rebuildAndSave(ctx, audited)
+	if err != nil {
+		lost.Err = fmt.Errorf("restore from parity: %w", err)
+		return lost
+	}
+	health := ChunkHealth{Key: lost.Key, LiveReplicas: len(saved.Receipts), IsRepaired: true, IsRestored: true}
+	for _, receipt := range saved.Receipts {
+		health.Holders = append(health.Holders, Holder{NodeID: receipt.Signer.ID().String(), Status: string(repair.Verified)})
+	}
+	return health
+}
+
+// rebuildAndSave prefers the authorization of the original publisher, which parity has kept.
+func (k *checker) rebuildAndSave(ctx context.Context, audited files.AuditedChunk) (SavedChunk, error) {
+	data, authorization, err := audited.Rebuild(ctx)
+	if err != nil {
+		return SavedChunk{}, err
+	}
+	if k.options.Publisher != nil && identity.NewAuthorizer(k.client.network).Verify(audited.Key, authorization) != nil {
+		return k.client.backend.SaveChunk(ctx, data, k.options.Publisher)
+	}
+	return k.client.backend.SaveAuthorizedChunk(ctx, data, authorization)
+}
+
+func (k *checker) recordAddedParity(savedBytes int64, err error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.result.AddedParitySize += savedBytes
+	k.result.ParityErr = cmp.Or(k.result.ParityErr, err)
+}
+
+func (k *checker) recordFile(health FileHealth) {
+	k.result.FileCount++
+	if k.result.FileCount == 1 || health.Margin < k.result.MinMargin {
+		k.result.MinMargin = health.Margin
+	}
+	if health.Margin < 0 {
+		k.result.UnreadableFileCount++
+	}
+	if k.options.OnFile != nil {
+		k.options.OnFile(health)
+	}
 }
 
 // checkChunk fails if the chunk's health is unknown.
@@ -139,7 +242,17 @@ func (r *CheckResult) add(health ChunkHealth) {
 	if health.IsConcentrated {
 		r.ConcentratedCount++
 	}
+	if health.IsRestored {
+		r.RestoredCount++
+	}
 	if health.IsRepaired {
 		r.RepairedCount++
+	}
+}
+
+func (r *CheckResult) addParity(health ChunkHealth) {
+	r.ParityChunkCount++
+	if health.IsShort() {
+		r.ShortParityCount++
 	}
 }

@@ -10,8 +10,9 @@ import (
 )
 
 type checkCommand struct {
-	CID    lumen.CID `arg:"" name:"cid" help:"The CID that put printed."`
-	Repair bool      `help:"Have the holders copy each chunk that has fewer than 5 live replicas, or has them on too few hosts."`
+	Content contentPath `arg:"" name:"cid" help:"CID, or CID/PATH."`
+	Repair  bool        `help:"Have the holders copy each chunk that has fewer than 5 live replicas, or has them on too few hosts. Restore lost chunks from parity. With a publisher key, add parity where it is missing."`
+	publisherKeyFlag
 	fetchFlags
 }
 
@@ -21,7 +22,71 @@ type healthOutput struct {
 	Holders      []lumen.Holder `json:"holders"`
 	Concentrated bool           `json:"concentrated"`
 	Repaired     bool           `json:"repaired"`
+	Restored     bool           `json:"restored,omitempty"`
 	Error        string         `json:"error,omitempty"`
+}
+
+type checkSummary struct {
+	lumen.CheckResult
+	ParityError string `json:"parity_error,omitempty"`
+}
+
+type fileHealthOutput struct {
+	Path       string   `json:"path"`
+	Margin     int      `json:"margin"`
+	LostChunks []string `json:"lost_chunks,omitempty"`
+}
+
+// checkPrinter prints every chunk and then every file as JSON, and otherwise those with a fault.
+type checkPrinter struct {
+	console  *console
+	cid      lumen.CID
+	list     *jsonList // nil without --json.
+	hasFiles bool
+	err      error
+}
+
+func (p *checkPrinter) printChunk(health lumen.ChunkHealth) {
+	if p.list != nil {
+		p.err = cmp.Or(p.err, p.list.add(newHealthOutput(health)))
+		return
+	}
+	p.printFault("", health)
+}
+
+func (p *checkPrinter) printFault(prefix string, health lumen.ChunkHealth) {
+	isNotable := health.IsShort() || health.IsConcentrated || health.IsRepaired
+	if isNotable && p.list == nil {
+		p.err = cmp.Or(p.err, p.console.printResult(nil, "%s%s\n", prefix, describeHealth(health)))
+	}
+}
+
+func (p *checkPrinter) printFile(health lumen.FileHealth) {
+	output := fileHealthOutput{Path: health.Path, Margin: health.Margin}
+	for _, key := range health.LostChunks {
+		output.LostChunks = append(output.LostChunks, key.String())
+	}
+	switch {
+	case p.list != nil:
+		if !p.hasFiles {
+			p.list.startNext("files")
+			p.hasFiles = true
+		}
+		p.err = cmp.Or(p.err, p.list.add(output))
+	case len(health.LostChunks) > 0:
+		name := quoteName(cmp.Or(health.Path, p.cid.String()))
+		p.err = cmp.Or(p.err, p.console.printResult(nil, "%s: %d of its chunks lost; %s\n", name, len(health.LostChunks), describeMargin(health.Margin)))
+	}
+}
+
+func describeMargin(margin int) string {
+	switch {
+	case margin < 0:
+		return "unreadable"
+	case margin == 0:
+		return "margin 0 (readable, but parity can replace no further chunk)"
+	}
+	return fmt.Sprintf("margin %d (parity can replace that many further chunks)", margin)
 }
 
 func (cmd *checkCommand) Run(ctx context.Context, c *console) error {
@@ -30,31 +95,46 @@ func (cmd *checkCommand) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	defer client.Close()
-	printChunk := func(health lumen.ChunkHealth) error {
-		if !health.IsShort() && !health.IsConcentrated && !health.IsRepaired {
-			return nil
-		}
-		return c.printResult(nil, "%s\n", describeHealth(health))
+	printer := &checkPrinter{console: c, cid: cmd.Content.cid}
+	options := lumen.CheckOptions{
+		Path: cmd.Content.path, Repair: cmd.Repair, OnChunk: printer.printChunk, OnFile: printer.printFile,
+		OnParityChunk: func(health lumen.ChunkHealth) { printer.printFault("parity ", health) },
 	}
-	if c.isJSON {
-		list, err := c.startList(map[string]any{"cid": cmd.CID}, "chunks")
-		if err != nil {
-			return err
-		}
-		printChunk = func(health lumen.ChunkHealth) error { return list.add(newHealthOutput(health)) }
+	if cmd.Repair {
+		options.Publisher, err = cmd.loadPublisher()
 	}
-	var printErr error
-	result, err := client.Check(ctx, cmd.CID, lumen.CheckOptions{Repair: cmd.Repair, OnChunk: func(health lumen.ChunkHealth) {
-		printErr = cmp.Or(printErr, printChunk(health))
-	}})
-	if err := cmp.Or(err, printErr); err != nil {
+	if err == nil && c.isJSON {
+		printer.list, err = c.startList(map[string]any{"cid": cmd.Content.cid}, "chunks")
+	}
+	if err != nil {
 		return err
 	}
-	if result.ShortCount+result.ConcentratedCount == 0 {
-		return c.printResult(result, "All %d chunks have at least %d live replicas.\n", result.ChunkCount, result.MinLiveReplicas)
+	result, err := client.Check(ctx, cmd.Content.cid, options)
+	if err := cmp.Or(err, printer.err); err != nil {
+		return err
 	}
-	c.errorFields = result
+	printParityNotes(c, result)
+	summary := checkSummary{CheckResult: result}
+	if result.ParityErr != nil {
+		summary.ParityError = result.ParityErr.Error()
+	}
+	if result.ShortCount+result.ConcentratedCount == 0 {
+		return c.printResult(summary, "All %d chunks have at least %d live replicas.\n", result.ChunkCount, result.MinLiveReplicas)
+	}
+	c.errorFields = summary
 	return fmt.Errorf("%w: %s", errUnderReplicated, cmd.describeFaults(result))
+}
+
+func printParityNotes(c *console, result lumen.CheckResult) {
+	if result.AddedParitySize > 0 {
+		c.printNote("Saved %s of parity.", formatSize(result.AddedParitySize))
+	}
+	if result.ParityErr != nil {
+		c.printNote("Some parity could not be added: %v", result.ParityErr)
+	}
+	if result.FileCount > 0 {
+		c.printNote("Weakest of %d files: %s.", result.FileCount, describeMargin(result.MinMargin))
+	}
 }
 
 func (cmd *checkCommand) describeFaults(result lumen.CheckResult) string {
@@ -66,7 +146,11 @@ func (cmd *checkCommand) describeFaults(result lumen.CheckResult) string {
 	if result.ConcentratedCount > 0 {
 		faults = append(faults, fmt.Sprintf("%d of %d chunks have their replicas on too few hosts or subnets", result.ConcentratedCount, result.ChunkCount))
 	}
-	if !cmd.Repair && result.ShortCount+result.ConcentratedCount > result.UnavailableCount {
+	if result.UnreadableFileCount > 0 {
+		faults = append(faults, fmt.Sprintf("%d of %d files are unreadable", result.UnreadableFileCount, result.FileCount))
+	}
+	isRepairable := result.UnreadableFileCount == 0 || result.ShortCount+result.ConcentratedCount > result.UnavailableCount
+	if !cmd.Repair && isRepairable {
 		faults = append(faults, "--repair makes further copies")
 	}
 	return strings.Join(faults, "; ")
