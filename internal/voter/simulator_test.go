@@ -1,0 +1,305 @@
+package voter
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// simulator runs the production machines of one shard over simulated links and disks. It has one
+// thread and one source of randomness, so a seed reproduces its run.
+type simulator struct {
+	random                *rand.Rand
+	quorumSize, seatCount int
+	now                   time.Duration
+	events                eventQueue
+	eventCount            int
+
+	hosts, bootstrapHosts []*host
+	clients               []*process
+	delays                []time.Duration
+	lossRatio             float64
+	expiryTimeout         time.Duration
+	// cutLinks has the directed links that deliver nothing.
+	cutLinks map[[2]*host]bool
+	// afterEvent is called after each event of a storage node.
+	afterEvent func(*host)
+}
+
+// host is a storage node across its restarts.
+type host struct {
+	peer
+	role Role
+	// process is nil while the host is stopped, or runs a build without voters.
+	process       *process
+	isOldBuild    bool
+	isLegacyDisk  bool
+	disk          []byte
+	diskDelay     time.Duration
+	diskFullUntil time.Duration
+	// unsyncedWrite is in progress.
+	unsyncedWrite              *journalWrite
+	isolatedUntil, pausedUntil time.Duration
+}
+
+// process is one run of a storage node, a client or a repair. It implements environment.
+type process struct {
+	machine
+	simulator *simulator
+	// host has the links that the process uses.
+	host      *host
+	member    *member
+	startTime time.Duration
+	wakeTime  time.Duration
+	// isRepair gives the process reliable links: a repair reaches every running node by assumption.
+	isRepair  bool
+	isStopped bool
+}
+
+type event struct {
+	time     time.Duration
+	sequence int
+	run      func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int { return len(q) }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].sequence < q[j].sequence
+}
+func (q eventQueue) Swap(i, j int)   { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(value any) { *q = append(*q, value.(event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+func chooseOne[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+func shuffleCopy[T any](random *rand.Rand, values []T) []T {
+	values = slices.Clone(values)
+	random.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
+	return values
+}
+
+func (s *simulator) addHost() *host {
+	h := &host{role: RoleEligible, diskDelay: 5 * time.Millisecond}
+	binary.BigEndian.PutUint64(h.Key[:], s.random.Uint64())
+	s.hosts = append(s.hosts, h)
+	return h
+}
+
+func (s *simulator) findHost(key identity.PublicKey) *host {
+	return s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.Key == key })]
+}
+
+func (s *simulator) listHosts(accept func(*host) bool) (hosts []*host) {
+	for _, h := range s.hosts {
+		if accept(h) {
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts
+}
+
+func (h *host) isRunning() bool { return h.process != nil }
+
+func (h *host) getShard() *shard { return h.process.member.shards[0] }
+
+func (s *simulator) schedule(delay time.Duration, run func()) {
+	s.eventCount++
+	heap.Push(&s.events, event{time: s.now + delay, sequence: s.eventCount, run: run})
+}
+
+func (s *simulator) advanceTime(duration time.Duration) {
+	end := s.now + duration
+	for len(s.events) > 0 && s.events[0].time <= end {
+		next := heap.Pop(&s.events).(event)
+		s.now = next.time
+		next.run()
+	}
+	s.now = end
+}
+
+func (s *simulator) createProcess(h *host) *process {
+	p := &process{simulator: s, host: h, startTime: s.now}
+	p.machine = machine{environment: p, quorumSize: s.quorumSize, seatCount: s.seatCount, random: rand.New(rand.NewPCG(s.random.Uint64(), 0))}
+	return p
+}
+
+// startHost stops h first if it is running.
+func (s *simulator) startHost(h *host, isFounder bool) {
+	s.stopHost(h)
+	h.isOldBuild = false
+	h.pausedUntil = 0
+	p := s.createProcess(h)
+	p.key = h.Key
+	p.member = &member{machine: &p.machine, expiryTimeout: s.expiryTimeout, getProfile: func() profile { return profile{peer: h.peer, role: h.role} }}
+	p.member.restore(1, h.disk, origin{IsFounder: isFounder, IsUpgraded: h.isLegacyDisk && h.disk == nil})
+	h.process = p
+	p.applyEvent(func() { p.startTask(p.member.runTicks) })
+}
+
+// stopHost is a power loss: any part of the write in progress may reach the disk.
+func (s *simulator) stopHost(h *host) {
+	if write := h.unsyncedWrite; write != nil && write.offset > 0 {
+		h.applyWrite(journalWrite{offset: write.offset, data: write.data[:s.random.IntN(len(write.data)+1)]})
+	} else if write != nil && s.random.IntN(2) == 0 {
+		h.applyWrite(*write)
+	}
+	h.unsyncedWrite = nil
+	if h.isRunning() {
+		h.process.stop()
+		h.process = nil
+	}
+}
+
+func (h *host) applyWrite(write journalWrite) {
+	h.disk = slices.Concat(h.disk[:write.offset], write.data)
+}
+
+func (p *process) stop() {
+	p.isStopped = true
+	p.cancelTasks()
+}
+
+func (s *simulator) stopAll() {
+	for _, h := range s.hosts {
+		s.stopHost(h)
+	}
+	for _, p := range s.clients {
+		p.stop()
+	}
+}
+
+// startClient runs operation in a new process that shares the links of h.
+func (s *simulator) startClient(h *host, operation func(*process, *task)) *process {
+	p := s.createProcess(h)
+	s.clients = append(s.clients, p)
+	p.applyEvent(func() { p.startTask(func(t *task) { operation(p, t) }) })
+	return p
+}
+
+// applyEvent does what Service.applyEvents does.
+func (p *process) applyEvent(apply func()) {
+	s, h := p.simulator, p.host
+	if p.isStopped {
+		return
+	}
+	if p.member != nil && h.pausedUntil > s.now {
+		s.schedule(h.pausedUntil-s.now, func() { p.applyEvent(apply) })
+		return
+	}
+	p.now = s.now - p.startTime
+	apply()
+	if deadline := p.advance(); deadline != noDeadline && (p.wakeTime <= p.now || deadline < p.wakeTime) {
+		p.wakeTime = deadline
+		s.schedule(deadline-p.now, func() { p.applyEvent(func() {}) })
+	}
+	if p.member == nil {
+		return
+	}
+	if write, isDue := p.member.startWrite(); isDue {
+		h.unsyncedWrite = &write
+		s.schedule(h.diskDelay, func() {
+			p.applyEvent(func() {
+				if h.unsyncedWrite == &write {
+					p.finishWrite(s.now >= h.diskFullUntil)
+				}
+			})
+		})
+	}
+	s.afterEvent(h)
+}
+
+func (p *process) finishWrite(isSynced bool) {
+	if isSynced {
+		p.host.applyWrite(*p.host.unsyncedWrite)
+	}
+	p.host.unsyncedWrite = nil
+	p.member.finishWrite(isSynced)
+}
+
+// syncNow completes all writes of the journal without a delay.
+func (p *process) syncNow() {
+	if p.host.unsyncedWrite != nil {
+		p.finishWrite(true)
+	}
+	p.member.nextWriteTime = 0
+	if write, isDue := p.member.startWrite(); isDue {
+		p.host.unsyncedWrite = &write
+		p.finishWrite(true)
+	}
+}
+
+// transmit calls deliver after a delay, unless the link is cut then.
+func (p *process) transmit(source, target *host, deliver func()) {
+	s := p.simulator
+	s.schedule(chooseOne(s.random, s.delays...), func() {
+		isCut := max(source.isolatedUntil, target.isolatedUntil) > s.now || s.cutLinks[[2]*host{source, target}] || s.random.Float64() < s.lossRatio
+		if p.isRepair || source == target || !isCut {
+			deliver()
+		}
+	})
+}
+
+func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(*wire.ShardAnswer)) {
+	s, target := p.simulator, p.simulator.findHost(to.Key)
+	if p.isStopped {
+		return
+	}
+	isDone := false
+	finish := func(answer *wire.ShardAnswer) {
+		if !isDone {
+			isDone = true
+			p.applyEvent(func() { onAnswer(answer) })
+		}
+	}
+	s.schedule(chooseOne(s.random, time.Second, 2*time.Second, 5*time.Second), func() {
+		if p.isRepair && target.isRunning() && !isDone {
+			isDone = true
+			p.sendRequest(to, request, onAnswer)
+		}
+		finish(nil)
+	})
+	reply := func(answer *wire.ShardAnswer) {
+		if answer != nil || !p.isRepair {
+			p.transmit(target, p.host, func() { finish(answer) })
+		}
+	}
+	p.transmit(p.host, target, func() {
+		if receiver := target.process; receiver != nil {
+			from := caller{key: p.key, isReachable: p.member != nil, isRepair: p.isRepair}
+			receiver.applyEvent(func() { receiver.member.shards[0].handleRequest(from, request, reply) })
+		} else if target.isOldBuild {
+			reply(unsupportedAnswer)
+		}
+	})
+}
+
+func (p *process) samplePeers(count int, accept func(peer) bool) (peers []peer) {
+	for _, h := range shuffleCopy(p.random, p.simulator.hosts) {
+		if len(peers) < count && h.Key != p.key && (h.isRunning() || h.isOldBuild) && accept(h.peer) {
+			peers = append(peers, h.peer)
+		}
+	}
+	return peers
+}
+
+func (p *process) listBootstrapPeers() []peer { return listPeers(p.simulator.bootstrapHosts) }
+
+func (p *process) isEpochAuthorized(uint64, identity.Authorization) bool { return true }
+
+func listPeers(hosts []*host) (peers []peer) {
+	for _, h := range hosts {
+		peers = append(peers, h.peer)
+	}
+	return peers
+}
