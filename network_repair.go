@@ -1,0 +1,36 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/voter"
+)
+
+// ShardCount is the number of parts of the key space that have voters of their own.
+const ShardCount = voter.ShardCount
+
+// NetworkRepairOptions configures [Client.RepairNetwork]. Publisher is required, also in an open
+// network. All selects the healthy shards too. Confirm, if set, gets the plan before anything is
+// changed, and its error ends the repair.
+type NetworkRepairOptions = voter.RepairOptions
+
+// NetworkRepairReport has the NodeCount, UpgradedNodeCount, Shards, UnresponsiveVoters and
+// MarkCount of a repair.
+type NetworkRepairReport = voter.RepairReport
+
+// RepairNetwork restores uploads and [ErrNotFound] after an upgrade, or after too many voters are
+// lost. The voters that do not answer must be stopped, and not merely cut off. An interrupted
+// repair has to be repeated. The client must be one of [NewClient].
+func (c *Client) RepairNetwork(ctx context.Context, options NetworkRepairOptions) (NetworkRepairReport, error) {
+	if c.ownNode == nil {
+		return NetworkRepairReport{}, errors.New("RepairNetwork needs a client of NewClient, not that of a node")
+	}
+	report, err := c.ownNode.RepairNetwork(ctx, options)
+	if errors.Is(err, identity.ErrUnauthorized) || errors.Is(err, identity.ErrRevoked) {
+		err = fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return report, err
+}
