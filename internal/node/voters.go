@@ -41,7 +41,7 @@ func (n *Node) getVoterRole() voter.Role {
 	switch {
 	case n.endpoint.Self.HasDuplicate():
 		return voter.RoleDuplicate
-	case n.membership.GetReachability() == membership.ReachabilityNAT:
+	case n.membership.GetReachability() == membership.ReachabilityNAT || n.isDrained():
 		return voter.RoleIneligible
 	case record.Address.IsValid():
 		return voter.RoleEligible

@@ -140,7 +140,13 @@ func convertContact(contact wire.Contact) peer {
 }
 
 func (s *Service) samplePeers(count int, accept func(peer) bool) (peers []peer) {
-	for _, entry := range s.config.Endpoint.Table.Sample(count, func(p routing.Peer) bool { return p.IsLive() && accept(convertContact(p.Contact)) }) {
+	table := s.config.Endpoint.Table
+	entries := table.Sample(count, func(p routing.Peer) bool { return p.IsLive() && accept(convertContact(p.Contact)) })
+	if len(entries) == 0 && s.member == nil {
+		// Reports of silence can be false, and a client does not run long enough to refute them.
+		entries = table.Sample(count, func(p routing.Peer) bool { return accept(convertContact(p.Contact)) })
+	}
+	for _, entry := range entries {
 		peers = append(peers, convertContact(entry.Contact))
 	}
 	return peers
@@ -154,7 +160,9 @@ func (s *Service) listBootstrapPeers() (peers []peer) {
 			continue
 		}
 		next := peer{Key: listed.Key}
-		if index := slices.IndexFunc(resolved, func(contact wire.Contact) bool { return contact.Key == listed.Key }); index >= 0 {
+		if known, isKnown := s.config.Endpoint.Table.Find(listed.Key.ID()); isKnown && known.IsLive() {
+			next = convertContact(known.Contact)
+		} else if index := slices.IndexFunc(resolved, func(contact wire.Contact) bool { return contact.Key == listed.Key }); index >= 0 {
 			next.Address = resolved[index].Address
 		}
 		peers = append(peers, next)

@@ -80,7 +80,7 @@ func (c *clientShard) retry(t *task, attempt func() error) error {
 			continue
 		}
 		c.fetchList(c.now > startTime)
-		t.waitUntil(c.getRetryTime(startTime, time.Second), func() bool { return c.list != previous })
+		t.waitUntil(c.getRetryTime(startTime, maxBackoff), func() bool { return c.list != previous })
 		if c.outdatedList != nil && c.list == previous {
 			// The voters may never learn a change whose author has stopped.
 			c.list = c.outdatedList

@@ -60,6 +60,7 @@ func (s *shard) getCondition() Condition {
 
 // observeAnswer takes the more recent of two conditions, so that no node but a voter has to probe.
 func (s *shard) observeAnswer(answer *wire.ShardAnswer) {
+	s.member.founding.isNetworkInUse = s.member.founding.isNetworkInUse || answer.HasHistory
 	// The allowance for the delay of the answer keeps a condition from circulating without aging.
 	probeTime := s.now - time.Duration(answer.ConditionAgeMs)*time.Millisecond - time.Second
 	condition := Condition(answer.Condition)
@@ -76,6 +77,10 @@ func (s *shard) hasWriteQuorum() bool {
 
 // isCatchingUp is true while the shard has no write quorum, or has a vacancy for this node.
 func (s *shard) isCatchingUp() bool {
+	if s.list == noList {
+		// An upgrade waits for each node to be ready, also for those before the first list.
+		return !s.member.founding.isNetworkInUse
+	}
 	expectsSeat := s.isActive() || len(s.list.listNodes(seat.isActive)) < s.seatCount
 	return !s.hasWriteQuorum() || expectsSeat && s.member.isEligible() && !s.hasJoined()
 }

@@ -16,6 +16,8 @@ type foundingState struct {
 	// founders are the directly reachable founders that answered the last round.
 	founders             []peer
 	hasBootstrapMajority bool
+	// isNetworkInUse means that a node without a list has chunks, or comes from a build without voters.
+	isNetworkInUse bool
 	// dueTime is when this node acts on a quorum. It is 0 until the node has seen one.
 	dueTime time.Duration
 }
@@ -75,9 +77,10 @@ func (s *shard) found(t *task, targets []peer) {
 		return
 	}
 
+	// Further voters are recruited once they are known to be the best available.
+	voters := slices.Clone(state.founders[:s.quorumSize])
 	// Two lists that are founded concurrently share a bootstrap peer. No voter opens without it, so
 	// they merge before either is used.
-	voters := slices.Clone(state.founders)
 	bootstrapPeers := s.listFoundingBootstrapPeers()
 	for _, p := range survey.listTargets(hasAnswered) {
 		if containsKey(bootstrapPeers, p.Key) {

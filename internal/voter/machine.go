@@ -13,6 +13,7 @@ import (
 
 const (
 	minBackoff               = time.Second / 16
+	maxBackoff               = 2 * time.Second
 	noDeadline time.Duration = math.MaxInt64
 )
 
@@ -133,7 +134,7 @@ func (t *task) waitUntil(deadline time.Duration, isReady func() bool) bool {
 
 // backOff delays the retry of an operation that began at startTime. It returns false if t is canceled.
 func (t *task) backOff(startTime time.Duration) bool {
-	return t.waitUntil(t.machine.getRetryTime(startTime, 2*time.Second), func() bool { return false })
+	return t.waitUntil(t.machine.getRetryTime(startTime, maxBackoff), func() bool { return false })
 }
 
 // getRetryTime returns a time that is up to half of the time since startTime away, and at most

@@ -117,9 +117,14 @@ func (m *member) updateProfile() {
 		current.role = RoleIneligible
 	}
 	if current != m.profile {
+		m.isCaughtUp = m.isCaughtUp && !m.becomesEligible(current)
 		m.profile = current
 		m.changeTime = m.now
 	}
+}
+
+func (m *member) becomesEligible(next profile) bool {
+	return m.profile.role == RoleUndetermined && next.role == RoleEligible
 }
 
 func (m *member) isEligible() bool { return m.profile.role == RoleEligible && !m.journal.hasFailed }

@@ -13,7 +13,7 @@ type Problem struct {
 func (s *Service) IsCaughtUp() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.member.isCaughtUp
+	return s.member.isCaughtUp && !s.member.becomesEligible(s.member.getProfile())
 }
 
 // ListProblems returns what this storage node knows to be wrong with the shards.
@@ -41,6 +41,8 @@ func (s *Service) ListProblems() (problems []Problem) {
 
 func (m *member) describeFounding() string {
 	switch {
+	case !m.isFounder() && m.founding.isNetworkInUse:
+		return fmt.Sprintf("upgrade at least %d directly reachable nodes, or restart as many with --founder", m.quorumSize)
 	case !m.isFounder():
 		return fmt.Sprintf("if the network is new, restart its first %d nodes with --founder", m.quorumSize)
 	case !m.isEligible():

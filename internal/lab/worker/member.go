@@ -65,7 +65,7 @@ func (w *worker) startNode(m *member) (err error) {
 		AlwaysOn: spec.AlwaysOn, Logger: w.logger.With("node", spec.ID), Observer: m.observer, Controls: w.controls,
 		Seed: w.init.Seed<<32 + uint64(spec.ID) + 1,
 	}
-	config.Controls.BypassOwnCache, config.Controls.FoundWithData = true, true
+	config.Controls.BypassOwnCache = true
 	// A seeder has no uplink limit, so its own five copies are quicker than forwarded ones.
 	config.Controls.DisableForwarding = config.Controls.DisableForwarding || spec.Role == trace.RoleSeeder
 	if m.disk != nil {
