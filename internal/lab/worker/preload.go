@@ -10,6 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/parity"
 )
 
 const (
@@ -53,7 +57,7 @@ func (w *worker) preloadFiles(list []FilePart) {
 func (p *preloader) startFile(file FilePart) func() {
 	w, log := p.worker, &acknowledgementLog{start: time.Now(), plant: p.worker.init.Plant}
 	var saves errgroup.Group
-	_, readErr := splitFile(w.init.Seed, file, func(data []byte) error {
+	startSave := func(log *acknowledgementLog, data []byte) error {
 		weight := int64(max(len(data), minChunkWeight))
 		if err := p.window.Acquire(w.ctx, weight); err != nil {
 			return err
@@ -64,7 +68,12 @@ func (p *preloader) startFile(file FilePart) func() {
 			return p.saveChunk(log, data)
 		})
 		return nil
-	})
+	}
+	_, readErr := splitFile(w.init.Seed, file, func(data []byte) error { return startSave(log, data) })
+	if readErr == nil && file.Part == 0 && file.Size > chunk.MaxSize {
+		// The promises are about the file's own chunks, so the history leaves parity out.
+		readErr = p.buildParity(file, func(data []byte) error { return startSave(new(acknowledgementLog), data) })
+	}
 	return func() {
 		err := cmp.Or(saves.Wait(), readErr)
 		w.send(Event{Result: &Result{File: file.ID, Result: w.buildResult(log.start, err), Acknowledgements: log.getEntries()}})
@@ -79,6 +88,27 @@ func (p *preloader) saveChunk(log *acknowledgementLog, data []byte) (err error) 
 			break
 		}
 		p.worker.logger.Warn("preload attempt failed", "node", seeder.spec.ID, "error", err)
+	}
+	return err
+}
+
+// buildParity passes to save the parity that an upload of the whole file would add.
+func (p *preloader) buildParity(file FilePart, save func(data []byte) error) error {
+	w := p.worker
+	builder := parity.Builder{Save: save, Authorize: func(key chunk.Key) identity.Authorization { return w.publisher.Authorize(w.network.ID, key) }}
+	// The last chunk is the root manifest, which is in no group.
+	var last []byte
+	_, err := splitFile(w.init.Seed, FilePart{File: file.File}, func(data []byte) error {
+		err := builder.Add(chunk.Sum(last), last)
+		last = append(last[:0], data...)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	lists, err := builder.Finish(last)
+	for index := 0; index < len(lists) && err == nil; index++ {
+		err = save(lists[index])
 	}
 	return err
 }
