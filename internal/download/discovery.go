@@ -205,8 +205,8 @@ func (f *fetch) probeCandidate(now time.Time, contact wire.Contact) bool {
 	return false
 }
 
-// sendProbe asks s whether it has the chunk, and for the other providers. If the downlink has room,
-// it also asks for a block, so that a probe that reaches a holder is already part of the transfer.
+// sendProbe asks s whether it has the chunk, and for the other providers. Until a holder has answered,
+// it also asks for a block if the downlink has room, so that the lookup is already part of the transfer.
 func (f *fetch) sendProbe(now time.Time, s *source) {
 	e := f.engine
 	f.coveredSequence = cmp.Or(f.coveredSequence, e.fetchCount)
@@ -217,7 +217,7 @@ func (f *fetch) sendProbe(now time.Time, s *source) {
 		if s.damaged.has(0) && f.assembly == nil || slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return !x.isOverdue && x.getBlocks().has(0) }) {
 			get.MaxSize = duplicateSizeLimit
 		}
-	} else if f.precedingBytes == 0 && f.trace.FirstHolder == 0 || s.hasRoom(now) && e.downlink.admitRequest(now) {
+	} else if f.trace.FirstHolder == 0 && (f.precedingBytes == 0 || s.hasRoom(now) && e.downlink.admitRequest(now)) {
 		first, count := f.getUnrequested().subtract(s.damaged).findRun(1)
 		get.FirstBlock = uint16(first)
 		get.BlockCount = uint16(count)

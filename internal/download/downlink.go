@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// initialWindow is requested in the first round trip, before anything has been measured.
-	initialWindow = 16 * chunk.BlockSize
+	// initialWindow is requested in the first round trip, before anything has been measured. It covers
+	// the first range of a stream, of 256 KiB, and its hashes.
+	initialWindow = 18 * chunk.BlockSize
 	// The queue in front of the downlink is kept between minQueueDelay and maxQueueDelay.
 	minQueueDelay = 8 * time.Millisecond
 	maxQueueDelay = 20 * time.Millisecond
@@ -35,8 +36,8 @@ const (
 	// An interval has at least minIntervalDuration and minIntervalPackets.
 	minIntervalDuration = 100 * time.Millisecond
 	minIntervalPackets  = 8
-	// minJitter is the least error that is assumed of arrival times.
-	minJitter = time.Millisecond
+	// These bound the error that is assumed of arrival times.
+	minJitter, maxJitter = time.Millisecond, 64 * time.Millisecond
 
 	// minGain is below 1 because the RTT of a session that began behind a queue includes that queue.
 	minGain, maxGain = 0.5, 8
@@ -68,8 +69,9 @@ type downlink struct {
 	// delivers in batches is not overestimated again and again.
 	jitter     time.Duration
 	burstStart arrivals
-	// queueDelay is the median of the last interval. otherSample is the latest of another path than lastSample.
-	queueDelay              time.Duration
+	// queueDelay is the median of the last interval's samples, and standingDelay their lower quartile.
+	queueDelay, standingDelay time.Duration
+	// otherSample is the latest of another path than lastSample.
 	lastSample, otherSample queueSample
 
 	// Each outstanding byte is charged one byte per latency of its path. chargedRate is their sum,
@@ -117,6 +119,7 @@ func (d *downlink) resume(now time.Time, current arrivals, roundTrip time.Durati
 	d.burstStart = current
 	d.chargedRate = 0 // This drops the rounding errors.
 	d.queueDelay = 0
+	d.standingDelay = 0
 	d.lastSample = queueSample{}
 	d.gain = min(d.gain, 1)
 }
@@ -149,10 +152,13 @@ func (d *downlink) admitRequest(now time.Time) bool {
 		return false
 	}
 	rate := d.capacity * min(1+pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain)
+	burst := d.getRate() * pacingBurst.Seconds()
 	if d.rateLimit > 0 {
 		rate = min(rate, d.rateLimit)
+	} else if d.congestedCount == 0 {
+		burst = max(burst, initialWindow) // The capacity is only a lower bound yet.
 	}
-	d.tokens = min(d.tokens+rate*now.Sub(d.refilledAt).Seconds(), d.getRate()*pacingBurst.Seconds())
+	d.tokens = min(d.tokens+rate*now.Sub(d.refilledAt).Seconds(), burst)
 	d.refilledAt = now
 	return d.tokens > 0
 }
@@ -171,12 +177,12 @@ func (d *downlink) addQueueSample(origin *path, delay time.Duration) {
 }
 
 // getSenderLimit returns wire.Get.MaxRate. Once the capacity is known, a source that sent a range much
-// faster would overflow a short queue.
+// faster would overflow a short queue. The limit fades with the congestion, or it would hide a faster link.
 func (d *downlink) getSenderLimit() uint32 {
-	if d.congestedCount < 2 {
+	if d.jitter == minJitter {
 		return 0
 	}
-	return uint32(min(senderGain*d.capacity, math.MaxUint32))
+	return uint32(min(senderGain*d.capacity*float64(maxJitter)/float64(d.jitter), math.MaxUint32))
 }
 
 // observeArrivals takes the counters after some packets have been read.
@@ -195,14 +201,16 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	if delays := d.interval.queueDelays; len(delays) > 0 {
 		slices.Sort(delays)
 		d.queueDelay = delays[len(delays)/2]
+		d.standingDelay = delays[len(delays)/4]
 	}
+	d.capacity = max(d.capacity, current.computeRate(start, d.jitter))
 	rate := current.computeRate(start, 0)
 	if current.lastAt-start.lastAt > 2*elapsed {
 		rate = current.computeRate(start, elapsed-(current.lastAt-start.lastAt)) // start precedes idle time.
 	}
 	toleratedCount := maxLossRatio * float64(packetCount)
 	isLossy := float64(missedCount) > toleratedCount+1.5*math.Sqrt(toleratedCount)
-	d.updateCapacity(rate, isLossy || d.queueDelay > maxQueueDelay)
+	d.updateCapacity(rate, isLossy || d.standingDelay > maxQueueDelay)
 	d.updateGain(rate, isLossy, elapsed)
 	d.previousRate = rate
 	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
@@ -219,7 +227,7 @@ func (d *downlink) updateCapacity(rate float64, isCongested bool) {
 	d.congestedRates[d.congestedCount%len(d.congestedRates)] = max(rate, d.previousRate)
 	d.congestedCount++
 	d.capacity = max(slices.Max(d.congestedRates[:]), minCapacity)
-	d.jitter = min(2*d.jitter, minIntervalDuration)
+	d.jitter = min(2*d.jitter, maxJitter)
 }
 
 // updateGain lowers the gain while the link is full and has a queue, and raises it while requests
@@ -241,7 +249,7 @@ func (d *downlink) updateGain(rate float64, isLossy bool, elapsed time.Duration)
 		change = max((maxQueueDelay-d.queueDelay).Seconds()/latency, -0.5)
 	case isLimited && (!isFull || d.queueDelay < minQueueDelay):
 		// The second term probes for more capacity, the faster the longer ago the last congestion was.
-		change = max(0.99-rate/d.capacity, 0.1*float64(minJitter)/float64(d.jitter))
+		change = max(0.99-rate/d.capacity, 0.5*float64(minJitter)/float64(d.jitter))
 	}
 	// A change takes one latency to show.
 	weight := gainStep * min(elapsed.Seconds()/latency, 1)

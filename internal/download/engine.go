@@ -108,7 +108,7 @@ func (e *engine) isIdle() bool { return len(e.streams) == 0 }
 func (e *engine) resume(now time.Time, host hostState) {
 	e.host = host
 	e.downlink.resume(now, host.arrivals, host.roundTrip)
-	e.overheadBudget = initialOverheadBudget
+	e.overheadBudget = max(e.overheadBudget, initialOverheadBudget)
 }
 
 // addFetch starts a valid request.

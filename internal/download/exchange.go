@@ -100,7 +100,7 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	f.exchanges = append(f.exchanges, x)
 	f.stream.requestedBytes += int64(bodySize)
 	f.trace.RequestCount++
-	if s.isRelayed() {
+	if s.isRelayed() && f.supply != supplyNone {
 		f.engine.spendOverhead(bodySize)
 	}
 	f.engine.emit(sendRequest{x})

@@ -27,7 +27,7 @@ func (e *engine) earnOverhead(deliveredBytes int) {
 }
 
 func (e *engine) spendOverhead(size int) {
-	e.overheadBudget = max(e.overheadBudget-float64(size), -initialOverheadBudget)
+	e.overheadBudget = max(e.overheadBudget-float64(size), -maxOverheadBudget/4)
 }
 
 // assignment is a range that a source could be asked for.

@@ -1,0 +1,70 @@
+package download
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func assertCapacity(t *testing.T, m *model) {
+	t.Helper()
+	if capacity := m.engine.downlink.capacity; math.Abs(capacity/m.downlinkRate-1) > 0.1 {
+		t.Errorf("the capacity is %.2f Mbit/s, expected %.2f", capacity/megabit, m.downlinkRate/megabit)
+	}
+}
+
+func TestCapacityFollowsTheLinkDownAndUp(t *testing.T) {
+	m := newModel(t, 0, newHolder(200*megabit), newHolder(200*megabit), newHolder(200*megabit))
+	m.startFile(24, true)
+	for _, step := range []struct {
+		rate     float64
+		duration time.Duration
+	}{{50 * megabit, time.Second}, {5 * megabit, 6 * time.Second}, {0.128 * megabit, 40 * time.Second}, {100 * megabit, 3 * time.Second}} {
+		m.downlinkRate = step.rate
+		m.runFor(step.duration)
+		assertCapacity(t, m)
+	}
+}
+
+func TestQueueOfAFullDownlinkStaysShort(t *testing.T) {
+	m := newModel(t, 20*megabit, newHolder(100*megabit), newHolder(100*megabit), newHolder(100*megabit))
+	m.startFile(5, true)
+	m.runFor(2 * time.Second)
+	m.maxQueueDelay = 0
+	m.finishWithin(6700 * time.Millisecond) // The bytes alone take 8.39 s in all.
+	if m.maxQueueDelay > 80*time.Millisecond {
+		t.Errorf("the queue reached %v, expected at most 80 ms", m.maxQueueDelay)
+	}
+}
+
+func TestSlowOrSilentHoldersDoNotLowerTheCapacity(t *testing.T) {
+	m := newModel(t, 50*megabit, newHolder(100*megabit), newHolder(100*megabit), newHolder(100*megabit))
+	m.startFile(6, true)
+	m.runFor(2 * time.Second)
+	m.nodes[0].isSilent = true
+	m.nodes[1].isSilent = true
+	m.nodes[2].uplinkRate = 0.5 * megabit
+	m.runFor(25 * time.Second)
+	assertCapacity(t, m)
+	m.nodes[2].uplinkRate = 100 * megabit
+	m.finishWithin(4 * time.Second)
+}
+
+func TestBatchedArrivalsAreNotTakenForCapacity(t *testing.T) {
+	// The link carries 1.5 MB/s, and releases it every 40 ms in one batch, as wireless links do.
+	d, now, current := newDownlink(0), time.Unix(0, 0), arrivals{}
+	d.resume(now, current, testRoundTrip)
+	paths := [2]*path{new(path), new(path)}
+	for batch := range 100 {
+		for packet := range 40 {
+			current.byteCount += 1500
+			current.packetCount++
+			current.lastAt = time.Duration(batch)*40*time.Millisecond + time.Duration(packet)*20*time.Microsecond
+			d.addQueueSample(paths[packet%2], 2*maxQueueDelay)
+			d.observeArrivals(now.Add(current.lastAt), current)
+			if batch > 30 && d.capacity > 1.6e6 {
+				t.Fatalf("the capacity is %.0f bytes/s in batch %d, expected about 1.44e6", d.capacity, batch)
+			}
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package download
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+func TestUnorderedChunksFinishTogetherAndOrderedOnesInTurn(t *testing.T) {
+	for _, isUnordered := range []bool{true, false} {
+		m := newModel(t, 50*megabit, newHolder(100*megabit), newHolder(100*megabit))
+		fetches := m.startFile(5, isUnordered)
+		m.finishWithin(4 * time.Second)
+		ratio := m.results[fetches[0]].Trace.Finish.Seconds() / m.results[fetches[4]].Trace.Finish.Seconds()
+		if isUnordered && ratio < 0.95 || !isUnordered && ratio > 0.35 {
+			t.Errorf("IsUnordered %t: the first chunk took %.2f of the time of the last", isUnordered, ratio)
+		}
+	}
+}
+
+func TestCallerWithASlidingWindowKeepsTheDownlinkFull(t *testing.T) {
+	const chunkCount, windowCount, size = 60, 8, chunk.MaxSize / 4
+	m := newModel(t, 50*megabit, newHolder(100*megabit), newHolder(100*megabit))
+	startTime := m.now
+	for index := range chunkCount {
+		for index-len(m.results) == windowCount {
+			m.runFor(tickInterval)
+		}
+		request := m.addChunk(size)
+		request.IsUnordered = true
+		request.FollowingBytes = int64(chunkCount-1-index) * size
+		m.startFetch(request)
+	}
+	// The bytes alone take 10.07 s. Chunks that finished together would add a round trip for each window.
+	m.finishWithin(10600*time.Millisecond - m.now.Sub(startTime))
+}
+
+func TestRequestsStateTheRemainingBytes(t *testing.T) {
+	holder := newHolder(100 * megabit)
+	m := newModel(t, 50*megabit, holder)
+	request := m.addChunk(chunk.MaxSize)
+	request.IsUnordered = true
+	request.FollowingBytes = 1e9
+	m.startFetch(request)
+	m.finishWithin(2 * time.Second)
+	first, last := holder.requests[0].RemainingBytes, holder.requests[len(holder.requests)-1].RemainingBytes
+	if first != 1e9+chunk.MaxSize || last <= 1e9 || last > 1e9+chunk.MaxSize/2 {
+		t.Errorf("RemainingBytes went from %d to %d, expected FollowingBytes plus the missing bytes", first, last)
+	}
+}
+
+func TestLeastLoadedSourceServesMost(t *testing.T) {
+	idle, loaded := newHolder(100*megabit), newHolder(100*megabit)
+	loaded.flowCount = 3
+	m := newModel(t, 20*megabit, loaded, idle)
+	m.startFile(2, true)
+	m.finishWithin(4 * time.Second)
+	if loaded.sentBytes > idle.sentBytes/10 {
+		t.Errorf("the loaded holder sent %d bytes, and the idle one %d", loaded.sentBytes, idle.sentBytes)
+	}
+}
+
+func TestSlowSourcesAddUp(t *testing.T) {
+	m := newModel(t, 50*megabit, newHolder(1*megabit), newHolder(4*megabit), newHolder(5*megabit), newHolder(10*megabit))
+	m.startFile(3, true)
+	m.finishWithin(5600 * time.Millisecond) // 5.03 s at 20 Mbit/s.
+}
+
+func TestVerySlowSourceDoesNotDelayTheEnd(t *testing.T) {
+	m := newModel(t, 50*megabit, newHolder(0.05*megabit), newHolder(30*megabit))
+	m.startFile(1, true)
+	m.finishWithin(1500 * time.Millisecond) // One block of the slow holder takes 2.6 s.
+}
+
+func TestRelayIsUsedOnlyWhenDirectSourcesAreTooSlow(t *testing.T) {
+	for _, directRate := range []float64{100 * megabit, 5 * megabit} {
+		relayed := newHolder(100 * megabit)
+		relayed.isRelayed = true
+		m := newModel(t, 50*megabit, newHolder(directRate), relayed)
+		m.startFile(2, true)
+		m.finishWithin(12 * time.Second)
+		share := float64(relayed.sentBytes) / (2 * chunk.MaxSize)
+		if isSlow := directRate < m.downlinkRate; isSlow && (share < 0.15 || share > 0.25) || !isSlow && m.routeSearchCount > 0 {
+			t.Errorf("direct rate %.0f: %.2f of the bytes were relayed, after %d route searches", directRate, share, m.routeSearchCount)
+		}
+	}
+}
+
+func TestStreamsShareTheDownlink(t *testing.T) {
+	m := newModel(t, 10*megabit, newHolder(100*megabit), newHolder(100*megabit))
+	m.startFile(3, true)
+	m.runFor(2 * time.Second)
+	request := m.addChunk(256 << 10)
+	request.Stream = 1
+	small := m.startFetch(request)
+	m.finishWithin(10 * time.Second)
+	if elapsed := m.results[small].Trace.Finish; elapsed > 800*time.Millisecond {
+		t.Errorf("256 KiB took %v beside a long download; half of the link needs 0.42 s", elapsed)
+	}
+}
+
+func TestSlowLinkLooksUpOnlyTheNextChunksAndNeverTimesOut(t *testing.T) {
+	m := newModel(t, 0.256*megabit, newHolder(100*megabit), newHolder(100*megabit))
+	m.startFile(1, true)
+	m.runFor(20 * time.Second)
+	fetches := m.startFile(19, true)
+	m.runFor(time.Minute)
+	if count := fetches[2].trace.RequestCount; count != 0 {
+		t.Errorf("a chunk that is 5 minutes ahead has sent %d requests, expected 0", count)
+	}
+	m.finishWithin(50 * time.Minute) // 80 MiB take 43.7 minutes, and the model hides the progress within a block.
+}
