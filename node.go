@@ -39,7 +39,7 @@ type NodeConfig struct {
 	// UploadRate and DownloadRate are hard caps in bytes per second. Zero means none.
 	UploadRate, DownloadRate int64
 	// RepairRate caps the replicas that the node sends to replace lost ones, in bytes per second.
-	// Zero is 512 KiB/s or, for an AlwaysOn node, half of its spare uplink if that is more.
+	// Zero is 512 KiB/s or, for an AlwaysOn node, up to three quarters of its spare uplink if that is more.
 	RepairRate int64
 	// ProviderLimit bounds the provider records that the node keeps for others. Zero derives it
 	// from a Quota of at least 1 MiB. Otherwise the records are outside the quota.

@@ -145,8 +145,6 @@ func readBody(ctx context.Context, request *rpc.Request) ([]byte, error) {
 	}
 }
 
-func (s *Server) isDiskFull() bool { return s.Storage.Store.GetWriteError() != nil }
-
 // signReceipt turns the outcome of a synced write into the answer. It is the only way in which a
 // STORE gets a receipt.
 func (s *Server) signReceipt(message *wire.Store, size int, writeErr error) wire.Message {
