@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 )
 
@@ -28,7 +30,7 @@ func (w *treeWriter) startDiskTask(t *task) error {
 		switch {
 		case t.earlier != nil && t.isWhole():
 			run = d.copyEarlier
-		case !w.isResumed || !t.isWhole():
+		case !t.isWhole(), !w.isResumed && w.old == nil:
 			run = d.startFetch()
 		}
 		return func() error { return d.skipOrFail(run()) }
@@ -52,23 +54,52 @@ func (d *diskTask) copyEarlier() error {
 	return d.writeRemainder(d.request.Buffer)
 }
 
-// resume keeps what an earlier download wrote. It trusts nothing but the chunk's key, so it needs no
-// journal and survives a power loss.
+// resume keeps what an earlier download wrote, or the old copy has. It trusts nothing but the chunk's
+// key, so it needs no journal and survives a power loss.
 func (d *diskTask) resume() error {
 	data := d.request.Buffer
-	isOnlyCopy := d.writer.output.readSpans(d.spans, data, 0) && d.size == int64(len(data))
-	switch {
-	case chunk.Sum(data) != d.link.CID.Key:
-		// Checking blocks costs a round trip for their hashes.
-		d.request.IsResumed = bytes.Count(data, []byte{0}) < len(data)
-		return d.startFetch()()
-	case isOnlyCopy:
+	isOnDisk := d.writer.isResumed && d.writer.output.readSpans(d.spans, data, 0)
+	if !d.writer.isResumed {
+		clear(data)
+	}
+	isComplete := d.writer.isResumed && chunk.Sum(data) == d.link.CID.Key
+	// A chunk that occurs twice was read only once.
+	if isComplete && isOnDisk && d.size == int64(len(data)) {
 		d.isWritten = true
 		d.writer.addProgress(d.size)
 		return nil
 	}
-	return d.writeRemainder(data)
+	if !isComplete && d.writer.old != nil {
+		d.fillFromOldCopy(data)
+		isComplete = chunk.Sum(data) == d.link.CID.Key
+	}
+	if isComplete {
+		return d.writeRemainder(data)
+	}
+	// Checking blocks costs a round trip for their hashes.
+	d.request.IsResumed = !isZero(data)
+	return d.startFetch()()
 }
+
+// fillFromOldCopy replaces the blocks of data that have not been written.
+func (d *diskTask) fillFromOldCopy(data []byte) {
+	if isZero(data) {
+		d.writer.old.readChunk(d.task, data)
+		return
+	}
+	old := chunkbuffer.Allocate(len(data))
+	defer chunkbuffer.Release(old)
+	d.writer.old.readChunk(d.task, old)
+	offset := 0
+	for block := range slices.Chunk(data, chunk.BlockSize) {
+		if isZero(block) {
+			copy(block, old[offset:])
+		}
+		offset += len(block)
+	}
+}
+
+func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
 
 func (d *diskTask) startFetch() (finish func() error) {
 	wait := d.writer.startFetch(d.task, d.request)

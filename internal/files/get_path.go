@@ -13,7 +13,8 @@ import (
 )
 
 // GetPath downloads the file or directory tree that cid names to outputPath, which appears only
-// when it is complete. Repeating an interrupted call keeps the bytes that match their hashes.
+// when it is complete. Repeating an interrupted call keeps the bytes that match their hashes, and
+// so does replacing an existing output.
 //
 // An existing output gives an error that wraps fs.ErrExist, unless it is an empty directory or
 // options.Overwrite is set. A file and a directory never replace each other, and a file is never
@@ -40,7 +41,7 @@ func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath 
 		return 0, d.finish(err)
 	}
 
-	skipErr, err := writeItem(d, partial.root, partial.name, item)
+	skipErr, err := writeItem(d, partial, item, outputPath)
 	if err == nil {
 		// An incomplete copy never replaces an existing one.
 		err = partial.commit(ctx, outputPath, item, options.Overwrite && skipErr == nil)

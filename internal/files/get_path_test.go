@@ -238,3 +238,24 @@ func TestSkippedEntriesAreNamedAndTheOthersFetched(t *testing.T) {
 		t.Fatalf("an incomplete copy replaced the output: %v", err)
 	}
 }
+
+func TestNewEditionFetchesOnlyItsChanges(t *testing.T) {
+	first, second, third := string(makeData(chunk.MaxSize, 1)), string(makeData(chunk.MaxSize, 2)), string(makeData(chunk.MaxSize, 3))
+	old := tree{"edited": "file:" + first + "end", "trimmed": "file:" + strings.Repeat("h", chunk.MaxSize) + second, "before": "file:" + third}
+	edition := tree{"edited": "file:X" + first[1:] + "end", "trimmed": "file:" + second + "more", "after": "file:" + third, "a/new": "file:new"}
+	for index := range 60 {
+		content := "file:" + string(makeData(100_000, byte(10+index)))
+		old[fmt.Sprintf("%c/%d", "ab"[index%2], index)] = content
+		edition[fmt.Sprintf("%c/%d", "ac"[index%2], index)] = content
+	}
+	edition["a/20"] += "grown"
+	delete(edition, "a/40")
+	store, source, output := new(filestest.Store), edition.create(t), old.create(t)
+	must(0, syscall.Mkfifo(output+"/a/new", 0o644))
+	must(GetPath(t.Context(), store, putTree(t, store, source), output, GetOptions{Overwrite: true}))
+	requireSameTree(t, output, source)
+	// Three manifests, and one block for each of four changes.
+	if count := store.BlockCount.Load(); count != 7 {
+		t.Fatalf("fetched %d blocks, expected 7", count)
+	}
+}

@@ -99,7 +99,7 @@ func (o *outputFile) writeAt(cursor *directoryCursor, data []byte, offset int64)
 // readAt fills buffer, with zeros where the file is missing, short or unreadable.
 func (o *outputFile) readAt(cursor *directoryCursor, buffer []byte, offset int64) (isComplete bool) {
 	count := 0
-	if file, err := o.openExisting(cursor, os.O_RDONLY); err == nil {
+	if file, err := o.openExisting(cursor, os.O_RDONLY|nonblockingFlag); err == nil {
 		count, _ = file.ReadAt(buffer, offset)
 		_ = file.Close()
 	}

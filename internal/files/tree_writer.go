@@ -25,6 +25,8 @@ type treeWriter struct {
 	topName string
 	// isResumed means that an earlier download has left a part of top.
 	isResumed bool
+	// old is the output that the download replaces, or nil.
+	old *oldCopy
 
 	// These belong to the goroutine that walks the tree.
 	cursor             *directoryCursor
@@ -36,14 +38,20 @@ type treeWriter struct {
 	firstSkipCause error
 }
 
-// writeItem downloads item to the entry name of root, where an earlier download may have left a
-// part of it. skipErr wraps ErrIncomplete if entries were left out.
-func writeItem(d *downloader, root *os.Root, name string, item Item) (skipErr, err error) {
+// writeItem downloads item to partial, where an earlier download may have left a part of it. skipErr
+// wraps ErrIncomplete if entries were left out.
+func writeItem(d *downloader, partial *partialOutput, item Item, outputPath string) (skipErr, err error) {
+	root := partial.root
 	w := &treeWriter{
-		downloader: d, root: root, top: item, topName: name, cursor: newDirectoryCursor(root), packTask: new(task),
+		downloader: d, root: root, top: item, topName: partial.name, old: openOldCopy(outputPath),
+		cursor: newDirectoryCursor(root), packTask: new(task),
 		skippedDirectories: make(map[string]bool), skipped: make(map[*outputFile]bool),
 	}
 	defer w.cursor.close()
+	if w.old != nil {
+		defer w.old.parent.Close()
+		w.indexOldCopy()
+	}
 	d.output = newDirectoryIndex(root)
 	if err := d.finish(w.addTree()); err != nil || len(w.skipped) == 0 {
 		return nil, err
