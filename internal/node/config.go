@@ -78,7 +78,6 @@ type Controls struct {
 	// DisableForwarding makes a writer send all five copies itself. That saves a hop but takes five times
 	// the uplink, so only the testbed's seeders, which have no limit, set it (journal/upload-pipeline.md).
 	DisableForwarding bool
-	FoundWithData     bool
 }
 
 func (c *Config) applyDefaults() error {

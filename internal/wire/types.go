@@ -48,6 +48,8 @@ const (
 	TypeMergeRevocations transport.MessageType = 30
 	TypeVoterCall        transport.MessageType = 23
 	TypeVoterReply       transport.MessageType = 24
+	TypeCatalog          transport.MessageType = 25
+	TypeTakedowns        transport.MessageType = 26
 )
 
 // EarlyTypes are the requests that may travel in a handshake's first packet, which can be replayed.
@@ -99,6 +101,8 @@ var typeInfos = [64]typeInfo{
 	TypeMergeRevocations: {"MERGE_REVOCATIONS", 1},
 	TypeVoterCall:        {"VOTER_CALL", 1},
 	TypeVoterReply:       {"VOTER_REPLY", 1},
+	TypeCatalog:          {"CATALOG", 1},
+	TypeTakedowns:        {"TAKEDOWNS", 1},
 }
 
 // GetTypes returns the message types that a node of the given version decodes.
