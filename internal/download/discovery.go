@@ -14,15 +14,20 @@ import (
 const (
 	// duplicateSizeLimit is the largest chunk that parallel probes may each return whole.
 	duplicateSizeLimit = 2 << 10
-	// A fetch that lacks minStripedBytes uses stripedSourceCount sources, and up to maxSourceCount
-	// while their supply is insufficient.
+	// A fetch uses stripedSourceCount sources, and up to maxSourceCount while their supply is
+	// insufficient. A further source is worth its handshake from minStripedBytes on.
 	minStripedBytes    = 8 * chunk.BlockSize
 	stripedSourceCount = 4
 	maxSourceCount     = 16
 	// A session that was used within sessionTTL needs no handshake.
 	sessionTTL = time.Minute
-	// stalledLookupInterval paces the lookup of a fetch whose holders are alive and send nothing.
-	stalledLookupInterval = time.Second
+	// A chunk that longDownloadBytes follow has time to find sources one by one. Each is a dial, and the
+	// NAT table of a home router has room for only a few hundred.
+	longDownloadBytes = 64 * chunk.MaxSize
+	// After freeLookupCount requests that have found no new provider, each further one waits lookupDelayStep
+	// longer than the last, up to maxLookupDelay.
+	freeLookupCount                 = 4
+	lookupDelayStep, maxLookupDelay = 100 * time.Millisecond, time.Second
 )
 
 // discovery is the state of a fetch's lookup.
@@ -33,7 +38,9 @@ type discovery struct {
 	// unansweredCount counts the overdue probes, and answeredRound is the highest exchange.round answered.
 	unansweredCount, answeredRound int
 	// lookupAt is the time of the last request to a node that was not listed as a provider.
-	lookupAt time.Time
+	// redundantLookupCount counts such requests since the last new provider.
+	lookupAt             time.Time
+	redundantLookupCount int
 
 	absence absenceCheck
 	// restartAt is when an exhausted search begins again, or the zero time.
@@ -69,18 +76,17 @@ func (f *fetch) discoverSources(now time.Time) {
 		f.improveRoutes(now)
 	}
 
-	// A holder beyond the closest nodes has no records, and names no other.
-	lacksReplicas := len(f.replicas) == 0 && !f.isHot
+	isListed := len(f.replicas) > 0 || f.isHot && liveCount > 0
 	switch {
-	case liveCount == 0 || lacksReplicas:
-	case f.isStalled() && now.Sub(f.lookupAt) > stalledLookupInterval:
-		freeCount = 1 // Busy holders must not multiply lookups, nor false ones prevent them.
-	default:
-		return
-	}
-	if liveCount == 0 && f.search.CountEmptyAnswers() >= 2 {
+	case !isListed && liveCount == 0 && f.search.CountEmptyAnswers() >= 2:
 		// The key is probably absent, which takes the answers of all the closest nodes to establish.
 		freeCount = routing.NeighborhoodSize - f.search.CountActive(now)
+	case !isListed:
+		// A holder beyond the closest nodes has no records, and names no other.
+	case liveCount > 0 && !f.isStalled(), now.Sub(f.lookupAt) < f.getLookupDelay(liveCount):
+		return
+	case f.getLookupDelay(liveCount) > 0:
+		freeCount = 1
 	}
 	if f.answeredRound == 0 && f.unansweredCount > 0 {
 		// A node that is joining may have found the one live bootstrap peer meanwhile.
@@ -94,22 +100,30 @@ func (f *fetch) discoverSources(now time.Time) {
 	}
 }
 
+// getLookupDelay paces the lookup of a chunk whose providers are listed. Busy or slow ones must not
+// multiply lookups, nor false ones prevent them.
+func (f *fetch) getLookupDelay(liveCount int) time.Duration {
+	if liveCount > 0 {
+		return maxLookupDelay
+	}
+	return min(time.Duration(f.redundantLookupCount-freeLookupCount)*lookupDelayStep, maxLookupDelay)
+}
+
 // getSourceGoal returns how many sources should be serving or being probed.
 func (f *fetch) getSourceGoal(servingCount int) int {
-	isLarge := f.getMissingBytes() >= minStripedBytes
+	usefulCount := int(min(1+f.getMissingBytes()/minStripedBytes, maxSourceCount))
+	isSufficient := f.supply == supplySufficient
 	switch {
-	case f.engine.host.dialDelay > 0 && isLarge:
-		return 2 // Each further dial would delay the others.
-	case f.engine.host.dialDelay > 0:
+	case isSufficient && (f.engine.host.dialDelay > 0 || f.request.FollowingBytes > longDownloadBytes):
 		return 1
+	case f.engine.host.dialDelay > 0:
+		return min(2, usefulCount) // Each further dial would delay the others.
 	case servingCount == 0 && !f.isHot:
 		return lookup.Parallelism
-	case !isLarge:
-		return 1
-	case f.supply != supplySufficient:
-		return min(max(servingCount+2, stripedSourceCount), maxSourceCount)
+	case isSufficient:
+		return min(stripedSourceCount, usefulCount)
 	}
-	return stripedSourceCount
+	return min(max(servingCount+2, stripedSourceCount), usefulCount)
 }
 
 // chooseListedSource returns the listed provider to probe next, or nil.
@@ -141,7 +155,7 @@ func (f *fetch) estimateProbeCost(now time.Time, s *source) time.Duration {
 	typical := f.engine.host.roundTrip
 	cost := s.path.roundTrip + f.engine.drawDuration(typical)
 	if now.Sub(s.path.lastSeenAt) > sessionTTL {
-		cost += s.path.roundTrip
+		cost += s.path.roundTrip + f.engine.host.dialDelay
 	}
 	if now.Sub(s.path.lastSeenAt) < 2*rateTTL {
 		cost += toDuration(s.path.flowCount * waitPerFlow.Seconds())
@@ -199,6 +213,7 @@ func (f *fetch) probeCandidate(now time.Time, contact wire.Contact) bool {
 		f.search.MarkAsked(contact, now, s.path.roundTrip)
 	case f.mayProbe(now, s):
 		f.lookupAt = now
+		f.redundantLookupCount++
 		f.sendProbe(now, s)
 		return true
 	}

@@ -216,3 +216,40 @@ func TestRangesOfOneChunkShareTheLookupAndTheHashes(t *testing.T) {
 		t.Errorf("a later range took %d lookup requests and %d bytes, expected 0 and one block", countRequests(others...)-lookupCount, holder.sentBytes-sentBytes)
 	}
 }
+
+func TestUnresponsiveHoldersCauseFewLookups(t *testing.T) {
+	holders, others := []*modelNode{{isHolder: true, isSilent: true}, {isHolder: true, isSilent: true}}, newNonHolders(200)
+	m := newModel(t, 50*megabit, slices.Concat(holders, others)...)
+	m.startFile(1, true)
+	m.runFor(time.Minute)
+	if count := countRequests(others...); count < 20 || count > 45 {
+		t.Errorf("%d lookup requests in the 30 s of the timeout, expected 20 to 45", count)
+	}
+}
+
+func TestLongDownloadOrQueuedDialsProbeOneSourceUnlessItIsSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		followingBytes int64
+		dialDelay      time.Duration
+		uplinkRate     float64
+		expectedCount  int
+	}{
+		"short": {0, 0, 100 * megabit, 4}, "long": {1e9, 0, 100 * megabit, 1}, "long and slow": {1e9, 0, 2 * megabit, 5},
+		"queued dials": {0, time.Second, 100 * megabit, 1}, "queued dials and slow": {0, time.Second, 8 * megabit, 2},
+	} {
+		var holders []*modelNode
+		for range 5 {
+			holders = append(holders, newHolder(c.uplinkRate))
+		}
+		m := newModel(t, 50*megabit, holders...)
+		m.dialDelay = c.dialDelay
+		request := m.addChunk(chunk.MaxSize)
+		request.IsUnordered = true
+		request.FollowingBytes = c.followingBytes
+		m.startFetch(request)
+		m.finishWithin(10 * time.Second)
+		if asked := slices.DeleteFunc(holders, func(n *modelNode) bool { return len(n.requests) == 0 }); len(asked) != c.expectedCount {
+			t.Errorf("%s: %d holders were asked, expected %d", name, len(asked), c.expectedCount)
+		}
+	}
+}

@@ -29,9 +29,10 @@ type model struct {
 	// events are in order of time.
 	events []modelEvent
 
-	nodes    []*modelNode
-	contents map[chunk.Key]modelChunk
-	isAbsent bool
+	nodes     []*modelNode
+	contents  map[chunk.Key]modelChunk
+	isAbsent  bool
+	dialDelay time.Duration
 
 	downlinkRate   float64
 	downlinkFreeAt time.Time
@@ -161,7 +162,7 @@ func (m *model) startFile(chunkCount int, isUnordered bool) (fetches []*fetch) {
 }
 
 func (m *model) getHostState() hostState {
-	return hostState{roundTrip: testRoundTrip, arrivals: m.arrivals}
+	return hostState{roundTrip: testRoundTrip, dialDelay: m.dialDelay, arrivals: m.arrivals}
 }
 
 func (m *model) schedule(at time.Time, apply func()) {

@@ -213,4 +213,9 @@ func (x *exchange) receiveFailure(now time.Time) {
 	x.close()
 	x.fetch.copyRequest.recordRefusal(x.source)
 	x.fetch.failSource(now, x.source, sourceUnreachable)
+	// An overloaded holder fails a dial too, and another dial costs far less than a search for a new route.
+	if s := x.source; s.isListed && !s.isRelayed() && !s.isRedialed {
+		s.isRedialed = true
+		s.state = sourceUnconfirmed
+	}
 }

@@ -33,11 +33,10 @@ type routeSearch struct {
 // getDelay returns the time between two searches. One costs up to 20 requests, and a holder that has
 // crashed is never found, so without a backoff a slow download floods that holder's neighbors.
 func (r *routeSearch) getDelay(isUrgent bool) time.Duration {
-	delay := time.Second / 4 << min(2*r.failureCount, 7)
 	if isUrgent {
-		return min(delay, stallThreshold)
+		return time.Second / 4 << min(2*r.failureCount, 4)
 	}
-	return max(delay, relayTrialTime)
+	return relayTrialTime << min(2*r.failureCount, 4)
 }
 
 func (e *engine) findRecentRoute(now time.Time, id identity.NodeID) (contact wire.Contact, isKnown bool) {
@@ -59,9 +58,12 @@ func (e *engine) ensureRouteSearch(id identity.NodeID) *routeSearch {
 // improveRoutes looks for routes to the replicas that are behind NAT or have moved, and tries to
 // replace relays with direct sessions.
 func (f *fetch) improveRoutes(now time.Time) {
-	e := f.engine
+	e, isLarge := f.engine, f.getMissingBytes() >= minStripedBytes
+	if !isLarge && f.supply == supplyLimited && f.directStallTime < f.request.Timeout/4 {
+		return // A search would cost about as much as the missing blocks.
+	}
 	for _, s := range f.sources {
-		isWorthwhile := s.isRelayed() && s.mayHaveChunk() && f.getMissingBytes() >= minStripedBytes
+		isWorthwhile := isLarge && s.isRelayed() && s.mayHaveChunk()
 		if isWorthwhile && now.Sub(s.path.connectedAt) > routeTTL {
 			s.path.connectedAt = now
 			e.emit(connectDirectly{s.contact})

@@ -11,7 +11,7 @@ import (
 
 const (
 	// rangeDuration is how long one range occupies the downlink.
-	rangeDuration = 20 * time.Millisecond
+	rangeDuration = 30 * time.Millisecond
 	// cpuBoundRangeBlocks is the least range of a CPU-bound process, whose cost is mostly per request.
 	cpuBoundRangeBlocks = 8
 
@@ -172,7 +172,7 @@ func (f *fetch) wouldDelay(now time.Time, s *source, blockCount int) bool {
 // getHedgeable returns the missing blocks that s would probably deliver before their open requests
 // do. In the endgame the downlink has nothing else to do, so a request need not be overdue.
 func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
-	if f.engine.overheadBudget <= 0 && !f.isStalled() {
+	if !f.isStalled() && (f.engine.overheadBudget <= 0 || f.isOverdue(s)) {
 		return blockSet{}
 	}
 	blocks, delay := f.assembly.getRequestable().subtract(s.damaged), s.path.estimateDelay(chunk.BlockSize)

@@ -38,6 +38,8 @@ type source struct {
 	size              int
 	sizeAdoptionCount int
 	hasDelivered      bool
+	// isRedialed is set once its route has failed, and has had another try.
+	isRedialed bool
 	// damaged are the blocks that it has said it lacks.
 	damaged blockSet
 	// After rejectionCount rejections in a row, the fetch waits backoff longer than the path does, so
@@ -124,6 +126,7 @@ func (f *fetch) addListedSource(contact wire.Contact) bool {
 		return false
 	}
 	s.isListed = true
+	f.redundantLookupCount = 0
 	if s.state == sourceDenied {
 		s.state = sourceUnconfirmed // It has obtained the chunk since.
 	}

@@ -45,7 +45,7 @@ func (f *fetch) updateSupply(now time.Time) {
 		case s.state == sourceConfirmed:
 			isAlive = true
 			directRate += s.path.rate
-		case !f.isOverdue(s):
+		case !f.isOverdue(s) || f.stallTime < limitedDelay+4*s.path.roundTrip:
 			isPending = true
 		}
 	}
