@@ -104,7 +104,7 @@ func (s *Service) requestRepair(ctx context.Context, before *survey, source wire
 		return before, context.Cause(ctx)
 	}
 	for startTime := time.Now(); rpc.Sleep(ctx, repairPollDelay); {
-		holding, err := s.queryHolder(ctx, source, key)
+		holding, err := s.queryHolder(ctx, source, &wire.Repair{Query: &key})
 		if holding != nil && holding.IsQueued && time.Since(startTime) < maxRepairWait {
 			continue
 		}

@@ -255,6 +255,23 @@ func TestConcentratedChunkIsReportedAndSpreadOnceThereIsRoom(t *testing.T) {
 	}
 }
 
+func TestCheckFindsOneFlippedBitAndADeletedFile(t *testing.T) {
+	runNetwork(t, 6, 1, repair.Config{}, func(n *network) {
+		saved, signers := n.Save(n.client, n.MakeData(3_000_000))
+		n.assertHolders(saved.Key, 5, 5)
+		for _, signer := range signers[1:] {
+			content, err := os.ReadFile(findChunkPath(signer, saved.Key))
+			requireSuccess(n.t, err)
+			content[2_000_000] ^= 1
+			requireSuccess(n.t, os.WriteFile(findChunkPath(signer, saved.Key), content, 0o600))
+		}
+		requireSuccess(n.t, os.Remove(findChunkPath(signers[0], saved.Key)))
+		if health := n.check(saved.Key); health.CountHolders(repair.Damaged) != 4 || health.CountHolders(repair.Verified) != 0 {
+			n.t.Errorf("health is %+v, expected 4 damaged replicas and no verified one", health)
+		}
+	})
+}
+
 func TestCheckSpaceRefusesOnlyWhatCannotFit(t *testing.T) {
 	runNetwork(t, 7, 2, repair.Config{}, func(n *network) {
 		// Three nodes have room for everything, so the other four need room for two replicas.

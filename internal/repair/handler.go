@@ -1,7 +1,9 @@
 package repair
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -11,7 +13,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// handleRepair takes every claim as a hint: a worker asks the holders itself. It does no I/O.
+const (
+	// These bound the queries that wait to verify a replica. One check has up to 64.
+	maxVerifications, maxCallerVerifications = 256, 128
+	// verifyTimeout applies both to the wait for the disk and to the read.
+	verifyTimeout = 3 * time.Second
+)
+
+// handleRepair takes every claim as a hint: a worker asks the holders itself.
 func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 	if len(message.Keys) > wire.MaxRepairKeys {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("%d keys exceed the limit of %d", len(message.Keys), wire.MaxRepairKeys)))
@@ -28,7 +37,37 @@ func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 		return
 	}
 	s.enqueueRefresh(*message.Query, message.Holders)
+	if message.Verify && s.isStored(*message.Query) {
+		s.replyAfterVerifying(request, *message.Query)
+		return
+	}
 	request.Reply(s.describeHolding(*message.Query))
+}
+
+// replyAfterVerifying reads one replica at a time and then rests for as long, so that checks take at
+// most half of the disk's time. A request that gets no turn is answered from what the store knows.
+func (s *Service) replyAfterVerifying(request *rpc.Request, key chunk.Key) {
+	release := s.verifyGate.Acquire(request.Caller.ID, 1)
+	if release == nil {
+		request.Reply(s.describeHolding(key))
+		return
+	}
+	request.Go(func() {
+		defer release()
+		ctx, cancel := context.WithTimeout(request.Context(), verifyTimeout)
+		defer cancel()
+		if s.verifyTurn.Acquire(ctx, 1) != nil {
+			request.Reply(s.describeHolding(key))
+			return
+		}
+		defer s.verifyTurn.Release(1)
+		startTime := time.Now()
+		request.ReplyWithin(verifyTimeout, func() wire.Message {
+			_, _, _ = s.Store.Read(key) // The store records a damaged or missing file.
+			return s.describeHolding(key)
+		})
+		time.Sleep(min(time.Since(startTime), verifyTimeout))
+	})
 }
 
 func (s *Service) enqueueRequest(message *wire.Repair) {

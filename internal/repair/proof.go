@@ -2,13 +2,11 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
-	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -29,7 +27,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 	if id == s.Endpoint.Self.ID && s.Store != nil {
 		holder.contact = s.getOwnContact()
 		holder.size, _ = s.Store.GetSize(key)
-		holder.status = s.examineOwnReplica(key, holder.size)
+		holder.status = s.examineOwnReplica(key, depth)
 		return holder
 	}
 	holder.status = Unreachable
@@ -42,7 +40,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 	defer cancel()
 	hasAnswered := false
 	s.router.TryRoutes(routeCtx, holder.contact, depth > claimDepth, func(route wire.Contact) bool {
-		holding, err := s.queryHolder(routeCtx, route, key)
+		holding, err := s.queryHolder(routeCtx, route, &wire.Repair{Query: &key, Verify: depth == fullDepth})
 		_, isBusy := rpc.GetRetryAfter(err)
 		switch {
 		case err != nil && !rpc.IsAnsweredBy(route, err):
@@ -86,14 +84,16 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 	return result
 }
 
-func (s *Service) examineOwnReplica(key chunk.Key, size int) HolderStatus {
+func (s *Service) examineOwnReplica(key chunk.Key, depth surveyDepth) HolderStatus {
 	if s.Store.Err() != nil {
 		return Unreachable
 	}
-	_, hashErr := s.Store.ReadHashes(key)
-	_, blockErr := s.Store.ReadBlocks(key, s.random.drawIndex(chunk.CountBlocks(size)), 1, nil)
-	switch err := errors.Join(hashErr, blockErr); {
-	case errors.Is(err, store.ErrNotFound):
+	var err error
+	if depth == fullDepth {
+		_, _, err = s.Store.Read(key)
+	}
+	switch {
+	case !s.isStored(key):
 		return Missing
 	case s.Store.IsDamaged(key):
 		return Damaged
@@ -104,12 +104,12 @@ func (s *Service) examineOwnReplica(key chunk.Key, size int) HolderStatus {
 }
 
 // queryHolder returns a nil Holding if the node at route is alive, but its build ignores queries.
-func (s *Service) queryHolder(ctx context.Context, route wire.Contact, key chunk.Key) (*wire.Holding, error) {
+func (s *Service) queryHolder(ctx context.Context, route wire.Contact, query *wire.Repair) (*wire.Holding, error) {
 	if route.ID == s.Endpoint.Self.ID && s.Store != nil {
-		return s.describeHolding(key), nil
+		return s.describeHolding(*query.Query), nil
 	}
 	holding := new(wire.Holding)
-	response, err := s.callWhileBusy(ctx, route, &wire.Repair{Query: &key}, holding, 0)
+	response, err := s.callWhileBusy(ctx, route, query, holding, 0)
 	if response.Type == wire.TypeAccept {
 		return nil, nil
 	}

@@ -75,6 +75,8 @@ type Service struct {
 	budget      *budget
 	refusals    *lru.Cache[chunk.Key, refusal]
 	deferrals   *lru.Cache[chunk.Key, time.Time]
+	verifyGate  *rpc.Gate
+	verifyTurn  *semaphore.Weighted
 	failureLog  rate.Sometimes
 	drain       drainState
 	scrubCursor atomic.Pointer[chunk.Key]
@@ -99,6 +101,8 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.budget = newBudget(s.getRate)
 	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
 	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
+	s.verifyGate = rpc.NewGate(maxVerifications, maxCallerVerifications)
+	s.verifyTurn = semaphore.NewWeighted(1)
 	s.failureLog.Interval = time.Minute
 	s.drain.slot = semaphore.NewWeighted(1)
 	s.drain.configuredQuota = s.Store.GetUsage().Quota

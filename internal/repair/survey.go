@@ -24,7 +24,7 @@ const (
 	claimDepth surveyDepth = iota
 	// proofDepth requires a block, and searches thoroughly for routes.
 	proofDepth
-	// fullDepth also waits for the holders whose last probe failed.
+	// fullDepth also has holders read their whole replicas, and waits for those whose last probe failed.
 	fullDepth
 )
 

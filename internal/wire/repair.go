@@ -23,6 +23,8 @@ type Repair struct {
 	Query *chunk.Key `cbor:"4,keyasint,omitempty"`
 	// Holders, if set, says that the holders of Query have changed to these. It is only a hint.
 	Holders Contacts `cbor:"5,keyasint,omitempty"`
+	// Verify asks the receiver to read its whole replica of Query before it answers.
+	Verify bool `cbor:"13,keyasint,omitempty"`
 }
 
 // Holding answers Repair.Query. It has the type of Repair, and fields of its own.
