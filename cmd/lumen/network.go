@@ -24,6 +24,7 @@ type networkCommand struct {
 	Create     createNetworkCommand `cmd:"" help:"Write network.toml, root.key and publisher.key."`
 	AddPeer    addPeerCommand       `cmd:"" help:"Add bootstrap peers to the network file."`
 	RemovePeer removePeerCommand    `cmd:"" help:"Remove bootstrap peers from the network file."`
+	Repair     repairNetworkCommand `cmd:"" help:"Restore uploads and not-found after an upgrade, or after too many voters are lost."`
 	Show       showNetworkCommand   `cmd:"" help:"Validate the network file and print its contents."`
 }
 
