@@ -15,6 +15,9 @@ func (b diagnosingBackend) addProblems(err error) error {
 	if !IsRetryable(err) {
 		return err
 	}
+	if !b.GetStatus().Joined {
+		err = fmt.Errorf("%w; no bootstrap peer of the network file has answered", err)
+	}
 	for _, problem := range b.ListProblems() {
 		err = fmt.Errorf("%w; %s", err, problem.Message)
 	}

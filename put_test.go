@@ -5,10 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -75,5 +77,17 @@ func TestOnlyTransientRefusalsAreRetryable(t *testing.T) {
 		if lumen.IsRetryable(err) != expected {
 			t.Errorf("IsRetryable(%v) is %t", err, !expected)
 		}
+	}
+}
+
+func TestErrorSaysThatNoBootstrapPeerAnswers(t *testing.T) {
+	silent := must(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer silent.Close()
+	network := *testNetwork.Network
+	network.Bootstrap = []lumen.BootstrapPeer{{Key: network.Bootstrap[0].Key, Address: silent.LocalAddr().String()}}
+	client := must(lumen.NewClient(&network, lumen.ClientOptions{Timeout: 200 * time.Millisecond}))
+	defer client.Close()
+	if _, err := client.Stat(t.Context(), lumen.CID{IsManifest: true}, ""); !lumen.IsRetryable(err) || !strings.Contains(err.Error(), "no bootstrap peer") {
+		t.Fatalf("got %v", err)
 	}
 }

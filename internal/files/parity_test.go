@@ -20,6 +20,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -305,5 +306,27 @@ func TestTreeSurvivesTheLossOfAnyChunk(t *testing.T) {
 				t.Fatal("the output differs")
 			}
 		})
+	}
+}
+
+func TestGroupIsFoundInAPageThatLostACopy(t *testing.T) {
+	store := new(filestest.Store)
+	builder := parity.Builder{Authorize: func(chunk.Key) identity.Authorization { return nil }, Save: func(data []byte) error {
+		store.Add(data)
+		return nil
+	}}
+	builder.AddProtectedFile(1 << 40)
+	for index := range 65 * parity.MaxMemberCount {
+		data := fmt.Append(nil, "member ", index)
+		must(0, builder.Add(store.Add(data), data))
+	}
+	root, expected := []byte("manifest"), []byte("member 100")
+	list := must(builder.Finish(root))[0]
+	store.Add(list)
+	store.Remove(must(parity.DecodeList(list)).Pages[0][0].Key)
+	store.Remove(chunk.Sum(expected))
+	scope, target := manifest.CID{Key: chunk.Sum(root), IsManifest: true}, parity.Ref{Key: chunk.Sum(expected), Size: len(expected)}
+	if actual, _, err := NewResolver(store, 0).rebuildChunk(t.Context(), scope, target); !bytes.Equal(actual, expected) {
+		t.Fatalf("got %q, %v", actual, err)
 	}
 }
