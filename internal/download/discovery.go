@@ -54,7 +54,8 @@ func (f *fetch) discoverSources(now time.Time) {
 	servingCount, probingCount, liveCount := 0, 0, 0
 	for _, s := range f.sources {
 		isProbing := s.state == sourceProbing && !f.isOverdue(s)
-		if isProbing {
+		// Once the replicas are listed, a probe to another node will find no source.
+		if isProbing && (s.isListed || len(f.replicas) == 0) {
 			probingCount++
 		}
 		if f.isServing(s) && f.mayUse(s) {
@@ -87,6 +88,8 @@ func (f *fetch) discoverSources(now time.Time) {
 		return
 	case f.getLookupDelay(liveCount) > 0:
 		freeCount = 1
+	default:
+		freeCount -= f.search.CountActive(now)
 	}
 	if f.answeredRound == 0 && f.unansweredCount > 0 {
 		// A node that is joining may have found the one live bootstrap peer meanwhile.
@@ -157,7 +160,7 @@ func (f *fetch) estimateProbeCost(now time.Time, s *source) time.Duration {
 	if now.Sub(s.path.lastSeenAt) > sessionTTL {
 		cost += s.path.roundTrip + f.engine.host.dialDelay
 	}
-	if now.Sub(s.path.lastSeenAt) < 2*rateTTL {
+	if now.Sub(s.path.lastSeenAt) < reportTTL {
 		cost += toDuration(s.path.flowCount * waitPerFlow.Seconds())
 	}
 	if !s.contact.AlwaysOn {

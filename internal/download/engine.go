@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -74,6 +75,7 @@ type engine struct {
 	streams        []*stream
 	// overheadBudget is how many bytes may be hedged or relayed.
 	overheadBudget float64
+	searchLimiter  *rate.Limiter
 	// fetchCount is the sequence number of the latest fetch.
 	fetchCount uint64
 	// leaders has the fetch that is looking up each key.
@@ -90,6 +92,7 @@ func newEngine(self identity.NodeID, directory directory, config Config) *engine
 	return &engine{
 		self: self, directory: directory, random: config.Random, controls: config.Controls,
 		downlink:      newDownlink(config.RateLimit),
+		searchLimiter: rate.NewLimiter(searchRate, searchBurst),
 		leaders:       make(map[chunk.Key]*fetch),
 		paths:         newLRU[route, *path](maxPathCount),
 		routeSearches: newLRU[identity.NodeID, *routeSearch](maxRouteSearchCount),

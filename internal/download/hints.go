@@ -94,6 +94,7 @@ func (f *fetch) applyHint(now time.Time, h hint) {
 // startIfDue starts a queued fetch once it is within its stream's lookahead.
 func (f *fetch) startIfDue(now time.Time) {
 	if f.precedingBytes <= f.engine.getLookaheadBytes() {
+		f.trace.Start = now
 		f.start(now)
 	}
 }

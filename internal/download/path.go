@@ -20,6 +20,8 @@ const (
 	maxWindow = 4 << 20
 	// rateTTL is how long a measured rate outranks the source's load report.
 	rateTTL = time.Second
+	// reportTTL is how long a load report is taken to hold.
+	reportTTL = 3 * time.Second
 	// waitPerFlow converts the wait at a source that reports no load to a number of flows.
 	waitPerFlow = 30 * time.Millisecond
 )
@@ -56,8 +58,6 @@ type path struct {
 	retryAt time.Time
 	// isRejecting is set if its last answer was a rejection. It then gets one block's request at a time.
 	isRejecting bool
-	// connectedAt is the last attempt to replace a relayed path with a direct session.
-	connectedAt time.Time
 }
 
 // getLatency returns how long a request takes while the window is full. A path so short that its

@@ -116,6 +116,7 @@ type Result struct {
 // Trace records where a fetch spent its time. Durations count from Start, and are 0 for an event
 // that did not happen.
 type Trace struct {
+	// Start is when the fetch came within its stream's lookahead.
 	Start time.Time
 	// FirstHolder is the first reply from a peer that has the chunk.
 	FirstHolder time.Duration

@@ -17,6 +17,9 @@ const (
 	relayTrialTime = 1500 * time.Millisecond
 	// maxRelayCount bounds the relays through which one holder is read at once.
 	maxRelayCount = 3
+	// Fetches that have a source share searchBurst searches, and searchRate more a second. In an overloaded
+	// network every fetch is short of supply.
+	searchBurst, searchRate = 6, 0.5
 )
 
 // routeSearch is the state of the searches for routes to one holder. All fetches share it.
@@ -28,6 +31,8 @@ type routeSearch struct {
 	// contact is the last route that was found, at foundAt.
 	contact wire.Contact
 	foundAt time.Time
+	// connectedAt is the last attempt at a direct session.
+	connectedAt time.Time
 }
 
 // getDelay returns the time between two searches. One costs up to 20 requests, and a holder that has
@@ -36,7 +41,7 @@ func (r *routeSearch) getDelay(isUrgent bool) time.Duration {
 	if isUrgent {
 		return time.Second / 4 << min(2*r.failureCount, 4)
 	}
-	return relayTrialTime << min(2*r.failureCount, 4)
+	return relayTrialTime << min(4*r.failureCount, 4)
 }
 
 func (e *engine) findRecentRoute(now time.Time, id identity.NodeID) (contact wire.Contact, isKnown bool) {
@@ -63,9 +68,11 @@ func (f *fetch) improveRoutes(now time.Time) {
 		return // A search would cost about as much as the missing blocks.
 	}
 	for _, s := range f.sources {
-		isWorthwhile := isLarge && s.isRelayed() && s.mayHaveChunk()
-		if isWorthwhile && now.Sub(s.path.connectedAt) > routeTTL {
-			s.path.connectedAt = now
+		if !isLarge || !s.isRelayed() || s.contact.Via.Version < 2 {
+			continue
+		}
+		if search := e.ensureRouteSearch(s.contact.ID); now.Sub(search.connectedAt) > routeTTL {
+			search.connectedAt = now
 			e.emit(connectDirectly{s.contact})
 		}
 	}
@@ -73,7 +80,7 @@ func (f *fetch) improveRoutes(now time.Time) {
 	if e.host.dialDelay > 0 {
 		freeCount = 1
 	}
-	isUrgent := f.supply == supplyNone && !slices.ContainsFunc(f.sources, f.canServe)
+	isUrgent := f.supply == supplyNone && !slices.ContainsFunc(f.sources, f.canServe) || f.stallTime > f.request.Timeout/2
 	var next identity.NodeID
 	var nextSearch *routeSearch
 	for _, id := range f.replicas {
@@ -89,7 +96,7 @@ func (f *fetch) improveRoutes(now time.Time) {
 			nextSearch = search
 		}
 	}
-	if nextSearch != nil && freeCount > 0 {
+	if nextSearch != nil && freeCount > 0 && (isUrgent || e.searchLimiter.AllowN(now, 1)) {
 		nextSearch.isRunning = true
 		e.emit(findRoute{id: next, knownRelays: f.listRelays(next)})
 	}

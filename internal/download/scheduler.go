@@ -20,6 +20,8 @@ const (
 	overheadRatio         = 0.2
 	initialOverheadBudget = 2 * chunk.BlockSize
 	maxOverheadBudget     = chunk.MaxSize
+	// From maxRelayedFlowCount on, a relay takes from other readers as much as it delivers.
+	maxRelayedFlowCount = 12
 )
 
 func (e *engine) earnOverhead(deliveredBytes int) {
@@ -209,7 +211,12 @@ func (f *fetch) mayUse(s *source) bool {
 	if !s.isRelayed() {
 		return true
 	}
-	// The budget never causes a timeout.
-	isAffordable := f.engine.overheadBudget > 0 || f.supply == supplyNone || f.directStallTime > f.request.Timeout/4
-	return f.supply != supplySufficient && isAffordable && !f.isRedundant(s)
+	if f.supply == supplySufficient || f.isRedundant(s) {
+		return false
+	}
+	if f.supply == supplyNone || f.directStallTime > f.request.Timeout/4 {
+		return true // The budget never causes a timeout.
+	}
+	isOverloaded := s.path.flowCount >= maxRelayedFlowCount && f.tickedAt.Sub(s.path.lastSeenAt) < reportTTL
+	return f.engine.overheadBudget > 0 && !isOverloaded
 }
