@@ -195,6 +195,8 @@ type Response struct {
 type Load struct {
 	// UplinkRate is the estimated capacity in bytes per second, or 0 while unknown.
 	UplinkRate int64
+	// NominalRate is the capacity in the link's usual state, or 0 while unknown. It changes slowly.
+	NominalRate int64
 	// SendRate is the recent rate of sent bytes per second.
 	SendRate int64
 	// QueuedBytes is the unsent body bytes of each Class.

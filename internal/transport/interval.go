@@ -16,6 +16,15 @@ const (
 	// Fewer than minEvidenceBytes cannot have filled a queue, so their delay and loss have another
 	// cause, such as a descheduled process.
 	minEvidenceBytes = 9000
+	// A busy host delays packets by tens of milliseconds, and rarely by maxTimingNoise. A shorter delay
+	// without loss therefore proves no rate below timingNoiseRate, one packet in 12 ms.
+	maxTimingNoise  = 150 * time.Millisecond
+	timingNoiseRate = 80 * maxDatagramSize
+	// pathQueueLimit is the queueing delay at which a slow delivery counts as a bottleneck of the
+	// session's path, and not as a reader's downlink absorbing a burst that it asked for.
+	pathQueueLimit = 50 * time.Millisecond
+	// downlinkJitter is how much the queue of a shared downlink varies from one packet to the next.
+	downlinkJitter = 12 * time.Millisecond
 	// intervalGap is the pause in sending that ends an interval, so that a flight of an
 	// application-limited sender is measured without the idle time around it.
 	intervalGap = 6 * time.Millisecond
@@ -23,11 +32,11 @@ const (
 	maxIntervalFlows = 16
 )
 
-// interval is a run of consecutively sent packets. Once their fate is known it yields a sample.
+// interval is a run of consecutively sent packets. Once their outcome is known it yields a sample.
 // Grouping by send time makes it valid across sessions with different round-trip times.
 type interval struct {
 	start, end instant
-	// gain is the pacing rate relative to the model's capacity at the start.
+	// gain is the pacing rate relative to the estimator's capacity at the start.
 	gain, capacity float64
 	// sentBytes includes untrackedBytes, such as ACKs and handshakes; the packet counts do not.
 	sentBytes, untrackedBytes          int
@@ -63,6 +72,8 @@ type sample struct {
 	maxProvenRate float64
 	// hasExcessLoss is set if the losses exceed chance, and isSmall if the interval is not full.
 	hasExcessLoss, isSmall bool
+	// isCertain is set if there is excess loss, or more delay than a busy host causes.
+	isCertain bool
 	// isShort is set if rate is below sendRate by more than chance explains.
 	isShort bool
 	// isCollapse is set if it is far below.
@@ -167,27 +178,91 @@ func (v *interval) computeSample(randomLoss float64) sample {
 	if v.sentBytes < minEvidenceBytes {
 		s.rate, s.hasExcessLoss, s.isShort, s.isOverflow = s.sendRate, false, false, false
 	}
+	s.isCertain = s.hasExcessLoss || s.isShort && v.last.delay > maxTimingNoise
 	// A few losses among a few packets are a loss burst, not a collapse.
 	s.isCollapse = s.rate < 0.6*s.sendRate && v.ackedCount >= 2 && (v.lostCount >= 12 || v.last.delay > 2*drainThreshold)
 	return s
 }
 
-// getWeight returns how much a sample below the capacity counts towards lowering it.
-func (s sample) getWeight() int {
-	weight := 4
-	if s.isAmbiguous && !s.isCollapse {
-		weight = 2
+// classifySample turns a sample into evidence about the bottleneck that paced it. Unless mayLower is
+// set, a shortfall is put down to some other part of the path.
+func (m *estimator) classifySample(s sample, mayLower bool) evidence {
+	observed := evidence{rate: m.boundSampleRate(s), weight: fullWeight}
+	switch {
+	case observed.rate >= 0.99*m.capacity:
+		observed.kind = evidenceDelivery
+	case !m.isMeasured:
+		// The first estimate rests on one sample, so that must not be a stall during a few replies.
+		isLimited := s.isShort && s.sendRate >= m.capacity/2 && observed.rate >= s.sendRate/4
+		if isReliable := !s.isSmall || s.isCertain; isReliable && (s.isCollapse || isLimited) {
+			observed.kind = evidenceCollapse
+		}
+	case !mayLower:
+	case s.isCollapse && observed.rate < m.capacity/3:
+		observed.kind = evidenceCollapse
+		observed.weight /= 2
+		if !s.isCertain {
+			observed.weight /= 2 // A stalled receiver looks the same.
+		}
+	case s.isOverflow && s.start > m.loweredAt:
+		minRatio := 0.8
+		if s.isCollapse && s.hasExcessLoss {
+			minRatio = 0.5
+		}
+		observed.kind = evidenceOverflow
+		observed.rate = max(observed.rate, minRatio*m.capacity)
+	case s.isShort && s.sendRate >= m.capacity/4:
+		observed.kind = evidenceShortfall
+		observed.weight /= 3
+	case s.sendRate >= 0.97*m.capacity:
+		observed.kind = evidenceShortfall
+		observed.weight /= 6
 	}
-	if s.isShort {
-		weight *= 2
-	}
-	return weight
+	return observed
 }
 
-// getCollapseWeight discounts a sample without loss, which a stalled receiver also produces.
-func (s sample) getCollapseWeight() int {
-	if s.hasExcessLoss {
-		return collapseLimit / 2
+// getMinCredibleRate limits what one sample can prove. A stalled process looks like a link of any
+// slowness, and recovery from a very low rate is slow, so the fall to such a rate takes several steps.
+func (s sample) getMinCredibleRate() float64 {
+	switch {
+	case s.hasExcessLoss:
+		return min(s.sendRate/4, timingNoiseRate/8)
+	case s.isCertain:
+		return min(s.sendRate/4, timingNoiseRate)
 	}
-	return 1
+	return min(s.sendRate, timingNoiseRate)
+}
+
+// boundSampleRate removes from the rate of s what its measurement cannot prove.
+func (m *estimator) boundSampleRate(s sample) float64 {
+	rate := s.rate
+	if s.start < m.loweredAt && (!s.isShort || s.isSmall) {
+		// The rate may have changed during the interval, so its first and last delays may hide a queue.
+		rate = min(rate, m.capacity)
+	}
+	rate = max(rate, s.getMinCredibleRate())
+	if !s.isTimed {
+		rate = min(rate, 1.1*m.capacity)
+	}
+	rate = min(rate, max(m.capacity, s.maxProvenRate), max(m.capacity, s.rate))
+	if s.isAmbiguous && rate > m.capacity {
+		// A downlink queue that shrinks meanwhile hides an uplink queue that grows.
+		rate = max(m.capacity, rate/congestionStep)
+	}
+	return rate
+}
+
+// classifyUnpacedSample looks for a bottleneck on a path that has not shown one yet.
+func classifyUnpacedSample(v *interval, s sample) evidence {
+	hasLoss := v.lostCount >= min(8, v.packetCount/3) && (s.isOverflow || s.rate*s.stretch < 0.75*s.sendRate)
+	hasQueue := v.last.delay >= pathQueueLimit && s.stretch >= 1.3
+	if isUsable := v.ackedCount >= 2 && v.sentBytes >= minEvidenceBytes; !isUsable || !hasLoss && !hasQueue {
+		return evidence{rate: unlimitedRate}
+	}
+	observed := evidence{kind: evidenceCollapse, rate: max(s.rate, s.getMinCredibleRate()), weight: fullWeight}
+	// One bad interval can be a loss burst or a probe of the uplink, unless it is very bad.
+	if !s.isCertain || s.rate >= 0.2*s.sendRate {
+		observed.weight /= 2
+	}
+	return observed
 }

@@ -50,8 +50,11 @@ type rateMeter struct {
 const rateMeterTimeConstant = 0.25 // seconds
 
 func (m *rateMeter) addBytes(now instant, byteCount int) {
-	m.byteCount = m.byteCount*math.Exp(-(now-m.updatedAt).Seconds()/rateMeterTimeConstant) + float64(byteCount)
-	m.updatedAt = now
+	if now != m.updatedAt {
+		m.byteCount *= math.Exp(-(now - m.updatedAt).Seconds() / rateMeterTimeConstant)
+		m.updatedAt = now
+	}
+	m.byteCount += float64(byteCount)
 }
 
 func (m *rateMeter) getRate(now instant) float64 {

@@ -7,11 +7,12 @@ import (
 
 // journal/read-order.md compares this order with the alternatives.
 const (
-	// Every rotationPeriod-th turn goes to the reader that has waited longest, so that none starves.
-	rotationPeriod = 5
-	// Once that wait exceeds maxRotationWait, every second turn does. With many readers, a rotation
+	// rotationShare of the bytes go to whichever reader has waited longest, so that none starves.
+	rotationShare = 0.2
+	// Once that wait exceeds maxRotationWait, overdueRotationShare do. With many readers, a rotation
 	// would otherwise outlast their timeouts.
-	maxRotationWait = 2 * time.Second
+	overdueRotationShare = 0.5
+	maxRotationWait      = 2 * time.Second
 	// maxScannedParts bounds the work of finding a session's most urgent body.
 	maxScannedParts = 16
 )
@@ -22,36 +23,35 @@ type readFlow struct {
 	remainingBytes uint64
 	// waitTime is the time since its last turn.
 	waitTime time.Duration
-	// hasLoss is set if it has data to retransmit.
+	// hasLoss is set if a retransmission would complete a segment that the uplink has already paid for.
 	hasLoss bool
 }
 
-// chooseReader returns the index of the flow that gets turn turnIndex. flows is not empty, and is
-// sorted by descending waitTime.
-func chooseReader(flows []readFlow, turnIndex int) (chosen int) {
+// chooseReader returns the index of the flow that gets the next turn, and how each byte of that turn
+// changes owedBytes, the rotation's credit. flows is not empty, and sorted by descending waitTime.
+func chooseReader(flows []readFlow, owedBytes float64) (chosen int, owedPerByte float64) {
+	share := rotationShare
+	if flows[0].waitTime > maxRotationWait {
+		share = overdueRotationShare
+	}
+	if owedBytes > 0 {
+		return 0, share - 1
+	}
 	for index, flow := range flows {
-		// One packet completes a segment that the uplink has already paid for.
 		if flow.hasLoss {
-			return index
+			return index, share
 		}
 		if flow.remainingBytes < flows[chosen].remainingBytes {
 			chosen = index
 		}
 	}
-	period := rotationPeriod
-	if flows[0].waitTime > maxRotationWait {
-		period = 2
-	}
-	if turnIndex%period == 0 {
-		return 0
-	}
-	return chosen
+	return chosen, share
 }
 
 // readQueue is the scheduler's state for ClassRead.
 type readQueue struct {
-	// turnIndex counts the turns that sent new data.
-	turnIndex int
+	// These are chooseReader's.
+	owedBytes, owedPerByte float64
 	// turnLeft is what the first ready session may still send in its turn, in body bytes.
 	turnLeft int
 	// flows is scratch memory.
@@ -72,7 +72,8 @@ func (s readySession) describeFlow() readFlow {
 	flow := readFlow{remainingBytes: math.MaxUint64, waitTime: s.endpoint.now - s.readyAt}
 	parts := &s.parts[ClassRead]
 	if front := s.getFrontPart(ClassRead); front != nil {
-		flow.hasLoss = len(front.lost) > 0
+		// A congested path has retransmissions without end.
+		flow.hasLoss = len(front.lost) > 0 && !s.congestion.path.isMeasured
 	}
 	for index := max(parts.length-maxScannedParts, 0); index < parts.length; index++ {
 		if part := *parts.getSlot(index); part.hasData() {
@@ -90,11 +91,13 @@ func (e *Endpoint) sendReadTurn(limit int) (sentBytes int) {
 		e.beginReadTurn(limit)
 	}
 	s := ready.getFront()
-	for sentBytes < limit && (sentBytes == 0 || q.turnLeft > 0) && s.canSend(ClassRead) {
-		queuedBytes := s.queuedBytes[ClassRead]
+	turnEnd := s.queuedBytes[ClassRead] - q.turnLeft
+	sentBytes = s.sendSandwich(ClassRead)
+	for sentBytes < limit && (sentBytes == 0 || s.queuedBytes[ClassRead] > turnEnd) && s.canSend(ClassRead) {
 		sentBytes += s.sendPacket(ClassRead, false)
-		q.turnLeft -= queuedBytes - s.queuedBytes[ClassRead]
 	}
+	q.turnLeft = s.queuedBytes[ClassRead] - turnEnd
+	q.owedBytes += q.owedPerByte * float64(sentBytes)
 	if q.turnLeft <= 0 || !s.canSend(ClassRead) {
 		q.turnLeft = 0
 		s.countFlow(-1)
@@ -110,11 +113,12 @@ func (e *Endpoint) beginReadTurn(burstSize int) {
 	for index := range ready.length {
 		q.flows = append(q.flows, ready.getSlot(index).describeFlow())
 	}
-	ready.moveToFront(chooseReader(q.flows, q.turnIndex))
+	chosen, owedPerByte := chooseReader(q.flows, q.owedBytes)
+	q.owedPerByte = owedPerByte
+	ready.moveToFront(chosen)
 	if part := ready.getFront().getFrontPart(ClassRead); part != nil && len(part.lost) == 0 {
 		end := (part.next/SegmentSize + max(burstSize/SegmentSize, 1)) * SegmentSize
 		q.turnLeft = min(end, len(part.data)) - part.next
-		q.turnIndex++
 	}
 }
 
@@ -149,14 +153,14 @@ func (r *Request) GetReadPosition(remainingBytes uint64) ReadPosition {
 	capacity := max(e.uplink.getCapacity()-q.controlMeter.getRate(e.now), e.uplink.getCapacity()/16)
 	minReadShare := float64(classWeights[ClassRead]) / float64(classWeights[ClassRead]+classWeights[ClassUpload])
 	uplinkRate := PayloadRatio * max(capacity-q.backgroundMeter.getRate(e.now), minReadShare*capacity)
-	pathRate := min(uplinkRate, PayloadRatio*r.session.congestion.model.capacity)
+	pathRate := min(uplinkRate, PayloadRatio*r.session.congestion.getCapacity(e.now))
 	position := ReadPosition{
 		FlowCount: max(q.flowCount.getAverage(e.now)-r.session.congestion.readShare.getAverage(e.now), 0),
 		Rate:      min(uplinkRate/float64(1+aheadCount), pathRate),
 		OwnBytes:  r.session.queuedBytes[ClassRead],
 	}
 	position.Delay = e.getControlDelay() + getDuration(aheadBytes, uplinkRate) + getDuration(position.OwnBytes, pathRate)
-	if e.uplink.model.isMeasured || e.config.UploadRate > 0 {
+	if e.uplink.isKnown() {
 		position.UplinkRate = int64(uplinkRate)
 	}
 	return position

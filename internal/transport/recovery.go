@@ -38,6 +38,8 @@ type recovery struct {
 	probeCount int
 	// timeoutMargin is the endpoint's, as of the session's latest activity.
 	timeoutMargin time.Duration
+	// packetSpacing is the time that the path's bottleneck takes for one packet, or 0 if unknown.
+	packetSpacing time.Duration
 	// outageEnd is the first packet number that arrived after the latest silence.
 	outageEnd int
 }
@@ -87,7 +89,7 @@ func (r *recovery) getProbeDeadline() instant {
 	// The first two probes are not backed off: at 3% loss, one timeout in 17 follows another.
 	timeout = max(timeout, min(timeout<<min(max(r.probeCount-1, 0), 8), maxProbeTimeout))
 	// While ACKs keep arriving, the rest of the flight is still in a queue.
-	return max(r.lastSentAt+timeout, r.progressAt+min(timeout, maxAckDelay+10*time.Millisecond)) + r.timeoutMargin
+	return max(r.lastSentAt+timeout, r.progressAt+min(timeout, maxAckDelay+10*time.Millisecond)) + 2*r.packetSpacing + r.timeoutMargin
 }
 
 func (r *recovery) getDeadline() instant {
@@ -125,7 +127,7 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 		r.progressAt, r.probeCount = e.now, 0
 		if newest.number == largest {
 			r.rtt.addSample(receivedAt-newest.sentAt, ack.delay)
-			s.recordDelay(newest, ack)
+			s.recordArrival(acked, ack)
 		}
 	}
 	if wasSilent {
@@ -136,7 +138,6 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 		r.bytesInFlight -= p.size
 		s.mtu.handleAck(p, &e.pathMTU, e.now)
 		s.recordDelivery(p, true)
-		e.uplink.detectHeavyLoss(e.now, p, &s.congestion.heavyLosses, true)
 		p.acknowledgeFrames()
 	}
 	acked.releasePackets()
@@ -192,10 +193,7 @@ func (s *session) detectLosses() {
 		}
 		e.stats.LostPackets++
 		s.mtu.handleLoss(p, &e.pathMTU, e.now)
-		e.uplink.detectHeavyLoss(e.now, p, &s.congestion.heavyLosses, false)
-		if p.number >= r.outageEnd || s.congestion.reno != nil {
-			s.recordDelivery(p, false)
-		}
+		s.recordDelivery(p, false)
 		if e.config.Controls.CumulativeAcks {
 			s.requeuePacketsInFlight()
 			return

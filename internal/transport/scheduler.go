@@ -131,7 +131,7 @@ func (e *Endpoint) sendPackets() {
 				break
 			}
 			if burstLeft = 1; class != ClassControl {
-				burstLeft = e.uplink.model.getBurstSize(e.uplink.getRate(e.now))
+				burstLeft = e.uplink.getBurstSize(e.uplink.getPacingRate(e.now))
 			}
 		}
 		var turnBytes int
@@ -172,6 +172,9 @@ func (e *Endpoint) sendTurn(class Class, limit int) int {
 }
 
 func (s *session) sendTrain(class Class, limit int) (sentBytes int) {
+	if class != ClassControl {
+		sentBytes = s.sendSandwich(class)
+	}
 	for sentBytes < limit && s.canSend(class) {
 		sentBytes += s.sendPacket(class, false)
 	}
@@ -197,7 +200,9 @@ func (e *Endpoint) GetLoad() Load {
 	defer e.mutex.Unlock()
 	q := &e.scheduler
 	load := Load{SendRate: int64(e.uplink.meter.getRate(e.now)), QueuedBytes: q.queuedBytes}
-	if e.uplink.model.isMeasured || e.config.UploadRate > 0 {
+	e.uplink.recover(e.now)
+	load.NominalRate = int64(min(e.uplink.nominalRate, e.uplink.rateLimit))
+	if e.uplink.isKnown() {
 		load.UplinkRate = int64(e.uplink.getCapacity())
 	}
 	load.DialDelay, load.AnswerDelay = e.dialer.getDelay(e.now), e.getControlDelay()

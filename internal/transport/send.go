@@ -34,7 +34,7 @@ func (s *session) sendPacket(class Class, isProbe bool) int {
 		e.stats.BackgroundBytes += int64(packet.size)
 	}
 
-	isFirst := s.recordSend(packet)
+	isFirst := s.recordSend(packet, class)
 	r.addPacket(packet, false)
 	r.wasLastAckNow = isProbe || !s.canSendMore()
 	putDataHeader(datagram[start:], s.peerID, packet.number, r.wasLastAckNow || isFirst)
@@ -74,7 +74,7 @@ func (s *session) canSendMore() bool {
 func (s *session) isFinishing() bool {
 	// More lost bytes than maxLostBytes at once indicate congestion.
 	const minBodySize, maxLostBytes = 1 << 20, 8 << 10
-	if len(s.calls)+len(s.requests) != 1 || s.getQueuedBytes() > 0 || s.congestion.model.isMeasured {
+	if len(s.calls)+len(s.requests) != 1 || s.getQueuedBytes() > 0 || s.congestion.path.isMeasured {
 		return false
 	}
 	frames := s.recovery.inFlight.last.frames

@@ -24,7 +24,10 @@ type sentPacket struct {
 	uplinkInterval, pathInterval *interval
 	isAboveBaseSize, isMTUProbe  bool
 	isRetransmission             bool
-	frames                       []sentFrame
+	// A packet of padding belongs to a train, and to no interval.
+	isPadding bool
+	train     *packetTrain
+	frames    []sentFrame
 }
 
 var sentPacketPool = sync.Pool{New: func() any { return new(sentPacket) }}

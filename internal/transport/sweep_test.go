@@ -13,6 +13,7 @@ var (
 	sweepFlag         = flag.Bool("sweep", false, "run the emulated measurements, which take minutes")
 	controllerFlag    = flag.String("controller", ControllerModel, "Controls.Controller of the measurements")
 	transferCountFlag = flag.Int("transfers", 1000, "number of short transfers per measurement")
+	unmeasuredFlag    = flag.Bool("unmeasured", false, "the holders of a swarm do not measure their uplinks first")
 	seedFlag          = flag.Uint64("seed", 1, "seed of the emulated network in the measurements")
 )
 

@@ -143,7 +143,13 @@ func TestSweepRateChange(t *testing.T) {
 	}
 }
 
-var swarmUplinks = [...]int64{5, 10, 20, 40, 100}
+// swarmLinks are the rates of a swarm's holders and readers, in Mbit/s, each in equal shares.
+type swarmLinks struct{ uplinks, downlinks [5]int64 }
+
+var swarmVariants = map[string]swarmLinks{
+	"peak":    {[...]int64{5, 10, 20, 40, 100}, [...]int64{50, 50, 50, 50, 50}},
+	"diverse": {[...]int64{1, 5, 20, 100, 300}, [...]int64{5, 20, 20, 50, 200}},
+}
 
 // swarm is the transport's share of the peak workload: each reader pulls ranges from a changing
 // set of holders on new sessions, and keeps a fixed number of bytes outstanding.
@@ -158,8 +164,8 @@ type swarm struct {
 
 type swarmReader struct {
 	*swarm
-	node        *testNode
-	outstanding int
+	node                *testNode
+	outstanding, window int
 	// sources are the holders in use, with the bytes that each has yet to be asked for.
 	sources [12]struct {
 		holder                 *testNode
@@ -168,8 +174,8 @@ type swarmReader struct {
 }
 
 func (r *swarmReader) requestRanges() {
-	const window, size = 1400 << 10, 64 << 10
-	for r.outstanding+size <= window && !r.isStopped {
+	const size = 64 << 10
+	for r.outstanding+size <= r.window && !r.isStopped {
 		source := &r.sources[0]
 		for index := range r.sources {
 			if r.sources[index].outstanding < source.outstanding {
@@ -206,7 +212,7 @@ func (r *swarmReader) requestRanges() {
 	}
 }
 
-func measureSwarm(t *testing.T, n testNetwork, holderCount int) string {
+func measureSwarm(t *testing.T, n testNetwork, links swarmLinks, holderCount int, isMeasured bool) string {
 	const readerCount, duration = 10, 20 * time.Second
 	s := &swarm{random: rand.New(rand.NewPCG(*seedFlag, 0))}
 	addNode := func(upMegabits, downMegabits int64) *testNode {
@@ -215,12 +221,19 @@ func measureSwarm(t *testing.T, n testNetwork, holderCount int) string {
 		link.Down.Queue = link.Up.Queue
 		return n.addNode(link, withControllerFlag)
 	}
-	s.mutex.Lock()
 	for index := range holderCount {
-		s.holders = append(s.holders, addNode(swarmUplinks[index%len(swarmUplinks)], 100))
+		s.holders = append(s.holders, addNode(links.uplinks[index%len(links.uplinks)], 100))
 	}
-	for range readerCount {
-		(&swarmReader{swarm: s, node: addNode(10, 50)}).requestRanges()
+	if isMeasured {
+		peer := n.addNode(newLink(1000, 0.03))
+		for _, holder := range s.holders {
+			holder.SetNominalRate(holder.measureUplink(t, peer))
+		}
+	}
+	s.mutex.Lock()
+	for index := range readerCount {
+		downlink := links.downlinks[index%len(links.downlinks)]
+		(&swarmReader{swarm: s, node: addNode(10, downlink), window: int(downlink) * 28 << 10}).requestRanges()
 	}
 	s.mutex.Unlock()
 	time.Sleep(10 * time.Second)
@@ -236,9 +249,9 @@ func measureSwarm(t *testing.T, n testNetwork, holderCount int) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isStopped = true
-	var estimates [len(swarmUplinks)][]int64
+	var estimates [len(links.uplinks)][]int64
 	var queueDelays netem.Histogram
-	var classDelays [len(swarmUplinks)]netem.Histogram
+	var classDelays [len(links.uplinks)]netem.Histogram
 	for index, holder := range s.holders {
 		estimates[index%len(estimates)] = append(estimates[index%len(estimates)], 8*holder.GetLoad().UplinkRate/100_000)
 		delays := holder.host.GetStats().Up.QueueDelay.Subtract(earlierDelays[index])
@@ -262,7 +275,11 @@ func measureSwarm(t *testing.T, n testNetwork, holderCount int) string {
 
 func TestSweepSwarm(t *testing.T) {
 	for _, holderCount := range []int{20, 100} {
-		runMeasurement(t, fmt.Sprintf("%d-holders", holderCount), func(t *testing.T, n testNetwork) string { return measureSwarm(t, n, holderCount) })
+		for variant, links := range swarmVariants {
+			runMeasurement(t, fmt.Sprintf("%d-holders,%s", holderCount, variant), func(t *testing.T, n testNetwork) string {
+				return measureSwarm(t, n, links, holderCount, !*unmeasuredFlag)
+			})
+		}
 	}
 }
 

@@ -1,0 +1,147 @@
+package transport
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	maxRandomLoss = 0.11
+	// lossMemory is the number of packets over which the random loss ratio is averaged.
+	lossMemory = 1000
+
+	// A window of the lossDetector lasts lossWindowDuration, and until it has minLossWindowPackets.
+	lossWindowDuration    = 200 * time.Millisecond
+	maxLossWindowDuration = 3 * time.Second
+	minLossWindowPackets  = 24
+	// collapseWindowCount consecutive windows outlast the losses that the end of an outage reveals.
+	overflowWindowCount, collapseWindowCount = 2, 3
+)
+
+// lossCount counts the packets whose outcome is known.
+type lossCount struct{ packetCount, lostCount int }
+
+func (c *lossCount) addPacket(isAcked bool) {
+	c.packetCount++
+	if !isAcked {
+		c.lostCount++
+	}
+}
+
+// exceedsChance reports whether the losses exceed those of randomLoss by deviationCount standard
+// deviations plus margin packets.
+func (c lossCount) exceedsChance(randomLoss, deviationCount, margin float64) bool {
+	expected := float64(c.packetCount) * randomLoss
+	return float64(c.lostCount) > expected+deviationCount*math.Sqrt(expected)+margin
+}
+
+// lossAverage is the loss ratio of packets that met no congestion, over weight packets.
+type lossAverage struct{ ratio, weight float64 }
+
+// unknownLoss is the middle of the tolerated range, with a weight that the first interval outweighs.
+var unknownLoss = lossAverage{ratio: maxRandomLoss / 2, weight: fullIntervalPackets / 2}
+
+func (a *lossAverage) add(losses lossCount) {
+	count := float64(losses.packetCount)
+	if ratio := float64(losses.lostCount) / count; ratio < 2.5*maxRandomLoss {
+		a.weight = min(a.weight, lossMemory) + count
+		a.ratio = min(a.ratio+(ratio-a.ratio)*count/a.weight, maxRandomLoss)
+	}
+}
+
+// lossDetector finds an uplink that carries less than is sent. The losses of one interval are mostly
+// chance or one reader's full queue, so they must last, and affect more than one session.
+type lossDetector struct {
+	window lossWindow
+	// deliveredRate is that of the previous window, in bytes per second.
+	deliveredRate float64
+	// These count the consecutive windows with excess loss, and with signs of a far slower link.
+	lossyCount, collapsedCount int
+}
+
+// lossWindow collects the outcomes of the packets of all sessions.
+type lossWindow struct {
+	startAt                 instant
+	ackedBytes, packetCount int
+
+	// The other fields leave out the sessions that have a bottleneck of their own. worst is the count of
+	// the session with the most losses.
+	total, worst lossCount
+	minDelay     time.Duration
+	hasQueue     bool
+	// hasUnpacedSession is set if one of them has met no bottleneck.
+	hasUnpacedSession bool
+}
+
+// sessionLosses is one session's part of the window that began at startAt.
+type sessionLosses struct {
+	lossCount
+	startAt instant
+}
+
+func (d *lossDetector) startWindow(now instant) { d.window = lossWindow{startAt: now, minDelay: never} }
+
+// addBytes counts any packet, and precedes addPacket.
+func (d *lossDetector) addBytes(now instant, ackedBytes int) {
+	if now > d.window.startAt+maxLossWindowDuration {
+		*d = lossDetector{}
+		d.startWindow(now)
+	}
+	d.window.ackedBytes += ackedBytes
+}
+
+// addPacket counts a full packet of the session that c belongs to, and reports whether the window is over.
+func (d *lossDetector) addPacket(now instant, c *congestion, isAcked, isOwnBottleneck bool) (isWindowOver bool) {
+	w := &d.window
+	w.packetCount++
+	if !isOwnBottleneck {
+		w.addOutcome(c, isAcked)
+	}
+	return now >= w.startAt+lossWindowDuration && w.packetCount >= minLossWindowPackets
+}
+
+func (w *lossWindow) addOutcome(c *congestion, isAcked bool) {
+	losses := &c.losses
+	if losses.startAt != w.startAt {
+		*losses = sessionLosses{startAt: w.startAt}
+	}
+	w.minDelay = min(w.minDelay, c.delay.queue)
+	w.hasQueue = w.hasQueue || c.delay.queue > sharedQueueLimit
+	w.hasUnpacedSession = w.hasUnpacedSession || !c.path.isMeasured
+	w.total.addPacket(isAcked)
+	losses.addPacket(isAcked)
+	if losses.lostCount >= w.worst.lostCount {
+		w.worst = losses.lossCount
+	}
+}
+
+func (d *lossDetector) endWindow(now instant, capacity, randomLoss float64) evidence {
+	w := d.window
+	d.startWindow(now)
+	previousRate := d.deliveredRate
+	d.deliveredRate = float64(w.ackedBytes) / (now - w.startAt).Seconds() / (1 - randomLoss)
+	bestRate := max(previousRate, d.deliveredRate)
+
+	// The session with the most losses is left out, since its own path may cause them.
+	others := lossCount{w.total.packetCount - w.worst.packetCount, w.total.lostCount - w.worst.lostCount}
+	isLossy := others.exceedsChance(randomLoss, 2, 0.5)
+	isLimited := isLossy || w.minDelay > maxTimingNoise || !w.hasUnpacedSession
+	d.lossyCount = countConsecutive(d.lossyCount, isLossy && bestRate > capacity/3)
+	d.collapsedCount = countConsecutive(d.collapsedCount, others.packetCount > 0 && isLimited && d.deliveredRate < capacity/2)
+	switch {
+	case d.collapsedCount >= collapseWindowCount:
+		d.lossyCount = 0
+		return evidence{kind: evidenceCollapse, rate: bestRate, weight: fullWeight}
+	case d.lossyCount == overflowWindowCount:
+		d.lossyCount = 0
+		return evidence{kind: evidenceOverflow, rate: min(max(bestRate, capacity/2), capacity/congestionStep)}
+	}
+	return evidence{}
+}
+
+func countConsecutive(count int, isMet bool) int {
+	if !isMet {
+		return 0
+	}
+	return count + 1
+}

@@ -1,0 +1,176 @@
+package transport
+
+import "time"
+
+const (
+	// initialUplinkRate sends unmeasuredWindow in 50 ms. That window bounds the damage if it is too high.
+	unmeasuredWindow  = 128 << 10
+	initialUplinkRate = 20 * unmeasuredWindow
+	unlimitedRate     = 1e12
+	// soleSessionTime is how long a session must be the only one with bulk data for its intervals to
+	// describe the uplink.
+	soleSessionTime = 300 * time.Millisecond
+)
+
+// uplink is the congestion state that all sessions share. Its estimator gets evidence from the
+// intervals of a session that has the uplink to itself, and otherwise from what sessions have in common.
+type uplink struct {
+	estimator
+	sandwichState
+	pacer pacer
+	// meter measures what is sent, and deliveryMeter what is acknowledged.
+	meter, deliveryMeter rateMeter
+	sustained            sustainedMeter
+	queues               queueDetector
+	losses               lossDetector
+	// isModeled is false under ControllerReno.
+	isModeled bool
+	rateLimit float64
+	// queueLimit is the queue that the link's other users are expected to tolerate.
+	queueLimit time.Duration
+
+	// soleSession has sent all bulk data since soleSince. unloweredCapacity, if not 0, is the capacity
+	// from before its intervals lowered it.
+	soleSession       sessionID
+	soleSince         instant
+	unloweredCapacity float64
+}
+
+func newUplink(config Config) uplink {
+	u := uplink{estimator: newEstimator(initialUplinkRate, unknownLoss), isModeled: config.Controls.Controller != ControllerReno, rateLimit: unlimitedRate, queueLimit: sharedQueueLimit}
+	if config.UploadRate > 0 {
+		u.rateLimit = float64(config.UploadRate)
+	}
+	if config.IsDedicated {
+		u.queueLimit *= 2
+	}
+	return u
+}
+
+func (u *uplink) isKnown() bool { return u.isMeasured || u.rateLimit < unlimitedRate }
+
+func (u *uplink) getCapacity() float64 { return min(u.capacity, u.rateLimit) }
+
+func (u *uplink) getPacingRate(now instant) float64 {
+	if !u.isModeled {
+		return u.rateLimit
+	}
+	return min(u.getRate(now), u.rateLimit)
+}
+
+func (u *uplink) getDialRate() float64 {
+	if u.isMeasured {
+		return u.getCapacity()
+	}
+	return min(slowUplinkRate, u.rateLimit)
+}
+
+func (u *uplink) isLossy() bool { return u.randomLoss.ratio > 0.005 }
+
+func (u *uplink) recordUntracked(now instant, size int) {
+	// Packets that the pacer cannot delay must not push it out of reach of those that it can.
+	if u.pacer.next-now < 2*maxControlDelay {
+		u.pacer.charge(now, getDuration(size, u.getPacingRate(now)))
+	}
+	if v := u.current; v != nil && !v.isClosed && now <= v.end+intervalGap {
+		v.sentBytes += size
+		v.untrackedBytes += size
+		v.end = max(v.end, u.pacer.next)
+	}
+}
+
+// recordBulkSender withdraws the evidence of a sole session when another one has data: the limit that
+// it met may have been its own.
+func (u *uplink) recordBulkSender(now instant, id sessionID) {
+	if id == u.soleSession {
+		return
+	}
+	if u.unloweredCapacity > 0 {
+		u.apply(now, evidence{kind: evidenceDelivery, rate: u.unloweredCapacity})
+	}
+	u.soleSession = id
+	u.soleSince = now
+	u.unloweredCapacity = 0
+}
+
+// applyUplinkSample lets no single peer lower the estimate for the others.
+func (e *Endpoint) applyUplinkSample(v *interval, result sample) {
+	u := &e.uplink
+	result.isAmbiguous = v.isShared && len(v.flows) < 4
+	u.updateProbing(e.now, v, result, e.config.Random)
+	s := e.sessionsByID[u.soleSession]
+	isSole := result.source == u.soleSession && v.start > u.soleSince+soleSessionTime
+	hasOwnLimit := s == nil || v.isShared || s.congestion.path.isMeasured
+	mayLower := isSole && !hasOwnLimit && result.rate >= u.capacity/2
+	if !u.isMeasured && result.isCollapse && s != nil {
+		result.rate = min(result.rate, s.congestion.dispersion.getRate())
+	}
+	previousCapacity := u.capacity
+	wasMeasured := u.isMeasured
+	u.apply(e.now, u.classifySample(result, mayLower))
+	if wasMeasured && u.capacity < previousCapacity {
+		u.unloweredCapacity = max(u.unloweredCapacity, previousCapacity)
+	}
+}
+
+func (u *uplink) addDelaySample(now instant, trend *delayTrend, sample delaySample) {
+	if u.queues.addSample(now, trend, sample) {
+		observed := u.queues.endEpoch(now, u.meter.getRate(now)/u.capacity, u.queueLimit, getDuration(maxDatagramSize, u.capacity))
+		u.apply(now, observed)
+		if observed.queueDelay > 0 {
+			u.queues.validAt = u.drainUntil
+		}
+	}
+}
+
+// isOwnBottleneck reports whether the session's delays and losses come from a slow link of its own. A
+// full uplink delivers each session's packets at about the rate of all sessions together.
+func (s *session) isOwnBottleneck() bool {
+	u, c := &s.endpoint.uplink, &s.congestion
+	arrivalRate, totalRate := c.dispersion.getRate(), u.losses.deliveredRate
+	// On a fast uplink that is nearly full, all peers may be slower, and must still count.
+	isFarSlower := totalRate > 2*arrivalRate && totalRate < 0.6*max(u.capacity, u.nominalRate)
+	return isFarSlower || c.getRateLimit(s.endpoint.now) < u.capacity/8
+}
+
+// recordUplinkDelivery handles the acknowledgement or loss of p.
+func (s *session) recordUplinkDelivery(p *sentPacket, isAcked bool) {
+	now, u, c := s.endpoint.now, &s.endpoint.uplink, &s.congestion
+	ackedBytes := 0
+	if isAcked {
+		ackedBytes = p.size
+	}
+	u.deliveryMeter.addBytes(now, ackedBytes)
+	u.losses.addBytes(now, ackedBytes)
+	if rate := u.sustained.addBytes(now, ackedBytes); rate > 0 {
+		u.apply(now, evidence{kind: evidenceSustained, rate: rate})
+	}
+	// A queue that drops full packets may still take small ones.
+	if p.size < baseDatagramSize || !u.losses.addPacket(now, c, isAcked, s.isOwnBottleneck()) {
+		return
+	}
+	hasQueue := u.losses.window.hasQueue
+	observed := u.losses.endWindow(now, u.capacity, u.randomLoss.ratio)
+	if observed.kind != evidenceCollapse || u.acceptsCollapse(now, hasQueue) {
+		u.apply(now, observed)
+	}
+	if u.losses.collapsedCount == 0 {
+		u.failureCount = 0
+	}
+}
+
+// sustainedMeter measures the rate of whole seconds.
+type sustainedMeter struct {
+	startAt   instant
+	byteCount int
+}
+
+// addBytes returns the rate of the period that ends now, or 0.
+func (m *sustainedMeter) addBytes(now instant, byteCount int) (rate float64) {
+	m.byteCount += byteCount
+	if elapsed := now - m.startAt; elapsed >= time.Second {
+		rate = float64(m.byteCount) / elapsed.Seconds()
+		*m = sustainedMeter{startAt: now}
+	}
+	return rate
+}
