@@ -14,6 +14,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -88,7 +89,7 @@ func (a *Announcer) announce(ctx context.Context, key chunk.Key, rate uint32) er
 	if err != nil {
 		return err
 	}
-	ranked := a.finder.Rank(key, closest[:min(len(closest), routing.NeighborhoodSize)])
+	ranked := placement.Rank(key, closest[:min(len(closest), routing.NeighborhoodSize)])
 	firstCount := min(firstAskedCount, len(ranked))
 	first, farther := a.shuffleContacts(ranked[:firstCount]), a.shuffleContacts(ranked[firstCount:])
 	targets := first[:min(len(first), clientTargetCount)]

@@ -66,6 +66,9 @@ func (n *Node) configureServing(serverConfig *server.Config) {
 	serverConfig.ReadConfig = server.ReadConfig{
 		Cache: n.cache, CacheRecords: hotkey.NewRecords(config.newRandom("cache records")), DisableSpreading: config.Controls.DisableSpreading,
 	}
+	if n.store != nil {
+		n.startProfile()
+	}
 	if n.isSpreading() && n.store != nil {
 		serverConfig.Spreader = hotkey.NewSpreader(hotkey.Config{
 			Endpoint: n.endpoint, Authorizer: n.authorizer, Announcer: n.announcer, Records: serverConfig.CacheRecords,

@@ -93,6 +93,7 @@ func (s *Server) describeChunk(read *rangeRead) {
 		// A reader that gets the whole chunk has no use for the other replicas.
 		read.data.Providers = s.sampleCaches(key, redirectSampleSize)
 	}
+	read.request.ExportContacts(read.data.Providers)
 }
 
 func (s *Server) readBody(read *rangeRead, buffer []byte) ([]byte, error) {

@@ -195,7 +195,7 @@ type Response struct {
 type Load struct {
 	// UplinkRate is the estimated capacity in bytes per second, or 0 while unknown.
 	UplinkRate int64
-	// NominalRate is the capacity in the link's usual state, or 0 while unknown. It changes slowly.
+	// NominalRate is the capacity in the link's usual state, whatever Config.UploadRate is, or 0 while unknown.
 	NominalRate int64
 	// SendRate is the recent rate of sent bytes per second.
 	SendRate int64

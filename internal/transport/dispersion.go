@@ -106,8 +106,11 @@ func (e *Endpoint) MeasurePath(ctx context.Context, key [32]byte) (int64, error)
 		}
 		duration := train.getDuration()
 		hasOverflowed := train.outcomes.exceedsChance(maxRandomLoss, 2, 1)
+		// A train must not take more than a tenth of a second of the operator's cap.
+		isCapped := e.config.UploadRate > 0 && int64(4*packetCount*maxDatagramSize) > e.config.UploadRate/10
+		canGrow := packetCount < maxTrainPackets && !isCapped
 		switch {
-		case duration < minTrainDuration && !hasOverflowed && packetCount < maxTrainPackets:
+		case duration < minTrainDuration && !hasOverflowed && canGrow:
 		case train.byteCount == 0 || hasOverflowed && duration < minTrainDuration/8:
 			return 0, errInconclusive // A policer drops packets without spacing the others.
 		default:

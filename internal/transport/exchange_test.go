@@ -149,7 +149,7 @@ func TestSlowHandlerAndCancel(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Second)
-		if request.GetQueuedBytes() == 0 || b.GetLoad().ReadDelay < 4*time.Second {
+		if request.GetReadPosition(0).OwnBytes == 0 || b.GetLoad().ReadDelay < 4*time.Second {
 			t.Errorf("load = %+v, expected several seconds of queue", b.GetLoad())
 		}
 		x.Cancel()

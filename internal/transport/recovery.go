@@ -75,7 +75,7 @@ func (r *recovery) getAckDeadline() instant {
 	if r.inFlight.length == 0 {
 		return never
 	}
-	return r.progressAt + ackTimeout + r.timeoutMargin
+	return r.progressAt + max(ackTimeout, 5*min(r.rtt.minimum, ackTimeout)) + r.timeoutMargin
 }
 
 func (r *recovery) getProbeDeadline() instant {

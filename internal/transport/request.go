@@ -62,14 +62,6 @@ func (r *Request) Context() context.Context {
 	return r.ctx
 }
 
-// GetQueuedBytes returns the unsent body bytes that are queued for the request's session.
-func (r *Request) GetQueuedBytes() int {
-	e := r.session.endpoint
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return r.session.getQueuedBytes()
-}
-
 // OpenBody lets the peer send a body above SegmentSize, so rejecting a request on its header is
 // cheap. It returns the body's buffer, or nil if the request has ended. Until ReadBody succeeds, the
 // buffer may only be used with Message.Source. Once the request has its body or a response, the

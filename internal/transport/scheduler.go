@@ -201,7 +201,7 @@ func (e *Endpoint) GetLoad() Load {
 	q := &e.scheduler
 	load := Load{SendRate: int64(e.uplink.meter.getRate(e.now)), QueuedBytes: q.queuedBytes}
 	e.uplink.recover(e.now)
-	load.NominalRate = int64(min(e.uplink.nominalRate, e.uplink.rateLimit))
+	load.NominalRate = int64(e.uplink.nominalRate)
 	if e.uplink.isKnown() {
 		load.UplinkRate = int64(e.uplink.getCapacity())
 	}

@@ -29,8 +29,8 @@ type Get struct {
 	Starved bool `cbor:"8,keyasint,omitempty"`
 	// Authorization asks a replica to add the chunk's authorization to an answer that has a body.
 	Authorization bool `cbor:"9,keyasint,omitempty"`
-	// Deferrable says that the caller can do without this range for now. A busy holder rejects it first.
-	Deferrable bool `cbor:"10,keyasint,omitempty"`
+	// Key 10 was used by an earlier release.
+
 	// RemainingBytes is what the caller's whole download still lacks, or 0 if it does not say.
 	RemainingBytes uint64 `cbor:"11,keyasint,omitempty"`
 	// Copy says that the caller is making a copy of a hot chunk, which it will serve to others.
@@ -69,9 +69,6 @@ type Data struct {
 	Damaged bool `cbor:"7,keyasint,omitempty"`
 	LoadReport
 }
-
-// IsPullRequest reports whether g asks a node that lacks the chunk to pull a copy.
-func (g *Get) IsPullRequest() bool { return g.Starved && g.Providers }
 
 // GetBodyLayout returns how many bytes of blocks and of hashes answer g for a chunk of size bytes.
 func (g *Get) GetBodyLayout(size int) (blockBytes, hashBytes int) {

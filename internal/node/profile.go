@@ -1,0 +1,199 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	profileFileName = "profile.json"
+	profileVersion  = 1
+	// The profile is updated every profileInterval. Unless the peer record changes, it is saved only every
+	// profileSaveInterval, so that an idle disk can sleep.
+	profileInterval     = time.Minute
+	profileSaveInterval = 30 * time.Minute
+
+	// Uptime is averaged over uptimeWindow. A node counts as always-on once it has run for minAlwaysOnTime
+	// and for gainedUptime of the time, and until that share falls below lostUptime.
+	uptimeWindow             = 7 * 24 * time.Hour
+	minAlwaysOnTime          = 24 * time.Hour
+	gainedUptime, lostUptime = 0.95, 0.85
+
+	// The uplink is measured towards measuredPeerCount peers, every uplinkMeasurementInterval.
+	measuredPeerCount         = 4
+	uplinkMeasurementInterval = 24 * time.Hour
+	pathMeasurementTimeout    = 10 * time.Second
+)
+
+// profile is what a storage node has measured about itself. It survives restarts, and decides the
+// weight, the uplink rate and the always-on flag of the node's peer record.
+type profile struct {
+	Version int `json:"version"`
+	// UplinkRate is the advertised rate in IP bytes per second, or 0 while it is unknown.
+	UplinkRate int64 `json:"uplink_rate"`
+	// OnlineSeconds and OfflineSeconds weight each second by exp(-age/uptimeWindow), as of UpdatedAt.
+	OnlineSeconds  float64   `json:"online_seconds"`
+	OfflineSeconds float64   `json:"offline_seconds"`
+	IsAlwaysOn     bool      `json:"always_on"`
+	UpdatedAt      time.Time `json:"updated_at"`
+}
+
+func parseProfile(data []byte) (p profile, err error) {
+	if err := json.Unmarshal(data, &p); err != nil {
+		return profile{}, err
+	}
+	if p.Version != profileVersion {
+		return profile{}, fmt.Errorf("version %d, expected %d", p.Version, profileVersion)
+	}
+	if p.UplinkRate < 0 || p.UplinkRate > math.MaxUint32 || min(p.OnlineSeconds, p.OfflineSeconds) < 0 {
+		return profile{}, fmt.Errorf("a value is out of range: %+v", p)
+	}
+	return p, nil
+}
+
+// addTime records that the node has been online, or offline, for elapsed.
+func (p *profile) addTime(elapsed time.Duration, isOnline bool) {
+	decay := math.Exp(-max(elapsed, 0).Seconds() / uptimeWindow.Seconds())
+	p.OnlineSeconds *= decay
+	p.OfflineSeconds *= decay
+	if weightedSeconds := (1 - decay) * uptimeWindow.Seconds(); isOnline {
+		p.OnlineSeconds += weightedSeconds
+	} else {
+		p.OfflineSeconds += weightedSeconds
+	}
+	totalSeconds := p.OnlineSeconds + p.OfflineSeconds
+	if p.IsAlwaysOn {
+		p.IsAlwaysOn = p.OnlineSeconds >= lostUptime*totalSeconds
+	} else {
+		p.IsAlwaysOn = p.OnlineSeconds >= max(gainedUptime*totalSeconds, minAlwaysOnTime.Seconds())
+	}
+}
+
+// setUplinkRate ignores a change of less than a third. Each one is announced to the whole network, and
+// makes readers predict this node's replicas less well.
+func (p *profile) setUplinkRate(rate int64) {
+	if rate > 0 && (3*rate > 4*p.UplinkRate || 3*rate < 2*p.UplinkRate) {
+		p.UplinkRate = min(rate, math.MaxUint32)
+	}
+}
+
+// startProfile advertises what an earlier run has measured, before the first handshake.
+func (n *Node) startProfile() {
+	var p profile
+	data, err := disk.ReadFile(n.config.FS, n.getPath(profileFileName))
+	if err == nil {
+		p, err = parseProfile(data)
+	}
+	if err == nil {
+		p.addTime(n.config.Now().Sub(p.UpdatedAt), false)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		n.config.Logger.Warn("cannot read the profile, so uplink and uptime are measured anew", "file", profileFileName, "error", err)
+	}
+	if p.UplinkRate > 0 {
+		n.endpoint.Transport.SetNominalRate(p.UplinkRate)
+	}
+	n.advertiseProfile(p)
+	n.addWorker(func(ctx context.Context) { n.runProfile(ctx, p) })
+}
+
+func (n *Node) advertiseProfile(p profile) (isChanged bool) {
+	rate := p.UplinkRate
+	if limit := n.config.UploadRate; limit > 0 {
+		rate = min(cmp.Or(rate, limit), limit)
+	}
+	return n.endpoint.Self.UpdateRecord(func(record *identity.Record) {
+		record.UplinkRate = wire.EncodeRate(float64(rate))
+		record.Weight = placement.ComputeWeight(n.config.Quota, rate)
+		record.AlwaysOn = p.IsAlwaysOn || n.config.AlwaysOn
+	})
+}
+
+func (n *Node) runProfile(ctx context.Context, p profile) {
+	p.UpdatedAt = n.config.Now()
+	savedAt, measuredAt := time.Now(), time.Now()
+	defer func() {
+		n.updateProfile(&p)
+		n.saveProfile(p)
+	}()
+	for delay := time.Second / 2; rpc.Sleep(ctx, delay); delay = min(delay*3/2, profileInterval) {
+		// A failed measurement is repeated ever less often, since it may never succeed behind a policer.
+		isUnknown := p.UplinkRate == 0 && (delay < profileInterval || time.Since(measuredAt) > profileSaveInterval)
+		if isUnknown || time.Since(measuredAt) > uplinkMeasurementInterval {
+			n.measureUplink(ctx)
+			measuredAt = time.Now()
+		}
+		n.updateProfile(&p)
+		if n.advertiseProfile(p) || time.Since(savedAt) > profileSaveInterval {
+			n.saveProfile(p)
+			savedAt = time.Now()
+		}
+	}
+}
+
+func (n *Node) updateProfile(p *profile) {
+	// Only the wall clock runs while the machine is suspended.
+	now := n.config.Now().Round(0)
+	elapsed := now.Sub(p.UpdatedAt)
+	p.addTime(elapsed, elapsed < 5*profileInterval)
+	p.UpdatedAt = now
+	p.setUplinkRate(n.endpoint.Transport.GetLoad().NominalRate)
+}
+
+// saveProfile does not sync, and tolerates a full disk: a lost profile is measured again.
+func (n *Node) saveProfile(p profile) {
+	if n.store.Err() != nil {
+		return // The file would be written under the mount point of a missing disk.
+	}
+	p.Version = profileVersion
+	data, err := json.Marshal(p)
+	if err == nil {
+		err = disk.ReplaceFile(n.config.FS, n.getPath(profileFileName), disk.WriteOptions{Mode: 0o600}, data)
+	}
+	if err != nil {
+		n.config.Logger.Debug("cannot save the profile", "error", err)
+	}
+}
+
+// measureUplink takes the second highest rate towards a few peers, since one may lie and the others may
+// have slow downlinks. It only raises the nominal rate, which traffic lowers if it is too high.
+func (n *Node) measureUplink(ctx context.Context) {
+	peers := n.endpoint.Table.SampleContacts(4*measuredPeerCount, routing.Peer.IsLive)
+	slices.SortStableFunc(peers, func(a, b wire.Contact) int { return cmp.Compare(b.Weight, a.Weight) })
+	var rates []int64
+	for _, peer := range peers[:min(len(peers), measuredPeerCount)] {
+		if rate, err := n.measurePath(ctx, peer); err == nil {
+			rates = append(rates, rate)
+		}
+	}
+	if len(rates) < 2 {
+		return
+	}
+	slices.Sort(rates)
+	if rate := rates[len(rates)-2]; rate > n.endpoint.Transport.GetLoad().NominalRate {
+		n.endpoint.Transport.SetNominalRate(rate)
+	}
+}
+
+func (n *Node) measurePath(ctx context.Context, peer wire.Contact) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, pathMeasurementTimeout)
+	defer cancel()
+	response, err := n.endpoint.Exchange(ctx, peer, wire.Encode(&wire.Ping{}), 0)
+	if err != nil {
+		return 0, err
+	}
+	return n.endpoint.Transport.MeasurePath(ctx, response.Session.Key)
+}
