@@ -96,6 +96,8 @@ func (d *lossDetector) addPacket(now instant, c *congestion, isAcked, isOwnBottl
 	w.packetCount++
 	if !isOwnBottleneck {
 		w.addOutcome(c, isAcked)
+		// A session that began behind a full queue sees no delay, but its packets are still dispersed.
+		w.hasQueue = w.hasQueue || c.delay.queue > sharedQueueLimit || c.dispersion.getRate() < 4*d.deliveredRate
 	}
 	return now >= w.startAt+lossWindowDuration && w.packetCount >= minLossWindowPackets
 }
@@ -106,7 +108,6 @@ func (w *lossWindow) addOutcome(c *congestion, isAcked bool) {
 		*losses = sessionLosses{startAt: w.startAt}
 	}
 	w.minDelay = min(w.minDelay, c.delay.queue)
-	w.hasQueue = w.hasQueue || c.delay.queue > sharedQueueLimit
 	w.hasUnpacedSession = w.hasUnpacedSession || !c.path.isMeasured
 	w.total.addPacket(isAcked)
 	losses.addPacket(isAcked)
