@@ -190,8 +190,11 @@ func (s *session) getUplinkBacklog() (byteCount int) {
 func (s *session) expirePathEstimate() {
 	e, path := s.endpoint, &s.congestion.path
 	minRatio := 0.8
-	if path.collapsedAt <= e.uplink.collapsedAt {
+	switch {
+	case path.collapsedAt <= e.uplink.collapsedAt:
 		minRatio = 0.2 // The session has probably measured its share of the uplink.
+	case e.uplink.soleSession == s.localID && e.now < e.uplink.collapsedAt+limitTTL:
+		minRatio = 0.5 // The session's intervals will correct the uplink's new estimate.
 	}
 	isExplained := path.capacity >= minRatio*e.uplink.getCapacity()
 	if path.isMeasured && (isExplained || e.now-s.recovery.lastSentAt > pathEstimateTTL) {

@@ -115,3 +115,6 @@ type CopyAccept struct {
 
 // Type implements Message.
 func (*CopyAccept) Type() transport.MessageType { return TypeAccept }
+
+// IsPullRequest reports whether g asks a node that lacks the chunk to pull a copy.
+func (g *Get) IsPullRequest() bool { return g.Starved }
