@@ -39,7 +39,7 @@ const (
 
 // relayedTypes are the requests that mean the same whoever sends them. The attached node sees the
 // relay as their sender.
-const relayedTypes transport.TypeSet = 1<<wire.TypeGet | 1<<wire.TypeStore | 1<<wire.TypeRepair
+const relayedTypes transport.TypeSet = 1<<wire.TypeGet | 1<<wire.TypeStore | 1<<wire.TypeRepair | 1<<wire.TypeDescribeNode
 
 var errNotAttached = errors.New("the target is not attached to this node")
 

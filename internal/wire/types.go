@@ -50,6 +50,7 @@ const (
 	TypeVoterReply       transport.MessageType = 24
 	TypeCatalog          transport.MessageType = 25
 	TypeTakedowns        transport.MessageType = 26
+	TypeDescribeNode     transport.MessageType = 31
 )
 
 // EarlyTypes are the requests that may travel in a handshake's first packet, which can be replayed.
@@ -103,6 +104,7 @@ var typeInfos = [64]typeInfo{
 	TypeVoterReply:       {"VOTER_REPLY", 1},
 	TypeCatalog:          {"CATALOG", 1},
 	TypeTakedowns:        {"TAKEDOWNS", 1},
+	TypeDescribeNode:     {"DESCRIBE_NODE", 1},
 }
 
 // GetTypes returns the message types that a node of the given version decodes.
