@@ -15,6 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/traffic"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/udp"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -38,7 +39,9 @@ type Config struct {
 	FS  disk.FS
 	// Version is the protocol version to run. It defaults to the latest.
 	Version int
-	// Founder marks a node of a new network: with a new DataDirectory it has nothing to catch up on.
+	// Release is the version of the program, which the node reports to surveys.
+	Release string
+	// Founder marks one of the first nodes of a new network.
 	Founder bool
 
 	// Quota bounds the data directory (see divideQuota), and CacheSize the cache, in bytes. A
@@ -48,8 +51,10 @@ type Config struct {
 	ProviderLimit int
 	// UploadRate and DownloadRate are caps in bytes per second, or 0.
 	UploadRate, DownloadRate int64
-	AlwaysOn                 bool
-	PortMapping              bool
+	// Traffic has the monthly budget and the schedule of rate caps.
+	Traffic     traffic.Limits
+	AlwaysOn    bool
+	PortMapping bool
 	// Advertise is the node's public address, if the operator states it.
 	Advertise netip.AddrPort
 	Repair    repair.Config
