@@ -24,6 +24,8 @@ const (
 	AlwaysOnChoiceCount = 32
 	// SearchWidth is the number of closest nodes among which those candidates are sought.
 	SearchWidth = 160
+	// AttachedChoiceCount of the closest NAT nodes compete for the replica behind NAT.
+	AttachedChoiceCount = 8
 	// MinLargeChunkSize is the size from which a chunk has that wider choice. A smaller one costs
 	// its holders little, and its lookup is its whole download, so it stays within the 20 closest.
 	MinLargeChunkSize = 256 << 10

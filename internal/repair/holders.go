@@ -24,7 +24,7 @@ func (s *Service) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighb
 	found, err := s.Finder.FindHolders(ctx, key)
 	keepers := found.Closest
 	for width := routing.NeighborhoodSize; err == nil; width *= 2 {
-		older := slices.DeleteFunc(slices.Clone(keepers), s.isCurrentBuild)
+		older := slices.DeleteFunc(slices.Clone(keepers), s.Finder.ListsProviders)
 		lists := make([][]wire.Contact, len(older))
 		var group sync.WaitGroup
 		for index, keeper := range older {
@@ -41,12 +41,6 @@ func (s *Service) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighb
 		keepers = wider.Closest[min(len(wider.Closest), width):]
 	}
 	return found, err
-}
-
-// isCurrentBuild reports whether a node that has just answered decodes all of this build's base types.
-func (s *Service) isCurrentBuild(contact wire.Contact) bool {
-	session, _ := s.Endpoint.FindSession(contact.Key)
-	return wire.GetTypes(1)&^session.Types == 0
 }
 
 // listReplicas sends a GET for no blocks, which every build answers with the other holders that it

@@ -117,7 +117,7 @@ func New(config Config, dependencies Dependencies) *Service {
 // Run does a storage node's maintenance until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){s.unretireChunks, s.runProber, s.runMonitor, s.runLearner, s.runScrubber, s.runSaver} {
+	for _, run := range []func(context.Context){s.unretireChunks, s.runProber, s.runMonitor, s.runLearner, s.runScrubber, s.runSaver, s.runRebalancer} {
 		group.Go(func() { run(ctx) })
 	}
 	for range workerCount {

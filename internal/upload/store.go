@@ -119,7 +119,8 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			// The next body starts while this one ends, or if this peer leaves the uplink idle.
 			load := u.endpoint.Transport.GetLoad()
 			hasSpareUplink := now.Sub(progress.startedAt) > time.Second && load.SendRate < load.UplinkRate*4/5
-			if hasSpareUplink || now.Sub(progress.acknowledgedAt) > maxAckGap || u.estimateSendingTime(size-progress.acknowledgedBytes) < handoverTime {
+			leavesUplinkIdle := hasSpareUplink || now.Sub(progress.acknowledgedAt) > maxAckGap
+			if leavesUplinkIdle && !u.isBacklogged(load) || u.estimateSendingTime(size-progress.acknowledgedBytes) < handoverTime {
 				releaseUplink()
 			}
 			// While the uplink is busy, this body may be waiting for another, and a hedge has a cost.

@@ -3,17 +3,19 @@ package upload
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// attachedChoiceCount is how many of the closest NAT nodes compete for a chunk's NAT replica.
-	attachedChoiceCount = 8
+	// maxRelayTime is the expected second hop from which a NAT node is asked only as a last resort.
+	maxRelayTime = 10 * time.Second
 
 	// Rates are in bytes per second. The defaults stand in for a node that reports none.
 	defaultAlwaysOnRate, defaultHomeRate = 60e6 / 8, 10e6 / 8
@@ -53,9 +55,16 @@ func (w *write) estimateRelayRate(target wire.Contact) int64 {
 
 // planCopies applies the planner to the holders so far. reachable is that of placement.Input.
 func (w *write) planCopies(reachable []wire.Contact) placement.Plan {
+	attached, lastResorts := w.rankAttached(), make(map[identity.NodeID]bool)
+	maps.Copy(lastResorts, w.neighborhood.Full)
+	for _, contact := range attached {
+		if w.estimateTransferTime(w.estimateRelayRate(contact)) > maxRelayTime {
+			lastResorts[contact.ID] = true
+		}
+	}
 	return placement.PlanCopies(placement.Input{
 		Key: w.job.Key, Size: w.job.Size, Goal: w.job.Goal, Holders: w.listHolders(),
-		Reachable: reachable, Attached: w.rankAttached(), Full: w.neighborhood.Full,
+		Reachable: reachable, Attached: attached, Full: lastResorts,
 	})
 }
 
@@ -123,7 +132,7 @@ func (w *write) rankAttached() []wire.Contact {
 			}
 		}
 	}
-	choiceCount := min(len(attached), attachedChoiceCount)
+	choiceCount := min(len(attached), placement.AttachedChoiceCount)
 	ranked := placement.Rank(w.job.Key, attached[:choiceCount])
 	if len(w.job.Data) >= minForwardSize {
 		slices.SortStableFunc(ranked, func(a, b wire.Contact) int {

@@ -17,6 +17,8 @@ const (
 	admissionBudget = 4 * time.Second
 	// maxSendingChunks bounds the large bodies on a fast uplink.
 	maxSendingChunks = 5
+	// maxBacklogTime bounds the unsent bytes of all bodies, at the present send rate.
+	maxBacklogTime = 30 * time.Second
 	// minActiveRate, in bytes per second, is the send rate from which no uplink counts as idle.
 	minActiveRate = 8e6 / 8
 )
@@ -28,6 +30,13 @@ func (u *Uploader) estimateSendingTime(size int) time.Duration {
 		return time.Duration(size) * time.Second / time.Duration(rate)
 	}
 	return sendingBudget / 2 * time.Duration(size) / chunk.MaxSize
+}
+
+// isBacklogged keeps a writer that is limited by its CPU, or by a wrong uplink estimate, from opening
+// ever more bodies. A few stalled ones do not count.
+func (u *Uploader) isBacklogged(load transport.Load) bool {
+	queuedBytes := load.QueuedBytes[transport.ClassUpload] + load.QueuedBytes[transport.ClassRepair]
+	return u.bodyCount.Load() >= maxSendingChunks && queuedBytes > load.SendRate*int64(maxBacklogTime/time.Second)
 }
 
 func isUplinkIdle(load transport.Load) bool {

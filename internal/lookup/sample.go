@@ -1,0 +1,35 @@
+package lookup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// SampleHolders is FindHolders that asks only the 3 closest nodes. The rest of Closest comes from their
+// answers and from the routing table; only the nodes in SpareRates have answered.
+func (f *Finder) SampleHolders(ctx context.Context, key chunk.Key) (Neighborhood, error) {
+	search := f.StartSearch(identity.NodeID(key))
+	search.isSeekingProviders = true
+	search.width = Parallelism
+	sample, err := f.findClosest(ctx, search, search.width)
+	if err == nil && !slices.ContainsFunc(sample.Closest, f.ListsProviders) {
+		return f.FindHolders(ctx, key)
+	}
+	search.width = max(search.width, routing.NeighborhoodSize)
+	// A node that has not answered may be listed under two addresses.
+	sample.Closest = slices.CompactFunc(search.ListWindow(time.Now()), func(a, b wire.Contact) bool { return a.ID == b.ID })
+	return sample, err
+}
+
+// ListsProviders reports whether a node that has just answered honors FindNode.Providers. The builds
+// that do not also lack some of this build's base types.
+func (f *Finder) ListsProviders(contact wire.Contact) bool {
+	session, _ := f.endpoint.FindSession(contact.Key)
+	return wire.GetTypes(1)&^session.Types == 0
+}

@@ -1,0 +1,176 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// A node offers replicas to others from fullRatio of its quota, until it is down to relievedRatio.
+	fullRatio, relievedRatio = 0.95, 0.8
+	// joinPollInterval is how often a full node looks for new neighbors in its routing table.
+	joinPollInterval = 30 * time.Second
+	// minTargetRoom keeps a move from leaving its target full.
+	minTargetRoom = 2 * chunk.MaxSize
+	// maxMoveFailures ends a pass.
+	maxMoveFailures = 8
+)
+
+// runRebalancer makes a pass over the chunks of a full node when a neighbor joins, and hourly.
+func (s *Service) runRebalancer(ctx context.Context) {
+	var passedAt time.Time
+	var neighbors []wire.Contact
+	for s.sleepWithJitter(ctx, joinPollInterval) {
+		usage := s.Store.GetUsage()
+		isFull := float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(s.drain.configuredQuota)
+		if !isFull && !errors.Is(s.Store.GetWriteError(), store.ErrFull) || usage.Quota < s.drain.configuredQuota {
+			continue
+		}
+		previous := neighbors
+		neighbors = s.Endpoint.Table.FindClosest(routing.Query{Target: s.Endpoint.Self.ID, Count: 2 * routing.NeighborhoodSize, IncludeSilent: true})
+		hasJoiner := slices.ContainsFunc(neighbors, func(neighbor wire.Contact) bool { return !containsNode(previous, neighbor.ID) })
+		if !hasJoiner && time.Since(passedAt) < s.config.getSlowInterval() {
+			continue
+		}
+		pass := &rebalancePass{Service: s, self: s.getOwnContact(), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
+		if pass.moveReplicas(ctx, int64(relievedRatio*float64(min(usage.UsedBytes+chunk.MaxSize, usage.Quota)))) {
+			passedAt = time.Now()
+		} else {
+			// Its co-holders will be known after a scan.
+			passedAt = time.Now().Add(s.config.GetScanInterval() - s.config.getSlowInterval())
+		}
+	}
+}
+
+func containsNode(contacts []wire.Contact, id identity.NodeID) bool {
+	return slices.ContainsFunc(contacts, func(contact wire.Contact) bool { return contact.ID == id })
+}
+
+// rebalancePass moves replicas only from a node that today's placement would not choose to one that
+// it would. Readers therefore guess better after each move, and no replica moves back.
+type rebalancePass struct {
+	*Service
+	self wire.Contact
+	// attached has this node and its neighbors behind NAT, if it is behind NAT itself.
+	attached []wire.Contact
+	// freeBytes has the room of each node that was asked, and full those with too little.
+	freeBytes map[identity.NodeID]int64
+	full      map[identity.NodeID]bool
+}
+
+// moveReplicas hands chunks off until the store uses targetBytes. It returns false if it has skipped
+// a chunk whose co-holders have not been learned or probed.
+func (p *rebalancePass) moveReplicas(ctx context.Context, targetBytes int64) (isComplete bool) {
+	if p.self.Via != nil {
+		neighborhood, _ := p.Finder.FindClosest(ctx, p.self.ID, routing.NeighborhoodSize) // Without one, nothing moves.
+		p.attached = append(neighborhood.Attached, p.self)
+	}
+	isComplete = true
+	failureCount := 0
+	for key := range p.iterateStoredKeys {
+		if p.Store.GetUsage().UsedBytes <= targetBytes || failureCount == maxMoveFailures || !p.waitForCPU(ctx) {
+			break
+		}
+		coholders, isKnown := p.listPresentCoholders(key)
+		isComplete = isComplete && isKnown
+		size, _ := p.Store.GetSize(key)
+		if isKnown && p.shouldMove(ctx, key, size, coholders) && p.moveReplica(ctx, key, size) != nil {
+			failureCount++
+		}
+	}
+	return isComplete
+}
+
+func (p *rebalancePass) listPresentCoholders(key chunk.Key) (present []wire.Contact, isKnown bool) {
+	coholders, isKnown := p.coholders.appendCoholders(nil, key)
+	for _, coholder := range coholders {
+		holder, _ := p.presence.findHolder(provider.GetHolderTag(coholder))
+		isKnown = isKnown && holder.State != placement.Unknown
+		if holder.State == placement.Verified {
+			present = append(present, holder.Contact)
+		}
+	}
+	return present, isKnown
+}
+
+// shouldMove sends a request only to learn the room of a target, once in a pass.
+func (p *rebalancePass) shouldMove(ctx context.Context, key chunk.Key, size int, coholders []wire.Contact) bool {
+	if len(coholders) < placement.ReplicaCount-1 {
+		return false
+	}
+	input := p.buildInput(key, size, coholders)
+	preferred := placement.PlanCopies(input).Targets
+	preferred = preferred[:min(len(preferred), placement.ReplicaCount)]
+	if containsNode(preferred, p.self.ID) || placement.IsConcentrated(coholders, input.Reachable) {
+		return false
+	}
+	input.Full = p.full
+	input.Holders = []placement.Holder{{Contact: p.self, State: placement.Absent}}
+	for _, coholder := range coholders {
+		input.Holders = append(input.Holders, placement.Holder{Contact: coholder, State: placement.Verified})
+	}
+	for {
+		plan := placement.PlanCopies(input)
+		if plan.CopyCount == 0 {
+			return true
+		}
+		if len(plan.Targets) == 0 || p.full[plan.Targets[0].ID] || !containsNode(preferred, plan.Targets[0].ID) {
+			return false
+		}
+		if p.reserveRoom(ctx, plan.Targets[0], size) {
+			return true
+		}
+	}
+}
+
+// buildInput returns what a writer of the chunk would give the planner today.
+func (p *rebalancePass) buildInput(key chunk.Key, size int, coholders []wire.Contact) placement.Input {
+	target := identity.NodeID(key)
+	compareDistances := func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) }
+	input := placement.Input{Key: key, Size: size, Goal: placement.Goal{Count: placement.ReplicaCount}}
+	input.Reachable = p.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
+	if p.self.Via != nil {
+		slices.SortFunc(p.attached, compareDistances)
+		input.Attached = placement.Rank(key, p.attached[:min(len(p.attached), placement.AttachedChoiceCount)])
+		return input
+	}
+	index, _ := slices.BinarySearchFunc(input.Reachable, p.self, compareDistances)
+	input.Reachable = slices.Insert(input.Reachable, index, p.self)
+	input.Attached = slices.DeleteFunc(slices.Clone(coholders), func(coholder wire.Contact) bool { return coholder.Via == nil })
+	return input
+}
+
+// reserveRoom counts size bytes against target, or marks it as full.
+func (p *rebalancePass) reserveRoom(ctx context.Context, target wire.Contact, size int) bool {
+	if _, isAsked := p.freeBytes[target.ID]; !isAsked {
+		ctx, cancel := context.WithTimeout(ctx, listTimeout)
+		defer cancel()
+		if holding, _ := p.queryHolder(ctx, target, &wire.Repair{Query: new(chunk.Key)}); holding != nil {
+			p.freeBytes[target.ID] = int64(holding.FreeBytes)
+		}
+	}
+	p.freeBytes[target.ID] -= int64(size)
+	p.full[target.ID] = p.freeBytes[target.ID] < minTargetRoom
+	return !p.full[target.ID]
+}
+
+func (p *rebalancePass) moveReplica(ctx context.Context, key chunk.Key, size int) error {
+	if err := p.budget.acquireBytes(ctx, proofSurveyBytes+int64(size)); err != nil {
+		return err
+	}
+	if err := p.drain.slot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.drain.slot.Release(1)
+	return p.handOffChunk(ctx, key, size)
+}
