@@ -75,7 +75,12 @@ func (n *Node) listRecordProblems() []Problem {
 }
 
 func (n *Node) getRecordConfig() server.RecordConfig {
-	return server.RecordConfig{Providers: n.providers}
+	return server.RecordConfig{
+		Providers: n.providers,
+		SpreadReceipts: func(authorization identity.Authorization, receipts []identity.Receipt) {
+			n.uploader.SpreadReceipts(n.ctx, authorization, receipts)
+		},
+	}
 }
 
 // isRecordTableCaughtUp reports whether a directly reachable storage node has copied its neighbors' records.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -63,10 +64,17 @@ func (c *Comparison) compareRanges(ctx context.Context, ranges keyspace.Set, par
 		return err
 	}
 	var leaves []part
-	var branches keyspace.Set
+	var branches, sparse keyspace.Set
 	for index, current := range remote {
 		switch {
 		case !c.isDifferent(local[index], current):
+		case c.Direction == ToPeer && current.keyCount > 0 && current.First < current.Last:
+			// A listing would also have the peer's other keys, which may be hundreds for each local one.
+			if local[index].keyCount <= fanOut || 2*local[index].keyCount <= current.keyCount {
+				sparse = append(sparse, current.Range)
+			} else {
+				branches = append(branches, current.Range)
+			}
 		case isLeaf(local[index], current):
 			leaves = append(leaves, current)
 		default:
@@ -76,12 +84,31 @@ func (c *Comparison) compareRanges(ctx context.Context, ranges keyspace.Set, par
 	if err := c.reportLeaves(leaves); err != nil {
 		return err
 	}
+	if err := c.compareLocalKeys(ctx, sparse); err != nil {
+		return err
+	}
 	for batch := range slices.Chunk(branches, wire.MaxSummaryParts/fanOut) {
 		if err := c.compareRanges(ctx, batch, fanOut); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// compareLocalKeys compares the position of each local key in region.
+func (c *Comparison) compareLocalKeys(ctx context.Context, region keyspace.Set) error {
+	if len(region) == 0 {
+		return nil
+	}
+	var positions keyspace.Set
+	err := c.Local(region, func(key chunk.Key, _ Digest) bool {
+		positions = append(positions, keyspace.NewPrefix(keyspace.GetPosition(key), 64))
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return c.Run(ctx, slices.Compact(positions))
 }
 
 func (c *Comparison) isDifferent(local, remote part) bool {

@@ -121,6 +121,23 @@ func TestPullFetchesOnlyTheDifference(t *testing.T) {
 	}
 }
 
+func TestOfferOfFewKeysListsOnlyThoseThatDiffer(t *testing.T) {
+	groups := signGroups(testHolder, makeKey, 0, 1000)
+	caller := &directCaller{replica: createReplica(t, groups[1:])}
+	var reported keyspace.Set
+	comparison := Comparison{
+		Peer: Peer{Caller: caller}, Local: createReplica(t, groups[:100]).NewScanner(nil, 1), Direction: ToPeer,
+		OnDifference: func(ranges keyspace.Set) error {
+			reported = reported.Union(ranges)
+			return nil
+		},
+	}
+	requireSuccess(t, comparison.Run(t.Context(), everything))
+	if !slices.Equal(reported, keyspace.NewPositionSet([]chunk.Key{groups[0].Key})) || caller.byteCount > 5000 {
+		t.Errorf("reported %v after %d bytes, expected one key after at most 5000", reported, caller.byteCount)
+	}
+}
+
 func TestPullKeepsLocalRecordsAndStaysInRegion(t *testing.T) {
 	groups := signGroups(testHolder, makeKey, 0, 600)
 	local, remote := createReplica(t, groups[:300]), createReplica(t, groups[200:])

@@ -77,6 +77,9 @@ func (s *Service) runAuditor(ctx context.Context) {
 		case <-s.auditDue:
 			gap = min(2*gap, s.AuditInterval/36+minAuditGap)
 		}
+		if !s.waitForIdleCPU(ctx, 0) {
+			return
+		}
 		if err := s.auditAll(ctx, retryDelay > minAuditGap); err != nil {
 			s.Logger.Debug("audit of provider records incomplete", "error", err)
 			delay = retryDelay
@@ -90,7 +93,7 @@ func (s *Service) runAuditor(ctx context.Context) {
 }
 
 // auditAll compares the store with every table that should list this node, or may do so wrongly.
-func (s *Service) auditAll(ctx context.Context, needsLookups bool) error {
+func (s *Service) auditAll(ctx context.Context, isThorough bool) error {
 	// A drain must not finish while a background audit is still withdrawing its chunks.
 	if err := s.auditSlot.Acquire(ctx, 1); err != nil {
 		return err
@@ -103,7 +106,8 @@ func (s *Service) auditAll(ctx context.Context, needsLookups bool) error {
 	// A sparse routing table must not make a node audit the whole network.
 	nearby = nearby.Intersect(s.getHorizon(neighbors[:min(len(neighbors), routing.NeighborhoodSize)], 2))
 	source, meter := s.newStoreSource(nearby.Union(suspect)), &trafficMeter{endpoint: s.Endpoint}
-	err := s.auditRegion(ctx, &publication{source: source, meter: meter, needsLookups: needsLookups}, keyspace.Set{keyspace.All})
+	defer s.logTask("audit", meter, time.Now(), s.Table.CountRecords())
+	err := s.auditRegion(ctx, &publication{source: source, meter: meter, isThorough: isThorough}, keyspace.Set{keyspace.All})
 	if _, unreported := partitionKeys(source.listCorrections(withdrawn), suspect); len(unreported) > 0 {
 		err = errors.Join(err, s.scheduleWideAudit(ctx))
 	}
@@ -172,7 +176,7 @@ func (s *Service) auditRegion(ctx context.Context, p *publication, region keyspa
 // runSpotChecks finds, within minutes, what would otherwise wait for the next audit: records lost to
 // a partition, to churn or to this node's long absence, and those that a copy of this node has withdrawn.
 func (s *Service) runSpotChecks(ctx context.Context) {
-	for delay := firstAuditDelay + s.addJitter(spotCheckInterval); rpc.Sleep(ctx, delay); {
+	for delay := firstAuditDelay + s.addJitter(spotCheckInterval); s.waitForIdleCPU(ctx, delay); {
 		meter := &trafficMeter{endpoint: s.Endpoint}
 		if key, isFound := s.drawStoredKey(); isFound && s.Store.Err() == nil {
 			s.checkRecordsNear(ctx, meter, key)
@@ -195,6 +199,7 @@ func (s *Service) drawStoredKey() (chunk.Key, bool) {
 
 // checkRecordsNear compares the store with one table near key, and passes any correction on to the others.
 func (s *Service) checkRecordsNear(ctx context.Context, meter *trafficMeter, key chunk.Key) {
+	defer s.logTask("spot_check", meter, time.Now(), s.Table.CountRecords())
 	source := s.newStoreSource(nil)
 	// Without a complete table, the records of key are probably spilled.
 	doubtful := []chunk.Key{key}

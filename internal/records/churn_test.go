@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -191,5 +192,24 @@ func TestWriterCancelsAnAnnouncementThatIsNeverAnswered(t *testing.T) {
 		n.Save(n.AddClient(nodetest.Options{}), n.MakeData(100))
 		ctx := (<-withheld).Context()
 		n.waitUntil(30*time.Second, "the exchange has ended", func() bool { return ctx.Err() != nil })
+	})
+}
+
+func TestOneTableSpreadsAnAnnouncementToTheClosest(t *testing.T) {
+	runNetwork(t, 24, nil, func(n *network) {
+		holder := n.CreateMember(nodetest.Options{})
+		receipt := n.signReceipts(holder.Key, 1)[0].Records[0].Receipt
+		closest := n.listTables(receipt.Key)[:routing.NeighborhoodSize]
+		request := &wire.AddProvider{Key: receipt.Key, Receipts: []identity.Receipt{receipt}, Spread: true}
+		var reply wire.Accept
+		if err := n.inspector.Call(n.t.Context(), getContact(closest[3]), request, &reply); !rpc.IsRejected(err, wire.ReasonUnauthorized) {
+			n.t.Fatalf("error = %v, expected a rejection as unauthorized", err)
+		}
+		request.Authorization = n.Publisher.Authorize(n.Network.ID, receipt.Key)
+		requireSuccess(n.t, n.inspector.Call(n.t.Context(), getContact(closest[3]), request, &reply))
+		time.Sleep(time.Second)
+		if tables := n.selectTables(n.listTables(receipt.Key), receipt.Key, receipt.Signer); !reply.Spread || !slices.Equal(tables, closest) {
+			n.t.Errorf("%d tables have the receipt (Spread is %t), expected exactly the 20 closest", len(tables), reply.Spread)
+		}
 	})
 }

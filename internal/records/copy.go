@@ -19,6 +19,9 @@ import (
 const (
 	// regionInterval is how often the node derives its keys from the routing table.
 	regionInterval = 3 * time.Second
+	// settlingTime is how long a key must stay among a node's keys before they are copied. Neighbors that
+	// are slow or restarting, as after a power failure, would otherwise make it copy whole tables.
+	settlingTime = 20 * time.Second
 	// sourceCount is how many complete tables a new key is compared with. Any one may have missed a write.
 	sourceCount = 3
 	// antiEntropyInterval is how often the node compares its records with those of one random neighbor.
@@ -37,21 +40,33 @@ func (s *Service) setCopied(region keyspace.Set) {
 	s.copied = region
 }
 
-// runCopier copies the records of the keys for which this node is among the 20 closest live ones.
+// copier copies the records of the keys for which this node is among the 20 closest live ones. One
+// goroutine owns it.
+type copier struct {
+	*Service
+	// fresh has the keys that have been copied. The node also offers those from before its start.
+	fresh keyspace.Set
+	// settling has keys that have been missing from fresh since settlingSince.
+	settling      keyspace.Set
+	settlingSince time.Time
+	damageCount   int
+	hadRecords    bool
+}
+
 func (s *Service) runCopier(ctx context.Context) {
-	startTime := time.Now()
-	compareAt, damageCount := startTime.Add(s.addJitter(antiEntropyInterval)), 0
+	c, startTime := &copier{Service: s, hadRecords: s.Table.CountRecords() > 0}, time.Now()
+	compareAt := startTime.Add(s.addJitter(antiEntropyInterval))
 	// A node usually joins within a second of its start.
 	for rpc.Sleep(ctx, min(25*time.Millisecond+time.Since(startTime)/8, regionInterval)) {
 		if !s.IsJoined() || !s.isReachable() || s.isLeaving.Load() {
+			c.fresh = nil
 			s.setCopied(nil)
 			continue
 		}
-		if count := s.Table.GetStatus().DamageCount; count != damageCount {
-			damageCount = count
-			s.setCopied(nil)
+		if s.IsCaughtUp() && !s.waitForIdleCPU(ctx, 0) {
+			return
 		}
-		s.updateRegion(ctx)
+		c.updateRegion(ctx, time.Now())
 		if time.Now().After(compareAt) {
 			meter := &trafficMeter{endpoint: s.Endpoint}
 			s.compareWithNeighbor(ctx, meter)
@@ -60,20 +75,31 @@ func (s *Service) runCopier(ctx context.Context) {
 	}
 }
 
-func (s *Service) updateRegion(ctx context.Context) {
-	neighbors := s.listNeighbors()
-	if len(neighbors) == 0 {
-		// The node is alone or cut off. It copies everything once it has a neighbor.
-		s.setCopied(nil)
-		s.isCaughtUp.Store(true)
-		return
+func (c *copier) updateRegion(ctx context.Context, now time.Time) {
+	neighbors, table := c.listNeighbors(), c.Table.GetStatus()
+	region := computeRegion(c.Endpoint.Self.ID, neighbors, routing.NeighborhoodSize)
+	c.fresh = c.fresh.Intersect(region)
+	if table.DamageCount != c.damageCount || len(neighbors) == 0 {
+		c.damageCount = table.DamageCount
+		c.fresh = nil
 	}
-	region := computeRegion(s.Endpoint.Self.ID, neighbors, routing.NeighborhoodSize)
-	missing := region.Subtract(s.getCopied())
-	s.setCopied(region.Subtract(missing))
-	if len(missing) > 0 && s.copyRegion(ctx, missing, neighbors) {
-		s.setCopied(region)
-		s.isCaughtUp.Store(true)
+	if !c.isCaughtUp.Load() && (c.hadRecords || len(neighbors) == 0) {
+		// The table has nearly all of its records from before the start, or the node is alone.
+		c.setCopied(region)
+		c.isCaughtUp.Store(true)
+	}
+	c.setCopied(c.getCopied().Intersect(region))
+	missing := region.Subtract(c.fresh)
+	c.settling = c.settling.Intersect(missing)
+	if len(c.settling) == 0 {
+		c.settling = missing
+		c.settlingSince = now
+	}
+	isDue := !c.isCaughtUp.Load() || now.Sub(c.settlingSince) >= settlingTime
+	if isDue && len(c.settling) > 0 && c.copyRegion(ctx, c.settling, neighbors) {
+		c.fresh = c.fresh.Union(c.settling)
+		c.setCopied(c.getCopied().Union(c.settling))
+		c.isCaughtUp.Store(true)
 	}
 }
 
@@ -98,6 +124,7 @@ func (s *Service) copyRegion(ctx context.Context, region keyspace.Set, neighbors
 		}
 	}
 	meter := &trafficMeter{endpoint: s.Endpoint}
+	defer s.logTask("copy", meter, time.Now(), s.Table.CountRecords())
 	var complete []keyspace.Set
 	// The waves double, so dead sources cost logarithmic time.
 	for waveSize := sourceCount; len(sources) > 0 && len(region) > 0; waveSize *= 2 {
@@ -137,6 +164,7 @@ func (s *Service) fetchStatuses(ctx context.Context, meter *trafficMeter, contac
 
 // compareWithNeighbor finds the writes that did not reach this node.
 func (s *Service) compareWithNeighbor(ctx context.Context, meter *trafficMeter) {
+	defer s.logTask("comparison", meter, time.Now(), s.Table.CountRecords())
 	region := s.getCopied()
 	sources := s.listSources(region, s.listNeighbors(), routing.NeighborhoodSize)
 	for index := range min(len(sources), sourceCount) {

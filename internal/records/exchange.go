@@ -51,7 +51,7 @@ func (x *exchange) reportProgress(changedCount int) {
 	x.progressTimer.Reset(progressTimeout)
 	if changedCount > 0 {
 		x.changeTimer.Reset(changeTimeout)
-		x.meter.creditChanges(changedCount)
+		x.meter.changedKeyCount.Add(int64(changedCount))
 	}
 }
 

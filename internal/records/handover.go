@@ -24,38 +24,57 @@ const (
 	drainRetryDelay   = 3 * time.Second
 )
 
+// handoverState is what runHandover remembers, for at most one AuditInterval.
+type handoverState struct {
+	startTime time.Time
+	// placed has the keys whose records the closest nodes have taken over, and now keep up themselves.
+	placed keyspace.Set
+	// publishedFor are the neighbors at the last pass that left nothing to do.
+	publishedFor []wire.Contact
+	// wasUnsafe is set if too few tables confirmed some records in the last pass.
+	wasUnsafe bool
+}
+
 // runHandover passes on the records of keys for which this node is not among the 20 closest: those that
 // were spilled to it, and those from before closer nodes joined. It runs after a change of neighbors.
 func (s *Service) runHandover(ctx context.Context) {
-	var publishedFor []wire.Contact
-	var publishedAt time.Time
-	for delay := s.addJitter(handoverInterval); rpc.Sleep(ctx, delay); {
+	var state handoverState
+	for delay := s.addJitter(handoverInterval); s.waitForIdleCPU(ctx, delay); {
+		if time.Since(state.startTime) > s.AuditInterval {
+			state = handoverState{startTime: time.Now()}
+		}
 		meter, neighbors := &trafficMeter{endpoint: s.Endpoint}, s.listNeighbors()
-		isUnchanged := slices.EqualFunc(neighbors, publishedFor, func(a, b wire.Contact) bool { return a.ID == b.ID })
-		if !s.isLeaving.Load() && (!isUnchanged || time.Since(publishedAt) > s.AuditInterval) && s.publishDistantRecords(ctx, meter, neighbors) {
-			publishedFor = neighbors
-			publishedAt = time.Now()
+		if !s.isLeaving.Load() && !slices.EqualFunc(neighbors, state.publishedFor, func(a, b wire.Contact) bool { return a.ID == b.ID }) {
+			s.publishDistantRecords(ctx, meter, neighbors, &state)
 		}
 		delay = s.getRepeatDelay(meter, handoverInterval)
 	}
 }
 
-// publishDistantRecords also deletes the records that enough closer tables have. It reports success.
-func (s *Service) publishDistantRecords(ctx context.Context, meter *trafficMeter, neighbors []wire.Contact) bool {
+// publishDistantRecords also deletes the records that enough closer tables have.
+func (s *Service) publishDistantRecords(ctx context.Context, meter *trafficMeter, neighbors []wire.Contact, state *handoverState) {
+	defer s.logTask("handover", meter, time.Now(), s.Table.CountRecords())
 	distant := keyspace.Set{keyspace.All}
 	if s.isReachable() {
 		distant = distant.Subtract(computeRegion(s.Endpoint.Self.ID, neighbors, routing.NeighborhoodSize))
 	}
+	// Placed keys that have become distant enough to prune are compared again first.
+	state.placed = state.placed.Intersect(distant).Intersect(computeRegion(s.Endpoint.Self.ID, neighbors, routing.NeighborhoodSize+copyGoal))
+	distant = distant.Subtract(state.placed)
 	published := s.Table.GetIndex()
 	p := s.newTablePublication(meter)
+	p.isThorough = state.wasUnsafe
 	err := p.publishRegion(ctx, distant)
 	if err == nil {
 		err = s.pruneRecords(published, p.replaced)
 	}
+	state.placed = state.placed.Union(p.placed)
+	state.wasUnsafe = s.countVitalKeys(p.unsafe) > 0
 	if err != nil {
 		s.Logger.Debug("cannot pass on provider records", "error", err)
+	} else if s.countVitalKeys(distant.Subtract(p.covered)) == 0 {
+		state.publishedFor = neighbors
 	}
-	return err == nil && !p.hasFailure.Load() && s.countVitalKeys(p.unsafe) == 0
 }
 
 // pruneRecords deletes the receipts in region that published has. Later ones have not been passed on.
@@ -124,7 +143,7 @@ func retryForDrain(ctx context.Context, attempt func() error) error {
 
 func (s *Service) publishTable(ctx context.Context) error {
 	p := s.newTablePublication(&trafficMeter{endpoint: s.Endpoint})
-	p.needsLookups = true
+	p.isThorough = true
 	if err := p.publishRegion(ctx, keyspace.Set{keyspace.All}); err != nil {
 		return err
 	}

@@ -49,8 +49,8 @@ func (n *neighbor) getRegion() keyspace.Set { return n.Active.Union(n.Stale) }
 
 // trafficMeter is a reconcile.Caller that counts the bytes of one task.
 type trafficMeter struct {
-	endpoint  *rpc.Endpoint
-	byteCount atomic.Int64
+	endpoint                   *rpc.Endpoint
+	byteCount, changedKeyCount atomic.Int64
 }
 
 // CallWithBody implements reconcile.Caller.
@@ -62,16 +62,18 @@ func (m *trafficMeter) CallWithBody(
 	return response, err
 }
 
-// creditChanges exempts the traffic of keyCount keys that a task has changed, which will not recur.
-func (m *trafficMeter) creditChanges(keyCount int) {
-	const bytesPerKey = 2 << 10
-	m.byteCount.Add(-int64(keyCount) * bytesPerKey)
+// logTask logs the cost of a task that began at startTime, with previousCount records in the table.
+func (s *Service) logTask(name string, meter *trafficMeter, startTime time.Time, previousCount int) {
+	s.Logger.Debug("provider records maintained", "task", name, "bytes", meter.byteCount.Load(), "changed_keys", meter.changedKeyCount.Load(),
+		"table_growth", s.Table.CountRecords()-previousCount, "peers", s.Endpoint.Table.CountLive(), "duration", time.Since(startTime))
 }
 
 // getRepeatDelay returns how long to wait before repeating a task, so that it stays within backgroundRate.
 // Differences that last, as with a full or legacy table, therefore cost time and not traffic.
 func (s *Service) getRepeatDelay(meter *trafficMeter, minDelay time.Duration) time.Duration {
-	delay := time.Duration(meter.byteCount.Load()/backgroundRate) * time.Second
+	// The traffic for a key that has been changed will not recur.
+	const bytesPerChange = 2 << 10
+	delay := time.Duration((meter.byteCount.Load()-meter.changedKeyCount.Load()*bytesPerChange)/backgroundRate) * time.Second
 	return s.addJitter(min(max(delay, minDelay), s.AuditInterval))
 }
 

@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -43,14 +44,16 @@ type publication struct {
 	meter  *trafficMeter
 	// firstWidth is how many of the closest nodes get the records in any case.
 	firstWidth int
-	// needsLookups is set if the routing table may be out of date.
-	needsLookups bool
+	// isThorough trusts neither the routing table, nor that a node which is silent or still copying will
+	// have the records. It is for drains and retries: otherwise each slow node would scatter records outward.
+	isThorough bool
 
 	destinations map[identity.NodeID]*destination
 	hasFailure   atomic.Bool
-	// unsafe has the keys whose records too few tables have confirmed. replaced has those that copyGoal
-	// tables have confirmed, all of them well closer than this node.
-	unsafe, replaced keyspace.Set
+	// unsafe has the keys whose records too few tables have confirmed, and covered those that copyGoal
+	// tables have, or all in a smaller network. Of the latter, the tables of placed are among the 20
+	// closest, and those of replaced are all well closer than this node.
+	unsafe, covered, placed, replaced keyspace.Set
 }
 
 // destination is the state of one table in a publication.
@@ -59,6 +62,8 @@ type destination struct {
 	neighbor           *neighbor
 	isQueried          bool
 	visited, confirmed keyspace.Set
+	// presumed has the visited keys that were not compared.
+	presumed keyspace.Set
 }
 
 // publishRegion fails only if no node can be found for a key.
@@ -89,7 +94,7 @@ func (p *publication) findNodes(ctx context.Context, key chunk.Key, count int) (
 	// Every routing table has the nodes near its own ID, which introduce themselves if they can reach it.
 	isNear := count <= zoneNodeCount && p.isReachable() &&
 		computeRegion(p.Endpoint.Self.ID, known, 2*routing.NeighborhoodSize).Contains(keyspace.GetPosition(key))
-	if len(known) > 0 && !p.needsLookups && (isNear || p.Endpoint.Table.Covers(target)) {
+	if len(known) > 0 && !p.isThorough && (isNear || p.Endpoint.Table.Covers(target)) {
 		return known, nil
 	}
 	neighborhood, err := p.Finder.FindClosest(ctx, target, count)
@@ -120,29 +125,43 @@ func (p *publication) publishZone(ctx context.Context, key chunk.Key, zone keysp
 			}
 		}
 		p.visitNodes(ctx, nodes, width, open, needed)
-		all, withRoom := p.listConfirmed(nodes)
-		covered := keyspace.FindCovered(all, copyGoal).Intersect(needed)
+		coverage := p.collectCoverage(nodes)
+		covered := keyspace.FindCovered(coverage.confirmed, min(copyGoal, max(len(nodes), 1))).Intersect(zone).Subtract(p.covered)
+		p.covered = p.covered.Union(covered)
+		if width <= routing.NeighborhoodSize {
+			p.placed = p.placed.Union(covered)
+		}
 		nearby := computeRegion(p.Endpoint.Self.ID, nodes, max(width, routing.NeighborhoodSize)+copyGoal)
 		p.replaced = p.replaced.Union(covered.Subtract(nearby))
-		needed = needed.Subtract(covered)
-		open = open.Subtract(keyspace.FindCovered(withRoom, copyGoal))
+		needed = needed.Subtract(keyspace.FindCovered(slices.Concat(coverage.confirmed, coverage.presumed), copyGoal))
+		open = open.Subtract(keyspace.FindCovered(slices.Concat(coverage.confirmedWithRoom, coverage.presumed), copyGoal))
 	}
-	all, withRoom := p.listConfirmed(nodes)
-	p.unsafe = p.unsafe.Union(zone.Subtract(keyspace.FindCovered(all, min(max(len(withRoom), 1), placement.ReplicaCount))))
+	coverage := p.collectCoverage(nodes)
+	requiredCount := min(max(len(coverage.confirmedWithRoom), 1), placement.ReplicaCount)
+	p.unsafe = p.unsafe.Union(zone.Subtract(keyspace.FindCovered(coverage.confirmed, requiredCount)))
 	return nil
 }
 
-// listConfirmed returns the confirmed keys of each table among nodes, and of each that is not full.
-func (p *publication) listConfirmed(nodes []wire.Contact) (all, withRoom []keyspace.Set) {
+// coverage has one set of keys for each destination.
+type coverage struct {
+	confirmed, presumed []keyspace.Set
+	// confirmedWithRoom is confirmed for the tables that have answered, and are not full.
+	confirmedWithRoom []keyspace.Set
+}
+
+func (p *publication) collectCoverage(nodes []wire.Contact) (c coverage) {
 	for _, contact := range nodes {
-		if d := p.destinations[contact.ID]; d != nil && d.neighbor != nil {
-			all = append(all, d.confirmed)
-			if !d.neighbor.Full {
-				withRoom = append(withRoom, d.confirmed)
-			}
+		d := p.destinations[contact.ID]
+		if d == nil {
+			continue
+		}
+		c.confirmed = append(c.confirmed, d.confirmed)
+		c.presumed = append(c.presumed, d.presumed)
+		if d.neighbor != nil && !d.neighbor.Full {
+			c.confirmedWithRoom = append(c.confirmedWithRoom, d.confirmed)
 		}
 	}
-	return all, withRoom
+	return c
 }
 
 // visitNodes updates each node on the keys of open for which it is among the width closest.
@@ -159,29 +178,34 @@ func (p *publication) visitNodes(ctx context.Context, nodes []wire.Contact, widt
 		if _, isFound := p.source.findAnyKey(share); !isFound {
 			continue
 		}
+		d.visited = d.visited.Union(share)
 		group.Go(func() {
-			if !p.queryDestination(ctx, d, contact) || slots.Acquire(ctx, 1) != nil {
-				return
+			if !d.isQueried {
+				d.isQueried = true
+				d.neighbor = p.meter.fetchStatus(ctx, contact, &wire.Neighbor{})
 			}
-			defer slots.Release(1)
-			// A node that is still copying these keys is about to have them anyway.
-			if width == p.firstWidth {
-				share = share.Intersect(d.neighbor.getRegion())
+			presumed := p.selectPresumed(d.neighbor, share, width)
+			d.presumed = d.presumed.Union(presumed)
+			if d.neighbor != nil && !d.neighbor.Leaving && slots.Acquire(ctx, 1) == nil {
+				defer slots.Release(1)
+				p.updateDestination(ctx, d, share.Subtract(presumed), needed)
 			}
-			p.updateDestination(ctx, d, share, needed)
 		})
 	}
 }
 
-// queryDestination reports whether the node takes part.
-func (p *publication) queryDestination(ctx context.Context, d *destination, contact wire.Contact) bool {
-	if !d.isQueried {
-		d.isQueried = true
-		if found := p.meter.fetchStatus(ctx, contact, &wire.Neighbor{}); found != nil && !found.Leaving {
-			d.neighbor = found
-		}
+// selectPresumed returns the keys of share that a node will probably get without this publication. One
+// that is silent for longer leaves the routing table.
+func (p *publication) selectPresumed(n *neighbor, share keyspace.Set, width int) keyspace.Set {
+	switch {
+	case p.isThorough:
+		return nil
+	case n == nil:
+		return share
+	case n.Full || width > routing.NeighborhoodSize:
+		return nil
 	}
-	return d.neighbor != nil
+	return share.Subtract(n.getRegion())
 }
 
 func (p *publication) updateDestination(ctx context.Context, d *destination, share, needed keyspace.Set) {
@@ -193,10 +217,9 @@ func (p *publication) updateDestination(ctx context.Context, d *destination, sha
 	if err != nil {
 		p.Logger.Debug("cannot update provider records", "peer", d.neighbor.Contact.ID, "error", err)
 		p.hasFailure.Store(true)
-		d.visited = keyspace.Set{keyspace.All}
+		d.neighbor = nil
 		return
 	}
-	d.visited = d.visited.Union(share)
 	d.confirmed = d.confirmed.Union(share.Subtract(keyspace.NewPositionSet(lacking)))
 }
 

@@ -17,17 +17,26 @@ const (
 	maxCallerRecordRequests = 256
 )
 
+// These bound the announcements that this node makes for writers, each of which is about 20 requests.
+const (
+	maxSpreads       = 8
+	maxCallerSpreads = 4
+)
+
 // RecordConfig has what keeps provider records.
 type RecordConfig struct {
 	Providers *provider.Table
+	// SpreadReceipts announces receipts to the nodes closest to their key.
+	SpreadReceipts func(identity.Authorization, []identity.Receipt)
 }
 
 type recordState struct {
-	recordGate *rpc.Gate
+	recordGate, spreadGate *rpc.Gate
 }
 
 func (s *Server) registerRecordHandlers() {
 	s.recordGate = rpc.NewGate(maxRecordRequests, maxCallerRecordRequests)
+	s.spreadGate = rpc.NewGate(maxSpreads, maxCallerSpreads)
 	rpc.Handle(s.Endpoint, s.handleAddProvider)
 }
 
@@ -43,8 +52,21 @@ func (s *Server) handleAddProvider(request *rpc.Request, message *wire.AddProvid
 	}
 	request.Go(func() {
 		defer release()
-		request.ReplyWithin(diskWriteTimeout, func() wire.Message { return s.addRecords(message) })
+		request.ReplyWithin(diskWriteTimeout, func() wire.Message { return s.addRecords(request, message) })
 	})
+}
+
+// startSpread reports whether this node passes on the receipts of message, which it has accepted.
+func (s *Server) startSpread(request *rpc.Request, message *wire.AddProvider) bool {
+	release := s.spreadGate.Acquire(request.Caller.ID, 1)
+	if release == nil {
+		return false
+	}
+	request.Go(func() {
+		defer release()
+		s.Storage.SpreadReceipts(message.Authorization, message.Receipts)
+	})
+	return true
 }
 
 // addCacheRecord lists the caller itself, at the address that it has just proved.
@@ -63,7 +85,7 @@ func (s *Server) addCacheRecord(request *rpc.Request, message *wire.AddProvider)
 
 // addRecords accepts only after the records are synced. Those of a revoked publisher's chunk, which
 // repair announces, go to the table's share for keys without a current authorization.
-func (s *Server) addRecords(message *wire.AddProvider) wire.Message {
+func (s *Server) addRecords(request *rpc.Request, message *wire.AddProvider) wire.Message {
 	if err := s.verifyReceipts(message); err != nil {
 		return wire.NewReject(wire.ReasonInvalid, err)
 	}
@@ -78,7 +100,7 @@ func (s *Server) addRecords(message *wire.AddProvider) wire.Message {
 		s.Logger.Debug("cannot store provider records", "key", message.Key, "error", err)
 		return wire.NewBusy(time.Second)
 	}
-	return &wire.Accept{}
+	return &wire.Accept{Spread: message.Spread && s.startSpread(request, message)}
 }
 
 func (s *Server) verifyReceipts(message *wire.AddProvider) error {

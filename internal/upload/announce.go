@@ -34,14 +34,20 @@ type announcement struct {
 	failures       failureCauses
 }
 
+func (u *Uploader) newAnnouncement(authorization identity.Authorization, receipts []identity.Receipt) *announcement {
+	return &announcement{
+		uploader: u, request: wire.AddProvider{Key: receipts[0].Key, Receipts: receipts, Authorization: authorization}, requiredCount: 1,
+		recorded: make(map[identity.NodeID]bool), full: make(map[identity.NodeID]bool), failures: make(failureCauses),
+	}
+}
+
 // announceReceipts repeats rounds until readers can find each signer without the others. neighborhood
 // may be empty.
 func (u *Uploader) announceReceipts(ctx context.Context, authorization identity.Authorization, receipts []identity.Receipt, neighborhood lookup.Neighborhood) error {
 	key := receipts[0].Key
-	a := &announcement{
-		uploader: u, request: wire.AddProvider{Key: key, Receipts: receipts, Authorization: authorization},
-		requiredCount: 1,
-		recorded:      make(map[identity.NodeID]bool), full: make(map[identity.NodeID]bool), failures: make(failureCauses),
+	a := u.newAnnouncement(authorization, receipts)
+	if a.delegateRound(ctx, neighborhood) {
+		return nil
 	}
 	for startTime, isRetry := time.Now(), false; ; isRetry = true {
 		// A failed lookup leaves the neighborhood empty, and is retried.

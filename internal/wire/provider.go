@@ -21,12 +21,16 @@ type AddProvider struct {
 	// SpareRate, in a cache record, is the unused part of the caller's uplink, in bytes per second.
 	// Versions before 3 ignore it.
 	SpareRate uint32 `cbor:"5,keyasint,omitempty"`
+	// Spread asks the receiver to announce the receipts to the other closest nodes.
+	Spread bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Accept is the positive answer to requests that return no data. Keys 1 and 2 are reserved.
 type Accept struct {
 	// Contacts has the target's observed address, in an answer to Connect.
 	Contacts Contacts `cbor:"3,keyasint,omitempty"`
+	// Spread means that the sender does what AddProvider.Spread asks for.
+	Spread bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Type implements Message.
