@@ -48,6 +48,7 @@ type backend interface {
 	files.Fetcher
 	files.ParityFinder
 	files.Saver
+	catalogBackend
 	SaveAuthorizedChunk(context.Context, []byte, identity.Authorization) (SavedChunk, error)
 	CheckSpace(ctx context.Context, size int64) error
 	CheckChunk(context.Context, ChunkKey) (repair.Health, error)

@@ -28,7 +28,7 @@ const (
 )
 
 func (n *Node) buildHandlers() map[string]control.Handler {
-	return map[string]control.Handler{
+	return n.addCatalogHandlers(map[string]control.Handler{
 		methodNetwork: control.NewHandler(func(context.Context, any, []byte) ([]byte, error) { return n.network.Format(), nil }),
 		methodStatus:  control.NewHandler(func(context.Context, any, []byte) (Status, error) { return n.GetStatus(), nil }),
 		methodPeers:   control.NewHandler(func(context.Context, any, []byte) ([]Peer, error) { return n.ListPeers(), nil }),
@@ -56,7 +56,7 @@ func (n *Node) buildHandlers() map[string]control.Handler {
 		methodRevocations: control.NewHandler(func(ctx context.Context, signed []byte, _ []byte) (any, error) {
 			return nil, n.node.PublishRevocations(ctx, signed)
 		}),
-	}
+	})
 }
 
 // NodeConnection reaches a node in another process, through a Unix socket in its data directory
@@ -79,7 +79,7 @@ func ConnectNode(ctx context.Context, dataDirectory string) (*NodeConnection, er
 	if err != nil {
 		return nil, fmt.Errorf("network of the node in %s: %w", dataDirectory, err)
 	}
-	return &NodeConnection{backend: remoteBackend{Client: client, network: network}}, nil
+	return &NodeConnection{backend: remoteBackend{Client: client, network: network, blocklist: new(remoteBlocklist)}}, nil
 }
 
 func callNode[Result any](ctx context.Context, client *control.Client, method string, arguments any, body []byte) (result Result, err error) {
@@ -123,7 +123,8 @@ func (c *NodeConnection) CancelDrain(ctx context.Context) error {
 
 type remoteBackend struct {
 	*control.Client
-	network *Network
+	network   *Network
+	blocklist *remoteBlocklist
 }
 
 // SaveChunk signs in this process, so the node never sees the publisher's private key.

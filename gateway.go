@@ -16,6 +16,8 @@ type GatewayOptions struct {
 	MaxRequests int
 	// MaxClientRequests limits those of one IPv4 address or IPv6 /64, except loopback. Zero is 32.
 	MaxClientRequests int
+	// Denylist, if set, is refused with status 451, as takedowns are.
+	Denylist *Denylist
 	// Logger receives failures and, at the debug level, every request. Nil discards them.
 	Logger *slog.Logger
 }
@@ -24,7 +26,7 @@ type GatewayOptions struct {
 // It is valid until the client closes.
 func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	return gateway.New(gateway.Config{
-		Resolver: c.resolver, Domain: options.Domain,
+		Resolver: c.getGatewayResolver(options.Denylist), Catalog: c.getCatalog(), Domain: options.Domain,
 		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
 	})
 }

@@ -14,6 +14,9 @@ import (
 type PutOptions struct {
 	// Publisher authorizes the upload. Only an open network needs none.
 	Publisher *Publisher
+	// Name, if set, makes the upload the latest edition of PUBLISHER/Name, where PUBLISHER is the name in
+	// Publisher's certificate. If that fails, the error comes with the result of the saved content.
+	Name string
 	// ReceiptDirectory, if set, keeps the upload's receipts for [OpenReceipts]. If they cannot be
 	// written there, the upload goes on, and [PutResult.ReceiptErr] says why. It is never published.
 	ReceiptDirectory string
@@ -47,6 +50,12 @@ type PutResult struct {
 	CID CID `json:"cid"`
 	// Size is the number of content bytes.
 	Size int64 `json:"size"`
+	// Publisher, Name and Edition are set if [PutOptions.Name] was.
+	Publisher string `json:"publisher,omitempty"`
+	Name      string `json:"name,omitempty"`
+	Edition   uint64 `json:"edition,omitempty"`
+	// CatalogErr is set if content without a name is saved, but its catalog entry is not. [Client.AddToCatalog] can add it.
+	CatalogErr error `json:"-"`
 	// ExcludedCount is the number of a tree's entries that were left out. A directory counts as one.
 	ExcludedCount int `json:"excluded_count,omitempty"`
 	// ParitySize is the number of bytes that were saved as parity. It is 0 for content below about 17 MB.
@@ -62,7 +71,7 @@ type PutResult struct {
 // fails with [ErrPrivateKey]. Put returns when ctx ends even if reader blocks, so after a failure one
 // call of reader.Read can still be in progress.
 func (c *Client) Put(ctx context.Context, reader io.Reader, options PutOptions) (PutResult, error) {
-	return c.put(ctx, newReaderSource(reader), options)
+	return c.putAndRecord(ctx, newReaderSource(reader), options)
 }
 
 // PutPath is like [Client.Put] for the file or directory tree at path. A tree keeps its names,
@@ -70,7 +79,7 @@ func (c *Client) Put(ctx context.Context, reader io.Reader, options PutOptions) 
 // anything is sent: likely secrets, links that leave it and entries that cannot be stored give a
 // [*ScanError], and content that the network has no space for gives [ErrRefused].
 func (c *Client) PutPath(ctx context.Context, path string, options PutOptions) (PutResult, error) {
-	return c.put(ctx, newPathSource(path), options)
+	return c.putAndRecord(ctx, newPathSource(path), options)
 }
 
 // Preview returns what [Client.Put] would, without a network.

@@ -15,10 +15,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/files"
 )
 
-// contentPath is an argument of the form CID or CID/PATH.
+// contentPath is an argument of the form CID[/PATH] or PUBLISHER/NAME[/PATH].
 type contentPath struct {
-	cid  lumen.CID
-	path string
+	cid                   lumen.CID
+	publisher, name, path string
 }
 
 // Decode implements kong.MapperValue.
@@ -27,8 +27,8 @@ func (p *contentPath) Decode(context *kong.DecodeContext) error {
 	if err != nil {
 		return err
 	}
-	text, p.path, _ = strings.Cut(strings.TrimPrefix(text, "/lumen/"), "/")
-	p.cid, err = lumen.ParseCID(strings.TrimSpace(text))
+	reference, err := lumen.ParseReference(strings.TrimPrefix(text, "/lumen/"))
+	*p = contentPath{cid: reference.CID, publisher: reference.Publisher, name: reference.Name, path: reference.Path}
 	return err
 }
 

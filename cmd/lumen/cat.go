@@ -9,7 +9,7 @@ import (
 )
 
 type catCommand struct {
-	Content contentPath `arg:"" name:"cid" help:"CID, or CID/PATH."`
+	Content contentPath `arg:"" name:"cid" help:"CID or PUBLISHER/NAME, with an optional /PATH."`
 	Offset  byteSize    `placeholder:"SIZE" help:"Start at this byte."`
 	Length  *byteSize   `placeholder:"SIZE" help:"Write at most this many bytes."`
 	MaxSize byteSize    `placeholder:"SIZE" help:"Refuse a file larger than this (default: no limit)."`
@@ -19,7 +19,7 @@ type catCommand struct {
 func (cmd *catCommand) Run(ctx context.Context, c *console) error {
 	c.isStdoutData = true
 	cmd.memoryLimit = streamMemoryLimit
-	client, err := cmd.openClient(ctx, c)
+	client, err := cmd.openContent(ctx, c, &cmd.Content)
 	if err != nil {
 		return err
 	}

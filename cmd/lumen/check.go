@@ -10,7 +10,7 @@ import (
 )
 
 type checkCommand struct {
-	Content contentPath `arg:"" name:"cid" help:"CID, or CID/PATH."`
+	Content contentPath `arg:"" name:"cid" help:"CID or PUBLISHER/NAME, with an optional /PATH."`
 	Repair  bool        `help:"Have the holders copy each chunk that has fewer than 5 live replicas, or has them on too few hosts. Restore lost chunks from parity. With a publisher key, add parity where it is missing."`
 	publisherKeyFlag
 	fetchFlags
@@ -90,7 +90,7 @@ func describeMargin(margin int) string {
 }
 
 func (cmd *checkCommand) Run(ctx context.Context, c *console) error {
-	client, err := cmd.openClient(ctx, c)
+	client, err := cmd.openContent(ctx, c, &cmd.Content)
 	if err != nil {
 		return err
 	}

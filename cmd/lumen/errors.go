@@ -26,6 +26,8 @@ var errorClasses = []struct {
 }{
 	{errInterrupted, "interrupted", 130},
 	{errUsage, "usage", 2},
+	{lumen.ErrInvalidName, "usage", 2},
+	{lumen.ErrBlocked, "blocked", 6},
 	{lumen.ErrRefused, "refused", 5},
 	{lumen.ErrTimeout, "timeout", 4},
 	{lumen.ErrNotFound, "not_found", 3},

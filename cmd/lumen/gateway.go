@@ -20,6 +20,7 @@ type gatewayCommand struct {
 	MaxRequests       int           `default:"128" placeholder:"COUNT" help:"Requests in progress; further ones get status 429 (default: ${default})."`
 	MaxClientRequests int           `default:"32" placeholder:"COUNT" help:"Requests in progress from one address other than loopback (default: ${default})."`
 	Memory            byteSize      `default:"512MiB" placeholder:"SIZE" help:"Memory for the cache and for all downloads' read-ahead (default: ${default})."`
+	denylistFlag
 	fetchFlags
 }
 
@@ -42,6 +43,13 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(math.MaxInt64) // The limit that openClient sets leaves no room for connections.
 	}
+	logger := c.newLogger(cmd.LogLevel)
+	options := lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.MaxRequests, MaxClientRequests: cmd.MaxClientRequests, Logger: logger}
+	closeDenylist, err := cmd.applyDenylist(client, logger, func(denylist *lumen.Denylist) { options.Denylist = denylist })
+	if err != nil {
+		return err
+	}
+	defer closeDenylist()
 	listener, err := listenHTTP(cmd.Listen)
 	if err != nil {
 		return err
@@ -51,8 +59,6 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if err := c.printResult(map[string]string{"url": url}, "Serving %slumen/CID/PATH\n", url); err != nil {
 		return err
 	}
-	logger := c.newLogger(cmd.LogLevel)
 	notifySupervisor(logger, daemon.SdNotifyReady)
-	handler := client.NewGateway(lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.MaxRequests, MaxClientRequests: cmd.MaxClientRequests, Logger: logger})
-	return serveHTTP(ctx, listener, handler, logger)
+	return serveHTTP(ctx, listener, client.NewGateway(options), logger)
 }

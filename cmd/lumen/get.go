@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 )
 
 type getCommand struct {
-	Content   contentPath `arg:"" name:"cid" help:"CID, or CID/PATH."`
-	Output    string      `short:"o" type:"path" placeholder:"PATH" help:"File or directory to create, or - for standard output (default: the last name in PATH, or the CID)."`
+	Content   contentPath `arg:"" name:"cid" help:"CID or PUBLISHER/NAME, with an optional /PATH."`
+	Output    string      `short:"o" type:"path" placeholder:"PATH" help:"File or directory to create, or - for standard output (default: the last name in PATH, or else NAME or the CID)."`
 	Overwrite bool        `help:"Replace an existing file, or a whole existing directory."`
 	KeepGoing bool        `help:"Leave out the entries of a directory that are unavailable or that the file system cannot hold, and list them."`
 	MaxSize   byteSize    `placeholder:"SIZE" help:"Refuse content larger than this, such as 10GB (default: no limit)."`
@@ -43,10 +44,10 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 		return (&catCommand{Content: cmd.Content, MaxSize: cmd.MaxSize, fetchFlags: cmd.fetchFlags}).Run(ctx, c)
 	}
 	if cmd.Output == "" {
-		cmd.Output = path.Base(cmd.Content.cid.String() + path.Clean("/"+cmd.Content.path))
+		cmd.Output = path.Base(cmp.Or(cmd.Content.name, cmd.Content.cid.String()) + path.Clean("/"+cmd.Content.path))
 	}
 	start := time.Now()
-	client, err := cmd.openClient(ctx, c)
+	client, err := cmd.openContent(ctx, c, &cmd.Content)
 	if err != nil {
 		return err
 	}
@@ -92,6 +93,8 @@ func (cmd *getCommand) addRemedy(err error) error {
 	switch {
 	case errors.Is(err, lumen.ErrUnsupportedEntry) && !cmd.KeepGoing:
 		return fmt.Errorf("%w (--keep-going fetches the other entries, or name an output on another file system)", err)
+	case errors.Is(err, lumen.ErrBlocked) && !cmd.KeepGoing:
+		return fmt.Errorf("%w (in a directory, --keep-going fetches the other files)", err)
 	case !errors.Is(err, fs.ErrExist):
 		return err
 	case errors.Is(err, lumen.ErrIncomplete):

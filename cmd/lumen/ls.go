@@ -12,7 +12,7 @@ import (
 )
 
 type listCommand struct {
-	Content   contentPath `arg:"" name:"cid" help:"CID, or CID/PATH."`
+	Content   contentPath `arg:"" name:"cid" help:"CID or PUBLISHER/NAME, with an optional /PATH."`
 	Recursive bool        `short:"R" help:"List subdirectories too."`
 	fetchFlags
 }
@@ -38,7 +38,7 @@ func (e entryOutput) String() string {
 }
 
 func (cmd *listCommand) Run(ctx context.Context, c *console) error {
-	client, err := cmd.openClient(ctx, c)
+	client, err := cmd.openContent(ctx, c, &cmd.Content)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ type commandLine struct {
 	Gateway gatewayCommand `cmd:"" group:"Files" help:"Serve the network's files over HTTP."`
 	Check   checkCommand   `cmd:"" group:"Files" help:"Have the holders prove that they have every chunk."`
 
+	catalogCommands
+
 	Node   nodeCommand   `cmd:"" group:"Nodes" help:"Run a storage node."`
 	ID     idCommand     `cmd:"" group:"Nodes" name:"id" help:"Print a node's identity, creating it if necessary."`
 	Status statusCommand `cmd:"" group:"Nodes" help:"Show the state of the running node."`

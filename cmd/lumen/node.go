@@ -24,6 +24,7 @@ type nodeCommand struct {
 	Quota       byteSize      `default:"64GiB" help:"Hard cap on disk use."`
 	CacheSize   byteSize      `default:"64MiB" help:"Memory for popular chunks, at most 64MiB; 0 turns caching off."`
 	rateFlags
+	denylistFlag
 	RepairRate      byteRate `placeholder:"RATE" help:"Cap on the traffic that replaces lost replicas (default: 512KiB/s; an always-on node uses up to three quarters of its spare uplink if that is more)."`
 	ProviderLimit   uint32   `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: derived from the quota). If set, they are outside the quota."`
 	AlwaysOn        bool     `help:"Declare that this node is rarely offline."`
@@ -80,6 +81,11 @@ func (cmd *nodeCommand) runNode(ctx context.Context, c *console) error {
 	if err != nil {
 		return err
 	}
+	closeDenylist, err := cmd.applyDenylist(node.Client(), logger, node.SetDenylist)
+	if err != nil {
+		return errors.Join(err, node.Close())
+	}
+	defer closeDenylist()
 	if adminListener != nil {
 		defer startAdmin(ctx, adminListener, node, logger)()
 	}

@@ -18,6 +18,7 @@ func getDefaultPaths() kong.Vars {
 		"default_network":       filepath.Join(configDirectory, "network.toml"),
 		"default_publisher_key": filepath.Join(configDirectory, "publisher.key"),
 		"default_data_dir":      filepath.Join(getUserDirectory("XDG_DATA_HOME", ".local/share"), "node"),
+		"default_progress_dir":  filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "checks"),
 		"default_state_dir":     filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "nodes"),
 		"default_peer_dir":      filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "peers"),
 		"default_receipt_dir":   filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "receipts"),

@@ -29,8 +29,9 @@ func (f rootFlags) load() (*lumen.Network, lumen.RootKey, error) {
 }
 
 type issueCommand struct {
-	Name   string `arg:"" help:"The publisher's name."`
-	Output string `short:"o" required:"" type:"path" placeholder:"FILE" help:"Key file to create."`
+	Name      string `arg:"" help:"The publisher's name."`
+	Output    string `short:"o" required:"" type:"path" placeholder:"FILE" help:"Key file to create."`
+	Moderator bool   `help:"The key may also take content down, and undo takedowns."`
 	rootFlags
 }
 
@@ -39,7 +40,11 @@ func (cmd *issueCommand) Run(c *console) error {
 	if err != nil {
 		return err
 	}
-	publisher, err := lumen.IssuePublisher(network, root, cmd.Name)
+	issueKey := lumen.IssuePublisher
+	if cmd.Moderator {
+		issueKey = lumen.IssueModerator
+	}
+	publisher, err := issueKey(network, root, cmd.Name)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 
 type putCommand struct {
 	Path string `arg:"" type:"path" help:"File or directory to store, or - for standard input."`
+	Name string `placeholder:"NAME" help:"Publish it as the latest edition of PUBLISHER/NAME."`
 	clientFlags
 	publisherKeyFlag
 	receiptDirectoryFlag
@@ -35,6 +36,7 @@ type putSummary struct {
 	lumen.PutResult
 	ReceiptError string `json:"receipt_error,omitempty"`
 	ParityError  string `json:"parity_error,omitempty"`
+	CatalogError string `json:"catalog_error,omitempty"`
 	IsDryRun     bool   `json:"dry_run,omitempty"`
 }
 
@@ -51,7 +53,7 @@ type receiptOutput struct {
 
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	options := lumen.PutOptions{
-		ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
+		Name: cmd.Name, ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
 		Exclude: cmd.expandPatterns(cmd.Exclude), Include: cmd.expandPatterns(cmd.Include), OmitParity: !cmd.Parity,
 	}
 	run := cmd.upload
@@ -125,6 +127,13 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 	if result.ParityErr != nil {
 		output.ParityError = result.ParityErr.Error()
 		c.printNote("The upload is saved, but not all of its parity: %v (`lumen check --repair` adds it later).", result.ParityErr)
+	}
+	if result.CatalogErr != nil {
+		output.CatalogError = result.CatalogErr.Error()
+		c.printNote("The upload is saved, but not in the catalog: %v (`lumen catalog add` records it later).", result.CatalogErr)
+	}
+	if result.Name != "" {
+		c.printNote("Published edition %d of %s/%s.", result.Edition, result.Publisher, result.Name)
 	}
 	if c.isJSON {
 		return chunks.finish(output)

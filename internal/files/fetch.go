@@ -79,6 +79,12 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 		f.markMissing()
 	}
 	recovering.Wait()
+	if isUnavailable(result.Err) || recovered != nil {
+		// The takedown may have arrived during the fetch.
+		if err := r.checkBlocklist(context.WithoutCancel(ctx), f.isWithheld, f.link.CID, ""); err != nil {
+			return download.Result{Err: err, Trace: result.Trace}
+		}
+	}
 	if isFinal || recovered == nil {
 		return result
 	}

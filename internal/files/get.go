@@ -141,6 +141,9 @@ func (d *downloader) resolve(cid manifest.CID) (Item, error) {
 	if err == nil {
 		err = d.checkLimits(totals)
 	}
+	if err == nil {
+		err = d.resolver.CheckAllowed(d.window.ctx, item)
+	}
 	if err != nil {
 		return Item{}, err
 	}
@@ -188,7 +191,7 @@ func (d *downloader) planFile(item Item, file *outputFile, start func(*task) err
 		var batch []*task
 		tasks := make(map[manifest.Link]*task)
 		for spanCount := 0; spanCount < maxSpansPerBatch && offset < item.Content.Size; spanCount++ {
-			e, err := d.resolver.findExtent(d.window.ctx, item, offset)
+			e, err := d.resolver.findAllowedExtent(d.window.ctx, item, offset)
 			if err != nil {
 				return err
 			}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -19,7 +18,7 @@ func (r *Resolver) Stat(ctx context.Context, root manifest.CID, path string) (It
 }
 
 func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error) {
-	loaded, err := r.load(ctx, manifest.Link{CID: root, Size: download.UnknownSize}, root)
+	loaded, err := r.loadAllowedRoot(ctx, root)
 	if err != nil {
 		return Item{}, err
 	}

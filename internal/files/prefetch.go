@@ -70,7 +70,7 @@ func (r *Resolver) newPrefetcher(ctx context.Context) *prefetcher {
 func (p *prefetcher) addFile(item Item, next interval) {
 	end := min(next.end, item.Content.Size)
 	for offset := max(next.start, 0); offset < end; {
-		e, err := p.resolver.findExtent(p.ctx, item, offset)
+		e, err := p.resolver.findAllowedExtent(p.ctx, item, offset)
 		if err != nil {
 			return
 		}

@@ -80,7 +80,7 @@ func (s *stream) fill(ctx context.Context, readSize int, declaredEnd int64) erro
 	rangeSize := memory.getRangeSize()
 	ownBytes := memory.getChargedBytes(s.ranges...)
 	for s.next < min(limit, s.offset+readAhead) && len(s.ranges) < maxStreamRanges {
-		e, err := s.resolver.findExtent(ctx, s.item, s.next)
+		e, err := s.resolver.findAllowedExtent(ctx, s.item, s.next)
 		if err != nil {
 			return err
 		}

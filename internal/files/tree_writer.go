@@ -12,6 +12,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 // treeWriter creates a download's files. Nothing can be written outside the output: a walk yields
@@ -145,7 +146,7 @@ func (w *treeWriter) markSkipped(item Item) {
 
 // skipOrFail returns cause, unless the download can go on without file.
 func (w *treeWriter) skipOrFail(cause error, file *outputFile) error {
-	isSkippable := errors.Is(cause, ErrUnsupportedEntry) || isUnavailable(cause)
+	isSkippable := errors.Is(cause, ErrUnsupportedEntry) || errors.Is(cause, takedown.ErrBlocked) || isUnavailable(cause)
 	if !isSkippable || w.options.OnSkip == nil || file.position.Directory == "" {
 		return cause
 	}
@@ -174,8 +175,8 @@ func (w *treeWriter) addWholeFile(file *outputFile, item Item) error {
 
 // addPackedFile adds a file to the task that fetches the part of a pack that its files span.
 func (w *treeWriter) addPackedFile(file *outputFile, item Item) error {
-	e, err := w.resolver.findExtent(w.window.ctx, item, 0)
-	if err == nil && (len(w.packTask.spans) == maxSpansPerBatch || w.packTask.link != e.link) {
+	e, err := w.resolver.findAllowedExtent(w.window.ctx, item, 0)
+	if err == nil && (len(w.packTask.spans) == maxSpansPerBatch || !w.resolver.canJoin(w.window.ctx, w.packTask.extent, e)) {
 		err = w.flushPack()
 	}
 	if err == nil {

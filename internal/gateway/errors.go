@@ -9,9 +9,11 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 var errUnknownURL = errors.New("unknown URL")
@@ -28,6 +30,11 @@ func describeError(err error) failure {
 	case errors.Is(err, manifest.ErrInvalidCID):
 		return failure{Status: http.StatusBadRequest, Cause: "This is not a valid CID.",
 			NextStep: "A CID has 59 characters, and starts with bafkr4i or bafyr4i. Check that it was copied whole."}
+	case errors.Is(err, catalog.ErrInvalidName):
+		return failure{Status: http.StatusBadRequest, Cause: "This is not a valid name or search text.", NextStep: "Check its spelling and its length."}
+	case errors.Is(err, takedown.ErrBlocked):
+		return failure{Status: http.StatusUnavailableForLegalReasons, Cause: "This content has been taken down.",
+			NextStep: "The archive's moderators, or this gateway's operator, can say why."}
 	case errors.Is(err, fs.ErrInvalid):
 		return failure{Status: http.StatusBadRequest, Cause: "The path is not valid.", NextStep: "Check its spelling."}
 	case errors.Is(err, errUnknownURL):
@@ -35,7 +42,7 @@ func describeError(err error) failure {
 			NextStep: "If a link in an archived site led here, enter the site's CID and open it as a website."}
 	case errors.Is(err, download.ErrNotFound):
 		return failure{Status: http.StatusNotFound, Cause: "The archive does not have this content.",
-			NextStep: "Check the CID, and that it belongs to the archive that this gateway serves."}
+			NextStep: "Check the CID or name, and that it belongs to the archive that this gateway serves."}
 	case errors.Is(err, files.ErrPathNotFound):
 		return failure{Status: http.StatusNotFound, Cause: "The CID has no file or directory at this path.",
 			NextStep: "Check the path's spelling and letter case."}

@@ -19,6 +19,9 @@ var copyBuffers = sync.Pool{New: func() any { return new([writeSize]byte) }}
 
 // serveFile sends item, whose content type follows from its name or else from its first bytes.
 func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.Item) error {
+	if err := g.resolver.CheckAllowed(r.Context(), item); err != nil {
+		return err
+	}
 	header := w.Header()
 	header.Set("Etag", formatETag(item))
 	header.Set("Cache-Control", "public, max-age=31536000, immutable")

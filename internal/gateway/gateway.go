@@ -10,8 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lumen-archive/lumen/internal/files"
-	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 // Defaults of Config.
@@ -23,6 +24,8 @@ const (
 // Config holds the parameters of New.
 type Config struct {
 	Resolver *files.Resolver
+	// Catalog may be nil, which leaves out names and the listing of the front page.
+	Catalog Catalog
 	// Domain serves each tree at CID.lumen.Domain, as is always done for localhost.
 	Domain string
 	// MaxRequests limits the requests in progress.
@@ -38,6 +41,10 @@ type gateway struct {
 	limiter  *limiter
 	domain   string
 	logger   *slog.Logger
+
+	catalog         Catalog
+	names           *nameResolver
+	catalogListings *semaphore.Weighted
 }
 
 // New returns the gateway's handler.
@@ -47,6 +54,11 @@ func New(config Config) http.Handler {
 		limiter:  newLimiter(cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)),
 		domain:   normalizeHost(config.Domain),
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+	}
+	if config.Catalog != nil {
+		g.catalog = config.Catalog
+		g.names = &nameResolver{resolve: config.Catalog.Resolve, queued: make(map[string]*resolution)}
+		g.catalogListings = semaphore.NewWeighted(maxCatalogListings)
 	}
 	paths := http.NewServeMux()
 	paths.Handle("GET /{$}", g.adapt(g.serveHome))
@@ -81,7 +93,7 @@ func (g *gateway) adapt(respond func(*response, *http.Request) error) http.Handl
 		header := w.Header()
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Access-Control-Allow-Origin", "*")
-		header.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag")
+		header.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag, Lumen-CID")
 		start := time.Now()
 		response := newResponse(w)
 		err := respond(response, r)
@@ -105,8 +117,7 @@ func (g *gateway) adapt(respond func(*response, *http.Request) error) http.Handl
 
 func (g *gateway) handleContent(view view) http.Handler {
 	return g.adapt(func(w *response, r *http.Request) error {
-		label, _, _ := g.splitSiteHost(r.Host)
-		root, err := manifest.ParseCID(cmp.Or(r.PathValue("cid"), label))
+		reference, err := g.parseReference(r)
 		if err != nil {
 			return err
 		}
@@ -115,7 +126,11 @@ func (g *gateway) handleContent(view view) http.Handler {
 			return err
 		}
 		defer release()
-		return g.serveContent(w, r, target{view: view, root: root, path: r.PathValue("path")})
+		t, err := g.resolveTarget(w, r, view, reference)
+		if err != nil {
+			return err
+		}
+		return g.serveContent(w, r, t)
 	})
 }
 

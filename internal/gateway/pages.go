@@ -47,11 +47,11 @@ func (g *gateway) buildForm(r *http.Request) form {
 func (g *gateway) serveHome(w *response, r *http.Request) error {
 	text := r.URL.Query().Get("cid")
 	if strings.TrimSpace(text) == "" {
-		return sendPage(w, r, "home", g.buildForm(r))
+		return g.serveCatalog(w, r)
 	}
 	root, filePath, err := parseLink(text)
 	if err != nil {
-		return err
+		return g.redirectToName(w, text, err)
 	}
 	location := url.URL{Path: path.Join(string(pathView), root.String(), filePath)}
 	if suffix := g.findSiteSuffix(r); suffix != "" && hasFlag(r, "site") {

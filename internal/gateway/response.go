@@ -25,6 +25,8 @@ type response struct {
 	status    int
 	isStarted bool
 	sentBytes int64
+	// cacheControl, if set, replaces that of a response that is no error.
+	cacheControl string
 }
 
 func newResponse(writer http.ResponseWriter) *response {
@@ -58,6 +60,9 @@ func (r *response) sendHeader() {
 		return
 	}
 	r.isStarted = true
+	if r.cacheControl != "" {
+		r.header.Set("Cache-Control", r.cacheControl)
+	}
 	// Even a missing chunk may be uploaded a moment later.
 	if r.status >= http.StatusBadRequest {
 		r.header.Set("Cache-Control", "no-store")

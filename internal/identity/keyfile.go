@@ -20,6 +20,7 @@ type keyFile struct {
 	PublicKey   string `toml:"public_key"`
 	PrivateKey  string `toml:"private_key"`
 	Certificate string `toml:"certificate"` // Publishers only.
+	Moderator   string `toml:"moderator"`   // Moderators only.
 }
 
 // parseKeyFile returns the key pair in text, and its certificate if it has one.

@@ -79,6 +79,8 @@ func checkPublisherName(name string) error {
 type Publisher struct {
 	key         KeyPair
 	certificate certificate
+	// moderatorCertificate is empty unless the key may also sign takedowns.
+	moderatorCertificate []byte
 }
 
 // IssuePublisher generates a publisher key and certifies it with network's root key.
@@ -113,14 +115,18 @@ func parsePublisher(text []byte) (*Publisher, error) {
 	if parsed.getKey() != key.Public() {
 		return nil, fmt.Errorf("certificate is for key %s, expected %s", parsed.getKey(), key.Public())
 	}
-	return &Publisher{key: key, certificate: parsed}, nil
+	moderatorCertificate, err := parseModeratorCertificate(text)
+	if err != nil {
+		return nil, err
+	}
+	return &Publisher{key: key, certificate: parsed, moderatorCertificate: moderatorCertificate}, nil
 }
 
 // Save writes p to path as KeyPair.Save does.
 func (p *Publisher) Save(path string) error { return saveKeyFile(path, p.formatKeyFile()) }
 
 func (p *Publisher) formatKeyFile() []byte {
-	return fmt.Appendf(p.key.formatKeyFile(), "# Publisher: %s\ncertificate = \"%x\"\n", p.Name(), p.certificate)
+	return fmt.Appendf(p.key.formatKeyFile(), "# Publisher: %s\ncertificate = \"%x\"\n%s", p.Name(), p.certificate, p.formatModeratorCertificate())
 }
 
 // Name returns the name in the certificate.

@@ -22,7 +22,7 @@ func (n *Node) createMaintenance() {
 	})
 	n.repair = repair.New(config.Repair, repair.Dependencies{
 		Endpoint: n.endpoint, Finder: n.finder, Random: config.newRandom("repair"), Logger: config.Logger,
-		Store: n.store, Table: n.providers, Uploader: n.uploader, Records: n.records,
+		IsTakenDown: n.takedowns.IsTakenDown, Store: n.store, Table: n.providers, Uploader: n.uploader, Records: n.records,
 		LeaveSeats: n.leaveSeats, FetchAuthorization: n.fetchAuthorization, FS: config.FS, Directory: config.DataDirectory,
 	})
 	if n.store != nil {

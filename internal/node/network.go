@@ -49,7 +49,7 @@ func (n *Node) createMembership() {
 		Endpoint: n.endpoint, Finder: n.finder, Network: config.Network,
 		Conn: config.Conn, Advertise: config.Advertise, PortMapping: config.PortMapping,
 		FS: config.FS, Directory: cmp.Or(config.DataDirectory, config.PeerDirectory),
-		IsIdle: n.downloader.IsIdle, OnPong: n.compareRevocations, Random: config.newRandom("membership"), Logger: config.Logger,
+		IsIdle: n.downloader.IsIdle, OnPong: n.observePong, Random: config.newRandom("membership"), Logger: config.Logger,
 	})
 	n.addWorker(n.membership.Run)
 	n.addProblemSource(n.listNetworkProblems)

@@ -22,6 +22,7 @@ type Node struct {
 	recordServices
 	replicaServices
 	voterServices
+	catalogServices
 	servingServices
 	downloader *download.Downloader
 	server     *server.Server
@@ -70,6 +71,7 @@ func (n *Node) startServices() {
 	n.createDownloader()
 	n.createMembership()
 	n.createVoters()
+	n.createCatalog()
 	n.createStorageServices()
 	n.createMaintenance()
 	n.createServer()

@@ -28,7 +28,7 @@ func (n *Node) createVoters() {
 		config.Storage = &voter.StorageConfig{
 			FS: n.config.FS, Path: n.getPath(voter.FileName),
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
-			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listKeyPositions,
+			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listMarkPositions,
 		}
 		n.addProblemSource(n.listVoterProblems)
 	}

@@ -125,6 +125,9 @@ func (s *Service) requestProof(ctx context.Context, route wire.Contact, key chun
 	request := &wire.Get{Key: key, FirstBlock: uint16(index), BlockCount: 1, Hashes: true}
 	blockBytes, hashBytes := request.GetBodyLayout(size)
 	result, body := s.requestBlocks(ctx, route, request, blockBytes+hashBytes)
+	if result.isWithheld {
+		return examination{status: Verified, size: size}
+	}
 	if result.status == Verified && (len(body) != blockBytes+hashBytes || !isValidProof(key, index, body[:blockBytes], body[blockBytes:])) {
 		result.status = Missing
 	}
@@ -147,6 +150,8 @@ func (s *Service) requestBlocks(ctx context.Context, route wire.Contact, request
 		return examination{status: Damaged}, nil
 	case isBusy:
 		return examination{status: Busy}, nil
+	case rpc.IsRejected(err, wire.ReasonBlocked) && s.IsTakenDown(request.Key):
+		return examination{status: Verified, isWithheld: true}, nil
 	case response.Type == wire.TypePeers:
 		return examination{status: Missing, hasDenied: true}, nil
 	case err != nil:

@@ -34,6 +34,8 @@ type Dependencies struct {
 	Finder   *lookup.Finder
 	Random   *rand.Rand
 	Logger   *slog.Logger
+	// IsTakenDown reports whether holders may withhold blocks of a chunk.
+	IsTakenDown func(chunk.Key) bool
 
 	// A client has a nil Store, and needs none of the rest.
 	Store    *store.Store

@@ -37,6 +37,8 @@ type examination struct {
 	hasDenied bool
 	coholders wire.Contacts
 	isCopying bool
+	// isWithheld means that a takedown forbids a proof, so that the holder's claim has to do.
+	isWithheld bool
 }
 
 // surveyedHolder is one node's part of a survey.

@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -34,6 +35,7 @@ const (
 type ReadConfig struct {
 	Cache        *cache.Cache
 	CacheRecords *hotkey.Records
+	Takedowns    *takedown.Service
 	// Spreader is nil in a client, and before version 3.
 	Spreader *hotkey.Spreader
 	// DisableSpreading stops the node from naming caches, for control runs.
@@ -102,6 +104,10 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		s.answerMiss(request, get, load)
 		return
 	}
+	if s.withholdsRange(get, size) {
+		request.Reply(&wire.Reject{Reason: wire.ReasonBlocked, Alternatives: s.listProviders(get.Key)})
+		return
+	}
 	if get.RemainingBytes == 0 {
 		inferPriority(get, size)
 	}
@@ -119,6 +125,12 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	}
 	read.shorten(decision.blockCount)
 	s.startRange(read)
+}
+
+func (s *Server) withholdsRange(get *wire.Get, size int) bool {
+	blockBytes, _ := get.GetBodyLayout(size)
+	start := int(get.FirstBlock) * chunk.BlockSize
+	return s.Takedowns.Withholds(get.Key, start, start+blockBytes)
 }
 
 // inferPriority completes a request from a build that states no priority. Such a build asks for the

@@ -24,6 +24,8 @@ type Pong struct {
 	RevocationSerial uint64 `cbor:"4,keyasint,omitempty"`
 	// RevocationDigest identifies the set of revocations that the sender knows.
 	RevocationDigest uint64 `cbor:"5,keyasint,omitempty"`
+	// TakedownDigest identifies the takedowns that the sender knows. It is nil if the sender serves none.
+	TakedownDigest *uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -19,9 +19,10 @@ const (
 	ReasonNoRoute                    // The node cannot reach the target of a relayed request.
 	ReasonUnsupported                // The node does not offer this service.
 	ReasonDamaged                    // The replica lacks the first requested block, or its block hashes.
+	ReasonBlocked                    // A requested block has been taken down, or is on the node's denylist.
 )
 
-var reasonNames = [...]string{"busy", "full", "unauthorized", "invalid request", "no route", "unsupported", "damaged replica"}
+var reasonNames = [...]string{"busy", "full", "unauthorized", "invalid request", "no route", "unsupported", "damaged replica", "blocked"}
 
 func (r Reason) String() string {
 	if int(r) >= len(reasonNames) {

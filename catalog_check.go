@@ -1,0 +1,239 @@
+package lumen
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// DefaultMinReplicas allows for the two replicas of each chunk that are on home nodes, which are often offline.
+	DefaultMinReplicas = 3
+	// MaxListedFilesAtRisk bounds [CatalogCheck.FilesAtRisk].
+	MaxListedFilesAtRisk = 10_000
+
+	concurrentEntryChecks = 8
+)
+
+// PublisherUsage sums a publisher's entries. Content that several of them share counts for each.
+type PublisherUsage struct {
+	Publisher  string `json:"publisher"`
+	EntryCount int    `json:"entry_count"`
+	Size       int64  `json:"size"`
+}
+
+// SumCatalog returns the usage of each publisher, the largest first. With an error, it covers a part of the catalog.
+func (c *Client) SumCatalog(ctx context.Context, filter CatalogFilter) (_ []PublisherUsage, listErr error) {
+	usages := make(map[string]PublisherUsage)
+	for entry, err := range c.getCatalog().List(ctx, filter) {
+		listErr = err
+		if err == nil {
+			key := catalog.FoldName(entry.Publisher, "")
+			size := usages[key].Size + min(entry.Size, math.MaxInt64-usages[key].Size)
+			usages[key] = PublisherUsage{Publisher: entry.Publisher, EntryCount: usages[key].EntryCount + 1, Size: size}
+		}
+	}
+	return slices.SortedFunc(maps.Values(usages), func(a, b PublisherUsage) int {
+		return cmp.Or(cmp.Compare(b.Size, a.Size), cmp.Compare(a.Publisher, b.Publisher))
+	}), listErr
+}
+
+// FileAtRisk is a file of a catalog entry. An empty Path is the entry's own file, or the manifests of its tree.
+type FileAtRisk struct {
+	CatalogEntry
+	Path string `json:"path"`
+	// LiveReplicas is the lowest count of any of its chunks.
+	LiveReplicas int `json:"live_replicas"`
+	// IsUnreadable means that it has lost more chunks than its parity can replace.
+	IsUnreadable bool `json:"unreadable"`
+}
+
+// CatalogTotals counts what a check has covered. Content that several entries share counts for each.
+type CatalogTotals struct {
+	EntryCount int `json:"entry_count"`
+	// BlockedEntryCount entries were left out because they are taken down as a whole, and
+	// UnavailableEntryCount because no holder delivered the entry itself.
+	BlockedEntryCount     int `json:"blocked_entry_count"`
+	UnavailableEntryCount int `json:"unavailable_entry_count"`
+	FileCount             int `json:"file_count"`
+	AtRiskCount           int `json:"at_risk_count"`
+	UnreadableCount       int `json:"unreadable_count"`
+	// ChunkCounts has the number of chunks with 0 to 4, and with 5 or more, live replicas.
+	ChunkCounts   [ReplicaCount + 1]int `json:"chunks_by_live_replicas"`
+	RepairedCount int                   `json:"repaired_count"`
+}
+
+// CatalogCheck is the progress and the result of [Client.CheckCatalog]. The zero value starts a check,
+// and one that was saved as JSON resumes it.
+type CatalogCheck struct {
+	CatalogTotals
+	FilesAtRisk []FileAtRisk `json:"files_at_risk"`
+	IsComplete  bool         `json:"complete"`
+	// The entries before Position, a fraction of 2⁶⁴, have been checked, and so have those in Checked.
+	Position uint64         `json:"position,string"`
+	Checked  []CatalogEntry `json:"checked"`
+}
+
+// CatalogCheckOptions configures [Client.CheckCatalog]. A resumed check needs the same ones.
+type CatalogCheckOptions struct {
+	Filter CatalogFilter
+	// MinReplicas is the number of live replicas below which a chunk puts its files at risk. Zero is [DefaultMinReplicas].
+	MinReplicas int
+	// Repair and Publisher are as in [CheckOptions].
+	Repair    bool
+	Publisher *Publisher
+	// OnProgress, if set, is called after each change of the check, which it may read. Its error ends the check.
+	OnProgress func() error
+}
+
+// CheckCatalog runs [Client.Check] on every entry that check does not cover yet, and adds the results to it.
+func (c *Client) CheckCatalog(ctx context.Context, check *CatalogCheck, options CatalogCheckOptions) error {
+	if check.IsComplete {
+		return nil
+	}
+	k := &catalogChecker{client: c, options: options, check: check}
+	query := wire.CatalogQuery{First: check.Position, Last: math.MaxUint64, CatalogFilter: options.Filter}
+	return c.getCatalog().VisitPages(ctx, catalog.PageRequest{CatalogQuery: query}, func(page catalog.Page) error { return k.checkPage(ctx, page) })
+}
+
+type catalogChecker struct {
+	client  *Client
+	options CatalogCheckOptions
+	mutex   sync.Mutex // Guards check.
+	check   *CatalogCheck
+}
+
+func (k *catalogChecker) updateCheck(update func()) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	update()
+	if k.options.OnProgress == nil {
+		return nil
+	}
+	return k.options.OnProgress()
+}
+
+func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentEntryChecks)
+	for _, entry := range slices.DeleteFunc(page.Entries, func(entry CatalogEntry) bool { return slices.Contains(k.check.Checked, entry) }) {
+		group.Go(func() error {
+			result, err := k.checkEntry(ctx, entry)
+			if err != nil {
+				return err
+			}
+			return k.updateCheck(func() { k.check.addEntry(result) })
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return k.updateCheck(func() {
+		k.check.UnavailableEntryCount += page.UnavailableCount
+		k.check.Checked = slices.DeleteFunc(k.check.Checked, func(entry CatalogEntry) bool { return !page.CanRecur(entry) })
+		k.check.IsComplete = page.Last == math.MaxUint64
+		k.check.Position = max(page.Last, page.Last+1)
+	})
+}
+
+// entryCheck is the result for one entry.
+type entryCheck struct {
+	CheckResult
+	entry       CatalogEntry
+	isBlocked   bool
+	chunkCounts [ReplicaCount + 1]int
+	filesAtRisk map[string]FileAtRisk
+}
+
+func (e *entryCheck) addRisk(path string, liveReplicas int, isUnreadable bool) {
+	file, isListed := e.filesAtRisk[path]
+	if isListed {
+		liveReplicas = min(liveReplicas, file.LiveReplicas)
+	}
+	e.filesAtRisk[path] = FileAtRisk{CatalogEntry: e.entry, Path: path, LiveReplicas: liveReplicas, IsUnreadable: isUnreadable || file.IsUnreadable}
+}
+
+func (c *CatalogCheck) addEntry(result *entryCheck) {
+	c.Checked = append(c.Checked, result.entry)
+	c.EntryCount++
+	if result.isBlocked {
+		c.BlockedEntryCount++
+	}
+	c.FileCount += result.FileCount
+	c.RepairedCount += result.RepairedCount
+	for liveReplicas, count := range result.chunkCounts {
+		c.ChunkCounts[liveReplicas] += count
+	}
+	for _, path := range slices.Sorted(maps.Keys(result.filesAtRisk)) {
+		c.AtRiskCount++
+		if result.filesAtRisk[path].IsUnreadable {
+			c.UnreadableCount++
+		}
+		if len(c.FilesAtRisk) < MaxListedFilesAtRisk {
+			c.FilesAtRisk = append(c.FilesAtRisk, result.filesAtRisk[path])
+		}
+	}
+}
+
+func (k *catalogChecker) checkEntry(ctx context.Context, entry CatalogEntry) (result *entryCheck, err error) {
+	result = &entryCheck{entry: entry, filesAtRisk: make(map[string]FileAtRisk)}
+	weakChunks := make(map[ChunkKey]int)
+	result.CheckResult, err = k.client.Check(ctx, entry.CID, CheckOptions{
+		Repair: k.options.Repair, Publisher: k.options.Publisher,
+		OnChunk: func(health ChunkHealth) {
+			result.chunkCounts[min(health.LiveReplicas, ReplicaCount)]++
+			if health.LiveReplicas < cmp.Or(k.options.MinReplicas, DefaultMinReplicas) {
+				weakChunks[health.Key] = health.LiveReplicas
+			}
+		},
+		OnFile: func(health FileHealth) {
+			if health.Margin < 0 {
+				result.addRisk(health.Path, 0, true)
+			}
+		},
+	})
+	if err == nil && len(weakChunks) > 0 {
+		err = k.findWeakFiles(ctx, result, weakChunks)
+	}
+	switch {
+	case errors.Is(err, ErrBlocked):
+		result.isBlocked = true
+		return result, nil
+	case errors.Is(err, ErrTimeout) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidManifest):
+		result.addRisk("", 0, true)
+		// This fails too if it is the client that is cut off.
+		_, err = k.client.backend.CheckChunk(ctx, entry.CID.Key)
+	}
+	return result, err
+}
+
+// findWeakFiles attributes the chunks that are in no file, which are manifests, to the entry itself.
+func (k *catalogChecker) findWeakFiles(ctx context.Context, result *entryCheck, weakChunks map[ChunkKey]int) error {
+	root, err := k.client.resolver.Stat(ctx, result.entry.CID, "")
+	if err != nil {
+		return err
+	}
+	manifests := maps.Clone(weakChunks)
+	for part, err := range k.client.resolver.WalkRanges(ctx, root) {
+		if err != nil {
+			return err
+		}
+		if liveReplicas, isWeak := weakChunks[part.Key]; isWeak {
+			result.addRisk(part.Path, liveReplicas, false)
+			delete(manifests, part.Key)
+		}
+	}
+	for _, liveReplicas := range manifests {
+		result.addRisk("", liveReplicas, false)
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package lumen
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/control"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/takedown"
+)
+
+// The methods of the control socket for the catalog and for takedowns.
+const (
+	methodCatalogPage  = "catalog_page"
+	methodCatalogMarks = "catalog_marks"
+	methodCatalogWrite = "catalog_write"
+	methodBlocked      = "blocked"
+	methodTakedowns    = "takedowns"
+)
+
+// remoteBlocklistTTL is how long a client uses the blocked ranges of a node in another process.
+const remoteBlocklistTTL = time.Second
+
+// catalogBackend is the part of backend for the catalog and for takedowns.
+type catalogBackend interface {
+	catalog.Backend
+	files.BlocklistSource
+	PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error)
+}
+
+type takedownArguments struct {
+	Subject    takedown.Hash
+	Statements []takedown.Signed
+}
+
+// blocklistUpdate has Blocked only if Digest differs from the caller's.
+type blocklistUpdate struct {
+	Digest  uint64
+	Blocked []takedown.Ranges
+}
+
+func (n *Node) addCatalogHandlers(handlers map[string]control.Handler) map[string]control.Handler {
+	maps.Copy(handlers, map[string]control.Handler{
+		methodCatalogPage: control.NewHandler(func(ctx context.Context, request catalog.PageRequest, _ []byte) (catalog.Page, error) {
+			return n.node.FetchCatalogPage(ctx, request)
+		}),
+		methodCatalogMarks: control.NewHandler(func(ctx context.Context, pair catalog.MarkPair, _ []byte) (bool, error) {
+			return n.node.FindCatalogMarks(ctx, pair)
+		}),
+		methodCatalogWrite: control.NewHandler(func(ctx context.Context, write catalog.Write, _ []byte) (any, error) {
+			return nil, n.node.WriteCatalog(ctx, write)
+		}),
+		methodTakedowns: control.NewHandler(func(ctx context.Context, arguments takedownArguments, _ []byte) (takedown.Active, error) {
+			return n.node.PublishTakedowns(ctx, arguments.Subject, arguments.Statements)
+		}),
+		methodBlocked: control.NewHandler(func(ctx context.Context, digest uint64, _ []byte) (update blocklistUpdate, err error) {
+			update.Digest = n.node.GetTakedownDigest()
+			if update.Digest != digest {
+				update.Blocked, err = n.node.GetBlocked(ctx)
+			}
+			return update, err
+		}),
+	})
+	return handlers
+}
+
+func (b remoteBackend) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+	return callNode[catalog.Page](ctx, b.Client, methodCatalogPage, request, nil)
+}
+
+func (b remoteBackend) FindCatalogMarks(ctx context.Context, pair catalog.MarkPair) (bool, error) {
+	return callNode[bool](ctx, b.Client, methodCatalogMarks, pair, nil)
+}
+
+func (b remoteBackend) WriteCatalog(ctx context.Context, write catalog.Write) error {
+	return b.Call(ctx, methodCatalogWrite, write, nil, new(any))
+}
+
+func (b remoteBackend) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {
+	return callNode[takedown.Active](ctx, b.Client, methodTakedowns, takedownArguments{Subject: subject, Statements: statements}, nil)
+}
+
+// remoteBlocklist is a copy of the blocked ranges of a node in another process.
+type remoteBlocklist struct {
+	mutex      sync.Mutex
+	current    blocklistUpdate
+	expiryTime time.Time
+}
+
+func (b remoteBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
+	list := b.blocklist
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	if time.Now().Before(list.expiryTime) {
+		return list.current.Blocked, nil
+	}
+	update, err := callNode[blocklistUpdate](ctx, b.Client, methodBlocked, list.current.Digest, nil)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	// A node of the first release has no takedowns, and one that has stopped fails every fetch.
+	if err == nil && update.Digest != list.current.Digest {
+		list.current = update
+	}
+	list.expiryTime = time.Now().Add(remoteBlocklistTTL)
+	return list.current.Blocked, nil
+}

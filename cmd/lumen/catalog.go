@@ -1,0 +1,186 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/lumen-archive/lumen"
+)
+
+// catalogCommands are a part of commandLine.
+type catalogCommands struct {
+	Catalog  catalogCommand  `cmd:"" group:"Catalog" help:"List, search, add to and check the catalog of uploads."`
+	Resolve  resolveCommand  `cmd:"" group:"Catalog" help:"Print the CID of a name's latest edition."`
+	Takedown takedownCommand `cmd:"" group:"Catalog" help:"Stop the network from serving a file or directory, or undo that."`
+}
+
+type catalogCommand struct {
+	List  catalogListCommand  `cmd:"" default:"withargs" aliases:"search,ls" help:"List or search the entries. This is the default."`
+	Add   catalogAddCommand   `cmd:"" help:"Record a CID that is already saved, or give it a name."`
+	Usage catalogUsageCommand `cmd:"" help:"Sum the entries and their sizes by publisher."`
+	Check catalogCheckCommand `cmd:"" help:"Check every entry, and name the files at risk. An interrupted check resumes."`
+}
+
+// catalogFilterFlags leave out --name, which configures the commands that publish.
+type catalogFilterFlags struct {
+	Words []string `arg:"" optional:"" name:"word" help:"Only entries that have each word in their PUBLISHER/NAME, or as their CID."`
+	From  string   `placeholder:"PUBLISHER[/NAME]" help:"Only the entries of this publisher, or the editions of this name."`
+}
+
+func (f catalogFilterFlags) getFilter() lumen.CatalogFilter {
+	publisher, name, _ := strings.Cut(f.From, "/")
+	return lumen.CatalogFilter{Publisher: publisher, Name: name, Search: strings.Join(f.Words, " ")}
+}
+
+type catalogListCommand struct {
+	catalogFilterFlags
+	fetchFlags
+}
+
+func (cmd *catalogListCommand) Run(ctx context.Context, c *console) error {
+	client, err := cmd.openClient(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	entries := client.ListCatalog(ctx, cmd.getFilter())
+	if !c.isJSON {
+		return printEntryTable(c, entries)
+	}
+	list, err := c.startList(struct{}{}, "entries")
+	if err != nil {
+		return err
+	}
+	for entry, err := range entries {
+		if err == nil {
+			err = list.add(entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return c.printJSON(struct{}{})
+}
+
+func printEntryTable(c *console, entries iter.Seq2[lumen.CatalogEntry, error]) error {
+	const rowFormat = "%-59s %10s %7s  %s"
+	output := bufio.NewWriter(c.stdout)
+	entryCount := 0
+	for entry, err := range entries {
+		if err == nil && entryCount == 0 {
+			c.printNote(rowFormat, "CID", "SIZE", "EDITION", "PUBLISHER/NAME")
+		}
+		edition := "-"
+		if entry.Edition > 0 {
+			edition = strconv.FormatUint(entry.Edition, 10)
+		}
+		if err == nil {
+			_, err = fmt.Fprintf(output, rowFormat+"\n", entry.CID, formatSize(entry.Size), edition, describeEntryName(entry))
+		}
+		if err != nil {
+			return cmp.Or(output.Flush(), err)
+		}
+		entryCount++
+	}
+	if entryCount == 0 {
+		c.printNote("No entries.")
+	}
+	return output.Flush()
+}
+
+func describeEntryName(entry lumen.CatalogEntry) string {
+	text := cmp.Or(entry.Publisher, "(anonymous)")
+	if entry.Name != "" {
+		text += "/" + entry.Name
+	}
+	if entry.IsRevoked {
+		text += " (revoked key)"
+	}
+	return text
+}
+
+func describeEntry(entry lumen.CatalogEntry) string {
+	if entry.Name == "" {
+		return fmt.Sprintf("%s, by %s", entry.CID, describeEntryName(entry))
+	}
+	return fmt.Sprintf("%s, edition %d of %s", entry.CID, entry.Edition, describeEntryName(entry))
+}
+
+type catalogAddCommand struct {
+	Content contentPath `arg:"" name:"cid" help:"CID, or PUBLISHER/NAME."`
+	Name    string      `placeholder:"NAME" help:"Make it the latest edition of this name."`
+	publisherKeyFlag
+	fetchFlags
+}
+
+func (cmd *catalogAddCommand) Run(ctx context.Context, c *console) error {
+	if cmd.Content.path != "" {
+		return newUsageError("the catalog records whole CIDs, but the argument has the path %q", cmd.Content.path)
+	}
+	publisher, err := cmd.loadPublisher()
+	if err != nil {
+		return err
+	}
+	client, _, err := cmd.connect(ctx, c, max(cmd.Timeout, 0), minPeersForLocalUpload)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err := cmd.Content.resolveName(ctx, client); err != nil {
+		return err
+	}
+	entry, err := client.AddToCatalog(ctx, cmd.Content.cid, cmd.Name, publisher)
+	if err != nil {
+		return err
+	}
+	return c.printResult(entry, "Recorded %s\n", describeEntry(entry))
+}
+
+type resolveCommand struct {
+	Content contentPath `arg:"" name:"name" help:"PUBLISHER/NAME."`
+	fetchFlags
+}
+
+func (cmd *resolveCommand) Run(ctx context.Context, c *console) error {
+	if cmd.Content.name == "" || cmd.Content.path != "" {
+		return newUsageError("expected PUBLISHER/NAME, without a path (`lumen catalog` lists the names)")
+	}
+	client, err := cmd.openClient(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	entry, err := client.ResolveName(ctx, cmd.Content.publisher, cmd.Content.name)
+	if err != nil {
+		return err
+	}
+	return c.printResult(entry, "%s\n", entry.CID)
+}
+
+// resolveName sets the CID of an argument that has a name.
+func (p *contentPath) resolveName(ctx context.Context, client *lumen.Client) error {
+	if p.name == "" {
+		return nil
+	}
+	entry, err := client.ResolveName(ctx, p.publisher, p.name)
+	p.cid = entry.CID
+	return err
+}
+
+// openContent is openClient, and also resolves the name of content.
+func (f fetchFlags) openContent(ctx context.Context, c *console, content *contentPath) (*lumen.Client, error) {
+	client, err := f.openClient(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	if err := content.resolveName(ctx, client); err != nil {
+		_ = client.Close() // err is the cause to report.
+		return nil, err
+	}
+	return client, nil
+}

@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// maxCachedEntries takes about 12 MB. With 5 million entries on 20,000 nodes, a table indexes 7,000.
+	maxCachedEntries = 1 << 14
+	maxFetchCount    = 256
+	fetchTimeout     = 5 * time.Second
+)
+
+// entryCache has the chunks that may be entries. They are immutable, so it is never stale.
+type entryCache struct {
+	verifier   verifier
+	startFetch func(context.Context, download.Request) <-chan download.Result
+	fetches    *semaphore.Weighted
+
+	mutex sync.Mutex
+	loads *simplelru.LRU[chunk.Key, *entryLoad]
+}
+
+// entryLoad is a fetch and, once done is closed, its result.
+type entryLoad struct {
+	startTime time.Time
+	done      chan struct{}
+	// statement is nil if the chunk is no entry, or if hasFailed.
+	statement *statement
+	hasFailed bool
+}
+
+func newEntryCache(v verifier, startFetch func(context.Context, download.Request) <-chan download.Result) *entryCache {
+	loads, _ := simplelru.NewLRU[chunk.Key, *entryLoad](maxCachedEntries, nil) // The size is positive.
+	return &entryCache{verifier: v, startFetch: startFetch, fetches: semaphore.NewWeighted(maxFetchCount), loads: loads}
+}
+
+func (c *entryCache) findLoad(key chunk.Key) *entryLoad {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	load, _ := c.loads.Get(key)
+	return load
+}
+
+// isKnownMismatch reports whether key is cached, and is no entry that matches filter.
+func (c *entryCache) isKnownMismatch(key chunk.Key, filter wire.CatalogFilter) bool {
+	load := c.findLoad(key)
+	return load != nil && load.hasSucceeded() && (load.statement == nil || !load.statement.matches(filter))
+}
+
+// startLoad returns the cached load of key, or starts one that outlives ctx. It returns nil if ctx ends first.
+func (c *entryCache) startLoad(ctx context.Context, key chunk.Key, size int) *entryLoad {
+	if load := c.findLoad(key); load != nil {
+		return load
+	}
+	if err := c.fetches.Acquire(ctx, 1); err != nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	load, isStarted := c.loads.Get(key)
+	if isStarted {
+		c.fetches.Release(1)
+		return load
+	}
+	load = &entryLoad{startTime: time.Now(), done: make(chan struct{})}
+	c.loads.Add(key, load)
+	go c.runLoad(context.WithoutCancel(ctx), load, download.Request{Key: key, Size: size, Stream: rand.Uint64() | 1, Timeout: fetchTimeout})
+	return load
+}
+
+// runLoad ends with the node, which fails every fetch.
+func (c *entryCache) runLoad(ctx context.Context, load *entryLoad, request download.Request) {
+	defer c.fetches.Release(1)
+	defer close(load.done)
+	result := <-c.startFetch(ctx, request)
+	if result.Err != nil {
+		load.hasFailed = !errors.Is(result.Err, download.ErrWrongSize) && !errors.Is(result.Err, download.ErrNotFound)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.loads.Remove(request.Key)
+		return
+	}
+	if decoded, err := c.verifier.decodeChunk(request.Key, result.Data); err == nil {
+		load.statement = &decoded
+	}
+}
+
+func (l *entryLoad) hasSucceeded() bool {
+	select {
+	case <-l.done:
+		return !l.hasFailed
+	default:
+		return false
+	}
+}
+
+// waitForResult reports whether the load has succeeded by the end of ctx, or maxAge after its start.
+func (l *entryLoad) waitForResult(ctx context.Context, maxAge time.Duration) bool {
+	if l.hasSucceeded() {
+		return true
+	}
+	select {
+	case <-l.done:
+		return !l.hasFailed
+	case <-time.After(time.Until(l.startTime.Add(maxAge))):
+	case <-ctx.Done():
+	}
+	return false
+}

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 4 * time.Second
+
+// Backend is a node, in this process or in another. It never sees a publisher's private key.
+type Backend interface {
+	FetchCatalogPage(context.Context, PageRequest) (Page, error)
+	FindCatalogMarks(context.Context, MarkPair) (isMarked bool, err error)
+	WriteCatalog(context.Context, Write) error
+}
+
+// Write is an entry's Chunk, if any, and the Marks to write once that has its receipts.
+type Write struct {
+	Chunk         []byte
+	Authorization identity.Authorization
+	Marks         []wire.SavedKey
+}
+
+// Client reads and writes the catalog. It is safe for concurrent use.
+type Client struct {
+	Backend Backend
+	Network identity.NetworkID
+	// Timeout limits a resolution, and each page of a listing. Zero selects download.DefaultTimeout.
+	Timeout time.Duration
+}
+
+// retryUntilTimeout repeats attempt while its error wraps download.ErrTimeout.
+func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, attempt func(context.Context) (Result, error)) (Result, error) {
+	timeout = cmp.Or(timeout, download.DefaultTimeout)
+	lastErr := fmt.Errorf("%w: the catalog's nodes did not answer within %v", download.ErrTimeout, timeout)
+	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		result, err := attempt(attemptCtx)
+		if errors.Is(err, download.ErrTimeout) {
+			lastErr = err
+		} else if err == nil || attemptCtx.Err() == nil {
+			return result, err
+		}
+		if !rpc.Sleep(attemptCtx, delay) {
+			return result, cmp.Or(context.Cause(ctx), lastErr)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// shardBits are the leading bits of a key that select its voters.
+const shardBits = 4
+
+// MarkPair is two keys whose marks together state one fact. A single mark has 44 bits, so among 60
+// million chunks it would be present by chance for one name in 300,000.
+type MarkPair [2]chunk.Key
+
+// deriveMarks returns keys in the shard of the entry's chunk, so that one write stores all their marks.
+func (e Entry) deriveMarks(purpose string, fact []byte) (pair MarkPair) {
+	const lowBits = 0xff >> shardBits
+	for index := range pair {
+		pair[index] = identity.DeriveStatementKey(purpose, append([]byte{byte(index)}, fact...))
+		pair[index][0] = e.getAddress()[0]&^lowBits | pair[index][0]&lowBits
+	}
+	return pair
+}
+
+// getEditionMarks state that some entry has e's name and the given edition.
+func (e Entry) getEditionMarks(edition uint64) MarkPair {
+	return e.deriveMarks("catalog-edition/1", append(binary.BigEndian.AppendUint64(nil, edition), FoldName(e.Publisher, e.Name)...))
+}
+
+// getAcceptanceMarks state that e was written before its key was revoked, since voters refuse a revoked key.
+func (e Entry) getAcceptanceMarks() MarkPair {
+	return e.deriveMarks("catalog-acceptance/1", append(e.encodePayload(), e.PublicKey...))
+}
+
+func (e Entry) listMarks() []chunk.Key {
+	if e.Name == "" {
+		return nil
+	}
+	edition, acceptance := e.getEditionMarks(e.Edition), e.getAcceptanceMarks()
+	return slices.Concat(edition[:], acceptance[:])
+}
+
+// FindMarks returns false, without an error, only if no write of pair had completed when it was called.
+func (s *Service) FindMarks(ctx context.Context, pair MarkPair) (isMarked bool, err error) {
+	var isFound [len(pair)]bool
+	group, ctx := errgroup.WithContext(ctx)
+	for index, key := range pair {
+		group.Go(func() (err error) {
+			isFound[index], err = s.Voters.FindDerivedMark(ctx, key)
+			return err
+		})
+	}
+	err = group.Wait()
+	return !slices.Contains(isFound[:], false), err
+}
+
+// WriteMarks returns once no reader can get a denial of any of keys.
+func (s *Service) WriteMarks(ctx context.Context, keys []wire.SavedKey) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, saved := range keys {
+		group.Go(func() error { return s.Voters.WriteMark(ctx, saved.Key, saved.Authorization) })
+	}
+	return group.Wait()
+}
+
+// ListMarkPositions returns the positions within r of the marks of the entries that this node stores.
+// A network repair restores marks from them.
+func (s *Service) ListMarkPositions(r keyspace.Range) (positions []uint64) {
+	const batchLength = 4096
+	shards := keyspace.Range{First: keyspace.NewPrefix(r.First, shardBits).First, Last: keyspace.NewPrefix(r.Last, shardBits).Last}
+	for first := chunk.Key(shards.GetFirstKey()); ; {
+		keys := s.Store.ListKeys(first, batchLength+1)
+		for _, key := range keys[:min(len(keys), batchLength)] {
+			if keyspace.GetPosition(key) > shards.Last {
+				return positions
+			}
+			for _, mark := range s.listStoredMarks(key) {
+				if position := keyspace.GetPosition(mark); (keyspace.Set{r}).Contains(position) {
+					positions = append(positions, position)
+				}
+			}
+		}
+		if len(keys) <= batchLength {
+			return positions
+		}
+		first = keys[batchLength]
+	}
+}
+
+// listStoredMarks returns nothing for a damaged replica, whose marks the other holders supply.
+func (s *Service) listStoredMarks(key chunk.Key) []chunk.Key {
+	if size, _ := s.Store.GetSize(key); !IsEntrySize(size) {
+		return nil
+	}
+	data, _ := s.Store.ReadBlocks(key, 0, 1, nil)
+	stored, err := s.verifier.decodeChunk(key, data)
+	if err != nil {
+		return nil
+	}
+	return stored.listMarks()
+}

@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+// MaxNameSize is the longest NAME, in bytes.
+const MaxNameSize = 255
+
+// ErrInvalidName reports a malformed NAME or PUBLISHER/NAME.
+var ErrInvalidName = errors.New("invalid name")
+
+// cidPattern matches text that was meant as a CID, so that a damaged one is not taken for a publisher.
+var cidPattern = regexp.MustCompile(`^((?i:baf[ky]r4i.*|baf[a-z0-9]{20,})|Qm[A-Za-z0-9]{44})$`)
+
+// Reference is CID[/PATH] or PUBLISHER/NAME[/PATH]. Name is empty in the first form, and CID in the second.
+type Reference struct {
+	CID                   manifest.CID
+	Publisher, Name, Path string
+}
+
+// ParseReference returns an error that wraps manifest.ErrInvalidCID or ErrInvalidName.
+func ParseReference(text string) (Reference, error) {
+	first, rest, _ := strings.Cut(text, "/")
+	first = strings.TrimSpace(first)
+	cid, err := manifest.ParseCID(first)
+	if err == nil || rest == "" || cidPattern.MatchString(first) {
+		return Reference{CID: cid, Path: rest}, err
+	}
+	name, path, _ := strings.Cut(rest, "/")
+	name = strings.TrimSpace(name)
+	return Reference{Publisher: first, Name: name, Path: path}, CheckName(first, name)
+}
+
+// CheckName returns an error that wraps ErrInvalidName unless PUBLISHER/NAME is well-formed.
+func CheckName(publisher, name string) error {
+	if err := checkSegment("PUBLISHER", publisher, identity.MaxPublisherNameSize); err != nil {
+		return err
+	}
+	return checkSegment("NAME", name, MaxNameSize)
+}
+
+func checkSegment(label, segment string, maxSize int) error {
+	isForbidden := func(r rune) bool { return r == '/' || !unicode.IsPrint(r) }
+	isRelative := segment == "." || segment == ".."
+	if strings.TrimSpace(segment) == "" || len(segment) > maxSize {
+		return fmt.Errorf("%w: %s %.300q has %d bytes, expected 1 to %d that are not all spaces", ErrInvalidName, label, segment, len(segment), maxSize)
+	}
+	if isRelative || !utf8.ValidString(segment) || strings.ContainsFunc(segment, isForbidden) {
+		return fmt.Errorf("%w: %s %q must be printable UTF-8 without a slash, and neither . nor ..", ErrInvalidName, label, segment)
+	}
+	return nil
+}
+
+func foldCase(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
+
+// FoldName returns the form of PUBLISHER/NAME that is equal for all spellings of it.
+func FoldName(publisher, name string) string { return foldCase(publisher) + "/" + foldCase(name) }

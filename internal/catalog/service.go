@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/voter"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// Config holds the parameters of NewService.
+type Config struct {
+	Network    *identity.Network
+	Endpoint   *rpc.Endpoint
+	Finder     *lookup.Finder
+	Voters     *voter.Service
+	Authorizer *identity.Authorizer
+	StartFetch func(context.Context, download.Request) <-chan download.Result
+	// MergeRevocations adds a peer's revocations to Authorizer, and reports whether the peer answered.
+	MergeRevocations func(context.Context, wire.Contact) bool
+	// A client leaves the other fields nil.
+	Store             *store.Store
+	Table             *provider.Table
+	GetCompleteRegion func() keyspace.Set
+}
+
+// Service is a node's part of the catalog. It has no stored state and no background work.
+type Service struct {
+	Config
+	verifier verifier
+	cache    *entryCache
+	gate     *rpc.Gate
+}
+
+// NewService registers the handler of a storage node.
+func NewService(config Config) *Service {
+	s := &Service{Config: config, verifier: newVerifier(config.Network)}
+	s.cache = newEntryCache(s.verifier, config.StartFetch)
+	if config.Table != nil {
+		s.gate = rpc.NewGate(maxQueryCount, maxCallerQueryCount)
+		rpc.Handle(config.Endpoint, s.handleQuery)
+	}
+	return s
+}

@@ -1,0 +1,137 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"path"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/takedown"
+)
+
+// BlocklistSource is a Fetcher whose readers refuse blocked bytes, whether those would come from a
+// holder, the cache, parity or an older copy.
+type BlocklistSource interface {
+	// GetBlocked returns sets of blocked bytes. It waits only just after the node's start.
+	GetBlocked(context.Context) ([]takedown.Ranges, error)
+}
+
+func (r *Resolver) getBlocked(ctx context.Context) ([]takedown.Ranges, error) {
+	if source, hasBlocklist := r.fetcher.(BlocklistSource); hasBlocklist {
+		return source.GetBlocked(ctx)
+	}
+	return nil, nil
+}
+
+// checkBlocklist returns takedown.ErrBlocked if isBlocked is true for any set.
+func (r *Resolver) checkBlocklist(ctx context.Context, isBlocked func(takedown.Ranges) bool, root manifest.CID, itemPath string) error {
+	blocked, err := r.getBlocked(ctx)
+	if slices.ContainsFunc(blocked, isBlocked) {
+		return fmt.Errorf("%w: %s has been taken down", takedown.ErrBlocked, QuoteName(path.Join(root.String(), itemPath)))
+	}
+	return err
+}
+
+func (e extent) overlaps(blocked takedown.Ranges) bool {
+	if e.link.Size == download.UnknownSize {
+		e.length = chunk.MaxSize
+	}
+	return blocked.Overlaps(e.link.CID.Key, e.offset, e.offset+e.length)
+}
+
+// isWithheld is for an extent of whole blocks, which may share one with a blocked file.
+func (e extent) isWithheld(blocked takedown.Ranges) bool {
+	if e.link.Size == download.UnknownSize {
+		return e.overlaps(blocked)
+	}
+	return blocked.CoversBlock(e.link.CID.Key, e.offset, e.offset+e.length)
+}
+
+// loadAllowedRoot starts the fetch before the check, so that a new client waits for both at once.
+func (r *Resolver) loadAllowedRoot(ctx context.Context, root manifest.CID) (segmentContent, error) {
+	whole := newWholeExtent(manifest.Link{CID: root, Size: download.UnknownSize})
+	if _, isLoaded := r.memory.findLoaded(whole.link); isLoaded || ctx.Err() != nil {
+		if err := r.checkBlocklist(ctx, whole.overlaps, root, ""); err != nil {
+			return segmentContent{}, err
+		}
+		return r.load(ctx, whole.link, root)
+	}
+	s := r.pinWhole(ctx, whole.link, root)
+	if err := r.checkBlocklist(ctx, whole.overlaps, root, ""); err != nil {
+		r.memory.unpin(s)
+		return segmentContent{}, err
+	}
+	if err := r.waitAndUnpin(ctx, s); err != nil {
+		return segmentContent{}, err
+	}
+	return s.segmentContent, nil
+}
+
+// findAllowedExtent is findExtent for bytes that will reach the caller.
+func (r *Resolver) findAllowedExtent(ctx context.Context, file Item, offset int64) (extent, error) {
+	e, err := r.findExtent(ctx, file, offset)
+	if err != nil {
+		return extent{}, err
+	}
+	return e, r.checkBlocklist(ctx, e.overlaps, file.Root.CID, file.Path())
+}
+
+// canJoin reports whether one request can cover two extents, with the bytes between them.
+func (r *Resolver) canJoin(ctx context.Context, a, b extent) bool {
+	joined := extent{link: a.link, offset: min(a.offset, b.offset)}
+	joined.length = max(a.offset+a.length, b.offset+b.length) - joined.offset
+	return a.link == b.link && r.checkBlocklist(ctx, joined.overlaps, a.link.CID, "") == nil
+}
+
+// CheckAllowed returns takedown.ErrBlocked if any byte of file is blocked. It fetches the file's
+// manifests only in a network that has takedowns.
+func (r *Resolver) CheckAllowed(ctx context.Context, file Item) error {
+	if blocked, err := r.getBlocked(ctx); len(blocked) == 0 {
+		return err
+	}
+	for offset := int64(0); offset < file.Content.Size; {
+		e, err := r.findAllowedExtent(ctx, file, offset)
+		if err != nil {
+			return err
+		}
+		offset += int64(e.length)
+	}
+	return nil
+}
+
+// FileRange is the part of a file that is the bytes [Start, End) of one chunk.
+type FileRange struct {
+	Path       string
+	IsFirst    bool
+	Key        chunk.Key
+	Start, End int
+}
+
+// WalkRanges yields the ranges of top, or of each file below it, blocked or not. It fetches only
+// manifests. An error is the last element.
+func (r *Resolver) WalkRanges(ctx context.Context, top Item) iter.Seq2[FileRange, error] {
+	items := func(yield func(Item, error) bool) { yield(top, nil) }
+	if top.IsDirectory() {
+		items = r.walk(ctx, top, true)
+	}
+	return func(yield func(FileRange, error) bool) {
+		for file, err := range items {
+			if err != nil {
+				yield(FileRange{}, err)
+				return
+			}
+			for offset := int64(0); offset < file.Content.Size; {
+				e, err := r.findExtent(ctx, file, offset)
+				next := FileRange{Path: file.Path(), IsFirst: offset == 0, Key: e.link.CID.Key, Start: e.offset, End: e.offset + e.length}
+				if !yield(next, err) || err != nil {
+					return
+				}
+				offset += int64(e.length)
+			}
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	maxCatalogRows = 200
+	// The front page also has the form for CIDs, so without a search it waits only briefly.
+	frontPageTimeout, searchTimeout = 3 * time.Second, 30 * time.Second
+	// maxCatalogListings bounds the listings in progress. Each one queries nodes all over the network.
+	maxCatalogListings = 4
+)
+
+// Catalog is implemented by catalog.Client.
+type Catalog interface {
+	Resolve(ctx context.Context, publisher, name string) (catalog.Entry, error)
+	List(context.Context, wire.CatalogFilter) iter.Seq2[catalog.Entry, error]
+}
+
+type homePage struct {
+	Form    form
+	Catalog *catalogSection
+}
+
+type catalogSection struct {
+	Search string
+	Rows   []catalogRow
+	// IsTruncated means that more entries match, and IsIncomplete that more may.
+	IsTruncated, IsIncomplete bool
+}
+
+type catalogRow struct {
+	catalog.Entry
+	// NameURL is empty for an entry without a name.
+	NameURL, SizeText string
+}
+
+func (g *gateway) serveCatalog(w *response, r *http.Request) error {
+	page := homePage{Form: g.buildForm(r)}
+	if g.catalog != nil {
+		filter := wire.CatalogFilter{Search: strings.TrimSpace(r.URL.Query().Get("q"))}
+		if err := catalog.CheckFilter(filter); err != nil {
+			return err
+		}
+		page.Catalog = g.listCatalog(r.Context(), filter)
+		w.Header().Set("Cache-Control", "no-cache")
+	}
+	return sendPage(w, r, "home", page)
+}
+
+func (g *gateway) listCatalog(ctx context.Context, filter wire.CatalogFilter) *catalogSection {
+	section, timeout := &catalogSection{Search: filter.Search}, searchTimeout
+	if filter.Search == "" {
+		timeout = frontPageTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if g.catalogListings.Acquire(ctx, 1) != nil {
+		section.IsIncomplete = true
+		return section
+	}
+	defer g.catalogListings.Release(1)
+	for entry, err := range g.catalog.List(ctx, filter) {
+		section.IsIncomplete = err != nil
+		section.IsTruncated = err == nil && len(section.Rows) == maxCatalogRows
+		if section.IsIncomplete || section.IsTruncated {
+			break
+		}
+		row := catalogRow{Entry: entry, SizeText: humanize.IBytes(uint64(entry.Size))}
+		if entry.Name != "" {
+			row.NameURL = string(pathView) + "/" + url.PathEscape(entry.Publisher) + "/" + url.PathEscape(entry.Name)
+		}
+		section.Rows = append(section.Rows, row)
+	}
+	slices.SortFunc(section.Rows, func(a, b catalogRow) int { return catalog.Compare(a.Entry, b.Entry) })
+	return section
+}

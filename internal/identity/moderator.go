@@ -1,0 +1,62 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+const moderatorPurpose = "moderator/1"
+
+// Moderation is a moderator's signature: an Authorization, and the root key's signature of its public key.
+type Moderation []byte
+
+// IssueModerator is IssuePublisher for a key that may also sign takedowns.
+func IssueModerator(network *Network, root KeyPair, name string) (*Publisher, error) {
+	moderator, err := IssuePublisher(network, root, name)
+	if err != nil {
+		return nil, err
+	}
+	public := moderator.Public()
+	signature := root.sign(moderatorPurpose, network.ID, public[:])
+	moderator.moderatorCertificate = signature[:]
+	return moderator, nil
+}
+
+// Moderate signs key. The result is valid only if p is a moderator.
+func (p *Publisher) Moderate(network NetworkID, key chunk.Key) Moderation {
+	if p == nil || len(p.moderatorCertificate) == 0 {
+		return nil
+	}
+	return slices.Concat(Moderation(p.Authorize(network, key)), p.moderatorCertificate)
+}
+
+// VerifyModeration is Verify for a moderator's signature, and returns the moderator's key.
+func (a *Authorizer) VerifyModeration(key chunk.Key, moderation Moderation) (PublicKey, error) {
+	if len(moderation) < ed25519.SignatureSize {
+		return PublicKey{}, fmt.Errorf("%w: the key is no moderator's; `lumen publisher issue --moderator` creates one", ErrUnauthorized)
+	}
+	authorization, signature := splitSignature(moderation)
+	moderator := Authorization(authorization).GetPublisher()
+	if !a.network.RootKey.verify(moderatorPurpose, a.network.ID, moderator[:], signature) {
+		return PublicKey{}, fmt.Errorf("%w: this network's root key has not certified %s as a moderator", ErrUnauthorized, moderator)
+	}
+	return moderator, a.Verify(key, authorization)
+}
+
+func parseModeratorCertificate(keyFileText []byte) ([]byte, error) {
+	var file keyFile
+	if err := decodeTOML(keyFileText, &file); err != nil || file.Moderator == "" {
+		return nil, err
+	}
+	return decodeHex("moderator", file.Moderator)
+}
+
+func (p *Publisher) formatModeratorCertificate() string {
+	if len(p.moderatorCertificate) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("moderator = \"%x\"\n", p.moderatorCertificate)
+}

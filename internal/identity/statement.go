@@ -1,0 +1,30 @@
+package identity
+
+import (
+	"crypto/ed25519"
+
+	"lukechampine.com/blake3"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// DeriveStatementKey returns the key that a publisher authorizes in order to sign statement. BLAKE3's
+// key derivation mode keeps it apart from every chunk's key, so no upload signs a statement.
+func DeriveStatementKey(purpose string, statement []byte) (key chunk.Key) {
+	blake3.DeriveKey(key[:], "lumen/"+purpose, statement)
+	return key
+}
+
+// NewCertificateVerifier returns an Authorizer that requires a certificate also in an open network,
+// and knows no revocations.
+func NewCertificateVerifier(network *Network) *Authorizer {
+	return NewAuthorizer(&Network{ID: network.ID, RootKey: network.RootKey})
+}
+
+// GetPublisherName returns the name in the certificate of a, which has to be verified or empty.
+func (a Authorization) GetPublisherName() string {
+	if len(a) == 0 {
+		return ""
+	}
+	return certificate(a[:len(a)-ed25519.SignatureSize]).getName()
+}

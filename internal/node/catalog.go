@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/takedown"
+	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// catalogServices keep the catalog and the takedowns.
+type catalogServices struct {
+	catalog   *catalog.Service
+	takedowns *takedown.Service
+}
+
+func (n *Node) createCatalog() {
+	config := catalog.Config{
+		Network: n.config.Network, Endpoint: n.endpoint, Finder: n.finder, Voters: n.voters, Authorizer: n.authorizer,
+		StartFetch: n.StartFetch, MergeRevocations: n.mergePeerRevocations,
+	}
+	if n.store != nil {
+		config.Store = n.store
+		config.Table = n.providers
+		config.GetCompleteRegion = n.records.GetCompleteRegion
+	}
+	n.catalog = catalog.NewService(config)
+	n.createTakedowns()
+}
+
+func (n *Node) mergePeerRevocations(ctx context.Context, peer wire.Contact) (hasAnswered bool) {
+	return len(n.exchangeRevocations(ctx, []wire.Contact{peer})) > 0
+}
+
+// wrapTimeout reports a failure of other nodes as download.ErrTimeout, unless ctx has ended.
+func wrapTimeout(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	}
+	return fmt.Errorf("%w: %w", download.ErrTimeout, err)
+}
+
+// FetchCatalogPage implements catalog.Backend.
+func (n *Node) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	page, err := n.catalog.FetchPage(ctx, request)
+	return page, wrapTimeout(ctx, err)
+}
+
+// FindCatalogMarks implements catalog.Backend.
+func (n *Node) FindCatalogMarks(ctx context.Context, pair catalog.MarkPair) (bool, error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	isMarked, err := n.catalog.FindMarks(ctx, pair)
+	return isMarked, wrapTimeout(ctx, err)
+}
+
+// WriteCatalog implements catalog.Backend. The chunk's own mark shares a write with the others.
+func (n *Node) WriteCatalog(ctx context.Context, write catalog.Write) (err error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	var saved upload.Result
+	if write.Chunk != nil {
+		saved, err = n.uploader.SaveChunk(ctx, write.Chunk, func(key chunk.Key) identity.Authorization {
+			n.voters.PrepareWrite(key)
+			return write.Authorization
+		}, nil)
+		if err != nil {
+			return err
+		}
+		write.Marks = append(slices.Clip(write.Marks), wire.SavedKey{Key: saved.Key, Authorization: write.Authorization})
+	}
+	if err := n.catalog.WriteMarks(ctx, write.Marks); err != nil {
+		return newVoterError(ctx, saved, err)
+	}
+	return nil
+}
+
+// listMarkPositions is listKeyPositions with the marks of the catalog entries that the node stores.
+func (n *Node) listMarkPositions(start uint64, limit int) ([]uint64, error) {
+	positions, err := n.listKeyPositions(start, limit)
+	page := keyspace.Range{First: start, Last: math.MaxUint64}
+	if len(positions) == limit {
+		page.Last = positions[limit-1]
+	}
+	positions = append(positions, n.catalog.ListMarkPositions(page)...)
+	slices.Sort(positions)
+	return positions[:min(limit, len(positions))], err
+}

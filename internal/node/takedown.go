@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/takedown"
+	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const takedownsFileName = "takedowns.bin"
+
+func (n *Node) createTakedowns() {
+	config := takedown.Config{
+		Network: n.config.Network, Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer,
+		MergeRevocations: n.mergePeerRevocations, IsStorageNode: n.store != nil, Logger: n.config.Logger,
+	}
+	if n.store != nil || n.config.PeerDirectory != "" {
+		config.ReadFile = func() ([]byte, error) { return disk.ReadFile(n.config.FS, n.getTakedownsPath()) }
+		config.WriteFile = n.writeTakedowns
+	}
+	n.takedowns = takedown.NewService(config)
+	n.addWorker(n.takedowns.Run)
+}
+
+func (n *Node) getTakedownsPath() string {
+	if n.store != nil {
+		return n.getPath(takedownsFileName)
+	}
+	return filepath.Join(n.config.PeerDirectory, fmt.Sprintf("%x-%s", n.config.Network.ID[:8], takedownsFileName))
+}
+
+func (n *Node) writeTakedowns(data []byte) (err error) {
+	if n.store != nil {
+		err = n.store.Err() // Without its disk, the file would be written under the mount point.
+	} else {
+		err = disk.MkdirAll(n.config.FS, n.config.PeerDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	return disk.WriteFileAtomic(n.config.FS, n.getTakedownsPath(), data)
+}
+
+// observePong compares this node's signed statements with a peer's.
+func (n *Node) observePong(ctx context.Context, peer wire.Contact, pong *wire.Pong) {
+	n.takedowns.ObservePong(peer, pong)
+	n.compareRevocations(ctx, peer, pong)
+}
+
+// GetBlocked implements files.BlocklistSource.
+func (n *Node) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
+	blocked, err := n.takedowns.GetBlocked(ctx)
+	if len(blocked) == 0 {
+		return nil, err
+	}
+	return []takedown.Ranges{blocked}, err
+}
+
+// GetTakedownDigest changes with the result of GetBlocked. The node has to be a storage node.
+func (n *Node) GetTakedownDigest() uint64 { return *n.takedowns.GetDigest() }
+
+// SetDenylist makes the node refuse to serve the result of getDenylist, which must not block.
+func (n *Node) SetDenylist(getDenylist func() takedown.Ranges) { n.takedowns.SetDenylist(getDenylist) }
+
+// PublishTakedowns gives statements, which may be none, to several nodes, and learns theirs. It
+// returns the takedowns of subject that are then in force.
+func (n *Node) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	err := n.takedowns.Publish(ctx, statements...)
+	switch {
+	case errors.Is(err, takedown.ErrUnconfirmed):
+		err = wrapTimeout(ctx, err)
+	case errors.Is(err, identity.ErrRevoked):
+		err = &upload.RefusedError{Cause: upload.CauseUnauthorized, Reason: err.Error()}
+	}
+	return n.takedowns.FindActive(subject), err
+}

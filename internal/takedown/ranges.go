@@ -1,0 +1,119 @@
+// Package takedown keeps the moderators' statements on every node, and says which bytes they block.
+// docs/takedown.md is the specification.
+package takedown
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+// ErrBlocked means that content has been taken down, or is on a local denylist.
+var ErrBlocked = errors.New("blocked")
+
+// Hash identifies a chunk, a subject or a statement. It does not reveal a chunk's key, so the
+// statements are no list of links to what they block.
+type Hash [16]byte
+
+func deriveHash(purpose string, data []byte) Hash {
+	key := identity.DeriveStatementKey(purpose, data)
+	return Hash(key[:])
+}
+
+func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
+
+// Range is the bytes [Start, End) of a chunk.
+type Range struct {
+	Chunk      Hash
+	Start, End uint32
+}
+
+// NewRange returns the bytes [start, end) of the chunk named key.
+func NewRange(key chunk.Key, start, end int) Range {
+	return Range{Chunk: deriveHash("takedown-chunk/1", key[:]), Start: uint32(start), End: uint32(end)}
+}
+
+// Ranges is an immutable set of bytes. Its ranges are in ascending order, and neither overlap nor touch.
+type Ranges []Range
+
+// NewRanges returns the union of ranges, whose array it reuses.
+func NewRanges(ranges []Range) Ranges {
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Or(compareHashes(a.Chunk, b.Chunk), cmp.Compare(a.Start, b.Start)) })
+	merged := ranges[:0]
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && merged[last].Chunk == next.Chunk && next.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, next.End)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// findOverlap returns the first range that has one of the bytes [start, end) of the chunk named key.
+func (r Ranges) findOverlap(key chunk.Key, start, end int) (Range, bool) {
+	if len(r) == 0 || start >= end {
+		return Range{}, false
+	}
+	target := NewRange(key, start, end)
+	index, _ := slices.BinarySearchFunc(r, target, func(a, target Range) int {
+		return cmp.Or(compareHashes(a.Chunk, target.Chunk), cmp.Compare(a.End, target.Start+1))
+	})
+	if index == len(r) {
+		return Range{}, false
+	}
+	return r[index], r[index].Chunk == target.Chunk && r[index].Start < target.End
+}
+
+// Overlaps reports whether r has any of the bytes [start, end) of the chunk named key.
+func (r Ranges) Overlaps(key chunk.Key, start, end int) bool {
+	_, isFound := r.findOverlap(key, start, end)
+	return isFound
+}
+
+// CoversBlock reports whether r has all of any block in [start, end), which are the bounds of blocks
+// or of the chunk. A holder withholds only such blocks: another file needs the others to verify its bytes.
+func (r Ranges) CoversBlock(key chunk.Key, start, end int) bool {
+	for {
+		overlap, isFound := r.findOverlap(key, start, end)
+		if !isFound {
+			return false
+		}
+		blockStart := (max(start, int(overlap.Start)) + chunk.BlockSize - 1) / chunk.BlockSize * chunk.BlockSize
+		if blockStart < end && min(blockStart+chunk.BlockSize, end) <= int(overlap.End) {
+			return true
+		}
+		start = int(overlap.End)
+	}
+}
+
+// CountBytes returns the size of r.
+func (r Ranges) CountBytes() (byteCount int64) {
+	for _, next := range r {
+		byteCount += int64(next.End - next.Start)
+	}
+	return byteCount
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (r Ranges) MarshalBinary() ([]byte, error) {
+	return binary.Append(nil, binary.BigEndian, []Range(r))
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *Ranges) UnmarshalBinary(data []byte) error {
+	ranges := make([]Range, len(data)/binary.Size(Range{}))
+	size, err := binary.Decode(data, binary.BigEndian, ranges)
+	isInvalid := func(next Range) bool { return next.Start >= next.End || next.End > chunk.MaxSize }
+	if err != nil || size != len(data) || slices.ContainsFunc(ranges, isInvalid) {
+		return fmt.Errorf("%d bytes are no list of ranges within chunks", len(data))
+	}
+	*r = NewRanges(ranges)
+	return nil
+}

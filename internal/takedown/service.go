@@ -1,0 +1,216 @@
+package takedown
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// After its first session, a node's reads wait up to firstDigestTimeout for a peer's digest. If that differs
+	// from its own, they wait up to exchangeTimeout for the statements.
+	firstDigestTimeout = 2 * time.Second
+	exchangeTimeout    = time.Minute
+)
+
+// Config holds the parameters of NewService.
+type Config struct {
+	Network    *identity.Network
+	Endpoint   *rpc.Endpoint
+	Finder     *lookup.Finder
+	Authorizer *identity.Authorizer
+	// MergeRevocations adds a peer's revocations to Authorizer, and reports whether the peer answered.
+	MergeRevocations func(context.Context, wire.Contact) bool
+	// ReadFile and WriteFile keep the statements across restarts. Both may be nil.
+	ReadFile  func() ([]byte, error)
+	WriteFile func([]byte) error
+	// IsStorageNode makes the node answer peers, and pass new statements on.
+	IsStorageNode bool
+	Logger        *slog.Logger
+}
+
+// Service is a node's copy of the statements. It is safe for concurrent use.
+type Service struct {
+	Config
+	certificates *identity.Authorizer
+	// mutex serializes the changes of current.
+	mutex   sync.Mutex
+	current atomic.Pointer[set]
+	// getDenylist returns what the node's operator does not serve.
+	getDenylist atomic.Pointer[func() Ranges]
+
+	startTime   time.Time
+	contactTime atomic.Pointer[time.Time]
+	// synced is closed once the node has had the statements of a peer.
+	synced     chan struct{}
+	markSynced func()
+	// isBehind means that a peer has had another digest, and hasRecentDigest that one was seen since the last poll.
+	isBehind, hasRecentDigest atomic.Bool
+
+	gate                     *rpc.Gate
+	differingPeers           chan differingPeer
+	needsSaving, needsSpread chan struct{}
+}
+
+// NewService loads the stored statements, and registers the handler of a storage node.
+func NewService(config Config) *Service {
+	s := &Service{
+		Config: config, certificates: identity.NewCertificateVerifier(config.Network), startTime: time.Now(), synced: make(chan struct{}),
+		gate: rpc.NewGate(4*maxBundleSize, maxBundleSize), differingPeers: make(chan differingPeer, 1),
+		needsSaving: make(chan struct{}, 1), needsSpread: make(chan struct{}, 1),
+	}
+	s.markSynced = sync.OnceFunc(func() { close(s.synced) })
+	s.current.Store(newSet(nil, config.Authorizer.GetRevocationSet()))
+	if err := s.loadStatements(); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, identity.ErrRevoked) {
+		s.Logger.Warn("ignoring stored takedowns; peers will supply them", "error", err)
+	}
+	if config.IsStorageNode {
+		rpc.Handle(config.Endpoint, s.handleTakedowns)
+	}
+	return s
+}
+
+func (s *Service) loadStatements() error {
+	if s.ReadFile == nil {
+		return nil
+	}
+	data, err := s.ReadFile()
+	if err != nil {
+		return err
+	}
+	stored, err := decodeBundle(data)
+	if err != nil {
+		return err
+	}
+	loaded, err := s.getSet().merge(stored.Statements, s.certificates)
+	s.current.Store(loaded)
+	return err
+}
+
+func (s *Service) saveStatements() {
+	if s.WriteFile == nil {
+		return
+	}
+	if err := s.WriteFile(bundle{Statements: s.getSet().listAbsentFrom(nil)}.encode()); err != nil {
+		s.Logger.Warn("cannot save the takedowns; peers will supply them after a restart", "error", err)
+	}
+}
+
+// getSet first applies any new revocations.
+func (s *Service) getSet() *set {
+	if current := s.current.Load(); current.revocations == s.Authorizer.GetRevocationSet() {
+		return current
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current, revocations := s.current.Load(), s.Authorizer.GetRevocationSet(); current.revocations != revocations {
+		s.current.Store(newSet(maps.Clone(current.statements), revocations))
+	}
+	return s.current.Load()
+}
+
+func (s *Service) mergeStatements(offered []Signed) error {
+	s.getSet()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	merged, err := s.current.Load().merge(offered, s.certificates)
+	if s.current.Swap(merged) != merged {
+		rpc.Signal(s.needsSaving)
+		rpc.Signal(s.needsSpread)
+	}
+	return err
+}
+
+// GetDigest returns the value for Pong.TakedownDigest. Only a storage node has one.
+func (s *Service) GetDigest() *uint64 {
+	if s == nil || !s.IsStorageNode {
+		return nil
+	}
+	return new(s.getSet().digest)
+}
+
+// GetBlocked returns the bytes that readers must refuse. Just after the node's start, it waits for a peer's statements.
+func (s *Service) GetBlocked(ctx context.Context) (Ranges, error) {
+	if !s.waitUntilSynced(ctx, firstDigestTimeout) && s.isBehind.Load() {
+		s.waitUntilSynced(ctx, exchangeTimeout)
+	}
+	return s.getSet().blocked, context.Cause(ctx)
+}
+
+func (s *Service) isSynced() bool {
+	select {
+	case <-s.synced:
+		return true
+	default:
+		return false
+	}
+}
+
+// getContactTime returns when the node was first seen to have a peer, or nil.
+func (s *Service) getContactTime() *time.Time {
+	if s.contactTime.Load() == nil && s.Endpoint.Table.CountLive() > 0 {
+		s.contactTime.CompareAndSwap(nil, new(time.Now()))
+	}
+	return s.contactTime.Load()
+}
+
+func (s *Service) waitUntilSynced(ctx context.Context, timeout time.Duration) bool {
+	if s.isSynced() {
+		return true
+	}
+	select {
+	case <-s.synced:
+	case <-time.After(time.Until(cmp.Or(s.getContactTime(), &s.startTime).Add(timeout))):
+	case <-ctx.Done():
+	}
+	return s.isSynced()
+}
+
+// SetDenylist makes Withholds include the result of getDenylist, which must not block.
+func (s *Service) SetDenylist(getDenylist func() Ranges) { s.getDenylist.Store(&getDenylist) }
+
+// Withholds reports whether a holder refuses the blocks [start, end) of a chunk, given in bytes. s may be nil.
+func (s *Service) Withholds(key chunk.Key, start, end int) bool {
+	if s == nil {
+		return false
+	}
+	if getDenylist := s.getDenylist.Load(); getDenylist != nil && (*getDenylist)().CoversBlock(key, start, end) {
+		return true
+	}
+	return s.getSet().blocked.CoversBlock(key, start, end)
+}
+
+// IsTakenDown reports whether a takedown names any part of a chunk. s may be nil.
+func (s *Service) IsTakenDown(key chunk.Key) bool {
+	return s != nil && s.getSet().blocked.Overlaps(key, 0, chunk.MaxSize)
+}
+
+// Active has the takedowns of one subject that are in force.
+type Active struct {
+	IDs    []Hash
+	Ranges Ranges
+}
+
+// FindActive returns the takedowns of subject that this node knows.
+func (s *Service) FindActive(subject Hash) (active Active) {
+	for id, v := range s.getSet().active {
+		if v.Subject == subject {
+			active.IDs = append(active.IDs, id)
+			active.Ranges = append(active.Ranges, v.Ranges...)
+		}
+	}
+	active.Ranges = NewRanges(active.Ranges)
+	return active
+}

@@ -1,0 +1,101 @@
+package takedown
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+const (
+	// maxTakedownsSize is the size of a set beyond which it accepts only undos, and maxSetSize none.
+	maxTakedownsSize = 3 << 20
+	maxSetSize       = maxTakedownsSize + 512<<10
+	// MaxRangeCount is about the number of ranges that fit, which is 500 GB of whole chunks.
+	MaxRangeCount = 130_000
+)
+
+// ErrTooLarge means that a statement does not fit beside those of the network.
+var ErrTooLarge = fmt.Errorf("a network's takedowns are limited to %d bytes, or about %d chunks", maxTakedownsSize, MaxRangeCount)
+
+// set has the statements of the moderators that are not revoked. It is immutable.
+type set struct {
+	statements  map[Hash]*verified
+	revocations *identity.RevocationSet
+	// active has the takedowns that no undo cancels, and blocked their bytes.
+	active  map[Hash]*verified
+	blocked Ranges
+	// digest is 0 for the empty set.
+	digest uint64
+	size   int
+}
+
+// newSet takes ownership of statements.
+func newSet(statements map[Hash]*verified, revocations *identity.RevocationSet) *set {
+	maps.DeleteFunc(statements, func(_ Hash, v *verified) bool { return revocations.Contains(v.moderator) })
+	s := &set{statements: statements, revocations: revocations, active: maps.Clone(statements)}
+	maps.DeleteFunc(s.active, func(_ Hash, v *verified) bool { return len(v.Ranges) == 0 })
+	for id, v := range statements {
+		s.digest += binary.BigEndian.Uint64(id[:])
+		s.size += v.signed.getSize()
+		for _, canceled := range v.Cancels {
+			delete(s.active, canceled)
+		}
+	}
+	var ranges []Range
+	for _, v := range s.active {
+		ranges = append(ranges, v.Ranges...)
+	}
+	s.blocked = NewRanges(ranges)
+	return s
+}
+
+// merge returns s itself if no statement is new. The error is that of the first one that it left out.
+func (s *set) merge(offered []Signed, certificates *identity.Authorizer) (_ *set, firstErr error) {
+	added, size := make(map[Hash]*verified), s.size
+	for _, signed := range offered {
+		id := signed.getID()
+		if s.statements[id] != nil || added[id] != nil {
+			continue
+		}
+		v, err := signed.verify(certificates)
+		switch {
+		case err != nil:
+			return s, err // No correct peer sends one, and each costs a verification.
+		case s.revocations.Contains(v.moderator):
+			firstErr = cmp.Or(firstErr, fmt.Errorf("%w: moderator key %s", identity.ErrRevoked, v.moderator))
+		case size+signed.getSize() > getSizeLimit(v.Statement):
+			firstErr = cmp.Or(firstErr, ErrTooLarge)
+		default:
+			added[id] = v
+			size += signed.getSize()
+		}
+	}
+	if len(added) == 0 {
+		return s, firstErr
+	}
+	maps.Copy(added, s.statements)
+	return newSet(added, s.revocations), firstErr
+}
+
+func getSizeLimit(added Statement) int {
+	if len(added.Ranges) == 0 {
+		return maxSetSize
+	}
+	return maxTakedownsSize
+}
+
+func (s *set) listIDs() []Hash { return slices.SortedFunc(maps.Keys(s.statements), compareHashes) }
+
+// listAbsentFrom returns the statements whose IDs are not in known, which is in ascending order.
+func (s *set) listAbsentFrom(known []Hash) (absent []Signed) {
+	for id, v := range s.statements {
+		if _, isKnown := slices.BinarySearchFunc(known, id, compareHashes); !isKnown {
+			absent = append(absent, v.signed)
+		}
+	}
+	return absent
+}

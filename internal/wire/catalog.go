@@ -1,0 +1,53 @@
+package wire
+
+import (
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+// CatalogFilter selects the entries that match all of its fields that are set, in any letter case.
+type CatalogFilter struct {
+	Publisher string `cbor:"3,keyasint,omitempty"`
+	Name      string `cbor:"4,keyasint,omitempty"`
+	// Search has words, each of which is the entry's CID or a part of its PUBLISHER/NAME.
+	Search string `cbor:"5,keyasint,omitempty"`
+}
+
+// CatalogQuery asks for the entries whose keys have a position from First to Last. CatalogPage
+// answers it. docs/catalog.md specifies both.
+type CatalogQuery struct {
+	First uint64 `cbor:"1,keyasint,omitempty"`
+	Last  uint64 `cbor:"2,keyasint,omitempty"`
+	CatalogFilter
+	// IsLatestOnly selects the entries with the highest edition of the page.
+	IsLatestOnly bool `cbor:"6,keyasint,omitempty"`
+}
+
+// CatalogPage has a CatalogPageBody as its body.
+type CatalogPage struct {
+	// Last is the last position that the page covers.
+	Last uint64 `cbor:"1,keyasint,omitempty"`
+	// IsComplete means that the sender's table should have every record of the page.
+	IsComplete       bool   `cbor:"2,keyasint,omitempty"`
+	RevocationDigest uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// CatalogPageBody is the body of CatalogPage.
+type CatalogPageBody struct {
+	// Statements are the entries without their padding.
+	Statements [][]byte `cbor:"1,keyasint,omitempty"`
+	// Unavailable has the chunks that may be entries, and that the sender could not fetch.
+	Unavailable []CatalogChunk `cbor:"2,keyasint,omitempty"`
+}
+
+// CatalogChunk is a chunk that has the size of an entry.
+type CatalogChunk struct {
+	Key  chunk.Key `cbor:"1,keyasint"`
+	Size int       `cbor:"2,keyasint"`
+}
+
+// Type implements Message.
+func (*CatalogQuery) Type() transport.MessageType { return TypeCatalog }
+
+// Type implements Message.
+func (*CatalogPage) Type() transport.MessageType { return TypeCatalog }

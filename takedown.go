@@ -1,0 +1,253 @@
+package lumen
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/takedown"
+)
+
+// ErrBlocked means that a moderator has taken the content down, or that it is on a [Denylist].
+var ErrBlocked = takedown.ErrBlocked
+
+const (
+	// These bound the lists of a preview. Its counts are complete.
+	maxPreviewPaths, maxPreviewEntries = 20, 1000
+	// previewConcurrency is the number of entries whose manifests are read at once.
+	previewConcurrency = 64
+)
+
+// FileSample has the number of some files, and the paths of the first 20.
+type FileSample struct {
+	FileCount int      `json:"file_count"`
+	Paths     []string `json:"paths,omitempty"`
+}
+
+func (s *FileSample) addFile(filePath string) {
+	s.FileCount++
+	if filePath != "" && len(s.Paths) < maxPreviewPaths {
+		s.Paths = append(s.Paths, filePath)
+	}
+}
+
+// TakedownPlan is what a takedown of CID/Path covers.
+type TakedownPlan struct {
+	CID  CID    `json:"cid"`
+	Path string `json:"path,omitempty"`
+	FileSample
+	// Size is the number of distinct bytes, in RangeCount chunks or parts of chunks.
+	Size       int64 `json:"size"`
+	RangeCount int   `json:"range_count"`
+	// IsInForce means that the same CID and Path are taken down already.
+	IsInForce bool `json:"in_force"`
+
+	subject takedown.Hash
+	ranges  takedown.Ranges
+	active  []takedown.Hash
+}
+
+// newUnblockedResolver returns a resolver for manifests, which ignores takedowns.
+func (c *Client) newUnblockedResolver() *files.Resolver {
+	return c.memory.NewResolver(struct{ files.Fetcher }{c.backend}, c.timeout)
+}
+
+// PlanTakedown describes the takedown of a file, or of every file of a directory. It changes nothing.
+func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) (*TakedownPlan, error) {
+	plan := &TakedownPlan{CID: cid, Path: path.Clean("/" + contentPath)[1:]}
+	plan.subject = takedown.NewSubject(cid.String() + "/" + plan.Path)
+	active, err := c.backend.PublishTakedowns(ctx, plan.subject, nil)
+	if err != nil {
+		return nil, err
+	}
+	plan.active = active.IDs
+	plan.IsInForce = len(active.IDs) > 0
+	// An undo must not depend on manifests, which may be blocked or lost.
+	plan.ranges = active.Ranges
+	if !plan.IsInForce {
+		plan.ranges, err = listRanges(ctx, c.resolver, cid, plan.Path, plan.addFile)
+	}
+	if err != nil {
+		return nil, err
+	}
+	plan.Size = plan.ranges.CountBytes()
+	plan.RangeCount = len(plan.ranges)
+	return plan, nil
+}
+
+// listRanges returns the bytes of the files at or below a path. A file's manifests have only hashes,
+// and stay readable for checks. The root manifest of a whole tree is included, which hides its names.
+func listRanges(ctx context.Context, resolver *files.Resolver, cid CID, contentPath string, onFile func(path string)) (takedown.Ranges, error) {
+	top, err := resolver.Stat(ctx, cid, contentPath)
+	if err != nil {
+		return nil, err
+	}
+	var ranges takedown.Ranges
+	if top.IsDirectory() && top.Name == "" {
+		ranges = append(ranges, takedown.NewRange(cid.Key, 0, top.Root.Size))
+	}
+	for part, err := range resolver.WalkRanges(ctx, top) {
+		if err != nil {
+			return nil, err
+		}
+		if part.IsFirst {
+			onFile(part.Path)
+		}
+		ranges = append(ranges, takedown.NewRange(part.Key, part.Start, part.End))
+		if len(ranges) < 2*takedown.MaxRangeCount {
+			continue
+		}
+		ranges = takedown.NewRanges(ranges)
+		if len(ranges) > takedown.MaxRangeCount {
+			return nil, takedown.ErrTooLarge
+		}
+	}
+	return takedown.NewRanges(ranges), nil
+}
+
+// CheckModerator returns an error that wraps [ErrRefused] unless moderator may sign takedowns,
+// according to the network file.
+func (c *Client) CheckModerator(moderator *Publisher) error {
+	var key ChunkKey
+	network := *c.network
+	network.Open = false
+	if _, err := identity.NewAuthorizer(&network).VerifyModeration(key, moderator.Moderate(network.ID, key)); err != nil {
+		return &RefusedError{Cause: CauseUnauthorized, Reason: err.Error()}
+	}
+	return nil
+}
+
+// TakeDown stops nodes, gateways and clients from serving the bytes of plan. It deletes nothing.
+func (c *Client) TakeDown(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
+	if len(plan.ranges) == 0 {
+		return fmt.Errorf("%s has no bytes to take down", path.Join(plan.CID.String(), plan.Path))
+	}
+	return c.publishStatement(ctx, plan, takedown.Statement{Ranges: plan.ranges}, moderator)
+}
+
+// UndoTakedown cancels the takedowns of plan's CID and Path, by any moderator. The error wraps
+// [ErrNotFound] if there is none.
+func (c *Client) UndoTakedown(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
+	if !plan.IsInForce {
+		return fmt.Errorf("%w: no takedown names %s; an undo needs the same CID and path", ErrNotFound, path.Join(plan.CID.String(), plan.Path))
+	}
+	return c.publishStatement(ctx, plan, takedown.Statement{Cancels: plan.active}, moderator)
+}
+
+// publishStatement updates plan to the state after statement.
+func (c *Client) publishStatement(ctx context.Context, plan *TakedownPlan, statement takedown.Statement, moderator *Publisher) error {
+	if err := c.CheckModerator(moderator); err != nil {
+		return err
+	}
+	statement.Nonce = identity.GenerateNonce()
+	statement.Subject = plan.subject
+	active, err := c.backend.PublishTakedowns(ctx, plan.subject, []takedown.Signed{statement.Sign(c.network.ID, moderator)})
+	if err == nil {
+		plan.active = active.IDs
+		plan.IsInForce = len(active.IDs) > 0
+	}
+	return err
+}
+
+// IssueModerator is like [IssuePublisher], for a key that may also sign takedowns.
+func IssueModerator(network *Network, root RootKey, name string) (*Publisher, error) {
+	return identity.IssueModerator(network, root, name)
+}
+
+// AffectedEntry is a catalog entry, and its files that have bytes of a takedown.
+type AffectedEntry struct {
+	CatalogEntry
+	FileSample
+}
+
+// TakedownImpact is the result of [Client.FindAffectedEntries].
+type TakedownImpact struct {
+	// Published has the entries of the plan's own CID.
+	Published []CatalogEntry `json:"published"`
+	// Sharing has up to 1,000 of the SharingCount entries of other CIDs that have some of the same bytes.
+	Sharing      []AffectedEntry `json:"sharing"`
+	SharingCount int             `json:"sharing_count"`
+	// ComparedCount entries of other CIDs were read, and UnreadableCount could not be.
+	ComparedCount   int `json:"compared_count"`
+	UnreadableCount int `json:"unreadable_count"`
+}
+
+// FindAffectedEntries reads the manifests of every catalog entry. With an error, such as the end of
+// ctx, it returns what it has found so far.
+func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (impact TakedownImpact, listErr error) {
+	impact = TakedownImpact{Published: []CatalogEntry{}, Sharing: []AffectedEntry{}}
+	for entry, err := range c.ListCatalog(ctx, CatalogFilter{Search: plan.CID.String()}) {
+		listErr = err
+		if err == nil && len(impact.Published) < maxPreviewEntries {
+			impact.Published = append(impact.Published, entry)
+		}
+	}
+	var mutex sync.Mutex
+	var comparisons errgroup.Group
+	comparisons.SetLimit(previewConcurrency)
+	for entry, err := range c.getCatalog().List(ctx, CatalogFilter{}) {
+		listErr = cmp.Or(listErr, err)
+		if err != nil || entry.CID == plan.CID {
+			continue
+		}
+		comparisons.Go(func() error {
+			sample, err := c.findSharingFiles(ctx, entry, plan.ranges)
+			mutex.Lock()
+			defer mutex.Unlock()
+			impact.addComparison(AffectedEntry{CatalogEntry: entry, FileSample: sample}, err)
+			return context.Cause(ctx)
+		})
+	}
+	listErr = cmp.Or(comparisons.Wait(), listErr)
+	slices.SortFunc(impact.Sharing, func(a, b AffectedEntry) int { return catalog.Compare(a.CatalogEntry, b.CatalogEntry) })
+	return impact, listErr
+}
+
+func (i *TakedownImpact) addComparison(entry AffectedEntry, err error) {
+	if err == nil || errors.Is(err, ErrBlocked) {
+		i.ComparedCount++
+	} else {
+		i.UnreadableCount++
+	}
+	if entry.FileCount == 0 {
+		return
+	}
+	i.SharingCount++
+	if len(i.Sharing) < maxPreviewEntries {
+		i.Sharing = append(i.Sharing, entry)
+	}
+}
+
+func (c *Client) findSharingFiles(ctx context.Context, entry CatalogEntry, ranges takedown.Ranges) (sample FileSample, err error) {
+	if !entry.CID.IsManifest {
+		if ranges.Overlaps(entry.CID.Key, 0, MaxChunkSize) {
+			sample.addFile("")
+		}
+		return sample, nil
+	}
+	root, err := c.resolver.Stat(ctx, entry.CID, "")
+	if err != nil {
+		return sample, err
+	}
+	isCounted := false
+	for part, err := range c.resolver.WalkRanges(ctx, root) {
+		if err != nil {
+			return sample, err
+		}
+		isCounted = isCounted && !part.IsFirst
+		if !isCounted && ranges.Overlaps(part.Key, part.Start, part.End) {
+			isCounted = true
+			sample.addFile(part.Path)
+		}
+	}
+	return sample, nil
+}
