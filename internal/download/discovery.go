@@ -77,7 +77,7 @@ func (f *fetch) discoverSources(now time.Time) {
 		f.improveRoutes(now)
 	}
 
-	isListed := len(f.replicas) > 0 || f.isHot && liveCount > 0
+	isListed := len(f.replicas) > 0 || f.cacheCount > 0 && liveCount > 0
 	switch {
 	case !isListed && liveCount == 0 && f.search.CountEmptyAnswers() >= 2:
 		// The key is probably absent, which takes the answers of all the closest nodes to establish.

@@ -58,7 +58,7 @@ func (a arrivals) computeRate(start arrivals, extraTime time.Duration) float64 {
 // downlink estimates the capacity of the node's downlink, and decides when a request may be sent.
 //
 // The capacity rises whenever bytes arrive faster than it allows. It falls only while a queue or heavy
-// loss shows that the link is the bottleneck, so slow, busy or dead sources never lower it.
+// loss shows that the link is the bottleneck, so slow, busy or dead sources do not lower it.
 type downlink struct {
 	// capacity is in payload bytes per second.
 	capacity float64
@@ -202,6 +202,9 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 		slices.Sort(delays)
 		d.queueDelay = delays[len(delays)/2]
 		d.standingDelay = delays[len(delays)/4]
+	} else {
+		d.queueDelay -= d.queueDelay / 8
+		d.standingDelay -= d.standingDelay / 8
 	}
 	d.capacity = max(d.capacity, current.computeRate(start, d.jitter))
 	rate := current.computeRate(start, 0)
@@ -233,14 +236,15 @@ func (d *downlink) updateCapacity(rate float64, isCongested bool) {
 // updateGain lowers the gain while the link is full and has a queue, and raises it while requests
 // wait somewhere else. A queue at a rate well below the capacity is another flow's.
 func (d *downlink) updateGain(rate float64, isLossy bool, elapsed time.Duration) {
+	if !d.interval.isLimited {
+		d.limitedTime = 0
+		return
+	}
 	latency := d.getLatency()
 	isFull := rate >= fullRatio*d.capacity
 	// A rate shows the requests of one latency ago.
-	isLimited := d.interval.isLimited && d.limitedTime.Seconds() >= latency
+	isLimited := d.limitedTime.Seconds() >= latency
 	d.limitedTime += elapsed
-	if !d.interval.isLimited {
-		d.limitedTime = 0
-	}
 	var change float64
 	switch {
 	case isLossy && (isFull || d.gain > 1):

@@ -102,7 +102,7 @@ func TestCopyIsRequestedOnlyIfNoHolderCanOfferOne(t *testing.T) {
 		m := newModel(t, 50*megabit, holder, full, target)
 		m.startFile(1, true)
 		m.finishWithin(9 * time.Second)
-		count := len(slices.DeleteFunc(target.requests, func(get wire.Get) bool { return !get.IsPullRequest() }))
+		count := len(slices.DeleteFunc(target.requests, func(get wire.Get) bool { return !get.Starved }))
 		if holderVersion == 1 && (count == 0 || count > 9) || holderVersion == 3 && count > 0 {
 			t.Errorf("a holder of version %d caused %d requests for a copy", holderVersion, count)
 		}

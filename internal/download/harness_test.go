@@ -2,6 +2,7 @@ package download
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -54,11 +55,12 @@ type modelChunk struct{ data, hashes []byte }
 
 // modelNode has every chunk, or none. A node with a relay is found only by a route search.
 type modelNode struct {
-	contact    wire.Contact
-	isHolder   bool
-	uplinkRate float64
-	flowCount  uint32
-	isRelayed  bool
+	contact  wire.Contact
+	isHolder bool
+	// It reports uplinkRate, and sends at actualRate if that is not 0.
+	uplinkRate, actualRate float64
+	flowCount              uint32
+	isRelayed              bool
 	// isSilent makes it withhold its answers. reject, if set, may return a rejection.
 	isSilent bool
 	reject   func(wire.Get) *wire.Reject
@@ -269,7 +271,7 @@ func (m *model) answerRequest(x *exchange) {
 	x.receiveData(m.now, &wire.Data{Size: uint32(len(content.data)), Providers: holders, LoadReport: report}, len(body), measured)
 	for offset := 0; offset < max(len(body), 1); offset += chunk.BlockSize {
 		segment := body[offset:min(offset+chunk.BlockSize, len(body))]
-		m.schedule(m.occupyLink(&n.uplinkFreeAt, len(segment), n.uplinkRate), func() {
+		m.schedule(m.occupyLink(&n.uplinkFreeAt, len(segment), cmp.Or(n.actualRate, n.uplinkRate)), func() {
 			n.sentBytes += len(segment)
 			m.schedule(m.occupyLink(&m.downlinkFreeAt, len(segment), m.downlinkRate), func() { m.deliverSegment(x, offset, segment) })
 		})

@@ -88,6 +88,14 @@ func (p *path) estimateDelay(size int) time.Duration {
 	return p.roundTrip + toDuration(float64(size)/p.rate) + max(toDuration(float64(p.outstandingBytes)/p.rate)-p.roundTrip, 0)
 }
 
+// getSendTime returns how long size bytes occupy the reported uplink, or 0 if there is no report.
+func (p *path) getSendTime(size int) time.Duration {
+	if p.uplinkRate == 0 {
+		return 0
+	}
+	return toDuration(float64(size) / p.uplinkRate)
+}
+
 // applyReport takes the load that an answer states. spareRate is what older builds state instead.
 func (p *path) applyReport(now time.Time, report wire.LoadReport, spareRate uint32) {
 	offeredRate := float64(spareRate)

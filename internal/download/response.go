@@ -7,8 +7,12 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// maxBackoff bounds the exponential part of the wait after a rejection.
-const maxBackoff = time.Second
+const (
+	// maxBackoff bounds the exponential part of the wait after a rejection.
+	maxBackoff = time.Second
+	// senderQueueBytes is the queue of a busy uplink. On a slow one it would pass for the downlink's.
+	senderQueueBytes = 3 * 1500
+)
 
 // timing is what the transport had measured of a session when an answer arrived.
 type timing struct {
@@ -53,7 +57,7 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 		x.setDeadlines(now, bodySize)
 		x.isOverdue = false
 	} else {
-		f.engine.downlink.addQueueSample(s.path, measured.queueDelay)
+		f.engine.downlink.addQueueSample(s.path, measured.queueDelay-s.path.getSendTime(senderQueueBytes))
 	}
 	x.backlog -= x.expectedBytes - bodySize
 	x.setProgress(bodySize, x.receivedBytes)
@@ -143,10 +147,7 @@ func (x *exchange) receiveProgress(now time.Time, receivedBytes int) {
 	if x.needsSample && 5*receivedBytes >= 4*x.expectedBytes {
 		x.needsSample = false
 		elapsed := max(now.Sub(x.sentAt), 100*time.Microsecond)
-		linkDelay := downlink.queueDelay + toDuration(float64(receivedBytes)/downlink.capacity)
-		if path.uplinkRate > 0 {
-			linkDelay += toDuration(chunk.BlockSize / path.uplinkRate)
-		}
+		linkDelay := downlink.queueDelay + toDuration(float64(receivedBytes)/downlink.capacity) + path.getSendTime(chunk.BlockSize)
 		path.addRateSample(now, float64(path.receivedBytes-x.pathBytes)/elapsed.Seconds(), elapsed-path.roundTrip-linkDelay)
 	}
 }
@@ -186,6 +187,9 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 	x.close()
 	if s.state == sourceProbing {
 		s.state = sourceUnconfirmed
+	}
+	if s == f.copyRequest.target {
+		s.isListed = true // It is busy with the start of its copy.
 	}
 	f.trace.RejectionCount++
 	f.isHot = f.isHot || rejection.Hot

@@ -20,6 +20,9 @@ const (
 	overheadRatio         = 0.2
 	initialOverheadBudget = 2 * chunk.BlockSize
 	maxOverheadBudget     = chunk.MaxSize
+	// Without a budget, a hedge must be unbudgetedHedgeFactor times faster than the open request, which then
+	// sends little before it is canceled.
+	unbudgetedHedgeFactor = 5
 	// From maxRelayedFlowCount on, a relay takes from other readers as much as it delivers.
 	maxRelayedFlowCount = 12
 )
@@ -174,13 +177,18 @@ func (f *fetch) wouldDelay(now time.Time, s *source, blockCount int) bool {
 // getHedgeable returns the missing blocks that s would probably deliver before their open requests
 // do. In the endgame the downlink has nothing else to do, so a request need not be overdue.
 func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
-	if !f.isStalled() && (f.engine.overheadBudget <= 0 || f.isOverdue(s)) {
+	if f.isOverdue(s) && !f.isStalled() {
 		return blockSet{}
 	}
-	blocks, delay := f.assembly.getRequestable().subtract(s.damaged), s.path.estimateDelay(chunk.BlockSize)
+	blocks := f.assembly.getRequestable().subtract(s.damaged)
+	delay := s.path.estimateDelay(chunk.BlockSize) + f.engine.downlink.queueDelay + sourceQueueDelay
+	if f.engine.overheadBudget <= 0 && !f.isStalled() {
+		delay *= unbudgetedHedgeFactor
+	}
 	isEndgame := f.stream.isEndgame && !f.engine.host.isCPUBound()
 	for _, x := range f.exchanges {
-		if x.source == s || !x.isOverdue && !isEndgame || x.estimateRemainingTime(now) < delay+f.engine.downlink.queueDelay+sourceQueueDelay {
+		isCandidate := x.source != s && (x.isOverdue || isEndgame)
+		if !isCandidate || x.estimateRemainingTime(now) < delay {
 			blocks = blocks.subtract(x.getBlocks())
 		}
 	}

@@ -111,3 +111,13 @@ func TestSlowLinkLooksUpOnlyTheNextChunksAndNeverTimesOut(t *testing.T) {
 	}
 	m.finishWithin(50 * time.Minute) // 80 MiB take 43.7 minutes, and the model hides the progress within a block.
 }
+
+func TestRangesOfASourceThatSlowsDownAreHedgedWithoutABudget(t *testing.T) {
+	other, slowing := newHolder(100*megabit), newHolder(100*megabit)
+	other.flowCount = 2
+	slowing.actualRate = 0.1 * megabit
+	m := newModel(t, 50*megabit, other, slowing)
+	m.startFile(1, true)
+	m.engine.overheadBudget = -maxOverheadBudget
+	m.finishWithin(2 * time.Second)
+}
