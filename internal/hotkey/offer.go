@@ -24,12 +24,19 @@ const (
 	// An offer is repeated after offerTTL, for the rate that the copy can give by then.
 	offerTTL = 4 * time.Second
 	// A node that declines gets no offer for busyTTL, or for fullTTL if its cache is too small.
-	busyTTL, fullTTL = 4 * time.Second, time.Minute
-	// These bound the offers of all keys, per second and at once, when the whole network is busy.
-	maxOfferRate, maxOfferBurst = 32, 128
+	busyTTL, fullTTL = 4 * time.Second, 10 * time.Minute
+	// These bound the declined offers of all keys, per second and at once. A network that is busy
+	// everywhere, or has no caches, thus gets almost none.
+	maxDeclineRate, maxDeclineBurst = 0.5, 48
 	// offeredProviderCount is how many other copies an offer names.
 	offeredProviderCount = 6
 )
+
+// declineID tells the offers of small chunks apart, since a node with no room for a large one may take them.
+type declineID struct {
+	target  identity.NodeID
+	isSmall bool
+}
 
 // offerState is the part of a keyState that concerns copies on other nodes.
 type offerState struct {
@@ -61,9 +68,11 @@ func (s *Spreader) offerCopiesLocked(request *rpc.Request, offer wire.PushCopy, 
 	}
 	s.Records.setShortage(offer.Key, !isCovered)
 	for _, candidate := range candidates[:copyCount] {
-		if _, isOffered := state.offeredAt[candidate.contact.ID]; !isOffered && s.offerLimiter.AllowN(now, 1) {
+		_, isOffered := state.offeredAt[candidate.contact.ID]
+		if !isOffered && s.declineLimiter.TokensAt(now) >= float64(s.openOfferCount+1) {
 			state.offeredAt[candidate.contact.ID] = now
-			request.Go(func() { s.sendOffer(candidate.contact, offer) })
+			s.openOfferCount++
+			request.Go(func() { s.endOffer(candidate.contact, offer, s.sendOffer(candidate.contact, offer)) })
 		}
 	}
 }
@@ -85,7 +94,7 @@ func (s *Spreader) appendCandidatesLocked(copies []record, offer wire.PushCopy, 
 	}
 	closest := s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(offer.Key), Count: candidateWidth})
 	closest = slices.DeleteFunc(closest, func(contact wire.Contact) bool {
-		declinedUntil, _ := s.declinedUntil.Peek(contact.ID)
+		declinedUntil, _ := s.declinedUntil.Peek(declineID{contact.ID, offer.Size <= MaxSmallSize})
 		return contact.Version < 3 || hasCopy[contact.ID] || now.Before(declinedUntil)
 	})
 	slices.SortStableFunc(closest, func(a, b wire.Contact) int { return cmp.Compare(rankCandidate(b), rankCandidate(a)) })
@@ -107,10 +116,10 @@ func rankCandidate(contact wire.Contact) int {
 	return rank
 }
 
-func (s *Spreader) sendOffer(target wire.Contact, offer wire.PushCopy) {
+func (s *Spreader) sendOffer(target wire.Contact, offer wire.PushCopy) error {
 	offer.Authorization = s.findAuthorization(offer.Key)
 	if s.Authorizer.Verify(offer.Key, offer.Authorization) != nil {
-		return // This node cached the chunk as a reader.
+		return nil // This node cached the chunk as a reader.
 	}
 	offer.Providers = s.Records.Sample(offer.Key, offeredProviderCount)
 	ctx, cancel := context.WithTimeout(context.Background(), offerTimeout+2*s.Endpoint.Table.EstimateRoundTrip(target.ID))
@@ -119,16 +128,24 @@ func (s *Spreader) sendOffer(target wire.Contact, offer wire.PushCopy) {
 	err := s.Endpoint.Call(ctx, target, &offer, &accept)
 	if err == nil {
 		s.Records.AddWithSpareRate(offer.Key, target, accept.Rate)
+	}
+	return err
+}
+
+func (s *Spreader) endOffer(target wire.Contact, offer wire.PushCopy, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.openOfferCount--
+	if err == nil {
 		return
 	}
+	s.declineLimiter.Reserve()
 	s.Records.remove(offer.Key, target.ID)
 	ttl := busyTTL
 	if rpc.IsRejected(err, wire.ReasonFull) {
 		ttl = fullTTL
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.declinedUntil.Add(target.ID, time.Now().Add(ttl))
+	s.declinedUntil.Add(declineID{target.ID, offer.Size <= MaxSmallSize}, time.Now().Add(ttl))
 }
 
 func (s *Spreader) findAuthorization(key chunk.Key) identity.Authorization {

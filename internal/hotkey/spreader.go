@@ -45,17 +45,17 @@ type Config struct {
 // copies that it is offered or asked for.
 type Spreader struct {
 	Config
-	gate                      *rpc.Gate
-	offerLimiter, pullLimiter *rate.Limiter
+	gate                        *rpc.Gate
+	declineLimiter, pullLimiter *rate.Limiter
 
 	mu      sync.Mutex
 	keys    *simplelru.LRU[chunk.Key, *keyState]
 	askedAt *simplelru.LRU[readerID, time.Time]
 	// declinedUntil holds the nodes that get no offers for now.
-	declinedUntil *simplelru.LRU[identity.NodeID, time.Time]
+	declinedUntil *simplelru.LRU[declineID, time.Time]
 	// reservations are the parts of the uplink that new copies count on, until their readers arrive.
-	reservations map[chunk.Key]reservation
-	pullCount    int
+	reservations              map[chunk.Key]reservation
+	pullCount, openOfferCount int
 }
 
 type readerID struct {
@@ -75,14 +75,14 @@ type keyState struct {
 // NewSpreader registers the handler of PUSH_COPY.
 func NewSpreader(config Config) *Spreader {
 	s := &Spreader{
-		Config:        config,
-		gate:          rpc.NewGate(maxIncomingOffers, maxIncomingOffers/2),
-		offerLimiter:  rate.NewLimiter(maxOfferRate, maxOfferBurst),
-		pullLimiter:   rate.NewLimiter(maxPullCount, maxPullCount),
-		keys:          newLRU[chunk.Key, *keyState](maxTrackedKeys),
-		declinedUntil: newLRU[identity.NodeID, time.Time](2 * candidateWidth),
-		askedAt:       newLRU[readerID, time.Time](maxTrackedKeys),
-		reservations:  make(map[chunk.Key]reservation),
+		Config:         config,
+		gate:           rpc.NewGate(maxIncomingOffers, maxIncomingOffers/2),
+		declineLimiter: rate.NewLimiter(maxDeclineRate, maxDeclineBurst),
+		pullLimiter:    rate.NewLimiter(maxPullCount, maxPullCount),
+		keys:           newLRU[chunk.Key, *keyState](maxTrackedKeys),
+		declinedUntil:  newLRU[declineID, time.Time](2 * candidateWidth),
+		askedAt:        newLRU[readerID, time.Time](maxTrackedKeys),
+		reservations:   make(map[chunk.Key]reservation),
 	}
 	rpc.Handle(s.Endpoint, s.handlePushCopy)
 	return s
@@ -137,7 +137,7 @@ func (s *Spreader) isArrivalLocked(caller identity.NodeID, get *wire.Get, size i
 	id := readerID{caller, get.Key}
 	askedAt, _ := s.askedAt.Peek(id)
 	s.askedAt.Add(id, now)
-	return now.Sub(askedAt) > hotTTL
+	return now.Sub(askedAt) > popularityWindow
 }
 
 func isCongested(load transport.Load) bool { return load.ReadDelay > congestedDelay || load.IsCPUBound }

@@ -151,7 +151,8 @@ func (v *interval) computeSample(randomLoss float64) sample {
 	if v.isShared {
 		timingError = max(timingError, min(v.last.delay, downlinkJitter))
 	}
-	s.maxProvenRate = float64(v.sentBytes) / timingError.Seconds()
+	// Packets that bypass the pacer, such as probes after a timeout, prove no more than it allowed.
+	s.maxProvenRate = min(float64(v.sentBytes)/timingError.Seconds(), 1.1*v.gain*v.capacity)
 	s.isSmall = v.sentBytes < fullIntervalPackets/2*maxDatagramSize
 	var timedBytes, forwardedBytes float64
 	for _, flow := range v.flows {
@@ -240,11 +241,11 @@ func (m *estimator) boundSampleRate(s sample) float64 {
 		// The rate may have changed during the interval, so its first and last delays may hide a queue.
 		rate = min(rate, m.capacity)
 	}
-	rate = max(rate, s.getMinCredibleRate())
+	rate = max(rate, min(s.getMinCredibleRate(), m.capacity))
 	if !s.isTimed {
 		rate = min(rate, 1.1*m.capacity)
 	}
-	rate = min(rate, max(m.capacity, s.maxProvenRate), max(m.capacity, s.rate))
+	rate = min(rate, max(m.capacity, s.maxProvenRate))
 	if s.isAmbiguous && rate > m.capacity {
 		// A downlink queue that shrinks meanwhile hides an uplink queue that grows.
 		rate = max(m.capacity, rate/congestionStep)

@@ -33,6 +33,8 @@ type sandwichState struct {
 	failureCount int
 	// A sandwich last found the uplink fast at verifiedAt, and last raised the capacity at restoredAt.
 	verifiedAt, restoredAt instant
+	// verifiedDeliveryRate is what the uplink delivered at verifiedAt.
+	verifiedDeliveryRate float64
 }
 
 func (w *sandwichState) addWitness(id sessionID) {
@@ -41,11 +43,16 @@ func (w *sandwichState) addWitness(id sessionID) {
 	}
 }
 
+// isVerified is false once the delivered rate has fallen steeply, since the link may have changed.
+func (u *uplink) isVerified(now instant, maxAge time.Duration) bool {
+	return now < u.verifiedAt+maxAge && u.losses.deliveredRate > u.verifiedDeliveryRate/4
+}
+
 // findWitness returns the session for the PINGs if a sandwich is due: while the capacity is far below
 // the usual one, or about to fall there.
 func (s *session) findWitness(class Class) *session {
 	e, u := s.endpoint, &s.endpoint.uplink
-	isSuspected := u.losses.collapsedCount > 0 && e.now > u.verifiedAt+verificationTTL/4
+	isSuspected := u.losses.collapsedCount > 0 && !u.isVerified(e.now, verificationTTL/4)
 	isLowered := u.capacity < min(u.getUsualRate(), u.rateLimit)/3
 	if e.now < u.nextSandwichAt || !isSuspected && !isLowered {
 		return nil
@@ -95,6 +102,7 @@ func (u *uplink) applySandwich(now instant, w *sandwich) {
 		return
 	}
 	u.failureCount = 0
+	u.verifiedDeliveryRate = u.losses.deliveredRate
 	rate := float64(unlimitedRate)
 	if gap := w.pings.getDuration(); gap > timestampResolution {
 		rate = float64(byteCount) / gap.Seconds()
@@ -115,6 +123,8 @@ func (u *uplink) applySandwich(now instant, w *sandwich) {
 	isSuspected := u.losses.collapsedCount > w.burst.outcomes.lostCount/3
 	if isSuspected && rate < u.capacity/2 {
 		u.apply(now, evidence{kind: evidenceCollapse, rate: max(rate, u.losses.deliveredRate), weight: fullWeight})
+	} else if u.verifiedAt == now {
+		u.losses.collapsedCount = 0
 	}
 }
 
@@ -122,5 +132,5 @@ func (u *uplink) applySandwich(now instant, w *sandwich) {
 // sandwich that confirms it. A policer builds no queue, so no sandwich can.
 func (u *uplink) acceptsCollapse(now instant, hasQueue bool) bool {
 	isUntestable := u.failureCount >= maxSandwichFailures || u.losses.collapsedCount >= maxSuspectedWindows
-	return !hasQueue || isUntestable && now > u.verifiedAt+verificationTTL
+	return !hasQueue || isUntestable && !u.isVerified(now, verificationTTL)
 }

@@ -1,6 +1,9 @@
 package transport
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // maxDuplicatedSize bounds the packets that ackState.sendTwice applies to.
 const maxDuplicatedSize = 320
@@ -68,18 +71,26 @@ func (s *session) canSendMore() bool {
 	return s.congestion.isWaiting
 }
 
-// isFinishing reports whether all that remains is to repair the losses of one large message. Those
-// retransmissions are sent twice: there are enough of them that one would probably be lost again,
-// which would cost another round trip, and the uplink is otherwise idle.
+// isFinishing reports whether the last packet repairs a loss near the end of a download, or of a large
+// message that is alone in its session. Those retransmissions are sent twice: one of them would
+// probably be lost again, and the whole transfer would wait another round trip for it.
 func (s *session) isFinishing() bool {
-	// More lost bytes than maxLostBytes at once indicate congestion.
-	const minBodySize, maxLostBytes = 1 << 20, 8 << 10
-	if len(s.calls)+len(s.requests) != 1 || s.getQueuedBytes() > 0 || s.congestion.path.isMeasured {
-		return false
-	}
+	const (
+		minBodySize       = 1 << 20
+		maxRemainingBytes = 4 << 20
+		maxRemainingTime  = 500 * time.Millisecond
+		// More lost bytes than this at once indicate congestion.
+		maxLostBytes = 8 << 10
+	)
 	frames := s.recovery.inFlight.last.frames
 	part := frames[len(frames)-1].part
-	if part == nil || len(part.data) < minBodySize {
+	if part == nil || s.congestion.path.isMeasured {
+		return false
+	}
+	remainingBytes := float64(part.message.remainingBytes)
+	endsDownload := remainingBytes > 0 && remainingBytes <= min(maxRemainingBytes, s.congestion.getRateLimit(s.endpoint.now)*maxRemainingTime.Seconds())
+	isAlone := len(s.calls)+len(s.requests) == 1 && s.getQueuedBytes() == 0 && len(part.data) >= minBodySize
+	if !endsDownload && !isAlone {
 		return false
 	}
 	lostBytes := 0
