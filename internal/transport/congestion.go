@@ -98,6 +98,10 @@ func (r *Request) LimitRate(rate uint32) {
 	if rate > 0 {
 		c.rateLimitUntil = e.now + rateLimitTTL
 	}
+	// At a few packets a second each probe takes seconds, and the peer knows its link better.
+	if floor := min(float64(rate), timingNoiseRate) / 2; c.path.capacity < floor {
+		c.path.apply(e.now, evidence{kind: evidenceDelivery, rate: floor})
+	}
 }
 
 // getWindow bounds the bytes in flight when ACKs stop. In normal operation the pacers limit first.

@@ -237,7 +237,7 @@ func (s sample) getMinCredibleRate() float64 {
 // boundSampleRate removes from the rate of s what its measurement cannot prove.
 func (m *estimator) boundSampleRate(s sample) float64 {
 	rate := s.rate
-	if s.start < m.loweredAt && (!s.isShort || s.isSmall) {
+	if isPrecise := s.isShort && !s.isSmall && s.source != noSource; s.start < m.loweredAt && !isPrecise {
 		// The rate may have changed during the interval, so its first and last delays may hide a queue.
 		rate = min(rate, m.capacity)
 	}

@@ -145,7 +145,7 @@ func (m *estimator) updateProbing(now instant, v *interval, s sample, random *ra
 	if now-m.collapsedAt < maxLimitTTL || m.capacity < m.nominalRate/8 {
 		maxPause /= 4
 	}
-	m.probePause = max(min(2*m.probePause, maxPause), 3*v.getDuration())
+	m.probePause = min(max(2*m.probePause, 3*v.getDuration()), maxPause)
 	m.probeStep = 0
 	m.nextProbeAt = now + m.probePause + time.Duration(random.Float64()*float64(m.probePause)/2)
 }

@@ -250,7 +250,8 @@ func (s *session) sendProbes() {
 		}
 	}
 	class := ClassControl
-	if newest != nil {
+	// On a slow link, the data is more likely to be in a queue, and a repeat would take longer than an ACK.
+	if newest != nil && (r.packetSpacing < maxAckDelay || newest.size < baseDatagramSize) {
 		s.requeueFrames(newest)
 		if part := newest.frames[len(newest.frames)-1].part; part != nil {
 			class = part.class
@@ -261,6 +262,9 @@ func (s *session) sendProbes() {
 	packetCount := 2
 	if r.probeCount > silentProbeCount {
 		packetCount = 4
+	}
+	if r.packetSpacing >= maxAckDelay {
+		packetCount /= 2
 	}
 	for range packetCount {
 		s.needsPing = true

@@ -130,7 +130,8 @@ func (s *session) appendFrames(buffer []byte, limit int, class Class, packet *se
 // mayJumpQueue reports whether part may take the room bytes that a control packet has left: only if
 // that completes it or delays nobody. A crowd's headers would otherwise take the whole uplink.
 func (s *session) mayJumpQueue(part *outgoingPart, room int) bool {
-	return len(part.data)-part.next < room || s.endpoint.scheduler.ready[ClassRead].length <= 1
+	isUncontended := s.endpoint.scheduler.ready[ClassRead].length <= 1 && !s.congestion.isWaiting
+	return len(part.data)-part.next < room || isUncontended
 }
 
 // sendAck sends a packet with only an ACK, which no pacer or window delays.
