@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/reconcile"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -20,9 +20,9 @@ import (
 const (
 	// firstAuditDelay leaves the node time to join, and tables that restart with it time to copy.
 	firstAuditDelay = 15 * time.Second
-	// minAuditGap bounds the audits that removed chunks or REPAIR requests can trigger.
-	minAuditGap       = 10 * time.Second
-	spotCheckInterval = 30 * time.Second
+	// The gap between audits doubles from minAuditGap to maxAuditGap, which bounds what peers can trigger.
+	minAuditGap = 10 * time.Second
+	maxAuditGap = 5 * time.Minute
 	// nearbyWidth selects the keys that every audit compares: those to which fewer nodes are closer.
 	nearbyWidth = 2 * routing.NeighborhoodSize
 	// suspectPrefixBits bounds Service.suspect to 2,048 ranges, each within one zone.
@@ -36,7 +36,7 @@ var errIncompleteAudit = errors.New("the comparison with a provider table failed
 // ReportRemoved schedules the withdrawal of a chunk that the store no longer has.
 func (s *Service) ReportRemoved(key chunk.Key) {
 	s.addSuspect(keyspace.Set{keyspace.NewPrefix(keyspace.GetPosition(key), suspectPrefixBits)})
-	rpc.Signal(s.auditDue)
+	rpc.Signal(s.withdrawalDue)
 }
 
 // ReportStaleReceipt is ReportRemoved for a peer's unproved claim to have this node's receipt of key.
@@ -46,7 +46,7 @@ func (s *Service) ReportStaleReceipt(key chunk.Key) {
 	if len(s.suspect) < maxClaimedRanges {
 		s.suspect = s.suspect.Union(keyspace.NewPositionSet([]chunk.Key{key}))
 	}
-	rpc.Signal(s.auditDue)
+	rpc.Signal(s.withdrawalDue)
 }
 
 func (s *Service) addSuspect(region keyspace.Set) {
@@ -55,6 +55,12 @@ func (s *Service) addSuspect(region keyspace.Set) {
 	if !s.suspect.Covers(region) {
 		s.suspect = s.suspect.Union(region)
 	}
+}
+
+func (s *Service) getSuspect() keyspace.Set {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.suspect
 }
 
 func (s *Service) takeSuspect() keyspace.Set {
@@ -67,48 +73,73 @@ func (s *Service) takeSuspect() keyspace.Set {
 
 // runAuditor keeps this node's own provider records equal to the contents of its store.
 func (s *Service) runAuditor(ctx context.Context) {
-	delay, retryDelay, gap := s.addJitter(firstAuditDelay), minAuditGap, minAuditGap
-	for {
+	dueAt, retryDelay, gap := time.Now().Add(min(s.addJitter(firstAuditDelay), s.AuditInterval)), minAuditGap, minAuditGap
+	for level := presuming; ; {
+		audit := s.auditAll
 		select {
 		case <-ctx.Done():
-			return
-		case <-time.After(min(delay, s.AuditInterval)):
+		case <-time.After(max(time.Until(dueAt), time.Millisecond)):
+			dueAt = time.Now().Add(s.AuditInterval)
 			gap = minAuditGap
 		case <-s.auditDue:
-			gap = min(2*gap, s.AuditInterval/36+minAuditGap)
+		case <-s.withdrawalDue:
+			audit = s.withdrawRemoved
+			s.waitForLastRemoval(ctx)
 		}
 		if !s.waitForIdleCPU(ctx, 0) {
 			return
 		}
-		if err := s.auditAll(ctx, retryDelay > minAuditGap); err != nil {
+		if err := audit(ctx, level); err != nil {
 			s.Logger.Debug("audit of provider records incomplete", "error", err)
-			delay = retryDelay
-			retryDelay = min(2*retryDelay, s.AuditInterval+minAuditGap)
+			dueAt = time.Now().Add(retryDelay)
+			retryDelay = min(2*retryDelay, s.AuditInterval)
+			level = level.raise()
 		} else {
-			delay = s.AuditInterval
 			retryDelay = minAuditGap
+			level = presuming
 		}
-		rpc.Sleep(ctx, min(gap, delay)/2)
+		rpc.Sleep(ctx, min(gap, time.Until(dueAt)))
+		gap = min(2*gap, maxAuditGap)
+	}
+}
+
+// waitForLastRemoval lets one audit cover a burst of removals, such as a drain.
+func (s *Service) waitForLastRemoval(ctx context.Context) {
+	for startTime := time.Now(); rpc.Sleep(ctx, minAuditGap) && time.Since(startTime) < maxAuditGap; {
+		select {
+		case <-s.withdrawalDue:
+		default:
+			return
+		}
 	}
 }
 
 // auditAll compares the store with every table that should list this node, or may do so wrongly.
-func (s *Service) auditAll(ctx context.Context, isThorough bool) error {
+func (s *Service) auditAll(ctx context.Context, level effort) error {
+	if s.Store.GetUsage().ChunkCount == 0 && s.isUnlisted(ctx) {
+		return s.withdrawRemoved(ctx, level)
+	}
+	// A lost disk leaves no key to start from, but most of a node's chunks are near its ID.
+	return s.auditSuspects(ctx, level, s.getNearbyRegion(), keyspace.Set{keyspace.All})
+}
+
+// withdrawRemoved audits only the keys around those that have been reported as removed.
+func (s *Service) withdrawRemoved(ctx context.Context, level effort) error {
+	return s.auditSuspects(ctx, level, nil, nil)
+}
+
+// auditSuspects compares the reported keys, all of nearby, and the stored keys in region.
+func (s *Service) auditSuspects(ctx context.Context, level effort, nearby, region keyspace.Set) error {
 	// A drain must not finish while a background audit is still withdrawing its chunks.
 	if err := s.auditSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.auditSlot.Release(1)
 	suspect := s.takeSuspect()
-	// A lost disk leaves no key to start from, but most of a node's chunks are near its ID.
-	neighbors := s.listNeighbors()
-	nearby := computeRegion(s.Endpoint.Self.ID, neighbors, nearbyWidth)
-	// A sparse routing table must not make a node audit the whole network.
-	nearby = nearby.Intersect(s.getHorizon(neighbors[:min(len(neighbors), routing.NeighborhoodSize)], 2))
 	source, meter := s.newStoreSource(nearby.Union(suspect)), &trafficMeter{endpoint: s.Endpoint}
 	defer s.logTask("audit", meter, time.Now(), s.Table.CountRecords())
-	err := s.auditRegion(ctx, &publication{source: source, meter: meter, isThorough: isThorough}, keyspace.Set{keyspace.All})
-	if _, unreported := partitionKeys(source.listCorrections(withdrawn), suspect); len(unreported) > 0 {
+	err := s.auditRegion(ctx, &publication{source: source, meter: meter, effort: level}, region.Union(suspect))
+	if _, unreported := partitionKeys(source.listCorrections(withdrawn), suspect.Union(s.getSuspect())); len(unreported) > 0 {
 		err = errors.Join(err, s.scheduleWideAudit(ctx))
 	}
 	if err != nil {
@@ -116,6 +147,32 @@ func (s *Service) auditAll(ctx context.Context, isThorough bool) error {
 	}
 	s.dropOwnStaleReceipts()
 	return err
+}
+
+// isUnlisted reports whether the closest complete tables have no receipt of this node. It spares a new
+// node the comparison with all of its neighbors.
+func (s *Service) isUnlisted(ctx context.Context) bool {
+	closest, meter := s.listClosest(s.Endpoint.Self.ID, 2*sourceCount), &trafficMeter{endpoint: s.Endpoint}
+	isConfirmed := false
+	for _, table := range s.fetchStatuses(ctx, meter, closest) {
+		comparison := reconcile.Comparison{
+			Peer: table.Peer, Local: s.scanStore, Holder: new(s.Endpoint.Self.KeyPair.Public()),
+			OnDifference: func(keyspace.Set) error { return errIncompleteAudit },
+		}
+		if meter.runExchange(ctx, table, func(x *exchange) error { return comparison.Run(x.ctx, keyspace.Set{keyspace.All}) }) != nil {
+			return false
+		}
+		isConfirmed = isConfirmed || !table.Full && len(table.getRegion()) > 0
+	}
+	return isConfirmed
+}
+
+// getNearbyRegion returns the keys to which fewer than nearbyWidth nodes are closer than this one.
+func (s *Service) getNearbyRegion() keyspace.Set {
+	neighbors := s.listNeighbors()
+	// A sparse routing table must not make that the whole network.
+	horizon := s.getHorizon(neighbors[:min(len(neighbors), routing.NeighborhoodSize)], 2)
+	return computeRegion(s.Endpoint.Self.ID, neighbors, nearbyWidth).Intersect(horizon)
 }
 
 // dropOwnStaleReceipts corrects this node's own table, which no lookup returns.
@@ -151,7 +208,7 @@ func (s *Service) getHorizon(nodes []wire.Contact, marginBits int) keyspace.Set 
 func (s *Service) scheduleWideAudit(ctx context.Context) error {
 	neighborhood, err := s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, lookup.MaxWidth)
 	s.addSuspect(s.getHorizon(neighborhood.Closest, 0))
-	rpc.Signal(s.auditDue)
+	rpc.Signal(s.withdrawalDue)
 	return err
 }
 
@@ -169,66 +226,6 @@ func (s *Service) auditRegion(ctx context.Context, p *publication, region keyspa
 	}
 	if p.hasFailure.Load() {
 		return errIncompleteAudit
-	}
-	return nil
-}
-
-// runSpotChecks finds, within minutes, what would otherwise wait for the next audit: records lost to
-// a partition, to churn or to this node's long absence, and those that a copy of this node has withdrawn.
-func (s *Service) runSpotChecks(ctx context.Context) {
-	for delay := firstAuditDelay + s.addJitter(spotCheckInterval); s.waitForIdleCPU(ctx, delay); {
-		meter := &trafficMeter{endpoint: s.Endpoint}
-		if key, isFound := s.drawStoredKey(); isFound && s.Store.Err() == nil {
-			s.checkRecordsNear(ctx, meter, key)
-		}
-		delay = s.getRepeatDelay(meter, spotCheckInterval)
-	}
-}
-
-// drawStoredKey returns a stored key, chosen uniformly.
-func (s *Service) drawStoredKey() (chunk.Key, bool) {
-	index := s.forkRandom().IntN(max(s.Store.GetUsage().ChunkCount, 1))
-	for key := range s.iterateKeys(keyspace.Set{keyspace.All}) {
-		if index == 0 {
-			return key, true
-		}
-		index--
-	}
-	return chunk.Key{}, false
-}
-
-// checkRecordsNear compares the store with one table near key, and passes any correction on to the others.
-func (s *Service) checkRecordsNear(ctx context.Context, meter *trafficMeter, key chunk.Key) {
-	defer s.logTask("spot_check", meter, time.Now(), s.Table.CountRecords())
-	source := s.newStoreSource(nil)
-	// Without a complete table, the records of key are probably spilled.
-	doubtful := []chunk.Key{key}
-	if table := s.drawCompleteTable(ctx, meter, key); table != nil {
-		// What a failed comparison has corrected is still passed on. The next check is the retry.
-		_ = meter.runExchange(ctx, table, func(x *exchange) error {
-			_, err := source.updateTable(x, table.getRegion(), table.getRegion())
-			return err
-		})
-		doubtful = source.listCorrections(published, reinstated, withdrawn)
-	}
-	if len(source.listCorrections(reinstated)) > 0 || len(doubtful) > pushBatchSize {
-		// The tables of other keys are probably wrong too.
-		rpc.Signal(s.auditDue)
-	}
-	source.suspect = keyspace.NewPositionSet(doubtful)
-	if err := s.auditRegion(ctx, &publication{source: source, meter: meter}, source.suspect); err != nil {
-		s.Logger.Debug("check of provider records incomplete", "error", err)
-	}
-}
-
-// drawCompleteTable returns a random table that should have every record of key, or nil.
-func (s *Service) drawCompleteTable(ctx context.Context, meter *trafficMeter, key chunk.Key) *neighbor {
-	closest := s.listClosest(identity.NodeID(key), routing.NeighborhoodSize)
-	for _, index := range s.forkRandom().Perm(len(closest))[:min(len(closest), sourceCount)] {
-		table := meter.fetchStatus(ctx, closest[index], &wire.Neighbor{})
-		if table != nil && !table.Full && table.getRegion().Contains(keyspace.GetPosition(key)) {
-			return table
-		}
 	}
 	return nil
 }

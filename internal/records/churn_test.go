@@ -95,8 +95,9 @@ func TestSpilledRecordsAreRenewed(t *testing.T) {
 		n.assertFetchable(c.data)
 
 		n.stopNodes(c.signers...)
-		n.stopNodes(n.listSpillTargets(c)[3:]...)
-		n.waitUntil(10*time.Minute, "the last tables have passed on the record of a stopped holder", isRenewed)
+		targets := n.listSpillTargets(c)
+		n.stopNodes(targets[:len(targets)-3]...)
+		n.waitUntil(10*time.Minute, "the farthest tables have passed on the record of a stopped holder", isRenewed)
 	})
 }
 

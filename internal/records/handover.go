@@ -31,8 +31,8 @@ type handoverState struct {
 	placed keyspace.Set
 	// publishedFor are the neighbors at the last pass that left nothing to do.
 	publishedFor []wire.Contact
-	// wasUnsafe is set if too few tables confirmed some records in the last pass.
-	wasUnsafe bool
+	// effort rises while too few tables confirm some records.
+	effort effort
 }
 
 // runHandover passes on the records of keys for which this node is not among the 20 closest: those that
@@ -62,14 +62,16 @@ func (s *Service) publishDistantRecords(ctx context.Context, meter *trafficMeter
 	state.placed = state.placed.Intersect(distant).Intersect(computeRegion(s.Endpoint.Self.ID, neighbors, routing.NeighborhoodSize+copyGoal))
 	distant = distant.Subtract(state.placed)
 	published := s.Table.GetIndex()
-	p := s.newTablePublication(meter)
-	p.isThorough = state.wasUnsafe
+	p := s.newTablePublication(meter, state.effort)
 	err := p.publishRegion(ctx, distant)
 	if err == nil {
 		err = s.pruneRecords(published, p.replaced)
 	}
 	state.placed = state.placed.Union(p.placed)
-	state.wasUnsafe = s.countVitalKeys(p.unsafe) > 0
+	state.effort = presuming
+	if s.countVitalKeys(p.unsafe) > 0 {
+		state.effort = p.effort.raise()
+	}
 	if err != nil {
 		s.Logger.Debug("cannot pass on provider records", "error", err)
 	} else if s.countVitalKeys(distant.Subtract(p.covered)) == 0 {
@@ -110,14 +112,14 @@ func (s *Service) HandOver(ctx context.Context, isLeaving bool) error {
 	if isLeaving {
 		s.setLeaving(true)
 	}
-	if err := retryForDrain(ctx, func() error { return s.auditAll(ctx, true) }); err != nil && ctx.Err() == nil {
+	if err := retryForDrain(ctx, s.withdrawAll); err != nil && ctx.Err() == nil {
 		// A receipt that is left behind costs a reader one request, and no data.
 		s.Logger.Warn("some receipts of drained chunks are not withdrawn yet", "error", err)
 	}
 	if !isLeaving {
 		return context.Cause(ctx)
 	}
-	if err := retryForDrain(ctx, func() error { return s.publishTable(ctx) }); err != nil {
+	if err := retryForDrain(ctx, s.publishTable); err != nil {
 		s.Resume()
 		return fmt.Errorf("hand over provider records: %w", err)
 	}
@@ -132,18 +134,31 @@ func (s *Service) setLeaving(isLeaving bool) {
 	s.Table.SetRefusing(isLeaving)
 }
 
-func retryForDrain(ctx context.Context, attempt func() error) error {
+func retryForDrain(ctx context.Context, attempt func(context.Context, effort) error) error {
+	level := confirming
 	for attemptCount := 1; ; attemptCount++ {
-		err := attempt()
+		err := attempt(ctx, level)
+		level = level.raise()
 		if err == nil || attemptCount == drainAttemptCount || !rpc.Sleep(ctx, drainRetryDelay) {
 			return err
 		}
 	}
 }
 
-func (s *Service) publishTable(ctx context.Context) error {
-	p := s.newTablePublication(&trafficMeter{endpoint: s.Endpoint})
-	p.isThorough = true
+// withdrawAll also finds the receipts of chunks that were removed before the node's last start.
+func (s *Service) withdrawAll(ctx context.Context, level effort) error {
+	// The first step usually leaves nothing for the second, which may schedule a wider third.
+	for _, step := range []func(context.Context, effort) error{s.withdrawRemoved, s.auditAll, s.withdrawRemoved} {
+		if err := step(ctx, level); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) publishTable(ctx context.Context, level effort) error {
+	p := s.newTablePublication(&trafficMeter{endpoint: s.Endpoint}, level)
+	defer s.logTask("drain", p.meter, time.Now(), s.Table.CountRecords())
 	if err := p.publishRegion(ctx, keyspace.Set{keyspace.All}); err != nil {
 		return err
 	}
@@ -153,8 +168,8 @@ func (s *Service) publishTable(ctx context.Context) error {
 	return nil
 }
 
-func (s *Service) newTablePublication(meter *trafficMeter) *publication {
-	return &publication{Service: s, source: tableSource{s, s.listAbsentHolders(true)}, meter: meter, firstWidth: copyGoal}
+func (s *Service) newTablePublication(meter *trafficMeter, level effort) *publication {
+	return &publication{Service: s, source: tableSource{s, s.listAbsentHolders(true)}, meter: meter, firstWidth: copyGoal, effort: level}
 }
 
 // tableSource is the recordSource of the provider table.

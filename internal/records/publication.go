@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -36,6 +38,21 @@ type recordSource interface {
 	updateTable(x *exchange, share, needed keyspace.Set) (lacking []chunk.Key, err error)
 }
 
+// effort says what a publication does not take for granted. Each retry raises it.
+type effort uint8
+
+const (
+	// presuming expects a node that is silent or still copying to get the records by itself. Otherwise
+	// each slow node would scatter records outward.
+	presuming effort = iota
+	// confirming counts only the tables that it has compared.
+	confirming
+	// searching also looks up the nodes that the routing table should know.
+	searching
+)
+
+func (e effort) raise() effort { return min(e+1, searching) }
+
 // publication brings the records of a source to the closest nodes that have room, in one comparison for
 // each node if they are there already.
 type publication struct {
@@ -44,9 +61,7 @@ type publication struct {
 	meter  *trafficMeter
 	// firstWidth is how many of the closest nodes get the records in any case.
 	firstWidth int
-	// isThorough trusts neither the routing table, nor that a node which is silent or still copying will
-	// have the records. It is for drains and retries: otherwise each slow node would scatter records outward.
-	isThorough bool
+	effort     effort
 
 	destinations map[identity.NodeID]*destination
 	hasFailure   atomic.Bool
@@ -92,9 +107,8 @@ func (p *publication) findNodes(ctx context.Context, key chunk.Key, count int) (
 	target := identity.NodeID(key)
 	known := p.listClosest(target, count)
 	// Every routing table has the nodes near its own ID, which introduce themselves if they can reach it.
-	isNear := count <= zoneNodeCount && p.isReachable() &&
-		computeRegion(p.Endpoint.Self.ID, known, 2*routing.NeighborhoodSize).Contains(keyspace.GetPosition(key))
-	if len(known) > 0 && !p.isThorough && (isNear || p.Endpoint.Table.Covers(target)) {
+	isNear := p.isReachable() && p.getNearbyRegion().Contains(keyspace.GetPosition(key))
+	if len(known) > 0 && p.effort < searching && (isNear || p.Endpoint.Table.Covers(target)) {
 		return known, nil
 	}
 	neighborhood, err := p.Finder.FindClosest(ctx, target, count)
@@ -198,7 +212,7 @@ func (p *publication) visitNodes(ctx context.Context, nodes []wire.Contact, widt
 // that is silent for longer leaves the routing table.
 func (p *publication) selectPresumed(n *neighbor, share keyspace.Set, width int) keyspace.Set {
 	switch {
-	case p.isThorough:
+	case p.effort > presuming:
 		return nil
 	case n == nil:
 		return share
@@ -216,7 +230,9 @@ func (p *publication) updateDestination(ctx context.Context, d *destination, sha
 	})
 	if err != nil {
 		p.Logger.Debug("cannot update provider records", "peer", d.neighbor.Contact.ID, "error", err)
-		p.hasFailure.Store(true)
+		if !errors.Is(err, transport.ErrUnresponsive) { // A node that has stopped needs no retry.
+			p.hasFailure.Store(true)
+		}
 		d.neighbor = nil
 		return
 	}

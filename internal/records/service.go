@@ -47,11 +47,11 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Config
-	replica    *reconcile.Replica
-	auditDue   chan struct{}
-	auditSlot  *semaphore.Weighted
-	isLeaving  atomic.Bool
-	isCaughtUp atomic.Bool
+	replica                 *reconcile.Replica
+	auditDue, withdrawalDue chan struct{}
+	auditSlot               *semaphore.Weighted
+	isLeaving               atomic.Bool
+	isCaughtUp              atomic.Bool
 
 	mu sync.Mutex // Guards Random and the fields below.
 	// copied has the keys that this node is close to, and whose records it has copied.
@@ -64,7 +64,7 @@ type Service struct {
 // New registers the handlers of a storage node. Nothing is sent until Run.
 func New(config Config) *Service {
 	s := &Service{
-		Config: config, auditDue: make(chan struct{}, 1), auditSlot: semaphore.NewWeighted(1),
+		Config: config, auditDue: make(chan struct{}, 1), withdrawalDue: make(chan struct{}, 1), auditSlot: semaphore.NewWeighted(1),
 		absent:  make(map[provider.HolderTag]absentHolder),
 		replica: &reconcile.Replica{Table: config.Table, Authorizer: config.Authorizer, Network: config.Endpoint.Self.Network},
 	}
