@@ -23,8 +23,8 @@ const (
 	maxListedKeys = 300
 	// answerTimeout bounds the wait for a stalled disk. The work runs to its end.
 	answerTimeout = 5 * time.Second
-	// A body adds its transfer time at minBodyRate, which is a quarter of 128 kbit/s in bytes per second.
-	minBodyRate = 4000
+	// A body adds its transfer time at minBodyRate, which is a tenth of 128 kbit/s in bytes per second.
+	minBodyRate = 1600
 	busyDelay   = 100 * time.Millisecond
 )
 

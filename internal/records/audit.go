@@ -218,6 +218,7 @@ func (s *Service) auditRegion(ctx context.Context, p *publication, region keyspa
 	}
 	p.Service = s
 	p.firstWidth = routing.NeighborhoodSize
+	p.goalCount = copyGoal
 	if err := p.publishRegion(ctx, region); err != nil {
 		return err
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// progressTimeout ends a comparison that gets no further. A page of records takes half of it at 128 kbit/s.
+	// progressTimeout ends a comparison that gets no further. At 128 kbit/s, it covers a page of records, or
+	// one batch to each of maxConcurrentExchanges tables.
 	progressTimeout = 35 * time.Second
 	// changeTimeout ends one that changes no record, which a dishonest peer could prolong for ever.
 	changeTimeout = 3 * time.Minute

@@ -158,6 +158,7 @@ func (s *Service) withdrawAll(ctx context.Context, level effort) error {
 
 func (s *Service) publishTable(ctx context.Context, level effort) error {
 	p := s.newTablePublication(&trafficMeter{endpoint: s.Endpoint}, level)
+	p.goalCount = placement.ReplicaCount // The next-closest nodes copy from those tables once this one stops.
 	defer s.logTask("drain", p.meter, time.Now(), s.Table.CountRecords())
 	if err := p.publishRegion(ctx, keyspace.Set{keyspace.All}); err != nil {
 		return err
@@ -169,7 +170,7 @@ func (s *Service) publishTable(ctx context.Context, level effort) error {
 }
 
 func (s *Service) newTablePublication(meter *trafficMeter, level effort) *publication {
-	return &publication{Service: s, source: tableSource{s, s.listAbsentHolders(true)}, meter: meter, firstWidth: copyGoal, effort: level}
+	return &publication{Service: s, source: tableSource{s, s.listAbsentHolders(true)}, meter: meter, firstWidth: copyGoal, goalCount: copyGoal, effort: level}
 }
 
 // tableSource is the recordSource of the provider table.

@@ -24,7 +24,7 @@ const (
 	copyGoal = routing.NeighborhoodSize / 2
 	// zoneNodeCount nodes around a key include the 20 closest to every key of some prefix: a zone.
 	zoneNodeCount          = 3 * routing.NeighborhoodSize
-	maxConcurrentExchanges = 4
+	maxConcurrentExchanges = copyGoal
 	// lookupBytesPerNode is about the traffic of one FIND_NODE.
 	lookupBytesPerNode = 1200
 )
@@ -59,9 +59,10 @@ type publication struct {
 	*Service
 	source recordSource
 	meter  *trafficMeter
-	// firstWidth is how many of the closest nodes get the records in any case.
-	firstWidth int
-	effort     effort
+	// firstWidth is how many of the closest nodes get the records in any case. It then moves outward
+	// until goalCount tables have them.
+	firstWidth, goalCount int
+	effort                effort
 
 	destinations map[identity.NodeID]*destination
 	hasFailure   atomic.Bool
@@ -125,7 +126,7 @@ func computeZone(key chunk.Key, nodes []wire.Contact) keyspace.Range {
 	return keyspace.NewPrefix(keyspace.GetPosition(key), min(bitCount, 64))
 }
 
-// publishZone moves outward until copyGoal tables with room have each key. Full tables that have a record
+// publishZone moves outward until goalCount tables with room have each key. Full tables that have a record
 // count against spilling it, but do not end the search, which must also reach the records spilled earlier.
 func (p *publication) publishZone(ctx context.Context, key chunk.Key, zone keyspace.Set, nodes []wire.Contact) (err error) {
 	open, needed := zone, zone
@@ -147,8 +148,8 @@ func (p *publication) publishZone(ctx context.Context, key chunk.Key, zone keysp
 		}
 		nearby := computeRegion(p.Endpoint.Self.ID, nodes, max(width, routing.NeighborhoodSize)+copyGoal)
 		p.replaced = p.replaced.Union(covered.Subtract(nearby))
-		needed = needed.Subtract(keyspace.FindCovered(slices.Concat(coverage.confirmed, coverage.presumed), copyGoal))
-		open = open.Subtract(keyspace.FindCovered(slices.Concat(coverage.confirmedWithRoom, coverage.presumed), copyGoal))
+		needed = needed.Subtract(keyspace.FindCovered(slices.Concat(coverage.confirmed, coverage.presumed), p.goalCount))
+		open = open.Subtract(keyspace.FindCovered(slices.Concat(coverage.confirmedWithRoom, coverage.presumed), p.goalCount))
 	}
 	coverage := p.collectCoverage(nodes)
 	requiredCount := min(max(len(coverage.confirmedWithRoom), 1), placement.ReplicaCount)

@@ -107,7 +107,7 @@ func (s *storeSource) correctListed(x *exchange, ranges keyspace.Set) (missing [
 		return nil, err
 	}
 	hasReceipt := make(map[chunk.Key]bool)
-	for batch := range slices.Chunk(listed, 4*pushBatchSize) {
+	for batch := range slices.Chunk(listed, 2*pushBatchSize) {
 		var corrections []provider.Group
 		for _, group := range batch {
 			hasReceipt[group.Key] = !group.Records[0].IsWithdrawal
