@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/traffic"
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
@@ -38,6 +39,12 @@ type NodeConfig struct {
 	Quota, CacheSize int64
 	// UploadRate and DownloadRate are hard caps in bytes per second. Zero means none.
 	UploadRate, DownloadRate int64
+	// MonthlyTraffic is a budget for the bytes sent and received, of at least 50 GB, which the node
+	// spreads over the month. Zero means none. It starts again on TrafficResetDay, up to 28, or the first.
+	MonthlyTraffic  int64
+	TrafficResetDay int
+	// RateSchedule has further caps for parts of the week. The lowest cap applies.
+	RateSchedule []RateRule
 	// RepairRate caps the replicas that the node sends to replace lost ones, in bytes per second.
 	// Zero is 512 KiB/s or, for an AlwaysOn node, up to three quarters of its spare uplink if that is more.
 	RepairRate int64
@@ -52,6 +59,8 @@ type NodeConfig struct {
 	Founder bool
 	// ProtocolVersion is 1 to LatestProtocolVersion. Zero is the latest.
 	ProtocolVersion int
+	// Release is the program's version, as surveys of the network show it.
+	Release string
 	// Logger receives diagnostics. Nil discards them.
 	Logger *slog.Logger
 }
@@ -90,7 +99,8 @@ func StartNode(network *Network, config NodeConfig) (*Node, error) {
 		UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, AlwaysOn: config.AlwaysOn,
 		PortMapping: config.PortMapping && !config.Listen.Addr().IsLoopback(),
 		Founder:     config.Founder, Version: config.ProtocolVersion, Logger: config.Logger,
-		Repair: repair.Config{Rate: config.RepairRate},
+		Repair: repair.Config{Rate: config.RepairRate}, Release: config.Release,
+		Traffic: traffic.Limits{MonthlyBytes: config.MonthlyTraffic, ResetDay: config.TrafficResetDay, Schedule: config.RateSchedule},
 	})
 	if err != nil {
 		return nil, err

@@ -46,6 +46,8 @@ type Status struct {
 	DiskFreeBytes int64    `json:"disk_free_bytes"`
 	Problems      Problems `json:"problems"`
 
+	Traffic TrafficStatus `json:"traffic"`
+
 	RequestCount   int64 `json:"request_count"`
 	RejectionCount int64 `json:"rejection_count"`
 	ServedBytes    int64 `json:"served_bytes"`
@@ -101,6 +103,10 @@ func (n *Node) GetStatus() Status {
 		CorruptChunkCount: s.CorruptChunkCount, ScrubbedChunkCount: s.Repair.ScrubbedChunks,
 		Reachability: s.Reachability.String(), RevokedPublisherCount: s.RevokedPublisherCount,
 		RepairQueueBytes: s.Repair.QueuedBytes, RepairRemainingSeconds: int64(s.Repair.ExpectedDuration.Seconds()),
+		Traffic: TrafficStatus{
+			Lifetime: s.Traffic.Lifetime, MonthBytes: s.Traffic.PeriodBytes, ResetTime: s.Traffic.PeriodEnd, MonthlyBudget: s.Traffic.Budget,
+			UploadRate: s.Traffic.Rates.Upload, DownloadRate: s.Traffic.Rates.Download,
+		},
 		AcceptsChunks: s.AcceptsChunks, Drained: s.Drained, DamagedChunkCount: s.DamagedChunkCount,
 		DiskBytes: s.DiskSpace.Total, DiskFreeBytes: s.DiskSpace.Available, Problems: exportProblems(s.Problems),
 		RepairQueueLength: s.Repair.QueuedChunks, RepairedBytes: s.Repair.CreatedBytes,

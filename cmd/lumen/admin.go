@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/admin"
@@ -27,12 +28,17 @@ func listenAdmin(address socketAddress) (net.Listener, error) {
 }
 
 // startAdmin serves in the background until ctx ends or stop is called.
-func startAdmin(ctx context.Context, listener net.Listener, node *lumen.Node, logger *slog.Logger) (stop func()) {
+func startAdmin(ctx context.Context, listener net.Listener, node *lumen.Node, network *lumen.Network, logger *slog.Logger) (stop func()) {
 	handler := admin.New(admin.Config{
 		Version:           getVersion(),
 		GetStatus:         node.GetStatus,
 		CountPeerVersions: func() map[int]int { return countVersions(node.ListPeers()) },
 		Describe:          describeStatus,
+		GetTrafficHistory: node.GetTrafficHistory,
+		DescribeNetwork: func(ctx context.Context) ([][2]string, error) {
+			health, err := lumen.SurveyNetwork(ctx, addLivePeers(*network, node), lumen.ClientOptions{})
+			return describeNetworkHealth(health), err
+		},
 	})
 	logger.Info("serving the status page", "url", formatURL(listener))
 	ctx, cancel := context.WithCancel(ctx)
@@ -47,4 +53,20 @@ func startAdmin(ctx context.Context, listener net.Listener, node *lumen.Node, lo
 		cancel()
 		<-done
 	}
+}
+
+// addLivePeers returns network with some of node's peers to join through, since its own may be gone.
+func addLivePeers(network lumen.Network, node *lumen.Node) *lumen.Network {
+	const maxAddedCount = 8
+	var added []lumen.BootstrapPeer
+	for _, peer := range node.ListPeers() {
+		if !peer.Live || len(added) == maxAddedCount {
+			continue
+		}
+		if bootstrapPeer, err := lumen.ParseBootstrapPeer(peer.PublicKey + "@" + peer.Address); err == nil {
+			added = append(added, bootstrapPeer)
+		}
+	}
+	network.Bootstrap = slices.Concat(network.Bootstrap, added)
+	return &network
 }

@@ -25,6 +25,7 @@ type networkCommand struct {
 	AddPeer    addPeerCommand       `cmd:"" help:"Add bootstrap peers to the network file."`
 	RemovePeer removePeerCommand    `cmd:"" help:"Remove bootstrap peers from the network file."`
 	Repair     repairNetworkCommand `cmd:"" help:"Restore uploads and not-found after an upgrade, or after too many voters are lost."`
+	Health     networkHealthCommand `cmd:"" help:"Estimate the nodes, space and replicas of the whole network from a sample."`
 	Show       showNetworkCommand   `cmd:"" help:"Validate the network file and print its contents."`
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/traffic"
 )
 
 var errRestartRequired = errors.New("the node has to restart")
@@ -25,14 +26,17 @@ type nodeCommand struct {
 	CacheSize   byteSize      `default:"64MiB" help:"Memory for popular chunks, at most 64MiB; 0 turns caching off."`
 	rateFlags
 	denylistFlag
-	RepairRate      byteRate `placeholder:"RATE" help:"Cap on the traffic that replaces lost replicas (default: 512KiB/s; an always-on node uses up to three quarters of its spare uplink if that is more)."`
-	ProviderLimit   uint32   `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: derived from the quota). If set, they are outside the quota."`
-	AlwaysOn        bool     `help:"Declare that this node is rarely offline."`
-	PortMapping     bool     `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
-	Create          bool     `negatable:"" default:"true" help:"Start as a new node if the data directory has no key and no node has run in it (default: true)."`
-	Founder         bool     `help:"One of the first nodes of a new network. It has no effect in a network that has been founded."`
-	ProtocolVersion int      `enum:"1,2,3" default:"3" help:"Protocol version to speak: 1, 2 or 3."`
-	LogLevel        string   `enum:"debug,info,warn,error" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
+	MonthlyTraffic  byteSize   `placeholder:"SIZE" help:"Budget for all traffic in a month, such as 500GB, which the node spreads evenly (default: none)."`
+	TrafficResetDay int        `default:"1" help:"Day of the month, 1 to 28, on which that budget starts again."`
+	RateSchedule    []rateRule `sep:";" placeholder:"RULE" help:"Lower cap for a part of the week, such as 'mon-fri 08:00-18:00 1Mbit/s'. A second rate caps incoming traffic. Repeatable."`
+	RepairRate      byteRate   `placeholder:"RATE" help:"Cap on the traffic that replaces lost replicas (default: 512KiB/s; an always-on node uses up to three quarters of its spare uplink if that is more)."`
+	ProviderLimit   uint32     `placeholder:"COUNT" help:"Most provider records to keep for other nodes (default: derived from the quota). If set, they are outside the quota."`
+	AlwaysOn        bool       `help:"Declare that this node is rarely offline."`
+	PortMapping     bool       `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
+	Create          bool       `negatable:"" default:"true" help:"Start as a new node if the data directory has no key and no node has run in it (default: true)."`
+	Founder         bool       `help:"One of the first nodes of a new network. It has no effect in a network that has been founded."`
+	ProtocolVersion int        `enum:"1,2,3" default:"3" help:"Protocol version to speak: 1, 2 or 3."`
+	LogLevel        string     `enum:"debug,info,warn,error" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
 }
 
 func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
@@ -41,6 +45,9 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	}
 	if cmd.Advertise.IsValid() && (cmd.Advertise.Addr().IsUnspecified() || cmd.Advertise.Port() == 0) {
 		return newUsageError("--advertise is %s, expected the IP address and port at which peers reach this node", cmd.Advertise)
+	}
+	if err := (traffic.Limits{MonthlyBytes: int64(cmd.MonthlyTraffic), ResetDay: cmd.TrafficResetDay}).Validate(); err != nil {
+		return newUsageError("%w", err)
 	}
 	for {
 		if err := cmd.runNode(ctx, c); !errors.Is(err, errRestartRequired) {
@@ -72,7 +79,12 @@ func (cmd *nodeCommand) runNode(ctx context.Context, c *console) error {
 		defer adminListener.Close()
 	}
 	logger := c.newLogger(cmd.LogLevel)
+	var schedule []lumen.RateRule
+	for _, rule := range cmd.RateSchedule {
+		schedule = append(schedule, lumen.RateRule(rule))
+	}
 	node, err := lumen.StartNode(network, lumen.NodeConfig{
+		MonthlyTraffic: int64(cmd.MonthlyTraffic), TrafficResetDay: cmd.TrafficResetDay, RateSchedule: schedule, Release: getVersion(),
 		DataDirectory: cmd.DataDirectory, Listen: cmd.Listen.AddrPort, Advertise: cmd.Advertise.AddrPort,
 		Quota: int64(cmd.Quota), CacheSize: int64(cmd.CacheSize), ProviderLimit: int(cmd.ProviderLimit),
 		UploadRate: int64(cmd.UploadRate), DownloadRate: int64(cmd.DownloadRate), RepairRate: int64(cmd.RepairRate), AlwaysOn: cmd.AlwaysOn,
@@ -87,7 +99,7 @@ func (cmd *nodeCommand) runNode(ctx context.Context, c *console) error {
 	}
 	defer closeDenylist()
 	if adminListener != nil {
-		defer startAdmin(ctx, adminListener, node, logger)()
+		defer startAdmin(ctx, adminListener, node, network, logger)()
 	}
 	status := node.GetStatus()
 	if err := cmd.recordDataDirectory(cmd.DataDirectory); err != nil {

@@ -28,14 +28,18 @@ func (cmd *statusCommand) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	versionCounts := countVersions(peers)
-	var text strings.Builder
-	for _, row := range describeStatus(status, versionCounts) {
-		fmt.Fprintf(&text, "%-10s %s\n", row[0], row[1])
-	}
 	return c.printResult(struct {
 		lumen.Status
 		PeerVersions map[int]int `json:"peer_versions"`
-	}{status, versionCounts}, "%s", text.String())
+	}{status, versionCounts}, "%s", formatRows(describeStatus(status, versionCounts)))
+}
+
+func formatRows(rows [][2]string) string {
+	var text strings.Builder
+	for _, row := range rows {
+		fmt.Fprintf(&text, "%-10s %s\n", row[0], row[1])
+	}
+	return text.String()
 }
 
 // describeStatus returns the labels and texts of `lumen status` and of the status page.
@@ -47,6 +51,7 @@ func describeStatus(status lumen.Status, versionCounts map[int]int) [][2]string 
 	if note := describeExcessQuota(status); note != "" {
 		rows = append(rows, [2]string{"Note", note})
 	}
+	lifetime := status.Traffic.Lifetime
 	return append(rows, [][2]string{
 		{"Reachable", describeReachability(status)},
 		{"Peers", describeVersions(versionCounts)},
@@ -56,6 +61,9 @@ func describeStatus(status lumen.Status, versionCounts map[int]int) [][2]string 
 		{"Repair", describeRepair(status)},
 		{"Served", fmt.Sprintf("%s since the start; %s requests, %s of them rejected",
 			formatSize(status.ServedBytes), humanize.Comma(status.RequestCount), humanize.Comma(status.RejectionCount))},
+		{"Traffic", describeTraffic(status.Traffic)},
+		{"Lifetime", fmt.Sprintf("%s served to readers and %s copied for repair; %s sent and %s received",
+			formatSize(lifetime.ServedBytes), formatSize(lifetime.RepairedBytes), formatSize(lifetime.SentBytes), formatSize(lifetime.ReceivedBytes))},
 		{"Node", fmt.Sprintf("%s, protocol version %d", status.ID, status.ProtocolVersion)},
 	}...)
 }
@@ -108,4 +116,18 @@ func describeRepair(status lumen.Status) string {
 	}
 	return fmt.Sprintf("%s chunks (%s) queued, done in about %v; %s copied since the start", humanize.Comma(int64(status.RepairQueueLength)),
 		formatSize(status.RepairQueueBytes), time.Duration(status.RepairRemainingSeconds)*time.Second, formatSize(status.RepairedBytes))
+}
+
+func describeTraffic(traffic lumen.TrafficStatus) string {
+	text := formatSize(traffic.MonthBytes) + " this month"
+	if traffic.MonthlyBudget > 0 {
+		text += fmt.Sprintf(", of %s until %s", formatSize(traffic.MonthlyBudget), traffic.ResetTime.Format("2 January"))
+	}
+	if traffic.UploadRate > 0 {
+		text += fmt.Sprintf("; now at most %s/s out", formatSize(traffic.UploadRate))
+	}
+	if traffic.DownloadRate > 0 {
+		text += fmt.Sprintf("; now at most %s/s in", formatSize(traffic.DownloadRate))
+	}
+	return text
 }

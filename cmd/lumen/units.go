@@ -10,8 +10,6 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-const secondsPerMonth = 30 * 24 * 60 * 60
-
 // byteSize is a flag value such as 500GB or 1.5TiB.
 type byteSize int64
 
@@ -49,8 +47,7 @@ func (r *byteRate) UnmarshalText(text []byte) error {
 	case ok && value == 0 && unit == "":
 		*r = 0
 	case ok && unit == "B" && value >= humanize.GByte:
-		return fmt.Errorf("%q is an amount of data, expected a rate per second such as 20Mbit/s; that amount a month is %s/s",
-			text, formatSize(value/secondsPerMonth))
+		return fmt.Errorf("%q is an amount of data, expected a rate per second such as 20Mbit/s; for a node's monthly budget, use --monthly-traffic", text)
 	case ok && (unit == "B/s" || unit == "B" || unit == "Bps"):
 		*r = byteRate(value)
 	case ok && (unit == "bps" || unit == "b/s" || strings.EqualFold(strings.TrimSuffix(unit, "/s"), "bit")):

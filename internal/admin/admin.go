@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"context"
 	_ "embed"
 	"encoding/json"
 	"fmt"
@@ -13,6 +14,9 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen"
 )
@@ -28,7 +32,10 @@ type Config struct {
 	// CountPeerVersions counts the live peers by protocol version.
 	CountPeerVersions func() map[int]int
 	// Describe returns the labels and texts of the status page.
-	Describe func(status lumen.Status, peerVersions map[int]int) [][2]string
+	Describe          func(status lumen.Status, peerVersions map[int]int) [][2]string
+	GetTrafficHistory func() lumen.TrafficHistory
+	// DescribeNetwork surveys the network, and returns the labels and texts of its page.
+	DescribeNetwork func(context.Context) ([][2]string, error)
 }
 
 // New returns the handler of the admin address.
@@ -41,7 +48,18 @@ func New(config Config) http.Handler {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		_ = page.Execute(w, map[string]any{
 			"Version": config.Version, "IsHealthy": status.IsHealthy(), "Rows": config.Describe(status, config.CountPeerVersions()),
+			"Plots": buildPlots(config.GetTrafficHistory(), time.Now()),
 		})
+	})
+	surveys := &surveyCache{runSurvey: config.DescribeNetwork, lock: semaphore.NewWeighted(1)}
+	mux.HandleFunc("GET /network", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		rows, err := surveys.getRows(r.Context())
+		if err != nil {
+			w.WriteHeader(http.StatusBadGateway)
+			rows = [][2]string{{"Error", err.Error()}}
+		}
+		_ = page.Execute(w, map[string]any{"Version": config.Version, "IsNetwork": true, "Rows": rows})
 	})
 	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
 		status := config.GetStatus()

@@ -1,25 +1,31 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/traffic"
 )
 
 var criticalProblem = lumen.Problem{Code: "duplicate_identity", Critical: true}
 
-func newHandler(status lumen.Status) http.Handler {
-	return New(Config{
+func newHandler(status lumen.Status) http.Handler { return New(newConfig(status)) }
+
+func newConfig(status lumen.Status) Config {
+	return Config{
+		GetTrafficHistory: new(traffic.Ledger).GetHistory,
 		Version:           "1.2.3",
 		GetStatus:         func() lumen.Status { return status },
 		CountPeerVersions: func() map[int]int { return map[int]int{1: 4, 200: 1, 201: 2} },
 		Describe:          func(s lumen.Status, _ map[int]int) [][2]string { return [][2]string{{"State", s.StorageError}} },
-	})
+	}
 }
 
 func newLocalRequest(path string) *http.Request {
@@ -100,5 +106,28 @@ func TestMetricsHaveTheStatusValuesAndAreDocumented(t *testing.T) {
 		if !strings.Contains(string(documentation), "`"+match[1]+"`") {
 			t.Errorf("%s is not in docs/monitoring.md", match[1])
 		}
+	}
+}
+
+func TestPagesShowTrafficAndACachedSurvey(t *testing.T) {
+	var ledger traffic.Ledger
+	ledger.Record(time.Now().Add(-time.Hour), traffic.Totals{SentBytes: 3000, ReceivedBytes: 1000})
+	surveyCount := 0
+	config := newConfig(lumen.Status{})
+	config.GetTrafficHistory = ledger.GetHistory
+	config.DescribeNetwork = func(context.Context) ([][2]string, error) {
+		surveyCount++
+		return [][2]string{{"Publisher", "<script>"}}, nil
+	}
+	handler := New(config)
+	for expected, path := range map[string]string{
+		"3.0 kB sent, 1.0 kB received": "/", "height: 75.0%": "/", "&lt;script&gt;": "/network", "Lumen network": "/network",
+	} {
+		if page := sendRequest(handler, newLocalRequest(path)).Body.String(); !strings.Contains(page, expected) {
+			t.Errorf("%s lacks %q:\n%s", path, expected, page)
+		}
+	}
+	if surveyCount != 1 {
+		t.Errorf("%d surveys, expected 1", surveyCount)
 	}
 }

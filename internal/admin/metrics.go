@@ -82,6 +82,8 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	addCounter("scrubbed_chunks", "Replicas verified in the background.", s.ScrubbedChunkCount)
 	addCounter("corrupt_chunks", "Replicas found damaged or deleted.", s.CorruptChunkCount)
 
+	addGauge("month_traffic_bytes", "IP bytes sent and received in the month of the traffic budget.", s.Traffic.MonthBytes)
+	addGauge("traffic_budget_bytes", "The monthly traffic budget, or 0.", s.Traffic.MonthlyBudget)
 	addCounter("requests", "Requests received from peers.", s.RequestCount)
 	addCounter("rejected_requests", "Requests answered with a rejection.", s.RejectionCount)
 	addCounter("served_bytes", "Chunk bytes served to readers.", s.ServedBytes)

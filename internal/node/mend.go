@@ -81,7 +81,7 @@ func (n *Node) mendChunk(ctx context.Context, key chunk.Key) error {
 	}
 	if !n.isAuthentic(key, authorization) {
 		// Without an authorization no other node would accept a copy, so the replica stays damaged.
-		if authorization, err = n.fetchAuthorization(ctx, key, len(data)); err != nil {
+		if authorization, err = n.findAuthorization(ctx, key, len(data)); err != nil {
 			return err
 		}
 	}
@@ -99,10 +99,15 @@ func (n *Node) isAuthentic(key chunk.Key, authorization identity.Authorization) 
 	return err == nil || errors.Is(err, identity.ErrRevoked)
 }
 
-func (n *Node) fetchAuthorization(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error) {
+func (n *Node) findAuthorization(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error) {
 	if recorded := n.records.FindAuthorization(ctx, key); recorded != nil {
 		return recorded, nil
 	}
+	return n.fetchAuthorization(ctx, key, size)
+}
+
+// fetchAuthorization asks the holders.
+func (n *Node) fetchAuthorization(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error) {
 	var found atomic.Pointer[identity.Authorization]
 	request := download.Request{Key: key, Size: size, Length: min(size, chunk.BlockSize)}
 	request.Authorize = func(offered identity.Authorization) bool {

@@ -50,6 +50,7 @@ type Status struct {
 	Problems          []Problem
 	Repair            repair.Stats
 
+	Traffic                      TrafficStatus
 	RequestCount, RejectionCount int64
 	ServedBytes                  int64
 	Load                         transport.Load
@@ -80,6 +81,7 @@ func (n *Node) GetStatus() Status {
 		status.AcceptsChunks = n.store.GetWriteError() == nil && usage.UsedBytes+chunkfile.GetFootprint(chunk.MaxSize) <= usage.Quota
 		status.Drained = n.store.IsDrained()
 		status.DiskSpace = n.store.GetDiskSpace()
+		status.Traffic = n.getTrafficStatus()
 		status.Repair = n.repair.GetStats()
 		status.CaughtUp = status.RelayCount > 0
 		if record.Address.IsValid() {

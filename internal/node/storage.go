@@ -26,6 +26,7 @@ type storageServices struct {
 	// revocationsMu is a semaphore that orders writes of the revocation list.
 	revocationsMu  chan struct{}
 	revocationGate *rpc.Gate
+	traffic        trafficState
 }
 
 func (n *Node) createStorageServices() {
@@ -34,6 +35,7 @@ func (n *Node) createStorageServices() {
 	if n.store != nil {
 		rpc.Handle(n.endpoint, n.handleRevocations)
 		rpc.Handle(n.endpoint, n.handleMergeRevocations)
+		rpc.Handle(n.endpoint, n.handleDescribeNode)
 		n.addWorker(n.runMender)
 		n.addProblemSource(n.listStorageProblems)
 	}
@@ -97,5 +99,5 @@ func (n *Node) openTables() (err error) {
 	}
 	n.loadRevocations(revocationSetFileName, config.Network.DecodeRevocationSet)
 	n.loadRevocations(latestRevocationsFileName, n.decodeRevocationList)
-	return nil
+	return n.createTrafficServices()
 }

@@ -42,6 +42,9 @@ func (n *Node) listStorageProblems() (problems []Problem) {
 		}
 		addProblem(problemDuplicateIdentity, "Another process %s runs a copy of this data directory, with the same node key. Stop one of them; until then neither signs for chunks.", location)
 	}
+	if n.store.IsPaused() {
+		addProblem("traffic_budget_low", "The traffic budget is nearly spent for this part of the month. The node serves at a lower rate, and accepts chunks again as budget accrues.")
+	}
 	if count := n.store.GetUsage().DamagedCount; count > 0 {
 		addProblem("damaged_replicas", "Damaged replicas: %d. They are rewritten once other holders supply their blocks. Check the disk.", count)
 	}

@@ -37,8 +37,20 @@ func (s *Store) Err() error {
 
 // GetWriteError returns why the store accepts no chunk whatever its quota, or nil. It does no I/O.
 func (s *Store) GetWriteError() error {
-	return cmp.Or(s.Err(), s.getSigningError(), s.writeFault.get())
+	err := cmp.Or(s.Err(), s.getSigningError(), s.writeFault.get())
+	if err == nil && s.IsPaused() {
+		return errPaused
+	}
+	return err
 }
+
+var errPaused = fmt.Errorf("%w: uploads are paused", ErrFull)
+
+// SetPaused sets whether reservations fail with ErrFull. Stored chunks are still confirmed.
+func (s *Store) SetPaused(isPaused bool) { s.isPaused.Store(isPaused) }
+
+// IsPaused returns the latest value of SetPaused.
+func (s *Store) IsPaused() bool { return s.isPaused.Load() }
 
 // GetDiskWriteError returns why the disk takes no writes, or nil. It does no I/O.
 func (s *Store) GetDiskWriteError() error { return s.writeFault.get() }

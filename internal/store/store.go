@@ -86,6 +86,7 @@ type Store struct {
 
 	directoryFault, hangFault, readFault, writeFault fault
 
+	isPaused       atomic.Bool
 	isDrained      atomic.Bool
 	corruptCount   atomic.Int64
 	damageFound    chan struct{}

@@ -51,8 +51,8 @@ func TestLowestActiveRuleApplies(t *testing.T) {
 		{Start: 8 * time.Hour, End: 23 * time.Hour, UploadRate: 300, DownloadRate: 900},
 		{Days: []time.Weekday{time.Sunday}, Start: 22 * time.Hour, End: 2 * time.Hour, UploadRate: 100},
 	}}
-	for hour, expected := range map[time.Duration]Rates{-3: {300, 900}, -2: {100, 900}, -1: {100, 0}, 1: {100, 0}, 2: {}, 8: {300, 900}, 23: {}, 25: {}} {
-		if actual := limits.GetAllowance(monday.Add(hour*time.Hour), 0).Rates; actual != expected {
+	for hour, expected := range map[int]Rates{-3: {300, 900}, -2: {100, 900}, -1: {100, 0}, 1: {100, 0}, 2: {}, 8: {300, 900}, 23: {}, 25: {}} {
+		if actual := limits.GetAllowance(monday.Add(time.Duration(hour)*time.Hour), 0).Rates; actual != expected {
 			t.Errorf("hour %d: rates %v, expected %v", hour, actual, expected)
 		}
 	}

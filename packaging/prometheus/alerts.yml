@@ -13,7 +13,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The node cannot do its job: {{ $labels.code }}. Run lumen status."}
       - alert: LumenNodeProblem
-        expr: lumen_problem{critical="false"} == 1
+        expr: lumen_problem{critical="false", code!="traffic_budget_low"} == 1
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The node reports {{ $labels.code }}. Run lumen status."}

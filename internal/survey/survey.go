@@ -1,0 +1,67 @@
+// Package survey estimates the state of a whole network from a sample whose size does not depend on
+// the network's. docs/monitoring.md describes the method.
+package survey
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/rpc"
+)
+
+// Report describes a network. Counts of nodes and bytes are scaled up from the sample.
+type Report struct {
+	// SampledFraction is the share of the nodes that was examined. With 1, node counts are exact.
+	SampledFraction float64     `json:"sampled_fraction"`
+	Nodes           []NodeGroup `json:"nodes"`
+	// UsedBytes and FreeBytes are disk space for replicas. A node that reports none counts as average.
+	UsedBytes int64 `json:"used_bytes"`
+	FreeBytes int64 `json:"free_bytes"`
+	// ChunksByLiveReplicas counts the sampled chunks by how many holders proved that they have them.
+	ChunksByLiveReplicas map[int]int `json:"chunks_by_live_replicas"`
+	// UncheckedChunkCount is the number of sampled chunks whose check failed or timed out.
+	UncheckedChunkCount int `json:"unchecked_chunk_count"`
+	// Publishers divides UsedBytes as the sampled chunks do, largest first.
+	Publishers []Publisher `json:"publishers"`
+}
+
+// NodeGroup counts the running nodes of one release.
+type NodeGroup struct {
+	// Release is empty for nodes that report none, as those of the first release.
+	Release         string `json:"release"`
+	ProtocolVersion int    `json:"protocol_version"`
+	DirectCount     int    `json:"direct_count"`
+	NATCount        int    `json:"nat_count"`
+}
+
+// Publisher is the disk space of one publisher's replicas. Name and PublicKey are empty if unknown.
+type Publisher struct {
+	Name      string `json:"name"`
+	PublicKey string `json:"public_key"`
+	UsedBytes int64  `json:"used_bytes"`
+}
+
+// Survey has the dependencies of one call of Run.
+type Survey struct {
+	Endpoint           *rpc.Endpoint
+	Finder             *lookup.Finder
+	CheckChunk         func(context.Context, chunk.Key) (repair.Health, error)
+	FetchAuthorization func(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error)
+	Random             *rand.Rand
+}
+
+// Run takes less than a minute.
+func (s *Survey) Run(ctx context.Context) (report Report, err error) {
+	var nodes []sampledNode
+	if nodes, report.SampledFraction, err = s.sampleNodes(ctx); err != nil {
+		return Report{}, err
+	}
+	s.describeNodes(ctx, nodes)
+	report.addNodes(nodes)
+	report.addChunks(s.checkChunks(ctx, s.selectKeys(nodes)))
+	return report, context.Cause(ctx)
+}
