@@ -33,10 +33,9 @@ type extentID struct {
 
 // extent is an aligned run of verified blocks, with the block hashes of its chunk.
 type extent struct {
-	// The other fields are valid once loaded is closed. With err, data is the blocks before the error.
+	// The other fields are valid once loaded is closed. data ends before a block that cannot be read.
 	loaded       chan struct{}
 	data, hashes []byte
-	err          error
 	expiry       *time.Timer
 }
 
@@ -83,6 +82,11 @@ func (d *diskReader) timeRead(read func()) {
 	}
 }
 
+func (d *diskReader) readRange(key chunk.Key, first, count int, buffer []byte) (data []byte, err error) {
+	d.timeRead(func() { data, err = d.store.ReadBlocks(key, first, count, buffer) })
+	return data, err
+}
+
 // diskChunk is the ChunkReader of one request. It fails with errNotReady instead of joining a stall.
 type diskChunk struct {
 	*diskReader
@@ -93,10 +97,11 @@ type diskChunk struct {
 	hashes []byte
 }
 
-func (d *diskReader) openChunk(read *rangeRead) *diskChunk {
+// openChunk takes the function that runs a load in a goroutine.
+func (d *diskReader) openChunk(read *rangeRead, startLoad func(func())) *diskChunk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	c := &diskChunk{diskReader: d, size: int(read.data.Size), isStalled: d.stalledCount > 0, startLoad: read.request.Go}
+	c := &diskChunk{diskReader: d, size: int(read.data.Size), isStalled: d.stalledCount > 0, startLoad: startLoad}
 	// A request for the hashes may be a check of the replica, which has to reach the disk if it can.
 	isSlow := d.slowShare > slowReadShare && !read.get.Hashes
 	c.usesExtents = isSlow || d.isStallingLocked()
@@ -105,8 +110,7 @@ func (d *diskReader) openChunk(read *rangeRead) *diskChunk {
 
 func (c *diskChunk) ReadBlocks(key chunk.Key, first, count int, buffer []byte) (data []byte, err error) {
 	if !c.usesExtents {
-		c.timeRead(func() { data, err = c.store.ReadBlocks(key, first, count, buffer) })
-		return data, err
+		return c.readRange(key, first, count, buffer)
 	}
 	data = buffer[:0]
 	for offset, end := first*chunk.BlockSize, min((first+count)*chunk.BlockSize, c.size); offset < end; {
@@ -117,7 +121,8 @@ func (c *diskChunk) ReadBlocks(key chunk.Key, first, count int, buffer []byte) (
 		}
 		available := loaded.data[min(offset%extentSize, len(loaded.data)):]
 		if len(available) == 0 {
-			return data, loaded.err
+			// The extent ends at a damaged block, which this range may begin after.
+			return c.readRange(key, first, count, buffer)
 		}
 		data = append(data, available[:min(len(available), end-offset)]...)
 		offset += len(available)
@@ -175,9 +180,8 @@ func (c *diskChunk) ensureExtent(id extentID) (found *extent, isLoaded bool) {
 
 func (d *diskReader) loadExtent(id extentID, chunkSize int, e *extent) {
 	first := id.index * extentBlocks
-	d.timeRead(func() {
-		e.data, e.err = d.store.ReadBlocks(id.key, first, min(extentBlocks, chunk.CountBlocks(chunkSize)-first), nil)
-	})
+	var err error
+	e.data, err = d.readRange(id.key, first, min(extentBlocks, chunk.CountBlocks(chunkSize)-first), nil)
 	remove := func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -185,7 +189,7 @@ func (d *diskReader) loadExtent(id extentID, chunkSize int, e *extent) {
 			d.extents.Remove(id)
 		}
 	}
-	if e.err != nil {
+	if err != nil {
 		defer remove() // The replica may be mended at any moment.
 	} else if d.isStalling() {
 		d.timeRead(func() { e.hashes, _ = d.store.ReadHashes(id.key) }) // A request for them meets the error.

@@ -101,7 +101,7 @@ func (s *Server) readBody(read *rangeRead, buffer []byte) ([]byte, error) {
 		// The timer gets copies, because the read goes on and may shorten the range.
 		timedOut := &rangeRead{request: read.request, get: new(*read.get), data: new(*read.data)}
 		timer := time.AfterFunc(diskReadTimeout, func() { s.rejectRead(timedOut, diskReadTimeout) })
-		body, err := read.readFrom(s.disk.openChunk(read), buffer)
+		body, err := read.readFrom(s.disk.openChunk(read, read.request.Go), buffer)
 		if !timer.Stop() {
 			return nil, errAnswered
 		}
