@@ -115,6 +115,3 @@ type CopyAccept struct {
 
 // Type implements Message.
 func (*CopyAccept) Type() transport.MessageType { return TypeAccept }
-
-// IsPullRequest reports whether g asks a node that lacks the chunk to pull a copy.
-func (g *Get) IsPullRequest() bool { return g.Starved }
