@@ -173,7 +173,8 @@ func (c *checker) runWorstWriter(l *list) {
 // every possible write quorum.
 func (c *checker) checkWorstReader() {
 	var rounds []*round
-	holderMasks := make([]uint64, c.keyCount)
+	type hostMask [4]uint64
+	holderMasks := make([]hostMask, c.keyCount)
 	for index, h := range c.hosts {
 		if !h.isRunning() || c.isBeyondAssumptions {
 			continue
@@ -184,7 +185,7 @@ func (c *checker) checkWorstReader() {
 		}
 		for _, b := range state.marks.buckets {
 			for _, keyIndex := range b.suffixes {
-				holderMasks[keyIndex] |= 1 << index
+				holderMasks[keyIndex][index/64] |= 1 << (index % 64)
 			}
 		}
 	}
@@ -192,11 +193,14 @@ func (c *checker) checkWorstReader() {
 		if !read.list.IsComplete || !read.hasReadQuorum() {
 			continue
 		}
-		isChecked := make(map[uint64]bool)
+		isChecked := make(map[hostMask]bool)
 		for _, keyIndex := range c.savedKeys {
 			if mask := holderMasks[keyIndex]; !isChecked[mask] {
 				isChecked[mask] = true
-				holders := c.listHosts(func(h *host) bool { return mask>>slices.Index(c.hosts, h)&1 != 0 })
+				holders := c.listHosts(func(h *host) bool {
+					index := slices.Index(c.hosts, h)
+					return mask[index/64]>>(index%64)&1 != 0
+				})
 				if hasReadQuorumWithout(read, listPeers(holders)) {
 					c.recordFailure("false not-found: a read quorum lacks key %d", keyIndex)
 				}

@@ -129,7 +129,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func (c *checker) describeHosts() (text string) {
-	for _, h := range c.listHosts((*host).isRunning) {
+	for _, h := range c.listHosts(func(h *host) bool { return h.isRunning() && h.getShard().isVoter() }) {
 		s := h.getShard()
 		text += fmt.Sprintf("%.4s: open %t, merged %t, epoch %x, generation %d, complete %t, seats",
 			h.Key, s.hasJoined(), s.isMerged, s.list.Epoch, s.list.Generation, s.list.IsComplete)

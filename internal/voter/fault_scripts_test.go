@@ -1,0 +1,153 @@
+package voter
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func (c *checker) startHosts(hosts []*host, isFounder bool) {
+	for _, h := range hosts {
+		c.startHost(h, isFounder)
+	}
+	c.advanceTime(20 * time.Second)
+}
+
+func (c *checker) stopHosts(hosts []*host) {
+	for _, h := range hosts {
+		c.stopHost(h)
+	}
+}
+
+func (c *checker) splitNetwork(side []*host) {
+	c.cutLinks = make(map[[2]*host]bool)
+	for _, source := range c.hosts {
+		for _, target := range c.hosts {
+			c.cutLinks[[2]*host{source, target}] = slices.Contains(side, source) != slices.Contains(side, target)
+		}
+	}
+}
+
+func (c *checker) expectAvailable() {
+	if !c.waitUntilAvailable("writes") {
+		c.recordFailure(writeRefused)
+	} else if !c.waitUntilAvailable("reads", "not_found") {
+		c.recordFailure(deadlock)
+	}
+}
+
+func (c *checker) expectWritesOnly() {
+	if !c.waitUntilAvailable("writes") {
+		c.recordFailure(writeRefused)
+	} else if c.waitUntilAvailable("not_found") {
+		c.recordFailure("not-found without a read quorum")
+	}
+}
+
+func runEmptiedFoundersInPartition(c *checker) {
+	c.startHosts(c.hosts[:9], true)
+	c.expectAvailable()
+	c.splitNetwork(c.hosts[4:9])
+	c.stopHosts(c.hosts[:4])
+	for _, h := range c.hosts[:4] {
+		h.disk = nil
+	}
+	c.startHosts(c.hosts[:4], true)
+	c.startHosts(c.hosts[9:], false)
+	c.expectAvailable()
+	c.splitNetwork(nil)
+	c.expectAvailable()
+}
+
+func runRepairBeforeFounding(c *checker) {
+	c.startHosts(c.hosts[5:], false)
+	c.startRepair()
+	c.advanceTime(time.Minute)
+	c.splitNetwork(c.hosts[:5])
+	c.startHosts(c.hosts[:5], true)
+	c.expectAvailable()
+}
+
+func runFiveSurvivorsRestart(c *checker) {
+	c.startHosts(c.hosts, true)
+	c.expectAvailable()
+	c.stopHosts(c.hosts[5:])
+	c.startHosts(c.hosts[:5], false)
+	c.expectWritesOnly()
+	c.startRepair()
+	c.expectAvailable()
+}
+
+func runSplitBeyondExpiry(c *checker) {
+	c.startHosts(c.hosts, true)
+	c.splitNetwork(c.hosts[:5])
+	c.setExpiryTimeout(time.Second)
+	c.expectWritesOnly()
+	c.setExpiryTimeout(noExpiry)
+	c.stopHosts(c.hosts[:1])
+	c.splitNetwork(nil)
+	c.advanceTime(2 * probeInterval)
+	c.expectAvailable()
+}
+
+// runGrowthAndDrain adds 195 nodes in a minute, then drains half of all nodes at once.
+func runGrowthAndDrain(c *checker) {
+	c.startHosts(c.hosts[:5], true)
+	for index, h := range c.hosts[5:] {
+		h.AlwaysOn = index%5 == 4
+		c.startHost(h, false)
+		c.startWrite()
+		c.advanceTime(300 * time.Millisecond)
+	}
+	// The first 100 nodes include nearly all voters.
+	for _, h := range c.hosts[1:101] {
+		p := h.process
+		p.applyEvent(func() {
+			p.startTask(func(t *task) {
+				if p.member.leaveSeats(t, p.now+leaveTimeout) > 0 {
+					c.recordFailure("%s: a drain timed out", deadlock)
+				}
+				c.schedule(0, func() { c.stopHost(h) })
+			})
+		})
+	}
+	for range 100 {
+		c.startWrite()
+		c.advanceTime(300 * time.Millisecond)
+	}
+	c.advanceTime(leaveTimeout)
+	if c.counts["writes"] != c.keyCount {
+		c.recordFailure("%s: %d of %d writes succeeded", writeRefused, c.counts["writes"], c.keyCount)
+	}
+	c.advanceTime(12 * rebalanceInterval)
+	expected := selectBest(listPeers(c.listHosts((*host).isRunning)), 0, seatCount)
+	if voters := selectBest(c.mergeAllLists().listVoters(), 0, maxSeatCount); !slices.Equal(voters, expected) {
+		c.recordFailure("the %d voters are not the %d best nodes", len(voters), seatCount)
+	}
+	for range 100 {
+		c.startRead(true)
+	}
+	c.expectAvailable()
+}
+
+// TestScriptedFaults covers what random faults seldom reach, with the product's quorum size.
+func TestScriptedFaults(t *testing.T) {
+	for _, script := range []struct {
+		name      string
+		hostCount int
+		run       func(*checker)
+	}{
+		{"emptied_founders_in_partition", 12, runEmptiedFoundersInPartition},
+		{"repair_before_founding", 10, runRepairBeforeFounding},
+		{"five_survivors_restart", 20, runFiveSurvivorsRestart},
+		{"split_beyond_expiry", 10, runSplitBeyondExpiry},
+		{"growth_and_drain", 200, runGrowthAndDrain},
+	} {
+		c := newChecker(*firstSeed, script.hostCount, QuorumSize)
+		script.run(c)
+		c.stopAll()
+		if c.failure != nil {
+			t.Errorf("script %s: %v", script.name, c.failure)
+		}
+	}
+}

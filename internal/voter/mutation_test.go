@@ -1,0 +1,89 @@
+package voter
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var mutationSeedCount = flag.Int("mutation-seeds", 0, "number of seeds within which TestMutations expects each failure; 0 skips it")
+
+const (
+	falseNotFound = "false not-found"
+	deadlock      = "deadlock"
+	writeRefused  = "write refused"
+)
+
+// mutations each remove one rule of the protocol from its source.
+var mutations = []struct{ name, fileName, original, replacement, expectedFailure string }{
+	{"merge_adjacent", "list.go", "newer.Generation-older.Generation >= 2", "newer.Generation-older.Generation >= 1", falseNotFound},
+	{"discard_old", "list.go", "newer.Generation-older.Generation >= 2", "false", falseNotFound},
+	{"keep_removed", "list.go", "return s.State == seatObsolete })", "return s.State >= seatObsolete })", falseNotFound},
+	{"same_list", "exchange.go", "case hasSameList || e.acceptsAnyList:", "case true:", falseNotFound},
+	{"restart_round", "round.go", "return !r.acceptsAnyList && r.replica.list != r.list", "return r.replica.sendsLists && !r.acceptsAnyList && r.replica.list != r.list", falseNotFound},
+	{"ignore_closed", "shard.go", "own.Nonce == s.openNonce && own.isActive()", "own.Nonce == s.openNonce && (own.isActive() || own.isListed() && !s.isActive())", falseNotFound},
+	{"confirm", "round.go", "return r.runRound(t, &round{targets: first.listTargets", "return true || r.runRound(t, &round{targets: first.listTargets", falseNotFound},
+	{"unanimous_write", "quorum.go", "r.replica.quorumSize || r.isUnanimous()", "r.replica.quorumSize", writeRefused},
+	{"unanimous_closed", "quorum.go", "len(r.answers) == len(r.targets)", "(len(r.answers) == len(r.targets) || len(r.answers) >= r.replica.quorumSize && r.countUnresponsive(seatActive) == 0)", falseNotFound},
+	{"count_closed", "quorum.go", "len(r.targets)-r.replica.quorumSize", "len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))-r.replica.quorumSize", falseNotFound},
+	{"abstain", "shard.go", "answer.IsMerged = s.isMerged", "answer.IsMerged = true", falseNotFound},
+	{"merged_only", "quorum.go", "return r.intersectsWrites() || r.isUnanimous()", "return len(r.answers) > max(0, len(r.targets)-r.replica.quorumSize)", falseNotFound},
+	{"unanimous_merge", "quorum.go", "r.intersectsWrites() || r.isUnanimous()", "r.intersectsWrites()", deadlock},
+	{"durable_write", "round.go", "first.request.IsDurable = true", "", falseNotFound},
+	{"join_write", "maintenance.go", "index >= 0 && s.write(t, &round{hasQuorum: (*round).hasWriteQuorum})", "index >= 0", falseNotFound},
+	{"stop_accepting", "shard.go", "s.hasJoined() && !s.isLeaving", "s.hasJoined()", falseNotFound},
+	{"handoff", "maintenance.go", "transfer: transferBoth, hasQuorum: (*round).hasHandoffQuorum", "hasQuorum: (*round).hasHandoffQuorum", falseNotFound},
+	{"expiry_guard", "maintenance.go", " && probe.hasExpiryQuorum():", ":", writeRefused},
+	{"compact_active", "quorum.go", "r.hasExpiryQuorum() && r.countUnresponsive(seatActive) == 0", "r.hasExpiryQuorum()", falseNotFound},
+	{"compact_open", "quorum.go", "return r.hasExpiryQuorum() &&", "return len(r.list.listNodes(seat.isActive)) >= r.replica.quorumSize && r.countUnresponsive(seatExpired) < r.replica.quorumSize &&", falseNotFound},
+	{"expired_limit", "quorum.go", "return r.hasExpiryQuorum() &&", "return r.countAnswers(isOpen) >= r.replica.quorumSize &&", falseNotFound},
+	{"compact_copy", "maintenance.go", "transfer: transferBoth, hasQuorum: (*round).hasCompactionQuorum", "hasQuorum: (*round).hasCompactionQuorum", falseNotFound},
+	{"durable_founder", "member.go", "m.origin.IsFounder || flags.IsFounder", "flags.IsFounder", deadlock},
+	{"founder_count", "founding.go", "isEligible(answer) && answer.IsFounder", "isEligible(answer)", falseNotFound},
+	{"bootstrap_majority", "founding.go", " || !state.hasBootstrapMajority", "", falseNotFound},
+	{"upgrade_incomplete", "founding.go", "listContents{Epoch: upgradeEpoch}", "listContents{Epoch: upgradeEpoch, IsComplete: true}", falseNotFound},
+	{"repair_fence", "reset.go", "r.adoptList(fence)", "", falseNotFound},
+	{"repair_backfill", "reset.go", "return r.runRound(t, &round{transfer: transferBoth}) &&", "return true ||", falseNotFound},
+	{"repair_bootstrap", "reset.go", "r.oldList == noList && !r.census.hasBootstrapMajority()", "false", falseNotFound},
+}
+
+// TestMutations compiles each mutation through an overlay, so the product has no switch for them.
+func TestMutations(t *testing.T) {
+	for _, mutation := range mutations {
+		t.Run(mutation.name, func(t *testing.T) {
+			source, err := os.ReadFile(mutation.fileName)
+			if count := strings.Count(string(source), mutation.original); err != nil || count != 1 {
+				t.Fatalf("%s has %q %d times, expected once (error: %v)", mutation.fileName, mutation.original, count, err)
+			}
+			if *mutationSeedCount == 0 {
+				return
+			}
+			overlayPath := writeOverlay(t, mutation.fileName, strings.Replace(string(source), mutation.original, mutation.replacement, 1))
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-timeout=0", "-overlay", overlayPath,
+				"-run=TestScriptedFaults|TestRandomFaults", ".", fmt.Sprintf("-seeds=%d", *mutationSeedCount))
+			output, _ := command.CombinedOutput() // The output has the outcome.
+			failure := regexp.MustCompile(`(seed \d+|script \w+): at \S+ ` + mutation.expectedFailure).Find(output)
+			if failure == nil {
+				t.Fatalf("expected the failure %q, but the output is:\n%s", mutation.expectedFailure, output)
+			}
+			t.Logf("%s", failure)
+		})
+	}
+}
+
+func writeOverlay(t *testing.T, fileName, source string) (overlayPath string) {
+	directory := t.TempDir()
+	sourcePath, overlayPath := filepath.Join(directory, fileName), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{fileName: sourcePath}})
+	if err := errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return overlayPath
+}
