@@ -22,7 +22,8 @@ type checker struct {
 	keyCount  int
 	savedKeys []int
 	// seenLists has every list that a storage node has had. Clients start from any of them.
-	seenLists []*list
+	seenLists      []*list
+	maxClientDelay time.Duration
 	// isBeyondAssumptions ends the safety checks.
 	isBeyondAssumptions bool
 	counts              map[string]int
@@ -33,7 +34,8 @@ func newChecker(seed uint64, hostCount, quorumSize int) *checker {
 	c := &checker{seenLists: []*list{noList}, counts: make(map[string]int)}
 	c.simulator = simulator{
 		random: rand.New(rand.NewPCG(seed, 0)), quorumSize: quorumSize, seatCount: seatCount,
-		delays: []time.Duration{20 * time.Millisecond}, expiryTimeout: noExpiry, afterEvent: func(*host) {},
+		delays: []time.Duration{20 * time.Millisecond}, timeouts: []time.Duration{2 * time.Second, 5 * time.Second},
+		expiryTimeout: noExpiry, afterEvent: func(*host) {},
 	}
 	for range hostCount {
 		c.addHost()
@@ -76,6 +78,7 @@ func (c *checker) startOperation(operation func(*task, *clientShard)) {
 	c.startClient(h, func(p *process, t *task) {
 		state := newClient(&p.machine, 1, nil).shards[0]
 		state.list = initial
+		p.maxExtraDelay = chooseOne(c.random, 0, c.maxClientDelay)
 		operation(t, state)
 	})
 }

@@ -68,6 +68,22 @@ func runRepairBeforeFounding(c *checker) {
 	c.expectAvailable()
 }
 
+// runRepairWithDisjointVoters has only the repair connect the old voters and the new ones.
+func runRepairWithDisjointVoters(c *checker) {
+	c.seatCount = QuorumSize
+	c.splitNetwork(c.hosts[:5])
+	for _, h := range c.hosts[5:] {
+		h.AlwaysOn = true
+	}
+	c.startHosts(c.hosts, true)
+	c.startRepair().maxExtraDelay = time.Second
+	for range 1000 {
+		c.advanceTime(50 * time.Millisecond)
+		c.checkWorstReader()
+	}
+	c.expectAvailable()
+}
+
 func runFiveSurvivorsRestart(c *checker) {
 	c.startHosts(c.hosts, true)
 	c.expectAvailable()
@@ -139,6 +155,7 @@ func TestScriptedFaults(t *testing.T) {
 	}{
 		{"emptied_founders_in_partition", 12, runEmptiedFoundersInPartition},
 		{"repair_before_founding", 10, runRepairBeforeFounding},
+		{"repair_with_disjoint_voters", 10, runRepairWithDisjointVoters},
 		{"five_survivors_restart", 20, runFiveSurvivorsRestart},
 		{"split_beyond_expiry", 10, runSplitBeyondExpiry},
 		{"growth_and_drain", 200, runGrowthAndDrain},

@@ -89,12 +89,13 @@ func (r *randomRun) chooseFaults() {
 	addFault := func(inject func(*host), probabilities ...float64) {
 		r.faults = append(r.faults, fault{probability: chooseOne(r.random, probabilities...), inject: inject})
 	}
+	r.maxClientDelay = 2 * time.Second
 	// The other runs have few faults, so that many changes of the list complete.
-	if r.random.Float64() < 0.7 {
+	if r.random.Float64() < 0.6 {
 		const ms = time.Millisecond
 		r.delays = chooseOne(r.random, r.delays, r.delays, []time.Duration{20 * ms, 50 * ms, 200 * ms}, []time.Duration{10 * ms, 10 * ms, 10 * ms, 100 * ms, 1500 * ms})
 		r.lossRatio = chooseOne(r.random, 0, 0, 0.01, 0.2)
-		addFault(r.cutRandomLinks, 0, 0.005, 0.02, 0.1)
+		addFault(r.cutRandomLinks, 0, 0.001, 0.005, 0.02, 0.1)
 		if r.faults[0].probability > 0 {
 			r.cutRandomLinks(nil)
 		}
@@ -105,16 +106,20 @@ func (r *randomRun) chooseFaults() {
 		addFault(r.crashHost, 0, 0, 0, 0.01)
 		addFault(func(*host) { r.repairs = append(r.repairs, r.startRepair()) }, 0, 0, 0, 0.005)
 	}
+	if r.random.IntN(4) > 0 {
+		r.timeouts = []time.Duration{3*slices.Max(r.delays) + 100*time.Millisecond, 3*slices.Max(r.delays) + 500*time.Millisecond}
+	}
+	addFault(r.startMaintenance, 0.05, 0.3, 1)
 	addFault(r.startNextHost, 0.03, 1, 1, 1)
-	addFault(func(h *host) { h.isolatedUntil = r.chooseEndTime() }, 0, 0.01)
+	addFault(func(h *host) { h.isolatedUntil = r.chooseEndTime() }, 0, 0.01, 0.03)
 	addFault(func(h *host) { h.role = chooseOne(r.random, RoleEligible, RoleEligible, RoleIneligible) }, 0.01, 0.05, 0.15)
 	addFault(r.returnHost, 0, 0.02)
 	addFault(r.upgradeHost, 0.1)
-	addFault(r.expireWrongly, 0, 0.03)
+	addFault(r.expireWrongly, 0, 0.03, 0.1)
 	addFault(r.interruptRepair, 0, 0.1)
 	addFault(func(*host) { r.startWrite() }, 0.02, 0.2)
 	addFault(func(*host) { r.startRead(r.random.IntN(4) > 0) }, 0.02, 0.2)
-	addFault(func(h *host) { r.runWorstWriter(r.histories[h].list) }, 0.02, 0.2)
+	addFault(func(h *host) { r.runWorstWriter(r.histories[h].list) }, 0.02, 0.5)
 	if r.hasDiskFaults {
 		addFault(func(h *host) { r.histories[h].diskSnapshots = append(r.histories[h].diskSnapshots, h.disk) }, 0.2)
 		addFault(r.restoreOldDisk, 0.02, 0.2, 1)
@@ -164,6 +169,24 @@ func (r *randomRun) startNextHost(*host) {
 		r.startHost(h, slices.Contains(r.founders, h))
 		h.process.syncNow() // The operator leaves the flag out only after the node has run.
 	}
+}
+
+// startMaintenance ignores the timers and the choice of the leader, on which safety must not depend.
+func (r *randomRun) startMaintenance(h *host) {
+	if !h.isRunning() {
+		return
+	}
+	state := h.getShard()
+	h.process.applyEvent(func() {
+		clear(state.declined)
+		if state.isVoter() && !state.maintaining.isRunning() {
+			operations := []func(*task){state.recruit, func(t *task) { state.maintainList(t, tick{isPeriodic: true}) }}
+			if slices.ContainsFunc(state.list.Seats, seat.isClosed) {
+				operations = append(operations, state.compact)
+			}
+			state.maintaining = state.startTask(chooseOne(r.random, operations...))
+		}
+	})
 }
 
 func (r *randomRun) restartHosts(selected *host) {

@@ -88,7 +88,10 @@ func (s *shard) leave(t *task) {
 	s.isLeaving = true
 	if s.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasHandoffQuorum}) {
 		isOwn := func(own seat) bool { return own.Key == s.key && own.isActive() }
-		s.commitList(t, s.list.updateSeats(isOwn, func(own *seat) { own.State = seatLeft }))
+		if !s.commitList(t, s.list.updateSeats(isOwn, func(own *seat) { own.State = seatLeft })) {
+			// Unlike a leave, an expiry is safe although the node forgets it.
+			s.adoptList(s.list.updateSeats(isOwn, func(own *seat) { own.State = seatExpired }))
+		}
 	}
 	s.isLeaving = false
 }

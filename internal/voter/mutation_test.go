@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -30,7 +31,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"restart_round", "round.go", "return !r.acceptsAnyList && r.replica.list != r.list", "return r.replica.sendsLists && !r.acceptsAnyList && r.replica.list != r.list", falseNotFound},
 	{"ignore_closed", "shard.go", "own.Nonce == s.openNonce && own.isActive()", "own.Nonce == s.openNonce && (own.isActive() || own.isListed() && !s.isActive())", falseNotFound},
 	{"confirm", "round.go", "return r.runRound(t, &round{targets: first.listTargets", "return true || r.runRound(t, &round{targets: first.listTargets", falseNotFound},
-	{"unanimous_write", "quorum.go", "r.replica.quorumSize || r.isUnanimous()", "r.replica.quorumSize", writeRefused},
+	{"unanimous_write", "quorum.go", "r.replica.quorumSize || r.isUnanimous()", "r.replica.quorumSize", deadlock},
 	{"unanimous_closed", "quorum.go", "len(r.answers) == len(r.targets)", "(len(r.answers) == len(r.targets) || len(r.answers) >= r.replica.quorumSize && r.countUnresponsive(seatActive) == 0)", falseNotFound},
 	{"count_closed", "quorum.go", "len(r.targets)-r.replica.quorumSize", "len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))-r.replica.quorumSize", falseNotFound},
 	{"abstain", "shard.go", "answer.IsMerged = s.isMerged", "answer.IsMerged = true", falseNotFound},
@@ -54,6 +55,8 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"repair_bootstrap", "reset.go", "r.oldList == noList && !r.census.hasBootstrapMajority()", "false", falseNotFound},
 }
 
+var scriptedMutations = []string{"expiry_guard", "repair_fence", "repair_bootstrap"}
+
 // TestMutations compiles each mutation through an overlay, so the product has no switch for them.
 func TestMutations(t *testing.T) {
 	for _, mutation := range mutations {
@@ -65,9 +68,13 @@ func TestMutations(t *testing.T) {
 			if *mutationSeedCount == 0 {
 				return
 			}
+			testName := "TestRandomFaults"
+			if slices.Contains(scriptedMutations, mutation.name) {
+				testName = "TestScriptedFaults"
+			}
 			overlayPath := writeOverlay(t, mutation.fileName, strings.Replace(string(source), mutation.original, mutation.replacement, 1))
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-timeout=0", "-overlay", overlayPath,
-				"-run=TestScriptedFaults|TestRandomFaults", ".", fmt.Sprintf("-seeds=%d", *mutationSeedCount))
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlayPath,
+				"-run="+testName, ".", fmt.Sprintf("-seeds=%d", *mutationSeedCount))
 			output, _ := command.CombinedOutput() // The output has the outcome.
 			failure := regexp.MustCompile(`(seed \d+|script \w+): at \S+ ` + mutation.expectedFailure).Find(output)
 			if failure == nil {

@@ -36,6 +36,8 @@ func (r *randomRun) heal() {
 	r.isHealed = true
 	r.cutLinks = nil
 	r.delays = []time.Duration{20 * time.Millisecond}
+	r.timeouts = []time.Duration{5 * time.Second}
+	r.maxClientDelay = 0
 	r.lossRatio = 0
 	r.setExpiryTimeout(noExpiry)
 	for _, h := range r.hosts {

@@ -7,6 +7,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// commitTimeout is how long a change of the list waits for a stalled disk.
+const commitTimeout = 10 * time.Second
+
 // shard is a storage node's state for one shard.
 type shard struct {
 	replica
@@ -143,20 +146,16 @@ func (s *shard) observeMarks(added wire.MarkBucket) {
 }
 
 // commitList syncs this node's own change before any node can see it, so that a crash never makes
-// the author forget it.
-func (s *shard) commitList(t *task, changed *list) {
+// the author forget it. It returns false if the disk fails, and the change may then appear after a restart.
+func (s *shard) commitList(t *task, changed *list) (isSynced bool) {
 	s.proposal = s.proposal.merge(changed)
 	s.member.journal.addRecord(s.getListRecord())
-	for isSynced := false; !isSynced; {
-		isNotified := false
-		s.member.journal.notifyWhenSynced(func(ok bool) {
-			isNotified = true
-			isSynced = ok
-		})
-		if !t.waitUntil(noDeadline, func() bool { return isNotified }) || !isSynced && !t.backOff(0) {
-			return
-		}
+	var outcome *bool
+	s.member.journal.notifyWhenSynced(func(isSynced bool) { outcome = &isSynced })
+	if !t.waitUntil(s.now+commitTimeout, func() bool { return outcome != nil }) || outcome == nil || !*outcome {
+		return false
 	}
 	s.adoptList(changed)
 	s.exchangeLists(s.list.listNodes(func(other seat) bool { return other.State != seatObsolete && other.Key != s.key }))
+	return true
 }

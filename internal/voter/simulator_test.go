@@ -22,9 +22,10 @@ type simulator struct {
 
 	hosts, bootstrapHosts []*host
 	clients               []*process
-	delays                []time.Duration
-	lossRatio             float64
-	expiryTimeout         time.Duration
+	// Each message takes one of delays, and each call fails after one of timeouts.
+	delays, timeouts []time.Duration
+	lossRatio        float64
+	expiryTimeout    time.Duration
 	// cutLinks has the directed links that deliver nothing.
 	cutLinks map[[2]*host]bool
 	// afterEvent is called after each event of a storage node.
@@ -56,6 +57,8 @@ type process struct {
 	member    *member
 	startTime time.Duration
 	wakeTime  time.Duration
+	// maxExtraDelay spreads the messages of one round over time.
+	maxExtraDelay time.Duration
 	// isRepair gives the process reliable links: a repair reaches every running node by assumption.
 	isRepair  bool
 	isStopped bool
@@ -242,7 +245,7 @@ func (p *process) syncNow() {
 // transmit calls deliver after a delay, unless the link is cut then.
 func (p *process) transmit(source, target *host, deliver func()) {
 	s := p.simulator
-	s.schedule(chooseOne(s.random, s.delays...), func() {
+	s.schedule(chooseOne(s.random, s.delays...)+time.Duration(s.random.Int64N(int64(p.maxExtraDelay)+1)), func() {
 		isCut := max(source.isolatedUntil, target.isolatedUntil) > s.now || s.cutLinks[[2]*host{source, target}] || s.random.Float64() < s.lossRatio
 		if p.isRepair || source == target || !isCut {
 			deliver()
@@ -262,7 +265,7 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 			p.applyEvent(func() { onAnswer(answer) })
 		}
 	}
-	s.schedule(chooseOne(s.random, time.Second, 2*time.Second, 5*time.Second), func() {
+	s.schedule(chooseOne(s.random, s.timeouts...)+2*p.maxExtraDelay, func() {
 		if p.isRepair && target.isRunning() && !isDone {
 			isDone = true
 			p.sendRequest(to, request, onAnswer)
