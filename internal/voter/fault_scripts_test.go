@@ -28,6 +28,18 @@ func (c *checker) splitNetwork(side []*host) {
 	}
 }
 
+func (c *checker) startDrain(h *host) {
+	p := h.process
+	p.applyEvent(func() {
+		p.startTask(func(t *task) {
+			if p.member.leaveSeats(t, p.now+leaveTimeout) > 0 {
+				c.recordFailure("%s: a drain timed out", deadlock)
+			}
+			c.schedule(0, func() { c.stopHost(h) })
+		})
+	})
+}
+
 func (c *checker) expectAvailable() {
 	if !c.waitUntilAvailable("writes") {
 		c.recordFailure(writeRefused)
@@ -94,6 +106,19 @@ func runFiveSurvivorsRestart(c *checker) {
 	c.expectAvailable()
 }
 
+func runDrainWithFailedDisks(c *checker) {
+	c.startHosts(c.hosts, true)
+	c.hosts[0].diskFullUntil = noExpiry
+	c.hosts[1].diskDelay = noExpiry
+	c.startDrain(c.hosts[0])
+	c.startDrain(c.hosts[1])
+	c.advanceTime(leaveTimeout)
+	if voters := c.mergeAllLists().listVoters(); len(voters) != QuorumSize {
+		c.recordFailure("%d voters remain, expected %d", len(voters), QuorumSize)
+	}
+	c.expectAvailable()
+}
+
 func runSplitBeyondExpiry(c *checker) {
 	c.startHosts(c.hosts, true)
 	c.splitNetwork(c.hosts[:5])
@@ -117,15 +142,7 @@ func runGrowthAndDrain(c *checker) {
 	}
 	// The first 100 nodes include nearly all voters.
 	for _, h := range c.hosts[1:101] {
-		p := h.process
-		p.applyEvent(func() {
-			p.startTask(func(t *task) {
-				if p.member.leaveSeats(t, p.now+leaveTimeout) > 0 {
-					c.recordFailure("%s: a drain timed out", deadlock)
-				}
-				c.schedule(0, func() { c.stopHost(h) })
-			})
-		})
+		c.startDrain(h)
 	}
 	for range 100 {
 		c.startWrite()
@@ -157,6 +174,7 @@ func TestScriptedFaults(t *testing.T) {
 		{"repair_before_founding", 10, runRepairBeforeFounding},
 		{"repair_with_disjoint_voters", 10, runRepairWithDisjointVoters},
 		{"five_survivors_restart", 20, runFiveSurvivorsRestart},
+		{"drain_with_failed_disks", 7, runDrainWithFailedDisks},
 		{"split_beyond_expiry", 10, runSplitBeyondExpiry},
 		{"growth_and_drain", 200, runGrowthAndDrain},
 	} {
