@@ -25,9 +25,11 @@ import (
 
 var fastSettings = repair.Config{AbsenceTimeout: 30 * time.Second, UrgentDelay: 12 * time.Second, Rate: 8 << 20}
 
-// faultFS injects faults into the operations on a node's chunks directory.
+// faultFS injects faults into the operations on a node's chunks and records.
 type faultFS struct {
 	disk.FS
+	// hasNoTable makes every file of the provider table fail to open for lack of space.
+	hasNoTable           atomic.Bool
 	isHung, isReadOnly   atomic.Bool
 	directorySyncLatency atomic.Int64
 }
@@ -40,6 +42,9 @@ func (f *faultFS) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, 
 	}
 	if isChunkPath(path) && f.isReadOnly.Load() && flag != os.O_RDONLY {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.EROFS}
+	}
+	if f.hasNoTable.Load() && filepath.Base(filepath.Dir(path)) == node.RecordsDirectoryName {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.ENOSPC}
 	}
 	return f.FS.OpenFile(path, flag, mode)
 }
@@ -95,16 +100,17 @@ func countReplicas(members []*nodetest.Member) (count int) {
 }
 
 func TestChunkSurvivesSequentialFailuresWithFullProviderTables(t *testing.T) {
-	// With 5, the tables keep the first records. With 1, they lose them, and only holders can notice.
-	for name, providerLimit := range map[string]int{"full": 5, "useless": 1} {
+	// Full tables keep the first records. With no tables, only holders can notice a shortage.
+	for name, hasNoTables := range map[string]bool{"full": false, "none": true} {
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 14, 2, fastSettings, func(n *network) {
 				saved, signers := n.Save(n.client, n.MakeData(40_000))
 				time.Sleep(fastSettings.UrgentDelay)
 				for _, member := range n.Nodes {
 					requireSuccess(n.t, member.Close())
-					member.Options.Config.ProviderLimit = providerLimit
-					if providerLimit == 1 {
+					member.Options.Config.ProviderLimit = 5
+					if hasNoTables {
+						getFaultFS(member).hasNoTable.Store(true)
 						requireSuccess(n.t, os.RemoveAll(getTablePath(member)))
 					}
 				}
