@@ -53,3 +53,42 @@ forwarder in the fourth place, which favors that option.
 |---|---|---|---|---|
 | The five closest | 1.10, 1.09 | 1.47, 1.78 | 51, 70 | 0.76, 0.70 |
 | Weighted | 1.07, 1.08 | 1.13, 1.18 | 56, 62 | 0.76, 0.74 |
+
+## From eight candidates to 32
+
+At four times the load of `peak`, every failed download had a chunk in one of two eighths of the key space that had few
+rented nodes. `TestMeasureShares` places a million large chunks on 20,000 nodes with the product's planner:
+
+| Always-on candidates | Share over the mean: min | p1 | p99 | max | A reader that ranks only the 20 closest has a holder among its first 3 |
+|---|---|---|---|---|---|
+| 8 | 0.41 | 0.47 | 1.94 | 4.09 | 97% |
+| 16 | 0.43 | 0.56 | 1.65 | 1.99 | 76% |
+| **32** | 0.52 | 0.62 | 1.42 | 1.52 | 50% |
+
+The rest of the spread comes from the XOR metric: a node is among the 32 closest for more keys in some subtrees than in
+others. A miss costs one round trip, since the node asked has the records. Small chunks are placed as before. Readers with
+a wide table ask the best of the 32 and the best of the 20, so they hit under either placement.
+
+The cost, on `peak-small` in virtual time with 300 nodes, Zipf 0.3, one seed and 100 downloads, changing only the constant:
+
+| Candidates | Slowdown p50, p99 | Lookup p50, p99 (version 3), ms | Slowest holder search of a file, p50, p90, ms | Upload share of the uplink, versions 2 and 3 | Send ratio, all traffic |
+|---|---|---|---|---|---|
+| 8 | 1.047, 1.138 | 53, 243 | 237, 407 | 0.75, 0.74 | 1.126 |
+| 32 | 1.047, 1.112 | 55, 246 | 248, 467 | 0.75, 0.78 | 1.139 |
+
+Version 1 uploads had 0.19 and 0.12, on too few chunks to tell. This light load does not show the gain in capacity. The cost
+to repair was not measured apart: it is one more `FIND_NODE` for each farther target, and hourly probes of more co-holders.
+
+## Weights and failure domains
+
+The advertised weight now follows the uplink, within a quarter of and twice the quota's figure. That needs no new field,
+and older readers rank by it too. The geometric mean of the two was rejected by calculation: a 16 GiB node on 1 Gbit/s would fill 14
+times sooner than its neighbors, and readers would mispredict its chunks from then on.
+
+A fixed limit per /16 would give the few nodes outside a dominant provider most of the replicas, so the limit follows the
+allocation's share of the candidates. Autonomous systems would be the right unit, but need a database that goes out of date.
+
+## Rebalancing
+
+A full node could move any replica to any joiner, but each such move makes readers' predictions worse. It therefore moves only
+those for which the joiner has displaced it in the order. A home node thus takes nothing from a full rented node's three replicas.

@@ -116,3 +116,21 @@ only the uploads that had ended by 90 s, as for a run that is killed then, gives
 - A client behind NAT dials 24 new nodes a second, and a chunk takes 25 or more in a large network. By calculation,
   that limits it to 32 Mbit/s or less. A network of 300 nodes cannot show this.
 - A caller that has several files should put them concurrently, or as one directory.
+
+## Slow links
+
+Times are multiples of the time of the bytes, at 128 kbit/s with 3% loss, in virtual time.
+
+| Case | Before | Change | After |
+|---|---|---|---|
+| 16 chunks of 20 kB | 6 refused: 80 bodies shared the link, and each seemed stalled | A body's stall timer runs at its share of the uplink | 1.3-1.5 |
+| One chunk of 400 kB; of 1.7 MB | 3.26; 2.16: the uplink estimate began 13 times too high, so the copy was hedged over the same bottleneck | Failed: no hedge while the estimate is unknown. It is known, and wrong, after 0.25 s | 2.27 |
+| | | An advancing copy is hedged only if some body has been twice as fast | 1.27; 1.12 |
+
+The price is that an upload of one chunk waits for a target with a slow downlink.
+
+## The router's table
+
+A lookup and an announcement touched about 25 new nodes twice, which held 25 NAT entries for 120 s for each chunk. A writer
+behind NAT with 256 sessions now asks the 3 closest and its targets, about 7. On 700 nodes, where the table is not yet the limit,
+uploads at 20 and 40 Mbit/s used 0.67-0.68 of the uplink both ways. The gain on 20,000 nodes is calculated, not measured.

@@ -148,6 +148,9 @@ func TestRestoredHoldersCorrectTheirRecords(t *testing.T) {
 		n.WaitUntilReady(holder)
 		newer, _ := n.Save(n.client, n.MakeData(1000))
 
+		// A peer record of the same second looks like a second process, which suspends withdrawals.
+		requireSuccess(n.t, holder.Close())
+		time.Sleep(5 * time.Second)
 		holder.Options.Config.DataDirectory, holder.Options.Config.Founder = n.t.TempDir(), false
 		n.Start(holder)
 		time.Sleep(30 * time.Second)
