@@ -10,7 +10,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -40,16 +39,13 @@ var ErrUnresolved = errors.New("no route to the node")
 
 // Finder starts searches, and runs those that use FIND_NODE.
 type Finder struct {
-	// Rank orders the nodes closest to a key by preference as its holders.
-	Rank func(chunk.Key, []wire.Contact) []wire.Contact
-
 	endpoint  *rpc.Endpoint
 	bootstrap atomic.Pointer[[]wire.Contact]
 }
 
 // NewFinder returns a finder with no bootstrap peers.
 func NewFinder(endpoint *rpc.Endpoint) *Finder {
-	finder := &Finder{Rank: placement.Rank, endpoint: endpoint}
+	finder := &Finder{endpoint: endpoint}
 	finder.bootstrap.Store(new([]wire.Contact))
 	return finder
 }

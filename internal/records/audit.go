@@ -35,6 +35,7 @@ var errIncompleteAudit = errors.New("the comparison with a provider table failed
 
 // ReportRemoved schedules the withdrawal of a chunk that the store no longer has.
 func (s *Service) ReportRemoved(key chunk.Key) {
+	s.hasRemovedChunks.Store(true)
 	s.addSuspect(keyspace.Set{keyspace.NewPrefix(keyspace.GetPosition(key), suspectPrefixBits)})
 	rpc.Signal(s.withdrawalDue)
 }

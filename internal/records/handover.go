@@ -112,14 +112,18 @@ func (s *Service) HandOver(ctx context.Context, isLeaving bool) error {
 	if isLeaving {
 		s.setLeaving(true)
 	}
-	if err := retryForDrain(ctx, s.withdrawAll); err != nil && ctx.Err() == nil {
+	withdraw := s.withdrawRemoved
+	if !s.hasRemovedChunks.Load() {
+		withdraw = s.auditAll // An interrupted drain may have removed them before the node's last start.
+	}
+	if err := retryForDrain(ctx, presuming, withdraw); err != nil && ctx.Err() == nil {
 		// A receipt that is left behind costs a reader one request, and no data.
 		s.Logger.Warn("some receipts of drained chunks are not withdrawn yet", "error", err)
 	}
 	if !isLeaving {
 		return context.Cause(ctx)
 	}
-	if err := retryForDrain(ctx, s.publishTable); err != nil {
+	if err := retryForDrain(ctx, confirming, s.publishTable); err != nil {
 		s.Resume()
 		return fmt.Errorf("hand over provider records: %w", err)
 	}
@@ -134,8 +138,7 @@ func (s *Service) setLeaving(isLeaving bool) {
 	s.Table.SetRefusing(isLeaving)
 }
 
-func retryForDrain(ctx context.Context, attempt func(context.Context, effort) error) error {
-	level := confirming
+func retryForDrain(ctx context.Context, level effort, attempt func(context.Context, effort) error) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := attempt(ctx, level)
 		level = level.raise()
@@ -143,17 +146,6 @@ func retryForDrain(ctx context.Context, attempt func(context.Context, effort) er
 			return err
 		}
 	}
-}
-
-// withdrawAll also finds the receipts of chunks that were removed before the node's last start.
-func (s *Service) withdrawAll(ctx context.Context, level effort) error {
-	// The first step usually leaves nothing for the second, which may schedule a wider third.
-	for _, step := range []func(context.Context, effort) error{s.withdrawRemoved, s.auditAll, s.withdrawRemoved} {
-		if err := step(ctx, level); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *Service) publishTable(ctx context.Context, level effort) error {

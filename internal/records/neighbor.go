@@ -16,7 +16,7 @@ import (
 
 const (
 	// statusTimeout is added to 4 round trips, which cover a handshake and a loss.
-	statusTimeout = 3 * time.Second
+	statusTimeout = 1500 * time.Millisecond
 	// backgroundRate is the mean traffic of each periodic task while it changes nothing, in bytes per second.
 	backgroundRate = 200
 	// callOverhead is about the size of the packet headers and acknowledgements of one call.
@@ -79,7 +79,9 @@ func (s *Service) getRepeatDelay(meter *trafficMeter, minDelay time.Duration) ti
 
 // fetchStatus returns nil if the node does not answer, or keeps no records.
 func (m *trafficMeter) fetchStatus(ctx context.Context, contact wire.Contact, request *wire.Neighbor) *neighbor {
-	timeout := statusTimeout + 4*m.endpoint.Table.EstimateRoundTrip(contact.ID) + m.endpoint.Transport.GetLoad().DialDelay
+	load := m.endpoint.Transport.GetLoad()
+	timeout := statusTimeout + 4*m.endpoint.Table.EstimateRoundTrip(contact.ID)
+	timeout += load.DialDelay + load.AnswerDelay + m.endpoint.Transport.GetTimeoutMargin()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var answer wire.Neighbor

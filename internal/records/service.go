@@ -51,6 +51,7 @@ type Service struct {
 	auditDue, withdrawalDue chan struct{}
 	auditSlot               *semaphore.Weighted
 	isLeaving               atomic.Bool
+	hasRemovedChunks        atomic.Bool
 	isCaughtUp              atomic.Bool
 
 	mu sync.Mutex // Guards Random and the fields below.
