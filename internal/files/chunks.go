@@ -6,16 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
-
-// WalkChunks calls visit once for each distinct chunk of the content at root. It fetches only
-// manifests. The root's size is download.UnknownSize.
-func (r *Resolver) WalkChunks(ctx context.Context, root manifest.CID, visit func(manifest.Link) error) error {
-	walker := chunkWalker{resolver: r, visit: func(link manifest.Link, _ manifest.CID) error { return visit(link) }}
-	return walker.walkRoot(ctx, manifest.Link{CID: root, Size: download.UnknownSize})
-}
 
 // chunkWalker visits each distinct chunk below a root once, each manifest after its children.
 type chunkWalker struct {

@@ -130,10 +130,11 @@ func TestTreeRoundTrip(t *testing.T) {
 		}
 	}
 	chunkCount := 0
-	must(0, resolver.WalkChunks(t.Context(), result.CID, func(manifest.Link) error {
+	walker := chunkWalker{resolver: resolver, visit: func(manifest.Link, manifest.CID) error {
 		chunkCount++
 		return nil
-	}))
+	}}
+	must(0, walker.walkRoot(t.Context(), large.Root))
 	if chunkCount != len(saved) {
 		t.Fatalf("walked %d chunks, expected %d", chunkCount, len(saved))
 	}
