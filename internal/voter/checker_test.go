@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -160,6 +161,10 @@ func (c *checker) runWorstWriter(l *list) {
 	acceptors := shuffleCopy(c.random, c.predictRound(l).listTargets(isOpen))
 	if len(acceptors) < c.quorumSize {
 		return
+	}
+	if c.random.IntN(2) == 0 {
+		// Voters that are about to leave come first.
+		slices.SortStableFunc(acceptors, func(a, b peer) int { return cmp.Compare(c.findHost(b.Key).role, c.findHost(a.Key).role) })
 	}
 	index := c.allocateKey()
 	request := wire.ShardRequest{ListDigest: l.digest, List: l.encode(), Saved: []wire.SavedKey{{Key: makeKey(index)}}}

@@ -72,7 +72,7 @@ func newRandomRun(seed uint64, hostCount, quorumSize int) *randomRun {
 	for _, h := range r.hosts {
 		r.histories[h] = &hostHistory{list: noList, proposal: noList, diskSnapshots: [][]byte{nil}}
 		h.AlwaysOn = random.IntN(3) == 0
-		h.diskDelay = chooseOne[time.Duration](random, 5, 5, 50, 400) * time.Millisecond
+		h.diskDelay = time.Duration(chooseOne(random, 5, 5, 50, 400)) * time.Millisecond
 		h.isOldBuild = r.isUpgrade
 		h.isLegacyDisk = r.isUpgrade
 		if !r.isUpgrade && random.Float64() < 0.3 {
@@ -112,7 +112,7 @@ func (r *randomRun) chooseFaults() {
 	addFault(r.startMaintenance, 0.05, 0.3, 1)
 	addFault(r.startNextHost, 0.03, 1, 1, 1)
 	addFault(func(h *host) { h.isolatedUntil = r.chooseEndTime() }, 0, 0.01, 0.03)
-	addFault(func(h *host) { h.role = chooseOne(r.random, RoleEligible, RoleEligible, RoleIneligible) }, 0.01, 0.05, 0.15)
+	addFault(r.changeRoles, 0.01, 0.05, 0.15)
 	addFault(r.returnHost, 0, 0.02)
 	addFault(r.upgradeHost, 0.1)
 	addFault(r.expireWrongly, 0, 0.03, 0.1)
@@ -143,7 +143,7 @@ func (r *randomRun) runFaults() {
 }
 
 func (r *randomRun) chooseEndTime() time.Duration {
-	return r.now + chooseOne[time.Duration](r.random, 1, 3, 10, 30)*time.Second
+	return r.now + time.Duration(chooseOne(r.random, 1, 3, 10, 30))*time.Second
 }
 
 // cutRandomLinks makes two sides, a third that reaches both, and sometimes further one-way cuts.
@@ -187,6 +187,17 @@ func (r *randomRun) startMaintenance(h *host) {
 			state.maintaining = state.startTask(chooseOne(r.random, operations...))
 		}
 	})
+}
+
+// changeRoles sometimes changes two at once, so that their leaves overlap.
+func (r *randomRun) changeRoles(first *host) {
+	role := chooseOne(r.random, RoleEligible, RoleEligible, RoleIneligible)
+	for _, h := range []*host{first, chooseOne(r.random, first, chooseOne(r.random, r.hosts...))} {
+		h.role = role
+		if h.isRunning() {
+			h.process.applyEvent(h.process.member.updateProfile)
+		}
+	}
 }
 
 func (r *randomRun) restartHosts(selected *host) {

@@ -1,0 +1,178 @@
+//go:build unix
+
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+var (
+	releasedBinaryPath = flag.String("released-binary", "", "lumen binary of a release without voters, for TestRollingUpgrade")
+	massLossNodeCount  = flag.Int("mass-loss-nodes", 10, "number of nodes of TestRepairAfterTheLossOfHalfOfTheNodes")
+)
+
+// archive is a network that is set up as docs/publishing.md says, with nodes that a test can restart.
+type archive struct {
+	*user
+	addresses []string
+	stops     map[int]func(os.Signal) int
+}
+
+func createArchive(t *testing.T, nodeCount int) *archive {
+	a := &archive{
+		user:  newUser(t, "LUMEN_NETWORK=archive/network.toml", "LUMEN_PUBLISHER_KEY=archive/publisher.key", "LUMEN_PORT_MAPPING=false"),
+		stops: make(map[int]func(os.Signal) int),
+	}
+	a.run("network", "create", "--dir", "archive")
+	for index := range nodeCount {
+		port := must(reservePort())
+		t.Cleanup(func() { port.Close() })
+		a.addresses = append(a.addresses, port.Addr().String())
+		if index < 5 {
+			a.run("network", "add-peer", strings.TrimSpace(a.run("id", "--data-dir", fmt.Sprint("node", index), "--advertise", a.addresses[index])))
+		}
+	}
+	return a
+}
+
+// restartNode runs binaryPath, or this build if that is empty.
+func (a *archive) restartNode(index int, binaryPath string, flags ...string) {
+	if stop := a.stops[index]; stop != nil {
+		stop(syscall.SIGTERM)
+	}
+	command := a.buildCommand(append([]string{"node", "--data-dir", fmt.Sprint("node", index), "--listen", a.addresses[index]}, flags...)...)
+	if binaryPath != "" {
+		command.Path = binaryPath
+	}
+	a.stops[index] = a.start(command)
+}
+
+func (a *archive) waitForStatus(index int, expected string) {
+	a.t.Helper()
+	waitUntil(a.t, fmt.Sprintf("the status of node %d contains %s", index, expected), func() bool {
+		output, _ := a.buildCommand("status", "--json", "--data-dir", fmt.Sprint("node", index)).Output()
+		return strings.Contains(string(output), expected)
+	})
+}
+
+// putNewFile returns the CID, which is also the file's name.
+func (u *user) putNewFile() string {
+	u.t.Helper()
+	u.writeRandomFile("input", 100_000)
+	cid := u.put("input")
+	must(0, os.Rename(u.getPath("input"), u.getPath(cid)))
+	return cid
+}
+
+func (u *user) requireUploadAndNotFound() {
+	u.t.Helper()
+	cid := u.putNewFile()
+	u.run("get", cid, "--output", cid+".copy")
+	u.requireSameTree(cid+".copy", cid)
+	u.runExpecting(3, "ls", absentCID)
+}
+
+func TestLateFoundingAndRepairOfFiveNodes(t *testing.T) {
+	t.Parallel()
+	a := createArchive(t, 6)
+	for index := range 5 {
+		a.restartNode(index, "")
+		a.waitForStatus(index, "--founder")
+	}
+	for index := range 5 {
+		a.restartNode(index, "", "--founder")
+	}
+	for index := range 5 {
+		a.waitForStatus(index, `"caught_up":true`)
+	}
+	a.requireUploadAndNotFound()
+	requireContains(t, a.run("network", "repair"), "Nothing was changed")
+	requireContains(t, a.runExpecting(1, "network", "repair", "--publisher-key", "absent.key"), "--publisher-key")
+
+	a.stops[0](syscall.SIGKILL)
+	a.restartNode(5, "")
+	a.waitForStatus(5, `"address":"127`)
+	requireContains(t, a.run("network", "repair"), "Repaired 16 of 16 shards")
+	a.requireUploadAndNotFound()
+}
+
+func TestRepairAfterTheLossOfHalfOfTheNodes(t *testing.T) {
+	t.Parallel()
+	d := startDevnet(t, "--nodes", fmt.Sprint(*massLossNodeCount))
+	d.requireUploadAndNotFound()
+	for pair := range slices.Chunk(d.nodes, 2) {
+		must(0, syscall.Kill(pair[0].PID, syscall.SIGKILL))
+	}
+	d.runExpecting(4, "ls", absentCID, "--timeout", "2s")
+	requireContains(t, d.run("network", "repair", "--json"), fmt.Sprintf(`"node_count":%d`, len(d.nodes)/2))
+	d.requireUploadAndNotFound()
+}
+
+func TestRollingUpgrade(t *testing.T) {
+	if *releasedBinaryPath == "" {
+		t.Skip("-released-binary is not set")
+	}
+	const nodeCount, upgradedCount = 10, 6
+	a := createArchive(t, nodeCount)
+	runReleased := func(arguments ...string) (output string, exitCode int) {
+		command := a.buildCommand(arguments...)
+		command.Path = *releasedBinaryPath
+		stdout, _ := command.Output()
+		return string(stdout), command.ProcessState.ExitCode()
+	}
+	for index := range nodeCount {
+		a.restartNode(index, *releasedBinaryPath, "--founder")
+	}
+	for index := range nodeCount {
+		a.waitForStatus(index, fmt.Sprintf(`"neighborhood_size":%d`, nodeCount))
+	}
+	a.writeRandomFile("input", 10_000_000)
+	output, _ := runReleased("put", "input")
+	cids := []string{strings.TrimSpace(output)}
+	must(0, os.Rename(a.getPath("input"), a.getPath(cids[0])))
+	requireReadable := func() {
+		for _, cid := range cids {
+			expected := string(must(os.ReadFile(a.getPath(cid))))
+			if actual, exitCode := runReleased("cat", cid); actual != expected || a.run("cat", cid) != expected {
+				t.Fatalf("a reader got other contents for %s; the released one exited with %d", cid, exitCode)
+			}
+		}
+	}
+
+	for index := range upgradedCount {
+		a.restartNode(index, "")
+		a.waitForStatus(index, `"caught_up":true`)
+		if index >= 4 {
+			cids = append(cids, a.putNewFile())
+		}
+		requireReadable()
+	}
+	a.waitForStatus(0, "lumen network repair")
+	a.runExpecting(4, "ls", absentCID, "--timeout", "3s")
+	t.Log(a.run("network", "repair"))
+	a.requireUploadAndNotFound()
+	requireReadable()
+
+	// With every holder gone, only the mark tells the old upload from an absent key.
+	for index := range nodeCount {
+		a.stops[index](syscall.SIGTERM)
+	}
+	for index := range upgradedCount {
+		directory := a.getPath(fmt.Sprint("node", index))
+		for _, entry := range must(os.ReadDir(directory)) {
+			if entry.Name() != "node.key" && entry.Name() != "voters.log" {
+				must(0, os.RemoveAll(filepath.Join(directory, entry.Name())))
+			}
+		}
+		a.restartNode(index, "", "--recreate")
+	}
+	a.runExpecting(3, "ls", absentCID)
+	a.runExpecting(4, "ls", cids[0], "--timeout", "10s")
+}
