@@ -55,7 +55,7 @@ func (a confirmAbsence) perform(d *Downloader) {
 	ctx, key := d.callers[a.fetch].ctx, a.fetch.request.Key
 	d.workers.Go(func() {
 		isAbsent := d.config.ConfirmAbsence(ctx, key)
-		d.handleFetchEvent(a.fetch, func(now time.Time) { a.fetch.receiveAbsence(now, isAbsent) })
+		d.handleFetchEvent(a.fetch, func(time.Time) { a.fetch.receiveAbsence(isAbsent) })
 	})
 }
 

@@ -11,20 +11,25 @@ const (
 	absenceUnasked absenceCheck = iota
 	absencePending
 	absenceUnconfirmed
+	absenceConfirmed
 )
 
 // concludeSearch handles a search that has asked all the closest nodes. If they know no receipt it
 // asks whether the key is absent, and otherwise it searches farther, or again.
 func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
+	if !f.search.IsSettled(now) {
+		return
+	}
+	isEmpty := !f.hasEvidence() && f.search.IsComplete(now)
 	switch {
-	case !f.search.IsSettled(now):
+	case isEmpty && f.absence == absenceConfirmed:
+		f.reportNotFound(now)
 	case !f.restartAt.IsZero():
 		if now.After(f.restartAt) {
 			f.restartSearch()
 		}
-	case f.absence == absenceUnasked && !f.hasEvidence() && f.search.IsComplete(now):
-		f.absence = absencePending
-		f.engine.emit(confirmAbsence{f})
+	case isEmpty && f.absence == absenceUnasked:
+		f.checkAbsence()
 	case f.absence == absencePending && !f.isStalled():
 	case !hasLiveHolder && (!f.hasEvidence() || f.isStalled()) && f.search.Extend(now):
 	default:
@@ -50,12 +55,23 @@ func (f *fetch) hasEvidence() bool {
 	return len(f.replicas) > 0 || !f.reportedBlocks.isEmpty() || f.countSources(func(s *source) bool { return s.state == sourceConfirmed }) > 0
 }
 
-// receiveAbsence takes the result of Config.ConfirmAbsence.
-func (f *fetch) receiveAbsence(now time.Time, isAbsent bool) {
-	f.absence = absenceUnconfirmed
-	if !isAbsent || f.hasEvidence() {
-		return
+// checkAbsence calls Config.ConfirmAbsence, once in each pass of the search.
+func (f *fetch) checkAbsence() {
+	if f.absence == absenceUnasked {
+		f.absence = absencePending
+		f.engine.emit(confirmAbsence{f})
 	}
+}
+
+// receiveAbsence takes the result of Config.ConfirmAbsence.
+func (f *fetch) receiveAbsence(isAbsent bool) {
+	f.absence = absenceUnconfirmed
+	if isAbsent {
+		f.absence = absenceConfirmed
+	}
+}
+
+func (f *fetch) reportNotFound(now time.Time) {
 	for _, follower := range f.followers {
 		// The answers may predate a save that completed before a later fetch started.
 		if follower.phase == phaseFollowing && follower.sequence <= f.coveredSequence {

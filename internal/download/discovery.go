@@ -35,7 +35,7 @@ type discovery struct {
 	search *lookup.Search
 	// predicted are the likely holders that have not been asked. It is nil until the search is exact.
 	predicted []wire.Contact
-	// unansweredCount counts the overdue probes, and answeredRound is the highest exchange.round answered.
+	// unansweredCount counts the overdue probes less the answers, and answeredRound is the highest exchange.round answered.
 	unansweredCount, answeredRound int
 	// lookupAt is the time of the last request to a node that was not listed as a provider.
 	// redundantLookupCount counts such requests since the last new provider.
@@ -82,6 +82,7 @@ func (f *fetch) discoverSources(now time.Time) {
 	case !isListed && liveCount == 0 && f.search.CountEmptyAnswers() >= 2:
 		// The key is probably absent, which takes the answers of all the closest nodes to establish.
 		freeCount = routing.NeighborhoodSize - f.search.CountActive(now)
+		f.checkAbsence()
 	case !isListed:
 		// A holder beyond the closest nodes has no records, and names no other.
 	case liveCount > 0 && !f.isStalled(), now.Sub(f.lookupAt) < f.getLookupDelay(liveCount):
@@ -182,6 +183,10 @@ func (f *fetch) probeClosest(now time.Time, count int) {
 		return
 	}
 	directory, window := f.engine.directory, f.search.ListWindow(now)
+	if f.absence != absenceUnasked && f.search.CountActive(now) == 0 {
+		// The successors of the overdue nodes are asked now, or each dead one would add its own wait.
+		window = f.search.ListWindow(now.Add(exchangeTimeout))
+	}
 	if !f.search.IsExact() {
 		directory.sortReferrers(window)
 	} else if f.predicted == nil {
@@ -203,12 +208,10 @@ func (f *fetch) probeClosest(now time.Time, count int) {
 
 // probeCandidate reports whether it has sent a probe to contact.
 func (f *fetch) probeCandidate(now time.Time, contact wire.Contact) bool {
-	if f.restartCount == 0 && f.engine.directory.IsRecentlySilent(contact, now) {
-		f.search.MarkFailed(contact)
-		return false
-	}
-	switch s := f.ensureSource(contact); {
-	case s.state == sourceFaulty:
+	s := f.ensureSource(contact)
+	isUnresponsive := now.Before(s.path.retryAt) && !s.path.isRejecting || f.engine.directory.IsRecentlySilent(contact, now)
+	switch {
+	case s.state == sourceFaulty, isUnresponsive && f.restartCount == 0:
 		f.search.MarkFailed(contact)
 	case s.state == sourceConfirmed:
 		f.search.MarkAnswered(contact, wire.Peers{})
@@ -241,6 +244,11 @@ func (f *fetch) sendProbe(now time.Time, s *source) {
 		get.BlockCount = uint16(count)
 		// No block verifies without the hashes, so two probes of a stream's first chunk ask for them.
 		get.Hashes = f.needsHashesFrom(s) || f.assembly.needsHashes() && f.precedingBytes == 0 && len(f.exchanges) == 1
+	}
+	if f.request.Authorize != nil {
+		// Only an answer with a body has the authorization.
+		get.Hashes = true
+		get.MaxSize = 0
 	}
 	// Each round of unanswered probes makes overload or a long path more likely than dead nodes.
 	hedgeDelay := lookup.GetHedgeDelay(s.path.roundTrip)*time.Duration(min(1+f.unansweredCount/2, 12)) + e.host.dialDelay

@@ -40,7 +40,8 @@ const (
 	minJitter, maxJitter = time.Millisecond, 64 * time.Millisecond
 
 	// minGain is below 1 because the RTT of a session that began behind a queue includes that queue.
-	minGain, maxGain = 0.5, 8
+	// Above maxGain, the requests that have waited at holders overflow the link once their turns come.
+	minGain, maxGain = 0.5, 1.8
 )
 
 // arrivals are the host's cumulative counters of received packets.
@@ -76,9 +77,10 @@ type downlink struct {
 
 	// Each outstanding byte is charged one byte per latency of its path. chargedRate is their sum,
 	// which may reach gain times the capacity.
-	chargedRate  float64
-	chargedBytes int
-	gain         float64
+	chargedRate float64
+	// chargedBytes is outstandingBytes, with those that are overdue discounted.
+	outstandingBytes, chargedBytes int
+	gain                           float64
 	// limitedTime is how long the charges have held back requests.
 	limitedTime time.Duration
 
@@ -87,8 +89,10 @@ type downlink struct {
 	tokens     float64
 	refilledAt time.Time
 
-	interval     interval
+	interval interval
+	// previousRate and wasCongested describe the last interval.
 	previousRate float64
+	wasCongested bool
 }
 
 type queueSample struct {
@@ -163,6 +167,12 @@ func (d *downlink) admitRequest(now time.Time) bool {
 	return d.tokens > 0
 }
 
+// isOvercommitted reports whether far more is outstanding than the link can carry, as after a fall of
+// its capacity. Those senders would overflow it, and then slow down for long.
+func (d *downlink) isOvercommitted() bool {
+	return d.wasCongested && float64(d.outstandingBytes-2*chunk.BlockSize) > 16*d.capacity*d.getLatency()
+}
+
 // addQueueSample takes the queueing delay that one packet from origin met. The downlink's queue is
 // common to all paths, so it is at most the latest delay of another one.
 func (d *downlink) addQueueSample(origin *path, delay time.Duration) {
@@ -212,7 +222,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 		rate = current.computeRate(start, elapsed-(current.lastAt-start.lastAt)) // start precedes idle time.
 	}
 	toleratedCount := maxLossRatio * float64(packetCount)
-	isLossy := float64(missedCount) > toleratedCount+1.5*math.Sqrt(toleratedCount)
+	isLossy := float64(missedCount) > toleratedCount+1+1.5*math.Sqrt(toleratedCount)
 	d.updateCapacity(rate, isLossy || d.standingDelay > maxQueueDelay)
 	d.updateGain(rate, isLossy, elapsed)
 	d.previousRate = rate
@@ -220,17 +230,22 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 }
 
 func (d *downlink) updateCapacity(rate float64, isCongested bool) {
+	wasCongested := d.wasCongested
+	d.wasCongested = isCongested
 	if !isCongested {
 		if d.queueDelay < minQueueDelay {
 			d.jitter = max(d.jitter*4/5, minJitter)
 		}
 		return
 	}
+	d.jitter = min(2*d.jitter, maxJitter)
+	if !wasCongested || d.chargedRate < rate/2 {
+		return // It may be chance, or the work of other flows.
+	}
 	// The link may have been idle for a part of one of the two intervals.
 	d.congestedRates[d.congestedCount%len(d.congestedRates)] = max(rate, d.previousRate)
 	d.congestedCount++
 	d.capacity = max(slices.Max(d.congestedRates[:]), minCapacity)
-	d.jitter = min(2*d.jitter, maxJitter)
 }
 
 // updateGain lowers the gain while the link is full and has a queue, and raises it while requests

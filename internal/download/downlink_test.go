@@ -54,6 +54,7 @@ func TestBatchedArrivalsAreNotTakenForCapacity(t *testing.T) {
 	// The link carries 1.5 MB/s, and releases it every 40 ms in one batch, as wireless links do.
 	d, now, current := newDownlink(0), time.Unix(0, 0), arrivals{}
 	d.resume(now, current, testRoundTrip)
+	d.chargedRate = 2e6
 	paths := [2]*path{new(path), new(path)}
 	for batch := range 100 {
 		for packet := range 40 {
@@ -66,5 +67,22 @@ func TestBatchedArrivalsAreNotTakenForCapacity(t *testing.T) {
 				t.Fatalf("the capacity is %.0f bytes/s in batch %d, expected about 1.44e6", d.capacity, batch)
 			}
 		}
+	}
+}
+
+func TestLossAmongFewPacketsDoesNotLowerTheCapacity(t *testing.T) {
+	d, now, current := newDownlink(0), time.Unix(0, 0), arrivals{}
+	d.resume(now, current, testRoundTrip)
+	initialCapacity := d.capacity
+	d.chargedRate = initialCapacity
+	for _, missedCount := range []int64{2, 2, 0, 4, 0, 2} {
+		current.byteCount += 6 * 1500
+		current.packetCount += 8 - missedCount
+		current.missedCount += missedCount
+		current.lastAt += minIntervalDuration
+		d.observeArrivals(now.Add(current.lastAt), current)
+	}
+	if d.capacity != initialCapacity {
+		t.Errorf("the capacity is %.0f bytes/s, expected %.0f", d.capacity, initialCapacity)
 	}
 }

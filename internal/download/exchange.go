@@ -20,9 +20,10 @@ type exchange struct {
 	round int
 
 	sentAt, progressAt time.Time
-	// dueAt is when the response should be complete. From overdueAt on, it is not charged to the
-	// downlink, and other sources may be asked for its blocks.
+	// dueAt is when the response should be complete. From overdueAt on, other sources may be asked for
+	// its blocks, and its charge fades with overdueAge, the time since sentAt.
 	dueAt, overdueAt    time.Time
+	overdueAge          time.Duration
 	isOverdue, isClosed bool
 
 	// size is the chunk's size according to the response, or UnknownSize before its header.
@@ -62,17 +63,16 @@ func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
 	downlink.tokens -= float64(expectedBytes - x.expectedBytes)
 	downlink.chargedRate -= x.charge
 	downlink.chargedBytes -= x.chargedBytes
+	downlink.outstandingBytes -= x.getOutstandingBytes()
 	path.outstandingBytes -= x.getOutstandingBytes()
 
 	x.expectedBytes = expectedBytes
 	x.receivedBytes = receivedBytes
-	x.chargedBytes = 0
-	if !x.isOverdue {
-		x.chargedBytes = x.getOutstandingBytes()
-	}
-	x.charge = float64(x.chargedBytes) / max(path.getLatency(), x.dueAt.Sub(x.sentAt)/2).Seconds()
+	x.charge = float64(x.getOutstandingBytes()) / max(path.getLatency(), x.dueAt.Sub(x.sentAt)/2, x.overdueAge).Seconds()
+	x.chargedBytes = int(x.charge * path.getLatency().Seconds())
 
 	path.outstandingBytes += x.getOutstandingBytes()
+	downlink.outstandingBytes += x.getOutstandingBytes()
 	downlink.chargedBytes += x.chargedBytes
 	downlink.chargedRate += x.charge
 }
@@ -148,7 +148,7 @@ func (x *exchange) isNeeded() bool {
 func (x *exchange) checkDeadlines(now time.Time) {
 	f, path := x.fetch, x.source.path
 	switch {
-	case !x.isNeeded():
+	case !x.isNeeded(), x.isOverdue && x.needsSample && f.engine.downlink.isOvercommitted():
 		x.cancel(now)
 	case now.Sub(x.progressAt) > exchangeTimeout+f.engine.host.dialDelay:
 		x.cancel(now)
@@ -158,6 +158,7 @@ func (x *exchange) checkDeadlines(now time.Time) {
 			f.unansweredCount++
 		}
 		x.isOverdue = true
+		x.overdueAge = now.Sub(x.sentAt)
 		x.setProgress(x.expectedBytes, x.receivedBytes)
 		if x.needsSample {
 			path.rate = max(min(path.rate, float64(x.backlog)/now.Sub(x.sentAt).Seconds()), minPathRate)

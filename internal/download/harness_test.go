@@ -232,7 +232,8 @@ func (m *model) performActions() {
 			m.absenceCheckCount++
 			m.schedule(m.now.Add(testRoundTrip), func() {
 				if a.fetch.phase != phaseDone {
-					a.fetch.receiveAbsence(m.now, m.isAbsent)
+					a.fetch.receiveAbsence(m.isAbsent)
+					a.fetch.advance(m.now)
 				}
 			})
 		case deliverResult:
