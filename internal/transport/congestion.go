@@ -36,6 +36,8 @@ const (
 type congestion struct {
 	delay      delayEstimator
 	dispersion dispersionMeter
+	// delayedAt is when a packet last met a queue, or might have unnoticed.
+	delayedAt instant
 	// trend belongs to the uplink's queueDetector, and losses to its lossDetector.
 	trend  delayTrend
 	losses sessionLosses
@@ -56,7 +58,7 @@ type congestion struct {
 
 func (s *session) resetCongestion() {
 	randomLoss := lossAverage{ratio: s.endpoint.uplink.randomLoss.ratio, weight: fullIntervalPackets}
-	s.congestion = congestion{path: newEstimator(unlimitedRate, randomLoss)}
+	s.congestion = congestion{delayedAt: s.endpoint.now, path: newEstimator(unlimitedRate, randomLoss)}
 	if s.endpoint.config.Controls.Controller == ControllerReno {
 		s.congestion.reno = newReno()
 	}
@@ -227,10 +229,14 @@ func (s *session) recordArrival(acked packetList, ack *ackFrame) {
 		v.isShared = ack.isShared
 	}
 	c.path.addQueueDelay(e.now, p.sentAt, point.delay, c.delay.queue)
+	hasBase := e.now-s.createdAt > minBaseAge
+	if point.delay > sharedQueueLimit || !hasBase {
+		c.delayedAt = e.now
+	}
 	e.uplink.addWitness(s.localID)
 	if !s.isOwnBottleneck() {
 		e.uplink.addQueueDelay(e.now, p.sentAt, point.delay, c.delay.queue)
-		e.uplink.addDelaySample(e.now, &c.trend, delaySample{p.sentAt, c.delay.oneWay - burstDelay, point.delay, ack.isShared, e.now-s.createdAt > minBaseAge})
+		e.uplink.addDelaySample(e.now, &c.trend, delaySample{p.sentAt, c.delay.oneWay - burstDelay, point.delay, ack.isShared, hasBase})
 	}
 }
 

@@ -69,8 +69,10 @@ type lossWindow struct {
 	// The other fields leave out the sessions that have a bottleneck of their own. worst is the count of
 	// the session with the most losses.
 	total, worst lossCount
-	minDelay     time.Duration
-	hasQueue     bool
+	// undelayed counts the packets of sessions that have met no queue lately.
+	undelayed lossCount
+	minDelay  time.Duration
+	hasQueue  bool
 	// hasUnpacedSession is set if one of them has met no bottleneck.
 	hasUnpacedSession bool
 }
@@ -112,6 +114,9 @@ func (w *lossWindow) addOutcome(c *congestion, isAcked bool) {
 	w.minDelay = min(w.minDelay, c.delay.queue)
 	w.hasUnpacedSession = w.hasUnpacedSession || !c.path.isMeasured
 	w.total.addPacket(isAcked)
+	if c.delayedAt < w.startAt-lossWindowDuration {
+		w.undelayed.addPacket(isAcked)
+	}
 	losses.addPacket(isAcked)
 	if losses.lostCount >= w.worst.lostCount {
 		w.worst = losses.lossCount
@@ -127,7 +132,10 @@ func (d *lossDetector) endWindow(now instant, capacity, randomLoss float64) evid
 
 	// The session with the most losses is left out, since its own path may cause them.
 	others := lossCount{w.total.packetCount - w.worst.packetCount, w.total.lostCount - w.worst.lostCount}
-	isLossy := others.exceedsChance(randomLoss, 2, 0.5)
+	// An uplink drops every session's packets alike, and a reader's full queue only those that it delays.
+	halfExcess := (randomLoss + float64(w.total.lostCount)/float64(max(w.total.packetCount, 1))) / 2
+	isSelective := w.undelayed.packetCount >= minLossWindowPackets && !w.undelayed.exceedsChance(halfExcess, 1, 0)
+	isLossy := others.exceedsChance(randomLoss, 2, 0.5) && !isSelective
 	isLimited := isLossy || w.minDelay > maxTimingNoise || !w.hasUnpacedSession
 	d.lossyCount = countConsecutive(d.lossyCount, isLossy && bestRate > capacity/3)
 	d.collapsedCount = countConsecutive(d.collapsedCount, others.packetCount > 0 && isLimited && d.deliveredRate < capacity/2)
@@ -139,7 +147,12 @@ func (d *lossDetector) endWindow(now instant, capacity, randomLoss float64) evid
 		return evidence{kind: evidenceCollapse, rate: bestRate, weight: fullWeight}
 	case d.lossyCount == overflowWindowCount:
 		d.lossyCount = 0
-		return evidence{kind: evidenceOverflow, rate: min(max(bestRate, capacity/2), capacity/congestionStep)}
+		// The packets were paced at the capacity, however few there were.
+		lossRatio := float64(others.lostCount) / float64(others.packetCount)
+		if w.undelayed.packetCount >= minLossWindowPackets {
+			lossRatio = min(lossRatio, float64(w.undelayed.lostCount)/float64(w.undelayed.packetCount))
+		}
+		return evidence{kind: evidenceOverflow, rate: capacity * min(max(1-lossRatio, 0.5), 1/fineStep)}
 	}
 	return evidence{}
 }

@@ -115,6 +115,10 @@ func (e *Endpoint) applyUplinkSample(v *interval, result sample) {
 
 func (u *uplink) addDelaySample(now instant, trend *delayTrend, sample delaySample) {
 	if u.queues.addSample(now, trend, sample) {
+		// The queues of a crowd's readers grow together. Up to the nominal rate, that is the likelier cause.
+		if u.capacity <= u.nominalRate && u.queues.minKnownDelay < emptyQueueDelay/2 {
+			u.queues.growth = 0
+		}
 		observed := u.queues.endEpoch(now, u.meter.getRate(now)/u.capacity, u.queueLimit, getDuration(maxDatagramSize, u.capacity))
 		u.apply(now, observed)
 		if observed.queueDelay > 0 {
