@@ -136,7 +136,7 @@ func (r *rangeRead) readFrom(reader ChunkReader, body []byte) (_ []byte, err err
 		}
 	}
 	// A copy asks with every range, and one answer from each source is enough.
-	if r.get.Authorization && (r.get.Providers || !r.get.Copy) {
+	if r.get.Authorization && (r.get.Providers || r.get.FirstBlock == 0 || !r.get.Copy) {
 		r.data.Authorization, _ = reader.ReadAuthorization(key) // The caller has other sources.
 	}
 	if hashBytes == 0 {
