@@ -40,6 +40,16 @@ func (c *checker) startDrain(h *host) {
 	})
 }
 
+func (h *host) expireVoter(victim *host) {
+	isVictim := func(s seat) bool { return s.Key == victim.Key && s.isActive() }
+	h.getShard().adoptList(h.getShard().list.updateSeats(isVictim, func(s *seat) { s.State = seatExpired }))
+}
+
+func (c *checker) runCompaction(h *host) {
+	h.process.applyEvent(func() { h.process.startTask(h.getShard().compact) })
+	c.advanceTime(2 * probeInterval)
+}
+
 func (c *checker) expectAvailable() {
 	if !c.waitUntilAvailable("writes") {
 		c.recordFailure(writeRefused)
@@ -93,6 +103,37 @@ func runRepairWithDisjointVoters(c *checker) {
 		c.advanceTime(50 * time.Millisecond)
 		c.checkWorstReader()
 	}
+	c.expectAvailable()
+}
+
+// runConcurrentFoundings has two first lists that share one bootstrap peer, which one of them expires.
+func runConcurrentFoundings(c *checker) {
+	c.startHosts(c.hosts, false)
+	c.splitNetwork(c.hosts[:5])
+	first := newList(listContents{Epoch: foundingEpoch, IsComplete: true})
+	c.hosts[0].getShard().adoptList(first.addSeats(listPeers(c.hosts[:6]), foundingEpoch))
+	c.hosts[10].getShard().adoptList(first.addSeats(listPeers(c.hosts[5:]), foundingEpoch))
+	c.hosts[0].expireVoter(c.hosts[5])
+	c.runCompaction(c.hosts[0])
+	c.expectAvailable()
+}
+
+// runConcurrentCompactions has a voter return with a generation of its own, after the others removed it.
+func runConcurrentCompactions(c *checker) {
+	c.startHosts(c.hosts, true)
+	c.afterEvent = func(h *host) {
+		if h == c.hosts[0] && h.getShard().proposal.Generation > 0 && c.cutLinks == nil {
+			c.splitNetwork(c.hosts[:1])
+		}
+	}
+	c.runCompaction(c.hosts[0])
+	c.hosts[1].expireVoter(c.hosts[0])
+	c.runCompaction(c.hosts[1])
+	c.runCompaction(c.hosts[1])
+	c.splitNetwork(c.hosts[:5])
+	c.advanceTime(2 * probeInterval)
+	c.checkWorstReader()
+	c.splitNetwork(nil)
 	c.expectAvailable()
 }
 
@@ -173,6 +214,8 @@ func TestScriptedFaults(t *testing.T) {
 		{"emptied_founders_in_partition", 12, runEmptiedFoundersInPartition},
 		{"repair_before_founding", 10, runRepairBeforeFounding},
 		{"repair_with_disjoint_voters", 10, runRepairWithDisjointVoters},
+		{"concurrent_foundings", 11, runConcurrentFoundings},
+		{"concurrent_compactions", 12, runConcurrentCompactions},
 		{"five_survivors_restart", 20, runFiveSurvivorsRestart},
 		{"drain_with_failed_disks", 7, runDrainWithFailedDisks},
 		{"split_beyond_expiry", 10, runSplitBeyondExpiry},

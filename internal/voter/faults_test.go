@@ -267,8 +267,7 @@ func (r *randomRun) expireWrongly(h *host) {
 	if !h.isRunning() || !h.getShard().list.hasSeat(victim.Key, seat.isActive) || r.hasDiskFaults && r.countSuspects(victim) >= r.quorumSize {
 		return
 	}
-	isVictim := func(s seat) bool { return s.Key == victim.Key && s.isActive() }
-	h.getShard().adoptList(h.getShard().list.updateSeats(isVictim, func(s *seat) { s.State = seatExpired }))
+	h.expireVoter(victim)
 	r.observeHost(h)
 	if r.random.IntN(2) == 0 {
 		victim.isolatedUntil = r.chooseEndTime()

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -23,43 +22,60 @@ const (
 	maxInventoryPageCount = 512
 	inventoryAttemptCount = 3
 	inventoryConcurrency  = 32
+	// reliableNodeCount is how many of a lookup's results are taken to be the closest live nodes.
+	// After a mass failure, most of the 20 contacts in an answer are gone.
+	reliableNodeCount = 5
 	// maxPrefixBits ends the search for nodes among IDs that were chosen to share a prefix.
 	maxPrefixBits = 32
 )
 
-// listAllNodes looks up the first ID of ever longer prefixes, until each has under 20 nodes.
+// idPrefix is the first bitCount bits of target, whose other bits are 0.
+type idPrefix struct {
+	target   identity.NodeID
+	bitCount int
+}
+
+// listUncovered returns the parts of p that a lookup of its target, which found closest, may have missed.
+func (p idPrefix) listUncovered(closest []wire.Contact) (parts []idPrefix) {
+	if len(closest) < reliableNodeCount {
+		return nil
+	}
+	commonBitCount := min(routing.CountCommonBits(p.target, closest[reliableNodeCount-1].ID), maxPrefixBits)
+	for bit := p.bitCount; bit <= commonBitCount; bit++ {
+		part := idPrefix{target: p.target, bitCount: bit + 1}
+		part.target[bit/8] |= 0x80 >> (bit % 8)
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// listAllNodes returns the nodes that lookups over the whole ID space find, and those of the routing table.
 func (s *Service) listAllNodes(ctx context.Context) ([]peer, error) {
 	var mu sync.Mutex
 	nodes := make(map[identity.PublicKey]peer)
-	prefixes := []uint64{0}
-	for bitCount := 0; len(prefixes) > 0 && bitCount < maxPrefixBits; bitCount++ {
-		var longerPrefixes []uint64
+	for prefixes := []idPrefix{{}}; len(prefixes) > 0; {
+		var uncovered []idPrefix
 		lookups, ctx := errgroup.WithContext(ctx)
 		lookups.SetLimit(inventoryConcurrency)
 		for _, prefix := range prefixes {
 			lookups.Go(func() error {
-				var target identity.NodeID
-				binary.BigEndian.PutUint64(target[:], prefix)
-				found, err := s.config.Finder.RetryClosest(ctx, target, 2*routing.NeighborhoodSize)
+				found, err := s.config.Finder.RetryClosest(ctx, prefix.target, routing.NeighborhoodSize)
 				mu.Lock()
 				defer mu.Unlock()
-				insideCount := 0
 				for _, contact := range found.Closest {
 					nodes[contact.Key] = convertContact(contact)
-					if routing.CountCommonBits(target, contact.ID) >= bitCount {
-						insideCount++
-					}
 				}
-				if insideCount >= routing.NeighborhoodSize {
-					longerPrefixes = append(longerPrefixes, prefix, prefix|1<<(63-bitCount))
-				}
+				uncovered = append(uncovered, prefix.listUncovered(found.Closest)...)
 				return err
 			})
 		}
 		if err := lookups.Wait(); err != nil {
 			return nil, err
 		}
-		prefixes = longerPrefixes
+		prefixes = uncovered
+	}
+	for _, known := range s.samplePeers(math.MaxInt, acceptAnyPeer) {
+		nodes[known.Key] = known
 	}
 	return slices.Collect(maps.Values(nodes)), nil
 }

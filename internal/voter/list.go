@@ -159,8 +159,9 @@ func decodeList(data []byte) (*list, error) {
 	if err := cbor.Unmarshal(data, &contents); err != nil {
 		return nil, fmt.Errorf("decode voter list: %w", err)
 	}
-	if contents.Epoch == 0 || slices.ContainsFunc(contents.Seats, func(s seat) bool { return s.State > seatRemoved }) {
-		return nil, fmt.Errorf("voter list of epoch %d has an invalid epoch or seat state", contents.Epoch)
+	isInvalid := func(s seat) bool { return s.State > seatRemoved || s.Address.Addr().Zone() != "" }
+	if contents.Epoch == 0 || len(contents.Authorization) > identity.MaxAuthorizationSize || slices.ContainsFunc(contents.Seats, isInvalid) {
+		return nil, fmt.Errorf("voter list of epoch %d has an invalid epoch, authorization or seat", contents.Epoch)
 	}
 	return newList(contents), nil
 }

@@ -55,7 +55,8 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"repair_bootstrap", "reset.go", "r.oldList == noList && !r.census.hasBootstrapMajority()", "false", falseNotFound},
 }
 
-var scriptedMutations = []string{"expiry_guard", "repair_fence", "repair_bootstrap"}
+// scriptedMutations need sequences of faults that random runs seldom produce.
+var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "repair_fence", "repair_bootstrap"}
 
 // TestMutations compiles each mutation through an overlay, so the product has no switch for them.
 func TestMutations(t *testing.T) {

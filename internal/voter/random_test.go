@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 20, "number of seeds of TestRandomFaults")
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
 )
 

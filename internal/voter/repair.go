@@ -121,8 +121,9 @@ func (s *Service) planRepair(ctx context.Context, selectsAll bool) (repairs []*s
 	if err := s.runRepairStep(ctx, repairs, func(r *shardRepair, t *task) error { return r.survey(t, nodes) }); err != nil {
 		return nil, report, err
 	}
-	report = RepairReport{NodeCount: len(nodes), UpgradedNodeCount: repairs[0].census.countAnswers(hasAnswered), Shards: []int{}, UnresponsiveVoters: []string{}}
-	if refusal := s.refusal.Load(); refusal != earlierRefusal && 2*report.UpgradedNodeCount < report.NodeCount {
+	census := repairs[0].census
+	report = RepairReport{NodeCount: len(census.answers), UpgradedNodeCount: census.countAnswers(hasAnswered), Shards: []int{}, UnresponsiveVoters: []string{}}
+	if refusal := s.refusal.Load(); refusal != earlierRefusal && 2*report.UpgradedNodeCount < len(nodes) {
 		return nil, report, fmt.Errorf("%w: %w", identity.ErrUnauthorized, *refusal)
 	}
 	repairs = slices.DeleteFunc(repairs, func(r *shardRepair) bool { return r.condition == ConditionHealthy && !selectsAll })
