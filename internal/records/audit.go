@@ -223,10 +223,11 @@ func (s *Service) auditRegion(ctx context.Context, p *publication, region keyspa
 	if err := p.publishRegion(ctx, region); err != nil {
 		return err
 	}
-	if key, isFound := p.source.findAnyKey(p.unsafe); isFound {
+	if key, isFound := s.findFirstStoredKey(p.unsafe); isFound {
 		return fmt.Errorf("too few provider tables have confirmed the key %s", key)
 	}
-	if p.hasFailure.Load() {
+	// A withdrawal that has reached one table spreads to the others.
+	if _, isFound := p.source.findAnyKey(p.unreached); isFound || p.hasFailure.Load() {
 		return errIncompleteAudit
 	}
 	return nil

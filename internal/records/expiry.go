@@ -47,7 +47,7 @@ func (s *Service) addAbsentHolder(holder provider.HolderTag, isObserved bool) {
 	// Reports from neighbors leave room for this node's own observations.
 	limit := wire.MaxAbsentHolders / 2
 	if isObserved {
-		limit = wire.MaxAbsentHolders
+		limit = wire.MaxAbsentHolders - 1 // A drain adds the node itself.
 	}
 	known, isKnown := s.absent[holder]
 	if (isKnown || len(s.absent) < limit) && (isObserved || !known.isObserved) {

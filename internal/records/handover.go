@@ -1,10 +1,12 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -21,7 +23,7 @@ const (
 	handoverInterval = 30 * time.Second
 	// A drain makes up to drainAttemptCount passes, drainRetryDelay apart.
 	drainAttemptCount = 4
-	drainRetryDelay   = 3 * time.Second
+	drainRetryDelay   = time.Second
 )
 
 // handoverState is what runHandover remembers, for at most one AuditInterval.
@@ -109,25 +111,30 @@ func (s *Service) countVitalKeys(region keyspace.Set) (count int) {
 // HandOver withdraws the receipts of removed chunks. If isLeaving, it also returns only once other
 // tables have the records of this one, which takes no more until Resume or an error.
 func (s *Service) HandOver(ctx context.Context, isLeaving bool) error {
+	var err error
+	var withdrawal sync.WaitGroup
+	withdrawal.Go(func() { s.withdrawDrained(ctx) })
 	if isLeaving {
 		s.setLeaving(true)
+		err = retryForDrain(ctx, confirming, s.publishTable)
 	}
+	withdrawal.Wait()
+	err = cmp.Or(err, context.Cause(ctx))
+	if err != nil && isLeaving {
+		s.setLeaving(s.Store.IsDrained())
+	}
+	return err
+}
+
+// withdrawDrained only logs a failure. A receipt that is left behind costs a reader one request, and no data.
+func (s *Service) withdrawDrained(ctx context.Context) {
 	withdraw := s.withdrawRemoved
 	if !s.hasRemovedChunks.Load() {
 		withdraw = s.auditAll // An interrupted drain may have removed them before the node's last start.
 	}
 	if err := retryForDrain(ctx, presuming, withdraw); err != nil && ctx.Err() == nil {
-		// A receipt that is left behind costs a reader one request, and no data.
 		s.Logger.Warn("some receipts of drained chunks are not withdrawn yet", "error", err)
 	}
-	if !isLeaving {
-		return context.Cause(ctx)
-	}
-	if err := retryForDrain(ctx, confirming, s.publishTable); err != nil {
-		s.Resume()
-		return fmt.Errorf("hand over provider records: %w", err)
-	}
-	return nil
 }
 
 // Resume makes the table take records again after HandOver.
@@ -162,7 +169,11 @@ func (s *Service) publishTable(ctx context.Context, level effort) error {
 }
 
 func (s *Service) newTablePublication(meter *trafficMeter, level effort) *publication {
-	return &publication{Service: s, source: tableSource{s, s.listAbsentHolders(true)}, meter: meter, firstWidth: copyGoal, goalCount: copyGoal, effort: level}
+	absent := s.listAbsentHolders(true)
+	if s.isLeaving.Load() { // Its own receipts are being withdrawn meanwhile.
+		absent[provider.GetHolderTag(s.Endpoint.Self.KeyPair.Public())] = true
+	}
+	return &publication{Service: s, source: tableSource{s, absent}, meter: meter, firstWidth: copyGoal, goalCount: copyGoal, effort: level}
 }
 
 // tableSource is the recordSource of the provider table.

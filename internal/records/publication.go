@@ -70,6 +70,8 @@ type publication struct {
 	// tables have, or all in a smaller network. Of the latter, the tables of placed are among the 20
 	// closest, and those of replaced are all well closer than this node.
 	unsafe, covered, placed, replaced keyspace.Set
+	// unreached has the keys that no table has confirmed.
+	unreached keyspace.Set
 }
 
 // destination is the state of one table in a publication.
@@ -154,6 +156,7 @@ func (p *publication) publishZone(ctx context.Context, key chunk.Key, zone keysp
 	coverage := p.collectCoverage(nodes)
 	requiredCount := min(max(len(coverage.confirmedWithRoom), 1), placement.ReplicaCount)
 	p.unsafe = p.unsafe.Union(zone.Subtract(keyspace.FindCovered(coverage.confirmed, requiredCount)))
+	p.unreached = p.unreached.Union(zone.Subtract(keyspace.FindCovered(coverage.confirmed, 1)))
 	return nil
 }
 
