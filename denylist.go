@@ -146,7 +146,7 @@ func (d *Denylist) updateLines(ctx context.Context, references map[Reference]boo
 func (d *Denylist) lookUpLine(ctx context.Context, reference Reference, line *denylistLine, markAttempted func()) {
 	defer markAttempted()
 	for delay := denylistReloadInterval; d.lookups.Acquire(ctx, 1) == nil; delay = min(2*delay, maxDenylistRetryDelay) {
-		ranges, err := listRanges(ctx, d.resolver, reference.CID, reference.Path, func(string) {})
+		ranges, err := listRanges(ctx, d.resolver, reference.CID, reference.Path, func(files.FileRange) {})
 		d.lookups.Release(1)
 		if err == nil {
 			d.addRanges(line, ranges)

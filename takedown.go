@@ -51,9 +51,27 @@ type TakedownPlan struct {
 	// IsInForce means that the same CID and Path are taken down already.
 	IsInForce bool `json:"in_force"`
 
-	subject takedown.Hash
-	ranges  takedown.Ranges
-	active  []takedown.Hash
+	subject    takedown.Hash
+	ranges     takedown.Ranges
+	active     []takedown.Hash
+	signatures map[fileSignature]bool
+}
+
+// fileSignature is equal for files that are likely the same. Manifests have no hash of a packed file.
+type fileSignature struct {
+	name string
+	size int64
+}
+
+func getSignature(part files.FileRange) fileSignature {
+	return fileSignature{name: path.Base(part.Path), size: part.FileSize}
+}
+
+func (p *TakedownPlan) addCoveredFile(part files.FileRange) {
+	p.addFile(part.Path)
+	if part.Path != "" && len(p.signatures) < takedown.MaxRangeCount {
+		p.signatures[getSignature(part)] = true
+	}
 }
 
 // newUnblockedResolver returns a resolver for manifests, which ignores takedowns.
@@ -63,7 +81,7 @@ func (c *Client) newUnblockedResolver() *files.Resolver {
 
 // PlanTakedown describes the takedown of a file, or of every file of a directory. It changes nothing.
 func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) (*TakedownPlan, error) {
-	plan := &TakedownPlan{CID: cid, Path: path.Clean("/" + contentPath)[1:]}
+	plan := &TakedownPlan{CID: cid, Path: path.Clean("/" + contentPath)[1:], signatures: make(map[fileSignature]bool)}
 	plan.subject = takedown.NewSubject(cid.String() + "/" + plan.Path)
 	active, err := c.backend.PublishTakedowns(ctx, plan.subject, nil)
 	if err != nil {
@@ -74,7 +92,7 @@ func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) 
 	// An undo must not depend on manifests, which may be blocked or lost.
 	plan.ranges = active.Ranges
 	if !plan.IsInForce {
-		plan.ranges, err = listRanges(ctx, c.resolver, cid, plan.Path, plan.addFile)
+		plan.ranges, err = listRanges(ctx, c.resolver, cid, plan.Path, plan.addCoveredFile)
 	}
 	if err != nil {
 		return nil, err
@@ -86,7 +104,7 @@ func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) 
 
 // listRanges returns the bytes of the files at or below a path. A file's manifests have only hashes,
 // and stay readable for checks. The root manifest of a whole tree is included, which hides its names.
-func listRanges(ctx context.Context, resolver *files.Resolver, cid CID, contentPath string, onFile func(path string)) (takedown.Ranges, error) {
+func listRanges(ctx context.Context, resolver *files.Resolver, cid CID, contentPath string, onFile func(files.FileRange)) (takedown.Ranges, error) {
 	top, err := resolver.Stat(ctx, cid, contentPath)
 	if err != nil {
 		return nil, err
@@ -99,8 +117,8 @@ func listRanges(ctx context.Context, resolver *files.Resolver, cid CID, contentP
 		if err != nil {
 			return nil, err
 		}
-		if part.IsFirst {
-			onFile(part.Path)
+		if part.IsLast {
+			onFile(part)
 		}
 		ranges = append(ranges, takedown.NewRange(part.Key, part.Start, part.End))
 		if len(ranges) < 2*takedown.MaxRangeCount {
@@ -167,13 +185,16 @@ func IssueModerator(network *Network, root RootKey, name string) (*Publisher, er
 type AffectedEntry struct {
 	CatalogEntry
 	FileSample
+	// LikelyCopies have the name and size of a covered file, but other chunks, and so stay readable.
+	LikelyCopies FileSample `json:"likely_copies"`
 }
 
 // TakedownImpact is the result of [Client.FindAffectedEntries].
 type TakedownImpact struct {
 	// Published has the entries of the plan's own CID.
 	Published []CatalogEntry `json:"published"`
-	// Sharing has up to 1,000 of the SharingCount entries of other CIDs that have some of the same bytes.
+	// Sharing has up to 1,000 entries of other CIDs with some of the same bytes, which SharingCount counts,
+	// or with likely copies.
 	Sharing      []AffectedEntry `json:"sharing"`
 	SharingCount int             `json:"sharing_count"`
 	// ComparedCount entries of other CIDs were read, and UnreadableCount could not be.
@@ -200,10 +221,10 @@ func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (i
 			continue
 		}
 		comparisons.Go(func() error {
-			sample, err := c.findSharingFiles(ctx, entry, plan.ranges)
+			affected, err := c.compareEntry(ctx, entry, plan)
 			mutex.Lock()
 			defer mutex.Unlock()
-			impact.addComparison(AffectedEntry{CatalogEntry: entry, FileSample: sample}, err)
+			impact.addComparison(affected, err)
 			return context.Cause(ctx)
 		})
 	}
@@ -218,36 +239,41 @@ func (i *TakedownImpact) addComparison(entry AffectedEntry, err error) {
 	} else {
 		i.UnreadableCount++
 	}
-	if entry.FileCount == 0 {
-		return
+	if entry.FileCount > 0 {
+		i.SharingCount++
 	}
-	i.SharingCount++
-	if len(i.Sharing) < maxPreviewEntries {
+	if entry.FileCount+entry.LikelyCopies.FileCount > 0 && len(i.Sharing) < maxPreviewEntries {
 		i.Sharing = append(i.Sharing, entry)
 	}
 }
 
-func (c *Client) findSharingFiles(ctx context.Context, entry CatalogEntry, ranges takedown.Ranges) (sample FileSample, err error) {
+func (c *Client) compareEntry(ctx context.Context, entry CatalogEntry, plan *TakedownPlan) (AffectedEntry, error) {
+	affected := AffectedEntry{CatalogEntry: entry}
 	if !entry.CID.IsManifest {
-		if ranges.Overlaps(entry.CID.Key, 0, MaxChunkSize) {
-			sample.addFile("")
+		if plan.ranges.Overlaps(entry.CID.Key, 0, MaxChunkSize) {
+			affected.addFile("")
 		}
-		return sample, nil
+		return affected, nil
 	}
 	root, err := c.resolver.Stat(ctx, entry.CID, "")
 	if err != nil {
-		return sample, err
+		return affected, err
 	}
-	isCounted := false
+	isShared := false
 	for part, err := range c.resolver.WalkRanges(ctx, root) {
 		if err != nil {
-			return sample, err
+			return affected, err
 		}
-		isCounted = isCounted && !part.IsFirst
-		if !isCounted && ranges.Overlaps(part.Key, part.Start, part.End) {
-			isCounted = true
-			sample.addFile(part.Path)
+		isShared = isShared || plan.ranges.Overlaps(part.Key, part.Start, part.End)
+		switch {
+		case !part.IsLast:
+			continue
+		case isShared:
+			affected.addFile(part.Path)
+		case plan.signatures[getSignature(part)]:
+			affected.LikelyCopies.addFile(part.Path)
 		}
+		isShared = false
 	}
-	return sample, nil
+	return affected, nil
 }

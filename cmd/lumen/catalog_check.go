@@ -78,7 +78,7 @@ func (cmd *catalogCheckCommand) Run(ctx context.Context, c *console) error {
 	checkpoints := rate.Sometimes{Interval: checkpointInterval}
 	options.OnProgress = func() (err error) {
 		checkpoints.Do(func() {
-			c.printNote("Checked %d entries, and %.1f%% of the key space.", check.EntryCount, 100*getCheckedFraction(check))
+			c.printNote("Entries checked: %d (%.1f%% of the key space).", check.EntryCount, 100*getCheckedFraction(check))
 			err = cmd.saveProgress(statePath, check)
 		})
 		return err

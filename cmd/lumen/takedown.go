@@ -96,7 +96,14 @@ func (o takedownOutput) formatPreview(subject string) string {
 	}
 	fmt.Fprintf(&text, "Other entries with files that share these bytes, and become unreadable too: %d of %d\n", o.SharingCount, o.ComparedCount)
 	for _, entry := range o.Sharing {
-		fmt.Fprintf(&text, "  %s\n%s", describeEntry(entry.CatalogEntry), formatFileSample(entry.FileSample, "    "))
+		if entry.FileCount > 0 {
+			fmt.Fprintf(&text, "  %s\n%s", describeEntry(entry.CatalogEntry), formatFileSample(entry.FileSample, "    "))
+		}
+	}
+	for _, entry := range o.Sharing {
+		if entry.LikelyCopies.FileCount > 0 {
+			fmt.Fprintf(&text, "Files of the same name and size stay readable in %s:\n%s", describeEntry(entry.CatalogEntry), formatFileSample(entry.LikelyCopies, "  "))
+		}
 	}
 	if o.UnreadableCount > 0 {
 		fmt.Fprintf(&text, "Entries that could not be compared: %d\n", o.UnreadableCount)

@@ -20,6 +20,8 @@ const (
 	maxCachedEntries = 1 << 14
 	maxFetchCount    = 256
 	fetchTimeout     = 5 * time.Second
+	// An entry that is unused for one to two times cacheIdleTimeout is dropped, so an idle node keeps none.
+	cacheIdleTimeout = 5 * time.Minute
 )
 
 // entryCache has the chunks that may be entries. They are immutable, so it is never stale.
@@ -28,14 +30,16 @@ type entryCache struct {
 	startFetch func(context.Context, download.Request) <-chan download.Result
 	fetches    *semaphore.Weighted
 
-	mutex sync.Mutex
-	loads *simplelru.LRU[chunk.Key, *entryLoad]
+	mutex             sync.Mutex
+	loads             *simplelru.LRU[chunk.Key, *entryLoad]
+	isExpiryScheduled bool
 }
 
 // entryLoad is a fetch and, once done is closed, its result.
 type entryLoad struct {
-	startTime time.Time
-	done      chan struct{}
+	startTime   time.Time
+	lastUseTime time.Time // Guarded by entryCache.mutex.
+	done        chan struct{}
 	// statement is nil if the chunk is no entry, or if hasFailed.
 	statement *statement
 	hasFailed bool
@@ -49,8 +53,32 @@ func newEntryCache(v verifier, startFetch func(context.Context, download.Request
 func (c *entryCache) findLoad(key chunk.Key) *entryLoad {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	load, _ := c.loads.Get(key)
+	load, isFound := c.loads.Get(key)
+	if isFound {
+		load.lastUseTime = time.Now()
+	}
 	return load
+}
+
+func (c *entryCache) scheduleExpiryLocked() {
+	if !c.isExpiryScheduled && c.loads.Len() > 0 {
+		c.isExpiryScheduled = true
+		time.AfterFunc(cacheIdleTimeout, c.removeIdleLoads)
+	}
+}
+
+func (c *entryCache) removeIdleLoads() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for {
+		_, oldest, isFound := c.loads.GetOldest()
+		if !isFound || time.Since(oldest.lastUseTime) < cacheIdleTimeout {
+			break
+		}
+		c.loads.RemoveOldest()
+	}
+	c.isExpiryScheduled = false
+	c.scheduleExpiryLocked()
 }
 
 // isKnownMismatch reports whether key is cached, and is no entry that matches filter.
@@ -74,8 +102,9 @@ func (c *entryCache) startLoad(ctx context.Context, key chunk.Key, size int) *en
 		c.fetches.Release(1)
 		return load
 	}
-	load = &entryLoad{startTime: time.Now(), done: make(chan struct{})}
+	load = &entryLoad{startTime: time.Now(), lastUseTime: time.Now(), done: make(chan struct{})}
 	c.loads.Add(key, load)
+	c.scheduleExpiryLocked()
 	go c.runLoad(context.WithoutCancel(ctx), load, download.Request{Key: key, Size: size, Stream: rand.Uint64() | 1, Timeout: fetchTimeout})
 	return load
 }

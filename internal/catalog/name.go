@@ -55,7 +55,7 @@ func checkSegment(label, segment string, maxSize int) error {
 		return fmt.Errorf("%w: %s %.300q has %d bytes, expected 1 to %d that are not all spaces", ErrInvalidName, label, segment, len(segment), maxSize)
 	}
 	if isRelative || !utf8.ValidString(segment) || strings.ContainsFunc(segment, isForbidden) {
-		return fmt.Errorf("%w: %s %q must be printable UTF-8 without a slash, and neither . nor ..", ErrInvalidName, label, segment)
+		return fmt.Errorf("%w: %s %q must be printable UTF-8 other than . and .., without a slash", ErrInvalidName, label, segment)
 	}
 	return nil
 }

@@ -61,7 +61,19 @@ type tableAnswer struct {
 type pageSearch struct {
 	*Service
 	PageRequest
-	isAsked map[identity.NodeID]bool
+	calls   sync.WaitGroup
+	results chan func()
+	// pendingCount includes a lookup.
+	pendingCount int
+
+	lookupCount int
+	isLookingUp bool
+	lookupErr   error
+
+	queue        []wire.Contact
+	isAsked      map[identity.NodeID]bool
+	allowedCount int
+
 	answers []tableAnswer
 	// completeEnds has the Last of each complete answer.
 	completeEnds []uint64
@@ -75,21 +87,9 @@ func (s *Service) FetchPage(ctx context.Context, request PageRequest) (Page, err
 	if request.IsLatestOnly {
 		s.Voters.PrepareWrite(chunk.Key(target)) // The caller looks up a mark next.
 	}
-	search := &pageSearch{Service: s, PageRequest: request, isAsked: make(map[identity.NodeID]bool)}
-	closest, err := s.Finder.EstimateClosest(ctx, target)
-	if err != nil {
+	search := &pageSearch{Service: s, PageRequest: request, results: make(chan func()), isAsked: make(map[identity.NodeID]bool)}
+	if err := search.askTables(ctx, target); err != nil {
 		return Page{}, err
-	}
-	search.askTables(ctx, closest)
-	for _, width := range []int{routing.NeighborhoodSize, lookup.MaxWidth} {
-		if search.hasEnoughAnswers() {
-			break
-		}
-		neighborhood, err := s.Finder.FindClosest(ctx, target, width)
-		if err != nil {
-			return Page{}, err
-		}
-		search.askTables(ctx, neighborhood.Closest)
 	}
 	if ctx.Err() != nil {
 		return Page{}, context.Cause(ctx)
@@ -106,38 +106,90 @@ func (p *pageSearch) hasEnoughAnswers() bool {
 	return len(p.completeEnds) >= tableCount && !p.IsExhaustive
 }
 
-// askTables asks contacts in order.
-func (p *pageSearch) askTables(ctx context.Context, contacts []wire.Contact) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
+// askTables asks the closest tables in order, and looks up more whenever it runs out of them.
+func (p *pageSearch) askTables(ctx context.Context, target identity.NodeID) error {
+	defer p.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	contacts = slices.DeleteFunc(contacts, func(contact wire.Contact) bool { return p.isAsked[contact.ID] })
-	allowedCount, hedgeDelay := p.getFanout()
+	initialCount, hedgeDelay := p.getFanout()
+	p.allowedCount = initialCount
 	hedges := time.NewTicker(hedgeDelay)
 	defer hedges.Stop()
-	type result struct {
-		answer tableAnswer
-		err    error
-	}
-	results := make(chan result, len(contacts))
-	for askedCount, doneCount := 0, 0; doneCount < len(contacts) && !p.hasEnoughAnswers(); {
-		for ; askedCount < min(allowedCount, len(contacts)); askedCount++ {
-			contact := contacts[askedCount]
-			p.isAsked[contact.ID] = true
-			calls.Go(func() {
-				answer, err := p.askTable(ctx, contact)
-				results <- result{answer, err}
-			})
+	for !p.hasEnoughAnswers() {
+		p.askQueued(ctx)
+		if len(p.queue) == 0 && (len(p.isAsked) < p.allowedCount || p.pendingCount == 0) {
+			p.startNextLookup(ctx, target)
+		}
+		if p.pendingCount == 0 {
+			return p.lookupErr
 		}
 		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case applyResult := <-p.results:
+			p.pendingCount--
+			applyResult()
 		case <-hedges.C:
-			allowedCount++
-		case r := <-results:
-			doneCount++
-			allowedCount += p.recordAnswer(r.answer, r.err)
+			p.allowedCount++
+			if len(p.queue) == 0 {
+				// A lookup waits for silent nodes, long after it has reached some complete tables.
+				p.queue = p.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: initialCount})
+			}
 		}
 	}
+	return nil
+}
+
+// startCall runs call concurrently, and the function that it returns in askTables.
+func (p *pageSearch) startCall(ctx context.Context, call func() (applyResult func())) {
+	p.pendingCount++
+	p.calls.Go(func() {
+		select {
+		case p.results <- call():
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (p *pageSearch) askQueued(ctx context.Context) {
+	for len(p.queue) > 0 && (len(p.isAsked) < p.allowedCount || p.pendingCount == 0) {
+		contact := p.queue[0]
+		p.queue = p.queue[1:]
+		if p.isAsked[contact.ID] {
+			continue
+		}
+		p.isAsked[contact.ID] = true
+		p.startCall(ctx, func() func() {
+			answer, err := p.askTable(ctx, contact)
+			return func() { p.allowedCount += p.recordAnswer(answer, err) }
+		})
+	}
+}
+
+// lookupWidths follow the first lookup, which the routing table alone may answer.
+var lookupWidths = [...]int{routing.NeighborhoodSize, lookup.MaxWidth}
+
+func (p *pageSearch) startNextLookup(ctx context.Context, target identity.NodeID) {
+	index := p.lookupCount
+	if p.isLookingUp || index > len(lookupWidths) || p.lookupErr != nil {
+		return
+	}
+	p.isLookingUp = true
+	p.lookupCount++
+	p.startCall(ctx, func() func() {
+		var neighborhood lookup.Neighborhood
+		var err error
+		if index == 0 {
+			neighborhood.Closest, err = p.Finder.EstimateClosest(ctx, target)
+		} else {
+			neighborhood, err = p.Finder.FindClosest(ctx, target, lookupWidths[index-1])
+		}
+		return func() {
+			p.isLookingUp = false
+			p.queue = neighborhood.Closest
+			p.lookupErr = err
+		}
+	})
 }
 
 func (p *pageSearch) getFanout() (initialCount int, hedgeDelay time.Duration) {

@@ -106,7 +106,8 @@ func (r *Resolver) CheckAllowed(ctx context.Context, file Item) error {
 // FileRange is the part of a file that is the bytes [Start, End) of one chunk.
 type FileRange struct {
 	Path       string
-	IsFirst    bool
+	FileSize   int64
+	IsLast     bool
 	Key        chunk.Key
 	Start, End int
 }
@@ -126,11 +127,12 @@ func (r *Resolver) WalkRanges(ctx context.Context, top Item) iter.Seq2[FileRange
 			}
 			for offset := int64(0); offset < file.Content.Size; {
 				e, err := r.findExtent(ctx, file, offset)
-				next := FileRange{Path: file.Path(), IsFirst: offset == 0, Key: e.link.CID.Key, Start: e.offset, End: e.offset + e.length}
+				next := FileRange{Path: file.Path(), FileSize: file.Content.Size, Key: e.link.CID.Key, Start: e.offset, End: e.offset + e.length}
+				offset += int64(e.length)
+				next.IsLast = offset == file.Content.Size
 				if !yield(next, err) || err != nil {
 					return
 				}
-				offset += int64(e.length)
 			}
 		}
 	}

@@ -21,9 +21,9 @@ func NewCertificateVerifier(network *Network) *Authorizer {
 	return NewAuthorizer(&Network{ID: network.ID, RootKey: network.RootKey})
 }
 
-// GetPublisherName returns the name in the certificate of a, which has to be verified or empty.
+// GetPublisherName returns the name in the certificate of a, unverified, or "" if a is empty or truncated.
 func (a Authorization) GetPublisherName() string {
-	if len(a) == 0 {
+	if a.GetPublisher() == (PublicKey{}) {
 		return ""
 	}
 	return certificate(a[:len(a)-ed25519.SignatureSize]).getName()

@@ -56,7 +56,7 @@ func (s *Service) Run(ctx context.Context) {
 			consumeEvents(ctx, s.needsSpread, func(struct{}) { s.exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(fanout, routing.Peer.IsLive)) })
 		})
 	}
-	s.pollFirstDigest(ctx)
+	workers.Go(func() { s.pollFirstDigest(ctx) })
 	for rpc.Sleep(ctx, pollInterval) {
 		if !s.hasRecentDigest.Load() {
 			s.pollDigest(ctx, 1)
@@ -66,17 +66,27 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 // pollFirstDigest waits for the node's first session. An earlier ping would displace a reader's GET
-// from the handshake, while this one is answered before the first body can arrive.
+// from the handshake.
 func (s *Service) pollFirstDigest(ctx context.Context) {
-	for s.getContactTime() == nil {
+	for s.compareHandshakes(); s.contactTime.Load() == nil && !s.isSynced(); s.compareHandshakes() {
 		if !rpc.Sleep(ctx, min(time.Millisecond+time.Since(s.startTime)/32, pollHedgeDelay)) {
 			return
 		}
 	}
-	for !s.hasRecentDigest.Load() && time.Since(*s.getContactTime()) < firstDigestTimeout && ctx.Err() == nil {
+	if !s.isSynced() {
 		s.pollDigest(ctx, firstPollCount)
-		rpc.Sleep(ctx, pollHedgeDelay)
 	}
+	if s.isSynced() || s.hasRecentDigest.Load() {
+		return
+	}
+	// The first peers run the first release. If a whole neighborhood does too, no node has takedowns.
+	_, err := s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, routing.NeighborhoodSize)
+	s.compareHandshakes()
+	if err == nil && !s.isBehind.Load() {
+		s.markSynced()
+		return
+	}
+	s.pollDigest(ctx, firstPollCount)
 }
 
 func consumeEvents[Event any](ctx context.Context, events <-chan Event, handle func(Event)) {
@@ -116,7 +126,7 @@ func (s *Service) pollDigest(ctx context.Context, count int) {
 	defer pings.Wait()
 	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	candidates := s.Endpoint.Table.SampleContacts(fanout, routing.Peer.IsLive)
+	candidates := s.Endpoint.Table.SampleContacts(routing.NeighborhoodSize, routing.Peer.IsLive)
 	candidates = append(candidates, s.listOtherBootstrapPeers(candidates)...)
 	if !s.isSynced() {
 		slices.SortStableFunc(candidates, func(a, b wire.Contact) int { return s.countHandshakes(a) - s.countHandshakes(b) })

@@ -14,6 +14,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -23,6 +24,8 @@ const (
 	// from its own, they wait up to exchangeTimeout for the statements.
 	firstDigestTimeout = 2 * time.Second
 	exchangeTimeout    = time.Minute
+	// maxInspectedPeers exceeds the number of peers that a client remembers.
+	maxInspectedPeers = 256
 )
 
 // Config holds the parameters of NewService.
@@ -51,12 +54,13 @@ type Service struct {
 	// getDenylist returns what the node's operator does not serve.
 	getDenylist atomic.Pointer[func() Ranges]
 
-	startTime   time.Time
+	startTime time.Time
+	// contactTime is when the node was first seen to have a session, or nil.
 	contactTime atomic.Pointer[time.Time]
 	// synced is closed once the node has had the statements of a peer.
 	synced     chan struct{}
 	markSynced func()
-	// isBehind means that a peer has had another digest, and hasRecentDigest that one was seen since the last poll.
+	// isBehind means that a peer may have other statements, and hasRecentDigest that a digest was seen since the last poll.
 	isBehind, hasRecentDigest atomic.Bool
 
 	gate                     *rpc.Gate
@@ -68,7 +72,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	s := &Service{
 		Config: config, certificates: identity.NewCertificateVerifier(config.Network), startTime: time.Now(), synced: make(chan struct{}),
-		gate: rpc.NewGate(4*maxBundleSize, maxBundleSize), differingPeers: make(chan differingPeer, 1),
+		gate: rpc.NewGate(4*maxBundleSize, 2*maxBundleSize), differingPeers: make(chan differingPeer, 1),
 		needsSaving: make(chan struct{}, 1), needsSpread: make(chan struct{}, 1),
 	}
 	s.markSynced = sync.OnceFunc(func() { close(s.synced) })
@@ -76,6 +80,7 @@ func NewService(config Config) *Service {
 	if err := s.loadStatements(); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, identity.ErrRevoked) {
 		s.Logger.Warn("ignoring stored takedowns; peers will supply them", "error", err)
 	}
+	s.advertiseTakedowns()
 	if config.IsStorageNode {
 		rpc.Handle(config.Endpoint, s.handleTakedowns)
 	}
@@ -127,10 +132,39 @@ func (s *Service) mergeStatements(offered []Signed) error {
 	defer s.mutex.Unlock()
 	merged, err := s.current.Load().merge(offered, s.certificates)
 	if s.current.Swap(merged) != merged {
+		s.advertiseTakedowns()
 		rpc.Signal(s.needsSaving)
 		rpc.Signal(s.needsSpread)
 	}
 	return err
+}
+
+// advertiseTakedowns changes the node's record only once, because every change spreads to all routing tables.
+func (s *Service) advertiseTakedowns() {
+	if s.IsStorageNode && s.current.Load().digest != 0 {
+		s.Endpoint.Self.UpdateRecord(func(record *identity.Record) { record.HasTakedowns = true })
+	}
+}
+
+// compareHandshakes counts as a digest if neither this node nor its peers know a takedown.
+func (s *Service) compareHandshakes() {
+	hasCapablePeer := false
+	for _, peer := range s.Endpoint.Table.SampleContacts(maxInspectedPeers, routing.Peer.IsLive) {
+		session, hasSession := s.Endpoint.FindSession(peer.Key)
+		if !hasSession {
+			continue
+		}
+		record := rpc.GetRecord(session)
+		if record.HasTakedowns {
+			s.isBehind.Store(true)
+		}
+		hasCapablePeer = hasCapablePeer || record.Capabilities&(1<<wire.TypeTakedowns) != 0
+		s.contactTime.CompareAndSwap(nil, new(time.Now()))
+	}
+	if hasCapablePeer && !s.isBehind.Load() && s.getSet().digest == 0 {
+		s.hasRecentDigest.Store(true)
+		s.markSynced()
+	}
 }
 
 // GetDigest returns the value for Pong.TakedownDigest. Only a storage node has one.
@@ -158,21 +192,14 @@ func (s *Service) isSynced() bool {
 	}
 }
 
-// getContactTime returns when the node was first seen to have a peer, or nil.
-func (s *Service) getContactTime() *time.Time {
-	if s.contactTime.Load() == nil && s.Endpoint.Table.CountLive() > 0 {
-		s.contactTime.CompareAndSwap(nil, new(time.Now()))
-	}
-	return s.contactTime.Load()
-}
-
 func (s *Service) waitUntilSynced(ctx context.Context, timeout time.Duration) bool {
 	if s.isSynced() {
 		return true
 	}
+	s.compareHandshakes()
 	select {
 	case <-s.synced:
-	case <-time.After(time.Until(cmp.Or(s.getContactTime(), &s.startTime).Add(timeout))):
+	case <-time.After(time.Until(cmp.Or(s.contactTime.Load(), &s.startTime).Add(timeout))):
 	case <-ctx.Done():
 	}
 	return s.isSynced()

@@ -1,0 +1,271 @@
+package catalog_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/voter"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+type archive struct {
+	*nodetest.Cluster
+	t *testing.T
+}
+
+func runArchive(t *testing.T, nodeCount int, config node.Config, test func(*testing.T, archive)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		test(t, archive{nodetest.NewCluster(t, nodeCount, func(int) nodetest.Options { return nodetest.Options{Config: config} }), t})
+	})
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func makeCID(index int) manifest.CID { return manifest.CID{Key: chunk.Sum(fmt.Append(nil, index))} }
+
+// addClient returns a client with no state.
+func (a archive) addClient() catalog.Client {
+	return catalog.Client{Backend: a.AddClient(nodetest.Options{}), Network: a.Network.ID}
+}
+
+func (a archive) publish(client catalog.Client, name string, index int) catalog.Entry {
+	return must(client.Record(a.t.Context(), a.Publisher, name, makeCID(index), int64(index)))
+}
+
+// publishMany gives every other entry a name.
+func (a archive) publishMany(count int) []catalog.Entry {
+	client, entries := a.addClient(), make([]catalog.Entry, count)
+	var writers sync.WaitGroup
+	for first := range 8 {
+		writers.Go(func() {
+			for index := first; index < count; index += 8 {
+				entries[index] = a.publish(client, []string{"", fmt.Sprint("Name ", index)}[index%2], index)
+			}
+		})
+	}
+	writers.Wait()
+	return entries
+}
+
+func (a archive) requireCurrent(expected catalog.Entry) {
+	a.t.Helper()
+	if actual, err := a.addClient().Resolve(a.t.Context(), "TEST", expected.Name); err != nil || actual != expected {
+		a.t.Fatalf("resolved to %+v, %v; expected %+v", actual, err, expected)
+	}
+}
+
+func (a archive) requireListing(filter wire.CatalogFilter, expected ...catalog.Entry) {
+	a.t.Helper()
+	var actual []catalog.Entry
+	for entry, err := range a.addClient().List(a.t.Context(), filter) {
+		actual = append(actual, must(entry, err))
+	}
+	slices.SortFunc(actual, catalog.Compare)
+	if !slices.Equal(actual, slices.SortedFunc(slices.Values(expected), catalog.Compare)) {
+		a.t.Fatalf("filter %+v lists %d entries, which are not the expected %d", filter, len(actual), len(expected))
+	}
+}
+
+func TestListingCoversTablesThatEachHaveAPart(t *testing.T) {
+	runArchive(t, 70, node.Config{}, func(t *testing.T, a archive) {
+		entries := a.publishMany(100)
+		a.requireListing(wire.CatalogFilter{}, entries...)
+		a.requireListing(wire.CatalogFilter{Search: "test/NAME 77"}, entries[77])
+		a.requireListing(wire.CatalogFilter{Search: makeCID(8).String()}, entries[8])
+		a.requireListing(wire.CatalogFilter{Publisher: "other"})
+		if _, err := a.addClient().Resolve(t.Context(), "test", "absent"); !errors.Is(err, download.ErrNotFound) {
+			t.Errorf("absent name: %v", err)
+		}
+		for _, member := range a.Nodes[1:5] {
+			member.SetCutOff(true)
+		}
+		a.requireListing(wire.CatalogFilter{}, entries...)
+		a.requireCurrent(entries[1])
+	})
+}
+
+func TestListingFindsSpilledRecords(t *testing.T) {
+	runArchive(t, 60, node.Config{ProviderLimit: 40}, func(_ *testing.T, a archive) {
+		entries := a.publishMany(22)
+		a.requireListing(wire.CatalogFilter{}, entries...)
+		a.requireCurrent(entries[21])
+	})
+}
+
+func TestNameWithMoreEditionsThanAPage(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		client, writes := a.addClient(), make([]catalog.Write, catalog.MaxPageLength+4)
+		var entries []catalog.Entry
+		var builders sync.WaitGroup
+		for index := range writes {
+			entry := catalog.Entry{Publisher: "test", PublicKey: a.Publisher.Public().String(), Name: "mirror", Edition: uint64(index + 1), CID: makeCID(index)}
+			entries = append(entries, entry)
+			builders.Go(func() { writes[index] = client.BuildWrite(a.Publisher, entry) })
+		}
+		builders.Wait()
+		for _, write := range writes {
+			must(0, client.Backend.WriteCatalog(t.Context(), write))
+		}
+		a.requireCurrent(entries[len(entries)-1])
+		a.requireListing(wire.CatalogFilter{}, entries...)
+	})
+}
+
+func TestTwoMachinesWithOneKeyLoseNothing(t *testing.T) {
+	runArchive(t, 10, node.Config{}, func(t *testing.T, a archive) {
+		clients, entries := []catalog.Client{a.addClient(), a.addClient()}, make([]catalog.Entry, 6)
+		var writers sync.WaitGroup
+		for first, client := range clients {
+			writers.Go(func() {
+				for index := first; index < len(entries); index += len(clients) {
+					entries[index] = a.publish(client, "letters", index)
+				}
+			})
+		}
+		writers.Wait()
+		a.requireListing(wire.CatalogFilter{Publisher: "test", Name: "letters"}, entries...)
+		a.requireCurrent(slices.MaxFunc(entries, catalog.Compare))
+		rollback := a.publish(clients[0], "letters", 0)
+		a.requireCurrent(rollback)
+		if repeated := a.publish(clients[1], "letters", 0); repeated != rollback {
+			t.Errorf("unchanged content became %+v, expected %+v", repeated, rollback)
+		}
+	})
+}
+
+// staleBackend has tables that lack the editions after lastEdition.
+type staleBackend struct {
+	catalog.Backend
+	lastEdition uint64
+}
+
+func (b staleBackend) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+	request.IsLatestOnly = false
+	page, err := b.Backend.FetchCatalogPage(ctx, request)
+	page.Entries = slices.DeleteFunc(page.Entries, func(entry catalog.Entry) bool { return entry.Edition > b.lastEdition })
+	return page, err
+}
+
+func (a archive) addStaleClient(lastEdition uint64) catalog.Client {
+	client := a.addClient()
+	client.Backend = staleBackend{client.Backend, lastEdition}
+	return client
+}
+
+func (a archive) requireStaleTimeouts(latest catalog.Entry) {
+	a.t.Helper()
+	for lastEdition := range latest.Edition {
+		if entry, err := a.addStaleClient(lastEdition).Resolve(a.t.Context(), "test", latest.Name); !errors.Is(err, download.ErrTimeout) {
+			a.t.Fatalf("with editions up to %d of %d: %+v, %v; expected a timeout", lastEdition, latest.Edition, entry, err)
+		}
+	}
+}
+
+func TestStaleTablesNeverGiveAnOlderEdition(t *testing.T) {
+	runArchive(t, 10, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		a.publish(client, "letters", 1)
+		interrupted := client.BuildWrite(a.Publisher, catalog.Entry{Name: "letters", Edition: 2, CID: makeCID(2)})
+		interrupted.Marks = nil
+		must(0, client.Backend.WriteCatalog(t.Context(), interrupted))
+		a.publish(client, "letters", 3)
+		a.requireStaleTimeouts(a.publish(client, "letters", 4))
+
+		latest := a.publish(a.addStaleClient(1), "letters", 5)
+		if latest.Edition != 5 {
+			t.Errorf("a writer with stale tables chose edition %d, expected 5", latest.Edition)
+		}
+		a.requireCurrent(latest)
+	})
+}
+
+func TestNetworkRepairRestoresTheMarksOfEditions(t *testing.T) {
+	runArchive(t, 30, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		var holders []*nodetest.Member
+		var latest catalog.Entry
+		for index := 1; index <= 2; index++ { // Saved as plain chunks, the entries are as if their voters were lost.
+			latest = catalog.Entry{Publisher: "test", PublicKey: a.Publisher.Public().String(), Name: "letters", Edition: uint64(index), CID: makeCID(index)}
+			_, signers := a.Save(a.AddClient(nodetest.Options{}), client.BuildWrite(a.Publisher, latest).Chunk)
+			holders = append(holders, signers[0])
+		}
+		for _, member := range a.Nodes[16:] {
+			if !slices.Contains(holders, member) {
+				must(0, member.Close())
+			}
+		}
+		must(a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, All: true}))
+		a.requireCurrent(latest)
+		a.requireStaleTimeouts(latest)
+	})
+}
+
+func TestEntriesOutliveAllTheirNodes(t *testing.T) {
+	config := node.Config{Repair: repair.Config{AbsenceTimeout: time.Minute, UrgentDelay: 30 * time.Second}, VoterExpiry: time.Minute}
+	runArchive(t, 12, config, func(_ *testing.T, a archive) {
+		entries := a.publishMany(6)
+		for departing := range slices.Chunk(slices.Clone(a.Nodes), 3) {
+			network := *a.Network
+			network.Bootstrap = nil
+			for range departing {
+				member := a.AddNode(nodetest.Options{Config: config})
+				a.WaitUntilReady(member)
+				network.Bootstrap = append(network.Bootstrap, identity.BootstrapPeer{Key: member.Key.Public(), Address: member.GetAddress().String()})
+			}
+			a.Network = &network
+			for _, member := range departing {
+				must(0, member.Close())
+			}
+			time.Sleep(10 * time.Minute)
+		}
+		a.requireListing(wire.CatalogFilter{}, entries...)
+		a.requireCurrent(entries[1])
+		a.requireStaleTimeouts(entries[1])
+	})
+}
+
+func TestReplacementKeyInheritsTheNameFromAThief(t *testing.T) {
+	runArchive(t, 10, node.Config{}, func(t *testing.T, a archive) {
+		client, stolen := a.addClient(), a.Publisher
+		original := a.publish(client, "letters", 1)
+		must(0, client.Backend.WriteCatalog(t.Context(), client.BuildWrite(stolen, catalog.Entry{Name: "letters", Edition: catalog.MaxEdition, CID: makeCID(2)})))
+		// After the revocation, a thief's own nodes can store an entry, but voters refuse its marks.
+		a.Save(a.AddClient(nodetest.Options{}), client.BuildWrite(stolen, catalog.Entry{Name: "letters", Edition: 9, CID: makeCID(3)}).Chunk)
+		revoking := *a.Network
+		must(0, revoking.Revoke(a.Root, stolen.Public()))
+		must(0, a.AddClient(nodetest.Options{}).PublishRevocations(t.Context(), revoking.Revocations))
+
+		original.IsRevoked = true
+		a.requireCurrent(original)
+		if _, err := client.Record(t.Context(), stolen, "letters", makeCID(4), 0); !errors.Is(err, upload.ErrRefused) {
+			t.Errorf("revoked key: %v, expected a refusal", err)
+		}
+		a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, "test"))
+		replacement := a.publish(a.addClient(), "letters", 1)
+		a.requireCurrent(replacement)
+		if replacement.Edition != 2 {
+			t.Errorf("the replacement key chose edition %d, expected 2", replacement.Edition)
+		}
+	})
+}

@@ -1,0 +1,30 @@
+# Takedowns are gossiped, and enforced by readers as well as holders
+
+## Problem
+
+Unlawful content could not be stopped. Holders on the first release serve anything, a small file shares its verification blocks with its neighbors, and
+caches and parity both produce bytes without asking a holder.
+
+## Options
+
+| Design | Result |
+|---|---|
+| Only holders enforce, with statements stored at the chunk's key | With 40% old nodes, 92% of chunks have an old holder. A small file cannot be blocked at all. |
+| The downloader refuses blocked ranges | It sees whole blocks, and never a cache hit, so it would fail neighbors and miss cached files. |
+| **Every node has every statement. Readers check each file's exact ranges, and holders withhold wholly blocked blocks** | Chosen. The price is a limit of 3 MiB for all takedowns. |
+
+The check is where a file's offset becomes a range of a chunk, which comes before the cache, parity and older copies.
+
+## A new reader's first round trip
+
+A reader must know the statements before its first byte. The first version pinged its first peer for a digest, on the guess that no body arrives
+before the second round trip. A small root chunk does: the first read took 85 ms instead of 42 ms on a 40 ms link. Pinging first would have
+displaced the `GET` from the handshake. A flag in the peer record, which the handshake carries, removed the difference. It is not the digest,
+because each change of a record spreads to all routing tables.
+
+## Other decisions
+
+- A holder cannot prove a withheld block, so repair would have copied blocked chunks without end. It accepts the rejection as proof if it knows the takedown too.
+- File manifests are not blocked. They have only hashes, and `check` needs them.
+- A revoked moderator's statements are void. Keeping the earlier ones needs an order between statement and revocation, and would let a stolen key fill the set for good.
+- The trial on a devnet showed the same small file in two editions in different packs, and the preview said nothing. It now lists files of the same name and size.
