@@ -166,7 +166,7 @@ func (f *fetch) estimateProbeCost(now time.Time, s *source) time.Duration {
 	}
 	if !s.contact.AlwaysOn {
 		// The readers of a crowd leave together, so each unresponsive cache makes the others less likely.
-		cost += typical * time.Duration(1+3*min(f.unansweredCount, 3))
+		cost += typical * time.Duration(1+3*min(max(f.unansweredCount, 0), 3))
 	}
 	if s.isRelayed() {
 		cost += 10 * typical
@@ -251,7 +251,7 @@ func (f *fetch) sendProbe(now time.Time, s *source) {
 		get.MaxSize = 0
 	}
 	// Each round of unanswered probes makes overload or a long path more likely than dead nodes.
-	hedgeDelay := lookup.GetHedgeDelay(s.path.roundTrip)*time.Duration(min(1+f.unansweredCount/2, 12)) + e.host.dialDelay
+	hedgeDelay := lookup.GetHedgeDelay(s.path.roundTrip)*time.Duration(min(1+max(f.unansweredCount, 0)/2, 12)) + e.host.dialDelay
 	if f.isHot {
 		hedgeDelay += 2 * sourceQueueDelay
 	}

@@ -33,7 +33,7 @@ func (x *exchange) recordAnswer(now time.Time, measured timing) {
 	}
 	path.lastSeenAt = now
 	path.isRejecting = false
-	x.fetch.unansweredCount = max(x.fetch.unansweredCount-1, 0)
+	x.fetch.unansweredCount--
 	x.fetch.answeredRound = max(x.fetch.answeredRound, x.round)
 }
 
