@@ -20,10 +20,10 @@ type Self struct {
 	duplicates duplicateDetector
 }
 
-// NewSelf signs the first record. Its sequence number starts at now in seconds, which usually
+// NewSelf signs the first record. Its sequence number starts at now in milliseconds, which usually
 // exceeds that of the last run without a disk write; Supersede covers the other cases.
 func NewSelf(network identity.NetworkID, keyPair identity.KeyPair, record identity.Record, now time.Time) *Self {
-	record.Key, record.Sequence = keyPair.Public(), uint64(max(now.Unix(), 1))
+	record.Key, record.Sequence = keyPair.Public(), uint64(max(now.UnixMilli(), 1))
 	return &Self{
 		Network: network, KeyPair: keyPair, ID: record.Key.ID(),
 		record: record, signed: keyPair.SignRecord(network, record),

@@ -145,6 +145,8 @@ type Result struct {
 	Elapsed trace.Seconds `json:"elapsed"`
 	// SavedChunks are the acknowledged chunks of an upload, even of one that then failed.
 	SavedChunks []SavedChunk `json:"saved_chunks,omitzero"`
+	// ParityChunks have no signers, since the promises are about a file's own chunks.
+	ParityChunks []SavedChunk `json:"parity_chunks,omitzero"`
 	// SlowestLookup is a download's longest time from the start of a chunk to its first block.
 	// SlowestHolderSearch ends instead at the first reply of a holder, and so excludes the wait
 	// behind earlier chunks.

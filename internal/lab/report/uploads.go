@@ -1,6 +1,8 @@
 package report
 
 import (
+	"slices"
+
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
@@ -23,7 +25,7 @@ func (b *builder) listUploads() []*history.Operation {
 }
 
 func sumSavedBytes(upload *history.Operation, from, to trace.Seconds) (total trace.Bytes) {
-	for _, chunk := range upload.SavedChunks {
+	for _, chunk := range slices.Concat(upload.SavedChunks, upload.ParityChunks) {
 		if time := upload.Start + chunk.Time; time >= from && time < to {
 			total += chunk.Size
 		}

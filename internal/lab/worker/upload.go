@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -65,7 +64,14 @@ func (w *worker) uploadFile(m *member, job Job, content trace.Content) (history.
 	isContent := make(map[chunk.Key]bool)
 	options := files.PutOptions{Publisher: w.publisher, Network: w.network.ID, OnChunk: func(saved upload.Result) { isContent[saved.Key] = true }}
 	_, err := files.PutReader(w.ctx, loggingSaver{log, m.node}, content, options)
-	// The promises are about the file's own chunks, so the history leaves parity out.
-	entries := slices.DeleteFunc(log.getEntries(), func(entry Acknowledgement) bool { return !isContent[chunk.Key(entry.Key)] })
-	return w.buildResult(job.Scheduled, err), entries
+	result := w.buildResult(job.Scheduled, err)
+	var entries []Acknowledgement
+	for _, entry := range log.getEntries() {
+		if isContent[chunk.Key(entry.Key)] {
+			entries = append(entries, entry)
+		} else {
+			result.ParityChunks = append(result.ParityChunks, history.SavedChunk{Time: entry.Time, Size: trace.Bytes(entry.Size)})
+		}
+	}
+	return result, entries
 }
