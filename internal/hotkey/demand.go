@@ -18,9 +18,11 @@ const (
 	capacityMargin = 1.25
 	// A copy costs as many bytes as a reader, so readersPerCopy bounds the overhead of copies.
 	readersPerCopy = 5
-	// maxSourceRate is the most that one source counts for: 8 chunks or 2,048 small requests a second.
+	// maxSourceRate is the most that one source counts for: 8 chunks a second.
 	// A crowd thus never depends on one node's claim, CPU or survival.
 	maxSourceRate = 8 * chunk.MaxSize
+	// Copies of a small chunk cost next to nothing, and with more of them readers find one nearby.
+	maxSmallSourceRate = 128 * chunk.BlockSize
 )
 
 // decayingSum weights each addend by exp(-age/window).

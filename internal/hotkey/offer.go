@@ -61,10 +61,10 @@ func (s *Spreader) offerCopiesLocked(request *rpc.Request, offer wire.PushCopy, 
 	ownRate := s.computeOwnRateLocked(offer.Key, state, load, now)
 	maxCount := min(state.countAffordableCopies(now), maxNodeRecords)
 	candidates := s.Records.listNodes(offer.Key)
-	copyCount, isCovered := planCopies(demandRate, ownRate, listRates(candidates), maxCount)
+	copyCount, isCovered := planCopies(demandRate, ownRate, listRates(candidates, offer), maxCount)
 	if !isCovered && copyCount < maxCount {
 		candidates = s.appendCandidatesLocked(candidates, offer, now)
-		copyCount, isCovered = planCopies(demandRate, ownRate, listRates(candidates), maxCount)
+		copyCount, isCovered = planCopies(demandRate, ownRate, listRates(candidates, offer), maxCount)
 	}
 	s.Records.setShortage(offer.Key, !isCovered)
 	for _, candidate := range candidates[:copyCount] {
@@ -77,10 +77,14 @@ func (s *Spreader) offerCopiesLocked(request *rpc.Request, offer wire.PushCopy, 
 	}
 }
 
-func listRates(records []record) []float64 {
+func listRates(records []record, offer wire.PushCopy) []float64 {
+	maxRate := float64(maxSourceRate)
+	if offer.Size <= MaxSmallSize {
+		maxRate = maxSmallSourceRate
+	}
 	rates := make([]float64, len(records))
 	for index, listed := range records {
-		rates[index] = listed.getRate()
+		rates[index] = min(listed.getRate(), maxRate)
 	}
 	return rates
 }

@@ -25,8 +25,8 @@ const (
 	// caches instead of its own neighbors. From maxAnswerDelay on, it rejects even if it knows none.
 	shortAnswerDelay = 35 * time.Millisecond
 	maxAnswerDelay   = 500 * time.Millisecond
-	// redirectSampleSize keeps a redirection to a fifth of the size of PEERS.
-	redirectSampleSize = 3
+	// redirectSampleSize keeps a redirection to a quarter of the size of PEERS.
+	redirectSampleSize = 4
 	// exemptionRate is the number of requests a second that are served although copies could serve them.
 	exemptionRate = 4
 )
@@ -118,7 +118,13 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		SpareRate: min(getSpareRate(load), wire.EncodeRate(position.Rate)),
 		Hot:       s.Spreader != nil && s.Spreader.ObserveRead(request, get, size, load),
 	}}
-	decision := admitRead(position, load.ReadDelay, read.getBodySize(), s.shouldRedirect(read, position))
+	bodySize, shouldRedirect := read.getBodySize(), s.shouldRedirect(read, position)
+	if bodySize == 0 && size <= hotkey.MaxSmallSize && shouldRedirect {
+		// A reader that only asks whether this node has the chunk would otherwise come back to be redirected.
+		bodySize = size
+		position.Delay *= 4
+	}
+	decision := admitRead(position, load.ReadDelay, bodySize, shouldRedirect)
 	if decision.blockCount == 0 {
 		s.rejectRead(read, decision.retryAfter)
 		return

@@ -95,14 +95,19 @@ func (r *Request) LimitRate(rate uint32) {
 	e, c := r.session.endpoint, &r.session.congestion
 	e.lock()
 	defer e.mutex.Unlock()
-	c.rateLimit = max(float64(rate), minCapacity)
-	c.rateLimitUntil = 0
-	if rate > 0 {
+	limit := float64(rate)
+	switch {
+	case rate > 0:
+		c.rateLimit = max(limit, minCapacity)
 		c.rateLimitUntil = e.now + rateLimitTTL
+	case c.rateLimitUntil != 0:
+		limit = unlimitedRate // The peer has lifted its limit.
+		c.rateLimit = limit
 	}
 	// At a few packets a second each probe takes seconds, and the peer knows its link better.
-	if floor := min(float64(rate), timingNoiseRate) / 2; c.path.capacity < floor {
+	if floor := min(limit/2, timingNoiseRate); c.path.capacity < floor {
 		c.path.apply(e.now, evidence{kind: evidenceDelivery, rate: floor})
+		c.path.scheduleProbe(e.now, 0.5)
 	}
 }
 

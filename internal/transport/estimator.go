@@ -115,6 +115,16 @@ func (m *estimator) getRate(now instant) float64 {
 
 func (m *estimator) getUsualRate() float64 { return cmp.Or(m.nominalRate, m.highestCapacity) }
 
+// getCeiling bounds what evidence from behind busy downlinks can raise the capacity to. A nominal rate
+// that is too low still rises, a little every second, with what the link is seen to carry.
+func (m *estimator) getCeiling(now instant) float64 {
+	ceiling := cmp.Or(m.nominalRate, unlimitedRate)
+	if now > m.loweredAt+maxLimitTTL/3 {
+		ceiling *= fineStep * fineStep
+	}
+	return max(ceiling, m.capacity)
+}
+
 func (m *estimator) apply(now instant, observed evidence) {
 	// A drain is open-loop and the next one waits for its result, so a long round trip causes no oscillation.
 	if observed.queueDelay > 0 {
@@ -146,7 +156,7 @@ func (m *estimator) apply(now instant, observed evidence) {
 		if isNearLimit || m.nominalRate > 0 && m.capacity*congestionStep > m.nominalRate {
 			step = fineStep
 		}
-		m.setCapacity(now, m.capacity*step)
+		m.setCapacity(now, min(m.capacity*step, m.getCeiling(now)))
 	case evidenceCongestion:
 		m.congestedRate = m.capacity
 		m.congestedAt = now

@@ -97,6 +97,9 @@ func (u *uplink) recordBulkSender(now instant, id sessionID) {
 func (e *Endpoint) applyUplinkSample(v *interval, result sample) {
 	u := &e.uplink
 	result.isAmbiguous = v.isShared && len(v.flows) < 4
+	if v.isShared || result.source == noSource {
+		result.rate = min(result.rate, u.getCeiling(e.now))
+	}
 	u.updateProbing(e.now, v, result, e.config.Random)
 	s := e.sessionsByID[u.soleSession]
 	isSole := result.source == u.soleSession && v.start > u.soleSince+soleSessionTime
