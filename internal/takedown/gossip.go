@@ -68,25 +68,39 @@ func (s *Service) Run(ctx context.Context) {
 // pollFirstDigest waits for the node's first session. An earlier ping would displace a reader's GET
 // from the handshake.
 func (s *Service) pollFirstDigest(ctx context.Context) {
-	for s.compareHandshakes(); s.contactTime.Load() == nil && !s.isSynced(); s.compareHandshakes() {
-		if !rpc.Sleep(ctx, min(time.Millisecond+time.Since(s.startTime)/32, pollHedgeDelay)) {
-			return
-		}
+	s.watchHandshakes(ctx, func() bool { return s.contactTime.Load() != nil })
+	if !s.isSynced() && !s.isBehind.Load() {
+		s.findUpgradedPeer(ctx)
 	}
 	if !s.isSynced() {
 		s.pollDigest(ctx, firstPollCount)
 	}
-	if s.isSynced() || s.hasRecentDigest.Load() {
-		return
+}
+
+// watchHandshakes returns once the node is synced, isDone returns true or ctx ends.
+func (s *Service) watchHandshakes(ctx context.Context, isDone func() bool) {
+	for s.compareHandshakes(); !s.isSynced() && !isDone(); s.compareHandshakes() {
+		if !rpc.Sleep(ctx, min(time.Millisecond+time.Since(s.startTime)/32, pollHedgeDelay)) {
+			return
+		}
 	}
-	// The first peers run the first release. If a whole neighborhood does too, no node has takedowns.
-	_, err := s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, routing.NeighborhoodSize)
-	s.compareHandshakes()
-	if err == nil && !s.isBehind.Load() {
-		s.markSynced()
-		return
-	}
-	s.pollDigest(ctx, firstPollCount)
+}
+
+// findUpgradedPeer dials further peers. If a whole neighborhood runs the first release, reads stop waiting.
+func (s *Service) findUpgradedPeer(ctx context.Context) {
+	var search sync.WaitGroup
+	defer search.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	search.Go(func() {
+		defer cancel()
+		_, err := s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, routing.NeighborhoodSize)
+		s.compareHandshakes()
+		if err == nil && !s.isBehind.Load() {
+			s.markSynced()
+		}
+	})
+	s.watchHandshakes(ctx, s.isBehind.Load)
 }
 
 func consumeEvents[Event any](ctx context.Context, events <-chan Event, handle func(Event)) {
