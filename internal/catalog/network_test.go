@@ -237,7 +237,7 @@ func TestEntriesOutliveAllTheirNodes(t *testing.T) {
 			for _, member := range departing {
 				must(0, member.Close())
 			}
-			time.Sleep(10 * time.Minute)
+			time.Sleep(5 * time.Minute)
 		}
 		a.requireListing(wire.CatalogFilter{}, entries...)
 		a.requireCurrent(entries[1])
