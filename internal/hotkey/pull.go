@@ -41,6 +41,8 @@ type pullState struct {
 	// A listed copy is for the readers that other nodes send here. Its last pull began at pulledAt.
 	isListed, isPulling bool
 	pulledAt            time.Time
+	// misses are the readers that this node has had to refer to others.
+	misses demand
 	// unlistedPullAt is the start of the last pull for this node's own callers.
 	unlistedPullAt time.Time
 	// starvedCaller is the last reader that asked for a copy, at starvedAt.
@@ -74,8 +76,8 @@ func (s *Spreader) ObserveMiss(request *rpc.Request, get *wire.Get) *wire.Reject
 			return &wire.Reject{Reason: wire.ReasonFull}
 		}
 	case get.RemainingBytes <= MaxSmallSize && s.isArrivalLocked(request.Caller.ID, get, MaxSmallSize, now):
-		state.addArrival(now, get, chunk.BlockSize)
-		if state.countAffordableCopies(now) > 0 {
+		state.misses.addArrival(now, get, chunk.BlockSize)
+		if state.misses.countAffordableCopies(now) > 0 {
 			s.startPullLocked(state, &pull{request: request, key: get.Key, maxSize: MaxSmallSize})
 		}
 	}
