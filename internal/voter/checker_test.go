@@ -170,7 +170,7 @@ func (c *checker) runWorstWriter(l *list) {
 	request := wire.ShardRequest{ListDigest: l.digest, List: l.encode(), Saved: []wire.SavedKey{{Key: makeKey(index)}}}
 	for _, acceptor := range acceptors[:c.quorumSize] {
 		h := c.findHost(acceptor.Key)
-		h.getShard().handleRequest(caller{isReachable: true}, request, func(*wire.ShardAnswer) {})
+		h.getShard().handleRequest(caller{isRepair: true}, request, func(*wire.ShardAnswer) {})
 		h.process.syncNow()
 		h.process.applyEvent(func() {})
 	}

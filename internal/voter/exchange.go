@@ -40,7 +40,8 @@ func (e *exchange) send(request wire.ShardRequest) {
 			return
 		}
 		if answer.ListDigest != owner.list.digest {
-			if received := owner.receiveList(answer.List); received != noList && received.digest != owner.list.digest {
+			isTrusted := e.trustsTargets || owner.observer == nil || owner.observer.trustsAnswerOf(e.target.Key)
+			if received := owner.receiveList(answer.List, isTrusted); received != noList && received.digest != owner.list.digest {
 				owner.outdatedList = received
 			}
 		}

@@ -14,6 +14,9 @@ func (s *shard) startDueTasks(due tick) {
 		return
 	}
 	if !s.isVoter() {
+		if s.mayBeOutdated {
+			s.refreshList(due.selector)
+		}
 		return
 	}
 	if due.isPeriodic {
@@ -28,7 +31,7 @@ func (s *shard) startDueTasks(due tick) {
 	if s.maintaining.isRunning() {
 		return
 	}
-	if due.isPeriodic || s.needsProbe || due.isRetry && s.needsMaintenance() || s.hasCandidates() {
+	if due.isPeriodic || s.mayBeOutdated || due.isRetry && s.needsMaintenance() || s.hasCandidates() {
 		s.maintaining = s.startTask(func(t *task) { s.maintainList(t, due) })
 	}
 }
@@ -122,7 +125,7 @@ func (s *shard) isLeader() bool {
 
 // maintainList probes the voters, and makes at most one change of the list.
 func (s *shard) maintainList(t *task, due tick) {
-	s.needsProbe = false
+	s.mayBeOutdated = false
 	// The probe is durable, so that a voter whose disk has failed expires too.
 	probe := &round{request: wire.ShardRequest{IsDurable: true}}
 	if !s.runRound(t, probe) {

@@ -78,6 +78,8 @@ func (m *member) restore(shardCount int, contents []byte, flags origin) (ignored
 type tick struct {
 	// isPeriodic is set once in probeInterval. isRetry is set more often after a change.
 	isPeriodic, isRetry bool
+	// selector is a random number.
+	selector int
 }
 
 func (m *member) runTicks(t *task) {
@@ -85,6 +87,7 @@ func (m *member) runTicks(t *task) {
 	for {
 		m.updateProfile()
 		due := tick{isPeriodic: m.now >= nextProbeTime, isRetry: m.now >= nextRetryTime || m.changeTime != lastChangeTime}
+		due.selector = m.random.Int()
 		nextProbeTime = m.now.Truncate(probeInterval) + probeInterval
 		lastChangeTime = m.changeTime
 		if due.isRetry {

@@ -81,8 +81,8 @@ func (s *shard) recruit(t *task) {
 		s.lastRebalanceTime = s.now
 		rankIndex = s.index
 	}
-	offer := &round{targets: ranks.sampleCandidates()}
-	if len(offer.targets) == 0 || !s.runRound(t, offer) {
+	offer := &round{targets: ranks.sampleCandidates(), acceptsAnyList: true, trustsTargets: true}
+	if len(offer.targets) == 0 || !s.runRound(t, offer) || s.list != offer.list {
 		return
 	}
 	var recruits []peer

@@ -20,11 +20,14 @@ type replica struct {
 	sendsLists bool
 	// outdatedList is the last list in an answer that lacked a part of list.
 	outdatedList *list
+	// mayBeOutdated is set when a client or an untrusted peer has another list.
+	mayBeOutdated bool
 	// observer is set in a storage node.
 	observer replicaObserver
 }
 
 type replicaObserver interface {
+	trustsAnswerOf(key identity.PublicKey) bool
 	observeList(previous *list)
 	observeMarks(added wire.MarkBucket)
 	observeAnswer(answer *wire.ShardAnswer)
@@ -42,13 +45,17 @@ func (r *replica) adoptList(other *list) {
 	}
 }
 
-// receiveList adopts and returns a peer's list. It treats an invalid one as no list.
-func (r *replica) receiveList(encoded []byte) *list {
+// receiveList returns a peer's list, or no list for an invalid one. It adopts only a trusted one.
+func (r *replica) receiveList(encoded []byte, isTrusted bool) *list {
 	received, err := decodeList(encoded)
 	if err != nil || received.Epoch > max(r.list.Epoch, upgradeEpoch) && !r.isEpochAuthorized(received.Epoch, received.Authorization) {
 		return noList
 	}
-	r.adoptList(received)
+	if isTrusted {
+		r.adoptList(received)
+	} else if r.list.merge(received) != r.list {
+		r.mayBeOutdated = true
+	}
 	return received
 }
 
@@ -79,6 +86,8 @@ type round struct {
 	isPersistent bool
 	// acceptsAnyList is for rounds that decide nothing by a quorum.
 	acceptsAnyList bool
+	// trustsTargets is for peers that are about to become voters.
+	trustsTargets bool
 
 	replica *replica
 	list    *list

@@ -25,8 +25,6 @@ type shard struct {
 	isLeaveWritten bool
 
 	merging, updating, maintaining *task
-	// needsProbe is set when a client has another list, which the other voters may have too.
-	needsProbe bool
 	// unresponsiveSince has the voters that missed the last probe, and the time of their first miss.
 	unresponsiveSince map[identity.PublicKey]time.Duration
 	// declined has the peers that did not accept a seat in this probeInterval.
@@ -36,13 +34,6 @@ type shard struct {
 	// condition is the result of the latest known probe by any voter, which ended at conditionTime.
 	condition     Condition
 	conditionTime time.Duration
-}
-
-// caller is the authenticated sender of a request.
-type caller struct {
-	key identity.PublicKey
-	// isReachable means a directly reachable storage node, and isRepair a publisher's repair.
-	isReachable, isRepair bool
 }
 
 func (s *shard) isVoter() bool { return s.list.hasSeat(s.key, seat.isListed) }
@@ -58,12 +49,12 @@ func (s *shard) hasLeft() bool { return s.isLeaveWritten && !s.isActive() }
 // handleRequest calls reply once, with nil if the marks cannot be stored. The authorizations in
 // request.Saved have been verified.
 func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func(*wire.ShardAnswer)) {
-	if request.ListDigest != s.list.digest && (from.isReachable || s.isVoterOrRepair(from)) {
-		s.receiveList(request.List)
+	if request.ListDigest != s.list.digest {
+		s.receiveList(request.List, s.trustsCaller(from))
 	}
 	answer := s.createAnswer()
 	if request.ListDigest != s.list.digest {
-		s.needsProbe = s.needsProbe || request.Query != nil || len(request.Saved) > 0
+		s.mayBeOutdated = s.mayBeOutdated || request.Query != nil || len(request.Saved) > 0
 		answer.List = s.list.encode()
 		reply(answer)
 		return
@@ -86,10 +77,6 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 		}
 		reply(answer)
 	})
-}
-
-func (s *shard) isVoterOrRepair(from caller) bool {
-	return from.isRepair || s.list.hasSeat(from.key, seat.isListed)
 }
 
 func (s *shard) storeRequestMarks(request wire.ShardRequest) bool {

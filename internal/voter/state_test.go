@@ -57,11 +57,11 @@ func TestCompactionCopiesSetsOfManyPages(t *testing.T) {
 	}
 }
 
-func TestOnlyVotersCopyMarksAndOnlyStorageNodesSendLists(t *testing.T) {
+func TestNodeWithoutASeatChangesNeitherListNorMarks(t *testing.T) {
 	state := startFiveVoters(t).hosts[0].getShard()
 	original, originalDigest := state.list, state.marks.digest
 	changed := original.removeClosedSeats()
-	state.handleRequest(caller{}, wire.ShardRequest{ListDigest: changed.digest, List: changed.encode()}, func(*wire.ShardAnswer) {})
+	state.handleRequest(caller{isReachable: true}, wire.ShardRequest{ListDigest: changed.digest, List: changed.encode()}, func(*wire.ShardAnswer) {})
 	for _, request := range []wire.ShardRequest{{Buckets: []wire.MarkBucket{position(1 << 40).getMark()}}, {BucketDigests: []uint64{1}}} {
 		request.ListDigest = original.digest
 		state.handleRequest(caller{isReachable: true}, request, func(answer *wire.ShardAnswer) {
@@ -109,7 +109,7 @@ func FuzzRequests(f *testing.F) {
 		requests, _ := decodeRequests(body)
 		voter, _ := restoreMember(contents)
 		voter.key = key
-		voter.environment = new(process)
+		voter.environment = &process{simulator: &c.simulator}
 		for _, request := range requests {
 			voter.shards[0].handleRequest(caller{key: key}, request, func(*wire.ShardAnswer) {})
 		}
