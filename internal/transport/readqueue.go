@@ -71,10 +71,12 @@ func (s *session) countFlow(change float64) {
 func (s readySession) describeFlow() readFlow {
 	flow := readFlow{remainingBytes: math.MaxUint64, waitTime: s.endpoint.now - s.readyAt}
 	parts := &s.parts[ClassRead]
-	if front := s.getFrontPart(ClassRead); front != nil {
-		// A congested path has retransmissions without end.
-		flow.hasLoss = len(front.lost) > 0 && !s.congestion.path.isMeasured
+	front := s.getFrontPart(ClassRead)
+	if front == nil {
+		return readFlow{} // Its requests were canceled, and an empty turn removes it.
 	}
+	// A congested path has retransmissions without end.
+	flow.hasLoss = len(front.lost) > 0 && !s.congestion.path.isMeasured
 	for index := max(parts.length-maxScannedParts, 0); index < parts.length; index++ {
 		if part := *parts.getSlot(index); part.hasData() {
 			flow.remainingBytes = min(flow.remainingBytes, part.message.remainingBytes)

@@ -84,10 +84,11 @@ func (s *session) sendSandwich(class Class) (sentBytes int) {
 			u.applySandwich(e.now, w)
 		}
 	}
-	w.burst = packetTrain{packetCount: sandwichPackets, onDone: onDone}
+	w.burst = packetTrain{onDone: onDone}
 	w.pings = packetTrain{packetCount: 2, onDone: onDone}
 	witness.sendPadding(&w.pings, packetOverhead+1, true)
-	for range sandwichPackets {
+	for w.burst.packetCount < sandwichPackets && s.hasData(class) {
+		w.burst.packetCount++
 		sentBytes += s.sendPacket(class, false)
 		s.recovery.inFlight.last.train = &w.burst
 	}
@@ -97,7 +98,7 @@ func (s *session) sendSandwich(class Class) (sentBytes int) {
 
 func (u *uplink) applySandwich(now instant, w *sandwich) {
 	// A lost packet may not have crossed the uplink.
-	byteCount := (sandwichPackets - w.burst.outcomes.lostCount) * maxDatagramSize
+	byteCount := (w.burst.packetCount - w.burst.outcomes.lostCount) * maxDatagramSize
 	if byteCount == 0 || w.pings.byteCount == 0 {
 		return
 	}
