@@ -53,11 +53,7 @@ func TestRunningHoldersRestoreRecordsThatEveryTableLost(t *testing.T) {
 		data, tables := n.MakeData(100), n.listTables(chunk.Key{})
 		signers := n.saveChunk(data)
 		time.Sleep(time.Minute) // The first audit is over.
-		n.stopNodes(tables...)
-		for _, member := range tables {
-			n.deleteTable(member)
-		}
-		n.restartNodes(tables...)
+		n.wipeTables(tables)
 		n.stopAllExcept(signers, signers[0])
 		n.waitForTableCount(2*time.Minute, chunk.Sum(data), signers[0], len(tables))
 		n.assertFetchable(data)

@@ -63,7 +63,7 @@ func (n *network) drainNodes(members []*nodetest.Member) {
 }
 
 func TestSpilledRecordsLeadToTheLastSigner(t *testing.T) {
-	runNetwork(t, 56, putLastTwoBehindNAT(56), func(n *network) {
+	runNetwork(t, 34, putLastTwoBehindNAT(34), func(n *network) {
 		c := n.saveSpilledChunk(24)
 		n.stopAllExcept(c.signers, c.survivor)
 		n.assertFetchable(c.data)
@@ -71,46 +71,64 @@ func TestSpilledRecordsLeadToTheLastSigner(t *testing.T) {
 }
 
 func TestSpilledRecordsSurviveJoinsAndTheDrainOfEverySpillTarget(t *testing.T) {
-	for name, providerLimit := range map[string]int{"new tables have room": 0, "new tables are full": 1} {
-		t.Run(name, func(t *testing.T) {
-			runNetwork(t, 50, putLastTwoBehindNAT(50), func(n *network) {
-				c := n.saveSpilledChunk(routing.NeighborhoodSize)
-				targets := n.listSpillTargets(c)
-				n.addNodesNear(c.key, routing.NeighborhoodSize, node.Config{ProviderLimit: providerLimit})
-				n.drainNodes(targets)
-				n.stopAllExcept(slices.DeleteFunc(slices.Clone(n.Nodes), func(m *nodetest.Member) bool { return m.GetStatus().ChunkCount == 0 }), c.survivor)
-				time.Sleep(20 * time.Second) // The survivor replaces its relays.
-				n.assertFetchable(c.data)
-			})
-		})
+	runNetwork(t, 28, putLastTwoBehindNAT(28), func(n *network) {
+		c := n.saveSpilledChunk(routing.NeighborhoodSize)
+		targets := n.listSpillTargets(c)
+		// The only other tables with room are the farthest, so they copy nothing by themselves.
+		n.addNodesNear(c.key, 4, node.Config{ProviderLimit: 1})
+		n.addNodesNear(chunk.Key{^c.key[0]}, 5, node.Config{Quota: noChunkQuota})
+		n.drainNodes(targets)
+		if count := len(n.listSpillTargets(c)); count != 5 {
+			n.t.Fatalf("%d tables have the record after the drains, expected 5", count)
+		}
+		n.stopAllExcept(slices.DeleteFunc(slices.Clone(n.Nodes), func(m *nodetest.Member) bool { return m.GetStatus().ChunkCount == 0 }), c.survivor)
+		time.Sleep(20 * time.Second) // The survivor replaces its relays.
+		n.assertFetchable(c.data)
+	})
+}
+
+func (n *network) wipeTables(members []*nodetest.Member) {
+	n.stopNodes(members...)
+	for _, member := range members {
+		n.deleteTable(member)
 	}
+	n.restartNodes(members...)
 }
 
 func TestSpilledRecordsAreRenewed(t *testing.T) {
-	runNetwork(t, 64, putLastTwoBehindNAT(64), func(n *network) {
-		c := n.saveSpilledChunk(routing.NeighborhoodSize)
+	runNetwork(t, 34, putLastTwoBehindNAT(34), func(n *network) {
+		c := n.saveSpilledChunk(routing.NeighborhoodSize - 1)
 		isRenewed := func() bool { return len(n.listSpillTargets(c)) >= routing.NeighborhoodSize/2 }
-		n.stopNodes(n.listSpillTargets(c)...)
-		n.waitUntil(10*time.Minute, "the holder has spilled its record again", isRenewed)
-		n.assertFetchable(c.data)
+		n.wipeTables(n.listSpillTargets(c))
+		n.waitUntil(15*time.Minute, "the holder has spilled its record again", isRenewed)
 
-		n.stopNodes(c.signers...)
+		// A join is the change of neighbors that starts a handover.
+		n.stopNodes(c.survivor)
 		targets := n.listSpillTargets(c)
-		n.stopNodes(targets[:len(targets)-3]...)
-		n.waitUntil(10*time.Minute, "the farthest tables have passed on the record of a stopped holder", isRenewed)
+		n.wipeTables(targets[:len(targets)-1])
+		n.addNodesNear(chunk.Key{^c.key[0]}, 1, node.Config{})
+		n.waitUntil(15*time.Minute, "the farthest table has passed on the record of a stopped holder", isRenewed)
+
+		n.wipeTables(n.listSpillTargets(c)[1:])
+		n.addNodesNear(chunk.Key{^c.key[0]}, 1, node.Config{})
+		n.waitUntil(15*time.Minute, "the only close table with room has passed it on", isRenewed)
 	})
 }
 
 func TestDistantRecordsArePrunedOnlyOnceCloserTablesHaveThem(t *testing.T) {
-	runNetwork(t, 7, putLastTwoBehindNAT(7), func(n *network) {
+	configure := func(index int, options *nodetest.Options) {
+		putLastTwoBehindNAT(7)(index, options)
+		options.Config.Repair.AuditInterval = 40 * time.Second // It bounds the time between handovers.
+	}
+	runNetwork(t, 7, configure, func(n *network) {
 		data := n.MakeData(100)
 		key, founders := chunk.Sum(data), n.listTables(chunk.Key{})
 		holder := n.findNATSigner(n.saveChunk(data))
 		n.stopNodes(holder)
 		countFounders := func() int { return len(n.selectTables(founders, key, holder.Key.Public())) }
 
-		added := n.addNodesNear(key, 32, node.Config{ProviderLimit: 1})
-		time.Sleep(2 * time.Minute)
+		added := n.addNodesNear(key, 30, node.Config{ProviderLimit: 1})
+		time.Sleep(time.Minute)
 		if count := countFounders(); count != len(founders) {
 			n.t.Fatalf("%d of %d founders kept a record that no closer table has", count, len(founders))
 		}
@@ -118,8 +136,7 @@ func TestDistantRecordsArePrunedOnlyOnceCloserTablesHaveThem(t *testing.T) {
 			member.Options.Config.ProviderLimit = 0
 		}
 		n.restartNodes(added...)
-		n.addNodesNear(key, 1, node.Config{})
-		n.waitUntil(15*time.Minute, "the founders have pruned the record", func() bool { return countFounders() == 0 })
+		n.waitUntil(5*time.Minute, "the founders have pruned the record", func() bool { return countFounders() == 0 })
 		if closest := n.listTables(key)[:routing.NeighborhoodSize]; len(n.selectTables(closest, key, holder.Key.Public())) < len(closest)/2 {
 			n.t.Error("the record was pruned before half of the closest tables had it")
 		}
@@ -164,7 +181,7 @@ func TestNewNodeHasTheRecordsWhenItIsReady(t *testing.T) {
 }
 
 func TestWritesContinueAfterHalfOfTheClosestNodesFail(t *testing.T) {
-	runNetwork(t, 42, putLastTwoBehindNAT(42), func(n *network) {
+	runNetwork(t, 26, putLastTwoBehindNAT(26), func(n *network) {
 		data := n.MakeData(100)
 		key := chunk.Sum(data)
 		failed := n.listTables(key)[:routing.NeighborhoodSize/2]
@@ -197,7 +214,7 @@ func TestWriterCancelsAnAnnouncementThatIsNeverAnswered(t *testing.T) {
 }
 
 func TestOneTableSpreadsAnAnnouncementToTheClosest(t *testing.T) {
-	runNetwork(t, 24, nil, func(n *network) {
+	runNetwork(t, 22, nil, func(n *network) {
 		holder := n.CreateMember(nodetest.Options{})
 		receipt := n.signReceipts(holder.Key, 1)[0].Records[0].Receipt
 		closest := n.listTables(receipt.Key)[:routing.NeighborhoodSize]

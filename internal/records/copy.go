@@ -167,6 +167,7 @@ func (s *Service) compareWithNeighbor(ctx context.Context, meter *trafficMeter) 
 	defer s.logTask("comparison", meter, time.Now(), s.Table.CountRecords())
 	region := s.getCopied()
 	sources := s.listSources(region, s.listNeighbors(), routing.NeighborhoodSize)
+	fullCount := 0
 	for index := range min(len(sources), sourceCount) {
 		for _, source := range s.fetchStatuses(ctx, meter, sources[index:index+1]) {
 			// A full or legacy table differs from this one, however often they are compared.
@@ -174,7 +175,13 @@ func (s *Service) compareWithNeighbor(ctx context.Context, meter *trafficMeter) 
 				_ = s.pullRecords(ctx, meter, source, region.Intersect(source.Active)) // The next comparison is the retry.
 				return
 			}
+			if source.Full {
+				fullCount++
+			}
 		}
+	}
+	if fullCount == sourceCount {
+		s.hasFullNeighbors.Store(true)
 	}
 }
 

@@ -33,6 +33,8 @@ type handoverState struct {
 	placed keyspace.Set
 	// publishedFor are the neighbors at the last pass that left nothing to do.
 	publishedFor []wire.Contact
+	// includesOwnKeys is set if most of the closest tables are full, so that copying keeps too few copies.
+	includesOwnKeys bool
 	// effort rises while too few tables confirm some records.
 	effort effort
 }
@@ -44,6 +46,9 @@ func (s *Service) runHandover(ctx context.Context) {
 	for delay := s.addJitter(handoverInterval); s.waitForIdleCPU(ctx, delay); {
 		if time.Since(state.startTime) > s.AuditInterval {
 			state = handoverState{startTime: time.Now()}
+		}
+		if s.hasFullNeighbors.Swap(false) && !state.includesOwnKeys {
+			state = handoverState{startTime: time.Now(), includesOwnKeys: true}
 		}
 		meter, neighbors := &trafficMeter{endpoint: s.Endpoint}, s.listNeighbors()
 		if !s.isLeaving.Load() && !slices.EqualFunc(neighbors, state.publishedFor, func(a, b wire.Contact) bool { return a.ID == b.ID }) {
@@ -57,7 +62,7 @@ func (s *Service) runHandover(ctx context.Context) {
 func (s *Service) publishDistantRecords(ctx context.Context, meter *trafficMeter, neighbors []wire.Contact, state *handoverState) {
 	defer s.logTask("handover", meter, time.Now(), s.Table.CountRecords())
 	distant := keyspace.Set{keyspace.All}
-	if s.isReachable() {
+	if s.isReachable() && !state.includesOwnKeys {
 		distant = distant.Subtract(computeRegion(s.Endpoint.Self.ID, neighbors, routing.NeighborhoodSize))
 	}
 	// Placed keys that have become distant enough to prune are compared again first.

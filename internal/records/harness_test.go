@@ -129,7 +129,7 @@ func (n *network) waitUntil(timeout time.Duration, description string, isTrue fu
 		if time.Since(startTime) > timeout {
 			n.t.Fatalf("timeout after %v, waiting until %s", timeout, description)
 		}
-		time.Sleep(timeout / 50)
+		time.Sleep(min(timeout/50, 10*time.Second))
 	}
 	n.t.Logf("%v until %s", time.Since(startTime).Round(time.Second), description)
 }

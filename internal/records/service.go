@@ -51,8 +51,10 @@ type Service struct {
 	auditDue, withdrawalDue chan struct{}
 	auditSlot               *semaphore.Weighted
 	isLeaving               atomic.Bool
-	hasRemovedChunks        atomic.Bool
-	isCaughtUp              atomic.Bool
+	// hasFullNeighbors tells runHandover that a sample of the closest tables was all full.
+	hasFullNeighbors atomic.Bool
+	hasRemovedChunks atomic.Bool
+	isCaughtUp       atomic.Bool
 
 	mu sync.Mutex // Guards Random and the fields below.
 	// copied has the keys that this node is close to, and whose records it has copied.
