@@ -56,3 +56,31 @@ stale table, until the holder's next spot check. A stale receipt costs a reader 
 Displacing them for authorized ones would delete the only records of legacy holders from a full table. They get a
 share instead, which does not count against authorized writes. An authorization is public, so anyone can also add 27
 receipts to a real key; only the first 8 of a key are protected. 5 would let ordinary repair exceed the limit.
+
+## Traffic, and what failed
+
+`density` with `nodes.count=160 density.chunks_per_node=300 lookups.rate=2`, real processes on a shared
+machine, one run each. Other services changed between the runs too.
+
+| Build | Mean kB/s sent | Bytes of `RECORDS` | Largest table | Seconds to catch up |
+|---|---|---|---|---|
+| First release | 2.64 | 13.4 MB | 14,136 | 4.0 |
+| First version of this design | 3.39 | 24.4 MB | 18,455 | 8.9 |
+| The same, on an overloaded host | 4.13 | 34.3 MB | 46,710 | 8.2 |
+| With the three changes below | 2.44 | 5.6 MB | 14,460 | 4.5 |
+
+The changes were measured only together. A log of each task's bytes found them:
+
+- A handover listed every key that the peer had around each of its own: 10 MB for one pass over a table of 2 MB.
+  It now compares its keys one by one, at about 40 bytes each.
+- A publication took a slow table for a full one and spilled past it. The receivers then handed those records over
+  in turn, 535 MB in the first 90 s. Silent tables are now presumed to get the records; that fell to 7 MB.
+- A node that started among few known neighbors copied their whole tables. A key must now stay close for 20 s.
+
+`growth` drained 94 to 99 of its 100 nodes in time while a drain audited until no stale receipt was left, which took
+four passes that each waited for exited nodes. With one pass, beside a handover that stops at 5 tables, it drained 100.
+`NEIGHBOR` messages fell from 81,000 to 44,000, and `FIND_NODE` from 89,000 to 52,000.
+
+Two faults were found only late. The import missed tables of one or two keys, which bbolt stores inside their parent's
+page; the test with the released binary found that. And a table that was itself among a key's 20 closest never renewed a
+spilled record, although its neighbors were all full; that showed as a flaky test.

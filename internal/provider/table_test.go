@@ -191,6 +191,58 @@ func TestConcurrentAddsSurviveReopening(t *testing.T) {
 	assertContents(t, reopenTable(t, table), indexGroups(groups))
 }
 
+func TestConcurrentAddsShareCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const syncLatency = time.Second
+		table := openTable(t, Config{FS: openDisk(t, diskem.Config{Conditions: diskem.Conditions{SyncLatency: syncLatency}})})
+		requireSuccess(t, table.Add(makeGroup(1000, 0, 5)))
+		startTime := time.Now()
+		var adds sync.WaitGroup
+		for _, group := range makeGroups(100) {
+			adds.Go(func() { _ = table.Add(group) })
+		}
+		adds.Wait()
+		if elapsed := time.Since(startTime); elapsed > 2*syncLatency || table.CountRecords() != 505 {
+			t.Errorf("%d records after %v, expected 505 after at most 2 syncs", table.CountRecords(), elapsed)
+		}
+	})
+}
+
+func TestSignatureIsValidForOnlyOneKindOfRecord(t *testing.T) {
+	holder, network := identity.NewKeyPair([32]byte{}), identity.NetworkID{}
+	for _, record := range []Record{
+		NewWithdrawalRecord(holder.SignWithdrawal(network, makeKey(0), 1)),
+		{Receipt: holder.SignReceipt(network, makeKey(0), 0, 1, identity.Nonce{})},
+	} {
+		requireSuccess(t, record.Verify(network))
+		record.IsWithdrawal = !record.IsWithdrawal
+		if record.Verify(network) == nil {
+			t.Errorf("a record of the other kind verifies with IsWithdrawal = %t", record.IsWithdrawal)
+		}
+	}
+}
+
+func TestMergeOrderDoesNotChangeTheReceipts(t *testing.T) {
+	var records []Record
+	for epoch := range uint64(3) {
+		for _, record := range makeGroup(0, 0, 6).Records {
+			record.Epoch = epoch
+			records = append(records, record)
+		}
+	}
+	expected, random := slices.Clone(records[12:]), rand.New(rand.NewPCG(1, 0))
+	for range 100 {
+		random.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+		var group Group
+		for _, record := range records {
+			group.mergeRecord(record)
+		}
+		if !slices.Equal(group.Records, expected) {
+			t.Fatalf("records = %+v, expected each holder's latest", group.Records)
+		}
+	}
+}
+
 func TestTableMatchesAMapThroughSplitsAndCompactions(t *testing.T) {
 	const maxBytes, keyCount = 512 << 10, 250
 	table, model := openTable(t, Config{MaxBytes: maxBytes}), make(map[chunk.Key]Group)

@@ -26,7 +26,6 @@ type Direction uint8
 // The directions. Both is the zero value.
 const (
 	Both Direction = iota
-	FromPeer
 	ToPeer
 )
 
@@ -112,18 +111,18 @@ func (c *Comparison) compareLocalKeys(ctx context.Context, region keyspace.Set) 
 }
 
 func (c *Comparison) isDifferent(local, remote part) bool {
-	source, destination := remote, local
-	if c.Direction == ToPeer {
-		source, destination = local, remote
-	}
+	// A legacy table's digests cover epochs, withdrawals and departed holders.
+	comparesCounts := c.Peer.IsLegacy && c.Holder == nil
 	switch {
-	case c.Direction == Both:
-		return local != remote
-	case c.Peer.IsLegacy && c.Holder == nil:
-		// Its digests cover epochs, withdrawals and departed holders, so only the counts are comparable.
-		return source.keyCount > destination.keyCount
+	case comparesCounts && c.Direction == ToPeer:
+		return local.keyCount > remote.keyCount
+	case comparesCounts:
+		return remote.keyCount > local.keyCount
+	case c.Direction == ToPeer && local.keyCount == 0:
+		return false
 	}
-	return source.keyCount > 0 && local != remote
+	// Where the peer has no keys, it may have the withdrawals of the local ones.
+	return local != remote
 }
 
 func isLeaf(local, remote part) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -91,7 +92,7 @@ func createReplica(t testing.TB, groups []provider.Group) *Replica {
 
 func pullRecords(local *Replica, peer Peer, region keyspace.Set, absent AbsentSet) error {
 	comparison := Comparison{
-		Peer: peer, Local: local.NewScanner(absent, 1), Absent: absent, Direction: FromPeer,
+		Peer: peer, Local: local.NewScanner(absent, 1), Absent: absent,
 		OnDifference: func(ranges keyspace.Set) error {
 			return peer.ListGroups(context.Background(), ranges, nil, func(groups []provider.Group) error {
 				_, _, err := local.MergeGroups(groups)
@@ -105,7 +106,7 @@ func pullRecords(local *Replica, peer Peer, region keyspace.Set, absent AbsentSe
 func measurePull(t *testing.T, local, remote *Replica, region keyspace.Set, absent AbsentSet) *directCaller {
 	t.Helper()
 	caller := &directCaller{replica: remote}
-	requireSuccess(t, pullRecords(local, Peer{Caller: caller}, region, absent))
+	requireSuccess(t, pullRecords(local, Peer{Caller: caller, IsCopying: true}, region, absent))
 	return caller
 }
 
@@ -135,6 +136,36 @@ func TestOfferOfFewKeysListsOnlyThoseThatDiffer(t *testing.T) {
 	requireSuccess(t, comparison.Run(t.Context(), everything))
 	if !slices.Equal(reported, keyspace.NewPositionSet([]chunk.Key{groups[0].Key})) || caller.byteCount > 5000 {
 		t.Errorf("reported %v after %d bytes, expected one key after at most 5000", reported, caller.byteCount)
+	}
+}
+
+func TestTablesAgreeAfterAMutualExchange(t *testing.T) {
+	// Each table sees a random part of the history of each key: store, withdraw, store again, withdraw.
+	random, replicas := rand.New(rand.NewPCG(1, 0)), [2]*Replica{}
+	for side := range replicas {
+		var groups []provider.Group
+		for index := range 200 {
+			key := makeKey(index)
+			for epoch := range uint64(2) {
+				withdrawal := provider.NewWithdrawalRecord(testHolder.SignWithdrawal(testNetwork.ID, key, epoch))
+				withdrawal.IsFromSigner = true
+				receipt := provider.Record{Receipt: testHolder.SignReceipt(testNetwork.ID, key, 1, epoch, identity.Nonce{byte(epoch)})}
+				for _, record := range []provider.Record{receipt, withdrawal} {
+					if random.IntN(2) == 0 {
+						groups = append(groups, provider.Group{Key: key, Records: []provider.Record{record}})
+					}
+				}
+			}
+		}
+		replicas[side] = createReplica(t, groups)
+	}
+	for side, local := range replicas {
+		measurePull(t, local, replicas[1-side], everything, nil)
+	}
+	for index := range 200 {
+		if first, second := replicas[0].Table.Find(makeKey(index)), replicas[1].Table.Find(makeKey(index)); !slices.Equal(first.Holders, second.Holders) {
+			t.Fatalf("key %d has the holders %v and %v", index, first.Holders, second.Holders)
+		}
 	}
 }
 

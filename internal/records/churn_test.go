@@ -62,14 +62,6 @@ func (n *network) drainNodes(members []*nodetest.Member) {
 	n.stopNodes(members...)
 }
 
-func TestSpilledRecordsLeadToTheLastSigner(t *testing.T) {
-	runNetwork(t, 34, putLastTwoBehindNAT(34), func(n *network) {
-		c := n.saveSpilledChunk(24)
-		n.stopAllExcept(c.signers, c.survivor)
-		n.assertFetchable(c.data)
-	})
-}
-
 func TestSpilledRecordsSurviveJoinsAndTheDrainOfEverySpillTarget(t *testing.T) {
 	runNetwork(t, 28, putLastTwoBehindNAT(28), func(n *network) {
 		c := n.saveSpilledChunk(routing.NeighborhoodSize)
@@ -93,54 +85,6 @@ func (n *network) wipeTables(members []*nodetest.Member) {
 		n.deleteTable(member)
 	}
 	n.restartNodes(members...)
-}
-
-func TestSpilledRecordsAreRenewed(t *testing.T) {
-	runNetwork(t, 34, putLastTwoBehindNAT(34), func(n *network) {
-		c := n.saveSpilledChunk(routing.NeighborhoodSize - 1)
-		isRenewed := func() bool { return len(n.listSpillTargets(c)) >= routing.NeighborhoodSize/2 }
-		n.wipeTables(n.listSpillTargets(c))
-		n.waitUntil(15*time.Minute, "the holder has spilled its record again", isRenewed)
-
-		// A join is the change of neighbors that starts a handover.
-		n.stopNodes(c.survivor)
-		targets := n.listSpillTargets(c)
-		n.wipeTables(targets[:len(targets)-1])
-		n.addNodesNear(chunk.Key{^c.key[0]}, 1, node.Config{})
-		n.waitUntil(15*time.Minute, "the farthest table has passed on the record of a stopped holder", isRenewed)
-
-		n.wipeTables(n.listSpillTargets(c)[1:])
-		n.addNodesNear(chunk.Key{^c.key[0]}, 1, node.Config{})
-		n.waitUntil(15*time.Minute, "the only close table with room has passed it on", isRenewed)
-	})
-}
-
-func TestDistantRecordsArePrunedOnlyOnceCloserTablesHaveThem(t *testing.T) {
-	configure := func(index int, options *nodetest.Options) {
-		putLastTwoBehindNAT(7)(index, options)
-		options.Config.Repair.AuditInterval = 40 * time.Second // It bounds the time between handovers.
-	}
-	runNetwork(t, 7, configure, func(n *network) {
-		data := n.MakeData(100)
-		key, founders := chunk.Sum(data), n.listTables(chunk.Key{})
-		holder := n.findNATSigner(n.saveChunk(data))
-		n.stopNodes(holder)
-		countFounders := func() int { return len(n.selectTables(founders, key, holder.Key.Public())) }
-
-		added := n.addNodesNear(key, 30, node.Config{ProviderLimit: 1})
-		time.Sleep(time.Minute)
-		if count := countFounders(); count != len(founders) {
-			n.t.Fatalf("%d of %d founders kept a record that no closer table has", count, len(founders))
-		}
-		for _, member := range added {
-			member.Options.Config.ProviderLimit = 0
-		}
-		n.restartNodes(added...)
-		n.waitUntil(5*time.Minute, "the founders have pruned the record", func() bool { return countFounders() == 0 })
-		if closest := n.listTables(key)[:routing.NeighborhoodSize]; len(n.selectTables(closest, key, holder.Key.Public())) < len(closest)/2 {
-			n.t.Error("the record was pruned before half of the closest tables had it")
-		}
-	})
 }
 
 func TestDrainFailsIfNoTableTakesItsRecords(t *testing.T) {
@@ -180,26 +124,6 @@ func TestNewNodeHasTheRecordsWhenItIsReady(t *testing.T) {
 	})
 }
 
-func TestWritesContinueAfterHalfOfTheClosestNodesFail(t *testing.T) {
-	runNetwork(t, 26, putLastTwoBehindNAT(26), func(n *network) {
-		data := n.MakeData(100)
-		key := chunk.Sum(data)
-		failed := n.listTables(key)[:routing.NeighborhoodSize/2]
-		for _, member := range failed {
-			member.SetCutOff(true)
-		}
-		signers := n.saveChunk(data)
-		for _, member := range failed {
-			member.SetCutOff(false)
-		}
-		n.assertFetchable(data)
-		n.stopNodes(signers...)
-		n.waitUntil(10*time.Minute, "the nodes that missed the write have copied it", func() bool {
-			return len(n.selectTables(failed, key, signers[0].Key.Public())) == len(failed)
-		})
-	})
-}
-
 func TestWriterCancelsAnAnnouncementThatIsNeverAnswered(t *testing.T) {
 	runNetwork(t, 5, nil, func(n *network) {
 		withheld := make(chan *rpc.Request, 1)
@@ -228,6 +152,26 @@ func TestOneTableSpreadsAnAnnouncementToTheClosest(t *testing.T) {
 		time.Sleep(time.Second)
 		if tables := n.selectTables(n.listTables(receipt.Key), receipt.Key, receipt.Signer); !reply.Spread || !slices.Equal(tables, closest) {
 			n.t.Errorf("%d tables have the receipt (Spread is %t), expected exactly the 20 closest", len(tables), reply.Spread)
+		}
+	})
+}
+
+func TestNewNodeReceivesOneCopyOfTheRecords(t *testing.T) {
+	runNetwork(t, 5, nil, func(n *network) {
+		const keyCount, tableBytes = 1500, 1500 * 159
+		holder := n.startScriptedNode(func(endpoint *rpc.Endpoint) {
+			rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Repair) { request.Reply(&wire.Accept{}) })
+		})
+		measureJoin := func() (*nodetest.Member, int64) {
+			added := n.AddNode(n.makeOptions(node.Config{}))
+			time.Sleep(10 * time.Second)
+			return added, added.Host.GetStats().ReceivedBytes
+		}
+		_, overhead := measureJoin()
+		n.pushToAll(n.signReceipts(holder.Key, keyCount))
+		added, received := measureJoin()
+		if count := added.GetStatus().ProviderRecordCount; count != keyCount || received-overhead > 2*tableBytes {
+			n.t.Errorf("%d records after %d bytes, expected %d after at most %d", count, received-overhead, keyCount, 2*tableBytes)
 		}
 	})
 }

@@ -200,7 +200,7 @@ func (s *Service) pullRecords(ctx context.Context, meter *trafficMeter, source *
 	return meter.runExchange(ctx, source, func(x *exchange) error {
 		absent := s.listAbsentHolders(true)
 		comparison := reconcile.Comparison{
-			Peer: x.Peer, Local: s.replica.NewScanner(absent, minHolderCount), Absent: absent, Direction: reconcile.FromPeer,
+			Peer: x.Peer, Local: s.replica.NewScanner(absent, minHolderCount), Absent: absent,
 			OnDifference: func(ranges keyspace.Set) error {
 				if s.Table.GetStatus().IsFull {
 					return nil

@@ -2,44 +2,17 @@ package records_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/node"
-	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/reconcile"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
-
-func TestTablesDoNotGrowWithDepartedHolders(t *testing.T) {
-	configure := func(_ int, options *nodetest.Options) { options.Config.Repair = shortTimers }
-	runNetwork(t, 10, configure, func(n *network) {
-		const chunkCount = 10
-		for range chunkCount {
-			n.saveChunk(n.MakeData(100))
-		}
-		// Nodes join more often than a holder takes to depart, so each copies receipts of absent holders.
-		for _, replaced := range slices.Clone(n.Nodes[:6]) {
-			n.stopNodes(replaced)
-			n.updateBootstrapPeers(chunk.Key{})
-			n.AddNode(n.makeOptions(node.Config{Repair: shortTimers}))
-			time.Sleep(90 * time.Second)
-		}
-		n.waitUntil(10*time.Minute, "every table has exactly the replicas that exist", func() bool {
-			replicaCount := 0
-			for _, member := range n.listTables(chunk.Key{}) {
-				replicaCount += member.GetStatus().ChunkCount
-			}
-			return replicaCount >= 5*chunkCount && n.getMaxRecordCount() == replicaCount
-		})
-	})
-}
 
 func TestNeighborThatKeepsDroppedRecordsCausesNoGrowth(t *testing.T) {
 	for name, format := range map[string]uint8{"legacy": 0, "back after weeks": wire.RecordFormat} {

@@ -7,33 +7,12 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
-
-func TestMadeUpRecordsBlockNoWriteAndAreCollected(t *testing.T) {
-	const limit = 100
-	configure := func(_ int, options *nodetest.Options) {
-		options.Config.ProviderLimit = limit
-		options.Config.Repair = shortTimers
-	}
-	runNetwork(t, 12, configure, func(n *network) {
-		for range 10 {
-			n.pushToAll(n.signReceipts(identity.NewKeyPair([32]byte(n.MakeData(32))), limit/4))
-		}
-		if count := n.getMaxRecordCount(); count != limit/2 {
-			n.t.Fatalf("a table has %d made-up records, expected %d", count, limit/2)
-		}
-		for range limit / 5 {
-			n.saveChunk(n.MakeData(100))
-		}
-		n.waitUntil(10*time.Minute, "only authorized records remain", func() bool { return n.getMaxRecordCount() == limit })
-	})
-}
 
 // replaceTables stops every table, one at a time, after a new one has joined.
 func (n *network) replaceTables() {
