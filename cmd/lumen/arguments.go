@@ -36,9 +36,9 @@ func (p *contentPath) Decode(context *kong.DecodeContext) error {
 func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 	path, err := popText(context, "path")
 	if path != "" && path != "-" {
-		// ExpandPath removes the trailing separator that forbids an output to be a file.
+		// expandPath removes the trailing separator that forbids an output to be a file.
 		requiresDirectory := context.Value.Name == "output" && files.IsDirectoryPath(path)
-		if path = kong.ExpandPath(path); requiresDirectory && !files.IsDirectoryPath(path) {
+		if path = expandPath(path); requiresDirectory && !files.IsDirectoryPath(path) {
 			path += string(filepath.Separator)
 		}
 	} else if path == "" && context.Value.Required && err == nil {
@@ -47,6 +47,9 @@ func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 	target.SetString(path)
 	return err
 }
+
+// expandPath returns the absolute path of the entry that the operating system would open for path.
+func expandPath(path string) string { return kong.ExpandPath(files.ResolveParentComponents(path)) }
 
 // popText returns the next value's exact bytes. Kong's own functions pass it through JSON, which
 // replaces whatever is not UTF-8.

@@ -10,8 +10,6 @@ import (
 	"path"
 	"path/filepath"
 
-	"github.com/alecthomas/kong"
-
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/files"
 )
@@ -80,7 +78,7 @@ func (cmd *putCommand) expandPatterns(patterns []string) []string {
 	var expanded []string
 	for _, pattern := range patterns {
 		expanded = append(expanded, pattern)
-		relative, isInside := files.GetRelativePath(cmd.Path, kong.ExpandPath(pattern))
+		relative, isInside := files.GetRelativePath(cmd.Path, expandPath(pattern))
 		if isInside && relative != path.Clean(filepath.ToSlash(pattern)) && relative != "." {
 			expanded = append(expanded, "/"+relative)
 		}

@@ -42,7 +42,7 @@ func (s *settings) load(command *kong.Context) error {
 		}
 	}
 	explicitPath = cmp.Or(explicitPath, os.Getenv("LUMEN_CONFIG"))
-	s.path = kong.ExpandPath(cmp.Or(explicitPath, getDefaultPaths()["default_config"]))
+	s.path = expandPath(cmp.Or(explicitPath, getDefaultPaths()["default_config"]))
 	s.values = make(map[*kong.Flag]string)
 	if explicitPath == "" && shouldUseSystemConfig(command) {
 		s.path = systemConfigPath

@@ -21,7 +21,7 @@ import (
 // written to an outputPath that satisfies IsDirectoryPath.
 func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath string, options GetOptions) (size int64, err error) {
 	requiresDirectory := IsDirectoryPath(outputPath)
-	outputPath = filepath.Clean(outputPath)
+	outputPath = filepath.Clean(ResolveParentComponents(outputPath))
 	if _, err := inspectOutput(outputPath, options.Overwrite); err != nil {
 		return 0, err
 	}

@@ -34,7 +34,18 @@ func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error
 	return item, nil
 }
 
+// ListFollowedLinks returns the paths of the symbolic links that Stat follows for path.
+func (r *Resolver) ListFollowedLinks(ctx context.Context, root manifest.CID, path string) (linkPaths []string, err error) {
+	_, err = r.tracePath(ctx, root, path, true, func(link Item) { linkPaths = append(linkPaths, link.Path()) })
+	return linkPaths, err
+}
+
 func (r *Resolver) resolve(ctx context.Context, root manifest.CID, path string, followsLastLink bool) (Item, error) {
+	return r.tracePath(ctx, root, path, followsLastLink, func(Item) {})
+}
+
+// tracePath resolves path, and calls onLink for each symbolic link that it follows.
+func (r *Resolver) tracePath(ctx context.Context, root manifest.CID, path string, followsLastLink bool, onLink func(Item)) (Item, error) {
 	item, err := r.loadRoot(ctx, root)
 	if err != nil {
 		return Item{}, err
@@ -72,6 +83,7 @@ func (r *Resolver) resolve(ctx context.Context, root manifest.CID, path string, 
 			return fail(" (too many symbolic links)")
 		default:
 			linkCount++
+			onLink(child)
 			names = append(strings.Split(child.Target, "/"), names...)
 		}
 	}

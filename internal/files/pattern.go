@@ -30,12 +30,23 @@ const (
 type pattern struct {
 	// base is the directory that glob is relative to, with a trailing slash, or empty for the root.
 	base, glob string
+	// literalBraceGlob is glob with its braces escaped. Git reads braces literally and shells as
+	// alternatives, so a pattern matches under either reading.
+	literalBraceGlob string
 	// isAnchored means that glob applies to the path below base. Otherwise it applies to the name.
 	isAnchored                 bool
 	isNegated, isDirectoryOnly bool
 }
 
 type patternList []pattern
+
+var (
+	braceEscaper = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, "{", `\{`, "}", `\}`)
+	// classExpander replaces the POSIX character classes, which doublestar lacks.
+	classExpander = strings.NewReplacer(
+		"[:alnum:]", "0-9A-Za-z", "[:alpha:]", "A-Za-z", "[:blank:]", " \t", "[:cntrl:]", "\x01-\x1f\x7f", "[:digit:]", "0-9", "[:graph:]", `\!-~`,
+		"[:lower:]", "a-z", "[:print:]", " -~", "[:punct:]", ":-@!-.\\[-`\\{-~", "[:space:]", " \t-\r", "[:upper:]", "A-Z", "[:xdigit:]", "0-9A-Fa-f")
+)
 
 // normalizeName makes spellings equal that this system's usual file systems treat as one.
 func normalizeName(name string) string {
@@ -50,13 +61,23 @@ func parsePatterns(directory string, lines []string) (patternList, error) {
 		directory = normalizeName(directory) + "/"
 	}
 	var patterns patternList
-	for _, line := range lines {
+	lastNegationIndex := -1
+	for index, line := range lines {
+		if strings.HasPrefix(line, "!") {
+			lastNegationIndex = index
+		}
+	}
+	for index, line := range lines {
 		p := pattern{base: directory}
 		p.glob, p.isNegated = strings.CutPrefix(normalizeName(filepath.ToSlash(line)), "!")
 		p.glob, p.isDirectoryOnly = strings.CutSuffix(p.glob, "/")
 		p.isAnchored = strings.Contains(p.glob, "/")
-		p.glob = strings.TrimPrefix(path.Clean(p.glob), "/")
-		if p.glob == "" || p.glob == "." || !doublestar.ValidatePattern(p.glob) {
+		p.glob = classExpander.Replace(strings.TrimPrefix(path.Clean(p.glob), "/"))
+		if strings.HasSuffix(p.glob, "/**") && index < lastNegationIndex {
+			p.glob += "/*" // The directory itself must not match, or no negation could apply inside it.
+		}
+		p.literalBraceGlob = braceEscaper.Replace(p.glob)
+		if p.glob == "" || p.glob == "." || !doublestar.ValidatePattern(p.literalBraceGlob) {
 			return nil, fmt.Errorf("pattern %q: %w", line, path.ErrBadPattern)
 		}
 		patterns = append(patterns, p)
@@ -84,7 +105,8 @@ func (p pattern) match(entryPath string) bool {
 		subject = path.Base(subject)
 	}
 	// A name such as "draft [1].txt" matches as it is typed, without escapes.
-	return subject == p.glob || doublestar.MatchUnvalidated(p.glob, subject)
+	return subject == p.glob || doublestar.MatchUnvalidated(p.literalBraceGlob, subject) ||
+		(p.glob != p.literalBraceGlob && doublestar.MatchUnvalidated(p.glob, subject))
 }
 
 // extractIgnoreFiles removes the ignore files from the entries of a directory, and appends their

@@ -71,7 +71,7 @@ type PutResult struct {
 // can still be in progress.
 func PutReader(ctx context.Context, saver Saver, reader io.Reader, options PutOptions) (PutResult, error) {
 	u := newUploader(ctx, saver, options)
-	content, err := u.putProtectedFile("the input", reader)
+	content, err := u.putInput("the input", reader)
 	return u.finish(content.Link.CID, content.Size, err)
 }
 

@@ -63,20 +63,44 @@ func (u *uploader) putNamedFile(path string) (manifest.Content, error) {
 		return manifest.Content{}, err
 	}
 	defer file.Close()
+	return u.putOpenFile(path, file)
+}
+
+// putInput checks a regular file, such as redirected standard input, like one that the caller has named.
+func (u *uploader) putInput(name string, reader io.Reader) (manifest.Content, error) {
+	// procfs and sysfs report a size of 0 or one page for any content.
+	const maxPageSize = 64 << 10
+	if file, isFile := reader.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Size() > maxPageSize {
+			return u.putOpenFile(name, file)
+		}
+	}
+	return u.putProtectedFile(name, reader)
+}
+
+// putOpenFile saves file from its current offset to its end.
+func (u *uploader) putOpenFile(name string, file *os.File) (manifest.Content, error) {
 	source, err := newSourceFile(file)
 	if err != nil {
 		return manifest.Content{}, err
 	}
-	var input io.Reader = file
-	var summary ScanSummary
-	if source.info.Mode().IsRegular() {
-		input = source
-		summary.Size = source.info.Size()
+	if !source.info.Mode().IsRegular() {
+		if err := u.reportScan(ScanSummary{}); err != nil {
+			return manifest.Content{}, err
+		}
+		return u.putProtectedFile(name, file)
 	}
-	if err := u.reportScan(summary); err != nil {
+	startOffset, err := file.Seek(0, io.SeekCurrent)
+	if err == nil {
+		err = u.reportScan(ScanSummary{Size: source.info.Size() - startOffset})
+	}
+	if err == nil { // OnScan may have read the same file.
+		source.readBytes, err = file.Seek(startOffset, io.SeekStart)
+	}
+	if err != nil {
 		return manifest.Content{}, err
 	}
-	return u.putProtectedFile(path, input)
+	return u.putProtectedFile(name, source)
 }
 
 func (u *uploader) putTree(path string) (manifest.Page, error) {

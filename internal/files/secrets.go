@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"path"
 	"regexp"
-	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -20,19 +19,24 @@ const secretScanSize = 64 << 10
 // secretNames maps a lowercase name, "parent/name" or "*.extension" to what such an entry holds.
 var secretNames = invertNameLists(map[string]string{
 	"version control history": ".git .hg .svn .bzr .jj",
-	"environment variables":   "*.env .envrc",
+	"environment variables":   "*.env .envrc .renviron .flaskenv .dev.vars",
 	"private keys": ".ssh .gnupg id_rsa id_dsa id_ecdsa id_ecdsa_sk id_ed25519 id_ed25519_sk secring.gpg wallet.dat " +
 		"*.p12 *.pfx *.jks *.keystore *.ppk *.keytab config/master.key",
 	"credentials": ".git/config .git-credentials .aws .azure .kube .config/gcloud .docker/config.json gh/hosts.yml .netrc _netrc " +
 		".htpasswd .pgpass .my.cnf .npmrc .pypirc .s3cfg .boto .vault-token rclone.conf wp-config.php etc/shadow " +
-		"credentials.json credentials.toml secrets.json secrets.yml secrets.yaml secrets.toml *.tfstate",
+		"credentials.json credentials.toml secrets.json secrets.yml secrets.yaml secrets.toml *.tfstate " +
+		".dockercfg kubeconfig *.kubeconfig .msmtprc .fetchmailrc .authinfo .smbcredentials .passwd-s3fs .mylogin.cnf .terraformrc kaggle.json",
 	"saved passwords": ".password-store *.kdbx *.keychain *.keychain-db logins.json key4.db cookies.sqlite",
-	"command history": ".bash_history .zsh_history .psql_history .mysql_history .python_history",
+	"command history": ".bash_history .zsh_history .psql_history .mysql_history .python_history .sqlite_history .sh_history .rhistory fish_history",
 })
 
 var (
-	backupSuffix       = regexp.MustCompile(`(~|\.(bak|backup|old|orig|save|swp))$`)
-	templateExtensions = []string{".example", ".sample", ".template", ".dist"}
+	backupSuffix = regexp.MustCompile(`(~|\s|\.(bak|backup|old|orig|save|swp))+$`)
+	// copyMarker is what file managers and browsers add to the name of a duplicate.
+	copyMarker = regexp.MustCompile(` (\((\d+|copy)\)|(- )?copy( \d+)?)`)
+	// environmentVariant matches names such as .env.local, and templateSuffix those without real values.
+	environmentVariant = regexp.MustCompile(`^\.env[._-]`)
+	templateSuffix     = regexp.MustCompile(`[._-](example|sample|template|dist)$`)
 )
 
 func invertNameLists(lists map[string]string) map[string]string {
@@ -47,9 +51,10 @@ func invertNameLists(lists map[string]string) map[string]string {
 
 // describeSecretName returns what an entry with this name usually holds, or "" if it is no secret.
 func describeSecretName(position manifest.Position) string {
-	name := backupSuffix.ReplaceAllLiteralString(strings.ToLower(position.Name), "")
+	name := copyMarker.ReplaceAllLiteralString(strings.ToLower(position.Name), "")
+	name = backupSuffix.ReplaceAllLiteralString(name, "")
 	extension := path.Ext(name)
-	if strings.HasPrefix(name, ".env.") && !slices.Contains(templateExtensions, extension) {
+	if environmentVariant.MatchString(name) && !templateSuffix.MatchString(name) {
 		extension = ".env"
 	}
 	parent := strings.ToLower(path.Base(position.Directory))
@@ -69,8 +74,12 @@ var secretFormats = []struct {
 	{"an AWS access key", "aws_secret_access_key", regexp.MustCompile(`^\W{1,6}[A-Za-z0-9+/]{40}`)},
 	{"a GitHub token", "ghp_", regexp.MustCompile(`^[A-Za-z0-9]{36}`)},
 	{"a GitHub token", "gho_", regexp.MustCompile(`^[A-Za-z0-9]{36}`)},
+	{"a GitHub token", "ghs_", regexp.MustCompile(`^[A-Za-z0-9]{36}`)},
+	{"a GitHub token", "ghu_", regexp.MustCompile(`^[A-Za-z0-9]{36}`)},
 	{"a GitHub token", "github_pat_", regexp.MustCompile(`^\w{60}`)},
 	{"a GitLab token", "glpat-", regexp.MustCompile(`^[\w-]{20}`)},
+	{"a Git remote with a password", "url = http", regexp.MustCompile(`^s?://[^/\s:@]*:[^/\s@]+@`)},
+	{"an npm token", "npm_", regexp.MustCompile(`^[A-Za-z0-9]{36}\b`)},
 	{"a Slack token", "xox", regexp.MustCompile(`^[abprs]-\d{8}[\w-]{12}`)},
 	{"a Stripe key", "sk_live_", regexp.MustCompile(`^[A-Za-z0-9]{24}`)},
 	{"a PyPI token", "pypi-AgEIcHlwaS5vcmc", regexp.MustCompile(`^[\w-]{50}`)},

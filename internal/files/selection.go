@@ -86,7 +86,7 @@ func GetRelativePath(directory, target string) (relative string, isInside bool) 
 
 // resolvePath returns an absolute path without symbolic links, as far as path exists.
 func resolvePath(path string) string {
-	if absolute, err := filepath.Abs(path); err == nil {
+	if absolute, err := filepath.Abs(ResolveParentComponents(path)); err == nil {
 		path = absolute
 	}
 	resolved, err := filepath.EvalSymlinks(path)

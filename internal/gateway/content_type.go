@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	_ "embed"
 	"net/http"
@@ -63,7 +64,9 @@ func formatContentType(mediaType string, head []byte) string {
 		}
 		head = head[:end]
 	}
-	isUTF8 := strings.HasPrefix(mediaType, "text/") && utf8.Valid(head)
+	// ISO-2022 and UTF-16 text can also be valid UTF-8.
+	hasOtherEncoding := bytes.Contains(head, []byte("\x1b$")) || bytes.IndexByte(head, 0) >= 0
+	isUTF8 := strings.HasPrefix(mediaType, "text/") && utf8.Valid(head) && !hasOtherEncoding
 	if slices.Contains([]string{"text/html", "text/xml", "text/css", "text/javascript"}, mediaType) {
 		// These can also inherit an encoding, so an ASCII head decides nothing.
 		isUTF8 = isUTF8 && utf8.RuneCount(head) < len(head) && !encodingDeclaration.Match(head)

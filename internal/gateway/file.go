@@ -7,6 +7,7 @@ import (
 	"mime"
 	"net/http"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,6 +17,9 @@ import (
 )
 
 var copyBuffers = sync.Pool{New: func() any { return new([writeSize]byte) }}
+
+// overflowingPosition matches a byte position that may not fit an int64, which ServeContent refuses.
+var overflowingPosition = regexp.MustCompile(`[1-9]\d{18,}`)
 
 // serveFile sends item, whose content type follows from its name or else from its first bytes.
 func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.Item) error {
@@ -71,10 +75,11 @@ func evaluateConditions(w *response, r *http.Request, size int64) (offset, lengt
 	request.Method = http.MethodHead
 	request.Header.Del("Range")
 	// RFC 9110, section 14.2: only GET has ranges, and an unknown unit is ignored. So are several
-	// ranges, which would each cost a round trip.
+	// ranges, which would each cost a round trip, and any range of an empty file.
 	unit, ranges, _ := strings.Cut(r.Header.Get("Range"), "=")
-	if r.Method == http.MethodGet && strings.EqualFold(unit, "bytes") && !strings.Contains(ranges, ",") {
-		if ranges == "-0" { // ServeContent takes the empty suffix for satisfiable.
+	if r.Method == http.MethodGet && strings.EqualFold(unit, "bytes") && !strings.Contains(ranges, ",") && size > 0 {
+		ranges = overflowingPosition.ReplaceAllLiteralString(ranges, strconv.FormatInt(size, 10))
+		if strings.TrimRight(strings.TrimSpace(ranges), "0") == "-" { // ServeContent takes the empty suffix for satisfiable.
 			ranges = fmt.Sprintf("%d-", size)
 		}
 		request.Header.Set("Range", "bytes="+ranges)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,7 +10,9 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -51,6 +54,10 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 	if err != nil {
 		return err
 	}
+	followedLinks, err := g.resolver.ListFollowedLinks(r.Context(), t.root, t.path)
+	if err != nil {
+		return err
+	}
 	setPageHeader(w)
 	return sendGenerated(w, r, func(output io.Writer) error {
 		if err := getPages().ExecuteTemplate(output, "listing", heading); err != nil {
@@ -58,7 +65,7 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 		}
 		for item, err := range g.resolver.List(r.Context(), directory) {
 			if err == nil {
-				err = g.writeRow(r.Context(), output, t.root, item, heading.Query)
+				err = g.writeRow(r.Context(), output, t.root, item, heading.Query, followedLinks)
 			}
 			if err != nil {
 				return err
@@ -113,7 +120,7 @@ func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) 
 
 func formatName(name string) string { return strings.ToValidUTF8(name, "\ufffd") }
 
-func (g *gateway) writeRow(ctx context.Context, output io.Writer, root manifest.CID, item files.Item, directoryQuery string) error {
+func (g *gateway) writeRow(ctx context.Context, output io.Writer, root manifest.CID, item files.Item, directoryQuery string, followedLinks []string) error {
 	// Programs such as fsspec take the attribute's text as it is, so it has no prefix and needs no entity.
 	entry := link{Name: formatName(item.Name), URL: strings.ReplaceAll(url.QueryEscape(item.Name), "+", "%20")}
 	var detail string
@@ -125,8 +132,9 @@ func (g *gateway) writeRow(ctx context.Context, output io.Writer, root manifest.
 		if err != nil && !errors.Is(err, files.ErrPathNotFound) {
 			return err
 		}
-		// A link to a parent would lead a mirroring program into a cycle.
-		if err != nil || item.Path() == "" || strings.HasPrefix(linkPath, item.Path()+"/") {
+		// A link to a parent of itself, or of a link in the URL, would lead a mirroring program into a cycle.
+		isBelowTarget := func(path string) bool { return strings.HasPrefix(path, item.Path()+"/") }
+		if err != nil || item.Path() == "" || isBelowTarget(linkPath) || slices.ContainsFunc(followedLinks, isBelowTarget) {
 			entry.URL = ""
 		}
 	} else if !item.IsDirectory() {
@@ -147,6 +155,9 @@ type jsonEntry struct {
 	Type   string `json:"type"`
 	Size   int64  `json:"size"`
 	Target string `json:"target,omitempty"`
+	// A JSON string cannot hold bytes that are not UTF-8.
+	NameBase64   string `json:"name_base64,omitempty"`
+	TargetBase64 string `json:"target_base64,omitempty"`
 }
 
 func (g *gateway) writeJSONListing(ctx context.Context, output io.Writer, directory files.Item) error {
@@ -159,6 +170,12 @@ func (g *gateway) writeJSONListing(ctx context.Context, output io.Writer, direct
 			return err
 		}
 		entry := jsonEntry{Name: item.Name, Type: "file", Size: item.Content.Size, Target: item.Target}
+		if !utf8.ValidString(item.Name) {
+			entry.NameBase64 = base64.StdEncoding.EncodeToString([]byte(item.Name))
+		}
+		if !utf8.ValidString(item.Target) {
+			entry.TargetBase64 = base64.StdEncoding.EncodeToString([]byte(item.Target))
+		}
 		if item.IsDirectory() {
 			entry.Type = "directory"
 		} else if item.Type == manifest.EntrySymlink {

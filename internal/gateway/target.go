@@ -70,7 +70,11 @@ func (g *gateway) formatHomeURL(r *http.Request) string {
 
 // parseLink finds a CID and a path in what a reader has pasted: CID/PATH, or any gateway's URL of it.
 func parseLink(text string) (root manifest.CID, filePath string, err error) {
-	segments := strings.Split(strings.TrimSpace(text), "/")
+	text = strings.TrimSpace(text)
+	if unquoted := strings.TrimLeft(text, `<"'`); unquoted != text {
+		text = strings.TrimRight(unquoted, `>"'`)
+	}
+	segments := strings.Split(text, "/")
 	for index, segment := range segments {
 		label := segment[:strings.IndexAny(segment+".", ".?#")]
 		if root, err = manifest.ParseCID(label); err != nil {

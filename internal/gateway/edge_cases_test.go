@@ -1,0 +1,79 @@
+//go:build linux
+
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+)
+
+func TestListingsHaveNoLinkCyclesAndKeepNonUTF8Names(t *testing.T) {
+	store, root := new(filestest.Store), t.TempDir()
+	createErr := errors.Join(os.Mkdir(root+"/a", 0o755), os.Mkdir(root+"/b", 0o755), os.Mkdir(root+"/c", 0o755), os.WriteFile(root+"/caf\xe9", nil, 0o644),
+		os.Symlink("../b", root+"/a/to-b"), os.Symlink("../a", root+"/b/to-a"), os.Symlink("../c", root+"/b/to-c"))
+	result, err := files.PutPath(t.Context(), store, root, files.PutOptions{})
+	if err := errors.Join(createErr, err); err != nil {
+		t.Fatal(err)
+	}
+	handler := New(Config{Resolver: files.NewResolver(store, 0)})
+	for _, test := range []struct {
+		path, text string
+		isExpected bool
+	}{
+		{"/a/", `href="to-b/"`, true},
+		{"/a/to-b/", `href="to-c/"`, true},
+		{"/a/to-b/", `href="to-a/"`, false},
+		{"/?format=json", `"name_base64":"Y2Fm6Q=="`, true},
+		{"/a/?format=json", `base64`, false},
+	} {
+		body := sendRequest(handler, http.MethodGet, "/list/"+result.CID.String()+test.path).Body.String()
+		if actual := strings.Contains(body, test.text); actual != test.isExpected {
+			t.Errorf("%s contains %s: got %t, expected %t", test.path, test.text, actual, test.isExpected)
+		}
+	}
+}
+
+func TestEmptyAndOverflowingRangesGetAValidContentRange(t *testing.T) {
+	store := new(filestest.Store)
+	target, handler := putTree(t, store, map[string]string{"empty": "", "digits": "0123456789"}), New(Config{Resolver: files.NewResolver(store, 0)})
+	for _, test := range []struct {
+		name, ranges string
+		status       int
+		contentRange string
+	}{
+		{"empty", "-5", 200, ""},
+		{"digits", "-00", 416, "bytes */10"},
+		{"digits", "2-18446744073709551615", 206, "bytes 2-9/10"},
+		{"digits", "-18446744073709551615", 206, "bytes 0-9/10"},
+	} {
+		response := sendRequest(handler, http.MethodGet, target+"/"+test.name, "Range", "bytes="+test.ranges)
+		if contentRange := response.Header().Get("Content-Range"); response.Code != test.status || contentRange != test.contentRange {
+			t.Errorf("got status %d and Content-Range %q, expected %+v", response.Code, contentRange, test)
+		}
+	}
+}
+
+func TestFormAcceptsQuotedLinks(t *testing.T) {
+	store := new(filestest.Store)
+	target, handler := putTree(t, store, map[string]string{"file": ""})+"/file", New(Config{Resolver: files.NewResolver(store, 0)})
+	for _, text := range []string{"<http://example.org" + target + ">", ` "` + strings.TrimPrefix(target, "/lumen/") + `" `} {
+		if location := sendRequest(handler, http.MethodGet, "/?cid="+url.QueryEscape(text)).Header().Get("Location"); "/"+location != target {
+			t.Errorf("%q redirects to %q, expected %q", text, location, target)
+		}
+	}
+}
+
+func TestSevenBitEncodingsAreNotLabeledUTF8(t *testing.T) {
+	for encoding, text := range map[string]string{"ISO-2022-JP": "\x1b$B$3$s\x1b(B", "UTF-16LE": "a\x00b\x00"} {
+		if actual := formatContentType("text/plain", []byte(text)); actual != "text/plain" {
+			t.Errorf("%s has Content-Type %q, expected no charset", encoding, actual)
+		}
+	}
+}
