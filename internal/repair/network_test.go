@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -148,9 +149,7 @@ func TestRestoredHoldersCorrectTheirRecords(t *testing.T) {
 		n.WaitUntilReady(holder)
 		newer, _ := n.Save(n.client, n.MakeData(1000))
 
-		// A peer record of the same second looks like a second process, which suspends withdrawals.
 		requireSuccess(n.t, holder.Close())
-		time.Sleep(5 * time.Second)
 		holder.Options.Config.DataDirectory, holder.Options.Config.Founder = n.t.TempDir(), false
 		n.Start(holder)
 		time.Sleep(30 * time.Second)
@@ -255,5 +254,24 @@ func TestPartialDrainStopsAtTarget(t *testing.T) {
 		if after := member.GetStatus(); after.UsedBytes > before.UsedBytes/2 || after.ChunkCount < before.ChunkCount/2-1 || !after.CaughtUp {
 			n.t.Errorf("%d of %d chunks remain, caught up: %t", after.ChunkCount, before.ChunkCount, after.CaughtUp)
 		}
+	})
+}
+
+func TestScrubFindsAndMendsAFlippedBit(t *testing.T) {
+	settings := testSettings
+	settings.ScrubInterval = 20 * time.Second
+	runNetwork(t, 8, 0, settings, func(n *network) {
+		data := n.MakeData(100_000)
+		saved, signers := n.Save(n.client, data)
+		path := filepath.Join(signers[0].Options.Config.DataDirectory, "chunks", fmt.Sprintf("%s-%d", saved.Key, len(data)))
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		requireSuccess(n.t, err)
+		_, err = file.WriteAt([]byte{data[50_000] ^ 1}, 50_000)
+		requireSuccess(n.t, errors.Join(err, file.Close()))
+		time.Sleep(70 * time.Second)
+		if stored, err := os.ReadFile(path); !bytes.HasPrefix(stored, data) {
+			n.t.Errorf("the replica was not mended: %v", err)
+		}
+		n.assertHolders(saved.Key, 5, 5)
 	})
 }

@@ -33,10 +33,6 @@ func (p *bodyProgress) recordAcknowledged(acknowledgedBytes int, bodyCount int64
 	}
 }
 
-func (p *bodyProgress) isAdvancing(now time.Time) bool {
-	return p.acknowledgedBytes > 0 && p.acknowledgedBytes < p.size && now.Sub(p.acknowledgedAt) <= maxAckGap
-}
-
 // getMeanRate returns bytes per second. The first second counts whole, so that a burst does not inflate it.
 func (p *bodyProgress) getMeanRate() int64 {
 	return int64(float64(p.acknowledgedBytes) / max(p.updatedAt.Sub(p.startedAt).Seconds(), 1))

@@ -124,8 +124,9 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 				releaseUplink()
 			}
 			// While the uplink is busy, this body may be waiting for another, and a hedge has a cost.
-			// Its estimate can be far too high, so only a faster body shows that it does not limit this one.
-			if !isUplinkIdle(load) || progress.isAdvancing(now) && 2*progress.getMeanRate() >= u.bestBodyRate.Load() {
+			// Its estimate can be far too high, so only a rate that a body has reached shows that it has room.
+			bestRate := u.bestBodyRate.Load()
+			if !isUplinkIdle(load) || bestRate > 0 && 2*load.SendRate >= bestRate {
 				progress.uplinkBusyAt = now
 			} else if observer.onStall != nil && now.Sub(progress.uplinkBusyAt) > observer.stallDelay {
 				observer.onStall()
