@@ -58,12 +58,16 @@ func (f *fetch) discoverSources(now time.Time) {
 		if isProbing && (s.isListed || len(f.replicas) == 0) {
 			probingCount++
 		}
-		if f.isServing(s) && f.mayUse(s) {
+		// Another fetch's rejection also keeps this one from using s.
+		if f.isServing(s) && f.mayUse(s) && (!f.isHot || !s.path.isRejecting) {
 			servingCount++
 		}
 		if s.state == sourceConfirmed || s.isListed && s.mayHaveChunk() && (isProbing || s.rejectionCount > 0) {
 			liveCount++
 		}
+	}
+	if f.isHot && !slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.get.MaxSize == 0 && !x.isOverdue }) {
+		probingCount = 0 // None of the open probes will bring a block.
 	}
 	freeCount := f.getSourceGoal(servingCount) - servingCount - probingCount
 	for ; freeCount > 0; freeCount-- {

@@ -14,8 +14,8 @@ const (
 	// the first range of a stream, of 256 KiB, and its hashes.
 	initialWindow = 18 * chunk.BlockSize
 	// The queue in front of the downlink is kept between minQueueDelay and maxQueueDelay.
-	minQueueDelay = 8 * time.Millisecond
-	maxQueueDelay = 20 * time.Millisecond
+	minQueueDelay = 15 * time.Millisecond
+	maxQueueDelay = 35 * time.Millisecond
 	// Requests are paced, in bursts of at most pacingBurst. They may exceed the capacity by up to
 	// maxPacingGain, but by no more than would build a queue of pacingQueueDelay in one latency.
 	pacingBurst      = 30 * time.Millisecond
