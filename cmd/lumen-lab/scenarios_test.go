@@ -53,7 +53,8 @@ func TestFaultScenarios(t *testing.T) {
 		"growth":         shortRun + "time_scale=0.2 nodes.count=30 faults.0.select.count=15",
 		"rollback":       shortRun,
 		"overload":       shortRun + "nodes.count=12 streams.0.rate=100 streams.0.identity_count=10 streams.1.identity_count=10 streams.2.identity_count=10",
-		"absent-key":     lightLoad + "nodes.count=30 time_scale=0.2 absent.rate=5",
+		// Not-found needs all but 4 of 20 voters, so nearly all of them are always on, as in the full scenario.
+		"absent-key": lightLoad + "nodes.count=30 nodes.rented_share=0.6 nodes.nat_share=0.2 time_scale=0.2 absent.rate=5",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -61,8 +62,8 @@ func TestFaultScenarios(t *testing.T) {
 			if result.Download.PromisedCount == 0 {
 				t.Error("no download had to succeed, so the run proves nothing")
 			}
-			if name == "absent-key" && result.Absent.SuccessRatio == 0 {
-				t.Error("no absent key gave not-found")
+			if name == "absent-key" && result.Absent.SuccessRatio < 0.99 {
+				t.Errorf("a share of %v of the absent keys gave not-found, expected at least 0.99", result.Absent.SuccessRatio)
 			}
 		})
 	}

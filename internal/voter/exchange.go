@@ -39,9 +39,12 @@ func (e *exchange) send(request wire.ShardRequest) {
 			e.recordOutcome(e.target, nil)
 			return
 		}
+		isTargetOutdated := false
 		if answer.ListDigest != owner.list.digest {
 			isTrusted := e.trustsTargets || owner.observer == nil || owner.observer.trustsAnswerOf(e.target.Key)
-			if received := owner.receiveList(answer.List, isTrusted); received != noList && received.digest != owner.list.digest {
+			received := owner.receiveList(answer.List, isTrusted)
+			isTargetOutdated = received.merge(owner.list) != received
+			if isTargetOutdated && received != noList {
 				owner.outdatedList = received
 			}
 		}
@@ -52,7 +55,7 @@ func (e *exchange) send(request wire.ShardRequest) {
 		canSendList := owner.sendsLists && request.List == nil && hasAnswered(answer)
 		switch {
 		case e.isObsolete():
-		case !hasSameList && canSendList && owner.list != noList:
+		case isTargetOutdated && canSendList:
 			request.List = owner.list.encode()
 			e.send(request)
 		case hasSameList || e.acceptsAnyList:

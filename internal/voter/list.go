@@ -46,11 +46,12 @@ type peer struct {
 // compareRank orders a and b by preference as voters of a shard. Safety never depends on it.
 func compareRank(shardIndex uint8, a, b peer) int {
 	getRank := func(p peer) uint64 {
-		distance := binary.BigEndian.Uint64(p.Key[:]) ^ uint64(shardIndex)<<60
+		prefix := binary.BigEndian.Uint64(p.Key[:])
 		if p.AlwaysOn {
-			return distance >> 1
+			return (prefix ^ uint64(shardIndex)<<60) >> 1
 		}
-		return distance>>1 | 1<<63
+		// With one order for all shards, a displaced node leaves them in the same calls.
+		return prefix>>1 | 1<<63
 	}
 	return cmp.Compare(getRank(a), getRank(b))
 }

@@ -71,7 +71,7 @@ func (r *randomRun) checkRecovery() {
 		return
 	}
 	r.counts["seeds_repaired_for_"+reason]++
-	r.bootstrapHosts = r.listHosts((*host).isRunning) // The operator updates the network file.
+	r.bootstrapHosts = r.listHosts((*host).isRunning) // The operator updates the network file of the clients.
 	r.startRepair()
 	if !r.waitUntilAvailable("writes", "reads", "not_found") {
 		r.recordFailure("deadlock: the shard is unavailable after a repair for %s", reason)

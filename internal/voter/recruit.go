@@ -8,6 +8,8 @@ const (
 	// offerCount is the number of peers that a leader asks at once. Twice as many may decline in
 	// one probeInterval.
 	offerCount = 32
+	// candidateSampleSize bounds the peers from which it chooses those.
+	candidateSampleSize = 256
 	// rebalanceInterval is how often a leader replaces voters by peers that only have a better
 	// distance. That spreads the shards over different nodes, which is never urgent.
 	rebalanceInterval = 10 * time.Minute
@@ -47,9 +49,9 @@ func (r ranking) sampleCandidates() []peer {
 	isCandidate := func(p peer) bool {
 		return r.isImprovedBy(p, 0) && !r.declined[p.Key] && !r.list.hasSeat(p.Key, seat.isActive)
 	}
-	candidates := r.samplePeers(offerCount, func(p peer) bool { return p.AlwaysOn && isCandidate(p) })
+	candidates := r.samplePeers(candidateSampleSize, func(p peer) bool { return p.AlwaysOn && isCandidate(p) })
 	if len(candidates) == 0 {
-		candidates = r.samplePeers(offerCount, isCandidate)
+		candidates = r.samplePeers(candidateSampleSize, isCandidate)
 	}
 	if r.member.isEligible() && isCandidate(r.member.profile.peer) {
 		candidates = append(candidates, r.member.profile.peer)
@@ -81,12 +83,12 @@ func (s *shard) recruit(t *task) {
 		s.lastRebalanceTime = s.now
 		rankIndex = s.index
 	}
-	offer := &round{targets: ranks.sampleCandidates(), acceptsAnyList: true, trustsTargets: true}
+	offer := &round{targets: selectBest(ranks.sampleCandidates(), rankIndex, offerCount), acceptsAnyList: true, trustsTargets: true}
 	if len(offer.targets) == 0 || !s.runRound(t, offer) || s.list != offer.list {
 		return
 	}
 	var recruits []peer
-	for _, candidate := range selectBest(offer.targets, rankIndex, len(offer.targets)) {
+	for _, candidate := range offer.targets {
 		if !isEligible(offer.answers[candidate.Key]) {
 			s.declined[candidate.Key] = true
 		} else if len(recruits) < s.getRecruitLimit() && ranks.isImprovedBy(candidate, len(recruits)) {

@@ -143,6 +143,8 @@ func (s *shard) commitList(t *task, changed *list) (isSynced bool) {
 		return false
 	}
 	s.adoptList(changed)
-	s.exchangeLists(s.list.listNodes(func(other seat) bool { return other.State != seatObsolete && other.Key != s.key }))
+	others := s.list.listNodes(func(other seat) bool { return other.State != seatObsolete && other.Key != s.key })
+	announcement := &round{targets: others, request: wire.ShardRequest{List: s.list.encode()}, acceptsAnyList: true}
+	announcement.start(&s.replica)
 	return true
 }

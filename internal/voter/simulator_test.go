@@ -57,6 +57,8 @@ type process struct {
 	member    *member
 	startTime time.Duration
 	wakeTime  time.Duration
+	// bootstrapHosts are those of the network file at the start.
+	bootstrapHosts []*host
 	// maxExtraDelay spreads the messages of one round over time.
 	maxExtraDelay time.Duration
 	// isRepair gives the process reliable links: a repair reaches every running node by assumption.
@@ -132,7 +134,7 @@ func (s *simulator) advanceTime(duration time.Duration) {
 }
 
 func (s *simulator) createProcess(h *host) *process {
-	p := &process{simulator: s, host: h, startTime: s.now}
+	p := &process{simulator: s, host: h, startTime: s.now, bootstrapHosts: s.bootstrapHosts}
 	p.machine = machine{environment: p, quorumSize: s.quorumSize, seatCount: s.seatCount, random: rand.New(rand.NewPCG(s.random.Uint64(), 0))}
 	return p
 }
@@ -296,7 +298,7 @@ func (p *process) samplePeers(count int, accept func(peer) bool) (peers []peer) 
 	return peers
 }
 
-func (p *process) listBootstrapPeers() []peer { return listPeers(p.simulator.bootstrapHosts) }
+func (p *process) listBootstrapPeers() []peer { return listPeers(p.bootstrapHosts) }
 
 func (p *process) isEpochAuthorized(uint64, identity.Authorization) bool { return true }
 

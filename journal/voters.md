@@ -1,0 +1,69 @@
+# Marks and voter lists
+
+## Problem
+
+An independent check got not-found for saved chunks 511 times. Owners were replaced after 21 s of silence
+without agreement, so the two sides of a partition each had quorums of their own. The same protocol refused
+35-58% of writes after the loss of 40-50% of the nodes.
+
+## Options
+
+Five survivors must accept a write, and cannot tell a loss from a partition. That fixes the quorums: 5 to
+write, all but 4 to deny. These were compared on paper; only the last was built.
+
+| Design | Why not |
+|---|---|
+| Raft for each shard | A majority is often lost with 40% of the nodes, and an old disk votes twice |
+| Voters listed by the root key | Every drain and every loss needs the offline key |
+| Not-found from all voters | One stopped voter blocks it for a day |
+| **Lists that merge by union, and shrink only by compaction** | Chosen: [docs/not-found.md](../docs/not-found.md) |
+
+Within it:
+
+| Question | Choice | Alternative |
+|---|---|---|
+| Size of a mark | 44 bits, 32 of them stored: 16.7 MB of heap a shard at 60 million keys | 64 bits take 30 MB, a node's whole budget |
+| Who adds a seat | A voter, 4 at a time | If nodes add their own, thousands join at once, and a bounded list cannot merge them |
+| Authentication of lists | The session of a voter or a bootstrap peer | Signatures double a list's size, and a self-signed seat lets anyone sign |
+| Files | One journal, one sync for all shards | A file for each shard takes 16 syncs in a small network |
+| Structure | Coroutines in one machine without I/O: about 0.15 CPU-seconds a seed | Goroutines under `synctest` do not reproduce a run |
+
+The package has 3,100 lines, against 1,840 for catch-up, which had no file format, repair command or upgrade.
+
+## Costs
+
+Virtual time, 24 nodes, 100 ms, 3% loss, a writer with 20 Mbit/s; one run each.
+
+| | Without marks | With marks |
+|---|---|---|
+| 16 chunks of 4 MiB | 30.42 s | 30.48 s |
+| 256 chunks of 10 kB | 9.4 s | 10.8 s |
+| One small chunk, new client | 0.68 s | 1.07 s |
+| One small chunk, running client | 0.47 s | 0.67 s |
+
+Idle, a voter of all 16 shards sent 1.2 kB/s, and a node without a seat 0.6 kB/s. In `absent-key` a denial took
+177 ms at the median and 565 ms at p99; the rest of a not-found is the lookup.
+
+Growth from 5 to 100 nodes in 30 s:
+
+| | Calls | MB |
+|---|---|---|
+| Every node has another rank in each shard | 50,796 | 67 |
+| Only always-on nodes do; announcements carry the list; no list goes to a peer that is ahead | 6,936 | 52 |
+| Also 8 s between displacements (no gain; removed) | 9,240 | 55 |
+
+## What failed
+
+- The first list named the best 20 founders that had answered. In one run only 40% of absent keys were denied in time,
+  probably because home nodes had seats when churn began. It now names 5, and always-on nodes are recruited first.
+- A node was not ready until it had a list, so a rolling upgrade could not get past its first node.
+- A repair took the 20 results of a lookup for the 20 closest nodes. Just after the loss of 100 of 200 nodes it found 80
+  of the survivors. It now relies on the first 5.
+- Any reachable node could replace a list with one message.
+- A voter with a read-only disk could not drain, since a leave must be synced. It now expires itself.
+- The first randomized test found 18 of 29 removed rules in 600 seeds: too few lists changed while probes waited 5 s for
+  cut-off nodes. Short timeouts, slow clients and maintenance at random times raised that. Five rules still need scripts.
+- Seed 2875 denied a saved key. All voters had stopped before any other node had a list, and the test then made the survivors
+  the bootstrap peers of the running nodes, so they founded the network again. No protocol can tell that from a first founding.
+  The test now edits only the clients' network file, and the manual gives that order.
+- With 30 nodes, 6 of them always on, churn had 5 of 20 voters down, and every absent key timed out. That is the price of the small write quorum.
