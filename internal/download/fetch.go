@@ -113,6 +113,7 @@ func (f *fetch) advance(now time.Time) {
 		f.releaseFollowers(now)
 	}
 	f.updateSupply(now)
+	f.expireDamageReports(now)
 	f.discoverSources(now)
 }
 

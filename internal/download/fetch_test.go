@@ -253,3 +253,12 @@ func TestLongDownloadOrQueuedDialsProbeOneSourceUnlessItIsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestMendedReplicaIsAskedAgain(t *testing.T) {
+	holder := newDamagedHolder(0, 4)
+	m := newModel(t, 50*megabit, holder)
+	m.startFetch(m.addChunk(4 * chunk.BlockSize))
+	m.runFor(5 * time.Second)
+	holder.reject = nil
+	m.finishWithin(damageReportTTL + time.Second)
+}

@@ -196,6 +196,7 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 	f.isHot = f.isHot || rejection.Hot
 	if isDamaged && x.get.BlockCount > 0 && !s.damaged.has(int(x.get.FirstBlock)) {
 		s.damaged.add(int(x.get.FirstBlock))
+		s.damagedAt = now
 	} else {
 		x.backOff(now, rejection)
 	}

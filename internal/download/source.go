@@ -40,8 +40,9 @@ type source struct {
 	hasDelivered      bool
 	// isRedialed is set once its route has failed, and has had another try.
 	isRedialed bool
-	// damaged are the blocks that it has said it lacks.
-	damaged blockSet
+	// damaged are the blocks that it has said it lacks, the latest at damagedAt.
+	damaged   blockSet
+	damagedAt time.Time
 	// After rejectionCount rejections in a row, the fetch waits backoff longer than the path does, so
 	// that other chunks get their turns.
 	rejectionCount int
@@ -144,6 +145,21 @@ func (f *fetch) mayDeliver(s *source) bool {
 		return false
 	}
 	return s.damaged.isEmpty() || f.assembly != nil && !f.assembly.getMissing().subtract(s.damaged).isEmpty()
+}
+
+// damageReportTTL is how long a stalled fetch waits before it asks for damaged blocks again.
+const damageReportTTL = 3 * time.Second
+
+// expireDamageReports lets f use a replica that its holder has mended meanwhile.
+func (f *fetch) expireDamageReports(now time.Time) {
+	// Request.OnMissing needs an interval in which no source may deliver.
+	isPending := func(s *source) bool { return !s.damaged.isEmpty() && now.Sub(s.damagedAt) < damageReportTTL }
+	if f.stallTime < damageReportTTL || slices.ContainsFunc(f.sources, isPending) {
+		return
+	}
+	for _, s := range f.sources {
+		s.damaged = blockSet{}
+	}
 }
 
 // isOverdue reports whether a request of f to s is.
