@@ -65,7 +65,9 @@ type packetTrain struct {
 	// byteCount bytes have arrived after startedAt and up to endedAt, on the receiver's clock.
 	byteCount          int
 	startedAt, endedAt uint32
-	hasStarted         bool
+	// lastIndex is the trainIndex of the packet that arrived at endedAt.
+	lastIndex  int
+	hasStarted bool
 	// onDone runs under the endpoint's mutex once every packet has an outcome.
 	onDone func()
 }
@@ -75,11 +77,16 @@ func (t *packetTrain) getDuration() time.Duration { return getElapsed(t.startedA
 func (t *packetTrain) addArrivals(acked packetList, receivedAt uint32) {
 	if t.hasStarted {
 		t.byteCount += acked.countBytes()
+		// A queue drops the tail of a short train. A gap before that is random loss, which took the link's time too.
+		if acked.last.isPadding && acked.last.trainIndex < minTrainPackets {
+			t.byteCount += max(acked.last.trainIndex-t.lastIndex-acked.length, 0) * acked.last.size
+		}
 	} else {
 		t.startedAt = receivedAt
 		t.hasStarted = true
 	}
 	t.endedAt = receivedAt
+	t.lastIndex = acked.last.trainIndex
 }
 
 func (t *packetTrain) resolvePacket(isAcked bool) {
@@ -129,6 +136,7 @@ func (e *Endpoint) sendTrain(key [32]byte, train *packetTrain) (isSent bool) {
 	for index := range train.packetCount {
 		// A slow link's queue may hold only the first few packets.
 		s.sendPadding(train, baseDatagramSize, index < minTrainPackets || (train.packetCount-1-index)%trainAckInterval == 0)
+		s.recovery.inFlight.last.trainIndex = index
 	}
 	return true
 }

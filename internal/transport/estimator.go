@@ -73,7 +73,7 @@ type estimator struct {
 	collapsedAt, loweredAt instant
 	// limitedAt is when there was last evidence against a higher capacity.
 	limitedAt instant
-	// congestedRate is the capacity at the last evidenceCongestion, at congestedAt.
+	// congestedRate is the capacity at the last congestion or collapse, at congestedAt.
 	congestedRate float64
 	congestedAt   instant
 
@@ -170,6 +170,8 @@ func (m *estimator) apply(now instant, observed evidence) {
 	case evidenceCollapse:
 		if m.collapses.add(observed) {
 			m.setCapacity(now, m.collapses.bestRate)
+			m.congestedRate = m.capacity
+			m.congestedAt = now
 			m.scheduleProbe(now+maxIntervalDuration, 0.5) // The cause may have been transient.
 		}
 	}

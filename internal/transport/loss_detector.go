@@ -63,8 +63,9 @@ type lossDetector struct {
 
 // lossWindow collects the outcomes of the packets of all sessions.
 type lossWindow struct {
-	startAt                 instant
-	ackedBytes, packetCount int
+	startAt    instant
+	ackedBytes int
+	lossCount
 
 	// The other fields leave out the sessions that have a bottleneck of their own. worst is the count of
 	// the session with the most losses.
@@ -97,12 +98,12 @@ func (d *lossDetector) addBytes(now instant, ackedBytes int) {
 // addPacket counts a full packet of the session that c belongs to, and reports whether the window is over.
 func (d *lossDetector) addPacket(now instant, c *congestion, isAcked, isOwnBottleneck bool) (isWindowOver bool) {
 	w := &d.window
-	w.packetCount++
+	w.addPacket(isAcked)
 	if !isOwnBottleneck {
 		w.addOutcome(c, isAcked)
-		// A session that began behind a full queue sees no delay, but its packets are still dispersed.
-		w.hasQueue = w.hasQueue || c.delay.queue > sharedQueueLimit || c.dispersion.getRate() < 4*d.deliveredRate
 	}
+	// A session that began behind a full queue sees no delay, but its packets are still dispersed.
+	w.hasQueue = w.hasQueue || c.delay.queue > sharedQueueLimit || c.dispersion.getRate() < 4*d.deliveredRate
 	return now >= w.startAt+lossWindowDuration && w.packetCount >= minLossWindowPackets
 }
 
@@ -138,7 +139,9 @@ func (d *lossDetector) endWindow(now instant, capacity, randomLoss float64) evid
 	isLossy := others.exceedsChance(randomLoss, 2, 0.5) && !isSelective
 	isLimited := isLossy || w.minDelay > maxTimingNoise || !w.hasUnpacedSession
 	d.lossyCount = countConsecutive(d.lossyCount, isLossy && bestRate > capacity/3)
-	d.collapsedCount = countConsecutive(d.collapsedCount, others.packetCount > 0 && isLimited && d.deliveredRate < capacity/2)
+	// Sessions that lose nearly everything learn of it one at a time, so a window may show only one.
+	isSuspected := others.packetCount > 0 && isLimited || d.collapsedCount > 0 && 2*w.lostCount > w.packetCount
+	d.collapsedCount = countConsecutive(d.collapsedCount, isSuspected && d.deliveredRate < capacity/2)
 	isSole := others.packetCount <= w.packetCount/8
 	d.soleLossyCount = countConsecutive(d.soleLossyCount, isSole && w.worst.exceedsChance(maxRandomLoss, 1, 1))
 	switch {

@@ -4,14 +4,16 @@ import "time"
 
 const (
 	sandwichPackets = 5
-	// Sandwiches take at most a sandwichSpacing-th of the uplink's time.
+	// Sandwiches are sandwichSpacing times as far apart as one takes, but at most a second.
 	sandwichSpacing = 12
 	// verificationTTL is how long a sandwich that found the uplink fast outweighs the lossDetector.
-	verificationTTL = 5 * time.Second
+	verificationTTL = 30 * time.Second
+	// While a fall is suspected, a verification is repeated after verificationInterval.
+	verificationInterval = time.Second
 	// An uplink that drops most packets drops the sandwiches too. A fall therefore needs no confirmation
 	// after maxSandwichFailures, or after maxSuspectedWindows of the lossDetector.
 	maxSandwichFailures = 4
-	maxSuspectedWindows = 10
+	maxSuspectedWindows = 6
 	// timestampResolution is the least gap between two arrivals that says something about a link.
 	timestampResolution = 2 * time.Millisecond
 )
@@ -52,7 +54,7 @@ func (u *uplink) isVerified(now instant, maxAge time.Duration) bool {
 // the usual one, or about to fall there.
 func (s *session) findWitness(class Class) *session {
 	e, u := s.endpoint, &s.endpoint.uplink
-	isSuspected := u.losses.collapsedCount > 0 && !u.isVerified(e.now, verificationTTL/4)
+	isSuspected := u.losses.collapsedCount > 0 && !u.isVerified(e.now, verificationInterval)
 	isLowered := u.capacity < min(u.getUsualRate(), u.rateLimit)/3
 	if e.now < u.nextSandwichAt || !isSuspected && !isLowered {
 		return nil
@@ -75,7 +77,7 @@ func (s *session) sendSandwich(class Class) (sentBytes int) {
 	if witness == nil || !s.canSend(class) {
 		return 0
 	}
-	u.nextSandwichAt = e.now + max(sandwichSpacing*getDuration(sandwichPackets*maxDatagramSize, u.capacity), lossWindowDuration)
+	u.nextSandwichAt = e.now + min(max(sandwichSpacing*getDuration(sandwichPackets*maxDatagramSize, u.capacity), lossWindowDuration), maxProbePause/2)
 	u.failureCount++
 	w := &sandwich{pendingCount: 2}
 	onDone := func() {
@@ -99,6 +101,9 @@ func (s *session) sendSandwich(class Class) (sentBytes int) {
 func (u *uplink) applySandwich(now instant, w *sandwich) {
 	// A lost packet may not have crossed the uplink.
 	byteCount := (w.burst.packetCount - w.burst.outcomes.lostCount) * maxDatagramSize
+	if u.losses.collapsedCount == 0 && u.losses.deliveredRate > u.capacity/2 && now > u.collapsedAt+2*collapseSettlingTime {
+		byteCount = max(byteCount, maxDatagramSize) // An uplink that is not overrun has room for the first.
+	}
 	if byteCount == 0 || w.pings.byteCount == 0 {
 		return
 	}
@@ -109,7 +114,7 @@ func (u *uplink) applySandwich(now instant, w *sandwich) {
 		rate = float64(byteCount) / gap.Seconds()
 	}
 	// A token bucket passes a short burst too. The capacity then falls again, and stays down for a while.
-	wasMisled := u.collapsedAt > u.restoredAt && u.collapsedAt < u.restoredAt+2*verificationTTL && now < u.restoredAt+maxLimitTTL
+	wasMisled := u.collapsedAt > u.restoredAt && u.collapsedAt < u.restoredAt+maxLimitTTL/3 && now < u.restoredAt+maxLimitTTL
 	switch {
 	case rate < 2*u.losses.deliveredRate:
 		u.verifiedAt = 0

@@ -25,9 +25,10 @@ type sentPacket struct {
 	isAboveBaseSize, isMTUProbe  bool
 	isRetransmission             bool
 	// A packet of padding belongs to a train, and to no interval.
-	isPadding bool
-	train     *packetTrain
-	frames    []sentFrame
+	isPadding  bool
+	train      *packetTrain
+	trainIndex int
+	frames     []sentFrame
 }
 
 var sentPacketPool = sync.Pool{New: func() any { return new(sentPacket) }}

@@ -7,6 +7,8 @@ const (
 	unmeasuredWindow  = 128 << 10
 	initialUplinkRate = 20 * unmeasuredWindow
 	unlimitedRate     = 1e12
+	// For collapseSettlingTime after a collapse, losses and queues are still those of the earlier rate.
+	collapseSettlingTime = time.Second
 	// soleSessionTime is how long a session must be the only one with bulk data for its intervals to
 	// describe the uplink.
 	soleSessionTime = 300 * time.Millisecond
@@ -100,6 +102,9 @@ func (e *Endpoint) applyUplinkSample(v *interval, result sample) {
 	if v.isShared || result.source == noSource {
 		result.rate = min(result.rate, u.getCeiling(e.now))
 	}
+	if min(v.capacity, u.highestCapacity) > 2*u.capacity {
+		result.rate = min(result.rate, u.capacity) // Most of its losses may have counted as an outage.
+	}
 	u.updateProbing(e.now, v, result, e.config.Random)
 	s := e.sessionsByID[u.soleSession]
 	isSole := result.source == u.soleSession && v.start > u.soleSince+soleSessionTime
@@ -123,6 +128,9 @@ func (u *uplink) addDelaySample(now instant, trend *delayTrend, sample delaySamp
 			u.queues.growth = 0
 		}
 		observed := u.queues.endEpoch(now, u.meter.getRate(now)/u.capacity, u.queueLimit, getDuration(maxDatagramSize, u.capacity))
+		if now < u.collapsedAt+collapseSettlingTime {
+			observed.kind = evidenceNone
+		}
 		u.apply(now, observed)
 		if observed.queueDelay > 0 {
 			u.queues.validAt = u.drainUntil
@@ -158,7 +166,10 @@ func (s *session) recordUplinkDelivery(p *sentPacket, isAcked bool) {
 	}
 	hasQueue := u.losses.window.hasQueue
 	observed := u.losses.endWindow(now, u.capacity, u.randomLoss.ratio)
-	if observed.kind != evidenceCollapse || u.acceptsCollapse(now, hasQueue) {
+	switch {
+	case observed.kind == evidenceCollapse && !u.acceptsCollapse(now, hasQueue):
+	case observed.kind == evidenceOverflow && now < u.collapsedAt+collapseSettlingTime:
+	default:
 		u.apply(now, observed)
 	}
 	if u.losses.collapsedCount == 0 {
