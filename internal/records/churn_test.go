@@ -35,6 +35,21 @@ func putLastTwoBehindNAT(nodeCount int) func(int, *nodetest.Options) {
 	}
 }
 
+// fillTables gives tables with a limit of 1 their record. They would otherwise take one holder's receipt.
+func (n *network) fillTables(members []*nodetest.Member) {
+	key, holder := chunk.Key{1}, identity.NewKeyPair([32]byte{})
+	request := &wire.AddProvider{
+		Key: key, Authorization: n.Publisher.Authorize(n.Network.ID, key),
+		Receipts: []identity.Receipt{holder.SignReceipt(n.Network.ID, key, 1, 1, identity.Nonce{})},
+	}
+	for _, member := range members {
+		err := n.inspector.Call(n.t.Context(), getContact(member), request, &wire.Accept{})
+		if count := member.GetStatus().ProviderRecordCount; count != 1 {
+			n.t.Fatalf("the table has %d records (error %v), expected 1", count, err)
+		}
+	}
+}
+
 func (n *network) saveSpilledChunk(fullCount int) spilledChunk {
 	c := spilledChunk{data: n.MakeData(20_000)}
 	c.key = chunk.Sum(c.data)
@@ -43,6 +58,7 @@ func (n *network) saveSpilledChunk(fullCount int) spilledChunk {
 		member.Options.Config.ProviderLimit = 1
 	}
 	n.restartNodes(full...)
+	n.fillTables(full)
 	time.Sleep(20 * time.Second) // NAT nodes attach to the restarted relays.
 	c.signers = n.saveChunk(c.data)
 	c.survivor = n.findNATSigner(c.signers)
@@ -67,11 +83,11 @@ func TestSpilledRecordsSurviveJoinsAndTheDrainOfEverySpillTarget(t *testing.T) {
 		c := n.saveSpilledChunk(routing.NeighborhoodSize)
 		targets := n.listSpillTargets(c)
 		// The only other tables with room are the farthest, so they copy nothing by themselves.
-		n.addNodesNear(c.key, 4, node.Config{ProviderLimit: 1})
-		n.addNodesNear(chunk.Key{^c.key[0]}, 5, node.Config{Quota: noChunkQuota})
+		n.fillTables(n.addNodesNear(c.key, 4, node.Config{ProviderLimit: 1}))
+		farthest := n.addNodesNear(chunk.Key{^c.key[0]}, 5, node.Config{Quota: noChunkQuota})
 		n.drainNodes(targets)
-		if count := len(n.listSpillTargets(c)); count != 5 {
-			n.t.Fatalf("%d tables have the record after the drains, expected 5", count)
+		if count := len(n.selectTables(farthest, c.key, c.survivor.Key.Public())); count != 5 {
+			n.t.Fatalf("%d of the farthest tables have the record after the drains, expected 5", count)
 		}
 		n.stopAllExcept(slices.DeleteFunc(slices.Clone(n.Nodes), func(m *nodetest.Member) bool { return m.GetStatus().ChunkCount == 0 }), c.survivor)
 		time.Sleep(20 * time.Second) // The survivor replaces its relays.

@@ -57,7 +57,6 @@ type nodeProcess struct {
 type processStatus struct {
 	Joined      bool `json:"joined"`
 	CaughtUp    bool `json:"caught_up"`
-	ChunkCount  int  `json:"chunk_count"`
 	RecordCount int  `json:"provider_record_count"`
 }
 
@@ -222,5 +221,4 @@ func (n *processNetwork) assertFetchable(binary, cid string, expected []byte, ti
 	n.t.Logf("%s fetched %q in %v", binary, expected, time.Since(startTime).Round(time.Millisecond))
 }
 
-func hasChunks(status processStatus) bool  { return status.ChunkCount > 0 }
 func hasRecords(status processStatus) bool { return status.RecordCount > 0 }

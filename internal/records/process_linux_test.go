@@ -20,11 +20,18 @@ func (n *processNetwork) saveSpilledFile(data []byte) (cid string, reachable []*
 	reachable = n.createNodes(chunk.Sum(data), 50, *currentBinary, publicHost, "--founder")
 	behindNAT := n.createNodes(chunk.Sum(data), 2, *currentBinary, privateHost)
 	for _, p := range reachable[:24] {
-		p.arguments = append(p.arguments, "--provider-limit=1")
+		p.arguments = append(p.arguments, "--provider-limit=5")
 	}
 	n.foundNetwork(reachable[45:])
+	hasRoom := func(status processStatus) bool { return status.RecordCount < 5 }
+	for index := 0; len(n.selectNodes(reachable[:24], hasRoom)) > 0; index++ {
+		if index == 50 {
+			n.t.Fatal("50 uploads have not filled the closest tables")
+		}
+		n.putFile(*currentBinary, fmt.Append(nil, index))
+	}
 	cid = n.putFile(*currentBinary, data)
-	if len(n.selectNodes(behindNAT, hasChunks)) == 0 {
+	if len(listHolders(behindNAT, data)) == 0 {
 		n.t.Fatal("no signer is behind NAT")
 	}
 	return cid, reachable
@@ -34,7 +41,7 @@ func TestProcessesFindTheLastSignerThroughSpilledRecords(t *testing.T) {
 	runProcessNetwork(t, func(n *processNetwork) {
 		data := []byte("spilled")
 		cid, reachable := n.saveSpilledFile(data)
-		n.stopNodes(n.selectNodes(reachable, hasChunks)...)
+		n.stopNodes(listHolders(reachable, data)...)
 		for range 10 {
 			n.assertFetchable(*currentBinary, cid, data, fetchTimeout)
 		}
@@ -58,7 +65,7 @@ func TestProcessesHandOverSpilledRecords(t *testing.T) {
 		requireSuccess(t, drains.Wait())
 		t.Logf("drained %d spill targets", len(targets))
 		n.stopNodes(targets...)
-		n.stopNodes(n.selectNodes(slices.Concat(reachable, added), hasChunks)...)
+		n.stopNodes(listHolders(slices.Concat(reachable, added), data)...)
 		for range 10 {
 			n.assertFetchable(*currentBinary, cid, data, fetchTimeout)
 		}
