@@ -15,7 +15,8 @@ func (b diagnosingBackend) addProblems(err error) error {
 	if !IsRetryable(err) {
 		return err
 	}
-	if !b.GetStatus().Joined {
+	// A busy client postpones joining, although its peers answer.
+	if status := b.GetStatus(); !status.Joined && status.PeerCount == 0 {
 		err = fmt.Errorf("%w; no bootstrap peer of the network file has answered", err)
 	}
 	for _, problem := range b.ListProblems() {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 
@@ -121,17 +122,36 @@ func findReplacedEntry(cursor *directoryCursor, oldPath string, replacement fs.F
 	return &replacedEntry{parent: parent, info: info}
 }
 
-func (p *partialOutput) replaceDirectory(contentPath, outputPath string) error {
+// makeMovable adds the write permission that moving a directory to another parent requires. It ignores
+// errors, because the move reports a missing permission.
+func makeMovable(path string) (restoreMode func() error) {
+	info, err := os.Lstat(path)
+	if err != nil || info.Mode()&0o200 != 0 || runtime.GOOS == "windows" {
+		return func() error { return nil }
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return func() error { return nil }
+	}
+	if directory.Chmod(info.Mode()|0o200) != nil {
+		return directory.Close
+	}
+	return func() error { return errors.Join(directory.Chmod(info.Mode()), directory.Close()) }
+}
+
+func (p *partialOutput) replaceDirectory(contentPath, outputPath string) (err error) {
+	restoreContentMode, restoreOutputMode := makeMovable(contentPath), makeMovable(outputPath)
+	defer func() { err = errors.Join(err, restoreContentMode(), restoreOutputMode()) }()
 	// The old tree never gets the content's name, under which a later download would resume it.
 	const exchangedName, replacedName = "exchanged", "replaced"
 	exchangedPath, replacedPath := filepath.Join(p.path, exchangedName), filepath.Join(p.path, replacedName)
 	if err := errors.Join(removeTree(p.root, exchangedName), removeTree(p.root, replacedName)); err != nil {
-		return err
+		return fmt.Errorf("remove the previously replaced copy in %s: %w", p.path, err)
 	}
 	if err := os.Rename(contentPath, exchangedPath); err != nil {
 		return err
 	}
-	err := exchangePaths(exchangedPath, outputPath)
+	err = exchangePaths(exchangedPath, outputPath)
 	if err != nil && ignoreUnsupported(err) == nil {
 		// Windows and network file systems have no atomic exchange.
 		err = replaceByTwoRenames(exchangedPath, outputPath, replacedPath)

@@ -46,9 +46,14 @@ func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath 
 		// An incomplete copy never replaces an existing one.
 		err = partial.commit(ctx, outputPath, item, options.Overwrite && skipErr == nil)
 	}
-	if err == nil || errors.Is(err, manifest.ErrInvalid) {
+	switch {
+	case err == nil:
+		if err = partial.remove(); err != nil {
+			err = fmt.Errorf("output %s is written, but its temporary files remain: %w", outputPath, err)
+		}
+	case errors.Is(err, manifest.ErrInvalid):
 		err = errors.Join(err, partial.remove())
-	} else {
+	default:
 		err = errors.Join(err, partial.close())
 	}
 	if err := errors.Join(skipErr, err); err != nil {

@@ -30,6 +30,8 @@ type bootstrapPeers struct {
 	// listed has, for each peer of the network file, a contact for each of its addresses.
 	listed     [][]wire.Contact
 	remembered []wire.Contact
+	// referred are the peers that requestReferrals has learned of, for later processes.
+	referred []wire.Contact
 }
 
 // listOwnAddresses returns the addresses that the network file gives for this node.
@@ -124,5 +126,6 @@ func (s *Service) resolveBootstrapPeer(ctx context.Context, index int) {
 	s.bootstrap.listed[index] = contacts
 	s.bootstrap.mu.Unlock()
 	s.updateBootstrapPeers()
+	s.workers.Go(func() { s.requestReferrals(ctx, s.selectDialable(contacts)) })
 	s.findFirstPeer(ctx, s.selectDialable(contacts))
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -34,6 +36,41 @@ func (s *Service) loadRememberedPeers() (contacts wire.Contacts) {
 	return contacts
 }
 
+// requestReferrals asks one of candidates for peers if few are remembered, because a short run may meet only
+// the peers of the network file.
+func (s *Service) requestReferrals(ctx context.Context, candidates []wire.Contact) {
+	if s.Directory == "" || s.isStorageNode() || len(s.bootstrap.remembered) >= routing.NeighborhoodSize {
+		return
+	}
+	options := rpc.HedgeOptions{Count: 1, Delay: s.Endpoint.GetHedgeDelay(candidates, minHedgeDelay), Workers: &s.workers}
+	replies := rpc.Hedge(ctx, candidates, options, func(target wire.Contact) (*wire.Peers, error) {
+		reply := new(wire.Peers)
+		return reply, s.Endpoint.Call(ctx, target, &wire.FindNode{Target: s.Endpoint.Self.ID}, reply)
+	})
+	s.bootstrap.mu.Lock()
+	defer s.bootstrap.mu.Unlock()
+	for _, reply := range replies {
+		s.bootstrap.referred = slices.DeleteFunc(reply.Contacts, func(contact wire.Contact) bool { return contact.Attached || !contact.Address.IsValid() })
+	}
+}
+
+// EnsureReferrals delays the end of a client's first run by a round trip, if that run was too short
+// for its referrals to arrive.
+func (s *Service) EnsureReferrals(ctx context.Context) {
+	if len(s.bootstrap.remembered) > 0 || len(s.bootstrap.getReferred()) > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, minHedgeDelay)
+	defer cancel()
+	s.requestReferrals(ctx, s.Endpoint.Table.SampleContacts(1, func(peer routing.Peer) bool { return peer.IsLive() && !peer.HeardAt.IsZero() }))
+}
+
+func (b *bootstrapPeers) getReferred() []wire.Contact {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.referred
+}
+
 // rememberPeers saves live peers, so that a later process can join without those of the network file.
 func (s *Service) rememberPeers() {
 	if s.Directory == "" || s.Endpoint.Table.CountLive() == 0 {
@@ -46,7 +83,7 @@ func (s *Service) rememberPeers() {
 }
 
 // selectRememberedPeers prefers always-on nodes, then those that have answered. A short run meets few
-// peers, so earlier ones that it has not tried fill the list.
+// peers, so earlier and referred ones that it has not tried fill the list.
 func (s *Service) selectRememberedPeers() (contacts wire.Contacts) {
 	table := s.Endpoint.Table
 	addSample := func(limit int, accept func(routing.Peer) bool) {
@@ -57,8 +94,9 @@ func (s *Service) selectRememberedPeers() (contacts wire.Contacts) {
 	addSample(wire.MaxContacts/2, func(peer routing.Peer) bool { return peer.AlwaysOn })
 	addSample(wire.MaxContacts, func(peer routing.Peer) bool { return !peer.HeardAt.IsZero() })
 	addSample(wire.MaxContacts, routing.Peer.IsLive)
-	for _, contact := range s.loadRememberedPeers() {
-		if _, isKnown := table.Find(contact.ID); !isKnown && !table.IsSynced() && len(contacts) < wire.MaxContacts/2 {
+	for _, contact := range append(s.loadRememberedPeers(), s.bootstrap.getReferred()...) {
+		isListed := slices.ContainsFunc(contacts, func(listed wire.Contact) bool { return listed.ID == contact.ID })
+		if _, isKnown := table.Find(contact.ID); !isKnown && !isListed && !table.IsSynced() && len(contacts) < wire.MaxContacts/2 {
 			contacts = append(contacts, contact)
 		}
 	}

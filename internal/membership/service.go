@@ -125,6 +125,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.startResolvers(ctx)
 	if !s.isStorageNode() {
 		defer s.rememberPeers()
+		s.workers.Go(func() { s.requestReferrals(ctx, s.Finder.SampleBootstrapPeers(math.MaxInt)) })
 		s.workers.Go(func() { s.findFirstPeer(ctx, s.Finder.SampleBootstrapPeers(math.MaxInt)) })
 	}
 	for startTime := time.Now(); !s.isStorageNode() && rpc.Sleep(ctx, minClientAge); {

@@ -100,6 +100,9 @@ func (n *Node) addWorker(run func(context.Context)) { n.pendingWorkers = append(
 func (n *Node) Close() error { return n.closeOnce() }
 
 func (n *Node) close() (err error) {
+	if n.membership != nil {
+		n.membership.EnsureReferrals(n.ctx)
+	}
 	n.cancel(transport.ErrClosed)
 	if n.downloader != nil {
 		n.downloader.Close()

@@ -1,0 +1,34 @@
+package files
+
+import (
+	"os"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+)
+
+func TestOverwriteReplacesAReadOnlyDirectory(t *testing.T) {
+	store, source := new(filestest.Store), tree{"new": "file:new"}.create(t)
+	cid, output := putTree(t, store, source), tree{"old": "file:old"}.create(t)
+	must(0, os.Chmod(output, 0o555))
+	t.Cleanup(func() { _ = os.Chmod(output, 0o755) })
+	result := make(chan error)
+	go func() {
+		// Without capabilities, modes bind root too. The locked thread exits with the goroutine.
+		runtime.LockOSThread()
+		var capabilities [2]unix.CapUserData
+		must(0, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
+		_, err := GetPath(t.Context(), store, cid, output, GetOptions{Overwrite: true})
+		result <- err
+	}()
+	if err := <-result; err != nil {
+		t.Fatal(err)
+	}
+	requireSameTree(t, output, source)
+	if mode := must(os.Stat(output)).Mode().Perm(); mode != 0o555 {
+		t.Fatalf("mode is %04o, expected 0555", mode)
+	}
+}
