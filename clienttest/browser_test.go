@@ -184,7 +184,7 @@ func TestErrorPageLeadsToAListing(t *testing.T) {
 }
 
 func TestTruncatedListingSaysSo(t *testing.T) {
-	response := must(http.Get(serveTree(t, map[string]string{"first": "", "last": ""}).getPathURL()))
+	response := must(http.Get(serveTree(t, map[string]string{"first": "", "last": ""}).getPathURL())) //nolint:bodyclose // The linter does not follow must.
 	defer response.Body.Close()
 	start, _, _ := bytes.Cut(must(io.ReadAll(response.Body)), []byte(`<a href="last"`))
 	b := startBrowser(t)

@@ -50,7 +50,7 @@ http {
 	}}}
 	url := "http://localhost/lumen/" + served.cid + "?download"
 
-	truncated := must(client.Get(url))
+	truncated := must(client.Get(url)) //nolint:bodyclose // The linter does not follow must.
 	defer truncated.Body.Close()
 	served.server.CloseClientConnections()
 	size, err := io.Copy(io.Discard, truncated.Body)
@@ -58,7 +58,7 @@ http {
 	if err == nil {
 		t.Errorf("%d bytes passed for the whole archive", size)
 	}
-	complete := must(client.Get(url))
+	complete := must(client.Get(url)) //nolint:bodyclose // The linter does not follow must.
 	defer complete.Body.Close()
 	if size, err := io.Copy(io.Discard, complete.Body); err != nil || size < chunk.MaxSize+1024 {
 		t.Errorf("the second download gave %d bytes and %v", size, err)
