@@ -47,6 +47,7 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Config
+	startTime               time.Time
 	replica                 *reconcile.Replica
 	auditDue, withdrawalDue chan struct{}
 	auditSlot               *semaphore.Weighted
@@ -67,7 +68,8 @@ type Service struct {
 // New registers the handlers of a storage node. Nothing is sent until Run.
 func New(config Config) *Service {
 	s := &Service{
-		Config: config, auditDue: make(chan struct{}, 1), withdrawalDue: make(chan struct{}, 1), auditSlot: semaphore.NewWeighted(1),
+		Config: config, startTime: time.Now(),
+		auditDue: make(chan struct{}, 1), withdrawalDue: make(chan struct{}, 1), auditSlot: semaphore.NewWeighted(1),
 		absent:  make(map[provider.HolderTag]absentHolder),
 		replica: &reconcile.Replica{Table: config.Table, Authorizer: config.Authorizer, Network: config.Endpoint.Self.Network},
 	}

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,7 +14,11 @@ import (
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/reconcile"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
+
+// duplicateDetectionTime is how long two processes with one identity take to notice each other.
+const duplicateDetectionTime = 25 * time.Second
 
 var errSuspectedDuplicate = errors.New("another process may have this node's identity, and the chunks that this one lacks")
 
@@ -111,7 +116,7 @@ func (s *storeSource) correctListed(x *exchange, ranges keyspace.Set) (missing [
 		var corrections []provider.Group
 		for _, group := range batch {
 			hasReceipt[group.Key] = !group.Records[0].IsWithdrawal
-			corrected, err := s.correctGroup(group, x.IsLegacy)
+			corrected, err := s.correctGroup(x, group)
 			if err != nil {
 				return nil, err
 			}
@@ -132,11 +137,11 @@ func (s *storeSource) correctListed(x *exchange, ranges keyspace.Set) (missing [
 }
 
 // correctGroup returns the group to send in answer to listed, or one with no records.
-func (s *storeSource) correctGroup(listed provider.Group, isLegacy bool) (provider.Group, error) {
+func (s *storeSource) correctGroup(x *exchange, listed provider.Group) (provider.Group, error) {
 	self, record := s.service.Endpoint.Self, listed.Records[0]
 	_, isStored := s.service.Store.GetSize(record.Key)
 	switch {
-	case isStored && !record.IsWithdrawal && !isLegacy:
+	case isStored && !record.IsWithdrawal && !x.IsLegacy:
 		return s.addAuthorization(listed), nil
 	case isStored != record.IsWithdrawal:
 		return provider.Group{}, nil
@@ -148,7 +153,7 @@ func (s *storeSource) correctGroup(listed provider.Group, isLegacy bool) (provid
 		_, err := s.passEpoch(record.Epoch)
 		return provider.Group{}, err
 	}
-	return s.signWithdrawal(record)
+	return s.signWithdrawal(x.ctx, record)
 }
 
 func (s *storeSource) addAuthorization(listed provider.Group) provider.Group {
@@ -162,8 +167,12 @@ func (s *storeSource) addAuthorization(listed provider.Group) provider.Group {
 	return provider.Group{Key: listed.Key, Records: listed.Records[:1], Authorization: authorization}
 }
 
-func (s *storeSource) signWithdrawal(receipt provider.Record) (provider.Group, error) {
+func (s *storeSource) signWithdrawal(ctx context.Context, receipt provider.Record) (provider.Group, error) {
 	self := s.service.Endpoint.Self
+	// A node that finds chunks missing at its start may run on an old copy of a live node's directory.
+	if !s.service.hasRemovedChunks.Load() && !rpc.Sleep(ctx, duplicateDetectionTime-time.Since(s.service.startTime)) {
+		return provider.Group{}, context.Cause(ctx)
+	}
 	if _, isSuspected := self.GetDuplicate(time.Now()); isSuspected {
 		return provider.Group{}, errSuspectedDuplicate
 	}

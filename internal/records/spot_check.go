@@ -18,6 +18,10 @@ const spotCheckInterval = 30 * time.Second
 // a partition, to churn or to this node's long absence, and those that a copy of this node has withdrawn.
 func (s *Service) runSpotChecks(ctx context.Context) {
 	for delay := firstAuditDelay + s.addJitter(spotCheckInterval); s.waitForIdleCPU(ctx, delay); {
+		// The store attests nothing while a copy runs. What that has withdrawn is restored right afterwards.
+		for s.Endpoint.Self.HasDuplicate() && ctx.Err() == nil {
+			rpc.Sleep(ctx, regionInterval)
+		}
 		meter := &trafficMeter{endpoint: s.Endpoint}
 		if key, isFound := s.drawStoredKey(); isFound && s.Store.Err() == nil {
 			s.checkRecordsNear(ctx, meter, key)
