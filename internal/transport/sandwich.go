@@ -77,7 +77,9 @@ func (s *session) sendSandwich(class Class) (sentBytes int) {
 	if witness == nil || !s.canSend(class) {
 		return 0
 	}
-	u.nextSandwichAt = e.now + min(max(sandwichSpacing*getDuration(sandwichPackets*maxDatagramSize, u.capacity), lossWindowDuration), maxProbePause/2)
+	duration := getDuration(sandwichPackets*maxDatagramSize, u.capacity)
+	u.queues.validAt = max(u.queues.validAt, e.now+duration) // The burst's own queue is no congestion.
+	u.nextSandwichAt = e.now + min(max(sandwichSpacing*duration, lossWindowDuration), maxProbePause/2)
 	u.failureCount++
 	w := &sandwich{pendingCount: 2}
 	onDone := func() {
@@ -118,6 +120,9 @@ func (u *uplink) applySandwich(now instant, w *sandwich) {
 	switch {
 	case rate < 2*u.losses.deliveredRate:
 		u.verifiedAt = 0
+		if w.burst.outcomes.lostCount == 0 && rate < u.capacity {
+			u.apply(now, evidence{kind: evidenceOverflow, rate: max(rate, u.capacity/congestionStep)})
+		}
 	case !wasMisled && rate > 2*u.capacity && u.capacity < u.getUsualRate()/2:
 		u.verifiedAt = now
 		u.restoredAt = now
