@@ -31,7 +31,7 @@ are the fast reader's, over 3, 8 and 24 slow readers, cut off at 10 s; alone it 
 
 Every passive statistic traded one column for the other. The sandwich needs no base delay, and a reader's queue does not
 affect it. It failed as a mere veto because the fall came before its result. The old code found a fall in 0.4 to 2.0 s,
-so that is the cost. The way back up takes 0.1 to 1.1 s, against 1.9 s to over 20 s.
+so that is the cost. The final code takes 1.2 to 1.9 s. The way back up takes 0.1 to 1.1 s, against 1.9 s to over 20 s.
 
 ## Measuring at the start
 
