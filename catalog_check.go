@@ -47,7 +47,7 @@ func (c *Client) SumCatalog(ctx context.Context, filter CatalogFilter) (_ []Publ
 	}), listErr
 }
 
-// FileAtRisk is a file of a catalog entry. An empty Path is the entry's own file, or the manifests of its tree.
+// FileAtRisk is a file of a catalog entry. An empty Path is the entry's own chunk or file, or the manifests of its tree.
 type FileAtRisk struct {
 	CatalogEntry
 	Path string `json:"path"`
@@ -102,7 +102,8 @@ func (c *Client) CheckCatalog(ctx context.Context, check *CatalogCheck, options 
 	}
 	k := &catalogChecker{client: c, options: options, check: check}
 	query := wire.CatalogQuery{First: check.Position, Last: math.MaxUint64, CatalogFilter: options.Filter}
-	return c.getCatalog().VisitPages(ctx, catalog.PageRequest{CatalogQuery: query}, func(page catalog.Page) error { return k.checkPage(ctx, page) })
+	request := catalog.PageRequest{CatalogQuery: query, IncludeChunks: true}
+	return c.getCatalog().VisitPages(ctx, request, func(page catalog.Page) error { return k.checkPage(ctx, page) })
 }
 
 type catalogChecker struct {
@@ -128,6 +129,9 @@ func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page) error
 	for _, entry := range slices.DeleteFunc(page.Entries, func(entry CatalogEntry) bool { return slices.Contains(k.check.Checked, entry) }) {
 		group.Go(func() error {
 			result, err := k.checkEntry(ctx, entry)
+			if err == nil {
+				err = k.checkEntryChunk(ctx, page, result)
+			}
 			if err != nil {
 				return err
 			}
@@ -214,6 +218,27 @@ func (k *catalogChecker) checkEntry(ctx context.Context, entry CatalogEntry) (re
 		_, err = k.client.backend.CheckChunk(ctx, entry.CID.Key)
 	}
 	return result, err
+}
+
+// checkEntryChunk covers the chunk that stores the entry, without which its content cannot be found.
+func (k *catalogChecker) checkEntryChunk(ctx context.Context, page catalog.Page, result *entryCheck) error {
+	index := slices.IndexFunc(page.Chunks, func(stored catalog.EntryChunk) bool { return stored.Entry == result.entry })
+	if index < 0 {
+		result.addRisk("", 0, false) // No table that lists the entry has a chunk for it.
+		return nil
+	}
+	health, err := k.client.checkChunk(ctx, page.Chunks[index].Key, k.options.Repair)
+	if err != nil {
+		return err
+	}
+	result.chunkCounts[min(health.LiveReplicas, ReplicaCount)]++
+	if health.IsRepaired {
+		result.RepairedCount++
+	}
+	if health.LiveReplicas < cmp.Or(k.options.MinReplicas, DefaultMinReplicas) {
+		result.addRisk("", health.LiveReplicas, false)
+	}
+	return nil
 }
 
 // findWeakFiles attributes the chunks that are in no file, which are manifests, to the entry itself.

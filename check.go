@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/repair"
@@ -141,6 +143,7 @@ func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (i
 	if k.options.Repair && health.LiveReplicas == 0 {
 		health = k.restoreChunk(ctx, audited, health)
 	}
+	isAvailable = health.LiveReplicas > 0 || k.isReadableDespiteDamage(ctx, health)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	report := k.options.OnChunk
@@ -153,7 +156,16 @@ func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (i
 	if report != nil {
 		report(health)
 	}
-	return health.LiveReplicas > 0, nil
+	return isAvailable, nil
+}
+
+// isReadableDespiteDamage reports whether the chunk's damaged replicas have every block between them.
+func (k *checker) isReadableDespiteDamage(ctx context.Context, health ChunkHealth) bool {
+	if !slices.ContainsFunc(health.Holders, func(holder Holder) bool { return holder.Status == string(repair.Damaged) }) {
+		return false
+	}
+	request := download.Request{Key: health.Key, Size: download.UnknownSize, Timeout: k.client.timeout}
+	return (<-k.client.backend.StartFetch(ctx, request)).Err == nil
 }
 
 func (k *checker) restoreChunk(ctx context.Context, audited files.AuditedChunk, lost ChunkHealth) ChunkHealth {

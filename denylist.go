@@ -3,7 +3,9 @@ package lumen
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -14,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -26,12 +30,15 @@ const (
 	// The delay before the manifests of a line are fetched again doubles up to maxDenylistRetryDelay.
 	maxDenylistRetryDelay = time.Hour
 	denylistConcurrency   = 16
+	// denylistEditionInterval is how often the catalog is searched for new editions of a denied name.
+	denylistEditionInterval = time.Minute
 )
 
-// Denylist is content that one operator does not serve. Its file has one CID or CID/PATH on each
-// line, and # starts a comment line. Changes of the file apply within seconds.
+// Denylist is content that one operator does not serve. Its file has one [Reference] on each line, and
+// # starts a comment line. A name stands for all of its editions. Changes of the file apply within seconds.
 type Denylist struct {
 	path     string
+	client   *Client
 	resolver *files.Resolver
 	logger   *slog.Logger
 	cancel   context.CancelFunc
@@ -60,7 +67,7 @@ func (c *Client) OpenDenylist(path string, logger *slog.Logger) (*Denylist, erro
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &Denylist{
-		path: path, resolver: c.newUnblockedResolver(), logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), cancel: cancel,
+		path: path, client: c, resolver: c.newUnblockedResolver(), logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), cancel: cancel,
 		lookups: semaphore.NewWeighted(denylistConcurrency), loaded: make(chan struct{}), lines: make(map[Reference]*denylistLine),
 	}
 	firstAttempts := d.updateLines(ctx, references)
@@ -68,7 +75,7 @@ func (c *Client) OpenDenylist(path string, logger *slog.Logger) (*Denylist, erro
 		firstAttempts.Wait()
 		close(d.loaded)
 	})
-	d.workers.Go(func() { d.watchFile(ctx) })
+	d.workers.Go(func() { d.watchFile(ctx, references) })
 	return d, nil
 }
 
@@ -78,36 +85,42 @@ func (d *Denylist) Close() {
 	d.workers.Wait()
 }
 
-func readDenylist(path string) (map[Reference]bool, error) {
+// readDenylist returns the valid lines, and the error of the first invalid one.
+func readDenylist(path string) (references map[Reference]bool, firstErr error) {
+	references = make(map[Reference]bool)
 	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the denylist: %w", err)
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
 	}
-	references := make(map[Reference]bool)
-	for index, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
+	if err != nil {
+		return references, fmt.Errorf("read the denylist: %w", err)
+	}
+	for index, line := range strings.Split(string(text), "\n") {
 		line = strings.TrimSpace(line)
 		if line == "" || strings.HasPrefix(line, "#") {
 			continue
 		}
-		cidText, contentPath, _ := strings.Cut(strings.TrimPrefix(line, "/lumen/"), "/")
-		cid, err := ParseCID(cidText)
-		if err != nil {
-			return nil, fmt.Errorf("denylist %s, line %d: %w", path, index+1, err)
+		if reference, err := ParseReference(strings.TrimPrefix(line, "/lumen/")); err == nil {
+			references[reference] = true
+		} else if firstErr == nil {
+			firstErr = fmt.Errorf("denylist %s, line %d: %w", path, index+1, err)
 		}
-		references[Reference{CID: cid, Path: contentPath}] = true
 	}
-	return references, nil
+	return references, firstErr
 }
 
-func (d *Denylist) watchFile(ctx context.Context) {
+func (d *Denylist) watchFile(ctx context.Context, previous map[Reference]bool) {
 	var lastFailure string
 	for rpc.Sleep(ctx, denylistReloadInterval) {
 		references, err := readDenylist(d.path)
-		if err == nil {
-			d.updateLines(ctx, references)
-		} else if err.Error() != lastFailure {
-			d.logger.Error("keeping the previous denylist", "error", err)
+		if err != nil {
+			maps.Copy(references, previous)
+			if err.Error() != lastFailure {
+				d.logger.Error("the denylist is invalid; its valid lines apply in addition to the previous ones", "error", err)
+			}
 		}
+		d.updateLines(ctx, references)
+		previous = references
 		lastFailure = fmt.Sprint(err)
 	}
 }
@@ -132,10 +145,10 @@ func (d *Denylist) updateLines(ctx context.Context, references map[Reference]boo
 		line := &denylistLine{cancel: cancel}
 		d.lines[reference] = line
 		d.merged.Store(nil)
-		if reference.Path == "" {
+		if reference.Name == "" && reference.Path == "" {
 			line.ranges = takedown.Ranges{takedown.NewRange(reference.CID.Key, 0, MaxChunkSize)}
 		}
-		if reference.CID.IsManifest || reference.Path != "" {
+		if reference.Name != "" || reference.CID.IsManifest || reference.Path != "" {
 			firstAttempts.Add(1)
 			d.workers.Go(func() { d.lookUpLine(lineCtx, reference, line, sync.OnceFunc(firstAttempts.Done)) })
 		}
@@ -145,25 +158,58 @@ func (d *Denylist) updateLines(ctx context.Context, references map[Reference]boo
 
 func (d *Denylist) lookUpLine(ctx context.Context, reference Reference, line *denylistLine, markAttempted func()) {
 	defer markAttempted()
+	deniedEditions := make(map[CID]bool)
 	for delay := denylistReloadInterval; d.lookups.Acquire(ctx, 1) == nil; delay = min(2*delay, maxDenylistRetryDelay) {
-		ranges, err := listRanges(ctx, d.resolver, reference.CID, reference.Path, func(files.FileRange) {})
+		var err error
+		if reference.Name == "" {
+			err = d.denyContent(ctx, line, reference.CID, reference.Path)
+		} else {
+			err = d.denyEditions(ctx, line, reference, deniedEditions)
+			delay = min(delay, denylistEditionInterval)
+		}
 		d.lookups.Release(1)
-		if err == nil {
-			d.addRanges(line, ranges)
+		if err == nil && reference.Name == "" {
 			return
 		}
-		if ctx.Err() == nil {
-			d.logger.Error("cannot list the chunks of a line of the denylist", "cid", reference.CID, "path", reference.Path, "retry_after", delay, "error", err)
+		if err != nil && ctx.Err() == nil {
+			d.logger.Error("cannot list the chunks of a line of the denylist", "retry_after", delay, "error", err)
 		}
 		markAttempted()
 		rpc.Sleep(ctx, delay)
 	}
 }
 
+func (d *Denylist) denyContent(ctx context.Context, line *denylistLine, cid CID, contentPath string) error {
+	ranges, err := listRanges(ctx, d.resolver, cid, contentPath, func(files.FileRange) {})
+	if err != nil {
+		return fmt.Errorf("path %q of %s: %w", contentPath, cid, err)
+	}
+	d.addRanges(line, ranges)
+	return nil
+}
+
+// denyEditions denies the editions of a name that are not in deniedEditions yet, and adds them to it.
+func (d *Denylist) denyEditions(ctx context.Context, line *denylistLine, reference Reference, deniedEditions map[CID]bool) (firstErr error) {
+	for entry, err := range d.client.ListCatalog(ctx, CatalogFilter{Publisher: reference.Publisher, Name: reference.Name}) {
+		if err == nil && !deniedEditions[entry.CID] {
+			err = d.denyContent(ctx, line, entry.CID, reference.Path)
+		}
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			deniedEditions[entry.CID] = true
+		} else if firstErr == nil {
+			firstErr = err
+		}
+	}
+	if firstErr == nil && len(line.ranges) == 0 {
+		return fmt.Errorf("no edition of %s/%s has bytes at the path %q", reference.Publisher, reference.Name, reference.Path)
+	}
+	return firstErr
+}
+
 func (d *Denylist) addRanges(line *denylistLine, ranges takedown.Ranges) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	line.ranges = slices.Concat(line.ranges, ranges)
+	line.ranges = takedown.NewRanges(slices.Concat(line.ranges, ranges))
 	d.merged.Store(nil)
 }
 

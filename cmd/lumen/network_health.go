@@ -53,7 +53,7 @@ func describeNetworkHealth(health lumen.NetworkHealth) (rows [][2]string) {
 		addRow("Space", "No node reported any")
 	} else {
 		addRow("Space", "%s used and %s free, which is room for up to %s of content",
-			formatSize(health.UsedBytes), formatSize(health.FreeBytes), formatSize(health.FreeBytes/lumen.ReplicaCount))
+			formatSize(health.UsedBytes), formatSize(health.FreeBytes), formatSize(health.CapacityBytes))
 	}
 	for _, publisher := range health.Publishers {
 		if publisher.Name == "" {

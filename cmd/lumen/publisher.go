@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
@@ -36,6 +37,10 @@ type issueCommand struct {
 }
 
 func (cmd *issueCommand) Run(c *console) error {
+	// A certificate cannot be changed, and this key could never publish a name.
+	if err := catalog.CheckName(cmd.Name, "name"); err != nil {
+		return err
+	}
 	network, root, err := cmd.load()
 	if err != nil {
 		return err

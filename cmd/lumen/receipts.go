@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,20 +21,31 @@ type receiptsCommand struct {
 }
 
 type exportReceiptsCommand struct {
-	CID lumen.CID `arg:"" name:"cid" help:"The CID that put printed."`
-	networkFlag
+	Content contentPath `arg:"" name:"cid" help:"The CID that put printed, or PUBLISHER/NAME."`
+	fetchFlags
 	receiptDirectoryFlag
 }
 
-func (cmd *exportReceiptsCommand) Run(c *console) error {
+func (cmd *exportReceiptsCommand) Run(ctx context.Context, c *console) error {
 	c.isStdoutData = true
+	if cmd.Content.path != "" {
+		return newUsageError("receipts cover a whole upload, so remove the path %q", cmd.Content.path)
+	}
+	// Only a name needs the network.
+	if cmd.Content.name != "" {
+		client, err := cmd.openContent(ctx, c, &cmd.Content)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+	}
 	network, err := cmd.loadNetwork()
 	if err != nil {
 		return err
 	}
-	bundle, err := lumen.OpenReceipts(cmd.ReceiptDirectory, network, cmd.CID)
+	bundle, err := lumen.OpenReceipts(cmd.ReceiptDirectory, network, cmd.Content.cid)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("receipts of %s %w in %s: only the machine that ran put has them", cmd.CID, lumen.ErrNotFound, cmd.ReceiptDirectory)
+		return fmt.Errorf("receipts of %s %w in %s: only the machine that ran put has them", cmd.Content.cid, lumen.ErrNotFound, cmd.ReceiptDirectory)
 	}
 	if err != nil {
 		return err

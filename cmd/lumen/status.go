@@ -89,7 +89,7 @@ func describeState(status lumen.Status) string {
 // describeExcessQuota returns "" unless the file system will be full before the quota is.
 func describeExcessQuota(status lumen.Status) string {
 	unusedQuota := status.Quota - status.UsedBytes
-	if status.DiskBytes == 0 || unusedQuota <= status.DiskFreeBytes {
+	if status.DiskBytes == 0 || status.Drained || unusedQuota <= status.DiskFreeBytes {
 		return ""
 	}
 	return fmt.Sprintf("The quota allows %s more, but the disk has only %s free. Lower the quota, or the node will fill the disk.",

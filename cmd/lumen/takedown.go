@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,7 +47,7 @@ func (cmd *takedownCommand) Run(ctx context.Context, c *console) error {
 	if err := client.CheckModerator(moderator); err != nil {
 		return err
 	}
-	plan, err := client.PlanTakedown(ctx, cmd.Content.cid, cmd.Content.path)
+	plan, err := cmd.buildPlan(ctx, client)
 	if err != nil {
 		return err
 	}
@@ -69,6 +70,29 @@ func (cmd *takedownCommand) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	return c.printResult(output, "Took down %s. --undo reverses that.\n", subject)
+}
+
+// buildPlan takes a name for its latest edition or, in an undo, for the latest that is taken down.
+func (cmd *takedownCommand) buildPlan(ctx context.Context, client *lumen.Client) (*lumen.TakedownPlan, error) {
+	content := cmd.Content
+	latest, latestErr := client.PlanTakedown(ctx, content.cid, content.path)
+	if !cmd.Undo || content.name == "" || latestErr == nil && latest.IsInForce {
+		return latest, latestErr
+	}
+	var editions []lumen.CID
+	for entry, err := range client.ListCatalog(ctx, lumen.CatalogFilter{Publisher: content.publisher, Name: content.name}) {
+		if err != nil {
+			return nil, err
+		}
+		editions = append(editions, entry.CID)
+	}
+	for _, cid := range slices.Backward(editions) {
+		// An edition may lack the path. A plan that is in force needs no manifest, and so has no such error.
+		if plan, err := client.PlanTakedown(ctx, cid, content.path); err == nil && plan.IsInForce || lumen.IsRetryable(err) {
+			return plan, err
+		}
+	}
+	return latest, latestErr
 }
 
 func (cmd *takedownCommand) buildPreview(ctx context.Context, client *lumen.Client, plan *lumen.TakedownPlan) takedownOutput {
@@ -155,7 +179,7 @@ func (c *console) askConfirmation(ctx context.Context, question string) bool {
 }
 
 type denylistFlag struct {
-	DenylistPath string `name:"denylist" type:"path" placeholder:"FILE" help:"Do not serve the content in this file, which has a CID or CID/PATH on each line. Changes apply within seconds."`
+	DenylistPath string `name:"denylist" type:"path" placeholder:"FILE" help:"Do not serve the content in this file, which has a CID or PUBLISHER/NAME, with an optional /PATH, on each line. Changes apply within seconds."`
 }
 
 // applyDenylist passes the list, if one is named, to apply. The caller calls closeList.

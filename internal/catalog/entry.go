@@ -24,6 +24,8 @@ const (
 	entryMagic = "lumen-catalog/1\n"
 	// paddedSize holds any statement, and with the trailer gives a chunk of 768 to 1,023 bytes.
 	paddedSize = 704
+	// nonceOffset is that of the last 64-byte block of the chunk.
+	nonceOffset = baseChunkSize &^ 63
 	// An entry's chunk has baseChunkSize bytes, plus the variableSizeBits of its address. One of 8 sizes
 	// spares a table the fetches of most other names with the same prefix.
 	baseChunkSize    = 0x3f4
@@ -122,6 +124,17 @@ type statement struct {
 	Entry
 	encoded, payload []byte
 	authorization    identity.Authorization
+	// nonce is that of the entry's chunk. In a page it follows the statement.
+	nonce [4]byte
+}
+
+// getChunkKey returns false if the nonce does not give the chunk a key at the entry's address.
+func (s *statement) getChunkKey() (key chunk.Key, isValid bool) {
+	data := make([]byte, s.getChunkSize())
+	copy(data, s.encoded)
+	copy(data[nonceOffset:], s.nonce[:])
+	key = chunk.Sum(data)
+	return key, parity.GetKeyRange(key) == s.getKeyRange()
 }
 
 // parseStatement reads the statement at the start of data. It verifies nothing, and so leaves out the signer.
@@ -169,6 +182,7 @@ func (v verifier) decodeStatement(data []byte) (statement, error) {
 	if err != nil {
 		return s, err
 	}
+	copy(s.nonce[:], data[len(s.encoded):])
 	if len(s.authorization) > 0 || !v.isOpen {
 		if err := v.certificates.Verify(deriveSignedKey(s.payload), s.authorization); err != nil {
 			return s, err
@@ -187,6 +201,9 @@ func (v verifier) decodeChunk(key chunk.Key, data []byte) (statement, error) {
 	}
 	if err == nil && (len(data) != s.getChunkSize() || parity.GetKeyRange(key) != s.getKeyRange()) {
 		err = errNotEntry
+	}
+	if err == nil {
+		copy(s.nonce[:], data[nonceOffset:])
 	}
 	return s, err
 }

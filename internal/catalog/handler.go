@@ -95,7 +95,7 @@ func (s *Service) answerQuery(ctx context.Context, query wire.CatalogQuery) (tra
 	statements, unavailable := s.loadCandidates(ctx, candidates, loadTimeout)
 	page := wire.CatalogPageBody{Unavailable: unavailable}
 	for _, selected := range selectStatements(statements, query) {
-		page.Statements = append(page.Statements, selected.encoded)
+		page.Statements = append(page.Statements, slices.Concat(selected.encoded, selected.nonce[:]))
 	}
 	body, err := cbor.Marshal(page)
 	class := transport.ClassUpload

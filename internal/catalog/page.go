@@ -36,6 +36,8 @@ type PageRequest struct {
 	wire.CatalogQuery
 	// IsExhaustive asks every table that can have a record, instead of tableCount.
 	IsExhaustive bool
+	// IncludeChunks fills Page.Chunks.
+	IncludeChunks bool
 }
 
 // Page has verified entries in no order. One that shares its key range with the page's first or last
@@ -46,6 +48,13 @@ type Page struct {
 	Last uint64
 	// UnavailableCount is the number of chunks that may be entries, and that no holder delivered.
 	UnavailableCount int
+	Chunks           []EntryChunk
+}
+
+// EntryChunk has the key of the chunk that stores Entry.
+type EntryChunk struct {
+	Entry Entry
+	Key   chunk.Key
 }
 
 // CanRecur reports whether a page after p can have entry.
@@ -294,6 +303,9 @@ func (p *pageSearch) mergeAnswers(ctx context.Context) Page {
 			entry := selected.Entry
 			entry.IsRevoked = p.Authorizer.IsRevoked(selected.authorization.GetPublisher())
 			page.Entries = append(page.Entries, entry)
+			if key, isValid := selected.getChunkKey(); isValid && p.IncludeChunks {
+				page.Chunks = append(page.Chunks, EntryChunk{Entry: entry, Key: key})
+			}
 		}
 	}
 	return page

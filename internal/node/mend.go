@@ -43,7 +43,12 @@ func (n *Node) runMender(ctx context.Context) {
 			}
 			delay := min(max(2*backoffs[key].delay, minMendDelay), maxMendDelay)
 			backoffs[key] = mendBackoff{delay: delay, dueAt: time.Now().Add(delay)}
-			mends.Go(func() error { return n.mendChunk(ctx, key) })
+			mends.Go(func() error {
+				err := n.mendChunk(ctx, key)
+				// Damage is often correlated, and a check makes every other holder verify its replica.
+				_, _ = n.CheckChunk(ctx, key)
+				return err
+			})
 			size, _ := n.store.GetSize(key)
 			if !rpc.Sleep(ctx, time.Duration(size)*time.Second/time.Duration(cmp.Or(n.config.Repair.Rate, repair.DefaultRate))) {
 				break

@@ -91,6 +91,7 @@ func (n *Node) openTables() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
+	config.FS = n.store.GuardMountPoint()
 	if err := n.bindToNetwork(); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -21,6 +22,8 @@ const (
 	// maxRepairWait applies while a holder says that it is working on the request, and
 	// blindRepairWait to a build that cannot say.
 	maxRepairWait, blindRepairWait = 20 * time.Minute, 45 * time.Second
+	// maxMendWait is how long RepairChunk lets holders mend their damaged replicas.
+	maxMendWait = 20 * time.Second
 )
 
 // ErrUnrepairable means that no holder of a chunk is reachable, or that none could copy it.
@@ -76,9 +79,14 @@ func (v *survey) getHealth() Health {
 // That is also valid with ErrUnrepairable.
 func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error) {
 	v, err := s.surveyChunk(ctx, key, fullDepth)
+	wasShort := err == nil && !v.getHealth().IsHealthy()
+	for deadline := time.Now().Add(maxMendWait); err == nil && s.expectsMend(v) && time.Now().Before(deadline); {
+		rpc.Sleep(ctx, repairPollDelay)
+		v, err = s.surveyChunk(ctx, key, fullDepth)
+	}
 	for attempt := 0; err == nil; attempt++ {
 		health := v.getHealth()
-		health.WasShort = attempt > 0
+		health.WasShort = wasShort
 		sources := placement.Rank(key, v.listContacts(Verified))
 		switch {
 		case health.IsHealthy():
@@ -92,6 +100,12 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 		}
 	}
 	return Health{Key: key}, err
+}
+
+// expectsMend reports whether the chunk is short while another node mends a replica, which needs no new holder.
+func (s *Service) expectsMend(v *survey) bool {
+	isOther := func(holder wire.Contact) bool { return holder.ID != s.Endpoint.Self.ID }
+	return !v.getHealth().IsHealthy() && slices.ContainsFunc(v.listContacts(Damaged), isOther)
 }
 
 // requestRepair asks source for replicas, and surveys the chunk again once it has finished or is overdue.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/lumen-archive/lumen/internal/store"
 )
 
 var (
@@ -42,6 +44,9 @@ func (s *Service) Drain(ctx context.Context, targetBytes int64) error {
 	}
 	if targetBytes < 0 {
 		return fmt.Errorf("drain: target of %d bytes is negative", targetBytes)
+	}
+	if s.Endpoint.Self.HasDuplicate() {
+		return fmt.Errorf("drain: %w while another process runs a copy of its data directory; stop one of them", store.ErrSuspended)
 	}
 	if s.drain.slot.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)

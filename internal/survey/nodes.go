@@ -13,6 +13,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -116,12 +117,14 @@ func (s *Survey) describeNodes(ctx context.Context, nodes []sampledNode) {
 func (r *Report) addNodes(nodes []sampledNode) {
 	groups := make(map[NodeGroup]*NodeGroup)
 	var usedBytes, freeBytes, describedCount float64
+	var freeSizes []int64
 	for _, node := range nodes {
 		kind := NodeGroup{ProtocolVersion: int(node.contact.Version)}
 		if description := node.description; description != nil {
 			kind.Release = fmt.Sprintf("%.*s", maxReleaseLength, description.Release)
 			usedBytes += float64(min(description.UsedBytes, maxReportedBytes))
 			freeBytes += float64(min(description.FreeBytes, maxReportedBytes))
+			freeSizes = append(freeSizes, int64(min(description.FreeBytes, maxReportedBytes)))
 			describedCount++
 		}
 		if groups[kind] == nil {
@@ -145,4 +148,17 @@ func (r *Report) addNodes(nodes []sampledNode) {
 	scale := float64(len(nodes)) / max(describedCount, 1) / r.SampledFraction
 	r.UsedBytes = int64(usedBytes * scale)
 	r.FreeBytes = int64(freeBytes * scale)
+	r.CapacityBytes = computeCapacity(r.FreeBytes, freeSizes)
+}
+
+// computeCapacity returns the content that fits in totalBytes. No node takes a chunk twice, so the
+// nodes other than the k with the largest freeSizes need room for 5 - k replicas.
+func computeCapacity(totalBytes int64, freeSizes []int64) int64 {
+	slices.SortFunc(freeSizes, func(a, b int64) int { return cmp.Compare(b, a) })
+	capacity := totalBytes / placement.ReplicaCount
+	for index, freeBytes := range freeSizes[:min(len(freeSizes), placement.ReplicaCount-1)] {
+		totalBytes -= freeBytes
+		capacity = min(capacity, totalBytes/int64(placement.ReplicaCount-1-index))
+	}
+	return capacity
 }

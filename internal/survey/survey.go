@@ -21,6 +21,8 @@ type Report struct {
 	// UsedBytes and FreeBytes are disk space for replicas. A node that reports none counts as average.
 	UsedBytes int64 `json:"used_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
+	// CapacityBytes is the most content that FreeBytes can take, with each replica on another node.
+	CapacityBytes int64 `json:"capacity_bytes"`
 	// ChunksByLiveReplicas counts the sampled chunks by how many holders proved that they have them.
 	ChunksByLiveReplicas map[int]int `json:"chunks_by_live_replicas"`
 	// UncheckedChunkCount is the number of sampled chunks whose check failed or timed out.

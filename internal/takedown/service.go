@@ -213,7 +213,8 @@ func (s *Service) Withholds(key chunk.Key, start, end int) bool {
 	if s == nil {
 		return false
 	}
-	if getDenylist := s.getDenylist.Load(); getDenylist != nil && (*getDenylist)().CoversBlock(key, start, end) {
+	// Other holders serve the files that share a block with a denied one.
+	if getDenylist := s.getDenylist.Load(); getDenylist != nil && (*getDenylist)().Overlaps(key, start, end) {
 		return true
 	}
 	return s.getSet().blocked.CoversBlock(key, start, end)
