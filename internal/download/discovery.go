@@ -86,7 +86,10 @@ func (f *fetch) discoverSources(now time.Time) {
 	case !isListed && liveCount == 0 && f.search.CountEmptyAnswers() >= 2:
 		// The key is probably absent, which takes the answers of all the closest nodes to establish.
 		freeCount = routing.NeighborhoodSize - f.search.CountActive(now)
-		f.checkAbsence()
+		// The voters cost as many dials again, and a few nodes that have just joined also know no replica.
+		if f.search.CountEmptyAnswers() >= routing.NeighborhoodSize/2 {
+			f.checkAbsence()
+		}
 	case !isListed:
 		// A holder beyond the closest nodes has no records, and names no other.
 	case liveCount > 0 && !f.isStalled(), now.Sub(f.lookupAt) < f.getLookupDelay(liveCount):
