@@ -52,6 +52,15 @@ Growth from 5 to 100 nodes in 30 s:
 | Only always-on nodes do; announcements carry the list; no list goes to a peer that is ahead | 6,936 | 52 |
 | Also 8 s between displacements (no gain; removed) | 9,240 | 55 |
 
+## Randomized test
+
+10,000 seeds pass, with 267,962 old or empty disks, 76,325 joins and 34,004 removed seats. In 19, the expiries after
+the heal exceeded the bound on suspects, which ends the safety checks. 3,481 needed the repair command:
+
+| Founders lost before founding | Upgrade | Too few voters to write | Interrupted repair | Too few voters to deny |
+|---|---|---|---|---|
+| 1,508 | 1,080 | 612 | 275 | 6 |
+
 ## What failed
 
 - The first list named the best 20 founders that had answered. In one run only 40% of absent keys were denied in time,
@@ -62,8 +71,10 @@ Growth from 5 to 100 nodes in 30 s:
 - Any reachable node could replace a list with one message.
 - A voter with a read-only disk could not drain, since a leave must be synced. It now expires itself.
 - The first randomized test found 18 of 29 removed rules in 600 seeds: too few lists changed while probes waited 5 s for
-  cut-off nodes. Short timeouts, slow clients and maintenance at random times raised that. Five rules still need scripts.
+  cut-off nodes. Short timeouts, slow clients and maintenance at random times raised that. Six rules still need scripts.
 - Seed 2875 denied a saved key. All voters had stopped before any other node had a list, and the test then made the survivors
   the bootstrap peers of the running nodes, so they founded the network again. No protocol can tell that from a first founding.
   The test now edits only the clients' network file, and the manual gives that order.
+- Seed 3170 had a voter with an old disk, whose old voters and bootstrap peers were all gone. It trusted no newer list for
+  30 minutes. A node that cannot refresh its list now probes that list's voters.
 - With 30 nodes, 6 of them always on, churn had 5 of 20 voters down, and every absent key timed out. That is the price of the small write quorum.

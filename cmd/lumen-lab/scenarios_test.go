@@ -5,6 +5,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/lab/checker"
@@ -53,12 +54,15 @@ func TestFaultScenarios(t *testing.T) {
 		"growth":         shortRun + "time_scale=0.2 nodes.count=30 faults.0.select.count=15",
 		"rollback":       shortRun,
 		"overload":       shortRun + "nodes.count=12 streams.0.rate=100 streams.0.identity_count=10 streams.1.identity_count=10 streams.2.identity_count=10",
+		// With 6 always-on nodes, churn stops too many voters, so absent keys may time out.
+		"absent-key/few-always-on": lightLoad + "nodes.count=30 time_scale=0.2 absent.rate=5",
 		// Not-found needs all but 4 of 20 voters, so nearly all of them are always on, as in the full scenario.
 		"absent-key": lightLoad + "nodes.count=30 nodes.rented_share=0.6 nodes.nat_share=0.2 time_scale=0.2 absent.rate=5",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := runScenario(t, 0, name, overrides)
+			scenarioName, _, _ := strings.Cut(name, "/")
+			result := runScenario(t, 0, scenarioName, overrides)
 			if result.Download.PromisedCount == 0 {
 				t.Error("no download had to succeed, so the run proves nothing")
 			}

@@ -14,8 +14,8 @@ func (s *shard) startDueTasks(due tick) {
 		return
 	}
 	if !s.isVoter() {
-		if s.mayBeOutdated {
-			s.refreshList(due.selector)
+		if s.mayBeOutdated && !s.maintaining.isRunning() {
+			s.maintaining = s.startTask(func(t *task) { s.refreshList(t, due.selector) })
 		}
 		return
 	}

@@ -56,7 +56,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 }
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
-var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "repair_fence", "repair_bootstrap"}
+var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "repair_fence", "repair_bootstrap"}
 
 // TestMutations compiles each mutation through an overlay, so the product has no switch for them.
 func TestMutations(t *testing.T) {

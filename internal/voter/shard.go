@@ -30,6 +30,8 @@ type shard struct {
 	// declined has the peers that did not accept a seat in this probeInterval.
 	declined          map[identity.PublicKey]bool
 	lastRebalanceTime time.Duration
+	// nextFullRefreshTime limits the probes of a node that is not a voter.
+	nextFullRefreshTime time.Duration
 
 	// condition is the result of the latest known probe by any voter, which ended at conditionTime.
 	condition     Condition

@@ -25,10 +25,20 @@ func (s *shard) trustsAnswerOf(key identity.PublicKey) bool {
 	return s.getCondition() == ConditionNoWriteQuorum || s.trustsCaller(caller{key: key, isReachable: true})
 }
 
-// refreshList asks one trusted node. Shards with the same voters and the same selector share the call.
-func (s *shard) refreshList(selector int) {
+// refreshList asks one trusted node, in a call that shards with the same voters and selector share.
+// If that changes nothing, it checks whether the voters of its list still exist.
+func (s *shard) refreshList(t *task, selector int) {
 	s.mayBeOutdated = false
-	if sources := append(s.list.listVoters(), s.listBootstrapPeers()...); len(sources) > 0 {
-		s.exchangeLists([]peer{sources[selector%len(sources)]})
+	sources := append(s.list.listVoters(), s.listBootstrapPeers()...)
+	if len(sources) == 0 {
+		return
+	}
+	first := &round{targets: []peer{sources[selector%len(sources)]}}
+	if !s.runRound(t, first) || s.now < s.nextFullRefreshTime {
+		return
+	}
+	s.nextFullRefreshTime = s.now + probeInterval
+	if probe := new(round); s.runRound(t, probe) {
+		s.recordProbe(probe)
 	}
 }
