@@ -46,6 +46,16 @@ A node sends packet trains to a few peers. `TestSweepSwarm`, seed 1, 100 holders
 On 60 nodes at 4 times the peak load, the estimator and the measured weights together took the slowdown from 1.15 / 1.32
 to 1.12 / 1.25 (86 downloads). We did not measure them apart, nor what a longer wait before seeding would gain.
 
+## The sweep
+
+| `-sweep`, seed 1 | Before | Final code |
+|---|---|---|
+| 96 paths: efficiency, median and worst | 0.960, 0.936 | 0.960, 0.919 |
+| Their queue p95, median and worst | 8, 38 ms | 8, 58 ms |
+| A competing Cubic flow's share, mean and worst of 24 | 0.47, 0.14 | 0.47, 0.14 |
+| 20 saturated holders: goodput; queue p95 | 36.6 Mbit/s; 34 ms | 37.2; 9 ms |
+| 40 holders into one downlink: send ratio | 1.26 | 1.20 |
+
 ## Faults on the way
 
 - **Retransmissions went first without limit.** Readers with overflowing downlinks then took every turn.
