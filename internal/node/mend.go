@@ -43,12 +43,7 @@ func (n *Node) runMender(ctx context.Context) {
 			}
 			delay := min(max(2*backoffs[key].delay, minMendDelay), maxMendDelay)
 			backoffs[key] = mendBackoff{delay: delay, dueAt: time.Now().Add(delay)}
-			mends.Go(func() error {
-				err := n.mendChunk(ctx, key)
-				// Damage is often correlated, and a check makes every other holder verify its replica.
-				_, _ = n.CheckChunk(ctx, key)
-				return err
-			})
+			mends.Go(func() error { return n.mendOrReplaceReplica(ctx, key) })
 			size, _ := n.store.GetSize(key)
 			if !rpc.Sleep(ctx, time.Duration(size)*time.Second/time.Duration(cmp.Or(n.config.Repair.Rate, repair.DefaultRate))) {
 				break
@@ -71,6 +66,17 @@ func (n *Node) runMender(ctx context.Context) {
 	}
 }
 
+// mendOrReplaceReplica also makes every other holder verify its replica, since damage is often correlated.
+func (n *Node) mendOrReplaceReplica(ctx context.Context, key chunk.Key) error {
+	if err := n.mendChunk(ctx, key); err != nil {
+		// This disk takes no writes, or the other holders withhold the blocks. They can still make a copy.
+		_, repairErr := n.RepairChunk(ctx, key)
+		return errors.Join(err, repairErr)
+	}
+	_, _ = n.CheckChunk(ctx, key) // The holders act on what they find.
+	return nil
+}
+
 func (n *Node) mendChunk(ctx context.Context, key chunk.Key) error {
 	salvaged, err := n.store.Salvage(key)
 	if err != nil {
@@ -90,12 +96,7 @@ func (n *Node) mendChunk(ctx context.Context, key chunk.Key) error {
 			return err
 		}
 	}
-	if err := n.store.Mend(key, data, authorization); err != nil {
-		// This disk takes no writes, so another node has to take this replica's place.
-		_, repairErr := n.RepairChunk(ctx, key)
-		return errors.Join(err, repairErr)
-	}
-	return nil
+	return n.store.Mend(key, data, authorization)
 }
 
 // isAuthentic reports whether a publisher of this network, revoked or not, has signed authorization.
@@ -113,11 +114,14 @@ func (n *Node) findAuthorization(ctx context.Context, key chunk.Key, size int) (
 
 // fetchAuthorization asks the holders.
 func (n *Node) fetchAuthorization(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var found atomic.Pointer[identity.Authorization]
 	request := download.Request{Key: key, Size: size, Length: min(size, chunk.BlockSize)}
 	request.Authorize = func(offered identity.Authorization) bool {
 		if n.isAuthentic(key, offered) {
 			found.Store(new(identity.Authorization(bytes.Clone(offered))))
+			cancel() // The block is not needed, and a takedown may withhold it.
 		}
 		return found.Load() != nil
 	}
