@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -65,19 +64,8 @@ func (cmd *repairNetworkCommand) confirmPlan(ctx context.Context, c *console, pl
 		c.printNote("%s", warning)
 		return nil
 	}
-	fmt.Fprintf(c.stderr, "%s\nAre they stopped? [y/N] ", escapeControls(warning))
-	answers := make(chan string, 1)
-	go func() {
-		answer, _ := bufio.NewReader(os.Stdin).ReadString('\n') // An error is no confirmation.
-		answers <- strings.ToLower(strings.TrimSpace(answer))
-	}()
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case answer := <-answers:
-		if answer != "y" && answer != "yes" {
-			return errors.New("the repair was not confirmed, and nothing was changed")
-		}
-		return nil
+	if !c.askConfirmation(ctx, warning+"\nAre they stopped?") {
+		return errors.New("the repair was not confirmed, and nothing was changed")
 	}
+	return nil
 }

@@ -40,7 +40,7 @@ func startNode(t *testing.T, conn udp.Conn, listed ...*testNode) *testNode {
 		node.listed = append(node.listed, other.contact)
 	}
 	NewRelay(endpoint)
-	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPingWith(request, ping, wire.Pong{}) })
+	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
 	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) { request.Reply(&wire.Peers{Contacts: node.listed}) })
 	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Get) {
 		request.Send(wire.EncodeWithBody(&wire.Data{}, testBlock, transport.ClassRead))

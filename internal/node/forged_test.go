@@ -65,7 +65,7 @@ func TestFalseReportsOfSilenceCostOnlyTime(t *testing.T) {
 		}
 		_, liar := startScriptedPeerOfVersion(t, cluster, 3, func(endpoint *rpc.Endpoint) {
 			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.FindNode) { r.Reply(&wire.Peers{Contacts: page.Contacts}) })
-			rpc.Handle(endpoint, func(r *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(r, ping, 0) })
+			rpc.Handle(endpoint, func(r *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(r, ping, wire.Pong{}) })
 			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.Get) { r.Reply(&wire.Peers{Wide: true}) })
 			rpc.Handle(endpoint, func(r *rpc.Request, request *wire.SyncTable) {
 				// A report counts once for each record, so it waits until the client's join is over.

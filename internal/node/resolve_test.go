@@ -24,7 +24,7 @@ func (c *peersCounter) ObserveMessage(messageType transport.MessageType, _ int, 
 	}
 }
 
-func (*peersCounter) ObserveRequest(transport.MessageType) func(transport.Outcome) {
+func (*peersCounter) ObserveRequest(transport.MessageType, func() int) func(transport.Outcome) {
 	return func(transport.Outcome) {}
 }
 

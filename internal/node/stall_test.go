@@ -122,7 +122,7 @@ func TestPeerThatWithholdsAnswersCannotBlockAJoin(t *testing.T) {
 					rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) {
 						if ping.Record == nil || pingCount < answeredPingCount {
 							pingCount++
-							endpoint.AnswerPing(request, ping, 0)
+							endpoint.AnswerPing(request, ping, wire.Pong{})
 						}
 					})
 					rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) {

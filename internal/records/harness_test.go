@@ -226,7 +226,7 @@ func (n *network) startScriptedNode(register func(*rpc.Endpoint)) *nodetest.Memb
 	member := n.CreateMember(nodetest.Options{})
 	endpoint := n.startEndpoint(member, identity.Record{Weight: 1, Address: member.GetAddress()}, func(endpoint *rpc.Endpoint) {
 		rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) { request.Reply(&wire.Peers{Full: true}) })
-		rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPingWith(request, ping, wire.Pong{}) })
+		rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
 		register(endpoint)
 	})
 	for _, table := range n.listTables(chunk.Key{}) {

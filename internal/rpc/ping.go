@@ -30,13 +30,8 @@ func (e *Endpoint) Ping(ctx context.Context, target wire.Contact) (*wire.Pong, e
 	}
 }
 
-// AnswerPing takes the caller's record from ping, and answers with this node's.
-func (e *Endpoint) AnswerPing(request *Request, ping *wire.Ping, revocationSerial uint64) {
-	e.AnswerPingWith(request, ping, wire.Pong{RevocationSerial: revocationSerial})
-}
-
-// AnswerPingWith is AnswerPing for a pong whose revocation fields the caller has set.
-func (e *Endpoint) AnswerPingWith(request *Request, ping *wire.Ping, pong wire.Pong) {
+// AnswerPing takes the caller's record from ping, and answers with this node's in pong.
+func (e *Endpoint) AnswerPing(request *Request, ping *wire.Ping, pong wire.Pong) {
 	if ping.Record != nil {
 		if err := updateIdentity(request.Session, ping.Record); err != nil {
 			request.Reply(wire.NewReject(wire.ReasonInvalid, err))

@@ -133,7 +133,8 @@ type Observer interface {
 	// ObserveMessage is called for every request or response header received. size includes the body.
 	ObserveMessage(messageType MessageType, size int, decodable bool)
 	// ObserveRequest is called for every decodable request; done is called once when it ends.
-	ObserveRequest(messageType MessageType) (done func(outcome Outcome))
+	// getReceivedBytes reports the progress of its body, and takes the endpoint's lock.
+	ObserveRequest(messageType MessageType, getReceivedBytes func() int) (done func(outcome Outcome))
 }
 
 // Outcome is how a received request ended.

@@ -132,7 +132,7 @@ type recordingObserver struct{ outcomes chan Outcome }
 
 func (recordingObserver) ObserveMessage(MessageType, int, bool) {}
 
-func (o recordingObserver) ObserveRequest(MessageType) func(Outcome) {
+func (o recordingObserver) ObserveRequest(MessageType, func() int) func(Outcome) {
 	return func(outcome Outcome) { o.outcomes <- outcome }
 }
 

@@ -260,7 +260,7 @@ func (r *Request) dispatch() error {
 	r.isObserved = config.Observer != nil
 	s.endpoint.queueCallback(func() {
 		if config.Observer != nil {
-			r.reportOutcome = config.Observer.ObserveRequest(r.Type)
+			r.reportOutcome = config.Observer.ObserveRequest(r.Type, r.GetReceivedBytes)
 		}
 		config.Handler(r)
 	})

@@ -147,12 +147,18 @@ func (c *clientShard) startWrite() *markWrite {
 
 // findMark returns false without an error only if no write of the mark had completed at its start.
 func (c *clientShard) findMark(t *task, p position) (isMarked bool, err error) {
+	return c.queryMark(t, p, func(l *list) bool { return l.IsComplete })
+}
+
+var errNoReadQuorum = errors.New("no quorum")
+
+func (c *clientShard) queryMark(t *task, p position, canDeny func(*list) bool) (isMarked bool, err error) {
 	err = c.retry(t, func() error {
 		read := &round{request: wire.ShardRequest{Query: new(uint64(p))}, hasQuorum: func(r *round) bool {
-			return r.countAnswers(hasMark) > 0 || r.list.IsComplete && r.hasReadQuorum()
+			return r.countAnswers(hasMark) > 0 || canDeny(r.list) && r.hasReadQuorum()
 		}}
 		if !c.runRound(t, read) {
-			return fmt.Errorf("%d of the %d voters of shard %d denied the mark, which is no quorum", read.countAnswers(isMerged), len(read.targets), c.index)
+			return fmt.Errorf("%d of the %d voters of shard %d denied the mark, which is %w", read.countAnswers(isMerged), len(read.targets), c.index, errNoReadQuorum)
 		}
 		isMarked = read.countAnswers(hasMark) > 0
 		return nil

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -14,7 +15,8 @@ const (
 	// answerTimeout is how long a request may stay open before it counts as met with silence.
 	answerTimeout = 10 * time.Second
 	// transferTimeout replaces it for requests whose answer follows the transfer of a chunk, which
-	// takes 34 s at 1 Mbit/s and may wait behind others.
+	// takes 34 s at 1 Mbit/s and may wait behind others. It runs from the last byte that the
+	// request's body has gained, since a caller that is still sending awaits no answer.
 	transferTimeout = 2 * time.Minute
 )
 
@@ -22,8 +24,10 @@ const (
 var transferTypes = map[string]bool{"STORE": true, "RELAY": true, "FORWARD": true, "PUSH_COPY": true, "REPAIR": true}
 
 type openRequest struct {
-	messageType transport.MessageType
-	since       time.Duration // on the observer's clock
+	messageType      transport.MessageType
+	since            time.Duration // on the observer's clock
+	receivedBytes    int
+	getReceivedBytes func() int
 }
 
 type messageTotal struct{ count, bytes int64 }
@@ -61,12 +65,12 @@ func (o *observer) ObserveMessage(messageType transport.MessageType, size int, d
 	}
 }
 
-func (o *observer) ObserveRequest(messageType transport.MessageType) func(transport.Outcome) {
+func (o *observer) ObserveRequest(messageType transport.MessageType, getReceivedBytes func() int) func(transport.Outcome) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.requestCount++
 	id := o.requestCount
-	o.openRequests[id] = openRequest{messageType: messageType, since: o.clock}
+	o.openRequests[id] = openRequest{messageType: messageType, since: o.clock, getReceivedBytes: getReceivedBytes}
 	if o.plant == plantSilence && messageType == wire.TypeFindNode {
 		return func(transport.Outcome) {}
 	}
@@ -87,8 +91,30 @@ func (o *observer) addCounters(counters history.Counters) {
 	}
 }
 
+// recordProgress restarts the clock of each transfer whose body has grown. It calls the transport
+// without the mutex, which the transport's callbacks take.
+func (o *observer) recordProgress() {
+	o.mutex.Lock()
+	requests := maps.Clone(o.openRequests)
+	o.mutex.Unlock()
+	for id, request := range requests {
+		if !transferTypes[wire.GetTypeName(request.messageType)] {
+			continue
+		}
+		receivedBytes := request.getReceivedBytes()
+		o.mutex.Lock()
+		if _, isOpen := o.openRequests[id]; isOpen && receivedBytes > request.receivedBytes {
+			request.receivedBytes = receivedBytes
+			request.since = o.clock
+			o.openRequests[id] = request
+		}
+		o.mutex.Unlock()
+	}
+}
+
 // takeIncidents advances the clock by elapsed, and returns the incidents that are new.
 func (o *observer) takeIncidents(elapsed time.Duration) []history.Incident {
+	o.recordProgress()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.clock += elapsed

@@ -59,15 +59,26 @@ func TestObserverReportsEachIncidentOnce(t *testing.T) {
 			t.Fatalf("incidents are %+v, expected one %s of %s", incidents, kind, detail)
 		}
 	}
+	receivedBytes := 0
+	getReceivedBytes := func() int { return receivedBytes }
 	o.ObserveMessage(wire.TypeGet, 0, true)
 	o.ObserveMessage(wire.TypeForward, 0, true) // The node's own claim to decode it does not count.
-	o.ObserveRequest(wire.TypePing)(transport.Answered)
-	o.ObserveRequest(wire.TypePing)(transport.Aborted)
-	o.ObserveRequest(wire.TypeGet)
-	o.ObserveRequest(wire.TypeStore)
+	o.ObserveRequest(wire.TypePing, getReceivedBytes)(transport.Answered)
+	o.ObserveRequest(wire.TypePing, getReceivedBytes)(transport.Aborted)
+	o.ObserveRequest(wire.TypeGet, getReceivedBytes)
+	o.ObserveRequest(wire.TypeStore, getReceivedBytes)
 	expectIncident(answerTimeout, history.UnadvertisedMessage, "FORWARD")
 	expectIncident(time.Second, history.UnansweredRequest, "GET")
 	expectIncident(transferTimeout, history.UnansweredRequest, "STORE")
+
+	o.ObserveRequest(wire.TypeStore, getReceivedBytes)
+	for range 3 {
+		receivedBytes++
+		if incidents := o.takeIncidents(transferTimeout); len(incidents) > 0 {
+			t.Fatalf("a growing body gave %+v", incidents)
+		}
+	}
+	expectIncident(time.Second, history.UnansweredRequest, "STORE")
 }
 
 func TestRunRefusesAnotherProtocol(t *testing.T) {
