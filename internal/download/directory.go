@@ -18,7 +18,7 @@ type directory interface {
 	StartSearch(target identity.NodeID) *lookup.Search
 	RestartSearch(search *lookup.Search)
 	AddNewPeers(search *lookup.Search) []wire.Contact
-	IsRecentlySilent(contact wire.Contact, now time.Time) bool
+	IsRecentlyUnresponsive(contact wire.Contact, now time.Time) bool
 	estimateRoundTrip(id identity.NodeID) time.Duration
 	// sortReferrers orders the candidates of a search that is not exact yet, best first.
 	sortReferrers(window []wire.Contact)

@@ -178,7 +178,7 @@ func (f *fetch) estimateProbeCost(now time.Time, s *source) time.Duration {
 	if s.isRelayed() {
 		cost += 10 * typical
 	}
-	if f.engine.directory.IsRecentlySilent(s.contact, now) {
+	if f.engine.directory.IsRecentlyUnresponsive(s.contact, now) {
 		cost += 20 * typical
 	}
 	return cost
@@ -216,7 +216,7 @@ func (f *fetch) probeClosest(now time.Time, count int) {
 // probeCandidate reports whether it has sent a probe to contact.
 func (f *fetch) probeCandidate(now time.Time, contact wire.Contact) bool {
 	s := f.ensureSource(contact)
-	isUnresponsive := now.Before(s.path.retryAt) && !s.path.isRejecting || f.engine.directory.IsRecentlySilent(contact, now)
+	isUnresponsive := now.Before(s.path.retryAt) && !s.path.isRejecting || f.engine.directory.IsRecentlyUnresponsive(contact, now)
 	switch {
 	case s.state == sourceFaulty, isUnresponsive && f.restartCount == 0:
 		f.search.MarkFailed(contact)

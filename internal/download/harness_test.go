@@ -125,11 +125,11 @@ func (m *model) listCopyTargets(chunk.Key) []wire.Contact {
 	return m.listContacts(func(n *modelNode) bool { return n.contact.Version >= 3 })
 }
 
-func (*model) RestartSearch(search *lookup.Search)             { search.Restart() }
-func (*model) AddNewPeers(*lookup.Search) []wire.Contact       { return nil }
-func (*model) IsRecentlySilent(wire.Contact, time.Time) bool   { return false }
-func (*model) estimateRoundTrip(identity.NodeID) time.Duration { return testRoundTrip }
-func (*model) sortReferrers([]wire.Contact)                    {}
+func (*model) RestartSearch(search *lookup.Search)                 { search.Restart() }
+func (*model) AddNewPeers(*lookup.Search) []wire.Contact           { return nil }
+func (*model) IsRecentlyUnresponsive(wire.Contact, time.Time) bool { return false }
+func (*model) estimateRoundTrip(identity.NodeID) time.Duration     { return testRoundTrip }
+func (*model) sortReferrers([]wire.Contact)                        {}
 
 func (*model) predictHolders(_ chunk.Key, _ int, closest []wire.Contact) []wire.Contact {
 	return closest

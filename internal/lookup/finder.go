@@ -75,10 +75,10 @@ func (f *Finder) StartSearch(target identity.NodeID) *Search {
 // RestartSearch makes search ask everyone again, silent nodes and bootstrap peers included.
 func (f *Finder) RestartSearch(search *Search) {
 	search.Restart()
-	search.includesSilent = true
+	search.includesUnresponsive = true
 	table := f.endpoint.Table
 	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize}))
-	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize, IncludeSilent: true}))
+	search.Add(table.FindClosest(routing.Query{Target: search.target, Count: routing.NeighborhoodSize, IncludeUnresponsive: true}))
 	search.Add(f.SampleBootstrapPeers(wire.MaxContacts))
 }
 
@@ -94,10 +94,10 @@ func (f *Finder) AddNewPeers(search *Search) []wire.Contact {
 	return slices.DeleteFunc(peers, func(peer wire.Contact) bool { return !search.IsReady(peer, time.Now()) })
 }
 
-// IsRecentlySilent reports whether contact has just failed to answer at the same address.
-func (f *Finder) IsRecentlySilent(contact wire.Contact, now time.Time) bool {
+// IsRecentlyUnresponsive reports whether contact has just failed to answer at the same address.
+func (f *Finder) IsRecentlyUnresponsive(contact wire.Contact, now time.Time) bool {
 	known, _ := f.endpoint.Table.Find(contact.ID)
-	return !known.IsLive() && known.Address == contact.Address && now.Sub(known.SilentAt) < silenceLifetime
+	return !known.IsLive() && known.Address == contact.Address && now.Sub(known.UnresponsiveAt) < silenceLifetime
 }
 
 // Neighborhood is the result of a lookup.
@@ -257,7 +257,7 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 		f.askNext(search, now, deliver)
 		if search.IsSettled(now) {
 			switch {
-			case answerCount == 0 && !search.includesSilent:
+			case answerCount == 0 && !search.includesUnresponsive:
 				f.RestartSearch(search)
 				continue
 			case answerCount == 0 && !search.HasPending() && now.Sub(startTime) >= minPeerWait:
@@ -304,7 +304,7 @@ func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeRes
 		if !search.IsReady(contact, now) {
 			continue
 		}
-		if !search.includesSilent && contact.ID != search.target && f.IsRecentlySilent(contact, now) {
+		if !search.includesUnresponsive && contact.ID != search.target && f.IsRecentlyUnresponsive(contact, now) {
 			search.MarkFailed(contact)
 			continue
 		}

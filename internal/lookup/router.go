@@ -116,7 +116,7 @@ func (r *Router) ReportUnreachable(id identity.NodeID) {
 func (r *Router) IsRecentlyUnreachable(id identity.NodeID) bool {
 	cached, _ := r.routes.Peek(id)
 	known, _ := r.finder.endpoint.Table.Find(id)
-	return time.Since(cached.failedAt) < unreachableTTL && !known.HeardAt.After(cached.failedAt)
+	return time.Since(cached.failedAt) < unreachableTTL && !known.LastSeenAt.After(cached.failedAt)
 }
 
 func isSameRoute(a, b wire.Contact) bool {

@@ -46,7 +46,7 @@ func (s *Service) discoverNeighbors(ctx context.Context, source wire.Contact) {
 func (s *Service) isMissing(contact wire.Contact) bool {
 	known, isKnown := s.Endpoint.Table.Find(contact.ID)
 	isLive := isKnown && known.IsLive()
-	return contact.ID != s.Endpoint.Self.ID && !isLive && !s.Finder.IsRecentlySilent(contact, time.Now())
+	return contact.ID != s.Endpoint.Self.ID && !isLive && !s.Finder.IsRecentlyUnresponsive(contact, time.Now())
 }
 
 // probeBootstrapPeers merges with a part of the network that this node has no entry for.

@@ -29,9 +29,9 @@ func (p *probeSchedule) takeDue(neighbors []routing.Peer, now time.Time) (due []
 	next := make(probeSchedule, len(neighbors))
 	for _, peer := range neighbors {
 		probedAt := (*p)[peer.ID]
-		interval, changedAt := probeInterval, peer.HeardAt
+		interval, changedAt := probeInterval, peer.LastSeenAt
 		if !peer.IsLive() {
-			changedAt = peer.SilentAt
+			changedAt = peer.UnresponsiveAt
 			interval = max(probeInterval, now.Sub(changedAt)/2)
 		}
 		if min(now.Sub(probedAt), now.Sub(changedAt)) >= interval {

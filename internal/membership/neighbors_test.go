@@ -83,7 +83,7 @@ func TestSidesThatNeverMetMergeThroughBootstrapPeers(t *testing.T) {
 
 func TestProbesOfUnresponsiveNeighborBackOff(t *testing.T) {
 	startTime := time.Now()
-	neighbors := []routing.Peer{{SilentAt: startTime}}
+	neighbors := []routing.Peer{{UnresponsiveAt: startTime}}
 	var schedule probeSchedule
 	var actual []int
 	for second := range 400 {

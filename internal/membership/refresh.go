@@ -52,7 +52,7 @@ func (s *Service) refreshOnce(ctx context.Context) (isAdded bool) {
 		return false
 	}
 	for _, contact := range peers.Contacts {
-		if contact.Address.IsValid() && table.IsUseful(contact) && !s.Finder.IsRecentlySilent(contact, time.Now()) {
+		if contact.Address.IsValid() && table.IsUseful(contact) && !s.Finder.IsRecentlyUnresponsive(contact, time.Now()) {
 			return s.callWithRefreshTimeout(ctx, contact, &wire.Ping{}, &wire.Pong{}) == nil
 		}
 	}

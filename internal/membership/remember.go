@@ -62,7 +62,7 @@ func (s *Service) EnsureReferrals(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, minHedgeDelay)
 	defer cancel()
-	s.requestReferrals(ctx, s.Endpoint.Table.SampleContacts(1, func(peer routing.Peer) bool { return peer.IsLive() && !peer.HeardAt.IsZero() }))
+	s.requestReferrals(ctx, s.Endpoint.Table.SampleContacts(1, func(peer routing.Peer) bool { return peer.IsLive() && !peer.LastSeenAt.IsZero() }))
 }
 
 func (b *bootstrapPeers) getReferred() []wire.Contact {
@@ -92,7 +92,7 @@ func (s *Service) selectRememberedPeers() (contacts wire.Contacts) {
 		})...)
 	}
 	addSample(wire.MaxContacts/2, func(peer routing.Peer) bool { return peer.AlwaysOn })
-	addSample(wire.MaxContacts, func(peer routing.Peer) bool { return !peer.HeardAt.IsZero() })
+	addSample(wire.MaxContacts, func(peer routing.Peer) bool { return !peer.LastSeenAt.IsZero() })
 	addSample(wire.MaxContacts, routing.Peer.IsLive)
 	for _, contact := range append(s.loadRememberedPeers(), s.bootstrap.getReferred()...) {
 		isListed := slices.ContainsFunc(contacts, func(listed wire.Contact) bool { return listed.ID == contact.ID })

@@ -49,7 +49,7 @@ func (n *listedNode) announce(sources ...*rpc.Endpoint) {
 		if n.isUp {
 			source.Table.MergeRecord(identity.NetworkID{}, n.record, signed)
 		} else {
-			source.Table.MergeSilent(wire.SilentNode{Position: keyspace.GetPosition(n.record.Key.ID()), Sequence: n.record.Sequence})
+			source.Table.MergeUnresponsive(wire.UnresponsiveNode{Position: keyspace.GetPosition(n.record.Key.ID()), Sequence: n.record.Sequence})
 		}
 	}
 }

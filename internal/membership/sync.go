@@ -240,7 +240,7 @@ func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire
 		}
 	}
 	for _, report := range changes.Silent {
-		endpoint.Table.MergeSilent(report)
+		endpoint.Table.MergeUnresponsive(report)
 	}
 	return reply, nil
 }

@@ -72,7 +72,7 @@ func (t ReachabilityTest) Run(ctx context.Context) Verdict {
 func (t ReachabilityTest) wasContacted(prober wire.Contact) bool {
 	known, _ := t.Endpoint.Table.Find(prober.ID)
 	_, hasSession := t.Endpoint.FindSession(prober.Key)
-	return hasSession || time.Since(known.HeardAt) < mappingTTL
+	return hasSession || time.Since(known.LastSeenAt) < mappingTTL
 }
 
 // pollProbers asks one prober to confirm the expected verdict, and otherwise up to proberCount.

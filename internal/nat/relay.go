@@ -109,7 +109,7 @@ func (r *Relay) findFallback(id identity.NodeID) attachment {
 	if !hasSession || !rpc.GetRecord(session).NeedsFallback {
 		return attachment{}
 	}
-	return attachment{contact: rpc.GetContact(session), expiresAt: known.HeardAt.Add(fallbackTTL)}
+	return attachment{contact: rpc.GetContact(session), expiresAt: known.LastSeenAt.Add(fallbackTTL)}
 }
 
 // findTarget returns the next hop of a relayed request: an attached node, or one of the table that has

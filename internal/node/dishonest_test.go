@@ -74,9 +74,9 @@ func TestDishonestPeersCostOnlyTime(t *testing.T) {
 		honestPeers := cluster.Network.Bootstrap
 		for name, behavior := range behaviors {
 			t.Log(name)
-			_, liar := startScriptedPeer(t, cluster, func(endpoint *rpc.Endpoint) { rpc.Handle(endpoint, behavior) })
+			_, faultyPeer := startScriptedPeer(t, cluster, func(endpoint *rpc.Endpoint) { rpc.Handle(endpoint, behavior) })
 			network := *cluster.Network
-			network.Bootstrap = []identity.BootstrapPeer{liar, honestPeers[0]}
+			network.Bootstrap = []identity.BootstrapPeer{faultyPeer, honestPeers[0]}
 			reader := cluster.CreateMember(nodetest.Options{})
 			var err error
 			if reader.Node, err = node.Start(node.Config{Network: &network, Conn: reader.Host}); err != nil {

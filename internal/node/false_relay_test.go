@@ -25,12 +25,12 @@ func TestFalseRelayCannotDenyASavedChunk(t *testing.T) {
 			member.SetCutOff(isSigner)
 		}
 		time.Sleep(time.Minute)
-		_, liar := startScriptedPeer(t, cluster, func(endpoint *rpc.Endpoint) {
+		_, faultyPeer := startScriptedPeer(t, cluster, func(endpoint *rpc.Endpoint) {
 			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.Get) { r.Reply(&wire.Peers{Contacts: contacts}) })
 			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.Relay) { r.Reply(&wire.Peers{}) })
 		})
 		network := *cluster.Network
-		network.Bootstrap = []identity.BootstrapPeer{liar}
+		network.Bootstrap = []identity.BootstrapPeer{faultyPeer}
 		cluster.Network = &network
 		if err := cluster.AddClient(nodetest.Options{}).Fetch(result.Key).Err; !errors.Is(err, download.ErrTimeout) {
 			t.Errorf("fetch while every signer is cut off: %v, expected a timeout", err)

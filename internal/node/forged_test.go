@@ -51,19 +51,19 @@ func TestRecordsOfNonexistentHoldersCannotHideASigner(t *testing.T) {
 
 func TestFalseReportsOfSilenceCostOnlyTime(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		// Only the liar serves a wide table, so nobody passes on a refutation.
+		// Only the faultyPeer serves a wide table, so nobody passes on a refutation.
 		cluster := nodetest.NewCluster(t, 40, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{Version: 2}} })
 		data := cluster.MakeData(100_000)
 		cluster.Save(cluster.AddClient(nodetest.Options{}), data)
 		var page wire.SnapshotPage
-		var reports []wire.SilentNode
+		var reports []wire.UnresponsiveNode
 		for _, member := range cluster.Nodes {
 			contact := getContact(member)
 			contact.Version, contact.Weight = 2, 1
 			page.Contacts, page.Sequences = append(page.Contacts, contact), append(page.Sequences, 1)
-			reports = append(reports, wire.SilentNode{Position: keyspace.GetPosition(contact.ID), Sequence: math.MaxUint64})
+			reports = append(reports, wire.UnresponsiveNode{Position: keyspace.GetPosition(contact.ID), Sequence: math.MaxUint64})
 		}
-		_, liar := startScriptedPeerOfVersion(t, cluster, 3, func(endpoint *rpc.Endpoint) {
+		_, faultyPeer := startScriptedPeerOfVersion(t, cluster, 3, func(endpoint *rpc.Endpoint) {
 			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.FindNode) { r.Reply(&wire.Peers{Contacts: page.Contacts}) })
 			rpc.Handle(endpoint, func(r *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(r, ping, wire.Pong{}) })
 			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.Get) { r.Reply(&wire.Peers{Wide: true}) })
@@ -79,7 +79,7 @@ func TestFalseReportsOfSilenceCostOnlyTime(t *testing.T) {
 			})
 		})
 		network := *cluster.Network
-		network.Bootstrap = []identity.BootstrapPeer{liar}
+		network.Bootstrap = []identity.BootstrapPeer{faultyPeer}
 		cluster.Network = &network
 		// Clients probe silent nodes, so each is used as soon as the reports apply.
 		addMisledClient := func() *nodetest.Member {

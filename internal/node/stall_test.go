@@ -82,8 +82,8 @@ func TestFalseSizesCannotHideAnHonestHolder(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 0, nil)
 		data := cluster.MakeData(300_000)
 		key, hashes := chunk.HashBlocks(data)
-		// A liar sends the first block, which is valid under every size that has as many blocks.
-		makeLiar := func(getSize func() int) func(*rpc.Request, *wire.Get) {
+		// A faultyPeer sends the first block, which is valid under every size that has as many blocks.
+		makeFaultyPeer := func(getSize func() int) func(*rpc.Request, *wire.Get) {
 			return func(request *rpc.Request, get *wire.Get) {
 				if get.FirstBlock > 0 {
 					request.Reply(wire.NewBusy(0))
@@ -96,14 +96,14 @@ func TestFalseSizesCannotHideAnHonestHolder(t *testing.T) {
 			time.AfterFunc(100*time.Millisecond, func() { sendRange(request, get, data, hashes) })
 		}
 		answerCount := 0
-		for name, liars := range map[string][]func(*rpc.Request, *wire.Get){
-			"one liar changes its size": {makeLiar(func() int { answerCount++; return len(data) - 1 - answerCount%1000 })},
-			"two liars take turns":      {makeLiar(func() int { return len(data) - 1 }), makeLiar(func() int { return len(data) - 2 })},
+		for name, faultyPeers := range map[string][]func(*rpc.Request, *wire.Get){
+			"one faultyPeer changes its size": {makeFaultyPeer(func() int { answerCount++; return len(data) - 1 - answerCount%1000 })},
+			"two faultyPeers take turns":      {makeFaultyPeer(func() int { return len(data) - 1 }), makeFaultyPeer(func() int { return len(data) - 2 })},
 		} {
 			// The order of the sources follows their IDs, so several sets of keys are tried.
 			for range 4 {
 				t.Log(name)
-				setScriptedBootstrap(t, cluster, append(liars, serveLate)...)
+				setScriptedBootstrap(t, cluster, append(faultyPeers, serveLate)...)
 				request := download.Request{Key: key, Size: download.UnknownSize}
 				assertFetched(t, fetchWithin(t, cluster.AddClient(nodetest.Options{}), request, time.Minute), data)
 			}

@@ -113,7 +113,7 @@ func (n *Node) ListPeers() []PeerStatus {
 	for _, peer := range n.endpoint.Table.Sample(math.MaxInt, func(routing.Peer) bool { return true }) {
 		peers = append(peers, PeerStatus{
 			ID: peer.ID, Key: peer.Key, Address: peer.Address, Version: int(peer.Version), AlwaysOn: peer.AlwaysOn,
-			Live: peer.IsLive(), RoundTrip: peer.RoundTrip, LastHeard: peer.HeardAt,
+			Live: peer.IsLive(), RoundTrip: peer.RoundTrip, LastHeard: peer.LastSeenAt,
 		})
 	}
 	return peers

@@ -47,20 +47,20 @@ func (s *Service) checkRecordsNear(ctx context.Context, meter *trafficMeter, key
 	defer s.logTask("spot_check", meter, time.Now(), s.Table.CountRecords())
 	source := s.newStoreSource(nil)
 	// Without a complete table, the records of key are probably spilled.
-	doubtful := []chunk.Key{key}
+	suspectedKeys := []chunk.Key{key}
 	if table := s.drawCompleteTable(ctx, meter, key); table != nil {
 		// What a failed comparison has corrected is still passed on. The next check is the retry.
 		_ = meter.runExchange(ctx, table, func(x *exchange) error {
 			_, err := source.updateTable(x, table.getRegion(), table.getRegion())
 			return err
 		})
-		doubtful = source.listCorrections(published, reinstated, withdrawn)
+		suspectedKeys = source.listCorrections(published, reinstated, withdrawn)
 	}
-	if len(source.listCorrections(reinstated)) > 0 || len(doubtful) > pushBatchSize {
+	if len(source.listCorrections(reinstated)) > 0 || len(suspectedKeys) > pushBatchSize {
 		// The tables of other keys are probably wrong too.
 		rpc.Signal(s.auditDue)
 	}
-	source.suspect = keyspace.NewPositionSet(doubtful)
+	source.suspect = keyspace.NewPositionSet(suspectedKeys)
 	if err := s.auditRegion(ctx, &publication{source: source, meter: meter}, source.suspect); err != nil {
 		s.Logger.Debug("check of provider records incomplete", "error", err)
 	}

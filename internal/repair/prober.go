@@ -106,7 +106,7 @@ func (s *Service) getMembership(id identity.NodeID) placement.State {
 		return placement.Unknown
 	case !peer.IsLive():
 		return placement.Absent
-	case table.Covers(id) || time.Since(peer.HeardAt) < s.config.GetScanInterval()/2:
+	case table.Covers(id) || time.Since(peer.LastSeenAt) < s.config.GetScanInterval()/2:
 		return placement.Verified
 	}
 	return placement.Unknown
@@ -114,6 +114,6 @@ func (s *Service) getMembership(id identity.NodeID) placement.State {
 
 // isConnected reports whether the silence of others can be told from this node's own isolation.
 func (s *Service) isConnected() bool {
-	isHeard := func(peer routing.Peer) bool { return peer.IsLive() && time.Since(peer.HeardAt) < maxNeighborSilence }
+	isHeard := func(peer routing.Peer) bool { return peer.IsLive() && time.Since(peer.LastSeenAt) < maxNeighborSilence }
 	return len(s.Endpoint.Table.Sample(1, isHeard)) > 0
 }

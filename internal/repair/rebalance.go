@@ -37,7 +37,7 @@ func (s *Service) runRebalancer(ctx context.Context) {
 			continue
 		}
 		previous := neighbors
-		neighbors = s.Endpoint.Table.FindClosest(routing.Query{Target: s.Endpoint.Self.ID, Count: 2 * routing.NeighborhoodSize, IncludeSilent: true})
+		neighbors = s.Endpoint.Table.FindClosest(routing.Query{Target: s.Endpoint.Self.ID, Count: 2 * routing.NeighborhoodSize, IncludeUnresponsive: true})
 		hasJoiner := slices.ContainsFunc(neighbors, func(neighbor wire.Contact) bool { return !containsNode(previous, neighbor.ID) })
 		if !hasJoiner && time.Since(passedAt) < s.config.getSlowInterval() {
 			continue

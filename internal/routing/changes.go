@@ -44,7 +44,7 @@ func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
 		switch e := &t.entries[index]; {
 		case e.changedAt <= after:
 		case e.isReportedUnresponsive:
-			changes.Silent = append(changes.Silent, wire.SilentNode{Position: keyspace.GetPosition(e.id), Sequence: e.sequence})
+			changes.Silent = append(changes.Silent, wire.UnresponsiveNode{Position: keyspace.GetPosition(e.id), Sequence: e.sequence})
 		case e.signed != nil:
 			changes.Records = append(changes.Records, e.signed)
 		}
@@ -84,8 +84,8 @@ func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, 
 	}
 }
 
-// MergeSilent applies another node's report that a node is unresponsive.
-func (t *Table) MergeSilent(report wire.SilentNode) {
+// MergeUnresponsive applies another node's report that a node is unresponsive.
+func (t *Table) MergeUnresponsive(report wire.UnresponsiveNode) {
 	now := t.getNow()
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -12,22 +12,22 @@ import (
 type Peer struct {
 	wire.Contact
 	Sequence uint64
-	// RoundTrip is 0, and HeardAt is the zero time, if the node has never been contacted.
-	RoundTrip time.Duration
-	HeardAt   time.Time
-	// SilentAt is when the node was first found unresponsive, or the zero time if it is presumed alive.
-	SilentAt time.Time
+	// RoundTrip is 0, and LastSeenAt is the zero time, if the node has never been contacted.
+	RoundTrip  time.Duration
+	LastSeenAt time.Time
+	// UnresponsiveAt is when the node was first found unresponsive, or the zero time if it is presumed alive.
+	UnresponsiveAt time.Time
 
 	isAuthentic bool
 }
 
 // IsLive reports whether the node is presumed alive.
-func (p Peer) IsLive() bool { return p.SilentAt.IsZero() }
+func (p Peer) IsLive() bool { return p.UnresponsiveAt.IsZero() }
 
 func (t *Table) describeEntry(e *entry) Peer {
 	return Peer{
 		Contact: e.getContact(), Sequence: e.sequence,
-		RoundTrip: e.roundTrip, HeardAt: t.toTime(e.lastSeenAt), SilentAt: t.toTime(e.unresponsiveAt), isAuthentic: e.isAuthentic,
+		RoundTrip: e.roundTrip, LastSeenAt: t.toTime(e.lastSeenAt), UnresponsiveAt: t.toTime(e.unresponsiveAt), isAuthentic: e.isAuthentic,
 	}
 }
 
@@ -41,8 +41,8 @@ func (t *Table) Find(id identity.NodeID) (Peer, bool) {
 	return Peer{}, false
 }
 
-// IsSilentAt reports whether the node is known to be unresponsive at address.
-func (t *Table) IsSilentAt(id identity.NodeID, address netip.AddrPort) bool {
+// IsUnresponsiveAt reports whether the node is known to be unresponsive at address.
+func (t *Table) IsUnresponsiveAt(id identity.NodeID, address netip.AddrPort) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	_, e := t.findLocked(id)
@@ -53,9 +53,9 @@ func (t *Table) IsSilentAt(id identity.NodeID, address netip.AddrPort) bool {
 type Query struct {
 	Target identity.NodeID
 	// After, if set, skips nodes that are no farther from Target than this ID is.
-	After         *identity.NodeID
-	Count         int
-	IncludeSilent bool
+	After               *identity.NodeID
+	Count               int
+	IncludeUnresponsive bool
 }
 
 // FindClosest returns the nodes that query selects, closest first.
@@ -65,7 +65,7 @@ func (t *Table) FindClosest(query Query) []wire.Contact {
 	contacts := make([]wire.Contact, 0, min(query.Count, len(t.entries)))
 	walkByDistance(t.entries, &query.Target, 0, func(e *entry) bool {
 		isSkipped := query.After != nil && CompareDistance(query.Target, e.id, *query.After) <= 0
-		if !isSkipped && (query.IncludeSilent || e.isLive()) {
+		if !isSkipped && (query.IncludeUnresponsive || e.isLive()) {
 			contacts = append(contacts, e.getContact())
 		}
 		return len(contacts) < query.Count

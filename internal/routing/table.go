@@ -94,8 +94,8 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 	}
 }
 
-// ReportSilent records that the node did not answer.
-func (t *Table) ReportSilent(id identity.NodeID) {
+// ReportUnresponsive records that the node did not answer.
+func (t *Table) ReportUnresponsive(id identity.NodeID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	_, e := t.findLocked(id)

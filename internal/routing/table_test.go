@@ -26,7 +26,7 @@ func TestFindClosestMatchesSort(t *testing.T) {
 	var liveIDs []identity.NodeID
 	for index, record := range records[:400] {
 		if table.ReportAlive(record, nil, time.Millisecond); index%4 == 0 {
-			table.ReportSilent(record.Key.ID())
+			table.ReportUnresponsive(record.Key.ID())
 		} else {
 			liveIDs = append(liveIDs, record.Key.ID())
 		}
@@ -61,7 +61,7 @@ func TestFullBucketReplacesOnlyUnresponsiveNodes(t *testing.T) {
 		t.Fatalf("bucket 0 has %d entries, expected %d", len(farthest), NeighborhoodSize)
 	}
 	newcomer := records[len(records)-1]
-	table.ReportSilent(farthest[0].ID)
+	table.ReportUnresponsive(farthest[0].ID)
 	table.ReportAlive(newcomer, nil, 0)
 	_, hasUnresponsive := table.Find(farthest[0].ID)
 	if _, hasNewcomer := table.Find(newcomer.Key.ID()); hasUnresponsive || !hasNewcomer {
@@ -74,7 +74,7 @@ func TestPruneRetainsFewUnresponsiveNodesForALimitedTime(t *testing.T) {
 		table := NewTable(identity.NodeID{}, WideBucketWidth)
 		for _, record := range makeRecords(500) {
 			table.ReportAlive(record, nil, 0)
-			table.ReportSilent(record.Key.ID())
+			table.ReportUnresponsive(record.Key.ID())
 		}
 		for _, step := range []struct {
 			delay    time.Duration

@@ -57,7 +57,7 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 	if exchangeKey, err := e.deriveExchangeKey(nextHop.Key); err == nil {
 		peer = transport.Peer{Key: exchangeKey, Address: nextHop.Address}
 		// Initiations to absent nodes would otherwise be most of an idle node's traffic. Reads keep every retry.
-		peer.IsPresumedDown = call.Message.Type != wire.TypeGet && call.Message.Type != wire.TypeRelay && e.Table.IsSilentAt(nextHop.ID, nextHop.Address)
+		peer.IsPresumedDown = call.Message.Type != wire.TypeGet && call.Message.Type != wire.TypeRelay && e.Table.IsUnresponsiveAt(nextHop.ID, nextHop.Address)
 	}
 	startTime, onDone := time.Now(), call.OnDone
 	call.OnDone = func(response transport.Response, err error) {
@@ -68,8 +68,8 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 			e.reportAlive(response.Session)
 		} else if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, ErrWrongIdentity) {
 			// A timeout at an address that somebody else supplied says nothing about the entry.
-			if known, _ := e.Table.Find(nextHop.ID); known.Address == nextHop.Address && known.HeardAt.Before(startTime.Add(time.Second)) {
-				e.Table.ReportSilent(nextHop.ID)
+			if known, _ := e.Table.Find(nextHop.ID); known.Address == nextHop.Address && known.LastSeenAt.Before(startTime.Add(time.Second)) {
+				e.Table.ReportUnresponsive(nextHop.ID)
 			}
 		}
 		onDone(response, err)

@@ -192,6 +192,6 @@ func (e *Endpoint) reportAlive(session transport.Session) {
 	if peer.record.Weight > 0 && IsReachable(session) {
 		e.Table.ReportAlive(peer.record, peer.signed, session.SmoothedRTT)
 	} else if known, isKnown := e.Table.Find(peer.contact.ID); isKnown && peer.record.Sequence > known.Sequence {
-		e.Table.ReportSilent(peer.contact.ID)
+		e.Table.ReportUnresponsive(peer.contact.ID)
 	}
 }

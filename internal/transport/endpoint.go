@@ -63,7 +63,7 @@ type Endpoint struct {
 	granter        granter
 	scheduler      scheduler
 	uplink         uplink
-	pathMTU        mtuMemory
+	pathMTU        mtuTTL
 	parser         frameParser
 	output         output
 	stats          Stats

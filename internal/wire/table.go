@@ -43,7 +43,7 @@ type Table struct {
 // neighbors have found unresponsive.
 type TableChanges struct {
 	Records  []identity.SignedRecord `cbor:"1,keyasint,omitempty"`
-	Silent   []SilentNode            `cbor:"2,keyasint,omitempty"`
+	Silent   []UnresponsiveNode      `cbor:"2,keyasint,omitempty"`
 	Snapshot []SnapshotPage          `cbor:"3,keyasint,omitempty"`
 }
 
@@ -64,8 +64,8 @@ type tableBody struct {
 	Alternates [][]netip.AddrPort `cbor:"4,keyasint,omitempty"`
 }
 
-// SilentNode is an unsigned report, which any later record of the node refutes.
-type SilentNode struct {
+// UnresponsiveNode is an unsigned report, which any later record of the node refutes.
+type UnresponsiveNode struct {
 	_ struct{} `cbor:",toarray"`
 	// Position is the first 64 bits of the node's ID.
 	Position uint64

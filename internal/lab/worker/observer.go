@@ -71,7 +71,7 @@ func (o *observer) ObserveRequest(messageType transport.MessageType, getReceived
 	o.requestCount++
 	id := o.requestCount
 	o.openRequests[id] = openRequest{messageType: messageType, since: o.clock, getReceivedBytes: getReceivedBytes}
-	if o.plant == plantSilence && messageType == wire.TypeFindNode {
+	if o.plant == injectSilence && messageType == wire.TypeFindNode {
 		return func(transport.Outcome) {}
 	}
 	return func(transport.Outcome) {

@@ -14,24 +14,24 @@ import (
 // Planted violations, named as in the report. Each makes a correct node look faulty at the boundary
 // where the harness observes it. An unadvertised message needs none: a control really sends one.
 const (
-	plantWrongData      = "wrong_data"
-	plantNotFound       = "false_not_found"
-	plantLoss           = "lost_after_ack"
-	plantRepeatedSigner = "under_receipted"
-	plantSilence        = "unanswered_request"
+	injectWrongData      = "wrong_data"
+	injectNotFound       = "false_not_found"
+	injectLoss           = "lost_after_ack"
+	injectRepeatedSigner = "under_receipted"
+	injectSilence        = "unanswered_request"
 )
 
 func checkPlant(plant string) error {
-	known := []string{plantWrongData, plantNotFound, plantLoss, plantRepeatedSigner, plantSilence}
+	known := []string{injectWrongData, injectNotFound, injectLoss, injectRepeatedSigner, injectSilence}
 	if plant != "" && !slices.Contains(known, plant) {
 		return fmt.Errorf("plant is %q, expected one of %q", plant, known)
 	}
 	return nil
 }
 
-// plantReceipts makes one node the signer of two receipts, and leaves 4 distinct signers.
-func plantReceipts(receipts []identity.Receipt, plant string) []identity.Receipt {
-	if plant != plantRepeatedSigner || len(receipts) < 4 {
+// injectReceipts makes one node the signer of two receipts, and leaves 4 distinct signers.
+func injectReceipts(receipts []identity.Receipt, plant string) []identity.Receipt {
+	if plant != injectRepeatedSigner || len(receipts) < 4 {
 		return receipts
 	}
 	return append(slices.Clone(receipts[:4]), receipts[0])
@@ -42,7 +42,7 @@ type faultyFetcher struct {
 	plant   string
 }
 
-func plantFetcher(fetcher files.Fetcher, plant string) files.Fetcher {
+func injectFetcher(fetcher files.Fetcher, plant string) files.Fetcher {
 	if plant == "" {
 		return fetcher
 	}
@@ -54,12 +54,12 @@ func (f faultyFetcher) StartFetch(ctx context.Context, request download.Request)
 	go func() {
 		result := <-original
 		switch {
-		case f.plant == plantWrongData && len(result.Data) > 0:
+		case f.plant == injectWrongData && len(result.Data) > 0:
 			result.Data = bytes.Clone(result.Data)
 			result.Data[len(result.Data)-1] ^= 1
-		case f.plant == plantNotFound:
+		case f.plant == injectNotFound:
 			result = download.Result{Err: download.ErrNotFound}
-		case f.plant == plantLoss:
+		case f.plant == injectLoss:
 			result = download.Result{Err: download.ErrTimeout}
 		}
 		altered <- result

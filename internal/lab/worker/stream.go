@@ -61,7 +61,7 @@ func (w *worker) runStream(m *member, job Job, content trace.Content) history.Re
 func (w *worker) fetchChunk(m *member, job Job, content trace.Content, arrival time.Time) (download.Trace, error) {
 	ctx, cancel := context.WithDeadline(w.ctx, arrival.Add(job.Timeout.Duration()))
 	defer cancel()
-	result := <-plantFetcher(m.node, w.init.Plant).StartFetch(ctx, download.Request{Key: job.CID.Key, Size: download.UnknownSize})
+	result := <-injectFetcher(m.node, w.init.Plant).StartFetch(ctx, download.Request{Key: job.CID.Key, Size: download.UnknownSize})
 	if result.Err != nil {
 		return result.Trace, result.Err
 	}

@@ -43,7 +43,7 @@ func (s loggingSaver) SaveChunkWhenReady(ctx context.Context, data []byte, publi
 		return result, err
 	}
 	entry := Acknowledgement{Time: trace.ToSeconds(time.Since(l.start)), Key: key[:], Size: len(data)}
-	for _, receipt := range plantReceipts(result.Receipts, l.plant) {
+	for _, receipt := range injectReceipts(result.Receipts, l.plant) {
 		encoded, _ := receipt.MarshalBinary() // It never fails.
 		entry.Receipts = append(entry.Receipts, encoded)
 	}
