@@ -83,3 +83,15 @@ It took 18 s against 8-9 s for later ones. The likely cause is the virtual machi
 the host: `dd` of 1 GB to tmpfs took 3.2 s on such pages and 0.85 s on pages that were just freed, which is
 12 s for 5 GB. The benchmark now writes and deletes a file of the same size first. At 1 GB the first download was
 only 14% slower without that, and 31% slower with it, so the explanation is not confirmed.
+
+## Archived sites, mirrors and truncation
+
+- **Sandbox.** With `allow-top-navigation`, `allow-popups-to-escape-sandbox` and `allow-scripts` under `script-src 'none'`, Chromium follows `_top`, meta
+  refresh and PDF links on path URLs. No flag allows links into a sibling frame, or a PDF in a frame. Dropping `sandbox` would, but gives pages the origin of a
+  program that embeds the gateway. Those cases work on `CID.lumen.HOST` instead.
+- **Truncation over HTTP/1.0.** The TCP reset covered only failures that the gateway noticed, not its own death. Generated bodies are now produced twice, first
+  to count them. Doing that for every client would delay a large tar by all of its manifests, so HTTP/1.1 keeps chunked encoding.
+- **fsspec** takes every quoted `href` for an entry, and `./name` matches no glob. Entries lost the prefix, and breadcrumbs their quotes. The tar link became a
+  button, which `wget -r` does not follow.
+- **Charset.** Sending none would garble undeclared UTF-8, so it is sent if the first block is UTF-8 and declares nothing. Latin-1 plain text whose first
+  16 KiB are ASCII is still mislabeled.

@@ -51,7 +51,7 @@ func TestRecordsOfNonexistentHoldersCannotHideASigner(t *testing.T) {
 
 func TestFalseReportsOfSilenceCostOnlyTime(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		// Only the faultyPeer serves a wide table, so nobody passes on a refutation.
+		// Only the faulty peer serves a wide table, so nobody passes on a refutation.
 		cluster := nodetest.NewCluster(t, 40, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{Version: 2}} })
 		data := cluster.MakeData(100_000)
 		cluster.Save(cluster.AddClient(nodetest.Options{}), data)

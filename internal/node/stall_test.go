@@ -82,7 +82,7 @@ func TestFalseSizesCannotHideAnHonestHolder(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 0, nil)
 		data := cluster.MakeData(300_000)
 		key, hashes := chunk.HashBlocks(data)
-		// A faultyPeer sends the first block, which is valid under every size that has as many blocks.
+		// A faulty peer sends the first block, which is valid under every size that has as many blocks.
 		makeFaultyPeer := func(getSize func() int) func(*rpc.Request, *wire.Get) {
 			return func(request *rpc.Request, get *wire.Get) {
 				if get.FirstBlock > 0 {
@@ -97,8 +97,8 @@ func TestFalseSizesCannotHideAnHonestHolder(t *testing.T) {
 		}
 		answerCount := 0
 		for name, faultyPeers := range map[string][]func(*rpc.Request, *wire.Get){
-			"one faultyPeer changes its size": {makeFaultyPeer(func() int { answerCount++; return len(data) - 1 - answerCount%1000 })},
-			"two faultyPeers take turns":      {makeFaultyPeer(func() int { return len(data) - 1 }), makeFaultyPeer(func() int { return len(data) - 2 })},
+			"one faulty peer changes its size": {makeFaultyPeer(func() int { answerCount++; return len(data) - 1 - answerCount%1000 })},
+			"two faulty peers take turns":      {makeFaultyPeer(func() int { return len(data) - 1 }), makeFaultyPeer(func() int { return len(data) - 2 })},
 		} {
 			// The order of the sources follows their IDs, so several sets of keys are tried.
 			for range 4 {

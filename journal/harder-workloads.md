@@ -1,0 +1,45 @@
+# The harder workloads on real processes
+
+## Problem
+
+The read path, the records and not-found were rebuilt and tuned in small virtual-time runs ([reader-model.md](reader-model.md), [read-order.md](read-order.md),
+[hot-copies.md](hot-copies.md)). Three rounds on 8-core machines checked them with real processes. Each cell is one run: slowdown p50 / p99.
+The first two rounds measured only 110 to 130 s, so their columns are not strictly comparable. docs/benchmarks.md has the third.
+
+| | 48f135f: before parity and the new uplink estimate | 49bfedf | fae4c67 |
+|---|---|---|---|
+| 4 times the load, seed 4711 | 2.75 / cut off, on 32 cores at 91% CPU | 1.27 / 1.47 | 1.15 / 1.57, with 10 video readers and two 1 GB reads |
+| 5 times | | 2.20 / cut off, at 71% CPU with packets 48 ms late | 1.27 / 2.39 without the last arrivals |
+| `peak-diverse`, 400 nodes | 1.08 / 2.68 | 1.11 / cut off | 1.13 / 2.93 |
+| `peak-disks`, 400 nodes | | 1.09 / 1.19 | 1.08 / 1.17 |
+| `peak-failure` | | 1.10 / 1.24 | 1.12 / 1.29 |
+| `long-crowd-full` | | 1.13 / 1.37 | 1.15 / 1.42 |
+| `hot-key` p99 | | 5,245 ms | 974 ms |
+| `absent-key` within 2 s | 91.3% | | 99.5%, and 99.9% at seed 2 |
+| `growth` on 3 cores, timeouts | 33 | | 3 |
+| `overload`, send ratio | 1.44 | | 1.56 |
+
+## Wrong guesses
+
+- We sized the first heavy run by its node count. CPU follows the delivered bytes, so 300 nodes at 4 times the load need as many cores as 1,000 at `peak`.
+- Virtual runs on about 100 nodes gave a p99 of 1.17 at 4 times the load and 1.55 on mixed links. Larger real runs did not confirm either.
+- Parity did not improve the tail of `peak-diverse`, as the scheduling model had predicted it would.
+- We suspected the voters for the slow not-founds. They took 0.2 s; the rest was the lookup before them.
+
+## Open
+
+- `growth` on 2 or 3 cores still times downloads out. In the last run whose requests were counted, `VOTER_CALL` was the most frequent. Every change of a list resets the voters'
+  backoff, and they do not pause when the process is CPU-bound.
+- The tail of `flash-crowd-diverse`, in a virtual run, was the first readers at 300 and 1,000 Mbit/s, which arrive before copies exist. That of `long-crowd-diverse` was not examined.
+- At 5 times the load, rented uplinks are 84% used on average and 95% at most.
+
+## The checker's limit for STORE
+
+`peak-diverse` and `peak-surge` at fae4c67 each reported one `unanswered_request`: a `STORE` open for 2 minutes. Nodes used to end every body after 100 s, which
+made uploads below 0.35 Mbit/s impossible; they now wait while it grows. The checker's 2 minutes therefore run from the body's last byte since then.
+Those two runs were not repeated, so it is inferred, not observed, that their bodies were still growing.
+
+## A flaky test that was a fault
+
+`TestUploadFinishesOnSlowLinks` failed 14 of 42 runs, at 2.1 to 2.6 times the time of its bytes. A body was hedged when it ran at under half of the best body's rate, which
+is also true of bodies that share a full uplink. Comparing the uplink's total rate instead gave 1.1 to 1.5 in 20 of 20 cases.
