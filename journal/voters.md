@@ -78,3 +78,8 @@ the heal exceeded the bound on suspects, which ends the safety checks. 3,481 nee
 - Seed 3170 had a voter with an old disk, whose old voters and bootstrap peers were all gone. It trusted no newer list for
   30 minutes. A node that cannot refresh its list now probes that list's voters.
 - With 30 nodes, 6 of them always on, churn had 5 of 20 voters down, and every absent key timed out. That is the price of the small write quorum.
+
+## Founding with fewer than 5 founders
+
+Scripts for the first release may start only 4 founders. 122c770 let 3 or 4 bootstrap peers that are all founders found a network with any other nodes. It passed 10,000 seeds, but
+the independent check broke it at once: 3 bootstrap peers with empty disks and `--founder` in their settings, cut off with 2 new nodes, denied 8 of 8 saved files. It was reverted.

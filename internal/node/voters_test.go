@@ -338,22 +338,3 @@ func TestRepairNeedsAPublisherOfTheNetwork(t *testing.T) {
 		assertFullyAvailable(t, cluster)
 	})
 }
-
-func TestBootstrapPeersThatAreAllFoundersNeedNoFifthFounder(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		cluster := nodetest.NewCluster(t, 0, nil)
-		for index := range 7 {
-			isFounder := index < 4
-			member := cluster.CreateMember(nodetest.Options{Config: node.Config{DataDirectory: t.TempDir(), Founder: isFounder}})
-			cluster.Nodes = append(cluster.Nodes, member)
-			if isFounder {
-				cluster.Network.Bootstrap = append(cluster.Network.Bootstrap, identity.BootstrapPeer{Key: member.Key.Public(), Address: member.GetAddress().String()})
-			}
-		}
-		for _, member := range cluster.Nodes {
-			cluster.Start(member)
-		}
-		cluster.WaitUntilReady(cluster.Nodes...)
-		assertFullyAvailable(t, cluster)
-	})
-}

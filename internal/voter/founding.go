@@ -66,11 +66,7 @@ func (s *shard) found(t *task, targets []peer) {
 	founders := survey.listTargets(func(answer *wire.ShardAnswer) bool { return isEligible(answer) && answer.IsFounder })
 	state.founders = selectBest(founders, 0, s.seatCount)
 	state.hasBootstrapMajority = survey.hasBootstrapMajority()
-	candidates := state.founders
-	if s.hasUnanimousBootstrapPeers(founders) {
-		candidates = selectBest(survey.listTargets(isEligible), 0, s.seatCount)
-	}
-	if len(candidates) < s.quorumSize || !state.hasBootstrapMajority {
+	if len(state.founders) < s.quorumSize || !state.hasBootstrapMajority {
 		return
 	}
 	if state.dueTime == 0 {
@@ -82,7 +78,7 @@ func (s *shard) found(t *task, targets []peer) {
 	}
 
 	// Further voters are recruited once they are known to be the best available.
-	voters := slices.Clone(candidates[:s.quorumSize])
+	voters := slices.Clone(state.founders[:s.quorumSize])
 	// Two lists that are founded concurrently share a bootstrap peer. No voter opens without it, so
 	// they merge before either is used.
 	bootstrapPeers := s.listFoundingBootstrapPeers()
@@ -96,13 +92,6 @@ func (s *shard) found(t *task, targets []peer) {
 		contents = listContents{Epoch: upgradeEpoch}
 	}
 	s.commitList(t, newList(contents).addSeats(voters, contents.Epoch))
-}
-
-// hasUnanimousBootstrapPeers reports whether the bootstrap peers are all among founders. That shows a
-// new network as well as quorumSize founders do, so other nodes may then fill the first list.
-func (s *shard) hasUnanimousBootstrapPeers(founders []peer) bool {
-	peers := s.listFoundingBootstrapPeers()
-	return len(peers) > maxBootstrapCount/2 && !slices.ContainsFunc(peers, func(p peer) bool { return !containsKey(founders, p.Key) })
 }
 
 // getFoundingDelay lets the bootstrap peers act first, in their order.
