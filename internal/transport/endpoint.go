@@ -63,7 +63,7 @@ type Endpoint struct {
 	granter        granter
 	scheduler      scheduler
 	uplink         uplink
-	pathMTU        mtuTTL
+	pathMTU        confirmedMTU
 	parser         frameParser
 	output         output
 	stats          Stats

@@ -18,14 +18,14 @@ const (
 	minMTUProbeBacklog = amplificationFactor * baseDatagramSize
 )
 
-// mtuTTL is the best candidate that any session confirmed lately. The node's own link is the
+// confirmedMTU is the best candidate that any session confirmed lately. The node's own link is the
 // usual limit, so new sessions start probing there.
-type mtuTTL struct {
+type confirmedMTU struct {
 	index     int
 	expiresAt instant
 }
 
-func (m *mtuTTL) newState(now instant) mtuState {
+func (m *confirmedMTU) newState(now instant) mtuState {
 	if now >= m.expiresAt {
 		return mtuState{}
 	}
@@ -52,7 +52,7 @@ func (m *mtuState) canProbe() bool {
 	return !m.isConfirmed && !m.isProbeInFlight && m.index < len(mtuCandidates)
 }
 
-func (m *mtuState) handleAck(p *sentPacket, memory *mtuTTL, now instant) {
+func (m *mtuState) handleAck(p *sentPacket, memory *confirmedMTU, now instant) {
 	if p.isMTUProbe {
 		m.isProbeInFlight = false
 	}
@@ -61,12 +61,12 @@ func (m *mtuState) handleAck(p *sentPacket, memory *mtuTTL, now instant) {
 	}
 	m.lossCount, m.largestAcked = 0, max(m.largestAcked, p.number)
 	if !m.isConfirmed && (now >= memory.expiresAt || m.index < memory.index) {
-		*memory = mtuTTL{m.index, now + confirmedMTUTTL}
+		*memory = confirmedMTU{m.index, now + confirmedMTUTTL}
 	}
 	m.isConfirmed = true
 }
 
-func (m *mtuState) handleLoss(p *sentPacket, memory *mtuTTL, now instant) {
+func (m *mtuState) handleLoss(p *sentPacket, memory *confirmedMTU, now instant) {
 	switch {
 	case p.isMTUProbe && !m.isConfirmed:
 		m.isProbeInFlight = false

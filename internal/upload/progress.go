@@ -33,6 +33,13 @@ func (p *bodyProgress) recordAcknowledged(acknowledgedBytes int, bodyCount int64
 	}
 }
 
+// outpacesRestart reports whether the body is advancing, and a new copy at rate would not take less
+// than half of its remaining time.
+func (p *bodyProgress) outpacesRestart(rate int64, now time.Time) bool {
+	isAdvancing := p.acknowledgedBytes < p.size && now.Sub(p.acknowledgedAt) <= maxAckGap
+	return isAdvancing && int64(p.size-p.acknowledgedBytes)*rate < 2*int64(p.size)*p.getMeanRate()
+}
+
 // getMeanRate returns bytes per second. The first second counts whole, so that a burst does not inflate it.
 func (p *bodyProgress) getMeanRate() int64 {
 	return int64(float64(p.acknowledgedBytes) / max(p.updatedAt.Sub(p.startedAt).Seconds(), 1))

@@ -126,7 +126,7 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			// While the uplink is busy, this body may be waiting for another, and a hedge has a cost.
 			// Its estimate can be far too high, so only a rate that a body has reached shows that it has room.
 			bestRate := u.bestBodyRate.Load()
-			if !isUplinkIdle(load) || bestRate > 0 && 2*load.SendRate >= bestRate {
+			if !isUplinkIdle(load) || bestRate > 0 && 2*load.SendRate >= bestRate || progress.outpacesRestart(bestRate, now) {
 				progress.uplinkBusyAt = now
 			} else if observer.onStall != nil && now.Sub(progress.uplinkBusyAt) > observer.stallDelay {
 				observer.onStall()
