@@ -4,7 +4,7 @@ import "time"
 
 const (
 	sandwichPackets = 5
-	// Sandwiches are sandwichSpacing times as far apart as one takes, but at most a second.
+	// Sandwiches take at most a sandwichSpacing-th of the uplink's time.
 	sandwichSpacing = 12
 	// verificationTTL is how long a sandwich that found the uplink fast outweighs the lossDetector.
 	verificationTTL = 30 * time.Second
@@ -79,7 +79,7 @@ func (s *session) sendSandwich(class Class) (sentBytes int) {
 	}
 	duration := getDuration(sandwichPackets*maxDatagramSize, u.capacity)
 	u.queues.validAt = max(u.queues.validAt, e.now+duration) // The burst's own queue is no congestion.
-	u.nextSandwichAt = e.now + min(max(sandwichSpacing*duration, lossWindowDuration), maxProbePause/2)
+	u.nextSandwichAt = e.now + max(sandwichSpacing*duration, lossWindowDuration)
 	u.failureCount++
 	w := &sandwich{pendingCount: 2}
 	onDone := func() {
