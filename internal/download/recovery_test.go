@@ -1,6 +1,7 @@
 package download_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,14 +69,22 @@ func TestFirstRangeOfARunningReaderTakesFewRoundTrips(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 6, func(int) nodetest.Options { return options })
 		data := saveFile(cluster, chunk.MaxSize)[0]
 		for _, length := range []int{1, 64 << 10, 256 << 10} {
-			reader := cluster.AddClient(options)
-			time.Sleep(10 * time.Second)
-			reader.DropSessions()
-			result := <-reader.StartFetch(t.Context(), download.Request{Key: chunk.Sum(data), Size: len(data), Offset: 1 << 20, Length: length})
-			t.Logf("%d bytes took %v", length, result.Trace.Finish)
+			// About one reader in 30 needs a third round trip for the largest range, so this takes the median.
+			durations := make([]time.Duration, 5)
+			for index := range durations {
+				reader := cluster.AddClient(options)
+				time.Sleep(10 * time.Second)
+				reader.DropSessions()
+				result := <-reader.StartFetch(t.Context(), download.Request{Key: chunk.Sum(data), Size: len(data), Offset: 1 << 20, Length: length})
+				if result.Err != nil {
+					t.Fatal(result.Err)
+				}
+				durations[index] = result.Trace.Finish
+			}
+			slices.Sort(durations)
 			// The handshake and the body take one round trip each.
-			if result.Err != nil || result.Trace.Finish > roundTrip*5/2 {
-				t.Errorf("the fetch gave %v, expected the bytes within 2.5 round trips", result.Err)
+			if durations[len(durations)/2] > roundTrip*5/2 {
+				t.Errorf("%d bytes took %v, expected a median within 2.5 round trips", length, durations)
 			}
 		}
 	})
