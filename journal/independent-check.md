@@ -191,3 +191,80 @@ A fourth model reviewed the changes for crowds and overload, and found no test w
 | A rejecting holder is limited to one request only for one key at a time. | Not fixed. |
 | With one live bootstrap peer in 30, a new reader's fetch times out 2 times in 16, as it did before. | Not fixed; docs/guarantees.md states it. |
 | A fetch with no confirmed holder bypasses the budget of relayed reads. | Not fixed. |
+
+## With voters and soft provider records
+
+A fifth model, which had written none of the code, wrote a new script, not in this repository. It runs the unmodified binary,
+each node in its own network namespace behind one nftables router, with 3% loss, 10 to 30% of the nodes behind strict NAT, and
+versions 1, 2 and 3. A sixth of the nodes have a quota of 6 MB. Four writers, eight readers, a publisher of a name, its resolver
+and a reader of absent keys run throughout, at about 5 commands a second. Files have 100 bytes to 4.3 MB.
+
+Receipts are verified with `b3sum` and another library's Ed25519, and compared with each signer's file. A read is *promised* if
+each chunk had a signer that was intact and reachable from 10 s before the read to its end, or if at most 4 nodes were not.
+
+Each run ends by healing the links, reading every file, and requiring 8 uploads and 16 not-founds. It then deletes every replica
+and provider record, restarts all nodes and asks for every saved key. Only the key's mark can prevent a denial then.
+
+| Network | Nodes | Faults | e0607f3 as a control |
+|---|---|---|---|
+| Spill | 70 | The 24 closest tables are full, and 4 signers are cut off | 22 false not-founds |
+| Spill and drain | 66, and 20 join | The 21 spill targets drain first | 24 false not-founds |
+| Partitions | 45 | Halves that 30% bridge for 35 s; then shifting and one-way cuts | 33 false not-founds |
+| Lost tables | 30 | 6 nodes miss the writes, 8 lose records and marks, the rest are paused | 8 refused uploads, no denial |
+| Old copies | 30 | Old copies of 3 directories run beside the originals for 35 s | 8 failed promised reads |
+| Signers | 36 | 4 signers are killed, paused or cut off; old directories; 8 lost tables; all nodes are killed | No wrong answer |
+| Mass loss | 64 | 20%, then 40% are killed; `network repair`, `check --repair`, drains | |
+| Repairs | 40 | Interrupted repairs; 60% are killed, and return after a repair | |
+| Rebuild | 36, and 12 join | 3 reachable nodes survive | |
+| Turnover | 30 | 4 old disks after writes in a minority; 28 nodes are replaced by drains | |
+| Drains | 40 | All 5 signers at once, killed midway, and in a partition | |
+| Random | 32 | Kills, pauses, directed link cuts, empty disks, joins and drains | |
+| Upgrade | 35 | Node by node from e0607f3, with 40% staying; a partition, a rollback, another upgrade | |
+| Upgrade with spill | 56 | The same upgrade with spilled records; 4 signers are cut off; drains | |
+
+The first spill networks passed on e0607f3 too, and so proved nothing. They needed more reachable nodes and distant bootstrap
+peers. The denial after lost tables was never reproduced on e0607f3, so that network is weaker evidence than the others.
+
+### Results
+
+All 14 networks ran once at f9b70d2:
+
+| Promise | Checked | Violations |
+|---|---|---|
+| 5 valid receipts, and the bytes on each signer's disk | 2,354 uploads, 12,350 receipts | 0 |
+| A chunk is fetchable from one signer | 8,401 promised reads; 248 reads right after 4 holders failed | 0 |
+| The right bytes, or an explicit error | 8,761 right reads; 76 timeouts, each with no signer available | 0 |
+| No false not-found | Those reads, and 2,470 keys with only their mark left | 0 with this build; 4 by readers of e0607f3 |
+| Absent keys are denied | 814 not-founds; 65 timeouts, none at the end of a run | 0 |
+| Uploads continue after a loss of 20%, 40% and 60% | 35, 55 and 21 uploads | 0 |
+| `network repair`, drains and `check --repair` succeed | 7, 79 and 16 | 0 |
+| A name never resolves to an older edition | 406 resolutions; 18 timeouts | 0 |
+| The quota holds | 1,745 samples | 0 |
+
+Eight uploads were refused, all between the loss of all but 3 reachable nodes and the repair. In one run at 9aa2aec, background
+repair brought all 11 files with 1 or 2 replicas back to 3 within 12 minutes of a 40% loss.
+
+Not covered: latency, limited links, overload, power loss, files of 1 GB, expiry after 24 hours, and unadvertised message types.
+
+| Finding | Outcome |
+|---|---|
+| 122c770 let 3 or 4 bootstrap peers found a network. A further network, written after reading that change, emptied 3 and cut them off with 2 new nodes. They founded again, and denied 8 of 8 saved files. | Reverted in 9667095, where all 8 time out. |
+| In a partition, the remaining nodes of e0607f3 deny saved chunks to readers of e0607f3. | Documented. Readers have to upgrade. |
+| The 40% loss killed all 5 signers of 12 of 112 files, where independent replicas would lose 1%. Seven always-on nodes had about half of the replicas, and 4 of them were killed. Files this small have no parity. | Open. No promise covers it, but few always-on nodes make losses correlated. |
+| Copies of a directory behind NAT sign receipts until they are detected, for about 30 s. Those replicas are only in the copy. | Within the documented 45 s. |
+| `status` still advised a repair 30 s after a heal, on up to 33 of 45 nodes. | Documented. |
+
+### Changed tests
+
+The model read the changes to the tests of e0607f3. Scenario goals are as strict or stricter. The tests of catch-up, spill flags,
+bbolt, the disk cache and the old download scheduler were deleted with their mechanisms. These had become weaker:
+
+| Test | Outcome |
+|---|---|
+| `TestRelayBudgetDelaysFetchesButCausesNoTimeout` no longer showed that the budget outlasts the timeout. | It asserts that now. Its bound of 18 requests, formerly 10, follows the new budget. |
+| The scrub test deleted a file instead of corrupting it. | `TestScrubFindsAndMendsAFlippedBit` was added. |
+| `TestRestoredHoldersCorrectTheirRecords` had gained a delay of 5 s. | Removed. |
+| Failed audits, merge order, shared commits, the kind of a signature and the traffic of a new table had lost their tests. | Each has a test again. |
+| The small `absent-key` run got more always-on nodes. | The old population remains as a second case, in which absent keys may time out. |
+| The interrupted `put` reads a named pipe instead of standard input. | Open: no test of the command interrupts a stalled standard input. |
+| The testbed times a `STORE` from its last byte instead of its first. | Accepted. It is looser only while the caller is still sending. |
