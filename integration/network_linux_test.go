@@ -189,15 +189,16 @@ func (m *machine) assertReadable(file savedFile) {
 
 // saveOnlyOn returns a file of one chunk that survivor holds, and kills its other holders.
 func (n *network) saveOnlyOn(survivor *machine) savedFile {
-	const maxAttemptCount = 30
+	// The size tells the file's chunk from that of its catalog entry.
+	const maxAttemptCount, size = 30, 200_000
 	writer := n.addMachine(n.addHost(dualStack))
 	for range maxAttemptCount {
-		chunkCounts := make(map[*machine]int)
+		usedBytes := make(map[*machine]int64)
 		for _, node := range n.nodes {
-			chunkCounts[node] = node.getStatus().ChunkCount
+			usedBytes[node] = node.getStatus().UsedBytes
 		}
-		file := writer.putFile(200_000)
-		holders := slices.DeleteFunc(slices.Clone(n.nodes), func(node *machine) bool { return node.getStatus().ChunkCount == chunkCounts[node] })
+		file := writer.putFile(size)
+		holders := slices.DeleteFunc(slices.Clone(n.nodes), func(node *machine) bool { return node.getStatus().UsedBytes < usedBytes[node]+size })
 		if index := slices.Index(holders, survivor); index >= 0 && len(holders) == lumen.ReplicaCount {
 			for _, holder := range slices.Delete(holders, index, index+1) {
 				holder.killNode()

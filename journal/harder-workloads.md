@@ -64,6 +64,7 @@ Alternately on one 32-core machine, with the first release's product under the n
 | b7dd7d9 | 1.09 / 1.26, 1.04 / 1.17, 1.04 / 1.25 | 1.21, 1.20, 1.20 |
 
 The same comparison of `peak-heavy-4x` failed. The first release's first run gave 1.42 / 2.30 at seed 4711. The next, of fe083fa, did not end within 8 minutes while the host withheld
-1,877 CPU-seconds, and no later run of either commit gave a report.
+1,877 CPU-seconds, and no later run of either commit gave a report. The same command at 695100b, on another such machine that was running the tests too (95% CPU), gave 1.16 / 1.48
+with no failure.
 
 The comparison with libtorrent did not run either: its driver starts 4 founders, and founding now needs 5.
