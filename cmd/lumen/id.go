@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"github.com/lumen-archive/lumen"
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/node"
 )
@@ -43,10 +42,7 @@ func loadOrCreateNodeKey(dataDirectory string) (identity.PublicKey, error) {
 	path := filepath.Join(dataDirectory, nodeKeyFileName)
 	key, err := identity.LoadKeyPair(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		key = identity.GenerateKeyPair()
-		if err = disk.MkdirAll(disk.OS, dataDirectory); err == nil {
-			err = key.Save(path)
-		}
+		key, err = node.CreateKey(dataDirectory)
 	}
 	if err != nil {
 		return identity.PublicKey{}, err

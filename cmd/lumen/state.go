@@ -11,6 +11,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/node"
 )
 
 // stateFlags tell a data directory that is now missing from one that was never initialized.
@@ -37,6 +38,8 @@ func (f stateFlags) checkDataDirectory(dataDirectory string) error {
 	problem := "is now missing or has no " + nodeKeyFileName
 	if err == nil {
 		if bytes.Contains(record, []byte(key.Public().String())) {
+			// The directory may be a backup from before the first start. After an error the node repeats this.
+			_ = node.MarkKeyUsed(dataDirectory)
 			return nil
 		}
 		problem = "now has another " + nodeKeyFileName

@@ -74,8 +74,7 @@ func (n *Node) openStorage() (key identity.KeyPair, err error) {
 	if count := n.store.GetUsage().ChunkCount; count > 0 {
 		return key, fmt.Errorf("the data directory has %d chunks but no key; restore it from a backup: %w", count, err)
 	}
-	key = identity.GenerateKeyPair()
-	return key, key.Save(n.getPath(KeyFileName))
+	return CreateKey(config.DataDirectory)
 }
 
 func (n *Node) openTables() (err error) {

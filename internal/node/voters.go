@@ -25,8 +25,9 @@ func (n *Node) createVoters() {
 		Random: n.config.newRandom(fmt.Sprint("voters", n.config.Now().UnixNano())), Logger: n.config.Logger,
 	}
 	if n.store != nil {
+		record, _ := n.endpoint.Self.GetRecord()
 		config.Storage = &voter.StorageConfig{
-			FS: n.config.FS, Path: n.getPath(voter.FileName),
+			FS: n.config.FS, Path: n.getPath(voter.FileName), IsFirstRun: n.claimFirstRun(record.Key),
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
 			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listMarkPositions,
 		}

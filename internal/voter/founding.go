@@ -14,8 +14,10 @@ const foundingStagger = 500 * time.Millisecond
 type foundingState struct {
 	task *task
 	// founders are the directly reachable founders that answered the last round.
-	founders             []peer
-	hasBootstrapMajority bool
+	founders []peer
+	// isFirstRun is StorageConfig.IsFirstRun. isNetworkNew is the result of provesNewNetwork in the last round.
+	isFirstRun, isNetworkNew bool
+	hasBootstrapMajority     bool
 	// isNetworkInUse means that a node without a list has chunks, or comes from a build without voters.
 	isNetworkInUse bool
 	// dueTime is when this node acts on a quorum. It is 0 until the node has seen one.
@@ -56,7 +58,8 @@ func (m *member) listFoundingTargets() []peer {
 	return targets
 }
 
-// found creates the first list if quorumSize founders and most bootstrap peers have none.
+// found creates the first list if quorumSize founders and most bootstrap peers have none, or if
+// quorumSize nodes of any kind have none and the network is new.
 func (s *shard) found(t *task, targets []peer) {
 	survey := &round{targets: targets}
 	if s.list != noList || !s.runRound(t, survey) {
@@ -66,7 +69,12 @@ func (s *shard) found(t *task, targets []peer) {
 	founders := survey.listTargets(func(answer *wire.ShardAnswer) bool { return isEligible(answer) && answer.IsFounder })
 	state.founders = selectBest(founders, 0, s.seatCount)
 	state.hasBootstrapMajority = survey.hasBootstrapMajority()
-	if len(state.founders) < s.quorumSize || !state.hasBootstrapMajority {
+	state.isNetworkNew = survey.provesNewNetwork()
+	candidates := state.founders
+	if state.isNetworkNew {
+		candidates = selectBest(survey.listTargets(isEligible), 0, s.seatCount)
+	}
+	if len(candidates) < s.quorumSize || !state.hasBootstrapMajority {
 		return
 	}
 	if state.dueTime == 0 {
@@ -78,7 +86,7 @@ func (s *shard) found(t *task, targets []peer) {
 	}
 
 	// Further voters are recruited once they are known to be the best available.
-	voters := slices.Clone(state.founders[:s.quorumSize])
+	voters := slices.Clone(candidates[:s.quorumSize])
 	// Two lists that are founded concurrently share a bootstrap peer. No voter opens without it, so
 	// they merge before either is used.
 	bootstrapPeers := s.listFoundingBootstrapPeers()
@@ -92,6 +100,19 @@ func (s *shard) found(t *task, targets []peer) {
 		contents = listContents{Epoch: upgradeEpoch}
 	}
 	s.commitList(t, newList(contents).addSeats(voters, contents.Epoch))
+}
+
+// provesNewNetwork reports whether every bootstrap peer is a founder that has never had a list. No list
+// is used before most bootstrap peers have it. Without bootstrap peers, this node takes their role.
+func (r *round) provesNewNetwork() bool {
+	peers := r.replica.listFoundingBootstrapPeers()
+	if len(peers) == 0 {
+		peers = []peer{{Key: r.replica.key}}
+	}
+	return !slices.ContainsFunc(peers, func(p peer) bool {
+		answer := r.answers[p.Key]
+		return answer == nil || !answer.IsFounder || !answer.IsFirstRun
+	})
 }
 
 // getFoundingDelay lets the bootstrap peers act first, in their order.

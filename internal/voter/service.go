@@ -46,6 +46,8 @@ type StorageConfig struct {
 	Path string
 	// IsFounder is remembered. IsNewDirectory means that this start created the data directory.
 	IsFounder, IsNewDirectory bool
+	// IsFirstRun means that no earlier process has had the node's key.
+	IsFirstRun bool
 	// ExpiryTimeout defaults to 24 hours.
 	ExpiryTimeout time.Duration
 	// GetRole and HasData must not block. HasData reports whether the node has chunks or provider records.
@@ -104,6 +106,7 @@ func (s *Service) startMember(storage *StorageConfig) {
 		record, _ := s.config.Endpoint.Self.GetRecord()
 		return profile{peer: peer{Key: record.Key, Address: record.Address, AlwaysOn: record.AlwaysOn}, role: storage.GetRole(), hasData: storage.HasData()}
 	}}
+	s.member.founding.isFirstRun = storage.IsFirstRun
 	contents, err := disk.ReadFile(storage.FS, storage.Path)
 	isMissing := errors.Is(err, fs.ErrNotExist)
 	ignoredSize := s.member.restore(ShardCount, contents, origin{IsFounder: storage.IsFounder, IsUpgraded: isMissing && !storage.IsNewDirectory})

@@ -99,6 +99,7 @@ func (s *shard) createAnswer() *wire.ShardAnswer {
 	}
 	if s.list == noList {
 		answer.IsFounder = m.isFounder()
+		answer.IsFirstRun = m.founding.isFirstRun
 		answer.HasHistory = m.origin.IsUpgraded || m.profile.hasData
 	}
 	if age := s.now - s.conditionTime; age < conditionLifetime {

@@ -47,6 +47,8 @@ func (m *member) describeFounding() string {
 		return fmt.Sprintf("if the network is new, restart its first %d nodes with --founder", m.quorumSize)
 	case !m.isEligible():
 		return "this founder is not directly reachable, or cannot write to its disk"
+	case m.founding.isNetworkNew:
+		return fmt.Sprintf("founding completes once %d directly reachable nodes are connected", m.quorumSize)
 	case len(m.founding.founders) < m.quorumSize:
 		return fmt.Sprintf("%d directly reachable founders are connected, expected %d; start more nodes with --founder, or upgrade more", len(m.founding.founders), m.quorumSize)
 	case !m.founding.hasBootstrapMajority:

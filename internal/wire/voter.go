@@ -75,6 +75,8 @@ type ShardAnswer struct {
 	// Condition is the latest result of a voter's probe that the node knows of.
 	Condition      uint8  `cbor:"13,keyasint,omitempty"`
 	ConditionAgeMs uint32 `cbor:"14,keyasint,omitempty"`
+	// IsFirstRun is set by a node without a list that is the first process with its key, and so never had one.
+	IsFirstRun bool `cbor:"20,keyasint,omitempty"`
 }
 
 // MarkBucket has marks of one shard that share the 8 bits of Index.
