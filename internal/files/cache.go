@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -21,8 +22,8 @@ type segment struct {
 	extent
 	cancel context.CancelFunc
 	supply supply
-	// done is closed once content and err are set.
-	done chan struct{}
+	// awaited is set once a reader is blocked by the segment, and finished once content and err are set.
+	awaited, finished *latch
 	segmentContent
 	err error
 
@@ -38,6 +39,7 @@ type segmentContent struct {
 	// data is valid only while the segment is pinned, because eviction recycles it.
 	data      []byte
 	chunkSize int
+	fetchTime time.Duration
 }
 
 func (c segmentContent) estimateWeight() int {
@@ -95,6 +97,18 @@ func (m *Memory) copyIfLoaded(e extent, buffer []byte) bool {
 	return true
 }
 
+// countSuppliedBytes returns how much of e is loaded, or is being fetched and is not late.
+func (m *Memory) countSuppliedBytes(e extent) (total int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.segments[e.link.CID] {
+		if s.link == e.link && (s.isLoaded || !s.supply.late.isSet()) {
+			total += max(min(s.offset+s.length, e.offset+e.length)-max(s.offset, e.offset), 0)
+		}
+	}
+	return min(total, e.length)
+}
+
 // pin returns the segment that has the first byte of e. If it is new, fetchCtx is not nil, and the
 // caller must fetch its extent and call complete.
 func (m *Memory) pin(ctx context.Context, e extent) (s *segment, fetchCtx context.Context) {
@@ -102,7 +116,7 @@ func (m *Memory) pin(ctx context.Context, e extent) (s *segment, fetchCtx contex
 	defer m.mutex.Unlock()
 	s = m.findSegmentLocked(e)
 	if s == nil {
-		s = &segment{extent: m.alignLocked(e), supply: newSupply(), done: make(chan struct{})}
+		s = &segment{extent: m.alignLocked(e), supply: newSupply(), awaited: newLatch(), finished: newLatch()}
 		s.weight = segmentOverhead + s.length
 		// The fetch can outlive this caller.
 		fetchCtx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
@@ -138,7 +152,7 @@ func (m *Memory) alignLocked(e extent) extent {
 // complete stores the result of a segment's fetch. The cache keeps no failures.
 func (m *Memory) complete(s *segment, content segmentContent, err error) {
 	defer s.cancel()
-	defer close(s.done)
+	defer s.finished.set()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s.err = err

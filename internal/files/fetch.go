@@ -17,8 +17,10 @@ type fetch struct {
 	request download.Request
 	// output is what the fetch's download has written, or nil if that cannot be read.
 	output *outputIndex
-	// blocks, if not nil, has the verified blocks of request.Buffer.
+	// blocks receives the verified blocks of request.Buffer.
 	blocks *chunk.BlockTracker
+	// awaited, if not nil, is unset while the fetch only reads ahead.
+	awaited *latch
 	supply
 }
 
@@ -37,6 +39,9 @@ func (r *Resolver) startFetch(ctx context.Context, f fetch) func() ([]byte, erro
 	f.request.Timeout = r.timeout
 	f.request.OnLate = f.late.set
 	f.request.OnMissing = f.markMissing
+	f.request.OnBlock = func(block download.Block) {
+		f.blocks.MarkIfInBuffer(block.Index, block.Data, f.request.Buffer, f.offset)
+	}
 	fetchCtx, cancel := context.WithCancel(ctx)
 	results := r.fetcher.StartFetch(fetchCtx, f.request)
 	return func() ([]byte, error) {
@@ -44,6 +49,7 @@ func (r *Resolver) startFetch(ctx context.Context, f fetch) func() ([]byte, erro
 		r.reportChunk(f.request, result.Trace)
 		switch {
 		case result.Err == nil:
+			r.memory.parityBudget.recordFetch(len(result.Data))
 			return result.Data, nil
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)

@@ -227,7 +227,6 @@ func (d *downloader) startTask(t *task, begin func(download.Request) (finish fun
 		request.Stream = d.streamID
 		request.IsUnordered = true
 		request.FollowingBytes = d.totalBytes - d.startedBytes
-		request.OnBlock = func(block download.Block) { t.blocks.MarkIfInBuffer(block.Index, block.Data, request.Buffer, t.offset) }
 		recordEnd := d.output.add(t)
 		finish := begin(request)
 		return func() error {

@@ -36,6 +36,7 @@ type Memory struct {
 	unknownSizeSlots    *semaphore.Weighted
 	reconstructionSlots *semaphore.Weighted
 	paritySearches      *lru.Cache[chunk.Key, *paritySearch]
+	parityBudget        parityBudget
 
 	mutex         sync.Mutex
 	reservedBytes int // Buffers of transfers, and pinned segments.

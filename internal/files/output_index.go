@@ -15,7 +15,7 @@ import (
 const (
 	// maxIndexedSpans bounds the memory of an outputIndex.
 	maxIndexedSpans = 64 << 10
-	// groupPollInterval is the resolution at which a late chunk notices that its group is written.
+	// groupPollInterval is the resolution at which a late chunk notices that a reconstruction has become worthwhile.
 	groupPollInterval = 20 * time.Millisecond
 )
 

@@ -129,7 +129,7 @@ func TestEveryInterfaceReconstructsLostChunks(t *testing.T) {
 	})
 }
 
-func TestOnlyADownloadReconstructsALateChunk(t *testing.T) {
+func TestDownloadFetchesParityOnlyForBlocksThatHaveNotArrived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := putProtectedFile(t)
 		f.BeforeFetch = func(_ context.Context, request download.Request) error {
@@ -149,8 +149,6 @@ func TestOnlyADownloadReconstructsALateChunk(t *testing.T) {
 		if extraCount := int(f.BlockCount.Swap(0)) - chunk.CountBlocks(len(f.data)); elapsed > 2*time.Second || extraCount > 5 {
 			t.Errorf("the download took %v and %d extra blocks", elapsed, extraCount)
 		}
-		f.requireRange(t, 6*chunk.MaxSize-10*chunk.BlockSize, 10*chunk.BlockSize)
-		requireBlockCount(t, f.Store, 11)
 	})
 }
 

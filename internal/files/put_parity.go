@@ -112,7 +112,7 @@ func (r *Resolver) encodeScope(u *uploader, scope manifest.Link) error {
 	streamID := generateStreamID()
 	for index, link := range links {
 		for len(waits) < min(index+lookahead, len(links)) {
-			f := fetch{extent: newScopedExtent(links[len(waits)], scope.CID), supply: newSupply()}
+			f := fetch{extent: newScopedExtent(links[len(waits)], scope.CID), blocks: new(chunk.BlockTracker), supply: newSupply()}
 			f.request = f.buildRequest()
 			f.request.Stream = streamID
 			waits = append(waits, r.startFetch(u.ctx, f))

@@ -1,27 +1,23 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
 )
 
-// A reconstruction decodes at most one passDivisor-th of the memory limit at a time. It holds about
-// ten times that: the sums, the result, and concurrentPasses times the range of other members.
+// A reconstruction decodes at most one passDivisor-th of the memory limit at a time. It holds up to 16
+// times that: the sums, the result, concurrentPasses shards that are on time, and those that are late.
 const passDivisor, concurrentPasses = 48, 4
 
-var (
-	errMissing     = errors.New("no holder answers")
-	errFalseParity = errors.New("the reconstructed bytes do not match the chunk's key")
-)
+var errFalseParity = errors.New("the reconstructed bytes do not match the chunk's key")
 
 // reconstruction computes ranges of one shard of a group from the others.
 type reconstruction struct {
@@ -30,20 +26,61 @@ type reconstruction struct {
 	group    parity.Group
 	index    int
 	streamID uint64
-	// output, if not nil, has members that need no fetch. With isLocalOnly, the others count as
-	// erased, except for manifests.
-	output      *outputIndex
-	isLocalOnly bool
-
-	mutex sync.Mutex // Guards isUnavailable and the decoder of a pass.
-	// isUnavailable saves later passes the wait for a shard.
-	isUnavailable [parity.MaxMemberCount + parity.MaxParityCount]bool
+	// output, if not nil, has members that need no fetch.
+	output *outputIndex
+	// order has the indexes of the other shards, in the order in which a pass reads them.
+	order []int
 }
 
 func (r *Resolver) newReconstruction(scope manifest.CID, group parity.Group, index int) *reconstruction {
-	c := &reconstruction{resolver: r, scope: scope, group: group, index: index, streamID: generateStreamID()}
-	c.isUnavailable[index] = true
-	return c
+	// A stream's cache has the members just before index, and the stream needs those after it next. So
+	// the former are read first, before they are evicted, and the latter last, so that they stay.
+	memberCount := len(group.Members)
+	order := []int{memberCount}
+	for distance := range memberCount {
+		order = append(order, (index+memberCount-distance)%memberCount)
+	}
+	for row := 1; row < len(group.Parity); row++ {
+		order = append(order, memberCount+row)
+	}
+	return &reconstruction{resolver: r, scope: scope, group: group, index: index, streamID: generateStreamID(), order: removeIndex(order, index)}
+}
+
+func removeIndex(indexes []int, index int) []int {
+	return slices.DeleteFunc(indexes, func(other int) bool { return other == index })
+}
+
+// demoteShard saves later passes the wait for a shard that was late or missing.
+func (c *reconstruction) demoteShard(index int) { c.order = append(removeIndex(c.order, index), index) }
+
+// countRemoteBytes returns how much of the other members a reconstruction of required would fetch.
+func (c *reconstruction) countRemoteBytes(required extent) (total int) {
+	for index, member := range c.group.Members {
+		if e := newRefExtent(member, required.offset, required.length); index != c.index && c.output.find(e.link) == nil {
+			total += e.length - c.resolver.memory.countSuppliedBytes(e)
+		}
+	}
+	return total
+}
+
+// measureParityFetch loads the range required of a parity chunk into the cache, and returns the
+// seconds per byte that this took. That is infinite if every parity chunk is late or missing.
+func (c *reconstruction) measureParityFetch(ctx context.Context, required extent) (secondsPerByte float64) {
+	for row, ref := range c.group.Parity {
+		var fetchTime time.Duration
+		fetchedBytes := 0
+		rowCtx, cancel := context.WithCancel(ctx)
+		err := c.resolver.visitUnlessMissing(rowCtx, newRefExtent(ref, required.offset, required.length), c.streamID, cancel, func(pinned pinnedRange) {
+			fetchTime = max(fetchTime, pinned.segment.fetchTime)
+			fetchedBytes += pinned.segment.length
+		})
+		cancel()
+		if err == nil {
+			return fetchTime.Seconds() / float64(fetchedBytes)
+		}
+		c.demoteShard(len(c.group.Members) + row)
+	}
+	return math.Inf(1)
 }
 
 func newRefExtent(ref parity.Ref, offset, length int) extent {
@@ -111,133 +148,13 @@ func (c *reconstruction) fill(ctx context.Context, offset int, data []byte) erro
 	defer memory.reconstructionSlots.Release(1)
 	passSize := min(memory.limit/passDivisor/chunk.BlockSize*chunk.BlockSize, chunk.MaxSize)
 	for part := range slices.Chunk(data, passSize) {
-		decoder := parity.NewDecoder(c.group, len(part))
-		pass := extent{offset: offset, length: len(part)}
-		if err := c.addMembers(ctx, decoder, pass, concurrentPasses*passSize/len(part)); err != nil {
-			return err
-		}
-		c.addParity(ctx, decoder, pass)
-		decoded, err := decoder.Decode(c.index)
+		p := &decodingPass{reconstruction: c, offset: offset, length: len(part), decoder: parity.NewDecoder(c.group, len(part))}
+		p.addShards(ctx, concurrentPasses*passSize/len(part))
+		decoded, err := p.decoder.Decode(c.index)
 		if err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		offset += copy(part, decoded)
 	}
 	return nil
-}
-
-// addMembers stops as soon as more members are erased than the group has parity.
-func (c *reconstruction) addMembers(ctx context.Context, decoder *parity.Decoder, pass extent, concurrency int) error {
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(concurrency)
-	for index, member := range c.group.Members {
-		e := newRefExtent(member, pass.offset, pass.length)
-		e.scope = c.scope // A reader may come to share the segment.
-		reads.Go(func() error {
-			if e.length == 0 || ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			err := c.visitMember(ctx, index, e, func(offset int, data []byte) {
-				c.mutex.Lock()
-				defer c.mutex.Unlock()
-				decoder.AddMember(index, offset-pass.offset, data)
-			})
-			if err != nil {
-				return c.erase(decoder, index)
-			}
-			return nil
-		})
-	}
-	return reads.Wait()
-}
-
-func (c *reconstruction) erase(decoder *parity.Decoder, index int) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isUnavailable[index] = true
-	decoder.Erase(index)
-	if decoder.CountRequiredRows() > len(c.group.Parity) {
-		return parity.ErrTooManyErasures
-	}
-	return nil
-}
-
-// visitMember passes all of e to visit, or none of it.
-func (c *reconstruction) visitMember(ctx context.Context, index int, e extent, visit func(offset int, data []byte)) error {
-	if c.isUnavailable[index] {
-		return errMissing
-	}
-	if local := c.output.find(e.link); local != nil {
-		if !local.isWritten.Load() {
-			return errMissing
-		}
-		buffer := chunkbuffer.Allocate(e.length)
-		defer chunkbuffer.Release(buffer)
-		if c.output.readSpans(local.spans, buffer, e.offset) {
-			visit(e.offset, buffer)
-			return nil
-		}
-	}
-	if c.isLocalOnly && e.link.Size > manifest.MaxSize {
-		return errMissing
-	}
-	return c.resolver.visitUnlessMissing(ctx, e, c.streamID, visit)
-}
-
-func (c *reconstruction) addParity(ctx context.Context, decoder *parity.Decoder, pass extent) {
-	for row, ref := range c.group.Parity {
-		index := len(c.group.Members) + row
-		if decoder.CountRequiredRows() == 0 || c.isUnavailable[index] {
-			continue
-		}
-		data, err := c.resolver.readUnlessMissing(ctx, newRefExtent(ref, pass.offset, pass.length))
-		c.isUnavailable[index] = err != nil
-		if err == nil {
-			decoder.AddParity(row, data)
-		}
-	}
-}
-
-// visitUnlessMissing reads e through the cache. It never waits for a recovery, so no two recoveries
-// wait for each other.
-func (r *Resolver) visitUnlessMissing(ctx context.Context, e extent, streamID uint64, visit func(offset int, data []byte)) error {
-	var ranges []pinnedRange
-	for e.length > 0 && ctx.Err() == nil {
-		pinned := r.pinRange(ctx, e, streamID)
-		defer r.memory.unpin(pinned.segment)
-		ranges = append(ranges, pinned)
-		e.offset += pinned.length
-		e.length -= pinned.length
-	}
-	for _, pinned := range ranges {
-		if err := pinned.segment.waitUnlessMissing(ctx); err != nil {
-			return err
-		}
-	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	for _, pinned := range ranges {
-		visit(pinned.offset, pinned.getData())
-	}
-	return nil
-}
-
-func (r *Resolver) readUnlessMissing(ctx context.Context, e extent) (data []byte, err error) {
-	err = r.visitUnlessMissing(ctx, e, generateStreamID(), func(_ int, part []byte) { data = append(data, part...) })
-	return data, err
-}
-
-func (s *segment) waitUnlessMissing(ctx context.Context) error {
-	select {
-	case <-s.done:
-	case <-s.supply.missing.done:
-	case <-ctx.Done():
-	}
-	select {
-	case <-s.done:
-		return s.err
-	default:
-		return errMissing
-	}
 }

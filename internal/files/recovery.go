@@ -16,40 +16,66 @@ const (
 	missingDelay = time.Second
 	// minSearchTime is how long the search for parity may last although the fetch has failed.
 	minSearchTime = 5 * time.Second
+	// maxExtrapolation bounds a fetch's estimated remaining time, as a multiple of how long it has been
+	// late. A busy holder that has sent nothing for a second is not one that will take minutes.
+	maxExtrapolation = 8
 )
 
-// recovery decides when to reconstruct the extent of one fetch.
+// recovery decides when to reconstruct the extent of one fetch, for every kind of reader.
 //
-// Reconstruction needs the same range of every other member of a group. A download reads those from
-// its output, and pays only for parity, so it reconstructs a chunk that is merely late. Anyone else
-// pays up to 60 times the range, which would add to an overload, and so waits until it is missing.
+// That needs the same range of every other member of a group, from the download's output, the cache or
+// the network. A chunk that is missing is reconstructed at any cost, and one that is late if that is
+// faster and within the parityBudget.
 type recovery struct {
 	resolver *Resolver
 	fetch
 	// isDenied means that the chunk was never saved, or that the network has given it up.
 	isDenied atomic.Bool
 	hasGroup bool
+	// The fetch lacked lateBlockCount blocks when it became late, at lateAt.
+	lateAt         time.Time
+	lateBlockCount int
+	// lateCtx ends once the chunk counts as missing.
+	lateCtx context.Context
 }
 
 // run returns the verified extent, or nil.
 func (c *recovery) run(ctx context.Context) []byte {
-	if c.output != nil && waitFor(ctx, c.late.done) {
+	if !waitFor(ctx, c.late.done) {
+		return nil
+	}
+	c.lateAt = time.Now()
+	c.lateBlockCount = c.countMissingBlocks()
+	lateCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.lateCtx = lateCtx
+	go func() {
+		defer cancel()
+		c.waitUntilMissing(lateCtx)
+	}()
+	// A scope's manifest is late when it is hot, and a search would add to the load of the same nodes.
+	if c.link.CID != c.scope && (c.awaited == nil || waitFor(lateCtx, c.awaited.done)) {
 		if data := c.attempt(ctx, false); data != nil {
 			return data
 		}
 	}
-	if !waitFor(ctx, c.missing.done) {
+	if !waitFor(ctx, lateCtx.Done()) {
 		return nil
 	}
-	delayCtx, cancel := context.WithTimeout(ctx, missingDelay)
-	defer cancel()
-	isLastAttempt := waitFor(delayCtx, c.failed.done)
+	isLastAttempt := c.failed.isSet()
 	if data := c.attempt(ctx, true); data != nil || isLastAttempt || !c.hasGroup {
 		return data
 	}
 	// Other members may have been missing only for a moment.
 	waitFor(ctx, c.failed.done)
 	return c.attempt(ctx, true)
+}
+
+func (c *recovery) waitUntilMissing(ctx context.Context) {
+	waitFor(ctx, c.missing.done)
+	ctx, cancel := context.WithTimeout(ctx, missingDelay)
+	defer cancel()
+	waitFor(ctx, c.failed.done)
 }
 
 // waitFor reports whether done was closed while ctx was active.
@@ -74,7 +100,7 @@ func (c *recovery) attempt(ctx context.Context, isMissing bool) []byte {
 		}
 		tried = append(tried, group)
 		c.hasGroup = true
-		if data, err := c.reconstruct(ctx, group, index, isMissing); err == nil {
+		if data, err := c.reconstruct(ctx, group, index); err == nil {
 			return data
 		}
 	}
@@ -101,26 +127,63 @@ func (c *recovery) limitSearch(ctx context.Context) (context.Context, context.Ca
 	}
 }
 
-func (c *recovery) reconstruct(ctx context.Context, group parity.Group, index int, isMissing bool) ([]byte, error) {
+func (c *recovery) reconstruct(ctx context.Context, group parity.Group, index int) ([]byte, error) {
 	r := c.resolver.newReconstruction(c.scope, group, index)
 	if c.output != nil {
 		if err := c.output.waitForGroup(ctx, group); err != nil {
 			return nil, err
 		}
 		r.output = c.output
-		r.isLocalOnly = !isMissing
 	}
-	data := make([]byte, c.length)
-	required := c.copyVerifiedEnds(data)
+	c.waitUntilWorthwhile(c.lateCtx, r)
+	required, data := c.findRequiredExtent(), make([]byte, c.length)
+	if required.length < c.length {
+		start, end := required.offset-c.offset, required.offset+required.length-c.offset
+		copy(data, c.request.Buffer[:start])
+		copy(data[end:], c.request.Buffer[end:])
+	}
 	return data, r.fillVerified(ctx, c.extent, required, data)
 }
 
-// copyVerifiedEnds copies the blocks that have arrived at both ends of the extent to data, and returns
-// the extent between them.
-func (c *recovery) copyVerifiedEnds(data []byte) extent {
-	if c.blocks == nil {
-		return c.extent
+// waitUntilWorthwhile returns once r needs only parity, or the other members would arrive sooner than
+// the rest of the chunk even one after another. The fetch of the parity stands for theirs, so in an
+// overload, which slows that too, it fetches no member.
+func (c *recovery) waitUntilWorthwhile(ctx context.Context, r *reconstruction) {
+	ticker := time.NewTicker(groupPollInterval)
+	defer ticker.Stop()
+	budget := &c.resolver.memory.parityBudget
+	var secondsPerByte float64
+	for isMeasured := false; ctx.Err() == nil; receive(ctx, ticker.C) {
+		required := c.findRequiredExtent()
+		switch remoteBytes := r.countRemoteBytes(required); {
+		case remoteBytes == 0:
+			return
+		case !isMeasured && budget.trySpend(required.length):
+			secondsPerByte = r.measureParityFetch(ctx, required)
+			isMeasured = true
+		case isMeasured && float64(remoteBytes)*secondsPerByte < c.estimateRemainingSeconds() && budget.trySpend(remoteBytes):
+			return
+		}
 	}
+}
+
+// estimateRemainingSeconds extrapolates what the holders have sent since the fetch became late.
+func (c *recovery) estimateRemainingSeconds() float64 {
+	missingCount := c.countMissingBlocks()
+	return time.Since(c.lateAt).Seconds() * min(float64(missingCount)/float64(c.lateBlockCount-missingCount), maxExtrapolation)
+}
+
+func (c *recovery) countMissingBlocks() (count int) {
+	for index := c.offset / chunk.BlockSize; index < chunk.CountBlocks(c.offset+c.length); index++ {
+		if !c.blocks.IsVerified(index) {
+			count++
+		}
+	}
+	return count
+}
+
+// findRequiredExtent returns the extent less the blocks that have arrived at both of its ends.
+func (c *recovery) findRequiredExtent() extent {
 	start, end := c.offset, c.offset+c.length
 	for end > start && c.blocks.IsVerified((end-1)/chunk.BlockSize) {
 		end = (end - 1) / chunk.BlockSize * chunk.BlockSize
@@ -128,7 +191,5 @@ func (c *recovery) copyVerifiedEnds(data []byte) extent {
 	for start < end && c.blocks.IsVerified(start/chunk.BlockSize) {
 		start = min(start+chunk.BlockSize, end)
 	}
-	copy(data, c.request.Buffer[:start-c.offset])
-	copy(data[end-c.offset:], c.request.Buffer[end-c.offset:])
 	return extent{link: c.link, offset: start, length: end - start}
 }

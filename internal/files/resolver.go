@@ -82,8 +82,10 @@ func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *s
 	request.Stream = streamID
 	if s.length == chunk.MaxSize {
 		request.Buffer = chunkbuffer.Acquire(s.length)
+	} else if s.length > 0 {
+		request.Buffer = make([]byte, s.length) // A pooled buffer would weigh as much as a whole chunk.
 	}
-	f := fetch{extent: s.extent, request: request, supply: s.supply}
+	f, startTime := fetch{extent: s.extent, request: request, blocks: new(chunk.BlockTracker), awaited: s.awaited, supply: s.supply}, time.Now()
 	var wait func() ([]byte, error)
 	if e.link.Size == download.UnknownSize && !e.link.CID.IsManifest {
 		wait = func() ([]byte, error) { return r.fetchUnknownSize(fetchCtx, f) }
@@ -96,6 +98,7 @@ func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *s
 		data, err := wait()
 		if err == nil {
 			content, err = decodeSegment(e.link, data)
+			content.fetchTime = time.Since(startTime)
 		} else {
 			chunkbuffer.Release(request.Buffer)
 		}
@@ -132,7 +135,7 @@ func (r *Resolver) pinWhole(ctx context.Context, link manifest.Link, scope manif
 func (r *Resolver) waitAndUnpin(ctx context.Context, s *segment) error {
 	defer r.memory.unpin(s)
 	select {
-	case <-s.done:
+	case <-s.finished.done:
 		return s.err
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -156,6 +159,7 @@ func (r *Resolver) load(ctx context.Context, link manifest.Link, scope manifest.
 		return loaded, nil
 	}
 	s := r.pinWhole(ctx, link, scope)
+	s.awaited.set()
 	if err := r.waitAndUnpin(ctx, s); err != nil {
 		return segmentContent{}, err
 	}

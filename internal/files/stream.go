@@ -47,8 +47,9 @@ func (s *stream) read(ctx context.Context, buffer []byte, declaredEnd int64) (in
 		s.isFilled = true
 	}
 	head := s.ranges[0]
+	head.segment.awaited.set()
 	select {
-	case <-head.segment.done:
+	case <-head.segment.finished.done:
 	case <-ctx.Done():
 		return 0, context.Cause(ctx)
 	}

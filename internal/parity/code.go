@@ -64,62 +64,51 @@ type Decoder struct {
 	size        int
 	memberCount int
 	sums        *rows
-	isErased    [MaxMemberCount]bool
-	hasRow      [MaxParityCount]bool
-	// deficit is the number of erased members less the number of parity rows.
-	deficit int
+	// isAdded is indexed like Group.ListShards.
+	isAdded []bool
 }
 
-// NewDecoder returns a decoder for ranges of size bytes. Each member must then be added or erased.
+// NewDecoder returns a decoder for ranges of size bytes.
 func NewDecoder(group Group, size int) *Decoder {
-	return &Decoder{size: size, memberCount: len(group.Members), sums: newRows(size)}
+	return &Decoder{size: size, memberCount: len(group.Members), sums: newRows(size), isAdded: make([]bool, len(group.ListShards()))}
 }
 
-// AddMember adds the bytes at offset in the range of the member at index. A member is padded with zeros.
-func (d *Decoder) AddMember(index, offset int, data []byte) { d.sums.addMember(index, offset, data) }
-
-// Erase records that no byte of the member at index is added.
-func (d *Decoder) Erase(index int) {
-	d.isErased[index] = true
-	d.deficit++
-}
-
-// CountRequiredRows returns how many more parity rows Decode needs.
-func (d *Decoder) CountRequiredRows() int { return d.deficit }
-
-// AddParity adds the whole range of one parity row.
-func (d *Decoder) AddParity(row int, data []byte) {
-	subtle.XORBytes(d.sums[row], d.sums[row], data)
-	d.hasRow[row] = true
-	d.deficit--
-}
-
-// Decode returns the range of the chunk at index in Group.ListShards, which has not been added.
-func (d *Decoder) Decode(index int) ([]byte, error) {
-	if d.deficit > 0 {
-		return nil, ErrTooManyErasures
+// Add adds the bytes at offset in the range of the shard at index. A shard is padded with zeros, and
+// must be added completely or not at all.
+func (d *Decoder) Add(index, offset int, data []byte) {
+	d.isAdded[index] = true
+	if index < d.memberCount {
+		d.sums.addMember(index, offset, data)
+		return
 	}
+	sum := d.sums[index-d.memberCount][offset:]
+	subtle.XORBytes(sum, sum, data)
+}
+
+// Decode returns the range of the shard at index, which has not been added. It needs as many other
+// shards as the group has members.
+func (d *Decoder) Decode(index int) ([]byte, error) {
 	// The code is linear, so a parity row less the sum of the known members is the parity of a
 	// codeword in which those members are zero.
-	zeros := make([]byte, d.size)
-	shards := make([][]byte, MaxMemberCount+MaxParityCount)
+	shards := append(slices.Repeat([][]byte{make([]byte, d.size)}, MaxMemberCount), make([][]byte, MaxParityCount)...)
 	required := make([]bool, MaxMemberCount)
-	for member, isErased := range d.isErased {
-		required[member] = isErased && (member == index || index >= d.memberCount)
-		if !isErased {
-			shards[member] = zeros
-		}
-	}
-	for row, hasRow := range d.hasRow {
-		if hasRow {
+	for shard, isAdded := range d.isAdded {
+		switch row := shard - d.memberCount; {
+		case row < 0 && !isAdded:
+			shards[shard] = nil
+			required[shard] = shard == index || index >= d.memberCount
+		case row >= 0 && isAdded:
 			shards[MaxMemberCount+row] = d.sums[row]
 		}
 	}
-	if err := getCode().ReconstructSome(shards, required); err != nil || index < d.memberCount {
-		return shards[index], err
+	if err := getCode().ReconstructSome(shards, required); err != nil {
+		return nil, ErrTooManyErasures
 	}
-	for member, isErased := range d.isErased {
-		if isErased {
+	if index < d.memberCount {
+		return shards[index], nil
+	}
+	for member, isRequired := range required {
+		if isRequired {
 			d.sums.addMember(member, 0, shards[member])
 		}
 	}

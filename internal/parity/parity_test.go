@@ -57,13 +57,8 @@ func TestAnyShardsUpToTheParityCountAreReconstructed(t *testing.T) {
 			lost := random.Perm(len(shards))[:1+random.IntN(len(group.Parity)+1)]
 			decoder := NewDecoder(group, group.getShardSize())
 			for index, shard := range shards {
-				switch isLost := slices.Contains(lost, index); {
-				case index < memberCount && isLost:
-					decoder.Erase(index)
-				case index < memberCount:
-					decoder.AddMember(index, 0, chunks[shard.Key])
-				case !isLost && decoder.CountRequiredRows() > 0:
-					decoder.AddParity(index-memberCount, chunks[shard.Key])
+				if !slices.Contains(lost, index) {
+					decoder.Add(index, 0, chunks[shard.Key])
 				}
 			}
 			target := shards[lost[0]]

@@ -1,0 +1,159 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
+	"github.com/lumen-archive/lumen/internal/parity"
+)
+
+var errMissing = errors.New("no holder answers")
+
+// decodingPass reads one range of a group's shards into a decoder.
+type decodingPass struct {
+	*reconstruction
+	offset, length int
+
+	decoderMutex sync.Mutex
+	decoder      *parity.Decoder
+}
+
+type shardState int
+
+const (
+	shardOnTime shardState = iota
+	shardLate
+	shardAdded
+	shardFailed
+	shardStateCount
+)
+
+// shardTransition is a change of the state of one shard's read.
+type shardTransition struct {
+	index    int
+	from, to shardState
+}
+
+// addShards returns once the decoder has as many shards as the group has members, or cannot get them.
+// Any shards will do, so a read that is late goes on, and starts that of another shard.
+func (p *decodingPass) addShards(ctx context.Context, concurrency int) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	queue, requiredCount, spareCount := slices.Clone(p.order), len(p.group.Members), len(p.group.Parity)-1
+	transitions := make(chan shardTransition, 2*len(queue))
+	var counts [shardStateCount]int
+	for counts[shardAdded] < requiredCount && counts[shardFailed] <= spareCount {
+		hasCapacity := counts[shardOnTime]+max(counts[shardLate]-spareCount, 0) < concurrency
+		if len(queue) > 0 && hasCapacity && counts[shardAdded]+counts[shardOnTime] < requiredCount {
+			index := queue[0]
+			queue = queue[1:]
+			counts[shardOnTime]++
+			reads.Go(func() { p.runRead(ctx, index, transitions) })
+			continue
+		}
+		transition := <-transitions
+		counts[transition.from]--
+		counts[transition.to]++
+		if transition.to != shardAdded {
+			p.demoteShard(transition.index)
+		}
+	}
+}
+
+// runRead sends at most two transitions.
+func (p *decodingPass) runRead(ctx context.Context, index int, transitions chan<- shardTransition) {
+	state := shardOnTime
+	setState := func(next shardState) {
+		if next != state {
+			transitions <- shardTransition{index: index, from: state, to: next}
+		}
+		state = next
+	}
+	if err := p.addShard(ctx, index, func() { setState(shardLate) }); err != nil {
+		setState(shardFailed)
+		return
+	}
+	setState(shardAdded)
+}
+
+// addShard adds all of the shard's range to the decoder, or none of it.
+func (p *decodingPass) addShard(ctx context.Context, index int, onLate func()) error {
+	e := newRefExtent(p.group.ListShards()[index], p.offset, p.length)
+	if e.length == 0 {
+		p.addBytes(index, p.offset, nil)
+		return nil
+	}
+	if local := p.output.find(e.link); local != nil {
+		if !local.isWritten.Load() {
+			return errMissing
+		}
+		buffer := chunkbuffer.Allocate(e.length)
+		defer chunkbuffer.Release(buffer)
+		if p.output.readSpans(local.spans, buffer, e.offset) {
+			p.addBytes(index, e.offset, buffer)
+			return nil
+		}
+	}
+	e.scope = p.scope // A reader may come to share the segment.
+	return p.resolver.visitUnlessMissing(ctx, e, p.streamID, onLate, func(pinned pinnedRange) {
+		p.addBytes(index, pinned.offset, pinned.getData())
+	})
+}
+
+func (p *decodingPass) addBytes(index, offset int, data []byte) {
+	p.decoderMutex.Lock()
+	defer p.decoderMutex.Unlock()
+	p.decoder.Add(index, offset-p.offset, data)
+}
+
+// visitUnlessMissing reads e through the cache, and passes all of it to visit, or none. It never waits
+// for a recovery, so no two recoveries wait for each other. onLate can be called repeatedly.
+func (r *Resolver) visitUnlessMissing(ctx context.Context, e extent, streamID uint64, onLate func(), visit func(pinnedRange)) error {
+	var ranges []pinnedRange
+	for e.length > 0 && ctx.Err() == nil {
+		pinned := r.pinRange(ctx, e, streamID)
+		defer r.memory.unpin(pinned.segment)
+		ranges = append(ranges, pinned)
+		e.offset += pinned.length
+		e.length -= pinned.length
+	}
+	for _, pinned := range ranges {
+		s := pinned.segment
+		if !s.waitUnless(ctx, s.supply.late) {
+			onLate()
+		}
+		if !s.waitUnless(ctx, s.supply.missing) {
+			return errMissing
+		}
+		if s.err != nil {
+			return s.err
+		}
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	for _, pinned := range ranges {
+		visit(pinned)
+	}
+	return nil
+}
+
+func (r *Resolver) readUnlessMissing(ctx context.Context, e extent) (data []byte, err error) {
+	err = r.visitUnlessMissing(ctx, e, generateStreamID(), func() {}, func(pinned pinnedRange) { data = append(data, pinned.getData()...) })
+	return data, err
+}
+
+// waitUnless waits until the segment is done, condition is set or ctx ends.
+func (s *segment) waitUnless(ctx context.Context, condition *latch) (isDone bool) {
+	select {
+	case <-s.finished.done:
+	case <-condition.done:
+	case <-ctx.Done():
+	}
+	return s.finished.isSet()
+}
