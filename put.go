@@ -43,6 +43,8 @@ type PutOptions struct {
 	OnChunk func(SavedChunk)
 	// OnProgress, if set, receives the content bytes saved so far. Calls do not overlap.
 	OnProgress func(savedBytes int64)
+
+	onRoot func(cid CID, size int64)
 }
 
 // PutResult describes saved content.
@@ -147,6 +149,7 @@ func (c *Client) put(ctx context.Context, input source, options PutOptions) (Put
 	}
 	fileOptions := files.PutOptions{
 		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
+		OnRoot: options.onRoot,
 		OnScan: func(summary files.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
 	}
 	if options.ReceiptDirectory == "" {

@@ -49,6 +49,9 @@ type PutOptions struct {
 	OnScan func(ScanSummary) error
 	// OnEntry, if set, receives each entry of a tree once it has been read, in order.
 	OnEntry func(Item)
+	// OnRoot, if set, receives the result's CID and size once the input has been read, which is before
+	// the content is saved.
+	OnRoot func(cid manifest.CID, size int64)
 	// OnChunk, if set, is called for each saved chunk, one call at a time. The root is last.
 	OnChunk func(upload.Result)
 	// OnProgress, if set, receives the content bytes saved so far, one call at a time.
@@ -104,6 +107,9 @@ func newUploader(ctx context.Context, saver Saver, options PutOptions) *uploader
 }
 
 func (u *uploader) finish(cid manifest.CID, size int64, producerErr error) (PutResult, error) {
+	if producerErr == nil && u.options.OnRoot != nil {
+		u.options.OnRoot(cid, size)
+	}
 	if errors.Is(producerErr, errStopped) {
 		producerErr = nil
 	}
