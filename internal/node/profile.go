@@ -13,7 +13,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -40,7 +39,7 @@ const (
 )
 
 // profile is what a storage node has measured about itself. It survives restarts, and decides the
-// weight, the uplink rate and the always-on flag of the node's peer record.
+// uplink rate and the always-on flag of the node's peer record.
 type profile struct {
 	Version int `json:"version"`
 	// UplinkRate is the advertised rate in IP bytes per second, or 0 while it is unknown.
@@ -117,7 +116,6 @@ func (n *Node) advertiseProfile(p profile) (isChanged bool) {
 	}
 	return n.endpoint.Self.UpdateRecord(func(record *identity.Record) {
 		record.UplinkRate = wire.EncodeRate(float64(rate))
-		record.Weight = placement.ComputeWeight(n.config.Quota, rate)
 		record.AlwaysOn = p.IsAlwaysOn || n.config.AlwaysOn
 	})
 }

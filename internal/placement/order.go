@@ -16,7 +16,7 @@ const (
 	// requiredPool stands for whichever kind of node the chunk lacks.
 	requiredPool pool = iota
 	nearPool
-	farAlwaysOnPool
+	farPrimaryPool
 	attachedPool
 	farPool
 )
@@ -35,8 +35,9 @@ const (
 type candidate struct {
 	contact *wire.Contact
 	pool    pool
-	score   float64
-	isFull  bool
+	// primaryScore applies while the chunk lacks a primary holder, and score otherwise.
+	primaryScore, score float64
+	isPrimary, isFull   bool
 
 	allocation netip.Prefix
 	overlap    overlap
@@ -46,17 +47,19 @@ type candidate struct {
 
 // selection is the state of choosing one chunk's targets.
 type selection struct {
+	weights    weighting
 	candidates []candidate
 	// remaining are the candidates not chosen yet. It is a suffix of candidates.
 	remaining   []candidate
 	allocations []netip.Prefix
 
-	alwaysOnCount, reachableCount, attachedCount int
+	primaryCount, reachableCount, attachedCount int
 }
 
-// orderTargets returns every usable node of input, in the order in which to add it to holders.
-func orderTargets(input *Input, holders []wire.Contact) []wire.Contact {
-	s := selection{candidates: listCandidates(input)}
+// buildPlan lists every usable node of input, in the order in which to add it to holders.
+func buildPlan(input *Input, holders []wire.Contact, copyCount int) Plan {
+	s := selection{weights: newWeighting(input.Size, input.Reachable, input.Farther)}
+	s.addCandidates(input)
 	s.remaining = s.candidates
 	for index := range holders {
 		s.addHolder(&holders[index])
@@ -76,41 +79,58 @@ func orderTargets(input *Input, holders []wire.Contact) []wire.Contact {
 	for index := range s.candidates {
 		targets[index] = *s.candidates[index].contact
 	}
-	return targets
+	return Plan{CopyCount: copyCount, Targets: targets, weights: s.weights}
 }
 
-// listCandidates leaves out holders, and lists a node that is both reachable and attached once.
-func listCandidates(input *Input) []candidate {
-	candidates := make([]candidate, 0, len(input.Reachable)+len(input.Attached))
-	addCandidate := func(contact *wire.Contact, pool pool, score float64) {
-		if !slices.ContainsFunc(input.Holders, func(holder Holder) bool { return holder.Contact.ID == contact.ID }) {
-			candidates = append(candidates, candidate{
-				contact: contact, pool: pool, score: score, isFull: input.Full[contact.ID], allocation: allocationLevel.getDomain(contact),
-			})
+// addCandidates lists a node that is both reachable and attached once.
+func (s *selection) addCandidates(input *Input) {
+	s.candidates = make([]candidate, 0, len(input.Reachable)+min(len(input.Farther), PrimaryChoiceCount)+len(input.Attached))
+	primaryCount := 0
+	admitPrimary := func(contact *wire.Contact) bool {
+		if input.Size < MinLargeChunkSize || primaryCount == PrimaryChoiceCount || !s.weights.isPrimary(contact) {
+			return false
 		}
+		primaryCount++
+		return true
 	}
-	alwaysOnCount := 0
 	for index := range input.Reachable {
 		contact := &input.Reachable[index]
-		if contact.AlwaysOn {
-			alwaysOnCount++
-		}
+		isAdmitted := admitPrimary(contact)
 		switch {
 		case index < routing.NeighborhoodSize:
-			addCandidate(contact, nearPool, computeScore(input.Key, contact))
-		case contact.AlwaysOn && alwaysOnCount <= AlwaysOnChoiceCount && input.Size >= MinLargeChunkSize:
-			addCandidate(contact, farAlwaysOnPool, computeScore(input.Key, contact))
+			s.addCandidate(input, contact, nearPool)
+		case isAdmitted:
+			s.addCandidate(input, contact, farPrimaryPool)
 		default:
-			addCandidate(contact, farPool, float64(index))
+			s.addCandidate(input, contact, farPool)
+		}
+	}
+	for index := range input.Farther {
+		if contact := &input.Farther[index]; admitPrimary(contact) {
+			s.addCandidate(input, contact, farPrimaryPool)
 		}
 	}
 	for index := range input.Attached {
 		contact := &input.Attached[index]
-		if !slices.ContainsFunc(candidates, func(other candidate) bool { return other.contact.ID == contact.ID }) {
-			addCandidate(contact, attachedPool, float64(index))
+		if !slices.ContainsFunc(s.candidates, func(other candidate) bool { return other.contact.ID == contact.ID }) {
+			s.addCandidate(input, contact, attachedPool)
 		}
 	}
-	return candidates
+}
+
+// addCandidate leaves out holders. From attachedPool on, candidates keep the order of input.
+func (s *selection) addCandidate(input *Input, contact *wire.Contact, pool pool) {
+	if slices.ContainsFunc(input.Holders, func(holder Holder) bool { return holder.Contact.ID == contact.ID }) {
+		return
+	}
+	c := candidate{contact: contact, pool: pool, score: float64(len(s.candidates)), isFull: input.Full[contact.ID], allocation: allocationLevel.getDomain(contact)}
+	if pool < attachedPool {
+		variate := drawVariate(input.Key, contact)
+		c.isPrimary = s.weights.isPrimary(contact)
+		c.primaryScore = variate / s.weights.getPrimaryWeight(contact)
+		c.score = variate / s.weights.getSecondaryWeight(contact)
+	}
+	s.candidates = append(s.candidates, c)
 }
 
 func (s *selection) addHolder(holder *wire.Contact) {
@@ -119,15 +139,16 @@ func (s *selection) addHolder(holder *wire.Contact) {
 		return
 	}
 	s.reachableCount++
-	if holder.AlwaysOn {
-		s.alwaysOnCount++
+	isPrimary := s.weights.isPrimary(holder)
+	if isPrimary {
+		s.primaryCount++
 	}
 	allocation := allocationLevel.getDomain(holder)
 	if !allocation.IsValid() {
 		return
 	}
 	s.allocations = append(s.allocations, allocation)
-	isUsed := s.isAllocationUsed(allocation, holder.AlwaysOn)
+	isUsed := s.isAllocationUsed(allocation, isPrimary)
 	for index := range s.remaining {
 		c := &s.remaining[index]
 		if c.allocation != allocation {
@@ -144,7 +165,7 @@ func (s *selection) addHolder(holder *wire.Contact) {
 
 // isAllocationUsed allows an allocation one replica for each third of the candidates of the same
 // kind that it has. A fixed limit would overload the few nodes outside a dominant provider.
-func (s *selection) isAllocationUsed(allocation netip.Prefix, isAlwaysOn bool) bool {
+func (s *selection) isAllocationUsed(allocation netip.Prefix, isPrimary bool) bool {
 	holderCount, insideCount, totalCount := 0, 0, 0
 	for _, other := range s.allocations {
 		if other == allocation {
@@ -152,14 +173,14 @@ func (s *selection) isAllocationUsed(allocation netip.Prefix, isAlwaysOn bool) b
 		}
 	}
 	for index := range s.candidates {
-		if c := &s.candidates[index]; c.pool < attachedPool && c.contact.AlwaysOn == isAlwaysOn {
+		if c := &s.candidates[index]; c.pool < attachedPool && c.isPrimary == isPrimary {
 			totalCount++
 			if c.allocation == allocation {
 				insideCount++
 			}
 		}
 	}
-	return holderCount*totalCount >= AlwaysOnCount*insideCount
+	return holderCount*totalCount >= PrimaryCount*insideCount
 }
 
 // preference is a candidate's sort key for the next replica, most significant field first.
@@ -170,17 +191,14 @@ type preference struct {
 }
 
 func (s *selection) getPreference(c *candidate) preference {
-	isAlwaysOn := c.contact.AlwaysOn && c.pool < attachedPool
 	switch {
 	case c.pool == attachedPool && s.attachedCount == 0 && s.reachableCount >= ReplicaCount-1:
 		// The score is negative so that this replica stays behind NAT whatever else the chunk lacks.
 		return preference{noOverlap, requiredPool, c.score - float64(len(s.candidates))}
 	case c.pool == attachedPool:
 		return preference{unknownOverlap, c.pool, c.score}
-	case isAlwaysOn && s.alwaysOnCount < AlwaysOnCount:
-		return preference{c.overlap, requiredPool, c.score}
-	case isAlwaysOn:
-		return preference{c.overlap, c.pool, c.score * alwaysOnDiscount}
+	case c.isPrimary && s.primaryCount < PrimaryCount:
+		return preference{c.overlap, requiredPool, c.primaryScore}
 	}
 	return preference{c.overlap, c.pool, c.score}
 }

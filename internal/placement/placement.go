@@ -16,12 +16,12 @@ import (
 const (
 	// ReplicaCount is the number of receipts that save a chunk.
 	ReplicaCount = 5
-	// AlwaysOnCount is how many replicas go to always-on nodes where they exist. With two, both are
-	// overloaded at once often enough to decide the p99 of downloads.
-	AlwaysOnCount = 3
-	// AlwaysOnChoiceCount always-on nodes compete for a large chunk. With fewer, the nodes of a
+	// PrimaryCount is how many replicas go to primary nodes, those that can serve the most. With two,
+	// both are overloaded at once often enough to decide the p99 of downloads.
+	PrimaryCount = 3
+	// PrimaryChoiceCount primary nodes compete for a large chunk. With fewer, the nodes of a
 	// sparse part of the key space get several times their share of the reads.
-	AlwaysOnChoiceCount = 32
+	PrimaryChoiceCount = 32
 	// SearchWidth is the number of closest nodes among which those candidates are sought.
 	SearchWidth = 160
 	// AttachedChoiceCount of the closest NAT nodes compete for the replica behind NAT.
@@ -29,38 +29,15 @@ const (
 	// MinLargeChunkSize is the size from which a chunk has that wider choice. A smaller one costs
 	// its holders little, and its lookup is its whole download, so it stays within the 20 closest.
 	MinLargeChunkSize = 256 << 10
-
-	// alwaysOnDiscount divides the weight of further always-on nodes, which have had their share.
-	alwaysOnDiscount = 8
-
-	// One unit of weight stands for quotaUnit bytes, or for uplinkUnit bytes per second. maxWeight
-	// bounds what a false claim can attract.
-	quotaUnit  = 16 << 30
-	uplinkUnit = 4e6 / 8
-	maxWeight  = 32
 )
 
-// ComputeWeight returns the weight that a storage node advertises. It follows uplinkRate, in bytes
-// per second, between a quarter of and twice what quota gives, so that disks fill at similar times.
-// If uplinkRate is 0, which means unknown, it follows quota.
-func ComputeWeight(quota, uplinkRate int64) uint8 {
-	weight := min(max(quota/quotaUnit, 1), maxWeight)
-	if uplinkRate > 0 {
-		weight = min(max((uplinkRate+uplinkUnit/2)/uplinkUnit, weight/4, 1), 2*weight, maxWeight)
-	}
-	return uint8(weight)
-}
-
-// GetWeight is ComputeWeight for an unknown uplink.
-func GetWeight(quota int64) uint8 { return ComputeWeight(quota, 0) }
-
-// SelectAlwaysOn returns the always-on nodes that compete for a large chunk, given the nodes
+// SelectPrimary returns the primary nodes that compete for a large chunk, given the SearchWidth nodes
 // closest to its key, closest first.
-func SelectAlwaysOn(closest []wire.Contact) []wire.Contact {
-	selected := make([]wire.Contact, 0, AlwaysOnChoiceCount)
-	for _, contact := range closest[:min(len(closest), SearchWidth)] {
-		if contact.AlwaysOn && len(selected) < AlwaysOnChoiceCount {
-			selected = append(selected, contact)
+func SelectPrimary(closest []wire.Contact) []wire.Contact {
+	weights, selected := newWeighting(MinLargeChunkSize, closest), make([]wire.Contact, 0, PrimaryChoiceCount)
+	for index := range closest {
+		if len(selected) < PrimaryChoiceCount && weights.isPrimary(&closest[index]) {
+			selected = append(selected, closest[index])
 		}
 	}
 	return selected
@@ -68,7 +45,12 @@ func SelectAlwaysOn(closest []wire.Contact) []wire.Contact {
 
 // Rank orders contacts, normally the 20 closest to key, by preference as holders of a small chunk.
 func Rank(key chunk.Key, contacts []wire.Contact) []wire.Contact {
-	return PlanCopies(Input{Key: key, Reachable: contacts, Goal: Goal{Count: ReplicaCount}}).Targets
+	return RankForSize(key, 0, contacts)
+}
+
+// RankForSize is Rank for a chunk of size bytes.
+func RankForSize(key chunk.Key, size int, contacts []wire.Contact) []wire.Contact {
+	return PlanCopies(Input{Key: key, Size: size, Reachable: contacts, Goal: Goal{Count: ReplicaCount}}).Targets
 }
 
 // Predict orders the nodes that a reader asks for a chunk of the given size, negative if unknown.
@@ -77,16 +59,10 @@ func Rank(key chunk.Key, contacts []wire.Contact) []wire.Contact {
 // and the chunk itself if the writer chose among those alone.
 func Predict(key chunk.Key, size int, closest []wire.Contact) []wire.Contact {
 	near := Rank(key, closest[:min(len(closest), routing.NeighborhoodSize)])
-	if size < MinLargeChunkSize || len(near) == len(closest) {
+	if size < MinLargeChunkSize || len(near) < ReplicaCount {
 		return near
 	}
-	candidates := slices.Clone(closest[:len(near)])
-	for _, contact := range closest[len(near):] {
-		if contact.AlwaysOn {
-			candidates = append(candidates, contact)
-		}
-	}
-	planned := PlanCopies(Input{Key: key, Size: size, Reachable: candidates, Goal: Goal{Count: ReplicaCount}}).Targets
+	planned := PlanCopies(Input{Key: key, Size: size, Reachable: closest[:len(near)], Farther: closest[len(near):], Goal: Goal{Count: ReplicaCount}}).Targets
 	predicted := make([]wire.Contact, 0, len(near)+ReplicaCount)
 	for _, contact := range slices.Concat(planned[:1], near[:1], planned[1:ReplicaCount-1], near[1:]) {
 		if !slices.ContainsFunc(predicted, func(other wire.Contact) bool { return other.ID == contact.ID }) {
@@ -96,14 +72,14 @@ func Predict(key chunk.Key, size int, closest []wire.Contact) []wire.Contact {
 	return predicted
 }
 
-// computeScore draws an exponential variable whose rate is the node's weight, so the lowest score
-// falls to each node in proportion to its weight. The last 8 bytes of key and ID are independent
-// of their distance; the SplitMix64 finalizer mixes them.
-func computeScore(key chunk.Key, contact *wire.Contact) float64 {
+// drawVariate returns an exponential variate with mean 1. Divided by their weights, the lowest falls to
+// each node in proportion to its weight. The last 8 bytes of key and ID are independent of their
+// distance; the SplitMix64 finalizer mixes them.
+func drawVariate(key chunk.Key, contact *wire.Contact) float64 {
 	mixed := binary.BigEndian.Uint64(key[24:]) ^ binary.BigEndian.Uint64(contact.ID[24:])
 	mixed = (mixed ^ mixed>>30) * 0xbf58476d1ce4e5b9
 	mixed = (mixed ^ mixed>>27) * 0x94d049bb133111eb
 	mixed ^= mixed >> 31
 	uniform := float64(mixed>>11+1) / (1 << 53)
-	return -math.Log(uniform) / float64(min(max(contact.Weight, 1), maxWeight))
+	return -math.Log(uniform)
 }

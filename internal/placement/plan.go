@@ -43,8 +43,10 @@ type Input struct {
 	Goal    Goal
 	Holders []Holder
 	// Reachable starts with the 20 directly reachable nodes closest to Key. Farther ones follow in
-	// order of distance, and may be only the always-on ones.
+	// order of distance.
 	Reachable []wire.Contact
+	// Farther continues Reachable with nodes that are targets only if they are primary.
+	Farther []wire.Contact
 	// Attached are nodes behind NAT, in order of preference.
 	Attached []wire.Contact
 	// Full has the nodes that report no room. They are asked last, not never: one may have the chunk.
@@ -56,10 +58,16 @@ type Plan struct {
 	CopyCount int
 	// Targets has the CopyCount nodes to ask, and then their substitutes. It is empty if CopyCount is 0.
 	Targets []wire.Contact
+	weights weighting
+}
+
+// IsPrimary reports whether contact counts toward the chunk's PrimaryCount.
+func (p Plan) IsPrimary(contact wire.Contact) bool {
+	return contact.Via == nil && p.weights.isPrimary(&contact)
 }
 
 // PlanCopies is the planner of uploads, repairs, checks and drains. It completes the holders that
-// exist toward 3 always-on nodes, another directly reachable one and one behind NAT, in distinct
+// exist toward 3 primary nodes, another directly reachable one and one behind NAT, in distinct
 // failure domains.
 func PlanCopies(input Input) Plan {
 	var counted []wire.Contact
@@ -69,7 +77,7 @@ func PlanCopies(input Input) Plan {
 		}
 	}
 	if copyCount := input.Goal.Count - len(counted); copyCount > 0 {
-		return Plan{CopyCount: copyCount, Targets: orderTargets(&input, counted)}
+		return buildPlan(&input, counted, copyCount)
 	}
 	if !input.Goal.Spreads {
 		return Plan{}
@@ -77,11 +85,12 @@ func PlanCopies(input Input) Plan {
 	for _, level := range []domainLevel{subnetLevel, hostLevel} {
 		if copyCount := level.countMissingDomains(counted, input.Reachable); copyCount > 0 {
 			used, _ := level.listDomains(counted)
-			targets := slices.DeleteFunc(orderTargets(&input, counted), func(target wire.Contact) bool {
+			// One copy at a time, since a substitute may share the domain of an earlier target.
+			plan := buildPlan(&input, counted, 1)
+			plan.Targets = slices.DeleteFunc(plan.Targets, func(target wire.Contact) bool {
 				return slices.Contains(used, level.getDomain(&target))
 			})
-			// One copy at a time, since a substitute may share the domain of an earlier target.
-			return Plan{CopyCount: 1, Targets: targets}
+			return plan
 		}
 	}
 	return Plan{}

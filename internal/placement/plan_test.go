@@ -69,7 +69,7 @@ func TestUnknownHoldersCountOnlyIfTheGoalSaysSo(t *testing.T) {
 }
 
 func TestOnlyLargeChunksLeaveTheTwentyClosest(t *testing.T) {
-	for size, expectedCount := range map[int]int{MinLargeChunkSize - 1: 5, MinLargeChunkSize: AlwaysOnChoiceCount} {
+	for size, expectedCount := range map[int]int{MinLargeChunkSize - 1: 5, MinLargeChunkSize: PrimaryChoiceCount} {
 		firstHolders := make(map[identity.NodeID]bool)
 		for keyIndex := range 500 {
 			firstHolders[PlanCopies(makeInput(keyIndex, size)).Targets[0].ID] = true
@@ -133,8 +133,8 @@ func TestAllocationGetsReplicasUpToItsShareOfTheCandidates(t *testing.T) {
 			for index := range providerCount {
 				input.Reachable[4*index].Address = makeAddress(11, 0, byte(index), 1)
 			}
-			outside := slices.DeleteFunc(PlanCopies(input).Targets[:AlwaysOnCount], func(c wire.Contact) bool { return c.Address.Addr().As4()[0] == 11 })
-			maxCount = max(maxCount, AlwaysOnCount-len(outside))
+			outside := slices.DeleteFunc(PlanCopies(input).Targets[:PrimaryCount], func(c wire.Contact) bool { return c.Address.Addr().As4()[0] == 11 })
+			maxCount = max(maxCount, PrimaryCount-len(outside))
 		}
 		if maxCount != expectedMax {
 			t.Errorf("a /16 with %d of 32 candidates got up to %d always-on replicas, expected %d", providerCount, maxCount, expectedMax)
@@ -159,21 +159,6 @@ func TestRandomPlansListEachNodeOnceWithFullOnesLastAndAreNotConcentrated(t *tes
 		input.Full = map[identity.NodeID]bool{input.Reachable[0].ID: true}
 		if last := PlanCopies(input).Targets[nodeCount-1]; last != input.Reachable[0] {
 			t.Fatalf("key %d: the last target is %+v, expected the full node", keyIndex, last)
-		}
-	}
-}
-
-func TestComputeWeight(t *testing.T) {
-	const mbit = 1e6 / 8
-	for _, test := range []struct {
-		quota, uplinkRate int64
-		expected          uint8
-	}{
-		{1 << 20, 0, 1}, {64 << 30, 0, 4}, {64 << 30, 1 * mbit, 1}, {64 << 30, 20 * mbit, 5}, {64 << 30, 1000 * mbit, 8},
-		{1 << 50, 0, maxWeight}, {1 << 50, 1 * mbit, 8}, {500e9, 100 * mbit, 25}, {500e9, 1000 * mbit, maxWeight},
-	} {
-		if actual := ComputeWeight(test.quota, test.uplinkRate); actual != test.expected {
-			t.Errorf("ComputeWeight(%d, %d) = %d, expected %d", test.quota, test.uplinkRate, actual, test.expected)
 		}
 	}
 }

@@ -98,7 +98,7 @@ func (s *simulation) drawDuration(mean time.Duration) time.Duration {
 }
 
 func (s *simulation) createNode(slot int, position uint64) *simulatedNode {
-	node := &simulatedNode{isOnline: true, contact: wire.Contact{Weight: placement.ComputeWeight(100<<30, 0), AlwaysOn: slot%5 == 0}}
+	node := &simulatedNode{isOnline: true, contact: wire.Contact{Weight: placement.GetWeight(100 << 30), AlwaysOn: slot%5 == 0}}
 	binary.BigEndian.PutUint64(node.contact.ID[:], position)
 	binary.BigEndian.PutUint64(node.contact.ID[8:], s.random.Uint64())
 	availability := s.profile.minAvailability + s.random.Float64()*(s.profile.maxAvailability-s.profile.minAvailability)
@@ -106,7 +106,7 @@ func (s *simulation) createNode(slot int, position uint64) *simulatedNode {
 	node.outage, node.longOutageRatio = s.profile.outage, s.profile.longOutageRatio
 	if node.contact.AlwaysOn {
 		availability, lifetime, node.outage, node.longOutageRatio = 0.99, 2*lifetime, 2*time.Hour, 0
-		node.contact.Weight = placement.ComputeWeight(500<<30, 0)
+		node.contact.Weight = placement.GetWeight(500 << 30)
 	}
 	node.session = time.Duration(float64(node.outage) * availability / (1 - availability))
 	node.toggleAt, node.departAt = s.now+s.drawDuration(node.session), s.now+s.drawDuration(lifetime)

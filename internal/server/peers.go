@@ -28,8 +28,8 @@ const (
 func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 	peers := s.describeNeighborhood(chunk.Key(findNode.Target))
 	peers.Contacts = s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, After: findNode.After, Count: routing.NeighborhoodSize})
-	if findNode.AlwaysOn {
-		peers.Contacts = placement.SelectAlwaysOn(s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, Count: placement.SearchWidth}))
+	if findNode.Primary {
+		peers.Contacts = placement.SelectPrimary(s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, Count: placement.SearchWidth}))
 	}
 	if s.Storage != nil {
 		attachedCount := attachedListSize + max(routing.NeighborhoodSize-len(peers.Contacts), 0)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -40,18 +41,19 @@ type round struct {
 	// receiptGoal is the length of receipts at which the round ends.
 	receiptGoal int
 	targets     []wire.Contact
+	isPrimary   func(wire.Contact) bool
 	transfers   []*transfer
 	events      chan transferEvent
 	ticker      *time.Ticker
 	hedgeCount  int
 }
 
-// storeOnTargets asks targets in order, as many at once as receipts are missing. Where it can, it sends
+// storeOnTargets asks the targets of plan in order, as many at once as receipts are missing. Where it can, it sends
 // one copy and has holders send the others. No transfer uses the data after it returns.
-func (w *write) storeOnTargets(ctx context.Context, targets []wire.Contact, receiptGoal int) {
+func (w *write) storeOnTargets(ctx context.Context, plan placement.Plan, receiptGoal int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &round{write: w, receiptGoal: receiptGoal, targets: targets, events: make(chan transferEvent), ticker: time.NewTicker(progressInterval)}
+	r := &round{write: w, receiptGoal: receiptGoal, targets: plan.Targets, isPrimary: plan.IsPrimary, events: make(chan transferEvent), ticker: time.NewTicker(progressInterval)}
 	defer r.ticker.Stop()
 	for r.startTransfers(ctx); len(r.transfers) > 0; r.startTransfers(ctx) {
 		r.handleNextEvent()

@@ -44,14 +44,14 @@ func (r *round) hedgeTransfer(t *transfer) {
 	r.markLate(t)
 }
 
-// markLate lets the next target replace t's. It is an always-on node if t's target is.
+// markLate lets the next target replace t's. It is a primary node if t's target is.
 func (r *round) markLate(t *transfer) {
 	if t.isLate {
 		return
 	}
 	t.isLate = true
-	if t.target.AlwaysOn {
-		r.promoteTarget(r.targets, max(r.countMissing()-1, 0), func(contact wire.Contact) bool { return contact.AlwaysOn })
+	if r.isPrimary(t.target) {
+		r.promoteTarget(r.targets, max(r.countMissing()-1, 0), r.isPrimary)
 	}
 }
 

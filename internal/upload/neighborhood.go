@@ -49,9 +49,9 @@ func (u *Uploader) findHolders(ctx context.Context, key chunk.Key) (lookup.Neigh
 	return u.finder.FindHolders(ctx, key)
 }
 
-// listFartherAlwaysOn returns the always-on candidates beyond closest, from this node's table if it
-// is wide, and otherwise from that of the nearest version 3 node in closest.
-func (u *Uploader) listFartherAlwaysOn(ctx context.Context, key chunk.Key, closest []wire.Contact) []wire.Contact {
+// listPrimaryCandidates returns the nodes beyond closest that may be primary, from this node's table if
+// it is wide, and otherwise from that of the nearest version 3 node in closest.
+func (u *Uploader) listPrimaryCandidates(ctx context.Context, key chunk.Key, closest []wire.Contact) []wire.Contact {
 	target, edge, table := identity.NodeID(key), closest[len(closest)-1].ID, u.endpoint.Table
 	var listed []wire.Contact
 	if table.Covers(target) {
@@ -62,16 +62,16 @@ func (u *Uploader) listFartherAlwaysOn(ctx context.Context, key chunk.Key, close
 		})
 		ctx, cancel := context.WithTimeout(ctx, listTimeout+table.EstimateRoundTrip(informant.ID))
 		defer cancel()
-		// A node that ignores AlwaysOn lists the 20 nodes after the edge.
+		// A node that ignores Primary lists the 20 nodes after the edge.
 		var peers wire.Peers
-		if u.endpoint.Call(ctx, informant, &wire.FindNode{Target: target, After: &edge, AlwaysOn: true}, &peers) != nil {
+		if u.endpoint.Call(ctx, informant, &wire.FindNode{Target: target, After: &edge, Primary: true}, &peers) != nil {
 			return nil
 		}
 		listed = peers.Contacts
 		slices.SortFunc(listed, func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) })
 		listed = slices.CompactFunc(listed, func(a, b wire.Contact) bool { return a.ID == b.ID })
 	}
-	return slices.DeleteFunc(placement.SelectAlwaysOn(listed), func(contact wire.Contact) bool {
+	return slices.DeleteFunc(listed, func(contact wire.Contact) bool {
 		return routing.CompareDistance(target, contact.ID, edge) <= 0 || !contact.Address.IsValid() || contact.ID == u.endpoint.Self.ID
 	})
 }

@@ -93,13 +93,13 @@ func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (isComplete 
 
 // sendCopies carries out plans on the current neighborhood, and reports whether the goal is reached.
 func (w *write) sendCopies(ctx context.Context) bool {
-	for w.planCopies(w.neighborhood.Closest).CopyCount > 0 {
+	for w.planCopies(nil).CopyCount > 0 {
 		if !w.canSendCopies() {
 			return false
 		}
 		plan := w.chooseTargets(ctx)
 		receiptGoal := len(w.receipts) + plan.CopyCount
-		w.storeOnTargets(ctx, plan.Targets, receiptGoal)
+		w.storeOnTargets(ctx, plan, receiptGoal)
 		if len(w.receipts) < receiptGoal {
 			return false
 		}

@@ -53,8 +53,8 @@ func (w *write) estimateRelayRate(target wire.Contact) int64 {
 	return w.estimateSpareRate(*target.Via)
 }
 
-// planCopies applies the planner to the holders so far. reachable is that of placement.Input.
-func (w *write) planCopies(reachable []wire.Contact) placement.Plan {
+// planCopies applies the planner to the holders so far. farther is that of placement.Input.
+func (w *write) planCopies(farther []wire.Contact) placement.Plan {
 	attached, lastResorts := w.rankAttached(), make(map[identity.NodeID]bool)
 	maps.Copy(lastResorts, w.neighborhood.Full)
 	for _, contact := range attached {
@@ -64,21 +64,20 @@ func (w *write) planCopies(reachable []wire.Contact) placement.Plan {
 	}
 	return placement.PlanCopies(placement.Input{
 		Key: w.job.Key, Size: w.job.Size, Goal: w.job.Goal, Holders: w.listHolders(),
-		Reachable: reachable, Attached: attached, Full: lastResorts,
+		Reachable: w.neighborhood.Closest, Farther: farther, Attached: attached, Full: lastResorts,
 	})
 }
 
-// chooseTargets plans with the always-on nodes beyond the lookup too, of which only those chosen
+// chooseTargets plans with the primary nodes beyond the lookup too, of which only those chosen
 // are contacted.
 func (w *write) chooseTargets(ctx context.Context) placement.Plan {
-	reachable := w.neighborhood.Closest
 	if w.job.Size < placement.MinLargeChunkSize || !w.uploader.canWiden(w.neighborhood, routing.NeighborhoodSize) {
-		return w.planCopies(reachable)
+		return w.planCopies(nil)
 	}
-	reachable = slices.Concat(reachable, w.uploader.listFartherAlwaysOn(ctx, w.job.Key, reachable))
-	plan := w.planCopies(reachable)
+	farther := w.uploader.listPrimaryCandidates(ctx, w.job.Key, w.neighborhood.Closest)
+	plan := w.planCopies(farther)
 	w.queryFartherTargets(ctx, plan.Targets[:min(len(plan.Targets), plan.CopyCount)])
-	return w.planCopies(reachable)
+	return w.planCopies(farther)
 }
 
 // promoteTarget moves the first target from index on that has room and is preferred to index.
@@ -133,7 +132,7 @@ func (w *write) rankAttached() []wire.Contact {
 		}
 	}
 	choiceCount := min(len(attached), placement.AttachedChoiceCount)
-	ranked := placement.Rank(w.job.Key, attached[:choiceCount])
+	ranked := placement.RankForSize(w.job.Key, w.job.Size, attached[:choiceCount])
 	if len(w.job.Data) >= minForwardSize {
 		slices.SortStableFunc(ranked, func(a, b wire.Contact) int {
 			return cmp.Compare(min(w.estimateRelayRate(b), minFastRate), min(w.estimateRelayRate(a), minFastRate))

@@ -21,7 +21,7 @@ type Contact struct {
 	Version  uint8
 	Weight   uint8
 	AlwaysOn bool
-	// UplinkRate is that of the node's record. Lists do not carry it.
+	// UplinkRate is that of the node's record, or 0 if unknown. Of the lists, only Peers and snapshots carry it.
 	UplinkRate uint32
 	// Attached means that the node is behind NAT, and that the list's sender relays for it.
 	Attached bool

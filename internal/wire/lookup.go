@@ -12,8 +12,8 @@ type FindNode struct {
 	After *identity.NodeID `cbor:"2,keyasint,omitempty"`
 	// Providers asks for the replicas and SpillBits that an answer to Get would have.
 	Providers bool `cbor:"3,keyasint,omitempty"`
-	// AlwaysOn asks for the always-on candidates for a replica of Target, in place of the 20 closest nodes.
-	AlwaysOn bool `cbor:"4,keyasint,omitempty"`
+	// Primary asks for the primary candidates for a replica of Target, in place of the 20 closest nodes.
+	Primary bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Peers answers FindNode, and a Get for a chunk that the sender does not have. Keys 2 and 3 are

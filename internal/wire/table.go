@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -57,11 +58,12 @@ type SnapshotPage struct {
 	Alternates []netip.AddrPort `cbor:"-"`
 }
 
-// tableBody carries the Alternates of each page separately, since released builds require pages of two
-// elements.
+// tableBody carries the Alternates and the uplink rates of each page separately, since released builds
+// require pages of two elements.
 type tableBody struct {
 	TableChanges
-	Alternates [][]netip.AddrPort `cbor:"4,keyasint,omitempty"`
+	Alternates  [][]netip.AddrPort `cbor:"4,keyasint,omitempty"`
+	UplinkRates [][]byte           `cbor:"5,keyasint,omitempty"`
 }
 
 // UnresponsiveNode is an unsigned report, which any later record of the node refutes.
@@ -80,6 +82,10 @@ func (c *TableChanges) EncodeBody() []byte {
 	content := tableBody{TableChanges: *c}
 	for _, page := range c.Snapshot {
 		content.Alternates = append(content.Alternates, page.Alternates)
+		content.UplinkRates = append(content.UplinkRates, page.Contacts.encodeUplinkRates())
+	}
+	if len(slices.Concat(content.UplinkRates...)) == 0 {
+		content.UplinkRates = nil
 	}
 	body, err := cbor.Marshal(content)
 	if err != nil {
@@ -100,6 +106,9 @@ func (c *TableChanges) DecodeBody(body []byte) error {
 	*c = content.TableChanges
 	for index := range min(len(c.Snapshot), len(content.Alternates)) {
 		c.Snapshot[index].Alternates = content.Alternates[index]
+	}
+	for index := range min(len(c.Snapshot), len(content.UplinkRates)) {
+		c.Snapshot[index].Contacts.decodeUplinkRates(content.UplinkRates[index])
 	}
 	return nil
 }
