@@ -78,6 +78,8 @@ type Job struct {
 	IsRepair bool
 	// WaitUntilReady, if set, is called between the first lookup and the first copy. Its error ends the job.
 	WaitUntilReady func() error
+	// OnReceipts, if set, is called by Save between the last receipt and the announcement.
+	OnReceipts func()
 }
 
 func (j *Job) getClass() transport.Class {
@@ -94,17 +96,25 @@ func (u *Uploader) SaveChunk(ctx context.Context, data []byte, authorize func(ch
 		return Result{}, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", len(data), chunk.MaxSize)
 	}
 	key := chunk.Sum(data)
-	write, err := u.runJob(ctx, Job{
+	return u.Save(ctx, Job{
 		Key: key, Size: len(data), Data: data, Authorization: authorize(key),
 		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: waitUntilReady,
 	})
-	if err == nil {
-		err = u.announceReceipts(ctx, write.job.Authorization, write.receipts, write.neighborhood)
-	}
+}
+
+// Save is Replicate that also announces the receipts. job must have no verified holder.
+func (u *Uploader) Save(ctx context.Context, job Job) (Result, error) {
+	write, err := u.runJob(ctx, job)
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{Key: key, Size: len(data), Receipts: write.receipts}, nil
+	if job.OnReceipts != nil {
+		job.OnReceipts()
+	}
+	if err := u.announceReceipts(ctx, job.Authorization, write.receipts, write.neighborhood); err != nil {
+		return Result{}, err
+	}
+	return Result{Key: job.Key, Size: job.Size, Receipts: write.receipts}, nil
 }
 
 // Replicate reaches job.Goal, and returns the new receipts, each from a different node other than
