@@ -23,6 +23,8 @@ type Options struct {
 	ProfileSetup bool
 	// HostSync makes nodes sync the real disk.
 	HostSync bool
+	// LinkReplicas stores the replicas of a large chunk as links to one file.
+	LinkReplicas bool
 	// PinNodes binds each storage node to one core, on Linux. That saves CPU where processes do little
 	// but send packets. It is off because in peak it only delayed them (journal/cpu-per-packet.md).
 	PinNodes bool

@@ -35,11 +35,16 @@ func (r *runner) openNetwork() (err error) {
 	if err := os.MkdirAll(logDirectory, 0o750); err != nil {
 		return err
 	}
+	if r.options.IsVirtual || r.options.LinkReplicas {
+		init.ChunkDirectory = r.directory.getPath("chunks")
+		if err := os.MkdirAll(init.ChunkDirectory, 0o750); err != nil {
+			return err
+		}
+	}
 	var shared *worker.Shared
 	if cluster := r.options.Cluster; r.options.IsVirtual {
 		init.Machines.Addresses = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1")}
-		shared = &worker.Shared{ChunkDirectory: r.directory.getPath("chunks")}
-		err = os.Mkdir(shared.ChunkDirectory, 0o750)
+		shared = new(worker.Shared)
 	} else if cluster == nil {
 		init.Machines.Addresses = make([]netip.AddrPort, 1)
 		init.Machines.Addresses[0], err = findLoopbackPorts(r.layout.portCount)

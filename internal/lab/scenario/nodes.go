@@ -51,6 +51,7 @@ func (e *expander) addStorageNodes() {
 			node.NAT = e.buildNAT(trace.NATStrict)
 		}
 		node.Version, node.Region = versions[id]+1, regions[id]
+		node.AbsenceTimeout = config.AbsenceTimeout
 		if binaries[id] == 1 {
 			node.Binary = config.Binary
 		}

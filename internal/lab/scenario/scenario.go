@@ -96,6 +96,8 @@ type Nodes struct {
 	Home           Class         `json:"home"`
 	// DefaultSettings keeps rented nodes from declaring always_on.
 	DefaultSettings bool `json:"default_settings"`
+	// AbsenceTimeout is that of repair, or 0 for the default.
+	AbsenceTimeout trace.Seconds `json:"absence_timeout"`
 	// ProviderShare of the rented nodes are at one hosting provider: in different subnets of adjacent /16 prefixes.
 	ProviderShare float64 `json:"provider_share"`
 	// SubnetCount, if not 0, is the number of subnets that the nodes share.

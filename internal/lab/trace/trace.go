@@ -129,6 +129,8 @@ type Node struct {
 	AlwaysOn      bool  `json:"always_on,omitzero"`
 	Quota         Bytes `json:"quota,omitzero"`
 	ProviderLimit int   `json:"provider_limit,omitzero"`
+	// AbsenceTimeout is that of repair, or 0 for the default.
+	AbsenceTimeout Seconds `json:"absence_timeout,omitzero"`
 	// JoinAt, if not 0, is when a storage node first starts. The others found the network.
 	JoinAt Seconds `json:"join_at,omitzero"`
 }

@@ -65,12 +65,14 @@ func (w *worker) startNode(m *member) (err error) {
 		AlwaysOn: spec.AlwaysOn, Logger: w.logger.With("node", spec.ID), Observer: m.observer, Controls: w.controls,
 		Seed: w.init.Seed<<32 + uint64(spec.ID) + 1,
 	}
+	config.Repair.AbsenceTimeout = spec.AbsenceTimeout.Duration()
 	config.Controls.BypassOwnCache = true
 	// A seeder has no uplink limit, so its own five copies are quicker than forwarded ones.
 	config.Controls.DisableForwarding = config.Controls.DisableForwarding || spec.Role == trace.RoleSeeder
 	if m.disk != nil {
-		if config.FS = m.disk; w.shared != nil {
-			config.FS = linkingFS{m.disk, w.shared.ChunkDirectory}
+		config.FS = m.disk
+		if w.init.ChunkDirectory != "" {
+			config.FS = linkingFS{m.disk, w.init.ChunkDirectory}
 		}
 	}
 	if offset := spec.ClockOffset.Duration(); offset != 0 {

@@ -47,6 +47,9 @@ type FilePart struct {
 
 // Init holds what all nodes of a worker share.
 type Init struct {
+	// ChunkDirectory, if set, holds one copy of each large chunk file, to which the nodes' files are links.
+	ChunkDirectory string `json:"chunk_directory,omitzero"`
+
 	ProtocolVersion int               `json:"protocol_version"`
 	Seed            uint64            `json:"seed"`
 	RunID           uint32            `json:"run_id"`

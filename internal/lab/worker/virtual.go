@@ -16,8 +16,6 @@ import (
 // Shared is what the workers of a run in virtual time have in common, since they are one process.
 type Shared struct {
 	Fabric netem.Fabric
-	// ChunkDirectory holds one copy of each large chunk file, to which the nodes' files are links.
-	ChunkDirectory string
 }
 
 // RunVirtual is Run for a worker that is a goroutine. It closes its nodes before it returns.
