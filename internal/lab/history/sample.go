@@ -46,6 +46,18 @@ const (
 	// CacheBytes and CacheRecords are gauges: their values at the time of a sample, in storage nodes.
 	CacheBytes   = "cache_bytes"
 	CacheRecords = "cache_records"
+	// StorageSamples counts the samples of storage nodes. GaugePrefix, followed by a name, sums their values
+	// in those samples, so the quotient is the mean of a running node.
+	StorageSamples = "storage_samples"
+	GaugePrefix    = "gauge."
+	// MemoryBytes is anonymous memory, and HeapBytes the live heap at the latest garbage collection.
+	MemoryBytes = GaugePrefix + "memory_bytes"
+	HeapBytes   = GaugePrefix + "heap_bytes"
+	Goroutines  = GaugePrefix + "goroutines"
+	Sessions    = GaugePrefix + "sessions"
+	Records     = GaugePrefix + "records"
+	// FullNodes would refuse a chunk of the largest size.
+	FullNodes = GaugePrefix + "full_nodes"
 	// MessagePrefix, followed by a type's name, counts received messages.
 	MessagePrefix = "message."
 	// MessageBytesPrefix does the same for their headers and bodies, without any packet overhead.

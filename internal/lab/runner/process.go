@@ -125,6 +125,9 @@ func (l *launcher) readEvents(p *process, output io.Reader, logPath string, logO
 				})
 			}
 		}
+		if event.Sample != nil && event.Sample.Counters[history.StorageSamples] > 0 {
+			event.Sample.Counters[history.MemoryBytes] = int64(p.child.readMemory())
+		}
 		l.messages <- message{p.spec.node, event}
 	}
 	p.child.kill() // It has exited already, unless its output was malformed.

@@ -15,12 +15,16 @@ const (
 	spareDivisor = 8
 	// minReaderCount keeps lookups from sharing the sessions of a few readers.
 	minReaderCount = clientDeckSize
+	// refetchDelay is the time after which a reader may fetch a file again. It exceeds the lifetime of a node's
+	// hints about holders, and bounds the number of readers in a long run.
+	refetchDelay = 600
 )
 
 type runningReader struct {
 	node         int
 	reservations []Range
-	files        map[int]bool
+	// refetchTimes has the earliest time of the next download of each fetched file.
+	refetchTimes map[int]trace.Seconds
 }
 
 func (r *runningReader) isIdle(now trace.Seconds) bool {
@@ -33,7 +37,7 @@ func (r *runningReader) isIdle(now trace.Seconds) bool {
 }
 
 // readerPool holds the running readers. It grows until every download has a link to itself and no
-// reader fetches a file twice.
+// reader fetches a file twice within refetchDelay.
 type readerPool struct {
 	running, transient *clientSource
 	readers            []*runningReader
@@ -50,7 +54,7 @@ func (e *expander) assignReader(random *rand.Rand, newShare float64, file int, a
 	}
 	reader := pool.findIdleReader(random, file, at)
 	if reader == nil || len(pool.readers) < minReaderCount {
-		reader = &runningReader{node: pool.running.addClient(trace.RoleClient), files: map[int]bool{}}
+		reader = &runningReader{node: pool.running.addClient(trace.RoleClient), refetchTimes: map[int]trace.Seconds{}}
 		pool.readers = append(pool.readers, reader)
 	}
 	ideal := e.topology.ComputeIdeal(e.trace.Nodes[reader.node], e.trace.Files[file].Size)
@@ -59,7 +63,7 @@ func (e *expander) assignReader(random *rand.Rand, newShare float64, file int, a
 		duration += reservationMargin
 	}
 	reader.reservations = append(reader.reservations, Range{at, at + duration})
-	reader.files[file] = true
+	reader.refetchTimes[file] = at + duration + refetchDelay
 	return reader.node
 }
 
@@ -69,7 +73,7 @@ func (p *readerPool) findIdleReader(random *rand.Rand, file int, at trace.Second
 	}
 	first := random.IntN(len(p.readers))
 	for offset := range p.readers {
-		if reader := p.readers[(first+offset)%len(p.readers)]; !reader.files[file] && reader.isIdle(at) {
+		if reader := p.readers[(first+offset)%len(p.readers)]; at >= reader.refetchTimes[file] && reader.isIdle(at) {
 			return reader
 		}
 	}

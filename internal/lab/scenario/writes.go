@@ -27,11 +27,12 @@ func (e *expander) addUploads() {
 		return
 	}
 	for _, node := range uploaders {
-		// A chain of uploads that would fill the uplink until the end of the load.
-		capacity := trace.Bytes(float64(e.trace.Nodes[node].Link.Uplink) / 8 * float64(e.getLoadEnd()-e.Timing.LoadStart))
-		for previous := 0; capacity > 0; {
-			previous = e.addUpload(random, source, trace.Operation{Trigger: trace.Trigger{At: e.Timing.LoadStart, After: previous}, Node: node, Background: true})
-			capacity -= e.trace.Files[e.trace.Operations[previous-1].File].Size
+		// A chain of uploads that would fill the uplink until the end of the load. None starts earlier than
+		// it would at the uplink's rate, so refusals cannot exhaust the chain.
+		byteRate, previous := float64(e.trace.Nodes[node].Link.Uplink)/8, 0
+		for at := e.Timing.LoadStart; at < e.getLoadEnd() && byteRate > 0; {
+			previous = e.addUpload(random, source, trace.Operation{Trigger: trace.Trigger{At: at, After: previous}, Node: node, Background: true})
+			at += trace.Seconds(float64(e.trace.Files[e.trace.Operations[previous-1].File].Size) / byteRate)
 		}
 	}
 }

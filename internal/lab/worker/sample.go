@@ -2,6 +2,8 @@ package worker
 
 import (
 	"maps"
+	"runtime"
+	"runtime/metrics"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/lab/history"
@@ -37,7 +39,7 @@ func (w *worker) sendSample(elapsed time.Duration) {
 			sample.UplinkEstimate = status.Load.UplinkRate
 			sample.Contents = history.NodeContents{Peers: status.PeerCount, Chunks: status.ChunkCount, Records: status.ProviderRecordCount}
 			totals[history.StorageReceivedBytes] = m.host.GetStats().ReceivedBytes
-			gauges.Add(history.Counters{history.CacheBytes: status.CacheBytes, history.CacheRecords: int64(status.CacheRecordCount)}, 1)
+			gauges.Add(buildStorageGauges(status), 1)
 		}
 	}
 	totals[history.SentBytes], totals[history.SentPackets] = links.SentBytes, links.SentPackets
@@ -47,6 +49,7 @@ func (w *worker) sendSample(elapsed time.Duration) {
 	case w.shared != nil: // The process's CPU time is that of all workers.
 	case w.hasStorageNode:
 		totals[history.StorageCPU] = readCPUTime().Microseconds()
+		gauges.Add(readRuntimeGauges(), 1)
 	default:
 		totals[history.ClientCPU] = readCPUTime().Microseconds()
 	}
@@ -55,6 +58,26 @@ func (w *worker) sendSample(elapsed time.Duration) {
 	sample.Counters.Add(gauges, 1)
 	w.reported, w.reportedLateness = totals, links.Lateness
 	w.send(Event{Sample: sample})
+}
+
+func buildStorageGauges(status node.Status) history.Counters {
+	gauges := history.Counters{
+		history.StorageSamples: 1,
+		history.CacheBytes:     status.CacheBytes,
+		history.CacheRecords:   int64(status.CacheRecordCount),
+		history.Sessions:       int64(status.Transport.Sessions),
+		history.Records:        int64(status.ProviderRecordCount),
+	}
+	if !status.AcceptsChunks {
+		gauges[history.FullNodes] = 1
+	}
+	return gauges
+}
+
+func readRuntimeGauges() history.Counters {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	return history.Counters{history.HeapBytes: int64(heap[0].Value.Uint64()), history.Goroutines: int64(runtime.NumGoroutine())}
 }
 
 func (w *worker) sendIncidents(m *member, elapsed time.Duration) {
