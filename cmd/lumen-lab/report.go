@@ -17,6 +17,7 @@ import (
 type outputFlags struct {
 	Report    string `placeholder:"FILE" help:"Write the report as JSON."`
 	HTML      string `name:"html" placeholder:"FILE" help:"Write the report as one web page."`
+	Plot      string `placeholder:"FILE" help:"Write the timeline of a run of 5 minutes or more as an SVG image."`
 	Downloads string `placeholder:"FILE" help:"Write every download and lookup as JSON Lines, slowest first."`
 }
 
@@ -25,7 +26,7 @@ func (f outputFlags) writeReport(h *history.History, warnings ...string) error {
 	built := report.Build(h)
 	built.Warnings = append(built.Warnings, warnings...)
 	err := errors.Join(built.WriteTable(os.Stdout), writeFile(f.Report, built.WriteJSON),
-		writeFile(f.HTML, built.WriteHTML), writeFile(f.Downloads, built.WriteDownloads))
+		writeFile(f.HTML, built.WriteHTML), writeFile(f.Plot, built.WritePlot), writeFile(f.Downloads, built.WriteDownloads))
 	return cmp.Or(err, checkReport(built))
 }
 

@@ -109,7 +109,7 @@ func (c runCommand) buildOptions() (options runner.Options, err error) {
 	case options.Cluster != nil && (c.Result == "" || c.Outputs != outputFlags{}):
 		return options, errors.New("with --hosts, give --result and no other output; the report command merges the results")
 	}
-	return options, checkWritable(c.Result, c.Outputs.Report, c.Outputs.HTML, c.Outputs.Downloads)
+	return options, checkWritable(c.Result, c.Outputs.Report, c.Outputs.HTML, c.Outputs.Plot, c.Outputs.Downloads)
 }
 
 // checkWritable finds a mistyped path before a long run, and not after it.

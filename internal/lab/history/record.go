@@ -154,9 +154,10 @@ type Result struct {
 	SlowestHolderSearch trace.Seconds `json:"slowest_holder_search,omitzero"`
 	// LastKeyPart is that of the chunk whose fetch ended last.
 	LastKeyPart int `json:"last_key_part,omitzero"`
-	// RoundTripCount is the most that a chunk took to reach a holder, and RequestCount covers all chunks.
+	// RoundTripCount is the most that a chunk took to reach a holder, and RequestCount covers all ChunkCount chunks.
 	RoundTripCount int      `json:"round_trip_count,omitzero"`
 	RequestCount   int      `json:"request_count,omitzero"`
+	ChunkCount     int      `json:"chunk_count,omitzero"`
 	Detail         *Detail  `json:"detail,omitzero"`
 	Stream         *Stream  `json:"stream,omitzero"`
 	Playback       Playback `json:"playback,omitzero"`

@@ -47,7 +47,7 @@ func (b *builder) addCurve(chart, name string, d distribution) {
 }
 
 func (r *Report) buildCharts() []chart {
-	var charts []chart
+	charts := r.buildTimelineCharts()
 	for _, config := range [][2]string{{slowdownChart, "slowdown"}, {latencyChart, "ms"}} {
 		if curves := filter(r.curves, func(c curve) bool { return c.chart == config[0] }); len(curves) > 0 {
 			charts = append(charts, drawChart(config[0]+": cumulative distribution", config[1], curves, true))

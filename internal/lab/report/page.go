@@ -1,7 +1,7 @@
 package report
 
 import (
-	_ "embed"
+	"embed"
 	"fmt"
 	"html/template"
 	"io"
@@ -9,13 +9,16 @@ import (
 	"strings"
 )
 
-// The plot area of a chart, in the units of page.html's view box.
-const plotWidth, plotHeight = 520, 220
+// The size of a chart and of its plot area, in the units of charts.svg.
+const (
+	chartWidth, chartHeight = 596, 310
+	plotWidth, plotHeight   = 520, 220
+)
 
-//go:embed page.html
-var pageSource string
+//go:embed page.html charts.svg
+var templateFiles embed.FS
 
-var pageTemplate = template.Must(template.New("page").Parse(pageSource))
+var templates = template.Must(template.ParseFS(templateFiles, "*"))
 
 // palette is that of Okabe and Ito, which stays distinct with color blindness.
 var palette = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#777777"}
@@ -57,7 +60,10 @@ func drawChart(title, unit string, curves []curve, hasNinesAxis bool) chart {
 	var maximum point
 	for _, drawn := range curves {
 		for _, p := range drawn.points {
-			maximum = point{max(maximum.x, p.x), max(maximum.y, p.y)}
+			maximum.x = max(maximum.x, p.x)
+			if p.y < infinity {
+				maximum.y = max(maximum.y, p.y)
+			}
 		}
 	}
 	c := chart{Title: title, Unit: unit}
@@ -75,7 +81,8 @@ func drawChart(title, unit string, curves []curve, hasNinesAxis bool) chart {
 	for index, drawn := range curves {
 		var points strings.Builder
 		for _, p := range drawn.points {
-			fmt.Fprintf(&points, "%.1f,%.1f ", plotWidth*p.x/maximum.x, plotHeight*(1-p.y/maximum.y))
+			// An infinite value leaves the chart at its top.
+			fmt.Fprintf(&points, "%.1f,%.1f ", plotWidth*p.x/maximum.x, plotHeight*max(1-p.y/maximum.y, -1))
 		}
 		c.Lines = append(c.Lines, line{Name: drawn.name, Color: palette[index%len(palette)], Points: points.String()})
 	}
@@ -100,8 +107,27 @@ func (r *Report) listFailures() (failures []string) {
 
 // WriteHTML writes the report as one page that needs no script and no other file.
 func (r *Report) WriteHTML(writer io.Writer) error {
-	return pageTemplate.Execute(writer, map[string]any{
+	return templates.ExecuteTemplate(writer, "page.html", map[string]any{
 		"Title": r.formatTitle(), "Description": r.Description, "Failures": r.listFailures(),
 		"Notes": r.listNotes(), "Charts": r.buildCharts(), "Tables": r.buildTables(),
+	})
+}
+
+// WritePlot writes the charts of the timeline as one SVG image.
+func (r *Report) WritePlot(writer io.Writer) error {
+	const columnCount = 2
+	type cell struct {
+		X, Y  int
+		Chart chart
+	}
+	var cells []cell
+	for index, drawn := range r.buildTimelineCharts() {
+		cells = append(cells, cell{X: index % columnCount * chartWidth, Y: index / columnCount * chartHeight, Chart: drawn})
+	}
+	if len(cells) == 0 {
+		return fmt.Errorf("a plot needs a measured interval of at least %d s", periodCount*minPeriod)
+	}
+	return templates.ExecuteTemplate(writer, "charts.svg", map[string]any{
+		"Cells": cells, "Width": columnCount * chartWidth, "Height": cells[len(cells)-1].Y + chartHeight,
 	})
 }

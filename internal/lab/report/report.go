@@ -46,6 +46,9 @@ type Report struct {
 	Node  Nodes  `json:"node"`
 	Dense *Dense `json:"dense,omitzero"`
 	Host  Host   `json:"host"`
+	// Timeline is empty in a short run. Drift has each of its figures late in the run, over its early value.
+	Timeline []Period          `json:"timeline,omitzero"`
+	Drift    map[string]Number `json:"drift,omitzero"`
 
 	history *history.History
 	curves  []curve
@@ -84,6 +87,7 @@ func Build(h *history.History) *Report {
 	b.addNodes()
 	b.addHost()
 	b.addCaches()
+	b.addTimeline()
 	b.addWarnings()
 	b.addGoals(header.Goals)
 	return b.Report

@@ -49,6 +49,8 @@ func sumCounters[T any](items []T, getCounters func(T) history.Counters) Totals 
 		} else if typeName, ok := strings.CutPrefix(name, history.MessageBytesPrefix); ok {
 			totals.MessageBytes[typeName] = count
 			delete(totals.Counters, name)
+		} else if strings.HasPrefix(name, history.GaugePrefix) {
+			delete(totals.Counters, name)
 		}
 	}
 	return totals

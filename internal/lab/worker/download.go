@@ -42,6 +42,7 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 	detail.ReceivedBytes = stopSampling()
 	result.Detail, result.SlowestLookup, result.SlowestHolderSearch = detail, trace.ToSeconds(slowestLookup), trace.ToSeconds(slowestSearch)
 	result.RoundTripCount, result.RequestCount = roundTripCount, requestCount
+	result.ChunkCount = len(detail.Chunks)
 	result.LastKeyPart = lastKeyPart
 	return result
 }
