@@ -20,12 +20,6 @@ func (s *Store) IsDamaged(key chunk.Key) bool {
 	return stored.condition == damaged
 }
 
-// IsIntact reports whether the chunk is stored, and neither damaged nor retired. It does no I/O.
-func (s *Store) IsIntact(key chunk.Key) bool {
-	stored, isStored := s.index.get(key)
-	return isStored && stored.condition != damaged && !stored.isRetired
-}
-
 // ListDamagedKeys returns the keys for which IsDamaged is true. It does no I/O.
 func (s *Store) ListDamagedKeys() []chunk.Key { return s.index.listDamaged() }
 

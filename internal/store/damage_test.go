@@ -164,10 +164,10 @@ func TestReadErrorsDamageAReplicaButNeverDeleteIt(t *testing.T) {
 		expectBlocks(t, s, c, 1)
 		hooked.setHook(nil)
 		expectStored(t, s, c)
-		if s.IsIntact(c.key) {
-			t.Errorf("IsIntact is true after %v", code)
+		if !s.IsDamaged(c.key) {
+			t.Errorf("IsDamaged is false after %v", code)
 		}
-		if err := s.Confirm(c.key); err != nil || !s.IsIntact(c.key) {
+		if err := s.Confirm(c.key); err != nil || s.IsDamaged(c.key) {
 			t.Errorf("Confirm after %v has ended: %v, expected a rewrite", code, err)
 		}
 	}

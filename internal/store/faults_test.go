@@ -155,7 +155,7 @@ func TestCorruptChunkIsKeptAsDamagedAndStoredAgain(t *testing.T) {
 			expectError(t, test.damage(getChunkPath(t, s, c)), nil)
 			expectError(t, test.detect(s), test.expected)
 			expectError(t, test.detect(s), test.expected)
-			if usage := s.GetUsage(); len(reported) != 0 || usage.CorruptCount != 1 || usage.DamagedCount != 1 || s.IsIntact(c.key) {
+			if usage := s.GetUsage(); len(reported) != 0 || usage.CorruptCount != 1 || usage.DamagedCount != 1 || !s.IsDamaged(c.key) {
 				t.Errorf("reported %v with usage %+v, expected one damaged chunk", reported, usage)
 			}
 			if s = reopenStore(t, s); !s.IsDamaged(c.key) {
