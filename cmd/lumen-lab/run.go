@@ -23,6 +23,7 @@ type runCommand struct {
 	Result    string         `placeholder:"FILE" group:"Outputs" help:"Write this machine's history, for the report command."`
 
 	WorkDir      string       `placeholder:"DIR" help:"Where the nodes' disks go, in a directory that is removed afterwards (default: the temporary directory)."`
+	LinkReplicas bool         `help:"Store the replicas of a large chunk as links to one file. Not for faults that damage files."`
 	HostSync     bool         `help:"Sync the real disk instead of emulating a sync of 5 ms. Always on with --hosts."`
 	PinNodes     bool         `help:"Bind each storage node to one core, on Linux."`
 	Virtual      bool         `help:"Run all nodes in one process on a virtual clock. It takes longer, and the figures do not depend on this machine."`
@@ -100,6 +101,7 @@ func (c runCommand) buildOptions() (options runner.Options, err error) {
 	if options.Cluster, err = c.Cluster.buildCluster(); err != nil {
 		return options, err
 	}
+	options.LinkReplicas = c.LinkReplicas
 	options.HostSync = c.HostSync || options.Cluster != nil
 	switch {
 	case c.Virtual && (options.Cluster != nil || c.PinNodes || c.ProfileEvery > 0 || len(c.ProfileNodes) > 1):

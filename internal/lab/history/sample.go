@@ -35,6 +35,8 @@ const (
 	// AnsweredProbes and LostProbes crossed the real network between machines.
 	AnsweredProbes = "answered_probes"
 	LostProbes     = "lost_probes"
+	// RepairedBytes is the size of the replicas that repair has created.
+	RepairedBytes = "repaired_bytes"
 	// DrainedNodes have handed off all their chunks.
 	DrainedNodes = "drained_nodes"
 	// StorageCPU and ClientCPU are the CPU time of workers, in microseconds.

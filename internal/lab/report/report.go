@@ -41,6 +41,7 @@ type Report struct {
 	Streams  map[string]*Streams `json:"streams,omitzero"`
 	Playback *Playback           `json:"playback,omitzero"`
 	Upload   *Uploads            `json:"upload,omitzero"`
+	Repair   *Repair             `json:"repair,omitzero"`
 	Caches   Caches              `json:"caches,omitzero"`
 	Traffic
 	Node  Nodes  `json:"node"`
@@ -88,6 +89,7 @@ func Build(h *history.History) *Report {
 	b.addHost()
 	b.addCaches()
 	b.addTimeline()
+	b.addRepair()
 	b.addWarnings()
 	b.addGoals(header.Goals)
 	return b.Report

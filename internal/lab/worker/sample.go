@@ -90,6 +90,7 @@ func (w *worker) sendIncidents(m *member, elapsed time.Duration) {
 func (m *member) buildCounters(status node.Status) history.Counters {
 	counters := history.Counters{
 		history.Rejections:         status.RejectionCount + status.Transport.BusyRejections,
+		history.RepairedBytes:      status.Repair.CreatedBytes,
 		history.Handshakes:         status.Transport.Handshakes,
 		history.Initiations:        status.Transport.SentInitiations,
 		history.BackgroundBytes:    status.Transport.BackgroundBytes,
