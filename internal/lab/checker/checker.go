@@ -131,7 +131,8 @@ func (c *Checker) checkFetch(fetch *history.Operation, add addViolation) {
 	}
 	// A stream overloads the signers of its own chunk, so it may time out.
 	hasFailed := slices.Contains([]history.Outcome{history.NotFound, history.Timeout, history.Refused, history.Failure}, fetch.Outcome)
-	if hasFailed && fetch.Kind != trace.Stream && c.IsPromised(fetch) {
+	mayTimeOut := fetch.Kind == trace.Stream || fetch.Kind.IsArchiveOperation()
+	if hasFailed && !mayTimeOut && c.IsPromised(fetch) {
 		add(LostAfterAck, 1, fmt.Sprintf("%s after %.1f s; the first chunk's signers are %v: %s",
 			fetch.Outcome, fetch.Elapsed, upload.SavedChunks[0].Signers, fetch.Error))
 	}

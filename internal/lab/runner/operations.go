@@ -53,11 +53,11 @@ func (r *runner) startOperation(operation trace.Operation, at trace.Seconds, pre
 		node.downloadCount++
 	}
 	r.openOperations[operation.ID] = record
-	followsUpload := operation.After != 0 && r.trace.Operations[operation.After-1].Kind == trace.Upload
+	followsWrite := operation.After != 0 && slices.Contains([]trace.OperationKind{trace.Upload, trace.Publish}, r.trace.Operations[operation.After-1].Kind)
 	switch {
 	case at < r.resumeTime:
 		r.abandonOperation(operation.ID, history.Interrupted, "")
-	case operation.Kind != trace.Upload && followsUpload && !previous.IsSuccess:
+	case operation.Kind != trace.Upload && followsWrite && !previous.IsSuccess:
 		r.abandonOperation(operation.ID, history.Skipped, "")
 	default:
 		r.sendJob(node, operation, record)

@@ -111,7 +111,7 @@ func (t *Trace) validateOperation(id int, operation Operation, usedTransients ma
 	switch {
 	case operation.ID != id:
 		return fmt.Errorf("id is %d; operations count from 1, in order", operation.ID)
-	case !slices.Contains([]OperationKind{Download, Lookup, Upload, Stream, Playback}, operation.Kind):
+	case !slices.Contains([]OperationKind{Download, Lookup, Upload, Stream, Playback, Publish, Resolve, Survey}, operation.Kind):
 		return fmt.Errorf("unknown kind %q", operation.Kind)
 	case operation.Node < 0 || operation.Node >= len(t.Nodes):
 		return fmt.Errorf("node %d does not exist", operation.Node)
