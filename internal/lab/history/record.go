@@ -7,6 +7,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/survey"
 )
 
 // Format is the version of the history format.
@@ -161,6 +162,8 @@ type Result struct {
 	Detail         *Detail  `json:"detail,omitzero"`
 	Stream         *Stream  `json:"stream,omitzero"`
 	Playback       Playback `json:"playback,omitzero"`
+
+	Survey *survey.Report `json:"survey,omitzero"`
 }
 
 // Playback is what the viewer of a video saw.

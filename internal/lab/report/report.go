@@ -42,6 +42,7 @@ type Report struct {
 	Playback *Playback           `json:"playback,omitzero"`
 	Upload   *Uploads            `json:"upload,omitzero"`
 	Repair   *Repair             `json:"repair,omitzero"`
+	Archive  Archive             `json:"archive,omitzero"`
 	Caches   Caches              `json:"caches,omitzero"`
 	Traffic
 	Node  Nodes  `json:"node"`
@@ -84,6 +85,7 @@ func Build(h *history.History) *Report {
 	b.addStreams()
 	b.addPlayback()
 	b.addUploads()
+	b.addArchive()
 	b.addTraffic()
 	b.addNodes()
 	b.addHost()

@@ -132,6 +132,9 @@ func (r *Report) tabulateLatencies() table {
 	for _, label := range slices.Sorted(maps.Keys(r.Streams)) {
 		addGroup("stream "+label, r.Streams[label].Latencies)
 	}
+	for _, name := range slices.Sorted(maps.Keys(r.Archive.Groups)) {
+		addGroup(name, r.Archive.Groups[name])
+	}
 	return t
 }
 

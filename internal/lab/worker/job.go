@@ -50,6 +50,8 @@ func (w *worker) runJob(m *member, job Job, result *Result) {
 	switch job.Operation.Kind {
 	case trace.Upload:
 		result.Result, result.Acknowledgements = w.uploadFile(m, job, content)
+	case trace.Publish, trace.Resolve, trace.Survey:
+		result.Result = w.runArchiveOperation(m, job)
 	case trace.Stream:
 		result.Result = w.runStream(m, job, content)
 	case trace.Playback:
