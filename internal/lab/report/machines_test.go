@@ -62,6 +62,18 @@ func TestReadsOfAMachineThatIsCutOffAreNotMeasured(t *testing.T) {
 	}
 }
 
+func TestCutOffExcusesATimeoutButNoDenial(t *testing.T) {
+	for outcome, expected := range map[history.Outcome]history.Outcome{history.Timeout: history.Interrupted, history.NotFound: history.NotFound} {
+		h := buildHistory(0)
+		h.Runs[0].Clients = []int{0}
+		download := &history.Operation{Kind: trace.Download, Start: 160, Result: history.Result{Outcome: outcome, Elapsed: 30}}
+		h.Operations = append(h.Operations, download)
+		if err := AddCutOff(h, 0, 170, 400); err != nil || download.Outcome != expected {
+			t.Errorf("outcome %s became %s with error %v, expected %s", outcome, download.Outcome, err, expected)
+		}
+	}
+}
+
 func TestReadsOfFilesThatTheSetupLacksAreNotMeasured(t *testing.T) {
 	h := buildHistory(0)
 	h.Incidents = []*history.Incident{{Kind: history.SetupError}}

@@ -38,7 +38,7 @@ func ExcludeDownloads(h *history.History, isExcluded func(*history.Operation) bo
 }
 
 // AddCutOff records an outage of a machine's storage nodes and clients. Their own reads during it are no
-// longer measured, like those of a machine without power.
+// longer measured, and their timeouts and refusals count as interruptions, like those of a machine without power.
 func AddCutOff(h *history.History, machine int, from, to trace.Seconds) error {
 	index := slices.IndexFunc(h.Runs, func(run *history.Run) bool { return run.Machine == machine })
 	if index < 0 {
@@ -50,8 +50,12 @@ func AddCutOff(h *history.History, machine int, from, to trace.Seconds) error {
 		&history.Fault{ID: id, Kind: trace.Outage, Phase: history.Begin, Time: from, Nodes: nodes},
 		&history.Fault{ID: id, Kind: trace.Outage, Phase: history.Finish, Time: to})
 	for _, o := range h.Operations {
-		if o.Kind != trace.Upload && o.Start < to && o.GetEnd() > from && slices.Contains(h.Runs[index].Clients, o.Client.Node) {
-			o.Background = true
+		if o.Start >= to || o.GetEnd() <= from || !slices.Contains(h.Runs[index].Clients, o.Client.Node) {
+			continue
+		}
+		o.Background = o.Background || o.Kind != trace.Upload
+		if o.Outcome == history.Timeout || o.Outcome == history.Refused {
+			o.Outcome = history.Interrupted
 		}
 	}
 	return nil
