@@ -43,6 +43,7 @@ func (s *Scenario) Expand(seed uint64) (*trace.Trace, error) {
 	e.addPlayback()
 	e.addUploads()
 	e.addSignerTrials()
+	e.addArchiveOperations()
 	e.addSpareReaders()
 	e.addSeeders()
 	e.addChurn()

@@ -142,7 +142,7 @@ func decodeDocument(document table) (*Scenario, error) {
 }
 
 func (s *Scenario) applyTimeScale() {
-	times := []*trace.Seconds{&s.Timing.LoadStart, &s.Timing.WarmUp, &s.Timing.Measure, &s.Timing.CoolDown, &s.Nodes.Join[0], &s.Nodes.Join[1], &s.Uploads.Until, &s.Surge.At, &s.Surge.Duration}
+	times := []*trace.Seconds{&s.Timing.LoadStart, &s.Timing.WarmUp, &s.Timing.Measure, &s.Timing.CoolDown, &s.Nodes.Join[0], &s.Nodes.Join[1], &s.Uploads.Until, &s.Surge.At, &s.Surge.Duration, &s.Archive.SurveyAt}
 	for index := range s.Uploads.ReadBack {
 		times = append(times, &s.Uploads.ReadBack[index][0], &s.Uploads.ReadBack[index][1])
 	}

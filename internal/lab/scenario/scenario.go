@@ -32,6 +32,7 @@ type Scenario struct {
 	Crowds       []Crowd       `json:"crowds"`
 	Streams      []Stream      `json:"streams"`
 	Playback     Playback      `json:"playback"`
+	Archive      Archive       `json:"archive"`
 	Focus        Focus         `json:"focus"`
 	SignerTrials *SignerTrials `json:"signer_trials"`
 
