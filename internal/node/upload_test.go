@@ -96,7 +96,10 @@ func TestCopyToANATNodeTakesItsFastestRelay(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		const natIndex, fastIndex = 5, 2
 		cluster := nodetest.NewCluster(t, 6, func(index int) nodetest.Options {
-			options := nodetest.Options{Config: node.Config{Version: 1, AlwaysOn: index == fastIndex}}
+			options := nodetest.Options{Config: node.Config{Version: 1}}
+			if index != fastIndex {
+				options.Link = netem.NewLink(10e6, 100e6, 40*time.Millisecond, 0)
+			}
 			if index == natIndex {
 				options.NAT = netem.NATStrict
 			}
@@ -110,7 +113,7 @@ func TestCopyToANATNodeTakesItsFastestRelay(t *testing.T) {
 			}
 		}
 		if sent := relay.Host.GetStats().SentBytes; sent < size*chunkCount {
-			t.Errorf("the always-on relay sent %d bytes, expected all %d", sent, size*chunkCount)
+			t.Errorf("the fastest relay sent %d bytes, expected all %d", sent, size*chunkCount)
 		}
 	})
 }

@@ -120,15 +120,20 @@ func (r *round) startTransfers(ctx context.Context) {
 // chooseForwarder returns the holder with spare capacity that would send the next copy fastest, or
 // nil, and whether any is usable at all.
 func (r *round) chooseForwarder() (best *forwarder, isAnyUsable bool) {
-	var bestRate int64
+	var bestTime time.Duration
 	for _, f := range r.forwarders {
 		if f.failureCount >= maxForwardFailures {
 			continue
 		}
 		isAnyUsable = true
 		activeCount := r.countTransfers(func(t *transfer) bool { return t.forwarder == f })
-		if rate := min(f.rate/int64(activeCount+1), sufficientCopyRate); activeCount < f.getCapacity() && (best == nil || rate > bestRate) {
-			best, bestRate = f, rate
+		// A slow uplink sends its copies one by one, so that each new holder can help with the rest.
+		if activeCount >= max(r.countConcurrentCopies(f.rate), 1) {
+			continue
+		}
+		if copyTime := r.estimateCopyTime(f.rate / int64(activeCount+1)); best == nil || copyTime < bestTime {
+			best = f
+			bestTime = copyTime
 		}
 	}
 	return best, isAnyUsable
@@ -143,12 +148,12 @@ func (r *round) startTransfer(ctx context.Context, t *transfer) {
 		case <-ctx.Done():
 		}
 	}
-	stallDelay := r.estimateLateDelay(t.target)
+	lateDelay := r.estimateLateDelay(t.target)
 	if via := t.forwarder; via != nil {
-		copyRate := min(via.rate/int64(min(via.getCapacity(), r.receiptGoal-len(r.receipts))), maxCopyRate)
+		copyCount := max(min(r.countConcurrentCopies(via.rate), r.receiptGoal-len(r.receipts)), 1)
 		t.startedAt = time.Now()
-		t.lateAt = t.startedAt.Add(stallDelay + r.estimateTransferTime(copyRate)*3/2)
-		if r.canForward(t.target) && r.neighborhood.SpareRates[t.target.ID] >= minPipelineRate {
+		t.lateAt = t.startedAt.Add(lateDelay + r.estimateCopyTime(via.rate/int64(copyCount)*2/3))
+		if r.canForward(t.target) && r.countConcurrentCopies(r.neighborhood.SpareRates[t.target.ID]) > 0 {
 			t.earlyForwarder = r.addForwarder(t.target)
 		}
 	}
@@ -159,8 +164,8 @@ func (r *round) startTransfer(ctx context.Context, t *transfer) {
 			result.receipt, result.err = r.uploader.forwardChunk(ctx, via.contact, t.target, r.getStoreRequest())
 		} else {
 			observer := storeObserver{
-				stallDelay: stallDelay, onSent: r.releaseAdmission,
-				onStall:   func() { reportEvent(transferEvent{transfer: t}) },
+				lateDelay: lateDelay, onSent: r.releaseAdmission,
+				onLate:    func() { reportEvent(transferEvent{transfer: t}) },
 				onNearEnd: func() { reportEvent(transferEvent{transfer: t, isNearEnd: true}) },
 			}
 			result.receipt, result.err = r.uploader.storeChunk(ctx, t.target, wire.EncodeWithBody(r.getStoreRequest(), r.job.Data, r.job.getClass()), observer)

@@ -13,13 +13,6 @@ import (
 const (
 	// minForwardSize is the size from which four more copies take longer than two round trips.
 	minForwardSize = 128 << 10
-	// minCopyRate is the least that concurrent copies of one forwarder get, and maxCopyRate the most
-	// that a target is expected to take, in bytes per second.
-	minCopyRate, maxCopyRate = 8e6 / 8, 40e6 / 8
-	// sufficientCopyRate keeps up with the writer, so a faster forwarder is not worth another hop.
-	sufficientCopyRate = 30e6 / 8
-	// minPipelineRate is the spare rate from which a target forwards a forwarded copy as it arrives.
-	minPipelineRate = 12e6 / 8
 	// forwardLeadTime is how long before the end of the writer's copy its target starts to forward.
 	// It covers four copies on a busy uplink. More would hold the targets' memory for a slow writer.
 	forwardLeadTime = 4 * time.Second
@@ -40,10 +33,9 @@ type forwarder struct {
 	receivedAt time.Time
 }
 
-// getCapacity returns how many copies the holder is asked to send at once. A slow uplink sends
-// them one by one, so that each new holder can help with the rest.
-func (f *forwarder) getCapacity() int {
-	return int(min(max(f.rate/minCopyRate, 1), placement.ReplicaCount-1))
+// countConcurrentCopies returns how many copies a spare rate carries within forwardLeadTime.
+func (w *write) countConcurrentCopies(rate int64) int {
+	return int(min(forwardLeadTime/max(w.estimateTransferTime(rate), 1), placement.ReplicaCount-1))
 }
 
 func (w *write) usesForwarding() bool {

@@ -1,6 +1,13 @@
 package upload
 
-import "time"
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// silenceFactor is how much longer than so far an overdue peer is expected to stay silent. Most have failed.
+const silenceFactor = 8
 
 // bodyProgress follows the acknowledgements of one STORE's body.
 type bodyProgress struct {
@@ -10,11 +17,11 @@ type bodyProgress struct {
 	milestoneBytes int
 	stalledTime    time.Duration
 
-	startedAt, acknowledgedAt, updatedAt, uplinkBusyAt time.Time
+	startedAt, acknowledgedAt, updatedAt time.Time
 }
 
 func newBodyProgress(size int, now time.Time) *bodyProgress {
-	return &bodyProgress{size: size, startedAt: now, acknowledgedAt: now, updatedAt: now, uplinkBusyAt: now}
+	return &bodyProgress{size: size, startedAt: now, acknowledgedAt: now, updatedAt: now}
 }
 
 func (p *bodyProgress) recordAcknowledged(acknowledgedBytes int, bodyCount int64, now time.Time) {
@@ -33,16 +40,19 @@ func (p *bodyProgress) recordAcknowledged(acknowledgedBytes int, bodyCount int64
 	}
 }
 
-// outpacesRestart reports whether the body is advancing, and a new copy at rate would not take less
-// than half of its remaining time.
-func (p *bodyProgress) outpacesRestart(rate int64, now time.Time) bool {
-	isAdvancing := p.acknowledgedBytes < p.size && now.Sub(p.acknowledgedAt) <= maxAckGap
-	return isAdvancing && int64(p.size-p.acknowledgedBytes)*rate < 2*int64(p.size)*p.getMeanRate()
+// estimateRemainingTime extrapolates the body's mean rate, and a silence beyond lateDelay. It returns 0
+// for the first lateDelay, in which the rate says more about the round trip than about the path.
+func (p *bodyProgress) estimateRemainingTime(lateDelay time.Duration) time.Duration {
+	remainingTime := silenceFactor * max(p.updatedAt.Sub(p.acknowledgedAt)-lateDelay, 0)
+	if p.acknowledgedBytes > 0 && p.updatedAt.Sub(p.startedAt) > lateDelay {
+		remainingTime += computeDuration(max(p.size-p.acknowledgedBytes, 0), p.getMeanRate())
+	}
+	return remainingTime
 }
 
 // getMeanRate returns bytes per second. The first second counts whole, so that a burst does not inflate it.
 func (p *bodyProgress) getMeanRate() int64 {
-	return int64(float64(p.acknowledgedBytes) / max(p.updatedAt.Sub(p.startedAt).Seconds(), 1))
+	return computeRate(p.acknowledgedBytes, max(p.updatedAt.Sub(p.startedAt), time.Second))
 }
 
 // endsWithin extrapolates the mean rate so far.
@@ -54,7 +64,7 @@ func (p *bodyProgress) endsWithin(duration time.Duration, now time.Time) bool {
 func (p *bodyProgress) isStalled(isRelayed bool) bool {
 	timeout := storeStallTimeout
 	if isRelayed && p.acknowledgedBytes >= p.size {
-		timeout += time.Duration(p.size) * time.Second / minRelayRate
+		timeout += maxRelayHopTime * time.Duration(p.size) / chunk.MaxSize
 	}
 	return p.stalledTime > timeout
 }

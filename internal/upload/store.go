@@ -18,13 +18,15 @@ const (
 	// of its share of the uplink.
 	storeStallTimeout = 20 * time.Second
 	minProgressBytes  = 16 << 10
-	// minRelayRate, in bytes per second, is the slowest second hop that a STORE waits for.
-	minRelayRate = 100e3 / 8
+	// maxRelayHopTime is how long a STORE of the largest chunk waits for a relay's second hop.
+	maxRelayHopTime = 6 * time.Minute
 	// maxAckGap is the time without any acknowledged byte after which a body no longer uses the uplink.
 	maxAckGap        = 2 * time.Second
 	progressInterval = 250 * time.Millisecond
 	// handoverTime covers the round trips before a body starts to flow.
 	handoverTime = 700 * time.Millisecond
+	// minHedgeSpeedup is how many times sooner a hedge must end, to be worth its bytes.
+	minHedgeSpeedup = 2
 	// maxBusyRetries is how often a briefly busy node is asked again before the next one is. The
 	// preferred nodes are worth a short wait, because readers look there first.
 	maxBusyRetries = 2
@@ -35,9 +37,10 @@ var errStalled = errors.New("no progress")
 
 // storeObserver follows a STORE. The zero value observes nothing.
 type storeObserver struct {
-	// onStall is called while the STORE has left the uplink idle for stallDelay.
-	onStall    func()
-	stallDelay time.Duration
+	// onLate is called while another copy is expected to end sooner. lateDelay is the time that a copy
+	// may take beyond that of its bytes.
+	onLate    func()
+	lateDelay time.Duration
 	// onNearEnd is called once, when the target is expected to have the body within forwardLeadTime.
 	onNearEnd func()
 	// onSent is called when the body no longer needs the uplink.
@@ -103,14 +106,17 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 	for {
 		select {
 		case err := <-done:
+			if err == nil && size >= minForwardSize {
+				u.bodyRate.recordRate(computeRate(exchange.GetAcknowledgedBytes(), time.Since(progress.startedAt)), time.Now())
+			}
 			return reply.Receipt, err
 		case <-ctx.Done():
 			exchange.Cancel()
 			return identity.Receipt{}, context.Cause(ctx)
 		case now := <-ticker.C:
 			progress.recordAcknowledged(exchange.GetAcknowledgedBytes(), u.bodyCount.Load(), now)
-			if rate := progress.getMeanRate(); rate > u.bestBodyRate.Load() {
-				u.bestBodyRate.Store(rate)
+			if progress.acknowledgedAt.Equal(now) && progress.acknowledgedBytes < size {
+				u.bodyRate.recordRate(progress.getMeanRate(), now)
 			}
 			if observer.onNearEnd != nil && progress.endsWithin(forwardLeadTime, now) {
 				observer.onNearEnd()
@@ -123,13 +129,8 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			if leavesUplinkIdle && !u.isBacklogged(load) || u.estimateSendingTime(size-progress.acknowledgedBytes) < handoverTime {
 				releaseUplink()
 			}
-			// While the uplink is busy, this body may be waiting for another, and a hedge has a cost.
-			// Its estimate can be far too high, so only a rate that a body has reached shows that it has room.
-			bestRate := u.bestBodyRate.Load()
-			if !isUplinkIdle(load) || bestRate > 0 && 2*load.SendRate >= bestRate || progress.outpacesRestart(bestRate, now) {
-				progress.uplinkBusyAt = now
-			} else if observer.onStall != nil && now.Sub(progress.uplinkBusyAt) > observer.stallDelay {
-				observer.onStall()
+			if observer.onLate != nil && progress.estimateRemainingTime(observer.lateDelay) > observer.lateDelay+minHedgeSpeedup*u.estimateHedgeTime(size, load, now) {
+				observer.onLate()
 			}
 			if progress.isStalled(target.Via != nil) {
 				exchange.Cancel()

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -17,38 +19,35 @@ const (
 	// maxRelayTime is the expected second hop from which a NAT node is asked only as a last resort.
 	maxRelayTime = 10 * time.Second
 
-	// Rates are in bytes per second. The defaults stand in for a node that reports none.
-	defaultAlwaysOnRate, defaultHomeRate = 60e6 / 8, 10e6 / 8
-	// minFastRate is the spare rate from which a forwarder or a relay does not delay an upload.
-	minFastRate = 35e6 / 8
-	// maxRate keeps a false report from winning every choice.
-	maxRate = 100e6 / 8
+	// assumedRate stands in for a rate that is unknown. It is worth one copy at a time.
+	assumedRate = int64(chunk.MaxSize * time.Second / forwardLeadTime)
 )
 
-// estimateSpareRate returns the rate at which contact could pass on a chunk.
+// estimateSpareRate returns the bytes per second at which contact could pass on a chunk.
 func (w *write) estimateSpareRate(contact wire.Contact) int64 {
-	switch rate, hasAnswered := w.neighborhood.SpareRates[contact.ID]; {
-	case rate > 0:
-		return min(rate, maxRate)
-	case !contact.AlwaysOn:
-		return defaultHomeRate
-	case !hasAnswered:
-		// It may be full or overloaded, so any node that is known to be fast goes first.
-		return minFastRate
+	rate := assumedRate
+	if contact.AlwaysOn {
+		rate *= placement.ReplicaCount - 1
 	}
-	return defaultAlwaysOnRate
+	// A node that has reported nothing may be busy, and would then report a quarter of its uplink.
+	return cmp.Or(w.neighborhood.SpareRates[contact.ID], int64(contact.UplinkRate/4), rate)
 }
 
 // estimateTransferTime returns how long the chunk takes at rate.
 func (w *write) estimateTransferTime(rate int64) time.Duration {
-	return time.Duration(len(w.job.Data)) * time.Second / time.Duration(max(rate, 1))
+	return computeDuration(len(w.job.Data), rate)
 }
 
-// estimateRelayRate returns the rate of the hop from target's relay, or maxRate if a forwarder
+// estimateCopyTime has a floor, below which round trips matter more than a higher rate.
+func (w *write) estimateCopyTime(rate int64) time.Duration {
+	return max(w.estimateTransferTime(rate), lateMargin)
+}
+
+// estimateRelayRate returns the rate of the hop from target's relay, which is unlimited if a forwarder
 // would need no such hop.
 func (w *write) estimateRelayRate(target wire.Contact) int64 {
 	if target.Via == nil || w.usesForwarding() && target.Version >= 2 && target.Via.Version >= 2 {
-		return maxRate
+		return math.MaxInt64
 	}
 	return w.estimateSpareRate(*target.Via)
 }
@@ -107,14 +106,15 @@ func (w *write) promoteFastForwarder(targets []wire.Contact, count int) {
 		return
 	}
 	_, currentRate := w.findFastestForwarder(targets[:count])
-	if currentRate >= minFastRate {
+	if w.countConcurrentCopies(currentRate) >= count-1 {
 		return
 	}
 	if targets[count-1].Via != nil {
 		targets[count-2], targets[count-1] = targets[count-1], targets[count-2]
 	}
 	w.promoteTarget(targets, count-1, func(contact wire.Contact) bool {
-		return w.canForward(contact) && w.estimateSpareRate(contact) >= max(2*currentRate, minFastRate/2)
+		rate := w.estimateSpareRate(contact)
+		return w.canForward(contact) && rate >= 2*currentRate && w.countConcurrentCopies(rate) >= count/2
 	})
 }
 
@@ -133,11 +133,9 @@ func (w *write) rankAttached() []wire.Contact {
 	}
 	choiceCount := min(len(attached), placement.AttachedChoiceCount)
 	ranked := placement.RankForSize(w.job.Key, w.job.Size, attached[:choiceCount])
-	if len(w.job.Data) >= minForwardSize {
-		slices.SortStableFunc(ranked, func(a, b wire.Contact) int {
-			return cmp.Compare(min(w.estimateRelayRate(b), minFastRate), min(w.estimateRelayRate(a), minFastRate))
-		})
-	}
+	slices.SortStableFunc(ranked, func(a, b wire.Contact) int {
+		return cmp.Compare(w.estimateCopyTime(w.estimateRelayRate(a)), w.estimateCopyTime(w.estimateRelayRate(b)))
+	})
 	return append(ranked, attached[choiceCount:]...)
 }
 

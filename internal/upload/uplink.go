@@ -2,6 +2,7 @@ package upload
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -19,15 +20,50 @@ const (
 	maxSendingChunks = 5
 	// maxBacklogTime bounds the unsent bytes of all bodies, at the present send rate.
 	maxBacklogTime = 30 * time.Second
-	// minActiveRate, in bytes per second, is the send rate from which no uplink counts as idle.
-	minActiveRate = 8e6 / 8
+	// bodyRateTTL is how long a body's rate remains evidence of what the uplink carries.
+	bodyRateTTL = 30 * time.Second
 )
+
+// computeDuration returns the time of size bytes at rate, in bytes per second.
+func computeDuration(size int, rate int64) time.Duration {
+	return time.Duration(size) * time.Second / time.Duration(max(rate, 1))
+}
+
+func computeRate(size int, duration time.Duration) int64 {
+	return int64(size) * int64(time.Second) / int64(max(duration, 1))
+}
+
+// rateFilter keeps the highest rate for bodyRateTTL. It is safe for concurrent use.
+type rateFilter struct {
+	mu        sync.Mutex
+	rate      int64
+	expiresAt time.Time
+}
+
+func (f *rateFilter) recordRate(rate int64, now time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if rate >= f.rate || now.After(f.expiresAt) {
+		f.rate = rate
+		f.expiresAt = now.Add(bodyRateTTL)
+	}
+}
+
+// getRate returns 0 if there is no recent rate.
+func (f *rateFilter) getRate(now time.Time) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if now.After(f.expiresAt) {
+		return 0
+	}
+	return f.rate
+}
 
 // estimateSendingTime returns the uplink time of size bytes. Until the uplink is measured, two
 // chunks fit the budget.
 func (u *Uploader) estimateSendingTime(size int) time.Duration {
 	if rate := u.endpoint.Transport.GetLoad().UplinkRate; rate > 0 {
-		return time.Duration(size) * time.Second / time.Duration(rate)
+		return computeDuration(size, rate)
 	}
 	return sendingBudget / 2 * time.Duration(size) / chunk.MaxSize
 }
@@ -39,8 +75,10 @@ func (u *Uploader) isBacklogged(load transport.Load) bool {
 	return u.bodyCount.Load() >= maxSendingChunks && queuedBytes > load.SendRate*int64(maxBacklogTime/time.Second)
 }
 
-func isUplinkIdle(load transport.Load) bool {
-	return load.SendRate <= min(cmp.Or(load.UplinkRate, minActiveRate)/2, minActiveRate)
+// estimateHedgeTime returns the time of size bytes on the idle part of the uplink, so a busy uplink has
+// no hedges. The transport's estimate can be far too high, so a rate that a body has reached goes first.
+func (u *Uploader) estimateHedgeTime(size int, load transport.Load, now time.Time) time.Duration {
+	return computeDuration(size, cmp.Or(u.bodyRate.getRate(now), load.UplinkRate, assumedRate)-load.SendRate)
 }
 
 // computeShare returns the weight of size bytes in the semaphores, which count uplink time.

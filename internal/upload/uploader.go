@@ -51,8 +51,7 @@ type Uploader struct {
 	lookups  *semaphore.Weighted
 	// bodyCount is the number of bodies that share the uplink.
 	bodyCount atomic.Int64
-	// bestBodyRate is the highest mean rate that any body has had, in bytes per second.
-	bestBodyRate atomic.Int64
+	bodyRate  rateFilter
 }
 
 // NewUploader returns an uploader that sends through endpoint.
