@@ -128,7 +128,10 @@ func (s *selection) addCandidate(input *Input, contact *wire.Contact, pool pool)
 		variate := drawVariate(input.Key, contact)
 		c.isPrimary = s.weights.isPrimary(contact)
 		c.primaryScore = variate / s.weights.getPrimaryWeight(contact)
-		c.score = variate / s.weights.getSecondaryWeight(contact)
+		c.score = (variate + input.Group.countReplicas(contact)) / s.weights.getSecondaryWeight(contact)
+		if c.isPrimary {
+			c.score *= primaryDiscount
+		}
 	}
 	s.candidates = append(s.candidates, c)
 }

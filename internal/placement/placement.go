@@ -3,6 +3,7 @@
 package placement
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -51,6 +52,15 @@ func Rank(key chunk.Key, contacts []wire.Contact) []wire.Contact {
 // RankForSize is Rank for a chunk of size bytes.
 func RankForSize(key chunk.Key, size int, contacts []wire.Contact) []wire.Contact {
 	return PlanCopies(Input{Key: key, Size: size, Reachable: contacts, Goal: Goal{Count: ReplicaCount}}).Targets
+}
+
+// RankAttached orders contacts, which are behind NAT, by preference as holders of a chunk of size bytes.
+func RankAttached(key chunk.Key, size int, contacts []wire.Contact, group Group) []wire.Contact {
+	weights := newWeighting(size, contacts)
+	computeScore := func(contact *wire.Contact) float64 {
+		return (drawVariate(key, contact) + group.countReplicas(contact)) / weights.getSecondaryWeight(contact)
+	}
+	return slices.SortedFunc(slices.Values(contacts), func(a, b wire.Contact) int { return cmp.Compare(computeScore(&a), computeScore(&b)) })
 }
 
 // Predict orders the nodes that a reader asks for a chunk of the given size, negative if unknown.

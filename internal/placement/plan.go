@@ -42,6 +42,7 @@ type Input struct {
 	Size    int
 	Goal    Goal
 	Holders []Holder
+	Group   Group
 	// Reachable starts with the 20 directly reachable nodes closest to Key. Farther ones follow in
 	// order of distance.
 	Reachable []wire.Contact

@@ -91,11 +91,7 @@ func (w weighting) getPrimaryWeight(contact *wire.Contact) float64 {
 
 // getSecondaryWeight has a floor, because these replicas are what fills the disks behind slow uplinks.
 func (w weighting) getSecondaryWeight(contact *wire.Contact) float64 {
-	weight := max(w.getCapacity(contact), getQuotaWeight(contact)/maxFillRatio)
-	if w.isPrimary(contact) {
-		return weight / primaryDiscount
-	}
-	return weight
+	return max(w.getCapacity(contact), getQuotaWeight(contact)/maxFillRatio)
 }
 
 func (w weighting) isPrimary(contact *wire.Contact) bool {

@@ -26,6 +26,7 @@ type write struct {
 	releaseAdmission func()
 
 	neighborhood lookup.Neighborhood
+	group        placement.Group
 	// signers[i] has signed receipts[i].
 	receipts   []identity.Receipt
 	signers    []wire.Contact

@@ -62,7 +62,7 @@ func (w *write) planCopies(farther []wire.Contact) placement.Plan {
 		}
 	}
 	return placement.PlanCopies(placement.Input{
-		Key: w.job.Key, Size: w.job.Size, Goal: w.job.Goal, Holders: w.listHolders(),
+		Key: w.job.Key, Size: w.job.Size, Goal: w.job.Goal, Group: w.group, Holders: w.listHolders(),
 		Reachable: w.neighborhood.Closest, Farther: farther, Attached: attached, Full: lastResorts,
 	})
 }
@@ -70,13 +70,31 @@ func (w *write) planCopies(farther []wire.Contact) placement.Plan {
 // chooseTargets plans with the primary nodes beyond the lookup too, of which only those chosen
 // are contacted.
 func (w *write) chooseTargets(ctx context.Context) placement.Plan {
-	if w.job.Size < placement.MinLargeChunkSize || !w.uploader.canWiden(w.neighborhood, routing.NeighborhoodSize) {
+	if w.job.Size < placement.MinLargeChunkSize {
 		return w.planCopies(nil)
 	}
-	farther := w.uploader.listPrimaryCandidates(ctx, w.job.Key, w.neighborhood.Closest)
-	plan := w.planCopies(farther)
+	var farther []wire.Contact
+	if w.uploader.canWiden(w.neighborhood, routing.NeighborhoodSize) {
+		farther = w.uploader.listPrimaryCandidates(ctx, w.job.Key, w.neighborhood.Closest)
+	}
+	plan := w.planInGroup(farther)
 	w.queryFartherTargets(ctx, plan.Targets[:min(len(plan.Targets), plan.CopyCount)])
 	return w.planCopies(farther)
+}
+
+// planInGroup keeps a new chunk apart from the preceding ones. A repair has no group, so that two holders
+// that repair the same chunk choose the same target.
+func (w *write) planInGroup(farther []wire.Contact) placement.Plan {
+	if w.job.IsRepair || len(w.receipts) > 0 {
+		return w.planCopies(farther)
+	}
+	u := w.uploader
+	u.groupMutex.Lock()
+	defer u.groupMutex.Unlock()
+	w.group = u.group
+	plan := w.planCopies(farther)
+	u.group = u.group.WithChunk(plan.Targets)
+	return plan
 }
 
 // promoteTarget moves the first target from index on that has room and is preferred to index.
@@ -132,7 +150,7 @@ func (w *write) rankAttached() []wire.Contact {
 		}
 	}
 	choiceCount := min(len(attached), placement.AttachedChoiceCount)
-	ranked := placement.RankForSize(w.job.Key, w.job.Size, attached[:choiceCount])
+	ranked := placement.RankAttached(w.job.Key, w.job.Size, attached[:choiceCount], w.group)
 	slices.SortStableFunc(ranked, func(a, b wire.Contact) int {
 		return cmp.Compare(w.estimateCopyTime(w.estimateRelayRate(a)), w.estimateCopyTime(w.estimateRelayRate(b)))
 	})

@@ -52,6 +52,9 @@ type Uploader struct {
 	// bodyCount is the number of bodies that share the uplink.
 	bodyCount atomic.Int64
 	bodyRate  rateFilter
+
+	groupMutex sync.Mutex
+	group      placement.Group
 }
 
 // NewUploader returns an uploader that sends through endpoint.
