@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -18,8 +21,10 @@ import (
 const (
 	// A node offers replicas to others from fullRatio of its quota, until it is down to relievedRatio.
 	fullRatio, relievedRatio = 0.95, 0.8
-	// joinPollInterval is how often a full node looks for new neighbors in its routing table.
+	// joinPollInterval is how often a full node looks for new neighbors.
 	joinPollInterval = 30 * time.Second
+	// maxKnownNeighbors are remembered, so that one that returns is not taken for a joiner.
+	maxKnownNeighbors = 256
 	// minTargetRoom keeps a move from leaving its target full.
 	minTargetRoom = 2 * chunk.MaxSize
 	// maxMoveFailures ends a pass.
@@ -29,16 +34,18 @@ const (
 // runRebalancer makes a pass over the chunks of a full node when a neighbor joins, and hourly.
 func (s *Service) runRebalancer(ctx context.Context) {
 	var passedAt time.Time
-	var neighbors []wire.Contact
+	knownNeighbors, _ := lru.New[identity.NodeID, struct{}](maxKnownNeighbors) // Only a size below 1 is an error.
 	for s.sleepWithJitter(ctx, joinPollInterval) {
 		usage := s.Store.GetUsage()
 		isFull := float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(s.drain.configuredQuota)
 		if !isFull && !errors.Is(s.Store.GetWriteError(), store.ErrFull) || usage.Quota < s.drain.configuredQuota {
 			continue
 		}
-		previous := neighbors
-		neighbors = s.Endpoint.Table.FindClosest(routing.Query{Target: s.Endpoint.Self.ID, Count: 2 * routing.NeighborhoodSize, IncludeUnresponsive: true})
-		hasJoiner := slices.ContainsFunc(neighbors, func(neighbor wire.Contact) bool { return !containsNode(previous, neighbor.ID) })
+		hasJoiner := false
+		for _, neighbor := range s.listNeighbors(ctx) {
+			hasJoiner = hasJoiner || !knownNeighbors.Contains(neighbor.ID)
+			knownNeighbors.Add(neighbor.ID, struct{}{})
+		}
 		if !hasJoiner && time.Since(passedAt) < s.config.getSlowInterval() {
 			continue
 		}
@@ -52,6 +59,22 @@ func (s *Service) runRebalancer(ctx context.Context) {
 	}
 }
 
+// listNeighbors returns the closest nodes, and the NAT nodes that one of them relays for. No routing table
+// has those.
+func (s *Service) listNeighbors(ctx context.Context) []wire.Contact {
+	self := s.Endpoint.Self.ID
+	neighbors := s.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 2 * routing.NeighborhoodSize, IncludeUnresponsive: true})
+	if len(neighbors) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	var peers wire.Peers
+	relay := neighbors[s.random.drawIndex(min(len(neighbors), nat.RelayCount))]
+	_ = s.Endpoint.Call(ctx, relay, &wire.FindNode{Target: self}, &peers) // The next poll asks another.
+	return append(neighbors, slices.DeleteFunc(peers.Contacts, func(contact wire.Contact) bool { return !contact.Attached })...)
+}
+
 func containsNode(contacts []wire.Contact, id identity.NodeID) bool {
 	return slices.ContainsFunc(contacts, func(contact wire.Contact) bool { return contact.ID == id })
 }
@@ -61,7 +84,7 @@ func containsNode(contacts []wire.Contact, id identity.NodeID) bool {
 type rebalancePass struct {
 	*Service
 	self wire.Contact
-	// attached has this node and its neighbors behind NAT, if it is behind NAT itself.
+	// attached has the neighbors behind NAT, and this node if it is one.
 	attached []wire.Contact
 	// freeBytes has the room of each node that was asked, and full those with too little.
 	freeBytes map[identity.NodeID]int64
@@ -71,9 +94,10 @@ type rebalancePass struct {
 // moveReplicas hands chunks off until the store uses targetBytes. It returns false if it has skipped
 // a chunk whose co-holders have not been learned or probed.
 func (p *rebalancePass) moveReplicas(ctx context.Context, targetBytes int64) (isComplete bool) {
+	neighborhood, _ := p.Finder.FindClosest(ctx, p.self.ID, routing.NeighborhoodSize) // Without one, nothing moves behind NAT.
+	p.attached = neighborhood.Attached
 	if p.self.Via != nil {
-		neighborhood, _ := p.Finder.FindClosest(ctx, p.self.ID, routing.NeighborhoodSize) // Without one, nothing moves.
-		p.attached = append(neighborhood.Attached, p.self)
+		p.attached = append(p.attached, p.self)
 	}
 	isComplete = true
 	failureCount := 0
@@ -139,14 +163,16 @@ func (p *rebalancePass) buildInput(key chunk.Key, size int, coholders []wire.Con
 	compareDistances := func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) }
 	input := placement.Input{Key: key, Size: size, Goal: placement.Goal{Count: placement.ReplicaCount}}
 	input.Reachable = p.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
-	if p.self.Via != nil {
-		slices.SortFunc(p.attached, compareDistances)
-		input.Attached = placement.Rank(key, p.attached[:min(len(p.attached), placement.AttachedChoiceCount)])
-		return input
+	if p.self.Via == nil {
+		index, _ := slices.BinarySearchFunc(input.Reachable, p.self, compareDistances)
+		input.Reachable = slices.Insert(input.Reachable, index, p.self)
 	}
-	index, _ := slices.BinarySearchFunc(input.Reachable, p.self, compareDistances)
-	input.Reachable = slices.Insert(input.Reachable, index, p.self)
+	// Only the holder behind NAT, if the chunk has one, may move a replica to another such node.
 	input.Attached = slices.DeleteFunc(slices.Clone(coholders), func(coholder wire.Contact) bool { return coholder.Via == nil })
+	if p.self.Via != nil || len(input.Attached) == 0 {
+		slices.SortFunc(p.attached, compareDistances)
+		input.Attached = placement.RankAttached(key, size, p.attached[:min(len(p.attached), placement.AttachedChoiceCount)], placement.Group{})
+	}
 	return input
 }
 

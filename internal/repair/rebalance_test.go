@@ -9,10 +9,36 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/repair"
 )
 
 func TestJoinersTakeOverReplicasFromFullNodesOnly(t *testing.T) {
-	runNetwork(t, 6, 1, fastSettings, func(n *network) {
+	t.Run("one founder behind NAT", func(t *testing.T) { checkJoiners(t, 1) })
+	t.Run("no founder behind NAT", func(t *testing.T) { checkJoiners(t, 0) })
+}
+
+func TestJoinerBehindNATStartsAPass(t *testing.T) {
+	runNetwork(t, 5, 0, repair.Config{}, func(n *network) {
+		const chunkCount = 20
+		for range chunkCount {
+			n.Save(n.client, n.MakeData(30_000))
+		}
+		for _, founder := range n.Nodes {
+			founder.Options.Config.Quota = founder.GetStatus().UsedBytes
+			founder.Options.Config.ProviderLimit = 1000
+			n.Start(founder)
+		}
+		time.Sleep(12 * time.Minute)
+		joiner := n.AddNode(nodetest.Options{NAT: netem.NATStrict})
+		time.Sleep(2 * time.Minute)
+		if count, total := joiner.GetStatus().ChunkCount, countReplicas(n.Nodes); count < chunkCount/2 || total != 5*chunkCount {
+			n.t.Errorf("the joiner has %d of %d replicas, expected at least %d of %d", count, total, chunkCount/2, 5*chunkCount)
+		}
+	})
+}
+
+func checkJoiners(t *testing.T, natFounderCount int) {
+	runNetwork(t, 6, natFounderCount, fastSettings, func(n *network) {
 		var contents [][]byte
 		for range 30 {
 			contents = append(contents, n.MakeData(30_000))
