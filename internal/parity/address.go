@@ -2,8 +2,12 @@ package parity
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"lukechampine.com/blake3/guts"
 
@@ -59,18 +63,44 @@ func appendTrailer(data []byte, manifest chunk.Key) []byte {
 	data = append(data, make([]byte, paddingSize)...)
 	last, leftSubtrees := hashAllButLastBlock(data)
 	prefix := binary.BigEndian.Uint32(manifest[:])
-	for nonce := uint32(0); ; nonce++ {
+	nonce := findSmallestNonce(func(nonce uint32) bool {
 		node := last
 		node.Block[0] = nonce
 		for _, left := range slices.Backward(leftSubtrees) {
 			node = guts.ParentNode(left, guts.ChainingValue(node), &guts.IV, 0)
 		}
 		node.Flags |= guts.FlagRoot
-		if bits.LeadingZeros32(bits.ReverseBytes32(guts.ChainingValue(node)[0])^prefix) >= prefixBits {
-			binary.LittleEndian.PutUint32(data[len(data)-int(last.BlockLen):], nonce)
-			return data
-		}
+		return bits.LeadingZeros32(bits.ReverseBytes32(guts.ChainingValue(node)[0])^prefix) >= prefixBits
+	})
+	binary.LittleEndian.PutUint32(data[len(data)-int(last.BlockLen):], nonce)
+	return data
+}
+
+// findSmallestNonce searches on all cores. Batches start in ascending order, and each one that has
+// started is completed, so the result does not depend on scheduling.
+func findSmallestNonce(isMatch func(nonce uint32) bool) uint32 {
+	const batchLength = 1024
+	var nextNonce atomic.Uint32
+	var isFound atomic.Bool
+	var workers sync.WaitGroup
+	matches := slices.Repeat([]uint32{math.MaxUint32}, runtime.GOMAXPROCS(0))
+	for index := range matches {
+		workers.Go(func() {
+			for !isFound.Load() {
+				end := nextNonce.Add(batchLength)
+				for nonce := end - batchLength; nonce < end; nonce++ {
+					if isMatch(nonce) {
+						matches[index] = nonce
+						isFound.Store(true)
+						return
+					}
+				}
+				runtime.Gosched() // Transfers in progress would otherwise wait for the preemption after 10 ms.
+			}
+		})
 	}
+	workers.Wait()
+	return slices.Min(matches)
 }
 
 // hashAllButLastBlock returns the node of the last block in the BLAKE3 tree of data, and the left
