@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -21,7 +22,18 @@ var (
 
 // CatalogEntry has the Publisher, Name, Edition, CID and Size of an upload, and the PublicKey that
 // signed it, which IsRevoked or not. Name is empty, and Edition 0, for an upload without a name.
+// No name resolves to an entry that IsVoid, which is one after a cutoff: see [NewCutoff].
 type CatalogEntry = catalog.Entry
+
+// CatalogIncompleteError wraps [ErrCatalogIncomplete]. It has the Count of the chunks that may be
+// entries and were not delivered, and the Keys of up to 1,000.
+type CatalogIncompleteError = catalog.IncompleteError
+
+// NewCutoff returns a further argument for the Revoke method of a [Network] that revokes publisher. It
+// voids that key's editions of name after lastEdition or, with an empty name, all of its entries.
+func NewCutoff(publisher identity.PublicKey, name string, lastEdition uint64) identity.PublicKey {
+	return catalog.NewCutoff(publisher, name, lastEdition)
+}
 
 // CatalogFilter selects entries by their whole Publisher and Name, and by the words of Search, each of
 // which is the CID or a part of PUBLISHER/NAME. Letter case is ignored, and the zero value selects all.
@@ -88,59 +100,66 @@ func (c *Client) AddToCatalog(ctx context.Context, cid CID, name string, publish
 	if err := c.checkPublisher(publisher); err != nil {
 		return CatalogEntry{}, err
 	}
-	record, cancel, err := c.prepareEntry(ctx, name, publisher)
-	if err != nil {
+	if err := c.checkName(name, publisher); err != nil {
 		return CatalogEntry{}, err
 	}
-	defer cancel()
 	root, err := c.resolver.Stat(ctx, cid, "")
 	if err != nil {
 		return CatalogEntry{}, err
 	}
-	return record(cid, root.Totals.Size)
+	return c.getCatalog().Record(ctx, publisher, name, cid, root.Totals.Size)
 }
 
-// prepareEntry checks name, and dials its tables and voters until cancel is called.
-func (c *Client) prepareEntry(ctx context.Context, name string, publisher *Publisher) (record func(CID, int64) (CatalogEntry, error), cancel func(), err error) {
-	record = func(cid CID, size int64) (CatalogEntry, error) {
-		return c.getCatalog().Record(ctx, publisher, strings.TrimSpace(name), cid, size)
-	}
+// checkName returns an error unless name is empty, or publisher can publish it.
+func (c *Client) checkName(name string, publisher *Publisher) error {
 	if name == "" {
-		return record, func() {}, nil
+		return nil
 	}
 	var key ChunkKey
 	if err := identity.NewCertificateVerifier(c.network).Verify(key, publisher.Authorize(c.network.ID, key)); err != nil {
-		return nil, nil, &RefusedError{Cause: CauseUnauthorized, Reason: "a name needs a publisher key of this network, even if the network is open"}
+		return &RefusedError{Cause: CauseUnauthorized, Reason: "a name needs a publisher key of this network, even if the network is open"}
 	}
-	if err := catalog.CheckName(publisher.Name(), strings.TrimSpace(name)); err != nil {
-		return nil, nil, err
-	}
-	lookupCtx, cancel := context.WithCancel(ctx)
-	go func() { _, _ = c.ResolveName(lookupCtx, publisher.Name(), name) }() // record repeats the lookup.
-	return record, cancel, nil
+	_, err := catalog.NewEntry(publisher, name)
+	return err
 }
 
-// putAndRecord is put, followed by the catalog entry.
+// putAndRecord is put, followed by the catalog entry, which is prepared while the last chunks are saved.
 func (c *Client) putAndRecord(ctx context.Context, input source, options PutOptions) (PutResult, error) {
-	record, cancel, err := c.prepareEntry(ctx, options.Name, options.Publisher)
-	if err != nil {
+	if err := c.checkName(options.Name, options.Publisher); err != nil {
 		return PutResult{}, err
 	}
+	recordCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	result, err := c.put(ctx, input, options)
-	if err != nil {
-		return result, err
+	var entry CatalogEntry
+	var recording errgroup.Group
+	putDone := make(chan struct{})
+	waitUntilSaved := func() error {
+		<-putDone
+		return context.Cause(recordCtx)
 	}
-	entry, err := record(result.CID, result.Size)
-	if err != nil && options.Name != "" {
-		_, _ = c.getCatalog().Record(ctx, options.Publisher, "", result.CID, result.Size) // This needs no read quorum.
-		return result, fmt.Errorf("the content is saved as %s, but its name is not (`lumen catalog add` repeats that step): %w", result.CID, err)
+	options.onRoot = func(cid CID, size int64) {
+		recording.Go(func() (err error) {
+			entry, err = c.getCatalog().RecordWhenSaved(recordCtx, options.Publisher, options.Name, cid, size, waitUntilSaved)
+			return err
+		})
 	}
-	result.CatalogErr = err
-	if entry.Name != "" {
-		result.Publisher = entry.Publisher
-		result.Name = entry.Name
-		result.Edition = entry.Edition
+	result, putErr := c.put(ctx, input, options)
+	if putErr != nil {
+		cancel()
 	}
+	close(putDone)
+	switch err := recording.Wait(); {
+	case putErr != nil:
+		return result, putErr
+	case options.Name == "":
+		result.CatalogErr = err
+		return result, nil
+	case err != nil:
+		_, _ = c.getCatalog().Record(ctx, options.Publisher, "", result.CID, result.Size) // This needs fewer voters.
+		return result, fmt.Errorf("the content is saved as %s, but its name is not confirmed (`lumen catalog add` repeats that step): %w", result.CID, err)
+	}
+	result.Publisher = entry.Publisher
+	result.Name = entry.Name
+	result.Edition = entry.Edition
 	return result, nil
 }

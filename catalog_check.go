@@ -95,7 +95,7 @@ type CatalogCheckOptions struct {
 	OnProgress func() error
 }
 
-// CheckCatalog runs [Client.Check] on every entry that check does not cover yet, and adds the results to it.
+// CheckCatalog runs [Client.Check] on every entry that is not void and that check does not cover yet, and adds the results to it.
 func (c *Client) CheckCatalog(ctx context.Context, check *CatalogCheck, options CatalogCheckOptions) error {
 	if check.IsComplete {
 		return nil
@@ -126,7 +126,7 @@ func (k *catalogChecker) updateCheck(update func()) error {
 func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentEntryChecks)
-	for _, entry := range slices.DeleteFunc(page.Entries, func(entry CatalogEntry) bool { return slices.Contains(k.check.Checked, entry) }) {
+	for _, entry := range slices.DeleteFunc(page.Entries, func(entry CatalogEntry) bool { return entry.IsVoid || slices.Contains(k.check.Checked, entry) }) {
 		group.Go(func() error {
 			result, err := k.checkEntry(ctx, entry)
 			if err == nil {
@@ -142,7 +142,7 @@ func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page) error
 		return err
 	}
 	return k.updateCheck(func() {
-		k.check.UnavailableEntryCount += page.UnavailableCount
+		k.check.UnavailableEntryCount += len(page.Unavailable)
 		k.check.Checked = slices.DeleteFunc(k.check.Checked, func(entry CatalogEntry) bool { return !page.CanRecur(entry) })
 		k.check.IsComplete = page.Last == math.MaxUint64
 		k.check.Position = max(page.Last, page.Last+1)

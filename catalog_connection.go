@@ -76,6 +76,11 @@ func (b remoteBackend) FindCatalogMarks(ctx context.Context, pair catalog.MarkPa
 }
 
 func (b remoteBackend) WriteCatalog(ctx context.Context, write catalog.Write) error {
+	if write.WaitUntilReady != nil {
+		if err := write.WaitUntilReady(); err != nil {
+			return err
+		}
+	}
 	return b.Call(ctx, methodCatalogWrite, write, nil, new(any))
 }
 

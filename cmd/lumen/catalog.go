@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"strconv"
@@ -49,9 +50,45 @@ func (cmd *catalogListCommand) Run(ctx context.Context, c *console) error {
 	}
 	defer client.Close()
 	entries := client.ListCatalog(ctx, cmd.getFilter())
-	if !c.isJSON {
-		return printEntryTable(c, entries)
+	printEntries := printEntryTable
+	if c.isJSON {
+		printEntries = printEntryList
 	}
+	missing, err := reportMissingEntries(c, printEntries(c, entries))
+	if err != nil {
+		return err
+	}
+	return c.printResult(missing, "")
+}
+
+// missingEntries has the JSON fields of a lumen.CatalogIncompleteError.
+type missingEntries struct {
+	Count int         `json:"unavailable_count,omitempty"`
+	CIDs  []lumen.CID `json:"unavailable,omitempty"`
+}
+
+// reportMissingEntries returns listErr, unless that only says that some entries are unavailable.
+func reportMissingEntries(c *console, listErr error) (missing missingEntries, err error) {
+	const maxPrintedCount = 10
+	incomplete, isIncomplete := errors.AsType[*lumen.CatalogIncompleteError](listErr)
+	if !isIncomplete {
+		return missing, listErr
+	}
+	missing.Count = incomplete.Count
+	for _, key := range incomplete.Keys {
+		missing.CIDs = append(missing.CIDs, lumen.CID{Key: key})
+	}
+	if !c.isJSON { // --quiet does not hide this.
+		fmt.Fprintf(c.stderr, "Entries may be missing. Chunks of an entry's size that no holder delivered: %d. `lumen check CID` shows the holders of each:\n", missing.Count)
+		for _, cid := range missing.CIDs[:min(len(missing.CIDs), maxPrintedCount)] {
+			fmt.Fprintf(c.stderr, "  %s\n", cid)
+		}
+	}
+	return missing, nil
+}
+
+// printEntryList leaves the JSON object open.
+func printEntryList(c *console, entries iter.Seq2[lumen.CatalogEntry, error]) error {
 	list, err := c.startList(struct{}{}, "entries")
 	if err != nil {
 		return err
@@ -64,7 +101,7 @@ func (cmd *catalogListCommand) Run(ctx context.Context, c *console) error {
 			return err
 		}
 	}
-	return c.printJSON(struct{}{})
+	return nil
 }
 
 func printEntryTable(c *console, entries iter.Seq2[lumen.CatalogEntry, error]) error {
@@ -98,7 +135,9 @@ func describeEntryName(entry lumen.CatalogEntry) string {
 	if entry.Name != "" {
 		text += "/" + entry.Name
 	}
-	if entry.IsRevoked {
+	if entry.IsVoid {
+		text += " (revoked key, void)"
+	} else if entry.IsRevoked {
 		text += " (revoked key)"
 	}
 	return text

@@ -37,7 +37,11 @@ func (cmd *catalogUsageCommand) Run(ctx context.Context, c *console) error {
 	}
 	defer client.Close()
 	usages, listErr := client.SumCatalog(ctx, cmd.getFilter())
-	c.errorFields = map[string]any{"publishers": append([]lumen.PublisherUsage{}, usages...)}
+	missing, listErr := reportMissingEntries(c, listErr)
+	c.errorFields = struct {
+		Publishers []lumen.PublisherUsage `json:"publishers"`
+		missingEntries
+	}{append([]lumen.PublisherUsage{}, usages...), missing}
 	if listErr != nil && c.isJSON {
 		return listErr
 	}

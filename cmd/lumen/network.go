@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/identity"
 )
 
 // The files of `network create`.
@@ -136,6 +137,7 @@ type networkOutput struct {
 	Open      bool     `json:"open"`
 	Bootstrap []string `json:"bootstrap"`
 	Revoked   []string `json:"revoked"`
+	Cutoffs   []string `json:"cutoffs,omitempty"`
 	// PublisherKey is the public key of the first publisher, which only `network create` knows.
 	PublisherKey string `json:"publisher_public_key,omitempty"`
 }
@@ -163,6 +165,11 @@ func describeNetwork(network *lumen.Network) (networkOutput, string, error) {
 		text += fmt.Sprintf("Bootstrap  %s\n", peer)
 	}
 	for _, key := range revocations.Keys {
+		if identity.IsCutoff(key) {
+			output.Cutoffs = append(output.Cutoffs, key.String())
+			text += fmt.Sprintf("Cutoff     %s\n", key)
+			continue
+		}
 		output.Revoked = append(output.Revoked, key.String())
 		text += fmt.Sprintf("Revoked    %s\n", key)
 	}

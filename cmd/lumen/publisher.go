@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"path"
+	"strconv"
+	"strings"
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/catalog"
@@ -62,6 +65,8 @@ func (cmd *issueCommand) Run(c *console) error {
 
 type revokeCommand struct {
 	Publishers []string `arg:"" name:"publisher" help:"A publisher's public key, or its key file."`
+	LastValid  []string `sep:"none" placeholder:"NAME=EDITION" help:"Void the key's later editions of NAME, or with 0 all of them. Repeatable."`
+	VoidAll    bool     `help:"Void all catalog entries of the key."`
 	rootFlags
 }
 
@@ -80,7 +85,11 @@ func (cmd *revokeCommand) Run(c *console) error {
 			}
 			key = publisher.Public()
 		}
-		keys = append(keys, key)
+		cutoffs, err := cmd.buildCutoffs(key)
+		if err != nil {
+			return err
+		}
+		keys = append(append(keys, key), cutoffs...)
 	}
 	if err := network.Revoke(root, keys...); err != nil {
 		return err
@@ -90,6 +99,28 @@ func (cmd *revokeCommand) Run(c *console) error {
 	}
 	c.printNote("Updated %s. Nodes learn of it when you run `lumen publisher announce` with this file.", cmd.NetworkPath)
 	return printNetwork(c, network)
+}
+
+func (cmd *revokeCommand) buildCutoffs(key identity.PublicKey) (cutoffs []identity.PublicKey, err error) {
+	if cmd.VoidAll && len(cmd.LastValid) > 0 {
+		return nil, newUsageError("--void-all leaves no valid entry, so it cannot be combined with --last-valid")
+	}
+	if cmd.VoidAll {
+		cutoffs = append(cutoffs, lumen.NewCutoff(key, "", 0))
+	}
+	for _, text := range cmd.LastValid {
+		index := strings.LastIndex(text, "=")
+		edition, err := strconv.ParseUint(strings.TrimSpace(text[index+1:]), 10, 64)
+		if index < 0 || err != nil {
+			return nil, newUsageError("--last-valid %q is not NAME=EDITION, such as letters=2", text)
+		}
+		_, name := path.Split(text[:index]) // The key implies PUBLISHER.
+		if err := catalog.CheckName("publisher", name); err != nil {
+			return nil, fmt.Errorf("--last-valid: %w", err)
+		}
+		cutoffs = append(cutoffs, lumen.NewCutoff(key, name, edition))
+	}
+	return cutoffs, nil
 }
 
 type announceCommand struct{ clientFlags }

@@ -27,6 +27,8 @@ type Write struct {
 	Chunk         []byte
 	Authorization identity.Authorization
 	Marks         []wire.SavedKey
+	// WaitUntilReady, if set, is called before Chunk is sent. Its error ends the write.
+	WaitUntilReady func() error `json:"-"`
 }
 
 // Client reads and writes the catalog. It is safe for concurrent use.

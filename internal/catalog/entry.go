@@ -49,6 +49,8 @@ type Entry struct {
 	// PublicKey is the signer's, in hexadecimal.
 	PublicKey string `json:"public_key,omitempty"`
 	IsRevoked bool   `json:"revoked,omitempty"`
+	// IsVoid means that the entry is after a cutoff of its key's revocation. No name resolves to it.
+	IsVoid bool `json:"void,omitempty"`
 }
 
 // Compare orders entries by publisher, name, edition and CID. Of a name's entries, the last is current.
@@ -61,12 +63,14 @@ func Compare(a, b Entry) int {
 }
 
 func (e Entry) matches(filter wire.CatalogFilter) bool {
-	isExcluded := func(expected, actual string) bool { return expected != "" && foldCase(expected) != foldCase(actual) }
+	isExcluded := func(expected, actual string) bool {
+		return expected != "" && normalizeText(expected) != normalizeText(actual)
+	}
 	if isExcluded(filter.Publisher, e.Publisher) || isExcluded(filter.Name, e.Name) {
 		return false
 	}
-	for word := range strings.FieldsSeq(foldCase(filter.Search)) {
-		if !strings.Contains(FoldName(e.Publisher, e.Name), word) && word != e.CID.String() {
+	for word := range strings.FieldsSeq(normalizeText(filter.Search)) {
+		if !strings.Contains(normalizeText(e.Publisher+"/"+e.Name), word) && word != e.CID.String() {
 			return false
 		}
 	}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
@@ -15,6 +14,5 @@ const MaxPageLength = maxPageLength
 func (c Client) BuildWrite(publisher *identity.Publisher, entry Entry) Write {
 	entry.Publisher = publisher.Name()
 	entry.PublicKey = publisher.Public().String()
-	data := entry.encodeChunk(c.Network, publisher)
-	return Write{Chunk: data, Authorization: publisher.Authorize(c.Network, chunk.Sum(data)), Marks: c.authorizeMarks(publisher, entry.listMarks())}
+	return entryWriter{Client: c, publisher: publisher}.buildWrite(entry)
 }

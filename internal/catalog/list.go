@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -17,22 +18,53 @@ import (
 // stripeCount parts of the key space are listed concurrently, each with one page in memory.
 const stripeCount = 16
 
-// ErrIncomplete ends a listing that has yielded every entry but those whose holders did not answer.
+// maxListedKeys bounds IncompleteError.Keys.
+const maxListedKeys = 1000
+
+// ErrIncomplete is wrapped by every IncompleteError.
 var ErrIncomplete = fmt.Errorf("%w: the listing may be incomplete", download.ErrTimeout)
+
+// IncompleteError ends a listing that has yielded every entry but those whose holders did not answer.
+type IncompleteError struct {
+	// Count chunks that have the size of an entry were not delivered. Keys has up to 1,000 of them.
+	Count int
+	Keys  []chunk.Key
+}
+
+func (e *IncompleteError) Error() string {
+	return fmt.Sprintf("%v: no holder delivered %d chunks that may be entries", ErrIncomplete, e.Count)
+}
+
+func (*IncompleteError) Unwrap() error { return ErrIncomplete }
+
+func listStripes(filter wire.CatalogFilter) (stripes []wire.CatalogQuery) {
+	addStripe := func(keys keyspace.Range) {
+		stripes = append(stripes, wire.CatalogQuery{First: keys.First, Last: keys.Last, CatalogFilter: filter})
+	}
+	if filter.Publisher == "" || filter.Name == "" || CheckFilter(filter) != nil {
+		for _, keys := range keyspace.All.Split(stripeCount) {
+			addStripe(keys)
+		}
+		return stripes
+	}
+	for _, encoding := range listEncodings(filter.Publisher, filter.Name) {
+		filter.Publisher = encoding.Publisher
+		filter.Name = encoding.Name
+		addStripe(encoding.getKeyRange())
+	}
+	return stripes
+}
 
 // List yields each entry that matches filter once, in no order. An error is the last element.
 func (c Client) List(ctx context.Context, filter wire.CatalogFilter) iter.Seq2[Entry, error] {
-	stripes := keyspace.All.Split(stripeCount)
-	if filter.Publisher != "" && filter.Name != "" {
-		stripes = []keyspace.Range{Entry{Publisher: filter.Publisher, Name: filter.Name}.getKeyRange()}
-	}
 	return func(yield func(Entry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		pages, getError := c.startStripes(ctx, stripes, filter)
-		unavailableCount := 0
+		pages, getError := c.startStripes(ctx, listStripes(filter))
+		var missing IncompleteError
 		for page := range pages {
-			unavailableCount += page.UnavailableCount
+			missing.Count += len(page.Unavailable)
+			missing.Keys = append(missing.Keys, page.Unavailable...)[:min(missing.Count, maxListedKeys)]
 			for _, entry := range page.Entries {
 				if !yield(entry, nil) {
 					return
@@ -41,18 +73,18 @@ func (c Client) List(ctx context.Context, filter wire.CatalogFilter) iter.Seq2[E
 		}
 		if err := getError(); err != nil {
 			yield(Entry{}, err)
-		} else if unavailableCount > 0 {
-			yield(Entry{}, fmt.Errorf("%w: no holder delivered %d chunks that may be entries", ErrIncomplete, unavailableCount))
+		} else if missing.Count > 0 {
+			yield(Entry{}, &missing)
 		}
 	}
 }
 
 // startStripes closes pages when all stripes have ended, which they do with ctx.
-func (c Client) startStripes(ctx context.Context, stripes []keyspace.Range, filter wire.CatalogFilter) (_ <-chan Page, getError func() error) {
+func (c Client) startStripes(ctx context.Context, stripes []wire.CatalogQuery) (_ <-chan Page, getError func() error) {
 	pages := make(chan Page)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, stripe := range stripes {
-		request := PageRequest{CatalogQuery: wire.CatalogQuery{First: stripe.First, Last: stripe.Last, CatalogFilter: filter}}
+		request := PageRequest{CatalogQuery: stripe}
 		group.Go(func() error {
 			return c.VisitPages(ctx, request, func(page Page) error {
 				select {
@@ -84,6 +116,7 @@ func (c Client) VisitPages(ctx context.Context, request PageRequest, visit func(
 		}
 		page.Entries = slices.DeleteFunc(page.Entries, func(entry Entry) bool {
 			entry.IsRevoked = false
+			entry.IsVoid = false
 			isRepeated := visited[entry]
 			visited[entry] = true
 			return isRepeated

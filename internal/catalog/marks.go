@@ -10,7 +10,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // shardBits are the leading bits of a key that select its voters.
@@ -60,15 +59,6 @@ func (s *Service) FindMarks(ctx context.Context, pair MarkPair) (isMarked bool, 
 	}
 	err = group.Wait()
 	return !slices.Contains(isFound[:], false), err
-}
-
-// WriteMarks returns once no reader can get a denial of any of keys.
-func (s *Service) WriteMarks(ctx context.Context, keys []wire.SavedKey) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for _, saved := range keys {
-		group.Go(func() error { return s.Voters.WriteMark(ctx, saved.Key, saved.Authorization) })
-	}
-	return group.Wait()
 }
 
 // ListMarkPositions returns the positions within r of the marks of the entries that this node stores.

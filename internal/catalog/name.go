@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
@@ -62,5 +65,22 @@ func checkSegment(label, segment string, maxSize int) error {
 
 func foldCase(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
 
-// FoldName returns the form of PUBLISHER/NAME that is equal for all spellings of it.
+// FoldName returns the form of PUBLISHER/NAME that determines its address.
 func FoldName(publisher, name string) string { return foldCase(publisher) + "/" + foldCase(name) }
+
+// normalizeText returns a form of text that is equal for every letter case and Unicode normalization form.
+func normalizeText(text string) string { return norm.NFC.String(foldCase(strings.ToUpper(text))) }
+
+// listEncodings returns the encodings with distinct addresses under which a name may be stored, in order of
+// precedence. A certificate has any normalization form. NAME is written in NFC, but older entries have any.
+func listEncodings(publisher, name string) (encodings []Entry) {
+	for _, publisher := range []string{publisher, norm.NFC.String(publisher), norm.NFD.String(publisher)} {
+		for _, name := range []string{norm.NFC.String(name), name, norm.NFD.String(name)} {
+			isListed := slices.ContainsFunc(encodings, func(other Entry) bool { return FoldName(other.Publisher, other.Name) == FoldName(publisher, name) })
+			if !isListed && len(publisher) <= identity.MaxPublisherNameSize && len(name) <= MaxNameSize {
+				encodings = append(encodings, Entry{Publisher: publisher, Name: name})
+			}
+		}
+	}
+	return encodings
+}

@@ -269,3 +269,137 @@ func TestReplacementKeyInheritsTheNameFromAThief(t *testing.T) {
 		}
 	})
 }
+
+func (a archive) revoke(elements ...identity.PublicKey) {
+	revoking := *a.Network
+	must(0, revoking.Revoke(a.Root, elements...))
+	must(0, a.AddClient(nodetest.Options{}).PublishRevocations(a.t.Context(), revoking.Revocations))
+}
+
+func (a archive) requireNotFound(name string) {
+	a.t.Helper()
+	if entry, err := a.addClient().Resolve(a.t.Context(), "test", name); !errors.Is(err, download.ErrNotFound) {
+		a.t.Fatalf("%q resolved to %+v, %v; expected not-found", name, entry, err)
+	}
+}
+
+func TestRevocationNamesTheLastValidEditions(t *testing.T) {
+	runArchive(t, 10, node.Config{}, func(t *testing.T, a archive) {
+		client, stolen := a.addClient(), a.Publisher
+		valid, unaffected := a.publish(client, "letters", 1), a.publish(client, "maps", 2)
+		valid.IsRevoked = true
+		unaffected.IsRevoked = true
+		history := []catalog.Entry{valid}
+		for index := range 2 {
+			void := a.publish(client, "letters", 3+index)
+			void.IsRevoked = true
+			void.IsVoid = true
+			history = append(history, void)
+		}
+		a.publish(client, "spam", 5)
+		a.revoke(stolen.Public(), catalog.NewCutoff(stolen.Public(), "Letters", 1), catalog.NewCutoff(stolen.Public(), "spam", 0))
+		a.requireCurrent(valid)
+		a.requireCurrent(unaffected)
+		a.requireNotFound("spam")
+		a.requireListing(wire.CatalogFilter{Search: "letters"}, history...)
+
+		a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, "test"))
+		replacement := a.publish(a.addClient(), "letters", 6)
+		a.requireCurrent(replacement)
+		a.requireStaleTimeouts(replacement)
+
+		a.revoke(stolen.Public(), catalog.NewCutoff(stolen.Public(), "", 0))
+		a.requireNotFound("maps")
+		a.requireCurrent(replacement)
+	})
+}
+
+func TestNamesResolveWhileVotersAreDown(t *testing.T) {
+	for _, test := range []struct{ nodeCount, downCount int }{{5, 1}, {5, 4}, {8, 4}, {20, 9}, {30, 9}} {
+		t.Run(fmt.Sprintf("%d of %d", test.downCount, test.nodeCount), func(t *testing.T) {
+			runArchive(t, test.nodeCount, node.Config{}, func(t *testing.T, a archive) {
+				time.Sleep(time.Minute) // The lists grow to their full length.
+				latest := a.publish(a.addClient(), "letters", 1)
+				_, holders := a.Save(a.AddClient(nodetest.Options{}), a.addClient().BuildWrite(a.Publisher, latest).Chunk)
+				others := slices.DeleteFunc(slices.Clone(a.Nodes[1:]), func(member *nodetest.Member) bool { return member == holders[0] && test.downCount > 4 })
+				for _, member := range others[len(others)-test.downCount:] {
+					member.SetCutOff(true)
+				}
+				a.requireCurrent(latest)
+				a.requireNotFound("absent")
+				if test.nodeCount-test.downCount >= voter.QuorumSize {
+					latest = a.publish(a.addClient(), "letters", 2)
+					a.requireCurrent(latest)
+				}
+				a.requireStaleTimeouts(latest)
+			})
+		})
+	}
+}
+
+func TestNamesIgnoreTheNormalizationForm(t *testing.T) {
+	const composed, decomposed = "Luc\u00eda", "Luci\u0301a"
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, decomposed))
+		client := a.addClient()
+		// Earlier builds stored a name as it was typed.
+		latest := catalog.Entry{Publisher: decomposed, PublicKey: a.Publisher.Public().String(), Name: decomposed, Edition: 1, CID: makeCID(0)}
+		must(0, client.Backend.WriteCatalog(t.Context(), client.BuildWrite(a.Publisher, latest)))
+		var entries []catalog.Entry
+		for index, name := range []string{decomposed, composed, decomposed} {
+			entries = append(entries, latest)
+			for _, typed := range []string{composed, decomposed} {
+				if actual, err := client.Resolve(t.Context(), typed, typed); err != nil || actual != latest {
+					t.Fatalf("%+q resolved to %+v, %v; expected %+v", typed, actual, err, latest)
+				}
+				a.requireListing(wire.CatalogFilter{Publisher: typed, Name: typed}, entries...)
+				a.requireListing(wire.CatalogFilter{Search: typed}, entries...)
+			}
+			latest = a.publish(client, name, index+1)
+		}
+	})
+}
+
+func TestListingNamesTheUnavailableEntries(t *testing.T) {
+	runArchive(t, 16, node.Config{}, func(t *testing.T, a archive) {
+		entries := a.publishMany(4)
+		lost, holders := a.Save(a.AddClient(nodetest.Options{}), a.addClient().BuildWrite(a.Publisher, entries[0]).Chunk)
+		client := a.addClient()
+		time.Sleep(time.Minute)
+		for _, holder := range holders {
+			holder.SetCutOff(true)
+		}
+		var actual []catalog.Entry
+		var missing *catalog.IncompleteError
+		for entry, err := range client.List(t.Context(), wire.CatalogFilter{}) {
+			if !errors.As(err, &missing) {
+				actual = append(actual, must(entry, err))
+			}
+		}
+		if missing == nil || !slices.Contains(missing.Keys, lost.Key) || len(actual) == 0 || len(actual)+missing.Count != len(entries) {
+			t.Errorf("listed %d of %d entries, and reported %#v; expected the key %s", len(actual), len(entries), missing, lost.Key)
+		}
+	})
+}
+
+func TestEntryWaitsForItsContent(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		client, errUpload := a.addClient(), errors.New("the upload failed")
+		for _, name := range []string{"", "letters"} {
+			if _, err := client.RecordWhenSaved(t.Context(), a.Publisher, name, makeCID(1), 1, func() error { return errUpload }); !errors.Is(err, errUpload) {
+				t.Errorf("name %q: %v, expected %v", name, err, errUpload)
+			}
+		}
+		a.requireListing(wire.CatalogFilter{})
+
+		// The upload that ends last has the latest edition, although it was prepared first.
+		latest := must(client.RecordWhenSaved(t.Context(), a.Publisher, "letters", makeCID(2), 2, sync.OnceValue(func() error {
+			a.publish(a.addClient(), "letters", 3)
+			return nil
+		})))
+		a.requireCurrent(latest)
+		if latest.Edition != 2 {
+			t.Errorf("the later upload has edition %d, expected 2", latest.Edition)
+		}
+	})
+}

@@ -46,9 +46,9 @@ type Page struct {
 	Entries []Entry
 	// Last is the last position that the page covers.
 	Last uint64
-	// UnavailableCount is the number of chunks that may be entries, and that no holder delivered.
-	UnavailableCount int
-	Chunks           []EntryChunk
+	// Unavailable has the chunks that may be entries, and that no table or holder delivered.
+	Unavailable []chunk.Key
+	Chunks      []EntryChunk
 }
 
 // EntryChunk has the key of the chunk that stores Entry.
@@ -269,11 +269,8 @@ func (p *pageSearch) chooseLast() uint64 {
 	return min(last, keyspace.NewPrefix(p.First, commonBits[len(commonBits)-routing.NeighborhoodSize]).Last)
 }
 
-func (p *pageSearch) mergeAnswers(ctx context.Context) Page {
-	page := Page{Last: p.chooseLast()}
-	covered := keyspace.Set{{First: p.First, Last: page.Last}}
-	var statements []*statement
-	var candidates []candidate
+// decodeStatements returns the distinct statements of all answers that have a valid signature.
+func (p *pageSearch) decodeStatements() (statements []*statement) {
 	isSeen := make(map[string]bool)
 	for _, answer := range p.answers {
 		for _, encoded := range answer.Statements {
@@ -285,23 +282,43 @@ func (p *pageSearch) mergeAnswers(ctx context.Context) Page {
 				statements = append(statements, &decoded)
 			}
 		}
+	}
+	return statements
+}
+
+// listUndelivered returns the chunks in covered that some table could not fetch, and that no other has delivered.
+func (p *pageSearch) listUndelivered(covered keyspace.Set, delivered []*statement) (candidates []candidate) {
+	isSeen := make(map[wire.CatalogChunk]bool)
+	for _, s := range delivered {
+		key, _ := s.getChunkKey()
+		isSeen[wire.CatalogChunk{Key: key, Size: s.getChunkSize()}] = true
+	}
+	for _, answer := range p.answers {
 		for _, unavailable := range answer.Unavailable {
-			c := candidate{CatalogChunk: unavailable}
-			if IsEntrySize(c.Size) && covered.Contains(keyspace.GetPosition(c.Key)) && !slices.Contains(candidates, c) {
-				candidates = append(candidates, c)
+			if IsEntrySize(unavailable.Size) && covered.Contains(keyspace.GetPosition(unavailable.Key)) && !isSeen[unavailable] {
+				isSeen[unavailable] = true
+				candidates = append(candidates, candidate{CatalogChunk: unavailable})
 			}
 		}
 	}
+	return candidates
+}
+
+func (p *pageSearch) mergeAnswers(ctx context.Context) Page {
+	page := Page{Last: p.chooseLast()}
+	covered := keyspace.Set{{First: p.First, Last: page.Last}}
+	statements := p.decodeStatements()
 	// The marks tell a resolver whether it needs an entry that the tables could not fetch.
 	if !p.IsLatestOnly || p.IsExhaustive {
-		fetched, unavailable := p.loadCandidates(ctx, candidates, 2*fetchTimeout)
+		fetched, unavailable := p.loadCandidates(ctx, p.listUndelivered(covered, statements), 2*fetchTimeout)
 		statements = append(statements, fetched...)
-		page.UnavailableCount = len(unavailable)
+		for _, missing := range unavailable {
+			page.Unavailable = append(page.Unavailable, missing.Key)
+		}
 	}
 	for _, selected := range selectStatements(statements, p.CatalogQuery) {
 		if covered.Overlaps(keyspace.Set{selected.getKeyRange()}) {
-			entry := selected.Entry
-			entry.IsRevoked = p.Authorizer.IsRevoked(selected.authorization.GetPublisher())
+			entry := selected.applyRevocations(p.Authorizer.GetRevocationSet())
 			page.Entries = append(page.Entries, entry)
 			if key, isValid := selected.getChunkKey(); isValid && p.IncludeChunks {
 				page.Chunks = append(page.Chunks, EntryChunk{Entry: entry, Key: key})

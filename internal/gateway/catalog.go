@@ -73,6 +73,9 @@ func (g *gateway) listCatalog(ctx context.Context, filter wire.CatalogFilter) *c
 	}
 	defer g.catalogListings.Release(1)
 	for entry, err := range g.catalog.List(ctx, filter) {
+		if entry.IsVoid {
+			continue
+		}
 		section.IsIncomplete = err != nil
 		section.IsTruncated = err == nil && len(section.Rows) == maxCatalogRows
 		if section.IsIncomplete || section.IsTruncated {

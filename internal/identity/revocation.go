@@ -46,7 +46,7 @@ func (n *Network) ParseRevocations(signed []byte) (Revocations, error) {
 	return list, nil
 }
 
-// Revoke adds publishers to n.Revocations and signs the list with a higher serial.
+// Revoke adds publishers, which may include cutoffs, to n.Revocations and signs the list with a higher serial.
 func (n *Network) Revoke(root KeyPair, publishers ...PublicKey) error {
 	if err := n.checkRoot(root); err != nil {
 		return err
@@ -60,8 +60,11 @@ func (n *Network) Revoke(root KeyPair, publishers ...PublicKey) error {
 			list.Keys = append(list.Keys, key)
 		}
 	}
+	if count := countCutoffs(list.Keys); count > MaxCutoffCount {
+		return fmt.Errorf("%d cutoffs exceed the limit of %d: one cutoff can void all entries of a key", count, MaxCutoffCount)
+	}
 	if len(list.Keys) > MaxRevocationCount {
-		return fmt.Errorf("%d revoked publishers exceed the limit of %d", len(list.Keys), MaxRevocationCount)
+		return fmt.Errorf("%d revoked publishers and cutoffs exceed the limit of %d", len(list.Keys), MaxRevocationCount)
 	}
 	// With the key count, a list that unites diverging ones has a higher serial than each of them.
 	serial := max(list.Serial+1, uint64(len(list.Keys)))

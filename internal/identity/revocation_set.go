@@ -45,7 +45,7 @@ func (s *RevocationSet) Contains(publisher PublicKey) bool {
 }
 
 // Len returns the number of revoked publishers.
-func (s *RevocationSet) Len() int { return len(s.keys) }
+func (s *RevocationSet) Len() int { return len(s.keys) - countCutoffs(s.keys) }
 
 // ListKeysAbsentFrom returns the keys of s that other lacks.
 func (s *RevocationSet) ListKeysAbsentFrom(other *RevocationSet) []PublicKey {

@@ -6,11 +6,13 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -67,25 +69,39 @@ func (n *Node) FindCatalogMarks(ctx context.Context, pair catalog.MarkPair) (boo
 	return isMarked, wrapTimeout(ctx, err)
 }
 
-// WriteCatalog implements catalog.Backend. The chunk's own mark shares a write with the others.
-func (n *Node) WriteCatalog(ctx context.Context, write catalog.Write) (err error) {
+// WriteCatalog implements catalog.Backend.
+func (n *Node) WriteCatalog(ctx context.Context, write catalog.Write) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	var saved upload.Result
-	if write.Chunk != nil {
-		saved, err = n.uploader.SaveChunk(ctx, write.Chunk, func(key chunk.Key) identity.Authorization {
-			n.voters.PrepareWrite(key)
-			return write.Authorization
-		}, nil)
-		if err != nil {
-			return err
+	if write.Chunk == nil {
+		if err := n.voters.WriteDerivedMarks(ctx, write.Marks); err != nil {
+			return newVoterError(ctx, upload.Result{}, err)
 		}
-		write.Marks = append(slices.Clip(write.Marks), wire.SavedKey{Key: saved.Key, Authorization: write.Authorization})
+		return nil
 	}
-	if err := n.catalog.WriteMarks(ctx, write.Marks); err != nil {
+	own := wire.SavedKey{Key: chunk.Sum(write.Chunk), Authorization: write.Authorization}
+	n.voters.PrepareWrite(own.Key)
+	var marks errgroup.Group
+	saved, err := n.uploader.Save(ctx, upload.Job{
+		Key: own.Key, Size: len(write.Chunk), Data: write.Chunk, Authorization: write.Authorization,
+		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: write.WaitUntilReady,
+		OnReceipts: func() { marks.Go(func() error { return n.writeEntryMarks(ctx, own, write.Marks) }) },
+	})
+	if err != nil {
+		return err
+	}
+	if err := marks.Wait(); err != nil {
 		return newVoterError(ctx, saved, err)
 	}
 	return nil
+}
+
+// writeEntryMarks lets the mark of an entry's chunk share a write with its derived marks.
+func (n *Node) writeEntryMarks(ctx context.Context, own wire.SavedKey, derived []wire.SavedKey) error {
+	if len(derived) == 0 {
+		return n.voters.WriteMark(ctx, own.Key, own.Authorization)
+	}
+	return n.voters.WriteDerivedMarks(ctx, append(slices.Clip(derived), own))
 }
 
 // listMarkPositions is listKeyPositions with the marks of the catalog entries that the node stores.

@@ -1,0 +1,43 @@
+package identity
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+// A cutoff names the last valid edition that a revoked key has signed. It has the size of a key and is
+// listed as one, so every release stores it and passes it on. The layout is cutoffMagic, a hash of the
+// key and the name, and the big-endian edition.
+const (
+	cutoffMagic         = "cutoff/1"
+	cutoffEditionOffset = 24
+	// MaxCutoffCount leaves half of a list for keys.
+	MaxCutoffCount = MaxRevocationCount / 2
+)
+
+// NewCutoff returns the element of a revocation list that voids publisher's editions of name after lastEdition.
+func NewCutoff(publisher PublicKey, name string, lastEdition uint64) (cutoff PublicKey) {
+	subject := DeriveStatementKey("cutoff/1", append(publisher[:], name...))
+	copy(cutoff[:], cutoffMagic)
+	copy(cutoff[len(cutoffMagic):], subject[:])
+	binary.BigEndian.PutUint64(cutoff[cutoffEditionOffset:], lastEdition)
+	return cutoff
+}
+
+// IsCutoff reports whether an element of a revocation list is a cutoff, and not a key.
+func IsCutoff(element PublicKey) bool { return bytes.HasPrefix(element[:], []byte(cutoffMagic)) }
+
+func countCutoffs(elements []PublicKey) int {
+	return len(elements) - len(slices.DeleteFunc(slices.Clone(elements), IsCutoff))
+}
+
+// FindCutoff returns the lowest edition of the cutoffs for publisher and name.
+func (s *RevocationSet) FindCutoff(publisher PublicKey, name string) (lastEdition uint64, isFound bool) {
+	lowest := NewCutoff(publisher, name, 0)
+	index, _ := slices.BinarySearchFunc(s.keys, lowest, comparePublicKeys)
+	if index == len(s.keys) || !bytes.HasPrefix(s.keys[index][:], lowest[:cutoffEditionOffset]) {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(s.keys[index][cutoffEditionOffset:]), true
+}

@@ -1,0 +1,133 @@
+package voter
+
+import (
+	"fmt"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// derivedRun adds the writers and the reader of derived marks to a randomRun.
+type derivedRun struct {
+	*randomRun
+	derivedKeys []int
+	// smallQuorumCount is the number of checked read quorums that could not deny the mark of a chunk.
+	smallQuorumCount int
+}
+
+func (r *derivedRun) predictDerivedRound(l *list) *round {
+	predicted := r.predictRound(l)
+	predicted.replica.seatCount = r.seatCount
+	return predicted
+}
+
+func (r *derivedRun) startDerivedWrite(*host) {
+	index := r.allocateKey()
+	r.startOperation(func(t *task, state *clientShard) {
+		if state.writeDerivedMarks(t, []wire.SavedKey{{Key: makeKey(index)}}) == nil {
+			r.derivedKeys = append(r.derivedKeys, index)
+		}
+	})
+}
+
+// runWorstDerivedWriter completes a write at once, on a minimal quorum.
+func (r *derivedRun) runWorstDerivedWriter(source *host) {
+	write := r.predictDerivedRound(r.histories[source].list)
+	if write.countAnswers(isOpen) < r.quorumSize || !write.hasDerivedWriteQuorum() {
+		return
+	}
+	index := r.allocateKey()
+	request := wire.ShardRequest{ListDigest: write.list.digest, List: write.list.encode(), Saved: []wire.SavedKey{{Key: makeKey(index)}}}
+	for _, voter := range shuffleCopy(r.random, write.listTargets(hasAnswered)) {
+		answer := write.answers[voter.Key]
+		delete(write.answers, voter.Key)
+		if write.hasDerivedWriteQuorum() {
+			continue
+		}
+		write.answers[voter.Key] = answer
+		h := r.findHost(voter.Key)
+		h.getShard().handleRequest(caller{isRepair: true}, request, func(*wire.ShardAnswer) {})
+		h.process.syncNow()
+		h.process.applyEvent(func() {})
+	}
+	r.derivedKeys = append(r.derivedKeys, index)
+}
+
+// hasSeveralUpgradeLists reports whether an upgrade has been founded on different voters. Bootstrap peers of
+// a release without voters cannot prevent that, and names assume that it does not happen.
+func (r *derivedRun) hasSeveralUpgradeLists() bool {
+	var first []peer
+	return r.isUpgrade && slices.ContainsFunc(r.seenLists, func(l *list) bool {
+		if l.Epoch != upgradeEpoch || l.Generation > 0 {
+			return false
+		}
+		founders := l.listNodes(func(s seat) bool { return s.Nonce == upgradeEpoch })
+		if first == nil {
+			first = founders
+		}
+		return !slices.Equal(first, founders)
+	})
+}
+
+// checkWorstDerivedReader requires that the voters without a mark are no read quorum of any node's list.
+func (r *derivedRun) checkWorstDerivedReader(*host) {
+	var digests []uint64
+	for _, h := range r.listHosts((*host).isRunning) {
+		l := h.getShard().list
+		if r.isBeyondAssumptions || slices.Contains(digests, l.digest) {
+			continue
+		}
+		digests = append(digests, l.digest)
+		read := r.predictDerivedRound(l)
+		if !read.hasDerivedReadQuorum() {
+			continue
+		}
+		if !read.intersectsWrites() {
+			r.smallQuorumCount++
+		}
+		for _, index := range r.derivedKeys {
+			worst := *read
+			worst.answers = maps.Clone(read.answers)
+			maps.DeleteFunc(worst.answers, func(key identity.PublicKey, _ *wire.ShardAnswer) bool {
+				return r.findHost(key).getShard().marks.contains(getPosition(makeKey(index)))
+			})
+			if worst.hasDerivedReadQuorum() && (l.Epoch != upgradeEpoch || !r.hasSeveralUpgradeLists()) {
+				r.recordFailure("false denial: a read quorum lacks derived key %d", index)
+			}
+		}
+	}
+}
+
+func TestDerivedMarksUnderRandomFaults(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is small, so collections would dominate.
+	var writeCount, smallQuorumCount atomic.Int64
+	runs, ctx := errgroup.WithContext(t.Context())
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+		runs.Go(func() error {
+			size := []struct{ hostCount, quorumSize int }{{5, 2}, {5, 2}, {6, 2}, {7, 3}, {8, 2}}[seed%5]
+			r := &derivedRun{randomRun: newRandomRun(seed, size.hostCount, size.quorumSize)}
+			defer r.stopAll()
+			r.faults = append(r.faults, fault{0.05, r.startDerivedWrite}, fault{0.2, r.runWorstDerivedWriter}, fault{1, r.checkWorstDerivedReader})
+			r.runFaults()
+			writeCount.Add(int64(len(r.derivedKeys)))
+			smallQuorumCount.Add(int64(r.smallQuorumCount))
+			if r.failure != nil {
+				return fmt.Errorf("seed %d: %w", seed, r.failure)
+			}
+			return nil
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d seeds: %d writes, and %d read quorums that were smaller than a chunk's", *seedCount, writeCount.Load(), smallQuorumCount.Load())
+}
