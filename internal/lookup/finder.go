@@ -151,6 +151,10 @@ func (n *Neighborhood) addReplica(contact wire.Contact) {
 }
 
 func (f *Finder) findClosest(ctx context.Context, search *Search, count int) (Neighborhood, error) {
+	return f.findClosestUntil(ctx, search, count, func(time.Time) bool { return false })
+}
+
+func (f *Finder) findClosestUntil(ctx context.Context, search *Search, count int, isDone func(time.Time) bool) (Neighborhood, error) {
 	result, target := Neighborhood{
 		Relays: make(map[identity.NodeID][]wire.Contact), SpareRates: make(map[identity.NodeID]int64), Full: make(map[identity.NodeID]bool),
 	}, search.target
@@ -173,7 +177,7 @@ func (f *Finder) findClosest(ctx context.Context, search *Search, count int) (Ne
 			result.Relays[contact.ID] = append(relays, *contact.Via)
 		}
 	}
-	err := f.run(ctx, search, count, onReply, func(time.Time) bool { return false })
+	err := f.run(ctx, search, count, onReply, isDone)
 	for _, c := range search.candidates {
 		// Nodes that are known to be silent may have been evicted, so they must not raise the quorum.
 		if known, _ := f.endpoint.Table.Find(c.contact.ID); c.status == pending && !known.IsLive() {

@@ -1,0 +1,49 @@
+package lookup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// minAlwaysOnAnswers is the number of replicas that placement gives to always-on nodes.
+const minAlwaysOnAnswers = 3
+
+// FindHoldersByMajority is FindHolders that ends once most of the closest nodes have answered, and so does
+// not wait for failed ones. Closest also has the others, which Full lists so that they are chosen last.
+func (f *Finder) FindHoldersByMajority(ctx context.Context, key chunk.Key) (Neighborhood, error) {
+	search := f.StartSearch(identity.NodeID(key))
+	search.isSeekingProviders = true
+	result, err := f.findClosestUntil(ctx, search, routing.NeighborhoodSize, search.hasMajority)
+	// A node that has not answered may be listed under two addresses.
+	result.Closest = slices.CompactFunc(result.Closest, func(a, b wire.Contact) bool { return a.ID == b.ID })
+	for _, contact := range result.Closest {
+		if _, hasAnswered := result.SpareRates[contact.ID]; !hasAnswered {
+			result.Full[contact.ID] = true
+		}
+	}
+	return result, err
+}
+
+func (s *Search) hasMajority(now time.Time) bool {
+	var windowLength, answerCount, alwaysOnCount, alwaysOnAnswerCount int
+	for c := range s.iterateWindow(now, s.width) {
+		windowLength++
+		if c.status == answered {
+			answerCount++
+		}
+		if c.contact.AlwaysOn {
+			alwaysOnCount++
+		}
+		if c.contact.AlwaysOn && c.status == answered {
+			alwaysOnAnswerCount++
+		}
+	}
+	return answerCount > max(windowLength/2, placement.ReplicaCount) && alwaysOnAnswerCount >= min(alwaysOnCount, minAlwaysOnAnswers)
+}
