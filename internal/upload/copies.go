@@ -20,7 +20,8 @@ type transfer struct {
 	// startedAt and lateAt apply to a forwarded copy. The writer sees the progress of its own.
 	startedAt, lateAt time.Time
 	// isLate is set once another transfer may replace this one. It goes on, and can still win.
-	isLate bool
+	isLate     bool
+	isCanceled bool
 }
 
 type storeResult struct {
@@ -45,6 +46,7 @@ type round struct {
 	transfers   []*transfer
 	events      chan transferEvent
 	ticker      *time.Ticker
+	startedAt   time.Time
 	hedgeCount  int
 }
 
@@ -53,7 +55,10 @@ type round struct {
 func (w *write) storeOnTargets(ctx context.Context, plan placement.Plan, receiptGoal int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &round{write: w, receiptGoal: receiptGoal, targets: plan.Targets, isPrimary: plan.IsPrimary, events: make(chan transferEvent), ticker: time.NewTicker(progressInterval)}
+	r := &round{
+		write: w, receiptGoal: receiptGoal, targets: plan.Targets, isPrimary: plan.IsPrimary,
+		events: make(chan transferEvent), ticker: time.NewTicker(progressInterval), startedAt: time.Now(),
+	}
 	defer r.ticker.Stop()
 	for r.startTransfers(ctx); len(r.transfers) > 0; r.startTransfers(ctx) {
 		r.handleNextEvent()
@@ -199,12 +204,8 @@ func (r *round) finishTransfer(t *transfer, result storeResult) {
 			r.addForwarder(t.target).receivedAt = time.Now()
 		}
 		r.targets = slices.DeleteFunc(r.targets, func(target wire.Contact) bool { return target.ID == t.target.ID })
-		for _, other := range r.transfers {
-			if other.target.ID == t.target.ID {
-				other.isLate = true
-				other.cancel()
-			}
-		}
+		r.cancelSurplusTransfers()
+	case t.isCanceled:
 	case via != nil && !isTargetFailure(result.err):
 		// A skipped target has not refused, so another attempt may succeed.
 		r.hasTransientFailure = r.hasTransientFailure || t.isLate
@@ -216,6 +217,9 @@ func (r *round) finishTransfer(t *transfer, result storeResult) {
 			r.hasTransientFailure = true
 		}
 		r.recordFailure(t.target, result.err)
+		if r.isPrimary(t.target) && isBrieflyBusy(result.err) && time.Since(r.startedAt) < primaryRetryTimeout {
+			r.targets = append(r.targets, t.target)
+		}
 		r.markLate(t)
 	}
 }

@@ -13,6 +13,9 @@ const (
 	// maxHedgeCount bounds the late copies of one round that are hedged, so that hedging
 	// cannot multiply an overload.
 	maxHedgeCount = 4
+	// primaryRetryTimeout is how long a round goes back to busy primary nodes. The idle nodes of an
+	// overloaded network are the slow ones, and would slow every later read.
+	primaryRetryTimeout = 20 * time.Second
 )
 
 // isOverdue reports whether a forwarded copy has taken too long. It cannot end before its source.
@@ -52,6 +55,20 @@ func (r *round) markLate(t *transfer) {
 	t.isLate = true
 	if r.isPrimary(t.target) {
 		r.promoteTarget(r.targets, max(r.countMissing()-1, 0), r.isPrimary)
+	}
+}
+
+// cancelSurplusTransfers ends the copies to nodes that have signed, and those that could only displace
+// a copy to a primary node that is not late.
+func (r *round) cancelSurplusTransfers() {
+	primaryCount := r.countTransfers(func(t *transfer) bool { return r.isPrimary(t.target) && !r.hasReceipt(t.target) })
+	needsOnlyPrimary := len(r.receipts)+primaryCount >= r.receiptGoal
+	for _, t := range r.transfers {
+		if r.hasReceipt(t.target) || needsOnlyPrimary && !r.isPrimary(t.target) {
+			t.isLate = true
+			t.isCanceled = true
+			t.cancel()
+		}
 	}
 }
 

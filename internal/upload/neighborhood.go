@@ -52,6 +52,10 @@ func (u *Uploader) findHolders(ctx context.Context, key chunk.Key) (lookup.Neigh
 // listPrimaryCandidates returns the nodes beyond closest that may be primary, from this node's table if
 // it is wide, and otherwise from that of the nearest version 3 node in closest.
 func (u *Uploader) listPrimaryCandidates(ctx context.Context, key chunk.Key, closest []wire.Contact) []wire.Contact {
+	// An overloaded writer's lookup leaves out the nodes whose answers were late, so it can be short in any network.
+	if u.controls.DisableSpillover || len(closest) == 0 || max(len(closest), u.endpoint.Table.CountLive()) < routing.NeighborhoodSize {
+		return nil
+	}
 	target, edge, table := identity.NodeID(key), closest[len(closest)-1].ID, u.endpoint.Table
 	var listed []wire.Contact
 	if table.Covers(target) {

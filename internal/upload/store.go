@@ -57,11 +57,16 @@ func (u *Uploader) storeChunk(ctx context.Context, target wire.Contact, message 
 	})
 }
 
+func isBrieflyBusy(err error) bool {
+	retryAfter, isBusy := rpc.GetRetryAfter(err)
+	return isBusy && retryAfter <= maxBusyDelay
+}
+
 func retryWhileBusy(ctx context.Context, send func() (identity.Receipt, error)) (identity.Receipt, error) {
 	for attempt := 0; ; attempt++ {
 		receipt, err := send()
-		retryAfter, isBusy := rpc.GetRetryAfter(err)
-		if !isBusy || attempt == maxBusyRetries || retryAfter > maxBusyDelay || !rpc.Sleep(ctx, retryAfter) {
+		retryAfter, _ := rpc.GetRetryAfter(err)
+		if !isBrieflyBusy(err) || attempt == maxBusyRetries || !rpc.Sleep(ctx, retryAfter) {
 			return receipt, err
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -73,10 +72,7 @@ func (w *write) chooseTargets(ctx context.Context) placement.Plan {
 	if w.job.Size < placement.MinLargeChunkSize {
 		return w.planCopies(nil)
 	}
-	var farther []wire.Contact
-	if w.uploader.canWiden(w.neighborhood, routing.NeighborhoodSize) {
-		farther = w.uploader.listPrimaryCandidates(ctx, w.job.Key, w.neighborhood.Closest)
-	}
+	farther := w.uploader.listPrimaryCandidates(ctx, w.job.Key, w.neighborhood.Closest)
 	plan := w.planInGroup(farther)
 	w.queryFartherTargets(ctx, plan.Targets[:min(len(plan.Targets), plan.CopyCount)])
 	return w.planCopies(farther)
