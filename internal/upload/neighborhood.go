@@ -36,17 +36,20 @@ func (u *Uploader) findClosest(ctx context.Context, key chunk.Key, width int, is
 	return u.finder.FindClosest(ctx, identity.NodeID(key), width)
 }
 
-// findHolders is findClosest that also lists the recorded holders of key.
-func (u *Uploader) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighborhood, error) {
+// findHolders is findClosest that also lists the recorded holders of job.Key.
+func (u *Uploader) findHolders(ctx context.Context, job *Job) (lookup.Neighborhood, error) {
 	if err := u.lookups.Acquire(ctx, 1); err != nil {
 		return lookup.Neighborhood{}, err
 	}
 	defer u.lookups.Release(1)
 	record, _ := u.endpoint.Self.GetRecord()
 	if !record.Address.IsValid() && u.endpoint.Transport.GetStats().Sessions >= minSamplingSessions {
-		return u.finder.SampleHolders(ctx, key)
+		return u.finder.SampleHolders(ctx, job.Key)
 	}
-	return u.finder.FindHolders(ctx, key)
+	if job.PrefersFastNodes {
+		return u.finder.FindHoldersByMajority(ctx, job.Key)
+	}
+	return u.finder.FindHolders(ctx, job.Key)
 }
 
 // listPrimaryCandidates returns the nodes beyond closest that may be primary, from this node's table if

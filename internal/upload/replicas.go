@@ -75,7 +75,7 @@ func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (isComplete 
 		w.neighborhood, err = w.uploader.findClosest(ctx, w.job.Key, routing.NeighborhoodSize, true)
 	}
 	if err == nil && (isRetry || len(w.neighborhood.Closest) == 0) {
-		w.neighborhood, err = w.uploader.findHolders(ctx, w.job.Key)
+		w.neighborhood, err = w.uploader.findHolders(ctx, &w.job)
 	}
 	if err != nil {
 		return false, err

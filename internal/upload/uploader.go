@@ -80,6 +80,8 @@ type Job struct {
 	IsRepair bool
 	// WaitUntilReady, if set, is called between the first lookup and the first copy. Its error ends the job.
 	WaitUntilReady func() error
+	// PrefersFastNodes places the copies on the nodes that answer first, where readers do not predict them.
+	PrefersFastNodes bool
 	// OnReceipts, if set, is called by Save between the last receipt and the announcement.
 	OnReceipts func()
 }
@@ -136,7 +138,7 @@ func (u *Uploader) runJob(ctx context.Context, job Job) (*write, error) {
 	w.releaseAdmission = sync.OnceFunc(func() { u.admitted.Release(share) })
 	if job.WaitUntilReady != nil {
 		// A failed lookup leaves the neighborhood empty, and is retried.
-		w.neighborhood, _ = u.findHolders(ctx, job.Key)
+		w.neighborhood, _ = u.findHolders(ctx, &job)
 		w.releaseAdmission()
 		if err := job.WaitUntilReady(); err != nil {
 			return w, err
