@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,32 +30,38 @@ const (
 	minTargetRoom = 2 * chunk.MaxSize
 	// maxMoveFailures ends a pass.
 	maxMoveFailures = 8
+	// A node with room moves only the large chunks that have fewer than minPrimaryCount primary holders.
+	// That is below placement.PrimaryCount, so that one node's change of class moves nothing.
+	minPrimaryCount = 2
 )
 
-// runRebalancer makes a pass over the chunks of a full node when a neighbor joins, and hourly.
+// runRebalancer makes a pass over the chunks hourly, and when a neighbor of a full node joins.
 func (s *Service) runRebalancer(ctx context.Context) {
-	var passedAt time.Time
+	dueAt := time.Now().Add(s.config.getSlowInterval())
 	knownNeighbors, _ := lru.New[identity.NodeID, struct{}](maxKnownNeighbors) // Only a size below 1 is an error.
 	for s.sleepWithJitter(ctx, joinPollInterval) {
 		usage := s.Store.GetUsage()
-		isFull := float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(s.drain.configuredQuota)
-		if !isFull && !errors.Is(s.Store.GetWriteError(), store.ErrFull) || usage.Quota < s.drain.configuredQuota {
-			continue
-		}
-		hasJoiner := false
-		for _, neighbor := range s.listNeighbors(ctx) {
-			hasJoiner = hasJoiner || !knownNeighbors.Contains(neighbor.ID)
-			knownNeighbors.Add(neighbor.ID, struct{}{})
-		}
-		if !hasJoiner && time.Since(passedAt) < s.config.getSlowInterval() {
+		if usage.Quota < s.drain.configuredQuota {
 			continue
 		}
 		pass := &rebalancePass{Service: s, self: s.getOwnContact(), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
-		if pass.moveReplicas(ctx, int64(relievedRatio*float64(min(usage.UsedBytes+chunk.MaxSize, usage.Quota)))) {
-			passedAt = time.Now()
-		} else {
+		pass.isFull = float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(usage.Quota) || errors.Is(s.Store.GetWriteError(), store.ErrFull)
+		if pass.isFull {
+			pass.targetBytes = int64(relievedRatio * float64(min(usage.UsedBytes+chunk.MaxSize, usage.Quota)))
+			for _, neighbor := range s.listNeighbors(ctx) {
+				if !knownNeighbors.Contains(neighbor.ID) {
+					dueAt = time.Time{}
+				}
+				knownNeighbors.Add(neighbor.ID, struct{}{})
+			}
+		}
+		switch {
+		case time.Now().Before(dueAt):
+		case !pass.moveReplicas(ctx) && pass.isFull:
 			// Its co-holders will be known after a scan.
-			passedAt = time.Now().Add(s.config.GetScanInterval() - s.config.getSlowInterval())
+			dueAt = time.Now().Add(s.config.GetScanInterval())
+		default:
+			dueAt = time.Now().Add(s.config.getSlowInterval())
 		}
 	}
 }
@@ -83,7 +90,9 @@ func containsNode(contacts []wire.Contact, id identity.NodeID) bool {
 // it would. Readers therefore guess better after each move, and no replica moves back.
 type rebalancePass struct {
 	*Service
-	self wire.Contact
+	self        wire.Contact
+	isFull      bool
+	targetBytes int64
 	// attached has the neighbors behind NAT, and this node if it is one.
 	attached []wire.Contact
 	// freeBytes has the room of each node that was asked, and full those with too little.
@@ -93,16 +102,18 @@ type rebalancePass struct {
 
 // moveReplicas hands chunks off until the store uses targetBytes. It returns false if it has skipped
 // a chunk whose co-holders have not been learned or probed.
-func (p *rebalancePass) moveReplicas(ctx context.Context, targetBytes int64) (isComplete bool) {
-	neighborhood, _ := p.Finder.FindClosest(ctx, p.self.ID, routing.NeighborhoodSize) // Without one, nothing moves behind NAT.
-	p.attached = neighborhood.Attached
+func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
+	if p.isFull {
+		neighborhood, _ := p.Finder.FindClosest(ctx, p.self.ID, routing.NeighborhoodSize) // Without one, nothing moves behind NAT.
+		p.attached = neighborhood.Attached
+	}
 	if p.self.Via != nil {
 		p.attached = append(p.attached, p.self)
 	}
 	isComplete = true
 	failureCount := 0
 	for key := range p.iterateStoredKeys {
-		if p.Store.GetUsage().UsedBytes <= targetBytes || failureCount == maxMoveFailures || !p.waitForCPU(ctx) {
+		if p.Store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || !p.waitForCPU(ctx) {
 			break
 		}
 		coholders, isKnown := p.listPresentCoholders(key)
@@ -129,12 +140,18 @@ func (p *rebalancePass) listPresentCoholders(key chunk.Key) (present []wire.Cont
 
 // shouldMove sends a request only to learn the room of a target, once in a pass.
 func (p *rebalancePass) shouldMove(ctx context.Context, key chunk.Key, size int, coholders []wire.Contact) bool {
-	if len(coholders) < placement.ReplicaCount-1 {
+	if len(coholders) < placement.ReplicaCount-1 || !p.isFull && size < placement.MinLargeChunkSize {
 		return false
 	}
 	input := p.buildInput(key, size, coholders)
-	preferred := placement.PlanCopies(input).Targets
-	preferred = preferred[:min(len(preferred), placement.ReplicaCount)]
+	ideal := placement.PlanCopies(input)
+	preferred := ideal.Targets[:min(len(ideal.Targets), placement.ReplicaCount)]
+	if !p.isFull {
+		if !p.isSlowestOfSlowHolders(ideal, coholders) {
+			return false
+		}
+		preferred = slices.DeleteFunc(ideal.Targets, func(target wire.Contact) bool { return !ideal.IsPrimary(target) })
+	}
 	if containsNode(preferred, p.self.ID) || placement.IsConcentrated(coholders, input.Reachable) {
 		return false
 	}
@@ -155,6 +172,24 @@ func (p *rebalancePass) shouldMove(ctx context.Context, key chunk.Key, size int,
 			return true
 		}
 	}
+}
+
+// isSlowestOfSlowHolders reports whether a chunk lacks primary holders, and this node is the one to make room.
+func (p *rebalancePass) isSlowestOfSlowHolders(plan placement.Plan, coholders []wire.Contact) bool {
+	primaryCount := 0
+	for _, coholder := range coholders {
+		if coholder.Via != nil {
+			continue
+		}
+		// The route of a probe may lack the node's rate and weight.
+		known, isKnown := p.Endpoint.Table.Find(coholder.ID)
+		if plan.IsPrimary(known.Contact) || !isKnown {
+			primaryCount++
+		} else if cmp.Or(cmp.Compare(known.UplinkRate, p.self.UplinkRate), slices.Compare(known.ID[:], p.self.ID[:])) < 0 {
+			return false
+		}
+	}
+	return primaryCount < minPrimaryCount && p.self.Via == nil && !plan.IsPrimary(p.self)
 }
 
 // buildInput returns what a writer of the chunk would give the planner today.

@@ -9,6 +9,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
 )
 
@@ -33,6 +34,27 @@ func TestJoinerBehindNATStartsAPass(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if count, total := joiner.GetStatus().ChunkCount, countReplicas(n.Nodes); count < chunkCount/2 || total != 5*chunkCount {
 			n.t.Errorf("the joiner has %d of %d replicas, expected at least %d of %d", count, total, chunkCount/2, 5*chunkCount)
+		}
+	})
+}
+
+func TestChunksOfSlowHoldersMoveToFastJoiners(t *testing.T) {
+	runNetwork(t, 6, 0, fastSettings, func(n *network) {
+		const chunkCount, expectedPrimaryCount = 4, 2
+		for range chunkCount {
+			n.Save(n.client, n.MakeData(placement.MinLargeChunkSize))
+		}
+		for _, founder := range n.Nodes {
+			founder.Options.Config.UploadRate = 500_000
+			n.Start(founder)
+		}
+		var joiners []*nodetest.Member
+		for range 3 {
+			joiners = append(joiners, n.AddNode(nodetest.Options{Config: node.Config{Repair: fastSettings}}))
+		}
+		time.Sleep(3 * time.Minute)
+		if count, total := countReplicas(joiners), countReplicas(n.Nodes); count != expectedPrimaryCount*chunkCount || total != 5*chunkCount {
+			n.t.Errorf("the joiners have %d of %d replicas, expected %d of %d", count, total, expectedPrimaryCount*chunkCount, 5*chunkCount)
 		}
 	})
 }
