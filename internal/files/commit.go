@@ -7,10 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"runtime"
-	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/moby/sys/mountinfo"
@@ -70,12 +69,17 @@ func (p *partialOutput) prepareReplacement(ctx context.Context, outputPath strin
 	defer outputParent.Close()
 	oldCursor := newDirectoryCursor(outputParent)
 	defer oldCursor.close()
+	var oldCursorMutex sync.Mutex
 	var syncs errgroup.Group
 	syncs.SetLimit(maxConcurrentSyncs)
 
 	// Children come first, because a directory's permissions can deny access to them.
 	err = walkDisk(ctx, p.root, p.name, nil, func(parent *os.Root, position manifest.Position, info fs.FileInfo) error {
-		old := findReplacedEntry(oldCursor, filepath.Base(outputPath)+strings.TrimPrefix(position.Path(), p.name), info)
+		oldPosition := replaceTop(position, filepath.Base(outputPath))
+		oldCursorMutex.Lock()
+		oldParent, _ := oldCursor.open(oldPosition.Directory) // The directory may be new.
+		oldCursorMutex.Unlock()
+		old := findReplacedEntry(oldParent, oldPosition.Name, info)
 		if info.Mode().Type() == fs.ModeSymlink {
 			if old != nil {
 				copyLinkOwner(parent, position.Name, old.info)
@@ -108,11 +112,9 @@ type replacedEntry struct {
 	info   fs.FileInfo
 }
 
-// findReplacedEntry returns the entry at oldPath if it has the type of replacement, or else nil.
-func findReplacedEntry(cursor *directoryCursor, oldPath string, replacement fs.FileInfo) *replacedEntry {
-	directory, name := path.Split(oldPath)
-	parent, err := cursor.open(strings.TrimSuffix(directory, "/"))
-	if err != nil {
+// findReplacedEntry returns the entry name of parent if it has the type of replacement, or else nil.
+func findReplacedEntry(parent *os.Root, name string, replacement fs.FileInfo) *replacedEntry {
+	if parent == nil {
 		return nil
 	}
 	info, err := parent.Lstat(name)

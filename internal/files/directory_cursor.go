@@ -1,11 +1,16 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"os"
+	"runtime"
+	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -38,7 +43,7 @@ func (c *directoryCursor) pop() {
 }
 
 // open returns the directory at the slash-separated path, which is empty for the base. The result
-// is valid until the next call.
+// is valid until a call with another path. Calls that repeat the latest path may be concurrent.
 func (c *directoryCursor) open(path string) (*os.Root, error) {
 	if path != "" {
 		path += "/"
@@ -62,13 +67,49 @@ func (c *directoryCursor) open(path string) (*os.Root, error) {
 }
 
 // list opens the directory at path and returns its entries, sorted by name.
-func (c *directoryCursor) list(path string) (*os.Root, []fs.DirEntry, error) {
+func (c *directoryCursor) list(path string) (*os.Root, []fs.FileInfo, error) {
 	directory, err := c.open(path)
 	if err != nil {
 		return nil, nil, err
 	}
-	entries, err := fs.ReadDir(directory.FS(), ".")
-	return directory, entries, err
+	file, err := directory.Open(".")
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	// In an os.Root, ReadDir would call Lstat for one name after another.
+	names, err := file.Readdirnames(-1)
+	if err != nil {
+		return nil, nil, err
+	}
+	slices.Sort(names)
+	entries := make([]fs.FileInfo, len(names))
+	err = runConcurrently(len(names), 32, func(index int) (err error) {
+		entries[index], err = directory.Lstat(names[index])
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	return directory, slices.DeleteFunc(entries, func(info fs.FileInfo) bool { return info == nil }), err
+}
+
+// runConcurrently calls run for each index below count, in batches of at least minBatchSize that share
+// the processors. A batch stops at its first error.
+func runConcurrently(count, minBatchSize int, run func(index int) error) error {
+	const maxBatchCount = 8
+	batchCount := max(min(count/minBatchSize, runtime.GOMAXPROCS(0), maxBatchCount), 1)
+	runBatch := func(batch int) (err error) {
+		for index := batch; index < count && err == nil; index += batchCount {
+			err = run(index)
+		}
+		return err
+	}
+	var batches errgroup.Group
+	for batch := 1; batch < batchCount; batch++ {
+		batches.Go(func() error { return runBatch(batch) })
+	}
+	return cmp.Or(runBatch(0), batches.Wait())
 }
 
 func (c *directoryCursor) close() {
@@ -82,44 +123,62 @@ type visitFunc func(parent *os.Root, position manifest.Position, info fs.FileInf
 
 // walkDisk visits the entry name of base and everything below it, and follows no links. It calls
 // before ahead of a directory's children, which fs.SkipDir omits, and after once they are done.
-// Either may be nil.
+// Either may be nil. Children that are not directories are visited concurrently with each other.
 func walkDisk(ctx context.Context, base *os.Root, name string, before, after visitFunc) error {
-	cursor := newDirectoryCursor(base)
-	defer cursor.close()
-	call := func(visit visitFunc, position manifest.Position, info fs.FileInfo) error {
-		if visit == nil || ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		parent, err := cursor.open(position.Directory)
-		if err != nil {
-			return err
-		}
-		return visit(parent, position, info)
-	}
-	var walk func(manifest.Position, fs.DirEntry) error
-	walk = func(position manifest.Position, entry fs.DirEntry) error {
-		info, err := entry.Info()
-		if err == nil {
-			err = call(before, position, info)
-		}
-		var children []fs.DirEntry
-		if err == nil && info.IsDir() {
-			_, children, err = cursor.list(position.Path())
-		}
-		for index := 0; index < len(children) && err == nil; index++ {
-			err = walk(manifest.Position{Directory: position.Path(), Name: children[index].Name()}, children[index])
-		}
-		switch {
-		case errors.Is(err, fs.SkipDir):
-			return nil
-		case err != nil:
-			return err
-		}
-		return call(after, position, info)
-	}
+	w := diskWalker{ctx: ctx, cursor: newDirectoryCursor(base), before: before, after: after}
+	defer w.cursor.close()
 	info, err := base.Lstat(name)
 	if err != nil {
 		return err
 	}
-	return walk(manifest.Position{Name: name}, fs.FileInfoToDirEntry(info))
+	return w.walkEntry(manifest.Position{Name: name}, info)
+}
+
+type diskWalker struct {
+	ctx           context.Context
+	cursor        *directoryCursor
+	before, after visitFunc
+}
+
+func (w diskWalker) callVisitor(visit visitFunc, position manifest.Position, info fs.FileInfo) error {
+	if visit == nil || w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	parent, err := w.cursor.open(position.Directory)
+	if err != nil {
+		return err
+	}
+	return visit(parent, position, info)
+}
+
+func (w diskWalker) walkEntry(position manifest.Position, info fs.FileInfo) error {
+	err := w.callVisitor(w.before, position, info)
+	if err == nil && info.IsDir() {
+		err = w.walkChildren(position.Path())
+	}
+	switch {
+	case errors.Is(err, fs.SkipDir):
+		return nil
+	case err != nil:
+		return err
+	}
+	return w.callVisitor(w.after, position, info)
+}
+
+func (w diskWalker) walkChildren(path string) error {
+	_, children, err := w.cursor.list(path)
+	if err != nil {
+		return err
+	}
+	walkChild := func(index int, isDirectory bool) error {
+		if children[index].IsDir() != isDirectory {
+			return nil
+		}
+		return w.walkEntry(manifest.Position{Directory: path, Name: children[index].Name()}, children[index])
+	}
+	err = runConcurrently(len(children), 4, func(index int) error { return walkChild(index, false) })
+	for index := 0; index < len(children) && err == nil; index++ {
+		err = walkChild(index, true)
+	}
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
@@ -57,20 +58,25 @@ func replaceTop(position manifest.Position, name string) manifest.Position {
 // indexOldCopy ignores errors: what it misses is fetched, and the download meets those of manifests again.
 func (w *treeWriter) indexOldCopy() {
 	ctx := w.window.ctx
+	var mutex sync.Mutex
 	_ = walkDisk(ctx, w.old.parent, w.old.name, func(parent *os.Root, position manifest.Position, info fs.FileInfo) error {
 		if !info.Mode().IsRegular() {
 			return nil
 		}
 		item, _, err := w.findSource(replaceTop(position, w.topName))
+		if err != nil || item.Content.Size == info.Size() {
+			return err
+		}
 		file := &outputFile{position: position, exists: true}
+		mutex.Lock()
+		defer mutex.Unlock()
 		switch {
-		case err != nil || item.Content.Size == info.Size():
 		case info.Size() > manifest.MaxPackedSize:
 			w.old.indexChunks(ctx, parent, file)
 		case len(w.old.movedSmallFiles) < maxMovedEntries:
 			w.old.movedSmallFiles[smallFileKey{name: position.Name, size: int(info.Size())}] = file
 		}
-		return err
+		return nil
 	}, nil)
 }
 

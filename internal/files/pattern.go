@@ -111,8 +111,8 @@ func (p pattern) match(entryPath string) bool {
 
 // extractIgnoreFiles removes the ignore files from the entries of a directory, and appends their
 // patterns to inherited.
-func extractIgnoreFiles(parent *os.Root, directory string, entries []fs.DirEntry, inherited patternList) ([]fs.DirEntry, patternList, error) {
-	isIgnoreFile := func(entry fs.DirEntry) bool { return strings.EqualFold(entry.Name(), IgnoreFileName) }
+func extractIgnoreFiles(parent *os.Root, directory string, entries []fs.FileInfo, inherited patternList) ([]fs.FileInfo, patternList, error) {
+	isIgnoreFile := func(entry fs.FileInfo) bool { return strings.EqualFold(entry.Name(), IgnoreFileName) }
 	for _, entry := range entries {
 		if !isIgnoreFile(entry) {
 			continue

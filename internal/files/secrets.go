@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -31,7 +32,7 @@ var secretNames = invertNameLists(map[string]string{
 })
 
 var (
-	backupSuffix = regexp.MustCompile(`(~|\s|\.(bak|backup|old|orig|save|swp))+$`)
+	backupExtensions = []string{".bak", ".backup", ".old", ".orig", ".save", ".swp"}
 	// copyMarker is what file managers and browsers add to the name of a duplicate.
 	copyMarker = regexp.MustCompile(` (\((\d+|copy)\)|(- )?copy( \d+)?)`)
 	// environmentVariant matches names such as .env.local, and templateSuffix those without real values.
@@ -51,14 +52,23 @@ func invertNameLists(lists map[string]string) map[string]string {
 
 // describeSecretName returns what an entry with this name usually holds, or "" if it is no secret.
 func describeSecretName(position manifest.Position) string {
-	name := copyMarker.ReplaceAllLiteralString(strings.ToLower(position.Name), "")
-	name = backupSuffix.ReplaceAllLiteralString(name, "")
+	name := trimBackupSuffixes(copyMarker.ReplaceAllLiteralString(strings.ToLower(position.Name), ""))
 	extension := path.Ext(name)
 	if environmentVariant.MatchString(name) && !templateSuffix.MatchString(name) {
 		extension = ".env"
 	}
 	parent := strings.ToLower(path.Base(position.Directory))
 	return cmp.Or(secretNames[parent+"/"+name], secretNames[name], secretNames["*"+extension])
+}
+
+func trimBackupSuffixes(name string) string {
+	for {
+		name = strings.TrimRight(name, "~ \t\n\f\r")
+		if !slices.Contains(backupExtensions, path.Ext(name)) {
+			return name
+		}
+		name = strings.TrimSuffix(name, path.Ext(name))
+	}
 }
 
 // secretFormats are credentials that are rarely anything else. A vectorized search finds the

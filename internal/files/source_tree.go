@@ -14,9 +14,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// A walk reads up to lookaheadSize bytes and lookaheadCount entries ahead. That hides the latency of a
-// cold disk, and the time that each full pack takes to hash and encode.
-const lookaheadSize, lookaheadCount = 16 << 20, 256
+const (
+	// A walk reads up to lookaheadSize bytes and maxQueuedBatches ahead. That hides the latency of a cold
+	// disk, and the time that each full pack takes to hash and encode.
+	lookaheadSize, maxQueuedBatches = 16 << 20, 128
+	// One goroutine reads a batch of about batchSize bytes, because starting it costs as much as reading a
+	// small file. An entry counts as at least minEntryWeight.
+	batchSize, minEntryWeight = 256 << 10, 4 << 10
+)
 
 // sourceTree is a directory tree to upload. Every access goes through root, and every entry that is
 // opened must be the one that was listed, so a change during the upload cannot publish anything else.
@@ -69,7 +74,7 @@ func (t *sourceTree) walk(ctx context.Context, maxWholeSize int64, visit func(*s
 	defer cancel()
 	w := &sourceWalker{
 		sourceTree: t, ctx: ctx, maxWholeSize: maxWholeSize, cursor: newDirectoryCursor(t.root),
-		queue: make(chan *queuedEntry, lookaheadCount), capacity: semaphore.NewWeighted(lookaheadSize),
+		queue: make(chan *entryBatch, maxQueuedBatches), capacity: semaphore.NewWeighted(lookaheadSize),
 	}
 	go func() {
 		defer close(w.queue)
@@ -77,14 +82,13 @@ func (t *sourceTree) walk(ctx context.Context, maxWholeSize int64, visit func(*s
 		w.walkDirectory(&sourceEntry{localPath: t.prefix, scope: directoryScope{allowsOwnerOnly: t.allowsOwnerOnly}}, nil)
 	}()
 	defer func() { go w.discardQueue() }()
-	for queued, isOpen := receive(ctx, w.queue); isOpen; queued, isOpen = receive(ctx, w.queue) {
-		if !waitFor(ctx, queued.done) {
-			go queued.discard()
-			break
+	for batch, isOpen := receive(ctx, w.queue); isOpen; batch, isOpen = receive(ctx, w.queue) {
+		receive(ctx, batch.done)
+		for index := 0; index < len(batch.entries) && err == nil && ctx.Err() == nil; index++ {
+			err = visit(batch.entries[index].source)
 		}
-		err := visit(queued.source)
-		queued.source.close()
-		w.capacity.Release(queued.weight)
+		go batch.discard()
+		w.capacity.Release(batch.weight)
 		if err != nil {
 			return 0, err
 		}
@@ -111,36 +115,44 @@ type sourceWalker struct {
 	ctx           context.Context
 	maxWholeSize  int64
 	cursor        *directoryCursor
-	queue         chan *queuedEntry
+	queue         chan *entryBatch
 	capacity      *semaphore.Weighted
 	excludedCount int
 }
 
-// queuedEntry is a position of the walk. done is closed once source has been inspected.
-type queuedEntry struct {
-	source *sourceEntry
-	weight int64
-	done   chan struct{}
+// entryBatch is consecutive entries of one directory. done is closed once they have been inspected.
+type entryBatch struct {
+	entries []listedEntry
+	weight  int64
+	done    chan struct{}
 }
 
-func (q *queuedEntry) discard() {
-	<-q.done
-	q.source.close()
-}
-
-func (w *sourceWalker) discardQueue() {
-	for queued := range w.queue {
-		queued.discard()
+func (b *entryBatch) discard() {
+	<-b.done
+	for _, entry := range b.entries {
+		entry.source.close()
 	}
 }
 
-// enqueue reserves the next position of the walk for source, and returns the function that delivers it.
-func (w *sourceWalker) enqueue(source *sourceEntry, size int64) (deliver func()) {
-	weight := min(max(size, lookaheadSize/lookaheadCount), manifest.MaxPackedSize)
-	queued := &queuedEntry{source: source, weight: weight, done: make(chan struct{})}
-	_ = w.capacity.Acquire(w.ctx, weight) // After a cancellation, the queue is only discarded.
-	w.queue <- queued
-	return func() { close(queued.done) }
+func (w *sourceWalker) discardQueue() {
+	for batch := range w.queue {
+		batch.discard()
+	}
+}
+
+// enqueueBatch reserves the next position of the walk, and returns the function that reads the batch's files.
+func (w *sourceWalker) enqueueBatch(parent *os.Root, batch entryBatch) (read func()) {
+	batch.done = make(chan struct{})
+	_ = w.capacity.Acquire(w.ctx, batch.weight) // After a cancellation, the queue is only discarded.
+	w.queue <- &batch
+	return func() {
+		defer close(batch.done)
+		for _, entry := range batch.entries {
+			if entry.info != nil && !entry.info.IsDir() && w.ctx.Err() == nil {
+				entry.source.err = entry.source.inspect(w.sourceTree, parent, entry.info, w.maxWholeSize)
+			}
+		}
+	}
 }
 
 // listedEntry is a directory entry as it was when its parent was listed.
@@ -153,7 +165,7 @@ type listedEntry struct {
 func (w *sourceWalker) walkDirectory(directory *sourceEntry, listed fs.FileInfo) {
 	subdirectories, err := w.enqueueChildren(directory, listed)
 	if err != nil {
-		w.enqueue(&sourceEntry{localPath: directory.localPath, err: err}, 0)()
+		w.enqueueBatch(nil, entryBatch{entries: []listedEntry{{source: &sourceEntry{localPath: directory.localPath, err: err}}}})()
 	}
 	for _, subdirectory := range subdirectories {
 		if w.ctx.Err() == nil {
@@ -177,41 +189,38 @@ func (w *sourceWalker) enqueueChildren(directory *sourceEntry, listed fs.FileInf
 	}()
 	scope := directory.scope
 	entries, scope.ignored, err = extractIgnoreFiles(parent, path, entries, scope.ignored)
+	var batch entryBatch
 	for index := 0; index < len(entries) && err == nil && w.ctx.Err() == nil; index++ {
-		source := &sourceEntry{Entry: manifest.Entry{Position: manifest.Position{Directory: path, Name: entries[index].Name()}}, scope: scope}
-		isDirectory := entries[index].IsDir()
+		info := entries[index]
+		source := &sourceEntry{Entry: manifest.Entry{Position: manifest.Position{Directory: path, Name: info.Name()}}, scope: scope}
+		isDirectory := info.IsDir()
 		if w.isExcluded(source.Path(), isDirectory, scope.ignored) {
 			w.excludedCount++
 			continue
 		}
 		source.localPath = w.prefix + filepath.FromSlash(source.Path())
 		source.scope.isIncluded = w.included.match(source.Path(), isDirectory, scope.isIncluded)
-		info, infoErr := entries[index].Info()
-		switch {
-		case infoErr != nil:
-			source.err = infoErr
-			w.enqueue(source, 0)()
-		case info.IsDir():
+		if isDirectory {
 			source.err = source.inspect(w.sourceTree, parent, info, w.maxWholeSize)
 			// The finding for a directory stands for the modes of everything in it.
 			source.scope.allowsOwnerOnly = scope.allowsOwnerOnly || source.err != nil
 			if source.err == nil || errors.Is(source.err, ErrLikelySecret) {
 				subdirectories = append(subdirectories, listedEntry{source: source, info: info})
 			}
-			w.enqueue(source, 0)()
-		default:
-			deliver := w.enqueue(source, info.Size())
-			reads.Go(func() {
-				source.err = source.inspect(w.sourceTree, parent, info, w.maxWholeSize)
-				deliver()
-			})
 		}
+		if batch.weight >= batchSize {
+			reads.Go(w.enqueueBatch(parent, batch))
+			batch = entryBatch{}
+		}
+		batch.entries = append(batch.entries, listedEntry{source: source, info: info})
+		batch.weight += min(max(info.Size(), minEntryWeight), manifest.MaxPackedSize)
 	}
+	reads.Go(w.enqueueBatch(parent, batch))
 	return subdirectories, err
 }
 
 // openDirectory returns a handle that the caller closes, and the sorted entries.
-func (w *sourceWalker) openDirectory(path string, listed fs.FileInfo) (*os.Root, []fs.DirEntry, error) {
+func (w *sourceWalker) openDirectory(path string, listed fs.FileInfo) (*os.Root, []fs.FileInfo, error) {
 	directory, entries, err := w.cursor.list(path)
 	if err != nil {
 		return nil, nil, err

@@ -34,7 +34,9 @@ func (w *treeWriter) pruneStaleEntries() (exists bool, err error) {
 		if !isListed || !isReusable(parent, info, item) {
 			return cmp.Or(removeTree(parent, position.Name), fs.SkipDir)
 		}
-		exists = true
+		if position.Directory == "" {
+			exists = true
+		}
 		if mode, hasMode := createdModes[item.GetMode()]; hasMode && info.Mode() != mode {
 			return parent.Chmod(position.Name, mode)
 		}
