@@ -3,8 +3,11 @@ package node
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -28,20 +31,33 @@ func (n *Node) SaveAuthorizedChunk(ctx context.Context, data []byte, authorizati
 func (n *Node) saveChunk(ctx context.Context, data []byte, authorize func(chunk.Key) identity.Authorization, waitUntilReady func() error) (upload.Result, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	if err := n.voters.WaitUntilFounded(ctx); err != nil {
-		return upload.Result{}, newVoterError(ctx, upload.Result{Key: chunk.Sum(data)}, err)
+	key := chunk.Sum(data)
+	authorization := authorize(key)
+	n.voters.PrepareWrite(key)
+	var founding, marks errgroup.Group
+	founding.Go(func() error {
+		if err := n.voters.WaitUntilFounded(ctx); err != nil {
+			return newVoterError(ctx, upload.Result{Key: key}, err)
+		}
+		return nil
+	})
+	// A new client needs two round trips to learn that the network is founded. That is a third of the
+	// time of a small chunk, whose lookup therefore starts at once.
+	if waitUntilReady == nil && len(data) < placement.MinLargeChunkSize {
+		waitUntilReady = founding.Wait
+	} else if err := founding.Wait(); err != nil {
+		return upload.Result{}, err
 	}
-	var authorization identity.Authorization
-	result, err := n.uploader.SaveChunk(ctx, data, func(key chunk.Key) identity.Authorization {
-		n.voters.PrepareWrite(key)
-		authorization = authorize(key)
-		return authorization
-	}, waitUntilReady)
+	result, err := n.uploader.Save(ctx, upload.Job{
+		Key: key, Size: len(data), Data: data, Authorization: authorization,
+		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: waitUntilReady,
+		// The mark follows the receipts, so a network repair finds the chunk of every mark that it discards.
+		OnReceipts: func() { marks.Go(func() error { return n.voters.WriteMark(ctx, key, authorization) }) },
+	})
 	if err != nil {
 		return upload.Result{}, err
 	}
-	// The mark follows the receipts, so a network repair finds the chunk of every mark that it discards.
-	if err := n.voters.WriteMark(ctx, result.Key, authorization); err != nil {
+	if err := marks.Wait(); err != nil {
 		return upload.Result{}, newVoterError(ctx, result, err)
 	}
 	return result, nil
