@@ -64,9 +64,8 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.WithBeforeResolve(settings.load),
 		kong.Resolvers(kong.ResolverFunc(settings.resolveFlag)),
-		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
+		kong.NamedMapper("path", pathMapper{MapperFunc: decodePath, defaults: getDefaultPaths()}),
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
-		getDefaultPaths(),
 	)
 	if len(arguments) == 0 || arguments[0] == "help" {
 		arguments = append(slices.Clone(arguments[min(1, len(arguments)):]), "--help")

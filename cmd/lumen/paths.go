@@ -2,10 +2,12 @@ package main
 
 import (
 	"cmp"
+	"maps"
 	"os"
 	osuser "os/user"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"github.com/alecthomas/kong"
 )
@@ -23,6 +25,20 @@ func getDefaultPaths() kong.Vars {
 		"default_peer_dir":      filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "peers"),
 		"default_receipt_dir":   filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "receipts"),
 	}
+}
+
+// pathMapper gives each path flag the default that it mentions. kong would expand a global variable for
+// every flag of every command, which is a sixth of the time that the program takes to start.
+type pathMapper struct {
+	kong.MapperFunc
+	defaults kong.Vars
+}
+
+// Vars implements kong.VarsContributor.
+func (m pathMapper) Vars(flag *kong.Value) kong.Vars {
+	mentioned := maps.Clone(m.defaults)
+	maps.DeleteFunc(mentioned, func(name, _ string) bool { return !strings.Contains(flag.Default+flag.Help, name) })
+	return mentioned
 }
 
 // getHomeDirectory falls back to the user database, because services often run without $HOME. It
