@@ -91,7 +91,7 @@ func (p *partialOutput) prepareReplacement(ctx context.Context, outputPath strin
 			return err
 		}
 		if old != nil {
-			err = copyPermissions(file, info.Mode(), *old)
+			err = copyPermissions(file, info, *old)
 		}
 		if err != nil || !needsSync {
 			return errors.Join(err, file.Close())

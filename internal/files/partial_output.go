@@ -130,17 +130,17 @@ func (p *partialOutput) remove() error {
 	return err
 }
 
-// removeTree is RemoveAll for a tree that can have read-only directories.
+// removeTree is RemoveAll for a tree that can have read-only directories. It removes files concurrently,
+// because freeing their blocks can wait for the device.
 func removeTree(parent *os.Root, name string) error {
-	if err := parent.RemoveAll(name); !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	makeWritable := func(parent *os.Root, position manifest.Position, info fs.FileInfo) error {
-		if info.IsDir() {
+	removeFile := func(parent *os.Root, position manifest.Position, info fs.FileInfo) error {
+		if !info.IsDir() {
+			_ = parent.Remove(position.Name)
+		} else if info.Mode()&0o700 != 0o700 {
 			_ = parent.Chmod(position.Name, 0o700)
 		}
 		return nil
 	}
-	_ = walkDisk(context.Background(), parent, name, makeWritable, nil) // RemoveAll reports what remains.
+	_ = walkDisk(context.Background(), parent, name, removeFile, nil) // RemoveAll reports what remains.
 	return parent.RemoveAll(name)
 }

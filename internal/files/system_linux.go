@@ -21,6 +21,12 @@ func copyACLs(file *os.File, old replacedEntry) error {
 	}
 	defer source.Close()
 	sourcePath := fmt.Sprintf("/proc/self/fd/%d", source.Fd())
+	// Most files have no extended attribute, which two calls show.
+	sourceSize, sourceErr := unix.Listxattr(sourcePath, nil)
+	size, err := unix.Flistxattr(int(file.Fd()), nil)
+	if sourceErr == nil && err == nil && sourceSize+size == 0 {
+		return nil
+	}
 	for _, name := range []string{"system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl"} {
 		if err := copyAttribute(file, sourcePath, name); ignoreUnsupported(err) != nil && !errors.Is(err, unix.ENODATA) {
 			return fmt.Errorf("copy the ACL of %s: %w", source.Name(), err)

@@ -37,11 +37,11 @@ func copyLinkOwner(parent *os.Root, name string, old fs.FileInfo) {
 }
 
 // copyPermissions gives file the mode and ACLs of old, and its owner and group where that is
-// permitted. createdMode says whether file is executable.
-func copyPermissions(file *os.File, createdMode fs.FileMode, old replacedEntry) error {
-	mode := mergeModes(old.info.Mode(), createdMode)
-	status := old.info.Sys().(*syscall.Stat_t)
-	hasGroup := file.Chown(-1, int(status.Gid)) == nil
+// permitted. created describes file.
+func copyPermissions(file *os.File, created fs.FileInfo, old replacedEntry) error {
+	mode := mergeModes(old.info.Mode(), created.Mode())
+	oldStatus, status := old.info.Sys().(*syscall.Stat_t), created.Sys().(*syscall.Stat_t)
+	hasGroup := status.Gid == oldStatus.Gid || file.Chown(-1, int(oldStatus.Gid)) == nil
 	if !hasGroup {
 		// Another group gets no more than it had as "others".
 		mode &^= 0o070 &^ (mode & 0o007 << 3)
@@ -53,7 +53,9 @@ func copyPermissions(file *os.File, createdMode fs.FileMode, old replacedEntry) 
 	if err == nil && info.Mode() != mode {
 		err = ignoreUnsupported(file.Chmod(mode))
 	}
-	_ = file.Chown(int(status.Uid), -1) // Only a privileged process may give a file away.
+	if status.Uid != oldStatus.Uid {
+		_ = file.Chown(int(oldStatus.Uid), -1) // Only a privileged process may give a file away.
+	}
 	return err
 }
 

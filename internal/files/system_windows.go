@@ -57,7 +57,7 @@ func syncEntry(file *os.File, info fs.FileInfo) error {
 func copyLinkOwner(*os.Root, string, fs.FileInfo) {}
 
 // copyPermissions gives file the access control list of old, and its owner where that is permitted.
-func copyPermissions(file *os.File, _ fs.FileMode, old replacedEntry) error {
+func copyPermissions(file *os.File, _ fs.FileInfo, old replacedEntry) error {
 	oldPath := filepath.Join(old.parent.Name(), old.info.Name())
 	descriptor, err := windows.GetNamedSecurityInfo(oldPath, windows.SE_FILE_OBJECT, windows.OWNER_SECURITY_INFORMATION|windows.DACL_SECURITY_INFORMATION)
 	if err != nil || descriptor == nil {

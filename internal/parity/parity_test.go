@@ -133,3 +133,14 @@ func BenchmarkAppendTrailer(b *testing.B) {
 		appendTrailer(makeData(random, 1400), chunk.Key(makeData(random, 32)))
 	}
 }
+
+func BenchmarkBuildGroup(b *testing.B) {
+	data := makeData(rand.New(rand.NewPCG(9, 10)), chunk.MaxSize)
+	b.SetBytes(MaxMemberCount * chunk.MaxSize)
+	for b.Loop() {
+		builder := Builder{Save: func([]byte) error { return nil }, Authorize: func(chunk.Key) identity.Authorization { return nil }}
+		for index := range byte(MaxMemberCount) {
+			must(0, builder.Add(chunk.Key{index}, data))
+		}
+	}
+}
