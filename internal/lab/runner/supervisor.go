@@ -47,7 +47,9 @@ type supervisor struct {
 	process *process // nil while the node is down
 	// hasStarted withholds the founder's trust in an empty disk from all but the first start.
 	hasStarted bool
-	memory     trace.Bytes // valid once stopped is closed
+	// pendingProfile is a transition.profile that waits for the node's process.
+	pendingProfile string
+	memory         trace.Bytes // valid once stopped is closed
 }
 
 func startSupervisor(launcher *launcher, spec processSpec, directory string) *supervisor {
@@ -153,6 +155,7 @@ func ignoreAbsence(err error) error {
 func (s *supervisor) reconcile(next transition) (err error) {
 	previous, spec := s.state.spec, next.state.spec
 	s.state = next.state
+	s.pendingProfile = cmp.Or(next.profile, s.pendingProfile)
 	needsRestart := spec.Version != previous.Version || spec.Binary != previous.Binary || spec.ClockOffset != previous.ClockOffset
 	if s.process != nil && (!s.state.isRunning || needsRestart) {
 		s.process.stop(worker.Command{Stop: true})
@@ -174,8 +177,9 @@ func (s *supervisor) reconcile(next transition) (err error) {
 		}
 		s.process.send(worker.Command{Start: &spec})
 	}
-	if next.profile != "" {
-		s.process.send(worker.Command{Profile: next.profile})
+	if s.pendingProfile != "" {
+		s.process.send(worker.Command{Profile: s.pendingProfile})
+		s.pendingProfile = ""
 	}
 	s.process.child.setPaused(s.state.isPaused)
 	return nil
