@@ -14,6 +14,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
@@ -79,6 +80,8 @@ func NewClient(network *Network, options ClientOptions) (*Client, error) {
 		return nil, fmt.Errorf("open a UDP socket: %w", err)
 	}
 	ownNode, err := node.Start(node.Config{
+		MeasureRunQueue: rpc.NewRunQueueMeter().MeasureLength,
+
 		Network: network, Conn: conn, UploadRate: options.UploadRate, DownloadRate: options.DownloadRate, Logger: options.Logger,
 		PeerDirectory: options.PeerDirectory,
 	})

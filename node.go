@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/traffic"
 	"github.com/lumen-archive/lumen/internal/udp"
 )
@@ -94,6 +95,8 @@ func StartNode(network *Network, config NodeConfig) (*Node, error) {
 		return nil, err
 	}
 	inner, err := node.Start(node.Config{
+		MeasureRunQueue: rpc.NewRunQueueMeter().MeasureLength,
+
 		Network: network, Conn: conn, DataDirectory: config.DataDirectory, Advertise: config.Advertise,
 		Quota: config.Quota, CacheSize: config.CacheSize, ProviderLimit: config.ProviderLimit,
 		UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, AlwaysOn: config.AlwaysOn,

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
-	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -49,7 +48,7 @@ func (p *probeSchedule) takeDue(neighbors []routing.Peer, now time.Time) (due []
 func (s *Service) monitorNeighbors(ctx context.Context) {
 	var schedule probeSchedule
 	discoveredAt := time.Now()
-	for rpc.Sleep(ctx, s.addJitter(monitorInterval)) {
+	for s.Endpoint.Throttle.Wait(ctx, s.addJitter(monitorInterval)) {
 		if !s.IsJoined() || !s.hasAddress() {
 			continue
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
-	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -21,7 +20,7 @@ const (
 // fillTable adds peers one random target at a time. A whole lookup would fill a bucket with 20
 // adjacent nodes, and a hop through it would then gain one bit instead of five.
 func (s *Service) fillTable(ctx context.Context) {
-	for delay := minRefreshDelay; rpc.Sleep(ctx, delay); {
+	for delay := minRefreshDelay; s.Endpoint.Throttle.Wait(ctx, delay); {
 		if s.Endpoint.Table.IsSynced() {
 			return
 		}

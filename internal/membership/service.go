@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,6 +147,7 @@ func (s *Service) Run(ctx context.Context) {
 		if s.join(ctx) {
 			retryDelay = 200 * time.Millisecond
 			s.watch(ctx)
+			s.Endpoint.Throttle.Wait(ctx, 0)
 			continue
 		}
 		s.state.Store(new(AddressState))
@@ -168,11 +170,18 @@ func (s *Service) join(ctx context.Context) bool {
 	}
 	s.determineReachability(ctx, helper, pong.Observed)
 	if s.isStorageNode() {
+		// The others get the node's record in the handshakes of the lookup.
+		connected := slices.DeleteFunc(s.sampleNeighbors(s.getJoinWidth()), func(neighbor wire.Contact) bool {
+			_, hasSession := s.Endpoint.FindSession(neighbor.Key)
+			return !hasSession
+		})
 		neighborhood, err := s.Finder.FindClosest(ctx, self.ID, s.getJoinWidth())
 		if err != nil {
 			return false
 		}
-		s.announceRecord(ctx, append(neighborhood.Closest, helper))
+		// The closest nodes tell it of a record of its own that it has to supersede.
+		closest := neighborhood.Closest[:min(len(neighborhood.Closest), nat.RelayCount)]
+		s.announceRecord(ctx, slices.Concat(connected, closest, []wire.Contact{helper}))
 	}
 	if s.IsJoined() {
 		s.workers.Go(func() { s.probeBootstrapPeers(ctx) })
@@ -209,7 +218,7 @@ func (s *Service) watch(ctx context.Context) {
 		case <-time.After(time.Until(dueAt)):
 		}
 		// A late timer means that the process was paused, and its neighbors have marked it unresponsive.
-		if time.Since(dueAt) > 2*time.Second || !s.checkContact(ctx) {
+		if time.Since(dueAt) > 2*time.Second || !s.Endpoint.Throttle.Wait(ctx, 0) || !s.checkContact(ctx) {
 			return
 		}
 		if record, _ := s.Endpoint.Self.GetRecord(); record.Sequence != s.announcedSequence && s.isStorageNode() {

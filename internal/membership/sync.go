@@ -146,7 +146,7 @@ func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 	if s.service.isStorageNode() {
 		interval = syncInterval
 	}
-	for lifetime := minPartnerLifetime; rpc.Sleep(ctx, s.service.addJitter(300*time.Millisecond)); {
+	for lifetime := minPartnerLifetime; s.service.Endpoint.Throttle.Wait(ctx, s.service.addJitter(300*time.Millisecond)); {
 		if partnerIndex >= s.countPartners() {
 			syncedAt = time.Now() // The first partner keeps the table up to date.
 			rpc.Sleep(ctx, interval)
@@ -177,7 +177,7 @@ func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 			if deficit.isPersistent(table.CountLive(), int(reply.LiveCount), syncedAt) {
 				_ = s.fetchWholeTable(ctx) // The next round tries again.
 			}
-			rpc.Sleep(ctx, interval)
+			s.service.Endpoint.Throttle.Wait(ctx, interval)
 		}
 		lifetime = min(2*lifetime, maxPartnerLifetime)
 	}

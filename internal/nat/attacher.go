@@ -41,20 +41,27 @@ func (a *Attacher) CountRelays() int { return int(a.relayCount.Load()) }
 func (a *Attacher) Run(ctx context.Context) {
 	defer a.calls.Wait()
 	defer a.relayCount.Store(0)
-	self := a.Endpoint.Self.ID
-	// The nodes that answer a lookup enter the table.
-	findNeighbors := func() { _, _ = a.Finder.FindClosest(ctx, self, routing.NeighborhoodSize) }
-	findNeighbors()
-	for lookupAt := time.Now().Add(relayLookupInterval); ctx.Err() == nil; {
-		startTime := time.Now()
-		candidates := a.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: routing.NeighborhoodSize})
-		a.relayCount.Store(int32(len(a.attach(ctx, candidates))))
-		if startTime.After(lookupAt) || a.CountRelays() < RelayCount {
-			lookupAt = startTime.Add(relayLookupInterval)
-			a.calls.Go(findNeighbors)
+	a.findNeighbors(ctx)
+	a.calls.Go(func() {
+		for lookupAt := time.Now().Add(relayLookupInterval); rpc.Sleep(ctx, keepaliveInterval); {
+			isDue := time.Now().After(lookupAt) || a.CountRelays() < RelayCount
+			if isDue && a.Endpoint.Throttle.Wait(ctx, 0) {
+				lookupAt = time.Now().Add(relayLookupInterval)
+				a.findNeighbors(ctx)
+			}
 		}
+	})
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		candidates := a.Endpoint.Table.FindClosest(routing.Query{Target: a.Endpoint.Self.ID, Count: routing.NeighborhoodSize})
+		a.relayCount.Store(int32(len(a.attach(ctx, candidates))))
 		rpc.Sleep(ctx, keepaliveInterval-time.Since(startTime))
 	}
+}
+
+// findNeighbors has no result, since the nodes that answer a lookup enter the table.
+func (a *Attacher) findNeighbors(ctx context.Context) {
+	_, _ = a.Finder.FindClosest(ctx, a.Endpoint.Self.ID, routing.NeighborhoodSize)
 }
 
 // attach returns the first RelayCount candidates that accept this node. It takes at most

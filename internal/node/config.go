@@ -65,6 +65,8 @@ type Config struct {
 	Observer transport.Observer
 	// Now is the wall clock for values that are stored or signed.
 	Now func() time.Time
+	// MeasureRunQueue is rpc.RunQueueMeter.MeasureLength. In virtual time it is nil.
+	MeasureRunQueue func() float64
 	// Seed makes the random choices of the node reproducible. 0 selects a random seed. Keys never derive from it.
 	Seed     uint64
 	Controls Controls

@@ -37,10 +37,23 @@ func (n *Node) openEndpoint(key identity.KeyPair) (err error) {
 		Conn: config.Conn, UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, IsDedicated: config.AlwaysOn,
 		Random: config.newRandom("transport"), Observer: config.Observer, Controls: config.Controls.Transport, Logger: config.Logger,
 	})
-	if err == nil {
-		n.closers = append(n.closers, n.endpoint.Close)
+	if err != nil {
+		return err
 	}
-	return err
+	n.closers = append(n.closers, n.endpoint.Close)
+	n.endpoint.Throttle = rpc.NewThrottle(n.measureRunQueue)
+	return nil
+}
+
+// measureRunQueue counts a process that is behind with its own work as saturated, on any host.
+func (n *Node) measureRunQueue() float64 {
+	switch {
+	case n.endpoint.Transport.GetLoad().IsCPUBound:
+		return rpc.SaturatedQueueLength
+	case n.config.MeasureRunQueue == nil:
+		return 0
+	}
+	return n.config.MeasureRunQueue()
 }
 
 func (n *Node) createMembership() {

@@ -87,7 +87,7 @@ func (s *Service) runAuditor(ctx context.Context) {
 			audit = s.withdrawRemoved
 			s.waitForLastRemoval(ctx)
 		}
-		if !s.waitForIdleCPU(ctx, 0) {
+		if !s.Endpoint.Throttle.Wait(ctx, 0) {
 			return
 		}
 		if err := audit(ctx, level); err != nil {

@@ -43,7 +43,7 @@ type handoverState struct {
 // were spilled to it, and those from before closer nodes joined. It runs after a change of neighbors.
 func (s *Service) runHandover(ctx context.Context) {
 	var state handoverState
-	for delay := s.addJitter(handoverInterval); s.waitForIdleCPU(ctx, delay); {
+	for delay := s.addJitter(handoverInterval); s.Endpoint.Throttle.Wait(ctx, delay); {
 		if time.Since(state.startTime) > s.AuditInterval {
 			state = handoverState{startTime: time.Now()}
 		}

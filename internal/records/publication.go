@@ -196,6 +196,9 @@ func (p *publication) visitNodes(ctx context.Context, nodes []wire.Contact, widt
 		if _, isFound := p.source.findAnyKey(share); !isFound {
 			continue
 		}
+		if !p.Endpoint.Throttle.Wait(ctx, 0) {
+			return
+		}
 		d.visited = d.visited.Union(share)
 		group.Go(func() {
 			if !d.isQueried {

@@ -104,19 +104,6 @@ func (s *Service) isReachable() bool {
 	return record.Address.IsValid()
 }
 
-// waitForIdleCPU sleeps for delay, and then lets readers and writers have a saturated CPU for a bounded
-// time. It returns false if ctx ends.
-func (s *Service) waitForIdleCPU(ctx context.Context, delay time.Duration) bool {
-	const pollInterval, maxPollCount = 5 * time.Second, 24
-	for pollCount := 0; rpc.Sleep(ctx, delay); pollCount++ {
-		if pollCount == maxPollCount || !s.Endpoint.Transport.GetLoad().IsCPUBound {
-			return true
-		}
-		delay = s.addJitter(pollInterval)
-	}
-	return false
-}
-
 // forkRandom returns a generator for one goroutine.
 func (s *Service) forkRandom() *rand.Rand {
 	s.mu.Lock()

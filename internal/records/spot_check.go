@@ -17,7 +17,7 @@ const spotCheckInterval = 30 * time.Second
 // runSpotChecks finds, within minutes, what would otherwise wait for the next audit: records lost to
 // a partition, to churn or to this node's long absence, and those that a copy of this node has withdrawn.
 func (s *Service) runSpotChecks(ctx context.Context) {
-	for delay := firstAuditDelay + s.addJitter(spotCheckInterval); s.waitForIdleCPU(ctx, delay); {
+	for delay := firstAuditDelay + s.addJitter(spotCheckInterval); s.Endpoint.Throttle.Wait(ctx, delay); {
 		// The store attests nothing while a copy runs. What that has withdrawn is restored right afterwards.
 		for s.Endpoint.Self.HasDuplicate() && ctx.Err() == nil {
 			rpc.Sleep(ctx, regionInterval)

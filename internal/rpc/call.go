@@ -46,6 +46,7 @@ func (e *Endpoint) FindSession(key identity.PublicKey) (transport.Session, bool)
 // Start begins a call, through target.Via if that is set. The rules of transport.Call apply to
 // its callbacks.
 func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Exchange {
+	e.Throttle.callCount.Add(1)
 	nextHop := target
 	if target.Via != nil {
 		nextHop = *target.Via

@@ -32,6 +32,7 @@ type Endpoint struct {
 	Self      *Self
 	Table     *routing.Table
 	Transport *transport.Endpoint
+	Throttle  *Throttle
 	// Version is the protocol version that this node runs.
 	Version int
 
@@ -69,6 +70,7 @@ func NewEndpoint(self *Self, table *routing.Table, version int, config transport
 	}
 	config.Authenticate = authenticate
 	config.Handler = e.dispatch
+	e.Throttle = NewThrottle(func() float64 { return 0 })
 	var err error
 	e.Transport, err = transport.NewEndpoint(config)
 	return e, err
