@@ -70,6 +70,8 @@ func (s *Service) sendRequest(target peer, request wire.ShardRequest, onAnswer f
 	pending.callbacks = append(pending.callbacks, onAnswer)
 }
 
+func (s *Service) requestTurn(onTurn func()) { s.onTurn = onTurn }
+
 func (s *Service) sendBatch(ctx context.Context, b *batch) {
 	timeout := callTimeout
 	if isPage(b.requests[0]) {

@@ -81,6 +81,23 @@ func runEmptiedFoundersInPartition(c *checker) {
 	c.expectAvailable()
 }
 
+// runEmptiedBootstrapPeersWithNewNodes has 5 nodes without a list, all bootstrap peers among them.
+func runEmptiedBootstrapPeersWithNewNodes(c *checker) {
+	c.bootstrapHosts = c.hosts[:3]
+	c.startHosts(c.hosts[:10], true)
+	c.expectAvailable()
+	c.splitNetwork(c.hosts[3:10])
+	c.stopHosts(c.bootstrapHosts)
+	for _, h := range c.bootstrapHosts {
+		h.disk = nil
+	}
+	c.startHosts(c.bootstrapHosts, true)
+	c.startHosts(c.hosts[10:], false)
+	c.checkWorstReader()
+	c.splitNetwork(nil)
+	c.expectAvailable()
+}
+
 func runRepairBeforeFounding(c *checker) {
 	c.startHosts(c.hosts[5:], false)
 	c.startRepair()
@@ -193,13 +210,37 @@ func runGrowthAndDrain(c *checker) {
 	if c.counts["writes"] != c.keyCount {
 		c.recordFailure("%s: %d of %d writes succeeded", writeRefused, c.counts["writes"], c.keyCount)
 	}
-	c.advanceTime(12 * rebalanceInterval)
-	expected := selectBest(listPeers(c.listHosts((*host).isRunning)), 0, seatCount)
-	if voters := selectBest(c.mergeAllLists().listVoters(), 0, maxSeatCount); !slices.Equal(voters, expected) {
-		c.recordFailure("the %d voters are not the %d best nodes", len(voters), seatCount)
+	c.advanceTime(2 * probeInterval)
+	listTiers := func(peers []peer) (tiers []tier) {
+		for _, p := range peers {
+			tiers = append(tiers, c.hosts[0].getShard().getTier(p))
+		}
+		return tiers
+	}
+	expected := listTiers(selectBest(listPeers(c.listHosts((*host).isRunning)), 0, seatCount))
+	if tiers := listTiers(selectBest(c.mergeAllLists().listVoters(), 0, maxSeatCount)); !slices.Equal(tiers, expected) {
+		c.recordFailure("the voters have tiers %v, expected %v", tiers, expected)
 	}
 	for range 100 {
 		c.startRead(true)
+	}
+	c.expectAvailable()
+}
+
+// runGrowthToManyAlwaysOnNodes expects a shard to leave its first voters, which all shards have in common.
+func runGrowthToManyAlwaysOnNodes(c *checker) {
+	for index, h := range c.hosts {
+		h.AlwaysOn = true
+		h.Key[0] |= 0x10
+		if index >= seatCount {
+			h.Key[0] &= 0x0f
+		}
+	}
+	c.startHosts(c.hosts[:seatCount], true)
+	c.expectAvailable()
+	c.startHosts(c.hosts[seatCount:], false)
+	if count := len(c.mergeAllLists().listNodes(func(s seat) bool { return s.isListed() && s.Key[0] > 0x0f })); count > 0 {
+		c.recordFailure("%d voters have keys of other shards, expected 0", count)
 	}
 	c.expectAvailable()
 }
@@ -212,6 +253,7 @@ func TestScriptedFaults(t *testing.T) {
 		run       func(*checker)
 	}{
 		{"emptied_founders_in_partition", 12, runEmptiedFoundersInPartition},
+		{"emptied_bootstrap_peers_with_new_nodes", 12, runEmptiedBootstrapPeersWithNewNodes},
 		{"repair_before_founding", 10, runRepairBeforeFounding},
 		{"repair_with_disjoint_voters", 10, runRepairWithDisjointVoters},
 		{"concurrent_foundings", 11, runConcurrentFoundings},
@@ -220,6 +262,7 @@ func TestScriptedFaults(t *testing.T) {
 		{"drain_with_failed_disks", 7, runDrainWithFailedDisks},
 		{"split_beyond_expiry", 10, runSplitBeyondExpiry},
 		{"growth_and_drain", 200, runGrowthAndDrain},
+		{"growth_to_many_always_on_nodes", 50, runGrowthToManyAlwaysOnNodes},
 	} {
 		c := newChecker(*firstSeed, script.hostCount, QuorumSize)
 		script.run(c)

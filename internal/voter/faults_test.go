@@ -179,12 +179,12 @@ func (r *randomRun) startMaintenance(h *host) {
 	state := h.getShard()
 	h.process.applyEvent(func() {
 		clear(state.declined)
-		if state.isVoter() && !state.maintaining.isRunning() {
+		if state.isVoter() && !state.member.maintaining.isRunning() {
 			operations := []func(*task){state.recruit, func(t *task) { state.maintainList(t, tick{isPeriodic: true}) }}
 			if slices.ContainsFunc(state.list.Seats, seat.isClosed) {
 				operations = append(operations, state.compact)
 			}
-			state.maintaining = state.startTask(chooseOne(r.random, operations...))
+			state.member.maintaining = state.startTask(chooseOne(r.random, operations...))
 		}
 	})
 }

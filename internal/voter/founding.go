@@ -30,11 +30,10 @@ func (m *member) isFounder() bool { return m.origin.IsFounder || m.origin.IsUpgr
 func (m *member) startFounding() {
 	sources := m.sampleSources(1)
 	if m.founding.task.isRunning() {
-		for _, s := range m.shards {
-			s.exchangeLists(sources)
-		}
+		m.exchangeLists(sources)
 		return
 	}
+	m.nextExchangeTime = m.now + listHedgeDelay
 	m.founding.task = m.startTask(func(t *task) {
 		if len(sources) > 0 {
 			runForEach(t, m.shards, func(t *task, s *shard) {

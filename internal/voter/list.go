@@ -107,7 +107,8 @@ type listContents struct {
 // list is the immutable voter list of one shard. The zero value stands for no list.
 type list struct {
 	listContents
-	digest uint64
+	encoded []byte
+	digest  uint64
 }
 
 var noList = new(list)
@@ -129,8 +130,9 @@ func newList(contents listContents) *list {
 		}
 	}
 	contents.Seats = slices.Clone(seats)
-	hash := blake3.Sum256(encode(contents))
-	return &list{listContents: contents, digest: binary.BigEndian.Uint64(hash[:])}
+	encoded := encode(contents)
+	hash := blake3.Sum256(encoded)
+	return &list{listContents: contents, encoded: encoded, digest: binary.BigEndian.Uint64(hash[:])}
 }
 
 func encode(value any) []byte {
@@ -141,12 +143,8 @@ func encode(value any) []byte {
 	return data
 }
 
-func (l *list) encode() []byte {
-	if l == noList {
-		return nil
-	}
-	return encode(l.listContents)
-}
+// encode returns bytes that the caller must not change, or nil for no list.
+func (l *list) encode() []byte { return l.encoded }
 
 func decodeList(data []byte) (*list, error) {
 	const maxSize = 128 * maxSeatCount

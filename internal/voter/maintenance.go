@@ -8,31 +8,20 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-func (s *shard) startDueTasks(due tick) {
+// startSeatTasks does not wait for CPU time, since quorums lack a voter until it has joined and merged.
+func (s *shard) startSeatTasks(isRetry bool) {
 	if s.member.profile.role == RoleDuplicate {
 		s.isMerged = false
 		return
 	}
 	if !s.isVoter() {
-		if s.mayBeOutdated && !s.maintaining.isRunning() {
-			s.maintaining = s.startTask(func(t *task) { s.refreshList(t, due.selector) })
-		}
 		return
-	}
-	if due.isPeriodic {
-		clear(s.declined)
 	}
 	if !s.isMerged && !s.merging.isRunning() {
 		s.merging = s.startTask(s.mergeMarks)
 	}
-	if due.isRetry && s.needsSeatUpdate() && !s.updating.isRunning() {
+	if isRetry && s.needsSeatUpdate() && !s.updating.isRunning() {
 		s.updating = s.startTask(s.updateSeat)
-	}
-	if s.maintaining.isRunning() {
-		return
-	}
-	if due.isPeriodic || s.mayBeOutdated || due.isRetry && s.needsMaintenance() || s.hasCandidates() {
-		s.maintaining = s.startTask(func(t *task) { s.maintainList(t, due) })
 	}
 }
 
@@ -99,9 +88,18 @@ func (s *shard) leave(t *task) {
 	s.isLeaving = false
 }
 
-func (s *shard) needsMaintenance() bool {
-	hasClosedSeat := slices.ContainsFunc(s.list.Seats, seat.isClosed)
-	return s.condition != ConditionHealthy || hasClosedSeat && s.isLeader() || s.isOutranked(s.list.listNodes(seat.isActive))
+// needsMaintenance reports whether maintainList is due.
+func (s *shard) needsMaintenance(due tick) bool {
+	switch {
+	case !s.isVoter() || s.member.profile.role == RoleDuplicate:
+		return false
+	case due.isPeriodic || s.hasCandidates():
+		return true
+	case !due.isRetry:
+		return false
+	}
+	needsCompaction := slices.ContainsFunc(s.list.Seats, seat.isClosed) && s.isLeader()
+	return s.condition != ConditionHealthy || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
 }
 
 // isOutranked reports whether this node is active, and seatCount of voters outrank it.

@@ -54,9 +54,11 @@ type member struct {
 	// changeTime is when a list or the profile last changed. Retries back off from it.
 	changeTime time.Duration
 	// leaveCount is the number of calls of leaveSeats in progress.
-	leaveCount int
-	isCaughtUp bool
-	founding   foundingState
+	leaveCount       int
+	isCaughtUp       bool
+	founding         foundingState
+	maintaining      *task
+	nextExchangeTime time.Duration
 }
 
 // restore creates the shards from the contents of the journal. The caller then starts runTicks.
@@ -78,40 +80,67 @@ func (m *member) restore(shardCount int, contents []byte, flags origin) (ignored
 type tick struct {
 	// isPeriodic is set once in probeInterval. isRetry is set more often after a change.
 	isPeriodic, isRetry bool
-	// selector is a random number.
-	selector int
 }
 
 func (m *member) runTicks(t *task) {
 	var nextProbeTime, nextRetryTime, lastChangeTime time.Duration
-	for {
+	// pending collects the ticks that pass while maintenance runs.
+	var pending tick
+	for !t.isCanceled {
 		m.updateProfile()
-		due := tick{isPeriodic: m.now >= nextProbeTime, isRetry: m.now >= nextRetryTime || m.changeTime != lastChangeTime}
-		due.selector = m.random.Int()
+		isRetry := m.now >= nextRetryTime || m.changeTime != lastChangeTime
+		pending.isRetry = pending.isRetry || isRetry
+		pending.isPeriodic = pending.isPeriodic || m.now >= nextProbeTime
 		nextProbeTime = m.now.Truncate(probeInterval) + probeInterval
 		lastChangeTime = m.changeTime
-		if due.isRetry {
+		if isRetry {
 			nextRetryTime = m.getRetryTime(m.changeTime, probeInterval)
 		}
 
 		m.isCaughtUp = m.isCaughtUp || !slices.ContainsFunc(m.shards, (*shard).isCatchingUp)
-		if due.isRetry && m.lacksList() {
+		if isRetry && m.lacksList() {
 			m.startFounding()
-		} else if due.isPeriodic || due.isRetry && !m.isCaughtUp {
-			m.gossipLists()
 		}
 		for _, s := range m.shards {
-			s.startDueTasks(due)
+			s.startSeatTasks(isRetry)
+		}
+		if !m.maintaining.isRunning() {
+			m.startMaintenance(pending)
+			pending = tick{}
 		}
 
 		t.waitUntil(m.getRetryTime(m.changeTime, maxTickInterval), func() bool { return m.changeTime != lastChangeTime })
 		if m.changeTime != lastChangeTime {
 			t.backOff(m.now) // Changes arrive in bursts.
 		}
-		if t.isCanceled {
+	}
+}
+
+// startMaintenance starts the work that no quorum waits for, once the node has CPU time for it. The
+// shards start together, so that their requests share calls.
+func (m *member) startMaintenance(due tick) {
+	needsGossip := due.isPeriodic || due.isRetry && !m.isCaughtUp
+	if !needsGossip && !slices.ContainsFunc(m.shards, func(s *shard) bool { return s.mayBeOutdated || s.needsMaintenance(due) }) {
+		return
+	}
+	m.maintaining = m.startTask(func(t *task) {
+		hasTurn := false
+		m.requestTurn(func() { hasTurn = true })
+		if !t.waitUntil(noDeadline, func() bool { return hasTurn }) {
 			return
 		}
-	}
+		if needsGossip {
+			m.exchangeLists(m.samplePeers(1, acceptAnyPeer))
+		}
+		selector := m.random.Int()
+		runForEach(t, m.shards, func(t *task, s *shard) {
+			if s.needsMaintenance(due) {
+				s.maintainList(t, due)
+			} else if s.mayBeOutdated {
+				s.refreshList(t, selector)
+			}
+		})
+	})
 }
 
 func (m *member) updateProfile() {
@@ -136,8 +165,12 @@ func (m *member) lacksList() bool {
 	return slices.ContainsFunc(m.shards, func(s *shard) bool { return s.list == noList })
 }
 
-func (m *member) gossipLists() {
-	targets := m.samplePeers(1, acceptAnyPeer)
+// exchangeLists does nothing within listHedgeDelay of the last exchange, which may still be in progress.
+func (m *member) exchangeLists(targets []peer) {
+	if m.now < m.nextExchangeTime || len(targets) == 0 {
+		return
+	}
+	m.nextExchangeTime = m.now + listHedgeDelay
 	for _, s := range m.shards {
 		s.exchangeLists(targets)
 	}

@@ -48,6 +48,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"compact_copy", "maintenance.go", "transfer: transferBoth, hasQuorum: (*round).hasCompactionQuorum", "hasQuorum: (*round).hasCompactionQuorum", falseNotFound},
 	{"durable_founder", "member.go", "m.origin.IsFounder || flags.IsFounder", "flags.IsFounder", deadlock},
 	{"founder_count", "founding.go", "isEligible(answer) && answer.IsFounder", "isEligible(answer)", falseNotFound},
+	{"first_run", "founding.go", " || !answer.IsFirstRun", "", falseNotFound},
 	{"bootstrap_majority", "founding.go", " || !state.hasBootstrapMajority", "", falseNotFound},
 	{"upgrade_incomplete", "founding.go", "listContents{Epoch: upgradeEpoch}", "listContents{Epoch: upgradeEpoch, IsComplete: true}", falseNotFound},
 	{"repair_fence", "reset.go", "r.adoptList(fence)", "", falseNotFound},
@@ -56,7 +57,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 }
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
-var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "repair_fence", "repair_bootstrap"}
+var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "first_run", "repair_fence", "repair_bootstrap"}
 
 // TestMutations compiles each mutation through an overlay, so the product has no switch for them.
 func TestMutations(t *testing.T) {

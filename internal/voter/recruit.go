@@ -1,7 +1,7 @@
 package voter
 
 import (
-	"time"
+	"slices"
 )
 
 const (
@@ -10,51 +10,62 @@ const (
 	offerCount = 32
 	// candidateSampleSize bounds the peers from which it chooses those.
 	candidateSampleSize = 256
-	// rebalanceInterval is how often a leader replaces voters by peers that only have a better
-	// distance. That spreads the shards over different nodes, which is never urgent.
-	rebalanceInterval = 10 * time.Minute
 	// A voter gets a substitute after this fraction of expiryTimeout without an answer.
 	substitutionDivisor = 24
 )
 
-// ranking decides which peers would improve a list.
-type ranking struct {
-	*shard
-	// present has the best active voters that need no substitute, best first.
-	present       []peer
-	isRebalancing bool
+// tier is the part of a node's rank that is worth a change of the list. Lower is better.
+type tier uint8
+
+const (
+	tierInShard tier = iota // Always on, with a key in the shard. That spreads the shards over different nodes.
+	tierAlwaysOn
+	tierOther
+	tierVacant
+)
+
+func (s *shard) getTier(p peer) tier {
+	switch {
+	case !p.AlwaysOn:
+		return tierOther
+	case p.Key[0]>>4 != s.index:
+		return tierAlwaysOn
+	}
+	return tierInShard
 }
 
-func (s *shard) rankVoters(isRebalancing bool) ranking {
+// listSeatTiers returns the tiers of the seatCount best active voters that need no substitute, worst first.
+func (s *shard) listSeatTiers() []tier {
 	present := s.list.listNodes(func(other seat) bool {
 		since, isUnresponsive := s.unresponsiveSince[other.Key]
 		return other.isActive() && (!isUnresponsive || s.now-since < s.member.expiryTimeout/substitutionDivisor)
 	})
-	return ranking{shard: s, present: selectBest(present, s.index, s.seatCount), isRebalancing: isRebalancing}
-}
-
-// isImprovedBy reports whether candidate, after recruitCount others, fills a vacancy or outranks a voter.
-func (r ranking) isImprovedBy(candidate peer, recruitCount int) bool {
-	rank := r.seatCount - 1 - recruitCount
-	if rank >= len(r.present) {
-		return true
+	tiers := slices.Repeat([]tier{tierVacant}, s.seatCount)
+	for index, voter := range selectBest(present, s.index, s.seatCount) {
+		tiers[s.seatCount-1-index] = s.getTier(voter)
 	}
-	return compareRank(r.index, candidate, r.present[rank]) < 0 && (r.isRebalancing || candidate.AlwaysOn != r.present[rank].AlwaysOn)
+	return tiers
 }
 
-func (r ranking) sampleCandidates() []peer {
-	if r.getRecruitLimit() <= 0 || !r.isRebalancing && !r.isImprovedBy(peer{AlwaysOn: true}, 0) {
+// sampleCandidates returns peers of a better tier than the worst seat.
+func (s *shard) sampleCandidates() []peer {
+	worstTier := s.listSeatTiers()[0]
+	if s.getRecruitLimit() <= 0 || worstTier == tierInShard {
 		return nil
 	}
 	isCandidate := func(p peer) bool {
-		return r.isImprovedBy(p, 0) && !r.declined[p.Key] && !r.list.hasSeat(p.Key, seat.isActive)
+		return s.getTier(p) < worstTier && !s.declined[p.Key] && !s.list.hasSeat(p.Key, seat.isActive)
 	}
-	candidates := r.samplePeers(candidateSampleSize, func(p peer) bool { return p.AlwaysOn && isCandidate(p) })
-	if len(candidates) == 0 {
-		candidates = r.samplePeers(candidateSampleSize, isCandidate)
+	candidates := s.samplePeers(candidateSampleSize, func(p peer) bool { return p.AlwaysOn && isCandidate(p) })
+	if len(candidates) == 0 && worstTier == tierVacant {
+		candidates = s.samplePeers(candidateSampleSize, isCandidate)
 	}
-	if r.member.isEligible() && isCandidate(r.member.profile.peer) {
-		candidates = append(candidates, r.member.profile.peer)
+	if s.member.isEligible() && isCandidate(s.member.profile.peer) {
+		candidates = append(candidates, s.member.profile.peer)
+	}
+	// In a network too small for a full batch, the shards keep the same voters, and so share their calls.
+	if worstTier == tierAlwaysOn && len(candidates) < s.quorumSize-1 {
+		return nil
 	}
 	return candidates
 }
@@ -71,27 +82,22 @@ func (s *shard) getRecruitLimit() int {
 }
 
 func (s *shard) hasCandidates() bool {
-	return s.condition == ConditionHealthy && len(s.declined) < 2*offerCount && s.isLeader() && len(s.rankVoters(false).sampleCandidates()) > 0
+	return s.condition == ConditionHealthy && len(s.declined) < 2*offerCount && s.isLeader() && len(s.sampleCandidates()) > 0
 }
 
 // recruit adds seats for peers that accept one. Only voters add seats, which bounds their number.
 func (s *shard) recruit(t *task) {
-	ranks := s.rankVoters(s.now >= s.lastRebalanceTime+rebalanceInterval)
-	// Vacancies of all shards are filled in one order, so that the joins share their calls.
-	var rankIndex uint8
-	if ranks.isRebalancing {
-		s.lastRebalanceTime = s.now
-		rankIndex = s.index
-	}
-	offer := &round{targets: selectBest(ranks.sampleCandidates(), rankIndex, offerCount), acceptsAnyList: true, trustsTargets: true}
+	// All shards take their candidates in one order, so that the joins share their calls.
+	offer := &round{targets: selectBest(s.sampleCandidates(), 0, offerCount), acceptsAnyList: true, trustsTargets: true}
 	if len(offer.targets) == 0 || !s.runRound(t, offer) || s.list != offer.list {
 		return
 	}
 	var recruits []peer
+	tiers := s.listSeatTiers()
 	for _, candidate := range offer.targets {
 		if !isEligible(offer.answers[candidate.Key]) {
 			s.declined[candidate.Key] = true
-		} else if len(recruits) < s.getRecruitLimit() && ranks.isImprovedBy(candidate, len(recruits)) {
+		} else if len(recruits) < s.getRecruitLimit() && s.getTier(candidate) < tiers[len(recruits)] {
 			recruits = append(recruits, candidate)
 		}
 	}

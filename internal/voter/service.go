@@ -80,6 +80,8 @@ type Service struct {
 	member  *member // Nil in a client.
 	client  *client
 	batches map[batchKey]*batch
+	// onTurn is the argument of a requestTurn that applyEvents has not started.
+	onTurn func()
 }
 
 // New reads the journal, and registers the handler. A journal that is unreadable counts as empty.
@@ -161,6 +163,13 @@ func (s *Service) applyEvents(ctx context.Context) time.Duration {
 		s.workers.Go(func() { s.sendBatch(ctx, pending) })
 	}
 	clear(s.batches)
+	if onTurn := s.onTurn; onTurn != nil {
+		s.onTurn = nil
+		s.workers.Go(func() {
+			s.config.Endpoint.Throttle.Wait(ctx, 0)
+			s.postEvent(onTurn)
+		})
+	}
 	if s.member != nil {
 		if write, isDue := s.member.startWrite(); isDue {
 			s.workers.Go(func() { s.writeJournal(write) })

@@ -1,14 +1,19 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// commitTimeout is how long a change of the list waits for a stalled disk.
-const commitTimeout = 10 * time.Second
+const (
+	// commitTimeout is how long a change of the list waits for a stalled disk.
+	commitTimeout = 10 * time.Second
+	// earlierDigestCount covers the changes that replace all voters.
+	earlierDigestCount = 2 * seatCount
+)
 
 // shard is a storage node's state for one shard.
 type shard struct {
@@ -24,14 +29,15 @@ type shard struct {
 	// isLeaveWritten means that a write quorum knows that the node's seats are closed.
 	isLeaveWritten bool
 
-	merging, updating, maintaining *task
+	merging, updating *task
 	// unresponsiveSince has the voters that missed the last probe, and the time of their first miss.
 	unresponsiveSince map[identity.PublicKey]time.Duration
 	// declined has the peers that did not accept a seat in this probeInterval.
-	declined          map[identity.PublicKey]bool
-	lastRebalanceTime time.Duration
-	// nextFullRefreshTime limits the probes of a node that is not a voter.
-	nextFullRefreshTime time.Duration
+	declined map[identity.PublicKey]bool
+	// failedRefreshCount is the number of refreshes since the last probe or change of the list.
+	failedRefreshCount int
+	// earlierDigests are those of the lists that the present one has replaced, latest first.
+	earlierDigests [earlierDigestCount]uint64
 
 	// condition is the result of the latest known probe by any voter, which ended at conditionTime.
 	condition     Condition
@@ -56,7 +62,10 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 	}
 	answer := s.createAnswer()
 	if request.ListDigest != s.list.digest {
-		s.mayBeOutdated = s.mayBeOutdated || request.Query != nil || len(request.Saved) > 0
+		isClient := request.Query != nil || len(request.Saved) > 0
+		if isClient && !slices.Contains(s.earlierDigests[:], request.ListDigest) {
+			s.mayBeOutdated = true
+		}
 		answer.List = s.list.encode()
 		reply(answer)
 		return
@@ -111,6 +120,9 @@ func (s *shard) createAnswer() *wire.ShardAnswer {
 
 func (s *shard) observeList(previous *list) {
 	s.member.changeTime = s.now
+	s.failedRefreshCount = 0
+	copy(s.earlierDigests[1:], s.earlierDigests[:])
+	s.earlierDigests[0] = previous.digest
 	s.isLeaveWritten = s.hasLeft()
 	keepsSeat := previous.hasSeat(s.key, func(old seat) bool {
 		return old.isListed() && s.list.hasSeat(s.key, func(own seat) bool { return own.isListed() && own.Nonce == old.Nonce })

@@ -289,6 +289,10 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	})
 }
 
+func (p *process) requestTurn(onTurn func()) {
+	p.simulator.schedule(chooseOne(p.random, 0, 0, 0, 200*time.Millisecond), func() { p.applyEvent(onTurn) })
+}
+
 func (p *process) samplePeers(count int, accept func(peer) bool) (peers []peer) {
 	for _, h := range shuffleCopy(p.random, p.simulator.hosts) {
 		if len(peers) < count && h.Key != p.key && (h.isRunning() || h.isOldBuild) && accept(h.peer) {

@@ -26,7 +26,7 @@ func (r *randomRun) observeHost(h *host) {
 	if history.lostList != nil && hasRecovered(state, history.lostList) {
 		history.lostList = nil
 		for _, other := range r.listHosts((*host).isRunning) {
-			history.overlappingTasks = append(history.overlappingTasks, other.getShard().merging, other.getShard().maintaining)
+			history.overlappingTasks = append(history.overlappingTasks, other.getShard().merging, other.process.member.maintaining)
 		}
 	}
 }

@@ -25,19 +25,22 @@ func (s *shard) trustsAnswerOf(key identity.PublicKey) bool {
 	return s.getCondition() == ConditionNoWriteQuorum || s.trustsCaller(caller{key: key, isReachable: true})
 }
 
+// maxFailedRefreshCount keeps one slow or outdated source from making every node probe all voters.
+const maxFailedRefreshCount = 3
+
 // refreshList asks one trusted node, in a call that shards with the same voters and selector share.
-// If that changes nothing, it checks whether the voters of its list still exist.
+// If that repeatedly changes nothing, it checks whether the voters of its list still exist.
 func (s *shard) refreshList(t *task, selector int) {
 	s.mayBeOutdated = false
 	sources := append(s.list.listVoters(), s.listBootstrapPeers()...)
-	if len(sources) == 0 {
+	if len(sources) == 0 || !s.runRound(t, &round{targets: []peer{sources[selector%len(sources)]}}) {
 		return
 	}
-	first := &round{targets: []peer{sources[selector%len(sources)]}}
-	if !s.runRound(t, first) || s.now < s.nextFullRefreshTime {
+	s.failedRefreshCount++
+	if s.failedRefreshCount < maxFailedRefreshCount {
 		return
 	}
-	s.nextFullRefreshTime = s.now + probeInterval
+	s.failedRefreshCount = 0
 	if probe := new(round); s.runRound(t, probe) {
 		s.recordProbe(probe)
 	}
