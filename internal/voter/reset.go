@@ -119,7 +119,7 @@ func (r *shardRepair) reset(t *task, authorize func(epoch uint64) identity.Autho
 func (r *shardRepair) complete(t *task) error {
 	err := r.retry(t, "write the marks", func() bool {
 		// The first round waits for every voter, and not only for a quorum.
-		return r.runRound(t, &round{transfer: transferBoth}) && r.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasWriteQuorum})
+		return r.runRound(t, &round{transfer: transferBoth}) && r.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasDerivedWriteQuorum})
 	})
 	if err != nil {
 		return err

@@ -131,6 +131,12 @@ func (s *shard) observeList(previous *list) {
 		s.isMerged = false
 		s.openNonce = 0
 	}
+	hasNewSeat := s.list.hasSeat(s.key, func(own seat) bool {
+		return own.isActive() && !previous.hasSeat(s.key, func(old seat) bool { return old.Nonce == own.Nonce })
+	})
+	if hasNewSeat {
+		s.isMerged = false // A write of derived marks may have had a list with none of the node's seats.
+	}
 	if previous.Epoch != s.list.Epoch {
 		s.condition = ConditionUnknown
 		s.conditionTime = s.now
