@@ -85,6 +85,7 @@ func (a *Announcer) announceInBackground(request *rpc.Request, key chunk.Key, ra
 func (a *Announcer) announce(ctx context.Context, key chunk.Key, rate uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
+	replicas := a.downloader.ListReplicas(key)
 	closest, err := a.listClosest(ctx, key)
 	if err != nil {
 		return err
@@ -96,7 +97,14 @@ func (a *Announcer) announce(ctx context.Context, key chunk.Key, rate uint32) er
 	if record, _ := a.endpoint.Self.GetRecord(); record.Weight > 0 {
 		// The first nodes are the chunk's signers, and the record has to outlive them.
 		count := min(fartherTargetCount, len(farther))
-		targets, farther = slices.Concat(first, farther[:count]), farther[count:]
+		targets = slices.Concat(first, farther[:count])
+		farther = farther[count:]
+		// The replicas of a large chunk are mostly beyond the 20, and are what its readers hear from.
+		for _, replica := range replicas[:min(len(replicas), placement.ReplicaCount)] {
+			if !slices.ContainsFunc(targets, func(target wire.Contact) bool { return target.ID == replica.ID }) {
+				targets = append(targets, replica)
+			}
+		}
 	}
 	spillTargets, results := make(chan wire.Contact, len(farther)), make(chan bool, len(targets))
 	for _, contact := range farther[:min(len(farther), spillAttemptCount*len(targets))] {

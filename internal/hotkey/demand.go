@@ -12,8 +12,10 @@ import (
 // journal/hot-copies.md has the measurements behind these constants.
 const (
 	// rateWindow averages rates, and popularityWindow the number of readers.
-	rateWindow       = time.Second
+	rateWindow       = 500 * time.Millisecond
 	popularityWindow = 20 * time.Second
+	// copyTime is about how long a copy takes, from its offer until readers have found it.
+	copyTime = time.Second
 	// capacityMargin is the supply that a unit of demand needs, since readers spread unevenly.
 	capacityMargin = 1.25
 	// A copy costs as many bytes as a reader, so readersPerCopy bounds the overhead of copies.
@@ -42,27 +44,33 @@ func (s *decayingSum) add(now time.Time, window time.Duration, addend float64) {
 // demand measures the readers of one chunk. What a source sends says nothing about those that it
 // cannot serve, so demand is the rate at which readers arrive times the bytes that each needs.
 type demand struct {
-	neededBytes, readerCount decayingSum
+	// These sum the arrivals over rateWindow and over popularityWindow. A reader of a short range counts
+	// as that part of a reader.
+	recentCount, readerCount decayingSum
 }
 
+// getReadSize is at least a block, which costs about as much as the handshake and the headers of a read.
+func getReadSize(size int) float64 { return float64(max(size, chunk.BlockSize)) }
+
 func (d *demand) addArrival(now time.Time, get *wire.Get, size int) {
-	// The handshake and the headers of a small read cost about as much as a block.
-	neededBytes := max(min(uint64(size), cmp.Or(get.RemainingBytes, chunk.MaxSize)), chunk.BlockSize)
-	d.neededBytes.add(now, rateWindow, float64(neededBytes))
-	// A reader of a short range pays for only that part of a copy.
-	d.readerCount.add(now, popularityWindow, float64(neededBytes)/float64(max(size, chunk.BlockSize)))
+	neededBytes := min(uint64(size), cmp.Or(get.RemainingBytes, chunk.MaxSize))
+	share := getReadSize(int(neededBytes)) / getReadSize(size)
+	d.recentCount.add(now, rateWindow, share)
+	d.readerCount.add(now, popularityWindow, share)
 }
 
 // getRate returns bytes per second. While waitingCount readers wait for this node, it is at least what
 // would serve them within maxServingTime, even if no more arrive.
 func (d *demand) getRate(now time.Time, size int, waitingCount float64) float64 {
-	waitingBytes := min(waitingCount, d.readerCount.getSum(now, popularityWindow)) * float64(size)
-	return max(d.neededBytes.getSum(now, rateWindow)/rateWindow.Seconds(), waitingBytes/maxServingTime.Seconds())
+	waitingCount = min(waitingCount, d.readerCount.getSum(now, popularityWindow))
+	return getReadSize(size) * max(d.recentCount.getSum(now, rateWindow)/rateWindow.Seconds(), waitingCount/maxServingTime.Seconds())
 }
 
-// countAffordableCopies returns how many copies the recent readers justify.
+// countAffordableCopies returns how many copies the readers justify: the recent ones, and those that
+// will arrive while a copy is made. One arrival alone is no evidence of a rate.
 func (d *demand) countAffordableCopies(now time.Time) int {
-	return int(d.readerCount.getSum(now, popularityWindow) / readersPerCopy)
+	expectedCount := max(d.recentCount.getSum(now, rateWindow)-1, 0) * float64(copyTime/rateWindow)
+	return int((d.readerCount.getSum(now, popularityWindow) + expectedCount) / readersPerCopy)
 }
 
 // planCopies is the replication rule. candidateRates are the rates that other nodes can give to the

@@ -46,12 +46,26 @@ func TestDemandIsArrivalsTimesNeededBytes(t *testing.T) {
 		if rate := d.getRate(now, chunk.MaxSize, 0); math.Abs(rate/(arrivalRate*neededBytes)-1) > 0.02 {
 			t.Errorf("RemainingBytes %d: the demand is %.0f bytes/s, expected %.0f", remainingBytes, rate, arrivalRate*neededBytes)
 		}
-		copiedBytes, readBytes := float64(d.countAffordableCopies(now)*chunk.MaxSize), arrivalRate*neededBytes*popularityWindow.Seconds()
+		copiedBytes, readBytes := float64(d.countAffordableCopies(now)*chunk.MaxSize), arrivalRate*neededBytes*(popularityWindow+copyTime).Seconds()
 		if copiedBytes == 0 || copiedBytes > 1.01*readBytes/readersPerCopy {
 			t.Errorf("RemainingBytes %d: %.0f bytes of copies are affordable for %.0f bytes read", remainingBytes, copiedBytes, readBytes)
 		}
 		if later := now.Add(5 * time.Minute); d.countAffordableCopies(later) != 0 || d.getRate(later, chunk.MaxSize, 0) > 1 {
 			t.Errorf("RemainingBytes %d: the demand outlasts its readers", remainingBytes)
+		}
+	}
+}
+
+func TestFirstCopyNeedsFewerReadersAtAHighArrivalRate(t *testing.T) {
+	for interval, expectedCount := range map[time.Duration]int{0: 3, 100 * time.Millisecond: 3, time.Second: 6} {
+		var d demand
+		now, readerCount := time.Unix(0, 0), 0
+		for ; d.countAffordableCopies(now) == 0; readerCount++ {
+			now = now.Add(interval)
+			d.addArrival(now, &wire.Get{}, chunk.MaxSize)
+		}
+		if readerCount != expectedCount {
+			t.Errorf("at an interval of %v the first copy follows %d readers, expected %d", interval, readerCount, expectedCount)
 		}
 	}
 }

@@ -1,15 +1,14 @@
 package hotkey
 
 import (
-	"cmp"
 	"context"
 	"maps"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -90,7 +89,7 @@ func listRates(records []record, offer wire.PushCopy) []float64 {
 }
 
 // appendCandidatesLocked appends the nodes that could take a new copy, in an order that every node
-// computes alike: by rankCandidate, then by distance to the key.
+// computes alike.
 func (s *Spreader) appendCandidatesLocked(copies []record, offer wire.PushCopy, now time.Time) []record {
 	hasCopy := make(map[identity.NodeID]bool, len(copies))
 	for _, listed := range copies {
@@ -99,25 +98,14 @@ func (s *Spreader) appendCandidatesLocked(copies []record, offer wire.PushCopy, 
 	closest := s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(offer.Key), Count: candidateWidth})
 	closest = slices.DeleteFunc(closest, func(contact wire.Contact) bool {
 		declinedUntil, _ := s.declinedUntil.Peek(declineID{contact.ID, offer.Size <= MaxSmallSize})
-		return contact.Version < 3 || hasCopy[contact.ID] || now.Before(declinedUntil)
+		return hasCopy[contact.ID] || now.Before(declinedUntil)
 	})
-	slices.SortStableFunc(closest, func(a, b wire.Contact) int { return cmp.Compare(rankCandidate(b), rankCandidate(a)) })
-	for _, contact := range closest {
+	for _, contact := range lookup.SortCopyTargets(identity.NodeID(offer.Key), closest) {
 		if candidate := (record{contact: contact}); isWorthCopying(int(offer.Size), candidate.getRate()) {
 			copies = append(copies, candidate)
 		}
 	}
 	return copies
-}
-
-// rankCandidate is higher for a node that is likely to be faster: its weight follows its uplink. The
-// steps are coarse, so that different chunks prefer different nodes.
-func rankCandidate(contact wire.Contact) int {
-	rank := bits.Len8(contact.Weight)
-	if contact.AlwaysOn {
-		rank += 2
-	}
-	return rank
 }
 
 func (s *Spreader) sendOffer(target wire.Contact, offer wire.PushCopy) error {
