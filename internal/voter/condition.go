@@ -81,6 +81,7 @@ func (s *shard) isCatchingUp() bool {
 		// An upgrade waits for each node to be ready, also for those before the first list.
 		return !s.member.founding.isNetworkInUse
 	}
-	expectsSeat := s.isActive() || len(s.list.listNodes(seat.isActive)) < s.seatCount
+	// In an upgrade, this node's earlier build has declined a seat, and the next offer can take a probeInterval.
+	expectsSeat := s.isActive() || s.list.Epoch != upgradeEpoch && len(s.list.listNodes(seat.isActive)) < s.seatCount
 	return !s.hasWriteQuorum() || expectsSeat && s.member.isEligible() && !s.hasJoined()
 }
