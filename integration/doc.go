@@ -3,4 +3,8 @@
 // and the Debian packages iproute2, nftables and conntrack:
 //
 //	go test ./integration -parallel 16 -namespaces
+//
+// The upgrade from the first release runs only if it is given that binary. -artifacts keeps its history:
+//
+//	go test ./integration -v -namespaces -run UpgradeUnderLoad -released-binary PATH
 package integration

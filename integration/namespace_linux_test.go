@@ -3,6 +3,7 @@ package integration
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"strconv"
 	"syscall"
@@ -27,17 +28,18 @@ func createHost(t *testing.T) *host {
 	return h
 }
 
-// startProcess returns a function that kills process, which the end of the test also calls.
-func startProcess(t *testing.T, process *exec.Cmd) (kill func()) {
+// startProcess returns a function that signals process and waits for it. The end of the test kills it.
+func startProcess(t *testing.T, process *exec.Cmd) (stop func(os.Signal) (exitCode int)) {
 	if err := process.Start(); err != nil {
 		t.Fatal(err)
 	}
-	kill = func() {
-		_ = process.Process.Kill()
+	stop = func(signal os.Signal) int {
+		_ = process.Process.Signal(signal)
 		_ = process.Wait()
+		return process.ProcessState.ExitCode()
 	}
-	t.Cleanup(kill)
-	return kill
+	t.Cleanup(func() { stop(os.Kill) })
+	return stop
 }
 
 func (h *host) buildCommand(ctx context.Context, arguments ...string) *exec.Cmd {

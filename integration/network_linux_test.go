@@ -48,12 +48,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// network is an open Lumen network on an internet of its own.
+// network is a Lumen network on an internet of its own.
 type network struct {
 	*internet
-	t     *testing.T
-	path  string
-	nodes []*machine
+	t         *testing.T
+	directory string
+	nodes     []*machine
+	// binaryPath is that of the machines that are added next.
+	binaryPath string
 }
 
 // machine is a host with a home directory, on which lumen runs with its default paths.
@@ -62,26 +64,31 @@ type machine struct {
 	network    *network
 	home       string
 	binaryPath string
-	killNode   func()
+	stopNode   func(os.Signal) (exitCode int)
 }
 
-func createNetwork(t *testing.T) *network {
+func createNetwork(t *testing.T) *network { return createNetworkWith(t, *binaryPath, "--open") }
+
+func createNetworkWith(t *testing.T, binaryPath string, flags ...string) *network {
 	if !*usesNamespaces {
 		t.Skip("run as root with -namespaces")
 	}
 	t.Parallel()
-	n := &network{internet: createInternet(t), t: t, path: filepath.Join(t.TempDir(), "archive", "network.toml")}
-	n.addMachine(n.core).runLumen("network", "create", "--open", "--dir", filepath.Dir(n.path))
+	n := &network{internet: createInternet(t), t: t, directory: filepath.Join(t.TempDir(), "archive"), binaryPath: binaryPath}
+	n.addMachine(n.core).runLumen(append([]string{"network", "create", "--dir", n.directory}, flags...)...)
 	return n
 }
 
 func (n *network) addMachine(h *host) *machine {
-	return &machine{host: h, network: n, home: n.t.TempDir(), binaryPath: *binaryPath}
+	return &machine{host: h, network: n, home: n.t.TempDir(), binaryPath: n.binaryPath}
 }
 
 func (m *machine) buildLumenCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := m.buildCommand(ctx, append([]string{m.binaryPath}, arguments...)...)
-	command.Env = []string{"HOME=" + m.home, "LUMEN_NETWORK=" + m.network.path}
+	command.Env = []string{
+		"HOME=" + m.home, "LUMEN_NETWORK=" + filepath.Join(m.network.directory, "network.toml"),
+		"LUMEN_PUBLISHER_KEY=" + filepath.Join(m.network.directory, "publisher.key"),
+	}
 	return command
 }
 
@@ -114,8 +121,10 @@ func (m *machine) startNode(arguments ...string) {
 	})
 	process := m.buildLumenCommand(context.Background(), append([]string{"node", "--no-port-mapping", "--cache-size=0"}, arguments...)...)
 	process.Stderr = &diagnostics
-	m.killNode = startProcess(m.t, process)
-	m.network.nodes = append(m.network.nodes, m)
+	m.stopNode = startProcess(m.t, process)
+	if !slices.Contains(m.network.nodes, m) {
+		m.network.nodes = append(m.network.nodes, m)
+	}
 }
 
 // getStatus returns the zero value while the node is starting.
@@ -141,7 +150,7 @@ func (n *network) startFounders(count int, families stack, prepare func(index in
 	var founders []*machine
 	for index := range count {
 		founder := n.addMachine(n.addHost(families))
-		founder.binaryPath = cmp.Or(*founderBinaryPath, *binaryPath)
+		founder.binaryPath = cmp.Or(*founderBinaryPath, n.binaryPath)
 		founder.listAt(prepare(index, founder.host))
 		founders = append(founders, founder)
 	}
@@ -201,7 +210,7 @@ func (n *network) saveOnlyOn(survivor *machine) savedFile {
 		holders := slices.DeleteFunc(slices.Clone(n.nodes), func(node *machine) bool { return node.getStatus().UsedBytes < usedBytes[node]+size })
 		if index := slices.Index(holders, survivor); index >= 0 && len(holders) == lumen.ReplicaCount {
 			for _, holder := range slices.Delete(holders, index, index+1) {
-				holder.killNode()
+				holder.stopNode(os.Kill)
 			}
 			return file
 		}

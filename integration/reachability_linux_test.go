@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -101,7 +102,7 @@ func TestReaderRemembersPeers(t *testing.T) {
 	}
 	file := n.addMachine(reader.host).putFile(10_000_000)
 	reader.assertReadable(file)
-	n.nodes[0].killNode()
+	n.nodes[0].stopNode(os.Kill)
 	reader.assertReadable(file)
 }
 
@@ -116,7 +117,7 @@ func TestCopyOfADataDirectoryIsReportedWhileItRuns(t *testing.T) {
 	for _, node := range []*machine{original, copied} {
 		node.waitUntil(75*time.Second, "the duplicate is reported", func(status lumen.Status) bool { return hasProblem(status, "duplicate_identity") })
 	}
-	copied.killNode()
+	copied.stopNode(os.Kill)
 	original.waitUntil(100*time.Second, "the report has cleared", func(status lumen.Status) bool {
 		return status.Joined && !hasProblem(status, "duplicate_identity")
 	})
