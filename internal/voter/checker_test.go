@@ -192,7 +192,7 @@ func (c *checker) checkWorstReader() {
 			rounds = append(rounds, c.predictRound(state.list))
 		}
 		for _, b := range state.marks.buckets {
-			for _, keyIndex := range b.suffixes {
+			for keyIndex := range b.suffixes.visitAll {
 				holderMasks[keyIndex][index/64] |= 1 << (index % 64)
 			}
 		}

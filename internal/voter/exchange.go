@@ -107,7 +107,7 @@ func (e *exchange) storePage(answer *wire.ShardAnswer) bool {
 	}
 	if e.transfer == transferBoth {
 		for _, remote := range answer.Buckets {
-			if missing := subtractSuffixes(e.replica.marks.buckets[remote.Index].suffixes, remote.Suffixes); len(missing) > 0 {
+			if missing := subtractSuffixes(e.replica.marks.buckets[remote.Index].suffixes.unpack(), remote.Suffixes); len(missing) > 0 {
 				e.unsent = append(e.unsent, wire.MarkBucket{Index: remote.Index, Suffixes: missing})
 			}
 		}

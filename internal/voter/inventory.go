@@ -98,8 +98,8 @@ func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, node
 	var isFull atomic.Bool
 	addMarks := func(positions []position) error {
 		return s.runTask(ctx, func(*task) error {
-			for _, p := range positions {
-				if r := byShard[p.getShardIndex()]; r != nil && !r.storeMarks(maxCopiedMarkCount, p.getMark()) {
+			for index, buckets := range groupMarks(positions) {
+				if r := byShard[index]; r != nil && !r.storeMarks(maxCopiedMarkCount, buckets...) {
 					isFull.Store(true)
 				}
 			}

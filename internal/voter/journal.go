@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -66,6 +67,15 @@ func appendRecord(buffer []byte, record journalRecord) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(payload)))
 	buffer = binary.BigEndian.AppendUint32(buffer, crc32.Checksum(payload, checksumTable))
 	return append(buffer, payload...)
+}
+
+// EncodeJournal returns the contents of a file that has only the given marks, for the testbed.
+func EncodeJournal(shardIndex uint8, buckets []wire.MarkBucket) []byte {
+	data := []byte(journalHeader)
+	for _, marks := range buckets {
+		data = appendRecord(data, journalRecord{Shard: shardIndex, Marks: &marks})
+	}
+	return data
 }
 
 // cutRecord returns false if data does not begin with an intact record.
@@ -144,7 +154,7 @@ func (m *member) encodeSnapshot() []byte {
 	for _, s := range m.shards {
 		for index := range bucketCount {
 			if b, isUsed := s.marks.buckets[uint8(index)]; isUsed {
-				data = appendRecord(data, journalRecord{Shard: s.index, Marks: &wire.MarkBucket{Index: uint8(index), Suffixes: b.suffixes}})
+				data = appendRecord(data, journalRecord{Shard: s.index, Marks: &wire.MarkBucket{Index: uint8(index), Suffixes: b.suffixes.unpack()}})
 			}
 		}
 	}
@@ -154,21 +164,29 @@ func (m *member) encodeSnapshot() []byte {
 // replayJournal applies data up to the first damaged record, which has the effect of an old disk.
 // It returns the number of bytes that it ignored.
 func (m *member) replayJournal(data []byte) (ignoredSize int) {
+	// Most records have one mark, so each bucket is collected first, and packed once.
+	suffixes := make([][bucketCount]wire.MarkSuffixes, len(m.shards))
 	data, ok := bytes.CutPrefix(data, []byte(journalHeader))
 	for ok {
 		var record journalRecord
 		record, data, ok = cutRecord(data)
-		ok = ok && int(record.Shard) < len(m.shards) && m.shards[record.Shard].replayRecord(record)
+		ok = ok && int(record.Shard) < len(m.shards) && m.shards[record.Shard].replayRecord(record, &suffixes[record.Shard])
+	}
+	for _, s := range m.shards {
+		for index, collected := range &suffixes[s.index] {
+			slices.Sort(collected)
+			s.marks.add(wire.MarkBucket{Index: uint8(index), Suffixes: slices.Compact(collected)}, len(collected))
+		}
 	}
 	return len(data)
 }
 
-func (s *shard) replayRecord(record journalRecord) bool {
+func (s *shard) replayRecord(record journalRecord, suffixes *[bucketCount]wire.MarkSuffixes) bool {
 	switch {
 	case record.Origin != nil:
 		s.member.origin = *record.Origin
 	case record.Marks != nil:
-		s.marks.add(*record.Marks, maxCopiedMarkCount)
+		suffixes[record.Marks.Index] = append(suffixes[record.Marks.Index], record.Marks.Suffixes...)
 	default:
 		stored, err := decodeList(record.List)
 		if err != nil {

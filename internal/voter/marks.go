@@ -30,6 +30,19 @@ func (p position) getMark() wire.MarkBucket {
 	return wire.MarkBucket{Index: uint8(p >> 52), Suffixes: wire.MarkSuffixes{uint32(p >> 20)}}
 }
 
+// groupMarks returns the marks of positions, by shard.
+func groupMarks(positions []position) (byShard [ShardCount][]wire.MarkBucket) {
+	for _, p := range slices.Sorted(slices.Values(positions)) {
+		buckets, mark := byShard[p.getShardIndex()], p.getMark()
+		if len(buckets) == 0 || buckets[len(buckets)-1].Index != mark.Index {
+			byShard[p.getShardIndex()] = append(buckets, mark)
+		} else if last := &buckets[len(buckets)-1]; last.Suffixes[len(last.Suffixes)-1] != mark.Suffixes[0] {
+			last.Suffixes = append(last.Suffixes, mark.Suffixes[0])
+		}
+	}
+	return byShard
+}
+
 // markSet has the marks of one shard. The zero value is empty.
 type markSet struct {
 	buckets map[uint8]bucket
@@ -37,7 +50,7 @@ type markSet struct {
 }
 
 type bucket struct {
-	suffixes wire.MarkSuffixes
+	suffixes packedSuffixes
 	// digest is the sum of the hashes of the marks.
 	digest uint64
 }
@@ -62,32 +75,34 @@ func subtractSuffixes(suffixes, excluded wire.MarkSuffixes) (difference wire.Mar
 
 func (m *markSet) contains(p position) bool {
 	mark := p.getMark()
-	_, isFound := slices.BinarySearch(m.buckets[mark.Index].suffixes, mark.Suffixes[0])
-	return isFound
+	return m.buckets[mark.Index].suffixes.contains(mark.Suffixes[0])
 }
 
 // add returns the marks that were new. It adds none if their bucket would exceed maxCount.
+// Its cost is that of the whole bucket.
 func (m *markSet) add(marks wire.MarkBucket, maxCount int) (added wire.MarkBucket, ok bool) {
 	b := m.buckets[marks.Index]
-	added = wire.MarkBucket{Index: marks.Index, Suffixes: subtractSuffixes(marks.Suffixes, b.suffixes)}
+	suffixes := b.suffixes.unpack()
+	added = wire.MarkBucket{Index: marks.Index, Suffixes: subtractSuffixes(marks.Suffixes, suffixes)}
 	if len(added.Suffixes) == 0 {
 		return added, true
 	}
-	if len(b.suffixes)+len(added.Suffixes) > maxCount {
+	if len(suffixes)+len(added.Suffixes) > maxCount {
 		return wire.MarkBucket{}, false
 	}
 	// Merge in place, from the end. The suffixes before unmovedCount have their old indexes.
-	unmovedCount := len(b.suffixes)
-	b.suffixes = append(b.suffixes, added.Suffixes...)
+	unmovedCount := len(suffixes)
+	suffixes = append(suffixes, added.Suffixes...)
 	for smallerCount, suffix := range slices.Backward(added.Suffixes) {
-		index, _ := slices.BinarySearch(b.suffixes[:unmovedCount], suffix)
-		copy(b.suffixes[index+smallerCount+1:], b.suffixes[index:unmovedCount])
-		b.suffixes[index+smallerCount] = suffix
+		index, _ := slices.BinarySearch(suffixes[:unmovedCount], suffix)
+		copy(suffixes[index+smallerCount+1:], suffixes[index:unmovedCount])
+		suffixes[index+smallerCount] = suffix
 		unmovedCount = index
 		hash := hashMark(marks.Index, suffix)
 		b.digest += hash
 		m.digest += hash
 	}
+	b.suffixes = packSuffixes(suffixes)
 	if m.buckets == nil {
 		m.buckets = make(map[uint8]bucket)
 	}
@@ -110,8 +125,8 @@ func (m *markSet) compareDigests(firstIndex uint8, digests []uint64) (page []wir
 	for markCount := 0; int(comparedCount) < min(len(digests), bucketCount) && markCount < pageMarkCount; comparedCount++ {
 		index := firstIndex + uint8(comparedCount)
 		if b := m.buckets[index]; b.digest != digests[comparedCount] {
-			page = append(page, wire.MarkBucket{Index: index, Suffixes: slices.Clone(b.suffixes)})
-			markCount += len(b.suffixes)
+			page = append(page, wire.MarkBucket{Index: index, Suffixes: b.suffixes.unpack()})
+			markCount += b.suffixes.count
 		}
 	}
 	return page, comparedCount

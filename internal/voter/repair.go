@@ -103,7 +103,7 @@ func (s *Service) Repair(ctx context.Context, options RepairOptions) (report Rep
 	}
 	for _, r := range repairs {
 		for _, b := range r.marks.buckets {
-			report.MarkCount += len(b.suffixes)
+			report.MarkCount += b.suffixes.count
 		}
 	}
 	return report, nil

@@ -16,7 +16,9 @@ import (
 func addRandomMarks(set *markSet, random *rand.Rand, count int) (positions []position) {
 	for range count {
 		positions = append(positions, position(random.Uint64()>>4))
-		set.add(positions[len(positions)-1].getMark(), maxSavedMarkCount)
+	}
+	for _, marks := range groupMarks(positions)[0] {
+		set.add(marks, maxSavedMarkCount)
 	}
 	return positions
 }
@@ -125,6 +127,10 @@ func BenchmarkMarksOfOneShard(b *testing.B) {
 	voter, _ := restoreMember(nil)
 	addRandomMarks(&voter.shards[0].marks, voter.random, 60_000_000/ShardCount)
 	snapshot := voter.encodeSnapshot()
+	// The start is slowest just before the next snapshot.
+	for maxSize := len(snapshot) * 5 / 4; len(snapshot) < maxSize; {
+		snapshot = appendRecord(snapshot, journalRecord{Marks: new(position(voter.random.Uint64()).getMark())})
+	}
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)

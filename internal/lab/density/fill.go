@@ -61,6 +61,9 @@ func Fill(ctx context.Context, t *trace.Trace, getAddress func(node int) netip.A
 		defer func() { err = errors.Join(err, opened.table.Close(), opened.chunks.Close()) }()
 		f.disks[trace.DeriveNodeKey(f.seed, id).Public().ID()] = opened
 	}
+	if err := writeMarks(t, directories); err != nil {
+		return 0, err
+	}
 	indexes := f.listInKeyOrder(t.Header.Density)
 	// Each worker takes a contiguous range of keys, and so mostly other nodes than the rest.
 	workers, ctx := errgroup.WithContext(ctx)

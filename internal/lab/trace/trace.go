@@ -66,6 +66,8 @@ type Density struct {
 	OwnerCount int `json:"owner_count,omitzero"`
 	// PrefixBits limits the density to the keys and the nodes whose IDs start with this many zero bits.
 	PrefixBits int `json:"prefix_bits,omitzero"`
+	// MarkCount is the number of marks of the first shard that each always-on node has.
+	MarkCount int `json:"mark_count,omitzero"`
 }
 
 // Covers reports whether a key or a node ID is in the filled range.
