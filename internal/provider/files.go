@@ -2,6 +2,7 @@ package provider
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 const (
 	// fileSuffix carries the format version, where a flipped bit in the content cannot change it.
 	fileSuffix = ".v1"
-	// From minSpanReadCount frames on, one read of the whole file is cheaper than a seek for each.
+	// From minSpanReadCount frames on, one read that spans them is cheaper than a seek for each.
 	minSpanReadCount = 16
 )
 
@@ -111,16 +112,19 @@ func (t *Table) readFrames(s *shard, keys []chunk.Key) ([]storedGroup, error) {
 		return nil, err
 	}
 	defer file.Close()
-	source := io.ReaderAt(file)
+	source, sourceOffset := io.ReaderAt(file), uint32(0)
 	if len(found) >= minSpanReadCount {
-		data, err := readRange(file, 0, s.fileSize)
+		compareOffsets := func(a, b entry) int { return cmp.Compare(a.offset, b.offset) }
+		sourceOffset = slices.MinFunc(entries, compareOffsets).offset
+		last := slices.MaxFunc(entries, compareOffsets)
+		data, err := readRange(file, int64(sourceOffset), int(last.offset-sourceOffset)+int(last.frameSize))
 		if err != nil {
 			return nil, err
 		}
 		source = bytes.NewReader(data)
 	}
 	for index, e := range entries {
-		data, err := readRange(source, int64(e.offset), int(e.frameSize))
+		data, err := readRange(source, int64(e.offset-sourceOffset), int(e.frameSize))
 		if err != nil {
 			return nil, err
 		}

@@ -149,5 +149,6 @@ func parseShard(first chunk.Key, data []byte, isInRange func(chunk.Key) bool) (_
 			b.fileSize += group.getFrameSize()
 		}
 	}
+	b.holders = slices.Clone(b.holders) // Drops the spare capacity.
 	return b.buildShard(), damagedBytes
 }

@@ -12,27 +12,15 @@ import (
 func (s *Service) iterateKeys(region keyspace.Set) iter.Seq[chunk.Key] {
 	return func(yield func(chunk.Key) bool) {
 		for _, r := range region {
-			if !s.yieldRange(r, yield) {
-				return
+			// The first key of a range ends in 192 zero bits, so no chunk has it.
+			for key := range s.Store.IterateKeys(r.GetFirstKey()) {
+				if keyspace.GetPosition(key) > r.Last {
+					break
+				}
+				if !yield(key) {
+					return
+				}
 			}
-		}
-	}
-}
-
-func (s *Service) yieldRange(r keyspace.Range, yield func(chunk.Key) bool) bool {
-	// The first key of a range ends in 192 zero bits, so no chunk has it. Most ranges are small.
-	for after, pageSize := chunk.Key(r.GetFirstKey()), 16; ; pageSize = min(2*pageSize, 1024) {
-		page := s.Store.ListKeys(after, pageSize)
-		for _, after = range page {
-			if keyspace.GetPosition(after) > r.Last {
-				return true
-			}
-			if !yield(after) {
-				return false
-			}
-		}
-		if len(page) < pageSize {
-			return true
 		}
 	}
 }

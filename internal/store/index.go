@@ -85,7 +85,8 @@ func (x *index) listDamaged() []chunk.Key {
 	return slices.Collect(maps.Keys(x.damagedKeys))
 }
 
-func (x *index) list(after chunk.Key, limit int) (keys []chunk.Key) {
+// appendKeys appends the keys that follow after, until keys has limit elements.
+func (x *index) appendKeys(keys []chunk.Key, after chunk.Key, limit int) []chunk.Key {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	x.tree.Ascend(newPivot(after), func(stored replica) bool {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -208,4 +209,24 @@ func (s *Store) IsRetired(key chunk.Key) bool {
 
 // ListKeys returns, in ascending order, the first limit stored keys that are greater than after.
 // No chunk has the zero key, so it lists from the start. It does no I/O.
-func (s *Store) ListKeys(after chunk.Key, limit int) []chunk.Key { return s.index.list(after, limit) }
+func (s *Store) ListKeys(after chunk.Key, limit int) []chunk.Key {
+	return s.index.appendKeys(nil, after, limit)
+}
+
+// IterateKeys is ListKeys without a limit. It holds no lock while it yields.
+func (s *Store) IterateKeys(after chunk.Key) iter.Seq[chunk.Key] {
+	return func(yield func(chunk.Key) bool) {
+		var buffer [32]chunk.Key
+		for cursor := after; ; cursor = buffer[len(buffer)-1] {
+			page := s.index.appendKeys(buffer[:0], cursor, len(buffer))
+			for _, key := range page {
+				if !yield(key) {
+					return
+				}
+			}
+			if len(page) < len(buffer) {
+				return
+			}
+		}
+	}
+}
