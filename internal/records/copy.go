@@ -126,22 +126,35 @@ func (s *Service) copyRegion(ctx context.Context, region keyspace.Set, neighbors
 	}
 	meter := &trafficMeter{endpoint: s.Endpoint}
 	defer s.logTask("copy", meter, time.Now(), s.Table.CountRecords())
-	var complete []keyspace.Set
+	pullRange := func(source *neighbor, keys keyspace.Set) bool {
+		err := s.pullRecords(ctx, meter, source, keys)
+		if err != nil {
+			s.Logger.Debug("cannot copy provider records", "peer", source.Contact.ID, "error", err)
+		}
+		return err == nil
+	}
+	var compared []*neighbor
+	var complete []keyspace.Set // For each of compared.
 	// The waves double, so dead sources cost logarithmic time.
 	for waveSize := sourceCount; len(sources) > 0 && len(region) > 0; waveSize *= 2 {
 		wave := sources[:min(waveSize, len(sources))]
 		sources = sources[len(wave):]
 		for _, source := range s.fetchStatuses(ctx, meter, wave) {
-			if err := s.pullRecords(ctx, meter, source, region); err != nil {
-				s.Logger.Debug("cannot copy provider records", "peer", source.Contact.ID, "error", err)
-				continue
+			offered := source.getRegion()
+			if source.Full {
+				offered = nil
 			}
-			isCopied = true
-			if !source.Full {
-				complete = append(complete, source.getRegion())
+			if pullRange(source, region.Intersect(offered)) {
+				isCopied = isCopied || region.Overlaps(offered)
+				compared = append(compared, source)
+				complete = append(complete, offered)
 				region = region.Subtract(keyspace.FindCovered(complete, sourceCount))
 			}
 		}
+	}
+	// A table's other keys miss all recent writes, which makes their comparison costly.
+	for index, source := range compared {
+		isCopied = pullRange(source, region.Subtract(complete[index])) || isCopied
 	}
 	return isCopied && ctx.Err() == nil
 }

@@ -42,7 +42,9 @@ type handoverState struct {
 // runHandover passes on the records of keys for which this node is not among the 20 closest: those that
 // were spilled to it, and those from before closer nodes joined. It runs after a change of neighbors.
 func (s *Service) runHandover(ctx context.Context) {
-	var state handoverState
+	// The keys that stay in this table differ from the closest tables by every write since they became distant.
+	// Their comparison is costly, so a restart does not repeat it.
+	state := handoverState{startTime: time.Now(), placed: keyspace.Set{keyspace.All}}
 	for delay := s.addJitter(handoverInterval); s.Endpoint.Throttle.Wait(ctx, delay); {
 		if time.Since(state.startTime) > s.AuditInterval {
 			state = handoverState{startTime: time.Now()}
