@@ -10,6 +10,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/traffic"
 )
 
@@ -49,6 +50,7 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	if err := (traffic.Limits{MonthlyBytes: int64(cmd.MonthlyTraffic), ResetDay: cmd.TrafficResetDay}).Validate(); err != nil {
 		return newUsageError("%w", err)
 	}
+	go node.RunScavenger(ctx)
 	for {
 		if err := cmd.runNode(ctx, c); !errors.Is(err, errRestartRequired) {
 			return err

@@ -13,6 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
 const joinPollInterval = 100 * time.Millisecond
@@ -54,6 +55,9 @@ func (w *worker) startMember(spec NodeSpec) (m *member, err error) {
 	if err := w.startNode(m); err != nil || m.disk == nil {
 		return m, err
 	}
+	if w.shared == nil {
+		go node.RunScavenger(w.ctx)
+	}
 	return m, m.disk.SetConditions(convertDisk(spec.Conditions))
 }
 
@@ -74,6 +78,9 @@ func (w *worker) startNode(m *member) (err error) {
 		if w.init.ChunkDirectory != "" {
 			config.FS = linkingFS{m.disk, w.init.ChunkDirectory}
 		}
+	}
+	if w.shared == nil {
+		config.MeasureRunQueue = rpc.NewRunQueueMeter().MeasureLength
 	}
 	if offset := spec.ClockOffset.Duration(); offset != 0 {
 		config.Now = func() time.Time { return time.Now().Add(offset) }
