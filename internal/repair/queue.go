@@ -31,10 +31,13 @@ type repairTask struct {
 
 // estimateBytes returns the size of the copies that the task is expected to make.
 func (t repairTask) estimateBytes() int64 {
-	if t.level == refreshLevel {
+	switch t.level {
+	case refreshLevel:
 		return 0
+	case userLevel:
+		return int64(t.size) // The request does not say how many copies are missing, and one is likeliest.
 	}
-	return int64(t.size) * max(int64(t.targetCount)-int64(max(t.level, 1)), 1)
+	return int64(t.size) * max(int64(t.targetCount)-int64(t.level), 1)
 }
 
 // queue yields the least-replicated chunks first, and no chunk to two workers at once. Within a level

@@ -54,7 +54,7 @@ type refusal struct {
 // runTask first asks the co-holders for their claims, which settles outdated and duplicate reports.
 func (s *Service) runTask(ctx context.Context, key chunk.Key, next repairTask) error {
 	if next.level == userLevel {
-		return s.restoreReplicas(ctx, key, userGoal, int64(next.size))
+		return s.restoreReplicas(ctx, key, userGoal, next.estimateBytes())
 	}
 	last, _ := s.refusals.Peek(key)
 	if next.hints == nil && next.level >= last.level && time.Since(last.at) < s.config.getSlowInterval() {
