@@ -170,7 +170,9 @@ func (n *Node) saveProfile(p profile) {
 // have slow downlinks. It only raises the nominal rate, which traffic lowers if it is too high.
 func (n *Node) measureUplink(ctx context.Context) {
 	peers := n.endpoint.Table.SampleContacts(4*measuredPeerCount, routing.Peer.IsLive)
+	// A fast downlink is likeliest beside a large disk or a fast uplink, so each chooses half of the peers.
 	slices.SortStableFunc(peers, func(a, b wire.Contact) int { return cmp.Compare(b.Weight, a.Weight) })
+	slices.SortStableFunc(peers[min(len(peers), measuredPeerCount/2):], func(a, b wire.Contact) int { return cmp.Compare(b.UplinkRate, a.UplinkRate) })
 	var rates []int64
 	for _, peer := range peers[:min(len(peers), measuredPeerCount)] {
 		if rate, err := n.measurePath(ctx, peer); err == nil {
