@@ -60,7 +60,7 @@ type PutResult struct {
 	CatalogErr error `json:"-"`
 	// ExcludedCount is the number of a tree's entries that were left out. A directory counts as one.
 	ExcludedCount int `json:"excluded_count,omitempty"`
-	// ParitySize is the number of bytes that were saved as parity. It is 0 for content below about 17 MB.
+	// ParitySize is the number of bytes that were saved as parity. It is 0 for content of up to 4 MiB.
 	ParitySize int64 `json:"parity_size,omitempty"`
 	// ParityErr is set if the content is saved, but some of its parity is not. [Client.Check] can add it.
 	ParityErr error `json:"-"`

@@ -196,6 +196,31 @@ func TestParityCostsAtMostAQuarterAndIsNotReported(t *testing.T) {
 	}
 }
 
+func TestShortFileProtectsTheChunksThatItsBudgetCovers(t *testing.T) {
+	for size, protectedCount := range map[int]int{chunk.MaxSize + 1: 2, 5e6: 2, 2 * chunk.MaxSize: 1, 11e6: 2, 16e6: 2, 4 * chunk.MaxSize: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			f := protectedFile{Store: newFailingStore(), data: getProtectedData()[:size]}
+			var saved chunkList
+			result := must(PutReader(t.Context(), f, bytes.NewReader(f.data), PutOptions{OnChunk: saved.add}))
+			if result.ParitySize > int64(size/4) {
+				t.Errorf("size %d: %d bytes of parity", size, result.ParitySize)
+			}
+			f.cid = result.CID
+			for _, chunkResult := range saved {
+				if chunkResult.Size < chunk.MaxSize {
+					f.Remove(chunkResult.Key)
+					protectedCount--
+				}
+			}
+			if protectedCount != 0 {
+				t.Errorf("size %d: %d more short chunks were expected", size, protectedCount)
+			}
+			f.download(t)
+			f.requireRange(t, int64(size-1), 1)
+		})
+	}
+}
+
 func TestRefusedParityDoesNotFailTheUpload(t *testing.T) {
 	data, plain := getProtectedData()[:parity.MinFileSize], new(filestest.Store)
 	expected := must(PutReader(t.Context(), plain, bytes.NewReader(data), PutOptions{OmitParity: true}))

@@ -2,6 +2,7 @@ package parity
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -36,7 +37,7 @@ func EstimateSize(size int64) int64 {
 
 func getMemberCost(size int) int64 { return int64(chunk.GetHashesSize(size) + memberOverhead) }
 
-// Builder computes the parity of the chunks below one manifest, in 20 MiB. The same chunks in the
+// Builder computes the parity of the chunks below one manifest, in 40 MiB. The same chunks in the
 // same order give the same parity, so a repeated upload adds nothing.
 type Builder struct {
 	// Authorize signs a chunk's key for the publisher.
@@ -53,8 +54,14 @@ type Builder struct {
 	members []Ref
 	hashes  []byte
 	sums    *rows
-	// deferred has the members until there are enough to be worth the memory of sums.
-	deferred [][]byte
+	// deferred has the first chunks, until they are worth the memory of sums and the budget covers a
+	// parity chunk of any size.
+	deferred []deferredChunk
+}
+
+type deferredChunk struct {
+	key  chunk.Key
+	data []byte
 }
 
 // AddProtectedFile lets the groups use the budget that a file with parity of its own leaves over.
@@ -74,12 +81,11 @@ func (b *Builder) Add(key chunk.Key, data []byte) error {
 	b.seen[key] = true
 	b.totalBytes += int64(len(data))
 	b.budget += int64(len(data))/budgetDivisor - getMemberCost(len(data))
-	b.members = append(b.members, Ref{Key: key, Size: len(data)})
-	if b.sums == nil && len(b.members) < MaxParityCount {
-		b.deferred = append(b.deferred, bytes.Clone(data))
+	if b.sums == nil && len(b.deferred) < MaxMemberCount-1 && (len(b.deferred) < MaxParityCount-1 || b.budget < chunk.MaxSize) {
+		b.deferred = append(b.deferred, deferredChunk{key: key, data: bytes.Clone(data)})
 		return nil
 	}
-	b.deferred = append(b.deferred, data)
+	b.deferred = append(b.deferred, deferredChunk{key: key, data: data})
 	b.encodeDeferred(chunk.MaxSize)
 	if len(b.members) < MaxMemberCount {
 		return nil
@@ -91,12 +97,24 @@ func (b *Builder) encodeDeferred(shardSize int) {
 	if b.sums == nil {
 		b.sums = newRows(shardSize)
 	}
-	for index, data := range b.deferred {
-		b.sums.addMember(len(b.members)-len(b.deferred)+index, 0, data)
-		_, hashes := chunk.HashBlocks(data)
+	for _, member := range b.deferred {
+		b.sums.addMember(len(b.members), 0, member.data)
+		_, hashes := chunk.HashBlocks(member.data)
 		b.hashes = append(b.hashes, hashes...)
+		b.members = append(b.members, Ref{Key: member.key, Size: len(member.data)})
 	}
 	b.deferred = nil
+}
+
+// encodeAffordable leaves out the deferred chunks that are larger than the budget, because no code can
+// replace a chunk with fewer bytes than it has.
+func (b *Builder) encodeAffordable() {
+	b.deferred = slices.DeleteFunc(b.deferred, func(member deferredChunk) bool { return int64(len(member.data)) > b.budget })
+	shardSize := 0
+	for _, member := range b.deferred {
+		shardSize = max(shardSize, len(member.data))
+	}
+	b.encodeDeferred(shardSize)
 }
 
 func (b *Builder) resetGroup() {
@@ -109,14 +127,17 @@ func (b *Builder) resetGroup() {
 // closeGroup saves as many parity chunks of the open group as the budget allows.
 func (b *Builder) closeGroup() error {
 	defer b.resetGroup()
+	if b.totalBytes <= chunk.MaxSize {
+		return nil
+	}
+	b.encodeAffordable()
 	group := Group{Members: b.members}
 	shardSize := max(group.getShardSize(), 1)
 	parityCount := min(countParity(int64(len(b.members))), b.budget/int64(shardSize))
-	if parityCount <= 0 || b.totalBytes <= chunk.MaxSize {
+	if parityCount <= 0 {
 		return nil
 	}
 	b.budget -= parityCount * int64(shardSize)
-	b.encodeDeferred(shardSize)
 	for _, row := range b.sums[:parityCount] {
 		ref, err := b.saveChunk(row[:shardSize])
 		if err != nil {
@@ -170,12 +191,12 @@ func (b *Builder) savePage() error {
 }
 
 // Finish saves the last group, and returns the copies of the list for the caller to save. It returns
-// none for content that is too small to afford parity.
+// none for content that would fit in one chunk.
 func (b *Builder) Finish(manifest []byte) ([][]byte, error) {
 	if err := b.closeGroup(); err != nil {
 		return nil, err
 	}
-	if len(b.list.Groups)+len(b.list.Pages) == 0 && b.totalBytes < MinFileSize {
+	if b.totalBytes <= chunk.MaxSize {
 		return nil, nil
 	}
 	b.list.Manifest = manifest

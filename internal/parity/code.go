@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -44,17 +45,21 @@ func newRows(size int) *rows {
 
 // addMember adds data, which is at offset in the member at index.
 func (r *rows) addMember(index, offset int, data []byte) {
-	// A tile stays in the processor's cache while it is added to each row.
-	const tileSize = 128 << 10
+	// A tile stays in the processor's cache while it is added to each row. One core adds only about
+	// 1 GB/s, which would limit an upload on a fast link.
+	const tileSize, maxConcurrentTiles = 256 << 10, 4
+	var tiles errgroup.Group
+	tiles.SetLimit(maxConcurrentTiles)
 	for tile := range slices.Chunk(data, tileSize) {
 		var parts rows
 		for row := range r {
 			parts[row] = r[row][offset:][:len(tile)]
 		}
-		if err := getCode().EncodeIdx(tile, index, parts[:]); err != nil {
-			panic(fmt.Sprintf("encode member %d: %v", index, err))
-		}
+		tiles.Go(func() error { return getCode().EncodeIdx(tile, index, parts[:]) })
 		offset += len(tile)
+	}
+	if err := tiles.Wait(); err != nil {
+		panic(fmt.Sprintf("encode member %d: %v", index, err))
 	}
 }
 
