@@ -188,10 +188,13 @@ func (p *pageSearch) startNextLookup(ctx context.Context, target identity.NodeID
 	p.startCall(ctx, func() func() {
 		var neighborhood lookup.Neighborhood
 		var err error
-		if index == 0 {
-			neighborhood.Closest, err = p.Finder.EstimateClosest(ctx, target)
-		} else {
+		switch {
+		case index > 0:
 			neighborhood, err = p.Finder.FindClosest(ctx, target, lookupWidths[index-1])
+		case p.Endpoint.Table.Covers(target):
+			neighborhood.Closest, err = p.Finder.EstimateClosest(ctx, target)
+		default:
+			neighborhood, err = p.Finder.FindHoldersByMajority(ctx, chunk.Key(target))
 		}
 		return func() {
 			p.isLookingUp = false

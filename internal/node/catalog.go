@@ -84,7 +84,7 @@ func (n *Node) WriteCatalog(ctx context.Context, write catalog.Write) error {
 	var marks errgroup.Group
 	saved, err := n.uploader.Save(ctx, upload.Job{
 		Key: own.Key, Size: len(write.Chunk), Data: write.Chunk, Authorization: write.Authorization,
-		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: write.WaitUntilReady,
+		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: write.WaitUntilReady, PrefersFastNodes: true,
 		OnReceipts: func() { marks.Go(func() error { return n.writeEntryMarks(ctx, own, write.Marks) }) },
 	})
 	if err != nil {
