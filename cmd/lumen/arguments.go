@@ -29,6 +29,9 @@ func (p *contentPath) Decode(context *kong.DecodeContext) error {
 	}
 	reference, err := lumen.ParseReference(strings.TrimPrefix(text, "/lumen/"))
 	*p = contentPath{cid: reference.CID, publisher: reference.Publisher, name: reference.Name, path: reference.Path}
+	if errors.Is(err, lumen.ErrInvalidCID) {
+		return fmt.Errorf("%w; a name has the form PUBLISHER/NAME", err)
+	}
 	return err
 }
 

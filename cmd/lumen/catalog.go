@@ -10,7 +10,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/catalog"
 )
 
 // catalogCommands are a part of commandLine.
@@ -34,7 +37,7 @@ type catalogFilterFlags struct {
 }
 
 func (f catalogFilterFlags) getFilter() lumen.CatalogFilter {
-	publisher, name, _ := strings.Cut(f.From, "/")
+	publisher, name, _ := strings.Cut(strings.TrimSuffix(f.From, "/"), "/")
 	return lumen.CatalogFilter{Publisher: publisher, Name: name, Search: strings.Join(f.Words, " ")}
 }
 
@@ -150,9 +153,19 @@ func describeEntry(entry lumen.CatalogEntry) string {
 	return fmt.Sprintf("%s, edition %d of %s", entry.CID, entry.Edition, describeEntryName(entry))
 }
 
+// entryName is the value of --name.
+type entryName string
+
+// Decode implements kong.MapperValue. An empty value, as from an unset shell variable, is an error.
+func (n *entryName) Decode(context *kong.DecodeContext) error {
+	text, err := popText(context, "NAME")
+	*n = entryName(text)
+	return cmp.Or(err, catalog.CheckName("publisher", strings.TrimSpace(text)))
+}
+
 type catalogAddCommand struct {
 	Content contentPath `arg:"" name:"cid" help:"CID, or PUBLISHER/NAME."`
-	Name    string      `placeholder:"NAME" help:"Make it the latest edition of this name."`
+	Name    entryName   `placeholder:"NAME" help:"Make it the latest edition of this name."`
 	publisherKeyFlag
 	fetchFlags
 }
@@ -173,7 +186,7 @@ func (cmd *catalogAddCommand) Run(ctx context.Context, c *console) error {
 	if err := cmd.Content.resolveName(ctx, client); err != nil {
 		return err
 	}
-	entry, err := client.AddToCatalog(ctx, cmd.Content.cid, cmd.Name, publisher)
+	entry, err := client.AddToCatalog(ctx, cmd.Content.cid, string(cmd.Name), publisher)
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,8 @@ import (
 )
 
 type putCommand struct {
-	Path string `arg:"" type:"path" help:"File or directory to store, or - for standard input."`
-	Name string `placeholder:"NAME" help:"Publish it as the latest edition of PUBLISHER/NAME."`
+	Path string    `arg:"" type:"path" help:"File or directory to store, or - for standard input."`
+	Name entryName `placeholder:"NAME" help:"Publish it as the latest edition of PUBLISHER/NAME."`
 	clientFlags
 	publisherKeyFlag
 	receiptDirectoryFlag
@@ -51,7 +51,7 @@ type receiptOutput struct {
 
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	options := lumen.PutOptions{
-		Name: cmd.Name, ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
+		Name: string(cmd.Name), ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
 		Exclude: cmd.expandPatterns(cmd.Exclude), Include: cmd.expandPatterns(cmd.Include), OmitParity: !cmd.Parity,
 	}
 	run := cmd.upload

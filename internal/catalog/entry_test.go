@@ -80,6 +80,8 @@ func TestParseReference(t *testing.T) {
 		{text: cid.String() + "/a/b", expected: Reference{CID: cid, Path: "a/b"}},
 		{text: "Lucía M/old letters/1921/", expected: Reference{Publisher: "Lucía M", Name: "old letters", Path: "1921/"}},
 		{text: "bafta/films\n", expected: Reference{Publisher: "bafta", Name: "films"}},
+		{text: "a/日本\u3000می\u200cخواهم", expected: Reference{Publisher: "a", Name: "日本\u3000می\u200cخواهم"}},
+		{text: "Lucia/a\u202eb", err: ErrInvalidName},
 		{text: cid.String()[:30] + "/a", err: manifest.ErrInvalidCID},
 		{text: "Lucia", err: manifest.ErrInvalidCID},
 		{text: "Lucia/..", err: ErrInvalidName},

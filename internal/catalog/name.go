@@ -9,6 +9,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -52,7 +54,8 @@ func CheckName(publisher, name string) error {
 }
 
 func checkSegment(label, segment string, maxSize int) error {
-	isForbidden := func(r rune) bool { return r == '/' || !unicode.IsPrint(r) }
+	// Persian, Indic scripts and emoji need the joiners.
+	isForbidden := func(r rune) bool { return r == '/' || !unicode.IsGraphic(r) && !unicode.Is(unicode.Join_Control, r) }
 	isRelative := segment == "." || segment == ".."
 	if strings.TrimSpace(segment) == "" || len(segment) > maxSize {
 		return fmt.Errorf("%w: %s %.300q has %d bytes, expected 1 to %d that are not all spaces", ErrInvalidName, label, segment, len(segment), maxSize)
@@ -74,8 +77,9 @@ func normalizeText(text string) string { return norm.NFC.String(foldCase(strings
 // listEncodings returns the encodings with distinct addresses under which a name may be stored, in order of
 // precedence. A certificate has any normalization form. NAME is written in NFC, but older entries have any.
 func listEncodings(publisher, name string) (encodings []Entry) {
-	for _, publisher := range []string{publisher, norm.NFC.String(publisher), norm.NFD.String(publisher)} {
-		for _, name := range []string{norm.NFC.String(name), name, norm.NFD.String(name)} {
+	lower := cases.Lower(language.Und) // Unlike foldCase, it yields the final sigma.
+	for _, publisher := range []string{publisher, norm.NFC.String(publisher), norm.NFD.String(publisher), normalizeText(publisher), lower.String(publisher)} {
+		for _, name := range []string{norm.NFC.String(name), name, norm.NFD.String(name), normalizeText(name), lower.String(name)} {
 			isListed := slices.ContainsFunc(encodings, func(other Entry) bool { return FoldName(other.Publisher, other.Name) == FoldName(publisher, name) })
 			if !isListed && len(publisher) <= identity.MaxPublisherNameSize && len(name) <= MaxNameSize {
 				encodings = append(encodings, Entry{Publisher: publisher, Name: name})

@@ -357,6 +357,12 @@ func TestNamesIgnoreTheNormalizationForm(t *testing.T) {
 			}
 			latest = a.publish(client, name, index+1)
 		}
+		for stored, typed := range map[string]string{"ΟΔΟΣ": "οδος", "χαρτες": "ΧΑΡΤΕΣ"} {
+			expected := a.publish(client, stored, 4)
+			if actual, err := client.Resolve(t.Context(), composed, typed); err != nil || actual != expected {
+				t.Errorf("%q resolved to %+v, %v; expected %+v", typed, actual, err, expected)
+			}
+		}
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/net/idna"
+
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -20,6 +22,9 @@ const nameCacheControl = "public, no-cache"
 // parseReference returns what the URL of r names. The host of a site starts with CID or NAME.PUBLISHER.
 func (g *gateway) parseReference(r *http.Request) (catalog.Reference, error) {
 	label, _, isSite := g.splitSiteHost(r.Host)
+	if decoded, err := idna.Punycode.ToUnicode(label); err == nil {
+		label = decoded // A browser encodes a name that is not ASCII.
+	}
 	first := cmp.Or(r.PathValue("cid"), label)
 	if index := strings.LastIndex(label, "."); isSite && index >= 0 {
 		first = label[index+1:] + "/" + label[:index]
