@@ -9,16 +9,19 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/control"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 // The methods of the control socket for the catalog and for takedowns.
 const (
-	methodCatalogPage  = "catalog_page"
-	methodCatalogMarks = "catalog_marks"
-	methodCatalogWrite = "catalog_write"
-	methodBlocked      = "blocked"
-	methodTakedowns    = "takedowns"
+	methodCatalogPage   = "catalog_page"
+	methodCatalogMarks  = "catalog_marks"
+	methodCatalogWrite  = "catalog_write"
+	methodAuthorization = "authorization"
+	methodBlocked       = "blocked"
+	methodTakedowns     = "takedowns"
 )
 
 // remoteBlocklistTTL is how long a client uses the blocked ranges of a node in another process.
@@ -28,6 +31,7 @@ const remoteBlocklistTTL = time.Second
 type catalogBackend interface {
 	catalog.Backend
 	files.BlocklistSource
+	FetchAuthorization(context.Context, manifest.Link) (identity.Authorization, error)
 	PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error)
 }
 
@@ -53,6 +57,9 @@ func (n *Node) addCatalogHandlers(handlers map[string]control.Handler) map[strin
 		methodCatalogWrite: control.NewHandler(func(ctx context.Context, write catalog.Write, _ []byte) (any, error) {
 			return nil, n.node.WriteCatalog(ctx, write)
 		}),
+		methodAuthorization: control.NewHandler(func(ctx context.Context, root manifest.Link, _ []byte) (identity.Authorization, error) {
+			return n.node.FetchAuthorization(ctx, root)
+		}),
 		methodTakedowns: control.NewHandler(func(ctx context.Context, arguments takedownArguments, _ []byte) (takedown.Active, error) {
 			return n.node.PublishTakedowns(ctx, arguments.Subject, arguments.Statements)
 		}),
@@ -65,6 +72,15 @@ func (n *Node) addCatalogHandlers(handlers map[string]control.Handler) map[strin
 		}),
 	})
 	return handlers
+}
+
+// HasCatalog is false for a node of the first release, whose clients resolve no names and ignore takedowns.
+func (c *NodeConnection) HasCatalog(ctx context.Context) bool {
+	return c.backend.WriteCatalog(ctx, catalog.Write{}) == nil // An empty write does nothing.
+}
+
+func (b remoteBackend) FetchAuthorization(ctx context.Context, root manifest.Link) (identity.Authorization, error) {
+	return callNode[identity.Authorization](ctx, b.Client, methodAuthorization, root, nil)
 }
 
 func (b remoteBackend) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {

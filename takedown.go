@@ -50,6 +50,9 @@ type TakedownPlan struct {
 	RangeCount int   `json:"range_count"`
 	// IsInForce means that the same CID and Path are taken down already.
 	IsInForce bool `json:"in_force"`
+	// StatementSize is the most that the takedown uses of FreeSize, the bytes that remain for the network's takedowns.
+	StatementSize int `json:"statement_size"`
+	FreeSize      int `json:"free_size"`
 
 	subject    takedown.Hash
 	ranges     takedown.Ranges
@@ -94,9 +97,14 @@ func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) 
 	if !plan.IsInForce {
 		plan.ranges, err = listRanges(ctx, c.resolver, cid, plan.Path, plan.addCoveredFile)
 	}
+	if errors.Is(err, takedown.ErrTooLarge) {
+		return nil, &RefusedError{Cause: CauseFull, Reason: err.Error()}
+	}
 	if err != nil {
 		return nil, err
 	}
+	plan.StatementSize = takedown.EstimateSize(plan.ranges)
+	plan.FreeSize = max(takedown.MaxTakedownsSize-active.SetSize, 0)
 	plan.Size = plan.ranges.CountBytes()
 	plan.RangeCount = len(plan.ranges)
 	return plan, nil
@@ -191,6 +199,9 @@ type AffectedEntry struct {
 
 // TakedownImpact is the result of [Client.FindAffectedEntries].
 type TakedownImpact struct {
+	// Uploader and UploaderKey have authorized the root chunk, which need not be in the catalog. They are empty if unknown.
+	Uploader    string `json:"uploader,omitempty"`
+	UploaderKey string `json:"uploader_key,omitempty"`
 	// Published has the entries of the plan's own CID.
 	Published []CatalogEntry `json:"published"`
 	// Sharing has up to 1,000 entries of other CIDs with some of the same bytes, which SharingCount counts,
@@ -206,12 +217,21 @@ type TakedownImpact struct {
 // ctx, it returns what it has found so far.
 func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (impact TakedownImpact, listErr error) {
 	impact = TakedownImpact{Published: []CatalogEntry{}, Sharing: []AffectedEntry{}}
-	for entry, err := range c.ListCatalog(ctx, CatalogFilter{Search: plan.CID.String()}) {
-		listErr = err
-		if err == nil && len(impact.Published) < maxPreviewEntries {
+	// These run concurrently because a search of a large catalog can outlast ctx.
+	var searches errgroup.Group
+	searches.Go(func() error {
+		impact.Uploader, impact.UploaderKey = c.findUploader(ctx, plan.CID)
+		return nil
+	})
+	searches.Go(func() error {
+		for entry, err := range c.ListCatalog(ctx, CatalogFilter{Search: plan.CID.String()}) {
+			if err != nil || len(impact.Published) == maxPreviewEntries {
+				return err
+			}
 			impact.Published = append(impact.Published, entry)
 		}
-	}
+		return nil
+	})
 	var mutex sync.Mutex
 	var comparisons errgroup.Group
 	comparisons.SetLimit(previewConcurrency)
@@ -228,9 +248,22 @@ func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (i
 			return context.Cause(ctx)
 		})
 	}
-	listErr = cmp.Or(comparisons.Wait(), listErr)
+	listErr = cmp.Or(comparisons.Wait(), searches.Wait(), listErr)
 	slices.SortFunc(impact.Sharing, func(a, b AffectedEntry) int { return catalog.Compare(a.CatalogEntry, b.CatalogEntry) })
 	return impact, listErr
+}
+
+// findUploader returns empty strings unless a holder has a certified publisher's authorization of cid.
+func (c *Client) findUploader(ctx context.Context, cid CID) (name, publicKey string) {
+	root, err := c.resolver.Stat(ctx, cid, "")
+	if err != nil {
+		return "", ""
+	}
+	authorization, _ := c.backend.FetchAuthorization(ctx, root.Root) // After an error, it is empty.
+	if identity.NewCertificateVerifier(c.network).Verify(cid.Key, authorization) != nil {
+		return "", ""
+	}
+	return authorization.GetPublisherName(), authorization.GetPublisher().String()
 }
 
 func (i *TakedownImpact) addComparison(entry AffectedEntry, err error) {

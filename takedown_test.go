@@ -22,6 +22,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 func must[T any](value T, err error) T {
@@ -273,15 +274,16 @@ func TestGatewayServesNamesAndTheCatalog(t *testing.T) {
 			}
 		}
 		must(a.addClient().AddToCatalog(t.Context(), cid, "<script>?#%", a.Publisher))
+		must(a.addClient().AddToCatalog(t.Context(), cid, "Lucía", a.Publisher))
 		for url, expected := range map[string]int{
-			"/lumen/test/site": 301, "/lumen/test/absent/a": 404, "/lumen/test/a%00": 400, "/?cid=test/site/a": 303,
+			"http://xn--luca-xpa.test.lumen.localhost/a": 200, "/lumen/test/site": 301, "/lumen/test/absent/a": 404, "/lumen/test/a%00": 400, "/?cid=test/site/a": 303,
 			"/lumen/test/%3Cscript%3E%3F%23%25/a": 200, "/?q=" + strings.Repeat("a", 600): 400,
 		} {
 			if status := requestURL(gateway, url).Code; status != expected {
 				t.Errorf("%.60s has status %d, expected %d", url, status, expected)
 			}
 		}
-		if page := requestURL(gateway, "/").Body.String(); strings.Count(page, "<tr>") != 3 || strings.Contains(page, "<script>") || !strings.Contains(page, "lumen/test/%3Cscript%3E%3F%23%25") {
+		if page := requestURL(gateway, "/").Body.String(); strings.Count(page, "<tr>") != 4 || strings.Contains(page, "<script>") || !strings.Contains(page, "lumen/test/%3Cscript%3E%3F%23%25") {
 			t.Errorf("front page: %s", page)
 		}
 		if page := requestURL(gateway, "/?q=SITE").Body.String(); strings.Count(page, "<tr>") != 2 {
@@ -321,5 +323,39 @@ func TestCatalogCheckResumesAndNamesFilesAtRisk(t *testing.T) {
 		if check.IsComplete || !resumed.IsComplete || resumed.EntryCount != entryCount || resumed.UnreadableCount > 0 || !slices.ContainsFunc(resumed.FilesAtRisk, isExpected) {
 			t.Errorf("the resumed check is %+v", resumed)
 		}
+	})
+}
+
+func TestPreviewNamesTheUploaderOfContentWithoutAnEntry(t *testing.T) {
+	runEmulatedArchive(t, 8, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		saved, _ := a.Save(a.AddClient(nodetest.Options{}), a.MakeData(100))
+		client := a.addClient()
+		for _, cid := range []CID{{Key: saved.Key}, a.cid} {
+			impact := must(client.FindAffectedEntries(t.Context(), must(client.PlanTakedown(t.Context(), cid, ""))))
+			if impact.Uploader != a.Publisher.Name() || impact.UploaderKey != a.Publisher.Public().String() {
+				t.Errorf("%s has the impact %+v, expected the uploader %q", cid, impact, a.Publisher.Name())
+			}
+		}
+	})
+}
+
+func TestTakedownBeyondTheLimitIsRefusedAsFull(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		client := a.addClient()
+		takeDownChunks := func(count int) (*TakedownPlan, error) {
+			plan := must(client.PlanTakedown(t.Context(), a.cid, "a"))
+			ranges := make([]takedown.Range, count)
+			for index := range ranges {
+				ranges[index] = takedown.NewRange(chunk.Sum(fmt.Append(nil, index)), 0, 1)
+			}
+			plan.ranges = takedown.NewRanges(ranges)
+			return plan, client.TakeDown(t.Context(), plan, a.moderator)
+		}
+		must(takeDownChunks(takedown.MaxRangeCount))
+		plan, err := takeDownChunks(2000)
+		if refused, _ := errors.AsType[*RefusedError](err); refused == nil || refused.Cause != CauseFull || plan.FreeSize >= takedown.EstimateSize(plan.ranges) {
+			t.Errorf("with %d bytes free: %v, expected a refusal as full", plan.FreeSize, err)
+		}
+		must(0, client.UndoTakedown(t.Context(), plan, a.moderator))
 	})
 }

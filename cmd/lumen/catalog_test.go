@@ -64,7 +64,8 @@ func TestRunningAnArchive(t *testing.T) {
 	if preview := takeDown(0, "--yes", ownClient); !strings.Contains(preview, "edition 2 of Lucia/letters") || !strings.Contains(preview, "stay readable in "+first) {
 		t.Errorf("the preview lacks the publisher, or the first edition's copy: %s", preview)
 	}
-	for _, route := range []string{ownClient, localNode} {
+	oldLocalNode := "--data-dir=" + d.nodes[6].DataDirectory // With -first-release, it has no catalog.
+	for _, route := range []string{ownClient, localNode, oldLocalNode} {
 		if resolved := d.run("resolve", "Lucia/letters", route); resolved != second+"\n" {
 			t.Fatalf("%s: resolved to %s, expected %s", route, resolved, second)
 		}
@@ -81,7 +82,9 @@ func TestRunningAnArchive(t *testing.T) {
 	d.requireSameTree("copy", "letters")
 	waitForHTTPStatus(t, url+"lumen/Lucia/letters/b.jpg", http.StatusOK)
 
-	d.runExpecting(2, "put", "letters", "--name", "a/b")
+	for _, name := range []string{"a/b", "", "latin-1 \xe9"} {
+		d.runExpecting(2, "put", "letters", "--name", name)
+	}
 	d.run("catalog", "add", first, "--name", "old letters")
 	if listing := d.run("ls", "default/old letters"); !strings.Contains(listing, "b.jpg") {
 		t.Errorf("ls: %s", listing)
@@ -89,6 +92,17 @@ func TestRunningAnArchive(t *testing.T) {
 	d.run("catalog", "check", "--min-replicas", "1", "--metrics-file", "catalog.prom")
 	if metrics := string(must(os.ReadFile(d.getPath("catalog.prom")))); !strings.Contains(metrics, "lumen_catalog_entries 4\n") {
 		t.Errorf("metrics: %s", metrics)
+	}
+
+	revocation := []string{"publisher", "revoke", "lucia.key", "--root-key", "devnet/root.key", "--last-valid"}
+	d.runExpecting(2, append(revocation, "letters")...)
+	d.run(append(revocation, "Lucia/Letters=1")...)
+	d.run("publisher", "announce")
+	if resolved := d.run("resolve", "Lucia/letters", localNode); resolved != first+"\n" {
+		t.Errorf("after the cutoff, the name resolved to %s, expected %s", resolved, first)
+	}
+	if listing := d.run("catalog", "--from", "Lucia/letters/"); strings.Count(listing, "(revoked key, void)") != 1 {
+		t.Errorf("expected one void entry: %s", listing)
 	}
 }
 

@@ -135,5 +135,5 @@ func (f clientFlags) connect(ctx context.Context, c *console, timeout time.Durat
 
 func isUsable(ctx context.Context, connection *lumen.NodeConnection, minPeerCount int) bool {
 	status, err := connection.GetStatus(ctx)
-	return err == nil && status.Joined && status.PeerCount >= minPeerCount
+	return err == nil && status.Joined && status.PeerCount >= minPeerCount && connection.HasCatalog(ctx)
 }

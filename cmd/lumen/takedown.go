@@ -114,6 +114,11 @@ func (o takedownOutput) formatPreview(subject string) string {
 	} else {
 		fmt.Fprintf(&text, "A takedown of %s covers %s: %s.\n%s", subject, english.Plural(o.FileCount, "file", ""), amount, formatFileSample(o.FileSample, "  "))
 	}
+	fmt.Fprintf(&text, "Its statement takes up to %s of the %s that remain for the network's takedowns. An undo does not free that.\n",
+		formatSize(int64(o.StatementSize)), formatSize(int64(o.FreeSize)))
+	if o.Uploader != "" {
+		fmt.Fprintf(&text, "Uploaded by %s, key %s\n", o.Uploader, o.UploaderKey)
+	}
 	fmt.Fprintf(&text, "Catalog entries of this CID: %d\n", len(o.Published))
 	for _, entry := range o.Published {
 		fmt.Fprintf(&text, "  %s\n", strings.TrimSuffix(describeEntry(entry)+", key "+entry.PublicKey, ", key "))

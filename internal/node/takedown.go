@@ -8,6 +8,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -68,6 +69,11 @@ func (n *Node) GetTakedownDigest() uint64 { return *n.takedowns.GetDigest() }
 // SetDenylist makes the node refuse to serve the result of getDenylist, which must not block.
 func (n *Node) SetDenylist(getDenylist func() takedown.Ranges) { n.takedowns.SetDenylist(getDenylist) }
 
+// FetchAuthorization returns the verified authorization with which a holder stores a chunk.
+func (n *Node) FetchAuthorization(ctx context.Context, link manifest.Link) (identity.Authorization, error) {
+	return n.fetchAuthorization(ctx, link.CID.Key, link.Size)
+}
+
 // PublishTakedowns gives statements, which may be none, to several nodes, and learns theirs. It
 // returns the takedowns of subject that are then in force.
 func (n *Node) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {
@@ -77,6 +83,8 @@ func (n *Node) PublishTakedowns(ctx context.Context, subject takedown.Hash, stat
 	switch {
 	case errors.Is(err, takedown.ErrUnconfirmed):
 		err = wrapTimeout(ctx, err)
+	case errors.Is(err, takedown.ErrTooLarge):
+		err = &upload.RefusedError{Cause: upload.CauseFull, Reason: err.Error()}
 	case errors.Is(err, identity.ErrRevoked):
 		err = &upload.RefusedError{Cause: upload.CauseUnauthorized, Reason: err.Error()}
 	}

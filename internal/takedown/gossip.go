@@ -243,10 +243,16 @@ func (s *Service) handleTakedowns(request *rpc.Request, _ *wire.Takedowns) {
 	})
 }
 
+// getStragglerTimeout returns how long to wait for further answers, once a round has its majority.
+func getStragglerTimeout(startTime time.Time) time.Duration {
+	return pollHedgeDelay + time.Since(startTime)
+}
+
 // exchangeWithAll returns the number of peers that keep takedowns, and of those that then have all of this node's.
 func (s *Service) exchangeWithAll(ctx context.Context, peers []wire.Contact) (capableCount, confirmedCount int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	startTime := time.Now()
 	var legacy, confirmed atomic.Int64
 	var calls sync.WaitGroup
 	for _, peer := range peers {
@@ -260,7 +266,7 @@ func (s *Service) exchangeWithAll(ctx context.Context, peers []wire.Contact) (ca
 			}
 			// The majority passes the statements on, so the others get only a short time.
 			if 2*confirmed.Load() > int64(len(peers))-legacy.Load() {
-				time.AfterFunc(time.Second, cancel)
+				time.AfterFunc(getStragglerTimeout(startTime), cancel)
 			}
 		})
 	}
@@ -290,7 +296,8 @@ func (s *Service) Publish(ctx context.Context, statements ...Signed) error {
 	var bootstrap sync.WaitGroup
 	defer bootstrap.Wait()
 	bootstrapCtx, cancel := context.WithCancel(ctx)
-	defer time.AfterFunc(time.Second, cancel)
+	startTime := time.Now()
+	defer func() { time.AfterFunc(getStragglerTimeout(startTime), cancel) }()
 	bootstrap.Go(func() { s.exchangeWithAll(bootstrapCtx, s.listOtherBootstrapPeers(neighborhood.Closest)) })
 	capableCount, confirmedCount := s.exchangeWithAll(ctx, neighborhood.Closest)
 	if 2*confirmedCount <= capableCount {

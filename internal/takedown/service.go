@@ -229,11 +229,15 @@ func (s *Service) IsTakenDown(key chunk.Key) bool {
 type Active struct {
 	IDs    []Hash
 	Ranges Ranges
+	// SetSize is the size of the statements of all subjects.
+	SetSize int
 }
 
 // FindActive returns the takedowns of subject that this node knows.
 func (s *Service) FindActive(subject Hash) (active Active) {
-	for id, v := range s.getSet().active {
+	current := s.getSet()
+	active.SetSize = current.size
+	for id, v := range current.active {
 		if v.Subject == subject {
 			active.IDs = append(active.IDs, id)
 			active.Ranges = append(active.Ranges, v.Ranges...)

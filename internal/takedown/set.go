@@ -11,15 +11,16 @@ import (
 )
 
 const (
-	// maxTakedownsSize is the size of a set beyond which it accepts only undos, and maxSetSize none.
-	maxTakedownsSize = 3 << 20
-	maxSetSize       = maxTakedownsSize + 512<<10
+	// MaxTakedownsSize is the size of a set beyond which it accepts only undos, and maxSetSize none.
+	MaxTakedownsSize = 3 << 20
+	maxSetSize       = MaxTakedownsSize + 512<<10
 	// MaxRangeCount is about the number of ranges that fit, which is 500 GB of whole chunks.
 	MaxRangeCount = 130_000
 )
 
 // ErrTooLarge means that a statement does not fit beside those of the network.
-var ErrTooLarge = fmt.Errorf("a network's takedowns are limited to %d bytes, or about %d chunks", maxTakedownsSize, MaxRangeCount)
+var ErrTooLarge = fmt.Errorf("a network's takedowns, undone ones included, are limited to %d bytes, or about %d chunks: take down a smaller "+
+	"path, or revoke a moderator, which voids its takedowns and frees their space", MaxTakedownsSize, MaxRangeCount)
 
 // set has the statements of the moderators that are not revoked. It is immutable.
 type set struct {
@@ -85,7 +86,7 @@ func getSizeLimit(added Statement) int {
 	if len(added.Ranges) == 0 {
 		return maxSetSize
 	}
-	return maxTakedownsSize
+	return MaxTakedownsSize
 }
 
 func (s *set) listIDs() []Hash { return slices.SortedFunc(maps.Keys(s.statements), compareHashes) }

@@ -2,6 +2,7 @@ package takedown
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 
@@ -45,6 +46,12 @@ func (s Signed) getID() Hash {
 }
 
 func (s Signed) getSize() int { return len(s.Payload) + len(s.Moderation) }
+
+// EstimateSize returns an upper bound of what a takedown of ranges adds to the size of a set.
+func EstimateSize(ranges Ranges) int {
+	payload, _ := cbor.Marshal(Statement{Ranges: ranges}) // Every field encodes.
+	return len(payload) + identity.MaxAuthorizationSize + ed25519.SignatureSize
+}
 
 // verified is a statement of a certified moderator, who may be revoked.
 type verified struct {
