@@ -46,7 +46,7 @@ func (a findRoute) perform(d *Downloader) {
 func (a connectDirectly) perform(d *Downloader) {
 	d.workers.Go(func() {
 		if direct := nat.Connect(d.ctx, d.config.Endpoint, a.contact); direct.Via == nil {
-			d.handleEvent(func(now time.Time) { d.engine.receiveRoute(now, direct) })
+			d.handleEvent(func(now time.Time) { d.engine.receiveSession(now, direct) })
 		}
 	})
 }

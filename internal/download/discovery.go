@@ -17,7 +17,7 @@ const (
 	// A fetch uses stripedSourceCount sources, and up to maxSourceCount while their supply is
 	// insufficient. A further source is worth its handshake from minStripedBytes on.
 	minStripedBytes    = 8 * chunk.BlockSize
-	stripedSourceCount = 4
+	stripedSourceCount = 5
 	maxSourceCount     = 16
 	// A session that was used within sessionTTL needs no handshake.
 	sessionTTL = time.Minute
@@ -77,9 +77,7 @@ func (f *fetch) discoverSources(now time.Time) {
 		}
 		f.sendProbe(now, s)
 	}
-	if f.supply != supplySufficient {
-		f.improveRoutes(now)
-	}
+	f.improveRoutes(now)
 
 	isListed := len(f.replicas) > 0 || f.cacheCount > 0 && liveCount > 0
 	switch {

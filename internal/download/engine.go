@@ -37,7 +37,7 @@ type (
 		id          identity.NodeID
 		knownRelays []identity.NodeID
 	}
-	// connectDirectly tries for a direct session with a relayed node, for engine.receiveRoute.
+	// connectDirectly tries for a direct session with a relayed node, for engine.receiveSession.
 	connectDirectly struct{ contact wire.Contact }
 	// confirmAbsence calls Config.ConfirmAbsence, for fetch.receiveAbsence.
 	confirmAbsence struct{ fetch *fetch }
@@ -76,6 +76,8 @@ type engine struct {
 	// overheadBudget is how many bytes may be hedged or relayed.
 	overheadBudget float64
 	searchLimiter  *rate.Limiter
+	// connectCredit is how many holders behind NAT may be sought only for a direct session.
+	connectCredit int
 	// fetchCount is the sequence number of the latest fetch.
 	fetchCount uint64
 	// leaders has the fetch that is looking up each key.
@@ -93,6 +95,7 @@ func newEngine(self identity.NodeID, directory directory, config Config) *engine
 		self: self, directory: directory, random: config.Random, controls: config.Controls,
 		downlink:      newDownlink(config.RateLimit),
 		searchLimiter: rate.NewLimiter(searchRate, searchBurst),
+		connectCredit: initialConnectCredit,
 		leaders:       make(map[chunk.Key]*fetch),
 		paths:         newLRU[route, *path](maxPathCount),
 		routeSearches: newLRU[identity.NodeID, *routeSearch](maxRouteSearchCount),
@@ -126,7 +129,7 @@ func (e *engine) addFetch(now time.Time, request Request) *fetch {
 	index := slices.IndexFunc(e.streams, func(s *stream) bool { return s.id == request.Stream })
 	if index < 0 {
 		// A new stream starts level with the least served one, not with credit for the past.
-		added := &stream{id: request.Stream}
+		added := &stream{id: request.Stream, startedAt: now}
 		if !e.isIdle() {
 			added.requestedBytes = e.streams[0].requestedBytes
 		}
@@ -134,7 +137,7 @@ func (e *engine) addFetch(now time.Time, request Request) *fetch {
 		index = 0
 	}
 	e.streams[index].addFetch(f)
-	f.stream.updateDeadlines(e.getLookaheadBytes())
+	f.stream.updateDeadlines(now, e.downlink.getRate())
 	f.startIfDue(now)
 	return f
 }
@@ -149,10 +152,6 @@ func (e *engine) listFetches() (fetches []*fetch) {
 		fetches = append(fetches, s.fetches...)
 	}
 	return fetches
-}
-
-func (e *engine) getLookaheadBytes() int64 {
-	return int64(e.downlink.getRate() * lookaheadTime.Seconds())
 }
 
 func (e *engine) ensurePath(contact wire.Contact) *path {
@@ -178,7 +177,7 @@ func (e *engine) tick(now time.Time, host hostState) {
 		e.downlink.gain = min(e.downlink.gain, 1) // More outstanding bytes would only wait longer to be read.
 	}
 	for _, s := range e.streams {
-		s.updateDeadlines(e.getLookaheadBytes())
+		s.updateDeadlines(now, e.downlink.getRate())
 	}
 	for _, f := range e.listFetches() {
 		if f.phase != phaseDone {

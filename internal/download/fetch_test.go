@@ -234,7 +234,7 @@ func TestLongDownloadOrQueuedDialsProbeOneSourceUnlessItIsSlow(t *testing.T) {
 		uplinkRate     float64
 		expectedCount  int
 	}{
-		"short": {0, 0, 100 * megabit, 4}, "long": {1e9, 0, 100 * megabit, 1}, "long and slow": {1e9, 0, 2 * megabit, 5},
+		"short": {0, 0, 100 * megabit, 5}, "long": {1e9, 0, 100 * megabit, 1}, "long and slow": {1e9, 0, 2 * megabit, 5},
 		"queued dials": {0, time.Second, 100 * megabit, 1}, "queued dials and slow": {0, time.Second, 8 * megabit, 2},
 	} {
 		var holders []*modelNode

@@ -34,6 +34,8 @@ type model struct {
 	contents  map[chunk.Key]modelChunk
 	isAbsent  bool
 	dialDelay time.Duration
+	// isReachable makes every attempt at a direct session succeed.
+	isReachable bool
 
 	downlinkRate   float64
 	downlinkFreeAt time.Time
@@ -225,9 +227,14 @@ func (m *model) performActions() {
 			var contact wire.Contact
 			if n := m.nodes[a.id[0]-1]; n.isRelayed && len(a.knownRelays) == 0 {
 				contact = n.contact
-				contact.Via = &wire.Contact{ID: identity.NodeID{255}}
+				contact.Via = &wire.Contact{ID: identity.NodeID{255}, Version: 2}
 			}
 			m.schedule(m.now.Add(testRoundTrip), func() { m.engine.receiveSearchResult(m.now, a.id, contact) })
+		case connectDirectly:
+			if m.isReachable {
+				direct := wire.Contact{ID: a.contact.ID, Address: netip.MustParseAddrPort("198.51.100.1:4001")}
+				m.schedule(m.now.Add(2*testRoundTrip), func() { m.engine.receiveSession(m.now, direct) })
+			}
 		case confirmAbsence:
 			m.absenceCheckCount++
 			m.schedule(m.now.Add(testRoundTrip), func() {

@@ -93,7 +93,7 @@ func (f *fetch) applyHint(now time.Time, h hint) {
 
 // startIfDue starts a queued fetch once it is within its stream's lookahead.
 func (f *fetch) startIfDue(now time.Time) {
-	if f.precedingBytes <= f.engine.getLookaheadBytes() {
+	if f.engine.downlink.getTransferTime(f.precedingBytes) <= lookaheadTime {
 		f.trace.Start = now
 		f.start(now)
 	}

@@ -20,6 +20,9 @@ const (
 	// Fetches that have a source share searchBurst searches, and searchRate more a second. In an overloaded
 	// network every fetch is short of supply.
 	searchBurst, searchRate = 6, 0.5
+	// A search that only a direct session can repay costs one credit, and such a session earns connectReward.
+	// So a reader that cannot be dialed soon stops.
+	initialConnectCredit, connectReward, maxConnectCredit = 6, 4, 64
 )
 
 // routeSearch is the state of the searches for routes to one holder. All fetches share it.
@@ -61,9 +64,13 @@ func (e *engine) ensureRouteSearch(id identity.NodeID) *routeSearch {
 }
 
 // improveRoutes looks for routes to the replicas that are behind NAT or have moved, and tries to
-// replace relays with direct sessions.
+// replace relays with direct sessions. Those add uplinks that few readers can use, so a fetch with a
+// sufficient supply seeks them too while other readers wait for its sources.
 func (f *fetch) improveRoutes(now time.Time) {
 	e, isLarge := f.engine, f.getMissingBytes() >= minStripedBytes
+	if f.supply == supplySufficient && (!isLarge || e.host.dialDelay > 0 || !f.isContended()) {
+		return
+	}
 	if !isLarge && f.supply == supplyLimited && f.directStallTime < f.request.Timeout/4 {
 		return // A search would cost about as much as the missing blocks.
 	}
@@ -96,10 +103,31 @@ func (f *fetch) improveRoutes(now time.Time) {
 			nextSearch = search
 		}
 	}
-	if nextSearch != nil && freeCount > 0 && (isUrgent || e.searchLimiter.AllowN(now, 1)) {
+	if nextSearch != nil && freeCount > 0 && (isUrgent || f.spendSearch(now)) {
 		nextSearch.isRunning = true
 		e.emit(findRoute{id: next, knownRelays: f.listRelays(next)})
 	}
+}
+
+// isContended reports whether the direct sources have more than one other waiting reader each.
+func (f *fetch) isContended() bool {
+	excessCount := 0.0
+	for _, s := range f.sources {
+		if s.state == sourceConfirmed && !s.isRelayed() {
+			excessCount += s.path.flowCount - 1
+		}
+	}
+	return excessCount > 0
+}
+
+// spendSearch reports whether a search that is not urgent may start.
+func (f *fetch) spendSearch(now time.Time) bool {
+	e := f.engine
+	if e.connectCredit > 0 {
+		e.connectCredit--
+		return true
+	}
+	return f.supply != supplySufficient && e.searchLimiter.AllowN(now, 1)
 }
 
 // needsRoute reports whether a search could add a useful source for the replica id. Its neighbors list
@@ -152,6 +180,12 @@ func (e *engine) receiveSearchResult(now time.Time, id identity.NodeID, contact 
 			}
 		}
 	}
+}
+
+// receiveSession takes the success of connectDirectly.
+func (e *engine) receiveSession(now time.Time, contact wire.Contact) {
+	e.connectCredit = min(e.connectCredit+connectReward, maxConnectCredit)
+	e.receiveRoute(now, contact)
 }
 
 // receiveRoute offers a route to every fetch that its node has a replica for.

@@ -45,8 +45,69 @@ func TestRequestsStateTheRemainingBytes(t *testing.T) {
 	m.startFetch(request)
 	m.finishWithin(2 * time.Second)
 	first, last := holder.requests[0].RemainingBytes, holder.requests[len(holder.requests)-1].RemainingBytes
-	if first != 1e9+chunk.MaxSize || last <= 1e9 || last > 1e9+chunk.MaxSize/2 {
-		t.Errorf("RemainingBytes went from %d to %d, expected FollowingBytes plus the missing bytes", first, last)
+	if first != 1e9+chunk.MaxSize || last < 0.98e9 || last > 1e9+chunk.MaxSize/2 {
+		t.Errorf("RemainingBytes went from %d to %d, expected about FollowingBytes plus the missing bytes", first, last)
+	}
+}
+
+func TestDelayedDownloadGainsPriorityUpToALimit(t *testing.T) {
+	const totalBytes = 1 << 30
+	s := stream{totalBytes: totalBytes}
+	for _, c := range []struct {
+		missingBytes, expected int64
+		possibleBytes          float64
+	}{
+		{totalBytes / 2, totalBytes / 2, 0}, // The downlink is underestimated.
+		{totalBytes / 2, totalBytes / 2, totalBytes / 2},
+		{totalBytes / 2, chunk.MaxSize/2 + totalBytes/128, 1.5 * totalBytes},
+		{totalBytes / 2, chunk.MaxSize/2 + totalBytes/128, 100 * totalBytes},
+		{chunk.BlockSize, chunk.BlockSize, 100 * totalBytes},
+	} {
+		if priority := s.computePriority(c.missingBytes, c.possibleBytes); priority != c.expected {
+			t.Errorf("%d bytes missing after %.0f were possible: priority %d, expected %d", c.missingBytes, c.possibleBytes, priority, c.expected)
+		}
+	}
+
+	holder := newHolder(100 * megabit)
+	m := newModel(t, 50*megabit, holder)
+	m.startFile(8, true)
+	m.runFor(time.Second)
+	holder.actualRate = 2 * megabit
+	m.runFor(10 * time.Second)
+	if stated := holder.requests[len(holder.requests)-1].RemainingBytes; stated > 2*chunk.MaxSize {
+		t.Errorf("a download that lacks over 5 chunks and is 10 s late stated %d bytes, expected at most 2 chunks", stated)
+	}
+}
+
+func TestBusySourcesMakeAReachableReaderConnectToHoldersBehindNAT(t *testing.T) {
+	for _, c := range []struct {
+		flowCount               uint32
+		isReachable, isExpected bool
+	}{{3, true, true}, {0, true, false}, {3, false, false}} {
+		direct, behindNAT := newHolder(400*megabit), newHolder(20*megabit)
+		direct.flowCount = c.flowCount
+		behindNAT.isRelayed = true
+		m := newModel(t, 50*megabit, direct, behindNAT)
+		m.isReachable = c.isReachable
+		m.startFile(4, true)
+		m.finishWithin(3500 * time.Millisecond)
+		if c.isExpected && behindNAT.sentBytes < chunk.MaxSize || !c.isExpected && behindNAT.sentBytes > 0 {
+			t.Errorf("%+v: the holder behind NAT sent %d bytes", c, behindNAT.sentBytes)
+		}
+	}
+}
+
+func TestUnreachableReaderSoonStopsSeekingDirectSessions(t *testing.T) {
+	nodes := []*modelNode{newHolder(400 * megabit)}
+	nodes[0].flowCount = 3
+	for range 20 {
+		nodes = append(nodes, &modelNode{isHolder: true, isRelayed: true, uplinkRate: 20 * megabit})
+	}
+	m := newModel(t, 50*megabit, nodes...)
+	m.startFile(8, true)
+	m.finishWithin(7 * time.Second)
+	if m.routeSearchCount != initialConnectCredit {
+		t.Errorf("%d route searches, expected %d", m.routeSearchCount, initialConnectCredit)
 	}
 }
 

@@ -1,19 +1,26 @@
 package download
 
 import (
+	"math"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 )
 
-// lookaheadTime is how far ahead of the downlink a stream looks up and reads chunks. On a slow link
-// the answers of further lookups would delay the data, and be stale before their turn.
-const lookaheadTime = 30 * time.Second
+const (
+	// lookaheadTime is how far ahead of the downlink a stream looks up and reads chunks. On a slow link
+	// the answers of further lookups would delay the data, and be stale before their turn.
+	lookaheadTime = 30 * time.Second
+	// A download's priority is its remaining bytes over its slowdown to the power of agingExponent. The
+	// slowdown counts up to maxAgedSlowdown, so that a lasting overload is served shortest first again.
+	agingExponent, maxAgedSlowdown = 6, 2
+)
 
 // stream is the fetches of one Request.Stream, in the order in which they started.
 type stream struct {
-	id      uint64
-	fetches []*fetch
+	id        uint64
+	fetches   []*fetch
+	startedAt time.Time
 	// totalBytes counts the bytes of all its fetches so far, and followingBytes those still to start.
 	totalBytes, followingBytes int64
 	// requestedBytes decides which stream's turn it is.
@@ -35,7 +42,7 @@ func (s *stream) addFetch(f *fetch) {
 // In order, that is after the fetches before it. Otherwise a fetch may fall behind by the lookahead,
 // so that all sources work at once and the last chunks finish together. While the caller has further
 // requests to start, the slack is at most half of its window, which so keeps moving.
-func (s *stream) updateDeadlines(lookaheadBytes int64) {
+func (s *stream) updateDeadlines(now time.Time, downlinkRate float64) {
 	var missingBytes int64
 	s.isEndgame = true
 	for _, f := range s.fetches {
@@ -45,7 +52,8 @@ func (s *stream) updateDeadlines(lookaheadBytes int64) {
 			s.isEndgame = false
 		}
 	}
-	slack := lookaheadBytes
+	priority := s.computePriority(missingBytes, downlinkRate*now.Sub(s.startedAt).Seconds())
+	slack := int64(downlinkRate * lookaheadTime.Seconds())
 	if s.followingBytes > 0 {
 		slack = min(slack, (s.totalBytes-s.fetches[0].endOffset)/2)
 	}
@@ -55,9 +63,19 @@ func (s *stream) updateDeadlines(lookaheadBytes int64) {
 		if f.request.IsUnordered {
 			dueBytes := f.endOffset + slack - (s.totalBytes - missingBytes)
 			f.dueBytes = max(min(dueBytes, missingBytes+s.followingBytes), f.dueBytes)
-			f.remainingBytes = missingBytes + s.followingBytes
+			f.remainingBytes = priority
 		}
 	}
+}
+
+// computePriority returns the wire.Get.RemainingBytes of an unordered stream whose downlink could have carried
+// possibleBytes. Without aging, the largest files would take all the delay of a busy network. A downlink
+// estimate that is too low only ends the aging, and no aged download precedes the head of an ordered stream.
+func (s *stream) computePriority(missingBytes int64, possibleBytes float64) int64 {
+	remainingBytes := missingBytes + s.followingBytes
+	slowdown := (possibleBytes + float64(remainingBytes)) / float64(s.totalBytes+s.followingBytes)
+	agedBytes := float64(remainingBytes) / math.Pow(min(max(slowdown, 1), maxAgedSlowdown), agingExponent)
+	return min(remainingBytes, chunk.MaxSize/2+int64(agedBytes))
 }
 
 // getMissingBytes is at least one block, also while the size is unknown or only the hashes are missing.
