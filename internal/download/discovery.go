@@ -232,7 +232,7 @@ func (f *fetch) probeCandidate(now time.Time, contact wire.Contact) bool {
 }
 
 // sendProbe asks s whether it has the chunk, and for the other providers. Until a holder has answered,
-// it also asks for a block if the downlink has room, so that the lookup is already part of the transfer.
+// a stream's first chunk also asks for a block, so that the lookup is already part of the transfer.
 func (f *fetch) sendProbe(now time.Time, s *source) {
 	e := f.engine
 	f.coveredSequence = cmp.Or(f.coveredSequence, e.fetchCount)
@@ -243,12 +243,12 @@ func (f *fetch) sendProbe(now time.Time, s *source) {
 		if s.damaged.has(0) && f.assembly == nil || slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return !x.isOverdue && x.getBlocks().has(0) }) {
 			get.MaxSize = duplicateSizeLimit
 		}
-	} else if f.trace.FirstHolder == 0 && (f.precedingBytes == 0 || s.hasRoom(now) && e.downlink.admitRequest(now)) {
+	} else if f.trace.FirstHolder == 0 && f.precedingBytes == 0 {
 		first, count := f.getUnrequested().subtract(s.damaged).findRun(1)
 		get.FirstBlock = uint16(first)
 		get.BlockCount = uint16(count)
-		// No block verifies without the hashes, so two probes of a stream's first chunk ask for them.
-		get.Hashes = f.needsHashesFrom(s) || f.assembly.needsHashes() && f.precedingBytes == 0 && len(f.exchanges) == 1
+		// No block verifies without the hashes, so two probes ask for them.
+		get.Hashes = f.needsHashesFrom(s) || f.assembly.needsHashes() && len(f.exchanges) == 1
 	}
 	if f.request.Authorize != nil {
 		// Only an answer with a body has the authorization.

@@ -32,11 +32,12 @@ type exchange struct {
 	// charge and chargedBytes are its parts of downlink.chargedRate and downlink.chargedBytes.
 	charge       float64
 	chargedBytes int
-	// needsSample is set until the exchange has measured its path, which had received pathBytes and
-	// owed backlog bytes when it was sent.
+	// needsSample is set until the exchange has measured its path. That owed backlog bytes at sentAt, and
+	// had delivered pathBytes at queuedAt, when the header showed that the body had begun to wait.
 	needsSample bool
 	pathBytes   int64
 	backlog     int
+	queuedAt    time.Time
 
 	// tail collects the body from the last, short block on, where hashes are not aligned.
 	tail         []byte
@@ -86,7 +87,7 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	get.Authorization = f.isCopy
 	x := &exchange{
 		fetch: f, source: s, get: get, size: UnknownSize, round: f.answeredRound + 1,
-		sentAt: now, progressAt: now, needsSample: !get.Providers, pathBytes: s.path.receivedBytes,
+		sentAt: now, progressAt: now, needsSample: !get.Providers,
 	}
 	bodySize := 0
 	if f.assembly != nil {
@@ -107,11 +108,15 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	return x
 }
 
+// estimateLinkDelay returns how long the downlink delays the last of size bytes that reach it at once.
+func (e *engine) estimateLinkDelay(size int) time.Duration {
+	return e.downlink.queueDelay + toDuration(float64(size)/e.downlink.capacity)
+}
+
 // setDeadlines expects a body of bodySize bytes that is requested now. One loss costs one more round
 // trip, and is no reason to ask another source.
 func (x *exchange) setDeadlines(now time.Time, bodySize int) {
-	path, downlink := x.source.path, &x.fetch.engine.downlink
-	linkDelay := downlink.queueDelay + toDuration(float64(bodySize)/downlink.capacity)
+	path, linkDelay := x.source.path, x.fetch.engine.estimateLinkDelay(bodySize)
 	x.dueAt = now.Add(max(path.estimateDelay(bodySize), path.roundTrip+linkDelay))
 	x.overdueAt = now.Add(2 * (path.getLatency() + linkDelay))
 }
@@ -119,7 +124,11 @@ func (x *exchange) setDeadlines(now time.Time, bodySize int) {
 func (x *exchange) close() {
 	x.isClosed = true
 	x.setProgress(x.receivedBytes, x.receivedBytes)
-	x.source.path.openCount--
+	path := x.source.path
+	path.openCount--
+	if path.openCount == 0 {
+		path.rate = max(path.rate, minIdleRate)
+	}
 	x.fetch.exchanges = slices.DeleteFunc(x.fetch.exchanges, func(other *exchange) bool { return other == x })
 }
 

@@ -49,6 +49,8 @@ type fetch struct {
 	replicas   []identity.NodeID
 	cacheCount int
 	supply     supply
+	// roundTrip is the mean RTT of the direct sources, weighted by their rates.
+	roundTrip time.Duration
 
 	// As of tickedAt, it has waited for its sources for stallTime since the last block, and for
 	// directStallTime since the last one without a relay. Its supply has been insufficient for limitedTime.

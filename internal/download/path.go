@@ -16,8 +16,12 @@ const sourceQueueDelay = 50 * time.Millisecond
 const (
 	// minPathRate, in bytes per second, keeps estimated delays finite.
 	minPathRate = chunk.BlockSize / 16
+	// minIdleRate lets a path that has stalled get a request again, and so a new sample.
+	minIdleRate = chunk.BlockSize
 	// maxWindow is half of what a holder admits from one caller.
 	maxWindow = 4 << 20
+	// rateAveragingTime is the weight of the previous rate against the duration of a sample.
+	rateAveragingTime = 40 * time.Millisecond
 	// rateTTL is how long a measured rate outranks the source's load report.
 	rateTTL = time.Second
 	// reportTTL is how long a load report is taken to hold.
@@ -109,24 +113,12 @@ func (p *path) applyReport(now time.Time, report wire.LoadReport, spareRate uint
 	}
 }
 
-// addRateSample takes the rate of the path while one request was open, which waited for wait beyond
-// its round trip. Requests are often too few to fill the path, so a low sample counts only after a long wait.
-func (p *path) addRateSample(now time.Time, sample float64, wait time.Duration) {
+// addRateSample takes the bytes that arrived in a duration throughout which the source had work from this node.
+// With isLowerBound, this node's downlink explains that duration.
+func (p *path) addRateSample(now time.Time, byteCount int64, duration time.Duration, isLowerBound bool) {
 	p.sampledAt = now
-	if p.uplinkRate == 0 {
-		p.flowCount = (p.flowCount + max(float64(wait)/float64(waitPerFlow), 0)) / 2
-	}
-	switch {
-	case wait < sourceQueueDelay/2:
-		p.rate = max(p.rate, 2*sample)
-	case wait < sourceQueueDelay*3/2:
-		p.rate = max(p.rate, sample)
-	default:
-		// A lost request looks the same, so one sample is not conclusive.
-		p.rate = max(sample, min((p.rate+sample)/2, 3*sample), minPathRate)
-	}
-	if p.uplinkRate > 0 {
-		// The excess lets the source find out that its uplink is faster than it thinks.
-		p.rate = max(min(p.rate, 1.5*max(p.uplinkRate, sample)), minPathRate)
+	rate := (p.rate*rateAveragingTime.Seconds() + float64(byteCount)) / (rateAveragingTime + duration).Seconds()
+	if rate > p.rate || !isLowerBound {
+		p.rate = max(rate, minPathRate)
 	}
 }

@@ -60,6 +60,11 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 	} else {
 		f.engine.downlink.addQueueSample(s.path, measured.queueDelay-s.path.getSendTime(senderQueueBytes))
 	}
+	x.pathBytes = s.path.receivedBytes
+	x.queuedAt = now
+	if s.isRelayed() {
+		x.queuedAt = x.sentAt.Add(s.path.roundTrip) // A relay sends the header only once it has the body.
+	}
 	x.backlog -= x.expectedBytes - bodySize
 	x.setProgress(bodySize, x.receivedBytes)
 	s.state = sourceConfirmed
@@ -139,7 +144,7 @@ func (x *exchange) receiveProgress(now time.Time, receivedBytes int) {
 	if receivedBytes <= x.receivedBytes {
 		return
 	}
-	path, downlink := x.source.path, &x.fetch.engine.downlink
+	path := x.source.path
 	path.lastSeenAt = now
 	path.receivedBytes += int64(receivedBytes - x.receivedBytes)
 	x.progressAt = now
@@ -147,9 +152,8 @@ func (x *exchange) receiveProgress(now time.Time, receivedBytes int) {
 	// The last fifth may be waiting for retransmissions, which say nothing about the rate.
 	if x.needsSample && 5*receivedBytes >= 4*x.expectedBytes {
 		x.needsSample = false
-		elapsed := max(now.Sub(x.sentAt), 100*time.Microsecond)
-		linkDelay := downlink.queueDelay + toDuration(float64(receivedBytes)/downlink.capacity) + path.getSendTime(chunk.BlockSize)
-		path.addRateSample(now, float64(path.receivedBytes-x.pathBytes)/elapsed.Seconds(), elapsed-path.roundTrip-linkDelay)
+		byteCount, duration := path.receivedBytes-x.pathBytes, now.Sub(x.queuedAt)
+		path.addRateSample(now, byteCount, duration, duration <= x.fetch.engine.estimateLinkDelay(int(byteCount))*5/4)
 	}
 }
 

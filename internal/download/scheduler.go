@@ -23,8 +23,9 @@ const (
 	// Without a budget, a hedge must be unbudgetedHedgeFactor times faster than the open request, which then
 	// sends little before it is canceled.
 	unbudgetedHedgeFactor = 5
-	// From maxRelayedFlowCount on, a relay takes from other readers as much as it delivers.
-	maxRelayedFlowCount = 12
+
+	// The last block of a range often needs a retransmission, which may need another.
+	retransmissionRounds = 2
 )
 
 func (e *engine) earnOverhead(deliveredBytes int) {
@@ -80,10 +81,9 @@ func (s *stream) chooseAssignment(now time.Time) (best assignment) {
 			continue
 		}
 		unrequested := f.getUnrequested()
-		urgency := float64(max(unrequested.count(), 1)) / float64(f.dueBytes)
-		if f.assembly.received.isEmpty() && unrequested == f.assembly.getRequestable() {
-			urgency = 1 // Its first range measures its sources.
-		}
+		// A chunk with distant sources ends earlier, so that its retransmissions overlap other chunks' bytes.
+		leadBytes := f.engine.downlink.getRate() * (1 + retransmissionRounds) * f.roundTrip.Seconds()
+		urgency := float64(max(unrequested.count(), 1)) / max(float64(f.dueBytes)-leadBytes, chunk.BlockSize)
 		if urgency <= bestUrgency {
 			continue
 		}
@@ -155,17 +155,17 @@ func (f *fetch) getRangeBlocks(s *source) int {
 	return min(max(size/chunk.BlockSize, 1), wire.MaxRangeBlocks)
 }
 
-// wouldDelay reports whether a block from s, with one retransmission, would arrive after f is due,
+// wouldDelay reports whether a block from s, with its retransmissions, would arrive after f is due,
 // and after the other sources could have delivered all blockCount unrequested blocks.
 func (f *fetch) wouldDelay(now time.Time, s *source, blockCount int) bool {
-	delay := s.path.estimateDelay(chunk.BlockSize) + s.path.roundTrip
+	delay := s.path.estimateDelay(chunk.BlockSize) + retransmissionRounds*s.path.roundTrip
 	if delay <= f.getDueTime() {
 		return false
 	}
 	deliverableBytes := 0.0
 	for _, other := range f.sources {
 		// The lead is positive only for a faster source, so the fastest never waits for another.
-		lead := delay - other.path.estimateDelay(chunk.BlockSize) - other.path.roundTrip - max(other.path.retryAt.Sub(now), 0)
+		lead := delay - other.path.estimateDelay(chunk.BlockSize) - retransmissionRounds*other.path.roundTrip - max(other.path.retryAt.Sub(now), 0)
 		isUsable := other.damaged.isEmpty() && f.isServing(other)
 		if lead > 0 && isUsable && f.mayUse(other) {
 			deliverableBytes += chunk.BlockSize + min(other.path.rate, f.engine.downlink.getRate())*lead.Seconds()
@@ -195,16 +195,18 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 	return blocks
 }
 
-// estimateRemainingTime expects a response that is past its due time to need a retransmission, and
-// one that is overdue to take as long again.
+// estimateRemainingTime extrapolates the progress of a response that is past its due time, and expects at
+// least a retransmission. A header waits for no other reader, so its absence shows a stalled source early.
 func (x *exchange) estimateRemainingTime(now time.Time) time.Duration {
-	switch {
-	case x.isOverdue:
-		return now.Sub(x.sentAt)
-	case now.After(x.dueAt):
-		return x.source.path.roundTrip
+	age, path := now.Sub(x.sentAt), x.source.path
+	if x.size == UnknownSize && age > path.getLatency()+x.fetch.engine.downlink.queueDelay {
+		return 2 * age
 	}
-	return x.dueAt.Sub(now)
+	if !x.isOverdue && now.Before(x.dueAt) {
+		return x.dueAt.Sub(now)
+	}
+	outstandingRatio := min(float64(x.getOutstandingBytes())/float64(x.receivedBytes+1), 2)
+	return max(path.roundTrip, now.Sub(x.progressAt), toDuration(outstandingRatio*(age-path.roundTrip).Seconds()))
 }
 
 // needsHashesFrom reports whether a request to s should ask for the block hashes.
@@ -225,6 +227,5 @@ func (f *fetch) mayUse(s *source) bool {
 	if f.supply == supplyNone || f.directStallTime > f.request.Timeout/4 {
 		return true // The budget never causes a timeout.
 	}
-	isOverloaded := s.path.flowCount >= maxRelayedFlowCount && f.tickedAt.Sub(s.path.lastSeenAt) < reportTTL
-	return f.engine.overheadBudget > 0 && !isOverloaded
+	return f.engine.overheadBudget > 0
 }

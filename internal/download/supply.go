@@ -30,7 +30,7 @@ const (
 
 // updateSupply compares the time that the direct sources need with the time that f has.
 func (f *fetch) updateSupply(now time.Time) {
-	var directRate, relayedRate float64
+	var directRate, relayedRate, pipelineBytes float64
 	isAlive, isPending := false, len(f.replicas) == 0 && !f.isStalled()
 	for _, s := range f.sources {
 		switch {
@@ -45,27 +45,28 @@ func (f *fetch) updateSupply(now time.Time) {
 		case s.state == sourceConfirmed:
 			isAlive = true
 			directRate += s.path.rate
+			pipelineBytes += s.path.rate * s.path.roundTrip.Seconds()
 		case !f.isOverdue(s) || f.stallTime < limitedDelay+4*s.path.roundTrip:
 			isPending = true
 		}
 	}
+	f.roundTrip = toDuration(pipelineBytes / max(directRate, 1))
 	// Another source takes about four round trips to find and to start.
 	roundTrip := f.engine.host.roundTrip
 	requiredRate := float64(f.getMissingBytes()) / max(supplyRatio*f.getDueTime().Seconds(), 4*(roundTrip+sourceQueueDelay).Seconds())
+	// Sources are not judged before their first answer, or by a process that is itself the bottleneck.
+	isUnmeasured := isPending
+	if isAlive {
+		isUnmeasured = f.engine.host.isCPUBound()
+	}
 	switch {
-	case directRate >= requiredRate, isPending && !isAlive && !f.isStalled():
+	case directRate >= requiredRate, isUnmeasured && !f.isStalled():
 		f.supply = supplySufficient
+		f.limitedTime = 0
 	case isAlive:
 		f.supply = supplyLimited
 	default:
 		f.supply = supplyNone
-	}
-	isStarting := isPending && f.trace.FirstHolder != 0 && now.Sub(f.trace.Start)-f.trace.FirstHolder < 3*roundTrip
-	if f.supply == supplyLimited && !f.isStalled() && (isStarting || f.engine.host.isCPUBound()) {
-		f.supply = supplySufficient
-	}
-	if f.supply == supplySufficient {
-		f.limitedTime = 0
 	}
 	if f.stallTime > limitedDelay+8*roundTrip+f.engine.host.dialDelay && !slices.ContainsFunc(f.sources, f.mayDeliver) {
 		callOnce(&f.request.OnMissing)
