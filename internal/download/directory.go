@@ -2,6 +2,7 @@ package download
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,12 +20,13 @@ type directory interface {
 	RestartSearch(search *lookup.Search)
 	AddNewPeers(search *lookup.Search) []wire.Contact
 	IsRecentlyUnresponsive(contact wire.Contact, now time.Time) bool
+	ChoosePathCache(target identity.NodeID, random *rand.Rand) (_ wire.Contact, isFound bool)
 	estimateRoundTrip(id identity.NodeID) time.Duration
 	// sortReferrers orders the candidates of a search that is not exact yet, best first.
 	sortReferrers(window []wire.Contact)
 	// predictHolders returns the likely holders of a chunk, given the nodes closest to its key.
 	predictHolders(key chunk.Key, size int, closest []wire.Contact) []wire.Contact
-	// listCopyTargets returns the nodes that may be asked to cache a chunk, best first.
+	// listCopyTargets returns the nodes that may be asked to cache a chunk.
 	listCopyTargets(key chunk.Key) []wire.Contact
 }
 
@@ -68,13 +70,5 @@ func (t tableDirectory) listCopyTargets(key chunk.Key) []wire.Contact {
 	if t.version < 3 {
 		return nil
 	}
-	var alwaysOn, others []wire.Contact
-	for _, contact := range t.findClosest(key, lookup.MaxWidth) {
-		if contact.Version >= 3 && contact.AlwaysOn {
-			alwaysOn = append(alwaysOn, contact)
-		} else if contact.Version >= 3 {
-			others = append(others, contact)
-		}
-	}
-	return append(alwaysOn, others...)
+	return t.findClosest(key, lookup.MaxWidth)
 }

@@ -2,11 +2,11 @@ package download
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -66,7 +66,7 @@ func (f *fetch) discoverSources(now time.Time) {
 			liveCount++
 		}
 	}
-	if f.isHot && !slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.get.MaxSize == 0 && !x.isOverdue }) {
+	if f.isHot && !f.expectsBody() {
 		probingCount = 0 // None of the open probes will bring a block.
 	}
 	freeCount := f.getSourceGoal(servingCount) - servingCount - probingCount
@@ -88,6 +88,8 @@ func (f *fetch) discoverSources(now time.Time) {
 		if f.search.CountEmptyAnswers() >= routing.NeighborhoodSize/2 {
 			f.checkAbsence()
 		}
+	case !isListed && f.search.IsExact() && f.predicted == nil:
+		freeCount += probingCount // The open probes will only name the closest nodes again.
 	case !isListed:
 		// A holder beyond the closest nodes has no records, and names no other.
 	case liveCount > 0 && !f.isStalled(), now.Sub(f.lookupAt) < f.getLookupDelay(liveCount):
@@ -127,8 +129,11 @@ func (f *fetch) getSourceGoal(servingCount int) int {
 		return 1
 	case f.engine.host.dialDelay > 0:
 		return min(2, usefulCount) // Each further dial would delay the others.
+	case f.assembly == nil && !f.isHot && f.search.IsExact():
+		// A whole download waits for this chunk, so all replicas but the one behind NAT are asked.
+		return placement.ReplicaCount - 1
 	case servingCount == 0 && !f.isHot:
-		return lookup.Parallelism
+		return max(min(stripedSourceCount, usefulCount), lookup.Parallelism)
 	case isSufficient:
 		return min(stripedSourceCount, usefulCount)
 	}
@@ -169,7 +174,8 @@ func (f *fetch) estimateProbeCost(now time.Time, s *source) time.Duration {
 	if now.Sub(s.path.lastSeenAt) < reportTTL {
 		cost += toDuration(s.path.flowCount * waitPerFlow.Seconds())
 	}
-	if !s.contact.AlwaysOn {
+	// A storage node gets a copy for its spare uplink.
+	if !s.contact.AlwaysOn && (!s.contact.Cache || s.contact.Weight == 0) {
 		// The readers of a crowd leave together, so each unresponsive cache makes the others less likely.
 		cost += typical * time.Duration(1+3*min(max(f.unansweredCount, 0), 3))
 	}
@@ -240,7 +246,7 @@ func (f *fetch) sendProbe(now time.Time, s *source) {
 	if f.assembly == nil || f.assembly.size <= chunk.BlockSize {
 		get.BlockCount = 1
 		get.Hashes = f.assembly == nil
-		if s.damaged.has(0) && f.assembly == nil || slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return !x.isOverdue && x.getBlocks().has(0) }) {
+		if s.damaged.has(0) && f.assembly == nil || f.expectsBody() {
 			get.MaxSize = duplicateSizeLimit
 		}
 	} else if f.trace.FirstHolder == 0 && f.precedingBytes == 0 {

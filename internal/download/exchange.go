@@ -147,7 +147,7 @@ func (x *exchange) cancel(now time.Time) {
 // isNeeded reports whether x can still deliver anything that its fetch lacks.
 func (x *exchange) isNeeded() bool {
 	a := x.fetch.assembly
-	if x.source.state != sourceConfirmed || x.get.Hashes && a.needsHashes() {
+	if x.source.state != sourceConfirmed || x.isProbe() && x.size == UnknownSize || x.get.Hashes && a.needsHashes() {
 		return true
 	}
 	return !newBlockRange(int(x.get.FirstBlock), int(x.get.BlockCount)).intersect(a.getMissing()).isEmpty()

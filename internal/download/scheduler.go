@@ -101,11 +101,11 @@ func (s *stream) chooseAssignment(now time.Time) (best assignment) {
 }
 
 // getUnrequested returns the missing blocks that no open request is expected to deliver. An overdue
-// probe has most likely reached nobody.
+// probe has most likely reached nobody, and one from before the size was known is slower than another.
 func (f *fetch) getUnrequested() blockSet {
 	blocks := f.assembly.getRequestable()
 	for _, x := range f.exchanges {
-		if !x.isOverdue || x.source.state == sourceConfirmed {
+		if !x.isOverdue && x.expectedBytes > 0 || x.source.state == sourceConfirmed {
 			blocks = blocks.subtract(x.getBlocks())
 		}
 	}

@@ -126,6 +126,7 @@ func (f *fetch) addListedSource(contact wire.Contact) bool {
 	if s.isListed {
 		return false
 	}
+	s.contact.Cache = contact.Cache
 	s.isListed = true
 	f.redundantLookupCount = 0
 	if s.state == sourceDenied {

@@ -25,6 +25,9 @@ const (
 	// caches instead of its own neighbors. From maxAnswerDelay on, it rejects even if it knows none.
 	shortAnswerDelay = 35 * time.Millisecond
 	maxAnswerDelay   = 500 * time.Millisecond
+	// smallRedirectDelay is the wait from which every request for a small chunk is sent to its copies.
+	// The node's other small chunks have the same priority, and so the same wait.
+	smallRedirectDelay = 25 * time.Millisecond
 	// redirectSampleSize keeps a redirection to a quarter of the size of PEERS.
 	redirectSampleSize = 4
 	// exemptionRate is the number of requests a second that are served although copies could serve them.
@@ -118,13 +121,12 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		SpareRate: min(getSpareRate(load), wire.EncodeRate(position.Rate)),
 		Hot:       s.Spreader != nil && s.Spreader.ObserveRead(request, get, size, load),
 	}}
-	bodySize, shouldRedirect := read.getBodySize(), s.shouldRedirect(read, position)
-	if bodySize == 0 && size <= hotkey.MaxSmallSize && shouldRedirect {
-		// A reader that only asks whether this node has the chunk would otherwise come back to be redirected.
-		bodySize = size
-		position.Delay *= 4
+	shouldRedirect := s.shouldRedirect(read, position)
+	if shouldRedirect && size <= hotkey.MaxSmallSize && position.Delay > smallRedirectDelay {
+		s.rejectRead(read, redirectRetryAfter)
+		return
 	}
-	decision := admitRead(position, load.ReadDelay, bodySize, shouldRedirect)
+	decision := admitRead(position, load.ReadDelay, read.getBodySize(), shouldRedirect)
 	if decision.blockCount == 0 {
 		s.rejectRead(read, decision.retryAfter)
 		return
@@ -151,7 +153,7 @@ func inferPriority(get *wire.Get, size int) {
 // shouldRedirect exempts a few of the callers that have nothing queued, so that readers make progress
 // even if the listed copies are false or gone.
 func (s *Server) shouldRedirect(read *rangeRead, position transport.ReadPosition) bool {
-	return s.canRedirect(read) && (position.OwnBytes > 0 || !s.exemptionLimiter.Allow())
+	return s.canRedirect(read) && (position.OwnBytes > 0 || read.getBodySize() == 0 || !s.exemptionLimiter.Allow())
 }
 
 // canRedirect reports whether the chunk's copies can serve more than this node. The copies of a large
