@@ -14,7 +14,8 @@ const (
 	maxDiscoveryHops = 6
 	// bootstrapProbeCount is how many bootstrap peers a node probes when it rejoins.
 	bootstrapProbeCount = 3
-	maxProbeBatchSize   = 128
+	// maxProbeBatchSize bounds the handshakes of each node after a mass outage. Table sync does the rest.
+	maxProbeBatchSize = 16
 )
 
 // discoverNeighbors walks from source towards this node's ID, and pings the listed nodes that the

@@ -169,9 +169,13 @@ func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 			if request.Cursor != 0 && s.countPartners() > 1 {
 				request.Known = s.listKnown(knownAge)
 			}
-			reply, err := s.pull(ctx, partners[0], request)
+			reply, recordCount, err := s.pull(ctx, partners[0], request)
 			if err != nil {
 				break
+			}
+			// A new partner would send the records again, since a request cannot name them all.
+			if recordCount > maxKnownCount/2 && time.Until(endTime) < partnerOverlap {
+				endTime = time.Now().Add(partnerOverlap)
 			}
 			syncedAt, request = time.Now(), wire.SyncTable{Cursor: reply.Cursor}
 			if deficit.isPersistent(table.CountLive(), int(reply.LiveCount), syncedAt) {
@@ -209,24 +213,24 @@ func (s *tableSync) fetchWholeTable(ctx context.Context) error {
 	if len(sources) == 0 || now < dueAt || !s.nextBulkAt.CompareAndSwap(dueAt, now+int64(minBulkInterval)) {
 		return errBulkNotDue
 	}
-	if _, err := s.pull(ctx, sources[0], wire.SyncTable{}); err != nil {
+	if _, _, err := s.pull(ctx, sources[0], wire.SyncTable{}); err != nil {
 		s.nextBulkAt.Store(int64(time.Since(s.startTime) + syncInterval))
 		return err
 	}
 	return nil
 }
 
-func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire.SyncTable) (reply wire.Table, err error) {
+func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire.SyncTable) (reply wire.Table, recordCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	endpoint := s.service.Endpoint
 	response, err := endpoint.CallWithBody(ctx, partner, wire.Encode(&request), &reply, transport.MaxBodySize)
 	if err != nil {
-		return reply, err
+		return reply, 0, err
 	}
 	var changes wire.TableChanges
 	if err := changes.DecodeBody(response.Body); err != nil {
-		return reply, err
+		return reply, 0, err
 	}
 	isUsable := func(contact wire.Contact) bool {
 		return contact.Weight > 0 && rpc.IsDialable(contact.Address, response.Session.Address.Addr())
@@ -242,5 +246,5 @@ func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire
 	for _, report := range changes.Silent {
 		endpoint.Table.MergeUnresponsive(report)
 	}
-	return reply, nil
+	return reply, len(changes.Records), nil
 }

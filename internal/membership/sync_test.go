@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
@@ -76,7 +77,7 @@ func TestPullLeavesOutKnownRecordsAndCarriesDepartures(t *testing.T) {
 		nodes[1].isUp = false
 		nodes[1].announce(server)
 		sync := newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: caller}})
-		if _, err := sync.pull(t.Context(), contact, wire.SyncTable{MaxAgeMs: 1000, Known: sync.listKnown(time.Second)}); err != nil {
+		if _, _, err := sync.pull(t.Context(), contact, wire.SyncTable{MaxAgeMs: 1000, Known: sync.listKnown(time.Second)}); err != nil {
 			t.Fatal(err)
 		}
 		_, isAdded := caller.Table.Find(nodes[0].record.Key.ID())
@@ -103,4 +104,32 @@ func TestOnlyPersistentDeficitFetchesWholeTable(t *testing.T) {
 			t.Errorf("isPersistent = %t with %d of 1000 nodes after %v", actual, step.liveCount, step.elapsed)
 		}
 	}
+}
+
+func TestMassJoinIsReceivedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const joinCount, maxBytesPerJoin = 1000, 300
+		links := netem.NewTestNetwork(t)
+		server, contact := startEndpoint(t, links)
+		follower, _ := startEndpoint(t, links)
+		server.Self.UpdateRecord(func(record *identity.Record) {
+			record.Address = contact.Address
+			record.Capabilities = uint64(wire.GetTypes(3))
+		})
+		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: server}})
+		sync := newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: follower}})
+		server.Serve()
+		follower.Serve()
+		record, signed := server.Self.GetRecord()
+		follower.Table.ReportAlive(record, signed, 0)
+		for _, n := range makeListedNodes(joinCount) {
+			n.announce(server)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		sync.run(ctx, 0)
+		if size := follower.Transport.GetStats().ReceivedBytes / joinCount; size > maxBytesPerJoin || follower.Table.CountLive() != joinCount+1 {
+			t.Errorf("%d live nodes after %d bytes per join, expected %d after at most %d", follower.Table.CountLive(), size, joinCount+1, maxBytesPerJoin)
+		}
+	})
 }
