@@ -43,6 +43,20 @@ func (e *Endpoint) FindSession(key identity.PublicKey) (transport.Session, bool)
 	return transport.Session{}, false
 }
 
+// ExtendTimeout adds the present wait of a dial to timeout. A call that timed out in that queue would
+// be repeated at its end, and never be sent.
+func (e *Endpoint) ExtendTimeout(timeout time.Duration) time.Duration {
+	return timeout + e.Transport.GetLoad().DialDelay
+}
+
+// IsShortOfNATEntries reports whether the node is behind NAT, and meets so many peers that it should
+// save its router's entries.
+func (e *Endpoint) IsShortOfNATEntries() bool {
+	const minSessionCount = 256
+	record, _ := e.Self.GetRecord()
+	return !record.Address.IsValid() && e.Transport.GetStats().Sessions >= minSessionCount
+}
+
 // Start begins a call, through target.Via if that is set. The rules of transport.Call apply to
 // its callbacks.
 func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Exchange {
@@ -82,7 +96,7 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 // callTimeout.
 func (e *Endpoint) StartCall(target wire.Contact, request wire.Message, onDone func(transport.Response, error)) {
 	var exchange atomic.Pointer[transport.Exchange]
-	timer := time.AfterFunc(callTimeout, func() {
+	timer := time.AfterFunc(e.ExtendTimeout(callTimeout), func() {
 		if started := exchange.Load(); started != nil {
 			started.Cancel()
 		}
@@ -121,7 +135,7 @@ func (e *Endpoint) CallWithBody(ctx context.Context, target wire.Contact, messag
 
 // Call is CallWithBody for a request and a reply that have no body. It takes at most callTimeout.
 func (e *Endpoint) Call(ctx context.Context, target wire.Contact, request, reply wire.Message) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, e.ExtendTimeout(callTimeout))
 	defer cancel()
 	_, err := e.CallWithBody(ctx, target, wire.Encode(request), reply, 0)
 	return err

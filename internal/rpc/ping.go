@@ -11,7 +11,7 @@ import (
 // Ping exchanges records with target, and moves this node's sequence number forward if the
 // answer asks for that.
 func (e *Endpoint) Ping(ctx context.Context, target wire.Contact) (*wire.Pong, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, e.ExtendTimeout(callTimeout))
 	defer cancel()
 	for attempt := 0; ; attempt++ {
 		_, signed := e.Self.GetRecord()

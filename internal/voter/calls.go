@@ -72,6 +72,8 @@ func (s *Service) sendRequest(target peer, request wire.ShardRequest, onAnswer f
 
 func (s *Service) requestTurn(onTurn func()) { s.onTurn = onTurn }
 
+func (s *Service) isShortOfNATEntries() bool { return s.config.Endpoint.IsShortOfNATEntries() }
+
 func (s *Service) sendBatch(ctx context.Context, b *batch) {
 	timeout := callTimeout
 	if isPage(b.requests[0]) {
@@ -110,7 +112,7 @@ func (s *Service) call(ctx context.Context, target peer, timeout time.Duration, 
 		}
 		defer active.calls.Release(1)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, s.config.Endpoint.ExtendTimeout(timeout))
 	defer cancel()
 	message := wire.EncodeWithBody(&header, body, getClass(body))
 	response, err := s.config.Endpoint.CallWithBody(ctx, s.resolvePeer(target), message, &wire.VoterReply{}, maxBodySize)

@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -13,6 +14,8 @@ const (
 	maxSavedKeyCount = 64
 	// maxWriteCount bounds the concurrent writes to a shard. Further keys wait, and share a write.
 	maxWriteCount = 2
+	// spareVoterCount is how many voters beyond a quorum get the write of a client that saves NAT entries.
+	spareVoterCount = 2
 	// clientTimeout is how long an operation is retried.
 	clientTimeout = 30 * time.Second
 	// listHedgeDelay is how long a client waits for a list before it asks other nodes too.
@@ -52,6 +55,9 @@ type clientShard struct {
 	// queued is the write that new keys join, or nil.
 	queued     *markWrite
 	writeCount int
+	// lastQuorum has the voters that confirmed the last write, and hasWriteFailed is set if too few did.
+	lastQuorum     []peer
+	hasWriteFailed bool
 	// nextFetchTime limits the requests for the list.
 	nextFetchTime time.Duration
 }
@@ -108,7 +114,7 @@ func (c *clientShard) waitForList(t *task) error {
 // prepareWrite fetches the first list and dials its voters.
 func (c *clientShard) prepareWrite(t *task) {
 	if c.list == noList && c.waitForList(t) == nil {
-		c.exchangeLists(c.list.listVoters())
+		c.exchangeLists(c.listWriteTargets())
 	}
 }
 
@@ -132,17 +138,48 @@ func (c *clientShard) startWrite() *markWrite {
 			c.queued = nil
 		}
 		c.writeCount++
-		write.err = c.retry(t, func() error {
-			first := &round{request: wire.ShardRequest{Saved: write.keys}, hasQuorum: (*round).hasWriteQuorum}
-			if c.write(t, first) {
-				return nil
-			}
-			return fmt.Errorf("%d of the %d voters of shard %d confirmed the mark, expected %d; if the others are permanently gone, %s",
-				min(first.countAnswers(isOpen), c.quorumSize-1), len(first.targets), c.index, c.quorumSize, repairAdvice)
-		})
+		write.err = c.retry(t, func() error { return c.attemptWrite(t, write.keys) })
 		c.writeCount--
 	})
 	return write
+}
+
+func (c *clientShard) attemptWrite(t *task, keys []wire.SavedKey) error {
+	first := &round{targets: c.listWriteTargets(), request: wire.ShardRequest{Saved: keys}, hasQuorum: (*round).hasWriteQuorum}
+	isPartial := len(first.targets) < len(c.list.listVoters())
+	if isPartial {
+		first.hasQuorum = (*round).hasOpenQuorum
+	}
+	c.hasWriteFailed = !c.write(t, first)
+	c.lastQuorum = first.listTargets(isOpen)
+	if c.hasWriteFailed {
+		return fmt.Errorf("%d of the %d voters of shard %d confirmed the mark, expected %d; if the others are permanently gone, %s",
+			min(len(c.lastQuorum), c.quorumSize-1), len(first.targets), c.index, c.quorumSize, repairAdvice)
+	}
+	if isPartial {
+		(&round{targets: c.lastQuorum[:1], request: wire.ShardRequest{Saved: keys, Spread: true}}).start(&c.replica)
+	}
+	return nil
+}
+
+// listWriteTargets returns all voters, or few if NAT entries are short: the 16 lists of a large network
+// have 320 different voters.
+func (c *clientShard) listWriteTargets() []peer {
+	voters, targetCount := c.list.listVoters(), c.quorumSize+spareVoterCount
+	if len(voters) <= targetCount || c.hasWriteFailed || !c.isShortOfNATEntries() {
+		return voters
+	}
+	// Each client has its own first voter, which spreads the load and keeps its sessions in use.
+	offset := int(c.key[0]) % len(voters)
+	var preferred, others []peer
+	for _, voter := range slices.Concat(voters[offset:], voters[:offset]) {
+		if containsKey(c.lastQuorum, voter.Key) {
+			preferred = append(preferred, voter)
+		} else {
+			others = append(others, voter)
+		}
+	}
+	return append(preferred, others...)[:targetCount]
 }
 
 // findMark returns false without an error only if no write of the mark had completed at its start.

@@ -27,6 +27,8 @@ type environment interface {
 	samplePeers(count int, accept func(peer) bool) []peer
 	// listBootstrapPeers returns the distinct peers of the network file, in its order.
 	listBootstrapPeers() []peer
+	// isShortOfNATEntries reports whether each further peer that this node dials delays its other work.
+	isShortOfNATEntries() bool
 	isEpochAuthorized(epoch uint64, authorization identity.Authorization) bool
 }
 

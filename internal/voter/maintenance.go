@@ -17,6 +17,10 @@ func (s *shard) startSeatTasks(isRetry bool) {
 	if !s.isVoter() {
 		return
 	}
+	if len(s.unspreadKeys) > 0 {
+		(&round{request: wire.ShardRequest{Saved: s.unspreadKeys}}).start(&s.replica)
+		s.unspreadKeys = nil
+	}
 	if !s.isMerged && !s.merging.isRunning() {
 		s.merging = s.startTask(s.mergeMarks)
 	}

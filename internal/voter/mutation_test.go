@@ -31,7 +31,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"restart_round", "round.go", "return !r.acceptsAnyList && r.replica.list != r.list", "return r.replica.sendsLists && !r.acceptsAnyList && r.replica.list != r.list", falseNotFound},
 	{"ignore_closed", "shard.go", "own.Nonce == s.openNonce && own.isActive()", "own.Nonce == s.openNonce && (own.isActive() || own.isListed() && !s.isActive())", falseNotFound},
 	{"confirm", "round.go", "return r.runRound(t, &round{targets: first.listTargets", "return true || r.runRound(t, &round{targets: first.listTargets", falseNotFound},
-	{"unanimous_write", "quorum.go", "r.replica.quorumSize || r.isUnanimous()", "r.replica.quorumSize", deadlock},
+	{"unanimous_write", "quorum.go", "r.hasOpenQuorum() || r.isUnanimous()", "r.hasOpenQuorum()", deadlock},
 	{"unanimous_closed", "quorum.go", "len(r.answers) == len(r.targets)", "(len(r.answers) == len(r.targets) || len(r.answers) >= r.replica.quorumSize && r.countUnresponsive(seatActive) == 0)", falseNotFound},
 	{"count_closed", "quorum.go", "len(r.targets)-r.replica.quorumSize", "len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))-r.replica.quorumSize", falseNotFound},
 	{"abstain", "shard.go", "answer.IsMerged = s.isMerged", "answer.IsMerged = true", falseNotFound},

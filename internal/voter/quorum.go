@@ -17,10 +17,10 @@ func hasMark(answer *wire.ShardAnswer) bool { return answer != nil && answer.Has
 
 func (r *round) isUnanimous() bool { return len(r.answers) > 0 && len(r.answers) == len(r.targets) }
 
+func (r *round) hasOpenQuorum() bool { return r.countAnswers(isOpen) >= r.replica.quorumSize }
+
 // hasWriteQuorum accepts all voters in place of open ones, so that the first voters can open.
-func (r *round) hasWriteQuorum() bool {
-	return r.countAnswers(isOpen) >= r.replica.quorumSize || r.isUnanimous()
-}
+func (r *round) hasWriteQuorum() bool { return r.hasOpenQuorum() || r.isUnanimous() }
 
 // intersectsWrites reports whether the merged voters that answered include one of every write quorum.
 func (r *round) intersectsWrites() bool {
@@ -51,7 +51,7 @@ func (r *round) countUnresponsive(maxState seatState) int {
 
 // hasExpiryQuorum reports whether the voters that answered can write, and the others cannot.
 func (r *round) hasExpiryQuorum() bool {
-	return r.countAnswers(isOpen) >= r.replica.quorumSize && r.countUnresponsive(seatExpired) < r.replica.quorumSize
+	return r.hasOpenQuorum() && r.countUnresponsive(seatExpired) < r.replica.quorumSize
 }
 
 func (r *round) hasCompactionQuorum() bool {

@@ -30,6 +30,8 @@ type shard struct {
 	isLeaveWritten bool
 
 	merging, updating *task
+	// unspreadKeys go to all voters at the next tick, which bounds what callers can make this node send.
+	unspreadKeys []wire.SavedKey
 	// unresponsiveSince has the voters that missed the last probe, and the time of their first miss.
 	unresponsiveSince map[identity.PublicKey]time.Duration
 	// declined has the peers that did not accept a seat in this probeInterval.
@@ -74,6 +76,9 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 	if isPage(request) && !s.isVoterOrRepair(from) || s.isVoter() && !s.storeRequestMarks(request) {
 		reply(nil)
 		return
+	}
+	if request.Spread && s.isVoter() {
+		s.unspreadKeys = append(s.unspreadKeys, request.Saved[:min(len(request.Saved), maxSavedKeyCount-len(s.unspreadKeys))]...)
 	}
 	answer.HasMark = request.Query != nil && s.marks.contains(position(*request.Query))
 	answer.MarkDigest = s.marks.digest

@@ -62,8 +62,9 @@ type process struct {
 	// maxExtraDelay spreads the messages of one round over time.
 	maxExtraDelay time.Duration
 	// isRepair gives the process reliable links: a repair reaches every running node by assumption.
-	isRepair  bool
-	isStopped bool
+	isRepair     bool
+	isStopped    bool
+	requestCount int
 }
 
 type event struct {
@@ -260,6 +261,7 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	if p.isStopped {
 		return
 	}
+	p.requestCount++
 	isDone := false
 	finish := func(answer *wire.ShardAnswer) {
 		if !isDone {
@@ -292,6 +294,8 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 func (p *process) requestTurn(onTurn func()) {
 	p.simulator.schedule(chooseOne(p.random, 0, 0, 0, 200*time.Millisecond), func() { p.applyEvent(onTurn) })
 }
+
+func (p *process) isShortOfNATEntries() bool { return p.random.IntN(2) == 0 }
 
 func (p *process) samplePeers(count int, accept func(peer) bool) (peers []peer) {
 	for _, h := range shuffleCopy(p.random, p.simulator.hosts) {

@@ -45,6 +45,8 @@ type ShardRequest struct {
 	// BucketDigests are those of the caller's buckets from FirstBucket on, modulo 256.
 	FirstBucket   uint8    `cbor:"8,keyasint,omitempty"`
 	BucketDigests []uint64 `cbor:"9,keyasint,omitempty"`
+	// Spread asks a voter to pass Saved on to the other voters.
+	Spread bool `cbor:"10,keyasint,omitempty"`
 }
 
 // SavedKey is the key of a chunk that has its receipts.
