@@ -174,8 +174,8 @@ func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 				break
 			}
 			// A new partner would send the records again, since a request cannot name them all.
-			if recordCount > maxKnownCount/2 && time.Until(endTime) < partnerOverlap {
-				endTime = time.Now().Add(partnerOverlap)
+			if recordCount > maxKnownCount/2 && time.Until(endTime) < 2*partnerOverlap {
+				endTime = time.Now().Add(2 * partnerOverlap)
 			}
 			syncedAt, request = time.Now(), wire.SyncTable{Cursor: reply.Cursor}
 			if deficit.isPersistent(table.CountLive(), int(reply.LiveCount), syncedAt) {
