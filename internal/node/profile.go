@@ -169,6 +169,9 @@ func (n *Node) saveProfile(p profile) {
 // measureUplink takes the second highest rate towards a few peers, since one may lie and the others may
 // have slow downlinks. It only raises the nominal rate, which traffic lowers if it is too high.
 func (n *Node) measureUplink(ctx context.Context) {
+	if !n.endpoint.Throttle.Wait(ctx, 0) {
+		return
+	}
 	peers := n.endpoint.Table.SampleContacts(4*measuredPeerCount, routing.Peer.IsLive)
 	// A fast downlink is likeliest beside a large disk or a fast uplink, so each chooses half of the peers.
 	slices.SortStableFunc(peers, func(a, b wire.Contact) int { return cmp.Compare(b.Weight, a.Weight) })

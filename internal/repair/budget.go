@@ -17,8 +17,6 @@ const (
 	// of a spare rate that repair's own bursts change.
 	rateSampleInterval = 100 * time.Millisecond
 	meanRateSamples    = 64
-	// maxCPUWait lets maintenance advance slowly on a host that is always CPU-bound.
-	maxCPUWait = 2 * time.Second
 )
 
 // budget is a token bucket with no burst, whose rate may change while a caller waits.
@@ -83,14 +81,4 @@ func (s *Service) getRate() int64 {
 	}
 	load := s.Endpoint.Transport.GetLoad()
 	return max(3*(load.UplinkRate-load.SendRate), DefaultRate)
-}
-
-// waitForCPU delays one step of maintenance while reads need the CPU. It returns false if ctx ends.
-func (s *Service) waitForCPU(ctx context.Context) bool {
-	for deadline := time.Now().Add(maxCPUWait); s.Endpoint.Transport.GetLoad().IsCPUBound && time.Now().Before(deadline); {
-		if !rpc.Sleep(ctx, rateSampleInterval) {
-			break
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -91,7 +91,7 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handof
 	for key := range s.iterateStoredKeys {
 		size, _ := s.Store.GetSize(key)
 		weight := int64(max(size, minHandoffBytes))
-		if buffers.Acquire(ctx, weight) != nil || !s.waitForCPU(ctx) || !pass.admitChunk(size, s.Store.GetUsage().UsedBytes-targetBytes) {
+		if buffers.Acquire(ctx, weight) != nil || !s.Endpoint.Throttle.Wait(ctx, 0) || !pass.admitChunk(size, s.Store.GetUsage().UsedBytes-targetBytes) {
 			break
 		}
 		group.Go(func() {

@@ -24,7 +24,7 @@ func (s *Service) runLearner(ctx context.Context) {
 	var waiting []chunk.Key
 	for s.sleepWithJitter(ctx, s.config.GetScanInterval()) {
 		for _, key := range waiting {
-			if s.waitForCPU(ctx) && s.isConnected() {
+			if s.Endpoint.Throttle.Wait(ctx, 0) && s.isConnected() {
 				s.addCoholders(key, s.askRecordKeepers(ctx, key))
 			}
 		}

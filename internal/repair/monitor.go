@@ -86,7 +86,7 @@ func (m *monitor) scanStoredChunks() {
 			continue
 		}
 		getRank := func() int {
-			return slices.IndexFunc(placement.Rank(key, reachable), func(holder wire.Contact) bool { return holder.ID == self.ID })
+			return slices.IndexFunc(placement.RankForSize(key, chunk.MaxSize, reachable), func(holder wire.Contact) bool { return holder.ID == self.ID })
 		}
 		if _, isDue := m.storedSchedule.observeShortage(key, missingCount, func() int { return staggerScans * (1 + getRank()) }); isDue {
 			m.storedSchedule.recordReport(key)
@@ -129,8 +129,8 @@ func (m *monitor) scanRecords() (reports []report) {
 		}
 		attemptCount, isDue := m.recordedSchedule.observeShortage(entry.Key, missingCount, func() int { return computeKeeperDelay(entry.Key, self, neighbors) })
 		if isDue {
-			// The placement order puts always-on holders first, and differs from key to key.
-			source := placement.Rank(entry.Key, reachable)[attemptCount%len(reachable)]
+			// The placement order puts fast always-on holders first, and differs from key to key.
+			source := placement.RankForSize(entry.Key, chunk.MaxSize, reachable)[attemptCount%len(reachable)]
 			reports = append(reports, report{entry.Key, shortage{provider.GetHolderTag(source.Key), len(reachable), len(reachable) + missingCount}})
 		}
 		return true

@@ -43,7 +43,7 @@ func (s *Service) probeHolders(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentProbes)
 	for _, due := range probes {
-		if !s.waitForCPU(ctx) {
+		if !s.Endpoint.Throttle.Wait(ctx, 0) {
 			break
 		}
 		group.Go(func() error {

@@ -113,7 +113,7 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 	isComplete = true
 	failureCount := 0
 	for key := range p.iterateStoredKeys {
-		if p.Store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || !p.waitForCPU(ctx) {
+		if p.Store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || ctx.Err() != nil {
 			break
 		}
 		coholders, isKnown := p.listPresentCoholders(key)
@@ -226,6 +226,9 @@ func (p *rebalancePass) reserveRoom(ctx context.Context, target wire.Contact, si
 }
 
 func (p *rebalancePass) moveReplica(ctx context.Context, key chunk.Key, size int) error {
+	if !p.Endpoint.Throttle.Wait(ctx, 0) {
+		return context.Cause(ctx)
+	}
 	if err := p.budget.acquireBytes(ctx, proofSurveyBytes+int64(size)); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ const minScrubDelay, maxScrubDelay = 10 * time.Millisecond, 10 * time.Minute
 func (s *Service) runScrubber(ctx context.Context) {
 	for {
 		delay := s.config.ScrubInterval / time.Duration(s.Store.GetUsage().ChunkCount+1)
-		if !rpc.Sleep(ctx, min(max(delay, minScrubDelay), maxScrubDelay)) || !s.waitForCPU(ctx) {
+		if !rpc.Sleep(ctx, min(max(delay, minScrubDelay), maxScrubDelay)) || !s.Endpoint.Throttle.Wait(ctx, 0) {
 			return
 		}
 		next := s.Store.ListKeys(*s.scrubCursor.Load(), 1)

@@ -31,7 +31,7 @@ const (
 func (s *Service) runWorker(ctx context.Context) {
 	for {
 		key, next, isRunning := s.queue.popTask(ctx)
-		if !isRunning || !s.waitForCPU(ctx) {
+		if !isRunning || !s.Endpoint.Throttle.Wait(ctx, 0) {
 			return
 		}
 		err := s.runTask(ctx, key, next)
