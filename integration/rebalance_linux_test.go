@@ -2,6 +2,7 @@ package integration
 
 import (
 	"flag"
+	"os"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func TestJoinerBehindNATTakesOverFromFullNodes(t *testing.T) {
 	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
 	file := n.addMachine(n.addHost(ipv4Only)).putFile(90 << 20)
 	for _, founder := range n.nodes {
-		founder.killNode()
+		founder.stopNode(os.Kill)
 		founder.startNode("--quota=100MiB")
 	}
 	joiner := n.joinNode(n.addHomeHost(strictNAT))
