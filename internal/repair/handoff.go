@@ -140,14 +140,11 @@ func (s *Service) replaceOwnReplica(ctx context.Context, key chunk.Key, size int
 	for _, coholder := range coholders {
 		job.Holders = append(job.Holders, placement.Holder{Contact: newContact(coholder)})
 	}
-	receipts, err := s.Uploader.Replicate(ctx, job)
-	if err != nil {
-		return nil, err
-	}
-	for _, receipt := range receipts {
+	result, err := s.Uploader.Save(ctx, job)
+	for _, receipt := range result.Receipts {
 		signers = append(signers, receipt.Signer)
 	}
-	return signers, s.Uploader.Announce(ctx, job.Authorization, receipts)
+	return signers, err
 }
 
 // ignoreAbsence drops the error of a chunk whose file is gone. Its withdrawal starts a repair.

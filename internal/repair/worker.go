@@ -106,9 +106,10 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 	if err != nil {
 		return 0, err
 	}
-	receipts, err := s.Uploader.Replicate(ctx, upload.Job{
+	replication, err := s.Uploader.Replicate(ctx, upload.Job{
 		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: goal, Holders: v.listHolders(), IsRepair: true,
 	})
+	receipts := replication.Receipts
 	if len(receipts) == 0 {
 		return 0, err
 	}
@@ -121,7 +122,7 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 	// If too few nodes had room, each new replica still helps. Its holder retries a failed announcement.
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
-	if announceErr := s.Uploader.Announce(ctx, authorization, receipts); announceErr != nil {
+	if announceErr := replication.Announce(ctx); announceErr != nil {
 		s.Logger.Debug("cannot announce new replicas", "key", key, "error", announceErr)
 	}
 	return createdCount * int64(len(data)), err

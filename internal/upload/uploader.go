@@ -121,11 +121,22 @@ func (u *Uploader) Save(ctx context.Context, job Job) (Result, error) {
 	return Result{Key: job.Key, Size: job.Size, Receipts: write.receipts}, nil
 }
 
-// Replicate reaches job.Goal, and returns the new receipts, each from a different node other than
-// this one. With an error, it returns those that it did obtain. The caller announces them.
-func (u *Uploader) Replicate(ctx context.Context, job Job) ([]identity.Receipt, error) {
+// Replication is the outcome of Replicate.
+type Replication struct {
+	// Receipts are new, and each from a different node other than this one.
+	Receipts []identity.Receipt
+	write    *write
+}
+
+// Replicate reaches job.Goal. With an error, it returns the receipts that it did obtain.
+func (u *Uploader) Replicate(ctx context.Context, job Job) (Replication, error) {
 	write, err := u.runJob(ctx, job)
-	return write.receipts, err
+	return Replication{write.receipts, write}, err
+}
+
+// Announce returns once readers can find the signers of r.Receipts, which must not be empty.
+func (r Replication) Announce(ctx context.Context) error {
+	return r.write.uploader.announceReceipts(ctx, r.write.job.Authorization, r.Receipts, r.write.neighborhood)
 }
 
 // runJob returns the final state of the write, also with an error.
@@ -145,11 +156,6 @@ func (u *Uploader) runJob(ctx context.Context, job Job) (*write, error) {
 		}
 	}
 	return w, w.placeReplicas(ctx)
-}
-
-// Announce has a write quorum persist receipts, which all name one chunk.
-func (u *Uploader) Announce(ctx context.Context, authorization identity.Authorization, receipts []identity.Receipt) error {
-	return u.announceReceipts(ctx, authorization, receipts, lookup.Neighborhood{})
 }
 
 // getRetryDelay backs off with the time already spent. Jitter keeps concurrent writes apart.
