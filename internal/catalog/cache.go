@@ -12,7 +12,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
@@ -20,8 +19,10 @@ const (
 	maxCachedEntries = 1 << 14
 	maxFetchCount    = 256
 	fetchTimeout     = 5 * time.Second
-	// An entry that is unused for one to two times cacheIdleTimeout is dropped, so an idle node keeps none.
-	cacheIdleTimeout = 5 * time.Minute
+	// An entry is dropped once it is unused for one to two times entryTTL, so a listing leaves none behind.
+	entryTTL = 5 * time.Minute
+	// editionTTL applies after a resolution, which would otherwise wait for every edition of its name again.
+	editionTTL = 48 * time.Hour
 )
 
 // entryCache has the chunks that may be entries. They are immutable, so it is never stale.
@@ -37,9 +38,9 @@ type entryCache struct {
 
 // entryLoad is a fetch and, once done is closed, its result.
 type entryLoad struct {
-	startTime   time.Time
-	lastUseTime time.Time // Guarded by entryCache.mutex.
-	done        chan struct{}
+	startTime  time.Time
+	expiryTime time.Time // Guarded by entryCache.mutex.
+	done       chan struct{}
 	// statement is nil if the chunk is no entry, or if hasFailed.
 	statement *statement
 	hasFailed bool
@@ -50,12 +51,13 @@ func newEntryCache(v verifier, startFetch func(context.Context, download.Request
 	return &entryCache{verifier: v, startFetch: startFetch, fetches: semaphore.NewWeighted(maxFetchCount), loads: loads}
 }
 
-func (c *entryCache) findLoad(key chunk.Key) *entryLoad {
+// findLoad returns the load of key or nil, and keeps it for at least ttl.
+func (c *entryCache) findLoad(key chunk.Key, ttl time.Duration) *entryLoad {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	load, isFound := c.loads.Get(key)
-	if isFound {
-		load.lastUseTime = time.Now()
+	if isFound && time.Until(load.expiryTime) < ttl {
+		load.expiryTime = time.Now().Add(ttl)
 	}
 	return load
 }
@@ -63,33 +65,33 @@ func (c *entryCache) findLoad(key chunk.Key) *entryLoad {
 func (c *entryCache) scheduleExpiryLocked() {
 	if !c.isExpiryScheduled && c.loads.Len() > 0 {
 		c.isExpiryScheduled = true
-		time.AfterFunc(cacheIdleTimeout, c.removeIdleLoads)
+		time.AfterFunc(entryTTL, c.removeExpiredLoads)
 	}
 }
 
-func (c *entryCache) removeIdleLoads() {
+func (c *entryCache) removeExpiredLoads() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for {
-		_, oldest, isFound := c.loads.GetOldest()
-		if !isFound || time.Since(oldest.lastUseTime) < cacheIdleTimeout {
-			break
+	for _, key := range c.loads.Keys() {
+		if load, _ := c.loads.Peek(key); time.Until(load.expiryTime) <= 0 {
+			c.loads.Remove(key)
 		}
-		c.loads.RemoveOldest()
 	}
 	c.isExpiryScheduled = false
 	c.scheduleExpiryLocked()
 }
 
-// isKnownMismatch reports whether key is cached, and is no entry that matches filter.
-func (c *entryCache) isKnownMismatch(key chunk.Key, filter wire.CatalogFilter) bool {
-	load := c.findLoad(key)
-	return load != nil && load.hasSucceeded() && (load.statement == nil || !load.statement.matches(filter))
+// findStatement returns nil and true for a cached chunk that is no entry.
+func (c *entryCache) findStatement(key chunk.Key) (_ *statement, isCached bool) {
+	if load := c.findLoad(key, entryTTL); load != nil && load.hasSucceeded() {
+		return load.statement, true
+	}
+	return nil, false
 }
 
 // startLoad returns the cached load of key, or starts one that outlives ctx. It returns nil if ctx ends first.
 func (c *entryCache) startLoad(ctx context.Context, key chunk.Key, size int) *entryLoad {
-	if load := c.findLoad(key); load != nil {
+	if load := c.findLoad(key, entryTTL); load != nil {
 		return load
 	}
 	if err := c.fetches.Acquire(ctx, 1); err != nil {
@@ -102,7 +104,7 @@ func (c *entryCache) startLoad(ctx context.Context, key chunk.Key, size int) *en
 		c.fetches.Release(1)
 		return load
 	}
-	load = &entryLoad{startTime: time.Now(), lastUseTime: time.Now(), done: make(chan struct{})}
+	load = &entryLoad{startTime: time.Now(), expiryTime: time.Now().Add(entryTTL), done: make(chan struct{})}
 	c.loads.Add(key, load)
 	c.scheduleExpiryLocked()
 	go c.runLoad(context.WithoutCancel(ctx), load, download.Request{Key: key, Size: size, Stream: rand.Uint64() | 1, Timeout: fetchTimeout})

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,8 +23,8 @@ const (
 	// MaxSearchSize is the longest search text, in bytes.
 	MaxSearchSize = 512
 
-	// A page ends after maxScannedKeyCount keys of the table, or after maxPageLength entries that match or
-	// are not cached. The table is read in batches, between which it commits writes.
+	// A page ends after maxScannedKeyCount keys of the table, or after maxPageLength entries that it
+	// may have to include. The table is read in batches, between which it commits writes.
 	maxScannedKeyCount = 8192
 	scanBatchLength    = 512
 	maxPageLength      = 256
@@ -93,6 +92,11 @@ func (s *Service) answerQuery(ctx context.Context, query wire.CatalogQuery) (tra
 	}
 	header.Last = last
 	statements, unavailable := s.loadCandidates(ctx, candidates, loadTimeout)
+	if query.IsLatestOnly {
+		for _, c := range candidates {
+			s.cache.findLoad(c.Key, editionTTL)
+		}
+	}
 	page := wire.CatalogPageBody{Unavailable: unavailable}
 	for _, selected := range selectStatements(statements, query) {
 		page.Statements = append(page.Statements, slices.Concat(selected.encoded, selected.nonce[:]))
@@ -110,8 +114,7 @@ func selectStatements(statements []*statement, query wire.CatalogQuery) []*state
 	if !query.IsLatestOnly || len(statements) == 0 {
 		return statements
 	}
-	latest := slices.MaxFunc(statements, func(a, b *statement) int { return cmp.Compare(a.Edition, b.Edition) })
-	return slices.DeleteFunc(statements, func(s *statement) bool { return s.Edition < latest.Edition })
+	return []*statement{slices.MaxFunc(statements, func(a, b *statement) int { return Compare(a.Entry, b.Entry) })}
 }
 
 // candidate is a chunk that has the size of an entry.
@@ -137,16 +140,26 @@ func (s *Service) listCandidates(query wire.CatalogQuery) (candidates []candidat
 	if len(keys) == maxScannedKeyCount {
 		last = keyspace.GetPosition(keys[len(keys)-1])
 	}
+	pageLength := 0
 	for batch := range slices.Chunk(keys, scanBatchLength) {
 		groups, err := s.Table.ReadGroups(batch)
 		if err != nil {
 			return nil, 0, err
 		}
 		for _, group := range groups {
-			if found, isCandidate := s.findCandidate(group, query.CatalogFilter); isCandidate {
-				candidates = append(candidates, found)
+			found, isCandidate := s.findCandidate(group, query.CatalogFilter)
+			if !isCandidate {
+				continue
 			}
-			if len(candidates) == maxPageLength {
+			cached, isCached := s.cache.findStatement(group.Key)
+			if isCached && (cached == nil || !cached.matches(query.CatalogFilter)) {
+				continue
+			}
+			candidates = append(candidates, found)
+			if !isCached || !query.IsLatestOnly {
+				pageLength++
+			}
+			if pageLength == maxPageLength {
 				return candidates, keyspace.GetPosition(group.Key), nil
 			}
 		}
@@ -160,7 +173,7 @@ func (s *Service) findCandidate(group provider.Group, filter wire.CatalogFilter)
 		size := int(record.Size)
 		return IsEntrySize(size) && (!isOneName || size == Entry{Publisher: filter.Publisher, Name: filter.Name}.getChunkSize())
 	})
-	if index < 0 || s.cache.isKnownMismatch(group.Key, filter) {
+	if index < 0 {
 		return candidate{}, false
 	}
 	found.CatalogChunk = wire.CatalogChunk{Key: group.Key, Size: int(group.Records[index].Size)}

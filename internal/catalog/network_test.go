@@ -113,6 +113,16 @@ func TestListingFindsSpilledRecords(t *testing.T) {
 	})
 }
 
+type pageCounter struct {
+	catalog.Backend
+	pageCount int
+}
+
+func (c *pageCounter) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+	c.pageCount++
+	return c.Backend.FetchCatalogPage(ctx, request)
+}
+
 func TestNameWithMoreEditionsThanAPage(t *testing.T) {
 	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
 		client, writes := a.addClient(), make([]catalog.Write, catalog.MaxPageLength+4)
@@ -128,6 +138,12 @@ func TestNameWithMoreEditionsThanAPage(t *testing.T) {
 			must(0, client.Backend.WriteCatalog(t.Context(), write))
 		}
 		a.requireCurrent(entries[len(entries)-1])
+		time.Sleep(15 * time.Minute)
+		counter := &pageCounter{Backend: client.Backend}
+		client.Backend = counter
+		if must(client.Resolve(t.Context(), "test", "mirror")) != entries[len(entries)-1] || counter.pageCount != 1 {
+			t.Errorf("a repeated resolution took %d pages, expected the latest edition in 1", counter.pageCount)
+		}
 		a.requireListing(wire.CatalogFilter{}, entries...)
 	})
 }
@@ -407,5 +423,21 @@ func TestEntryWaitsForItsContent(t *testing.T) {
 		if latest.Edition != 2 {
 			t.Errorf("the later upload has edition %d, expected 2", latest.Edition)
 		}
+	})
+}
+
+func TestRepublishingEndsTheTimeoutOfFalseMarks(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		client, other := a.addClient(), must(identity.IssuePublisher(a.Network, a.Root, "other"))
+		a.publish(client, "letters", 1)
+		marks := client.BuildWrite(a.Publisher, catalog.Entry{Name: "letters", Edition: 2}).Marks
+		for index, mark := range marks {
+			marks[index].Authorization = other.Authorize(a.Network.ID, mark.Key)
+		}
+		must(0, client.Backend.WriteCatalog(t.Context(), catalog.Write{Marks: marks}))
+		if entry, err := client.Resolve(t.Context(), "test", "letters"); !errors.Is(err, download.ErrTimeout) {
+			t.Errorf("resolved to %+v, %v; expected a timeout", entry, err)
+		}
+		a.requireCurrent(a.publish(client, "letters", 1))
 	})
 }

@@ -19,7 +19,7 @@ type CatalogQuery struct {
 	First uint64 `cbor:"1,keyasint,omitempty"`
 	Last  uint64 `cbor:"2,keyasint,omitempty"`
 	CatalogFilter
-	// IsLatestOnly selects the entries with the highest edition of the page.
+	// IsLatestOnly selects the latest of the page's entries, which have one name.
 	IsLatestOnly bool `cbor:"6,keyasint,omitempty"`
 }
 
