@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -32,11 +33,10 @@ type exchange struct {
 	// charge and chargedBytes are its parts of downlink.chargedRate and downlink.chargedBytes.
 	charge       float64
 	chargedBytes int
-	// needsSample is set until the exchange has measured its path. That owed backlog bytes at sentAt, and
-	// had delivered pathBytes at queuedAt, when the header showed that the body had begun to wait.
+	// needsSample is set until the exchange has measured its path, which had delivered pathBytes at
+	// queuedAt, when the header showed that the body had begun to wait.
 	needsSample bool
 	pathBytes   int64
-	backlog     int
 	queuedAt    time.Time
 
 	// tail collects the body from the last, short block on, where hashes are not aligned.
@@ -88,6 +88,7 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	x := &exchange{
 		fetch: f, source: s, get: get, size: UnknownSize, round: f.answeredRound + 1,
 		sentAt: now, progressAt: now, needsSample: !get.Providers,
+		pathBytes: s.path.receivedBytes, queuedAt: now.Add(s.path.roundTrip),
 	}
 	bodySize := 0
 	if f.assembly != nil {
@@ -96,7 +97,6 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	}
 	x.setDeadlines(now, bodySize)
 	x.setProgress(bodySize, 0)
-	x.backlog = s.path.outstandingBytes
 	s.path.openCount++
 	f.exchanges = append(f.exchanges, x)
 	f.stream.requestedBytes += int64(bodySize)
@@ -155,7 +155,7 @@ func (x *exchange) isNeeded() bool {
 
 // checkDeadlines runs at each tick.
 func (x *exchange) checkDeadlines(now time.Time) {
-	f, path := x.fetch, x.source.path
+	f := x.fetch
 	switch {
 	case !x.isNeeded(), x.isOverdue && x.needsSample && f.engine.downlink.isOvercommitted():
 		x.cancel(now)
@@ -170,9 +170,20 @@ func (x *exchange) checkDeadlines(now time.Time) {
 		x.overdueAge = now.Sub(x.sentAt)
 		x.setProgress(x.expectedBytes, x.receivedBytes)
 		if x.needsSample {
-			path.rate = max(min(path.rate, float64(x.backlog)/now.Sub(x.sentAt).Seconds()), minPathRate)
-			path.sampledAt = now
+			x.limitPathRate(now)
 		}
+	}
+}
+
+// limitPathRate applies what an overdue exchange has measured so far. Without a header that is a stalled
+// disk or a lost request, which the next report ends, and not the rate of the uplink.
+func (x *exchange) limitPathRate(now time.Time) {
+	path := x.source.path
+	rate := float64(path.receivedBytes-x.pathBytes+chunk.BlockSize) / now.Sub(x.queuedAt).Seconds()
+	path.rate = max(min(path.rate, rate), minPathRate)
+	path.sampledAt = now
+	if x.size == UnknownSize {
+		path.sampledAt = time.Time{}
 	}
 }
 

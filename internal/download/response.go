@@ -61,11 +61,9 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 		f.engine.downlink.addQueueSample(s.path, measured.queueDelay-s.path.getSendTime(senderQueueBytes))
 	}
 	x.pathBytes = s.path.receivedBytes
-	x.queuedAt = now
-	if s.isRelayed() {
-		x.queuedAt = x.sentAt.Add(s.path.roundTrip) // A relay sends the header only once it has the body.
+	if !s.isRelayed() { // A relay sends the header only once it has the body.
+		x.queuedAt = now
 	}
-	x.backlog -= x.expectedBytes - bodySize
 	x.setProgress(bodySize, x.receivedBytes)
 	s.state = sourceConfirmed
 	s.size = x.size
