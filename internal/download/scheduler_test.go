@@ -59,8 +59,8 @@ func TestDelayedDownloadGainsPriorityUpToALimit(t *testing.T) {
 	}{
 		{totalBytes / 2, totalBytes / 2, 0}, // The downlink is underestimated.
 		{totalBytes / 2, totalBytes / 2, totalBytes / 2},
-		{totalBytes / 2, chunk.MaxSize/2 + totalBytes/128, 1.5 * totalBytes},
-		{totalBytes / 2, chunk.MaxSize/2 + totalBytes/128, 100 * totalBytes},
+		{totalBytes / 2, minAgedBytes + totalBytes/128, 1.5 * totalBytes},
+		{totalBytes / 2, minAgedBytes + totalBytes/128, 100 * totalBytes},
 		{chunk.BlockSize, chunk.BlockSize, 100 * totalBytes},
 	} {
 		if priority := s.computePriority(c.missingBytes, c.possibleBytes); priority != c.expected {
@@ -74,8 +74,8 @@ func TestDelayedDownloadGainsPriorityUpToALimit(t *testing.T) {
 	m.runFor(time.Second)
 	holder.actualRate = 2 * megabit
 	m.runFor(10 * time.Second)
-	if stated := holder.requests[len(holder.requests)-1].RemainingBytes; stated > 2*chunk.MaxSize {
-		t.Errorf("a download that lacks over 5 chunks and is 10 s late stated %d bytes, expected at most 2 chunks", stated)
+	if stated := holder.requests[len(holder.requests)-1].RemainingBytes; stated > 3*chunk.MaxSize {
+		t.Errorf("a download that lacks over 5 chunks and is 10 s late stated %d bytes, expected at most 3 chunks", stated)
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	// A download's priority is its remaining bytes over its slowdown to the power of agingExponent. The
 	// slowdown counts up to maxAgedSlowdown, so that a lasting overload is served shortest first again.
 	agingExponent, maxAgedSlowdown = 6, 2
+	// minAgedBytes keeps aged downloads behind the next two chunks of a video.
+	minAgedBytes = 2 * chunk.MaxSize
 )
 
 // stream is the fetches of one Request.Stream, in the order in which they started.
@@ -70,12 +72,12 @@ func (s *stream) updateDeadlines(now time.Time, downlinkRate float64) {
 
 // computePriority returns the wire.Get.RemainingBytes of an unordered stream whose downlink could have carried
 // possibleBytes. Without aging, the largest files would take all the delay of a busy network. A downlink
-// estimate that is too low only ends the aging, and no aged download precedes the head of an ordered stream.
+// estimate that is too low only ends the aging.
 func (s *stream) computePriority(missingBytes int64, possibleBytes float64) int64 {
 	remainingBytes := missingBytes + s.followingBytes
 	slowdown := (possibleBytes + float64(remainingBytes)) / float64(s.totalBytes+s.followingBytes)
 	agedBytes := float64(remainingBytes) / math.Pow(min(max(slowdown, 1), maxAgedSlowdown), agingExponent)
-	return min(remainingBytes, chunk.MaxSize/2+int64(agedBytes))
+	return min(remainingBytes, minAgedBytes+int64(agedBytes))
 }
 
 // getMissingBytes is at least one block, also while the size is unknown or only the hashes are missing.
