@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/store"
 )
 
@@ -116,7 +117,7 @@ func (s *Service) unretireChunks(ctx context.Context) {
 		return
 	}
 	defer s.drain.slot.Release(1)
-	for key := range s.iterateStoredKeys {
+	for key := range s.Store.IterateKeys(chunk.Key{}) {
 		if !s.Store.IsRetired(key) {
 			continue
 		}

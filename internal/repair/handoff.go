@@ -88,7 +88,7 @@ func (p *handoffPass) recordResult(size int, err error) {
 func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handoffPass {
 	pass, buffers := new(handoffPass), semaphore.NewWeighted(maxHandoffBytes)
 	var group sync.WaitGroup
-	for key := range s.iterateStoredKeys {
+	for key := range s.Store.IterateKeys(chunk.Key{}) {
 		size, _ := s.Store.GetSize(key)
 		weight := int64(max(size, minHandoffBytes))
 		if buffers.Acquire(ctx, weight) != nil || !s.Endpoint.Throttle.Wait(ctx, 0) || !pass.admitChunk(size, s.Store.GetUsage().UsedBytes-targetBytes) {

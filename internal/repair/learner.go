@@ -29,7 +29,7 @@ func (s *Service) runLearner(ctx context.Context) {
 			}
 		}
 		waiting = waiting[:0]
-		for key := range s.iterateStoredKeys {
+		for key := range s.Store.IterateKeys(chunk.Key{}) {
 			if _, isIndexed := s.coholders.appendCoholders(nil, key); isIndexed {
 				continue
 			}

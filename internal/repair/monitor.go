@@ -74,7 +74,7 @@ func (m *monitor) scanStoredChunks() {
 	self := m.Endpoint.Self
 	var coholders []identity.PublicKey
 	var tags []provider.HolderTag
-	for key := range m.iterateStoredKeys {
+	for key := range m.Store.IterateKeys(chunk.Key{}) {
 		var isIndexed bool
 		coholders, isIndexed = m.coholders.appendCoholders(append(coholders[:0], self.KeyPair.Public()), key)
 		tags = tags[:0]

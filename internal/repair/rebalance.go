@@ -112,7 +112,7 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 	}
 	isComplete = true
 	failureCount := 0
-	for key := range p.iterateStoredKeys {
+	for key := range p.Store.IterateKeys(chunk.Key{}) {
 		if p.Store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || ctx.Err() != nil {
 			break
 		}

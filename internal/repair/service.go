@@ -155,18 +155,6 @@ func (s *Service) isStored(key chunk.Key) bool {
 	return isStored
 }
 
-// iterateStoredKeys yields the keys of the store in ascending order.
-func (s *Service) iterateStoredKeys(yield func(chunk.Key) bool) {
-	const pageSize = 1024
-	for page := s.Store.ListKeys(chunk.Key{}, pageSize); len(page) > 0; page = s.Store.ListKeys(page[len(page)-1], pageSize) {
-		for _, key := range page {
-			if !yield(key) {
-				return
-			}
-		}
-	}
-}
-
 // getOwnContact returns this node as the planner sees it. Behind NAT, its relay is a placeholder.
 func (s *Service) getOwnContact() wire.Contact {
 	record, _ := s.Endpoint.Self.GetRecord()

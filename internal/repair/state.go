@@ -88,7 +88,7 @@ func (s *Service) runSaver(ctx context.Context) {
 		err := s.saveTimers()
 		if !isRunning || time.Since(compactedAt) >= s.config.getSlowInterval() {
 			compactedAt = time.Now()
-			s.coholders.compactIndex(s.iterateStoredKeys, s.hasDeparted)
+			s.coholders.compactIndex(s.Store.IterateKeys(chunk.Key{}), s.hasDeparted)
 			err = errors.Join(err, s.saveCoholders(&savedChangeCount))
 		}
 		if err != nil {
