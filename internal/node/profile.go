@@ -151,7 +151,7 @@ func (n *Node) updateProfile(p *profile) {
 	p.setUplinkRate(n.endpoint.Transport.GetLoad().NominalRate)
 }
 
-// saveProfile does not sync, and tolerates a full disk: a lost profile is measured again.
+// saveProfile tolerates a full disk: a lost profile is measured again.
 func (n *Node) saveProfile(p profile) {
 	if n.store.Err() != nil {
 		return // The file would be written under the mount point of a missing disk.
@@ -159,7 +159,7 @@ func (n *Node) saveProfile(p profile) {
 	p.Version = profileVersion
 	data, err := json.Marshal(p)
 	if err == nil {
-		err = disk.ReplaceFile(n.config.FS, n.getPath(profileFileName), disk.WriteOptions{Mode: 0o600}, data)
+		err = disk.ReplaceFile(n.config.FS, n.getPath(profileFileName), disk.WriteOptions{Mode: 0o600, Sync: true}, data)
 	}
 	if err != nil {
 		n.config.Logger.Debug("cannot save the profile", "error", err)
