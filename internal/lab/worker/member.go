@@ -120,7 +120,7 @@ func (w *worker) reportJoin(m *member, startTime time.Time) {
 	startDelay := trace.ToSeconds(time.Since(startTime))
 	for !w.hasJoined(m) {
 		select {
-		case <-time.After(joinPollInterval):
+		case <-time.After(max(joinPollInterval, time.Since(startTime)/8)): // Slow joins mean a busy host.
 		case <-w.ctx.Done():
 			return
 		}
