@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// rangeDuration is how long one range occupies the downlink.
-	rangeDuration = 30 * time.Millisecond
+	// rangeDuration is how long one range occupies the downlink. Ranges from different distances arrive at
+	// random times, so several must fit into the link's queue.
+	rangeDuration = 15 * time.Millisecond
 	// cpuBoundRangeBlocks is the least range of a CPU-bound process, whose cost is mostly per request.
 	cpuBoundRangeBlocks = 8
 
