@@ -132,7 +132,7 @@ func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) 
 }
 
 func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact) (*identity.RevocationSet, error) {
-	message := wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassRepair)
+	message := wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassMaintenance)
 	response, err := n.endpoint.CallWithBody(ctx, target, message, &wire.MergeRevocations{}, identity.MaxRevocationSetSize)
 	if err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact) (
 // exchangeLatestRevocations offers one list to a node of the first release, and reads back its own.
 func (n *Node) exchangeLatestRevocations(ctx context.Context, target wire.Contact) (*identity.RevocationSet, error) {
 	serial, signed := n.authorizer.GetRevocationSet().GetLatest()
-	offer := wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassRepair)
+	offer := wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassMaintenance)
 	if _, err := n.endpoint.CallWithBody(ctx, target, offer, &wire.Revocations{}, transport.SegmentSize); err != nil {
 		return nil, err
 	}
@@ -168,7 +168,7 @@ func (n *Node) compareRevocations(ctx context.Context, peer wire.Contact, pong *
 
 func (n *Node) handleMergeRevocations(request *rpc.Request, _ *wire.MergeRevocations) {
 	n.receiveRevocations(request, n.config.Network.DecodeRevocationSet, func() transport.Message {
-		return wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassRepair)
+		return wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassMaintenance)
 	})
 }
 
@@ -178,7 +178,7 @@ func (n *Node) handleRevocations(request *rpc.Request, message *wire.Revocations
 		if serial <= message.Serial {
 			signed = nil
 		}
-		return wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassRepair)
+		return wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassMaintenance)
 	})
 }
 

@@ -97,7 +97,7 @@ func (p Peer) PushGroups(ctx context.Context, groups []provider.Group) (refused 
 			body = provider.AppendGroup(body, groups[count], !p.IsLegacy)
 		}
 		var reply wire.Records
-		if _, err := p.sendRequest(ctx, wire.EncodeWithBody(request, body, transport.ClassRepair), &reply, 0); err != nil {
+		if _, err := p.sendRequest(ctx, wire.EncodeWithBody(request, body, transport.ClassMaintenance), &reply, 0); err != nil {
 			return nil, err
 		}
 		for index, group := range groups[:count] {

@@ -46,6 +46,8 @@ const (
 	ClassControl Class = iota
 	ClassRead
 	ClassUpload
+	// ClassMaintenance is for records and tables, which must not wait behind the chunks of ClassRepair.
+	ClassMaintenance
 	ClassRepair
 	classCount
 )
@@ -221,7 +223,7 @@ type Stats struct {
 	ReceivedBytes, ReceivedPackets int64
 	// ReceivedAt is when the last of ReceivedBytes reached the host, however late it was read.
 	ReceivedAt time.Duration
-	// BackgroundBytes is the part of SentBytes in packets of ClassUpload and ClassRepair.
+	// BackgroundBytes is the part of SentBytes in packets of the classes after ClassRead.
 	BackgroundBytes int64
 	// LostPackets counts sent packets declared lost, and SpuriousLosses those acknowledged later.
 	LostPackets, SpuriousLosses int64

@@ -11,7 +11,7 @@ const (
 )
 
 // classWeights are the shares of the bulk classes while all of them have data.
-var classWeights = [classCount]int64{ClassRead: 12, ClassUpload: 4, ClassRepair: 1}
+var classWeights = [classCount]int64{ClassRead: 12, ClassUpload: 4, ClassMaintenance: 1, ClassRepair: 1}
 
 // scheduler shares the uplink: control first, then weighted fair queueing between the classes,
 // turns between the sessions of a class, and FIFO within a session. chooseReader assigns the turns
