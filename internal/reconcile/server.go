@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,18 +32,22 @@ const (
 // Register makes endpoint answer SUMMARIZE, LIST_RECORDS and PUSH_RECORDS from the replica.
 func (r *Replica) Register(endpoint *rpc.Endpoint) {
 	gate := rpc.NewGate(maxRequests, maxRequestsPerCaller)
-	serve := func(request *rpc.Request, answer func() (transport.Message, error)) {
+	serve := func(request *rpc.Request, answer func(body []byte) (transport.Message, error)) {
 		release := gate.Acquire(request.Caller.ID, 1)
 		if release == nil {
 			request.Reply(wire.NewBusy(busyDelay))
 			return
 		}
 		request.Go(func() {
-			timer := time.AfterFunc(answerTimeout+time.Duration(min(request.BodySize, 2*maxPushSize)/minBodyRate)*time.Second, func() { request.Reply(wire.NewBusy(time.Second)) })
-			message, err := answer()
-			if !timer.Stop() {
-				release()
-				return
+			var message transport.Message
+			body, err := receiveBody(request)
+			if err == nil {
+				timer := time.AfterFunc(answerTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
+				message, err = answer(body)
+				if !timer.Stop() {
+					release()
+					return
+				}
 			}
 			if rejection, isRejection := errors.AsType[*wire.Reject](err); isRejection {
 				message = wire.Encode(rejection)
@@ -54,13 +59,13 @@ func (r *Replica) Register(endpoint *rpc.Endpoint) {
 		})
 	}
 	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.Summarize) {
-		serve(request, func() (transport.Message, error) { return r.answerSummarize(message) })
+		serve(request, func([]byte) (transport.Message, error) { return r.answerSummarize(message) })
 	})
 	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.ListRecords) {
-		serve(request, func() (transport.Message, error) { return r.answerList(message) })
+		serve(request, func([]byte) (transport.Message, error) { return r.answerList(message) })
 	})
 	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.PushRecords) {
-		serve(request, func() (transport.Message, error) { return r.receivePush(request, message) })
+		serve(request, func(body []byte) (transport.Message, error) { return r.answerPush(request.Caller.Key, message, body) })
 	})
 }
 
@@ -133,15 +138,17 @@ func (r *Replica) selectKeys(request *wire.ListRecords) (keys []chunk.Key, err e
 	return keys, err
 }
 
-func (r *Replica) receivePush(request *rpc.Request, push *wire.PushRecords) (transport.Message, error) {
+func receiveBody(request *rpc.Request) ([]byte, error) {
+	if request.BodySize == 0 {
+		return nil, nil
+	}
 	if request.BodySize > wire.MaxRecordsBody {
-		return rejectInvalid("body of %d bytes exceeds the limit of %d", request.BodySize, wire.MaxRecordsBody)
+		return nil, wire.NewReject(wire.ReasonInvalid, fmt.Errorf("body of %d bytes exceeds the limit of %d", request.BodySize, wire.MaxRecordsBody))
 	}
-	body, err := request.ReadBody(request.Context())
-	if err != nil {
-		return transport.Message{}, err
-	}
-	return r.answerPush(request.Caller.Key, push, body)
+	timeout := answerTimeout + time.Duration(min(request.BodySize, 2*maxPushSize)/minBodyRate)*time.Second
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
+	defer cancel()
+	return request.ReceiveBody(ctx)
 }
 
 func (r *Replica) answerPush(caller identity.PublicKey, push *wire.PushRecords, body []byte) (transport.Message, error) {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -62,6 +63,20 @@ func (r *Request) ReplyWithin(timeout time.Duration, work func() wire.Message) {
 	timer := time.AfterFunc(timeout, func() { r.Reply(wire.NewBusy(time.Second)) })
 	if answer := work(); timer.Stop() {
 		r.Reply(answer)
+	}
+}
+
+// ReceiveBody is ReadBody that gives up once the body stops arriving, so that the caller gets a rejection.
+func (r *Request) ReceiveBody(ctx context.Context) ([]byte, error) {
+	const stallTimeout = 4 * time.Second
+	for {
+		receivedBytes := r.GetReceivedBytes()
+		intervalCtx, cancel := context.WithTimeout(ctx, stallTimeout)
+		body, err := r.ReadBody(intervalCtx)
+		cancel()
+		if err == nil || ctx.Err() != nil || r.GetReceivedBytes() == receivedBytes {
+			return body, err
+		}
 	}
 }
 

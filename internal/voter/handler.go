@@ -54,7 +54,7 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall) (resu
 
 	ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
 	defer cancel()
-	body, err := request.ReadBody(ctx)
+	body, err := request.ReceiveBody(ctx)
 	if err != nil {
 		return nil, err
 	}
