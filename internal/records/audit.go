@@ -11,7 +11,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/provider"
-	"github.com/lumen-archive/lumen/internal/reconcile"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -117,7 +116,9 @@ func (s *Service) waitForLastRemoval(ctx context.Context) {
 
 // auditAll compares the store with every table that should list this node, or may do so wrongly.
 func (s *Service) auditAll(ctx context.Context, level effort) error {
-	if s.Store.GetUsage().ChunkCount == 0 && s.isUnlisted(ctx) {
+	// The writers of a new store's chunks have only just published them.
+	isNew := !s.hasAudited.Swap(true) && s.Store.IsNew()
+	if (isNew || s.Store.GetUsage().ChunkCount == 0) && s.hasNoStaleReceipts(ctx) {
 		return s.withdrawRemoved(ctx, level)
 	}
 	// A lost disk leaves no key to start from, but most of a node's chunks are near its ID.
@@ -150,17 +151,22 @@ func (s *Service) auditSuspects(ctx context.Context, level effort, nearby, regio
 	return err
 }
 
-// isUnlisted reports whether the closest complete tables have no receipt of this node. It spares a new
-// node the comparison with all of its neighbors.
-func (s *Service) isUnlisted(ctx context.Context) bool {
+// hasNoStaleReceipts reports whether the closest complete tables list this node only for chunks that it
+// has. It spares a new node the comparison with all of its neighbors.
+func (s *Service) hasNoStaleReceipts(ctx context.Context) bool {
 	closest, meter := s.listClosest(s.Endpoint.Self.ID, 2*sourceCount), &trafficMeter{endpoint: s.Endpoint}
+	isStale := func(group provider.Group) bool {
+		_, isStored := s.Store.GetSize(group.Key)
+		return isStored == group.Records[0].IsWithdrawal
+	}
 	isConfirmed := false
 	for _, table := range s.fetchStatuses(ctx, meter, closest) {
-		comparison := reconcile.Comparison{
-			Peer: table.Peer, Local: s.scanStore, Holder: new(s.Endpoint.Self.KeyPair.Public()),
-			OnDifference: func(keyspace.Set) error { return errIncompleteAudit },
-		}
-		if meter.runExchange(ctx, table, func(x *exchange) error { return comparison.Run(x.ctx, keyspace.Set{keyspace.All}) }) != nil {
+		var listed []provider.Group
+		err := meter.runExchange(ctx, table, func(x *exchange) (err error) {
+			listed, err = x.listDifference(keyspace.Set{keyspace.All}, new(s.Endpoint.Self.KeyPair.Public()))
+			return err
+		})
+		if err != nil || slices.ContainsFunc(listed, isStale) {
 			return false
 		}
 		isConfirmed = isConfirmed || !table.Full && len(table.getRegion()) > 0

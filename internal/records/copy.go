@@ -63,8 +63,11 @@ func (s *Service) runCopier(ctx context.Context) {
 			s.setCopied(nil)
 			continue
 		}
+		if !s.Endpoint.Throttle.Wait(ctx, 0) {
+			return
+		}
 		c.updateRegion(ctx, time.Now())
-		if time.Now().After(compareAt) && s.Endpoint.Throttle.Wait(ctx, 0) {
+		if time.Now().After(compareAt) {
 			meter := &trafficMeter{endpoint: s.Endpoint}
 			s.compareWithNeighbor(ctx, meter)
 			compareAt = time.Now().Add(s.getRepeatDelay(meter, antiEntropyInterval))
@@ -92,12 +95,8 @@ func (c *copier) updateRegion(ctx context.Context, now time.Time) {
 		c.settling = missing
 		c.settlingSince = now
 	}
-	if len(c.settling) == 0 {
-		return
-	}
-	// The first copy never waits: readers already ask this node instead of those that have the records.
-	isDue := !c.isCaughtUp.Load() || now.Sub(c.settlingSince) >= settlingTime && c.Endpoint.Throttle.Wait(ctx, 0)
-	if isDue && c.copyRegion(ctx, c.settling, neighbors) {
+	isDue := !c.isCaughtUp.Load() || now.Sub(c.settlingSince) >= settlingTime
+	if isDue && len(c.settling) > 0 && c.copyRegion(ctx, c.settling, neighbors) {
 		c.fresh = c.fresh.Union(c.settling)
 		c.setCopied(c.getCopied().Union(c.settling))
 		c.isCaughtUp.Store(true)

@@ -56,6 +56,7 @@ type Service struct {
 	hasFullNeighbors atomic.Bool
 	hasRemovedChunks atomic.Bool
 	isCaughtUp       atomic.Bool
+	hasAudited       atomic.Bool
 
 	mu sync.Mutex // Guards Random and the fields below.
 	// copied has the keys that this node is close to, and whose records it has copied.

@@ -14,12 +14,13 @@ const (
 	// The interval per call grows quadratically, from 0 at minQueueLength runnable threads for each core
 	// to maxCallInterval at SaturatedQueueLength.
 	minQueueLength       = 4
-	SaturatedQueueLength = 16
-	maxCallInterval      = 500 * time.Millisecond
-	// maxDebt, in calls, bounds one turn to 30 s.
-	maxDebt = 60
-	// cpuSampleInterval is the lifetime of a measurement of the delay.
-	cpuSampleInterval = time.Second
+	SaturatedQueueLength = 20
+	maxCallInterval      = time.Second
+	// maxDebt is in calls. A turn ends after maxTurnTime even so, since readers can cause further calls.
+	maxDebt     = 60
+	maxTurnTime = 30 * time.Second
+	// cpuSampleInterval is the lifetime of a measurement of the queue.
+	cpuSampleInterval = 2 * time.Second
 )
 
 // Throttle makes maintenance yield to reads and writes while the process waits for a CPU. The node's
@@ -54,7 +55,7 @@ func (t *Throttle) Wait(ctx context.Context, delay time.Duration) bool {
 	defer t.turn.Release(1)
 	t.updateDebt()
 	t.callCount.Add(1) // The next step must not start before this one has made its calls.
-	for deadline := time.Now().Add(maxDebt * maxCallInterval); ; {
+	for deadline := time.Now().Add(maxTurnTime); ; {
 		remaining := min(t.updateDebt(), time.Until(deadline))
 		if remaining < time.Millisecond || !Sleep(ctx, min(remaining, cpuSampleInterval)) {
 			return ctx.Err() == nil

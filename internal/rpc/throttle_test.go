@@ -17,11 +17,11 @@ func TestThrottleWaitsForTheCallsOfThePrecedingStep(t *testing.T) {
 		expected                 time.Duration
 	}{
 		"busy host":          {minQueueLength, 1000, 0, time.Hour, time.Hour, 0},
-		"half saturated":     {10, 7, 0, time.Hour, time.Hour, time.Second},
-		"saturated":          {100, 9, 0, time.Hour, time.Hour, 5 * time.Second},
+		"half saturated":     {12, 3, 0, time.Hour, time.Hour, time.Second},
+		"saturated":          {100, 9, 0, time.Hour, time.Hour, 10 * time.Second},
 		"paid during delay":  {100, 9, time.Minute, time.Hour, time.Hour, time.Minute + maxCallInterval},
 		"debt is bounded":    {100, 1000, 0, time.Hour, time.Hour, 30 * time.Second},
-		"load ends":          {100, 1000, 0, 2500 * time.Millisecond, time.Hour, 3 * time.Second},
+		"load ends":          {100, 1000, 0, 2500 * time.Millisecond, time.Hour, 4 * time.Second},
 		"context ends first": {100, 1000, 0, time.Hour, 1500 * time.Millisecond, 1500 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
