@@ -101,7 +101,7 @@ func (c *checker) startRead(isSaved bool) {
 		index = chooseOne(c.random, c.savedKeys[max(0, len(c.savedKeys)-chooseOne(c.random, 1, 5, 1000)):]...)
 	}
 	c.startOperation(func(t *task, state *clientShard) {
-		switch isMarked, err := state.findMark(t, getPosition(makeKey(index))); {
+		switch isMarked, err := state.findMark(t, getPosition(makeKey(index)), (*round).canDeny); {
 		case err != nil:
 		case isMarked != isSaved && !c.isBeyondAssumptions:
 			c.recordFailure("false not-found: findMark of key %d returned %t", index, isMarked)

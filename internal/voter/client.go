@@ -153,11 +153,10 @@ func (c *clientShard) attemptWrite(t *task, keys []wire.SavedKey) error {
 	c.hasWriteFailed = !c.write(t, first)
 	c.lastQuorum = first.listTargets(isOpen)
 	if c.hasWriteFailed {
-		return fmt.Errorf("%d of the %d voters of shard %d confirmed the mark, expected %d; if the others are permanently gone, %s",
-			min(len(c.lastQuorum), c.quorumSize-1), len(first.targets), c.index, c.quorumSize, repairAdvice)
+		return first.createQuorumError("confirmed", isOpen)
 	}
 	if isPartial {
-		(&round{targets: c.lastQuorum[:1], request: wire.ShardRequest{Saved: keys, Spread: true}}).start(&c.replica)
+		c.notifyPeers(c.lastQuorum[:1], wire.ShardRequest{Saved: keys, Spread: true})
 	}
 	return nil
 }
@@ -183,22 +182,19 @@ func (c *clientShard) listWriteTargets() []peer {
 }
 
 // findMark returns false without an error only if no write of the mark had completed at its start.
-func (c *clientShard) findMark(t *task, p position) (isMarked bool, err error) {
-	return c.queryMark(t, p, func(l *list) bool { return l.IsComplete })
-}
-
-var errNoReadQuorum = errors.New("no quorum")
-
-func (c *clientShard) queryMark(t *task, p position, canDeny func(*list) bool) (isMarked bool, err error) {
+func (c *clientShard) findMark(t *task, p position, canDeny func(*round) bool) (isMarked bool, err error) {
 	err = c.retry(t, func() error {
-		read := &round{request: wire.ShardRequest{Query: new(uint64(p))}, hasQuorum: func(r *round) bool {
-			return r.countAnswers(hasMark) > 0 || canDeny(r.list) && r.hasReadQuorum()
-		}}
+		read := &round{request: wire.ShardRequest{Query: new(uint64(p))}, hasQuorum: func(r *round) bool { return r.countAnswers(hasMark) > 0 || canDeny(r) }}
 		if !c.runRound(t, read) {
-			return fmt.Errorf("%d of the %d voters of shard %d denied the mark, which is %w", read.countAnswers(isMerged), len(read.targets), c.index, errNoReadQuorum)
+			return read.createQuorumError("denied", isMerged)
 		}
 		isMarked = read.countAnswers(hasMark) > 0
 		return nil
 	})
 	return isMarked, err
+}
+
+func (r *round) createQuorumError(verb string, isCounted func(*wire.ShardAnswer) bool) error {
+	return fmt.Errorf("no quorum: %d of the %d voters of shard %d %s the mark; if the others are permanently gone, %s",
+		r.countAnswers(isCounted), len(r.targets), r.replica.index, verb, repairAdvice)
 }

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -36,24 +35,8 @@ func (c *clientShard) writeDerivedMarks(t *task, keys []wire.SavedKey) error {
 		if c.write(t, first) {
 			return nil
 		}
-		return fmt.Errorf("%d of the %d voters of shard %d confirmed the marks, which is no quorum; if the others are permanently gone, %s",
-			first.countAnswers(isOpen), len(first.targets), c.index, repairAdvice)
+		return first.createQuorumError("confirmed", isOpen)
 	})
-}
-
-func (c *clientShard) findDerivedMark(t *task, p position) (isMarked bool, err error) {
-	err = c.retry(t, func() error {
-		read := &round{request: wire.ShardRequest{Query: new(uint64(p))}, hasQuorum: func(r *round) bool {
-			return r.countAnswers(hasMark) > 0 || r.hasDerivedReadQuorum()
-		}}
-		if !c.runRound(t, read) {
-			return fmt.Errorf("%d of the %d voters of shard %d denied the mark, which is no quorum; if the others are permanently gone, %s",
-				read.countAnswers(isMerged), len(read.targets), c.index, repairAdvice)
-		}
-		isMarked = read.countAnswers(hasMark) > 0
-		return nil
-	})
-	return isMarked, err
 }
 
 // WriteDerivedMarks returns once neither FindDerivedMark nor FindMark can deny any of keys, which are
@@ -70,5 +53,7 @@ func (s *Service) WriteDerivedMarks(ctx context.Context, keys []wire.SavedKey) e
 
 // FindDerivedMark returns false, without an error, only if no WriteDerivedMarks of key had completed when it was called.
 func (s *Service) FindDerivedMark(ctx context.Context, key chunk.Key) (isMarked bool, err error) {
-	return runTask(ctx, s, func(t *task) (bool, error) { return s.getClientShard(key).findDerivedMark(t, getPosition(key)) })
+	return runTask(ctx, s, func(t *task) (bool, error) {
+		return s.getClientShard(key).findMark(t, getPosition(key), (*round).hasDerivedReadQuorum)
+	})
 }

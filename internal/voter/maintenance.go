@@ -18,7 +18,7 @@ func (s *shard) startSeatTasks(isRetry bool) {
 		return
 	}
 	if len(s.unspreadKeys) > 0 {
-		(&round{request: wire.ShardRequest{Saved: s.unspreadKeys}}).start(&s.replica)
+		s.notifyPeers(s.list.listVoters(), wire.ShardRequest{Saved: s.unspreadKeys})
 		s.unspreadKeys = nil
 	}
 	if !s.isMerged && !s.merging.isRunning() {
@@ -55,7 +55,7 @@ func (s *shard) updateSeat(t *task) {
 			s.leave(t)
 		}
 	case isIneligible:
-		s.isLeaveWritten = s.write(t, &round{hasQuorum: (*round).hasWriteQuorum})
+		s.isLeaveWritten = s.writeList(t)
 	case slices.ContainsFunc(s.list.Seats, s.isOutdatedOwnSeat):
 		s.commitList(t, s.list.updateSeats(s.isOutdatedOwnSeat, func(own *seat) {
 			own.peer = s.member.profile.peer
@@ -70,7 +70,7 @@ func (s *shard) updateSeat(t *task) {
 // then includes a voter that no longer answers with that list.
 func (s *shard) join(t *task) {
 	index := slices.IndexFunc(s.list.Seats, func(own seat) bool { return own.Key == s.key && own.isActive() })
-	if index >= 0 && s.write(t, &round{hasQuorum: (*round).hasWriteQuorum}) {
+	if index >= 0 && s.writeList(t) {
 		s.openNonce = s.list.Seats[index].Nonce
 		s.member.journal.addRecord(s.getListRecord())
 	}

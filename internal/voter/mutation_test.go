@@ -38,7 +38,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"merged_only", "quorum.go", "return r.intersectsWrites() || r.isUnanimous()", "return len(r.answers) > max(0, len(r.targets)-r.replica.quorumSize)", falseNotFound},
 	{"unanimous_merge", "quorum.go", "r.intersectsWrites() || r.isUnanimous()", "r.intersectsWrites()", deadlock},
 	{"durable_write", "round.go", "first.request.IsDurable = true", "", falseNotFound},
-	{"join_write", "maintenance.go", "index >= 0 && s.write(t, &round{hasQuorum: (*round).hasWriteQuorum})", "index >= 0", falseNotFound},
+	{"join_write", "maintenance.go", "index >= 0 && s.writeList(t)", "index >= 0", falseNotFound},
 	{"stop_accepting", "shard.go", "s.hasJoined() && !s.isLeaving", "s.hasJoined()", falseNotFound},
 	{"handoff", "maintenance.go", "transfer: transferBoth, hasQuorum: (*round).hasHandoffQuorum", "hasQuorum: (*round).hasHandoffQuorum", falseNotFound},
 	{"expiry_guard", "maintenance.go", " && probe.hasExpiryQuorum():", ":", writeRefused},

@@ -32,6 +32,8 @@ func (r *round) hasReadQuorum() bool {
 	return r.intersectsWrites() && r.countAnswers(isMerged) >= r.replica.quorumSize
 }
 
+func (r *round) canDeny() bool { return r.list.IsComplete && r.hasReadQuorum() }
+
 // hasMergeQuorum accepts all voters in place of merged ones, so that all can restart at once.
 func (r *round) hasMergeQuorum() bool { return r.intersectsWrites() || r.isUnanimous() }
 

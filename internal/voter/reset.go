@@ -136,7 +136,7 @@ func (r *shardRepair) complete(t *task) error {
 
 // publishList writes the list, and sends it to all nodes, from which clients get it.
 func (r *shardRepair) publishList(t *task) error {
-	err := r.retry(t, "write the voter list", func() bool { return r.write(t, &round{hasQuorum: (*round).hasWriteQuorum}) })
+	err := r.retry(t, "write the voter list", func() bool { return r.writeList(t) })
 	r.runRound(t, &round{targets: r.census.listTargets(hasAnswered), acceptsAnyList: true})
 	return err
 }

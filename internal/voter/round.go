@@ -23,14 +23,7 @@ type replica struct {
 	// mayBeOutdated is set when a client or an untrusted peer has another list.
 	mayBeOutdated bool
 	// observer is set in a storage node.
-	observer replicaObserver
-}
-
-type replicaObserver interface {
-	trustsAnswerOf(key identity.PublicKey) bool
-	observeList(previous *list)
-	observeMarks(added wire.MarkBucket)
-	observeAnswer(answer *wire.ShardAnswer)
+	observer *shard
 }
 
 func (r *replica) adoptList(other *list) {
@@ -139,10 +132,19 @@ func (r *replica) write(t *task, first *round) bool {
 	}})
 }
 
+func (r *replica) writeList(t *task) bool {
+	return r.write(t, &round{hasQuorum: (*round).hasWriteQuorum})
+}
+
 // exchangeLists merges the lists of this node and of each target, in the background.
 func (r *replica) exchangeLists(targets []peer) {
+	r.notifyPeers(targets, wire.ShardRequest{})
+}
+
+// notifyPeers sends request to each target, and awaits no answer.
+func (r *replica) notifyPeers(targets []peer, request wire.ShardRequest) {
 	if len(targets) > 0 {
-		(&round{targets: targets, acceptsAnyList: true}).start(r)
+		(&round{targets: targets, request: request, acceptsAnyList: true}).start(r)
 	}
 }
 

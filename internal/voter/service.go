@@ -256,7 +256,9 @@ func (s *Service) WriteMark(ctx context.Context, key chunk.Key, authorization id
 // FindMark returns false, without an error, only if key had not been saved when it was called.
 // True is no proof that it had, since a mark is only a prefix of the key.
 func (s *Service) FindMark(ctx context.Context, key chunk.Key) (isMarked bool, err error) {
-	return runTask(ctx, s, func(t *task) (bool, error) { return s.getClientShard(key).findMark(t, getPosition(key)) })
+	return runTask(ctx, s, func(t *task) (bool, error) {
+		return s.getClientShard(key).findMark(t, getPosition(key), (*round).canDeny)
+	})
 }
 
 func (s *Service) getClientShard(key chunk.Key) *clientShard {

@@ -170,7 +170,6 @@ func (s *shard) commitList(t *task, changed *list) (isSynced bool) {
 	}
 	s.adoptList(changed)
 	others := s.list.listNodes(func(other seat) bool { return other.State != seatObsolete && other.Key != s.key })
-	announcement := &round{targets: others, request: wire.ShardRequest{List: s.list.encode()}, acceptsAnyList: true}
-	announcement.start(&s.replica)
+	s.notifyPeers(others, wire.ShardRequest{List: s.list.encode()})
 	return true
 }
