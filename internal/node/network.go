@@ -41,19 +41,8 @@ func (n *Node) openEndpoint(key identity.KeyPair) (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.endpoint.Close)
-	n.endpoint.Throttle = rpc.NewThrottle(n.measureRunQueue)
+	n.endpoint.Throttle.MeasureRunQueue = config.MeasureRunQueue
 	return nil
-}
-
-// measureRunQueue counts a process that is behind with its own work as saturated, on any host.
-func (n *Node) measureRunQueue() float64 {
-	switch {
-	case n.endpoint.Transport.GetLoad().IsCPUBound:
-		return rpc.SaturatedQueueLength
-	case n.config.MeasureRunQueue == nil:
-		return 0
-	}
-	return n.config.MeasureRunQueue()
 }
 
 func (n *Node) createMembership() {

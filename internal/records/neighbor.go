@@ -81,7 +81,7 @@ func (s *Service) getRepeatDelay(meter *trafficMeter, minDelay time.Duration) ti
 func (m *trafficMeter) fetchStatus(ctx context.Context, contact wire.Contact, request *wire.Neighbor) *neighbor {
 	load := m.endpoint.Transport.GetLoad()
 	timeout := statusTimeout + 4*m.endpoint.Table.EstimateRoundTrip(contact.ID)
-	timeout += load.DialDelay + load.AnswerDelay + m.endpoint.Transport.GetTimeoutMargin()
+	timeout += load.DialDelay + load.AnswerDelay + m.endpoint.GetTimeoutMargin()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var answer wire.Neighbor

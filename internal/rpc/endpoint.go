@@ -70,7 +70,7 @@ func NewEndpoint(self *Self, table *routing.Table, version int, config transport
 	}
 	config.Authenticate = authenticate
 	config.Handler = e.dispatch
-	e.Throttle = NewThrottle(func() float64 { return 0 })
+	e.Throttle = newThrottle(func() bool { return e.Transport.GetTimeoutMargin() > 0 })
 	var err error
 	e.Transport, err = transport.NewEndpoint(config)
 	return e, err

@@ -65,5 +65,5 @@ func (e *Endpoint) GetHedgeDelay(candidates []wire.Contact, minimum time.Duratio
 	if len(candidates) == 0 {
 		return minimum
 	}
-	return max(2*e.Table.EstimateRoundTrip(candidates[0].ID), minimum) + e.Transport.GetTimeoutMargin() + e.Transport.GetLoad().DialDelay
+	return e.ExtendTimeout(max(2*e.Table.EstimateRoundTrip(candidates[0].ID), minimum) + e.GetTimeoutMargin())
 }

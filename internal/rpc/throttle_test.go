@@ -26,12 +26,13 @@ func TestThrottleWaitsForTheCallsOfThePrecedingStep(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
-			throttle := NewThrottle(func() float64 {
+			throttle := newThrottle(func() bool { return false })
+			throttle.MeasureRunQueue = func() float64 {
 				if time.Since(startTime) > test.loadTime {
 					return 0
 				}
 				return test.queueLength
-			})
+			}
 			throttle.callCount.Add(test.callCount)
 			ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
 			defer cancel()

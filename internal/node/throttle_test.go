@@ -1,0 +1,82 @@
+package node_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// requestTotals is a transport.Observer that many nodes share.
+type requestTotals struct{ requestCount, voterCallCount atomic.Int64 }
+
+func (*requestTotals) ObserveMessage(transport.MessageType, int, bool) {}
+
+func (r *requestTotals) ObserveRequest(messageType transport.MessageType, _ func() int) func(transport.Outcome) {
+	r.requestCount.Add(1)
+	if messageType == wire.TypeVoterCall {
+		r.voterCallCount.Add(1)
+	}
+	return func(transport.Outcome) {}
+}
+
+func TestDrainsYieldOnASaturatedHostAndStillEnd(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const nodeCount, drainCount, maxRequestRate = 16, 8, 5
+		var totals requestTotals
+		var queueLength atomic.Int64
+		config := node.Config{Observer: &totals, MeasureRunQueue: func() float64 { return float64(queueLength.Load()) }}
+		cluster := nodetest.NewCluster(t, nodeCount, func(int) nodetest.Options { return nodetest.Options{Config: config} })
+		client := cluster.AddClient(nodetest.Options{})
+		contents := saveSmallChunks(cluster, client, 40)
+
+		queueLength.Store(rpc.SaturatedQueueLength)
+		time.Sleep(2 * time.Second)
+		totals.requestCount.Store(0)
+		var drains sync.WaitGroup
+		for _, member := range cluster.Nodes[nodeCount-drainCount:] {
+			drains.Go(func() {
+				if err := member.Drain(t.Context(), 0); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(20 * time.Second)
+		if rate := float64(totals.requestCount.Load()) / nodeCount / 20; rate > maxRequestRate {
+			t.Errorf("%.1f requests per node and second, expected at most %d", rate, maxRequestRate)
+		}
+		assertFullyAvailable(t, cluster)
+		drains.Wait()
+		stopMembers(t, cluster.Nodes[nodeCount-drainCount:]...)
+		for _, data := range contents {
+			assertFetched(t, client.Fetch(chunk.Sum(data)), data)
+		}
+	})
+}
+
+func TestVoterCallsOfAGrowingNetworkAreBounded(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const maxCallCount = 14_000
+		var totals requestTotals
+		cluster := nodetest.NewCluster(t, 5, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{Observer: &totals}} })
+		writer := cluster.AddClient(nodetest.Options{})
+		for index := range 25 {
+			link := netem.NewLink(100e6, 100e6, time.Duration(10+5*index)*time.Millisecond, 0.03)
+			cluster.AddNode(nodetest.Options{Link: link, Config: node.Config{Observer: &totals, AlwaysOn: index >= 15}})
+			saveSmallChunks(cluster, writer, 1)
+		}
+		time.Sleep(30 * time.Second)
+		if count := totals.voterCallCount.Load(); count > maxCallCount {
+			t.Errorf("%d voter calls, expected at most %d", count, maxCallCount)
+		}
+		assertFullyAvailable(t, cluster)
+	})
+}
