@@ -104,7 +104,7 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 			}
 		}
 		header := &wire.Table{Cursor: s.cursorBase + uint64(now.Sub(s.startTime)), LiveCount: uint32(liveCount)}
-		answer := wire.EncodeWithBody(header, body, transport.ClassRepair)
+		answer := wire.EncodeWithBody(header, body, transport.ClassMaintenance)
 		answer.Release = release
 		request.Send(answer)
 	})

@@ -55,7 +55,7 @@ func TestQueuedTableChangesAreBounded(t *testing.T) {
 			})
 		}
 		time.Sleep(2 * time.Second)
-		if queued := server.Transport.GetLoad().QueuedBytes[transport.ClassRepair]; queued == 0 || queued > maxSyncBytes || rejectionCount.Load() == 0 {
+		if queued := server.Transport.GetLoad().QueuedBytes[transport.ClassMaintenance]; queued == 0 || queued > maxSyncBytes || rejectionCount.Load() == 0 {
 			t.Errorf("%d bytes are queued and %d requests were rejected, expected 1 to %d bytes and some rejections", queued, rejectionCount.Load(), maxSyncBytes)
 		}
 	})
