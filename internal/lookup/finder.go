@@ -277,7 +277,7 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-ticker.C:
-			ticker.Reset(pollInterval + f.endpoint.Transport.GetTimeoutMargin()/4)
+			ticker.Reset(pollInterval + f.endpoint.GetTimeoutMargin()/4)
 		case result := <-results:
 			if retryAfter, isBusy := rpc.GetRetryAfter(result.err); isBusy && time.Since(startTime)+retryAfter < maxBusyWait {
 				search.MarkBusy(result.contact, time.Now().Add(retryAfter))
@@ -318,7 +318,7 @@ func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeRes
 }
 
 func (f *Finder) ask(search *Search, contact wire.Contact, now time.Time, deliver func(findNodeResult)) {
-	hedgeDelay := GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID)) + f.endpoint.Transport.GetTimeoutMargin()
+	hedgeDelay := GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID)) + f.endpoint.GetTimeoutMargin()
 	search.MarkAsked(contact, now.Add(f.endpoint.Transport.GetLoad().DialDelay), hedgeDelay)
 	request := &wire.FindNode{Target: search.target, After: search.after, Providers: search.isSeekingProviders}
 	f.endpoint.StartCall(contact, request, func(response transport.Response, err error) {
