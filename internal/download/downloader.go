@@ -169,7 +169,7 @@ func (d *Downloader) tick(now time.Time) {
 
 func (d *Downloader) measureHost() hostState {
 	endpoint := d.config.Endpoint
-	margin := endpoint.Transport.GetTimeoutMargin()
+	margin := endpoint.GetTimeoutMargin()
 	return hostState{
 		roundTrip:     endpoint.Table.EstimateRoundTrip(endpoint.Self.ID), // It has no entry, so this is the typical RTT.
 		timeoutMargin: margin,
