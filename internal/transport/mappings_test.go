@@ -37,6 +37,23 @@ func TestMappingBudgetBoundsLiveEntries(t *testing.T) {
 	}
 }
 
+func TestSteadyDialsUseTheWholeMappingBudget(t *testing.T) {
+	const rate, burst, flowDuration = 3, 640, 3 * time.Second
+	const dialInterval = time.Second / 8 // This takes 984 of the 1,000 entries.
+	var budget mappingBudget
+	budget.setLimit(rate, burst)
+	getAddress := func(dialedAt instant) netip.AddrPort {
+		return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(dialedAt/dialInterval))
+	}
+	for now := time.Hour; now < time.Hour+10*time.Minute; now += dialInterval {
+		if delay := budget.getDelay(0, now); delay > 0 {
+			t.Fatalf("a dial waits %v with %d entries, expected 0", delay, len(budget.live))
+		}
+		budget.recordDial(getAddress(now), now)
+		budget.recordTraffic(getAddress(now-flowDuration), now)
+	}
+}
+
 func TestDialsOnAHighLatencyLinkAreNotRepeated(t *testing.T) {
 	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 		link := netem.NewLink(netem.Mbit, netem.Mbit, 2*time.Second, 0)
