@@ -178,6 +178,22 @@ func TestCallerLearnsThatAChunkIsLateOrMissing(t *testing.T) {
 	}
 }
 
+func TestUnorderedChunkIsLateOnceItWouldOutlastItsDownload(t *testing.T) {
+	for uplinkRate, isExpected := range map[float64]bool{100 * megabit: false, 33 * megabit: true} {
+		m := newModel(t, 1000*megabit, newHolder(uplinkRate))
+		isLate := false
+		request := m.addChunk(chunk.MaxSize)
+		request.IsUnordered = true
+		request.OnLate = func() { isLate = true }
+		m.engine.downlink.capacity = m.downlinkRate
+		m.startFetch(request)
+		m.runFor(500 * time.Millisecond)
+		if isLate != isExpected {
+			t.Errorf("a holder of %.0f Mbit/s: late within 500 ms is %t, expected %t", uplinkRate/megabit, isLate, isExpected)
+		}
+	}
+}
+
 func TestNotFoundNeedsConfirmationAndNoReceipt(t *testing.T) {
 	for name, c := range map[string]struct {
 		isAbsent, hasReceipt bool

@@ -18,8 +18,7 @@ const (
 const (
 	// Sufficient sources need at most supplyRatio of the time that is left, since their rates vary.
 	supplyRatio = 0.8
-	// A fetch calls Request.OnLate after limitedDelay plus two round trips of
-	// insufficient supply.
+	// limitedDelay, and a few round trips, pass before an unresponsive source counts as gone.
 	limitedDelay = 400 * time.Millisecond
 )
 
@@ -69,7 +68,13 @@ func (f *fetch) updateSupply(now time.Time) {
 	if f.stallTime > limitedDelay+8*roundTrip+f.engine.host.dialDelay && !slices.ContainsFunc(f.sources, f.mayDeliver) {
 		callOnce(&f.request.OnMissing)
 	}
-	if f.limitedTime >= limitedDelay+2*roundTrip && directRate+relayedRate < requiredRate/2 {
+	isLate := f.limitedTime >= limitedDelay+2*roundTrip && directRate+relayedRate < requiredRate/2
+	if f.request.IsUnordered && isAlive {
+		// Its caller has the rest of the parity group, so a reconstruction takes only two round trips.
+		availableTime := f.getDueTime() + 2*(roundTrip+sourceQueueDelay)
+		isLate = f.limitedTime > 2*roundTrip && (directRate+relayedRate)*availableTime.Seconds() < float64(f.getMissingBytes())
+	}
+	if isLate {
 		callOnce(&f.request.OnLate)
 	}
 }
