@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -42,7 +43,8 @@ type congestion struct {
 	trend  delayTrend
 	losses sessionLosses
 	// path paces the session while path.isMeasured. Otherwise it only watches for a bottleneck.
-	path estimator
+	path     estimator
+	overflow overflowLimiter
 	// rateLimit is the peer's, and applies until rateLimitUntil.
 	rateLimit      float64
 	rateLimitUntil instant
@@ -80,13 +82,20 @@ func (c *congestion) getRateLimit(now instant) float64 {
 
 // getCapacity returns unlimitedRate unless the session has a limit of its own.
 func (c *congestion) getCapacity(now instant) float64 {
-	return min(c.path.capacity, c.getRateLimit(now))
+	return min(c.path.capacity, c.getRateLimit(now), c.overflow.getRate())
+}
+
+func (c *congestion) getBurstSize(rate float64) int {
+	if c.overflow.isActive() {
+		return int(rate * time.Millisecond.Seconds()) // The queue may be too short for a longer burst.
+	}
+	return c.path.getBurstSize(rate)
 }
 
 // isPaced reports whether the session's own pacer applies.
 func (s *session) isPaced() bool {
 	e, c := s.endpoint, &s.congestion
-	return c.path.isMeasured || c.getRateLimit(e.now) < e.uplink.getPacingRate(e.now)
+	return c.path.isMeasured || c.getCapacity(e.now) < e.uplink.getPacingRate(e.now)
 }
 
 // LimitRate paces the request's session at no more than rate IP bytes per second, because the peer has
@@ -95,20 +104,12 @@ func (r *Request) LimitRate(rate uint32) {
 	e, c := r.session.endpoint, &r.session.congestion
 	e.lock()
 	defer e.mutex.Unlock()
-	limit := float64(rate)
-	switch {
-	case rate > 0:
-		c.rateLimit = max(limit, minCapacity)
-		c.rateLimitUntil = e.now + rateLimitTTL
-	case c.rateLimitUntil != 0:
-		limit = unlimitedRate // The peer has lifted its limit.
-		c.rateLimit = limit
+	if rate == 0 && c.rateLimitUntil == 0 {
+		return
 	}
-	// At a few packets a second each probe takes seconds, and the peer knows its link better.
-	if floor := min(limit/2, timingNoiseRate); c.path.capacity < floor {
-		c.path.apply(e.now, evidence{kind: evidenceDelivery, rate: floor})
-		c.path.scheduleProbe(e.now, 0.5)
-	}
+	c.rateLimit = max(cmp.Or(float64(rate), unlimitedRate), minCapacity)
+	c.rateLimitUntil = e.now + rateLimitTTL
+	c.overflow.raiseLimit(c.rateLimit / 2)
 }
 
 // getWindow bounds the bytes in flight when ACKs stop. In normal operation the pacers limit first.
@@ -169,9 +170,9 @@ func (s *session) recordSend(p *sentPacket, class Class) (isProbeStart bool) {
 	p.pacedAt = u.pacer.charge(e.now, cost)
 	uplinkEnd := p.pacedAt + cost
 	if isPaced {
-		rate := min(c.path.getRate(e.now), c.getRateLimit(e.now))
+		rate := min(c.path.getRate(e.now), c.getRateLimit(e.now), c.overflow.getRate())
 		if c.burstLeft <= 0 && c.pacer.next <= e.now {
-			c.burstLeft = c.path.getBurstSize(rate)
+			c.burstLeft = c.getBurstSize(rate)
 		}
 		c.burstLeft -= p.size
 		cost = max(cost, getDuration(p.size, rate))
@@ -266,6 +267,11 @@ func (s *session) recordDelivery(p *sentPacket, isAcked bool) {
 		c.reno.recordDelivery(e.now, p, isAcked)
 	}
 	s.recordUplinkDelivery(p, isAcked)
+	if rtt := s.recovery.rtt.smoothed; isAcked {
+		c.overflow.addDelivery(p.size, rtt, e.uplink.capacity)
+	} else if p.size >= baseDatagramSize && !p.isMTUProbe {
+		c.overflow.addLoss(p.size, s.recovery.bytesInFlight, rtt, min(c.getCapacity(e.now), e.uplink.capacity))
+	}
 	if !isAcked && p.number < s.recovery.outageEnd {
 		return
 	}
