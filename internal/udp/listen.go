@@ -9,9 +9,9 @@ import (
 	"syscall"
 )
 
-// BufferSize holds about 30 ms of traffic at 1 Gbit/s. The kernel allocates only what is
-// queued, and may clamp the value.
-const BufferSize = 4 << 20
+// BufferSize holds what a reader at 1 Gbit/s has requested, so that nothing is dropped while its process
+// waits for the CPU. The kernel allocates only what is queued, and may clamp the value.
+const BufferSize = 16 << 20
 
 // Listen opens a UDP socket. An unspecified or zero address listens on IPv4 and IPv6.
 func Listen(address netip.AddrPort) (Conn, error) {
