@@ -50,7 +50,7 @@ func (cmd *nodeCommand) Run(ctx context.Context, c *console) error {
 	if err := (traffic.Limits{MonthlyBytes: int64(cmd.MonthlyTraffic), ResetDay: cmd.TrafficResetDay}).Validate(); err != nil {
 		return newUsageError("%w", err)
 	}
-	go node.RunScavenger(ctx)
+	go node.TuneGarbageCollector(ctx)
 	for {
 		if err := cmd.runNode(ctx, c); !errors.Is(err, errRestartRequired) {
 			return err

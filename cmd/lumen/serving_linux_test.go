@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -27,11 +28,21 @@ func BenchmarkServing(b *testing.B) {
 	d := startDevnet(b, "--nodes", "5")
 	d.writeRandomFile("source", size)
 	cid := d.put("source")
-	before := d.sumCPUTime()
-	for b.Loop() {
-		must(0, os.RemoveAll(d.getPath("copy")))
-		d.run("get", cid, "--output", "copy")
+	// One reader keeps a single holder busy. Five send less for each wakeup.
+	for _, holderCount := range []int{5, 1} {
+		for _, node := range d.nodes[holderCount:] {
+			must(0, syscall.Kill(node.PID, syscall.SIGKILL))
+		}
+		d.nodes = d.nodes[:holderCount]
+		b.Run(fmt.Sprint("holders=", holderCount), func(b *testing.B) {
+			d.t = b
+			before := d.sumCPUTime()
+			for b.Loop() {
+				must(0, os.RemoveAll(d.getPath("copy")))
+				d.run("get", cid, "--output", "copy")
+			}
+			b.ReportMetric(float64(b.N)*8*size/1e9/(d.sumCPUTime()-before).Seconds(), "Gbit/core-s")
+			d.requireSameTree("copy", "source")
+		})
 	}
-	b.ReportMetric(float64(b.N)*8*size/1e9/(d.sumCPUTime()-before).Seconds(), "Gbit/core-s")
-	d.requireSameTree("copy", "source")
 }

@@ -56,7 +56,7 @@ func (w *worker) startMember(spec NodeSpec) (m *member, err error) {
 		return m, err
 	}
 	if w.shared == nil {
-		go node.RunScavenger(w.ctx)
+		go node.TuneGarbageCollector(w.ctx)
 	}
 	return m, m.disk.SetConditions(convertDisk(spec.Conditions))
 }
