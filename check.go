@@ -96,7 +96,7 @@ type CheckResult struct {
 
 // Check has every holder of every chunk of cid, manifests included, return a random block, which
 // must match the chunk's key. Chunks that are short are counted in the result, and are no error.
-// A manifest that cannot be fetched is one, because the chunks below it are unknown, and so is
+// A root manifest that cannot be fetched is one, because all other chunks are unknown, and so is
 // a chunk that cannot be checked, as when the local node stops.
 func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (CheckResult, error) {
 	// Stat distinguishes content that does not exist from content without replicas.
@@ -201,12 +201,12 @@ func (k *checker) recordAddedParity(savedBytes int64, err error) {
 }
 
 func (k *checker) recordFile(health FileHealth) {
-	k.result.FileCount++
-	if k.result.FileCount == 1 || health.Margin < k.result.MinMargin {
+	if k.result.FileCount == 0 || health.Margin < k.result.MinMargin {
 		k.result.MinMargin = health.Margin
 	}
+	k.result.FileCount += 1 + health.UnnamedCount
 	if health.Margin < 0 {
-		k.result.UnreadableFileCount++
+		k.result.UnreadableFileCount += 1 + health.UnnamedCount
 	}
 	if k.options.OnFile != nil {
 		k.options.OnFile(health)

@@ -32,9 +32,10 @@ type checkSummary struct {
 }
 
 type fileHealthOutput struct {
-	Path       string   `json:"path"`
-	Margin     int      `json:"margin"`
-	LostChunks []string `json:"lost_chunks,omitempty"`
+	Path         string   `json:"path"`
+	Margin       int      `json:"margin"`
+	LostChunks   []string `json:"lost_chunks,omitempty"`
+	UnnamedCount int      `json:"unnamed_count,omitempty"`
 }
 
 // checkPrinter prints every chunk and then every file as JSON, and otherwise those with a fault.
@@ -62,7 +63,7 @@ func (p *checkPrinter) printFault(prefix string, health lumen.ChunkHealth) {
 }
 
 func (p *checkPrinter) printFile(health lumen.FileHealth) {
-	output := fileHealthOutput{Path: health.Path, Margin: health.Margin}
+	output := fileHealthOutput{Path: health.Path, Margin: health.Margin, UnnamedCount: health.UnnamedCount}
 	for _, key := range health.LostChunks {
 		output.LostChunks = append(output.LostChunks, key.String())
 	}
@@ -75,6 +76,9 @@ func (p *checkPrinter) printFile(health lumen.FileHealth) {
 		p.err = cmp.Or(p.err, p.list.add(output))
 	case len(health.LostChunks) > 0:
 		name := quoteName(cmp.Or(health.Path, p.cid.String()))
+		if health.UnnamedCount > 0 {
+			name += fmt.Sprintf(" and the next %d entries, whose names are lost", health.UnnamedCount)
+		}
 		p.err = cmp.Or(p.err, p.console.printResult(nil, "%s: %d of its chunks lost; %s\n", name, len(health.LostChunks), describeMargin(health.Margin)))
 	}
 }

@@ -2,12 +2,14 @@ package files
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
@@ -31,6 +33,9 @@ type FileHealth struct {
 	Margin int
 	// LostChunks are the file's own chunks that have no live replica.
 	LostChunks []chunk.Key
+	// UnnamedCount is set if Path is the first entry of a lost directory manifest. It counts the other
+	// entries, whose names are lost with it.
+	UnnamedCount int
 }
 
 // AuditOptions configures Resolver.Audit.
@@ -55,6 +60,8 @@ type auditor struct {
 	fail  context.CancelCauseFunc
 	slots *semaphore.Weighted
 	tasks sync.WaitGroup
+	// lostManifests belongs to the goroutine of Audit.
+	lostManifests map[chunk.Key]error
 
 	mutex  sync.Mutex
 	chunks map[chunk.Key]*auditRecord
@@ -72,6 +79,7 @@ type auditRecord struct {
 // Audit checks the chunks of item and of its parity, and then reports the health of each file.
 func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) error {
 	a := &auditor{resolver: r, AuditOptions: options, slots: semaphore.NewWeighted(int64(options.Concurrency)), chunks: make(map[chunk.Key]*auditRecord)}
+	a.lostManifests = make(map[chunk.Key]error)
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	defer a.fail(nil)
 	scopes, err := a.checkContent(item)
@@ -91,12 +99,17 @@ func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) e
 	if a.ctx.Err() != nil {
 		return context.Cause(a.ctx)
 	}
+	for key, err := range a.lostManifests {
+		if a.chunks[key].isAvailable {
+			return err // The manifest is not lost, and the chunks below it have not been checked.
+		}
+	}
 	return a.reportFiles(item)
 }
 
 // checkContent starts the checks of item's own chunks, and returns the manifests that can have parity.
 func (a *auditor) checkContent(item Item) (scopes []manifest.Link, err error) {
-	walker := chunkWalker{resolver: a.resolver, selected: item.Position, visit: func(link manifest.Link, scope manifest.CID) error {
+	walker := chunkWalker{resolver: a.resolver, selected: item.Position, lostManifests: a.lostManifests, visit: func(link manifest.Link, scope manifest.CID) error {
 		if link.CID == scope && item.Totals.Size > chunk.MaxSize {
 			scopes = append(scopes, link)
 		}
@@ -138,7 +151,7 @@ func (a *auditor) reportFiles(item Item) error {
 	if !item.IsDirectory() {
 		return a.reportFile(item)
 	}
-	for child, err := range a.resolver.walk(a.ctx, item, true) {
+	for child, err := range a.resolver.walk(a.ctx, item, scanOptions{loadsFileManifests: true, onLostPage: a.reportLostPage}) {
 		if err == nil {
 			err = a.reportFile(child)
 		}
@@ -149,13 +162,27 @@ func (a *auditor) reportFiles(item Item) error {
 	return nil
 }
 
+func (a *auditor) reportLostPage(page lostPage) error {
+	if a.lostManifests[page.Link.CID.Key] == nil {
+		return page.err
+	}
+	a.OnFile(FileHealth{Path: page.First.Path(), Margin: -1, LostChunks: []chunk.Key{page.Link.CID.Key}, UnnamedCount: int(page.Totals.EntryCount - 1)})
+	return nil
+}
+
 func (a *auditor) reportFile(file Item) error {
 	if file.Content.Size == 0 {
 		return nil
 	}
 	health := FileHealth{Path: file.Path(), Margin: parity.MaxParityCount}
-	walker := chunkWalker{resolver: a.resolver, visit: func(link manifest.Link, scope manifest.CID) error {
-		record := a.chunks[link.CID.Key]
+	walker := chunkWalker{resolver: a.resolver, lostManifests: a.lostManifests, visit: func(link manifest.Link, scope manifest.CID) error {
+		record, loadErr := a.chunks[link.CID.Key], a.lostManifests[link.CID.Key]
+		switch {
+		case record == nil:
+			return fmt.Errorf("%q has not been checked, because the manifest that lists it was unavailable at first: %w", file.Path(), download.ErrTimeout)
+		case record.isAvailable && loadErr != nil:
+			return loadErr
+		}
 		margin := record.groupMargin
 		if record.isAvailable {
 			margin = max(margin, 0)
@@ -163,7 +190,9 @@ func (a *auditor) reportFile(file Item) error {
 			health.LostChunks = append(health.LostChunks, link.CID.Key)
 		}
 		// The manifest of a scope is in no group: each list has a copy of it.
-		if link.CID != scope {
+		if loadErr != nil {
+			health.Margin = min(health.Margin, -1)
+		} else if link.CID != scope {
 			health.Margin = min(health.Margin, margin)
 		}
 		return nil

@@ -117,7 +117,7 @@ type FileRange struct {
 func (r *Resolver) WalkRanges(ctx context.Context, top Item) iter.Seq2[FileRange, error] {
 	items := func(yield func(Item, error) bool) { yield(top, nil) }
 	if top.IsDirectory() {
-		items = r.walk(ctx, top, true)
+		items = r.walk(ctx, top, scanOptions{loadsFileManifests: true})
 	}
 	return func(yield func(FileRange, error) bool) {
 		for file, err := range items {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -19,7 +20,9 @@ type chunkWalker struct {
 	// onProtectedFile, if set, receives the size of each file of a tree that is a scope of its own, in
 	// place of a visit of its chunks.
 	onProtectedFile func(size int64)
-	seen            map[manifest.CID]bool
+	// lostManifests, if not nil, collects the errors of unavailable manifests, which count as having no children.
+	lostManifests map[chunk.Key]error
+	seen          map[manifest.CID]bool
 }
 
 func (w chunkWalker) walkRoot(ctx context.Context, root manifest.Link) error {
@@ -36,7 +39,7 @@ func (w chunkWalker) walk(ctx context.Context, parent extent, depth int) error {
 		return nil
 	}
 	w.seen[parent.link.CID] = true
-	if !parent.link.CID.IsManifest {
+	if !parent.link.CID.IsManifest || w.lostManifests[parent.link.CID.Key] != nil {
 		return w.visit(parent.link, parent.scope)
 	}
 	// A file's manifests can be nested below a directory's.
@@ -44,6 +47,10 @@ func (w chunkWalker) walk(ctx context.Context, parent extent, depth int) error {
 		return fmt.Errorf("%s: %w", parent.link.CID, errTooDeep)
 	}
 	loaded, err := w.resolver.load(ctx, parent.link, parent.scope)
+	if isUnavailable(err) && w.lostManifests != nil {
+		w.lostManifests[parent.link.CID.Key] = err
+		return w.visit(parent.link, parent.scope)
+	}
 	if err != nil {
 		return err
 	}

@@ -161,7 +161,16 @@ func (d *downloader) measure(item Item) (manifest.Totals, error) {
 		return manifest.Totals{Size: item.Content.Size}, nil
 	}
 	var totals manifest.Totals
-	for child, err := range d.resolver.Walk(d.window.ctx, item) {
+	var options scanOptions
+	if d.options.OnSkip != nil {
+		// The page counts toward the limits, because it may be available when its turn comes.
+		options.onLostPage = func(page lostPage) error {
+			totals.Size += page.Totals.Size
+			totals.EntryCount += page.Totals.EntryCount
+			return nil
+		}
+	}
+	for child, err := range d.resolver.walk(d.window.ctx, item, options) {
 		totals.Size += child.Content.Size
 		totals.EntryCount++
 		if err != nil || d.checkLimits(totals) != nil {

@@ -44,7 +44,7 @@ func (r *Resolver) prefetchTree(ctx context.Context, item Item, next interval) {
 	defer p.flush()
 	entryCount := 0
 	isInRange := func(manifest.Position) bool { return entryCount < maxPrefetchEntries }
-	for file, err := range r.scan(ctx, item.getRootDirectory(), item.Position, isInRange, false) {
+	for file, err := range r.scan(ctx, item.getRootDirectory(), item.Position, isInRange, scanOptions{}) {
 		if err != nil || file.treeOffset >= next.end {
 			return
 		}

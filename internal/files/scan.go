@@ -19,30 +19,60 @@ const manifestLookahead = 16
 // errScanEnd ends a scan early. It never reaches a caller.
 var errScanEnd = errors.New("end of scan")
 
+type scanOptions struct {
+	loadsFileManifests bool
+	// onLostPage, if set, receives each unavailable page. The scan goes on without it if the result is nil.
+	onLostPage func(page lostPage) error
+}
+
+// lostPage is a page whose entries, which are before limit unless that is nil, are unknown because of err.
+type lostPage struct {
+	manifest.Page
+	limit *manifest.Position
+	err   error
+}
+
+func (p lostPage) contains(position manifest.Position) bool {
+	return p.First.Compare(position) <= 0 && (p.limit == nil || position.Compare(*p.limit) < 0)
+}
+
 // List yields the entries of directory in order of name. An error is the last element.
 func (r *Resolver) List(ctx context.Context, directory Item) iter.Seq2[Item, error] {
 	root := directory.Path()
 	isChild := func(position manifest.Position) bool { return position.Directory == root }
-	return r.scan(ctx, directory, manifest.Position{Directory: root}, isChild, false)
+	return r.scan(ctx, directory, manifest.Position{Directory: root}, isChild, scanOptions{})
 }
 
 // Walk yields everything below directory, each directory's entries together and after the
 // directory itself. It follows no links. An error is the last element.
 func (r *Resolver) Walk(ctx context.Context, directory Item) iter.Seq2[Item, error] {
-	return r.walk(ctx, directory, false)
+	return r.walk(ctx, directory, scanOptions{})
 }
 
-func (r *Resolver) walk(ctx context.Context, directory Item, loadsFileManifests bool) iter.Seq2[Item, error] {
+// walk also yields those directories of lost pages that have entries in other pages.
+func (r *Resolver) walk(ctx context.Context, directory Item, options scanOptions) iter.Seq2[Item, error] {
 	root := directory.Path()
 	prefix := root + "/"
 	isBelow := func(position manifest.Position) bool {
 		return root == "" || position.Directory == root || strings.HasPrefix(position.Directory, prefix)
 	}
 	return func(yield func(Item, error) bool) {
-		parents := parentStack{{path: root}}
-		for item, err := range r.scan(ctx, directory, manifest.Position{Directory: root}, isBelow, loadsFileManifests) {
+		parents, ownOptions := parentStack{directories: []parentDirectory{{path: root}}}, options
+		if options.onLostPage != nil {
+			ownOptions.onLostPage = func(page lostPage) error {
+				parents.lostPages = append(parents.lostPages, page)
+				return options.onLostPage(page)
+			}
+		}
+		for item, err := range r.scan(ctx, directory, manifest.Position{Directory: root}, isBelow, ownOptions) {
+			var implied []manifest.Entry
 			if err == nil {
-				err = parents.add(item.Entry)
+				implied, err = parents.add(item.Entry)
+			}
+			for _, entry := range implied {
+				if !yield(Item{Entry: entry, Root: item.Root, Totals: item.Totals}, nil) {
+					return
+				}
 			}
 			if !yield(item, err) || err != nil {
 				return
@@ -53,42 +83,50 @@ func (r *Resolver) walk(ctx context.Context, directory Item, loadsFileManifests 
 
 // parentStack holds the directories on the path to the latest entry of a walk. It proves that each
 // entry's parent is a directory entry, and never a link or a file.
-type parentStack []parentDirectory
+type parentStack struct {
+	directories []parentDirectory
+	lostPages   []lostPage
+}
 
 type parentDirectory struct {
 	path           string
 	subdirectories []string // Sorted names.
 }
 
-func (s *parentStack) add(entry manifest.Entry) error {
-	stack := *s
-	if stack[len(stack)-1].path != entry.Directory {
-		parent, name := path.Split(entry.Directory)
-		parent = strings.TrimSuffix(parent, "/")
-		for len(stack) > 1 && stack[len(stack)-1].path != parent {
-			stack = stack[:len(stack)-1]
+func (s *parentStack) getTop() *parentDirectory { return &s.directories[len(s.directories)-1] }
+
+// add returns the ancestors of entry that lost pages list. No other entry can have their positions.
+func (s *parentStack) add(entry manifest.Entry) (implied []manifest.Entry, err error) {
+	for top := s.getTop(); top.path != entry.Directory; top = s.getTop() {
+		relativePath, isBelow := strings.CutPrefix(entry.Directory, top.path+"/")
+		if !isBelow && len(s.directories) > 1 {
+			s.directories = s.directories[:len(s.directories)-1]
+			continue
 		}
-		top := stack[len(stack)-1]
-		if _, isFound := slices.BinarySearch(top.subdirectories, name); !isFound || top.path != parent {
-			return fmt.Errorf("%w: the parent of %q is not a directory", manifest.ErrInvalid, entry.Path())
+		name, _, _ := strings.Cut(relativePath, "/")
+		ancestor := manifest.Position{Directory: top.path, Name: name}
+		if _, isListed := slices.BinarySearch(top.subdirectories, name); !isListed {
+			if !slices.ContainsFunc(s.lostPages, func(page lostPage) bool { return page.contains(ancestor) }) {
+				return nil, fmt.Errorf("%w: the parent of %q is not a directory", manifest.ErrInvalid, entry.Path())
+			}
+			implied = append(implied, manifest.Entry{Position: ancestor, Type: manifest.EntryDirectory})
 		}
-		stack = append(stack, parentDirectory{path: entry.Directory})
+		s.directories = append(s.directories, parentDirectory{path: ancestor.Path()})
 	}
-	if top := &stack[len(stack)-1]; entry.Type == manifest.EntryDirectory {
+	if top := s.getTop(); entry.Type == manifest.EntryDirectory {
 		top.subdirectories = append(top.subdirectories, entry.Name)
 	}
-	*s = stack
-	return nil
+	return implied, nil
 }
 
 // scan yields the entries from position start on, for as long as isInRange holds.
-func (r *Resolver) scan(ctx context.Context, directory Item, start manifest.Position, isInRange func(manifest.Position) bool, loadsFileManifests bool) iter.Seq2[Item, error] {
+func (r *Resolver) scan(ctx context.Context, directory Item, start manifest.Position, isInRange func(manifest.Position) bool, options scanOptions) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		if !directory.IsDirectory() {
 			yield(Item{}, fmt.Errorf("%s: %w", path.Join(directory.Root.CID.String(), directory.Path()), ErrNotDirectory))
 			return
 		}
-		s := scanner{resolver: r, root: directory.getRootDirectory(), start: start, isInRange: isInRange, loadsFileManifests: loadsFileManifests}
+		s := scanner{resolver: r, root: directory.getRootDirectory(), start: start, isInRange: isInRange, scanOptions: options}
 		s.visit = func(entry manifest.Entry, treeOffset int64) bool {
 			return yield(Item{Entry: entry, Root: directory.Root, Totals: directory.Totals, treeOffset: treeOffset}, nil)
 		}
@@ -105,12 +143,12 @@ func (r *Resolver) scan(ctx context.Context, directory Item, start manifest.Posi
 // scanner traverses a range of a directory's B-tree. It checks every page against its parent, so
 // positions strictly increase: no page can appear twice, and a small tree cannot expand.
 type scanner struct {
-	resolver           *Resolver
-	root               Item
-	start              manifest.Position
-	isInRange          func(manifest.Position) bool
-	visit              func(entry manifest.Entry, treeOffset int64) bool
-	loadsFileManifests bool
+	resolver  *Resolver
+	root      Item
+	start     manifest.Position
+	isInRange func(manifest.Position) bool
+	visit     func(entry manifest.Entry, treeOffset int64) bool
+	scanOptions
 }
 
 // scanManifest scans m, whose positions are less than limit unless that is nil.
@@ -138,10 +176,12 @@ func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, treeOf
 			childLimit = &m.Pages[index+1].First
 		}
 		child, err := s.resolver.loadPage(ctx, s.root, m.Pages[index], childLimit)
-		if err != nil {
-			return err
+		if err == nil {
+			err = s.scanManifest(ctx, child, treeOffset+m.Offsets[index], childLimit, depth+1)
+		} else if isUnavailable(err) && s.onLostPage != nil {
+			err = s.onLostPage(lostPage{Page: m.Pages[index], limit: childLimit, err: err})
 		}
-		if err := s.scanManifest(ctx, child, treeOffset+m.Offsets[index], childLimit, depth+1); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -33,6 +33,7 @@ type treeWriter struct {
 	cursor             *directoryCursor
 	packTask           *task // Files of one pack that have not been requested yet.
 	skippedDirectories map[string]bool
+	unnamedSkipCount   int64
 
 	skipMutex      sync.Mutex
 	skipped        map[*outputFile]bool
@@ -62,7 +63,8 @@ func writeItem(d *downloader, partial *partialOutput, item Item, outputPath stri
 			err = errors.Join(err, root.Remove(file.position.Path()))
 		}
 	}
-	return fmt.Errorf("%w: %d entries were left out, the first because of: %w", ErrIncomplete, len(w.skipped), w.firstSkipCause), err
+	skipCount := int64(len(w.skipped)) + w.unnamedSkipCount
+	return fmt.Errorf("%w: %d entries were left out, the first because of: %w", ErrIncomplete, skipCount, w.firstSkipCause), err
 }
 
 func (w *treeWriter) addTree() error {
@@ -85,7 +87,7 @@ func (w *treeWriter) addTree() error {
 func (w *treeWriter) addChildren() error {
 	var parent, outputDirectory string
 	var existingNames map[string]bool
-	for child, err := range w.resolver.walk(w.window.ctx, w.top, true) {
+	for child, err := range w.resolver.walk(w.window.ctx, w.top, scanOptions{loadsFileManifests: true, onLostPage: w.skipPage}) {
 		if err != nil {
 			return err
 		}
@@ -158,6 +160,13 @@ func (w *treeWriter) skipOrFail(cause error, file *outputFile) error {
 		w.options.OnSkip(file.source.Path(), cause)
 	}
 	return context.Cause(w.window.ctx)
+}
+
+// skipPage reports the entries of page under the only name that is known.
+func (w *treeWriter) skipPage(page lostPage) error {
+	w.unnamedSkipCount += page.Totals.EntryCount - 1
+	cause := fmt.Errorf("the names of %d entries from %q on are unavailable: %w", page.Totals.EntryCount, page.First.Path(), page.err)
+	return w.skipOrFail(cause, &outputFile{position: manifest.Position{Directory: w.topName}, source: page.First})
 }
 
 // isUnavailable reports whether err concerns one chunk, so that others may still be fetched.

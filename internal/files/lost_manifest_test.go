@@ -1,0 +1,70 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+func TestAuditNamesAFileWhoseManifestIsLost(t *testing.T) {
+	source, store := tree{"small": "file:x"}.create(t), new(filestest.Store)
+	must(0, os.WriteFile(filepath.Join(source, "large"), getProtectedData()[:18e6], 0o644))
+	cid := must(PutPath(t.Context(), store, source, PutOptions{OmitParity: true})).CID
+	lost := must(NewResolver(store, 0).Stat(t.Context(), cid, "large")).Content.Link.CID.Key
+	store.Remove(lost)
+	files := auditPath(t, store, cid, "", false)
+	if large := files["large"]; len(files) != 2 || files["small"].Margin != 0 || large.Margin != -1 || !slices.Equal(large.LostChunks, []chunk.Key{lost}) {
+		t.Fatalf("got %+v", files)
+	}
+}
+
+func TestLostPageAffectsOnlyItsOwnEntries(t *testing.T) {
+	entries, store := tree{}, new(filestest.Store)
+	for index := range 1500 {
+		entries[fmt.Sprintf("top/%d/%d/%0200d", index%3, index%7, index)] = "file:x"
+	}
+	cid := putTree(t, store, entries.create(t))
+	root, _ := store.Get(cid.Key)
+	pages := must(manifest.Decode(root)).Pages
+	if len(pages) < 3 {
+		t.Fatalf("the tree has %d pages, expected at least 3", len(pages))
+	}
+	for index, page := range pages {
+		data, _ := store.Get(page.Link.CID.Key)
+		store.Remove(page.Link.CID.Key)
+		expectedCount := len(entries) - int(page.Totals.Size) // Each file has one byte.
+
+		var skipped []string
+		options := GetOptions{Path: []string{"", "top"}[index%2], OnSkip: func(path string, _ error) { skipped = append(skipped, path) }}
+		output := filepath.Join(t.TempDir(), "output")
+		_, err := GetPath(t.Context(), store, cid, filepath.Join(output, options.Path), options)
+		writtenCount := len(must(filepath.Glob(output + "/top/*/*/*")))
+		if !errors.Is(err, ErrIncomplete) || writtenCount != expectedCount || !slices.Equal(skipped, []string{page.First.Path()}) {
+			t.Errorf("page %d: wrote %d files, expected %d; skipped %q: %v", index, writtenCount, expectedCount, skipped, err)
+		}
+		if _, err := GetPath(t.Context(), store, cid, output+"2", GetOptions{}); !isUnavailable(err) || errors.Is(err, ErrIncomplete) {
+			t.Errorf("page %d: without OnSkip, got %v", index, err)
+		}
+		if files := auditPath(t, store, cid, "", false); len(files) != expectedCount+1 || int64(files[page.First.Path()].UnnamedCount) != page.Totals.EntryCount-1 {
+			t.Errorf("page %d: the audit reported %d files, expected %d and the page", index, len(files), expectedCount)
+		}
+		store.Add(data)
+	}
+}
+
+func TestLostPageDoesNotMakeALinkAParent(t *testing.T) {
+	parents := parentStack{directories: []parentDirectory{{}}, lostPages: []lostPage{{
+		Page: manifest.Page{First: manifest.Position{Name: "m"}}, limit: &manifest.Position{Directory: "link", Name: "file"},
+	}}}
+	must(parents.add(manifest.Entry{Position: manifest.Position{Name: "link"}, Type: manifest.EntrySymlink}))
+	if _, err := parents.add(manifest.Entry{Position: manifest.Position{Directory: "link", Name: "file"}}); !errors.Is(err, manifest.ErrInvalid) {
+		t.Fatalf("got %v, expected manifest.ErrInvalid", err)
+	}
+}
