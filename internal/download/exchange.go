@@ -81,7 +81,7 @@ func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
 // openExchange sends get to s.
 func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	get.Key = f.request.Key
-	get.RemainingBytes = uint64(f.remainingBytes)
+	get.RemainingBytes = uint64(f.getPriority(s.path))
 	get.MaxRate = f.engine.downlink.getSenderLimit()
 	get.Copy = f.isCopy
 	get.Authorization = f.isCopy

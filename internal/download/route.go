@@ -146,10 +146,10 @@ func (f *fetch) needsRoute(id identity.NodeID) bool {
 			return false // This relay has not been tried yet.
 		}
 	}
-	if f.supply == supplyLimited && relayCount > 1 {
-		return false // The direct holders are busy, and further relays would load their neighbors.
+	if f.supply == supplyNone && f.limitedTime > relayTrialTime {
+		return relayCount < maxRelayCount
 	}
-	return relayCount == 0 || relayCount < maxRelayCount && f.limitedTime > relayTrialTime
+	return relayCount == 0
 }
 
 func (f *fetch) listRelays(id identity.NodeID) (relays []identity.NodeID) {

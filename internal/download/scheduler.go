@@ -24,6 +24,8 @@ const (
 	// Without a budget, a hedge must be unbudgetedHedgeFactor times faster than the open request, which then
 	// sends little before it is canceled.
 	unbudgetedHedgeFactor = 5
+	// maxExtrapolation bounds the remaining time of a response, as a multiple of its wait so far.
+	maxExtrapolation = 8
 
 	// The last block of a range often needs a retransmission, which may need another.
 	retransmissionRounds = 2
@@ -206,7 +208,7 @@ func (x *exchange) estimateRemainingTime(now time.Time) time.Duration {
 	if !x.isOverdue && now.Before(x.dueAt) {
 		return x.dueAt.Sub(now)
 	}
-	outstandingRatio := min(float64(x.getOutstandingBytes())/float64(x.receivedBytes+1), 2)
+	outstandingRatio := min(float64(x.getOutstandingBytes())/float64(x.receivedBytes+1), maxExtrapolation)
 	return max(path.roundTrip, now.Sub(x.progressAt), toDuration(outstandingRatio*(age-path.roundTrip).Seconds()))
 }
 

@@ -1,10 +1,12 @@
 package download
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 func TestUnorderedChunksFinishTogetherAndOrderedOnesInTurn(t *testing.T) {
@@ -47,6 +49,17 @@ func TestRequestsStateTheRemainingBytes(t *testing.T) {
 	first, last := holder.requests[0].RemainingBytes, holder.requests[len(holder.requests)-1].RemainingBytes
 	if first != 1e9+chunk.MaxSize || last < 0.98e9 || last > 1e9+chunk.MaxSize/2 {
 		t.Errorf("RemainingBytes went from %d to %d, expected about FollowingBytes plus the missing bytes", first, last)
+	}
+}
+
+func TestRangesOfTheLastTwoRoundTripsStateAtMostOneChunk(t *testing.T) {
+	holder := newHolder(1000 * megabit)
+	m := newModel(t, 1000*megabit, holder)
+	m.engine.downlink.capacity = m.downlinkRate
+	m.startFile(4, true)
+	m.finishWithin(time.Second)
+	if index := slices.IndexFunc(holder.requests, func(get wire.Get) bool { return get.RemainingBytes > chunk.MaxSize }); index >= 0 {
+		t.Errorf("request %d stated %d bytes, of a download that takes the link 134 ms", index, holder.requests[index].RemainingBytes)
 	}
 }
 

@@ -80,6 +80,15 @@ func (s *stream) computePriority(missingBytes int64, possibleBytes float64) int6
 	return min(remainingBytes, minAgedBytes+int64(agedBytes))
 }
 
+// getPriority returns the wire.Get.RemainingBytes of a request on p. A holder sends the retransmissions of a
+// download's last chunk.MaxSize bytes twice, which is what a range needs that would end last if it had a loss.
+func (f *fetch) getPriority(p *path) int64 {
+	if f.request.IsUnordered && f.stream.followingBytes == 0 && f.getDueTime() < 2*p.roundTrip {
+		return min(f.remainingBytes, chunk.MaxSize)
+	}
+	return f.remainingBytes
+}
+
 // getMissingBytes is at least one block, also while the size is unknown or only the hashes are missing.
 func (f *fetch) getMissingBytes() int64 {
 	if f.assembly == nil {
