@@ -81,12 +81,12 @@ func (c Client) List(ctx context.Context, filter wire.CatalogFilter) iter.Seq2[E
 
 // startStripes closes pages when all stripes have ended, which they do with ctx.
 func (c Client) startStripes(ctx context.Context, stripes []wire.CatalogQuery) (_ <-chan Page, getError func() error) {
-	pages := make(chan Page)
+	pages, window := make(chan Page), newPageWindow()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, stripe := range stripes {
 		request := PageRequest{CatalogQuery: stripe}
 		group.Go(func() error {
-			return c.VisitPages(ctx, request, func(page Page) error {
+			return c.visitPagesInWindow(ctx, window, request, func(page Page) error {
 				select {
 				case pages <- page:
 					return nil
@@ -105,12 +105,21 @@ func (c Client) startStripes(ctx context.Context, stripes []wire.CatalogQuery) (
 
 // VisitPages passes the pages of request to visit in order of position, and each entry in only one.
 func (c Client) VisitPages(ctx context.Context, request PageRequest, visit func(Page) error) error {
+	return c.visitPagesInWindow(ctx, newPageWindow(), request, visit)
+}
+
+func (c Client) visitPagesInWindow(ctx context.Context, window *pageWindow, request PageRequest, visit func(Page) error) error {
 	if err := CheckFilter(request.CatalogFilter); err != nil {
 		return err
 	}
 	visited := make(map[Entry]bool)
 	for {
+		releaseSlot, err := window.acquireSlot(ctx)
+		if err != nil {
+			return err
+		}
 		page, err := retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Page, error) { return c.Backend.FetchCatalogPage(ctx, request) })
+		releaseSlot()
 		if err != nil {
 			return err
 		}

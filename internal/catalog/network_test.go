@@ -14,6 +14,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -439,5 +440,22 @@ func TestRepublishingEndsTheTimeoutOfFalseMarks(t *testing.T) {
 			t.Errorf("resolved to %+v, %v; expected a timeout", entry, err)
 		}
 		a.requireCurrent(a.publish(client, "letters", 1))
+	})
+}
+
+func TestListingOnASlowDownlink(t *testing.T) {
+	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
+		entries := a.publishMany(300)
+		reader := a.AddClient(nodetest.Options{Link: netem.NewLink(128e3, 128e3, 100*time.Millisecond, 0.03)})
+		entryCount := 0
+		for _, err := range (catalog.Client{Backend: reader, Network: a.Network.ID}).List(t.Context(), wire.CatalogFilter{}) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			entryCount++
+		}
+		if entryCount != len(entries) {
+			t.Errorf("listed %d entries, expected %d", entryCount, len(entries))
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -17,6 +18,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -26,9 +28,10 @@ const (
 	tableCount = 3
 	// spareCount further tables are asked for one name, whose answers are small, so that the fastest count.
 	spareCount = 3
-	// A further table is asked after each hedge delay.
+	// A further table is asked after each hedge delay, unless enough answers are in transfer.
 	nameHedgeDelay, listHedgeDelay = 300 * time.Millisecond, time.Second
-	queryTimeout                   = 2 * answerTimeout
+	// queryTimeout is how long a table may send nothing.
+	queryTimeout = 2 * answerTimeout
 )
 
 // PageRequest asks for the first page of a query.
@@ -74,6 +77,8 @@ type pageSearch struct {
 	results chan func()
 	// pendingCount includes a lookup.
 	pendingCount int
+	// receivingCount is the number of answers that have begun to arrive.
+	receivingCount atomic.Int32
 
 	lookupCount int
 	isLookingUp bool
@@ -122,7 +127,7 @@ func (p *pageSearch) askTables(ctx context.Context, target identity.NodeID) erro
 	defer cancel()
 	initialCount, hedgeDelay := p.getFanout()
 	p.allowedCount = initialCount
-	hedges := time.NewTicker(hedgeDelay)
+	startTime, hedges := time.Now(), time.NewTicker(hedgeDelay)
 	defer hedges.Stop()
 	for !p.hasEnoughAnswers() {
 		p.askQueued(ctx)
@@ -139,7 +144,10 @@ func (p *pageSearch) askTables(ctx context.Context, target identity.NodeID) erro
 			p.pendingCount--
 			applyResult()
 		case <-hedges.C:
-			p.allowedCount++
+			// Each queryTimeout adds a spare, so that a table cannot stall the page by sending slowly.
+			if len(p.completeEnds)+int(p.receivingCount.Load()) < tableCount+int(time.Since(startTime)/queryTimeout) {
+				p.allowedCount++
+			}
 			if len(p.queue) == 0 {
 				// A lookup waits for silent nodes, long after it has reached some complete tables.
 				p.queue = p.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: initialCount})
@@ -234,10 +242,39 @@ func (p *pageSearch) recordAnswer(answer tableAnswer, err error) int {
 // pageDecoder bounds what a body can make a node allocate and verify.
 var pageDecoder, _ = cbor.DecOptions{MaxArrayElements: maxPageLength}.DecMode()
 
-func (p *pageSearch) askTable(ctx context.Context, contact wire.Contact) (answer tableAnswer, err error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+// sendQuery fails once nothing has arrived for queryTimeout.
+func (p *pageSearch) sendQuery(ctx context.Context, contact wire.Contact) (response transport.Response, err error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	response, err := p.Endpoint.CallWithBody(ctx, contact, wire.Encode(&p.CatalogQuery), &answer.CatalogPage, maxPageSize)
+	timeout := time.AfterFunc(queryTimeout, cancel)
+	defer timeout.Stop()
+	done, isReceiving := make(chan struct{}), false
+	exchange := p.Endpoint.Start(contact, transport.Call{
+		Message: wire.Encode(&p.CatalogQuery), MaxResponseBody: maxPageSize,
+		OnProgress: func(int) {
+			timeout.Reset(queryTimeout)
+			if !isReceiving {
+				isReceiving = true
+				p.receivingCount.Add(1)
+			}
+		},
+		OnDone: func(received transport.Response, callErr error) {
+			response = received
+			err = callErr
+			close(done)
+		},
+	})
+	defer context.AfterFunc(ctx, exchange.Cancel)()
+	<-done
+	if isReceiving {
+		p.receivingCount.Add(-1)
+	}
+	return response, err
+}
+
+func (p *pageSearch) askTable(ctx context.Context, contact wire.Contact) (answer tableAnswer, err error) {
+	response, err := p.sendQuery(ctx, contact)
+	err = rpc.Decode(response, err, &answer.CatalogPage)
 	if err != nil {
 		return answer, err
 	}
