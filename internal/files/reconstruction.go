@@ -13,7 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/parity"
 )
 
-// A reconstruction decodes at most one passDivisor-th of the memory limit at a time. It holds up to 16
+// A reconstruction decodes at most one passDivisor-th of the memory limit at a time. It holds up to 17
 // times that: the sums, the result, concurrentPasses shards that are on time, and those that are late.
 const passDivisor, concurrentPasses = 48, 4
 

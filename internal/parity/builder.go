@@ -24,9 +24,14 @@ const (
 	maxSeenKeys = 1 << 16
 )
 
+// maxMemberCounts has the size of the largest group for each number of parity chunks. The last step is
+// shorter, because a file with full groups has several, and needs all of them.
+var maxMemberCounts = [MaxParityCount + 1]int64{0, 12, 24, 36, 48, 54, MaxMemberCount}
+
 // countParity returns the number of parity chunks for memberCount members, if the budget allows.
 func countParity(memberCount int64) int64 {
-	return (memberCount*MaxParityCount + MaxMemberCount - 1) / MaxMemberCount
+	lastCount, _ := slices.BinarySearch(maxMemberCounts[:], memberCount%MaxMemberCount)
+	return memberCount/MaxMemberCount*MaxParityCount + int64(lastCount)
 }
 
 // EstimateSize returns an upper bound on the bytes that parity adds to a file of size bytes.
@@ -37,7 +42,7 @@ func EstimateSize(size int64) int64 {
 
 func getMemberCost(size int) int64 { return int64(chunk.GetHashesSize(size) + memberOverhead) }
 
-// Builder computes the parity of the chunks below one manifest, in 40 MiB. The same chunks in the
+// Builder computes the parity of the chunks below one manifest, in 44 MiB. The same chunks in the
 // same order give the same parity, so a repeated upload adds nothing.
 type Builder struct {
 	// Authorize signs a chunk's key for the publisher.

@@ -17,7 +17,7 @@ const (
 	// MaxMemberCount and MaxParityCount are the dimensions of the code. A smaller group has zeros for
 	// its other members and stores the first parity rows, so encoding need not know its size.
 	MaxMemberCount = 60
-	MaxParityCount = 5
+	MaxParityCount = 6
 )
 
 // ErrTooManyErasures means that a group has lost more chunks than it has parity.
