@@ -21,8 +21,8 @@ const (
 	pacingBurst      = 30 * time.Millisecond
 	maxPacingGain    = 2
 	pacingQueueDelay = 75 * time.Millisecond
-	// One source may send at senderGain times the capacity.
-	senderGain = 1.25
+	// One source may deliver at senderGain times the capacity.
+	senderGain = 1.1
 	// The link is full from fullRatio of the capacity on.
 	fullRatio = 0.9
 	// gainStep is the share of the error of the gain that is corrected in one latency.
@@ -30,14 +30,17 @@ const (
 
 	// minCapacity, in bytes per second, is one block in 4 s.
 	minCapacity = chunk.BlockSize / 4
-	// Loss that is significantly above maxLossRatio shows a policer, or a queue too short to measure.
-	maxLossRatio = 0.08
 
 	// An interval has at least minIntervalDuration and minIntervalPackets.
 	minIntervalDuration = 100 * time.Millisecond
 	minIntervalPackets  = 8
 	// These bound the error that is assumed of arrival times.
 	minJitter, maxJitter = time.Millisecond, 64 * time.Millisecond
+	// A policer passes bursts of up to maxPolicerBurst at any rate, so heavy loss raises the jitter that far.
+	maxPolicerBurst = time.Second
+	// Until the link has been full, its capacity rests on short bursts. What is then outstanding may be
+	// dropped, so it is at most unprovenShare of the demand, plus unprovenGain times the bytes received.
+	unprovenShare, unprovenGain = 0.1, 4
 
 	// minGain is below 1 because the RTT of a session that began behind a queue includes that queue.
 	// Above maxGain, the requests that have waited at holders overflow the link once their turns come.
@@ -63,8 +66,9 @@ func (a arrivals) computeRate(start arrivals, extraTime time.Duration) float64 {
 type downlink struct {
 	// capacity is in payload bytes per second.
 	capacity float64
-	// congestedRates are the rates of the latest intervals in which the link was the bottleneck.
-	congestedRates [12]float64
+	// provenRates are the rates of the latest intervals in which the link was the bottleneck, or the higher
+	// ones that it has sustained since.
+	provenRates    [12]float64
 	congestedCount int
 	// jitter is added to the duration of a burst. It grows with congestion, so that a link that
 	// delivers in batches is not overestimated again and again.
@@ -81,6 +85,8 @@ type downlink struct {
 	// chargedBytes is outstandingBytes, with those that are overdue discounted.
 	outstandingBytes, chargedBytes int
 	gain                           float64
+	// demandBytes and receivedBytes count the bytes of all fetches so far.
+	demandBytes, receivedBytes float64
 	// limitedTime is how long the charges have held back requests.
 	limitedTime time.Duration
 
@@ -90,6 +96,7 @@ type downlink struct {
 	refilledAt time.Time
 
 	interval interval
+	losses   lossWindow
 	// previousRate and wasCongested describe the last interval.
 	previousRate float64
 	wasCongested bool
@@ -111,7 +118,7 @@ type interval struct {
 
 func newDownlink(rateLimit int64) downlink {
 	// The factor allows for the header and the short last packet of a range.
-	return downlink{gain: 1, jitter: minJitter, rateLimit: 0.99 * transport.PayloadRatio * float64(rateLimit)}
+	return downlink{gain: 1, jitter: minJitter, losses: lossWindow{baseRatio: maxRandomLossRatio / 2, heavyRatio: maxRandomLossRatio}, rateLimit: 0.99 * transport.PayloadRatio * float64(rateLimit)}
 }
 
 // resume starts an interval after idle time. roundTrip is the expected RTT to a source.
@@ -155,7 +162,11 @@ func (d *downlink) admitRequest(now time.Time) bool {
 		d.interval.isLimited = true
 		return false
 	}
-	rate := d.capacity * min(1+pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain)
+	unprovenLimit := max(initialWindow, unprovenShare*d.demandBytes) + unprovenGain*d.receivedBytes
+	if d.congestedCount == 0 && float64(d.outstandingBytes) >= unprovenLimit {
+		return false
+	}
+	rate := d.capacity * (1 + min(pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain-1)*min(d.getBurstTolerance(), 1))
 	burst := d.getRate() * pacingBurst.Seconds()
 	if d.rateLimit > 0 {
 		rate = min(rate, d.rateLimit)
@@ -186,13 +197,24 @@ func (d *downlink) addQueueSample(origin *path, delay time.Duration) {
 	d.interval.queueDelays = append(d.interval.queueDelays, max(delay, 0))
 }
 
-// getSenderLimit returns wire.Get.MaxRate. Once the capacity is known, a source that sent a range much
-// faster would overflow a short queue. The limit fades with the congestion, or it would hide a faster link.
-func (d *downlink) getSenderLimit() uint32 {
+// getBurstTolerance is 1 while the link has a queue, less while it overflows, and grows while it does neither.
+func (d *downlink) getBurstTolerance() float64 { return float64(maxJitter) / float64(d.jitter) }
+
+// getSenderLimit returns wire.Get.MaxRate for p. Once the capacity is known, a source that sent a range much
+// faster would overflow a short queue, and after an overflow the sources divide the capacity. The limit
+// fades with the congestion, or it would hide a faster link.
+func (d *downlink) getSenderLimit(p *path) uint32 {
 	if d.jitter == minJitter {
 		return 0
 	}
-	return uint32(min(senderGain*d.capacity*float64(maxJitter)/float64(d.jitter), math.MaxUint32))
+	share := float64(p.outstandingBytes) / float64(max(d.outstandingBytes, 1))
+	return uint32(min(d.capacity*max(senderGain*d.getBurstTolerance(), share)/(1-d.losses.baseRatio), math.MaxUint32))
+}
+
+// needsLowerLimit reports whether p, which gets no new request for now, keeps the link overflowing.
+func (d *downlink) needsLowerLimit(p *path) bool {
+	isTooFast := p.maxRate == 0 || p.maxRate/2 > d.getSenderLimit(p)
+	return d.losses.level == lossHeavy && isTooFast && p.outstandingBytes > 2*chunk.BlockSize
 }
 
 // observeArrivals takes the counters after some packets have been read.
@@ -205,7 +227,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	start, elapsed := d.interval.start, now.Sub(d.interval.startedAt)
 	missedCount := current.missedCount - start.missedCount
 	packetCount := current.packetCount - start.packetCount + missedCount
-	if elapsed < minIntervalDuration || packetCount < minIntervalPackets {
+	if elapsed < minIntervalDuration || packetCount < d.getMinIntervalPackets() {
 		return
 	}
 	if delays := d.interval.queueDelays; len(delays) > 0 {
@@ -221,36 +243,69 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	if current.lastAt-start.lastAt > 2*elapsed {
 		rate = current.computeRate(start, elapsed-(current.lastAt-start.lastAt)) // start precedes idle time.
 	}
-	toleratedCount := maxLossRatio * float64(packetCount)
-	isLossy := float64(missedCount) > toleratedCount+1+1.5*math.Sqrt(toleratedCount)
-	d.updateCapacity(rate, isLossy || d.standingDelay > maxQueueDelay)
-	d.updateGain(rate, isLossy, elapsed)
+	if d.queueDelay > minQueueDelay {
+		d.losses.heavyRatio = maxBurstLossRatio
+	}
+	d.losses.addInterval(packetCount, missedCount, max(rate, d.previousRate) < 0.75*slices.Max(d.provenRates[:]))
+	d.updateJitter(elapsed)
+	d.updateCapacity(rate, elapsed)
+	d.updateGain(rate, elapsed)
 	d.previousRate = rate
 	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
 }
 
-func (d *downlink) updateCapacity(rate float64, isCongested bool) {
-	wasCongested := d.wasCongested
-	d.wasCongested = isCongested
-	if !isCongested {
-		if d.queueDelay < minQueueDelay {
-			d.jitter = max(d.jitter*4/5, minJitter)
-		}
+// getMinIntervalPackets keeps the credit of a policer, once its rate is roughly known, from passing for capacity.
+func (d *downlink) getMinIntervalPackets() int64 {
+	if d.congestedCount > 3 && (d.jitter > maxJitter || d.losses.level != lossRandom) {
+		return lossWindowPackets / 2
+	}
+	return minIntervalPackets
+}
+
+func (d *downlink) isCongested() bool {
+	return d.losses.level != lossRandom || d.standingDelay > maxQueueDelay
+}
+
+// getLatencyShare returns the weight of an interval of length elapsed: a change takes one latency to show.
+func (d *downlink) getLatencyShare(elapsed time.Duration) float64 {
+	return min(elapsed.Seconds()/d.getLatency(), 1)
+}
+
+func (d *downlink) updateJitter(elapsed time.Duration) {
+	step := time.Duration(d.getLatencyShare(elapsed) * float64(d.jitter))
+	switch {
+	case d.losses.level == lossHeavy:
+		d.jitter = min(max(d.jitter+2*step, maxJitter), maxPolicerBurst)
+	case d.losses.level == lossElevated && d.jitter < min(d.getTransferTime(chunk.BlockSize), maxPolicerBurst):
+		d.jitter *= 2 // The least burst is one block.
+	case d.isCongested() || d.jitter > maxJitter:
+		d.jitter = max(d.jitter-step/5, min(2*d.jitter, maxJitter))
+	case d.queueDelay < minQueueDelay:
+		d.jitter = max(d.jitter-step/5, minJitter)
+	}
+}
+
+func (d *downlink) updateCapacity(rate float64, elapsed time.Duration) {
+	isConfirmed := d.wasCongested && d.isCongested() || d.losses.level == lossHeavy
+	d.wasCongested = d.isCongested()
+	if !isConfirmed || d.chargedRate < rate/2 {
+		// Any congestion may be chance, or the work of other flows.
+		latest := &d.provenRates[d.congestedCount%len(d.provenRates)]
+		*latest = max(*latest, min(rate, d.previousRate))
 		return
 	}
-	d.jitter = min(2*d.jitter, maxJitter)
-	if !wasCongested || d.chargedRate < rate/2 {
-		return // It may be chance, or the work of other flows.
+	// The intervals of a link that has collapsed are long.
+	for range min(elapsed/minIntervalDuration, 3) {
+		d.congestedCount++
+		// The link may have been idle for a part of one of the two intervals.
+		d.provenRates[d.congestedCount%len(d.provenRates)] = max(rate, d.previousRate)
 	}
-	// The link may have been idle for a part of one of the two intervals.
-	d.congestedRates[d.congestedCount%len(d.congestedRates)] = max(rate, d.previousRate)
-	d.congestedCount++
-	d.capacity = max(slices.Max(d.congestedRates[:]), minCapacity)
+	d.capacity = max(slices.Max(d.provenRates[:]), minCapacity)
 }
 
 // updateGain lowers the gain while the link is full and has a queue, and raises it while requests
 // wait somewhere else. A queue at a rate well below the capacity is another flow's.
-func (d *downlink) updateGain(rate float64, isLossy bool, elapsed time.Duration) {
+func (d *downlink) updateGain(rate float64, elapsed time.Duration) {
 	if !d.interval.isLimited {
 		d.limitedTime = 0
 		return
@@ -262,17 +317,18 @@ func (d *downlink) updateGain(rate float64, isLossy bool, elapsed time.Duration)
 	d.limitedTime += elapsed
 	var change float64
 	switch {
-	case isLossy && (isFull || d.gain > 1):
+	case d.losses.level == lossHeavy:
+		d.gain = min(d.gain, 1)
+		change = -0.2
+	case d.losses.level == lossElevated && (isFull || d.gain > 1):
 		change = -0.2
 	case isFull && d.queueDelay > maxQueueDelay:
 		change = max((maxQueueDelay-d.queueDelay).Seconds()/latency, -0.5)
 	case isLimited && (!isFull || d.queueDelay < minQueueDelay):
 		// The second term probes for more capacity, the faster the longer ago the last congestion was.
-		change = max(0.99-rate/d.capacity, 0.5*float64(minJitter)/float64(d.jitter))
+		change = max(0.99-rate/d.capacity, 0.5*float64(minJitter)/float64(d.jitter)) * min(d.getBurstTolerance(), 1)
 	}
-	// A change takes one latency to show.
-	weight := gainStep * min(elapsed.Seconds()/latency, 1)
-	d.gain = min(max(d.gain*(1+weight*change), minGain), maxGain)
+	d.gain = min(max(d.gain*(1+gainStep*d.getLatencyShare(elapsed)*change), minGain), maxGain)
 }
 
 func toDuration(seconds float64) time.Duration {

@@ -86,3 +86,19 @@ func TestLossAmongFewPacketsDoesNotLowerTheCapacity(t *testing.T) {
 		t.Errorf("the capacity is %.0f bytes/s, expected %.0f", d.capacity, initialCapacity)
 	}
 }
+
+func TestOneLossySourceDoesNotLowerAProvenCapacity(t *testing.T) {
+	d, now, current := newDownlink(0), time.Unix(0, 0), arrivals{}
+	d.resume(now, current, testRoundTrip)
+	d.chargedRate = 1e8
+	for _, counts := range [][2]int64{{8000, 0}, {8000, 0}, {8, 60}, {8, 60}, {8, 60}} {
+		current.byteCount += 1500 * counts[0]
+		current.packetCount += counts[0]
+		current.missedCount += counts[1]
+		current.lastAt += minIntervalDuration
+		d.observeArrivals(now.Add(current.lastAt), current)
+	}
+	if d.capacity < 1e8 {
+		t.Errorf("the capacity is %.0f bytes/s, expected 1.15e8", d.capacity)
+	}
+}

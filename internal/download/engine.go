@@ -137,6 +137,7 @@ func (e *engine) addFetch(now time.Time, request Request) *fetch {
 		index = 0
 	}
 	e.streams[index].addFetch(f)
+	e.downlink.demandBytes += float64(f.getMissingBytes())
 	f.stream.updateDeadlines(now, e.downlink.getRate())
 	f.startIfDue(now)
 	return f

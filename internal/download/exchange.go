@@ -82,7 +82,6 @@ func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
 func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	get.Key = f.request.Key
 	get.RemainingBytes = uint64(f.getPriority(s.path))
-	get.MaxRate = f.engine.downlink.getSenderLimit()
 	get.Copy = f.isCopy
 	get.Authorization = f.isCopy
 	x := &exchange{
@@ -97,6 +96,8 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	}
 	x.setDeadlines(now, bodySize)
 	x.setProgress(bodySize, 0)
+	x.get.MaxRate = f.engine.downlink.getSenderLimit(s.path)
+	s.path.maxRate = x.get.MaxRate
 	s.path.openCount++
 	f.exchanges = append(f.exchanges, x)
 	f.stream.requestedBytes += int64(bodySize)
@@ -156,6 +157,9 @@ func (x *exchange) isNeeded() bool {
 // checkDeadlines runs at each tick.
 func (x *exchange) checkDeadlines(now time.Time) {
 	f := x.fetch
+	if x.source.state == sourceConfirmed && f.engine.downlink.needsLowerLimit(x.source.path) {
+		f.openExchange(now, x.source, wire.Get{}) // It only states the limit.
+	}
 	switch {
 	case !x.isNeeded(), x.isOverdue && x.needsSample && f.engine.downlink.isOvercommitted():
 		x.cancel(now)

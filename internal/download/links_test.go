@@ -65,23 +65,21 @@ type linkCase struct {
 	size        int
 	maxSlowdown float64
 	isLong      bool
-	// missesSendRatio marks a link that the first window overflows, which can take a short download past
-	// maxSendRatio. Its limit is 2.
-	missesSendRatio bool
 }
 
 var linkCases = map[string]linkCase{
-	"128 kbit":         {down: netem.Direction{Rate: 128e3, Queue: time.Second}, size: 9e6, maxSlowdown: 1.3, missesSendRatio: true},
-	"128 kbit shallow": {down: netem.Direction{Rate: 128e3}, size: 2e6, maxSlowdown: 1.5, isLong: true, missesSendRatio: true},
+	"128 kbit":         {down: netem.Direction{Rate: 128e3, Queue: time.Second}, size: 9e6, maxSlowdown: 1.3},
+	"128 kbit shallow": {down: netem.Direction{Rate: 128e3}, size: 2e6, maxSlowdown: 1.5, isLong: true},
 	"256 kbit":         {down: netem.Direction{Rate: 256e3, Queue: 400 * time.Millisecond}, size: 80e6, maxSlowdown: 1.3, isLong: true},
 	"2 Mbit":           {down: netem.Direction{Rate: 2e6}, loss: 0.03, size: 9e6, maxSlowdown: 1.3},
 	"20 Mbit":          {down: netem.Direction{Rate: 20e6, Queue: 50 * time.Millisecond}, loss: 0.03, size: 20e6, maxSlowdown: 1.2},
 	"50 Mbit":          {down: netem.Direction{Rate: 50e6, Queue: 50 * time.Millisecond}, loss: 0.03, size: 20e6, maxSlowdown: 1.3},
 	"300 Mbit":         {down: netem.Direction{Rate: 300e6}, loss: 0.03, size: 50e6, maxSlowdown: 1.7, isLong: true},
 	"5 ms queue":       {down: netem.Direction{Rate: 20e6, Queue: 5 * time.Millisecond}, size: 20e6, maxSlowdown: 1.5, isLong: true},
-	"policer":          {down: netem.Direction{Rate: 20e6, PolicerBurst: 100e3}, size: 20e6, maxSlowdown: 1.5, isLong: true, missesSendRatio: true},
+	"policer":          {down: netem.Direction{Rate: 20e6, PolicerBurst: 100e3}, size: 20e6, maxSlowdown: 1.5, isLong: true},
 	"Cubic flow":       {down: netem.Direction{Rate: 20e6, CubicFlows: 1}, size: 20e6, maxSlowdown: 3},
 	"15% loss":         {down: netem.Direction{Rate: 20e6}, loss: 0.15, size: 40e6, maxSlowdown: 1.5, isLong: true},
+	"15% loss slow":    {down: netem.Direction{Rate: 1e6}, loss: 0.15, size: 8e6, maxSlowdown: 1.5, isLong: true},
 	"600 ms":           {down: netem.Direction{Rate: 20e6}, roundTrip: 600 * time.Millisecond, loss: 0.03, size: 5e6, maxSlowdown: 2},
 	"2 s":              {down: netem.Direction{Rate: 20e6}, roundTrip: 2 * time.Second, loss: 0.03, size: 30e6, maxSlowdown: 2},
 }
@@ -121,11 +119,7 @@ func (c linkCase) run(t *testing.T) {
 	slowdown := elapsed / (4*roundTrip.Seconds() + 8*float64(c.size)/(float64(c.down.Rate)*(1-c.loss)))
 	sendRatio := (float64(countSentBytes()-sentBefore+stats.SentBytes) - idleRate*elapsed) / float64(c.size)
 	t.Logf("slowdown %.3f, send ratio %.3f, p95 queue %v", slowdown, sendRatio, stats.Down.QueueDelay.GetPercentile(0.95))
-	sendLimit := maxSendRatio
-	if c.missesSendRatio {
-		sendLimit = 2
-	}
-	if slowdown > c.maxSlowdown || sendRatio > sendLimit {
-		t.Errorf("expected a slowdown of at most %v and a send ratio of at most %v", c.maxSlowdown, sendLimit)
+	if slowdown > c.maxSlowdown || sendRatio > maxSendRatio {
+		t.Errorf("expected a slowdown of at most %v and a send ratio of at most %v", c.maxSlowdown, maxSendRatio)
 	}
 }

@@ -52,6 +52,8 @@ type path struct {
 	sampledAt time.Time
 	// uplinkRate is the node's reported uplink, or 0, and flowCount its number of other readers.
 	uplinkRate, flowCount float64
+	// maxRate is the latest wire.Get.MaxRate.
+	maxRate uint32
 
 	openCount        int
 	outstandingBytes int

@@ -145,6 +145,7 @@ func (x *exchange) receiveProgress(now time.Time, receivedBytes int) {
 	path := x.source.path
 	path.lastSeenAt = now
 	path.receivedBytes += int64(receivedBytes - x.receivedBytes)
+	x.fetch.engine.downlink.receivedBytes += float64(receivedBytes - x.receivedBytes)
 	x.progressAt = now
 	x.setProgress(x.expectedBytes, receivedBytes)
 	// The last fifth may be waiting for retransmissions, which say nothing about the rate.
