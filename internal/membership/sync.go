@@ -128,9 +128,13 @@ func (s *tableSync) listKnown(maxAge time.Duration) (tags []byte) {
 	return tags
 }
 
+func (s *tableSync) mayBePulledFrom() bool {
+	return s.service.isStorageNode() && s.service.hasAddress()
+}
+
 // countPartners returns how many partners the node needs now.
 func (s *tableSync) countPartners() int {
-	if s.service.isStorageNode() && s.service.hasAddress() {
+	if s.mayBePulledFrom() {
 		return partnerCount
 	}
 	return 1
@@ -238,11 +242,9 @@ func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire
 	if request.Cursor == 0 && request.MaxAgeMs == 0 || len(changes.Snapshot) > 0 {
 		endpoint.Table.MergeSnapshot(changes.Snapshot, isUsable)
 	}
-	for _, signed := range changes.Records {
-		if record, err := signed.Decode(); err == nil && record.Weight > 0 && rpc.IsRecordDialable(&record, response.Session.Address.Addr()) {
-			endpoint.Table.MergeRecord(endpoint.Self.Network, record, signed)
-		}
-	}
+	endpoint.Table.MergeRecords(endpoint.Self.Network, changes.Records, s.mayBePulledFrom(), func(record *identity.Record) bool {
+		return record.Weight > 0 && rpc.IsRecordDialable(record, response.Session.Address.Addr())
+	})
 	for _, report := range changes.Silent {
 		endpoint.Table.MergeUnresponsive(report)
 	}

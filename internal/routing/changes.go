@@ -52,6 +52,32 @@ func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
 	return changes
 }
 
+// MergeRecords adds the records that another node has passed on, if isUsable is true for them.
+//
+// That of an unknown node stays unverified, since anyone can sign a new identity, and a verified record
+// replaces a forged one. A table that no other node pulls from takes on trust whatever a snapshot could have told it.
+func (t *Table) MergeRecords(network identity.NetworkID, records []identity.SignedRecord, isPassedOn bool, isUsable func(*identity.Record) bool) {
+	var unverified []entry
+	for _, signed := range records {
+		record, err := signed.Decode()
+		if err != nil || !isUsable(&record) {
+			continue
+		}
+		contact := wire.NewContact(record)
+		alternate, isDialable := t.selectAddress(&contact, record.Alternate)
+		known, isKnown := t.Find(contact.ID)
+		isUpdate := record.Sequence > known.Sequence && contact.Address == known.Address
+		if !isDialable || isKnown && (isPassedOn || !isUpdate) {
+			t.MergeRecord(network, record, signed)
+			continue
+		}
+		e := entry{sequence: record.Sequence, signed: signed}
+		e.setAlive(contact, alternate)
+		unverified = append(unverified, e)
+	}
+	t.mergeUnverified(unverified)
+}
+
 // MergeRecord verifies and adds a record that another node has passed on.
 func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, signed identity.SignedRecord) {
 	contact := wire.NewContact(record)
@@ -60,13 +86,14 @@ func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, 
 	if !isDialable && !isKnown {
 		return
 	}
-	// An entry from a snapshot is unverified, so it must not keep out a record that differs from it.
-	isEqual := known.Sequence == record.Sequence && known.Address == contact.Address
+	// An unverified entry must not keep out a record that differs from it.
+	isEqual := known.Sequence == record.Sequence && known.Contact == contact
 	if isKnown && (isEqual || known.Sequence >= record.Sequence && known.isAuthentic) {
 		return
 	}
-	// The signature is checked without the lock, which the packet path needs.
-	if !signed.IsAuthentic(network) {
+	// Signatures are checked without the lock, which the packet path needs.
+	isOutdated := known.Sequence >= record.Sequence && known.signed != nil && known.signed.IsAuthentic(network)
+	if isOutdated || !signed.IsAuthentic(network) {
 		return
 	}
 	t.mu.Lock()

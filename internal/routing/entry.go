@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"bytes"
 	"net/netip"
 	"time"
 
@@ -66,7 +67,7 @@ func (e *entry) setAlive(contact wire.Contact, alternate netip.AddrPort) {
 
 // setRecord requires an authentic record.
 func (e *entry) setRecord(signed identity.SignedRecord, sequence uint64, now instant) {
-	if sequence != e.sequence {
+	if sequence != e.sequence || !e.isAuthentic && e.signed != nil && !bytes.Equal(e.signed, signed) {
 		e.changedAt, e.isReportedUnresponsive = now, false
 	}
 	e.signed, e.sequence, e.isAuthentic = signed, sequence, true

@@ -19,6 +19,7 @@ type Peer struct {
 	UnresponsiveAt time.Time
 
 	isAuthentic bool
+	signed      identity.SignedRecord
 }
 
 // IsLive reports whether the node is presumed alive.
@@ -27,7 +28,8 @@ func (p Peer) IsLive() bool { return p.UnresponsiveAt.IsZero() }
 func (t *Table) describeEntry(e *entry) Peer {
 	return Peer{
 		Contact: e.getContact(), Sequence: e.sequence,
-		RoundTrip: e.roundTrip, LastSeenAt: t.toTime(e.lastSeenAt), UnresponsiveAt: t.toTime(e.unresponsiveAt), isAuthentic: e.isAuthentic,
+		RoundTrip: e.roundTrip, LastSeenAt: t.toTime(e.lastSeenAt), UnresponsiveAt: t.toTime(e.unresponsiveAt),
+		isAuthentic: e.isAuthentic, signed: e.signed,
 	}
 }
 

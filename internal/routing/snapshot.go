@@ -34,12 +34,7 @@ func (t *Table) GetSnapshot(includesAlternates bool) (pages []wire.SnapshotPage)
 // unverified: the handshake before a node's first use proves its key, and until then it is never
 // passed on as a change, displaces no entry, and changes the address of no live one.
 func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Contact) bool) {
-	type listedNode struct {
-		contact   *wire.Contact
-		alternate netip.AddrPort
-		sequence  uint64
-	}
-	var nodes []listedNode
+	var entries []entry
 	for _, page := range pages {
 		for index := range min(len(page.Contacts), len(page.Sequences)) {
 			contact, alternate := &page.Contacts[index], netip.AddrPort{}
@@ -48,36 +43,53 @@ func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Cont
 			}
 			alternate, isDialable := t.selectAddress(contact, alternate)
 			if isDialable && contact.ID != t.self && isUsable(*contact) {
-				nodes = append(nodes, listedNode{contact, alternate, page.Sequences[index]})
+				e := entry{sequence: page.Sequences[index]}
+				e.setAlive(*contact, alternate)
+				entries = append(entries, e)
 			}
 		}
 	}
-	slices.SortFunc(nodes, func(a, b listedNode) int { return bytes.Compare(a.contact.ID[:], b.contact.ID[:]) })
-	nodes = slices.CompactFunc(nodes, func(a, b listedNode) bool { return a.contact.ID == b.contact.ID })
+	t.mergeUnverified(entries)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isSynced = true
+}
+
+func compareEntries(a, b entry) int { return bytes.Compare(a.id[:], b.id[:]) }
+
+// mergeUnverified takes ownership of entries. Those with a signed record count as changes.
+func (t *Table) mergeUnverified(entries []entry) {
+	slices.SortFunc(entries, compareEntries)
+	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.id == b.id })
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// A table or bucket that overflows must be a uniform sample.
-	t.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	t.isSynced = true
-	added := nodes[:0]
-	for _, node := range nodes {
-		_, e := t.findLocked(node.contact.ID)
-		switch bucket := CountCommonBits(t.self, node.contact.ID); {
-		case e == nil && t.hasRoomLocked(bucket, len(t.entries)+len(added)):
-			added = append(added, node)
+	t.random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+	added, now := entries[:0], t.getNow()
+	for _, next := range entries {
+		if next.signed != nil {
+			next.changedAt = now
+		}
+		_, e := t.findLocked(next.id)
+		switch bucket := CountCommonBits(t.self, next.id); {
+		case e == nil && next.id != t.self && t.hasRoomLocked(bucket, len(t.entries)+len(added)):
+			added = append(added, next)
 			t.bucketSizes[bucket]++
-		case e != nil && node.sequence > e.sequence && (!e.isLive() || e.getAddress() == node.contact.Address):
-			e.setAlive(*node.contact, node.alternate)
-			e.sequence, e.signed, e.isAuthentic, e.isReportedUnresponsive = node.sequence, nil, false, false
+		case e != nil && next.sequence > e.sequence && (!e.isLive() || e.address == next.address):
+			next.roundTrip = e.roundTrip
+			next.lastSeenAt = e.lastSeenAt
+			*e = next
 		}
 	}
-	// One sort replaces thousands of insertions, each of which would move half of the table.
-	t.entries = slices.Grow(t.entries, len(added))
-	for _, node := range added {
-		e := entry{sequence: node.sequence}
-		e.setAlive(*node.contact, node.alternate)
-		t.entries = append(t.entries, e)
+	// One merge, from the end, replaces thousands of insertions that would each move half of the table.
+	slices.SortFunc(added, compareEntries)
+	unmovedCount := len(t.entries)
+	t.entries = append(t.entries, added...)
+	for smallerCount, next := range slices.Backward(added) {
+		index, _ := slices.BinarySearchFunc(t.entries[:unmovedCount], next, compareEntries)
+		copy(t.entries[index+smallerCount+1:], t.entries[index:unmovedCount])
+		t.entries[index+smallerCount] = next
+		unmovedCount = index
 	}
-	slices.SortFunc(t.entries, func(a, b entry) int { return bytes.Compare(a.id[:], b.id[:]) })
 }
