@@ -9,10 +9,15 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/files"
 )
+
+// uploadGCPercent halves the time of a tree's scan, which allocates much and keeps little. The memory
+// limit that connect sets still bounds the heap.
+const uploadGCPercent = 800
 
 type putCommand struct {
 	Path string    `arg:"" type:"path" help:"File or directory to store, or - for standard input."`
@@ -93,6 +98,9 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 		return err
 	}
 	defer client.Close()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(uploadGCPercent)
+	}
 	options.Publisher, err = cmd.loadPublisher()
 	if err != nil {
 		return err
