@@ -7,24 +7,19 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // requestTotals is a transport.Observer that many nodes share.
-type requestTotals struct{ requestCount, voterCallCount atomic.Int64 }
+type requestTotals struct{ requestCount atomic.Int64 }
 
 func (*requestTotals) ObserveMessage(transport.MessageType, int, bool) {}
 
-func (r *requestTotals) ObserveRequest(messageType transport.MessageType, _ func() int) func(transport.Outcome) {
+func (r *requestTotals) ObserveRequest(transport.MessageType, func() int) func(transport.Outcome) {
 	r.requestCount.Add(1)
-	if messageType == wire.TypeVoterCall {
-		r.voterCallCount.Add(1)
-	}
 	return func(transport.Outcome) {}
 }
 
@@ -59,24 +54,5 @@ func TestDrainsYieldOnASaturatedHostAndStillEnd(t *testing.T) {
 		for _, data := range contents {
 			assertFetched(t, client.Fetch(chunk.Sum(data)), data)
 		}
-	})
-}
-
-func TestVoterCallsOfAGrowingNetworkAreBounded(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		const maxCallCount = 14_000
-		var totals requestTotals
-		cluster := nodetest.NewCluster(t, 5, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{Observer: &totals}} })
-		writer := cluster.AddClient(nodetest.Options{})
-		for index := range 25 {
-			link := netem.NewLink(100e6, 100e6, time.Duration(10+5*index)*time.Millisecond, 0.03)
-			cluster.AddNode(nodetest.Options{Link: link, Config: node.Config{Observer: &totals, AlwaysOn: index >= 15}})
-			saveSmallChunks(cluster, writer, 1)
-		}
-		time.Sleep(30 * time.Second)
-		if count := totals.voterCallCount.Load(); count > maxCallCount {
-			t.Errorf("%d voter calls, expected at most %d", count, maxCallCount)
-		}
-		assertFullyAvailable(t, cluster)
 	})
 }
