@@ -227,7 +227,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	start, elapsed := d.interval.start, now.Sub(d.interval.startedAt)
 	missedCount := current.missedCount - start.missedCount
 	packetCount := current.packetCount - start.packetCount + missedCount
-	if elapsed < minIntervalDuration || packetCount < d.getMinIntervalPackets() {
+	if elapsed < minIntervalDuration || packetCount < minIntervalPackets {
 		return
 	}
 	if delays := d.interval.queueDelays; len(delays) > 0 {
@@ -254,14 +254,6 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
 }
 
-// getMinIntervalPackets keeps the credit of a policer, once its rate is roughly known, from passing for capacity.
-func (d *downlink) getMinIntervalPackets() int64 {
-	if d.congestedCount > 3 && (d.jitter > maxJitter || d.losses.level != lossRandom) {
-		return lossWindowPackets / 2
-	}
-	return minIntervalPackets
-}
-
 func (d *downlink) isCongested() bool {
 	return d.losses.level != lossRandom || d.standingDelay > maxQueueDelay
 }
@@ -276,9 +268,13 @@ func (d *downlink) updateJitter(elapsed time.Duration) {
 	switch {
 	case d.losses.level == lossHeavy:
 		d.jitter = min(max(d.jitter+2*step, maxJitter), maxPolicerBurst)
-	case d.losses.level == lossElevated && d.jitter < min(d.getTransferTime(chunk.BlockSize), maxPolicerBurst):
-		d.jitter *= 2 // The least burst is one block.
-	case d.isCongested() || d.jitter > maxJitter:
+	case d.jitter > maxJitter && d.losses.level == lossRandom:
+		// The sources' uplinks may have caused the loss, and at the rate that was left an interval takes long.
+		d.jitter = max(time.Duration(float64(d.jitter)*math.Pow(0.8, elapsed.Seconds()/d.getLatency())), maxJitter)
+		if d.jitter == maxJitter {
+			d.gain = 1
+		}
+	case d.isCongested():
 		d.jitter = max(d.jitter-step/5, min(2*d.jitter, maxJitter))
 	case d.queueDelay < minQueueDelay:
 		d.jitter = max(d.jitter-step/5, minJitter)

@@ -102,3 +102,20 @@ func TestOneLossySourceDoesNotLowerAProvenCapacity(t *testing.T) {
 		t.Errorf("the capacity is %.0f bytes/s, expected 1.15e8", d.capacity)
 	}
 }
+
+func TestHeavyLossAtALowRateIsForgottenOnceItEnds(t *testing.T) {
+	d, now, current := newDownlink(0), time.Unix(0, 0), arrivals{}
+	d.resume(now, current, testRoundTrip)
+	d.chargedRate = 1e5
+	d.chargedBytes = 2e4
+	for _, missedCount := range []int64{40, 40, 40, 0, 0} {
+		current.byteCount += 8 * 1500
+		current.packetCount += 8
+		current.missedCount += missedCount
+		current.lastAt += 2 * time.Second
+		d.observeArrivals(now.Add(current.lastAt), current)
+	}
+	if tolerance := d.getBurstTolerance(); tolerance < 1 || d.gain < 1 {
+		t.Errorf("the burst tolerance is %.2f and the gain %.2f, expected at least 1", tolerance, d.gain)
+	}
+}
