@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
@@ -82,6 +83,7 @@ func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *s
 	request.Stream = streamID
 	if s.length == chunk.MaxSize {
 		request.Buffer = chunkbuffer.Acquire(s.length)
+		touchPages(request.Buffer)
 	} else if s.length > 0 {
 		request.Buffer = make([]byte, s.length) // A pooled buffer would weigh as much as a whole chunk.
 	}
@@ -105,6 +107,14 @@ func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *s
 		r.memory.complete(s, content, err)
 	}()
 	return s
+}
+
+// touchPages takes the page faults of a cache that is still growing. They would otherwise stall the one
+// goroutine that receives every packet.
+func touchPages(buffer []byte) {
+	for offset := 0; offset < len(buffer); offset += os.Getpagesize() {
+		buffer[offset] = 0
+	}
 }
 
 func (r *Resolver) fetchUnknownSize(ctx context.Context, f fetch) ([]byte, error) {
