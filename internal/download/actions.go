@@ -101,7 +101,9 @@ func (c call) handleHeader(response transport.Response) {
 		} else {
 			x.receiveData(now, &data, response.BodySize, getTiming(response.Session))
 		}
-		x.fetch.advance(now)
+		if x.isProbe() { // What the header of a range says can wait for the next tick.
+			x.fetch.advance(now)
+		}
 	})
 }
 

@@ -80,7 +80,8 @@ func (e *engine) chooseAssignment(now time.Time) assignment {
 func (s *stream) chooseAssignment(now time.Time) (best assignment) {
 	bestUrgency := -1.0
 	for _, f := range s.fetches {
-		if f.phase != phaseRunning || f.assembly == nil {
+		// This runs for every block that arrives, and in a busy network few sources have room.
+		if !slices.ContainsFunc(f.sources, func(s *source) bool { return s.state == sourceConfirmed && s.path.hasRoom() }) {
 			continue
 		}
 		unrequested := f.getUnrequested()

@@ -50,7 +50,7 @@ func (s *stream) updateDeadlines(now time.Time, downlinkRate float64) {
 	for _, f := range s.fetches {
 		f.precedingBytes = missingBytes
 		missingBytes += f.getMissingBytes()
-		if f.trace.FirstHolder != 0 && !f.getUnrequested().isEmpty() {
+		if s.isEndgame && f.trace.FirstHolder != 0 && !f.getUnrequested().isEmpty() {
 			s.isEndgame = false
 		}
 	}
