@@ -48,6 +48,13 @@ func (b *dialBackoff) recordHandshake(now instant, roundTrip time.Duration) {
 	}
 }
 
+// recordAnswer ends the backoff. All holders of a hot key may be busy, and a caller that has sessions with
+// its caches completes no handshake that would.
+func (b *dialBackoff) recordAnswer() {
+	b.busyCount = 0
+	b.resumeAt = 0
+}
+
 func (b *dialBackoff) recordBusy(now instant, random *rand.Rand) {
 	if now-b.busyAt > busyTTL {
 		b.busyCount = 0

@@ -66,3 +66,18 @@ func TestBusyResponderSlowsDials(t *testing.T) {
 		checkRoundTrips(t, caller.mustCall(t, n.addNode(newLink(50, 0)).peer, newGet(1)), 1)
 	})
 }
+
+func TestBusyRespondersDoNotDelayDialsWhileAnotherPeerAnswers(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		caller, busy, idle := n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0))
+		busy.lock()
+		busy.handshakeLoad.charge(busy.now, time.Minute)
+		busy.unlock()
+		caller.mustCall(t, idle.peer, newGet(1))
+		for range maxBusyCount {
+			caller.runCall(busy.peer, newGet(1))
+		}
+		caller.mustCall(t, idle.peer, newGet(1))
+		checkRoundTrips(t, caller.mustCall(t, n.addNode(newLink(50, 0)).peer, newGet(1)), 1)
+	})
+}

@@ -138,6 +138,9 @@ func (x *Exchange) abort(cause error) {
 }
 
 func (x *Exchange) finish(response Response, err error) {
+	if err == nil && x.session.recovery.rtt.latest <= maxFastHandshake {
+		x.endpoint.dialer.backoff.recordAnswer()
+	}
 	x.detach()
 	x.endpoint.queueCallback(x.call.Message.Release)
 	x.call.Message, x.response = Message{}, incomingMessage{}
