@@ -53,9 +53,10 @@ func (l *overflowLimiter) addDelivery(size int, rtt time.Duration, uplinkRate fl
 	}
 }
 
-// raiseLimit takes a rate that the peer, which sees all of its senders, has room for.
+// raiseLimit takes a rate that the peer, which sees all of its senders, has room for. While the losses
+// last, that would void the bound.
 func (l *overflowLimiter) raiseLimit(rate float64) {
-	if l.isActive() {
+	if l.isActive() && l.excessLosses < maxExcessLosses-1 {
 		l.rate = max(l.rate, rate)
 	}
 }
