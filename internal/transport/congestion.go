@@ -241,7 +241,7 @@ func (s *session) recordArrival(acked packetList, ack *ackFrame) {
 	}
 	e.uplink.addWitness(s.localID)
 	if !s.isOwnBottleneck() {
-		e.uplink.addQueueDelay(e.now, p.sentAt, point.delay, c.delay.queue)
+		e.uplink.addQueueDelay(e.now, p.sentAt, point.delay-e.uplink.getReaderQueue(ack.isShared), c.delay.queue)
 		e.uplink.addDelaySample(e.now, &c.trend, delaySample{p.sentAt, c.delay.oneWay - burstDelay, point.delay, ack.isShared, hasBase})
 	}
 }

@@ -12,6 +12,10 @@ const (
 	// soleSessionTime is how long a session must be the only one with bulk data for its intervals to
 	// describe the uplink.
 	soleSessionTime = 300 * time.Millisecond
+	// readerQueueDelay is the queue that a download keeps in front of its downlink.
+	readerQueueDelay = 35 * time.Millisecond
+	// nominalMargin is the error of a measured nominal rate.
+	nominalMargin = 1.02
 )
 
 // uplink is the congestion state that all sessions share. Its estimator gets evidence from the
@@ -121,13 +125,24 @@ func (e *Endpoint) applyUplinkSample(v *interval, result sample) {
 	}
 }
 
+// getReaderQueue returns the part of a session's delay that is put down to its reader. A busy reader keeps
+// a queue on purpose, while an uplink that is paced at its nominal rate has one only beside other traffic.
+func (u *uplink) getReaderQueue(isShared bool) time.Duration {
+	if isShared && u.capacity <= nominalMargin*u.nominalRate {
+		return readerQueueDelay
+	}
+	return 0
+}
+
 func (u *uplink) addDelaySample(now instant, trend *delayTrend, sample delaySample) {
 	if u.queues.addSample(now, trend, sample) {
 		// The queues of a crowd's readers grow together. Up to the nominal rate, that is the likelier cause.
 		if u.capacity <= u.nominalRate && u.queues.minKnownDelay < emptyQueueDelay/2 {
 			u.queues.growth = 0
 		}
-		observed := u.queues.endEpoch(now, u.meter.getRate(now)/u.capacity, u.queueLimit, getDuration(maxDatagramSize, u.capacity))
+		// The readers' queues average out in the median of many sessions.
+		limit := u.queueLimit + 2*u.getReaderQueue(u.queues.isShared)/time.Duration(len(u.queues.trends))
+		observed := u.queues.endEpoch(now, u.meter.getRate(now)/u.capacity, limit, getDuration(maxDatagramSize, u.capacity))
 		if now < u.collapsedAt+collapseSettlingTime {
 			observed.kind = evidenceNone
 		}

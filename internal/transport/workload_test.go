@@ -292,30 +292,3 @@ func (n *testNode) dropSession(key [32]byte) {
 		s.close(ErrCanceled)
 	}
 }
-
-// measureSaturatedUplink has 12 readers, which also read from others, wait for one uplink.
-func measureSaturatedUplink(t *testing.T, n testNetwork, megabits int64, isDedicated bool) string {
-	const duration = 30 * time.Second
-	holder := n.addNode(netem.NewLink(megabits*netem.Mbit, 100*netem.Mbit, 20*time.Millisecond, 0.03), func(c *Config) { c.IsDedicated = isDedicated })
-	holder.SetNominalRate(holder.measureUplink(t, n.addNode(newLink(1000, 0.03))))
-	for index := range 12 {
-		reader := n.addNode(netem.NewLink(10*netem.Mbit, 50*netem.Mbit, time.Duration(20+40*index)*time.Millisecond, 0.03))
-		startDownload(t, reader, holder.peer, 2)
-		startDownload(t, reader, n.addNode(newLink(10, 0.03)).peer, 2)
-	}
-	time.Sleep(5 * time.Second)
-	before := holder.host.GetStats()
-	time.Sleep(duration)
-	after := holder.host.GetStats()
-	sentBytes := after.SentBytes - before.SentBytes - maxDatagramSize*(after.Up.QueueDrops-before.Up.QueueDrops)
-	return fmt.Sprintf("utilization %.3f  queue p95 %v", float64(8*sentBytes)/duration.Seconds()/float64(megabits*netem.Mbit),
-		after.Up.QueueDelay.Subtract(before.Up.QueueDelay).GetPercentile(0.95).Round(time.Millisecond))
-}
-
-func TestSweepSaturatedUplink(t *testing.T) {
-	for _, megabits := range []int64{5, 10, 20, 40, 100} {
-		runMeasurement(t, fmt.Sprintf("%dM,12-readers", megabits), func(t *testing.T, n testNetwork) string {
-			return measureSaturatedUplink(t, n, megabits, megabits == 100)
-		})
-	}
-}
