@@ -16,6 +16,7 @@ type bodyProgress struct {
 	// uplink's time since it last did.
 	milestoneBytes int
 	stalledTime    time.Duration
+	longestSilence time.Duration
 
 	startedAt, acknowledgedAt, updatedAt time.Time
 }
@@ -30,6 +31,7 @@ func (p *bodyProgress) recordAcknowledged(acknowledgedBytes int, bodyCount int64
 	}
 	p.stalledTime += now.Sub(p.updatedAt) / time.Duration(max(bodyCount, 1))
 	p.updatedAt = now
+	p.longestSilence = max(p.longestSilence, now.Sub(p.acknowledgedAt))
 	if acknowledgedBytes > p.acknowledgedBytes {
 		p.acknowledgedBytes = acknowledgedBytes
 		p.acknowledgedAt = now

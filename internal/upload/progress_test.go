@@ -36,12 +36,12 @@ func TestEstimateRemainingTime(t *testing.T) {
 func TestHedgeTimeFollowsAnUplinkThatHasBecomeSlow(t *testing.T) {
 	var u Uploader
 	now, load := time.Now(), transport.Load{UplinkRate: 1e7, SendRate: 11_000}
-	u.bodyRate.recordRate(1e7, now)
+	u.bodyRate.addSample(1e7, now)
 	if hedgeTime := u.estimateHedgeTime(1e6, load, now); hedgeTime > time.Second {
 		t.Errorf("a hedge on the fast uplink takes %v, expected 0.1 s", hedgeTime)
 	}
-	now = now.Add(bodyRateTTL + time.Second)
-	u.bodyRate.recordRate(10_000, now)
+	now = now.Add(sampleTTL + time.Second)
+	u.bodyRate.addSample(10_000, now)
 	if hedgeTime := u.estimateHedgeTime(1e6, load, now); hedgeTime < time.Hour {
 		t.Errorf("a hedge on the full uplink takes %v, expected that it never ends", hedgeTime)
 	}

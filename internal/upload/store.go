@@ -72,6 +72,14 @@ func retryWhileBusy(ctx context.Context, send func() (identity.Receipt, error)) 
 	}
 }
 
+func (u *Uploader) recordSuccess(progress *bodyProgress) {
+	now := progress.updatedAt
+	u.harmlessSilence.addSample(progress.longestSilence, now)
+	if progress.acknowledgedBytes >= minForwardSize {
+		u.bodyRate.addSample(computeRate(progress.acknowledgedBytes, now.Sub(progress.startedAt)), now)
+	}
+}
+
 // sendStore holds a share of the uplink until the body is acknowledged, not until the receipt
 // arrives: the uplink would be idle while the holder syncs.
 func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message transport.Message, observer storeObserver) (identity.Receipt, error) {
@@ -111,8 +119,9 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 	for {
 		select {
 		case err := <-done:
-			if err == nil && size >= minForwardSize {
-				u.bodyRate.recordRate(computeRate(exchange.GetAcknowledgedBytes(), time.Since(progress.startedAt)), time.Now())
+			if err == nil {
+				progress.recordAcknowledged(exchange.GetAcknowledgedBytes(), u.bodyCount.Load(), time.Now())
+				u.recordSuccess(progress)
 			}
 			return reply.Receipt, err
 		case <-ctx.Done():
@@ -121,7 +130,7 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 		case now := <-ticker.C:
 			progress.recordAcknowledged(exchange.GetAcknowledgedBytes(), u.bodyCount.Load(), now)
 			if progress.acknowledgedAt.Equal(now) && progress.acknowledgedBytes < size {
-				u.bodyRate.recordRate(progress.getMeanRate(), now)
+				u.bodyRate.addSample(progress.getMeanRate(), now)
 			}
 			if observer.onNearEnd != nil && progress.endsWithin(forwardLeadTime, now) {
 				observer.onNearEnd()
@@ -134,7 +143,9 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			if leavesUplinkIdle && !u.isBacklogged(load) || u.estimateSendingTime(size-progress.acknowledgedBytes) < handoverTime {
 				releaseUplink()
 			}
-			if observer.onLate != nil && progress.estimateRemainingTime(observer.lateDelay) > observer.lateDelay+minHedgeSpeedup*u.estimateHedgeTime(size, load, now) {
+			// While all nodes are slow, a hedge would only add load and a surplus replica.
+			lateDelay := max(observer.lateDelay, 2*u.harmlessSilence.getMax(now))
+			if observer.onLate != nil && progress.estimateRemainingTime(lateDelay) > lateDelay+minHedgeSpeedup*u.estimateHedgeTime(size, load, now) {
 				observer.onLate()
 			}
 			if progress.isStalled(target.Via != nil) {

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"cmp"
-	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -20,8 +19,6 @@ const (
 	maxSendingChunks = 5
 	// maxBacklogTime bounds the unsent bytes of all bodies, at the present send rate.
 	maxBacklogTime = 30 * time.Second
-	// bodyRateTTL is how long a body's rate remains evidence of what the uplink carries.
-	bodyRateTTL = 30 * time.Second
 )
 
 // computeDuration returns the time of size bytes at rate, in bytes per second.
@@ -31,32 +28,6 @@ func computeDuration(size int, rate int64) time.Duration {
 
 func computeRate(size int, duration time.Duration) int64 {
 	return int64(size) * int64(time.Second) / int64(max(duration, 1))
-}
-
-// rateFilter keeps the highest rate for bodyRateTTL. It is safe for concurrent use.
-type rateFilter struct {
-	mu        sync.Mutex
-	rate      int64
-	expiresAt time.Time
-}
-
-func (f *rateFilter) recordRate(rate int64, now time.Time) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if rate >= f.rate || now.After(f.expiresAt) {
-		f.rate = rate
-		f.expiresAt = now.Add(bodyRateTTL)
-	}
-}
-
-// getRate returns 0 if there is no recent rate.
-func (f *rateFilter) getRate(now time.Time) int64 {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if now.After(f.expiresAt) {
-		return 0
-	}
-	return f.rate
 }
 
 // estimateSendingTime returns the uplink time of size bytes. Until the uplink is measured, two
@@ -78,7 +49,7 @@ func (u *Uploader) isBacklogged(load transport.Load) bool {
 // estimateHedgeTime returns the time of size bytes on the idle part of the uplink, so a busy uplink has
 // no hedges. The transport's estimate can be far too high, so a rate that a body has reached goes first.
 func (u *Uploader) estimateHedgeTime(size int, load transport.Load, now time.Time) time.Duration {
-	return computeDuration(size, cmp.Or(u.bodyRate.getRate(now), load.UplinkRate, assumedRate)-load.SendRate)
+	return computeDuration(size, cmp.Or(u.bodyRate.getMax(now), load.UplinkRate, assumedRate)-load.SendRate)
 }
 
 // computeShare returns the weight of size bytes in the semaphores, which count uplink time.
