@@ -48,6 +48,8 @@ type round struct {
 	ticker      *time.Ticker
 	startedAt   time.Time
 	hedgeCount  int
+	// hasQueriedSpace is set by excludeFullTargets.
+	hasQueriedSpace bool
 }
 
 // storeOnTargets asks the targets of plan in order, as many at once as receipts are missing. Where it can, it sends
@@ -103,6 +105,7 @@ func (r *round) countMissing() int {
 }
 
 func (r *round) startTransfers(ctx context.Context) {
+	r.excludeFullTargets(ctx)
 	for len(r.targets) > 0 && ctx.Err() == nil && !r.isUnauthorized() {
 		missingCount := r.countMissing()
 		if missingCount <= 0 {

@@ -11,23 +11,32 @@ import (
 
 var errNoSpace = errors.New("too little free space")
 
-// isMostlyFull reports whether most of the closest nodes have no space for a chunk of the largest size.
-func (w *write) isMostlyFull() bool {
+// minFullRefusalCount refusals show what a lookup that is old, or has asked few nodes, does not.
+const minFullRefusalCount = 3
+
+// expectsFullTargets reports whether most nodes near the key seem to lack space for a chunk of the largest size.
+func (w *write) expectsFullTargets() bool {
 	fullCount := 0
 	for _, contact := range w.neighborhood.Closest {
 		if w.neighborhood.Full[contact.ID] {
 			fullCount++
 		}
 	}
-	return 2*fullCount > len(w.neighborhood.Closest)
+	return w.fullCount >= minFullRefusalCount || 2*fullCount > len(w.neighborhood.Closest)
 }
 
 // excludeFullTargets asks all targets for their free space at once, if most will lack it. A STORE finds
 // that out for one target at a time, and a relay takes much of the body before its target refuses.
-func (w *write) excludeFullTargets(ctx context.Context, targets []wire.Contact) (remaining []wire.Contact) {
-	if w.job.Size < minForwardSize || !w.isMostlyFull() {
-		return targets
+func (r *round) excludeFullTargets(ctx context.Context) {
+	if r.hasQueriedSpace || r.job.Size < minForwardSize || !r.expectsFullTargets() {
+		return
 	}
+	r.hasQueriedSpace = true
+	r.targets = r.listTargetsWithSpace(ctx, r.targets)
+}
+
+// listTargetsWithSpace includes those that do not answer.
+func (w *write) listTargetsWithSpace(ctx context.Context, targets []wire.Contact) (remaining []wire.Contact) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	isFull := make([]bool, len(targets))

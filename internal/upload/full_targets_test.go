@@ -8,6 +8,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -43,4 +44,26 @@ func TestFullNodesGetNoBody(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFullNodesThatTheLookupDidNotReportGetFewBodies(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const nodeCount, reachableCount, freeCount = 36, 6, 3
+		cluster := nodetest.NewCluster(t, nodeCount, func(index int) (options nodetest.Options) {
+			if index >= reachableCount {
+				options.NAT = netem.NATStrict
+			}
+			if index >= freeCount {
+				options.Config.Quota = chunk.MaxSize
+			}
+			return options
+		})
+		writer := cluster.AddClient(nodetest.Options{NAT: netem.NATStrict, Config: node.Config{Version: 1}})
+		_, err := writer.SaveChunk(t.Context(), cluster.MakeData(chunk.MaxSize), cluster.Publisher)
+		copies := float64(writer.Host.GetStats().SentBytes) / chunk.MaxSize
+		t.Logf("%.2f copies: %v", copies, err)
+		if refusal, _ := errors.AsType[*upload.RefusedError](err); refusal == nil || copies > freeCount+0.5 {
+			t.Errorf("expected a refusal after at most %.1f copies", freeCount+0.5)
+		}
+	})
 }

@@ -99,7 +99,6 @@ func (w *write) sendCopies(ctx context.Context) bool {
 			return false
 		}
 		plan := w.chooseTargets(ctx)
-		plan.Targets = w.excludeFullTargets(ctx, plan.Targets)
 		receiptGoal := len(w.receipts) + plan.CopyCount
 		w.storeOnTargets(ctx, plan, receiptGoal)
 		if len(w.receipts) < receiptGoal {
