@@ -28,3 +28,19 @@ because each change of a record spreads to all routing tables.
 - File manifests are not blocked. They have only hashes, and `check` needs them.
 - A revoked moderator's statements are void. Keeping the earlier ones needs an order between statement and revocation, and would let a stolen key fill the set for good.
 - The trial on a devnet showed the same small file in two editions in different packs, and the preview said nothing. It now lists files of the same name and size.
+
+## Is 3 MiB enough?
+
+It holds 10,556 takedowns of small files or, computed, 5,300 of 50 MB: 1.5 to 3 a day for ten years. A higher limit was rejected for its cost.
+The reader has 50 Mbit/s and 3% loss, in virtual time, which leaves out verifying the signatures.
+
+| Takedowns | Size | Heap of a node | A new reader's first read |
+|---|---|---|---|
+| 0 | | | 0.14 s |
+| 1,000 | 298 kB | 0.8 MB | 0.39 s |
+| 10,556 | 3.1 MB | 7.9 MB | 1.04 s |
+
+The risk is one large directory, which can use it all, so the preview states the cost. Dropping undone takedowns would let a stolen
+moderator key erase them beyond a revocation.
+
+Polling for digests adds 30 bytes/s each way to an idle node: 1.707 against 1.678 kB/s sent, in one run each of `idle` with 100 nodes for 240 s.

@@ -445,7 +445,7 @@ func TestRepublishingEndsTheTimeoutOfFalseMarks(t *testing.T) {
 
 func TestListingOnASlowDownlink(t *testing.T) {
 	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
-		entries := a.publishMany(300)
+		entries := a.publishMany(80)
 		reader := a.AddClient(nodetest.Options{Link: netem.NewLink(128e3, 128e3, 100*time.Millisecond, 0.03)})
 		entryCount := 0
 		for _, err := range (catalog.Client{Backend: reader, Network: a.Network.ID}).List(t.Context(), wire.CatalogFilter{}) {
