@@ -27,7 +27,7 @@ import (
 func TestTruncatedArchiveIsDetectableInHTTP10(t *testing.T) {
 	u, store := newUser(t), new(filestest.Store)
 	u.writeRandomFile("tree/large", chunk.MaxSize+1)
-	cid := must(files.PutPath(t.Context(), store, u.getPath("tree"), files.PutOptions{})).CID
+	cid := must(files.PutPath(t.Context(), store, u.getPath("tree"), files.PutOptions{OmitParity: true})).CID
 	store.BeforeFetch = func(_ context.Context, request download.Request) error {
 		if request.Size == 1 {
 			return download.ErrTimeout
