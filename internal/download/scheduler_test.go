@@ -72,8 +72,8 @@ func TestDelayedDownloadGainsPriorityUpToALimit(t *testing.T) {
 	}{
 		{totalBytes / 2, totalBytes / 2, 0}, // The downlink is underestimated.
 		{totalBytes / 2, totalBytes / 2, totalBytes / 2},
-		{totalBytes / 2, minAgedBytes + totalBytes/128, 1.5 * totalBytes},
-		{totalBytes / 2, minAgedBytes + totalBytes/128, 100 * totalBytes},
+		{totalBytes / 2, minAgedBytes + totalBytes/2/1024, 1.5 * totalBytes},
+		{totalBytes / 2, minAgedBytes + totalBytes/2/59049, 100 * totalBytes},
 		{chunk.BlockSize, chunk.BlockSize, 100 * totalBytes},
 	} {
 		if priority := s.computePriority(c.missingBytes, c.possibleBytes); priority != c.expected {

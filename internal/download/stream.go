@@ -13,7 +13,7 @@ const (
 	lookaheadTime = 30 * time.Second
 	// A download's priority is its remaining bytes over its slowdown to the power of agingExponent. The
 	// slowdown counts up to maxAgedSlowdown, so that a lasting overload is served shortest first again.
-	agingExponent, maxAgedSlowdown = 6, 2
+	agingExponent, maxAgedSlowdown = 10, 3
 	// minAgedBytes keeps aged downloads behind the next two chunks of a video.
 	minAgedBytes = 2 * chunk.MaxSize
 )
