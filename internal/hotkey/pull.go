@@ -20,9 +20,8 @@ const (
 	maxIncomingOffers = 32
 	// maxPullCount bounds the pulls in progress, and those that start in a second.
 	maxPullCount = 4
-	pullTimeout  = 5 * time.Second
-	// pullRetryInterval separates two pulls of one key.
-	pullRetryInterval = 10 * time.Second
+	// pullTimeout also separates the starts of two pulls of one key.
+	pullTimeout = 10 * time.Second
 	// reservationTTL is about the time that readers need to find a new copy.
 	reservationTTL = 3 * time.Second
 	// A copy is worth its cost only on a node that can send it within maxServingTime.
@@ -177,7 +176,7 @@ func (s *Spreader) startPullLocked(state *keyState, p *pull) (isStarted bool) {
 	if p.isListed {
 		pulledAt = &state.pulledAt
 	}
-	if now.Sub(*pulledAt) < pullRetryInterval {
+	if now.Sub(*pulledAt) < pullTimeout {
 		return false
 	}
 	p.rate = s.findRoomLocked(p.maxSize, now)

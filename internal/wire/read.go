@@ -47,6 +47,9 @@ const defaultRemainingBytes = 16 * chunk.MaxSize
 // readers of more than a block: as one of a crowd, it would be complete only when nobody needs it.
 // Among copies the most advanced goes first, and the others read from that one.
 func (g *Get) GetPriority() uint64 {
+	if g.Copy && g.RemainingBytes > 0 && g.RemainingBytes <= 2*chunk.BlockSize {
+		return 1 // The readers of a small chunk state as few bytes.
+	}
 	if g.Copy {
 		return chunk.BlockSize + min(g.RemainingBytes, chunk.MaxSize)/chunk.BlockSize
 	}
