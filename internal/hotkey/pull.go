@@ -54,8 +54,8 @@ func isWorthCopying(size int, rate float64) bool {
 }
 
 // ObserveMiss counts a request for a chunk that this node lacks. It starts a copy of a small chunk
-// that is asked for repeatedly, and of any chunk that several readers get too slowly, which helps
-// where the holders run versions that make no offers. It returns a rejection if PEERS would mislead
+// that is asked for repeatedly, and of any chunk for which several readers request one, because
+// its holders run versions that make no offers. It returns a rejection if PEERS would mislead
 // the caller: this node is about to have the chunk, or declines the caller's request for a copy.
 func (s *Spreader) ObserveMiss(request *rpc.Request, get *wire.Get) *wire.Reject {
 	now := time.Now()
