@@ -6,6 +6,9 @@ const (
 	// controlLead is how far control traffic may run ahead of the pacer, so that it does not wait
 	// for the burst before it.
 	controlLead = 25 * time.Millisecond
+	// After maxControlStreak bytes of control traffic, a waiting read sends one packet. A crowd's handshakes
+	// and rejections would otherwise keep a holder from sending the copy that ends them.
+	maxControlStreak = 3 * baseDatagramSize
 	// maxBytesPerPass lets the reader run between the passes of a sender that is short of CPU.
 	maxBytesPerPass = 512 << 10
 )
@@ -23,6 +26,8 @@ type scheduler struct {
 	// finishTags is each class's service so far, divided by its weight; currentTag is the latest served.
 	finishTags [classCount]int64
 	currentTag int64
+	// controlStreak is the bytes of ClassControl that have been sent while the next read packet waited.
+	controlStreak int
 	// deadline is when the pacer next allows a waiting session to send.
 	deadline instant
 
@@ -135,9 +140,13 @@ func (e *Endpoint) sendPackets() {
 			}
 		}
 		var turnBytes int
-		if class == ClassRead {
+		switch class {
+		case ClassControl:
+			turnBytes = e.sendControlTurn(burstLeft)
+		case ClassRead:
 			turnBytes = e.sendReadTurn(burstLeft)
-		} else {
+			q.controlStreak = 0
+		default:
 			turnBytes = e.sendTurn(class, burstLeft)
 		}
 		burstLeft -= turnBytes
@@ -169,6 +178,19 @@ func (e *Endpoint) sendTurn(class Class, limit int) int {
 	}
 	e.endTurn(class)
 	return sentBytes
+}
+
+func (e *Endpoint) sendControlTurn(limit int) int {
+	q, sentBytes := &e.scheduler, e.sendTurn(ClassControl, limit)
+	if q.ready[ClassRead].length == 0 {
+		return sentBytes
+	}
+	q.controlStreak += sentBytes
+	if q.controlStreak < maxControlStreak {
+		return sentBytes
+	}
+	q.controlStreak = 0
+	return sentBytes + e.sendReadTurn(1)
 }
 
 func (s *session) sendTrain(class Class, limit int) (sentBytes int) {
