@@ -85,6 +85,9 @@ func (c *congestion) getCapacity(now instant) float64 {
 	return min(c.path.capacity, c.getRateLimit(now), c.overflow.getRate())
 }
 
+// hasBottleneck reports whether the session has met a queue or heavy loss.
+func (c *congestion) hasBottleneck() bool { return c.path.isMeasured || c.overflow.isActive() }
+
 func (c *congestion) getBurstSize(rate float64) int {
 	if c.overflow.isActive() {
 		return int(rate * time.Millisecond.Seconds()) // The queue may be too short for a longer burst.
@@ -110,6 +113,11 @@ func (r *Request) LimitRate(rate uint32) {
 	c.rateLimit = max(cmp.Or(float64(rate), unlimitedRate), minCapacity)
 	c.rateLimitUntil = e.now + rateLimitTTL
 	c.overflow.raiseLimit(c.rateLimit / 2)
+	// At a few packets a second each probe takes seconds, and the peer knows its link better.
+	if floor := min(c.rateLimit/2, timingNoiseRate); c.path.capacity < floor {
+		c.path.apply(e.now, evidence{kind: evidenceDelivery, rate: floor})
+		c.path.scheduleProbe(e.now, 0.5)
+	}
 }
 
 // getWindow bounds the bytes in flight when ACKs stop. In normal operation the pacers limit first.
@@ -267,10 +275,10 @@ func (s *session) recordDelivery(p *sentPacket, isAcked bool) {
 		c.reno.recordDelivery(e.now, p, isAcked)
 	}
 	s.recordUplinkDelivery(p, isAcked)
-	if rtt := s.recovery.rtt.smoothed; isAcked {
-		c.overflow.addDelivery(p.size, rtt, e.uplink.capacity)
+	if isAcked {
+		c.overflow.addDelivery(e.now, p.size, s.recovery.rtt.smoothed, e.uplink.capacity)
 	} else if p.size >= baseDatagramSize && !p.isMTUProbe {
-		c.overflow.addLoss(p.size, s.recovery.bytesInFlight, rtt, min(c.getCapacity(e.now), e.uplink.capacity))
+		c.overflow.addLoss(e.now, p.size, &s.recovery, min(c.getCapacity(e.now), e.uplink.capacity))
 	}
 	if !isAcked && p.number < s.recovery.outageEnd {
 		return

@@ -253,10 +253,11 @@ func (m *estimator) boundSampleRate(s sample) float64 {
 	return rate
 }
 
-// classifyUnpacedSample looks for the queue of a bottleneck on a path that has not shown one yet.
+// classifyUnpacedSample looks for a bottleneck on a path that has not shown one yet.
 func classifyUnpacedSample(v *interval, s sample) evidence {
+	hasLoss := v.lostCount >= min(8, v.packetCount/3) && (s.isOverflow || s.rate*s.stretch < 0.75*s.sendRate)
 	hasQueue := v.last.delay >= pathQueueLimit && s.stretch >= 1.3
-	if isUsable := v.ackedCount >= 2 && v.sentBytes >= minEvidenceBytes; !isUsable || !hasQueue {
+	if isUsable := v.ackedCount >= 2 && v.sentBytes >= minEvidenceBytes; !isUsable || !hasLoss && !hasQueue {
 		return evidence{rate: unlimitedRate}
 	}
 	observed := evidence{kind: evidenceCollapse, rate: max(s.rate, s.getMinCredibleRate()), weight: fullWeight}

@@ -111,7 +111,7 @@ func (w *lossWindow) addOutcome(c *congestion, isAcked bool) {
 		*losses = sessionLosses{startAt: w.startAt}
 	}
 	w.minDelay = min(w.minDelay, c.delay.queue)
-	w.hasUnpacedSession = w.hasUnpacedSession || !c.path.isMeasured
+	w.hasUnpacedSession = w.hasUnpacedSession || !c.hasBottleneck()
 	w.total.addPacket(isAcked)
 	if c.delayedAt < w.startAt-lossWindowDuration {
 		w.undelayed.addPacket(isAcked)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 )
@@ -20,6 +21,21 @@ func TestLossesBehindAPolicerAreBoundedByTheDeliveredBytes(t *testing.T) {
 		}
 		if ratio := float64(n.GetStats().SentBytes) / (rangeCount * SegmentSize); ratio > 1.5 {
 			t.Errorf("the send ratio is %.2f, expected at most 1.5", ratio)
+		}
+	})
+}
+
+func TestSessionRegainsItsRateAfterLosingAWholeFlight(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		holder, reader := n.addNode(newLink(20, 0)), n.addNode(newLink(100, 0))
+		holder.SetNominalRate(20 * netem.Mbit / 8)
+		d := startDownload(t, reader, holder.peer, 8)
+		for _, isOutage := range []bool{false, true, false} {
+			setLink(t, reader, func(l *netem.Link) { l.Outage = isOutage })
+			time.Sleep(2 * time.Second)
+		}
+		if goodput := measureGoodput(time.Second, d); goodput < 16 {
+			t.Errorf("the goodput is %.1f Mbit/s 2 s after the outage, expected at least 16", goodput)
 		}
 	})
 }

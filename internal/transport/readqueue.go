@@ -76,7 +76,7 @@ func (s readySession) describeFlow() readFlow {
 		return readFlow{} // Its requests were canceled, and an empty turn removes it.
 	}
 	// A congested path has retransmissions without end.
-	flow.hasLoss = len(front.lost) > 0 && !s.congestion.path.isMeasured
+	flow.hasLoss = len(front.lost) > 0 && !s.congestion.hasBottleneck()
 	for index := max(parts.length-maxScannedParts, 0); index < parts.length; index++ {
 		if part := *parts.getSlot(index); part.hasData() {
 			flow.remainingBytes = min(flow.remainingBytes, part.message.remainingBytes)

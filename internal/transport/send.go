@@ -84,7 +84,7 @@ func (s *session) isFinishing() bool {
 	)
 	frames := s.recovery.inFlight.last.frames
 	part := frames[len(frames)-1].part
-	if part == nil || s.congestion.path.isMeasured {
+	if part == nil || s.congestion.hasBottleneck() {
 		return false
 	}
 	remainingBytes := float64(part.message.remainingBytes)
