@@ -54,24 +54,29 @@ func (b *builder) summarizePeriod(index, count int) Period {
 
 	downloads := filter(b.listMeasured(trace.Download), func(o *history.Operation) bool { return isInPeriod(o.Start) })
 	readBacks := filter(b.history.Operations, func(o *history.Operation) bool { return o.Label == trace.LabelReadBack && isInPeriod(o.Start) })
-	slowdowns := summarizeSlowdowns(downloads)
-	return Period{From: from, To: from + length, Figures: map[string]Number{
-		"slowdown_p50":                 slowdowns.P50,
-		"slowdown_p99":                 slowdowns.P99,
-		"requests_per_chunk":           computeRequestsPerChunk(downloads),
-		"read_back_requests_per_chunk": computeRequestsPerChunk(readBacks),
-		"send_ratio":                   divide(sums[history.SentBytes]-sums[history.BackgroundBytes], sums[history.DeliveredBytes]),
-		"requests_per_second":          getNodeMean(history.Requests),
-		"memory_mb":                    getNodeMean(history.MemoryBytes) / 1e6,
-		"heap_mb":                      getNodeMean(history.HeapBytes) / 1e6,
-		"cache_mb":                     getNodeMean(history.CacheBytes) / 1e6,
-		"goroutines":                   getNodeMean(history.Goroutines),
-		"sessions":                     getNodeMean(history.Sessions),
-		"records":                      getNodeMean(history.Records),
-		"full_percent":                 100 * getNodeMean(history.FullNodes),
-		"running_percent":              100 * divide(float64(sums[history.StorageSamples]), float64(b.NodeCount)*float64(length)),
-		"host_cpu_percent":             100 * summarizeSpread(samples, func(sample *history.Sample) float64 { return sample.CPURatio }).Mean,
-	}}
+	figures := map[string]Number{
+		"send_ratio":          divide(sums[history.SentBytes]-sums[history.BackgroundBytes], sums[history.DeliveredBytes]),
+		"requests_per_second": getNodeMean(history.Requests),
+		"memory_mb":           getNodeMean(history.MemoryBytes) / 1e6,
+		"heap_mb":             getNodeMean(history.HeapBytes) / 1e6,
+		"cache_mb":            getNodeMean(history.CacheBytes) / 1e6,
+		"goroutines":          getNodeMean(history.Goroutines),
+		"sessions":            getNodeMean(history.Sessions),
+		"records":             getNodeMean(history.Records),
+		"full_percent":        100 * getNodeMean(history.FullNodes),
+		"running_percent":     100 * divide(float64(sums[history.StorageSamples]), float64(b.NodeCount)*float64(length)),
+		"host_cpu_percent":    100 * summarizeSpread(samples, func(sample *history.Sample) float64 { return sample.CPURatio }).Mean,
+	}
+	if len(downloads) > 0 {
+		slowdowns := summarizeSlowdowns(downloads)
+		figures["slowdown_p50"] = slowdowns.P50
+		figures["slowdown_p99"] = slowdowns.P99
+		figures["requests_per_chunk"] = computeRequestsPerChunk(downloads)
+	}
+	if requestCount := computeRequestsPerChunk(readBacks); requestCount > 0 {
+		figures["read_back_requests_per_chunk"] = requestCount
+	}
+	return Period{From: from, To: from + length, Figures: figures}
 }
 
 func computeRequestsPerChunk(downloads []*history.Operation) Number {
@@ -92,10 +97,12 @@ func (r *Report) buildTimelineCharts() []chart {
 		for index, name := range names {
 			curves[index].name = name
 			for _, period := range r.Timeline {
-				curves[index].points = append(curves[index].points, point{float64(period.To-r.Timeline[0].From) / 60, float64(period.Figures[name])})
+				if value, isMeasured := period.Figures[name]; isMeasured {
+					curves[index].points = append(curves[index].points, point{float64(period.To-r.Timeline[0].From) / 60, float64(value)})
+				}
 			}
 		}
-		return drawChart(title, "minutes", curves, false)
+		return drawChart(title, "minutes", filter(curves, func(c curve) bool { return len(c.points) > 0 }), false)
 	}
 	return []chart{
 		drawFigures("Slowdown and send ratio", "slowdown_p50", "slowdown_p99", "send_ratio"),
