@@ -1,6 +1,11 @@
 package download
 
-import "time"
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+)
 
 const minRestartDelay, maxRestartDelay = 200 * time.Millisecond, 3 * time.Second
 
@@ -17,10 +22,16 @@ const (
 // concludeSearch handles a search that has asked all the closest nodes. If they know no receipt it
 // asks whether the key is absent, and otherwise it searches farther, or again.
 func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
-	if !f.search.IsSettled(now) {
+	// After the voters' denial, the search only guards against an upload without a mark. That has
+	// records on 5 nodes, so up to 4 need not be awaited once their successors have answered.
+	settledAt := now
+	if f.absence == absenceConfirmed && !f.hasEvidence() && f.search.CountEmptyAnswers() > routing.NeighborhoodSize-placement.ReplicaCount {
+		settledAt = now.Add(exchangeTimeout)
+	}
+	if !f.search.IsSettled(settledAt) {
 		return
 	}
-	isEmpty := !f.hasEvidence() && f.search.IsComplete(now)
+	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt)
 	switch {
 	case isEmpty && f.absence == absenceConfirmed:
 		f.reportNotFound(now)
