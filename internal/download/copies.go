@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -16,9 +17,11 @@ const (
 	// The interval of requests for a copy doubles from there up to maxCopyRequestInterval.
 	maxCopyRequestInterval = 2 * time.Second
 	maxCopyRefusals        = 8
+	// maxPathCachedSize is the largest chunk that a path cache keeps.
+	maxPathCachedSize = 2 * chunk.BlockSize
 )
 
-// copyRequest is the state of a source-limited fetch's requests for copies of its chunk.
+// copyRequest is the state of a fetch's search for copies of its chunk.
 type copyRequest struct {
 	// target has been asked to cache a chunk whose holders cannot offer copies.
 	target   *source
@@ -26,6 +29,8 @@ type copyRequest struct {
 	refusals []identity.NodeID
 	// refreshedAt is the time of the last request for providers.
 	refreshedAt time.Time
+	// pathProbedAt is the time of the last probe to a path cache.
+	pathProbedAt time.Time
 }
 
 func (c *copyRequest) recordRefusal(s *source) {
@@ -36,15 +41,20 @@ func (c *copyRequest) recordRefusal(s *source) {
 	}
 }
 
-// seekCopies runs while the sources of f are too slow.
-func (f *fetch) seekCopies(now time.Time) {
+// seekCopies finds the copies of a chunk whose sources are too slow. If they are too old to offer copies,
+// it requests one at least once, because a crowd's arrivals precede its load by seconds.
+func (f *fetch) seekCopies(now time.Time, isLimited bool) {
 	if f.engine.host.dialDelay > 0 || f.getMissingBytes() < minStripedBytes {
 		return
 	}
-	interval := min(max(f.getDueTime()/refreshCount, minRefreshInterval), maxRefreshInterval)
-	f.refreshProviders(now, interval)
-	interval = max(interval, min(f.limitedTime/2, maxCopyRequestInterval))
-	if !f.isCopy && now.Sub(f.copyRequest.sentAt) >= interval && !slices.ContainsFunc(f.sources, f.canOfferCopies) {
+	c := &f.copyRequest
+	isDue := c.sentAt.IsZero() && len(c.refusals) == 0 && len(f.replicas) > 0 && f.trace.FirstHolder != 0
+	if isLimited {
+		interval := min(max(f.getDueTime()/refreshCount, minRefreshInterval), maxRefreshInterval)
+		f.refreshProviders(now, interval)
+		isDue = now.Sub(c.sentAt) >= max(interval, min(f.limitedTime/2, maxCopyRequestInterval))
+	}
+	if isDue && !f.isCopy && !slices.ContainsFunc(f.sources, f.canOfferCopies) {
 		f.requestCopy(now)
 	}
 }
@@ -82,6 +92,7 @@ func (f *fetch) requestCopy(now time.Time) {
 	if len(c.refusals) >= maxCopyRefusals {
 		return
 	}
+	previousSentAt := c.sentAt
 	c.sentAt = now
 	targets := f.engine.directory.listCopyTargets(key)
 	if len(targets) == 0 {
@@ -97,33 +108,65 @@ func (f *fetch) requestCopy(now time.Time) {
 		case s.state == sourceUnconfirmed, s.state == sourceDenied:
 			s.state = sourceProbing
 			f.openExchange(now, s, wire.Get{Providers: true, Starved: true})
-		case s.state != sourceProbing, f.isOverdue(s):
+		case s.state == sourceProbing && !f.isOverdue(s):
+			c.sentAt = previousSentAt
+		default:
 			c.recordRefusal(s)
 		}
 		return
 	}
 }
 
-// probePathCache follows the first probes of a fetch. The root of a download has no known size, and is
-// the chunk for which a crowd overloads the closest nodes with requests alone.
+// probePathCache follows the first probes for the root of a download, which has no known size, and for
+// which a crowd overloads the closest nodes with requests alone. It is repeated, so that one copy
+// reaches all path caches even while the holders can serve nobody.
 func (f *fetch) probePathCache(now time.Time) {
-	if f.assembly != nil || f.isCopy || f.engine.host.dialDelay > 0 {
+	// This is above most round trips, so a root that is not hot rarely causes a second probe.
+	interval := max(2*f.engine.host.roundTrip, minRefreshInterval, f.stallTime/8) + f.engine.host.timeoutMargin
+	switch {
+	case f.request.Size != UnknownSize, now.Sub(f.copyRequest.pathProbedAt) < interval:
+		return
+	case f.assembly != nil && (f.assembly.size > maxPathCachedSize || f.stallTime < interval):
 		return
 	}
+	f.copyRequest.pathProbedAt = now
 	contact, isFound := f.engine.directory.ChoosePathCache(identity.NodeID(f.request.Key), f.engine.random)
-	if isFound && f.findSource(contact) == nil {
-		contact.Cache = true
-		s := f.ensureSource(contact)
+	if !isFound {
+		return
+	}
+	contact.Cache = true
+	if s := f.ensureSource(contact); (s.state == sourceUnconfirmed || s.state == sourceDenied) && !now.Before(s.getRetryTime()) {
 		s.state = sourceProbing
-		f.openExchange(now, s, wire.Get{Providers: true, BlockCount: 1, Hashes: true})
+		f.openExchange(now, s, wire.Get{Providers: true, BlockCount: 1, Hashes: true, After: f.search.GetAfter()})
 	}
 }
 
-// expectsBody reports whether an open request will probably bring a body. The replicas of a hot chunk
-// answer a probe by naming caches.
+// willRedirect reports whether s will probably answer its probe by naming caches.
+func (f *fetch) willRedirect(s *source) bool {
+	return f.isHot && s.state == sourceProbing && !s.contact.Cache
+}
+
+// expectsBody reports whether an open request will probably bring a body.
 func (f *fetch) expectsBody() bool {
 	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool {
-		willRedirect := f.isHot && x.source.state == sourceProbing && !x.source.contact.Cache
-		return x.get.MaxSize == 0 && !x.isOverdue && !willRedirect
+		return x.get.MaxSize == 0 && !x.isOverdue && !f.willRedirect(x.source)
+	})
+}
+
+// isBlockedByOthers reports whether other fetches keep f from using s: with a rejection, or by filling
+// the window in which f would have to wait for its only block.
+func (f *fetch) isBlockedByOthers(now time.Time, s *source) bool {
+	if f.assembly.size > chunk.BlockSize {
+		return f.isHot && s.path.isRejecting
+	}
+	return !s.hasRoom(now) && !slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source == s })
+}
+
+// hasNearCache reports whether f knows a cache that is probably the fastest. Otherwise several probes
+// find one, which saves up to three long round trips: the handshake, the body and a retransmission.
+func (f *fetch) hasNearCache() bool {
+	return slices.ContainsFunc(f.sources, func(s *source) bool {
+		isUsable := s.contact.Cache && s.mayHaveChunk() && !s.path.isRejecting
+		return isUsable && !f.isOverdue(s) && s.path.roundTrip < f.engine.host.roundTrip*3/4
 	})
 }

@@ -2,9 +2,11 @@ package download
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -49,4 +51,24 @@ func TestRootFetchDoesNotWaitForTheProbeThatAskedForTheBody(t *testing.T) {
 	f := m.startRootFetch()
 	m.nodes[f.exchanges[0].source.contact.ID[0]-1].isSilent = true
 	m.finishWithin(2*testRoundTrip + tickInterval)
+}
+
+func TestFastOldHoldersCauseOneRequestForACopy(t *testing.T) {
+	target := new(modelNode)
+	target.contact.Version = 3
+	m := newModel(t, 50*megabit, newHolder(100*megabit), target)
+	m.startFile(1, true)
+	m.finishWithin(2 * time.Second)
+	if count := len(slices.DeleteFunc(target.requests, func(get wire.Get) bool { return !get.Starved })); count != 1 {
+		t.Errorf("%d requests for a copy, expected 1", count)
+	}
+}
+
+func TestRootsOfOneStreamEachStateOneBlock(t *testing.T) {
+	m := newModel(t, 50*megabit, newHolder(100*megabit))
+	for index := range 5 {
+		if statedBytes := m.startRootFetch().exchanges[0].get.RemainingBytes; statedBytes != chunk.BlockSize {
+			t.Errorf("root %d states %d remaining bytes, expected %d", index, statedBytes, chunk.BlockSize)
+		}
+	}
 }

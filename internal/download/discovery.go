@@ -55,11 +55,10 @@ func (f *fetch) discoverSources(now time.Time) {
 	for _, s := range f.sources {
 		isProbing := s.state == sourceProbing && !f.isOverdue(s)
 		// Once the replicas are listed, a probe to another node will find no source.
-		if isProbing && (s.isListed || len(f.replicas) == 0) {
+		if isProbing && (s.isListed || len(f.replicas) == 0) && !f.willRedirect(s) {
 			probingCount++
 		}
-		// Another fetch's rejection also keeps this one from using s.
-		if f.isServing(s) && f.mayUse(s) && (!f.isHot || !s.path.isRejecting) {
+		if f.isServing(s) && f.mayUse(s) && !f.isBlockedByOthers(now, s) {
 			servingCount++
 		}
 		if s.state == sourceConfirmed || s.isListed && s.mayHaveChunk() && (isProbing || s.rejectionCount > 0) {
@@ -132,7 +131,7 @@ func (f *fetch) getSourceGoal(servingCount int) int {
 	case f.assembly == nil && !f.isHot && f.search.IsExact():
 		// A whole download waits for this chunk, so all replicas but the one behind NAT are asked.
 		return placement.ReplicaCount - 1
-	case servingCount == 0 && !f.isHot:
+	case servingCount == 0 && (!f.isHot || !f.hasNearCache()):
 		return max(min(stripedSourceCount, usefulCount), lookup.Parallelism)
 	case isSufficient:
 		return min(stripedSourceCount, usefulCount)

@@ -117,6 +117,9 @@ func (f *fetch) advance(now time.Time) {
 	f.updateSupply(now)
 	f.expireDamageReports(now)
 	f.discoverSources(now)
+	if f.phase == phaseRunning {
+		f.probePathCache(now)
+	}
 }
 
 // tick applies the passage of time.

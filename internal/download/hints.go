@@ -126,7 +126,6 @@ func (f *fetch) run(now time.Time, h *hint) {
 		f.applyHint(now, *h)
 	}
 	f.advance(now)
-	f.probePathCache(now)
 }
 
 // releaseFollowers runs once f has found a holder, or has ended. In the second case one follower

@@ -83,6 +83,9 @@ func (s *stream) computePriority(missingBytes int64, possibleBytes float64) int6
 // getPriority returns the wire.Get.RemainingBytes of a request on p. A holder sends the retransmissions of a
 // download's last chunk.MaxSize bytes twice, which is what a range needs that would end last if it had a loss.
 func (f *fetch) getPriority(p *path) int64 {
+	if f.assembly == nil {
+		return chunk.BlockSize // Path caches count only the requests for a small chunk.
+	}
 	if f.request.IsUnordered && f.stream.followingBytes == 0 && f.getDueTime() < 2*p.roundTrip {
 		return min(f.remainingBytes, chunk.MaxSize)
 	}

@@ -62,9 +62,7 @@ func (f *fetch) updateSupply(now time.Time) {
 	default:
 		f.supply = supplyNone
 	}
-	if f.supply == supplyLimited && (!isPending || f.limitedTime > 3*roundTrip) {
-		f.seekCopies(now)
-	}
+	f.seekCopies(now, f.supply == supplyLimited && (!isPending || f.limitedTime > 3*roundTrip))
 	if f.stallTime > limitedDelay+8*roundTrip+f.engine.host.dialDelay && !slices.ContainsFunc(f.sources, f.mayDeliver) {
 		callOnce(&f.request.OnMissing)
 	}
