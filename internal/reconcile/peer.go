@@ -16,7 +16,7 @@ import (
 )
 
 // maxPushSize is the size of a push, give or take one group. It bounds how long the receiver waits for one.
-const maxPushSize = 32 << 10
+const maxPushSize = 8 << 10
 
 // Caller is the part of rpc.Endpoint that this package uses.
 type Caller interface {

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,32 +21,27 @@ const (
 	maxRequests, maxRequestsPerCaller = 32, 4
 	// maxListedKeys bounds the keys of one answer to LIST_RECORDS. Groups of 5 records then fill its body.
 	maxListedKeys = 300
-	// answerTimeout bounds the wait for a stalled disk. The work runs to its end.
-	answerTimeout = 5 * time.Second
-	// A body adds its transfer time at minBodyRate, which is a tenth of 128 kbit/s in bytes per second.
-	minBodyRate = 1600
-	busyDelay   = 100 * time.Millisecond
+	// answerTimeout bounds the wait for a stalled disk or a slow body. It covers maxPushSize at a tenth of
+	// 128 kbit/s. The work runs to its end.
+	answerTimeout = 8 * time.Second
+	busyDelay     = 100 * time.Millisecond
 )
 
 // Register makes endpoint answer SUMMARIZE, LIST_RECORDS and PUSH_RECORDS from the replica.
 func (r *Replica) Register(endpoint *rpc.Endpoint) {
 	gate := rpc.NewGate(maxRequests, maxRequestsPerCaller)
-	serve := func(request *rpc.Request, answer func(body []byte) (transport.Message, error)) {
+	serve := func(request *rpc.Request, answer func() (transport.Message, error)) {
 		release := gate.Acquire(request.Caller.ID, 1)
 		if release == nil {
 			request.Reply(wire.NewBusy(busyDelay))
 			return
 		}
 		request.Go(func() {
-			var message transport.Message
-			body, err := receiveBody(request)
-			if err == nil {
-				timer := time.AfterFunc(answerTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
-				message, err = answer(body)
-				if !timer.Stop() {
-					release()
-					return
-				}
+			timer := time.AfterFunc(answerTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
+			message, err := answer()
+			if !timer.Stop() {
+				release()
+				return
 			}
 			if rejection, isRejection := errors.AsType[*wire.Reject](err); isRejection {
 				message = wire.Encode(rejection)
@@ -59,13 +53,13 @@ func (r *Replica) Register(endpoint *rpc.Endpoint) {
 		})
 	}
 	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.Summarize) {
-		serve(request, func([]byte) (transport.Message, error) { return r.answerSummarize(message) })
+		serve(request, func() (transport.Message, error) { return r.answerSummarize(message) })
 	})
 	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.ListRecords) {
-		serve(request, func([]byte) (transport.Message, error) { return r.answerList(message) })
+		serve(request, func() (transport.Message, error) { return r.answerList(message) })
 	})
 	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.PushRecords) {
-		serve(request, func(body []byte) (transport.Message, error) { return r.answerPush(request.Caller.Key, message, body) })
+		serve(request, func() (transport.Message, error) { return r.receivePush(request, message) })
 	})
 }
 
@@ -138,17 +132,15 @@ func (r *Replica) selectKeys(request *wire.ListRecords) (keys []chunk.Key, err e
 	return keys, err
 }
 
-func receiveBody(request *rpc.Request) ([]byte, error) {
-	if request.BodySize == 0 {
-		return nil, nil
-	}
+func (r *Replica) receivePush(request *rpc.Request, push *wire.PushRecords) (transport.Message, error) {
 	if request.BodySize > wire.MaxRecordsBody {
-		return nil, wire.NewReject(wire.ReasonInvalid, fmt.Errorf("body of %d bytes exceeds the limit of %d", request.BodySize, wire.MaxRecordsBody))
+		return rejectInvalid("body of %d bytes exceeds the limit of %d", request.BodySize, wire.MaxRecordsBody)
 	}
-	timeout := answerTimeout + time.Duration(min(request.BodySize, 2*maxPushSize)/minBodyRate)*time.Second
-	ctx, cancel := context.WithTimeout(request.Context(), timeout)
-	defer cancel()
-	return request.ReceiveBody(ctx)
+	body, err := request.ReadBody(request.Context())
+	if err != nil {
+		return transport.Message{}, err
+	}
+	return r.answerPush(request.Caller.Key, push, body)
 }
 
 func (r *Replica) answerPush(caller identity.PublicKey, push *wire.PushRecords, body []byte) (transport.Message, error) {
