@@ -83,12 +83,47 @@ What did not work:
   wakeups stayed under about 3 ms until the founders were already late. The run queue's waiting time
   would show it sooner, but needs Linux and has not been tried.
 
-## Not fixed
+## The throttle
 
-`growth` on 2 cores still collapses, and on 3 it sometimes loses a few downloads. In a collapse, about a
-third of the requests are `NEIGHBOR`, which leases do not let wait, a fifth are readers' searches for
-routes, and a fifth are `GET`. Handshakes take a fifth of the CPU, and the rest of the profile is flat. A
-process of clients gets no larger share than one node.
+With voters and soft-state records, `growth` needed 2.6 cores on average, on virtual machines where a request costs both sides
+about 1 ms in all. The five founders took 29 of the storage nodes' 270 CPU-seconds. The profile was flat: system calls 19%, signatures
+15%, handshakes 8%, allocation 8%. So the cost follows the number of requests, of which reads were a tenth.
 
-A node reacts only to its own lateness. A fast reader of late holders sees them as slow, as before.
-[retry-storms.md](retry-storms.md) has a later attempt at that, and at the readers' searches. Neither ended the collapse.
+We sampled `schedstat` of all processes, each second:
+
+| Host's CPU use | Wait for a time slice, ms: p10 / p50 / p90 | Waiting over running time |
+|---|---|---|
+| 45% | 0.1 / 0.2 / 0.3 | 1.5 / 2.2 / 2.9 |
+| 80% | 0.4 / 0.7 / 1.0 | 6 / 8 / 12 |
+| Just saturated | 0.5 / 0.8 / 2.1 | 9 / 13 / 17 |
+| Collapsed | 5 / 10 / 15 | 97 / 114 / 133 |
+
+All processes agree on the ratio, while only 37% were ever CPU-bound at once by their own lateness. We expect a light process to
+have a high ratio behind a single busy thread too, so the count of runnable threads bounds it. [docs/overload.md](../docs/overload.md) has the design.
+
+`growth` under `taskset`, real processes, several runs side by side on an 8-core machine. Each row adds to the one above, and other
+work landed in between. Cells are `lost_after_ack` and the send ratio, one run for each seed.
+
+| Change | 2 cores | 3 cores |
+|---|---|---|
+| None, seed 1 | 775, 4.22 | 388, 2.26 |
+| Throttle down to 2 requests a second; fewer voter calls; fewer pings at a join | Seed 1: 11, 1.39; seed 2: 4, 1.38 | 0, 1.37 |
+| Down to 1 a second; the first copy of records waits too; a short first audit | Seed 1: 0, 1.37; seed 3: 34, 1.49, and in a later run 0, 1.40 | |
+| Readers take a margin from the run queue | Seed 1: 0, 1.22; seed 3: 0, 1.24 | 0, 1.34 |
+| d52f9c7, seeds 1 to 3 | 0, 0, 0; 1.26, 1.25, 1.27 | 0, 0, 0; 1.38, 1.40, 1.38 |
+
+- The reader's margin alone, side by side with seed 3: `GET` from 45,000 to 19,000, duplicates from 113 to 39 MB, p99 slowdown from 11.8 to 2.9.
+- [The voters' changes](voters.md#calls-during-growth) alone, in virtual time: 74,000 calls to 29,000.
+- A first copy that never waited, so that readers would find records sooner, took 20 of 144 CPU-seconds. A later copy is smaller, since
+  the node's region has shrunk.
+
+Drains pay for it. By the scenario's end at 125 s, 55 to 58 of the 100 have ended on 2 cores, and 99 or 100 on 3. In longer runs on 2 cores
+(180, 240 and 180 s for the three seeds), all ended.
+
+| Tried or considered | Outcome |
+|---|---|
+| A pacer credit of 64 ms instead of 8 | 0 and 12 lost, against 0 and 34: within the noise. In the run that logged them, the holder's queue was mostly short. |
+| Delaying each request instead of each step | Not built: the wait would count against the callers' timeouts and hedges, and cause retries. |
+| Batch verification of receipts | Not built: it accepts signatures that older nodes reject, and would save about 5% of the CPU time. |
+
+A fast reader of late holders on other machines still sees them as slow. [retry-storms.md](retry-storms.md) has an attempt at that.

@@ -83,3 +83,28 @@ the heal exceeded the bound on suspects, which ends the safety checks. 3,481 nee
 
 Scripts for the first release may start only 4 founders. 122c770 let 3 or 4 bootstrap peers that are all founders found a network with any other nodes. It passed 10,000 seeds, but
 the independent check broke it at once: 3 bootstrap peers with empty disks and `--founder` in their settings, cut off with 2 new nodes, denied 8 of 8 saved files. It was reverted.
+
+The script `emptied_bootstrap_peers_with_new_nodes` reproduces that case, and the mutation `first_run` shows that it detects it.
+
+## Calls during growth
+
+In `growth`, in virtual time, probes of all voters were 43,000 of 74,000 voter calls. Their triggers included every client with another list, and
+shards that probed at different times shared no calls. A voter now remembers the digests of its earlier lists, asks one node about an unknown one,
+and maintains all shards together. Probes fell to 4,400 and calls to 29,000. The three changes were not measured apart.
+
+3,000 seeds pass after them, and all 30 mutations are found. A test of the total number of calls was too noisy to keep: 11,000 to 15,000, against 17,000.
+
+## Not-found with few always-on nodes
+
+Shorter lists would deny more often under churn, and refuse more writes after a mass loss. Calculated for 6 always-on voters, and others that are up 80% of the time:
+
+| Seats | A denial lacks its quorum | No write quorum after an independent loss of 40%; 50% |
+|---|---|---|
+| 20 (kept) | 13% | 0.03%; 0.6% |
+| 16 | 3.3% | 0.5%; 3.8% |
+| 12 | 0.2% | 5.7%; 19% |
+
+A lost write quorum needs an operator, and a timeout does not. Names have [their own quorums](../docs/catalog.md#quorums) instead.
+
+The tail of `absent-key` was not the voters. After their denial, a fetch waited 1.3 s for each unresponsive node of the lookup. Without that wait, for
+up to 4 nodes, its p99 fell from 1,932, 1,720 and 2,021 ms to 1,107, 891 and 1,063 ms (real processes, seeds 1 to 3).
