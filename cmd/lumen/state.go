@@ -31,19 +31,18 @@ func (f stateFlags) checkDataDirectory(dataDirectory string) error {
 	recordPath := f.getRecordPath(dataDirectory)
 	// An unreadable state directory must not stop a node. recordDataDirectory reports it.
 	record, _ := os.ReadFile(recordPath)
-	if f.Recreate || len(record) == 0 {
-		return nil
-	}
 	key, err := identity.LoadKeyPair(filepath.Join(dataDirectory, nodeKeyFileName))
 	problem := "is now missing or has no " + nodeKeyFileName
-	if err == nil {
-		if bytes.Contains(record, []byte(key.Public().String())) {
-			// The directory may be a backup from before the first start. After an error the node repeats this.
-			_ = node.MarkKeyUsed(dataDirectory)
-			return nil
-		}
+	switch {
+	case err == nil && bytes.Contains(record, []byte(key.Public().String())):
+		// The directory may be a backup from before the first start. After an error the node repeats this.
+		_ = node.MarkKeyUsed(dataDirectory)
+		return nil
+	case f.Recreate || len(record) == 0:
+		return nil
+	case err == nil:
 		problem = "now has another " + nodeKeyFileName
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
 	return fmt.Errorf("a node has run in the data directory %s, which %s. Mount or restore its disk; or, to start a new node there, pass --recreate once or delete %s",
