@@ -86,6 +86,10 @@ the independent check broke it at once: 3 bootstrap peers with empty disks and `
 
 The script `emptied_bootstrap_peers_with_new_nodes` reproduces that case, and the mutation `first_run` shows that it detects it.
 
+The independent check then found two more wrong answers. `--recreate` skipped the record of used keys, so a founder restored from a copy made before its
+first start founded again. And two groups that upgraded while they reached only an old bootstrap peer each had a list, and denied each other's names. Such
+lists now have an epoch of their own, which serves no names.
+
 ## Calls during growth
 
 In `growth`, in virtual time, probes of all voters were 43,000 of 74,000 voter calls. Their triggers included every client with another list, and

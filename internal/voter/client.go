@@ -195,6 +195,9 @@ func (c *clientShard) findMark(t *task, p position, canDeny func(*round) bool) (
 }
 
 func (r *round) createQuorumError(verb string, isCounted func(*wire.ShardAnswer) bool) error {
+	if !r.list.IsComplete && r.hasReadQuorum() && r.hasOpenQuorum() {
+		return fmt.Errorf("the upgrade or repair of shard %d is unfinished: %s", r.replica.index, repairAdvice)
+	}
 	return fmt.Errorf("no quorum: %d of the %d voters of shard %d %s the mark; if the others are permanently gone, %s",
 		r.countAnswers(isCounted), len(r.targets), r.replica.index, verb, repairAdvice)
 }

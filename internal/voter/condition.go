@@ -82,6 +82,6 @@ func (s *shard) isCatchingUp() bool {
 		return !s.member.founding.isNetworkInUse
 	}
 	// In an upgrade, this node's earlier build has declined a seat, and the next offer can take a probeInterval.
-	expectsSeat := s.isActive() || s.list.Epoch != upgradeEpoch && len(s.list.listNodes(seat.isActive)) < s.seatCount
+	expectsSeat := s.isActive() || !s.list.isOfUpgrade() && len(s.list.listNodes(seat.isActive)) < s.seatCount
 	return !s.hasWriteQuorum() || expectsSeat && s.member.isEligible() && !s.hasJoined()
 }

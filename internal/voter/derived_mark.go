@@ -16,8 +16,9 @@ import (
 // getDenialCount returns the number of denials that rule out a derived mark, however long the list is.
 func (m *machine) getDenialCount() int { return max(m.quorumSize, m.seatCount/2) }
 
+// hasDerivedWriteQuorum refuses a list that one of upgradeEpoch may replace without copying its marks.
 func (r *round) hasDerivedWriteQuorum() bool {
-	return r.hasWriteQuorum() && r.countUnresponsive(seatLeft) < r.replica.getDenialCount()
+	return r.list.Epoch != earlyUpgradeEpoch && r.hasWriteQuorum() && r.countUnresponsive(seatLeft) < r.replica.getDenialCount()
 }
 
 // hasDerivedReadQuorum accepts the list of an upgrade, which lacks only the marks of a release that derived none.

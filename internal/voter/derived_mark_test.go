@@ -61,22 +61,6 @@ func (r *derivedRun) runWorstDerivedWriter(source *host) {
 	r.derivedKeys = append(r.derivedKeys, index)
 }
 
-// hasSeveralUpgradeLists reports whether an upgrade has been founded on different voters. Bootstrap peers of
-// a release without voters cannot prevent that, and names assume that it does not happen.
-func (r *derivedRun) hasSeveralUpgradeLists() bool {
-	var first []peer
-	return r.isUpgrade && slices.ContainsFunc(r.seenLists, func(l *list) bool {
-		if l.Epoch != upgradeEpoch || l.Generation > 0 {
-			return false
-		}
-		founders := l.listNodes(func(s seat) bool { return s.Nonce == upgradeEpoch })
-		if first == nil {
-			first = founders
-		}
-		return !slices.Equal(first, founders)
-	})
-}
-
 // checkWorstDerivedReader requires that the voters without a mark are no read quorum of any node's list.
 func (r *derivedRun) checkWorstDerivedReader(*host) {
 	var digests []uint64
@@ -99,7 +83,7 @@ func (r *derivedRun) checkWorstDerivedReader(*host) {
 			maps.DeleteFunc(worst.answers, func(key identity.PublicKey, _ *wire.ShardAnswer) bool {
 				return r.findHost(key).getShard().marks.contains(getPosition(makeKey(index)))
 			})
-			if worst.hasDerivedReadQuorum() && (l.Epoch != upgradeEpoch || !r.hasSeveralUpgradeLists()) {
+			if worst.hasDerivedReadQuorum() {
 				r.recordFailure("false denial: a read quorum lacks derived key %d", index)
 			}
 		}
@@ -130,4 +114,25 @@ func TestDerivedMarksUnderRandomFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Logf("%d seeds: %d writes, and %d read quorums that were smaller than a chunk's", *seedCount, writeCount.Load(), smallQuorumCount.Load())
+}
+
+func TestUpgradeServesNamesOnlyIfItsListsShareABootstrapPeer(t *testing.T) {
+	for _, isBootstrapUpgraded := range []bool{false, true} {
+		c := newChecker(0, 7, QuorumSize)
+		c.bootstrapHosts = c.hosts[:1]
+		for _, h := range c.hosts {
+			h.isOldBuild = true
+			h.isLegacyDisk = true
+		}
+		if isBootstrapUpgraded {
+			c.startHosts(c.bootstrapHosts, false)
+		}
+		c.startHosts(c.hosts[1:], false)
+		probe := c.predictRound(c.mergeAllLists())
+		if !probe.hasWriteQuorum() || probe.hasDerivedWriteQuorum() != isBootstrapUpgraded || probe.hasDerivedReadQuorum() != isBootstrapUpgraded {
+			t.Errorf("quorums for chunks %t, for derived writes %t and reads %t, expected true, %t and %[4]t",
+				probe.hasWriteQuorum(), probe.hasDerivedWriteQuorum(), probe.hasDerivedReadQuorum(), isBootstrapUpgraded)
+		}
+		c.stopAll()
+	}
 }

@@ -97,6 +97,9 @@ func (s *shard) found(t *task, targets []peer) {
 	contents := listContents{Epoch: foundingEpoch, IsComplete: true}
 	if survey.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.HasHistory }) > 0 {
 		contents = listContents{Epoch: upgradeEpoch}
+		if seatedCount := len(voters) - s.quorumSize; len(bootstrapPeers) > 0 && 2*seatedCount <= len(bootstrapPeers) {
+			contents.Epoch = earlyUpgradeEpoch
+		}
 	}
 	s.commitList(t, newList(contents).addSeats(voters, contents.Epoch))
 }

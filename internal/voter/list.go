@@ -26,7 +26,9 @@ const (
 	QuorumSize = 5
 
 	foundingEpoch = 1
-	upgradeEpoch  = 2
+	// Lists of earlyUpgradeEpoch are founded before most bootstrap peers can vote, so two may share no voter.
+	earlyUpgradeEpoch = 2
+	upgradeEpoch      = 3
 	// A repair's epoch is a counter, followed by this many random bits.
 	epochSuffixBits = 32
 
@@ -234,6 +236,8 @@ func (l *list) listNodes(isSelected func(seat) bool) []peer {
 	}
 	return peers
 }
+
+func (l *list) isOfUpgrade() bool { return l.Epoch == earlyUpgradeEpoch || l.Epoch == upgradeEpoch }
 
 // listVoters includes the nodes whose seats are closed.
 func (l *list) listVoters() []peer { return l.listNodes(seat.isListed) }

@@ -92,7 +92,7 @@ func (r *randomRun) getRepairReason() string {
 	switch {
 	case l == noList && (founderCount < r.quorumSize || 2*bootstrapCount <= len(r.bootstrapHosts)):
 		return "founding"
-	case l.Epoch == upgradeEpoch:
+	case l.isOfUpgrade():
 		return "upgrade"
 	case l.Epoch > upgradeEpoch && !l.IsComplete && r.counts["unfinished_repairs"] > 0:
 		return "interrupted_repair"

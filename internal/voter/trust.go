@@ -16,7 +16,7 @@ func (s *shard) isVoterOrRepair(from caller) bool {
 // trustsCaller reports whether from may change this node's list. First lists come from any storage
 // node. Those of an upgrade need not share a voter, since the bootstrap peers may run an earlier release.
 func (s *shard) trustsCaller(from caller) bool {
-	isFounding := s.list == noList || s.list.Epoch == upgradeEpoch
+	isFounding := s.list == noList || s.list.isOfUpgrade()
 	return isFounding && from.isReachable || s.isVoterOrRepair(from) || containsKey(s.listBootstrapPeers(), from.key)
 }
 
