@@ -148,9 +148,16 @@ func (m *member) finishWrite(isSynced bool) {
 
 func (m *member) encodeSnapshot() []byte {
 	data := appendRecord([]byte(journalHeader), journalRecord{Origin: &m.origin})
+	// Appending alone would allocate five times the size of the marks.
+	const maxBucketOverhead = 32
+	markBytes := 0
 	for _, s := range m.shards {
 		data = appendRecord(data, s.getListRecord())
+		for _, b := range s.marks.buckets {
+			markBytes += maxBucketOverhead + 4*b.suffixes.count
+		}
 	}
+	data = slices.Grow(data, markBytes)
 	for _, s := range m.shards {
 		for index := range bucketCount {
 			if b, isUsed := s.marks.buckets[uint8(index)]; isUsed {
