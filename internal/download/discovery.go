@@ -170,9 +170,6 @@ func (f *fetch) estimateProbeCost(now time.Time, s *source) time.Duration {
 	if now.Sub(s.path.lastSeenAt) > sessionTTL {
 		cost += s.path.roundTrip + f.engine.host.dialDelay
 	}
-	if now.Sub(s.path.lastSeenAt) < reportTTL {
-		cost += toDuration(s.path.flowCount * waitPerFlow.Seconds())
-	}
 	// A storage node gets a copy for its spare uplink.
 	if !s.contact.AlwaysOn && (!s.contact.Cache || s.contact.Weight == 0) {
 		// The readers of a crowd leave together, so each unresponsive cache makes the others less likely.
@@ -262,9 +259,6 @@ func (f *fetch) sendProbe(now time.Time, s *source) {
 	}
 	// Each round of unanswered probes makes overload or a long path more likely than dead nodes.
 	hedgeDelay := lookup.GetHedgeDelay(s.path.roundTrip)*time.Duration(min(1+max(f.unansweredCount, 0)/2, 12)) + e.host.dialDelay
-	if f.isHot {
-		hedgeDelay += 2 * sourceQueueDelay
-	}
 	s.state = sourceProbing
 	f.search.MarkAsked(s.contact, now, hedgeDelay)
 	f.openExchange(now, s, get).overdueAt = now.Add(hedgeDelay)

@@ -24,10 +24,6 @@ const (
 	rateAveragingTime = 40 * time.Millisecond
 	// rateTTL is how long a measured rate outranks the source's load report.
 	rateTTL = time.Second
-	// reportTTL is how long a load report is taken to hold.
-	reportTTL = 3 * time.Second
-	// waitPerFlow converts the wait at a source that reports no load to a number of flows.
-	waitPerFlow = 30 * time.Millisecond
 )
 
 // route identifies one way to reach a node: at an address, or through a relay.
