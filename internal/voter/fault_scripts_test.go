@@ -245,6 +245,17 @@ func runGrowthToManyAlwaysOnNodes(c *checker) {
 	c.expectAvailable()
 }
 
+func runOfferAfterADecline(c *checker) {
+	candidate := c.hosts[QuorumSize]
+	candidate.role = RoleUndetermined
+	c.startHosts(c.hosts, true)
+	candidate.role = RoleEligible
+	c.advanceTime(2 * probeInterval)
+	if !candidate.getShard().hasJoined() {
+		c.recordFailure("a node that declined one offer has not filled a vacancy")
+	}
+}
+
 // TestScriptedFaults covers what random faults seldom reach, with the product's quorum size.
 func TestScriptedFaults(t *testing.T) {
 	for _, script := range []struct {
@@ -262,6 +273,7 @@ func TestScriptedFaults(t *testing.T) {
 		{"drain_with_failed_disks", 7, runDrainWithFailedDisks},
 		{"split_beyond_expiry", 10, runSplitBeyondExpiry},
 		{"growth_and_drain", 200, runGrowthAndDrain},
+		{"offer_after_a_decline", 6, runOfferAfterADecline},
 		{"growth_to_many_always_on_nodes", 50, runGrowthToManyAlwaysOnNodes},
 	} {
 		c := newChecker(*firstSeed, script.hostCount, QuorumSize)

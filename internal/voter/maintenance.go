@@ -128,6 +128,9 @@ func (s *shard) isLeader() bool {
 // maintainList probes the voters, and makes at most one change of the list.
 func (s *shard) maintainList(t *task, due tick) {
 	s.mayBeOutdated = false
+	if due.isPeriodic {
+		clear(s.declined)
+	}
 	// The probe is durable, so that a voter whose disk has failed expires too.
 	probe := &round{request: wire.ShardRequest{IsDurable: true}}
 	if !s.runRound(t, probe) {
