@@ -60,3 +60,59 @@ processes. A congested node confirmed a cheap probe, and the reader then waited 
   see their readers. A copy of a small chunk now states only its spare rate.
 - **Counting every first request.** Rejected readers counted again, and a fetch of unknown size claimed to need one block.
 - **Limiting all offers.** A network without caches received 154,000 in one run. Only declined offers are limited now, and far more.
+
+## The first readers of a crowd
+
+With real processes, `long-crowd-diverse` had a p99 of 6.24 and `flash-crowd-diverse` 3.21. At 1,000 Mbit/s the ideal is
+about 0.57 s, of which 0.17 s is transfer. The slowest readers came in the first 2 s, and each waited for one chunk
+with slow holders. Traces showed five causes:
+
+| Cause | Change |
+|---|---|
+| A reader's ranges waited 2.5 s in a queue, and only answers name copies. Eight existed. | A limited fetch asks again for the providers. |
+| Copies were announced to the 20 closest nodes, where most replicas of a large chunk are not. | They are announced to the replicas too. |
+| With only old holders, the first copy began after 1.7 to 2 s, once readers had been slow for long enough. | Every reader requests one at once, and the second request starts it. |
+| That copy went to the closest node, whatever its uplink. | Requests and offers share one order, by uplink. |
+| Demand averaged over 1 s, and five readers for a copy, delayed the first offer by up to 1 s. | 0.5 s, and the readers of the next second count. |
+
+Virtual time, seeds pooled. The first table is `long-crowd-diverse` on 300 nodes with 100 readers, seeds 1, 3, 4 and 5.
+
+| Each on top of the last | p99 | Share above 2 | Send ratio |
+|---|---|---|---|
+| Before | 2.34 | 2.0% | 1.217 |
+| Providers, announcements, order; requests once the fetch is limited | 2.24 | 2.5% | 1.215 |
+| The earlier first offer | 1.94 | 0.7% | 1.224 |
+
+| `flash-crowd-diverse`, 400 nodes, 150 readers in 5 s | p99 of seeds 1 to 4 | Send ratio |
+|---|---|---|
+| Before | 3.71 (seed 1) | 1.248 |
+| [Placement by uplink](placement.md) alone | 2.05, 1.63, 1.60, 1.59 | 1.220 |
+| With these changes | 1.97, 1.64, 1.43, 1.66 | 1.206 |
+
+So placement gave most of the gain here: a copy takes longer than a fast reader's whole download.
+
+### 200 readers a second
+
+That is the rate of the full-size crowd. 700 readers of 20 MB in 3.5 s, on 900 nodes of which 90% are rented, had 1.46 / 1.78 and a
+send ratio of 1.40 while requests waited for a limited fetch. They have 1.22 / 1.70 and 1.31 with the immediate request and
+the downloader's other changes. Copies are 0.09 of that ratio, a share that shrinks with the crowd's length.
+
+**A tree of copies failed.** 80 copies of one chunk take 1.5 to 2 s, against 0.35 s for one, and mostly ask each other for
+blocks that none has. We gave each a parent with three children, as its only source while it kept pace. With 500 readers
+of one chunk, seeds 1 to 3:
+
+| | p99 | Send ratio |
+|---|---|---|
+| No tree (chosen; seed 1) | 1.98 | 1.52 |
+| No tree, and a copy's request waits 1 s for its whole range | 1.72, 1.78, 1.63 | 1.57, 1.68, 1.61 |
+| With that, a tree with one root (seed 1) | 2.30 | 1.65 |
+| With three roots | 2.05, 1.70, 1.54 | 1.52, 1.58, 1.53 |
+
+A root that stalls orphans all of its descendants, and each level adds two round trips. It was not worth a field and 90 lines.
+These ratios are high because the readers had 10 Mbit/s, and came for only 2.5 s.
+
+### A disk cache is still not needed
+
+40 readers started one 1 GB file within 24 s, on 150 real nodes with the default 64 MiB: 1.10 / 1.12, and a send ratio of
+1.15. That is 2.7 times the readers per node of `large-crowd`. The caches peaked at 1.25 GB in all, 8 MB a node. A large
+file's 239 chunks already spread over all holders, and a crowd is hot in only a few of them at a time.
