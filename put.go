@@ -32,7 +32,7 @@ type PutOptions struct {
 	Include []string
 	// AllowOwnerOnly publishes entries whose only sign of secrecy is a mode such as 0600.
 	AllowOwnerOnly bool
-	// OmitParity saves no parity, with which readers do without lost and slow chunks. It takes about 11%
+	// OmitParity saves no parity, with which readers do without lost and slow chunks. It takes about 10%
 	// more time and space, and never more than 25%.
 	OmitParity bool
 	// OnScan, if set, receives the content size of a path before any of it is sent.

@@ -62,7 +62,7 @@ func TestEveryInterfaceReconstructsLateChunks(t *testing.T) {
 		f.requireCost(t, "a download", 2*time.Second, size*101/100, func() { f.download(t) })
 		f.requireCost(t, "a stream", 4*time.Second, size*101/100, func() { f.readStream(t, DefaultMemoryLimit) })
 		f.requireCost(t, "a stream in the least memory", 20*time.Second, 3*size, func() { f.readStream(t, MinMemoryLimit) })
-		f.requireCost(t, "a range", 2*time.Second, 13<<20, func() { f.requireRange(t, 7*chunk.MaxSize+5, 1<<20) })
+		f.requireCost(t, "a range", 2*time.Second, 15<<20, func() { f.requireRange(t, 7*chunk.MaxSize+5, 1<<20) })
 		f.requireCost(t, "a download to an unreadable output", 3*time.Second, 2*size, func() {
 			output := make(memoryFile, size)
 			if _, err := GetTo(t.Context(), f, f.cid, output, GetOptions{}); err != nil || !bytes.Equal(output, f.data) {
@@ -76,7 +76,7 @@ func TestLateParityChunkIsReplacedByAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := putProtectedFile(t)
 		f.delayShards(time.Second, f.Members[2], f.Parity[0])
-		f.requireCost(t, "a range", 2*time.Second, 13<<20, func() { f.requireRange(t, 2*chunk.MaxSize, 1<<20) })
+		f.requireCost(t, "a range", 2*time.Second, 15<<20, func() { f.requireRange(t, 2*chunk.MaxSize, 1<<20) })
 	})
 }
 
@@ -111,8 +111,8 @@ func TestParityBudgetLimitsOnlyLateChunks(t *testing.T) {
 		reader.resolver.memory.parityBudget.trySpend(maxParityDebt)
 		readAt := func(offset int64) func() { return func() { must(reader.ReadAt(buffer, offset)) } }
 		f.requireCost(t, "a late range without a budget", 11*time.Second, len(buffer)+chunk.BlockSize, readAt(0))
-		f.requireCost(t, "a missing range without a budget", 2*time.Second, 14*len(buffer), readAt(chunk.MaxSize))
+		f.requireCost(t, "a missing range without a budget", 2*time.Second, 16*len(buffer), readAt(chunk.MaxSize))
 		must(reader.ReadAt(make([]byte, 3*chunk.MaxSize), 2*chunk.MaxSize))
-		f.requireCost(t, "a late range after other reads", 2*time.Second, 14*len(buffer), readAt(1<<20))
+		f.requireCost(t, "a late range after other reads", 2*time.Second, 16*len(buffer), readAt(1<<20))
 	})
 }

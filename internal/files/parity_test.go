@@ -26,8 +26,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
-// getProtectedData returns 13 chunks, which get two parity chunks.
-var getProtectedData = sync.OnceValue(func() []byte { return makeData(12*chunk.MaxSize+70_000, 8) })
+// getProtectedData returns 15 chunks, which get two parity chunks.
+var getProtectedData = sync.OnceValue(func() []byte { return makeData(14*chunk.MaxSize+70_000, 8) })
 
 // newFailingStore answers as a network does whose holders of an absent chunk have crashed.
 func newFailingStore() *filestest.Store {
@@ -98,7 +98,7 @@ func (f protectedFile) requireRange(t *testing.T, offset int64, length int) {
 func TestEveryInterfaceReconstructsLostChunks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := putProtectedFile(t)
-		f.removeAll(f.Members[3], f.Members[12], f.lists[0], parity.Ref{Key: f.cid.Key})
+		f.removeAll(f.Members[3], f.Members[14], f.lists[0], parity.Ref{Key: f.cid.Key})
 		blockCount := chunk.CountBlocks(len(f.data))
 
 		if elapsed := f.download(t); elapsed > 3*time.Second {
@@ -123,7 +123,7 @@ func TestEveryInterfaceReconstructsLostChunks(t *testing.T) {
 
 		// A block of each full member, and of the parity, the hashes and the list.
 		f.requireRange(t, 3*chunk.MaxSize+1_000_000, 100)
-		requireBlockCount(t, f.Store, 14)
+		requireBlockCount(t, f.Store, 16)
 		f.removeAll(f.Metadata)
 		f.requireRange(t, 4*chunk.MaxSize-10, 100)
 	})

@@ -24,9 +24,9 @@ const (
 	maxSeenKeys = 1 << 16
 )
 
-// maxMemberCounts has the size of the largest group for each number of parity chunks. The last step is
+// maxMemberCounts has the size of the largest group for each number of parity chunks. The steps get
 // shorter, because a file with full groups has several, and needs all of them.
-var maxMemberCounts = [MaxParityCount + 1]int64{0, 12, 24, 36, 48, 54, MaxMemberCount}
+var maxMemberCounts = [MaxParityCount + 1]int64{0, 14, 28, 40, 48, 54, MaxMemberCount}
 
 // countParity returns the number of parity chunks for memberCount members, if the budget allows.
 func countParity(memberCount int64) int64 {
