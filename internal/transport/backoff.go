@@ -37,6 +37,8 @@ type dialBackoff struct {
 	// busyCount counts the busy datagrams up to busyAt. Each handshake subtracts 1.
 	busyCount int
 	busyAt    instant
+	// answeredAt is the end of the latest call that was answered promptly.
+	answeredAt instant
 	// resumeAt is the earliest start of a new dial.
 	resumeAt instant
 }
@@ -50,12 +52,17 @@ func (b *dialBackoff) recordHandshake(now instant, roundTrip time.Duration) {
 
 // recordAnswer ends the backoff. All holders of a hot key may be busy, and a caller that has sessions with
 // its caches completes no handshake that would.
-func (b *dialBackoff) recordAnswer() {
+func (b *dialBackoff) recordAnswer(now instant) {
+	b.answeredAt = now
 	b.busyCount = 0
 	b.resumeAt = 0
 }
 
-func (b *dialBackoff) recordBusy(now instant, random *rand.Rand) {
+// recordBusy ignores a dial that started at startAt if a call has been answered since.
+func (b *dialBackoff) recordBusy(now, startAt instant, random *rand.Rand) {
+	if startAt < b.answeredAt {
+		return
+	}
 	if now-b.busyAt > busyTTL {
 		b.busyCount = 0
 	}

@@ -81,3 +81,23 @@ func TestBusyRespondersDoNotDelayDialsWhileAnotherPeerAnswers(t *testing.T) {
 		checkRoundTrips(t, caller.mustCall(t, n.addNode(newLink(50, 0)).peer, newGet(1)), 1)
 	})
 }
+
+func TestBusyDatagramsThatArriveAfterAnAnswerDoNotDelayDials(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		caller := n.addNode(newLink(50, 0))
+		var results []<-chan callResult
+		for range maxBusyCount {
+			busy := n.addNode(netem.NewLink(50*netem.Mbit, 50*netem.Mbit, 3*testRTT, 0))
+			busy.lock()
+			busy.handshakeLoad.charge(busy.now, time.Minute)
+			busy.unlock()
+			_, done := caller.startCall(busy.peer, newGet(1))
+			results = append(results, done)
+		}
+		caller.mustCall(t, n.addNode(newLink(50, 0)).peer, newGet(1))
+		for _, done := range results {
+			<-done
+		}
+		checkRoundTrips(t, caller.mustCall(t, n.addNode(newLink(50, 0)).peer, newGet(1)), 1)
+	})
+}

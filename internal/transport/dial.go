@@ -258,7 +258,7 @@ func (e *Endpoint) receiveBusy(datagram []byte) {
 		e.stats.Drops.UnknownSession++
 		return
 	}
-	e.dialer.backoff.recordBusy(e.now, e.config.Random)
+	e.dialer.backoff.recordBusy(e.now, s.dial.queuedAt, e.config.Random)
 	s.close(newUnauthenticatedError(newBusyError(int(binary.BigEndian.Uint16(rest[echoSize:])))))
 }
 

@@ -8,9 +8,10 @@ import (
 
 // Exchange is a call in progress.
 type Exchange struct {
-	endpoint *Endpoint
-	peer     Peer
-	call     Call
+	attachedAt instant
+	endpoint   *Endpoint
+	peer       Peer
+	call       Call
 
 	// session is nil once the call has finished.
 	session *session
@@ -77,6 +78,7 @@ func (x *Exchange) isEarly() bool {
 }
 
 func (x *Exchange) attach(s *session) {
+	x.attachedAt = s.endpoint.now
 	x.session, x.id, x.request = s, s.nextExchangeID, nil
 	x.response = incomingMessage{bodyLimit: MaxBodySize}
 	s.nextExchangeID++
@@ -138,8 +140,8 @@ func (x *Exchange) abort(cause error) {
 }
 
 func (x *Exchange) finish(response Response, err error) {
-	if err == nil && x.session.recovery.rtt.latest <= maxFastHandshake {
-		x.endpoint.dialer.backoff.recordAnswer()
+	if err == nil && x.endpoint.now-x.attachedAt <= maxFastHandshake {
+		x.endpoint.dialer.backoff.recordAnswer(x.endpoint.now)
 	}
 	x.detach()
 	x.endpoint.queueCallback(x.call.Message.Release)
