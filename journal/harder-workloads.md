@@ -19,6 +19,25 @@ The first two rounds measured only 110 to 130 s, so their columns are not strict
 | `growth` on 3 cores, timeouts | 33 | | 3 |
 | `overload`, send ratio | 1.44 | | 1.56 |
 
+## Rooflines
+
+**One download.** Headers take 4.5% of a link, so an idle network gives a slowdown of 1.01 to 1.05, rising with the file's size.
+
+**The network.** Per storage node, after churn and the 5% of uplinks that are cut, rented nodes have 19.0 Mbit/s, reachable home nodes 7.1, and nodes behind NAT
+that can dial a reader 3.4. Uploads take 0.9, and 93% of the rest is payload. `peak` asks for 4.7. So the network carries 5.0 times that load without the nodes behind NAT,
+and 5.7 with them. Only the readers without NAT can use those, because a relay spends as much reachable uplink as it delivers.
+
+A max-flow over sampled placements with 32 candidates agrees: 5.3 to 6.2 times over five seeds of each size. Both bounds ignore disk stalls and the variance of arrivals.
+
+| Scenario | Bottleneck | Demand over that bound | Bound on p50 / p99 for a download alone |
+|---|---|---|---|
+| `peak-heavy` | The reader's downlink | 53% of the uplinks | 1.01 / 1.05 |
+| `peak-heavy-4x` | The same, and the uplinks in bursts | 70% | 1.01 / 1.05 |
+| `peak-heavy-5x` | The uplinks | 88%, or 100% without those behind NAT | 1.01 / 1.05. Queueing alone gives a p99 of 1.13 at 92%, 1.35 at 100% and 2.3 at 110% ([read-order.md](read-order.md#aging)) |
+| `peak-diverse` | Round trips of fast readers | 10% | 1.01 / 1.16 with parity and no retransmission; 0.85 / 1.18 at 1,000 Mbit/s |
+| `peak-disks` | The reader's downlink | A disk reads extents of 1 MiB at 56 MB/s, 4.5 times a rented uplink. Single ranges of 96 KiB would give 9 MB/s | 1.01 / 1.05 |
+| `peak-surge` | The uplinks | 105% for 180 s. That backlog needs 11 s to drain | Queueing alone gives 1.1 to 1.5 / 1.35 to 2.3 |
+
 ## Wrong guesses
 
 - We sized the first heavy run by its node count. CPU follows the delivered bytes, so 300 nodes at 4 times the load need as many cores as 1,000 at `peak`.

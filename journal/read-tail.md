@@ -13,7 +13,7 @@ row compare. Repeating a *mixed* run moves its mean by up to 0.02 and its tail b
 
 | Cause | Change | Run | Before | After |
 |---|---|---|---|---|
-| The largest files took all the delay of a busy network | Aging ([read-order.md](read-order.md)) | loaded | 1.155 / 1.44 | 1.162 / 1.31 |
+| The largest files took all the delay of a busy network | Aging, with exponent and limit still untuned ([read-order.md](read-order.md)) | loaded | 1.155 / 1.44 | 1.162 / 1.31 |
 | Uplinks behind NAT idled until a chunk was late | Direct sessions as soon as sources are contended | loaded | 1.151 / 1.44 | 1.128 / 1.35 |
 | A path's rate included time without requests, so each wait lowered it: from 19 to 3.5 Mbit/s under jitter | Measure from the header on. It needs no doubling, thresholds or cap | loaded | 1.144 / 1.28 | 1.141 / 1.29 |
 | The last chunk waited for two retransmissions from 240 ms away | Distant chunks end 3 round trips early, and a source is passed over sooner¹ | idle, seeds 3 and 4 | 1.047 / 1.13 | 1.031 / 1.08 |
@@ -35,7 +35,7 @@ the probe, the data and a retransmission, while the ideal time allows 4 *median*
 
 | Rule | Without it | |
 |---|---|---|
-| Every first probe asks for a block | These five were off together. Loaded: 1.146 / 1.29 against 1.144 / 1.28. Mixed: 1.120 / 1.70 against 1.132 / 1.77. Crowd: 1.084 / 1.25 against 1.077 / 1.21 | Deleted, but for a stream's first chunk |
+| Every first probe asks for a block | These five, and two other terms of the order of probes, were off together. Loaded: 1.146 / 1.29 against 1.144 / 1.28. Mixed: 1.120 / 1.70 against 1.132 / 1.77. Crowd: 1.084 / 1.25 against 1.077 / 1.21 | Deleted, but for a stream's first chunk |
 | A chunk's first range goes before all others | | Deleted |
 | Supply is not judged for three round trips | | Deleted |
 | No relay that reports 12 flows | | Deleted |
