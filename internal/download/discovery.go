@@ -2,6 +2,7 @@ package download
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -65,7 +66,7 @@ func (f *fetch) discoverSources(now time.Time) {
 			liveCount++
 		}
 	}
-	if f.isHot && !f.expectsBody() {
+	if f.isHot && !f.expectsBody() && !f.isThrottled() {
 		probingCount = 0 // None of the open probes will bring a block.
 	}
 	freeCount := f.getSourceGoal(servingCount) - servingCount - probingCount
@@ -75,6 +76,9 @@ func (f *fetch) discoverSources(now time.Time) {
 			break
 		}
 		f.sendProbe(now, s)
+	}
+	if f.isThrottled() && slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return !x.isOverdue && x.source.isListed }) {
+		return
 	}
 	f.improveRoutes(now)
 
@@ -110,6 +114,11 @@ func (f *fetch) discoverSources(now time.Time) {
 	}
 }
 
+// isThrottled reports whether further probes would cost more than the chunk, and only wait with the others.
+func (f *fetch) isThrottled() bool {
+	return f.engine.arePeersOverloaded && (f.assembly == nil || f.assembly.size <= chunk.BlockSize)
+}
+
 // getLookupDelay paces the lookup of a chunk whose providers are listed. Busy or slow ones must not
 // multiply lookups, nor false ones prevent them.
 func (f *fetch) getLookupDelay(liveCount int) time.Duration {
@@ -126,8 +135,10 @@ func (f *fetch) getSourceGoal(servingCount int) int {
 	switch {
 	case isSufficient && (f.engine.host.dialDelay > 0 || f.request.FollowingBytes > longDownloadBytes):
 		return 1
-	case f.engine.host.dialDelay > 0:
+	case f.engine.host.dialDelay > 0, f.isThrottled():
 		return min(2, usefulCount) // Each further dial would delay the others.
+	case f.assembly == nil && f.unansweredCount > lookup.Parallelism:
+		return 2 // A whole round without an answer shows overload more often than dead nodes.
 	case f.assembly == nil && !f.isHot && f.search.IsExact():
 		// A whole download waits for this chunk, so all replicas but the one behind NAT are asked.
 		return placement.ReplicaCount - 1
@@ -259,6 +270,9 @@ func (f *fetch) sendProbe(now time.Time, s *source) {
 	}
 	// Each round of unanswered probes makes overload or a long path more likely than dead nodes.
 	hedgeDelay := lookup.GetHedgeDelay(s.path.roundTrip)*time.Duration(min(1+max(f.unansweredCount, 0)/2, 12)) + e.host.dialDelay
+	if f.isThrottled() {
+		hedgeDelay += 2 * overloadDelay
+	}
 	s.state = sourceProbing
 	f.search.MarkAsked(s.contact, now, hedgeDelay)
 	f.openExchange(now, s, get).overdueAt = now.Add(hedgeDelay)

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -70,6 +71,8 @@ type downlink struct {
 	// ones that it has sustained since.
 	provenRates    [12]float64
 	congestedCount int
+	// lossyCount counts the packets that have arrived in lossy intervals since the jitter was last at its minimum.
+	lossyCount int64
 	// jitter is added to the duration of a burst. It grows with congestion, so that a link that
 	// delivers in batches is not overestimated again and again.
 	jitter     time.Duration
@@ -162,8 +165,7 @@ func (d *downlink) admitRequest(now time.Time) bool {
 		d.interval.isLimited = true
 		return false
 	}
-	unprovenLimit := max(initialWindow, unprovenShare*d.demandBytes) + unprovenGain*d.receivedBytes
-	if d.congestedCount == 0 && float64(d.outstandingBytes) >= unprovenLimit {
+	if d.congestedCount == 0 && float64(d.outstandingBytes) >= d.getUnprovenLimit() {
 		return false
 	}
 	rate := d.capacity * (1 + min(pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain-1)*min(d.getBurstTolerance(), 1))
@@ -176,6 +178,15 @@ func (d *downlink) admitRequest(now time.Time) bool {
 	d.tokens = min(d.tokens+rate*now.Sub(d.refilledAt).Seconds(), burst)
 	d.refilledAt = now
 	return d.tokens > 0
+}
+
+// getUnprovenLimit stops growing with the first sign of a queue, two intervals before the capacity can fall.
+func (d *downlink) getUnprovenLimit() float64 {
+	limit := max(initialWindow, unprovenShare*d.demandBytes)
+	if min(d.lastSample.delay, d.otherSample.delay) > maxQueueDelay {
+		return max(limit, maxGain*slices.Max(d.provenRates[:])*d.getLatency())
+	}
+	return limit + unprovenGain*d.receivedBytes
 }
 
 // isOvercommitted reports whether far more is outstanding than the link can carry, as after a fall of
@@ -211,10 +222,14 @@ func (d *downlink) getSenderLimit(p *path) uint32 {
 	return uint32(min(d.capacity*max(senderGain*d.getBurstTolerance(), share)/(1-d.losses.baseRatio), math.MaxUint32))
 }
 
-// needsLowerLimit reports whether p, which gets no new request for now, keeps the link overflowing.
-func (d *downlink) needsLowerLimit(p *path) bool {
-	isTooFast := p.maxRate == 0 || p.maxRate/2 > d.getSenderLimit(p)
-	return d.losses.level == lossHeavy && isTooFast && p.outstandingBytes > 2*chunk.BlockSize
+// needsNewLimit reports whether the limit of p, which gets no new request for now, keeps the link
+// overflowing or idle.
+func (d *downlink) needsNewLimit(p *path) bool {
+	limit, stated := cmp.Or(d.getSenderLimit(p), math.MaxUint32), cmp.Or(p.maxRate, math.MaxUint32)
+	if limit < stated/2 {
+		return d.losses.level == lossHeavy && p.outstandingBytes > 2*chunk.BlockSize
+	}
+	return limit/2 > stated && float64(p.outstandingBytes) > 2*float64(stated)*p.getLatency().Seconds()+chunk.BlockSize
 }
 
 // observeArrivals takes the counters after some packets have been read.
@@ -227,7 +242,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	start, elapsed := d.interval.start, now.Sub(d.interval.startedAt)
 	missedCount := current.missedCount - start.missedCount
 	packetCount := current.packetCount - start.packetCount + missedCount
-	if elapsed < minIntervalDuration || packetCount < minIntervalPackets {
+	if elapsed < minIntervalDuration || packetCount < minIntervalPackets || d.isPoliced() && packetCount < lossWindowPackets/2 {
 		return
 	}
 	if delays := d.interval.queueDelays; len(delays) > 0 {
@@ -247,12 +262,20 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 		d.losses.heavyRatio = maxBurstLossRatio
 	}
 	d.losses.addInterval(packetCount, missedCount, max(rate, d.previousRate) < 0.75*slices.Max(d.provenRates[:]))
+	if d.losses.level != lossRandom {
+		d.lossyCount += packetCount - missedCount
+	} else if d.jitter == minJitter {
+		d.lossyCount = 0
+	}
 	d.updateJitter(elapsed)
 	d.updateCapacity(rate, elapsed)
 	d.updateGain(rate, elapsed)
 	d.previousRate = rate
 	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
 }
+
+// isPoliced reports whether the loss has lasted too long to be that of the sources' uplinks, which adapt.
+func (d *downlink) isPoliced() bool { return d.lossyCount > 4*lossWindowPackets }
 
 func (d *downlink) isCongested() bool {
 	return d.losses.level != lossRandom || d.standingDelay > maxQueueDelay
@@ -268,13 +291,15 @@ func (d *downlink) updateJitter(elapsed time.Duration) {
 	switch {
 	case d.losses.level == lossHeavy:
 		d.jitter = min(max(d.jitter+2*step, maxJitter), maxPolicerBurst)
-	case d.jitter > maxJitter && d.losses.level == lossRandom:
+	case d.losses.level == lossElevated && d.isPoliced() && d.jitter < min(4*d.getTransferTime(chunk.BlockSize), maxPolicerBurst):
+		d.jitter += step // Two overlapping blocks are enough to overflow such a link.
+	case d.jitter > maxJitter && d.losses.level == lossRandom && !d.isPoliced():
 		// The sources' uplinks may have caused the loss, and at the rate that was left an interval takes long.
 		d.jitter = max(time.Duration(float64(d.jitter)*math.Pow(0.8, elapsed.Seconds()/d.getLatency())), maxJitter)
 		if d.jitter == maxJitter {
 			d.gain = 1
 		}
-	case d.isCongested():
+	case d.isCongested() || d.jitter > maxJitter:
 		d.jitter = max(d.jitter-step/5, min(2*d.jitter, maxJitter))
 	case d.queueDelay < minQueueDelay:
 		d.jitter = max(d.jitter-step/5, minJitter)

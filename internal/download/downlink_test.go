@@ -119,3 +119,10 @@ func TestHeavyLossAtALowRateIsForgottenOnceItEnds(t *testing.T) {
 		t.Errorf("the burst tolerance is %.2f and the gain %.2f, expected at least 1", tolerance, d.gain)
 	}
 }
+
+func TestSourceWithABacklogLearnsThatItsLimitHasEnded(t *testing.T) {
+	d := newDownlink(0)
+	if p := (&path{maxRate: 6000, outstandingBytes: initialWindow}); !d.needsNewLimit(p) {
+		t.Errorf("a source keeps its limit of %d bytes/s after the congestion", p.maxRate)
+	}
+}

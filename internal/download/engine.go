@@ -75,7 +75,9 @@ type engine struct {
 	streams        []*stream
 	// overheadBudget is how many bytes may be hedged or relayed.
 	overheadBudget float64
-	searchLimiter  *rate.Limiter
+	// arePeersOverloaded is set from very late or rejected probes on, until a holder answers one promptly.
+	arePeersOverloaded bool
+	searchLimiter      *rate.Limiter
 	// connectCredit is how many holders behind NAT may be sought only for a direct session.
 	connectCredit int
 	// fetchCount is the sequence number of the latest fetch.
@@ -93,13 +95,14 @@ type engine struct {
 func newEngine(self identity.NodeID, directory directory, config Config) *engine {
 	return &engine{
 		self: self, directory: directory, random: config.Random, controls: config.Controls,
-		downlink:      newDownlink(config.RateLimit),
-		searchLimiter: rate.NewLimiter(searchRate, searchBurst),
-		connectCredit: initialConnectCredit,
-		leaders:       make(map[chunk.Key]*fetch),
-		paths:         newLRU[route, *path](maxPathCount),
-		routeSearches: newLRU[identity.NodeID, *routeSearch](maxRouteSearchCount),
-		hints:         newLRU[chunk.Key, hint](maxHintCount),
+		downlink:       newDownlink(config.RateLimit),
+		overheadBudget: initialOverheadBudget,
+		searchLimiter:  rate.NewLimiter(searchRate, searchBurst),
+		connectCredit:  initialConnectCredit,
+		leaders:        make(map[chunk.Key]*fetch),
+		paths:          newLRU[route, *path](maxPathCount),
+		routeSearches:  newLRU[identity.NodeID, *routeSearch](maxRouteSearchCount),
+		hints:          newLRU[chunk.Key, hint](maxHintCount),
 	}
 }
 
@@ -114,7 +117,6 @@ func (e *engine) isIdle() bool { return len(e.streams) == 0 }
 func (e *engine) resume(now time.Time, host hostState) {
 	e.host = host
 	e.downlink.resume(now, host.arrivals, host.roundTrip)
-	e.overheadBudget = max(e.overheadBudget, initialOverheadBudget)
 }
 
 // addFetch starts a valid request.

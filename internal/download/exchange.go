@@ -157,7 +157,7 @@ func (x *exchange) isNeeded() bool {
 // checkDeadlines runs at each tick.
 func (x *exchange) checkDeadlines(now time.Time) {
 	f := x.fetch
-	if x.source.state == sourceConfirmed && f.engine.downlink.needsLowerLimit(x.source.path) {
+	if x.source.state == sourceConfirmed && f.engine.downlink.needsNewLimit(x.source.path) {
 		f.openExchange(now, x.source, wire.Get{}) // It only states the limit.
 	}
 	switch {

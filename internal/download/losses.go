@@ -43,7 +43,7 @@ func (w *lossWindow) addInterval(packetCount, missedCount int64, isUnderused boo
 	}
 	// Loss that remains while the link has room is not congestion.
 	if ratio := w.missedCount / w.packetCount; ratio < w.baseRatio || isUnderused && ratio < 3*maxRandomLossRatio {
-		w.baseRatio += (ratio - w.baseRatio) / 8
+		w.baseRatio += (min(ratio, 1.5*maxRandomLossRatio) - w.baseRatio) / 8
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 const (
 	// maxBackoff bounds the exponential part of the wait after a rejection.
 	maxBackoff = time.Second
+	// overloadDelay is more than lost packets delay the answer to a probe.
+	overloadDelay = time.Second
 	// senderQueueBytes is the queue of a busy uplink. On a slow one it would pass for the downlink's.
 	senderQueueBytes = 3 * 1500
 )
@@ -30,6 +32,9 @@ func (x *exchange) recordAnswer(now time.Time, measured timing) {
 		path.roundTrip = measured.roundTrip
 	case x.source.isRelayed() && (path.lastSeenAt.IsZero() || now.Sub(x.sentAt) < path.roundTrip):
 		path.roundTrip = now.Sub(x.sentAt) // The session ends at the relay.
+	}
+	if e := x.fetch.engine; x.isProbe() && now.Sub(x.sentAt) > overloadDelay+e.host.roundTrip {
+		e.arePeersOverloaded = true
 	}
 	path.lastSeenAt = now
 	path.isRejecting = false
@@ -53,6 +58,9 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 	}
 	s.path.applyReport(now, data.LoadReport, data.SpareRate)
 	if x.isProbe() {
+		if now.Sub(x.sentAt) < overloadDelay/2+f.engine.host.roundTrip {
+			f.engine.arePeersOverloaded = false
+		}
 		f.search.MarkAnswered(s.contact, wire.Peers{})
 		// On a new session the body follows one round trip later, after address validation.
 		x.setDeadlines(now, bodySize)
@@ -197,6 +205,9 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 	}
 	f.trace.RejectionCount++
 	f.isHot = f.isHot || rejection.Hot
+	if f.assembly == nil && !f.isHot && f.trace.RejectionCount > 2 {
+		f.engine.arePeersOverloaded = true
+	}
 	if isDamaged && x.get.BlockCount > 0 && !s.damaged.has(int(x.get.FirstBlock)) {
 		s.damaged.add(int(x.get.FirstBlock))
 		s.damagedAt = now

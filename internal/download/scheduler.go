@@ -21,8 +21,8 @@ const (
 	overheadRatio         = 0.2
 	initialOverheadBudget = 2 * chunk.BlockSize
 	maxOverheadBudget     = chunk.MaxSize
-	// Without a budget, a hedge must be unbudgetedHedgeFactor times faster than the open request, which then
-	// sends little before it is canceled.
+	// Without a budget, a hedge must be unbudgetedHedgeFactor times faster than the open request, and that must
+	// have paused for as long as the hedge takes. It then sends little before it is canceled.
 	unbudgetedHedgeFactor = 5
 	// maxExtrapolation bounds the remaining time of a response, as a multiple of its wait so far.
 	maxExtrapolation = 8
@@ -186,13 +186,21 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 	}
 	blocks := f.assembly.getRequestable().subtract(s.damaged)
 	delay := s.path.estimateDelay(chunk.BlockSize) + f.engine.downlink.queueDelay + sourceQueueDelay
-	if f.engine.overheadBudget <= 0 && !f.isStalled() {
-		delay *= unbudgetedHedgeFactor
+	var minSilence time.Duration
+	if f.engine.overheadBudget <= 0 {
+		minSilence = delay
+		if s.rejectionCount > 0 {
+			minSilence = f.request.Timeout / 4 // Overloaded sources recover together.
+		}
+		if !f.isStalled() {
+			delay *= unbudgetedHedgeFactor
+		}
 	}
-	isEndgame := f.stream.isEndgame && !f.engine.host.isCPUBound()
+	// A download of a few chunks would be all endgame.
+	isEndgame := f.stream.isEndgame && f.stream.fetchCount > 3 && !f.engine.host.isCPUBound()
 	for _, x := range f.exchanges {
 		isCandidate := x.source != s && (x.isOverdue || isEndgame)
-		if !isCandidate || x.estimateRemainingTime(now) < delay {
+		if !isCandidate || now.Sub(x.progressAt) < minSilence || x.estimateRemainingTime(now) < delay {
 			blocks = blocks.subtract(x.getBlocks())
 		}
 	}
@@ -231,5 +239,5 @@ func (f *fetch) mayUse(s *source) bool {
 	if f.supply == supplyNone || f.directStallTime > f.request.Timeout/4 {
 		return true // The budget never causes a timeout.
 	}
-	return f.engine.overheadBudget > 0
+	return f.engine.overheadBudget > 0 && !f.isThrottled()
 }

@@ -20,9 +20,11 @@ const (
 
 // stream is the fetches of one Request.Stream, in the order in which they started.
 type stream struct {
-	id        uint64
-	fetches   []*fetch
-	startedAt time.Time
+	id      uint64
+	fetches []*fetch
+	// fetchCount includes those that have ended.
+	fetchCount int
+	startedAt  time.Time
 	// totalBytes counts the bytes of all its fetches so far, and followingBytes those still to start.
 	totalBytes, followingBytes int64
 	// requestedBytes decides which stream's turn it is.
@@ -33,6 +35,7 @@ type stream struct {
 
 func (s *stream) addFetch(f *fetch) {
 	s.fetches = append(s.fetches, f)
+	s.fetchCount++
 	s.totalBytes += f.getMissingBytes()
 	s.followingBytes = max(f.request.FollowingBytes, 0)
 	f.stream = s
