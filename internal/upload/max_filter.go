@@ -24,11 +24,11 @@ func (f *maxFilter[T]) addSample(sample T, now time.Time) {
 	}
 }
 
-// getMax returns 0 if there is no recent sample.
+// getMax returns 0 if there is no recent sample. An expired one lasts a further sampleTTL, until the next arrives.
 func (f *maxFilter[T]) getMax(now time.Time) T {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if now.After(f.expiresAt) {
+	if now.After(f.expiresAt.Add(sampleTTL)) {
 		return 0
 	}
 	return f.highest

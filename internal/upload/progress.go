@@ -17,6 +17,8 @@ type bodyProgress struct {
 	milestoneBytes int
 	stalledTime    time.Duration
 	longestSilence time.Duration
+	// idleRate is the part of the uplink that has been idle lately, in bytes per second.
+	idleRate int64
 
 	startedAt, acknowledgedAt, updatedAt time.Time
 }
@@ -50,6 +52,17 @@ func (p *bodyProgress) estimateRemainingTime(lateDelay time.Duration) time.Durat
 		remainingTime += computeDuration(max(p.size-p.acknowledgedBytes, 0), p.getMeanRate())
 	}
 	return remainingTime
+}
+
+// estimateHedgeTime returns the time of another copy on the idle part of the uplink, so a busy uplink has no hedges.
+func (p *bodyProgress) estimateHedgeTime() time.Duration { return computeDuration(p.size, p.idleRate) }
+
+// recordLoad is called every progressInterval. idleRate falls at once, and rises over a quarter of the body's
+// uplink time: a brief dip of the send rate must not start a long copy.
+func (p *bodyProgress) recordLoad(uplinkRate, sendRate int64) {
+	sampleCount := max(int64(computeDuration(p.size/4, uplinkRate)/progressInterval), 1)
+	sample := max(uplinkRate-sendRate, 0)
+	p.idleRate = min(sample, p.idleRate+(sample-p.idleRate)/sampleCount)
 }
 
 // getMeanRate returns bytes per second. The first second counts whole, so that a burst does not inflate it.

@@ -33,16 +33,31 @@ func TestEstimateRemainingTime(t *testing.T) {
 	}
 }
 
-func TestHedgeTimeFollowsAnUplinkThatHasBecomeSlow(t *testing.T) {
+func TestUplinkRateFollowsALinkThatHasBecomeSlow(t *testing.T) {
 	var u Uploader
-	now, load := time.Now(), transport.Load{UplinkRate: 1e7, SendRate: 11_000}
-	u.bodyRate.addSample(1e7, now)
-	if hedgeTime := u.estimateHedgeTime(1e6, load, now); hedgeTime > time.Second {
-		t.Errorf("a hedge on the fast uplink takes %v, expected 0.1 s", hedgeTime)
+	now := time.Now()
+	for _, expected := range []int64{1e7, 10_000} {
+		u.bodyRate.addSample(expected, now)
+		now = now.Add(sampleTTL + time.Second)
+		if actual := u.estimateUplinkRate(transport.Load{UplinkRate: 1e8}, now); actual != expected {
+			t.Errorf("the uplink rate is %d, expected %d", actual, expected)
+		}
 	}
-	now = now.Add(sampleTTL + time.Second)
-	u.bodyRate.addSample(10_000, now)
-	if hedgeTime := u.estimateHedgeTime(1e6, load, now); hedgeTime < time.Hour {
-		t.Errorf("a hedge on the full uplink takes %v, expected that it never ends", hedgeTime)
+}
+
+func TestOnlyLastingIdlenessShortensAHedge(t *testing.T) {
+	const size, uplinkRate = 1_000_000, 10_000
+	progress := newBodyProgress(size, time.Now())
+	for _, step := range []struct {
+		duration      time.Duration
+		sendRate      int64
+		expectedShort bool
+	}{{2 * time.Second, 0, false}, {time.Minute, 0, true}, {progressInterval, uplinkRate, false}} {
+		for range step.duration / progressInterval {
+			progress.recordLoad(uplinkRate, step.sendRate)
+		}
+		if hedgeTime := progress.estimateHedgeTime(); (hedgeTime < 2*computeDuration(size, uplinkRate)) != step.expectedShort {
+			t.Errorf("after %+v, a hedge takes %v", step, hedgeTime)
+		}
 	}
 }

@@ -143,9 +143,10 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			if leavesUplinkIdle && !u.isBacklogged(load) || u.estimateSendingTime(size-progress.acknowledgedBytes) < handoverTime {
 				releaseUplink()
 			}
+			progress.recordLoad(u.estimateUplinkRate(load, now), load.SendRate)
 			// While all nodes are slow, a hedge would only add load and a surplus replica.
 			lateDelay := max(observer.lateDelay, 2*u.harmlessSilence.getMax(now))
-			if observer.onLate != nil && progress.estimateRemainingTime(lateDelay) > lateDelay+minHedgeSpeedup*u.estimateHedgeTime(size, load, now) {
+			if observer.onLate != nil && progress.estimateRemainingTime(lateDelay) > lateDelay+minHedgeSpeedup*progress.estimateHedgeTime() {
 				observer.onLate()
 			}
 			if progress.isStalled(target.Via != nil) {

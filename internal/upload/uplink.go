@@ -46,10 +46,9 @@ func (u *Uploader) isBacklogged(load transport.Load) bool {
 	return u.bodyCount.Load() >= maxSendingChunks && queuedBytes > load.SendRate*int64(maxBacklogTime/time.Second)
 }
 
-// estimateHedgeTime returns the time of size bytes on the idle part of the uplink, so a busy uplink has
-// no hedges. The transport's estimate can be far too high, so a rate that a body has reached goes first.
-func (u *Uploader) estimateHedgeTime(size int, load transport.Load, now time.Time) time.Duration {
-	return computeDuration(size, cmp.Or(u.bodyRate.getMax(now), load.UplinkRate, assumedRate)-load.SendRate)
+// estimateUplinkRate prefers a rate that a body has reached, since the transport's estimate can be far too high.
+func (u *Uploader) estimateUplinkRate(load transport.Load, now time.Time) int64 {
+	return cmp.Or(u.bodyRate.getMax(now), load.UplinkRate, assumedRate)
 }
 
 // computeShare returns the weight of size bytes in the semaphores, which count uplink time.
