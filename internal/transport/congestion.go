@@ -277,7 +277,7 @@ func (s *session) recordDelivery(p *sentPacket, isAcked bool) {
 	s.recordUplinkDelivery(p, isAcked)
 	if isAcked {
 		c.overflow.addDelivery(e.now, p.size, s.recovery.rtt.smoothed, e.uplink.capacity)
-	} else if p.size >= baseDatagramSize && !p.isMTUProbe {
+	} else if p.size >= baseDatagramSize && !p.isMTUProbe && !e.uplink.isSlow() {
 		c.overflow.addLoss(e.now, p.size, &s.recovery, min(c.getCapacity(e.now), e.uplink.capacity))
 	}
 	if !isAcked && p.number < s.recovery.outageEnd {

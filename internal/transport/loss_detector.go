@@ -57,6 +57,8 @@ type lossDetector struct {
 	deliveredRate float64
 	// These count the consecutive windows with excess loss, and with signs of a far slower link.
 	lossyCount, collapsedCount int
+	// soleLossyCount counts those in which one session sent nearly everything, with heavy loss.
+	soleLossyCount int
 }
 
 // lossWindow collects the outcomes of the packets of all sessions.
@@ -140,6 +142,8 @@ func (d *lossDetector) endWindow(now instant, capacity, randomLoss float64) evid
 	// Sessions that lose nearly everything learn of it one at a time, so a window may show only one.
 	isSuspected := others.packetCount > 0 && isLimited || d.collapsedCount > 0 && 2*w.lostCount > w.packetCount
 	d.collapsedCount = countConsecutive(d.collapsedCount, isSuspected && d.deliveredRate < capacity/2)
+	isSole := others.packetCount <= w.packetCount/8
+	d.soleLossyCount = countConsecutive(d.soleLossyCount, isSole && w.worst.exceedsChance(maxRandomLoss, 1, 1))
 	switch {
 	case d.collapsedCount >= collapseWindowCount:
 		d.lossyCount = 0

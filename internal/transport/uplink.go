@@ -71,6 +71,9 @@ func (u *uplink) getDialRate() float64 {
 	return min(slowUplinkRate, u.rateLimit)
 }
 
+// isSlow reports whether the uplink is more likely than any peer's link to cause heavy loss.
+func (u *uplink) isSlow() bool { return u.getUsualRate() <= 2*timingNoiseRate }
+
 func (u *uplink) isLossy() bool { return u.randomLoss.ratio > 0.005 }
 
 func (u *uplink) recordUntracked(now instant, size int) {
@@ -189,6 +192,16 @@ func (s *session) recordUplinkDelivery(p *sentPacket, isAcked bool) {
 	}
 	if u.losses.collapsedCount == 0 {
 		u.failureCount = 0
+	}
+	// At a few packets a second, an interval is too short to show loss, or ends in timeouts. The link
+	// is the session's own, unless the uplink has never been known to be faster.
+	if u.losses.soleLossyCount >= overflowWindowCount && u.losses.deliveredRate < timingNoiseRate {
+		u.losses.soleLossyCount = 0
+		target := &c.path
+		if u.isSlow() && !c.path.isMeasured {
+			target = &u.estimator
+		}
+		target.apply(now, evidence{kind: evidenceOverflow, rate: min(u.losses.deliveredRate, target.capacity)})
 	}
 }
 
