@@ -67,3 +67,21 @@ to 1.12 / 1.25 (86 downloads). We did not measure them apart, nor what a longer 
   stops at 8% above the nominal rate.
 
 `Controls.Controller = "session-model"` is removed; [transport-congestion-control.md](transport-congestion-control.md) has its results.
+
+## The sweep's worst cell is noise
+
+Runs with one seed differ. Over five runs, e0607f3's worst efficiency was 91.4 to 93.6%, and its worst queue p95 36 to 60 ms. The code
+above gave 94.4% and 31 ms when we ran it again. So the fall to 91.9% and 58 ms was no change, and we left the estimator of a single session alone.
+
+## Busy readers' queues
+
+At 5 times the load (40 nodes, virtual time), uplinks that always had work did not run full. Readers keep a queue of 35 ms, and a holder with
+two or three of them took it for its own. Jitter of 2 to 40 ms on all sessions of a holder with 16 readers cost nothing (`TestSweepSaturatedUplink`).
+
+| Sent, as a share of the uplink | 5 Mbit/s | 10 | 20 | 40 | 100 |
+|---|---|---|---|---|---|
+| Before | 0.80 | 0.82 | 0.85 | 0.88 | 0.94 |
+| 35 ms of a shared session's delay are no standing queue | 0.86 | 0.85 | 0.88 | 0.97 | 0.96 |
+| And the shared queue's limit is higher with few sessions (chosen) | 0.93 | 0.94 | 0.95 | 0.95 | 0.94 |
+
+The slowdown of those 52 downloads did not change: 1.09 / 1.33. We did not measure what this costs a competing flow; the sweep's has a single reader.
