@@ -42,6 +42,20 @@ that; its three changes were not measured apart. All path caches now have the ch
 
 With churn, that fifth signer of seed 2 answered nothing, and nobody got the chunk.
 
+## Ten times the rate
+
+Virtual time, 1,000 nodes, no other load, seed 1. A quarter of 50,000 requests a second on new sessions takes 12,500
+clients, which we did not run. So there are two approximations:
+
+| Run | p50 / p99 | Success |
+|---|---|---|
+| 50,000 a second for 7 s, 5% on new sessions | 112 / 616 | 99.99% |
+| 5,000 a second, 25% on new sessions, and storage nodes with a tenth of their link rates | 207 / 1,744 | 99.97% |
+| The same, ignoring a busy datagram if a call was answered since its dial | 201 / 751 | 100% |
+
+Distant holders said Busy after a near cache had answered, and so delayed the reader's next fetch. In the last row the
+key's neighbors still have a p99 of 4.4 s: every reader goes on probing the holders.
+
 ## Cold lookups
 
 `peak` on 200 nodes in virtual time, seed 1, about 4,000 lookups. The median is on the edge between readers that have a
