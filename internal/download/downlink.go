@@ -275,7 +275,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 }
 
 // isPoliced reports whether the loss has lasted too long to be that of the sources' uplinks, which adapt.
-func (d *downlink) isPoliced() bool { return d.lossyCount > 4*lossWindowPackets }
+func (d *downlink) isPoliced() bool { return d.lossyCount > 14*lossWindowPackets }
 
 func (d *downlink) isCongested() bool {
 	return d.losses.level != lossRandom || d.standingDelay > maxQueueDelay
@@ -292,7 +292,7 @@ func (d *downlink) updateJitter(elapsed time.Duration) {
 	case d.losses.level == lossHeavy:
 		d.jitter = min(max(d.jitter+2*step, maxJitter), maxPolicerBurst)
 	case d.losses.level == lossElevated && d.isPoliced() && d.jitter < min(4*d.getTransferTime(chunk.BlockSize), maxPolicerBurst):
-		d.jitter += step // Two overlapping blocks are enough to overflow such a link.
+		d.jitter = min(d.jitter+step, maxPolicerBurst) // Two overlapping blocks are enough to overflow such a link.
 	case d.jitter > maxJitter && d.losses.level == lossRandom && !d.isPoliced():
 		// The sources' uplinks may have caused the loss, and at the rate that was left an interval takes long.
 		d.jitter = max(time.Duration(float64(d.jitter)*math.Pow(0.8, elapsed.Seconds()/d.getLatency())), maxJitter)
