@@ -111,14 +111,15 @@ work landed in between. Cells are `lost_after_ack` and the send ratio, one run f
 | Down to 1 a second; the first copy of records waits too; a short first audit | Seed 1: 0, 1.37; seed 3: 34, 1.49, and in a later run 0, 1.40 | |
 | Readers take a margin from the run queue | Seed 1: 0, 1.22; seed 3: 0, 1.24 | 0, 1.34 |
 | d52f9c7, seeds 1 to 3 | 0, 0, 0; 1.26, 1.25, 1.27 | 0, 0, 0; 1.38, 1.40, 1.38 |
+| 3634af4, seeds 1 to 3 | 0, 0, 0; 1.21, 1.23, 1.23 | 0, 0, 0; 1.34, 1.32, 1.37 |
 
 - The reader's margin alone, side by side with seed 3: `GET` from 45,000 to 19,000, duplicates from 113 to 39 MB, p99 slowdown from 11.8 to 2.9.
 - [The voters' changes](voters.md#calls-during-growth) alone, in virtual time: 74,000 calls to 29,000.
 - A first copy that never waited, so that readers would find records sooner, took 20 of 144 CPU-seconds. A later copy is smaller, since
   the node's region has shrunk.
 
-Drains pay for it. By the scenario's end at 125 s, 55 to 58 of the 100 have ended on 2 cores, and 99 or 100 on 3. In longer runs on 2 cores
-(180, 240 and 180 s for the three seeds), all ended.
+Drains pay for it. By the scenario's end at 125 s, 34 to 58 of the 100 have ended on 2 cores, and 78 to 100 on 3, in the last two rows.
+In runs of 240 s on 2 cores, all ended on all three seeds, with no violation.
 
 | Tried or considered | Outcome |
 |---|---|

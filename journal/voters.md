@@ -96,7 +96,8 @@ In `growth`, in virtual time, probes of all voters were 43,000 of 74,000 voter c
 shards that probed at different times shared no calls. A voter now remembers the digests of its earlier lists, asks one node about an unknown one,
 and maintains all shards together. Probes fell to 4,400 and calls to 29,000. The three changes were not measured apart.
 
-3,000 seeds pass after them, and all 30 mutations are found. A test of the total number of calls was too noisy to keep: 11,000 to 15,000, against 17,000.
+That change dropped the periodic reset of the peers that had declined a seat. The random test clears that set itself, and so missed it; the
+independent check and a drain test did not. 4,000 seeds pass at 3634af4, and all 30 mutations were found at 2026c33. A test of the total number of calls was too noisy to keep: 11,000 to 15,000, against 17,000.
 
 ## Not-found with few always-on nodes
 
