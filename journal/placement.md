@@ -81,6 +81,8 @@ to repair was not measured apart: it is one more `FIND_NODE` for each farther ta
 
 ## Weights and failure domains
 
+[placement-by-capacity.md](placement-by-capacity.md) has since replaced these weights.
+
 The advertised weight now follows the uplink, within a quarter of and twice the quota's figure. That needs no new field,
 and older readers rank by it too. The geometric mean of the two was rejected by calculation: a 16 GiB node on 1 Gbit/s would fill 14
 times sooner than its neighbors, and readers would mispredict its chunks from then on.

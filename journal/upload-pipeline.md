@@ -134,3 +134,14 @@ The price is that an upload of one chunk waits for a target with a slow downlink
 A lookup and an announcement touched about 25 new nodes twice, which held 25 NAT entries for 120 s for each chunk. A writer
 behind NAT with 256 sessions now asks the 3 closest and its targets, about 7. On 700 nodes, where the table is not yet the limit,
 uploads at 20 and 40 Mbit/s used 0.67-0.68 of the uplink both ways. The gain on 20,000 nodes is calculated, not measured.
+
+## One estimate for hedges
+
+Three stacked conditions decided a hedge, one on a rate that never decayed, and ten constants were in Mbit/s. A copy is now hedged
+if its remaining time is twice that of a new one on the idle uplink, and forwarders are compared by transfer time. With real
+processes on 150 nodes, uploads had 0.81 and 0.81 of the uplink before, and 0.80 and 0.81 after (seeds 1 and 2).
+
+| Fault of the first version | Change | Before | After |
+|---|---|---|---|
+| While all nodes were slow, hedges added replicas | A copy is late only after twice the longest silence of a successful one | 70 surplus replicas of 776 chunks | 14 |
+| At 128 kbit/s, a dip of the send rate or an expired sample started a copy of minutes | The idle rate is averaged over a quarter of the copy's time | Worst of 12 runs: 2.34 times the time of the bytes | Worst of 50: 1.50 |
