@@ -38,6 +38,24 @@ A max-flow over sampled placements with 32 candidates agrees: 5.3 to 6.2 times o
 | `peak-disks` | The reader's downlink | A disk reads extents of 1 MiB at 56 MB/s, 4.5 times a rented uplink. Single ranges of 96 KiB would give 9 MB/s | 1.01 / 1.05 |
 | `peak-surge` | The uplinks | 105% for 180 s. That backlog needs 11 s to drain | Queueing alone gives 1.1 to 1.5 / 1.35 to 2.3 |
 
+## After the work on the tail
+
+Smaller networks at the same load per node, after the changes of [read-tail.md](read-tail.md). Each row is one run on three 8-core machines, with under 1,000 downloads.
+In most of them the preload had not quite ended, and up to 23 reads were left out.
+
+| Scenario, seed | Commit | Nodes; downloads | p50 / p99 | 1 GB files | |
+|---|---|---|---|---|---|
+| `peak-heavy-4x`, 4711 | 9762893 | 125; 657 | 1.08 / 1.23 | 1.12, 1.13 | A virtual run shared the hosts for part of it |
+| `peak-heavy-5x`, 4711 | 9ecdb17 | 100; 668 | 1.32 / 1.77 | 1.73 at worst | The slowest were mostly new readers. The 1 GB reads began before their upload's end, so the report omits them |
+| `peak-heavy-5x`, 1 | bb1da7a | 100; 636 | 1.24 / 11 cut off | cut off | Two of 20 rented nodes were down to 1%, and the others 95% used. Aging then ended at a slowdown of 2. Not repeated |
+| `peak-diverse`, 4711 | 9ecdb17 | 400; 288 | 1.05 / 2.66 | | Without 3 slow readers that a short drain cut off. The five above 2 all read one popular file of 25 MB |
+| `peak-diverse`, 2 | 6bdc774 | 400; 272 | 1.04 / 1.79 | | p50 is 1.14 at 1,000 Mbit/s in both runs |
+| `peak-disks`, 1, virtual | 7c73805 | 200; 104 | 1.03 / 1.08 at worst | | |
+| `peak-surge`, 1, virtual | 7c73805 | 50; 448 | 1.57 / 2.55 | | No timeout. The backlog ended 35 s after the surge, and p99 was then 1.05 |
+
+Both runs at 5 times the load reported an unanswered `PUSH_RECORDS`, which afccbdd addresses. One download of `peak-diverse` received nothing for 3 s before its last
+blocks, and ended at 5.9. Its cause was not found.
+
 ## Wrong guesses
 
 - We sized the first heavy run by its node count. CPU follows the delivered bytes, so 300 nodes at 4 times the load need as many cores as 1,000 at `peak`.

@@ -51,13 +51,16 @@ the probe, the data and a retransmission, while the ideal time allows 4 *median*
 | Later fetches reuse a route | No change in `signer-failure`, but a test counts the searches | Kept |
 | Up to 3 relays for a fetch with no direct source | No change in `signer-failure`, whose relays are idle; see [download-scheduler.md](download-scheduler.md) | Kept |
 
-The aim of 1,700 lines is missed further than before. The deleted rules were a few lines each, while aging, hot roots and policed links
+The aim of 1,700 lines is missed further than before: the package has 3,650. The deleted rules were a few lines each, while aging, hot roots and policed links
 added more. The package is not mostly heuristics: about half of it is the lookup, routes, not-found, verification, the API and the driver.
 
 ## What did not help
 
 - Five sources instead of four, alone; preferring slow holders; relays only while they report under 2 flows; 100 ms of work at a source.
 - Ranges of 10 ms. Raising the gain whenever the link is under 97% full gained 0.003 with ranges of 30 ms, and nothing with 15.
+- Aging a new reader as if its unproven downlink were 1.5 times faster: 1.312 / 1.59 against 1.294 / 1.53 when overloaded.
+- Expecting a late response to take as long again as it is late. One trace had a collapsed holder send the last packets of a range for a second without a hedge, but
+  mixed runs gave 1.077 / 1.84 against 1.069 / 1.75.
 - Stating 4 MiB for the last four round trips, not two.
 - The first version of the new rate estimate could not exceed the downlink, so a single chunk always looked short of supply. A test caught it.
 - The first version of aging went down to 2 MiB. A video then fell 21 s behind among aged downloads, against 0.6 s with the floor of 8 MiB or without aging.
