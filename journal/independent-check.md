@@ -268,3 +268,57 @@ bbolt, the disk cache and the old download scheduler were deleted with their mec
 | The small `absent-key` run got more always-on nodes. | The old population remains as a second case, in which absent keys may time out. |
 | The interrupted `put` reads a named pipe instead of standard input. | Open: no test of the command interrupts a stalled standard input. |
 | The testbed times a `STORE` from its last byte instead of its first. | Accepted. It is looser only while the caller is still sending. |
+
+## With fewer founders, quorums for names and moving replicas
+
+A sixth model, which had written none of the code, read the changes since ebd93f6 to voters, names, saving, handoffs and parity, and wrote
+a new script. It follows the previous method: namespaces, 3% loss, up to 30% strict NAT, versions 1 to 3, and a last step with only marks left.
+Its ten networks have 16 to 34 nodes. They cover failed signers, shifting partitions, voters that missed editions, founders with lost disks,
+drains during faults, a shard that replaces all its voters, parity and overwrites, and three upgrades. Four clients publish the same names.
+
+| Finding at 5ee8199 | Fix |
+|---|---|
+| The only founder was restored from a copy made before its first start, started with `--recreate`, and cut off with 5 new nodes. It founded again: 37 false not-founds. | 1d94b98 marks the key as used despite that flag. |
+| Two groups upgraded while they reached only a bootstrap peer of e0607f3. Each founded a list: 33 stale, reused or denied editions in 60 s. `TestDerivedMarksUnderRandomFaults` had excluded this case as an assumption. | Since 787b694 such lists serve no names, and the exclusion is gone. |
+| A node that was killed during a drain never caught up. Leaders no longer forgot who had declined a seat, which the simulator hid by clearing that set itself. | 3634af4. |
+
+All ten networks then ran with two seeds at 3e52eda, with 479 faults:
+
+| Promise | Checked | Violations |
+|---|---|---|
+| 5 valid receipts, and the bytes on each signer's disk | 2,294 uploads, 12,090 receipts. 55 more uploads failed explicitly | 0 |
+| A chunk is fetchable from one signer | 2,638 promised reads, and 136 right after 4 signers failed | 0 |
+| The right bytes, or a timeout; no false not-found | 5,313 other right reads; 2,107 keys with only their mark left; 222 timeouts of 5 or 6 s in networks with mass faults, and 20 after all 5 signers had lost their disks | 0 |
+| A name resolves to its latest edition, or times out | 740 editions, 1,909 resolutions, 172 timeouts | 0 |
+| Absent keys are denied after a heal | 182 not-founds | 0 |
+| A chunk never has under 5 replicas while they move | 143 moves, 35,721 samples | 0 |
+| Parity replaces a deleted or corrupt chunk | 48 downloads, streams and ranges | 0 |
+| Concurrent or killed `get --overwrite` leaves one whole tree | 24 rounds | 0 |
+| A takedown blocks reads, also after 4 nodes missed it | 16 reads | 0 |
+| Directories of e0607f3 and ebd93f6 open whole, and e0607f3 starts again | 128 restarts with another build | 0 |
+
+Small, short runs never write marks to only 7 voters, nor reach the hourly rebalancing. A build that forces both passed three of the networks,
+with 25 replicas leaving slow or full holders. As a control, a build that denies with 3 voters and hands off to 4 signers had 74, 108 and 1,543 violations in them.
+The random simulator has no first runs; with them added, and only the bootstrap peers as founders, 500 seeds passed.
+
+**One run at 98b71ae failed in four networks**, at a load of up to 235 on 32 cores. Every answer was right. Four restarted nodes took 100 to 120 s to
+catch up, against a limit of 75 s after the heal, and drains moved nothing. The throttle is the likely cause: with a run queue fixed at 20, nodes did not catch
+up for minutes. The other two failures were the script's. It counted records before their import had ended, and it waited for the last node of e0607f3 to catch up,
+which that node did not do among upgraded peers.
+
+Not covered: latency, power loss, overload, files above 21 MB, quotas, revocations, the gateway, and unadvertised message types.
+
+### Changed tests
+
+No test file was deleted. Apart from renames and additions:
+
+| Test | Verdict |
+|---|---|
+| `TestComputeWeight` was deleted, and `TestRequestsStateTheRemainingBytes` gained a tolerance of 20 MB | Weaker. d67de4a adds exact tests of both. |
+| The links of `download`, `density`, `TestRunningAnArchive`, `TestJoinersTakeOverReplicasFromFullNodesOnly` | Stricter. |
+| `growth_and_drain` compares tiers after 64 s, not ranks after 2 hours | As strict for the new rule. |
+| Late chunks in ranges, groups of 14 members, the fastest relay, the hedge time, 5 probes in place of 4, 5% more affordable copies | They follow deliberate changes, with bounds as tight. |
+| The truncated archive omits parity; damage is read with `IsDamaged` | As strict. |
+| The testbed's checker allows a failed operation of the catalog | Only new operations. A wrong CID or a not-found is still a violation. |
+| `report --cut-off` counts a cut-off client's timeouts and refusals as interruptions | It improves the figures of uploads, and hides no wrong answer. |
+| `drill` measures until 190 s, not 225 s, and waits 130 s for downloads, not 5 s | The 35 s after the machines return are checked, but are in no figure. |
