@@ -60,3 +60,19 @@ The headers of 950,000 packets are most of the rest. Each phase alone, with the 
 | CPU limited (real processes) | 1.73-1.83 | 2.11-2.31 | not run alone | One probe every 2 s for a small chunk while answers are late |
 
 A bound of a tenth on all early hedges raised p90 in `peak-diverse` from 1.09 to 1.36. Fewer parallel probes without a longer hedge delay gained nothing.
+
+## Results
+
+`go test ./internal/download -run AnyLink -sweep -v` still fails. Its 240 links, from 128 kbit/s on, have a mean of 1.34 and a slowdown of 1.14.
+
+| Download | Links | Above 1.5 | Worst |
+|---|---|---|---|
+| 2 MB | 72 | 28 | 1.72 |
+| 5 MB | 48 | 8 | 1.75 |
+| 8 MB | 72 | 2, and **2 timed out** on their second chunk, for a reason that we have not found | 1.53 |
+| 20 MB | 48 | 2, both behind a policer at 2 s of RTT | 1.70 |
+
+`overload` with real processes sends 1.47 and 1.51 on seeds 1 and 2. Beside libtorrent, Lumen still sends 1.22 to 1.28.
+
+The transport's last sweep had a mean efficiency of 95.7% (e0607f3: 95.9%), a worst queue p95 of 29 ms, and left Cubic 0.46 of the link, at least 0.15.
+One cell, a 5 ms queue at 5 Mbit/s and 400 ms, had 75.9%, and the next 92.6%.
