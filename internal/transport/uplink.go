@@ -193,12 +193,12 @@ func (s *session) recordUplinkDelivery(p *sentPacket, isAcked bool) {
 	if u.losses.collapsedCount == 0 {
 		u.failureCount = 0
 	}
-	// At a few packets a second, an interval is too short to show loss, or ends in timeouts. The link
-	// is the session's own, unless the uplink has never been known to be faster.
-	if u.losses.soleLossyCount >= overflowWindowCount && u.losses.deliveredRate < timingNoiseRate {
+	// At a few packets a second, an interval is too short to show loss, or ends in timeouts. On a faster
+	// uplink, the session's overflowLimiter responds instead.
+	if u.losses.soleLossyCount >= overflowWindowCount && u.losses.deliveredRate < timingNoiseRate && u.isSlow() {
 		u.losses.soleLossyCount = 0
 		target := &c.path
-		if u.isSlow() && !c.path.isMeasured {
+		if !c.path.isMeasured {
 			target = &u.estimator
 		}
 		target.apply(now, evidence{kind: evidenceOverflow, rate: min(u.losses.deliveredRate, target.capacity)})
