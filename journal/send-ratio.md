@@ -75,4 +75,4 @@ A bound of a tenth on all early hedges raised p90 in `peak-diverse` from 1.09 to
 `overload` with real processes sends 1.47 and 1.51 on seeds 1 and 2. Beside libtorrent, Lumen still sends 1.22 to 1.28.
 
 The transport's last sweep had a mean efficiency of 95.7% (e0607f3: 95.9%), a worst queue p95 of 29 ms, and left Cubic 0.46 of the link, at least 0.15.
-One cell, a 5 ms queue at 5 Mbit/s and 400 ms, had 75.9%, and the next 92.6%. That one is no noise: 30 runs give about 74%, against 95% on e0607f3. It came with the restored rule for a slow session's loss.
+One cell, a 5 ms queue at 5 Mbit/s and 400 ms, had 75.9%, and the next 92.6%. That one is no noise: 30 runs give about 74%, against 95% on e0607f3. It came with the restored rule for a slow session's loss. Limited to slow uplinks, that rule leaves 90%.

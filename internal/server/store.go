@@ -20,6 +20,7 @@ const (
 	// 128 kbit/s that allows about 90 bodies to share one link.
 	minBodyProgress     = chunk.BlockSize
 	bodyProgressTimeout = 100 * time.Second
+	bodyPollInterval    = 10 * time.Second
 	// diskWriteTimeout is how long a write waits for the disk before it is rejected.
 	diskWriteTimeout = 4 * time.Second
 )
@@ -132,14 +133,24 @@ func (s *Server) receiveChunk(ctx context.Context, request *rpc.Request, message
 	})
 }
 
+// incomingBody is the part of a request that readBody uses.
+type incomingBody interface {
+	GetReceivedBytes() int
+	ReadBody(ctx context.Context) ([]byte, error)
+}
+
 // readBody waits for as long as the body makes progress.
-func readBody(ctx context.Context, request *rpc.Request) ([]byte, error) {
+func readBody(ctx context.Context, request incomingBody) ([]byte, error) {
+	progressBytes, progressTime := request.GetReceivedBytes(), time.Now()
 	for {
-		previousBytes := request.GetReceivedBytes()
-		intervalCtx, cancel := context.WithTimeout(ctx, bodyProgressTimeout)
+		intervalCtx, cancel := context.WithTimeout(ctx, bodyPollInterval)
 		data, err := request.ReadBody(intervalCtx)
 		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || request.GetReceivedBytes()-previousBytes < minBodyProgress {
+		if receivedBytes := request.GetReceivedBytes(); receivedBytes-progressBytes >= minBodyProgress {
+			progressBytes = receivedBytes
+			progressTime = time.Now()
+		}
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || time.Since(progressTime) >= bodyProgressTimeout {
 			return data, err
 		}
 	}
