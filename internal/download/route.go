@@ -103,7 +103,7 @@ func (f *fetch) improveRoutes(now time.Time) {
 			nextSearch = search
 		}
 	}
-	if nextSearch != nil && freeCount > 0 && (isUrgent || f.spendSearch(now)) {
+	if nextSearch != nil && freeCount > 0 && (isUrgent || f.tryAdmitSearch(now)) {
 		nextSearch.isRunning = true
 		e.emit(findRoute{id: next, knownRelays: f.listRelays(next)})
 	}
@@ -120,8 +120,8 @@ func (f *fetch) isContended() bool {
 	return excessCount > 0
 }
 
-// spendSearch reports whether a search that is not urgent may start.
-func (f *fetch) spendSearch(now time.Time) bool {
+// tryAdmitSearch takes a credit or a token for a search that is not urgent, and reports whether it had one.
+func (f *fetch) tryAdmitSearch(now time.Time) bool {
 	e := f.engine
 	if e.connectCredit > 0 {
 		e.connectCredit--

@@ -4,7 +4,6 @@ package keyspace
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 )
 
 // GetPosition returns the position of a chunk key or node ID.
@@ -27,11 +26,6 @@ func NewPrefix(position uint64, bitCount int) Range {
 func (r Range) GetFirstKey() (key [32]byte) {
 	binary.BigEndian.PutUint64(key[:], r.First)
 	return key
-}
-
-// CountCommonBits returns the number of leading bits that position shares with all of r.
-func (r Range) CountCommonBits(position uint64) int {
-	return bits.LeadingZeros64((r.First ^ position) | (r.Last ^ position))
 }
 
 // Split divides r into at most partCount parts of width (Last-First)/partCount + 1, of which the

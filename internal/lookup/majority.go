@@ -12,9 +12,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// minAlwaysOnAnswers is the number of replicas that placement gives to always-on nodes.
-const minAlwaysOnAnswers = 3
-
 // FindHoldersByMajority is FindHolders that ends once most of the closest nodes have answered, and so does
 // not wait for failed ones. Closest also has the others, which Full lists so that they are chosen last.
 func (f *Finder) FindHoldersByMajority(ctx context.Context, key chunk.Key) (Neighborhood, error) {
@@ -45,5 +42,5 @@ func (s *Search) hasMajority(now time.Time) bool {
 			alwaysOnAnswerCount++
 		}
 	}
-	return answerCount > max(windowLength/2, placement.ReplicaCount) && alwaysOnAnswerCount >= min(alwaysOnCount, minAlwaysOnAnswers)
+	return answerCount > max(windowLength/2, placement.ReplicaCount) && alwaysOnAnswerCount >= min(alwaysOnCount, placement.PrimaryCount)
 }

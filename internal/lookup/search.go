@@ -113,9 +113,6 @@ func (s *Search) Add(contacts []wire.Contact) {
 // IsExact reports whether the closest candidates are believed to be the closest in the network.
 func (s *Search) IsExact() bool { return s.isExact }
 
-// GetWidth returns how many of the closest nodes the search asks.
-func (s *Search) GetWidth() int { return s.width }
-
 // GetAfter returns the After field for requests of this search.
 func (s *Search) GetAfter() *identity.NodeID { return s.after }
 

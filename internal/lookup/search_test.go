@@ -87,7 +87,7 @@ func (n *rankedNetwork) completeSearch(t *testing.T, search *Search) {
 	t.Helper()
 	for n.settleSearch(search); !search.IsComplete(testTime); n.settleSearch(search) {
 		if !search.Extend(testTime) {
-			t.Fatalf("the search is incomplete at width %d, but cannot be extended", search.GetWidth())
+			t.Fatalf("the search is incomplete at width %d, but cannot be extended", search.width)
 		}
 	}
 }
@@ -127,8 +127,8 @@ func TestMinorityOfFullTablesNeedsNoExtension(t *testing.T) {
 	network.fullCount = routing.NeighborhoodSize / 2
 	search := network.startSearch(3)
 	network.completeSearch(t, search)
-	if search.GetWidth() != routing.NeighborhoodSize || search.CountEmptyAnswers() != routing.NeighborhoodSize {
-		t.Errorf("width %d with %d empty answers, expected 20 of each", search.GetWidth(), search.CountEmptyAnswers())
+	if search.width != routing.NeighborhoodSize || search.CountEmptyAnswers() != routing.NeighborhoodSize {
+		t.Errorf("width %d with %d empty answers, expected 20 of each", search.width, search.CountEmptyAnswers())
 	}
 }
 

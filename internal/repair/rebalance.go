@@ -24,7 +24,7 @@ const (
 	fullRatio, relievedRatio = 0.95, 0.8
 	// joinPollInterval is how often a full node looks for new neighbors.
 	joinPollInterval = 30 * time.Second
-	// maxKnownNeighbors are remembered, so that one that returns is not taken for a joiner.
+	// A node remembers maxKnownNeighbors neighbors, so that one that returns is not taken for a joiner.
 	maxKnownNeighbors = 256
 	// minTargetRoom keeps a move from leaving its target full.
 	minTargetRoom = 2 * chunk.MaxSize

@@ -8,17 +8,15 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
-// Confirm is Commit for a chunk that is already stored: it needs neither the data nor free space.
+// ConfirmAuthorized is Commit for a chunk that is already stored: it needs neither the data nor free space.
 // It fails with ErrNotFound or ErrCorrupt if the data is needed.
-func (s *Store) Confirm(key chunk.Key) error { return s.ConfirmAuthorized(key, nil) }
-
-// ConfirmAuthorized is Confirm, and replaces a revoked or invalid authorization with a better one.
+// It replaces a revoked or invalid authorization with a better one, if authorization is not nil.
 func (s *Store) ConfirmAuthorized(key chunk.Key, authorization identity.Authorization) error {
 	return s.change(key, func() error { return s.confirmLocked(key, authorization) })
 }
 
 // Attest returns the size and epoch for a receipt that the node signs of its own accord. It is
-// Confirm the first time, and afterwards reads only the end of the file.
+// ConfirmAuthorized the first time, and afterwards reads only the end of the file.
 func (s *Store) Attest(key chunk.Key) (size int, epoch uint64, err error) {
 	err = s.changeReplica(key, func(stored replica) error {
 		size = int(stored.Size)

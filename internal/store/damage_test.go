@@ -167,7 +167,7 @@ func TestReadErrorsDamageAReplicaButNeverDeleteIt(t *testing.T) {
 		if !s.IsDamaged(c.key) {
 			t.Errorf("IsDamaged is false after %v", code)
 		}
-		if err := s.Confirm(c.key); err != nil || s.IsDamaged(c.key) {
+		if err := s.ConfirmAuthorized(c.key, nil); err != nil || s.IsDamaged(c.key) {
 			t.Errorf("Confirm after %v has ended: %v, expected a rewrite", code, err)
 		}
 	}
@@ -210,7 +210,7 @@ func TestFailedSyncIsFollowedByARewrite(t *testing.T) {
 			isRewritten = isRewritten || o.name == "sync" && strings.HasSuffix(o.path, disk.TemporarySuffix)
 			return nil
 		})
-		if err := s.Confirm(c.key); err != nil || !isRewritten {
+		if err := s.ConfirmAuthorized(c.key, nil); err != nil || !isRewritten {
 			t.Errorf("Confirm after a failed %s: %v, rewritten %t", failingName, err, isRewritten)
 		}
 	}
@@ -299,7 +299,7 @@ func TestReadOnlyDiskIsServedAndHandedOff(t *testing.T) {
 		s = reopenStore(t, s)
 		expectError(t, s.GetWriteError(), syscall.EROFS)
 		expectError(t, errors.Join(s.Err(), s.Retire(c.key)), nil)
-		expectError(t, s.Confirm(c.key), ErrRetired)
+		expectError(t, s.ConfirmAuthorized(c.key, nil), ErrRetired)
 		expectStored(t, s, c)
 		_, err := s.AdvanceEpoch(0)
 		expectError(t, errors.Join(err, s.Delete(c.key), s.SetDrained(true)), nil)
@@ -328,9 +328,9 @@ func TestRemountedDirectoryRequiresAReopen(t *testing.T) {
 		expectError(t, os.Rename(config.Directory, detachedPath), nil)
 		expectError(t, os.CopyFS(config.Directory, os.DirFS(detachedPath)), nil)
 		expectReopenRequired(t, s)
-		expectError(t, s.Confirm(c.key), ErrUnavailable)
+		expectError(t, s.ConfirmAuthorized(c.key, nil), ErrUnavailable)
 		expectStored(t, s, c)
-		expectError(t, reopenStore(t, s).Confirm(c.key), nil)
+		expectError(t, reopenStore(t, s).ConfirmAuthorized(c.key, nil), nil)
 	})
 }
 
@@ -353,10 +353,10 @@ func TestSuspendedStoreServesButAllowsNoSignature(t *testing.T) {
 	isSuspended.Store(true)
 	_, _, attestErr := s.Attest(c.key)
 	_, epochErr := s.AdvanceEpoch(0)
-	for _, err := range []error{attestErr, epochErr, s.Confirm(c.key), commitChunk(s, generateChunk(2, 100))} {
+	for _, err := range []error{attestErr, epochErr, s.ConfirmAuthorized(c.key, nil), commitChunk(s, generateChunk(2, 100))} {
 		expectError(t, err, ErrSuspended)
 	}
 	expectStored(t, s, c)
 	isSuspended.Store(false)
-	expectError(t, s.Confirm(c.key), nil)
+	expectError(t, s.ConfirmAuthorized(c.key, nil), nil)
 }

@@ -128,7 +128,7 @@ func TestCorruptChunkIsKeptAsDamagedAndStoredAgain(t *testing.T) {
 	readBlocks := func(s *Store) error { _, err := s.ReadBlocks(c.key, 1, 1, nil); return err }
 	readHashes := func(s *Store) error { _, err := s.ReadHashes(c.key); return err }
 	read := func(s *Store) error { _, _, err := s.Read(c.key); return err }
-	confirm := func(s *Store) error { return s.Confirm(c.key) }
+	confirm := func(s *Store) error { return s.ConfirmAuthorized(c.key, nil) }
 	attest := func(s *Store) error { _, _, err := s.Attest(c.key); return err }
 	otherConfig, _ := newConfig(t)
 	otherStore, other := openStore(t, otherConfig), generateChunk(2, size)
@@ -161,7 +161,7 @@ func TestCorruptChunkIsKeptAsDamagedAndStoredAgain(t *testing.T) {
 			if s = reopenStore(t, s); !s.IsDamaged(c.key) {
 				t.Error("IsDamaged is false after a restart")
 			}
-			expectError(t, s.Confirm(c.key), ErrCorrupt)
+			expectError(t, s.ConfirmAuthorized(c.key, nil), ErrCorrupt)
 			expectError(t, commitChunk(s, c), nil)
 			checkAgainstModel(t, reopenStore(t, s), []testChunk{c}, map[chunk.Key]bool{c.key: false})
 		})
@@ -190,7 +190,7 @@ func TestResourceErrorsDoNotDropChunks(t *testing.T) {
 	failing.remainingCount = 0
 	_, _, err := s.Read(c.key)
 	expectError(t, err, syscall.EMFILE)
-	expectError(t, s.Confirm(c.key), syscall.EMFILE)
+	expectError(t, s.ConfirmAuthorized(c.key, nil), syscall.EMFILE)
 	expectError(t, s.Err(), nil)
 	failing.remainingCount = 1000
 	expectStored(t, s, c)
@@ -206,7 +206,7 @@ func TestFullDiskServesReadsAndRecovers(t *testing.T) {
 		expectError(t, commitChunk(s, refused), ErrFull)
 		_, err := s.Reserve(1)
 		expectError(t, err, ErrFull)
-		expectError(t, s.Confirm(stored.key), nil)
+		expectError(t, s.ConfirmAuthorized(stored.key, nil), nil)
 		checkAgainstModel(t, s, []testChunk{stored, refused}, map[chunk.Key]bool{stored.key: false})
 
 		expectError(t, emulated.SetConditions(diskem.Conditions{}), nil)
@@ -270,7 +270,7 @@ func TestMarkersRepairEachOtherAndRefuseNewerFormats(t *testing.T) {
 	expectError(t, commitChunk(s, c), nil)
 	for _, name := range []string{innerMarkerName, outerMarkerName, innerMarkerName, epochName} {
 		expectError(t, os.WriteFile(s.getPath(name), []byte("\x00damaged damaged"), 0o600), nil)
-		expectError(t, s.Confirm(c.key), nil)
+		expectError(t, s.ConfirmAuthorized(c.key, nil), nil)
 		s = reopenStore(t, s)
 		expectStored(t, s, c)
 	}

@@ -26,7 +26,6 @@ import (
 var (
 	ErrNotFound = chunkfile.ErrNotFound
 	ErrCorrupt  = chunkfile.ErrCorrupt
-	ErrRange    = chunkfile.ErrRange
 	ErrMismatch = chunkfile.ErrMismatch
 	// ErrFull means that the quota or the disk has no space for the chunk.
 	ErrFull = errors.New("storage is full")

@@ -110,9 +110,9 @@ func TestStoreMatchesAModel(t *testing.T) {
 				expectError(t, commitChunk(s, c), ErrFull)
 			case operation == "commit" && wasRetired:
 				expectError(t, commitChunk(s, c), ErrRetired)
-				expectError(t, s.Confirm(c.key), ErrRetired)
+				expectError(t, s.ConfirmAuthorized(c.key, nil), ErrRetired)
 			case operation == "commit":
-				expectError(t, errors.Join(commitChunk(s, c), s.Confirm(c.key)), nil)
+				expectError(t, errors.Join(commitChunk(s, c), s.ConfirmAuthorized(c.key, nil)), nil)
 				isRetired[c.key] = false
 			case operation == "delete":
 				expectError(t, s.Delete(c.key), nil)
@@ -161,7 +161,7 @@ func TestReadBlocksChecksRangesAndDoesNotAllocate(t *testing.T) {
 	expectError(t, commitChunk(s, c), nil)
 	for _, invalid := range [][2]int{{-1, 1}, {0, 0}, {0, 257}, {256, 1}, {255, 2}, {1, int(^uint(0) >> 1)}} {
 		_, err := s.ReadBlocks(c.key, invalid[0], invalid[1], nil)
-		expectError(t, err, ErrRange)
+		expectError(t, err, chunkfile.ErrRange)
 	}
 	buffer := make([]byte, 16*chunk.BlockSize)
 	allocationCount := testing.AllocsPerRun(20, func() {
@@ -189,7 +189,7 @@ func TestReservationsCountTowardTheQuota(t *testing.T) {
 	expectError(t, commitChunk(s, testChunk{chunk.Key{1}, c.data}), ErrMismatch)
 	expectError(t, commitChunk(s, c), nil)
 	expectError(t, commitChunk(s, c), ErrFull)
-	expectError(t, s.Confirm(c.key), nil)
+	expectError(t, s.ConfirmAuthorized(c.key, nil), nil)
 	s.SetQuota(0)
 	expectStored(t, s, c)
 }
@@ -211,7 +211,7 @@ func TestAuthorizationIsReplacedOnlyWhenInvalid(t *testing.T) {
 		t.Errorf("authorization %q, expected the first", authorization)
 	}
 	isRevoked = true
-	expectError(t, s.Confirm(c.key), nil)
+	expectError(t, s.ConfirmAuthorized(c.key, nil), nil)
 	expectError(t, s.ConfirmAuthorized(c.key, testAuthorization), nil)
 	checkAgainstModel(t, s, []testChunk{c}, map[chunk.Key]bool{c.key: false})
 }

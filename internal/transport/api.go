@@ -106,11 +106,6 @@ type Config struct {
 	// IsDedicated says that the uplink has no other users, so that throughput counts more than a
 	// short queue.
 	IsDedicated bool
-	// NewDestinationRate and NewDestinationBurst limit the entries that dials take in a home router's
-	// NAT table: while NewDestinationBurst of them are live, dials start at NewDestinationRate a
-	// second. A zero rate means no limit.
-	NewDestinationRate  float64
-	NewDestinationBurst int
 
 	// Random is used under the endpoint's mutex. It defaults to a randomly seeded generator.
 	Random   *rand.Rand
@@ -225,8 +220,6 @@ type Stats struct {
 	ReceivedAt time.Duration
 	// BackgroundBytes is the part of SentBytes in packets of the classes after ClassRead.
 	BackgroundBytes int64
-	// LostPackets counts sent packets declared lost, and SpuriousLosses those acknowledged later.
-	LostPackets, SpuriousLosses int64
 	// MissedPackets counts the packet numbers that were passed over on receipt.
 	MissedPackets int64
 	// RetransmittedBytes and DuplicateBytes count message bytes sent again and received again.

@@ -59,8 +59,6 @@ type dialer struct {
 	roundTrips [3]time.Duration
 }
 
-func (d *dialer) setLimit(rate float64, burst int) { d.mappings.setLimit(rate, burst) }
-
 func (d *dialer) recordHandshake(now instant, roundTrip time.Duration) {
 	d.backoff.recordHandshake(now, roundTrip)
 	copy(d.roundTrips[1:], d.roundTrips[:])
@@ -85,11 +83,12 @@ func (d *dialer) getDelay(now instant) time.Duration {
 	return max(d.mappings.getDelay(d.queue.length, now), d.backoff.resumeAt-now, 0)
 }
 
-// SetNewDestinationRate replaces Config.NewDestinationRate and Config.NewDestinationBurst.
+// SetNewDestinationRate limits the entries that dials take in a router's NAT table: beyond about burst live
+// entries, dials start at rate a second. A rate of 0, the default, means no limit.
 func (e *Endpoint) SetNewDestinationRate(rate float64, burst int) {
 	e.lock()
 	defer e.unlock()
-	e.dialer.setLimit(rate, burst)
+	e.dialer.mappings.setLimit(rate, burst)
 }
 
 // getSessionForCall returns the session for a new call to peer, and queues a dial if needed.

@@ -103,7 +103,6 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		uplink:               newUplink(config),
 	}
 	e.alarm, _ = config.Conn.(udp.AlarmConn)
-	e.dialer.setLimit(config.NewDestinationRate, config.NewDestinationBurst)
 	e.goroutines.Go(e.runReader)
 	e.goroutines.Go(e.runTimer)
 	return e, nil

@@ -8,11 +8,12 @@ import (
 
 // Exchange is a call in progress.
 type Exchange struct {
-	attachedAt instant
-	endpoint   *Endpoint
-	peer       Peer
-	call       Call
+	endpoint *Endpoint
+	peer     Peer
+	call     Call
 
+	// attachedAt is when the call was given to its present session.
+	attachedAt instant
 	// session is nil once the call has finished.
 	session *session
 	id      int

@@ -173,7 +173,6 @@ func (p *sentPacket) acknowledgeFrames() {
 func (s *session) handleSpuriousLosses(packets packetList, receivedAt instant) {
 	r := &s.recovery
 	for p := packets.first; p != nil; p = p.next {
-		s.endpoint.stats.SpuriousLosses++
 		r.packetThreshold = min(max(r.packetThreshold, (r.largestAcked-p.number)*3/2), maxPacketThreshold)
 		r.reorderWindow = min(max(r.reorderWindow, (receivedAt-p.sentAt-r.rtt.smoothed)*5/4), max(r.rtt.smoothed, maxAckDelay))
 		p.acknowledgeFrames()
@@ -191,7 +190,6 @@ func (s *session) detectLosses() {
 			r.lossDeadline = p.sentAt + lossDelay
 			return
 		}
-		e.stats.LostPackets++
 		s.mtu.handleLoss(p, &e.pathMTU, e.now)
 		s.recordDelivery(p, false)
 		if e.config.Controls.CumulativeAcks {

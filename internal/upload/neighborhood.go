@@ -18,9 +18,6 @@ import (
 const (
 	// listTimeout covers a round trip on an existing session, and one loss.
 	listTimeout = time.Second
-	// minSamplingSessions is the session count from which a writer behind NAT saves its router's
-	// entries. In a large network, a full lookup takes 20 new ones for each chunk.
-	minSamplingSessions = 256
 	// maxConcurrentLookups bounds the burst of requests when many chunks start together.
 	maxConcurrentLookups = 8
 )
@@ -42,8 +39,8 @@ func (u *Uploader) findHolders(ctx context.Context, job *Job) (lookup.Neighborho
 		return lookup.Neighborhood{}, err
 	}
 	defer u.lookups.Release(1)
-	record, _ := u.endpoint.Self.GetRecord()
-	if !record.Address.IsValid() && u.endpoint.Transport.GetStats().Sessions >= minSamplingSessions {
+	// In a large network, a full lookup takes 20 new NAT entries for each chunk.
+	if u.endpoint.IsShortOfNATEntries() {
 		return u.finder.SampleHolders(ctx, job.Key)
 	}
 	if job.PrefersFastNodes {

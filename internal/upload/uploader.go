@@ -4,7 +4,6 @@ package upload
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -93,19 +92,6 @@ func (j *Job) getClass() transport.Class {
 		return transport.ClassRepair
 	}
 	return transport.ClassUpload
-}
-
-// SaveChunk obtains fresh receipts for data from 5 other nodes, and returns once readers can find them.
-// waitUntilReady is that of Job.
-func (u *Uploader) SaveChunk(ctx context.Context, data []byte, authorize func(chunk.Key) identity.Authorization, waitUntilReady func() error) (Result, error) {
-	if len(data) > chunk.MaxSize {
-		return Result{}, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", len(data), chunk.MaxSize)
-	}
-	key := chunk.Sum(data)
-	return u.Save(ctx, Job{
-		Key: key, Size: len(data), Data: data, Authorization: authorize(key),
-		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: waitUntilReady,
-	})
 }
 
 // Save is Replicate that also announces the receipts. job must have no verified holder.
