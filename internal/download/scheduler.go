@@ -178,49 +178,6 @@ func (f *fetch) wouldDelay(now time.Time, s *source, blockCount int) bool {
 	return deliverableBytes > float64(blockCount*chunk.BlockSize)
 }
 
-// getHedgeable returns the missing blocks that s would probably deliver before their open requests
-// do. In the endgame the downlink has nothing else to do, so a request need not be overdue.
-func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
-	if f.isOverdue(s) && !f.isStalled() {
-		return blockSet{}
-	}
-	blocks := f.assembly.getRequestable().subtract(s.damaged)
-	delay := s.path.estimateDelay(chunk.BlockSize) + f.engine.downlink.queueDelay + sourceQueueDelay
-	var minSilence time.Duration
-	if f.engine.overheadBudget <= 0 {
-		minSilence = delay
-		if s.rejectionCount > 0 {
-			minSilence = f.request.Timeout / 4 // Overloaded sources recover together.
-		}
-		if !f.isStalled() {
-			delay *= unbudgetedHedgeFactor
-		}
-	}
-	// A download of a few chunks would be all endgame.
-	isEndgame := f.stream.isEndgame && f.stream.fetchCount > 3 && !f.engine.host.isCPUBound()
-	for _, x := range f.exchanges {
-		isCandidate := x.source != s && (x.isOverdue || isEndgame)
-		if !isCandidate || now.Sub(x.progressAt) < minSilence || x.estimateRemainingTime(now) < delay {
-			blocks = blocks.subtract(x.getBlocks())
-		}
-	}
-	return blocks
-}
-
-// estimateRemainingTime extrapolates the progress of a response that is past its due time, and expects at
-// least a retransmission. A header waits for no other reader, so its absence shows a stalled source early.
-func (x *exchange) estimateRemainingTime(now time.Time) time.Duration {
-	age, path := now.Sub(x.sentAt), x.source.path
-	if x.size == UnknownSize && age > path.getLatency()+x.fetch.engine.downlink.queueDelay {
-		return 2 * age
-	}
-	if !x.isOverdue && now.Before(x.dueAt) {
-		return x.dueAt.Sub(now)
-	}
-	outstandingRatio := min(float64(x.getOutstandingBytes())/float64(x.receivedBytes+1), maxExtrapolation)
-	return max(path.roundTrip, now.Sub(x.progressAt), toDuration(outstandingRatio*(age-path.roundTrip).Seconds()))
-}
-
 // needsHashesFrom reports whether a request to s should ask for the block hashes.
 func (f *fetch) needsHashesFrom(s *source) bool {
 	return f.assembly.needsHashes() && !slices.ContainsFunc(f.exchanges, func(x *exchange) bool {

@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// chooseLast returns the position up to which two complete tables have answered, so that one faulty
+// table can neither skip entries nor stall the listing. With fewer than tableCount, all have to.
+func (p *pageSearch) chooseLast() uint64 {
+	slices.Sort(p.completeEnds)
+	if p.hasEnoughAnswers() {
+		return p.completeEnds[1]
+	}
+	last := slices.MinFunc(p.answers, func(a, b tableAnswer) int { return cmp.Compare(a.Last, b.Last) }).Last
+	if len(p.isAsked) < lookup.MaxWidth {
+		return last // The whole network was asked.
+	}
+	// Other tables are closer to the keys outside the subtree that the 20 closest share.
+	var commonBits []int
+	for id := range p.isAsked {
+		commonBits = append(commonBits, bits.LeadingZeros64(keyspace.GetPosition(id)^p.First))
+	}
+	slices.Sort(commonBits)
+	return min(last, keyspace.NewPrefix(p.First, commonBits[len(commonBits)-routing.NeighborhoodSize]).Last)
+}
+
+// decodeStatements returns the distinct statements of all answers that have a valid signature.
+func (p *pageSearch) decodeStatements() (statements []*statement) {
+	isSeen := make(map[string]bool)
+	for _, answer := range p.answers {
+		for _, encoded := range answer.Statements {
+			if isSeen[string(encoded)] {
+				continue
+			}
+			isSeen[string(encoded)] = true
+			if decoded, err := p.verifier.decodeStatement(encoded); err == nil {
+				statements = append(statements, &decoded)
+			}
+		}
+	}
+	return statements
+}
+
+// listUndelivered returns the chunks in covered that some table could not fetch, and that no other has delivered.
+func (p *pageSearch) listUndelivered(covered keyspace.Set, delivered []*statement) (candidates []candidate) {
+	isSeen := make(map[wire.CatalogChunk]bool)
+	for _, s := range delivered {
+		key, _ := s.getChunkKey()
+		isSeen[wire.CatalogChunk{Key: key, Size: s.getChunkSize()}] = true
+	}
+	for _, answer := range p.answers {
+		for _, unavailable := range answer.Unavailable {
+			if IsEntrySize(unavailable.Size) && covered.Contains(keyspace.GetPosition(unavailable.Key)) && !isSeen[unavailable] {
+				isSeen[unavailable] = true
+				candidates = append(candidates, candidate{CatalogChunk: unavailable})
+			}
+		}
+	}
+	return candidates
+}
+
+func (p *pageSearch) mergeAnswers(ctx context.Context) Page {
+	page := Page{Last: p.chooseLast()}
+	covered := keyspace.Set{{First: p.First, Last: page.Last}}
+	statements := p.decodeStatements()
+	// The marks tell a resolver whether it needs an entry that the tables could not fetch.
+	if !p.IsLatestOnly || p.IsExhaustive {
+		fetched, unavailable := p.loadCandidates(ctx, p.listUndelivered(covered, statements), 2*fetchTimeout)
+		statements = append(statements, fetched...)
+		for _, missing := range unavailable {
+			page.Unavailable = append(page.Unavailable, missing.Key)
+		}
+	}
+	for _, selected := range selectStatements(statements, p.CatalogQuery) {
+		if covered.Overlaps(keyspace.Set{selected.getKeyRange()}) {
+			entry := selected.applyRevocations(p.Authorizer.GetRevocationSet())
+			page.Entries = append(page.Entries, entry)
+			if key, isValid := selected.getChunkKey(); isValid && p.IncludeChunks {
+				page.Chunks = append(page.Chunks, EntryChunk{Entry: entry, Key: key})
+			}
+		}
+	}
+	return page
+}

@@ -1,0 +1,129 @@
+package download
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// observeArrivals takes the counters after some packets have been read.
+func (d *downlink) observeArrivals(now time.Time, current arrivals) {
+	if current.lastAt > d.burstStart.lastAt && current.computeRate(d.burstStart, 0) < d.capacity {
+		d.burstStart = current
+	}
+	d.capacity = max(d.capacity, current.computeRate(d.burstStart, d.jitter))
+
+	start, elapsed := d.interval.start, now.Sub(d.interval.startedAt)
+	missedCount := current.missedCount - start.missedCount
+	packetCount := current.packetCount - start.packetCount + missedCount
+	if elapsed < minIntervalDuration || packetCount < minIntervalPackets || d.isPoliced() && packetCount < lossWindowPackets/2 {
+		return
+	}
+	if delays := d.interval.queueDelays; len(delays) > 0 {
+		slices.Sort(delays)
+		d.queueDelay = delays[len(delays)/2]
+		d.standingDelay = delays[len(delays)/4]
+	} else {
+		d.queueDelay -= d.queueDelay / 8
+		d.standingDelay -= d.standingDelay / 8
+	}
+	d.capacity = max(d.capacity, current.computeRate(start, d.jitter))
+	rate := current.computeRate(start, 0)
+	if current.lastAt-start.lastAt > 2*elapsed {
+		rate = current.computeRate(start, elapsed-(current.lastAt-start.lastAt)) // start precedes idle time.
+	}
+	if d.queueDelay > minQueueDelay {
+		d.losses.heavyRatio = maxBurstLossRatio
+	}
+	d.losses.addInterval(packetCount, missedCount, max(rate, d.previousRate) < 0.75*slices.Max(d.provenRates[:]))
+	if d.losses.level != lossRandom {
+		d.lossyCount += packetCount - missedCount
+	} else if d.jitter == minJitter {
+		d.lossyCount = 0
+	}
+	d.updateJitter(elapsed)
+	d.updateCapacity(rate, elapsed)
+	d.updateGain(rate, elapsed)
+	d.previousRate = rate
+	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
+}
+
+// isPoliced reports whether the loss has lasted too long to be that of the sources' uplinks, which adapt.
+func (d *downlink) isPoliced() bool { return d.lossyCount > 14*lossWindowPackets }
+
+func (d *downlink) isCongested() bool {
+	return d.losses.level != lossRandom || d.standingDelay > maxQueueDelay
+}
+
+// getLatencyShare returns the weight of an interval of length elapsed: a change takes one latency to show.
+func (d *downlink) getLatencyShare(elapsed time.Duration) float64 {
+	return min(elapsed.Seconds()/d.getLatency(), 1)
+}
+
+func (d *downlink) updateJitter(elapsed time.Duration) {
+	step := time.Duration(d.getLatencyShare(elapsed) * float64(d.jitter))
+	switch {
+	case d.losses.level == lossHeavy:
+		d.jitter = min(max(d.jitter+2*step, maxJitter), maxPolicerBurst)
+	case d.losses.level == lossElevated && d.isPoliced() && d.jitter < min(4*d.getTransferTime(chunk.BlockSize), maxPolicerBurst):
+		d.jitter = min(d.jitter+step, maxPolicerBurst) // Two overlapping blocks are enough to overflow such a link.
+	case d.jitter > maxJitter && d.losses.level == lossRandom && !d.isPoliced():
+		// The sources' uplinks may have caused the loss, and at the rate that was left an interval takes long.
+		d.jitter = max(time.Duration(float64(d.jitter)*math.Pow(0.8, elapsed.Seconds()/d.getLatency())), maxJitter)
+		if d.jitter == maxJitter {
+			d.gain = 1
+		}
+	case d.isCongested() || d.jitter > maxJitter:
+		d.jitter = max(d.jitter-step/5, min(2*d.jitter, maxJitter))
+	case d.queueDelay < minQueueDelay:
+		d.jitter = max(d.jitter-step/5, minJitter)
+	}
+}
+
+func (d *downlink) updateCapacity(rate float64, elapsed time.Duration) {
+	isConfirmed := d.wasCongested && d.isCongested() || d.losses.level == lossHeavy
+	d.wasCongested = d.isCongested()
+	if !isConfirmed || d.chargedRate < rate/2 {
+		// Any congestion may be chance, or the work of other flows.
+		latest := &d.provenRates[d.congestedCount%len(d.provenRates)]
+		*latest = max(*latest, min(rate, d.previousRate))
+		return
+	}
+	// The intervals of a link that has collapsed are long.
+	for range min(elapsed/minIntervalDuration, 3) {
+		d.congestedCount++
+		// The link may have been idle for a part of one of the two intervals.
+		d.provenRates[d.congestedCount%len(d.provenRates)] = max(rate, d.previousRate)
+	}
+	d.capacity = max(slices.Max(d.provenRates[:]), minCapacity)
+}
+
+// updateGain lowers the gain while the link is full and has a queue, and raises it while requests
+// wait somewhere else. A queue at a rate well below the capacity is another flow's.
+func (d *downlink) updateGain(rate float64, elapsed time.Duration) {
+	if !d.interval.isLimited {
+		d.limitedTime = 0
+		return
+	}
+	latency := d.getLatency()
+	isFull := rate >= fullRatio*d.capacity
+	// A rate shows the requests of one latency ago.
+	isLimited := d.limitedTime.Seconds() >= latency
+	d.limitedTime += elapsed
+	var change float64
+	switch {
+	case d.losses.level == lossHeavy:
+		d.gain = min(d.gain, 1)
+		change = -0.2
+	case d.losses.level == lossElevated && (isFull || d.gain > 1):
+		change = -0.2
+	case isFull && d.queueDelay > maxQueueDelay:
+		change = max((maxQueueDelay-d.queueDelay).Seconds()/latency, -0.5)
+	case isLimited && (!isFull || d.queueDelay < minQueueDelay):
+		// The second term probes for more capacity, the faster the longer ago the last congestion was.
+		change = max(0.99-rate/d.capacity, 0.5*float64(minJitter)/float64(d.jitter)) * min(d.getBurstTolerance(), 1)
+	}
+	d.gain = min(max(d.gain*(1+gainStep*d.getLatencyShare(elapsed)*change), minGain), maxGain)
+}

@@ -1,0 +1,136 @@
+package lumen
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+// AffectedEntry is a catalog entry, and its files that have bytes of a takedown.
+type AffectedEntry struct {
+	CatalogEntry
+	FileSample
+	// LikelyCopies have the name and size of a covered file, but other chunks, and so stay readable.
+	LikelyCopies FileSample `json:"likely_copies"`
+}
+
+// TakedownImpact is the result of [Client.FindAffectedEntries].
+type TakedownImpact struct {
+	// Uploader and UploaderKey have authorized the root chunk, which need not be in the catalog. They are empty if unknown.
+	Uploader    string `json:"uploader,omitempty"`
+	UploaderKey string `json:"uploader_key,omitempty"`
+	// Published has the entries of the plan's own CID.
+	Published []CatalogEntry `json:"published"`
+	// Sharing has up to 1,000 entries of other CIDs with some of the same bytes, which SharingCount counts,
+	// or with likely copies.
+	Sharing      []AffectedEntry `json:"sharing"`
+	SharingCount int             `json:"sharing_count"`
+	// ComparedCount entries of other CIDs were read, and UnreadableCount could not be.
+	ComparedCount   int `json:"compared_count"`
+	UnreadableCount int `json:"unreadable_count"`
+}
+
+// FindAffectedEntries reads the manifests of every catalog entry. With an error, such as the end of
+// ctx, it returns what it has found so far.
+func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (impact TakedownImpact, listErr error) {
+	impact = TakedownImpact{Published: []CatalogEntry{}, Sharing: []AffectedEntry{}}
+	// These run concurrently because a search of a large catalog can outlast ctx.
+	var searches errgroup.Group
+	searches.Go(func() error {
+		impact.Uploader, impact.UploaderKey = c.findUploader(ctx, plan.CID)
+		return nil
+	})
+	searches.Go(func() error {
+		for entry, err := range c.ListCatalog(ctx, CatalogFilter{Search: plan.CID.String()}) {
+			if err != nil || len(impact.Published) == maxPreviewEntries {
+				return err
+			}
+			impact.Published = append(impact.Published, entry)
+		}
+		return nil
+	})
+	var mutex sync.Mutex
+	var comparisons errgroup.Group
+	comparisons.SetLimit(previewConcurrency)
+	for entry, err := range c.getCatalog().List(ctx, CatalogFilter{}) {
+		listErr = cmp.Or(listErr, err)
+		if err != nil || entry.CID == plan.CID {
+			continue
+		}
+		comparisons.Go(func() error {
+			affected, err := c.compareEntry(ctx, entry, plan)
+			mutex.Lock()
+			defer mutex.Unlock()
+			impact.addComparison(affected, err)
+			return context.Cause(ctx)
+		})
+	}
+	listErr = cmp.Or(comparisons.Wait(), searches.Wait(), listErr)
+	slices.SortFunc(impact.Sharing, func(a, b AffectedEntry) int { return catalog.Compare(a.CatalogEntry, b.CatalogEntry) })
+	return impact, listErr
+}
+
+// findUploader returns empty strings unless a holder has a certified publisher's authorization of cid.
+func (c *Client) findUploader(ctx context.Context, cid CID) (name, publicKey string) {
+	root, err := c.resolver.Stat(ctx, cid, "")
+	if err != nil {
+		return "", ""
+	}
+	authorization, _ := c.backend.FetchAuthorization(ctx, root.Root) // After an error, it is empty.
+	if identity.NewCertificateVerifier(c.network).Verify(cid.Key, authorization) != nil {
+		return "", ""
+	}
+	return authorization.GetPublisherName(), authorization.GetPublisher().String()
+}
+
+func (i *TakedownImpact) addComparison(entry AffectedEntry, err error) {
+	if err == nil || errors.Is(err, ErrBlocked) {
+		i.ComparedCount++
+	} else {
+		i.UnreadableCount++
+	}
+	if entry.FileCount > 0 {
+		i.SharingCount++
+	}
+	if entry.FileCount+entry.LikelyCopies.FileCount > 0 && len(i.Sharing) < maxPreviewEntries {
+		i.Sharing = append(i.Sharing, entry)
+	}
+}
+
+func (c *Client) compareEntry(ctx context.Context, entry CatalogEntry, plan *TakedownPlan) (AffectedEntry, error) {
+	affected := AffectedEntry{CatalogEntry: entry}
+	if !entry.CID.IsManifest {
+		if plan.ranges.Overlaps(entry.CID.Key, 0, MaxChunkSize) {
+			affected.addFile("")
+		}
+		return affected, nil
+	}
+	root, err := c.resolver.Stat(ctx, entry.CID, "")
+	if err != nil {
+		return affected, err
+	}
+	isShared := false
+	for part, err := range c.resolver.WalkRanges(ctx, root) {
+		if err != nil {
+			return affected, err
+		}
+		isShared = isShared || plan.ranges.Overlaps(part.Key, part.Start, part.End)
+		switch {
+		case !part.IsLast:
+			continue
+		case isShared:
+			affected.addFile(part.Path)
+		case plan.signatures[getSignature(part)]:
+			affected.LikelyCopies.addFile(part.Path)
+		}
+		isShared = false
+	}
+	return affected, nil
+}
