@@ -13,7 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/repair"
 )
 
-// A check costs a lookup and a block from every holder, and mostly waits for the silent ones. A
+// A check costs a lookup and a block from every holder, and mostly waits for the unresponsive ones. A
 // repair also copies the chunk.
 const maxConcurrentChecks, maxConcurrentRepairs = 64, 16
 

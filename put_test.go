@@ -81,10 +81,10 @@ func TestOnlyTransientRefusalsAreRetryable(t *testing.T) {
 }
 
 func TestErrorSaysThatNoBootstrapPeerAnswers(t *testing.T) {
-	silent := must(net.ListenPacket("udp", "127.0.0.1:0"))
-	defer silent.Close()
+	unresponsive := must(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer unresponsive.Close()
 	network := *testNetwork.Network
-	network.Bootstrap = []lumen.BootstrapPeer{{Key: network.Bootstrap[0].Key, Address: silent.LocalAddr().String()}}
+	network.Bootstrap = []lumen.BootstrapPeer{{Key: network.Bootstrap[0].Key, Address: unresponsive.LocalAddr().String()}}
 	client := must(lumen.NewClient(&network, lumen.ClientOptions{Timeout: 200 * time.Millisecond}))
 	defer client.Close()
 	if _, err := client.Stat(t.Context(), lumen.CID{IsManifest: true}, ""); !lumen.IsRetryable(err) || !strings.Contains(err.Error(), "no bootstrap peer") {

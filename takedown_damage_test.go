@@ -11,7 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
-// No holder serves the blocks that a mend needs.
+// No holder serves the blocks that a rewrite needs.
 func TestDamagedReplicaOfABlockedChunkIsReplaced(t *testing.T) {
 	runEmulatedArchive(t, 7, map[string]int{"a": 2 << 20}, func(t *testing.T, a *emulatedArchive) {
 		key := chunk.Sum(a.contents["a"])

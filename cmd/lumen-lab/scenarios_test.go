@@ -35,7 +35,7 @@ func TestVirtualTime(t *testing.T) {
 		t.Error("no download had to succeed, so the run proves nothing")
 	}
 	if result := runScenario(t, exitViolation, "smoke", "plant=wrong_data", "--virtual"); result.Violations["wrong_data"] == 0 {
-		t.Error("the planted violation was not found")
+		t.Error("the injected violation was not found")
 	}
 }
 
@@ -76,7 +76,7 @@ func TestFaultScenarios(t *testing.T) {
 const tinyRun = lightUploads + "nodes.count=12 nodes.full_share=0 faults=[] timing.warm_up=0s timing.measure=2s " +
 	"downloads.rate=3 uploads.rate=3 uploads.until=1s uploads.read_back=[] absent.rate=0 "
 
-func TestPlantedViolationsAreCaught(t *testing.T) {
+func TestInjectedViolationsAreDetected(t *testing.T) {
 	skipUnlessFullRun(t)
 	t.Parallel()
 	for kind, overrides := range map[string]string{

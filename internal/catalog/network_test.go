@@ -262,12 +262,12 @@ func TestEntriesOutliveAllTheirNodes(t *testing.T) {
 	})
 }
 
-func TestReplacementKeyInheritsTheNameFromAThief(t *testing.T) {
+func TestReplacementKeyInheritsTheNameFromACompromisedKey(t *testing.T) {
 	runArchive(t, 10, node.Config{}, func(t *testing.T, a archive) {
 		client, stolen := a.addClient(), a.Publisher
 		original := a.publish(client, "letters", 1)
 		must(0, client.Backend.WriteCatalog(t.Context(), client.BuildWrite(stolen, catalog.Entry{Name: "letters", Edition: catalog.MaxEdition, CID: makeCID(2)})))
-		// After the revocation, a thief's own nodes can store an entry, but voters refuse its marks.
+		// After the revocation, an attacker's own nodes can store an entry, but voters refuse its marks.
 		a.Save(a.AddClient(nodetest.Options{}), client.BuildWrite(stolen, catalog.Entry{Name: "letters", Edition: 9, CID: makeCID(3)}).Chunk)
 		revoking := *a.Network
 		must(0, revoking.Revoke(a.Root, stolen.Public()))

@@ -146,7 +146,7 @@ func (p *pageSearch) askTables(ctx context.Context, target identity.NodeID) erro
 				p.allowedCount++
 			}
 			if len(p.queue) == 0 {
-				// A lookup waits for silent nodes, long after it has reached some complete tables.
+				// A lookup waits for unresponsive nodes, long after it has reached some complete tables.
 				p.queue = p.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: initialCount})
 			}
 		}

@@ -107,7 +107,7 @@ func (f *fetch) requestCopy(now time.Time) {
 		switch s := c.target; {
 		case s.state == sourceUnconfirmed, s.state == sourceDenied:
 			s.state = sourceProbing
-			f.openExchange(now, s, wire.Get{Providers: true, Starved: true})
+			f.openExchange(now, s, wire.Get{Providers: true, CopyRequested: true})
 		case s.state == sourceProbing && !f.isOverdue(s):
 			c.sentAt = previousSentAt
 		default:

@@ -37,9 +37,9 @@ func TestFetchInACrowdsQueueFindsANewCopy(t *testing.T) {
 	m.finishWithin(2200 * time.Millisecond)
 }
 
-func TestPathCacheServesARootInOneRoundTripWhileTheHoldersAreSilent(t *testing.T) {
+func TestPathCacheServesARootInOneRoundTripWithoutItsHolders(t *testing.T) {
 	pathCache := newHolder(100 * megabit)
-	m := newModel(t, 50*megabit, pathCache, &modelNode{isHolder: true, isSilent: true})
+	m := newModel(t, 50*megabit, pathCache, &modelNode{isHolder: true, isUnresponsive: true})
 	pathCache.contact.Cache = true
 	pathCache.contact.Weight = 0 // The lookup then omits it.
 	m.startRootFetch()
@@ -49,7 +49,7 @@ func TestPathCacheServesARootInOneRoundTripWhileTheHoldersAreSilent(t *testing.T
 func TestRootFetchDoesNotWaitForTheProbeThatAskedForTheBody(t *testing.T) {
 	m := newModel(t, 50*megabit, newHolder(100*megabit), newHolder(100*megabit))
 	f := m.startRootFetch()
-	m.nodes[f.exchanges[0].source.contact.ID[0]-1].isSilent = true
+	m.nodes[f.exchanges[0].source.contact.ID[0]-1].isUnresponsive = true
 	m.finishWithin(2*testRoundTrip + tickInterval)
 }
 
@@ -59,7 +59,7 @@ func TestFastOldHoldersCauseOneRequestForACopy(t *testing.T) {
 	m := newModel(t, 50*megabit, newHolder(100*megabit), target)
 	m.startFile(1, true)
 	m.finishWithin(2 * time.Second)
-	if count := len(slices.DeleteFunc(target.requests, func(get wire.Get) bool { return !get.Starved })); count != 1 {
+	if count := len(slices.DeleteFunc(target.requests, func(get wire.Get) bool { return !get.CopyRequested })); count != 1 {
 		t.Errorf("%d requests for a copy, expected 1", count)
 	}
 }

@@ -37,12 +37,12 @@ func TestQueueOfAFullDownlinkStaysShort(t *testing.T) {
 	}
 }
 
-func TestSlowOrSilentHoldersDoNotLowerTheCapacity(t *testing.T) {
+func TestSlowOrUnresponsiveHoldersDoNotLowerTheCapacity(t *testing.T) {
 	m := newModel(t, 50*megabit, newHolder(100*megabit), newHolder(100*megabit), newHolder(100*megabit))
 	m.startFile(6, true)
 	m.runFor(2 * time.Second)
-	m.nodes[0].isSilent = true
-	m.nodes[1].isSilent = true
+	m.nodes[0].isUnresponsive = true
+	m.nodes[1].isUnresponsive = true
 	m.nodes[2].uplinkRate = 0.5 * megabit
 	m.runFor(25 * time.Second)
 	assertCapacity(t, m)

@@ -16,9 +16,9 @@ func rejectAsBusy(wire.Get) *wire.Reject { return wire.NewBusy(200 * time.Millis
 
 func TestTimeoutCountsFromTheLastBlock(t *testing.T) {
 	for name, stop := range map[string]func(*modelNode){
-		"silent":    func(n *modelNode) { n.isSilent = true },
-		"rejecting": func(n *modelNode) { n.reject = rejectAsBusy },
-		"denying":   func(n *modelNode) { n.isHolder = false },
+		"unresponsive": func(n *modelNode) { n.isUnresponsive = true },
+		"rejecting":    func(n *modelNode) { n.reject = rejectAsBusy },
+		"denying":      func(n *modelNode) { n.isHolder = false },
 	} {
 		m := newModel(t, 2*megabit, newHolder(100*megabit), newHolder(100*megabit))
 		m.isAbsent = true
@@ -47,9 +47,9 @@ func TestTimeoutCountsFromTheLastBlock(t *testing.T) {
 }
 
 func TestWithheldAnswerIsCanceledDuringALongFetch(t *testing.T) {
-	silent := newHolder(100 * megabit)
-	silent.isSilent = true
-	m := newModel(t, 0.5*megabit, newHolder(100*megabit), silent)
+	unresponsive := newHolder(100 * megabit)
+	unresponsive.isUnresponsive = true
+	m := newModel(t, 0.5*megabit, newHolder(100*megabit), unresponsive)
 	m.startFile(1, true)
 	for !m.engine.isIdle() {
 		m.runFor(time.Second)
@@ -60,8 +60,8 @@ func TestWithheldAnswerIsCanceledDuringALongFetch(t *testing.T) {
 		}
 	}
 	m.finishWithin(0)
-	if len(silent.requests) == 0 {
-		t.Error("the silent holder was never asked")
+	if len(unresponsive.requests) == 0 {
+		t.Error("the unresponsive holder was never asked")
 	}
 }
 
@@ -102,7 +102,7 @@ func TestCopyIsRequestedOnlyIfNoHolderCanOfferOne(t *testing.T) {
 		m := newModel(t, 50*megabit, holder, full, target)
 		m.startFile(1, true)
 		m.finishWithin(9 * time.Second)
-		count := len(slices.DeleteFunc(target.requests, func(get wire.Get) bool { return !get.Starved }))
+		count := len(slices.DeleteFunc(target.requests, func(get wire.Get) bool { return !get.CopyRequested }))
 		if holderVersion == 1 && (count == 0 || count > 9) || holderVersion == 3 && count > 0 {
 			t.Errorf("a holder of version %d caused %d requests for a copy", holderVersion, count)
 		}
@@ -155,15 +155,15 @@ func TestDamagedReplicasCompleteEachOther(t *testing.T) {
 }
 
 func TestCallerLearnsThatAChunkIsLateOrMissing(t *testing.T) {
-	busy, silent := newHolder(100*megabit), newHolder(100*megabit)
+	busy, unresponsive := newHolder(100*megabit), newHolder(100*megabit)
 	busy.reject = rejectAsBusy
-	silent.isSilent = true
+	unresponsive.isUnresponsive = true
 	for name, c := range map[string]struct {
 		holder                  *modelNode
 		lateCount, missingCount int
 	}{
 		"fast": {newHolder(100 * megabit), 0, 0}, "slow": {newHolder(1 * megabit), 1, 0}, "busy": {busy, 1, 0},
-		"silent": {silent, 1, 1}, "damaged": {newDamagedHolder(0, 256), 1, 1},
+		"unresponsive": {unresponsive, 1, 1}, "damaged": {newDamagedHolder(0, 256), 1, 1},
 	} {
 		m := newModel(t, 50*megabit, c.holder, new(modelNode))
 		lateCount, missingCount := 0, 0
@@ -201,7 +201,7 @@ func TestNotFoundNeedsConfirmationAndNoReceipt(t *testing.T) {
 	}{
 		"confirmed": {true, false, ErrNotFound}, "unconfirmed": {false, false, ErrTimeout}, "receipt": {true, true, ErrTimeout},
 	} {
-		m := newModel(t, 50*megabit, append(newNonHolders(19), &modelNode{isHolder: c.hasReceipt, isSilent: true})...)
+		m := newModel(t, 50*megabit, append(newNonHolders(19), &modelNode{isHolder: c.hasReceipt, isUnresponsive: true})...)
 		m.isAbsent = c.isAbsent
 		f := m.startFetch(Request{Size: UnknownSize})
 		m.runFor(time.Minute)
@@ -234,7 +234,7 @@ func TestRangesOfOneChunkShareTheLookupAndTheHashes(t *testing.T) {
 }
 
 func TestUnresponsiveHoldersCauseFewLookups(t *testing.T) {
-	holders, others := []*modelNode{{isHolder: true, isSilent: true}, {isHolder: true, isSilent: true}}, newNonHolders(200)
+	holders, others := []*modelNode{{isHolder: true, isUnresponsive: true}, {isHolder: true, isUnresponsive: true}}, newNonHolders(200)
 	m := newModel(t, 50*megabit, slices.Concat(holders, others)...)
 	m.startFile(1, true)
 	m.runFor(time.Minute)
@@ -270,7 +270,7 @@ func TestLongDownloadOrQueuedDialsProbeOneSourceUnlessItIsSlow(t *testing.T) {
 	}
 }
 
-func TestMendedReplicaIsAskedAgain(t *testing.T) {
+func TestRewrittenReplicaIsAskedAgain(t *testing.T) {
 	holder := newDamagedHolder(0, 4)
 	m := newModel(t, 50*megabit, holder)
 	m.startFetch(m.addChunk(4 * chunk.BlockSize))

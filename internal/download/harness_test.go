@@ -63,9 +63,9 @@ type modelNode struct {
 	uplinkRate, actualRate float64
 	flowCount              uint32
 	isRelayed              bool
-	// isSilent makes it withhold its answers. reject, if set, may return a rejection.
-	isSilent bool
-	reject   func(wire.Get) *wire.Reject
+	// isUnresponsive makes it withhold its answers. reject, if set, may return a rejection.
+	isUnresponsive bool
+	reject         func(wire.Get) *wire.Reject
 
 	uplinkFreeAt time.Time
 	requests     []wire.Get
@@ -252,7 +252,7 @@ func (m *model) performActions() {
 func (m *model) answerRequest(x *exchange) {
 	n := m.nodes[x.source.contact.ID[0]-1]
 	n.requests = append(n.requests, x.get)
-	if x.isClosed || n.isSilent {
+	if x.isClosed || n.isUnresponsive {
 		return
 	}
 	defer x.fetch.advance(m.now)

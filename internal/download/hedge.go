@@ -14,11 +14,11 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 	}
 	blocks := f.assembly.getRequestable().subtract(s.damaged)
 	delay := s.path.estimateDelay(chunk.BlockSize) + f.engine.downlink.queueDelay + sourceQueueDelay
-	var minSilence time.Duration
+	var minStallTime time.Duration
 	if f.engine.overheadBudget <= 0 {
-		minSilence = delay
+		minStallTime = delay
 		if s.rejectionCount > 0 {
-			minSilence = f.request.Timeout / 4 // Overloaded sources recover together.
+			minStallTime = f.request.Timeout / 4 // Overloaded sources recover together.
 		}
 		if !f.isStalled() {
 			delay *= unbudgetedHedgeFactor
@@ -28,7 +28,7 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 	isEndgame := f.stream.isEndgame && f.stream.fetchCount > 3 && !f.engine.host.isCPUBound()
 	for _, x := range f.exchanges {
 		isCandidate := x.source != s && (x.isOverdue || isEndgame)
-		if !isCandidate || now.Sub(x.progressAt) < minSilence || x.estimateRemainingTime(now) < delay {
+		if !isCandidate || now.Sub(x.progressAt) < minStallTime || x.estimateRemainingTime(now) < delay {
 			blocks = blocks.subtract(x.getBlocks())
 		}
 	}

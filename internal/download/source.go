@@ -151,7 +151,7 @@ func (f *fetch) mayDeliver(s *source) bool {
 // damageReportTTL is how long a stalled fetch waits before it asks for damaged blocks again.
 const damageReportTTL = 3 * time.Second
 
-// expireDamageReports lets f use a replica that its holder has mended meanwhile.
+// expireDamageReports lets f use a replica that its holder has rewritten meanwhile.
 func (f *fetch) expireDamageReports(now time.Time) {
 	// Request.OnMissing needs an interval in which no source may deliver.
 	isPending := func(s *source) bool { return !s.damaged.isEmpty() && now.Sub(s.damagedAt) < damageReportTTL }

@@ -67,7 +67,7 @@ func (a *Announcer) claimAnnouncement(key chunk.Key) bool {
 }
 
 // Announce gives the nodes that readers of key ask first a record of this node. Where one is
-// full or silent, the record spills to a random node farther down the order. It does nothing while the
+// full or unresponsive, the record spills to a random node farther down the order. It does nothing while the
 // last announcement is fresh.
 func (a *Announcer) Announce(ctx context.Context, key chunk.Key) error {
 	if !a.claimAnnouncement(key) {

@@ -26,8 +26,8 @@ const (
 	reservationTTL = 3 * time.Second
 	// A copy is worth its cost only on a node that can send it within maxServingTime.
 	maxServingTime = 4 * time.Second
-	// Two readers must ask for a copy within starvationWindow: one alone would gain nothing from it.
-	starvationWindow = 3 * time.Second
+	// Two readers must ask for a copy within copyRequestWindow: one alone would gain nothing from it.
+	copyRequestWindow = 3 * time.Second
 )
 
 type reservation struct {
@@ -44,9 +44,9 @@ type pullState struct {
 	misses demand
 	// unlistedPullAt is the start of the last pull for this node's own callers.
 	unlistedPullAt time.Time
-	// starvedCaller is the last reader that asked for a copy, at starvedAt.
-	starvedCaller identity.NodeID
-	starvedAt     time.Time
+	// copyRequester is the last reader that asked for a copy, at copyRequestedAt.
+	copyRequester   identity.NodeID
+	copyRequestedAt time.Time
 }
 
 func isWorthCopying(size int, rate float64) bool {
@@ -64,13 +64,13 @@ func (s *Spreader) ObserveMiss(request *rpc.Request, get *wire.Get) *wire.Reject
 	state := s.ensureStateLocked(get.Key)
 	switch {
 	case state.isPulling:
-	case get.Starved:
+	case get.CopyRequested:
 		if s.findRoomLocked(chunk.MaxSize, now) == 0 {
 			return &wire.Reject{Reason: wire.ReasonFull}
 		}
-		isSecondCaller := now.Sub(state.starvedAt) < starvationWindow && state.starvedCaller != request.Caller.ID
-		state.starvedCaller = request.Caller.ID
-		state.starvedAt = now
+		isSecondCaller := now.Sub(state.copyRequestedAt) < copyRequestWindow && state.copyRequester != request.Caller.ID
+		state.copyRequester = request.Caller.ID
+		state.copyRequestedAt = now
 		if isSecondCaller && !s.startPullLocked(state, &pull{request: request, key: get.Key, maxSize: chunk.MaxSize, isListed: true}) {
 			return &wire.Reject{Reason: wire.ReasonFull}
 		}

@@ -27,8 +27,8 @@ const (
 	maxBusyWait = 3 * time.Second
 	// minPeerWait lets membership find a live bootstrap peer before a lookup fails with ErrNoPeers.
 	minPeerWait = 3 * time.Second
-	// silenceLifetime is how long a silent node is left out of first attempts, whoever lists it.
-	silenceLifetime = 30 * time.Second
+	// unresponsiveTTL is how long an unresponsive node is left out of first attempts, whoever lists it.
+	unresponsiveTTL = 30 * time.Second
 )
 
 // ErrNoPeers means that no node answered.
@@ -72,7 +72,7 @@ func (f *Finder) StartSearch(target identity.NodeID) *Search {
 	return search
 }
 
-// RestartSearch makes search ask everyone again, silent nodes and bootstrap peers included.
+// RestartSearch makes search ask everyone again, unresponsive nodes and bootstrap peers included.
 func (f *Finder) RestartSearch(search *Search) {
 	search.Restart()
 	search.includesUnresponsive = true
@@ -97,7 +97,7 @@ func (f *Finder) AddNewPeers(search *Search) []wire.Contact {
 // IsRecentlyUnresponsive reports whether contact has just failed to answer at the same address.
 func (f *Finder) IsRecentlyUnresponsive(contact wire.Contact, now time.Time) bool {
 	known, _ := f.endpoint.Table.Find(contact.ID)
-	return !known.IsLive() && known.Address == contact.Address && now.Sub(known.UnresponsiveAt) < silenceLifetime
+	return !known.IsLive() && known.Address == contact.Address && now.Sub(known.UnresponsiveAt) < unresponsiveTTL
 }
 
 // Neighborhood is the result of a lookup.
@@ -124,7 +124,7 @@ func (f *Finder) FindClosest(ctx context.Context, target identity.NodeID, count 
 }
 
 // RetryClosest is FindClosest for a caller that found too few nodes. It also asks those that were
-// silent a moment ago, which after a partition are all that it lacks.
+// unresponsive a moment ago, which after a partition are all that it lacks.
 func (f *Finder) RetryClosest(ctx context.Context, target identity.NodeID, count int) (Neighborhood, error) {
 	search := f.StartSearch(target)
 	f.RestartSearch(search)
@@ -179,7 +179,7 @@ func (f *Finder) findClosestUntil(ctx context.Context, search *Search, count int
 	}
 	err := f.run(ctx, search, count, onReply, isDone)
 	for _, c := range search.candidates {
-		// Nodes that are known to be silent may have been evicted, so they must not raise the quorum.
+		// Nodes that are known to be unresponsive may have been evicted, so they must not raise the quorum.
 		if known, _ := f.endpoint.Table.Find(c.contact.ID); c.status == pending && !known.IsLive() {
 			c.status = failed
 		}
@@ -233,7 +233,7 @@ type findNodeResult struct {
 }
 
 // run drives search until width nodes have answered, or until isDone returns true. Requests that
-// are still open are left to finish, so that the routing table learns which nodes are silent.
+// are still open are left to finish, so that the routing table learns which nodes are unresponsive.
 func (f *Finder) run(ctx context.Context, search *Search, width int, onReply func(wire.Contact, *wire.Peers), isDone func(time.Time) bool) error {
 	results, done := make(chan findNodeResult, routing.NeighborhoodSize), make(chan struct{})
 	defer close(done)

@@ -51,9 +51,9 @@ type Search struct {
 	hasShortFirstPage bool
 	// isExact is set once the closest candidates are believed to be the closest in the network.
 	isExact bool
-	// includesUnresponsive is set once recently silent nodes are asked too.
+	// includesUnresponsive is set once recently unresponsive nodes are asked too.
 	includesUnresponsive bool
-	// isSeekingNode is set if the search can end before it has heard from the whole window.
+	// isSeekingNode is set if the search can end before the whole window has answered.
 	isSeekingNode bool
 	// isSeekingProviders is set if FIND_NODE requests ask for the target's replicas.
 	isSeekingProviders bool

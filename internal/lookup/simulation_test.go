@@ -110,7 +110,7 @@ func (s *simulation) listClosest(id identity.NodeID, count int) []*simulatedNode
 	return nodes[:min(count, len(nodes))]
 }
 
-// buildTable offers nodes to a new table. Reports of silence spread only among complete tables.
+// buildTable offers nodes to a new table. Reports of unresponsive nodes spread only among complete tables.
 func buildTable(self identity.NodeID, width int, nodes []*simulatedNode, hasReports bool) *routing.Table {
 	var page wire.SnapshotPage
 	for _, n := range nodes {

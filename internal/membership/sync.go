@@ -245,7 +245,7 @@ func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire
 	endpoint.Table.MergeRecords(endpoint.Self.Network, changes.Records, s.mayBePulledFrom(), func(record *identity.Record) bool {
 		return record.Weight > 0 && rpc.IsRecordDialable(record, response.Session.Address.Addr())
 	})
-	for _, report := range changes.Silent {
+	for _, report := range changes.Unresponsive {
 		endpoint.Table.MergeUnresponsive(report)
 	}
 	return reply, len(changes.Records), nil

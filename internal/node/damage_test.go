@@ -26,7 +26,7 @@ func getReplicaPath(member *nodetest.Member, data []byte) string {
 	return filepath.Join(member.Options.Config.DataDirectory, "chunks", fmt.Sprintf("%s-%d", chunk.Sum(data), len(data)))
 }
 
-func TestChunkWithDamageInEveryReplicaIsReadAndMended(t *testing.T) {
+func TestChunkWithDamageInEveryReplicaIsReadAndRewritten(t *testing.T) {
 	const blockCount = 8
 	const size = blockCount * chunk.BlockSize
 	const trailerOffset = size + blockCount*chunk.HashSize
@@ -73,7 +73,7 @@ func TestChunkWithDamageInEveryReplicaIsReadAndMended(t *testing.T) {
 	}
 }
 
-func TestChunkThatCannotBeMendedIsKeptAndUnhealthy(t *testing.T) {
+func TestChunkThatCannotBeRewrittenIsKeptAndUnhealthy(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 5, nil)
 		client, data := cluster.AddClient(nodetest.Options{}), cluster.MakeData(64*chunk.BlockSize)

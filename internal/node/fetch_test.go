@@ -97,7 +97,7 @@ func TestNotFoundNeedsAQuorumAndEveryHolder(t *testing.T) {
 			signer.SetCutOff(true)
 		}
 		if err := reader.Fetch(result.Key).Err; !errors.Is(err, download.ErrTimeout) {
-			t.Fatalf("key with silent holders gave %v, expected ErrTimeout", err)
+			t.Fatalf("key with unresponsive holders gave %v, expected ErrTimeout", err)
 		}
 		for index, member := range cluster.Nodes {
 			member.SetCutOff(index >= 9)

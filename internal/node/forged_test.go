@@ -49,7 +49,7 @@ func TestRecordsOfNonexistentHoldersCannotHideASigner(t *testing.T) {
 	})
 }
 
-func TestFalseReportsOfSilenceCostOnlyTime(t *testing.T) {
+func TestFalseUnresponsiveReportsCostOnlyTime(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		// Only the faulty peer serves a wide table, so nobody passes on a refutation.
 		cluster := nodetest.NewCluster(t, 40, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{Version: 2}} })
@@ -71,7 +71,7 @@ func TestFalseReportsOfSilenceCostOnlyTime(t *testing.T) {
 				// A report counts once for each record, so it waits until the client's join is over.
 				var changes wire.TableChanges
 				if request.Cursor != 0 {
-					changes.Silent = reports
+					changes.Unresponsive = reports
 				} else if request.MaxAgeMs == 0 {
 					changes.Snapshot = []wire.SnapshotPage{page}
 				}
@@ -81,7 +81,7 @@ func TestFalseReportsOfSilenceCostOnlyTime(t *testing.T) {
 		network := *cluster.Network
 		network.Bootstrap = []identity.BootstrapPeer{faultyPeer}
 		cluster.Network = &network
-		// Clients probe silent nodes, so each is used as soon as the reports apply.
+		// Clients probe unresponsive nodes, so each is used as soon as the reports apply.
 		addMisledClient := func() *nodetest.Member {
 			client := cluster.AddClient(nodetest.Options{})
 			for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {

@@ -87,7 +87,7 @@ func TestCrowdOfOldReadersIsServedByCopiesThatExpire(t *testing.T) {
 	})
 }
 
-func TestStarvedReadersShareOnePullFromOldHolders(t *testing.T) {
+func TestCopyRequestsShareOnePullFromOldHolders(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := createHotCluster(t, chunk.MaxSize, 1, 1e6)
 		readers := c.addReaders(4, 3)

@@ -29,7 +29,7 @@ func damageReplicas(t *testing.T, holders []*nodetest.Member, data []byte) (orig
 	return original
 }
 
-func TestRepairOnRequestWaitsForDamagedReplicasToBeMended(t *testing.T) {
+func TestRepairOnRequestWaitsForDamagedReplicasToBeRewritten(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 7, nil)
 		client := cluster.AddClient(nodetest.Options{})

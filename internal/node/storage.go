@@ -36,7 +36,7 @@ func (n *Node) createStorageServices() {
 		rpc.Handle(n.endpoint, n.handleRevocations)
 		rpc.Handle(n.endpoint, n.handleMergeRevocations)
 		rpc.Handle(n.endpoint, n.handleDescribeNode)
-		n.addWorker(n.runMender)
+		n.addWorker(n.rewriteDamagedReplicas)
 		n.addProblemSource(n.listStorageProblems)
 	}
 }

@@ -116,7 +116,7 @@ func TestEveryFlippedBitIsReportedAndCostsOneKey(t *testing.T) {
 	}
 }
 
-func TestDamageWhileOpenIsReportedAndMended(t *testing.T) {
+func TestDamageWhileOpenIsReportedAndRepaired(t *testing.T) {
 	table, groups := openTable(t, Config{}), makeGroups(50)
 	mergeAll(t, table, groups)
 	_, err := diskem.CorruptFiles(table.config.Directory, 1, 1)

@@ -122,7 +122,7 @@ func TestAuditSignsOnlyForVerifiedChunks(t *testing.T) {
 		requireSuccess(n.t, os.Remove(path))
 		n.restartNodes(holder)
 		n.waitForTableCount(time.Minute, key, holder, 0)
-		n.stopAllExcept(n.Nodes[5:], holder) // Nothing can mend the file.
+		n.stopAllExcept(n.Nodes[5:], holder) // Nothing can rewrite the file.
 		for _, step := range []struct {
 			content  []byte
 			expected int

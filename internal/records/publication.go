@@ -42,7 +42,7 @@ type recordSource interface {
 type effort uint8
 
 const (
-	// presuming expects a node that is silent or still copying to get the records by itself. Otherwise
+	// presuming expects a node that is unresponsive or still copying to get the records by itself. Otherwise
 	// each slow node would scatter records outward.
 	presuming effort = iota
 	// confirming counts only the tables that it has compared.
@@ -216,7 +216,7 @@ func (p *publication) visitNodes(ctx context.Context, nodes []wire.Contact, widt
 }
 
 // selectPresumed returns the keys of share that a node will probably get without this publication. One
-// that is silent for longer leaves the routing table.
+// that is unresponsive for longer leaves the routing table.
 func (p *publication) selectPresumed(n *neighbor, share keyspace.Set, width int) keyspace.Set {
 	switch {
 	case p.effort > presuming:

@@ -22,8 +22,8 @@ const (
 	// maxRepairWait applies while a holder says that it is working on the request, and
 	// blindRepairWait to a build that cannot say.
 	maxRepairWait, blindRepairWait = 20 * time.Minute, 45 * time.Second
-	// maxMendWait is how long RepairChunk lets holders mend their damaged replicas.
-	maxMendWait = 20 * time.Second
+	// maxRewriteWait is how long RepairChunk lets holders rewrite their damaged replicas.
+	maxRewriteWait = 20 * time.Second
 )
 
 // ErrUnrepairable means that no holder of a chunk is reachable, or that none could copy it.
@@ -80,7 +80,7 @@ func (v *survey) getHealth() Health {
 func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error) {
 	v, err := s.surveyChunk(ctx, key, fullDepth)
 	wasShort := err == nil && !v.getHealth().IsHealthy()
-	for deadline := time.Now().Add(maxMendWait); err == nil && s.expectsMend(v) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(maxRewriteWait); err == nil && s.expectsRewrite(v) && time.Now().Before(deadline); {
 		rpc.Sleep(ctx, repairPollDelay)
 		v, err = s.surveyChunk(ctx, key, fullDepth)
 	}
@@ -102,8 +102,8 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 	return Health{Key: key}, err
 }
 
-// expectsMend reports whether the chunk is short while another node mends a replica, which needs no new holder.
-func (s *Service) expectsMend(v *survey) bool {
+// expectsRewrite reports whether the chunk is short while another node rewrites a replica, which needs no new holder.
+func (s *Service) expectsRewrite(v *survey) bool {
 	isOther := func(holder wire.Contact) bool { return holder.ID != s.Endpoint.Self.ID }
 	return !v.getHealth().IsHealthy() && slices.ContainsFunc(v.listContacts(Damaged), isOther)
 }

@@ -257,7 +257,7 @@ func TestPartialDrainStopsAtTarget(t *testing.T) {
 	})
 }
 
-func TestScrubFindsAndMendsAFlippedBit(t *testing.T) {
+func TestScrubFindsAndRepairsAFlippedBit(t *testing.T) {
 	settings := testSettings
 	settings.ScrubInterval = 20 * time.Second
 	runNetwork(t, 8, 0, settings, func(n *network) {
@@ -270,7 +270,7 @@ func TestScrubFindsAndMendsAFlippedBit(t *testing.T) {
 		requireSuccess(n.t, errors.Join(err, file.Close()))
 		time.Sleep(70 * time.Second)
 		if stored, err := os.ReadFile(path); !bytes.HasPrefix(stored, data) {
-			n.t.Errorf("the replica was not mended: %v", err)
+			n.t.Errorf("the replica was not rewritten: %v", err)
 		}
 		n.assertHolders(saved.Key, 5, 5)
 	})

@@ -20,8 +20,8 @@ const (
 	maxProbesPerState, maxUntrackedProbes = 256, 64
 	maxConcurrentProbes                   = 32
 	probeTimeout                          = 20 * time.Second
-	// maxNeighborSilence exceeds the interval at which membership hears from neighbors or relays.
-	maxNeighborSilence = time.Minute
+	// maxNeighborIdleTime exceeds the interval at which neighbors or relays answer membership.
+	maxNeighborIdleTime = time.Minute
 )
 
 // runProber keeps the tracker's states current. It is apart from the monitor, because a round can
@@ -112,8 +112,10 @@ func (s *Service) getMembership(id identity.NodeID) placement.State {
 	return placement.Unknown
 }
 
-// isConnected reports whether the silence of others can be told from this node's own isolation.
+// isConnected reports whether the failure of others can be told from this node's own isolation.
 func (s *Service) isConnected() bool {
-	isHeard := func(peer routing.Peer) bool { return peer.IsLive() && time.Since(peer.LastSeenAt) < maxNeighborSilence }
-	return len(s.Endpoint.Table.Sample(1, isHeard)) > 0
+	isRecentlySeen := func(peer routing.Peer) bool {
+		return peer.IsLive() && time.Since(peer.LastSeenAt) < maxNeighborIdleTime
+	}
+	return len(s.Endpoint.Table.Sample(1, isRecentlySeen)) > 0
 }

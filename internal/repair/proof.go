@@ -32,7 +32,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 	}
 	holder.status = Unreachable
 	isKnownAbsent := depth < fullDepth && s.presence.isAbsent(holder.contact.Key) && s.getMembership(id) != placement.Verified
-	// A relay that lists the holder has just heard from it.
+	// A relay that lists the holder has just had contact with it.
 	if holder.contact.Via == nil && (isKnownAbsent || s.router.IsRecentlyUnreachable(id)) {
 		return holder
 	}

@@ -129,7 +129,7 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 }
 
 // defersToCoholder reports whether to leave a chunk to a holder that is copying it. It does so for a
-// limited time, so that a false or stuck holder cannot prevent the repair.
+// limited time, so that a false or stalled holder cannot prevent the repair.
 func (s *Service) defersToCoholder(v *survey) bool {
 	if !slices.ContainsFunc(v.holders, func(holder surveyedHolder) bool { return holder.isCopying }) {
 		return false

@@ -44,7 +44,7 @@ func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
 		switch e := &t.entries[index]; {
 		case e.changedAt <= after:
 		case e.isReportedUnresponsive:
-			changes.Silent = append(changes.Silent, wire.UnresponsiveNode{Position: keyspace.GetPosition(e.id), Sequence: e.sequence})
+			changes.Unresponsive = append(changes.Unresponsive, wire.UnresponsiveNode{Position: keyspace.GetPosition(e.id), Sequence: e.sequence})
 		case e.signed != nil:
 			changes.Records = append(changes.Records, e.signed)
 		}

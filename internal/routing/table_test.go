@@ -60,12 +60,12 @@ func TestFullBucketReplacesOnlyUnresponsiveNodes(t *testing.T) {
 	if len(farthest) != NeighborhoodSize {
 		t.Fatalf("bucket 0 has %d entries, expected %d", len(farthest), NeighborhoodSize)
 	}
-	newcomer := records[len(records)-1]
+	joiner := records[len(records)-1]
 	table.ReportUnresponsive(farthest[0].ID)
-	table.ReportAlive(newcomer, nil, 0)
+	table.ReportAlive(joiner, nil, 0)
 	_, hasUnresponsive := table.Find(farthest[0].ID)
-	if _, hasNewcomer := table.Find(newcomer.Key.ID()); hasUnresponsive || !hasNewcomer {
-		t.Errorf("table has the unresponsive node: %t, and the newcomer: %t; expected only the newcomer", hasUnresponsive, hasNewcomer)
+	if _, hasJoiner := table.Find(joiner.Key.ID()); hasUnresponsive || !hasJoiner {
+		t.Errorf("table has the unresponsive node: %t, and the joiner: %t; expected only the joiner", hasUnresponsive, hasJoiner)
 	}
 }
 

@@ -190,7 +190,7 @@ func (d *diskReader) loadExtent(id extentID, chunkSize int, e *extent) {
 		}
 	}
 	if err != nil {
-		defer remove() // The replica may be mended at any moment.
+		defer remove() // The replica may be rewritten at any moment.
 	} else if d.isStalling() {
 		d.timeRead(func() { e.hashes, _ = d.store.ReadHashes(id.key) }) // A request for them meets the error.
 	}

@@ -124,7 +124,7 @@ func TestNodeKeepsOnlyASmallChunkThatItIsAskedForRepeatedly(t *testing.T) {
 func TestRequestForACopyIsDeclinedWithoutACache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := saveChunk(t, 256<<10, 0)
-		_, _, err := c.sendGet(t, c.startCaller(t), c.nonHolder, wire.Get{Providers: true, Starved: true})
+		_, _, err := c.sendGet(t, c.startCaller(t), c.nonHolder, wire.Get{Providers: true, CopyRequested: true})
 		if rejection, isRejected := errors.AsType[*wire.Reject](err); !isRejected || rejection.Reason != wire.ReasonFull {
 			t.Errorf("the request ended with %v, expected a rejection with ReasonFull", err)
 		}

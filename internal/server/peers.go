@@ -122,7 +122,7 @@ func (s *Server) sampleCaches(key chunk.Key, count int) wire.Contacts {
 	return s.CacheRecords.Sample(key, count)
 }
 
-// describeReplicas lists every other holder of entry. One that is silent is listed without an
+// describeReplicas lists every other holder of entry. One that is unresponsive is listed without an
 // address, so that readers try it last.
 func (s *Server) describeReplicas(entry provider.Entry) wire.Contacts {
 	contacts := make(wire.Contacts, 0, len(entry.Holders)+routing.NeighborhoodSize)

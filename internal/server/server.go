@@ -1,5 +1,5 @@
 // Package server answers requests. Every handler replies at once, or takes a bounded share of a
-// gate and replies from a goroutine, so that overload yields rejections and never silence.
+// gate and replies from a goroutine, so that overload yields rejections and never an unanswered request.
 package server
 
 import (

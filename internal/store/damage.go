@@ -14,7 +14,7 @@ import (
 // errFileGone means that a chunk has left the index because its file no longer exists.
 var errFileGone = fmt.Errorf("%w: its file was deleted", ErrNotFound)
 
-// IsDamaged reports whether the chunk's file is known to need Mend. It does no I/O.
+// IsDamaged reports whether the chunk's file is known to need RewriteReplica. It does no I/O.
 func (s *Store) IsDamaged(key chunk.Key) bool {
 	stored, _ := s.index.get(key)
 	return stored.condition == damaged
@@ -89,8 +89,8 @@ func (s *Store) reportGone(key chunk.Key) {
 	}
 }
 
-// Mend durably rewrites the file of a stored chunk. It needs no free space.
-func (s *Store) Mend(key chunk.Key, data []byte, authorization identity.Authorization) error {
+// RewriteReplica durably rewrites the file of a stored chunk. It needs no free space.
+func (s *Store) RewriteReplica(key chunk.Key, data []byte, authorization identity.Authorization) error {
 	hashes, err := chunkfile.Verify(key, data)
 	if err != nil {
 		return err

@@ -142,8 +142,8 @@ func TestDamageToABlockAHashAndTheTrailerLosesOnlyThatBlock(t *testing.T) {
 		expectBlocks(r, s, c, dataOffset/chunk.BlockSize)
 		salvaged, err := s.Salvage(c.key)
 		expectError(r, err, nil)
-		expectError(r, s.Mend(c.key, salvaged.Data, salvaged.Authorization), ErrMismatch)
-		expectError(r, s.Mend(c.key, c.data, salvaged.Authorization), nil)
+		expectError(r, s.RewriteReplica(c.key, salvaged.Data, salvaged.Authorization), ErrMismatch)
+		expectError(r, s.RewriteReplica(c.key, c.data, salvaged.Authorization), nil)
 		checkAgainstModel(r, reopenStore(r, s), []testChunk{c}, map[chunk.Key]bool{c.key: false})
 	})
 }

@@ -170,7 +170,7 @@ type Call struct {
 	MaxResponseBody int
 	// OnHeader, if set, receives the response without its Body, before any OnSegment.
 	OnHeader func(Response)
-	// OnSegment, if set, receives each SegmentSize-aligned piece of the body once, in any order.
+	// OnSegment, if set, receives each SegmentSize-aligned part of the body once, in any order.
 	// data is valid during the call, and Response.Body stays nil.
 	OnSegment func(offset int, data []byte)
 	// OnProgress, if set, receives the count of distinct body bytes received so far, at most

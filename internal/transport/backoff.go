@@ -8,7 +8,7 @@ import (
 // The constants are explained, with their measurements, in journal/retry-storms.md.
 const (
 	// A handshake within maxFastHandshake shows that its responder has no backlog. The dials that
-	// are pending or start within fastHandshakeTTL of it attribute silence to packet loss.
+	// are pending or start within fastHandshakeTTL of it attribute a missing response to packet loss.
 	maxFastHandshake = 500 * time.Millisecond
 	fastHandshakeTTL = time.Second
 	// Other dials share retryBurstCount retransmissions, and one more per retryInterval.

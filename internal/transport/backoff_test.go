@@ -8,12 +8,12 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 )
 
-// dialSilentPeers starts calls to peerCount peers that receive nothing.
-func dialSilentPeers(n testNetwork, caller *testNode, peerCount int) (results []<-chan callResult) {
+// dialUnresponsivePeers starts calls to peerCount peers that receive nothing.
+func dialUnresponsivePeers(n testNetwork, caller *testNode, peerCount int) (results []<-chan callResult) {
 	for range peerCount {
-		silent := n.addNode(newLink(50, 0))
-		silent.host.SetPartition(netem.Partition{Inbound: true})
-		_, done := caller.startCall(silent.peer, newGet(10))
+		unresponsive := n.addNode(newLink(50, 0))
+		unresponsive.host.SetPartition(netem.Partition{Inbound: true})
+		_, done := caller.startCall(unresponsive.peer, newGet(10))
 		results = append(results, done)
 	}
 	return results
@@ -23,7 +23,7 @@ func TestUnansweredDialsShareARetransmissionBudget(t *testing.T) {
 	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 		const peerCount = 10
 		caller := n.addNode(newLink(50, 0))
-		for _, done := range dialSilentPeers(n, caller, peerCount) {
+		for _, done := range dialUnresponsivePeers(n, caller, peerCount) {
 			if err := (<-done).err; !errors.Is(err, ErrUnresponsive) {
 				t.Errorf("error %v, expected ErrUnresponsive", err)
 			}
@@ -35,10 +35,10 @@ func TestUnansweredDialsShareARetransmissionBudget(t *testing.T) {
 	})
 }
 
-func TestSilentPeersDoNotDelayARetransmissionWhileOthersAnswer(t *testing.T) {
+func TestUnresponsivePeersDoNotDelayARetransmissionWhileOthersAnswer(t *testing.T) {
 	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 		caller, lossy := n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0))
-		dialSilentPeers(n, caller, 10)
+		dialUnresponsivePeers(n, caller, 10)
 		time.Sleep(time.Second)
 		caller.mustCall(t, n.addNode(newLink(50, 0)).peer, newGet(10))
 		lossy.host.SetPartition(netem.Partition{Inbound: true})

@@ -55,7 +55,7 @@ type envelope struct {
 	headerSize, bodySize int
 }
 
-// fragment is a piece of a message's header or body.
+// fragment is a part of a message's header or body.
 type fragment struct {
 	isResponse, isHeader bool
 	exchangeID           int

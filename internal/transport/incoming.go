@@ -63,14 +63,14 @@ func (m *incomingMessage) addBodyFragment(f *fragment, stats *Stats) error {
 			ErrProtocol, f.exchangeID, end, m.bodyLimit, len(m.bodyReceived))
 	}
 	for offset, data := f.offset, f.data; len(data) > 0; {
-		piece := data[:min(len(data), SegmentSize-offset%SegmentSize)]
-		addedCount := m.bodyReceived.add(offset, offset+len(piece))
+		segmentData := data[:min(len(data), SegmentSize-offset%SegmentSize)]
+		addedCount := m.bodyReceived.add(offset, offset+len(segmentData))
 		m.receivedCount += addedCount
-		stats.DuplicateBytes += int64(len(piece) - addedCount)
+		stats.DuplicateBytes += int64(len(segmentData) - addedCount)
 		if addedCount > 0 {
-			copy(m.getDestination(offset), piece)
+			copy(m.getDestination(offset), segmentData)
 		}
-		offset, data = offset+len(piece), data[len(piece):]
+		offset, data = offset+len(segmentData), data[len(segmentData):]
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// staleAddressAge is the silence after which a packet from a new address means that the old
+	// staleAddressAge is the idle time after which a packet from a new address means that the old
 	// NAT mapping has expired, so that sending to it would only waste the uplink.
 	staleAddressAge   = 5 * time.Second
 	migrationTimeout  = 2 * time.Second

@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestChooseReaderPrefersFewBytesAndStarvesNobody(t *testing.T) {
+func TestChooseReaderPrefersFewBytesWithoutStarvation(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const turnDuration, turnCount = 10 * time.Millisecond, 2000
 		priorities := rapid.SliceOfNDistinct(rapid.Uint64(), 1, 120, rapid.ID).Draw(t, "remainingBytes")

@@ -9,9 +9,9 @@ import (
 const (
 	initialPacketThreshold = 3
 	maxPacketThreshold     = 1024
-	// silentProbeCount is the number of consecutive probe timeouts at which a peer counts as silent.
-	silentProbeCount = 2
-	maxProbeTimeout  = 500 * time.Millisecond
+	// unresponsiveProbeCount is the number of consecutive probe timeouts at which a peer counts as unresponsive.
+	unresponsiveProbeCount = 2
+	maxProbeTimeout        = 500 * time.Millisecond
 )
 
 // recovery detects lost packets as in RFC 9002, section 6, with adaptive reordering thresholds.
@@ -40,7 +40,7 @@ type recovery struct {
 	timeoutMargin time.Duration
 	// packetSpacing is the time that the path's bottleneck takes for one packet, or 0 if unknown.
 	packetSpacing time.Duration
-	// outageEnd is the first packet number that arrived after the latest silence.
+	// outageEnd is the first packet number that arrived after the latest outage.
 	outageEnd int
 }
 
@@ -121,8 +121,8 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 	s.handleSpuriousLosses(r.lost.removeRanges(ranges), receivedAt)
 	acked := r.inFlight.removeRanges(ranges)
 	r.largestAcked = max(r.largestAcked, largest)
-	// Losses during a silence of several timeouts show an outage, not a capacity.
-	wasSilent := r.probeCount >= silentProbeCount
+	// Losses during several consecutive timeouts show an outage, not a capacity.
+	wasUnresponsive := r.probeCount >= unresponsiveProbeCount
 	if newest := acked.last; newest != nil {
 		r.progressAt, r.probeCount = e.now, 0
 		if newest.number == largest {
@@ -130,7 +130,7 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 			s.recordArrival(acked, ack)
 		}
 	}
-	if wasSilent {
+	if wasUnresponsive {
 		r.outageEnd = largest
 	}
 	s.detectLosses()
@@ -256,9 +256,9 @@ func (s *session) sendProbes() {
 		}
 	}
 	// Probes have the base size, to pass a path whose MTU has shrunk, so a full packet needs two.
-	// A silent peer gets more, to outlast a burst that takes a run of probes or of their ACKs.
+	// An unresponsive peer gets more, to outlast a burst that takes a run of probes or of their ACKs.
 	packetCount := 2
-	if r.probeCount > silentProbeCount {
+	if r.probeCount > unresponsiveProbeCount {
 		packetCount = 4
 	}
 	if r.packetSpacing >= maxAckDelay {

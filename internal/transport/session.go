@@ -21,7 +21,7 @@ const (
 	ackTimeout = 5 * time.Second
 	// validationDelay is how long the replies queued for an unvalidated address count as load.
 	validationDelay = 400 * time.Millisecond
-	// livenessInterval is the silence after which a session with an open exchange sends a PING.
+	// livenessInterval is the idle time after which a session with an open exchange sends a PING.
 	livenessInterval = time.Second
 	// rekeyThreshold is the packet number or exchange ID at which new calls move to a new session,
 	// which keeps AES-GCM well inside its usage limit.
@@ -148,7 +148,7 @@ func (s *session) leaveIdleList() {
 
 func (s *session) hasExchanges() bool { return len(s.calls)+len(s.requests) > 0 }
 
-// getLivenessDeadline returns when to PING a silent peer. Packets in flight have their own timeout.
+// getLivenessDeadline returns when to PING an unresponsive peer. Packets in flight have their own timeout.
 func (s *session) getLivenessDeadline() instant {
 	if !s.hasExchanges() || s.recovery.inFlight.length > 0 || s.needsPing {
 		return never
@@ -200,7 +200,7 @@ func (s *session) updateDeadline() {
 	if s.dial == nil && !s.isInbound {
 		e.dialer.mappings.recordTraffic(s.address, e.now)
 	}
-	s.setStalled(s.recovery.probeCount >= silentProbeCount || s.accept != nil && e.now >= s.createdAt+validationDelay)
+	s.setStalled(s.recovery.probeCount >= unresponsiveProbeCount || s.accept != nil && e.now >= s.createdAt+validationDelay)
 	s.recovery.timeoutMargin = e.getTimeoutMargin()
 	e.timers.setDeadline(s, s.getDeadline())
 	if s.deadline != never || s.dial != nil || s.hasExchanges() || s.hasData(ClassControl) {

@@ -27,7 +27,7 @@ type announcement struct {
 	uploader *Uploader
 	request  wire.AddProvider
 	// requiredCount tables must have the records, so that one remains when 4 signers fail. It is below 5
-	// only if no lookup has found that many nodes, silent ones included.
+	// only if no lookup has found that many nodes, unresponsive ones included.
 	requiredCount int
 	// recorded has the nodes that have synced the records, and full those that had no room.
 	recorded, full map[identity.NodeID]bool

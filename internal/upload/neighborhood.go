@@ -97,7 +97,7 @@ func (u *Uploader) listFarther(ctx context.Context, key chunk.Key, closest []wir
 }
 
 // canWiden reports whether a lookup of the given width may have left out nodes that could be used.
-// A lookup omits silent nodes, so a short result does not mean that the network has no more.
+// A lookup omits unresponsive nodes, so a short result does not mean that the network has no more.
 func (u *Uploader) canWiden(neighborhood lookup.Neighborhood, width int) bool {
 	return !u.controls.DisableSpillover && width < lookup.MaxWidth && 2*len(neighborhood.Closest) > width
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 )
 
-// silenceFactor is how much longer than so far an overdue peer is expected to stay silent. Most have failed.
-const silenceFactor = 8
+// ackGapFactor is how much longer than so far an overdue peer is expected to stay unresponsive. Most have failed.
+const ackGapFactor = 8
 
 // bodyProgress follows the acknowledgements of one STORE's body.
 type bodyProgress struct {
@@ -16,7 +16,7 @@ type bodyProgress struct {
 	// uplink's time since it last did.
 	milestoneBytes int
 	stalledTime    time.Duration
-	longestSilence time.Duration
+	longestAckGap  time.Duration
 	// idleRate is the part of the uplink that has been idle lately, in bytes per second.
 	idleRate int64
 
@@ -33,7 +33,7 @@ func (p *bodyProgress) recordAcknowledged(acknowledgedBytes int, bodyCount int64
 	}
 	p.stalledTime += now.Sub(p.updatedAt) / time.Duration(max(bodyCount, 1))
 	p.updatedAt = now
-	p.longestSilence = max(p.longestSilence, now.Sub(p.acknowledgedAt))
+	p.longestAckGap = max(p.longestAckGap, now.Sub(p.acknowledgedAt))
 	if acknowledgedBytes > p.acknowledgedBytes {
 		p.acknowledgedBytes = acknowledgedBytes
 		p.acknowledgedAt = now
@@ -44,10 +44,10 @@ func (p *bodyProgress) recordAcknowledged(acknowledgedBytes int, bodyCount int64
 	}
 }
 
-// estimateRemainingTime extrapolates the body's mean rate, and a silence beyond lateDelay. It returns 0
+// estimateRemainingTime extrapolates the body's mean rate, and an ACK gap beyond lateDelay. It returns 0
 // for the first lateDelay, in which the rate says more about the round trip than about the path.
 func (p *bodyProgress) estimateRemainingTime(lateDelay time.Duration) time.Duration {
-	remainingTime := silenceFactor * max(p.updatedAt.Sub(p.acknowledgedAt)-lateDelay, 0)
+	remainingTime := ackGapFactor * max(p.updatedAt.Sub(p.acknowledgedAt)-lateDelay, 0)
 	if p.acknowledgedBytes > 0 && p.updatedAt.Sub(p.startedAt) > lateDelay {
 		remainingTime += computeDuration(max(p.size-p.acknowledgedBytes, 0), p.getMeanRate())
 	}

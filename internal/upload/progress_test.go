@@ -16,10 +16,10 @@ func TestEstimateRemainingTime(t *testing.T) {
 	}{
 		"starting":        {[]int{10}, 0},
 		"advancing":       {[]int{500, 1000}, 6 * time.Second},
-		"never answered":  {[]int{0, 0}, silenceFactor * time.Second},
-		"stopped":         {[]int{2000, 2000, 2000, 2000}, (4 + 2*silenceFactor) * time.Second},
+		"never answered":  {[]int{0, 0}, ackGapFactor * time.Second},
+		"stopped":         {[]int{2000, 2000, 2000, 2000}, (4 + 2*ackGapFactor) * time.Second},
 		"syncing":         {[]int{size, size}, 0},
-		"receipt overdue": {[]int{size, size, size}, silenceFactor * time.Second},
+		"receipt overdue": {[]int{size, size, size}, ackGapFactor * time.Second},
 	} {
 		now := time.Now()
 		progress := newBodyProgress(size, now)

@@ -41,7 +41,7 @@ type write struct {
 }
 
 // placeReplicas moves outward from the key until the goal is reached, and starts over while busy
-// or silent nodes may yet sign.
+// or unresponsive nodes may yet sign.
 func (w *write) placeReplicas(ctx context.Context) error {
 	var progressAt time.Time
 	for failedCount := 0; ; failedCount++ {

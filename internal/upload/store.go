@@ -74,7 +74,7 @@ func retryWhileBusy(ctx context.Context, send func() (identity.Receipt, error)) 
 
 func (u *Uploader) recordSuccess(progress *bodyProgress) {
 	now := progress.updatedAt
-	u.harmlessSilence.addSample(progress.longestSilence, now)
+	u.toleratedAckGap.addSample(progress.longestAckGap, now)
 	if progress.acknowledgedBytes >= minForwardSize {
 		u.bodyRate.addSample(computeRate(progress.acknowledgedBytes, now.Sub(progress.startedAt)), now)
 	}
@@ -145,7 +145,7 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 			}
 			progress.recordLoad(u.estimateUplinkRate(load, now), load.SendRate)
 			// While all nodes are slow, a hedge would only add load and a surplus replica.
-			lateDelay := max(observer.lateDelay, 2*u.harmlessSilence.getMax(now))
+			lateDelay := max(observer.lateDelay, 2*u.toleratedAckGap.getMax(now))
 			if observer.onLate != nil && progress.estimateRemainingTime(lateDelay) > lateDelay+minHedgeSpeedup*progress.estimateHedgeTime() {
 				observer.onLate()
 			}

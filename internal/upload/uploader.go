@@ -50,9 +50,9 @@ type Uploader struct {
 	lookups  *semaphore.Weighted
 	// bodyCount is the number of bodies that share the uplink.
 	bodyCount atomic.Int64
-	// bodyRate is in bytes per second. harmlessSilence is that of the STOREs that have succeeded.
+	// bodyRate is in bytes per second. toleratedAckGap is the longest ACK gap of the STOREs that have succeeded.
 	bodyRate        maxFilter[int64]
-	harmlessSilence maxFilter[time.Duration]
+	toleratedAckGap maxFilter[time.Duration]
 
 	groupMutex sync.Mutex
 	group      placement.Group

@@ -147,7 +147,7 @@ func (s *Service) samplePeers(count int, accept func(peer) bool) (peers []peer) 
 	table := s.config.Endpoint.Table
 	entries := table.Sample(count, func(p routing.Peer) bool { return p.IsLive() && accept(convertContact(p.Contact)) })
 	if len(entries) == 0 && s.member == nil {
-		// Reports of silence can be false, and a client does not run long enough to refute them.
+		// Reports of unresponsive nodes can be false, and a client does not run long enough to refute them.
 		entries = table.Sample(count, func(p routing.Peer) bool { return accept(convertContact(p.Contact)) })
 	}
 	for _, entry := range entries {

@@ -40,9 +40,9 @@ func (c *checker) startDrain(h *host) {
 	})
 }
 
-func (h *host) expireVoter(victim *host) {
-	isVictim := func(s seat) bool { return s.Key == victim.Key && s.isActive() }
-	h.getShard().adoptList(h.getShard().list.updateSeats(isVictim, func(s *seat) { s.State = seatExpired }))
+func (h *host) expireVoter(target *host) {
+	isTarget := func(s seat) bool { return s.Key == target.Key && s.isActive() }
+	h.getShard().adoptList(h.getShard().list.updateSeats(isTarget, func(s *seat) { s.State = seatExpired }))
 }
 
 func (c *checker) runCompaction(h *host) {

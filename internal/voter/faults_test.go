@@ -263,14 +263,14 @@ func (r *randomRun) replaceDisk(h *host, contents []byte, isLegacy bool) {
 
 // expireWrongly makes h close the seats of any voter, as a wrong clock could.
 func (r *randomRun) expireWrongly(h *host) {
-	victim := chooseOne(r.random, r.hosts...)
-	if !h.isRunning() || !h.getShard().list.hasSeat(victim.Key, seat.isActive) || r.hasDiskFaults && r.countSuspects(victim) >= r.quorumSize {
+	target := chooseOne(r.random, r.hosts...)
+	if !h.isRunning() || !h.getShard().list.hasSeat(target.Key, seat.isActive) || r.hasDiskFaults && r.countSuspects(target) >= r.quorumSize {
 		return
 	}
-	h.expireVoter(victim)
+	h.expireVoter(target)
 	r.observeHost(h)
 	if r.random.IntN(2) == 0 {
-		victim.isolatedUntil = r.chooseEndTime()
+		target.isolatedUntil = r.chooseEndTime()
 	}
 }
 

@@ -18,7 +18,7 @@ type Pong struct {
 	// Observed is the address that the Ping came from.
 	Observed netip.AddrPort `cbor:"2,keyasint"`
 	// Supersede is a record of the caller, whose sequence number the caller has to move past:
-	// it is newer than the one in the Ping, or has been reported silent.
+	// it is newer than the one in the Ping, or has been reported unresponsive.
 	Supersede identity.SignedRecord `cbor:"3,keyasint,omitempty"`
 	// RevocationSerial is the serial number of the sender's revocation list.
 	RevocationSerial uint64 `cbor:"4,keyasint,omitempty"`

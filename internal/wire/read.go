@@ -24,9 +24,9 @@ type Get struct {
 	// Providers asks a holder to name the other providers.
 	Providers bool             `cbor:"6,keyasint,omitempty"`
 	After     *identity.NodeID `cbor:"7,keyasint,omitempty"`
-	// Starved says that the chunk's sources cannot offer copies. A node of version 3 that lacks the chunk
+	// CopyRequested says that the chunk's sources cannot offer copies. A node of version 3 that lacks the chunk
 	// may make a copy of it; if it cannot, it rejects with ReasonFull.
-	Starved bool `cbor:"8,keyasint,omitempty"`
+	CopyRequested bool `cbor:"8,keyasint,omitempty"`
 	// Authorization asks a replica to add the chunk's authorization to an answer that has a body.
 	Authorization bool `cbor:"9,keyasint,omitempty"`
 	// Key 10 was used by an earlier release.

@@ -43,9 +43,9 @@ type Table struct {
 // TableChanges has either a Snapshot, or the nodes that have signed a new record and those that their
 // neighbors have found unresponsive.
 type TableChanges struct {
-	Records  []identity.SignedRecord `cbor:"1,keyasint,omitempty"`
-	Silent   []UnresponsiveNode      `cbor:"2,keyasint,omitempty"`
-	Snapshot []SnapshotPage          `cbor:"3,keyasint,omitempty"`
+	Records      []identity.SignedRecord `cbor:"1,keyasint,omitempty"`
+	Unresponsive []UnresponsiveNode      `cbor:"2,keyasint,omitempty"`
+	Snapshot     []SnapshotPage          `cbor:"3,keyasint,omitempty"`
 }
 
 // SnapshotPage has up to MaxContacts live nodes of a whole table, and the sequence number of each.
@@ -76,7 +76,7 @@ type UnresponsiveNode struct {
 
 // EncodeBody returns c as the body of Table.
 func (c *TableChanges) EncodeBody() []byte {
-	if len(c.Records)+len(c.Silent)+len(c.Snapshot) == 0 {
+	if len(c.Records)+len(c.Unresponsive)+len(c.Snapshot) == 0 {
 		return nil
 	}
 	content := tableBody{TableChanges: *c}

@@ -209,8 +209,8 @@ type Stream struct {
 	// LatencyMilliseconds is -1 for a failure.
 	LatencyMilliseconds []int32         `json:"latency_ms"`
 	Outcomes            map[Outcome]int `json:"outcomes"`
-	// SilentCount counts the requests that timed out with no data and no rejection.
-	SilentCount int `json:"silent_count,omitzero"`
+	// UnansweredCount counts the requests that timed out with no data and no rejection.
+	UnansweredCount int `json:"silent_count,omitzero"`
 }
 
 // FaultPhase is a step of a fault.
@@ -243,7 +243,7 @@ const (
 	UnansweredRequest IncidentKind = "unanswered_request"
 	// NodeError is a node that failed to start, to drain, or to keep running.
 	NodeError IncidentKind = "node_error"
-	// SetupError is a setup that did not complete, which makes the figures doubtful.
+	// SetupError is a setup that did not complete, which makes the figures unreliable.
 	SetupError IncidentKind = "setup_error"
 )
 

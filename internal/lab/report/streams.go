@@ -57,7 +57,7 @@ func (b *builder) addStreams() {
 func (b *builder) summarizeStreams(label string, streams []*history.Operation) *Streams {
 	summary := &Streams{Outcomes: map[history.Outcome]int{}}
 	var onset, steady distribution
-	silentCount := 0
+	unansweredCount := 0
 	for _, operation := range streams {
 		stream := operation.Stream
 		if stream == nil { // Its worker never reported, which must not go unnoticed.
@@ -66,7 +66,7 @@ func (b *builder) summarizeStreams(label string, streams []*history.Operation) *
 				Outcomes: map[history.Outcome]int{operation.Outcome: 1},
 			}
 		}
-		silentCount += stream.SilentCount
+		unansweredCount += stream.UnansweredCount
 		for outcome, count := range stream.Outcomes {
 			summary.Outcomes[outcome] += count
 		}
@@ -87,7 +87,7 @@ func (b *builder) summarizeStreams(label string, streams []*history.Operation) *
 	summary.Latencies, summary.Onset = summarizeLatencies(steady), summarizeLatencies(onset)
 	summary.Count = len(onset) + len(steady)
 	summary.SuccessRatio = divide(summary.Outcomes[history.Success], summary.Count)
-	summary.AnsweredRatio = divide(summary.Count-silentCount, summary.Count)
+	summary.AnsweredRatio = divide(summary.Count-unansweredCount, summary.Count)
 	b.addCurve(latencyChart, label, steady)
 	return summary
 }

@@ -20,7 +20,7 @@ func (r *runner) openNetwork() (err error) {
 	init := worker.Init{
 		ProtocolVersion: worker.ProtocolVersion, Seed: header.Seed, RunID: r.getRunID(),
 		Machines: worker.Machines{PortCount: r.layout.portCount}, RegionDelays: header.RegionDelays,
-		Controls: header.Controls, Plant: header.Plant, LogLevel: r.options.LogLevel,
+		Controls: header.Controls, Injection: header.Injection, LogLevel: r.options.LogLevel,
 		MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes,
 	}
 	for _, node := range r.trace.Nodes {

@@ -25,7 +25,7 @@ func (s *Scenario) Expand(seed uint64) (*trace.Trace, error) {
 	e := &expander{Scenario: s, trace: &trace.Trace{Header: trace.Header{
 		Format: trace.Format, Name: s.Name, Description: s.Description, Seed: seed, Scale: s.Scale,
 		Timing: s.Timing.Timing, Density: s.Density, Disk: s.Disk, RegionDelays: s.Network.RegionDelays,
-		ClientBinary: s.Clients.Binary, Controls: s.Controls, Plant: s.Plant, Goals: s.Goals,
+		ClientBinary: s.Clients.Binary, Controls: s.Controls, Injection: s.Injection, Goals: s.Goals,
 	}}}
 	var file int
 	for _, stream := range s.Streams {

@@ -40,9 +40,9 @@ type Scenario struct {
 	Overload Overload `json:"overload"`
 	Faults   []Fault  `json:"faults"`
 
-	Controls json.RawMessage   `json:"controls"`
-	Plant    string            `json:"plant"`
-	Goals    map[string]string `json:"goals"`
+	Controls  json.RawMessage   `json:"controls"`
+	Injection string            `json:"plant"`
+	Goals     map[string]string `json:"goals"`
 }
 
 // Timing adds to a trace's timing the load around the measured interval.

@@ -42,8 +42,8 @@ type Header struct {
 	RegionDelays [][]Seconds `json:"region_delays,omitzero"`
 	// Controls is a node.Controls, for every node.
 	Controls json.RawMessage `json:"controls,omitzero"`
-	// Plant names a violation that the workers commit on purpose, to prove that it is detected.
-	Plant string `json:"plant,omitzero"`
+	// Injection names a violation that the workers commit on purpose, to prove that it is detected.
+	Injection string `json:"plant,omitzero"`
 	// Goals maps a report key to a bound such as "<= 1.5".
 	Goals map[string]string `json:"goals,omitzero"`
 }

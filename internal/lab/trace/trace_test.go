@@ -102,8 +102,8 @@ func TestContentIsSeekableAndDistinct(t *testing.T) {
 	content, whole := readContent(t, 1, File{Size: size})
 	rapid.Check(t, func(t *rapid.T) {
 		offset := rapid.IntRange(0, size-1).Draw(t, "offset")
-		piece := bytes.Repeat([]byte{0xff}, rapid.IntRange(1, size-offset).Draw(t, "length"))
-		if _, err := content.ReadAt(piece, int64(offset)); err != nil || !bytes.HasPrefix(whole[offset:], piece) {
+		part := bytes.Repeat([]byte{0xff}, rapid.IntRange(1, size-offset).Draw(t, "length"))
+		if _, err := content.ReadAt(part, int64(offset)); err != nil || !bytes.HasPrefix(whole[offset:], part) {
 			t.Fatalf("ReadAt differs from a sequential read, or failed: %v", err)
 		}
 	})

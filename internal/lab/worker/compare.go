@@ -23,15 +23,15 @@ func compareContent(content trace.Content, data []byte, offset int64) error {
 	}
 	buffer, _ := comparisonBuffers.Get().(*[comparisonSize]byte)
 	defer comparisonBuffers.Put(buffer)
-	for piece := range slices.Chunk(data, comparisonSize) {
-		expected := buffer[:len(piece)]
+	for part := range slices.Chunk(data, comparisonSize) {
+		expected := buffer[:len(part)]
 		if count, err := content.ReadAt(expected, offset); count < len(expected) {
 			return fmt.Errorf("read the expected content at offset %d: %w", offset, err)
 		}
-		if !bytes.Equal(piece, expected) {
-			return fmt.Errorf("%w in the %d bytes at offset %d", errWrongData, len(piece), offset)
+		if !bytes.Equal(part, expected) {
+			return fmt.Errorf("%w in the %d bytes at offset %d", errWrongData, len(part), offset)
 		}
-		offset += int64(len(piece))
+		offset += int64(len(part))
 	}
 	return nil
 }

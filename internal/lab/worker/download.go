@@ -37,7 +37,7 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 		detail.Chunks = append(detail.Chunks, fetch)
 	}}
 	stopSampling := sampleReceivedBytes(m.host, job.Scheduled)
-	_, err := files.GetTo(ctx, injectFetcher(m.node, w.init.Plant), *job.CID, output, options)
+	_, err := files.GetTo(ctx, injectFetcher(m.node, w.init.Injection), *job.CID, output, options)
 	result := w.buildResult(job.Scheduled, output.checkEnd(err))
 	detail.ReceivedBytes = stopSampling()
 	result.Detail, result.SlowestLookup, result.SlowestHolderSearch = detail, trace.ToSeconds(slowestLookup), trace.ToSeconds(slowestSearch)

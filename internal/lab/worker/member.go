@@ -31,7 +31,7 @@ type member struct {
 }
 
 func (w *worker) startMember(spec NodeSpec) (m *member, err error) {
-	m = &member{spec: spec, conditions: spec.Conditions, observer: newObserver(spec.Version, w.init.Plant)}
+	m = &member{spec: spec, conditions: spec.Conditions, observer: newObserver(spec.Version, w.init.Injection)}
 	if spec.Role == trace.RoleStorage {
 		conditions := convertDisk(spec.Conditions)
 		if _, err := os.Stat(spec.DataDirectory); err != nil {

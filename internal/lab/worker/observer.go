@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// answerTimeout is how long a request may stay open before it counts as met with silence.
+	// answerTimeout is how long a request may stay open before it counts as unanswered.
 	answerTimeout = 10 * time.Second
 	// transferTimeout replaces it for requests whose answer follows the transfer of a chunk, which
 	// takes 34 s at 1 Mbit/s and may wait behind others. It runs from the last byte that the
@@ -37,10 +37,10 @@ type messageTotal struct{ count, bytes int64 }
 type observer struct {
 	version    int
 	advertised transport.TypeSet
-	plant      string
+	injection  string
 
 	mutex sync.Mutex // guards the fields below
-	// clock advances only while the process runs, so a pause is not taken for silence.
+	// clock advances only while the process runs, so a pause is not taken for a missing answer.
 	clock        time.Duration
 	messages     map[transport.MessageType]messageTotal
 	unadvertised map[transport.MessageType]int
@@ -48,9 +48,9 @@ type observer struct {
 	openRequests map[int64]openRequest
 }
 
-func newObserver(version int, plant string) *observer {
+func newObserver(version int, injection string) *observer {
 	return &observer{
-		version: version, advertised: wire.GetTypes(version), plant: plant, messages: map[transport.MessageType]messageTotal{},
+		version: version, advertised: wire.GetTypes(version), injection: injection, messages: map[transport.MessageType]messageTotal{},
 		unadvertised: map[transport.MessageType]int{}, openRequests: map[int64]openRequest{},
 	}
 }
@@ -71,7 +71,7 @@ func (o *observer) ObserveRequest(messageType transport.MessageType, getReceived
 	o.requestCount++
 	id := o.requestCount
 	o.openRequests[id] = openRequest{messageType: messageType, since: o.clock, getReceivedBytes: getReceivedBytes}
-	if o.plant == injectSilence && messageType == wire.TypeFindNode {
+	if o.injection == injectUnansweredRequest && messageType == wire.TypeFindNode {
 		return func(transport.Outcome) {}
 	}
 	return func(transport.Outcome) {

@@ -55,7 +55,7 @@ func (w *worker) preloadFiles(list []FilePart) {
 
 // startFile returns once every chunk of file is in flight. Its result waits for them and reports.
 func (p *preloader) startFile(file FilePart) func() {
-	w, log := p.worker, &acknowledgementLog{start: time.Now(), plant: p.worker.init.Plant}
+	w, log := p.worker, &acknowledgementLog{start: time.Now(), injection: p.worker.init.Injection}
 	var saves errgroup.Group
 	startSave := func(log *acknowledgementLog, data []byte) error {
 		weight := int64(max(len(data), minChunkWeight))

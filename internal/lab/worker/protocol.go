@@ -65,7 +65,7 @@ type Init struct {
 	IsPinned  bool            `json:"is_pinned,omitzero"`
 	Bootstrap []BootstrapPeer `json:"bootstrap"`
 	Controls  json.RawMessage `json:"controls,omitzero"`
-	Plant     string          `json:"plant,omitzero"`
+	Injection string          `json:"plant,omitzero"`
 	LogLevel  slog.Level      `json:"log_level"`
 }
 

@@ -45,7 +45,7 @@ func (w *worker) runStream(m *member, job Job, content trace.Content) history.Re
 				latency, lastErr = -1, err
 			}
 			if outcome == history.Timeout && chunkTrace.RejectionCount == 0 && chunkTrace.FirstHolder == 0 {
-				stream.SilentCount++
+				stream.UnansweredCount++
 			}
 			stream.Outcomes[outcome]++
 			stream.StartMilliseconds = append(stream.StartMilliseconds, start)
@@ -61,7 +61,7 @@ func (w *worker) runStream(m *member, job Job, content trace.Content) history.Re
 func (w *worker) fetchChunk(m *member, job Job, content trace.Content, arrival time.Time) (download.Trace, error) {
 	ctx, cancel := context.WithDeadline(w.ctx, arrival.Add(job.Timeout.Duration()))
 	defer cancel()
-	result := <-injectFetcher(m.node, w.init.Plant).StartFetch(ctx, download.Request{Key: job.CID.Key, Size: download.UnknownSize})
+	result := <-injectFetcher(m.node, w.init.Injection).StartFetch(ctx, download.Request{Key: job.CID.Key, Size: download.UnknownSize})
 	if result.Err != nil {
 		return result.Trace, result.Err
 	}

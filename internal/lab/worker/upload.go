@@ -17,8 +17,8 @@ import (
 
 // acknowledgementLog records the saved chunks of one file.
 type acknowledgementLog struct {
-	start time.Time
-	plant string
+	start     time.Time
+	injection string
 
 	mutex   sync.Mutex // guards entries
 	entries []Acknowledgement
@@ -43,7 +43,7 @@ func (s loggingSaver) SaveChunkWhenReady(ctx context.Context, data []byte, publi
 		return result, err
 	}
 	entry := Acknowledgement{Time: trace.ToSeconds(time.Since(l.start)), Key: key[:], Size: len(data)}
-	for _, receipt := range injectReceipts(result.Receipts, l.plant) {
+	for _, receipt := range injectReceipts(result.Receipts, l.injection) {
 		encoded, _ := receipt.MarshalBinary() // It never fails.
 		entry.Receipts = append(entry.Receipts, encoded)
 	}
@@ -60,7 +60,7 @@ func (l *acknowledgementLog) getEntries() []Acknowledgement {
 }
 
 func (w *worker) uploadFile(m *member, job Job, content trace.Content) (history.Result, []Acknowledgement) {
-	log := &acknowledgementLog{start: job.Scheduled, plant: w.init.Plant}
+	log := &acknowledgementLog{start: job.Scheduled, injection: w.init.Injection}
 	isContent := make(map[chunk.Key]bool)
 	options := files.PutOptions{Publisher: w.publisher, Network: w.network.ID, OnChunk: func(saved upload.Result) { isContent[saved.Key] = true }}
 	_, err := files.PutReader(w.ctx, loggingSaver{log, m.node}, content, options)

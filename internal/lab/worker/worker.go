@@ -127,14 +127,14 @@ func newWorker(ctx context.Context, init Init, shared *Shared, output, logOutput
 	return w, err
 }
 
-// CheckHeader reports a control or a planted violation that this binary does not know.
+// CheckHeader reports a control or an injected violation that this binary does not know.
 func CheckHeader(header trace.Header) error {
 	if len(header.Controls) > 0 {
 		if err := trace.DecodeStrict(header.Controls, &node.Controls{}); err != nil {
 			return fmt.Errorf("controls: %w", err)
 		}
 	}
-	return checkPlant(header.Plant)
+	return checkInjection(header.Injection)
 }
 
 func (w *worker) handleCommand(command Command) error {

@@ -21,41 +21,41 @@ import (
 
 const (
 	// The delay before another attempt at one chunk doubles between these.
-	minMendDelay, maxMendDelay = 30 * time.Second, time.Hour
-	// maxConcurrentMends keeps chunks whose holders are away from delaying the others.
-	maxConcurrentMends = 4
+	minRewriteDelay, maxRewriteDelay = 30 * time.Second, time.Hour
+	// maxConcurrentRewrites keeps chunks whose holders are away from delaying the others.
+	maxConcurrentRewrites = 4
 )
 
-type mendBackoff struct {
+type rewriteBackoff struct {
 	delay time.Duration
 	dueAt time.Time
 }
 
-// runMender rewrites this node's damaged replicas with blocks from the other holders.
-func (n *Node) runMender(ctx context.Context) {
-	backoffs := make(map[chunk.Key]mendBackoff)
+// rewriteDamagedReplicas rewrites this node's damaged replicas with blocks from the other holders.
+func (n *Node) rewriteDamagedReplicas(ctx context.Context) {
+	backoffs := make(map[chunk.Key]rewriteBackoff)
 	for {
-		var mends errgroup.Group
-		mends.SetLimit(maxConcurrentMends)
+		var rewrites errgroup.Group
+		rewrites.SetLimit(maxConcurrentRewrites)
 		for _, key := range n.store.ListDamagedKeys() {
 			if time.Now().Before(backoffs[key].dueAt) {
 				continue
 			}
-			delay := min(max(2*backoffs[key].delay, minMendDelay), maxMendDelay)
-			backoffs[key] = mendBackoff{delay: delay, dueAt: time.Now().Add(delay)}
-			mends.Go(func() error { return n.mendOrReplaceReplica(ctx, key) })
+			delay := min(max(2*backoffs[key].delay, minRewriteDelay), maxRewriteDelay)
+			backoffs[key] = rewriteBackoff{delay: delay, dueAt: time.Now().Add(delay)}
+			rewrites.Go(func() error { return n.rewriteOrReplaceReplica(ctx, key) })
 			size, _ := n.store.GetSize(key)
 			if !rpc.Sleep(ctx, time.Duration(size)*time.Second/time.Duration(cmp.Or(n.config.Repair.Rate, repair.DefaultRate))) {
 				break
 			}
 		}
-		if err := mends.Wait(); err != nil && ctx.Err() == nil {
+		if err := rewrites.Wait(); err != nil && ctx.Err() == nil {
 			n.config.Logger.Warn("cannot rewrite a damaged replica yet", "error", err)
 		}
-		maps.DeleteFunc(backoffs, func(key chunk.Key, _ mendBackoff) bool { return !n.store.IsDamaged(key) })
+		maps.DeleteFunc(backoffs, func(key chunk.Key, _ rewriteBackoff) bool { return !n.store.IsDamaged(key) })
 		var retry <-chan time.Time
 		if len(backoffs) > 0 {
-			retry = time.After(minMendDelay)
+			retry = time.After(minRewriteDelay)
 		}
 		select {
 		case <-ctx.Done():
@@ -66,9 +66,9 @@ func (n *Node) runMender(ctx context.Context) {
 	}
 }
 
-// mendOrReplaceReplica also makes every other holder verify its replica, since damage is often correlated.
-func (n *Node) mendOrReplaceReplica(ctx context.Context, key chunk.Key) error {
-	if err := n.mendChunk(ctx, key); err != nil {
+// rewriteOrReplaceReplica also makes every other holder verify its replica, since damage is often correlated.
+func (n *Node) rewriteOrReplaceReplica(ctx context.Context, key chunk.Key) error {
+	if err := n.rewriteReplica(ctx, key); err != nil {
 		// This disk takes no writes, or the other holders withhold the blocks. They can still make a copy.
 		_, repairErr := n.RepairChunk(ctx, key)
 		return errors.Join(err, repairErr)
@@ -77,7 +77,7 @@ func (n *Node) mendOrReplaceReplica(ctx context.Context, key chunk.Key) error {
 	return nil
 }
 
-func (n *Node) mendChunk(ctx context.Context, key chunk.Key) error {
+func (n *Node) rewriteReplica(ctx context.Context, key chunk.Key) error {
 	salvaged, err := n.store.Salvage(key)
 	if err != nil {
 		return err
@@ -96,7 +96,7 @@ func (n *Node) mendChunk(ctx context.Context, key chunk.Key) error {
 			return err
 		}
 	}
-	return n.store.Mend(key, data, authorization)
+	return n.store.RewriteReplica(key, data, authorization)
 }
 
 // isAuthentic reports whether a publisher of this network, revoked or not, has signed authorization.

@@ -12,7 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-func TestFetchReachesTheLastOfManySilentPeers(t *testing.T) {
+func TestFetchReachesTheLastOfManyUnresponsivePeers(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 0, nil)
 		data := cluster.MakeData(chunk.BlockSize)
@@ -24,10 +24,10 @@ func TestFetchReachesTheLastOfManySilentPeers(t *testing.T) {
 		for len(providers) < routing.NeighborhoodSize {
 			member := cluster.CreateMember(nodetest.Options{})
 			member.SetCutOff(true)
-			silent := makeReplicaContact(identity.BootstrapPeer{Key: member.Key.Public(), Address: member.GetAddress().String()})
+			unresponsive := makeReplicaContact(identity.BootstrapPeer{Key: member.Key.Public(), Address: member.GetAddress().String()})
 			// Always-on caches are asked before the holder, and cause no search for a route.
-			silent.Replica, silent.Cache, silent.AlwaysOn = false, true, true
-			providers = append(providers, silent)
+			unresponsive.Replica, unresponsive.Cache, unresponsive.AlwaysOn = false, true, true
+			providers = append(providers, unresponsive)
 		}
 		setScriptedBootstrap(t, cluster, func(*rpc.Request, *wire.Get) {})
 		request := download.Request{Key: key, Size: len(data), Providers: providers}

@@ -11,7 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
-func TestFetchUsesAReplicaThatIsMendedMeanwhile(t *testing.T) {
+func TestFetchUsesAReplicaThatIsRewrittenMeanwhile(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 6, nil)
 		for _, test := range []struct{ size, damagedOffset int }{{100, 0}, {8 * chunk.BlockSize, 0}, {8 * chunk.BlockSize, 5 * chunk.BlockSize}} {
