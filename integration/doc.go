@@ -4,6 +4,8 @@
 //
 //	go test ./integration -parallel 16 -namespaces
 //
+// -long adds the tests that wait for the default timers of maintenance.
+//
 // The upgrade from the first release runs only if it is given that binary. -artifacts keeps its history:
 //
 //	go test ./integration -v -namespaces -run UpgradeUnderLoad -released-binary PATH

@@ -13,7 +13,7 @@ replicas lost the chunk. Errors outside a short list (EBADMSG, EUCLEAN) had the 
 Because nothing is deleted, the error list could be inverted: everything but a lack of descriptors or memory is damage.
 A failed `fsync` uses the same state, since only a rewrite makes such a file durable.
 
-What each part covers, in `TestChunkWithDamageInEveryReplicaIsReadAndMended`:
+What each part covers, in `TestChunkWithDamageInEveryReplicaIsReadAndRewritten`:
 
 | Part | Damage in all 5 replicas that it survives |
 |---|---|

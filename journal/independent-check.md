@@ -66,7 +66,7 @@ reset, which was the first fault again.
 Seen in the code, not reproduced, and not fixed:
 
 - Reports of silence in table sync are unsigned, so one peer can have every node marked silent until
-  each refutes it. That still holds; `TestFalseReportsOfSilenceCostOnlyTime` has since shown that it costs only time.
+  each refutes it. That still holds; `TestFalseUnresponsiveReportsCostOnlyTime` has since shown that it costs only time.
 - A peer that names over 1,024 keys a second can fill the table that detects hot chunks.
 - Concurrent fetches of one absent key on one node look it up one after another, so the last of many
   can get a timeout instead of not-found.
@@ -262,7 +262,7 @@ bbolt, the disk cache and the old download scheduler were deleted with their mec
 | Test | Outcome |
 |---|---|
 | `TestRelayBudgetDelaysFetchesButCausesNoTimeout` no longer showed that the budget outlasts the timeout. | It asserts that now. Its bound of 18 requests, formerly 10, follows the new budget. |
-| The scrub test deleted a file instead of corrupting it. | `TestScrubFindsAndMendsAFlippedBit` was added. |
+| The scrub test deleted a file instead of corrupting it. | `TestScrubFindsAndRepairsAFlippedBit` was added. |
 | `TestRestoredHoldersCorrectTheirRecords` had gained a delay of 5 s. | Removed. |
 | Failed audits, merge order, shared commits, the kind of a signature and the traffic of a new table had lost their tests. | Each has a test again. |
 | The small `absent-key` run got more always-on nodes. | The old population remains as a second case, in which absent keys may time out. |

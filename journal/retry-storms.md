@@ -2,7 +2,7 @@
 
 ## Problem
 
-`overload` sent 1.73 to 1.92 bytes per byte delivered, against the brief's limit of 1.5. We counted every datagram by
+`overload` sent 1.73 to 1.92 bytes per byte delivered, against the limit of 1.5. We counted every datagram by
 its cause, in a temporary build. Seed 2 delivers 377 MB, and has the highest ratio. Megabytes, without the bodies of
 uploads and repair:
 
