@@ -7,7 +7,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-func TestSilentNodesDoNotEndTheSearchForSpace(t *testing.T) {
+func TestUnresponsiveNodesDoNotEndTheSearchForSpace(t *testing.T) {
 	for _, test := range []struct {
 		foundCount, width int
 		expected          bool
