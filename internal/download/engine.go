@@ -72,7 +72,9 @@ type engine struct {
 	downlink downlink
 	// isDownlinkFull says that the last step ended for lack of downlink, not of sources.
 	isDownlinkFull bool
-	streams        []*stream
+	// progressAt is when bytes of a body last arrived.
+	progressAt time.Time
+	streams    []*stream
 	// overheadBudget is how many bytes may be hedged or relayed.
 	overheadBudget float64
 	// arePeersOverloaded is set from very late or rejected probes on, until a holder answers one promptly.

@@ -56,6 +56,8 @@ type fetch struct {
 	// directStallTime since the last one without a relay. Its supply has been insufficient for limitedTime.
 	stallTime, directStallTime, limitedTime time.Duration
 	tickedAt                                time.Time
+	// backlogTime is the part of stallTime in which its requests shared a full downlink. It extends the timeout.
+	backlogTime time.Duration
 
 	discovery
 	sharing
@@ -97,7 +99,7 @@ func (f *fetch) reconsiderSize() {
 	// A verified block proves the number of blocks.
 	if chosen != nil && (f.reportedBlocks.isEmpty() || chunk.CountBlocks(chosen.size) == chunk.CountBlocks(f.assembly.size)) {
 		f.assumeSize(chosen.size)
-		f.stallTime = 0
+		f.restartTimeout()
 		chosen.sizeAdoptionCount++
 	}
 }
@@ -141,12 +143,30 @@ func (f *fetch) tick(now time.Time) {
 	if !f.isWaitingForTurn(now) {
 		f.stallTime += elapsed
 		f.directStallTime += elapsed
+		if f.isBehindBacklog(now) {
+			f.backlogTime += elapsed
+		}
 	}
 	f.limitedTime += elapsed
-	if f.stallTime > f.request.Timeout {
+	// The extension is bounded, because a source that withholds the chunk looks the same.
+	if f.stallTime-min(f.backlogTime, f.request.Timeout) > f.request.Timeout {
 		f.finish(now, nil, fmt.Errorf("%w: %s", ErrTimeout, f.describeStall()))
 	}
 	f.advance(now)
+}
+
+func (f *fetch) restartTimeout() {
+	f.stallTime = 0
+	f.backlogTime = 0
+}
+
+func (f *fetch) hasRequestToHolder() bool {
+	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source.state == sourceConfirmed })
+}
+
+// isBehindBacklog reports whether the responses to f may be waiting for others that fill the downlink.
+func (f *fetch) isBehindBacklog(now time.Time) bool {
+	return f.engine.isDownlinkFull && now.Sub(f.engine.progressAt) < stallThreshold && f.hasRequestToHolder()
 }
 
 func (f *fetch) isStalled() bool { return f.stallTime > min(stallThreshold, f.request.Timeout/4) }
@@ -154,7 +174,7 @@ func (f *fetch) isStalled() bool { return f.stallTime > min(stallThreshold, f.re
 // isWaitingForTurn reports whether only this node's other requests keep f from asking a source. That
 // suspends the timeout, and does not restart it: a source that always rejects has room after each backoff.
 func (f *fetch) isWaitingForTurn(now time.Time) bool {
-	if slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source.state == sourceConfirmed }) {
+	if f.hasRequestToHolder() {
 		return false
 	}
 	return slices.ContainsFunc(f.sources, func(s *source) bool {

@@ -63,6 +63,10 @@ type modelNode struct {
 	uplinkRate, actualRate float64
 	flowCount              uint32
 	isRelayed              bool
+	// reportsPackets makes progress visible within each block. The downlink must be much faster than the uplink.
+	reportsPackets bool
+	// withheldKey names a chunk for which it sends headers, but no bodies.
+	withheldKey chunk.Key
 	// isUnresponsive makes it withhold its answers. reject, if set, may return a rejection.
 	isUnresponsive bool
 	reject         func(wire.Get) *wire.Reject
@@ -277,11 +281,30 @@ func (m *model) answerRequest(x *exchange) {
 	body := slices.Concat(content.data[int(x.get.FirstBlock)*chunk.BlockSize:][:blockBytes], content.hashes[:hashBytes])
 	report := wire.LoadReport{UplinkRate: uint32(n.uplinkRate), FlowCount: 16 * n.flowCount}
 	x.receiveData(m.now, &wire.Data{Size: uint32(len(content.data)), Providers: holders, LoadReport: report}, len(body), measured)
+	if x.get.Key == n.withheldKey {
+		return
+	}
 	for offset := 0; offset < max(len(body), 1); offset += chunk.BlockSize {
 		segment := body[offset:min(offset+chunk.BlockSize, len(body))]
+		if n.reportsPackets {
+			m.schedulePackets(n, x, offset, len(segment))
+		}
 		m.schedule(m.occupyLink(&n.uplinkFreeAt, len(segment), cmp.Or(n.actualRate, n.uplinkRate)), func() {
 			n.sentBytes += len(segment)
 			m.schedule(m.occupyLink(&m.downlinkFreeAt, len(segment), m.downlinkRate), func() { m.deliverSegment(x, offset, segment) })
+		})
+	}
+}
+
+// schedulePackets reports the progress of the segment at offset that n sends next, but for its last packet.
+func (m *model) schedulePackets(n *modelNode, x *exchange, offset, size int) {
+	const packetSize = 1440
+	freeAt := n.uplinkFreeAt
+	for sentBytes := packetSize; sentBytes < size; sentBytes += packetSize {
+		m.schedule(m.occupyLink(&freeAt, packetSize, cmp.Or(n.actualRate, n.uplinkRate)), func() {
+			if !x.isClosed {
+				x.receiveProgress(m.now, offset+sentBytes)
+			}
 		})
 	}
 }

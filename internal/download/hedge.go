@@ -28,11 +28,18 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 	isEndgame := f.stream.isEndgame && f.stream.fetchCount > 3 && !f.engine.host.isCPUBound()
 	for _, x := range f.exchanges {
 		isCandidate := x.source != s && (x.isOverdue || isEndgame)
-		if !isCandidate || now.Sub(x.progressAt) < minStallTime || x.estimateRemainingTime(now) < delay {
+		if !isCandidate || now.Sub(x.progressAt) < minStallTime && !x.isTooSlow(now) || x.estimateRemainingTime(now) < delay {
 			blocks = blocks.subtract(x.getBlocks())
 		}
 	}
 	return blocks
+}
+
+// isTooSlow reports whether x will have taken over a quarter of the timeout, and far longer than the downlink explains.
+func (x *exchange) isTooSlow(now time.Time) bool {
+	e := x.fetch.engine
+	duration := now.Sub(x.sentAt) + x.estimateRemainingTime(now)
+	return duration > max(x.fetch.request.Timeout/4, unbudgetedHedgeFactor*e.estimateLinkDelay(e.downlink.outstandingBytes))
 }
 
 // estimateRemainingTime extrapolates the progress of a response that is past its due time, and expects at

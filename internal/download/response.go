@@ -131,7 +131,7 @@ func (x *exchange) receiveBlock(now time.Time, index int, block []byte) {
 	case !f.assembly.getMissing().has(index):
 		f.trace.DuplicateBytes += len(block)
 	case f.assembly.addBlock(index, block, s):
-		f.stallTime = 0
+		f.restartTimeout()
 		if !s.isRelayed() {
 			f.directStallTime = 0
 		}
@@ -154,6 +154,7 @@ func (x *exchange) receiveProgress(now time.Time, receivedBytes int) {
 	path.lastSeenAt = now
 	path.receivedBytes += int64(receivedBytes - x.receivedBytes)
 	x.fetch.engine.downlink.receivedBytes += float64(receivedBytes - x.receivedBytes)
+	x.fetch.engine.progressAt = now
 	x.progressAt = now
 	x.setProgress(x.expectedBytes, receivedBytes)
 	// The last fifth may be waiting for retransmissions, which say nothing about the rate.

@@ -1,0 +1,59 @@
+package download
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// The slow holder never pauses for as long as a hedge takes, and needs 9 to 56 s for one range of 1 MiB.
+func TestSlowResponseWithoutPausesIsHedgedWithoutABudget(t *testing.T) {
+	for _, slowRate := range []float64{0.15 * megabit, 0.3 * megabit, 0.9 * megabit} {
+		t.Run(fmt.Sprint(slowRate), func(t *testing.T) {
+			fast, slow := newHolder(300*megabit), newHolder(300*megabit)
+			slow.reject = func(get wire.Get) *wire.Reject {
+				if get.BlockCount > 1 {
+					slow.actualRate = slowRate
+				}
+				return nil
+			}
+			slow.reportsPackets = true
+			m := newModel(t, 1000*megabit, slow, fast)
+			m.engine.downlink.capacity = m.downlinkRate
+			m.engine.downlink.congestedCount = 1
+			m.startFile(1, true)
+			startTime := m.now
+			for !m.engine.isIdle() {
+				m.engine.overheadBudget = -maxOverheadBudget // The hedges of other chunks have spent it.
+				m.runFor(tickInterval)
+			}
+			m.finishWithin(0)
+			if elapsed := m.now.Sub(startTime); elapsed > 2*time.Second {
+				t.Errorf("the chunk took %v, expected at most 2 s", elapsed)
+			}
+		})
+	}
+}
+
+// A reader cannot tell a withheld body from one that waits behind its own other requests.
+func TestFullDownlinkDoublesTheTimeoutOfAnOpenRequest(t *testing.T) {
+	holders := []*modelNode{newHolder(100 * megabit), newHolder(100 * megabit)}
+	m := newModel(t, 10*megabit, holders...)
+	m.startFile(8, true)
+	m.runFor(2 * time.Second)
+	request := m.addChunk(2 * chunk.BlockSize)
+	request.Stream = 1
+	request.Timeout = 3 * time.Second
+	for _, holder := range holders {
+		holder.withheldKey = request.Key
+	}
+	withheld := m.startFetch(request)
+	m.runFor(3 * request.Timeout)
+	if result := m.results[withheld]; !errors.Is(result.Err, ErrTimeout) || result.Trace.Finish.Round(time.Second) != 2*request.Timeout {
+		t.Errorf("error %v after %v, expected ErrTimeout after %v", result.Err, result.Trace.Finish, 2*request.Timeout)
+	}
+}
