@@ -11,13 +11,15 @@ import (
 //	frame  = version:1 runID:4 record*
 //	record = source:6 destination:6 region:1 delayMicroseconds:4 length:2 payload
 //
-// The delay is relative to the frame's arrival, so machines need no common clock.
+// The delay is relative to the frame's arrival, so machines need no common clock. The region byte also
+// holds reorderedFlag.
 const (
 	frameVersion     = 1
 	frameHeaderSize  = 5
 	recordHeaderSize = 19
 	minFrameSize     = frameHeaderSize + recordHeaderSize + maxPayloadSize
 	maxFrameSize     = 65507
+	reorderedFlag    = 0x80
 )
 
 // record is a datagram that has passed its sender's uplink.
@@ -25,6 +27,7 @@ type record struct {
 	source, destination netip.AddrPort
 	region              uint8         // of the sender
 	delay               time.Duration // until it leaves the sender's access link
+	isReordered         bool          // by Link.ReorderRatio, so later datagrams may overtake it
 	payload             []byte
 }
 
@@ -33,6 +36,9 @@ func appendFrameHeader(frame []byte, runID uint32) []byte {
 }
 
 func appendRecord(frame []byte, r record) []byte {
+	if r.isReordered {
+		r.region |= reorderedFlag
+	}
 	frame = appendAddress(appendAddress(frame, r.source), r.destination)
 	frame = binary.BigEndian.AppendUint32(append(frame, r.region), uint32(r.delay/time.Microsecond))
 	frame = binary.BigEndian.AppendUint16(frame, uint16(len(r.payload)))
@@ -58,7 +64,8 @@ func parseFrame(frame []byte, runID uint32, handle func(record)) bool {
 		handle(record{
 			source:      parseAddress(rest),
 			destination: parseAddress(rest[6:]),
-			region:      rest[12],
+			region:      rest[12] &^ reorderedFlag,
+			isReordered: rest[12]&reorderedFlag != 0,
 			delay:       time.Duration(binary.BigEndian.Uint32(rest[13:])) * time.Microsecond,
 			payload:     rest[recordHeaderSize : recordHeaderSize+length],
 		})

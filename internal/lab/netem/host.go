@@ -57,10 +57,12 @@ type Host struct {
 	random    *rand.Rand
 	stats     HostStats
 	// jitterFloor is the latest exit from the uplink, which jitter may not overtake.
-	jitterFloor               instant
-	inTransit                 arrivalHeap // before the downlink
-	queued                    []*packet   // in the downlink queue
-	unread                    []*packet   // in the socket buffer
+	jitterFloor instant
+	inTransit   arrivalHeap // before the downlink
+	// lastArrivals has the latest time in inTransit of each source.
+	lastArrivals              map[netip.AddrPort]instant
+	queued                    []*packet // in the downlink queue
+	unread                    []*packet // in the socket buffer
 	unreadBytes               int
 	alarm                     instant // of AlarmHost
 	hasAlarm, hasAlarmExpired bool
@@ -84,6 +86,7 @@ func (n *Network) AddHost(config HostConfig) (*Host, error) {
 		return nil, net.ErrClosed
 	}
 	h := &Host{network: n, port: cmp.Or(config.Port, DefaultPort), readable: make(chan struct{}, 1), alarm: never}
+	h.lastArrivals = make(map[netip.AddrPort]instant)
 	if err := n.claimAddress(h, config.Address); err != nil {
 		return nil, err
 	}

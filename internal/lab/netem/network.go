@@ -215,6 +215,12 @@ func (n *Network) acceptRecord(now instant, r record) {
 		n.stats.UnroutablePackets++
 		return
 	}
-	host.inTransit.push(newPacket(r), now+r.delay+n.config.RegionDelays[r.region][host.link.Region]+host.link.Delay)
+	arrivesAt := now + r.delay + n.config.RegionDelays[r.region][host.link.Region] + host.link.Delay
+	if !r.isReordered {
+		// r.delay is relative, so the varying transit time of frames would reorder a sender's datagrams.
+		arrivesAt = max(arrivesAt, host.lastArrivals[r.source])
+		host.lastArrivals[r.source] = arrivesAt
+	}
+	host.inTransit.push(newPacket(r), arrivesAt)
 	host.activate()
 }

@@ -81,6 +81,9 @@ func (h *Host) getNextDue() instant {
 func (h *Host) admitArrivals(now instant) {
 	for len(h.inTransit.entries) > 0 && h.inTransit.entries[0].time <= now {
 		first := h.inTransit.pop()
+		if h.lastArrivals[first.packet.source] == first.time {
+			delete(h.lastArrivals, first.packet.source)
+		}
 		if h.passDownlink(first.time, first.packet) {
 			h.queued = append(h.queued, first.packet)
 		} else {

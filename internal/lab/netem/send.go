@@ -116,11 +116,13 @@ func (h *Host) passUplink(now instant, destination netip.AddrPort, payload []byt
 	if !ok {
 		return record{}, false
 	}
+	departure, isReordered := h.applyJitter(departure)
 	return record{
 		source:      netip.AddrPortFrom(h.address, port),
 		destination: destination,
 		region:      uint8(h.link.Region),
-		delay:       h.applyJitter(departure) + h.link.Delay - now,
+		delay:       departure + h.link.Delay - now,
+		isReordered: isReordered,
 		payload:     payload,
 	}, true
 }
@@ -134,13 +136,13 @@ func (h *Host) passMTU(size int) bool {
 }
 
 // applyJitter returns departure after jitter and reordering.
-func (h *Host) applyJitter(departure instant) instant {
+func (h *Host) applyJitter(departure instant) (_ instant, isReordered bool) {
 	if h.link.Jitter > 0 {
 		departure = max(departure+time.Duration(h.random.Int64N(int64(h.link.Jitter))), h.jitterFloor)
 		h.jitterFloor = departure
 	}
 	if h.link.ReorderRatio > 0 && h.random.Float64() < h.link.ReorderRatio {
-		departure += cmp.Or(h.link.ReorderDelay, defaultReorderDelay)
+		return departure + cmp.Or(h.link.ReorderDelay, defaultReorderDelay), true
 	}
-	return departure
+	return departure, false
 }

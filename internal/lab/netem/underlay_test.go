@@ -60,7 +60,7 @@ func TestTrainCrossesUnderlay(t *testing.T) {
 
 func FuzzParseFrame(f *testing.F) {
 	address := netip.AddrPortFrom(MakeAddress(1, 2), 3)
-	f.Add(appendRecord(appendFrameHeader(nil, 9), record{address, address, 1, time.Second, []byte("payload")}))
+	f.Add(appendRecord(appendFrameHeader(nil, 9), record{address, address, 1, time.Second, true, []byte("payload")}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		encoded := appendFrameHeader(nil, 9)
 		if parseFrame(frame, 9, func(r record) { encoded = appendRecord(encoded, r) }) && !bytes.Equal(encoded, frame) {
