@@ -17,7 +17,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 
 	start, elapsed := d.interval.start, now.Sub(d.interval.startedAt)
 	missedCount := current.missedCount - start.missedCount
-	packetCount := current.packetCount - start.packetCount + missedCount
+	packetCount := current.packetCount - start.packetCount + max(missedCount, 0)
 	if elapsed < minIntervalDuration || packetCount < minIntervalPackets || d.isPoliced() && packetCount < lossWindowPackets/2 {
 		return
 	}
@@ -39,7 +39,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	}
 	d.losses.addInterval(packetCount, missedCount, max(rate, d.previousRate) < 0.75*slices.Max(d.provenRates[:]))
 	if d.losses.level != lossRandom {
-		d.lossyCount += packetCount - missedCount
+		d.lossyCount += packetCount - max(missedCount, 0)
 	} else if d.jitter == minJitter {
 		d.lossyCount = 0
 	}

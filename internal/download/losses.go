@@ -32,9 +32,9 @@ type lossWindow struct {
 func (w *lossWindow) addInterval(packetCount, missedCount int64, isUnderused bool) {
 	keptShare := min(float64(max(lossWindowPackets-packetCount, 0))/max(w.packetCount, 1), 1)
 	w.packetCount = keptShare*w.packetCount + float64(packetCount)
-	w.missedCount = keptShare*w.missedCount + float64(missedCount)
+	w.missedCount = max(keptShare*w.missedCount+float64(missedCount), 0) // Reordered packets count negatively.
 	switch {
-	case missedCount == 0 || !w.exceedsRatio(maxRandomLossRatio):
+	case missedCount <= 0 || !w.exceedsRatio(maxRandomLossRatio):
 		w.level = lossRandom
 	case w.exceedsRatio(w.baseRatio + w.heavyRatio):
 		w.level = lossHeavy

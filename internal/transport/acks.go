@@ -24,6 +24,8 @@ type ackState struct {
 	received          rangeSet
 	floor             int
 	largestReceivedAt instant
+	// missedCount is the session's part of Stats.MissedPackets.
+	missedCount int
 
 	// pendingCount is the number of ack-eliciting packets since the last ACK.
 	pendingCount int
@@ -51,6 +53,14 @@ func (a *ackState) getLargest() int {
 
 func (a *ackState) isDuplicate(number int) bool {
 	return number <= a.getLargest() && (number < a.floor || a.received.contains(number, number+1))
+}
+
+// updateMissedCount precedes addPacket, and returns the change of missedCount, which is -1 for a reordered
+// packet. The limit on a gap keeps an outage, or one peer, from outweighing all other losses.
+func (a *ackState) updateMissedCount(number int) int {
+	change := min(max(number-a.getLargest()-1, -1, -a.missedCount), maxPacketsPerAck)
+	a.missedCount += change
+	return change
 }
 
 // detectSharing notes when a train of another session arrives between two packets of one flight.

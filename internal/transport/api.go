@@ -220,7 +220,7 @@ type Stats struct {
 	ReceivedAt time.Duration
 	// BackgroundBytes is the part of SentBytes in packets of the classes after ClassRead.
 	BackgroundBytes int64
-	// MissedPackets counts the packet numbers that were passed over on receipt.
+	// MissedPackets counts the packet numbers that were passed over on receipt, and have not arrived since.
 	MissedPackets int64
 	// RetransmittedBytes and DuplicateBytes count message bytes sent again and received again.
 	RetransmittedBytes, DuplicateBytes int64

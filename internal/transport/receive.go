@@ -80,8 +80,7 @@ func (e *Endpoint) receiveData(packet []byte, source netip.AddrPort, receivedAt 
 		s.closeForViolation(err)
 		return
 	}
-	// The limit keeps an outage, or one peer, from outweighing all other losses.
-	e.stats.MissedPackets += int64(min(max(number-s.acks.getLargest()-1, 0), maxPacketsPerAck))
+	e.stats.MissedPackets += int64(s.acks.updateMissedCount(number))
 	s.acks.detectSharing(receivedAt, e.stats.ReceivedPackets)
 	s.acks.addPacket(number, receivedAt, isAckEliciting, ackNow, s.recovery.rtt.smoothed)
 	if s.acks.pendingCount >= maxPacketsPerAck {
