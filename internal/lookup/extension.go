@@ -17,7 +17,8 @@ const NeighborsWithProviders = 12
 func (s *Search) findFrontier() (index int, isLast bool) {
 	listedCount := s.width
 	if s.hasShortFirstPage {
-		listedCount -= routing.NeighborhoodSize - NeighborsWithProviders
+		// A short page still covers a search that is narrower than it.
+		listedCount = max(s.width-routing.NeighborhoodSize+NeighborsWithProviders, min(s.width, NeighborsWithProviders))
 	}
 	// A page may have listed the searching node, which is not a candidate.
 	return min(listedCount, len(s.candidates)) - 1, listedCount >= MaxWidth || len(s.candidates) < listedCount-1

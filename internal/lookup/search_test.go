@@ -114,6 +114,18 @@ func TestSpillSearchSkipsNoNodeInAShortOrPaddedWindow(t *testing.T) {
 	}
 }
 
+func TestSpillSearchCompletesFromAnyWidth(t *testing.T) {
+	for width := 1; width <= routing.NeighborhoodSize; width++ {
+		network := newRankedNetwork(70, 0)
+		network.fullCount = 12
+		network.listsReplica = true
+		search := network.startSearch(3)
+		search.width = width
+		network.completeSearch(t, search)
+		network.assertAsked(t, network.fullCount)
+	}
+}
+
 func TestSpillSearchCoversTheStatedPrefix(t *testing.T) {
 	network := newRankedNetwork(1000, 0)
 	network.fullCount = routing.NeighborhoodSize
