@@ -56,6 +56,22 @@ clients, which we did not run. So there are two approximations:
 Distant holders said Busy after a near cache had answered, and so delayed the reader's next fetch. In the last row the
 key's neighbors still have a p99 of 4.4 s: every reader goes on probing the holders.
 
+## Neighbors at full size
+
+On 11 machines the key's neighbors had 2.2 to 5 times their usual p99. In `hot-key-defaults` (5.0), two things coincided:
+
+- **Hosts were short of CPU.** Three were 80 to 85% busy throughout, and their packets' p99 lateness was 100 to 140 ms. On them,
+  8.1% of the neighbors' lookups and 4.2% of running readers' other lookups took over 0.6 s. Elsewhere 4.1% and 0.3% did.
+- **Slow uplinks were full of answers.** Three nodes of 5 and 10 Mbit/s got about 1,000 to 2,200 requests a second.
+
+The hot key's traffic alone is not enough: in virtual time, on 600 nodes with no other load, the ratio is 0.95 at the same
+5,000 requests a second. We could not separate the neighbors' own hosts from the load of `peak` and from [reordering](reordering.md).
+Rejections that name 2 copies instead of 4 gained nothing there (0.97).
+
+One lookup timed out after 30 s. Three of its signers were down, one was limited to 1 Mbit/s, and its reader was on the busiest
+machine. We did not reproduce it. A possible cause: a CPU-bound reader counts a quarter of its wait, so among overloaded peers it
+searches for a new route to a small chunk's holder only after 30 s.
+
 ## Cold lookups
 
 `peak` on 200 nodes in virtual time, seed 1, about 4,000 lookups. The median is on the edge between readers that have a
