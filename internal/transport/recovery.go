@@ -264,9 +264,14 @@ func (s *session) sendProbes() {
 	if r.packetSpacing >= maxAckDelay {
 		packetCount /= 2
 	}
+	u := &s.endpoint.uplink
+	unchargedPacer, sentBytes := u.pacer, 0
 	for range packetCount {
 		s.needsPing = true
-		s.sendPacket(class, true)
+		sentBytes += s.sendPacket(class, true)
+	}
+	if !u.tryChargeUnpaced(s.endpoint.now, sentBytes) {
+		u.pacer = unchargedPacer
 	}
 }
 

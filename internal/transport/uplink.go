@@ -16,6 +16,9 @@ const (
 	readerQueueDelay = 35 * time.Millisecond
 	// nominalMargin is the error of a measured nominal rate.
 	nominalMargin = 1.02
+	// Beyond a burst of unpacedBurstTime, packets that the pacer cannot delay are charged for at most maxUnpacedShare of the uplink.
+	unpacedBurstTime = 2 * maxControlDelay
+	maxUnpacedShare  = 0.5
 )
 
 // uplink is the congestion state that all sessions share. Its estimator gets evidence from the
@@ -23,7 +26,7 @@ const (
 type uplink struct {
 	estimator
 	sandwichState
-	pacer pacer
+	pacer, unpacedLoad pacer
 	// meter measures what is sent, and deliveryMeter what is acknowledged.
 	meter, deliveryMeter rateMeter
 	sustained            sustainedMeter
@@ -76,9 +79,18 @@ func (u *uplink) isSlow() bool { return u.getUsualRate() <= 2*timingNoiseRate }
 
 func (u *uplink) isLossy() bool { return u.randomLoss.ratio > 0.005 }
 
+// tryChargeUnpaced reports whether size bytes that the pacer cannot delay may be charged to it. Such packets could
+// otherwise stop all others, and with those the measurements that correct an estimate that is too low.
+func (u *uplink) tryChargeUnpaced(now instant, size int) bool {
+	if maxUnpacedShare*float64(u.unpacedLoad.next-now) > float64(unpacedBurstTime) {
+		return false
+	}
+	u.unpacedLoad.charge(now, getDuration(size, maxUnpacedShare*u.getPacingRate(now)))
+	return true
+}
+
 func (u *uplink) recordUntracked(now instant, size int) {
-	// Packets that the pacer cannot delay must not push it out of reach of those that it can.
-	if u.pacer.next-now < 2*maxControlDelay {
+	if u.pacer.next-now < unpacedBurstTime && u.tryChargeUnpaced(now, size) {
 		u.pacer.charge(now, getDuration(size, u.getPacingRate(now)))
 	}
 	if v := u.current; v != nil && !v.isClosed && now <= v.end+intervalGap {
