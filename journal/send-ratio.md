@@ -69,7 +69,7 @@ A bound of a tenth on all early hedges raised p90 in `peak-diverse` from 1.09 to
 |---|---|---|---|
 | 2 MB | 72 | 28 | 1.72 |
 | 5 MB | 48 | 8 | 1.75 |
-| 8 MB | 72 | 2, and **2 timed out** on their second chunk, for a reason that we have not found | 1.53 |
+| 8 MB | 72 | 2, and 2 timed out, which [read-timeouts.md](read-timeouts.md) fixes | 1.53 |
 | 20 MB | 48 | 2, both behind a policer at 2 s of RTT | 1.70 |
 
 `overload` with real processes sends 1.47 and 1.51 on seeds 1 and 2. Beside libtorrent, Lumen still sends 1.22 to 1.28.

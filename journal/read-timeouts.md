@@ -1,0 +1,45 @@
+# Timeouts while a holder is up
+
+## A response that never pauses
+
+In a real run of `hot-key-diverse`, a download at 1,000 Mbit/s had all chunks but one after 6 s, and then received 36 kB/s until its deadline.
+We first looked for a lost wake-up, and found none. The bytes were multiples of 1,500, and added up to one range of 1 MiB.
+
+The endgame can spend the overhead budget, and without one only a request that had paused was hedged. The engine's model delivered whole blocks, so a slow
+holder always seemed to pause. With progress for each packet, it takes 28.2 s at 0.3 Mbit/s, as the real download did. A request that will take over a quarter of
+the timeout now needs no pause, and the same chunk takes under 2 s.
+
+## A chunk behind the reader's own backlog
+
+Behind a policer of 128 kbit/s at 2 s of RTT, the first requests total 800 kB. The second chunk's requests waited behind those of the first for 24 s, which counted
+toward its timeout. When its turn came three minutes later, the 6 s that were left did not suffice for a block. Time on a full downlink now extends the timeout.
+The two cells of the sweep timed out in 8 of 16 runs before, and in 0 of 20 after.
+
+We did not suspend the stall time, because hedges depend on it, and a holder could withhold a chunk for as long as others fill the link. Nor did we use the
+backlog over the capacity, whose estimate was still 5 times too high after 15 s.
+
+## A holder that refuses everybody
+
+In `hot-key-defaults`, a lookup beside the hot key timed out. Three signers were down, one was limited to 1 Mbit/s, and the last had been so until 25 s earlier. That
+one received 67 MB in the run and sent 12. We have no trace of it, so the following fault fits the evidence, but is not proved to be the cause.
+
+In virtual time, an endpoint of 40 Mbit/s was limited to 1 Mbit/s for the first 9 to 12 s of a flood from 1,000 callers, each dialing about once a second. Its
+estimate collapsed to 6-40 kB/s. Packets that bypass the pacer exceeded that, so it sent nothing else, and measured nothing.
+
+| Change | Outcome, 3 seeds |
+|---|---|
+| None | No call was served for 30 s, until the estimate expired |
+| Busy and reset datagrams are charged for at most a quarter of the uplink | None served 9 s after the link's return. Loss probes had put the pacer up to 17 s ahead. |
+| And probes put it at most 500 ms ahead | 2 of 3 runs the same. Sessions probed and timed out in turn. |
+| Both share half of the uplink | No run recovered. The pacer stayed 500 ms ahead. |
+| ACKs and initiations share that half too | All of 9 runs served again within 9 s of the link's return |
+
+The steady-state sweep has a mean efficiency of 95.9% before and after. `overload` with real processes on 4 cores sent 1.53 before these changes, 1.54 without
+the last, and 1.53 and 1.51 with all.
+
+## Not fixed
+
+- The estimate still collapses far below the link's rate, and the holder serves few callers or none for up to 15 s.
+- Three or four holders that are down halve a reader's retries of a busy one: 16 or 17 in 30 s, against 29.
+- A download of `peak-diverse` received nothing for 3 s. Its requests were not recorded.
+- `growth` on 2 cores had 11 timeouts at seed 2. One run of that seed after these changes had none, which does not show that they fixed it.
