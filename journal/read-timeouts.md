@@ -37,8 +37,12 @@ estimate collapsed to 6-40 kB/s. Packets that bypass the pacer exceeded that, so
 The steady-state sweep has a mean efficiency of 95.9% before and after. `overload` with real processes on 4 cores sent 1.53 before these changes, 1.54 without
 the last, and 1.53 and 1.51 with all.
 
+A reader had the same fault, since its dials are paced at the whole estimate. With a collapsed estimate and 150 dials, 10 ranges on an established session took
+32.1 s before, and take 1.7 s now. That fits a download on 20,000 nodes whose probes were answered after 1 to 3 s, and which then got almost no blocks. The run was not repeated.
+
 ## Not fixed
 
+- In that run, one reader of a crowd got small answers but no block for 30 s, from 22 holders. We did not find the cause.
 - The estimate still collapses far below the link's rate, and the holder serves few callers or none for up to 15 s.
 - Three or four holders that are down halve a reader's retries of a busy one: 16 or 17 in 30 s, against 29.
 - A download of `peak-diverse` received nothing for 3 s. Its requests were not recorded.

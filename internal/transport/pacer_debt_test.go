@@ -67,3 +67,26 @@ func TestResponderServesAfterManySessionsHaveTimedOut(t *testing.T) {
 		n.addNode(newLink(50, 0)).mustCall(t, holder.peer, newGet(1000))
 	})
 }
+
+// Dials are paced at the whole estimate of the uplink, and a download that stalls keeps dialing.
+func TestDialsDoNotStopCallsOnAnEstablishedSession(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		const dialCount, rangeCount = 150, 10
+		reader, holder := n.addNode(newLink(50, 0)), n.addNode(newLink(50, 0))
+		reader.mustCall(t, holder.peer, newGet(0))
+		reader.lock()
+		reader.uplink.apply(reader.now, evidence{kind: evidenceCollapse, rate: minCapacity, weight: fullWeight})
+		reader.unlock()
+		for range dialCount {
+			reader.startCall(n.addNode(newLink(50, 0)).peer, newGet(0))
+		}
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		for range rangeCount {
+			reader.mustCall(t, holder.peer, newGet(SegmentSize))
+		}
+		if elapsed := time.Since(startTime); elapsed > 3*time.Second {
+			t.Errorf("%d ranges took %v beside %d dials, expected at most 3 s", rangeCount, elapsed, dialCount)
+		}
+	})
+}
