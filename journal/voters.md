@@ -113,3 +113,23 @@ A lost write quorum needs an operator, and a timeout does not. Names have [their
 
 The tail of `absent-key` was not the voters. After their denial, a fetch waited 1.3 s for each unresponsive node of the lookup. Without that wait, for
 up to 4 nodes, its p99 fell from 1,932, 1,720 and 2,021 ms to 1,107, 891 and 1,063 ms (real processes, seeds 1 to 3).
+
+## Names refused after the loss of a fifth
+
+In `drill` on 20,000 nodes, named uploads were refused in two shards, with 14 of 29 and 13 of 31 voters confirming. A name needs all but 9 listed voters.
+A fifth of the nodes includes 10 of 20 voters with probability 0.26%, but 10 of 31 with 7.5%, and 12 of the 16 lists were longer than 20 at the end.
+The 13 refusals with 0 to 4 confirmations all came from machines among the failed fifth, apparently cut off from the rest.
+
+The run recorded no lists, so the cause of their length comes from the simulator. Compaction needs every active voter, but recruiting did not. With one voter
+down, 4 recruits also made 5 voters that were not merged, so no recruit could merge. The leader added 4 more at each periodic probe, and merged voters left for them.
+
+| Case in `replacement_test.go` | Before | After | Change |
+|---|---|---|---|
+| 1 or 5 of 20 voters down, then 30 better candidates | 40 listed; names have no read quorum | 20 listed; both quorums | Replacements wait for compaction |
+| All 20 replaced, none down | Up to 28 listed; 30 to 34 s | Up to 24; about as long | The same |
+| 1 to 3 of 10 voters down, then 10 more nodes | No recruit merges; no not-found | All merge | A batch excludes as many seats as voters are not merged |
+
+No quorum changed. Leaving voters that have left out of a name's write quorum was rejected, by argument: one whose disk is restored to before its leave can be open
+and merged in an earlier list, and be the tenth denial. A first version ended the search for candidates while the batch size was 0; the leader then did not probe again for 32 s.
+
+The cost is that a shard stays on its first voters while one of them is down. Lists can still grow then, by substitutes and by the replacement of nodes that are not always on. The large run has not been repeated.

@@ -148,7 +148,7 @@ func (s *shard) maintainList(t *task, due tick) {
 	case !s.isLeader():
 	case slices.ContainsFunc(s.list.Seats, seat.isClosed) && probe.hasCompactionQuorum():
 		s.compact(t)
-	case probe.hasWriteQuorum() && (due.isPeriodic || probe.countAnswers(isMerged) == len(probe.answers)):
+	case probe.hasWriteQuorum() && s.mayRecruit() && (due.isPeriodic || probe.countAnswers(isMerged) == len(probe.answers)):
 		s.recruit(t)
 	}
 }
@@ -157,6 +157,7 @@ func (s *shard) maintainList(t *task, due tick) {
 func (s *shard) recordProbe(probe *round) (longestAbsence time.Duration) {
 	s.condition = probe.getCondition()
 	s.conditionTime = s.now
+	s.unmergedCount = len(probe.targets) - probe.countAnswers(isMerged)
 	previous := s.unresponsiveSince
 	s.unresponsiveSince = make(map[identity.PublicKey]time.Duration)
 	for _, voter := range probe.listTargets(func(answer *wire.ShardAnswer) bool { return answer == nil }) {

@@ -50,7 +50,7 @@ func (s *shard) listSeatTiers() []tier {
 // sampleCandidates returns peers of a better tier than the worst seat.
 func (s *shard) sampleCandidates() []peer {
 	worstTier := s.listSeatTiers()[0]
-	if s.getRecruitLimit() <= 0 || worstTier == tierInShard {
+	if s.countFreeSeats() <= 0 || worstTier == tierInShard {
 		return nil
 	}
 	isCandidate := func(p peer) bool {
@@ -70,19 +70,48 @@ func (s *shard) sampleCandidates() []peer {
 	return candidates
 }
 
-// getRecruitLimit is less than quorumSize, so that not-found works while the recruits merge.
-func (s *shard) getRecruitLimit() int {
+func (s *shard) countFreeSeats() int {
 	freeCount := maxAddedSeatCount
 	for _, other := range s.list.Seats {
 		if other.isListed() {
 			freeCount--
 		}
 	}
+	return freeCount
+}
+
+// getMergeCapacity returns how many unmerged recruits a read or merge quorum tolerates, as of the last probe.
+func (s *shard) getMergeCapacity() int { return s.quorumSize - 1 - s.unmergedCount }
+
+// getRecruitLimit keeps not-found working while the recruits merge. If that is impossible, vacancies
+// are filled even so, since writes need only open voters.
+func (s *shard) getRecruitLimit() int {
+	freeCount := s.countFreeSeats()
+	if capacity := s.getMergeCapacity(); capacity >= 0 && len(s.unresponsiveSince) < s.quorumSize-1 {
+		return min(capacity, freeCount)
+	}
 	return min(s.quorumSize-1, freeCount)
 }
 
+// mayRecruit defers a replacement until the previous one is compacted. Quorums tolerate a fixed number of
+// unresponsive voters, closed ones included, so each surplus seat makes a mass failure more likely to exceed it.
+func (s *shard) mayRecruit() bool {
+	isCompactionBlocked := slices.ContainsFunc(s.list.Seats, func(other seat) bool {
+		_, isUnresponsive := s.unresponsiveSince[other.Key]
+		return other.isActive() && isUnresponsive
+	})
+	switch worstTier := s.listSeatTiers()[0]; {
+	case worstTier == tierVacant:
+		return true
+	case isCompactionBlocked:
+		// Voters of tierOther may never all be online at once.
+		return worstTier == tierOther && s.getMergeCapacity() > 0
+	}
+	return len(s.list.listVoters()) <= s.seatCount
+}
+
 func (s *shard) hasCandidates() bool {
-	return s.condition == ConditionHealthy && len(s.declined) < 2*offerCount && s.isLeader() && len(s.sampleCandidates()) > 0
+	return s.condition == ConditionHealthy && len(s.declined) < 2*offerCount && s.isLeader() && s.mayRecruit() && len(s.sampleCandidates()) > 0
 }
 
 // recruit adds seats for peers that accept one. Only voters add seats, which bounds their number.

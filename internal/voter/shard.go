@@ -34,6 +34,8 @@ type shard struct {
 	unspreadKeys []wire.SavedKey
 	// unresponsiveSince has the voters that missed the last probe, and the time of their first miss.
 	unresponsiveSince map[identity.PublicKey]time.Duration
+	// unmergedCount is the number of voters that missed the last probe or were not merged.
+	unmergedCount int
 	// declined has the peers that did not accept a seat in this probeInterval.
 	declined map[identity.PublicKey]bool
 	// failedRefreshCount is the number of refreshes since the last probe or change of the list.
