@@ -24,9 +24,6 @@ const (
 	offerTTL = 4 * time.Second
 	// A node that declines gets no offer for busyTTL, or for fullTTL if its cache is too small.
 	busyTTL, fullTTL = 4 * time.Second, 10 * time.Minute
-	// These bound the declined offers of all keys, per second and at once. A network that is busy
-	// everywhere, or has no caches, thus gets almost none.
-	maxDeclineRate, maxDeclineBurst = 0.5, 48
 	// offeredProviderCount is how many other copies an offer names.
 	offeredProviderCount = 6
 )
@@ -68,7 +65,7 @@ func (s *Spreader) offerCopiesLocked(request *rpc.Request, offer wire.PushCopy, 
 	s.Records.setShortage(offer.Key, !isCovered)
 	for _, candidate := range candidates[:copyCount] {
 		_, isOffered := state.offeredAt[candidate.contact.ID]
-		if !isOffered && s.declineLimiter.TokensAt(now) >= float64(s.openOfferCount+1) {
+		if !isOffered && s.declines.allowsOffers(now, s.openOfferCount+1) {
 			state.offeredAt[candidate.contact.ID] = now
 			s.openOfferCount++
 			request.Go(func() { s.endOffer(candidate.contact, offer, s.sendOffer(candidate.contact, offer)) })
@@ -100,7 +97,11 @@ func (s *Spreader) appendCandidatesLocked(copies []record, offer wire.PushCopy, 
 		declinedUntil, _ := s.declinedUntil.Peek(declineID{contact.ID, offer.Size <= MaxSmallSize})
 		return hasCopy[contact.ID] || now.Before(declinedUntil)
 	})
-	for _, contact := range lookup.SortCopyTargets(identity.NodeID(offer.Key), closest) {
+	sortTargets := lookup.ScatterCopyTargets
+	if offer.Size <= MaxSmallSize {
+		sortTargets = lookup.SortCopyTargets // Lookups pass the closest nodes.
+	}
+	for _, contact := range sortTargets(identity.NodeID(offer.Key), closest) {
 		if candidate := (record{contact: contact}); isWorthCopying(int(offer.Size), candidate.getRate()) {
 			copies = append(copies, candidate)
 		}
@@ -128,10 +129,10 @@ func (s *Spreader) endOffer(target wire.Contact, offer wire.PushCopy, err error)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.openOfferCount--
+	s.declines.recordAnswer(time.Now(), err == nil)
 	if err == nil {
 		return
 	}
-	s.declineLimiter.Reserve()
 	s.Records.remove(offer.Key, target.ID)
 	ttl := busyTTL
 	if rpc.IsRejected(err, wire.ReasonFull) {

@@ -45,13 +45,14 @@ type Config struct {
 // copies that it is offered or asked for.
 type Spreader struct {
 	Config
-	gate                        *rpc.Gate
-	declineLimiter, pullLimiter *rate.Limiter
+	gate        *rpc.Gate
+	pullLimiter *rate.Limiter
 
 	mu      sync.Mutex
 	keys    *simplelru.LRU[chunk.Key, *keyState]
 	askedAt *simplelru.LRU[readerID, time.Time]
 	// declinedUntil holds the nodes that get no offers for now.
+	declines      declineBudget
 	declinedUntil *simplelru.LRU[declineID, time.Time]
 	// reservations are the parts of the uplink that new copies count on, until their readers arrive.
 	reservations              map[chunk.Key]reservation
@@ -75,14 +76,13 @@ type keyState struct {
 // NewSpreader registers the handler of PUSH_COPY.
 func NewSpreader(config Config) *Spreader {
 	s := &Spreader{
-		Config:         config,
-		gate:           rpc.NewGate(maxIncomingOffers, maxIncomingOffers/2),
-		declineLimiter: rate.NewLimiter(maxDeclineRate, maxDeclineBurst),
-		pullLimiter:    rate.NewLimiter(maxPullCount, maxPullCount),
-		keys:           newLRU[chunk.Key, *keyState](maxTrackedKeys),
-		declinedUntil:  newLRU[declineID, time.Time](2 * candidateWidth),
-		askedAt:        newLRU[readerID, time.Time](maxTrackedKeys),
-		reservations:   make(map[chunk.Key]reservation),
+		Config:        config,
+		gate:          rpc.NewGate(maxIncomingOffers, maxIncomingOffers/2),
+		pullLimiter:   rate.NewLimiter(maxPullCount, maxPullCount),
+		keys:          newLRU[chunk.Key, *keyState](maxTrackedKeys),
+		declinedUntil: newLRU[declineID, time.Time](2 * candidateWidth),
+		askedAt:       newLRU[readerID, time.Time](maxTrackedKeys),
+		reservations:  make(map[chunk.Key]reservation),
 	}
 	rpc.Handle(s.Endpoint, s.handlePushCopy)
 	return s

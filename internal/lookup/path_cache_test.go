@@ -88,3 +88,17 @@ func TestCopyTargetsAreSortedByUplinkClassAndThenByDistance(t *testing.T) {
 		t.Errorf("the order is %v, expected %v", order, expected)
 	}
 }
+
+func TestAdjacentChunksPreferDifferentCopyTargets(t *testing.T) {
+	nodes := newRankedNetwork(1000, 0).nodes
+	first := ScatterCopyTargets(nodes[0].ID, slices.Clone(nodes))[:100]
+	second := ScatterCopyTargets(nodes[1].ID, slices.Clone(nodes))[:100]
+	shared := slices.DeleteFunc(second, func(contact wire.Contact) bool { return !slices.Contains(first, contact) })
+	if len(shared) > 20 {
+		t.Errorf("the chunks share %d of their first 100 targets, expected about 10", len(shared))
+	}
+	slices.Reverse(nodes)
+	if !slices.Equal(ScatterCopyTargets(nodes[len(nodes)-1].ID, nodes)[:100], first) {
+		t.Error("the targets depend on the order of the contacts")
+	}
+}
