@@ -4,7 +4,7 @@
 
 The read path, the records and not-found were rebuilt and tuned in small virtual-time runs ([reader-model.md](reader-model.md), [read-order.md](read-order.md),
 [hot-copies.md](hot-copies.md)). Three rounds on 8-core machines checked them with real processes. Each cell is one run: slowdown p50 / p99.
-The first two rounds measured only 110 to 130 s, so their columns are not strictly comparable. docs/benchmarks.md has the third.
+The first two rounds measured only 110 to 130 s, so their columns are not strictly comparable.
 
 | | 48f135f: before parity and the new uplink estimate | 49bfedf | fae4c67 |
 |---|---|---|---|
@@ -63,7 +63,7 @@ blocks, and ended at 5.9. Its cause was not found.
 - Parity did not improve the tail of `peak-diverse`, as the scheduling model had predicted it would.
 - We suspected the voters for the slow not-founds. They took 0.2 s; the rest was the lookup before them.
 
-## Open
+## Open at fae4c67
 
 - `growth` on 2 or 3 cores still times downloads out. In the last run whose requests were counted, `VOTER_CALL` was the most frequent. Every change of a list resets the voters'
   backoff, and they do not pause when the process is CPU-bound.
@@ -104,4 +104,20 @@ The same comparison of `peak-heavy-4x` failed. The first release's first run gav
 1,877 CPU-seconds, and no later run of either commit gave a report. The same command at 695100b, on another such machine that was running the tests too (95% CPU), gave 1.16 / 1.48
 with no failure.
 
-The comparison with libtorrent did not run either: its driver starts 4 founders, and founding now needs 5.
+The comparison with libtorrent did not run either: its driver starts 4 founders, and founding then needed 5.
+
+## Three seeds on several machines
+
+p50 / p99 before and after the fixes of [reordering.md](reordering.md). The machines differ between the runs.
+
+| | 3e52eda | 53cbbab |
+|---|---|---|
+| 4 times the load, seed 4711 | 1.11 / 1.52 | 1.06 / 1.13, with videos |
+| 5 times, seed 4711 | 1.38 / 2.09 | 1.64 / 2.38, on slower machines: 63% busy against 48%, and packets 16 ms late |
+| 5 times, seed 1 | 1.56 / 5.35 | 1.32 / 1.90 |
+| 5 times, seed 2 | 1.11 / 1.37 | 1.09 / 1.24 |
+
+`video` at 4814e90, on six machines that were 73% busy with packets 54 ms late, gave 1.77 / 2.82. No video stalled even then.
+
+Seed 1 at 3e52eda had a `STORE` unanswered for 2 minutes. Progress was checked in fixed intervals of 100 s, so a body that stalled early in one
+waited for up to 200 s. The timeout now runs from the last progress. That may also explain the two earlier reports.
