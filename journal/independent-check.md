@@ -306,6 +306,8 @@ catch up, against a limit of 75 s after the heal, and drains moved nothing. The 
 up for minutes. The other two failures were the script's. It counted records before their import had ended, and it waited for the last node of e0607f3 to catch up,
 which that node did not do among upgraded peers.
 
+After the last fixes, the same ten networks passed at 754dd91 with a third seed, and so did `TestUpgradeUnderLoad`.
+
 Not covered: latency, power loss, overload, files above 21 MB, quotas, revocations, the gateway, and unadvertised message types.
 
 ### Changed tests
