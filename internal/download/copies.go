@@ -17,8 +17,8 @@ const (
 	// The interval of requests for a copy doubles from there up to maxCopyRequestInterval.
 	maxCopyRequestInterval = 2 * time.Second
 	maxCopyRefusals        = 8
-	// maxPathCachedSize is the largest chunk that a path cache keeps.
-	maxPathCachedSize = 2 * chunk.BlockSize
+	// MaxPathCachedSize is the largest chunk that a path cache keeps.
+	MaxPathCachedSize = 2 * chunk.BlockSize
 )
 
 // copyRequest is the state of a fetch's search for copies of its chunk.
@@ -126,7 +126,7 @@ func (f *fetch) probePathCache(now time.Time) {
 	switch {
 	case f.request.Size != UnknownSize, now.Sub(f.copyRequest.pathProbedAt) < interval:
 		return
-	case f.assembly != nil && (f.assembly.size > maxPathCachedSize || f.stallTime < interval):
+	case f.assembly != nil && (f.assembly.size > MaxPathCachedSize || f.stallTime < interval):
 		return
 	}
 	f.copyRequest.pathProbedAt = now

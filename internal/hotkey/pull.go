@@ -13,7 +13,7 @@ import (
 )
 
 // MaxSmallSize is the largest chunk that costs about as much to return as to redirect.
-const MaxSmallSize = 2 * chunk.BlockSize
+const MaxSmallSize = download.MaxPathCachedSize
 
 const (
 	// maxIncomingOffers bounds the offers that wait for a signature check.

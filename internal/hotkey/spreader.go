@@ -52,8 +52,8 @@ type Spreader struct {
 	keys    *simplelru.LRU[chunk.Key, *keyState]
 	askedAt *simplelru.LRU[readerID, time.Time]
 	// declinedUntil holds the nodes that get no offers for now.
-	declines      declineBudget
 	declinedUntil *simplelru.LRU[declineID, time.Time]
+	declines      declineBudget
 	// reservations are the parts of the uplink that new copies count on, until their readers arrive.
 	reservations              map[chunk.Key]reservation
 	pullCount, openOfferCount int

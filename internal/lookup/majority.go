@@ -2,14 +2,12 @@ package lookup
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // FindHoldersByMajority is FindHolders that ends once most of the closest nodes have answered, and so does
@@ -18,8 +16,7 @@ func (f *Finder) FindHoldersByMajority(ctx context.Context, key chunk.Key) (Neig
 	search := f.StartSearch(identity.NodeID(key))
 	search.isSeekingProviders = true
 	result, err := f.findClosestUntil(ctx, search, routing.NeighborhoodSize, search.hasMajority)
-	// A node that has not answered may be listed under two addresses.
-	result.Closest = slices.CompactFunc(result.Closest, func(a, b wire.Contact) bool { return a.ID == b.ID })
+	result.Closest = compactByID(result.Closest)
 	for _, contact := range result.Closest {
 		if _, hasAnswered := result.SpareRates[contact.ID]; !hasAnswered {
 			result.Full[contact.ID] = true

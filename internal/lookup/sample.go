@@ -22,9 +22,13 @@ func (f *Finder) SampleHolders(ctx context.Context, key chunk.Key) (Neighborhood
 		return f.FindHolders(ctx, key)
 	}
 	search.width = max(search.width, routing.NeighborhoodSize)
-	// A node that has not answered may be listed under two addresses.
-	sample.Closest = slices.CompactFunc(search.ListWindow(time.Now()), func(a, b wire.Contact) bool { return a.ID == b.ID })
+	sample.Closest = compactByID(search.ListWindow(time.Now()))
 	return sample, err
+}
+
+// compactByID keeps one contact of each node in a window. A node that has not answered may be listed under two addresses.
+func compactByID(window []wire.Contact) []wire.Contact {
+	return slices.CompactFunc(window, func(a, b wire.Contact) bool { return a.ID == b.ID })
 }
 
 // ListsProviders reports whether a node that has just answered honors FindNode.Providers. The builds
