@@ -2,7 +2,7 @@ package main
 
 import (
 	"fmt"
-	"math"
+	"math/big"
 	"regexp"
 	"strconv"
 	"strings"
@@ -26,10 +26,16 @@ func parseQuantity(text string) (value int64, unit string, ok bool) {
 	if match == nil {
 		return 0, "", false
 	}
-	scaled, err := humanize.ParseBytes(match[1] + match[2])
+	multiplier, err := humanize.ParseBytes("1" + match[2])
+	// In floating point, 4.1 times a million is less than 4,100,000.
+	number, isNumber := new(big.Rat).SetString(match[1])
+	if err != nil || !isNumber {
+		return 0, "", false
+	}
+	number.Mul(number, new(big.Rat).SetUint64(multiplier))
+	scaled := new(big.Int).Quo(number.Num(), number.Denom())
 	// Zero can mean "no limit", so a fraction of a byte must not round down to it.
-	isRoundedToZero := scaled == 0 && strings.Trim(match[1], "0.") != ""
-	return int64(scaled), match[3], err == nil && scaled <= math.MaxInt64 && !isRoundedToZero
+	return scaled.Int64(), match[3], scaled.IsInt64() && scaled.Sign() == number.Sign()
 }
 
 func (s *byteSize) UnmarshalText(text []byte) error {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -16,6 +18,19 @@ func TestSizes(t *testing.T) {
 		actual := byteSize(invalid)
 		if err := actual.UnmarshalText([]byte(text)); actual != expected || (err != nil) != (expected == invalid) {
 			t.Errorf("%q: got %d, %v, expected %d", text, actual, err, expected)
+		}
+	}
+}
+
+func TestDecimalSizesAreExact(t *testing.T) {
+	expectedSizes := map[string]byteSize{"9007199254740993": 1<<53 + 1, "9223372036854775807": math.MaxInt64, "0.1KiB": 102, "010": 10}
+	for thousandths := range byteSize(20000) {
+		expectedSizes[fmt.Sprintf("%d.%03dMB", thousandths/1000, thousandths%1000)] = thousandths * 1000
+	}
+	for text, expected := range expectedSizes {
+		var actual byteSize
+		if err := actual.UnmarshalText([]byte(text)); actual != expected || err != nil {
+			t.Fatalf("%q: got %d, %v, expected %d", text, actual, err, expected)
 		}
 	}
 }
