@@ -52,7 +52,35 @@ func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 }
 
 // expandPath returns the absolute path of the entry that the operating system would open for path.
-func expandPath(path string) string { return kong.ExpandPath(files.ResolveParentComponents(path)) }
+func expandPath(path string) string {
+	resolved, err := files.ResolveParentComponents(expandHome(path))
+	if err != nil {
+		return resolved // Opening it reports the error, whereas cleaning it would name another entry.
+	}
+	return kong.ExpandPath(resolved)
+}
+
+// expandHome replaces a leading "~/", and does not clean path.
+func expandHome(path string) string {
+	if remainder, isInHome := strings.CutPrefix(path, "~/"); isInHome {
+		return kong.ExpandPath("~/") + "/" + remainder
+	}
+	return path
+}
+
+// patternFlag is a repeatable flag with one pattern on each line. Its values need not be UTF-8.
+type patternFlag []string
+
+// Decode implements kong.MapperValue.
+func (p *patternFlag) Decode(context *kong.DecodeContext) error {
+	text, err := popText(context, "pattern")
+	lines := strings.FieldsFunc(text, func(r rune) bool { return r == '\n' })
+	if strings.Contains(text, "\n") {
+		*p = append(*p, text) // A file name can have a line break too.
+	}
+	*p = append(*p, lines...)
+	return err
+}
 
 // popText returns the next value's exact bytes. Kong's own functions pass it through JSON, which
 // replaces whatever is not UTF-8.

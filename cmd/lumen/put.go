@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path"
-	"path/filepath"
 	"runtime/debug"
 
 	"github.com/lumen-archive/lumen"
@@ -26,11 +25,11 @@ type putCommand struct {
 	publisherKeyFlag
 	receiptDirectoryFlag
 	// A comma is common in a file name, so it does not separate patterns.
-	Exclude        []string `type:"pattern" sep:"\n" placeholder:"PATTERN" help:"Leave out the entries that match, as a line of a .lumenignore file does. Repeatable."`
-	Include        []string `type:"pattern" sep:"\n" placeholder:"PATTERN" help:"Publish the entries that match, although they look like secrets or are links that leave the tree. Repeatable."`
-	AllowOwnerOnly bool     `help:"Do not take a mode such as 0600 for the sign of a secret."`
-	Parity         bool     `negatable:"" default:"true" help:"Add parity, with which readers do without lost chunks (default: true)."`
-	DryRun         bool     `short:"n" help:"Print the entries, the size and the CID, and send nothing."`
+	Exclude        patternFlag `sep:"\n" placeholder:"PATTERN" help:"Leave out the entries that match, as a line of a .lumenignore file does. Repeatable."`
+	Include        patternFlag `sep:"\n" placeholder:"PATTERN" help:"Publish the entries that match, although they look like secrets or are links that leave the tree. Repeatable."`
+	AllowOwnerOnly bool        `help:"Do not take a mode such as 0600 for the sign of a secret."`
+	Parity         bool        `negatable:"" default:"true" help:"Add parity, with which readers do without lost chunks (default: true)."`
+	DryRun         bool        `short:"n" help:"Print the entries, the size and the CID, and send nothing."`
 	// Every upload resumes, because holders sign again for the chunks that they have.
 	Resume bool `negatable:"" default:"true" hidden:""`
 }
@@ -82,11 +81,7 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 func (cmd *putCommand) expandPatterns(patterns []string) []string {
 	var expanded []string
 	for _, pattern := range patterns {
-		expanded = append(expanded, pattern)
-		relative, isInside := files.GetRelativePath(cmd.Path, expandPath(pattern))
-		if isInside && relative != path.Clean(filepath.ToSlash(pattern)) && relative != "." {
-			expanded = append(expanded, "/"+relative)
-		}
+		expanded = append(append(expanded, pattern), files.ConvertPathToPatterns(cmd.Path, expandHome(pattern))...)
 	}
 	return expanded
 }

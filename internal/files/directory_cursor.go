@@ -2,12 +2,13 @@ package files
 
 import (
 	"cmp"
-	"errors"
 	"io/fs"
 	"os"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -63,32 +64,75 @@ func (c *directoryCursor) open(path string) (*os.Root, error) {
 	return c.getTop().root, nil
 }
 
+// unreadableEntry stands for a name that its directory lists, but whose metadata cannot be read.
+type unreadableEntry struct {
+	name string
+	err  error
+}
+
+func (e unreadableEntry) Name() string     { return e.name }
+func (unreadableEntry) Size() int64        { return 0 }
+func (unreadableEntry) Mode() fs.FileMode  { return fs.ModeIrregular }
+func (unreadableEntry) ModTime() time.Time { return time.Time{} }
+func (unreadableEntry) IsDir() bool        { return false }
+func (unreadableEntry) Sys() any           { return nil }
+
 // list opens the directory at path and returns its entries, sorted by name.
 func (c *directoryCursor) list(path string) (*os.Root, []fs.FileInfo, error) {
+	directory, entries, err := c.listWithUnreadable(path)
+	for _, entry := range entries {
+		if unreadable, isUnreadable := entry.(unreadableEntry); isUnreadable {
+			return nil, nil, unreadable.err
+		}
+	}
+	return directory, entries, err
+}
+
+// listWithUnreadable is like list, but returns each unreadableEntry instead of failing.
+func (c *directoryCursor) listWithUnreadable(path string) (*os.Root, []fs.FileInfo, error) {
 	directory, err := c.open(path)
 	if err != nil {
 		return nil, nil, err
 	}
-	file, err := directory.Open(".")
+	names, err := readSortedNames(directory)
 	if err != nil {
 		return nil, nil, err
+	}
+	// ENOENT means a deletion only if the name is no longer listed. A damaged directory gives it too.
+	relistNames := sync.OnceValues(func() ([]string, error) { return readSortedNames(directory) })
+	entries := make([]fs.FileInfo, len(names))
+	_ = runConcurrently(len(names), 32, func(index int) error {
+		entries[index], _ = directory.Lstat(names[index]) // A failure is repeated below.
+		return nil
+	})
+	for index, name := range names {
+		if entries[index] != nil {
+			continue
+		}
+		remainingNames, err := relistNames()
+		if err != nil {
+			return nil, nil, err
+		}
+		if _, isListed := slices.BinarySearch(remainingNames, name); !isListed {
+			continue
+		}
+		if entries[index], err = directory.Lstat(name); err != nil {
+			entries[index] = unreadableEntry{name: name, err: err}
+		}
+	}
+	return directory, slices.DeleteFunc(entries, func(info fs.FileInfo) bool { return info == nil }), nil
+}
+
+func readSortedNames(directory *os.Root) ([]string, error) {
+	file, err := directory.Open(".")
+	if err != nil {
+		return nil, err
 	}
 	defer file.Close()
 	// In an os.Root, ReadDir would call Lstat for one name after another.
 	names, err := file.Readdirnames(-1)
-	if err != nil {
-		return nil, nil, err
-	}
 	slices.Sort(names)
-	entries := make([]fs.FileInfo, len(names))
-	err = runConcurrently(len(names), 32, func(index int) (err error) {
-		entries[index], err = directory.Lstat(names[index])
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
-	})
-	return directory, slices.DeleteFunc(entries, func(info fs.FileInfo) bool { return info == nil }), err
+	return names, err
 }
 
 // runConcurrently calls run for each index below count, in batches of at least minBatchSize that share

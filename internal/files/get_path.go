@@ -21,7 +21,12 @@ import (
 // written to an outputPath that satisfies IsDirectoryPath.
 func GetPath(ctx context.Context, fetcher Fetcher, cid manifest.CID, outputPath string, options GetOptions) (size int64, err error) {
 	requiresDirectory := IsDirectoryPath(outputPath)
-	outputPath = filepath.Clean(ResolveParentComponents(outputPath))
+	outputPath, err = ResolveParentComponents(outputPath)
+	outputPath = filepath.Clean(outputPath)
+	// A path such as "real/typo/.." does not name the existing directory that cleaning it gives.
+	if _, statErr := os.Lstat(outputPath); err != nil && statErr == nil {
+		return 0, fmt.Errorf("resolve the output path: %w", err)
+	}
 	if _, err := inspectOutput(outputPath, options.Overwrite); err != nil {
 		return 0, err
 	}
@@ -78,8 +83,11 @@ func inspectOutput(path string, overwrite bool) (fs.FileInfo, error) {
 		return nil, err
 	case !info.IsDir() && !info.Mode().IsRegular():
 		return nil, fmt.Errorf("output %s is a symbolic link or a special file, and is never replaced", path)
-	case containsWorkingOrHomeDirectory(info):
-		return nil, fmt.Errorf("output %s is or contains the working or home directory, and is never replaced: name the file or directory to create", path)
+	}
+	if err := checkUnprotected(path, info, overwrite); err != nil {
+		return nil, err
+	}
+	switch {
 	case !overwrite && !isEmptyDirectory(path, info):
 		return nil, fmt.Errorf("output %s: %w", path, fs.ErrExist)
 	case !info.IsDir():
@@ -89,23 +97,6 @@ func inspectOutput(path string, overwrite bool) (fs.FileInfo, error) {
 		return nil, err
 	}
 	return info, nil
-}
-
-// containsWorkingOrHomeDirectory catches an output such as "." or "~" that was meant as the parent.
-// Overwriting it would delete everything in it.
-func containsWorkingOrHomeDirectory(output fs.FileInfo) bool {
-	for _, getDirectory := range []func() (string, error){os.Getwd, os.UserHomeDir} {
-		path, err := getDirectory()
-		if err == nil {
-			path, err = filepath.EvalSymlinks(path)
-		}
-		for previous := ""; err == nil && path != previous; previous, path = path, filepath.Dir(path) {
-			if info, err := os.Stat(path); err == nil && os.SameFile(info, output) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func isEmptyDirectory(path string, info fs.FileInfo) bool {

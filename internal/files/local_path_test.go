@@ -26,6 +26,14 @@ func TestOverwriteResolvesParentComponentsLikeTheKernel(t *testing.T) {
 	requireSameTree(t, root+"/real/output", source)
 }
 
+func TestOverwriteRefusesAParentOfAnAbsentDirectory(t *testing.T) {
+	store, root := new(filestest.Store), tree{"real/old": "file:old"}.create(t)
+	cid := putTree(t, store, tree{"new": "file:new"}.create(t))
+	if _, err := GetPath(t.Context(), store, cid, root+"/real/typo/..", GetOptions{Overwrite: true}); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("got %v, expected ErrNotExist", err)
+	}
+}
+
 func TestStateDirectoryIsExcludedFromALinkedWorkingDirectory(t *testing.T) {
 	root := tree{"real/child": "dir", "real/tree/file": "file:x", "real/tree/receipts/journal": "file:x", "link": "link:real/child"}.create(t)
 	t.Chdir(root + "/link")

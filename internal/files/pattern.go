@@ -9,11 +9,14 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
@@ -28,20 +31,35 @@ const (
 
 // pattern is one line of .gitignore syntax.
 type pattern struct {
-	// base is the directory that glob is relative to, with a trailing slash, or empty for the root.
-	base, glob string
-	// literalBraceGlob is glob with its braces escaped. Git reads braces literally and shells as
-	// alternatives, so a pattern matches under either reading.
-	literalBraceGlob string
-	// isAnchored means that glob applies to the path below base. Otherwise it applies to the name.
+	// baseDepth is the number of components in the path of the directory that the pattern is relative to.
+	baseDepth int
+	// gitGlobs is the pattern as Git reads it, in each spelling, after convertBytesToRunes.
+	gitGlobs spellings
+	// typedName and typedGlob are the pattern as a person or a shell may mean it: a name such as "draft [1].txt",
+	// braces as alternatives, or "?" as a character of several bytes. They are empty if only Git's reading applies.
+	typedName, typedGlob string
+	// isAnchored means that the pattern applies to the path below its directory. Otherwise it applies to the name.
 	isAnchored                 bool
 	isNegated, isDirectoryOnly bool
 }
 
+// spellings is a text as it is, and after normalizeName.
+type spellings [2]string
+
 type patternList []pattern
 
 var (
+	// linePattern matches a line with its terminator. A lone carriage return is one too.
+	linePattern          = regexp.MustCompile(`[^\r\n]*(?:\r*\n|\r)`)
+	trailingSpacePattern = regexp.MustCompile(`^((?:\\.|[^\\])*?) +$`)
+	descendantsPattern   = regexp.MustCompile(`(?:/\*\*+)+$`)
+	starsPattern         = regexp.MustCompile(`\*\*\*+`)
+	// leadingBracketPattern matches the start of a class whose first member is "]".
+	leadingBracketPattern = regexp.MustCompile(`(\[[!^]?)\]`)
+
 	braceEscaper = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, "{", `\{`, "}", `\}`)
+	// separatorExcluder keeps a negated class from matching "/".
+	separatorExcluder = strings.NewReplacer(`\\`, `\\`, `\[`, `\[`, "[!", "[!/-/", "[^", "[^/-/")
 	// classExpander replaces the POSIX character classes, which doublestar lacks.
 	classExpander = strings.NewReplacer(
 		"[:alnum:]", "0-9A-Za-z", "[:alpha:]", "A-Za-z", "[:blank:]", " \t", "[:cntrl:]", "\x01-\x1f\x7f", "[:digit:]", "0-9", "[:graph:]", `\!-~`,
@@ -56,10 +74,30 @@ func normalizeName(name string) string {
 	return norm.NFC.String(name)
 }
 
-func parsePatterns(directory string, lines []string) (patternList, error) {
-	if directory != "" {
-		directory = normalizeName(directory) + "/"
+// convertBytesToRunes makes doublestar match bytes, as Git does. It would otherwise take all bytes that
+// are not UTF-8 for equal.
+func convertBytesToRunes(text string) string {
+	converted, _ := charmap.ISO8859_1.NewDecoder().String(text) // Every byte has a rune.
+	return converted
+}
+
+func convertGitGlob(glob string) string {
+	glob = leadingBracketPattern.ReplaceAllString(starsPattern.ReplaceAllString(glob, "**"), `$1\]`)
+	return convertBytesToRunes(braceEscaper.Replace(separatorExcluder.Replace(classExpander.Replace(glob))))
+}
+
+// parseExclusions reads negations only as Git does, so that no file that Git ignores is published.
+func parseExclusions(directory string, lines []string) (patternList, error) {
+	patterns, err := parsePatterns(directory, lines)
+	for index := range patterns {
+		if patterns[index].isNegated {
+			patterns[index].typedName, patterns[index].typedGlob = "", ""
+		}
 	}
+	return patterns, err
+}
+
+func parsePatterns(directory string, lines []string) (patternList, error) {
 	var patterns patternList
 	lastNegationIndex := -1
 	for index, line := range lines {
@@ -68,21 +106,38 @@ func parsePatterns(directory string, lines []string) (patternList, error) {
 		}
 	}
 	for index, line := range lines {
-		p := pattern{base: directory}
-		p.glob, p.isNegated = strings.CutPrefix(normalizeName(filepath.ToSlash(line)), "!")
-		p.glob, p.isDirectoryOnly = strings.CutSuffix(p.glob, "/")
-		p.isAnchored = strings.Contains(p.glob, "/")
-		p.glob = classExpander.Replace(strings.TrimPrefix(path.Clean(p.glob), "/"))
-		if strings.HasSuffix(p.glob, "/**") && index < lastNegationIndex {
-			p.glob += "/*" // The directory itself must not match, or no negation could apply inside it.
+		glob, isNegated := strings.CutPrefix(filepath.ToSlash(line), "!")
+		glob, isDirectoryOnly := strings.CutSuffix(glob, "/")
+		p := pattern{isAnchored: strings.Contains(glob, "/"), isNegated: isNegated, isDirectoryOnly: isDirectoryOnly}
+		if directory != "" {
+			p.baseDepth = strings.Count(directory, "/") + 1
 		}
-		p.literalBraceGlob = braceEscaper.Replace(p.glob)
-		if p.glob == "" || p.glob == "." || !doublestar.ValidatePattern(p.literalBraceGlob) {
+		glob = strings.TrimPrefix(path.Clean(glob), "/")
+		if glob == "" || glob == "." || !doublestar.ValidatePattern(convertGitGlob(glob)) {
 			return nil, fmt.Errorf("pattern %q: %w", line, path.ErrBadPattern)
 		}
-		patterns = append(patterns, p)
+		// In doublestar, "X/**" also matches X, even if that is a file.
+		if parent := descendantsPattern.ReplaceAllString(glob, ""); parent != glob {
+			glob = parent + "/**/*"
+			if index > lastNegationIndex && !isDirectoryOnly { // Nothing in the directory can remain.
+				wholeDirectory := p
+				wholeDirectory.isDirectoryOnly = true
+				patterns = append(patterns, wholeDirectory.withGlob(parent))
+			}
+		}
+		patterns = append(patterns, p.withGlob(glob))
 	}
 	return patterns, nil
+}
+
+func (p pattern) withGlob(glob string) pattern {
+	p.typedName = normalizeName(glob)
+	p.typedGlob = separatorExcluder.Replace(classExpander.Replace(p.typedName))
+	p.gitGlobs = spellings{convertGitGlob(glob)}
+	if !strings.ContainsAny(glob, "?[") { // These match single bytes, which normalization changes.
+		p.gitGlobs[1] = convertGitGlob(p.typedName)
+	}
+	return p
 }
 
 // match returns the verdict of the last pattern that matches entryPath, or else fallback.
@@ -90,23 +145,38 @@ func (patterns patternList) match(entryPath string, isDirectory, fallback bool) 
 	if len(patterns) == 0 {
 		return fallback
 	}
-	entryPath = normalizeName(entryPath)
+	normalizedPath := normalizeName(entryPath)
+	gitPaths := spellings{convertBytesToRunes(entryPath), convertBytesToRunes(normalizedPath)}
 	for _, p := range slices.Backward(patterns) {
-		if (isDirectory || !p.isDirectoryOnly) && p.match(entryPath) {
+		if (isDirectory || !p.isDirectoryOnly) && (p.matchAsGit(gitPaths) || p.matchAsTyped(normalizedPath)) {
 			return !p.isNegated
 		}
 	}
 	return fallback
 }
 
-func (p pattern) match(entryPath string) bool {
-	subject := strings.TrimPrefix(entryPath, p.base)
+func (p pattern) getSubject(entryPath string) string {
 	if !p.isAnchored {
-		subject = path.Base(subject)
+		return path.Base(entryPath)
 	}
-	// A name such as "draft [1].txt" matches as it is typed, without escapes.
-	return subject == p.glob || doublestar.MatchUnvalidated(p.literalBraceGlob, subject) ||
-		(p.glob != p.literalBraceGlob && doublestar.MatchUnvalidated(p.glob, subject))
+	for range p.baseDepth {
+		_, entryPath, _ = strings.Cut(entryPath, "/")
+	}
+	return entryPath
+}
+
+func (p pattern) matchAsGit(gitPaths spellings) bool {
+	for index, glob := range p.gitGlobs {
+		if doublestar.MatchUnvalidated(glob, p.getSubject(gitPaths[index])) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p pattern) matchAsTyped(normalizedPath string) bool {
+	subject := p.getSubject(normalizedPath)
+	return subject == p.typedName || (p.typedGlob != "" && utf8.ValidString(p.typedGlob) && doublestar.MatchUnvalidated(p.typedGlob, subject))
 }
 
 // extractIgnoreFiles removes the ignore files from the entries of a directory, and appends their
@@ -149,11 +219,23 @@ func parseIgnoreFile(directory string, input io.Reader) (patternList, error) {
 		return nil, errors.New("it is not UTF-8 text")
 	}
 	var lines []string
-	for line := range strings.FieldsFuncSeq(string(text), func(r rune) bool { return r == '\n' || r == '\r' }) {
-		line = strings.TrimSpace(line)
-		if line != "" && !strings.HasPrefix(line, "#") {
-			lines = append(lines, line)
-		}
+	for _, line := range linePattern.FindAllString(strings.ReplaceAll(string(text)+"\n", "\r\n", "\n"), -1) {
+		lines = append(lines, expandIgnoreLine(line)...)
 	}
-	return parsePatterns(directory, lines)
+	return parseExclusions(directory, lines)
+}
+
+// expandIgnoreLine returns the pattern that Git reads in line, and the exclusion that remains without the
+// surrounding white space.
+func expandIgnoreLine(line string) []string {
+	line = trailingSpacePattern.ReplaceAllString(line[:len(line)-1], "$1")
+	trimmed := strings.TrimSpace(line)
+	_, trimmedErr := parsePatterns("", []string{trimmed})
+	switch {
+	case trimmed == "" || line[0] == '#' || (trimmed[0] == '#' && trimmedErr != nil):
+		return nil
+	case trimmed == line || trimmed[0] == '#' || trimmed[0] == '!' || trimmedErr != nil:
+		return []string{line}
+	}
+	return []string{line, trimmed}
 }

@@ -69,9 +69,8 @@ func (u *uploader) putNamedFile(path string) (manifest.Content, error) {
 // putInput checks a regular file, such as redirected standard input, like one that the caller has named.
 func (u *uploader) putInput(name string, reader io.Reader) (manifest.Content, error) {
 	// procfs and sysfs report a size of 0 or one page for any content.
-	const maxPageSize = 64 << 10
 	if file, isFile := reader.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Size() > maxPageSize {
+		if info, err := file.Stat(); err == nil && info.Size() != 0 && info.Size() != int64(os.Getpagesize()) {
 			return u.putOpenFile(name, file)
 		}
 	}
@@ -95,6 +94,7 @@ func (u *uploader) putOpenFile(name string, file *os.File) (manifest.Content, er
 		err = u.reportScan(ScanSummary{Size: source.info.Size() - startOffset})
 	}
 	if err == nil { // OnScan may have read the same file.
+		source.startOffset = startOffset
 		source.readBytes, err = file.Seek(startOffset, io.SeekStart)
 	}
 	if err != nil {
@@ -118,7 +118,13 @@ func (u *uploader) putTree(path string) (manifest.Page, error) {
 	}
 	scope := u.newScopeWriter()
 	builder := manifest.NewDirectoryBuilder(scope.save)
-	_, err = tree.walk(u.ctx, manifest.MaxPackedSize, func(source *sourceEntry) error { return u.addEntry(builder, scope, source) })
+	_, err = tree.walk(u.ctx, manifest.MaxPackedSize, func(source *sourceEntry) error {
+		tree.scanned.markRead(source.Position)
+		return u.addEntry(builder, scope, source)
+	})
+	if err == nil {
+		err = tree.scanned.checkAllRead(tree.prefix)
+	}
 	if err != nil {
 		return manifest.Page{}, err
 	}

@@ -33,7 +33,7 @@ type selector struct {
 }
 
 func newSelector(treePath string, selection Selection) (selector, error) {
-	excluded, excludeErr := parsePatterns("", selection.Exclude)
+	excluded, excludeErr := parseExclusions("", selection.Exclude)
 	included, includeErr := parsePatterns("", selection.Include)
 	statePaths, err := findStatePaths(treePath, selection.StateDirectories)
 	return selector{excluded: excluded, included: included, allowsOwnerOnly: selection.AllowOwnerOnly, statePaths: statePaths},
@@ -53,10 +53,10 @@ func findStatePaths(treePath string, directories []string) (map[string]bool, err
 			continue
 		}
 		resolved := resolvePath(directory)
-		if _, isInside := GetRelativePath(resolved, tree); isInside {
+		if _, isInside := findRelativePath(resolved, tree); isInside {
 			return nil, fmt.Errorf("%s is in %s, where the upload keeps its receipts or peers: name another directory for those", treePath, directory)
 		}
-		relative, isState := GetRelativePath(tree, resolved)
+		relative, isState := findRelativePath(tree, resolved)
 		for isState && relative != "." {
 			paths[relative] = true
 			relative = path.Dir(relative)
@@ -73,28 +73,4 @@ func holdsOnly(tree, directory string, paths map[string]bool) bool {
 		return errors.Is(err, fs.ErrNotExist)
 	}
 	return !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !paths[directory+"/"+entry.Name()] })
-}
-
-// GetRelativePath returns the slash-separated path of target in directory, if it is lexically inside.
-func GetRelativePath(directory, target string) (relative string, isInside bool) {
-	relative, err := filepath.Rel(directory, target)
-	if err != nil || !filepath.IsLocal(relative) {
-		return "", false
-	}
-	return filepath.ToSlash(relative), true
-}
-
-// resolvePath returns an absolute path without symbolic links, as far as path exists.
-func resolvePath(path string) string {
-	if absolute, err := filepath.Abs(ResolveParentComponents(path)); err == nil {
-		path = absolute
-	}
-	resolved, err := filepath.EvalSymlinks(path)
-	switch parent := filepath.Dir(path); {
-	case err == nil:
-		return resolved
-	case parent != path:
-		return filepath.Join(resolvePath(parent), filepath.Base(path))
-	}
-	return path
 }

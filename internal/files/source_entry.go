@@ -53,6 +53,9 @@ func (s *sourceEntry) close() {
 // inspect reads and checks the entry that info describes. A file of at most maxWholeSize bytes is
 // read whole.
 func (s *sourceEntry) inspect(tree *sourceTree, parent *os.Root, info fs.FileInfo, maxWholeSize int64) (err error) {
+	if unreadable, isUnreadable := info.(unreadableEntry); isUnreadable {
+		return unreadable.err
+	}
 	if err := s.Validate(); err != nil {
 		return fmt.Errorf("cannot be stored: %w", err)
 	}

@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
@@ -16,9 +17,12 @@ type sourceFile struct {
 	info      fs.FileInfo
 	version   fileVersion
 	readBytes int64
+	// digest covers the bytes from startOffset to readBytes.
+	digest      maphash.Hash
+	startOffset int64
 }
 
-// fileVersion differs after every write. No program can set the change time.
+// fileVersion differs after every call of write. No program can set the change time.
 type fileVersion struct{ size, modificationTime, changeTime int64 }
 
 func newSourceFile(file *os.File) (*sourceFile, error) {
@@ -34,6 +38,7 @@ func newSourceFile(file *os.File) (*sourceFile, error) {
 func (f *sourceFile) Read(buffer []byte) (int, error) {
 	count, err := f.file.Read(buffer)
 	f.readBytes += int64(count)
+	_, _ = f.digest.Write(buffer[:count]) // It never fails.
 	if err == nil && f.readBytes == f.info.Size() {
 		var extraCount int
 		extraCount, err = f.file.Read(make([]byte, 1))
@@ -59,6 +64,24 @@ func (f *sourceFile) checkUnchanged(isEnd bool) error {
 		return errChanged
 	case f.readBytes > size || (isEnd && f.readBytes < size):
 		return fmt.Errorf("does not have the %d bytes that the file system reports: upload a copy of it", size)
+	case isEnd:
+		return f.compareContent()
+	}
+	return nil
+}
+
+// compareContent reads the file again, because a write through a shared mapping updates no time
+// while its page is dirty.
+func (f *sourceFile) compareContent() error {
+	var digest maphash.Hash
+	digest.SetSeed(f.digest.Seed())
+	size := f.readBytes - f.startOffset
+	buffer := make([]byte, min(size+1, 256<<10))
+	if _, err := io.CopyBuffer(&digest, io.NewSectionReader(f.file, f.startOffset, size), buffer); err != nil {
+		return err
+	}
+	if digest.Sum64() != f.digest.Sum64() {
+		return errChanged
 	}
 	return nil
 }

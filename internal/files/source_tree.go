@@ -31,6 +31,7 @@ type sourceTree struct {
 	prefix string
 	root   *os.Root
 	selector
+	scanned scannedEntries
 }
 
 // directoryScope is what an entry inherits from its ancestors.
@@ -57,6 +58,7 @@ func (t *sourceTree) scan(ctx context.Context) (summary ScanSummary, err error) 
 	scanErr := new(ScanError)
 	summary.ExcludedCount, err = t.walk(ctx, secretScanSize, func(source *sourceEntry) error {
 		summary.Size += source.size
+		t.scanned.add(source.Position)
 		if source.err != nil {
 			scanErr.add(source.getFinding())
 		}
@@ -221,7 +223,7 @@ func (w *sourceWalker) enqueueChildren(directory *sourceEntry, listed fs.FileInf
 
 // openDirectory returns a handle that the caller closes, and the sorted entries.
 func (w *sourceWalker) openDirectory(path string, listed fs.FileInfo) (*os.Root, []fs.FileInfo, error) {
-	directory, entries, err := w.cursor.list(path)
+	directory, entries, err := w.cursor.listWithUnreadable(path)
 	if err != nil {
 		return nil, nil, err
 	}

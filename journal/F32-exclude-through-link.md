@@ -1,0 +1,8 @@
+# F32: `put --exclude PATH` published PATH behind a symbolic link
+
+- **Found by** an independent tester (a model), on the commands.
+- **Symptom.** In a working directory that was entered through a link, `put .. --exclude ./private` published `private`.
+- **Cause.** The tree and the path were compared as text.
+- **Fix.** Both are resolved, and ancestors are compared by inode, for the receipt and peer directories too. Twins: the directories that the working directory contributed were read as globs, so `[1920]` did not match itself; and the flag parser replaced bytes that are not UTF-8, and split a name at a line break.
+- **Cost.** None.
+- **Tests.** `TestExcludedPathIsLeftOutUnderEverySpelling`, `TestExcludedNameKeepsItsBytes`.
