@@ -40,11 +40,17 @@ func NewAuthorizer(network *Network) *Authorizer {
 // Verify returns nil if authorization permits storing the chunk named key, and otherwise an error
 // that wraps ErrUnauthorized or ErrRevoked. ErrRevoked means that authorization is otherwise valid.
 func (a *Authorizer) Verify(key chunk.Key, authorization Authorization) error {
+	if a.network.Open && len(authorization) <= MaxAuthorizationSize {
+		return nil
+	}
+	return a.VerifyPublisher(key, authorization)
+}
+
+// VerifyPublisher is Verify for a statement that needs a publisher's key in an open network too.
+func (a *Authorizer) VerifyPublisher(key chunk.Key, authorization Authorization) error {
 	switch {
 	case len(authorization) > MaxAuthorizationSize:
 		return fmt.Errorf("%w: authorization of %d bytes exceeds %d", ErrUnauthorized, len(authorization), MaxAuthorizationSize)
-	case a.network.Open:
-		return nil
 	case len(authorization) < ed25519.SignatureSize:
 		return fmt.Errorf("%w: this network requires a publisher key", ErrUnauthorized)
 	}

@@ -47,6 +47,8 @@ type ShardRequest struct {
 	BucketDigests []uint64 `cbor:"9,keyasint,omitempty"`
 	// Spread asks a voter to pass Saved on to the other voters.
 	Spread bool `cbor:"10,keyasint,omitempty"`
+	// HasWideWrites accompanies Query. It means that the caller writes derived marks to as many voters as a denial needs.
+	HasWideWrites bool `cbor:"11,keyasint,omitempty"`
 }
 
 // SavedKey is the key of a chunk that has its receipts.
@@ -77,6 +79,10 @@ type ShardAnswer struct {
 	// Condition is the latest result of a voter's probe that the node knows of.
 	Condition      uint8  `cbor:"13,keyasint,omitempty"`
 	ConditionAgeMs uint32 `cbor:"14,keyasint,omitempty"`
+	// IsDerivedMerged is IsMerged for derived marks alone.
+	IsDerivedMerged bool `cbor:"15,keyasint,omitempty"`
+	// WasDerivedMerged means that the node's disk says that it has been so with its present seats.
+	WasDerivedMerged bool `cbor:"16,keyasint,omitempty"`
 	// IsFirstRun is set by a node without a list that is the first process with its key, and so never had one.
 	IsFirstRun bool `cbor:"20,keyasint,omitempty"`
 }
