@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/gateway"
+	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 func must[T any](value T, err error) T {
@@ -36,14 +37,23 @@ type tree struct {
 	cid    string
 }
 
-func serveTree(t *testing.T, contents map[string]string) tree {
-	directory, store := t.TempDir(), new(filestest.Store)
+func writeTree(t *testing.T, contents map[string]string) string {
+	directory := t.TempDir()
 	for name, text := range contents {
 		path := filepath.Join(directory, name)
 		must(0, os.MkdirAll(filepath.Dir(path), 0o755))
 		must(0, os.WriteFile(path, []byte(text), 0o644))
 	}
-	cid := must(files.PutPath(t.Context(), store, directory, files.PutOptions{})).CID
+	return directory
+}
+
+func putTree(t *testing.T, store *filestest.Store, contents map[string]string) manifest.CID {
+	return must(files.PutPath(t.Context(), store, writeTree(t, contents), files.PutOptions{})).CID
+}
+
+func serveTree(t *testing.T, contents map[string]string) tree {
+	store := new(filestest.Store)
+	cid := putTree(t, store, contents)
 	server := httptest.NewServer(gateway.New(gateway.Config{Resolver: files.NewResolver(store, 0)}))
 	t.Cleanup(server.Close)
 	return tree{store: store, server: server, cid: cid.String()}

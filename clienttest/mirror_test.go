@@ -53,11 +53,16 @@ func TestWgetFetchesEachFileOnce(t *testing.T) {
 	}
 }
 
-func TestFsspecFindsExactlyTheFiles(t *testing.T) {
-	const python = "/usr/bin/python3" // It has the system's packages.
+const python = "/usr/bin/python3" // It has the system's packages.
+
+func requireFsspec(t *testing.T) {
 	if exec.Command(python, "-c", "import fsspec, aiohttp, requests").Run() != nil && os.Getenv("CI") == "" {
 		t.Skip("fsspec is not installed")
 	}
+}
+
+func TestFsspecFindsExactlyTheFiles(t *testing.T) {
+	requireFsspec(t)
 	const script = `
 import fsspec, sys
 fs = fsspec.filesystem("http")

@@ -52,6 +52,10 @@ func (g *gateway) serveArchive(w *response, r *http.Request, root manifest.CID, 
 				err = add(item)
 			}
 			if err != nil {
+				// tar takes a stream that ends between two members for complete, but not an invalid header.
+				if isBetweenMembers := archive.Flush() == nil; isBetweenMembers {
+					_, _ = io.WriteString(output, strings.Repeat("!", tarBlockSize)) // Fails only if the client is gone.
+				}
 				return err
 			}
 		}

@@ -25,6 +25,11 @@ type failure struct {
 	retryAfter      string
 }
 
+// isInconclusive reports whether the content may exist and be allowed.
+func (f failure) isInconclusive() bool {
+	return f.Status == http.StatusTooManyRequests || f.Status >= http.StatusInternalServerError
+}
+
 func describeError(err error) failure {
 	switch {
 	case errors.Is(err, manifest.ErrInvalidCID):
@@ -66,6 +71,12 @@ func (g *gateway) sendError(w *response, r *http.Request, err error) {
 	if f.retryAfter != "" {
 		w.Header().Set("Retry-After", f.retryAfter)
 	}
+	line := fmt.Sprintf("%d %s: %s %s", f.Status, http.StatusText(f.Status), f.Cause, f.NextStep)
+	w.Header().Set("Lumen-Error", line)
+	if savesErrorBodies(r) {
+		w.Header().Set("Content-Length", "1") // The server closes the connection, since that byte never follows.
+		return
+	}
 	// Either write fails only if the client is gone.
 	if strings.Contains(r.Header.Get("Accept"), "text/html") {
 		_ = sendPage(w, r, "error", map[string]any{"Failure": f, "Title": http.StatusText(f.Status), "Form": g.buildForm(r)})
@@ -73,7 +84,7 @@ func (g *gateway) sendError(w *response, r *http.Request, err error) {
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	_ = sendGenerated(w, r, func(output io.Writer) error {
-		_, err := fmt.Fprintf(output, "%d %s: %s %s\n", f.Status, http.StatusText(f.Status), f.Cause, f.NextStep)
+		_, err := fmt.Fprintln(output, line)
 		return err
 	})
 }

@@ -33,6 +33,15 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 	if w.status != http.StatusOK && w.status != http.StatusPartialContent {
 		return nil
 	}
+	if t.view == mirrorView {
+		header.Set("Vary", "User-Agent")
+	}
+	if isRcloneMirror(r, t.view) {
+		header.Set("Last-Modified", formatContentTime(formatETag(item)))
+	}
+	if isProbe(r, t.view) {
+		return nil // The content type can depend on a block that is unavailable.
+	}
 	reader, err := g.resolver.Open(r.Context(), item)
 	if err != nil {
 		return err

@@ -37,10 +37,10 @@ type Config struct {
 }
 
 type gateway struct {
-	resolver *files.Resolver
-	limiter  *limiter
-	domain   string
-	logger   *slog.Logger
+	resolver              *files.Resolver
+	limiter, probeLimiter *limiter
+	domain                string
+	logger                *slog.Logger
 
 	catalog         Catalog
 	names           *nameResolver
@@ -49,11 +49,13 @@ type gateway struct {
 
 // New returns the gateway's handler.
 func New(config Config) http.Handler {
+	limit, clientLimit := cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)
 	g := &gateway{
-		resolver: config.Resolver,
-		limiter:  newLimiter(cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)),
-		domain:   normalizeHost(config.Domain),
-		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		resolver:     config.Resolver,
+		limiter:      newLimiter(limit, clientLimit),
+		probeLimiter: newLimiter(probeLimitFactor*limit, probeLimitFactor*clientLimit),
+		domain:       normalizeHost(config.Domain),
+		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
 	if config.Catalog != nil {
 		g.catalog = config.Catalog
@@ -93,7 +95,7 @@ func (g *gateway) adapt(respond func(*response, *http.Request) error) http.Handl
 		header := w.Header()
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Access-Control-Allow-Origin", "*")
-		header.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag, Lumen-CID")
+		header.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag, Lumen-CID, Lumen-Error")
 		start := time.Now()
 		response := newResponse(w)
 		err := respond(response, r)
@@ -117,21 +119,34 @@ func (g *gateway) adapt(respond func(*response, *http.Request) error) http.Handl
 
 func (g *gateway) handleContent(view view) http.Handler {
 	return g.adapt(func(w *response, r *http.Request) error {
-		reference, err := g.parseReference(r)
-		if err != nil {
+		if !isProbe(r, view) {
+			return g.serveReference(w, r, view, g.limiter)
+		}
+		err := g.serveReference(w, r, view, g.probeLimiter)
+		if err == nil || !describeError(err).isInconclusive() {
 			return err
 		}
-		release, err := g.limiter.acquire(r.RemoteAddr)
-		if err != nil {
-			return err
-		}
-		defer release()
-		t, err := g.resolveTarget(w, r, view, reference)
-		if err != nil {
-			return err
-		}
-		return g.serveContent(w, r, t)
+		g.logger.Warn("gateway request deferred to a GET", "url", r.URL.RequestURI(), "error", err)
+		deferProbe(w)
+		return nil
 	})
+}
+
+func (g *gateway) serveReference(w *response, r *http.Request, view view, limiter *limiter) error {
+	reference, err := g.parseReference(r)
+	if err != nil {
+		return err
+	}
+	release, err := limiter.acquire(r.RemoteAddr)
+	if err != nil {
+		return err
+	}
+	defer release()
+	t, err := g.resolveTarget(w, r, view, reference)
+	if err != nil {
+		return err
+	}
+	return g.serveContent(w, r, t)
 }
 
 func (g *gateway) serveContent(w *response, r *http.Request, t target) error {
@@ -148,6 +163,8 @@ func (g *gateway) serveContent(w *response, r *http.Request, t target) error {
 		return g.serveArchive(w, r, t.root, item)
 	case hasSlash:
 		return g.serveDirectory(w, r, t, item)
+	case r.Method == http.MethodGet && isRcloneMirror(r, t.view):
+		return errUnknownURL // After a deferred probe, rclone would save the listing as a file.
 	}
 	// Links in the page are relative. So is the redirect, for a proxy that adds a prefix.
 	location := "." + escapedPath[strings.LastIndex(escapedPath, "/"):] + "/"

@@ -95,6 +95,9 @@ func sendGenerated(w *response, r *http.Request, generate func(io.Writer) error)
 	}
 	output := bufio.NewWriterSize(w, writeSize/4)
 	if err := generate(output); err != nil {
+		if w.isStarted {
+			_ = output.Flush() // The body ends where generate left it, and not at an arbitrary byte.
+		}
 		return err
 	}
 	return output.Flush()

@@ -1,0 +1,50 @@
+package gateway
+
+// This file adapts responses to programs that would otherwise report success for a wrong copy.
+
+import (
+	"encoding/binary"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// probeLimitFactor scales the request limits for probes. rclone's defaults send 64 at once.
+const probeLimitFactor = 4
+
+// minContentTime is within the range of every file system.
+var minContentTime = time.Date(1981, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// savesErrorBodies reports whether the client of r may write an error's body to its output, and
+// later resume the download after it.
+func savesErrorBodies(r *http.Request) bool {
+	return r.Method == http.MethodGet && strings.HasPrefix(r.UserAgent(), "curl/")
+}
+
+func isRcloneMirror(r *http.Request, view view) bool {
+	return view == mirrorView && strings.HasPrefix(r.UserAgent(), "rclone/")
+}
+
+// isProbe reports whether r asks about an entry of a listing, for a client that takes any failure
+// for the entry's absence.
+func isProbe(r *http.Request, view view) bool {
+	return r.Method == http.MethodHead && isRcloneMirror(r, view)
+}
+
+// deferProbe answers a probe without a verdict. The time matches no copy, so the client sends a GET.
+func deferProbe(w *response) {
+	clear(w.header)
+	w.cacheControl = "no-store"
+	w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+	w.WriteHeader(http.StatusAccepted)
+}
+
+// formatContentTime hashes etag to a Last-Modified value for rclone, which compares only sizes and
+// times, for equality. Other clients compare times for order, so they must not get it.
+func formatContentTime(etag string) string {
+	const step = 2 * time.Second // The resolution of FAT. 2^29 steps are 34 years.
+	hash := chunk.Sum([]byte(etag))
+	return minContentTime.Add(time.Duration(binary.BigEndian.Uint32(hash[:])>>3) * step).Format(http.TimeFormat)
+}
