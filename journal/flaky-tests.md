@@ -74,7 +74,6 @@ number while it runs. The other tests were read for such races: the testbed take
 each run, `lumentest` and the gateways take port 0, and the NAT-PMP mock skips if its address is taken. We
 suspected the admin test's node of taking the default UDP port, wrongly: on a loopback network it picks a free one.
 
-## Open: a crash under the race detector
+## A crash under the race detector
 
-One of four full runs ended the tests of `transport` with a segmentation fault in Go 1.26.12's `runtime.(*timer).maybeRunChan`. It was inside
-a `synctest` bubble, while `Endpoint.runTimer` received from its timer. We suspect the runtime, and have neither reproduced nor fixed it.
+See [K62](K62-race-detector-crash.md).
