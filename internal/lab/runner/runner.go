@@ -154,9 +154,9 @@ func (r *runner) record(record history.Record) {
 	r.log.Append(record)
 }
 
-// getTime returns the time of the workload.
+// getTime returns the time of the workload. That of a cluster begins at zeroTime, even if this machine's setup is late.
 func (r *runner) getTime() trace.Seconds {
-	if !r.isWorkloadRunning {
+	if !r.isWorkloadRunning && (r.options.Cluster == nil || time.Now().Before(r.zeroTime)) {
 		return history.SetupTime
 	}
 	return trace.ToSeconds(time.Since(r.zeroTime))

@@ -102,3 +102,15 @@ func TestBackloggedDownloadTakesTheLinkOfAnEndedClient(t *testing.T) {
 		t.Errorf("chose node %d, expected 4", reader)
 	}
 }
+
+func TestLateSetupUsesTheTimeOfTheCluster(t *testing.T) {
+	const lateness = 3 * time.Second
+	cluster := &Cluster{Addresses: make([]netip.AddrPort, 2), StartTime: time.Now().Add(-time.Minute - lateness), SetupTime: time.Minute}
+	r, err := newRunner(&trace.Trace{Nodes: []trace.Node{{Role: trace.RoleStorage}}}, Options{Cluster: cluster})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual := r.getTime().Duration(); actual < lateness {
+		t.Errorf("an upload that ends %v after other machines began to read gets the time %v", lateness, actual)
+	}
+}
