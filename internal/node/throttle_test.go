@@ -56,3 +56,15 @@ func TestDrainsYieldOnASaturatedHostAndStillEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestNewNodeCatchesUpOnASaturatedHost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 16, nil)
+		saveSmallChunks(cluster, cluster.AddClient(nodetest.Options{}), 10)
+		startTime := time.Now()
+		cluster.WaitUntilReady(cluster.AddNode(nodetest.Options{Config: node.Config{MeasureRunQueue: func() float64 { return rpc.SaturatedQueueLength }}}))
+		if elapsed := time.Since(startTime); elapsed > 10*time.Second {
+			t.Errorf("the node caught up after %v, expected at most 10 s", elapsed)
+		}
+	})
+}

@@ -56,6 +56,7 @@ type copier struct {
 func (s *Service) runCopier(ctx context.Context) {
 	c, startTime := &copier{Service: s, hadRecords: s.Table.CountRecords() > 0}, time.Now()
 	compareAt := startTime.Add(s.addJitter(antiEntropyInterval))
+	hasRun := false
 	// A node usually joins within a second of its start.
 	for rpc.Sleep(ctx, min(25*time.Millisecond+time.Since(startTime)/8, regionInterval)) {
 		if !s.IsJoined() || !s.isReachable() || s.isLeaving.Load() {
@@ -63,9 +64,11 @@ func (s *Service) runCopier(ctx context.Context) {
 			s.setCopied(nil)
 			continue
 		}
-		if !s.Endpoint.Throttle.Wait(ctx, 0) {
+		// The calls of the join are a debt, which would delay the node's readiness for a whole turn.
+		if hasRun && !s.Endpoint.Throttle.Wait(ctx, 0) {
 			return
 		}
+		hasRun = true
 		c.updateRegion(ctx, time.Now())
 		if time.Now().After(compareAt) {
 			meter := &trafficMeter{endpoint: s.Endpoint}
