@@ -10,8 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -38,6 +40,15 @@ func (n *Node) decodeRevocationList(signed []byte) (*identity.RevocationSet, err
 	return n.config.Network.NewRevocationSet(signed)
 }
 
+func (n *Node) openRevocations() {
+	n.loadRevocations(revocationSetFileName, n.config.Network.DecodeRevocationSet)
+	n.loadRevocations(latestRevocationsFileName, n.decodeRevocationList)
+	n.revocationWriter = disk.NewStateWriter(n.authorizer.GetRevocationSet, n.writeRevocations)
+	n.addWorker(func(ctx context.Context) {
+		n.revocationWriter.Run(ctx, func(err error) { n.config.Logger.Warn("cannot save the revocations, and will retry", "error", err) })
+	})
+}
+
 func (n *Node) loadRevocations(fileName string, decode revocationDecoder) {
 	data, err := disk.ReadFile(n.config.FS, n.getPath(fileName))
 	var set *identity.RevocationSet
@@ -52,32 +63,37 @@ func (n *Node) loadRevocations(fileName string, decode revocationDecoder) {
 	}
 }
 
-// adoptRevocations merges data into this node's revocations, and persists any change.
+// adoptRevocations merges data into this node's revocations, and starts to save any change.
 func (n *Node) adoptRevocations(data []byte, decode revocationDecoder) (received *identity.RevocationSet, isChanged bool, err error) {
 	if received, err = decode(data); err != nil {
 		return nil, false, err
 	}
-	if isChanged, err = n.authorizer.MergeRevocations(received); !isChanged || n.store == nil {
-		return received, isChanged, err
+	if isChanged, err = n.authorizer.MergeRevocations(received); isChanged && n.store != nil {
+		n.revocationWriter.NotifyChange()
 	}
-	n.revocationsMu <- struct{}{}
-	defer func() { <-n.revocationsMu }()
-	merged := n.authorizer.GetRevocationSet()
-	_, latest := merged.GetLatest()
-	writeErr := n.store.Err() // Without its disk, the files would be written under the mount point.
-	if writeErr == nil {
-		writeErr = errors.Join(
-			disk.WriteFileAtomic(n.config.FS, n.getPath(revocationSetFileName), merged.Encode()),
-			disk.WriteFileAtomic(n.config.FS, n.getPath(latestRevocationsFileName), latest))
+	return received, isChanged, err
+}
+
+func (n *Node) writeRevocations(set *identity.RevocationSet) error {
+	if err := n.store.Err(); err != nil {
+		return err // Without its disk, the files would be written under the mount point.
 	}
-	if writeErr != nil {
-		n.config.Logger.Warn("cannot save the revocations; peers will supply them after a restart", "error", writeErr)
-	}
-	return received, true, nil
+	_, latest := set.GetLatest()
+	return errors.Join(
+		disk.WriteFileAtomic(n.config.FS, n.getPath(revocationSetFileName), set.Encode()),
+		disk.WriteFileAtomic(n.config.FS, n.getPath(latestRevocationsFileName), latest))
+}
+
+// findRecipients counts voters as known nodes, because a partition does not remove them from their list.
+func (n *Node) findRecipients(ctx context.Context) (lookup.Recipients, error) {
+	listCtx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	voterIDs, _ := n.voters.ListVoterIDs(listCtx, chunk.Key(n.endpoint.Self.ID)) // A network of the first release has no list.
+	return n.finder.FindRecipients(ctx, voterIDs)
 }
 
 // PublishRevocations gives a root-signed list to several nodes, which pass it on to all others. It
-// returns nil only if most of them answer, and each of those enforces every known revocation.
+// returns nil only if most of them have saved it, and each of those enforces every known revocation.
 func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
@@ -85,16 +101,16 @@ func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 	if err != nil {
 		return err
 	}
-	neighborhood, err := n.finder.FindClosest(ctx, n.endpoint.Self.ID, routing.NeighborhoodSize)
+	recipients, err := n.findRecipients(ctx)
 	if err != nil {
 		return fmt.Errorf("publish revocations: %w", err)
 	}
 	// The first round collects what any node knows, and the second confirms the union.
-	n.exchangeRevocations(ctx, neighborhood.Closest)
-	peerSets := n.exchangeRevocations(ctx, neighborhood.Closest)
+	n.exchangeRevocations(ctx, recipients.Responsive)
+	peerSets := n.exchangeRevocations(ctx, recipients.Responsive)
 	answerCount := len(peerSets)
-	if 2*answerCount <= len(neighborhood.Closest) {
-		return fmt.Errorf("only %d of %d nodes confirmed the revocations; try again", answerCount, len(neighborhood.Closest))
+	if 2*answerCount <= recipients.ExpectedCount {
+		return fmt.Errorf("only %d of %d nodes confirmed the revocations; try again", answerCount, recipients.ExpectedCount)
 	}
 	merged := n.authorizer.GetRevocationSet()
 	incomplete := slices.DeleteFunc(peerSets, func(set *identity.RevocationSet) bool { return set.Digest() == merged.Digest() })
@@ -197,16 +213,22 @@ func (n *Node) receiveRevocations(request *rpc.Request, decode revocationDecoder
 		ctx, cancel := context.WithTimeout(request.Context(), revocationTimeout)
 		defer cancel()
 		body, err := request.ReadBody(ctx)
+		var received *identity.RevocationSet
 		isChanged := false
 		if err == nil {
-			_, isChanged, err = n.adoptRevocations(body, decode)
+			received, isChanged, err = n.adoptRevocations(body, decode)
 		}
+		isSaved := err == nil && len(received.ListKeysAbsentFrom(n.revocationWriter.Flush(ctx))) == 0
 		release()
 		if err != nil {
 			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
 			return
 		}
-		request.Send(buildAnswer())
+		if isSaved {
+			request.Send(buildAnswer())
+		} else {
+			request.Reply(wire.NewBusy(time.Second))
+		}
 		if isChanged {
 			n.exchangeRevocations(n.ctx, n.endpoint.Table.SampleContacts(revocationFanout, routing.Peer.IsLive))
 		}

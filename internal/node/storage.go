@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/server"
@@ -21,16 +22,14 @@ const (
 
 // storageServices keep replicas. A client has only the authorizer.
 type storageServices struct {
-	authorizer *identity.Authorizer
-	store      *store.Store
-	// revocationsMu is a semaphore that orders writes of the revocation list.
-	revocationsMu  chan struct{}
-	revocationGate *rpc.Gate
-	traffic        trafficState
+	authorizer       *identity.Authorizer
+	store            *store.Store
+	revocationWriter *disk.StateWriter[identity.RevocationSet]
+	revocationGate   *rpc.Gate
+	traffic          trafficState
 }
 
 func (n *Node) createStorageServices() {
-	n.revocationsMu = make(chan struct{}, 1)
 	n.revocationGate = rpc.NewGate(maxRevocationBytes, identity.MaxRevocationSetSize)
 	if n.store != nil {
 		rpc.Handle(n.endpoint, n.handleRevocations)
@@ -97,7 +96,6 @@ func (n *Node) openTables() (err error) {
 	if err := n.openProviders(budget); err != nil {
 		return err
 	}
-	n.loadRevocations(revocationSetFileName, config.Network.DecodeRevocationSet)
-	n.loadRevocations(latestRevocationsFileName, n.decodeRevocationList)
+	n.openRevocations()
 	return n.createTrafficServices()
 }

@@ -19,7 +19,7 @@ const takedownsFileName = "takedowns.bin"
 func (n *Node) createTakedowns() {
 	config := takedown.Config{
 		Network: n.config.Network, Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer,
-		MergeRevocations: n.mergePeerRevocations, IsStorageNode: n.store != nil, Logger: n.config.Logger,
+		MergeRevocations: n.mergePeerRevocations, FindRecipients: n.findRecipients, IsStorageNode: n.store != nil, Logger: n.config.Logger,
 	}
 	if n.store != nil || n.config.PeerDirectory != "" {
 		config.ReadFile = func() ([]byte, error) { return disk.ReadFile(n.config.FS, n.getTakedownsPath()) }

@@ -45,10 +45,7 @@ func (s *Service) Run(ctx context.Context) {
 		workers.Go(func() { consumeEvents(ctx, s.differingPeers, func(peer differingPeer) { s.pullStatements(ctx, peer) }) })
 	}
 	workers.Go(func() {
-		consumeEvents(ctx, s.needsSaving, func(struct{}) { s.saveStatements() })
-		if len(s.needsSaving) > 0 {
-			s.saveStatements()
-		}
+		s.writer.Run(ctx, func(err error) { s.Logger.Warn("cannot save the takedowns, and will retry", "error", err) })
 	})
 	if s.IsStorageNode {
 		workers.Go(func() {
@@ -237,7 +234,8 @@ func (s *Service) handleTakedowns(request *rpc.Request, _ *wire.Takedowns) {
 			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
 			return
 		}
-		request.Send(encodeMessage(bundle{Known: s.getSet().listIDs(), Statements: absent}.encode()))
+		// Known is the acknowledgment, so it lists only durable statements. Readers get the others too.
+		request.Send(encodeMessage(bundle{Known: s.writer.Flush(ctx).listIDs(), Statements: absent}.encode()))
 		<-ctx.Done() // The gate also bounds the answers that are being sent.
 	})
 }

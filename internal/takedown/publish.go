@@ -18,14 +18,14 @@ import (
 var ErrUnconfirmed = errors.New("too few nodes confirmed the takedowns")
 
 // Publish adds statements, and exchanges all that this node has with its neighbors and the bootstrap
-// peers, which new readers ask. It returns nil once most neighbors that keep takedowns have them.
+// peers, which new readers ask. It returns nil once most neighbors that keep takedowns have saved them.
 func (s *Service) Publish(ctx context.Context, statements ...Signed) error {
-	neighborhood, err := s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, routing.NeighborhoodSize)
+	recipients, err := s.FindRecipients(ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 	}
 	// A revoked moderator learns of that here. Nodes would only leave its statement out.
-	for _, peer := range neighborhood.Closest {
+	for _, peer := range recipients.Responsive {
 		if s.MergeRevocations(ctx, peer) {
 			break
 		}
@@ -38,10 +38,11 @@ func (s *Service) Publish(ctx context.Context, statements ...Signed) error {
 	bootstrapCtx, cancel := context.WithCancel(ctx)
 	startTime := time.Now()
 	defer func() { time.AfterFunc(getStragglerTimeout(startTime), cancel) }()
-	bootstrap.Go(func() { s.exchangeWithAll(bootstrapCtx, s.listOtherBootstrapPeers(neighborhood.Closest)) })
-	capableCount, confirmedCount := s.exchangeWithAll(ctx, neighborhood.Closest)
-	if 2*confirmedCount <= capableCount {
-		return fmt.Errorf("%w: %d of %d, and %d more run a release without takedowns", ErrUnconfirmed, confirmedCount, capableCount, len(neighborhood.Closest)-capableCount)
+	bootstrap.Go(func() { s.exchangeWithAll(bootstrapCtx, s.listOtherBootstrapPeers(recipients.Responsive)) })
+	capableCount, confirmedCount := s.exchangeWithAll(ctx, recipients.Responsive)
+	legacyCount := len(recipients.Responsive) - capableCount
+	if expectedCount := recipients.ExpectedCount - legacyCount; 2*confirmedCount <= expectedCount {
+		return fmt.Errorf("%w: %d of %d, and %d more run a release without takedowns", ErrUnconfirmed, confirmedCount, expectedCount, legacyCount)
 	}
 	return nil
 }

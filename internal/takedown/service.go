@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -36,6 +37,8 @@ type Config struct {
 	Authorizer *identity.Authorizer
 	// MergeRevocations adds a peer's revocations to Authorizer, and reports whether the peer answered.
 	MergeRevocations func(context.Context, wire.Contact) bool
+	// FindRecipients returns the nodes that confirm new statements.
+	FindRecipients func(context.Context) (lookup.Recipients, error)
 	// ReadFile and WriteFile keep the statements across restarts. Both may be nil.
 	ReadFile  func() ([]byte, error)
 	WriteFile func([]byte) error
@@ -63,9 +66,10 @@ type Service struct {
 	// isBehind means that a peer may have other statements, and hasRecentDigest that a digest was seen since the last poll.
 	isBehind, hasRecentDigest atomic.Bool
 
-	gate                     *rpc.Gate
-	differingPeers           chan differingPeer
-	needsSaving, needsSpread chan struct{}
+	gate           *rpc.Gate
+	differingPeers chan differingPeer
+	needsSpread    chan struct{}
+	writer         *disk.StateWriter[set]
 }
 
 // NewService loads the stored statements, and registers the handler of a storage node.
@@ -73,13 +77,14 @@ func NewService(config Config) *Service {
 	s := &Service{
 		Config: config, certificates: identity.NewCertificateVerifier(config.Network), startTime: time.Now(), synced: make(chan struct{}),
 		gate: rpc.NewGate(4*maxBundleSize, 2*maxBundleSize), differingPeers: make(chan differingPeer, 1),
-		needsSaving: make(chan struct{}, 1), needsSpread: make(chan struct{}, 1),
+		needsSpread: make(chan struct{}, 1),
 	}
 	s.markSynced = sync.OnceFunc(func() { close(s.synced) })
 	s.current.Store(newSet(nil, config.Authorizer.GetRevocationSet()))
 	if err := s.loadStatements(); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, identity.ErrRevoked) {
 		s.Logger.Warn("ignoring stored takedowns; peers will supply them", "error", err)
 	}
+	s.writer = disk.NewStateWriter(s.getSet, s.saveStatements)
 	s.advertiseTakedowns()
 	if config.IsStorageNode {
 		rpc.Handle(config.Endpoint, s.handleTakedowns)
@@ -104,13 +109,11 @@ func (s *Service) loadStatements() error {
 	return err
 }
 
-func (s *Service) saveStatements() {
+func (s *Service) saveStatements(current *set) error {
 	if s.WriteFile == nil {
-		return
+		return nil
 	}
-	if err := s.WriteFile(bundle{Statements: s.getSet().listAbsentFrom(nil)}.encode()); err != nil {
-		s.Logger.Warn("cannot save the takedowns; peers will supply them after a restart", "error", err)
-	}
+	return s.WriteFile(bundle{Statements: current.listAbsentFrom(nil)}.encode())
 }
 
 // getSet first applies any new revocations.
@@ -133,7 +136,7 @@ func (s *Service) mergeStatements(offered []Signed) error {
 	merged, err := s.current.Load().merge(offered, s.certificates)
 	if s.current.Swap(merged) != merged {
 		s.advertiseTakedowns()
-		rpc.Signal(s.needsSaving)
+		s.writer.NotifyChange()
 		rpc.Signal(s.needsSpread)
 	}
 	return err
