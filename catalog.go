@@ -16,7 +16,7 @@ import (
 var (
 	// ErrInvalidName means that a NAME or PUBLISHER/NAME is malformed.
 	ErrInvalidName = catalog.ErrInvalidName
-	// ErrCatalogIncomplete ends a listing that lacks the entries whose holders did not answer. It wraps [ErrTimeout].
+	// ErrCatalogIncomplete ends a listing that may lack entries of nodes that did not answer. It wraps [ErrTimeout].
 	ErrCatalogIncomplete = catalog.ErrIncomplete
 )
 
@@ -26,7 +26,8 @@ var (
 type CatalogEntry = catalog.Entry
 
 // CatalogIncompleteError wraps [ErrCatalogIncomplete]. It has the Count of the chunks that may be
-// entries and were not delivered, and the Keys of up to 1,000.
+// entries and were not delivered, and the Keys of up to 1,000. If UnresponsiveVoterCount is not 0,
+// further entries can be missing.
 type CatalogIncompleteError = catalog.IncompleteError
 
 // NewCutoff returns a further argument for the Revoke method of a [Network] that revokes publisher. It

@@ -37,7 +37,7 @@ func (c *Client) SumCatalog(ctx context.Context, filter CatalogFilter) (_ []Publ
 	for entry, err := range c.getCatalog().List(ctx, filter) {
 		listErr = err
 		if err == nil {
-			key := catalog.FoldName(entry.Publisher, "")
+			key := catalog.NormalizePublisher(entry.Publisher)
 			size := usages[key].Size + min(entry.Size, math.MaxInt64-usages[key].Size)
 			usages[key] = PublisherUsage{Publisher: entry.Publisher, EntryCount: usages[key].EntryCount + 1, Size: size}
 		}
@@ -77,7 +77,9 @@ type CatalogTotals struct {
 type CatalogCheck struct {
 	CatalogTotals
 	FilesAtRisk []FileAtRisk `json:"files_at_risk"`
-	IsComplete  bool         `json:"complete"`
+	// UnresponsiveVoterCount is as in [CatalogIncompleteError].
+	UnresponsiveVoterCount int  `json:"unresponsive_voter_count,omitempty"`
+	IsComplete             bool `json:"complete"`
 	// The entries before Position, a fraction of 2⁶⁴, have been checked, and so have those in Checked.
 	Position uint64         `json:"position,string"`
 	Checked  []CatalogEntry `json:"checked"`
@@ -96,14 +98,23 @@ type CatalogCheckOptions struct {
 }
 
 // CheckCatalog runs [Client.Check] on every entry that is not void and that check does not cover yet, and adds the results to it.
+// If unreachable nodes can have further entries, it checks the others and returns a [*CatalogIncompleteError].
 func (c *Client) CheckCatalog(ctx context.Context, check *CatalogCheck, options CatalogCheckOptions) error {
 	if check.IsComplete {
-		return nil
+		return check.getListingError()
 	}
 	k := &catalogChecker{client: c, options: options, check: check}
 	query := wire.CatalogQuery{First: check.Position, Last: math.MaxUint64, CatalogFilter: options.Filter}
 	request := catalog.PageRequest{CatalogQuery: query, IncludeChunks: true}
-	return c.getCatalog().VisitPages(ctx, request, func(page catalog.Page) error { return k.checkPage(ctx, page) })
+	err := c.getCatalog().VisitPages(ctx, request, func(page catalog.Page) error { return k.checkPage(ctx, page) })
+	return cmp.Or(err, check.getListingError())
+}
+
+func (c *CatalogCheck) getListingError() error {
+	if c.UnresponsiveVoterCount == 0 {
+		return nil
+	}
+	return &CatalogIncompleteError{Count: c.UnavailableEntryCount, UnresponsiveVoterCount: c.UnresponsiveVoterCount}
 }
 
 type catalogChecker struct {
@@ -142,6 +153,7 @@ func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page) error
 		return err
 	}
 	return k.updateCheck(func() {
+		k.check.UnresponsiveVoterCount = max(k.check.UnresponsiveVoterCount, page.UnresponsiveVoterCount)
 		k.check.UnavailableEntryCount += len(page.Unavailable)
 		k.check.Checked = slices.DeleteFunc(k.check.Checked, func(entry CatalogEntry) bool { return !page.CanRecur(entry) })
 		k.check.IsComplete = page.Last == math.MaxUint64

@@ -66,18 +66,20 @@ func (cmd *catalogListCommand) Run(ctx context.Context, c *console) error {
 
 // missingEntries has the JSON fields of a lumen.CatalogIncompleteError.
 type missingEntries struct {
-	Count int         `json:"unavailable_count,omitempty"`
-	CIDs  []lumen.CID `json:"unavailable,omitempty"`
+	Count                  int         `json:"unavailable_count,omitempty"`
+	CIDs                   []lumen.CID `json:"unavailable,omitempty"`
+	UnresponsiveVoterCount int         `json:"unresponsive_voter_count,omitempty"`
 }
 
 // reportMissingEntries returns listErr, unless that only says that some entries are unavailable.
 func reportMissingEntries(c *console, listErr error) (missing missingEntries, err error) {
 	const maxPrintedCount = 10
 	incomplete, isIncomplete := errors.AsType[*lumen.CatalogIncompleteError](listErr)
-	if !isIncomplete {
+	if !isIncomplete || !incomplete.NamesMissingChunks() {
 		return missing, listErr
 	}
 	missing.Count = incomplete.Count
+	missing.UnresponsiveVoterCount = incomplete.UnresponsiveVoterCount
 	for _, key := range incomplete.Keys {
 		missing.CIDs = append(missing.CIDs, lumen.CID{Key: key})
 	}
@@ -85,6 +87,9 @@ func reportMissingEntries(c *console, listErr error) (missing missingEntries, er
 		fmt.Fprintf(c.stderr, "Entries may be missing. Chunks of an entry's size that no holder delivered: %d. `lumen check CID` shows the holders of each:\n", missing.Count)
 		for _, cid := range missing.CIDs[:min(len(missing.CIDs), maxPrintedCount)] {
 			fmt.Fprintf(c.stderr, "  %s\n", cid)
+		}
+		if missing.UnresponsiveVoterCount > 0 {
+			fmt.Fprintf(c.stderr, "%d voters of one shard did not answer, so further entries may be missing.\n", missing.UnresponsiveVoterCount)
 		}
 	}
 	return missing, nil

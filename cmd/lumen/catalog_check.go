@@ -88,11 +88,16 @@ func (cmd *catalogCheckCommand) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	err = client.CheckCatalog(ctx, check, options)
+	var listingErr error
+	if errors.Is(err, lumen.ErrCatalogIncomplete) {
+		listingErr = err
+		err = nil
+	}
 	if err := errors.Join(err, cmd.saveProgress(statePath, check)); err != nil {
 		c.printNote("Run the same command again to resume.")
 		return err
 	}
-	return printCatalogCheck(c, check)
+	return printCatalogCheck(c, check, listingErr)
 }
 
 // getStatePath differs between checks that cannot resume each other.
@@ -157,12 +162,13 @@ func buildCheckMetrics(check *lumen.CatalogCheck) *prometheus.Registry {
 	return registry
 }
 
-func printCatalogCheck(c *console, check *lumen.CatalogCheck) error {
+func printCatalogCheck(c *console, check *lumen.CatalogCheck, listingErr error) error {
 	c.errorFields = struct {
 		lumen.CatalogTotals
-		FilesAtRisk []lumen.FileAtRisk `json:"files_at_risk"`
-	}{check.CatalogTotals, check.FilesAtRisk}
-	var fault error
+		FilesAtRisk            []lumen.FileAtRisk `json:"files_at_risk"`
+		UnresponsiveVoterCount int                `json:"unresponsive_voter_count,omitempty"`
+	}{check.CatalogTotals, check.FilesAtRisk, check.UnresponsiveVoterCount}
+	fault := listingErr
 	if check.AtRiskCount+check.UnavailableEntryCount > 0 {
 		fault = fmt.Errorf("%w: %d files are at risk, %d of them unreadable, and %d catalog entries are unavailable",
 			errUnderReplicated, check.AtRiskCount, check.UnreadableCount, check.UnavailableEntryCount)

@@ -10,8 +10,8 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
@@ -29,10 +29,11 @@ const (
 type entryCache struct {
 	verifier   verifier
 	startFetch func(context.Context, download.Request) <-chan download.Result
-	fetches    *semaphore.Weighted
+	// Made-up records have their own limit, so that they delay no other fetch.
+	fetches, unauthorizedFetches *semaphore.Weighted
 
 	mutex             sync.Mutex
-	loads             *simplelru.LRU[chunk.Key, *entryLoad]
+	loads             *simplelru.LRU[wire.CatalogChunk, *entryLoad]
 	isExpiryScheduled bool
 }
 
@@ -47,12 +48,15 @@ type entryLoad struct {
 }
 
 func newEntryCache(v verifier, startFetch func(context.Context, download.Request) <-chan download.Result) *entryCache {
-	loads, _ := simplelru.NewLRU[chunk.Key, *entryLoad](maxCachedEntries, nil) // The size is positive.
-	return &entryCache{verifier: v, startFetch: startFetch, fetches: semaphore.NewWeighted(maxFetchCount), loads: loads}
+	loads, _ := simplelru.NewLRU[wire.CatalogChunk, *entryLoad](maxCachedEntries, nil) // The size is positive.
+	return &entryCache{
+		verifier: v, startFetch: startFetch, loads: loads,
+		fetches: semaphore.NewWeighted(maxFetchCount), unauthorizedFetches: semaphore.NewWeighted(maxFetchCount),
+	}
 }
 
 // findLoad returns the load of key or nil, and keeps it for at least ttl.
-func (c *entryCache) findLoad(key chunk.Key, ttl time.Duration) *entryLoad {
+func (c *entryCache) findLoad(key wire.CatalogChunk, ttl time.Duration) *entryLoad {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	load, isFound := c.loads.Get(key)
@@ -82,7 +86,7 @@ func (c *entryCache) removeExpiredLoads() {
 }
 
 // findStatement returns nil and true for a cached chunk that is no entry.
-func (c *entryCache) findStatement(key chunk.Key) (_ *statement, isCached bool) {
+func (c *entryCache) findStatement(key wire.CatalogChunk) (_ *statement, isCached bool) {
 	if load := c.findLoad(key, entryTTL); load != nil && load.hasSucceeded() {
 		return load.statement, true
 	}
@@ -90,37 +94,45 @@ func (c *entryCache) findStatement(key chunk.Key) (_ *statement, isCached bool) 
 }
 
 // startLoad returns the cached load of key, or starts one that outlives ctx. It returns nil if ctx ends first.
-func (c *entryCache) startLoad(ctx context.Context, key chunk.Key, size int) *entryLoad {
+func (c *entryCache) startLoad(ctx context.Context, found candidate) *entryLoad {
+	key, fetches := found.CatalogChunk, c.fetches
+	if found.isUnauthorized {
+		fetches = c.unauthorizedFetches
+	}
 	if load := c.findLoad(key, entryTTL); load != nil {
 		return load
 	}
-	if err := c.fetches.Acquire(ctx, 1); err != nil {
+	if err := fetches.Acquire(ctx, 1); err != nil {
 		return nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	load, isStarted := c.loads.Get(key)
 	if isStarted {
-		c.fetches.Release(1)
+		fetches.Release(1)
 		return load
 	}
 	load = &entryLoad{startTime: time.Now(), expiryTime: time.Now().Add(entryTTL), done: make(chan struct{})}
 	c.loads.Add(key, load)
 	c.scheduleExpiryLocked()
-	go c.runLoad(context.WithoutCancel(ctx), load, download.Request{Key: key, Size: size, Stream: rand.Uint64() | 1, Timeout: fetchTimeout})
+	go func() {
+		defer fetches.Release(1)
+		c.runLoad(context.WithoutCancel(ctx), load, key)
+	}()
 	return load
 }
 
 // runLoad ends with the node, which fails every fetch.
-func (c *entryCache) runLoad(ctx context.Context, load *entryLoad, request download.Request) {
-	defer c.fetches.Release(1)
+func (c *entryCache) runLoad(ctx context.Context, load *entryLoad, key wire.CatalogChunk) {
 	defer close(load.done)
+	request := download.Request{Key: key.Key, Size: key.Size, Stream: rand.Uint64() | 1, Timeout: fetchTimeout}
 	result := <-c.startFetch(ctx, request)
 	if result.Err != nil {
-		load.hasFailed = !errors.Is(result.Err, download.ErrWrongSize) && !errors.Is(result.Err, download.ErrNotFound)
+		// Not-found does not rule out an entry: the chunk has records, and voters can lose marks.
+		load.hasFailed = !errors.Is(result.Err, download.ErrWrongSize)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.loads.Remove(request.Key)
+		c.loads.Remove(key)
 		return
 	}
 	if decoded, err := c.verifier.decodeChunk(request.Key, result.Data); err == nil {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -22,7 +24,7 @@ type Backend interface {
 	WriteCatalog(context.Context, Write) error
 }
 
-// Write is an entry's Chunk, if any, and the Marks to write once that has its receipts.
+// Write is an entry's Chunk, if any, and the Marks to write once readers can find that.
 type Write struct {
 	Chunk         []byte
 	Authorization identity.Authorization
@@ -56,4 +58,19 @@ func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, a
 			return result, cmp.Or(context.Cause(ctx), lastErr)
 		}
 	}
+}
+
+// mapConcurrently returns the result of convert for each input, or the first error.
+func mapConcurrently[Input, Result any](ctx context.Context, inputs []Input, convert func(context.Context, Input) (Result, error)) ([]Result, error) {
+	const maxConcurrency = 16
+	results := make([]Result, len(inputs))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrency)
+	for index, input := range inputs {
+		group.Go(func() (err error) {
+			results[index], err = convert(ctx, input)
+			return err
+		})
+	}
+	return results, group.Wait()
 }

@@ -54,6 +54,9 @@ func (s *Service) handleQuery(request *rpc.Request, query *wire.CatalogQuery) {
 	if query.First > query.Last {
 		err = fmt.Errorf("first position %d is after last position %d", query.First, query.Last)
 	}
+	if request.BodySize > maxKnownTagsSize || request.BodySize%keyTagSize != 0 {
+		err = fmt.Errorf("body has %d bytes, expected a multiple of %d up to %d", request.BodySize, keyTagSize, maxKnownTagsSize)
+	}
 	if err != nil {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, err))
 		return
@@ -69,7 +72,7 @@ func (s *Service) handleQuery(request *rpc.Request, query *wire.CatalogQuery) {
 		defer cancel()
 		// The timer answers even while a stalled disk blocks the scan.
 		rejection := time.AfterFunc(answerTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
-		answer, err := s.answerQuery(ctx, *query)
+		answer, err := s.answerQuery(ctx, request, *query)
 		if err != nil {
 			answer = wire.Encode(wire.NewBusy(time.Second))
 		}
@@ -79,34 +82,60 @@ func (s *Service) handleQuery(request *rpc.Request, query *wire.CatalogQuery) {
 	})
 }
 
-func (s *Service) answerQuery(ctx context.Context, query wire.CatalogQuery) (transport.Message, error) {
-	header := &wire.CatalogPage{RevocationDigest: s.Authorizer.GetRevocationSet().Digest()}
-	complete := s.GetCompleteRegion().Intersect(keyspace.Set{{First: query.First, Last: query.Last}})
-	if complete.Contains(query.First) {
-		header.IsComplete = true
-		query.Last = complete[0].Last
+// newPageHeader ends the page where the complete region of its table does.
+func newPageHeader(query wire.CatalogQuery, region keyspace.Set) wire.CatalogPage {
+	if complete := region.Intersect(keyspace.Set{{First: query.First, Last: query.Last}}); complete.Contains(query.First) {
+		return wire.CatalogPage{Last: complete[0].Last, IsComplete: true}
 	}
-	candidates, last, err := s.listCandidates(query)
+	return wire.CatalogPage{Last: query.Last}
+}
+
+func (s *Service) answerQuery(ctx context.Context, request *rpc.Request, query wire.CatalogQuery) (transport.Message, error) {
+	isKnown := make(map[keyTag]bool)
+	if request.BodySize > 0 {
+		knownTags, err := request.ReadBody(ctx)
+		if err != nil {
+			return transport.Message{}, err
+		}
+		for tag := range slices.Chunk(knownTags, keyTagSize) {
+			isKnown[keyTag(tag)] = true
+		}
+	}
+	header := newPageHeader(query, s.GetCompleteRegion())
+	header.RevocationDigest = s.Authorizer.GetRevocationSet().Digest()
+	query.Last = header.Last
+	candidates, last, err := s.listCandidates(query, isKnown)
 	if err != nil {
 		return transport.Message{}, err
 	}
 	header.Last = last
-	statements, unavailable := s.loadCandidates(ctx, candidates, loadTimeout)
+	body, err := cbor.Marshal(s.buildPageBody(ctx, candidates, query))
+	return wire.EncodeWithBody(&header, body, getClass(body)), err
+}
+
+func getClass(body []byte) transport.Class {
+	if len(body) <= maxControlSize {
+		return transport.ClassControl
+	}
+	return transport.ClassUpload
+}
+
+func (s *Service) buildPageBody(ctx context.Context, candidates []candidate, query wire.CatalogQuery) (body wire.CatalogPageBody) {
+	statements, undelivered := s.loadCandidates(ctx, candidates, loadTimeout)
 	if query.IsLatestOnly {
 		for _, c := range candidates {
-			s.cache.findLoad(c.Key, editionTTL)
+			s.cache.findLoad(c.CatalogChunk, editionTTL)
 		}
 	}
-	page := wire.CatalogPageBody{Unavailable: unavailable}
+	for _, missing := range undelivered {
+		if !missing.isUnauthorized {
+			body.Unavailable = append(body.Unavailable, missing.CatalogChunk)
+		}
+	}
 	for _, selected := range selectStatements(statements, query) {
-		page.Statements = append(page.Statements, slices.Concat(selected.encoded, selected.nonce[:]))
+		body.Statements = append(body.Statements, slices.Concat(selected.encoded, selected.nonce[:]))
 	}
-	body, err := cbor.Marshal(page)
-	class := transport.ClassUpload
-	if len(body) <= maxControlSize {
-		class = transport.ClassControl
-	}
-	return wire.EncodeWithBody(header, body, class), err
+	return body
 }
 
 func selectStatements(statements []*statement, query wire.CatalogQuery) []*statement {
@@ -120,16 +149,18 @@ func selectStatements(statements []*statement, query wire.CatalogQuery) []*state
 // candidate is a chunk that has the size of an entry.
 type candidate struct {
 	wire.CatalogChunk
-	// isUnauthorized means that anyone can have made up its records, so that its loss is not reported.
+	// isUnauthorized means that others than the publisher can have made up its records, so that its loss is not reported.
 	isUnauthorized bool
 }
 
 // listCandidates returns the chunks of the first page that may match query, and the page's last position.
-func (s *Service) listCandidates(query wire.CatalogQuery) (candidates []candidate, last uint64, err error) {
+func (s *Service) listCandidates(query wire.CatalogQuery, isKnown map[keyTag]bool) (candidates []candidate, last uint64, err error) {
 	var keys []chunk.Key
 	last = query.Last
 	err = s.Table.Scan(keyspace.Set{{First: query.First, Last: query.Last}}, func(entry *provider.IndexEntry) bool {
-		if len(entry.Holders) > 0 {
+		// A page cannot end within one position. Keys that share one are made up, except for one at most.
+		isSurplus := len(keys) > 0 && keyspace.GetPosition(keys[len(keys)-1]) == keyspace.GetPosition(entry.Key) && entry.Publisher == identity.PublicKey{} && !s.Network.Open
+		if len(entry.Holders) > 0 && !isSurplus && !isKnown[getKeyTag(entry.Key)] {
 			keys = append(keys, entry.Key)
 		}
 		return len(keys) < maxScannedKeyCount
@@ -147,54 +178,59 @@ func (s *Service) listCandidates(query wire.CatalogQuery) (candidates []candidat
 			return nil, 0, err
 		}
 		for _, group := range groups {
-			found, isCandidate := s.findCandidate(group, query.CatalogFilter)
-			if !isCandidate {
-				continue
+			found := slices.DeleteFunc(s.findCandidates(group, query.CatalogFilter), func(c candidate) bool {
+				cached, isCached := s.cache.findStatement(c.CatalogChunk)
+				isExcluded := isCached && (cached == nil || !cached.matches(query.CatalogFilter))
+				if !isExcluded && (!isCached || !query.IsLatestOnly) {
+					pageLength++
+				}
+				return isExcluded
+			})
+			if pageLength > maxPageLength {
+				return candidates, keyspace.GetPosition(candidates[len(candidates)-1].Key), nil
 			}
-			cached, isCached := s.cache.findStatement(group.Key)
-			if isCached && (cached == nil || !cached.matches(query.CatalogFilter)) {
-				continue
-			}
-			candidates = append(candidates, found)
-			if !isCached || !query.IsLatestOnly {
-				pageLength++
-			}
-			if pageLength == maxPageLength {
-				return candidates, keyspace.GetPosition(group.Key), nil
-			}
+			candidates = append(candidates, found...)
 		}
 	}
 	return candidates, last, nil
 }
 
-func (s *Service) findCandidate(group provider.Group, filter wire.CatalogFilter) (found candidate, isCandidate bool) {
+// findCandidates returns one candidate for each size of an entry in group. Anyone can sign a receipt with
+// any size, so only the chunk decides which is true.
+func (s *Service) findCandidates(group provider.Group, filter wire.CatalogFilter) (candidates []candidate) {
 	isOneName := filter.Publisher != "" && filter.Name != ""
-	index := slices.IndexFunc(group.Records, func(record provider.Record) bool {
-		size := int(record.Size)
-		return IsEntrySize(size) && (!isOneName || size == Entry{Publisher: filter.Publisher, Name: filter.Name}.getChunkSize())
-	})
-	if index < 0 {
-		return candidate{}, false
+	for _, record := range group.Records {
+		found := candidate{CatalogChunk: wire.CatalogChunk{Key: group.Key, Size: int(record.Size)}}
+		if !IsEntrySize(found.Size) || isOneName && found.Size != (Entry{Publisher: filter.Publisher, Name: filter.Name}).getChunkSize() {
+			continue
+		}
+		found.isUnauthorized = !s.Network.Open &&
+			(len(group.Authorization) == 0 || isOneName && normalizeText(group.Authorization.GetPublisherName()) != normalizeText(filter.Publisher))
+		if !slices.Contains(candidates, found) {
+			candidates = append(candidates, found)
+		}
 	}
-	found.CatalogChunk = wire.CatalogChunk{Key: group.Key, Size: int(group.Records[index].Size)}
-	found.isUnauthorized = len(group.Authorization) == 0 && !s.Network.Open
-	return found, true
+	return candidates
 }
 
-// loadCandidates waits for each fetch until maxAge after its start.
-func (s *Service) loadCandidates(ctx context.Context, candidates []candidate, maxAge time.Duration) (statements []*statement, unavailable []wire.CatalogChunk) {
+// loadCandidates waits for each fetch until maxAge after its start. Authorized candidates get the first fetches.
+func (s *Service) loadCandidates(ctx context.Context, candidates []candidate, maxAge time.Duration) (statements []*statement, undelivered []candidate) {
 	loads := make([]*entryLoad, len(candidates))
-	for index, c := range candidates {
-		loads[index] = s.cache.startLoad(ctx, c.Key, c.Size)
+	for _, isUnauthorized := range []bool{false, true} {
+		for index, c := range candidates {
+			if c.isUnauthorized == isUnauthorized {
+				loads[index] = s.cache.startLoad(ctx, c)
+			}
+		}
 	}
+	isDelivered := make(map[chunk.Key]bool)
 	for index, load := range loads {
-		isLoaded := load != nil && load.waitForResult(ctx, maxAge)
-		if isLoaded && load.statement != nil {
+		if load == nil || !load.waitForResult(ctx, maxAge) {
+			undelivered = append(undelivered, candidates[index])
+		} else if load.statement != nil {
 			statements = append(statements, load.statement)
-		}
-		if !isLoaded && !candidates[index].isUnauthorized {
-			unavailable = append(unavailable, candidates[index].CatalogChunk)
+			isDelivered[candidates[index].Key] = true
 		}
 	}
-	return statements, unavailable
+	return statements, slices.DeleteFunc(undelivered, func(c candidate) bool { return isDelivered[c.Key] })
 }

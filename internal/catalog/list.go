@@ -6,12 +6,14 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -24,15 +26,28 @@ const maxListedKeys = 1000
 // ErrIncomplete is wrapped by every IncompleteError.
 var ErrIncomplete = fmt.Errorf("%w: the listing may be incomplete", download.ErrTimeout)
 
-// IncompleteError ends a listing that has yielded every entry but those whose holders did not answer.
+// IncompleteError ends a listing that has yielded every entry that the nodes that answered could deliver.
 type IncompleteError struct {
 	// Count chunks that have the size of an entry were not delivered. Keys has up to 1,000 of them.
 	Count int
 	Keys  []chunk.Key
+	// UnresponsiveVoterCount is 0, unless so many voters of one shard did not answer that they can have
+	// accepted entries which Count does not include.
+	UnresponsiveVoterCount int
 }
 
 func (e *IncompleteError) Error() string {
+	if e.UnresponsiveVoterCount > 0 {
+		return fmt.Sprintf("%v: %d voters of one shard did not answer, and their part of the network can have other entries; "+
+			"if they are permanently gone, a publisher has to run `lumen network repair`", ErrIncomplete, e.UnresponsiveVoterCount)
+	}
 	return fmt.Sprintf("%v: no holder delivered %d chunks that may be entries", ErrIncomplete, e.Count)
+}
+
+// NamesMissingChunks reports whether Count describes what the listing lacks. It does not if it is 0, or if
+// most of a neighborhood is unreachable, and with it the records of missing entries.
+func (e *IncompleteError) NamesMissingChunks() bool {
+	return e.Count > 0 && e.UnresponsiveVoterCount <= routing.NeighborhoodSize/2
 }
 
 func (*IncompleteError) Unwrap() error { return ErrIncomplete }
@@ -63,6 +78,7 @@ func (c Client) List(ctx context.Context, filter wire.CatalogFilter) iter.Seq2[E
 		pages, getError := c.startStripes(ctx, listStripes(filter))
 		var missing IncompleteError
 		for page := range pages {
+			missing.UnresponsiveVoterCount = max(missing.UnresponsiveVoterCount, page.UnresponsiveVoterCount)
 			missing.Count += len(page.Unavailable)
 			missing.Keys = append(missing.Keys, page.Unavailable...)[:min(missing.Count, maxListedKeys)]
 			for _, entry := range page.Entries {
@@ -73,20 +89,26 @@ func (c Client) List(ctx context.Context, filter wire.CatalogFilter) iter.Seq2[E
 		}
 		if err := getError(); err != nil {
 			yield(Entry{}, err)
-		} else if missing.Count > 0 {
+		} else if missing.Count > 0 || missing.UnresponsiveVoterCount > 0 {
 			yield(Entry{}, &missing)
 		}
 	}
 }
 
+// listing is the state that the stripes of one listing share.
+type listing struct {
+	window        *pageWindow
+	isUnconfirmed atomic.Bool
+}
+
 // startStripes closes pages when all stripes have ended, which they do with ctx.
 func (c Client) startStripes(ctx context.Context, stripes []wire.CatalogQuery) (_ <-chan Page, getError func() error) {
-	pages, window := make(chan Page), newPageWindow()
+	pages, shared := make(chan Page), &listing{window: newPageWindow()}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, stripe := range stripes {
 		request := PageRequest{CatalogQuery: stripe}
 		group.Go(func() error {
-			return c.visitPagesInWindow(ctx, window, request, func(page Page) error {
+			return c.visitPagesInWindow(ctx, shared, request, func(page Page) error {
 				select {
 				case pages <- page:
 					return nil
@@ -105,23 +127,27 @@ func (c Client) startStripes(ctx context.Context, stripes []wire.CatalogQuery) (
 
 // VisitPages passes the pages of request to visit in order of position, and each entry in only one.
 func (c Client) VisitPages(ctx context.Context, request PageRequest, visit func(Page) error) error {
-	return c.visitPagesInWindow(ctx, newPageWindow(), request, visit)
+	return c.visitPagesInWindow(ctx, &listing{window: newPageWindow()}, request, visit)
 }
 
-func (c Client) visitPagesInWindow(ctx context.Context, window *pageWindow, request PageRequest, visit func(Page) error) error {
+func (c Client) visitPagesInWindow(ctx context.Context, shared *listing, request PageRequest, visit func(Page) error) error {
 	if err := CheckFilter(request.CatalogFilter); err != nil {
 		return err
 	}
 	visited := make(map[Entry]bool)
 	for {
-		releaseSlot, err := window.acquireSlot(ctx)
+		releaseSlot, err := shared.window.acquireSlot(ctx)
 		if err != nil {
 			return err
 		}
+		request.IsUnconfirmed = shared.isUnconfirmed.Load()
 		page, err := retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Page, error) { return c.Backend.FetchCatalogPage(ctx, request) })
 		releaseSlot()
 		if err != nil {
 			return err
+		}
+		if page.UnresponsiveVoterCount > 0 {
+			shared.isUnconfirmed.Store(true)
 		}
 		page.Entries = slices.DeleteFunc(page.Entries, func(entry Entry) bool {
 			entry.IsRevoked = false

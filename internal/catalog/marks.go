@@ -19,6 +19,8 @@ const shardBits = 4
 // million chunks it would be present by chance for one name in 300,000.
 type MarkPair [2]chunk.Key
 
+func (p MarkPair) appendTo(keys []chunk.Key) []chunk.Key { return append(keys, p[:]...) }
+
 // deriveMarks returns keys in the shard of the entry's chunk, so that one write stores all their marks.
 func (e Entry) deriveMarks(purpose string, fact []byte) (pair MarkPair) {
 	const lowBits = 0xff >> shardBits
@@ -29,9 +31,19 @@ func (e Entry) deriveMarks(purpose string, fact []byte) (pair MarkPair) {
 	return pair
 }
 
-// getEditionMarks state that some entry has e's name and the given edition.
+// getEditionMarks state that a saved entry has e's name, and the given edition or a later one.
 func (e Entry) getEditionMarks(edition uint64) MarkPair {
 	return e.deriveMarks("catalog-edition/1", append(binary.BigEndian.AppendUint64(nil, edition), FoldName(e.Publisher, e.Name)...))
+}
+
+// getReservationMarks state that a writer may have sent an entry with e's name and the given edition.
+func (e Entry) getReservationMarks(edition uint64) MarkPair {
+	return e.deriveMarks("catalog-reservation/1", append(binary.BigEndian.AppendUint64(nil, edition), FoldName(e.Publisher, e.Name)...))
+}
+
+// getSupersessionMarks state that the chunk of key is not the latest entry of e's name.
+func (e Entry) getSupersessionMarks(key chunk.Key) MarkPair {
+	return e.deriveMarks("catalog-supersession/1", append(key[:], FoldName(e.Publisher, e.Name)...))
 }
 
 // getAcceptanceMarks state that e was written before its key was revoked, since voters refuse a revoked key.
@@ -64,35 +76,29 @@ func (s *Service) FindMarks(ctx context.Context, pair MarkPair) (isMarked bool, 
 // ListMarkPositions returns the positions within r of the marks of the entries that this node stores.
 // A network repair restores marks from them.
 func (s *Service) ListMarkPositions(r keyspace.Range) (positions []uint64) {
-	const batchLength = 4096
 	shards := keyspace.Range{First: keyspace.NewPrefix(r.First, shardBits).First, Last: keyspace.NewPrefix(r.Last, shardBits).Last}
-	for first := chunk.Key(shards.GetFirstKey()); ; {
-		keys := s.Store.ListKeys(first, batchLength+1)
-		for _, key := range keys[:min(len(keys), batchLength)] {
-			if keyspace.GetPosition(key) > shards.Last {
-				return positions
-			}
-			for _, mark := range s.listStoredMarks(key) {
-				if position := keyspace.GetPosition(mark); (keyspace.Set{r}).Contains(position) {
-					positions = append(positions, position)
-				}
+	for key := range s.Store.IterateKeys(shards.GetFirstKey()) {
+		if keyspace.GetPosition(key) > shards.Last {
+			break
+		}
+		for _, mark := range s.listStoredMarks(key) {
+			if position := keyspace.GetPosition(mark); (keyspace.Set{r}).Contains(position) {
+				positions = append(positions, position)
 			}
 		}
-		if len(keys) <= batchLength {
-			return positions
-		}
-		first = keys[batchLength]
 	}
+	return positions
 }
 
-// listStoredMarks returns nothing for a damaged replica, whose marks the other holders supply.
+// listStoredMarks returns nothing for a damaged replica, whose marks the other holders supply, and for
+// a revoked key, which may have signed the entry after its revocation.
 func (s *Service) listStoredMarks(key chunk.Key) []chunk.Key {
 	if size, _ := s.Store.GetSize(key); !IsEntrySize(size) {
 		return nil
 	}
 	data, _ := s.Store.ReadBlocks(key, 0, 1, nil)
 	stored, err := s.verifier.decodeChunk(key, data)
-	if err != nil {
+	if err != nil || stored.applyRevocations(s.Authorizer.GetRevocationSet()).IsRevoked {
 		return nil
 	}
 	return stored.listMarks()

@@ -74,12 +74,44 @@ func FoldName(publisher, name string) string { return foldCase(publisher) + "/" 
 // normalizeText returns a form of text that is equal for every letter case and Unicode normalization form.
 func normalizeText(text string) string { return norm.NFC.String(foldCase(strings.ToUpper(text))) }
 
+// NormalizePublisher returns a form of publisher that is equal for all of its spellings.
+func NormalizePublisher(publisher string) string { return normalizeText(publisher) }
+
+// listCommonForms returns the encodings of text that can be derived from each of its spellings.
+func listCommonForms(text string) []string {
+	normalized := normalizeText(norm.NFC.String(text))
+	withFinalSigma := norm.NFC.String(cases.Lower(language.Und).String(strings.ToUpper(normalized)))
+	return []string{normalized, withFinalSigma, norm.NFD.String(normalized), norm.NFD.String(withFinalSigma)}
+}
+
+// chooseStoredForm returns the spelling closest to name whose address is that of one of its common forms.
+func chooseStoredForm(name string) string {
+	composed, common := norm.NFC.String(name), listCommonForms(name)
+	// Some letters, such as the dotless i and the micro sign, share their upper case with another.
+	replaced := strings.Map(func(r rune) rune {
+		if folded := unicode.ToLower(unicode.ToUpper(r)); folded != unicode.ToLower(r) {
+			return folded
+		}
+		return r
+	}, composed)
+	for _, form := range []string{composed, replaced} {
+		if !utf8.ValidString(form) || slices.Contains(common, foldCase(form)) {
+			return form
+		}
+	}
+	return common[0]
+}
+
 // listEncodings returns the encodings with distinct addresses under which a name may be stored, in order of
-// precedence. A certificate has any normalization form. NAME is written in NFC, but older entries have any.
+// precedence. A certificate has any normalization form. NAME is written in a common form, but older entries have any.
 func listEncodings(publisher, name string) (encodings []Entry) {
-	lower := cases.Lower(language.Und) // Unlike foldCase, it yields the final sigma.
-	for _, publisher := range []string{publisher, norm.NFC.String(publisher), norm.NFD.String(publisher), normalizeText(publisher), lower.String(publisher)} {
-		for _, name := range []string{norm.NFC.String(name), name, norm.NFD.String(name), normalizeText(name), lower.String(name)} {
+	listForms := func(text string) []string {
+		lower := cases.Lower(language.Und) // Unlike foldCase, it yields the final sigma.
+		return append([]string{text, norm.NFC.String(text), norm.NFD.String(text), normalizeText(text), lower.String(text)}, listCommonForms(text)...)
+	}
+	names := slices.Compact(append([]string{norm.NFC.String(name)}, listForms(name)...))
+	for _, publisher := range slices.Compact(listForms(publisher)) {
+		for _, name := range names {
 			isListed := slices.ContainsFunc(encodings, func(other Entry) bool { return FoldName(other.Publisher, other.Name) == FoldName(publisher, name) })
 			if !isListed && len(publisher) <= identity.MaxPublisherNameSize && len(name) <= MaxNameSize {
 				encodings = append(encodings, Entry{Publisher: publisher, Name: name})

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -38,6 +37,10 @@ type PageRequest struct {
 	IsExhaustive bool
 	// IncludeChunks fills Page.Chunks.
 	IncludeChunks bool
+	// IsResolution means that marks tell the caller whether the page lacks an entry.
+	IsResolution bool
+	// IsUnconfirmed means that an earlier page has put the listing in doubt. Like IsResolution, it omits the confirmation.
+	IsUnconfirmed bool
 }
 
 // Page has verified entries in no order. One that shares its key range with the page's first or last
@@ -49,6 +52,8 @@ type Page struct {
 	// Unavailable has the chunks that may be entries, and that no table or holder delivered.
 	Unavailable []chunk.Key
 	Chunks      []EntryChunk
+	// UnresponsiveVoterCount is 0, unless so many voters of one shard did not answer that they can have accepted other entries.
+	UnresponsiveVoterCount int
 }
 
 // EntryChunk has the key of the chunk that stores Entry.
@@ -62,6 +67,7 @@ func (p Page) CanRecur(entry Entry) bool { return entry.getKeyRange().Last > p.L
 
 // tableAnswer is one table's page.
 type tableAnswer struct {
+	sender identity.NodeID
 	wire.CatalogPage
 	wire.CatalogPageBody
 }
@@ -84,6 +90,11 @@ type pageSearch struct {
 	queue        []wire.Contact
 	isAsked      map[identity.NodeID]bool
 	allowedCount int
+	// found has the nodes that the lookups have returned.
+	found []wire.Contact
+	// legacyQueue has the nodes whose release has no catalog, until their records are read.
+	legacyQueue     []wire.Contact
+	legacyCallCount int
 
 	answers []tableAnswer
 	// completeEnds has the Last of each complete answer.
@@ -110,7 +121,14 @@ func (s *Service) FetchPage(ctx context.Context, request PageRequest) (Page, err
 		return Page{}, fmt.Errorf("%d of %d nodes answered for the catalog, and %d run a release without one",
 			len(search.answers), len(search.isAsked), len(search.isAsked)-len(search.answers)-search.failureCount)
 	}
-	return search.mergeAnswers(ctx), context.Cause(ctx)
+	page := Page{Last: search.chooseLast()}
+	if !request.IsResolution && !request.IsUnconfirmed {
+		if err := search.confirmPage(ctx, target, &page); err != nil {
+			return Page{}, err
+		}
+	}
+	search.mergeAnswers(ctx, &page)
+	return page, context.Cause(ctx)
 }
 
 func (p *pageSearch) hasEnoughAnswers() bool {
@@ -131,6 +149,7 @@ func (p *pageSearch) askTables(ctx context.Context, target identity.NodeID) erro
 		if len(p.queue) == 0 && (len(p.isAsked) < p.allowedCount || p.pendingCount == 0) {
 			p.startNextLookup(ctx, target)
 		}
+		p.askLegacyTables(ctx, target)
 		if p.pendingCount == 0 {
 			return p.lookupErr
 		}
@@ -174,8 +193,8 @@ func (p *pageSearch) askQueued(ctx context.Context) {
 		}
 		p.isAsked[contact.ID] = true
 		p.startCall(ctx, func() func() {
-			answer, err := p.askTable(ctx, contact)
-			return func() { p.allowedCount += p.recordAnswer(answer, err) }
+			answer, err := p.askTable(ctx, contact, p.CatalogQuery, nil)
+			return func() { p.allowedCount += p.recordAnswer(contact, answer, err) }
 		})
 	}
 }
@@ -204,6 +223,7 @@ func (p *pageSearch) startNextLookup(ctx context.Context, target identity.NodeID
 		return func() {
 			p.isLookingUp = false
 			p.queue = neighborhood.Closest
+			p.found = append(p.found, neighborhood.Closest...)
 			p.lookupErr = err
 		}
 	})
@@ -220,9 +240,10 @@ func (p *pageSearch) getFanout() (initialCount int, hedgeDelay time.Duration) {
 }
 
 // recordAnswer returns the number of further tables to ask.
-func (p *pageSearch) recordAnswer(answer tableAnswer, err error) int {
+func (p *pageSearch) recordAnswer(contact wire.Contact, answer tableAnswer, err error) int {
 	switch {
-	case errors.Is(err, transport.ErrUnadvertised):
+	case isCatalogUnsupported(err):
+		p.legacyQueue = append(p.legacyQueue, contact)
 		return 1
 	case err != nil:
 		p.failureCount++
@@ -240,14 +261,14 @@ func (p *pageSearch) recordAnswer(answer tableAnswer, err error) int {
 var pageDecoder, _ = cbor.DecOptions{MaxArrayElements: maxPageLength}.DecMode()
 
 // sendQuery fails once nothing has arrived for queryTimeout.
-func (p *pageSearch) sendQuery(ctx context.Context, contact wire.Contact) (response transport.Response, err error) {
+func (p *pageSearch) sendQuery(ctx context.Context, contact wire.Contact, query transport.Message) (response transport.Response, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := time.AfterFunc(queryTimeout, cancel)
 	defer timeout.Stop()
 	done, isReceiving := make(chan struct{}), false
 	exchange := p.Endpoint.Start(contact, transport.Call{
-		Message: wire.Encode(&p.CatalogQuery), MaxResponseBody: maxPageSize,
+		Message: query, MaxResponseBody: maxPageSize,
 		OnProgress: func(int) {
 			timeout.Reset(queryTimeout)
 			if !isReceiving {
@@ -269,14 +290,16 @@ func (p *pageSearch) sendQuery(ctx context.Context, contact wire.Contact) (respo
 	return response, err
 }
 
-func (p *pageSearch) askTable(ctx context.Context, contact wire.Contact) (answer tableAnswer, err error) {
-	response, err := p.sendQuery(ctx, contact)
+// askTable lets the table leave out the chunks of knownTags.
+func (p *pageSearch) askTable(ctx context.Context, contact wire.Contact, query wire.CatalogQuery, knownTags []byte) (answer tableAnswer, err error) {
+	answer.sender = contact.ID
+	response, err := p.sendQuery(ctx, contact, wire.EncodeWithBody(&query, knownTags, getClass(knownTags)))
 	err = rpc.Decode(response, err, &answer.CatalogPage)
 	if err != nil {
 		return answer, err
 	}
-	if answer.Last < p.First || answer.Last > p.Last {
-		return answer, fmt.Errorf("page ends at position %d, expected %d to %d", answer.Last, p.First, p.Last)
+	if answer.Last < query.First || answer.Last > query.Last {
+		return answer, fmt.Errorf("page ends at position %d, expected %d to %d", answer.Last, query.First, query.Last)
 	}
 	hasOtherRevocations := answer.RevocationDigest != 0 && answer.RevocationDigest != p.Authorizer.GetRevocationSet().Digest()
 	if hasOtherRevocations && !p.MergeRevocations(ctx, contact) {

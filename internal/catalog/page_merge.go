@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -51,31 +53,40 @@ func (p *pageSearch) decodeStatements() (statements []*statement) {
 
 // listUndelivered returns the chunks in covered that some table could not fetch, and that no other has delivered.
 func (p *pageSearch) listUndelivered(covered keyspace.Set, delivered []*statement) (candidates []candidate) {
-	isSeen := make(map[wire.CatalogChunk]bool)
+	isDelivered := make(map[chunk.Key]bool)
 	for _, s := range delivered {
 		key, _ := s.getChunkKey()
-		isSeen[wire.CatalogChunk{Key: key, Size: s.getChunkSize()}] = true
+		isDelivered[key] = true
 	}
+	senders := make(map[wire.CatalogChunk][]identity.NodeID)
 	for _, answer := range p.answers {
 		for _, unavailable := range answer.Unavailable {
-			if IsEntrySize(unavailable.Size) && covered.Contains(keyspace.GetPosition(unavailable.Key)) && !isSeen[unavailable] {
-				isSeen[unavailable] = true
-				candidates = append(candidates, candidate{CatalogChunk: unavailable})
+			isCandidate := IsEntrySize(unavailable.Size) && covered.Contains(keyspace.GetPosition(unavailable.Key))
+			if isCandidate && !isDelivered[unavailable.Key] && !slices.Contains(senders[unavailable], answer.sender) {
+				senders[unavailable] = append(senders[unavailable], answer.sender)
 			}
 		}
+	}
+	for unavailable, ids := range senders {
+		// One table among several cannot make a name time out.
+		candidates = append(candidates, candidate{CatalogChunk: unavailable, isUnauthorized: p.IsResolution && len(ids) == 1 && len(p.answers) >= tableCount})
 	}
 	return candidates
 }
 
-func (p *pageSearch) mergeAnswers(ctx context.Context) Page {
-	page := Page{Last: p.chooseLast()}
+// mergeAnswers fills in the entries and chunks up to page.Last.
+func (p *pageSearch) mergeAnswers(ctx context.Context, page *Page) {
 	covered := keyspace.Set{{First: p.First, Last: page.Last}}
 	statements := p.decodeStatements()
+	undelivered := p.listUndelivered(covered, statements)
 	// The marks tell a resolver whether it needs an entry that the tables could not fetch.
 	if !p.IsLatestOnly || p.IsExhaustive {
-		fetched, unavailable := p.loadCandidates(ctx, p.listUndelivered(covered, statements), 2*fetchTimeout)
+		var fetched []*statement
+		fetched, undelivered = p.loadCandidates(ctx, undelivered, 2*fetchTimeout)
 		statements = append(statements, fetched...)
-		for _, missing := range unavailable {
+	}
+	for _, missing := range undelivered {
+		if !missing.isUnauthorized && !slices.Contains(page.Unavailable, missing.Key) {
 			page.Unavailable = append(page.Unavailable, missing.Key)
 		}
 	}
@@ -88,5 +99,4 @@ func (p *pageSearch) mergeAnswers(ctx context.Context) Page {
 			}
 		}
 	}
-	return page
 }

@@ -2,10 +2,10 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -14,12 +14,25 @@ import (
 // cannot use up the editions of a name.
 const maxEditionGap = 1 << 20
 
-// head is the end of a name's history, as the tables know it.
+// head is the end of the history of one encoding of a name, as the tables know it.
 type head struct {
-	// current is the last valid entry, or has edition 0.
-	current Entry
+	name Entry
+	// current is the last valid entry, or has edition 0. isAccepted means that it has its acceptance marks.
+	current    Entry
+	isAccepted bool
 	// lastEdition is that of current, or of the last of the void entries that follow it without a gap.
 	lastEdition uint64
+	// chunks store the entries that were read.
+	chunks []EntryChunk
+	// undelivered has the chunks that have provider records, and may be entries after current.
+	undelivered []chunk.Key
+}
+
+// compareEditions is Compare for entries of one name in any encoding.
+func compareEditions(a, b Entry) int {
+	b.Publisher = a.Publisher
+	b.Name = a.Name
+	return Compare(a, b)
 }
 
 // Resolve returns the latest edition of a name that was acknowledged before the call, or a later one.
@@ -28,11 +41,10 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entr
 	if err := CheckName(publisher, name); err != nil {
 		return Entry{}, err
 	}
-	for _, encoding := range listEncodings(publisher, name) {
-		entry, err = c.resolveEncoding(ctx, encoding)
-		if !errors.Is(err, download.ErrNotFound) {
-			break
-		}
+	entries, err := mapConcurrently(ctx, listEncodings(publisher, name), c.resolveEncoding)
+	if err == nil {
+		entries = slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Edition == 0 })
+		entry, err = retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) { return c.selectEncoding(ctx, entries) })
 	}
 	if err != nil {
 		return Entry{}, fmt.Errorf("resolve %s/%s: %w", publisher, name, err)
@@ -40,63 +52,110 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entr
 	return entry, nil
 }
 
+// selectEncoding returns the latest of the current entries of a name's encodings. A release without
+// reservations numbered each encoding separately, so among its entries the first takes precedence.
+func (c Client) selectEncoding(ctx context.Context, entries []Entry) (Entry, error) {
+	if len(entries) == 0 {
+		return Entry{}, fmt.Errorf("%w: the catalog has no such name", download.ErrNotFound)
+	}
+	if latest := slices.MaxFunc(entries, compareEditions); latest != entries[0] {
+		if isReserved, err := c.findMarks(ctx, latest.getReservationMarks(latest.Edition)); isReserved || err != nil {
+			return latest, err
+		}
+	}
+	return entries[0], nil
+}
+
+// resolveEncoding returns the zero Entry if name has no edition.
 func (c Client) resolveEncoding(ctx context.Context, name Entry) (Entry, error) {
+	const advice = "`lumen catalog` lists the other editions, and publishing the name again replaces it"
 	isExhaustive := false
 	return retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) {
 		known, err := c.findHead(ctx, name, isExhaustive)
 		if err != nil {
 			return Entry{}, err
 		}
-		hasLaterEdition, err := c.findEdition(ctx, name, known.lastEdition+1)
+		hasLaterEdition, err := c.findMarks(ctx, name.getEditionMarks(known.lastEdition+1))
 		switch {
 		case err != nil:
 			return Entry{}, err
 		case hasLaterEdition:
 			isExhaustive = true
-			return Entry{}, fmt.Errorf("%w: edition %d exists, but no node delivered it; `lumen catalog` lists the earlier ones, "+
-				"and publishing the name again replaces it", download.ErrTimeout, known.lastEdition+1)
-		case known.current.Edition == 0:
-			return Entry{}, fmt.Errorf("%w: the catalog has no such name", download.ErrNotFound)
+			return Entry{}, fmt.Errorf("%w: edition %d exists, but no node delivered it; %s", download.ErrTimeout, known.lastEdition+1, advice)
+		case len(known.undelivered) > 0:
+			isExhaustive = true
+			return Entry{}, fmt.Errorf("%w: chunk %s may be the latest edition, but no node delivered it; %s", download.ErrTimeout, known.undelivered[0], advice)
 		}
 		return known.current, nil
 	})
 }
 
-func (c Client) findEdition(ctx context.Context, name Entry, edition uint64) (isMarked bool, err error) {
-	isMarked, err = c.Backend.FindCatalogMarks(ctx, name.getEditionMarks(edition))
+func (c Client) findMarks(ctx context.Context, pair MarkPair) (isMarked bool, err error) {
+	isMarked, err = c.Backend.FindCatalogMarks(ctx, pair)
 	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("%w: too few voters answered to rule out an edition %d; if the others are permanently gone, "+
-			"a publisher has to run `lumen network repair`", download.ErrTimeout, edition)
+		err = fmt.Errorf("%w: too few voters answered to rule out an edition; if the others are permanently gone, "+
+			"a publisher has to run `lumen network repair`", download.ErrTimeout)
 	}
 	return isMarked, err
 }
 
-// listEditions returns entries of a name in ascending order.
-func (c Client) listEditions(ctx context.Context, name Entry, request PageRequest) (entries []Entry, err error) {
-	keys := name.getKeyRange()
-	request.First = keys.First
-	request.Last = keys.Last
-	request.CatalogFilter = wire.CatalogFilter{Publisher: name.Publisher, Name: name.Name}
+// listEditions merges the pages of a name, with the entries in ascending order.
+func (c Client) listEditions(ctx context.Context, name Entry, isLatestOnly, isExhaustive bool) (merged Page, err error) {
+	keys, filter := name.getKeyRange(), wire.CatalogFilter{Publisher: name.Publisher, Name: name.Name}
+	request := PageRequest{
+		CatalogQuery: wire.CatalogQuery{First: keys.First, Last: keys.Last, CatalogFilter: filter, IsLatestOnly: isLatestOnly},
+		IsExhaustive: isExhaustive, IncludeChunks: true, IsResolution: true,
+	}
 	err = c.VisitPages(ctx, request, func(page Page) error {
 		// The filter also matches other encodings, which have marks of their own.
-		entries = append(entries, slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.getAddress() != name.getAddress() })...)
+		merged.Entries = append(merged.Entries, slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.getAddress() != name.getAddress() })...)
+		merged.Chunks = append(merged.Chunks, page.Chunks...)
+		merged.Unavailable = append(merged.Unavailable, page.Unavailable...)
 		return nil
 	})
-	slices.SortFunc(entries, Compare)
-	return entries, err
+	slices.SortFunc(merged.Entries, Compare)
+	return merged, err
 }
 
-// findHead reads the whole history only if a revoked key has signed the highest edition.
+// findHead reads the whole history only if the highest entry has a revoked key or no acceptance marks.
 func (c Client) findHead(ctx context.Context, name Entry, isExhaustive bool) (known head, err error) {
-	entries, err := c.listEditions(ctx, name, PageRequest{CatalogQuery: wire.CatalogQuery{IsLatestOnly: true}, IsExhaustive: isExhaustive})
-	if err == nil && len(entries) > 0 && entries[len(entries)-1].IsRevoked {
-		entries, err = c.listEditions(ctx, name, PageRequest{IsExhaustive: isExhaustive})
-		entries = removeEditionJumps(entries)
+	page, err := c.listEditions(ctx, name, true, isExhaustive)
+	if err == nil && len(page.Entries) > 0 {
+		known.current = page.Entries[len(page.Entries)-1]
+		known.lastEdition = known.current.Edition
+		if !known.current.IsRevoked {
+			known.isAccepted, err = c.findMarks(ctx, known.current.getAcceptanceMarks())
+		}
+		if err == nil && !known.isAccepted {
+			if page, err = c.listEditions(ctx, name, false, isExhaustive); err == nil {
+				known, err = c.findHeadInHistory(ctx, removeEditionJumps(page.Entries))
+			}
+		}
 	}
 	if err != nil {
 		return head{}, err
 	}
-	known.current, err = c.findLastAccepted(ctx, slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return entry.IsVoid }))
+	known.name = name
+	known.chunks = page.Chunks
+	known.undelivered, err = c.removeSuperseded(ctx, name, page.Unavailable)
+	return known, err
+}
+
+// removeSuperseded returns those of keys that no publication of name has replaced.
+func (c Client) removeSuperseded(ctx context.Context, name Entry, keys []chunk.Key) (remaining []chunk.Key, err error) {
+	isSuperseded, err := mapConcurrently(ctx, keys, func(ctx context.Context, key chunk.Key) (bool, error) {
+		return c.findMarks(ctx, name.getSupersessionMarks(key))
+	})
+	for index, key := range keys {
+		if !isSuperseded[index] {
+			remaining = append(remaining, key)
+		}
+	}
+	return remaining, err
+}
+
+func (c Client) findHeadInHistory(ctx context.Context, entries []Entry) (known head, err error) {
+	known.current, known.isAccepted, err = c.findLastValid(ctx, slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return entry.IsVoid }))
 	if err != nil {
 		return head{}, err
 	}
@@ -108,23 +167,27 @@ func (c Client) findHead(ctx context.Context, name Entry, isExhaustive bool) (kn
 			lastEdition = entry.Edition
 		}
 	}
-	lastVoid, err := c.findLastAccepted(ctx, voidEntries)
+	lastVoid, _, err := c.findLastValid(ctx, voidEntries)
 	known.lastEdition = max(known.current.Edition, lastVoid.Edition)
 	return known, err
 }
 
-// findLastAccepted returns the last of entries whose key is not revoked, or wrote it before its
-// revocation. Without one it returns the zero Entry.
-func (c Client) findLastAccepted(ctx context.Context, entries []Entry) (Entry, error) {
+// findLastValid returns the last of entries whose key is not revoked, or wrote it before its revocation.
+// Within one edition, an entry with acceptance marks goes before one without, whose writer has failed.
+// Without a valid entry it returns the zero Entry.
+func (c Client) findLastValid(ctx context.Context, entries []Entry) (last Entry, isAccepted bool, err error) {
 	for _, entry := range slices.Backward(entries) {
-		if !entry.IsRevoked {
-			return entry, nil
+		if entry.Edition < last.Edition {
+			break
 		}
-		if isAccepted, err := c.Backend.FindCatalogMarks(ctx, entry.getAcceptanceMarks()); isAccepted || err != nil {
-			return entry, err
+		if isAccepted, err := c.findMarks(ctx, entry.getAcceptanceMarks()); isAccepted || err != nil {
+			return entry, isAccepted, err
+		}
+		if !entry.IsRevoked && last.Edition == 0 {
+			last = entry
 		}
 	}
-	return Entry{}, nil
+	return last, false, nil
 }
 
 // removeEditionJumps applies maxEditionGap to the ascending history of a name.

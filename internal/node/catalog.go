@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -81,16 +79,15 @@ func (n *Node) WriteCatalog(ctx context.Context, write catalog.Write) error {
 	}
 	own := wire.SavedKey{Key: chunk.Sum(write.Chunk), Authorization: write.Authorization}
 	n.voters.PrepareWrite(own.Key)
-	var marks errgroup.Group
 	saved, err := n.uploader.Save(ctx, upload.Job{
 		Key: own.Key, Size: len(write.Chunk), Data: write.Chunk, Authorization: write.Authorization,
 		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: write.WaitUntilReady, PrefersFastNodes: true,
-		OnReceipts: func() { marks.Go(func() error { return n.writeEntryMarks(ctx, own, write.Marks) }) },
 	})
 	if err != nil {
 		return err
 	}
-	if err := marks.Wait(); err != nil {
+	// Marks without provider records would make the name time out if this writer stopped.
+	if err := n.writeEntryMarks(ctx, own, write.Marks); err != nil {
 		return newVoterError(ctx, saved, err)
 	}
 	return nil

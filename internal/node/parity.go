@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/parity"
@@ -35,9 +36,19 @@ const (
 var errTooManyKeys = errors.New("the search has listed too many keys")
 
 // FindParityLists implements files.ParityFinder, with the provider records of the manifest's neighborhood.
+// Anyone can make up records without an authorization, so those count only if no table has others.
 func (n *Node) FindParityLists(ctx context.Context, query parity.Query) ([]parity.Ref, error) {
+	if !n.config.Network.Open {
+		if found, err := n.searchParityLists(ctx, query, true); len(found) > 0 || err != nil {
+			return found, err
+		}
+	}
+	return n.searchParityLists(ctx, query, false)
+}
+
+func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuthorizedOnly bool) ([]parity.Ref, error) {
 	ctx, cancel := n.bindContext(ctx)
-	search := &listSearch{node: n, query: query, isAsked: make(map[identity.NodeID]bool)}
+	search := &listSearch{node: n, query: query, isAuthorizedOnly: isAuthorizedOnly, isAsked: make(map[identity.NodeID]bool)}
 	defer search.requests.Wait()
 	defer cancel()
 	closest, err := n.finder.EstimateClosest(ctx, identity.NodeID(query.Manifest))
@@ -57,11 +68,12 @@ func (n *Node) FindParityLists(ctx context.Context, query parity.Query) ([]parit
 
 // listSearch is one call of FindParityLists.
 type listSearch struct {
-	node           *Node
-	query          parity.Query
-	isAsked        map[identity.NodeID]bool
-	requests       sync.WaitGroup
-	listedKeyCount atomic.Int64
+	node             *Node
+	query            parity.Query
+	isAuthorizedOnly bool
+	isAsked          map[identity.NodeID]bool
+	requests         sync.WaitGroup
+	listedKeyCount   atomic.Int64
 }
 
 // askInOrder returns the first answer that has candidates. Each other answer starts two more requests.
@@ -98,24 +110,69 @@ func (s *listSearch) listCandidates(ctx context.Context, contact wire.Contact) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	peer := reconcile.Peer{Caller: s.node.endpoint, Contact: contact, SizeTag: new(parity.GetSizeTag(s.query.Manifest))}
+	peer := reconcile.Peer{Caller: s.node.endpoint, Contact: contact, SizeTag: new(parity.GetSizeTag(s.query.Manifest)), IsAuthorizedOnly: s.isAuthorizedOnly}
+	var candidates []provider.Group
 	_ = peer.ListGroups(ctx, keyspace.Set{parity.GetKeyRange(s.query.Manifest)}, nil, func(groups []provider.Group) error {
 		for _, group := range groups {
-			found = s.appendCandidate(found, group)
+			if len(s.listRefs(group)) > 0 && (!s.isAuthorizedOnly || s.isAuthentic(group)) {
+				candidates = append(candidates, group)
+			}
 		}
 		if s.listedKeyCount.Add(int64(len(groups))) > maxListedKeys {
 			return errTooManyKeys
 		}
 		return nil
 	})
-	return found[:min(len(found), maxCandidatesPerAnswer)]
-}
-
-func (s *listSearch) appendCandidate(found []parity.Ref, group provider.Group) []parity.Ref {
-	for _, record := range group.Records {
-		if ref := (parity.Ref{Key: group.Key, Size: int(record.Size)}); s.query.Accepts(ref) {
-			return append(found, ref)
+	if len(candidates) > maxCandidatesPerAnswer && s.isAuthorizedOnly {
+		candidates = s.preferManifestPublisher(ctx, contact, candidates)
+	}
+	for _, group := range candidates {
+		if ref, isFound := s.selectRef(ctx, group); isFound && s.query.Accepts(ref) {
+			found = append(found, ref)
+		}
+		if len(found) == maxCandidatesPerAnswer {
+			break
 		}
 	}
 	return found
+}
+
+func (s *listSearch) isAuthentic(group provider.Group) bool {
+	err := s.node.authorizer.Verify(group.Key, group.Authorization)
+	return err == nil || errors.Is(err, identity.ErrRevoked)
+}
+
+// preferManifestPublisher puts first the candidates of the key that authorized the manifest, which the
+// lists of other publishers therefore cannot hide.
+func (s *listSearch) preferManifestPublisher(ctx context.Context, contact wire.Contact, candidates []provider.Group) []provider.Group {
+	manifest, _ := reconcile.ListKey(ctx, s.node.endpoint, contact, s.query.Manifest) // A failure leaves the order as it is.
+	var preferred, others []provider.Group
+	for _, group := range candidates {
+		if group.Authorization.GetPublisher() == manifest.Authorization.GetPublisher() {
+			preferred = append(preferred, group)
+		} else {
+			others = append(others, group)
+		}
+	}
+	return append(preferred, others...)
+}
+
+// listRefs returns one Ref for each size in group that a list can have.
+func (s *listSearch) listRefs(group provider.Group) (refs []parity.Ref) {
+	for _, record := range group.Records {
+		if ref := (parity.Ref{Key: group.Key, Size: int(record.Size)}); parity.IsCandidate(s.query.Manifest, ref) && !slices.Contains(refs, ref) {
+			refs = append(refs, ref)
+		}
+	}
+	return refs
+}
+
+// selectRef returns one candidate for a key. Anyone can sign a receipt with any size, so if the receipts
+// disagree, the chunk decides.
+func (s *listSearch) selectRef(ctx context.Context, group provider.Group) (ref parity.Ref, isFound bool) {
+	if refs := s.listRefs(group); len(refs) == 1 {
+		return refs[0], true
+	}
+	result := <-s.node.StartFetch(ctx, download.Request{Key: group.Key, Size: download.UnknownSize, Timeout: listingTimeout / maxCandidatesPerAnswer})
+	return parity.Ref{Key: group.Key, Size: len(result.Data)}, result.Err == nil
 }

@@ -35,6 +35,10 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 			absence, _ := n.getHolderAbsence(holder)
 			return absence >= absenceTimeout
 		},
+		GetReachability: func(holder provider.HolderTag) (isReachable, isProbed bool) {
+			absence, isProbed := n.getHolderAbsence(holder)
+			return isProbed && absence == 0, isProbed
+		},
 	})
 	if err != nil {
 		return err

@@ -49,7 +49,9 @@ type Config struct {
 	IsAuthorized func(publisher identity.PublicKey) bool
 	// IsAbsent reports whether a key without capacity gives up holder's receipt for a new one.
 	IsAbsent func(holder HolderTag) bool
-	Logger   *slog.Logger
+	// GetReachability returns the result of the last probe of holder, if there was one.
+	GetReachability func(holder HolderTag) (isReachable, isProbed bool)
+	Logger          *slog.Logger
 }
 
 // Status is a snapshot of a table's counters and faults.
@@ -106,6 +108,9 @@ func Open(config Config) (*Table, error) {
 	}
 	if config.IsAbsent == nil {
 		config.IsAbsent = func(HolderTag) bool { return false }
+	}
+	if config.GetReachability == nil {
+		config.GetReachability = func(HolderTag) (bool, bool) { return false, false }
 	}
 	t := &Table{config: config, tasks: make(chan func()), updates: make(chan *update), stop: make(chan struct{}), stopped: make(chan struct{})}
 	t.usage = newUsage(&t.config)

@@ -81,7 +81,7 @@ func (t *Table) PrefersAuthorization(offered, stored identity.Authorization) boo
 }
 
 // fitGroup reports whether group is within the limits, after giving up as few records as necessary.
-// Only withdrawals and the receipts of absent holders give way, so no peer can displace a live holder.
+// Withdrawals and the receipts of absent holders give way first.
 func (t *Table) fitGroup(group *storedGroup, before *IndexEntry, additions Group, admits func(before, after *IndexEntry) bool) bool {
 	isNewHolder := func(holder HolderTag) bool { return !slices.Contains(before.Holders, holder) }
 	if t.isRefusing.Load() && slices.ContainsFunc(group.ListHolders(), isNewHolder) {
@@ -92,11 +92,39 @@ func (t *Table) fitGroup(group *storedGroup, before *IndexEntry, additions Group
 		return !isAdded && t.config.IsAbsent(GetHolderTag(record.Signer))
 	}
 	for len(group.Records) > MaxRecordsPerKey || !admits(before, group.summarize()) {
-		if !group.removeFirst(isWithdrawal) && !group.removeFirst(isDisplaceable) {
+		if group.removeFirst(isWithdrawal) || group.removeFirst(isDisplaceable) {
+			continue
+		}
+		if !t.removeUnprovenReceipt(group, before, additions) {
 			return false
 		}
 	}
 	return true
+}
+
+// removeUnprovenReceipt makes room in a key that made-up receipts may have filled, if additions are more
+// credible. An authorization is public once a table has it, so only a key's first one counts as evidence.
+func (t *Table) removeUnprovenReceipt(group *storedGroup, before *IndexEntry, additions Group) bool {
+	if len(group.Records) <= protectedPerKey || len(additions.Records) > protectedPerKey {
+		return false
+	}
+	removeStored := func(matches func(isReachable, isProbed bool) bool) bool {
+		return group.removeFirst(func(record Record) bool {
+			_, isAdded := additions.findSigner(record.Signer)
+			return !isAdded && matches(t.config.GetReachability(GetHolderTag(record.Signer)))
+		})
+	}
+	hasFailedProbe := func(isReachable, isProbed bool) bool { return isProbed && !isReachable }
+	if !t.IsAuthorized(before.Publisher) && t.IsAuthorized(group.Authorization.GetPublisher()) {
+		return removeStored(hasFailedProbe) || removeStored(func(isReachable, _ bool) bool { return !isReachable }) ||
+			removeStored(func(bool, bool) bool { return true })
+	}
+	hasLiveSigner := slices.ContainsFunc(additions.Records, func(record Record) bool {
+		holder := GetHolderTag(record.Signer)
+		isReachable, _ := t.config.GetReachability(holder)
+		return !record.IsWithdrawal && !slices.Contains(before.Holders, holder) && (record.IsFromSigner || isReachable)
+	})
+	return hasLiveSigner && len(group.Records) > MaxRecordsPerKey && removeStored(hasFailedProbe)
 }
 
 // Remove deletes those records of keys for which isRemoved is true. isRemoved must not block.

@@ -29,9 +29,9 @@ type Peer struct {
 	Contact wire.Contact
 	// IsLegacy means that the node does not know wire.RecordFormat.
 	IsLegacy bool
-	// SizeTag and IsCopying set SizeTag and Copy of wire.ListRecords. A legacy node ignores them.
-	SizeTag   *uint8
-	IsCopying bool
+	// These set SizeTag, Copy and AuthorizedOnly of wire.ListRecords. A legacy node ignores them.
+	SizeTag                     *uint8
+	IsCopying, IsAuthorizedOnly bool
 }
 
 // sendRequest retries while the peer is busy, and returns the response's body.
@@ -47,7 +47,7 @@ func (p Peer) sendRequest(ctx context.Context, request transport.Message, reply 
 // ListGroups passes the peer's records in ranges to visit, a page at a time and unverified. holder,
 // if set, selects that node's records.
 func (p Peer) ListGroups(ctx context.Context, ranges keyspace.Set, holder *identity.PublicKey, visit func([]provider.Group) error) error {
-	request := &wire.ListRecords{Ranges: ranges, Holder: holder, Format: wire.RecordFormat, SizeTag: p.SizeTag, Copy: p.IsCopying}
+	request := &wire.ListRecords{Ranges: ranges, Holder: holder, Format: wire.RecordFormat, SizeTag: p.SizeTag, Copy: p.IsCopying, AuthorizedOnly: p.IsAuthorizedOnly}
 	for {
 		var reply wire.Records
 		body, err := p.sendRequest(ctx, wire.Encode(request), &reply, wire.MaxRecordsBody)

@@ -123,7 +123,7 @@ func (r *Replica) selectKeys(request *wire.ListRecords) (keys []chunk.Key, err e
 	err = r.Table.Scan(region, func(entry *provider.IndexEntry) bool {
 		isAfter := request.After == nil || bytes.Compare(entry.Key[:], request.After[:]) > 0
 		mayMatch := request.Holder == nil || entry.WithdrawalCount > 0 || slices.Contains(entry.Holders, provider.GetHolderTag(*request.Holder))
-		isWithheld := request.Copy && len(entry.Holders) > 0 && !r.IsOffered(entry)
+		isWithheld := request.Copy && len(entry.Holders) > 0 && !r.IsOffered(entry) || request.AuthorizedOnly && entry.Publisher == identity.PublicKey{}
 		if isAfter && mayMatch && !isWithheld {
 			keys = append(keys, entry.Key)
 		}

@@ -79,6 +79,8 @@ type ListRecords struct {
 	SizeTag *uint8 `cbor:"6,keyasint,omitempty"`
 	// Copy leaves out the keys without a current authorization of which the receiver can reach no holder.
 	Copy bool `cbor:"7,keyasint,omitempty"`
+	// AuthorizedOnly leaves out the keys without any authorization.
+	AuthorizedOnly bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Records answers ListRecords, with groups of records as its body, and PushRecords.

@@ -1,0 +1,56 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lab/diskem"
+	"github.com/lumen-archive/lumen/internal/store"
+)
+
+func TestListMarkPositionsIncludesTheEntryAtABatchBoundary(t *testing.T) {
+	network, publisher := createPublisher(t, false, "test")
+	emulated, err := diskem.Open(diskem.Config{SkipHostSync: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	chunks, err := store.Open(store.Config{FS: emulated, Directory: t.TempDir(), Quota: 1 << 30})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer chunks.Close()
+	storeChunk := func(data []byte) {
+		reservation, err := chunks.Reserve(len(data))
+		if err == nil {
+			err = reservation.Commit(chunk.Sum(data), data, nil)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	entry := Entry{Publisher: publisher.Name(), PublicKey: publisher.Public().String(), Name: "letters", Edition: 1}
+	entryData := entry.encodeChunk(network.ID, publisher)
+	entryKey := chunk.Sum(entryData)
+	storeChunk(entryData)
+
+	service := &Service{Config: Config{Store: chunks, Authorizer: identity.NewAuthorizer(network)}, verifier: newVerifier(network)}
+	for seed, entryIndex := 0, 0; entryIndex < 4097; seed++ {
+		data := fmt.Append(nil, seed)
+		if key := chunk.Sum(data); bytes.Compare(key[:], entryKey[:]) > 0 {
+			continue
+		}
+		storeChunk(data)
+		entryIndex++
+		if entryIndex < 4095 {
+			continue
+		}
+		if markCount := len(service.ListMarkPositions(keyspace.Range{Last: math.MaxUint64})); markCount != 4 {
+			t.Errorf("ListMarkPositions returned %d marks for an entry at index %d, expected 4", markCount, entryIndex)
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	keyTagSize = 8
+	// maxKnownTagsSize bounds the body of a query.
+	maxKnownTagsSize = tableCount * maxPageLength * keyTagSize
+	// maxConfirmationPages bounds the pages that one table adds to a page.
+	maxConfirmationPages = maxScannedKeyCount / maxPageLength
+)
+
+// keyTag is the end of a chunk's key.
+type keyTag [keyTagSize]byte
+
+func getKeyTag(key chunk.Key) keyTag { return keyTag(key[len(key)-keyTagSize:]) }
+
+// confirmPage looks for the entries that complete tables have missed, as in a partition. An acknowledged
+// entry has reached 5 voters and 5 tables, so all but 4 of each have to answer. The voters go first,
+// because a partition that ends between the two steps would otherwise pass both.
+func (p *pageSearch) confirmPage(ctx context.Context, target identity.NodeID, page *Page) error {
+	var shardKeys []chunk.Key
+	for _, shard := range keyspace.All.Split(1 << shardBits) {
+		if shard.First <= page.Last && p.First <= shard.Last {
+			shardKeys = append(shardKeys, shard.GetFirstKey())
+		}
+	}
+	counts, err := mapConcurrently(ctx, shardKeys, p.Voters.CountUnresponsiveQuorum)
+	if err != nil {
+		return err
+	}
+	page.UnresponsiveVoterCount = slices.Max(counts)
+	if page.UnresponsiveVoterCount == 0 {
+		p.askRemainingTables(ctx, p.listRemainingTables(target, page.Last), page.Last)
+	}
+	return nil
+}
+
+// listRemainingTables returns the closest nodes that have not answered up to last. It includes those that
+// were unresponsive, which after a partition have the entries that the others lack.
+func (p *pageSearch) listRemainingTables(target identity.NodeID, last uint64) []wire.Contact {
+	removeDuplicates := func(contacts []wire.Contact) []wire.Contact {
+		sortByDistance(contacts, target)
+		return slices.CompactFunc(contacts, func(a, b wire.Contact) bool { return a.ID == b.ID })
+	}
+	found := removeDuplicates(slices.Clone(p.found))
+	known := p.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: routing.NeighborhoodSize, IncludeUnresponsive: true})
+	return slices.DeleteFunc(removeDuplicates(append(known, found[:min(len(found), routing.NeighborhoodSize)]...)), func(contact wire.Contact) bool {
+		return slices.ContainsFunc(p.answers, func(answer tableAnswer) bool { return answer.sender == contact.ID && answer.Last >= last })
+	})
+}
+
+// askRemainingTables adds the entries up to last that tables have and p.answers lack.
+func (p *pageSearch) askRemainingTables(ctx context.Context, tables []wire.Contact, last uint64) {
+	defer p.calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var knownTags []byte
+	for _, s := range p.decodeStatements() {
+		if key, isValid := s.getChunkKey(); isValid && len(knownTags) < maxKnownTagsSize {
+			tag := getKeyTag(key)
+			knownTags = append(knownTags, tag[:]...)
+		}
+	}
+	unansweredCount := len(tables)
+	for _, contact := range tables {
+		p.startCall(ctx, func() func() {
+			answers, err := p.askTableUntil(ctx, contact, last, knownTags)
+			return func() {
+				p.answers = append(p.answers, answers...)
+				if err == nil || isCatalogUnsupported(err) {
+					unansweredCount--
+				}
+			}
+		})
+	}
+	for pendingCount := len(tables); pendingCount > 0 && unansweredCount >= placement.ReplicaCount; pendingCount-- {
+		select {
+		case applyResult := <-p.results:
+			applyResult()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// askTableUntil returns the pages of one table from p.First to last.
+func (p *pageSearch) askTableUntil(ctx context.Context, contact wire.Contact, last uint64, knownTags []byte) (answers []tableAnswer, err error) {
+	query := p.CatalogQuery
+	query.Last = last
+	for range maxConfirmationPages {
+		answer, err := p.askTable(ctx, contact, query, knownTags)
+		if err != nil {
+			return answers, err
+		}
+		answers = append(answers, answer)
+		if answer.Last == last {
+			break
+		}
+		query.First = answer.Last + 1
+	}
+	return answers, nil
+}

@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// An edition exists from the moment that one node stores its entry, since readers can find it from then
+// on, whether or not its writer finishes. Two invariants order the editions:
+//
+//   - Before an entry is sent, a quorum has a reservation or the edition marks of each number up to its
+//     own. A later writer therefore chooses a higher number, even if it cannot see the entry.
+//   - Edition marks are sent only after a quorum has those of the number before. A reader that has any
+//     but the latest acknowledged edition therefore finds the marks of the next.
+
+const (
+	// maxMarksPerWrite leaves room for the mark of the entry's chunk in one request to the voters.
+	maxMarksPerWrite = 62
+	// maxUnmarkedEditions bounds how far below a delivered entry a writer supplies missing edition marks.
+	maxUnmarkedEditions = 256
+)
+
+// numbering has the edition numbers that are in use under one encoding of a name.
+type numbering struct {
+	head
+	// lastMarked has edition marks. lastUsed is the highest number that an entry may have.
+	lastMarked, lastUsed uint64
+}
+
+// writeLatestEdition gives entry an edition above every existing one, or the current one if that equals entry.
+func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry) (Entry, error) {
+	numberings, err := mapConcurrently(ctx, listEncodings(entry.Publisher, entry.Name), w.findNumbering)
+	if err != nil {
+		return Entry{}, err
+	}
+	target, latest, lastUsed := numberings[0], numberings[0], uint64(0)
+	for _, other := range numberings {
+		lastUsed = max(lastUsed, other.lastUsed)
+		if compareEditions(other.current, latest.current) > 0 {
+			latest = other
+		}
+		// The certificate determines the encoding of PUBLISHER.
+		if foldCase(other.name.Publisher) == foldCase(entry.Publisher) && compareEditions(other.current, target.current) > 0 {
+			target = other
+		}
+	}
+	if lastUsed > maxEdition-maxEditionGap {
+		return Entry{}, fmt.Errorf("key %s has published edition %d, which leaves no further one: revoke that key", latest.current.PublicKey, lastUsed)
+	}
+	if target.name.getAddress() != entry.getAddress() {
+		entry.Name = target.current.Name
+	}
+	entry.Edition = lastUsed + 1
+	isCertain := lastUsed == latest.lastEdition && !slices.ContainsFunc(numberings, func(n numbering) bool { return len(n.undelivered) > 0 })
+	if isCertain && entry.CID == latest.current.CID && entry.PublicKey == latest.current.PublicKey {
+		entry.Edition = latest.current.Edition
+	}
+	return entry, w.writeEdition(ctx, entry, target)
+}
+
+// findNumbering reads the marks only once the content is saved, so that the upload that ends last is the latest.
+func (w entryWriter) findNumbering(ctx context.Context, name Entry) (numbering, error) {
+	known, err := retryUntilTimeout(ctx, w.Timeout, func(ctx context.Context) (head, error) { return w.findHead(ctx, name, false) })
+	if err == nil {
+		err = w.waitUntilSaved()
+	}
+	if err != nil {
+		return numbering{}, err
+	}
+	return retryUntilTimeout(ctx, w.Timeout, func(ctx context.Context) (numbering, error) {
+		first := known.lastEdition
+		if !known.isAccepted {
+			first -= min(first, maxUnmarkedEditions)
+		}
+		lastMarked, err := w.findLastMarkedEdition(ctx, name.getEditionMarks, first)
+		if err != nil {
+			return numbering{}, err
+		}
+		lastReserved, err := w.findLastMarkedEdition(ctx, name.getReservationMarks, max(lastMarked, known.lastEdition))
+		// The voters may have lost the marks of the undelivered entries.
+		return numbering{head: known, lastMarked: lastMarked, lastUsed: max(lastReserved, known.lastEdition+uint64(len(known.undelivered)))}, err
+	})
+}
+
+// writeEdition reserves the edition of entry, saves entry, and then marks each edition up to it.
+func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous numbering) error {
+	firstUnmarked := min(previous.lastMarked+1, entry.Edition)
+	var reservations, supersessions []chunk.Key
+	if previous.lastMarked > 0 {
+		reservations = entry.getEditionMarks(previous.lastMarked).appendTo(nil)
+	}
+	for edition := firstUnmarked; edition <= entry.Edition; edition++ {
+		reservations = entry.getReservationMarks(edition).appendTo(reservations)
+	}
+	for _, key := range previous.undelivered {
+		supersessions = entry.getSupersessionMarks(key).appendTo(supersessions)
+	}
+	for _, stored := range previous.chunks {
+		if stored.Entry.Edition < entry.Edition {
+			supersessions = entry.getSupersessionMarks(stored.Key).appendTo(supersessions)
+		}
+	}
+	var batches [][]chunk.Key
+	for edition := firstUnmarked; edition < entry.Edition; edition++ {
+		batches = append(batches, entry.getEditionMarks(edition).appendTo(nil))
+	}
+	batches = append(batches, splitMarks(append(entry.listMarks(), supersessions...))...)
+
+	write := w.buildWrite(entry)
+	write.WaitUntilReady = func() error { return w.writeMarks(ctx, splitMarks(reservations)) }
+	write.Marks = w.authorizeMarks(batches[0])
+	if err := w.Backend.WriteCatalog(ctx, write); err != nil {
+		return err
+	}
+	return w.writeMarks(ctx, batches[1:])
+}
+
+func splitMarks(keys []chunk.Key) [][]chunk.Key {
+	return slices.Collect(slices.Chunk(keys, maxMarksPerWrite))
+}
+
+// writeMarks sends each batch once a quorum has the one before it.
+func (w entryWriter) writeMarks(ctx context.Context, batches [][]chunk.Key) error {
+	for _, batch := range batches {
+		if err := w.Backend.WriteCatalog(ctx, Write{Marks: w.authorizeMarks(batch)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findLastMarkedEdition passes over the editions after known that have the marks of getMarks, by an
+// exponential search. Its steps are random, so that a few false marks cannot exhaust it.
+func (c Client) findLastMarkedEdition(ctx context.Context, getMarks func(edition uint64) MarkPair, known uint64) (uint64, error) {
+	marked, unmarked := known, known+maxEditionGap
+	for step := uint64(1); marked+1 < unmarked; step = min(2*step+rand.Uint64N(step), maxEditionGap) {
+		edition := min(marked+step, (marked+unmarked)/2)
+		isMarked, err := c.findMarks(ctx, getMarks(edition))
+		switch {
+		case err != nil:
+			return 0, err
+		case isMarked:
+			marked = edition
+		default:
+			unmarked = edition
+		}
+	}
+	return marked, nil
+}

@@ -1,0 +1,28 @@
+package voter
+
+import (
+	"context"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// CountUnresponsiveQuorum returns how many voters of key's shard do not answer, or 0 if those are too few
+// to accept a write without the others.
+func (s *Service) CountUnresponsiveQuorum(ctx context.Context, key chunk.Key) (int, error) {
+	return runTask(ctx, s, func(t *task) (unresponsiveCount int, err error) {
+		shard := s.getClientShard(key)
+		countUnresponsive := func(r *round) int { return len(r.targets) - len(r.answers) }
+		err = shard.retry(t, func() error {
+			probe := &round{hasQuorum: func(r *round) bool { return countUnresponsive(r) < shard.quorumSize }}
+			if shard.runRound(t, probe) {
+				return nil
+			}
+			if probe.isObsolete() || shard.outdatedList != nil || len(probe.answers) == 0 {
+				return probe.createQuorumError("answered for", hasAnswered)
+			}
+			unresponsiveCount = countUnresponsive(probe)
+			return nil
+		})
+		return unresponsiveCount, err
+	})
+}
