@@ -3,13 +3,12 @@ package lumen
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/repair"
 )
 
@@ -24,8 +23,8 @@ type CheckOptions struct {
 	// Repair asks holders to copy each chunk that is short or concentrated, and restores from parity each
 	// that has no live replica. It needs no publisher key.
 	Repair bool
-	// Publisher lets Repair add parity to content whose own is absent or incomplete, which downloads that
-	// content. An open network needs none.
+	// Publisher lets Repair add parity to content whose own is absent, incomplete or weakened by a takedown,
+	// which downloads that content. An open network needs none.
 	Publisher *Publisher
 	// OnChunk, if set, receives each chunk's final state, and OnParityChunk that of each other chunk that
 	// the content's parity consists of or covers. No two calls overlap.
@@ -143,7 +142,7 @@ func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (i
 	if k.options.Repair && health.LiveReplicas == 0 {
 		health = k.restoreChunk(ctx, audited, health)
 	}
-	isAvailable = health.LiveReplicas > 0 || k.isReadableDespiteDamage(ctx, health)
+	isAvailable = health.LiveReplicas > 0 || k.isReadableDespiteDamage(ctx, audited, health)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	report := k.options.OnChunk
@@ -160,12 +159,9 @@ func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (i
 }
 
 // isReadableDespiteDamage reports whether the chunk's damaged replicas have every block between them.
-func (k *checker) isReadableDespiteDamage(ctx context.Context, health ChunkHealth) bool {
-	if !slices.ContainsFunc(health.Holders, func(holder Holder) bool { return holder.Status == string(repair.Damaged) }) {
-		return false
-	}
-	request := download.Request{Key: health.Key, Size: download.UnknownSize, Timeout: k.client.timeout}
-	return (<-k.client.backend.StartFetch(ctx, request)).Err == nil
+func (k *checker) isReadableDespiteDamage(ctx context.Context, audited files.AuditedChunk, health ChunkHealth) bool {
+	isDamaged := func(holder Holder) bool { return holder.Status == string(repair.Damaged) }
+	return slices.ContainsFunc(health.Holders, isDamaged) && audited.Fetch(ctx) == nil
 }
 
 func (k *checker) restoreChunk(ctx context.Context, audited files.AuditedChunk, lost ChunkHealth) ChunkHealth {
@@ -187,10 +183,15 @@ func (k *checker) rebuildAndSave(ctx context.Context, audited files.AuditedChunk
 	if err != nil {
 		return SavedChunk{}, err
 	}
-	if k.options.Publisher != nil && identity.NewAuthorizer(k.client.network).Verify(audited.Key, authorization) != nil {
-		return k.client.backend.SaveChunk(ctx, data, k.options.Publisher)
+	// Only the nodes know whether a key is revoked: the network file may be older than the revocation.
+	saved, err := k.client.backend.SaveAuthorizedChunk(ctx, data, authorization)
+	if errors.Is(err, ErrRefused) && k.options.Publisher != nil {
+		saved, err = k.client.backend.SaveChunk(ctx, data, k.options.Publisher)
 	}
-	return k.client.backend.SaveAuthorizedChunk(ctx, data, authorization)
+	if errors.Is(err, ErrRefused) && authorization != nil {
+		return k.client.backend.RestoreChunk(ctx, data, authorization)
+	}
+	return saved, err
 }
 
 func (k *checker) recordAddedParity(savedBytes int64, err error) {

@@ -51,6 +51,7 @@ type backend interface {
 	files.Saver
 	catalogBackend
 	SaveAuthorizedChunk(context.Context, []byte, identity.Authorization) (SavedChunk, error)
+	RestoreChunk(context.Context, []byte, identity.Authorization) (SavedChunk, error)
 	CheckSpace(ctx context.Context, size int64) error
 	CheckChunk(context.Context, ChunkKey) (repair.Health, error)
 	RepairChunk(context.Context, ChunkKey) (repair.Health, error)

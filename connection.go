@@ -24,6 +24,7 @@ const (
 	methodSpace       = "space"
 	methodParity      = "parity"
 	methodSave        = "save"
+	methodRestore     = "restore"
 	methodRevocations = "revocations"
 )
 
@@ -52,6 +53,9 @@ func (n *Node) buildHandlers() map[string]control.Handler {
 		}),
 		methodSave: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (SavedChunk, error) {
 			return n.node.SaveAuthorizedChunk(ctx, data, authorization)
+		}),
+		methodRestore: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (SavedChunk, error) {
+			return n.node.RestoreChunk(ctx, data, authorization)
 		}),
 		methodRevocations: control.NewHandler(func(ctx context.Context, signed []byte, _ []byte) (any, error) {
 			return nil, n.node.PublishRevocations(ctx, signed)
@@ -134,6 +138,10 @@ func (b remoteBackend) SaveChunk(ctx context.Context, data []byte, publisher *Pu
 
 func (b remoteBackend) SaveAuthorizedChunk(ctx context.Context, data []byte, authorization identity.Authorization) (SavedChunk, error) {
 	return callNode[SavedChunk](ctx, b.Client, methodSave, authorization, data)
+}
+
+func (b remoteBackend) RestoreChunk(ctx context.Context, data []byte, authorization identity.Authorization) (SavedChunk, error) {
+	return callNode[SavedChunk](ctx, b.Client, methodRestore, authorization, data)
 }
 
 func (b remoteBackend) CheckSpace(ctx context.Context, size int64) error {

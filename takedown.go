@@ -47,11 +47,14 @@ type TakedownPlan struct {
 	// StatementSize is the most that the takedown uses of FreeSize, the bytes that remain for the network's takedowns.
 	StatementSize int `json:"statement_size"`
 	FreeSize      int `json:"free_size"`
+	// ParityError is set by [Client.TakeDown] if other files lost parity that it could not replace.
+	ParityError string `json:"parity_error,omitempty"`
 
 	subject    takedown.Hash
 	ranges     takedown.Ranges
 	active     []takedown.Hash
 	signatures map[fileSignature]bool
+	affected   *scopeSet
 }
 
 // fileSignature is equal for files that are likely the same. Manifests have no hash of a packed file.
@@ -66,6 +69,10 @@ func getSignature(part files.FileRange) fileSignature {
 
 func (p *TakedownPlan) addCoveredFile(part files.FileRange) {
 	p.addFile(part.Path)
+	// Any other scope is covered entirely, and leaves no file to protect.
+	if p.Path != "" && part.Scope == p.CID {
+		p.affected.addScope(part)
+	}
 	if part.Path != "" && len(p.signatures) < takedown.MaxRangeCount {
 		p.signatures[getSignature(part)] = true
 	}
@@ -78,7 +85,7 @@ func (c *Client) newUnblockedResolver() *files.Resolver {
 
 // PlanTakedown describes the takedown of a file, or of every file of a directory. It changes nothing.
 func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) (*TakedownPlan, error) {
-	plan := &TakedownPlan{CID: cid, Path: path.Clean("/" + contentPath)[1:], signatures: make(map[fileSignature]bool)}
+	plan := &TakedownPlan{CID: cid, Path: path.Clean("/" + contentPath)[1:], signatures: make(map[fileSignature]bool), affected: new(scopeSet)}
 	plan.subject = takedown.NewSubject(cid.String() + "/" + plan.Path)
 	active, err := c.backend.PublishTakedowns(ctx, plan.subject, nil)
 	if err != nil {
@@ -147,11 +154,28 @@ func (c *Client) CheckModerator(moderator *Publisher) error {
 }
 
 // TakeDown stops nodes, gateways and clients from serving the bytes of plan. It deletes nothing.
+// Files that share parity with those bytes get new parity: those of plan's CID, and of the entries that
+// [Client.FindAffectedEntries] has found.
 func (c *Client) TakeDown(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
 	if len(plan.ranges) == 0 {
 		return fmt.Errorf("%s has no bytes to take down", path.Join(plan.CID.String(), plan.Path))
 	}
-	return c.publishStatement(ctx, plan, takedown.Statement{Ranges: plan.ranges}, moderator)
+	if err := c.CheckModerator(moderator); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	waitForParity := c.startParityReplacement(ctx, plan, moderator)
+	if err := c.publishStatement(ctx, plan, takedown.Statement{Ranges: plan.ranges}, moderator); err != nil {
+		cancel()
+		_ = waitForParity() // Without the takedown, the old parity suffices.
+		return err
+	}
+	plan.ParityError = ""
+	if err := waitForParity(); err != nil {
+		plan.ParityError = err.Error()
+	}
+	return nil
 }
 
 // UndoTakedown cancels the takedowns of plan's CID and Path, by any moderator. The error wraps

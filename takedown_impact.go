@@ -121,7 +121,12 @@ func (c *Client) compareEntry(ctx context.Context, entry CatalogEntry, plan *Tak
 		if err != nil {
 			return affected, err
 		}
-		isShared = isShared || plan.ranges.Overlaps(part.Key, part.Start, part.End)
+		if plan.ranges.Overlaps(part.Key, part.Start, part.End) {
+			isShared = true
+			if root.IsDirectory() && part.Scope == entry.CID {
+				plan.affected.addScope(part)
+			}
+		}
 		switch {
 		case !part.IsLast:
 			continue

@@ -69,6 +69,9 @@ func (cmd *takedownCommand) Run(ctx context.Context, c *console) error {
 	if err := client.TakeDown(ctx, plan, moderator); err != nil {
 		return err
 	}
+	if plan.ParityError != "" {
+		c.printNote("Other files have less parity now: %s. Run `lumen check --repair` on that CID with a publisher key.", plan.ParityError)
+	}
 	return c.printResult(output, "Took down %s. --undo reverses that.\n", subject)
 }
 

@@ -22,6 +22,8 @@ type AuditedChunk struct {
 	IsParity bool
 	// Rebuild reconstructs the chunk. The authorization is unverified, and nil if it is lost too.
 	Rebuild func(context.Context) ([]byte, identity.Authorization, error)
+	// Fetch reads from the chunk's holders every block that no takedown withholds.
+	Fetch func(context.Context) error
 }
 
 // FileHealth says how close a file is to being unreadable.
@@ -56,10 +58,11 @@ type AuditOptions struct {
 type auditor struct {
 	resolver *Resolver
 	AuditOptions
-	ctx   context.Context
-	fail  context.CancelCauseFunc
-	slots *semaphore.Weighted
-	tasks sync.WaitGroup
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	slots   *semaphore.Weighted
+	tasks   sync.WaitGroup
+	blocked blocklist
 	// lostManifests belongs to the goroutine of Audit.
 	lostManifests map[chunk.Key]error
 
@@ -72,13 +75,17 @@ type auditRecord struct {
 	// isAvailable is set when done is closed.
 	done        chan struct{}
 	isAvailable bool
-	// groupMargin is the best margin of a group that has the chunk, or -1. auditor.mutex guards it.
-	groupMargin int
+	// groups has the parity groups that have the chunk. auditor.mutex guards it.
+	groups []*groupHealth
 }
 
 // Audit checks the chunks of item and of its parity, and then reports the health of each file.
 func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) error {
-	a := &auditor{resolver: r, AuditOptions: options, slots: semaphore.NewWeighted(int64(options.Concurrency)), chunks: make(map[chunk.Key]*auditRecord)}
+	blocked, err := r.getBlocked(ctx)
+	if err != nil {
+		return err
+	}
+	a := &auditor{resolver: r, blocked: blocked, AuditOptions: options, slots: semaphore.NewWeighted(int64(options.Concurrency)), chunks: make(map[chunk.Key]*auditRecord)}
 	a.lostManifests = make(map[chunk.Key]error)
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	defer a.fail(nil)
@@ -125,7 +132,7 @@ func (a *auditor) startCheck(ref parity.Ref, scope manifest.CID, isParity bool) 
 	a.mutex.Lock()
 	record, isKnown := a.chunks[ref.Key]
 	if !isKnown {
-		record = &auditRecord{isParity: isParity, done: make(chan struct{}), groupMargin: -1}
+		record = &auditRecord{isParity: isParity, done: make(chan struct{})}
 		a.chunks[ref.Key] = record
 	}
 	a.mutex.Unlock()
@@ -138,13 +145,31 @@ func (a *auditor) startCheck(ref parity.Ref, scope manifest.CID, isParity bool) 
 		rebuild := func(ctx context.Context) ([]byte, identity.Authorization, error) {
 			return a.resolver.rebuildChunk(ctx, scope, ref)
 		}
-		isAvailable, err := a.CheckChunk(a.ctx, AuditedChunk{Key: ref.Key, IsParity: isParity, Rebuild: rebuild})
+		fetch := func(ctx context.Context) error { return a.fetchServedBlocks(ctx, ref) }
+		isAvailable, err := a.CheckChunk(a.ctx, AuditedChunk{Key: ref.Key, IsParity: isParity, Rebuild: rebuild, Fetch: fetch})
 		record.isAvailable = isAvailable
 		if err != nil {
 			a.fail(err)
 		}
 	})
 	return record
+}
+
+func (a *auditor) fetchServedBlocks(ctx context.Context, ref parity.Ref) error {
+	for start, end := 0, 0; start < ref.Size; end += chunk.BlockSize {
+		if end < ref.Size && !a.blocked.withholdsRange(ref, extent{offset: end, length: chunk.BlockSize}) {
+			continue
+		}
+		if start < end {
+			request := newRefExtent(ref, start, end-start).buildRequest()
+			request.Timeout = a.resolver.timeout
+			if result := <-a.resolver.fetcher.StartFetch(ctx, request); result.Err != nil {
+				return result.Err
+			}
+		}
+		start = end + chunk.BlockSize
+	}
+	return nil
 }
 
 func (a *auditor) reportFiles(item Item) error {
@@ -183,7 +208,11 @@ func (a *auditor) reportFile(file Item) error {
 		case record.isAvailable && loadErr != nil:
 			return loadErr
 		}
-		margin := record.groupMargin
+		required := newWholeExtent(link)
+		if link == file.Content.Link && !link.CID.IsManifest {
+			required.offset, required.length = file.Content.Offset, int(file.Content.Size)
+		}
+		margin := a.computeMargin(record, required)
 		if record.isAvailable {
 			margin = max(margin, 0)
 		} else {

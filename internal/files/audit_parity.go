@@ -18,10 +18,21 @@ var errNoParity = errors.New("no parity covers the chunk")
 
 // checkScope checks the parity of a manifest, and adds it again if that is needed and possible.
 func (a *auditor) checkScope(scope manifest.Link) {
-	if a.checkLists(scope.CID) || a.Saver == nil || a.ctx.Err() != nil {
+	isComplete := a.checkLists(scope.CID)
+	if a.Saver == nil || a.ctx.Err() != nil {
 		return
 	}
-	savedBytes, err := a.resolver.addParity(a.ctx, scope, a.Saver, a.Upload)
+	if !isComplete {
+		savedBytes, err := a.resolver.addParity(a.ctx, scope, a.blocked, a.Saver, a.Upload)
+		a.recordAddedParity(scope, savedBytes, err)
+	}
+	if len(a.blocked) > 0 {
+		savedBytes, err := a.resolver.ReplaceBlockedParity(a.ctx, scope.CID, a.blocked, a.Saver, a.Upload)
+		a.recordAddedParity(scope, savedBytes, err)
+	}
+}
+
+func (a *auditor) recordAddedParity(scope manifest.Link, savedBytes int64, err error) {
 	a.OnParityAdded(savedBytes, err)
 	if savedBytes > 0 {
 		a.checkLists(scope.CID)
@@ -33,19 +44,22 @@ func (a *auditor) checkLists(scope manifest.CID) (isComplete bool) {
 	a.resolver.memory.paritySearches.Remove(scope.Key)
 	var completeLists []*parity.List
 	for ref, list := range a.resolver.findParityLists(a.ctx, scope, true) {
-		if !a.checkList(scope, ref, list) {
+		isListComplete, hasWithheldShard := a.checkList(scope, ref, list)
+		if !isListComplete {
 			continue
 		}
-		if slices.ContainsFunc(completeLists, func(other *parity.List) bool { return reflect.DeepEqual(list, other) }) {
-			return true
+		isComplete = isComplete || slices.ContainsFunc(completeLists, func(other *parity.List) bool { return reflect.DeepEqual(list, other) })
+		// A further list may replace a group that has a withheld shard.
+		if isComplete && !hasWithheldShard {
+			break
 		}
 		completeLists = append(completeLists, list)
 	}
-	return false
+	return isComplete
 }
 
 // checkList records the margin of each group that has a chunk of the audited content.
-func (a *auditor) checkList(scope manifest.CID, ref parity.Ref, list *parity.List) (isComplete bool) {
+func (a *auditor) checkList(scope manifest.CID, ref parity.Ref, list *parity.List) (isComplete, hasWithheldShard bool) {
 	descriptors := []parity.Ref{ref}
 	for _, copies := range list.Pages {
 		descriptors = append(descriptors, copies[:]...)
@@ -62,9 +76,14 @@ func (a *auditor) checkList(scope manifest.CID, ref parity.Ref, list *parity.Lis
 	for _, group := range groups {
 		records := a.startChecks(scope, group.ListShards())
 		isComplete = isComplete && a.countLost(records[len(group.Members):]) == 0
-		a.recordMargin(records, len(group.Parity)-a.countLost(records))
+		health := &groupHealth{margin: len(group.Parity) - a.countLost(records)}
+		health.withheld = slices.DeleteFunc(a.blocked.listWithheld(group), func(shard parity.Ref) bool {
+			return a.countLost([]*auditRecord{a.startCheck(shard, scope, true)}) > 0
+		})
+		hasWithheldShard = hasWithheldShard || slices.ContainsFunc(group.ListShards(), a.blocked.withholdsChunk)
+		a.recordMargin(records, health)
 	}
-	return isComplete
+	return isComplete, hasWithheldShard
 }
 
 func (a *auditor) isContent(ref parity.Ref) bool {
@@ -90,11 +109,34 @@ func (a *auditor) countLost(records []*auditRecord) (count int) {
 	return count
 }
 
-func (a *auditor) recordMargin(records []*auditRecord, margin int) {
+// groupHealth is the state of one parity group.
+type groupHealth struct {
+	// margin is the number of parity chunks less the number of lost shards.
+	margin int
+	// withheld has the shards that are not lost, but of which a takedown withholds blocks.
+	withheld []parity.Ref
+}
+
+// computeMargin returns the best margin that a group gives to the range required of record's chunk, or -1.
+func (a *auditor) computeMargin(record *auditRecord, required extent) int {
+	best := -1
+	for _, group := range record.groups {
+		margin := group.margin
+		for _, shard := range group.withheld {
+			if shard.Key != required.link.CID.Key && a.blocked.withholdsRange(shard, required) {
+				margin--
+			}
+		}
+		best = max(best, margin)
+	}
+	return best
+}
+
+func (a *auditor) recordMargin(records []*auditRecord, health *groupHealth) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, record := range records {
-		record.groupMargin = max(record.groupMargin, margin)
+		record.groups = append(record.groups, health)
 	}
 }
 
@@ -112,14 +154,23 @@ func (r *Resolver) rebuildChunk(ctx context.Context, scope manifest.CID, target 
 		if index < 0 {
 			continue
 		}
-		whole := newRefExtent(target, 0, target.Size)
-		data = make([]byte, target.Size)
-		err = r.newReconstruction(scope, group, index).fillVerified(ctx, whole, whole, data)
-		if err == nil {
-			return data, r.findAuthorization(ctx, group, index), nil
+		if err != nil {
+			whole := newRefExtent(target, 0, target.Size)
+			data = make([]byte, target.Size)
+			err = r.newReconstruction(scope, group, index).fillVerified(ctx, whole, whole, data)
+		}
+		if err != nil {
+			continue
+		}
+		// The group of another list may still have its metadata.
+		if authorization := r.findAuthorization(ctx, group, index); authorization != nil {
+			return data, authorization, nil
 		}
 	}
-	return nil, nil, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return data, nil, nil
 }
 
 // findAuthorization returns nil if the group's metadata is lost or false.

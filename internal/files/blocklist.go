@@ -110,6 +110,8 @@ type FileRange struct {
 	IsLast     bool
 	Key        chunk.Key
 	Start, End int
+	// Scope is the manifest whose parity lists cover the chunk. Any other CID means that none does.
+	Scope manifest.CID
 }
 
 // WalkRanges yields the ranges of top, or of each file below it, blocked or not. It fetches only
@@ -127,7 +129,7 @@ func (r *Resolver) WalkRanges(ctx context.Context, top Item) iter.Seq2[FileRange
 			}
 			for offset := int64(0); offset < file.Content.Size; {
 				e, err := r.findExtent(ctx, file, offset)
-				next := FileRange{Path: file.Path(), FileSize: file.Content.Size, Key: e.link.CID.Key, Start: e.offset, End: e.offset + e.length}
+				next := FileRange{Path: file.Path(), FileSize: file.Content.Size, Key: e.link.CID.Key, Start: e.offset, End: e.offset + e.length, Scope: e.scope}
 				offset += int64(e.length)
 				next.IsLast = offset == file.Content.Size
 				if !yield(next, err) || err != nil {

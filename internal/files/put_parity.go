@@ -66,6 +66,13 @@ func (s *scopeWriter) finish() error {
 // saveParityLists makes the lists wait for children as the manifest does, because they have a copy of it.
 func (u *uploader) saveParityLists(builder *parity.Builder, manifestData []byte, children []manifest.Link) error {
 	lists, err := builder.Finish(manifestData)
+	if err != nil {
+		return err
+	}
+	return u.startListSaves(lists, children)
+}
+
+func (u *uploader) startListSaves(lists [][]byte, children []manifest.Link) (err error) {
 	for index := 0; index < len(lists) && err == nil; index++ {
 		err = u.startParitySave(lists[index], children)
 	}
@@ -90,39 +97,49 @@ func (u *uploader) startParitySave(data []byte, children []manifest.Link) error 
 	})
 }
 
-// addParity reads the chunks of scope again, and saves their parity. It returns the bytes that it saved.
-func (r *Resolver) addParity(ctx context.Context, scope manifest.Link, saver Saver, options PutOptions) (int64, error) {
+// addParity reads the chunks of scope that are not withheld, and saves their parity. It returns the bytes that it saved.
+func (r *Resolver) addParity(ctx context.Context, scope manifest.Link, blocked blocklist, saver Saver, options PutOptions) (int64, error) {
 	u := newUploader(ctx, saver, options)
-	result, err := u.finish(scope.CID, 0, r.encodeScope(u, scope))
+	result, err := u.finish(scope.CID, 0, r.encodeScope(u, scope, blocked))
 	return result.ParitySize, cmp.Or(err, result.ParityErr)
 }
 
-func (r *Resolver) encodeScope(u *uploader, scope manifest.Link) error {
+func (r *Resolver) encodeScope(u *uploader, scope manifest.Link, blocked blocklist) error {
 	builder := u.newParityBuilder()
 	var links []manifest.Link
 	walker := chunkWalker{resolver: r, onProtectedFile: builder.AddProtectedFile, visit: func(link manifest.Link, _ manifest.CID) error {
-		links = append(links, link)
+		if !blocked.withholdsChunk(parity.Ref{Key: link.CID.Key, Size: link.Size}) {
+			links = append(links, link)
+		}
 		return nil
 	}}
 	if err := walker.walkRoot(u.ctx, scope); err != nil {
 		return err
 	}
+	return r.visitChunks(u.ctx, scope.CID, links, func(link manifest.Link, data []byte) error {
+		if link == scope {
+			return u.saveParityLists(builder, data, nil)
+		}
+		return builder.Add(link.CID.Key, data)
+	})
+}
+
+// visitChunks fetches whole chunks of scope, and passes them to visit in the order of links.
+func (r *Resolver) visitChunks(ctx context.Context, scope manifest.CID, links []manifest.Link, visit func(manifest.Link, []byte) error) error {
 	const lookahead = 4
 	var waits []func() ([]byte, error)
 	streamID := generateStreamID()
 	for index, link := range links {
 		for len(waits) < min(index+lookahead, len(links)) {
-			f := fetch{extent: newScopedExtent(links[len(waits)], scope.CID), blocks: new(chunk.BlockTracker), supply: newSupply()}
+			f := fetch{extent: newScopedExtent(links[len(waits)], scope), blocks: new(chunk.BlockTracker), supply: newSupply()}
 			f.request = f.buildRequest()
 			f.request.Stream = streamID
-			waits = append(waits, r.startFetch(u.ctx, f))
+			waits = append(waits, r.startFetch(ctx, f))
 		}
 		data, err := waits[index]()
 		waits[index] = nil
-		if err == nil && link == scope {
-			err = u.saveParityLists(builder, data, nil)
-		} else if err == nil {
-			err = builder.Add(link.CID.Key, data)
+		if err == nil {
+			err = visit(link, data)
 		}
 		if err != nil {
 			return err

@@ -4,23 +4,27 @@ import (
 	"context"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/download"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // evidenceTimeout bounds isSaved, while a writer waits for the answer to its STORE.
 const evidenceTimeout = 8 * time.Second
 
 // isSaved decides whether a revoked publisher's chunk was saved before the revocation. Voters take no
-// mark from a revoked publisher and never deny a saved chunk, so their denial is final. Otherwise a
-// holder has to serve the chunk now, which also works while the voters are down.
-func (n *Node) isSaved(ctx context.Context, key chunk.Key, size int) (bool, error) {
+// mark from a revoked publisher and never deny a saved chunk, so their denial is final. A mark is only
+// a prefix of the key, so it suffices for a repair, but not for an upload. Otherwise a holder has to
+// confirm its replica, which also works while the voters are down. No block is requested: it may be
+// withheld or damaged.
+func (n *Node) isSaved(ctx context.Context, sender wire.Contact, message *wire.Store) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
-	fetched := n.downloader.StartFetch(ctx, download.Request{Key: key, Size: size, Length: min(size, chunk.BlockSize)})
-	if isMarked, err := n.findMark(ctx, key); err == nil && !isMarked {
-		return false, nil
+	var confirmation errgroup.Group
+	confirmation.Go(func() error { return n.repair.ConfirmReplica(ctx, message.Key, sender) })
+	if isMarked, err := n.findMark(ctx, message.Key); err == nil && (!isMarked || message.IsRepair) {
+		return isMarked, nil
 	}
-	result := <-fetched
-	return result.Err == nil, result.Err
+	err := confirmation.Wait()
+	return err == nil, err
 }

@@ -28,6 +28,23 @@ func (n *Node) SaveAuthorizedChunk(ctx context.Context, data []byte, authorizati
 	return n.saveChunk(ctx, data, func(chunk.Key) identity.Authorization { return authorization }, nil)
 }
 
+// RestoreChunk stores a chunk that was saved before and has lost its replicas. It writes no mark, so
+// the publisher of authorization may be revoked.
+func (n *Node) RestoreChunk(ctx context.Context, data []byte, authorization identity.Authorization) (upload.Result, error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	key := chunk.Sum(data)
+	switch isMarked, err := n.findMark(ctx, key); {
+	case err != nil:
+		return upload.Result{}, newVoterError(ctx, upload.Result{Key: key}, err)
+	case !isMarked || !n.isAuthentic(key, authorization):
+		return upload.Result{}, &upload.RefusedError{Key: key, Cause: upload.CauseUnauthorized, Reason: "it was never saved with this authorization, so it needs a publisher key"}
+	}
+	return n.uploader.Save(ctx, upload.Job{
+		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: placement.Goal{Count: placement.ReplicaCount}, IsRepair: true,
+	})
+}
+
 func (n *Node) saveChunk(ctx context.Context, data []byte, authorize func(chunk.Key) identity.Authorization, waitUntilReady func() error) (upload.Result, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()

@@ -136,30 +136,54 @@ func (b *Builder) closeGroup() error {
 		return nil
 	}
 	b.encodeAffordable()
-	group := Group{Members: b.members}
-	shardSize := max(group.getShardSize(), 1)
-	parityCount := min(countParity(int64(len(b.members))), b.budget/int64(shardSize))
+	shardSize := int64(max(Group{Members: b.members}.getShardSize(), 1))
+	parityCount := min(countParity(int64(len(b.members))), b.budget/shardSize)
 	if parityCount <= 0 {
 		return nil
 	}
-	b.budget -= parityCount * int64(shardSize)
-	for _, row := range b.sums[:parityCount] {
-		ref, err := b.saveChunk(row[:shardSize])
-		if err != nil {
-			return err
-		}
-		group.Parity = append(group.Parity, ref)
-	}
-	metadata, err := b.saveMetadata(group)
+	b.budget -= parityCount * shardSize
+	group, err := b.SaveGroup(int(parityCount))
 	if err != nil {
 		return err
 	}
-	group.Metadata = metadata
 	b.list.Groups = append(b.list.Groups, group)
 	if len(b.list.Groups) < groupsPerPage {
 		return nil
 	}
 	return b.savePage()
+}
+
+// AddMember is Add for a caller that forms the groups itself, whatever their cost.
+func (b *Builder) AddMember(key chunk.Key, data []byte) {
+	b.deferred = append(b.deferred, deferredChunk{key: key, data: data})
+	b.encodeDeferred(chunk.MaxSize)
+}
+
+// SaveGroup closes the open group, and saves its metadata and parityCount parity chunks.
+func (b *Builder) SaveGroup(parityCount int) (group Group, err error) {
+	defer b.resetGroup()
+	group.Members = b.members
+	for _, row := range b.sums[:parityCount] {
+		ref, err := b.saveChunk(row[:group.getShardSize()])
+		if err != nil {
+			return Group{}, err
+		}
+		group.Parity = append(group.Parity, ref)
+	}
+	group.Metadata, err = b.saveMetadata(group)
+	return group, err
+}
+
+// EncodeLists is Finish for the results of SaveGroup. Readers meet groups in the given order.
+func (b *Builder) EncodeLists(manifest []byte, groups []Group) ([][]byte, error) {
+	inlineCount := len(groups) % groupsPerPage
+	for b.list.Groups = range slices.Chunk(groups[inlineCount:], groupsPerPage) {
+		if err := b.savePage(); err != nil {
+			return nil, err
+		}
+	}
+	b.list.Groups = groups[:inlineCount]
+	return b.encodeCopies(manifest)
 }
 
 func (b *Builder) saveChunk(data []byte) (Ref, error) {
@@ -204,6 +228,10 @@ func (b *Builder) Finish(manifest []byte) ([][]byte, error) {
 	if b.totalBytes <= chunk.MaxSize {
 		return nil, nil
 	}
+	return b.encodeCopies(manifest)
+}
+
+func (b *Builder) encodeCopies(manifest []byte) ([][]byte, error) {
 	b.list.Manifest = manifest
 	b.list.Authorization = b.Authorize(chunk.Sum(manifest))
 	return b.list.Encode()

@@ -87,7 +87,7 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 	for attempt := 0; err == nil; attempt++ {
 		health := v.getHealth()
 		health.WasShort = wasShort
-		sources := placement.Rank(key, v.listContacts(Verified))
+		sources := placement.Rank(key, v.listSources())
 		switch {
 		case health.IsHealthy():
 			return health, nil
@@ -96,7 +96,7 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 		case health.IsConcentrated:
 			return health, fmt.Errorf("%w %s: no node on another host or subnet took a replica", ErrUnrepairable, key)
 		default:
-			return health, fmt.Errorf("%w %s: %d of %d replicas are reachable", ErrUnrepairable, key, len(sources), userGoal.Count)
+			return health, fmt.Errorf("%w %s: %d of %d replicas are reachable", ErrUnrepairable, key, health.CountHolders(Verified), userGoal.Count)
 		}
 	}
 	return Health{Key: key}, err

@@ -2,8 +2,10 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -17,6 +19,37 @@ import (
 
 // listTimeout covers a handshake and one loss.
 const listTimeout = 3 * time.Second
+
+var errNoReplica = errors.New("no node has confirmed a replica")
+
+// ConfirmReplica returns nil as soon as candidate or a recorded holder says that it has a replica of
+// key, intact or not.
+func (s *Service) ConfirmReplica(ctx context.Context, key chunk.Key, candidate wire.Contact) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var isConfirmed atomic.Bool
+	var queries sync.WaitGroup
+	startQuery := func(holder surveyedHolder) {
+		queries.Go(func() {
+			if s.examineHolder(ctx, key, holder, proofDepth).claimsReplica {
+				isConfirmed.Store(true)
+				cancel()
+			}
+		})
+	}
+	startQuery(surveyedHolder{contact: candidate})
+	neighborhood, _ := s.findHolders(ctx, key) // After a failure, candidate remains.
+	recorded := &survey{key: key}
+	recorded.addRecorded(neighborhood.Replicas)
+	for _, holder := range recorded.holders {
+		startQuery(holder)
+	}
+	queries.Wait()
+	if !isConfirmed.Load() {
+		return errNoReplica
+	}
+	return nil
+}
 
 // findHolders is Finder.FindHolders that also reads the tables of older builds, which list holders
 // only in answer to GET. Replicas may have duplicates.

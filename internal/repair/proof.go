@@ -70,15 +70,18 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 		if result.status != Verified {
 			return result
 		}
-		return s.requestProof(ctx, route, key, result.size)
+		result = s.requestProof(ctx, route, key, result.size)
+		result.claimsReplica = true
+		return result
 	case !holding.HasReplica:
 		return examination{status: Missing, hasDenied: true, coholders: holding.Coholders}
 	case holding.IsDamaged:
-		return examination{status: Damaged, coholders: holding.Coholders}
+		return examination{status: Damaged, claimsReplica: true, coholders: holding.Coholders}
 	case depth == claimDepth:
-		return examination{status: Busy, coholders: holding.Coholders}
+		return examination{status: Busy, claimsReplica: true, coholders: holding.Coholders}
 	}
 	result := s.requestProof(ctx, route, key, int(min(holding.Size, chunk.MaxSize)))
+	result.claimsReplica = true
 	result.coholders = holding.Coholders
 	result.isCopying = holding.IsCopying && result.status == Verified
 	return result
@@ -126,7 +129,7 @@ func (s *Service) requestProof(ctx context.Context, route wire.Contact, key chun
 	blockBytes, hashBytes := request.GetBodyLayout(size)
 	result, body := s.requestBlocks(ctx, route, request, blockBytes+hashBytes)
 	if result.isWithheld {
-		return examination{status: Verified, size: size}
+		return examination{status: result.status, size: size, isWithheld: true}
 	}
 	if result.status == Verified && (len(body) != blockBytes+hashBytes || !isValidProof(key, index, body[:blockBytes], body[blockBytes:])) {
 		result.status = Missing
@@ -152,6 +155,8 @@ func (s *Service) requestBlocks(ctx context.Context, route wire.Contact, request
 		return examination{status: Busy}, nil
 	case rpc.IsRejected(err, wire.ReasonBlocked) && s.IsTakenDown(request.Key):
 		return examination{status: Verified, isWithheld: true}, nil
+	case rpc.IsRejected(err, wire.ReasonBlocked):
+		return examination{status: Unreachable, isWithheld: true}, nil
 	case response.Type == wire.TypePeers:
 		return examination{status: Missing, hasDenied: true}, nil
 	case err != nil:

@@ -37,7 +37,9 @@ type examination struct {
 	hasDenied bool
 	coholders wire.Contacts
 	isCopying bool
-	// isWithheld means that a takedown forbids a proof, so that the holder's claim has to do.
+	// claimsReplica means that the node says it has a replica, whether or not it has proved that.
+	claimsReplica bool
+	// isWithheld means that a takedown or the holder's denylist forbids a proof. It can still make copies.
 	isWithheld bool
 }
 
@@ -106,6 +108,16 @@ func (s *Service) runSurvey(ctx context.Context, v *survey, depth surveyDepth) {
 func (v *survey) listContacts(statuses ...HolderStatus) (contacts []wire.Contact) {
 	for _, holder := range v.holders {
 		if slices.Contains(statuses, holder.status) {
+			contacts = append(contacts, holder.contact)
+		}
+	}
+	return contacts
+}
+
+// listSources returns the holders that can copy the chunk.
+func (v *survey) listSources() (contacts []wire.Contact) {
+	for _, holder := range v.holders {
+		if holder.status == Verified || holder.isWithheld {
 			contacts = append(contacts, holder.contact)
 		}
 	}

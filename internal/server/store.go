@@ -29,7 +29,7 @@ const (
 type StoreConfig struct {
 	Store *store.Store
 	// IsSaved reports whether the network has saved a chunk before. An error means unknown.
-	IsSaved func(ctx context.Context, key chunk.Key, size int) (bool, error)
+	IsSaved func(ctx context.Context, sender wire.Contact, message *wire.Store) (bool, error)
 }
 
 type storeState struct {
@@ -80,7 +80,7 @@ func (s *Server) storeChunk(ctx context.Context, request *rpc.Request, message *
 		return
 	}
 	if isRevoked && !isStored {
-		if rejection := s.rejectUnsavedChunk(ctx, message.Key, request.BodySize, err); rejection != nil {
+		if rejection := s.rejectUnsavedChunk(ctx, request.Caller, message, err); rejection != nil {
 			request.Reply(rejection)
 			return
 		}
@@ -103,9 +103,11 @@ func (s *Server) confirmChunk(request *rpc.Request, message *wire.Store, size in
 }
 
 // rejectUnsavedChunk returns nil if a revoked publisher's chunk is a repair, and not a new upload.
-func (s *Server) rejectUnsavedChunk(ctx context.Context, key chunk.Key, size int, revocation error) *wire.Reject {
-	isSaved, err := s.Storage.IsSaved(ctx, key, size)
+func (s *Server) rejectUnsavedChunk(ctx context.Context, sender wire.Contact, message *wire.Store, revocation error) *wire.Reject {
+	isSaved, err := s.Storage.IsSaved(ctx, sender, message)
 	switch {
+	case err != nil && message.IsRepair:
+		return wire.NewBusy(5 * time.Second)
 	case err != nil:
 		return wire.NewReject(wire.ReasonUnauthorized, fmt.Errorf("%w, and no holder of the chunk answers", revocation))
 	case !isSaved:

@@ -38,8 +38,9 @@ func (w *write) countConcurrentCopies(rate int64) int {
 	return int(min(forwardLeadTime/max(w.estimateTransferTime(rate), 1), placement.ReplicaCount-1))
 }
 
+// usesForwarding is false for a repair, whose copies have to stay within their sender's repair rate.
 func (w *write) usesForwarding() bool {
-	return w.uploader.endpoint.Version >= 2 && !w.uploader.controls.DisableForwarding && len(w.job.Data) >= minForwardSize
+	return !w.job.IsRepair && w.uploader.endpoint.Version >= 2 && !w.uploader.controls.DisableForwarding && len(w.job.Data) >= minForwardSize
 }
 
 // canForward reports whether contact, once it has the chunk, could send the other copies.

@@ -163,7 +163,7 @@ func (w *write) buildRefusal(lookupErr error) *RefusedError {
 }
 
 func (w *write) getStoreRequest() *wire.Store {
-	return &wire.Store{Key: w.job.Key, Nonce: w.nonce, Authorization: w.job.Authorization}
+	return &wire.Store{Key: w.job.Key, Nonce: w.nonce, Authorization: w.job.Authorization, IsRepair: w.job.IsRepair}
 }
 
 func (w *write) addReceipt(signer wire.Contact, receipt identity.Receipt) {

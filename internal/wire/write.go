@@ -11,6 +11,8 @@ type Store struct {
 	Key           chunk.Key              `cbor:"1,keyasint"`
 	Nonce         identity.Nonce         `cbor:"2,keyasint"`
 	Authorization identity.Authorization `cbor:"3,keyasint,omitempty"`
+	// IsRepair says that the chunk has been saved before, and is not being uploaded.
+	IsRepair bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Receipt answers Store and Forward.

@@ -1,0 +1,59 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/files"
+)
+
+// parityLeadTime bounds how long the replacement of parity delays a takedown. Until the takedown is
+// published, the old parity can still reconstruct a member that is lost already.
+const parityLeadTime = 10 * time.Second
+
+// scopeSet has the manifests whose parity groups have bytes of a takedown. It is safe for concurrent use.
+type scopeSet struct{ scopes sync.Map }
+
+func (s *scopeSet) addScope(part files.FileRange) {
+	if part.Scope.IsManifest {
+		s.scopes.Store(part.Scope, nil)
+	}
+}
+
+// startParityReplacement gives new parity to the files that share a parity group with the bytes of plan.
+// It returns when that is done, or after parityLeadTime.
+func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan, moderator *Publisher) (waitForResult func() error) {
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		err = c.replaceParity(ctx, plan, moderator)
+	}()
+	select {
+	case <-done:
+	case <-time.After(parityLeadTime):
+	}
+	return func() error {
+		<-done
+		return err
+	}
+}
+
+func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
+	blocked, err := c.backend.GetBlocked(ctx)
+	if err != nil {
+		return err
+	}
+	blocked = append(slices.Clip(blocked), plan.ranges)
+	options := files.PutOptions{Publisher: moderator, Network: c.network.ID, Memory: c.memory}
+	for scope := range plan.affected.scopes.Range {
+		if _, scopeErr := c.resolver.ReplaceBlockedParity(ctx, scope.(CID), blocked, c.backend, options); scopeErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", scope, scopeErr))
+		}
+	}
+	return err
+}
