@@ -80,6 +80,9 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		c.isJSON = c.isJSON || slices.Contains(arguments, "--json") || isTrue(os.Getenv("LUMEN_JSON"))
 		return c.reportError(describeParseError(err))
 	}
+	if slices.Contains([]string{"node", "gateway"}, command.Command()) {
+		signal.Ignore(syscall.SIGPIPE) // A service outlives the reader of its log.
+	}
 	command.BindTo(ctx, (*context.Context)(nil))
 	if err = command.Run(c, settings); err == nil {
 		return 0
