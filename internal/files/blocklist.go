@@ -60,15 +60,13 @@ func (r *Resolver) loadAllowedRoot(ctx context.Context, root manifest.CID) (segm
 		}
 		return r.load(ctx, whole.link, root)
 	}
+	callSequence := r.memory.segmentCount.Load()
 	s := r.pinWhole(ctx, whole.link, root)
 	if err := r.checkBlocklist(ctx, whole.overlaps, root, ""); err != nil {
 		r.memory.unpin(s)
 		return segmentContent{}, err
 	}
-	if err := r.waitAndUnpin(ctx, s); err != nil {
-		return segmentContent{}, err
-	}
-	return s.segmentContent, nil
+	return r.waitForWhole(ctx, s, whole.link, root, callSequence)
 }
 
 // findAllowedExtent is findExtent for bytes that will reach the caller.

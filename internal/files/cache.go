@@ -20,8 +20,10 @@ const segmentOverhead = 1 << 10
 type segment struct {
 	// extent changes only when a chunk of unknown size arrives.
 	extent
-	cancel context.CancelFunc
-	supply supply
+	// sequence is Memory.segmentCount just after the creation, which precedes the fetch.
+	sequence uint64
+	cancel   context.CancelFunc
+	supply   supply
 	// awaited is set once a reader is blocked by the segment, and finished once content and err are set.
 	awaited, finished *latch
 	segmentContent
@@ -116,7 +118,7 @@ func (m *Memory) pin(ctx context.Context, e extent) (s *segment, fetchCtx contex
 	defer m.mutex.Unlock()
 	s = m.findSegmentLocked(e)
 	if s == nil {
-		s = &segment{extent: m.alignLocked(e), supply: newSupply(), awaited: newLatch(), finished: newLatch()}
+		s = &segment{extent: m.alignLocked(e), sequence: m.segmentCount.Add(1), supply: newSupply(), awaited: newLatch(), finished: newLatch()}
 		s.weight = segmentOverhead + s.length
 		// The fetch can outlive this caller.
 		fetchCtx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))

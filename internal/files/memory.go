@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -37,6 +38,8 @@ type Memory struct {
 	reconstructionSlots *semaphore.Weighted
 	paritySearches      *lru.Cache[chunk.Key, *paritySearch]
 	parityBudget        parityBudget
+	// segmentCount is the number of segments that were ever created.
+	segmentCount atomic.Uint64
 
 	mutex         sync.Mutex
 	reservedBytes int // Buffers of transfers, and pinned segments.

@@ -88,7 +88,7 @@ func (p *prefetcher) addFile(item Item, next interval) {
 func (p *prefetcher) flush() {
 	for p.pending.length > 0 && p.resolver.memory.hasCapacity(0, p.pending.length) {
 		pinned := p.resolver.pinRange(p.ctx, p.pending, p.streamID)
-		go func() { _ = p.resolver.waitAndUnpin(p.ctx, pinned.segment) }()
+		go p.resolver.unpinWhenFinished(p.ctx, pinned.segment)
 		p.pending.offset += pinned.length
 		p.pending.length -= pinned.length
 	}

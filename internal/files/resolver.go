@@ -1,7 +1,9 @@
 package files
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -141,22 +143,36 @@ func (r *Resolver) pinWhole(ctx context.Context, link manifest.Link, scope manif
 	return r.pinSegment(ctx, newScopedExtent(link, scope), generateStreamID())
 }
 
-// waitAndUnpin returns the error of the segment's fetch, or the cause of ctx.
-func (r *Resolver) waitAndUnpin(ctx context.Context, s *segment) error {
-	defer r.memory.unpin(s)
+// errStaleFailure means that the caller must fetch the segment's extent again. It reaches no user.
+var errStaleFailure = errors.New("a fetch that began before the call has failed")
+
+// waitForSegment returns the error of the segment's fetch, or the cause of ctx. callSequence is
+// Memory.segmentCount at the start of the call. An older fetch's denial can predate an upload that the
+// caller knows of, and its other errors count only if the caller has spent most of its timeout on it.
+func (r *Resolver) waitForSegment(ctx context.Context, s *segment, callSequence uint64) error {
+	startTime := time.Now()
 	select {
 	case <-s.finished.done:
-		return s.err
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+	if s.err != nil && s.sequence <= callSequence &&
+		(errors.Is(s.err, download.ErrNotFound) || time.Since(startTime) < cmp.Or(r.timeout, download.DefaultTimeout)/2) {
+		return errStaleFailure
+	}
+	return s.err
+}
+
+// unpinWhenFinished keeps a fetch that nobody waits for in progress until ctx ends.
+func (r *Resolver) unpinWhenFinished(ctx context.Context, s *segment) {
+	receive(ctx, s.finished.done)
+	r.memory.unpin(s)
 }
 
 // startLoad starts loading a manifest into the cache. An error surfaces when load is called for it.
 func (r *Resolver) startLoad(ctx context.Context, link manifest.Link, scope manifest.CID) {
 	if _, isFound := r.memory.findLoaded(link); !isFound {
-		s := r.pinWhole(ctx, link, scope)
-		go func() { _ = r.waitAndUnpin(ctx, s) }()
+		go r.unpinWhenFinished(ctx, r.pinWhole(ctx, link, scope))
 	}
 }
 
@@ -168,9 +184,19 @@ func (r *Resolver) load(ctx context.Context, link manifest.Link, scope manifest.
 	if loaded, isFound := r.memory.findLoaded(link); isFound {
 		return loaded, nil
 	}
-	s := r.pinWhole(ctx, link, scope)
+	callSequence := r.memory.segmentCount.Load()
+	return r.waitForWhole(ctx, r.pinWhole(ctx, link, scope), link, scope, callSequence)
+}
+
+// waitForWhole returns the content of s, which pinWhole has returned for link and scope, and unpins it.
+func (r *Resolver) waitForWhole(ctx context.Context, s *segment, link manifest.Link, scope manifest.CID, callSequence uint64) (segmentContent, error) {
 	s.awaited.set()
-	if err := r.waitAndUnpin(ctx, s); err != nil {
+	err := r.waitForSegment(ctx, s, callSequence)
+	r.memory.unpin(s)
+	switch {
+	case errors.Is(err, errStaleFailure):
+		return r.waitForWhole(ctx, r.pinWhole(ctx, link, scope), link, scope, callSequence)
+	case err != nil:
 		return segmentContent{}, err
 	}
 	return s.segmentContent, nil

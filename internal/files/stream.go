@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"errors"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 )
@@ -39,26 +40,45 @@ func (r *Resolver) newStream(item Item, offset int64) *stream {
 
 // read copies at least one byte to buffer, or fails. The offset is less than the file's size.
 func (s *stream) read(ctx context.Context, buffer []byte, declaredEnd int64) (int, error) {
-	if !s.isFilled {
-		// A failure to read ahead is reported when the reader reaches that offset.
-		if err := s.fill(ctx, len(buffer), declaredEnd); len(s.ranges) == 0 {
-			return 0, err
-		}
-		s.isFilled = true
+	if err := s.loadHead(ctx, len(buffer), declaredEnd); err != nil {
+		return 0, err
 	}
+	// A takedown may have arrived since the range was pinned.
 	head := s.ranges[0]
-	head.segment.awaited.set()
-	select {
-	case <-head.segment.finished.done:
-	case <-ctx.Done():
-		return 0, context.Cause(ctx)
-	}
-	if head.segment.err != nil {
-		return 0, head.segment.err
+	e := extent{link: head.segment.link, offset: head.offset, length: head.length}
+	if err := s.resolver.checkBlocklist(ctx, e.overlaps, s.item.Root.CID, s.item.Path()); err != nil {
+		return 0, err
 	}
 	count := copy(buffer, head.getData())
 	s.advance(int64(count))
 	return count, nil
+}
+
+// loadHead returns nil once the segment of the first range is loaded.
+func (s *stream) loadHead(ctx context.Context, readSize int, declaredEnd int64) error {
+	callSequence := s.resolver.memory.segmentCount.Load()
+	for {
+		if !s.isFilled {
+			// A failure to read ahead is reported when the reader reaches that offset.
+			if err := s.fill(ctx, readSize, declaredEnd); len(s.ranges) == 0 {
+				return err
+			}
+			s.isFilled = true
+		}
+		head := s.ranges[0].segment
+		head.awaited.set()
+		if err := s.resolver.waitForSegment(ctx, head, callSequence); !errors.Is(err, errStaleFailure) {
+			return err
+		}
+		s.dropReadAhead()
+	}
+}
+
+// dropReadAhead unpins every range. Those that are loaded stay in the cache.
+func (s *stream) dropReadAhead() {
+	offset := s.offset
+	s.advance(s.next - offset)
+	s.offset, s.next = offset, offset
 }
 
 // fill pins the ranges of the read-ahead, as far as the stream's share of the memory allows.
@@ -122,7 +142,7 @@ func (s *stream) advance(count int64) {
 }
 
 func (s *stream) close() {
-	s.advance(s.next - s.offset)
+	s.dropReadAhead()
 	if s.isTransfer {
 		s.resolver.memory.addTransfers(-1)
 	}

@@ -26,6 +26,8 @@ type Node struct {
 	servingServices
 	downloader *download.Downloader
 	server     *server.Server
+	// localReads has an element for each read of StartFetch from the node's own disk or cache.
+	localReads chan struct{}
 
 	problemSources []func() []Problem
 	// pendingWorkers start once every service exists.
@@ -112,6 +114,11 @@ func (n *Node) close() (err error) {
 		err = errors.Join(err, closer())
 	}
 	return err
+}
+
+// BindContext is bindContext for the calls of a client.
+func (n *Node) BindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return n.bindContext(ctx)
 }
 
 // bindContext returns a context that also ends when the node closes.

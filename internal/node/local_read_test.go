@@ -1,0 +1,48 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/lab/diskem"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+)
+
+func TestFetchDoesNotWaitForHungLocalDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stallTime, timeout = 5 * time.Minute, 3 * time.Second
+		disk, err := diskem.Open(diskem.Config{SkipHostSync: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		cluster := nodetest.NewCluster(t, 5, func(index int) nodetest.Options {
+			if index == 0 {
+				return nodetest.Options{Config: node.Config{FS: disk}}
+			}
+			return nodetest.Options{}
+		})
+		local, data := cluster.Nodes[0], cluster.MakeData(100_000)
+		saved, _ := cluster.Save(cluster.AddClient(nodetest.Options{}), data)
+		if err := disk.SetConditions(diskem.Conditions{MinStall: stallTime, MaxStall: stallTime, StallGap: time.Millisecond}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		start, request := time.Now(), download.Request{Key: saved.Key, Size: len(data), Timeout: timeout}
+		if result := <-local.StartFetch(t.Context(), request); !bytes.Equal(result.Data, data) || time.Since(start) > timeout {
+			t.Errorf("with other holders: %d bytes and error %v after %v", len(result.Data), result.Err, time.Since(start))
+		}
+		local.SetCutOff(true)
+		if result := <-local.StartFetch(t.Context(), request); !errors.Is(result.Err, download.ErrTimeout) || time.Since(start) > 3*timeout {
+			t.Errorf("without other holders: error %v after %v, expected ErrTimeout", result.Err, time.Since(start))
+		}
+		if err := disk.SetConditions(diskem.Conditions{}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(stallTime)
+	})
+}
