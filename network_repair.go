@@ -13,16 +13,22 @@ import (
 const ShardCount = voter.ShardCount
 
 // NetworkRepairOptions configures [Client.RepairNetwork]. Publisher is required, also in an open
-// network. All selects the healthy shards too. Confirm, if set, gets the plan before anything is
-// changed, and its error ends the repair.
+// network. All also adds missing marks to the healthy shards. AssumeStopped states that the voters
+// that do not answer are stopped, and not merely cut off. Confirm, if set, gets the plan before
+// anything is changed, and its error ends the repair.
 type NetworkRepairOptions = voter.RepairOptions
 
-// NetworkRepairReport has the NodeCount, UpgradedNodeCount, Shards, UnresponsiveVoters and
-// MarkCount of a repair.
+// NetworkRepairReport has the NodeCount, UpgradedNodeCount, Shards, UnresponsiveVoters,
+// IncompleteShards and MarkCount of a repair.
 type NetworkRepairReport = voter.RepairReport
 
+// ErrVotersMayBeRunning means that a repair needs AssumeStopped, because the voters that did not
+// answer could deny later uploads.
+var ErrVotersMayBeRunning = voter.ErrVotersMayBeRunning
+
 // RepairNetwork restores uploads and [ErrNotFound] after an upgrade, or after too many voters are
-// lost. The voters that do not answer must be stopped, and not merely cut off. An interrupted
+// lost. Without AssumeStopped it causes no wrong answer, whatever the voters that do not answer are
+// doing: it returns [ErrVotersMayBeRunning], or reports IncompleteShards. An interrupted
 // repair has to be repeated. The client must be one of [NewClient].
 func (c *Client) RepairNetwork(ctx context.Context, options NetworkRepairOptions) (NetworkRepairReport, error) {
 	if c.ownNode == nil {

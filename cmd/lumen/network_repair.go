@@ -15,8 +15,8 @@ import (
 type repairNetworkCommand struct {
 	networkFlag
 	PublisherKey string `type:"path" default:"${default_publisher_key}" placeholder:"FILE" help:"Publisher key (default: ${default})."`
-	All          bool   `help:"Repair the healthy shards too, as is needed after an upload with a release that has no voters."`
-	Yes          bool   `help:"Do not ask, in a terminal, whether the voters that do not answer are stopped."`
+	All          bool   `help:"Add missing marks to the healthy shards too, as is needed after an upload with a release that has no voters."`
+	Yes          bool   `help:"Confirm that the voters that do not answer are stopped, and not merely cut off. Without it, only a terminal asks."`
 }
 
 func (cmd *repairNetworkCommand) Run(ctx context.Context, c *console) error {
@@ -40,7 +40,11 @@ func (cmd *repairNetworkCommand) Run(ctx context.Context, c *console) error {
 		hasStarted = err == nil
 		return err
 	}
-	report, err := client.RepairNetwork(ctx, lumen.NetworkRepairOptions{Publisher: publisher, All: cmd.All, Confirm: confirm})
+	assumesStopped := cmd.Yes || cmd.isInteractive()
+	report, err := client.RepairNetwork(ctx, lumen.NetworkRepairOptions{Publisher: publisher, All: cmd.All, AssumeStopped: assumesStopped, Confirm: confirm})
+	if errors.Is(err, lumen.ErrVotersMayBeRunning) {
+		err = fmt.Errorf("%w. Reconnect them, or make sure that they are stopped and repeat the repair with --yes", err)
+	}
 	switch {
 	case err != nil && hasStarted:
 		return fmt.Errorf("%w (the repair is unfinished, and uploads may be refused until it is run again)", err)
@@ -48,23 +52,34 @@ func (cmd *repairNetworkCommand) Run(ctx context.Context, c *console) error {
 		return err
 	case len(report.Shards) == 0:
 		return c.printResult(report, "All %d shards are healthy. Nothing was changed.\n", lumen.ShardCount)
+	case len(report.IncompleteShards) > 0:
+		c.printNote("Absent keys still time out in %d shards, because marks may exist only on voters that did not answer. "+
+			"Once each of them is stopped or connected again, repeat the repair with --yes.", len(report.IncompleteShards))
 	}
 	return c.printResult(report, "Repaired %d of %d shards, with the marks of %d chunks.\n", len(report.Shards), lumen.ShardCount, report.MarkCount)
+}
+
+func (cmd *repairNetworkCommand) isInteractive() bool {
+	return !cmd.Yes && term.IsTerminal(int(os.Stdin.Fd()))
 }
 
 func (cmd *repairNetworkCommand) confirmPlan(ctx context.Context, c *console, plan lumen.NetworkRepairReport) error {
 	c.printNote("%d of %d shards need a repair. %d directly reachable nodes answered, and %d of them can vote.",
 		len(plan.Shards), lumen.ShardCount, plan.NodeCount, plan.UpgradedNodeCount)
-	if len(plan.UnresponsiveVoters) == 0 {
+	var warning string
+	switch {
+	case len(plan.UnresponsiveVoters) > 0:
+		warning = fmt.Sprintf("These %d voters did not answer, and will be replaced:\n  %s", len(plan.UnresponsiveVoters), strings.Join(plan.UnresponsiveVoters, "\n  "))
+	case len(plan.IncompleteShards) > 0:
+		warning = "Voters of an earlier list may be missing, and have marks that no other node has."
+	default:
 		return nil
 	}
-	warning := fmt.Sprintf("These %d voters did not answer, and will be replaced. If they are running but cut off, they may deny saved chunks.\n  %s",
-		len(plan.UnresponsiveVoters), strings.Join(plan.UnresponsiveVoters, "\n  "))
-	if cmd.Yes || !term.IsTerminal(int(os.Stdin.Fd())) {
+	if !cmd.isInteractive() {
 		c.printNote("%s", warning)
 		return nil
 	}
-	if !c.askConfirmation(ctx, warning+"\nAre they stopped?") {
+	if !c.askConfirmation(ctx, warning+"\nIf they are running but cut off, saved chunks may be denied. Are they stopped?") {
 		return errors.New("the repair was not confirmed, and nothing was changed")
 	}
 	return nil

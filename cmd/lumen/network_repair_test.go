@@ -99,7 +99,8 @@ func TestLateFoundingAndRepairOfFiveNodes(t *testing.T) {
 	a.stops[0](syscall.SIGKILL)
 	a.restartNode(5, "")
 	a.waitForStatus(5, `"address":"127`)
-	requireContains(t, a.run("network", "repair"), "Repaired 16 of 16 shards")
+	requireContains(t, a.runExpecting(1, "network", "repair"), "--yes")
+	requireContains(t, a.run("network", "repair", "--yes"), "Repaired 16 of 16 shards")
 	a.requireUploadAndNotFound()
 }
 
@@ -111,7 +112,7 @@ func TestRepairAfterTheLossOfHalfOfTheNodes(t *testing.T) {
 		must(0, syscall.Kill(pair[0].PID, syscall.SIGKILL))
 	}
 	d.runExpecting(4, "ls", absentCID, "--timeout", "2s")
-	requireContains(t, d.run("network", "repair", "--json"), fmt.Sprintf(`"node_count":%d`, len(d.nodes)/2))
+	requireContains(t, d.run("network", "repair", "--yes", "--json"), fmt.Sprintf(`"node_count":%d`, len(d.nodes)/2))
 	d.requireUploadAndNotFound()
 }
 

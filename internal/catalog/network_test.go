@@ -232,7 +232,7 @@ func TestNetworkRepairRestoresTheMarksOfEditions(t *testing.T) {
 				must(0, member.Close())
 			}
 		}
-		must(a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, All: true}))
+		must(a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, All: true, AssumeStopped: true}))
 		a.requireCurrent(latest)
 		a.requireStaleTimeouts(latest)
 	})

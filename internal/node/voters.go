@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/membership"
 	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/voter"
 )
 
@@ -102,5 +103,11 @@ func (n *Node) leaveSeats(ctx context.Context) error {
 func (n *Node) RepairNetwork(ctx context.Context, options voter.RepairOptions) (voter.RepairReport, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
+	// The revocations decide which epochs are valid.
+	neighborhood, err := n.finder.RetryClosest(ctx, n.endpoint.Self.ID, routing.NeighborhoodSize)
+	if err != nil {
+		return voter.RepairReport{}, fmt.Errorf("list the nodes: %w", err)
+	}
+	n.exchangeRevocations(ctx, neighborhood.Closest)
 	return n.voters.Repair(ctx, options)
 }

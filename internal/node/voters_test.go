@@ -81,9 +81,9 @@ func assertFullyAvailable(t *testing.T, cluster *nodetest.Cluster) {
 	}
 }
 
-func repairNetwork(t *testing.T, cluster *nodetest.Cluster) voter.RepairReport {
+func repairNetwork(t *testing.T, cluster *nodetest.Cluster, assumesStopped bool) voter.RepairReport {
 	t.Helper()
-	report, err := cluster.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: cluster.Publisher})
+	report, err := cluster.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: cluster.Publisher, AssumeStopped: assumesStopped})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -212,7 +212,7 @@ func TestFiveNodesThatLoseOneAndGainOneNeedARepair(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 5, nil)
 		writer := cluster.AddClient(nodetest.Options{})
 		contents := saveSmallChunks(cluster, writer, 8)
-		if report := repairNetwork(t, cluster); len(report.Shards) != 0 {
+		if report := repairNetwork(t, cluster, false); len(report.Shards) != 0 {
 			t.Fatalf("the repair of a healthy network changed shards %v", report.Shards)
 		}
 		stopMembers(t, cluster.Nodes[0])
@@ -222,7 +222,7 @@ func TestFiveNodesThatLoseOneAndGainOneNeedARepair(t *testing.T) {
 		_, err := writer.SaveChunk(t.Context(), contents[0], cluster.Publisher)
 		assertRefused(t, err, "lumen network repair")
 
-		report := repairNetwork(t, cluster)
+		report := repairNetwork(t, cluster, true)
 		if len(report.Shards) != voter.ShardCount || len(report.UnresponsiveVoters) != 1 || report.MarkCount != len(contents) {
 			t.Errorf("report %+v, expected all shards, 1 unresponsive voter and %d marks", report, len(contents))
 		}
@@ -245,7 +245,7 @@ func TestUploadsContinueAfterElevenOfTwentyOneNodesStop(t *testing.T) {
 		assertVoterProblem(t, cluster.Nodes[0], "voters_no_read_quorum", true)
 		assertAbsentKeyError(t, cluster, download.ErrTimeout)
 
-		if report := repairNetwork(t, cluster); report.NodeCount != 11 || report.MarkCount != len(contents) {
+		if report := repairNetwork(t, cluster, true); report.NodeCount != 11 || report.MarkCount != len(contents) {
 			t.Errorf("report %+v, expected 11 nodes and %d marks", report, len(contents))
 		}
 		assertFullyAvailable(t, cluster)
@@ -309,7 +309,7 @@ func TestUpgradedNetworkDeniesOnlyAfterARepair(t *testing.T) {
 			t.Fatalf("the interrupted repair gave %v", err)
 		}
 		assertAbsentKeyError(t, cluster, download.ErrTimeout)
-		if report := repairNetwork(t, cluster); report.MarkCount != len(contents) {
+		if report := repairNetwork(t, cluster, false); report.MarkCount != len(contents) {
 			t.Errorf("the repair wrote %d marks, expected %d", report.MarkCount, len(contents))
 		}
 		assertFullyAvailable(t, cluster)

@@ -22,6 +22,10 @@ type checker struct {
 	// keyCount keys have receipts. savedKeys has the indexes of those whose write was acknowledged.
 	keyCount  int
 	savedKeys []int
+	// unmarkedKeys were saved by a build without voters.
+	unmarkedKeys []int
+	// hasEmptyInventories means that the holders and provider records of the other keys are offline.
+	hasEmptyInventories bool
 	// seenLists has every list that a storage node has had. Clients start from any of them.
 	seenLists      []*list
 	maxClientDelay time.Duration
@@ -113,12 +117,17 @@ func (c *checker) startRead(isSaved bool) {
 	})
 }
 
-// startRepair runs the steps of Service.Repair, with all stored keys as the inventory.
-func (c *checker) startRepair() *process {
-	return c.startClient(c.hosts[0], func(p *process, t *task) {
-		p.isRepair = true
-		r := newShardRepair(&p.machine, 0)
+// startRepair runs a repair with AssumeStopped, which reaches every running node and finds all stored keys.
+func (c *checker) startRepair() *process { return c.startRepairAt(c.hosts[0], true) }
+
+// startRepairAt runs the steps of Service.Repair. Without assumesStopped, it has the links of h, and
+// its inventory has only the keys that never had a mark.
+func (c *checker) startRepairAt(h *host, assumesStopped bool) *process {
+	return c.startClient(h, func(p *process, t *task) {
+		p.isRepair, p.isReliable = true, assumesStopped
+		r := newShardRepair(&p.machine, 0, assumesStopped)
 		if r.survey(t, listPeers(c.hosts)) != nil || r.checkPreconditions() != nil {
+			c.counts["refused_repairs"]++
 			return
 		}
 		c.counts["unfinished_repairs"]++
@@ -126,9 +135,11 @@ func (c *checker) startRepair() *process {
 			return
 		}
 		for index := range c.keyCount {
-			r.storeMarks(maxCopiedMarkCount, getPosition(makeKey(index)).getMark())
+			if assumesStopped && !c.hasEmptyInventories || slices.Contains(c.unmarkedKeys, index) {
+				r.storeMarks(maxCopiedMarkCount, getPosition(makeKey(index)).getMark())
+			}
 		}
-		if r.complete(t) == nil {
+		if r.complete(t) == nil && r.isComplete {
 			c.counts["unfinished_repairs"]--
 			c.counts["repairs"]++
 		}
@@ -193,7 +204,9 @@ func (c *checker) checkWorstReader() {
 		}
 		for _, b := range state.marks.buckets {
 			for keyIndex := range b.suffixes.visitAll {
-				holderMasks[keyIndex][index/64] |= 1 << (index % 64)
+				if uint64(keyIndex) < uint64(c.keyCount) { // The others are flags.
+					holderMasks[keyIndex][index/64] |= 1 << (index % 64)
+				}
 			}
 		}
 	}

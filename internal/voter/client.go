@@ -184,7 +184,8 @@ func (c *clientShard) listWriteTargets() []peer {
 // findMark returns false without an error only if no write of the mark had completed at its start.
 func (c *clientShard) findMark(t *task, p position, canDeny func(*round) bool) (isMarked bool, err error) {
 	err = c.retry(t, func() error {
-		read := &round{request: wire.ShardRequest{Query: new(uint64(p))}, hasQuorum: func(r *round) bool { return r.countAnswers(hasMark) > 0 || canDeny(r) }}
+		request := wire.ShardRequest{Query: new(uint64(p)), HasWideWrites: true}
+		read := &round{request: request, hasQuorum: func(r *round) bool { return r.countAnswers(hasMark) > 0 || canDeny(r) }}
 		if !c.runRound(t, read) {
 			return read.createQuorumError("denied", isMerged)
 		}

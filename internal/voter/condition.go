@@ -75,7 +75,7 @@ func (s *shard) hasWriteQuorum() bool {
 	return s.condition == ConditionHealthy || s.condition == ConditionNoReadQuorum
 }
 
-// isCatchingUp is true while the shard has no write quorum, or has a vacancy for this node.
+// isCatchingUp is true while the shard has no write quorum, has a vacancy for this node, or waits for its merge.
 func (s *shard) isCatchingUp() bool {
 	if s.list == noList {
 		// An upgrade waits for each node to be ready, also for those before the first list.
@@ -83,5 +83,7 @@ func (s *shard) isCatchingUp() bool {
 	}
 	// In an upgrade, this node's earlier build has declined a seat, and the next offer can take a probeInterval.
 	expectsSeat := s.isActive() || !s.list.isOfUpgrade() && len(s.list.listNodes(seat.isActive)) < s.seatCount
-	return !s.hasWriteQuorum() || expectsSeat && s.member.isEligible() && !s.hasJoined()
+	// With quorumSize voters down, the shard has no read quorum whatever this node does.
+	awaitsMerge := s.list.IsComplete && s.isActive() && !s.isMerged && len(s.unresponsiveSince) < s.quorumSize
+	return !s.hasWriteQuorum() || awaitsMerge || expectsSeat && s.member.isEligible() && !s.hasJoined()
 }

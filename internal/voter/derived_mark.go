@@ -10,24 +10,57 @@ import (
 // A derived mark is that of a key that names no chunk. Every resolution of a name needs the denial of
 // one, so they have a larger write quorum than other marks, and a smaller read quorum.
 //
-// Invariant: fewer than getDenialCount voters are open and merged, and lack a completed write. No change
-// of the list adds one, because a voter merges all completed writes after each start, and for each new seat.
+// Invariant: at most getMaxLackingCount voters are open, have merged with their seat, have intact disks,
+// and lack a completed write. No change of the list adds one, because a voter merges all completed
+// writes for each new seat, and a compaction copies them to all voters.
 
 // getDenialCount returns the number of denials that rule out a derived mark, however long the list is.
 func (m *machine) getDenialCount() int { return max(m.quorumSize, m.seatCount/2) }
 
-// hasDerivedWriteQuorum refuses a list that one of upgradeEpoch may replace without copying its marks.
-func (r *round) hasDerivedWriteQuorum() bool {
-	return r.list.Epoch != earlyUpgradeEpoch && r.hasWriteQuorum() && r.countUnresponsive(seatLeft) < r.replica.getDenialCount()
+func isDerivedMerged(answer *wire.ShardAnswer) bool { return answer.IsMerged || answer.IsDerivedMerged }
+
+func isOpenAndDerivedMerged(answer *wire.ShardAnswer) bool {
+	return answer.IsOpen && isDerivedMerged(answer)
 }
 
-// hasDerivedReadQuorum accepts the list of an upgrade, which lacks only the marks of a release that derived none.
+// hasDerivedWriteQuorum refuses a list that one of upgradeEpoch may replace without copying its marks.
+func (r *round) hasDerivedWriteQuorum() bool {
+	return r.list.Epoch != earlyUpgradeEpoch && r.hasWriteQuorum() && r.countUnresponsive(seatLeft) < r.replica.getDenialCount() && r.isWide()
+}
+
+// isWide reports whether as many voters have answered as a denial needs.
+func (r *round) isWide() bool {
+	return r.countUnresponsive(seatActive) < r.replica.quorumSize || r.countAnswers(isOpenAndDerivedMerged) >= r.replica.getDenialCount()
+}
+
+// getMaxLackingCount returns the bound of the invariant. The replica has the marks of the voters that answered.
+func (r *round) getMaxLackingCount() int {
+	voterCount, quorumSize, denialCount := len(r.targets), r.replica.quorumSize, r.replica.getDenialCount()
+	count := max(0, min(denialCount-1, voterCount-quorumSize))
+	if r.replica.hasFlag(flagNarrowWriter) {
+		return count
+	}
+	return min(count, max(quorumSize-1, voterCount-denialCount))
+}
+
+// hasDerivedMergeQuorum reports whether the voters that answered have every derived mark, even if
+// quorumSize - 1 of those that have restarted have old disks.
+func (r *round) hasDerivedMergeQuorum() bool {
+	restartedCount := r.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.IsOpen && answer.WasDerivedMerged })
+	intactCount := r.countAnswers(isOpenAndDerivedMerged) + max(0, restartedCount-(r.replica.quorumSize-1))
+	return intactCount > r.getMaxLackingCount()
+}
+
+// hasDerivedReadQuorum does not count the voters that have left, if quorumSize others know of that: too
+// few then remain for a wide write with an earlier list.
 func (r *round) hasDerivedReadQuorum() bool {
-	if !r.list.IsComplete && r.list.Epoch != upgradeEpoch {
+	if !r.list.hasDerivedMarks() {
 		return false
 	}
-	denialCount := r.countAnswers(func(answer *wire.ShardAnswer) bool { return isOpen(answer) && isMerged(answer) })
-	return denialCount >= r.replica.getDenialCount() || r.intersectsWrites() && len(r.targets) >= r.replica.quorumSize
+	quorumSize, denialCount := r.replica.quorumSize, r.countAnswers(isOpenAndDerivedMerged)
+	remainingCount := len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))
+	return denialCount >= min(r.replica.getDenialCount(), max(quorumSize, remainingCount-quorumSize+1)) ||
+		len(r.targets) >= quorumSize && r.countAnswers(isDerivedMerged) > len(r.targets)-quorumSize
 }
 
 func (c *clientShard) writeDerivedMarks(t *task, keys []wire.SavedKey) error {
@@ -46,7 +79,7 @@ func (s *Service) WriteDerivedMarks(ctx context.Context, keys []wire.SavedKey) e
 	if len(keys) == 0 {
 		return nil
 	}
-	if err := s.config.Authorizer.Verify(keys[0].Key, keys[0].Authorization); err != nil {
+	if err := s.verifyMark(keys[0]); err != nil {
 		return err
 	}
 	return s.runTask(ctx, func(t *task) error { return s.getClientShard(keys[0].Key).writeDerivedMarks(t, keys) })

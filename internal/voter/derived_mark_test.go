@@ -23,6 +23,13 @@ type derivedRun struct {
 	smallQuorumCount int
 }
 
+func newDerivedRun(seed uint64) *derivedRun {
+	size := []struct{ hostCount, quorumSize int }{{5, 2}, {5, 2}, {6, 2}, {7, 3}, {8, 2}}[seed%5]
+	r := &derivedRun{randomRun: newRandomRun(seed, size.hostCount, size.quorumSize)}
+	r.faults = append(r.faults, fault{0.05, r.startDerivedWrite}, fault{0.2, r.runWorstDerivedWriter}, fault{1, r.checkWorstDerivedReader})
+	return r
+}
+
 func (r *derivedRun) predictDerivedRound(l *list) *round {
 	predicted := r.predictRound(l)
 	predicted.replica.seatCount = r.seatCount
@@ -97,10 +104,8 @@ func TestDerivedMarksUnderRandomFaults(t *testing.T) {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
 		runs.Go(func() error {
-			size := []struct{ hostCount, quorumSize int }{{5, 2}, {5, 2}, {6, 2}, {7, 3}, {8, 2}}[seed%5]
-			r := &derivedRun{randomRun: newRandomRun(seed, size.hostCount, size.quorumSize)}
+			r := newDerivedRun(seed)
 			defer r.stopAll()
-			r.faults = append(r.faults, fault{0.05, r.startDerivedWrite}, fault{0.2, r.runWorstDerivedWriter}, fault{1, r.checkWorstDerivedReader})
 			r.runFaults()
 			writeCount.Add(int64(len(r.derivedKeys)))
 			smallQuorumCount.Add(int64(r.smallQuorumCount))

@@ -41,8 +41,8 @@ func (e *exchange) send(request wire.ShardRequest) {
 		}
 		isTargetOutdated := false
 		if answer.ListDigest != owner.list.digest {
-			isTrusted := e.trustsTargets || owner.observer == nil || owner.observer.trustsAnswerOf(e.target.Key)
-			received := owner.receiveList(answer.List, isTrusted)
+			received := owner.verifyList(answer.List)
+			owner.receiveList(received, e.trustsTargets || owner.observer == nil || owner.observer.trustsAnswerOf(e.target.Key, received))
 			isTargetOutdated = received.merge(owner.list) != received
 			if isTargetOutdated && received != noList {
 				owner.outdatedList = received

@@ -24,6 +24,7 @@ type randomRun struct {
 	founders, unstarted, upgradable []*host
 	histories                       map[*host]*hostHistory
 	repairs                         []*process
+	unconfirmedRepair               *process
 	seats                           map[seatID]*seatHistory
 }
 
@@ -104,7 +105,10 @@ func (r *randomRun) chooseFaults() {
 		addFault(r.restartHosts, 0, 0.03, 0.2)
 		addFault(r.drainHost, 0, 0, 0.02)
 		addFault(r.crashHost, 0, 0, 0, 0.01)
-		addFault(func(*host) { r.repairs = append(r.repairs, r.startRepair()) }, 0, 0, 0, 0.005)
+		addFault(func(h *host) {
+			r.interruptUnconfirmedRepair(h)
+			r.repairs = append(r.repairs, r.startRepair())
+		}, 0, 0, 0, 0.005)
 	}
 	if r.random.IntN(4) > 0 {
 		r.timeouts = []time.Duration{3*slices.Max(r.delays) + 100*time.Millisecond, 3*slices.Max(r.delays) + 500*time.Millisecond}
@@ -281,7 +285,9 @@ func (r *randomRun) interruptRepair(*host) {
 }
 
 func (r *randomRun) saveWithOldBuild(*host) {
-	if len(r.repairs) == 0 {
-		r.savedKeys = append(r.savedKeys, r.allocateKey())
+	if len(r.repairs) == 0 && r.unconfirmedRepair == nil {
+		index := r.allocateKey()
+		r.savedKeys = append(r.savedKeys, index)
+		r.unmarkedKeys = append(r.unmarkedKeys, index)
 	}
 }

@@ -43,7 +43,7 @@ func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall) (result any, err error) {
 	from := caller{key: request.Caller.Key, isReachable: request.Caller.Weight > 0 && rpc.IsReachable(request.Session)}
 	if header.RepairAuthorization != nil || header.InventoryStart != nil {
-		if err := s.publishers.Verify(deriveCallerStatement(from.key), header.RepairAuthorization); err != nil {
+		if err := s.config.Authorizer.VerifyPublisher(deriveCallerStatement(from.key), header.RepairAuthorization); err != nil {
 			return nil, wire.NewReject(wire.ReasonUnauthorized, err)
 		}
 		from.isRepair = true
@@ -64,12 +64,20 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall) (resu
 	}
 	for _, shardRequest := range requests {
 		for _, saved := range shardRequest.Saved {
-			if err := s.config.Authorizer.Verify(saved.Key, saved.Authorization); err != nil {
+			if err := s.verifyMark(saved); err != nil {
 				return nil, wire.NewReject(wire.ReasonUnauthorized, err)
 			}
 		}
 	}
 	return s.answerBatch(ctx, from, requests)
+}
+
+// verifyMark refuses a revoked key in an open network too, since a mark shows that a write preceded the revocation.
+func (s *Service) verifyMark(saved wire.SavedKey) error {
+	if s.config.Authorizer.IsRevoked(saved.Authorization.GetPublisher()) {
+		return s.config.Authorizer.VerifyPublisher(saved.Key, saved.Authorization)
+	}
+	return s.config.Authorizer.Verify(saved.Key, saved.Authorization)
 }
 
 // requestDecoder bounds what a short body can make a node allocate. No valid array is longer.

@@ -33,13 +33,15 @@ type origin struct {
 	IsUpgraded bool `cbor:"2,keyasint,omitempty"`
 }
 
-// journalRecord has an Origin, a List with its OpenNonce, or Marks.
+// journalRecord has an Origin, a List with its OpenNonce and WasDerivedMerged, or Marks.
 type journalRecord struct {
 	Origin    *origin          `cbor:"1,keyasint,omitempty"`
 	Shard     uint8            `cbor:"2,keyasint,omitempty"`
 	List      []byte           `cbor:"3,keyasint,omitempty"`
 	OpenNonce uint64           `cbor:"4,keyasint,omitempty"`
 	Marks     *wire.MarkBucket `cbor:"5,keyasint,omitempty"`
+	// An earlier release ignores this field, and drops it at its start.
+	WasDerivedMerged bool `cbor:"6,keyasint,omitempty"`
 }
 
 // journal is the state of the file, which has a snapshot followed by changes. Every prefix of the
@@ -201,10 +203,12 @@ func (s *shard) replayRecord(record journalRecord, suffixes *[bucketCount]wire.M
 		}
 		s.list = stored
 		s.openNonce = record.OpenNonce
+		s.wasDerivedMerged = record.WasDerivedMerged
 	}
 	return true
 }
 
 func (s *shard) getListRecord() journalRecord {
-	return journalRecord{Shard: s.index, List: s.list.merge(s.proposal).encode(), OpenNonce: s.openNonce}
+	stored := s.list.merge(s.proposal)
+	return journalRecord{Shard: s.index, List: stored.encode(), OpenNonce: s.openNonce, WasDerivedMerged: s.wasDerivedMerged && !s.hasNewSeat(s.list, stored)}
 }

@@ -25,13 +25,6 @@ const (
 	// QuorumSize is the number of voters that a write needs.
 	QuorumSize = 5
 
-	foundingEpoch = 1
-	// Lists of earlyUpgradeEpoch are founded before most bootstrap peers can vote, so two may share no voter.
-	earlyUpgradeEpoch = 2
-	upgradeEpoch      = 3
-	// A repair's epoch is a counter, followed by this many random bits.
-	epochSuffixBits = 32
-
 	// maxAddedSeatCount is the number of seats at which a voter stops adding more.
 	maxAddedSeatCount = 64
 	// maxSeatCount also allows for concurrent additions and for tombstones.
@@ -44,6 +37,8 @@ type peer struct {
 	Address  netip.AddrPort
 	AlwaysOn bool
 }
+
+func (p peer) String() string { return fmt.Sprintf("%s@%s", p.Key, p.Address) }
 
 // compareRank orders a and b by preference as voters of a shard. Safety never depends on it.
 func compareRank(shardIndex uint8, a, b peer) int {
@@ -94,6 +89,17 @@ func (s seat) isClosed() bool { return s.isListed() && !s.isActive() }
 func compareSeats(a, b seat) int {
 	return cmp.Or(bytes.Compare(a.Key[:], b.Key[:]), cmp.Compare(a.Nonce, b.Nonce))
 }
+
+// inheritance is what a repair's list has taken over from its predecessor. It is the list's first
+// generation, because every release preserves those bits, and would drop an unknown field.
+type inheritance uint64
+
+const (
+	// inheritsDerivedMarks means that the first voters together had every derived mark.
+	inheritsDerivedMarks inheritance = 1 << (48 + iota)
+	// inheritsChunkMarks means that they had every mark, or that the operator has given up the other voters.
+	inheritsChunkMarks
+)
 
 // listContents is the encoded part of a list.
 type listContents struct {
@@ -238,6 +244,18 @@ func (l *list) listNodes(isSelected func(seat) bool) []peer {
 }
 
 func (l *list) isOfUpgrade() bool { return l.Epoch == earlyUpgradeEpoch || l.Epoch == upgradeEpoch }
+
+func (l *list) hasInherited(part inheritance) bool { return inheritance(l.Generation)&part != 0 }
+
+// hasDerivedMarks accepts the list of an upgrade, which lacks only the marks of a release that derived none.
+func (l *list) hasDerivedMarks() bool {
+	return l.IsComplete || l.Epoch == upgradeEpoch || l.hasInherited(inheritsDerivedMarks)
+}
+
+// isCompletable reports whether the voters' marks and the nodes' inventories cover every saved key.
+func (l *list) isCompletable() bool {
+	return l.IsComplete || l.isOfUpgrade() || l.hasInherited(inheritsChunkMarks)
+}
 
 // listVoters includes the nodes whose seats are closed.
 func (l *list) listVoters() []peer { return l.listNodes(seat.isListed) }

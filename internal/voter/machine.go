@@ -29,7 +29,10 @@ type environment interface {
 	listBootstrapPeers() []peer
 	// isShortOfNATEntries reports whether each further peer that this node dials delays its other work.
 	isShortOfNATEntries() bool
-	isEpochAuthorized(epoch uint64, authorization identity.Authorization) bool
+	// verifyEpoch has the errors of identity.Authorizer.VerifyPublisher.
+	verifyEpoch(epoch uint64, authorization identity.Authorization) error
+	// getEpochLimit returns the lowest epoch that is too high to be valid.
+	getEpochLimit() uint64
 }
 
 // unsupportedAnswer stands for the answer of a live node whose build has no voters.

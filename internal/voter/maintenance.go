@@ -11,7 +11,7 @@ import (
 // startSeatTasks does not wait for CPU time, since quorums lack a voter until it has joined and merged.
 func (s *shard) startSeatTasks(isRetry bool) {
 	if s.member.profile.role == RoleDuplicate {
-		s.isMerged = false
+		s.isMerged, s.isDerivedMerged = false, false
 		return
 	}
 	if !s.isVoter() {
@@ -31,7 +31,17 @@ func (s *shard) startSeatTasks(isRetry bool) {
 
 // mergeMarks restores the marks that an old or empty disk has lost. Until then the node denies nothing.
 func (s *shard) mergeMarks(t *task) {
-	s.isMerged = s.runRound(t, &round{transfer: transferPull, hasQuorum: (*round).hasMergeQuorum, isPersistent: true})
+	s.isMerged = s.runRound(t, &round{transfer: transferPull, isPersistent: true, hasQuorum: func(r *round) bool {
+		// Derived marks have a smaller merge quorum, which the round may reach long before it ends.
+		if !s.isDerivedMerged && !r.isObsolete() && (r.hasMergeQuorum() || r.hasDerivedMergeQuorum()) {
+			s.isDerivedMerged = true
+			if !s.wasDerivedMerged {
+				s.wasDerivedMerged = true
+				s.member.journal.addRecord(s.getListRecord())
+			}
+		}
+		return r.hasMergeQuorum()
+	}})
 }
 
 // needsSeatUpdate reports whether updateSeat has work.

@@ -119,7 +119,7 @@ func (m *member) runTicks(t *task) {
 // startMaintenance starts the work that no quorum waits for, once the node has CPU time for it. The
 // shards start together, so that their requests share calls.
 func (m *member) startMaintenance(due tick) {
-	needsGossip := due.isPeriodic || due.isRetry && !m.isCaughtUp
+	needsGossip := due.isPeriodic || due.isRetry && (!m.isCaughtUp || slices.ContainsFunc(m.shards, (*shard).isSuspended))
 	if !needsGossip && !slices.ContainsFunc(m.shards, func(s *shard) bool { return s.mayBeOutdated || s.needsMaintenance(due) }) {
 		return
 	}
@@ -130,7 +130,7 @@ func (m *member) startMaintenance(due tick) {
 			return
 		}
 		if needsGossip {
-			m.exchangeLists(m.samplePeers(1, acceptAnyPeer))
+			m.exchangeLists(m.sampleGossipPeers())
 		}
 		selector := m.random.Int()
 		runForEach(t, m.shards, func(t *task, s *shard) {
@@ -141,6 +141,18 @@ func (m *member) startMaintenance(due tick) {
 			}
 		})
 	})
+}
+
+// sampleGossipPeers adds a node without a seat while this one catches up. Voters that return together
+// would otherwise mostly ask each other, and learn late of a repair that has replaced them.
+func (m *member) sampleGossipPeers() []peer {
+	peers := m.samplePeers(1, acceptAnyPeer)
+	if index := slices.IndexFunc(m.shards, (*shard).isVoter); index >= 0 && !m.isCaughtUp {
+		peers = append(peers, m.samplePeers(1, func(p peer) bool {
+			return !containsKey(peers, p.Key) && !m.shards[index].list.hasSeat(p.Key, seat.isListed)
+		})...)
+	}
+	return peers
 }
 
 func (m *member) updateProfile() {

@@ -18,6 +18,7 @@ var mutationSeedCount = flag.Int("mutation-seeds", 0, "number of seeds within wh
 
 const (
 	falseNotFound = "false not-found"
+	falseDenial   = "false denial"
 	deadlock      = "deadlock"
 	writeRefused  = "write refused"
 )
@@ -51,13 +52,20 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"first_run", "founding.go", " || !answer.IsFirstRun", "", falseNotFound},
 	{"bootstrap_majority", "founding.go", " || !state.hasBootstrapMajority", "", falseNotFound},
 	{"upgrade_incomplete", "founding.go", "listContents{Epoch: upgradeEpoch}", "listContents{Epoch: upgradeEpoch, IsComplete: true}", falseNotFound},
-	{"repair_fence", "reset.go", "r.adoptList(fence)", "", falseNotFound},
+	{"repair_fence", "reset.go", "return unfencedCount >= r.getDenialCount() ||", "return false && unfencedCount >= r.getDenialCount() &&", falseDenial},
+	{"repair_doubt", "reset.go", " && r.probe.selectVoters(seatExpired).hasMergeQuorum()", "", falseNotFound},
+	{"repair_repeated", "reset.go", "r.probe.list.isCompletable() && ", "", falseNotFound},
+	{"derived_old_disks", "derived_mark.go", "restartedCount-(r.replica.quorumSize-1)", "restartedCount", falseDenial},
+	{"derived_wide", "derived_mark.go", " && r.isWide()", "", falseDenial},
 	{"repair_backfill", "reset.go", "return r.runRound(t, &round{transfer: transferBoth}) &&", "return true ||", falseNotFound},
-	{"repair_bootstrap", "reset.go", "r.oldList == noList && !r.census.hasBootstrapMajority()", "false", falseNotFound},
+	{"repair_bootstrap", "reset.go", "old == noList && !r.census.hasBootstrapMajority()", "false", falseNotFound},
 }
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
 var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "first_run", "repair_fence", "repair_bootstrap"}
+
+// unconfirmedRepairMutations need derived marks, or repairs in partitions.
+var unconfirmedRepairMutations = []string{"repair_fence", "repair_doubt", "repair_repeated", "derived_old_disks", "derived_wide"}
 
 // TestMutations compiles each mutation through an overlay, so the product has no switch for them.
 func TestMutations(t *testing.T) {
@@ -73,6 +81,8 @@ func TestMutations(t *testing.T) {
 			testName := "TestRandomFaults"
 			if slices.Contains(scriptedMutations, mutation.name) {
 				testName = "TestScriptedFaults"
+			} else if slices.Contains(unconfirmedRepairMutations, mutation.name) {
+				testName = "TestUnconfirmedRepairsUnderRandomFaults"
 			}
 			overlayPath := writeOverlay(t, mutation.fileName, strings.Replace(string(source), mutation.original, mutation.replacement, 1))
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlayPath,

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,18 +13,17 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
-const (
-	// maxRepairCallCount bounds the concurrent calls of a repair, whose rounds go to every node.
-	maxRepairCallCount = 256
-	// maxRevokedEpochCounter keeps a revoked key from signing an epoch that no repair can exceed.
-	maxRevokedEpochCounter = 1 << 16
-)
+// maxRepairCallCount bounds the concurrent calls of a repair, whose rounds go to every node.
+const maxRepairCallCount = 256
 
 // RepairOptions holds the parameters of Repair.
 type RepairOptions struct {
 	Publisher *identity.Publisher
-	// All selects the healthy shards too.
+	// All also adds missing marks to the healthy shards, which keep their lists.
 	All bool
+	// AssumeStopped states that the voters that do not answer are stopped, and not merely cut off, and
+	// gives up the marks that only they have. It covers the voters that earlier repairs have replaced.
+	AssumeStopped bool
 	// Confirm, if set, gets the plan before anything is changed. Its error ends the repair.
 	Confirm func(RepairReport) error
 }
@@ -37,8 +35,11 @@ type RepairReport struct {
 	UpgradedNodeCount int `json:"upgraded_node_count"`
 	// Shards has the indexes of the shards to repair.
 	Shards []int `json:"shards"`
-	// UnresponsiveVoters has those shards' voters that did not answer, as KEY@HOST:PORT. They must be stopped.
+	// UnresponsiveVoters has those shards' voters that did not answer, as KEY@HOST:PORT.
 	UnresponsiveVoters []string `json:"unresponsive_voters"`
+	// IncompleteShards has those in which absent keys still time out without RepairOptions.AssumeStopped,
+	// because marks may exist only on voters that did not answer.
+	IncompleteShards []int `json:"incomplete_shards"`
 	// MarkCount is the number of marks written.
 	MarkCount int `json:"mark_count"`
 }
@@ -59,22 +60,12 @@ func deriveCallerStatement(key identity.PublicKey) chunk.Key {
 	return deriveStatement("repair-caller/1", key[:])
 }
 
-func deriveEpochStatement(epoch uint64) chunk.Key {
-	return deriveStatement("repair-epoch/1", binary.BigEndian.AppendUint64(nil, epoch))
-}
-
-func (s *Service) isEpochAuthorized(epoch uint64, authorization identity.Authorization) bool {
-	// A list stays in use after the publisher that repaired it is revoked.
-	err := s.publishers.Verify(deriveEpochStatement(epoch), authorization)
-	return err == nil || errors.Is(err, identity.ErrRevoked) && epoch>>epochSuffixBits < maxRevokedEpochCounter
-}
-
 // Repair replaces the lists of the shards that refuse writes or cannot deny. An interrupted repair
 // is safe, and has to be repeated.
 func (s *Service) Repair(ctx context.Context, options RepairOptions) (report RepairReport, err error) {
 	networkID, statement := s.config.Network.ID, deriveCallerStatement(s.machine.key)
 	session := &repairSession{authorization: options.Publisher.Authorize(networkID, statement), calls: semaphore.NewWeighted(maxRepairCallCount)}
-	if err := s.publishers.Verify(statement, session.authorization); err != nil {
+	if err := s.config.Authorizer.VerifyPublisher(statement, session.authorization); err != nil {
 		return report, err
 	}
 	if s.member != nil || !s.repair.CompareAndSwap(nil, session) {
@@ -82,7 +73,7 @@ func (s *Service) Repair(ctx context.Context, options RepairOptions) (report Rep
 	}
 	defer s.repair.Store(nil)
 
-	repairs, report, err := s.planRepair(ctx, options.All)
+	repairs, report, err := s.planRepair(ctx, options)
 	if err == nil && len(repairs) > 0 && options.Confirm != nil {
 		err = options.Confirm(report)
 	}
@@ -101,39 +92,47 @@ func (s *Service) Repair(ctx context.Context, options RepairOptions) (report Rep
 	if err := s.runRepairStep(ctx, repairs, (*shardRepair).complete); err != nil {
 		return report, err
 	}
+	report.IncompleteShards = []int{}
 	for _, r := range repairs {
-		for _, b := range r.marks.buckets {
-			report.MarkCount += b.suffixes.count
+		if !r.isComplete {
+			report.IncompleteShards = append(report.IncompleteShards, int(r.index))
 		}
+		report.MarkCount += r.countKeyMarks()
 	}
 	return report, nil
 }
 
-func (s *Service) planRepair(ctx context.Context, selectsAll bool) (repairs []*shardRepair, report RepairReport, err error) {
+func (s *Service) planRepair(ctx context.Context, options RepairOptions) (repairs []*shardRepair, report RepairReport, err error) {
 	nodes, err := s.listAllNodes(ctx)
 	if err != nil {
 		return nil, report, fmt.Errorf("list the nodes: %w", err)
 	}
 	for index := range uint8(ShardCount) {
-		repairs = append(repairs, newShardRepair(&s.machine, index))
+		repairs = append(repairs, newShardRepair(&s.machine, index, options.AssumeStopped))
 	}
 	earlierRefusal := s.refusal.Load()
 	if err := s.runRepairStep(ctx, repairs, func(r *shardRepair, t *task) error { return r.survey(t, nodes) }); err != nil {
 		return nil, report, err
 	}
 	census := repairs[0].census
-	report = RepairReport{NodeCount: len(census.answers), UpgradedNodeCount: census.countAnswers(hasAnswered), Shards: []int{}, UnresponsiveVoters: []string{}}
+	report = RepairReport{
+		NodeCount: len(census.answers), UpgradedNodeCount: census.countAnswers(hasAnswered),
+		Shards: []int{}, UnresponsiveVoters: []string{}, IncompleteShards: []int{},
+	}
 	if refusal := s.refusal.Load(); refusal != earlierRefusal && 2*report.UpgradedNodeCount < len(nodes) {
 		return nil, report, fmt.Errorf("%w: %w", identity.ErrUnauthorized, *refusal)
 	}
-	repairs = slices.DeleteFunc(repairs, func(r *shardRepair) bool { return r.condition == ConditionHealthy && !selectsAll })
+	repairs = slices.DeleteFunc(repairs, func(r *shardRepair) bool { return r.isHealthy && !options.All })
 	for _, r := range repairs {
 		if err := errors.Join(r.checkPreconditions(), checkCoverage(report.UpgradedNodeCount, report.NodeCount)); err != nil {
 			return nil, report, err
 		}
 		report.Shards = append(report.Shards, int(r.index))
-		for _, voter := range r.listOldVoters(false) {
-			report.UnresponsiveVoters = append(report.UnresponsiveVoters, fmt.Sprintf("%s@%s", voter.Key, voter.Address))
+		if !r.canRecoverMarks() {
+			report.IncompleteShards = append(report.IncompleteShards, int(r.index))
+		}
+		for _, voter := range r.unresponsiveVoters {
+			report.UnresponsiveVoters = append(report.UnresponsiveVoters, voter.String())
 		}
 	}
 	slices.Sort(report.UnresponsiveVoters)
@@ -141,7 +140,7 @@ func (s *Service) planRepair(ctx context.Context, selectsAll bool) (repairs []*s
 	return repairs, report, nil
 }
 
-// runRepairStep lets the other shards finish the step if one fails, since a reset blocks writes.
+// runRepairStep lets the other shards finish the step if one fails.
 func (s *Service) runRepairStep(ctx context.Context, repairs []*shardRepair, step func(*shardRepair, *task) error) error {
 	return s.runTask(ctx, func(t *task) (err error) {
 		runForEach(t, repairs, func(t *task, r *shardRepair) {

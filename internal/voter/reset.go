@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,20 +14,34 @@ import (
 // repairStepTimeout is how long a step of a repair is retried.
 const repairStepTimeout = time.Minute
 
-// shardRepair replaces the list of one shard. Its steps are survey, reset and complete; between the
-// last two, the caller adds the marks of all stored chunks.
+// ErrVotersMayBeRunning means that a repair needs RepairOptions.AssumeStopped.
+var ErrVotersMayBeRunning = errors.New("the voters that did not answer could deny later uploads if they are running but cut off")
+
+// shardRepair restores one shard. Its steps are survey and checkPreconditions, which change nothing,
+// then reset and complete. Between the last two, the caller adds the marks of all stored chunks.
+//
+// A healthy shard keeps its list. In another, every old voter that answers has a seat in the new list.
+// No voter of a new list opens or merges before all have answered with it, so the old voters have
+// stopped denying by the first write, and their marks survive, wherever the repair is interrupted.
 type shardRepair struct {
 	replica
-	// census has the answers of all nodes, and oldList is the merge of their lists.
-	census    *round
-	oldList   *list
-	condition Condition
-	// epoch is the one that reset created.
+	// assumesStopped is the operator's statement that the voters that miss the survey are stopped.
+	assumesStopped bool
+	// census has the answers of all nodes. probe has those of the voters and candidates that can sync.
+	census, probe *round
+	// unresponsiveVoters missed the survey.
+	unresponsiveVoters []peer
+	// hasUnknownVoters means that nodes have lists, but only empty or invalid ones.
+	hasUnknownVoters bool
+	isHealthy        bool
+	// epoch is that of the list at the end of reset.
 	epoch uint64
+	// isComplete is the result of complete.
+	isComplete bool
 }
 
-func newShardRepair(m *machine, index uint8) *shardRepair {
-	return &shardRepair{replica: replica{machine: m, index: index, list: noList, sendsLists: true}}
+func newShardRepair(m *machine, index uint8, assumesStopped bool) *shardRepair {
+	return &shardRepair{replica: replica{machine: m, index: index, list: noList}, assumesStopped: assumesStopped}
 }
 
 // retry calls attempt until it succeeds, or has failed for repairStepTimeout after its first failure.
@@ -46,86 +61,207 @@ func (r *shardRepair) retry(t *task, description string, attempt func() bool) er
 func (r *shardRepair) survey(t *task, nodes []peer) error {
 	r.census = &round{targets: nodes, acceptsAnyList: true}
 	r.runRound(t, r.census)
-	return r.retry(t, "probe the voters", func() bool {
-		probe := &round{request: wire.ShardRequest{IsDurable: true}}
-		if !r.runRound(t, probe) {
-			return false
-		}
-		for _, voter := range probe.listTargets(hasAnswered) {
-			r.census.answers[voter.Key] = probe.answers[voter.Key]
-			if !containsKey(r.census.targets, voter.Key) {
-				r.census.targets = append(slices.Clip(r.census.targets), voter)
-			}
-		}
-		r.oldList = r.list
-		r.condition = r.list.getCondition(probe.getCondition())
-		return true
-	})
-}
-
-// listOldVoters returns the voters of the old list that did, or did not, answer the survey.
-func (r *shardRepair) listOldVoters(isResponsive bool) []peer {
-	return r.oldList.listNodes(func(s seat) bool { return s.isListed() && hasAnswered(r.census.answers[s.Key]) == isResponsive })
-}
-
-// checkPreconditions returns an error if reset would be unsafe, or would leave the shard without voters.
-func (r *shardRepair) checkPreconditions() error {
-	if count := r.census.countAnswers(isEligible); count < r.quorumSize {
-		return fmt.Errorf("%d directly reachable nodes can vote, expected at least %d: start or upgrade more nodes", count, r.quorumSize)
+	r.sendsLists = true
+	if err := r.runProbe(t, transferNone); err != nil {
+		return err
 	}
-	if r.oldList == noList && !r.census.hasBootstrapMajority() {
-		return errors.New("no node has a voter list, and most bootstrap peers did not answer: start them, or remove them from the network file")
+	for _, node := range r.probe.listTargets(hasAnswered) {
+		r.census.answers[node.Key] = r.probe.answers[node.Key]
+		if !containsKey(r.census.targets, node.Key) {
+			r.census.targets = append(slices.Clip(r.census.targets), node)
+		}
+	}
+	voters := r.probe.selectVoters(seatLeft)
+	r.unresponsiveVoters = slices.DeleteFunc(r.list.listVoters(), func(p peer) bool { return hasAnswered(r.census.answers[p.Key]) })
+	r.hasUnknownVoters = r.list == noList && r.census.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.ListDigest != 0 }) > 0
+	r.isHealthy = r.list.getCondition(voters.getCondition()) == ConditionHealthy && r.highestEpoch <= r.list.Epoch
+	if r.census.countAnswers(r.exceedsEpochLimit) > 0 {
+		r.highestEpoch = max(r.highestEpoch, minRecoveryEpoch)
 	}
 	return nil
 }
 
-// reset ends the old epoch, and installs a list that accepts writes but denies nothing.
-func (r *shardRepair) reset(t *task, authorize func(epoch uint64) identity.Authorization) error {
-	epoch := (r.list.Epoch>>epochSuffixBits+1)<<epochSuffixBits | uint64(r.random.Uint32())
-	fence := newList(listContents{Epoch: epoch, Authorization: authorize(epoch)})
-	r.adoptList(fence)
+func (r *shardRepair) exceedsEpochLimit(answer *wire.ShardAnswer) bool {
+	if answer.ListDigest == r.list.digest {
+		return false
+	}
+	other, err := decodeList(answer.List)
+	return err == nil && other.Epoch >= r.getEpochLimit()
+}
 
-	// The old voters must stop denying before the new ones acknowledge a write.
-	if oldVoters := r.listOldVoters(true); len(oldVoters) > 0 {
-		err := r.retry(t, "stop the old voters; stop those whose disks have failed", func() bool {
-			return r.write(t, &round{targets: oldVoters, hasQuorum: (*round).isUnanimous})
-		})
-		if err != nil {
-			return err
-		}
-	}
-	var candidates []peer
-	err := r.retry(t, "choose new voters", func() bool {
-		broadcast := &round{targets: r.census.listTargets(hasAnswered), request: wire.ShardRequest{IsDurable: true}}
-		isSent := r.runRound(t, broadcast)
-		candidates = broadcast.listTargets(isEligible)
-		return isSent && len(candidates) >= r.quorumSize
-	})
-	if err != nil {
-		return err
-	}
-	r.epoch = epoch
-	r.adoptList(fence.addSeats(selectBest(candidates, r.index, r.seatCount), epoch))
-	if err := r.publishList(t); err != nil {
-		return err
-	}
-	// These cover the chunks whose holders and provider records are all offline.
-	return r.retry(t, "copy the old voters' marks", func() bool {
-		return r.runRound(t, &round{targets: r.listOldVoters(true), transfer: transferPull})
+// runProbe sends a durable request to the voters, and to the best candidates for a seat.
+func (r *shardRepair) runProbe(t *task, transfer transferMode) error {
+	return r.retry(t, "probe the voters", func() bool {
+		targets := slices.DeleteFunc(r.list.listVoters(), func(p peer) bool { return containsKey(r.unresponsiveVoters, p.Key) })
+		candidates := slices.DeleteFunc(r.census.listTargets(isEligible), func(p peer) bool { return containsKey(targets, p.Key) })
+		targets = append(targets, selectBest(candidates, r.index, r.seatCount)...)
+		r.probe = &round{targets: targets, request: wire.ShardRequest{IsDurable: true}, transfer: transfer, acceptsAnyList: true}
+		return r.runRound(t, r.probe) && r.list == r.probe.list
 	})
 }
 
-// complete writes the collected marks, and then lets the voters deny.
+// selectVoters returns the part of a finished round that covers the nodes with a seat in at most maxState.
+func (r *round) selectVoters(maxState seatState) *round {
+	part := *r
+	part.targets = r.list.listNodes(func(s seat) bool { return s.State <= maxState })
+	part.answers = maps.Clone(r.answers)
+	maps.DeleteFunc(part.answers, func(key identity.PublicKey, answer *wire.ShardAnswer) bool {
+		return !containsKey(part.targets, key) || answer.ListDigest != r.list.digest
+	})
+	return &part
+}
+
+// chooseVoters returns the old voters that answered the probe, and the best candidates for the vacancies.
+func (r *shardRepair) chooseVoters() []peer {
+	voters := r.probe.list.listNodes(func(s seat) bool { return s.State < seatLeft && hasAnswered(r.probe.answers[s.Key]) })
+	candidates := slices.DeleteFunc(r.probe.listTargets(isEligible), func(p peer) bool { return containsKey(voters, p.Key) })
+	eligibleVoterCount := r.probe.countAnswers(isEligible) - len(candidates)
+	return append(voters, selectBest(candidates, r.index, max(0, r.seatCount-eligibleVoterCount))...)
+}
+
+// mayKeepRunning reports whether the node with key can go on in an old epoch once voters have a new one.
+func (r *shardRepair) mayKeepRunning(key identity.PublicKey, voters []peer) bool {
+	return !containsKey(voters, key) && (!r.assumesStopped || !containsKey(r.unresponsiveVoters, key))
+}
+
+// listUnfenced returns the voters of old for which mayKeepRunning holds, except those that have left.
+func (r *shardRepair) listUnfenced(old *list, voters []peer) []peer {
+	return old.listNodes(func(s seat) bool { return s.State < seatLeft && r.mayKeepRunning(s.Key, voters) })
+}
+
+// canStillDeny reports whether old keeps a read quorum, of chunks or of derived marks, once voters have a new epoch.
+func (r *shardRepair) canStillDeny(old *list, voters []peer) bool {
+	unfencedCount := len(r.listUnfenced(old, voters))
+	fencedCount := len(old.listNodes(func(s seat) bool {
+		// The other voters may have a list without a seat that has not joined.
+		isJoining := old == r.probe.list && containsKey(voters, s.Key) && !isOpen(r.probe.answers[s.Key])
+		return s.isActive() && !isJoining && !r.mayKeepRunning(s.Key, voters)
+	}))
+	return unfencedCount >= r.getDenialCount() || unfencedCount > 0 && fencedCount < r.quorumSize
+}
+
+// checkPreconditions returns an error if reset would be unsafe, or would leave the shard without voters.
+func (r *shardRepair) checkPreconditions() error {
+	if r.isHealthy {
+		return nil
+	}
+	old, voters := r.probe.list, r.chooseVoters()
+	if count := r.probe.countAnswers(isEligible); count < r.quorumSize {
+		return fmt.Errorf("%d directly reachable nodes can vote, expected at least %d: start or upgrade more nodes", count, r.quorumSize)
+	}
+	if old == noList && !r.census.hasBootstrapMajority() {
+		return errors.New("no node has a voter list, and most bootstrap peers did not answer: start them, or remove them from the network file")
+	}
+	if r.highestEpoch>>epochSuffixBits+1 >= r.getEpochLimit()>>epochSuffixBits {
+		return fmt.Errorf("publisher key %s has signed the highest valid epoch of shard %d: revoke that key, announce it, and repeat the repair", r.highestEpochSigner, r.index)
+	}
+	if r.hasUnknownVoters && !r.assumesStopped {
+		return fmt.Errorf("%w; no node has a valid list that names those of shard %d", ErrVotersMayBeRunning, r.index)
+	}
+	// Until a voter has opened, an earlier list or one of a concurrent founding may be in use.
+	unfenced := r.listUnfenced(old, voters)
+	mayHavePredecessor := r.probe.selectVoters(seatLeft).countAnswers(isOpen) == 0 && len(unfenced) > 0
+	if !r.canStillDeny(old, voters) && !mayHavePredecessor {
+		return nil
+	}
+	return r.createRefusal(unfenced)
+}
+
+func (r *shardRepair) createRefusal(unfenced []peer) error {
+	return fmt.Errorf("%w; in shard %d, these did not answer or cannot write to their disks: %v", ErrVotersMayBeRunning, r.index, unfenced)
+}
+
+// canRecoverMarks reports whether the voters that answered have every mark, and the others can write none.
+func (r *shardRepair) canRecoverMarks() bool {
+	if r.probe.list == noList {
+		return !r.hasUnknownVoters
+	}
+	return r.probe.list.isCompletable() && r.probe.selectVoters(seatExpired).hasMergeQuorum()
+}
+
+// getInheritance returns what a list of voters is known to take over from the probed one.
+func (r *shardRepair) getInheritance(voters []peer) (inherited inheritance) {
+	old, answered := r.probe.list, r.probe.selectVoters(seatExpired)
+	if old.hasDerivedMarks() && (answered.hasMergeQuorum() || answered.hasDerivedMergeQuorum()) {
+		inherited |= inheritsDerivedMarks
+	}
+	if r.canRecoverMarks() || r.assumesStopped && len(r.listUnfenced(old, voters)) < r.quorumSize {
+		inherited |= inheritsChunkMarks
+	}
+	return inherited
+}
+
+// reset copies the marks of all nodes. Unless the shard is healthy, it then installs a list of a new epoch.
+func (r *shardRepair) reset(t *task, authorize func(epoch uint64) identity.Authorization) error {
+	// Former voters keep their marks until a list is complete.
+	r.runRound(t, &round{targets: r.census.listTargets(hasAnswered), transfer: transferPull, acceptsAnyList: true})
+	if r.isHealthy {
+		r.epoch = r.probe.list.Epoch
+		return nil
+	}
+	// The operator may have taken long to confirm the survey.
+	if err := r.runProbe(t, transferPull); err != nil {
+		return err
+	}
+	for {
+		if err := r.checkPreconditions(); err != nil {
+			return err
+		}
+		voters := r.chooseVoters()
+		if r.canStillDeny(r.list, voters) {
+			return r.createRefusal(r.listUnfenced(r.list, voters))
+		}
+		r.epoch = r.createEpoch(max(r.highestEpoch, r.list.Epoch))
+		contents := listContents{Epoch: r.epoch, Authorization: authorize(r.epoch), Generation: uint64(r.getInheritance(voters))}
+		r.adoptList(newList(contents).addSeats(voters, r.epoch))
+		failed := r.installList(t)
+		if err := r.checkEpoch(t); err != nil {
+			return err
+		}
+		if len(failed) == 0 {
+			return r.publishList(t)
+		}
+		// No voter opens without the others, so the next list omits those that failed.
+		for _, voter := range failed {
+			delete(r.probe.answers, voter.Key)
+		}
+	}
+}
+
+// installList sends the list to its voters, and returns those that have not synced it.
+func (r *shardRepair) installList(t *task) (failed []peer) {
+	const attemptCount = 3
+	failed = r.list.listVoters()
+	for attempt := 0; attempt < attemptCount && len(failed) > 0; attempt++ {
+		install := &round{targets: failed, request: wire.ShardRequest{List: r.list.encode(), IsDurable: true}, acceptsAnyList: true}
+		r.runRound(t, install)
+		if failed = install.listTargets(func(answer *wire.ShardAnswer) bool { return !hasAnswered(answer) || r.hasOtherEpoch(answer) }); len(failed) > 0 {
+			t.waitUntil(r.now+maxBackoff, func() bool { return false })
+		}
+	}
+	return failed
+}
+
+func (r *shardRepair) checkEpoch(t *task) error {
+	if t.isCanceled || r.list.Epoch != r.epoch {
+		return fmt.Errorf("shard %d: another repair has superseded this one", r.index)
+	}
+	return nil
+}
+
+// complete writes the collected marks. It then lets the voters deny, unless marks may be missing.
 func (r *shardRepair) complete(t *task) error {
+	isFirstList := r.probe.list.Epoch <= earlyUpgradeEpoch && !r.probe.list.IsComplete && !r.hasUnknownVoters
+	if !r.list.hasDerivedMarks() && !isFirstList {
+		r.storeFlag(flagLoss)
+	}
 	err := r.retry(t, "write the marks", func() bool {
 		// The first round waits for every voter, and not only for a quorum.
 		return r.runRound(t, &round{transfer: transferBoth}) && r.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasDerivedWriteQuorum})
 	})
-	if err != nil {
+	r.isComplete = r.list.isCompletable()
+	if err := errors.Join(err, r.checkEpoch(t)); err != nil || r.list.IsComplete || !r.isComplete {
 		return err
-	}
-	if r.list.Epoch != r.epoch {
-		return fmt.Errorf("shard %d: another repair has superseded this one", r.index)
 	}
 	contents := r.list.listContents
 	contents.Seats = slices.Clone(contents.Seats)

@@ -22,34 +22,60 @@ type replica struct {
 	outdatedList *list
 	// mayBeOutdated is set when a client or an untrusted peer has another list.
 	mayBeOutdated bool
+	// highestEpoch is the highest in a valid list of a peer, and highestEpochSigner the key that signed it.
+	highestEpoch       uint64
+	highestEpochSigner identity.PublicKey
 	// observer is set in a storage node.
 	observer *shard
 }
 
 func (r *replica) adoptList(other *list) {
+	r.setList(r.list.merge(other))
+}
+
+func (r *replica) setList(next *list) {
 	previous := r.list
-	merged := previous.merge(other)
-	if merged == previous || len(merged.Seats) > maxSeatCount {
+	if next == previous || len(next.Seats) > maxSeatCount {
 		return
 	}
-	r.list = merged
+	r.list = next
 	if r.observer != nil {
 		r.observer.observeList(previous)
 	}
 }
 
-// receiveList returns a peer's list, or no list for an invalid one. It adopts only a trusted one.
-func (r *replica) receiveList(encoded []byte, isTrusted bool) *list {
+// verifyList returns a peer's list, or no list for an invalid one.
+func (r *replica) verifyList(encoded []byte) *list {
 	received, err := decodeList(encoded)
-	if err != nil || received.Epoch > max(r.list.Epoch, upgradeEpoch) && !r.isEpochAuthorized(received.Epoch, received.Authorization) {
+	if err != nil || received.Epoch > upgradeEpoch && received.Epoch != r.list.Epoch && r.getEpochValidity(received) == epochInvalid {
 		return noList
 	}
-	if isTrusted {
-		r.adoptList(received)
-	} else if r.list.merge(received) != r.list {
-		r.mayBeOutdated = true
+	if received.Epoch > r.highestEpoch {
+		r.highestEpoch, r.highestEpochSigner = received.Epoch, received.Authorization.GetPublisher()
 	}
 	return received
+}
+
+// receiveList takes a result of verifyList. It adopts only a trusted list.
+func (r *replica) receiveList(received *list, isTrusted bool) {
+	switch {
+	case len(received.Seats) == 0:
+		// An empty list serves nothing, and would erase the record of who the voters are.
+	case isTrusted && r.observer != nil && r.list.Epoch >= r.getEpochLimit() && received.Epoch >= minRecoveryEpoch && received.Epoch < r.list.Epoch:
+		// No repair can exceed the epoch that an earlier release has stored.
+		r.observer.proposal = noList
+		r.setList(received)
+	case isTrusted:
+		r.adoptList(received)
+	case r.list.merge(received) != r.list:
+		r.mayBeOutdated = true
+	}
+}
+
+// hasOtherEpoch reports whether answer came with a list of another epoch than the replica's.
+func (r *replica) hasOtherEpoch(answer *wire.ShardAnswer) bool {
+	other, err := decodeList(answer.List)
+	return err != nil || answer.ListDigest == 0 || other != noList && other.Epoch != r.list.Epoch
 }
 
 // storeMarks returns false if a bucket would exceed maxCount.

@@ -63,8 +63,6 @@ type Service struct {
 	startTime time.Time
 	gate      *rpc.Gate
 	workers   sync.WaitGroup
-	// publishers verifies repairs, which need a publisher's key in an open network too.
-	publishers *identity.Authorizer
 	// repair is set during Repair.
 	repair atomic.Pointer[repairSession]
 	// refusal is the last rejection of an authorization by a voter.
@@ -87,12 +85,8 @@ type Service struct {
 // New reads the journal, and registers the handler. A journal that is unreadable counts as empty.
 func New(config Config) *Service {
 	s := &Service{
-		config: config, startTime: time.Now(), gate: rpc.NewGate(16*maxBodySize, 2*maxBodySize), publishers: config.Authorizer,
+		config: config, startTime: time.Now(), gate: rpc.NewGate(16*maxBodySize, 2*maxBodySize),
 		hasEvents: make(chan struct{}, 1), batches: make(map[batchKey]*batch),
-	}
-	if closed := *config.Network; closed.Open {
-		closed.Open = false
-		s.publishers = identity.NewAuthorizer(&closed)
 	}
 	s.machine = machine{environment: s, key: config.Endpoint.Self.KeyPair.Public(), quorumSize: QuorumSize, seatCount: seatCount, random: config.Random}
 	if storage := config.Storage; storage != nil {
@@ -240,12 +234,13 @@ func (s *Service) PrepareWrite(key chunk.Key) {
 // WriteMark returns once no reader can get a denial of key.
 func (s *Service) WriteMark(ctx context.Context, key chunk.Key, authorization identity.Authorization) error {
 	// One invalid authorization would fail all keys that share a call.
-	if err := s.config.Authorizer.Verify(key, authorization); err != nil {
+	saved := wire.SavedKey{Key: key, Authorization: authorization}
+	if err := s.verifyMark(saved); err != nil {
 		return err
 	}
 	earlierRefusal := s.refusal.Load()
 	err := s.runTask(ctx, func(t *task) error {
-		return s.getClientShard(key).writeMark(t, wire.SavedKey{Key: key, Authorization: authorization})
+		return s.getClientShard(key).writeMark(t, saved)
 	})
 	if refusal := s.refusal.Load(); err != nil && refusal != earlierRefusal {
 		return *refusal

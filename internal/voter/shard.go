@@ -24,10 +24,15 @@ type shard struct {
 	// openNonce is that of the seat with which the node has joined, or 0.
 	openNonce uint64
 	// isMerged means that the node has copied the marks of a quorum since it started or got its seat.
-	isMerged  bool
-	isLeaving bool
+	isMerged bool
+	// isDerivedMerged is the same for derived marks. wasDerivedMerged also outlasts a restart.
+	isDerivedMerged, wasDerivedMerged bool
+	isLeaving                         bool
+	suspendedUntil                    time.Duration
 	// isLeaveWritten means that a write quorum knows that the node's seats are closed.
 	isLeaveWritten bool
+	// isNarrowWriterSynced means that flagNarrowWriter is known to be on disk.
+	isNarrowWriterSynced bool
 
 	merging, updating *task
 	// unspreadKeys go to all voters at the next tick, which bounds what callers can make this node send.
@@ -62,7 +67,7 @@ func (s *shard) hasLeft() bool { return s.isLeaveWritten && !s.isActive() }
 // request.Saved have been verified.
 func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func(*wire.ShardAnswer)) {
 	if request.ListDigest != s.list.digest {
-		s.receiveList(request.List, s.trustsCaller(from))
+		s.receiveCallerList(from, request.List)
 	}
 	answer := s.createAnswer()
 	if request.ListDigest != s.list.digest {
@@ -75,7 +80,7 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 		return
 	}
 
-	if isPage(request) && !s.isVoterOrRepair(from) || s.isVoter() && !s.storeRequestMarks(request) {
+	if isPage(request) && !s.isVoterOrRepair(from) || len(request.Saved) > 0 && s.isSuspended() || s.isVoter() && !s.storeRequestMarks(request) {
 		reply(nil)
 		return
 	}
@@ -85,13 +90,22 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 	answer.HasMark = request.Query != nil && s.marks.contains(position(*request.Query))
 	answer.MarkDigest = s.marks.digest
 	answer.Buckets, answer.ComparedCount = s.marks.compareDigests(request.FirstBucket, request.BucketDigests)
-	if !request.IsDurable {
+	// Such a client writes derived marks only after a denial, so the flag is on disk before they exist.
+	awaitsFlag := request.Query != nil && !request.HasWideWrites && s.isVoter() && !s.isNarrowWriterSynced
+	if awaitsFlag {
+		s.storeFlag(flagNarrowWriter)
+	} else if !request.IsDurable {
 		reply(answer)
 		return
+	}
+	if from.isRepair && !isPage(request) {
+		s.member.journal.addRecord(s.getListRecord()) // A full disk has to fail the probe, and not the new list.
 	}
 	s.member.journal.notifyWhenSynced(func(isSynced bool) {
 		if !isSynced {
 			answer = nil
+		} else if awaitsFlag {
+			s.isNarrowWriterSynced = s.hasFlag(flagNarrowWriter)
 		}
 		reply(answer)
 	})
@@ -109,9 +123,11 @@ func (s *shard) storeRequestMarks(request wire.ShardRequest) bool {
 func (s *shard) createAnswer() *wire.ShardAnswer {
 	m := s.member
 	answer := &wire.ShardAnswer{ListDigest: s.list.digest, BootID: m.bootID, IsEligible: m.isEligible()}
-	if m.profile.role != RoleDuplicate {
+	if m.profile.role != RoleDuplicate && !s.isSuspended() {
 		answer.IsOpen = s.hasJoined() && !s.isLeaving
 		answer.IsMerged = s.isMerged
+		answer.IsDerivedMerged = s.isDerivedMerged && !s.isMerged
+		answer.WasDerivedMerged = s.wasDerivedMerged && !s.isDerivedMerged
 	}
 	if s.list == noList {
 		answer.IsFounder = m.isFounder()
@@ -135,25 +151,31 @@ func (s *shard) observeList(previous *list) {
 		return old.isListed() && s.list.hasSeat(s.key, func(own seat) bool { return own.isListed() && own.Nonce == old.Nonce })
 	})
 	if !keepsSeat {
-		s.isMerged = false
 		s.openNonce = 0
 	}
-	hasNewSeat := s.list.hasSeat(s.key, func(own seat) bool {
-		return own.isActive() && !previous.hasSeat(s.key, func(old seat) bool { return old.Nonce == own.Nonce })
-	})
-	if hasNewSeat {
-		s.isMerged = false // A write of derived marks may have had a list with none of the node's seats.
+	// A write of derived marks may have had a list with none of the node's seats.
+	if !keepsSeat || s.hasNewSeat(previous, s.list) {
+		s.isMerged, s.isDerivedMerged, s.wasDerivedMerged = false, false, false
 	}
 	if previous.Epoch != s.list.Epoch {
+		s.suspendedUntil = 0
 		s.condition = ConditionUnknown
 		s.conditionTime = s.now
 	}
 	// A repair collects the marks of former voters until it completes the list.
 	if !s.isVoter() && s.list.IsComplete && s.marks.buckets != nil {
 		s.marks = markSet{}
+		s.isNarrowWriterSynced = false
 		s.member.journal.needsSnapshot = true
 	}
 	s.member.journal.addRecord(s.getListRecord())
+}
+
+// hasNewSeat reports whether next gives this node an active seat that previous lacks.
+func (s *shard) hasNewSeat(previous, next *list) bool {
+	return next.hasSeat(s.key, func(own seat) bool {
+		return own.isActive() && !previous.hasSeat(s.key, func(old seat) bool { return old.Nonce == own.Nonce })
+	})
 }
 
 func (s *shard) observeMarks(added wire.MarkBucket) {

@@ -61,8 +61,9 @@ type process struct {
 	bootstrapHosts []*host
 	// maxExtraDelay spreads the messages of one round over time.
 	maxExtraDelay time.Duration
-	// isRepair gives the process reliable links: a repair reaches every running node by assumption.
-	isRepair     bool
+	isRepair      bool
+	// isReliable gives a repair links to every running node, as RepairOptions.AssumeStopped states.
+	isReliable   bool
 	isStopped    bool
 	requestCount int
 }
@@ -250,7 +251,7 @@ func (p *process) transmit(source, target *host, deliver func()) {
 	s := p.simulator
 	s.schedule(chooseOne(s.random, s.delays...)+time.Duration(s.random.Int64N(int64(p.maxExtraDelay)+1)), func() {
 		isCut := max(source.isolatedUntil, target.isolatedUntil) > s.now || s.cutLinks[[2]*host{source, target}] || s.random.Float64() < s.lossRatio
-		if p.isRepair || source == target || !isCut {
+		if p.isReliable || source == target || !isCut {
 			deliver()
 		}
 	})
@@ -270,14 +271,14 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 		}
 	}
 	s.schedule(chooseOne(s.random, s.timeouts...)+2*p.maxExtraDelay, func() {
-		if p.isRepair && target.isRunning() && !isDone {
+		if p.isReliable && target.isRunning() && !isDone {
 			isDone = true
 			p.sendRequest(to, request, onAnswer)
 		}
 		finish(nil)
 	})
 	reply := func(answer *wire.ShardAnswer) {
-		if answer != nil || !p.isRepair {
+		if answer != nil || !p.isReliable {
 			p.transmit(target, p.host, func() { finish(answer) })
 		}
 	}
@@ -308,7 +309,9 @@ func (p *process) samplePeers(count int, accept func(peer) bool) (peers []peer) 
 
 func (p *process) listBootstrapPeers() []peer { return listPeers(p.bootstrapHosts) }
 
-func (p *process) isEpochAuthorized(uint64, identity.Authorization) bool { return true }
+func (p *process) verifyEpoch(uint64, identity.Authorization) error { return nil }
+
+func (p *process) getEpochLimit() uint64 { return epochAllowance }
 
 func listPeers(hosts []*host) (peers []peer) {
 	for _, h := range hosts {

@@ -9,7 +9,7 @@ type Problem struct {
 }
 
 // IsCaughtUp reports whether every shard has had a write quorum, and this storage node has taken
-// the seats that were vacant.
+// the seats that were vacant, and merged.
 func (s *Service) IsCaughtUp() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -29,8 +29,9 @@ func (s *Service) ListProblems() (problems []Problem) {
 	}
 	for _, problem := range []Problem{
 		{ConditionNoWriteQuorum, "uploads are refused, because too few voters answer in %d of %d shards; if they are permanently gone, %s"},
-		{ConditionNoReadQuorum, "absent keys time out, because too few voters answer in %d of %d shards; if they are permanently gone, %s"},
-		{ConditionIncomplete, "absent keys time out, because %d of %d shards lack the marks of older chunks; once every publisher has upgraded, %s"},
+		{ConditionNoReadQuorum, "absent keys time out, and names may, because too few voters answer and have caught up in %d of %d shards; " +
+			"restarted voters wait for those that are down, so start them; if they are permanently gone, %s"},
+		{ConditionIncomplete, "absent keys time out, because %d of %d shards may lack the marks of older chunks; once every publisher has upgraded, %s"},
 	} {
 		if count := counts[problem.Condition]; count > 0 {
 			problems = append(problems, Problem{problem.Condition, fmt.Sprintf(problem.Message, count, ShardCount, repairAdvice)})

@@ -20,10 +20,29 @@ func (s *shard) trustsCaller(from caller) bool {
 	return isFounding && from.isReachable || s.isVoterOrRepair(from) || containsKey(s.listBootstrapPeers(), from.key)
 }
 
-// trustsAnswerOf also accepts any peer that this node has chosen, once its own voters are gone.
-func (s *shard) trustsAnswerOf(key identity.PublicKey) bool {
-	return s.getCondition() == ConditionNoWriteQuorum || s.trustsCaller(caller{key: key, isReachable: true})
+// trustsAnswerOf also accepts any peer that this node has chosen, once its own voters are gone or replaced.
+func (s *shard) trustsAnswerOf(key identity.PublicKey, received *list) bool {
+	return s.getCondition() == ConditionNoWriteQuorum || s.trustsCaller(caller{key: key, isReachable: true}) || s.isSupersededBy(received)
 }
+
+// receiveCallerList handles the list in a request. Seats are not signed, so a stranger's proof of a
+// repair only suspends this node, while it asks peers of its own choice.
+func (s *shard) receiveCallerList(from caller, encoded []byte) {
+	received := s.verifyList(encoded)
+	s.receiveList(received, s.trustsCaller(from))
+	switch {
+	case from.isRepair:
+		s.adoptList(received) // The repair of an earlier release begins with an empty list.
+	case len(received.Seats) > 0 && s.isSupersededBy(received):
+		if !s.isSuspended() {
+			s.member.changeTime = s.now
+		}
+		s.suspendedUntil = s.now + 2*probeInterval
+	}
+}
+
+// isSuspended reports whether this node counts in no quorum, because a repair has replaced its list.
+func (s *shard) isSuspended() bool { return s.now < s.suspendedUntil }
 
 // maxFailedRefreshCount keeps one slow or outdated source from making every node probe all voters.
 const maxFailedRefreshCount = 3
