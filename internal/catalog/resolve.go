@@ -7,6 +7,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/voter"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type head struct {
 	chunks []EntryChunk
 	// undelivered has the chunks that have provider records, and may be entries after current.
 	undelivered []chunk.Key
+	// hasUnacceptedEntry means that a revoked key's entry without acceptance marks follows current.
+	hasUnacceptedEntry bool
 }
 
 // compareEditions is Compare for entries of one name in any encoding.
@@ -85,6 +88,14 @@ func (c Client) resolveEncoding(ctx context.Context, name Entry) (Entry, error) 
 		case len(known.undelivered) > 0:
 			isExhaustive = true
 			return Entry{}, fmt.Errorf("%w: chunk %s may be the latest edition, but no node delivered it; %s", download.ErrTimeout, known.undelivered[0], advice)
+		case known.hasUnacceptedEntry:
+			hasLostMarks, err := c.findMarks(ctx, voter.GetLossMarks(name.getAddress()))
+			if hasLostMarks && err == nil {
+				err = fmt.Errorf("%w: the voters cannot tell whether the last edition preceded the revocation of its key; %s", download.ErrTimeout, advice)
+			}
+			if err != nil {
+				return Entry{}, err
+			}
 		}
 		return known.current, nil
 	})
@@ -162,6 +173,7 @@ func (c Client) findHeadInHistory(ctx context.Context, entries []Entry) (known h
 	var voidEntries []Entry
 	lastEdition := known.current.Edition
 	for _, entry := range entries {
+		known.hasUnacceptedEntry = known.hasUnacceptedEntry || entry.IsRevoked && !entry.IsVoid && entry.Edition > known.current.Edition
 		if entry.IsVoid && entry.Edition > known.current.Edition && entry.Edition <= lastEdition+1 {
 			voidEntries = append(voidEntries, entry)
 			lastEdition = entry.Edition

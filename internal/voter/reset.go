@@ -251,8 +251,8 @@ func (r *shardRepair) checkEpoch(t *task) error {
 
 // complete writes the collected marks. It then lets the voters deny, unless marks may be missing.
 func (r *shardRepair) complete(t *task) error {
-	isFirstList := r.probe.list.Epoch <= earlyUpgradeEpoch && !r.probe.list.IsComplete && !r.hasUnknownVoters
-	if !r.list.hasDerivedMarks() && !isFirstList {
+	// Voters that have all lost their journals look like those of an upgrade, or of a new network.
+	if old := r.probe.list; !r.list.hasDerivedMarks() || old == noList || old.isOfUpgrade() {
 		r.storeFlag(flagLoss)
 	}
 	err := r.retry(t, "write the marks", func() bool {

@@ -1,10 +1,12 @@
 package voter
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -77,4 +79,74 @@ func TestNamesWorkAfterDrainsWhileAVoterIsDown(t *testing.T) {
 	if !startAndDrainWithOneVoterDown(t).canPublishName() {
 		t.Error("a name times out")
 	}
+}
+
+func (c *checker) checkNotFound() error {
+	if c.waitUntilAvailable("not_found") {
+		return nil
+	}
+	return errors.New("an absent key times out with 1 voter down")
+}
+
+func TestNotFoundAfterARestartWhileAVoterIsDown(t *testing.T) {
+	c := startVotersAndCandidates(t, 12)
+	c.stopHost(c.hosts[0])
+	c.startHosts(c.hosts[1:], false)
+	knownbug.ExpectFailure(t, "F57", c.checkNotFound())
+}
+
+func TestNotFoundAfterDrainsWhileAVoterIsDown(t *testing.T) {
+	knownbug.ExpectFailure(t, "F65", startAndDrainWithOneVoterDown(t).checkNotFound())
+}
+
+// takeDenial returns the result of checkWorstReader without failing the test.
+func (c *checker) takeDenial() (violation error) {
+	earlierFailure := c.failure
+	c.checkWorstReader()
+	violation, c.failure = c.failure, earlierFailure
+	return violation
+}
+
+func TestNoDenialAfterAWriteQuorumGetsOldDisks(t *testing.T) {
+	c := startVotersAndCandidates(t, 12)
+	holders, oldDisks := c.hosts[:QuorumSize], make(map[*host][]byte)
+	for _, h := range holders {
+		oldDisks[h] = h.disk
+	}
+	c.splitNetwork(holders)
+	for range 20 {
+		c.startWrite()
+	}
+	c.advanceTime(2 * clientTimeout)
+	c.stopHosts(holders)
+	for h, contents := range oldDisks {
+		h.disk = contents
+	}
+	c.splitNetwork(nil)
+	c.startHosts(holders, false)
+	knownbug.ExpectFailure(t, "K10", c.takeDenial())
+}
+
+func TestNoDenialAfterEmptiedBootstrapPeersAreCutOff(t *testing.T) {
+	c := startVotersAndCandidates(t, 12)
+	c.stopHosts(c.bootstrapHosts)
+	for _, h := range c.bootstrapHosts {
+		h.disk = nil
+	}
+	c.splitNetwork(c.bootstrapHosts)
+	c.startHosts(c.bootstrapHosts, true)
+	knownbug.ExpectFailure(t, "K12", c.takeDenial())
+}
+
+func TestOneVoterCannotReplaceTheList(t *testing.T) {
+	c := startVotersAndCandidates(t, 12)
+	forged := newList(listContents{Epoch: foundingEpoch, Generation: 2, IsComplete: true}).addSeats([]peer{c.addHost().peer}, 1)
+	sender := c.hosts[11]
+	sender.process.applyEvent(func() { sender.getShard().adoptList(forged) })
+	c.advanceTime(4 * probeInterval)
+	var violation error
+	if !c.waitUntilAvailable("writes") {
+		violation = errors.New("the list of one voter has stopped all writes")
+	}
+	knownbug.ExpectFailure(t, "K35", violation)
 }
