@@ -26,9 +26,8 @@ type drainState struct {
 	configuredQuota int64
 	isLeaving       atomic.Bool
 
-	mu sync.Mutex
-	// cancel ends the latest drain that has acquired slot.
-	cancel context.CancelCauseFunc
+	// cancels has the context.CancelCauseFunc of each drain that is running or waiting for slot, by its context.
+	cancels sync.Map
 }
 
 // IsLeaving reports whether a drain to zero is in progress, or has finished and not been canceled.
@@ -49,15 +48,14 @@ func (s *Service) Drain(ctx context.Context, targetBytes int64) error {
 	if s.Endpoint.Self.HasDuplicate() {
 		return fmt.Errorf("drain: %w while another process runs a copy of its data directory; stop one of them", store.ErrSuspended)
 	}
-	if s.drain.slot.Acquire(ctx, 1) != nil {
-		return context.Cause(ctx)
-	}
-	defer s.drain.slot.Release(1)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s.drain.mu.Lock()
-	s.drain.cancel = cancel
-	s.drain.mu.Unlock()
+	s.drain.cancels.Store(ctx, cancel)
+	defer s.drain.cancels.Delete(ctx)
+	if s.drain.slot.Acquire(ctx, 1) != nil {
+		return fmt.Errorf("drain: %w", context.Cause(ctx))
+	}
+	defer s.drain.slot.Release(1)
 
 	quota := s.Store.GetUsage().Quota
 	s.Store.SetQuota(min(quota, targetBytes))
@@ -89,16 +87,14 @@ func (s *Service) runDrain(ctx context.Context, targetBytes int64) error {
 	return s.Store.SetDrained(true)
 }
 
-// CancelDrain stops a drain in progress, and lets the node use its whole quota again.
+// CancelDrain stops every running or waiting drain, and lets the node use its whole quota again.
 func (s *Service) CancelDrain(ctx context.Context) error {
 	if s.Store == nil {
 		return fmt.Errorf("cancel the drain: %w", errNoStore)
 	}
-	s.drain.mu.Lock()
-	if s.drain.cancel != nil {
-		s.drain.cancel(errDrainCanceled)
+	for _, cancel := range s.drain.cancels.Range {
+		cancel.(context.CancelCauseFunc)(errDrainCanceled)
 	}
-	s.drain.mu.Unlock()
 	if s.drain.slot.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}

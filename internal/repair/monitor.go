@@ -21,6 +21,8 @@ const (
 	eagerKeeperCount = 2
 	// staggerScans exceeds the difference between two nodes' timers of the same absence.
 	staggerScans = 3
+	// urgentRetryScans bounds a holder's backoff while a chunk has fewer than urgentReplicaCount reachable holders.
+	urgentRetryScans = 4
 	// maxReportedKeys bounds the REPAIR requests of one scan to 256 KiB.
 	maxReportedKeys = 8192
 )
@@ -90,6 +92,9 @@ func (m *monitor) scanStoredChunks() {
 		}
 		if _, isDue := m.storedSchedule.observeShortage(key, missingCount, func() int { return staggerScans * (1 + getRank()) }); isDue {
 			m.storedSchedule.recordReport(key)
+			if len(reachable) < urgentReplicaCount {
+				m.storedSchedule.limitDelay(key, urgentRetryScans)
+			}
 			m.enqueueChunk(key, len(reachable), len(reachable)+missingCount)
 		}
 	}

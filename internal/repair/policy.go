@@ -75,6 +75,14 @@ func (c Config) getSlowInterval() time.Duration {
 	return max(c.AbsenceTimeout/24, c.GetScanInterval())
 }
 
+// getRefusalDelay returns how long a chunk with reachableCount holders is not offered again after a refusal.
+func (c Config) getRefusalDelay(reachableCount int) time.Duration {
+	if reachableCount < urgentReplicaCount {
+		return c.UrgentDelay / 2
+	}
+	return c.getSlowInterval()
+}
+
 // CountMissing is the repair policy: it returns how many replicas to add to a chunk whose holders
 // have been unreachable for the given times, 0 for a reachable one. c must have its defaults.
 func (c Config) CountMissing(absences []time.Duration) int {

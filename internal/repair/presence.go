@@ -178,7 +178,10 @@ func (t *presenceTracker) isProbeDueLocked(holder *presence, membership placemen
 		return age > 0
 	}
 	// Membership or the record keepers notice a departure, so this probe is for the holder's disk.
-	return age >= slowInterval
+	if holder.isRecorded {
+		return age >= t.config.GetScanInterval()
+	}
+	return age >= min(t.config.UrgentDelay, slowInterval)
 }
 
 // recordProbe notes the outcome of a probe. route is the zero Contact if it failed.

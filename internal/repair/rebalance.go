@@ -41,11 +41,12 @@ func (s *Service) runRebalancer(ctx context.Context) {
 	knownNeighbors, _ := lru.New[identity.NodeID, struct{}](maxKnownNeighbors) // Only a size below 1 is an error.
 	for s.sleepWithJitter(ctx, joinPollInterval) {
 		usage := s.Store.GetUsage()
-		if usage.Quota < s.drain.configuredQuota {
+		// A paused node leaves the rest of its traffic budget to readers.
+		if usage.Quota < s.drain.configuredQuota || s.Store.IsPaused() {
 			continue
 		}
 		pass := &rebalancePass{Service: s, self: s.getOwnContact(), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
-		pass.isFull = float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(usage.Quota) || errors.Is(s.Store.GetWriteError(), store.ErrFull)
+		pass.isFull = float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(usage.Quota) || errors.Is(s.Store.GetWriteError(), store.ErrDiskFull)
 		if pass.isFull {
 			pass.targetBytes = int64(relievedRatio * float64(min(usage.UsedBytes+chunk.MaxSize, usage.Quota)))
 			for _, neighbor := range s.listNeighbors(ctx) {
@@ -113,7 +114,7 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 	isComplete = true
 	failureCount := 0
 	for key := range p.Store.IterateKeys(chunk.Key{}) {
-		if p.Store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || ctx.Err() != nil {
+		if p.Store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || p.Store.IsPaused() || ctx.Err() != nil {
 			break
 		}
 		coholders, isKnown := p.listPresentCoholders(key)

@@ -53,3 +53,11 @@ func (s *reportSchedule) recordReport(key chunk.Key) {
 	timer.dueScan = s.scanIndex + uint32(min(2<<min(timer.attemptCount, 20), s.maxInterval))
 	s.current[position] = timer
 }
+
+// limitDelay makes the next report of key due within scanCount scans. It must follow observeShortage of key.
+func (s *reportSchedule) limitDelay(key chunk.Key, scanCount uint32) {
+	position := keyspace.GetPosition(key)
+	timer := s.current[position]
+	timer.dueScan = min(timer.dueScan, s.scanIndex+scanCount)
+	s.current[position] = timer
+}

@@ -36,7 +36,7 @@ func (s *Service) runWorker(ctx context.Context) {
 		}
 		err := s.runTask(ctx, key, next)
 		s.queue.finishTask(key)
-		if errors.Is(err, upload.ErrRefused) {
+		if refused, _ := errors.AsType[*upload.RefusedError](err); refused != nil && refused.Cause != upload.CauseUnavailable {
 			s.refusals.Add(key, refusal{time.Now(), next.level})
 		}
 		if err != nil && ctx.Err() == nil {
@@ -45,7 +45,7 @@ func (s *Service) runWorker(ctx context.Context) {
 	}
 }
 
-// refusal is a repair that found too few nodes with room.
+// refusal is a repair that nodes have rejected as full or unauthorized. A lack of answers is none.
 type refusal struct {
 	at    time.Time
 	level uint8
@@ -57,7 +57,7 @@ func (s *Service) runTask(ctx context.Context, key chunk.Key, next repairTask) e
 		return s.restoreReplicas(ctx, key, userGoal, next.estimateBytes())
 	}
 	last, _ := s.refusals.Peek(key)
-	if next.hints == nil && next.level >= last.level && time.Since(last.at) < s.config.getSlowInterval() {
+	if next.hints == nil && next.level >= last.level && time.Since(last.at) < s.config.getRefusalDelay(int(next.level)) {
 		return nil
 	}
 	if err := s.budget.acquireBytes(ctx, claimSurveyBytes); err != nil {

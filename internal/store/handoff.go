@@ -102,9 +102,16 @@ func (s *Store) SetDrained(isDrained bool) error {
 	return nil
 }
 
+// loadDrained follows loadIndex.
 func (s *Store) loadDrained() error {
 	_, err := s.config.FS.Stat(s.getPath(drainedName))
 	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if chunkCount := s.index.count(); err == nil && chunkCount > 0 {
+		// The marker has outlasted a rollback or a restore, and the node has signed receipts since.
+		s.config.Logger.Warn("the node is no longer drained, because it holds replicas", "chunk_count", chunkCount)
+		_ = disk.RemoveIfExists(s.config.FS, s.getPath(drainedName)) // The next Open tries again.
 		return nil
 	}
 	s.isDrained.Store(true)
