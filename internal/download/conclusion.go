@@ -31,7 +31,8 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 	if !f.search.IsSettled(settledAt) {
 		return
 	}
-	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt)
+	// A rejection is no denial, so the busy nodes must be too few to have all records.
+	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt) && len(f.search.ListBusy(settledAt)) < placement.ReplicaCount
 	switch {
 	case isEmpty && f.absence == absenceConfirmed:
 		f.reportNotFound(now)

@@ -77,7 +77,9 @@ func (f *fetch) discoverSources(now time.Time) {
 		}
 		f.sendProbe(now, s)
 	}
-	if f.isThrottled() && slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return !x.isOverdue && x.source.isListed }) {
+	if f.risksTimeout() {
+		f.probeUntriedReplicas(now)
+	} else if f.isThrottled() && slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return !x.isOverdue && x.source.isListed }) {
 		return
 	}
 	f.improveRoutes(now)
@@ -110,7 +112,16 @@ func (f *fetch) discoverSources(now time.Time) {
 	}
 	f.probeClosest(now, freeCount)
 	if liveCount == 0 || f.isStalled() {
-		f.concludeSearch(now, liveCount > 0)
+		f.concludeSearch(now, liveCount > 0 && !f.risksTimeout())
+	}
+}
+
+// probeUntriedReplicas ignores the source goal, which dead or busy providers can occupy until the timeout.
+func (f *fetch) probeUntriedReplicas(now time.Time) {
+	for _, s := range f.sources {
+		if !s.isProbed && s.state == sourceUnconfirmed && slices.Contains(f.replicas, s.contact.ID) && f.mayProbe(now, s) {
+			f.sendProbe(now, s)
+		}
 	}
 }
 
@@ -192,7 +203,8 @@ func (f *fetch) estimateProbeCost(now time.Time, s *source) time.Duration {
 	if f.engine.directory.IsRecentlyUnresponsive(s.contact, now) {
 		cost += 20 * typical
 	}
-	return cost
+	// A route that has failed must not take the turn of one that has not.
+	return cost + 40*typical*time.Duration(s.failureCount)
 }
 
 // probeClosest sends up to count probes: to the predicted holders, and then in order of distance.
@@ -217,7 +229,7 @@ func (f *fetch) probeClosest(now time.Time, count int) {
 			count--
 		}
 	}
-	for _, contact := range window {
+	for _, contact := range append(window, f.search.ListBusy(now)...) {
 		if count > 0 && f.search.IsReady(contact, now) && f.probeCandidate(now, contact) {
 			count--
 		}
@@ -240,6 +252,8 @@ func (f *fetch) probeCandidate(now time.Time, contact wire.Contact) bool {
 		f.redundantLookupCount++
 		f.sendProbe(now, s)
 		return true
+	default:
+		f.search.MarkBusy(contact, now, s.getRetryTime()) // Its backoff may come from other fetches.
 	}
 	return false
 }

@@ -99,6 +99,7 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	x.get.MaxRate = f.engine.downlink.getSenderLimit(s.path)
 	s.path.maxRate = x.get.MaxRate
 	s.path.openCount++
+	s.isProbed = true
 	f.exchanges = append(f.exchanges, x)
 	f.stream.requestedBytes += int64(bodySize)
 	f.trace.RequestCount++
@@ -194,6 +195,7 @@ func (x *exchange) limitPathRate(now time.Time) {
 // failSource stops using s.
 func (f *fetch) failSource(now time.Time, s *source, state sourceState) {
 	s.state = state
+	s.failureCount++
 	f.search.MarkFailed(s.contact)
 	for _, x := range slices.Clone(f.exchanges) {
 		if x.source == s {

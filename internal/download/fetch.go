@@ -171,6 +171,9 @@ func (f *fetch) isBehindBacklog(now time.Time) bool {
 
 func (f *fetch) isStalled() bool { return f.stallTime > min(stallThreshold, f.request.Timeout/4) }
 
+// risksTimeout reports whether f has to try every holder and route now, whatever that costs.
+func (f *fetch) risksTimeout() bool { return f.stallTime > f.request.Timeout/4 }
+
 // isWaitingForTurn reports whether only this node's other requests keep f from asking a source. That
 // suspends the timeout, and does not restart it: a source that always rejects has room after each backoff.
 func (f *fetch) isWaitingForTurn(now time.Time) bool {

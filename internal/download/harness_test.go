@@ -70,6 +70,10 @@ type modelNode struct {
 	// isUnresponsive makes it withhold its answers. reject, if set, may return a rejection.
 	isUnresponsive bool
 	reject         func(wire.Get) *wire.Reject
+	// listContacts, if set, replaces the holders in its PEERS and rejections.
+	listContacts func(wire.Get) wire.Contacts
+	// isUnknown keeps it out of the reader's routing table.
+	isUnknown bool
 
 	uplinkFreeAt time.Time
 	requests     []wire.Get
@@ -123,7 +127,7 @@ func (m *model) listContacts(isListed func(*modelNode) bool) (contacts wire.Cont
 
 func (m *model) StartSearch(target identity.NodeID) *lookup.Search {
 	search := lookup.NewSearch(target, identity.NodeID{})
-	search.Add(m.listContacts(func(*modelNode) bool { return true }))
+	search.Add(m.listContacts(func(n *modelNode) bool { return !n.isUnknown }))
 	return search
 }
 
@@ -263,6 +267,9 @@ func (m *model) answerRequest(x *exchange) {
 	measured := timing{roundTrip: testRoundTrip, queueDelay: max(m.downlinkFreeAt.Sub(m.now), 0)}
 	m.maxQueueDelay = max(m.maxQueueDelay, measured.queueDelay)
 	holders := m.listContacts(func(other *modelNode) bool { return other.isHolder })
+	if n.listContacts != nil {
+		holders = n.listContacts(x.get)
+	}
 	if n.reject != nil {
 		if rejection := n.reject(x.get); rejection != nil {
 			delete(m.open, x)

@@ -191,6 +191,7 @@ func (x *exchange) receivePeers(now time.Time, peers *wire.Peers, measured timin
 func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measured timing) {
 	f, s := x.fetch, x.source
 	f.addProviders(now, rejection.Alternatives)
+	f.search.Add(rejection.Closer)
 	isDamaged := rejection.Reason == wire.ReasonDamaged
 	if !isDamaged && !rejection.IsBusy() {
 		x.receiveFailure(now)
@@ -215,7 +216,7 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 	} else {
 		x.backOff(now, rejection)
 	}
-	f.search.MarkBusy(s.contact, s.getRetryTime())
+	f.search.MarkBusy(s.contact, now, s.getRetryTime())
 }
 
 func (x *exchange) backOff(now time.Time, rejection *wire.Reject) {
@@ -235,8 +236,7 @@ func (x *exchange) receiveFailure(now time.Time) {
 	x.fetch.copyRequest.recordRefusal(x.source)
 	x.fetch.failSource(now, x.source, sourceUnreachable)
 	// An overloaded holder fails a dial too, and another dial costs far less than a search for a new route.
-	if s := x.source; s.isListed && !s.isRelayed() && !s.isRedialed {
-		s.isRedialed = true
+	if s := x.source; s.isListed && !s.isRelayed() && s.failureCount == 1 {
 		s.state = sourceUnconfirmed
 	}
 }

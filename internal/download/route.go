@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -84,7 +85,7 @@ func (f *fetch) improveRoutes(now time.Time) {
 		}
 	}
 	freeCount := placement.ReplicaCount
-	if e.host.dialDelay > 0 {
+	if e.host.dialDelay > 0 && !f.risksTimeout() {
 		freeCount = 1
 	}
 	isUrgent := f.supply == supplyNone && !slices.ContainsFunc(f.sources, f.canServe) || f.stallTime > f.request.Timeout/2
@@ -103,7 +104,11 @@ func (f *fetch) improveRoutes(now time.Time) {
 			nextSearch = search
 		}
 	}
-	if nextSearch != nil && freeCount > 0 && (isUrgent || f.tryAdmitSearch(now)) {
+	if nextSearch == nil || freeCount <= 0 {
+		return
+	}
+	isFirstInStall := now.Sub(nextSearch.endedAt) > f.stallTime
+	if isUrgent || f.risksTimeout() && isFirstInStall || f.tryAdmitSearch(now) {
 		nextSearch.isRunning = true
 		e.emit(findRoute{id: next, knownRelays: f.listRelays(next)})
 	}
@@ -131,20 +136,27 @@ func (f *fetch) tryAdmitSearch(now time.Time) bool {
 }
 
 // needsRoute reports whether a search could add a useful source for the replica id. Its neighbors list
-// its address, and a search would ask them too, so that address is given until its dial fails.
+// its address, and a search would ask them too, so that address is given until its dial fails, or
+// is overdue while f risks its timeout.
 func (f *fetch) needsRoute(id identity.NodeID) bool {
 	relayCount := 0
 	for _, s := range f.sources {
 		switch {
 		case s.contact.ID != id || s.state == sourceUnreachable:
 		case !s.isRelayed():
-			return false
+			isSilent := s.state != sourceConfirmed && s.mayHaveChunk() && (s.failureCount > 0 || s.rejectionCount == 0 && f.isOverdue(s))
+			if !isSilent || !f.risksTimeout() {
+				return false
+			}
 		case !s.mayHaveChunk() || f.isRedundant(s):
 		case s.state == sourceConfirmed || s.rejectionCount > 0 || f.isOverdue(s):
 			relayCount++
 		default:
 			return false // This relay has not been tried yet.
 		}
+	}
+	if f.risksTimeout() {
+		return relayCount < nat.RelayCount
 	}
 	if f.supply == supplyNone && f.limitedTime > relayTrialTime {
 		return relayCount < maxRelayCount

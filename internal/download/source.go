@@ -38,8 +38,9 @@ type source struct {
 	size              int
 	sizeAdoptionCount int
 	hasDelivered      bool
-	// isRedialed is set once its route has failed, and has had another try.
-	isRedialed bool
+	// isProbed is set by its first request, and failureCount counts the failures of its route.
+	isProbed     bool
+	failureCount int
 	// damaged are the blocks that it has said it lacks, the latest at damagedAt.
 	damaged   blockSet
 	damagedAt time.Time

@@ -40,7 +40,7 @@ func (f *fetch) updateSupply(now time.Time) {
 			isAlive = true
 			directRate += s.path.rate
 			pipelineBytes += s.path.rate * s.path.roundTrip.Seconds()
-		case f.isThrottled() && f.stallTime < f.request.Timeout/4:
+		case f.isThrottled() && !f.risksTimeout():
 			isAlive = true
 		case !f.isOverdue(s) || f.stallTime < limitedDelay+4*s.path.roundTrip:
 			isPending = true

@@ -23,8 +23,6 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// maxRelays bounds the relays that a lookup keeps for one NAT node.
 	maxRelays = 8
-	// maxBusyWait is how long a FIND_NODE lookup keeps retrying busy nodes.
-	maxBusyWait = 3 * time.Second
 	// minPeerWait lets membership find a live bootstrap peer before a lookup fails with ErrNoPeers.
 	minPeerWait = 3 * time.Second
 	// unresponsiveTTL is how long an unresponsive node is left out of first attempts, whoever lists it.
@@ -94,10 +92,12 @@ func (f *Finder) AddNewPeers(search *Search) []wire.Contact {
 	return slices.DeleteFunc(peers, func(peer wire.Contact) bool { return !search.IsReady(peer, time.Now()) })
 }
 
-// IsRecentlyUnresponsive reports whether contact has just failed to answer at the same address.
+// IsRecentlyUnresponsive reports whether contact has just failed to answer at the same address. A
+// timeout during an outage of this node's own link does not count.
 func (f *Finder) IsRecentlyUnresponsive(contact wire.Contact, now time.Time) bool {
 	known, _ := f.endpoint.Table.Find(contact.ID)
-	return !known.IsLive() && known.Address == contact.Address && now.Sub(known.UnresponsiveAt) < unresponsiveTTL
+	isRecent := !known.IsLive() && known.Address == contact.Address && now.Sub(known.UnresponsiveAt) < unresponsiveTTL
+	return isRecent && known.UnresponsiveAt.After(f.endpoint.Table.GetOutageEnd())
 }
 
 // Neighborhood is the result of a lookup.
@@ -129,6 +129,21 @@ func (f *Finder) RetryClosest(ctx context.Context, target identity.NodeID, count
 	search := f.StartSearch(target)
 	f.RestartSearch(search)
 	return f.findClosest(ctx, search, count)
+}
+
+// FindOwnNeighbors looks up this node's ID, and returns the closest nodes that its peers list, whether or
+// not they answer this node. It asks them all, so those that the table wrongly has as unresponsive are live afterwards.
+func (f *Finder) FindOwnNeighbors(ctx context.Context) ([]identity.NodeID, error) {
+	search := f.StartSearch(f.endpoint.Self.ID)
+	search.asksAllListed = true
+	if _, err := f.findClosest(ctx, search, routing.NeighborhoodSize); err != nil {
+		return nil, err
+	}
+	var ids []identity.NodeID
+	for _, c := range search.candidates[:min(len(search.candidates), routing.NeighborhoodSize)] {
+		ids = append(ids, c.contact.ID)
+	}
+	return ids, nil
 }
 
 // FindHolders is FindClosest for the 20 closest nodes that also fills in Replicas. It continues past
@@ -280,7 +295,7 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 			ticker.Reset(pollInterval + f.endpoint.GetTimeoutMargin()/4)
 		case result := <-results:
 			if retryAfter, isBusy := rpc.GetRetryAfter(result.err); isBusy && time.Since(startTime)+retryAfter < maxBusyWait {
-				search.MarkBusy(result.contact, time.Now().Add(retryAfter))
+				search.MarkBusy(result.contact, time.Now(), time.Now().Add(retryAfter))
 			} else if result.err != nil {
 				search.MarkFailed(result.contact)
 			} else {
@@ -308,7 +323,7 @@ func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeRes
 		if !search.IsReady(contact, now) {
 			continue
 		}
-		if !search.includesUnresponsive && contact.ID != search.target && f.IsRecentlyUnresponsive(contact, now) {
+		if !search.includesUnresponsive && !search.asksAllListed && contact.ID != search.target && f.IsRecentlyUnresponsive(contact, now) {
 			search.MarkFailed(contact)
 			continue
 		}

@@ -19,6 +19,8 @@ const (
 	maxCandidates = 2 * MaxWidth
 	// targetTimeout bounds how long a stale or false address of the target can suspend a search.
 	targetTimeout = 3 * time.Second
+	// maxBusyWait is how long a search waits for a busy node.
+	maxBusyWait = 3 * time.Second
 )
 
 type status uint8
@@ -39,6 +41,13 @@ type candidate struct {
 	retryAt         time.Time  // While unasked, after a busy rejection.
 	reply           wire.Peers // Without its Contacts.
 	listsReplica    bool
+	// busyDeadline is maxBusyWait after the node was first busy, or the zero time.
+	busyDeadline time.Time
+}
+
+// hasStayedBusy reports whether the node cannot answer by its busyDeadline.
+func (c *candidate) hasStayedBusy(now time.Time) bool {
+	return c.status != failed && !c.busyDeadline.IsZero() && (now.After(c.busyDeadline) || c.retryAt.After(c.busyDeadline))
 }
 
 // Search tracks the nodes closest to a target, and what each has answered.
@@ -53,6 +62,8 @@ type Search struct {
 	isExact bool
 	// includesUnresponsive is set once recently unresponsive nodes are asked too.
 	includesUnresponsive bool
+	// asksAllListed is set if a recently unresponsive node is asked when an answer lists it.
+	asksAllListed bool
 	// isSeekingNode is set if the search can end before the whole window has answered.
 	isSeekingNode bool
 	// isSeekingProviders is set if FIND_NODE requests ask for the target's replicas.
@@ -116,13 +127,13 @@ func (s *Search) IsExact() bool { return s.isExact }
 // GetAfter returns the After field for requests of this search.
 func (s *Search) GetAfter() *identity.NodeID { return s.after }
 
-// iterateWindow yields the closest candidates, width of them, that have neither failed nor been
-// slow to answer.
+// iterateWindow yields the closest candidates, width of them, that have not failed, been slow to answer,
+// or stayed busy.
 func (s *Search) iterateWindow(now time.Time, width int) iter.Seq[*candidate] {
 	return func(yield func(*candidate) bool) {
 		count := 0
 		for _, c := range s.candidates {
-			if c.status == failed || c.status == pending && now.After(c.slowAt) {
+			if c.status == failed || c.status == pending && now.After(c.slowAt) || c.hasStayedBusy(now) {
 				continue
 			}
 			if count++; count > width || !yield(c) {
@@ -137,6 +148,16 @@ func (s *Search) ListWindow(now time.Time) []wire.Contact {
 	contacts := make([]wire.Contact, 0, s.width)
 	for c := range s.iterateWindow(now, s.width) {
 		contacts = append(contacts, c.contact)
+	}
+	return contacts
+}
+
+// ListBusy returns the candidates that have left the window because they stayed busy. They may be asked again.
+func (s *Search) ListBusy(now time.Time) (contacts []wire.Contact) {
+	for _, c := range s.candidates {
+		if c.hasStayedBusy(now) {
+			contacts = append(contacts, c.contact)
+		}
 	}
 	return contacts
 }
@@ -215,9 +236,12 @@ func (s *Search) ranksItselfAmongClosest(sender wire.Contact, listed []wire.Cont
 }
 
 // MarkBusy records that contact may be asked again at retryAt.
-func (s *Search) MarkBusy(contact wire.Contact, retryAt time.Time) {
-	if c := s.find(contact); c != nil && c.status == pending {
+func (s *Search) MarkBusy(contact wire.Contact, now, retryAt time.Time) {
+	if c := s.find(contact); c != nil && (c.status == pending || c.status == unasked) {
 		c.status, c.retryAt = unasked, retryAt
+		if c.busyDeadline.IsZero() {
+			c.busyDeadline = now.Add(maxBusyWait)
+		}
 	}
 }
 

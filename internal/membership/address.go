@@ -129,6 +129,7 @@ func (s *Service) testAddresses(ctx context.Context, helper wire.Contact, observ
 	test := nat.ReachabilityTest{
 		Endpoint: s.Endpoint, Address: candidate.address, Helper: helper, Observed: observed.Addr(),
 		Region: s.makeRandomID(0), Expected: s.history.getExpected(candidate.address),
+		MayHaveOldMappings: time.Since(s.startedAt) < nat.MappingTTL,
 	}
 	var verdict nat.Verdict
 	switch {
@@ -152,7 +153,8 @@ func (s *Service) testAddresses(ctx context.Context, helper wire.Contact, observ
 	s.Endpoint.Self.UpdateRecord(func(record *identity.Record) {
 		record.Address = state.Published
 		record.Alternate = alternate
-		record.NeedsFallback = state.Published.IsValid() && (candidate.isTranslated || !isConfirmed)
+		// An old mapping of a firewall that filters by address alone passes every test.
+		record.NeedsFallback = state.Published.IsValid() && (candidate.isTranslated || !isConfirmed || test.MayHaveOldMappings)
 	})
 	s.setAttaching(ctx, s.isStorageNode() && !isConfirmed && (candidate.isTranslated || !state.Published.IsValid()))
 }

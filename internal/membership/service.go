@@ -81,6 +81,7 @@ type Service struct {
 
 	observed          netip.AddrPort // The public address at the last join.
 	history           verdictHistory
+	startedAt         time.Time
 	nextTestAt        time.Time
 	announcedSequence uint64
 	mapper            *portmap.Mapper
@@ -93,7 +94,7 @@ func New(config Config) *Service {
 	config.Random = rand.New(&lockedSource{source: config.Random})
 	config.Resolver = cmp.Or[Resolver](config.Resolver, net.DefaultResolver)
 	s := &Service{
-		Config: config, rejoin: make(chan struct{}, 1),
+		Config: config, rejoin: make(chan struct{}, 1), startedAt: time.Now(),
 		attacher: nat.Attacher{Endpoint: config.Endpoint, Finder: config.Finder},
 	}
 	if config.Endpoint.Version >= 3 {

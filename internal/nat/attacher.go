@@ -2,10 +2,12 @@ package nat
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -22,6 +24,8 @@ const (
 	minAttachHedgeDelay = 700 * time.Millisecond
 	// relayLookupInterval is how often the relays are compared with the closest nodes.
 	relayLookupInterval = 2 * time.Minute
+	// maxRelayRank keeps the relays well within the neighborhood that a reader's search asks.
+	maxRelayRank = routing.NeighborhoodSize / 2
 )
 
 // Attacher keeps a NAT node attached to the reachable nodes closest to its ID, which is where
@@ -30,38 +34,80 @@ type Attacher struct {
 	Endpoint *rpc.Endpoint
 	Finder   *lookup.Finder
 
-	relayCount atomic.Int32
-	calls      sync.WaitGroup
+	// relays accepted the last keepalive.
+	relays atomic.Pointer[[]wire.Contact]
+	calls  sync.WaitGroup
 }
 
 // CountRelays returns the number of relays that accepted the last keepalive.
-func (a *Attacher) CountRelays() int { return int(a.relayCount.Load()) }
+func (a *Attacher) CountRelays() int { return len(a.listRelays()) }
+
+func (a *Attacher) listRelays() []wire.Contact {
+	if relays := a.relays.Load(); relays != nil {
+		return *relays
+	}
+	return nil
+}
 
 // Run maintains the relays until ctx ends.
 func (a *Attacher) Run(ctx context.Context) {
 	defer a.calls.Wait()
-	defer a.relayCount.Store(0)
-	a.findNeighbors(ctx)
+	defer a.relays.Store(nil)
+	neighbors, _ := a.Finder.FindOwnNeighbors(ctx) // After an error, hasDistantRelay causes another lookup.
+	roundEnded, lookupEnded := make(chan struct{}, 1), make(chan struct{}, 1)
+	a.calls.Go(func() { a.refreshNeighbors(ctx, neighbors, roundEnded, lookupEnded) })
+	ticker := time.NewTicker(keepaliveInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		candidates := a.Endpoint.Table.FindClosest(routing.Query{Target: a.Endpoint.Self.ID, Count: routing.NeighborhoodSize})
+		a.relays.Store(new(a.attach(ctx, candidates)))
+		rpc.Signal(roundEnded)
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-lookupEnded:
+		}
+	}
+}
+
+// refreshNeighbors repeats the lookup that enters the closest nodes into the table. It does not wait for
+// the throttle while readers may not find the relays.
+func (a *Attacher) refreshNeighbors(ctx context.Context, neighbors []identity.NodeID, roundEnded <-chan struct{}, lookupEnded chan<- struct{}) {
+	admitted := make(chan struct{}, 1)
 	a.calls.Go(func() {
 		for lookupAt := time.Now().Add(relayLookupInterval); rpc.Sleep(ctx, keepaliveInterval); {
 			isDue := time.Now().After(lookupAt) || a.CountRelays() < RelayCount
 			if isDue && a.Endpoint.Throttle.Wait(ctx, 0) {
 				lookupAt = time.Now().Add(relayLookupInterval)
-				a.findNeighbors(ctx)
+				rpc.Signal(admitted)
 			}
 		}
 	})
-	for ctx.Err() == nil {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-admitted:
+		case <-roundEnded:
+			if !a.hasDistantRelay(neighbors) {
+				continue
+			}
+		}
 		startTime := time.Now()
-		candidates := a.Endpoint.Table.FindClosest(routing.Query{Target: a.Endpoint.Self.ID, Count: routing.NeighborhoodSize})
-		a.relayCount.Store(int32(len(a.attach(ctx, candidates))))
+		if found, err := a.Finder.FindOwnNeighbors(ctx); err == nil {
+			neighbors = found
+			rpc.Signal(lookupEnded)
+		}
 		rpc.Sleep(ctx, keepaliveInterval-time.Since(startTime))
 	}
 }
 
-// findNeighbors has no result, since the nodes that answer a lookup enter the table.
-func (a *Attacher) findNeighbors(ctx context.Context) {
-	_, _ = a.Finder.FindClosest(ctx, a.Endpoint.Self.ID, routing.NeighborhoodSize)
+// hasDistantRelay reports whether a relay ranks beyond maxRelayRank among neighbors, which are closest first.
+func (a *Attacher) hasDistantRelay(neighbors []identity.NodeID) bool {
+	neighbors = neighbors[:min(len(neighbors), maxRelayRank)]
+	return slices.ContainsFunc(a.listRelays(), func(relay wire.Contact) bool {
+		return len(neighbors) == 0 || routing.CompareDistance(a.Endpoint.Self.ID, relay.ID, neighbors[len(neighbors)-1]) > 0
+	})
 }
 
 // attach returns the first RelayCount candidates that accept this node. It takes at most

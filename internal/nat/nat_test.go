@@ -23,6 +23,7 @@ type testNode struct {
 	*rpc.Endpoint
 	host    *netem.Host
 	contact wire.Contact
+	relay   *Relay
 	// listed is the node's answer to FIND_NODE.
 	listed wire.Contacts
 }
@@ -39,7 +40,7 @@ func startNode(t *testing.T, conn udp.Conn, listed ...*testNode) *testNode {
 	for _, other := range listed {
 		node.listed = append(node.listed, other.contact)
 	}
-	NewRelay(endpoint)
+	node.relay = NewRelay(endpoint)
 	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
 	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) { request.Reply(&wire.Peers{Contacts: node.listed}) })
 	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Get) {
@@ -172,5 +173,42 @@ func TestContactedProberPingsFromANewSocket(t *testing.T) {
 	test := ReachabilityTest{Endpoint: node.Endpoint, Address: node.contact.Address, Helper: helper.contact, Expected: Reachable}
 	if actual := test.Run(t.Context()); actual != Reachable || node.Transport.GetStats().Handshakes != 2 {
 		t.Errorf("verdict %d after %d handshakes, expected Reachable after 2", actual, node.Transport.GetStats().Handshakes)
+	}
+}
+
+// The firewall admits the probers, as it does for minutes if an earlier process has contacted them.
+func TestOldMappingsDoNotMakeANodeReachable(t *testing.T) {
+	for _, previous := range []Verdict{Inconclusive, Reachable, Unreachable} {
+		synctest.Test(t, func(t *testing.T) {
+			links := netem.NewTestNetwork(t)
+			node := startEmulatedNode(t, links, netem.NATCone)
+			probers := []*testNode{startEmulatedNode(t, links, netem.NATNone), startEmulatedNode(t, links, netem.NATNone)}
+			helper := startEmulatedNode(t, links, netem.NATNone, probers...)
+			for _, prober := range append(probers, helper) {
+				newSocket := startEmulatedNode(t, links, netem.NATNone)
+				rpc.Handle(prober.Endpoint, func(request *rpc.Request, dialBack *wire.DialBack) {
+					if dialBack.NewSocket {
+						request.Go(func() { request.Reply(newSocket.relay.probe(request.Context(), dialBack.Target[0])) })
+					} else {
+						prober.relay.handleDialBack(request, dialBack)
+					}
+				})
+			}
+			for _, prober := range probers {
+				// A dial with another key opens the mapping, and no session.
+				_, _ = node.Ping(t.Context(), wire.Contact{Key: identity.GenerateKeyPair().Public(), Address: prober.contact.Address})
+			}
+			pong, err := node.Ping(t.Context(), helper.contact)
+			if err != nil {
+				t.Fatal(err)
+			}
+			test := ReachabilityTest{
+				Endpoint: node.Endpoint, Address: pong.Observed, Helper: helper.contact, Observed: pong.Observed.Addr(),
+				Expected: previous, MayHaveOldMappings: previous == Reachable,
+			}
+			if actual := test.Run(t.Context()); actual != Unreachable {
+				t.Errorf("verdict %d after verdict %d, expected Unreachable", actual, previous)
+			}
+		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -16,8 +17,8 @@ const (
 	proberCount = 4
 	// A verdict needs verdictQuorum probers: one may be cut off, or may have been contacted after all.
 	verdictQuorum = 2
-	// mappingTTL outlasts the NAT mapping that an earlier contact may have left.
-	mappingTTL = 10 * time.Minute
+	// MappingTTL outlasts the NAT mapping that an earlier contact may have left.
+	MappingTTL = 10 * time.Minute
 )
 
 // Verdict is the result of a reachability test.
@@ -42,6 +43,8 @@ type ReachabilityTest struct {
 	Region   identity.NodeID
 	// Expected is the last verdict on Address. One prober that agrees with it is enough.
 	Expected Verdict
+	// MayHaveOldMappings says that a NAT or firewall may still admit the peers of an earlier process.
+	MayHaveOldMappings bool
 }
 
 // Run prefers probers that this node has not contacted, to which the helper relays the request. In a
@@ -59,20 +62,44 @@ func (t ReachabilityTest) Run(ctx context.Context) Verdict {
 		verdict := t.pollProbers(ctx, slices.DeleteFunc(slices.Clone(probers), t.wasContacted), func(ctx context.Context, prober wire.Contact) error {
 			return t.Endpoint.Call(ctx, t.Helper, &wire.DialBack{Prober: wire.Contacts{prober}, Port: t.Address.Port()}, &wire.Accept{})
 		})
+		if verdict == Reachable && (t.MayHaveOldMappings || t.Expected != Reachable) {
+			return t.confirmReachable(ctx, append([]wire.Contact{t.Helper}, probers...))
+		}
 		if verdict != Inconclusive {
 			return verdict
 		}
 	}
+	return t.pollProbers(ctx, append(probers, t.Helper), t.requestPingFromNewSocket)
+}
+
+func (t ReachabilityTest) requestPingFromNewSocket(ctx context.Context, prober wire.Contact) error {
 	request := &wire.DialBack{Target: wire.Contacts{{Key: t.Endpoint.Self.KeyPair.Public(), Address: t.Address}}, NewSocket: true}
-	return t.pollProbers(ctx, append(probers, t.Helper), func(ctx context.Context, prober wire.Contact) error {
-		return t.Endpoint.Call(ctx, prober, request, &wire.Accept{})
+	return t.Endpoint.Call(ctx, prober, request, &wire.Accept{})
+}
+
+// confirmReachable repeats a positive test from new ports, which no mapping that wasContacted has missed
+// admits. The result stands if no prober can run that test.
+func (t ReachabilityTest) confirmReachable(ctx context.Context, probers []wire.Contact) Verdict {
+	var isRefuted atomic.Bool
+	t.Expected = Reachable
+	verdict := t.pollProbers(ctx, probers, func(ctx context.Context, prober wire.Contact) error {
+		err := t.requestPingFromNewSocket(ctx, prober)
+		if classifyProbe(err) == Unreachable {
+			isRefuted.Store(true)
+		}
+		return err
 	})
+	if verdict == Inconclusive && !isRefuted.Load() {
+		return Reachable
+	}
+	return verdict
 }
 
 func (t ReachabilityTest) wasContacted(prober wire.Contact) bool {
 	known, _ := t.Endpoint.Table.Find(prober.ID)
 	_, hasSession := t.Endpoint.FindSession(prober.Key)
-	return hasSession || time.Since(known.LastSeenAt) < mappingTTL
+	// An unanswered dial leaves a mapping too.
+	return hasSession || !known.IsLive() || time.Since(known.LastSeenAt) < MappingTTL
 }
 
 // pollProbers asks one prober to confirm the expected verdict, and otherwise up to proberCount.

@@ -26,6 +26,11 @@ const (
 	unresponsiveTTL = 30 * time.Minute
 	retainedTTL     = 7 * 24 * time.Hour
 	retainedCount   = 3 * NeighborhoodSize
+
+	// The node's own link counts as down after minOutageTime without contact, in which at least
+	// minOutageTimeouts live nodes have timed out. That time exceeds the timeout of one call.
+	minOutageTime     = 6 * time.Second
+	minOutageTimeouts = 5
 )
 
 // Table is safe for concurrent use. It is one sorted slice, in which a bucket is only a count, so
@@ -43,6 +48,10 @@ type Table struct {
 	lastSeenAt       instant // Last direct contact with any node.
 	isSynced         bool
 	random           *rand.Rand
+	// timeoutCount is the number of live nodes that have timed out since lastSeenAt.
+	timeoutCount  int
+	isInOutage    bool
+	outageEndedAt instant
 }
 
 // NewTable returns an empty table with bucketWidth entries per bucket.
@@ -74,7 +83,10 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 	alternate, _ := t.selectAddress(&contact, record.Alternate)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.lastSeenAt = now
+	if t.isInOutage {
+		t.outageEndedAt = now
+	}
+	t.lastSeenAt, t.timeoutCount, t.isInOutage = now, 0, false
 	_, e := t.findLocked(contact.ID)
 	if e == nil {
 		if e = t.insertLocked(contact); e == nil {
@@ -103,11 +115,20 @@ func (t *Table) ReportUnresponsive(id identity.NodeID) {
 		return
 	}
 	e.unresponsiveAt = t.getNow()
+	t.timeoutCount++
+	t.isInOutage = t.timeoutCount >= minOutageTimeouts && e.unresponsiveAt-t.lastSeenAt > minOutageTime
 	// Only neighbors pass a timeout on, and only while their own link works: one node's outage must
 	// not make the whole network avoid its peers.
 	if !e.isReportedUnresponsive && e.unresponsiveAt-t.lastSeenAt < 3*time.Second && t.isNeighborLocked(id) {
 		e.isReportedUnresponsive, e.changedAt = true, e.unresponsiveAt
 	}
+}
+
+// GetOutageEnd returns the first contact after the last outage of the node's own link, or the zero time.
+func (t *Table) GetOutageEnd() time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.toTime(t.outageEndedAt)
 }
 
 // isNeighborLocked reports whether fewer than NeighborhoodSize live nodes are in closer buckets than id.

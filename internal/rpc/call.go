@@ -160,6 +160,7 @@ func Decode(response transport.Response, err error, reply wire.Message) error {
 	switch reply := reply.(type) {
 	case *wire.Reject:
 		ImportContacts(reply.Alternatives, response.Session)
+		ImportContacts(reply.Closer, response.Session)
 	case *wire.Peers:
 		ImportContacts(reply.Contacts, response.Session)
 	case *wire.Data:

@@ -40,6 +40,7 @@ func (r *Request) Reply(message wire.Message) {
 		r.ExportContacts(message.Contacts)
 	case *wire.Reject:
 		r.ExportContacts(message.Alternatives)
+		r.ExportContacts(message.Closer)
 	}
 	r.Send(wire.Encode(message))
 }

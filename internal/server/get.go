@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -184,6 +185,8 @@ func (s *Server) answerMiss(request *rpc.Request, get *wire.Get, load transport.
 		return
 	}
 	rejection.Alternatives = caches
+	// This node may be the only one that the reader knows, and the caches may be gone.
+	rejection.Closer = s.listCloser(get, max(placement.ReplicaCount-len(caches), 1))
 	request.Reply(rejection)
 }
 

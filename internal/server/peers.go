@@ -88,7 +88,10 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 	if s.Storage != nil {
 		// A reader takes PEERS from a holder as its denial, which a missing disk cannot justify.
 		if s.Storage.Store.Err() != nil {
-			request.Reply(wire.NewBusy(5 * time.Second))
+			rejection := wire.NewBusy(5 * time.Second)
+			rejection.Alternatives = s.listProviders(get.Key)
+			rejection.Closer = s.listCloser(get, neighborCount)
+			request.Reply(rejection)
 			return
 		}
 		peers.SpillBits = s.getSpillBits()
@@ -99,12 +102,16 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 		neighborCount = lookup.NeighborsWithProviders
 	}
 	providers := peers.Contacts
-	for _, contact := range s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(get.Key), After: get.After, Count: neighborCount}) {
+	for _, contact := range s.listCloser(get, neighborCount) {
 		if !slices.ContainsFunc(providers, func(other wire.Contact) bool { return other.ID == contact.ID }) {
 			peers.Contacts = append(peers.Contacts, contact)
 		}
 	}
 	request.Reply(peers)
+}
+
+func (s *Server) listCloser(get *wire.Get, count int) wire.Contacts {
+	return s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(get.Key), After: get.After, Count: count})
 }
 
 // listProviders returns the other nodes that are known to have key.

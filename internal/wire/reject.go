@@ -42,6 +42,8 @@ type Reject struct {
 	Hot bool `cbor:"5,keyasint,omitempty"`
 	// LoadReport is set in an answer to Get.
 	LoadReport
+	// Closer are nodes close to the requested key, from a node that cannot answer a Get with Peers.
+	Closer Contacts `cbor:"6,keyasint,omitempty"`
 }
 
 // NewBusy returns a rejection that asks the caller to retry after the given time.
