@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
@@ -39,6 +40,12 @@ func (a *emulatedArchive) deleteReplicas(name string) {
 
 func (a *emulatedArchive) requireIntactReplicas(name string, expectedCount int) {
 	a.t.Helper()
+	if err := a.checkIntactReplicas(name, expectedCount); err != nil {
+		a.t.Fatal(err)
+	}
+}
+
+func (a *emulatedArchive) checkIntactReplicas(name string, expectedCount int) error {
 	count := 0
 	for _, path := range a.listReplicaPaths(name) {
 		if bytes.HasPrefix(must(os.ReadFile(path)), a.contents[name]) {
@@ -46,8 +53,9 @@ func (a *emulatedArchive) requireIntactReplicas(name string, expectedCount int) 
 		}
 	}
 	if count < expectedCount {
-		a.t.Fatalf("%s has %d intact replicas, expected %d", name, count, expectedCount)
+		return fmt.Errorf("%s has %d intact replicas, expected %d", name, count, expectedCount)
 	}
+	return nil
 }
 
 func (a *emulatedArchive) requireMargin(options CheckOptions, expected int) {
@@ -136,5 +144,17 @@ func TestMarginCountsMembersThatAnotherEditionsTakedownWithholds(t *testing.T) {
 		must(0, client.TakeDown(t.Context(), planTakedown("d"), a.moderator))
 		a.deleteReplicas("c")
 		a.requireMargin(CheckOptions{Path: "c"}, -1)
+	})
+}
+
+func TestDamagedReplicasOfABlockedChunkAreRewritten(t *testing.T) {
+	runWithEachBlocklist(t, 5, 400_000, func(t *testing.T, a *emulatedArchive) {
+		for index, path := range a.listReplicaPaths("a") {
+			image := must(os.ReadFile(path))
+			image[index*chunk.BlockSize] ^= 1
+			must(0, os.WriteFile(path, image, 0o600))
+		}
+		must(a.addClient().Check(t.Context(), a.cid, CheckOptions{Repair: true}))
+		knownbug.ExpectFailure(t, "F3", a.checkIntactReplicas("a", ReplicaCount))
 	})
 }
