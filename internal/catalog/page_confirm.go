@@ -72,7 +72,15 @@ func (p *pageSearch) askRemainingTables(ctx context.Context, tables []wire.Conta
 			knownTags = append(knownTags, tag[:]...)
 		}
 	}
-	unansweredCount := len(tables)
+	// Just after a partition, some of the closest tables are not known yet. They count as unanswered.
+	knownIDs := make(map[identity.NodeID]bool)
+	for _, contact := range tables {
+		knownIDs[contact.ID] = true
+	}
+	for _, answer := range p.answers {
+		knownIDs[answer.sender] = true
+	}
+	unansweredCount := len(tables) + max(routing.NeighborhoodSize-len(knownIDs), 0)
 	for _, contact := range tables {
 		p.startCall(ctx, func() func() {
 			answers, err := p.askTableUntil(ctx, contact, last, knownTags)
