@@ -2,6 +2,8 @@ package lumen
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -74,7 +76,7 @@ func (n *Node) addCatalogHandlers(handlers map[string]control.Handler) map[strin
 	return handlers
 }
 
-// HasCatalog is false for a node of the first release, whose clients resolve no names and ignore takedowns.
+// HasCatalog is false for a node of the first release, which has no names or takedowns, so its clients cannot read.
 func (c *NodeConnection) HasCatalog(ctx context.Context) bool {
 	return c.backend.WriteCatalog(ctx, catalog.Write{}) == nil // An empty write does nothing.
 }
@@ -111,21 +113,35 @@ type remoteBlocklist struct {
 	expiryTime time.Time
 }
 
+// GetBlocked fails rather than use an expired copy, which may lack takedowns.
 func (b remoteBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 	list := b.blocklist
+	current, isFresh := list.getCurrent()
+	if isFresh {
+		return current.Blocked, nil
+	}
+	expiryTime := time.Now().Add(remoteBlocklistTTL)
+	update, err := callNode[blocklistUpdate](ctx, b.Client, methodBlocked, current.Digest, nil)
+	switch {
+	case ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	case errors.Is(err, ErrNoNode), errors.Is(err, ErrTimeout):
+		return nil, err
+	case err != nil:
+		return nil, fmt.Errorf("%w that reports takedowns: %s", ErrNoNode, err.Error())
+	case update.Digest == current.Digest:
+		update = current
+	}
 	list.mutex.Lock()
 	defer list.mutex.Unlock()
-	if time.Now().Before(list.expiryTime) {
-		return list.current.Blocked, nil
+	if expiryTime.After(list.expiryTime) { // Concurrent refreshes can end in any order.
+		list.current, list.expiryTime = update, expiryTime
 	}
-	update, err := callNode[blocklistUpdate](ctx, b.Client, methodBlocked, list.current.Digest, nil)
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	// A node of the first release has no takedowns, and one that has stopped fails every fetch.
-	if err == nil && update.Digest != list.current.Digest {
-		list.current = update
-	}
-	list.expiryTime = time.Now().Add(remoteBlocklistTTL)
-	return list.current.Blocked, nil
+	return update.Blocked, nil
+}
+
+func (l *remoteBlocklist) getCurrent() (current blocklistUpdate, isFresh bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.current, time.Now().Before(l.expiryTime)
 }

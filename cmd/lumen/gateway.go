@@ -24,6 +24,12 @@ type gatewayCommand struct {
 	fetchFlags
 }
 
+// getRuntimeMemoryLimit keeps the process within twice --memory, unless its requests need more.
+func (cmd *gatewayCommand) getRuntimeMemoryLimit() int64 {
+	const requestMemory, baseMemory = 512 << 10, 24 << 20
+	return int64(cmd.Memory) + max(int64(cmd.Memory)/3*2, baseMemory+int64(min(cmd.MaxRequests, maxConnections))*requestMemory)
+}
+
 func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if min(cmd.MaxRequests, cmd.MaxClientRequests) < 1 {
 		return newUsageError("--max-requests is %d and --max-client-requests is %d, expected at least 1", cmd.MaxRequests, cmd.MaxClientRequests)
@@ -41,7 +47,7 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	}
 	defer client.Close()
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(math.MaxInt64) // The limit that openClient sets leaves no room for connections.
+		debug.SetMemoryLimit(cmd.getRuntimeMemoryLimit())
 	}
 	logger := c.newLogger(cmd.LogLevel)
 	options := lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.MaxRequests, MaxClientRequests: cmd.MaxClientRequests, Logger: logger}

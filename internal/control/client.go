@@ -81,8 +81,9 @@ func (c *Client) Ping(ctx context.Context) error {
 	return c.Call(pingCtx, methodPing, nil, nil, new(any))
 }
 
+// newNoNodeError does not wrap cause, which could pass for an error of the content, such as fs.ErrNotExist.
 func (c *Client) newNoNodeError(cause error) error {
-	return fmt.Errorf("%w in %s: %w", ErrNoNode, c.dataDirectory, cause)
+	return fmt.Errorf("%w in %s: %s", ErrNoNode, c.dataDirectory, cause.Error())
 }
 
 // watchNode cancels a call whose node has stopped responding, which no timeout of the node's can do.
@@ -121,7 +122,7 @@ func (c *Client) run(ctx context.Context, call call) ([]byte, error) {
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return nil, context.Cause(ctx)
-	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF): // Wrapped, it would signal the end of a file.
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		return nil, c.newNoNodeError(errors.New("it stopped during the call"))
 	case err != nil:
 		return nil, c.newNoNodeError(err)

@@ -23,7 +23,9 @@ func (r *Resolver) recordWholeRead(ctx context.Context, item Item) {
 	read := interval{start: item.treeOffset, end: item.treeOffset + item.Content.Size}
 	if next, isDue := r.traversals.recordRead(manifest.Content{Link: item.Root}, read, r.getMaxPrefetch()); isDue {
 		// The next files belong to later calls, so ctx does not cancel them.
-		go r.prefetchTree(context.WithoutCancel(ctx), item, next)
+		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		r.traversals.cancelWhenIdle(manifest.Content{Link: item.Root}, read, cancel)
+		go r.prefetchTree(ctx, item, next)
 	}
 }
 

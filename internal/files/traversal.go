@@ -3,6 +3,7 @@ package files
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -15,6 +16,8 @@ const (
 	minRunLength = 8
 	// prefetchFactor is the read-ahead of a traversal as a multiple of the bytes that it has read.
 	prefetchFactor = 8
+	// runIdleTimeout is how long a run that nobody extends keeps its prefetches.
+	runIdleTimeout = 5 * time.Second
 )
 
 // interval is a half-open range of bytes.
@@ -26,6 +29,7 @@ type run struct {
 	interval
 	readCount     int
 	prefetchedEnd int64
+	extendedAt    time.Time
 }
 
 // traversalDetector finds sequential access among independent reads, such as the requests of a
@@ -40,7 +44,7 @@ type traversalDetector struct {
 func (d *traversalDetector) recordRead(source manifest.Content, read interval, maxReadAhead int64) (prefetch interval, isDue bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	merged := &run{source: source, interval: read, readCount: 1}
+	merged := &run{source: source, interval: read, readCount: 1, extendedAt: time.Now()}
 	d.runs = slices.DeleteFunc(d.runs, merged.mergeIfAdjacent)
 	if len(d.runs) == maxRunCount {
 		d.runs = slices.Delete(d.runs, 0, 1)
@@ -54,6 +58,22 @@ func (d *traversalDetector) recordRead(source manifest.Content, read interval, m
 	prefetch = interval{start: max(merged.prefetchedEnd, merged.end), end: merged.end + readAhead}
 	merged.prefetchedEnd = prefetch.end
 	return prefetch, true
+}
+
+// cancelWhenIdle calls cancel once no active run of source contains read. It forgets an idle run, so
+// that a traversal that resumes prefetches the canceled bytes again.
+func (d *traversalDetector) cancelWhenIdle(source manifest.Content, read interval, cancel func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	containsRead := func(r *run) bool { return r.source == source && r.start <= read.start && read.end <= r.end }
+	for _, r := range slices.Backward(d.runs) {
+		if remaining := runIdleTimeout - time.Since(r.extendedAt); remaining > 0 && containsRead(r) {
+			time.AfterFunc(remaining, func() { d.cancelWhenIdle(source, read, cancel) })
+			return
+		}
+	}
+	d.runs = slices.DeleteFunc(d.runs, containsRead)
+	cancel()
 }
 
 func (r *run) mergeIfAdjacent(other *run) bool {

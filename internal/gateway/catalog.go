@@ -57,7 +57,7 @@ func (g *gateway) serveCatalog(w *response, r *http.Request) error {
 		page.Catalog = g.listCatalog(r.Context(), filter)
 		w.Header().Set("Cache-Control", "no-cache")
 	}
-	return sendPage(w, r, "home", page)
+	return g.sendPage(w, r, "home", page)
 }
 
 func (g *gateway) listCatalog(ctx context.Context, filter wire.CatalogFilter) *catalogSection {

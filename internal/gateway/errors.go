@@ -18,6 +18,9 @@ import (
 
 var errUnknownURL = errors.New("unknown URL")
 
+// errServiceWorker refuses a script whose generated responses would have no policy.
+var errServiceWorker = errors.New("service workers are not allowed")
+
 // failure is what a client learns of an error, whose own text can name the server's files.
 type failure struct {
 	Status          int
@@ -40,6 +43,8 @@ func describeError(err error) failure {
 	case errors.Is(err, takedown.ErrBlocked):
 		return failure{Status: http.StatusUnavailableForLegalReasons, Cause: "This content has been taken down.",
 			NextStep: "The archive's moderators, or this gateway's operator, can say why."}
+	case errors.Is(err, errServiceWorker):
+		return failure{Status: http.StatusBadRequest, Cause: "Archived sites cannot use service workers.", NextStep: "Tell the site's publisher."}
 	case errors.Is(err, fs.ErrInvalid):
 		return failure{Status: http.StatusBadRequest, Cause: "The path is not valid.", NextStep: "Check its spelling."}
 	case errors.Is(err, errUnknownURL):
@@ -79,7 +84,7 @@ func (g *gateway) sendError(w *response, r *http.Request, err error) {
 	}
 	// Either write fails only if the client is gone.
 	if strings.Contains(r.Header.Get("Accept"), "text/html") {
-		_ = sendPage(w, r, "error", map[string]any{"Failure": f, "Title": http.StatusText(f.Status), "Form": g.buildForm(r)})
+		_ = g.sendPage(w, r, "error", map[string]any{"Failure": f, "Title": http.StatusText(f.Status), "Form": g.buildForm(r)})
 		return
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")

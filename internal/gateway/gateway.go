@@ -76,6 +76,7 @@ func New(config Config) http.Handler {
 	sites.HandleFunc("OPTIONS /", servePreflight)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, _, isSite := g.splitSiteHost(r.Host); isSite {
+			restrictSite(w.Header())
 			sites.ServeHTTP(w, r)
 		} else {
 			paths.ServeHTTP(w, r)
@@ -133,6 +134,9 @@ func (g *gateway) handleContent(view view) http.Handler {
 }
 
 func (g *gateway) serveReference(w *response, r *http.Request, view view, limiter *limiter) error {
+	if r.Header.Get("Service-Worker") != "" {
+		return errServiceWorker
+	}
 	reference, err := g.parseReference(r)
 	if err != nil {
 		return err

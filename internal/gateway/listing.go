@@ -58,7 +58,7 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 	if err != nil {
 		return err
 	}
-	setPageHeader(w)
+	g.setPageHeader(w, r)
 	return sendGenerated(w, r, func(output io.Writer) error {
 		if err := getPages().ExecuteTemplate(output, "listing", heading); err != nil {
 			return err

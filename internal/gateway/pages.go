@@ -20,13 +20,18 @@ var pagesSource string
 
 var getPages = sync.OnceValue(func() *template.Template { return template.Must(template.New("").Parse(pagesSource)) })
 
-func setPageHeader(w *response) {
+func (g *gateway) setPageHeader(w *response, r *http.Request) {
+	policy := pagePolicy
+	if _, gatewayHost, isSite := g.splitSiteHost(r.Host); isSite {
+		// The form leads to the gateway, which can redirect to a site.
+		policy += "; form-action 'self' " + gatewayHost + " *" + siteInfix + gatewayHost
+	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Content-Security-Policy", pagePolicy)
+	w.Header().Set("Content-Security-Policy", policy)
 }
 
-func sendPage(w *response, r *http.Request, name string, data any) error {
-	setPageHeader(w)
+func (g *gateway) sendPage(w *response, r *http.Request, name string, data any) error {
+	g.setPageHeader(w, r)
 	return sendGenerated(w, r, func(output io.Writer) error { return getPages().ExecuteTemplate(output, name, data) })
 }
 

@@ -18,15 +18,17 @@ const (
 
 // restrictContent sets the headers that confine a stored file of mediaType.
 func restrictContent(header http.Header, view view, mediaType string) {
-	// Browsers' viewers of these types fail under a policy, and run no script in the gateway's origin.
+	// Browsers' viewers of these types fail in a sandbox, and run no script in the gateway's origin.
 	kind, _, _ := strings.Cut(mediaType, "/")
 	hasViewer := slices.Contains([]string{"audio", "video"}, kind) || slices.Contains([]string{"application/ogg", "application/pdf"}, mediaType)
-	switch {
-	case hasViewer:
-	case view == siteView:
-		header.Set("Content-Security-Policy", sitePolicy)
-		header.Set("Origin-Agent-Cluster", "?1") // Disables document.domain.
-	default:
+	if view != siteView && !hasViewer {
 		header.Set("Content-Security-Policy", sandboxPolicy)
 	}
+}
+
+// restrictSite sets the headers of every response of a site's origin, since the site's scripts can
+// take over any document there.
+func restrictSite(header http.Header) {
+	header.Set("Content-Security-Policy", sitePolicy)
+	header.Set("Origin-Agent-Cluster", "?1") // Disables document.domain.
 }

@@ -36,8 +36,14 @@ func normalizeHost(host string) string { return strings.TrimSuffix(strings.ToLow
 
 // splitSiteHost divides CID.lumen.DOMAIN:PORT into the CID and DOMAIN:PORT.
 func (g *gateway) splitSiteHost(host string) (label, gatewayHost string, isSite bool) {
-	label, gatewayHost, isSite = strings.Cut(strings.ToLower(host), siteInfix)
-	return label, gatewayHost, isSite && g.hasSites(gatewayHost)
+	// Both a name and the gateway's domain can contain siteInfix.
+	host = strings.ToLower(host)
+	for index := range len(host) {
+		if suffix, hasInfix := strings.CutPrefix(host[index:], siteInfix); hasInfix && g.hasSites(suffix) {
+			return host[:index], suffix, true
+		}
+	}
+	return "", "", false
 }
 
 func (g *gateway) hasSites(host string) bool {

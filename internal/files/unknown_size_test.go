@@ -1,0 +1,37 @@
+package files
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+func TestUnavailableRawChunksDelayNoOther(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		store := new(filestest.Store)
+		healthy, resolver := putBytes(t, store, []byte("a")).CID, NewMemory(MinMemoryLimit).NewResolver(store, 0)
+		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+			if request.Key != healthy.Key {
+				request.OnMissing()
+				<-ctx.Done()
+			}
+			return nil
+		}
+		for index := range byte(16) {
+			go func() { _, _ = resolver.Stat(t.Context(), manifest.CID{Key: chunk.Key{index}}, "") }()
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, violation = resolver.Stat(ctx, healthy, "")
+	})
+	knownbug.ExpectFailure(t, "F67", violation)
+}

@@ -1,0 +1,74 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/control"
+)
+
+// serveHandlers returns the backend of a node that has only handlers.
+func serveHandlers(t *testing.T, handlers map[string]control.Handler) (remoteBackend, *control.Server) {
+	directory := t.TempDir()
+	server, err := control.Listen(directory, nil, handlers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Close() })
+	return remoteBackend{Client: control.NewClient(directory), blocklist: new(remoteBlocklist)}, server
+}
+
+func TestUnknownTakedownsGiveARetryableError(t *testing.T) {
+	backend, server := serveHandlers(t, map[string]control.Handler{})
+	for _, state := range []string{"first release", "stopped"} {
+		if _, err := backend.GetBlocked(t.Context()); !errors.Is(err, ErrNoNode) || errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s: error %v, expected only ErrNoNode", state, err)
+		}
+		_ = server.Close()
+	}
+}
+
+func TestBlocklistRefreshDelaysNoOtherCaller(t *testing.T) {
+	received := make(chan struct{}, 2)
+	backend, _ := serveHandlers(t, map[string]control.Handler{
+		methodBlocked: control.NewHandler(func(ctx context.Context, _ uint64, _ []byte) (any, error) {
+			received <- struct{}{}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}),
+	})
+	firstCtx, cancelFirst := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancelFirst()
+	go func() { _, _ = backend.GetBlocked(firstCtx) }()
+	<-received
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	if _, err := backend.GetBlocked(ctx); !errors.Is(err, context.DeadlineExceeded) || firstCtx.Err() != nil {
+		t.Errorf("error %v, expected DeadlineExceeded before the first call ends", err)
+	}
+}
+
+func TestCloseEndsPutWhoseReaderBlocks(t *testing.T) {
+	network, _ := CreateNetwork(true)
+	node, err := StartNode(network, NodeConfig{DataDirectory: t.TempDir(), Listen: netip.MustParseAddrPort("127.0.0.1:0"), Founder: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	defer node.Close()
+	go func() {
+		_, _ = writer.Write([]byte("x"))
+		_ = node.Close()
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := node.Client().Put(ctx, reader, PutOptions{}); err == nil || ctx.Err() != nil {
+		t.Errorf("error %v, expected a failure at Close", err)
+	}
+}
