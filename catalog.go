@@ -126,6 +126,14 @@ func (c *Client) checkName(name string, publisher *Publisher) error {
 
 // putAndRecord is put, followed by the catalog entry, which is prepared while the last chunks are saved.
 func (c *Client) putAndRecord(ctx context.Context, input source, options PutOptions) (PutResult, error) {
+	// A node in this process ends the call when it closes, even while the input blocks.
+	if local, isLocal := c.backend.(interface {
+		BindContext(context.Context) (context.Context, context.CancelFunc)
+	}); isLocal {
+		var unbind context.CancelFunc
+		ctx, unbind = local.BindContext(ctx)
+		defer unbind()
+	}
 	if err := c.checkName(options.Name, options.Publisher); err != nil {
 		return PutResult{}, err
 	}

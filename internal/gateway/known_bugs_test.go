@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -30,4 +31,12 @@ func TestLatin1AfterASCIIHeadIsNotLabeledUTF8(t *testing.T) {
 		violation = fmt.Errorf("got Content-Type %q for Latin-1 text", actual)
 	}
 	knownbug.ExpectFailure(t, "K17", violation)
+}
+
+func TestPublisherWithADotHasASiteHost(t *testing.T) {
+	reference, violation := new(gateway).parseReference(httptest.NewRequest(http.MethodGet, "http://site.archive.org.lumen.localhost/", nil))
+	if violation == nil && reference.Publisher != "archive.org" {
+		violation = fmt.Errorf("publisher is %q, expected archive.org", reference.Publisher)
+	}
+	knownbug.ExpectFailure(t, "F30", violation)
 }
