@@ -104,6 +104,10 @@ func TestRunningAnArchive(t *testing.T) {
 	if listing := d.run("catalog", "--from", "Lucia/letters/"); strings.Count(listing, "(revoked key, void)") != 1 {
 		t.Errorf("expected one void entry: %s", listing)
 	}
+	must(0, os.WriteFile(d.getPath("cutoffs.toml"), []byte(`last_valid = ["letters=0", "maps=0"]`), 0o600))
+	d.run(append(revocation[:len(revocation)-1], "--config", "cutoffs.toml")...)
+	d.run("publisher", "announce")
+	d.runExpecting(3, "resolve", "Lucia/letters")
 }
 
 func waitForHTTPStatus(t *testing.T, url string, expected int) {

@@ -65,7 +65,7 @@ func (cmd *issueCommand) Run(c *console) error {
 
 type revokeCommand struct {
 	Publishers []string `arg:"" name:"publisher" help:"A publisher's public key, or its key file."`
-	LastValid  []string `sep:"none" placeholder:"NAME=EDITION" help:"Void the key's later editions of NAME, or with 0 all of them. Repeatable."`
+	LastValid  []string `sep:"\n" placeholder:"NAME=EDITION" help:"Void the key's later editions of NAME, or with 0 all of them. Repeatable."`
 	VoidAll    bool     `help:"Void all catalog entries of the key."`
 	rootFlags
 }
