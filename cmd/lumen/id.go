@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -18,7 +19,13 @@ type idCommand struct {
 	Advertise string `placeholder:"HOST:PORT" help:"The node's public address. Prints KEY@HOST:PORT, for lumen network add-peer."`
 }
 
-func (cmd *idCommand) Run(c *console) error {
+func (cmd *idCommand) Run(c *console, settings *settings) error {
+	if settings.isPackaged {
+		// A key that this user created would be unreadable for the service.
+		if _, err := identity.LoadKeyPair(filepath.Join(cmd.DataDirectory, nodeKeyFileName)); err != nil {
+			return fmt.Errorf("%w (for the service's key, run `sudo -u lumen lumen id --config %s`; for another node's, pass --data-dir)", err, settings.path)
+		}
+	}
 	if err := cmd.checkDataDirectory(cmd.DataDirectory); err != nil {
 		return err
 	}

@@ -106,19 +106,33 @@ func (cmd *removePeerCommand) Run(c *console) error {
 }
 
 func editBootstrap(c *console, flag networkFlag, arguments []string, edit func([]lumen.BootstrapPeer, string) ([]lumen.BootstrapPeer, error)) error {
-	network, err := flag.loadNetwork()
+	network, err := flag.editNetwork(func(network *lumen.Network) (err error) {
+		for _, argument := range arguments {
+			if network.Bootstrap, err = edit(network.Bootstrap, argument); err != nil {
+				return newUsageError("%w", err)
+			}
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	for _, argument := range arguments {
-		if network.Bootstrap, err = edit(network.Bootstrap, argument); err != nil {
-			return newUsageError("%w", err)
-		}
-	}
-	if err := network.Save(flag.NetworkPath); err != nil {
-		return err
-	}
 	return printNetwork(c, network)
+}
+
+// editNetwork loads, changes and saves the network file under its lock.
+func (f networkFlag) editNetwork(edit func(*lumen.Network) error) (*lumen.Network, error) {
+	network, err := f.loadNetwork() // A wrong path gets its usual error, not the lock's.
+	if err != nil {
+		return nil, err
+	}
+	err = identity.EditNetworkFile(f.NetworkPath, func() (*lumen.Network, error) {
+		if network, err = f.loadNetwork(); err != nil {
+			return nil, err
+		}
+		return network, edit(network)
+	})
+	return network, err
 }
 
 type showNetworkCommand struct{ networkFlag }

@@ -64,20 +64,24 @@ func (cmd *issueCommand) Run(c *console) error {
 }
 
 type revokeCommand struct {
-	Publishers []string `arg:"" name:"publisher" help:"A publisher's public key, or its key file."`
+	Publishers []string `arg:"" name:"publisher" help:"A publisher's public key or key file, or a cutoff that lumen printed."`
 	LastValid  []string `sep:"\n" placeholder:"NAME=EDITION" help:"Void the key's later editions of NAME, or with 0 all of them. Repeatable."`
 	VoidAll    bool     `help:"Void all catalog entries of the key."`
 	rootFlags
 }
 
 func (cmd *revokeCommand) Run(c *console) error {
-	network, root, err := cmd.load()
+	_, root, err := cmd.load()
 	if err != nil {
 		return err
 	}
 	var keys []identity.PublicKey
 	for _, argument := range cmd.Publishers {
-		key, keyErr := identity.ParsePublicKey(argument)
+		key, keyErr := identity.ParseRevocationElement(argument)
+		if identity.IsCutoff(key) {
+			keys = append(keys, key)
+			continue
+		}
 		if keyErr != nil {
 			publisher, err := lumen.LoadPublisher(argument)
 			if err != nil {
@@ -91,10 +95,8 @@ func (cmd *revokeCommand) Run(c *console) error {
 		}
 		keys = append(append(keys, key), cutoffs...)
 	}
-	if err := network.Revoke(root, keys...); err != nil {
-		return err
-	}
-	if err := network.Save(cmd.NetworkPath); err != nil {
+	network, err := cmd.editNetwork(func(network *lumen.Network) error { return network.Revoke(root, keys...) })
+	if err != nil {
 		return err
 	}
 	c.printNote("Updated %s. Nodes learn of it when you run `lumen publisher announce` with this file.", cmd.NetworkPath)

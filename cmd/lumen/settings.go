@@ -31,6 +31,8 @@ var systemConfigPath = "/etc/lumen/config.toml"
 type settings struct {
 	path   string
 	values map[*kong.Flag]string
+	// isPackaged is set if the file is the packaged service's, which the user did not name.
+	isPackaged bool
 }
 
 // load reads and validates the whole configuration file, whichever command runs.
@@ -44,7 +46,7 @@ func (s *settings) load(command *kong.Context) error {
 	explicitPath = cmp.Or(explicitPath, os.Getenv("LUMEN_CONFIG"))
 	s.path = expandPath(cmp.Or(explicitPath, getDefaultPaths()["default_config"]))
 	s.values = make(map[*kong.Flag]string)
-	if explicitPath == "" && shouldUseSystemConfig(command) {
+	if s.isPackaged = explicitPath == "" && shouldUseSystemConfig(command); s.isPackaged {
 		s.path = systemConfigPath
 	}
 
@@ -66,7 +68,16 @@ func (s *settings) load(command *kong.Context) error {
 // that runs a node never does, so that it cannot create files in the service's directory.
 func shouldUseSystemConfig(command *kong.Context) bool {
 	name, _, _ := strings.Cut(command.Command(), " ")
-	if slices.Contains([]string{"node", "id", "devnet", "config"}, name) {
+	if name == "config" {
+		name = "node"
+		for _, element := range command.Path {
+			if element.Positional != nil {
+				name = strings.ToLower(command.Value(element).Index(0).String())
+			}
+		}
+	}
+	hasOwnDirectory := os.Getenv("LUMEN_DATA_DIR") != "" || isOnCommandLine(command, func(flag *kong.Flag) bool { return flag.Name == "data-dir" })
+	if name == "node" || name == "devnet" || name == "id" && hasOwnDirectory {
 		return false
 	}
 	for _, variable := range []string{"default_config", "default_network", "default_data_dir"} {
@@ -76,6 +87,12 @@ func shouldUseSystemConfig(command *kong.Context) bool {
 	}
 	file, err := os.Open(systemConfigPath)
 	return err == nil && file.Close() == nil
+}
+
+func isOnCommandLine(command *kong.Context, isMatch func(*kong.Flag) bool) bool {
+	return slices.ContainsFunc(command.Path, func(element *kong.Path) bool {
+		return element.Flag != nil && !element.Resolved && isMatch(element.Flag)
+	})
 }
 
 // decodeText removes a byte order mark, and converts the UTF-16 that Windows tools write.
@@ -233,9 +250,10 @@ func (s *settings) find(flag *kong.Flag) (value, source string) {
 	return flag.Default, ""
 }
 
-func (s *settings) resolveFlag(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+func (s *settings) resolveFlag(command *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	value, source := s.find(flag)
-	if source == "" {
+	isExclusive := func(other *kong.Flag) bool { return len(flag.Xor) > 0 && slices.Equal(flag.Xor, other.Xor) }
+	if source == "" || isOnCommandLine(command, isExclusive) {
 		return nil, nil
 	}
 	if err := validateValue(flag, value); err != nil {

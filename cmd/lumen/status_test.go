@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/node"
 )
 
 func TestStatusClaimsOnlyWhatIsTrue(t *testing.T) {
@@ -39,18 +40,33 @@ func TestCommandsFallBackToThePackagedConfiguration(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv("XDG_CONFIG_HOME", directory)
 	t.Setenv("XDG_DATA_HOME", directory)
+	t.Setenv("XDG_STATE_HOME", directory)
 	previousPath := systemConfigPath
 	t.Cleanup(func() { systemConfigPath = previousPath })
 	systemConfigPath = filepath.Join(directory, "system.toml")
 	if err := os.WriteFile(systemConfigPath, []byte("Data_Dir = 'service'\r\n[Node]\r\nlog_level = 'INFO '"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	// `lumen id` gives the user a data directory of their own.
-	for index, command := range []string{"status", "id", "status"} {
+	serviceDirectory := filepath.Join(directory, "service")
+	requireOutput := func(expectedCode int, expected string, arguments ...string) {
+		t.Helper()
 		var output strings.Builder
-		run(t.Context(), []string{command}, &output, &output)
-		if usesService := strings.Contains(output.String(), filepath.Join(directory, "service")); usesService != (index == 0) {
-			t.Errorf("command %d, %s: %s", index, command, &output)
+		if code := run(t.Context(), arguments, &output, &output); code != expectedCode || !strings.Contains(output.String(), expected) {
+			t.Errorf("%v exited %d with %s, expected %d with %q", arguments, code, &output, expectedCode, expected)
 		}
 	}
+	requireOutput(1, serviceDirectory, "status")
+	requireOutput(0, serviceDirectory, "config", "status")
+	// A key that this user created would be unreadable for the service.
+	requireOutput(1, serviceDirectory, "id")
+	key, err := node.CreateKey(serviceDirectory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireOutput(0, key.Public().String(), "id")
+	requireOutput(1, serviceDirectory, "status")
+
+	ownDirectory := getDefaultPaths()["default_data_dir"]
+	requireOutput(0, "Public key", "id", "--data-dir", ownDirectory)
+	requireOutput(1, ownDirectory, "status")
 }

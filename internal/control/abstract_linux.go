@@ -43,8 +43,21 @@ func dialAbstract(ctx context.Context, dataDirectory string) (net.Conn, error) {
 	if userID == os.Geteuid() || syscall.Stat(dataDirectory, &directory) == nil && userID == int(directory.Uid) {
 		return conn, nil
 	}
-	return nil, errors.Join(fmt.Errorf("socket %s belongs to user %d", name, userID), conn.Close())
+	return nil, errors.Join(&foreignSocketError{dataDirectory: dataDirectory, userID: userID}, conn.Close())
 }
+
+// foreignSocketError is an ErrNoNode, so that another user's socket cannot stop a command that needs no node.
+type foreignSocketError struct {
+	dataDirectory string
+	userID        int
+}
+
+func (e *foreignSocketError) Error() string {
+	return fmt.Sprintf("a process of user %d answers as the node of %s, but that user does not own the directory, as when its disk is unmounted; "+
+		"to reach it, run this command with `sudo -u '#%[1]d'`", e.userID, e.dataDirectory)
+}
+
+func (*foreignSocketError) Is(target error) bool { return target == ErrNoNode }
 
 // isCallerAllowed applies the permissions of the socket file, which an abstract socket lacks.
 func isCallerAllowed(conn *net.UnixConn) bool {

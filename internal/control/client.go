@@ -67,8 +67,9 @@ func (c *Client) dial(ctx context.Context) (conn net.Conn, err error) {
 		return err
 	})
 	if err != nil {
-		if abstractConn, abstractErr := dialAbstract(ctx, c.dataDirectory); abstractErr == nil {
-			return abstractConn, nil
+		abstractConn, abstractErr := dialAbstract(ctx, c.dataDirectory)
+		if abstractErr == nil || errors.Is(abstractErr, ErrNoNode) {
+			return abstractConn, abstractErr
 		}
 	}
 	return conn, err
@@ -83,6 +84,9 @@ func (c *Client) Ping(ctx context.Context) error {
 
 // newNoNodeError does not wrap cause, which could pass for an error of the content, such as fs.ErrNotExist.
 func (c *Client) newNoNodeError(cause error) error {
+	if errors.Is(cause, ErrNoNode) {
+		return cause
+	}
 	return fmt.Errorf("%w in %s: %s", ErrNoNode, c.dataDirectory, cause.Error())
 }
 

@@ -35,16 +35,27 @@ type WriteOptions struct {
 // must not overlap.
 func ReplaceFile(fileSystem FS, path string, options WriteOptions, parts ...[]byte) error {
 	temporaryPath := path + TemporarySuffix
-	file, err := fileSystem.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, options.Mode)
+	const flag = os.O_WRONLY | os.O_CREATE | os.O_EXCL // An existing file would keep its mode and owner.
+	file, err := fileSystem.OpenFile(temporaryPath, flag, options.Mode)
+	if errors.Is(err, fs.ErrExist) {
+		if err = fileSystem.Remove(temporaryPath); err == nil {
+			file, err = fileSystem.OpenFile(temporaryPath, flag, options.Mode)
+		}
+	}
 	if err != nil {
 		return err
 	}
+	return writeAndRename(fileSystem, file, temporaryPath, path, options.Sync, parts...)
+}
+
+// writeAndRename closes file, and removes it after a failure.
+func writeAndRename(fileSystem FS, file File, temporaryPath, path string, shouldSync bool, parts ...[]byte) (err error) {
 	for _, part := range parts {
 		if err == nil {
 			_, err = file.Write(part)
 		}
 	}
-	if err == nil && options.Sync {
+	if err == nil && shouldSync {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -59,15 +70,21 @@ func ReplaceFile(fileSystem FS, path string, options WriteOptions, parts ...[]by
 // WriteFileAtomic durably replaces the file at path, readable only by its owner. After a crash the
 // file has either its old contents or data. Calls for the same path must not overlap.
 func WriteFileAtomic(fileSystem FS, path string, data []byte) error {
-	return WriteFileAtomicMode(fileSystem, path, data, 0o600)
-}
-
-// WriteFileAtomicMode is WriteFileAtomic with the given permissions.
-func WriteFileAtomicMode(fileSystem FS, path string, data []byte, mode fs.FileMode) error {
-	if err := ReplaceFile(fileSystem, path, WriteOptions{Mode: mode, Sync: true}, data); err != nil {
+	if err := ReplaceFile(fileSystem, path, WriteOptions{Mode: 0o600, Sync: true}, data); err != nil {
 		return err
 	}
 	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// OverwriteFile durably writes data over the start of the file at path. Within the file's size that needs
+// no free space, but a crash can leave a mixture of both contents.
+func OverwriteFile(fileSystem FS, path string, data []byte) error {
+	file, err := fileSystem.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	return errors.Join(err, file.Sync(), file.Close(), fileSystem.SyncDirectory(filepath.Dir(path)))
 }
 
 // SetMarkerFile creates or removes an empty file, which usually works on a full disk. The change is

@@ -28,6 +28,14 @@ func NewCutoff(publisher PublicKey, name string, lastEdition uint64) (cutoff Pub
 // IsCutoff reports whether an element of a revocation list is a cutoff, and not a key.
 func IsCutoff(element PublicKey) bool { return bytes.HasPrefix(element[:], []byte(cutoffMagic)) }
 
+// ParseRevocationElement parses a public key or a cutoff, as their String method writes them.
+func ParseRevocationElement(text string) (PublicKey, error) {
+	if element, err := decodeHex32("cutoff", text); err == nil && IsCutoff(element) {
+		return element, nil
+	}
+	return ParsePublicKey(text)
+}
+
 func countCutoffs(elements []PublicKey) int {
 	return len(elements) - len(slices.DeleteFunc(slices.Clone(elements), IsCutoff))
 }

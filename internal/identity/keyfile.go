@@ -66,12 +66,14 @@ func (p KeyPair) formatKeyFile() []byte {
 }
 
 func saveKeyFile(path string, text []byte) error {
-	existing, err := os.ReadFile(path)
-	if err == nil && len(existing) > 0 && !bytes.Equal(existing, text) {
-		return fmt.Errorf("key file %s: %w", path, fs.ErrExist)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return disk.WriteFileAtomic(disk.OS, path, text)
+	return disk.EditFile(path, 0o600, func() ([]byte, error) {
+		existing, err := os.ReadFile(path)
+		if err == nil && len(existing) > 0 && !bytes.Equal(existing, text) {
+			return nil, fmt.Errorf("key file %s: %w", path, fs.ErrExist)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		return text, nil
+	})
 }

@@ -135,11 +135,22 @@ func (n *Network) Format() []byte {
 
 // Save durably writes n's network file to path. It refuses to write a file that would not load.
 func (n *Network) Save(path string) error {
-	text := n.Format()
-	if _, err := ParseNetwork(text); err != nil {
-		return fmt.Errorf("network file %s: %w", path, err)
-	}
-	return disk.WriteFileAtomicMode(disk.OS, path, text, 0o644)
+	return EditNetworkFile(path, func() (*Network, error) { return n, nil })
+}
+
+// EditNetworkFile saves the result of edit, which may load the file. No other edit runs in between.
+func EditNetworkFile(path string, edit func() (*Network, error)) error {
+	return disk.EditFile(path, 0o644, func() ([]byte, error) {
+		network, err := edit()
+		if err != nil {
+			return nil, err
+		}
+		text := network.Format()
+		if _, err := ParseNetwork(text); err != nil {
+			return nil, fmt.Errorf("network file %s: %w", path, err)
+		}
+		return text, nil
+	})
 }
 
 func (n *Network) checkRoot(root KeyPair) error {

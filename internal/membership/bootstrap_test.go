@@ -107,3 +107,32 @@ func TestRelaysAreReplacedAfterMostNeighborsFail(t *testing.T) {
 		})
 	})
 }
+
+// lateResolver fails until readyTime.
+type lateResolver struct {
+	testResolver
+	readyTime time.Time
+}
+
+func (r lateResolver) LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error) {
+	if time.Now().Before(r.readyTime) {
+		return nil, os.ErrDeadlineExceeded
+	}
+	return r.testResolver.LookupNetIP(ctx, network, host)
+}
+
+func TestNodeJoinsOnceItsOnlyBootstrapNameResolves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 3, 1, 1)
+		live := network.nodes[0]
+		peers := []identity.BootstrapPeer{{Key: live.key.Public(), Address: fmt.Sprintf("node.test:%d", netem.DefaultPort)}}
+		joiner := network.start(network.createNode(netem.NATNone), withBootstrapPeers(peers), func(config *Config) {
+			config.Resolver = lateResolver{testResolver{"node.test": live.host.GetPublicAddress()}, time.Now().Add(5 * time.Second)}
+		})
+		time.Sleep(4 * time.Second)
+		if joiner.IsJoined() {
+			t.Error("the node reports that it has joined, with no peer")
+		}
+		waitUntil(t, 2*resolveInterval, "the node has the bootstrap peer", func() bool { return joiner.hasLive(live) })
+	})
+}

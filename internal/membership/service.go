@@ -153,7 +153,8 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		s.state.Store(new(AddressState))
 		// The first node of a network is alone until others join it.
-		s.isJoined.Store(len(s.Finder.SampleBootstrapPeers(1)) == 0 && s.isStorageNode() && len(s.Network.Bootstrap) <= 1)
+		hasOtherPeer := slices.ContainsFunc(s.Network.Bootstrap, func(peer identity.BootstrapPeer) bool { return peer.Key.ID() != s.Endpoint.Self.ID })
+		s.isJoined.Store(len(s.Finder.SampleBootstrapPeers(1)) == 0 && s.isStorageNode() && !hasOtherPeer)
 		rpc.Sleep(ctx, s.addJitter(retryDelay))
 		retryDelay = min(2*retryDelay, checkInterval)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -102,6 +103,30 @@ func TestRelayedStoreFinishesOnASlowLink(t *testing.T) {
 		route := startEmulatedNode(t, links, netem.NATStrict).attachTo(t, startEmulatedNode(t, links, netem.NATNone))
 		message := wire.EncodeWithBody(&wire.Store{}, make([]byte, chunk.MaxSize), transport.ClassUpload)
 		if _, err := writer.CallWithBody(t.Context(), route, message, &wire.Accept{}, 0); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestRelayKeepsItsBufferWhileTheBodyArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := netem.NewTestNetwork(t)
+		writer, relay, target := startEmulatedNode(t, links, netem.NATNone), startEmulatedNode(t, links, netem.NATNone), startEmulatedNode(t, links, netem.NATNone)
+		// The target answers a FIND_NODE on its header, while the writer still sends the body.
+		rpc.Handle(relay.Endpoint, func(request *rpc.Request, _ *wire.Store) {
+			request.Go(func() {
+				answer := relay.relay.forwardCall(relayedCall{request: request, target: target.contact, message: wire.Encode(&wire.FindNode{})})
+				otherBuffer := chunkbuffer.Acquire(chunk.MaxSize)
+				clear(otherBuffer)
+				time.Sleep(time.Second)
+				if count := bytes.Count(otherBuffer, []byte{7}); count > 0 {
+					t.Errorf("%d bytes of the relayed body were written to another user's buffer", count)
+				}
+				request.Send(answer)
+			})
+		})
+		message := wire.EncodeWithBody(&wire.Store{}, bytes.Repeat([]byte{7}, chunk.MaxSize), transport.ClassUpload)
+		if _, err := writer.Exchange(t.Context(), relay.contact, message, 0); err != nil {
 			t.Error(err)
 		}
 	})

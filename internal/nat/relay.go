@@ -185,6 +185,9 @@ func (r *Relay) handleRelay(request *rpc.Request, relay *wire.Relay) {
 		answer := r.forwardCall(call)
 		answer.Release = release
 		request.Send(answer)
+		if request.BodySize > 0 {
+			chunkbuffer.Release(request.OpenBody()) // Until the answer, the transport may write to it.
+		}
 	})
 }
 
@@ -228,7 +231,6 @@ func (r *Relay) forwardCall(call relayedCall) transport.Message {
 	if request.BodySize > 0 {
 		message.Body = request.OpenBody()
 		message.Source = request.Request
-		defer chunkbuffer.Release(message.Body)
 	}
 	response, err := r.endpoint.Exchange(ctx, call.target, message, call.maxResponseBody)
 	if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, transport.ErrNoSession) {

@@ -24,7 +24,9 @@ type fillableFS struct {
 
 func (f *fillableFS) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, error) {
 	if f.isFull.Load() && flag&syscall.O_CREAT != 0 {
-		return nil, syscall.ENOSPC
+		if _, err := f.Stat(path); err != nil {
+			return nil, syscall.ENOSPC
+		}
 	}
 	return f.FS.OpenFile(path, flag, mode)
 }

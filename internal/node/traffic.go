@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -14,6 +15,8 @@ import (
 
 const (
 	trafficFileName = "traffic.json"
+	// trafficFileSize fits a full ledger. The file is padded to it, so that a full disk can overwrite it in place.
+	trafficFileSize = 20 << 10
 	// trafficSaveInterval is the most traffic that a crash leaves uncounted.
 	trafficSaveInterval = 5 * time.Minute
 	pacingInterval      = 5 * time.Second
@@ -105,19 +108,38 @@ func (n *Node) runTrafficPacer(ctx context.Context) {
 	}
 }
 
-// runTrafficSaver also saves when ctx ends.
+// runTrafficSaver saves at the start, which reserves the file's space, and also when ctx ends.
 func (n *Node) runTrafficSaver(ctx context.Context) {
-	for isRunning := true; isRunning; {
-		isRunning = rpc.Sleep(ctx, trafficSaveInterval)
-		var data []byte
-		var err error
-		n.useLedger(func(ledger *traffic.Ledger) { data, err = ledger.Encode() })
-		// Without its disk, the file would be written under the mount point.
-		if err == nil && n.store.Err() == nil {
-			err = disk.WriteFileAtomic(n.config.FS, n.getPath(trafficFileName), data)
+	hasFailed := false
+	save := func() {
+		err := n.saveTraffic()
+		if err != nil && !hasFailed {
+			n.config.Logger.Warn("cannot save the traffic totals", "error", err)
 		}
-		if err != nil {
-			n.config.Logger.Debug("cannot save the traffic totals", "error", err)
-		}
+		hasFailed = err != nil
 	}
+	save()
+	for isRunning := true; isRunning; save() {
+		isRunning = rpc.Sleep(ctx, trafficSaveInterval)
+	}
+}
+
+func (n *Node) saveTraffic() error {
+	var data []byte
+	var err error
+	n.useLedger(func(ledger *traffic.Ledger) { data, err = ledger.Encode() })
+	// Without its disk, the file would be written under the mount point.
+	if err != nil || n.store.Err() != nil {
+		return err
+	}
+	path := n.getPath(trafficFileName)
+	padTo := func(size int) []byte { return append(data, bytes.Repeat([]byte(" "), max(size-len(data), 0))...) }
+	if err = disk.WriteFileAtomic(n.config.FS, path, padTo(trafficFileSize)); !disk.IsFull(err) {
+		return err
+	}
+	info, statErr := n.config.FS.Stat(path)
+	if statErr != nil {
+		return err
+	}
+	return disk.OverwriteFile(n.config.FS, path, padTo(int(info.Size())))
 }

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"math"
-	"os"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 )
@@ -57,11 +56,6 @@ func (s *Store) loadEpoch() error {
 }
 
 func (s *Store) writeEpoch(epoch uint64) error {
-	file, err := s.config.FS.OpenFile(s.getPath(epochName), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
 	data := binary.BigEndian.AppendUint64(nil, epoch)
-	_, err = file.WriteAt(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0)
-	return errors.Join(err, file.Sync(), file.Close(), s.config.FS.SyncDirectory(s.config.Directory))
+	return disk.OverwriteFile(s.config.FS, s.getPath(epochName), binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
