@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
@@ -40,12 +39,6 @@ func (a *emulatedArchive) deleteReplicas(name string) {
 
 func (a *emulatedArchive) requireIntactReplicas(name string, expectedCount int) {
 	a.t.Helper()
-	if err := a.checkIntactReplicas(name, expectedCount); err != nil {
-		a.t.Fatal(err)
-	}
-}
-
-func (a *emulatedArchive) checkIntactReplicas(name string, expectedCount int) error {
 	count := 0
 	for _, path := range a.listReplicaPaths(name) {
 		if bytes.HasPrefix(must(os.ReadFile(path)), a.contents[name]) {
@@ -53,9 +46,8 @@ func (a *emulatedArchive) checkIntactReplicas(name string, expectedCount int) er
 		}
 	}
 	if count < expectedCount {
-		return fmt.Errorf("%s has %d intact replicas, expected %d", name, count, expectedCount)
+		a.t.Fatalf("%s has %d intact replicas, expected %d", name, count, expectedCount)
 	}
-	return nil
 }
 
 func (a *emulatedArchive) requireMargin(options CheckOptions, expected int) {
@@ -155,6 +147,6 @@ func TestDamagedReplicasOfABlockedChunkAreRewritten(t *testing.T) {
 			must(0, os.WriteFile(path, image, 0o600))
 		}
 		must(a.addClient().Check(t.Context(), a.cid, CheckOptions{Repair: true}))
-		knownbug.ExpectFailure(t, "F3", a.checkIntactReplicas("a", ReplicaCount))
+		a.requireIntactReplicas("a", ReplicaCount)
 	})
 }

@@ -12,5 +12,5 @@
 | Proof in a check or repair | A takedown's rejection counts; a denylist's does not, but that holder copies |
 | Readability of damaged replicas, new parity | Skips what is taken down |
 | Reconstruction | Uses replacement groups (F2) |
-| Rewrite of a damaged replica, and its authorization | Still fails (F3) |
+| Rewrite of a damaged replica, and its authorization | A signed rewrite request, and the authorization in the rejection (F3) |
 | Space estimate, hot copies | Counts the chunk as new; makes no copy |

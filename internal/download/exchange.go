@@ -84,6 +84,9 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	get.RemainingBytes = uint64(f.getPriority(s.path))
 	get.Copy = f.isCopy
 	get.Authorization = f.isCopy
+	if f.request.SignRewrite != nil {
+		get.Rewrite = f.request.SignRewrite(s.contact.Key)
+	}
 	x := &exchange{
 		fetch: f, source: s, get: get, size: UnknownSize, round: f.answeredRound + 1,
 		sentAt: now, progressAt: now, needsSample: !get.Providers,

@@ -60,6 +60,8 @@ type Request struct {
 	// Authorize, if set, is offered the authorizations that holders have for the chunk, until it
 	// returns true. It must not block.
 	Authorize func(identity.Authorization) bool
+	// SignRewrite, if set, returns the wire.Get.Rewrite of a request to receiver.
+	SignRewrite func(receiver identity.PublicKey) *identity.RewriteRequest
 	// Providers are nodes to ask before any lookup, flagged as caches or replicas.
 	Providers wire.Contacts
 	// OnBlock, if set, receives each block once, as soon as it is verified. It must not block.

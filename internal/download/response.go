@@ -80,9 +80,7 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 		f.trace.FirstHolder = max(now.Sub(f.trace.Start), 1)
 		f.trace.RoundTripCount = x.round
 	}
-	if f.request.Authorize != nil && f.request.Authorize(data.Authorization) {
-		f.request.Authorize = nil
-	}
+	f.offerAuthorization(data.Authorization)
 	if f.assembly == nil {
 		f.assumeSize(x.size)
 	}
@@ -90,6 +88,12 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 	f.addProviders(now, data.Providers)
 	if x.size == 0 {
 		x.receiveBlock(now, 0, nil)
+	}
+}
+
+func (f *fetch) offerAuthorization(authorization []byte) {
+	if f.request.Authorize != nil && f.request.Authorize(authorization) {
+		f.request.Authorize = nil
 	}
 }
 
@@ -192,6 +196,9 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 	f, s := x.fetch, x.source
 	f.addProviders(now, rejection.Alternatives)
 	f.search.Add(rejection.Closer)
+	if len(rejection.Authorization) > 0 {
+		f.offerAuthorization(rejection.Authorization)
+	}
 	isDamaged := rejection.Reason == wire.ReasonDamaged
 	if !isDamaged && !rejection.IsBusy() {
 		x.receiveFailure(now)

@@ -84,7 +84,11 @@ func (n *Node) rewriteReplica(ctx context.Context, key chunk.Key) error {
 	}
 	data, authorization := salvaged.Data, salvaged.Authorization
 	if !salvaged.IsDataIntact {
-		result := <-n.downloader.StartFetch(ctx, download.Request{Key: key, Size: len(data), Buffer: data, IsResumed: true})
+		request, self := download.Request{Key: key, Size: len(data), Buffer: data, IsResumed: true}, n.endpoint.Self
+		request.SignRewrite = func(receiver identity.PublicKey) *identity.RewriteRequest {
+			return self.KeyPair.SignRewriteRequest(self.Network, key, receiver)
+		}
+		result := <-n.downloader.StartFetch(ctx, request)
 		if result.Err != nil {
 			return result.Err
 		}

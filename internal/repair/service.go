@@ -85,6 +85,10 @@ type Service struct {
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
 
+	rewriterMutex   sync.Mutex // Makes each update of rewriters atomic.
+	rewriters       *lru.Cache[chunk.Key, rewriterList]
+	rewriterSurveys chan chunk.Key
+
 	createdReplicas, createdBytes, scrubbedChunks atomic.Int64
 }
 
@@ -103,6 +107,8 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.budget = newBudget(s.getRate)
 	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
 	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
+	s.rewriters, _ = lru.New[chunk.Key, rewriterList](maxDelayedChunks)
+	s.rewriterSurveys = make(chan chunk.Key, maxPendingRewriterSurveys)
 	s.verifyGate = rpc.NewGate(maxVerifications, maxCallerVerifications)
 	s.verifyTurn = semaphore.NewWeighted(1)
 	s.failureLog.Interval = time.Minute
@@ -124,6 +130,9 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	for range workerCount {
 		group.Go(func() { s.runWorker(ctx) })
+	}
+	for range rewriterSurveyCount {
+		group.Go(func() { s.runRewriterSurveys(ctx) })
 	}
 	group.Wait()
 }

@@ -108,8 +108,7 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		s.answerMiss(request, get, load)
 		return
 	}
-	if s.withholdsRange(get, size) {
-		request.Reply(&wire.Reject{Reason: wire.ReasonBlocked, Alternatives: s.listProviders(get.Key)})
+	if s.withholdsRange(get, size) && s.rejectWithheldRange(request, get, cached == nil) {
 		return
 	}
 	if get.RemainingBytes == 0 {
@@ -134,12 +133,6 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	}
 	read.shorten(decision.blockCount)
 	s.startRange(read)
-}
-
-func (s *Server) withholdsRange(get *wire.Get, size int) bool {
-	blockBytes, _ := get.GetBodyLayout(size)
-	start := int(get.FirstBlock) * chunk.BlockSize
-	return s.Takedowns.Withholds(get.Key, start, start+blockBytes)
 }
 
 // inferPriority completes a request from a build that states no priority. Such a build asks for the

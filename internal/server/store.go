@@ -30,6 +30,8 @@ type StoreConfig struct {
 	Store *store.Store
 	// IsSaved reports whether the network has saved a chunk before. An error means unknown.
 	IsSaved func(ctx context.Context, sender wire.Contact, message *wire.Store) (bool, error)
+	// AdmitsRewriter reports whether holder may read the withheld blocks of key. It must not block.
+	AdmitsRewriter func(key chunk.Key, holder identity.PublicKey) bool
 }
 
 type storeState struct {
@@ -189,5 +191,8 @@ func (s *Server) ReadAuthorizedChunk(request *wire.Store) ([]byte, error) {
 		return nil, err
 	}
 	size, _ := s.Storage.Store.GetSize(request.Key)
+	if s.Takedowns.Withholds(request.Key, 0, size) {
+		return nil, fmt.Errorf("%w for forwarding, because some of its blocks are withheld", store.ErrNotFound)
+	}
 	return s.Storage.Store.ReadBlocks(request.Key, 0, chunk.CountBlocks(size), chunkbuffer.Acquire(size))
 }

@@ -38,6 +38,8 @@ type Get struct {
 	// MaxRate, if not 0, asks the next hop to send to the caller at no more than this many bytes per
 	// second, for the next few seconds. A relay applies it and does not pass it on.
 	MaxRate uint32 `cbor:"13,keyasint,omitempty"`
+	// Rewrite identifies a holder of a damaged replica, which may be served blocks that readers are not.
+	Rewrite *identity.RewriteRequest `cbor:"14,keyasint,omitempty"`
 }
 
 // defaultRemainingBytes orders a Get without RemainingBytes. Such a reader has this much open at once.

@@ -44,6 +44,8 @@ type Reject struct {
 	LoadReport
 	// Closer are nodes close to the requested key, from a node that cannot answer a Get with Peers.
 	Closer Contacts `cbor:"6,keyasint,omitempty"`
+	// Authorization is that of a chunk whose blocks are withheld, if the Get has asked for it.
+	Authorization []byte `cbor:"7,keyasint,omitempty"`
 }
 
 // NewBusy returns a rejection that asks the caller to retry after the given time.
