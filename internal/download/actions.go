@@ -1,6 +1,7 @@
 package download
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -66,6 +67,17 @@ func (a deliverResult) perform(d *Downloader) {
 	}
 	delete(d.callers, f)
 	waiting.release()
+	// Lookups and tiny chunks are not paced, so their caller waits afterwards.
+	if limit := &d.config.Endpoint.Transport.DownloadCap; a.result.Err == nil && limit.GetDebt() > maxCapDebt {
+		d.workers.Go(func() {
+			ctx, cancel := context.WithCancel(waiting.parentCtx)
+			defer cancel()
+			defer context.AfterFunc(d.ctx, cancel)()
+			limit.WaitAtMost(ctx, DefaultTimeout/6)
+			waiting.result <- a.result
+		})
+		return
+	}
 	waiting.result <- a.result
 }
 

@@ -267,10 +267,10 @@ func (f *fetch) sendProbe(now time.Time, s *source) {
 	if f.assembly == nil || f.assembly.size <= chunk.BlockSize {
 		get.BlockCount = 1
 		get.Hashes = f.assembly == nil
-		if s.damaged.has(0) && f.assembly == nil || f.expectsBody() {
+		if s.damaged.has(0) && f.assembly == nil || f.expectsBody() || e.downlink.isHeldByCap() {
 			get.MaxSize = duplicateSizeLimit
 		}
-	} else if f.trace.FirstHolder == 0 && f.precedingBytes == 0 {
+	} else if f.trace.FirstHolder == 0 && f.precedingBytes == 0 && !e.downlink.isHeldByCap() {
 		first, count := f.getUnrequested().subtract(s.damaged).findRun(1)
 		get.FirstBlock = uint16(first)
 		get.BlockCount = uint16(count)

@@ -29,6 +29,9 @@ const (
 	// gainStep is the share of the error of the gain that is corrected in one latency.
 	gainStep = 0.5
 
+	// maxCapDebt is the debt of the download cap that ordinary pacing causes.
+	maxCapDebt = 200 * time.Millisecond
+
 	// minCapacity, in bytes per second, is one block in 4 s.
 	minCapacity = chunk.BlockSize / 4
 
@@ -97,6 +100,8 @@ type downlink struct {
 	rateLimit  float64
 	tokens     float64
 	refilledAt time.Time
+	// heldUntil is set while the node's other traffic has used up the cap.
+	heldUntil time.Time
 
 	interval interval
 	losses   lossWindow
@@ -119,9 +124,27 @@ type interval struct {
 	isLimited bool
 }
 
-func newDownlink(rateLimit int64) downlink {
+func newDownlink() downlink {
+	return downlink{gain: 1, jitter: minJitter, losses: lossWindow{baseRatio: maxRandomLossRatio / 2, heavyRatio: maxRandomLossRatio}}
+}
+
+// observeCap holds requests back until debt is paid, and then admits them for one tick whatever others
+// have charged since.
+func (d *downlink) observeCap(now time.Time, rate int64, debt time.Duration) {
 	// The factor allows for the header and the short last packet of a range.
-	return downlink{gain: 1, jitter: minJitter, losses: lossWindow{baseRatio: maxRandomLossRatio / 2, heavyRatio: maxRandomLossRatio}, rateLimit: 0.99 * transport.PayloadRatio * float64(rateLimit)}
+	if rateLimit := 0.99 * transport.PayloadRatio * float64(rate); rateLimit != d.rateLimit {
+		d.rateLimit, d.heldUntil = rateLimit, time.Time{}
+	}
+	if d.heldUntil.IsZero() && debt > maxCapDebt {
+		d.heldUntil = now.Add(debt)
+	} else if !now.Before(d.heldUntil) {
+		d.heldUntil = time.Time{}
+	}
+}
+
+// isHeldByCap reports whether the download cap allows no further block for now.
+func (d *downlink) isHeldByCap() bool {
+	return d.rateLimit > 0 && (d.tokens < 0 || !d.heldUntil.IsZero())
 }
 
 // resume starts an interval after idle time. roundTrip is the expected RTT to a source.
@@ -177,7 +200,7 @@ func (d *downlink) admitRequest(now time.Time) bool {
 	}
 	d.tokens = min(d.tokens+rate*now.Sub(d.refilledAt).Seconds(), burst)
 	d.refilledAt = now
-	return d.tokens > 0
+	return d.tokens > 0 && !d.isHeldByCap()
 }
 
 // getUnprovenLimit stops growing with the first sign of a queue, two intervals before the capacity can fall.

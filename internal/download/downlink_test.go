@@ -52,7 +52,7 @@ func TestSlowOrUnresponsiveHoldersDoNotLowerTheCapacity(t *testing.T) {
 
 func TestBatchedArrivalsAreNotTakenForCapacity(t *testing.T) {
 	// The link carries 1.5 MB/s, and releases it every 40 ms in one batch, as wireless links do.
-	d, now, current := newDownlink(0), time.Unix(0, 0), arrivals{}
+	d, now, current := newDownlink(), time.Unix(0, 0), arrivals{}
 	d.resume(now, current, testRoundTrip)
 	d.chargedRate = 2e6
 	paths := [2]*path{new(path), new(path)}
@@ -71,7 +71,7 @@ func TestBatchedArrivalsAreNotTakenForCapacity(t *testing.T) {
 }
 
 func TestLossAmongFewPacketsDoesNotLowerTheCapacity(t *testing.T) {
-	d, now, current := newDownlink(0), time.Unix(0, 0), arrivals{}
+	d, now, current := newDownlink(), time.Unix(0, 0), arrivals{}
 	d.resume(now, current, testRoundTrip)
 	initialCapacity := d.capacity
 	d.chargedRate = initialCapacity
@@ -88,7 +88,7 @@ func TestLossAmongFewPacketsDoesNotLowerTheCapacity(t *testing.T) {
 }
 
 func TestOneLossySourceDoesNotLowerAProvenCapacity(t *testing.T) {
-	d, now, current := newDownlink(0), time.Unix(0, 0), arrivals{}
+	d, now, current := newDownlink(), time.Unix(0, 0), arrivals{}
 	d.resume(now, current, testRoundTrip)
 	d.chargedRate = 1e8
 	for _, counts := range [][2]int64{{8000, 0}, {8000, 0}, {8, 60}, {8, 60}, {8, 60}} {
@@ -104,7 +104,7 @@ func TestOneLossySourceDoesNotLowerAProvenCapacity(t *testing.T) {
 }
 
 func TestHeavyLossAtALowRateIsForgottenOnceItEnds(t *testing.T) {
-	d, now, current := newDownlink(0), time.Unix(0, 0), arrivals{}
+	d, now, current := newDownlink(), time.Unix(0, 0), arrivals{}
 	d.resume(now, current, testRoundTrip)
 	d.chargedRate = 1e5
 	d.chargedBytes = 2e4
@@ -121,7 +121,7 @@ func TestHeavyLossAtALowRateIsForgottenOnceItEnds(t *testing.T) {
 }
 
 func TestSourceWithABacklogLearnsThatItsLimitHasEnded(t *testing.T) {
-	d := newDownlink(0)
+	d := newDownlink()
 	if p := (&path{maxRate: 6000, outstandingBytes: initialWindow}); !d.needsNewLimit(p) {
 		t.Errorf("a source keeps its limit of %d bytes/s after the congestion", p.maxRate)
 	}

@@ -30,9 +30,7 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	Finder   *lookup.Finder
 	Random   *rand.Rand
-	// RateLimit caps the download rate in bytes per second, if it is not 0.
-	RateLimit int64
-	Controls  Controls
+	Controls Controls
 	// OnChunk receives each whole chunk before its caller does. It must not block or keep data.
 	OnChunk func(key chunk.Key, data []byte, isHot bool)
 	// ConfirmAbsence reports whether key, of which a settled lookup has found no receipt, was never
@@ -58,10 +56,10 @@ type Downloader struct {
 
 // caller is whoever waits for a fetch.
 type caller struct {
-	// ctx ends with the fetch.
-	ctx     context.Context
-	release func()
-	result  chan<- Result
+	// ctx ends with the fetch, and parentCtx is the caller's own.
+	ctx, parentCtx context.Context
+	release        func()
+	result         chan<- Result
 }
 
 // NewDownloader returns an idle downloader.
@@ -96,7 +94,7 @@ func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Res
 		stop := context.AfterFunc(ctx, func() {
 			d.handleFetchEvent(f, func(now time.Time) { f.finish(now, nil, context.Cause(ctx)) })
 		})
-		d.callers[f] = caller{ctx: fetchContext, result: result, release: func() {
+		d.callers[f] = caller{ctx: fetchContext, parentCtx: ctx, result: result, release: func() {
 			stop()
 			cancel()
 		}}
@@ -175,6 +173,8 @@ func (d *Downloader) measureHost() hostState {
 		timeoutMargin: margin,
 		dialDelay:     endpoint.Transport.GetLoad().DialDelay + margin,
 		arrivals:      d.countArrivals(),
+		rateLimit:     endpoint.Transport.DownloadCap.GetRate(),
+		capDebt:       endpoint.Transport.DownloadCap.GetDebt(),
 	}
 }
 

@@ -56,6 +56,9 @@ type hostState struct {
 	// new dial, and includes it.
 	timeoutMargin, dialDelay time.Duration
 	arrivals                 arrivals
+	// rateLimit and capDebt are the state of the transport.DownloadCap.
+	rateLimit int64
+	capDebt   time.Duration
 }
 
 func (h hostState) isCPUBound() bool { return h.timeoutMargin > 0 }
@@ -97,7 +100,7 @@ type engine struct {
 func newEngine(self identity.NodeID, directory directory, config Config) *engine {
 	return &engine{
 		self: self, directory: directory, random: config.Random, controls: config.Controls,
-		downlink:       newDownlink(config.RateLimit),
+		downlink:       newDownlink(),
 		overheadBudget: initialOverheadBudget,
 		searchLimiter:  rate.NewLimiter(searchRate, searchBurst),
 		connectCredit:  initialConnectCredit,
@@ -119,6 +122,7 @@ func (e *engine) isIdle() bool { return len(e.streams) == 0 }
 func (e *engine) resume(now time.Time, host hostState) {
 	e.host = host
 	e.downlink.resume(now, host.arrivals, host.roundTrip)
+	e.downlink.observeCap(now, host.rateLimit, host.capDebt)
 }
 
 // addFetch starts a valid request.
@@ -178,6 +182,7 @@ func (e *engine) ensurePath(contact wire.Contact) *path {
 func (e *engine) tick(now time.Time, host hostState) {
 	e.host = host
 	e.downlink.observeArrivals(now, host.arrivals)
+	e.downlink.observeCap(now, host.rateLimit, host.capDebt)
 	if host.isCPUBound() {
 		e.downlink.gain = min(e.downlink.gain, 1) // More outstanding bytes would only wait longer to be read.
 	}

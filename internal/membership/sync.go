@@ -225,9 +225,10 @@ func (s *tableSync) fetchWholeTable(ctx context.Context) error {
 }
 
 func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire.SyncTable) (reply wire.Table, recordCount int, err error) {
+	endpoint := s.service.Endpoint
+	endpoint.Transport.DownloadCap.Wait(ctx, 0)
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
-	endpoint := s.service.Endpoint
 	response, err := endpoint.CallWithBody(ctx, partner, wire.Encode(&request), &reply, transport.MaxBodySize)
 	if err != nil {
 		return reply, 0, err

@@ -3,9 +3,11 @@
 package nat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -55,6 +57,8 @@ type Relay struct {
 
 	mu          sync.Mutex
 	attachments map[identity.NodeID]attachment
+	// nextReadAt is when the download cap has covered the reads that were admitted.
+	nextReadAt time.Time
 }
 
 // NewRelay registers the handlers of a relay.
@@ -171,7 +175,7 @@ func (r *Relay) handleRelay(request *rpc.Request, relay *wire.Relay) {
 		message: transport.Message{Type: relay.InnerType, Header: relay.Header, Class: transport.ClassUpload},
 	}
 	if relay.InnerType == wire.TypeGet {
-		if rejection := call.admitRead(); rejection != nil {
+		if rejection := r.admitRead(&call); rejection != nil {
 			request.Reply(rejection)
 			return
 		}
@@ -202,14 +206,17 @@ type relayedCall struct {
 }
 
 // admitRead returns nil if the relay takes the GET. A caller with nothing queued here is always
-// admitted, so that none starves.
-func (c *relayedCall) admitRead() *wire.Reject {
+// admitted within the download cap, so that none starves.
+func (r *Relay) admitRead(c *relayedCall) *wire.Reject {
 	var get wire.Get
 	if err := wire.Decode(c.message.Type, c.message.Header, &get); err != nil {
 		return wire.NewReject(wire.ReasonInvalid, err)
 	}
 	// The rate applies to the caller's session. The session with the target carries other readers too.
-	c.request.LimitRate(get.MaxRate)
+	// A caller that gets its bytes at the cap asks for no more than that.
+	downloadCap := &r.endpoint.Transport.DownloadCap
+	capRate := uint32(min(downloadCap.GetRate(), math.MaxUint32))
+	c.request.LimitRate(min(cmp.Or(get.MaxRate, capRate), cmp.Or(capRate, get.MaxRate)))
 	if get.MaxRate != 0 {
 		get.MaxRate = 0
 		c.message = wire.Encode(&get)
@@ -219,6 +226,15 @@ func (c *relayedCall) admitRead() *wire.Reject {
 	c.priority = get.GetPriority()
 	if position := c.request.GetReadPosition(c.priority); position.OwnBytes > 0 && position.Delay > maxRelayDelay {
 		return wire.NewBusy(position.Delay - maxRelayDelay/2)
+	}
+	if cost := downloadCap.GetCost(c.maxResponseBody); cost > 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delay := time.Until(r.nextReadAt)
+		if delay > maxRelayDelay {
+			return wire.NewBusy(delay - maxRelayDelay/2)
+		}
+		r.nextReadAt = time.Now().Add(max(delay, downloadCap.GetDebt()) + cost)
 	}
 	return nil
 }

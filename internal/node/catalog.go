@@ -56,6 +56,9 @@ func (n *Node) FetchCatalogPage(ctx context.Context, request catalog.PageRequest
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	page, err := n.catalog.FetchPage(ctx, request)
+	if err == nil {
+		n.endpoint.Transport.DownloadCap.WaitAtMost(ctx, download.DefaultTimeout/6)
+	}
 	return page, wrapTimeout(ctx, err)
 }
 

@@ -24,8 +24,8 @@ func (n *Node) createDownloader() {
 	n.localReads = make(chan struct{}, maxLocalReads)
 	n.downloader = download.NewDownloader(download.Config{
 		Endpoint: n.endpoint, Finder: n.finder, Random: n.config.newRandom("download"),
-		RateLimit: n.config.DownloadRate, Controls: n.config.Controls.Download,
-		OnChunk: n.cacheChunk, ConfirmAbsence: n.confirmAbsence,
+		Controls: n.config.Controls.Download,
+		OnChunk:  n.cacheChunk, ConfirmAbsence: n.confirmAbsence,
 	})
 }
 

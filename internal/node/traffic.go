@@ -95,6 +95,9 @@ func (n *Node) runTrafficPacer(ctx context.Context) {
 	for {
 		status := n.getTrafficStatus()
 		allowance := n.config.Traffic.GetAllowance(n.config.Now(), status.PeriodBytes)
+		// The budget does not slow the user's own downloads.
+		scheduled := traffic.Limits{Schedule: n.config.Traffic.Schedule}.GetAllowance(n.config.Now(), 0)
+		n.endpoint.Transport.DownloadCap.SetRate(scheduled.Restrict(n.getConfiguredRates()).Download)
 		n.store.SetPaused(allowance.IsBudgetLow)
 		if rates := allowance.Restrict(n.getConfiguredRates()); rates != status.Rates {
 			n.endpoint.Transport.SetRateLimits(rates.Upload, rates.Download)

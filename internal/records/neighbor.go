@@ -59,6 +59,10 @@ func (m *trafficMeter) CallWithBody(
 ) (transport.Response, error) {
 	response, err := m.endpoint.CallWithBody(ctx, target, message, reply, maxResponseBody)
 	m.byteCount.Add(int64(callOverhead + len(message.Header) + len(message.Body) + len(response.Header) + len(response.Body)))
+	if len(response.Body) > transport.SegmentSize {
+		// A longer wait would pass for a peer that makes no progress.
+		m.endpoint.Transport.DownloadCap.WaitAtMost(ctx, progressTimeout/2)
+	}
 	return response, err
 }
 

@@ -44,6 +44,7 @@ func (s *Service) CheckChunk(ctx context.Context, key chunk.Key) (Health, error)
 
 // surveyChunk starts from the provider records of key.
 func (s *Service) surveyChunk(ctx context.Context, key chunk.Key, depth surveyDepth) (*survey, error) {
+	s.Endpoint.Transport.DownloadCap.Wait(ctx, proofSurveyBytes)
 	neighborhood, err := s.findHolders(ctx, key)
 	if err != nil {
 		return nil, fmt.Errorf("find the holders of %s: %w", key, err)

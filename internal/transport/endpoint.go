@@ -21,6 +21,9 @@ import (
 // wakeup; on a udp.AlarmConn the first does both. Calls from other goroutines send directly,
 // unless a pass is about to.
 type Endpoint struct {
+	// DownloadCap starts at Config.DownloadRate.
+	DownloadCap DownloadCap
+
 	config     Config
 	privateKey *ecdh.PrivateKey
 	epoch      time.Time
@@ -102,6 +105,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		sessionsByInitiation: make(map[initiationID]*session),
 		uplink:               newUplink(config),
 	}
+	e.DownloadCap.SetRate(config.DownloadRate)
 	e.alarm, _ = config.Conn.(udp.AlarmConn)
 	e.goroutines.Go(e.runReader)
 	e.goroutines.Go(e.runTimer)

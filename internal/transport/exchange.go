@@ -159,6 +159,7 @@ func (x *Exchange) buildResponse() Response {
 
 func (s *session) receiveResponseFragment(f *fragment) error {
 	e, x := s.endpoint, s.calls[f.exchangeID]
+	e.DownloadCap.chargeResponse(f)
 	if x == nil || x.isIgnoring {
 		e.stats.DuplicateBytes += int64(len(f.data))
 		return nil

@@ -45,6 +45,7 @@ func (e *Endpoint) issueGrants() {
 		if g.queue = slices.Delete(g.queue, 0, 1); r.needsGrant() {
 			step := min(max(int(rate/50), baseDatagramSize), r.BodySize-r.message.bodyLimit)
 			g.pacer.charge(e.now, getDuration(step, rate))
+			g.pacer.next = max(g.pacer.next, e.now+e.DownloadCap.charge(step, never)-maxPacerCredit)
 			r.raiseGrant(r.message.bodyLimit + step)
 			e.resumeGrants(r)
 		}

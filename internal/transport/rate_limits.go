@@ -1,6 +1,6 @@
 package transport
 
-// SetRateLimits replaces Config.UploadRate and Config.DownloadRate.
+// SetRateLimits replaces Config.UploadRate and Config.DownloadRate. It leaves DownloadCap as it is.
 func (e *Endpoint) SetRateLimits(uploadRate, downloadRate int64) {
 	e.lock()
 	defer e.unlock()

@@ -112,12 +112,15 @@ func (s *Service) call(ctx context.Context, target peer, timeout time.Duration, 
 		}
 		defer active.calls.Release(1)
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.config.Endpoint.ExtendTimeout(timeout))
+	callCtx, cancel := context.WithTimeout(ctx, s.config.Endpoint.ExtendTimeout(timeout))
 	defer cancel()
 	message := wire.EncodeWithBody(&header, body, getClass(body))
-	response, err := s.config.Endpoint.CallWithBody(ctx, s.resolvePeer(target), message, &wire.VoterReply{}, maxBodySize)
+	response, err := s.config.Endpoint.CallWithBody(callCtx, s.resolvePeer(target), message, &wire.VoterReply{}, maxBodySize)
 	if err != nil {
 		return err
+	}
+	if len(response.Body) > transport.SegmentSize {
+		s.config.Endpoint.Transport.DownloadCap.WaitAtMost(ctx, timeout/2)
 	}
 	if err := cbor.Unmarshal(response.Body, result); err != nil {
 		return fmt.Errorf("decode VOTER_REPLY: %w", err)
