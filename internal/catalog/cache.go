@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -31,6 +32,8 @@ type entryCache struct {
 	startFetch func(context.Context, download.Request) <-chan download.Result
 	// Made-up records have their own limit, so that they delay no other fetch.
 	fetches, unauthorizedFetches *semaphore.Weighted
+	// loadCount is the number of loads that were ever started.
+	loadCount atomic.Uint64
 
 	mutex             sync.Mutex
 	loads             *simplelru.LRU[wire.CatalogChunk, *entryLoad]
@@ -39,12 +42,16 @@ type entryCache struct {
 
 // entryLoad is a fetch and, once done is closed, its result.
 type entryLoad struct {
+	// sequence is entryCache.loadCount just after the creation, which precedes the fetch.
+	sequence   uint64
 	startTime  time.Time
 	expiryTime time.Time // Guarded by entryCache.mutex.
 	done       chan struct{}
 	// statement is nil if the chunk is no entry, or if hasFailed.
 	statement *statement
 	hasFailed bool
+	// isDenied means that the fetch ended in not-found.
+	isDenied bool
 }
 
 func newEntryCache(v verifier, startFetch func(context.Context, download.Request) <-chan download.Result) *entryCache {
@@ -112,7 +119,7 @@ func (c *entryCache) startLoad(ctx context.Context, found candidate) *entryLoad 
 		fetches.Release(1)
 		return load
 	}
-	load = &entryLoad{startTime: time.Now(), expiryTime: time.Now().Add(entryTTL), done: make(chan struct{})}
+	load = &entryLoad{sequence: c.loadCount.Add(1), startTime: time.Now(), expiryTime: time.Now().Add(entryTTL), done: make(chan struct{})}
 	c.loads.Add(key, load)
 	c.scheduleExpiryLocked()
 	go func() {
@@ -130,6 +137,7 @@ func (c *entryCache) runLoad(ctx context.Context, load *entryLoad, key wire.Cata
 	if result.Err != nil {
 		// Not-found does not rule out an entry: the chunk has records, and voters can lose marks.
 		load.hasFailed = !errors.Is(result.Err, download.ErrWrongSize)
+		load.isDenied = errors.Is(result.Err, download.ErrNotFound)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.loads.Remove(key)
@@ -144,6 +152,17 @@ func (l *entryLoad) hasSucceeded() bool {
 	select {
 	case <-l.done:
 		return !l.hasFailed
+	default:
+		return false
+	}
+}
+
+// isStaleDenial reports whether the load has ended in a denial that can predate an upload that the caller
+// knows of. callSequence is entryCache.loadCount at the start of the call.
+func (l *entryLoad) isStaleDenial(callSequence uint64) bool {
+	select {
+	case <-l.done:
+		return l.isDenied && l.sequence <= callSequence
 	default:
 		return false
 	}

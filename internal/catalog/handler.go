@@ -215,12 +215,17 @@ func (s *Service) findCandidates(group provider.Group, filter wire.CatalogFilter
 
 // loadCandidates waits for each fetch until maxAge after its start. Authorized candidates get the first fetches.
 func (s *Service) loadCandidates(ctx context.Context, candidates []candidate, maxAge time.Duration) (statements []*statement, undelivered []candidate) {
-	loads := make([]*entryLoad, len(candidates))
+	loads, callSequence := make([]*entryLoad, len(candidates)), s.cache.loadCount.Load()
 	for _, isUnauthorized := range []bool{false, true} {
 		for index, c := range candidates {
 			if c.isUnauthorized == isUnauthorized {
 				loads[index] = s.cache.startLoad(ctx, c)
 			}
+		}
+	}
+	for index, load := range loads {
+		if load != nil && !load.waitForResult(ctx, maxAge) && load.isStaleDenial(callSequence) {
+			loads[index] = s.cache.startLoad(ctx, candidates[index])
 		}
 	}
 	isDelivered := make(map[chunk.Key]bool)

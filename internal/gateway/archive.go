@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"archive/tar"
+	"bufio"
 	"cmp"
 	"io"
 	"mime"
@@ -42,7 +43,16 @@ func (g *gateway) serveArchive(w *response, r *http.Request, root manifest.CID, 
 			}
 			defer reader.Close()
 			reader.SetReadAheadLimit(header.Size)
-			return copyBody(archive, reader, header.Size)
+			if err := copyBody(archive, reader, header.Size-1); err != nil {
+				return err
+			}
+			// A stream that ends with a write then ends inside a member, which tar reports.
+			if buffer, isBuffered := output.(*bufio.Writer); isBuffered && buffer.Buffered() > buffer.Available() {
+				if err := buffer.Flush(); err != nil {
+					return err
+				}
+			}
+			return copyBody(archive, reader, 1)
 		}
 		if err := add(directory); err != nil {
 			return err

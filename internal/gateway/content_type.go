@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	_ "embed"
+	"errors"
+	"io"
 	"net/http"
 	"path"
 	"regexp"
@@ -54,22 +56,48 @@ func detectMediaType(head []byte) string {
 
 var encodingDeclaration = regexp.MustCompile(`(?i)charset\s*=|@charset|<\?xml`)
 
+// countIncompleteBytes returns the length of the incomplete UTF-8 sequence that ends text, or 0.
+func countIncompleteBytes(text []byte) int {
+	for count := 1; count < utf8.UTFMax && count <= len(text); count++ {
+		if tail := text[len(text)-count:]; !utf8.FullRune(tail) {
+			return count
+		}
+	}
+	return 0
+}
+
+func isASCII(text []byte) bool {
+	return !slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf })
+}
+
+// completeHead appends the rest of head's last character, if that is its only one outside ASCII.
+func completeHead(head []byte, file io.ReaderAt) ([]byte, error) {
+	count := countIncompleteBytes(head)
+	if count == 0 || !isASCII(head[:len(head)-count]) {
+		return head, nil
+	}
+	rest := make([]byte, utf8.UTFMax-count)
+	length, err := file.ReadAt(rest, int64(len(head)))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return slices.Concat(head, rest[:length]), nil
+}
+
 // formatContentType names the charset only of text that is UTF-8 and does not say otherwise,
 // because the header overrides a declaration in the file.
 func formatContentType(mediaType string, head []byte) string {
-	if len(head) == headSize { // The last character may be incomplete.
-		end := headSize - 1
-		for end > headSize-utf8.UTFMax && !utf8.RuneStart(head[end]) {
-			end--
-		}
-		head = head[:end]
+	isPartial := len(head) >= headSize
+	if isPartial {
+		head = head[:len(head)-countIncompleteBytes(head)]
 	}
 	// ISO-2022 and UTF-16 text can also be valid UTF-8.
 	hasOtherEncoding := bytes.Contains(head, []byte("\x1b$")) || bytes.IndexByte(head, 0) >= 0
 	isUTF8 := strings.HasPrefix(mediaType, "text/") && utf8.Valid(head) && !hasOtherEncoding
+	isUTF8 = isUTF8 && (!isPartial || !isASCII(head)) // The rest can be in any superset of ASCII.
 	if slices.Contains([]string{"text/html", "text/xml", "text/css", "text/javascript"}, mediaType) {
 		// These can also inherit an encoding, so an ASCII head decides nothing.
-		isUTF8 = isUTF8 && utf8.RuneCount(head) < len(head) && !encodingDeclaration.Match(head)
+		isUTF8 = isUTF8 && !isASCII(head) && !encodingDeclaration.Match(head)
 	}
 	if isUTF8 {
 		return mediaType + "; charset=utf-8"

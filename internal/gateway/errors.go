@@ -40,6 +40,9 @@ func describeError(err error) failure {
 			NextStep: "A CID has 59 characters, and starts with bafkr4i or bafyr4i. Check that it was copied whole."}
 	case errors.Is(err, catalog.ErrInvalidName):
 		return failure{Status: http.StatusBadRequest, Cause: "This is not a valid name or search text.", NextStep: "Check its spelling and its length."}
+	case errors.Is(err, errAmbiguousHost):
+		return failure{Status: http.StatusBadRequest, Cause: "This host stands for names of several publishers.",
+			NextStep: "Open /lumen/PUBLISHER/NAME/ on the gateway, or the site of the CID."}
 	case errors.Is(err, takedown.ErrBlocked):
 		return failure{Status: http.StatusUnavailableForLegalReasons, Cause: "This content has been taken down.",
 			NextStep: "The archive's moderators, or this gateway's operator, can say why."}

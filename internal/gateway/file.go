@@ -62,6 +62,9 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 		} else {
 			_, err = reader.ReadAt(head, 0)
 		}
+		if err == nil {
+			head, err = completeHead(head, reader)
+		}
 		if err != nil {
 			return err
 		}

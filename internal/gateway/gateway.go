@@ -137,7 +137,7 @@ func (g *gateway) serveReference(w *response, r *http.Request, view view, limite
 	if r.Header.Get("Service-Worker") != "" {
 		return errServiceWorker
 	}
-	reference, err := g.parseReference(r)
+	references, err := g.parseReferences(r)
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (g *gateway) serveReference(w *response, r *http.Request, view view, limite
 		return err
 	}
 	defer release()
-	t, err := g.resolveTarget(w, r, view, reference)
+	t, err := g.resolveTarget(w, r, view, references)
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,11 @@ func TestCharsetNeverOverridesTheFile(t *testing.T) {
 		{"a.xml", "<?xml version='1.0' encoding='latin1'?>é", "text/xml"},
 		{"a.txt", "\xe9", "text/plain"},
 		{"a.txt", padding[1:] + "é", "text/plain; charset=utf-8"},
+		{"a.txt", padding + "caf\xe9", "text/plain"},
+		{"a.txt", padding[1:] + "\xe9t\xe9", "text/plain"},
+		{"a.txt", padding[1:] + "\xe9", "text/plain"},
+		{"a.txt", "é" + padding, "text/plain; charset=utf-8"},
+		{"a.txt", "a", "text/plain; charset=utf-8"},
 	} {
 		target := putTree(t, store, map[string]string{test.name: test.text}) + "/" + test.name
 		whole := sendRequest(handler, http.MethodGet, target)

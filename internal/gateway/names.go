@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"path"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/net/idna"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -19,34 +21,59 @@ import (
 // editions are then never mixed, which would fail the checksums of a package mirror.
 const nameCacheControl = "public, no-cache"
 
-// parseReference returns what the URL of r names. The host of a site starts with CID or NAME.PUBLISHER.
-func (g *gateway) parseReference(r *http.Request) (catalog.Reference, error) {
+// errAmbiguousHost keeps one publisher's scripts out of the origin of another's site.
+var errAmbiguousHost = errors.New("the host stands for several names")
+
+// parseReferences returns what the URL of r can name. The host of a site starts with CID or NAME.PUBLISHER,
+// and both parts of a name can contain dots.
+func (g *gateway) parseReferences(r *http.Request) (references []catalog.Reference, err error) {
 	label, _, isSite := g.splitSiteHost(r.Host)
 	if decoded, err := idna.Punycode.ToUnicode(label); err == nil {
 		label = decoded // A browser encodes a name that is not ASCII.
 	}
 	first := cmp.Or(r.PathValue("cid"), label)
-	if index := strings.LastIndex(label, "."); isSite && index >= 0 {
-		first = label[index+1:] + "/" + label[:index]
-	} else if isSite || g.names == nil || strings.Contains(first, "/") {
+	if g.names == nil || strings.Contains(first, "/") || isSite && !strings.Contains(label, ".") {
 		root, err := manifest.ParseCID(first)
-		return catalog.Reference{CID: root, Path: r.PathValue("path")}, err
+		return []catalog.Reference{{CID: root, Path: r.PathValue("path")}}, err
 	}
-	return catalog.ParseReference(first + "/" + r.PathValue("path"))
+	if !isSite {
+		reference, err := catalog.ParseReference(first + "/" + r.PathValue("path"))
+		return []catalog.Reference{reference}, err
+	}
+	for index := range min(len(label), catalog.MaxNameSize+1) {
+		if label[index] == '.' && catalog.CheckName(label[index+1:], label[:index]) == nil {
+			references = append(references, catalog.Reference{Publisher: label[index+1:], Name: label[:index], Path: r.PathValue("path")})
+		}
+	}
+	if len(references) == 0 {
+		return nil, catalog.ErrInvalidName
+	}
+	return references, nil
 }
 
-// resolveTarget also prepares w for the content of a name.
-func (g *gateway) resolveTarget(w *response, r *http.Request, view view, reference catalog.Reference) (target, error) {
-	if reference.Name == "" {
-		return target{view: view, root: reference.CID, path: reference.Path}, nil
+// resolveTarget returns the only one of references that exists. It also prepares w for the content of a name.
+func (g *gateway) resolveTarget(w *response, r *http.Request, view view, references []catalog.Reference) (target, error) {
+	if first := references[0]; first.Name == "" {
+		return target{view: view, root: first.CID, path: first.Path}, nil
 	}
-	if g.names == nil {
-		return target{}, manifest.ErrInvalidCID
+	var found []target
+	for _, reference := range references {
+		entry, err := g.names.resolveName(r.Context(), reference.Publisher, reference.Name)
+		if err == nil {
+			found = append(found, target{view: view, root: entry.CID, path: reference.Path})
+		} else if !errors.Is(err, download.ErrNotFound) {
+			return target{}, err
+		}
 	}
-	entry, err := g.names.resolveName(r.Context(), reference.Publisher, reference.Name)
-	w.cacheControl = nameCacheControl
-	w.Header().Set("Lumen-Cid", entry.CID.String())
-	return target{view: view, root: entry.CID, path: reference.Path}, err
+	switch len(found) {
+	case 0:
+		return target{}, download.ErrNotFound
+	case 1:
+		w.cacheControl = nameCacheControl
+		w.Header().Set("Lumen-Cid", found[0].root.String())
+		return found[0], nil
+	}
+	return target{}, errAmbiguousHost
 }
 
 // nameResolver runs one resolution of a name at a time. The requests that arrive meanwhile share the
