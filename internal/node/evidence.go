@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -27,4 +30,11 @@ func (n *Node) isSaved(ctx context.Context, sender wire.Contact, message *wire.S
 	}
 	err := confirmation.Wait()
 	return err == nil, err
+}
+
+// isAbandoned reports whether key is from an unfinished upload of a revoked publisher, so that no node accepts it.
+func (n *Node) isAbandoned(ctx context.Context, key chunk.Key, authorization identity.Authorization) bool {
+	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	defer cancel()
+	return errors.Is(n.authorizer.Verify(key, authorization), identity.ErrRevoked) && n.confirmAbsence(ctx, key)
 }

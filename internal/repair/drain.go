@@ -64,6 +64,7 @@ func (s *Service) Drain(ctx context.Context, targetBytes int64) error {
 	if err := s.runDrain(ctx, targetBytes); err != nil {
 		s.Store.SetQuota(quota)
 		if !s.Store.IsDrained() {
+			s.restoreRetiredChunks()
 			s.Records.Resume()
 		}
 		return fmt.Errorf("drain: %w", err)
@@ -103,6 +104,7 @@ func (s *Service) CancelDrain(ctx context.Context) error {
 		return fmt.Errorf("cancel the drain: %w", err)
 	}
 	s.Store.SetQuota(s.drain.configuredQuota)
+	s.restoreRetiredChunks()
 	s.Records.Resume()
 	return nil
 }
@@ -113,6 +115,16 @@ func (s *Service) unretireChunks(ctx context.Context) {
 		return
 	}
 	defer s.drain.slot.Release(1)
+	if !s.Store.IsDrained() {
+		s.restoreRetiredChunks()
+	}
+}
+
+// restoreRetiredChunks makes replicas of the chunks that are set aside or retired. The caller holds the slot.
+func (s *Service) restoreRetiredChunks() {
+	if err := s.Store.RestoreSetAside(); err != nil {
+		s.Logger.Warn("cannot restore the chunks that a drain has set aside", "error", err)
+	}
 	for key := range s.Store.IterateKeys(chunk.Key{}) {
 		if !s.Store.IsRetired(key) {
 			continue

@@ -110,6 +110,9 @@ func (s *Service) handOffChunk(ctx context.Context, key chunk.Key, size int) err
 		return ignoreAbsence(err)
 	}
 	signers, err := s.replaceOwnReplica(ctx, key, size)
+	if err != nil && s.drain.isLeaving.Load() && s.setAsideIfAbandoned(ctx, key) {
+		return nil
+	}
 	if err != nil {
 		return errors.Join(ignoreAbsence(err), ignoreAbsence(s.Store.Unretire(key)))
 	}
@@ -119,6 +122,18 @@ func (s *Service) handOffChunk(ctx context.Context, key chunk.Key, size int) err
 	s.Records.ReportRemoved(key)
 	s.notifyHolders(ctx, key, signers)
 	return nil
+}
+
+// setAsideIfAbandoned lets a drain finish without a retired chunk that was never saved, and that no node
+// accepts. The file is kept, because the voters' denial is false if their assumptions have failed.
+func (s *Service) setAsideIfAbandoned(ctx context.Context, key chunk.Key) (isSetAside bool) {
+	authorization, _ := s.Store.ReadAuthorization(key) // Without one, the chunk is not known to be abandoned.
+	if !s.IsAbandoned(ctx, key, authorization) || s.Store.SetAside(key) != nil {
+		return false
+	}
+	s.Logger.Warn("not handing off a chunk whose upload never finished and whose publisher is revoked; its file is kept", "key", key)
+	s.Records.ReportRemoved(key)
+	return true
 }
 
 // replaceOwnReplica returns 5 other signers of a stored chunk.

@@ -46,6 +46,8 @@ type Dependencies struct {
 	LeaveSeats func(context.Context) error
 	// FetchAuthorization gets the authorization of a damaged replica from its other holders.
 	FetchAuthorization func(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error)
+	// IsAbandoned reports whether the publisher of authorization is revoked, and the voters deny that key was saved.
+	IsAbandoned func(ctx context.Context, key chunk.Key, authorization identity.Authorization) bool
 	// FS and Directory locate the state files.
 	FS        disk.FS
 	Directory string

@@ -44,7 +44,7 @@ func (s *Store) AdvanceEpoch(minimum uint64) (uint64, error) {
 // empty or restored disk has forgotten; if not, the node's neighbors supply the minimum.
 func (s *Store) loadEpoch() error {
 	data, err := disk.ReadFile(s.config.FS, s.getPath(epochName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !isUnreadable(err) {
 		return err
 	}
 	var stored uint64

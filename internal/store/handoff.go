@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
@@ -22,11 +23,11 @@ func ignoreReadOnly(err error) error {
 	return err
 }
 
-// Retire durably records that no more receipts may be signed for the chunk, which is the first
-// step of a handoff. The chunk stays readable.
+// Retire records, durably if the file can be renamed, that no more receipts may be signed for the
+// chunk, which is the first step of a handoff. The chunk stays readable.
 func (s *Store) Retire(key chunk.Key) error { return s.setRetired(key, true) }
 
-// Unretire durably reverses Retire.
+// Unretire reverses Retire.
 func (s *Store) Unretire(key chunk.Key) error { return s.setRetired(key, false) }
 
 func (s *Store) setRetired(key chunk.Key, isRetired bool) error {
@@ -43,35 +44,38 @@ func (s *Store) setRetired(key chunk.Key, isRetired bool) error {
 		case errors.Is(renameErr, fs.ErrNotExist):
 			_, err := s.verifyLocked(stored)
 			return errors.Join(err, renameErr)
-		case !disk.IsReadOnly(renameErr):
+		case disk.IsTransient(renameErr):
 			return renameErr
 		}
+		// After a failed rename the state lasts until Close, which also ends the handoff.
 		stored.isRetired = isRetired
 		s.index.set(stored)
 		return ignoreReadOnly(s.syncer.sync(failureCount, s.files.Sync))
 	})
 }
 
-// Delete durably removes a chunk, if it is stored. A handoff calls it only after Retire, once
-// other nodes have signed for the chunk.
+// Delete removes a chunk, if it is stored. A file that cannot be deleted is retried until Close. A
+// handoff calls it only after Retire, once other nodes have signed for the chunk.
 func (s *Store) Delete(key chunk.Key) error {
 	return s.change(key, func() error {
 		failureCount := s.syncer.getFailureCount()
 		if stored, isStored := s.index.get(key); isStored {
-			if err := s.removeLocked(stored); err != nil {
-				return err
-			}
+			s.removeLocked(stored)
 		}
 		return ignoreReadOnly(s.syncer.sync(failureCount, s.files.Sync))
 	})
 }
 
-func (s *Store) removeLocked(stored replica) error {
-	if err := ignoreReadOnly(s.files.Remove(stored.Entry)); err != nil {
-		return err
+func (s *Store) removeLocked(stored replica) {
+	err := s.files.Remove(stored.Entry)
+	if err == nil {
+		s.forgetLocked(stored)
+		return
 	}
-	s.forgetLocked(stored)
-	return nil
+	if !disk.IsReadOnly(err) {
+		s.config.Logger.Warn("cannot delete the file of a former replica, and will retry", "key", stored.Key, "error", err)
+	}
+	s.leaveFileLocked(stored, undeleted)
 }
 
 func (s *Store) forgetLocked(stored replica) {
@@ -108,11 +112,16 @@ func (s *Store) loadDrained() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if chunkCount := s.index.count(); err == nil && chunkCount > 0 {
+	keys := slices.Collect(s.IterateKeys(chunk.Key{}))
+	if err == nil && slices.ContainsFunc(keys, func(key chunk.Key) bool { return !s.IsRetired(key) }) {
 		// The marker has outlasted a rollback or a restore, and the node has signed receipts since.
-		s.config.Logger.Warn("the node is no longer drained, because it holds replicas", "chunk_count", chunkCount)
+		s.config.Logger.Warn("the node is no longer drained, because it holds replicas", "chunk_count", len(keys))
 		_ = disk.RemoveIfExists(s.config.FS, s.getPath(drainedName)) // The next Open tries again.
 		return nil
+	}
+	for _, key := range keys {
+		stored, _ := s.index.get(key)
+		s.leaveFileLocked(stored, setAside)
 	}
 	s.isDrained.Store(true)
 	return err

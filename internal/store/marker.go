@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -45,7 +46,7 @@ func (s *Store) newUnavailableError(cause error) error {
 		ErrUnavailable, cause, s.getPath(outerMarkerName), s.getPath(chunksName))
 }
 
-// readMarker returns the store ID in the marker file called name.
+// readMarker returns the store ID in the marker file called name, also with the error of another format.
 func (s *Store) readMarker(name string) (uint64, error) {
 	path := s.getPath(name)
 	text, err := disk.ReadFile(s.config.FS, path)
@@ -57,12 +58,18 @@ func (s *Store) readMarker(name string) (uint64, error) {
 		return 0, fmt.Errorf("%s: %w", path, errDamagedMarker)
 	}
 	if marker.Format != format {
-		return 0, fmt.Errorf("%s: format %d is not supported: this version of Lumen reads format %d", path, marker.Format, format)
+		return uint64(marker.ID), fmt.Errorf("%s: format %d is not supported: this version of Lumen reads format %d", path, marker.Format, format)
 	}
 	return uint64(marker.ID), nil
 }
 
 var errDamagedMarker = errors.New("marker is damaged")
+
+// isUnreadable reports whether err may be that of one damaged inode or sector.
+func isUnreadable(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !disk.IsTransient(err)
+}
 
 func (s *Store) writeMarker(name string) error {
 	text := fmt.Appendf(nil, "# Identifies a Lumen chunk store. Do not edit.\nformat = %d\nid = %d\n", format, s.id)
@@ -73,6 +80,17 @@ func (s *Store) writeMarker(name string) error {
 func (s *Store) loadMarkers() error {
 	outerID, outerErr := s.readMarker(outerMarkerName)
 	innerID, innerErr := s.readMarker(innerMarkerName)
+	// A later format changes the ID, so a copy that differs only in its format is damaged.
+	switch {
+	case innerErr == nil && outerErr != nil && (outerID == innerID || isUnreadable(outerErr)):
+		s.id = innerID
+		_ = s.restoreMarker(outerMarkerName, outerErr) // Only Open reads it.
+		return nil
+	case outerErr == nil && innerErr != nil && (outerID == innerID || isUnreadable(innerErr)):
+		s.id = outerID
+		s.hasUnreadableMarker = s.restoreMarker(innerMarkerName, innerErr) != nil && isUnreadable(innerErr)
+		return nil
+	}
 	for _, err := range []error{outerErr, innerErr} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamagedMarker) {
 			return err
@@ -106,6 +124,15 @@ func (s *Store) loadMarkers() error {
 		return err
 	}
 	return s.writeOuterMarker()
+}
+
+// restoreMarker replaces the marker called name, which has failed with cause, and logs a failure.
+func (s *Store) restoreMarker(name string, cause error) error {
+	err := s.writeMarker(name)
+	if err != nil {
+		s.config.Logger.Warn("cannot restore a damaged marker; its copy is used", "damage", cause, "error", err)
+	}
+	return err
 }
 
 func generateStoreID() uint64 {

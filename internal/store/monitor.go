@@ -33,6 +33,8 @@ func (s *Store) runMonitor(ctx context.Context) {
 		interval = monitorInterval
 		if err := s.change(chunk.Key{}, s.probeWrites); errors.Is(err, fs.ErrNotExist) {
 			interval = missingDirectoryInterval
+		} else if !disk.IsReadOnly(err) {
+			_ = s.retryDeletions() // The next probe reports the fault.
 		}
 		isProbeDue := time.Since(probedAt) >= readProbeInterval || s.readFault.get() != nil
 		if isProbeDue && s.directoryFault.get() == nil {
@@ -48,7 +50,7 @@ func (s *Store) checkDirectory() error {
 	id, err := s.readMarker(innerMarkerName)
 	switch {
 	// A damaged marker shows that the directory is there. The next Open restores it.
-	case err == nil && id == s.id, errors.Is(err, errDamagedMarker):
+	case id == s.id, errors.Is(err, errDamagedMarker), s.hasUnreadableMarker && isUnreadable(err):
 		err = s.checkLock()
 	case err == nil:
 		err = fmt.Errorf("%s has id %d, expected %d", s.getPath(innerMarkerName), id, s.id)
@@ -99,7 +101,7 @@ func (s *Store) checkWritable() error {
 	// A marker that only root may write says nothing about the directory.
 	if file, err := s.config.FS.OpenFile(s.getPath(innerMarkerName), os.O_WRONLY, 0); err == nil {
 		_ = file.Close() // Nothing was written.
-	} else if !errors.Is(err, fs.ErrPermission) {
+	} else if !errors.Is(err, fs.ErrPermission) && (!s.hasUnreadableMarker || disk.IsReadOnly(err)) {
 		return err
 	}
 	// Without a figure, a full disk is noticed at the first failed write.

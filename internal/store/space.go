@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/lumen-archive/lumen/internal/chunkfile"
 	"github.com/lumen-archive/lumen/internal/disk"
 )
 
@@ -14,13 +15,16 @@ type space struct {
 	used     int64
 	reserved int64
 	disk     disk.Space
+
+	leftovers     map[chunkfile.Entry]leftoverKind
+	leftoverBytes int64
 }
 
 func (s *space) reserve(size int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.used+s.reserved+size > s.limit {
-		return fmt.Errorf("%w: %d bytes needed, %d of %d in use", ErrFull, size, s.used+s.reserved, s.limit)
+	if charged := s.used + s.reserved + s.leftoverBytes; charged+size > s.limit {
+		return fmt.Errorf("%w: %d bytes needed, %d of %d in use", ErrFull, size, charged, s.limit)
 	}
 	s.reserved += size
 	return nil

@@ -74,6 +74,8 @@ type Store struct {
 	id       uint64 // Random; tells this store from another at the same path.
 
 	isNew, wasReadOnlyAtOpen, hasSyncFailedAtOpen bool
+	// hasUnreadableMarker means that Open could neither read nor replace the inner marker.
+	hasUnreadableMarker bool
 
 	epoch     atomic.Uint64
 	epochLock chan struct{} // Serializes AdvanceEpoch.
@@ -121,6 +123,7 @@ func Open(config Config) (*Store, error) {
 	s.requireReopen = sync.OnceFunc(func() { close(s.reopenRequired) })
 	s.files = chunkfile.NewDirectory(config.FS, s.getPath(chunksName))
 	s.space.limit = config.Quota
+	s.space.leftovers = make(map[chunkfile.Entry]leftoverKind)
 	if err := s.lockDirectory(); err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}

@@ -2,7 +2,10 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"sync/atomic"
+
+	"github.com/lumen-archive/lumen/internal/disk"
 )
 
 var errConcurrentSyncFailed = errors.New("another sync of the chunk directory failed after the write")
@@ -22,7 +25,7 @@ func (d *directorySyncer) sync(failureCount int64, syncDirectory func() error) e
 	done := make(chan struct{})
 	previousDone := d.latestDone.Swap(&done)
 	err := syncDirectory()
-	if err != nil {
+	if err != nil && !isFailedOpen(err) {
 		d.failureCount.Add(1)
 	}
 	overlappingDone := d.latestDone.Load()
@@ -31,8 +34,14 @@ func (d *directorySyncer) sync(failureCount int64, syncDirectory func() error) e
 	}
 	close(done)
 	<-*overlappingDone
-	if err == nil && d.getFailureCount() != failureCount {
+	if (err == nil || isFailedOpen(err)) && d.getFailureCount() != failureCount {
 		return errConcurrentSyncFailed
 	}
 	return err
+}
+
+// isFailedOpen reports whether a sync has not started, for lack of descriptors or memory.
+func isFailedOpen(err error) bool {
+	pathErr, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && pathErr.Op == "open" && disk.IsTransient(err)
 }

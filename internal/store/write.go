@@ -69,9 +69,10 @@ func (r *Reservation) Commit(key chunk.Key, data []byte, authorization identity.
 		entry := chunkfile.Entry{Key: key, Size: int32(len(data))}
 		stored, isReplacement := s.index.get(key)
 		if isReplacement && stored.Size != entry.Size { // The file name is wrong.
-			if err := s.removeLocked(stored); err != nil {
+			if err := s.files.Remove(stored.Entry); err != nil {
 				return err
 			}
+			s.forgetLocked(stored)
 			isReplacement = false
 		}
 		if !isReplacement {
@@ -93,6 +94,10 @@ func (s *Store) writeLocked(stored replica, write func() error) error {
 		return s.recordWriteFailure(err)
 	}
 	if err := s.syncer.sync(failureCount, s.files.Sync); err != nil {
+		// Without a sync, a replaced file is as durable as before, and a new one is discarded.
+		if _, isStored := s.index.get(stored.Key); isFailedOpen(err) && (isStored || s.files.Remove(stored.Entry) == nil) {
+			return s.recordWriteFailure(err)
+		}
 		// The file exists, but the kernel may have discarded its directory entry's dirty page, in
 		// which case a second sync succeeds without writing. Only a rewrite makes it durable.
 		s.markDamagedLocked(stored, err)

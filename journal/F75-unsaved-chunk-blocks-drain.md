@@ -1,0 +1,8 @@
+# F75: After an interrupted upload and a revocation, a holder could not be drained
+
+- **Found by** an independent tester (a model), on storage.
+- **Symptom.** Every drain exited 5 with "1 chunks remain ... publisher revoked".
+- **Cause.** The chunk has no mark, so every node refuses it, but a handoff needs 5 receipts.
+- **Fix.** A drain to 0 sets such a chunk aside if its handoff fails, its publisher is revoked and the voters deny it. It is not deleted, because a denial is false if the voters' assumptions fail: the file stays, retired and charged to the quota, and a canceled or failed drain restores it.
+- **Cost.** The file stays on a drained node. An older release that opens the directory makes it a replica again.
+- **Tests.** `TestDrainSetsAnUnsavedChunkOfARevokedPublisherAside`.
