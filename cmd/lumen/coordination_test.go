@@ -107,3 +107,15 @@ func TestCommandLineOverridesAnExclusiveSetting(t *testing.T) {
 	}
 	u.runExpecting(2, "drain", "--cancel", "--keep", "1GB")
 }
+
+func TestConfiguredListOfPatternsApplies(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("config.toml", `exclude = ["*.tmp", "private/"]`)
+	for _, name := range []string{"kept.txt", "draft.tmp", "private/letter.txt"} {
+		u.writeFile("tree/"+name, "content")
+	}
+	if output := decodeJSON[map[string]any](u.run("put", "tree", "--dry-run", "--json", "--config", "config.toml")); output["excluded_count"] != 2.0 {
+		t.Errorf("the dry run has %v, expected 2 excluded entries", output)
+	}
+}

@@ -178,6 +178,9 @@ func findFlags(command *kong.Node, name string) []*kong.Flag {
 	return flags
 }
 
+// isList differs from kong's IsSlice in that it accepts a named type.
+func isList(flag *kong.Flag) bool { return flag.Target.Kind() == reflect.Slice }
+
 func isConfigurable(flag *kong.Flag) bool { return flag.Name != "help" && flag.Name != "config" }
 
 func (s *settings) setValue(flag *kong.Flag, value any) error {
@@ -186,7 +189,7 @@ func (s *settings) setValue(flag *kong.Flag, value any) error {
 	case float64:
 		text = strconv.FormatFloat(value, 'f', -1, 64)
 	case []any:
-		if !flag.IsSlice() {
+		if !isList(flag) {
 			return errors.New("expected one value, not a list")
 		}
 		elements := make([]string, len(value))
@@ -208,7 +211,7 @@ func normalizeValue(flag *kong.Flag, text string) string {
 	if flag.Enum != "" {
 		text = strings.ToLower(text)
 	}
-	if flag.Tag.Type != "path" && !flag.IsSlice() {
+	if flag.Tag.Type != "path" && !isList(flag) {
 		text = strings.TrimSpace(text)
 	}
 	if flag.Name == "log-level" && text == "warning" {

@@ -46,6 +46,15 @@ func (e Entry) getSupersessionMarks(key chunk.Key) MarkPair {
 	return e.deriveMarks("catalog-supersession/1", append(key[:], FoldName(e.Publisher, e.Name)...))
 }
 
+// getAttemptMarks state that the chunk of key gets completion marks before its publication is acknowledged.
+func (e Entry) getAttemptMarks(key chunk.Key) MarkPair {
+	return e.deriveMarks("catalog-attempt/1", key[:])
+}
+
+func (e Entry) getCompletionMarks(key chunk.Key) MarkPair {
+	return e.deriveMarks("catalog-completion/1", key[:])
+}
+
 // getAcceptanceMarks state that e was written before its key was revoked, since voters refuse a revoked key.
 func (e Entry) getAcceptanceMarks() MarkPair {
 	return e.deriveMarks("catalog-acceptance/1", append(e.encodePayload(), e.PublicKey...))
@@ -98,8 +107,12 @@ func (s *Service) listStoredMarks(key chunk.Key) []chunk.Key {
 	}
 	data, _ := s.Store.ReadBlocks(key, 0, 1, nil)
 	stored, err := s.verifier.decodeChunk(key, data)
-	if err != nil || stored.applyRevocations(s.Authorizer.GetRevocationSet()).IsRevoked {
+	if err != nil || stored.applyRevocations(s.Authorizer.GetRevocationSet()).IsRevoked || stored.Name == "" {
 		return nil
+	}
+	if len(listEncodings(stored.Publisher, stored.Name)) > 1 {
+		// The reservation gives the entry precedence over the lower editions of other encodings.
+		return stored.getReservationMarks(stored.Edition).appendTo(stored.listMarks())
 	}
 	return stored.listMarks()
 }

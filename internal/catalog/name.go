@@ -77,37 +77,44 @@ func normalizeText(text string) string { return norm.NFC.String(foldCase(strings
 // NormalizePublisher returns a form of publisher that is equal for all of its spellings.
 func NormalizePublisher(publisher string) string { return normalizeText(publisher) }
 
-// listCommonForms returns the encodings of text that can be derived from each of its spellings.
-func listCommonForms(text string) []string {
-	normalized := normalizeText(norm.NFC.String(text))
-	withFinalSigma := norm.NFC.String(cases.Lower(language.Und).String(strings.ToUpper(normalized)))
-	return []string{normalized, withFinalSigma, norm.NFD.String(normalized), norm.NFD.String(withFinalSigma)}
+// foldLetters is normalizeText, except that the dotless i stays a letter of its own, as in Unicode's case folding.
+func foldLetters(text string) string {
+	parts := strings.Split(norm.NFC.String(strings.TrimSpace(text)), "ı")
+	for index, part := range parts {
+		parts[index] = strings.ToLower(strings.ToUpper(part))
+	}
+	return norm.NFC.String(strings.Join(parts, "ı"))
 }
 
-// chooseStoredForm returns the spelling closest to name whose address is that of one of its common forms.
-func chooseStoredForm(name string) string {
-	composed, common := norm.NFC.String(name), listCommonForms(name)
-	// Some letters, such as the dotless i and the micro sign, share their upper case with another.
-	replaced := strings.Map(func(r rune) rune {
-		if folded := unicode.ToLower(unicode.ToUpper(r)); folded != unicode.ToLower(r) {
-			return folded
-		}
-		return r
-	}, composed)
-	for _, form := range []string{composed, replaced} {
-		if !utf8.ValidString(form) || slices.Contains(common, foldCase(form)) {
-			return form
-		}
+// wordFinalSigma matches where people write a final sigma.
+var wordFinalSigma = regexp.MustCompile(`(\pL\pM*)σ([^\pL\pM]|$)`)
+
+// listCommonForms returns the encodings of text that can be derived from each of its spellings.
+func listCommonForms(text string) (forms []string) {
+	folded := foldLetters(text)
+	// Unlike foldCase, cases.Lower yields the final sigma, but not before ".pdf".
+	lowered := cases.Lower(language.Und).String(strings.ReplaceAll(folded, "σ", "Σ"))
+	for _, form := range []string{folded, lowered, wordFinalSigma.ReplaceAllString(folded, "${1}ς$2")} {
+		withMicroSign := strings.ReplaceAll(form, "\u03bc", "\u00b5")
+		forms = append(forms, form, norm.NFD.String(form), withMicroSign, norm.NFD.String(withMicroSign))
 	}
-	return common[0]
+	return forms
+}
+
+// chooseStoredForm returns name in NFC, or else a common form, so that each spelling leads to its address.
+func chooseStoredForm(name string) string {
+	if composed := norm.NFC.String(name); slices.Contains(listCommonForms(name), foldCase(composed)) {
+		return composed
+	}
+	return foldLetters(name)
 }
 
 // listEncodings returns the encodings with distinct addresses under which a name may be stored, in order of
 // precedence. A certificate has any normalization form. NAME is written in a common form, but older entries have any.
 func listEncodings(publisher, name string) (encodings []Entry) {
 	listForms := func(text string) []string {
-		lower := cases.Lower(language.Und) // Unlike foldCase, it yields the final sigma.
-		return append([]string{text, norm.NFC.String(text), norm.NFD.String(text), normalizeText(text), lower.String(text)}, listCommonForms(text)...)
+		typed := []string{text, norm.NFC.String(text), norm.NFD.String(text), foldLetters(text), cases.Lower(language.Und).String(text)}
+		return append(typed, listCommonForms(text)...)
 	}
 	names := slices.Compact(append([]string{norm.NFC.String(name)}, listForms(name)...))
 	for _, publisher := range slices.Compact(listForms(publisher)) {

@@ -32,22 +32,29 @@ type numbering struct {
 }
 
 // writeLatestEdition gives entry an edition above every existing one, or the current one if that equals entry.
-func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry) (Entry, error) {
-	numberings, err := mapConcurrently(ctx, listEncodings(entry.Publisher, entry.Name), w.findNumbering)
+func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedName string) (Entry, error) {
+	numberings, err := mapConcurrently(ctx, listEncodings(entry.Publisher, typedName), w.findNumbering)
 	if err != nil {
 		return Entry{}, err
 	}
-	target, latest, lastUsed := numberings[0], numberings[0], uint64(0)
+	latest, lastUsed := numberings[0], uint64(0)
 	for _, other := range numberings {
 		lastUsed = max(lastUsed, other.lastUsed)
 		if compareEditions(other.current, latest.current) > 0 {
 			latest = other
 		}
-		// The certificate determines the encoding of PUBLISHER.
-		if foldCase(other.name.Publisher) == foldCase(entry.Publisher) && compareEditions(other.current, target.current) > 0 {
-			target = other
-		}
 	}
+	// The second release reads the first encoding with an edition. The certificate determines that of PUBLISHER.
+	targetIndex := slices.IndexFunc(numberings, func(n numbering) bool {
+		return foldCase(n.name.Publisher) == foldCase(entry.Publisher) && n.current.Edition > 0
+	})
+	if targetIndex < 0 {
+		targetIndex = slices.IndexFunc(numberings, func(n numbering) bool { return n.name.getAddress() == entry.getAddress() })
+	}
+	if targetIndex < 0 {
+		return Entry{}, fmt.Errorf("%w: NAME %+q has no encoding that its other spellings lead to", ErrInvalidName, typedName)
+	}
+	target := numberings[targetIndex]
 	if lastUsed > maxEdition-maxEditionGap {
 		return Entry{}, fmt.Errorf("key %s has published edition %d, which leaves no further one: revoke that key", latest.current.PublicKey, lastUsed)
 	}
@@ -56,10 +63,31 @@ func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry) (Entry
 	}
 	entry.Edition = lastUsed + 1
 	isCertain := lastUsed == latest.lastEdition && !slices.ContainsFunc(numberings, func(n numbering) bool { return len(n.undelivered) > 0 })
-	if isCertain && entry.CID == latest.current.CID && entry.PublicKey == latest.current.PublicKey {
+	if isCertain && latest.name == target.name && entry.CID == latest.current.CID && entry.PublicKey == latest.current.PublicKey {
 		entry.Edition = latest.current.Edition
 	}
-	return entry, w.writeEdition(ctx, entry, target)
+	if err := w.writeEdition(ctx, entry, target); err != nil {
+		return Entry{}, err
+	}
+	for _, other := range slices.Delete(numberings, targetIndex, targetIndex+1) {
+		if err := w.writeMarks(ctx, splitMarks(other.listSupersessions(entry.Edition))); err != nil {
+			return Entry{}, err
+		}
+	}
+	return entry, nil
+}
+
+// listSupersessions returns the marks that put the chunks of n behind an entry with the given edition.
+func (n numbering) listSupersessions(edition uint64) (marks []chunk.Key) {
+	for _, key := range n.undelivered {
+		marks = n.name.getSupersessionMarks(key).appendTo(marks)
+	}
+	for _, stored := range n.chunks {
+		if stored.Entry.Edition < edition || stored.Entry.IsRevoked {
+			marks = n.name.getSupersessionMarks(stored.Key).appendTo(marks)
+		}
+	}
+	return marks
 }
 
 // findNumbering reads the marks only once the content is saved, so that the upload that ends last is the latest.
@@ -89,28 +117,24 @@ func (w entryWriter) findNumbering(ctx context.Context, name Entry) (numbering, 
 // writeEdition reserves the edition of entry, saves entry, and then marks each edition up to it.
 func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous numbering) error {
 	firstUnmarked := min(previous.lastMarked+1, entry.Edition)
-	var reservations, supersessions []chunk.Key
+	var reservations []chunk.Key
 	if previous.lastMarked > 0 {
 		reservations = entry.getEditionMarks(previous.lastMarked).appendTo(nil)
 	}
 	for edition := firstUnmarked; edition <= entry.Edition; edition++ {
 		reservations = entry.getReservationMarks(edition).appendTo(reservations)
 	}
-	for _, key := range previous.undelivered {
-		supersessions = entry.getSupersessionMarks(key).appendTo(supersessions)
-	}
-	for _, stored := range previous.chunks {
-		if stored.Entry.Edition < entry.Edition {
-			supersessions = entry.getSupersessionMarks(stored.Key).appendTo(supersessions)
-		}
+	write := w.buildWrite(entry)
+	key := chunk.Sum(write.Chunk)
+	if entry.Edition > previous.current.Edition {
+		reservations = entry.getAttemptMarks(key).appendTo(reservations)
 	}
 	var batches [][]chunk.Key
 	for edition := firstUnmarked; edition < entry.Edition; edition++ {
 		batches = append(batches, entry.getEditionMarks(edition).appendTo(nil))
 	}
-	batches = append(batches, splitMarks(append(entry.listMarks(), supersessions...))...)
+	batches = append(batches, splitMarks(append(entry.getCompletionMarks(key).appendTo(entry.listMarks()), previous.listSupersessions(entry.Edition)...))...)
 
-	write := w.buildWrite(entry)
 	write.WaitUntilReady = func() error { return w.writeMarks(ctx, splitMarks(reservations)) }
 	write.Marks = w.authorizeMarks(batches[0])
 	if err := w.Backend.WriteCatalog(ctx, write); err != nil {

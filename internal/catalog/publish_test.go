@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/node"
@@ -59,6 +60,10 @@ func (a archive) makeEntry(name string, edition uint64, index int) catalog.Entry
 func (a archive) saveWithoutMarks(entry catalog.Entry) []*nodetest.Member {
 	_, holders := a.Save(a.AddClient(nodetest.Options{}), catalog.Client{Network: a.Network.ID}.BuildWrite(a.Publisher, entry).Chunk)
 	return holders
+}
+
+func (a archive) writeMarks(client catalog.Client, entry catalog.Entry) {
+	must(0, client.Backend.WriteCatalog(a.t.Context(), catalog.Write{Marks: client.BuildWrite(a.Publisher, entry).Marks}))
 }
 
 // saveWithoutReservation writes entry as the second release does.
@@ -115,7 +120,7 @@ func TestUndeliveredEntryMakesItsNameTimeOutUntilItIsReplaced(t *testing.T) {
 				latest := a.makeEntry("letters", edition, indexes[1])
 				holders := a.saveWithoutMarks(latest)
 				if edition == 1 {
-					must(0, client.Backend.WriteCatalog(t.Context(), catalog.Write{Marks: client.BuildWrite(a.Publisher, latest).Marks}))
+					a.writeMarks(client, latest)
 				}
 				setCutOff(holders, true)
 				if entry, err := client.Resolve(t.Context(), "test", "letters"); !errors.Is(err, download.ErrTimeout) {
@@ -133,6 +138,36 @@ func TestUndeliveredEntryMakesItsNameTimeOutUntilItIsReplaced(t *testing.T) {
 	}
 }
 
+// undeliveredBackend has provider records of key, and no holder that answers.
+type undeliveredBackend struct {
+	catalog.Backend
+	key chunk.Key
+}
+
+func (b undeliveredBackend) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+	page, err := b.Backend.FetchCatalogPage(ctx, request)
+	page.Unavailable = append(page.Unavailable, b.key)
+	return page, err
+}
+
+func TestUndeliveredEntryOfACrashedWriterDoesNotBlockItsName(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		crashing := client
+		crashing.Backend = &crashingBackend{Backend: client.Backend, remainingStepCount: 1}
+		if _, err := crashing.Record(t.Context(), a.Publisher, "letters", makeCID(1), 0); !errors.Is(err, errCrash) {
+			t.Fatal(err)
+		}
+		// Its first copy gets provider records only after the next publication.
+		expected := a.publish(client, "letters", 2)
+		abandoned := client.BuildWrite(a.Publisher, a.makeEntry("letters", 1, 1)).Chunk
+		client.Backend = undeliveredBackend{Backend: client.Backend, key: chunk.Sum(abandoned)}
+		if actual, err := client.Resolve(t.Context(), "test", "letters"); actual != expected {
+			t.Errorf("resolved to %+v, %v; expected %+v", actual, err, expected)
+		}
+	})
+}
+
 func setCutOff(members []*nodetest.Member, isCutOff bool) {
 	for _, member := range members {
 		member.SetCutOff(isCutOff)
@@ -143,7 +178,8 @@ func TestSpellingsOfANameShareOneHistory(t *testing.T) {
 	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
 		client := a.addClient()
 		for _, spellings := range [][]string{
-			{"a/χάρτες", "a/ΧΆΡΤΕΣ", "a/χάρτεσ"}, {"a/ΟΔΟΣ", "a/οδος"}, {"a/kitaplık", "a/KITAPLIK"},
+			{"a/χάρτες", "a/ΧΆΡΤΕΣ", "a/χάρτεσ"}, {"a/ΟΔΟΣ", "a/οδος"}, {"a/5µm", "a/5ΜM", "a/5μm"}, {"a/Geſchichte", "a/GESCHICHTE"},
+			{"a/οδός.pdf", "a/ΟΔΌΣ.PDF"},
 			{"Luc\u00eda/maps", "Luci\u0301a/maps", "LUC\u00cdA/maps"},
 		} {
 			for index, written := range spellings {

@@ -20,6 +20,9 @@ func NewEntry(publisher *identity.Publisher, name string) (entry Entry, err erro
 	if name == "" {
 		return entry, nil
 	}
+	if err := CheckName(entry.Publisher, strings.TrimSpace(name)); err != nil {
+		return entry, err
+	}
 	entry.Name = chooseStoredForm(strings.TrimSpace(name))
 	return entry, CheckName(entry.Publisher, entry.Name)
 }
@@ -44,7 +47,7 @@ func (c Client) RecordWhenSaved(ctx context.Context, publisher *identity.Publish
 		write.WaitUntilReady = waitUntilSaved
 		err = w.Backend.WriteCatalog(ctx, write)
 	} else {
-		entry, err = w.writeLatestEdition(ctx, entry)
+		entry, err = w.writeLatestEdition(ctx, entry, strings.TrimSpace(name))
 	}
 	if err != nil {
 		return Entry{}, err

@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -27,8 +30,9 @@ type head struct {
 	chunks []EntryChunk
 	// undelivered has the chunks that have provider records, and may be entries after current.
 	undelivered []chunk.Key
-	// hasUnacceptedEntry means that a revoked key's entry without acceptance marks follows current.
-	hasUnacceptedEntry bool
+	// unaccepted has the entries after current that have a revoked key and no acceptance marks.
+	unaccepted            []Entry
+	mayHaveLostAcceptance bool
 }
 
 // compareEditions is Compare for entries of one name in any encoding.
@@ -44,10 +48,11 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entr
 	if err := CheckName(publisher, name); err != nil {
 		return Entry{}, err
 	}
-	entries, err := mapConcurrently(ctx, listEncodings(publisher, name), c.resolveEncoding)
-	if err == nil {
-		entries = slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Edition == 0 })
-		entry, err = retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) { return c.selectEncoding(ctx, entries) })
+	entry, err = c.resolveEncodings(ctx, listEncodings(publisher, name))
+	if errors.Is(err, download.ErrNotFound) && strings.Contains(publisher+name, "ı") {
+		// The name may have been published in upper case, where the dotless i is I.
+		entry, err = c.resolveEncodings(ctx, listEncodings(publisher, normalizeText(name)), listEncodings(normalizeText(publisher), name),
+			listEncodings(normalizeText(publisher), normalizeText(name)))
 	}
 	if err != nil {
 		return Entry{}, fmt.Errorf("resolve %s/%s: %w", publisher, name, err)
@@ -55,50 +60,105 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entr
 	return entry, nil
 }
 
-// selectEncoding returns the latest of the current entries of a name's encodings. A release without
-// reservations numbered each encoding separately, so among its entries the first takes precedence.
-func (c Client) selectEncoding(ctx context.Context, entries []Entry) (Entry, error) {
-	if len(entries) == 0 {
-		return Entry{}, fmt.Errorf("%w: the catalog has no such name", download.ErrNotFound)
-	}
-	if latest := slices.MaxFunc(entries, compareEditions); latest != entries[0] {
-		if isReserved, err := c.findMarks(ctx, latest.getReservationMarks(latest.Edition)); isReserved || err != nil {
-			return latest, err
-		}
-	}
-	return entries[0], nil
-}
-
-// resolveEncoding returns the zero Entry if name has no edition.
-func (c Client) resolveEncoding(ctx context.Context, name Entry) (Entry, error) {
-	const advice = "`lumen catalog` lists the other editions, and publishing the name again replaces it"
+func (c Client) resolveEncodings(ctx context.Context, encodings ...[]Entry) (Entry, error) {
 	isExhaustive := false
 	return retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) {
-		known, err := c.findHead(ctx, name, isExhaustive)
+		heads, err := mapConcurrently(ctx, slices.Concat(encodings...), func(ctx context.Context, name Entry) (head, error) {
+			return c.findHead(ctx, name, isExhaustive)
+		})
 		if err != nil {
 			return Entry{}, err
 		}
-		hasLaterEdition, err := c.findMarks(ctx, name.getEditionMarks(known.lastEdition+1))
-		switch {
-		case err != nil:
+		selected, err := c.selectEncoding(ctx, heads)
+		if err != nil {
 			return Entry{}, err
-		case hasLaterEdition:
-			isExhaustive = true
-			return Entry{}, fmt.Errorf("%w: edition %d exists, but no node delivered it; %s", download.ErrTimeout, known.lastEdition+1, advice)
-		case len(known.undelivered) > 0:
-			isExhaustive = true
-			return Entry{}, fmt.Errorf("%w: chunk %s may be the latest edition, but no node delivered it; %s", download.ErrTimeout, known.undelivered[0], advice)
-		case known.hasUnacceptedEntry:
-			hasLostMarks, err := c.findMarks(ctx, voter.GetLossMarks(name.getAddress()))
-			if hasLostMarks && err == nil {
-				err = fmt.Errorf("%w: the voters cannot tell whether the last edition preceded the revocation of its key; %s", download.ErrTimeout, advice)
-			}
-			if err != nil {
-				return Entry{}, err
-			}
 		}
-		return known.current, nil
+		// The edition marks are read last, so they include those of each writer whose supersession marks were read.
+		doubts, err := mapConcurrently(ctx, heads, func(ctx context.Context, known head) (string, error) { return c.findDoubt(ctx, known, selected) })
+		if err != nil {
+			return Entry{}, err
+		}
+		if doubt := cmp.Or(doubts...); doubt != "" {
+			isExhaustive = true
+			return Entry{}, fmt.Errorf("%w: %s; `lumen catalog` lists the other editions, and publishing the name again replaces it", download.ErrTimeout, doubt)
+		}
+		if selected.Edition == 0 {
+			return Entry{}, fmt.Errorf("%w: the catalog has no such name", download.ErrNotFound)
+		}
+		return selected, nil
 	})
+}
+
+// selectEncoding returns the latest of the current entries of a name's encodings, or the zero Entry. A release
+// without reservations numbered each encoding separately, so among its entries the first takes precedence.
+func (c Client) selectEncoding(ctx context.Context, heads []head) (Entry, error) {
+	var first, latest Entry
+	for _, known := range heads {
+		if first.Edition == 0 {
+			first = known.current
+		}
+		if compareEditions(known.current, latest) > 0 {
+			latest = known.current
+		}
+	}
+	if latest == first {
+		return first, nil
+	}
+	// After a loss of marks, the reservation may be among them.
+	for _, pair := range []MarkPair{latest.getReservationMarks(latest.Edition), voter.GetLossMarks(latest.getAddress())} {
+		if isMarked, err := c.findMarks(ctx, pair); isMarked || err != nil {
+			return latest, err
+		}
+	}
+	return first, nil
+}
+
+// findDoubt returns why known may have an edition after selected, or "".
+func (c Client) findDoubt(ctx context.Context, known head, selected Entry) (string, error) {
+	nextEdition := known.lastEdition + 1
+	if selected.Edition > nextEdition && selected.getAddress() != known.name.getAddress() {
+		// A writer with a reservation has numbered selected above all that this encoding had.
+		isReserved, err := c.findMarks(ctx, selected.getReservationMarks(selected.Edition))
+		if err != nil {
+			return "", err
+		}
+		if isReserved {
+			nextEdition = selected.Edition
+		}
+	}
+	hasLaterEdition, err := c.findMarks(ctx, known.name.getEditionMarks(nextEdition))
+	switch {
+	case err != nil:
+		return "", err
+	case hasLaterEdition:
+		return fmt.Sprintf("edition %d exists, but no node delivered it", nextEdition), nil
+	case len(known.undelivered) > 0:
+		return fmt.Sprintf("chunk %s may be the latest edition, but no node delivered it", known.undelivered[0]), nil
+	case known.mayHaveLostAcceptance:
+		return "the voters cannot tell whether the last edition preceded the revocation of its key", nil
+	}
+	return "", nil
+}
+
+// findLostAcceptance reports whether the voters may have lost the marks of one of known.unaccepted that no
+// publication has replaced.
+func (c Client) findLostAcceptance(ctx context.Context, known head) (bool, error) {
+	if len(known.unaccepted) == 0 {
+		return false, nil
+	}
+	if hasLostMarks, err := c.findMarks(ctx, voter.GetLossMarks(known.name.getAddress())); !hasLostMarks || err != nil {
+		return false, err
+	}
+	var keys []chunk.Key
+	for _, entry := range known.unaccepted {
+		index := slices.IndexFunc(known.chunks, func(stored EntryChunk) bool { return stored.Entry == entry })
+		if index < 0 {
+			return true, nil
+		}
+		keys = append(keys, known.chunks[index].Key)
+	}
+	remaining, err := c.removeSuperseded(ctx, known.name, keys)
+	return len(remaining) > 0, err
 }
 
 func (c Client) findMarks(ctx context.Context, pair MarkPair) (isMarked bool, err error) {
@@ -148,14 +208,23 @@ func (c Client) findHead(ctx context.Context, name Entry, isExhaustive bool) (kn
 	}
 	known.name = name
 	known.chunks = page.Chunks
-	known.undelivered, err = c.removeSuperseded(ctx, name, page.Unavailable)
+	if known.undelivered, err = c.removeSuperseded(ctx, name, page.Unavailable); err == nil {
+		known.mayHaveLostAcceptance, err = c.findLostAcceptance(ctx, known)
+	}
 	return known, err
 }
 
-// removeSuperseded returns those of keys that no publication of name has replaced.
+// removeSuperseded returns those of keys that may have been acknowledged, and that no publication of name has replaced.
 func (c Client) removeSuperseded(ctx context.Context, name Entry, keys []chunk.Key) (remaining []chunk.Key, err error) {
 	isSuperseded, err := mapConcurrently(ctx, keys, func(ctx context.Context, key chunk.Key) (bool, error) {
-		return c.findMarks(ctx, name.getSupersessionMarks(key))
+		if isSuperseded, err := c.findMarks(ctx, name.getSupersessionMarks(key)); isSuperseded || err != nil {
+			return isSuperseded, err
+		}
+		if isAttempted, err := c.findMarks(ctx, name.getAttemptMarks(key)); !isAttempted || err != nil {
+			return false, err
+		}
+		isComplete, err := c.findMarks(ctx, name.getCompletionMarks(key))
+		return !isComplete, err
 	})
 	for index, key := range keys {
 		if !isSuperseded[index] {
@@ -173,7 +242,9 @@ func (c Client) findHeadInHistory(ctx context.Context, entries []Entry) (known h
 	var voidEntries []Entry
 	lastEdition := known.current.Edition
 	for _, entry := range entries {
-		known.hasUnacceptedEntry = known.hasUnacceptedEntry || entry.IsRevoked && !entry.IsVoid && entry.Edition > known.current.Edition
+		if entry.IsRevoked && !entry.IsVoid && entry.Edition > known.current.Edition {
+			known.unaccepted = append(known.unaccepted, entry)
+		}
 		if entry.IsVoid && entry.Edition > known.current.Edition && entry.Edition <= lastEdition+1 {
 			voidEntries = append(voidEntries, entry)
 			lastEdition = entry.Edition
