@@ -32,6 +32,30 @@ const (
 	hostOverlap
 )
 
+// compareDomains returns the overlap of two directly reachable nodes.
+func compareDomains(a, b *wire.Contact) overlap {
+	switch subnet := subnetLevel.getDomain(a); {
+	case !subnet.IsValid() || subnet != subnetLevel.getDomain(b):
+		return noOverlap
+	case hostLevel.getDomain(a) == hostLevel.getDomain(b):
+		return hostOverlap
+	}
+	return subnetOverlap
+}
+
+// computeOverlap returns the greatest overlap of contact with another of holders.
+func computeOverlap(contact *wire.Contact, holders []wire.Contact) (greatest overlap) {
+	if contact.Via != nil {
+		return unknownOverlap
+	}
+	for index := range holders {
+		if holder := &holders[index]; holder.ID != contact.ID && holder.Via == nil {
+			greatest = max(greatest, compareDomains(contact, holder))
+		}
+	}
+	return greatest
+}
+
 type candidate struct {
 	contact *wire.Contact
 	pool    pool
@@ -79,7 +103,7 @@ func buildPlan(input *Input, holders []wire.Contact, copyCount int) Plan {
 	for index := range s.candidates {
 		targets[index] = *s.candidates[index].contact
 	}
-	return Plan{CopyCount: copyCount, Targets: targets, weights: s.weights}
+	return Plan{CopyCount: copyCount, Targets: targets, weights: s.weights, full: input.Full}
 }
 
 // addCandidates lists a node that is both reachable and attached once.
@@ -158,11 +182,7 @@ func (s *selection) addHolder(holder *wire.Contact) {
 			continue
 		}
 		c.isAllocationUsed = isUsed
-		if hostLevel.getDomain(c.contact) == hostLevel.getDomain(holder) {
-			c.overlap = hostOverlap
-		} else if subnetLevel.getDomain(c.contact) == subnetLevel.getDomain(holder) {
-			c.overlap = max(c.overlap, subnetOverlap)
-		}
+		c.overlap = max(c.overlap, compareDomains(c.contact, holder))
 	}
 }
 

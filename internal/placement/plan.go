@@ -60,11 +60,29 @@ type Plan struct {
 	// Targets has the CopyCount nodes to ask, and then their substitutes. It is empty if CopyCount is 0.
 	Targets []wire.Contact
 	weights weighting
+	full    map[identity.NodeID]bool
 }
 
 // IsPrimary reports whether contact counts toward the chunk's PrimaryCount.
 func (p Plan) IsPrimary(contact wire.Contact) bool {
 	return contact.Via == nil && p.weights.isPrimary(&contact)
+}
+
+// SeparateTargets reorders targets so that the first count overlap with holders, and with each other, as
+// little as possible. The order of Targets assumes that each of the first CopyCount succeeds.
+func (p Plan) SeparateTargets(holders, targets []wire.Contact, count int) {
+	for index := range min(count, len(targets)) {
+		chosen, best := slices.Concat(holders, targets[:index]), index
+		least := computeOverlap(&targets[index], chosen)
+		for other := index + 1; other < len(targets) && least > noOverlap && targets[index].Via == nil; other++ {
+			if current := computeOverlap(&targets[other], chosen); current < least && !p.full[targets[other].ID] {
+				best, least = other, current
+			}
+		}
+		promoted := targets[best]
+		copy(targets[index+1:], targets[index:best])
+		targets[index] = promoted
+	}
 }
 
 // PlanCopies is the planner of uploads, repairs, checks and drains. It completes the holders that

@@ -42,6 +42,7 @@ type round struct {
 	// receiptGoal is the length of receipts at which the round ends.
 	receiptGoal int
 	targets     []wire.Contact
+	plan        placement.Plan
 	isPrimary   func(wire.Contact) bool
 	transfers   []*transfer
 	events      chan transferEvent
@@ -58,7 +59,7 @@ func (w *write) storeOnTargets(ctx context.Context, plan placement.Plan, receipt
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &round{
-		write: w, receiptGoal: receiptGoal, targets: plan.Targets, isPrimary: plan.IsPrimary,
+		write: w, receiptGoal: receiptGoal, targets: plan.Targets, plan: plan, isPrimary: plan.IsPrimary,
 		events: make(chan transferEvent), ticker: time.NewTicker(progressInterval), startedAt: time.Now(),
 	}
 	defer r.ticker.Stop()
@@ -118,11 +119,25 @@ func (r *round) startTransfers(ctx context.Context) {
 		if via == nil && missingCount > 1 {
 			r.promoteFastForwarder(r.targets, missingCount)
 		}
+		r.plan.SeparateTargets(r.listExpectedHolders(), r.targets, missingCount)
 		index, _ := r.findFastestForwarder(r.targets[:min(len(r.targets), missingCount)])
 		t := &transfer{target: r.targets[index], forwarder: via}
 		r.targets = slices.Delete(r.targets, index, index+1)
 		r.startTransfer(ctx, t)
 	}
+}
+
+// listExpectedHolders returns the nodes that have the chunk or are receiving it. A late copy can still succeed.
+func (r *round) listExpectedHolders() (holders []wire.Contact) {
+	for _, holder := range r.listHolders() {
+		if holder.State != placement.Absent {
+			holders = append(holders, holder.Contact)
+		}
+	}
+	for _, t := range r.transfers {
+		holders = append(holders, t.target)
+	}
+	return holders
 }
 
 // chooseForwarder returns the holder with spare capacity that would send the next copy fastest, or
