@@ -170,3 +170,32 @@ func TestFalseClaimsOfStaleReceiptsCauseLittleTraffic(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSpotCheckRestoresTheRecordsOfEveryRegion(t *testing.T) {
+	const tableCount, chunkCount = 60, 12
+	configure := func(index int, options *nodetest.Options) {
+		if index < tableCount {
+			options.Config.Quota = noChunkQuota
+		} else {
+			options.NAT = netem.NATStrict
+		}
+	}
+	runNetwork(t, tableCount+5, configure, func(n *network) {
+		var keys []chunk.Key
+		var signers []*nodetest.Member
+		for range chunkCount {
+			data := n.MakeData(100)
+			keys, signers = append(keys, chunk.Sum(data)), n.saveChunk(data)
+		}
+		time.Sleep(time.Minute) // The first audit is over.
+		n.wipeTables(n.listTables(chunk.Key{}))
+		time.Sleep(time.Minute)
+		for _, key := range keys {
+			for _, signer := range signers {
+				if n.countTables(key, signer) == 0 {
+					n.t.Fatalf("no table has a signer's receipt of %s", key)
+				}
+			}
+		}
+	})
+}

@@ -12,42 +12,72 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-const spotCheckInterval = 30 * time.Second
+const (
+	spotCheckInterval = 30 * time.Second
+	// maxSpotCheckBytes leaves room for one more region within backgroundRate.
+	maxSpotCheckBytes = int64(backgroundRate * spotCheckInterval / time.Second * 2 / 3)
+)
+
+// spotChecker is the state of runSpotChecks.
+type spotChecker struct {
+	*Service
+	// searchDueAt paces the publications that no correction has prompted. They can need lookups, whose
+	// cost must not delay the cheap comparisons.
+	searchDueAt time.Time
+}
 
 // runSpotChecks finds, within minutes, what would otherwise wait for the next audit: records lost to
 // a partition, to churn or to this node's long absence, and those that a copy of this node has withdrawn.
 func (s *Service) runSpotChecks(ctx context.Context) {
+	checker := &spotChecker{Service: s}
 	for delay := firstAuditDelay + s.addJitter(spotCheckInterval); s.Endpoint.Throttle.Wait(ctx, delay); {
 		// The store attests nothing while a copy runs. What that has withdrawn is restored right afterwards.
 		for s.Endpoint.Self.HasDuplicate() && ctx.Err() == nil {
 			rpc.Sleep(ctx, regionInterval)
 		}
 		meter := &trafficMeter{endpoint: s.Endpoint}
-		if key, isFound := s.drawStoredKey(); isFound && s.Store.Err() == nil {
-			s.checkRecordsNear(ctx, meter, key)
-		}
+		checker.checkRegions(ctx, meter)
 		delay = s.getRepeatDelay(meter, spotCheckInterval)
 	}
 }
 
-// drawStoredKey returns a stored key, chosen uniformly.
-func (s *Service) drawStoredKey() (chunk.Key, bool) {
-	index := s.forkRandom().IntN(max(s.Store.GetUsage().ChunkCount, 1))
-	for key := range s.iterateKeys(keyspace.Set{keyspace.All}) {
-		if index == 0 {
-			return key, true
+// checkRegions checks the records near one random chunk after another, until it has covered every chunk.
+// It stops earlier once it has used maxSpotCheckBytes, unless the last region needed corrections.
+func (s *spotChecker) checkRegions(ctx context.Context, meter *trafficMeter) {
+	unchecked := keyspace.Set{keyspace.All}
+	for s.Store.Err() == nil {
+		key, isFound := s.drawStoredKey(unchecked)
+		if !isFound {
+			return
 		}
-		index--
+		changedCount := meter.changedKeyCount.Load()
+		unchecked = unchecked.Subtract(s.checkRecordsNear(ctx, meter, key))
+		isCorrect := meter.changedKeyCount.Load() == changedCount
+		if isCorrect && meter.byteCount.Load() > maxSpotCheckBytes || !s.Endpoint.Throttle.Wait(ctx, 0) {
+			return
+		}
 	}
-	return chunk.Key{}, false
+}
+
+// drawStoredKey returns a stored key of region, chosen uniformly.
+func (s *Service) drawStoredKey(region keyspace.Set) (drawn chunk.Key, isFound bool) {
+	random, count := s.forkRandom(), 0
+	for key := range s.iterateKeys(region) {
+		if count++; random.IntN(count) == 0 {
+			drawn = key
+		}
+	}
+	return drawn, count > 0
 }
 
 // checkRecordsNear compares the store with one table near key, and passes any correction on to the others.
-func (s *Service) checkRecordsNear(ctx context.Context, meter *trafficMeter, key chunk.Key) {
+// It returns the keys that it has compared, which include key.
+func (s *spotChecker) checkRecordsNear(ctx context.Context, meter *trafficMeter, key chunk.Key) (checked keyspace.Set) {
 	defer s.logTask("spot_check", meter, time.Now(), s.Table.CountRecords())
-	source := s.newStoreSource(nil)
+	source, changedCount := s.newStoreSource(nil), meter.changedKeyCount.Load()
 	// Without a complete table, the records of key are probably spilled.
 	suspectedKeys := []chunk.Key{key}
+	checked = keyspace.NewPositionSet(suspectedKeys)
 	if table := s.drawCompleteTable(ctx, meter, key); table != nil {
 		// What a failed comparison has corrected is still passed on. The next check is the retry.
 		_ = meter.runExchange(ctx, table, func(x *exchange) error {
@@ -55,15 +85,27 @@ func (s *Service) checkRecordsNear(ctx context.Context, meter *trafficMeter, key
 			return err
 		})
 		suspectedKeys = source.listCorrections(published, reinstated, withdrawn)
+		checked = table.getRegion()
 	}
 	if len(source.listCorrections(reinstated)) > 0 || len(suspectedKeys) > pushBatchSize {
 		// The tables of other keys are probably wrong too.
 		rpc.Signal(s.auditDue)
 	}
+	isCorrected := meter.changedKeyCount.Load() > changedCount
+	if len(suspectedKeys) == 0 || !isCorrected && time.Now().Before(s.searchDueAt) {
+		return checked
+	}
 	source.suspect = keyspace.NewPositionSet(suspectedKeys)
-	if err := s.auditRegion(ctx, &publication{source: source, meter: meter}, source.suspect); err != nil {
+	p := &publication{source: source, meter: &trafficMeter{endpoint: s.Endpoint}}
+	defer s.logTask("spot_publication", p.meter, time.Now(), s.Table.CountRecords())
+	if err := s.auditRegion(ctx, p, source.suspect); err != nil {
 		s.Logger.Debug("check of provider records incomplete", "error", err)
 	}
+	if !isCorrected && p.meter.changedKeyCount.Load() == 0 {
+		s.searchDueAt = time.Now().Add(s.getRepeatDelay(p.meter, spotCheckInterval))
+	}
+	meter.changedKeyCount.Add(p.meter.changedKeyCount.Load())
+	return checked
 }
 
 // drawCompleteTable returns a random table that should have every record of key, or nil.
