@@ -66,6 +66,9 @@ func (n *Node) addCatalogHandlers(handlers map[string]control.Handler) map[strin
 			return n.node.PublishTakedowns(ctx, arguments.Subject, arguments.Statements)
 		}),
 		methodBlocked: control.NewHandler(func(ctx context.Context, digest uint64, _ []byte) (update blocklistUpdate, err error) {
+			if _, err := n.node.GetBlocked(ctx); err != nil { // The node's own set may be outdated.
+				return update, err
+			}
 			update.Digest = n.node.GetTakedownDigest()
 			if update.Digest != digest {
 				update.Blocked, err = n.node.GetBlocked(ctx)

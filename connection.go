@@ -1,6 +1,7 @@
 package lumen
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -14,18 +15,19 @@ import (
 
 // The methods of the control socket.
 const (
-	methodNetwork     = "network"
-	methodStatus      = "status"
-	methodPeers       = "peers"
-	methodDrain       = "drain"
-	methodCancelDrain = "cancel_drain"
-	methodCheck       = "check"
-	methodRepair      = "repair"
-	methodSpace       = "space"
-	methodParity      = "parity"
-	methodSave        = "save"
-	methodRestore     = "restore"
-	methodRevocations = "revocations"
+	methodNetwork       = "network"
+	methodStatus        = "status"
+	methodPeers         = "peers"
+	methodDrain         = "drain"
+	methodCancelDrain   = "cancel_drain"
+	methodCheck         = "check"
+	methodRepair        = "repair"
+	methodSpace         = "space"
+	methodParity        = "parity"
+	methodSave          = "save"
+	methodRestore       = "restore"
+	methodRevocations   = "revocations"
+	methodRevocationSet = "revocation_set"
 )
 
 func (n *Node) buildHandlers() map[string]control.Handler {
@@ -57,6 +59,7 @@ func (n *Node) buildHandlers() map[string]control.Handler {
 		methodRestore: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (SavedChunk, error) {
 			return n.node.RestoreChunk(ctx, data, authorization)
 		}),
+		methodRevocationSet: control.NewHandler(func(context.Context, any, []byte) ([]byte, error) { return n.node.GetRevocationSet().Encode(), nil }),
 		methodRevocations: control.NewHandler(func(ctx context.Context, signed []byte, _ []byte) (any, error) {
 			return nil, n.node.PublishRevocations(ctx, signed)
 		}),
@@ -93,6 +96,20 @@ func callNode[Result any](ctx context.Context, client *control.Client, method st
 
 // Network returns the node's network.
 func (c *NodeConnection) Network() *Network { return c.backend.network }
+
+// HasRevocations reports whether the node knows every revocation and cutoff of network. Its clients
+// apply only those that it knows.
+func (c *NodeConnection) HasRevocations(ctx context.Context, network *Network) bool {
+	if len(network.Revocations) == 0 || bytes.Equal(network.Revocations, c.backend.network.Revocations) {
+		return true
+	}
+	encoded, err := callNode[[]byte](ctx, c.backend.Client, methodRevocationSet, nil, nil)
+	if err != nil {
+		return false
+	}
+	known, err := network.DecodeRevocationSet(encoded)
+	return err == nil && len(identity.NewAuthorizer(network).GetRevocationSet().ListKeysAbsentFrom(known)) == 0
+}
 
 // NewClient returns a client that uses the node's peers, cache and bandwidth caps. timeout is as
 // in [ClientOptions].

@@ -97,6 +97,9 @@ func TestRunningAnArchive(t *testing.T) {
 	revocation := []string{"publisher", "revoke", "lucia.key", "--root-key", "devnet/root.key", "--last-valid"}
 	d.runExpecting(2, append(revocation, "letters")...)
 	d.run(append(revocation, "Lucia/Letters=1")...)
+	if resolved := d.run("resolve", "Lucia/letters", localNode); resolved != first+"\n" {
+		t.Errorf("with the cutoff only in the network file, the name resolved to %s, expected %s", resolved, first)
+	}
 	d.run("publisher", "announce")
 	if resolved := d.run("resolve", "Lucia/letters", localNode); resolved != first+"\n" {
 		t.Errorf("after the cutoff, the name resolved to %s, expected %s", resolved, first)

@@ -103,7 +103,7 @@ func (f fetchFlags) openClient(ctx context.Context, c *console) (*lumen.Client, 
 	return client, err
 }
 
-// connect uses the local node if it is in the same network and has minPeerCount peers, and joins
+// connect uses the local node if it is in the same network, knows its revocations and has minPeerCount peers, and joins
 // as a new client otherwise. Without a network file, it takes the local node's network.
 func (f clientFlags) connect(ctx context.Context, c *console, timeout time.Duration, minPeerCount int) (*lumen.Client, *lumen.Network, error) {
 	if os.Getenv("GOMEMLIMIT") == "" {
@@ -121,7 +121,8 @@ func (f clientFlags) connect(ctx context.Context, c *console, timeout time.Durat
 				network, err = connection.Network(), nil
 			}
 			// The node applies its own caps, not this command's.
-			if connection.Network().ID == network.ID && f.rateFlags == (rateFlags{}) && isUsable(ctx, connection, minPeerCount) {
+			if connection.Network().ID == network.ID && f.rateFlags == (rateFlags{}) && isUsable(ctx, connection, minPeerCount) &&
+				connection.HasRevocations(ctx, network) {
 				return connection.NewClientWithOptions(options), network, nil
 			}
 		}

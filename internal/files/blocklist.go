@@ -1,11 +1,14 @@
 package files
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -16,15 +19,36 @@ import (
 // BlocklistSource is a Fetcher whose readers refuse blocked bytes, whether those would come from a
 // holder, the cache, parity or an older copy.
 type BlocklistSource interface {
-	// GetBlocked returns sets of blocked bytes. It waits only just after the node's start.
+	// GetBlocked returns sets of blocked bytes. While it knows them to be incomplete, it waits briefly and
+	// returns download.ErrTimeout.
 	GetBlocked(context.Context) ([]takedown.Ranges, error)
 }
 
+// blocklistRetryDelay is the time between two requests for an incomplete blocklist.
+const blocklistRetryDelay = 100 * time.Millisecond
+
+// getBlocked waits for a complete blocklist for up to the resolver's timeout.
 func (r *Resolver) getBlocked(ctx context.Context) ([]takedown.Ranges, error) {
-	if source, hasBlocklist := r.fetcher.(BlocklistSource); hasBlocklist {
-		return source.GetBlocked(ctx)
+	source, hasBlocklist := r.fetcher.(BlocklistSource)
+	if !hasBlocklist {
+		return nil, nil
 	}
-	return nil, nil
+	startTime := time.Now()
+	blocked, err := source.GetBlocked(ctx)
+	if !errors.Is(err, download.ErrTimeout) {
+		return blocked, err
+	}
+	ctx, cancel := context.WithDeadlineCause(ctx, startTime.Add(cmp.Or(r.timeout, download.DefaultTimeout)), err)
+	defer cancel()
+	for errors.Is(err, download.ErrTimeout) {
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(blocklistRetryDelay):
+			blocked, err = source.GetBlocked(ctx)
+		}
+	}
+	return blocked, err
 }
 
 // checkBlocklist returns takedown.ErrBlocked if isBlocked is true for any set.

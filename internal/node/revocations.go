@@ -234,3 +234,6 @@ func (n *Node) receiveRevocations(request *rpc.Request, decode revocationDecoder
 		}
 	})
 }
+
+// GetRevocationSet returns the revocations that the node enforces.
+func (n *Node) GetRevocationSet() *identity.RevocationSet { return n.authorizer.GetRevocationSet() }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
@@ -57,6 +58,9 @@ func (n *Node) observePong(ctx context.Context, peer wire.Contact, pong *wire.Po
 // GetBlocked implements files.BlocklistSource.
 func (n *Node) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 	blocked, err := n.takedowns.GetBlocked(ctx)
+	if errors.Is(err, takedown.ErrOutdated) {
+		return nil, fmt.Errorf("%w: %w", download.ErrTimeout, err)
+	}
 	if len(blocked) == 0 {
 		return nil, err
 	}

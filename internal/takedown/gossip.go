@@ -3,15 +3,12 @@ package takedown
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
-	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -25,8 +22,8 @@ const (
 	firstPollCount = 3
 	// pullWorkerCount keeps one slow peer from delaying a takedown.
 	pullWorkerCount = 2
-	// minRequestCost bounds the number of small requests.
-	minRequestCost = maxBundleSize / 16
+	// claimPollInterval is the first delay between the polls of a node that may be behind.
+	claimPollInterval = time.Second
 )
 
 var errNoDigest = errors.New("the peer keeps no takedowns")
@@ -53,6 +50,7 @@ func (s *Service) Run(ctx context.Context) {
 		})
 	}
 	workers.Go(func() { s.pollFirstDigest(ctx) })
+	workers.Go(func() { consumeEvents(ctx, s.needsPoll, func(struct{}) { s.pollWhileInDoubt(ctx) }) })
 	for rpc.Sleep(ctx, pollInterval) {
 		if !s.hasRecentDigest.Load() {
 			s.pollDigest(ctx, 1)
@@ -70,6 +68,16 @@ func (s *Service) pollFirstDigest(ctx context.Context) {
 	}
 	if !s.isSynced() {
 		s.pollDigest(ctx, firstPollCount)
+	}
+}
+
+// pollWhileInDoubt asks further peers, which either supply the statements that one has claimed, or outvote it.
+func (s *Service) pollWhileInDoubt(ctx context.Context) {
+	for count := firstPollCount; rpc.Sleep(ctx, claimPollInterval*time.Duration(count+1-firstPollCount)); count = min(count+1, maxReportCount) {
+		if s.isSynced() && !s.peerDigests.hasOpenClaim() {
+			return
+		}
+		s.pollDigest(ctx, count)
 	}
 }
 
@@ -117,11 +125,12 @@ func (s *Service) ObservePong(peer wire.Contact, pong *wire.Pong) {
 	}
 	s.hasRecentDigest.Store(true)
 	current := s.getSet()
+	s.peerDigests.recordDigest(peer.ID, *pong.TakedownDigest, current.digest)
 	if *pong.TakedownDigest == current.digest {
-		s.markSynced()
+		s.markSyncedUnlessBehind()
 		return
 	}
-	s.isBehind.Store(true)
+	s.markBehind()
 	// The difference may be a moderator's revocation, which a client has no other reason to learn.
 	differing := differingPeer{contact: peer, hasOtherRevocations: current.digest != 0 && pong.RevocationDigest != current.revocations.Digest()}
 	select {
@@ -159,83 +168,13 @@ func (s *Service) countHandshakes(peer wire.Contact) int {
 }
 
 func (s *Service) pullStatements(ctx context.Context, peer differingPeer) {
+	// One slow peer must not take every worker.
+	if _, isPulling := s.pulledPeers.LoadOrStore(peer.contact.ID, nil); isPulling {
+		return
+	}
+	defer s.pulledPeers.Delete(peer.contact.ID)
 	if peer.hasOtherRevocations {
 		s.MergeRevocations(ctx, peer.contact)
 	}
-	if _, err := s.exchangeStatements(ctx, peer.contact); err != nil && !s.isSynced() {
-		rpc.Sleep(ctx, pollHedgeDelay)
-		s.pollDigest(ctx, 1)
-	}
-}
-
-// exchangeStatements pulls what this node lacks, and then pushes what peer lacks.
-func (s *Service) exchangeStatements(ctx context.Context, peer wire.Contact) (hasPeerAll bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	var absent []Signed
-	for range 2 {
-		body := bundle{Known: s.getSet().listIDs(), Statements: absent}.encode()
-		response, err := s.Endpoint.CallWithBody(ctx, peer, encodeMessage(body), &wire.Takedowns{}, maxBundleSize)
-		if err != nil {
-			return false, err
-		}
-		if absent, err = s.receiveBundle(response.Body); err != nil {
-			return false, err
-		}
-		s.markSynced()
-		if len(absent) == 0 {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-func encodeMessage(body []byte) transport.Message {
-	const maxControlSize = 16 << 10
-	if len(body) <= maxControlSize {
-		return wire.EncodeWithBody(&wire.Takedowns{}, body, transport.ClassControl)
-	}
-	return wire.EncodeWithBody(&wire.Takedowns{}, body, transport.ClassUpload)
-}
-
-// receiveBundle merges a peer's statements, and returns those that the peer lacks.
-func (s *Service) receiveBundle(body []byte) (absent []Signed, err error) {
-	received, err := decodeBundle(body)
-	if err == nil {
-		err = s.mergeStatements(received.Statements)
-	}
-	// A correct peer can lack a revocation, or have filled its set in another order.
-	if err != nil && !errors.Is(err, identity.ErrRevoked) && !errors.Is(err, ErrTooLarge) {
-		return nil, err
-	}
-	return s.getSet().listAbsentFrom(received.Known), nil
-}
-
-func (s *Service) handleTakedowns(request *rpc.Request, _ *wire.Takedowns) {
-	if request.BodySize > maxBundleSize {
-		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("takedowns of %d bytes exceed the limit of %d", request.BodySize, maxBundleSize)))
-		return
-	}
-	release := s.gate.Acquire(request.Caller.ID, max(request.BodySize, s.getSet().size, minRequestCost))
-	if release == nil {
-		request.Reply(wire.NewBusy(time.Second))
-		return
-	}
-	request.Go(func() {
-		ctx, cancel := context.WithTimeout(request.Context(), exchangeTimeout)
-		defer cancel()
-		defer release()
-		body, err := request.ReadBody(ctx)
-		var absent []Signed
-		if err == nil {
-			absent, err = s.receiveBundle(body)
-		}
-		if err != nil {
-			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
-			return
-		}
-		// Known is the acknowledgment, so it lists only durable statements. Readers get the others too.
-		request.Send(encodeMessage(bundle{Known: s.writer.Flush(ctx).listIDs(), Statements: absent}.encode()))
-		<-ctx.Done() // The gate also bounds the answers that are being sent.
-	})
+	_, _ = s.exchangeStatements(ctx, peer.contact) // After a failure, pollWhileInDoubt starts another.
 }

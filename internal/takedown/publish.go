@@ -30,6 +30,9 @@ func (s *Service) Publish(ctx context.Context, statements ...Signed) error {
 			break
 		}
 	}
+	if err := s.getSet().checkSpace(statements); err != nil {
+		return err
+	}
 	if err := s.mergeStatements(statements); err != nil {
 		return err
 	}

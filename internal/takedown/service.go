@@ -22,12 +22,19 @@ import (
 
 const (
 	// After its first session, a node's reads wait up to firstDigestTimeout for a peer's digest. If that differs
-	// from its own, they wait up to exchangeTimeout for the statements.
+	// from its own, they need the statements, for which one call of GetBlocked waits up to statementTimeout.
 	firstDigestTimeout = 2 * time.Second
+	statementTimeout   = time.Second
 	exchangeTimeout    = time.Minute
+	// maxBehindTime is how long a running node reads on while most peers have other statements. With two
+	// pollIntervals, it is below a minute.
+	maxBehindTime = 30 * time.Second
 	// maxInspectedPeers exceeds the number of peers that a client remembers.
 	maxInspectedPeers = 256
 )
+
+// ErrOutdated means that peers have statements that this node has not received yet.
+var ErrOutdated = errors.New("the network's takedowns have not arrived yet")
 
 // Config holds the parameters of NewService.
 type Config struct {
@@ -65,10 +72,15 @@ type Service struct {
 	markSynced func()
 	// isBehind means that a peer may have other statements, and hasRecentDigest that a digest was seen since the last poll.
 	isBehind, hasRecentDigest atomic.Bool
+	peerDigests               peerDigests
+	// pulledPeers has the IDs of the peers that workers pull from.
+	pulledPeers     sync.Map
+	hasExtendedCall atomic.Bool
 
 	gate           *rpc.Gate
 	differingPeers chan differingPeer
 	needsSpread    chan struct{}
+	needsPoll      chan struct{}
 	writer         *disk.StateWriter[set]
 }
 
@@ -77,7 +89,7 @@ func NewService(config Config) *Service {
 	s := &Service{
 		Config: config, certificates: identity.NewCertificateVerifier(config.Network), startTime: time.Now(), synced: make(chan struct{}),
 		gate: rpc.NewGate(4*maxBundleSize, 2*maxBundleSize), differingPeers: make(chan differingPeer, 1),
-		needsSpread: make(chan struct{}, 1),
+		needsSpread: make(chan struct{}, 1), needsPoll: make(chan struct{}, 1),
 	}
 	s.markSynced = sync.OnceFunc(func() { close(s.synced) })
 	s.current.Store(newSet(nil, config.Authorizer.GetRevocationSet()))
@@ -159,13 +171,24 @@ func (s *Service) compareHandshakes() {
 		}
 		record := rpc.GetRecord(session)
 		if record.HasTakedowns {
-			s.isBehind.Store(true)
+			s.markBehind()
 		}
 		hasCapablePeer = hasCapablePeer || record.Capabilities&(1<<wire.TypeTakedowns) != 0
 		s.contactTime.CompareAndSwap(nil, new(time.Now()))
 	}
 	if hasCapablePeer && !s.isBehind.Load() && s.getSet().digest == 0 {
 		s.hasRecentDigest.Store(true)
+		s.markSynced()
+	}
+}
+
+func (s *Service) markBehind() {
+	s.isBehind.Store(true)
+	rpc.Signal(s.needsPoll)
+}
+
+func (s *Service) markSyncedUnlessBehind() {
+	if !s.peerDigests.isBehindFor(0) {
 		s.markSynced()
 	}
 }
@@ -178,10 +201,20 @@ func (s *Service) GetDigest() *uint64 {
 	return new(s.getSet().digest)
 }
 
-// GetBlocked returns the bytes that readers must refuse. Just after the node's start, it waits for a peer's statements.
+// GetBlocked returns the bytes that readers must refuse. Just after the node's start, it waits briefly for a peer's
+// statements. It returns ErrOutdated rather than a set that is known to be incomplete.
 func (s *Service) GetBlocked(ctx context.Context) (Ranges, error) {
-	if !s.waitUntilSynced(ctx, firstDigestTimeout) && s.isBehind.Load() {
-		s.waitUntilSynced(ctx, exchangeTimeout)
+	isIncomplete := !s.waitUntilSynced(ctx, firstDigestTimeout) && s.isBehind.Load()
+	if isIncomplete {
+		select {
+		case <-s.synced:
+			isIncomplete = false
+		case <-time.After(statementTimeout):
+		case <-ctx.Done():
+		}
+	}
+	if isIncomplete || s.peerDigests.isBehindFor(maxBehindTime) {
+		return nil, cmp.Or(context.Cause(ctx), ErrOutdated)
 	}
 	return s.getSet().blocked, context.Cause(ctx)
 }

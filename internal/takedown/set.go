@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// MaxTakedownsSize is the size of a set beyond which it accepts only undos, and maxSetSize none.
+	// MaxTakedownsSize is the size of a set beyond which only undos can be published.
 	MaxTakedownsSize = 3 << 20
-	maxSetSize       = MaxTakedownsSize + 512<<10
+	// maxSetSize bounds a merged set. It has room for an undo of each takedown, and for concurrent takedowns.
+	maxSetSize = 8 << 20
 	// MaxRangeCount is about the number of ranges that fit, which is 500 GB of whole chunks.
 	MaxRangeCount = 130_000
 )
@@ -55,8 +56,9 @@ func newSet(statements map[Hash]*verified, revocations *identity.RevocationSet) 
 }
 
 // merge returns s itself if no statement is new. The error is that of the first one that it left out.
+// The result does not depend on the order of the statements.
 func (s *set) merge(offered []Signed, certificates *identity.Authorizer) (_ *set, firstErr error) {
-	added, size := make(map[Hash]*verified), s.size
+	added := make(map[Hash]*verified)
 	for _, signed := range offered {
 		id := signed.getID()
 		if s.statements[id] != nil || added[id] != nil {
@@ -68,25 +70,60 @@ func (s *set) merge(offered []Signed, certificates *identity.Authorizer) (_ *set
 			return s, err // No correct peer sends one, and each costs a verification.
 		case s.revocations.Contains(v.moderator):
 			firstErr = cmp.Or(firstErr, fmt.Errorf("%w: moderator key %s", identity.ErrRevoked, v.moderator))
-		case size+signed.getSize() > getSizeLimit(v.Statement):
-			firstErr = cmp.Or(firstErr, ErrTooLarge)
 		default:
 			added[id] = v
-			size += signed.getSize()
 		}
 	}
 	if len(added) == 0 {
 		return s, firstErr
 	}
-	maps.Copy(added, s.statements)
-	return newSet(added, s.revocations), firstErr
+	union, addedCount := maps.Clone(added), len(added)
+	maps.Copy(union, s.statements)
+	for _, id := range listExcess(union) {
+		delete(union, id)
+		if added[id] != nil {
+			addedCount--
+			firstErr = cmp.Or(firstErr, ErrTooLarge)
+		}
+	}
+	if addedCount == 0 {
+		return s, firstErr
+	}
+	return newSet(union, s.revocations), firstErr
 }
 
-func getSizeLimit(added Statement) int {
-	if len(added.Ranges) == 0 {
-		return maxSetSize
+// listExcess returns the largest statements, without which the others fit in maxSetSize.
+func listExcess(statements map[Hash]*verified) []Hash {
+	size := 0
+	for _, v := range statements {
+		size += v.signed.getSize()
 	}
-	return MaxTakedownsSize
+	if size <= maxSetSize {
+		return nil
+	}
+	ids := slices.SortedFunc(maps.Keys(statements), func(a, b Hash) int {
+		return cmp.Or(cmp.Compare(statements[b].signed.getSize(), statements[a].signed.getSize()), compareHashes(a, b))
+	})
+	count := 0
+	for ; size > maxSetSize; count++ {
+		size -= statements[ids[count]].signed.getSize()
+	}
+	return ids[:count]
+}
+
+// checkSpace returns ErrTooLarge unless statements may be published beside those of s.
+func (s *set) checkSpace(statements []Signed) error {
+	size := s.size
+	for _, signed := range statements {
+		if s.statements[signed.getID()] != nil {
+			continue
+		}
+		size += signed.getSize()
+		if size > maxSetSize || size > MaxTakedownsSize && !signed.isUndo() {
+			return ErrTooLarge
+		}
+	}
+	return nil
 }
 
 func (s *set) listIDs() []Hash { return slices.SortedFunc(maps.Keys(s.statements), compareHashes) }

@@ -47,6 +47,11 @@ func (s Signed) getID() Hash {
 
 func (s Signed) getSize() int { return len(s.Payload) + len(s.Moderation) }
 
+func (s Signed) isUndo() bool {
+	var statement Statement
+	return cbor.Unmarshal(s.Payload, &statement) == nil && len(statement.Ranges) == 0
+}
+
 // EstimateSize returns an upper bound of what a takedown of ranges adds to the size of a set.
 func EstimateSize(ranges Ranges) int {
 	payload, _ := cbor.Marshal(Statement{Ranges: ranges}) // Every field encodes.
@@ -78,15 +83,32 @@ type bundle struct {
 	// Known has the IDs of the sender's statements, in ascending order.
 	Known      []Hash   `cbor:"1,keyasint,omitempty"`
 	Statements []Signed `cbor:"2,keyasint,omitempty"`
+	// PageSize, in a request, limits the size of the answer's statements. The answer has at least one.
+	PageSize int `cbor:"3,keyasint,omitempty"`
+	// HasMore means that the sender has left out statements that the receiver lacks.
+	HasMore bool `cbor:"4,keyasint,omitempty"`
 }
 
 const (
 	bundleFormat = 1
-	// maxBundleSize allows for the IDs and the framing of a full set, whose statements have over 256 bytes each.
-	maxBundleSize = maxSetSize + maxSetSize/8
+	// maxBundleSize is the largest message of every release. It has room for the IDs of a full set, whose
+	// statements have over 256 bytes each, and for the largest takedown.
+	maxBundleSize = 4032 << 10
 )
 
 var bundleDecoder, _ = cbor.DecOptions{MaxArrayElements: maxSetSize / 256}.DecMode()
+
+// newBundle returns a message with the first of statements, and as many more as fit in sizeLimit and in maxBundleSize.
+func newBundle(known []Hash, statements []Signed, sizeLimit int) bundle {
+	const bundleFraming, idFraming, statementFraming = 64, 1, 9
+	remaining := min(sizeLimit, maxBundleSize-bundleFraming-len(known)*(len(Hash{})+idFraming))
+	for index, signed := range statements {
+		if remaining -= signed.getSize() + statementFraming; remaining < 0 && index > 0 {
+			return bundle{Known: known, Statements: statements[:index], HasMore: true}
+		}
+	}
+	return bundle{Known: known, Statements: statements}
+}
 
 func (b bundle) encode() []byte {
 	encoded, _ := cbor.Marshal(b) // Every field encodes.

@@ -1,0 +1,92 @@
+package takedown
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+const (
+	// maxReportCount is how many peers' digests decide whether this node is behind.
+	maxReportCount = 8
+	// claimTTL removes the claim of a peer that has gone, once another peer contradicts it.
+	claimTTL = 2 * time.Minute
+)
+
+// digestReport is a peer's latest digest. It is a claim to have other statements, unless isMerged.
+type digestReport struct {
+	peer     identity.NodeID
+	digest   uint64
+	isMerged bool
+	time     time.Time
+}
+
+// peerDigests decides whether this node lacks statements. It follows most of the peers that have reported
+// since the first open claim, so one peer can neither stop reads nor hide statements. The zero value is ready to use.
+type peerDigests struct {
+	mutex sync.Mutex
+	// reports is empty unless a claim is open. The oldest is first.
+	reports []digestReport
+	// behindSince is nil unless most reports are claims. It is never before the last merge of a claim.
+	behindSince atomic.Pointer[time.Time]
+}
+
+// recordDigest takes the digest of a pong, and that of this node.
+func (p *peerDigests) recordDigest(peer identity.NodeID, digest, ownDigest uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.addReportLocked(digestReport{peer: peer, digest: digest, isMerged: digest == ownDigest}, ownDigest)
+}
+
+// recordMerge notes that this node has all statements of peer, and so of every peer with the same digest.
+func (p *peerDigests) recordMerge(peer identity.NodeID, ownDigest uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	merged := digestReport{peer: peer, digest: ownDigest, isMerged: true}
+	if index := slices.IndexFunc(p.reports, func(r digestReport) bool { return r.peer == peer && !r.isMerged }); index >= 0 {
+		merged.digest = p.reports[index].digest
+		if p.behindSince.Load() != nil {
+			p.behindSince.Store(new(time.Now()))
+		}
+	}
+	p.addReportLocked(merged, ownDigest)
+}
+
+func (p *peerDigests) addReportLocked(added digestReport, ownDigest uint64) {
+	added.time = time.Now()
+	p.reports = slices.DeleteFunc(p.reports, func(r digestReport) bool {
+		return r.peer == added.peer || added.isMerged && time.Since(r.time) > claimTTL
+	})
+	p.reports = append(p.reports[max(len(p.reports)+1-maxReportCount, 0):], added)
+	claimCount := 0
+	for index := range p.reports {
+		r := &p.reports[index]
+		r.isMerged = r.isMerged || r.digest == ownDigest || added.isMerged && r.digest == added.digest
+		if !r.isMerged {
+			claimCount++
+		}
+	}
+	if 2*claimCount > len(p.reports) {
+		p.behindSince.CompareAndSwap(nil, &added.time)
+		return
+	}
+	p.behindSince.Store(nil)
+	if 2*claimCount < len(p.reports) {
+		p.reports = nil
+	}
+}
+
+func (p *peerDigests) hasOpenClaim() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.reports) > 0
+}
+
+// isBehindFor reports whether most peers have had other statements for at least duration.
+func (p *peerDigests) isBehindFor(duration time.Duration) bool {
+	since := p.behindSince.Load()
+	return since != nil && time.Since(*since) >= duration
+}

@@ -1,0 +1,84 @@
+package lumen
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/takedown"
+)
+
+var slowLink = netem.NewLink(256e3, 256e3, 40*time.Millisecond, 0)
+
+// takeDownWithPadding publishes statementCount takedowns of path, each with rangeCount further ranges.
+func (a *emulatedArchive) takeDownWithPadding(path string, statementCount, rangeCount int) {
+	client := a.addClient()
+	plan := must(client.PlanTakedown(a.t.Context(), a.cid, path))
+	for index := range rangeCount {
+		plan.ranges = append(plan.ranges, takedown.NewRange(chunk.Sum(fmt.Append(nil, index)), 0, 1))
+	}
+	plan.ranges = takedown.NewRanges(plan.ranges)
+	for range statementCount {
+		must(0, client.TakeDown(a.t.Context(), plan, a.moderator))
+	}
+}
+
+func TestReaderOnASlowLinkReadsNothingBeforeItHasTheTakedowns(t *testing.T) {
+	for name, statementCount := range map[string]int{"one statement": 1, "many statements": 12} {
+		t.Run(name, func(t *testing.T) {
+			runEmulatedArchive(t, 5, map[string]int{"a": 10, "b": 10}, func(t *testing.T, a *emulatedArchive) {
+				addSlowClient := func() *Client { return newClient(a.Network, a.AddClient(nodetest.Options{Link: slowLink}).Node, 0) }
+				running := addSlowClient()
+				a.requireBlocked(running)
+				a.takeDownWithPadding("a", statementCount, 120_000/statementCount)
+				time.Sleep(time.Minute)
+				for _, client := range []*Client{running, addSlowClient()} {
+					for attempt := 0; ; attempt++ {
+						startTime := time.Now()
+						file, err := client.Open(t.Context(), a.cid, "a")
+						if err == nil {
+							_, err = file.Read(make([]byte, 1))
+						}
+						if errors.Is(err, ErrBlocked) {
+							break
+						}
+						if elapsed := time.Since(startTime); !errors.Is(err, ErrTimeout) || elapsed > DefaultTimeout+2*time.Second || attempt == 20 {
+							t.Fatalf("attempt %d: error %v after %v, expected ErrBlocked after some timeouts", attempt, err, elapsed)
+						}
+					}
+					a.requireBlocked(client, "a")
+				}
+			})
+		})
+	}
+}
+
+func TestOnePeerWithUndeliveredTakedownsStopsNoReader(t *testing.T) {
+	runEmulatedArchive(t, 6, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		a.takeDownWithPadding("a", 1, 120_000)
+		time.Sleep(time.Minute)
+		// Only this bootstrap peer keeps the takedown, because it misses the moderator's revocation.
+		claimant, revoking, announcer := a.Nodes[0], *a.Network, a.AddClient(nodetest.Options{})
+		var others []netip.Addr
+		for _, member := range append(slices.Clone(a.Nodes[1:]), announcer) {
+			others = append(others, member.Host.GetPublicAddress())
+		}
+		claimant.Host.SetPartition(netem.Partition{Inbound: true, Outbound: true, Contains: func(peer netip.Addr) bool {
+			return slices.Contains(others, peer)
+		}})
+		must(0, claimant.Host.SetLink(netem.NewLink(64e3, 64e3, time.Millisecond, 0)))
+		must(0, revoking.Revoke(a.Root, a.moderator.Public()))
+		must(0, announcer.PublishRevocations(t.Context(), revoking.Revocations))
+		client := a.addClient()
+		for range 12 {
+			a.requireBlocked(client)
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
