@@ -3,22 +3,22 @@ package lumen
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
+	"net/url"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/takedown"
@@ -26,12 +26,9 @@ import (
 
 const (
 	// denylistReloadInterval is how often the file is read.
-	denylistReloadInterval = 5 * time.Second
-	// The delay before the manifests of a line are fetched again doubles up to maxDenylistRetryDelay.
-	maxDenylistRetryDelay = time.Hour
-	denylistConcurrency   = 16
-	// denylistEditionInterval is how often the catalog is searched for new editions of a denied name.
-	denylistEditionInterval = time.Minute
+	denylistReloadInterval = 2 * time.Second
+	// denylistStartTimeout is how long a gateway waits for its first lookups while none of them makes progress.
+	denylistStartTimeout = 5 * time.Second
 )
 
 // Denylist is content that one operator does not serve. Its file has one [Reference] on each line, and
@@ -43,19 +40,32 @@ type Denylist struct {
 	logger   *slog.Logger
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
-	lookups  *semaphore.Weighted
-	// loaded is closed once the first version of the file has been looked up, with or without success.
-	loaded chan struct{}
+	// retryPool runs the lookups that have failed, and editionPool the periodic ones of names.
+	retryPool, editionPool lookupPool
+	// loaded is closed once each line of the first version of the file has had an attempt, or all have stalled.
+	loaded           chan struct{}
+	unattemptedCount atomic.Int64
+	progress         chan struct{}
 
 	mutex sync.Mutex
 	lines map[Reference]*denylistLine
 	// merged is the union of the lines, or nil after a change.
-	merged atomic.Pointer[takedown.Ranges]
+	merged atomic.Pointer[mergedDenylist]
 }
 
 type denylistLine struct {
-	ranges takedown.Ranges
+	// roots has the line's CID, or the known editions of its name.
+	roots  []CID
+	ranges []takedown.Range
 	cancel context.CancelFunc
+}
+
+// mergedDenylist is immutable.
+type mergedDenylist struct {
+	// content has the bytes of files. all adds the root manifests of the lines without a path.
+	content, all takedown.Ranges
+	// references has the result of normalizeReference for each line and edition.
+	references map[Reference]bool
 }
 
 // OpenDenylist reads the file at path, and looks up its content in the background until Close.
@@ -68,15 +78,24 @@ func (c *Client) OpenDenylist(path string, logger *slog.Logger) (*Denylist, erro
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &Denylist{
 		path: path, client: c, resolver: c.newUnblockedResolver(), logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), cancel: cancel,
-		lookups: semaphore.NewWeighted(denylistConcurrency), loaded: make(chan struct{}), lines: make(map[Reference]*denylistLine),
+		retryPool: newLookupPool(), editionPool: newLookupPool(), loaded: make(chan struct{}), progress: make(chan struct{}, 1),
+		lines: make(map[Reference]*denylistLine),
 	}
-	firstAttempts := d.updateLines(ctx, references)
-	d.workers.Go(func() {
-		firstAttempts.Wait()
-		close(d.loaded)
-	})
+	d.updateLines(ctx, references)
+	d.workers.Go(d.waitForFirstAttempts)
 	d.workers.Go(func() { d.watchFile(ctx, references) })
 	return d, nil
+}
+
+func (d *Denylist) waitForFirstAttempts() {
+	defer close(d.loaded)
+	for d.unattemptedCount.Load() > 0 {
+		select {
+		case <-d.progress:
+		case <-time.After(denylistStartTimeout):
+			return
+		}
+	}
 }
 
 // Close stops following the file. What the list has denied stays denied.
@@ -100,10 +119,17 @@ func readDenylist(path string) (references map[Reference]bool, firstErr error) {
 		if line == "" || strings.HasPrefix(line, "#") {
 			continue
 		}
-		if reference, err := ParseReference(strings.TrimPrefix(line, "/lumen/")); err == nil {
+		line, isURL := strings.CutPrefix(line, "/lumen/")
+		if reference, err := ParseReference(line); err == nil {
 			references[reference] = true
 		} else if firstErr == nil {
 			firstErr = fmt.Errorf("denylist %s, line %d: %w", path, index+1, err)
+		}
+		// A line that was copied from a URL may or may not be percent-encoded.
+		if decoded, err := url.PathUnescape(line); isURL && err == nil {
+			if reference, err := ParseReference(decoded); err == nil {
+				references[reference] = true
+			}
 		}
 	}
 	return references, firstErr
@@ -119,17 +145,18 @@ func (d *Denylist) watchFile(ctx context.Context, previous map[Reference]bool) {
 				d.logger.Error("the denylist is invalid; its valid lines apply in addition to the previous ones", "error", err)
 			}
 		}
-		d.updateLines(ctx, references)
+		// A line ends after two reads without it, because one can see a file that is being rewritten.
+		maps.Copy(previous, references)
+		d.updateLines(ctx, previous)
 		previous = references
 		lastFailure = fmt.Sprint(err)
 	}
 }
 
 // updateLines starts a lookup for each new line.
-func (d *Denylist) updateLines(ctx context.Context, references map[Reference]bool) (firstAttempts *sync.WaitGroup) {
+func (d *Denylist) updateLines(ctx context.Context, references map[Reference]bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	firstAttempts = new(sync.WaitGroup)
 	maps.DeleteFunc(d.lines, func(reference Reference, line *denylistLine) bool {
 		if !references[reference] {
 			line.cancel()
@@ -137,99 +164,104 @@ func (d *Denylist) updateLines(ctx context.Context, references map[Reference]boo
 		}
 		return !references[reference]
 	})
+	pool := newLookupPool()
 	for reference := range references {
 		if d.lines[reference] != nil {
 			continue
 		}
 		lineCtx, cancel := context.WithCancel(ctx)
-		line := &denylistLine{cancel: cancel}
-		d.lines[reference] = line
+		l := &lineLookup{Denylist: d, reference: reference, line: &denylistLine{cancel: cancel}, firstPool: pool}
+		d.lines[reference] = l.line
 		d.merged.Store(nil)
-		if reference.Name == "" && reference.Path == "" {
-			line.ranges = takedown.Ranges{takedown.NewRange(reference.CID.Key, 0, MaxChunkSize)}
+		if reference.Name != "" {
+			l.startLookup(func(markAttempted func()) { l.denyEditions(lineCtx, markAttempted) })
+			continue
 		}
-		if reference.Name != "" || reference.CID.IsManifest || reference.Path != "" {
-			firstAttempts.Add(1)
-			d.workers.Go(func() { d.lookUpLine(lineCtx, reference, line, sync.OnceFunc(firstAttempts.Done)) })
+		l.line.roots = []CID{reference.CID}
+		if reference.CID.IsManifest || reference.Path != "" {
+			l.startLookup(func(markAttempted func()) { l.denyContent(lineCtx, reference.CID, markAttempted) })
 		}
-	}
-	return firstAttempts
-}
-
-func (d *Denylist) lookUpLine(ctx context.Context, reference Reference, line *denylistLine, markAttempted func()) {
-	defer markAttempted()
-	deniedEditions := make(map[CID]bool)
-	for delay := denylistReloadInterval; d.lookups.Acquire(ctx, 1) == nil; delay = min(2*delay, maxDenylistRetryDelay) {
-		var err error
-		if reference.Name == "" {
-			err = d.denyContent(ctx, line, reference.CID, reference.Path)
-		} else {
-			err = d.denyEditions(ctx, line, reference, deniedEditions)
-			delay = min(delay, denylistEditionInterval)
-		}
-		d.lookups.Release(1)
-		if err == nil && reference.Name == "" {
-			return
-		}
-		if err != nil && ctx.Err() == nil {
-			d.logger.Error("cannot list the chunks of a line of the denylist", "retry_after", delay, "error", err)
-		}
-		markAttempted()
-		rpc.Sleep(ctx, delay)
 	}
 }
 
-func (d *Denylist) denyContent(ctx context.Context, line *denylistLine, cid CID, contentPath string) error {
-	ranges, err := listRanges(ctx, d.resolver, cid, contentPath, func(files.FileRange) {})
-	if err != nil {
-		return fmt.Errorf("path %q of %s: %w", contentPath, cid, err)
-	}
-	d.addRanges(line, ranges)
-	return nil
-}
-
-// denyEditions denies the editions of a name that are not in deniedEditions yet, and adds them to it.
-func (d *Denylist) denyEditions(ctx context.Context, line *denylistLine, reference Reference, deniedEditions map[CID]bool) (firstErr error) {
-	for entry, err := range d.client.ListCatalog(ctx, CatalogFilter{Publisher: reference.Publisher, Name: reference.Name}) {
-		if err == nil && !deniedEditions[entry.CID] {
-			err = d.denyContent(ctx, line, entry.CID, reference.Path)
-		}
-		if err == nil || errors.Is(err, fs.ErrNotExist) {
-			deniedEditions[entry.CID] = true
-		} else if firstErr == nil {
-			firstErr = err
-		}
-	}
-	if firstErr == nil && len(line.ranges) == 0 {
-		return fmt.Errorf("no edition of %s/%s has bytes at the path %q", reference.Publisher, reference.Name, reference.Path)
-	}
-	return firstErr
+func (d *Denylist) addRoot(line *denylistLine, root CID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	line.roots = append(line.roots, root)
+	d.merged.Store(nil)
 }
 
 func (d *Denylist) addRanges(line *denylistLine, ranges takedown.Ranges) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	line.ranges = takedown.NewRanges(slices.Concat(line.ranges, ranges))
+	line.ranges = append(line.ranges, ranges...)
 	d.merged.Store(nil)
 }
 
-func (d *Denylist) getRanges() takedown.Ranges {
+func (d *Denylist) hasRanges(line *denylistLine) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(line.ranges) > 0
+}
+
+func (d *Denylist) getMerged() *mergedDenylist {
 	if merged := d.merged.Load(); merged != nil {
-		return *merged
+		return merged
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	var all []takedown.Range
-	for _, line := range d.lines {
-		all = append(all, line.ranges...)
+	if merged := d.merged.Load(); merged != nil {
+		return merged
 	}
-	merged := takedown.NewRanges(all)
-	d.merged.Store(&merged)
+	merged := &mergedDenylist{references: make(map[Reference]bool)}
+	var content, manifests []takedown.Range
+	for reference, line := range d.lines {
+		reference = normalizeReference(reference)
+		merged.references[reference] = true
+		content = append(content, line.ranges...)
+		for _, root := range line.roots {
+			merged.references[Reference{CID: root, Path: reference.Path}] = true
+			switch whole := takedown.NewRange(root.Key, 0, MaxChunkSize); {
+			case reference.Path != "":
+			case root.IsManifest:
+				manifests = append(manifests, whole)
+			default:
+				content = append(content, whole)
+			}
+		}
+	}
+	merged.content = takedown.NewRanges(content)
+	merged.all = takedown.NewRanges(append(manifests, merged.content...))
+	d.merged.Store(merged)
 	return merged
 }
 
-// SetDenylist makes the node refuse to serve the content of denylist to other nodes and readers.
-func (n *Node) SetDenylist(denylist *Denylist) { n.node.SetDenylist(denylist.getRanges) }
+func (d *Denylist) getRanges() takedown.Ranges { return d.getMerged().all }
+
+// normalizeReference returns a form that is equal for every spelling of reference.
+func normalizeReference(reference Reference) Reference {
+	reference.Publisher, reference.Name = catalog.NormalizePublisher(reference.Publisher), catalog.NormalizePublisher(reference.Name)
+	reference.Path = path.Clean("/" + reference.Path)[1:]
+	return reference
+}
+
+// coversReference reports whether a line names reference or a directory above it. That needs no lookup.
+func (d *Denylist) coversReference(reference Reference) bool {
+	references := d.getMerged().references
+	for reference = normalizeReference(reference); !references[reference]; {
+		if reference.Path == "" {
+			return false
+		}
+		reference.Path = reference.Path[:max(strings.LastIndex(reference.Path, "/"), 0)]
+	}
+	return true
+}
+
+// SetDenylist makes the node refuse to serve the files of denylist to other nodes and readers. It serves
+// their manifests, without which no other process could apply the same line.
+func (n *Node) SetDenylist(denylist *Denylist) {
+	n.node.SetDenylist(func() takedown.Ranges { return denylist.getMerged().content })
+}
 
 // denyingBackend adds a denylist to the network's takedowns.
 type denyingBackend struct {
@@ -238,13 +270,28 @@ type denyingBackend struct {
 }
 
 func (b denyingBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
-	select {
-	case <-b.denylist.loaded:
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	if err := b.denylist.waitUntilLoaded(ctx); err != nil {
+		return nil, err
 	}
 	blocked, err := b.backend.GetBlocked(ctx)
 	return append(slices.Clip(blocked), b.denylist.getRanges()), err
+}
+
+// waitUntilLoaded waits only briefly, as files.BlocklistSource requires.
+func (d *Denylist) waitUntilLoaded(ctx context.Context) error {
+	select {
+	case <-d.loaded:
+		return nil
+	default:
+	}
+	select {
+	case <-d.loaded:
+		return nil
+	case <-time.After(time.Second):
+		return fmt.Errorf("%w: the lines of the denylist are still being looked up", ErrTimeout)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func (c *Client) getGatewayResolver(denylist *Denylist) *files.Resolver {

@@ -25,8 +25,12 @@ type GatewayOptions struct {
 // NewGateway returns the handler of `lumen gateway`, which serves verified files at /lumen/CID/PATH.
 // It is valid until the client closes.
 func (c *Client) NewGateway(options GatewayOptions) http.Handler {
-	return gateway.New(gateway.Config{
+	config := gateway.Config{
 		Resolver: c.getGatewayResolver(options.Denylist), Catalog: c.getCatalog(), Domain: options.Domain,
 		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
-	})
+	}
+	if options.Denylist != nil {
+		config.IsDenied = options.Denylist.coversReference
+	}
+	return gateway.New(config)
 }

@@ -80,7 +80,10 @@ func (p *TakedownPlan) addCoveredFile(part files.FileRange) {
 
 // newUnblockedResolver returns a resolver for manifests, which ignores takedowns.
 func (c *Client) newUnblockedResolver() *files.Resolver {
-	return c.memory.NewResolver(struct{ files.Fetcher }{c.backend}, c.timeout)
+	return c.memory.NewResolver(struct {
+		files.Fetcher
+		files.ParityFinder
+	}{c.backend, c.backend}, c.timeout)
 }
 
 // PlanTakedown describes the takedown of a file, or of every file of a directory. It changes nothing.

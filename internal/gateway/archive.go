@@ -21,8 +21,8 @@ const tarBlockSize = 512
 var archiveTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // serveArchive sends a directory tree as one tar stream, which saves a request for each file.
-func (g *gateway) serveArchive(w *response, r *http.Request, root manifest.CID, directory files.Item) error {
-	name := cmp.Or(directory.Name, root.String())
+func (g *gateway) serveArchive(w *response, r *http.Request, t target, directory files.Item) error {
+	name := cmp.Or(directory.Name, t.root.String())
 	w.Header().Set("Content-Type", "application/x-tar")
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name + ".tar"}))
 	w.Header().Set("Cache-Control", generatedCacheControl)
@@ -35,6 +35,9 @@ func (g *gateway) serveArchive(w *response, r *http.Request, root manifest.CID, 
 				return tar.NewWriter(counter).WriteHeader(header)
 			}
 			if err := archive.WriteHeader(header); err != nil || header.Size == 0 {
+				return err
+			}
+			if err := g.checkPaths(t, item.Path()); err != nil {
 				return err
 			}
 			reader, err := g.resolver.Open(r.Context(), item)

@@ -23,6 +23,9 @@ var overflowingPosition = regexp.MustCompile(`[1-9]\d{18,}`)
 
 // serveFile sends item, whose content type follows from its name or else from its first bytes.
 func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.Item) error {
+	if err := g.checkPaths(t, t.path, item.Path()); err != nil {
+		return err
+	}
 	if err := g.resolver.CheckAllowed(r.Context(), item); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/files"
 )
 
@@ -26,6 +27,8 @@ type Config struct {
 	Resolver *files.Resolver
 	// Catalog may be nil, which leaves out names and the listing of the front page.
 	Catalog Catalog
+	// IsDenied, if set, refuses a path of a CID or of a name, even if Resolver does not know its bytes to be blocked.
+	IsDenied func(catalog.Reference) bool
 	// Domain serves each tree at CID.lumen.Domain, as is always done for localhost.
 	Domain string
 	// MaxRequests limits the requests in progress.
@@ -39,6 +42,7 @@ type Config struct {
 type gateway struct {
 	resolver              *files.Resolver
 	limiter, probeLimiter *limiter
+	isDenied              func(catalog.Reference) bool
 	domain                string
 	logger                *slog.Logger
 
@@ -52,6 +56,7 @@ func New(config Config) http.Handler {
 	limit, clientLimit := cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)
 	g := &gateway{
 		resolver:     config.Resolver,
+		isDenied:     config.IsDenied,
 		limiter:      newLimiter(limit, clientLimit),
 		probeLimiter: newLimiter(probeLimitFactor*limit, probeLimitFactor*clientLimit),
 		domain:       normalizeHost(config.Domain),
@@ -154,6 +159,9 @@ func (g *gateway) serveReference(w *response, r *http.Request, view view, limite
 }
 
 func (g *gateway) serveContent(w *response, r *http.Request, t target) error {
+	if err := g.checkPaths(t, ""); err != nil {
+		return err
+	}
 	item, err := g.resolver.Stat(r.Context(), t.root, t.path)
 	escapedPath := r.URL.EscapedPath()
 	switch hasSlash := strings.HasSuffix(escapedPath, "/"); {
@@ -164,7 +172,7 @@ func (g *gateway) serveContent(w *response, r *http.Request, t target) error {
 	case !item.IsDirectory():
 		return g.serveFile(w, r, t, item)
 	case hasFlag(r, "download"):
-		return g.serveArchive(w, r, t.root, item)
+		return g.serveArchive(w, r, t, item)
 	case hasSlash:
 		return g.serveDirectory(w, r, t, item)
 	case r.Method == http.MethodGet && isRcloneMirror(r, t.view):

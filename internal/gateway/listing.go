@@ -34,7 +34,8 @@ const (
 func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directory files.Item) error {
 	isJSON := strings.EqualFold(r.URL.Query().Get("format"), "json")
 	if t.view != mirrorView && !hasFlag(r, "list") && !isJSON {
-		index := target{view: t.view, root: t.root, path: path.Join(directory.Path(), indexName)}
+		index := t
+		index.path = path.Join(directory.Path(), indexName)
 		item, err := g.resolver.Stat(r.Context(), t.root, index.path)
 		if err == nil && !item.IsDirectory() {
 			return g.serveFile(w, r, index, item)

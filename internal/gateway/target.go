@@ -5,9 +5,12 @@ import (
 	"net/netip"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 
+	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 // view is one of the URL spaces in which a tree is served.
@@ -30,6 +33,20 @@ type target struct {
 	view view
 	root manifest.CID
 	path string
+	// publisher and name are set if root is the latest edition of a name.
+	publisher, name string
+}
+
+// checkPaths returns takedown.ErrBlocked if Config.IsDenied refuses any of paths below the root of t.
+func (g *gateway) checkPaths(t target, paths ...string) error {
+	isDenied := func(itemPath string) bool {
+		return g.isDenied(catalog.Reference{CID: t.root, Path: itemPath}) ||
+			t.name != "" && g.isDenied(catalog.Reference{Publisher: t.publisher, Name: t.name, Path: itemPath})
+	}
+	if g.isDenied != nil && slices.ContainsFunc(paths, isDenied) {
+		return takedown.ErrBlocked
+	}
+	return nil
 }
 
 func normalizeHost(host string) string { return strings.TrimSuffix(strings.ToLower(host), ".") }

@@ -90,13 +90,24 @@ func TestOnlyThisNetworksModeratorsCanSign(t *testing.T) {
 	}
 }
 
+// publishEach applies the moderator's limit before each merge, as Service.Publish does.
+func (m moderation) publishEach(statements ...Signed) (merged *set, err error) {
+	merged, _ = m.mergeEach()
+	for _, signed := range statements {
+		if err = merged.checkSpace([]Signed{signed}); err == nil {
+			merged, err = merged.merge([]Signed{signed}, identity.NewCertificateVerifier(m.network))
+		}
+	}
+	return merged, err
+}
+
 func TestFullSetAcceptsOnlyUndos(t *testing.T) {
 	m := createModeration()
 	largest := m.signTakedown(0, MaxRangeCount)
-	if merged, err := m.mergeEach(largest, m.signTakedown(0, 2000)); !errors.Is(err, ErrTooLarge) || len(merged.blocked) != MaxRangeCount {
+	if merged, err := m.publishEach(largest, m.signTakedown(0, 2000)); !errors.Is(err, ErrTooLarge) || len(merged.blocked) != MaxRangeCount {
 		t.Errorf("%d ranges: %v", len(merged.blocked), err)
 	}
-	if merged, err := m.mergeEach(largest, Statement{Cancels: []Hash{largest.getID()}}.Sign(m.network.ID, m.moderator)); err != nil || len(merged.blocked) > 0 {
+	if merged, err := m.publishEach(largest, Statement{Cancels: []Hash{largest.getID()}}.Sign(m.network.ID, m.moderator)); err != nil || len(merged.blocked) > 0 {
 		t.Errorf("%d ranges after the undo: %v", len(merged.blocked), err)
 	}
 }

@@ -1,0 +1,180 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/takedown"
+)
+
+const (
+	// denylistRetryDelay follows a failed lookup. It doubles up to maxDenylistRetryDelay only while the
+	// network denies that the content exists.
+	denylistRetryDelay    = 2 * time.Second
+	maxDenylistRetryDelay = time.Minute
+	// denylistEditionInterval is how often the catalog is searched for new editions of a denied name.
+	denylistEditionInterval = 40 * time.Second
+	// A pool runs denylistConcurrency lookups. Those without progress for denylistStallTimeout count only
+	// toward maxDenylistLookups.
+	denylistConcurrency  = 16
+	maxDenylistLookups   = 128
+	denylistStallTimeout = time.Second
+)
+
+// lookupPool bounds concurrent lookups, such that a stalled one delays the others only briefly.
+type lookupPool struct{ active, total *semaphore.Weighted }
+
+func newLookupPool() lookupPool {
+	return lookupPool{active: semaphore.NewWeighted(denylistConcurrency), total: semaphore.NewWeighted(maxDenylistLookups)}
+}
+
+// lookup is one attempt, which calls onProgress for each result.
+type lookup func(onProgress func()) error
+
+// runLookup keeps the slot of a failed attempt until it counts as stalled, which limits the rate of retries.
+func (p lookupPool) runLookup(ctx context.Context, attempt lookup) error {
+	if err := p.total.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.total.Release(1)
+	if err := p.active.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	releaseSlot := sync.OnceFunc(func() { p.active.Release(1) })
+	stallTimer := time.AfterFunc(denylistStallTimeout, releaseSlot)
+	err := attempt(func() { stallTimer.Reset(denylistStallTimeout) })
+	if err == nil {
+		stallTimer.Stop()
+		releaseSlot()
+	}
+	return err
+}
+
+// lineLookup finds the bytes of one line.
+type lineLookup struct {
+	*Denylist
+	reference Reference
+	line      *denylistLine
+	// firstPool is shared by the lines of one change of the file, so they wait for no older line.
+	firstPool lookupPool
+}
+
+// startLookup runs work in the background. work calls markAttempted after its first attempt.
+func (l *lineLookup) startLookup(work func(markAttempted func())) {
+	l.unattemptedCount.Add(1)
+	l.workers.Go(func() {
+		markAttempted := sync.OnceFunc(func() {
+			if l.unattemptedCount.Add(-1) == 0 {
+				rpc.Signal(l.progress)
+			}
+		})
+		defer markAttempted()
+		work(markAttempted)
+	})
+}
+
+// repeatLookup runs attempt, first in pool, until it succeeds, ctx ends or no retry can help.
+func (l *lineLookup) repeatLookup(ctx context.Context, pool lookupPool, markAttempted func(), attempt lookup) {
+	delay, isLogged := denylistRetryDelay, false
+	for ; ; pool = l.retryPool {
+		err := pool.runLookup(ctx, func(onProgress func()) error {
+			return attempt(func() {
+				onProgress()
+				rpc.Signal(l.progress)
+			})
+		})
+		markAttempted()
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		isFinal := errors.Is(err, ErrPathNotFound) || errors.Is(err, ErrInvalidManifest)
+		if !isLogged || isFinal {
+			isLogged = true
+			l.logger.Error("cannot list the chunks of a line of the denylist", "retrying", !isFinal, "error", err)
+		}
+		if errors.Is(err, ErrNotFound) {
+			delay = min(2*delay, maxDenylistRetryDelay)
+		} else {
+			delay = denylistRetryDelay
+		}
+		if isFinal || !rpc.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+// denyContent denies the line's path of cid, each part as soon as its manifest arrives.
+func (l *lineLookup) denyContent(ctx context.Context, cid CID, markAttempted func()) {
+	// Holders withhold the root of a tree that is taken down, whose files are all blocked.
+	for l.isTakenDown(ctx, cid) {
+		markAttempted()
+		if !rpc.Sleep(ctx, denylistRetryDelay) {
+			return
+		}
+	}
+	var lister *files.RangeLister
+	l.repeatLookup(ctx, l.firstPool, markAttempted, func(onProgress func()) error {
+		var err error
+		if lister == nil {
+			var top files.Item
+			if top, err = l.resolver.Stat(ctx, cid, l.reference.Path); err == nil {
+				lister = l.resolver.NewRangeLister(top)
+			} else if l.reference.Name != "" && errors.Is(err, ErrPathNotFound) {
+				return nil // Other editions can have the path.
+			}
+		}
+		if lister != nil {
+			err = lister.ListRemaining(ctx, func(ranges []takedown.Range) {
+				l.addRanges(l.line, takedown.NewRanges(ranges))
+				onProgress()
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("path %q of %s: %w", l.reference.Path, cid, err)
+		}
+		return nil
+	})
+}
+
+func (l *lineLookup) isTakenDown(ctx context.Context, cid CID) bool {
+	blocked, _ := l.client.backend.GetBlocked(ctx) // In doubt, the lookup runs.
+	return slices.ContainsFunc(blocked, func(ranges takedown.Ranges) bool { return ranges.Overlaps(cid.Key, 0, MaxChunkSize) })
+}
+
+// denyEditions denies each edition of the line's name, until ctx ends.
+func (l *lineLookup) denyEditions(ctx context.Context, markAttempted func()) {
+	deniedEditions, isLogged := make(map[CID]bool), false
+	listEditions := func(onProgress func()) error {
+		for entry, err := range l.client.getCatalog().List(ctx, CatalogFilter{Publisher: l.reference.Publisher, Name: l.reference.Name}) {
+			if err != nil {
+				return fmt.Errorf("editions of %s/%s: %w", l.reference.Publisher, l.reference.Name, err)
+			}
+			if !deniedEditions[entry.CID] {
+				deniedEditions[entry.CID] = true
+				l.addRoot(l.line, entry.CID)
+				l.startLookup(func(markAttempted func()) { l.denyContent(ctx, entry.CID, markAttempted) })
+			}
+		}
+		onProgress()
+		return nil
+	}
+	for pool := l.firstPool; ; pool = l.editionPool {
+		l.repeatLookup(ctx, pool, markAttempted, listEditions)
+		if !rpc.Sleep(ctx, denylistEditionInterval) {
+			return
+		}
+		if !isLogged && !l.hasRanges(l.line) {
+			isLogged = true
+			l.logger.Error("no edition of a name in the denylist has bytes at its path",
+				"publisher", l.reference.Publisher, "name", l.reference.Name, "path", l.reference.Path)
+		}
+	}
+}
