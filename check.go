@@ -53,6 +53,9 @@ type ChunkHealth struct {
 	IsRestored bool
 	// Err says why the chunk could not be repaired.
 	Err error
+
+	// size is the chunk's size according to a verified holder, or 0.
+	size int
 }
 
 // IsShort reports whether fewer than [ReplicaCount] holders proved that they have the chunk.
@@ -134,15 +137,14 @@ func (k *checker) getParitySaver() files.Saver {
 	return nil
 }
 
-func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (isAvailable bool, err error) {
+func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (files.ChunkState, error) {
 	health, err := k.client.checkChunk(ctx, audited.Key, k.options.Repair)
 	if err != nil {
-		return false, cmp.Or(context.Cause(ctx), err)
+		return files.ChunkState{}, cmp.Or(context.Cause(ctx), err)
 	}
 	if k.options.Repair && health.LiveReplicas == 0 {
 		health = k.restoreChunk(ctx, audited, health)
 	}
-	isAvailable = health.LiveReplicas > 0 || k.isReadableDespiteDamage(ctx, audited, health)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	report := k.options.OnChunk
@@ -155,13 +157,10 @@ func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (i
 	if report != nil {
 		report(health)
 	}
-	return isAvailable, nil
-}
-
-// isReadableDespiteDamage reports whether the chunk's damaged replicas have every block between them.
-func (k *checker) isReadableDespiteDamage(ctx context.Context, audited files.AuditedChunk, health ChunkHealth) bool {
-	isDamaged := func(holder Holder) bool { return holder.Status == string(repair.Damaged) }
-	return slices.ContainsFunc(health.Holders, isDamaged) && audited.Fetch(ctx) == nil
+	isUnproved := func(holder Holder) bool {
+		return holder.Status == string(repair.Damaged) || holder.Status == string(repair.Busy)
+	}
+	return files.ChunkState{IsAvailable: health.LiveReplicas > 0, Size: health.size, HasUnprovedReplica: slices.ContainsFunc(health.Holders, isUnproved)}, nil
 }
 
 func (k *checker) restoreChunk(ctx context.Context, audited files.AuditedChunk, lost ChunkHealth) ChunkHealth {
@@ -229,7 +228,7 @@ func (c *Client) checkChunk(ctx context.Context, key ChunkKey, repairs bool) (Ch
 		}
 	}
 	health := ChunkHealth{
-		Key: key, LiveReplicas: state.CountHolders(repair.Verified),
+		Key: key, LiveReplicas: state.CountHolders(repair.Verified), size: state.Size,
 		IsConcentrated: state.IsConcentrated, IsRepaired: state.WasShort && state.IsHealthy(),
 	}
 	if repairs && !state.IsHealthy() {

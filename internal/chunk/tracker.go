@@ -50,3 +50,13 @@ func (t *BlockTracker) TakeRuns(size int) iter.Seq2[int, int] {
 		}
 	}
 }
+
+// IsRangeVerified reports whether every block that covers the chunk's bytes from start to end has been recorded.
+func (t *BlockTracker) IsRangeVerified(start, end int) bool {
+	for index := start / BlockSize; index < CountBlocks(end); index++ {
+		if !t.IsVerified(index) {
+			return false
+		}
+	}
+	return true
+}

@@ -2,7 +2,7 @@ package files
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -22,8 +22,15 @@ type AuditedChunk struct {
 	IsParity bool
 	// Rebuild reconstructs the chunk. The authorization is unverified, and nil if it is lost too.
 	Rebuild func(context.Context) ([]byte, identity.Authorization, error)
-	// Fetch reads from the chunk's holders every block that no takedown withholds.
-	Fetch func(context.Context) error
+}
+
+// ChunkState is what the holders of an AuditedChunk have shown.
+type ChunkState struct {
+	// IsAvailable means that a holder has proved its replica, and Size is what such a holder claims, or 0.
+	IsAvailable bool
+	Size        int
+	// HasUnprovedReplica means that a holder is busy or damaged. Unless IsAvailable, a fetch decides which blocks are readable.
+	HasUnprovedReplica bool
 }
 
 // FileHealth says how close a file is to being unreadable.
@@ -33,7 +40,8 @@ type FileHealth struct {
 	// Margin is the number of chunks, whichever they are, that the file's parity groups can still lose.
 	// It is 0 for a file without parity, and negative for one that is unreadable.
 	Margin int
-	// LostChunks are the file's own chunks that have no live replica.
+	// LostChunks are the file's own chunks that have no live replica, and each directory manifest whose
+	// loss makes the file unreadable.
 	LostChunks []chunk.Key
 	// UnnamedCount is set if Path is the first entry of a lost directory manifest. It counts the other
 	// entries, whose names are lost with it.
@@ -43,7 +51,7 @@ type FileHealth struct {
 // AuditOptions configures Resolver.Audit.
 type AuditOptions struct {
 	// CheckChunk is called once for each chunk, at most Concurrency at a time.
-	CheckChunk  func(context.Context, AuditedChunk) (isAvailable bool, err error)
+	CheckChunk  func(context.Context, AuditedChunk) (ChunkState, error)
 	Concurrency int
 	// OnFile receives each file that is not empty, after all chunks.
 	OnFile func(FileHealth)
@@ -66,17 +74,32 @@ type auditor struct {
 	// lostManifests belongs to the goroutine of Audit.
 	lostManifests map[chunk.Key]error
 
+	// chunkCounts has the number of the content's chunks in each scope, and is complete when the checks start.
+	chunkCounts map[manifest.CID]int
+
 	mutex  sync.Mutex
 	chunks map[chunk.Key]*auditRecord
+	// hasList has the scopes of which an available parity list has a copy.
+	hasList map[manifest.CID]bool
 }
 
 type auditRecord struct {
+	ref      parity.Ref
 	isParity bool
-	// isAvailable is set when done is closed.
-	done        chan struct{}
-	isAvailable bool
-	// groups has the parity groups that have the chunk. auditor.mutex guards it.
+	// scopes has the manifests whose parity can cover the chunk. It is complete when the check starts.
+	scopes []manifest.CID
+	// The state and blocks are set when done is closed. blocks has the readable ones of a chunk that is not available.
+	done chan struct{}
+	ChunkState
+	blocks *chunk.BlockTracker
+	// groups has the parity groups of which the chunk is a member. auditor.mutex guards it.
 	groups []*groupHealth
+}
+
+// hasRange reports whether the holders have the bytes of the chunk that lie in the range of e.
+func (r *auditRecord) hasRange(e extent) bool {
+	e = newRefExtent(r.ref, e.offset, e.length)
+	return r.IsAvailable || e.length == 0 || (r.blocks != nil && r.blocks.IsRangeVerified(e.offset, e.offset+e.length))
 }
 
 // Audit checks the chunks of item and of its parity, and then reports the health of each file.
@@ -87,17 +110,23 @@ func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) e
 	}
 	a := &auditor{resolver: r, blocked: blocked, AuditOptions: options, slots: semaphore.NewWeighted(int64(options.Concurrency)), chunks: make(map[chunk.Key]*auditRecord)}
 	a.lostManifests = make(map[chunk.Key]error)
+	a.chunkCounts = make(map[manifest.CID]int)
+	a.hasList = make(map[manifest.CID]bool)
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	defer a.fail(nil)
 	scopes, err := a.checkContent(item)
 	if err != nil {
-		a.fail(err)
+		return err
 	}
 	var scopeChecks errgroup.Group
 	scopeChecks.SetLimit(maxConcurrentScopes)
 	for _, scope := range scopes {
 		scopeChecks.Go(func() error {
-			a.checkScope(scope)
+			if item.Totals.Size > chunk.MaxSize {
+				a.checkScope(scope)
+			} else if !a.isAvailable(a.startCheck(newRef(scope), scope.CID)) {
+				a.checkLists(scope.CID) // A tree of little content has lists if its manifests are large.
+			}
 			return nil
 		})
 	}
@@ -107,7 +136,7 @@ func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) e
 		return context.Cause(a.ctx)
 	}
 	for key, err := range a.lostManifests {
-		if a.chunks[key].isAvailable {
+		if a.chunks[key].IsAvailable {
 			return err // The manifest is not lost, and the chunks below it have not been checked.
 		}
 	}
@@ -116,46 +145,84 @@ func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) e
 
 // checkContent starts the checks of item's own chunks, and returns the manifests that can have parity.
 func (a *auditor) checkContent(item Item) (scopes []manifest.Link, err error) {
+	var records []*auditRecord
 	walker := chunkWalker{resolver: a.resolver, selected: item.Position, lostManifests: a.lostManifests, visit: func(link manifest.Link, scope manifest.CID) error {
-		if link.CID == scope && item.Totals.Size > chunk.MaxSize {
+		if link.CID == scope && scope.IsManifest {
 			scopes = append(scopes, link)
+		} else {
+			a.chunkCounts[scope]++
 		}
-		a.startCheck(parity.Ref{Key: link.CID.Key, Size: link.Size}, scope, false)
+		record, isNew := a.ensureRecord(newRef(link), false)
+		if isNew {
+			records = append(records, record)
+		}
+		record.scopes = append(record.scopes, scope)
 		return context.Cause(a.ctx)
 	}}
-	err = walker.walkRoot(a.ctx, item.Root)
-	return scopes, err
+	if err := walker.walkRoot(a.ctx, item.Root); err != nil {
+		return nil, err
+	}
+	for _, record := range records {
+		a.startRecordCheck(record, nil)
+	}
+	return scopes, nil
 }
 
-// startCheck returns the chunk's record, and starts its check if it is new.
-func (a *auditor) startCheck(ref parity.Ref, scope manifest.CID, isParity bool) *auditRecord {
+func (a *auditor) ensureRecord(ref parity.Ref, isParity bool) (record *auditRecord, isNew bool) {
 	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	record, isKnown := a.chunks[ref.Key]
 	if !isKnown {
-		record = &auditRecord{isParity: isParity, done: make(chan struct{})}
+		record = &auditRecord{ref: ref, isParity: isParity, done: make(chan struct{})}
 		a.chunks[ref.Key] = record
 	}
-	a.mutex.Unlock()
-	if isKnown || a.slots.Acquire(a.ctx, 1) != nil {
-		return record
+	return record, !isKnown
+}
+
+// startCheck returns the record of a chunk that the parity of scope names, and starts its check if it is new.
+func (a *auditor) startCheck(ref parity.Ref, scope manifest.CID) *auditRecord {
+	record, isNew := a.ensureRecord(ref, true)
+	if isNew {
+		record.scopes = []manifest.CID{scope}
+		a.startRecordCheck(record, nil)
+	}
+	return record
+}
+
+// startRecordCheck takes the chunk's bytes as knownData, if no parity is needed to restore them.
+func (a *auditor) startRecordCheck(record *auditRecord, knownData []byte) {
+	if a.slots.Acquire(a.ctx, 1) != nil {
+		return
+	}
+	rebuild := func(ctx context.Context) ([]byte, identity.Authorization, error) {
+		if knownData != nil {
+			return knownData, nil, nil
+		}
+		return a.resolver.rebuildFromScopes(ctx, record.scopes, record.ref)
 	}
 	a.tasks.Go(func() {
 		defer a.slots.Release(1)
 		defer close(record.done)
-		rebuild := func(ctx context.Context) ([]byte, identity.Authorization, error) {
-			return a.resolver.rebuildChunk(ctx, scope, ref)
+		var err error
+		record.ChunkState, err = a.CheckChunk(a.ctx, AuditedChunk{Key: record.ref.Key, IsParity: record.isParity, Rebuild: rebuild})
+		if err == nil && !record.IsAvailable && record.HasUnprovedReplica {
+			err = a.fetchServedBlocks(record)
 		}
-		fetch := func(ctx context.Context) error { return a.fetchServedBlocks(ctx, ref) }
-		isAvailable, err := a.CheckChunk(a.ctx, AuditedChunk{Key: ref.Key, IsParity: isParity, Rebuild: rebuild, Fetch: fetch})
-		record.isAvailable = isAvailable
 		if err != nil {
 			a.fail(err)
 		}
 	})
-	return record
 }
 
-func (a *auditor) fetchServedBlocks(ctx context.Context, ref parity.Ref) error {
+// isAvailable waits for the check of record.
+func (a *auditor) isAvailable(record *auditRecord) bool {
+	return waitFor(a.ctx, record.done) && record.IsAvailable
+}
+
+// fetchServedBlocks reads from the chunk's holders every block that no takedown withholds, and records those that arrive.
+func (a *auditor) fetchServedBlocks(record *auditRecord) error {
+	ref, blocks, buffer := record.ref, new(chunk.BlockTracker), make([]byte, record.ref.Size)
+	var fetches []<-chan download.Result
 	for start, end := 0, 0; start < ref.Size; end += chunk.BlockSize {
 		if end < ref.Size && !a.blocked.withholdsRange(ref, extent{offset: end, length: chunk.BlockSize}) {
 			continue
@@ -163,72 +230,21 @@ func (a *auditor) fetchServedBlocks(ctx context.Context, ref parity.Ref) error {
 		if start < end {
 			request := newRefExtent(ref, start, end-start).buildRequest()
 			request.Timeout = a.resolver.timeout
-			if result := <-a.resolver.fetcher.StartFetch(ctx, request); result.Err != nil {
-				return result.Err
-			}
+			request.Buffer = buffer[start:min(end, ref.Size)] // A local node reports blocks only into a buffer.
+			request.OnBlock = func(block download.Block) { blocks.MarkVerified(block.Index) }
+			fetches = append(fetches, a.resolver.fetcher.StartFetch(a.ctx, request))
 		}
 		start = end + chunk.BlockSize
 	}
-	return nil
-}
-
-func (a *auditor) reportFiles(item Item) error {
-	if !item.IsDirectory() {
-		return a.reportFile(item)
-	}
-	for child, err := range a.resolver.walk(a.ctx, item, scanOptions{loadsFileManifests: true, onLostPage: a.reportLostPage}) {
-		if err == nil {
-			err = a.reportFile(child)
-		}
-		if err != nil {
-			return err
+	var errs []error
+	for _, results := range fetches {
+		if err := (<-results).Err; err != nil {
+			errs = append(errs, err)
 		}
 	}
-	return nil
-}
-
-func (a *auditor) reportLostPage(page lostPage) error {
-	if a.lostManifests[page.Link.CID.Key] == nil {
-		return page.err
+	record.IsAvailable, record.blocks = len(errs) == 0, blocks
+	if index := slices.IndexFunc(errs, func(err error) bool { return !isChunkFailure(err) }); index >= 0 {
+		return errs[index]
 	}
-	a.OnFile(FileHealth{Path: page.First.Path(), Margin: -1, LostChunks: []chunk.Key{page.Link.CID.Key}, UnnamedCount: int(page.Totals.EntryCount - 1)})
-	return nil
-}
-
-func (a *auditor) reportFile(file Item) error {
-	if file.Content.Size == 0 {
-		return nil
-	}
-	health := FileHealth{Path: file.Path(), Margin: parity.MaxParityCount}
-	walker := chunkWalker{resolver: a.resolver, lostManifests: a.lostManifests, visit: func(link manifest.Link, scope manifest.CID) error {
-		record, loadErr := a.chunks[link.CID.Key], a.lostManifests[link.CID.Key]
-		switch {
-		case record == nil:
-			return fmt.Errorf("%q has not been checked, because the manifest that lists it was unavailable at first: %w", file.Path(), download.ErrTimeout)
-		case record.isAvailable && loadErr != nil:
-			return loadErr
-		}
-		required := newWholeExtent(link)
-		if link == file.Content.Link && !link.CID.IsManifest {
-			required.offset, required.length = file.Content.Offset, int(file.Content.Size)
-		}
-		margin := a.computeMargin(record, required)
-		if record.isAvailable {
-			margin = max(margin, 0)
-		} else {
-			health.LostChunks = append(health.LostChunks, link.CID.Key)
-		}
-		// The manifest of a scope is in no group: each list has a copy of it.
-		if loadErr != nil {
-			health.Margin = min(health.Margin, -1)
-		} else if link.CID != scope {
-			health.Margin = min(health.Margin, margin)
-		}
-		return nil
-	}}
-	if err := walker.walkScoped(a.ctx, newScopedExtent(file.Content.Link, file.getScope())); err != nil {
-		return err
-	}
-	a.OnFile(health)
 	return nil
 }

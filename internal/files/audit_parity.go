@@ -1,11 +1,14 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
@@ -39,51 +42,158 @@ func (a *auditor) recordAddedParity(scope manifest.Link, savedBytes int64, err e
 	}
 }
 
-// checkLists reports whether some list has all of its copies, and every chunk that it names.
-func (a *auditor) checkLists(scope manifest.CID) (isComplete bool) {
-	a.resolver.memory.paritySearches.Remove(scope.Key)
-	var completeLists []*parity.List
-	for ref, list := range a.resolver.findParityLists(a.ctx, scope, true) {
-		isListComplete, hasWithheldShard := a.checkList(scope, ref, list)
-		if !isListComplete {
-			continue
-		}
-		isComplete = isComplete || slices.ContainsFunc(completeLists, func(other *parity.List) bool { return reflect.DeepEqual(list, other) })
-		// A further list may replace a group that has a withheld shard.
-		if isComplete && !hasWithheldShard {
-			break
-		}
-		completeLists = append(completeLists, list)
-	}
-	return isComplete
+// auditedList is a parity list, with the records of those of its copies that are known.
+type auditedList struct {
+	*parity.List
+	copies []*auditRecord
+	// isIntact means that its pages, metadata and parity chunks are available.
+	isIntact, hasWithheldShard bool
+	// memberCount is the number of its members that the audited content has.
+	memberCount int
 }
 
-// checkList records the margin of each group that has a chunk of the audited content.
-func (a *auditor) checkList(scope manifest.CID, ref parity.Ref, list *parity.List) (isComplete, hasWithheldShard bool) {
-	descriptors := []parity.Ref{ref}
-	for _, copies := range list.Pages {
-		descriptors = append(descriptors, copies[:]...)
+// scopeAudit is one check of the parity lists of scope.
+type scopeAudit struct {
+	*auditor
+	scope manifest.CID
+	lists []*auditedList
+}
+
+// checkLists reports whether some list has all of its copies, and every chunk that it names.
+func (a *auditor) checkLists(scope manifest.CID) (isComplete bool) {
+	s := &scopeAudit{auditor: a, scope: scope}
+	err := s.addLists()
+	if err != nil {
+		err = s.addLists() // One failed search does not end a long check.
 	}
-	var groups []parity.Group
-	for group := range a.resolver.listGroups(a.ctx, list) {
-		if slices.ContainsFunc(group.Members, a.isContent) {
-			a.startChecks(scope, group.ListShards())
-			groups = append(groups, group)
-			descriptors = append(descriptors, group.Metadata)
+	if err != nil {
+		a.fail(fmt.Errorf("find the parity of %s: %w", scope, err))
+	}
+	return slices.ContainsFunc(s.lists, s.isComplete)
+}
+
+func (s *scopeAudit) isComplete(list *auditedList) bool {
+	return list.isIntact && len(list.copies) >= parity.CopyCount && s.countLost(list.copies) == 0
+}
+
+func (s *scopeAudit) addLists() error {
+	s.resolver.memory.paritySearches.Remove(s.scope.Key)
+	scan := s.resolver.newListScan(s.scope, true)
+	for ref, list := range scan.findLists(s.ctx) {
+		// A further list may replace a group that has a withheld shard, or cover more chunks.
+		audited := s.addCopy(ref, list)
+		if audited != nil && s.isComplete(audited) && !audited.hasWithheldShard && audited.memberCount >= s.chunkCounts[s.scope] {
+			return nil
 		}
 	}
-	isComplete = a.countLost(a.startChecks(scope, descriptors)) == 0
-	for _, group := range groups {
-		records := a.startChecks(scope, group.ListShards())
-		isComplete = isComplete && a.countLost(records[len(group.Members):]) == 0
-		health := &groupHealth{margin: len(group.Parity) - a.countLost(records)}
-		health.withheld = slices.DeleteFunc(a.blocked.listWithheld(group), func(shard parity.Ref) bool {
-			return a.countLost([]*auditRecord{a.startCheck(shard, scope, true)}) > 0
-		})
-		hasWithheldShard = hasWithheldShard || slices.ContainsFunc(group.ListShards(), a.blocked.withholdsChunk)
-		a.recordMargin(records, health)
+	if scan.err != nil {
+		return scan.err
 	}
-	return isComplete, hasWithheldShard
+	for _, list := range s.lists {
+		s.addAbsentCopies(list)
+	}
+	for _, ref := range scan.unread {
+		if list := s.loadList(ref); describesScope(list, s.scope) {
+			s.addCopy(ref, list)
+		}
+	}
+	return nil
+}
+
+// addCopy returns nil for a copy that was read from a cache, and has no live replica.
+func (s *scopeAudit) addCopy(ref parity.Ref, list *parity.List) *auditedList {
+	record := s.startCheck(ref, s.scope)
+	if !s.isAvailable(record) {
+		return nil
+	}
+	index := slices.IndexFunc(s.lists, func(other *auditedList) bool { return reflect.DeepEqual(list, other.List) })
+	if index < 0 {
+		index = len(s.lists)
+		s.lists = append(s.lists, s.checkList(list))
+	}
+	s.lists[index].addCopy(record)
+	return s.lists[index]
+}
+
+func (l *auditedList) addCopy(record *auditRecord) {
+	if !slices.Contains(l.copies, record) {
+		l.copies = append(l.copies, record)
+	}
+}
+
+// addAbsentCopies checks the copies of list that the search has not returned. Their bytes follow from any other.
+func (s *scopeAudit) addAbsentCopies(list *auditedList) {
+	if len(list.copies) >= parity.CopyCount {
+		return
+	}
+	copies, err := list.Encode()
+	if err != nil || !slices.ContainsFunc(copies, func(data []byte) bool { return chunk.Sum(data) == list.copies[0].ref.Key }) {
+		return // Another encoder has written the list.
+	}
+	for _, data := range copies {
+		record, isNew := s.ensureRecord(parity.Ref{Key: chunk.Sum(data), Size: len(data)}, true)
+		if isNew {
+			s.startRecordCheck(record, data)
+		}
+		list.addCopy(record)
+	}
+}
+
+// loadList returns the first of copies that has a live replica and is valid, or nil. Unlike a reader, it
+// waits for the whole timeout, and fails the audit if such a copy does not arrive.
+func (s *scopeAudit) loadList(copies ...parity.Ref) *parity.List {
+	for _, record := range s.startChecks(copies) {
+		if !s.isAvailable(record) {
+			continue
+		}
+		request := newRefExtent(record.ref, 0, record.ref.Size).buildRequest()
+		request.Timeout = s.resolver.timeout
+		result := <-s.resolver.fetcher.StartFetch(s.ctx, request)
+		if isUnavailable(result.Err) || (result.Err != nil && !isChunkFailure(result.Err)) {
+			s.fail(fmt.Errorf("read the parity list %s: %w", record.ref.Key, result.Err))
+		}
+		if list, err := parity.DecodeList(result.Data); err == nil {
+			return list
+		}
+	}
+	return nil
+}
+
+// checkList records the health of each group that has a chunk of the audited content.
+func (s *scopeAudit) checkList(list *parity.List) *auditedList {
+	var descriptors []parity.Ref
+	var groups []parity.Group
+	addGroups := func(page *parity.List) {
+		for _, group := range page.Groups {
+			if slices.ContainsFunc(group.Members, s.isContent) {
+				s.startChecks(group.ListShards())
+				groups = append(groups, group)
+				descriptors = append(descriptors, group.Metadata)
+			}
+		}
+	}
+	addGroups(list)
+	for _, copies := range list.Pages {
+		descriptors = append(descriptors, copies[:]...)
+		if page := s.loadList(copies[:]...); page != nil {
+			addGroups(page)
+		}
+	}
+	audited := &auditedList{List: list, isIntact: s.countLost(s.startChecks(descriptors)) == 0}
+	for _, group := range groups {
+		audited.isIntact = audited.isIntact && s.countLost(s.startChecks(group.Parity)) == 0
+		audited.hasWithheldShard = audited.hasWithheldShard || slices.ContainsFunc(group.ListShards(), s.blocked.withholdsChunk)
+		for _, member := range group.Members {
+			if s.isContent(member) {
+				audited.memberCount++
+			}
+		}
+		s.recordGroup(group)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasList[s.scope] = true
+	return audited
 }
 
 func (a *auditor) isContent(ref parity.Ref) bool {
@@ -93,16 +203,16 @@ func (a *auditor) isContent(ref parity.Ref) bool {
 	return record != nil && !record.isParity
 }
 
-func (a *auditor) startChecks(scope manifest.CID, refs []parity.Ref) (records []*auditRecord) {
+func (s *scopeAudit) startChecks(refs []parity.Ref) (records []*auditRecord) {
 	for _, ref := range refs {
-		records = append(records, a.startCheck(ref, scope, true))
+		records = append(records, s.startCheck(ref, s.scope))
 	}
 	return records
 }
 
 func (a *auditor) countLost(records []*auditRecord) (count int) {
 	for _, record := range records {
-		if !waitFor(a.ctx, record.done) || !record.isAvailable {
+		if !a.isAvailable(record) {
 			count++
 		}
 	}
@@ -111,19 +221,43 @@ func (a *auditor) countLost(records []*auditRecord) (count int) {
 
 // groupHealth is the state of one parity group.
 type groupHealth struct {
-	// margin is the number of parity chunks less the number of lost shards.
-	margin int
-	// withheld has the shards that are not lost, but of which a takedown withholds blocks.
-	withheld []parity.Ref
+	// scope is the manifest whose list has the group. A reader in any other scope does not find it.
+	scope       manifest.CID
+	parityCount int
+	// hasMetadata means that a range can be verified without the rest of its chunk.
+	hasMetadata bool
+	// impaired has the shards of which blocks are lost or withheld.
+	impaired []*auditRecord
 }
 
-// computeMargin returns the best margin that a group gives to the range required of record's chunk, or -1.
+func (s *scopeAudit) recordGroup(group parity.Group) {
+	records := s.startChecks(group.ListShards())
+	health := &groupHealth{scope: s.scope, parityCount: len(group.Parity), hasMetadata: s.isAvailable(s.startCheck(group.Metadata, s.scope))}
+	if !group.IsZero() {
+		health.impaired = slices.DeleteFunc(slices.Clone(records), func(record *auditRecord) bool {
+			return s.isAvailable(record) && !s.blocked.withholdsChunk(record.ref)
+		})
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, record := range records[:len(group.Members)] {
+		record.groups = append(record.groups, health)
+	}
+}
+
+// computeMargin returns the best margin that a group of its scope gives to the range required of record's chunk, or -1.
 func (a *auditor) computeMargin(record *auditRecord, required extent) int {
 	best := -1
 	for _, group := range record.groups {
-		margin := group.margin
-		for _, shard := range group.withheld {
-			if shard.Key != required.link.CID.Key && a.blocked.withholdsRange(shard, required) {
+		if group.scope != required.scope {
+			continue
+		}
+		margin, decoded := group.parityCount, required.alignToBlocks()
+		if !group.hasMetadata {
+			decoded = newWholeExtent(required.link)
+		}
+		for _, shard := range group.impaired {
+			if !shard.hasRange(decoded) || (shard != record && a.blocked.withholdsRange(shard.ref, decoded)) {
 				margin--
 			}
 		}
@@ -132,12 +266,19 @@ func (a *auditor) computeMargin(record *auditRecord, required extent) int {
 	return best
 }
 
-func (a *auditor) recordMargin(records []*auditRecord, health *groupHealth) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for _, record := range records {
-		record.groups = append(record.groups, health)
+// rebuildFromScopes is rebuildChunk with the parity of any of scopes. It prefers a result with an authorization.
+func (r *Resolver) rebuildFromScopes(ctx context.Context, scopes []manifest.CID, target parity.Ref) (data []byte, _ identity.Authorization, err error) {
+	err = errNoParity
+	for _, scope := range scopes {
+		rebuilt, authorization, scopeErr := r.rebuildChunk(ctx, scope, target)
+		switch {
+		case authorization != nil:
+			return rebuilt, authorization, nil
+		case scopeErr == nil || errors.Is(err, errNoParity):
+			data, err = rebuilt, scopeErr
+		}
 	}
+	return data, nil, err
 }
 
 // rebuildChunk reconstructs the manifest scope, or a member or parity chunk of one of its groups.
@@ -146,29 +287,28 @@ func (r *Resolver) rebuildChunk(ctx context.Context, scope manifest.CID, target 
 	if !scope.IsManifest {
 		return nil, nil, err
 	}
-	for _, list := range r.findParityLists(ctx, scope, true) {
-		if target.Key == scope.Key {
+	scan, whole := r.newListScan(scope, true), newRefExtent(target, 0, target.Size)
+	if target.Key == scope.Key {
+		for _, list := range scan.findLists(ctx) {
 			return list.Manifest, list.Authorization, nil
 		}
-		group, index := r.findGroup(ctx, list, target)
-		if index < 0 {
-			continue
-		}
+		return nil, nil, cmp.Or(scan.err, err)
+	}
+	for group, index := range scan.findGroups(ctx, whole) {
 		if err != nil {
-			whole := newRefExtent(target, 0, target.Size)
 			data = make([]byte, target.Size)
 			err = r.newReconstruction(scope, group, index).fillVerified(ctx, whole, whole, data)
 		}
 		if err != nil {
 			continue
 		}
-		// The group of another list may still have its metadata.
+		// Another group may still have its metadata.
 		if authorization := r.findAuthorization(ctx, group, index); authorization != nil {
 			return data, authorization, nil
 		}
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, cmp.Or(scan.err, err)
 	}
 	return data, nil, nil
 }

@@ -53,13 +53,20 @@ func (c segmentContent) estimateWeight() int {
 }
 
 // contains reports whether the segment has the first byte of e. A caller whose manifest lists
-// another chunk size gets a segment of its own, so that a false size fails no other caller.
+// another chunk size gets a segment of its own, so that a false size fails no other caller. So does one
+// whose parity the fetch of a missing chunk does not use.
 func (s *segment) contains(e extent) bool {
+	if !s.isLoaded && s.supply.missing.isSet() && s.ignoresScope(e.scope) {
+		return false
+	}
 	if e.link.Size == download.UnknownSize {
 		return s.link == e.link || (s.isLoaded && s.isWhole())
 	}
 	return s.link == e.link && s.offset <= e.offset && e.offset < s.offset+s.length
 }
+
+// ignoresScope reports whether scope can have parity that the segment's fetch does not search.
+func (s *segment) ignoresScope(scope manifest.CID) bool { return scope.IsManifest && scope != s.scope }
 
 func (m *Memory) findSegmentLocked(e extent) *segment {
 	for _, s := range m.segments[e.link.CID] {
@@ -165,7 +172,7 @@ func (m *Memory) complete(s *segment, content segmentContent, err error) {
 	s.segmentContent = content
 	s.isLoaded = true
 	if s.link.Size == download.UnknownSize {
-		s.extent = newWholeExtent(manifest.Link{CID: s.link.CID, Size: content.chunkSize})
+		s.link.Size, s.length = content.chunkSize, content.chunkSize
 	}
 	m.reservedBytes += content.estimateWeight() - s.weight
 	s.weight = content.estimateWeight()

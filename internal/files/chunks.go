@@ -10,7 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// chunkWalker visits each distinct chunk below a root once, each manifest after its children.
+// chunkWalker visits each distinct chunk below a root once for each scope that has it, each manifest after its children.
 type chunkWalker struct {
 	resolver *Resolver
 	// selected, if not zero, limits the walk to that entry of a tree and those below it.
@@ -22,23 +22,19 @@ type chunkWalker struct {
 	onProtectedFile func(size int64)
 	// lostManifests, if not nil, collects the errors of unavailable manifests, which count as having no children.
 	lostManifests map[chunk.Key]error
-	seen          map[manifest.CID]bool
+	seen          map[extent]bool
 }
 
 func (w chunkWalker) walkRoot(ctx context.Context, root manifest.Link) error {
-	return w.walkScoped(ctx, newScopedExtent(root, root.CID))
-}
-
-func (w chunkWalker) walkScoped(ctx context.Context, top extent) error {
-	w.seen = make(map[manifest.CID]bool)
-	return w.walk(ctx, top, 0)
+	w.seen = make(map[extent]bool)
+	return w.walk(ctx, newScopedExtent(root, root.CID), 0)
 }
 
 func (w chunkWalker) walk(ctx context.Context, parent extent, depth int) error {
-	if w.seen[parent.link.CID] {
+	if w.seen[parent] {
 		return nil
 	}
-	w.seen[parent.link.CID] = true
+	w.seen[parent] = true
 	if !parent.link.CID.IsManifest || w.lostManifests[parent.link.CID.Key] != nil {
 		return w.visit(parent.link, parent.scope)
 	}
@@ -58,7 +54,7 @@ func (w chunkWalker) walk(ctx context.Context, parent extent, depth int) error {
 	nextLoad := 0
 	for index, child := range children {
 		for ; nextLoad < min(index+manifestLookahead, len(children)); nextLoad++ {
-			if next := children[nextLoad]; next.link.CID.IsManifest && !w.seen[next.link.CID] {
+			if next := children[nextLoad]; next.link.CID.IsManifest && !w.seen[next] {
 				w.resolver.startLoad(ctx, next.link, next.scope)
 			}
 		}

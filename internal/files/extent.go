@@ -25,6 +25,8 @@ func newScopedExtent(link manifest.Link, scope manifest.CID) extent {
 	return extent{link: link, length: link.Size, scope: scope}
 }
 
+func newRef(link manifest.Link) parity.Ref { return parity.Ref{Key: link.CID.Key, Size: link.Size} }
+
 // hasOwnScope reports whether a file has the same parity inside a tree as it has by itself.
 func hasOwnScope(content manifest.Content) bool { return content.Size >= parity.MinFileSize }
 

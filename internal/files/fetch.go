@@ -9,6 +9,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 // fetch gets the blocks of an extent from the chunk's holders or from parity, whichever is first.
@@ -54,10 +55,19 @@ func (r *Resolver) startFetch(ctx context.Context, f fetch) func() ([]byte, erro
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
 		case errors.Is(result.Err, download.ErrWrongSize):
-			return nil, fmt.Errorf("%w: chunk %s does not have the listed size of %d bytes", manifest.ErrInvalid, f.request.Key, f.request.Size)
+			return nil, newWrongSizeError(f.request)
 		}
 		return nil, result.Err
 	}
+}
+
+func newWrongSizeError(request download.Request) error {
+	return fmt.Errorf("%w: chunk %s does not have the listed size of %d bytes", manifest.ErrInvalid, request.Key, request.Size)
+}
+
+// isChunkFailure reports whether the error of a fetch concerns its chunk, and not the client or its node.
+func isChunkFailure(err error) bool {
+	return isUnavailable(err) || errors.Is(err, takedown.ErrBlocked) || errors.Is(err, download.ErrWrongSize)
 }
 
 // waitForResult races the holders against a recovery. A failed recovery never replaces their error.

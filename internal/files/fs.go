@@ -39,6 +39,9 @@ func (t *treeFS) resolve(operation, name string, followsLastLink bool) (Item, er
 	}
 	parentName, base := path.Split(name)
 	if parent := t.lastParent.Load(); parent != nil && parent.name == parentName {
+		if err := t.resolver.checkBlocklist(t.ctx, newWholeExtent(parent.item.Root).overlaps, t.root, ""); err != nil {
+			return Item{}, &fs.PathError{Op: operation, Path: name, Err: err}
+		}
 		if item, isFound, _ := t.resolver.findChild(t.ctx, parent.item, base); isFound && item.Type != manifest.EntrySymlink {
 			return item, nil
 		}

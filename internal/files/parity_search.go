@@ -16,9 +16,10 @@ import (
 const (
 	// maxParitySearches bounds the manifests whose candidates are remembered.
 	maxParitySearches = 1024
-	// maxCandidateCount bounds what false lists can cost.
-	maxCandidateCount = 16
-	// emptySearchTTL is how long a search that found nothing new is not repeated.
+	// maxCandidateCount bounds what false lists can cost. Each takedown can add a group and both copies of
+	// a list, so each further group of a list raises the limit, up to maxRaisedCandidateCount.
+	maxCandidateCount, maxRaisedCandidateCount = 16, 512
+	// emptySearchTTL is how long a chunk that is only late accepts a search that found nothing new.
 	emptySearchTTL = 30 * time.Second
 )
 
@@ -27,27 +28,51 @@ type paritySearch struct {
 	// lock makes concurrent recoveries share one query. Unlike a mutex, it respects contexts.
 	lock       *semaphore.Weighted
 	candidates []parity.Ref
-	// emptyAt has the time of the last empty result, by parity.Query.IsExhaustive.
+	// emptyAt has the start time of the last query with an empty result, by parity.Query.IsExhaustive.
 	emptyAt map[bool]time.Time
 }
 
+// listScan is one caller's pass over the parity lists of scope.
+type listScan struct {
+	resolver     *Resolver
+	scope        manifest.CID
+	isExhaustive bool
+	// notBefore excludes the empty result of any query that did not start after it.
+	notBefore time.Time
+
+	// err is the error of a query, and unread has the candidates and pages that could not be fetched.
+	err    error
+	unread []parity.Ref
+}
+
+func (r *Resolver) newListScan(scope manifest.CID, isExhaustive bool) *listScan {
+	return &listScan{resolver: r, scope: scope, isExhaustive: isExhaustive, notBefore: time.Now()}
+}
+
+// isConclusive reports whether the scan has met no failure that can have hidden a group.
+func (s *listScan) isConclusive() bool { return s.err == nil && len(s.unread) == 0 }
+
 // findCandidate returns the candidate at index, and queries the network if fewer are known.
-func (r *Resolver) findCandidate(ctx context.Context, query parity.Query, index int) (candidate parity.Ref, isFound bool) {
-	finder, canFind := r.fetcher.(ParityFinder)
+func (s *listScan) findCandidate(ctx context.Context, index int) (candidate parity.Ref, isFound bool) {
+	finder, canFind := s.resolver.fetcher.(ParityFinder)
+	if !canFind {
+		return parity.Ref{}, false
+	}
 	search := &paritySearch{lock: semaphore.NewWeighted(1), emptyAt: make(map[bool]time.Time)}
-	if known, isKnown, _ := r.memory.paritySearches.PeekOrAdd(query.Manifest, search); isKnown {
+	if known, isKnown, _ := s.resolver.memory.paritySearches.PeekOrAdd(s.scope.Key, search); isKnown {
 		search = known
 	}
-	if !canFind || search.lock.Acquire(ctx, 1) != nil {
+	if s.err = search.lock.Acquire(ctx, 1); s.err != nil {
 		return parity.Ref{}, false
 	}
 	defer search.lock.Release(1)
-	if index >= len(search.candidates) && time.Since(search.emptyAt[query.IsExhaustive]) > emptySearchTTL {
-		query.Known = search.candidates
-		found, err := finder.FindParityLists(ctx, query)
+	if index >= len(search.candidates) && !search.emptyAt[s.isExhaustive].After(s.notBefore) {
+		startTime := time.Now()
+		found, err := finder.FindParityLists(ctx, parity.Query{Manifest: s.scope.Key, Known: search.candidates, IsExhaustive: s.isExhaustive})
 		search.candidates = append(search.candidates, found...)
+		s.err = err
 		if err == nil && len(found) == 0 {
-			search.emptyAt[query.IsExhaustive] = time.Now()
+			search.emptyAt[s.isExhaustive] = startTime
 		}
 	}
 	if index >= len(search.candidates) {
@@ -56,46 +81,55 @@ func (r *Resolver) findCandidate(ctx context.Context, query parity.Query, index 
 	return search.candidates[index], true
 }
 
-// findParityLists yields the available lists that have a copy of the manifest scope. Anyone who may
+// findLists yields the available lists that have a copy of the manifest scope. Anyone who may
 // upload can make one, so the rest of a list is only a hint.
-func (r *Resolver) findParityLists(ctx context.Context, scope manifest.CID, isExhaustive bool) iter.Seq2[parity.Ref, *parity.List] {
+func (s *listScan) findLists(ctx context.Context) iter.Seq2[parity.Ref, *parity.List] {
 	return func(yield func(parity.Ref, *parity.List) bool) {
-		for index := range maxCandidateCount {
-			candidate, isFound := r.findCandidate(ctx, parity.Query{Manifest: scope.Key, IsExhaustive: isExhaustive}, index)
+		for index, limit := 0, maxCandidateCount; index < min(limit, maxRaisedCandidateCount); index++ {
+			candidate, isFound := s.findCandidate(ctx, index)
 			if !isFound {
 				return
 			}
-			list := r.readParityList(ctx, candidate)
-			if list != nil && chunk.Sum(list.Manifest) == scope.Key && !yield(candidate, list) {
+			list := s.readList(ctx, candidate)
+			if !describesScope(list, s.scope) {
+				continue
+			}
+			limit = max(limit, maxCandidateCount+parity.CopyCount*(list.CountGroups()-1))
+			if !yield(candidate, list) {
 				return
 			}
 		}
 	}
 }
 
-// readParityList returns the first of copies that is available and valid, or nil.
-func (r *Resolver) readParityList(ctx context.Context, copies ...parity.Ref) *parity.List {
+func describesScope(list *parity.List, scope manifest.CID) bool {
+	return list != nil && chunk.Sum(list.Manifest) == scope.Key
+}
+
+// readList returns the first of copies that is available and valid, or nil.
+func (s *listScan) readList(ctx context.Context, copies ...parity.Ref) *parity.List {
+	var unread []parity.Ref
 	for _, ref := range copies {
-		data, err := r.readUnlessMissing(ctx, newRefExtent(ref, 0, ref.Size))
+		data, err := s.resolver.readUnlessMissing(ctx, newRefExtent(ref, 0, ref.Size))
 		if err != nil {
-			continue
-		}
-		if list, err := parity.DecodeList(data); err == nil {
+			unread = append(unread, ref)
+		} else if list, err := parity.DecodeList(data); err == nil {
 			return list
 		}
 	}
+	s.unread = append(s.unread, unread...)
 	return nil
 }
 
 // listGroups yields the groups of list and of its available pages.
-func (r *Resolver) listGroups(ctx context.Context, list *parity.List) iter.Seq[parity.Group] {
+func (s *listScan) listGroups(ctx context.Context, list *parity.List) iter.Seq[parity.Group] {
 	return func(yield func(parity.Group) bool) {
 		isStopped := func(group parity.Group) bool { return !yield(group) }
 		if slices.ContainsFunc(list.Groups, isStopped) {
 			return
 		}
 		for _, copies := range list.Pages {
-			page := r.readParityList(ctx, copies[:]...)
+			page := s.readList(ctx, copies[:]...)
 			if page != nil && slices.ContainsFunc(page.Groups, isStopped) {
 				return
 			}
@@ -103,12 +137,37 @@ func (r *Resolver) listGroups(ctx context.Context, list *parity.List) iter.Seq[p
 	}
 }
 
-// findGroup returns the first group of list that has target, and the index of that shard, or -1.
-func (r *Resolver) findGroup(ctx context.Context, list *parity.List, target parity.Ref) (parity.Group, int) {
-	for group := range r.listGroups(ctx, list) {
-		if index := slices.Index(group.ListShards(), target); index >= 0 {
-			return group, index
+// findGroups yields up to maxCandidateCount distinct groups that have target, with the index of that
+// shard. Those that takedowns have used up are last: only holders that ignore takedowns can supply them.
+func (s *listScan) findGroups(ctx context.Context, target extent) iter.Seq2[parity.Group, int] {
+	ref := parity.Ref{Key: target.link.CID.Key, Size: target.link.Size}
+	return func(yield func(parity.Group, int) bool) {
+		blocked, _ := s.resolver.getBlocked(ctx) // Without it, only the order is worse.
+		var yielded, postponed []parity.Group
+		yieldOnce := func(group parity.Group) bool {
+			if slices.ContainsFunc(yielded, group.Equal) {
+				return true
+			}
+			yielded = append(yielded, group)
+			return yield(group, slices.Index(group.ListShards(), ref)) && len(yielded) < maxCandidateCount
+		}
+		for _, list := range s.findLists(ctx) {
+			for group := range s.listGroups(ctx, list) {
+				switch {
+				case !slices.Contains(group.ListShards(), ref):
+				case blocklist(blocked).countWithheld(group, target) < len(group.Parity):
+					if !yieldOnce(group) {
+						return
+					}
+				case len(postponed) < maxCandidateCount && !slices.ContainsFunc(postponed, group.Equal):
+					postponed = append(postponed, group)
+				}
+			}
+		}
+		for _, group := range postponed {
+			if !yieldOnce(group) {
+				return
+			}
 		}
 	}
-	return parity.Group{}, -1
 }

@@ -56,7 +56,7 @@ type protectedFile struct {
 func putProtectedFile(t *testing.T) protectedFile {
 	f := protectedFile{Store: newFailingStore(), data: getProtectedData()}
 	f.cid = putBytes(t, f.Store, f.data).CID
-	for ref, list := range NewResolver(f, 0).findParityLists(t.Context(), f.cid, true) {
+	for ref, list := range NewResolver(f, 0).newListScan(f.cid, true).findLists(t.Context()) {
 		f.lists = append(f.lists, ref)
 		f.list = list
 	}
@@ -237,21 +237,32 @@ func TestRefusedParityDoesNotFailTheUpload(t *testing.T) {
 
 // auditPath returns the health of each file, and stores every lost chunk again if restores is set.
 func auditPath(t *testing.T, store *filestest.Store, cid manifest.CID, path string, restores bool) map[string]FileHealth {
-	resolver, files := NewResolver(store, 0), make(map[string]FileHealth)
-	options := AuditOptions{Concurrency: 4, OnFile: func(health FileHealth) { files[health.Path] = health }}
-	options.CheckChunk = func(ctx context.Context, audited AuditedChunk) (bool, error) {
-		if _, isStored := store.Get(audited.Key); isStored || !restores {
-			return isStored, nil
-		}
-		data, _, err := audited.Rebuild(ctx)
-		return err == nil && store.Add(data) == audited.Key, nil
+	return must(runAudit(t, NewResolver(store, 0), store, cid, path, restores))
+}
+
+func runAudit(t *testing.T, resolver *Resolver, store *filestest.Store, cid manifest.CID, path string, restores bool) (map[string]FileHealth, error) {
+	item, err := resolver.Stat(t.Context(), cid, path)
+	if err != nil {
+		return nil, err
 	}
+	files := make(map[string]FileHealth)
+	options := AuditOptions{Concurrency: 4, CheckChunk: newChunkCheck(store, restores, func(AuditedChunk) {}), OnFile: func(health FileHealth) { files[health.Path] = health }}
 	if restores {
 		options.Saver = store
 		options.OnParityAdded = func(_ int64, err error) { must(0, err) }
 	}
-	must(0, resolver.Audit(t.Context(), must(resolver.Stat(t.Context(), cid, path)), options))
-	return files
+	return files, resolver.Audit(t.Context(), item, options)
+}
+
+func newChunkCheck(store *filestest.Store, restores bool, onCheck func(AuditedChunk)) func(context.Context, AuditedChunk) (ChunkState, error) {
+	return func(ctx context.Context, audited AuditedChunk) (ChunkState, error) {
+		onCheck(audited)
+		if data, isStored := store.Get(audited.Key); isStored || !restores {
+			return ChunkState{IsAvailable: isStored, Size: len(data)}, nil
+		}
+		data, _, err := audited.Rebuild(ctx)
+		return ChunkState{IsAvailable: err == nil && store.Add(data) == audited.Key}, nil
+	}
 }
 
 func TestAuditReportsMarginsAndRestores(t *testing.T) {

@@ -54,6 +54,9 @@ func (r *Resolver) tracePath(ctx context.Context, root manifest.CID, path string
 		return Item{}, fmt.Errorf("%s/%s: %w%s", root, path, ErrPathNotFound, reason)
 	}
 	var parents []Item
+	// lostPageErr is set while item is assumed to be a directory, because the page with its entry is lost.
+	var lostPageErr error
+	var lost lostPageSet
 	names := strings.Split(path, "/")
 	for linkCount := 0; len(names) > 0; {
 		name := names[0]
@@ -61,6 +64,8 @@ func (r *Resolver) tracePath(ctx context.Context, root manifest.CID, path string
 		switch {
 		case name == "" || name == ".":
 			continue
+		case name == ".." && lostPageErr != nil:
+			return Item{}, lostPageErr
 		case !item.IsDirectory():
 			return fail(" (a parent is not a directory)")
 		case name == ".." && len(parents) == 0:
@@ -69,10 +74,20 @@ func (r *Resolver) tracePath(ctx context.Context, root manifest.CID, path string
 			item, parents = parents[len(parents)-1], parents[:len(parents)-1]
 			continue
 		}
-		child, isFound, err := r.findChild(ctx, item, name)
+		child, isFound, err := lost.findPosition(ctx, r, item, manifest.Position{Directory: item.Path(), Name: name})
+		if isFound {
+			lostPageErr = nil // Only a directory has entries.
+		}
 		switch {
+		case isUnavailable(err):
+			lostPageErr = err
+			child = item.getRootDirectory()
+			child.Position = manifest.Position{Directory: item.Path(), Name: name}
+			item, parents = child, append(parents, item)
 		case err != nil:
 			return Item{}, err
+		case !isFound && lostPageErr != nil:
+			return Item{}, lostPageErr
 		case !isFound:
 			return fail("")
 		case child.Type != manifest.EntrySymlink || (len(names) == 0 && !followsLastLink):
@@ -86,6 +101,9 @@ func (r *Resolver) tracePath(ctx context.Context, root manifest.CID, path string
 			onLink(child)
 			names = append(strings.Split(child.Target, "/"), names...)
 		}
+	}
+	if lostPageErr != nil {
+		return Item{}, lostPageErr
 	}
 	return item, nil
 }

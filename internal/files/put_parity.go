@@ -106,16 +106,29 @@ func (r *Resolver) addParity(ctx context.Context, scope manifest.Link, blocked b
 
 func (r *Resolver) encodeScope(u *uploader, scope manifest.Link, blocked blocklist) error {
 	builder := u.newParityBuilder()
+	root, err := r.load(u.ctx, scope, scope.CID)
+	if err != nil {
+		return err
+	}
 	var links []manifest.Link
-	walker := chunkWalker{resolver: r, onProtectedFile: builder.AddProtectedFile, visit: func(link manifest.Link, _ manifest.CID) error {
-		if !blocked.withholdsChunk(parity.Ref{Key: link.CID.Key, Size: link.Size}) {
+	repeatedBytes := root.manifest.Totals.Size
+	walker := chunkWalker{resolver: r, visit: func(link manifest.Link, _ manifest.CID) error {
+		if !link.CID.IsManifest {
+			repeatedBytes -= int64(link.Size)
+		}
+		if !blocked.withholdsChunk(newRef(link)) {
 			links = append(links, link)
 		}
 		return nil
 	}}
+	walker.onProtectedFile = func(size int64) {
+		repeatedBytes -= size
+		builder.AddProtectedFile(size)
+	}
 	if err := walker.walkRoot(u.ctx, scope); err != nil {
 		return err
 	}
+	builder.AddRepeatedBytes(max(repeatedBytes, 0))
 	return r.visitChunks(u.ctx, scope.CID, links, func(link manifest.Link, data []byte) error {
 		if link == scope {
 			return u.saveParityLists(builder, data, nil)

@@ -141,6 +141,10 @@ func verifyExtent(e extent, hashes, data []byte) bool {
 
 // fill reconstructs the shard's bytes at offset, without verifying them.
 func (c *reconstruction) fill(ctx context.Context, offset int, data []byte) error {
+	if c.group.IsZero() {
+		clear(data)
+		return nil
+	}
 	memory := c.resolver.memory
 	if err := memory.reconstructionSlots.Acquire(ctx, 1); err != nil {
 		return err

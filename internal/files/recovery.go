@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +15,8 @@ const (
 	missingDelay = time.Second
 	// minSearchTime is how long the search for parity may last although the fetch has failed.
 	minSearchTime = 5 * time.Second
+	// searchRetryDelay precedes the repetition of a search that has failed, and doubles each time up to minSearchTime.
+	searchRetryDelay = time.Second
 	// maxExtrapolation bounds a fetch's estimated remaining time, as a multiple of how long it has been
 	// late. A busy holder that has sent nothing for a second is not one that will take minutes.
 	maxExtrapolation = 8
@@ -32,6 +33,8 @@ type recovery struct {
 	// isDenied means that the chunk was never saved, or that the network has given it up.
 	isDenied atomic.Bool
 	hasGroup bool
+	// isInDoubt means that the latest search has met a failure that can have hidden a group.
+	isInDoubt bool
 	// The fetch lacked lateBlockCount blocks when it became late, at lateAt.
 	lateAt         time.Time
 	lateBlockCount int
@@ -62,13 +65,34 @@ func (c *recovery) run(ctx context.Context) []byte {
 	if !waitFor(ctx, lateCtx.Done()) {
 		return nil
 	}
-	isLastAttempt := c.failed.isSet()
-	if data := c.attempt(ctx, true); data != nil || isLastAttempt || !c.hasGroup {
-		return data
+	for delay := searchRetryDelay; ; delay = min(2*delay, minSearchTime) {
+		isLastAttempt := c.failed.isSet()
+		if data := c.attempt(ctx, true); data != nil || isLastAttempt {
+			return data
+		}
+		// A search that the fetch's failure has ended is not repeated, so that the error is at most minSearchTime late.
+		if !c.hasGroup && (!c.isInDoubt || c.failed.isSet()) {
+			return nil
+		}
+		if !c.waitForRetry(ctx, delay) {
+			return nil
+		}
 	}
-	// Other members may have been missing only for a moment.
-	waitFor(ctx, c.failed.done)
-	return c.attempt(ctx, true)
+}
+
+// waitForRetry waits for delay after a search that has failed. A group that has failed is costly, so it gets one more
+// attempt when the fetch fails: other members may have been missing only for a moment.
+func (c *recovery) waitForRetry(ctx context.Context, delay time.Duration) bool {
+	var retry <-chan time.Time
+	if !c.hasGroup {
+		retry = time.After(delay)
+	}
+	select {
+	case <-retry:
+	case <-c.failed.done:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 func (c *recovery) waitUntilMissing(ctx context.Context) {
@@ -88,17 +112,22 @@ func waitFor(ctx context.Context, done <-chan struct{}) bool {
 func (c *recovery) attempt(ctx context.Context, isMissing bool) []byte {
 	searchCtx, cancel := c.limitSearch(ctx)
 	defer cancel()
-	target := parity.Ref{Key: c.link.CID.Key, Size: c.link.Size}
-	var tried []parity.Group
-	for _, list := range c.resolver.findParityLists(searchCtx, c.scope, isMissing && !c.isDenied.Load()) {
-		if c.link.CID == c.scope {
+	scan := c.resolver.newListScan(c.scope, isMissing && !c.isDenied.Load())
+	scan.notBefore = c.lateAt
+	if !isMissing {
+		scan.notBefore = time.Now().Add(-emptySearchTTL)
+	}
+	defer func() { c.isInDoubt = !scan.isConclusive() }()
+	if c.link.CID == c.scope {
+		for _, list := range scan.findLists(searchCtx) {
 			return c.getManifestCopy(list)
 		}
-		group, index := c.resolver.findGroup(searchCtx, list, target)
-		if index < 0 || index >= len(group.Members) || slices.ContainsFunc(tried, group.Equal) {
+		return nil
+	}
+	for group, index := range scan.findGroups(searchCtx, c.findRequiredExtent()) {
+		if index >= len(group.Members) {
 			continue
 		}
-		tried = append(tried, group)
 		c.hasGroup = true
 		if data, err := c.reconstruct(ctx, group, index); err == nil {
 			return data

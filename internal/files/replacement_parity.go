@@ -25,6 +25,16 @@ func (b blocklist) withholdsChunk(ref parity.Ref) bool {
 	return b.withholdsRange(ref, extent{length: ref.Size})
 }
 
+// countWithheld returns the number of shards of group, other than that of e, of which holders refuse the range of e.
+func (b blocklist) countWithheld(group parity.Group, e extent) (count int) {
+	for _, shard := range group.ListShards() {
+		if shard.Key != e.link.CID.Key && b.withholdsRange(shard, e) {
+			count++
+		}
+	}
+	return count
+}
+
 func (b blocklist) listWithheld(group parity.Group) []parity.Ref {
 	var withheld []parity.Ref
 	for _, shard := range group.ListShards() {
@@ -38,8 +48,11 @@ func (b blocklist) listWithheld(group parity.Group) []parity.Ref {
 // ReplaceBlockedParity saves new groups for the chunks of scope whose every group has a shard that
 // blocked withholds. It returns the number of bytes that it saved.
 func (r *Resolver) ReplaceBlockedParity(ctx context.Context, scope manifest.CID, blocked []takedown.Ranges, saver Saver, options PutOptions) (int64, error) {
-	manifestData, groups := r.collectGroups(ctx, scope)
-	// A reader uses the first group of a list that has its chunk.
+	manifestData, groups, err := r.collectGroups(ctx, scope)
+	if err != nil {
+		return 0, err
+	}
+	// A reader of an earlier release uses only the first group of a list that has its chunk.
 	slices.SortStableFunc(groups, func(a, b parity.Group) int {
 		return cmp.Compare(len(blocklist(blocked).listWithheld(a)), len(blocklist(blocked).listWithheld(b)))
 	})
@@ -54,19 +67,20 @@ func (r *Resolver) ReplaceBlockedParity(ctx context.Context, scope manifest.CID,
 }
 
 // collectGroups returns the distinct groups of all lists of scope, and their copy of its manifest.
-func (r *Resolver) collectGroups(ctx context.Context, scope manifest.CID) (manifestData []byte, groups []parity.Group) {
+func (r *Resolver) collectGroups(ctx context.Context, scope manifest.CID) (manifestData []byte, groups []parity.Group, err error) {
 	r.memory.paritySearches.Remove(scope.Key)
 	byMetadata := make(map[parity.Ref][]parity.Group)
-	for _, list := range r.findParityLists(ctx, scope, true) {
+	scan := r.newListScan(scope, true)
+	for _, list := range scan.findLists(ctx) {
 		manifestData = list.Manifest
-		for group := range r.listGroups(ctx, list) {
+		for group := range scan.listGroups(ctx, list) {
 			if !slices.ContainsFunc(byMetadata[group.Metadata], group.Equal) {
 				byMetadata[group.Metadata] = append(byMetadata[group.Metadata], group)
 				groups = append(groups, group)
 			}
 		}
 	}
-	return manifestData, groups
+	return manifestData, groups, scan.err
 }
 
 // groupReplacement is a group that has yet to be encoded.

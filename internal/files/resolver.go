@@ -149,12 +149,17 @@ var errStaleFailure = errors.New("a fetch that began before the call has failed"
 // waitForSegment returns the error of the segment's fetch, or the cause of ctx. callSequence is
 // Memory.segmentCount at the start of the call. An older fetch's denial can predate an upload that the
 // caller knows of, and its other errors count only if the caller has spent most of its timeout on it.
-func (r *Resolver) waitForSegment(ctx context.Context, s *segment, callSequence uint64) error {
-	startTime := time.Now()
-	select {
-	case <-s.finished.done:
-	case <-ctx.Done():
+// A fetch in another scope than the caller's counts only until its chunk is missing.
+func (r *Resolver) waitForSegment(ctx context.Context, s *segment, scope manifest.CID, callSequence uint64) error {
+	startTime, end := time.Now(), s.finished
+	if s.ignoresScope(scope) {
+		end = s.supply.missing
+	}
+	switch isDone := s.waitUnless(ctx, end); {
+	case !isDone && ctx.Err() != nil:
 		return context.Cause(ctx)
+	case !isDone || (s.err != nil && s.ignoresScope(scope)):
+		return errStaleFailure
 	}
 	if s.err != nil && s.sequence <= callSequence &&
 		(errors.Is(s.err, download.ErrNotFound) || time.Since(startTime) < cmp.Or(r.timeout, download.DefaultTimeout)/2) {
@@ -191,7 +196,7 @@ func (r *Resolver) load(ctx context.Context, link manifest.Link, scope manifest.
 // waitForWhole returns the content of s, which pinWhole has returned for link and scope, and unpins it.
 func (r *Resolver) waitForWhole(ctx context.Context, s *segment, link manifest.Link, scope manifest.CID, callSequence uint64) (segmentContent, error) {
 	s.awaited.set()
-	err := r.waitForSegment(ctx, s, callSequence)
+	err := r.waitForSegment(ctx, s, scope, callSequence)
 	r.memory.unpin(s)
 	switch {
 	case errors.Is(err, errStaleFailure):

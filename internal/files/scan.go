@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -200,11 +201,16 @@ func findEntry(entries []manifest.Entry, position manifest.Position) int {
 
 // findChild descends to the one page that can have the entry. directory must be a directory.
 func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (child Item, isFound bool, err error) {
+	return r.findPosition(ctx, directory, manifest.Position{Directory: directory.Path(), Name: name}, func(manifest.Link) error { return nil })
+}
+
+// findPosition searches the tree that has directory. It calls beforeLoad for each page on the way, and stops at its error.
+func (r *Resolver) findPosition(ctx context.Context, directory Item, position manifest.Position, beforeLoad func(page manifest.Link) error) (item Item, isFound bool, err error) {
 	root, err := r.load(ctx, directory.Root, directory.Root.CID)
 	if err != nil {
 		return Item{}, false, err
 	}
-	m, position := root.manifest, manifest.Position{Directory: directory.Path(), Name: name}
+	m := root.manifest
 	var limit *manifest.Position
 	var treeOffset int64
 	for depth := 1; m.Type != manifest.TypeDirectory; depth++ {
@@ -216,6 +222,9 @@ func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (
 		if index+1 < len(m.Pages) {
 			limit = &m.Pages[index+1].First
 		}
+		if err := beforeLoad(m.Pages[index].Link); err != nil {
+			return Item{}, false, err
+		}
 		if m, err = r.loadPage(ctx, directory, m.Pages[index], limit); err != nil {
 			return Item{}, false, err
 		}
@@ -225,6 +234,24 @@ func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (
 		return Item{}, false, nil
 	}
 	return Item{Entry: m.Entries[index], Root: directory.Root, Totals: directory.Totals, treeOffset: treeOffset + m.Offsets[index]}, true, nil
+}
+
+// lostPageSet keeps repeated searches from waiting for the same unavailable page. It is safe for concurrent use.
+type lostPageSet struct{ errorsByLink sync.Map }
+
+// findPosition is Resolver.findPosition, but fails at once for a page that has been unavailable.
+func (s *lostPageSet) findPosition(ctx context.Context, r *Resolver, directory Item, position manifest.Position) (item Item, isFound bool, err error) {
+	var lastPage manifest.Link
+	item, isFound, err = r.findPosition(ctx, directory, position, func(page manifest.Link) error {
+		lastPage = page
+		stored, _ := s.errorsByLink.Load(page)
+		err, _ := stored.(error)
+		return err
+	})
+	if isUnavailable(err) {
+		s.errorsByLink.Store(lastPage, err)
+	}
+	return item, isFound, err
 }
 
 func (r *Resolver) loadPage(ctx context.Context, directory Item, page manifest.Page, limit *manifest.Position) (*manifest.Manifest, error) {

@@ -67,7 +67,7 @@ func (s *stream) loadHead(ctx context.Context, readSize int, declaredEnd int64) 
 		}
 		head := s.ranges[0].segment
 		head.awaited.set()
-		if err := s.resolver.waitForSegment(ctx, head, callSequence); !errors.Is(err, errStaleFailure) {
+		if err := s.resolver.waitForSegment(ctx, head, s.item.getScope(), callSequence); !errors.Is(err, errStaleFailure) {
 			return err
 		}
 		s.dropReadAhead()

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,10 +34,14 @@ const (
 	maxCandidatesPerAnswer = 4
 )
 
-var errTooManyKeys = errors.New("the search has listed too many keys")
+var (
+	errTooManyKeys      = errors.New("the search has listed too many keys")
+	errSearchUnanswered = fmt.Errorf("%w: most nodes did not answer the search for parity lists", download.ErrTimeout)
+)
 
 // FindParityLists implements files.ParityFinder, with the provider records of the manifest's neighborhood.
 // Anyone can make up records without an authorization, so those count only if no table has others.
+// It finds nothing only if at least half of the nodes that it asks have answered.
 func (n *Node) FindParityLists(ctx context.Context, query parity.Query) ([]parity.Ref, error) {
 	if !n.config.Network.Open {
 		if found, err := n.searchParityLists(ctx, query, true); len(found) > 0 || err != nil {
@@ -48,22 +53,22 @@ func (n *Node) FindParityLists(ctx context.Context, query parity.Query) ([]parit
 
 func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuthorizedOnly bool) ([]parity.Ref, error) {
 	ctx, cancel := n.bindContext(ctx)
-	search := &listSearch{node: n, query: query, isAuthorizedOnly: isAuthorizedOnly, isAsked: make(map[identity.NodeID]bool)}
+	search := &listSearch{node: n, query: query, isAuthorizedOnly: isAuthorizedOnly, hasAnswered: make(map[identity.NodeID]bool)}
 	defer search.requests.Wait()
 	defer cancel()
 	closest, err := n.finder.EstimateClosest(ctx, identity.NodeID(query.Manifest))
 	if err != nil {
 		return nil, err
 	}
-	found := search.askInOrder(ctx, closest[:min(len(closest), quickSearchWidth)])
+	found, err := search.askInOrder(ctx, closest[:min(len(closest), quickSearchWidth)])
 	if len(found) > 0 || !query.IsExhaustive {
-		return found, context.Cause(ctx)
+		return found, err
 	}
 	neighborhood, err := n.finder.FindClosest(ctx, identity.NodeID(query.Manifest), exhaustiveSearchWidth)
 	if err != nil {
 		return nil, err
 	}
-	return search.askInOrder(ctx, neighborhood.Closest), context.Cause(ctx)
+	return search.askInOrder(ctx, neighborhood.Closest)
 }
 
 // listSearch is one call of FindParityLists.
@@ -71,28 +76,40 @@ type listSearch struct {
 	node             *Node
 	query            parity.Query
 	isAuthorizedOnly bool
-	isAsked          map[identity.NodeID]bool
+	hasAnswered      map[identity.NodeID]bool
 	requests         sync.WaitGroup
 	listedKeyCount   atomic.Int64
 }
 
+// listAnswer is the outcome of one request of a listSearch.
+type listAnswer struct {
+	id    identity.NodeID
+	found []parity.Ref
+	err   error
+}
+
 // askInOrder returns the first answer that has candidates. Each other answer starts two more requests.
-func (s *listSearch) askInOrder(ctx context.Context, contacts []wire.Contact) []parity.Ref {
-	contacts = slices.DeleteFunc(contacts, func(contact wire.Contact) bool { return s.isAsked[contact.ID] })
-	answers := make(chan []parity.Ref, len(contacts))
+func (s *listSearch) askInOrder(ctx context.Context, contacts []wire.Contact) ([]parity.Ref, error) {
+	pending := slices.DeleteFunc(slices.Clone(contacts), func(contact wire.Contact) bool { return s.hasAnswered[contact.ID] })
+	answers := make(chan listAnswer, len(pending))
 	hedges := time.NewTicker(listingHedgeDelay)
 	defer hedges.Stop()
-	askedCount, allowedCount := 0, 2
-	for answerCount := 0; answerCount < len(contacts); {
-		for ; askedCount < min(allowedCount, len(contacts)); askedCount++ {
-			contact := contacts[askedCount]
-			s.isAsked[contact.ID] = true
-			s.requests.Go(func() { answers <- s.listCandidates(ctx, contact) })
+	askedCount, allowedCount, failureCount := 0, 2, 0
+	for answerCount := 0; answerCount < len(pending); {
+		for ; askedCount < min(allowedCount, len(pending)); askedCount++ {
+			contact := pending[askedCount]
+			s.requests.Go(func() {
+				found, err := s.listCandidates(ctx, contact)
+				answers <- listAnswer{id: contact.ID, found: found, err: err}
+			})
 		}
 		select {
-		case found := <-answers:
-			if len(found) > 0 {
-				return found
+		case answer := <-answers:
+			if len(answer.found) > 0 {
+				return answer.found, context.Cause(ctx)
+			}
+			if s.hasAnswered[answer.id] = answer.err == nil; answer.err != nil {
+				failureCount++
 			}
 			answerCount++
 			allowedCount += 2
@@ -100,19 +117,22 @@ func (s *listSearch) askInOrder(ctx context.Context, contacts []wire.Contact) []
 			allowedCount++
 		}
 	}
-	return nil
+	if ctx.Err() == nil && (len(contacts) == 0 || 2*failureCount > len(contacts)) {
+		return nil, errSearchUnanswered
+	}
+	return nil, context.Cause(ctx)
 }
 
-// listCandidates verifies no receipt: a false one costs a fetch. A failure counts as an empty answer.
-func (s *listSearch) listCandidates(ctx context.Context, contact wire.Contact) (found []parity.Ref) {
+// listCandidates verifies no receipt: a false one costs a fetch.
+func (s *listSearch) listCandidates(ctx context.Context, contact wire.Contact) (found []parity.Ref, err error) {
 	if ctx.Err() != nil || s.listedKeyCount.Load() > maxListedKeys {
-		return nil
+		return nil, context.Cause(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
 	peer := reconcile.Peer{Caller: s.node.endpoint, Contact: contact, SizeTag: new(parity.GetSizeTag(s.query.Manifest)), IsAuthorizedOnly: s.isAuthorizedOnly}
 	var candidates []provider.Group
-	_ = peer.ListGroups(ctx, keyspace.Set{parity.GetKeyRange(s.query.Manifest)}, nil, func(groups []provider.Group) error {
+	err = peer.ListGroups(ctx, keyspace.Set{parity.GetKeyRange(s.query.Manifest)}, nil, func(groups []provider.Group) error {
 		for _, group := range groups {
 			if len(s.listRefs(group)) > 0 && (!s.isAuthorizedOnly || s.isAuthentic(group)) {
 				candidates = append(candidates, group)
@@ -134,7 +154,10 @@ func (s *listSearch) listCandidates(ctx context.Context, contact wire.Contact) (
 			break
 		}
 	}
-	return found
+	if errors.Is(err, errTooManyKeys) {
+		return found, nil
+	}
+	return found, err
 }
 
 func (s *listSearch) isAuthentic(group provider.Group) bool {

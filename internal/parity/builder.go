@@ -19,6 +19,9 @@ const (
 	// groups and lists of its own, and smaller ones share the tree's.
 	MinFileSize = budgetDivisor*chunk.MaxSize + 256<<10
 
+	// minEncodingBudget covers a parity chunk of any size, whatever members join the group later.
+	minEncodingBudget = chunk.MaxSize + MaxMemberCount*memberOverhead
+
 	groupsPerPage = 64
 	// maxSeenKeys bounds the set that keeps a repeated chunk from joining a second group.
 	maxSeenKeys = 1 << 16
@@ -75,9 +78,16 @@ func (b *Builder) AddProtectedFile(size int64) {
 	b.budget += size/budgetDivisor - EstimateSize(size)
 }
 
-// Add appends a chunk to the open group. It does not keep data.
+// AddRepeatedBytes counts content whose chunks are members already.
+func (b *Builder) AddRepeatedBytes(size int64) {
+	b.totalBytes += size
+	b.budget += size / budgetDivisor
+}
+
+// Add appends a chunk to the open group, unless it is repeated. It does not keep data.
 func (b *Builder) Add(key chunk.Key, data []byte) error {
 	if b.seen[key] || len(data) == 0 {
+		b.AddRepeatedBytes(int64(len(data)))
 		return nil
 	}
 	if b.seen == nil || len(b.seen) == maxSeenKeys {
@@ -86,17 +96,25 @@ func (b *Builder) Add(key chunk.Key, data []byte) error {
 	b.seen[key] = true
 	b.totalBytes += int64(len(data))
 	b.budget += int64(len(data))/budgetDivisor - getMemberCost(len(data))
-	if b.sums == nil && len(b.deferred) < MaxMemberCount-1 && (len(b.deferred) < MaxParityCount-1 || b.budget < chunk.MaxSize) {
+	if b.sums == nil && (len(b.deferred) < MaxParityCount-1 || b.budget < minEncodingBudget) {
 		b.deferred = append(b.deferred, deferredChunk{key: key, data: bytes.Clone(data)})
+	} else {
+		b.deferred = append(b.deferred, deferredChunk{key: key, data: data})
+		b.encodeDeferred(chunk.MaxSize)
+	}
+	if len(b.members)+len(b.deferred) < MaxMemberCount {
 		return nil
 	}
-	b.deferred = append(b.deferred, deferredChunk{key: key, data: data})
-	b.encodeDeferred(chunk.MaxSize)
-	if len(b.members) < MaxMemberCount {
-		return nil
+	// The chunks that follow can pay for those that this group cannot afford.
+	postponed := slices.DeleteFunc(slices.Clone(b.deferred), b.isAffordable)
+	err := b.closeGroup()
+	if len(postponed) < MaxMemberCount {
+		b.deferred = postponed
 	}
-	return b.closeGroup()
+	return err
 }
+
+func (b *Builder) isAffordable(member deferredChunk) bool { return int64(len(member.data)) <= b.budget }
 
 func (b *Builder) encodeDeferred(shardSize int) {
 	if b.sums == nil {
@@ -114,7 +132,7 @@ func (b *Builder) encodeDeferred(shardSize int) {
 // encodeAffordable leaves out the deferred chunks that are larger than the budget, because no code can
 // replace a chunk with fewer bytes than it has.
 func (b *Builder) encodeAffordable() {
-	b.deferred = slices.DeleteFunc(b.deferred, func(member deferredChunk) bool { return int64(len(member.data)) > b.budget })
+	b.deferred = slices.DeleteFunc(b.deferred, func(member deferredChunk) bool { return !b.isAffordable(member) })
 	shardSize := 0
 	for _, member := range b.deferred {
 		shardSize = max(shardSize, len(member.data))

@@ -37,6 +37,12 @@ func (g Group) Equal(other Group) bool {
 	return g.Metadata == other.Metadata && slices.Equal(g.Members, other.Members) && slices.Equal(g.Parity, other.Parity)
 }
 
+// IsZero reports whether the members have only zero bytes. The parity chunks then are the largest member
+// under its own key, and so protect nothing, but every shard follows from its size.
+func (g Group) IsZero() bool {
+	return slices.Contains(g.Members, g.Parity[0]) && g.Parity[0].Key == chunk.Sum(make([]byte, g.Parity[0].Size))
+}
+
 // GetHashesOffset returns where the metadata has the block hashes of the member at index.
 func (g Group) GetHashesOffset(index int) int {
 	offset := 0

@@ -30,6 +30,9 @@ type List struct {
 	Pages [][CopyCount]Ref `cbor:"5,keyasint,omitempty"`
 }
 
+// CountGroups includes the groups of the list's pages.
+func (l List) CountGroups() int { return len(l.Groups) + len(l.Pages)*groupsPerPage }
+
 // Encode returns the chunks of the list's copies, which can be found by the key of its manifest.
 func (l List) Encode() ([][]byte, error) {
 	copies := make([][]byte, CopyCount)

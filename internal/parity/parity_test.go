@@ -144,3 +144,23 @@ func BenchmarkBuildGroup(b *testing.B) {
 		}
 	}
 }
+
+func TestFullChunkLeavesTheParityOfSmallMembers(t *testing.T) {
+	random, chunks := rand.New(rand.NewPCG(11, 12)), chunkMap{}
+	builder := Builder{Authorize: func(chunk.Key) identity.Authorization { return nil }, Save: func(data []byte) error {
+		chunks[chunk.Sum(data)] = data
+		return nil
+	}}
+	sizes := slices.Concat(slices.Repeat([]int{100_000}, MaxMemberCount-1), slices.Repeat([]int{chunk.MaxSize}, 4))
+	for _, size := range sizes {
+		data := makeData(random, size)
+		must(0, builder.Add(chunk.Sum(data), data))
+	}
+	var shapes [][2]int
+	for _, group := range must(DecodeList(must(builder.Finish([]byte("manifest")))[0])).Groups {
+		shapes = append(shapes, [2]int{len(group.Members), len(group.Parity)})
+	}
+	if expected := [][2]int{{MaxMemberCount - 1, MaxParityCount}, {4, 1}}; !slices.Equal(shapes, expected) {
+		t.Fatalf("the groups have %v members and parity chunks, expected %v", shapes, expected)
+	}
+}

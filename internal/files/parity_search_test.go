@@ -1,0 +1,111 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/parity"
+)
+
+// interruptedFinder fails each search before endTime.
+type interruptedFinder struct {
+	protectedFile
+	endTime time.Time
+}
+
+func (f interruptedFinder) FindParityLists(ctx context.Context, query parity.Query) ([]parity.Ref, error) {
+	if time.Now().Before(f.endTime) {
+		return nil, download.ErrTimeout
+	}
+	return f.Store.FindParityLists(ctx, query)
+}
+
+func TestFailedParitySearchIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := putProtectedFile(t)
+		f.removeAll(f.Members[0])
+		finder := interruptedFinder{protectedFile: f, endTime: time.Now().Add(12 * time.Second)}
+		if err := getBytes(t, finder, f.cid, "", f.data); err != nil || time.Since(finder.endTime) > 6*time.Second {
+			t.Errorf("get returned %v, %v after the outage", err, time.Since(finder.endTime))
+		}
+		finder.endTime = time.Now().Add(time.Hour)
+		if files, err := runAudit(t, NewResolver(finder, 0), f.Store, f.cid, "", false); !errors.Is(err, download.ErrTimeout) {
+			t.Errorf("without a search, the audit returned %+v, %v", files, err)
+		}
+	})
+}
+
+func TestUnansweredParitySearchIsAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 6, nil)
+		reader, query := cluster.AddClient(nodetest.Options{}), parity.Query{Manifest: chunk.Sum(nil)}
+		must(reader.FindParityLists(t.Context(), query))
+		for _, member := range cluster.Nodes {
+			must(0, member.Close())
+		}
+		if _, err := reader.FindParityLists(t.Context(), query); err == nil {
+			t.Fatal("a search that no node answered found that there is no parity")
+		}
+	})
+}
+
+func TestEmptySearchDoesNotHideLaterParity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := putProtectedFile(t)
+		lists := must(f.list.Encode())
+		f.removeAll(append(f.lists, f.Members[0])...)
+		resolver := NewResolver(f, 0)
+		reader := must(resolver.Open(t.Context(), must(resolver.Stat(t.Context(), f.cid, ""))))
+		defer reader.Close()
+		f.BeforeFetch = nil // Absent chunks are denied at once.
+		if _, err := reader.ReadAt(make([]byte, 10), 0); !errors.Is(err, download.ErrNotFound) {
+			t.Fatalf("without lists, got %v", err)
+		}
+		f.Add(lists[0])
+		if _, err := reader.ReadAt(make([]byte, 10), 0); err != nil {
+			t.Fatalf("with a list, got %v", err)
+		}
+	})
+}
+
+// oldestFirstFinder returns a few candidates at a time, as nodes do, in the worst order.
+type oldestFirstFinder struct{ *moderatedStore }
+
+func (f oldestFirstFinder) FindParityLists(ctx context.Context, query parity.Query) ([]parity.Ref, error) {
+	found, err := f.Store.FindParityLists(ctx, query)
+	slices.SortStableFunc(found, func(a, b parity.Ref) int { return a.Size - b.Size })
+	return found[:min(len(found), 4)], err
+}
+
+func TestManyTakedownsDoNotHideTheNewestParity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount, size = 13, manifest.MaxPackedSize + 1
+		store, contents := oldestFirstFinder{newModeratedStore()}, make(map[string][]byte)
+		for index := range fileCount {
+			contents[fmt.Sprint(index)] = getProtectedData()[index*size:][:size]
+		}
+		cid := putContents(t, store, contents)
+		for index := 2; index < fileCount; index++ {
+			store.takeDown(t, cid, fmt.Sprint(index))
+			must(NewResolver(store, 0).ReplaceBlockedParity(t.Context(), cid, store.blocked, store, PutOptions{}))
+		}
+		store.Remove(chunk.Sum(contents["0"]))
+		if data, err := fs.ReadFile(NewResolver(store, 0).FS(t.Context(), cid), "0"); !bytes.Equal(data, contents["0"]) {
+			t.Errorf("the read failed: %v", err)
+		}
+		if health := must(runAudit(t, NewResolver(store, 0), store.Store, cid, "0", false))["0"]; health.Margin != 0 {
+			t.Errorf("got %+v, expected margin 0", health)
+		}
+	})
+}
