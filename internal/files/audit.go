@@ -223,18 +223,12 @@ func (a *auditor) isAvailable(record *auditRecord) bool {
 func (a *auditor) fetchServedBlocks(record *auditRecord) error {
 	ref, blocks, buffer := record.ref, new(chunk.BlockTracker), make([]byte, record.ref.Size)
 	var fetches []<-chan download.Result
-	for start, end := 0, 0; start < ref.Size; end += chunk.BlockSize {
-		if end < ref.Size && !a.blocked.withholdsRange(ref, extent{offset: end, length: chunk.BlockSize}) {
-			continue
-		}
-		if start < end {
-			request := newRefExtent(ref, start, end-start).buildRequest()
-			request.Timeout = a.resolver.timeout
-			request.Buffer = buffer[start:min(end, ref.Size)] // A local node reports blocks only into a buffer.
-			request.OnBlock = func(block download.Block) { blocks.MarkVerified(block.Index) }
-			fetches = append(fetches, a.resolver.fetcher.StartFetch(a.ctx, request))
-		}
-		start = end + chunk.BlockSize
+	for _, e := range listOtherExtents(ref, a.blocked.listWithheldRanges(ref)) {
+		request := e.buildRequest()
+		request.Timeout = a.resolver.timeout
+		request.Buffer = buffer[e.offset:][:e.length] // A local node reports blocks only into a buffer.
+		request.OnBlock = func(block download.Block) { blocks.MarkVerified(block.Index) }
+		fetches = append(fetches, a.resolver.fetcher.StartFetch(a.ctx, request))
 	}
 	var errs []error
 	for _, results := range fetches {

@@ -222,8 +222,8 @@ func (a *auditor) countLost(records []*auditRecord) (count int) {
 // groupHealth is the state of one parity group.
 type groupHealth struct {
 	// scope is the manifest whose list has the group. A reader in any other scope does not find it.
-	scope       manifest.CID
-	parityCount int
+	scope manifest.CID
+	parity.Group
 	// hasMetadata means that a range can be verified without the rest of its chunk.
 	hasMetadata bool
 	// impaired has the shards of which blocks are lost or withheld.
@@ -232,7 +232,7 @@ type groupHealth struct {
 
 func (s *scopeAudit) recordGroup(group parity.Group) {
 	records := s.startChecks(group.ListShards())
-	health := &groupHealth{scope: s.scope, parityCount: len(group.Parity), hasMetadata: s.isAvailable(s.startCheck(group.Metadata, s.scope))}
+	health := &groupHealth{scope: s.scope, Group: group, hasMetadata: s.isAvailable(s.startCheck(group.Metadata, s.scope))}
 	if !group.IsZero() {
 		health.impaired = slices.DeleteFunc(slices.Clone(records), func(record *auditRecord) bool {
 			return s.isAvailable(record) && !s.blocked.withholdsChunk(record.ref)
@@ -245,25 +245,41 @@ func (s *scopeAudit) recordGroup(group parity.Group) {
 	}
 }
 
-// computeMargin returns the best margin that a group of its scope gives to the range required of record's chunk, or -1.
+// computeMargin returns the margin that the groups of its scope give to the range required of record's chunk, or -1.
+// As for a reader, that is the margin of the weakest run in its best group.
 func (a *auditor) computeMargin(record *auditRecord, required extent) int {
-	best := -1
-	for _, group := range record.groups {
-		if group.scope != required.scope {
-			continue
+	healths := slices.DeleteFunc(slices.Clone(record.groups), func(health *groupHealth) bool { return health.scope != required.scope })
+	var impairedGroups []parity.Group
+	for _, health := range healths {
+		if len(health.impaired) > 0 || len(health.ZeroedRanges) > 0 {
+			impairedGroups = append(impairedGroups, health.Group)
 		}
-		margin, decoded := group.parityCount, required.alignToBlocks()
-		if !group.hasMetadata {
-			decoded = newWholeExtent(required.link)
-		}
-		for _, shard := range group.impaired {
-			if !shard.hasRange(decoded) || (shard != record && a.blocked.withholdsRange(shard.ref, decoded)) {
-				margin--
-			}
-		}
-		best = max(best, margin)
 	}
-	return best
+	margin := parity.MaxParityCount
+	for run := range a.blocked.splitRuns(impairedGroups, required) {
+		best := -1
+		for _, health := range healths {
+			best = max(best, a.computeGroupMargin(health, record, run))
+		}
+		margin = min(margin, best)
+	}
+	return margin
+}
+
+func (a *auditor) computeGroupMargin(health *groupHealth, record *auditRecord, decoded extent) int {
+	if !health.hasMetadata {
+		decoded = newWholeExtent(decoded.link)
+	}
+	if isZeroed(health.Group, decoded) {
+		return -1
+	}
+	margin := len(health.Parity)
+	for _, shard := range health.impaired {
+		if !shard.hasRange(decoded) || (shard != record && a.blocked.withholdsRange(shard.ref, decoded)) {
+			margin--
+		}
+	}
+	return margin
 }
 
 // rebuildFromScopes is rebuildChunk with the parity of any of scopes. It prefers a result with an authorization.
@@ -282,35 +298,43 @@ func (r *Resolver) rebuildFromScopes(ctx context.Context, scopes []manifest.CID,
 }
 
 // rebuildChunk reconstructs the manifest scope, or a member or parity chunk of one of its groups.
-func (r *Resolver) rebuildChunk(ctx context.Context, scope manifest.CID, target parity.Ref) (data []byte, _ identity.Authorization, err error) {
+func (r *Resolver) rebuildChunk(ctx context.Context, scope manifest.CID, target parity.Ref) (data []byte, authorization identity.Authorization, err error) {
 	err = errNoParity
 	if !scope.IsManifest {
 		return nil, nil, err
 	}
 	scan, whole := r.newListScan(scope, true), newRefExtent(target, 0, target.Size)
+	whole.scope = scope
 	if target.Key == scope.Key {
 		for _, list := range scan.findLists(ctx) {
 			return list.Manifest, list.Authorization, nil
 		}
 		return nil, nil, cmp.Or(scan.err, err)
 	}
+	var groups []parity.Group
 	for group, index := range scan.findGroups(ctx, whole) {
+		if index < len(group.Members) {
+			groups = append(groups, group)
+		}
 		if err != nil {
 			data = make([]byte, target.Size)
 			err = r.newReconstruction(scope, group, index).fillVerified(ctx, whole, whole, data)
 		}
-		if err != nil {
-			continue
-		}
 		// Another group may still have its metadata.
-		if authorization := r.findAuthorization(ctx, group, index); authorization != nil {
-			return data, authorization, nil
+		if authorization == nil {
+			authorization = r.findAuthorization(ctx, group, index)
+		}
+		if err == nil && authorization != nil {
+			break
 		}
 	}
-	if err != nil {
-		return nil, nil, cmp.Or(scan.err, err)
+	if err == nil {
+		return data, authorization, nil
 	}
-	return data, nil, nil
+	if partial := newPartialReconstruction(whole); partial.fillRuns(ctx, r, groups) {
+		return partial.data, authorization, nil
+	}
+	return nil, nil, cmp.Or(scan.err, err)
 }
 
 // findAuthorization returns nil if the group's metadata is lost or false.

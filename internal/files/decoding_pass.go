@@ -88,6 +88,9 @@ func (p *decodingPass) addShard(ctx context.Context, index int, onLate func()) e
 		p.addBytes(index, p.offset, nil)
 		return nil
 	}
+	if index == 0 && isZeroed(p.group, e) {
+		return p.addPartialMember(ctx, e)
+	}
 	if local := p.output.find(e.link); local != nil {
 		if !local.isWritten.Load() {
 			return errMissing
@@ -103,6 +106,24 @@ func (p *decodingPass) addShard(ctx context.Context, index int, onLate func()) e
 	return p.resolver.visitUnlessMissing(ctx, e, p.streamID, onLate, func(pinned pinnedRange) {
 		p.addBytes(index, pinned.offset, pinned.getData())
 	})
+}
+
+// addPartialMember adds the range e of a group's only member as its parity has it.
+func (p *decodingPass) addPartialMember(ctx context.Context, e extent) error {
+	data := make([]byte, e.length)
+	for _, part := range listOtherExtents(p.group.Members[0], p.group.ZeroedRanges) {
+		start, end := max(part.offset, e.offset), min(part.offset+part.length, e.offset+e.length)
+		if start >= end {
+			continue
+		}
+		served, err := p.resolver.readUnlessMissing(ctx, extent{link: e.link, offset: start, length: end - start, scope: p.scope})
+		if err != nil {
+			return err
+		}
+		copy(data[start-e.offset:], served)
+	}
+	p.addBytes(0, e.offset, data)
+	return nil
 }
 
 func (p *decodingPass) addBytes(index, offset int, data []byte) {

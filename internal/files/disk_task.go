@@ -37,9 +37,12 @@ func (w *treeWriter) startDiskTask(t *task) error {
 	})
 }
 
+// skipOrFail keeps the files whose blocks have all been written before the chunk became unavailable.
 func (d *diskTask) skipOrFail(cause error) (err error) {
 	for index := 0; index < len(d.spans) && cause != nil && err == nil; index++ {
-		err = d.writer.skipOrFail(cause, d.spans[index].file)
+		if s := d.spans[index]; !isUnavailable(cause) || !d.blocks.IsRangeVerified(s.chunkOffset, s.chunkOffset+s.length) {
+			err = d.writer.skipOrFail(cause, s.file)
+		}
 	}
 	return err
 }

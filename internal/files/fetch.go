@@ -61,6 +61,13 @@ func (r *Resolver) startFetch(ctx context.Context, f fetch) func() ([]byte, erro
 	}
 }
 
+// startUncachedFetch is startFetch for the whole blocks e, with a buffer of its own.
+func (r *Resolver) startUncachedFetch(ctx context.Context, e extent, streamID uint64) func() ([]byte, error) {
+	f := fetch{extent: e, request: e.buildRequest(), blocks: new(chunk.BlockTracker), supply: newSupply()}
+	f.request.Stream = streamID
+	return r.startFetch(ctx, f)
+}
+
 func newWrongSizeError(request download.Request) error {
 	return fmt.Errorf("%w: chunk %s does not have the listed size of %d bytes", manifest.ErrInvalid, request.Key, request.Size)
 }
@@ -100,6 +107,9 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 		if err := r.checkBlocklist(context.WithoutCancel(ctx), f.isWithheld, f.link.CID, ""); err != nil {
 			return download.Result{Err: err, Trace: result.Trace}
 		}
+	}
+	if isUnavailable(result.Err) && recovered == nil {
+		recovery.partial.copyTo(f)
 	}
 	if isFinal || recovered == nil {
 		return result

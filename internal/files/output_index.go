@@ -4,10 +4,12 @@ import (
 	"context"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
 )
@@ -36,6 +38,7 @@ type outputIndex struct {
 type outputChunk struct {
 	spans []span
 	supply
+	blocks *chunk.BlockTracker
 	// isWritten is final once done is closed.
 	isWritten atomic.Bool
 	done      chan struct{}
@@ -79,7 +82,7 @@ func (x *outputIndex) add(t *task) (finish func(isWritten bool)) {
 	if x == nil || x.find(t.link) != nil {
 		return func(bool) {}
 	}
-	added := &outputChunk{spans: t.spans, supply: t.supply, done: make(chan struct{})}
+	added := &outputChunk{spans: t.spans, supply: t.supply, blocks: t.blocks, done: make(chan struct{})}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.chunks[t.link] = added
@@ -138,6 +141,44 @@ func (x *outputIndex) isSettled(group parity.Group) bool {
 		}
 	}
 	return lateCount == 0 || lateCount+missingCount <= len(group.Parity)
+}
+
+// listAdvancing returns the members of group, other than excluded, whose holders are still supplying them.
+func (x *outputIndex) listAdvancing(group parity.Group, excluded manifest.Link) (advancing []*outputChunk) {
+	for _, member := range group.Members {
+		link := newRefExtent(member, 0, 0).link
+		if local := x.find(link); local != nil && link != excluded && local.isAdvancing() {
+			advancing = append(advancing, local)
+		}
+	}
+	return advancing
+}
+
+// isAdvancing is false once the fetch has failed, so no two recoveries wait for each other.
+func (c *outputChunk) isAdvancing() bool {
+	select {
+	case <-c.done:
+		return false
+	default:
+	}
+	hasBlock := false
+	for index := range chunk.MaxBlockCount {
+		hasBlock = hasBlock || c.blocks.IsVerified(index)
+	}
+	return !c.failed.isSet() && (hasBlock || !c.missing.isSet())
+}
+
+// waitForAnyChunk returns true once one of chunks is written, and false once none is advancing.
+func waitForAnyChunk(ctx context.Context, chunks []*outputChunk) bool {
+	ticker := time.NewTicker(groupPollInterval)
+	defer ticker.Stop()
+	for ; ctx.Err() == nil; receive(ctx, ticker.C) {
+		isAdvancing := slices.ContainsFunc(chunks, (*outputChunk).isAdvancing)
+		if isWritten := slices.ContainsFunc(chunks, func(c *outputChunk) bool { return c.isWritten.Load() }); isWritten || !isAdvancing {
+			return isWritten
+		}
+	}
+	return false
 }
 
 // readCoveringSpans calls readAt for each part of buffer, which starts at offset in a chunk, that a

@@ -18,7 +18,7 @@ const (
 	maxParitySearches = 1024
 	// maxCandidateCount bounds what false lists can cost. Each takedown can add a group and both copies of
 	// a list, so each further group of a list raises the limit, up to maxRaisedCandidateCount.
-	maxCandidateCount, maxRaisedCandidateCount = 16, 512
+	maxCandidateCount, maxRaisedCandidateCount = 16, 2048
 	// emptySearchTTL is how long a chunk that is only late accepts a search that found nothing new.
 	emptySearchTTL = 30 * time.Second
 )
@@ -155,7 +155,7 @@ func (s *listScan) findGroups(ctx context.Context, target extent) iter.Seq2[pari
 			for group := range s.listGroups(ctx, list) {
 				switch {
 				case !slices.Contains(group.ListShards(), ref):
-				case blocklist(blocked).countWithheld(group, target) < len(group.Parity):
+				case blocklist(blocked).leavesParity(group, target):
 					if !yieldOnce(group) {
 						return
 					}

@@ -51,9 +51,7 @@ func TestUnansweredParitySearchIsAnError(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 6, nil)
 		reader, query := cluster.AddClient(nodetest.Options{}), parity.Query{Manifest: chunk.Sum(nil)}
 		must(reader.FindParityLists(t.Context(), query))
-		for _, member := range cluster.Nodes {
-			must(0, member.Close())
-		}
+		reader.SetCutOff(true)
 		if _, err := reader.FindParityLists(t.Context(), query); err == nil {
 			t.Fatal("a search that no node answered found that there is no parity")
 		}

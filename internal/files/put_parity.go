@@ -87,14 +87,19 @@ func (u *uploader) startParitySave(data []byte, children []manifest.Link) error 
 	u.mutex.Unlock()
 	return u.startTask(cap(data), func() error {
 		_, err := u.obtainReceipts(data, dependencies)
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		u.parityErr = cmp.Or(u.parityErr, err)
-		if err == nil {
-			u.parityBytes += int64(len(data))
-		}
+		u.recordParity(len(data), err)
 		return nil
 	})
+}
+
+// recordParity counts size bytes as saved, unless err is set.
+func (u *uploader) recordParity(size int, err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.parityErr = cmp.Or(u.parityErr, err)
+	if err == nil {
+		u.parityBytes += int64(size)
+	}
 }
 
 // addParity reads the chunks of scope that are not withheld, and saves their parity. It returns the bytes that it saved.
@@ -144,10 +149,7 @@ func (r *Resolver) visitChunks(ctx context.Context, scope manifest.CID, links []
 	streamID := generateStreamID()
 	for index, link := range links {
 		for len(waits) < min(index+lookahead, len(links)) {
-			f := fetch{extent: newScopedExtent(links[len(waits)], scope), blocks: new(chunk.BlockTracker), supply: newSupply()}
-			f.request = f.buildRequest()
-			f.request.Stream = streamID
-			waits = append(waits, r.startFetch(ctx, f))
+			waits = append(waits, r.startUncachedFetch(ctx, newScopedExtent(links[len(waits)], scope), streamID))
 		}
 		data, err := waits[index]()
 		waits[index] = nil

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type recovery struct {
 	// isDenied means that the chunk was never saved, or that the network has given it up.
 	isDenied atomic.Bool
 	hasGroup bool
+	// partial, if set, has the blocks that parity can supply although it cannot supply all.
+	partial *partialReconstruction
 	// isInDoubt means that the latest search has met a failure that can have hidden a group.
 	isInDoubt bool
 	// The fetch lacked lateBlockCount blocks when it became late, at lateAt.
@@ -124,6 +127,7 @@ func (c *recovery) attempt(ctx context.Context, isMissing bool) []byte {
 		}
 		return nil
 	}
+	var failedGroups []parity.Group
 	for group, index := range scan.findGroups(searchCtx, c.findRequiredExtent()) {
 		if index >= len(group.Members) {
 			continue
@@ -132,8 +136,18 @@ func (c *recovery) attempt(ctx context.Context, isMissing bool) []byte {
 		if data, err := c.reconstruct(ctx, group, index); err == nil {
 			return data
 		}
+		failedGroups = append(failedGroups, group)
 	}
-	return nil
+	if !isMissing || len(failedGroups) == 0 {
+		return nil
+	}
+	if c.partial == nil {
+		c.partial = newPartialReconstruction(c.extent)
+	}
+	if !c.partial.fillRuns(ctx, c.resolver, failedGroups) {
+		return nil
+	}
+	return c.partial.data
 }
 
 func (c *recovery) getManifestCopy(list *parity.List) []byte {
@@ -165,6 +179,17 @@ func (c *recovery) reconstruct(ctx context.Context, group parity.Group, index in
 		r.output = c.output
 	}
 	c.waitUntilWorthwhile(c.lateCtx, r)
+	for {
+		// A member that the download is still fetching is an erasure only until it has arrived.
+		advancing := c.output.listAdvancing(group, c.link)
+		data, err := c.fillExtent(ctx, r)
+		if !errors.Is(err, parity.ErrTooManyErasures) || !waitForAnyChunk(ctx, advancing) {
+			return data, err
+		}
+	}
+}
+
+func (c *recovery) fillExtent(ctx context.Context, r *reconstruction) ([]byte, error) {
 	required, data := c.findRequiredExtent(), make([]byte, c.length)
 	if required.length < c.length {
 		start, end := required.offset-c.offset, required.offset+required.length-c.offset

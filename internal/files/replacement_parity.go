@@ -3,9 +3,11 @@ package files
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/takedown"
@@ -25,14 +27,37 @@ func (b blocklist) withholdsChunk(ref parity.Ref) bool {
 	return b.withholdsRange(ref, extent{length: ref.Size})
 }
 
-// countWithheld returns the number of shards of group, other than that of e, of which holders refuse the range of e.
-func (b blocklist) countWithheld(group parity.Group, e extent) (count int) {
+// leavesParity reports whether takedowns leave group a parity chunk for the range of e, which is one of its shards.
+func (b blocklist) leavesParity(group parity.Group, e extent) bool {
+	spareCount := len(group.Parity)
 	for _, shard := range group.ListShards() {
 		if shard.Key != e.link.CID.Key && b.withholdsRange(shard, e) {
-			count++
+			spareCount--
 		}
 	}
-	return count
+	return spareCount > 0 && !isZeroed(group, e)
+}
+
+// listWithheldRanges returns the runs of blocks of ref that holders refuse.
+func (b blocklist) listWithheldRanges(ref parity.Ref) (ranges []parity.Range) {
+	for run := range b.splitRuns([]parity.Group{{Members: []parity.Ref{ref}}}, newRefExtent(ref, 0, ref.Size)) {
+		if b.withholdsRange(ref, run) {
+			ranges = append(ranges, parity.Range{Start: run.offset, End: run.offset + run.length})
+		}
+	}
+	return ranges
+}
+
+// listOtherExtents returns the parts of ref that are outside ranges, which ascend.
+func listOtherExtents(ref parity.Ref, ranges []parity.Range) (extents []extent) {
+	start := 0
+	for _, excluded := range append(slices.Clip(ranges), parity.Range{Start: ref.Size}) {
+		if start < excluded.Start {
+			extents = append(extents, newRefExtent(ref, start, excluded.Start-start))
+		}
+		start = excluded.End
+	}
+	return extents
 }
 
 func (b blocklist) listWithheld(group parity.Group) []parity.Ref {
@@ -56,7 +81,7 @@ func (r *Resolver) ReplaceBlockedParity(ctx context.Context, scope manifest.CID,
 	slices.SortStableFunc(groups, func(a, b parity.Group) int {
 		return cmp.Compare(len(blocklist(blocked).listWithheld(a)), len(blocklist(blocked).listWithheld(b)))
 	})
-	replacements := planReplacements(groups, blocked)
+	replacements := append(planReplacements(groups, blocked), planPartialGroups(groups, blocked)...)
 	if len(replacements) == 0 {
 		return 0, context.Cause(ctx)
 	}
@@ -87,12 +112,18 @@ func (r *Resolver) collectGroups(ctx context.Context, scope manifest.CID) (manif
 type groupReplacement struct {
 	members     []parity.Ref
 	parityCount int
+	// zeroedRanges, if set, are the withheld blocks of the only member, whose block hashes oldGroups have.
+	zeroedRanges []parity.Range
+	oldGroups    []parity.Group
 }
 
 // planReplacements expects the groups without a withheld shard first.
 func planReplacements(groups []parity.Group, blocked blocklist) (replacements []groupReplacement) {
 	isProtected := make(map[parity.Ref]bool)
 	for _, group := range groups {
+		if len(group.ZeroedRanges) > 0 {
+			continue
+		}
 		members := slices.DeleteFunc(slices.Clone(group.Members), func(member parity.Ref) bool {
 			return isProtected[member] || blocked.withholdsChunk(member)
 		})
@@ -106,31 +137,98 @@ func planReplacements(groups []parity.Group, blocked blocklist) (replacements []
 	return replacements
 }
 
+// planPartialGroups covers the blocks that holders serve of each chunk that they withhold in part, such as a
+// pack. Such a chunk would be an erasure for any other member, so it gets a group of its own.
+func planPartialGroups(groups []parity.Group, blocked blocklist) (replacements []groupReplacement) {
+	var members []parity.Ref
+	groupsByMember := make(map[parity.Ref][]parity.Group)
+	for _, group := range groups {
+		for _, member := range slices.DeleteFunc(slices.Clone(group.Members), func(member parity.Ref) bool { return !blocked.withholdsChunk(member) }) {
+			if groupsByMember[member] == nil {
+				members = append(members, member)
+			}
+			groupsByMember[member] = append(groupsByMember[member], group)
+		}
+	}
+	for _, member := range members {
+		zeroedRanges := blocked.listWithheldRanges(member)
+		served := listOtherExtents(member, zeroedRanges)
+		isUnimpaired := func(group parity.Group) bool {
+			return len(blocked.listWithheld(group)) == 1 && !slices.ContainsFunc(served, func(e extent) bool { return isZeroed(group, e) })
+		}
+		if len(served) > 0 && !slices.ContainsFunc(groupsByMember[member], isUnimpaired) {
+			replacements = append(replacements, groupReplacement{members: []parity.Ref{member}, zeroedRanges: zeroedRanges, oldGroups: groupsByMember[member]})
+		}
+	}
+	return replacements
+}
+
 // encodeReplacements saves lists that have the old groups too, so that no list hides a better one.
 func (r *Resolver) encodeReplacements(u *uploader, manifestData []byte, replacements []groupReplacement, oldGroups []parity.Group) error {
-	builder, scope := u.newParityBuilder(), manifest.CID{Key: chunk.Sum(manifestData), IsManifest: true}
+	scope := manifest.CID{Key: chunk.Sum(manifestData), IsManifest: true}
 	var groups []parity.Group
+	var groupErr error
 	for _, replacement := range replacements {
-		var links []manifest.Link
-		for _, member := range replacement.members {
-			links = append(links, newRefExtent(member, 0, member.Size).link)
+		encode := r.encodeGroup
+		if replacement.zeroedRanges != nil {
+			encode = r.encodePartialGroup
 		}
-		err := r.visitChunks(u.ctx, scope, links, func(link manifest.Link, data []byte) error {
-			builder.AddMember(link.CID.Key, data)
-			return nil
-		})
-		if err != nil {
+		// A member that is lost beyond repair costs no other group its replacement.
+		switch group, err := encode(u, scope, replacement); {
+		case err == nil:
+			groups = append(groups, group)
+		case isUnavailable(err):
+			groupErr = cmp.Or(groupErr, err)
+		default:
 			return err
 		}
-		group, err := builder.SaveGroup(replacement.parityCount)
-		if err != nil {
-			return err
-		}
-		groups = append(groups, group)
 	}
-	lists, err := builder.EncodeLists(manifestData, append(groups, oldGroups...))
+	if len(groups) == 0 {
+		return groupErr
+	}
+	u.recordParity(0, groupErr)
+	lists, err := u.newParityBuilder().EncodeLists(manifestData, append(groups, oldGroups...))
 	if err != nil {
 		return err
 	}
 	return u.startListSaves(lists, nil)
+}
+
+func (r *Resolver) encodeGroup(u *uploader, scope manifest.CID, replacement groupReplacement) (parity.Group, error) {
+	builder := u.newParityBuilder()
+	var links []manifest.Link
+	for _, member := range replacement.members {
+		links = append(links, newRefExtent(member, 0, member.Size).link)
+	}
+	err := r.visitChunks(u.ctx, scope, links, func(link manifest.Link, data []byte) error {
+		builder.AddMember(link.CID.Key, data)
+		return nil
+	})
+	if err != nil {
+		return parity.Group{}, err
+	}
+	return builder.SaveGroup(replacement.parityCount)
+}
+
+// encodePartialGroup reads no withheld block, so the new parity cannot reveal one.
+func (r *Resolver) encodePartialGroup(u *uploader, scope manifest.CID, replacement groupReplacement) (parity.Group, error) {
+	member := replacement.members[0]
+	var hashes []byte
+	for index := 0; index < len(replacement.oldGroups) && hashes == nil; index++ {
+		group := replacement.oldGroups[index]
+		hashes = r.newReconstruction(scope, group, slices.Index(group.Members, member)).readHashes(u.ctx)
+	}
+	if hashes == nil {
+		return parity.Group{}, fmt.Errorf("read the block hashes of chunk %s from its parity metadata: %w", member.Key, download.ErrTimeout)
+	}
+	data := make([]byte, member.Size)
+	for _, e := range listOtherExtents(member, replacement.zeroedRanges) {
+		e.scope = scope
+		served, err := r.startUncachedFetch(u.ctx, e, generateStreamID())()
+		if err != nil {
+			return parity.Group{}, err
+		}
+		copy(data[e.offset:], served)
+	}
+	return u.newParityBuilder().SavePartialGroup(member, data, hashes, replacement.zeroedRanges)
 }

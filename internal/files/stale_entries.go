@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -26,8 +27,20 @@ func (w *treeWriter) pruneStaleEntries() (exists bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	// A directory whose entry is in a lost page stays for as long as other pages list something below it.
+	var unlistedDirectories sync.Map
+	removeIfEmpty := func(parent *os.Root, position manifest.Position, _ fs.FileInfo) error {
+		if _, isUnlisted := unlistedDirectories.Load(position); isUnlisted {
+			_ = parent.Remove(position.Name) // This fails if it has entries.
+		}
+		return nil
+	}
 	prune := func(parent *os.Root, position manifest.Position, info fs.FileInfo) error {
 		item, isListed, err := w.findSource(position)
+		if isUnavailable(err) && w.options.OnSkip != nil {
+			unlistedDirectories.Store(position, nil)
+			item, isListed, err = w.top.getRootDirectory(), true, nil
+		}
 		if err != nil {
 			return err
 		}
@@ -42,7 +55,7 @@ func (w *treeWriter) pruneStaleEntries() (exists bool, err error) {
 		}
 		return nil
 	}
-	err = walkDisk(w.window.ctx, w.root, w.topName, prune, nil)
+	err = walkDisk(w.window.ctx, w.root, w.topName, prune, removeIfEmpty)
 	return exists, err
 }
 
@@ -75,9 +88,8 @@ func (w *treeWriter) findSource(position manifest.Position) (item Item, isListed
 	if position.Directory == "" {
 		return w.top, true, nil
 	}
-	parent := w.top.getRootDirectory()
-	parent.Name = strings.TrimPrefix(path.Join(w.top.Path(), strings.TrimPrefix(position.Directory, w.topName)), "/")
-	return w.resolver.findChild(w.window.ctx, parent, position.Name)
+	position.Directory = strings.TrimPrefix(path.Join(w.top.Path(), strings.TrimPrefix(position.Directory, w.topName)), "/")
+	return w.lostPages.findPosition(w.window.ctx, w.resolver, w.top.getRootDirectory(), position)
 }
 
 func isReusable(parent *os.Root, info fs.FileInfo, item Item) bool {

@@ -28,6 +28,8 @@ type treeWriter struct {
 	isResumed bool
 	// old is the output that the download replaces, or nil.
 	old *oldCopy
+	// lostPages has those that pruneStaleEntries has met.
+	lostPages lostPageSet
 
 	// These belong to the goroutine that walks the tree.
 	cursor             *directoryCursor

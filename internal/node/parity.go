@@ -143,6 +143,8 @@ func (s *listSearch) listCandidates(ctx context.Context, contact wire.Contact) (
 		}
 		return nil
 	})
+	// The list of a later takedown has every earlier group too, so it is usually the larger.
+	slices.SortStableFunc(candidates, func(a, b provider.Group) int { return s.listRefs(b)[0].Size - s.listRefs(a)[0].Size })
 	if len(candidates) > maxCandidatesPerAnswer && s.isAuthorizedOnly {
 		candidates = s.preferManifestPublisher(ctx, contact, candidates)
 	}

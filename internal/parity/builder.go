@@ -177,6 +177,16 @@ func (b *Builder) AddMember(key chunk.Key, data []byte) {
 	b.encodeDeferred(chunk.MaxSize)
 }
 
+// SavePartialGroup saves a group with one parity chunk for member alone. data has zeros in zeroedRanges, and
+// hashes are the block hashes of the true chunk. No group may be open.
+func (b *Builder) SavePartialGroup(member Ref, data, hashes []byte, zeroedRanges []Range) (Group, error) {
+	b.AddMember(member.Key, data)
+	b.hashes = slices.Clone(hashes)
+	group, err := b.SaveGroup(1)
+	group.ZeroedRanges = zeroedRanges
+	return group, err
+}
+
 // SaveGroup closes the open group, and saves its metadata and parityCount parity chunks.
 func (b *Builder) SaveGroup(parityCount int) (group Group, err error) {
 	defer b.resetGroup()

@@ -27,6 +27,15 @@ type Group struct {
 	// Metadata has what a lost chunk's holders would have supplied: the block hashes of each member,
 	// which verify a reconstructed range, and then the authorization of each shard.
 	Metadata Ref
+	// ZeroedRanges are the ascending ranges of whole blocks of a group's only member that its parity has as
+	// zeros, because a takedown withheld them. The list encodes them apart from the group.
+	ZeroedRanges []Range `cbor:"-"`
+}
+
+// Range is the bytes of a chunk from Start up to End.
+type Range struct {
+	_          struct{} `cbor:",toarray"`
+	Start, End int
 }
 
 // ListShards returns the members, followed by the parity chunks.
@@ -34,7 +43,8 @@ func (g Group) ListShards() []Ref { return slices.Concat(g.Members, g.Parity) }
 
 // Equal reports whether both groups list the same chunks.
 func (g Group) Equal(other Group) bool {
-	return g.Metadata == other.Metadata && slices.Equal(g.Members, other.Members) && slices.Equal(g.Parity, other.Parity)
+	return g.Metadata == other.Metadata && slices.Equal(g.Members, other.Members) && slices.Equal(g.Parity, other.Parity) &&
+		slices.Equal(g.ZeroedRanges, other.ZeroedRanges)
 }
 
 // IsZero reports whether the members have only zero bytes. The parity chunks then are the largest member
@@ -80,6 +90,14 @@ func (g Group) validate() error {
 		return errors.New("a parity chunk does not have the size of the largest member")
 	case g.Metadata.Size <= g.GetHashesOffset(len(g.Members)):
 		return fmt.Errorf("metadata of %d bytes cannot hold the block hashes", g.Metadata.Size)
+	}
+	previousEnd := -1
+	for _, zeroed := range g.ZeroedRanges {
+		isAligned := zeroed.Start%chunk.BlockSize == 0 && (zeroed.End%chunk.BlockSize == 0 || zeroed.End == g.getShardSize())
+		if len(g.Members) != 1 || !isAligned || zeroed.Start <= previousEnd || zeroed.End <= zeroed.Start || zeroed.End > g.getShardSize() {
+			return fmt.Errorf("a group of %d members has the invalid zeroed range from %d to %d", len(g.Members), zeroed.Start, zeroed.End)
+		}
+		previousEnd = zeroed.End
 	}
 	return validateRefs(append(g.ListShards(), g.Metadata), chunk.MaxSize)
 }

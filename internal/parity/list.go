@@ -30,6 +30,18 @@ type List struct {
 	Pages [][CopyCount]Ref `cbor:"5,keyasint,omitempty"`
 }
 
+// encodedList adds Group.ZeroedRanges, for which the array of a group has no element.
+type encodedList struct {
+	List
+	ZeroedRanges []encodedRanges `cbor:"6,keyasint,omitempty"`
+}
+
+type encodedRanges struct {
+	_          struct{} `cbor:",toarray"`
+	GroupIndex uint
+	Ranges     []Range
+}
+
 // CountGroups includes the groups of the list's pages.
 func (l List) CountGroups() int { return len(l.Groups) + len(l.Pages)*groupsPerPage }
 
@@ -52,7 +64,13 @@ func (l List) Encode() ([][]byte, error) {
 // encodeCopy returns the list followed by copyIndex, which gives each copy its own key.
 func (l List) encodeCopy(copyIndex int) ([]byte, error) {
 	l.Version = formatVersion
-	data, err := cbor.Marshal(l)
+	encoded := encodedList{List: l}
+	for index, group := range l.Groups {
+		if len(group.ZeroedRanges) > 0 {
+			encoded.ZeroedRanges = append(encoded.ZeroedRanges, encodedRanges{GroupIndex: uint(index), Ranges: group.ZeroedRanges})
+		}
+	}
+	data, err := cbor.Marshal(encoded)
 	if len(data) > MaxListSize-maxTrailerSize {
 		return nil, fmt.Errorf("parity list has %d bytes, limit is %d", len(data), MaxListSize)
 	}
@@ -61,8 +79,15 @@ func (l List) encodeCopy(copyIndex int) ([]byte, error) {
 
 // DecodeList parses a list or a page. It checks no key: that is the caller's, for every chunk.
 func DecodeList(data []byte) (*List, error) {
-	list := new(List)
-	_, err := cbor.UnmarshalFirst(data, list)
+	var encoded encodedList
+	_, err := cbor.UnmarshalFirst(data, &encoded)
+	list := &encoded.List
+	for _, zeroed := range encoded.ZeroedRanges {
+		if zeroed.GroupIndex >= uint(len(list.Groups)) {
+			return nil, fmt.Errorf("invalid parity list: it has %d groups, and zeroed ranges for index %d", len(list.Groups), zeroed.GroupIndex)
+		}
+		list.Groups[zeroed.GroupIndex].ZeroedRanges = zeroed.Ranges
+	}
 	if err == nil {
 		err = list.validate()
 	}

@@ -1,0 +1,171 @@
+//go:build unix
+
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+// packedTree has one group with one parity chunk. packs has the names in each pack.
+type packedTree struct {
+	*moderatedStore
+	cid      manifest.CID
+	contents map[string][]byte
+	packs    [][]string
+	firstKey chunk.Key
+}
+
+func putPackedTree(t *testing.T) packedTree {
+	p := packedTree{moderatedStore: newModeratedStore(), contents: map[string][]byte{"large": makeData(chunk.MaxSize, 3)}}
+	for index := range 160 {
+		p.contents[fmt.Sprintf("%03d", index)] = getProtectedData()[index*100_000:][:100_000]
+	}
+	p.cid = putContents(t, p, p.contents)
+	resolver, lastKey := NewResolver(p, 0), chunk.Key{}
+	for index := range 160 {
+		item := must(resolver.Stat(t.Context(), p.cid, fmt.Sprintf("%03d", index)))
+		if item.Content.Link.CID.Key != lastKey {
+			lastKey = item.Content.Link.CID.Key
+			p.packs = append(p.packs, nil)
+		}
+		if index == 0 {
+			p.firstKey = lastKey
+		}
+		p.packs[len(p.packs)-1] = append(p.packs[len(p.packs)-1], item.Name)
+	}
+	return p
+}
+
+// listWritten returns the files of the first pack that a download with OnSkip writes. The audit must call just those readable.
+func (p packedTree) listWritten(t *testing.T, excluded string) (names []string) {
+	output := filepath.Join(t.TempDir(), "output")
+	_, _ = GetPath(t.Context(), p, p.cid, output, GetOptions{OnSkip: func(string, error) {}})
+	files := must(runAudit(t, NewResolver(p, 0), p.Store, p.cid, "", false))
+	for _, name := range p.packs[0] {
+		data, err := os.ReadFile(filepath.Join(output, name))
+		if name != excluded && (err == nil) != (files[name].Margin >= 0) {
+			t.Errorf("%s has margin %d, but reading the output returned %v", name, files[name].Margin, err)
+		}
+		if bytes.Equal(data, p.contents[name]) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func TestSecondTakedownKeepsTheParityOfAPack(t *testing.T) {
+	for _, isLarge := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			p := putPackedTree(t)
+			first, second := p.packs[0][len(p.packs[0])-1], p.packs[1][2]
+			if isLarge {
+				second = "large"
+			}
+			oldKeys := p.listKeys()
+			for _, name := range []string{first, second} {
+				p.takeDown(t, p.cid, name)
+				must(NewResolver(p, 0).ReplaceBlockedParity(t.Context(), p.cid, p.blocked, p, PutOptions{}))
+			}
+			// A repair restores the new parity, and adds no more.
+			newKeys := slices.DeleteFunc(p.listKeys(), func(key chunk.Key) bool { return slices.Contains(oldKeys, key) })
+			pack, _ := p.Get(p.firstKey)
+			for _, key := range newKeys {
+				if data, _ := p.Get(key); len(data) == len(pack) {
+					p.Remove(key)
+				}
+			}
+			must(runAudit(t, NewResolver(p, 0), p.Store, p.cid, "", true))
+			if savedBytes := must(NewResolver(p, 0).ReplaceBlockedParity(t.Context(), p.cid, p.blocked, p, PutOptions{})); savedBytes > 0 {
+				t.Errorf("a repetition saved %d bytes", savedBytes)
+			}
+
+			p.Remove(p.firstKey)
+			if written := p.listWritten(t, first); len(written) != len(p.packs[0])-1 {
+				t.Errorf("isLarge %t: wrote %d files of the pack, expected %d", isLarge, len(written), len(p.packs[0])-1)
+			}
+			// The new parity does not have the blocked bytes, so it does not cover them after an undo.
+			p.blocked = p.blocked[1:]
+			if written := p.listWritten(t, ""); slices.Contains(written, first) == isLarge {
+				t.Errorf("isLarge %t: after the undo, wrote %v", isLarge, written)
+			}
+			must(runAudit(t, NewResolver(p, 0), p.Store, p.cid, "", !isLarge))
+			if _, isStored := p.Get(p.firstKey); isStored == isLarge {
+				t.Errorf("isLarge %t: the pack is restored: %t", isLarge, isStored)
+			}
+		})
+	}
+}
+
+func TestKeepGoingWritesTheFilesThatParityStillCovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := putPackedTree(t)
+		p.takeDown(t, p.cid, p.packs[1][2])
+		p.Remove(p.firstKey)
+		if written := p.listWritten(t, ""); len(written) < len(p.packs[0])-3 {
+			t.Errorf("wrote %d of the pack's %d files", len(written), len(p.packs[0]))
+		}
+	})
+}
+
+func TestKeepGoingWritesTheIntactFilesOfAPack(t *testing.T) {
+	store, data := new(filestest.Store), makeData(10*chunk.BlockSize, 4)
+	cid := putContents(t, store, map[string][]byte{"a": data[:4*chunk.BlockSize], "b": data[4*chunk.BlockSize:]})
+	store.BeforeBlock = func(_ context.Context, _ chunk.Key, index int) error {
+		if index == 9 {
+			return download.ErrTimeout
+		}
+		return nil
+	}
+	var skipped []string
+	output := filepath.Join(t.TempDir(), "output")
+	_, err := GetPath(t.Context(), store, cid, output, GetOptions{OnSkip: func(path string, _ error) { skipped = append(skipped, path) }})
+	if written, _ := os.ReadFile(filepath.Join(output, "a")); !errors.Is(err, ErrIncomplete) || !slices.Equal(skipped, []string{"b"}) || !bytes.Equal(written, data[:4*chunk.BlockSize]) {
+		t.Errorf("skipped %v, and wrote %d bytes of a: %v", skipped, len(written), err)
+	}
+
+	resolver, margins := NewResolver(store, 0), make(map[string]int)
+	must(0, resolver.Audit(t.Context(), must(resolver.Stat(t.Context(), cid, "")), AuditOptions{
+		Concurrency: 1, OnFile: func(health FileHealth) { margins[health.Path] = health.Margin },
+		CheckChunk: func(context.Context, AuditedChunk) (ChunkState, error) {
+			return ChunkState{HasUnprovedReplica: true}, nil
+		},
+	}))
+	if margins["a"] != 0 || margins["b"] != -1 {
+		t.Errorf("the margins are %v", margins)
+	}
+}
+
+func TestReconstructionWaitsForASlowMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := putProtectedFile(t)
+		f.removeAll(f.Members[0], f.Parity[0])
+		failAbsent := f.BeforeFetch
+		f.BeforeFetch = func(ctx context.Context, request download.Request) error {
+			if request.Key == f.Members[5].Key {
+				request.OnLate()
+			}
+			return failAbsent(ctx, request)
+		}
+		f.BeforeBlock = func(ctx context.Context, key chunk.Key, _ int) error {
+			if key == f.Members[5].Key {
+				receive(ctx, time.After(time.Minute/chunk.MaxBlockCount))
+			}
+			return ctx.Err()
+		}
+		f.download(t)
+	})
+}
