@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -51,6 +52,8 @@ func (c *Client) SumCatalog(ctx context.Context, filter CatalogFilter) (_ []Publ
 type FileAtRisk struct {
 	CatalogEntry
 	Path string `json:"path"`
+	// PathBase64 is set if Path is not UTF-8.
+	PathBase64 string `json:"path_base64,omitempty"`
 	// LiveReplicas is the lowest count of any of its chunks.
 	LiveReplicas int `json:"live_replicas"`
 	// IsUnreadable means that it has lost more chunks than its parity can replace.
@@ -175,7 +178,9 @@ func (e *entryCheck) addRisk(path string, liveReplicas int, isUnreadable bool) {
 	if isListed {
 		liveReplicas = min(liveReplicas, file.LiveReplicas)
 	}
-	e.filesAtRisk[path] = FileAtRisk{CatalogEntry: e.entry, Path: path, LiveReplicas: liveReplicas, IsUnreadable: isUnreadable || file.IsUnreadable}
+	e.filesAtRisk[path] = FileAtRisk{
+		CatalogEntry: e.entry, Path: path, PathBase64: files.EncodeNonUTF8Name(path), LiveReplicas: liveReplicas, IsUnreadable: isUnreadable || file.IsUnreadable,
+	}
 }
 
 func (c *CatalogCheck) addEntry(result *entryCheck) {

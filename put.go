@@ -32,6 +32,9 @@ type PutOptions struct {
 	Include []string
 	// AllowOwnerOnly publishes entries whose only sign of secrecy is a mode such as 0600.
 	AllowOwnerOnly bool
+	// DisableIgnoreFiles publishes .lumenignore files as ordinary ones, and applies none. A downloaded tree of the
+	// first release, which can have such files, then keeps its CID.
+	DisableIgnoreFiles bool
 	// OmitParity saves no parity, with which readers do without lost and slow chunks. It takes about 10%
 	// more time and space, and never more than 25%.
 	OmitParity bool
@@ -97,7 +100,7 @@ func PreviewPath(ctx context.Context, path string, options PutOptions) (PutResul
 
 func (o PutOptions) getSelection() files.Selection {
 	return files.Selection{
-		Exclude: o.Exclude, Include: o.Include, AllowOwnerOnly: o.AllowOwnerOnly,
+		Exclude: o.Exclude, Include: o.Include, AllowOwnerOnly: o.AllowOwnerOnly, DisableIgnoreFiles: o.DisableIgnoreFiles,
 		StateDirectories: append([]string{o.ReceiptDirectory}, o.StateDirectories...),
 	}
 }

@@ -25,12 +25,17 @@ const (
 type FileSample struct {
 	FileCount int      `json:"file_count"`
 	Paths     []string `json:"paths,omitempty"`
+	// PathsBase64 has those of Paths that are not UTF-8.
+	PathsBase64 []string `json:"paths_base64,omitempty"`
 }
 
 func (s *FileSample) addFile(filePath string) {
 	s.FileCount++
 	if filePath != "" && len(s.Paths) < maxPreviewPaths {
 		s.Paths = append(s.Paths, filePath)
+		if encoded := files.EncodeNonUTF8Name(filePath); encoded != "" {
+			s.PathsBase64 = append(s.PathsBase64, encoded)
+		}
 	}
 }
 
@@ -38,6 +43,8 @@ func (s *FileSample) addFile(filePath string) {
 type TakedownPlan struct {
 	CID  CID    `json:"cid"`
 	Path string `json:"path,omitempty"`
+	// PathBase64 is set if Path is not UTF-8.
+	PathBase64 string `json:"path_base64,omitempty"`
 	FileSample
 	// Size is the number of distinct bytes, in RangeCount chunks or parts of chunks.
 	Size       int64 `json:"size"`
@@ -89,6 +96,7 @@ func (c *Client) newUnblockedResolver() *files.Resolver {
 // PlanTakedown describes the takedown of a file, or of every file of a directory. It changes nothing.
 func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) (*TakedownPlan, error) {
 	plan := &TakedownPlan{CID: cid, Path: path.Clean("/" + contentPath)[1:], signatures: make(map[fileSignature]bool), affected: new(scopeSet)}
+	plan.PathBase64 = files.EncodeNonUTF8Name(plan.Path)
 	plan.subject = takedown.NewSubject(cid.String() + "/" + plan.Path)
 	active, err := c.backend.PublishTakedowns(ctx, plan.subject, nil)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/files"
 )
 
 type checkCommand struct {
@@ -33,6 +34,7 @@ type checkSummary struct {
 
 type fileHealthOutput struct {
 	Path         string   `json:"path"`
+	PathBase64   string   `json:"path_base64,omitempty"`
 	Margin       int      `json:"margin"`
 	LostChunks   []string `json:"lost_chunks,omitempty"`
 	UnnamedCount int      `json:"unnamed_count,omitempty"`
@@ -63,7 +65,7 @@ func (p *checkPrinter) printFault(prefix string, health lumen.ChunkHealth) {
 }
 
 func (p *checkPrinter) printFile(health lumen.FileHealth) {
-	output := fileHealthOutput{Path: health.Path, Margin: health.Margin, UnnamedCount: health.UnnamedCount}
+	output := fileHealthOutput{Path: health.Path, PathBase64: files.EncodeNonUTF8Name(health.Path), Margin: health.Margin, UnnamedCount: health.UnnamedCount}
 	for _, key := range health.LostChunks {
 		output.LostChunks = append(output.LostChunks, key.String())
 	}
@@ -163,7 +165,7 @@ func (cmd *checkCommand) describeFaults(result lumen.CheckResult) string {
 func newHealthOutput(health lumen.ChunkHealth) healthOutput {
 	output := healthOutput{
 		Key: health.Key.String(), LiveReplicas: health.LiveReplicas, Holders: append([]lumen.Holder{}, health.Holders...),
-		Concentrated: health.IsConcentrated, Repaired: health.IsRepaired,
+		Concentrated: health.IsConcentrated, Repaired: health.IsRepaired, Restored: health.IsRestored,
 	}
 	if health.Err != nil {
 		output.Error = health.Err.Error()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/files"
 )
 
 type getCommand struct {
@@ -32,11 +33,15 @@ type getOutput struct {
 	Output  string    `json:"output"`
 	Size    int64     `json:"size"`
 	Seconds float64   `json:"seconds"`
+
+	PathBase64   string `json:"path_base64,omitempty"`
+	OutputBase64 string `json:"output_base64,omitempty"`
 }
 
 type skippedOutput struct {
-	Path  string      `json:"path"`
-	Error errorReport `json:"error"`
+	Path       string      `json:"path"`
+	PathBase64 string      `json:"path_base64,omitempty"`
+	Error      errorReport `json:"error"`
 }
 
 func (cmd *getCommand) Run(ctx context.Context, c *console) error {
@@ -58,7 +63,7 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	var skipped []skippedOutput
 	if cmd.KeepGoing {
 		options.OnSkip = func(path string, cause error) {
-			skipped = append(skipped, skippedOutput{Path: path, Error: classifyError(cause)})
+			skipped = append(skipped, skippedOutput{Path: path, PathBase64: files.EncodeNonUTF8Name(path), Error: classifyError(cause)})
 		}
 	}
 	size, err := client.GetPath(ctx, cmd.Content.cid, cmd.Output, options)
@@ -75,7 +80,9 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	if progress.isVisible {
 		c.printNote("Fetched %s in %v to %s", formatSize(size), elapsed.Round(time.Millisecond), quoteName(cmd.Output))
 	}
-	return c.printResult(getOutput{CID: cmd.Content.cid, Path: cmd.Content.path, Output: filepath.Clean(cmd.Output), Size: size, Seconds: elapsed.Seconds()}, "")
+	output := getOutput{CID: cmd.Content.cid, Path: cmd.Content.path, Output: filepath.Clean(cmd.Output), Size: size, Seconds: elapsed.Seconds()}
+	output.PathBase64, output.OutputBase64 = files.EncodeNonUTF8Name(output.Path), files.EncodeNonUTF8Name(output.Output)
+	return c.printResult(output, "")
 }
 
 func reportSkipped(c *console, skipped []skippedOutput) {

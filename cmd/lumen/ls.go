@@ -6,9 +6,9 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"unicode/utf8"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/files"
 )
 
 type listCommand struct {
@@ -24,8 +24,8 @@ type entryOutput struct {
 	Target string     `json:"target,omitempty"`
 	CID    *lumen.CID `json:"cid,omitempty"`
 	// JSON strings cannot hold bytes that are not UTF-8.
-	PathBase64   []byte `json:"path_base64,omitempty"`
-	TargetBase64 []byte `json:"target_base64,omitempty"`
+	PathBase64   string `json:"path_base64,omitempty"`
+	TargetBase64 string `json:"target_base64,omitempty"`
 }
 
 // String returns the entry's line of a listing.
@@ -90,11 +90,6 @@ func newEntryOutput(entry lumen.Entry) entryOutput {
 	case entry.Mode&0o100 != 0:
 		output.Type = "executable"
 	}
-	if !utf8.ValidString(entry.Path) {
-		output.PathBase64 = []byte(entry.Path)
-	}
-	if !utf8.ValidString(entry.Target) {
-		output.TargetBase64 = []byte(entry.Target)
-	}
+	output.PathBase64, output.TargetBase64 = files.EncodeNonUTF8Name(entry.Path), files.EncodeNonUTF8Name(entry.Target)
 	return output
 }

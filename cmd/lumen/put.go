@@ -28,6 +28,7 @@ type putCommand struct {
 	Exclude        patternFlag `sep:"\n" placeholder:"PATTERN" help:"Leave out the entries that match, as a line of a .lumenignore file does. Repeatable."`
 	Include        patternFlag `sep:"\n" placeholder:"PATTERN" help:"Publish the entries that match, although they look like secrets or are links that leave the tree. Repeatable."`
 	AllowOwnerOnly bool        `help:"Do not take a mode such as 0600 for the sign of a secret."`
+	NoIgnoreFiles  bool        `help:"Publish .lumenignore files as ordinary files, and apply none of them."`
 	Parity         bool        `negatable:"" default:"true" help:"Add parity, with which readers do without lost chunks (default: true)."`
 	DryRun         bool        `short:"n" help:"Print the entries, the size and the CID, and send nothing."`
 	// Every upload resumes, because holders sign again for the chunks that they have.
@@ -56,7 +57,7 @@ type receiptOutput struct {
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	options := lumen.PutOptions{
 		Name: string(cmd.Name), ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
-		Exclude: cmd.expandPatterns(cmd.Exclude), Include: cmd.expandPatterns(cmd.Include), OmitParity: !cmd.Parity,
+		Exclude: cmd.expandPatterns(cmd.Exclude), Include: cmd.expandPatterns(cmd.Include), OmitParity: !cmd.Parity, DisableIgnoreFiles: cmd.NoIgnoreFiles,
 	}
 	run := cmd.upload
 	if cmd.DryRun {

@@ -51,8 +51,11 @@ func (cmd *exportReceiptsCommand) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	defer bundle.Close()
-	_, err = io.Copy(c.stdout, bundle)
-	return err
+	size, err := io.Copy(c.stdout, bundle)
+	if err != nil {
+		return err
+	}
+	return c.printResult(map[string]any{"cid": cmd.Content.cid, "size": size}, "")
 }
 
 type verifyReceiptsCommand struct {

@@ -278,3 +278,19 @@ func TestRewrittenReplicaIsAskedAgain(t *testing.T) {
 	holder.reject = nil
 	m.finishWithin(damageReportTTL + time.Second)
 }
+
+func TestFollowerOfALookupLearnsThatTheChunkIsMissing(t *testing.T) {
+	m := newModel(t, 50*megabit, &modelNode{isHolder: true, isUnresponsive: true}, new(modelNode))
+	missingCount := 0
+	request := m.addChunk(chunk.MaxSize)
+	request.Length = chunk.BlockSize
+	request.OnMissing = func() { missingCount++ }
+	for expectedCount := 1; expectedCount <= 3; expectedCount++ {
+		request.Offset += chunk.BlockSize
+		m.startFetch(request)
+		m.runFor(3 * time.Second)
+		if missingCount != expectedCount {
+			t.Fatalf("%d of %d fetches have called OnMissing", missingCount, expectedCount)
+		}
+	}
+}

@@ -128,6 +128,16 @@ func (f *fetch) run(now time.Time, h *hint) {
 	f.advance(now)
 }
 
+// notifyWithFollowers calls notify for the request of f, and of each fetch that waits for its lookup.
+func (f *fetch) notifyWithFollowers(notify func(*Request)) {
+	notify(&f.request)
+	for _, follower := range f.followers {
+		if follower.phase == phaseFollowing {
+			notify(&follower.request)
+		}
+	}
+}
+
 // releaseFollowers runs once f has found a holder, or has ended. In the second case one follower
 // becomes the leader of the others.
 func (f *fetch) releaseFollowers(now time.Time) {

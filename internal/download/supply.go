@@ -66,7 +66,7 @@ func (f *fetch) updateSupply(now time.Time) {
 	}
 	f.seekCopies(now, f.supply == supplyLimited && (!isPending || f.limitedTime > 3*roundTrip))
 	if f.stallTime > limitedDelay+8*roundTrip+f.engine.host.dialDelay && !slices.ContainsFunc(f.sources, f.mayDeliver) {
-		callOnce(&f.request.OnMissing)
+		f.notifyWithFollowers(func(request *Request) { callOnce(&request.OnMissing) })
 	}
 	isLate := f.limitedTime >= limitedDelay+2*roundTrip && directRate+relayedRate < requiredRate/2
 	if f.request.IsUnordered && isAlive {
@@ -75,7 +75,7 @@ func (f *fetch) updateSupply(now time.Time) {
 		isLate = f.limitedTime > 2*roundTrip && (directRate+relayedRate)*availableTime.Seconds() < float64(f.getMissingBytes())
 	}
 	if isLate {
-		callOnce(&f.request.OnLate)
+		f.notifyWithFollowers(func(request *Request) { callOnce(&request.OnLate) })
 	}
 }
 

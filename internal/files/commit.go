@@ -41,7 +41,7 @@ func (p *partialOutput) commit(ctx context.Context, outputPath string, item Item
 		return err
 	}
 	if item.IsDirectory() {
-		err = p.replaceDirectory(contentPath, outputPath)
+		err = p.replaceDirectory(contentPath, outputPath, overwrite)
 	} else {
 		err = os.Rename(contentPath, outputPath)
 	}
@@ -141,7 +141,7 @@ func makeMovable(path string) (restoreMode func() error) {
 	return func() error { return errors.Join(directory.Chmod(info.Mode()), directory.Close()) }
 }
 
-func (p *partialOutput) replaceDirectory(contentPath, outputPath string) (err error) {
+func (p *partialOutput) replaceDirectory(contentPath, outputPath string, overwrite bool) (err error) {
 	restoreContentMode, restoreOutputMode := makeMovable(contentPath), makeMovable(outputPath)
 	defer func() { err = errors.Join(err, restoreContentMode(), restoreOutputMode()) }()
 	// The old tree never gets the content's name, under which a later download would resume it.
@@ -158,6 +158,12 @@ func (p *partialOutput) replaceDirectory(contentPath, outputPath string) (err er
 		// Windows and network file systems have no atomic exchange.
 		err = replaceByTwoRenames(exchangedPath, outputPath, replacedPath)
 	}
+	if errors.Is(err, syscall.EXDEV) {
+		if err := os.Rename(exchangedPath, contentPath); err != nil {
+			return err
+		}
+		return replaceByRemoval(contentPath, outputPath, overwrite)
+	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("replace output %s: %w", outputPath, err), os.Rename(exchangedPath, contentPath))
 	}
@@ -172,6 +178,25 @@ func replaceByTwoRenames(newPath, outputPath, replacedPath string) error {
 		return errors.Join(err, os.Rename(replacedPath, outputPath))
 	}
 	return nil
+}
+
+// replaceByRemoval is for an output that cannot be renamed, as in a lower layer of overlayfs. After an
+// interruption, the content is still complete in the partial output.
+func replaceByRemoval(contentPath, outputPath string, overwrite bool) error {
+	parent, err := os.OpenRoot(filepath.Dir(outputPath))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	if overwrite {
+		err = removeTree(parent, filepath.Base(outputPath))
+	} else {
+		err = parent.Remove(filepath.Base(outputPath))
+	}
+	if err != nil {
+		return fmt.Errorf("remove the old copy at %s, which its file system cannot rename: %w", outputPath, err)
+	}
+	return os.Rename(contentPath, outputPath)
 }
 
 // checkNoMountPoint fails if deleting the tree at path would delete files of another mount.

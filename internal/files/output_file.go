@@ -19,6 +19,7 @@ var ErrUnsupportedEntry = errors.New("the output's file system cannot hold this 
 
 var (
 	errReservedName  = errors.New("its name is reserved or contains a separator")
+	errInvalidName   = errors.New("its name is not allowed")
 	errNameCollision = errors.New("its name collides with another entry, perhaps by letter case")
 )
 
@@ -42,9 +43,19 @@ func (o *outputFile) create(cursor *directoryCursor, createEntry func(parent *os
 	parent, err := cursor.open(o.position.Directory)
 	if err == nil {
 		err = createEntry(parent, name)
+		// FUSE drivers, such as that of exFAT, report an invalid name as absent.
+		if errors.Is(err, fs.ErrNotExist) && isLinkedDirectory(cursor, o.position.Directory) {
+			err = errInvalidName
+		}
 	}
 	o.exists = err == nil
 	return o.describeError(err)
+}
+
+// isLinkedDirectory reports whether the directory at the slash-separated path still exists below the base of cursor.
+func isLinkedDirectory(cursor *directoryCursor, path string) bool {
+	_, err := cursor.stack[0].root.Stat(cmp.Or(path, "."))
+	return err == nil
 }
 
 func (o *outputFile) createDirectoryOrLink(cursor *directoryCursor, target string) error {
@@ -134,7 +145,7 @@ func (o *outputFile) describeError(err error) error {
 
 // isUnsupported reports whether err is about this entry's name, type or size.
 func (o *outputFile) isUnsupported(err error) bool {
-	causes := []error{errReservedName, errNameCollision, errors.ErrUnsupported, syscall.ENAMETOOLONG, syscall.EILSEQ, syscall.EINVAL, syscall.EFBIG}
+	causes := []error{errReservedName, errInvalidName, errNameCollision, errors.ErrUnsupported, syscall.ENAMETOOLONG, syscall.EILSEQ, syscall.EINVAL, syscall.EFBIG}
 	if runtime.GOOS == "windows" {
 		const errorInvalidFunction, errorInvalidName, errorFilenameTooLong, errorPrivilegeNotHeld syscall.Errno = 1, 123, 206, 1314
 		causes = append(causes, errorInvalidFunction, errorInvalidName, errorFilenameTooLong, errorPrivilegeNotHeld)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -27,12 +28,17 @@ const (
 	maxLockAttempts = 16
 )
 
+// tryLock is a variable so that a test can simulate a file system without locks.
+var tryLock = (*flock.Flock).TryLock
+
 // partialOutput is the private, locked directory in which a download is assembled. Only the holder
 // of the lock changes it.
 type partialOutput struct {
 	path string
 	root *os.Root
 	lock *flock.Flock
+	// ownerPath, if set, is the marker that stands for lock on a file system without locks.
+	ownerPath string
 	// name is the content's entry in the directory. It depends on what is being downloaded, so
 	// a partial download of other content is never resumed as this one.
 	name string
@@ -61,7 +67,7 @@ func openPartialOutput(outputPath string, item Item) (*partialOutput, error) {
 	}
 	p.root, err = os.OpenRoot(p.path)
 	if err != nil {
-		return nil, errors.Join(err, p.lock.Close())
+		return nil, errors.Join(err, p.releaseLock())
 	}
 	return p, nil
 }
@@ -76,7 +82,11 @@ func (p *partialOutput) acquireLock() error {
 		return err
 	}
 	p.lock = flock.New(filepath.Join(p.path, lockName))
-	if isLocked, err := p.lock.TryLock(); !isLocked {
+	switch isLocked, err := tryLock(p.lock); {
+	case isLockingUnsupported(err):
+		p.ownerPath, err = createOwnerMarker(p.path)
+		return err
+	case !isLocked:
 		return cmp.Or(err, disk.ErrLocked)
 	}
 	// The previous holder can have unlinked the file after it was opened here.
@@ -85,7 +95,17 @@ func (p *partialOutput) acquireLock() error {
 	if lockedErr != nil || err != nil || !os.SameFile(locked, current) {
 		return errors.Join(cmp.Or(lockedErr, err, fs.ErrNotExist), p.lock.Close())
 	}
+	if err := checkOwnerMarkers(p.path, ""); err != nil {
+		return errors.Join(err, p.lock.Close())
+	}
 	return nil
+}
+
+func (p *partialOutput) releaseLock() error {
+	if p.ownerPath != "" {
+		return os.Remove(p.ownerPath)
+	}
+	return p.lock.Close()
 }
 
 // checkExisting refuses a directory whose contents a download may not delete.
@@ -98,20 +118,22 @@ func (p *partialOutput) checkExisting() error {
 	if err != nil || len(entries) == 0 {
 		return err
 	}
-	if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == lockName }) {
+	if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return entry.Name() == lockName || strings.HasPrefix(entry.Name(), ownerPrefix)
+	}) {
 		return errForeign
 	}
 	return checkNoMountPoint(p.path)
 }
 
 // close releases the lock, and keeps the files for a later download.
-func (p *partialOutput) close() error { return errors.Join(p.root.Close(), p.lock.Close()) }
+func (p *partialOutput) close() error { return errors.Join(p.root.Close(), p.releaseLock()) }
 
 // remove deletes the files while it holds the lock, and then closes the directory.
 func (p *partialOutput) remove() error {
 	entries, err := fs.ReadDir(p.root.FS(), ".")
 	for _, entry := range entries {
-		if entry.Name() != lockName {
+		if entry.Name() != lockName && !strings.HasPrefix(entry.Name(), ownerPrefix) {
 			err = errors.Join(err, removeTree(p.root, entry.Name()))
 		}
 	}

@@ -106,9 +106,17 @@ func newUploader(ctx context.Context, saver Saver, options PutOptions) *uploader
 	return u
 }
 
+// reportRoot calls PutOptions.OnRoot at most once.
+func (u *uploader) reportRoot(cid manifest.CID, size int64) {
+	if onRoot := u.options.OnRoot; onRoot != nil {
+		u.options.OnRoot = nil
+		onRoot(cid, size)
+	}
+}
+
 func (u *uploader) finish(cid manifest.CID, size int64, producerErr error) (PutResult, error) {
-	if producerErr == nil && u.options.OnRoot != nil {
-		u.options.OnRoot(cid, size)
+	if producerErr == nil {
+		u.reportRoot(cid, size)
 	}
 	if errors.Is(producerErr, errStopped) {
 		producerErr = nil

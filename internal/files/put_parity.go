@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -77,6 +78,44 @@ func (u *uploader) startListSaves(lists [][]byte, children []manifest.Link) (err
 		err = u.startParitySave(lists[index], children)
 	}
 	return err
+}
+
+// putUnsizedInput is putProtectedFile for an input that no space check has covered. It saves the parity last.
+func (u *uploader) putUnsizedInput(name string, reader io.Reader) (manifest.Content, error) {
+	var spool paritySpool
+	defer spool.close()
+	scope := u.newScopeWriter()
+	saveNow := scope.builder.Save
+	scope.builder.Save = func(data []byte) error {
+		if spool.add(data) != nil {
+			return saveNow(data) // Without a temporary file, parity that is early is better than none.
+		}
+		return nil
+	}
+	content, err := u.putFile(name, reader, scope.save)
+	if err != nil || scope.lastManifest == nil {
+		return content, err
+	}
+	u.reportRoot(content.Link.CID, content.Size)
+	if err := u.waitUntilSaved(content.Link); err != nil {
+		return manifest.Content{}, err
+	}
+	if err := spool.drain(saveNow); u.ctx.Err() == nil {
+		u.recordParity(0, err)
+	}
+	scope.builder.Save = saveNow
+	return content, scope.finish()
+}
+
+// waitUntilSaved returns once the chunk link, and so every chunk below it, is saved.
+func (u *uploader) waitUntilSaved(link manifest.Link) error {
+	u.mutex.Lock()
+	dependencies := u.listDependenciesLocked([]manifest.Link{link})
+	u.mutex.Unlock()
+	for _, dependency := range dependencies {
+		receive(u.ctx, dependency)
+	}
+	return context.Cause(u.ctx)
 }
 
 // startParitySave is startSave for a chunk that can be computed again. It has no receipts in the

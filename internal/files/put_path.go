@@ -74,7 +74,7 @@ func (u *uploader) putInput(name string, reader io.Reader) (manifest.Content, er
 			return u.putOpenFile(name, file)
 		}
 	}
-	return u.putProtectedFile(name, reader)
+	return u.putUnsizedInput(name, reader)
 }
 
 // putOpenFile saves file from its current offset to its end.
@@ -87,7 +87,7 @@ func (u *uploader) putOpenFile(name string, file *os.File) (manifest.Content, er
 		if err := u.reportScan(ScanSummary{}); err != nil {
 			return manifest.Content{}, err
 		}
-		return u.putProtectedFile(name, file)
+		return u.putUnsizedInput(name, file)
 	}
 	startOffset, err := file.Seek(0, io.SeekCurrent)
 	if err == nil {

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"strconv"
@@ -71,4 +72,12 @@ func QuoteName(name string) string {
 		return strconv.QuoteToGraphic(name)
 	}
 	return name
+}
+
+// EncodeNonUTF8Name returns name in base64 if a JSON string cannot hold it, and otherwise "".
+func EncodeNonUTF8Name(name string) string {
+	if utf8.ValidString(name) {
+		return ""
+	}
+	return base64.StdEncoding.EncodeToString([]byte(name))
 }

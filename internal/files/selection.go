@@ -20,6 +20,8 @@ type Selection struct {
 	Include []string
 	// AllowOwnerOnly accepts entries whose only sign of secrecy is their mode.
 	AllowOwnerOnly bool
+	// DisableIgnoreFiles treats ignore files as ordinary ones: they are published, and exclude nothing.
+	DisableIgnoreFiles bool
 	// StateDirectories are written to by the upload itself, and are left out if they are in the tree.
 	StateDirectories []string
 }
@@ -28,6 +30,7 @@ type Selection struct {
 type selector struct {
 	excluded, included patternList
 	allowsOwnerOnly    bool
+	usesIgnoreFiles    bool
 	// statePaths has the entries that hold only state directories.
 	statePaths map[string]bool
 }
@@ -36,7 +39,7 @@ func newSelector(treePath string, selection Selection) (selector, error) {
 	excluded, excludeErr := parseExclusions("", selection.Exclude)
 	included, includeErr := parsePatterns("", selection.Include)
 	statePaths, err := findStatePaths(treePath, selection.StateDirectories)
-	return selector{excluded: excluded, included: included, allowsOwnerOnly: selection.AllowOwnerOnly, statePaths: statePaths},
+	return selector{excluded: excluded, included: included, allowsOwnerOnly: selection.AllowOwnerOnly, usesIgnoreFiles: !selection.DisableIgnoreFiles, statePaths: statePaths},
 		errors.Join(excludeErr, includeErr, err)
 }
 

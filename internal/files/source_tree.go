@@ -190,7 +190,9 @@ func (w *sourceWalker) enqueueChildren(directory *sourceEntry, listed fs.FileInf
 		}()
 	}()
 	scope := directory.scope
-	entries, scope.ignored, err = extractIgnoreFiles(parent, path, entries, scope.ignored)
+	if w.usesIgnoreFiles {
+		entries, scope.ignored, err = extractIgnoreFiles(parent, path, entries, scope.ignored)
+	}
 	var batch entryBatch
 	for index := 0; index < len(entries) && err == nil && w.ctx.Err() == nil; index++ {
 		info := entries[index]

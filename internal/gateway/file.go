@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -13,8 +15,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 )
+
+// optionalHeadTimeout is how long a range waits for the bytes that only determine its content type.
+const optionalHeadTimeout = 5 * time.Second
 
 var copyBuffers = sync.Pool{New: func() any { return new([writeSize]byte) }}
 
@@ -57,28 +63,57 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 
 	name := cmp.Or(r.URL.Query().Get("filename"), t.path)
 	var head, bodyStart []byte
+	var isHeadUnknown bool
 	if needsHead(findMediaType(name)) && item.Content.Size > 0 {
 		head = make([]byte, min(headSize, item.Content.Size))
-		if offset == 0 && length >= int64(len(head)) { // This saves a round trip.
+		switch {
+		case offset == 0 && length >= int64(len(head)): // This saves a round trip.
 			bodyStart = head
-			_, err = io.ReadFull(reader, head)
-		} else {
-			_, err = reader.ReadAt(head, 0)
-		}
-		if err == nil {
-			head, err = completeHead(head, reader)
+			if _, err = io.ReadFull(reader, head); err == nil {
+				head, err = completeHead(head, reader)
+			}
+		case offset >= int64(len(head)):
+			head, err = g.readOptionalHead(r.Context(), item, head)
+		default:
+			head, err = readHead(reader, head)
 		}
 		if err != nil {
 			return err
 		}
+		if isHeadUnknown = head == nil; isHeadUnknown {
+			header.Set("Cache-Control", "no-store") // A later response can have the true content type.
+		}
 	}
-	describeFile(header, r, t, name, head)
+	describeFile(header, r, t, name, head, isHeadUnknown)
 	if len(bodyStart) > 0 {
 		if _, err := w.Write(bodyStart); err != nil {
 			return err
 		}
 	}
 	return copyBody(w, reader, length-int64(len(bodyStart)))
+}
+
+func readHead(reader *files.Reader, buffer []byte) ([]byte, error) {
+	if _, err := reader.ReadAt(buffer, 0); err != nil {
+		return nil, err
+	}
+	return completeHead(buffer, reader)
+}
+
+// readOptionalHead is readHead for a range that does not include the head. It returns nil if the head is unavailable.
+func (g *gateway) readOptionalHead(ctx context.Context, item files.Item, buffer []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, optionalHeadTimeout, download.ErrTimeout)
+	defer cancel()
+	reader, err := g.resolver.Open(ctx, item)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	head, err := readHead(reader, buffer)
+	if errors.Is(err, download.ErrTimeout) || errors.Is(err, download.ErrNotFound) {
+		return nil, nil
+	}
+	return head, err
 }
 
 // evaluateConditions applies the preconditions and the range of r to a file of size bytes. It sets
@@ -112,12 +147,17 @@ func evaluateConditions(w *response, r *http.Request, size int64) (offset, lengt
 }
 
 // describeFile sets the headers that follow from a file's name, which may be empty, and its head.
-func describeFile(header http.Header, r *http.Request, t target, name string, head []byte) {
+func describeFile(header http.Header, r *http.Request, t target, name string, head []byte, isHeadUnknown bool) {
 	mediaType := findMediaType(name)
 	if mediaType == "" {
 		mediaType = detectMediaType(head)
 	}
-	header.Set("Content-Type", formatContentType(mediaType, head))
+	contentType := formatContentType(mediaType, head)
+	if isHeadUnknown {
+		mediaType = cmp.Or(findMediaType(name), "application/octet-stream")
+		contentType = mediaType
+	}
+	header.Set("Content-Type", contentType)
 	restrictContent(header, t.view, mediaType)
 	parameters := map[string]string{"filename": path.Base(cmp.Or(name, t.root.String()+getMediaTypes().extensions[mediaType]))}
 	if hasFlag(r, "download") {

@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -42,8 +40,8 @@ func (s *Service) CheckChunk(ctx context.Context, key chunk.Key) (Health, error)
 	return v.getHealth(), nil
 }
 
-// surveyChunk starts from the provider records of key.
-func (s *Service) surveyChunk(ctx context.Context, key chunk.Key, depth surveyDepth) (*survey, error) {
+// surveyOnce is one attempt of surveyChunk.
+func (s *Service) surveyOnce(ctx context.Context, key chunk.Key, depth surveyDepth) (*survey, error) {
 	s.Endpoint.Transport.DownloadCap.Wait(ctx, proofSurveyBytes)
 	neighborhood, err := s.findHolders(ctx, key)
 	if err != nil {
@@ -52,12 +50,6 @@ func (s *Service) surveyChunk(ctx context.Context, key chunk.Key, depth surveyDe
 	v := &survey{key: key, closest: neighborhood.Closest}
 	v.addRecorded(neighborhood.Replicas)
 	s.runSurvey(ctx, v, depth)
-	if len(v.holders) > 0 && len(v.listContacts(Unreachable)) == len(v.holders) {
-		// This node may be the one that has lost its connection.
-		if _, err := s.Finder.FindClosest(ctx, identity.NodeID(key), routing.NeighborhoodSize); err != nil {
-			return nil, fmt.Errorf("reach the holders of %s: %w", key, err)
-		}
-	}
 	return v, context.Cause(ctx)
 }
 

@@ -45,11 +45,16 @@ func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 }
 
 // replyAfterVerifying reads one replica at a time and then rests for as long, so that checks take at
-// most half of the disk's time. A request that gets no turn is answered from what the store knows.
+// most half of the disk's time. A request that gets no turn is answered from what the store knows, and says so.
 func (s *Service) replyAfterVerifying(request *rpc.Request, key chunk.Key) {
+	replyUnread := func() {
+		holding := s.describeHolding(key)
+		holding.IsUnread = true
+		request.Reply(holding)
+	}
 	release := s.verifyGate.Acquire(request.Caller.ID, 1)
 	if release == nil {
-		request.Reply(s.describeHolding(key))
+		replyUnread()
 		return
 	}
 	request.Go(func() {
@@ -57,7 +62,7 @@ func (s *Service) replyAfterVerifying(request *rpc.Request, key chunk.Key) {
 		ctx, cancel := context.WithTimeout(request.Context(), verifyTimeout)
 		defer cancel()
 		if s.verifyTurn.Acquire(ctx, 1) != nil {
-			request.Reply(s.describeHolding(key))
+			replyUnread()
 			return
 		}
 		defer s.verifyTurn.Release(1)

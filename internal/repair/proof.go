@@ -32,8 +32,9 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 	}
 	holder.status = Unreachable
 	isKnownAbsent := depth < fullDepth && s.presence.isAbsent(holder.contact.Key) && s.getMembership(id) != placement.Verified
+	hasFailedRecently := s.router.IsRecentlyUnreachable(id) && (depth < fullDepth || s.isConfirmedAbsent(id))
 	// A relay that lists the holder has just had contact with it.
-	if holder.contact.Via == nil && (isKnownAbsent || s.router.IsRecentlyUnreachable(id)) {
+	if holder.contact.Via == nil && (isKnownAbsent || hasFailedRecently) {
 		return holder
 	}
 	routeCtx, cancel := context.WithTimeout(ctx, routeTimeout)
@@ -55,6 +56,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 		// A relayed denial may be the relay's own, so other relays are asked too.
 		return route.Via == nil || holder.status == Verified || depth == claimDepth
 	})
+	holder.hasTimedOut = holder.hasTimedOut || !hasAnswered
 	if !hasAnswered && depth > claimDepth && ctx.Err() == nil {
 		s.router.ReportUnreachable(id)
 	}
@@ -63,6 +65,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 
 // examineReplica follows a query of the node at route. holding is its answer, or nil from an older build.
 func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding, depth surveyDepth) examination {
+	holding = s.waitForReplicaRead(ctx, route, key, holding)
 	switch {
 	case holding == nil:
 		// A GET for no blocks gives the size.
@@ -77,7 +80,7 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 		return examination{status: Missing, hasDenied: true, coholders: holding.Coholders}
 	case holding.IsDamaged:
 		return examination{status: Damaged, claimsReplica: true, coholders: holding.Coholders}
-	case depth == claimDepth:
+	case depth == claimDepth || holding.IsUnread:
 		return examination{status: Busy, claimsReplica: true, coholders: holding.Coholders}
 	}
 	result := s.requestProof(ctx, route, key, int(min(holding.Size, chunk.MaxSize)))
@@ -85,6 +88,20 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 	result.coholders = holding.Coholders
 	result.isCopying = holding.IsCopying && result.status == Verified
 	return result
+}
+
+// waitForReplicaRead repeats the query of a holder that has had no time to read its replica, for up to
+// proofTimeout. It returns the last answer.
+func (s *Service) waitForReplicaRead(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding) *wire.Holding {
+	for deadline := time.Now().Add(proofTimeout); holding != nil && holding.IsUnread && !holding.IsDamaged; {
+		if time.Now().After(deadline) || !rpc.Sleep(ctx, repairPollDelay) {
+			break
+		}
+		if next, _ := s.queryHolder(ctx, route, &wire.Repair{Query: &key, Verify: true}); next != nil {
+			holding = next
+		}
+	}
+	return holding
 }
 
 func (s *Service) examineOwnReplica(key chunk.Key, depth surveyDepth) HolderStatus {
@@ -160,7 +177,7 @@ func (s *Service) requestBlocks(ctx context.Context, route wire.Contact, request
 	case response.Type == wire.TypePeers:
 		return examination{status: Missing, hasDenied: true}, nil
 	case err != nil:
-		return examination{status: Unreachable}, nil
+		return examination{status: Unreachable, hasTimedOut: !rpc.IsAnsweredBy(route, err)}, nil
 	}
 	return examination{status: Verified, size: int(min(data.Size, chunk.MaxSize))}, response.Body
 }

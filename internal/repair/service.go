@@ -72,6 +72,8 @@ type Service struct {
 	random lockedRandom
 	router *lookup.Router
 	proofs *semaphore.Weighted
+	// absences has the time at which a check confirmed that a holder does not answer.
+	absences *lru.Cache[identity.NodeID, time.Time]
 
 	presence    *presenceTracker
 	coholders   coholderIndex
@@ -100,6 +102,7 @@ func New(config Config, dependencies Dependencies) *Service {
 		Dependencies: dependencies, config: config.WithDefaults(), random: lockedRandom{source: dependencies.Random},
 		router: lookup.NewRouter(dependencies.Finder), proofs: semaphore.NewWeighted(maxConcurrentProofs),
 	}
+	s.absences, _ = lru.New[identity.NodeID, time.Time](maxAbsenceCount) // Only a size below 1 is an error.
 	if s.Store == nil {
 		return s
 	}

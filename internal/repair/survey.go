@@ -41,6 +41,8 @@ type examination struct {
 	claimsReplica bool
 	// isWithheld means that a takedown or the holder's denylist forbids a proof. It can still make copies.
 	isWithheld bool
+	// hasTimedOut means that a request of this survey got no answer.
+	hasTimedOut bool
 }
 
 // surveyedHolder is one node's part of a survey.

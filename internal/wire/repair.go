@@ -41,6 +41,8 @@ type Holding struct {
 	FreeBytes uint64 `cbor:"11,keyasint,omitempty"`
 	// IsCopying means that the sender is sending further replicas of the chunk now.
 	IsCopying bool `cbor:"12,keyasint,omitempty"`
+	// IsUnread means that the sender had no time for the read that Repair.Verify asks for.
+	IsUnread bool `cbor:"14,keyasint,omitempty"`
 }
 
 // Type implements Message.
