@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
-// parityLeadTime bounds how long the replacement of parity delays a takedown. Until the takedown is
-// published, the old parity can still reconstruct a member that is lost already.
+// parityLeadTime bounds how long the replacement of parity delays a takedown, unless a member is lost already.
+// The old parity can reconstruct that only until the takedown is published.
 const parityLeadTime = 10 * time.Second
 
 // scopeSet has the manifests whose parity groups have bytes of a takedown. It is safe for concurrent use.
@@ -25,17 +26,29 @@ func (s *scopeSet) addScope(part files.FileRange) {
 }
 
 // startParityReplacement gives new parity to the files that share a parity group with the bytes of plan.
-// It returns when that is done, or after parityLeadTime.
+// It returns when that is done, or after parityLeadTime if the rest does not need those bytes.
 func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan, moderator *Publisher) (waitForResult func() error) {
-	var err error
+	blocked, err := c.backend.GetBlocked(ctx)
+	if err != nil {
+		return func() error { return err }
+	}
+	blocked = append(slices.Clip(blocked), plan.ranges)
+	running, markDone := context.WithCancel(ctx)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		err = c.replaceParity(ctx, plan, moderator)
+		defer markDone()
+		err = c.replaceParity(ctx, plan, blocked, moderator)
 	}()
 	select {
 	case <-done:
 	case <-time.After(parityLeadTime):
+		for scope := range plan.affected.scopes.Range {
+			if c.resolver.DependsOnBlockedParity(running, scope.(CID), blocked) {
+				<-done
+				break
+			}
+		}
 	}
 	return func() error {
 		<-done
@@ -43,12 +56,7 @@ func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan,
 	}
 }
 
-func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
-	blocked, err := c.backend.GetBlocked(ctx)
-	if err != nil {
-		return err
-	}
-	blocked = append(slices.Clip(blocked), plan.ranges)
+func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked []takedown.Ranges, moderator *Publisher) (err error) {
 	options := files.PutOptions{Publisher: moderator, Network: c.network.ID, Memory: c.memory}
 	for scope := range plan.affected.scopes.Range {
 		if _, scopeErr := c.resolver.ReplaceBlockedParity(ctx, scope.(CID), blocked, c.backend, options); scopeErr != nil {

@@ -146,7 +146,7 @@ func (p *partialOutput) remove() error {
 		err = p.close()
 		_ = os.Remove(p.lock.Path())
 	} else {
-		err = errors.Join(os.Remove(p.lock.Path()), p.close())
+		err = errors.Join(p.root.RemoveAll(lockName), p.close())
 	}
 	_ = os.Remove(p.path)
 	return err

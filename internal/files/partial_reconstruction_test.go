@@ -169,3 +169,18 @@ func TestReconstructionWaitsForASlowMember(t *testing.T) {
 		f.download(t)
 	})
 }
+
+func TestLostMemberCostsNoOtherItsReplacementParity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := putPackedTree(t)
+		p.takeDown(t, p.cid, "large")
+		p.Remove(p.firstKey)
+		if _, err := NewResolver(p, 0).ReplaceBlockedParity(t.Context(), p.cid, p.blocked, p, PutOptions{}); !isUnavailable(err) {
+			t.Errorf("got %v, expected the error of the lost member", err)
+		}
+		name := p.packs[1][0]
+		if health := must(runAudit(t, NewResolver(p, 0), p.Store, p.cid, name, false))[name]; health.Margin != 1 {
+			t.Errorf("got %+v, expected margin 1", health)
+		}
+	})
+}

@@ -173,7 +173,10 @@ func (r *Resolver) encodeScope(u *uploader, scope manifest.Link, blocked blockli
 		return err
 	}
 	builder.AddRepeatedBytes(max(repeatedBytes, 0))
-	return r.visitChunks(u.ctx, scope.CID, links, func(link manifest.Link, data []byte) error {
+	return r.visitChunks(u.ctx, scope.CID, links, func(link manifest.Link, data []byte, err error) error {
+		if err != nil {
+			return err
+		}
 		if link == scope {
 			return u.saveParityLists(builder, data, nil)
 		}
@@ -181,8 +184,8 @@ func (r *Resolver) encodeScope(u *uploader, scope manifest.Link, blocked blockli
 	})
 }
 
-// visitChunks fetches whole chunks of scope, and passes them to visit in the order of links.
-func (r *Resolver) visitChunks(ctx context.Context, scope manifest.CID, links []manifest.Link, visit func(manifest.Link, []byte) error) error {
+// visitChunks fetches whole chunks of scope, and passes each, or its error, to visit in the order of links.
+func (r *Resolver) visitChunks(ctx context.Context, scope manifest.CID, links []manifest.Link, visit func(manifest.Link, []byte, error) error) error {
 	const lookahead = 4
 	var waits []func() ([]byte, error)
 	streamID := generateStreamID()
@@ -192,10 +195,7 @@ func (r *Resolver) visitChunks(ctx context.Context, scope manifest.CID, links []
 		}
 		data, err := waits[index]()
 		waits[index] = nil
-		if err == nil {
-			err = visit(link, data)
-		}
-		if err != nil {
+		if err := visit(link, data, err); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
@@ -73,22 +75,47 @@ func (b blocklist) listWithheld(group parity.Group) []parity.Ref {
 // ReplaceBlockedParity saves new groups for the chunks of scope whose every group has a shard that
 // blocked withholds. It returns the number of bytes that it saved.
 func (r *Resolver) ReplaceBlockedParity(ctx context.Context, scope manifest.CID, blocked []takedown.Ranges, saver Saver, options PutOptions) (int64, error) {
-	manifestData, groups, err := r.collectGroups(ctx, scope)
-	if err != nil {
-		return 0, err
-	}
-	// A reader of an earlier release uses only the first group of a list that has its chunk.
-	slices.SortStableFunc(groups, func(a, b parity.Group) int {
-		return cmp.Compare(len(blocklist(blocked).listWithheld(a)), len(blocklist(blocked).listWithheld(b)))
-	})
-	replacements := append(planReplacements(groups, blocked), planPartialGroups(groups, blocked)...)
-	if len(replacements) == 0 {
-		return 0, context.Cause(ctx)
+	manifestData, groups, replacements, err := r.planScope(ctx, scope, blocked)
+	if err != nil || len(replacements) == 0 {
+		return 0, cmp.Or(context.Cause(ctx), err)
 	}
 	u := newUploader(ctx, saver, options)
 	result, err := u.finish(scope, 0, r.encodeReplacements(u, manifestData, replacements, groups))
 	r.memory.paritySearches.Remove(scope.Key)
 	return result.ParitySize, cmp.Or(err, result.ParityErr)
+}
+
+// DependsOnBlockedParity reports whether a chunk that ReplaceBlockedParity has yet to read has no holder that
+// answers, or whether that is unknown. Reconstructing such a chunk can take the bytes of blocked.
+func (r *Resolver) DependsOnBlockedParity(ctx context.Context, scope manifest.CID, blocked []takedown.Ranges) bool {
+	const maxConcurrentProbes = 16
+	_, _, replacements, err := r.planScope(ctx, scope, blocked)
+	if err != nil {
+		return true
+	}
+	probes, ctx := errgroup.WithContext(ctx)
+	probes.SetLimit(maxConcurrentProbes)
+	for _, replacement := range replacements {
+		for _, member := range replacement.members {
+			probe := listOtherExtents(member, replacement.zeroedRanges)[0]
+			probe.length = 1
+			probes.Go(func() error {
+				_, err := r.readUnlessMissing(ctx, probe)
+				return err
+			})
+		}
+	}
+	return probes.Wait() != nil
+}
+
+// planScope returns the groups of scope, those with the fewest withheld shards first, and the new ones that they need.
+func (r *Resolver) planScope(ctx context.Context, scope manifest.CID, blocked blocklist) (manifestData []byte, groups []parity.Group, _ []groupReplacement, err error) {
+	manifestData, groups, err = r.collectGroups(ctx, scope)
+	// A reader of an earlier release uses only the first group of a list that has its chunk.
+	slices.SortStableFunc(groups, func(a, b parity.Group) int {
+		return cmp.Compare(len(blocked.listWithheld(a)), len(blocked.listWithheld(b)))
+	})
+	return manifestData, groups, append(planReplacements(groups, blocked), planPartialGroups(groups, blocked)...), err
 }
 
 // collectGroups returns the distinct groups of all lists of scope, and their copy of its manifest.
@@ -194,19 +221,30 @@ func (r *Resolver) encodeReplacements(u *uploader, manifestData []byte, replacem
 	return u.startListSaves(lists, nil)
 }
 
+// encodeGroup leaves out the members that are unavailable.
 func (r *Resolver) encodeGroup(u *uploader, scope manifest.CID, replacement groupReplacement) (parity.Group, error) {
 	builder := u.newParityBuilder()
 	var links []manifest.Link
 	for _, member := range replacement.members {
 		links = append(links, newRefExtent(member, 0, member.Size).link)
 	}
-	err := r.visitChunks(u.ctx, scope, links, func(link manifest.Link, data []byte) error {
-		builder.AddMember(link.CID.Key, data)
-		return nil
+	var memberErr error
+	hasMember := false
+	err := r.visitChunks(u.ctx, scope, links, func(link manifest.Link, data []byte, err error) error {
+		if isUnavailable(err) {
+			memberErr = err
+			return nil
+		}
+		if err == nil {
+			builder.AddMember(link.CID.Key, data)
+			hasMember = true
+		}
+		return err
 	})
-	if err != nil {
-		return parity.Group{}, err
+	if err != nil || !hasMember {
+		return parity.Group{}, cmp.Or(err, memberErr)
 	}
+	u.recordParity(0, memberErr)
 	return builder.SaveGroup(replacement.parityCount)
 }
 

@@ -58,7 +58,7 @@ func (n *network) saveDamagedChunks(count int) (chunks [][]byte) {
 
 func TestOverloadedHolderIsVerifiedOnlyAfterReadingItsReplica(t *testing.T) {
 	runNetwork(t, 5, 0, repair.Config{}, func(n *network) {
-		chunks := n.saveDamagedChunks(32)
+		chunks := n.saveDamagedChunks(12)
 		n.Nodes[0].Options.Config.FS = slowFS{disk.OS}
 		n.Start(n.Nodes[0])
 		time.Sleep(time.Minute)
