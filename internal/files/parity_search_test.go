@@ -49,11 +49,18 @@ func TestFailedParitySearchIsRepeated(t *testing.T) {
 func TestUnansweredParitySearchIsAnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 6, nil)
-		reader, query := cluster.AddClient(nodetest.Options{}), parity.Query{Manifest: chunk.Sum(nil)}
-		must(reader.FindParityLists(t.Context(), query))
-		reader.SetCutOff(true)
-		if _, err := reader.FindParityLists(t.Context(), query); err == nil {
-			t.Fatal("a search that no node answered found that there is no parity")
+		options := PutOptions{Publisher: cluster.Publisher, Network: cluster.Network.ID}
+		cid := must(PutReader(t.Context(), cluster.AddClient(nodetest.Options{}), bytes.NewReader(makeData(chunk.MaxSize+1, 5)), options)).CID
+		for _, reader := range []*nodetest.Member{cluster.Nodes[0], cluster.AddClient(nodetest.Options{})} {
+			for step := range 20 {
+				outage, isExhaustive := time.Duration(1+step/2)*3*time.Second, step%2 == 0
+				reader.SetCutOff(true)
+				time.AfterFunc(outage, func() { reader.SetCutOff(false) })
+				if found, err := reader.FindParityLists(t.Context(), parity.Query{Manifest: cid.Key, IsExhaustive: isExhaustive}); len(found) == 0 && err == nil {
+					t.Errorf("outage %v, isExhaustive %t: the search found that there is no parity", outage, isExhaustive)
+				}
+				time.Sleep(2 * time.Minute)
+			}
 		}
 	})
 }

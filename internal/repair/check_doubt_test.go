@@ -45,7 +45,7 @@ func (f slowFS) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, er
 // saveDamagedChunks returns chunks of which the first node has a replica with one flipped bit.
 func (n *network) saveDamagedChunks(count int) (chunks [][]byte) {
 	for range count {
-		data := n.MakeData(16 * chunk.BlockSize)
+		data := n.MakeData(128 * chunk.BlockSize)
 		saved, _ := n.Save(n.client, data)
 		content, err := os.ReadFile(findChunkPath(n.Nodes[0], saved.Key))
 		requireSuccess(n.t, err)
