@@ -3,6 +3,6 @@
 - **Found by** an independent tester (a model), on the commands.
 - **Symptom.** 265 MB from a pipe were refused with room for 274 MB.
 - **Cause.** Parity was saved before later content, and no space check covers a pipe.
-- **Fix.** For input of unknown size, parity is saved after the root. Beyond 9 MiB it waits in a temporary file. If that cannot be written, it is saved at once.
-- **Cost.** Temporary space for about 10% of the input, and parity no longer overlaps the content of such an upload.
+- **Fix.** For input of unknown size, parity is saved after the root. That of full groups waits in a temporary file. If that cannot be written, it is saved at once.
+- **Cost.** Temporary space for about 10% of an input above 240 MiB, and parity no longer overlaps the content of such an upload.
 - **Tests.** `TestParityOfAPipeLeavesTheSpaceOfItsContent`, `TestSpoolReturnsEveryChunkAndLeavesNoFile`.

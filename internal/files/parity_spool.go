@@ -5,30 +5,17 @@ import (
 	"fmt"
 	"io"
 	"os"
-
-	"github.com/lumen-archive/lumen/internal/chunk"
 )
 
 // paritySpool keeps the parity of an input of unknown size until the content is saved. No space check
 // precedes such an upload, so earlier parity could take the space that the content needs.
 type paritySpool struct {
-	// buffered has the first chunks, up to maxBufferedParity bytes, and file the others.
-	buffered      [][]byte
-	bufferedBytes int
-	file          *os.File
-	sizes         []int
+	file  *os.File
+	sizes []int
 }
 
-// maxBufferedParity spares a file of up to 28 chunks the temporary file.
-const maxBufferedParity = 2*chunk.MaxSize + 1<<20
-
-// add keeps data. After an error, it is not in the spool.
+// add appends data to a temporary file. After an error, it is not in the spool.
 func (s *paritySpool) add(data []byte) error {
-	if s.file == nil && s.bufferedBytes+cap(data) <= maxBufferedParity {
-		s.buffered = append(s.buffered, data)
-		s.bufferedBytes += cap(data)
-		return nil
-	}
 	if s.file == nil {
 		file, err := os.CreateTemp("", "lumen-parity-*")
 		if err != nil {
@@ -51,11 +38,6 @@ func (s *paritySpool) add(data []byte) error {
 
 // drain passes each chunk to save, in the order of add.
 func (s *paritySpool) drain(save func(data []byte) error) error {
-	for _, data := range s.buffered {
-		if err := save(data); err != nil {
-			return err
-		}
-	}
 	var offset int64
 	for _, size := range s.sizes {
 		data := make([]byte, size)

@@ -41,7 +41,7 @@ func TestSpoolReturnsEveryChunkAndLeavesNoFile(t *testing.T) {
 	t.Setenv("TMPDIR", directory)
 	var spool paritySpool
 	var added, drained []byte
-	for index, size := range []int{maxBufferedParity - 10, 100, 1, 5000} {
+	for index, size := range []int{chunk.MaxSize, 100, 1, 5000} {
 		data := makeData(size, byte(index))
 		must(0, spool.add(data))
 		added = append(added, data...)
