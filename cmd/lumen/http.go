@@ -36,7 +36,11 @@ func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler,
 		}),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 32 << 10,
 		ConnState: newConnectionLimiter(maxConnections).observeState,
-		ErrorLog:  slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			limitUnsentBytes(conn)
+			return ctx
+		},
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
 	failure := make(chan error, 1)

@@ -4,7 +4,9 @@ package gateway
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -13,6 +15,15 @@ import (
 
 // probeLimitFactor scales the request limits for probes. rclone's defaults send 64 at once.
 const probeLimitFactor = 4
+
+// rcloneStreamingCutoff is the size below which rclone takes a broken response for a whole file, unless
+// it knows the length from a probe.
+const rcloneStreamingCutoff = 100 << 10
+
+// resumingRange matches a request for the rest of a file.
+var resumingRange = regexp.MustCompile(`^bytes=[1-9]\d*-$`)
+
+var errUnsafeResumption = errors.New("the name may have another edition than when the download began")
 
 // minContentTime is within the range of every file system.
 var minContentTime = time.Date(1981, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -23,8 +34,20 @@ func savesErrorBodies(r *http.Request) bool {
 	return r.Method == http.MethodGet && strings.HasPrefix(r.UserAgent(), "curl/")
 }
 
-func isRcloneMirror(r *http.Request, view view) bool {
-	return view == mirrorView && strings.HasPrefix(r.UserAgent(), "rclone/")
+func isRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
+
+func isRcloneMirror(r *http.Request, view view) bool { return view == mirrorView && isRclone(r) }
+
+// adaptToRclone keeps rclone from saving a part of a file, or parts of two editions, as the whole.
+func adaptToRclone(w *response, r *http.Request, t target) error {
+	if !isRclone(r) {
+		return nil
+	}
+	w.heldSize = rcloneStreamingCutoff
+	if t.name != "" && r.Header.Get("If-Range") == "" && resumingRange.MatchString(r.Header.Get("Range")) {
+		return errUnsafeResumption
+	}
+	return nil
 }
 
 // isProbe reports whether r asks about an entry of a listing, for a client that takes any failure

@@ -61,6 +61,9 @@ func describeError(err error) failure {
 			NextStep: "Check the path's spelling and letter case."}
 	case errors.Is(err, files.ErrNotDirectory):
 		return failure{Status: http.StatusNotFound, Cause: "This is a file, not a directory.", NextStep: "Remove the slash at the end of the URL."}
+	case errors.Is(err, errUnsafeResumption):
+		return failure{Status: http.StatusRequestedRangeNotSatisfiable, Cause: "The name may have a new edition since this download began.",
+			NextStep: "Download the whole file, or use the CID."}
 	case errors.Is(err, errBusy):
 		return failure{Status: http.StatusTooManyRequests, Cause: "There are " + err.Error() + ".", NextStep: "Try again in a moment.", retryAfter: "1"}
 	case errors.Is(err, download.ErrTimeout), errors.Is(err, context.DeadlineExceeded):

@@ -105,6 +105,9 @@ func (g *gateway) adapt(respond func(*response, *http.Request) error) http.Handl
 		start := time.Now()
 		response := newResponse(w)
 		err := respond(response, r)
+		if err == nil {
+			err = response.sendHeld()
+		}
 		isTruncated := err != nil && response.isStarted
 		if err != nil && !isTruncated {
 			response = newResponse(w)
@@ -152,6 +155,9 @@ func (g *gateway) serveReference(w *response, r *http.Request, view view, limite
 	}
 	defer release()
 	t, err := g.resolveTarget(w, r, view, references)
+	if err == nil {
+		err = adaptToRclone(w, r, t)
+	}
 	if err != nil {
 		return err
 	}

@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// A client that takes longer than writeTimeout for writeSize bytes is disconnected, which frees
+	// A client that takes longer than writeTimeout for each writeSize bytes is disconnected, which frees
 	// its read-ahead. A paused video player resumes with a range request.
 	writeTimeout = time.Minute
 	writeSize    = 256 << 10
+	// maxWriteCredit bounds the time that a client saves up by being faster. It needs some, because TCP
+	// reports a steady reader's progress in steps of several writeSize.
+	maxWriteCredit = 4 * writeTimeout
 )
 
 // response holds back the status and header until the first byte of the body, so that a failure
@@ -27,31 +30,58 @@ type response struct {
 	sentBytes int64
 	// cacheControl, if set, replaces that of a response that is no error.
 	cacheControl string
+	// The response starts only once more than heldSize bytes are written, or the body is complete.
+	heldSize int
+	held     []byte
+	// writeCredit is how long the next write may block.
+	writeCredit time.Duration
 }
 
 func newResponse(writer http.ResponseWriter) *response {
-	return &response{writer: writer, header: http.Header{}, status: http.StatusOK}
+	return &response{writer: writer, header: http.Header{}, status: http.StatusOK, writeCredit: writeTimeout}
 }
 
 func (r *response) Header() http.Header    { return r.header }
 func (r *response) WriteHeader(status int) { r.status = status }
 
-func (r *response) Write(data []byte) (count int, err error) {
+func (r *response) Write(data []byte) (int, error) {
+	if !r.isStarted && len(r.held)+len(data) <= r.heldSize {
+		r.held = append(r.held, data...)
+		return len(data), nil
+	}
+	if err := r.sendHeld(); err != nil {
+		return 0, err
+	}
+	return r.sendBody(data)
+}
+
+func (r *response) sendHeld() (err error) {
+	if len(r.held) > 0 {
+		_, err = r.sendBody(r.held)
+		r.held = nil
+	}
+	return err
+}
+
+func (r *response) sendBody(data []byte) (count int, err error) {
 	r.sendHeader()
 	controller := http.NewResponseController(r.writer)
 	for part := range slices.Chunk(data, writeSize) {
-		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // Fails only if the write does.
+		deadline := time.Now().Add(r.writeCredit)
+		_ = controller.SetWriteDeadline(deadline) // Fails only if the write does.
 		written, err := r.writer.Write(part)
+		if err == nil {
+			err = controller.Flush() // The next bytes may be a round trip away.
+		}
+		r.writeCredit = min(time.Until(deadline)+writeTimeout*time.Duration(written)/writeSize, maxWriteCredit)
 		count += written
 		r.sentBytes += int64(written)
 		if err != nil {
 			return count, err
 		}
 	}
-	// The next bytes may be a round trip away, and the deadline must not outlast this write.
-	err = controller.Flush()
-	_ = controller.SetWriteDeadline(time.Time{})
-	return count, err
+	_ = controller.SetWriteDeadline(time.Time{}) // It must not outlast this write.
+	return count, nil
 }
 
 // sendHeader starts the response, once.

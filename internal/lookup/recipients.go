@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -17,7 +18,8 @@ type Recipients struct {
 }
 
 // FindRecipients looks up this node's neighbors. Peers soon stop listing the nodes behind a partition, so
-// memberIDs, the bootstrap peers and the unresponsive nodes of the routing table count as known too.
+// memberIDs and the bootstrap peers count as known too. The unresponsive nodes of the routing table may have
+// left for good, so they count only without memberIDs.
 func (f *Finder) FindRecipients(ctx context.Context, memberIDs []identity.NodeID) (Recipients, error) {
 	search := f.StartSearch(f.endpoint.Self.ID)
 	f.RestartSearch(search)
@@ -26,10 +28,15 @@ func (f *Finder) FindRecipients(ctx context.Context, memberIDs []identity.NodeID
 	for _, id := range memberIDs {
 		knownIDs[id] = true
 	}
-	for _, c := range search.candidates {
-		knownIDs[c.contact.ID] = true
+	responsive := compactByID(neighborhood.Closest)
+	for _, peer := range slices.Concat(responsive, *f.bootstrap.Load()) {
+		knownIDs[peer.ID] = true
+	}
+	if len(memberIDs) == 0 {
+		for _, c := range search.candidates {
+			knownIDs[c.contact.ID] = true
+		}
 	}
 	delete(knownIDs, search.self)
-	responsive := compactByID(neighborhood.Closest)
 	return Recipients{Responsive: responsive, ExpectedCount: max(len(responsive), min(len(knownIDs), routing.NeighborhoodSize))}, err
 }

@@ -86,3 +86,17 @@ func TestAnnouncementsNeedMostOfTheKnownNodes(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainedNodesCountAgainstNoAnnouncement(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 15, nil)
+		for _, member := range cluster.Nodes[7:] {
+			requireNoError(t, member.Drain(t.Context(), 0))
+			requireNoError(t, member.Close())
+			time.Sleep(3 * time.Second)
+		}
+		time.Sleep(2 * time.Minute)
+		_, err := cluster.Nodes[0].PublishTakedowns(t.Context(), takedown.Hash{}, nil)
+		requireNoError(t, err)
+	})
+}

@@ -54,6 +54,7 @@ func (s *Service) exchangeStatements(ctx context.Context, peer wire.Contact) (ha
 			}
 		}
 		if received.HasMore {
+			s.Endpoint.Transport.DownloadCap.Wait(ctx, 0)
 			continue
 		}
 		s.peerDigests.recordMerge(peer.ID, current.digest)

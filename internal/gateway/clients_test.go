@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"path"
+	"strings"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/manifest"
+)
+
+const rcloneAgent = "rclone/v1.60.1"
+
+func TestRcloneGetsAnErrorStatusForAFailureInTheFirst100KiB(t *testing.T) {
+	store, data := new(filestest.Store), generateData(600_000)
+	target := strings.Replace(putTree(t, store, map[string]string{"a.txt": string(data)}), "/lumen/", "/list/", 1) + "/a.txt"
+	handler := New(Config{Resolver: files.NewResolver(store, 0)})
+	sendRequest(handler, http.MethodHead, target) // Caches the first block.
+	store.BeforeFetch = func(context.Context, download.Request) error { return download.ErrTimeout }
+	if response := sendRequest(handler, http.MethodGet, target, "User-Agent", rcloneAgent); response.Code != http.StatusGatewayTimeout {
+		t.Errorf("status %d with %d bytes, expected 504", response.Code, response.Body.Len())
+	}
+	store.BeforeFetch = nil
+	if response := sendRequest(handler, http.MethodGet, target, "User-Agent", rcloneAgent); response.Body.String() != string(data) {
+		t.Errorf("status %d with %d wrong bytes", response.Code, response.Body.Len())
+	}
+}
+
+func TestRcloneCannotResumeAFileOfAName(t *testing.T) {
+	store := new(filestest.Store)
+	root, _ := manifest.ParseCID(path.Base(putTree(t, store, map[string]string{"a": "edition"})))
+	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: fakeCatalog{roots: map[string]manifest.CID{"test/site": root}}})
+	for _, test := range []struct {
+		reference, byteRange string
+		expected             int
+	}{{"test/site", "3-", 416}, {"test/site", "0-", 206}, {"test/site", "3-4", 206}, {root.String(), "3-", 206}} {
+		response := sendRequest(handler, http.MethodGet, "/list/"+test.reference+"/a", "User-Agent", rcloneAgent, "Range", "bytes="+test.byteRange)
+		if response.Code != test.expected {
+			t.Errorf("%+v: status %d", test, response.Code)
+		}
+	}
+}
