@@ -94,4 +94,4 @@ only 14% slower without that, and 31% slower with it, so the explanation is not 
 - **fsspec** takes every quoted `href` for an entry, and `./name` matches no glob. Entries lost the prefix, and breadcrumbs their quotes. The tar link became a
   button, which `wget -r` does not follow.
 - **Charset.** Sending none would garble undeclared UTF-8, so it is sent if the first block is UTF-8 and declares nothing. Latin-1 plain text whose first
-  16 KiB are ASCII is still mislabeled.
+  16 KiB are ASCII was mislabeled: see K17.

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	_ "embed"
 	"errors"
 	"io"
@@ -15,10 +17,14 @@ import (
 	"unicode/utf8"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/files"
 )
 
 // headSize is how much of a file decides its type and encoding.
 const headSize = chunk.BlockSize
+
+// maxCharsetScanSize bounds the search for a character outside ASCII.
+const maxCharsetScanSize = 1 << 20
 
 //go:embed media_types.txt
 var mediaTypesSource string
@@ -66,9 +72,8 @@ func countIncompleteBytes(text []byte) int {
 	return 0
 }
 
-func isASCII(text []byte) bool {
-	return !slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf })
-}
+func isOutsideASCII(b byte) bool { return b >= utf8.RuneSelf }
+func isASCII(text []byte) bool   { return !slices.ContainsFunc(text, isOutsideASCII) }
 
 // completeHead appends the rest of head's last character, if that is its only one outside ASCII.
 func completeHead(head []byte, file io.ReaderAt) ([]byte, error) {
@@ -84,6 +89,46 @@ func completeHead(head []byte, file io.ReaderAt) ([]byte, error) {
 	return slices.Concat(head, rest[:length]), nil
 }
 
+// canDeclareEncoding reports whether files of mediaType can state an encoding, or inherit one.
+func canDeclareEncoding(mediaType string) bool {
+	return slices.Contains([]string{"text/html", "text/xml", "text/css", "text/javascript"}, mediaType)
+}
+
+// extendASCIIHead appends the first later bytes of a plain text file that can show its encoding, if head does not.
+// It reads at most maxCharsetScanSize bytes, so only a response with the whole file can afford it.
+func (g *gateway) extendASCIIHead(ctx context.Context, item files.Item, name string, head []byte) ([]byte, error) {
+	mediaType := cmp.Or(findMediaType(name), detectMediaType(head))
+	if item.Content.Size == int64(len(head)) || !isASCII(head) || !strings.HasPrefix(mediaType, "text/") || canDeclareEncoding(mediaType) {
+		return head, nil
+	}
+	reader, err := g.resolver.Open(ctx, item)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	if _, err := reader.Seek(int64(len(head)), io.SeekStart); err != nil {
+		return nil, err
+	}
+	reader.SetReadAheadLimit(maxCharsetScanSize)
+	text := bufio.NewReaderSize(io.LimitReader(reader, maxCharsetScanSize-int64(len(head))), headSize)
+	for {
+		sample, err := text.Peek(headSize)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		switch index := slices.IndexFunc(sample, isOutsideASCII); {
+		case index > 0:
+			_, _ = text.Discard(index) // Those bytes are buffered.
+		case index == 0:
+			return slices.Concat(head, sample), nil
+		case err != nil:
+			return head, nil
+		default:
+			_, _ = text.Discard(len(sample))
+		}
+	}
+}
+
 // formatContentType names the charset only of text that is UTF-8 and does not say otherwise,
 // because the header overrides a declaration in the file.
 func formatContentType(mediaType string, head []byte) string {
@@ -95,7 +140,7 @@ func formatContentType(mediaType string, head []byte) string {
 	hasOtherEncoding := bytes.Contains(head, []byte("\x1b$")) || bytes.IndexByte(head, 0) >= 0
 	isUTF8 := strings.HasPrefix(mediaType, "text/") && utf8.Valid(head) && !hasOtherEncoding
 	isUTF8 = isUTF8 && (!isPartial || !isASCII(head)) // The rest can be in any superset of ASCII.
-	if slices.Contains([]string{"text/html", "text/xml", "text/css", "text/javascript"}, mediaType) {
+	if canDeclareEncoding(mediaType) {
 		// These can also inherit an encoding, so an ASCII head decides nothing.
 		isUTF8 = isUTF8 && !isASCII(head) && !encodingDeclaration.Match(head)
 	}

@@ -72,6 +72,9 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 			if _, err = io.ReadFull(reader, head); err == nil {
 				head, err = completeHead(head, reader)
 			}
+			if err == nil && length == item.Content.Size {
+				head, err = g.extendASCIIHead(r.Context(), item, name, head)
+			}
 		case offset >= int64(len(head)):
 			head, err = g.readOptionalHead(r.Context(), item, head)
 		default:

@@ -139,3 +139,17 @@ func FuzzParseLink(f *testing.F) {
 		}
 	})
 }
+
+func TestFirstCharacterOutsideASCIIDecidesTheCharset(t *testing.T) {
+	store := new(filestest.Store)
+	handler := New(Config{Resolver: files.NewResolver(store, 0)})
+	for _, paddingSize := range []int{headSize, 3*headSize - 1, maxCharsetScanSize - 2, maxCharsetScanSize} {
+		for ending, isUTF8 := range map[string]bool{"é": paddingSize < maxCharsetScanSize, "\xe9t\xe9": false, "\xe9": false} {
+			text := strings.Repeat("a", paddingSize) + ending
+			response := sendRequest(handler, http.MethodGet, putFile(t, store, []byte(text)))
+			if actual := response.Header().Get("Content-Type"); strings.Contains(actual, "utf-8") != isUTF8 || response.Body.String() != text {
+				t.Errorf("%q after %d bytes: Content-Type %q, body of %d bytes", ending, paddingSize, actual, response.Body.Len())
+			}
+		}
+	}
+}
