@@ -54,12 +54,10 @@ var (
 	trailingSpacePattern = regexp.MustCompile(`^((?:\\.|[^\\])*?) +$`)
 	descendantsPattern   = regexp.MustCompile(`(?:/\*\*+)+$`)
 	starsPattern         = regexp.MustCompile(`\*\*\*+`)
-	// leadingBracketPattern matches the start of a class whose first member is "]".
-	leadingBracketPattern = regexp.MustCompile(`(\[[!^]?)\]`)
+	// classPattern matches an escaped character, or a class with its negation and its members, of which the first can be "]".
+	classPattern = regexp.MustCompile(`(?s)\\.|\[([!^]?)((?:\[:[a-z]+:\]|\\.|[^\\])(?:\[:[a-z]+:\]|\\.|[^\]\\])*)\]`)
 
 	braceEscaper = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, "{", `\{`, "}", `\}`)
-	// separatorExcluder keeps a negated class from matching "/".
-	separatorExcluder = strings.NewReplacer(`\\`, `\\`, `\[`, `\[`, "[!", "[!/-/", "[^", "[^/-/")
 	// classExpander replaces the POSIX character classes, which doublestar lacks.
 	classExpander = strings.NewReplacer(
 		"[:alnum:]", "0-9A-Za-z", "[:alpha:]", "A-Za-z", "[:blank:]", " \t", "[:cntrl:]", "\x01-\x1f\x7f", "[:digit:]", "0-9", "[:graph:]", `\!-~`,
@@ -82,13 +80,37 @@ func convertBytesToRunes(text string) string {
 }
 
 func convertGitGlob(glob string) string {
-	glob = leadingBracketPattern.ReplaceAllString(starsPattern.ReplaceAllString(glob, "**"), `$1\]`)
-	return convertBytesToRunes(braceEscaper.Replace(separatorExcluder.Replace(classExpander.Replace(glob))))
+	return convertBytesToRunes(braceEscaper.Replace(convertClasses(starsPattern.ReplaceAllString(glob, "**"))))
+}
+
+// convertClasses rewrites each class of glob for doublestar. A negated one does not match "/".
+func convertClasses(glob string) string {
+	return classPattern.ReplaceAllStringFunc(glob, func(class string) string {
+		parts := classPattern.FindStringSubmatch(class)
+		negation, members := parts[1], classExpander.Replace(parts[2])
+		if class[0] != '[' {
+			return class
+		}
+		if members[0] == ']' {
+			members = `\` + members
+		}
+		if negation != "" {
+			negation += "/-/"
+		}
+		return "[" + negation + members + "]"
+	})
+}
+
+// neverMatchesInGit reports whether a negation depends on a cleaned path, or on a class that holds "/".
+func neverMatchesInGit(line string) bool {
+	glob := "/" + strings.TrimPrefix(strings.TrimSuffix(filepath.ToSlash(line[1:]), "/"), "/")
+	return path.Clean(glob) != glob || strings.Contains(glob, "[/]")
 }
 
 // parseExclusions reads negations only as Git does, so that no file that Git ignores is published.
 func parseExclusions(directory string, lines []string) (patternList, error) {
-	patterns, err := parsePatterns(directory, lines)
+	isVoid := func(line string) bool { return strings.HasPrefix(line, "!") && neverMatchesInGit(line) }
+	patterns, err := parsePatterns(directory, slices.DeleteFunc(slices.Clone(lines), isVoid))
 	for index := range patterns {
 		if patterns[index].isNegated {
 			patterns[index].typedName, patterns[index].typedGlob = "", ""
@@ -132,7 +154,7 @@ func parsePatterns(directory string, lines []string) (patternList, error) {
 
 func (p pattern) withGlob(glob string) pattern {
 	p.typedName = normalizeName(glob)
-	p.typedGlob = separatorExcluder.Replace(classExpander.Replace(p.typedName))
+	p.typedGlob = convertClasses(p.typedName)
 	p.gitGlobs = spellings{convertGitGlob(glob)}
 	if !strings.ContainsAny(glob, "?[") { // These match single bytes, which normalization changes.
 		p.gitGlobs[1] = convertGitGlob(p.typedName)

@@ -28,7 +28,11 @@ func listPublishedFiles(t *testing.T, source string, selection Selection) (paths
 
 func TestPatternsSelectTheExpectedFiles(t *testing.T) {
 	for text, files := range map[string]struct{ published, excluded string }{
-		"*.csv\n!data/*/**":       {"data/1920/census.csv", "data/donors.csv"},
+		"*.csv\n!data/*/**":   {"data/1920/census.csv", "data/donors.csv"},
+		"*.pdf\n![[]public]*": {"[public] report.pdf", "passport.pdf"},
+		"[[]":                 {"a", "["},
+		"[a[!]":               {"ab", "!"},
+		"a\n!./a\n!d//a\n!d/./a\n!d/../d/a\n!d[/]a": {"b", "d/a"},
 		"data/*/**":               {"data/donors.csv", "data/1920/census.csv"},
 		" draft":                  {"a", " draft"},
 		"  draft\t\n  # see [1":   {"a", "draft"},
@@ -59,7 +63,7 @@ func TestIgnoreFilesAgreeWithGit(t *testing.T) {
 	plainNames := []string{"a", "b", "ab", "a.csv", "A"}
 	plainGlobs := slices.Concat(plainNames, []string{"*", "*", "**", "**", "?", "a*", "*.csv", "[ab]", "[!a]", "a[!b]b", "a?b", "[[:upper:]]"})
 	unusualNames := []string{" a", "a ", "{a,b}", "[a]", "\u00f3", "e\u0301", "\xe9", "\xe8", "#a", "!a", "*", "a\t", "]", "-"}
-	unusualGlobs := slices.Concat(unusualNames, []string{"??", "e*", "***", `\*`, `\#a`, `\!a`, `a\ `, "[\u00e9]*", "[^a]", "[]a]", "[a-]", "[[:punct:]]", "[[:space:]]a"})
+	unusualGlobs := slices.Concat(unusualNames, []string{"??", "e*", "***", `\*`, `\#a`, `\!a`, `a\ `, "[\u00e9]*", "[^a]", "[]a]", "[a-]", "[[:punct:]]", "[[:space:]]a", "[[]a]", "[[]*", `\[]`})
 	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		names, globs, isPlain := plainNames, plainGlobs, seed%2 == 0

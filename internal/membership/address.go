@@ -70,12 +70,12 @@ func (s *Service) determineReachability(ctx context.Context, helper wire.Contact
 			helper, observed = other, pong.Observed
 		}
 	}
-	s.observed = observed
-	isTranslated := !s.isLocalAddress(observed)
+	s.observed = s.correctObserved(helper, observed)
+	isTranslated := !s.isLocalAddress(s.observed)
 	s.limitDials(isTranslated)
 	if isTranslated && s.PortMapping && !s.Advertise.IsValid() && s.mapper == nil && s.isStorageNode() {
 		s.mapper = portmap.Start(portmap.Config{
-			Listen: s.Conn.LocalAddress(), Observed: observed.Addr(), Bootstrap: s.Network.Bootstrap, Random: s.Random, Logger: s.Logger,
+			Listen: s.Conn.LocalAddress(), Observed: s.observed.Addr(), Bootstrap: s.Network.Bootstrap, Random: s.Random, Logger: s.Logger,
 			OnChange: func(external netip.AddrPort) {
 				s.mappedPort.Store(uint32(external.Port()))
 				s.requestRejoin()
@@ -83,6 +83,19 @@ func (s *Service) determineReachability(ctx context.Context, helper wire.Contact
 		})
 	}
 	s.testAddresses(ctx, helper, observed)
+}
+
+// correctObserved replaces an address that only the helper's own network can have given, as a proxy in front
+// of it does, by the last one, or else by a local address that the helper can reach.
+func (s *Service) correctObserved(helper wire.Contact, observed netip.AddrPort) netip.AddrPort {
+	isPlausible := func(address netip.AddrPort) bool {
+		return address.Addr().Is4() == observed.Addr().Is4() && rpc.IsDialable(address, helper.Address.Addr())
+	}
+	candidates := []netip.AddrPort{observed, s.observed}
+	for _, local := range s.listLocalAddresses() {
+		candidates = append(candidates, netip.AddrPortFrom(local, s.Conn.LocalAddress().Port()))
+	}
+	return candidates[max(slices.IndexFunc(candidates, isPlausible), 0)]
 }
 
 // findIPv4Helper pings the IPv4 nodes that source lists. A session that is open on IPv6 rules one out.

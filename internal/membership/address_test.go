@@ -2,13 +2,17 @@ package membership
 
 import (
 	"net/netip"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/udp"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -93,4 +97,49 @@ func TestVerdictHistory(t *testing.T) {
 			t.Errorf("%s: state %+v and delay %v, expected %+v and %v", name, state, delay, test.expected, test.delay)
 		}
 	}
+}
+
+// proxiedConn shows each peer as a port of the container's bridge, as a userland proxy does.
+type proxiedConn struct {
+	*netem.Host
+	mutex sync.Mutex
+	peers []netip.AddrPort
+}
+
+var bridgeAddress = netip.MustParseAddr("172.17.0.1")
+
+func (c *proxiedConn) Read() ([]udp.Train, error) {
+	trains, err := c.Host.Read()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, train := range trains {
+		if !slices.Contains(c.peers, train.Address) {
+			c.peers = append(c.peers, train.Address)
+		}
+		trains[index].Address = netip.AddrPortFrom(bridgeAddress, uint16(1+slices.Index(c.peers, train.Address)))
+	}
+	return trains, err
+}
+
+func (c *proxiedConn) Write(trains []udp.Train) error {
+	trains = slices.Clone(trains)
+	c.mutex.Lock()
+	for index, train := range trains {
+		if train.Address.Addr() == bridgeAddress {
+			trains[index].Address = c.peers[train.Address.Port()-1]
+		}
+	}
+	c.mutex.Unlock()
+	return c.Host.Write(trains)
+}
+
+func TestPublicNodeIgnoresTheAddressOfItsHelpersProxy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 3, 0, 0)
+		proxied := network.createNode(netem.NATNone)
+		network.file.Bootstrap = []identity.BootstrapPeer{proxied.describe()}
+		network.start(proxied, func(config *Config) { config.Conn = &proxiedConn{Host: proxied.host} })
+		node := network.start(network.createNode(netem.NATNone))
+		waitUntil(t, time.Minute, "the node publishes its own address", func() bool { return node.GetAddressState().Published == node.host.LocalAddress() })
+	})
 }

@@ -94,7 +94,7 @@ func (n *testNetwork) start(node *testNode, options ...func(*Config)) *testNode 
 	if n.version >= 3 {
 		table = routing.NewTable(self.ID, routing.WideBucketWidth)
 	}
-	endpoint, err := rpc.NewEndpoint(self, table, n.version, transport.Config{Conn: node.host})
+	endpoint, err := rpc.NewEndpoint(self, table, n.version, transport.Config{Conn: config.Conn})
 	if err != nil {
 		n.t.Fatal(err)
 	}

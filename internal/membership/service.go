@@ -246,7 +246,7 @@ func (s *Service) checkContact(ctx context.Context) bool {
 	// Two processes with one identity prefer the same few neighbors, which tell them of each other.
 	s.Random.Shuffle(min(len(neighbors), nat.RelayCount), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
 	helper, pong := s.pingFirst(ctx, neighbors)
-	if pong == nil || s.hasMovedTo(pong.Observed) {
+	if pong == nil || s.hasMovedTo(s.correctObserved(helper, pong.Observed)) {
 		return false
 	}
 	if s.isStorageNode() && time.Now().After(s.nextTestAt) {

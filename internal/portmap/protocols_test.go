@@ -118,7 +118,7 @@ func TestUPnP(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		routers := listUPnPServices(goupnp.MaybeRootDevice{Root: root, LocalAddr: net.IPv4(127, 0, 0, 1)})
+		routers := listUPnPServices(goupnp.MaybeRootDevice{Root: root, LocalAddr: net.IPv4(127, 0, 0, 9)}) // The address has changed since the discovery.
 		checkLifecycle(t, routers, 4100, requests,
 			"[AddPortMapping UDP 4100 127.0.0.1 3600]", "[AddPortMapping UDP 4100 127.0.0.1 0]", "[DeletePortMapping UDP 4100  ]")
 	}

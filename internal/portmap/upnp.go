@@ -27,8 +27,8 @@ type upnpClient interface {
 
 type upnpRouter struct {
 	client upnpClient
-	// localAddress is this machine's address on the router's network.
-	localAddress net.IP
+	// host is that of the router's control URL.
+	host string
 }
 
 func findUPnPRouters(ctx context.Context) (routers []router, err error) {
@@ -53,14 +53,24 @@ func listUPnPServices(device goupnp.MaybeRootDevice) (routers []router) {
 		base := goupnp.ServiceClient{SOAPClient: service.NewSOAPClient(), RootDevice: device.Root, Service: service}
 		switch service.ServiceType {
 		case igd.URN_WANIPConnection_1:
-			routers = append(routers, upnpRouter{&igd.WANIPConnection1{ServiceClient: base}, device.LocalAddr})
+			routers = append(routers, upnpRouter{&igd.WANIPConnection1{ServiceClient: base}, service.ControlURL.URL.Hostname()})
 		case igd.URN_WANIPConnection_2:
-			routers = append(routers, upnpRouter{&igd.WANIPConnection2{ServiceClient: base}, device.LocalAddr})
+			routers = append(routers, upnpRouter{&igd.WANIPConnection2{ServiceClient: base}, service.ControlURL.URL.Hostname()})
 		case igd.URN_WANPPPConnection_1:
-			routers = append(routers, upnpRouter{&igd.WANPPPConnection1{ServiceClient: base}, device.LocalAddr})
+			routers = append(routers, upnpRouter{&igd.WANPPPConnection1{ServiceClient: base}, service.ControlURL.URL.Hostname()})
 		}
 	})
 	return routers
+}
+
+// findLocalAddress returns this machine's present address on the router's network. It sends nothing.
+func (r upnpRouter) findLocalAddress(ctx context.Context) (string, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "udp4", net.JoinHostPort(r.host, "1900"))
+	if err != nil {
+		return "", err
+	}
+	address, _, err := net.SplitHostPort(conn.LocalAddr().String())
+	return address, errors.Join(err, conn.Close())
 }
 
 func (r upnpRouter) addMapping(ctx context.Context, internalPort, externalPort uint16) (mapping, error) {
@@ -72,8 +82,12 @@ func (r upnpRouter) addMapping(ctx context.Context, internalPort, externalPort u
 	if err != nil {
 		return mapping{}, fmt.Errorf("UPnP: external address: %w", err)
 	}
+	localAddress, err := r.findLocalAddress(ctx)
+	if err != nil {
+		return mapping{}, fmt.Errorf("UPnP: find the local address toward %s: %w", r.host, err)
+	}
 	addWithLease := func(lease time.Duration) error {
-		return r.client.AddPortMappingCtx(ctx, "", externalPort, "UDP", internalPort, r.localAddress.String(), true,
+		return r.client.AddPortMappingCtx(ctx, "", externalPort, "UDP", internalPort, localAddress, true,
 			"Lumen", uint32(lease/time.Second))
 	}
 	err = addWithLease(leaseDuration)
