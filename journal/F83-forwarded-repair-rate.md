@@ -4,4 +4,4 @@
 - **Cause:** Forwarders sent them as uploads.
 - **Fix:** Repairs are not forwarded.
 - **Cost:** One holder sends every copy.
-- **Test:** no Go test; the tester's script, which measures a capped node's traffic, passes.
+- **Test:** TestOnlyTheRepairingHolderSendsCopies.

@@ -4,4 +4,4 @@
 - **Cause:** A paused store counted as full.
 - **Fix:** A paused node does not rebalance.
 - **Cost:** A full node that is paused stays full meanwhile.
-- **Test:** no Go test.
+- **Test:** TestNodeWithALowTrafficBudgetKeepsItsReplicas.
