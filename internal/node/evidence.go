@@ -18,15 +18,20 @@ const evidenceTimeout = 8 * time.Second
 // isSaved decides whether a revoked publisher's chunk was saved before the revocation. Voters take no
 // mark from a revoked publisher and never deny a saved chunk, so their denial is final. A mark is only
 // a prefix of the key, so it suffices for a repair, but not for an upload. Otherwise a holder has to
-// confirm its replica, which also works while the voters are down. No block is requested: it may be
-// withheld or damaged.
+// confirm its replica, which also works while all voters are down. A voter's denial outweighs that claim,
+// even without a quorum. No block is requested: it may be withheld, and the STORE has all of them.
 func (n *Node) isSaved(ctx context.Context, sender wire.Contact, message *wire.Store) (bool, error) {
+	ctx, unbind := n.bindContext(ctx)
+	defer unbind()
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	var confirmation errgroup.Group
 	confirmation.Go(func() error { return n.repair.ConfirmReplica(ctx, message.Key, sender) })
-	if isMarked, err := n.findMark(ctx, message.Key); err == nil && (!isMarked || message.IsRepair) {
+	switch isMarked, hasDenial, err := n.voters.FindMarkOrDenial(ctx, message.Key); {
+	case err == nil && (!isMarked || message.IsRepair):
 		return isMarked, nil
+	case err != nil && hasDenial:
+		return false, err
 	}
 	err := confirmation.Wait()
 	return err == nil, err

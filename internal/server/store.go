@@ -111,7 +111,7 @@ func (s *Server) rejectUnsavedChunk(ctx context.Context, sender wire.Contact, me
 	case err != nil && message.IsRepair:
 		return wire.NewBusy(5 * time.Second)
 	case err != nil:
-		return wire.NewReject(wire.ReasonUnauthorized, fmt.Errorf("%w, and no holder of the chunk answers", revocation))
+		return wire.NewReject(wire.ReasonUnauthorized, fmt.Errorf("%w, and nothing shows that the chunk was saved", revocation))
 	case !isSaved:
 		return wire.NewReject(wire.ReasonUnauthorized, revocation)
 	}
