@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/provider"
@@ -31,6 +32,7 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 		IsAuthorized: func(publisher identity.PublicKey) bool {
 			return config.Network.Open || publisher != identity.PublicKey{} && !n.authorizer.IsRevoked(publisher)
 		},
+		OnWithdrawal: func(key chunk.Key) { n.repair.ReportWithdrawal(key) },
 		IsAbsent: func(holder provider.HolderTag) bool {
 			absence, _ := n.getHolderAbsence(holder)
 			return absence >= absenceTimeout

@@ -47,6 +47,8 @@ type Config struct {
 	// IsAuthorized reports whether publisher may write now. The zero key stands for a missing
 	// authorization. The default is true for every key, as in an open network.
 	IsAuthorized func(publisher identity.PublicKey) bool
+	// OnWithdrawal is called after a withdrawal has removed a receipt of key. It must not block.
+	OnWithdrawal func(key chunk.Key)
 	// IsAbsent reports whether a key without capacity gives up holder's receipt for a new one.
 	IsAbsent func(holder HolderTag) bool
 	// GetReachability returns the result of the last probe of holder, if there was one.

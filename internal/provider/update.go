@@ -43,14 +43,23 @@ func (t *Table) Merge(groups []Group) (refused []int, err error) {
 }
 
 func (t *Table) mergeGroups(groups []Group, admits func(before, after *IndexEntry) bool) (refused []int, err error) {
+	var withdrawnKeys []chunk.Key
 	err = t.updateGroups(ListKeys(groups), func(index int, group storedGroup) storedGroup {
 		merged := t.mergeGroup(group, groups[index])
 		if !t.fitGroup(&merged, group.summarize(), groups[index], admits) {
 			refused = append(refused, index)
 			return group
 		}
+		if slices.ContainsFunc(groups[index].Records, isWithdrawal) && len(merged.ListHolders()) < len(group.ListHolders()) {
+			withdrawnKeys = append(withdrawnKeys, groups[index].Key)
+		}
 		return merged
 	})
+	if err == nil && t.config.OnWithdrawal != nil {
+		for _, key := range withdrawnKeys {
+			t.config.OnWithdrawal(key)
+		}
+	}
 	return refused, err
 }
 

@@ -63,7 +63,11 @@ func TestRunningHoldersRestoreRecordsThatEveryTableLost(t *testing.T) {
 func TestReplicaIsFoundAgainAfterAnOldCopyOfItsNodeHasRun(t *testing.T) {
 	for name, isOriginalCutOff := range map[string]bool{"beside the original": false, "while the original is cut off": true} {
 		t.Run(name, func(t *testing.T) {
-			runNetwork(t, 10, separateTablesFromHolders, func(n *network) {
+			configure := func(index int, options *nodetest.Options) {
+				separateTablesFromHolders(index, options)
+				options.Config.Repair.Rate = 1 // Otherwise the old copy gets the chunk, and signs for it again.
+			}
+			runNetwork(t, 10, configure, func(n *network) {
 				data := n.MakeData(100)
 				key, signers := chunk.Sum(data), n.saveChunk(data)
 				original := signers[0]

@@ -23,7 +23,8 @@ type spotChecker struct {
 	*Service
 	// searchDueAt paces the publications that no correction has prompted. They can need lookups, whose
 	// cost must not delay the cheap comparisons.
-	searchDueAt time.Time
+	searchDueAt  time.Time
+	hadDuplicate bool
 }
 
 // runSpotChecks finds, within minutes, what would otherwise wait for the next audit: records lost to
@@ -31,14 +32,26 @@ type spotChecker struct {
 func (s *Service) runSpotChecks(ctx context.Context) {
 	checker := &spotChecker{Service: s}
 	for delay := firstAuditDelay + s.addJitter(spotCheckInterval); s.Endpoint.Throttle.Wait(ctx, delay); {
+		checker.auditAfterDuplicate()
 		// The store attests nothing while a copy runs. What that has withdrawn is restored right afterwards.
 		for s.Endpoint.Self.HasDuplicate() && ctx.Err() == nil {
 			rpc.Sleep(ctx, regionInterval)
 		}
+		checker.auditAfterDuplicate()
 		meter := &trafficMeter{endpoint: s.Endpoint}
 		checker.checkRegions(ctx, meter)
 		delay = s.getRepeatDelay(meter, spotCheckInterval)
 	}
+}
+
+// auditAfterDuplicate starts an audit once another process with this node's key has gone. That withdraws
+// the receipts of the replicas that only its directory has.
+func (s *spotChecker) auditAfterDuplicate() {
+	_, isSuspected := s.Endpoint.Self.GetDuplicate(time.Now())
+	if s.hadDuplicate && !isSuspected {
+		rpc.Signal(s.auditDue)
+	}
+	s.hadDuplicate = isSuspected
 }
 
 // checkRegions checks the records near one random chunk after another, until it has covered every chunk.

@@ -51,7 +51,7 @@ func (s *Service) runMonitor(ctx context.Context) {
 		s.presence.advanceClock(elapsed)
 		s.trackHolders()
 		m.scanStoredChunks()
-		m.sendReports(ctx, m.scanRecords())
+		s.sendReports(ctx, m.scanRecords())
 	}
 }
 
@@ -118,7 +118,18 @@ type shortage struct {
 type report struct {
 	key chunk.Key
 	shortage
+	// contact is that of the source, and may have no route.
+	contact wire.Contact
 }
+
+// newReport chooses the source by the placement order, which puts fast always-on holders first, and
+// differs from key to key.
+func newReport(key chunk.Key, reachable []wire.Contact, missingCount, attemptCount int) report {
+	source := placement.RankForSize(key, chunk.MaxSize, reachable)[attemptCount%len(reachable)]
+	return report{key, shortage{provider.GetHolderTag(source.Key), len(reachable), len(reachable) + missingCount}, source}
+}
+
+func compareUrgency(a, b report) int { return a.reachableCount - b.reachableCount }
 
 // scanRecords is the record keeper's side. It notices withdrawals, and serves holders that do not
 // watch each other. It returns the reports that are due, most urgent first.
@@ -134,14 +145,16 @@ func (m *monitor) scanRecords() (reports []report) {
 		}
 		attemptCount, isDue := m.recordedSchedule.observeShortage(entry.Key, missingCount, func() int { return computeKeeperDelay(entry.Key, self, neighbors) })
 		if isDue {
-			// The placement order puts fast always-on holders first, and differs from key to key.
-			source := placement.RankForSize(entry.Key, chunk.MaxSize, reachable)[attemptCount%len(reachable)]
-			reports = append(reports, report{entry.Key, shortage{provider.GetHolderTag(source.Key), len(reachable), len(reachable) + missingCount}})
+			reports = append(reports, newReport(entry.Key, reachable, missingCount, attemptCount))
 		}
 		return true
 	})
-	slices.SortStableFunc(reports, func(a, b report) int { return a.reachableCount - b.reachableCount })
-	return reports[:min(len(reports), maxReportedKeys)]
+	slices.SortStableFunc(reports, compareUrgency)
+	reports = reports[:min(len(reports), maxReportedKeys)]
+	for _, due := range reports {
+		m.recordedSchedule.recordReport(due.key)
+	}
+	return reports
 }
 
 // computeKeeperDelay returns the scans for which a keeper leaves a shortage to closer ones.
@@ -158,13 +171,12 @@ func computeKeeperDelay(key chunk.Key, self identity.NodeID, neighbors []wire.Co
 	return staggerScans + min(rank, routing.NeighborhoodSize)
 }
 
-func (m *monitor) sendReports(ctx context.Context, reports []report) {
-	var shortages []shortage
+func (s *Service) sendReports(ctx context.Context, reports []report) {
+	var firstReports []report
 	keys := make(map[shortage][]chunk.Key)
 	for _, due := range reports {
-		m.recordedSchedule.recordReport(due.key)
 		if keys[due.shortage] == nil {
-			shortages = append(shortages, due.shortage)
+			firstReports = append(firstReports, due)
 		}
 		keys[due.shortage] = append(keys[due.shortage], due.key)
 	}
@@ -172,15 +184,19 @@ func (m *monitor) sendReports(ctx context.Context, reports []report) {
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentProbes)
-	for _, found := range shortages {
-		source, _ := m.presence.findHolder(found.source)
-		for batch := range slices.Chunk(keys[found], wire.MaxRepairKeys) {
-			request := &wire.Repair{Keys: batch, ReachableCount: uint8(found.reachableCount), TargetCount: uint8(found.targetCount)}
-			if source.Contact.ID == m.Endpoint.Self.ID {
-				m.enqueueRequest(request)
-			} else {
-				group.Go(func() error { return m.Endpoint.Call(ctx, source.Contact, request, &wire.Accept{}) })
+	for _, first := range firstReports {
+		for batch := range slices.Chunk(keys[first.shortage], wire.MaxRepairKeys) {
+			request := &wire.Repair{Keys: batch, ReachableCount: uint8(first.reachableCount), TargetCount: uint8(first.targetCount)}
+			if first.contact.ID == s.Endpoint.Self.ID {
+				s.enqueueRequest(request)
+				continue
 			}
+			group.Go(func() error {
+				s.router.TryRoutes(ctx, first.contact, false, func(route wire.Contact) bool {
+					return s.Endpoint.Call(ctx, route, request, &wire.Accept{}) == nil
+				})
+				return nil
+			})
 		}
 	}
 	_ = group.Wait() // The next report is the retry.

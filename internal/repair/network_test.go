@@ -136,8 +136,8 @@ func TestHolderWithMissingDirectoryIsReplaced(t *testing.T) {
 }
 
 func TestRestoredHoldersCorrectTheirRecords(t *testing.T) {
-	// The default settings keep repair out of the way.
-	runNetwork(t, 6, 1, repair.Config{}, func(n *network) {
+	// At this rate no replica is copied, which would hide a missing correction.
+	runNetwork(t, 6, 1, repair.Config{Rate: 1}, func(n *network) {
 		older, olderSigners := n.Save(n.client, n.MakeData(1000))
 		holder := n.Nodes[5]
 		if !slices.Contains(olderSigners, holder) {

@@ -32,6 +32,8 @@ type presence struct {
 	absentSince time.Duration
 	// probedAt and lookedUpAt are the last probe, and the last one that included lookups.
 	probedAt, lookedUpAt time.Duration
+	// diskCheckedAt is the last probe that had checksDisk.
+	diskCheckedAt time.Duration
 	// isRecorded means that this node's provider table names the holder.
 	isRecorded bool
 }
@@ -139,6 +141,8 @@ func (t *presenceTracker) restoreAbsence(key identity.PublicKey, absence time.Du
 type probe struct {
 	contact    wire.Contact
 	isThorough bool
+	// checksDisk requires a block from a holder of the first release, which accepts probes on a hung disk.
+	checksDisk bool
 }
 
 // listDueProbes returns up to limit probes for holders of each state, longest unprobed first, so that
@@ -156,7 +160,8 @@ func (t *presenceTracker) listDueProbes(limit int, getMembership func(identity.N
 		// Most absences end before they matter, so lookups start only when one is about to.
 		absence := t.getAbsenceLocked(holder)
 		isThorough := absence >= t.config.UrgentDelay/2 && t.now-holder.lookedUpAt >= absence/3
-		probes = append(probes, probe{holder.contact, isThorough})
+		checksDisk := holder.state == placement.Absent || t.now-holder.diskCheckedAt >= t.config.UrgentDelay/2
+		probes = append(probes, probe{holder.contact, isThorough, checksDisk})
 	}
 	return probes
 }
@@ -198,6 +203,9 @@ func (t *presenceTracker) recordProbe(probed probe, route wire.Contact) {
 		t.holders[tag] = holder
 	}
 	holder.probedAt = t.now
+	if probed.checksDisk {
+		holder.diskCheckedAt = t.now
+	}
 	if probed.isThorough {
 		holder.lookedUpAt = t.now
 	}

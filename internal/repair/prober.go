@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -93,9 +94,46 @@ func (s *Service) probeHolder(ctx context.Context, due probe) wire.Contact {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	route, _ := s.router.TryRoutes(ctx, due.contact, due.isThorough, func(route wire.Contact) bool {
+		if due.checksDisk {
+			return s.probeDisk(ctx, route)
+		}
 		return s.Endpoint.Call(ctx, route, &wire.Repair{}, &wire.Accept{}) == nil
 	})
 	return route
+}
+
+// probeDisk reports whether the holder at route answers and can read its disk. A build that answers
+// queries rejects them if it cannot. The first release has to serve a block instead.
+func (s *Service) probeDisk(ctx context.Context, route wire.Contact) bool {
+	holding, err := s.queryHolder(ctx, route, &wire.Repair{Query: new(chunk.Key)})
+	if err != nil || holding != nil {
+		return err == nil
+	}
+	key, isFound := s.findChunkOfHolder(route.Key)
+	if !isFound {
+		return true
+	}
+	return s.examineReplica(ctx, route, key, nil, proofDepth).status != Busy
+}
+
+// findChunkOfHolder returns a chunk that holder has, according to the co-holder index or the provider table.
+func (s *Service) findChunkOfHolder(holder identity.PublicKey) (found chunk.Key, isFound bool) {
+	tag := provider.GetHolderTag(holder)
+	// A table that cannot be read names nobody.
+	_ = s.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
+		found, isFound = entry.Key, slices.Contains(entry.Holders, tag)
+		return !isFound
+	})
+	if isFound {
+		return found, true
+	}
+	var coholders []identity.PublicKey
+	for key := range s.Store.IterateKeys(chunk.Key{}) {
+		if coholders, _ = s.coholders.appendCoholders(coholders[:0], key); slices.Contains(coholders, holder) {
+			return key, true
+		}
+	}
+	return chunk.Key{}, false
 }
 
 // getMembership returns Unknown for a node whose departure the routing table would not notice.

@@ -50,6 +50,10 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 			holder.status = Busy
 		case err == nil:
 			holder.examination = s.examineReplica(ctx, route, key, holding, depth)
+			// The first release is busy for as long as its disk hangs, which only its probes show.
+			if holding == nil && holder.status == Busy && depth < fullDepth && s.presence.isAbsent(route.Key) {
+				holder.status = Unreachable
+			}
 		}
 		holder.contact = route
 		hasAnswered = true

@@ -89,6 +89,8 @@ type Service struct {
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
 
+	withdrawnKeys chan chunk.Key
+
 	rewriterMutex   sync.Mutex // Makes each update of rewriters atomic.
 	rewriters       *lru.Cache[chunk.Key, rewriterList]
 	rewriterSurveys chan chunk.Key
@@ -114,6 +116,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
 	s.rewriters, _ = lru.New[chunk.Key, rewriterList](maxDelayedChunks)
 	s.rewriterSurveys = make(chan chunk.Key, maxPendingRewriterSurveys)
+	s.withdrawnKeys = make(chan chunk.Key, maxWithdrawnKeys)
 	s.verifyGate = rpc.NewGate(maxVerifications, maxCallerVerifications)
 	s.verifyTurn = semaphore.NewWeighted(1)
 	s.failureLog.Interval = time.Minute
@@ -130,7 +133,9 @@ func New(config Config, dependencies Dependencies) *Service {
 // Run does a storage node's maintenance until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){s.unretireChunks, s.runProber, s.runMonitor, s.runLearner, s.runScrubber, s.runSaver, s.runRebalancer} {
+	for _, run := range []func(context.Context){
+		s.unretireChunks, s.runProber, s.runWithdrawalReports, s.runMonitor, s.runLearner, s.runScrubber, s.runSaver, s.runRebalancer,
+	} {
 		group.Go(func() { run(ctx) })
 	}
 	for range workerCount {

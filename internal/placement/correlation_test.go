@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// measureMassLosses returns, in ascending order, the share of small chunks that each of many random losses
+// of 40% of 30 nodes destroys.
+func measureMassLosses(alwaysOnCount int) (shares []float64) {
+	const nodeCount, lostCount, chunkCount, trialCount = 30, 12, 1000, 4000
+	nodes, bits := make([]wire.Contact, nodeCount), make(map[identity.NodeID]int)
+	for index := range nodes {
+		nodes[index] = wire.Contact{ID: identity.PublicKey{byte(index)}.ID(), Address: makeAddress(10, byte(index), 0, 1), Weight: 1, AlwaysOn: index < alwaysOnCount}
+		bits[nodes[index].ID] = 1 << index
+	}
+	holderSets := make([]int, chunkCount)
+	for index := range holderSets {
+		key := makeKey(index)
+		slices.SortFunc(nodes, func(a, b wire.Contact) int { return routing.CompareDistance(identity.NodeID(key), a.ID, b.ID) })
+		for _, holder := range Rank(key, nodes[:routing.NeighborhoodSize])[:ReplicaCount] {
+			holderSets[index] |= bits[holder.ID]
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range trialCount {
+		lostSet, destroyedCount := 0, 0
+		for _, index := range random.Perm(nodeCount)[:lostCount] {
+			lostSet |= 1 << index
+		}
+		for _, holders := range holderSets {
+			if holders&^lostSet == 0 {
+				destroyedCount++
+			}
+		}
+		shares = append(shares, float64(destroyedCount)/chunkCount)
+	}
+	slices.Sort(shares)
+	return shares
+}
+
+func TestMassLossDestroysNoMoreThanWithIndependentReplicas(t *testing.T) {
+	// Any 5 of 30 nodes are among 12 random ones with this probability, whatever the placement.
+	const expectedMean = 12.0 * 11 * 10 * 9 * 8 / (30 * 29 * 28 * 27 * 26)
+	var percentiles []float64
+	for _, alwaysOnCount := range []int{0, 7} {
+		shares, mean := measureMassLosses(alwaysOnCount), 0.0
+		for _, share := range shares {
+			mean += share / float64(len(shares))
+		}
+		percentiles = append(percentiles, shares[len(shares)*99/100])
+		t.Logf("%d always-on nodes: mean %.4f, median %.4f, p99 %.4f", alwaysOnCount, mean, shares[len(shares)/2], percentiles[len(percentiles)-1])
+		if math.Abs(mean/expectedMean-1) > 0.1 {
+			t.Errorf("with %d always-on nodes the mean loss is %.4f, expected %.4f", alwaysOnCount, mean, expectedMean)
+		}
+	}
+	var violation error
+	if percentiles[1] > 1.5*percentiles[0] {
+		violation = fmt.Errorf("1 loss in 100 destroys %.3f of the chunks, and %.3f without always-on nodes", percentiles[1], percentiles[0])
+	}
+	knownbug.ExpectFailure(t, "K1", violation)
+}
