@@ -144,6 +144,7 @@ func (s *Service) testAddresses(ctx context.Context, helper wire.Contact, observ
 		Region: s.makeRandomID(0), Expected: s.history.getExpected(candidate.address),
 		MayHaveOldMappings: time.Since(s.startedAt) < nat.MappingTTL,
 	}
+	test.OnUnsolicitedPing = func() { s.unfilteredAddress = candidate.address }
 	var verdict nat.Verdict
 	switch {
 	case candidate.address.Addr().IsLoopback() && helper.Address.Addr().IsLoopback():
@@ -163,11 +164,14 @@ func (s *Service) testAddresses(ctx context.Context, helper wire.Contact, observ
 		s.Logger.Warn("peers cannot reach the node's address; it uses relays", "address", state.Lost)
 	}
 	isConfirmed := state.Reachability == ReachabilityDirect
+	if !isConfirmed {
+		s.unfilteredAddress = netip.AddrPort{}
+	}
 	s.Endpoint.Self.UpdateRecord(func(record *identity.Record) {
 		record.Address = state.Published
 		record.Alternate = alternate
-		// An old mapping of a firewall that filters by address alone passes every test.
-		record.NeedsFallback = state.Published.IsValid() && (candidate.isTranslated || !isConfirmed || test.MayHaveOldMappings)
+		// A firewall that filters by address alone passes every test by a peer that the node has contacted.
+		record.NeedsFallback = state.Published.IsValid() && (candidate.isTranslated || !isConfirmed || s.unfilteredAddress != state.Published)
 	})
 	s.setAttaching(ctx, s.isStorageNode() && !isConfirmed && (candidate.isTranslated || !state.Published.IsValid()))
 }
@@ -177,7 +181,7 @@ func (s *Service) testAddresses(ctx context.Context, helper wire.Contact, observ
 func (s *Service) findAlternate(ctx context.Context, test nat.ReachabilityTest) netip.AddrPort {
 	record, _ := s.Endpoint.Self.GetRecord()
 	for _, address := range s.listAlternateCandidates(test.Address, record.Alternate) {
-		test.Address = address
+		test.Address, test.OnUnsolicitedPing = address, nil
 		test.Expected = nat.Reachable // No mapping can admit a new port, so one answered ping is proof.
 		if verdict := test.Run(ctx); verdict == nat.Reachable || verdict == nat.Inconclusive && address == record.Alternate {
 			s.preferSource(address.Addr())

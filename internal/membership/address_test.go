@@ -19,13 +19,16 @@ import (
 func TestRemotePeerCannotAssignALoopbackAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, 1, 4, 2)
-		node := network.nodes[3]
-		service := New(node.Config)
-		helper, _ := node.Endpoint.Table.Find(network.nodes[0].getID())
-		service.determineReachability(t.Context(), helper.Contact, netip.MustParseAddrPort("127.0.0.1:1"))
-		t.Cleanup(service.workers.Wait)
-		if record, _ := node.Endpoint.Self.GetRecord(); record.Address.IsValid() {
-			t.Errorf("the node advertises %v, expected no address", record.Address)
+		public, translated := network.nodes[3], network.start(network.createNode(netem.NATStrict))
+		time.Sleep(time.Minute)
+		for node, expected := range map[*testNode]netip.AddrPort{public: public.host.LocalAddress(), translated: {}} {
+			service := New(node.Config)
+			helper, _ := node.Endpoint.Table.Find(network.nodes[0].getID())
+			service.determineReachability(t.Context(), helper.Contact, netip.MustParseAddrPort("127.0.0.1:1"))
+			t.Cleanup(service.workers.Wait)
+			if record, _ := node.Endpoint.Self.GetRecord(); record.Address != expected {
+				t.Errorf("the node advertises %v, expected %v", record.Address, expected)
+			}
 		}
 	})
 }
@@ -141,5 +144,16 @@ func TestPublicNodeIgnoresTheAddressOfItsHelpersProxy(t *testing.T) {
 		network.start(proxied, func(config *Config) { config.Conn = &proxiedConn{Host: proxied.host} })
 		node := network.start(network.createNode(netem.NATNone))
 		waitUntil(t, time.Minute, "the node publishes its own address", func() bool { return node.GetAddressState().Published == node.host.LocalAddress() })
+	})
+}
+
+// A firewall that filters by address alone admits the new ports of every peer that the node has contacted.
+func TestNodeKeepsItsFallbackWhileOnlyContactedPeersHaveReachedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newTestNetwork(t, 3, 6, 2).nodes[5]
+		time.Sleep(2 * nat.MappingTTL)
+		if record, _ := node.Endpoint.Self.GetRecord(); !record.Address.IsValid() || !record.NeedsFallback {
+			t.Errorf("the record has the address %v and NeedsFallback %t, expected both", record.Address, record.NeedsFallback)
+		}
 	})
 }

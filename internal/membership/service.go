@@ -79,8 +79,10 @@ type Service struct {
 	interfaceMTU atomic.Int32
 	rejoin       chan struct{}
 
-	observed          netip.AddrPort // The public address at the last join.
-	history           verdictHistory
+	observed netip.AddrPort // The public address at the last join.
+	history  verdictHistory
+	// unfilteredAddress has been reached by a peer that this node had not contacted.
+	unfilteredAddress netip.AddrPort
 	startedAt         time.Time
 	nextTestAt        time.Time
 	announcedSequence uint64

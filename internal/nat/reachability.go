@@ -45,6 +45,8 @@ type ReachabilityTest struct {
 	Expected Verdict
 	// MayHaveOldMappings says that a NAT or firewall may still admit the peers of an earlier process.
 	MayHaveOldMappings bool
+	// OnUnsolicitedPing, if set, is called if a prober that this node has not contacted reaches it.
+	OnUnsolicitedPing func()
 }
 
 // Run prefers probers that this node has not contacted, to which the helper relays the request. In a
@@ -62,6 +64,9 @@ func (t ReachabilityTest) Run(ctx context.Context) Verdict {
 		verdict := t.pollProbers(ctx, slices.DeleteFunc(slices.Clone(probers), t.wasContacted), func(ctx context.Context, prober wire.Contact) error {
 			return t.Endpoint.Call(ctx, t.Helper, &wire.DialBack{Prober: wire.Contacts{prober}, Port: t.Address.Port()}, &wire.Accept{})
 		})
+		if verdict == Reachable && !t.MayHaveOldMappings && t.OnUnsolicitedPing != nil {
+			t.OnUnsolicitedPing()
+		}
 		if verdict == Reachable && (t.MayHaveOldMappings || t.Expected != Reachable) {
 			return t.confirmReachable(ctx, append([]wire.Contact{t.Helper}, probers...))
 		}
