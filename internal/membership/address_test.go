@@ -150,10 +150,27 @@ func TestPublicNodeIgnoresTheAddressOfItsHelpersProxy(t *testing.T) {
 // A firewall that filters by address alone admits the new ports of every peer that the node has contacted.
 func TestNodeKeepsItsFallbackWhileOnlyContactedPeersHaveReachedIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := newTestNetwork(t, 3, 6, 2).nodes[5]
+		network := newTestNetwork(t, 3, 0, 0)
+		for range 6 {
+			// An emulated host has no second socket, so its probe is a mock that always succeeds.
+			network.createNode(netem.NATNone).addHandlers = func(endpoint *rpc.Endpoint) {
+				rpc.Handle(endpoint, func(request *rpc.Request, dialBack *wire.DialBack) {
+					if dialBack.NewSocket {
+						request.Reply(&wire.Accept{})
+					} else {
+						request.Reply(wire.NewBusy(time.Second))
+					}
+				})
+			}
+		}
+		network.file.Bootstrap = []identity.BootstrapPeer{network.nodes[0].describe()}
+		for _, node := range network.nodes {
+			network.start(node)
+		}
+		node := network.nodes[5]
 		time.Sleep(2 * nat.MappingTTL)
-		if record, _ := node.Endpoint.Self.GetRecord(); !record.Address.IsValid() || !record.NeedsFallback {
-			t.Errorf("the record has the address %v and NeedsFallback %t, expected both", record.Address, record.NeedsFallback)
+		if record, _ := node.Endpoint.Self.GetRecord(); node.GetReachability() != ReachabilityDirect || !record.NeedsFallback {
+			t.Errorf("reachability %v and NeedsFallback %t, expected direct and true", node.GetReachability(), record.NeedsFallback)
 		}
 	})
 }

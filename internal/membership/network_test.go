@@ -31,6 +31,7 @@ type testNetwork struct {
 }
 
 type testNode struct {
+	addHandlers func(*rpc.Endpoint)
 	*Service
 	host     *netem.Host
 	key      identity.KeyPair
@@ -107,6 +108,9 @@ func (n *testNetwork) start(node *testNode, options ...func(*Config)) *testNode 
 		closest := table.FindClosest(routing.Query{Target: findNode.Target, After: findNode.After, Count: routing.NeighborhoodSize})
 		request.Reply(&wire.Peers{Contacts: append(closest, node.relay.ListAttached(findNode.Target, 4)...)})
 	})
+	if node.addHandlers != nil {
+		node.addHandlers(endpoint)
+	}
 	endpoint.Serve()
 
 	ctx, cancel := context.WithCancel(n.t.Context())
