@@ -12,6 +12,10 @@ const (
 	// maxMemory bounds the buffers of all calls. The excess admits a new caller while the others
 	// still hold their earlier shares.
 	maxMemory = sharedMemory + 32<<20
+	// The first call of a stream waits for no read-ahead, which can be slow or for lost chunks. It may fill
+	// the memory up to maxFirstCallMemory, or up to maxSmallCallMemory if it has minCallWeight.
+	maxFirstCallMemory = maxMemory + 64<<20
+	maxSmallCallMemory = maxFirstCallMemory + 32<<20
 )
 
 // admission bounds the memory that calls take in the node, whatever the number of callers. The zero
@@ -27,17 +31,31 @@ type callerUsage struct {
 	usedBytes int
 	// callCount includes the calls that wait.
 	callCount int
+	// admittedCounts has the streams with admitted calls.
+	admittedCounts map[uint64]int
 }
 
 type waiter struct {
-	caller   *callerUsage
+	caller *callerUsage
+	// streamID is 0 for a call that is no fetch of a stream.
+	streamID uint64
 	size     int
 	admitted chan struct{}
 }
 
+func (w *waiter) getFirstCallLimit() int {
+	switch {
+	case w.streamID == 0:
+		return maxMemory
+	case w.size <= minCallWeight:
+		return maxSmallCallMemory
+	}
+	return maxFirstCallMemory
+}
+
 // acquire waits until the caller may use size more bytes.
-func (a *admission) acquire(ctx context.Context, callerID uint64, size int) (release func(), err error) {
-	w := a.enqueue(callerID, size)
+func (a *admission) acquire(ctx context.Context, callerID, streamID uint64, size int) (release func(), err error) {
+	w := a.enqueue(callerID, streamID, size)
 	release = func() { a.remove(callerID, w) }
 	select {
 	case <-w.admitted:
@@ -48,16 +66,16 @@ func (a *admission) acquire(ctx context.Context, callerID uint64, size int) (rel
 	}
 }
 
-func (a *admission) enqueue(callerID uint64, size int) *waiter {
+func (a *admission) enqueue(callerID, streamID uint64, size int) *waiter {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.callers == nil {
 		a.callers = make(map[uint64]*callerUsage)
 	}
 	if a.callers[callerID] == nil {
-		a.callers[callerID] = new(callerUsage)
+		a.callers[callerID] = &callerUsage{admittedCounts: make(map[uint64]int)}
 	}
-	w := &waiter{caller: a.callers[callerID], size: size, admitted: make(chan struct{})}
+	w := &waiter{caller: a.callers[callerID], streamID: streamID, size: size, admitted: make(chan struct{})}
 	w.caller.callCount++
 	a.waiters = append(a.waiters, w)
 	a.admitWaitersLocked()
@@ -72,6 +90,9 @@ func (a *admission) remove(callerID uint64, w *waiter) {
 	} else {
 		a.usedBytes -= w.size
 		w.caller.usedBytes -= w.size
+		if w.caller.admittedCounts[w.streamID]--; w.caller.admittedCounts[w.streamID] == 0 {
+			delete(w.caller.admittedCounts, w.streamID)
+		}
 	}
 	w.caller.callCount--
 	if w.caller.callCount == 0 {
@@ -80,21 +101,38 @@ func (a *admission) remove(callerID uint64, w *waiter) {
 	a.admitWaitersLocked()
 }
 
-// admitWaitersLocked passes over callers that have their share. It stops at the first other call
-// that does not fit, so that small calls cannot starve a large one.
+// admitWaitersLocked admits the first call of each stream, and then the further calls of callers that are
+// within their share. A call that does not fit stops those after it with the same limit or a lower one, so
+// that small calls cannot starve a large one.
 func (a *admission) admitWaitersLocked() {
-	for index := 0; index < len(a.waiters); {
-		w := a.waiters[index]
-		if w.caller.usedBytes > 0 && w.caller.usedBytes+w.size > sharedMemory/len(a.callers) {
-			index++
-			continue
-		}
-		if a.usedBytes+w.size > maxMemory {
-			return
+	exhaustedLimit := 0
+	admitIfWithin := func(w *waiter, limit int) bool {
+		if limit <= exhaustedLimit || a.usedBytes+w.size > limit {
+			exhaustedLimit = max(exhaustedLimit, limit)
+			return false
 		}
 		a.usedBytes += w.size
 		w.caller.usedBytes += w.size
-		a.waiters = slices.Delete(a.waiters, index, index+1)
+		w.caller.admittedCounts[w.streamID]++
 		close(w.admitted)
+		return true
 	}
+	a.removeWaitersLocked(func(w *waiter) bool {
+		return w.caller.admittedCounts[w.streamID] == 0 && admitIfWithin(w, w.getFirstCallLimit())
+	})
+	a.removeWaitersLocked(func(w *waiter) bool {
+		return w.caller.usedBytes+w.size <= sharedMemory/len(a.callers) && admitIfWithin(w, maxMemory)
+	})
+}
+
+// removeWaitersLocked calls isAdmitted once for each waiter, in order of arrival.
+func (a *admission) removeWaitersLocked(isAdmitted func(*waiter) bool) {
+	remaining := a.waiters[:0]
+	for _, w := range a.waiters {
+		if !isAdmitted(w) {
+			remaining = append(remaining, w)
+		}
+	}
+	clear(a.waiters[len(remaining):])
+	a.waiters = remaining
 }

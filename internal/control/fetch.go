@@ -30,6 +30,7 @@ const (
 type fetchArguments struct {
 	Key                  chunk.Key
 	Size, Offset, Length int
+	MaxWholeSize         int
 	Stream               uint64
 	Timeout              time.Duration
 	IsUnordered          bool
@@ -44,7 +45,7 @@ func newFetchArguments(r download.Request) fetchArguments {
 	offset, end := r.GetRange(r.Size)
 	isAligned := offset%chunk.BlockSize == 0 && (end%chunk.BlockSize == 0 || end == r.Size)
 	return fetchArguments{
-		Key: r.Key, Size: r.Size, Offset: r.Offset, Length: r.Length, Stream: r.Stream, Timeout: r.Timeout,
+		Key: r.Key, Size: r.Size, Offset: r.Offset, Length: r.Length, MaxWholeSize: r.MaxWholeSize, Stream: r.Stream, Timeout: r.Timeout,
 		IsUnordered: r.IsUnordered, FollowingBytes: r.FollowingBytes, IsResumed: r.IsResumed,
 		SendsBlocks: r.OnBlock != nil && isAligned && len(r.Buffer) == end-offset, SendsSupply: r.OnLate != nil || r.OnMissing != nil,
 	}
@@ -52,7 +53,7 @@ func newFetchArguments(r download.Request) fetchArguments {
 
 func (a fetchArguments) buildRequest() download.Request {
 	return download.Request{
-		Key: a.Key, Size: a.Size, Offset: a.Offset, Length: a.Length, Stream: a.Stream, Timeout: a.Timeout,
+		Key: a.Key, Size: a.Size, Offset: a.Offset, Length: a.Length, MaxWholeSize: a.MaxWholeSize, Stream: a.Stream, Timeout: a.Timeout,
 		IsUnordered: a.IsUnordered, FollowingBytes: a.FollowingBytes,
 	}
 }
@@ -172,7 +173,7 @@ func (s *Server) serveFetch(c *serverCall) error {
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	buffer, release, err := s.admitCall(c, getFetchSize(request))
+	buffer, release, err := s.admitCall(c, request.Stream, getFetchSize(request))
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func TestAdmissionBoundsTheMemoryOfManyCallers(t *testing.T) {
 			calls.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(index)*time.Second/10)
 				defer cancel()
-				release, err := a.acquire(ctx, index%200, chunk.MaxSize)
+				release, err := a.acquire(ctx, index%200, 0, chunk.MaxSize)
 				if err != nil {
 					return
 				}
@@ -76,12 +76,12 @@ func TestStalledCallerLeavesMemoryForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var a admission
 		for range 100 {
-			go func() { _, _ = a.acquire(t.Context(), 1, chunk.MaxSize) }()
+			go func() { _, _ = a.acquire(t.Context(), 1, 0, chunk.MaxSize) }()
 		}
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := a.acquire(ctx, 2, chunk.MaxSize); err != nil {
+		if _, err := a.acquire(ctx, 2, 0, chunk.MaxSize); err != nil {
 			t.Fatal(err)
 		}
 	})

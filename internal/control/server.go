@@ -137,7 +137,7 @@ func (s *Server) serveCall(ctx context.Context, conn *net.UnixConn) {
 
 // admitCall waits until the caller may use a buffer of at least size bytes, and reads the call's body
 // into it. A call that needs no buffer, such as a ping, never waits.
-func (s *Server) admitCall(c *serverCall, size int) (buffer []byte, release func(), err error) {
+func (s *Server) admitCall(c *serverCall, streamID uint64, size int) (buffer []byte, release func(), err error) {
 	size = max(size, c.bodySize)
 	watchCaller := func() {
 		_, _ = c.conn.Read(make([]byte, 1)) // Returns when either side closes.
@@ -149,7 +149,7 @@ func (s *Server) admitCall(c *serverCall, size int) (buffer []byte, release func
 	if size == 0 && c.request.Method != methodFetch {
 		return nil, func() {}, nil
 	}
-	release, err = s.admission.acquire(c.ctx, c.request.Caller, max(chunkbuffer.GetWeight(size), minCallWeight))
+	release, err = s.admission.acquire(c.ctx, c.request.Caller, streamID, max(chunkbuffer.GetWeight(size), minCallWeight))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -169,7 +169,7 @@ func (s *Server) admitCall(c *serverCall, size int) (buffer []byte, release func
 }
 
 func (s *Server) serveHandler(c *serverCall) error {
-	body, release, err := s.admitCall(c, 0)
+	body, release, err := s.admitCall(c, 0, 0)
 	if err != nil {
 		return err
 	}

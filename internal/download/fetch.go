@@ -218,6 +218,7 @@ func (f *fetch) reportProgress(now time.Time) {
 	}
 	if a.isComplete() {
 		f.engine.saveHint(now, f)
+		f.trace.ChunkSize = a.size
 		f.finish(now, a.getRange(f.request.GetRange(a.size)), nil)
 	}
 }

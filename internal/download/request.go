@@ -36,6 +36,9 @@ type Request struct {
 	// Offset and Length select a range. Length 0 means up to the end. Both must be 0 when Size
 	// is UnknownSize.
 	Offset, Length int
+	// MaxWholeSize, if positive, limits a fetch of UnknownSize: of a larger chunk it gets only the last block,
+	// which proves Trace.ChunkSize. It is a multiple of chunk.BlockSize.
+	MaxWholeSize int
 	// Buffer is optional scratch memory, used if its capacity is at least Size. It is not
 	// touched after the Result is delivered.
 	Buffer []byte
@@ -101,6 +104,9 @@ func (r Request) Contradicts(size int) bool { return r.Size != UnknownSize && r.
 
 // GetRange returns the requested bytes, as [offset, end), of a chunk of size bytes.
 func (r Request) GetRange(size int) (offset, end int) {
+	if r.Size == UnknownSize && r.MaxWholeSize > 0 && size > r.MaxWholeSize {
+		return (chunk.CountBlocks(size) - 1) * chunk.BlockSize, size
+	}
 	if r.Length == 0 {
 		return r.Offset, size
 	}
@@ -126,6 +132,8 @@ type Trace struct {
 	FirstBlock time.Duration
 	Finish     time.Duration
 
+	// ChunkSize is that of a successful fetch. Only the chunk's last block proves it.
+	ChunkSize int
 	// RoundTripCount is the length of the chain of requests that led to FirstHolder.
 	RoundTripCount int
 	HolderCount    int // Peers that delivered data.

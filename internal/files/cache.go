@@ -60,7 +60,7 @@ func (s *segment) contains(e extent) bool {
 		return false
 	}
 	if e.link.Size == download.UnknownSize {
-		return s.link == e.link || (s.isLoaded && s.isWhole())
+		return s.link == e.link || (s.isLoaded && s.offset+s.length == s.link.Size) // The last block proves the size.
 	}
 	return s.link == e.link && s.offset <= e.offset && e.offset < s.offset+s.length
 }
@@ -77,7 +77,7 @@ func (m *Memory) findSegmentLocked(e extent) *segment {
 	return nil
 }
 
-// findLoaded returns the manifest and the size of a chunk that is cached whole.
+// findLoaded returns the manifest and the size of a chunk, if the cache has them.
 func (m *Memory) findLoaded(link manifest.Link) (content segmentContent, isFound bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -173,6 +173,9 @@ func (m *Memory) complete(s *segment, content segmentContent, err error) {
 	s.isLoaded = true
 	if s.link.Size == download.UnknownSize {
 		s.link.Size, s.length = content.chunkSize, content.chunkSize
+		if content.manifest == nil && len(content.data) < content.chunkSize { // The segment has only the size.
+			s.offset, s.length = content.chunkSize, 0
+		}
 	}
 	m.reservedBytes += content.estimateWeight() - s.weight
 	s.weight = content.estimateWeight()

@@ -22,6 +22,8 @@ type fetch struct {
 	blocks *chunk.BlockTracker
 	// awaited, if not nil, is unset while the fetch only reads ahead.
 	awaited *latch
+	// chunkSize, if not nil, receives download.Trace.ChunkSize.
+	chunkSize *int
 	supply
 }
 
@@ -51,6 +53,9 @@ func (r *Resolver) startFetch(ctx context.Context, f fetch) func() ([]byte, erro
 		switch {
 		case result.Err == nil:
 			r.memory.parityBudget.recordFetch(len(result.Data))
+			if f.chunkSize != nil {
+				*f.chunkSize = result.Trace.ChunkSize
+			}
 			return result.Data, nil
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)

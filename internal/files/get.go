@@ -128,6 +128,7 @@ func newDownloader(ctx context.Context, fetcher Fetcher, options GetOptions) *do
 	memory := ensureMemory(options.Memory)
 	resolver := memory.NewResolver(fetcher, options.Timeout)
 	resolver.setOnChunk(options.OnChunk)
+	resolver.fetchesWholeRoot = true
 	return &downloader{resolver: resolver, options: options, window: newWindow(ctx, memory, downloadWindowSize), streamID: generateStreamID()}
 }
 

@@ -32,9 +32,7 @@ const (
 // not reserved. Nothing waits for memory that another transfer holds, because that transfer's
 // caller can be stalled: each may exceed the limit by one request.
 type Memory struct {
-	limit int
-	// unknownSizeSlots bounds the fetches of raw chunks whose size is known only on arrival.
-	unknownSizeSlots    *semaphore.Weighted
+	limit               int
 	reconstructionSlots *semaphore.Weighted
 	paritySearches      *lru.Cache[chunk.Key, *paritySearch]
 	parityBudget        parityBudget
@@ -60,7 +58,6 @@ func NewMemory(limit int) *Memory {
 	searches, _ := lru.New[chunk.Key, *paritySearch](maxParitySearches) // The size is positive.
 	return &Memory{
 		limit:               limit,
-		unknownSizeSlots:    semaphore.NewWeighted(int64(limit / chunk.MaxSize)),
 		reconstructionSlots: semaphore.NewWeighted(maxReconstructions),
 		paritySearches:      searches,
 		segments:            make(map[manifest.CID][]*segment),

@@ -16,6 +16,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
+// maxWholeRootSize is the largest raw root that is fetched in order to learn its size. Of any other, that
+// takes two blocks as well: the first, which finds the holders, and the last.
+const maxWholeRootSize = 2 * chunk.BlockSize
+
 var errTooDeep = fmt.Errorf("%w: more than %d nested manifests", manifest.ErrInvalid, manifest.MaxDepth)
 
 // Resolver reads files and directories through a cache. It is safe for concurrent use and holds
@@ -27,6 +31,8 @@ type Resolver struct {
 	traversals traversalDetector
 	// prefetchStreamID serves prefetches in order, with one share of the downlink for all of them.
 	prefetchStreamID uint64
+	// fetchesWholeRoot is set for a download, which needs all of a raw root, and not only its size.
+	fetchesWholeRoot bool
 
 	onChunkMutex sync.Mutex
 	onChunk      func(download.Request, download.Trace)
@@ -90,18 +96,20 @@ func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *s
 		request.Buffer = make([]byte, s.length) // A pooled buffer would weigh as much as a whole chunk.
 	}
 	f, startTime := fetch{extent: s.extent, request: request, blocks: new(chunk.BlockTracker), awaited: s.awaited, supply: s.supply}, time.Now()
-	var wait func() ([]byte, error)
-	if e.link.Size == download.UnknownSize && !e.link.CID.IsManifest {
-		wait = func() ([]byte, error) { return r.fetchUnknownSize(fetchCtx, f) }
-	} else {
-		// The fetch starts on this goroutine, because a stream's order is its priority.
-		wait = r.startFetch(fetchCtx, f)
+	var provenSize int
+	if e.link.Size == download.UnknownSize && !e.link.CID.IsManifest && !r.fetchesWholeRoot {
+		f.request.MaxWholeSize, f.chunkSize = maxWholeRootSize, &provenSize
 	}
+	// The fetch starts on this goroutine, because a stream's order is its priority.
+	wait := r.startFetch(fetchCtx, f)
 	go func() {
 		var content segmentContent
 		data, err := wait()
 		if err == nil {
 			content, err = decodeSegment(e.link, data)
+			if provenSize > len(data) {
+				content = segmentContent{chunkSize: provenSize}
+			}
 			content.fetchTime = time.Since(startTime)
 		} else {
 			chunkbuffer.Release(request.Buffer)
@@ -117,14 +125,6 @@ func touchPages(buffer []byte) {
 	for offset := 0; offset < len(buffer); offset += os.Getpagesize() {
 		buffer[offset] = 0
 	}
-}
-
-func (r *Resolver) fetchUnknownSize(ctx context.Context, f fetch) ([]byte, error) {
-	if err := r.memory.unknownSizeSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer r.memory.unknownSizeSlots.Release(1)
-	return r.startFetch(ctx, f)()
 }
 
 func decodeSegment(link manifest.Link, data []byte) (segmentContent, error) {

@@ -9,12 +9,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 func TestUnavailableRawChunksDelayNoOther(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		store := new(filestest.Store)
 		healthy, resolver := putBytes(t, store, []byte("a")).CID, NewMemory(MinMemoryLimit).NewResolver(store, 0)
@@ -31,7 +29,6 @@ func TestUnavailableRawChunksDelayNoOther(t *testing.T) {
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		_, violation = resolver.Stat(ctx, healthy, "")
+		must(resolver.Stat(ctx, healthy, ""))
 	})
-	knownbug.ExpectFailure(t, "F67", violation)
 }

@@ -48,7 +48,7 @@ func (n *Node) StartFetch(ctx context.Context, request download.Request) <-chan 
 
 // readLocalRange reads into a buffer of its own, because a disk read can outlast its fetch.
 func (n *Node) readLocalRange(ctx context.Context, reader server.ChunkReader, request download.Request, size int) download.Result {
-	trace := download.Trace{Start: time.Now()}
+	trace := download.Trace{Start: time.Now(), ChunkSize: size}
 	select {
 	case n.localReads <- struct{}{}:
 		defer func() { <-n.localReads }()

@@ -46,3 +46,20 @@ func TestFetchDoesNotWaitForHungLocalDisk(t *testing.T) {
 		time.Sleep(stallTime)
 	})
 }
+
+func TestFetchOfUnknownSizeCanStopAtTheLastBlock(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 5, nil)
+		reader := cluster.AddClient(nodetest.Options{})
+		for size, expectedLength := range map[int]int{0: 0, 32_768: 32_768, 32_769: 1, 1 << 20: 16_384} {
+			data := cluster.MakeData(size)
+			saved, _ := cluster.Save(reader, data)
+			for _, member := range []*nodetest.Member{reader, cluster.Nodes[0]} {
+				result := <-member.StartFetch(t.Context(), download.Request{Key: saved.Key, Size: download.UnknownSize, MaxWholeSize: 32_768})
+				if result.Err != nil || result.Trace.ChunkSize != size || !bytes.Equal(result.Data, data[size-expectedLength:]) {
+					t.Errorf("chunk of %d bytes: got %d, ChunkSize %d and error %v", size, len(result.Data), result.Trace.ChunkSize, result.Err)
+				}
+			}
+		}
+	})
+}

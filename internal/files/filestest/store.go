@@ -100,7 +100,8 @@ func (s *Store) StartFetch(ctx context.Context, request download.Request) <-chan
 	results := make(chan download.Result, 1)
 	go func() {
 		data, err := s.fetch(ctx, request)
-		results <- download.Result{Data: data, Err: err}
+		whole, _ := s.Get(request.Key)
+		results <- download.Result{Data: data, Err: err, Trace: download.Trace{ChunkSize: len(whole)}}
 	}()
 	return results
 }
