@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 )
 
@@ -48,12 +49,20 @@ func (s *Service) Drain(ctx context.Context, targetBytes int64) error {
 	if s.Endpoint.Self.HasDuplicate() {
 		return fmt.Errorf("drain: %w while another process runs a copy of its data directory; stop one of them", store.ErrSuspended)
 	}
+	if err := <-s.Store.Supervise(ctx, func(ctx context.Context) error { return s.drainInTurn(ctx, targetBytes) }); err != nil {
+		return fmt.Errorf("drain: %w", err)
+	}
+	return nil
+}
+
+// drainInTurn waits for the slot, drains, and restores the node after an error.
+func (s *Service) drainInTurn(ctx context.Context, targetBytes int64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.drain.cancels.Store(ctx, cancel)
 	defer s.drain.cancels.Delete(ctx)
 	if s.drain.slot.Acquire(ctx, 1) != nil {
-		return fmt.Errorf("drain: %w", context.Cause(ctx))
+		return context.Cause(ctx)
 	}
 	defer s.drain.slot.Release(1)
 
@@ -67,7 +76,7 @@ func (s *Service) Drain(ctx context.Context, targetBytes int64) error {
 			s.restoreRetiredChunks()
 			s.Records.Resume()
 		}
-		return fmt.Errorf("drain: %w", err)
+		return err
 	}
 	return nil
 }
@@ -96,6 +105,10 @@ func (s *Service) CancelDrain(ctx context.Context) error {
 	for _, cancel := range s.drain.cancels.Range {
 		cancel.(context.CancelCauseFunc)(errDrainCanceled)
 	}
+	return <-s.Store.Supervise(ctx, s.undoDrain)
+}
+
+func (s *Service) undoDrain(ctx context.Context) error {
 	if s.drain.slot.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}
@@ -109,14 +122,14 @@ func (s *Service) CancelDrain(ctx context.Context) error {
 	return nil
 }
 
-// unretireChunks undoes the handoffs that a crash interrupted.
+// unretireChunks undoes, once a scan interval, the handoffs that a crash or a disk fault has interrupted.
 func (s *Service) unretireChunks(ctx context.Context) {
-	if s.drain.slot.Acquire(ctx, 1) != nil {
-		return
-	}
-	defer s.drain.slot.Release(1)
-	if !s.Store.IsDrained() {
-		s.restoreRetiredChunks()
+	for ctx.Err() == nil && s.drain.slot.Acquire(ctx, 1) == nil {
+		if !s.Store.IsDrained() && s.Store.Err() == nil {
+			s.restoreRetiredChunks()
+		}
+		s.drain.slot.Release(1)
+		rpc.Sleep(ctx, s.config.GetScanInterval())
 	}
 }
 

@@ -1,6 +1,8 @@
 package repair_test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -71,6 +74,43 @@ func TestFirstReleaseHolderIsReplacedOnlyIfItsDiskHangs(t *testing.T) {
 				time.Sleep(3 * testSettings.AbsenceTimeout)
 				if count := len(n.listHolders(saved.Key)); count != expectedCount {
 					n.t.Errorf("%d replicas, expected %d", count, expectedCount)
+				}
+			})
+		})
+	}
+}
+
+func TestCommandsEndWhileTheLocalDiskHangs(t *testing.T) {
+	for name, run := range map[string]func(context.Context, *nodetest.Member, chunk.Key) (isExpected bool){
+		"check": func(ctx context.Context, local *nodetest.Member, key chunk.Key) bool {
+			health, err := local.CheckChunk(ctx, key)
+			return err == nil && health.CountHolders(repair.Verified) == 4
+		},
+		"repair": func(ctx context.Context, local *nodetest.Member, key chunk.Key) bool {
+			_, err := local.RepairChunk(ctx, key)
+			return err == nil
+		},
+		"drain": func(ctx context.Context, local *nodetest.Member, _ chunk.Key) bool {
+			return errors.Is(local.Drain(ctx, 0), store.ErrUnavailable)
+		},
+		"cancel drain": func(ctx context.Context, local *nodetest.Member, _ chunk.Key) bool {
+			return errors.Is(local.CancelDrain(ctx), store.ErrUnavailable)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 7, 0, repair.Config{}, func(n *network) {
+				saved, signers := n.Save(n.client, n.MakeData(1000))
+				getFaultFS(signers[0]).isHung.Store(true)
+				results := make(chan bool, 1)
+				go func() { results <- run(n.t.Context(), signers[0], saved.Key) }()
+				time.Sleep(50 * time.Second)
+				if len(results) == 0 || !<-results {
+					n.t.Error("the command has not ended with the expected result after 50 s")
+				}
+				getFaultFS(signers[0]).isHung.Store(false)
+				time.Sleep(5 * time.Minute)
+				if path := findChunkPath(signers[0], saved.Key); !signers[0].GetStatus().AcceptsChunks || filepath.Ext(path) == ".retired" {
+					n.t.Errorf("after its disk has recovered, the node accepts no chunks or has not restored %s", path)
 				}
 			})
 		})

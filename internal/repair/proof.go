@@ -27,7 +27,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 	if id == s.Endpoint.Self.ID && s.Store != nil {
 		holder.contact = s.getOwnContact()
 		holder.size, _ = s.Store.GetSize(key)
-		holder.status = s.examineOwnReplica(key, depth)
+		holder.status = s.examineOwnReplica(ctx, key, depth)
 		return holder
 	}
 	holder.status = Unreachable
@@ -108,13 +108,20 @@ func (s *Service) waitForReplicaRead(ctx context.Context, route wire.Contact, ke
 	return holding
 }
 
-func (s *Service) examineOwnReplica(key chunk.Key, depth surveyDepth) HolderStatus {
+func (s *Service) examineOwnReplica(ctx context.Context, key chunk.Key, depth surveyDepth) HolderStatus {
 	if s.Store.Err() != nil {
 		return Unreachable
 	}
 	var err error
 	if depth == fullDepth {
-		_, _, err = s.Store.Read(key)
+		select {
+		case <-ctx.Done():
+			return Busy
+		case err = <-s.Store.Supervise(ctx, func(context.Context) error {
+			_, _, readErr := s.Store.Read(key)
+			return readErr
+		}):
+		}
 	}
 	switch {
 	case !s.isStored(key):
@@ -130,6 +137,9 @@ func (s *Service) examineOwnReplica(key chunk.Key, depth surveyDepth) HolderStat
 // queryHolder returns a nil Holding if the node at route is alive, but its build ignores queries.
 func (s *Service) queryHolder(ctx context.Context, route wire.Contact, query *wire.Repair) (*wire.Holding, error) {
 	if route.ID == s.Endpoint.Self.ID && s.Store != nil {
+		if err := s.Store.Err(); err != nil {
+			return nil, err
+		}
 		return s.describeHolding(*query.Query), nil
 	}
 	holding := new(wire.Holding)

@@ -12,6 +12,8 @@ const (
 	// the default command timeout of Linux's SCSI and NVMe drivers.
 	hangTimeout   = 30 * time.Second
 	intervalCount = int32(hangTimeout/monitorInterval) + 1
+
+	hangPollInterval = time.Second
 )
 
 // watchdog counts pending disk operations by the monitorInterval in which they began, which costs a
@@ -45,6 +47,33 @@ func (w *watchdog) advanceInterval() error {
 func (s *Store) runWatchdog(ctx context.Context) {
 	for sleep(ctx, monitorInterval) {
 		s.setFault(&s.hangFault, s.watchdog.advanceInterval())
+	}
+}
+
+// Supervise runs task in a goroutine. The returned channel receives its result or, as soon as the disk counts
+// as hung, an error that wraps ErrUnavailable. In that case task's context ends, and task may still be running.
+func (s *Store) Supervise(ctx context.Context, task func(context.Context) error) <-chan error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	done, result := make(chan error, 1), make(chan error, 1)
+	go func() { done <- task(ctx) }()
+	go func() {
+		err := s.waitUnlessHung(done)
+		cancel(err)
+		result <- err
+	}()
+	return result
+}
+
+func (s *Store) waitUnlessHung(done <-chan error) error {
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(hangPollInterval):
+			if err := s.hangFault.get(); err != nil {
+				return err
+			}
+		}
 	}
 }
 
