@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -96,7 +98,8 @@ func (c *Client) ListCatalog(ctx context.Context, filter CatalogFilter) iter.Seq
 }
 
 // AddToCatalog records content that is already saved, as [Client.Put] does for new content. With a
-// name, it becomes the latest edition of that name. It fails if the content's root cannot be fetched.
+// name, it becomes the latest edition of that name. It returns a [RefusedError] if a chunk of
+// the content has not been saved.
 func (c *Client) AddToCatalog(ctx context.Context, cid CID, name string, publisher *Publisher) (CatalogEntry, error) {
 	if err := c.checkPublisher(publisher); err != nil {
 		return CatalogEntry{}, err
@@ -108,7 +111,38 @@ func (c *Client) AddToCatalog(ctx context.Context, cid CID, name string, publish
 	if err != nil {
 		return CatalogEntry{}, err
 	}
+	checkChunk := func(ctx context.Context, audited files.AuditedChunk) (_ files.ChunkState, err error) {
+		if !audited.IsParity {
+			err = c.confirmSaved(ctx, audited.Key, publisher)
+		}
+		return files.ChunkState{IsAvailable: true}, err
+	}
+	audit := files.AuditOptions{CheckChunk: checkChunk, Concurrency: maxConcurrentChecks, OnFile: func(FileHealth) {}}
+	if err := c.resolver.Audit(ctx, root, audit); err != nil {
+		return CatalogEntry{}, err
+	}
 	return c.getCatalog().Record(ctx, publisher, name, cid, root.Totals.Size)
+}
+
+// confirmSaved returns nil if key has its mark, or has its receipts. It then writes a mark that the voters deny.
+func (c *Client) confirmSaved(ctx context.Context, key ChunkKey, publisher *Publisher) error {
+	const markTimeout = 5 * time.Second
+	markCtx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	isMarked, markErr := c.backend.FindCatalogMarks(markCtx, catalog.MarkPair{key, key})
+	if isMarked && markErr == nil {
+		return nil
+	}
+	health, err := c.checkChunk(ctx, key, false)
+	switch {
+	case err != nil:
+		return err
+	case len(health.Holders) < ReplicaCount || health.LiveReplicas == 0:
+		return &RefusedError{Key: key, ReceiptCount: len(health.Holders), Reason: "the content is not saved completely, so upload it again"}
+	case markErr != nil:
+		return nil // An entry without a name does not need the quorum of a denial.
+	}
+	return c.backend.WriteCatalog(ctx, catalog.Write{Marks: []wire.SavedKey{{Key: key, Authorization: publisher.Authorize(c.network.ID, key)}}})
 }
 
 // checkName returns an error unless name is empty, or publisher can publish it.

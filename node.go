@@ -15,6 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/traffic"
 	"github.com/lumen-archive/lumen/internal/udp"
+	"github.com/lumen-archive/lumen/internal/voter"
 )
 
 const (
@@ -95,7 +96,7 @@ func StartNode(network *Network, config NodeConfig) (*Node, error) {
 		return nil, err
 	}
 	inner, err := node.Start(node.Config{
-		MeasureRunQueue: rpc.NewRunQueueMeter().MeasureLength,
+		MeasureRunQueue: rpc.NewRunQueueMeter().MeasureLength, CheckpointDirectory: voter.CreateCheckpointDirectory(),
 
 		Network: network, Conn: conn, DataDirectory: config.DataDirectory, Advertise: config.Advertise,
 		Quota: config.Quota, CacheSize: config.CacheSize, ProviderLimit: config.ProviderLimit,

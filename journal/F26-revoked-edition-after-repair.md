@@ -5,4 +5,4 @@
 - **Cause:** An entry without acceptance marks was taken to follow the revocation.
 - **Fix:** A repair that cannot show that it has all marks of names leaves a permanent flag. With it, such an entry makes its name time out. Between the loss of all journals and the repair there is no flag yet.
 - **Cost:** In such a shard, and after the repair of an upgrade, an injected entry makes its name time out until a cutoff or a new edition.
-- **Test:** The tester's script only.
+- **Test:** TestRevokedEditionIsNotDeniedAfterItsMarksAreLost.

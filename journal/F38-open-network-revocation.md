@@ -5,4 +5,4 @@
 - **Cause:** Marks were not checked, and repairs used an authorizer without the live revocations.
 - **Fix:** One authorizer checks both. Marks need no key in an open network, so a modified client can still write them; a cutoff voids its entries.
 - **Cost:** A revoked key can no longer upload to an open network.
-- **Test:** The tester's script only.
+- **Test:** TestRevokedKeyNeitherPublishesNorRepairsInAnOpenNetwork.

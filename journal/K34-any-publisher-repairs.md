@@ -5,4 +5,4 @@
 - **Cause:** Healthy lists were emptied, and epochs had no limit.
 - **Fix:** A healthy shard keeps its list. Empty lists do not spread. Epochs have a limit that each revocation raises, and a repair replaces a stored list above it. A publisher with a modified program can still replace lists until it is revoked.
 - **Cost:** A node of f5e6ecf that has stored an epoch above the limit votes again only after an upgrade.
-- **Test:** TestRepairRecoversFromAnyStoredEpoch, TestInterruptedRepairKeepsMarksAndWrites. No test covers the rise of the limit.
+- **Test:** TestRepairRecoversFromAnyStoredEpoch, TestInterruptedRepairKeepsMarksAndWrites. TestRevocationLetsARepairExceedTheHighestEpoch covers the rise of the limit.

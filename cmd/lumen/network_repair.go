@@ -50,11 +50,11 @@ func (cmd *repairNetworkCommand) Run(ctx context.Context, c *console) error {
 		return fmt.Errorf("%w (the repair is unfinished, and uploads may be refused until it is run again)", err)
 	case err != nil:
 		return err
-	case len(report.Shards) == 0:
+	case len(report.Shards)+len(report.IncompleteShards) == 0:
 		return c.printResult(report, "All %d shards are healthy. Nothing was changed.\n", lumen.ShardCount)
 	case len(report.IncompleteShards) > 0:
-		c.printNote("Absent keys still time out in %d shards, because marks may exist only on voters that did not answer. "+
-			"Once each of them is stopped or connected again, repeat the repair with --yes.", len(report.IncompleteShards))
+		c.printNote("%d shards are not repaired, and absent keys still time out in them, because marks may exist only on voters that did not answer. "+
+			"Start or reconnect those, or make sure that they are stopped and repeat the repair with --yes.", len(report.IncompleteShards))
 	}
 	return c.printResult(report, "Repaired %d of %d shards, with the marks of %d chunks.\n", len(report.Shards), lumen.ShardCount, report.MarkCount)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/keyspace"
 )
 
 // shardBits are the leading bits of a key that select its voters.
@@ -80,39 +79,4 @@ func (s *Service) FindMarks(ctx context.Context, pair MarkPair) (isMarked bool, 
 	}
 	err = group.Wait()
 	return !slices.Contains(isFound[:], false), err
-}
-
-// ListMarkPositions returns the positions within r of the marks of the entries that this node stores.
-// A network repair restores marks from them.
-func (s *Service) ListMarkPositions(r keyspace.Range) (positions []uint64) {
-	shards := keyspace.Range{First: keyspace.NewPrefix(r.First, shardBits).First, Last: keyspace.NewPrefix(r.Last, shardBits).Last}
-	for key := range s.Store.IterateKeys(shards.GetFirstKey()) {
-		if keyspace.GetPosition(key) > shards.Last {
-			break
-		}
-		for _, mark := range s.listStoredMarks(key) {
-			if position := keyspace.GetPosition(mark); (keyspace.Set{r}).Contains(position) {
-				positions = append(positions, position)
-			}
-		}
-	}
-	return positions
-}
-
-// listStoredMarks returns nothing for a damaged replica, whose marks the other holders supply, and for
-// a revoked key, which may have signed the entry after its revocation.
-func (s *Service) listStoredMarks(key chunk.Key) []chunk.Key {
-	if size, _ := s.Store.GetSize(key); !IsEntrySize(size) {
-		return nil
-	}
-	data, _ := s.Store.ReadBlocks(key, 0, 1, nil)
-	stored, err := s.verifier.decodeChunk(key, data)
-	if err != nil || stored.applyRevocations(s.Authorizer.GetRevocationSet()).IsRevoked || stored.Name == "" {
-		return nil
-	}
-	if len(listEncodings(stored.Publisher, stored.Name)) > 1 {
-		// The reservation gives the entry precedence over the lower editions of other encodings.
-		return stored.getReservationMarks(stored.Edition).appendTo(stored.listMarks())
-	}
-	return stored.listMarks()
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/diskem"
 	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/voter"
 )
 
 func TestListMarkPositionsIncludesTheEntryAtABatchBoundary(t *testing.T) {
@@ -38,6 +40,8 @@ func TestListMarkPositionsIncludesTheEntryAtABatchBoundary(t *testing.T) {
 	entryKey := chunk.Sum(entryData)
 	storeChunk(entryData)
 
+	storedOnlyCtx, cancel := context.WithCancel(t.Context())
+	cancel()
 	service := &Service{Config: Config{Store: chunks, Authorizer: identity.NewAuthorizer(network)}, verifier: newVerifier(network)}
 	for seed, entryIndex := 0, 0; entryIndex < 4097; seed++ {
 		data := fmt.Append(nil, seed)
@@ -49,7 +53,7 @@ func TestListMarkPositionsIncludesTheEntryAtABatchBoundary(t *testing.T) {
 		if entryIndex < 4095 {
 			continue
 		}
-		if markCount := len(service.ListMarkPositions(keyspace.Range{Last: math.MaxUint64})); markCount != 4 {
+		if markCount := len(service.ListMarkPositions(storedOnlyCtx, keyspace.Range{Last: math.MaxUint64}, voter.InventoryQuery{OnProgress: func() {}})); markCount != 4 {
 			t.Errorf("ListMarkPositions returned %d marks for an entry at index %d, expected 4", markCount, entryIndex)
 		}
 	}

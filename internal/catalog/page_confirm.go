@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -35,13 +36,31 @@ func (p *pageSearch) confirmPage(ctx context.Context, target identity.NodeID, pa
 			shardKeys = append(shardKeys, shard.GetFirstKey())
 		}
 	}
-	counts, err := mapConcurrently(ctx, shardKeys, p.Voters.CountUnresponsiveQuorum)
-	if err != nil {
+	askVoters := func() error {
+		counts, err := mapConcurrently(ctx, shardKeys, p.Voters.CountUnresponsiveQuorum)
+		page.UnresponsiveVoterCount = slices.Max(counts)
 		return err
 	}
-	page.UnresponsiveVoterCount = slices.Max(counts)
-	if page.UnresponsiveVoterCount == 0 {
-		p.askRemainingTables(ctx, p.listRemainingTables(target, page.Last), page.Last)
+	if err := askVoters(); err != nil || page.UnresponsiveVoterCount > 0 {
+		return err
+	}
+	tables := p.listRemainingTables(target, page.Last)
+	wasLive := make(map[identity.NodeID]bool)
+	for _, contact := range tables {
+		known, isKnown := p.Endpoint.Table.Find(contact.ID)
+		wasLive[contact.ID] = !isKnown || known.IsLive()
+	}
+	unanswered := p.askRemainingTables(ctx, tables, page.Last)
+	if len(unanswered) < placement.ReplicaCount {
+		return nil
+	}
+	// A partition may have begun since the voters answered.
+	if err := askVoters(); err != nil || page.UnresponsiveVoterCount > 0 {
+		return err
+	}
+	// Under churn, as many of the closest nodes have often been offline for long, and others have their records.
+	if failed := slices.DeleteFunc(unanswered, func(contact wire.Contact) bool { return !wasLive[contact.ID] }); len(failed) >= placement.ReplicaCount {
+		return fmt.Errorf("%d of the closest provider tables did not answer, and can have other entries", len(failed))
 	}
 	return nil
 }
@@ -60,8 +79,9 @@ func (p *pageSearch) listRemainingTables(target identity.NodeID, last uint64) []
 	})
 }
 
-// askRemainingTables adds the entries up to last that tables have and p.answers lack.
-func (p *pageSearch) askRemainingTables(ctx context.Context, tables []wire.Contact, last uint64) {
+// askRemainingTables adds the entries up to last that tables have and p.answers lack. It returns
+// the tables that have not answered.
+func (p *pageSearch) askRemainingTables(ctx context.Context, tables []wire.Contact, last uint64) (unanswered []wire.Contact) {
 	defer p.calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
@@ -80,26 +100,27 @@ func (p *pageSearch) askRemainingTables(ctx context.Context, tables []wire.Conta
 	for _, answer := range p.answers {
 		knownIDs[answer.sender] = true
 	}
-	unansweredCount := len(tables) + max(routing.NeighborhoodSize-len(knownIDs), 0)
+	unanswered, unknownCount := slices.Clone(tables), max(routing.NeighborhoodSize-len(knownIDs), 0)
 	for _, contact := range tables {
 		p.startCall(ctx, func() func() {
 			answers, err := p.askTableUntil(ctx, contact, last, knownTags)
 			return func() {
 				p.answers = append(p.answers, answers...)
 				if err == nil || isCatalogUnsupported(err) {
-					unansweredCount--
+					unanswered = slices.DeleteFunc(unanswered, func(other wire.Contact) bool { return other.ID == contact.ID })
 				}
 			}
 		})
 	}
-	for pendingCount := len(tables); pendingCount > 0 && unansweredCount >= placement.ReplicaCount; pendingCount-- {
+	for pendingCount := len(tables); pendingCount > 0 && len(unanswered)+unknownCount >= placement.ReplicaCount; pendingCount-- {
 		select {
 		case applyResult := <-p.results:
 			applyResult()
 		case <-ctx.Done():
-			return
+			return unanswered
 		}
 	}
+	return unanswered
 }
 
 // askTableUntil returns the pages of one table from p.First to last.

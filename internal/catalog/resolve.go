@@ -33,6 +33,8 @@ type head struct {
 	// unaccepted has the entries after current that have a revoked key and no acceptance marks.
 	unaccepted            []Entry
 	mayHaveLostAcceptance bool
+	// isForked means that current has no acceptance marks, and that an accepted entry shares a lower edition with one without.
+	isForked bool
 }
 
 // compareEditions is Compare for entries of one name in any encoding.
@@ -134,6 +136,8 @@ func (c Client) findDoubt(ctx context.Context, known head, selected Entry) (stri
 		return fmt.Sprintf("edition %d exists, but no node delivered it", nextEdition), nil
 	case len(known.undelivered) > 0:
 		return fmt.Sprintf("chunk %s may be the latest edition, but no node delivered it", known.undelivered[0]), nil
+	case known.isForked:
+		return fmt.Sprintf("edition %d was not acknowledged, and may have been abandoned before a lower one was", known.current.Edition), nil
 	case known.mayHaveLostAcceptance:
 		return "the voters cannot tell whether the last edition preceded the revocation of its key", nil
 	}
@@ -239,6 +243,11 @@ func (c Client) findHeadInHistory(ctx context.Context, entries []Entry) (known h
 	if err != nil {
 		return head{}, err
 	}
+	if !known.isAccepted && known.current.Edition > 0 {
+		if known.isForked, err = c.findFork(ctx, entries, known.current); err != nil {
+			return head{}, err
+		}
+	}
 	var voidEntries []Entry
 	lastEdition := known.current.Edition
 	for _, entry := range entries {
@@ -253,6 +262,24 @@ func (c Client) findHeadInHistory(ctx context.Context, entries []Entry) (known h
 	lastVoid, _, err := c.findLastValid(ctx, voidEntries)
 	known.lastEdition = max(known.current.Edition, lastVoid.Edition)
 	return known, err
+}
+
+// findFork reports whether current may continue an abandoned entry that a later publication has not seen. That
+// needs a writer without reservations, and leaves two entries with the last accepted edition.
+func (c Client) findFork(ctx context.Context, entries []Entry, current Entry) (bool, error) {
+	if isReserved, err := c.findMarks(ctx, current.getReservationMarks(current.Edition)); isReserved || err != nil {
+		return false, err
+	}
+	for edition := current.Edition - 1; edition > 0 && current.Edition-edition <= maxUnmarkedEditions; edition-- {
+		siblings := slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return entry.Edition != edition })
+		isAccepted, err := mapConcurrently(ctx, siblings, func(ctx context.Context, entry Entry) (bool, error) {
+			return c.findMarks(ctx, entry.getAcceptanceMarks())
+		})
+		if err != nil || slices.Contains(isAccepted, true) {
+			return slices.Contains(isAccepted, false), err
+		}
+	}
+	return false, nil
 }
 
 // findLastValid returns the last of entries whose key is not revoked, or wrote it before its revocation.

@@ -13,6 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/voter"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -104,14 +105,15 @@ func (n *Node) writeEntryMarks(ctx context.Context, own wire.SavedKey, derived [
 	return n.voters.WriteDerivedMarks(ctx, append(slices.Clip(derived), own))
 }
 
-// listMarkPositions is listKeyPositions with the marks of the catalog entries that the node stores.
-func (n *Node) listMarkPositions(start uint64, limit int) ([]uint64, error) {
-	positions, err := n.listKeyPositions(start, limit)
-	page := keyspace.Range{First: start, Last: math.MaxUint64}
+// listMarkPositions is listKeyPositions with the marks of the catalog entries that the node stores or indexes.
+func (n *Node) listMarkPositions(ctx context.Context, query voter.InventoryQuery) ([]uint64, error) {
+	positions, err := n.listKeyPositions(query)
+	query.OnProgress()
+	page, limit := keyspace.Range{First: query.Start, Last: math.MaxUint64}, query.Limit
 	if len(positions) == limit {
 		page.Last = positions[limit-1]
 	}
-	positions = append(positions, n.catalog.ListMarkPositions(page)...)
+	positions = append(positions, n.catalog.ListMarkPositions(ctx, page, query)...)
 	slices.Sort(positions)
 	return positions[:min(limit, len(positions))], err
 }

@@ -33,6 +33,8 @@ type Config struct {
 	DataDirectory string
 	// PeerDirectory is where a client remembers the peers that it has used. Networks and processes may share it.
 	PeerDirectory string
+	// CheckpointDirectory is the result of voter.CreateCheckpointDirectory. Without one, each start counts as a reboot.
+	CheckpointDirectory string
 	// Key defaults to the one in DataDirectory, which the first start creates, or for a client
 	// to a random one.
 	Key *identity.KeyPair

@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/membership"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/voter"
@@ -30,6 +32,7 @@ func (n *Node) createVoters() {
 		config.Storage = &voter.StorageConfig{
 			FS: n.config.FS, Path: n.getPath(voter.FileName), IsFirstRun: n.claimFirstRun(record.Key),
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
+			WasRolledBack: n.providers.HasLegacyChanges(n.getPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
 			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listMarkPositions,
 		}
 		n.addProblemSource(n.listVoterProblems)
@@ -55,11 +58,13 @@ func (n *Node) hasData() bool {
 	return n.store.GetUsage().ChunkCount > 0 || n.providers.CountRecords() > 0
 }
 
-// listKeyPositions returns the first limit positions, from start on, of the node's chunks and provider records.
-func (n *Node) listKeyPositions(start uint64, limit int) (positions []uint64, err error) {
-	remaining := keyspace.Range{First: start, Last: math.MaxUint64}
+// listKeyPositions returns the positions of the node's chunks and provider records that query selects.
+func (n *Node) listKeyPositions(query voter.InventoryQuery) (positions []uint64, err error) {
+	remaining, limit := keyspace.Range{First: query.Start, Last: math.MaxUint64}, query.Limit
+	acceptsAnyRecord := !query.OmitsUnauthorized || n.config.Network.Open
 	err = n.providers.Scan(keyspace.Set{remaining}, func(entry *provider.IndexEntry) bool {
-		if len(entry.Holders) > 0 {
+		isCredible := acceptsAnyRecord || entry.Publisher != identity.PublicKey{} || len(entry.Holders) >= placement.ReplicaCount
+		if len(entry.Holders) > 0 && isCredible {
 			positions = append(positions, keyspace.GetPosition(entry.Key))
 		}
 		return len(positions) < limit

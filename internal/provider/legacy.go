@@ -126,6 +126,28 @@ func SampleLegacyReceipts(fileSystem disk.FS, path string, limit int) (receipts 
 	return receipts, err
 }
 
+// HasLegacyChanges reports whether the legacy table at path exists, and has changed since the last import.
+func (t *Table) HasLegacyChanges(path string) bool {
+	file, err := t.config.FS.OpenFile(path, os.O_RDONLY, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, isImported, err := t.readImportMarker(file)
+	return err == nil && !isImported
+}
+
+// readImportMarker returns the marker that an import of file leaves, and whether the last import has left it.
+func (t *Table) readImportMarker(file io.ReaderAt) (marker [sha256.Size]byte, isImported bool, err error) {
+	head, err := readRange(file, 0, legacyOverlap)
+	if err != nil {
+		return marker, false, err
+	}
+	marker = sha256.Sum256(head)
+	saved, err := disk.ReadFile(t.config.FS, filepath.Join(t.config.Directory, importMarkerName))
+	return marker, err == nil && bytes.Equal(saved, marker[:]), nil
+}
+
 // ImportLegacy merges the legacy table at path, unless it is missing or unchanged since the last
 // import. It never writes to that file, which a rollback needs.
 func (t *Table) ImportLegacy(ctx context.Context, path string) error {
@@ -137,13 +159,9 @@ func (t *Table) ImportLegacy(ctx context.Context, path string) error {
 		return err
 	}
 	defer file.Close()
-	head, err := readRange(file, 0, legacyOverlap)
-	if err != nil {
+	marker, isImported, err := t.readImportMarker(file)
+	if err != nil || isImported {
 		return err
-	}
-	marker, markerPath := sha256.Sum256(head), filepath.Join(t.config.Directory, importMarkerName)
-	if saved, err := disk.ReadFile(t.config.FS, markerPath); err == nil && bytes.Equal(saved, marker[:]) {
-		return nil
 	}
 	if err := t.importFile(ctx, file, legacyPassSize); err != nil {
 		return err
@@ -152,7 +170,7 @@ func (t *Table) ImportLegacy(ctx context.Context, path string) error {
 		return err
 	}
 	t.config.Logger.Info("imported provider records", "file", path, "records", t.CountRecords())
-	return disk.WriteFileAtomic(t.config.FS, markerPath, marker[:])
+	return disk.WriteFileAtomic(t.config.FS, filepath.Join(t.config.Directory, importMarkerName), marker[:])
 }
 
 // importFile reads file once for each range of about passSize elements. In key order, each commit appends

@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"hash/crc32"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,12 @@ func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
 	if message.ListAbsent {
 		status.Absent = s.listAbsentHolders(false).ListTags()
 	}
-	request.Reply(&wire.Neighbor{Status: status})
+	answer := &wire.Neighbor{Status: status}
+	// A legacy node leaves only once its neighbors have answered. It no longer counts in any quorum then.
+	if message.Status != nil && message.Status.Format == 0 && message.Status.Leaving {
+		answer.Version = crc32.ChecksumIEEE(wire.Encode(answer).Header) | 1
+	}
+	request.Reply(answer)
 }
 
 // neighbor is another node's table, and its status.

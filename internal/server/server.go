@@ -3,8 +3,10 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -24,7 +26,9 @@ type Config struct {
 	ReadConfig
 	// Storage is nil for a client, which serves only its cache.
 	Storage *Storage
-	Logger  *slog.Logger
+	// FindMark is voter.Service.FindMark.
+	FindMark func(context.Context, chunk.Key) (isMarked bool, err error)
+	Logger   *slog.Logger
 }
 
 // Server holds the state of the request handlers.

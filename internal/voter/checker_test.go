@@ -126,12 +126,12 @@ func (c *checker) startRepairAt(h *host, assumesStopped bool) *process {
 	return c.startClient(h, func(p *process, t *task) {
 		p.isRepair, p.isReliable = true, assumesStopped
 		r := newShardRepair(&p.machine, 0, assumesStopped)
-		if r.survey(t, listPeers(c.hosts)) != nil || r.checkPreconditions() != nil {
+		if r.survey(t, listPeers(c.hosts)) != nil || r.checkPreconditions() != nil || r.needsConfirmation() {
 			c.counts["refused_repairs"]++
 			return
 		}
 		c.counts["unfinished_repairs"]++
-		if r.reset(t, func(uint64) identity.Authorization { return nil }) != nil {
+		if r.reset(t, func(chunk.Key) identity.Authorization { return c.authorization }) != nil {
 			return
 		}
 		for index := range c.keyCount {

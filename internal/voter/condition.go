@@ -27,12 +27,12 @@ func (c Condition) String() string {
 	return [...]string{"unknown", "healthy", "no_read_quorum", "no_write_quorum", "incomplete", "no_list"}[c]
 }
 
-// getCondition evaluates a probe. Voters that all answer will soon be open and merged.
+// getCondition evaluates a probe. Voters that all answer will soon be open and merged, unless they have gaps.
 func (r *round) getCondition() Condition {
 	switch {
 	case !r.hasWriteQuorum():
 		return ConditionNoWriteQuorum
-	case !r.hasReadQuorum() && !r.isUnanimous():
+	case !r.hasReadQuorum() && (!r.isUnanimous() || r.hasGapQuorum()):
 		return ConditionNoReadQuorum
 	}
 	return ConditionHealthy
@@ -83,7 +83,15 @@ func (s *shard) isCatchingUp() bool {
 	}
 	// In an upgrade, this node's earlier build has declined a seat, and the next offer can take a probeInterval.
 	expectsSeat := s.isActive() || !s.list.isOfUpgrade() && len(s.list.listNodes(seat.isActive)) < s.seatCount
-	// With quorumSize voters down, the shard has no read quorum whatever this node does.
-	awaitsMerge := s.list.IsComplete && s.isActive() && !s.isMerged && len(s.unresponsiveSince) < s.quorumSize
+	// With quorumSize voters down or with a gap, the shard has no read quorum whatever this node does.
+	awaitsMerge := s.list.IsComplete && s.isActive() && !s.isMerged && len(s.unresponsiveSince)+s.gapCount < s.quorumSize
 	return !s.hasWriteQuorum() || awaitsMerge || expectsSeat && s.member.isEligible() && !s.hasJoined()
+}
+
+// refreshCondition asks one voter whether a problem persists, because gossip takes minutes to end it.
+func (s *shard) refreshCondition(selector int) {
+	voters := s.list.listNodes(seat.isActive)
+	if hasProblem := s.condition == ConditionNoReadQuorum || s.condition == ConditionNoWriteQuorum; hasProblem && !s.isVoter() && len(voters) > 0 {
+		s.exchangeLists([]peer{voters[selector%len(voters)]})
+	}
 }

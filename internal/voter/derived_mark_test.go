@@ -1,15 +1,10 @@
 package voter
 
 import (
-	"fmt"
 	"maps"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"testing"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -98,26 +93,15 @@ func (r *derivedRun) checkWorstDerivedReader(*host) {
 }
 
 func TestDerivedMarksUnderRandomFaults(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is small, so collections would dominate.
 	var writeCount, smallQuorumCount atomic.Int64
-	runs, ctx := errgroup.WithContext(t.Context())
-	runs.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
-		runs.Go(func() error {
-			r := newDerivedRun(seed)
-			defer r.stopAll()
-			r.runFaults()
-			writeCount.Add(int64(len(r.derivedKeys)))
-			smallQuorumCount.Add(int64(r.smallQuorumCount))
-			if r.failure != nil {
-				return fmt.Errorf("seed %d: %w", seed, r.failure)
-			}
-			return nil
-		})
-	}
-	if err := runs.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	runSeeds(t, func(seed uint64) error {
+		r := newDerivedRun(seed)
+		defer r.stopAll()
+		r.runFaults()
+		writeCount.Add(int64(len(r.derivedKeys)))
+		smallQuorumCount.Add(int64(r.smallQuorumCount))
+		return r.failure
+	})
 	t.Logf("%d seeds: %d writes, and %d read quorums that were smaller than a chunk's", *seedCount, writeCount.Load(), smallQuorumCount.Load())
 }
 

@@ -46,15 +46,20 @@ func (s *Service) getEpochLimit() uint64 {
 	return uint64(s.config.Authorizer.GetRevocationSet().Len()+1) * epochAllowance
 }
 
-func (s *Service) verifyEpoch(epoch uint64, authorization identity.Authorization) error {
-	return s.config.Authorizer.VerifyPublisher(deriveEpochStatement(epoch), authorization)
+func (s *Service) verifyPublisher(statement chunk.Key, authorization identity.Authorization) error {
+	return s.config.Authorizer.VerifyPublisher(statement, authorization)
 }
 
 func (m *machine) getEpochValidity(l *list) epochValidity {
-	switch err := m.verifyEpoch(l.Epoch, l.Authorization); {
-	case err == nil && l.Epoch < m.getEpochLimit():
+	return m.classifyEpoch(l.Epoch, m.verifyPublisher(deriveEpochStatement(l.Epoch), l.Authorization))
+}
+
+// classifyEpoch takes the result of verifying the signature of epoch as err.
+func (m *machine) classifyEpoch(epoch uint64, err error) epochValidity {
+	switch {
+	case err == nil && epoch < m.getEpochLimit():
 		return epochAuthorized
-	case errors.Is(err, identity.ErrRevoked) && l.Epoch < m.getEpochLimit()-epochAllowance:
+	case errors.Is(err, identity.ErrRevoked) && epoch < m.getEpochLimit()-epochAllowance:
 		return epochRevoked
 	}
 	return epochInvalid

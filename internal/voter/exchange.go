@@ -39,6 +39,9 @@ func (e *exchange) send(request wire.ShardRequest) {
 			e.recordOutcome(e.target, nil)
 			return
 		}
+		if owner.observer == nil {
+			owner.receiveReservation(answer.Reservation)
+		}
 		isTargetOutdated := false
 		if answer.ListDigest != owner.list.digest {
 			received := owner.verifyList(answer.List)

@@ -105,10 +105,7 @@ func (r *randomRun) chooseFaults() {
 		addFault(r.restartHosts, 0, 0.03, 0.2)
 		addFault(r.drainHost, 0, 0, 0.02)
 		addFault(r.crashHost, 0, 0, 0, 0.01)
-		addFault(func(h *host) {
-			r.interruptUnconfirmedRepair(h)
-			r.repairs = append(r.repairs, r.startRepair())
-		}, 0, 0, 0, 0.005)
+		addFault(func(*host) { r.repairs = append(r.repairs, r.startRepair()) }, 0, 0, 0, 0.005)
 	}
 	if r.random.IntN(4) > 0 {
 		r.timeouts = []time.Duration{3*slices.Max(r.delays) + 100*time.Millisecond, 3*slices.Max(r.delays) + 500*time.Millisecond}
@@ -241,7 +238,7 @@ func (r *randomRun) returnHost(h *host) {
 }
 
 func (r *randomRun) upgradeHost(h *host) {
-	if h.isOldBuild && slices.Contains(r.upgradable, h) && (len(r.repairs) == 0 || r.markSuspect(h)) {
+	if h.isOldBuild && slices.Contains(r.upgradable, h) && !r.enablesSecondFounding(h) && (len(r.repairs) == 0 || r.markSuspect(h)) {
 		r.startHost(h, false)
 	}
 }

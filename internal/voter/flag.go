@@ -42,10 +42,8 @@ func (r *replica) storeFlag(f shardFlag) {
 }
 
 // countKeyMarks returns the number of marks that are not those of a flag.
-func (r *replica) countKeyMarks() (count int) {
-	for _, b := range r.marks.buckets {
-		count += b.suffixes.count
-	}
+func (r *replica) countKeyMarks() int {
+	count := r.marks.count
 	for _, f := range []shardFlag{flagLoss, flagNarrowWriter} {
 		if r.hasFlag(f) {
 			count -= len(f.getKeys(r.index))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -28,19 +29,21 @@ func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 	}
 	request.Go(func() {
 		defer release()
-		result, err := s.answerCall(request, header)
+		var response sync.Once
+		rejectAsBusy := func() { response.Do(func() { request.Reply(wire.NewBusy(time.Second)) }) }
+		result, err := s.answerCall(request, header, rejectAsBusy)
 		if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected {
-			request.Reply(rejection)
+			response.Do(func() { request.Reply(rejection) })
 		} else if err != nil {
-			request.Reply(wire.NewBusy(time.Second))
+			rejectAsBusy()
 		} else {
 			body := encode(result)
-			request.Send(wire.EncodeWithBody(&wire.VoterReply{}, body, getClass(body)))
+			response.Do(func() { request.Send(wire.EncodeWithBody(&wire.VoterReply{}, body, getClass(body))) })
 		}
 	})
 }
 
-func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall) (result any, err error) {
+func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejectAsBusy func()) (result any, err error) {
 	from := caller{key: request.Caller.Key, isReachable: request.Caller.Weight > 0 && rpc.IsReachable(request.Session)}
 	if header.RepairAuthorization != nil || header.InventoryStart != nil {
 		if err := s.config.Authorizer.VerifyPublisher(deriveCallerStatement(from.key), header.RepairAuthorization); err != nil {
@@ -49,7 +52,7 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall) (resu
 		from.isRepair = true
 	}
 	if header.InventoryStart != nil {
-		return s.config.Storage.ListPositions(*header.InventoryStart, inventoryPageLength)
+		return s.answerInventory(request, header, rejectAsBusy)
 	}
 
 	ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
@@ -122,6 +125,13 @@ func (s *Service) answerBatch(ctx context.Context, from caller, requests []wire.
 		case <-answered:
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		}
+	}
+	if table := s.config.Endpoint.Table; from.isRepair {
+		for _, answer := range answers {
+			if answer != nil {
+				answer.KnownPeerCount, answer.LivePeerCount = table.CountEntries(), table.CountLive()
+			}
 		}
 	}
 	return answers, nil

@@ -92,8 +92,14 @@ func checkCoverage(inventoryCount, nodeCount int) error {
 // collectMarks adds the marks of all nodes' chunks and provider records to repairs.
 func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, nodeCount int) error {
 	var byShard [ShardCount]*shardRepair
+	header := wire.VoterCall{RecoveredShards: math.MaxUint16, OmitsUnauthorized: true}
 	for _, r := range repairs {
 		byShard[r.index] = r
+		if r.mayLackDerivedMarks() {
+			header.RecoveredShards &^= 1 << r.index
+		}
+		// The records of the first release have no authorization.
+		header.OmitsUnauthorized = header.OmitsUnauthorized && r.probe.list.IsComplete && r.probe.countAnswers(hasGap) == 0
 	}
 	var isFull atomic.Bool
 	addMarks := func(positions []position) error {
@@ -112,7 +118,7 @@ func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, node
 	for _, node := range repairs[0].census.listTargets(hasAnswered) {
 		inventories.Go(func() error {
 			for range inventoryAttemptCount {
-				if s.readInventory(ctx, node, addMarks) == nil {
+				if s.readInventory(ctx, node, header, addMarks) == nil {
 					inventoryCount.Add(1)
 					break
 				}
@@ -129,11 +135,12 @@ func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, node
 	return checkCoverage(int(inventoryCount.Load()), nodeCount)
 }
 
-func (s *Service) readInventory(ctx context.Context, node peer, addMarks func([]position) error) error {
+func (s *Service) readInventory(ctx context.Context, node peer, header wire.VoterCall, addMarks func([]position) error) error {
 	var start uint64
+	header.InventoryStart = &start
 	for range maxInventoryPageCount {
 		var page []position
-		if err := s.call(ctx, node, pageTimeout, wire.VoterCall{InventoryStart: &start}, nil, &page); err != nil {
+		if err := s.call(ctx, node, pageTimeout, header, nil, &page); err != nil {
 			return err
 		}
 		if err := addMarks(page); err != nil || len(page) < inventoryPageLength || page[len(page)-1] == math.MaxUint64 {

@@ -33,15 +33,19 @@ type origin struct {
 	IsUpgraded bool `cbor:"2,keyasint,omitempty"`
 }
 
-// journalRecord has an Origin, a List with its OpenNonce and WasDerivedMerged, or Marks.
+// journalRecord has an Origin, Marks, or a List with the node's state in it.
 type journalRecord struct {
 	Origin    *origin          `cbor:"1,keyasint,omitempty"`
 	Shard     uint8            `cbor:"2,keyasint,omitempty"`
 	List      []byte           `cbor:"3,keyasint,omitempty"`
 	OpenNonce uint64           `cbor:"4,keyasint,omitempty"`
 	Marks     *wire.MarkBucket `cbor:"5,keyasint,omitempty"`
-	// An earlier release ignores this field, and drops it at its start.
-	WasDerivedMerged bool `cbor:"6,keyasint,omitempty"`
+	// An earlier release ignores these fields, and drops them at its start.
+	WasDerivedMerged bool                   `cbor:"6,keyasint,omitempty"`
+	Reservation      *wire.EpochReservation `cbor:"7,keyasint,omitempty"`
+	IsPreempted      bool                   `cbor:"8,keyasint,omitempty"`
+	Gap              wire.MarkGap           `cbor:"9,keyasint,omitempty"`
+	Absences         []absence              `cbor:"10,keyasint,omitempty"`
 }
 
 // journal is the state of the file, which has a snapshot followed by changes. Every prefix of the
@@ -62,6 +66,8 @@ type journal struct {
 type journalWrite struct {
 	offset int
 	data   []byte
+	// checkpoint describes the file after the write.
+	checkpoint checkpoint
 }
 
 func appendRecord(buffer []byte, record journalRecord) []byte {
@@ -127,6 +133,7 @@ func (m *member) startWrite() (write journalWrite, isDue bool) {
 		write = journalWrite{data: m.encodeSnapshot()}
 		j.snapshotSize = len(write.data)
 	}
+	write.checkpoint = m.createCheckpoint()
 	*j = journal{
 		size: write.offset + len(write.data), snapshotSize: j.snapshotSize,
 		isWriting: true, hasFailed: j.hasFailed, currentWaiters: j.waiters,
@@ -204,11 +211,20 @@ func (s *shard) replayRecord(record journalRecord, suffixes *[bucketCount]wire.M
 		s.list = stored
 		s.openNonce = record.OpenNonce
 		s.wasDerivedMerged = record.WasDerivedMerged
+		s.isPreempted = record.IsPreempted
+		s.gap = record.Gap
+		s.absences = record.Absences
+		if record.Reservation != nil {
+			s.reservation = *record.Reservation
+		}
 	}
 	return true
 }
 
 func (s *shard) getListRecord() journalRecord {
 	stored := s.list.merge(s.proposal)
-	return journalRecord{Shard: s.index, List: stored.encode(), OpenNonce: s.openNonce, WasDerivedMerged: s.wasDerivedMerged && !s.hasNewSeat(s.list, stored)}
+	return journalRecord{
+		Shard: s.index, List: stored.encode(), OpenNonce: s.openNonce, WasDerivedMerged: s.wasDerivedMerged && !s.hasNewSeat(s.list, stored),
+		Reservation: s.getPendingReservation(), IsPreempted: s.isPreempted, Gap: s.gap, Absences: s.absences,
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -29,8 +30,8 @@ type environment interface {
 	listBootstrapPeers() []peer
 	// isShortOfNATEntries reports whether each further peer that this node dials delays its other work.
 	isShortOfNATEntries() bool
-	// verifyEpoch has the errors of identity.Authorizer.VerifyPublisher.
-	verifyEpoch(epoch uint64, authorization identity.Authorization) error
+	// verifyPublisher is identity.Authorizer.VerifyPublisher.
+	verifyPublisher(statement chunk.Key, authorization identity.Authorization) error
 	// getEpochLimit returns the lowest epoch that is too high to be valid.
 	getEpochLimit() uint64
 }

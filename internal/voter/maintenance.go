@@ -11,7 +11,10 @@ import (
 // startSeatTasks does not wait for CPU time, since quorums lack a voter until it has joined and merged.
 func (s *shard) startSeatTasks(isRetry bool) {
 	if s.member.profile.role == RoleDuplicate {
-		s.isMerged, s.isDerivedMerged = false, false
+		if s.isMerged || s.isIntact {
+			s.member.journal.addRecord(s.getListRecord()) // The checkpoint of this write is not merged.
+		}
+		s.isMerged, s.isDerivedMerged, s.isIntact = false, false, false
 		return
 	}
 	if !s.isVoter() {
@@ -33,7 +36,8 @@ func (s *shard) startSeatTasks(isRetry bool) {
 func (s *shard) mergeMarks(t *task) {
 	s.isMerged = s.runRound(t, &round{transfer: transferPull, isPersistent: true, hasQuorum: func(r *round) bool {
 		// Derived marks have a smaller merge quorum, which the round may reach long before it ends.
-		if !s.isDerivedMerged && !r.isObsolete() && (r.hasMergeQuorum() || r.hasDerivedMergeQuorum()) {
+		// A new seat needs the full quorum, which also ends the writes with lists that lack the seat.
+		if !s.isDerivedMerged && !r.isObsolete() && (r.hasRecoveryQuorum() || s.wasDerivedMerged && r.hasDerivedMergeQuorum()) {
 			s.isDerivedMerged = true
 			if !s.wasDerivedMerged {
 				s.wasDerivedMerged = true
@@ -42,6 +46,10 @@ func (s *shard) mergeMarks(t *task) {
 		}
 		return r.hasMergeQuorum()
 	}})
+	if s.isMerged {
+		s.gap = wire.MarkGapNone
+		s.member.journal.addRecord(s.getListRecord()) // The checkpoint of this write is merged.
+	}
 }
 
 // needsSeatUpdate reports whether updateSeat has work.
@@ -94,7 +102,8 @@ func (s *shard) leave(t *task) {
 	s.isLeaving = true
 	if s.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasHandoffQuorum}) {
 		isOwn := func(own seat) bool { return own.Key == s.key && own.isActive() }
-		if !s.commitList(t, s.list.updateSeats(isOwn, func(own *seat) { own.State = seatLeft })) {
+		// A node with a gap has not handed over all marks that its seat stands for.
+		if s.gap != wire.MarkGapNone || !s.commitList(t, s.list.updateSeats(isOwn, func(own *seat) { own.State = seatLeft })) {
 			// Unlike a leave, an expiry is safe although the node forgets it.
 			s.adoptList(s.list.updateSeats(isOwn, func(own *seat) { own.State = seatExpired }))
 		}
@@ -168,7 +177,11 @@ func (s *shard) recordProbe(probe *round) (longestAbsence time.Duration) {
 	s.condition = probe.getCondition()
 	s.conditionTime = s.now
 	s.unmergedCount = len(probe.targets) - probe.countAnswers(isMerged)
+	s.gapCount = probe.countAnswers(hasGap)
 	previous := s.unresponsiveSince
+	if previous == nil {
+		previous = s.restoreAbsences()
+	}
 	s.unresponsiveSince = make(map[identity.PublicKey]time.Duration)
 	for _, voter := range probe.listTargets(func(answer *wire.ShardAnswer) bool { return answer == nil }) {
 		since, isKnown := previous[voter.Key]
@@ -180,6 +193,7 @@ func (s *shard) recordProbe(probe *round) (longestAbsence time.Duration) {
 			longestAbsence = max(longestAbsence, s.now-since)
 		}
 	}
+	s.storeAbsences()
 	return longestAbsence
 }
 

@@ -47,6 +47,7 @@ func groupMarks(positions []position) (byShard [ShardCount][]wire.MarkBucket) {
 type markSet struct {
 	buckets map[uint8]bucket
 	digest  uint64
+	count   int
 }
 
 type bucket struct {
@@ -103,6 +104,7 @@ func (m *markSet) add(marks wire.MarkBucket, maxCount int) (added wire.MarkBucke
 		m.digest += hash
 	}
 	b.suffixes = packSuffixes(suffixes)
+	m.count += len(added.Suffixes)
 	if m.buckets == nil {
 		m.buckets = make(map[uint8]bucket)
 	}

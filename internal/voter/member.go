@@ -133,6 +133,11 @@ func (m *member) startMaintenance(due tick) {
 			m.exchangeLists(m.sampleGossipPeers())
 		}
 		selector := m.random.Int()
+		if due.isPeriodic {
+			for _, s := range m.shards {
+				s.refreshCondition(selector)
+			}
+		}
 		runForEach(t, m.shards, func(t *task, s *shard) {
 			if s.needsMaintenance(due) {
 				s.maintainList(t, due)

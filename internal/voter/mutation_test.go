@@ -19,6 +19,7 @@ var mutationSeedCount = flag.Int("mutation-seeds", 0, "number of seeds within wh
 const (
 	falseNotFound = "false not-found"
 	falseDenial   = "false denial"
+	falseAnswer   = "false (not-found|denial)"
 	deadlock      = "deadlock"
 	writeRefused  = "write refused"
 )
@@ -34,10 +35,10 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"confirm", "round.go", "return r.runRound(t, &round{targets: first.listTargets", "return true || r.runRound(t, &round{targets: first.listTargets", falseNotFound},
 	{"unanimous_write", "quorum.go", "r.hasOpenQuorum() || r.isUnanimous()", "r.hasOpenQuorum()", deadlock},
 	{"unanimous_closed", "quorum.go", "len(r.answers) == len(r.targets)", "(len(r.answers) == len(r.targets) || len(r.answers) >= r.replica.quorumSize && r.countUnresponsive(seatActive) == 0)", falseNotFound},
-	{"count_closed", "quorum.go", "len(r.targets)-r.replica.quorumSize", "len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))-r.replica.quorumSize", falseNotFound},
+	{"count_closed", "quorum.go", "(isMerged) > max(0, len(r.targets)-", "(isMerged) > max(0, len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))-", falseNotFound},
 	{"abstain", "shard.go", "answer.IsMerged = s.isMerged", "answer.IsMerged = true", falseNotFound},
-	{"merged_only", "quorum.go", "return r.intersectsWrites() || r.isUnanimous()", "return len(r.answers) > max(0, len(r.targets)-r.replica.quorumSize)", falseNotFound},
-	{"unanimous_merge", "quorum.go", "r.intersectsWrites() || r.isUnanimous()", "r.intersectsWrites()", deadlock},
+	{"merged_only", "quorum.go", "return r.intersectsWrites() || r.hasIntactQuorum()", "return len(r.answers) > max(0, len(r.targets)-r.replica.quorumSize)", falseNotFound},
+	{"unanimous_merge", "quorum.go", "|| r.isUnanimous() &&", "|| false &&", deadlock},
 	{"durable_write", "round.go", "first.request.IsDurable = true", "", falseNotFound},
 	{"join_write", "maintenance.go", "index >= 0 && s.writeList(t)", "index >= 0", falseNotFound},
 	{"stop_accepting", "shard.go", "s.hasJoined() && !s.isLeaving", "s.hasJoined()", falseNotFound},
@@ -53,19 +54,25 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"bootstrap_majority", "founding.go", " || !state.hasBootstrapMajority", "", falseNotFound},
 	{"upgrade_incomplete", "founding.go", "listContents{Epoch: upgradeEpoch}", "listContents{Epoch: upgradeEpoch, IsComplete: true}", falseNotFound},
 	{"repair_fence", "reset.go", "return unfencedCount >= r.getDenialCount() ||", "return false && unfencedCount >= r.getDenialCount() &&", falseDenial},
-	{"repair_doubt", "reset.go", " && r.probe.selectVoters(seatExpired).hasMergeQuorum()", "", falseNotFound},
+	{"repair_doubt", "reset.go", "(r.hasAllMarks() || r.probe.selectVoters(seatExpired).isUnanimous())", "true", falseNotFound},
+	{"repair_left", "reset.go", "remaining.isUnanimous() && ", "", falseNotFound},
+	{"derived_new_seat", "maintenance.go", "s.wasDerivedMerged && r.hasDerivedMergeQuorum()", "r.hasDerivedMergeQuorum()", falseDenial},
+	{"repair_unconfirmed", "reset.go", "return !r.isHealthy && !r.assumesStopped && !r.canRecoverMarks()", "return false", falseDenial},
+	{"repair_reservation", "shard.go", "s.receiveReservation(request.Reservation)", "", falseDenial},
 	{"repair_repeated", "reset.go", "r.probe.list.isCompletable() && ", "", falseNotFound},
 	{"derived_old_disks", "derived_mark.go", "restartedCount-(r.replica.quorumSize-1)", "restartedCount", falseDenial},
 	{"derived_wide", "derived_mark.go", " && r.isWide()", "", falseDenial},
+	{"intact_unchanged", "checkpoint.go", "isJournalUnchanged && last.IsMerged && s.list.digest == lastList.digest && s.marks.digest == last.MarkDigest", "last.IsMerged", falseAnswer},
+	{"intact_merged", "checkpoint.go", " && last.IsMerged", "", falseAnswer},
 	{"repair_backfill", "reset.go", "return r.runRound(t, &round{transfer: transferBoth}) &&", "return true ||", falseNotFound},
 	{"repair_bootstrap", "reset.go", "old == noList && !r.census.hasBootstrapMajority()", "false", falseNotFound},
 }
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
-var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "first_run", "repair_fence", "repair_bootstrap"}
+var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "first_run", "repair_fence", "repair_doubt", "repair_left", "derived_new_seat", "repair_unconfirmed", "repair_reservation", "repair_bootstrap"}
 
 // unconfirmedRepairMutations need derived marks, or repairs in partitions.
-var unconfirmedRepairMutations = []string{"repair_fence", "repair_doubt", "repair_repeated", "derived_old_disks", "derived_wide"}
+var unconfirmedRepairMutations = []string{"repair_repeated", "derived_old_disks", "derived_wide"}
 
 // TestMutations compiles each mutation through an overlay, so the product has no switch for them.
 func TestMutations(t *testing.T) {
@@ -81,6 +88,8 @@ func TestMutations(t *testing.T) {
 			testName := "TestRandomFaults"
 			if slices.Contains(scriptedMutations, mutation.name) {
 				testName = "TestScriptedFaults"
+			} else if strings.HasPrefix(mutation.name, "intact_") {
+				testName = "TestCheckpointsUnderRandomFaults"
 			} else if slices.Contains(unconfirmedRepairMutations, mutation.name) {
 				testName = "TestUnconfirmedRepairsUnderRandomFaults"
 			}

@@ -15,6 +15,10 @@ func isEligible(answer *wire.ShardAnswer) bool { return answer != nil && answer.
 
 func hasMark(answer *wire.ShardAnswer) bool { return answer != nil && answer.HasMark }
 
+func hasGap(answer *wire.ShardAnswer) bool { return answer.Gap != wire.MarkGapNone }
+
+func hasLostMarks(answer *wire.ShardAnswer) bool { return answer.Gap >= wire.MarkGapLoss }
+
 func (r *round) isUnanimous() bool { return len(r.answers) > 0 && len(r.answers) == len(r.targets) }
 
 func (r *round) hasOpenQuorum() bool { return r.countAnswers(isOpen) >= r.replica.quorumSize }
@@ -34,8 +38,22 @@ func (r *round) hasReadQuorum() bool {
 
 func (r *round) canDeny() bool { return r.list.IsComplete && r.hasReadQuorum() }
 
-// hasMergeQuorum accepts all voters in place of merged ones, so that all can restart at once.
-func (r *round) hasMergeQuorum() bool { return r.intersectsWrites() || r.isUnanimous() }
+// hasIntactQuorum is intersectsWrites with intact voters too. It waits for all that can answer, whose marks are then copied.
+func (r *round) hasIntactQuorum() bool {
+	isMergedOrIntact := func(answer *wire.ShardAnswer) bool { return answer.IsMerged || answer.IsIntact }
+	return len(r.attempted) >= len(r.targets) && r.countAnswers(isMergedOrIntact) > max(0, len(r.targets)-r.replica.quorumSize)
+}
+
+// hasRecoveryQuorum reports whether the voters that answered have every mark that was written. It accepts
+// all voters in place of merged ones, so that all can reboot at once, unless a write quorum has lost marks.
+func (r *round) hasRecoveryQuorum() bool {
+	return r.intersectsWrites() || r.hasIntactQuorum() || r.isUnanimous() && r.countAnswers(hasLostMarks) < r.replica.quorumSize
+}
+
+// hasMergeQuorum also rules out a write quorum that has acknowledged uploads without marks.
+func (r *round) hasMergeQuorum() bool {
+	return r.hasRecoveryQuorum() && r.countAnswers(hasGap) < r.replica.quorumSize
+}
 
 // hasHandoffQuorum reports whether quorumSize open voters other than the caller have answered.
 func (r *round) hasHandoffQuorum() bool {
@@ -56,8 +74,14 @@ func (r *round) hasExpiryQuorum() bool {
 	return r.hasOpenQuorum() && r.countUnresponsive(seatExpired) < r.replica.quorumSize
 }
 
+// hasGapQuorum reports whether some voters have a gap, and are a write quorum with the unresponsive ones.
+func (r *round) hasGapQuorum() bool {
+	gapCount := r.countAnswers(hasGap)
+	return gapCount > 0 && gapCount+r.countUnresponsive(seatExpired) >= r.replica.quorumSize
+}
+
 func (r *round) hasCompactionQuorum() bool {
-	return r.hasExpiryQuorum() && r.countUnresponsive(seatActive) == 0
+	return r.hasExpiryQuorum() && r.countUnresponsive(seatActive) == 0 && !r.hasGapQuorum()
 }
 
 func (r *round) hasBootstrapMajority() bool {

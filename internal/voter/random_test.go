@@ -96,30 +96,25 @@ func (r *randomRun) getRepairReason() string {
 		return "upgrade"
 	case l.Epoch > upgradeEpoch && !l.IsComplete && r.counts["unfinished_repairs"] > 0:
 		return "interrupted_repair"
+	case len(r.listHosts(func(h *host) bool { return h.isRunning() && h.getShard().isPreempted })) > 0 && r.counts["unfinished_repairs"] > 0:
+		return "interrupted_repair"
 	case probe.countUnresponsive(seatLeft) > 0 && probe.countAnswers(isOpen) < r.quorumSize:
 		return "writes"
-	case probe.countUnresponsive(seatExpired) >= r.quorumSize:
+	case probe.countUnresponsive(seatExpired) >= r.quorumSize || probe.hasGapQuorum():
 		return "not_found"
 	}
 	return ""
 }
 
-func TestRandomFaults(t *testing.T) {
+// runSeeds calls run concurrently with each seed that the flags select, until one fails.
+func runSeeds(t *testing.T, run func(seed uint64) error) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is small, so collections would dominate.
-	var mu sync.Mutex
-	totals := make(map[string]int)
 	runs, ctx := errgroup.WithContext(t.Context())
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
 		runs.Go(func() error {
-			r := runSeed(seed)
-			if r.failure != nil {
-				return fmt.Errorf("seed %d: %w", seed, r.failure)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			for name, count := range r.counts {
-				totals[name] += count
+			if err := run(seed); err != nil {
+				return fmt.Errorf("seed %d: %w", seed, err)
 			}
 			return nil
 		})
@@ -127,6 +122,20 @@ func TestRandomFaults(t *testing.T) {
 	if err := runs.Wait(); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	var mu sync.Mutex
+	totals := make(map[string]int)
+	runSeeds(t, func(seed uint64) error {
+		r := runSeed(seed)
+		mu.Lock()
+		defer mu.Unlock()
+		for name, count := range r.counts {
+			totals[name] += count
+		}
+		return r.failure
+	})
 	t.Logf("%d seeds: %v", *seedCount, totals)
 }
 

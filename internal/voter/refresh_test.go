@@ -38,3 +38,20 @@ func TestClientWithAnotherListCausesNoProbeOfAllVoters(t *testing.T) {
 		}
 	}
 }
+
+func TestProblemEndsOnEveryNodeSoonAfterItsCause(t *testing.T) {
+	c := startVotersAndCandidates(t, 10*seatCount)
+	countProblems := func() int {
+		return len(c.listHosts(func(h *host) bool { return h.getShard().getCondition() != ConditionHealthy }))
+	}
+	c.splitNetwork(c.hosts[:QuorumSize])
+	c.advanceTime(15 * probeInterval)
+	if count := countProblems(); count < len(c.hosts)/2 {
+		t.Fatalf("%d of %d nodes report the partition", count, len(c.hosts))
+	}
+	c.splitNetwork(nil)
+	c.advanceTime(2*probeInterval + 10*time.Second)
+	if count := countProblems(); count > 0 {
+		t.Errorf("%d nodes report a problem 2 probe intervals after the partition", count)
+	}
+}

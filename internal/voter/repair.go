@@ -35,10 +35,10 @@ type RepairReport struct {
 	UpgradedNodeCount int `json:"upgraded_node_count"`
 	// Shards has the indexes of the shards to repair.
 	Shards []int `json:"shards"`
-	// UnresponsiveVoters has those shards' voters that did not answer, as KEY@HOST:PORT.
+	// UnresponsiveVoters has the voters of Shards and IncompleteShards that did not answer, as KEY@HOST:PORT.
 	UnresponsiveVoters []string `json:"unresponsive_voters"`
-	// IncompleteShards has those in which absent keys still time out without RepairOptions.AssumeStopped,
-	// because marks may exist only on voters that did not answer.
+	// IncompleteShards has the shards that are left as they are without RepairOptions.AssumeStopped,
+	// because marks may exist only on voters that did not answer. Absent keys still time out in them.
 	IncompleteShards []int `json:"incomplete_shards"`
 	// MarkCount is the number of marks written.
 	MarkCount int `json:"mark_count"`
@@ -80,8 +80,8 @@ func (s *Service) Repair(ctx context.Context, options RepairOptions) (report Rep
 	if err != nil || len(repairs) == 0 {
 		return report, err
 	}
-	authorize := func(epoch uint64) identity.Authorization {
-		return options.Publisher.Authorize(networkID, deriveEpochStatement(epoch))
+	authorize := func(statement chunk.Key) identity.Authorization {
+		return options.Publisher.Authorize(networkID, statement)
 	}
 	if err := s.runRepairStep(ctx, repairs, func(r *shardRepair, t *task) error { return r.reset(t, authorize) }); err != nil {
 		return report, err
@@ -92,13 +92,14 @@ func (s *Service) Repair(ctx context.Context, options RepairOptions) (report Rep
 	if err := s.runRepairStep(ctx, repairs, (*shardRepair).complete); err != nil {
 		return report, err
 	}
-	report.IncompleteShards = []int{}
+	report.IncompleteShards = slices.DeleteFunc(report.IncompleteShards, func(index int) bool { return slices.Contains(report.Shards, index) })
 	for _, r := range repairs {
 		if !r.isComplete {
 			report.IncompleteShards = append(report.IncompleteShards, int(r.index))
 		}
 		report.MarkCount += r.countKeyMarks()
 	}
+	slices.Sort(report.IncompleteShards)
 	return report, nil
 }
 
@@ -127,7 +128,9 @@ func (s *Service) planRepair(ctx context.Context, options RepairOptions) (repair
 		if err := errors.Join(r.checkPreconditions(), checkCoverage(report.UpgradedNodeCount, report.NodeCount)); err != nil {
 			return nil, report, err
 		}
-		report.Shards = append(report.Shards, int(r.index))
+		if !r.needsConfirmation() {
+			report.Shards = append(report.Shards, int(r.index))
+		}
 		if !r.canRecoverMarks() {
 			report.IncompleteShards = append(report.IncompleteShards, int(r.index))
 		}
@@ -137,7 +140,7 @@ func (s *Service) planRepair(ctx context.Context, options RepairOptions) (repair
 	}
 	slices.Sort(report.UnresponsiveVoters)
 	report.UnresponsiveVoters = slices.Compact(report.UnresponsiveVoters)
-	return repairs, report, nil
+	return slices.DeleteFunc(repairs, (*shardRepair).needsConfirmation), report, nil
 }
 
 // runRepairStep lets the other shards finish the step if one fails.

@@ -2,23 +2,18 @@ package voter
 
 import (
 	"fmt"
-	"runtime"
-	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// startUnconfirmedRepair interrupts all repairs, and starts one that has the links of h.
-func (r *randomRun) startUnconfirmedRepair(h *host) {
-	r.interruptUnconfirmedRepair(h)
-	for _, repair := range r.repairs {
-		repair.stop()
-	}
-	r.unconfirmedRepair = r.startRepairAt(h, false)
-}
+// startUnconfirmedRepair starts a repair that has the links of h. Earlier repairs keep running.
+func (r *randomRun) startUnconfirmedRepair(h *host) { r.unconfirmedRepair = r.startRepairAt(h, false) }
 
 func (r *randomRun) interruptUnconfirmedRepair(*host) {
 	if r.unconfirmedRepair != nil {
@@ -26,30 +21,20 @@ func (r *randomRun) interruptUnconfirmedRepair(*host) {
 	}
 }
 
-// These repairs run in partitions, are interrupted, find no key in any inventory, and see replaced voters return.
+// These repairs run in partitions, overlap, are interrupted, find no key in any inventory, and see replaced voters return.
 func TestUnconfirmedRepairsUnderRandomFaults(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is small, so collections would dominate.
 	var replacedCount, refusalCount atomic.Int64
-	runs, ctx := errgroup.WithContext(t.Context())
-	runs.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
-		runs.Go(func() error {
-			r := newDerivedRun(seed)
-			defer r.stopAll()
-			r.faults = append(r.faults, fault{0.01, r.startUnconfirmedRepair}, fault{0.005, r.interruptUnconfirmedRepair})
-			if r.runFaults(); r.failure != nil {
-				return fmt.Errorf("seed %d: %w", seed, r.failure)
-			}
-			refusalCount.Add(int64(r.counts["refused_repairs"]))
-			if len(r.repairs) == 0 && r.mergeAllLists().Epoch > upgradeEpoch {
-				replacedCount.Add(1)
-			}
-			return nil
-		})
-	}
-	if err := runs.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	runSeeds(t, func(seed uint64) error {
+		r := newDerivedRun(seed)
+		defer r.stopAll()
+		r.faults = append(r.faults, fault{0.01, r.startUnconfirmedRepair}, fault{0.005, r.interruptUnconfirmedRepair})
+		r.runFaults()
+		refusalCount.Add(int64(r.counts["refused_repairs"]))
+		if len(r.repairs) == 0 && r.mergeAllLists().Epoch > upgradeEpoch {
+			replacedCount.Add(1)
+		}
+		return r.failure
+	})
 	t.Logf("%d seeds: %d with a replaced list, and %d refusals", *seedCount, replacedCount.Load(), refusalCount.Load())
 }
 
@@ -106,7 +91,7 @@ func TestInterruptedRepairKeepsMarksAndWrites(t *testing.T) {
 }
 
 func TestUnconfirmedRepairInAPartitionCausesNoDenial(t *testing.T) {
-	for cutOffCount, isRefused := range map[int]bool{5: false, 9: false, 10: true, 16: true, 20: true} {
+	for _, cutOffCount := range []int{5, 9, 10, 16, 20} {
 		t.Run(fmt.Sprint(cutOffCount), func(t *testing.T) {
 			c := startVotersAndCandidates(t, seatCount+6)
 			c.splitNetwork(c.hosts[:cutOffCount])
@@ -114,14 +99,134 @@ func TestUnconfirmedRepairInAPartitionCausesNoDenial(t *testing.T) {
 				c.startRepairAt(c.hosts[seatCount], false)
 				c.checkReadQuorums(30 * time.Second)
 			}
-			if epoch := c.mergeAllLists().Epoch; (epoch == foundingEpoch) != isRefused {
-				t.Errorf("the epoch is %x, expected the refusal of the repair to be %t", epoch, isRefused)
+			if epoch := c.mergeAllLists().Epoch; epoch != foundingEpoch {
+				t.Errorf("the epoch is %x, expected the list to be unchanged", epoch)
 			}
 			c.splitNetwork(nil)
 			c.startRepair()
 			c.expectAvailable()
 		})
 	}
+}
+
+// runRepairsOnBothSides splits the voters 7 to 5, and repairs each side.
+func runRepairsOnBothSides(c *checker) {
+	c.startHosts(c.hosts, true)
+	c.splitNetwork(c.hosts[:7])
+	c.startRepairAt(c.hosts[0], false)
+	c.startRepairAt(c.hosts[7], false)
+	c.advanceTime(time.Minute)
+	c.checkNamesOfSides(c.hosts[0], c.hosts[7])
+	c.splitNetwork(nil)
+	c.startRepair()
+	c.expectAvailable()
+}
+
+// runJoinsOnBothSides splits 16 voters in halves, and adds 2 nodes to each.
+func runJoinsOnBothSides(c *checker) {
+	c.startHosts(c.hosts[2:18], true)
+	c.splitNetwork(c.hosts[:10])
+	c.startHosts(slices.Concat(c.hosts[:2], c.hosts[18:]), false)
+	c.advanceTime(5 * probeInterval)
+	c.checkNamesOfSides(c.hosts[2], c.hosts[10])
+}
+
+// runRepairBesideManyVoters has a confirmed repair find 10 of 20 voters unable to sync. Those can still deny names.
+func runRepairBesideManyVoters(c *checker) {
+	c.startHosts(c.hosts, true)
+	for _, h := range c.hosts[:10] {
+		h.diskFullUntil = noExpiry
+	}
+	c.startRepair().isReliable = false // Otherwise it would wait for the disks.
+	c.advanceTime(time.Minute)
+	if c.mergeAllLists().Epoch != foundingEpoch {
+		c.recordFailure("%s: a repair has replaced a list that keeps a read quorum", falseDenial)
+	}
+}
+
+// runRepairWithoutAWriteQuorum has a repair miss the 5 voters that take a write afterwards.
+func runRepairWithoutAWriteQuorum(c *checker) {
+	c.startHosts(c.hosts, true)
+	c.splitNetwork(c.hosts[:QuorumSize])
+	c.startRepairAt(c.hosts[QuorumSize], false)
+	c.checkReadQuorums(time.Minute)
+}
+
+// runRepairAfterALeaveWithAnOldDisk has 4 holders of a mark lose it, one of them leave, and a repair miss the fifth.
+func runRepairAfterALeaveWithAnOldDisk(c *checker) {
+	c.startHosts(c.hosts, true)
+	c.writeAndRestore(c.hosts[1:QuorumSize], c.hosts[:QuorumSize])
+	c.startHosts(c.hosts[1:QuorumSize], false)
+	c.startDrain(c.hosts[1])
+	c.advanceTime(probeInterval)
+	c.startRepairAt(c.hosts[QuorumSize], false)
+	c.checkReadQuorums(time.Minute)
+}
+
+// checkNamesOfSides fails if the side of one host can write a name that the side of the other can deny.
+func (c *checker) checkNamesOfSides(first, second *host) {
+	for _, pair := range [][2]*host{{first, second}, {second, first}} {
+		key, isWritten := makeKey(c.allocateKey()), false
+		c.runClient(pair[0], func(t *task, state *clientShard) {
+			isWritten = state.writeDerivedMarks(t, []wire.SavedKey{{Key: key}}) == nil
+		})
+		c.runClient(pair[1], func(t *task, state *clientShard) {
+			if isMarked, err := state.findMark(t, getPosition(key), (*round).hasDerivedReadQuorum); isWritten && err == nil && !isMarked {
+				c.recordFailure("%s: one side denies a name that the other has written", falseDenial)
+			}
+		})
+	}
+}
+
+// runClient gives operation the links and the list of h, and waits for its timeout.
+func (c *checker) runClient(h *host, operation func(*task, *clientShard)) {
+	c.startClient(h, func(p *process, t *task) {
+		state := newClient(&p.machine, 1, nil).shards[0]
+		state.list = h.getShard().list
+		operation(t, state)
+	})
+	c.advanceTime(2 * clientTimeout)
+}
+
+// runOvertakenRepair suspends a repair after its last probe. Another then replaces the list, and the
+// first resumes without a link to the recruits of that list.
+func runOvertakenRepair(c *checker) {
+	voters, recruits := c.hosts[:12], c.hosts[12:]
+	c.startHosts(voters, true)
+	c.expectAvailable()
+	c.stopHosts(voters[7:])
+	c.splitNetwork(recruits)
+	c.startHosts(recruits, false)
+	isSuspended := true
+	c.startClient(voters[0], func(p *process, t *task) {
+		p.isRepair = true
+		r := newShardRepair(&p.machine, 0, true)
+		r.highestEpoch = 100 << epochSuffixBits // An earlier attempt has failed, so this repair has the higher epoch.
+		if r.survey(t, listPeers(c.hosts)) != nil {
+			return
+		}
+		err := r.reset(t, func(statement chunk.Key) identity.Authorization {
+			if statement == deriveEpochStatement(r.epoch) {
+				t.waitUntil(noDeadline, func() bool { return !isSuspended })
+			}
+			return nil
+		})
+		if err == nil {
+			_ = r.complete(t) // Only the answers of the voters matter.
+		}
+	})
+	c.advanceTime(time.Minute)
+	c.splitNetwork(nil)
+	c.startRepair()
+	c.advanceTime(time.Minute)
+	c.splitNetwork(recruits)
+	isSuspended = false
+	c.clients[len(c.clients)-2].applyEvent(func() {})
+	c.advanceTime(2 * time.Minute)
+	c.checkNamesOfSides(voters[0], recruits[0])
+	c.splitNetwork(nil)
+	c.startRepair()
+	c.expectAvailable()
 }
 
 func TestRepairOmitsAVoterWhoseDiskFills(t *testing.T) {
@@ -141,18 +246,21 @@ func TestRepairOmitsAVoterWhoseDiskFills(t *testing.T) {
 }
 
 func TestReturningVotersAdoptTheListOfARepair(t *testing.T) {
-	c := startVotersAndCandidates(t, 2*seatCount)
-	voters := c.hosts[:seatCount]
-	c.stopHosts(voters)
-	c.startRepair()
-	c.expectAvailable()
-	c.startHosts(voters, false)
-	for _, h := range voters {
-		if h.getShard().list.Epoch == foundingEpoch {
-			t.Fatal("a voter still has the list that the repair replaced")
+	for _, signatureErr := range []error{nil, identity.ErrRevoked} {
+		c := startVotersAndCandidates(t, 2*seatCount)
+		voters := c.hosts[:seatCount]
+		c.stopHosts(voters)
+		c.startRepair()
+		c.expectAvailable()
+		c.signatureErr = signatureErr
+		c.startHosts(voters, false)
+		for _, h := range voters {
+			if h.getShard().list.Epoch == foundingEpoch {
+				t.Fatalf("a voter still has the list that the repair replaced, whose signature gives error %v", signatureErr)
+			}
 		}
+		c.expectAvailable()
 	}
-	c.expectAvailable()
 }
 
 func TestRepairRecoversFromAnyStoredEpoch(t *testing.T) {
@@ -168,5 +276,46 @@ func TestRepairRecoversFromAnyStoredEpoch(t *testing.T) {
 				c.expectAvailable()
 			})
 		}
+	}
+}
+
+func TestUnconfirmedRepairAfterAnUpgradeNeedsMostKnownNodes(t *testing.T) {
+	c := newChecker(0, 3*QuorumSize, QuorumSize)
+	defer c.stopAll()
+	c.knownPeerCount = len(c.hosts) - 1
+	for _, h := range c.hosts {
+		h.isOldBuild, h.isLegacyDisk = true, true
+	}
+	c.startHosts(c.bootstrapHosts, false)
+	for _, side := range [][]*host{c.bootstrapHosts, nil} {
+		c.splitNetwork(side)
+		c.startRepairAt(c.hosts[0], false)
+		c.advanceTime(time.Minute)
+		if isComplete := c.mergeAllLists().IsComplete; isComplete != (side == nil) {
+			t.Fatalf("with %d nodes cut off from the others, the list is complete: %t", len(side), isComplete)
+		}
+	}
+}
+
+func TestRevocationLetsARepairExceedTheHighestEpoch(t *testing.T) {
+	for _, isReservation := range []bool{false, true} {
+		c := startVotersAndCandidates(t, 14)
+		c.stopHosts(c.hosts[9:])
+		request := wire.ShardRequest{List: newList(listContents{Epoch: epochAllowance - ShardCount}).addSeats(listPeers(c.hosts[9:]), 1).encode()}
+		if isReservation {
+			request = wire.ShardRequest{Reservation: &wire.EpochReservation{Epoch: epochAllowance - ShardCount}}
+		}
+		for _, h := range c.hosts[:9] {
+			h.process.applyEvent(func() { h.getShard().handleRequest(caller{isRepair: true}, request, func(*wire.ShardAnswer) {}) })
+		}
+		c.authorization = identity.Authorization("another key")
+		c.startRepair()
+		c.advanceTime(time.Minute)
+		if c.counts["refused_repairs"] != 1 {
+			t.Fatalf("%d repairs were refused before the revocation, expected 1", c.counts["refused_repairs"])
+		}
+		c.signatureErr = identity.ErrRevoked
+		c.startRepair()
+		c.expectAvailable()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -62,7 +63,7 @@ func (r *shardRepair) survey(t *task, nodes []peer) error {
 	r.census = &round{targets: nodes, acceptsAnyList: true}
 	r.runRound(t, r.census)
 	r.sendsLists = true
-	if err := r.runProbe(t, transferNone); err != nil {
+	if err := r.retry(t, "probe the voters", func() bool { return r.runProbe(t, transferNone, nil) }); err != nil {
 		return err
 	}
 	for _, node := range r.probe.listTargets(hasAnswered) {
@@ -72,6 +73,7 @@ func (r *shardRepair) survey(t *task, nodes []peer) error {
 		}
 	}
 	voters := r.probe.selectVoters(seatLeft)
+	maps.DeleteFunc(voters.answers, func(_ identity.PublicKey, answer *wire.ShardAnswer) bool { return answer.IsPreempted })
 	r.unresponsiveVoters = slices.DeleteFunc(r.list.listVoters(), func(p peer) bool { return hasAnswered(r.census.answers[p.Key]) })
 	r.hasUnknownVoters = r.list == noList && r.census.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.ListDigest != 0 }) > 0
 	r.isHealthy = r.list.getCondition(voters.getCondition()) == ConditionHealthy && r.highestEpoch <= r.list.Epoch
@@ -89,14 +91,31 @@ func (r *shardRepair) exceedsEpochLimit(answer *wire.ShardAnswer) bool {
 	return err == nil && other.Epoch >= r.getEpochLimit()
 }
 
-// runProbe sends a durable request to the voters, and to the best candidates for a seat.
-func (r *shardRepair) runProbe(t *task, transfer transferMode) error {
-	return r.retry(t, "probe the voters", func() bool {
-		targets := slices.DeleteFunc(r.list.listVoters(), func(p peer) bool { return containsKey(r.unresponsiveVoters, p.Key) })
-		candidates := slices.DeleteFunc(r.census.listTargets(isEligible), func(p peer) bool { return containsKey(targets, p.Key) })
-		targets = append(targets, selectBest(candidates, r.index, r.seatCount)...)
-		r.probe = &round{targets: targets, request: wire.ShardRequest{IsDurable: true}, transfer: transfer, acceptsAnyList: true}
-		return r.runRound(t, r.probe) && r.list == r.probe.list
+// runProbe sends a durable request to the voters, and to the best candidates for a seat. It returns false if the list changes.
+func (r *shardRepair) runProbe(t *task, transfer transferMode, reservation *wire.EpochReservation) bool {
+	targets := slices.DeleteFunc(r.list.listVoters(), func(p peer) bool { return containsKey(r.unresponsiveVoters, p.Key) })
+	candidates := slices.DeleteFunc(r.census.listTargets(isEligible), func(p peer) bool { return containsKey(targets, p.Key) })
+	targets = append(targets, selectBest(candidates, r.index, r.seatCount)...)
+	r.probe = &round{targets: targets, request: wire.ShardRequest{IsDurable: true, Reservation: reservation}, transfer: transfer, acceptsAnyList: true}
+	return r.runRound(t, r.probe) && r.list == r.probe.list
+}
+
+// getLastEpoch returns the highest epoch that is known to be used or reserved, and the key that signed it.
+func (r *shardRepair) getLastEpoch() (epoch uint64, signer identity.PublicKey) {
+	if r.reservation.Epoch > r.highestEpoch {
+		return r.reservation.Epoch, r.reservation.Authorization.GetPublisher()
+	}
+	return max(r.highestEpoch, r.list.Epoch), r.highestEpochSigner
+}
+
+// reserveEpoch chooses the epoch of the new list, and repeats the probe with its reservation.
+func (r *shardRepair) reserveEpoch(t *task, authorize func(statement chunk.Key) identity.Authorization) error {
+	return r.retry(t, "reserve an epoch", func() bool {
+		lastEpoch, _ := r.getLastEpoch()
+		r.epoch = r.createEpoch(lastEpoch)
+		isProbed := r.runProbe(t, transferPull, &wire.EpochReservation{Epoch: r.epoch, Authorization: authorize(deriveReservationStatement(r.epoch))})
+		lastEpoch, _ = r.getLastEpoch()
+		return isProbed && lastEpoch <= r.epoch
 	})
 }
 
@@ -152,8 +171,11 @@ func (r *shardRepair) checkPreconditions() error {
 	if old == noList && !r.census.hasBootstrapMajority() {
 		return errors.New("no node has a voter list, and most bootstrap peers did not answer: start them, or remove them from the network file")
 	}
-	if r.highestEpoch>>epochSuffixBits+1 >= r.getEpochLimit()>>epochSuffixBits {
-		return fmt.Errorf("publisher key %s has signed the highest valid epoch of shard %d: revoke that key, announce it, and repeat the repair", r.highestEpochSigner, r.index)
+	if lastEpoch, signer := r.getLastEpoch(); (r.epoch == 0 || lastEpoch > r.epoch) && lastEpoch>>epochSuffixBits+1 >= r.getEpochLimit()>>epochSuffixBits {
+		return fmt.Errorf("publisher key %s has signed the highest valid epoch of shard %d: revoke that key, announce it, and repeat the repair", signer, r.index)
+	}
+	if err := r.checkReach(); err != nil {
+		return err
 	}
 	if r.hasUnknownVoters && !r.assumesStopped {
 		return fmt.Errorf("%w; no node has a valid list that names those of shard %d", ErrVotersMayBeRunning, r.index)
@@ -176,13 +198,42 @@ func (r *shardRepair) canRecoverMarks() bool {
 	if r.probe.list == noList {
 		return !r.hasUnknownVoters
 	}
-	return r.probe.list.isCompletable() && r.probe.selectVoters(seatExpired).hasMergeQuorum()
+	// If all answer, the inventories have what is left of the marks that their disks have lost.
+	return r.probe.list.isCompletable() && (r.hasAllMarks() || r.probe.selectVoters(seatExpired).isUnanimous())
+}
+
+// needsConfirmation reports whether a new list would lack marks that the operator has not given up. The old
+// list then stays: a repair that passes checkPreconditions has reached enough of its voters for a write.
+func (r *shardRepair) needsConfirmation() bool {
+	return !r.isHealthy && !r.assumesStopped && !r.canRecoverMarks()
+}
+
+// checkReach returns an error if the marks come from inventories, and most nodes may be cut off.
+func (r *shardRepair) checkReach() error {
+	if r.assumesStopped || r.probe.list.IsComplete && !r.probe.selectVoters(seatLeft).hasGapQuorum() {
+		return nil
+	}
+	isMissingMost := func(answer *wire.ShardAnswer) bool {
+		return hasAnswered(answer) && 2*min(len(r.census.answers), answer.LivePeerCount+1) <= answer.KnownPeerCount+1 && answer.KnownPeerCount > 0
+	}
+	if count := r.census.countAnswers(isMissingMost); 2*count > r.census.countAnswers(hasAnswered) {
+		return fmt.Errorf("%w; %d nodes answered, and %d of them know at least twice as many nodes as answer, whose chunks may lack marks",
+			ErrVotersMayBeRunning, len(r.census.answers), count)
+	}
+	return nil
+}
+
+// hasAllMarks counts the voters that have left, unless all others answered. One of them may have left with an
+// old disk, so that an unresponsive voter is the last holder of a mark.
+func (r *shardRepair) hasAllMarks() bool {
+	remaining := r.probe.selectVoters(seatExpired)
+	return r.probe.selectVoters(seatLeft).hasRecoveryQuorum() || remaining.isUnanimous() && remaining.hasRecoveryQuorum()
 }
 
 // getInheritance returns what a list of voters is known to take over from the probed one.
 func (r *shardRepair) getInheritance(voters []peer) (inherited inheritance) {
-	old, answered := r.probe.list, r.probe.selectVoters(seatExpired)
-	if old.hasDerivedMarks() && (answered.hasMergeQuorum() || answered.hasDerivedMergeQuorum()) {
+	old := r.probe.list
+	if old.hasDerivedMarks() && (r.hasAllMarks() || r.probe.selectVoters(seatLeft).hasDerivedMergeQuorum()) {
 		inherited |= inheritsDerivedMarks
 	}
 	if r.canRecoverMarks() || r.assumesStopped && len(r.listUnfenced(old, voters)) < r.quorumSize {
@@ -192,31 +243,36 @@ func (r *shardRepair) getInheritance(voters []peer) (inherited inheritance) {
 }
 
 // reset copies the marks of all nodes. Unless the shard is healthy, it then installs a list of a new epoch.
-func (r *shardRepair) reset(t *task, authorize func(epoch uint64) identity.Authorization) error {
+func (r *shardRepair) reset(t *task, authorize func(statement chunk.Key) identity.Authorization) error {
+	if r.needsConfirmation() {
+		return r.createRefusal(r.unresponsiveVoters)
+	}
 	// Former voters keep their marks until a list is complete.
 	r.runRound(t, &round{targets: r.census.listTargets(hasAnswered), transfer: transferPull, acceptsAnyList: true})
 	if r.isHealthy {
 		r.epoch = r.probe.list.Epoch
 		return nil
 	}
-	// The operator may have taken long to confirm the survey.
-	if err := r.runProbe(t, transferPull); err != nil {
+	if err := r.reserveEpoch(t, authorize); err != nil {
 		return err
 	}
-	for {
+	// Further attempts take adjacent epochs, between which no other repair has a list.
+	for ; ; r.epoch += ShardCount {
 		if err := r.checkPreconditions(); err != nil {
 			return err
 		}
 		voters := r.chooseVoters()
-		if r.canStillDeny(r.list, voters) {
+		if r.canStillDeny(r.list, voters) || r.needsConfirmation() {
 			return r.createRefusal(r.listUnfenced(r.list, voters))
 		}
-		r.epoch = r.createEpoch(max(r.highestEpoch, r.list.Epoch))
-		contents := listContents{Epoch: r.epoch, Authorization: authorize(r.epoch), Generation: uint64(r.getInheritance(voters))}
+		contents := listContents{Epoch: r.epoch, Authorization: authorize(deriveEpochStatement(r.epoch)), Generation: uint64(r.getInheritance(voters))}
 		r.adoptList(newList(contents).addSeats(voters, r.epoch))
 		failed := r.installList(t)
 		if err := r.checkEpoch(t); err != nil {
 			return err
+		}
+		if r.reservation.Epoch > r.epoch {
+			return fmt.Errorf("shard %d: another repair has reserved a higher epoch", r.index)
 		}
 		if len(failed) == 0 {
 			return r.publishList(t)
@@ -249,10 +305,14 @@ func (r *shardRepair) checkEpoch(t *task) error {
 	return nil
 }
 
+// mayLackDerivedMarks follows reset. Voters that have all lost their journals look like those of an upgrade, or of a new network.
+func (r *shardRepair) mayLackDerivedMarks() bool {
+	return !r.list.hasDerivedMarks() || r.probe.list == noList || r.probe.list.isOfUpgrade()
+}
+
 // complete writes the collected marks. It then lets the voters deny, unless marks may be missing.
 func (r *shardRepair) complete(t *task) error {
-	// Voters that have all lost their journals look like those of an upgrade, or of a new network.
-	if old := r.probe.list; !r.list.hasDerivedMarks() || old == noList || old.isOfUpgrade() {
+	if r.mayLackDerivedMarks() {
 		r.storeFlag(flagLoss)
 	}
 	err := r.retry(t, "write the marks", func() bool {

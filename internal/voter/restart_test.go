@@ -88,7 +88,7 @@ func (c *checker) checkNotFound() error {
 	return errors.New("an absent key times out with 1 voter down")
 }
 
-func TestNotFoundAfterARestartWhileAVoterIsDown(t *testing.T) {
+func TestNotFoundAfterARebootWhileAVoterIsDown(t *testing.T) {
 	c := startVotersAndCandidates(t, 12)
 	c.stopHost(c.hosts[0])
 	c.startHosts(c.hosts[1:], false)
@@ -149,4 +149,27 @@ func TestOneVoterCannotReplaceTheList(t *testing.T) {
 		violation = errors.New("the list of one voter has stopped all writes")
 	}
 	knownbug.ExpectFailure(t, "K35", violation)
+}
+
+func TestRestartsDoNotPostponeAnExpiry(t *testing.T) {
+	c := startVotersAndCandidates(t, 7)
+	c.setExpiryTimeout(time.Hour)
+	lost := c.hosts[0]
+	c.stopHost(lost)
+	for elapsed := 20 * time.Minute; elapsed <= 80*time.Minute; elapsed += 20 * time.Minute {
+		c.advanceTime(20*time.Minute - probeInterval*4)
+		if isListed := containsKey(c.mergeAllLists().listVoters(), lost.Key); isListed != (elapsed <= time.Hour) {
+			t.Fatalf("after about %v, the lost voter is listed: %t", elapsed, isListed)
+		}
+		for _, h := range c.hosts[1:] {
+			c.startHosts([]*host{h}, false)
+		}
+	}
+}
+
+// Nodes without voters acknowledge an upload of the first release among themselves, after the repair of the upgrade.
+func TestNoDenialOfAnUploadWithoutVoters(t *testing.T) {
+	c := startVotersAndCandidates(t, 12)
+	c.savedKeys = append(c.savedKeys, c.allocateKey())
+	knownbug.ExpectFailure(t, "K9", c.takeDenial())
 }

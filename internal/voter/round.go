@@ -25,6 +25,8 @@ type replica struct {
 	// highestEpoch is the highest in a valid list of a peer, and highestEpochSigner the key that signed it.
 	highestEpoch       uint64
 	highestEpochSigner identity.PublicKey
+	// reservation is the highest that a repair has sent to this storage node, or that this repair has seen.
+	reservation wire.EpochReservation
 	// observer is set in a storage node.
 	observer *shard
 }
@@ -201,8 +203,9 @@ func (r *round) recordOutcome(target peer, answer *wire.ShardAnswer) {
 	r.attempted[target.Key] = true
 	if answer != nil {
 		r.answers[target.Key] = answer
-		r.isQuorate = r.hasQuorum != nil && r.hasQuorum(r)
 	}
+	// The failure of the last target can complete hasIntactQuorum.
+	r.isQuorate = r.hasQuorum != nil && len(r.answers) > 0 && r.hasQuorum(r)
 	if !isOpen(answer) || !isMerged(answer) {
 		r.retries = append(r.retries, target)
 	}

@@ -48,21 +48,26 @@ type StorageConfig struct {
 	IsFounder, IsNewDirectory bool
 	// IsFirstRun means that no earlier process has had the node's key.
 	IsFirstRun bool
+	// WasRolledBack means that a build without voters has used the data directory since the last start.
+	WasRolledBack bool
+	// CheckpointDirectory is the result of CreateCheckpointDirectory, or empty.
+	CheckpointDirectory string
 	// ExpiryTimeout defaults to 24 hours.
 	ExpiryTimeout time.Duration
 	// GetRole and HasData must not block. HasData reports whether the node has chunks or provider records.
 	GetRole func() Role
 	HasData func() bool
-	// ListPositions returns the first limit positions of those, from start on, in ascending order.
-	ListPositions func(start uint64, limit int) ([]uint64, error)
+	// ListPositions returns the positions of their marks that the query selects, in ascending order.
+	ListPositions func(context.Context, InventoryQuery) ([]uint64, error)
 }
 
 // Service is safe for concurrent use. The contexts of its methods must end when that of Run does.
 type Service struct {
-	config    Config
-	startTime time.Time
-	gate      *rpc.Gate
-	workers   sync.WaitGroup
+	config      Config
+	startTime   time.Time
+	gate        *rpc.Gate
+	workers     sync.WaitGroup
+	checkpoints *checkpointFile // Nil in a client.
 	// repair is set during Repair.
 	repair atomic.Pointer[repairSession]
 	// refusal is the last rejection of an authorization by a voter.
@@ -106,6 +111,10 @@ func (s *Service) startMember(storage *StorageConfig) {
 	contents, err := disk.ReadFile(storage.FS, storage.Path)
 	isMissing := errors.Is(err, fs.ErrNotExist)
 	ignoredSize := s.member.restore(ShardCount, contents, origin{IsFounder: storage.IsFounder, IsUpgraded: isMissing && !storage.IsNewDirectory})
+	s.checkpoints = newCheckpointFile(storage, s.config.Network.ID, s.machine.key)
+	evidence := s.checkpoints.load()
+	evidence.wasRolledBack = storage.WasRolledBack
+	s.member.applyEvidence(evidence)
 	if ignoredSize > 0 || err != nil && !isMissing {
 		s.config.Logger.Warn("ignoring a damaged part of the voter journal; other voters will supply it", "path", storage.Path, "bytes", ignoredSize, "error", err)
 	}
@@ -116,6 +125,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer s.workers.Wait()
 	if s.member != nil {
 		s.postEvent(func() { s.machine.startTask(s.member.runTicks) })
+		s.workers.Go(func() { s.checkpoints.runRefreshes(ctx) })
 	}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
@@ -174,6 +184,9 @@ func (s *Service) applyEvents(ctx context.Context) time.Duration {
 
 func (s *Service) writeJournal(write journalWrite) {
 	err := write.apply(s.config.Storage.FS, s.config.Storage.Path)
+	if err == nil {
+		s.checkpoints.save(write.checkpoint)
+	}
 	s.postEvent(func() {
 		if err != nil && !s.member.journal.hasFailed {
 			s.config.Logger.Warn("cannot write the voter journal; this node stores no marks", "error", err)

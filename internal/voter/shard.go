@@ -29,6 +29,13 @@ type shard struct {
 	isDerivedMerged, wasDerivedMerged bool
 	isLeaving                         bool
 	suspendedUntil                    time.Duration
+	// isIntact and gap are those of wire.ShardAnswer. lostDigest is that of the marks before the gap, or 0.
+	isIntact   bool
+	gap        wire.MarkGap
+	lostDigest uint64
+	// isPreempted means that the list arrived after the reservation of a higher epoch. The node then answers
+	// only repairs, so that no voter opens or merges.
+	isPreempted bool
 	// isLeaveWritten means that a write quorum knows that the node's seats are closed.
 	isLeaveWritten bool
 	// isNarrowWriterSynced means that flagNarrowWriter is known to be on disk.
@@ -39,10 +46,16 @@ type shard struct {
 	unspreadKeys []wire.SavedKey
 	// unresponsiveSince has the voters that missed the last probe, and the time of their first miss.
 	unresponsiveSince map[identity.PublicKey]time.Duration
+	// absences are the durations of unresponsiveSince that the journal has.
+	absences []absence
+	// gapCount is the number of voters that answered the last probe with a gap.
+	gapCount int
 	// unmergedCount is the number of voters that missed the last probe or were not merged.
 	unmergedCount int
 	// declined has the peers that did not accept a seat in this probeInterval.
 	declined map[identity.PublicKey]bool
+	// witnesses has the peers that answered with a signed higher epoch that is no proof in itself, and that epoch.
+	witnesses map[identity.PublicKey]uint64
 	// failedRefreshCount is the number of refreshes since the last probe or change of the list.
 	failedRefreshCount int
 	// earlierDigests are those of the lists that the present one has replaced, latest first.
@@ -70,6 +83,11 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 		s.receiveCallerList(from, request.List)
 	}
 	answer := s.createAnswer()
+	if from.isRepair {
+		s.receiveReservation(request.Reservation)
+		answer.Reservation = s.getPendingReservation()
+		answer.IsPreempted = s.isPreempted
+	}
 	if request.ListDigest != s.list.digest {
 		isClient := request.Query != nil || len(request.Saved) > 0
 		if isClient && !slices.Contains(s.earlierDigests[:], request.ListDigest) {
@@ -80,6 +98,10 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 		return
 	}
 
+	if s.isPreempted && !from.isRepair {
+		reply(nil)
+		return
+	}
 	if isPage(request) && !s.isVoterOrRepair(from) || len(request.Saved) > 0 && s.isSuspended() || s.isVoter() && !s.storeRequestMarks(request) {
 		reply(nil)
 		return
@@ -122,10 +144,11 @@ func (s *shard) storeRequestMarks(request wire.ShardRequest) bool {
 
 func (s *shard) createAnswer() *wire.ShardAnswer {
 	m := s.member
-	answer := &wire.ShardAnswer{ListDigest: s.list.digest, BootID: m.bootID, IsEligible: m.isEligible()}
+	answer := &wire.ShardAnswer{ListDigest: s.list.digest, BootID: m.bootID, IsEligible: m.isEligible(), Gap: s.gap}
 	if m.profile.role != RoleDuplicate && !s.isSuspended() {
 		answer.IsOpen = s.hasJoined() && !s.isLeaving
 		answer.IsMerged = s.isMerged
+		answer.IsIntact = s.isIntact && !s.isMerged
 		answer.IsDerivedMerged = s.isDerivedMerged && !s.isMerged
 		answer.WasDerivedMerged = s.wasDerivedMerged && !s.isDerivedMerged
 	}
@@ -157,8 +180,15 @@ func (s *shard) observeList(previous *list) {
 	if !keepsSeat || s.hasNewSeat(previous, s.list) {
 		s.isMerged, s.isDerivedMerged, s.wasDerivedMerged = false, false, false
 	}
+	s.isIntact = s.isIntact && keepsSeat && !s.hasForeignRevision(previous)
+	// The compaction or the repair that ends a seat has allowed for its gap.
+	if !keepsSeat {
+		s.gap = wire.MarkGapNone
+	}
 	if previous.Epoch != s.list.Epoch {
+		s.isPreempted = s.violatesReservation()
 		s.suspendedUntil = 0
+		s.witnesses = nil
 		s.condition = ConditionUnknown
 		s.conditionTime = s.now
 	}
@@ -180,6 +210,10 @@ func (s *shard) hasNewSeat(previous, next *list) bool {
 
 func (s *shard) observeMarks(added wire.MarkBucket) {
 	s.member.journal.addRecord(journalRecord{Shard: s.index, Marks: &added})
+	if s.gap != wire.MarkGapNone && s.marks.digest == s.lostDigest {
+		s.gap = wire.MarkGapNone
+		s.member.journal.addRecord(s.getListRecord())
+	}
 }
 
 // commitList syncs this node's own change before any node can see it, so that a crash never makes

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -28,6 +29,13 @@ type simulator struct {
 	expiryTimeout    time.Duration
 	// cutLinks has the directed links that deliver nothing.
 	cutLinks map[[2]*host]bool
+	// knownPeerCount is the size of its routing table that each node reports to a repair.
+	knownPeerCount int
+	// authorization is what repairs sign with. signatureErr is the result of verifying an empty one: nil, or identity.ErrRevoked.
+	authorization identity.Authorization
+	signatureErr  error
+	// isRebooted decides whether a start finds no checkpoint. If it is nil, every start is a reboot.
+	isRebooted func() bool
 	// afterEvent is called after each event of a storage node.
 	afterEvent func(*host)
 }
@@ -43,6 +51,10 @@ type host struct {
 	disk          []byte
 	diskDelay     time.Duration
 	diskFullUntil time.Duration
+	// checkpoint is in the memory of the machine. checkpointedDisk is the journal that it describes.
+	checkpoint       checkpoint
+	checkpointedDisk []byte
+	wasRolledBack    bool
 	// unsyncedWrite is in progress.
 	unsyncedWrite              *journalWrite
 	isolatedUntil, pausedUntil time.Duration
@@ -150,6 +162,11 @@ func (s *simulator) startHost(h *host, isFounder bool) {
 	p.key = h.Key
 	p.member = &member{machine: &p.machine, expiryTimeout: s.expiryTimeout, getProfile: func() profile { return profile{peer: h.peer, role: h.role} }}
 	p.member.restore(1, h.disk, origin{IsFounder: isFounder, IsUpgraded: h.isLegacyDisk && h.disk == nil})
+	if s.isRebooted == nil || s.isRebooted() {
+		h.checkpoint = nil
+	}
+	p.member.applyEvidence(startEvidence{checkpoint: h.checkpoint, isJournalUnchanged: slices.Equal(h.disk, h.checkpointedDisk), wasRolledBack: h.wasRolledBack})
+	h.wasRolledBack = false
 	h.process = p
 	p.applyEvent(func() { p.startTask(p.member.runTicks) })
 }
@@ -229,6 +246,7 @@ func (p *process) applyEvent(apply func()) {
 func (p *process) finishWrite(isSynced bool) {
 	if isSynced {
 		p.host.applyWrite(*p.host.unsyncedWrite)
+		p.host.checkpoint, p.host.checkpointedDisk = p.host.unsyncedWrite.checkpoint, p.host.disk
 	}
 	p.host.unsyncedWrite = nil
 	p.member.finishWrite(isSynced)
@@ -278,6 +296,9 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 		finish(nil)
 	})
 	reply := func(answer *wire.ShardAnswer) {
+		if answer != nil && p.isRepair {
+			answer.KnownPeerCount, answer.LivePeerCount = s.knownPeerCount, s.knownPeerCount
+		}
 		if answer != nil || !p.isReliable {
 			p.transmit(target, p.host, func() { finish(answer) })
 		}
@@ -309,9 +330,20 @@ func (p *process) samplePeers(count int, accept func(peer) bool) (peers []peer) 
 
 func (p *process) listBootstrapPeers() []peer { return listPeers(p.bootstrapHosts) }
 
-func (p *process) verifyEpoch(uint64, identity.Authorization) error { return nil }
+func (p *process) verifyPublisher(_ chunk.Key, authorization identity.Authorization) error {
+	if len(authorization) > 0 {
+		return nil
+	}
 
-func (p *process) getEpochLimit() uint64 { return epochAllowance }
+	return p.simulator.signatureErr
+}
+
+func (p *process) getEpochLimit() uint64 {
+	if p.simulator.signatureErr != nil {
+		return 2 * epochAllowance
+	}
+	return epochAllowance
+}
 
 func listPeers(hosts []*host) (peers []peer) {
 	for _, h := range hosts {

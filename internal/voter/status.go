@@ -30,7 +30,7 @@ func (s *Service) ListProblems() (problems []Problem) {
 	for _, problem := range []Problem{
 		{ConditionNoWriteQuorum, "uploads are refused, because too few voters answer in %d of %d shards; if they are permanently gone, %s"},
 		{ConditionNoReadQuorum, "absent keys time out, and names may, because too few voters answer and have caught up in %d of %d shards; " +
-			"restarted voters wait for those that are down, so start them; if they are permanently gone, %s"},
+			"restarted voters wait for those that are down, so start them; if they are permanently gone, or if 5 were restored from backups or rolled back, %s"},
 		{ConditionIncomplete, "absent keys time out, because %d of %d shards may lack the marks of older chunks; once every publisher has upgraded, %s"},
 	} {
 		if count := counts[problem.Condition]; count > 0 {

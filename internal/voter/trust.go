@@ -22,7 +22,30 @@ func (s *shard) trustsCaller(from caller) bool {
 
 // trustsAnswerOf also accepts any peer that this node has chosen, once its own voters are gone or replaced.
 func (s *shard) trustsAnswerOf(key identity.PublicKey, received *list) bool {
-	return s.getCondition() == ConditionNoWriteQuorum || s.trustsCaller(caller{key: key, isReachable: true}) || s.isSupersededBy(received)
+	return s.getCondition() == ConditionNoWriteQuorum || s.trustsCaller(caller{key: key, isReachable: true}) || s.isSupersededBy(received) ||
+		s.addWitness(key, received) >= s.quorumSize
+}
+
+// addWitness returns the number of peers that have answered with the epoch of received, if that is a higher one
+// of a repair. A revoked key or an earlier release may have signed it, so this node asks further peers.
+func (s *shard) addWitness(key identity.PublicKey, received *list) (count int) {
+	if received.Epoch <= max(s.list.Epoch, upgradeEpoch) {
+		return 0
+	}
+	if s.witnesses == nil || len(s.witnesses) >= maxSeatCount {
+		s.witnesses = make(map[identity.PublicKey]uint64)
+	}
+	isNew := s.witnesses[key] == 0
+	s.witnesses[key] = received.Epoch
+	for _, epoch := range s.witnesses {
+		if epoch == received.Epoch {
+			count++
+		}
+	}
+	if isNew && count < s.quorumSize {
+		s.exchangeLists(s.samplePeers(s.quorumSize, func(p peer) bool { return s.witnesses[p.Key] == 0 && !s.list.hasSeat(p.Key, seat.isListed) }))
+	}
+	return count
 }
 
 // receiveCallerList handles the list in a request. Seats are not signed, so a stranger's proof of a

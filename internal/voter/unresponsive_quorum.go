@@ -6,12 +6,12 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 )
 
-// CountUnresponsiveQuorum returns how many voters of key's shard do not answer, or 0 if those are too few
-// to accept a write without the others.
+// CountUnresponsiveQuorum returns how many voters of key's shard do not answer and have not left, or 0 if
+// those are too few to accept a write without the others.
 func (s *Service) CountUnresponsiveQuorum(ctx context.Context, key chunk.Key) (int, error) {
 	return runTask(ctx, s, func(t *task) (unresponsiveCount int, err error) {
 		shard := s.getClientShard(key)
-		countUnresponsive := func(r *round) int { return len(r.targets) - len(r.answers) }
+		countUnresponsive := func(r *round) int { return r.countUnresponsive(seatExpired) }
 		err = shard.retry(t, func() error {
 			probe := &round{hasQuorum: func(r *round) bool { return countUnresponsive(r) < shard.quorumSize }}
 			if shard.runRound(t, probe) {

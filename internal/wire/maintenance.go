@@ -22,6 +22,8 @@ const (
 // Neighbor asks for the status of a provider table, and is its own answer. Keys 1, 2 and 4 to 7 are
 // reserved: a legacy node takes an answer with key 1 as a bid for its quorums.
 type Neighbor struct {
+	// Version names Status. A legacy node ignores an answer without one.
+	Version uint32 `cbor:"1,keyasint,omitempty"`
 	// Status is missing from the answer of a node that is not directly reachable.
 	Status *NeighborStatus `cbor:"3,keyasint,omitempty"`
 	// ListAbsent asks for NeighborStatus.Absent.

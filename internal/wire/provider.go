@@ -25,8 +25,10 @@ type AddProvider struct {
 	Spread bool `cbor:"6,keyasint,omitempty"`
 }
 
-// Accept is the positive answer to requests that return no data. Keys 1 and 2 are reserved.
+// Accept is the positive answer to requests that return no data. Key 2 is reserved.
 type Accept struct {
+	// Owner makes the first release count an answer to AddProvider toward its write quorum.
+	Owner bool `cbor:"1,keyasint,omitempty"`
 	// Contacts has the target's observed address, in an answer to Connect.
 	Contacts Contacts `cbor:"3,keyasint,omitempty"`
 	// Spread means that the sender does what AddProvider.Spread asks for.

@@ -17,6 +17,10 @@ type VoterCall struct {
 	// InventoryStart, if set, replaces the body. It asks for the positions of the receiver's chunks
 	// and provider records, from this position on.
 	InventoryStart *uint64 `cbor:"2,keyasint,omitempty"`
+	// RecoveredShards has bit i set if the repair has all marks of names that were written to shard i.
+	RecoveredShards uint16 `cbor:"3,keyasint,omitempty"`
+	// OmitsUnauthorized leaves out the provider records that one peer can have made up.
+	OmitsUnauthorized bool `cbor:"4,keyasint,omitempty"`
 }
 
 // VoterReply has a CBOR array as its body: one ShardAnswer for each request, or ascending positions.
@@ -49,6 +53,14 @@ type ShardRequest struct {
 	Spread bool `cbor:"10,keyasint,omitempty"`
 	// HasWideWrites accompanies Query. It means that the caller writes derived marks to as many voters as a denial needs.
 	HasWideWrites bool `cbor:"11,keyasint,omitempty"`
+	// Reservation announces the epoch of the list that a repair is about to write.
+	Reservation *EpochReservation `cbor:"12,keyasint,omitempty"`
+}
+
+// EpochReservation keeps a node from opening a repair's list of a lower Epoch that it receives afterwards.
+type EpochReservation struct {
+	Epoch         uint64                 `cbor:"1,keyasint"`
+	Authorization identity.Authorization `cbor:"2,keyasint,omitempty"`
 }
 
 // SavedKey is the key of a chunk that has its receipts.
@@ -83,9 +95,32 @@ type ShardAnswer struct {
 	IsDerivedMerged bool `cbor:"15,keyasint,omitempty"`
 	// WasDerivedMerged means that the node's disk says that it has been so with its present seats.
 	WasDerivedMerged bool `cbor:"16,keyasint,omitempty"`
+	// Reservation is the highest that the node has, if that exceeds its list's epoch. Only a repair gets it.
+	Reservation *EpochReservation `cbor:"17,keyasint,omitempty"`
+	// IsIntact means that the node has not merged yet, but has exactly the state of a process that had.
+	IsIntact bool `cbor:"18,keyasint,omitempty"`
+	// Gap says why the node is known to lack marks until it merges.
+	Gap MarkGap `cbor:"19,keyasint,omitempty"`
 	// IsFirstRun is set by a node without a list that is the first process with its key, and so never had one.
 	IsFirstRun bool `cbor:"20,keyasint,omitempty"`
+	// IsPreempted means that the node answers only repairs, because its list came after a higher Reservation.
+	IsPreempted bool `cbor:"21,keyasint,omitempty"`
+	// KnownPeerCount is the size of the node's routing table, of which LivePeerCount answer. Only a repair gets them.
+	KnownPeerCount int `cbor:"22,keyasint,omitempty"`
+	LivePeerCount  int `cbor:"23,keyasint,omitempty"`
 }
+
+// MarkGap is a cause of missing marks. A higher one includes the consequences of a lower one.
+type MarkGap uint8
+
+// Causes of missing marks.
+const (
+	MarkGapNone MarkGap = iota
+	// MarkGapRollback means that a release without voters has run, and may have acknowledged uploads.
+	MarkGapRollback
+	// MarkGapLoss means that the node's disk has lost marks.
+	MarkGapLoss
+)
 
 // MarkBucket has marks of one shard that share the 8 bits of Index.
 type MarkBucket struct {

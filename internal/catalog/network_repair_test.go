@@ -1,0 +1,137 @@
+package catalog_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/voter"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+func (a archive) repairNetwork(options voter.RepairOptions) (voter.RepairReport, error) {
+	if options.Publisher == nil {
+		options.Publisher = a.Publisher
+	}
+	return a.AddClient(nodetest.Options{}).RepairNetwork(a.t.Context(), options)
+}
+
+// loseAllMarks restarts every node without its voter journal.
+func (a archive) loseAllMarks() {
+	for _, member := range a.Nodes {
+		must(0, member.Close())
+		must(0, os.Remove(filepath.Join(member.Options.Config.DataDirectory, voter.FileName)))
+	}
+	for _, member := range a.Nodes {
+		a.Start(member)
+	}
+	a.WaitUntilReady(a.Nodes...)
+	time.Sleep(time.Minute)
+}
+
+func (a archive) requireTimeout(name string) {
+	a.t.Helper()
+	if entry, err := a.addClient().Resolve(a.t.Context(), "test", name); !errors.Is(err, download.ErrTimeout) {
+		a.t.Fatalf("%q resolved to %+v, %v; expected a timeout", name, entry, err)
+	}
+}
+
+func TestNetworkRepairRestoresTheMarksOfEntriesBehindNAT(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a := archive{nodetest.NewCluster(t, 12, func(index int) nodetest.Options {
+			if index < 6 {
+				return nodetest.Options{Config: node.Config{Quota: 1}}
+			}
+			return nodetest.Options{NAT: netem.NATStrict}
+		}), t}
+		a.publish(a.addClient(), "letters", 1)
+		latest := a.publish(a.addClient(), "letters", 2)
+		a.loseAllMarks()
+		must(a.repairNetwork(voter.RepairOptions{}))
+		a.requireStaleTimeouts(latest)
+	})
+}
+
+func TestRevokedEditionIsNotDeniedAfterItsMarksAreLost(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(_ *testing.T, a archive) {
+		a.publish(a.addClient(), "letters", 1)
+		a.revoke(a.Publisher.Public())
+		a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, "test"))
+		a.loseAllMarks()
+		must(a.repairNetwork(voter.RepairOptions{}))
+		a.requireTimeout("letters")
+		a.requireCurrent(a.publish(a.addClient(), "letters", 2))
+	})
+}
+
+func TestNetworkRepairDoesNotAcceptAnAbandonedEntry(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(_ *testing.T, a archive) {
+		indexes := listIndexesByCID()
+		acknowledged := a.publish(a.addClient(), "letters", indexes[0])
+		a.saveWithoutMarks(a.makeEntry("letters", 1, indexes[2]))
+		must(a.repairNetwork(voter.RepairOptions{All: true}))
+		a.requireCurrent(acknowledged)
+	})
+}
+
+// A writer without reservations has abandoned editions 2 and 3, which appear after edition 2 is acknowledged.
+func TestAbandonedEditionsDoNotOverrideALaterPublication(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(_ *testing.T, a archive) {
+		a.publish(a.addClient(), "letters", 1)
+		a.publish(a.addClient(), "letters", 4)
+		a.saveWithoutMarks(a.makeEntry("letters", 2, 2))
+		a.saveWithoutMarks(a.makeEntry("letters", 3, 3))
+		a.requireTimeout("letters")
+		a.requireCurrent(a.publish(a.addClient(), "letters", 4))
+	})
+}
+
+func TestRevokedKeyNeitherPublishesNorRepairsInAnOpenNetwork(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		open := *a.Network
+		open.Open = true
+		a.Network = &open
+		for _, member := range a.Nodes {
+			a.Start(member)
+		}
+		a.WaitUntilReady(a.Nodes...)
+		valid := a.publish(a.addClient(), "letters", 1)
+		a.revoke(a.Publisher.Public())
+		if _, err := a.addClient().Record(t.Context(), a.Publisher, "letters", makeCID(2), 0); !errors.Is(err, upload.ErrRefused) {
+			t.Errorf("the publication gave %v, expected a refusal", err)
+		}
+		valid.IsRevoked = true
+		a.requireCurrent(valid)
+		if _, err := a.repairNetwork(voter.RepairOptions{All: true}); !errors.Is(err, identity.ErrRevoked) && !errors.Is(err, identity.ErrUnauthorized) {
+			t.Errorf("the repair gave %v, expected a refusal", err)
+		}
+	})
+}
+
+func TestListingStaysIncompleteAfterAnUnconfirmedRepair(t *testing.T) {
+	runArchive(t, 16, node.Config{}, func(t *testing.T, a archive) {
+		time.Sleep(time.Minute)
+		setCutOff(a.Nodes[10:], true)
+		if report := must(a.repairNetwork(voter.RepairOptions{})); len(report.Shards) > 0 || len(report.IncompleteShards) != voter.ShardCount {
+			t.Errorf("the report is %+v, expected only incomplete shards", report)
+		}
+		var listErr error
+		for _, err := range a.addClient().List(t.Context(), wire.CatalogFilter{}) {
+			listErr = err
+		}
+		if !errors.Is(listErr, catalog.ErrIncomplete) {
+			t.Errorf("the listing ended with %v, expected %v", listErr, catalog.ErrIncomplete)
+		}
+	})
+}

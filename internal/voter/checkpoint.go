@@ -1,0 +1,80 @@
+package voter
+
+import (
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// checkpoint summarizes the journal as of its last sync. It is kept in the machine's memory, which outlasts
+// a process, and which no backup or snapshot of a disk restores. It thus tells a restart from an old disk.
+type checkpoint []shardCheckpoint
+
+type shardCheckpoint struct {
+	Record     journalRecord `cbor:"1,keyasint"`
+	MarkCount  int           `cbor:"2,keyasint,omitempty"`
+	MarkDigest uint64        `cbor:"3,keyasint,omitempty"`
+	// IsMerged includes a node that was intact.
+	IsMerged bool `cbor:"4,keyasint,omitempty"`
+}
+
+// startEvidence is what a node knows, besides the journal, about the time since its last process.
+type startEvidence struct {
+	// checkpoint is nil after a reboot.
+	checkpoint checkpoint
+	// isJournalUnchanged means that the file is the one that checkpoint describes, and that its process ended recently.
+	isJournalUnchanged bool
+	wasRolledBack      bool
+}
+
+func (m *member) createCheckpoint() (created checkpoint) {
+	for _, s := range m.shards {
+		record := s.getListRecord()
+		created = append(created, shardCheckpoint{
+			Record: record, MarkCount: s.marks.count, MarkDigest: s.marks.digest, IsMerged: (s.isMerged || s.isIntact) && record.WasDerivedMerged,
+		})
+	}
+	return created
+}
+
+// applyEvidence follows restore.
+func (m *member) applyEvidence(evidence startEvidence) {
+	for index, s := range m.shards {
+		if index < len(evidence.checkpoint) {
+			s.applyCheckpoint(evidence.checkpoint[index], evidence.isJournalUnchanged && !evidence.wasRolledBack)
+		}
+		if evidence.wasRolledBack && s.isVoter() {
+			s.gap = max(s.gap, wire.MarkGapRollback)
+			s.lostDigest = 0
+		}
+	}
+}
+
+func (s *shard) applyCheckpoint(last shardCheckpoint, isJournalUnchanged bool) {
+	lastList, err := decodeList(last.Record.List)
+	if err != nil || lastList.Epoch < s.list.Epoch || s.hasNewSeat(lastList, s.list) && lastList.merge(s.list) != lastList {
+		return // The journal is ahead of the checkpoint.
+	}
+	if lastList.merge(s.list) == lastList {
+		// Only the disk can state that its marks were merged, and an old one states it of its own list.
+		record := last.Record
+		record.WasDerivedMerged = s.wasDerivedMerged && record.WasDerivedMerged && !s.hasNewSeat(s.list, lastList)
+		s.replayRecord(record, nil)
+	}
+	s.isIntact = isJournalUnchanged && last.IsMerged && s.list.digest == lastList.digest && s.marks.digest == last.MarkDigest
+	if s.isVoter() && s.marks.count < last.MarkCount {
+		if s.gap == wire.MarkGapNone {
+			s.lostDigest = last.MarkDigest
+		}
+		s.gap = wire.MarkGapLoss
+		s.wasDerivedMerged = false
+	}
+}
+
+// hasForeignRevision reports whether the list has a change of this node's seat that another process has made.
+func (s *shard) hasForeignRevision(previous *list) bool {
+	known := slices.Concat(previous.Seats, s.proposal.Seats)
+	return s.list.hasSeat(s.key, func(own seat) bool {
+		return own.isListed() && !slices.ContainsFunc(known, func(other seat) bool { return compareSeats(own, other) == 0 && other.Revision >= own.Revision })
+	})
+}

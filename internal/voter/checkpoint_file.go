@@ -1,0 +1,121 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/rpc"
+)
+
+const (
+	// maxRestartDuration bounds the downtime after which a voter is intact, since a copy of it may run elsewhere meanwhile.
+	maxRestartDuration        = 10 * time.Minute
+	checkpointRefreshInterval = time.Minute
+	// maxStaleCheckpointCount bounds the files, of about 20 kB each, that stopped nodes leave behind.
+	maxStaleCheckpointCount = 256
+)
+
+// checkpointFile stores the checkpoint of one node. With an empty path it stores nothing.
+type checkpointFile struct {
+	path, journalPath string
+	journalFS         disk.FS
+
+	mu sync.Mutex
+	// saved is what this process has last written, or nil.
+	saved *checkpointContents
+}
+
+type checkpointContents struct {
+	JournalPath    string     `cbor:"1,keyasint"`
+	JournalVersion string     `cbor:"2,keyasint"`
+	UnixTime       int64      `cbor:"3,keyasint"`
+	Checkpoint     checkpoint `cbor:"4,keyasint"`
+}
+
+func newCheckpointFile(storage *StorageConfig, network identity.NetworkID, key identity.PublicKey) *checkpointFile {
+	journalPath, err := filepath.Abs(storage.Path)
+	f := &checkpointFile{journalPath: journalPath, journalFS: storage.FS}
+	if err == nil && storage.CheckpointDirectory != "" {
+		f.path = filepath.Join(storage.CheckpointDirectory, fmt.Sprintf("%x-%x", network[:], key[:]))
+	}
+	return f
+}
+
+// getJournalVersion returns a value that every write, copy and restoration of the journal changes, or "".
+func (f *checkpointFile) getJournalVersion() string {
+	info, err := f.journalFS.Stat(f.journalPath)
+	if err != nil {
+		return ""
+	}
+	return getFileVersion(info)
+}
+
+// load returns no evidence if the file is missing, or describes another data directory.
+func (f *checkpointFile) load() startEvidence {
+	if f.path == "" {
+		return startEvidence{}
+	}
+	defer removeStaleCheckpoints(filepath.Dir(f.path))
+	var contents checkpointContents
+	data, err := disk.ReadFile(disk.OS, f.path)
+	if err != nil || cbor.Unmarshal(data, &contents) != nil || contents.JournalPath != f.journalPath {
+		return startEvidence{}
+	}
+	age, version := time.Since(time.Unix(contents.UnixTime, 0)), f.getJournalVersion()
+	return startEvidence{
+		checkpoint:         contents.Checkpoint,
+		isJournalUnchanged: version != "" && version == contents.JournalVersion && age >= 0 && age < maxRestartDuration,
+	}
+}
+
+// save follows each successful write of the journal. After a failure, the older file has another JournalVersion.
+func (f *checkpointFile) save(current checkpoint) {
+	if f.path == "" {
+		return
+	}
+	contents := &checkpointContents{JournalPath: f.journalPath, JournalVersion: f.getJournalVersion(), Checkpoint: current}
+	f.mu.Lock()
+	f.saved = contents
+	f.mu.Unlock()
+	f.refresh()
+}
+
+// refresh writes the saved contents with the present time.
+func (f *checkpointFile) refresh() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.saved != nil {
+		f.saved.UnixTime = time.Now().Unix()
+		_ = disk.ReplaceFile(disk.OS, f.path, disk.WriteOptions{Mode: 0o600}, encode(f.saved)) // A checkpoint is optional.
+	}
+}
+
+func (f *checkpointFile) runRefreshes(ctx context.Context) {
+	for f.path != "" && rpc.Sleep(ctx, checkpointRefreshInterval) {
+		f.refresh()
+	}
+}
+
+func removeStaleCheckpoints(directory string) {
+	entries, _ := os.ReadDir(directory) // The next start tries again.
+	var stale []os.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > maxRestartDuration {
+			stale = append(stale, info)
+		}
+	}
+	slices.SortFunc(stale, func(a, b os.FileInfo) int { return cmp.Compare(b.ModTime().Unix(), a.ModTime().Unix()) })
+	for _, info := range stale[min(len(stale), maxStaleCheckpointCount):] {
+		_ = os.Remove(filepath.Join(directory, info.Name()))
+	}
+}

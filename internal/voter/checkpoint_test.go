@@ -1,0 +1,189 @@
+package voter
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/identity"
+)
+
+// startVotersWithCheckpoints returns voters whose machines are never rebooted.
+func startVotersWithCheckpoints(t *testing.T, hostCount int) *checker {
+	c := startVotersAndCandidates(t, hostCount)
+	c.isRebooted = func() bool { return false }
+	return c
+}
+
+func TestCheckpointsUnderRandomFaults(t *testing.T) {
+	runSeeds(t, func(seed uint64) error {
+		r := newDerivedRun(seed)
+		defer r.stopAll()
+		rebootRatio := chooseOne(r.random, 0, 0.1, 0.5)
+		r.isRebooted = func() bool { return r.random.Float64() < rebootRatio }
+		r.faults = append(r.faults, fault{0.1, r.restartHosts})
+		if r.runFaults(); r.failure == nil {
+			r.heal()
+			r.checkRecovery()
+		}
+		return r.failure
+	})
+}
+
+func TestNotFoundAfterARestartWhileVotersAreDown(t *testing.T) {
+	for _, test := range []struct{ voterCount, downCount, batchLength int }{{20, 1, 19}, {20, 4, 16}, {20, 4, 1}, {12, 1, 11}, {9, 4, 5}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := startVotersWithCheckpoints(t, test.voterCount)
+			c.stopHosts(c.hosts[:test.downCount])
+			for batch := range slices.Chunk(c.hosts[test.downCount:], test.batchLength) {
+				c.startHosts(batch, false)
+				if slices.ContainsFunc(batch, func(h *host) bool { return !h.process.member.isCaughtUp }) {
+					t.Fatal("a restarted voter has not caught up")
+				}
+			}
+			c.expectAvailable()
+		})
+	}
+}
+
+// writeAndRestore has the first quorumSize hosts take writes in a partition. It then stops stopped, and gives restored their earlier disks.
+func (c *checker) writeAndRestore(restored, stopped []*host) {
+	oldDisks := make(map[*host][]byte)
+	for _, h := range restored {
+		oldDisks[h] = h.disk
+	}
+	c.splitNetwork(c.hosts[:c.quorumSize])
+	for range 20 {
+		c.startWrite()
+	}
+	c.advanceTime(2 * clientTimeout)
+	c.stopHosts(stopped)
+	for h, contents := range oldDisks {
+		h.disk = contents
+	}
+	c.splitNetwork(nil)
+}
+
+func TestRestoredVotersAreNotIntact(t *testing.T) {
+	c := startVotersWithCheckpoints(t, 12)
+	c.writeAndRestore(c.hosts[1:QuorumSize], c.hosts)
+	for range 2 {
+		c.startHosts(c.hosts[1:], false)
+		c.checkReadQuorums(probeInterval)
+	}
+	c.startHosts(c.hosts[:1], false)
+	c.expectAvailable()
+}
+
+func TestRestoredWriteQuorumDeniesNothingBeforeARepair(t *testing.T) {
+	c := startVotersWithCheckpoints(t, 12)
+	c.writeAndRestore(c.hosts[:QuorumSize], c.hosts)
+	c.startHosts(c.hosts, false)
+	c.checkReadQuorums(probeInterval)
+	c.isRebooted = nil
+	c.startHosts(c.hosts, false)
+	if state := c.hosts[0].getShard(); state.getCondition() != ConditionNoReadQuorum || !state.member.isCaughtUp {
+		t.Errorf("condition %v and caught up %t, expected no_read_quorum and true", state.getCondition(), state.member.isCaughtUp)
+	}
+	c.startDrain(c.hosts[0])
+	c.checkReadQuorums(3 * probeInterval)
+	c.startRepair()
+	c.expectAvailable()
+}
+
+func TestRestoredVotersRecoverTheirMarksFromOthers(t *testing.T) {
+	c := startVotersWithCheckpoints(t, 12)
+	c.stopHosts(c.hosts[:8])
+	for _, h := range c.hosts[:8] {
+		h.disk = nil
+	}
+	c.startHosts(c.hosts[:8], false)
+	c.expectAvailable()
+}
+
+func TestEmptiedBootstrapPeersWithCheckpointsDoNotFoundAgain(t *testing.T) {
+	c := startVotersWithCheckpoints(t, 12)
+	c.stopHosts(c.bootstrapHosts)
+	for _, h := range c.bootstrapHosts {
+		h.disk = nil
+	}
+	c.splitNetwork(c.bootstrapHosts)
+	c.startHosts(c.bootstrapHosts, true)
+	c.checkReadQuorums(probeInterval)
+	c.splitNetwork(nil)
+	c.checkReadQuorums(probeInterval)
+	c.expectAvailable()
+}
+
+func TestSecondUpgradeDeniesNothingBeforeARepair(t *testing.T) {
+	c := startVotersWithCheckpoints(t, 12)
+	c.stopHosts(c.hosts)
+	index := c.allocateKey()
+	c.savedKeys, c.unmarkedKeys = append(c.savedKeys, index), []int{index}
+	for _, h := range c.hosts {
+		h.isOldBuild, h.wasRolledBack = true, true
+	}
+	for _, h := range c.hosts {
+		c.startHosts([]*host{h}, false)
+	}
+	c.checkReadQuorums(2 * probeInterval)
+	if !c.canPublishName() {
+		t.Error("a name times out")
+	}
+	c.startRepairAt(c.hosts[0], false)
+	c.expectAvailable()
+}
+
+func TestVoterIsNotIntactAfterItsKeyHasRunAtAnotherAddress(t *testing.T) {
+	c := startVotersWithCheckpoints(t, 12)
+	c.stopHosts(c.hosts)
+	c.startHosts(c.hosts[:1], false)
+	state := c.hosts[0].getShard()
+	wasIntact := state.createAnswer().IsIntact
+	state.adoptList(state.list.updateSeats(func(s seat) bool { return s.Key == state.key }, func(s *seat) { s.Revision++ }))
+	if !wasIntact || state.createAnswer().IsIntact {
+		t.Errorf("intact before the revision: %t, and after it: %t, expected true and false", wasIntact, state.createAnswer().IsIntact)
+	}
+}
+
+func TestCheckpointFileProvesOnlyARecentAndUnchangedJournal(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has checkpoints")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		storage := &StorageConfig{FS: disk.OS, Path: filepath.Join(t.TempDir(), FileName), CheckpointDirectory: t.TempDir()}
+		writeJournal := func() {
+			if err := disk.WriteFileAtomic(disk.OS, storage.Path, []byte(journalHeader)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expectEvidence := func(description string, hasCheckpoint, isUnchanged bool) {
+			evidence := newCheckpointFile(storage, identity.NetworkID{}, identity.PublicKey{}).load()
+			if (evidence.checkpoint != nil) != hasCheckpoint || evidence.isJournalUnchanged != isUnchanged {
+				t.Errorf("%s: %+v, expected a checkpoint: %t, and an unchanged journal: %t", description, evidence, hasCheckpoint, isUnchanged)
+			}
+		}
+		writeJournal()
+		expectEvidence("after a reboot", false, false)
+		file := newCheckpointFile(storage, identity.NetworkID{}, identity.PublicKey{})
+		file.save(checkpoint{{MarkCount: 1}})
+		expectEvidence("after a restart", true, true)
+		time.Sleep(maxRestartDuration)
+		expectEvidence("after a long downtime", true, false)
+		file.refresh()
+		expectEvidence("after a long run", true, true)
+		writeJournal()
+		expectEvidence("after a restoration", true, false)
+		storage.Path += ".copy"
+		expectEvidence("in another data directory", false, false)
+		if entries, err := os.ReadDir(storage.CheckpointDirectory); err != nil || len(entries) != 1 {
+			t.Errorf("%d files (error: %v), expected 1", len(entries), err)
+		}
+	})
+}

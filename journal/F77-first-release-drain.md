@@ -1,0 +1,8 @@
+# F77: A node of the first release could not drain among upgraded nodes
+
+- **Found by:** An independent tester (a model), on the operator's tools.
+- **Showed:** `drain` exited 5, and handed off no chunk.
+- **Cause:** That release needs a quorum of owners for each handoff, and then waits for its neighbors. Current nodes counted as neither.
+- **Fix:** A current node answers its `ADD_PROVIDER` as an owner if the chunk has a mark, so an upload without one is still refused. It gives its status a version once the caller is leaving. The first change alone made the drain hang in its last step. Lookups still never answer as an owner, so old readers get no further denials.
+- **Cost:** A lookup of the mark for each `ADD_PROVIDER` of the first release. The drain needs the repair of the upgrade first.
+- **Test:** TestOnlyTheFirstReleaseGetsAnOwnersAnswerAndOnlyForAMarkedChunk, TestLegacyNodeCountsACurrentNeighborOnlyWhileItLeaves.
