@@ -3,6 +3,6 @@
 - **Found by:** An independent tester (a model), on the operator's tools.
 - **Showed:** `drain` exited 5, and handed off no chunk.
 - **Cause:** That release needs a quorum of owners for each handoff, and then waits for its neighbors. Current nodes counted as neither.
-- **Fix:** A current node answers its `ADD_PROVIDER` as an owner if the chunk has a mark, so an upload without one is still refused. It gives its status a version once the caller is leaving. The first change alone made the drain hang in its last step. Lookups still never answer as an owner, so old readers get no further denials.
-- **Cost:** A lookup of the mark for each `ADD_PROVIDER` of the first release. The drain needs the repair of the upgrade first.
-- **Test:** TestOnlyTheFirstReleaseGetsAnOwnersAnswerAndOnlyForAMarkedChunk, TestLegacyNodeCountsACurrentNeighborOnlyWhileItLeaves.
+- **Fix:** A current node answers its `ADD_PROVIDER` as an owner if the chunk has a mark, so an upload without one is still refused. It gives its status a version, which makes it a neighbor, for a caller that is leaving; in a network of up to 21 nodes it does so for all legacy callers for 20 s, because they have to evict that node. Without either of these, the drain hung in its last step. Doing so always would keep legacy nodes from ever forming the quorums that their uploads need. Lookups still never answer as an owner, so old readers get no further denials.
+- **Cost:** A lookup of the mark for each `ADD_PROVIDER` of the first release. The drain needs the repair of the upgrade first. In a small network, uploads of the first release can be refused during it.
+- **Test:** TestOnlyTheFirstReleaseGetsAnOwnersAnswerAndOnlyForAMarkedChunk, TestLegacyNodesCountACurrentNeighborOnlyWhileOneLeaves.

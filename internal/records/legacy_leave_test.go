@@ -2,18 +2,23 @@ package records_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-func TestLegacyNodeCountsACurrentNeighborOnlyWhileItLeaves(t *testing.T) {
+func TestLegacyNodesCountACurrentNeighborOnlyWhileOneLeaves(t *testing.T) {
 	runNetwork(t, 5, nil, func(n *network) {
-		for _, isLeaving := range []bool{false, true} {
+		for index, step := range []struct {
+			delay                time.Duration
+			isLeaving, isCounted bool
+		}{{0, false, false}, {0, true, true}, {time.Second, false, true}, {time.Minute, false, false}} {
+			time.Sleep(step.delay)
 			var answer wire.Neighbor
-			request := &wire.Neighbor{Version: 1, Status: &wire.NeighborStatus{Leaving: isLeaving}}
-			requireSuccess(t, n.inspector.Call(n.t.Context(), getContact(n.Nodes[0]), request, &answer))
-			if (answer.Version != 0) != isLeaving {
-				t.Errorf("a legacy node with the leaving flag %t got version %d", isLeaving, answer.Version)
+			request := &wire.Neighbor{Version: 1, Status: &wire.NeighborStatus{Leaving: step.isLeaving}}
+			requireSuccess(n.t, n.inspector.Call(n.t.Context(), getContact(n.Nodes[0]), request, &answer))
+			if (answer.Version != 0) != step.isCounted {
+				n.t.Errorf("step %d (%+v) got version %d", index, step, answer.Version)
 			}
 		}
 	})

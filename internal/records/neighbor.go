@@ -37,8 +37,7 @@ func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
 		status.Absent = s.listAbsentHolders(false).ListTags()
 	}
 	answer := &wire.Neighbor{Status: status}
-	// A legacy node leaves only once its neighbors have answered. It no longer counts in any quorum then.
-	if message.Status != nil && message.Status.Format == 0 && message.Status.Leaving {
+	if s.supportsLegacyLeave(message) {
 		answer.Version = crc32.ChecksumIEEE(wire.Encode(answer).Header) | 1
 	}
 	request.Reply(answer)

@@ -52,6 +52,8 @@ type Service struct {
 	auditDue, withdrawalDue chan struct{}
 	auditSlot               *semaphore.Weighted
 	isLeaving               atomic.Bool
+	// legacyLeaveTime is when a legacy node last said that it is leaving, or nil.
+	legacyLeaveTime atomic.Pointer[time.Time]
 	// hasFullNeighbors tells runHandover that a sample of the closest tables was all full.
 	hasFullNeighbors atomic.Bool
 	hasRemovedChunks atomic.Bool
