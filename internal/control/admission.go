@@ -101,6 +101,12 @@ func (a *admission) remove(callerID uint64, w *waiter) {
 	a.admitWaitersLocked()
 }
 
+func (a *admission) hasWaiters() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.waiters) > 0
+}
+
 // admitWaitersLocked admits the first call of each stream, and then the further calls of callers that are
 // within their share. A call that does not fit stops those after it with the same limit or a lower one, so
 // that small calls cannot starve a large one.

@@ -3,11 +3,13 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -177,34 +179,85 @@ func (s *Server) serveFetch(c *serverCall) error {
 	if err != nil {
 		return err
 	}
+	request.IsResumed = arguments.IsResumed
+	f := &servedFetch{server: s, call: c, request: request, sendsBlocks: arguments.SendsBlocks}
+	f.eventSender = eventSender{conn: c.conn, offset: request.Offset, supplyEvents: make(chan string, 2)}
+	if arguments.SendsSupply {
+		f.request.OnLate = sync.OnceFunc(func() { f.supplyEvents <- eventLate })
+		f.request.OnMissing = sync.OnceFunc(func() { f.supplyEvents <- eventMissing })
+	}
+	if err := f.run(buffer, release); !errors.Is(err, errSuspended) {
+		return err
+	}
+	return f.resume()
+}
+
+// servedFetch is one call of methodFetch.
+type servedFetch struct {
+	server      *Server
+	call        *serverCall
+	request     download.Request
+	sendsBlocks bool
+	eventSender
+	hasBlock atomic.Bool
+	// missingAt is when the chunk was reported as missing, or zero.
+	missingAt    time.Time
+	wasSuspended bool
+}
+
+// run fetches into buffer and sends the result, unless it returns errSuspended. It releases buffer and its admission.
+func (f *servedFetch) run(buffer []byte, release func()) error {
 	defer release()
 	defer chunkbuffer.Release(buffer)
+	ctx, cancel := context.WithCancel(f.call.ctx)
+	defer cancel()
+	request := f.request
 	request.Buffer = buffer
-	request.IsResumed = arguments.IsResumed
-
-	sender := &eventSender{conn: c.conn, offset: request.Offset, supplyEvents: make(chan string, 2)}
-	if arguments.SendsBlocks {
-		request.OnBlock = func(block download.Block) {
-			sender.blocks.MarkIfInBuffer(block.Index, block.Data, buffer, sender.offset)
+	request.OnBlock = func(block download.Block) {
+		f.hasBlock.Store(true)
+		if f.sendsBlocks {
+			f.blocks.MarkIfInBuffer(block.Index, block.Data, buffer, f.offset)
 		}
 	}
-	if arguments.SendsSupply {
-		request.OnLate = func() { sender.supplyEvents <- eventLate }
-		request.OnMissing = func() { sender.supplyEvents <- eventMissing }
+	results := f.server.fetcher.StartFetch(ctx, request)
+	if !f.wasSuspended {
+		sendFrame(f.conn, header{}, nil)
 	}
-	results := s.fetcher.StartFetch(c.ctx, request)
-	sendFrame(c.conn, header{}, nil)
-	result := sender.waitForResult(results, buffer)
+	result := f.waitForResult(results, buffer, cancel)
 	switch {
 	case result.Err != nil:
-		sender.sendBlocks(buffer)
+		f.sendBlocks(buffer)
+		if ctx.Err() != nil && f.call.ctx.Err() == nil {
+			return errSuspended
+		}
 		return result.Err
-	case arguments.SendsBlocks:
-		sender.blocks.MarkRangeVerified(request.Offset, request.Offset+len(result.Data))
-		sender.sendBlocks(result.Data)
+	case f.sendsBlocks:
+		f.blocks.MarkRangeVerified(request.Offset, request.Offset+len(result.Data))
+		f.sendBlocks(result.Data)
 		result.Data = nil
 	}
-	return sendResult(c.conn, result.Trace, result.Data)
+	return sendResult(f.conn, result.Trace, result.Data)
+}
+
+func (f *servedFetch) waitForResult(results <-chan download.Result, buffer []byte, suspend func()) download.Result {
+	ticker := time.NewTicker(blockInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case result := <-results:
+			return result
+		case <-ticker.C:
+			f.sendBlocks(buffer)
+			if f.canSuspend(buffer) {
+				suspend()
+			}
+		case event := <-f.supplyEvents:
+			sendFrame(f.conn, header{Method: event}, nil)
+			if event == eventMissing {
+				f.missingAt = time.Now()
+			}
+		}
+	}
 }
 
 // eventSender sends the events of a fetch from the call's goroutine, because callbacks may not block.
@@ -213,21 +266,6 @@ type eventSender struct {
 	offset       int
 	blocks       chunk.BlockTracker
 	supplyEvents chan string // Has capacity for both.
-}
-
-func (s *eventSender) waitForResult(results <-chan download.Result, buffer []byte) download.Result {
-	ticker := time.NewTicker(blockInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case result := <-results:
-			return result
-		case <-ticker.C:
-			s.sendBlocks(buffer)
-		case event := <-s.supplyEvents:
-			sendFrame(s.conn, header{Method: event}, nil)
-		}
-	}
 }
 
 // sendBlocks sends the verified blocks of data that it has not sent yet.
