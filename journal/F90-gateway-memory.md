@@ -1,9 +1,9 @@
-# The gateway takes over three times --memory
+# F90: the gateway took over three times `--memory`
 
-- **Found by:** an independent tester (a model), on connectors.
-- **Symptom:** 100 readers took over 400 MiB with `--memory 128MiB`.
-- **Cause:** The command removed the runtime's memory limit.
-- **Fix:** The limit is 5/3 of `--memory`, or more if `--max-requests` needs it. The same load peaked at 231 MiB.
-- **Open:** By that formula, twice a `--memory` below about 100 MiB is not assured with 128 requests.
-- **Cost:** More garbage collection; not measured.
-- **Test:** `TestGatewayRuntimeLimitIsBelowTwiceItsMemory` checks only the value of the limit.
+- **Found by** an independent tester (a model), on connectors.
+- **Symptom.** 100 readers took over 400 MiB with `--memory 128MiB`.
+- **Cause.** The command removed the runtime's memory limit, and each request had a buffer of 256 KiB outside the budget.
+- **Fix.** The runtime's limit is what twice `--memory` leaves beside the executable. The buffers scale with `--memory`, and a small one gives the cache less. With 120 readers, the peaks were 227 MiB for 128, 114 for 64, 82 for 48 and 64 for 32.
+- **Cost.** More garbage collection, and below about 120 MiB a smaller cache. Under that load, 32 to 64 MiB took two to three times as long as 128, on a shared machine.
+- **Open** below 32 MiB: the peak was 69 MiB for 16. The idle process has 25 MiB, and the smallest cache 16, which is over 32 already. Refusing such values would stop existing gateways.
+- **Tests.** `TestGatewayRuntimeLimitIsBelowTwiceItsMemory` checks the limits, and not a process. `TestSmallestGatewayIsBelowTwiceItsMemory` is expected to fail.

@@ -24,10 +24,20 @@ type gatewayCommand struct {
 	fetchFlags
 }
 
-// getRuntimeMemoryLimit keeps the process within twice --memory, unless its requests need more.
-func (cmd *gatewayCommand) getRuntimeMemoryLimit() int64 {
-	const requestMemory, baseMemory = 512 << 10, 24 << 20
-	return int64(cmd.Memory) + max(int64(cmd.Memory)/3*2, baseMemory+int64(min(cmd.MaxRequests, maxConnections))*requestMemory)
+const (
+	// programMemory is resident, but outside the runtime's limit: mostly the executable's pages.
+	programMemory = 24 << 20
+	// baseMemory is the runtime's memory without requests, with room for garbage.
+	baseMemory = 8 << 20
+	// requestMemory is what a request takes beyond the client's budget, with the smallest buffer.
+	requestMemory = 128 << 10
+)
+
+// divideMemory returns the limits of the client and of the runtime that keep the process within twice --memory.
+func (cmd *gatewayCommand) divideMemory() (clientLimit, runtimeLimit int64) {
+	memory, overhead := int64(cmd.Memory), baseMemory+int64(min(cmd.MaxRequests, maxConnections))*requestMemory
+	runtimeLimit = max(min(memory/3*5, 2*memory-programMemory), lumen.MinMemoryLimit+overhead)
+	return max(min(memory, (runtimeLimit-overhead)/4*3), lumen.MinMemoryLimit), runtimeLimit
 }
 
 func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
@@ -40,14 +50,15 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if cmd.Memory < lumen.MinMemoryLimit || cmd.Memory > math.MaxInt/2 {
 		return newUsageError("--memory is %d bytes, expected %d to %d", int64(cmd.Memory), lumen.MinMemoryLimit, math.MaxInt/2)
 	}
-	cmd.memoryLimit = int(cmd.Memory)
+	clientLimit, runtimeLimit := cmd.divideMemory()
+	cmd.memoryLimit = int(clientLimit)
 	client, err := cmd.openClient(ctx, c)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(cmd.getRuntimeMemoryLimit())
+		debug.SetMemoryLimit(runtimeLimit)
 	}
 	logger := c.newLogger(cmd.LogLevel)
 	options := lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.MaxRequests, MaxClientRequests: cmd.MaxClientRequests, Logger: logger}

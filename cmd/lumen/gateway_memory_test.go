@@ -1,12 +1,33 @@
 package main
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+)
+
+func checkMemoryDivision(memory byteSize) error {
+	command := gatewayCommand{Memory: memory, MaxRequests: 128}
+	clientLimit, runtimeLimit := command.divideMemory()
+	if clientLimit > int64(memory) || runtimeLimit < clientLimit+128*requestMemory || runtimeLimit+programMemory > 2*int64(memory) {
+		return fmt.Errorf("--memory %d gives the client %d and the runtime %d, expected a process of at most twice that", int64(memory), clientLimit, runtimeLimit)
+	}
+	return nil
+}
 
 func TestGatewayRuntimeLimitIsBelowTwiceItsMemory(t *testing.T) {
-	for _, memory := range []byteSize{128 << 20, 512 << 20} {
-		command := gatewayCommand{Memory: memory, MaxRequests: 128}
-		if limit := command.getRuntimeMemoryLimit(); limit <= int64(memory) || limit >= 2*int64(memory) {
-			t.Errorf("limit is %d for --memory %d, expected between one and two times that", limit, int64(memory))
+	for _, memory := range []byteSize{32 << 20, 48 << 20, 64 << 20, 128 << 20, 512 << 20} {
+		if err := checkMemoryDivision(memory); err != nil {
+			t.Error(err)
 		}
 	}
+	if clientLimit, _ := (&gatewayCommand{Memory: 128 << 20, MaxRequests: 128}).divideMemory(); clientLimit != 128<<20 {
+		t.Errorf("the client gets %d bytes of 128 MiB", clientLimit)
+	}
+}
+
+func TestSmallestGatewayIsBelowTwiceItsMemory(t *testing.T) {
+	knownbug.ExpectFailure(t, "F90", checkMemoryDivision(lumen.MinMemoryLimit))
 }

@@ -64,6 +64,9 @@ func NewMemory(limit int) *Memory {
 	}
 }
 
+// GetMemoryLimit returns the limit of the resolver's budget.
+func (r *Resolver) GetMemoryLimit() int { return r.memory.limit }
+
 func ensureMemory(memory *Memory) *Memory {
 	if memory == nil {
 		return NewMemory(DefaultMemoryLimit)

@@ -46,7 +46,7 @@ func (g *gateway) serveArchive(w *response, r *http.Request, t target, directory
 			}
 			defer reader.Close()
 			reader.SetReadAheadLimit(header.Size)
-			if err := copyBody(archive, reader, header.Size-1); err != nil {
+			if err := g.copyBody(archive, reader, header.Size-1); err != nil {
 				return err
 			}
 			// A stream that ends with a write then ends inside a member, which tar reports.
@@ -55,7 +55,7 @@ func (g *gateway) serveArchive(w *response, r *http.Request, t target, directory
 					return err
 				}
 			}
-			return copyBody(archive, reader, 1)
+			return g.copyBody(archive, reader, 1)
 		}
 		if err := add(directory); err != nil {
 			return err

@@ -12,7 +12,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
@@ -21,8 +20,6 @@ import (
 
 // optionalHeadTimeout is how long a range waits for the bytes that only determine its content type.
 const optionalHeadTimeout = 5 * time.Second
-
-var copyBuffers = sync.Pool{New: func() any { return new([writeSize]byte) }}
 
 // overflowingPosition matches a byte position that may not fit an int64, which ServeContent refuses.
 var overflowingPosition = regexp.MustCompile(`[1-9]\d{18,}`)
@@ -93,7 +90,7 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 			return err
 		}
 	}
-	return copyBody(w, reader, length-int64(len(bodyStart)))
+	return g.copyBody(w, reader, length-int64(len(bodyStart)))
 }
 
 func readHead(reader *files.Reader, buffer []byte) ([]byte, error) {
@@ -179,9 +176,9 @@ func formatETag(item files.Item) string {
 }
 
 // copyBody sends the next length bytes of reader.
-func copyBody(output io.Writer, reader *files.Reader, length int64) error {
-	buffer := copyBuffers.Get().(*[writeSize]byte)
-	defer copyBuffers.Put(buffer)
-	_, err := io.CopyBuffer(output, io.LimitReader(reader, length), buffer[:])
+func (g *gateway) copyBody(output io.Writer, reader *files.Reader, length int64) error {
+	buffer := g.copyBuffers.Get().(*[]byte)
+	defer g.copyBuffers.Put(buffer)
+	_, err := io.CopyBuffer(output, io.LimitReader(reader, length), *buffer)
 	return err
 }

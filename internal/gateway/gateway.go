@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
 )
 
@@ -46,6 +48,8 @@ type gateway struct {
 	domain                string
 	logger                *slog.Logger
 
+	copyBuffers sync.Pool
+
 	catalog         Catalog
 	names           *nameResolver
 	catalogListings *semaphore.Weighted
@@ -62,6 +66,9 @@ func New(config Config) http.Handler {
 		domain:       normalizeHost(config.Domain),
 		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
+	// The buffers of all requests add an eighth to the resolver's memory.
+	bufferSize := min(max(config.Resolver.GetMemoryLimit()/8/limit/chunk.BlockSize, 1)*chunk.BlockSize, writeSize)
+	g.copyBuffers.New = func() any { return new(make([]byte, bufferSize)) }
 	if config.Catalog != nil {
 		g.catalog = config.Catalog
 		g.names = &nameResolver{resolve: config.Catalog.Resolve, queued: make(map[string]*resolution)}
