@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -18,7 +19,17 @@ const (
 	localHedgeDelay = 400 * time.Millisecond
 	// maxLocalReads bounds the threads and buffers that a hung disk can hold.
 	maxLocalReads = 16
+	// localStepBlocks is how many blocks a local read takes from the disk at a time, so that a slow one shows progress.
+	localStepBlocks = 16
 )
+
+// localRead is a read of the node's own replica.
+type localRead struct {
+	results   chan download.Result
+	startTime time.Time
+	// progressTime is nil while the read waits for one of maxLocalReads.
+	progressTime atomic.Pointer[time.Time]
+}
 
 func (n *Node) createDownloader() {
 	n.localReads = make(chan struct{}, maxLocalReads)
@@ -39,31 +50,43 @@ func (n *Node) StartFetch(ctx context.Context, request download.Request) <-chan 
 	go func() {
 		ctx, cancel := n.bindContext(ctx)
 		defer cancel()
-		local := make(chan download.Result, 1)
-		go func() { local <- n.readLocalRange(ctx, reader, request, size) }()
+		local := &localRead{results: make(chan download.Result, 1), startTime: time.Now()}
+		go func() { local.results <- n.readLocalRange(ctx, local, reader, request, size) }()
 		results <- n.hedgeLocalRead(ctx, request, local)
 	}()
 	return results
 }
 
 // readLocalRange reads into a buffer of its own, because a disk read can outlast its fetch.
-func (n *Node) readLocalRange(ctx context.Context, reader server.ChunkReader, request download.Request, size int) download.Result {
-	trace := download.Trace{Start: time.Now(), ChunkSize: size}
+func (n *Node) readLocalRange(ctx context.Context, local *localRead, reader server.ChunkReader, request download.Request, size int) download.Result {
+	trace := download.Trace{Start: local.startTime, ChunkSize: size}
 	select {
 	case n.localReads <- struct{}{}:
 		defer func() { <-n.localReads }()
 	case <-ctx.Done():
 		return download.Result{Err: context.Cause(ctx)}
 	}
+	local.progressTime.Store(new(time.Now()))
 	offset, end := request.GetRange(size)
-	first := offset / chunk.BlockSize
+	first, endBlock := offset/chunk.BlockSize, chunk.CountBlocks(end)
 	var buffer []byte
 	if cap(request.Buffer) >= end-offset { // Otherwise the caller keeps the buffer, which must not be oversized.
 		buffer = chunkbuffer.Acquire(end - offset)
 	}
-	data, err := reader.ReadBlocks(request.Key, first, chunk.CountBlocks(end)-first, buffer[:0])
-	if err != nil {
-		return download.Result{Err: err}
+	if buffer == nil {
+		buffer = make([]byte, 0, min(endBlock*chunk.BlockSize, size)-first*chunk.BlockSize)
+	}
+	data := buffer[:0]
+	for next := first; next < endBlock; next += localStepBlocks {
+		// The result follows data in the same array.
+		step, err := reader.ReadBlocks(request.Key, next, min(localStepBlocks, endBlock-next), data[len(data):])
+		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+			return download.Result{Err: err}
+		}
+		data = data[:len(data)+len(step)]
+		now := time.Now()
+		local.progressTime.Store(&now)
+		n.localProgressTime.Store(&now)
 	}
 	trace.Finish = time.Since(trace.Start)
 	trace.FirstHolder, trace.FirstBlock = trace.Finish, trace.Finish
@@ -71,9 +94,9 @@ func (n *Node) readLocalRange(ctx context.Context, reader server.ChunkReader, re
 }
 
 // hedgeLocalRead returns the result of local or, if that is late or fails, of the other holders.
-func (n *Node) hedgeLocalRead(ctx context.Context, request download.Request, local <-chan download.Result) download.Result {
+func (n *Node) hedgeLocalRead(ctx context.Context, request download.Request, local *localRead) download.Result {
 	select {
-	case result := <-local:
+	case result := <-local.results:
 		if result.Err != nil {
 			return <-n.downloader.StartFetch(ctx, request)
 		}
@@ -91,13 +114,13 @@ func (n *Node) hedgeLocalRead(ctx context.Context, request download.Request, loc
 }
 
 // raceLocalRead returns the first success of local and the other holders.
-func (n *Node) raceLocalRead(ctx context.Context, request download.Request, local <-chan download.Result) download.Result {
+func (n *Node) raceLocalRead(ctx context.Context, request download.Request, local *localRead) download.Result {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	remote := n.downloader.StartFetch(ctx, request)
 	var result download.Result
 	select {
-	case result = <-local:
+	case result = <-local.results:
 		if result.Err != nil {
 			return <-remote
 		}
@@ -105,14 +128,29 @@ func (n *Node) raceLocalRead(ctx context.Context, request download.Request, loca
 		<-remote // The downloader uses request.Buffer until then.
 	case result = <-remote:
 	}
-	if errors.Is(result.Err, download.ErrNotFound) { // This node's replica contradicts the denial.
-		select {
-		case result = <-local:
-		case <-ctx.Done():
-			result.Err = context.Cause(ctx)
-		case <-time.After(cmp.Or(request.Timeout, download.DefaultTimeout)):
-			result.Err = fmt.Errorf("%w: only this node has chunk %s, and its disk does not respond", download.ErrTimeout, request.Key)
-		}
+	if errors.Is(result.Err, download.ErrNotFound) || errors.Is(result.Err, download.ErrTimeout) {
+		return n.waitForLocalRead(ctx, request, local)
 	}
 	return result
+}
+
+// waitForLocalRead waits for as long as local makes progress or, while it is queued, the reads before it do.
+func (n *Node) waitForLocalRead(ctx context.Context, request download.Request, local *localRead) download.Result {
+	for {
+		progressTime := *cmp.Or(local.progressTime.Load(), n.localProgressTime.Load(), &local.startTime)
+		remaining := cmp.Or(request.Timeout, download.DefaultTimeout) - min(time.Since(progressTime), time.Since(local.startTime))
+		if remaining <= 0 && len(local.results) == 0 {
+			return download.Result{Err: fmt.Errorf("%w: no other holder sent chunk %s, and this node's disk does not respond", download.ErrTimeout, request.Key)}
+		}
+		select {
+		case result := <-local.results:
+			if result.Err != nil && ctx.Err() == nil {
+				result.Err = fmt.Errorf("%w: no other holder sent chunk %s, and this node cannot read it: %s", download.ErrTimeout, request.Key, result.Err.Error())
+			}
+			return result
+		case <-ctx.Done():
+			return download.Result{Err: context.Cause(ctx)}
+		case <-time.After(remaining):
+		}
+	}
 }

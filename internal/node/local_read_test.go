@@ -63,3 +63,29 @@ func TestFetchOfUnknownSizeCanStopAtTheLastBlock(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowLocalDiskOfTheLastHolderCausesNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, err := diskem.Open(diskem.Config{SkipHostSync: true})
+		requireNoError(t, err)
+		cluster := nodetest.NewCluster(t, 5, func(index int) (options nodetest.Options) {
+			if index == 0 {
+				options.Config.FS = disk
+			}
+			return options
+		})
+		local, data := cluster.Nodes[0], cluster.MakeData(2<<20)
+		saved, _ := cluster.Save(cluster.AddClient(nodetest.Options{}), data)
+		stopMembers(t, cluster.Nodes[1:]...)
+		requireNoError(t, disk.SetConditions(diskem.Conditions{Rate: 2e6}))
+		var fetches []<-chan download.Result
+		for range 32 {
+			fetches = append(fetches, local.StartFetch(t.Context(), download.Request{Key: saved.Key, Size: len(data), Timeout: 5 * time.Second}))
+		}
+		for index, results := range fetches {
+			if result := <-results; !bytes.Equal(result.Data, data) {
+				t.Fatalf("fetch %d: %v", index, result.Err)
+			}
+		}
+	})
+}

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/nat"
@@ -28,6 +30,8 @@ type Node struct {
 	server     *server.Server
 	// localReads has an element for each read of StartFetch from the node's own disk or cache.
 	localReads chan struct{}
+	// localProgressTime is when any of those reads last got bytes.
+	localProgressTime atomic.Pointer[time.Time]
 
 	problemSources []func() []Problem
 	// pendingWorkers start once every service exists.
