@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"context"
-	"slices"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -18,8 +17,8 @@ type Recipients struct {
 }
 
 // FindRecipients looks up this node's neighbors. Peers soon stop listing the nodes behind a partition, so
-// memberIDs and the bootstrap peers count as known too. The unresponsive nodes of the routing table may have
-// left for good, so they count only without memberIDs.
+// memberIDs count as known too. Remembered peers and the unresponsive nodes of the routing table may have
+// left for good, so they count, with the bootstrap peers, only without memberIDs.
 func (f *Finder) FindRecipients(ctx context.Context, memberIDs []identity.NodeID) (Recipients, error) {
 	search := f.StartSearch(f.endpoint.Self.ID)
 	f.RestartSearch(search)
@@ -29,7 +28,7 @@ func (f *Finder) FindRecipients(ctx context.Context, memberIDs []identity.NodeID
 		knownIDs[id] = true
 	}
 	responsive := compactByID(neighborhood.Closest)
-	for _, peer := range slices.Concat(responsive, *f.bootstrap.Load()) {
+	for _, peer := range responsive {
 		knownIDs[peer.ID] = true
 	}
 	if len(memberIDs) == 0 {

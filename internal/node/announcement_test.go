@@ -90,13 +90,20 @@ func TestAnnouncementsNeedMostOfTheKnownNodes(t *testing.T) {
 func TestDrainedNodesCountAgainstNoAnnouncement(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 15, nil)
+		returning := cluster.AddClient(nodetest.Options{Config: node.Config{PeerDirectory: t.TempDir()}})
+		_, err := returning.PublishTakedowns(t.Context(), takedown.Hash{}, nil)
+		requireNoError(t, err)
+		requireNoError(t, returning.Close())
 		for _, member := range cluster.Nodes[7:] {
 			requireNoError(t, member.Drain(t.Context(), 0))
 			requireNoError(t, member.Close())
 			time.Sleep(3 * time.Second)
 		}
 		time.Sleep(2 * time.Minute)
-		_, err := cluster.Nodes[0].PublishTakedowns(t.Context(), takedown.Hash{}, nil)
-		requireNoError(t, err)
+		cluster.Start(returning)
+		for _, caller := range []*nodetest.Member{cluster.Nodes[0], returning} {
+			_, err := caller.PublishTakedowns(t.Context(), takedown.Hash{}, nil)
+			requireNoError(t, err)
+		}
 	})
 }

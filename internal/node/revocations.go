@@ -84,12 +84,17 @@ func (n *Node) writeRevocations(set *identity.RevocationSet) error {
 		disk.WriteFileAtomic(n.config.FS, n.getPath(latestRevocationsFileName), latest))
 }
 
-// findRecipients counts voters as known nodes, because a partition does not remove them from their list.
+// findRecipients counts voters and bootstrap peers as known nodes, because a partition does not remove them from their lists.
 func (n *Node) findRecipients(ctx context.Context) (lookup.Recipients, error) {
 	listCtx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	voterIDs, _ := n.voters.ListVoterIDs(listCtx, chunk.Key(n.endpoint.Self.ID)) // A network of the first release has no list.
-	return n.finder.FindRecipients(ctx, voterIDs)
+	memberIDs, _ := n.voters.ListVoterIDs(listCtx, chunk.Key(n.endpoint.Self.ID)) // A network of the first release has no list.
+	if len(memberIDs) > 0 {
+		for _, peer := range n.config.Network.Bootstrap {
+			memberIDs = append(memberIDs, peer.Key.ID())
+		}
+	}
+	return n.finder.FindRecipients(ctx, memberIDs)
 }
 
 // PublishRevocations gives a root-signed list to several nodes, which pass it on to all others. It
