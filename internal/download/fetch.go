@@ -14,6 +14,9 @@ const (
 	stallThreshold = 2 * time.Second
 	// maxSizeAdoptions bounds how often one source's size is tried, so that a dispute ends.
 	maxSizeAdoptions = 4
+	// maxTickGap is above the interval of a CPU-bound process's ticks. The rest of a longer gap is a pause of
+	// the process, in which no source could have delivered.
+	maxTickGap = 2 * time.Second
 )
 
 type phase uint8
@@ -56,8 +59,9 @@ type fetch struct {
 	// directStallTime since the last one without a relay. Its supply has been insufficient for limitedTime.
 	stallTime, directStallTime, limitedTime time.Duration
 	tickedAt                                time.Time
-	// backlogTime is the part of stallTime in which its requests shared a full downlink. It extends the timeout.
-	backlogTime time.Duration
+	// waitTime is the part of stallTime that counts toward the timeout: that since a holder of the chunk last
+	// served a fetch ahead of this one. backlogTime is its part in which the requests shared a full downlink.
+	waitTime, backlogTime time.Duration
 
 	discovery
 	sharing
@@ -126,7 +130,9 @@ func (f *fetch) advance(now time.Time) {
 
 // tick applies the passage of time.
 func (f *fetch) tick(now time.Time) {
-	elapsed := now.Sub(f.tickedAt)
+	previousTickAt := f.tickedAt
+	elapsed := min(now.Sub(previousTickAt), maxTickGap)
+	pauseTime := now.Sub(previousTickAt) - elapsed
 	f.tickedAt = now
 	if f.phase == phaseQueued {
 		f.startIfDue(now)
@@ -134,6 +140,7 @@ func (f *fetch) tick(now time.Time) {
 	}
 	for _, x := range slices.Clone(f.exchanges) {
 		if !x.isClosed {
+			x.progressAt = x.progressAt.Add(min(pauseTime, now.Sub(x.progressAt)))
 			x.checkDeadlines(now)
 		}
 	}
@@ -143,25 +150,54 @@ func (f *fetch) tick(now time.Time) {
 	if !f.isWaitingForTurn(now) {
 		f.stallTime += elapsed
 		f.directStallTime += elapsed
-		if f.isBehindBacklog(now) {
-			f.backlogTime += elapsed
-		}
+		f.addWaitTime(now, elapsed)
+	}
+	if f.isBehindOwnStream(previousTickAt) {
+		f.waitTime = 0
+		f.backlogTime = 0
 	}
 	f.limitedTime += elapsed
 	// The extension is bounded, because a source that withholds the chunk looks the same.
-	if f.stallTime-min(f.backlogTime, f.request.Timeout) > f.request.Timeout {
+	if f.waitTime-min(f.backlogTime, f.request.Timeout) > f.request.Timeout {
 		f.finish(now, nil, fmt.Errorf("%w: %s", ErrTimeout, f.describeStall()))
 	}
 	f.advance(now)
 }
 
+// addWaitTime counts elapsed toward the timeout, unless f awaits its turn at one holder while another is late.
+func (f *fetch) addWaitTime(now time.Time, elapsed time.Duration) {
+	if slices.ContainsFunc(f.sources, func(s *source) bool { return f.isQueuedAt(now, s) && !f.awaitsBodyFrom(s) }) {
+		return
+	}
+	f.waitTime += elapsed
+	if f.isBehindBacklog(now) {
+		f.backlogTime += elapsed
+	}
+}
+
 func (f *fetch) restartTimeout() {
 	f.stallTime = 0
+	f.waitTime = 0
 	f.backlogTime = 0
+}
+
+// isBehindOwnStream reports whether a holder of the chunk has, since the given time, sent a block to a
+// fetch ahead of f in its stream. The caller's data then makes progress, and f's turn is still to come.
+// In an unordered stream, the scheduler may put any fetch ahead.
+func (f *fetch) isBehindOwnStream(since time.Time) bool {
+	return slices.ContainsFunc(f.sources, func(s *source) bool {
+		p := s.path
+		isAhead := p.deliveredStream == f.stream.id && (f.request.IsUnordered || p.deliveredSequence < f.sequence)
+		return isAhead && !p.deliveredAt.Before(since) && f.mayDeliver(s) && s.damagedAt.IsZero()
+	})
 }
 
 func (f *fetch) hasRequestToHolder() bool {
 	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source.state == sourceConfirmed })
+}
+
+func (f *fetch) awaitsBodyFrom(s *source) bool {
+	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source == s && x.expectedBytes > 0 })
 }
 
 // isBehindBacklog reports whether the responses to f may be waiting for others that fill the downlink.
@@ -181,14 +217,17 @@ func (f *fetch) isWaitingForTurn(now time.Time) bool {
 		return false
 	}
 	return slices.ContainsFunc(f.sources, func(s *source) bool {
-		switch {
-		case !f.canServe(s) || !f.mayDeliver(s) || !f.mayUse(s):
-			return false
-		case s.hasRoom(now):
-			return f.engine.isDownlinkFull
-		}
-		return s.rejectionCount == 0 && now.Sub(s.path.deliveredAt) < f.request.Timeout/2
+		return f.isQueuedAt(now, s) || f.engine.isDownlinkFull && f.isUsable(s) && s.hasRoom(now)
 	})
+}
+
+func (f *fetch) isUsable(s *source) bool { return f.canServe(s) && f.mayDeliver(s) && f.mayUse(s) }
+
+// isQueuedAt reports whether s could serve f, and is busy serving this node's other requests.
+func (f *fetch) isQueuedAt(now time.Time, s *source) bool {
+	// A rejection is obsolete once the path has served another fetch after the backoff.
+	isAdmitting := s.rejectionCount == 0 || s.path.deliveredAt.After(s.getRetryTime())
+	return isAdmitting && !s.hasRoom(now) && now.Sub(s.path.deliveredAt) < f.request.Timeout/2 && f.isUsable(s)
 }
 
 // reportProgress passes the newly verified blocks to Request.OnBlock, and ends a complete fetch.

@@ -41,6 +41,9 @@ type model struct {
 	downlinkFreeAt time.Time
 	arrivals       arrivals
 	maxQueueDelay  time.Duration
+	// The reader is disconnected until outageEndAt. lost are the exchanges whose sessions an outage has ended.
+	outageEndAt time.Time
+	lost        map[*exchange]bool
 
 	open    map[*exchange]bool
 	results map[*fetch]Result
@@ -74,6 +77,9 @@ type modelNode struct {
 	listContacts func(wire.Get) wire.Contacts
 	// isUnknown keeps it out of the reader's routing table.
 	isUnknown bool
+	// isDown fails its requests after sessionTimeout. extraDelay is added to the RTT of its answers.
+	isDown     bool
+	extraDelay time.Duration
 
 	uplinkFreeAt time.Time
 	requests     []wire.Get
@@ -84,6 +90,7 @@ func newModel(t *testing.T, downlinkRate float64, nodes ...*modelNode) *model {
 	m := &model{
 		t: t, now: time.Unix(1e9, 0), nodes: nodes, downlinkRate: downlinkRate,
 		contents: make(map[chunk.Key]modelChunk), open: make(map[*exchange]bool), results: make(map[*fetch]Result),
+		lost: make(map[*exchange]bool),
 	}
 	for index, n := range nodes {
 		n.contact.ID = identity.NodeID{byte(index + 1)}
@@ -227,13 +234,18 @@ func (m *model) performActions() {
 		switch a := next.(type) {
 		case sendRequest:
 			m.open[a.exchange] = true
-			m.schedule(m.now.Add(testRoundTrip), func() { m.answerRequest(a.exchange) })
+			n, outageTime := m.nodes[a.exchange.source.contact.ID[0]-1], max(m.outageEndAt.Sub(m.now), 0)
+			if n.isDown || outageTime > sessionTimeout {
+				m.scheduleFailure(m.now.Add(sessionTimeout), a.exchange)
+			} else {
+				m.schedule(m.now.Add(outageTime+testRoundTrip+n.extraDelay), func() { m.answerRequest(a.exchange) })
+			}
 		case cancelRequest:
 			delete(m.open, a.exchange)
 		case findRoute:
 			m.routeSearchCount++
 			var contact wire.Contact
-			if n := m.nodes[a.id[0]-1]; n.isRelayed && len(a.knownRelays) == 0 {
+			if n := m.nodes[a.id[0]-1]; n.isRelayed && len(a.knownRelays) == 0 && !m.now.Before(m.outageEndAt) {
 				contact = n.contact
 				contact.Via = &wire.Contact{ID: identity.NodeID{255}, Version: 2}
 			}
@@ -260,7 +272,7 @@ func (m *model) performActions() {
 func (m *model) answerRequest(x *exchange) {
 	n := m.nodes[x.source.contact.ID[0]-1]
 	n.requests = append(n.requests, x.get)
-	if x.isClosed || n.isUnresponsive {
+	if x.isClosed || n.isUnresponsive || m.lost[x] {
 		return
 	}
 	defer x.fetch.advance(m.now)
@@ -327,7 +339,7 @@ func (m *model) deliverSegment(x *exchange, offset int, segment []byte) {
 	m.arrivals.packetCount += int64(len(segment)/1440 + 1)
 	m.arrivals.lastAt = m.now.Sub(time.Unix(1e9, 0))
 	m.engine.downlink.observeArrivals(m.now, m.arrivals)
-	if x.isClosed {
+	if x.isClosed || m.lost[x] {
 		return
 	}
 	if len(segment) > 0 {

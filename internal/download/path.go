@@ -56,6 +56,8 @@ type path struct {
 	receivedBytes    int64
 	// lastSeenAt is when it last sent anything, and deliveredAt when it last sent a missing block.
 	lastSeenAt, deliveredAt time.Time
+	// deliveredStream and deliveredSequence identify the fetch that got that block.
+	deliveredStream, deliveredSequence uint64
 	// retryAt ends the backoff after a rejection, or after a request that got no answer.
 	retryAt time.Time
 	// isRejecting is set if its last answer was a rejection. It then gets one block's request at a time.

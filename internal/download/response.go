@@ -143,6 +143,8 @@ func (x *exchange) receiveBlock(now time.Time, index int, block []byte) {
 		s.rejectionCount = 0
 		s.backoff = 0
 		s.path.deliveredAt = now
+		s.path.deliveredStream = f.stream.id
+		s.path.deliveredSequence = f.sequence
 		f.engine.earnOverhead(len(block))
 	default:
 		f.failSource(now, s, sourceFaulty)
