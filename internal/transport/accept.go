@@ -35,6 +35,8 @@ type acceptState struct {
 	isResponsePending bool
 	// allowance is the number of bytes that the amplification limit still permits.
 	allowance int
+	// expiresAt follows the latest initiation, which a caller on a long path repeats until it has the response.
+	expiresAt instant
 }
 
 func (a *acceptState) appendResponse(buffer []byte) []byte {
@@ -58,6 +60,7 @@ func (e *Endpoint) receiveInitiation(datagram []byte, source netip.AddrPort) {
 	}
 	s.accept.header, s.accept.isResponsePending = header, true
 	s.accept.allowance += amplificationFactor * baseDatagramSize
+	s.accept.expiresAt = min(e.now+ackTimeout, s.createdAt+maxHandshakeTime)
 	s.needsPing = true
 	s.schedule()
 }
@@ -71,7 +74,7 @@ func (e *Endpoint) acceptSession(initiation initiationID, header handshakeHeader
 	if !hasID {
 		e.stats.BusyRejections++
 		busy := append(header.appendTo(e.reserveDatagram(), typeBusy), initiation.ephemeralPrefix[:]...)
-		e.sendUntracked(initiation.source, binary.BigEndian.AppendUint16(busy, uint16((busyRetryAfter+e.getTimeoutMargin()).Milliseconds())))
+		e.sendUntracked(initiation.source, binary.BigEndian.AppendUint16(busy, uint16((busyRetryAfter+e.getTimeoutMargin()).Milliseconds())), refusalBurstTime)
 		return nil
 	}
 	var result acceptedHandshake
@@ -137,6 +140,7 @@ func (s *session) validateAddress() {
 	delete(e.sessionsByInitiation, s.accept.initiation)
 	s.accept = nil
 	s.recovery.progressAt = e.now
+	s.recovery.handshakeTime = e.now - s.createdAt
 	e.sessionsByToken[s.peerToken] = s
 	previous := e.sessionsByKey[s.key]
 	e.sessionsByKey[s.key] = s
@@ -153,7 +157,7 @@ func (s *session) validateAddress() {
 
 func (e *Endpoint) sendReset(id sessionID, address netip.AddrPort) {
 	token := e.computeResetToken(id)
-	e.sendUntracked(address, append(append(e.reserveDatagram(), typeReset), token[:]...))
+	e.sendUntracked(address, append(append(e.reserveDatagram(), typeReset), token[:]...), refusalBurstTime)
 }
 
 func (e *Endpoint) receiveReset(datagram []byte) {

@@ -61,6 +61,9 @@ type Message struct {
 	// RemainingBytes orders the bodies of ClassRead: it is what the peer's whole download still
 	// lacks, and the lowest goes first.
 	RemainingBytes uint64
+	// IsCrowded says that many readers want the message's chunk. Its packets are then never sent twice
+	// to save a round trip.
+	IsCrowded bool
 	// Source, in a Call, is the request of this endpoint whose OpenBody returned Body. Each segment
 	// is sent once it has arrived. The call fails with ErrSourceAborted if the rest never does.
 	Source *Request

@@ -139,7 +139,7 @@ func (s *session) getWindow() int {
 func (s *session) isWindowOpen(class Class) bool {
 	c, excess := &s.congestion, s.recovery.bytesInFlight-s.getWindow()
 	if class == ClassControl {
-		return excess < controlWindow
+		return excess < controlWindow || s.recovery.isProbeQueued
 	}
 	if excess >= 0 {
 		return false

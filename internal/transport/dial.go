@@ -57,10 +57,15 @@ type dialer struct {
 	backoff  dialBackoff
 	// roundTrips are those of the latest handshakes, newest first.
 	roundTrips [3]time.Duration
+	expired    []*expiredDial
 }
 
 func (d *dialer) recordHandshake(now instant, roundTrip time.Duration) {
 	d.backoff.recordHandshake(now, roundTrip)
+	d.recordRoundTrip(roundTrip)
+}
+
+func (d *dialer) recordRoundTrip(roundTrip time.Duration) {
 	copy(d.roundTrips[1:], d.roundTrips[:])
 	d.roundTrips[0] = roundTrip
 }
@@ -206,7 +211,7 @@ func (s *session) sendInitiation() {
 		d.attemptTimes = append(d.attemptTimes, e.now)
 		for _, address := range d.addresses {
 			e.stats.SentInitiations++
-			e.sendUntracked(address, append(header.appendTo(e.reserveDatagram(), typeInitiation), d.initiation...))
+			e.sendUntracked(address, append(header.appendTo(e.reserveDatagram(), typeInitiation), d.initiation...), essentialBurstTime)
 		}
 	}
 	s.resetDialTimer()
@@ -214,19 +219,22 @@ func (s *session) sendInitiation() {
 
 func (s *session) resetDialTimer() {
 	e, d := s.endpoint, s.dial
-	d.deadline = min(e.now+d.timeout+e.getTimeoutMargin(), d.attemptTimes[0]+ackTimeout)
+	d.deadline = min(e.now+d.timeout+e.getTimeoutMargin(), d.attemptTimes[0]+e.dialer.getDialLimit(e.now, s.key))
 	s.touch()
 }
 
 func (s *session) handleDialTimer() {
 	e, d := s.endpoint, s.dial
-	if len(s.calls) == 0 || e.now >= d.attemptTimes[0]+ackTimeout {
+	limit := e.dialer.getDialLimit(e.now, s.key)
+	if len(s.calls) == 0 || e.now >= d.attemptTimes[0]+limit {
+		e.dialer.recordExpiry(e.now, s)
 		s.close(ErrUnresponsive)
 		return
 	}
 	d.timeout = max(min(d.timeout*5/4, maxDialTimeout), d.timeout)
 	// One lost packet must not fail a dial, whatever the budget.
 	isOverdue := len(d.attemptTimes) == 1 && e.now-d.attemptTimes[0] >= presumedDownDialTimeout
+	isOverdue = isOverdue || limit > ackTimeout && e.now-d.attemptTimes[len(d.attemptTimes)-1] >= slowRetryInterval
 	if isOverdue || e.dialer.backoff.tryRetry(e.now, d.attemptTimes[0]) {
 		s.sendInitiation()
 	} else {
@@ -275,6 +283,7 @@ func (e *Endpoint) receiveResponse(datagram []byte, source netip.AddrPort, recei
 	if s := e.sessionsByID[header.initiatorID]; s != nil && s.dial == nil {
 		e.receiveData(rest[end:], source, receivedAt)
 	} else if s == nil {
+		e.receiveLateResponse(header, rest[2:end], receivedAt)
 		e.stats.Drops.UnknownSession++
 	}
 }

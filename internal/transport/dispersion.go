@@ -137,6 +137,7 @@ func (e *Endpoint) sendTrain(key [32]byte, train *packetTrain) (isSent bool) {
 		// A slow link's queue may hold only the first few packets.
 		s.sendPadding(train, baseDatagramSize, index < minTrainPackets || (train.packetCount-1-index)%trainAckInterval == 0)
 		s.recovery.inFlight.last.trainIndex = index
+		e.uplink.chargeCap(e.now, baseDatagramSize+getIPOverhead(s.address), false)
 	}
 	return true
 }

@@ -101,7 +101,7 @@ func (x *Exchange) sendRequest() {
 		return
 	}
 	// A lost range request would idle its share of the downlink for a probe timeout.
-	s.acks.sendTwice = s.acks.sendTwice || x.call.OnSegment != nil && s.endpoint.uplink.isLossy()
+	s.acks.sendTwice = s.acks.sendTwice || x.call.OnSegment != nil && s.endpoint.uplink.isLossy() && !x.call.Message.IsCrowded
 }
 
 func (x *Exchange) detach() {

@@ -59,6 +59,14 @@ type lossDetector struct {
 	lossyCount, collapsedCount int
 	// soleLossyCount counts those in which one session sent nearly everything, with heavy loss.
 	soleLossyCount int
+	// validAt is when loss last lowered the capacity to a slow uplink's. Sessions learn for seconds of the
+	// losses before that, which say nothing about the new capacity.
+	validAt instant
+}
+
+// isOverflowing reports whether the absence of a queue may only mean that the uplink has no room for one.
+func (d *lossDetector) isOverflowing() bool {
+	return d.deliveredRate < timingNoiseRate && d.window.total.exceedsChance(maxRandomLoss, 1, 1)
 }
 
 // lossWindow collects the outcomes of the packets of all sessions.
@@ -89,7 +97,7 @@ func (d *lossDetector) startWindow(now instant) { d.window = lossWindow{startAt:
 // addBytes counts any packet, and precedes addPacket.
 func (d *lossDetector) addBytes(now instant, ackedBytes int) {
 	if now > d.window.startAt+maxLossWindowDuration {
-		*d = lossDetector{}
+		*d = lossDetector{validAt: d.validAt}
 		d.startWindow(now)
 	}
 	d.window.ackedBytes += ackedBytes
@@ -148,7 +156,8 @@ func (d *lossDetector) endWindow(now instant, capacity, randomLoss float64) evid
 	case d.collapsedCount >= collapseWindowCount:
 		d.lossyCount = 0
 		return evidence{kind: evidenceCollapse, rate: bestRate, weight: fullWeight}
-	case d.lossyCount == overflowWindowCount:
+	case d.lossyCount == overflowWindowCount, d.lossyCount > 0 && capacity < timingNoiseRate:
+		// On a slow uplink, one window outlasts several raises of the capacity.
 		d.lossyCount = 0
 		// The packets were paced at the capacity, however few there were.
 		lossRatio := float64(others.lostCount) / float64(others.packetCount)

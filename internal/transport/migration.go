@@ -45,7 +45,7 @@ func (s *session) challengeAddress(address netip.AddrPort) {
 		for range 2 {
 			packet := m.challenge.appendTo(e.reserveDatagram()[:dataHeaderSize])
 			putDataHeader(packet, s.peerID, s.recovery.takeNumber(), true)
-			e.sendUntracked(address, s.sealer.sealPacket(packet))
+			e.sendUntracked(address, s.sealer.sealPacket(packet), essentialBurstTime)
 		}
 	}
 }

@@ -14,6 +14,7 @@ type outgoingMessage struct {
 	header, body   outgoingPart
 	isStopped      bool
 	remainingBytes uint64
+	isCrowded      bool
 	// onAcknowledged, if set, runs when the peer has the whole message.
 	onAcknowledged func()
 }
@@ -59,6 +60,7 @@ func (s *session) sendMessage(m *Message, exchangeID int, isResponse bool) (*out
 	}
 	o := &outgoingMessage{session: s, exchangeID: exchangeID, isResponse: isResponse, envelope: envelope{m.Type, len(m.Header), len(m.Body)}}
 	o.remainingBytes = m.RemainingBytes
+	o.isCrowded = m.IsCrowded
 	o.header = outgoingPart{message: o, data: m.Header, grant: len(m.Header), available: len(m.Header), needsEnvelope: len(m.Header) == 0}
 	o.body = outgoingPart{message: o, class: m.Class, data: m.Body, source: m.Source, isComplete: len(m.Body) == 0}
 	o.body.updateAvailable()

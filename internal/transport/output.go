@@ -3,6 +3,7 @@ package transport
 import (
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/udp"
 )
@@ -56,11 +57,15 @@ func (e *Endpoint) commitDatagram(address netip.AddrPort, datagram []byte) {
 // repeatDatagram queues a copy of the datagram that was just committed.
 func (e *Endpoint) repeatDatagram(address netip.AddrPort, datagram []byte) {
 	o := &e.output
-	e.sendUntracked(address, append(o.buffer[o.used:o.used], datagram...))
+	e.sendUntracked(address, append(o.buffer[o.used:o.used], datagram...), refusalBurstTime)
 }
 
-// sendUntracked queues a datagram that is never acknowledged, and charges it to the uplink.
-func (e *Endpoint) sendUntracked(address netip.AddrPort, datagram []byte) {
+// sendUntracked queues a datagram that is never acknowledged, and charges it to the uplink. It drops the
+// datagram if such datagrams are more than burstTime ahead of the upload cap.
+func (e *Endpoint) sendUntracked(address netip.AddrPort, datagram []byte, burstTime time.Duration) {
+	if !e.uplink.hasCapRoom(e.now, burstTime) {
+		return
+	}
 	e.uplink.recordUntracked(e.now, len(datagram)+getIPOverhead(address))
 	e.commitDatagram(address, datagram)
 }

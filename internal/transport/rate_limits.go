@@ -4,6 +4,9 @@ package transport
 func (e *Endpoint) SetRateLimits(uploadRate, downloadRate int64) {
 	e.lock()
 	defer e.unlock()
+	if uploadRate != e.config.UploadRate {
+		e.uplink.cappedLoad = pacer{}
+	}
 	e.config.UploadRate = uploadRate
 	e.uplink.rateLimit = unlimitedRate
 	if uploadRate > 0 {

@@ -107,6 +107,7 @@ func (s *session) receiveFrames(frames []byte, receivedAt instant) (isAckEliciti
 		case frameAck:
 			err = s.receiveAck(&parser.ack, receivedAt)
 		case frameBody:
+			s.idlePingCount = 0
 			if parser.fragment.isResponse {
 				err = s.receiveResponseFragment(&parser.fragment)
 			} else {

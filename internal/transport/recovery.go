@@ -25,6 +25,8 @@ type recovery struct {
 	bytesInFlight int
 	largestAcked  int
 	rtt           rttEstimator
+	// handshakeTime bounds the RTT of an inbound session until that is measured.
+	handshakeTime time.Duration
 
 	packetThreshold int
 	reorderWindow   time.Duration
@@ -36,6 +38,8 @@ type recovery struct {
 	progressAt instant
 	// probeCount is the number of consecutive probe timeouts.
 	probeCount int
+	// isProbeQueued is set while a probe waits for the scheduler.
+	isProbeQueued bool
 	// timeoutMargin is the endpoint's, as of the session's latest activity.
 	timeoutMargin time.Duration
 	// packetSpacing is the time that the path's bottleneck takes for one packet, or 0 if unknown.
@@ -69,17 +73,22 @@ func (r *recovery) addPacket(p *sentPacket, ackNow bool) {
 	r.inFlight.pushBack(p)
 	r.bytesInFlight += p.size
 	r.lastSentAt, r.wasLastAckNow = p.sentAt, ackNow
+	r.isProbeQueued = false
 }
 
 func (r *recovery) getAckDeadline() instant {
 	if r.inFlight.length == 0 {
 		return never
 	}
-	return r.progressAt + max(ackTimeout, 5*min(r.rtt.minimum, ackTimeout)) + r.timeoutMargin
+	timeout := 5 * min(r.rtt.minimum, ackTimeout)
+	if r.rtt.minimum == 0 {
+		timeout = 2 * r.handshakeTime
+	}
+	return r.progressAt + max(ackTimeout, timeout) + r.timeoutMargin
 }
 
 func (r *recovery) getProbeDeadline() instant {
-	if r.inFlight.length == 0 {
+	if r.inFlight.length == 0 || r.isProbeQueued {
 		return never
 	}
 	timeout := r.rtt.getProbeTimeout()
@@ -236,11 +245,24 @@ func (s *session) handleRecoveryTimer() {
 	}
 }
 
+// isProbePaced reports whether a probe is one PING that waits for its turn. On a slow uplink that other
+// packets wait for, a burst of probes overflows the queue, and that loss causes further probes.
+func (e *Endpoint) isProbePaced() bool {
+	const maxBurstTime = 10 * time.Millisecond
+	u := &e.uplink
+	return !u.hasCapRoom(e.now, essentialBurstTime) || u.pacer.isBacklogged && getDuration(2*maxDatagramSize, u.getCapacity()) > maxBurstTime
+}
+
 // sendProbes declares nothing lost. The probe repeats the newest data, which is what a tail loss
 // takes, and its ACK reveals any other loss.
 func (s *session) sendProbes() {
 	r := &s.recovery
 	r.probeCount++
+	if s.endpoint.isProbePaced() {
+		r.isProbeQueued = true
+		s.needsPing = true
+		return
+	}
 	var newest *sentPacket
 	for p := r.inFlight.first; p != nil; p = p.next {
 		if p.hasUnacknowledgedFrames() {
@@ -270,9 +292,11 @@ func (s *session) sendProbes() {
 		s.needsPing = true
 		sentBytes += s.sendPacket(class, true)
 	}
-	if !u.tryChargeUnpaced(s.endpoint.now, sentBytes) {
+	isCharged := u.tryChargeUnpaced(s.endpoint.now, sentBytes)
+	if !isCharged {
 		u.pacer = unchargedPacer
 	}
+	u.chargeCap(s.endpoint.now, sentBytes, isCharged)
 }
 
 func (p *sentPacket) hasUnacknowledgedFrames() bool {

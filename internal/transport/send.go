@@ -84,7 +84,7 @@ func (s *session) isFinishing() bool {
 	)
 	frames := s.recovery.inFlight.last.frames
 	part := frames[len(frames)-1].part
-	if part == nil || s.congestion.hasBottleneck() {
+	if part == nil || part.message.isCrowded || s.congestion.hasBottleneck() {
 		return false
 	}
 	remainingBytes := float64(part.message.remainingBytes)
@@ -137,6 +137,10 @@ func (s *session) mayJumpQueue(part *outgoingPart, room int) bool {
 // sendAck sends a packet with only an ACK, which no pacer or window delays.
 func (s *session) sendAck() {
 	e := s.endpoint
+	if !e.uplink.hasCapRoom(e.now, essentialBurstTime) {
+		s.acks.deadline = e.now + cappedAckDelay
+		return
+	}
 	packet := s.acks.appendAck(e.reserveDatagram()[:dataHeaderSize], e.now)
 	putDataHeader(packet, s.peerID, s.recovery.takeNumber(), false)
 	packet = s.sealer.sealPacket(packet)

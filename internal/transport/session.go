@@ -22,7 +22,10 @@ const (
 	// validationDelay is how long the replies queued for an unvalidated address count as load.
 	validationDelay = 400 * time.Millisecond
 	// livenessInterval is the idle time after which a session with an open exchange sends a PING.
-	livenessInterval = time.Second
+	// It doubles with each PING, up to maxLivenessDoublings times, until a part of a message arrives: the
+	// ACKs for a waiting crowd would otherwise take a slow uplink.
+	livenessInterval     = time.Second
+	maxLivenessDoublings = 2
 	// rekeyThreshold is the packet number or exchange ID at which new calls move to a new session,
 	// which keeps AES-GCM well inside its usage limit.
 	rekeyThreshold = 1 << 27
@@ -60,6 +63,8 @@ type session struct {
 
 	controlFrames deque[controlFrame]
 	needsPing     bool
+	// idlePingCount counts the PINGs for liveness since a part of a message last arrived.
+	idlePingCount int
 	// parts holds, by class, the headers and bodies that have something to send.
 	parts       [classCount]deque[*outgoingPart]
 	isScheduled [classCount]bool
@@ -153,7 +158,7 @@ func (s *session) getLivenessDeadline() instant {
 	if !s.hasExchanges() || s.recovery.inFlight.length > 0 || s.needsPing {
 		return never
 	}
-	return max(s.lastReceivedAt, s.recovery.lastSentAt) + livenessInterval
+	return max(s.lastReceivedAt, s.recovery.lastSentAt) + livenessInterval<<min(s.idlePingCount, maxLivenessDoublings)
 }
 
 func (s *session) getDeadline() instant {
@@ -164,7 +169,7 @@ func (s *session) getDeadline() instant {
 		return s.createdAt + validationDelay
 	case s.accept != nil:
 		// The initiator drives recovery until its address is validated.
-		return s.createdAt + ackTimeout
+		return s.accept.expiresAt
 	}
 	return min(s.acks.getDeadline(), s.recovery.getDeadline(), s.getLivenessDeadline(),
 		s.congestion.getDeadline(), s.migration.getDeadline())
@@ -175,12 +180,15 @@ func (s *session) handleTimers() {
 	switch {
 	case s.dial != nil:
 		s.handleDialTimer()
-	case s.accept != nil && now < s.createdAt+ackTimeout:
+	case s.accept != nil && now < s.accept.expiresAt:
 	case s.accept != nil || now >= s.recovery.getAckDeadline():
 		s.close(ErrUnresponsive)
 	default:
 		s.handleRecoveryTimer()
-		s.needsPing = s.needsPing || now >= s.getLivenessDeadline()
+		if now >= s.getLivenessDeadline() {
+			s.needsPing = true
+			s.idlePingCount++
+		}
 		if now >= s.migration.getDeadline() {
 			s.migration = nil
 		}

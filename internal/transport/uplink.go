@@ -26,12 +26,14 @@ const (
 type uplink struct {
 	estimator
 	sandwichState
-	pacer, unpacedLoad pacer
+	pacer, unpacedLoad, cappedLoad pacer
 	// meter measures what is sent, and deliveryMeter what is acknowledged.
 	meter, deliveryMeter rateMeter
 	sustained            sustainedMeter
 	queues               queueDetector
 	losses               lossDetector
+	// overflowRate is the capacity at losses.validAt.
+	overflowRate float64
 	// isModeled is false under ControllerReno.
 	isModeled bool
 	rateLimit float64
@@ -69,9 +71,9 @@ func (u *uplink) getPacingRate(now instant) float64 {
 
 func (u *uplink) getDialRate() float64 {
 	if u.isMeasured {
-		return u.getCapacity()
+		return min(u.capacity, maxUnpacedShare*u.rateLimit)
 	}
-	return min(slowUplinkRate, u.rateLimit)
+	return min(slowUplinkRate, maxUnpacedShare*u.rateLimit)
 }
 
 // isSlow reports whether the uplink is more likely than any peer's link to cause heavy loss.
@@ -90,9 +92,11 @@ func (u *uplink) tryChargeUnpaced(now instant, size int) bool {
 }
 
 func (u *uplink) recordUntracked(now instant, size int) {
-	if u.pacer.next-now < unpacedBurstTime && u.tryChargeUnpaced(now, size) {
+	isCharged := u.pacer.next-now < unpacedBurstTime && u.tryChargeUnpaced(now, size)
+	if isCharged {
 		u.pacer.charge(now, getDuration(size, u.getPacingRate(now)))
 	}
+	u.chargeCap(now, size, isCharged)
 	if v := u.current; v != nil && !v.isClosed && now <= v.end+intervalGap {
 		v.sentBytes += size
 		v.untrackedBytes += size
@@ -149,6 +153,12 @@ func (u *uplink) getReaderQueue(isShared bool) time.Duration {
 	return 0
 }
 
+// mayRise is false while a slow uplink drops packets, or may be about to. Its queue can be too short to measure.
+func (u *uplink) mayRise(now instant) bool {
+	isAtLimit := now < u.losses.validAt+limitTTL && u.capacity*fineStep > u.overflowRate
+	return !isAtLimit && !u.losses.isOverflowing()
+}
+
 func (u *uplink) addDelaySample(now instant, trend *delayTrend, sample delaySample) {
 	if u.queues.addSample(now, trend, sample) {
 		// The queues of a crowd's readers grow together. Up to the nominal rate, that is the likelier cause.
@@ -158,7 +168,7 @@ func (u *uplink) addDelaySample(now instant, trend *delayTrend, sample delaySamp
 		// The readers' queues average out in the median of many sessions.
 		limit := u.queueLimit + 2*u.getReaderQueue(u.queues.isShared)/time.Duration(len(u.queues.trends))
 		observed := u.queues.endEpoch(now, u.meter.getRate(now)/u.capacity, limit, getDuration(maxDatagramSize, u.capacity))
-		if now < u.collapsedAt+collapseSettlingTime {
+		if now < u.collapsedAt+collapseSettlingTime || observed.kind == evidenceHeadroom && !u.mayRise(now) {
 			observed.kind = evidenceNone
 		}
 		u.apply(now, observed)
@@ -191,7 +201,7 @@ func (s *session) recordUplinkDelivery(p *sentPacket, isAcked bool) {
 		u.apply(now, evidence{kind: evidenceSustained, rate: rate})
 	}
 	// A queue that drops full packets may still take small ones.
-	if p.size < baseDatagramSize || !u.losses.addPacket(now, c, isAcked, s.isOwnBottleneck()) {
+	if p.size < baseDatagramSize || p.sentAt < u.losses.validAt || !u.losses.addPacket(now, c, isAcked, s.isOwnBottleneck()) {
 		return
 	}
 	hasQueue := u.losses.window.hasQueue
@@ -201,6 +211,10 @@ func (s *session) recordUplinkDelivery(p *sentPacket, isAcked bool) {
 	case observed.kind == evidenceOverflow && now < u.collapsedAt+collapseSettlingTime:
 	default:
 		u.apply(now, observed)
+		if observed.kind != evidenceNone && u.capacity < timingNoiseRate {
+			u.losses.validAt = now
+			u.overflowRate = u.capacity
+		}
 	}
 	if u.losses.collapsedCount == 0 {
 		u.failureCount = 0

@@ -1,0 +1,14 @@
+# K52: A flood of requests exceeded the upload cap
+
+Known from the review of the pacer ([read-timeouts.md](read-timeouts.md)).
+
+**Symptom.** With a cap of 10 kB/s, a node sent 20 kB/s under a flood of dials, and 64 kB/s under one of requests.
+
+**Cause.** ACKs, probes, initiations, Busy, resets and the padding of a measurement bypass the pacer, and were charged only up to half of its rate.
+
+**Fix.** Under a cap they share half of it, and are all charged to the pacer. Beyond that, refusals and initiations are dropped, and ACKs and probes wait.
+
+**Cost.** A flooded node at its cap leaves some dials unanswered, since a hard cap and an answer to every packet exclude each other. A capped node dials at half the rate.
+No node can limit the packets that others send to it, so those can still use up a monthly budget.
+
+**Tests.** `TestFloodOfDialsDoesNotExceedTheUploadCap` and `TestFloodOfRequestsDoesNotExceedTheUploadCap` in internal/transport.
