@@ -19,8 +19,10 @@ const lingerTime = 6 * time.Second
 
 func (a sendRequest) perform(d *Downloader) {
 	c := call{downloader: d, exchange: a.exchange}
+	message := wire.Encode(&a.exchange.get)
+	message.IsCrowded = a.exchange.fetch.isHot
 	d.calls[a.exchange] = d.config.Endpoint.Start(a.exchange.source.contact, transport.Call{
-		Message: wire.Encode(&a.exchange.get), MaxResponseBody: a.exchange.get.GetMaxBodySize(),
+		Message: message, MaxResponseBody: a.exchange.get.GetMaxBodySize(),
 		OnHeader: c.handleHeader, OnSegment: c.handleSegment, OnProgress: c.handleProgress, OnDone: c.handleEnd,
 	})
 }
@@ -37,9 +39,9 @@ func (a cancelRequest) perform(d *Downloader) {
 func (a findRoute) perform(d *Downloader) {
 	d.workers.Go(func() {
 		// After an error the contact has no route.
-		contact, _ := d.config.Finder.Resolve(d.ctx, a.id, func(route wire.Contact) bool {
+		contact, _ := d.config.Finder.ResolveWithout(d.ctx, a.id, func(route wire.Contact) bool {
 			return route.Via != nil && slices.Contains(a.knownRelays, route.Via.ID)
-		})
+		}, a.skippedIDs)
 		d.handleEvent(func(now time.Time) { d.engine.receiveSearchResult(now, a.id, contact) })
 	})
 }

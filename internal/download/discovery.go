@@ -117,9 +117,11 @@ func (f *fetch) discoverSources(now time.Time) {
 }
 
 // probeUntriedReplicas ignores the source goal, which dead or busy providers can occupy until the timeout.
+// A route that has failed counts as untried while it delivers to other fetches.
 func (f *fetch) probeUntriedReplicas(now time.Time) {
 	for _, s := range f.sources {
-		if !s.isProbed && s.state == sourceUnconfirmed && slices.Contains(f.replicas, s.contact.ID) && f.mayProbe(now, s) {
+		isUntried := !s.isProbed || s.rejectionCount == 0 && now.Sub(s.path.deliveredAt) < stallThreshold
+		if isUntried && s.state == sourceUnconfirmed && slices.Contains(f.replicas, s.contact.ID) && f.mayProbe(now, s) {
 			f.sendProbe(now, s)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// initialWindow is requested in the first round trip, before anything has been measured. It covers
-	// the first range of a stream, of 256 KiB, and its hashes.
+	// initialWindow per latency is the capacity before anything has been measured. It covers the first
+	// range after a seek, of 256 KiB, and its hashes.
 	initialWindow = 18 * chunk.BlockSize
 	// The queue in front of the downlink is kept between minQueueDelay and maxQueueDelay.
 	minQueueDelay = 15 * time.Millisecond
@@ -32,6 +32,8 @@ const (
 	// maxCapDebt is the debt of the download cap that ordinary pacing causes.
 	maxCapDebt = 200 * time.Millisecond
 
+	// fullPacketSize is the payload of a full packet.
+	fullPacketSize = 1500 * transport.PayloadRatio
 	// minCapacity, in bytes per second, is one block in 4 s.
 	minCapacity = chunk.BlockSize / 4
 
@@ -42,9 +44,11 @@ const (
 	minJitter, maxJitter = time.Millisecond, 64 * time.Millisecond
 	// A policer passes bursts of up to maxPolicerBurst at any rate, so heavy loss raises the jitter that far.
 	maxPolicerBurst = time.Second
-	// Until the link has been full, its capacity rests on short bursts. What is then outstanding may be
-	// dropped, so it is at most unprovenShare of the demand, plus unprovenGain times the bytes received.
-	unprovenShare, unprovenGain = 0.1, 4
+	// Until the link has been full without excess loss, its capacity rests on bursts, and a policer's burst can
+	// end at any time. What is then outstanding may be dropped, so it is at most unprovenShare of the
+	// demand or minUnprovenLimit, plus unprovenGain times the bytes received.
+	unprovenShare, unprovenGain = 0.06, 0.2
+	minUnprovenLimit            = 6 * chunk.BlockSize
 
 	// minGain is below 1 because the RTT of a session that began behind a queue includes that queue.
 	// Above maxGain, the requests that have waited at holders overflow the link once their turns come.
@@ -74,6 +78,8 @@ type downlink struct {
 	// ones that it has sustained since.
 	provenRates    [12]float64
 	congestedCount int
+	// hasOverflowed is set once the loss has been above what a lossy link explains.
+	hasOverflowed bool
 	// lossyCount counts the packets that have arrived in lossy intervals since the jitter was last at its minimum.
 	lossyCount int64
 	// jitter is added to the duration of a burst. It grows with congestion, so that a link that
@@ -93,6 +99,10 @@ type downlink struct {
 	gain                           float64
 	// demandBytes and receivedBytes count the bytes of all fetches so far.
 	demandBytes, receivedBytes float64
+	// followingBytes is the Request.FollowingBytes of the latest fetch.
+	followingBytes float64
+	// isSeeking is set if that fetch is for a part of its chunk.
+	isSeeking bool
 	// limitedTime is how long the charges have held back requests.
 	limitedTime time.Duration
 
@@ -103,8 +113,9 @@ type downlink struct {
 	// heldUntil is set while the node's other traffic has used up the cap.
 	heldUntil time.Time
 
-	interval interval
-	losses   lossWindow
+	interval    interval
+	losses      lossWindow
+	lossLimiter lossLimiter
 	// previousRate and wasCongested describe the last interval.
 	previousRate float64
 	wasCongested bool
@@ -188,14 +199,19 @@ func (d *downlink) admitRequest(now time.Time) bool {
 		d.interval.isLimited = true
 		return false
 	}
-	if d.congestedCount == 0 && float64(d.outstandingBytes) >= d.getUnprovenLimit() {
+	// Overdue bytes count less as far as others have arrived, so that a slow source's ranges can be hedged.
+	if float64(max(d.chargedBytes, d.outstandingBytes/2, d.outstandingBytes-int(d.receivedBytes))) >= d.getUnprovenLimit() {
 		return false
 	}
 	rate := d.capacity * (1 + min(pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain-1)*min(d.getBurstTolerance(), 1))
 	burst := d.getRate() * pacingBurst.Seconds()
+	if d.lossLimiter.isActive() {
+		rate = min(rate, safeRateShare*d.lossLimiter.linkRate)
+		burst = min(burst, rate*pacingBurst.Seconds())
+	}
 	if d.rateLimit > 0 {
 		rate = min(rate, d.rateLimit)
-	} else if d.congestedCount == 0 {
+	} else if d.congestedCount == 0 && !d.lossLimiter.isActive() {
 		burst = max(burst, initialWindow) // The capacity is only a lower bound yet.
 	}
 	d.tokens = min(d.tokens+rate*now.Sub(d.refilledAt).Seconds(), burst)
@@ -203,9 +219,17 @@ func (d *downlink) admitRequest(now time.Time) bool {
 	return d.tokens > 0 && !d.isHeldByCap()
 }
 
+func (d *downlink) getTotalDemand() float64 { return d.demandBytes + d.followingBytes }
+
 // getUnprovenLimit stops growing with the first sign of a queue, two intervals before the capacity can fall.
 func (d *downlink) getUnprovenLimit() float64 {
-	limit := max(initialWindow, unprovenShare*d.demandBytes)
+	if d.congestedCount > 0 && !d.hasOverflowed {
+		return math.MaxInt32
+	}
+	limit := max(minUnprovenLimit, unprovenShare*d.getTotalDemand())
+	if d.isSeeking && d.getTotalDemand() <= initialWindow {
+		limit = initialWindow
+	}
 	if min(d.lastSample.delay, d.otherSample.delay) > maxQueueDelay {
 		return max(limit, maxGain*slices.Max(d.provenRates[:])*d.getLatency())
 	}
@@ -238,10 +262,17 @@ func (d *downlink) getBurstTolerance() float64 { return float64(maxJitter) / flo
 // faster would overflow a short queue, and after an overflow the sources divide the capacity. The limit
 // fades with the congestion, or it would hide a faster link.
 func (d *downlink) getSenderLimit(p *path) uint32 {
+	share := float64(p.outstandingBytes) / float64(max(d.outstandingBytes, 1))
+	if l := &d.lossLimiter; l.isActive() {
+		rate := l.linkRate / transport.PayloadRatio / (1 - l.baseRatio)
+		if float64(d.outstandingBytes) > 2*l.linkRate*p.getLatency().Seconds()+2*chunk.BlockSize {
+			rate = safeRateShare * l.linkRate // The sources have a backlog, so the pace of requests does not limit them.
+		}
+		return uint32(min(rate*max(share, minSenderShare), math.MaxUint32))
+	}
 	if d.jitter == minJitter {
 		return 0
 	}
-	share := float64(p.outstandingBytes) / float64(max(d.outstandingBytes, 1))
 	return uint32(min(d.capacity*max(senderGain*d.getBurstTolerance(), share)/(1-d.losses.baseRatio), math.MaxUint32))
 }
 

@@ -39,6 +39,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	}
 	d.losses.addInterval(packetCount, missedCount, max(rate, d.previousRate) < 0.75*slices.Max(d.provenRates[:]))
 	if d.losses.level != lossRandom {
+		d.hasOverflowed = true
 		d.lossyCount += packetCount - max(missedCount, 0)
 	} else if d.jitter == minJitter {
 		d.lossyCount = 0
@@ -46,6 +47,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	d.updateJitter(elapsed)
 	d.updateCapacity(rate, elapsed)
 	d.updateGain(rate, elapsed)
+	d.updateLossLimit(packetCount, missedCount, rate, elapsed)
 	d.previousRate = rate
 	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
 }

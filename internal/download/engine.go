@@ -36,6 +36,7 @@ type (
 	findRoute struct {
 		id          identity.NodeID
 		knownRelays []identity.NodeID
+		skippedIDs  []identity.NodeID
 	}
 	// connectDirectly tries for a direct session with a relayed node, for engine.receiveSession.
 	connectDirectly struct{ contact wire.Contact }
@@ -146,6 +147,8 @@ func (e *engine) addFetch(now time.Time, request Request) *fetch {
 	}
 	e.streams[index].addFetch(f)
 	e.downlink.demandBytes += float64(f.getMissingBytes())
+	e.downlink.isSeeking = request.Length > 0 && request.Length < request.Size
+	e.downlink.followingBytes = float64(f.stream.followingBytes)
 	f.stream.updateDeadlines(now, e.downlink.getRate())
 	f.startIfDue(now)
 	return f

@@ -47,6 +47,17 @@ type exchange struct {
 // isProbe reports whether x is the first request to its source, which also looks up the chunk.
 func (x *exchange) isProbe() bool { return x.get.Providers }
 
+// isAdmitted reports whether the holder itself has sent the header, and so has queued the body.
+func (x *exchange) isAdmitted() bool { return x.size != UnknownSize && !x.source.isRelayed() }
+
+// getTimeout returns how long x may receive nothing. To repeat an admitted request would lose its turn.
+func (x *exchange) getTimeout() time.Duration {
+	if x.isAdmitted() {
+		return max(exchangeTimeout, x.fetch.request.Timeout)
+	}
+	return exchangeTimeout
+}
+
 // getBlocks returns the blocks that x is expected to deliver.
 func (x *exchange) getBlocks() blockSet {
 	if x.get.MaxSize != 0 {
@@ -167,7 +178,7 @@ func (x *exchange) checkDeadlines(now time.Time) {
 	switch {
 	case !x.isNeeded(), x.isOverdue && x.needsSample && f.engine.downlink.isOvercommitted():
 		x.cancel(now)
-	case now.Sub(x.progressAt) > exchangeTimeout+f.engine.host.dialDelay:
+	case now.Sub(x.progressAt) > x.getTimeout()+f.engine.host.dialDelay:
 		x.cancel(now)
 		f.failSource(now, x.source, sourceUnreachable)
 	case now.Sub(x.overdueAt) > f.engine.host.timeoutMargin:
@@ -199,6 +210,7 @@ func (x *exchange) limitPathRate(now time.Time) {
 func (f *fetch) failSource(now time.Time, s *source, state sourceState) {
 	s.state = state
 	s.failureCount++
+	s.failedAt = now
 	f.search.MarkFailed(s.contact)
 	for _, x := range slices.Clone(f.exchanges) {
 		if x.source == s {

@@ -83,6 +83,33 @@ func TestRejectedReadAheadOutlastsTheChunksBeforeIt(t *testing.T) {
 	m.finishWithin(2 * time.Minute)
 }
 
+// listOtherHolders makes n omit itself from its answers, as a real holder does.
+func (m *model) listOtherHolders(n *modelNode) {
+	n.listContacts = func(wire.Get) wire.Contacts {
+		return m.listContacts(func(other *modelNode) bool { return other.isHolder && other != n })
+	}
+}
+
+func TestUnlistedHolderIsAskedAgainAfterAnOutage(t *testing.T) {
+	nodes := []*modelNode{newHolder(1 * megabit)}
+	for range 4 {
+		nodes = append(nodes, &modelNode{isHolder: true, isDown: true})
+	}
+	m := newModel(t, 100*megabit, nodes...)
+	m.listOtherHolders(nodes[0])
+	f := m.startFile(1, false)[0]
+	f.restartAt = m.now.Add(time.Hour) // Dials to dead nodes can keep the lookup from restarting.
+	for _, outage := range []time.Duration{7 * time.Second, 9 * time.Second, 12 * time.Second, 17 * time.Second} {
+		m.runFor(time.Second)
+		m.startOutage(outage)
+		m.runFor(outage + sessionTimeout + 2*reviveDelay)
+		if f.phase != phaseDone && f.isStalled() {
+			t.Fatalf("the fetch has stalled for %v, expected blocks within one dial after the outage", f.stallTime)
+		}
+	}
+	m.finishWithin(time.Minute)
+}
+
 func TestPauseOfTheProcessDoesNotCountTowardTheTimeout(t *testing.T) {
 	m := newModel(t, 100*megabit, newHolder(5*megabit), newHolder(5*megabit))
 	m.startFile(4, true)
@@ -127,6 +154,10 @@ func runRandomFaults(t *testing.T, random *rand.Rand) {
 	survivor.extraDelay = drawDuration(400 * time.Millisecond)
 	nodes := append(newNonHolders(1+random.IntN(15)), survivor)
 	m := newModelWithFailingHolders(t, random, nodes)
+	m.listOtherHolders(survivor)
+	if !survivor.isRelayed {
+		m.routeSearchDelay = drawDuration(sessionTimeout)
+	}
 	for streamID := range uint64(1 + random.IntN(2)) {
 		isUnordered := random.IntN(2) == 0
 		for range 1 + random.IntN(8) {

@@ -120,6 +120,7 @@ func (f *fetch) advance(now time.Time) {
 	if f.trace.FirstHolder != 0 {
 		f.releaseFollowers(now)
 	}
+	f.reviveSources(now)
 	f.updateSupply(now)
 	f.expireDamageReports(now)
 	f.discoverSources(now)

@@ -34,6 +34,8 @@ type model struct {
 	contents  map[chunk.Key]modelChunk
 	isAbsent  bool
 	dialDelay time.Duration
+	// routeSearchDelay is how long dead nodes delay a route search.
+	routeSearchDelay time.Duration
 	// isReachable makes every attempt at a direct session succeed.
 	isReachable bool
 
@@ -249,7 +251,7 @@ func (m *model) performActions() {
 				contact = n.contact
 				contact.Via = &wire.Contact{ID: identity.NodeID{255}, Version: 2}
 			}
-			m.schedule(m.now.Add(testRoundTrip), func() { m.engine.receiveSearchResult(m.now, a.id, contact) })
+			m.schedule(m.now.Add(testRoundTrip+m.routeSearchDelay), func() { m.engine.receiveSearchResult(m.now, a.id, contact) })
 		case connectDirectly:
 			if m.isReachable {
 				direct := wire.Contact{ID: a.contact.ID, Address: netip.MustParseAddrPort("198.51.100.1:4001")}

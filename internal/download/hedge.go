@@ -15,8 +15,11 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 	blocks := f.assembly.getRequestable().subtract(s.damaged)
 	delay := s.path.estimateDelay(chunk.BlockSize) + f.engine.downlink.queueDelay + sourceQueueDelay
 	var minStallTime time.Duration
-	if f.engine.overheadBudget <= 0 {
+	if budget := f.engine.overheadBudget; budget <= 0 || f.isHot && budget <= 2*initialOverheadBudget {
 		minStallTime = delay
+		if f.isHot {
+			minStallTime = max(delay, stallThreshold) // Every reader of a crowd waits for its turn.
+		}
 		if s.rejectionCount > 0 {
 			minStallTime = f.request.Timeout / 4 // Overloaded sources recover together.
 		}

@@ -74,6 +74,7 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 	}
 	x.setProgress(bodySize, x.receivedBytes)
 	s.state = sourceConfirmed
+	s.wasConfirmed = true
 	s.size = x.size
 
 	if f.trace.FirstHolder == 0 {
@@ -140,12 +141,13 @@ func (x *exchange) receiveBlock(now time.Time, index int, block []byte) {
 			f.directStallTime = 0
 		}
 		s.hasDelivered = true
+		s.streakCount++
 		s.rejectionCount = 0
 		s.backoff = 0
 		s.path.deliveredAt = now
 		s.path.deliveredStream = f.stream.id
 		s.path.deliveredSequence = f.sequence
-		f.engine.earnOverhead(len(block))
+		f.earnOverhead(len(block))
 	default:
 		f.failSource(now, s, sourceFaulty)
 	}
@@ -215,6 +217,8 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 		s.isListed = true // It is busy with the start of its copy.
 	}
 	f.trace.RejectionCount++
+	f.engine.spendOverhead(rejectionCost)
+	s.streakCount = 0
 	f.isHot = f.isHot || rejection.Hot
 	if f.assembly == nil && !f.isHot && f.trace.RejectionCount > 2 {
 		f.engine.arePeersOverloaded = true

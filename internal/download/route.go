@@ -110,8 +110,19 @@ func (f *fetch) improveRoutes(now time.Time) {
 	isFirstInStall := now.Sub(nextSearch.endedAt) > f.stallTime
 	if isUrgent || f.risksTimeout() && isFirstInStall || f.tryAdmitSearch(now) {
 		nextSearch.isRunning = true
-		e.emit(findRoute{id: next, knownRelays: f.listRelays(next)})
+		e.emit(findRoute{id: next, knownRelays: f.listRelays(next), skippedIDs: f.listBackloggedHolders()})
 	}
+}
+
+// listBackloggedHolders returns the holders in whose queues a stalled fetch waits. All readers of a crowd
+// search for the same replicas, and the answers to that would take such a holder's uplink from its blocks.
+func (f *fetch) listBackloggedHolders() (ids []identity.NodeID) {
+	for _, x := range f.exchanges {
+		if f.isStalled() && x.isOverdue && x.isAdmitted() {
+			ids = append(ids, x.source.contact.ID)
+		}
+	}
+	return ids
 }
 
 // isContended reports whether the direct sources have more than one other waiting reader each.

@@ -21,6 +21,10 @@ const (
 	overheadRatio         = 0.2
 	initialOverheadBudget = 2 * chunk.BlockSize
 	maxOverheadBudget     = chunk.MaxSize
+	// A hot chunk also costs its copies, and the handshakes with them.
+	hotOverheadRatio = 0.05
+	// rejectionCost covers the request, the rejection, their ACKs and a share of the handshake.
+	rejectionCost = 1 << 10
 	// Without a budget, a hedge must be unbudgetedHedgeFactor times faster than the open request, and that must
 	// have paused for as long as the hedge takes. It then sends little before it is canceled.
 	unbudgetedHedgeFactor = 5
@@ -31,8 +35,12 @@ const (
 	retransmissionRounds = 2
 )
 
-func (e *engine) earnOverhead(deliveredBytes int) {
-	e.overheadBudget = min(e.overheadBudget+overheadRatio*float64(deliveredBytes), maxOverheadBudget)
+func (f *fetch) earnOverhead(deliveredBytes int) {
+	e, ratio := f.engine, overheadRatio
+	if f.isHot {
+		ratio = hotOverheadRatio
+	}
+	e.overheadBudget = min(e.overheadBudget+ratio*float64(deliveredBytes), maxOverheadBudget)
 }
 
 func (e *engine) spendOverhead(size int) {
@@ -120,7 +128,7 @@ func (f *fetch) getUnrequested() blockSet {
 func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assignment) {
 	var bestLoad float64
 	for _, s := range f.sources {
-		if !f.canServe(s) || !s.hasRoom(now) {
+		if !f.canServe(s) || !s.hasRoom(now) || f.isRampingUp(s) {
 			continue
 		}
 		load := s.path.getLoad()
@@ -147,6 +155,21 @@ func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assign
 	return best
 }
 
+// isRampingUp reports whether s must deliver a block before it gets another request for a hot chunk. A
+// copy that is still being filled would reject a whole window of them.
+func (f *fetch) isRampingUp(s *source) bool {
+	if !f.isHot {
+		return false
+	}
+	openCount := 0
+	for _, x := range f.exchanges {
+		if x.source == s && x.expectedBytes > 0 {
+			openCount++
+		}
+	}
+	return openCount > s.streakCount
+}
+
 // getRangeBlocks returns the size of the next range. Two fit a window, so s is never idle between them.
 func (f *fetch) getRangeBlocks(s *source) int {
 	size := min(s.path.getWindow()/2, int(f.engine.downlink.getRate()*rangeDuration.Seconds()))
@@ -156,6 +179,7 @@ func (f *fetch) getRangeBlocks(s *source) int {
 	case f.engine.host.isCPUBound():
 		size = max(size, cpuBoundRangeBlocks*chunk.BlockSize)
 	}
+	size = min(size, int(f.engine.downlink.getUnprovenLimit()/4)) // The last range may exceed that limit.
 	return min(max(size/chunk.BlockSize, 1), wire.MaxRangeBlocks)
 }
 

@@ -41,6 +41,9 @@ type source struct {
 	// isProbed is set by its first request, and failureCount counts the failures of its route.
 	isProbed     bool
 	failureCount int
+	failedAt     time.Time
+	// wasConfirmed is set if it has ever answered DATA.
+	wasConfirmed bool
 	// damaged are the blocks that it has said it lacks, the latest at damagedAt.
 	damaged   blockSet
 	damagedAt time.Time
@@ -48,6 +51,8 @@ type source struct {
 	// that other chunks get their turns.
 	rejectionCount int
 	backoff        time.Duration
+	// streakCount counts its blocks since its last rejection.
+	streakCount int
 }
 
 func (s *source) isRelayed() bool { return s.contact.Via != nil }
@@ -161,6 +166,27 @@ func (f *fetch) expireDamageReports(now time.Time) {
 	}
 	for _, s := range f.sources {
 		s.damaged = blockSet{}
+	}
+}
+
+// reviveDelay paces the retries of a failed source.
+const reviveDelay = time.Second
+
+// reviveSources retries a failed route once it delivers to other fetches, or if it has led to a holder and
+// f has stalled. A holder does not list itself, so no route search may be due, and a lookup waits for dead nodes.
+func (f *fetch) reviveSources(now time.Time) {
+	for _, s := range f.sources {
+		if s.state != sourceUnreachable {
+			continue
+		}
+		isDelivering := s.path.deliveredAt.Sub(s.failedAt) > reviveDelay
+		switch {
+		case s.wasConfirmed && isDelivering:
+			s.state = sourceConfirmed
+		case s.isListed && isDelivering, s.wasConfirmed && f.isStalled() && now.Sub(s.failedAt) > reviveDelay:
+			s.state = sourceUnconfirmed
+			s.isListed = true
+		}
 	}
 }
 

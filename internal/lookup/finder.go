@@ -216,8 +216,14 @@ func (f *Finder) EstimateClosest(ctx context.Context, target identity.NodeID) ([
 // Resolve finds a route to the node with the given ID: its address, or else a relay. It passes over
 // the routes for which isExcluded, if set, is true.
 func (f *Finder) Resolve(ctx context.Context, id identity.NodeID, isExcluded func(wire.Contact) bool) (wire.Contact, error) {
+	return f.ResolveWithout(ctx, id, isExcluded, nil)
+}
+
+// ResolveWithout is Resolve that sends no request to the nodes in skippedIDs.
+func (f *Finder) ResolveWithout(ctx context.Context, id identity.NodeID, isExcluded func(wire.Contact) bool, skippedIDs []identity.NodeID) (wire.Contact, error) {
 	var route wire.Contact
 	search := f.StartSearch(id)
+	search.skippedIDs = skippedIDs
 	search.isSeekingNode = true
 	onReply := func(sender wire.Contact, reply *wire.Peers) {
 		for _, contact := range append(reply.Contacts, sender) {
@@ -323,7 +329,8 @@ func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeRes
 		if !search.IsReady(contact, now) {
 			continue
 		}
-		if !search.includesUnresponsive && !search.asksAllListed && contact.ID != search.target && f.IsRecentlyUnresponsive(contact, now) {
+		isUnresponsive := !search.includesUnresponsive && !search.asksAllListed && f.IsRecentlyUnresponsive(contact, now)
+		if contact.ID != search.target && (isUnresponsive || slices.Contains(search.skippedIDs, contact.ID)) {
 			search.MarkFailed(contact)
 			continue
 		}

@@ -68,6 +68,8 @@ type Search struct {
 	isSeekingNode bool
 	// isSeekingProviders is set if FIND_NODE requests ask for the target's replicas.
 	isSeekingProviders bool
+	// skippedIDs are the nodes that are not asked.
+	skippedIDs []identity.NodeID
 	// hasTablePeers is set once the routing table has supplied a candidate.
 	hasTablePeers bool
 	// targetListedAt is when an answer first gave an address of the node that the search seeks.

@@ -194,6 +194,9 @@ func (s *Server) sendRejection(read *rangeRead, rejection *wire.Reject) {
 		// The other replicas of such a chunk are as busy as this one.
 		rejection.Alternatives = s.sampleCaches(read.get.Key, redirectSampleSize)
 		rejection.Hot = true
+	} else if read.cached != nil && !read.get.Providers {
+		// A copy that is being filled rejects many ranges of a reader that has had the full list.
+		rejection.Alternatives = s.sampleCaches(read.get.Key, rangeCacheSampleSize)
 	} else {
 		rejection.Alternatives = s.listProviders(read.get.Key)
 	}

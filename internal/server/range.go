@@ -8,6 +8,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -75,6 +76,7 @@ func (s *Server) startRange(read *rangeRead) {
 		s.servedBytes.Add(int64(blockBytes))
 		message := wire.EncodeWithBody(read.data, body, transport.ClassRead)
 		message.RemainingBytes = read.get.GetPriority()
+		message.IsCrowded = read.data.Hot || read.cached != nil && read.cached.Size > hotkey.MaxSmallSize
 		message.Release = releaseAll
 		read.request.Send(message)
 	})

@@ -1,0 +1,130 @@
+package download
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// The reader may lose toleratedLossRatio packets for each one that arrives. It may lose that share
+	// of its remaining demand in advance, but for the last reservedDemand bytes.
+	toleratedLossRatio = 0.13
+	reservedDemand     = 3 << 20
+	// The balance is bounded, in packets, so that neither a good nor a bad past counts for long.
+	maxLossCredit, maxLossDebt = 2000, 6000
+	// minLossDebt is more than chance explains.
+	minLossDebt = 16
+
+	// A limited reader requests safeRateShare of the link's rate. If under overrunShare arrives amid
+	// loss, that rate is too high.
+	safeRateShare, overrunShare = 0.8, 0.6
+	// minSenderShare of that rate is the least limit of a source.
+	minSenderShare = 0.05
+	// Loss above maxBaseRatio always counts as excess.
+	maxBaseRatio = 0.15
+	// A sample lasts for a latency, and until it has samplePackets or maxSampleDuration.
+	samplePackets     = 32
+	maxSampleDuration = 2 * time.Second
+	// After loss, the rate holds for one sample per debtPerHold packets of debt, up to maxHoldCount. Each further
+	// sample without excess loss raises it: by firstRateStep, and then by rateStepGain times the previous step.
+	debtPerHold, maxHoldCount   = 5, 30
+	firstRateStep, rateStepGain = 0.05, 1.5
+	// The assumed rate rises only up to maxProbeGain times what arrives.
+	maxProbeGain = 1.5
+)
+
+// lossLimiter keeps the downlink below its rate while more packets have been lost than the limit on the
+// send ratio has room for. The downlink's estimator seeks a full link, which a policer or a short
+// queue gives only with steady loss. Rates are in payload bytes per second.
+type lossLimiter struct {
+	// excessCount is the cumulative number of lost packets above toleratedLossRatio.
+	excessCount float64
+	// linkRate is the assumed rate of the link, or 0 while there is no limit. Loss resets it to provenRate,
+	// the most that two samples in a row have had. So loss at any rate does not lower it again and again.
+	linkRate, provenRate, previousRate float64
+	// baseRatio is the loss outside of probes.
+	baseRatio float64
+	// cleanCount counts the samples since the last with excess loss. A probe starts after holdCount.
+	cleanCount, holdCount int
+	sample                lossSample
+}
+
+// lossSample sums consecutive intervals.
+type lossSample struct {
+	lossWindow
+	byteCount float64
+	duration  time.Duration
+}
+
+func (l *lossLimiter) isActive() bool { return l.linkRate > 0 }
+
+// updateLossLimit takes an interval in which packetCount packets were due, and bytes arrived at rate.
+func (d *downlink) updateLossLimit(packetCount, missedCount int64, rate float64, elapsed time.Duration) {
+	l, sample := &d.lossLimiter, &d.lossLimiter.sample
+	l.excessCount += float64(missedCount) - toleratedLossRatio*float64(packetCount-max(missedCount, 0))
+	l.excessCount = min(max(l.excessCount, -maxLossCredit), maxLossDebt)
+	advanceBytes := toleratedLossRatio * max(d.getTotalDemand()-d.receivedBytes-reservedDemand, 0)
+	debt := l.excessCount - min(advanceBytes/fullPacketSize, maxLossDebt/2)
+	switch {
+	case debt <= 0, !l.isActive() && debt < minLossDebt:
+		if l.isActive() {
+			d.lowerCapacity(l.linkRate) // It may still be that of a policer's burst.
+		}
+		*l = lossLimiter{excessCount: l.excessCount}
+		return
+	case !l.isActive():
+		// A policer passes a few packets at any rate.
+		credibility := min(float64(packetCount-missedCount)/samplePackets, 1)
+		l.linkRate = max(credibility*rate, d.previousRate, minCapacity)
+		l.baseRatio = d.losses.baseRatio
+		return
+	}
+	d.jitter = max(d.jitter, maxJitter) // Without congestion, every burst would raise the capacity.
+	sample.packetCount += float64(packetCount)
+	sample.missedCount += float64(missedCount)
+	sample.byteCount += rate * elapsed.Seconds()
+	sample.duration += elapsed
+	isFull := sample.packetCount-sample.missedCount >= samplePackets || sample.duration >= maxSampleDuration
+	if isFull && sample.duration.Seconds() >= d.getLatency() {
+		l.endSample(debt)
+	}
+	// A link with a queue passes no bursts, so its rate is known, and a lower one is that of a source.
+	if d.losses.heavyRatio == maxBurstLossRatio {
+		l.linkRate = max(l.linkRate, slices.Max(d.provenRates[:]))
+	}
+}
+
+func (d *downlink) lowerCapacity(rate float64) {
+	d.capacity = min(d.capacity, rate)
+	for index := range d.provenRates {
+		d.provenRates[index] = min(d.provenRates[index], rate)
+	}
+}
+
+func (l *lossLimiter) endSample(debt float64) {
+	sample := l.sample
+	l.sample = lossSample{}
+	rate := max(sample.byteCount/sample.duration.Seconds(), minCapacity)
+	isProbing := l.linkRate > l.provenRate && l.cleanCount > l.holdCount
+	l.provenRate = max(l.provenRate, min(rate, l.previousRate))
+	l.previousRate = rate
+	isLossy := sample.exceedsRatio(l.baseRatio)
+	if !isProbing {
+		l.baseRatio += (min(max(sample.missedCount, 0)/sample.packetCount, maxBaseRatio) - l.baseRatio) / 8
+	}
+	if isLossy {
+		if l.provenRate == 0 || rate < overrunShare*l.provenRate {
+			l.provenRate = rate
+		}
+		l.holdCount = min(int(debt/debtPerHold), maxHoldCount)
+		l.linkRate = l.provenRate
+		l.cleanCount = 0
+		return
+	}
+	if l.cleanCount >= l.holdCount {
+		step := min(firstRateStep*math.Pow(rateStepGain, float64(l.cleanCount-l.holdCount)), 1)
+		l.linkRate = max(min(l.linkRate*(1+step), maxProbeGain*rate), l.linkRate)
+	}
+	l.cleanCount++
+}

@@ -1,0 +1,27 @@
+# K50: Downloads on slow or policed links sent over 1.5 bytes for each byte delivered
+
+Known from the sweep in [send-ratio.md](send-ratio.md). An independent tester (a model) showed it on real processes. **Fixed from 1 MB on, and open below that.**
+
+**Symptom.** 39 of the sweep's 240 links exceeded the limit. 5 MB through a policer with a burst of 1 MB sent 1.9 to 2.3.
+
+**Causes.** The bound on outstanding bytes grew by four times what had arrived, and ended with the first congestion, so the end of a policer's burst could drop most of a file.
+Afterwards the reader kept the link full, which cost a loss of 25 to 30% for the whole download.
+
+**Fix.** The outstanding bytes are at most 6% of the demand plus a fifth of what has arrived, for good once the link has overflowed. A `lossLimiter` keeps the balance of lost
+packets, and holds the reader at 80% of the link while that is in debt.
+
+**Failed attempts.**
+
+- Lowering the rate after each lossy sample made a link with 15% of random loss 2.9 times slower. The rate now returns to the best that was sustained.
+- Keeping the first rate unless it fell by 30% took overload for random loss, and sent 1.69.
+- Without congestion, bursts raised the capacity to 30 times the link, and the end of the limit then sent up to 2.06.
+- A slow relay's loss limited the whole download. A link that has shown a queue now keeps its sustained rate.
+
+**Cost.** The sweep's mean slowdown rose from 1.13 to about 1.5, and its worst from 1.85 to about 8, on links of 2 s RTT. A new reader's first download needs up to
+about 8 round trips for its body on any link: 5 MB at 20 Mbit/s and 600 ms went from a slowdown of 1.05 to 1.5. A running reader's bound grows with all that it has received.
+
+**Open.** A new reader's download of 100 kB sends 1.9 to 4.1 at 2 Mbit/s or less, and one of 500 kB 1.3 to 1.8. Its first 96 KiB are sent before anything is known of the link.
+To bound that, holders would have to start at a few packets per round trip. `TestFirstRangeOfARunningReaderTakesFewRoundTrips` requires 256 KiB within half a round trip of the
+handshake, which is before any feedback can arrive. Below about 14 kB no link meets the limit: three initiations of 1,260 bytes and the lookup cost about 6 kB, with no duplicate.
+
+**Tests.** `go test ./internal/download -run AnyLink -sweep`, and `TestSendRatioBehindAPolicerWithALongBurst`. `TestSendRatioOfAShortDownloadBehindAPolicer` is expected to fail.
