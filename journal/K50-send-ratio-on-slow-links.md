@@ -17,7 +17,7 @@ packets, and holds the reader at 80% of the link while that is in debt.
 - Without congestion, bursts raised the capacity to 30 times the link, and the end of the limit then sent up to 2.06.
 - A slow relay's loss limited the whole download. A link that has shown a queue now keeps its sustained rate.
 
-**Cost.** The sweep's mean slowdown rose from 1.13 to about 1.5, and its worst from 1.85 to about 8, on links of 2 s RTT. A new reader's first download needs up to
+**Cost.** The sweep's mean slowdown rose from 1.13 to about 1.5, and its worst from 1.85 to between 6 and 8, on links of 2 s RTT. A new reader's first download needs up to
 about 8 round trips for its body on any link: 5 MB at 20 Mbit/s and 600 ms went from a slowdown of 1.05 to 1.5. A running reader's bound grows with all that it has received.
 
 **Open.** A new reader's download of 100 kB sends 1.9 to 4.1 at 2 Mbit/s or less, and one of 500 kB 1.3 to 1.8. Its first 96 KiB are sent before anything is known of the link.

@@ -30,6 +30,8 @@ const (
 	// sample without excess loss raises it: by firstRateStep, and then by rateStepGain times the previous step.
 	debtPerHold, maxHoldCount   = 5, 30
 	firstRateStep, rateStepGain = 0.05, 1.5
+	// A policer saves up a burst meanwhile, which misleads a probe, so there the hold may last policerHoldTime.
+	policerHoldTime = 20 * time.Second
 	// The assumed rate rises only up to maxProbeGain times what arrives.
 	maxProbeGain = 1.5
 )
@@ -86,11 +88,16 @@ func (d *downlink) updateLossLimit(packetCount, missedCount int64, rate float64,
 	sample.byteCount += rate * elapsed.Seconds()
 	sample.duration += elapsed
 	isFull := sample.packetCount-sample.missedCount >= samplePackets || sample.duration >= maxSampleDuration
+	hasQueue := d.losses.heavyRatio == maxBurstLossRatio
 	if isFull && sample.duration.Seconds() >= d.getLatency() {
-		l.endSample(debt)
+		holdLimit := maxHoldCount
+		if !hasQueue {
+			holdLimit = max(holdLimit, int(policerHoldTime/sample.duration))
+		}
+		l.endSample(min(int(debt/debtPerHold), holdLimit))
 	}
 	// A link with a queue passes no bursts, so its rate is known, and a lower one is that of a source.
-	if d.losses.heavyRatio == maxBurstLossRatio {
+	if hasQueue {
 		l.linkRate = max(l.linkRate, slices.Max(d.provenRates[:]))
 	}
 }
@@ -102,7 +109,7 @@ func (d *downlink) lowerCapacity(rate float64) {
 	}
 }
 
-func (l *lossLimiter) endSample(debt float64) {
+func (l *lossLimiter) endSample(holdCount int) {
 	sample := l.sample
 	l.sample = lossSample{}
 	rate := max(sample.byteCount/sample.duration.Seconds(), minCapacity)
@@ -117,7 +124,7 @@ func (l *lossLimiter) endSample(debt float64) {
 		if l.provenRate == 0 || rate < overrunShare*l.provenRate {
 			l.provenRate = rate
 		}
-		l.holdCount = min(int(debt/debtPerHold), maxHoldCount)
+		l.holdCount = holdCount
 		l.linkRate = l.provenRate
 		l.cleanCount = 0
 		return
