@@ -128,6 +128,8 @@ func (b remoteBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error
 	switch {
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
+	case errors.Is(err, takedown.ErrArriving): // Only one sentinel crosses the socket.
+		return nil, fmt.Errorf("%w: %w", ErrTimeout, takedown.ErrArriving)
 	case errors.Is(err, ErrNoNode), errors.Is(err, ErrTimeout):
 		return nil, err
 	case err != nil:

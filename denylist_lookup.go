@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -120,16 +122,38 @@ func (l *lineLookup) denyContent(ctx context.Context, cid CID, markAttempted fun
 			return
 		}
 	}
+	// Readers reach a directory's files although the page with its own entry is lost, so those wait for no Stat.
+	linePath := normalizeReference(l.reference).Path
+	if linePath != "" {
+		l.startLookup(func(markAttempted func()) {
+			l.denyRanges(ctx, cid, markAttempted, func() (*files.RangeLister, error) {
+				top, err := l.resolver.Stat(ctx, cid, "")
+				if err != nil || !top.IsDirectory() {
+					return nil, err
+				}
+				top.Directory, top.Name = strings.TrimPrefix(path.Dir("/"+linePath), "/"), path.Base(linePath)
+				return l.resolver.NewRangeLister(top), nil
+			})
+		})
+	}
+	l.denyRanges(ctx, cid, markAttempted, func() (*files.RangeLister, error) {
+		switch top, err := l.resolver.Stat(ctx, cid, l.reference.Path); {
+		case l.reference.Name != "" && errors.Is(err, ErrPathNotFound): // Other editions can have the path.
+			return nil, nil
+		case err != nil || linePath != "" && top.IsDirectory() && top.Path() == linePath:
+			return nil, err
+		default:
+			return l.resolver.NewRangeLister(top), nil
+		}
+	})
+}
+
+// denyRanges denies the ranges of the result of createLister, which is nil if there are none.
+func (l *lineLookup) denyRanges(ctx context.Context, cid CID, markAttempted func(), createLister func() (*files.RangeLister, error)) {
 	var lister *files.RangeLister
-	l.repeatLookup(ctx, l.firstPool, markAttempted, func(onProgress func()) error {
-		var err error
+	l.repeatLookup(ctx, l.firstPool, markAttempted, func(onProgress func()) (err error) {
 		if lister == nil {
-			var top files.Item
-			if top, err = l.resolver.Stat(ctx, cid, l.reference.Path); err == nil {
-				lister = l.resolver.NewRangeLister(top)
-			} else if l.reference.Name != "" && errors.Is(err, ErrPathNotFound) {
-				return nil // Other editions can have the path.
-			}
+			lister, err = createLister()
 		}
 		if lister != nil {
 			err = lister.ListRemaining(ctx, func(ranges []takedown.Range) {

@@ -126,3 +126,22 @@ func TestDenylistLineInURLFormIsDecoded(t *testing.T) {
 		assertDenied(t, client.NewGateway(GatewayOptions{Denylist: a.openDenylist(client, "/lumen/"+reference)}), reference, true)
 	})
 }
+
+func TestDenylistLineOfADirectoryWhoseEntryIsLostDeniesItsFiles(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		directory, content := t.TempDir(), a.MakeData(2<<20)
+		must(0, os.Mkdir(filepath.Join(directory, "private"), 0o755))
+		must(0, os.Mkdir(filepath.Join(directory, "about"), 0o755))
+		must(0, os.WriteFile(filepath.Join(directory, "private", "letter"), content, 0o644))
+		for index := range 1500 {
+			must(0, os.WriteFile(filepath.Join(directory, "about", fmt.Sprintf("%0200d", index)), nil, 0o644))
+		}
+		client := a.addClient()
+		cid := must(client.PutPath(t.Context(), directory, PutOptions{Publisher: a.Publisher, AllowOwnerOnly: true})).CID
+		root := must(manifest.Decode(a.AddClient(nodetest.Options{}).Fetch(cid.Key).Data))
+		a.withholdChunks(root.Pages[0].Link.CID.Key)
+		gateway := client.NewGateway(GatewayOptions{Denylist: a.openDenylist(client, cid.String()+"/private")})
+		time.Sleep(5 * time.Second)
+		assertDenied(t, gateway, CID{Key: chunk.Sum(content)}.String(), true)
+	})
+}

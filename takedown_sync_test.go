@@ -10,6 +10,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
@@ -39,19 +40,6 @@ func TestReaderOnASlowLinkReadsNothingBeforeItHasTheTakedowns(t *testing.T) {
 				a.takeDownWithPadding("a", statementCount, 120_000/statementCount)
 				time.Sleep(time.Minute)
 				for _, client := range []*Client{running, addSlowClient()} {
-					for attempt := 0; ; attempt++ {
-						startTime := time.Now()
-						file, err := client.Open(t.Context(), a.cid, "a")
-						if err == nil {
-							_, err = file.Read(make([]byte, 1))
-						}
-						if errors.Is(err, ErrBlocked) {
-							break
-						}
-						if elapsed := time.Since(startTime); !errors.Is(err, ErrTimeout) || elapsed > DefaultTimeout+2*time.Second || attempt == 20 {
-							t.Fatalf("attempt %d: error %v after %v, expected ErrBlocked after some timeouts", attempt, err, elapsed)
-						}
-					}
 					a.requireBlocked(client, "a")
 				}
 			})
@@ -79,6 +67,27 @@ func TestOnePeerWithUndeliveredTakedownsStopsNoReader(t *testing.T) {
 		for range 12 {
 			a.requireBlocked(client)
 			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
+func TestReaderWaitsForTakedownsWhileTheyArrive(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10, "b": 10}, func(t *testing.T, a *emulatedArchive) {
+		a.takeDownWithPadding("a", 4, 11_000)
+		for _, options := range []nodetest.Options{{Link: slowLink}, {Config: node.Config{DownloadRate: 32_000}}} {
+			a.requireBlocked(newClient(a.Network, a.AddClient(options).Node, 10*time.Second), "a")
+		}
+	})
+}
+
+func TestReaderTimesOutOnceTakedownsStopArriving(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		a.takeDownWithPadding("a", 1, 40_000)
+		reader, startTime := a.AddClient(nodetest.Options{Link: slowLink}), time.Now()
+		time.AfterFunc(10*time.Second, func() { reader.SetCutOff(true) })
+		_, err := newClient(a.Network, reader.Node, 0).Stat(t.Context(), a.cid, "a")
+		if elapsed := time.Since(startTime); !errors.Is(err, ErrTimeout) || elapsed > DefaultTimeout+15*time.Second {
+			t.Errorf("error %v after %v, expected ErrTimeout", err, elapsed)
 		}
 	})
 }

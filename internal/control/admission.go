@@ -14,8 +14,10 @@ const (
 	maxMemory = sharedMemory + 32<<20
 	// The first call of a stream waits for no read-ahead, which can be slow or for lost chunks. It may fill
 	// the memory up to maxFirstCallMemory, or up to maxSmallCallMemory if it has minCallWeight.
-	maxFirstCallMemory = maxMemory + 64<<20
+	maxFirstCallMemory = maxMemory + 48<<20
 	maxSmallCallMemory = maxFirstCallMemory + 32<<20
+	// saveReserve is for the first calls outside streams, such as saves, whatever the streams hold.
+	saveReserve = 16 << 20
 )
 
 // admission bounds the memory that calls take in the node, whatever the number of callers. The zero
@@ -23,6 +25,8 @@ const (
 type admission struct {
 	mutex     sync.Mutex
 	usedBytes int
+	// saveBytes is the part of usedBytes outside streams.
+	saveBytes int
 	callers   map[uint64]*callerUsage
 	waiters   []*waiter // In order of arrival.
 }
@@ -41,6 +45,13 @@ type waiter struct {
 	streamID uint64
 	size     int
 	admitted chan struct{}
+}
+
+func (w *waiter) getSaveSize() int {
+	if w.streamID != 0 {
+		return 0
+	}
+	return w.size
 }
 
 func (w *waiter) getFirstCallLimit() int {
@@ -89,6 +100,7 @@ func (a *admission) remove(callerID uint64, w *waiter) {
 		a.waiters = slices.Delete(a.waiters, index, index+1)
 	} else {
 		a.usedBytes -= w.size
+		a.saveBytes -= w.getSaveSize()
 		w.caller.usedBytes -= w.size
 		if w.caller.admittedCounts[w.streamID]--; w.caller.admittedCounts[w.streamID] == 0 {
 			delete(w.caller.admittedCounts, w.streamID)
@@ -117,18 +129,33 @@ func (a *admission) admitWaitersLocked() {
 			exhaustedLimit = max(exhaustedLimit, limit)
 			return false
 		}
-		a.usedBytes += w.size
-		w.caller.usedBytes += w.size
-		w.caller.admittedCounts[w.streamID]++
-		close(w.admitted)
+		a.admitLocked(w)
 		return true
 	}
+	hasReserve := true
 	a.removeWaitersLocked(func(w *waiter) bool {
-		return w.caller.admittedCounts[w.streamID] == 0 && admitIfWithin(w, w.getFirstCallLimit())
+		if w.caller.admittedCounts[w.streamID] > 0 {
+			return false
+		}
+		if w.streamID == 0 {
+			if hasReserve = hasReserve && a.saveBytes+w.size <= saveReserve; hasReserve {
+				a.admitLocked(w)
+				return true
+			}
+		}
+		return admitIfWithin(w, w.getFirstCallLimit())
 	})
 	a.removeWaitersLocked(func(w *waiter) bool {
 		return w.caller.usedBytes+w.size <= sharedMemory/len(a.callers) && admitIfWithin(w, maxMemory)
 	})
+}
+
+func (a *admission) admitLocked(w *waiter) {
+	a.usedBytes += w.size
+	a.saveBytes += w.getSaveSize()
+	w.caller.usedBytes += w.size
+	w.caller.admittedCounts[w.streamID]++
+	close(w.admitted)
 }
 
 // removeWaitersLocked calls isAdmitted once for each waiter, in order of arrival.

@@ -38,3 +38,24 @@ func TestFirstCallOfAStreamWaitsForNoReadAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestSaveIsAdmittedWhileStreamsFillTheMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a admission
+		for callerID := range uint64(200) {
+			a.enqueue(callerID, 1, chunk.MaxSize)
+			a.enqueue(callerID, 2, minCallWeight)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := a.acquire(ctx, 1000, 0, chunk.MaxSize); err != nil {
+			t.Error(err)
+		}
+		for callerID := range uint64(200) {
+			a.enqueue(2000+callerID, 0, chunk.MaxSize)
+		}
+		if a.usedBytes > 256<<20 {
+			t.Errorf("%d bytes are in use", a.usedBytes)
+		}
+	})
+}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -43,7 +44,7 @@ type header struct {
 }
 
 // sentinels are the errors that keep their identity across the socket, where their text names them.
-var sentinels = []error{download.ErrNotFound, download.ErrTimeout, download.ErrWrongSize}
+var sentinels = []error{takedown.ErrArriving, download.ErrNotFound, download.ErrTimeout, download.ErrWrongSize}
 
 type remoteError struct {
 	Message  string               `json:"message"`

@@ -20,14 +20,14 @@ import (
 // holder, the cache, parity or an older copy.
 type BlocklistSource interface {
 	// GetBlocked returns sets of blocked bytes. While it knows them to be incomplete, it waits briefly and
-	// returns download.ErrTimeout.
+	// returns download.ErrTimeout, with takedown.ErrArriving if their transfer makes progress.
 	GetBlocked(context.Context) ([]takedown.Ranges, error)
 }
 
 // blocklistRetryDelay is the time between two requests for an incomplete blocklist.
 const blocklistRetryDelay = 100 * time.Millisecond
 
-// getBlocked waits for a complete blocklist for up to the resolver's timeout.
+// getBlocked waits for a complete blocklist until that has made no progress for the resolver's timeout.
 func (r *Resolver) getBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 	source, hasBlocklist := r.fetcher.(BlocklistSource)
 	if !hasBlocklist {
@@ -38,9 +38,15 @@ func (r *Resolver) getBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 	if !errors.Is(err, download.ErrTimeout) {
 		return blocked, err
 	}
-	ctx, cancel := context.WithDeadlineCause(ctx, startTime.Add(cmp.Or(r.timeout, download.DefaultTimeout)), err)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout, timeoutErr := cmp.Or(r.timeout, download.DefaultTimeout), err
+	timer := time.AfterFunc(timeout-time.Since(startTime), func() { cancel(timeoutErr) })
+	defer timer.Stop()
 	for errors.Is(err, download.ErrTimeout) {
+		if errors.Is(err, takedown.ErrArriving) {
+			timer.Reset(timeout)
+		}
 		select {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)

@@ -54,7 +54,9 @@ func (s *Service) exchangeStatements(ctx context.Context, peer wire.Contact) (ha
 			}
 		}
 		if received.HasMore {
+			s.cappedCount.Add(1)
 			s.Endpoint.Transport.DownloadCap.Wait(ctx, 0)
+			s.cappedCount.Add(-1)
 			continue
 		}
 		s.peerDigests.recordMerge(peer.ID, current.digest)
@@ -75,7 +77,12 @@ func (s *Service) callPeer(ctx context.Context, peer wire.Contact, body []byte) 
 	done := make(chan error, 1)
 	exchange := s.Endpoint.Start(peer, transport.Call{
 		Message: encodeMessage(body), MaxResponseBody: maxBundleSize,
-		OnProgress: func(count int) { receivedBytes.Store(int64(count)) },
+		OnProgress: func(count int) {
+			receivedBytes.Store(int64(count))
+			if count > transport.SegmentSize { // A peer that repeats short answers makes no progress.
+				s.progressTime.Store(new(time.Now()))
+			}
+		},
 		OnDone: func(response transport.Response, err error) {
 			answer = response.Body
 			done <- rpc.Decode(response, err, &wire.Takedowns{})

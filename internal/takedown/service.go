@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -33,8 +34,12 @@ const (
 	maxInspectedPeers = 256
 )
 
-// ErrOutdated means that peers have statements that this node has not received yet.
-var ErrOutdated = errors.New("the network's takedowns have not arrived yet")
+var (
+	// ErrOutdated means that peers have statements that this node has not received yet.
+	ErrOutdated = errors.New("the network's takedowns have not arrived yet")
+	// ErrArriving is ErrOutdated while their transfer makes progress.
+	ErrArriving = fmt.Errorf("%w, and are being received", ErrOutdated)
+)
 
 // Config holds the parameters of NewService.
 type Config struct {
@@ -73,6 +78,9 @@ type Service struct {
 	// isBehind means that a peer may have other statements, and hasRecentDigest that a digest was seen since the last poll.
 	isBehind, hasRecentDigest atomic.Bool
 	peerDigests               peerDigests
+	// progressTime is when statements last arrived. cappedCount counts the exchanges that wait for the download cap.
+	progressTime atomic.Pointer[time.Time]
+	cappedCount  atomic.Int32
 	// pulledPeers has the IDs of the peers that workers pull from.
 	pulledPeers     sync.Map
 	hasExtendedCall atomic.Bool
@@ -214,6 +222,9 @@ func (s *Service) GetBlocked(ctx context.Context) (Ranges, error) {
 		}
 	}
 	if isIncomplete || s.peerDigests.isBehindFor(maxBehindTime) {
+		if progressTime := s.progressTime.Load(); s.cappedCount.Load() > 0 || progressTime != nil && time.Since(*progressTime) < 2*statementTimeout {
+			return nil, cmp.Or(context.Cause(ctx), ErrArriving)
+		}
 		return nil, cmp.Or(context.Cause(ctx), ErrOutdated)
 	}
 	return s.getSet().blocked, context.Cause(ctx)
