@@ -89,13 +89,16 @@ func foldLetters(text string) string {
 // wordFinalSigma matches where people write a final sigma.
 var wordFinalSigma = regexp.MustCompile(`(\pL\pM*)σ([^\pL\pM]|$)`)
 
+// unitPrefixMu matches a mu outside a Greek word, which people type as the micro sign.
+var unitPrefixMu = regexp.MustCompile(`(^|\P{Greek})\x{3bc}(\P{Greek}|$)`)
+
 // listCommonForms returns the encodings of text that can be derived from each of its spellings.
 func listCommonForms(text string) (forms []string) {
 	folded := foldLetters(text)
 	// Unlike foldCase, cases.Lower yields the final sigma, but not before ".pdf".
 	lowered := cases.Lower(language.Und).String(strings.ReplaceAll(folded, "σ", "Σ"))
 	for _, form := range []string{folded, lowered, wordFinalSigma.ReplaceAllString(folded, "${1}ς$2")} {
-		withMicroSign := strings.ReplaceAll(form, "\u03bc", "\u00b5")
+		withMicroSign := unitPrefixMu.ReplaceAllString(form, "${1}\u00b5$2")
 		forms = append(forms, form, norm.NFD.String(form), withMicroSign, norm.NFD.String(withMicroSign))
 	}
 	return forms

@@ -33,10 +33,13 @@ type numbering struct {
 
 // writeLatestEdition gives entry an edition above every existing one, or the current one if that equals entry.
 func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedName string) (Entry, error) {
-	numberings, err := mapConcurrently(ctx, listEncodings(entry.Publisher, typedName), w.findNumbering)
+	encodings, ownCount := listRelatedEncodings(entry.Publisher, typedName)
+	numberings, err := mapConcurrently(ctx, encodings, w.findNumbering)
 	if err != nil {
 		return Entry{}, err
 	}
+	isOther := func(n numbering) bool { return isOtherName(n.current, entry.Publisher, typedName) }
+	numberings = append(numberings[:ownCount], slices.DeleteFunc(numberings[ownCount:], isOther)...)
 	latest, lastUsed := numberings[0], uint64(0)
 	for _, other := range numberings {
 		lastUsed = max(lastUsed, other.lastUsed)
@@ -45,7 +48,7 @@ func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedN
 		}
 	}
 	// The second release reads the first encoding with an edition. The certificate determines that of PUBLISHER.
-	targetIndex := slices.IndexFunc(numberings, func(n numbering) bool {
+	targetIndex := slices.IndexFunc(numberings[:ownCount], func(n numbering) bool {
 		return foldCase(n.name.Publisher) == foldCase(entry.Publisher) && n.current.Edition > 0
 	})
 	if targetIndex < 0 {

@@ -179,7 +179,7 @@ func TestSpellingsOfANameShareOneHistory(t *testing.T) {
 		client := a.addClient()
 		for _, spellings := range [][]string{
 			{"a/χάρτες", "a/ΧΆΡΤΕΣ", "a/χάρτεσ"}, {"a/ΟΔΟΣ", "a/οδος"}, {"a/5µm", "a/5ΜM", "a/5μm"}, {"a/Geſchichte", "a/GESCHICHTE"},
-			{"a/οδός.pdf", "a/ΟΔΌΣ.PDF"},
+			{"a/οδός.pdf", "a/ΟΔΌΣ.PDF"}, {"a/kitaplık", "a/KITAPLIK"}, {"a/YAZILAR", "a/yazılar", "a/Yazılar"}, {"Yıldız/maps", "YILDIZ/maps"},
 			{"Luc\u00eda/maps", "Luci\u0301a/maps", "LUC\u00cdA/maps"},
 		} {
 			for index, written := range spellings {

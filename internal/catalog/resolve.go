@@ -3,10 +3,8 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -50,27 +48,23 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entr
 	if err := CheckName(publisher, name); err != nil {
 		return Entry{}, err
 	}
-	entry, err = c.resolveEncodings(ctx, listEncodings(publisher, name))
-	if errors.Is(err, download.ErrNotFound) && strings.Contains(publisher+name, "ı") {
-		// The name may have been published in upper case, where the dotless i is I.
-		entry, err = c.resolveEncodings(ctx, listEncodings(publisher, normalizeText(name)), listEncodings(normalizeText(publisher), name),
-			listEncodings(normalizeText(publisher), normalizeText(name)))
-	}
-	if err != nil {
+	if entry, err = c.resolveEncodings(ctx, publisher, name); err != nil {
 		return Entry{}, fmt.Errorf("resolve %s/%s: %w", publisher, name, err)
 	}
 	return entry, nil
 }
 
-func (c Client) resolveEncodings(ctx context.Context, encodings ...[]Entry) (Entry, error) {
+func (c Client) resolveEncodings(ctx context.Context, publisher, name string) (Entry, error) {
+	encodings, ownCount := listRelatedEncodings(publisher, name)
 	isExhaustive := false
 	return retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) {
-		heads, err := mapConcurrently(ctx, slices.Concat(encodings...), func(ctx context.Context, name Entry) (head, error) {
+		heads, err := mapConcurrently(ctx, encodings, func(ctx context.Context, name Entry) (head, error) {
 			return c.findHead(ctx, name, isExhaustive)
 		})
 		if err != nil {
 			return Entry{}, err
 		}
+		heads = append(heads[:ownCount], slices.DeleteFunc(heads[ownCount:], func(known head) bool { return isOtherName(known.current, publisher, name) })...)
 		selected, err := c.selectEncoding(ctx, heads)
 		if err != nil {
 			return Entry{}, err
@@ -92,27 +86,35 @@ func (c Client) resolveEncodings(ctx context.Context, encodings ...[]Entry) (Ent
 }
 
 // selectEncoding returns the latest of the current entries of a name's encodings, or the zero Entry. A release
-// without reservations numbered each encoding separately, so among its entries the first takes precedence.
+// without reservations numbered each encoding separately. So the first encoding's entry takes precedence if it is
+// of that release, and no later publication has superseded it.
 func (c Client) selectEncoding(ctx context.Context, heads []head) (Entry, error) {
-	var first, latest Entry
+	var first head
+	var latest Entry
 	for _, known := range heads {
-		if first.Edition == 0 {
-			first = known.current
+		if first.current.Edition == 0 {
+			first = known
 		}
 		if compareEditions(known.current, latest) > 0 {
 			latest = known.current
 		}
 	}
-	if latest == first {
-		return first, nil
+	if latest == first.current {
+		return latest, nil
 	}
-	// After a loss of marks, the reservation may be among them.
-	for _, pair := range []MarkPair{latest.getReservationMarks(latest.Edition), voter.GetLossMarks(latest.getAddress())} {
+	// After a loss of marks, the others may be among them.
+	pairs := []MarkPair{first.current.getReservationMarks(first.current.Edition), voter.GetLossMarks(first.name.getAddress())}
+	for _, stored := range first.chunks {
+		if stored.Entry == first.current {
+			pairs = append(pairs, first.name.getSupersessionMarks(stored.Key))
+		}
+	}
+	for _, pair := range pairs {
 		if isMarked, err := c.findMarks(ctx, pair); isMarked || err != nil {
 			return latest, err
 		}
 	}
-	return first, nil
+	return first.current, nil
 }
 
 // findDoubt returns why known may have an edition after selected, or "".

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/voter"
@@ -30,6 +31,7 @@ func TestDotlessAndDottedIAreDifferentLetters(t *testing.T) {
 	runArchive(t, 6, node.Config{}, func(_ *testing.T, a archive) {
 		client := a.addClient()
 		a.publish(client, "sinir", 1)
+		a.requireNotFound("sınır")
 		dotless := a.publish(client, "sınır", 2)
 		dotted := a.publish(client, "sinir", 3)
 		a.requireCurrent(dotless)
@@ -60,6 +62,28 @@ func TestRepairKeepsTheEncodingsOfANameJoined(t *testing.T) {
 		a.saveWithoutMarks(expected)
 		must(a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, All: true}))
 		if actual, err := a.addClient().Resolve(t.Context(), "test", "χάρτες"); actual != expected {
+			t.Errorf("resolved to %+v, %v; expected %+v", actual, err, expected)
+		}
+	})
+}
+
+func TestPublicationOfTheSecondReleaseFollowsARewrittenSpelling(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(_ *testing.T, a archive) {
+		client := a.addClient()
+		a.publish(client, "Geſchichte", 1)
+		a.publish(client, "Geſchichte", 2)
+		a.requireCurrent(a.saveWithoutReservation(a.makeEntry("Geſchichte", 1, 3)))
+		a.requireCurrent(a.publish(client, "Geſchichte", 4))
+	})
+}
+
+func TestGreekNameResolvesUnderTheLowestDownloadCap(t *testing.T) {
+	runArchive(t, 22, node.Config{}, func(t *testing.T, a archive) {
+		a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, "Μουσείο Αθήνας"))
+		client := a.addClient()
+		expected := a.publish(client, "χάρτες μικρές.pdf", 1)
+		client.Backend = a.AddClient(nodetest.Options{Config: node.Config{DownloadRate: 16_000}})
+		if actual, err := client.Resolve(t.Context(), expected.Publisher, expected.Name); actual != expected {
 			t.Errorf("resolved to %+v, %v; expected %+v", actual, err, expected)
 		}
 	})

@@ -102,3 +102,31 @@ func TestKeepGoingResumesWithoutThePageOfItsDirectories(t *testing.T) {
 		t.Errorf("an absent name below the lost page: %v", err)
 	}
 }
+
+func TestPathWaitsForAtMostTwoLostPages(t *testing.T) {
+	entries, store, directory := tree{}, new(filestest.Store), ""
+	for range 6 {
+		directory += "z/"
+		for index := range 700 {
+			entries[fmt.Sprintf("%s%0200d", directory, index)] = "file:x"
+		}
+	}
+	cid := putTree(t, store, entries.create(t))
+	root, _ := store.Get(cid.Key)
+	lostKeys := make(map[chunk.Key]bool)
+	for _, page := range must(manifest.Decode(root)).Pages {
+		store.Remove(page.Link.CID.Key)
+		lostKeys[page.Link.CID.Key] = true
+	}
+	store.TakeRequests()
+	_, err := NewResolver(store, 0).Stat(t.Context(), cid, fmt.Sprintf("%s%0200d", directory, 699))
+	requestedKeys := make(map[chunk.Key]bool)
+	for _, request := range store.TakeRequests() {
+		if lostKeys[request.Key] {
+			requestedKeys[request.Key] = true
+		}
+	}
+	if !isUnavailable(err) || len(requestedKeys) > 2 {
+		t.Errorf("requested %d of %d lost pages, expected at most 2; error %v", len(requestedKeys), len(lostKeys), err)
+	}
+}

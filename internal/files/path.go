@@ -74,7 +74,11 @@ func (r *Resolver) tracePath(ctx context.Context, root manifest.CID, path string
 			item, parents = parents[len(parents)-1], parents[:len(parents)-1]
 			continue
 		}
-		child, isFound, err := lost.findPosition(ctx, r, item, manifest.Position{Directory: item.Path(), Name: name})
+		child, isFound, err := Item{}, false, lostPageErr
+		// Below a lost page only the last name is looked up, since each further page could take a timeout.
+		if lostPageErr == nil || strings.Trim(strings.Join(names, "/"), "/") == "" {
+			child, isFound, err = lost.findPosition(ctx, r, item, manifest.Position{Directory: item.Path(), Name: name})
+		}
 		if isFound {
 			lostPageErr = nil // Only a directory has entries.
 		}

@@ -57,7 +57,7 @@ func (n *Node) FetchCatalogPage(ctx context.Context, request catalog.PageRequest
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	page, err := n.catalog.FetchPage(ctx, request)
-	if err == nil {
+	if err == nil && !request.IsResolution { // The pages of a name are small, and share one timeout.
 		n.endpoint.Transport.DownloadCap.WaitAtMost(ctx, download.DefaultTimeout/6)
 	}
 	return page, wrapTimeout(ctx, err)
