@@ -67,17 +67,22 @@ func (s *Service) visitIndexedEntries(ctx context.Context, keys keyspace.Range, 
 	}
 }
 
-// listRestorableMarks returns nothing for a revoked key, which may have signed the entry after its revocation.
+// listRestorableMarks never accepts the entry of a revoked key, which may have signed it after its revocation.
+// Where marks may be lost, its edition marks make every release time out instead of returning an earlier edition.
 func (s *Service) listRestorableMarks(entry *statement, query voter.InventoryQuery) []chunk.Key {
-	if entry.Name == "" || entry.applyRevocations(s.Authorizer.GetRevocationSet()).IsRevoked {
+	state, isRecovered := entry.applyRevocations(s.Authorizer.GetRevocationSet()), query.IsRecovered(keyspace.GetPosition(entry.getAddress()))
+	if entry.Name == "" || state.IsVoid || state.IsRevoked && isRecovered {
 		return nil
 	}
 	marks := entry.getEditionMarks(entry.Edition).appendTo(nil)
+	if state.IsRevoked {
+		return marks
+	}
 	// Where no marks are lost, an entry without acceptance marks was abandoned, and must not compete with an acknowledged one.
-	if !query.IsRecovered(keyspace.GetPosition(entry.getAddress())) {
+	if !isRecovered {
 		marks = entry.getAcceptanceMarks().appendTo(marks)
 	}
-	if len(listEncodings(entry.Publisher, entry.Name)) > 1 {
+	if encodings, _ := listRelatedEncodings(entry.Publisher, entry.Name); len(encodings) > 1 {
 		// The reservation gives the entry precedence over the lower editions of other encodings.
 		marks = entry.getReservationMarks(entry.Edition).appendTo(marks)
 	}

@@ -62,7 +62,8 @@ func listStripes(filter wire.CatalogFilter) (stripes []wire.CatalogQuery) {
 		}
 		return stripes
 	}
-	for _, encoding := range listEncodings(filter.Publisher, filter.Name) {
+	encodings, _ := listRelatedEncodings(filter.Publisher, filter.Name)
+	for _, encoding := range encodings {
 		filter.Publisher = encoding.Publisher
 		filter.Name = encoding.Name
 		addStripe(encoding.getKeyRange())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -56,5 +57,29 @@ func TestListMarkPositionsIncludesTheEntryAtABatchBoundary(t *testing.T) {
 		if markCount := len(service.ListMarkPositions(storedOnlyCtx, keyspace.Range{Last: math.MaxUint64}, voter.InventoryQuery{OnProgress: func() {}})); markCount != 4 {
 			t.Errorf("ListMarkPositions returned %d marks for an entry at index %d, expected 4", markCount, entryIndex)
 		}
+	}
+}
+
+func TestRevokedEntryRestoresOnlyEditionMarksThatMayBeLost(t *testing.T) {
+	network, root := identity.CreateNetwork(false)
+	publisher, err := identity.IssuePublisher(network, root, "test")
+	if err == nil {
+		err = network.Revoke(root, publisher.Public())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	service := &Service{Config: Config{Authorizer: identity.NewAuthorizer(network)}, verifier: newVerifier(network)}
+	entry := Entry{Publisher: publisher.Name(), PublicKey: publisher.Public().String(), Name: "letters", Edition: 2}
+	data := entry.encodeChunk(network.ID, publisher)
+	stored, err := service.verifier.decodeChunk(chunk.Sum(data), data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if marks := service.listRestorableMarks(&stored, voter.InventoryQuery{}); !slices.Equal(marks, entry.getEditionMarks(2).appendTo(nil)) {
+		t.Errorf("after a loss, the holder lists %d marks, expected the 2 edition marks", len(marks))
+	}
+	if marks := service.listRestorableMarks(&stored, voter.InventoryQuery{RecoveredShards: math.MaxUint16}); len(marks) > 0 {
+		t.Errorf("without a loss, the holder lists %d marks, expected none", len(marks))
 	}
 }

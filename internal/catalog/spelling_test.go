@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/voter"
@@ -86,5 +87,15 @@ func TestGreekNameResolvesUnderTheLowestDownloadCap(t *testing.T) {
 		if actual, err := client.Resolve(t.Context(), expected.Publisher, expected.Name); actual != expected {
 			t.Errorf("resolved to %+v, %v; expected %+v", actual, err, expected)
 		}
+	})
+}
+
+func TestManyCapitalsFindAMixedSpelling(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		a.publish(client, "kitaplıkları", 1)
+		must(client.Resolve(t.Context(), "test", "KİTAPLIKLARI"))
+		_, err := client.Resolve(t.Context(), "test", "KITAPLIKLARI")
+		knownbug.ExpectFailure(t, "F148", err)
 	})
 }

@@ -101,15 +101,20 @@ func convertClasses(glob string) string {
 	})
 }
 
-// neverMatchesInGit reports whether a negation depends on a cleaned path, or on a class that holds "/".
-func neverMatchesInGit(line string) bool {
-	glob := "/" + strings.TrimPrefix(strings.TrimSuffix(filepath.ToSlash(line[1:]), "/"), "/")
-	return path.Clean(glob) != glob || strings.Contains(glob, "[/]")
+// mayMatchMoreThanInGit reports whether a negation depends on a cleaned path, on a class that can match a
+// separator, or on one that Git takes for unclosed.
+func mayMatchMoreThanInGit(line string) bool {
+	relative := strings.TrimSuffix(filepath.ToSlash(line[1:]), "/")
+	glob := "/" + strings.TrimPrefix(relative, "/")
+	return path.Clean(glob) != glob || slices.ContainsFunc(classPattern.FindAllString(relative, -1), func(class string) bool {
+		isUnclosed := strings.HasSuffix(class, ":]") && strings.Contains(class[1:], "[:")
+		return class[0] == '[' && (isUnclosed || strings.Contains(relative, "/") && doublestar.MatchUnvalidated("a"+convertGitGlob(class), "a/"))
+	})
 }
 
 // parseExclusions reads negations only as Git does, so that no file that Git ignores is published.
 func parseExclusions(directory string, lines []string) (patternList, error) {
-	isVoid := func(line string) bool { return strings.HasPrefix(line, "!") && neverMatchesInGit(line) }
+	isVoid := func(line string) bool { return strings.HasPrefix(line, "!") && mayMatchMoreThanInGit(line) }
 	patterns, err := parsePatterns(directory, slices.DeleteFunc(slices.Clone(lines), isVoid))
 	for index := range patterns {
 		if patterns[index].isNegated {

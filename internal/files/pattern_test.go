@@ -28,11 +28,12 @@ func listPublishedFiles(t *testing.T, source string, selection Selection) (paths
 
 func TestPatternsSelectTheExpectedFiles(t *testing.T) {
 	for text, files := range map[string]struct{ published, excluded string }{
-		"*.csv\n!data/*/**":   {"data/1920/census.csv", "data/donors.csv"},
-		"*.pdf\n![[]public]*": {"[public] report.pdf", "passport.pdf"},
-		"[[]":                 {"a", "["},
-		"[a[!]":               {"ab", "!"},
-		"a\n!./a\n!d//a\n!d/./a\n!d/../d/a\n!d[/]a": {"b", "d/a"},
+		"*.csv\n!data/*/**":     {"data/1920/census.csv", "data/donors.csv"},
+		"*.pdf\n![[]public]*":   {"[public] report.pdf", "passport.pdf"},
+		"za*\n![z[:alpha:]a\\]": {"b", "za]"},
+		"[[]":                   {"a", "["},
+		"[a[!]":                 {"ab", "!"},
+		"a\n!./a\n!d//a\n!d/./a\n!d/../d/a\n!d[/]a\n!d[/b]*\n!d[+-9]a\n![z[:alpha:]a\\]": {"b", "d/a"},
 		"data/*/**":               {"data/donors.csv", "data/1920/census.csv"},
 		" draft":                  {"a", " draft"},
 		"  draft\t\n  # see [1":   {"a", "draft"},
