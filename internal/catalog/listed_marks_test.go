@@ -3,14 +3,14 @@ package catalog_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
-	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/voter"
 )
 
@@ -26,11 +26,9 @@ func TestRepairIgnoresAListedAcceptanceMark(t *testing.T) {
 
 		holder := a.Nodes[5]
 		must(0, holder.Close())
-		chunks := must(store.Open(store.Config{FS: disk.OS, Directory: holder.Options.Config.DataDirectory, Quota: 1 << 30}))
 		for _, mark := range client.BuildWrite(a.Publisher, injected).Marks {
-			must(0, must(chunks.Reserve(1)).Commit(mark.Key, []byte{0}, nil))
+			must(0, os.WriteFile(filepath.Join(holder.Options.Config.DataDirectory, "chunks", mark.Key.String()+"-1"), []byte{0}, 0o600))
 		}
-		must(0, chunks.Close())
 		a.Start(holder)
 		a.WaitUntilReady(holder)
 
