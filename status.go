@@ -60,6 +60,8 @@ type Status struct {
 
 	// DamagedChunkCount is the number of replicas that wait to be rewritten from other holders.
 	DamagedChunkCount int `json:"damaged_chunk_count"`
+	// SetAsideChunkCount is the number of chunks that a drain could give to no node, and whose files remain.
+	SetAsideChunkCount int `json:"set_aside_chunk_count"`
 	// CorruptChunkCount counts the replicas that were found damaged or deleted.
 	CorruptChunkCount  int64 `json:"corrupt_chunk_count"`
 	ScrubbedChunkCount int64 `json:"scrubbed_chunk_count"`
@@ -107,7 +109,7 @@ func (n *Node) GetStatus() Status {
 			Lifetime: s.Traffic.Lifetime, MonthBytes: s.Traffic.PeriodBytes, ResetTime: s.Traffic.PeriodEnd, MonthlyBudget: s.Traffic.Budget,
 			UploadRate: s.Traffic.Rates.Upload, DownloadRate: s.Traffic.Rates.Download,
 		},
-		AcceptsChunks: s.AcceptsChunks, Drained: s.Drained, DamagedChunkCount: s.DamagedChunkCount,
+		AcceptsChunks: s.AcceptsChunks, Drained: s.Drained, DamagedChunkCount: s.DamagedChunkCount, SetAsideChunkCount: s.SetAsideChunkCount,
 		DiskBytes: s.DiskSpace.Total, DiskFreeBytes: s.DiskSpace.Available, Problems: exportProblems(s.Problems),
 		RepairQueueLength: s.Repair.QueuedChunks, RepairedBytes: s.Repair.CreatedBytes,
 	}

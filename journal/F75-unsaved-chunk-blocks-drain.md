@@ -3,6 +3,7 @@
 - **Found by** an independent tester (a model), on storage.
 - **Symptom.** Every drain exited 5 with "1 chunks remain ... publisher revoked".
 - **Cause.** The chunk has no mark, so every node refuses it, but a handoff needs 5 receipts.
-- **Fix.** A drain to 0 sets such a chunk aside if its handoff fails, its publisher is revoked and the voters deny it. It is not deleted, because a denial is false if the voters' assumptions fail: the file stays, retired and charged to the quota, and a canceled or failed drain restores it.
+- **Fix.** A drain to 0 sets such a chunk aside if its handoff fails, its publisher is revoked, the voters deny it and no writer has announced it (F147). It is not deleted, because a denial is false if the voters' assumptions fail: the file stays, retired and charged to the quota, and a canceled or failed drain restores it.
+- **Remaining.** A chunk that was repaired before the revocation has the same records as a saved one without a mark, so it still fails the drain. `TestDrainPassesAnUnsavedChunkThatWasRepairedBeforeTheRevocation` is expected to fail.
 - **Cost.** The file stays on a drained node. An older release that opens the directory makes it a replica again.
 - **Tests.** `TestDrainSetsAnUnsavedChunkOfARevokedPublisherAside`.

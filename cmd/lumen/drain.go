@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/lumen-archive/lumen"
@@ -39,10 +40,18 @@ func (cmd *drainCommand) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	advice := "Stop the node; its data directory can then be deleted. It accepts no chunks until `lumen drain --cancel`."
+	if after.SetAsideChunkCount > 0 {
+		advice = fmt.Sprintf("Stop the node, but keep its data directory: no node accepts %d chunks of a revoked publisher, whose upload seems never "+
+			"to have finished. `lumen drain --cancel` serves them again.", after.SetAsideChunkCount)
+	}
 	if cmd.Keep > 0 {
 		advice = "Lower the quota in the node's configuration before its next start."
 	}
-	return c.printResult(map[string]any{"chunk_count": after.ChunkCount, "used_bytes": after.UsedBytes, "freed_bytes": before.UsedBytes - after.UsedBytes},
+	result := map[string]any{
+		"chunk_count": after.ChunkCount, "used_bytes": after.UsedBytes, "freed_bytes": before.UsedBytes - after.UsedBytes,
+		"set_aside_chunk_count": after.SetAsideChunkCount,
+	}
+	return c.printResult(result,
 		"Handed off %s; %d chunks (%s) remain. %s\n", formatSize(before.UsedBytes-after.UsedBytes), after.ChunkCount, formatSize(after.UsedBytes), advice)
 }
 

@@ -37,7 +37,7 @@ func (n *Node) isSaved(ctx context.Context, sender wire.Contact, message *wire.S
 	return err == nil, err
 }
 
-// isAbandoned reports whether key is from an unfinished upload of a revoked publisher, so that no node accepts it.
+// isAbandoned reports whether the publisher of key is revoked and the voters deny it, so that no node accepts it.
 func (n *Node) isAbandoned(ctx context.Context, key chunk.Key, authorization identity.Authorization) bool {
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()

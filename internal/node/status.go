@@ -43,12 +43,13 @@ type Status struct {
 	// StorageError is set while the disk is missing, unreadable or hung.
 	StorageError error
 	// AcceptsChunks means that the node would store a chunk of the largest size now.
-	AcceptsChunks     bool
-	Drained           bool
-	DamagedChunkCount int
-	DiskSpace         disk.Space
-	Problems          []Problem
-	Repair            repair.Stats
+	AcceptsChunks      bool
+	Drained            bool
+	DamagedChunkCount  int
+	SetAsideChunkCount int
+	DiskSpace          disk.Space
+	Problems           []Problem
+	Repair             repair.Stats
 
 	Traffic                      TrafficStatus
 	RequestCount, RejectionCount int64
@@ -78,6 +79,7 @@ func (n *Node) GetStatus() Status {
 		status.ProviderRecordCount, status.StorageError = n.providers.CountRecords(), n.store.Err()
 		status.CorruptChunkCount = usage.CorruptCount
 		status.DamagedChunkCount = usage.DamagedCount
+		status.SetAsideChunkCount = n.store.CountSetAside()
 		status.AcceptsChunks = n.store.GetWriteError() == nil && usage.UsedBytes+chunkfile.GetFootprint(chunk.MaxSize) <= usage.Quota
 		status.Drained = n.store.IsDrained()
 		status.DiskSpace = n.store.GetDiskSpace()

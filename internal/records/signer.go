@@ -51,7 +51,7 @@ const (
 
 func (s *Service) newStoreSource(suspect keyspace.Set) *storeSource {
 	source := &storeSource{service: s, suspect: suspect, corrections: make(map[chunk.Key]correction)}
-	binary.BigEndian.PutUint64(source.nonce[:], s.forkRandom().Uint64())
+	binary.BigEndian.PutUint64(source.nonce[:auditNonceSize], s.forkRandom().Uint64())
 	return source
 }
 

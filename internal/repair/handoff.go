@@ -125,10 +125,10 @@ func (s *Service) handOffChunk(ctx context.Context, key chunk.Key, size int) err
 }
 
 // setAsideIfAbandoned lets a drain finish without a retired chunk that was never saved, and that no node
-// accepts. The file is kept, because the voters' denial is false if their assumptions have failed.
+// accepts. The voters and the provider tables have to agree on that, and the file is kept, because both can be wrong.
 func (s *Service) setAsideIfAbandoned(ctx context.Context, key chunk.Key) (isSetAside bool) {
 	authorization, _ := s.Store.ReadAuthorization(key) // Without one, the chunk is not known to be abandoned.
-	if !s.IsAbandoned(ctx, key, authorization) || s.Store.SetAside(key) != nil {
+	if !s.IsAbandoned(ctx, key, authorization) || !s.Records.IsUnannounced(ctx, key) || s.Store.SetAside(key) != nil {
 		return false
 	}
 	s.Logger.Warn("not handing off a chunk whose upload never finished and whose publisher is revoked; its file is kept", "key", key)

@@ -93,3 +93,15 @@ func (s *Store) resolveLeftovers(kind leftoverKind, resolve func(chunkfile.Entry
 	}
 	return nil
 }
+
+// CountSetAside returns the number of files that SetAside has kept. It does no I/O.
+func (s *Store) CountSetAside() (count int) {
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	for _, kind := range s.space.leftovers {
+		if kind == setAside {
+			count++
+		}
+	}
+	return count
+}
