@@ -65,14 +65,15 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"intact_unchanged", "checkpoint.go", "isJournalUnchanged && last.IsMerged && s.list.digest == lastList.digest && s.marks.digest == last.MarkDigest", "last.IsMerged", falseAnswer},
 	{"intact_merged", "checkpoint.go", " && last.IsMerged", "", falseAnswer},
 	{"repair_backfill", "reset.go", "return r.runRound(t, &round{transfer: transferBoth}) &&", "return true ||", falseNotFound},
-	{"repair_bootstrap", "reset.go", "old == noList && !r.census.hasBootstrapMajority()", "false", falseNotFound},
+	{"repair_founding", "reset.go", "!r.probe.hasBootstrapMajority()", "!r.census.hasBootstrapMajority()", falseNotFound},
+	{"repair_bootstrap", "reset.go", "old == noList && !r.probe.hasBootstrapMajority()", "false", falseNotFound},
 }
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
-var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "first_run", "repair_fence", "repair_doubt", "repair_left", "derived_new_seat", "repair_unconfirmed", "repair_reservation", "repair_bootstrap"}
+var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "first_run", "repair_fence", "repair_doubt", "repair_left", "derived_new_seat", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap"}
 
 // unconfirmedRepairMutations need derived marks, or repairs in partitions.
-var unconfirmedRepairMutations = []string{"repair_repeated", "derived_old_disks", "derived_wide"}
+var unconfirmedRepairMutations = []string{"derived_old_disks", "derived_wide"}
 
 // TestMutations compiles each mutation through an overlay, so the product has no switch for them.
 func TestMutations(t *testing.T) {

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -122,12 +121,14 @@ func runRepairsOnBothSides(c *checker) {
 	c.expectAvailable()
 }
 
-// runJoinsOnBothSides splits 16 voters in halves, and adds 2 nodes to each.
+// runJoinsOnBothSides splits 16 voters in halves, and adds 2 nodes to each, one after the other.
 func runJoinsOnBothSides(c *checker) {
 	c.startHosts(c.hosts[2:18], true)
 	c.splitNetwork(c.hosts[:10])
-	c.startHosts(slices.Concat(c.hosts[:2], c.hosts[18:]), false)
-	c.advanceTime(5 * probeInterval)
+	for index := range 2 {
+		c.startHosts([]*host{c.hosts[index], c.hosts[18+index]}, false)
+		c.advanceTime(2 * probeInterval)
+	}
 	c.checkNamesOfSides(c.hosts[2], c.hosts[10])
 }
 
@@ -160,6 +161,36 @@ func runRepairAfterALeaveWithAnOldDisk(c *checker) {
 	c.startDrain(c.hosts[1])
 	c.advanceTime(probeInterval)
 	c.startRepairAt(c.hosts[QuorumSize], false)
+	c.checkReadQuorums(time.Minute)
+}
+
+// runRepairDuringFounding has the bootstrap peers answer the survey of a repair, and then found the network in a partition.
+func runRepairDuringFounding(c *checker) {
+	c.startHosts(c.hosts, false)
+	c.startClient(c.hosts[QuorumSize], func(p *process, t *task) {
+		p.isRepair = true
+		r := newShardRepair(&p.machine, 0, false)
+		if r.survey(t, listPeers(c.hosts)) == nil {
+			c.splitNetwork(c.bootstrapHosts)
+			_ = r.reset(t, func(chunk.Key) identity.Authorization { return nil }) // Only the answers of the voters matter.
+		}
+	})
+	c.advanceTime(time.Minute)
+	c.startHosts(c.bootstrapHosts, true)
+	c.checkWorstReader()
+}
+
+// runRepairOfAListWithoutInheritance starts from the list of an earlier release's interrupted repair, whose voters lack a mark.
+func runRepairOfAListWithoutInheritance(c *checker) {
+	oldVoters, newVoters := c.hosts[:QuorumSize], c.hosts[QuorumSize:]
+	c.startHosts(oldVoters, true)
+	c.expectAvailable()
+	c.stopHosts(oldVoters)
+	c.startHosts(newVoters, false)
+	interrupted := newList(listContents{Epoch: 1 << epochSuffixBits}).addSeats(listPeers(newVoters), 1)
+	newVoters[0].process.applyEvent(func() { newVoters[0].getShard().adoptList(interrupted) })
+	c.advanceTime(time.Minute)
+	c.startRepairAt(newVoters[0], false)
 	c.checkReadQuorums(time.Minute)
 }
 

@@ -94,6 +94,10 @@ func (r *shardRepair) exceedsEpochLimit(answer *wire.ShardAnswer) bool {
 // runProbe sends a durable request to the voters, and to the best candidates for a seat. It returns false if the list changes.
 func (r *shardRepair) runProbe(t *task, transfer transferMode, reservation *wire.EpochReservation) bool {
 	targets := slices.DeleteFunc(r.list.listVoters(), func(p peer) bool { return containsKey(r.unresponsiveVoters, p.Key) })
+	if r.list == noList {
+		// A concurrent founding seats most bootstrap peers, so one of them gets the reservation.
+		targets = r.listFoundingBootstrapPeers()
+	}
 	candidates := slices.DeleteFunc(r.census.listTargets(isEligible), func(p peer) bool { return containsKey(targets, p.Key) })
 	targets = append(targets, selectBest(candidates, r.index, r.seatCount)...)
 	r.probe = &round{targets: targets, request: wire.ShardRequest{IsDurable: true, Reservation: reservation}, transfer: transfer, acceptsAnyList: true}
@@ -168,7 +172,7 @@ func (r *shardRepair) checkPreconditions() error {
 	if count := r.probe.countAnswers(isEligible); count < r.quorumSize {
 		return fmt.Errorf("%d directly reachable nodes can vote, expected at least %d: start or upgrade more nodes", count, r.quorumSize)
 	}
-	if old == noList && !r.census.hasBootstrapMajority() {
+	if old == noList && !r.probe.hasBootstrapMajority() {
 		return errors.New("no node has a voter list, and most bootstrap peers did not answer: start them, or remove them from the network file")
 	}
 	if lastEpoch, signer := r.getLastEpoch(); (r.epoch == 0 || lastEpoch > r.epoch) && lastEpoch>>epochSuffixBits+1 >= r.getEpochLimit()>>epochSuffixBits {
