@@ -26,8 +26,13 @@ const (
 	methodTakedowns     = "takedowns"
 )
 
-// remoteBlocklistTTL is how long a client uses the blocked ranges of a node in another process.
-const remoteBlocklistTTL = time.Second
+const (
+	// remoteBlocklistTTL is how long a client uses the blocked ranges of a node in another process.
+	remoteBlocklistTTL = time.Second
+	// maxRemoteBlocklistAge applies instead while that node is stopped, so that downloads outlast its restart.
+	// A takedown has a minute to take effect.
+	maxRemoteBlocklistAge = 30 * time.Second
+)
 
 // catalogBackend is the part of backend for the catalog and for takedowns.
 type catalogBackend interface {
@@ -116,11 +121,11 @@ type remoteBlocklist struct {
 	expiryTime time.Time
 }
 
-// GetBlocked fails rather than use an expired copy, which may lack takedowns.
+// GetBlocked fails rather than use a copy that may lack takedowns for longer than maxRemoteBlocklistAge.
 func (b remoteBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 	list := b.blocklist
-	current, isFresh := list.getCurrent()
-	if isFresh {
+	current, refreshTime := list.getCurrent()
+	if time.Since(refreshTime) < remoteBlocklistTTL {
 		return current.Blocked, nil
 	}
 	expiryTime := time.Now().Add(remoteBlocklistTTL)
@@ -128,6 +133,8 @@ func (b remoteBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error
 	switch {
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
+	case errors.Is(err, ErrNoNode) && time.Since(refreshTime) < maxRemoteBlocklistAge:
+		return current.Blocked, nil
 	case errors.Is(err, takedown.ErrArriving): // Only one sentinel crosses the socket.
 		return nil, fmt.Errorf("%w: %w", ErrTimeout, takedown.ErrArriving)
 	case errors.Is(err, ErrNoNode), errors.Is(err, ErrTimeout):
@@ -145,8 +152,8 @@ func (b remoteBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error
 	return update.Blocked, nil
 }
 
-func (l *remoteBlocklist) getCurrent() (current blocklistUpdate, isFresh bool) {
+func (l *remoteBlocklist) getCurrent() (current blocklistUpdate, refreshTime time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.current, time.Now().Before(l.expiryTime)
+	return l.current, l.expiryTime.Add(-remoteBlocklistTTL)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/control"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 // serveHandlers returns the backend of a node that has only handlers.
@@ -70,5 +71,21 @@ func TestCloseEndsPutWhoseReaderBlocks(t *testing.T) {
 	defer cancel()
 	if _, err := node.Client().Put(ctx, reader, PutOptions{}); err == nil || ctx.Err() != nil {
 		t.Errorf("error %v, expected a failure at Close", err)
+	}
+}
+
+func TestBlocklistOutlastsOnlyAShortStopOfTheNode(t *testing.T) {
+	backend, server := serveHandlers(t, map[string]control.Handler{
+		methodBlocked: control.NewHandler(func(context.Context, uint64, []byte) (blocklistUpdate, error) {
+			return blocklistUpdate{Digest: 1, Blocked: []takedown.Ranges{{takedown.NewRange(ChunkKey{}, 0, 1)}}}, nil
+		}),
+	})
+	must(backend.GetBlocked(t.Context()))
+	must(0, server.Close())
+	for age, expectedErr := range map[time.Duration]error{2 * time.Second: nil, 31 * time.Second: ErrNoNode} {
+		backend.blocklist.expiryTime = time.Now().Add(remoteBlocklistTTL - age)
+		if blocked, err := backend.GetBlocked(t.Context()); !errors.Is(err, expectedErr) || err == nil && len(blocked) != 1 {
+			t.Errorf("copy of age %v: %d sets and error %v, expected %v", age, len(blocked), err, expectedErr)
+		}
 	}
 }
