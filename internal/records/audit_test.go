@@ -1,9 +1,12 @@
 package records_test
 
 import (
+	"bytes"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,24 +64,32 @@ func TestRunningHoldersRestoreRecordsThatEveryTableLost(t *testing.T) {
 }
 
 func TestReplicaIsFoundAgainAfterAnOldCopyOfItsNodeHasRun(t *testing.T) {
-	for name, isOriginalCutOff := range map[string]bool{"beside the original": false, "while the original is cut off": true} {
+	for name, test := range map[string]struct{ isOriginalCutOff, isRepairStopped bool }{
+		"beside the original":                           {false, false},
+		"while the original is cut off":                 {true, false},
+		"beside the original, without repair":           {false, true},
+		"while the original is cut off, without repair": {true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			configure := func(index int, options *nodetest.Options) {
 				separateTablesFromHolders(index, options)
-				options.Config.Repair.Rate = 1 // Otherwise the old copy gets the chunk, and signs for it again.
+				if test.isRepairStopped {
+					options.Config.Repair.Rate = 1
+				}
 			}
 			runNetwork(t, 10, configure, func(n *network) {
 				data := n.MakeData(100)
 				key, signers := chunk.Sum(data), n.saveChunk(data)
 				original := signers[0]
 				time.Sleep(time.Minute)
-				original.SetCutOff(isOriginalCutOff)
+				original.SetCutOff(test.isOriginalCutOff)
 				oldCopy := n.CreateMember(original.Options)
 				oldCopy.Key = original.Key
 				oldCopy.Options.Config.DataDirectory = n.t.TempDir()
 				n.Start(oldCopy)
 				time.Sleep(30 * time.Second)
-				if isOriginalCutOff {
+				// With repair, the old copy gets the chunk right after its withdrawal, and signs for it again.
+				if test.isOriginalCutOff && test.isRepairStopped {
 					n.waitForTableCount(3*time.Minute, key, original, 0)
 				}
 				n.stopNodes(oldCopy)
@@ -200,6 +211,32 @@ func TestOneSpotCheckRestoresTheRecordsOfEveryRegion(t *testing.T) {
 					n.t.Fatalf("no table has a signer's receipt of %s", key)
 				}
 			}
+		}
+	})
+}
+
+// spotCheckCounter is a log output.
+type spotCheckCounter struct{ count atomic.Int64 }
+
+func (c *spotCheckCounter) Write(line []byte) (int, error) {
+	c.count.Add(int64(bytes.Count(line, []byte("spot_check"))))
+	return len(line), nil
+}
+
+func TestSpotChecksOfANodeWithoutPeersAreBounded(t *testing.T) {
+	const duration, minInterval, maxRegionCount = 5 * time.Minute, 15 * time.Second, 16
+	runNetwork(t, 5, nil, func(n *network) {
+		writer, holder := n.AddClient(nodetest.Options{}), n.Nodes[0]
+		for range 100 {
+			n.Save(writer, n.MakeData(100))
+		}
+		n.stopNodes(n.Nodes...)
+		var counter spotCheckCounter
+		holder.Options.Config.Logger = slog.New(slog.NewTextHandler(&counter, &slog.HandlerOptions{Level: slog.LevelDebug}))
+		n.Start(holder)
+		time.Sleep(duration)
+		if count, limit := counter.count.Load(), int64(duration/minInterval)*maxRegionCount; count == 0 || count > limit {
+			n.t.Errorf("%d regions were checked, expected 1 to %d", count, limit)
 		}
 	})
 }

@@ -16,6 +16,8 @@ const (
 	spotCheckInterval = 30 * time.Second
 	// maxSpotCheckBytes leaves room for one more region within backgroundRate.
 	maxSpotCheckBytes = int64(backgroundRate * spotCheckInterval / time.Second * 2 / 3)
+	// maxSpotCheckRegions bounds a check that causes no traffic, as on a node without peers.
+	maxSpotCheckRegions = 16
 )
 
 // spotChecker is the state of runSpotChecks.
@@ -58,9 +60,9 @@ func (s *spotChecker) auditAfterDuplicate() {
 // It stops earlier once it has used maxSpotCheckBytes, unless the last region needed corrections.
 func (s *spotChecker) checkRegions(ctx context.Context, meter *trafficMeter) {
 	unchecked := keyspace.Set{keyspace.All}
-	for s.Store.Err() == nil {
+	for range maxSpotCheckRegions {
 		key, isFound := s.drawStoredKey(unchecked)
-		if !isFound {
+		if !isFound || s.Store.Err() != nil {
 			return
 		}
 		changedCount := meter.changedKeyCount.Load()
@@ -69,6 +71,9 @@ func (s *spotChecker) checkRegions(ctx context.Context, meter *trafficMeter) {
 		if isCorrect && meter.byteCount.Load() > maxSpotCheckBytes || !s.Endpoint.Throttle.Wait(ctx, 0) {
 			return
 		}
+	}
+	if meter.changedKeyCount.Load() > 0 {
+		rpc.Signal(s.auditDue) // The remaining regions are probably wrong too.
 	}
 }
 

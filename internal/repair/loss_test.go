@@ -10,6 +10,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/repair"
@@ -20,16 +21,35 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+func (n *network) restartWithoutChunks(holder *nodetest.Member) {
+	directory := holder.Options.Config.DataDirectory
+	requireSuccess(n.t, holder.Close())
+	requireSuccess(n.t, os.RemoveAll(filepath.Join(directory, "chunks")))
+	requireSuccess(n.t, os.Remove(filepath.Join(directory, "store.toml")))
+	n.Start(holder)
+}
+
+func TestRepairOutrunsTheLossOfOneDiskEvery5Seconds(t *testing.T) {
+	runNetwork(t, 14, 1, repair.Config{}, func(n *network) {
+		saved, signers := n.Save(n.client, n.MakeData(1000))
+		for _, signer := range signers {
+			n.restartWithoutChunks(signer)
+			time.Sleep(5 * time.Second)
+		}
+		var violation error
+		if len(n.listHolders(saved.Key)) == 0 {
+			violation = errors.New("the chunk has no replica left")
+		}
+		knownbug.ExpectFailure(n.t, "K5", violation)
+	})
+}
+
 func TestRepairOutrunsTheLossOfTwoDisksEvery45Seconds(t *testing.T) {
 	runNetwork(t, 14, 1, repair.Config{}, func(n *network) {
 		saved, _ := n.Save(n.client, n.MakeData(1000))
 		for range 4 {
 			for _, holder := range n.listHolders(saved.Key)[:2] {
-				directory := holder.Options.Config.DataDirectory
-				requireSuccess(n.t, holder.Close())
-				requireSuccess(n.t, os.RemoveAll(filepath.Join(directory, "chunks")))
-				requireSuccess(n.t, os.Remove(filepath.Join(directory, "store.toml")))
-				n.Start(holder)
+				n.restartWithoutChunks(holder)
 			}
 			time.Sleep(45 * time.Second)
 			n.waitForReplicas(saved.Key, 5, 0)
