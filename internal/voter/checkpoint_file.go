@@ -29,6 +29,7 @@ const (
 type checkpointFile struct {
 	path, journalPath string
 	journalFS         disk.FS
+	bootstrapKeys     []identity.PublicKey
 
 	mu sync.Mutex
 	// saved is what this process has last written, or nil.
@@ -36,17 +37,21 @@ type checkpointFile struct {
 }
 
 type checkpointContents struct {
-	JournalPath    string     `cbor:"1,keyasint"`
-	JournalVersion string     `cbor:"2,keyasint"`
-	UnixTime       int64      `cbor:"3,keyasint"`
-	Checkpoint     checkpoint `cbor:"4,keyasint"`
+	JournalPath    string               `cbor:"1,keyasint"`
+	JournalVersion string               `cbor:"2,keyasint"`
+	UnixTime       int64                `cbor:"3,keyasint"`
+	Checkpoint     checkpoint           `cbor:"4,keyasint"`
+	BootstrapKeys  []identity.PublicKey `cbor:"5,keyasint,omitempty"`
 }
 
-func newCheckpointFile(storage *StorageConfig, network identity.NetworkID, key identity.PublicKey) *checkpointFile {
+func newCheckpointFile(storage *StorageConfig, network *identity.Network, key identity.PublicKey) *checkpointFile {
 	journalPath, err := filepath.Abs(storage.Path)
 	f := &checkpointFile{journalPath: journalPath, journalFS: storage.FS}
+	for _, listed := range network.Bootstrap {
+		f.bootstrapKeys = append(f.bootstrapKeys, listed.Key)
+	}
 	if err == nil && storage.CheckpointDirectory != "" {
-		f.path = filepath.Join(storage.CheckpointDirectory, fmt.Sprintf("%x-%x", network[:], key[:]))
+		f.path = filepath.Join(storage.CheckpointDirectory, fmt.Sprintf("%x-%x", network.ID[:], key[:]))
 	}
 	return f
 }
@@ -72,6 +77,11 @@ func (f *checkpointFile) load() startEvidence {
 		return startEvidence{}
 	}
 	age, version := time.Since(time.Unix(contents.UnixTime, 0)), f.getJournalVersion()
+	// With other bootstrap peers and another journal, the node joins lists that were founded apart from its earlier ones.
+	isShared := func(key identity.PublicKey) bool { return slices.Contains(f.bootstrapKeys, key) }
+	if version != contents.JournalVersion && len(contents.BootstrapKeys) > 0 && !slices.ContainsFunc(contents.BootstrapKeys, isShared) {
+		return startEvidence{}
+	}
 	return startEvidence{
 		checkpoint:         contents.Checkpoint,
 		isJournalUnchanged: version != "" && version == contents.JournalVersion && age >= 0 && age < maxRestartDuration,
@@ -83,7 +93,7 @@ func (f *checkpointFile) save(current checkpoint) {
 	if f.path == "" {
 		return
 	}
-	contents := &checkpointContents{JournalPath: f.journalPath, JournalVersion: f.getJournalVersion(), Checkpoint: current}
+	contents := &checkpointContents{JournalPath: f.journalPath, JournalVersion: f.getJournalVersion(), Checkpoint: current, BootstrapKeys: f.bootstrapKeys}
 	f.mu.Lock()
 	f.saved = contents
 	f.mu.Unlock()

@@ -158,20 +158,21 @@ func TestCheckpointFileProvesOnlyARecentAndUnchangedJournal(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		storage := &StorageConfig{FS: disk.OS, Path: filepath.Join(t.TempDir(), FileName), CheckpointDirectory: t.TempDir()}
+		network := &identity.Network{Bootstrap: []identity.BootstrapPeer{{Key: identity.PublicKey{1}}}}
 		writeJournal := func() {
 			if err := disk.WriteFileAtomic(disk.OS, storage.Path, []byte(journalHeader)); err != nil {
 				t.Fatal(err)
 			}
 		}
 		expectEvidence := func(description string, hasCheckpoint, isUnchanged bool) {
-			evidence := newCheckpointFile(storage, identity.NetworkID{}, identity.PublicKey{}).load()
+			evidence := newCheckpointFile(storage, network, identity.PublicKey{}).load()
 			if (evidence.checkpoint != nil) != hasCheckpoint || evidence.isJournalUnchanged != isUnchanged {
 				t.Errorf("%s: %+v, expected a checkpoint: %t, and an unchanged journal: %t", description, evidence, hasCheckpoint, isUnchanged)
 			}
 		}
 		writeJournal()
 		expectEvidence("after a reboot", false, false)
-		file := newCheckpointFile(storage, identity.NetworkID{}, identity.PublicKey{})
+		file := newCheckpointFile(storage, network, identity.PublicKey{})
 		file.save(checkpoint{{MarkCount: 1}})
 		expectEvidence("after a restart", true, true)
 		time.Sleep(maxRestartDuration)
@@ -180,6 +181,9 @@ func TestCheckpointFileProvesOnlyARecentAndUnchangedJournal(t *testing.T) {
 		expectEvidence("after a long run", true, true)
 		writeJournal()
 		expectEvidence("after a restoration", true, false)
+		network.Bootstrap[0].Key[0]++
+		expectEvidence("with other bootstrap peers", false, false)
+		network.Bootstrap[0].Key[0]--
 		storage.Path += ".copy"
 		expectEvidence("in another data directory", false, false)
 		if entries, err := os.ReadDir(storage.CheckpointDirectory); err != nil || len(entries) != 1 {

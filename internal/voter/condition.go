@@ -84,7 +84,12 @@ func (s *shard) isCatchingUp() bool {
 	// In an upgrade, this node's earlier build has declined a seat, and the next offer can take a probeInterval.
 	expectsSeat := s.isActive() || !s.list.isOfUpgrade() && len(s.list.listNodes(seat.isActive)) < s.seatCount
 	// With quorumSize voters down or with a gap, the shard has no read quorum whatever this node does.
-	awaitsMerge := s.list.IsComplete && s.isActive() && !s.isMerged && len(s.unresponsiveSince)+s.gapCount < s.quorumSize
+	missingCount := len(s.unresponsiveSince) + s.gapCount
+	// A restarted voter that cannot merge has to hold up the restart of the next, but a new one does not.
+	if s.isNewVoter {
+		missingCount = max(missingCount, s.unmergedCount)
+	}
+	awaitsMerge := s.list.IsComplete && s.isActive() && !s.isMerged && missingCount < s.quorumSize
 	return !s.hasWriteQuorum() || awaitsMerge || expectsSeat && s.member.isEligible() && !s.hasJoined()
 }
 

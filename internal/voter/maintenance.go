@@ -90,6 +90,7 @@ func (s *shard) join(t *task) {
 	index := slices.IndexFunc(s.list.Seats, func(own seat) bool { return own.Key == s.key && own.isActive() })
 	if index >= 0 && s.writeList(t) {
 		s.openNonce = s.list.Seats[index].Nonce
+		s.isNewVoter = true
 		s.member.journal.addRecord(s.getListRecord())
 	}
 }

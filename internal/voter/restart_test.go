@@ -173,3 +173,14 @@ func TestNoDenialOfAnUploadWithoutVoters(t *testing.T) {
 	c.savedKeys = append(c.savedKeys, c.allocateKey())
 	knownbug.ExpectFailure(t, "K9", c.takeDenial())
 }
+
+func TestNewVoterThatCannotMergeCatchesUp(t *testing.T) {
+	c := startVotersAndCandidates(t, 11)
+	c.stopHosts(c.hosts[7:])
+	recruit := c.addHost()
+	c.startHosts([]*host{recruit}, false)
+	c.advanceTime(2 * probeInterval)
+	if state := recruit.getShard(); !state.hasJoined() || state.isMerged || !state.member.isCaughtUp {
+		t.Errorf("joined %t, merged %t and caught up %t, expected true, false and true", state.hasJoined(), state.isMerged, state.member.isCaughtUp)
+	}
+}

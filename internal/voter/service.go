@@ -111,7 +111,7 @@ func (s *Service) startMember(storage *StorageConfig) {
 	contents, err := disk.ReadFile(storage.FS, storage.Path)
 	isMissing := errors.Is(err, fs.ErrNotExist)
 	ignoredSize := s.member.restore(ShardCount, contents, origin{IsFounder: storage.IsFounder, IsUpgraded: isMissing && !storage.IsNewDirectory})
-	s.checkpoints = newCheckpointFile(storage, s.config.Network.ID, s.machine.key)
+	s.checkpoints = newCheckpointFile(storage, s.config.Network, s.machine.key)
 	evidence := s.checkpoints.load()
 	evidence.wasRolledBack = storage.WasRolledBack
 	s.member.applyEvidence(evidence)

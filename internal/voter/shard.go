@@ -23,6 +23,8 @@ type shard struct {
 	proposal *list
 	// openNonce is that of the seat with which the node has joined, or 0.
 	openNonce uint64
+	// isNewVoter means that this process has joined with that seat.
+	isNewVoter bool
 	// isMerged means that the node has copied the marks of a quorum since it started or got its seat.
 	isMerged bool
 	// isDerivedMerged is the same for derived marks. wasDerivedMerged also outlasts a restart.
