@@ -82,8 +82,8 @@ func (s *Service) listRestorableMarks(entry *statement, query voter.InventoryQue
 	if !isRecovered {
 		marks = entry.getAcceptanceMarks().appendTo(marks)
 	}
-	if encodings, _ := listRelatedEncodings(entry.Publisher, entry.Name); len(encodings) > 1 {
-		// The reservation gives the entry precedence over the lower editions of other encodings.
+	if encodings, _ := listRelatedEncodings(entry.Publisher, entry.Name); len(encodings) > 1 && !isRecovered {
+		// A repair of the second release sets no flag of lost marks. The reservation then keeps joined encodings joined.
 		marks = entry.getReservationMarks(entry.Edition).appendTo(marks)
 	}
 	return marks

@@ -102,17 +102,16 @@ func (c Client) selectEncoding(ctx context.Context, heads []head) (Entry, error)
 	if latest == first.current {
 		return latest, nil
 	}
-	// After a loss of marks, the others may be among them.
-	pairs := []MarkPair{first.current.getReservationMarks(first.current.Edition), voter.GetLossMarks(first.name.getAddress())}
-	for _, stored := range first.chunks {
-		if stored.Entry == first.current {
-			pairs = append(pairs, first.name.getSupersessionMarks(stored.Key))
-		}
-	}
-	for _, pair := range pairs {
-		if isMarked, err := c.findMarks(ctx, pair); isMarked || err != nil {
+	if index := slices.IndexFunc(first.chunks, func(stored EntryChunk) bool { return stored.Entry == first.current }); index >= 0 {
+		if isSuperseded, err := c.findMarks(ctx, first.name.getSupersessionMarks(first.chunks[index].Key)); isSuperseded || err != nil {
 			return latest, err
 		}
+	}
+	if hasLostMarks, err := c.findMarks(ctx, voter.GetLossMarks(first.name.getAddress())); hasLostMarks || err != nil {
+		return Entry{}, cmp.Or(err, fmt.Errorf("%w: the voters cannot tell which spelling was published last; publishing the name again ends that", download.ErrTimeout))
+	}
+	if isReserved, err := c.findMarks(ctx, first.current.getReservationMarks(first.current.Edition)); isReserved || err != nil {
+		return latest, err
 	}
 	return first.current, nil
 }

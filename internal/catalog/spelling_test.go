@@ -1,14 +1,19 @@
 package catalog_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/voter"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 func TestEachReleaseContinuesTheSpellingOfTheOther(t *testing.T) {
@@ -55,14 +60,28 @@ func TestPublicationEndsTheTimeoutOfAnotherEncoding(t *testing.T) {
 	})
 }
 
-func TestRepairKeepsTheEncodingsOfANameJoined(t *testing.T) {
+func TestRepairGivesNoOtherEncodingPrecedence(t *testing.T) {
 	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
-		// Saved as plain chunks, the entries are as if their voters were lost.
-		a.saveWithoutMarks(a.makeEntry("χάρτες", 1, 1))
-		expected := a.makeEntry("ΧΆΡΤΕΣ", 2, 2)
-		a.saveWithoutMarks(expected)
+		a.saveWithoutReservation(a.makeEntry("ΧΆΡΤΕΣ", 1, 1))
+		a.saveWithoutReservation(a.makeEntry("ΧΆΡΤΕΣ", 2, 2))
+		expected := a.saveWithoutReservation(a.makeEntry("χάρτες", 1, 3))
 		must(a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, All: true}))
-		if actual, err := a.addClient().Resolve(t.Context(), "test", "χάρτες"); actual != expected {
+		a.requireCurrent(expected)
+
+		// After a loss of marks, either encoding may have the later publication.
+		client := a.addClient()
+		var lossMarks []wire.SavedKey
+		for shard := range 16 {
+			for _, key := range voter.GetLossMarks(chunk.Key{byte(shard << 4)}) {
+				lossMarks = append(lossMarks, wire.SavedKey{Key: key, Authorization: a.Publisher.Authorize(a.Network.ID, key)})
+			}
+			must(0, client.Backend.WriteCatalog(t.Context(), catalog.Write{Marks: lossMarks[2*shard:]}))
+		}
+		if entry, err := client.Resolve(t.Context(), "test", "χάρτες"); !errors.Is(err, download.ErrTimeout) {
+			t.Errorf("resolved to %+v, %v; expected a timeout", entry, err)
+		}
+		expected = a.publish(client, "ΧΆΡΤΕΣ", 4)
+		if actual, err := client.Resolve(t.Context(), "test", "χάρτες"); actual != expected {
 			t.Errorf("resolved to %+v, %v; expected %+v", actual, err, expected)
 		}
 	})
