@@ -16,7 +16,8 @@ import (
 
 var (
 	releasedBinaryPath = flag.String("released-binary", "", "absolute path of the first release's lumen binary, for TestUpgradeUnderLoad")
-	upgradeNodeCount   = flag.Int("upgrade-nodes", 36, "number of nodes of TestUpgradeUnderLoad, of which every third is behind strict NAT")
+	secondReleasePath  = flag.String("second-release", "", "absolute path of the second release's lumen binary, for TestUpgradeFromSecondReleaseUnderLoad")
+	upgradeNodeCount   = flag.Int("upgrade-nodes", 36, "number of nodes of each upgrade test, of which every third is behind strict NAT")
 )
 
 type upgradePhase int
@@ -26,7 +27,7 @@ const (
 	// In bootstrapUpgradePhase, fewer than 5 nodes have been upgraded.
 	bootstrapUpgradePhase
 	upgradingPhase
-	// repairedPhase begins when `lumen network repair` has ended.
+	// repairedPhase begins when `lumen network repair` has ended, or an upgrade that needs no repair.
 	repairedPhase
 	rollbackPhase
 	secondUpgradePhase
@@ -53,6 +54,20 @@ func listAllowedExitCodes(o operation) []int {
 		return []int{exitSuccess, exitRefused}
 	default:
 		return []int{exitSuccess}
+	}
+}
+
+// listSecondReleaseExitCodes makes no exception for an upgrade from a release with voters. The timeout
+// of an absent key is only 5 s, so it may expire while nodes restart.
+func listSecondReleaseExitCodes(o operation) []int {
+	isSteady := o.StartPhase == o.EndPhase && slices.Contains([]upgradePhase{repairedPhase, finalPhase}, o.StartPhase)
+	switch {
+	case o.Kind != absentOperation:
+		return []int{exitSuccess}
+	case isSteady:
+		return []int{exitNotFound}
+	default:
+		return []int{exitNotFound, exitTimeout}
 	}
 }
 
@@ -99,12 +114,12 @@ func (m *machine) assertNameResolves(cid string) {
 	}
 }
 
-func TestUpgradeUnderLoad(t *testing.T) {
-	if *releasedBinaryPath == "" {
-		t.Skip("-released-binary is not set")
-	}
-	const steadyTime = 10 * time.Second
-	n := createNetworkWith(t, *releasedBinaryPath)
+// steadyTime is the duration of each phase without restarts.
+const steadyTime = 10 * time.Second
+
+// startReleasedNetwork returns ready nodes of releasePath, and a reachable client and one behind NAT of each binary.
+func startReleasedNetwork(t *testing.T, releasePath string) (n *network, releasedClients, newClients []*machine) {
+	n = createNetworkWith(t, releasePath)
 	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
 	for index := len(n.nodes); index < *upgradeNodeCount; index++ {
 		if index%3 == 0 {
@@ -116,12 +131,19 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	for _, node := range n.nodes {
 		node.waitUntil(2*time.Minute, "the node is ready", lumen.Status.IsReady)
 	}
-	releasedClients := []*machine{n.addMachine(n.addHost(ipv4Only)), n.addMachine(n.addHomeHost(strictNAT))}
+	releasedClients = []*machine{n.addMachine(n.addHost(ipv4Only)), n.addMachine(n.addHomeHost(strictNAT))}
 	n.binaryPath = *binaryPath
-	newClients := []*machine{n.addMachine(n.addHost(ipv4Only)), n.addMachine(n.addHomeHost(strictNAT))}
+	return n, releasedClients, []*machine{n.addMachine(n.addHost(ipv4Only)), n.addMachine(n.addHomeHost(strictNAT))}
+}
+
+func TestUpgradeUnderLoad(t *testing.T) {
+	if *releasedBinaryPath == "" {
+		t.Skip("-released-binary is not set")
+	}
+	n, releasedClients, newClients := startReleasedNetwork(t, *releasedBinaryPath)
 	coordinator := newClients[0]
 
-	w := &workload{t: t}
+	w := &workload{t: t, listAllowedExitCodes: listAllowedExitCodes}
 	t.Cleanup(w.checkHistory)
 	stopClients := w.startClients(slices.Concat(releasedClients, newClients))
 	time.Sleep(steadyTime)
@@ -156,4 +178,48 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	w.forEachFile(releasedClients[0], w.getFile)
 	w.forEachFile(newClients[1], w.getFile)
 	w.forEachFile(coordinator, w.checkFile)
+}
+
+// No step of this upgrade needs `lumen network repair`, and the rollback covers every node.
+func TestUpgradeFromSecondReleaseUnderLoad(t *testing.T) {
+	if *secondReleasePath == "" {
+		t.Skip("-second-release is not set")
+	}
+	n, releasedClients, newClients := startReleasedNetwork(t, *secondReleasePath)
+	w := &workload{t: t, listAllowedExitCodes: listSecondReleaseExitCodes}
+	t.Cleanup(w.checkHistory)
+	publishEdition := func(publisher *machine) (cid string) {
+		cid = publisher.putFile(1000).cid
+		publisher.runLumen("catalog", "add", cid, "--name", "upgrade")
+		return cid
+	}
+	assertEdition := func(cid string) {
+		releasedClients[1].assertNameResolves(cid)
+		newClients[1].assertNameResolves(cid)
+	}
+	edition := publishEdition(releasedClients[0])
+	stopClients := w.startClients(slices.Concat(releasedClients, newClients))
+	time.Sleep(steadyTime)
+
+	w.setPhase(upgradingPhase)
+	w.replaceBinary(n.nodes, *binaryPath)
+	w.setPhase(repairedPhase)
+	assertEdition(edition)
+	edition = publishEdition(newClients[0])
+	time.Sleep(steadyTime)
+
+	w.setPhase(rollbackPhase)
+	w.replaceBinary(n.nodes, *secondReleasePath)
+	assertEdition(edition)
+	edition = publishEdition(releasedClients[0])
+	w.forEachFile(releasedClients[0], w.getFile)
+	w.setPhase(secondUpgradePhase)
+	w.replaceBinary(n.nodes, *binaryPath)
+
+	w.setPhase(finalPhase)
+	assertEdition(edition)
+	time.Sleep(steadyTime)
+	stopClients()
+	w.forEachFile(newClients[1], w.getFile)
+	w.forEachFile(newClients[0], w.checkFile)
 }

@@ -59,7 +59,8 @@ type acknowledgedFile struct {
 
 // workload runs the commands of clients, and records every result. It is safe for concurrent use.
 type workload struct {
-	t *testing.T
+	t                    *testing.T
+	listAllowedExitCodes func(operation) []int
 
 	mutex      sync.Mutex // Guards the fields below.
 	phase      upgradePhase
@@ -94,7 +95,7 @@ func (w *workload) runOperation(client *machine, o operation, input []byte, veri
 	command, startTime := client.buildLumenCommand(ctx, arguments...), time.Now()
 	command.Stdin = bytes.NewReader(input)
 	command.Stderr = &diagnostics
-	o.IsReleased = client.binaryPath == *releasedBinaryPath
+	o.IsReleased = client.binaryPath != *binaryPath
 	o.StartPhase = w.getPhase()
 	if output, err := command.Output(); err == nil {
 		o.Violation = verify(output)
@@ -213,7 +214,7 @@ func (w *workload) startClients(clients []*machine) (stop func()) {
 func (w *workload) checkHistory() {
 	durations := make(map[string][]time.Duration)
 	for _, o := range w.operations {
-		if allowed := listAllowedExitCodes(o); o.Violation != "" || !slices.Contains(allowed, o.ExitCode) {
+		if allowed := w.listAllowedExitCodes(o); o.Violation != "" || !slices.Contains(allowed, o.ExitCode) {
 			w.t.Errorf("%+v: expected no violation, and an exit code in %v", o, allowed)
 		}
 		group := fmt.Sprintf("%v: %s, released client: %t, exit code %d", o.StartPhase, o.Kind, o.IsReleased, o.ExitCode)
