@@ -19,12 +19,13 @@ const (
 	FalseNotFound       = "false_not_found"
 	UnderReceipted      = "under_receipted"
 	LostAfterAck        = "lost_after_ack"
+	SendRatio           = "send_ratio"
 	UnadvertisedMessage = string(history.UnadvertisedMessage)
 	UnansweredRequest   = string(history.UnansweredRequest)
 )
 
 // Kinds lists every kind of violation.
-var Kinds = []string{WrongData, FalseNotFound, UnderReceipted, LostAfterAck, UnadvertisedMessage, UnansweredRequest}
+var Kinds = []string{WrongData, FalseNotFound, UnderReceipted, LostAfterAck, UnadvertisedMessage, UnansweredRequest, SendRatio}
 
 // Violation is Count breaches of one promise.
 type Violation struct {
@@ -40,13 +41,18 @@ type Checker struct {
 	faults  faultIndex
 	// uploads holds the first acknowledged upload of each file.
 	uploads map[int]*history.Operation
+	// publications holds the acknowledged publication of each name, by file.
+	publications map[int]*history.Operation
 }
 
 // New indexes h.
 func New(h *history.History) *Checker {
-	c := &Checker{history: h, faults: newFaultIndex(h), uploads: map[int]*history.Operation{}}
+	c := &Checker{history: h, faults: newFaultIndex(h), uploads: map[int]*history.Operation{}, publications: map[int]*history.Operation{}}
 	parts := map[int][]*history.Operation{}
 	for _, upload := range h.Operations {
+		if upload.Kind == trace.Publish && upload.Outcome == history.Success {
+			c.publications[upload.File] = upload
+		}
 		if upload.Kind != trace.Upload || upload.Outcome != history.Success {
 			continue
 		}
@@ -99,7 +105,7 @@ func (c *Checker) FindViolations() []Violation {
 			})
 		}
 	}
-	return violations
+	return append(violations, checkSendRatio(c.history)...)
 }
 
 type addViolation func(kind string, count int, detail string)
@@ -122,20 +128,56 @@ func (c *Checker) checkFetch(fetch *history.Operation, add addViolation) {
 	}
 	add(WrongData, outcomes[history.WrongData], fetch.Error)
 
+	if fetch.Kind == trace.Survey {
+		if countFailures(outcomes) > 0 && c.canReachNetwork(fetch) {
+			add(UnansweredRequest, 1, fmt.Sprintf("%s after %.1f s: %s", fetch.Outcome, fetch.Elapsed, fetch.Error))
+		}
+		return
+	}
 	upload := c.findUpload(fetch)
 	if upload == nil {
 		return
 	}
-	if c.hasSignerOfEveryChunk(upload, fetch, func(int) bool { return true }) {
-		add(FalseNotFound, outcomes[history.NotFound], fetch.Error)
+	add(FalseNotFound, outcomes[history.NotFound], fetch.Error)
+
+	failureCount := countFailures(outcomes)
+	if failureCount == 0 {
+		return
 	}
-	// A stream overloads the signers of its own chunk, so it may time out.
-	hasFailed := slices.Contains([]history.Outcome{history.NotFound, history.Timeout, history.Refused, history.Failure}, fetch.Outcome)
-	mayTimeOut := fetch.Kind == trace.Stream || fetch.Kind.IsArchiveOperation()
-	if hasFailed && !mayTimeOut && c.IsPromised(fetch) {
-		add(LostAfterAck, 1, fmt.Sprintf("%s after %.1f s; the first chunk's signers are %v: %s",
-			fetch.Outcome, fetch.Elapsed, upload.SavedChunks[0].Signers, fetch.Error))
+	excusedCount := c.countExcusedFailures(fetch)
+	add(LostAfterAck, failureCount-excusedCount, fmt.Sprintf("%s after %.1f s; the first chunk's signers are %v: %s",
+		fetch.Outcome, fetch.Elapsed, upload.SavedChunks[0].Signers, fetch.Error))
+	if fetch.Stream != nil {
+		add(UnansweredRequest, fetch.Stream.UnansweredCount-excusedCount, "a timeout without data or a rejection")
 	}
+}
+
+// countFailures counts the outcomes in which the product reported an error.
+func countFailures(outcomes map[history.Outcome]int) int {
+	return outcomes[history.NotFound] + outcomes[history.Timeout] + outcomes[history.Refused] + outcomes[history.Failure]
+}
+
+// countExcusedFailures returns how many of the failed requests of operation did not have to succeed.
+func (c *Checker) countExcusedFailures(operation *history.Operation) (count int) {
+	if operation.Stream == nil {
+		if c.IsPromised(operation) {
+			return 0
+		}
+		return 1
+	}
+	for index, latency := range operation.Stream.LatencyMilliseconds {
+		if latency >= 0 {
+			continue
+		}
+		// The end of a failed request is not recorded, so it is taken to last until its timeout.
+		request, offset := *operation, trace.Seconds(operation.Stream.StartMilliseconds[index])/1000
+		request.Start += offset
+		request.Elapsed = min(operation.Elapsed-offset, trace.ComputeTimeout(operation.Ideal))
+		if !c.IsPromised(&request) {
+			count++
+		}
+	}
+	return count
 }
 
 // findUpload returns the upload of fetch's file, if it was acknowledged before fetch started.
@@ -150,43 +192,58 @@ func (c *Checker) findUpload(fetch *history.Operation) *history.Operation {
 // IsSaved reports whether fetch's file was acknowledged before fetch started.
 func (c *Checker) IsSaved(fetch *history.Operation) bool { return c.findUpload(fetch) != nil }
 
-// IsAvailable reports whether, throughout fetch, every chunk had a signer that kept its disk and
-// was reachable from the reader.
+// IsAvailable reports whether, at every moment of fetch, every chunk had a signer that kept its disk and
+// was reachable from the reader. An overloaded signer counts as reachable.
 func (c *Checker) IsAvailable(fetch *history.Operation) bool {
 	upload := c.findUpload(fetch)
-	return upload != nil && c.hasSignerOfEveryChunk(upload, fetch, func(signer int) bool { return c.isConnected(signer, fetch) })
-}
-
-// IsPromised reports whether fetch had to succeed: it is available from signers that were not
-// overloaded, to a reader whose own link had no fault. A reader with no state reaches nobody
-// without a bootstrap peer.
-func (c *Checker) IsPromised(fetch *history.Operation) bool {
-	upload, during := c.findUpload(fetch), getInterval(fetch)
-	canJoin := !fetch.Client.IsNew || slices.ContainsFunc(c.history.Runs[0].Bootstrap, func(peer int) bool {
-		return c.faults.isRecorded[peer] && c.isConnected(peer, fetch)
+	return upload != nil && !slices.ContainsFunc(upload.SavedChunks, func(chunk history.SavedChunk) bool {
+		intactSigners := c.listIntact(chunk.Signers, interval{upload.Start, upload.Start + chunk.Time}, fetch)
+		return !c.faults.hasReachableNode(intactSigners, fetch)
 	})
-	return upload != nil && canJoin && !c.faults.isOverloaded(fetch.Client.Node, during) &&
-		c.hasSignerOfEveryChunk(upload, fetch, func(signer int) bool {
-			return c.isConnected(signer, fetch) && !c.faults.isOverloaded(signer, during)
-		})
 }
 
-func (c *Checker) isConnected(signer int, fetch *history.Operation) bool {
-	reader, during := fetch.Client.Node, getInterval(fetch)
-	return !c.faults.isDisconnected(signer, reader, during) && !c.faults.isDisconnected(reader, signer, during)
-}
-
-// hasSignerOfEveryChunk considers the signers that cannot have lost the chunk by the end of fetch.
-func (c *Checker) hasSignerOfEveryChunk(upload, fetch *history.Operation, isEligible func(signer int) bool) bool {
-	for _, chunk := range upload.SavedChunks {
-		stored := interval{upload.Start, upload.Start + chunk.Time}
-		if !slices.ContainsFunc(chunk.Signers, func(signer int) bool {
-			return !c.faults.mayHaveLost(signer, stored, fetch.GetEnd()) && isEligible(signer)
-		}) {
-			return false
-		}
+// IsPromised reports whether fetch had to succeed. A publication is a write, which may be refused.
+func (c *Checker) IsPromised(fetch *history.Operation) bool {
+	switch fetch.Kind {
+	case trace.Publish:
+		return false
+	case trace.Resolve:
+		return c.canReachNetwork(fetch) && c.isNameAvailable(fetch)
+	default:
+		return c.canReachNetwork(fetch) && c.IsAvailable(fetch)
 	}
-	return true
+}
+
+// canReachNetwork reports whether the client could reach a storage node at every moment of operation. For
+// a client with no state, that has to be a bootstrap peer.
+func (c *Checker) canReachNetwork(operation *history.Operation) bool {
+	peers := c.faults.storageNodes
+	if operation.Client.IsNew {
+		peers = slices.DeleteFunc(slices.Clone(c.history.Runs[0].Bootstrap), func(peer int) bool { return !c.faults.isRecorded[peer] })
+	}
+	return c.faults.hasReachableNode(peers, operation)
+}
+
+// isNameAvailable reports whether too few nodes failed after the publication to include all 5 signers of its
+// entry. Those are not recorded, so the limit is 4 nodes, or a tenth of a larger network, which includes
+// them with a probability below 1e-5.
+func (c *Checker) isNameAvailable(resolution *history.Operation) bool {
+	publication := c.publications[resolution.File]
+	if publication == nil || publication.GetEnd() > resolution.Start || len(c.history.Runs) < c.history.Runs[0].MachineCount {
+		return false
+	}
+	stored := getInterval(publication)
+	candidates := slices.DeleteFunc(slices.Clone(c.faults.storageNodes), func(node int) bool {
+		return slices.ContainsFunc(c.faults.listDisconnections(node, publication.Client.Node), stored.isWithin)
+	})
+	intactNodes := c.listIntact(candidates, stored, resolution)
+	failedCount := len(candidates) - len(intactNodes) + c.faults.countMostUnreachable(intactNodes, resolution)
+	return failedCount < max(requiredSignerCount, len(candidates)/10)
+}
+
+// listIntact returns the nodes that cannot have lost, by the end of fetch, a chunk that they got during stored.
+func (c *Checker) listIntact(nodes []int, stored interval, fetch *history.Operation) []int {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return c.faults.mayHaveLost(node, stored, fetch.GetEnd()) })
 }
 
 func getInterval(operation *history.Operation) interval {

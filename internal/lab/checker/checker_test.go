@@ -64,7 +64,7 @@ func TestNothingIsPromisedBeforeTheAcknowledgement(t *testing.T) {
 
 // In each case nodes 0 to 3 are destroyed, so the first chunk depends on node 4.
 func TestFaultsOfTheLastSigner(t *testing.T) {
-	excused, onlyFalse, both := []string(nil), []string{FalseNotFound}, []string{FalseNotFound, LostAfterAck}
+	onlyFalse, both := []string{FalseNotFound}, []string{FalseNotFound, LostAfterAck}
 	for _, test := range []struct {
 		name          string
 		kind          trace.FaultKind
@@ -77,7 +77,10 @@ func TestFaultsOfTheLastSigner(t *testing.T) {
 		{"crash after the fetch", trace.Crash, 31, 40, []int{4}, both},
 		{"power loss before the fetch", trace.PowerLoss, 13, 15, []int{4}, both},
 		{"pause", trace.Pause, 15, 40, []int{4}, onlyFalse},
-		{"overload", trace.DiskStall, 15, 40, []int{4}, onlyFalse},
+		{"stalled disk", trace.DiskStall, 15, 40, []int{4}, both},
+		{"limited CPU", trace.CPULimit, 15, 40, []int{4}, both},
+		{"slow link", trace.LinkChange, 15, 40, []int{4}, both},
+		{"slow link of the reader", trace.LinkChange, 15, 40, []int{reader}, both},
 		{"full disk", trace.DiskFull, 15, 40, []int{4}, both},
 		{"drain", trace.Drain, 15, 40, []int{4}, both},
 		{"other version throughout", trace.Version, 15, 40, []int{4}, both},
@@ -85,9 +88,9 @@ func TestFaultsOfTheLastSigner(t *testing.T) {
 		{"partition from the reader", trace.Partition, 15, 40, []int{4}, onlyFalse},
 		{"partition with the reader", trace.Partition, 15, 40, []int{4, reader}, both},
 		{"outage of the reader", trace.Outage, 15, 40, []int{reader}, onlyFalse},
-		{"disk destroyed after the upload", trace.Destroy, 13, 14, []int{4}, excused},
+		{"disk destroyed after the upload", trace.Destroy, 13, 14, []int{4}, onlyFalse},
 		{"disk destroyed before the upload", trace.Destroy, 5, 6, []int{4}, both},
-		{"snapshot from before the upload", trace.Restore, 5, 15, []int{4}, excused},
+		{"snapshot from before the upload", trace.Restore, 5, 15, []int{4}, onlyFalse},
 		{"snapshot from after the upload", trace.Restore, 13, 15, []int{4}, both},
 		{"snapshot restored after the fetch", trace.Restore, 5, 40, []int{4}, both},
 	} {
@@ -109,6 +112,108 @@ func TestNewReaderNeedsOneBootstrapPeer(t *testing.T) {
 	expectViolations(t, h)
 	h.Operations[1].Client.IsNew = false
 	expectViolations(t, h, LostAfterAck)
+}
+
+func TestSignersCountAsDownOnlyWhileTheyAre(t *testing.T) {
+	h := buildHistory(history.Timeout)
+	addFault(h, trace.Crash, 15, 22, 0, 1, 2, 3)
+	addFault(h, trace.Pause, 25, 40, 4)
+	expectViolations(t, h, LostAfterAck)
+	addFault(h, trace.Outage, 28, 29, 0, 1, 2, 3)
+	expectViolations(t, h)
+}
+
+func TestBootstrapPeersCountAsDownOnlyWhileTheyAre(t *testing.T) {
+	h := buildHistory(history.Timeout)
+	h.Runs[0].Bootstrap, h.Operations[1].Client.IsNew = []int{0, 1}, true
+	addFault(h, trace.Crash, 15, 22, 0)
+	addFault(h, trace.Crash, 25, 40, 1)
+	expectViolations(t, h, LostAfterAck)
+}
+
+func TestEachRequestOfAStreamIsChecked(t *testing.T) {
+	h := buildHistory(history.Timeout)
+	stream := &history.Stream{
+		StartMilliseconds: []int32{0, 1000, 5000, 6000, 7000}, LatencyMilliseconds: []int32{-1, 20, -1, -1, -1},
+		Outcomes: map[history.Outcome]int{history.Success: 1, history.Timeout: 3, history.Unfinished: 1},
+	}
+	h.Operations[1].Kind, h.Operations[1].Stream = trace.Stream, stream
+	expectCount := func(expected int) {
+		t.Helper()
+		if violations := New(h).FindViolations(); len(violations) != 1 || violations[0].Kind != LostAfterAck || violations[0].Count != expected {
+			t.Errorf("violations are %+v, expected %d of %s", violations, expected, LostAfterAck)
+		}
+	}
+	expectCount(3)
+	addFault(h, trace.Crash, 15, 22, 0, 1, 2, 3, 4)
+	expectCount(2)
+	stream.UnansweredCount = 2
+	expectViolations(t, h, LostAfterAck, UnansweredRequest)
+}
+
+// buildNameHistory has a publication from 14 s to 15 s, and a resolution from 20 s to 30 s.
+func buildNameHistory(publicationOutcome, resolutionOutcome history.Outcome) *history.History {
+	h := buildHistory(resolutionOutcome)
+	h.Operations[1].Kind = trace.Resolve
+	h.Operations = append(h.Operations, &history.Operation{
+		ID: 3, Kind: trace.Publish, Start: 14, Client: history.Client{Node: reader + 1}, Result: history.Result{Outcome: publicationOutcome, Elapsed: 1},
+	})
+	return h
+}
+
+func TestAcknowledgedNameHasToResolve(t *testing.T) {
+	expectViolations(t, buildNameHistory(history.Refused, history.Skipped))
+	expectViolations(t, buildNameHistory(history.Timeout, history.Timeout))
+	expectViolations(t, buildNameHistory(history.Success, history.NotFound), FalseNotFound, LostAfterAck)
+
+	h := buildNameHistory(history.Success, history.Timeout)
+	addFault(h, trace.Crash, 13, 40, 8) // It was down during the publication, and so is no signer.
+	addFault(h, trace.Crash, 16, 40, 0, 1, 2)
+	addFault(h, trace.Destroy, 16, 17, 3)
+	expectViolations(t, h, LostAfterAck)
+	addFault(h, trace.Pause, 16, 40, 5)
+	expectViolations(t, h)
+	for node := 100; node < 200; node++ {
+		h.Runs[0].StorageNodes = append(h.Runs[0].StorageNodes, node)
+	}
+	expectViolations(t, h, LostAfterAck)
+}
+
+func TestSurveyHasToEnd(t *testing.T) {
+	h := buildHistory(history.Timeout)
+	h.Operations[1].Kind = trace.Survey
+	expectViolations(t, h, UnansweredRequest)
+	addFault(h, trace.Outage, 15, 40, reader)
+	expectViolations(t, h)
+}
+
+func TestSendRatio(t *testing.T) {
+	for name, test := range map[string]struct {
+		fileSize   trace.Bytes
+		counters   history.Counters
+		isViolated bool
+	}{
+		"under the limit":           {20e6, history.Counters{history.SentBytes: 29e6}, false},
+		"at the limit":              {20e6, history.Counters{history.SentBytes: 30e6}, true},
+		"repair is not charged":     {20e6, history.Counters{history.SentBytes: 90e6, history.BackgroundBytes: 61e6}, false},
+		"overhead of small reads":   {1e3, history.Counters{history.SentBytes: 90e6, history.HedgedBytes: 9e6}, false},
+		"duplicates of small reads": {1e3, history.Counters{history.HedgedBytes: 9e6, history.DuplicateBytes: 1e6}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := buildHistory(history.Success)
+			h.Operations[1].Size = test.fileSize
+			h.Samples = []*history.Sample{
+				{Time: history.SetupTime, Counters: history.Counters{history.SentBytes: 1e9}},
+				{Time: 25, Counters: history.Counters{history.DeliveredBytes: 20e6}},
+			}
+			h.UnmeasuredSamples = []*history.Sample{{Time: 30, Counters: test.counters}}
+			if test.isViolated {
+				expectViolations(t, h, SendRatio)
+			} else {
+				expectViolations(t, h)
+			}
+		})
+	}
 }
 
 func TestSignersOfAMissingMachineAreNotAssumedAlive(t *testing.T) {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
@@ -43,18 +44,21 @@ func MergeFaults(h *history.History) []*FaultSpan {
 	return spans
 }
 
-// interval is the time from an operation's start to its end.
+// interval is the duration of an operation or a disconnection.
 type interval struct{ start, end trace.Seconds }
 
 func (i interval) overlaps(begin, finish trace.Seconds) bool {
 	return begin <= i.end+clockMargin && finish >= i.start-clockMargin
 }
 
+func (i interval) isWithin(outer interval) bool { return outer.start <= i.start && i.end <= outer.end }
+
 // faultIndex answers what the faults did to a node.
 type faultIndex struct {
 	byNode map[int][]*FaultSpan
-	// isRecorded holds the storage nodes whose machine has a history. Nothing is known of the others.
-	isRecorded map[int]bool
+	// storageNodes and isRecorded hold the storage nodes whose machine has a history. Nothing is known of the others.
+	storageNodes []int
+	isRecorded   map[int]bool
 }
 
 func newFaultIndex(h *history.History) faultIndex {
@@ -65,6 +69,7 @@ func newFaultIndex(h *history.History) faultIndex {
 		}
 	}
 	for _, run := range h.Runs {
+		index.storageNodes = append(index.storageNodes, run.StorageNodes...)
 		for _, node := range run.StorageNodes {
 			index.isRecorded[node] = true
 		}
@@ -92,37 +97,67 @@ func (x faultIndex) mayHaveLost(signer int, upload interval, by trace.Seconds) b
 	return !x.isRecorded[signer]
 }
 
-// isDisconnected reports whether node was down, or cut off from peer, at any time during fetch.
-func (x faultIndex) isDisconnected(node, peer int, fetch interval) bool {
+// listDisconnections returns the intervals in which node was down, or cut off from peer. A restart is an instant.
+func (x faultIndex) listDisconnections(node, peer int) (disconnections []interval) {
 	for _, span := range x.byNode[node] {
-		isInForce := fetch.overlaps(span.Begin, span.Finish)
-		hasBegun, hasFinished := fetch.overlaps(span.Begin, span.Begin), fetch.overlaps(span.Finish, span.Finish)
-		var isCutOff bool
+		whole, begin, finish := interval{span.Begin, span.Finish}, interval{span.Begin, span.Begin}, interval{span.Finish, span.Finish}
 		switch span.Kind {
 		case trace.Partition:
-			isCutOff = isInForce && !span.Nodes[peer]
+			if !span.Nodes[peer] {
+				disconnections = append(disconnections, whole)
+			}
 		case trace.Version, trace.Clock, trace.Address, trace.Rebind:
-			isCutOff = hasBegun || hasFinished
+			disconnections = append(disconnections, begin, finish)
 		case trace.Restore:
-			isCutOff = hasFinished
+			disconnections = append(disconnections, finish)
 		case trace.Drain:
 			// A node stops only after it has drained, and then other nodes keep its promise.
 		default:
-			isCutOff = isInForce && (span.Kind.EndsProcess() || span.Kind == trace.Pause || span.Kind == trace.Outage)
-		}
-		if isCutOff {
-			return true
+			if span.Kind.EndsProcess() || span.Kind == trace.Pause || span.Kind == trace.Outage {
+				disconnections = append(disconnections, whole)
+			}
 		}
 	}
-	return false
+	return disconnections
 }
 
-func (x faultIndex) isOverloaded(node int, fetch interval) bool {
-	for _, span := range x.byNode[node] {
-		isOverload := span.Kind == trace.LinkChange || span.Kind == trace.DiskStall || span.Kind == trace.CPULimit
-		if isOverload && fetch.overlaps(span.Begin, span.Finish) {
-			return true
+// listPathFailures returns the intervals of operation in which its client could not reach node, widened by clockMargin.
+func (x faultIndex) listPathFailures(node int, operation *history.Operation) (failures []interval) {
+	client, during := operation.Client.Node, getInterval(operation)
+	for _, i := range slices.Concat(x.listDisconnections(node, client), x.listDisconnections(client, node)) {
+		if during.overlaps(i.start, i.end) {
+			failures = append(failures, interval{i.start - clockMargin, i.end + clockMargin})
 		}
 	}
-	return false
+	return failures
+}
+
+// countMostUnreachable returns the largest number of nodes that the client of operation could not reach at one moment.
+func (x faultIndex) countMostUnreachable(nodes []int, operation *history.Operation) (maxCount int) {
+	var failuresByNode [][]interval
+	moments := map[trace.Seconds]bool{}
+	for _, node := range nodes {
+		if failures := x.listPathFailures(node, operation); len(failures) > 0 {
+			failuresByNode = append(failuresByNode, failures)
+			for _, failure := range failures {
+				moments[max(failure.start, operation.Start)] = true
+			}
+		}
+	}
+	for moment := range moments {
+		count := 0
+		for _, failures := range failuresByNode {
+			if slices.ContainsFunc(failures, interval{moment, moment}.isWithin) {
+				count++
+			}
+		}
+		maxCount = max(maxCount, count)
+	}
+	return maxCount
+}
+
+// hasReachableNode reports whether, at every moment of operation, its client could reach one of nodes.
+func (x faultIndex) hasReachableNode(nodes []int, operation *history.Operation) bool {
+	isAlwaysReachable := func(node int) bool { return len(x.listPathFailures(node, operation)) == 0 }
+	return slices.ContainsFunc(nodes, isAlwaysReachable) || x.countMostUnreachable(nodes, operation) < len(nodes)
 }

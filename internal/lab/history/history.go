@@ -22,6 +22,8 @@ type History struct {
 	Incidents  []*Incident
 	Samples    []*Sample
 	Ends       []*End
+	// UnmeasuredSamples have been taken out of Samples by a selection. Only the checker reads them.
+	UnmeasuredSamples []*Sample
 }
 
 func appendIfSet[T any](values []*T, value *T) []*T {

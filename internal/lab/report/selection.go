@@ -20,7 +20,9 @@ func SelectInterval(h *history.History, from, to trace.Seconds) {
 			operation.Background = operation.Start < from || operation.Start >= to
 		}
 	}
-	h.Samples = slices.DeleteFunc(h.Samples, func(sample *history.Sample) bool { return sample.Time > to })
+	isLate := func(sample *history.Sample) bool { return sample.Time > to }
+	h.UnmeasuredSamples = append(h.UnmeasuredSamples, filter(h.Samples, isLate)...)
+	h.Samples = slices.DeleteFunc(h.Samples, isLate)
 	for _, end := range h.Ends {
 		end.Time = min(end.Time, to)
 	}
