@@ -102,8 +102,8 @@ func TestRelayBudgetDelaysFetchesButCausesNoTimeout(t *testing.T) {
 		earlierCount := n.relayedCount.Load()
 		time.Sleep(3 * time.Second)
 		count := n.relayedCount.Load()
-		if count < 4 || count > 18 {
-			t.Errorf("%d relayed requests in 5 s, expected 4 to 18", count)
+		if count < 4 || count > 10 {
+			t.Errorf("%d relayed requests in 5 s, expected 4 to 10", count)
 		}
 		budgetedRate := float64(count-earlierCount) / 3
 		if budgetedRate*2*download.DefaultTimeout.Seconds() >= float64(len(n.chunks)-int(count)) {

@@ -43,10 +43,16 @@ func TestVersion2BypassesTheRelay(t *testing.T) {
 				link := netem.NewLink(5e6, 5e6, 40*time.Millisecond, 0)
 				reader := cluster.AddClient(nodetest.Options{NAT: types[1], Link: link, Config: node.Config{Version: 2}})
 				assertFetched(t, <-reader.StartFetch(t.Context(), download.Request{Key: chunk.Sum(data), Size: len(data)}), data)
+				var totalSent int64
 				for _, member := range cluster.Nodes {
-					if sent := member.Host.GetStats().SentBytes - sentBefore[member]; member != survivor && sent > int64(len(data))/2 {
+					sent := member.Host.GetStats().SentBytes - sentBefore[member]
+					totalSent += sent
+					if member != survivor && sent > int64(len(data))/2 {
 						t.Errorf("a node other than the holder sent %d bytes, so it relayed most of the %d", sent, len(data))
 					}
+				}
+				if ratio := float64(totalSent) / float64(len(data)); ratio > 1.7 {
+					t.Errorf("nodes sent %.2f bytes per byte, expected at most 1.7; a relayed transfer takes 2", ratio)
 				}
 			})
 		})
