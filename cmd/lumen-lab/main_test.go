@@ -48,6 +48,11 @@ type figures struct {
 			SuccessRatio float64 `json:"success_ratio"`
 		} `json:"groups"`
 	} `json:"download"`
+	Archive struct {
+		Groups map[string]struct {
+			Count int `json:"count"`
+		} `json:"groups"`
+	} `json:"archive"`
 	Absent struct {
 		SuccessRatio float64 `json:"success_ratio"`
 	} `json:"absent"`

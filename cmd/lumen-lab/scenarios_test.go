@@ -3,12 +3,14 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/lab/checker"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 // lightLoad keeps two or three concurrent scenarios within two cores.
@@ -70,6 +72,32 @@ func TestFaultScenarios(t *testing.T) {
 				t.Errorf("a share of %v of the absent keys gave not-found, expected at least 0.99", result.Absent.SuccessRatio)
 			}
 		})
+	}
+}
+
+// The network has 6 always-on nodes, so most voters are home nodes.
+func TestAbsentKeysWithFewAlwaysOnNodes(t *testing.T) {
+	skipUnlessFullRun(t)
+	t.Parallel()
+	checkNotFound := func(overrides string) error {
+		result := runScenario(t, 0, "absent-key", lightLoad+"nodes.count=30 time_scale=0.2 absent.rate=5 "+overrides, "--virtual")
+		if ratio := result.Absent.SuccessRatio; ratio < 0.99 {
+			return fmt.Errorf("a share of %v of the absent keys gave not-found, expected at least 0.99", ratio)
+		}
+		return nil
+	}
+	if err := checkNotFound("churn.availability=1"); err != nil {
+		t.Errorf("without churn: %v", err)
+	}
+	knownbug.ExpectFailure(t, "K27", checkNotFound(""))
+}
+
+func TestNamesResolveDuringPartitions(t *testing.T) {
+	skipUnlessFullRun(t)
+	t.Parallel()
+	result := runScenario(t, 0, "partition", lightUploads+"nodes.count=24 time_scale=0.25 timing.max_drain=32s archive.rate=2", "--virtual")
+	if result.Archive.Groups["resolve"].Count == 0 {
+		t.Error("no name was resolved, so the run proves nothing")
 	}
 }
 

@@ -12,12 +12,12 @@ import (
 const (
 	// sendRatioLimit is the exclusive limit of bytes sent per byte delivered.
 	sendRatioLimit = 1.5
-	// minArchiveFileSize is the size of the archive's smallest files.
-	minArchiveFileSize = 20e6
+	// minBulkFileSize is a tenth of the size of the archive's smallest files.
+	minBulkFileSize = 2e6
 )
 
 // checkSendRatio covers the whole workload. Duplicate data is limited in every run. All other traffic is
-// charged too if most delivered bytes are of archive files: a run of small reads measures the cost of membership.
+// charged too if most delivered bytes are of bulk downloads: a run of smaller reads measures the cost of membership.
 func checkSendRatio(h *history.History) []Violation {
 	totals := history.Counters{}
 	for _, sample := range slices.Concat(h.Samples, h.UnmeasuredSamples) {
@@ -27,7 +27,7 @@ func checkSendRatio(h *history.History) []Violation {
 	}
 	delivered := totals[history.DeliveredBytes]
 	sent, description := delivered+totals[history.DuplicateBytes]+totals[history.HedgedBytes], "bytes of data and duplicates"
-	if archiveBytes, savedBytes := sumTransfers(h); 2*archiveBytes > delivered {
+	if bulkBytes, savedBytes := sumTransfers(h); 2*bulkBytes > delivered {
 		// Nodes of an older binary do not count their background bytes.
 		if ipBytes := totals[history.SentBytes] - max(totals[history.BackgroundBytes], requiredSignerCount*savedBytes); ipBytes > sent {
 			sent, description = ipBytes, "IP bytes"
@@ -40,19 +40,19 @@ func checkSendRatio(h *history.History) []Violation {
 		sent, description, delivered, float64(sent)/float64(delivered), sendRatioLimit)}}
 }
 
-// sumTransfers returns the bytes of the workload's successful downloads of archive files, and those of its saved chunks.
-func sumTransfers(h *history.History) (archiveBytes, savedBytes int64) {
-	minSize := minArchiveFileSize * cmp.Or(h.Runs[0].Header.Scale, 1)
+// sumTransfers returns the bytes of the workload's successful bulk downloads, and those of its saved chunks.
+func sumTransfers(h *history.History) (bulkBytes, savedBytes int64) {
+	minSize := minBulkFileSize * cmp.Or(h.Runs[0].Header.Scale, 1)
 	for _, operation := range h.Operations {
 		if operation.Start < 0 {
 			continue
 		}
 		if operation.Kind == trace.Download && operation.Outcome == history.Success && float64(operation.Size) >= minSize {
-			archiveBytes += int64(operation.Size)
+			bulkBytes += int64(operation.Size)
 		}
 		for _, chunk := range slices.Concat(operation.SavedChunks, operation.ParityChunks) {
 			savedBytes += int64(chunk.Size)
 		}
 	}
-	return archiveBytes, savedBytes
+	return bulkBytes, savedBytes
 }
