@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/takedown"
@@ -143,5 +144,18 @@ func TestDenylistLineOfADirectoryWhoseEntryIsLostDeniesItsFiles(t *testing.T) {
 		gateway := client.NewGateway(GatewayOptions{Denylist: a.openDenylist(client, cid.String()+"/private")})
 		time.Sleep(5 * time.Second)
 		assertDenied(t, gateway, CID{Key: chunk.Sum(content)}.String(), true)
+	})
+}
+
+func TestUnresolvedDenylistLineCoversTheSameBytesUnderAnotherCID(t *testing.T) {
+	var violation error
+	t.Cleanup(func() { knownbug.ExpectFailure(t, "F47", violation) })
+	runEmulatedArchive(t, 5, map[string]int{"a": 2 << 20}, func(t *testing.T, a *emulatedArchive) {
+		fileCID, client := a.getFileCID("a"), a.addClient()
+		a.withholdChunks(a.cid.Key)
+		gateway := client.NewGateway(GatewayOptions{Denylist: a.openDenylist(client, a.cid.String())})
+		if requestURL(gateway, "/lumen/"+fileCID.String()).Code == http.StatusOK {
+			violation = errors.New("a file of the denied directory is served by its own CID")
+		}
 	})
 }

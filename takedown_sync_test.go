@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -88,6 +89,34 @@ func TestReaderTimesOutOnceTakedownsStopArriving(t *testing.T) {
 		_, err := newClient(a.Network, reader.Node, 0).Stat(t.Context(), a.cid, "a")
 		if elapsed := time.Since(startTime); !errors.Is(err, ErrTimeout) || elapsed > DefaultTimeout+15*time.Second {
 			t.Errorf("error %v after %v, expected ErrTimeout", err, elapsed)
+		}
+	})
+}
+
+func TestReaderAmongFirstReleasePeersGetsNoEmptyBlocklist(t *testing.T) {
+	var violation error
+	t.Cleanup(func() { knownbug.ExpectFailure(t, "K45", violation) })
+	runEmulatedArchive(t, 12, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		client, bootstrap := a.addClient(), a.Nodes[:5]
+		plan := must(client.PlanTakedown(t.Context(), a.cid, "a"))
+		for _, member := range bootstrap {
+			must(0, member.Close())
+		}
+		must(0, client.TakeDown(t.Context(), plan, a.moderator))
+		for _, member := range a.Nodes[5:] {
+			member.SetCutOff(true)
+		}
+		reader := a.CreateMember(nodetest.Options{})
+		readerAddress := reader.Host.GetPublicAddress()
+		for _, member := range bootstrap {
+			member.Options.Config.Version = 1
+			a.Start(member)
+			// Unlike the first release, an emulated node can learn takedowns from other clients.
+			member.Host.SetPartition(netem.Partition{Inbound: true, Outbound: true, Contains: func(peer netip.Addr) bool { return peer != readerAddress }})
+		}
+		a.Start(reader)
+		if blocked, err := reader.GetBlocked(t.Context()); len(blocked) == 0 && err == nil {
+			violation = errors.New("the reader goes on without takedowns")
 		}
 	})
 }

@@ -5,4 +5,4 @@
 - **Cause.** rclone resumes with `Range` and no `If-Range`, and the name was resolved again.
 - **Fix.** Its request for the rest of a file of a name gets 416.
 - **Cost.** rclone starts an interrupted file of a name again. Without `--http-no-head`, it fetches a file of over 250 MB as closed ranges, which can still straddle an edition, and so can `curl -C -` on a name. The gateway cannot tell those from ordinary ranges, and the manual has neither command.
-- **Tests.** `TestRcloneCannotResumeAFileOfAName`.
+- **Tests.** `TestRcloneCannotResumeAFileOfAName`. `TestRclonesParallelRangesAreOfOneEdition` is expected to fail.

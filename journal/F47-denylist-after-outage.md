@@ -5,4 +5,4 @@
 - **Cause.** A line was only its list of chunks, which a failed lookup left empty, and the retry delay doubled up to an hour.
 - **Fix.** A gateway also compares each request's CID, name and path with the lines, which needs no lookup. Retries follow after 2 s. The file is read every 2 s and a name's editions every 40 s, so that the lookup fits in the promised times. A line in the form of a URL is also percent-decoded.
 - **Cost.** Unavailable lines cause up to 128 lookups at a time for as long as they stay on the list. Until its lookup succeeds, a line does not cover the same bytes under another CID: refusing every CID would let one lost line stop the gateway.
-- **Tests.** `TestDenylistAppliesAfterAnOutage`, `TestDenylistLineInURLFormIsDecoded`.
+- **Tests.** `TestDenylistAppliesAfterAnOutage`, `TestDenylistLineInURLFormIsDecoded`. `TestUnresolvedDenylistLineCoversTheSameBytesUnderAnotherCID` is expected to fail.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"path"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -43,4 +45,18 @@ func TestRcloneCannotResumeAFileOfAName(t *testing.T) {
 			t.Errorf("%+v: status %d", test, response.Code)
 		}
 	}
+}
+
+func TestRclonesParallelRangesAreOfOneEdition(t *testing.T) {
+	store, roots, body := new(filestest.Store), make(map[string]manifest.CID), ""
+	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: fakeCatalog{roots: roots}})
+	for _, step := range [][2]string{{"aaaa", "bytes=0-1"}, {"bbbb", "bytes=2-3"}} {
+		roots["test/site"], _ = manifest.ParseCID(path.Base(putTree(t, store, map[string]string{"a": step[0]})))
+		body += sendRequest(handler, http.MethodGet, "/list/test/site/a", "User-Agent", rcloneAgent, "Range", step[1]).Body.String()
+	}
+	var violation error
+	if body == "aabb" {
+		violation = errors.New("the ranges are of two editions")
+	}
+	knownbug.ExpectFailure(t, "F139", violation)
 }
