@@ -15,7 +15,7 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 	blocks := f.assembly.getRequestable().subtract(s.damaged)
 	delay := s.path.estimateDelay(chunk.BlockSize) + f.engine.downlink.queueDelay + sourceQueueDelay
 	var minStallTime time.Duration
-	if budget := f.engine.overheadBudget; budget <= 0 || f.isHot && budget <= 2*initialOverheadBudget {
+	if !f.hasHedgeBudget() {
 		minStallTime = delay
 		if f.isHot {
 			minStallTime = max(delay, stallThreshold) // Every reader of a crowd waits for its turn.
@@ -36,6 +36,15 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 		}
 	}
 	return blocks
+}
+
+// hasHedgeBudget leaves reservedOverhead to the handshakes of a hot chunk, and of a short download.
+func (f *fetch) hasHedgeBudget() bool {
+	const reservedOverhead, maxShortBytes = 3 * initialOverheadBudget, 1 << 20
+	if f.isHot || f.stream.totalBytes+f.stream.followingBytes < maxShortBytes {
+		return f.engine.overheadBudget > reservedOverhead
+	}
+	return f.engine.overheadBudget > 0
 }
 
 // isTooSlow reports whether x will have taken over a quarter of the timeout, and far longer than the downlink explains.
