@@ -16,6 +16,9 @@ packets, and holds the reader at 80% of the link while that is in debt.
 - Keeping the first rate unless it fell by 30% took overload for random loss, and sent 1.69.
 - Without congestion, bursts raised the capacity to 30 times the link, and the end of the limit then sent up to 2.06.
 - A slow relay's loss limited the whole download. A link that has shown a queue now keeps its sustained rate.
+- In `overload`, the holders' own loss kept new readers at 3 kB/s long after the fault, and 3 to 9 downloads missed their deadlines. An overloaded source now
+  ends the limit, so it does not protect a policed link whose holders are overloaded too.
+- A holder that withheld the whole first window blocked all other requests. Overdue bytes now count less once nothing arrives.
 
 **Cost.** The sweep's mean slowdown rose from 1.13 to about 1.5, and its worst from 1.85 to between 6 and 8, on links of 2 s RTT. A new reader's first download needs up to
 about 8 round trips for its body on any link: 5 MB at 20 Mbit/s and 600 ms went from a slowdown of 1.05 to 1.5. A running reader's bound grows with all that it has received.

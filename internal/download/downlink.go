@@ -101,6 +101,8 @@ type downlink struct {
 	demandBytes, receivedBytes float64
 	// followingBytes is the Request.FollowingBytes of the latest fetch.
 	followingBytes float64
+	// progressAt is when bytes of a body last arrived, or when idle time ended.
+	progressAt time.Time
 	// isSeeking is set if that fetch is for a part of its chunk.
 	isSeeking bool
 	// limitedTime is how long the charges have held back requests.
@@ -116,6 +118,8 @@ type downlink struct {
 	interval    interval
 	losses      lossWindow
 	lossLimiter lossLimiter
+	// sourceOverloadedAt is the latest sign that a source is overloaded.
+	sourceOverloadedAt time.Time
 	// previousRate and wasCongested describe the last interval.
 	previousRate float64
 	wasCongested bool
@@ -165,6 +169,7 @@ func (d *downlink) resume(now time.Time, current arrivals, roundTrip time.Durati
 	}
 	d.interval = interval{startedAt: now, start: current}
 	d.burstStart = current
+	d.progressAt = now
 	d.chargedRate = 0 // This drops the rounding errors.
 	d.queueDelay = 0
 	d.standingDelay = 0
@@ -199,8 +204,7 @@ func (d *downlink) admitRequest(now time.Time) bool {
 		d.interval.isLimited = true
 		return false
 	}
-	// Overdue bytes count less as far as others have arrived, so that a slow source's ranges can be hedged.
-	if float64(max(d.chargedBytes, d.outstandingBytes/2, d.outstandingBytes-int(d.receivedBytes))) >= d.getUnprovenLimit() {
+	if float64(d.countFlightBytes(now)) >= d.getUnprovenLimit() {
 		return false
 	}
 	rate := d.capacity * (1 + min(pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain-1)*min(d.getBurstTolerance(), 1))
@@ -217,6 +221,15 @@ func (d *downlink) admitRequest(now time.Time) bool {
 	d.tokens = min(d.tokens+rate*now.Sub(d.refilledAt).Seconds(), burst)
 	d.refilledAt = now
 	return d.tokens > 0 && !d.isHeldByCap()
+}
+
+// countFlightBytes returns what counts toward getUnprovenLimit. Overdue bytes count less as far as others
+// have arrived, or once nothing arrives, so that the ranges of a slow or stalled source can be hedged.
+func (d *downlink) countFlightBytes(now time.Time) int {
+	if now.Sub(d.progressAt) > stallThreshold/2+toDuration(d.getLatency()) {
+		return d.chargedBytes
+	}
+	return max(d.chargedBytes, d.outstandingBytes/2, d.outstandingBytes-int(d.receivedBytes))
 }
 
 func (d *downlink) getTotalDemand() float64 { return d.demandBytes + d.followingBytes }

@@ -47,7 +47,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	d.updateJitter(elapsed)
 	d.updateCapacity(rate, elapsed)
 	d.updateGain(rate, elapsed)
-	d.updateLossLimit(packetCount, missedCount, rate, elapsed)
+	d.updateLossLimit(now, packetCount, missedCount, rate, elapsed)
 	d.previousRate = rate
 	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
 }

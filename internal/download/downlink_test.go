@@ -126,3 +126,17 @@ func TestSourceWithABacklogLearnsThatItsLimitHasEnded(t *testing.T) {
 		t.Errorf("a source keeps its limit of %d bytes/s after the congestion", p.maxRate)
 	}
 }
+
+func TestOverloadedSourceEndsTheLossLimit(t *testing.T) {
+	d, now := newDownlink(), time.Unix(0, 0)
+	d.updateLossLimit(now, 100, 90, minCapacity, time.Second)
+	d.observeSourceLoad(now, &path{flowCount: 1})
+	if !d.lossLimiter.isActive() {
+		t.Fatal("90% of loss set no limit")
+	}
+	d.observeSourceLoad(now, &path{flowCount: 10})
+	d.updateLossLimit(now.Add(time.Second), 100, 90, minCapacity, time.Second)
+	if d.lossLimiter.isActive() {
+		t.Errorf("the loss of an overloaded source limits the downlink to %.0f bytes/s", d.lossLimiter.linkRate)
+	}
+}

@@ -76,9 +76,7 @@ type engine struct {
 	downlink downlink
 	// isDownlinkFull says that the last step ended for lack of downlink, not of sources.
 	isDownlinkFull bool
-	// progressAt is when bytes of a body last arrived.
-	progressAt time.Time
-	streams    []*stream
+	streams        []*stream
 	// overheadBudget is how many bytes may be hedged or relayed.
 	overheadBudget float64
 	// arePeersOverloaded is set from very late or rejected probes on, until a holder answers one promptly.

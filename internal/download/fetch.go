@@ -203,7 +203,7 @@ func (f *fetch) awaitsBodyFrom(s *source) bool {
 
 // isBehindBacklog reports whether the responses to f may be waiting for others that fill the downlink.
 func (f *fetch) isBehindBacklog(now time.Time) bool {
-	return f.engine.isDownlinkFull && now.Sub(f.engine.progressAt) < stallThreshold && f.hasRequestToHolder()
+	return f.engine.isDownlinkFull && now.Sub(f.engine.downlink.progressAt) < stallThreshold && f.hasRequestToHolder()
 }
 
 func (f *fetch) isStalled() bool { return f.stallTime > min(stallThreshold, f.request.Timeout/4) }

@@ -13,6 +13,8 @@ const (
 	reservedDemand     = 3 << 20
 	// The balance is bounded, in packets, so that neither a good nor a bad past counts for long.
 	maxLossCredit, maxLossDebt = 2000, 6000
+	// For sourceOverloadTTL after a rejection without a load report, or a report of minOverloadFlowCount other readers, no loss counts.
+	minOverloadFlowCount, sourceOverloadTTL = 2, 5 * time.Second
 	// minLossDebt is more than chance explains.
 	minLossDebt = 16
 
@@ -61,8 +63,21 @@ type lossSample struct {
 
 func (l *lossLimiter) isActive() bool { return l.linkRate > 0 }
 
+// observeSourceLoad takes the state of a path after its load report. An overloaded source loses packets
+// at its own uplink, and a limit that this caused would outlast the overload.
+func (d *downlink) observeSourceLoad(now time.Time, p *path) {
+	// A rejection with a report may be due to this reader's own backlog.
+	if p.isRejecting && p.uplinkRate == 0 || p.flowCount >= minOverloadFlowCount {
+		d.sourceOverloadedAt = now
+		d.lossLimiter = lossLimiter{excessCount: min(d.lossLimiter.excessCount, 0)}
+	}
+}
+
 // updateLossLimit takes an interval in which packetCount packets were due, and bytes arrived at rate.
-func (d *downlink) updateLossLimit(packetCount, missedCount int64, rate float64, elapsed time.Duration) {
+func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64, rate float64, elapsed time.Duration) {
+	if now.Sub(d.sourceOverloadedAt) < sourceOverloadTTL+elapsed {
+		return
+	}
 	l, sample := &d.lossLimiter, &d.lossLimiter.sample
 	l.excessCount += float64(missedCount) - toleratedLossRatio*float64(packetCount-max(missedCount, 0))
 	l.excessCount = min(max(l.excessCount, -maxLossCredit), maxLossDebt)

@@ -57,6 +57,7 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 		return
 	}
 	s.path.applyReport(now, data.LoadReport, data.SpareRate)
+	f.engine.downlink.observeSourceLoad(now, s.path)
 	if x.isProbe() {
 		if now.Sub(x.sentAt) < overloadDelay/2+f.engine.host.roundTrip {
 			f.engine.arePeersOverloaded = false
@@ -162,7 +163,7 @@ func (x *exchange) receiveProgress(now time.Time, receivedBytes int) {
 	path.lastSeenAt = now
 	path.receivedBytes += int64(receivedBytes - x.receivedBytes)
 	x.fetch.engine.downlink.receivedBytes += float64(receivedBytes - x.receivedBytes)
-	x.fetch.engine.progressAt = now
+	x.fetch.engine.downlink.progressAt = now
 	x.progressAt = now
 	x.setProgress(x.expectedBytes, receivedBytes)
 	// The last fifth may be waiting for retransmissions, which say nothing about the rate.
@@ -242,6 +243,7 @@ func (x *exchange) backOff(now time.Time, rejection *wire.Reject) {
 	s.backoff = backoff/2 + x.fetch.engine.drawDuration(backoff/2)
 	s.path.retryAt = now.Add(retryAfter)
 	s.path.isRejecting = true
+	x.fetch.engine.downlink.observeSourceLoad(now, s.path)
 }
 
 func (x *exchange) receiveFailure(now time.Time) {

@@ -57,3 +57,15 @@ func TestFullDownlinkDoublesTheTimeoutOfAnOpenRequest(t *testing.T) {
 		t.Errorf("error %v after %v, expected ErrTimeout after %v", result.Err, result.Trace.Finish, 2*request.Timeout)
 	}
 }
+
+// The first holder gets requests for all that a new reader may have outstanding.
+func TestWithheldFirstWindowDoesNotBlockOtherHolders(t *testing.T) {
+	withholding, late := newHolder(100*megabit), newHolder(100*megabit)
+	late.extraDelay = 500 * time.Millisecond
+	late.isUnknown = true
+	m := newModel(t, 50*megabit, withholding, late)
+	request := m.addChunk(chunk.MaxSize / 4)
+	withholding.withheldKey = request.Key
+	m.startFetch(request)
+	m.finishWithin(12 * time.Second)
+}
