@@ -124,7 +124,7 @@ func (c *Client) AddToCatalog(ctx context.Context, cid CID, name string, publish
 	return c.getCatalog().Record(ctx, publisher, name, cid, root.Totals.Size)
 }
 
-// confirmSaved returns nil if key has its mark, or has its receipts. It then writes a mark that the voters deny.
+// confirmSaved returns nil if key has its mark, or has its receipts. In the second case it writes the mark.
 func (c *Client) confirmSaved(ctx context.Context, key ChunkKey, publisher *Publisher) error {
 	const markTimeout = 5 * time.Second
 	markCtx, cancel := context.WithTimeout(ctx, markTimeout)
@@ -139,8 +139,6 @@ func (c *Client) confirmSaved(ctx context.Context, key ChunkKey, publisher *Publ
 		return err
 	case len(health.Holders) < ReplicaCount || health.LiveReplicas == 0:
 		return &RefusedError{Key: key, ReceiptCount: len(health.Holders), Reason: "the content is not saved completely, so upload it again"}
-	case markErr != nil:
-		return nil // An entry without a name does not need the quorum of a denial.
 	}
 	return c.backend.WriteCatalog(ctx, catalog.Write{Marks: []wire.SavedKey{{Key: key, Authorization: publisher.Authorize(c.network.ID, key)}}})
 }

@@ -33,7 +33,7 @@ func (n *Node) createVoters() {
 			FS: n.config.FS, Path: n.getPath(voter.FileName), IsFirstRun: n.claimFirstRun(record.Key),
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
 			WasRolledBack: n.providers.HasLegacyChanges(n.getPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
-			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listMarkPositions,
+			GetRole: n.getVoterRole, HasData: n.hasData, CountHolders: n.countRecordedHolders, ListPositions: n.listMarkPositions,
 		}
 		n.addProblemSource(n.listVoterProblems)
 	}
@@ -74,6 +74,20 @@ func (n *Node) listKeyPositions(query voter.InventoryQuery) (positions []uint64,
 	}
 	slices.Sort(positions)
 	return positions[:min(limit, len(positions))], err
+}
+
+// countRecordedHolders returns the number of distinct holders of the first keys in the provider table.
+func (n *Node) countRecordedHolders() int {
+	const maxKeyCount = 1024
+	holders, keyCount := make(map[provider.HolderTag]bool), 0
+	_ = n.providers.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool { // An unreadable table knows no holder.
+		for _, holder := range entry.Holders {
+			holders[holder] = true
+		}
+		keyCount++
+		return keyCount < maxKeyCount
+	})
+	return len(holders)
 }
 
 func (n *Node) listVoterProblems() (problems []Problem) {

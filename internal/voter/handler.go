@@ -127,10 +127,12 @@ func (s *Service) answerBatch(ctx context.Context, from caller, requests []wire.
 			return nil, ctx.Err()
 		}
 	}
-	if table := s.config.Endpoint.Table; from.isRepair {
+	if table := s.config.Endpoint.Table; from.isRepair && !slices.ContainsFunc(requests, isPage) {
+		holderCount := s.config.Storage.CountHolders()
 		for _, answer := range answers {
 			if answer != nil {
 				answer.KnownPeerCount, answer.LivePeerCount = table.CountEntries(), table.CountLive()
+				answer.HolderCount = holderCount
 			}
 		}
 	}

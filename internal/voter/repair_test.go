@@ -311,9 +311,17 @@ func TestRepairRecoversFromAnyStoredEpoch(t *testing.T) {
 }
 
 func TestUnconfirmedRepairAfterAnUpgradeNeedsMostKnownNodes(t *testing.T) {
+	checkReachOfAnUpgradeRepair(t, 3*QuorumSize-1, 0)
+}
+
+func TestUnconfirmedRepairCountsTheHoldersOfNodesThatStartedInAPartition(t *testing.T) {
+	checkReachOfAnUpgradeRepair(t, QuorumSize-1, 5*QuorumSize)
+}
+
+func checkReachOfAnUpgradeRepair(t *testing.T, knownPeerCount, holderCount int) {
 	c := newChecker(0, 3*QuorumSize, QuorumSize)
 	defer c.stopAll()
-	c.knownPeerCount = len(c.hosts) - 1
+	c.knownPeerCount, c.holderCount = knownPeerCount, holderCount
 	for _, h := range c.hosts {
 		h.isOldBuild, h.isLegacyDisk = true, true
 	}

@@ -15,6 +15,9 @@ import (
 // repairStepTimeout is how long a step of a repair is retried.
 const repairStepTimeout = time.Minute
 
+// maxHoldersPerNode allows for three holders that are behind NAT or gone, for each directly reachable node.
+const maxHoldersPerNode = 4
+
 // ErrVotersMayBeRunning means that a repair needs RepairOptions.AssumeStopped.
 var ErrVotersMayBeRunning = errors.New("the voters that did not answer could deny later uploads if they are running but cut off")
 
@@ -218,6 +221,10 @@ func (r *shardRepair) checkReach() error {
 		return nil
 	}
 	isMissingMost := func(answer *wire.ShardAnswer) bool {
+		// A table that was started in a partition is short. Holders can be behind NAT, so they need a wider margin.
+		if hasAnswered(answer) && answer.HolderCount > maxHoldersPerNode*len(r.census.answers) {
+			return true
+		}
 		return hasAnswered(answer) && 2*min(len(r.census.answers), answer.LivePeerCount+1) <= answer.KnownPeerCount+1 && answer.KnownPeerCount > 0
 	}
 	if count := r.census.countAnswers(isMissingMost); 2*count > r.census.countAnswers(hasAnswered) {

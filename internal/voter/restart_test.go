@@ -85,7 +85,7 @@ func (c *checker) checkNotFound() error {
 	if c.waitUntilAvailable("not_found") {
 		return nil
 	}
-	return errors.New("an absent key times out with 1 voter down")
+	return errors.New("an absent key times out with under 5 voters down")
 }
 
 func TestNotFoundAfterARebootWhileAVoterIsDown(t *testing.T) {
@@ -183,4 +183,28 @@ func TestNewVoterThatCannotMergeCatchesUp(t *testing.T) {
 	if state := recruit.getShard(); !state.hasJoined() || state.isMerged || !state.member.isCaughtUp {
 		t.Errorf("joined %t, merged %t and caught up %t, expected true, false and true", state.hasJoined(), state.isMerged, state.member.isCaughtUp)
 	}
+}
+
+func TestNamesWorkAfterAnUpgradeWhileVotersAreDown(t *testing.T) {
+	c := startVotersAndCandidates(t, seatCount)
+	c.stopHosts(c.hosts[:QuorumSize-1])
+	for _, h := range c.hosts[QuorumSize-1:] {
+		state := h.getShard()
+		h.disk = appendRecord(h.disk, journalRecord{List: state.list.encode(), OpenNonce: state.openNonce}) // As the second release writes it.
+		c.startHosts([]*host{h}, false)
+	}
+	var violation error
+	if !c.canPublishName() {
+		violation = errors.New("a name times out with 4 voters down")
+	}
+	knownbug.ExpectFailure(t, "F156", violation)
+}
+
+func TestNotFoundAfterACrashDuringAWriteWhileVotersAreDown(t *testing.T) {
+	c := startVotersWithCheckpoints(t, seatCount)
+	c.stopHosts(c.hosts[:QuorumSize])
+	crashed := c.hosts[0]
+	crashed.disk = appendRecord(crashed.disk, journalRecord{Marks: new(getPosition(makeKey(c.allocateKey())).getMark())})
+	c.startHosts([]*host{crashed}, false)
+	knownbug.ExpectFailure(t, "F157", c.checkNotFound())
 }

@@ -29,8 +29,8 @@ type simulator struct {
 	expiryTimeout    time.Duration
 	// cutLinks has the directed links that deliver nothing.
 	cutLinks map[[2]*host]bool
-	// knownPeerCount is the size of its routing table that each node reports to a repair.
-	knownPeerCount int
+	// knownPeerCount and holderCount are what each node reports to a repair.
+	knownPeerCount, holderCount int
 	// authorization is what repairs sign with. signatureErr is the result of verifying an empty one: nil, or identity.ErrRevoked.
 	authorization identity.Authorization
 	signatureErr  error
@@ -298,6 +298,7 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	reply := func(answer *wire.ShardAnswer) {
 		if answer != nil && p.isRepair {
 			answer.KnownPeerCount, answer.LivePeerCount = s.knownPeerCount, s.knownPeerCount
+			answer.HolderCount = s.holderCount
 		}
 		if answer != nil || !p.isReliable {
 			p.transmit(target, p.host, func() { finish(answer) })
