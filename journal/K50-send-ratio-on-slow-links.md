@@ -1,6 +1,6 @@
 # K50: Downloads on slow or policed links sent over 1.5 bytes for each byte delivered
 
-Known from the sweep in [send-ratio.md](send-ratio.md). An independent tester (a model) showed it on real processes. **Fixed from 1 MB on, and open below that.**
+Known from the sweep in [send-ratio.md](send-ratio.md). An independent tester (a model) showed it on real processes. **Partly fixed.**
 
 **Symptom.** 39 of the sweep's 240 links exceeded the limit. 5 MB through a policer with a burst of 1 MB sent 1.9 to 2.3.
 
@@ -28,3 +28,5 @@ To bound that, holders would have to start at a few packets per round trip. `Tes
 handshake, which is before any feedback can arrive. Below about 14 kB no link meets the limit: three initiations of 1,260 bytes and the lookup cost about 6 kB, with no duplicate.
 
 **Tests.** `go test ./internal/download -run AnyLink -sweep`, and `TestSendRatioBehindAPolicerWithALongBurst`. `TestSendRatioOfAShortDownloadBehindAPolicer` is expected to fail.
+
+A second tester (a model) measured 1.5 to 1.7 for 1.2 to 5 MB behind a policer, and 2.1 for 100 kB at 4 Mbit/s, before the last two changes of the limiter. The first script failed 2 of its 8 runs. So the limit is not shown to hold from 1 MB on either.

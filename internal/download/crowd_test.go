@@ -2,6 +2,7 @@ package download_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -41,24 +43,39 @@ func runCrowd(t *testing.T, cluster *nodetest.Cluster, data []byte, readerCount 
 	return failureCount, sentBytes
 }
 
-// The holder needs 17 s for all readers.
+// countFailuresOnTheLastSigner gives a crowd one holder, which needs 0.3 s for each reader.
+func countFailuresOnTheLastSigner(t *testing.T, readerCount int) int64 {
+	cluster := nodetest.NewCluster(t, 12, func(int) nodetest.Options {
+		return nodetest.Options{Link: newCrowdLink(20e6), Config: node.Config{}}
+	})
+	data := cluster.MakeData(10_000)
+	_, signers := cluster.Save(cluster.AddClient(nodetest.Options{}), data)
+	time.Sleep(5 * time.Second)
+	for _, signer := range signers[1:] {
+		signer.SetCutOff(true)
+	}
+	if err := signers[0].Host.SetLink(newCrowdLink(256e3)); err != nil {
+		t.Fatal(err)
+	}
+	failureCount, _ := runCrowd(t, cluster, data, readerCount, 3*time.Second)
+	return failureCount
+}
+
 func TestCrowdIsServedByTheLastSignerAfterItsUplinkFalls(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		cluster := nodetest.NewCluster(t, 12, func(int) nodetest.Options {
-			return nodetest.Options{Link: newCrowdLink(20e6), Config: node.Config{}}
-		})
-		data := cluster.MakeData(10_000)
-		_, signers := cluster.Save(cluster.AddClient(nodetest.Options{}), data)
-		time.Sleep(5 * time.Second)
-		for _, signer := range signers[1:] {
-			signer.SetCutOff(true)
-		}
-		if err := signers[0].Host.SetLink(newCrowdLink(256e3)); err != nil {
-			t.Fatal(err)
-		}
-		if failureCount, _ := runCrowd(t, cluster, data, 54, 3*time.Second); failureCount > 0 {
+		if failureCount := countFailuresOnTheLastSigner(t, 54); failureCount > 0 {
 			t.Errorf("%d of 54 fetches failed, expected 0", failureCount)
 		}
+	})
+}
+
+func TestCrowdThatOutlastsItsTimeoutIsServedByTheLastSigner(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var violation error
+		if failureCount := countFailuresOnTheLastSigner(t, 200); failureCount > 0 {
+			violation = fmt.Errorf("%d of 200 fetches failed", failureCount)
+		}
+		knownbug.ExpectFailure(t, "K23", violation)
 	})
 }
 
