@@ -21,3 +21,5 @@ Known from the run on 20,000 nodes. An independent tester (a model) showed it on
 **Limit.** The 60 readers finish within 28 to 31 s of the first one's start. A crowd that needs more than the timeout of a holder's uplink still times out.
 
 **Test.** `TestCrowdIsServedByTheLastSignerAfterItsUplinkFalls` in internal/download, with 54 readers.
+
+**Open.** Of 120 readers, which need the holder for about 36 s, 68 to 97 time out. `TestCrowdThatOutlastsItsTimeoutIsServedByTheLastSigner` is expected to fail.

@@ -72,8 +72,8 @@ func TestCrowdIsServedByTheLastSignerAfterItsUplinkFalls(t *testing.T) {
 func TestCrowdThatOutlastsItsTimeoutIsServedByTheLastSigner(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		var violation error
-		if failureCount := countFailuresOnTheLastSigner(t, 200); failureCount > 0 {
-			violation = fmt.Errorf("%d of 200 fetches failed", failureCount)
+		if failureCount := countFailuresOnTheLastSigner(t, 120); failureCount > 0 {
+			violation = fmt.Errorf("%d of 120 fetches failed", failureCount)
 		}
 		knownbug.ExpectFailure(t, "K23", violation)
 	})
