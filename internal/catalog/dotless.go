@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -46,4 +47,20 @@ func isOtherName(entry Entry, publisher, name string) bool {
 	}
 	isCompatible := func(a, b rune) bool { return a == 'I' || b == 'I' || (a == 'ı') == (b == 'ı') }
 	return entry.Edition > 0 && !slices.EqualFunc(listLetters(entry.Publisher+entry.Name), listLetters(publisher+name), isCompatible)
+}
+
+// removeOtherName restricts known, the head of a related encoding, to the entries of PUBLISHER/NAME. isRelevant
+// is false if the encoding has only those of another name.
+func (c Client) removeOtherName(ctx context.Context, known *head, publisher, name string) (isRelevant bool, err error) {
+	if !isOtherName(known.current, publisher, name) {
+		return true, nil
+	}
+	page, err := c.listEditions(ctx, known.name, false, false)
+	if err != nil {
+		return false, err
+	}
+	entries := slices.DeleteFunc(removeEditionJumps(page.Entries), func(entry Entry) bool { return entry.IsVoid || isOtherName(entry, publisher, name) })
+	known.current, known.isAccepted, err = c.findLastValid(ctx, entries)
+	known.chunks = slices.DeleteFunc(page.Chunks, func(stored EntryChunk) bool { return isOtherName(stored.Entry, publisher, name) })
+	return known.current.Edition > 0, err
 }

@@ -38,8 +38,23 @@ func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedN
 	if err != nil {
 		return Entry{}, err
 	}
-	isOther := func(n numbering) bool { return isOtherName(n.current, entry.Publisher, typedName) }
-	numberings = append(numberings[:ownCount], slices.DeleteFunc(numberings[ownCount:], isOther)...)
+	for index := len(numberings) - 1; index >= ownCount; index-- {
+		known, err := retryUntilTimeout(ctx, w.Timeout, func(ctx context.Context) (*head, error) {
+			known := numberings[index].head
+			if isRelevant, err := w.removeOtherName(ctx, &known, entry.Publisher, typedName); !isRelevant || err != nil {
+				return nil, err
+			}
+			return &known, nil
+		})
+		switch {
+		case err != nil:
+			return Entry{}, err
+		case known == nil:
+			numberings = slices.Delete(numberings, index, index+1)
+		default:
+			numberings[index].head = *known
+		}
+	}
 	latest, lastUsed := numberings[0], uint64(0)
 	for _, other := range numberings {
 		lastUsed = max(lastUsed, other.lastUsed)

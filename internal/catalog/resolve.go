@@ -64,7 +64,13 @@ func (c Client) resolveEncodings(ctx context.Context, publisher, name string) (E
 		if err != nil {
 			return Entry{}, err
 		}
-		heads = append(heads[:ownCount], slices.DeleteFunc(heads[ownCount:], func(known head) bool { return isOtherName(known.current, publisher, name) })...)
+		for index := len(heads) - 1; index >= ownCount; index-- {
+			if isRelevant, err := c.removeOtherName(ctx, &heads[index], publisher, name); err != nil {
+				return Entry{}, err
+			} else if !isRelevant {
+				heads = slices.Delete(heads, index, index+1)
+			}
+		}
 		selected, err := c.selectEncoding(ctx, heads)
 		if err != nil {
 			return Entry{}, err

@@ -118,3 +118,17 @@ func TestManyCapitalsFindAMixedSpelling(t *testing.T) {
 		knownbug.ExpectFailure(t, "F148", err)
 	})
 }
+
+func TestNameKeepsTheEditionOfItsUpperCaseAfterAnotherNameFollows(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		a.publish(client, "sınır", 1)
+		expected := a.publish(client, "SINIR", 2)
+		dotted := a.publish(client, "sinir", 3)
+		if actual, err := client.Resolve(t.Context(), "test", "sınır"); actual != expected {
+			t.Errorf("resolved to %+v, %v; expected %+v", actual, err, expected)
+		}
+		a.requireCurrent(a.publish(client, "sınır", 4))
+		a.requireCurrent(dotted)
+	})
+}
