@@ -27,6 +27,30 @@ type startEvidence struct {
 	wasRolledBack      bool
 }
 
+// pendingWrite describes a journalWrite that has begun. It is stored with the checkpoint of the previous one.
+type pendingWrite struct {
+	Offset     int        `cbor:"1,keyasint"`
+	EndOffset  int        `cbor:"2,keyasint"`
+	Checkpoint checkpoint `cbor:"3,keyasint"`
+}
+
+func newPendingWrite(write journalWrite) *pendingWrite {
+	return &pendingWrite{Offset: write.offset, EndOffset: write.offset + len(write.data), Checkpoint: write.checkpoint}
+}
+
+// resolveWrite takes the contents of a journal that only write has changed since the checkpoint, and returns
+// the part to replay. A partial append was never synced, so no answer depends on the bytes that it omits.
+func (e *startEvidence) resolveWrite(write *pendingWrite, contents []byte) []byte {
+	switch {
+	case len(contents) == write.EndOffset:
+		e.checkpoint, e.isJournalUnchanged = write.Checkpoint, true
+	case write.Offset > 0 && len(contents) >= write.Offset && len(contents) < write.EndOffset:
+		e.isJournalUnchanged = true
+		return contents[:write.Offset]
+	}
+	return contents
+}
+
 func (m *member) createCheckpoint() (created checkpoint) {
 	for _, s := range m.shards {
 		record := s.getListRecord()

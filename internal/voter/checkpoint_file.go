@@ -21,6 +21,9 @@ const (
 	// maxRestartDuration bounds the downtime after which a voter is intact, since a copy of it may run elsewhere meanwhile.
 	maxRestartDuration        = 10 * time.Minute
 	checkpointRefreshInterval = time.Minute
+	// maxWriteDelay bounds the time between savePending and a change of the journal that is attributed to
+	// that write. It is too short for another process to acknowledge a mark and have its disk restored.
+	maxWriteDelay = time.Second / 2
 	// maxStaleCheckpointCount bounds the files, of about 20 kB each, that stopped nodes leave behind.
 	maxStaleCheckpointCount = 256
 )
@@ -34,6 +37,8 @@ type checkpointFile struct {
 	mu sync.Mutex
 	// saved is what this process has last written, or nil.
 	saved *checkpointContents
+	// inherited is the part of the previous process's file that is valid until the first save.
+	inherited checkpointContents
 }
 
 type checkpointContents struct {
@@ -42,6 +47,9 @@ type checkpointContents struct {
 	UnixTime       int64                `cbor:"3,keyasint"`
 	Checkpoint     checkpoint           `cbor:"4,keyasint"`
 	BootstrapKeys  []identity.PublicKey `cbor:"5,keyasint,omitempty"`
+	// Pending is the write that began at PendingUnixNano, unless it has been synced.
+	Pending         *pendingWrite `cbor:"6,keyasint,omitempty"`
+	PendingUnixNano int64         `cbor:"7,keyasint,omitempty"`
 }
 
 func newCheckpointFile(storage *StorageConfig, network *identity.Network, key identity.PublicKey) *checkpointFile {
@@ -57,35 +65,50 @@ func newCheckpointFile(storage *StorageConfig, network *identity.Network, key id
 }
 
 // getJournalVersion returns a value that every write, copy and restoration of the journal changes, or "".
-func (f *checkpointFile) getJournalVersion() string {
+func (f *checkpointFile) getJournalVersion() (version string, changeTime time.Time) {
 	info, err := f.journalFS.Stat(f.journalPath)
 	if err != nil {
-		return ""
+		return "", time.Time{}
 	}
 	return getFileVersion(info)
 }
 
-// load returns no evidence if the file is missing, or describes another data directory.
-func (f *checkpointFile) load() startEvidence {
+// load takes the contents of the journal, and returns the part to replay. It returns no evidence if the file
+// is missing, or describes another data directory.
+func (f *checkpointFile) load(journalData []byte) (startEvidence, []byte) {
 	if f.path == "" {
-		return startEvidence{}
+		return startEvidence{}, journalData
 	}
 	defer removeStaleCheckpoints(filepath.Dir(f.path))
 	var contents checkpointContents
 	data, err := disk.ReadFile(disk.OS, f.path)
 	if err != nil || cbor.Unmarshal(data, &contents) != nil || contents.JournalPath != f.journalPath {
-		return startEvidence{}
+		return startEvidence{}, journalData
 	}
-	age, version := time.Since(time.Unix(contents.UnixTime, 0)), f.getJournalVersion()
+	version, changeTime := f.getJournalVersion()
+	evidence := startEvidence{checkpoint: contents.Checkpoint, isJournalUnchanged: version != "" && version == contents.JournalVersion}
+	if !evidence.isJournalUnchanged && contents.Pending != nil && changeTime.Sub(time.Unix(0, contents.PendingUnixNano)).Abs() < maxWriteDelay {
+		journalData = evidence.resolveWrite(contents.Pending, journalData)
+	}
 	// With other bootstrap peers and another journal, the node joins lists that were founded apart from its earlier ones.
 	isShared := func(key identity.PublicKey) bool { return slices.Contains(f.bootstrapKeys, key) }
-	if version != contents.JournalVersion && len(contents.BootstrapKeys) > 0 && !slices.ContainsFunc(contents.BootstrapKeys, isShared) {
-		return startEvidence{}
+	if !evidence.isJournalUnchanged && len(contents.BootstrapKeys) > 0 && !slices.ContainsFunc(contents.BootstrapKeys, isShared) {
+		return startEvidence{}, journalData
 	}
-	return startEvidence{
-		checkpoint:         contents.Checkpoint,
-		isJournalUnchanged: version != "" && version == contents.JournalVersion && age >= 0 && age < maxRestartDuration,
+	age := time.Since(time.Unix(contents.UnixTime, 0))
+	evidence.isJournalUnchanged = evidence.isJournalUnchanged && age >= 0 && age < maxRestartDuration
+	f.inherited.Checkpoint = evidence.checkpoint
+	if evidence.isJournalUnchanged {
+		f.inherited.JournalVersion = version
 	}
+	return evidence, journalData
+}
+
+// savePending directly precedes the system call with which write changes the journal.
+func (f *checkpointFile) savePending(write journalWrite) {
+	f.updateContents(func(contents *checkpointContents) {
+		contents.Pending, contents.PendingUnixNano = newPendingWrite(write), time.Now().UnixNano()
+	})
 }
 
 // save follows each successful write of the journal. After a failure, the older file has another JournalVersion.
@@ -93,9 +116,20 @@ func (f *checkpointFile) save(current checkpoint) {
 	if f.path == "" {
 		return
 	}
-	contents := &checkpointContents{JournalPath: f.journalPath, JournalVersion: f.getJournalVersion(), Checkpoint: current, BootstrapKeys: f.bootstrapKeys}
+	version, _ := f.getJournalVersion()
+	f.updateContents(func(contents *checkpointContents) {
+		*contents = checkpointContents{JournalVersion: version, Checkpoint: current}
+	})
+}
+
+func (f *checkpointFile) updateContents(update func(*checkpointContents)) {
+	if f.path == "" {
+		return
+	}
 	f.mu.Lock()
-	f.saved = contents
+	f.saved = cmp.Or(f.saved, &f.inherited)
+	update(f.saved)
+	f.saved.JournalPath, f.saved.BootstrapKeys = f.journalPath, f.bootstrapKeys
 	f.mu.Unlock()
 	f.refresh()
 }

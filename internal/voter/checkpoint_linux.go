@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,10 +25,10 @@ func CreateCheckpointDirectory() string {
 }
 
 // getFileVersion uses the change time, which no program can set.
-func getFileVersion(info fs.FileInfo) string {
+func getFileVersion(info fs.FileInfo) (version string, changeTime time.Time) {
 	status, isNative := info.Sys().(*syscall.Stat_t)
 	if !isNative {
-		return ""
+		return "", time.Time{}
 	}
-	return fmt.Sprint(status.Ino, status.Size, status.Ctim.Nano())
+	return fmt.Sprint(status.Ino, status.Size, status.Ctim.Nano()), time.Unix(0, status.Ctim.Nano())
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -165,7 +166,7 @@ func TestCheckpointFileProvesOnlyARecentAndUnchangedJournal(t *testing.T) {
 			}
 		}
 		expectEvidence := func(description string, hasCheckpoint, isUnchanged bool) {
-			evidence := newCheckpointFile(storage, network, identity.PublicKey{}).load()
+			evidence, _ := newCheckpointFile(storage, network, identity.PublicKey{}).load(nil)
 			if (evidence.checkpoint != nil) != hasCheckpoint || evidence.isJournalUnchanged != isUnchanged {
 				t.Errorf("%s: %+v, expected a checkpoint: %t, and an unchanged journal: %t", description, evidence, hasCheckpoint, isUnchanged)
 			}
@@ -190,4 +191,48 @@ func TestCheckpointFileProvesOnlyARecentAndUnchangedJournal(t *testing.T) {
 			t.Errorf("%d files (error: %v), expected 1", len(entries), err)
 		}
 	})
+}
+
+func TestCheckpointFileResolvesAnInterruptedWrite(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has checkpoints")
+	}
+	const synced, complete = "synced", "synced, appended"
+	for name, test := range map[string]struct {
+		offset            int
+		found, expected   string
+		changeDelay       time.Duration
+		expectedMarkCount int
+		isUnchanged       bool
+	}{
+		"complete append":    {len(synced), complete, complete, 0, 2, true},
+		"partial append":     {len(synced), synced + ",", synced, 0, 1, true},
+		"snapshot":           {0, complete, complete, 0, 2, true},
+		"truncated snapshot": {0, synced, synced, 0, 1, false},
+		"older journal":      {len(synced), "sync", "sync", 0, 1, false},
+		"longer journal":     {len(synced), complete + ".", complete + ".", 0, 1, false},
+		"later restoration":  {len(synced), complete, complete, maxWriteDelay, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			storage := &StorageConfig{FS: disk.OS, Path: filepath.Join(t.TempDir(), FileName), CheckpointDirectory: t.TempDir()}
+			openFile := func() *checkpointFile { return newCheckpointFile(storage, new(identity.Network), identity.PublicKey{}) }
+			err := os.WriteFile(storage.Path, []byte(synced), 0o600)
+			openFile().save(checkpoint{{MarkCount: 1}})
+			file := openFile()
+			file.load([]byte(synced))
+			write := journalWrite{offset: test.offset, data: []byte(complete[test.offset:]), checkpoint: checkpoint{{MarkCount: 2}}}
+			if err := errors.Join(err, write.apply(disk.OS, storage.Path, func() { file.savePending(write) })); err != nil {
+				t.Fatal(err)
+			}
+			// The real delay depends on the load of the machine.
+			_, changeTime := file.getJournalVersion()
+			file.updateContents(func(contents *checkpointContents) {
+				contents.PendingUnixNano = changeTime.Add(-test.changeDelay).UnixNano()
+			})
+			evidence, replayed := openFile().load([]byte(test.found))
+			if string(replayed) != test.expected || evidence.isJournalUnchanged != test.isUnchanged || evidence.checkpoint[0].MarkCount != test.expectedMarkCount {
+				t.Errorf("load returned %+v and %q, expected %+v", evidence, replayed, test)
+			}
+		})
+	}
 }

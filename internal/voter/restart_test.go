@@ -201,10 +201,28 @@ func TestNamesWorkAfterAnUpgradeWhileVotersAreDown(t *testing.T) {
 }
 
 func TestNotFoundAfterACrashDuringAWriteWhileVotersAreDown(t *testing.T) {
-	c := startVotersWithCheckpoints(t, seatCount)
-	c.stopHosts(c.hosts[:QuorumSize])
-	crashed := c.hosts[0]
-	crashed.disk = appendRecord(crashed.disk, journalRecord{Marks: new(getPosition(makeKey(c.allocateKey())).getMark())})
-	c.startHosts([]*host{crashed}, false)
-	knownbug.ExpectFailure(t, "F157", c.checkNotFound())
+	for _, test := range []struct {
+		isSnapshot  bool
+		missingSize int
+	}{{false, 0}, {false, 1}, {true, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := startVotersWithCheckpoints(t, seatCount)
+			crashed, state := c.hosts[0], c.hosts[0].getShard()
+			crashed.process.applyEvent(func() {
+				state.member.journal.needsSnapshot = test.isSnapshot
+				for range 2 {
+					state.storeMarks(maxSavedMarkCount, getPosition(makeKey(c.allocateKey())).getMark())
+				}
+			})
+			write := *crashed.unsyncedWrite
+			crashed.unsyncedWrite = nil // stopHost would choose the written part at random.
+			c.stopHosts(c.hosts[:QuorumSize])
+			crashed.applyWrite(journalWrite{offset: write.offset, data: write.data[:len(write.data)-test.missingSize]})
+			crashed.interruptedWrite, crashed.interruptedDisk = newPendingWrite(write), crashed.disk
+			c.startHosts([]*host{crashed}, false)
+			if err := c.checkNotFound(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

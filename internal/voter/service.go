@@ -112,9 +112,9 @@ func (s *Service) startMember(storage *StorageConfig) {
 	s.member.founding.isFirstRun = storage.IsFirstRun
 	contents, err := disk.ReadFile(storage.FS, storage.Path)
 	isMissing := errors.Is(err, fs.ErrNotExist)
-	ignoredSize := s.member.restore(ShardCount, contents, origin{IsFounder: storage.IsFounder, IsUpgraded: isMissing && !storage.IsNewDirectory})
 	s.checkpoints = newCheckpointFile(storage, s.config.Network, s.machine.key)
-	evidence := s.checkpoints.load()
+	evidence, contents := s.checkpoints.load(contents)
+	ignoredSize := s.member.restore(ShardCount, contents, origin{IsFounder: storage.IsFounder, IsUpgraded: isMissing && !storage.IsNewDirectory})
 	evidence.wasRolledBack = storage.WasRolledBack
 	s.member.applyEvidence(evidence)
 	if ignoredSize > 0 || err != nil && !isMissing {
@@ -185,7 +185,7 @@ func (s *Service) applyEvents(ctx context.Context) time.Duration {
 }
 
 func (s *Service) writeJournal(write journalWrite) {
-	err := write.apply(s.config.Storage.FS, s.config.Storage.Path)
+	err := write.apply(s.config.Storage.FS, s.config.Storage.Path, func() { s.checkpoints.savePending(write) })
 	if err == nil {
 		s.checkpoints.save(write.checkpoint)
 	}
@@ -197,14 +197,27 @@ func (s *Service) writeJournal(write journalWrite) {
 	})
 }
 
-func (w journalWrite) apply(fileSystem disk.FS, path string) error {
+// renameHookFS calls beforeRename before each Rename.
+type renameHookFS struct {
+	disk.FS
+	beforeRename func()
+}
+
+func (f renameHookFS) Rename(oldPath, newPath string) error {
+	f.beforeRename()
+	return f.FS.Rename(oldPath, newPath)
+}
+
+// apply calls beforeChange directly before it changes the file at path.
+func (w journalWrite) apply(fileSystem disk.FS, path string, beforeChange func()) error {
 	if w.offset == 0 {
-		return disk.WriteFileAtomic(fileSystem, path, w.data)
+		return disk.WriteFileAtomic(renameHookFS{fileSystem, beforeChange}, path, w.data)
 	}
 	file, err := fileSystem.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
+	beforeChange()
 	_, err = file.WriteAt(w.data, int64(w.offset))
 	return errors.Join(err, file.Sync(), file.Close())
 }

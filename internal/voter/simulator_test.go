@@ -55,6 +55,9 @@ type host struct {
 	checkpoint       checkpoint
 	checkpointedDisk []byte
 	wasRolledBack    bool
+	// interruptedWrite is stored with checkpoint. interruptedDisk is the journal that it has left.
+	interruptedWrite *pendingWrite
+	interruptedDisk  []byte
 	// unsyncedWrite is in progress.
 	unsyncedWrite              *journalWrite
 	isolatedUntil, pausedUntil time.Duration
@@ -161,11 +164,16 @@ func (s *simulator) startHost(h *host, isFounder bool) {
 	p := s.createProcess(h)
 	p.key = h.Key
 	p.member = &member{machine: &p.machine, expiryTimeout: s.expiryTimeout, getProfile: func() profile { return profile{peer: h.peer, role: h.role} }}
-	p.member.restore(1, h.disk, origin{IsFounder: isFounder, IsUpgraded: h.isLegacyDisk && h.disk == nil})
 	if s.isRebooted == nil || s.isRebooted() {
-		h.checkpoint = nil
+		h.checkpoint, h.interruptedWrite = nil, nil
 	}
-	p.member.applyEvidence(startEvidence{checkpoint: h.checkpoint, isJournalUnchanged: slices.Equal(h.disk, h.checkpointedDisk), wasRolledBack: h.wasRolledBack})
+	evidence := startEvidence{checkpoint: h.checkpoint, isJournalUnchanged: slices.Equal(h.disk, h.checkpointedDisk), wasRolledBack: h.wasRolledBack}
+	contents := h.disk
+	if !evidence.isJournalUnchanged && h.interruptedWrite != nil && slices.Equal(h.disk, h.interruptedDisk) {
+		contents = evidence.resolveWrite(h.interruptedWrite, contents)
+	}
+	p.member.restore(1, contents, origin{IsFounder: isFounder, IsUpgraded: h.isLegacyDisk && h.disk == nil})
+	p.member.applyEvidence(evidence)
 	h.wasRolledBack = false
 	h.process = p
 	p.applyEvent(func() { p.startTask(p.member.runTicks) })
@@ -175,8 +183,10 @@ func (s *simulator) startHost(h *host, isFounder bool) {
 func (s *simulator) stopHost(h *host) {
 	if write := h.unsyncedWrite; write != nil && write.offset > 0 {
 		h.applyWrite(journalWrite{offset: write.offset, data: write.data[:s.random.IntN(len(write.data)+1)]})
+		h.interruptedWrite, h.interruptedDisk = newPendingWrite(*write), h.disk
 	} else if write != nil && s.random.IntN(2) == 0 {
 		h.applyWrite(*write)
+		h.interruptedWrite, h.interruptedDisk = newPendingWrite(*write), h.disk
 	}
 	h.unsyncedWrite = nil
 	if h.isRunning() {
@@ -247,6 +257,7 @@ func (p *process) finishWrite(isSynced bool) {
 	if isSynced {
 		p.host.applyWrite(*p.host.unsyncedWrite)
 		p.host.checkpoint, p.host.checkpointedDisk = p.host.unsyncedWrite.checkpoint, p.host.disk
+		p.host.interruptedWrite = nil
 	}
 	p.host.unsyncedWrite = nil
 	p.member.finishWrite(isSynced)
