@@ -19,7 +19,7 @@ const ShardCount = voter.ShardCount
 type NetworkRepairOptions = voter.RepairOptions
 
 // NetworkRepairReport has the NodeCount, UpgradedNodeCount, Shards, UnresponsiveVoters,
-// IncompleteShards and MarkCount of a repair.
+// IncompleteShards, MayBePartitioned and MarkCount of a repair.
 type NetworkRepairReport = voter.RepairReport
 
 // ErrVotersMayBeRunning means that a repair needs AssumeStopped, because the voters that did not

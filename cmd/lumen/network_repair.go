@@ -72,8 +72,11 @@ func (cmd *repairNetworkCommand) confirmPlan(ctx context.Context, c *console, pl
 		warning = fmt.Sprintf("These %d voters did not answer, and will be replaced:\n  %s", len(plan.UnresponsiveVoters), strings.Join(plan.UnresponsiveVoters, "\n  "))
 	case len(plan.IncompleteShards) > 0:
 		warning = "Voters of an earlier list may be missing, and have marks that no other node has."
-	default:
+	case !plan.MayBePartitioned:
 		return nil
+	}
+	if plan.MayBePartitioned {
+		warning = strings.TrimSpace("At least half of the known nodes did not answer, and their chunks may get no marks. " + warning)
 	}
 	if !cmd.isInteractive() {
 		c.printNote("%s", warning)

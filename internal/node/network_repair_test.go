@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +12,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/diskem"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/provider"
@@ -77,4 +81,126 @@ func TestSecondUpgradeNeedsARepairBeforeNotFound(t *testing.T) {
 		repairNetwork(t, cluster, false)
 		assertFullyAvailable(t, cluster)
 	})
+}
+
+// pushLegacyRecords gives table the receipts of holders without an authorization, as the first release does, and returns their key.
+func pushLegacyRecords(t *testing.T, cluster *nodetest.Cluster, table *nodetest.Member, holders []*nodetest.Member) chunk.Key {
+	t.Helper()
+	group := provider.Group{Key: chunk.Sum(cluster.MakeData(32))}
+	peer, _ := startScriptedPeer(t, cluster, func(*rpc.Endpoint) {})
+	for _, holder := range holders {
+		group.Records = []provider.Record{{Receipt: holder.Key.SignReceipt(cluster.Network.ID, group.Key, 32, 1, identity.Nonce{})}}
+		receiver := reconcile.Peer{Caller: peer, Contact: getContact(table), IsLegacy: true}
+		_, err := receiver.PushGroups(t.Context(), []provider.Group{group})
+		requireNoError(t, err)
+	}
+	return group.Key
+}
+
+func createOfflineMembers(cluster *nodetest.Cluster, count int) (members []*nodetest.Member) {
+	for range count {
+		members = append(members, cluster.CreateMember(nodetest.Options{}))
+	}
+	return members
+}
+
+// restartAsUpgraded deletes the voter journals of members, and the files with fileNames.
+func restartAsUpgraded(t *testing.T, cluster *nodetest.Cluster, members []*nodetest.Member, fileNames ...string) {
+	t.Helper()
+	stopMembers(t, members...)
+	for _, member := range members {
+		for _, name := range append(fileNames, voter.FileName) {
+			requireNoError(t, os.Remove(filepath.Join(member.Options.Config.DataDirectory, name)))
+		}
+		cluster.Start(member)
+	}
+	cluster.WaitUntilReady(members...)
+}
+
+func runUnconfirmedRepair(t *testing.T, cluster *nodetest.Cluster) error {
+	_, err := cluster.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: cluster.Publisher})
+	return err
+}
+
+func assertRepairNeedsConfirmation(t *testing.T, cluster *nodetest.Cluster) {
+	t.Helper()
+	if err := runUnconfirmedRepair(t, cluster); !errors.Is(err, voter.ErrVotersMayBeRunning) {
+		t.Fatalf("the unconfirmed repair gave %v, expected %v", err, voter.ErrVotersMayBeRunning)
+	}
+	assertAbsentKeyError(t, cluster, download.ErrTimeout)
+	if report := repairNetwork(t, cluster, true); !report.MayBePartitioned {
+		t.Errorf("report %+v, expected MayBePartitioned", report)
+	}
+}
+
+func TestUpgradeRepairNeedsMostRecordedHolders(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 5, nil)
+		pushLegacyRecords(t, cluster, cluster.Nodes[0], createOfflineMembers(cluster, 5))
+		restartAsUpgraded(t, cluster, cluster.Nodes)
+		assertRepairNeedsConfirmation(t, cluster)
+	})
+}
+
+func TestUpgradeRepairNeedsMostRememberedPeers(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 11, nil)
+		stopMembers(t, cluster.Nodes[5:]...)
+		restartAsUpgraded(t, cluster, cluster.Nodes[:5])
+		assertRepairNeedsConfirmation(t, cluster)
+	})
+}
+
+func TestUpgradeRepairReachesHoldersBehindNAT(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 5, nil)
+		restartAsUpgraded(t, cluster, cluster.Nodes)
+		holder := cluster.AddNode(nodetest.Options{NAT: netem.NATStrict})
+		cluster.WaitUntilReady(holder)
+		time.Sleep(time.Minute) // The holder's first audit would withdraw the record.
+		pushLegacyRecords(t, cluster, cluster.Nodes[0], []*nodetest.Member{holder})
+		if report := repairNetwork(t, cluster, false); report.MarkCount != 1 {
+			t.Errorf("report %+v, expected 1 mark", report)
+		}
+	})
+}
+
+// The bootstrap peers are upgraded in a partition, with no record and no remembered peer of the other side.
+func TestNoDenialAfterTheRepairOfAnUpgradeThatKnowsNoOtherNode(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 11, nil)
+		side, writer := cluster.Nodes[:5], cluster.Nodes[10]
+		cutLinks(cluster.Nodes[5:], side)
+		data := saveSmallChunks(cluster, writer, 1)[0]
+		restartAsUpgraded(t, cluster, side, "peers.bin")
+		if err := runUnconfirmedRepair(t, cluster); !errors.Is(err, voter.ErrVotersMayBeRunning) {
+			requireNoError(t, err)
+		}
+		var violation error
+		if err := cluster.AddClient(nodetest.Options{}).Fetch(chunk.Sum(data)).Err; errors.Is(err, download.ErrNotFound) {
+			violation = fmt.Errorf("the fetch of a saved chunk gave: %w", err)
+		}
+		knownbug.ExpectFailure(t, "F155", violation)
+	})
+}
+
+func TestRepairMarksAFirstReleaseRecordWithFewHolders(t *testing.T) {
+	for _, isUpgraded := range []bool{true, false} {
+		t.Run(map[bool]string{true: "upgraded network", false: "lost voters"}[isUpgraded], func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				cluster := nodetest.NewCluster(t, 10, nil)
+				if isUpgraded {
+					restartAsUpgraded(t, cluster, cluster.Nodes)
+					repairNetwork(t, cluster, false)
+				} else {
+					stopMembers(t, cluster.Nodes[5:]...)
+				}
+				pushLegacyRecords(t, cluster, cluster.Nodes[0], createOfflineMembers(cluster, 4))
+				options := voter.RepairOptions{Publisher: cluster.Publisher, All: true, AssumeStopped: true}
+				if report, err := cluster.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), options); err != nil || report.MarkCount != 1 {
+					t.Errorf("the repair wrote %d marks (error: %v), expected 1", report.MarkCount, err)
+				}
+			})
+		})
+	}
 }

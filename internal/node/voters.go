@@ -33,7 +33,7 @@ func (n *Node) createVoters() {
 			FS: n.config.FS, Path: n.getPath(voter.FileName), IsFirstRun: n.claimFirstRun(record.Key),
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
 			WasRolledBack: n.providers.HasLegacyChanges(n.getPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
-			GetRole: n.getVoterRole, HasData: n.hasData, CountHolders: n.countRecordedHolders, ListPositions: n.listMarkPositions,
+			GetRole: n.getVoterRole, HasData: n.hasData, ListHolders: n.listRecordedHolders, ListPositions: n.listMarkPositions,
 		}
 		n.addProblemSource(n.listVoterProblems)
 	}
@@ -76,18 +76,16 @@ func (n *Node) listKeyPositions(query voter.InventoryQuery) (positions []uint64,
 	return positions[:min(limit, len(positions))], err
 }
 
-// countRecordedHolders returns the number of distinct holders of the first keys in the provider table.
-func (n *Node) countRecordedHolders() int {
+// listRecordedHolders returns the holders of the first keys in the provider table, with repetitions.
+func (n *Node) listRecordedHolders() (holders []identity.PublicKey) {
 	const maxKeyCount = 1024
-	holders, keyCount := make(map[provider.HolderTag]bool), 0
-	_ = n.providers.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool { // An unreadable table knows no holder.
-		for _, holder := range entry.Holders {
-			holders[holder] = true
-		}
+	index, keyCount := n.providers.GetIndex(), 0
+	_ = index.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool { // An unreadable table knows no holder.
+		holders = append(holders, index.FindHolders(entry.Key)...)
 		keyCount++
 		return keyCount < maxKeyCount
 	})
-	return len(holders)
+	return holders
 }
 
 func (n *Node) listVoterProblems() (problems []Problem) {

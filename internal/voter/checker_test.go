@@ -126,7 +126,9 @@ func (c *checker) startRepairAt(h *host, assumesStopped bool) *process {
 	return c.startClient(h, func(p *process, t *task) {
 		p.isRepair, p.isReliable = true, assumesStopped
 		r := newShardRepair(&p.machine, 0, assumesStopped)
-		if r.survey(t, listPeers(c.hosts)) != nil || r.checkPreconditions() != nil || r.needsConfirmation() {
+		err := r.survey(t, listPeers(c.hosts))
+		r.peerSamples = []peerSample{{peerCount: c.holderCount, responsiveCount: len(r.census.answers)}}
+		if err != nil || r.checkPreconditions() != nil || r.needsConfirmation() {
 			c.counts["refused_repairs"]++
 			return
 		}

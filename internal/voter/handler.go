@@ -128,11 +128,12 @@ func (s *Service) answerBatch(ctx context.Context, from caller, requests []wire.
 		}
 	}
 	if table := s.config.Endpoint.Table; from.isRepair && !slices.ContainsFunc(requests, isPage) {
-		holderCount := s.config.Storage.CountHolders()
-		for _, answer := range answers {
+		for index, answer := range answers {
 			if answer != nil {
 				answer.KnownPeerCount, answer.LivePeerCount = table.CountEntries(), table.CountLive()
-				answer.HolderCount = holderCount
+				if requests[index].Shard == 0 {
+					s.addPeerSamples(answer)
+				}
 			}
 		}
 	}

@@ -89,6 +89,13 @@ func checkCoverage(inventoryCount, nodeCount int) error {
 	return nil
 }
 
+// needsUnauthorizedRecords reports whether a record without an authorization, as the first release writes
+// them, may be the only trace of a saved key. Any epoch but the founding one may follow an upgrade.
+func (r *shardRepair) needsUnauthorizedRecords() bool {
+	hasFirstReleaseNodes := r.census.countAnswers(hasAnswered) < len(r.census.answers)
+	return hasFirstReleaseNodes || r.probe.list.Epoch != foundingEpoch || r.probe.countAnswers(hasGap) > 0 || !r.hasAllMarks()
+}
+
 // collectMarks adds the marks of all nodes' chunks and provider records to repairs.
 func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, nodeCount int) error {
 	var byShard [ShardCount]*shardRepair
@@ -98,8 +105,7 @@ func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, node
 		if r.mayLackDerivedMarks() {
 			header.RecoveredShards &^= 1 << r.index
 		}
-		// The records of the first release have no authorization.
-		header.OmitsUnauthorized = header.OmitsUnauthorized && r.probe.list.IsComplete && r.probe.countAnswers(hasGap) == 0
+		header.OmitsUnauthorized = header.OmitsUnauthorized && !r.needsUnauthorizedRecords()
 	}
 	var isFull atomic.Bool
 	addMarks := func(positions []position) error {

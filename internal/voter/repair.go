@@ -40,6 +40,9 @@ type RepairReport struct {
 	// IncompleteShards has the shards that are left as they are without RepairOptions.AssumeStopped,
 	// because marks may exist only on voters that did not answer. Absent keys still time out in them.
 	IncompleteShards []int `json:"incomplete_shards"`
+	// MayBePartitioned means that at least half of the known nodes did not answer, and that their chunks may
+	// get no marks. Such a repair needs RepairOptions.AssumeStopped.
+	MayBePartitioned bool `json:"-"`
 	// MarkCount is the number of marks written.
 	MarkCount int `json:"mark_count"`
 }
@@ -124,7 +127,16 @@ func (s *Service) planRepair(ctx context.Context, options RepairOptions) (repair
 		return nil, report, fmt.Errorf("%w: %w", identity.ErrUnauthorized, *refusal)
 	}
 	repairs = slices.DeleteFunc(repairs, func(r *shardRepair) bool { return r.isHealthy && !options.All })
+	var samples []peerSample
+	if slices.ContainsFunc(repairs, (*shardRepair).dependsOnInventories) {
+		samples = s.probePeerSamples(ctx, census)
+	}
+	if err := context.Cause(ctx); err != nil {
+		return nil, report, err
+	}
 	for _, r := range repairs {
+		r.peerSamples = samples
+		report.MayBePartitioned = report.MayBePartitioned || r.checkReach() != nil
 		if err := errors.Join(r.checkPreconditions(), checkCoverage(report.UpgradedNodeCount, report.NodeCount)); err != nil {
 			return nil, report, err
 		}

@@ -15,9 +15,6 @@ import (
 // repairStepTimeout is how long a step of a repair is retried.
 const repairStepTimeout = time.Minute
 
-// maxHoldersPerNode allows for three holders that are behind NAT or gone, for each directly reachable node.
-const maxHoldersPerNode = 4
-
 // ErrVotersMayBeRunning means that a repair needs RepairOptions.AssumeStopped.
 var ErrVotersMayBeRunning = errors.New("the voters that did not answer could deny later uploads if they are running but cut off")
 
@@ -35,6 +32,8 @@ type shardRepair struct {
 	census, probe *round
 	// unresponsiveVoters missed the survey.
 	unresponsiveVoters []peer
+	// peerSamples are set by the caller after survey, if dependsOnInventories holds.
+	peerSamples []peerSample
 	// hasUnknownVoters means that nodes have lists, but only empty or invalid ones.
 	hasUnknownVoters bool
 	isHealthy        bool
@@ -181,7 +180,7 @@ func (r *shardRepair) checkPreconditions() error {
 	if lastEpoch, signer := r.getLastEpoch(); (r.epoch == 0 || lastEpoch > r.epoch) && lastEpoch>>epochSuffixBits+1 >= r.getEpochLimit()>>epochSuffixBits {
 		return fmt.Errorf("publisher key %s has signed the highest valid epoch of shard %d: revoke that key, announce it, and repeat the repair", signer, r.index)
 	}
-	if err := r.checkReach(); err != nil {
+	if err := r.checkReach(); err != nil && !r.assumesStopped {
 		return err
 	}
 	if r.hasUnknownVoters && !r.assumesStopped {
@@ -215,16 +214,23 @@ func (r *shardRepair) needsConfirmation() bool {
 	return !r.isHealthy && !r.assumesStopped && !r.canRecoverMarks()
 }
 
+// dependsOnInventories reports whether saved keys may have a mark on no voter.
+func (r *shardRepair) dependsOnInventories() bool {
+	return !r.probe.list.IsComplete || r.probe.selectVoters(seatLeft).hasGapQuorum()
+}
+
 // checkReach returns an error if the marks come from inventories, and most nodes may be cut off.
 func (r *shardRepair) checkReach() error {
-	if r.assumesStopped || r.probe.list.IsComplete && !r.probe.selectVoters(seatLeft).hasGapQuorum() {
+	if !r.dependsOnInventories() {
 		return nil
 	}
-	isMissingMost := func(answer *wire.ShardAnswer) bool {
-		// A table that was started in a partition is short. Holders can be behind NAT, so they need a wider margin.
-		if hasAnswered(answer) && answer.HolderCount > maxHoldersPerNode*len(r.census.answers) {
-			return true
+	for _, sample := range r.peerSamples {
+		if sample.peerCount > 0 && 2*sample.responsiveCount <= sample.peerCount {
+			return fmt.Errorf("%w; %d of %d sampled %s answered, expected over half, since the chunks of the others may lack marks",
+				ErrVotersMayBeRunning, sample.responsiveCount, sample.peerCount, sample.description)
 		}
+	}
+	isMissingMost := func(answer *wire.ShardAnswer) bool {
 		return hasAnswered(answer) && 2*min(len(r.census.answers), answer.LivePeerCount+1) <= answer.KnownPeerCount+1 && answer.KnownPeerCount > 0
 	}
 	if count := r.census.countAnswers(isMissingMost); 2*count > r.census.countAnswers(hasAnswered) {

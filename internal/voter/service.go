@@ -57,8 +57,8 @@ type StorageConfig struct {
 	// GetRole and HasData must not block. HasData reports whether the node has chunks or provider records.
 	GetRole func() Role
 	HasData func() bool
-	// CountHolders returns the value of wire.ShardAnswer.HolderCount.
-	CountHolders func() int
+	// ListHolders returns the holders in a bounded part of the provider records.
+	ListHolders func() []identity.PublicKey
 	// ListPositions returns the positions of their marks that the query selects, in ascending order.
 	ListPositions func(context.Context, InventoryQuery) ([]uint64, error)
 }

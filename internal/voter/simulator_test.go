@@ -309,7 +309,6 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	reply := func(answer *wire.ShardAnswer) {
 		if answer != nil && p.isRepair {
 			answer.KnownPeerCount, answer.LivePeerCount = s.knownPeerCount, s.knownPeerCount
-			answer.HolderCount = s.holderCount
 		}
 		if answer != nil || !p.isReliable {
 			p.transmit(target, p.host, func() { finish(answer) })

@@ -108,8 +108,10 @@ type ShardAnswer struct {
 	// KnownPeerCount is the size of the node's routing table, of which LivePeerCount answer. Only a repair gets them.
 	KnownPeerCount int `cbor:"22,keyasint,omitempty"`
 	LivePeerCount  int `cbor:"23,keyasint,omitempty"`
-	// HolderCount is the number of distinct holders in a sample of its provider records, which outlast a restart.
-	HolderCount int `cbor:"24,keyasint,omitempty"`
+	// Holders are a sample of those in its provider records, and RememberedPeers of the peers that it started with.
+	// Only a repair gets them, for shard 0.
+	Holders         []identity.PublicKey `cbor:"25,keyasint,omitempty"`
+	RememberedPeers []identity.PublicKey `cbor:"26,keyasint,omitempty"`
 }
 
 // MarkGap is a cause of missing marks. A higher one includes the consequences of a lower one.

@@ -1,0 +1,86 @@
+package voter
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// maxSampledPeerCount bounds each sample in an answer, and each that a repair probes.
+	maxSampledPeerCount = 48
+	peerProbeTimeout    = 15 * time.Second
+)
+
+// peerSample counts nodes that are known from files. Unlike a routing table, those outlast a restart in a partition.
+type peerSample struct {
+	description                string
+	peerCount, responsiveCount int
+}
+
+// sampleKeys returns up to maxSampledPeerCount distinct elements of keys.
+func sampleKeys(keys []identity.PublicKey) []identity.PublicKey {
+	distinct := make(map[identity.PublicKey]bool)
+	for _, key := range keys {
+		distinct[key] = true
+	}
+	sample := slices.Collect(maps.Keys(distinct))
+	rand.Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
+	return sample[:min(len(sample), maxSampledPeerCount)]
+}
+
+// addPeerSamples completes a storage node's answer to a repair.
+func (s *Service) addPeerSamples(answer *wire.ShardAnswer) {
+	answer.Holders = sampleKeys(s.config.Storage.ListHolders())
+	for _, contact := range s.config.Finder.SampleBootstrapPeers(maxSampledPeerCount) {
+		answer.RememberedPeers = append(answer.RememberedPeers, contact.Key)
+	}
+}
+
+// probePeerSamples takes the census of shard 0. The sources stay apart, because one that was rewritten
+// in a partition has only responsive nodes, and would outweigh the others.
+func (s *Service) probePeerSamples(ctx context.Context, census *round) []peerSample {
+	var holders, remembered, listed []identity.PublicKey
+	for _, answer := range census.answers {
+		holders = append(holders, sampleKeys(answer.Holders)...)
+		remembered = append(remembered, sampleKeys(answer.RememberedPeers)...)
+	}
+	for _, bootstrapPeer := range s.config.Network.Bootstrap {
+		listed = append(listed, bootstrapPeer.Key)
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.config.Endpoint.ExtendTimeout(peerProbeTimeout))
+	defer cancel()
+	router := lookup.NewRouter(s.config.Finder)
+	samples := []peerSample{{description: "holders in the provider records"}, {description: "peers that the nodes remember"}, {description: "bootstrap peers"}}
+	var mu sync.Mutex
+	var probes sync.WaitGroup
+	for index, keys := range [][]identity.PublicKey{holders, remembered, listed} {
+		for _, key := range sampleKeys(keys) {
+			samples[index].peerCount++
+			probes.Go(func() {
+				if census.answers[key] != nil || s.probePeer(ctx, router, key) {
+					mu.Lock()
+					defer mu.Unlock()
+					samples[index].responsiveCount++
+				}
+			})
+		}
+	}
+	probes.Wait()
+	return samples
+}
+
+// probePeer reports whether the node with key answers, directly or through a relay.
+func (s *Service) probePeer(ctx context.Context, router *lookup.Router, key identity.PublicKey) bool {
+	_, isResponsive := router.TryRoutes(ctx, wire.Contact{Key: key, ID: key.ID()}, true, func(route wire.Contact) bool {
+		return s.config.Endpoint.Call(ctx, route, &wire.Repair{}, &wire.Accept{}) == nil
+	})
+	return isResponsive
+}
