@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/lumen-archive/lumen"
 )
 
 var (
@@ -176,4 +178,12 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	a.runExpecting(3, "ls", absentCID)
 	a.runExpecting(4, "ls", cids[0], "--timeout", "10s")
+}
+
+// In a terminal, the same warning precedes the question.
+func TestRepairWarnsOfAPartitionWithoutUnresponsiveVoters(t *testing.T) {
+	var stderr strings.Builder
+	command := repairNetworkCommand{Yes: true}
+	must(0, command.confirmPlan(t.Context(), &console{stderr: &stderr}, lumen.NetworkRepairReport{MayBePartitioned: true}))
+	requireContains(t, stderr.String(), "half of the known nodes did not answer")
 }

@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -147,6 +148,35 @@ func TestOneVoterCannotReplaceTheList(t *testing.T) {
 	var violation error
 	if !c.waitUntilAvailable("writes") {
 		violation = errors.New("the list of one voter has stopped all writes")
+	}
+	knownbug.ExpectFailure(t, "K35", violation)
+}
+
+// Each step is a change that an honest voter makes too, and 5 voters confirm all but the first.
+func TestOneVoterCannotExpireTheOthersWithKeysOfItsOwn(t *testing.T) {
+	c := startVotersAndCandidates(t, 12)
+	honest, dishonest := c.hosts[:11], []*host{c.hosts[11], c.addHost(), c.addHost(), c.addHost(), c.addHost()}
+	publishList := func(changed *list) {
+		for _, h := range dishonest {
+			h.process.applyEvent(func() {
+				h.getShard().adoptList(changed)
+				h.getShard().exchangeLists(listPeers(honest))
+			})
+		}
+		c.advanceTime(faultInterval)
+	}
+	for _, h := range dishonest[1:] {
+		c.startHost(h, false)
+	}
+	author := dishonest[0].getShard()
+	publishList(author.list.addSeats(listPeers(dishonest[1:]), 1))
+	for batch := range slices.Chunk(listPeers(honest), QuorumSize-1) {
+		publishList(author.list.updateSeats(func(s seat) bool { return containsKey(batch, s.Key) }, func(s *seat) { s.State = seatExpired }))
+	}
+	c.stopHosts(dishonest)
+	var violation error
+	if !c.waitUntilAvailable("writes") {
+		violation = errors.New("the keys of one voter have stopped all writes")
 	}
 	knownbug.ExpectFailure(t, "K35", violation)
 }
