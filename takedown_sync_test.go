@@ -18,14 +18,20 @@ import (
 
 var slowLink = netem.NewLink(256e3, 256e3, 40*time.Millisecond, 0)
 
-// takeDownWithPadding publishes statementCount takedowns of path, each with rangeCount further ranges.
-func (a *emulatedArchive) takeDownWithPadding(path string, statementCount, rangeCount int) {
-	client := a.addClient()
+// planPaddedTakedown returns the plan for path, with rangeCount further ranges.
+func (a *emulatedArchive) planPaddedTakedown(client *Client, path string, rangeCount int) *TakedownPlan {
 	plan := must(client.PlanTakedown(a.t.Context(), a.cid, path))
 	for index := range rangeCount {
 		plan.ranges = append(plan.ranges, takedown.NewRange(chunk.Sum(fmt.Append(nil, index)), 0, 1))
 	}
 	plan.ranges = takedown.NewRanges(plan.ranges)
+	return plan
+}
+
+// takeDownWithPadding publishes statementCount takedowns of path, each with rangeCount further ranges.
+func (a *emulatedArchive) takeDownWithPadding(path string, statementCount, rangeCount int) {
+	client := a.addClient()
+	plan := a.planPaddedTakedown(client, path, rangeCount)
 	for range statementCount {
 		must(0, client.TakeDown(a.t.Context(), plan, a.moderator))
 	}
@@ -118,5 +124,24 @@ func TestReaderAmongFirstReleasePeersGetsNoEmptyBlocklist(t *testing.T) {
 		if blocked, err := reader.GetBlocked(t.Context()); len(blocked) == 0 && err == nil {
 			violation = errors.New("the reader goes on without takedowns")
 		}
+	})
+}
+
+func TestPublicationBeyondTheSizeLimitIsRefusedExceptForUndos(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10, "b": 10}, func(t *testing.T, a *emulatedArchive) {
+		a.takeDownWithPadding("a", 1, takedown.MaxRangeCount-1)
+		client := a.addClient()
+		err := client.TakeDown(t.Context(), a.planPaddedTakedown(client, "b", 2000), a.moderator)
+		if refused, _ := errors.AsType[*RefusedError](err); refused == nil || refused.Cause != CauseFull {
+			t.Errorf("TakeDown = %v, expected a refusal with CauseFull", err)
+		}
+		a.requireBlocked(client, "a")
+		a.requireBlocked(a.addClient(), "a")
+
+		// Further IDs make the undo larger than the remaining space.
+		plan := must(client.PlanTakedown(t.Context(), a.cid, "a"))
+		plan.active = append(plan.active, make([]takedown.Hash, plan.FreeSize/len(takedown.Hash{}))...)
+		must(0, client.UndoTakedown(t.Context(), plan, a.moderator))
+		a.requireBlocked(a.addClient())
 	})
 }
