@@ -22,6 +22,8 @@ const (
 	firstPollCount = 3
 	// pullWorkerCount keeps one slow peer from delaying a takedown.
 	pullWorkerCount = 2
+	// cappedPullHedgeDelay is how long one worker waits for the other's pull under a download cap.
+	cappedPullHedgeDelay = 5 * time.Second
 	// claimPollInterval is the first delay between the polls of a node that may be behind.
 	claimPollInterval = time.Second
 )
@@ -175,6 +177,16 @@ func (s *Service) pullStatements(ctx context.Context, peer differingPeer) {
 	defer s.pulledPeers.Delete(peer.contact.ID)
 	if peer.hasOtherRevocations {
 		s.MergeRevocations(ctx, peer.contact)
+	}
+	// Concurrent pulls fetch the same statements, and reads would wait until the download cap has covered both.
+	if s.Endpoint.Transport.DownloadCap.GetRate() > 0 {
+		select {
+		case s.cappedPullSlot <- struct{}{}:
+			defer func() { <-s.cappedPullSlot }()
+		case <-time.After(cappedPullHedgeDelay):
+		case <-ctx.Done():
+			return
+		}
 	}
 	_, _ = s.exchangeStatements(ctx, peer.contact) // After a failure, pollWhileInDoubt starts another.
 }

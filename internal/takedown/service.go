@@ -84,6 +84,7 @@ type Service struct {
 	// pulledPeers has the IDs of the peers that workers pull from.
 	pulledPeers     sync.Map
 	hasExtendedCall atomic.Bool
+	cappedPullSlot  chan struct{}
 
 	gate           *rpc.Gate
 	differingPeers chan differingPeer
@@ -97,7 +98,7 @@ func NewService(config Config) *Service {
 	s := &Service{
 		Config: config, certificates: identity.NewCertificateVerifier(config.Network), startTime: time.Now(), synced: make(chan struct{}),
 		gate: rpc.NewGate(4*maxBundleSize, 2*maxBundleSize), differingPeers: make(chan differingPeer, 1),
-		needsSpread: make(chan struct{}, 1), needsPoll: make(chan struct{}, 1),
+		needsSpread: make(chan struct{}, 1), needsPoll: make(chan struct{}, 1), cappedPullSlot: make(chan struct{}, 1),
 	}
 	s.markSynced = sync.OnceFunc(func() { close(s.synced) })
 	s.current.Store(newSet(nil, config.Authorizer.GetRevocationSet()))
