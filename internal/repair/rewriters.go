@@ -80,7 +80,7 @@ func (s *Service) findRewriters(ctx context.Context, key chunk.Key) (holders []i
 			absences = append(absences, absence) // A relayed denial may be the relay's own.
 		}
 	}
-	if s.config.CountMissing(absences) == 0 && !s.Store.IsDamaged(key) {
+	if s.config.CountMissing(absences) == 0 {
 		return nil
 	}
 	return holders
