@@ -146,6 +146,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	w := &workload{t: t, listAllowedExitCodes: listAllowedExitCodes}
 	t.Cleanup(w.checkHistory)
 	stopClients := w.startClients(slices.Concat(releasedClients, newClients))
+	defer stopClients()
 	time.Sleep(steadyTime)
 
 	w.setPhase(bootstrapUpgradePhase)
@@ -199,6 +200,7 @@ func TestUpgradeFromSecondReleaseUnderLoad(t *testing.T) {
 	}
 	edition := publishEdition(releasedClients[0])
 	stopClients := w.startClients(slices.Concat(releasedClients, newClients))
+	defer stopClients()
 	time.Sleep(steadyTime)
 
 	w.setPhase(upgradingPhase)

@@ -187,7 +187,8 @@ func (w *workload) checkFile(client *machine, file acknowledgedFile) {
 	w.runOperation(client, operation{Kind: checkOperation, CID: file.cid}, nil, func([]byte) string { return "" }, "check", file.cid)
 }
 
-// startClients makes each client repeat every kind of command. stop waits for those in progress.
+// startClients makes each client repeat every kind of command. stop waits for those in progress. The caller
+// defers it, because a cleanup function would run after those that kill the restarted nodes.
 func (w *workload) startClients(clients []*machine) (stop func()) {
 	const interval = 500 * time.Millisecond
 	ctx, cancel := context.WithCancel(w.t.Context())
@@ -202,12 +203,10 @@ func (w *workload) startClients(clients []*machine) (stop func()) {
 			})
 		}
 	}
-	stop = func() {
+	return func() {
 		cancel()
 		loops.Wait()
 	}
-	w.t.Cleanup(stop)
-	return stop
 }
 
 // checkHistory requires that no command is in progress. It saves the history as an artifact of the test.
