@@ -155,7 +155,11 @@ func (s *Service) replaceOwnReplica(ctx context.Context, key chunk.Key, size int
 	for _, coholder := range coholders {
 		job.Holders = append(job.Holders, placement.Holder{Contact: newContact(coholder)})
 	}
+	knownSignerCount := max(len(coholders)+1, len(s.Table.Find(key).Holders))
 	result, err := s.Uploader.Save(ctx, job)
+	if err == nil && knownSignerCount < placement.ReplicaCount {
+		s.MarkSaved(ctx, key, job.Authorization)
+	}
 	for _, receipt := range result.Receipts {
 		signers = append(signers, receipt.Signer)
 	}

@@ -48,6 +48,9 @@ type Dependencies struct {
 	FetchAuthorization func(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error)
 	// IsAbandoned reports whether the publisher of authorization is revoked, and the voters deny that key was saved.
 	IsAbandoned func(ctx context.Context, key chunk.Key, authorization identity.Authorization) bool
+	// MarkSaved tries to write the mark of a chunk that has 5 signers now. If it had fewer before, its upload may
+	// have been interrupted, and without a mark no node would accept it after its publisher's revocation.
+	MarkSaved func(ctx context.Context, key chunk.Key, authorization identity.Authorization)
 	// FS and Directory locate the state files.
 	FS        disk.FS
 	Directory string

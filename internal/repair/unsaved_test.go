@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +82,30 @@ func TestDrainPassesAnUnsavedChunkThatWasRepairedBeforeTheRevocation(t *testing.
 		key := n.addUnsavedChunk(n.Nodes[0], n.MakeData(1000))
 		_, err := n.Nodes[0].RepairChunk(n.t.Context(), key)
 		requireSuccess(n.t, err)
+		n.revokePublisher()
+		requireSuccess(n.t, n.Nodes[0].Drain(n.t.Context(), 0))
+		n.assertHolders(key, 5, 5)
+	})
+}
+
+func TestDrainPassesAnUnsavedChunkThatWasHandedOffBeforeTheRevocation(t *testing.T) {
+	runNetwork(t, 8, 0, repair.Config{}, func(n *network) {
+		key := n.addUnsavedChunk(n.Nodes[0], n.MakeData(1000))
+		requireSuccess(n.t, n.Nodes[0].Drain(n.t.Context(), 0))
+		n.revokePublisher()
+		index := slices.IndexFunc(n.Nodes, func(member *nodetest.Member) bool { return findChunkPath(member, key) != "" })
+		requireSuccess(n.t, n.Nodes[index].Drain(n.t.Context(), 0))
+		n.assertHolders(key, 5, 5)
+	})
+}
+
+func TestDrainPassesAChunkWhoseUploadStoppedJustBeforeItsMark(t *testing.T) {
+	runNetwork(t, 8, 0, repair.Config{}, func(n *network) {
+		data := n.MakeData(1000)
+		for _, holder := range n.Nodes[:5] {
+			n.addUnsavedChunk(holder, data)
+		}
+		time.Sleep(time.Minute) // The holders' audits publish their records.
 		n.revokePublisher()
 		knownbug.ExpectFailure(n.t, "F75", n.Nodes[0].Drain(n.t.Context(), 0))
 	})

@@ -124,6 +124,8 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 	defer cancel()
 	if announceErr := replication.Announce(ctx); announceErr != nil {
 		s.Logger.Debug("cannot announce new replicas", "key", key, "error", announceErr)
+	} else if len(v.holders) < placement.ReplicaCount && len(v.listContacts(Verified))+int(createdCount) >= placement.ReplicaCount {
+		s.MarkSaved(ctx, key, authorization)
 	}
 	return createdCount * int64(len(data)), err
 }
