@@ -76,3 +76,31 @@ func TestUplinkGoesToTheShortestDownloadExceptForTheRotation(t *testing.T) {
 		}
 	})
 }
+
+func TestClosedSessionsDoNotUseTheReadsShareDuringAControlBacklog(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		const uploadRate, departedCount = 100_000, 150
+		holder := n.addNode(newLink(100, 0), func(c *Config) { c.UploadRate = uploadRate })
+		reader, sink := n.addNode(newLink(100, 0)), n.addNode(newLink(100, 0))
+		reader.mustCall(t, holder.peer, newGet(0))
+		var departing []*testNode
+		for range departedCount {
+			caller := n.addNode(newLink(100, 0))
+			caller.startCall(holder.peer, newGet(rangeSize))
+			departing = append(departing, caller)
+			time.Sleep(20 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		backlog := newPut(MaxBodySize)
+		backlog.Message.Class = ClassControl
+		holder.startCall(sink.peer, backlog)
+		time.Sleep(time.Second)
+		for _, caller := range departing {
+			caller.DropSessions()
+		}
+		// A quarter of uploadRate carries the segment in 0.7 s.
+		if elapsed := reader.mustCall(t, holder.peer, newGet(SegmentSize)).elapsed; elapsed > 2*time.Second {
+			t.Errorf("the read took %v, expected at most 2s", elapsed)
+		}
+	})
+}

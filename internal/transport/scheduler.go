@@ -190,7 +190,12 @@ func (e *Endpoint) sendControlTurn(limit int) int {
 		return sentBytes
 	}
 	q.controlStreak = 0
-	return sentBytes + e.sendReadTurn(1)
+	// A session that has closed or stalled since it became ready sends nothing, and must not use up the turn.
+	readBytes := 0
+	for readBytes == 0 && q.ready[ClassRead].length > 0 {
+		readBytes = e.sendReadTurn(1)
+	}
+	return sentBytes + readBytes
 }
 
 func (s *session) sendTrain(class Class, limit int) (sentBytes int) {
