@@ -20,7 +20,7 @@ import (
 
 const (
 	// DefaultPort is the UDP port of a node whose listen address is not set.
-	DefaultPort = 4747
+	DefaultPort = udp.DefaultPort
 	// DefaultQuota applies when [NodeConfig.Quota] is zero.
 	DefaultQuota = node.DefaultQuota
 

@@ -73,6 +73,7 @@ func (s *Service) determineReachability(ctx context.Context, helper wire.Contact
 	s.observed = s.correctObserved(helper, observed)
 	isTranslated := !s.isLocalAddress(s.observed)
 	s.limitDials(isTranslated)
+	s.configureLANBroadcast()
 	if isTranslated && s.PortMapping && !s.Advertise.IsValid() && s.mapper == nil && s.isStorageNode() {
 		s.mapper = portmap.Start(portmap.Config{
 			Listen: s.Conn.LocalAddress(), Observed: s.observed.Addr(), Bootstrap: s.Network.Bootstrap, Random: s.Random, Logger: s.Logger,

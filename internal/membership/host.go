@@ -32,6 +32,18 @@ func (s *Service) preferSource(address netip.Addr) {
 	}
 }
 
+// configureLANBroadcast lets a client reach a node behind its own router. The port is fixed, so that no
+// peer can direct packets at another service on the LAN. A storage node is excluded, since its peers
+// must see it at the address of its record.
+func (s *Service) configureLANBroadcast() {
+	routerAddress := s.observed.Addr()
+	if s.isStorageNode() || !routerAddress.Is4() || !routerAddress.IsGlobalUnicast() || slices.Contains(s.listLocalAddresses(), routerAddress) {
+		routerAddress = netip.Addr{}
+	}
+	broadcastAddress := netip.AddrFrom4([4]byte{255, 255, 255, 255})
+	s.Endpoint.Transport.SetLANBroadcast(routerAddress, netip.AddrPortFrom(broadcastAddress, udp.DefaultPort))
+}
+
 func (s *Service) getFamilies() identity.Families {
 	record, _ := s.Endpoint.Self.GetRecord()
 	return record.Families

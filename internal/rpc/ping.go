@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"net/netip"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -22,6 +23,10 @@ func (e *Endpoint) Ping(ctx context.Context, target wire.Contact) (*wire.Pong, e
 		}
 		if err != nil {
 			return nil, err
+		}
+		if response.Session.IsOnLAN {
+			// Other peers see this node at the router that it shares with target.
+			pong.Observed = netip.AddrPortFrom(response.Session.Address.Addr(), pong.Observed.Port())
 		}
 		e.reportAlive(response.Session)
 		if attempt > 0 || pong.Supersede == nil || !e.Self.Supersede(pong.Supersede) {

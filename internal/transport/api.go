@@ -151,6 +151,8 @@ const (
 type Session struct {
 	Key     [32]byte
 	Address netip.AddrPort
+	// IsOnLAN is set if Address is that of this endpoint's own router, which the packets bypass.
+	IsOnLAN bool
 	// Types is the set that the peer advertised in this session.
 	Types TypeSet
 	// Value is what Config.Authenticate returned.

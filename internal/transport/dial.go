@@ -47,6 +47,8 @@ type dialState struct {
 	deadline         instant
 	hasRetriedOnData bool
 	isPresumedDown   bool
+	// forwardedAddress is the one of addresses for which the initiation has been broadcast, if any.
+	forwardedAddress netip.AddrPort
 }
 
 // dialer holds dials back for the uplink, for the NAT table and for overloaded peers.
@@ -55,6 +57,7 @@ type dialer struct {
 	uplink   pacer
 	mappings mappingBudget
 	backoff  dialBackoff
+	lan      lanDialer
 	// roundTrips are those of the latest handshakes, newest first.
 	roundTrips [3]time.Duration
 	expired    []*expiredDial
@@ -117,7 +120,7 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 	case !s.isExpiring():
 		return s, nil
 	case !address.IsValid():
-		address = s.address
+		address = s.getPeerAddress()
 	}
 	if !address.IsValid() {
 		return nil, ErrNoSession
@@ -209,7 +212,11 @@ func (s *session) sendInitiation() {
 	if len(d.attemptTimes) < maxDialAttempts {
 		header := handshakeHeader{s.localID, byte(len(d.attemptTimes))}
 		d.attemptTimes = append(d.attemptTimes, e.now)
-		for _, address := range d.addresses {
+		addresses := d.addresses
+		if header.attempt > 0 && e.dialer.lan.tryBroadcast(e.now, d) {
+			addresses = append(slices.Clip(addresses), e.dialer.lan.broadcastAddress)
+		}
+		for _, address := range addresses {
 			e.stats.SentInitiations++
 			e.sendUntracked(address, append(header.appendTo(e.reserveDatagram(), typeInitiation), d.initiation...), essentialBurstTime)
 		}
@@ -314,6 +321,8 @@ func (s *session) finishDial(message []byte, source netip.AddrPort, rtt time.Dur
 	}
 	if slices.Contains(d.addresses, source) {
 		s.address = source
+	} else if d.forwardedAddress.IsValid() && source.Addr().IsPrivate() {
+		s.address, s.forwardedAddress = source, d.forwardedAddress
 	}
 	e.dialer.recordHandshake(e.now, rtt)
 	s.dial = nil

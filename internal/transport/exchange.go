@@ -126,7 +126,7 @@ func (x *Exchange) canRetry() bool {
 
 func (x *Exchange) retry() {
 	// The reset came from the session's address, so the peer is still there.
-	x.peer.Address, x.hasRetried = x.session.address, true
+	x.peer.Address, x.hasRetried = x.session.getPeerAddress(), true
 	x.detach()
 	x.connect()
 }

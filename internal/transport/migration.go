@@ -61,6 +61,9 @@ func (s *session) receiveChallengeEcho(echo controlFrame) {
 		s.mtu = s.endpoint.pathMTU.newState(s.endpoint.now)
 		s.resetCongestion()
 	}
+	if !m.address.Addr().IsPrivate() {
+		s.forwardedAddress = netip.AddrPort{}
+	}
 	s.address, s.migration = m.address, nil
 	s.schedule()
 }

@@ -44,6 +44,8 @@ type session struct {
 	value           any
 	isInbound       bool
 	isClosed        bool
+	// forwardedAddress is the public address of a peer that has answered a broadcast from address.
+	forwardedAddress netip.AddrPort
 	// dial is set until the handshake response arrives, and accept until the address is validated.
 	dial      *dialState
 	accept    *acceptState
@@ -121,7 +123,7 @@ func (e *Endpoint) getOldestIdleSession() (oldest *session) {
 func (s *session) getSnapshot() Session {
 	rtt := &s.recovery.rtt
 	return Session{
-		Key: s.key, Address: s.address, Types: s.peerTypes, Value: s.value,
+		Key: s.key, Address: s.getPeerAddress(), IsOnLAN: s.forwardedAddress.IsValid(), Types: s.peerTypes, Value: s.value,
 		Inbound: s.isInbound, Validated: s.dial == nil && s.accept == nil,
 		MinRTT: rtt.minimum, SmoothedRTT: rtt.smoothed, LatestRTT: rtt.latest, OutboundQueueDelay: s.congestion.delay.queue,
 		LastReceived: s.endpoint.epoch.Add(s.lastReceivedAt),

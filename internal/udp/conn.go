@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// DefaultPort is the port of a node whose listen address is not set.
+const DefaultPort = 4747
+
 // MaxTrainSize is the largest len(Train.Data). It fits one UDP GSO write, with room for the
 // header of an emulator that encapsulates the train.
 const MaxTrainSize = 56 << 10
