@@ -114,3 +114,32 @@ func TestCrowdOnSlowHoldersKeepsTheSendRatio(t *testing.T) {
 		}
 	})
 }
+
+// This is the uplink phase of the overload scenario, without the larger downloads beside it.
+func TestCrowdKeepsTheSendRatioWhenItsHoldersUplinksFall(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const readerCount, size = 50, 64 << 10
+		cluster := nodetest.NewCluster(t, 12, func(int) nodetest.Options { return nodetest.Options{Link: newCrowdLink(20e6)} })
+		data := cluster.MakeData(size)
+		cluster.Save(cluster.AddClient(nodetest.Options{}), data)
+		var nodeBytes int64
+		for _, member := range cluster.Nodes {
+			if err := member.Host.SetLink(newCrowdLink(1e6)); err != nil {
+				t.Fatal(err)
+			}
+			nodeBytes -= member.Host.GetStats().SentBytes
+		}
+		failureCount, readerBytes := runCrowd(t, cluster, data, readerCount, time.Second/2)
+		if failureCount > 0 {
+			t.Errorf("%d of %d fetches failed, expected 0", failureCount, readerCount)
+		}
+		for _, member := range cluster.Nodes {
+			nodeBytes += member.Host.GetStats().SentBytes
+		}
+		var violation error
+		if sendRatio := float64(nodeBytes+readerBytes) / (readerCount * size); sendRatio > maxSendRatio {
+			violation = fmt.Errorf("the send ratio is %.2f", sendRatio)
+		}
+		knownbug.ExpectFailure(t, "K51", violation)
+	})
+}

@@ -276,10 +276,10 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 		}
 		if answerCount == 0 {
 			for _, contact := range f.AddNewPeers(search) {
-				f.ask(search, contact, now, deliver)
+				f.ask(ctx, search, contact, now, deliver)
 			}
 		}
-		f.askNext(search, now, deliver)
+		f.askNext(ctx, search, now, deliver)
 		if search.IsSettled(now) {
 			switch {
 			case answerCount == 0 && !search.includesUnresponsive:
@@ -315,7 +315,7 @@ func (f *Finder) run(ctx context.Context, search *Search, width int, onReply fun
 
 // askNext sends the requests that are due. Once the window is exact, all of it is asked at once.
 // Before that, each overdue request makes room for two, so dead nodes cost logarithmic time.
-func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeResult)) {
+func (f *Finder) askNext(ctx context.Context, search *Search, now time.Time, deliver func(findNodeResult)) {
 	parallelism := Parallelism + search.countOverdue(now)
 	if search.IsExact() && !search.isSeekingNode {
 		parallelism = routing.NeighborhoodSize
@@ -335,15 +335,16 @@ func (f *Finder) askNext(search *Search, now time.Time, deliver func(findNodeRes
 			continue
 		}
 		activeCount++
-		f.ask(search, contact, now, deliver)
+		f.ask(ctx, search, contact, now, deliver)
 	}
 }
 
-func (f *Finder) ask(search *Search, contact wire.Contact, now time.Time, deliver func(findNodeResult)) {
+func (f *Finder) ask(ctx context.Context, search *Search, contact wire.Contact, now time.Time, deliver func(findNodeResult)) {
 	hedgeDelay := GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID)) + f.endpoint.GetTimeoutMargin()
 	search.MarkAsked(contact, now.Add(f.endpoint.Transport.GetLoad().DialDelay), hedgeDelay)
 	request := &wire.FindNode{Target: search.target, After: search.after, Providers: search.isSeekingProviders}
 	f.endpoint.StartCall(contact, request, func(response transport.Response, err error) {
+		rpc.CountReply(ctx, response)
 		result := findNodeResult{contact: contact}
 		result.err = rpc.Decode(response, err, &result.reply)
 		deliver(result)

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -12,6 +14,8 @@ import (
 type replicaServices struct {
 	uploader *upload.Uploader
 	repair   *repair.Service
+
+	repairReplyBytes atomic.Int64
 }
 
 // createMaintenance creates upload and repair. A client gets only the means to check chunks.
@@ -27,7 +31,7 @@ func (n *Node) createMaintenance() {
 		FS: config.FS, Directory: config.DataDirectory,
 	})
 	if n.store != nil {
-		n.addWorker(n.repair.Run)
+		n.addWorker(func(ctx context.Context) { n.repair.Run(rpc.WithReplyCounter(ctx, &n.repairReplyBytes)) })
 	}
 }
 

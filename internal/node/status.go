@@ -50,6 +50,8 @@ type Status struct {
 	DiskSpace          disk.Space
 	Problems           []Problem
 	Repair             repair.Stats
+	// RepairReplyBytes counts the replies to the lookups and spot checks of repair.
+	RepairReplyBytes int64
 
 	Traffic                      TrafficStatus
 	RequestCount, RejectionCount int64
@@ -85,6 +87,7 @@ func (n *Node) GetStatus() Status {
 		status.DiskSpace = n.store.GetDiskSpace()
 		status.Traffic = n.getTrafficStatus()
 		status.Repair = n.repair.GetStats()
+		status.RepairReplyBytes = n.repairReplyBytes.Load()
 		status.CaughtUp = status.RelayCount > 0
 		if record.Address.IsValid() {
 			status.CaughtUp = n.isRecordTableCaughtUp()

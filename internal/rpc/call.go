@@ -120,6 +120,7 @@ func (e *Endpoint) Exchange(ctx context.Context, target wire.Contact, message tr
 	})
 	defer context.AfterFunc(ctx, exchange.Cancel)()
 	err := <-done
+	CountReply(ctx, response)
 	if errors.Is(err, transport.ErrCanceled) && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

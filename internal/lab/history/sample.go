@@ -27,7 +27,8 @@ const (
 	Rejections         = "rejections"
 	Handshakes         = "handshakes"
 	RetransmittedBytes = "retransmitted_bytes"
-	// BackgroundBytes are the IP bytes of the bodies of uploads, repair and maintenance, by the senders' count.
+	// BackgroundBytes are the IP bytes of the bodies of uploads, repair and maintenance, by the senders' count,
+	// and the replies to the lookups and spot checks of repair, by the receivers'.
 	BackgroundBytes = "background_bytes"
 	// DuplicateBytes were received twice within one message, and HedgedBytes from two requests.
 	DuplicateBytes = "duplicate_bytes"

@@ -93,7 +93,7 @@ func (m *member) buildCounters(status node.Status) history.Counters {
 		history.RepairedBytes:      status.Repair.CreatedBytes,
 		history.Handshakes:         status.Transport.Handshakes,
 		history.Initiations:        status.Transport.SentInitiations,
-		history.BackgroundBytes:    status.Transport.BackgroundBytes,
+		history.BackgroundBytes:    status.Transport.BackgroundBytes + status.RepairReplyBytes,
 		history.RetransmittedBytes: status.Transport.RetransmittedBytes,
 		history.DuplicateBytes:     status.Transport.DuplicateBytes,
 	}
