@@ -17,3 +17,29 @@ keeps its first budget for its handshakes, which took a single reader from up to
 **Cost.** The crowd took 5.3 to 5.8 s instead of 4.5.
 
 **Test.** `TestCrowdOnSlowHoldersKeepsTheSendRatio` in internal/download.
+
+## `repair`: an error of the measure
+
+The ratio is defined over the bytes sent for downloads, but the testbed also charged them with repair's control traffic. At seed 1 it reported 1.58 and 1.51, and 1.12 for
+the same downloads and fault with `absence_timeout` at an hour. A temporary build counted the calls of part of a run by their origin. Readers got 584 MB of `DATA` for 583 delivered.
+Repair got 68 MB of `DATA` for spot checks, and 50 MB of `PEERS`.
+
+A node now counts the payload of those two replies to its repair service, and the testbed subtracts it. Their headers and retransmissions, and all ACKs, stay charged to downloads.
+`repair` then has 1.26. The limit and `send_ratio_bound` are unchanged. `TestRepairReplyBytesCountRepairsAndNoDownloads` in internal/node tests the count.
+
+## `overload`: open
+
+Seed 1 sent 1.42, seed 2 1.45 and 1.44, and seed 3 1.37, on 2 or 3 shared cores. Of the 169 MB beyond the 377 delivered at seed 2:
+
+| Packets | MB |
+|---|---|
+| Control packets, with their probes and retransmissions, and with the small chunks that they carry | 57 |
+| Initiations, of which 38 MB while the nodes lack CPU | 43 |
+| Retransmitted ranges | 18 |
+| Packets that are sent twice | 12 |
+| ACKs | 11 |
+
+The rest is the headers of ranges, and relayed or canceled ones. No single part is large enough to give the scenario a safe margin, and no further code was tried.
+
+The scenario's large downloads hide a worse case. In virtual time, 50 new readers of 64 KiB send 1.54 to 1.64, and 3.7 to 4.1 if all uplinks have just fallen from 20 to 1 Mbit/s.
+Each holder's link then drops 700 to 1,600 packets, where its share of the data is about 450. `TestCrowdKeepsTheSendRatioWhenItsHoldersUplinksFall` is expected to fail.

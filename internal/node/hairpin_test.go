@@ -8,7 +8,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
-// Without hairpin NAT, a client cannot send to the public address of a node on its own LAN.
+// Without hairpin NAT, a client cannot send to the public address of a node behind its own router. This
+// node gets no broadcast either.
 func TestUploadUsesANodeBehindTheWritersOwnRouter(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 5, nil)
