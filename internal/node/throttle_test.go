@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -65,6 +66,20 @@ func TestNewNodeCatchesUpOnASaturatedHost(t *testing.T) {
 		cluster.WaitUntilReady(cluster.AddNode(nodetest.Options{Config: node.Config{MeasureRunQueue: func() float64 { return rpc.SaturatedQueueLength }}}))
 		if elapsed := time.Since(startTime); elapsed > 10*time.Second {
 			t.Errorf("the node caught up after %v, expected at most 10 s", elapsed)
+		}
+	})
+}
+
+func TestRestartedNodeBehindNATCatchesUpOnASaturatedHost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 12, nil)
+		member := cluster.AddNode(nodetest.Options{NAT: netem.NATStrict})
+		cluster.WaitUntilReady(member)
+		member.Options.Config.MeasureRunQueue = func() float64 { return rpc.SaturatedQueueLength }
+		cluster.Start(member)
+		time.Sleep(15 * time.Second)
+		if status := member.GetStatus(); !status.CaughtUp {
+			t.Errorf("CaughtUp is false 15 s after the restart, with %d relays", status.RelayCount)
 		}
 	})
 }

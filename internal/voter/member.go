@@ -107,6 +107,9 @@ func (m *member) runTicks(t *task) {
 		if !m.maintaining.isRunning() {
 			m.startMaintenance(pending)
 			pending = tick{}
+		} else if isRetry && !m.isCaughtUp {
+			// A node without a seat catches up only by gossip, and maintenance can wait minutes for CPU time.
+			m.exchangeLists(m.sampleGossipPeers())
 		}
 
 		t.waitUntil(m.getRetryTime(m.changeTime, maxTickInterval), func() bool { return m.changeTime != lastChangeTime })
