@@ -28,8 +28,8 @@ var (
 type CatalogEntry = catalog.Entry
 
 // CatalogIncompleteError wraps [ErrCatalogIncomplete]. It has the Count of the chunks that may be
-// entries and were not delivered, and the Keys of up to 1,000. If UnresponsiveVoterCount is not 0,
-// further entries can be missing.
+// entries and were not delivered, and the Keys of up to 1,000. If UnresponsiveVoterCount or
+// OfflineTableCount is not 0, further entries can be missing.
 type CatalogIncompleteError = catalog.IncompleteError
 
 // NewCutoff returns a further argument for the Revoke method of a [Network] that revokes publisher. It

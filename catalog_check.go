@@ -80,8 +80,9 @@ type CatalogTotals struct {
 type CatalogCheck struct {
 	CatalogTotals
 	FilesAtRisk []FileAtRisk `json:"files_at_risk"`
-	// UnresponsiveVoterCount is as in [CatalogIncompleteError].
+	// UnresponsiveVoterCount and OfflineTableCount are as in [CatalogIncompleteError].
 	UnresponsiveVoterCount int  `json:"unresponsive_voter_count,omitempty"`
+	OfflineTableCount      int  `json:"offline_table_count,omitempty"`
 	IsComplete             bool `json:"complete"`
 	// The entries before Position, a fraction of 2⁶⁴, have been checked, and so have those in Checked.
 	Position uint64         `json:"position,string"`
@@ -114,10 +115,10 @@ func (c *Client) CheckCatalog(ctx context.Context, check *CatalogCheck, options 
 }
 
 func (c *CatalogCheck) getListingError() error {
-	if c.UnresponsiveVoterCount == 0 {
+	if c.UnresponsiveVoterCount == 0 && c.OfflineTableCount == 0 {
 		return nil
 	}
-	return &CatalogIncompleteError{Count: c.UnavailableEntryCount, UnresponsiveVoterCount: c.UnresponsiveVoterCount}
+	return &CatalogIncompleteError{Count: c.UnavailableEntryCount, UnresponsiveVoterCount: c.UnresponsiveVoterCount, OfflineTableCount: c.OfflineTableCount}
 }
 
 type catalogChecker struct {
@@ -157,6 +158,7 @@ func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page) error
 	}
 	return k.updateCheck(func() {
 		k.check.UnresponsiveVoterCount = max(k.check.UnresponsiveVoterCount, page.UnresponsiveVoterCount)
+		k.check.OfflineTableCount = max(k.check.OfflineTableCount, page.OfflineTableCount)
 		k.check.UnavailableEntryCount += len(page.Unavailable)
 		k.check.Checked = slices.DeleteFunc(k.check.Checked, func(entry CatalogEntry) bool { return !page.CanRecur(entry) })
 		k.check.IsComplete = page.Last == math.MaxUint64

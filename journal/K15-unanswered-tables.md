@@ -3,6 +3,16 @@
 - **Found by:** A documented limit; an independent tester (a model) showed it on real processes.
 - **Showed:** The only tables with an entry did not answer, and `catalog` exited 0 without it.
 - **Cause:** `askRemainingTables` ignored its own failure.
-- **Fix:** If 5 tables do not answer, the voters are asked again, which detects a new partition. If 5 that were live do not, the page is repeated until its timeout. Tables that the reader already has as unresponsive do not fail a page: with a fifth of the nodes offline, 5 of 20 are for 37% of the pages (binomial), so no large listing would succeed. An entry that only such tables have is listed once its holders republish it.
+- **Fix:** If 5 tables do not answer, the voters are asked again, which detects a new partition. If 5 that were live do not, the page is repeated until its timeout. Tables that the reader already has as unresponsive do not fail a page: with a fifth of the nodes offline, 5 of 20 are for 37% of the pages (binomial), so no large listing would succeed.
 - **Cost:** A listing times out while 5 of the closest tables stall.
 - **Test:** TestListingFailsWhileFiveTablesDoNotAnswer.
+
+## Offline tables
+
+- **Showed:** With the 20 closest nodes of an entry offline and the voters online, a listing was empty and had no error, also 40 minutes later: the holders are among those nodes, so nobody republishes.
+- **Cause:** The next tables call themselves complete once they have copied from the nodes that they reach.
+- **Failed attempt:** Failing a page for any 5 unanswered tables. Lookups list no offline node, so a new reader still got the empty listing.
+- **Fix:** Tables remember their offline neighbors, and say in each answer whether 18 of the 20 closest to some key of the page are offline. If most answers say so, the listing is incomplete. A limit of 5 would fail every large listing under ordinary churn.
+- **Cost:** One optional field. After the permanent loss of nearly all nodes of a neighborhood, listings exit 4 for up to 7 days. Tables of earlier releases do not report it.
+- **Still open:** The 30 s in which neighbors detect the departures, and this history. An entry is written to substitutes while some of its closest nodes are offline, and those return after the substitutes have gone offline. Every live table then has the state that it would have without the upload. Only the voters' mark differs, and it does not tell an entry from any other chunk. Marks that can be enumerated would need a new write and read, would not cover existing entries, and would let one lost entry fail every listing permanently.
+- **Tests:** `TestListingIsIncompleteWhileTheClosestTablesAreOffline`. `TestListingIsIncompleteWhileSubstituteTablesAreOffline` is expected to fail.

@@ -167,7 +167,8 @@ func printCatalogCheck(c *console, check *lumen.CatalogCheck, listingErr error) 
 		lumen.CatalogTotals
 		FilesAtRisk            []lumen.FileAtRisk `json:"files_at_risk"`
 		UnresponsiveVoterCount int                `json:"unresponsive_voter_count,omitempty"`
-	}{check.CatalogTotals, check.FilesAtRisk, check.UnresponsiveVoterCount}
+		OfflineTableCount      int                `json:"offline_table_count,omitempty"`
+	}{check.CatalogTotals, check.FilesAtRisk, check.UnresponsiveVoterCount, check.OfflineTableCount}
 	fault := listingErr
 	if check.AtRiskCount+check.UnavailableEntryCount > 0 {
 		fault = fmt.Errorf("%w: %d files are at risk, %d of them unreadable, and %d catalog entries are unavailable",

@@ -15,7 +15,7 @@ func TestOnlyUnavailableEntriesLeaveAListingSuccessful(t *testing.T) {
 	if err != nil || missing.Count != 1 || !strings.Contains(stderr.String(), cid.String()) {
 		t.Errorf("returned %+v, %v and printed %q; expected success and %s", missing, err, &stderr, cid)
 	}
-	for _, partition := range []*lumen.CatalogIncompleteError{{UnresponsiveVoterCount: 5}, {Count: 1, UnresponsiveVoterCount: 17}} {
+	for _, partition := range []*lumen.CatalogIncompleteError{{UnresponsiveVoterCount: 5}, {Count: 1, UnresponsiveVoterCount: 17}, {Count: 1, OfflineTableCount: 20}} {
 		if _, err := reportMissingEntries(c, partition); !errors.Is(err, lumen.ErrTimeout) {
 			t.Errorf("%#v gave %v, expected %v", partition, err, lumen.ErrTimeout)
 		}

@@ -109,6 +109,9 @@ func (s *Service) answerQuery(ctx context.Context, request *rpc.Request, query w
 		return transport.Message{}, err
 	}
 	header.Last = last
+	if !query.IsLatestOnly {
+		header.OfflineTableCount = uint8(countOfflineTables(s.Endpoint.Table, s.Endpoint.Self.ID, keyspace.Range{First: query.First, Last: last}))
+	}
 	body, err := cbor.Marshal(s.buildPageBody(ctx, candidates, query))
 	return wire.EncodeWithBody(&header, body, getClass(body)), err
 }

@@ -34,6 +34,9 @@ type IncompleteError struct {
 	// UnresponsiveVoterCount is 0, unless so many voters of one shard did not answer that they can have
 	// accepted entries which Count does not include.
 	UnresponsiveVoterCount int
+	// OfflineTableCount is 0, unless nearly all of the 20 closest provider tables of some key are offline.
+	// Count does not include the entries that only those have.
+	OfflineTableCount int
 }
 
 func (e *IncompleteError) Error() string {
@@ -41,13 +44,17 @@ func (e *IncompleteError) Error() string {
 		return fmt.Sprintf("%v: %d voters of one shard did not answer, and their part of the network can have other entries; "+
 			"if they are permanently gone, a publisher has to run `lumen network repair`", ErrIncomplete, e.UnresponsiveVoterCount)
 	}
+	if e.OfflineTableCount > 0 {
+		return fmt.Sprintf("%v: %d of the %d closest provider tables of a key range are offline, and can have other entries",
+			ErrIncomplete, e.OfflineTableCount, routing.NeighborhoodSize)
+	}
 	return fmt.Sprintf("%v: no holder delivered %d chunks that may be entries", ErrIncomplete, e.Count)
 }
 
 // NamesMissingChunks reports whether Count describes what the listing lacks. It does not if it is 0, or if
 // most of a neighborhood is unreachable, and with it the records of missing entries.
 func (e *IncompleteError) NamesMissingChunks() bool {
-	return e.Count > 0 && e.UnresponsiveVoterCount <= routing.NeighborhoodSize/2
+	return e.Count > 0 && e.OfflineTableCount == 0 && e.UnresponsiveVoterCount <= routing.NeighborhoodSize/2
 }
 
 func (*IncompleteError) Unwrap() error { return ErrIncomplete }
@@ -80,6 +87,7 @@ func (c Client) List(ctx context.Context, filter wire.CatalogFilter) iter.Seq2[E
 		var missing IncompleteError
 		for page := range pages {
 			missing.UnresponsiveVoterCount = max(missing.UnresponsiveVoterCount, page.UnresponsiveVoterCount)
+			missing.OfflineTableCount = max(missing.OfflineTableCount, page.OfflineTableCount)
 			missing.Count += len(page.Unavailable)
 			missing.Keys = append(missing.Keys, page.Unavailable...)[:min(missing.Count, maxListedKeys)]
 			for _, entry := range page.Entries {
@@ -90,7 +98,7 @@ func (c Client) List(ctx context.Context, filter wire.CatalogFilter) iter.Seq2[E
 		}
 		if err := getError(); err != nil {
 			yield(Entry{}, err)
-		} else if missing.Count > 0 || missing.UnresponsiveVoterCount > 0 {
+		} else if missing.Count > 0 || missing.UnresponsiveVoterCount > 0 || missing.OfflineTableCount > 0 {
 			yield(Entry{}, &missing)
 		}
 	}

@@ -54,6 +54,8 @@ type Page struct {
 	Chunks      []EntryChunk
 	// UnresponsiveVoterCount is 0, unless so many voters of one shard did not answer that they can have accepted other entries.
 	UnresponsiveVoterCount int
+	// OfflineTableCount is as in IncompleteError.
+	OfflineTableCount int
 }
 
 // EntryChunk has the key of the chunk that stores Entry.
@@ -126,6 +128,7 @@ func (s *Service) FetchPage(ctx context.Context, request PageRequest) (Page, err
 		if err := search.confirmPage(ctx, target, &page); err != nil {
 			return Page{}, err
 		}
+		page.OfflineTableCount = search.getOfflineTableCount()
 	}
 	search.mergeAnswers(ctx, &page)
 	return page, context.Cause(ctx)

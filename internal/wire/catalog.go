@@ -30,6 +30,8 @@ type CatalogPage struct {
 	// IsComplete means that the sender's table should have every record of the page.
 	IsComplete       bool   `cbor:"2,keyasint,omitempty"`
 	RevocationDigest uint64 `cbor:"3,keyasint,omitempty"`
+	// OfflineTableCount is 0, unless nearly all of the closest nodes to some key of the page are offline.
+	OfflineTableCount uint8 `cbor:"4,keyasint,omitempty"`
 }
 
 // CatalogPageBody is the body of CatalogPage.

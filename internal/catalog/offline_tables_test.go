@@ -1,0 +1,105 @@
+package catalog_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// runWithHomeTables passes test the index of an unpublished entry, and the home nodes in order of their distance
+// from it. They include its 20 closest nodes. The voters are always-on nodes.
+func runWithHomeTables(t *testing.T, homeNodeCount int, test func(a archive, entryIndex int, homeNodes []*nodetest.Member)) {
+	const voterCount = 20
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a := archive{nodetest.NewCluster(t, voterCount, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{AlwaysOn: true}} }), t}
+		const entryIndex = 1
+		target := identity.NodeID(a.getEntryKey(entryIndex))
+		compareDistances := func(first, second *nodetest.Member) int {
+			return routing.CompareDistance(target, first.Key.Public().ID(), second.Key.Public().ID())
+		}
+		closestVoter := slices.MinFunc(a.Nodes, compareDistances)
+		var homeNodes []*nodetest.Member
+		for len(homeNodes) < homeNodeCount {
+			if member := a.CreateMember(nodetest.Options{}); compareDistances(member, closestVoter) < 0 {
+				member.Options.Config.DataDirectory = t.TempDir()
+				a.Start(member)
+				homeNodes = append(homeNodes, member)
+			}
+		}
+		a.WaitUntilReady(homeNodes...)
+		time.Sleep(time.Minute)
+		slices.SortFunc(homeNodes, compareDistances)
+		test(a, entryIndex, homeNodes)
+	})
+}
+
+func (a archive) getEntryKey(index int) chunk.Key {
+	return chunk.Sum(catalog.Client{Network: a.Network.ID}.BuildWrite(a.Publisher, catalog.Entry{CID: makeCID(index), Size: int64(index)}).Chunk)
+}
+
+func (a archive) countEntries(client catalog.Client) (entryCount int, listErr error) {
+	for _, err := range client.List(a.t.Context(), wire.CatalogFilter{}) {
+		if listErr = err; err == nil {
+			entryCount++
+		}
+	}
+	return entryCount, listErr
+}
+
+func TestListingIsIncompleteWhileTheClosestTablesAreOffline(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		entry := a.publish(a.addClient(), "", entryIndex)
+		time.Sleep(5 * time.Second)
+		holders := must(a.Nodes[0].CheckChunk(a.t.Context(), a.getEntryKey(entryIndex))).Holders
+		nonHolders := slices.DeleteFunc(slices.Clone(homeNodes), func(member *nodetest.Member) bool {
+			return slices.ContainsFunc(holders, func(holder repair.Holder) bool { return holder.ID == member.Key.Public().ID() })
+		})
+		setCutOff(homeNodes, true)
+		time.Sleep(time.Minute) // Neighbors detect a departure within 30 s.
+		_, err := a.countEntries(a.addClient())
+		if missing, isIncomplete := errors.AsType[*catalog.IncompleteError](err); !isIncomplete || missing.OfflineTableCount == 0 {
+			a.t.Errorf("the listing ended with %v, expected offline tables", err)
+		}
+		setCutOff(homeNodes, false)
+		setCutOff(nonHolders[:8], true) // Ordinary churn leaves a listing complete.
+		time.Sleep(time.Minute)
+		a.requireListing(wire.CatalogFilter{}, entry)
+	})
+}
+
+// The entry is written while some of its closest nodes are offline, and they return after its tables have gone offline.
+func TestListingIsIncompleteWhileSubstituteTablesAreOffline(t *testing.T) {
+	runWithHomeTables(t, 36, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		var absent, tables []*nodetest.Member
+		for group := range slices.Chunk(homeNodes, 4) {
+			absent, tables = append(absent, group[0]), append(tables, group[1:]...)
+		}
+		setCutOff(absent, true)
+		time.Sleep(time.Minute)
+		a.publish(a.addClient(), "", entryIndex)
+		time.Sleep(30 * time.Second) // The writer's open requests end.
+		setCutOff(tables, true)
+		setCutOff(absent, false)
+		time.Sleep(90 * time.Second)
+		var violation error
+		if count, err := a.countEntries(a.addClient()); count == 0 && err == nil {
+			violation = errors.New("the listing lacks an acknowledged entry, and has no error")
+		} else {
+			a.t.Logf("listed %d entries with error %v", count, err)
+		}
+		knownbug.ExpectFailure(a.t, "K15", violation)
+	})
+}
