@@ -48,6 +48,11 @@ func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 // most half of the disk's time. A request that gets no turn is answered from what the store knows, and says so.
 func (s *Service) replyAfterVerifying(request *rpc.Request, key chunk.Key) {
 	replyUnread := func() {
+		// The caller waits for an unread replica, which it must not do while the queue makes no progress.
+		if startTime := s.verifyStartTime.Load(); startTime != nil && time.Since(*startTime) > verifyTimeout {
+			request.Reply(wire.NewBusy(time.Second))
+			return
+		}
 		holding := s.describeHolding(key)
 		holding.IsUnread = true
 		request.Reply(holding)
@@ -67,10 +72,12 @@ func (s *Service) replyAfterVerifying(request *rpc.Request, key chunk.Key) {
 		}
 		defer s.verifyTurn.Release(1)
 		startTime := time.Now()
+		s.verifyStartTime.Store(&startTime)
 		request.ReplyWithin(verifyTimeout, func() wire.Message {
 			_, _, _ = s.Store.Read(key) // The store records a damaged or missing file.
 			return s.describeHolding(key)
 		})
+		s.verifyStartTime.Store(nil)
 		time.Sleep(min(time.Since(startTime), verifyTimeout))
 	})
 }

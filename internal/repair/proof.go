@@ -69,8 +69,11 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 
 // examineReplica follows a query of the node at route. holding is its answer, or nil from an older build.
 func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding, depth surveyDepth) examination {
-	holding = s.waitForReplicaRead(ctx, route, key, holding)
+	holding, err := s.waitForReplicaRead(ctx, route, key, holding)
+	_, isBusy := rpc.GetRetryAfter(err)
 	switch {
+	case err != nil && !isBusy:
+		return examination{status: Unreachable, hasTimedOut: !rpc.IsAnsweredBy(route, err), coholders: holding.Coholders}
 	case holding == nil:
 		// A GET for no blocks gives the size.
 		result, _ := s.requestBlocks(ctx, route, &wire.Get{Key: key}, 0)
@@ -95,17 +98,19 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 }
 
 // waitForReplicaRead repeats the query of a holder that has had no time to read its replica, for up to
-// proofTimeout. It returns the last answer.
-func (s *Service) waitForReplicaRead(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding) *wire.Holding {
+// proofTimeout or until a query fails. It returns the last answer, also with an error.
+func (s *Service) waitForReplicaRead(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding) (*wire.Holding, error) {
 	for deadline := time.Now().Add(proofTimeout); holding != nil && holding.IsUnread && !holding.IsDamaged; {
 		if time.Now().After(deadline) || !rpc.Sleep(ctx, repairPollDelay) {
 			break
 		}
-		if next, _ := s.queryHolder(ctx, route, &wire.Repair{Query: &key, Verify: true}); next != nil {
-			holding = next
+		next, err := s.queryHolder(ctx, route, &wire.Repair{Query: &key, Verify: true})
+		if next == nil {
+			return holding, err
 		}
+		holding = next
 	}
-	return holding
+	return holding, nil
 }
 
 func (s *Service) examineOwnReplica(ctx context.Context, key chunk.Key, depth surveyDepth) HolderStatus {

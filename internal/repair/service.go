@@ -89,6 +89,8 @@ type Service struct {
 	failureLog  rate.Sometimes
 	drain       drainState
 	scrubCursor atomic.Pointer[chunk.Key]
+	// verifyStartTime is nil unless the request that has verifyTurn is reading.
+	verifyStartTime atomic.Pointer[time.Time]
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
 
