@@ -31,8 +31,10 @@ var minContentTime = time.Date(1981, time.January, 1, 0, 0, 0, 0, time.UTC)
 // savesErrorBodies reports whether the client of r may write an error's body to its output, and
 // later resume the download after it.
 func savesErrorBodies(r *http.Request) bool {
-	return r.Method == http.MethodGet && strings.HasPrefix(r.UserAgent(), "curl/")
+	return r.Method == http.MethodGet && isCurl(r)
 }
+
+func isCurl(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "curl/") }
 
 func isRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
 

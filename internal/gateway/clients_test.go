@@ -35,7 +35,7 @@ func TestRcloneGetsAnErrorStatusForAFailureInTheFirst100KiB(t *testing.T) {
 func TestRcloneCannotResumeAFileOfAName(t *testing.T) {
 	store := new(filestest.Store)
 	root, _ := manifest.ParseCID(path.Base(putTree(t, store, map[string]string{"a": "edition"})))
-	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: fakeCatalog{roots: map[string]manifest.CID{"test/site": root}}})
+	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: &editionCatalog{roots: []manifest.CID{root}}})
 	for _, test := range []struct {
 		reference, byteRange string
 		expected             int
@@ -47,12 +47,13 @@ func TestRcloneCannotResumeAFileOfAName(t *testing.T) {
 	}
 }
 
-func TestRclonesParallelRangesAreOfOneEdition(t *testing.T) {
+// fsspec reads a file in this way. Each request is also a valid one for the latest edition.
+func TestOrdinaryRangesOfANameAreOfOneEdition(t *testing.T) {
 	store, roots, body := new(filestest.Store), make(map[string]manifest.CID), ""
 	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: fakeCatalog{roots: roots}})
 	for _, step := range [][2]string{{"aaaa", "bytes=0-1"}, {"bbbb", "bytes=2-3"}} {
 		roots["test/site"], _ = manifest.ParseCID(path.Base(putTree(t, store, map[string]string{"a": step[0]})))
-		body += sendRequest(handler, http.MethodGet, "/list/test/site/a", "User-Agent", rcloneAgent, "Range", step[1]).Body.String()
+		body += sendRequest(handler, http.MethodGet, "/list/test/site/a", "Range", step[1]).Body.String()
 	}
 	var violation error
 	if body == "aabb" {

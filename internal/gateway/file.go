@@ -32,6 +32,9 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 	if err := g.resolver.CheckAllowed(r.Context(), item); err != nil {
 		return err
 	}
+	if err := g.preventMixedEditions(r, t, item); err != nil {
+		return err
+	}
 	header := w.Header()
 	header.Set("Etag", formatETag(item))
 	header.Set("Cache-Control", "public, max-age=31536000, immutable")
@@ -46,6 +49,9 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 		header.Set("Last-Modified", formatContentTime(formatETag(item)))
 	}
 	if isProbe(r, t.view) {
+		if g.needsSingleRequest(r.Context(), t, item) {
+			header.Del("Content-Length") // rclone does not split a file of unknown size.
+		}
 		return nil // The content type can depend on a block that is unavailable.
 	}
 	reader, err := g.resolver.Open(r.Context(), item)

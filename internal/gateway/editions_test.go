@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"path"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// editionCatalog has one name, whose latest edition is the last of roots.
+type editionCatalog struct {
+	roots   []manifest.CID
+	listErr error
+}
+
+func (c *editionCatalog) publishTree(t *testing.T, store *filestest.Store, contents map[string]string) {
+	root, err := manifest.ParseCID(path.Base(putTree(t, store, contents)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.roots = append(c.roots, root)
+}
+
+func (c *editionCatalog) Resolve(context.Context, string, string) (catalog.Entry, error) {
+	return catalog.Entry{CID: c.roots[len(c.roots)-1]}, nil
+}
+
+func (c *editionCatalog) List(context.Context, wire.CatalogFilter) iter.Seq2[catalog.Entry, error] {
+	return func(yield func(catalog.Entry, error) bool) {
+		for _, root := range c.roots {
+			if !yield(catalog.Entry{CID: root}, c.listErr) {
+				return
+			}
+		}
+	}
+}
+
+func TestDownloadToolsGetRangesOfANameOnlyForAnUnchangedFile(t *testing.T) {
+	store, names := new(filestest.Store), new(editionCatalog)
+	unchanged := string(generateData(2 << 20))
+	names.publishTree(t, store, map[string]string{"changed": "aaaa", "unchanged": unchanged})
+	names.publishTree(t, store, map[string]string{"changed": "bbbb", "unchanged": unchanged, "added": "cccc"})
+	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: names})
+	etag := sendRequest(handler, http.MethodHead, "/list/test/site/changed").Header().Get("Etag")
+	for _, test := range []struct {
+		userAgent, file, byteRange, ifRange string
+		expected                            int
+	}{
+		{"curl/8", "changed", "2-", "", 428}, {"curl/8", "changed", "4-", "", 428}, {"Wget/1.21", "changed", "2-", "", 428},
+		{rcloneAgent, "changed", "0-1", "", 428}, {rcloneAgent, "changed", "2-3", "", 428},
+		{"curl/8", "unchanged", "2-", "", 206}, {"curl/8", "added", "2-", "", 206}, {rcloneAgent, "unchanged", "2-3", "", 206},
+		{"curl/8", "changed", "2-", etag, 206}, {"curl/8", "changed", "2-3", "", 206}, {"Mozilla/5.0", "changed", "2-", "", 206},
+		{rcloneAgent, "changed", "0-", "", 206}, {rcloneAgent, "changed", "0-99", "", 206},
+	} {
+		response := sendRequest(handler, http.MethodGet, "/list/test/site/"+test.file,
+			"User-Agent", test.userAgent, "Range", "bytes="+test.byteRange, "If-Range", test.ifRange)
+		if response.Code != test.expected {
+			t.Errorf("%+v: status %d", test, response.Code)
+		}
+	}
+	names.listErr = catalog.ErrIncomplete
+	if response := sendRequest(handler, http.MethodGet, "/list/test/site/unchanged", "User-Agent", "curl/8", "Range", "bytes=2-"); response.Code != 428 {
+		t.Errorf("status %d with an incomplete list of editions, expected 428", response.Code)
+	}
+}
