@@ -150,7 +150,7 @@ func (n *Node) RestartRequired() <-chan struct{} { return n.node.RestartRequired
 // Drain hands chunks to other nodes until at most keptBytes remain, and accepts none beyond that
 // until the node restarts. It deletes a chunk only after [ReplicaCount] other nodes have signed for
 // it. After a drain to 0, the node can be switched off for good: it accepts no chunks, also after a
-// restart, until [Node.CancelDrain].
+// restart unless its disk is read-only, until [Node.CancelDrain].
 func (n *Node) Drain(ctx context.Context, keptBytes int64) error { return n.node.Drain(ctx, keptBytes) }
 
 // CancelDrain lets a drained node accept chunks again.
