@@ -8,6 +8,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// leaveMergeTimeout is how long a leave waits for the node's merge.
+const leaveMergeTimeout = 10 * time.Second
+
 // startSeatTasks does not wait for CPU time, since quorums lack a voter until it has joined and merged.
 func (s *shard) startSeatTasks(isRetry bool) {
 	if s.member.profile.role == RoleDuplicate {
@@ -97,14 +100,16 @@ func (s *shard) join(t *task) {
 
 // leave closes the node's seats once other voters have all of its marks.
 func (s *shard) leave(t *task) {
-	if s.isLeaving {
+	// An old disk lacks marks that the seat stands for, and no compaction asks a voter that has left.
+	hasOwnMarks := func() bool { return (s.isMerged || s.isIntact) && s.gap == wire.MarkGapNone }
+	if !t.waitUntil(s.now+leaveMergeTimeout, hasOwnMarks) || s.isLeaving || !s.isActive() {
 		return
 	}
+	isHandoffComplete := hasOwnMarks()
 	s.isLeaving = true
 	if s.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasHandoffQuorum}) {
 		isOwn := func(own seat) bool { return own.Key == s.key && own.isActive() }
-		// A node with a gap has not handed over all marks that its seat stands for.
-		if s.gap != wire.MarkGapNone || !s.commitList(t, s.list.updateSeats(isOwn, func(own *seat) { own.State = seatLeft })) {
+		if !isHandoffComplete || !s.commitList(t, s.list.updateSeats(isOwn, func(own *seat) { own.State = seatLeft })) {
 			// Unlike a leave, an expiry is safe although the node forgets it.
 			s.adoptList(s.list.updateSeats(isOwn, func(own *seat) { own.State = seatExpired }))
 		}

@@ -158,6 +158,9 @@ func runRepairAfterALeaveWithAnOldDisk(c *checker) {
 	c.startHosts(c.hosts, true)
 	c.writeAndRestore(c.hosts[1:QuorumSize], c.hosts[:QuorumSize])
 	c.startHosts(c.hosts[1:QuorumSize], false)
+	// Only the second release closes its seat as left before it has merged.
+	state := c.hosts[1].getShard()
+	state.adoptList(state.list.updateSeats(func(s seat) bool { return s.Key == state.key }, func(s *seat) { s.State = seatLeft }))
 	c.startDrain(c.hosts[1])
 	c.advanceTime(probeInterval)
 	c.startRepairAt(c.hosts[QuorumSize], false)

@@ -256,3 +256,24 @@ func TestNotFoundAfterACrashDuringAWriteWhileVotersAreDown(t *testing.T) {
 		})
 	}
 }
+
+// A holder of a mark gets an old disk, and leaves while the other holders are cut off from it.
+func TestVoterWithAnOldDiskDoesNotLeaveBeforeItHasMerged(t *testing.T) {
+	for partitionDuration, expected := range map[time.Duration]seatState{3 * time.Second: seatLeft, time.Minute: seatExpired} {
+		c := startVotersAndCandidates(t, 12)
+		leaver := c.hosts[0]
+		c.writeAndRestore(c.hosts[:1], []*host{leaver, c.hosts[11]}) // A stopped voter prevents the compaction.
+		c.splitNetwork(c.hosts[1:QuorumSize])
+		leaver.role = RoleIneligible
+		c.startHost(leaver, false)
+		c.advanceTime(partitionDuration)
+		c.splitNetwork(nil)
+		c.advanceTime(probeInterval)
+		mark := getPosition(makeKey(c.savedKeys[len(c.savedKeys)-1]))
+		holders := c.listHosts(func(h *host) bool { return h != leaver && h.isRunning() && h.getShard().marks.contains(mark) })
+		hasState := c.mergeAllLists().hasSeat(leaver.Key, func(s seat) bool { return s.State == expected })
+		if !hasState || expected == seatLeft && len(holders) < QuorumSize {
+			t.Errorf("after a partition of %v, %d other voters have the mark, and the seat has state %d: %t", partitionDuration, len(holders), expected, hasState)
+		}
+	}
+}
