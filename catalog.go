@@ -111,36 +111,38 @@ func (c *Client) AddToCatalog(ctx context.Context, cid CID, name string, publish
 	if err != nil {
 		return CatalogEntry{}, err
 	}
-	checkChunk := func(ctx context.Context, audited files.AuditedChunk) (_ files.ChunkState, err error) {
-		if !audited.IsParity {
-			err = c.confirmSaved(ctx, audited.Key, publisher)
-		}
-		return files.ChunkState{IsAvailable: true}, err
+	checkChunk := func(ctx context.Context, audited files.AuditedChunk) (files.ChunkState, error) {
+		return files.ChunkState{IsAvailable: true}, c.confirmSaved(ctx, audited.Key, publisher)
 	}
-	audit := files.AuditOptions{CheckChunk: checkChunk, Concurrency: maxConcurrentChecks, OnFile: func(FileHealth) {}}
+	audit := files.AuditOptions{CheckChunk: checkChunk, Concurrency: maxConcurrentChecks, OmitParity: true, OnFile: func(FileHealth) {}}
 	if err := c.resolver.Audit(ctx, root, audit); err != nil {
 		return CatalogEntry{}, err
 	}
 	return c.getCatalog().Record(ctx, publisher, name, cid, root.Totals.Size)
 }
 
-// confirmSaved returns nil if key has its mark, or has its receipts. In the second case it writes the mark.
+// confirmSaved returns nil if key has its receipts and its mark, which it writes if needed. A mark alone
+// proves no receipts, because a network repair marks every stored chunk.
 func (c *Client) confirmSaved(ctx context.Context, key ChunkKey, publisher *Publisher) error {
+	health, err := c.checkChunk(ctx, key, false)
+	if err != nil {
+		return err
+	}
+	refusal := &RefusedError{Key: key, ReceiptCount: len(health.Holders), Reason: "the content is not saved completely, so repair it or upload it again"}
+	if len(health.Holders) < ReplicaCount {
+		return refusal
+	}
 	const markTimeout = 5 * time.Second
 	markCtx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
-	isMarked, markErr := c.backend.FindCatalogMarks(markCtx, catalog.MarkPair{key, key})
-	if isMarked && markErr == nil {
+	if isMarked, err := c.backend.FindCatalogMarks(markCtx, catalog.MarkPair{key, key}); isMarked && err == nil {
 		return nil
 	}
-	health, err := c.checkChunk(ctx, key, false)
-	switch {
-	case err != nil:
-		return err
-	case len(health.Holders) < ReplicaCount || health.LiveReplicas == 0:
-		return &RefusedError{Key: key, ReceiptCount: len(health.Holders), Reason: "the content is not saved completely, so upload it again"}
+	if health.LiveReplicas == 0 {
+		return refusal
 	}
-	return c.backend.WriteCatalog(ctx, catalog.Write{Marks: []wire.SavedKey{{Key: key, Authorization: publisher.Authorize(c.network.ID, key)}}})
+	mark := wire.SavedKey{Key: key, Authorization: publisher.Authorize(c.network.ID, key)}
+	return c.backend.WriteCatalog(ctx, catalog.Write{Marks: []wire.SavedKey{mark}, IsChunkMark: true})
 }
 
 // checkName returns an error unless name is empty, or publisher can publish it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -144,6 +146,9 @@ func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page) error
 	for _, entry := range slices.DeleteFunc(page.Entries, func(entry CatalogEntry) bool { return entry.IsVoid || slices.Contains(k.check.Checked, entry) }) {
 		group.Go(func() error {
 			result, err := k.checkEntry(ctx, entry)
+			if errors.Is(err, ErrTimeout) {
+				result, err = k.checkEntry(ctx, entry) // One outage does not end a long check.
+			}
 			if err == nil {
 				err = k.checkEntryChunk(ctx, page, result)
 			}
@@ -207,10 +212,32 @@ func (c *CatalogCheck) addEntry(result *entryCheck) {
 	}
 }
 
-func (k *catalogChecker) checkEntry(ctx context.Context, entry CatalogEntry) (result *entryCheck, err error) {
-	result = &entryCheck{entry: entry, filesAtRisk: make(map[string]FileAtRisk)}
+// checkEntry reports content as unreadable only on evidence. A timeout alone is none, since this client can cause it.
+func (k *catalogChecker) checkEntry(ctx context.Context, entry CatalogEntry) (*entryCheck, error) {
+	result := &entryCheck{entry: entry, filesAtRisk: make(map[string]FileAtRisk)}
+	var isLost bool
+	root, err := k.client.resolver.Stat(ctx, entry.CID, "")
+	if err == nil {
+		err = k.checkContent(ctx, root, result)
+		isLost = errors.Is(err, ErrTimeout) && result.UnreadableFileCount > 0
+	} else if errors.Is(err, ErrTimeout) {
+		health, checkErr := k.client.backend.CheckChunk(ctx, entry.CID.Key)
+		isLost = checkErr == nil && health.CountHolders(repair.Verified)+health.CountHolders(repair.Busy) == 0
+	}
+	switch {
+	case errors.Is(err, ErrBlocked):
+		result.isBlocked = true
+	case isLost || errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidManifest):
+		result.addRisk("", 0, true)
+	case err != nil:
+		return nil, fmt.Errorf("check %s: %w", entry.CID, cmp.Or(context.Cause(ctx), err))
+	}
+	return result, nil
+}
+
+func (k *catalogChecker) checkContent(ctx context.Context, root files.Item, result *entryCheck) (err error) {
 	weakChunks := make(map[ChunkKey]int)
-	result.CheckResult, err = k.client.Check(ctx, entry.CID, CheckOptions{
+	result.CheckResult, err = k.client.checkItem(ctx, root, CheckOptions{
 		Repair: k.options.Repair, Publisher: k.options.Publisher,
 		OnChunk: func(health ChunkHealth) {
 			result.chunkCounts[min(health.LiveReplicas, ReplicaCount)]++
@@ -227,16 +254,7 @@ func (k *catalogChecker) checkEntry(ctx context.Context, entry CatalogEntry) (re
 	if err == nil && len(weakChunks) > 0 {
 		err = k.findWeakFiles(ctx, result, weakChunks)
 	}
-	switch {
-	case errors.Is(err, ErrBlocked):
-		result.isBlocked = true
-		return result, nil
-	case errors.Is(err, ErrTimeout) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidManifest):
-		result.addRisk("", 0, true)
-		// This fails too if it is the client that is cut off.
-		_, err = k.client.backend.CheckChunk(ctx, entry.CID.Key)
-	}
-	return result, err
+	return err
 }
 
 // checkEntryChunk covers the chunk that stores the entry, without which its content cannot be found.

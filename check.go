@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
 // A check costs a lookup and a block from every holder, and mostly waits for the unresponsive ones. A
@@ -106,6 +109,10 @@ func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (Chec
 	if err != nil {
 		return CheckResult{}, err
 	}
+	return c.checkItem(ctx, item, options)
+}
+
+func (c *Client) checkItem(ctx context.Context, item files.Item, options CheckOptions) (CheckResult, error) {
 	k := &checker{client: c, options: options}
 	audit := files.AuditOptions{CheckChunk: k.checkChunk, Concurrency: maxConcurrentChecks, OnFile: k.recordFile, OnParityAdded: k.recordAddedParity}
 	if options.Repair {
@@ -113,7 +120,7 @@ func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (Chec
 		audit.Upload = files.PutOptions{Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory}
 		audit.Saver = k.getParitySaver()
 	}
-	err = c.resolver.Audit(ctx, item, audit)
+	err := c.resolver.Audit(ctx, item, audit)
 	return k.result, err
 }
 
@@ -219,11 +226,12 @@ func (c *Client) checkChunk(ctx context.Context, key ChunkKey, repairs bool) (Ch
 	if repairs {
 		check = c.backend.RepairChunk
 	}
+	deadline := time.Now().Add(cmp.Or(c.timeout, download.DefaultTimeout))
 	state, firstErr := check(ctx, key)
 	if firstErr != nil {
 		// This gives the state after a failed repair, and keeps one failed lookup from ending a long check.
 		var err error
-		if state, err = c.backend.CheckChunk(ctx, key); err != nil {
+		if state, err = c.retryCheck(ctx, key, deadline); err != nil {
 			return ChunkHealth{}, err
 		}
 	}
@@ -238,6 +246,19 @@ func (c *Client) checkChunk(ctx context.Context, key ChunkKey, repairs bool) (Ch
 		health.Holders = append(health.Holders, Holder{NodeID: holder.ID.String(), Status: string(holder.Status)})
 	}
 	return health, nil
+}
+
+// retryCheck checks key at least once, and repeats that after each timeout until deadline.
+func (c *Client) retryCheck(ctx context.Context, key ChunkKey, deadline time.Time) (repair.Health, error) {
+	for {
+		health, err := c.backend.CheckChunk(ctx, key)
+		if !errors.Is(err, ErrTimeout) || time.Now().After(deadline) {
+			return health, err
+		}
+		if !rpc.Sleep(ctx, time.Second) {
+			return health, context.Cause(ctx)
+		}
+	}
 }
 
 func (r *CheckResult) add(health ChunkHealth) {

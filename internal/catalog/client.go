@@ -29,6 +29,8 @@ type Write struct {
 	Chunk         []byte
 	Authorization identity.Authorization
 	Marks         []wire.SavedKey
+	// IsChunkMark means that Marks is the one mark of a saved chunk, which needs only the quorum of an upload.
+	IsChunkMark bool
 	// WaitUntilReady, if set, is called before Chunk is sent. Its error ends the write.
 	WaitUntilReady func() error `json:"-"`
 }

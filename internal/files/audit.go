@@ -53,6 +53,8 @@ type AuditOptions struct {
 	// CheckChunk is called once for each chunk, at most Concurrency at a time.
 	CheckChunk  func(context.Context, AuditedChunk) (ChunkState, error)
 	Concurrency int
+	// OmitParity checks only the content's own chunks.
+	OmitParity bool
 	// OnFile receives each file that is not empty, after all chunks.
 	OnFile func(FileHealth)
 	// Saver, if set, gets the parity of content whose own is absent or incomplete, as Upload specifies.
@@ -117,6 +119,9 @@ func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) e
 	scopes, err := a.checkContent(item)
 	if err != nil {
 		return err
+	}
+	if options.OmitParity {
+		scopes = nil
 	}
 	var scopeChecks errgroup.Group
 	scopeChecks.SetLimit(maxConcurrentScopes)

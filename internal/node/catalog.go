@@ -76,7 +76,7 @@ func (n *Node) WriteCatalog(ctx context.Context, write catalog.Write) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	if write.Chunk == nil {
-		if err := n.voters.WriteDerivedMarks(ctx, write.Marks); err != nil {
+		if err := n.writeCatalogMarks(ctx, write); err != nil {
 			return newVoterError(ctx, upload.Result{}, err)
 		}
 		return nil
@@ -95,6 +95,13 @@ func (n *Node) WriteCatalog(ctx context.Context, write catalog.Write) error {
 		return newVoterError(ctx, saved, err)
 	}
 	return nil
+}
+
+func (n *Node) writeCatalogMarks(ctx context.Context, write catalog.Write) error {
+	if write.IsChunkMark && len(write.Marks) == 1 {
+		return n.voters.WriteMark(ctx, write.Marks[0].Key, write.Marks[0].Authorization)
+	}
+	return n.voters.WriteDerivedMarks(ctx, write.Marks)
 }
 
 // writeEntryMarks lets the mark of an entry's chunk share a write with its derived marks.

@@ -45,7 +45,7 @@ func (s *Service) surveyOnce(ctx context.Context, key chunk.Key, depth surveyDep
 	s.Endpoint.Transport.DownloadCap.Wait(ctx, proofSurveyBytes)
 	neighborhood, err := s.findHolders(ctx, key)
 	if err != nil {
-		return nil, fmt.Errorf("find the holders of %s: %w", key, err)
+		return nil, fmt.Errorf("find the holders of %s: %w", key, wrapLookupError(ctx, err))
 	}
 	v := &survey{key: key, closest: neighborhood.Closest}
 	v.addRecorded(neighborhood.Replicas)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 )
@@ -56,9 +57,17 @@ func isUnconfirmedFailure(holder surveyedHolder) bool {
 
 func (s *Service) checkOwnLink(ctx context.Context, key chunk.Key) error {
 	if _, err := s.Finder.FindClosest(ctx, identity.NodeID(key), routing.NeighborhoodSize); err != nil {
-		return fmt.Errorf("reach the holders of %s: %w", key, err)
+		return fmt.Errorf("reach the holders of %s: %w", key, wrapLookupError(ctx, err))
 	}
 	return nil
+}
+
+// wrapLookupError reports a lookup that too few nodes answered as download.ErrTimeout, unless ctx has ended.
+func wrapLookupError(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", download.ErrTimeout, err)
 }
 
 // isConfirmedAbsent reports whether surveyChunk has recently confirmed a failure of the holder id.

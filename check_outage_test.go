@@ -1,0 +1,77 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/repair"
+)
+
+// timeoutBackend fails the fetches that timesOut selects, and calls beforeCheck before each check.
+type timeoutBackend struct {
+	backend
+	timesOut    func(ChunkKey) bool
+	beforeCheck func()
+}
+
+func (b timeoutBackend) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
+	if !b.timesOut(request.Key) {
+		return b.backend.StartFetch(ctx, request)
+	}
+	results := make(chan download.Result, 1)
+	results <- download.Result{Err: ErrTimeout}
+	return results
+}
+
+func (b timeoutBackend) CheckChunk(ctx context.Context, key ChunkKey) (repair.Health, error) {
+	b.beforeCheck()
+	return b.backend.CheckChunk(ctx, key)
+}
+
+func TestCatalogCheckTakesNoTimeoutOfHealthyContentForALoss(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		for _, expected := range []error{nil, ErrTimeout} {
+			var hasRecovered atomic.Bool
+			client := newClient(a.Network, timeoutBackend{
+				backend: a.addClient().backend, timesOut: func(ChunkKey) bool { return !hasRecovered.Load() },
+				beforeCheck: func() { hasRecovered.Store(expected == nil) },
+			}, 0)
+			var check CatalogCheck
+			if err := client.CheckCatalog(t.Context(), &check, CatalogCheckOptions{}); !errors.Is(err, expected) || check.AtRiskCount > 0 {
+				t.Errorf("%d files are at risk with error %v, expected none with %v", check.AtRiskCount, err, expected)
+			}
+		}
+	})
+}
+
+func TestCatalogCheckReportsARootThatNoHolderServes(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		a.withholdChunks(a.cid.Key)
+		var check CatalogCheck
+		if err := a.addClient().CheckCatalog(t.Context(), &check, CatalogCheckOptions{}); err != nil || check.UnreadableCount != 1 {
+			t.Errorf("%d files are unreadable with error %v, expected 1", check.UnreadableCount, err)
+		}
+	})
+}
+
+func TestCheckWaitsForItsTimeoutInAnOutage(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		for outage, expected := range map[time.Duration]error{25 * time.Second: nil, 2 * time.Minute: ErrTimeout} {
+			member := a.AddClient(nodetest.Options{})
+			startOutage := sync.OnceFunc(func() {
+				member.SetCutOff(true)
+				time.AfterFunc(outage, func() { member.SetCutOff(false) })
+			})
+			client := newClient(a.Network, timeoutBackend{backend: member.Node, timesOut: func(ChunkKey) bool { return false }, beforeCheck: startOutage}, 0)
+			if result, err := client.Check(t.Context(), a.cid, CheckOptions{}); !errors.Is(err, expected) || result.ShortCount > 0 {
+				t.Errorf("outage of %v: %d short chunks with error %v, expected none with %v", outage, result.ShortCount, err, expected)
+			}
+		}
+	})
+}

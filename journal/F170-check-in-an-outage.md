@@ -1,0 +1,8 @@
+# F170: an outage ended `check` with a failure that was not retryable
+
+- **Found by** an independent tester (a model), on the clients.
+- **Symptom.** It exited 1 after 22 s, with `--timeout 30s`.
+- **Cause.** A failed lookup was no `ErrTimeout`, and was repeated only once.
+- **Fix.** It is one, and the check of a chunk is repeated until the timeout.
+- **Cost.** None.
+- **Tests.** `TestCheckWaitsForItsTimeoutInAnOutage`.
