@@ -150,3 +150,19 @@ func TestDamagedReplicasOfABlockedChunkAreRewritten(t *testing.T) {
 		a.requireIntactReplicas("a", ReplicaCount)
 	})
 }
+
+func TestRepeatedTakedownReplacesTheParityThatAnInterruptedOneDidNot(t *testing.T) {
+	runEmulatedArchive(t, 7, groupSizes, func(t *testing.T, a *emulatedArchive) {
+		client := a.addClient()
+		plan := must(client.PlanTakedown(t.Context(), a.cid, "a"))
+		must(0, client.publishStatement(t.Context(), plan, takedown.Statement{Ranges: plan.ranges}, a.moderator))
+		a.requireMargin(CheckOptions{Path: "c"}, 0)
+		for range 2 {
+			plan = must(client.PlanTakedown(t.Context(), a.cid, "a"))
+			if must(0, client.TakeDown(t.Context(), plan, a.moderator)); plan.ParityError != "" {
+				t.Error(plan.ParityError)
+			}
+			a.requireMargin(CheckOptions{Path: "c"}, 1)
+		}
+	})
+}

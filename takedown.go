@@ -108,6 +108,9 @@ func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) 
 	plan.ranges = active.Ranges
 	if !plan.IsInForce {
 		plan.ranges, err = listRanges(ctx, c.resolver, cid, plan.Path, plan.addCoveredFile)
+	} else if plan.Path != "" {
+		// The earlier takedown may have ended before it replaced the parity.
+		plan.affected.addScope(files.FileRange{Scope: cid})
 	}
 	if errors.Is(err, takedown.ErrTooLarge) {
 		return nil, &RefusedError{Cause: CauseFull, Reason: err.Error()}
