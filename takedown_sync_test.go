@@ -145,3 +145,27 @@ func TestPublicationBeyondTheSizeLimitIsRefusedExceptForUndos(t *testing.T) {
 		a.requireBlocked(a.addClient())
 	})
 }
+
+func TestRevocationVoidsACachedTakedownAfterTheNodesRestart(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		a.takeDown("a")
+		reader := a.AddClient(nodetest.Options{Config: node.Config{PeerDirectory: t.TempDir()}})
+		a.requireBlocked(newClient(a.Network, reader.Node, 0), "a")
+		must(0, reader.Close())
+		revoking := *a.Network
+		must(0, revoking.Revoke(a.Root, a.moderator.Public()))
+		must(0, a.addClient().PublishRevocations(t.Context(), &revoking))
+		for _, member := range a.Nodes {
+			a.Start(member)
+			a.WaitUntilReady(member)
+		}
+		a.Start(reader)
+		a.requireBlocked(newClient(a.Network, reader.Node, 0))
+
+		a.Start(reader)
+		reader.SetCutOff(true)
+		if blocked := must(reader.GetBlocked(t.Context())); len(blocked) > 0 {
+			t.Errorf("the peer directory still has the takedown of %v", blocked)
+		}
+	})
+}

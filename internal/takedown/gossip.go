@@ -175,8 +175,8 @@ func (s *Service) pullStatements(ctx context.Context, peer differingPeer) {
 		return
 	}
 	defer s.pulledPeers.Delete(peer.contact.ID)
-	if peer.hasOtherRevocations {
-		s.MergeRevocations(ctx, peer.contact)
+	if peer.hasOtherRevocations && s.MergeRevocations(ctx, peer.contact) {
+		s.writer.NotifyChange() // A client stores no revocations, so it has to drop the statements that they void.
 	}
 	// Concurrent pulls fetch the same statements, and reads would wait until the download cap has covered both.
 	if s.Endpoint.Transport.DownloadCap.GetRate() > 0 {

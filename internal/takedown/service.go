@@ -185,7 +185,11 @@ func (s *Service) compareHandshakes() {
 		hasCapablePeer = hasCapablePeer || record.Capabilities&(1<<wire.TypeTakedowns) != 0
 		s.contactTime.CompareAndSwap(nil, new(time.Now()))
 	}
-	if hasCapablePeer && !s.isBehind.Load() && s.getSet().digest == 0 {
+	// A peer without takedowns may know the revocation that voids this node's.
+	if hasCapablePeer && s.getSet().digest != 0 {
+		s.markBehind()
+	}
+	if hasCapablePeer && !s.isBehind.Load() {
 		s.hasRecentDigest.Store(true)
 		s.markSynced()
 	}
