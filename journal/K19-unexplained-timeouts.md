@@ -1,5 +1,49 @@
 # K19, K20, K22: downloads timed out with their holders up
 
 - **Found by** the testbed: on 20,000 nodes, in `growth` on 2 cores, and in `hot-key-defaults`.
-- **Cause.** Unknown. F54, F56, F60, K21 and K23 could each explain them, which nobody has shown.
-- **State.** Open. Those scenarios have not been rerun since these fixes, and no deterministic test exists.
+- **Cause.** Unknown. F54, F56, F60, K21 and K23 could each explain them, which nobody has shown. The test of [K21](K21-uplink-estimate-in-a-flood.md) has the symptom of K22: a read beside a hot key times out on a slow signer.
+- **State.** Open. None recurred in the runs below, but only `growth` ran at its full size. No deterministic test exists.
+
+## Runs after those fixes
+
+Real processes on one shared machine. `growth` had 2 cores, and the others 7.
+
+| Scenario, seed | Changes | Result |
+|---|---|---|
+| `growth`, 2 and 101 to 104 | None | All 6,582 downloads and 3,194 lookups succeeded, at 80 to 95% CPU. Only 20 to 60 of the 100 drains ended within a run, which misses the goal ([K26](K26-saturated-host.md)). |
+| `hot-key-defaults`, 1 | A tenth of the downloads, 2 uploaders, 500 MB of files | **226,914 `lost_after_ack` and 175,885 `unanswered_request`**; see below |
+| The same in virtual time | | Stopped as too slow, before the hot key began |
+| `hot-key-defaults`, 2 | Also 300 nodes, 0.3 downloads and 1,500 hot requests a second | No timeout in 89,881 hot requests and 4,102 lookups. **A `send_ratio` violation of 1.54** |
+| `hot-key-defaults`, 3 | As seed 2, with 200 nodes and 2,500 hot requests a second | No violation; 150,419 hot requests and 4,059 lookups |
+| `drill`, 1 | 300 nodes with the same downloads per node, 500 hot requests a second; a fifth of the nodes crash for 60 s | No timeout or violation; 357 downloads, 3,364 lookups and 123 names |
+| `drill`, 2 | The same with 500 nodes, and 40% of the downloads per node | No timeout or violation; 286 downloads, 3,515 lookups and 274 names |
+
+K19 affected about 1 download in 10,000, so these 643 say little about it.
+
+**The failed run lacked CPU.** Its 1,000 nodes took 4.3 of the 7 cores before the hot key began, and at seed 3 half of the hot requests filled all 7. The client processes then
+reported nothing for up to 20 s at a time, and 75% of the hot requests and most lookups timed out. Timeouts ended within 36 s of the hot key's end, and all 70 measured downloads succeeded.
+We did not trace those timeouts one by one. One lookup had begun 4.5 s before the hot key, with 3 healthy signers, and was still searching when its process stalled.
+Two others needed 77 and 87 requests and under 6 s. We do not know why those searches were so long.
+
+The slowest lookup of `drill` at seed 1 took 22 s. All 5 of its signers were down for the first 18.
+
+## K77 to K83 on real processes
+
+One run each. None was repeated on the code before the fixes, so they show the behavior, and not that the fixed lines caused it.
+
+| ID | Run | Result |
+|---|---|---|
+| K77 | `spillover`, and the full tables of the runs above | No panic |
+| K78 | The hot keys above | No timeout at seeds 2 and 3 |
+| K79 | `drill` above; we did not check the length of its voter lists | All 397 names were published and resolved |
+| K80 | `flash-crowd` at seed 59, with 250 nodes and 80 readers | All succeeded, with a slowdown of 1.10 / 1.61 |
+| K81 | 4 readers of 5 MB at 128 kbit/s, on 20 nodes | All succeeded. **A `send_ratio` violation of 1.70**, with 21 MB of `DATA` for 20 delivered |
+| K82 | 80 nodes, of which 60 have full disks and 4 crash | All 137 uploads succeeded |
+| K83, turnover | Each of 20 nodes loses its disk within 280 s; `absence_timeout` is 4 s | All 253 downloads and 89 lookups succeeded |
+| K83, hung disks | 4 of 40 nodes; `absence_timeout` is 10 s | No violation; repair created 59 MB, 99% of it within 65 s |
+| K83, clocks | `stale-disk` | No violation |
+| K83, merge | 410 nodes are split in halves for 80 s | 38 excused timeouts, all of reads begun in the partition. **A `send_ratio` violation of 1.87**, with 1% of duplicates and 195 MB of initiations |
+
+Both of these send ratios charge minutes of membership traffic to few downloads. We did not separate it.
+
+Not run: EIO and EBADMSG, over 8,192 holders, the NAT budget, moves off slow holders, the Debian package, a file system without `mmap`, and local denylists.
