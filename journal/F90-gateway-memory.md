@@ -5,5 +5,5 @@
 - **Cause.** The command removed the runtime's memory limit, and each request had a buffer of 256 KiB outside the budget.
 - **Fix.** The runtime's limit is what twice `--memory` leaves beside the executable. The buffers scale with `--memory`, and a small one gives the cache less. With 120 readers, the peaks were 227 MiB for 128, 114 for 64, 82 for 48 and 64 for 32.
 - **Cost.** More garbage collection, and below about 120 MiB a smaller cache. Under that load, 32 to 64 MiB took two to three times as long as 128, on a shared machine.
-- **Below 32 MiB** the limit cannot be kept: the peak was 69 MiB for 16, since the idle process has 25 MiB and the smallest cache 16. The command refuses such a value, and one that is too small for `--max-requests`. Such gateways need a higher value before the upgrade.
-- **Tests.** `TestGatewayRuntimeLimitIsBelowTwiceItsMemory` checks the limits, and not a process. `TestGatewayRefusesMemoryThatItWouldExceed` checks the refusal.
+- **Open** below 32 MiB: the peak was 69 MiB for 16. The idle process has 25 MiB, and the smallest cache 16, which is over 32 already. Refusing such values was tried (14a325f) and undone: a gateway that worked would not start after its upgrade, which is worse than 40 MiB too much.
+- **Tests.** `TestGatewayRuntimeLimitIsBelowTwiceItsMemory` checks the limits, and not a process. `TestSmallestGatewayIsBelowTwiceItsMemory` is expected to fail.

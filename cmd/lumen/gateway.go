@@ -31,30 +31,13 @@ const (
 	baseMemory = 8 << 20
 	// requestMemory is what a request takes beyond the client's budget, with the smallest buffer.
 	requestMemory = 128 << 10
-	// minGatewayMemory is half of what the process takes under load with the smallest cache.
-	minGatewayMemory = 32 << 20
 )
 
 // divideMemory returns the limits of the client and of the runtime that keep the process within twice --memory.
 func (cmd *gatewayCommand) divideMemory() (clientLimit, runtimeLimit int64) {
-	memory, overhead := int64(cmd.Memory), cmd.getOverhead()
+	memory, overhead := int64(cmd.Memory), baseMemory+int64(min(cmd.MaxRequests, maxConnections))*requestMemory
 	runtimeLimit = max(min(memory/3*5, 2*memory-programMemory), lumen.MinMemoryLimit+overhead)
 	return max(min(memory, (runtimeLimit-overhead)/4*3), lumen.MinMemoryLimit), runtimeLimit
-}
-
-// checkMemory refuses a --memory that the process would exceed by more than a factor of 2.
-func (cmd *gatewayCommand) checkMemory() error {
-	minimum := max(minGatewayMemory, (programMemory+lumen.MinMemoryLimit+cmd.getOverhead())/2)
-	if int64(cmd.Memory) < minimum || cmd.Memory > math.MaxInt/2 {
-		return newUsageError("--memory is %d bytes, expected %d (%s) to %d with --max-requests %d",
-			int64(cmd.Memory), minimum, formatSize(minimum), math.MaxInt/2, cmd.MaxRequests)
-	}
-	return nil
-}
-
-// getOverhead returns the runtime's memory outside the client's limit.
-func (cmd *gatewayCommand) getOverhead() int64 {
-	return baseMemory + int64(min(cmd.MaxRequests, maxConnections))*requestMemory
 }
 
 func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
@@ -64,8 +47,8 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if !hostNamePattern.MatchString(cmd.Domain) {
 		return newUsageError("--domain is %q, expected a host name such as example.org, without a scheme or port", cmd.Domain)
 	}
-	if err := cmd.checkMemory(); err != nil {
-		return err
+	if cmd.Memory < lumen.MinMemoryLimit || cmd.Memory > math.MaxInt/2 {
+		return newUsageError("--memory is %d bytes, expected %d to %d", int64(cmd.Memory), lumen.MinMemoryLimit, math.MaxInt/2)
 	}
 	clientLimit, runtimeLimit := cmd.divideMemory()
 	cmd.memoryLimit = int(clientLimit)
