@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -203,4 +204,25 @@ func TestRepairMarksAFirstReleaseRecordWithFewHolders(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUpgradeRepairSamplesTheHoldersOfTheWholeTable(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 5, nil)
+		restartAsUpgraded(t, cluster, cluster.Nodes)
+		time.Sleep(time.Minute) // The first audits would withdraw the records.
+		peer, _ := startScriptedPeer(t, cluster, func(*rpc.Endpoint) {})
+		var groups []provider.Group
+		for index, holder := range append(slices.Repeat(cluster.Nodes, 220), createOfflineMembers(cluster, 10)...) {
+			key := chunk.Key{byte(index >> 8), byte(index), 1}
+			receipt := holder.Key.SignReceipt(cluster.Network.ID, key, 32, 1, identity.Nonce{})
+			groups = append(groups, provider.NewGroup(key, nil, receipt))
+		}
+		for batch := range slices.Chunk(groups, 50) {
+			receiver := reconcile.Peer{Caller: peer, Contact: getContact(cluster.Nodes[0]), IsLegacy: true}
+			_, err := receiver.PushGroups(t.Context(), batch)
+			requireNoError(t, err)
+		}
+		assertRepairNeedsConfirmation(t, cluster)
+	})
 }

@@ -76,14 +76,18 @@ func (n *Node) listKeyPositions(query voter.InventoryQuery) (positions []uint64,
 	return positions[:min(limit, len(positions))], err
 }
 
-// listRecordedHolders returns the holders of the first keys in the provider table, with repetitions.
+// listRecordedHolders returns the holders of evenly spaced keys of the provider table, with repetitions.
+// Adjacent keys would have the same few holders.
 func (n *Node) listRecordedHolders() (holders []identity.PublicKey) {
-	const maxKeyCount = 1024
+	const sampledKeyCount = 1024
+	stride := 1 + n.providers.CountRecords()/(placement.ReplicaCount*sampledKeyCount)
 	index, keyCount := n.providers.GetIndex(), 0
 	_ = index.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool { // An unreadable table knows no holder.
-		holders = append(holders, index.FindHolders(entry.Key)...)
+		if keyCount%stride == 0 {
+			holders = append(holders, index.FindHolders(entry.Key)...)
+		}
 		keyCount++
-		return keyCount < maxKeyCount
+		return true
 	})
 	return holders
 }

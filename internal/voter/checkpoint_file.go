@@ -73,8 +73,7 @@ func (f *checkpointFile) getJournalVersion() (version string, changeTime time.Ti
 	return getFileVersion(info)
 }
 
-// load takes the contents of the journal, and returns the part to replay. It returns no evidence if the file
-// is missing, or describes another data directory.
+// load takes the contents of the journal, and returns the part to replay. It returns no evidence if the file is missing.
 func (f *checkpointFile) load(journalData []byte) (startEvidence, []byte) {
 	if f.path == "" {
 		return startEvidence{}, journalData
@@ -82,10 +81,14 @@ func (f *checkpointFile) load(journalData []byte) (startEvidence, []byte) {
 	defer removeStaleCheckpoints(filepath.Dir(f.path))
 	var contents checkpointContents
 	data, err := disk.ReadFile(disk.OS, f.path)
-	if err != nil || cbor.Unmarshal(data, &contents) != nil || contents.JournalPath != f.journalPath {
+	if err != nil || cbor.Unmarshal(data, &contents) != nil {
 		return startEvidence{}, journalData
 	}
 	version, changeTime := f.getJournalVersion()
+	if contents.JournalPath != f.journalPath {
+		// A backup can be restored anywhere, so the counts of marks apply to every directory with this key.
+		contents.JournalVersion, contents.Pending = "", nil
+	}
 	evidence := startEvidence{checkpoint: contents.Checkpoint, isJournalUnchanged: version != "" && version == contents.JournalVersion}
 	if !evidence.isJournalUnchanged && contents.Pending != nil && changeTime.Sub(time.Unix(0, contents.PendingUnixNano)).Abs() < maxWriteDelay {
 		journalData = evidence.resolveWrite(contents.Pending, journalData)

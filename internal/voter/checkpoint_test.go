@@ -186,7 +186,7 @@ func TestCheckpointFileProvesOnlyARecentAndUnchangedJournal(t *testing.T) {
 		expectEvidence("with other bootstrap peers", false, false)
 		network.Bootstrap[0].Key[0]--
 		storage.Path += ".copy"
-		expectEvidence("in another data directory", false, false)
+		expectEvidence("in another data directory", true, false)
 		if entries, err := os.ReadDir(storage.CheckpointDirectory); err != nil || len(entries) != 1 {
 			t.Errorf("%d files (error: %v), expected 1", len(entries), err)
 		}

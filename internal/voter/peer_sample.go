@@ -58,7 +58,9 @@ func (s *Service) probePeerSamples(ctx context.Context, census *round) []peerSam
 	ctx, cancel := context.WithTimeout(ctx, s.config.Endpoint.ExtendTimeout(peerProbeTimeout))
 	defer cancel()
 	router := lookup.NewRouter(s.config.Finder)
-	samples := []peerSample{{description: "holders in the provider records"}, {description: "peers that the nodes remember"}, {description: "bootstrap peers"}}
+	samples := []peerSample{
+		{description: "sampled holders in the provider records answered"}, {description: "sampled peers that the nodes remember answered"}, {description: "bootstrap peers answered"},
+	}
 	var mu sync.Mutex
 	var probes sync.WaitGroup
 	for index, keys := range [][]identity.PublicKey{holders, remembered, listed} {
@@ -74,7 +76,15 @@ func (s *Service) probePeerSamples(ctx context.Context, census *round) []peerSam
 		}
 	}
 	probes.Wait()
-	return samples
+	return append(samples, countReportingNodes(census))
+}
+
+// countReportingNodes counts a node of the second release as unresponsive, since it cannot show a partition.
+func countReportingNodes(census *round) peerSample {
+	return peerSample{
+		description: "nodes that can vote run a release that reports its peers", peerCount: census.countAnswers(hasAnswered),
+		responsiveCount: census.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.KnownPeerCount > 0 }),
+	}
 }
 
 // probePeer reports whether the node with key answers, directly or through a relay.

@@ -361,3 +361,14 @@ func TestRevocationLetsARepairExceedTheHighestEpoch(t *testing.T) {
 		c.expectAvailable()
 	}
 }
+
+func TestUpgradeRepairNeedsNodesThatReportTheirPeers(t *testing.T) {
+	for knownPeerCount, isRefused := range map[int]bool{0: true, 1: false} {
+		answer := &wire.ShardAnswer{KnownPeerCount: knownPeerCount, LivePeerCount: knownPeerCount}
+		census := &round{list: noList, answers: map[identity.PublicKey]*wire.ShardAnswer{{1}: answer, {2}: answer}}
+		r := shardRepair{census: census, probe: census, peerSamples: []peerSample{countReportingNodes(census)}}
+		if err := r.checkReach(); (err != nil) != isRefused {
+			t.Errorf("with KnownPeerCount %d, checkReach returned %v", knownPeerCount, err)
+		}
+	}
+}

@@ -226,7 +226,7 @@ func (r *shardRepair) checkReach() error {
 	}
 	for _, sample := range r.peerSamples {
 		if sample.peerCount > 0 && 2*sample.responsiveCount <= sample.peerCount {
-			return fmt.Errorf("%w; %d of %d sampled %s answered, expected over half, since the chunks of the others may lack marks",
+			return fmt.Errorf("%w; %d of %d %s, expected over half, since the chunks of unreached nodes may lack marks",
 				ErrVotersMayBeRunning, sample.responsiveCount, sample.peerCount, sample.description)
 		}
 	}
