@@ -69,14 +69,15 @@ func (e Entry) listMarks() []chunk.Key {
 
 // FindMarks returns false, without an error, only if no write of pair had completed when it was called.
 func (s *Service) FindMarks(ctx context.Context, pair MarkPair) (isMarked bool, err error) {
-	var isFound [len(pair)]bool
+	keys := slices.Compact(pair[:])
+	isFound := make([]bool, len(keys))
 	group, ctx := errgroup.WithContext(ctx)
-	for index, key := range pair {
+	for index, key := range keys {
 		group.Go(func() (err error) {
 			isFound[index], err = s.Voters.FindDerivedMark(ctx, key)
 			return err
 		})
 	}
 	err = group.Wait()
-	return !slices.Contains(isFound[:], false), err
+	return !slices.Contains(isFound, false), err
 }

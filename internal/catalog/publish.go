@@ -2,26 +2,32 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
 // An edition exists from the moment that one node stores its entry, since readers can find it from then
-// on, whether or not its writer finishes. Two invariants order the editions:
+// on, whether or not its writer finishes. Three invariants order the editions:
 //
 //   - Before an entry is sent, a quorum has a reservation or the edition marks of each number up to its
 //     own. A later writer therefore chooses a higher number, even if it cannot see the entry.
 //   - Edition marks are sent only after a quorum has those of the number before. A reader that has any
 //     but the latest acknowledged edition therefore finds the marks of the next.
+//   - An entry is sent only after its claim has succeeded, so no two entries share an edition: see claim.go.
 
 const (
 	// maxMarksPerWrite leaves room for the mark of the entry's chunk in one request to the voters.
 	maxMarksPerWrite = 62
 	// maxUnmarkedEditions bounds how far below a delivered entry a writer supplies missing edition marks.
 	maxUnmarkedEditions = 256
+	// maxClaimCount bounds the editions that one publication tries to claim.
+	maxClaimCount = 16
 )
 
 // numbering has the edition numbers that are in use under one encoding of a name.
@@ -29,6 +35,19 @@ type numbering struct {
 	head
 	// lastMarked has edition marks. lastUsed is the highest number that an entry may have.
 	lastMarked, lastUsed uint64
+}
+
+// publishEntry repeats writeLatestEdition after a conflict. The backoff is random, because all claims of an edition can fail.
+func (w entryWriter) publishEntry(ctx context.Context, entry Entry, typedName string) (Entry, error) {
+	for claimCount := 1; ; claimCount++ {
+		published, err := w.writeLatestEdition(ctx, entry, typedName)
+		if !errors.Is(err, errEditionConflict) || claimCount == maxClaimCount {
+			return published, err
+		}
+		if !rpc.Sleep(ctx, rand.N(min(2*minRetryDelay<<claimCount, 2*maxRetryDelay))) {
+			return Entry{}, context.Cause(ctx)
+		}
+	}
 }
 
 // writeLatestEdition gives entry an edition above every existing one, or the current one if that equals entry.
@@ -81,7 +100,7 @@ func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedN
 	}
 	entry.Edition = lastUsed + 1
 	isCertain := lastUsed == latest.lastEdition && !slices.ContainsFunc(numberings, func(n numbering) bool { return len(n.undelivered) > 0 })
-	if isCertain && latest.name == target.name && entry.CID == latest.current.CID && entry.PublicKey == latest.current.PublicKey {
+	if isCertain && latest.name == target.name && entry.CID == latest.current.CID && entry.PublicKey == latest.current.PublicKey && w.confirmLatestEntry(ctx, latest.current) {
 		entry.Edition = latest.current.Edition
 	}
 	if err := w.writeEdition(ctx, entry, target); err != nil {
@@ -93,6 +112,21 @@ func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedN
 		}
 	}
 	return entry, nil
+}
+
+// confirmLatestEntry reports whether a confirmed page has no entry after current. The second release writes no
+// claims, so the tables of a resolution can lack a greater entry of the same edition. In any doubt the result is
+// false, which only costs an edition.
+func (c Client) confirmLatestEntry(ctx context.Context, current Entry) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*queryTimeout)
+	defer cancel()
+	query := current.buildQuery(true)
+	page, err := c.Backend.FetchCatalogPage(ctx, PageRequest{CatalogQuery: query})
+	if err != nil || page.Last != query.Last || page.UnresponsiveVoterCount > 0 || page.OfflineTableCount > 0 || !slices.Equal(page.Entries, []Entry{current}) {
+		return false
+	}
+	undelivered, err := c.removeSuperseded(ctx, current, page.Unavailable)
+	return err == nil && len(undelivered) == 0
 }
 
 // listSupersessions returns the marks that put the chunks of n behind an entry with the given edition.
@@ -132,7 +166,7 @@ func (w entryWriter) findNumbering(ctx context.Context, name Entry) (numbering, 
 	})
 }
 
-// writeEdition reserves the edition of entry, saves entry, and then marks each edition up to it.
+// writeEdition reserves and claims the edition of entry, saves entry, and then marks each edition up to it.
 func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous numbering) error {
 	firstUnmarked := min(previous.lastMarked+1, entry.Edition)
 	var reservations []chunk.Key
@@ -144,8 +178,10 @@ func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous num
 	}
 	write := w.buildWrite(entry)
 	key := chunk.Sum(write.Chunk)
+	var ownClaims, otherClaims []chunk.Key
 	if entry.Edition > previous.current.Edition {
-		reservations = entry.getAttemptMarks(key).appendTo(reservations)
+		ownClaims, otherClaims = entry.listClaimMarks(key)
+		reservations = append(entry.getAttemptMarks(key).appendTo(reservations), ownClaims...)
 	}
 	var batches [][]chunk.Key
 	for edition := firstUnmarked; edition < entry.Edition; edition++ {
@@ -153,7 +189,12 @@ func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous num
 	}
 	batches = append(batches, splitMarks(append(entry.getCompletionMarks(key).appendTo(entry.listMarks()), previous.listSupersessions(entry.Edition)...))...)
 
-	write.WaitUntilReady = func() error { return w.writeMarks(ctx, splitMarks(reservations)) }
+	write.WaitUntilReady = sync.OnceValue(func() error {
+		if err := w.writeMarks(ctx, splitMarks(reservations)); err != nil {
+			return err
+		}
+		return w.checkClaim(ctx, otherClaims)
+	})
 	write.Marks = w.authorizeMarks(batches[0])
 	if err := w.Backend.WriteCatalog(ctx, write); err != nil {
 		return err

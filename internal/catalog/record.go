@@ -47,7 +47,7 @@ func (c Client) RecordWhenSaved(ctx context.Context, publisher *identity.Publish
 		write.WaitUntilReady = waitUntilSaved
 		err = w.Backend.WriteCatalog(ctx, write)
 	} else {
-		entry, err = w.writeLatestEdition(ctx, entry, strings.TrimSpace(name))
+		entry, err = w.publishEntry(ctx, entry, strings.TrimSpace(name))
 	}
 	if err != nil {
 		return Entry{}, err

@@ -181,13 +181,15 @@ func (c Client) findMarks(ctx context.Context, pair MarkPair) (isMarked bool, er
 	return isMarked, err
 }
 
+// buildQuery returns the query for the entries at the address of e's name.
+func (e Entry) buildQuery(isLatestOnly bool) wire.CatalogQuery {
+	keys, filter := e.getKeyRange(), wire.CatalogFilter{Publisher: e.Publisher, Name: e.Name}
+	return wire.CatalogQuery{First: keys.First, Last: keys.Last, CatalogFilter: filter, IsLatestOnly: isLatestOnly}
+}
+
 // listEditions merges the pages of a name, with the entries in ascending order.
 func (c Client) listEditions(ctx context.Context, name Entry, isLatestOnly, isExhaustive bool) (merged Page, err error) {
-	keys, filter := name.getKeyRange(), wire.CatalogFilter{Publisher: name.Publisher, Name: name.Name}
-	request := PageRequest{
-		CatalogQuery: wire.CatalogQuery{First: keys.First, Last: keys.Last, CatalogFilter: filter, IsLatestOnly: isLatestOnly},
-		IsExhaustive: isExhaustive, IncludeChunks: true, IsResolution: true,
-	}
+	request := PageRequest{CatalogQuery: name.buildQuery(isLatestOnly), IsExhaustive: isExhaustive, IncludeChunks: true, IsResolution: true}
 	err = c.VisitPages(ctx, request, func(page Page) error {
 		// The filter also matches other encodings, which have marks of their own.
 		merged.Entries = append(merged.Entries, slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.getAddress() != name.getAddress() })...)
