@@ -33,9 +33,19 @@ type CatalogEntry = catalog.Entry
 type CatalogIncompleteError = catalog.IncompleteError
 
 // NewCutoff returns a further argument for the Revoke method of a [Network] that revokes publisher. It
-// voids that key's editions of name after lastEdition or, with an empty name, all of its entries.
+// voids that key's editions of name after lastEdition or, with an empty name, all of its entries. It also
+// applies to the names that differ from name only in i and ı, which [NewScopedCutoff] avoids.
 func NewCutoff(publisher identity.PublicKey, name string, lastEdition uint64) identity.PublicKey {
 	return catalog.NewCutoff(publisher, name, lastEdition)
+}
+
+// NewScopedCutoff is [NewCutoff] for exactly one name. Pass all of its elements to the Revoke method of network.
+func NewScopedCutoff(network *Network, publisher identity.PublicKey, name string, lastEdition uint64) ([]identity.PublicKey, error) {
+	list, err := network.ParseRevocations(network.Revocations)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.NewScopedCutoff(list.Keys, publisher, name, lastEdition), nil
 }
 
 // CatalogFilter selects entries by their whole Publisher and Name, and by the words of Search, each of

@@ -71,7 +71,7 @@ type revokeCommand struct {
 }
 
 func (cmd *revokeCommand) Run(c *console) error {
-	_, root, err := cmd.load()
+	network, root, err := cmd.load()
 	if err != nil {
 		return err
 	}
@@ -89,13 +89,13 @@ func (cmd *revokeCommand) Run(c *console) error {
 			}
 			key = publisher.Public()
 		}
-		cutoffs, err := cmd.buildCutoffs(key)
+		cutoffs, err := cmd.buildCutoffs(network, key)
 		if err != nil {
 			return err
 		}
 		keys = append(append(keys, key), cutoffs...)
 	}
-	network, err := cmd.editNetwork(func(network *lumen.Network) error { return network.Revoke(root, keys...) })
+	network, err = cmd.editNetwork(func(network *lumen.Network) error { return network.Revoke(root, keys...) })
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (cmd *revokeCommand) Run(c *console) error {
 	return printNetwork(c, network)
 }
 
-func (cmd *revokeCommand) buildCutoffs(key identity.PublicKey) (cutoffs []identity.PublicKey, err error) {
+func (cmd *revokeCommand) buildCutoffs(network *lumen.Network, key identity.PublicKey) (cutoffs []identity.PublicKey, err error) {
 	if cmd.VoidAll && len(cmd.LastValid) > 0 {
 		return nil, newUsageError("--void-all leaves no valid entry, so it cannot be combined with --last-valid")
 	}
@@ -120,7 +120,11 @@ func (cmd *revokeCommand) buildCutoffs(key identity.PublicKey) (cutoffs []identi
 		if err := catalog.CheckName("publisher", name); err != nil {
 			return nil, fmt.Errorf("--last-valid: %w", err)
 		}
-		cutoffs = append(cutoffs, lumen.NewCutoff(key, name, edition))
+		elements, err := lumen.NewScopedCutoff(network, key, name, edition)
+		if err != nil {
+			return nil, err
+		}
+		cutoffs = append(cutoffs, elements...)
 	}
 	return cutoffs, nil
 }

@@ -64,7 +64,7 @@ func Compare(a, b Entry) int {
 
 func (e Entry) matches(filter wire.CatalogFilter) bool {
 	isExcluded := func(expected, actual string) bool {
-		return expected != "" && normalizeText(expected) != normalizeText(actual)
+		return expected != "" && foldLetters(expected) != foldLetters(actual)
 	}
 	if isExcluded(filter.Publisher, e.Publisher) || isExcluded(filter.Name, e.Name) {
 		return false

@@ -82,7 +82,7 @@ func (s *Service) listRestorableMarks(entry *statement, query voter.InventoryQue
 	if !isRecovered {
 		marks = entry.getAcceptanceMarks().appendTo(marks)
 	}
-	if encodings, _ := listRelatedEncodings(entry.Publisher, entry.Name); len(encodings) > 1 && !isRecovered {
+	if !isRecovered && len(listEncodings(entry.Publisher, entry.Name)) > 1 {
 		// A repair of the second release sets no flag of lost marks. The reservation then keeps joined encodings joined.
 		marks = entry.getReservationMarks(entry.Edition).appendTo(marks)
 	}

@@ -69,8 +69,7 @@ func listStripes(filter wire.CatalogFilter) (stripes []wire.CatalogQuery) {
 		}
 		return stripes
 	}
-	encodings, _ := listRelatedEncodings(filter.Publisher, filter.Name)
-	for _, encoding := range encodings {
+	for _, encoding := range listEncodings(filter.Publisher, filter.Name) {
 		filter.Publisher = encoding.Publisher
 		filter.Name = encoding.Name
 		addStripe(encoding.getKeyRange())

@@ -71,19 +71,30 @@ func foldCase(text string) string { return strings.ToLower(strings.TrimSpace(tex
 // FoldName returns the form of PUBLISHER/NAME that determines its address.
 func FoldName(publisher, name string) string { return foldCase(publisher) + "/" + foldCase(name) }
 
-// normalizeText returns a form of text that is equal for every letter case and Unicode normalization form.
+// normalizeText is the second release's folding, which also merges ı with i. It is for search words and the
+// subjects of cutoffs, and does not decide whether two names are equal.
 func normalizeText(text string) string { return norm.NFC.String(foldCase(strings.ToUpper(text))) }
 
 // NormalizePublisher returns a form of publisher that is equal for all of its spellings.
-func NormalizePublisher(publisher string) string { return normalizeText(publisher) }
+func NormalizePublisher(publisher string) string { return foldLetters(publisher) }
 
-// foldLetters is normalizeText, except that the dotless i stays a letter of its own, as in Unicode's case folding.
+// markedI matches an i with its combining marks.
+var markedI = regexp.MustCompile(`i\pM+`)
+
+// foldLetters defines name equality: two publishers or names are equal exactly if its results are. It ignores
+// letter case and the normalization form. Texts with one address have to be equal, so I and İ are i, as in
+// foldCase, and ı is a letter of its own.
 func foldLetters(text string) string {
-	parts := strings.Split(norm.NFC.String(strings.TrimSpace(text)), "ı")
-	for index, part := range parts {
-		parts[index] = strings.ToLower(strings.ToUpper(part))
+	text = norm.NFD.String(foldCase(text))
+	if dotAbove := "\u0307"; strings.Contains(text, dotAbove) { // The NFD of İ has one.
+		text = markedI.ReplaceAllStringFunc(text, func(letter string) string { return strings.ReplaceAll(letter, dotAbove, "") })
 	}
-	return norm.NFC.String(strings.Join(parts, "ı"))
+	return norm.NFC.String(strings.Map(func(r rune) rune {
+		if r == 'ı' {
+			return r
+		}
+		return unicode.ToLower(unicode.ToUpper(r))
+	}, norm.NFC.String(text)))
 }
 
 // wordFinalSigma matches where people write a final sigma.
@@ -110,6 +121,17 @@ func chooseStoredForm(name string) string {
 		return composed
 	}
 	return foldLetters(name)
+}
+
+// GetResolutionKey returns a text that is equal only for spellings whose resolutions read the same addresses in
+// the same order. Equal names can differ in that, because the second release stored each encoding separately.
+func GetResolutionKey(publisher, name string) string {
+	var key []byte
+	for _, encoding := range listEncodings(publisher, name) {
+		address := encoding.getAddress()
+		key = append(key, address[:]...)
+	}
+	return string(key)
 }
 
 // listEncodings returns the encodings with distinct addresses under which a name may be stored, in order of

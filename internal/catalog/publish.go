@@ -52,27 +52,9 @@ func (w entryWriter) publishEntry(ctx context.Context, entry Entry, typedName st
 
 // writeLatestEdition gives entry an edition above every existing one, or the current one if that equals entry.
 func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedName string) (Entry, error) {
-	encodings, ownCount := listRelatedEncodings(entry.Publisher, typedName)
-	numberings, err := mapConcurrently(ctx, encodings, w.findNumbering)
+	numberings, err := mapConcurrently(ctx, listEncodings(entry.Publisher, typedName), w.findNumbering)
 	if err != nil {
 		return Entry{}, err
-	}
-	for index := len(numberings) - 1; index >= ownCount; index-- {
-		known, err := retryUntilTimeout(ctx, w.Timeout, func(ctx context.Context) (*head, error) {
-			known := numberings[index].head
-			if isRelevant, err := w.removeOtherName(ctx, &known, entry.Publisher, typedName); !isRelevant || err != nil {
-				return nil, err
-			}
-			return &known, nil
-		})
-		switch {
-		case err != nil:
-			return Entry{}, err
-		case known == nil:
-			numberings = slices.Delete(numberings, index, index+1)
-		default:
-			numberings[index].head = *known
-		}
 	}
 	latest, lastUsed := numberings[0], uint64(0)
 	for _, other := range numberings {
@@ -82,7 +64,7 @@ func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedN
 		}
 	}
 	// The second release reads the first encoding with an edition. The certificate determines that of PUBLISHER.
-	targetIndex := slices.IndexFunc(numberings[:ownCount], func(n numbering) bool {
+	targetIndex := slices.IndexFunc(numberings, func(n numbering) bool {
 		return foldCase(n.name.Publisher) == foldCase(entry.Publisher) && n.current.Edition > 0
 	})
 	if targetIndex < 0 {

@@ -179,7 +179,8 @@ func TestSpellingsOfANameShareOneHistory(t *testing.T) {
 		client := a.addClient()
 		for _, spellings := range [][]string{
 			{"a/χάρτες", "a/ΧΆΡΤΕΣ", "a/χάρτεσ"}, {"a/ΟΔΟΣ", "a/οδος"}, {"a/5µm", "a/5ΜM", "a/5μm"}, {"a/Geſchichte", "a/GESCHICHTE"},
-			{"a/οδός.pdf", "a/ΟΔΌΣ.PDF"}, {"a/kitaplık", "a/KITAPLIK"}, {"a/YAZILAR", "a/yazılar", "a/Yazılar"}, {"Yıldız/maps", "YILDIZ/maps"},
+			{"a/οδός.pdf", "a/ΟΔΌΣ.PDF"}, {"a/yazılar", "a/Yazılar"}, {"Yıldız/maps", "yıldız/maps"},
+			{"a/i\u0307zmir", "a/İzmir", "a/I\u0307ZMIR", "a/izmir"},
 			{"Luc\u00eda/maps", "Luci\u0301a/maps", "LUC\u00cdA/maps"},
 		} {
 			for index, written := range spellings {

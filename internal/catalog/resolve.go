@@ -55,7 +55,7 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entr
 }
 
 func (c Client) resolveEncodings(ctx context.Context, publisher, name string) (Entry, error) {
-	encodings, ownCount := listRelatedEncodings(publisher, name)
+	encodings := listEncodings(publisher, name)
 	isExhaustive := false
 	return retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) {
 		heads, err := mapConcurrently(ctx, encodings, func(ctx context.Context, name Entry) (head, error) {
@@ -63,13 +63,6 @@ func (c Client) resolveEncodings(ctx context.Context, publisher, name string) (E
 		})
 		if err != nil {
 			return Entry{}, err
-		}
-		for index := len(heads) - 1; index >= ownCount; index-- {
-			if isRelevant, err := c.removeOtherName(ctx, &heads[index], publisher, name); err != nil {
-				return Entry{}, err
-			} else if !isRelevant {
-				heads = slices.Delete(heads, index, index+1)
-			}
 		}
 		selected, err := c.selectEncoding(ctx, heads)
 		if err != nil {

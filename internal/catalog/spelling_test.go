@@ -109,26 +109,40 @@ func TestGreekNameResolvesUnderTheLowestDownloadCap(t *testing.T) {
 	})
 }
 
-func TestManyCapitalsFindAMixedSpelling(t *testing.T) {
-	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
-		client := a.addClient()
-		a.publish(client, "kitaplıkları", 1)
-		must(client.Resolve(t.Context(), "test", "KİTAPLIKLARI"))
-		_, err := client.Resolve(t.Context(), "test", "KITAPLIKLARI")
-		knownbug.ExpectFailure(t, "F148", err)
-	})
+func TestTurkishUpperCaseFindsItsLowerCase(t *testing.T) {
+	for _, spellings := range [][2]string{
+		{"a/kitaplık", "a/KITAPLIK"}, {"a/kitaplıkları", "a/KİTAPLIKLARI"}, {"a/YAZILAR", "a/yazılar"}, {"a/Işık", "a/ışık"}, {"Yıldız/maps", "YILDIZ/maps"},
+	} {
+		t.Run(spellings[1], func(t *testing.T) {
+			runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+				written, typed := must(catalog.ParseReference(spellings[0])), must(catalog.ParseReference(spellings[1]))
+				a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, written.Publisher))
+				client := a.addClient()
+				a.publish(client, written.Name, 1)
+				must(client.Resolve(t.Context(), written.Publisher, written.Name))
+				_, err := client.Resolve(t.Context(), typed.Publisher, typed.Name)
+				knownbug.ExpectFailure(t, "F148", err)
+			})
+		})
+	}
 }
 
-func TestNameKeepsTheEditionOfItsUpperCaseAfterAnotherNameFollows(t *testing.T) {
+func TestEachSpellingBelongsToOneName(t *testing.T) {
 	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
 		client := a.addClient()
-		a.publish(client, "sınır", 1)
-		expected := a.publish(client, "SINIR", 2)
-		dotted := a.publish(client, "sinir", 3)
-		if actual, err := client.Resolve(t.Context(), "test", "sınır"); actual != expected {
-			t.Errorf("resolved to %+v, %v; expected %+v", actual, err, expected)
+		upper := a.publish(client, "SINIR", 1)
+		a.requireNotFound("sınır")
+		dotless := []catalog.Entry{a.publish(client, "sınır", 2), a.publish(client, "Sınır", 3)}
+		a.requireCurrent(upper)
+		dotted := a.publish(client, "sinir", 4)
+		a.requireCurrent(dotless[1])
+		if actual, err := client.Resolve(t.Context(), "test", "SINIR"); actual != dotted {
+			t.Errorf("resolved to %+v, %v; expected %+v", actual, err, dotted)
 		}
-		a.requireCurrent(a.publish(client, "sınır", 4))
-		a.requireCurrent(dotted)
+		for _, publisher := range []string{"", "test"} {
+			a.requireListing(wire.CatalogFilter{Publisher: publisher, Name: "sınır"}, dotless...)
+			a.requireListing(wire.CatalogFilter{Publisher: publisher, Name: "SINIR"}, upper, dotted)
+		}
+		a.requireListing(wire.CatalogFilter{Search: "sınır"}, append(dotless, upper, dotted)...)
 	})
 }

@@ -108,7 +108,7 @@ func (n *nameResolver) resolveName(ctx context.Context, publisher, name string) 
 }
 
 func (n *nameResolver) joinResolution(ctx context.Context, publisher, name string) (*resolution, error) {
-	key := catalog.FoldName(publisher, name)
+	key := catalog.GetResolutionKey(publisher, name)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	next, isRunning := n.queued[key]

@@ -40,12 +40,17 @@ func countCutoffs(elements []PublicKey) int {
 	return len(elements) - len(slices.DeleteFunc(slices.Clone(elements), IsCutoff))
 }
 
-// FindCutoff returns the lowest edition of the cutoffs for publisher and name.
-func (s *RevocationSet) FindCutoff(publisher PublicKey, name string) (lastEdition uint64, isFound bool) {
+// HaveEqualSubjects reports whether two cutoffs are for the same publisher and name.
+func HaveEqualSubjects(a, b PublicKey) bool {
+	return bytes.Equal(a[:cutoffEditionOffset], b[:cutoffEditionOffset])
+}
+
+// ListCutoffs returns the editions of the cutoffs for publisher and name.
+func (s *RevocationSet) ListCutoffs(publisher PublicKey, name string) (editions []uint64) {
 	lowest := NewCutoff(publisher, name, 0)
 	index, _ := slices.BinarySearchFunc(s.keys, lowest, comparePublicKeys)
-	if index == len(s.keys) || !bytes.HasPrefix(s.keys[index][:], lowest[:cutoffEditionOffset]) {
-		return 0, false
+	for ; index < len(s.keys) && HaveEqualSubjects(s.keys[index], lowest); index++ {
+		editions = append(editions, binary.BigEndian.Uint64(s.keys[index][cutoffEditionOffset:]))
 	}
-	return binary.BigEndian.Uint64(s.keys[index][cutoffEditionOffset:]), true
+	return editions
 }

@@ -1,0 +1,56 @@
+package catalog_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+	"github.com/lumen-archive/lumen/internal/node"
+)
+
+func TestCutoffVoidsOnlyItsOwnName(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client, key := a.addClient(), a.Publisher.Public()
+		for _, name := range []string{"kir", "kır", "sir", "sır", "tir", "tır", "tır", "bir", "bır", "İz"} {
+			a.publish(client, name, 1)
+		}
+		a.publish(client, "tır", 2)
+		listed := []identity.PublicKey{key}
+		for _, name := range []string{"KIR", "sır", "tir", "bir", "bır", "I\u0307z"} {
+			listed = append(listed, catalog.NewScopedCutoff(listed, key, name, 0)...)
+		}
+		if !slices.Contains(listed, identity.NewCutoff(key, "sir", 0)) {
+			t.Error("the list lacks the cutoff that the second release applies to sır")
+		}
+		a.revoke(append(listed, catalog.NewScopedCutoff(listed, key, "tır", 1)...)...)
+		for _, name := range []string{"kir", "sır", "tir", "bir", "bır", "İz"} {
+			a.requireNotFound(name)
+		}
+		for _, name := range []string{"kır", "sir", "tır"} {
+			if entry, err := a.addClient().Resolve(t.Context(), "test", name); entry.Name != name || entry.Edition != 1 {
+				t.Errorf("%q resolved to %+v, %v; expected its edition 1", name, entry, err)
+			}
+		}
+	})
+}
+
+func TestCutoffOfTheSecondReleaseKeepsVoidingItsName(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(_ *testing.T, a archive) {
+		key := a.Publisher.Public()
+		a.saveWithoutReservation(a.makeEntry("kır", 1, 1))
+		listed := []identity.PublicKey{key, identity.NewCutoff(key, "kir", 0)}
+		a.revoke(append(listed, catalog.NewScopedCutoff(listed, key, "kir", 0)...)...)
+		a.requireNotFound("kır")
+	})
+}
+
+func TestCutoffOfTheSecondReleaseVoidsNoOtherName(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		a.saveWithoutReservation(a.makeEntry("kır", 1, 1))
+		a.revoke(a.Publisher.Public(), identity.NewCutoff(a.Publisher.Public(), "kir", 0))
+		_, err := a.addClient().Resolve(t.Context(), "test", "kır")
+		knownbug.ExpectFailure(t, "F164", err)
+	})
+}
