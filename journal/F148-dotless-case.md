@@ -3,6 +3,9 @@
 - **Found by** an independent tester (a model), on storage and names.
 - **Symptom.** `YAZILAR` kept resolving to its old CID after `yazılar` was published, and an unpublished `sınır` gave the content of `sinir`.
 - **Cause.** The fix of F130 made `ı` a letter of its own, and dropped that pair from the test. Readers still fell back from `ı` to `i`.
-- **Fix.** Readers and writers also look under the spellings that exchange `ı` and `I`, and keep an entry found there unless it has `i` for `ı`. The pair is back in the test.
-- **Cost.** An ASCII name with a capital `I` has up to 4 encodings for each part. With three or more capitals, only all `i` and all `ı` are tried, as each doubles the lookups. So `KITAPLIKLARI` does not find `kitaplıkları`, although the Turkish upper case `KİTAPLIKLARI` does; that part is open.
-- **Tests.** `TestSpellingsOfANameShareOneHistory`, `TestDotlessAndDottedIAreDifferentLetters`. `TestManyCapitalsFindAMixedSpelling` is expected to fail.
+- **Failed attempt.** `I` stood for either letter, and readers and writers looked under both. That is not transitive, and caused F159 and F161 to F163. It was removed before any release.
+- **Proof that no fix exists.** Spellings that share a history form an equivalence relation. Ignoring case requires `KIR` = `kir`, and Turkish requires `KIR` = `kır`, so `kir` = `kır`. Those are different words, which f5e6ecf stores at different addresses: joining them lets one replace the other's content (F130). It stores `KIR` and `kir` at one address, so the pair to give up is `KIR` = `kır`.
+- **Rule.** `foldLetters` alone defines equality: `I` and `İ` are `i`, and `ı` is its own letter. Unicode's full case folding does not fit the stored names, as it joins `ß` with `ss` and separates `İ` from `i`.
+- **Open.** The Turkish upper or title case of a name with `ı` is another name. A search finds both.
+- **Cost.** f5e6ecf fell back from an unpublished `ırmak` to `Irmak` or `irmak`. That is now not-found. Each stored name resolves as it was published.
+- **Tests.** `TestEachSpellingBelongsToOneName`, `TestEqualNamesShareTheirFoldAndStoredAddress`. `TestTurkishUpperCaseFindsItsLowerCase` is expected to fail.

@@ -5,7 +5,7 @@ These entries of the second release's list of faults were compared with the docu
 | ID | Limit | Why it needs no fix |
 |---|---|---|
 | K2, K3, K4 | A chunk that loses all 5 signers is lost in a small file, with both parity lists, or until `check --repair` | The promise covers 4 signers, and parity states these cases. A lost list is now reported (F11) |
-| K14 | Two publishers can share an edition | Documented, and safe since F15 and F25 |
+| K14 | Two publishers can share an edition | Only with a publisher of the second release, since F165 |
 | K24 | A download received nothing for 3 s | Slow, with no timeout. Not examined |
 | K25 | A starved host, or 5 times the load, leaves downloads open | Slow, with no timeout. Not rerun |
 | K26 | A saturated host drains 2 chunks a minute | That rate is documented. F97 fixed the slow catch-up. Not rerun |
