@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
@@ -226,22 +225,8 @@ func (a *auditor) isAvailable(record *auditRecord) bool {
 
 // fetchServedBlocks reads from the chunk's holders every block that no takedown withholds, and records those that arrive.
 func (a *auditor) fetchServedBlocks(record *auditRecord) error {
-	ref, blocks, buffer := record.ref, new(chunk.BlockTracker), make([]byte, record.ref.Size)
-	var fetches []<-chan download.Result
-	for _, e := range listOtherExtents(ref, a.blocked.listWithheldRanges(ref)) {
-		request := e.buildRequest()
-		request.Timeout = a.resolver.timeout
-		request.Buffer = buffer[e.offset:][:e.length] // A local node reports blocks only into a buffer.
-		request.OnBlock = func(block download.Block) { blocks.MarkVerified(block.Index) }
-		fetches = append(fetches, a.resolver.fetcher.StartFetch(a.ctx, request))
-	}
-	var errs []error
-	for _, results := range fetches {
-		if err := (<-results).Err; err != nil {
-			errs = append(errs, err)
-		}
-	}
-	record.IsAvailable, record.blocks = len(errs) == 0, blocks
+	served, errs := a.resolver.fetchServedBlocks(a.ctx, newRefExtent(record.ref, 0, record.ref.Size), a.blocked, true)
+	record.IsAvailable, record.blocks = len(errs) == 0, served.blocks
 	if index := slices.IndexFunc(errs, func(err error) bool { return !isChunkFailure(err) }); index >= 0 {
 		return errs[index]
 	}

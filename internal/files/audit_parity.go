@@ -224,15 +224,15 @@ type groupHealth struct {
 	// scope is the manifest whose list has the group. A reader in any other scope does not find it.
 	scope manifest.CID
 	parity.Group
-	// hasMetadata means that a range can be verified without the rest of its chunk.
-	hasMetadata bool
+	// metadata has the block hashes, which verify a range without the rest of its chunk.
+	metadata *auditRecord
 	// impaired has the shards of which blocks are lost or withheld.
 	impaired []*auditRecord
 }
 
 func (s *scopeAudit) recordGroup(group parity.Group) {
 	records := s.startChecks(group.ListShards())
-	health := &groupHealth{scope: s.scope, Group: group, hasMetadata: s.isAvailable(s.startCheck(group.Metadata, s.scope))}
+	health := &groupHealth{scope: s.scope, Group: group, metadata: s.startCheck(group.Metadata, s.scope)}
 	if !group.IsZero() {
 		health.impaired = slices.DeleteFunc(slices.Clone(records), func(record *auditRecord) bool {
 			return s.isAvailable(record) && !s.blocked.withholdsChunk(record.ref)
@@ -246,30 +246,35 @@ func (s *scopeAudit) recordGroup(group parity.Group) {
 }
 
 // computeMargin returns the margin that the groups of its scope give to the range required of record's chunk, or -1.
-// As for a reader, that is the margin of the weakest run in its best group.
+// As for a partialReconstruction, that is the margin of the weakest block in its best group.
 func (a *auditor) computeMargin(record *auditRecord, required extent) int {
 	healths := slices.DeleteFunc(slices.Clone(record.groups), func(health *groupHealth) bool { return health.scope != required.scope })
-	var impairedGroups []parity.Group
-	for _, health := range healths {
-		if len(health.impaired) > 0 || len(health.ZeroedRanges) > 0 {
-			impairedGroups = append(impairedGroups, health.Group)
-		}
+	if len(healths) == 0 {
+		return -1
+	}
+	if !slices.ContainsFunc(healths, func(health *groupHealth) bool { return health.hasHashes(record.ref) }) {
+		required = newWholeExtent(required.link)
 	}
 	margin := parity.MaxParityCount
-	for run := range a.blocked.splitRuns(impairedGroups, required) {
+	for block := range required.splitBlocks() {
 		best := -1
+		if record.hasRange(block) {
+			best = 0
+		}
 		for _, health := range healths {
-			best = max(best, a.computeGroupMargin(health, record, run))
+			best = max(best, a.computeGroupMargin(health, record, block))
 		}
 		margin = min(margin, best)
 	}
 	return margin
 }
 
+func (h *groupHealth) hasHashes(member parity.Ref) bool {
+	index := slices.Index(h.Members, member)
+	return index >= 0 && h.metadata.hasRange(extent{offset: h.GetHashesOffset(index), length: chunk.GetHashesSize(member.Size)})
+}
+
 func (a *auditor) computeGroupMargin(health *groupHealth, record *auditRecord, decoded extent) int {
-	if !health.hasMetadata {
-		decoded = newWholeExtent(decoded.link)
-	}
 	if isZeroed(health.Group, decoded) {
 		return -1
 	}
@@ -313,9 +318,7 @@ func (r *Resolver) rebuildChunk(ctx context.Context, scope manifest.CID, target 
 	}
 	var groups []parity.Group
 	for group, index := range scan.findGroups(ctx, whole) {
-		if index < len(group.Members) {
-			groups = append(groups, group)
-		}
+		groups = append(groups, group)
 		if err != nil {
 			data = make([]byte, target.Size)
 			err = r.newReconstruction(scope, group, index).fillVerified(ctx, whole, whole, data)
@@ -331,8 +334,12 @@ func (r *Resolver) rebuildChunk(ctx context.Context, scope manifest.CID, target 
 	if err == nil {
 		return data, authorization, nil
 	}
-	if partial := newPartialReconstruction(whole); partial.fillRuns(ctx, r, groups) {
-		return partial.data, authorization, nil
+	if len(groups) > 0 {
+		partial := newSparseExtent(whole)
+		r.newPartialReconstruction(ctx, whole, groups, nil).fillBlocks(ctx, partial, false)
+		if partial.isComplete() {
+			return partial.data, authorization, nil
+		}
 	}
 	return nil, nil, cmp.Or(scan.err, err)
 }

@@ -32,6 +32,8 @@ type moderatedStore struct {
 	*filestest.Store
 	blocked []takedown.Ranges
 	keys    sync.Map
+	// damagedBlocks maps a chunk.Key to the indexes of the blocks that its holders lack.
+	damagedBlocks sync.Map
 }
 
 func newModeratedStore() *moderatedStore {
@@ -47,6 +49,10 @@ func newModeratedStore() *moderatedStore {
 	s.BeforeSave = func(_ context.Context, key chunk.Key) error {
 		s.keys.Store(key, nil)
 		return nil
+	}
+	s.IsDamaged = func(key chunk.Key, index int) bool {
+		indexes, isDamaged := s.damagedBlocks.Load(key)
+		return isDamaged && slices.Contains(indexes.([]int), index)
 	}
 	return s
 }
@@ -114,6 +120,9 @@ func TestAuditAgreesWithGet(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { compareAuditWithGet(t, rand.New(rand.NewPCG(seed, 23))) })
 		})
+		t.Run(fmt.Sprint("blocks/seed=", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { compareAfterBlockLoss(t, rand.New(rand.NewPCG(seed, 24))) })
+		})
 	}
 }
 
@@ -148,6 +157,7 @@ func compareAuditWithGet(t *testing.T, random *rand.Rand) {
 				t.Errorf("round %d, %d bytes: get returned %v, but the audit has margin %d (reported: %t, error: %v)", round, len(contents[name]), err, health.Margin, isReported, auditErr)
 			}
 		}
+		store.compareTreeGet(t, cid, contents, files, true)
 		for _, data := range lost {
 			store.Add(data)
 		}

@@ -81,7 +81,22 @@ func (d *diskTask) resume() error {
 	}
 	// Checking blocks costs a round trip for their hashes.
 	d.request.IsResumed = !isZero(data)
-	return d.startFetch()()
+	err := d.startFetch()()
+	if isUnavailable(err) && d.request.IsResumed && d.writer.options.OnSkip != nil && len(d.spans) > 1 {
+		return cmp.Or(d.writeServedBlocks(), err)
+	}
+	return err
+}
+
+// writeServedBlocks follows a resumed fetch that has failed. That does not report the blocks that it has
+// reused, so skipOrFail would omit their files.
+func (d *diskTask) writeServedBlocks() error {
+	ctx, resolver := d.writer.window.ctx, d.writer.resolver
+	blocked, _ := resolver.getBlocked(ctx) // The failed fetch has checked the extent.
+	received := sparseExtent{extent: d.extent, data: d.request.Buffer, blocks: d.blocks}
+	served, _ := resolver.fetchServedBlocks(ctx, received.findMissingRange(d.extent), blocked, false)
+	received.copyFrom(served)
+	return d.writeVerified(d.request.Buffer)
 }
 
 // fillFromOldCopy replaces the blocks of data that have not been written.

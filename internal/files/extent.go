@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -48,6 +49,18 @@ func (e extent) alignToBlocks() extent {
 	e.offset -= e.offset % chunk.BlockSize
 	e.length = end - e.offset
 	return e
+}
+
+// splitBlocks yields each block that covers a byte of e.
+func (e extent) splitBlocks() iter.Seq[extent] {
+	return func(yield func(extent) bool) {
+		block := e
+		for block.offset -= e.offset % chunk.BlockSize; block.offset < e.offset+e.length; block.offset += chunk.BlockSize {
+			if block.length = min(chunk.BlockSize, e.link.Size-block.offset); !yield(block) {
+				return
+			}
+		}
+	}
 }
 
 func (e extent) buildRequest() download.Request {

@@ -27,6 +27,11 @@ type fetch struct {
 	supply
 }
 
+// getReceivedBlocks returns a view of request.Buffer. isTracked is false for a fetch that has none.
+func (f fetch) getReceivedBlocks() (_ sparseExtent, isTracked bool) {
+	return sparseExtent{extent: f.extent, data: f.request.Buffer, blocks: f.blocks}, len(f.request.Buffer) == f.length
+}
+
 // supply is how badly a chunk's holders serve a fetch. Each state implies those before it.
 type supply struct{ late, missing, failed *latch }
 
@@ -113,8 +118,8 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 			return download.Result{Err: err, Trace: result.Trace}
 		}
 	}
-	if isUnavailable(result.Err) && recovered == nil {
-		recovery.partial.copyTo(f)
+	if received, isTracked := f.getReceivedBlocks(); isTracked && isUnavailable(result.Err) && recovered == nil && recovery.partial.data != nil {
+		received.copyFrom(recovery.partial)
 	}
 	if isFinal || recovered == nil {
 		return result

@@ -168,12 +168,15 @@ func (c *outputChunk) isAdvancing() bool {
 	return !c.failed.isSet() && (hasBlock || !c.missing.isSet())
 }
 
-// waitForAnyChunk returns true once one of chunks is written, and false once none is advancing.
-func waitForAnyChunk(ctx context.Context, chunks []*outputChunk) bool {
+// isSupplied is isAdvancing for a chunk that has never been reported as missing.
+func (c *outputChunk) isSupplied() bool { return !c.missing.isSet() && c.isAdvancing() }
+
+// waitForAnyChunk returns true once one of chunks is written, and false once isAwaited is true for none.
+func waitForAnyChunk(ctx context.Context, chunks []*outputChunk, isAwaited func(*outputChunk) bool) bool {
 	ticker := time.NewTicker(groupPollInterval)
 	defer ticker.Stop()
 	for ; ctx.Err() == nil; receive(ctx, ticker.C) {
-		isAdvancing := slices.ContainsFunc(chunks, (*outputChunk).isAdvancing)
+		isAdvancing := slices.ContainsFunc(chunks, isAwaited)
 		if isWritten := slices.ContainsFunc(chunks, func(c *outputChunk) bool { return c.isWritten.Load() }); isWritten || !isAdvancing {
 			return isWritten
 		}

@@ -2,81 +2,161 @@ package files
 
 import (
 	"context"
-	"iter"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/parity"
 )
-
-// splitRuns yields the blocks of e in runs, within each of which every one of groups has the same erasures
-// by takedowns. A shard is an erasure only where it is withheld, so runs can be reconstructed where e cannot.
-func (b blocklist) splitRuns(groups []parity.Group, e extent) iter.Seq[extent] {
-	var withheld []parity.Ref
-	for _, group := range groups {
-		withheld = append(withheld, b.listWithheld(group)...)
-	}
-	isBoundary := func(offset int) bool {
-		before, after := extent{offset: offset - chunk.BlockSize, length: 1}, extent{offset: offset, length: 1}
-		return slices.ContainsFunc(withheld, func(shard parity.Ref) bool { return b.withholdsRange(shard, before) != b.withholdsRange(shard, after) }) ||
-			slices.ContainsFunc(groups, func(group parity.Group) bool { return isZeroed(group, before) != isZeroed(group, after) })
-	}
-	return func(yield func(extent) bool) {
-		run := e.alignToBlocks()
-		for end := run.offset + run.length; run.offset < end; run.offset += run.length {
-			for run.length = chunk.BlockSize; run.offset+run.length < end && !isBoundary(run.offset+run.length); {
-				run.length += chunk.BlockSize
-			}
-			if run.length = min(run.length, end-run.offset); !yield(run) {
-				return
-			}
-		}
-	}
-}
 
 // isZeroed reports whether the parity of group omits any byte in the range of e.
 func isZeroed(group parity.Group, e extent) bool {
 	return slices.ContainsFunc(group.ZeroedRanges, func(zeroed parity.Range) bool { return zeroed.Start < e.offset+e.length && e.offset < zeroed.End })
 }
 
-// partialReconstruction has the blocks of an extent that parity has supplied so far.
+// partialReconstruction decodes each block of a chunk by itself, after a reconstruction, to which a shard that
+// lacks one block is an erasure throughout, has failed. It recovers exactly the blocks to which
+// auditor.computeMargin gives a margin of 0 or more.
 type partialReconstruction struct {
-	extent
-	data   []byte
-	filled chunk.BlockTracker
+	resolver *Resolver
+	// groups have the chunk as a shard.
+	groups []parity.Group
+	// output, if not nil, has members that need no fetch.
+	output  *outputIndex
+	blocked blocklist
+	// hashes are the chunk's verified block hashes, or nil.
+	hashes []byte
 }
 
-func newPartialReconstruction(e extent) *partialReconstruction {
-	return &partialReconstruction{extent: e, data: make([]byte, e.length)}
+func (r *Resolver) newPartialReconstruction(ctx context.Context, target extent, groups []parity.Group, output *outputIndex) *partialReconstruction {
+	blocked, _ := r.getBlocked(ctx) // Without it, a fetch that includes a withheld block fails.
+	p := &partialReconstruction{resolver: r, groups: groups, output: output, blocked: blocked}
+	for _, group := range groups {
+		if index := slices.Index(group.Members, newRef(target.link)); index >= 0 && p.hashes == nil {
+			p.hashes = r.newReconstruction(target.scope, group, index).readHashes(ctx)
+		}
+	}
+	return p
 }
 
-// fillRuns follows the failure of each of groups, which have the chunk as a member, on the whole extent. It
-// takes each run from the first group that can supply it, and reports whether the extent is complete.
-func (p *partialReconstruction) fillRuns(ctx context.Context, r *Resolver, groups []parity.Group) bool {
-	ranges, _ := r.getBlocked(ctx) // Without it, there is only the run that has failed.
-	blocked := blocklist(ranges)
-	for run := range blocked.splitRuns(groups, p.extent) {
-		start, end := run.offset, run.offset+run.length
-		for _, group := range groups {
-			if run == p.extent || p.filled.IsRangeVerified(start, end) || !blocked.leavesParity(group, run) {
-				continue
-			}
-			c := r.newReconstruction(p.scope, group, slices.Index(group.Members, newRef(p.link)))
-			if c.fillVerified(ctx, run, run, p.data[start-p.offset:end-p.offset]) == nil {
-				p.filled.MarkRangeVerified(start, end)
+// fillBlocks adds verified blocks to target. hasServedBlocks means that target has those that its holders serve.
+func (p *partialReconstruction) fillBlocks(ctx context.Context, target sparseExtent, hasServedBlocks bool) {
+	decoded := target
+	if p.hashes == nil { // Only the key can verify the blocks, and that takes all of them.
+		decoded = newSparseExtent(newScopedExtent(target.link, target.scope))
+		decoded.copyFrom(target)
+	}
+	if missing := decoded.findMissingRange(decoded.extent); missing.length > 0 && (!hasServedBlocks || decoded.length > target.length) {
+		served, _ := p.resolver.fetchServedBlocks(ctx, missing, p.blocked, false)
+		decoded.copyFrom(served)
+	}
+	passSize, end := p.resolver.memory.getPassSize(), decoded.offset+decoded.length
+	for _, group := range p.groups {
+		for offset := decoded.offset; offset < end; offset += passSize {
+			if missing := decoded.findMissingRange(extent{link: target.link, offset: offset, length: min(passSize, end-offset)}); missing.length > 0 {
+				p.decodeRange(ctx, group, decoded, missing)
 			}
 		}
 	}
-	return p.filled.IsRangeVerified(p.offset, p.offset+p.length)
+	if p.hashes == nil && decoded.isComplete() && chunk.Sum(decoded.data) == target.link.CID.Key {
+		target.copyFrom(decoded)
+	}
 }
 
-// copyTo adds the blocks of p to those of a fetch of the same extent that has ended.
-func (p *partialReconstruction) copyTo(f fetch) {
-	if p == nil || len(f.request.Buffer) != p.length {
+// stripe is the block at one offset of every shard of a group. Its extent is the block to decode.
+type stripe struct {
+	extent
+	decoder *parity.Decoder
+	// The decoder needs requiredCount more shards, and tolerates spareCount more erasures.
+	requiredCount, spareCount int
+}
+
+func (s *stripe) isPending() bool { return s.requiredCount > 0 && s.spareCount >= 0 }
+
+func (s *stripe) addShard(group parity.Group, index int, shard sparseExtent) {
+	switch block := newRefExtent(newRef(shard.link), s.offset, s.length); {
+	case block.length == 0 || isZeroed(group, block):
+		s.decoder.Add(index, 0, nil)
+	case shard.hasRange(block):
+		s.decoder.Add(index, 0, shard.getRange(block))
+	default:
+		s.spareCount--
 		return
 	}
-	for start, end := range p.filled.TakeRuns(p.link.Size) {
-		copy(f.request.Buffer[start-p.offset:], p.data[start-p.offset:end-p.offset])
-		f.blocks.MarkRangeVerified(start, end)
+	s.requiredCount--
+}
+
+// decodeRange adds the blocks of e that group can supply to target. They are unverified if p.hashes is nil.
+func (p *partialReconstruction) decodeRange(ctx context.Context, group parity.Group, target sparseExtent, e extent) {
+	slots := p.resolver.memory.reconstructionSlots
+	if slots.Acquire(ctx, 1) != nil {
+		return
 	}
+	defer slots.Release(1)
+	index := slices.Index(group.ListShards(), newRef(e.link))
+	var stripes []*stripe
+	for block := range e.splitBlocks() {
+		if !target.hasRange(block) && (index >= len(group.Members) || !isZeroed(group, block)) {
+			stripes = append(stripes, &stripe{extent: block, decoder: parity.NewDecoder(group, block.length), requiredCount: len(group.Members), spareCount: len(group.Parity) - 1})
+		}
+	}
+	if len(stripes) > 0 {
+		p.addShards(ctx, p.resolver.newReconstruction(target.scope, group, index), e, stripes)
+	}
+	for _, s := range stripes {
+		if s.requiredCount > 0 {
+			continue
+		}
+		data, err := s.decoder.Decode(index)
+		if err == nil && (p.hashes == nil || verifyExtent(s.extent, p.hashes, data)) {
+			target.setBlock(s.extent, data)
+		}
+	}
+}
+
+// addShards reads the range e of the shards in c.order, until none of stripes is pending.
+func (p *partialReconstruction) addShards(ctx context.Context, c *reconstruction, e extent, stripes []*stripe) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var stripesMutex sync.Mutex
+	var reads errgroup.Group
+	reads.SetLimit(concurrentPasses * p.resolver.memory.getPassSize() / max(e.length, chunk.BlockSize))
+	shards := c.group.ListShards()
+	for _, index := range c.order {
+		reads.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			shard := p.readShard(ctx, newRefExtent(shards[index], e.offset, e.length))
+			stripesMutex.Lock()
+			defer stripesMutex.Unlock()
+			for _, s := range stripes {
+				if s.isPending() {
+					s.addShard(c.group, index, shard)
+				}
+			}
+			if !slices.ContainsFunc(stripes, (*stripe).isPending) {
+				cancel()
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // The stripes have the outcome.
+}
+
+// readShard returns the blocks of e that the output, the cache or the holders have.
+func (p *partialReconstruction) readShard(ctx context.Context, e extent) sparseExtent {
+	if e.length == 0 {
+		return newSparseExtent(e)
+	}
+	shard, local := newSparseExtent(e.alignToBlocks()), p.output.find(e.link)
+	isInOutput := local != nil && local.isWritten.Load() && p.output.readSpans(local.spans, shard.data, shard.offset)
+	if isInOutput || p.resolver.memory.copyIfLoaded(shard.extent, shard.data) {
+		shard.blocks.MarkRangeVerified(e.offset, e.offset+e.length)
+		return shard
+	}
+	shard, _ = p.resolver.fetchServedBlocks(ctx, e, p.blocked, false) // A block that has not arrived is an erasure.
+	return shard
 }

@@ -17,6 +17,10 @@ import (
 // times that: the sums, the result, concurrentPasses shards that are on time, and those that are late.
 const passDivisor, concurrentPasses = 48, 4
 
+func (m *Memory) getPassSize() int {
+	return min(m.limit/passDivisor/chunk.BlockSize*chunk.BlockSize, chunk.MaxSize)
+}
+
 var errFalseParity = errors.New("the reconstructed bytes do not match the chunk's key")
 
 // reconstruction computes ranges of one shard of a group from the others.
@@ -150,7 +154,7 @@ func (c *reconstruction) fill(ctx context.Context, offset int, data []byte) erro
 		return err
 	}
 	defer memory.reconstructionSlots.Release(1)
-	passSize := min(memory.limit/passDivisor/chunk.BlockSize*chunk.BlockSize, chunk.MaxSize)
+	passSize := memory.getPassSize()
 	for part := range slices.Chunk(data, passSize) {
 		p := &decodingPass{reconstruction: c, offset: offset, length: len(part), decoder: parity.NewDecoder(c.group, len(part))}
 		p.addShards(ctx, concurrentPasses*passSize/len(part))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +35,8 @@ type recovery struct {
 	// isDenied means that the chunk was never saved, or that the network has given it up.
 	isDenied atomic.Bool
 	hasGroup bool
-	// partial, if set, has the blocks that parity can supply although it cannot supply all.
-	partial *partialReconstruction
+	// partial, unless it is zero, has the verified blocks that reconstructBlocks has obtained.
+	partial sparseExtent
 	// isInDoubt means that the latest search has met a failure that can have hidden a group.
 	isInDoubt bool
 	// The fetch lacked lateBlockCount blocks when it became late, at lateAt.
@@ -141,10 +142,24 @@ func (c *recovery) attempt(ctx context.Context, isMissing bool) []byte {
 	if !isMissing || len(failedGroups) == 0 {
 		return nil
 	}
-	if c.partial == nil {
-		c.partial = newPartialReconstruction(c.extent)
+	return c.reconstructBlocks(ctx, failedGroups)
+}
+
+// reconstructBlocks adds to c.partial what groups can supply, and returns the extent if that completes it.
+func (c *recovery) reconstructBlocks(ctx context.Context, groups []parity.Group) []byte {
+	if ctx.Err() != nil {
+		return nil
 	}
-	if !c.partial.fillRuns(ctx, c.resolver, failedGroups) {
+	if c.partial.data == nil {
+		c.partial = newSparseExtent(c.extent)
+	}
+	received, isTracked := c.getReceivedBlocks()
+	if isTracked {
+		c.partial.copyFrom(received)
+	}
+	// A resumed fetch does not report the blocks that it reuses.
+	c.resolver.newPartialReconstruction(ctx, c.extent, groups, c.output).fillBlocks(ctx, c.partial, isTracked && !c.request.IsResumed)
+	if !c.partial.isComplete() {
 		return nil
 	}
 	return c.partial.data
@@ -183,7 +198,19 @@ func (c *recovery) reconstruct(ctx context.Context, group parity.Group, index in
 		// A member that the download is still fetching is an erasure only until it has arrived.
 		advancing := c.output.listAdvancing(group, c.link)
 		data, err := c.fillExtent(ctx, r)
-		if !errors.Is(err, parity.ErrTooManyErasures) || !waitForAnyChunk(ctx, advancing) {
+		if !errors.Is(err, parity.ErrTooManyErasures) {
+			return data, err
+		}
+		if waitForAnyChunk(ctx, advancing, (*outputChunk).isSupplied) {
+			continue
+		}
+		// A member with a damaged block counts as advancing until its timeout, and its other blocks may suffice.
+		if slices.ContainsFunc(advancing, (*outputChunk).isAdvancing) {
+			if data := c.reconstructBlocks(ctx, []parity.Group{group}); data != nil {
+				return data, nil
+			}
+		}
+		if !waitForAnyChunk(ctx, advancing, (*outputChunk).isAdvancing) {
 			return data, err
 		}
 	}

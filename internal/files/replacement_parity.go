@@ -42,9 +42,16 @@ func (b blocklist) leavesParity(group parity.Group, e extent) bool {
 
 // listWithheldRanges returns the runs of blocks of ref that holders refuse.
 func (b blocklist) listWithheldRanges(ref parity.Ref) (ranges []parity.Range) {
-	for run := range b.splitRuns([]parity.Group{{Members: []parity.Ref{ref}}}, newRefExtent(ref, 0, ref.Size)) {
-		if b.withholdsRange(ref, run) {
-			ranges = append(ranges, parity.Range{Start: run.offset, End: run.offset + run.length})
+	if !b.withholdsChunk(ref) {
+		return nil
+	}
+	for block := range newRefExtent(ref, 0, ref.Size).splitBlocks() {
+		switch lastIndex := len(ranges) - 1; {
+		case !b.withholdsRange(ref, block):
+		case lastIndex >= 0 && ranges[lastIndex].End == block.offset:
+			ranges[lastIndex].End += block.length
+		default:
+			ranges = append(ranges, parity.Range{Start: block.offset, End: block.offset + block.length})
 		}
 	}
 	return ranges

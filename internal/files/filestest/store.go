@@ -3,10 +3,12 @@ package filestest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -23,6 +25,9 @@ type Store struct {
 	BeforeSave  func(context.Context, chunk.Key) error
 	// BeforeBlock, if set, is like BeforeFetch for each block that a fetch transfers.
 	BeforeBlock func(ctx context.Context, key chunk.Key, index int) error
+	// IsDamaged, if set, selects the blocks that no holder has. A fetch transfers all others, calls
+	// Request.OnMissing and times out.
+	IsDamaged func(key chunk.Key, index int) bool
 	// BlockCount is the number of blocks that fetches have transferred.
 	BlockCount atomic.Int64
 
@@ -133,10 +138,15 @@ func (s *Store) transferBlocks(ctx context.Context, request download.Request, da
 	firstIndex := offset / chunk.BlockSize
 	source := data[firstIndex*chunk.BlockSize : min(chunk.CountBlocks(end)*chunk.BlockSize, len(data))]
 	buffer := slices.Grow(request.Buffer[:0], len(source))[:len(source)]
+	isIncomplete := false
 	for start := 0; start < len(source); start += chunk.BlockSize {
 		index := firstIndex + start/chunk.BlockSize
 		block := buffer[start:min(start+chunk.BlockSize, len(source))]
 		if request.IsResumed && bytes.HasPrefix(source[start:], block) {
+			continue
+		}
+		if s.IsDamaged != nil && s.IsDamaged(request.Key, index) {
+			isIncomplete = true
 			continue
 		}
 		if s.BeforeBlock != nil {
@@ -150,5 +160,20 @@ func (s *Store) transferBlocks(ctx context.Context, request download.Request, da
 			request.OnBlock(download.Block{ChunkSize: len(data), Index: index, Data: block})
 		}
 	}
+	if isIncomplete {
+		return nil, waitForTimeout(ctx, request)
+	}
 	return buffer[offset%chunk.BlockSize:][:end-offset], nil
+}
+
+func waitForTimeout(ctx context.Context, request download.Request) error {
+	if request.OnMissing != nil {
+		request.OnMissing()
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(cmp.Or(request.Timeout, download.DefaultTimeout)):
+		return download.ErrTimeout
+	}
 }
