@@ -22,6 +22,9 @@ var archiveTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // serveArchive sends a directory tree as one tar stream, which saves a request for each file.
 func (g *gateway) serveArchive(w *response, r *http.Request, t target, directory files.Item) error {
+	if err := g.preventMixedDirectories(r, t); err != nil {
+		return err
+	}
 	name := cmp.Or(directory.Name, t.root.String())
 	w.Header().Set("Content-Type", "application/x-tar")
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name + ".tar"}))

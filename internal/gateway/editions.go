@@ -50,6 +50,18 @@ func (g *gateway) preventMixedEditions(r *http.Request, t target, item files.Ite
 	return g.compareEditions(r.Context(), t, item)
 }
 
+// preventMixedDirectories refuses the rest of an archive or listing of a name with other editions. Such a
+// response ignores Range, and wget then appends what follows its offset.
+func (g *gateway) preventMixedDirectories(r *http.Request, t target) error {
+	if t.name == "" || !isPartOfDownload(r, 0) {
+		return nil
+	}
+	if roots, err := g.listOtherEditions(r.Context(), t); err != nil || len(roots) > 0 {
+		return errAmbiguousRange
+	}
+	return nil
+}
+
 // needsSingleRequest reports whether rclone would split item into ranges that preventMixedEditions refuses.
 func (g *gateway) needsSingleRequest(ctx context.Context, t target, item files.Item) bool {
 	return t.name != "" && item.Content.Size >= rcloneParallelCutoff && g.compareEditions(ctx, t, item) != nil

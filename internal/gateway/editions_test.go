@@ -5,6 +5,7 @@ import (
 	"iter"
 	"net/http"
 	"path"
+	"strconv"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
@@ -68,5 +69,19 @@ func TestDownloadToolsGetRangesOfANameOnlyForAnUnchangedFile(t *testing.T) {
 	names.listErr = catalog.ErrIncomplete
 	if response := sendRequest(handler, http.MethodGet, "/list/test/site/unchanged", "User-Agent", "curl/8", "Range", "bytes=2-"); response.Code != 428 {
 		t.Errorf("status %d with an incomplete list of editions, expected 428", response.Code)
+	}
+}
+
+func TestWgetCannotResumeAGeneratedResponseOfAChangedName(t *testing.T) {
+	store, names := new(filestest.Store), new(editionCatalog)
+	for index, expected := range []int{http.StatusOK, http.StatusPreconditionRequired} {
+		names.publishTree(t, store, map[string]string{"file": strconv.Itoa(index)})
+		handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: names})
+		for _, query := range []string{"?download", "?list", "?format=json"} {
+			response := sendRequest(handler, http.MethodGet, "/lumen/test/site/"+query, "User-Agent", "Wget/1.21", "Range", "bytes=2-")
+			if response.Code != expected {
+				t.Errorf("%s with %d editions: status %d, expected %d", query, index+1, response.Code, expected)
+			}
+		}
 	}
 }

@@ -44,6 +44,9 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 			return err
 		}
 	}
+	if err := g.preventMixedDirectories(r, t); err != nil {
+		return err
+	}
 	w.Header().Set("Cache-Control", generatedCacheControl)
 	w.Header().Set("Vary", "Accept")
 	if isJSON || strings.HasPrefix(r.Header.Get("Accept"), "application/json") {
