@@ -27,6 +27,25 @@ Two others needed 77 and 87 requests and under 6 s. We do not know why those sea
 
 The slowest lookup of `drill` at seed 1 took 22 s. All 5 of its signers were down for the first 18.
 
+## `hot-key-defaults` on 32 cores
+
+ef7ff89 and the second release (f5e6ecf) ran alternately on an otherwise idle machine, with all 1,000 nodes and 5,000 hot requests a second for 60 s.
+The other load was a third of `peak`, with 1 GB of files. [The benchmarks](../docs/benchmarks.md#against-the-second-release) have the command.
+
+| Seed | Build | Hot requests, all successful | Their p99, ms | Neighbors' failed lookups | Mean CPU use | Violations |
+|---|---|---|---|---|---|---|
+| 1 | ef7ff89 | 300,376 | 519 | **1** of 2,080 | 58% | 0 |
+| 1 | f5e6ecf | 300,376 | 525 | 0 | 60% | 0 |
+| 2 | ef7ff89 | 299,812 | 519 | 0 of 2,088 | 59% | 0 |
+| 2 | f5e6ecf | 299,812 | 534 | 0 | 61% | 0 |
+| 3 | ef7ff89 | 300,429 | 492 | 0 of 2,106 | 52% | 0 |
+| 3 | f5e6ecf | 300,429 | 481 | 0 | 53% | 0 |
+
+The failure on 7 cores did not recur: these runs took 16 to 19 cores on average. The second release passes too, so they do not show that K22 is fixed.
+
+We did not trace the failed lookup, which the checker did not count as a violation. At that seed, the slowest lookup of a neighbor before the hot key
+took 29.4 s, and 27.6 s in the second release. At seed 3, the end of the run cut off 1 of 211 downloads in each build.
+
 ## K77 to K83 on real processes
 
 One run each. None was repeated on the code before the fixes, so they show the behavior, and not that the fixed lines caused it.
