@@ -36,6 +36,8 @@ func savesErrorBodies(r *http.Request) bool {
 
 func isCurl(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "curl/") }
 
+func isWget(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Wget/") }
+
 func isRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
 
 func isRcloneMirror(r *http.Request, view view) bool { return view == mirrorView && isRclone(r) }

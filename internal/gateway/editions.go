@@ -35,7 +35,7 @@ func isPartOfDownload(r *http.Request, size int64) bool {
 		return false
 	}
 	if !isRclone(r) {
-		return (isCurl(r) || strings.HasPrefix(r.UserAgent(), "Wget/")) && resumingRange.MatchString(byteRange)
+		return (isCurl(r) || isWget(r)) && resumingRange.MatchString(byteRange)
 	}
 	lastText, startsAtZero := strings.CutPrefix(byteRange, "bytes=0-")
 	last, err := strconv.ParseInt(lastText, 10, 64)

@@ -87,6 +87,15 @@ func TestEveryHTTP10ResponseStatesItsLength(t *testing.T) {
 	}
 }
 
+func TestArchiveForWgetStatesItsLength(t *testing.T) {
+	store := new(filestest.Store)
+	root := putTree(t, store, map[string]string{"a": "1"})
+	response := sendRequest(New(Config{Resolver: files.NewResolver(store, 0)}), http.MethodGet, root+"?download", "User-Agent", "Wget/1.21.3")
+	if length := response.Header().Get("Content-Length"); length != strconv.Itoa(response.Body.Len()) {
+		t.Errorf("Content-Length %q for %d bytes", length, response.Body.Len())
+	}
+}
+
 func TestJSONListing(t *testing.T) {
 	store := new(filestest.Store)
 	root := putTree(t, store, map[string]string{"d/a": "", "index.html": "123"})

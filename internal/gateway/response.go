@@ -110,13 +110,13 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 }
 
 // sendGenerated sends the body that generate writes, such that a client detects its truncation,
-// even if this process is killed. HTTP/1.0 has no chunked encoding, so there generate is first
-// called with a *byteCounter, to state the length.
+// even if this process is killed. HTTP/1.0 has no chunked encoding, and wget takes a connection that
+// closes inside a chunk for the end. For those, generate is first called with a *byteCounter, to state the length.
 func sendGenerated(w *response, r *http.Request, generate func(io.Writer) error) error {
 	if r.Method == http.MethodHead {
 		return nil
 	}
-	if !r.ProtoAtLeast(1, 1) {
+	if !r.ProtoAtLeast(1, 1) || isWget(r) {
 		var length byteCounter
 		if err := generate(&length); err != nil {
 			return err
