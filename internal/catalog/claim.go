@@ -20,8 +20,13 @@ const claimSlotCount, claimSize = 28, 12
 var errEditionConflict = fmt.Errorf("%w: other writers are publishing the same name", download.ErrTimeout)
 
 // listClaimMarks splits the claim marks of e's edition by the key of its chunk. They are not pairs, since a
-// false positive only skips a number.
+// false positive only skips a number. The common encodings of a name share them, so their shard can differ from e's.
 func (e Entry) listClaimMarks(key chunk.Key) (own, others []chunk.Key) {
+	publisher, name := NormalizePublisher(e.Publisher), foldLetters(e.Name)
+	// A writer that does not read the reservations of e's encoding would conflict with each of its editions.
+	if slices.ContainsFunc(listEncodings(publisher, name), func(common Entry) bool { return common.getAddress() == e.getAddress() }) {
+		e.Publisher, e.Name = publisher, name
+	}
 	marks := make([]chunk.Key, claimSlotCount)
 	for slot := range marks {
 		fact := append(binary.BigEndian.AppendUint64([]byte{byte(slot)}, e.Edition), FoldName(e.Publisher, e.Name)...)

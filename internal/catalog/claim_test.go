@@ -1,13 +1,17 @@
 package catalog_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 )
@@ -100,5 +104,123 @@ func TestEqualEditionsOfTheSecondReleaseNeverResolveToTheLesser(t *testing.T) {
 			violation = fmt.Errorf("resolved to the lesser CID %s", actual.CID)
 		}
 		knownbug.ExpectFailure(t, "F165", violation)
+	})
+}
+
+// abortingBackend ends a publication after its claim, and before its entry is sent.
+type abortingBackend struct{ catalog.Backend }
+
+func (b abortingBackend) WriteCatalog(ctx context.Context, write catalog.Write) error {
+	if write.Chunk == nil {
+		return b.Backend.WriteCatalog(ctx, write)
+	}
+	return cmp.Or(write.WaitUntilReady(), context.Canceled)
+}
+
+func TestCutoffPassesOverSkippedEditions(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client, key := a.addClient(), a.Publisher.Public()
+		aborting, paused := client, client
+		expected := a.publish(client, "letters", 1)
+		aborting.Backend = abortingBackend{client.Backend}
+		for range 2 {
+			if _, err := aborting.Record(t.Context(), a.Publisher, "letters", makeCID(2), 1); !errors.Is(err, context.Canceled) {
+				t.Fatalf("Record returned %v, expected context.Canceled", err)
+			}
+		}
+		a.publish(client, "letters", 3)
+		// Edition 2 of maps is acknowledged after the writer of edition 3 has skipped it.
+		a.publish(client, "maps", 1)
+		paused.Backend = &pausingBackend{client.Backend, 1, func() { a.publish(client, "maps", 3) }}
+		a.publish(paused, "maps", 2)
+
+		a.revoke(key, catalog.NewCutoff(key, "letters", 1), catalog.NewCutoff(key, "maps", 2))
+		expected.IsRevoked = true
+		a.requireCurrent(expected)
+		client = a.addClient()
+		client.Backend = partialBackend{Backend: client.Backend, missingEntry: must(client.Resolve(t.Context(), "test", "maps"))}
+		if actual, err := client.Resolve(t.Context(), "test", "maps"); !errors.Is(err, download.ErrTimeout) {
+			t.Errorf("resolved to %+v, %v without edition 2; expected a timeout", actual, err)
+		}
+	})
+}
+
+// pausingBackend calls onPause before the write that follows remainingWriteCount others.
+type pausingBackend struct {
+	catalog.Backend
+	remainingWriteCount int
+	onPause             func()
+}
+
+func (b *pausingBackend) WriteCatalog(ctx context.Context, write catalog.Write) error {
+	if write.WaitUntilReady != nil {
+		if err := write.WaitUntilReady(); err != nil {
+			return err
+		}
+	}
+	if b.remainingWriteCount--; b.remainingWriteCount == -1 {
+		b.onPause()
+	}
+	return b.Backend.WriteCatalog(ctx, write)
+}
+
+func TestConcurrentSpellingsStartOneHistory(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		for writeCount := range 4 {
+			for index, spellings := range [][2]string{{"χάρτες", "ΧΆΡΤΕΣ"}, {"ΧΆΡΤΕΣ", "χάρτες"}} {
+				prefix, paused := fmt.Sprint(writeCount, index), client
+				var entries [2]catalog.Entry
+				publishOther := sync.OnceFunc(func() { entries[1] = a.publish(client, prefix+spellings[1], 1) })
+				paused.Backend = &pausingBackend{client.Backend, writeCount, publishOther}
+				entries[0] = a.publish(paused, prefix+spellings[0], 0)
+				publishOther()
+				storedName := catalog.FoldName("test", entries[0].Name)
+				if entries[0].Edition == entries[1].Edition || storedName != catalog.FoldName("test", entries[1].Name) {
+					t.Fatalf("published %+v, expected distinct editions at one address", entries)
+				}
+				for _, spelling := range spellings {
+					if catalog.FoldName("test", prefix+spelling) != storedName {
+						a.requireCurrent(a.saveWithoutReservation(a.makeEntry(prefix+spelling, 1, 2)))
+					}
+				}
+			}
+		}
+	})
+}
+
+// conflictingBackend reports one more mark while its first claim is checked, as if another writer had failed too.
+type conflictingBackend struct {
+	catalog.Backend
+	firstWrite  sync.Once
+	hasConflict atomic.Bool
+}
+
+func (b *conflictingBackend) WriteCatalog(ctx context.Context, write catalog.Write) error {
+	b.firstWrite.Do(func() { b.hasConflict.Store(true) })
+	return b.Backend.WriteCatalog(ctx, write)
+}
+
+func (b *conflictingBackend) FindCatalogMarks(ctx context.Context, pair catalog.MarkPair) (bool, error) {
+	if b.hasConflict.Swap(false) {
+		return true, nil
+	}
+	return b.Backend.FindCatalogMarks(ctx, pair)
+}
+
+func TestClaimConflictLeavesNoGapForTheSecondRelease(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client, key := a.addClient(), a.Publisher.Public()
+		valid := a.publish(client, "letters", 1)
+		client.Backend = &conflictingBackend{Backend: client.Backend}
+		void := a.publish(client, "letters", 2)
+		a.revoke(key, catalog.NewCutoff(key, "letters", 1))
+		valid.IsRevoked = true
+		a.requireCurrent(valid)
+		var violation error
+		if void.Edition != valid.Edition+1 {
+			violation = fmt.Errorf("void edition %d follows a gap, at which the second release times out", void.Edition)
+		}
+		knownbug.ExpectFailure(t, "F187", violation)
 	})
 }

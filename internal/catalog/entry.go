@@ -63,10 +63,10 @@ func Compare(a, b Entry) int {
 }
 
 func (e Entry) matches(filter wire.CatalogFilter) bool {
-	isExcluded := func(expected, actual string) bool {
-		return expected != "" && foldLetters(expected) != foldLetters(actual)
+	isExcluded := func(expected, actual string, foldText func(string) string) bool {
+		return expected != "" && foldText(expected) != foldText(actual)
 	}
-	if isExcluded(filter.Publisher, e.Publisher) || isExcluded(filter.Name, e.Name) {
+	if isExcluded(filter.Publisher, e.Publisher, NormalizePublisher) || isExcluded(filter.Name, e.Name, foldLetters) {
 		return false
 	}
 	for word := range strings.FieldsSeq(normalizeText(filter.Search)) {

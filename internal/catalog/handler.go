@@ -208,7 +208,7 @@ func (s *Service) findCandidates(group provider.Group, filter wire.CatalogFilter
 			continue
 		}
 		found.isUnauthorized = !s.Network.Open &&
-			(len(group.Authorization) == 0 || isOneName && foldLetters(group.Authorization.GetPublisherName()) != foldLetters(filter.Publisher))
+			(len(group.Authorization) == 0 || isOneName && NormalizePublisher(group.Authorization.GetPublisherName()) != NormalizePublisher(filter.Publisher))
 		if !slices.Contains(candidates, found) {
 			candidates = append(candidates, found)
 		}

@@ -30,14 +30,38 @@ func (e Entry) deriveMarks(purpose string, fact []byte) (pair MarkPair) {
 	return pair
 }
 
+func (e Entry) deriveEditionMarks(purpose string, edition uint64) MarkPair {
+	return e.deriveMarks(purpose, append(binary.BigEndian.AppendUint64(nil, edition), FoldName(e.Publisher, e.Name)...))
+}
+
 // getEditionMarks state that a saved entry has e's name, and the given edition or a later one.
 func (e Entry) getEditionMarks(edition uint64) MarkPair {
-	return e.deriveMarks("catalog-edition/1", append(binary.BigEndian.AppendUint64(nil, edition), FoldName(e.Publisher, e.Name)...))
+	return e.deriveEditionMarks("catalog-edition/1", edition)
 }
 
 // getReservationMarks state that a writer may have sent an entry with e's name and the given edition.
 func (e Entry) getReservationMarks(edition uint64) MarkPair {
-	return e.deriveMarks("catalog-reservation/1", append(binary.BigEndian.AppendUint64(nil, edition), FoldName(e.Publisher, e.Name)...))
+	return e.deriveEditionMarks("catalog-reservation/1", edition)
+}
+
+// getSkipMarks state that the writer of a later edition found no edition marks of the given one, and supplied them.
+func (e Entry) getSkipMarks(edition uint64) MarkPair {
+	return e.deriveEditionMarks("catalog-skip/1", edition)
+}
+
+// getPublicationMarks state that an entry with exactly the given edition may have been acknowledged.
+func (e Entry) getPublicationMarks(edition uint64) MarkPair {
+	return e.deriveEditionMarks("catalog-publication/1", edition)
+}
+
+// getSelectionMarks state that the writer of the given edition has selected e's encoding: see selection.go.
+func (e Entry) getSelectionMarks(edition uint64) MarkPair {
+	return e.deriveEditionMarks("catalog-selection/1", edition)
+}
+
+// getProposalMarks state that the reservations of e's encoding may be of a writer that then selected another.
+func (e Entry) getProposalMarks() MarkPair {
+	return e.deriveMarks("catalog-proposal/1", []byte(FoldName(e.Publisher, e.Name)))
 }
 
 // getSupersessionMarks state that the chunk of key is not the latest entry of e's name.

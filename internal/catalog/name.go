@@ -75,20 +75,21 @@ func FoldName(publisher, name string) string { return foldCase(publisher) + "/" 
 // subjects of cutoffs, and does not decide whether two names are equal.
 func normalizeText(text string) string { return norm.NFC.String(foldCase(strings.ToUpper(text))) }
 
-// NormalizePublisher returns a form of publisher that is equal for all of its spellings.
-func NormalizePublisher(publisher string) string { return foldLetters(publisher) }
+// NormalizePublisher returns a form of publisher that is equal for all of its spellings. A certificate
+// can have İ in NFD, which has the address of i with U+0307, so that is i too.
+func NormalizePublisher(publisher string) string {
+	removeDots := func(letter string) string { return strings.ReplaceAll(letter, "\u0307", "") }
+	return foldLetters(markedI.ReplaceAllStringFunc(norm.NFD.String(foldCase(publisher)), removeDots))
+}
 
 // markedI matches an i with its combining marks.
 var markedI = regexp.MustCompile(`i\pM+`)
 
-// foldLetters defines name equality: two publishers or names are equal exactly if its results are. It ignores
+// foldLetters defines name equality: two names are equal exactly if its results are. It ignores
 // letter case and the normalization form. Texts with one address have to be equal, so I and İ are i, as in
-// foldCase, and ı is a letter of its own.
+// foldCase, and ı is a letter of its own. So is i with U+0307, which the second release stores at another address.
 func foldLetters(text string) string {
-	text = norm.NFD.String(foldCase(text))
-	if dotAbove := "\u0307"; strings.Contains(text, dotAbove) { // The NFD of İ has one.
-		text = markedI.ReplaceAllStringFunc(text, func(letter string) string { return strings.ReplaceAll(letter, dotAbove, "") })
-	}
+	text = foldCase(norm.NFC.String(text))
 	return norm.NFC.String(strings.Map(func(r rune) rune {
 		if r == 'ı' {
 			return r
@@ -123,13 +124,24 @@ func chooseStoredForm(name string) string {
 	return foldLetters(name)
 }
 
+// listFallbackNames returns name and, if that is another name, its full lower case, in which İ is i with U+0307.
+// As in the second release, a resolution takes the first that exists.
+func listFallbackNames(name string) []string {
+	if lowered := cases.Lower(language.Und).String(name); foldLetters(lowered) != foldLetters(name) {
+		return []string{name, lowered}
+	}
+	return []string{name}
+}
+
 // GetResolutionKey returns a text that is equal only for spellings whose resolutions read the same addresses in
 // the same order. Equal names can differ in that, because the second release stored each encoding separately.
 func GetResolutionKey(publisher, name string) string {
 	var key []byte
-	for _, encoding := range listEncodings(publisher, name) {
-		address := encoding.getAddress()
-		key = append(key, address[:]...)
+	for _, spelling := range listFallbackNames(name) {
+		for _, encoding := range listEncodings(publisher, spelling) {
+			address := encoding.getAddress()
+			key = append(key, address[:]...)
+		}
 	}
 	return string(key)
 }
@@ -137,12 +149,14 @@ func GetResolutionKey(publisher, name string) string {
 // listEncodings returns the encodings with distinct addresses under which a name may be stored, in order of
 // precedence. A certificate has any normalization form. NAME is written in a common form, but older entries have any.
 func listEncodings(publisher, name string) (encodings []Entry) {
-	listForms := func(text string) []string {
-		typed := []string{text, norm.NFC.String(text), norm.NFD.String(text), foldLetters(text), cases.Lower(language.Und).String(text)}
-		return append(typed, listCommonForms(text)...)
+	listForms := func(text, folded string) []string {
+		typed := []string{text, norm.NFC.String(text), norm.NFD.String(text), folded, cases.Lower(language.Und).String(text)}
+		return append(typed, listCommonForms(folded)...)
 	}
-	names := slices.Compact(append([]string{norm.NFC.String(name)}, listForms(name)...))
-	for _, publisher := range slices.Compact(listForms(publisher)) {
+	names := slices.Compact(append([]string{norm.NFC.String(name)}, listForms(name, foldLetters(name))...))
+	// The NFD of İ has the address of another name.
+	names = slices.DeleteFunc(names, func(form string) bool { return foldLetters(foldCase(form)) != foldLetters(name) })
+	for _, publisher := range slices.Compact(listForms(publisher, NormalizePublisher(publisher))) {
 		for _, name := range names {
 			isListed := slices.ContainsFunc(encodings, func(other Entry) bool { return FoldName(other.Publisher, other.Name) == FoldName(publisher, name) })
 			if !isListed && len(publisher) <= identity.MaxPublisherNameSize && len(name) <= MaxNameSize {

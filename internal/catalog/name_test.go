@@ -27,7 +27,12 @@ func TestEqualNamesShareTheirFoldAndStoredAddress(t *testing.T) {
 			}
 			slices.Sort(spellings)
 			for _, spelling := range slices.Compact(spellings) {
-				if foldLetters(spelling) != foldLetters(name) {
+				if NormalizePublisher(spelling) != NormalizePublisher(name) {
+					t.Errorf("the publishers %+q and %+q differ", name, spelling)
+				}
+				// F185: these change their address if their case is mapped before they are composed.
+				isSeparate := slices.Contains([][2]string{{"aI\u0307", "ai\u0307"}, {"ai\u0307", "AI\u0307"}, {"aİ\u0323", "ai\u0323"}}, [2]string{name, spelling})
+				if isSeparate != (foldLetters(spelling) != foldLetters(name)) {
 					t.Errorf("%+q folds to %+q, but its spelling %+q to %+q", name, foldLetters(name), spelling, foldLetters(spelling))
 				}
 			}

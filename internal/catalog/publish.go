@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,8 +68,14 @@ func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedN
 	targetIndex := slices.IndexFunc(numberings, func(n numbering) bool {
 		return foldCase(n.name.Publisher) == foldCase(entry.Publisher) && n.current.Edition > 0
 	})
+	entry.Edition = lastUsed + 1
+	candidates := listCandidates(numberings, entry.Publisher)
 	if targetIndex < 0 {
-		targetIndex = slices.IndexFunc(numberings, func(n numbering) bool { return n.name.getAddress() == entry.getAddress() })
+		selected, err := w.findSelection(ctx, entry, candidates)
+		if err != nil {
+			return Entry{}, err
+		}
+		targetIndex = slices.IndexFunc(numberings, func(n numbering) bool { return n.name.getAddress() == selected.getAddress() })
 	}
 	if targetIndex < 0 {
 		return Entry{}, fmt.Errorf("%w: NAME %+q has no encoding that its other spellings lead to", ErrInvalidName, typedName)
@@ -78,14 +85,13 @@ func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedN
 		return Entry{}, fmt.Errorf("key %s has published edition %d, which leaves no further one: revoke that key", latest.current.PublicKey, lastUsed)
 	}
 	if target.name.getAddress() != entry.getAddress() {
-		entry.Name = target.current.Name
+		entry.Name = cmp.Or(target.current.Name, target.name.Name)
 	}
-	entry.Edition = lastUsed + 1
 	isCertain := lastUsed == latest.lastEdition && !slices.ContainsFunc(numberings, func(n numbering) bool { return len(n.undelivered) > 0 })
 	if isCertain && latest.name == target.name && entry.CID == latest.current.CID && entry.PublicKey == latest.current.PublicKey && w.confirmLatestEntry(ctx, latest.current) {
 		entry.Edition = latest.current.Edition
 	}
-	if err := w.writeEdition(ctx, entry, target); err != nil {
+	if err := w.writeEdition(ctx, entry, target, candidates); err != nil {
 		return Entry{}, err
 	}
 	for _, other := range slices.Delete(numberings, targetIndex, targetIndex+1) {
@@ -149,11 +155,14 @@ func (w entryWriter) findNumbering(ctx context.Context, name Entry) (numbering, 
 }
 
 // writeEdition reserves and claims the edition of entry, saves entry, and then marks each edition up to it.
-func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous numbering) error {
+func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous numbering, candidates []Entry) error {
 	firstUnmarked := min(previous.lastMarked+1, entry.Edition)
 	var reservations []chunk.Key
 	if previous.lastMarked > 0 {
 		reservations = entry.getEditionMarks(previous.lastMarked).appendTo(nil)
+	}
+	if len(candidates) > 0 {
+		reservations = entry.getProposalMarks().appendTo(reservations)
 	}
 	for edition := firstUnmarked; edition <= entry.Edition; edition++ {
 		reservations = entry.getReservationMarks(edition).appendTo(reservations)
@@ -163,19 +172,26 @@ func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous num
 	var ownClaims, otherClaims []chunk.Key
 	if entry.Edition > previous.current.Edition {
 		ownClaims, otherClaims = entry.listClaimMarks(key)
-		reservations = append(entry.getAttemptMarks(key).appendTo(reservations), ownClaims...)
+		reservations = entry.getAttemptMarks(key).appendTo(reservations)
+		if isSameShard := (ownClaims[0][0]^reservations[0][0])>>(8-shardBits) == 0; isSameShard {
+			reservations, ownClaims = append(reservations, ownClaims...), nil
+		}
 	}
 	var batches [][]chunk.Key
 	for edition := firstUnmarked; edition < entry.Edition; edition++ {
-		batches = append(batches, entry.getEditionMarks(edition).appendTo(nil))
+		batches = append(batches, entry.getSkipMarks(edition).appendTo(entry.getEditionMarks(edition).appendTo(nil)))
 	}
-	batches = append(batches, splitMarks(append(entry.getCompletionMarks(key).appendTo(entry.listMarks()), previous.listSupersessions(entry.Edition)...))...)
+	finalMarks := entry.getPublicationMarks(entry.Edition).appendTo(entry.getCompletionMarks(key).appendTo(entry.listMarks()))
+	batches = append(batches, splitMarks(append(finalMarks, previous.listSupersessions(entry.Edition)...))...)
 
 	write.WaitUntilReady = sync.OnceValue(func() error {
-		if err := w.writeMarks(ctx, splitMarks(reservations)); err != nil {
+		if err := w.writeMarks(ctx, append(splitMarks(ownClaims), splitMarks(reservations)...)); err != nil {
 			return err
 		}
-		return w.checkClaim(ctx, otherClaims)
+		if err := w.checkClaim(ctx, otherClaims); err != nil || len(candidates) == 0 {
+			return err
+		}
+		return w.writeSelection(ctx, entry, candidates)
 	})
 	write.Marks = w.authorizeMarks(batches[0])
 	if err := w.Backend.WriteCatalog(ctx, write); err != nil {

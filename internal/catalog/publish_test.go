@@ -180,7 +180,7 @@ func TestSpellingsOfANameShareOneHistory(t *testing.T) {
 		for _, spellings := range [][]string{
 			{"a/χάρτες", "a/ΧΆΡΤΕΣ", "a/χάρτεσ"}, {"a/ΟΔΟΣ", "a/οδος"}, {"a/5µm", "a/5ΜM", "a/5μm"}, {"a/Geſchichte", "a/GESCHICHTE"},
 			{"a/οδός.pdf", "a/ΟΔΌΣ.PDF"}, {"a/yazılar", "a/Yazılar"}, {"Yıldız/maps", "yıldız/maps"},
-			{"a/i\u0307zmir", "a/İzmir", "a/I\u0307ZMIR", "a/izmir"},
+			{"a/İzmir", "a/I\u0307ZMIR", "a/izmir"},
 			{"Luc\u00eda/maps", "Luci\u0301a/maps", "LUC\u00cdA/maps"},
 		} {
 			for index, written := range spellings {

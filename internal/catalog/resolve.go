@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,7 +23,7 @@ type head struct {
 	// current is the last valid entry, or has edition 0. isAccepted means that it has its acceptance marks.
 	current    Entry
 	isAccepted bool
-	// lastEdition is that of current, or of the last of the void entries that follow it without a gap.
+	// lastEdition is that of current, or of the last of the void entries that follow it with only skipped editions between.
 	lastEdition uint64
 	// chunks store the entries that were read.
 	chunks []EntryChunk
@@ -48,7 +49,12 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entr
 	if err := CheckName(publisher, name); err != nil {
 		return Entry{}, err
 	}
-	if entry, err = c.resolveEncodings(ctx, publisher, name); err != nil {
+	for _, spelling := range listFallbackNames(name) {
+		if entry, err = c.resolveEncodings(ctx, publisher, spelling); !errors.Is(err, download.ErrNotFound) {
+			break
+		}
+	}
+	if err != nil {
 		return Entry{}, fmt.Errorf("resolve %s/%s: %w", publisher, name, err)
 	}
 	return entry, nil
@@ -101,7 +107,8 @@ func (c Client) selectEncoding(ctx context.Context, heads []head) (Entry, error)
 	if latest == first.current {
 		return latest, nil
 	}
-	if index := slices.IndexFunc(first.chunks, func(stored EntryChunk) bool { return stored.Entry == first.current }); index >= 0 {
+	index := slices.IndexFunc(first.chunks, func(stored EntryChunk) bool { return stored.Entry == first.current })
+	if index >= 0 {
 		if isSuperseded, err := c.findMarks(ctx, first.name.getSupersessionMarks(first.chunks[index].Key)); isSuperseded || err != nil {
 			return latest, err
 		}
@@ -109,10 +116,22 @@ func (c Client) selectEncoding(ctx context.Context, heads []head) (Entry, error)
 	if hasLostMarks, err := c.findMarks(ctx, voter.GetLossMarks(first.name.getAddress())); hasLostMarks || err != nil {
 		return Entry{}, cmp.Or(err, fmt.Errorf("%w: the voters cannot tell which spelling was published last; publishing the name again ends that", download.ErrTimeout))
 	}
-	if isReserved, err := c.findMarks(ctx, first.current.getReservationMarks(first.current.Edition)); isReserved || err != nil {
+	isReserved, err := c.findMarks(ctx, first.current.getReservationMarks(first.current.Edition))
+	if isReserved && err == nil && index >= 0 {
+		isReserved, err = c.confirmReservation(ctx, first.chunks[index])
+	}
+	if isReserved || err != nil {
 		return latest, err
 	}
 	return first.current, nil
+}
+
+// confirmReservation returns false if the reservation of stored's edition is known to be of another writer.
+func (c Client) confirmReservation(ctx context.Context, stored EntryChunk) (bool, error) {
+	if isProposed, err := c.findMarks(ctx, stored.Entry.getProposalMarks()); !isProposed || err != nil {
+		return true, err
+	}
+	return c.findMarks(ctx, stored.Entry.getAttemptMarks(stored.Key))
 }
 
 // findDoubt returns why known may have an edition after selected, or "".
@@ -205,7 +224,7 @@ func (c Client) findHead(ctx context.Context, name Entry, isExhaustive bool) (kn
 		}
 		if err == nil && !known.isAccepted {
 			if page, err = c.listEditions(ctx, name, false, isExhaustive); err == nil {
-				known, err = c.findHeadInHistory(ctx, removeEditionJumps(page.Entries))
+				known, err = c.findHeadInHistory(ctx, removeEditionJumps(page.Entries), isExhaustive && len(page.Unavailable) == 0)
 			}
 		}
 	}
@@ -240,7 +259,28 @@ func (c Client) removeSuperseded(ctx context.Context, name Entry, keys []chunk.K
 	return remaining, err
 }
 
-func (c Client) findHeadInHistory(ctx context.Context, entries []Entry) (known head, err error) {
+// confirmGap reports whether each edition between previousEdition and next was skipped, and is not acknowledged.
+func (c Client) confirmGap(ctx context.Context, previousEdition uint64, next Entry) (bool, error) {
+	if next.Edition-previousEdition > maxUnmarkedEditions {
+		return false, nil
+	}
+	if hasLostMarks, err := c.findMarks(ctx, voter.GetLossMarks(next.getAddress())); hasLostMarks || err != nil {
+		return false, err
+	}
+	for edition := previousEdition + 1; edition < next.Edition; edition++ {
+		if isSkipped, err := c.findMarks(ctx, next.getSkipMarks(edition)); !isSkipped || err != nil {
+			return false, err
+		}
+		if isPublished, err := c.findMarks(ctx, next.getPublicationMarks(edition)); isPublished || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// findHeadInHistory passes over skipped editions only if isComplete, which means that no table has a record of
+// another entry. The marks alone do not suffice, because the second release writes no publication marks.
+func (c Client) findHeadInHistory(ctx context.Context, entries []Entry, isComplete bool) (known head, err error) {
 	known.current, known.isAccepted, err = c.findLastValid(ctx, slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return entry.IsVoid }))
 	if err != nil {
 		return head{}, err
@@ -256,7 +296,15 @@ func (c Client) findHeadInHistory(ctx context.Context, entries []Entry) (known h
 		if entry.IsRevoked && !entry.IsVoid && entry.Edition > known.current.Edition {
 			known.unaccepted = append(known.unaccepted, entry)
 		}
-		if entry.IsVoid && entry.Edition > known.current.Edition && entry.Edition <= lastEdition+1 {
+		if !entry.IsVoid || entry.Edition <= known.current.Edition {
+			continue
+		}
+		if isComplete && entry.Edition > lastEdition+1 {
+			if isComplete, err = c.confirmGap(ctx, lastEdition, entry); err != nil {
+				return head{}, err
+			}
+		}
+		if isComplete || entry.Edition <= lastEdition+1 {
 			voidEntries = append(voidEntries, entry)
 			lastEdition = entry.Edition
 		}

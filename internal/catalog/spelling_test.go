@@ -146,3 +146,44 @@ func TestEachSpellingBelongsToOneName(t *testing.T) {
 		a.requireListing(wire.CatalogFilter{Search: "sınır"}, append(dotless, upper, dotted)...)
 	})
 }
+
+func TestCombiningDotKeepsTheAddressOfTheSecondRelease(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client, name := a.addClient(), "i\u0307zmir"
+		if entry := a.publish(client, name, 1); entry.Name != name {
+			t.Fatalf("%+q was stored as %+q", name, entry.Name)
+		}
+		dotted := a.saveWithoutReservation(a.makeEntry(name, 2, 2))
+		requireUpperCase := func(expected catalog.Entry) {
+			for _, typed := range []string{"İzmir", "I\u0307ZMIR"} {
+				if actual, err := client.Resolve(t.Context(), "test", typed); actual != expected {
+					t.Errorf("%+q resolved to %+v, %v; expected %+v", typed, actual, err, expected)
+				}
+			}
+		}
+		requireUpperCase(dotted)
+		requireUpperCase(a.publish(client, "izmir", 3))
+		a.requireCurrent(dotted)
+		a.requireListing(wire.CatalogFilter{Name: name, Search: dotted.CID.String()}, dotted)
+	})
+}
+
+func TestRareEncodingsShareTheHistoryOfTheirName(t *testing.T) {
+	for _, spellings := range [][2]string{{"a/İzmir", "a/i\u0307zmir"}, {"a/Geschichte", "a/Geſchichte"}, {"izmir/maps", "I\u0307zmir/maps"}} {
+		t.Run(spellings[1], func(t *testing.T) {
+			runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+				common, rare := must(catalog.ParseReference(spellings[0])), must(catalog.ParseReference(spellings[1]))
+				a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, rare.Publisher))
+				client := a.addClient()
+				a.publish(client, common.Name, 1)
+				a.saveWithoutReservation(a.makeEntry(rare.Name, 2, 2))
+				expected := must(client.Resolve(t.Context(), rare.Publisher, rare.Name))
+				actual, err := client.Resolve(t.Context(), common.Publisher, common.Name)
+				if err == nil && actual != expected {
+					err = errors.New("resolved to the replaced edition")
+				}
+				knownbug.ExpectFailure(t, "F185", err)
+			})
+		})
+	}
+}
