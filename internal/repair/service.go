@@ -12,6 +12,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -93,6 +94,8 @@ type Service struct {
 	verifyStartTime atomic.Pointer[time.Time]
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
+	// markWrites has the calls of MarkSaved that workers have started.
+	markWrites errgroup.Group
 
 	withdrawnKeys chan chunk.Key
 
@@ -124,6 +127,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.withdrawnKeys = make(chan chunk.Key, maxWithdrawnKeys)
 	s.verifyGate = rpc.NewGate(maxVerifications, maxCallerVerifications)
 	s.verifyTurn = semaphore.NewWeighted(1)
+	s.markWrites.SetLimit(maxMarkWrites)
 	s.failureLog.Interval = time.Minute
 	s.drain.slot = semaphore.NewWeighted(1)
 	s.drain.configuredQuota = s.Store.GetUsage().Quota
@@ -150,6 +154,7 @@ func (s *Service) Run(ctx context.Context) {
 		group.Go(func() { s.runRewriterSurveys(ctx) })
 	}
 	group.Wait()
+	_ = s.markWrites.Wait() // MarkSaved returns no error.
 }
 
 // GetStats returns a snapshot of a storage node's counters.
