@@ -10,6 +10,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/repair"
 )
 
@@ -71,6 +72,33 @@ func TestCheckWaitsForItsTimeoutInAnOutage(t *testing.T) {
 			client := newClient(a.Network, timeoutBackend{backend: member.Node, timesOut: func(ChunkKey) bool { return false }, beforeCheck: startOutage}, 0)
 			if result, err := client.Check(t.Context(), a.cid, CheckOptions{}); !errors.Is(err, expected) || result.ShortCount > 0 {
 				t.Errorf("outage of %v: %d short chunks with error %v, expected none with %v", outage, result.ShortCount, err, expected)
+			}
+		}
+	})
+}
+
+// searchHookBackend calls beforeSearch before each search for parity lists.
+type searchHookBackend struct {
+	backend
+	beforeSearch func()
+}
+
+func (b searchHookBackend) FindParityLists(ctx context.Context, query parity.Query) ([]parity.Ref, error) {
+	b.beforeSearch()
+	return b.backend.FindParityLists(ctx, query)
+}
+
+func TestCheckRetriesTheParitySearchUntilItsTimeout(t *testing.T) {
+	runEmulatedArchive(t, 5, groupSizes, func(t *testing.T, a *emulatedArchive) {
+		for outage, expected := range map[time.Duration]error{90 * time.Second: nil, time.Hour: ErrTimeout} {
+			member := a.AddClient(nodetest.Options{})
+			startOutage := sync.OnceFunc(func() {
+				member.SetCutOff(true)
+				time.AfterFunc(outage, func() { member.SetCutOff(false) })
+			})
+			client := newClient(a.Network, searchHookBackend{backend: member.Node, beforeSearch: startOutage}, 2*time.Minute)
+			if result, err := client.Check(t.Context(), a.cid, CheckOptions{}); !errors.Is(err, expected) || (err == nil && result.MinMargin != 1) {
+				t.Errorf("outage of %v: margin %d with error %v, expected error %v, and margin 1 on success", outage, result.MinMargin, err, expected)
 			}
 		}
 	})

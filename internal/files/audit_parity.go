@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
@@ -64,7 +66,7 @@ func (a *auditor) checkLists(scope manifest.CID) (isComplete bool) {
 	s := &scopeAudit{auditor: a, scope: scope}
 	err := s.addLists()
 	if err != nil {
-		err = s.addLists() // One failed search does not end a long check.
+		err = s.retryAddLists() // One failed search does not end a long check.
 	}
 	if err != nil {
 		a.fail(fmt.Errorf("find the parity of %s: %w", scope, err))
@@ -74,6 +76,20 @@ func (a *auditor) checkLists(scope manifest.CID) (isComplete bool) {
 
 func (s *scopeAudit) isComplete(list *auditedList) bool {
 	return list.isIntact && len(list.copies) >= parity.CopyCount && s.countLost(list.copies) == 0
+}
+
+// retryAddLists calls addLists at least once, and repeats that after each download.ErrTimeout until the resolver's timeout.
+func (s *scopeAudit) retryAddLists() error {
+	deadline := time.Now().Add(cmp.Or(s.resolver.timeout, download.DefaultTimeout))
+	for {
+		err := s.addLists()
+		if !errors.Is(err, download.ErrTimeout) || time.Now().After(deadline) {
+			return err
+		}
+		if receive(s.ctx, time.After(searchRetryDelay)); s.ctx.Err() != nil {
+			return context.Cause(s.ctx)
+		}
+	}
 }
 
 func (s *scopeAudit) addLists() error {

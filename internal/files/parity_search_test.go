@@ -13,6 +13,8 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/parity"
@@ -113,4 +115,33 @@ func TestManyTakedownsDoNotHideTheNewestParity(t *testing.T) {
 			t.Errorf("got %+v, expected margin 0", health)
 		}
 	})
+}
+
+func TestParityReplacementReportsUnavailableLists(t *testing.T) {
+	store := new(filestest.Store)
+	builder := parity.Builder{Authorize: func(chunk.Key) identity.Authorization { return nil }, Save: func(data []byte) error {
+		store.Add(data)
+		return nil
+	}}
+	builder.AddProtectedFile(1 << 40)
+	for index := range 65 * parity.MaxMemberCount {
+		data := fmt.Append(nil, "member ", index)
+		must(0, builder.Add(store.Add(data), data))
+	}
+	root := []byte("manifest")
+	scope, lists := manifest.CID{Key: chunk.Sum(root), IsManifest: true}, must(builder.Finish(root))
+	page := must(parity.DecodeList(lists[0])).Pages[0]
+	for name, copies := range map[string][]chunk.Key{"list": {store.Add(lists[0]), store.Add(lists[1])}, "page": {page[0].Key, page[1].Key}} {
+		for unavailableCount, expected := range []error{nil, nil, download.ErrTimeout} {
+			store.BeforeFetch = func(_ context.Context, request download.Request) error {
+				if slices.Contains(copies[:unavailableCount], request.Key) {
+					return download.ErrTimeout
+				}
+				return nil
+			}
+			if _, err := NewResolver(store, 0).ReplaceBlockedParity(t.Context(), scope, nil, store, PutOptions{}); !errors.Is(err, expected) {
+				t.Errorf("with %d copies of a %s unavailable, got %v, expected %v", unavailableCount, name, err, expected)
+			}
+		}
+	}
 }

@@ -126,18 +126,25 @@ func (r *Resolver) planScope(ctx context.Context, scope manifest.CID, blocked bl
 }
 
 // collectGroups returns the distinct groups of all lists of scope, and their copy of its manifest.
+// An unavailable list or page is an error, unless some list was read with all of its pages.
 func (r *Resolver) collectGroups(ctx context.Context, scope manifest.CID) (manifestData []byte, groups []parity.Group, err error) {
 	r.memory.paritySearches.Remove(scope.Key)
 	byMetadata := make(map[parity.Ref][]parity.Group)
 	scan := r.newListScan(scope, true)
+	hasCompleteList := false
 	for _, list := range scan.findLists(ctx) {
 		manifestData = list.Manifest
+		unreadCount := len(scan.unread)
 		for group := range scan.listGroups(ctx, list) {
 			if !slices.ContainsFunc(byMetadata[group.Metadata], group.Equal) {
 				byMetadata[group.Metadata] = append(byMetadata[group.Metadata], group)
 				groups = append(groups, group)
 			}
 		}
+		hasCompleteList = hasCompleteList || len(scan.unread) == unreadCount
+	}
+	if scan.err == nil && len(scan.unread) > 0 && !hasCompleteList {
+		return nil, nil, fmt.Errorf("read the parity list %s: %w", scan.unread[0].Key, download.ErrTimeout)
 	}
 	return manifestData, groups, scan.err
 }

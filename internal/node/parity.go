@@ -58,7 +58,7 @@ func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuth
 	defer cancel()
 	closest, err := n.finder.EstimateClosest(ctx, identity.NodeID(query.Manifest))
 	if err != nil {
-		return nil, err
+		return nil, wrapTimeout(ctx, err)
 	}
 	found, err := search.askInOrder(ctx, closest[:min(len(closest), quickSearchWidth)])
 	if len(found) > 0 || !query.IsExhaustive {
@@ -66,7 +66,7 @@ func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuth
 	}
 	neighborhood, err := n.finder.FindClosest(ctx, identity.NodeID(query.Manifest), exhaustiveSearchWidth)
 	if err != nil {
-		return nil, err
+		return nil, wrapTimeout(ctx, err)
 	}
 	return search.askInOrder(ctx, neighborhood.Closest)
 }
