@@ -17,7 +17,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/upload"
 )
 
 // packedTree has one group with one parity chunk. packs has the names in each pack.
@@ -180,6 +182,30 @@ func TestLostMemberCostsNoOtherItsReplacementParity(t *testing.T) {
 		}
 		name := p.packs[1][0]
 		if health := must(runAudit(t, NewResolver(p, 0), p.Store, p.cid, name, false))[name]; health.Margin != 1 {
+			t.Errorf("got %+v, expected margin 1", health)
+		}
+	})
+}
+
+// sizeLimitedSaver refuses each chunk of over 1 MiB, as nearly full nodes do.
+type sizeLimitedSaver struct{ Saver }
+
+func (s sizeLimitedSaver) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
+	if len(data) > 1<<20 {
+		return upload.Result{}, &upload.RefusedError{Cause: upload.CauseFull}
+	}
+	return s.Saver.SaveChunk(ctx, data, publisher)
+}
+
+func TestRepeatedReplacementSavesRefusedParity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := putPackedTree(t)
+		p.takeDown(t, p.cid, "large")
+		if _, err := NewResolver(p, 0).ReplaceBlockedParity(t.Context(), p.cid, p.blocked, sizeLimitedSaver{p}, PutOptions{}); !errors.Is(err, upload.ErrRefused) {
+			t.Fatalf("got %v, expected %v", err, upload.ErrRefused)
+		}
+		must(NewResolver(p, 0).ReplaceBlockedParity(t.Context(), p.cid, p.blocked, p, PutOptions{}))
+		if health := must(runAudit(t, NewResolver(p, 0), p.Store, p.cid, "000", false))["000"]; health.Margin != 1 {
 			t.Errorf("got %+v, expected margin 1", health)
 		}
 	})

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/takedown"
+	"github.com/lumen-archive/lumen/internal/upload"
 )
 
 // blocklist is the result of BlocklistSource.GetBlocked.
@@ -204,6 +206,18 @@ func planPartialGroups(groups []parity.Group, blocked blocklist) (replacements [
 	return replacements
 }
 
+// newReplacementBuilder returns a builder that waits for each save, and fails with it. planScope takes every
+// listed group for protection, so no list may name a chunk that was not saved.
+func (u *uploader) newReplacementBuilder() *parity.Builder {
+	builder := u.newParityBuilder()
+	builder.Save = func(data []byte) error {
+		_, err := u.obtainReceipts(data, nil)
+		u.recordParity(len(data), err)
+		return err
+	}
+	return builder
+}
+
 // encodeReplacements saves lists that have the old groups too, so that no list hides a better one.
 func (r *Resolver) encodeReplacements(u *uploader, manifestData []byte, replacements []groupReplacement, oldGroups []parity.Group) error {
 	scope := manifest.CID{Key: chunk.Sum(manifestData), IsManifest: true}
@@ -214,11 +228,11 @@ func (r *Resolver) encodeReplacements(u *uploader, manifestData []byte, replacem
 		if replacement.zeroedRanges != nil {
 			encode = r.encodePartialGroup
 		}
-		// A member that is lost beyond repair costs no other group its replacement.
+		// A member that is lost beyond repair, or a refused chunk, costs no other group its replacement.
 		switch group, err := encode(u, scope, replacement); {
 		case err == nil:
 			groups = append(groups, group)
-		case isUnavailable(err):
+		case isUnavailable(err) || errors.Is(err, upload.ErrRefused):
 			groupErr = cmp.Or(groupErr, err)
 		default:
 			return err
@@ -228,7 +242,7 @@ func (r *Resolver) encodeReplacements(u *uploader, manifestData []byte, replacem
 		return groupErr
 	}
 	u.recordParity(0, groupErr)
-	lists, err := u.newParityBuilder().EncodeLists(manifestData, append(groups, oldGroups...))
+	lists, err := u.newReplacementBuilder().EncodeLists(manifestData, append(groups, oldGroups...))
 	if err != nil {
 		return err
 	}
@@ -237,7 +251,7 @@ func (r *Resolver) encodeReplacements(u *uploader, manifestData []byte, replacem
 
 // encodeGroup leaves out the members that are unavailable.
 func (r *Resolver) encodeGroup(u *uploader, scope manifest.CID, replacement groupReplacement) (parity.Group, error) {
-	builder := u.newParityBuilder()
+	builder := u.newReplacementBuilder()
 	var links []manifest.Link
 	for _, member := range replacement.members {
 		links = append(links, newRefExtent(member, 0, member.Size).link)
@@ -282,5 +296,5 @@ func (r *Resolver) encodePartialGroup(u *uploader, scope manifest.CID, replaceme
 		}
 		copy(data[e.offset:], served)
 	}
-	return u.newParityBuilder().SavePartialGroup(member, data, hashes, replacement.zeroedRanges)
+	return u.newReplacementBuilder().SavePartialGroup(member, data, hashes, replacement.zeroedRanges)
 }
