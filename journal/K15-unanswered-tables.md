@@ -16,3 +16,13 @@
 - **Cost:** One optional field. After the permanent loss of nearly all nodes of a neighborhood, listings exit 4 for up to 7 days. Tables of earlier releases do not report it.
 - **Still open:** The 30 s in which neighbors detect the departures, and this history. An entry is written to substitutes while some of its closest nodes are offline, and those return after the substitutes have gone offline. Every live table then has the state that it would have without the upload. Only the voters' mark differs, and it does not tell an entry from any other chunk. Marks that can be enumerated would need a new write and read, would not cover existing entries, and would let one lost entry fail every listing permanently.
 - **Tests:** `TestListingIsIncompleteWhileTheClosestTablesAreOffline`. `TestListingIsIncompleteWhileSubstituteTablesAreOffline` is expected to fail.
+
+## Restarts and earlier releases
+
+- **Found by:** An independent tester (a model), on storage.
+- **Showed:** With the 22 closest nodes of an entry offline, `catalog` exited 0 without it after a rolling restart of the others, or if most of them ran the second release.
+- **Cause:** Offline neighbors were only in memory, and an answer without the count was a vote for 0.
+- **Fix:** A node saves a mass departure in `departures.bin`. It always sends the count, and answers without one do not vote.
+- **Cost:** One small file, which earlier releases ignore. A restart no longer ends the exit code 4 after a permanent loss. Among second-release tables, one new table decides alone.
+- **Still open:** The next tables have no record of the outage if they were down, joined later, or ran an earlier release. Copying departures between nodes was not attempted.
+- **Tests:** `TestOfflineTablesAreReportedAfterARollingRestart`, `TestRestoredDeparturesExpire`, `TestSendersWithoutOfflineTableCountDoNotVote`. `TestOfflineTablesAreReportedAfterARollingUpgrade` is expected to fail.

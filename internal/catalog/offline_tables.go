@@ -6,63 +6,94 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // maxOfflineTableCount leaves tableCount of a key's closest tables. Churn alone often exceeds 4, which
 // is the most that every acknowledged entry survives.
 const maxOfflineTableCount = routing.NeighborhoodSize - tableCount
 
-// countOfflineTables returns the highest number of unresponsive nodes among the closest to one of keys, or 0
-// if that is at most maxOfflineTableCount. It samples the ends of keys and the unresponsive nodes between them.
-func countOfflineTables(table *routing.Table, self identity.NodeID, keys keyspace.Range) (maxCount int) {
-	findClosest := func(target identity.NodeID, count int) []wire.Contact {
-		return table.FindClosest(routing.Query{Target: target, Count: count, IncludeUnresponsive: true})
+// departureWindow is the longest time between departures that count as concurrent. The next table copies the records
+// of an offline one within about a minute, so departures that accumulate over a longer time lose none.
+const departureWindow = 10 * time.Minute
+
+func isInDepartureWindow(startTime, departedAt time.Time) bool {
+	return !departedAt.Before(startTime) && departedAt.Sub(startTime) <= departureWindow
+}
+
+// countOfflineTables returns the highest number of concurrent departures among the closest nodes to one of keys, or 0
+// if that is at most maxOfflineTableCount. It samples the ends of keys and the departed nodes between them.
+func (d *departureTracker) countOfflineTables(keys keyspace.Range) (maxCount int) {
+	targets := []identity.NodeID{keys.GetFirstKey(), keyspace.Range{First: keys.Last}.GetFirstKey()}
+	departures := d.listDepartures(targets...)
+	if len(departures) <= maxOfflineTableCount {
+		return 0
 	}
-	isOffline := make(map[identity.NodeID]bool)
-	var targets []identity.NodeID
-	for _, end := range []uint64{keys.First, keys.Last} {
-		target := identity.NodeID(keyspace.Range{First: end}.GetFirstKey())
-		targets = append(targets, target)
-		for _, contact := range findClosest(target, lookup.MaxWidth) {
-			if peer, _ := table.Find(contact.ID); peer.IsLive() || isOffline[contact.ID] {
-				continue
-			}
-			isOffline[contact.ID] = true
-			if (keyspace.Set{keys}).Contains(keyspace.GetPosition(contact.ID)) {
-				targets = append(targets, contact.ID)
-			}
+	for id := range departures {
+		if (keyspace.Set{keys}).Contains(keyspace.GetPosition(id)) {
+			targets = append(targets, id)
 		}
 	}
 	for _, target := range targets {
-		closest := findClosest(target, routing.NeighborhoodSize)
-		if len(closest) == routing.NeighborhoodSize && routing.CompareDistance(target, self, closest[len(closest)-1].ID) < 0 {
-			closest = closest[:len(closest)-1] // table has no entry for self.
-		}
-		count := 0
-		for _, contact := range closest {
-			if isOffline[contact.ID] {
-				count++
-			}
-		}
-		if count > maxOfflineTableCount {
+		if count := d.countConcurrentDepartures(target, departures); count > maxOfflineTableCount {
 			maxCount = max(maxCount, count)
 		}
 	}
 	return maxCount
 }
 
+// countConcurrentDepartures returns the most departures of one departureWindow that are among the 20 closest to
+// target, out of those nodes and the live ones. It is exact only above maxOfflineTableCount.
+func (d *departureTracker) countConcurrentDepartures(target identity.NodeID, departures departureTimes) (maxCount int) {
+	compareDistances := func(a, b identity.NodeID) int { return routing.CompareDistance(target, a, b) }
+	ids := []identity.NodeID{d.self}
+	for _, contact := range d.table.FindClosest(routing.Query{Target: target, Count: tableCount}) {
+		ids = append(ids, contact.ID)
+	}
+	farthestLive, hasFewLive := slices.MaxFunc(ids, compareDistances), len(ids) < tableCount
+	for id := range departures {
+		if hasFewLive || compareDistances(id, farthestLive) < 0 {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, compareDistances)
+	ids = slices.Compact(ids) // A node may have returned since departures was listed.
+	for _, firstID := range ids {
+		startTime, isOffline := departures[firstID]
+		if !isOffline {
+			continue
+		}
+		liveCount, offlineCount := 0, 0
+		for _, id := range ids {
+			if departedAt, isOffline := departures[id]; !isOffline {
+				liveCount++
+			} else if isInDepartureWindow(startTime, departedAt) {
+				offlineCount++
+			}
+			if liveCount+offlineCount == routing.NeighborhoodSize {
+				break
+			}
+		}
+		maxCount = max(maxCount, offlineCount)
+	}
+	return maxCount
+}
+
 // getOfflineTableCount returns the count that a majority of the senders reports. One of them may just have
-// had an outage of its own.
+// had an outage of its own. Senders whose release has no such count are left out.
 func (p *pageSearch) getOfflineTableCount() int {
 	countsBySender := make(map[identity.NodeID]uint8)
 	for _, answer := range p.answers {
-		countsBySender[answer.sender] = max(countsBySender[answer.sender], answer.OfflineTableCount)
+		if answer.OfflineTableCount != nil {
+			countsBySender[answer.sender] = max(countsBySender[answer.sender], *answer.OfflineTableCount)
+		}
+	}
+	if len(countsBySender) == 0 {
+		return 0
 	}
 	counts := slices.Sorted(maps.Values(countsBySender))
 	return int(counts[(len(counts)-1)/2])

@@ -2,6 +2,8 @@ package catalog_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -99,6 +101,107 @@ func TestListingIsIncompleteWhileSubstituteTablesAreOffline(t *testing.T) {
 			violation = errors.New("the listing lacks an acknowledged entry, and has no error")
 		} else {
 			a.t.Logf("listed %d entries with error %v", count, err)
+		}
+		knownbug.ExpectFailure(a.t, "K15", violation)
+	})
+}
+
+func (a archive) drainNodes(members []*nodetest.Member) {
+	for _, member := range members {
+		if err := member.Drain(a.t.Context(), 0); err != nil {
+			a.t.Fatal(err)
+		}
+	}
+}
+
+func (a archive) stopNodes(members []*nodetest.Member) {
+	for _, member := range members {
+		if err := member.Close(); err != nil {
+			a.t.Fatal(err)
+		}
+	}
+	time.Sleep(time.Minute)
+}
+
+// restartVoters restarts one always-on node at a time, and calls beforeStart while it is stopped.
+func (a archive) restartVoters(beforeStart func(dataDirectory string)) {
+	for _, member := range a.Nodes {
+		if member.Options.Config.AlwaysOn {
+			_ = member.Close()
+			beforeStart(member.Options.Config.DataDirectory)
+			a.Start(member)
+			a.WaitUntilReady(member)
+		}
+	}
+	time.Sleep(70 * time.Second)
+}
+
+func (a archive) hasOfflineTables() bool {
+	_, err := a.countEntries(a.addClient())
+	a.t.Logf("the listing ended with %v", err)
+	missing, isIncomplete := errors.AsType[*catalog.IncompleteError](err)
+	return isIncomplete && missing.OfflineTableCount > 0
+}
+
+func TestListingIsCompleteAfterTheClosestTablesHaveDrained(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		entry := a.publish(a.addClient(), "", entryIndex)
+		a.drainNodes(homeNodes)
+		a.stopNodes(homeNodes)
+		a.requireListing(wire.CatalogFilter{}, entry)
+	})
+}
+
+func TestListingIsCompleteAfterDrainedTablesHaveRestarted(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		entry := a.publish(a.addClient(), "", entryIndex)
+		a.drainNodes(homeNodes)
+		for _, member := range homeNodes {
+			a.Start(member)
+		}
+		time.Sleep(30 * time.Second)
+		a.stopNodes(homeNodes)
+		a.requireListing(wire.CatalogFilter{}, entry)
+	})
+}
+
+func TestTablesCountAsOfflineAfterACanceledDrain(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
+		a.drainNodes(homeNodes[:5])
+		for _, member := range homeNodes[:5] {
+			if err := member.CancelDrain(a.t.Context()); err != nil {
+				a.t.Fatal(err)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		if a.stopNodes(homeNodes); !a.hasOfflineTables() {
+			a.t.Error("expected offline tables")
+		}
+	})
+}
+
+func TestOfflineTablesAreReportedAfterARollingRestart(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
+		a.stopNodes(homeNodes)
+		if a.restartVoters(func(string) {}); !a.hasOfflineTables() {
+			a.t.Error("expected offline tables")
+		}
+		for _, member := range homeNodes[:3] {
+			a.Start(member)
+		}
+		time.Sleep(30 * time.Second)
+		a.requireListing(wire.CatalogFilter{})
+	})
+}
+
+// The data directory of an earlier release has no departures.bin.
+func TestOfflineTablesAreReportedAfterARollingUpgrade(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
+		a.stopNodes(homeNodes)
+		a.restartVoters(func(dataDirectory string) { _ = os.Remove(filepath.Join(dataDirectory, "departures.bin")) })
+		var violation error
+		if !a.hasOfflineTables() {
+			violation = errors.New("the listing does not report 20 offline tables")
 		}
 		knownbug.ExpectFailure(a.t, "K15", violation)
 	})

@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"context"
+	"log/slog"
 
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
@@ -28,14 +30,21 @@ type Config struct {
 	Store             *store.Store
 	Table             *provider.Table
 	GetCompleteRegion func() keyspace.Set
+	FS                disk.FS
+	Directory         string
+	Logger            *slog.Logger
 }
 
-// Service is a node's part of the catalog. It has no stored state and no background work.
+// Service is a node's part of the catalog. Its only stored state and background work are those of PersistDepartures.
 type Service struct {
 	Config
 	verifier verifier
 	cache    *entryCache
 	gate     *rpc.Gate
+
+	departures *departureTracker
+	// savedDepartures is the content of the file. PersistDepartures owns it.
+	savedDepartures []byte
 }
 
 // NewService registers the handler of a storage node.
@@ -43,6 +52,7 @@ func NewService(config Config) *Service {
 	s := &Service{Config: config, verifier: newVerifier(config.Network)}
 	s.cache = newEntryCache(s.verifier, config.StartFetch)
 	if config.Table != nil {
+		s.loadDepartures()
 		s.gate = rpc.NewGate(maxQueryCount, maxCallerQueryCount)
 		rpc.Handle(config.Endpoint, s.handleQuery)
 	}

@@ -32,8 +32,12 @@ func (n *Node) createCatalog() {
 		config.Store = n.store
 		config.Table = n.providers
 		config.GetCompleteRegion = n.records.GetCompleteRegion
+		config.FS, config.Directory, config.Logger = n.config.FS, n.config.DataDirectory, n.config.Logger
 	}
 	n.catalog = catalog.NewService(config)
+	if n.store != nil {
+		n.addWorker(n.catalog.PersistDepartures)
+	}
 	n.createTakedowns()
 }
 

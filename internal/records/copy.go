@@ -59,6 +59,7 @@ func (s *Service) runCopier(ctx context.Context) {
 	hasRun := false
 	// A node usually joins within a second of its start.
 	for rpc.Sleep(ctx, min(25*time.Millisecond+time.Since(startTime)/8, regionInterval)) {
+		s.updateHandoverAnnouncement(ctx)
 		if !s.IsJoined() || !s.isReachable() || s.isLeaving.Load() {
 			c.fresh = nil
 			s.setCopied(nil)

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/placement"
@@ -24,6 +26,8 @@ const (
 	// A drain makes up to drainAttemptCount passes, drainRetryDelay apart.
 	drainAttemptCount = 4
 	drainRetryDelay   = time.Second
+	// maxConcurrentAnnouncements bounds the handshakes that share a slow uplink.
+	maxConcurrentAnnouncements = 16
 )
 
 // handoverState is what runHandover remembers, for at most one AuditInterval.
@@ -129,8 +133,45 @@ func (s *Service) HandOver(ctx context.Context, isLeaving bool) error {
 	err = cmp.Or(err, context.Cause(ctx))
 	if err != nil && isLeaving {
 		s.setLeaving(s.Store.IsDrained())
+	} else if isLeaving {
+		s.announceHandover(ctx, true)
 	}
 	return err
+}
+
+// updateHandoverAnnouncement retracts the announcement after Resume, and repeats it for each new node
+// record, which makes the neighbors forget it.
+func (s *Service) updateHandoverAnnouncement(ctx context.Context) {
+	record, _ := s.Endpoint.Self.GetRecord()
+	switch sequence, isLeaving := s.handoverSequence.Load(), s.isLeaving.Load(); {
+	case !isLeaving && sequence != 0:
+		s.announceHandover(ctx, false)
+	case isLeaving && sequence != record.Sequence && s.Store.IsDrained():
+		s.announceHandover(ctx, true)
+	}
+}
+
+// announceHandover tells the neighbors whether other tables have this one's records. A neighbor that misses
+// the handover counts the departure as an outage, which loses no data, so failures are ignored.
+func (s *Service) announceHandover(ctx context.Context, hasHandedOver bool) {
+	if !s.IsJoined() || !s.isReachable() {
+		return
+	}
+	var sequence uint64
+	if record, _ := s.Endpoint.Self.GetRecord(); hasHandedOver {
+		sequence = record.Sequence
+	}
+	s.handoverSequence.Store(sequence)
+	meter := &trafficMeter{endpoint: s.Endpoint}
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentAnnouncements)
+	for _, contact := range s.listNeighbors() {
+		calls.Go(func() error {
+			meter.fetchStatus(ctx, contact, &wire.Neighbor{HandoverSequence: &sequence})
+			return nil
+		})
+	}
+	_ = calls.Wait()
 }
 
 // withdrawDrained only logs a failure. A receipt that is left behind costs a reader one request, and no data.

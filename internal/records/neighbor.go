@@ -25,6 +25,9 @@ const (
 )
 
 func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
+	if message.HandoverSequence != nil {
+		s.Endpoint.Table.SetHandoverSequence(request.Caller.ID, *message.HandoverSequence)
+	}
 	if !s.isReachable() {
 		request.Reply(&wire.Neighbor{})
 		return

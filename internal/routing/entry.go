@@ -38,6 +38,9 @@ type entry struct {
 	// sequence is the highest seen. signed is its record, or nil once that is no longer needed.
 	sequence uint64
 	signed   identity.SignedRecord
+	// handoverSequence is the sequence at which the node drained, or 0. It can arrive before that record. A later
+	// record voids it, since the drain may have been canceled.
+	handoverSequence uint64
 	// roundTrip is the smoothed RTT, or 0 if the node has never been contacted.
 	roundTrip      time.Duration
 	lastSeenAt     instant // Last direct contact.

@@ -17,6 +17,8 @@ type Peer struct {
 	LastSeenAt time.Time
 	// UnresponsiveAt is when the node was first found unresponsive, or the zero time if it is presumed alive.
 	UnresponsiveAt time.Time
+	// HasHandedOver means that the node has drained, so its departure loses no provider record.
+	HasHandedOver bool
 
 	isAuthentic bool
 	signed      identity.SignedRecord
@@ -29,7 +31,7 @@ func (t *Table) describeEntry(e *entry) Peer {
 	return Peer{
 		Contact: e.getContact(), Sequence: e.sequence,
 		RoundTrip: e.roundTrip, LastSeenAt: t.toTime(e.lastSeenAt), UnresponsiveAt: t.toTime(e.unresponsiveAt),
-		isAuthentic: e.isAuthentic, signed: e.signed,
+		HasHandedOver: e.handoverSequence >= max(e.sequence, 1), isAuthentic: e.isAuthentic, signed: e.signed,
 	}
 }
 

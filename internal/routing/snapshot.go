@@ -79,6 +79,7 @@ func (t *Table) mergeUnverified(entries []entry) {
 		case e != nil && next.sequence > e.sequence && (!e.isLive() || e.address == next.address):
 			next.roundTrip = e.roundTrip
 			next.lastSeenAt = e.lastSeenAt
+			next.handoverSequence = e.handoverSequence
 			*e = next
 		}
 	}

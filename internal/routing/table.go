@@ -124,6 +124,15 @@ func (t *Table) ReportUnresponsive(id identity.NodeID) {
 	}
 }
 
+// SetHandoverSequence sets Peer.HasHandedOver for the node's records up to sequence. 0 clears it.
+func (t *Table) SetHandoverSequence(id identity.NodeID, sequence uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, e := t.findLocked(id); e != nil {
+		e.handoverSequence = sequence
+	}
+}
+
 // GetOutageEnd returns the first contact after the last outage of the node's own link, or the zero time.
 func (t *Table) GetOutageEnd() time.Time {
 	t.mu.Lock()

@@ -88,3 +88,16 @@ func TestPruneRetainsFewUnresponsiveNodesForALimitedTime(t *testing.T) {
 		}
 	})
 }
+
+func TestHandoverCanArriveBeforeItsRecord(t *testing.T) {
+	record, table := makeRecords(1)[0], NewTable(identity.NodeID{}, NeighborhoodSize)
+	table.ReportAlive(record, nil, 0)
+	table.SetHandoverSequence(record.Key.ID(), record.Sequence+1)
+	for _, expected := range []bool{true, false} {
+		record.Sequence++
+		table.ReportAlive(record, nil, 0)
+		if peer, _ := table.Find(record.Key.ID()); peer.HasHandedOver != expected {
+			t.Errorf("HasHandedOver is %t at sequence %d, expected %t", peer.HasHandedOver, record.Sequence, expected)
+		}
+	}
+}

@@ -31,7 +31,8 @@ type CatalogPage struct {
 	IsComplete       bool   `cbor:"2,keyasint,omitempty"`
 	RevocationDigest uint64 `cbor:"3,keyasint,omitempty"`
 	// OfflineTableCount is 0, unless nearly all of the closest nodes to some key of the page are offline.
-	OfflineTableCount uint8 `cbor:"4,keyasint,omitempty"`
+	// It is nil if the sender has not counted them, as in the second release.
+	OfflineTableCount *uint8 `cbor:"4,keyasint,omitempty"`
 }
 
 // CatalogPageBody is the body of CatalogPage.

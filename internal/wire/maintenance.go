@@ -28,6 +28,9 @@ type Neighbor struct {
 	Status *NeighborStatus `cbor:"3,keyasint,omitempty"`
 	// ListAbsent asks for NeighborStatus.Absent.
 	ListAbsent bool `cbor:"8,keyasint,omitempty"`
+	// HandoverSequence, in a request, states that other tables have all provider records of the sender. It is
+	// the sequence number of the sender's node record. 0 retracts the statement.
+	HandoverSequence *uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // NeighborStatus describes a provider table. Keys 3, 4, 6, 9 and 10 are reserved.

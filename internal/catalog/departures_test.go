@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+func newEmptyTracker(saved []byte) *departureTracker {
+	return newDepartureTracker(routing.NewTable(identity.NodeID{}, routing.WideBucketWidth), identity.NodeID{}, saved)
+}
+
+func addLiveNodes(table *routing.Table, random *rand.ChaCha8, count int) (ids []identity.NodeID) {
+	for range count {
+		record := identity.Record{Sequence: 1, Weight: 1, Address: netip.MustParseAddrPort("192.0.2.1:1")}
+		_, _ = random.Read(record.Key[:])
+		table.ReportAlive(record, nil, 0)
+		ids = append(ids, record.Key.ID())
+	}
+	return ids
+}
+
+// newTrackerAfterOutage returns the tracker of a node whose 20 peers have gone offline at once.
+func newTrackerAfterOutage() *departureTracker {
+	tracker := newEmptyTracker(nil)
+	for _, id := range addLiveNodes(tracker.table, rand.NewChaCha8([32]byte{}), routing.NeighborhoodSize) {
+		tracker.table.ReportUnresponsive(id)
+	}
+	return tracker
+}
+
+// Each node departs permanently after an hour on average, and a new one joins.
+func TestAccumulatedDeparturesAreNotOfflineTables(t *testing.T) {
+	for _, liveCount := range []int{5, 8, 20, 60} {
+		synctest.Test(t, func(t *testing.T) {
+			tracker, random := newEmptyTracker(nil), rand.NewChaCha8([32]byte{})
+			ids := addLiveNodes(tracker.table, random, liveCount)
+			for step := range 200 {
+				time.Sleep(time.Hour / time.Duration(liveCount))
+				index := rand.New(random).IntN(liveCount)
+				tracker.table.ReportUnresponsive(ids[index])
+				ids[index] = addLiveNodes(tracker.table, random, 1)[0]
+				tracker.table.Prune()
+				if count := tracker.countOfflineTables(keyspace.All); count != 0 {
+					t.Fatalf("%d offline tables after %d departures among %d live nodes, expected 0", count, step+1, liveCount)
+				}
+			}
+		})
+	}
+}
+
+func TestRestoredDeparturesExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker := newTrackerAfterOutage()
+		for restartIndex, expected := range []int{20, 20, 0} {
+			tracker = newEmptyTracker(tracker.encodeMassDepartures())
+			time.Sleep(3 * 24 * time.Hour)
+			if count := tracker.countOfflineTables(keyspace.All); count != expected {
+				t.Errorf("%d offline tables after restart %d, expected %d", count, restartIndex, expected)
+			}
+		}
+	})
+}
+
+func TestSendersWithoutOfflineTableCountDoNotVote(t *testing.T) {
+	offline, online := new(uint8(20)), new(uint8(0))
+	for caseIndex, testCase := range []struct {
+		counts   []*uint8
+		expected int
+	}{{[]*uint8{nil, nil, offline}, 20}, {[]*uint8{online, online, offline}, 0}, {[]*uint8{nil}, 0}} {
+		var search pageSearch
+		for index, count := range testCase.counts {
+			answer := tableAnswer{sender: identity.NodeID{byte(index)}}
+			if err := pageDecoder.Unmarshal(wire.Encode(&wire.CatalogPage{OfflineTableCount: count}).Header, &answer.CatalogPage); err != nil {
+				t.Fatal(err)
+			}
+			search.answers = append(search.answers, answer)
+		}
+		if actual := search.getOfflineTableCount(); actual != testCase.expected {
+			t.Errorf("case %d has %d offline tables, expected %d", caseIndex, actual, testCase.expected)
+		}
+	}
+}
+
+// A node of an earlier release does not announce its handover, so its neighbors see only that it stops.
+func TestUnannouncedDrainsAreNotOfflineTables(t *testing.T) {
+	var violation error
+	if count := newTrackerAfterOutage().countOfflineTables(keyspace.All); count != 0 {
+		violation = fmt.Errorf("%d drained tables count as offline", count)
+	}
+	knownbug.ExpectFailure(t, "F184", violation)
+}
