@@ -46,8 +46,10 @@ func (n *Node) getVoterRole() voter.Role {
 	switch {
 	case n.endpoint.Self.HasDuplicate():
 		return voter.RoleDuplicate
-	case n.membership.GetReachability() == membership.ReachabilityNAT || n.isDrained():
+	case n.membership.GetReachability() == membership.ReachabilityNAT:
 		return voter.RoleIneligible
+	case n.isDrained():
+		return voter.RoleDraining
 	case record.Address.IsValid():
 		return voter.RoleEligible
 	}

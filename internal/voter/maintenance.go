@@ -98,14 +98,22 @@ func (s *shard) join(t *task) {
 	}
 }
 
+// hasOwnMarks rules out an old disk, which lacks marks that the node's seat stands for.
+func (s *shard) hasOwnMarks() bool { return (s.isMerged || s.isIntact) && s.gap == wire.MarkGapNone }
+
+// mayCloseSeat is false for a reachable voter that only lacks a merge. Its seat would close as expired,
+// and quorumSize expired voters that have stopped prevent every compaction.
+func (s *shard) mayCloseSeat() bool {
+	// member.profile has RoleIneligible during a drain too, but getProfile does not.
+	return s.hasOwnMarks() || s.gap != wire.MarkGapNone || s.member.getProfile().role == RoleIneligible
+}
+
 // leave closes the node's seats once other voters have all of its marks.
 func (s *shard) leave(t *task) {
-	// An old disk lacks marks that the seat stands for, and no compaction asks a voter that has left.
-	hasOwnMarks := func() bool { return (s.isMerged || s.isIntact) && s.gap == wire.MarkGapNone }
-	if !t.waitUntil(s.now+leaveMergeTimeout, hasOwnMarks) || s.isLeaving || !s.isActive() {
+	if !t.waitUntil(s.now+leaveMergeTimeout, s.hasOwnMarks) || s.isLeaving || !s.isActive() || !s.mayCloseSeat() {
 		return
 	}
-	isHandoffComplete := hasOwnMarks()
+	isHandoffComplete := s.hasOwnMarks() // No compaction asks a voter that has left.
 	s.isLeaving = true
 	if s.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasHandoffQuorum}) {
 		isOwn := func(own seat) bool { return own.Key == s.key && own.isActive() }
@@ -168,7 +176,7 @@ func (s *shard) maintainList(t *task, due tick) {
 		// that blocks compaction.
 		isUnresponsive := func(other seat) bool { return other.isActive() && probe.answers[other.Key] == nil }
 		s.commitList(t, s.list.updateSeats(isUnresponsive, func(other *seat) { other.State = seatExpired }))
-	case s.isOutranked(probe.listTargets(isOpen)):
+	case s.isOutranked(probe.listTargets(isOpen)) && s.mayCloseSeat():
 		s.leave(t)
 	case !s.isLeader():
 	case slices.ContainsFunc(s.list.Seats, seat.isClosed) && probe.hasCompactionQuorum():

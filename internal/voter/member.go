@@ -26,6 +26,8 @@ const (
 	RoleIneligible
 	// RoleDuplicate is that of a node whose key another process uses too. It is neither open nor merged.
 	RoleDuplicate
+	// RoleDraining is RoleIneligible for a node that stays reachable, and so can wait for its merge.
+	RoleDraining
 )
 
 // profile is the state of a storage node outside this package.
@@ -165,7 +167,7 @@ func (m *member) sampleGossipPeers() []peer {
 
 func (m *member) updateProfile() {
 	current := m.getProfile()
-	if m.leaveCount > 0 {
+	if m.leaveCount > 0 || current.role == RoleDraining {
 		current.role = RoleIneligible
 	}
 	if current != m.profile {
@@ -196,7 +198,7 @@ func (m *member) exchangeLists(targets []peer) {
 	}
 }
 
-// leaveSeats returns the number of shards whose voters do not know of the leave by deadline.
+// leaveSeats returns the number of shards that still need this node at deadline.
 func (m *member) leaveSeats(t *task, deadline time.Duration) (remainingCount int) {
 	m.leaveCount++
 	defer func() { m.leaveCount-- }()
@@ -204,7 +206,7 @@ func (m *member) leaveSeats(t *task, deadline time.Duration) (remainingCount int
 	m.changeTime = m.now
 	countRemaining := func() (count int) {
 		for _, s := range m.shards {
-			if s.isVoter() && !s.hasLeft() {
+			if s.isVoter() && (!s.hasLeft() || s.isNeededForCompaction()) {
 				count++
 			}
 		}

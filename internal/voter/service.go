@@ -292,7 +292,8 @@ func (s *Service) getClientShard(key chunk.Key) *clientShard {
 func (s *Service) LeaveSeats(ctx context.Context) error {
 	return s.runTask(ctx, func(t *task) error {
 		if count := s.member.leaveSeats(t, s.machine.now+leaveTimeout); count > 0 {
-			return fmt.Errorf("the node is still a voter of %d shards after %v: each needs %d other directly reachable voters; if they are permanently gone, %s",
+			return fmt.Errorf("the node is still a voter of %d shards after %v: each needs %d other directly reachable voters, "+
+				"and after a reboot or a disk failure may need the offline voters too; if they are permanently gone, %s",
 				count, leaveTimeout, QuorumSize, repairAdvice)
 		}
 		return nil

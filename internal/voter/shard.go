@@ -78,6 +78,12 @@ func (s *shard) hasJoined() bool {
 
 func (s *shard) hasLeft() bool { return s.isLeaveWritten && !s.isActive() }
 
+// isNeededForCompaction reports whether this node is one of more expired voters than a compaction may miss.
+func (s *shard) isNeededForCompaction() bool {
+	expired := s.list.listNodes(func(other seat) bool { return other.State == seatExpired })
+	return len(expired) >= s.quorumSize && containsKey(expired, s.key)
+}
+
 // handleRequest calls reply once, with nil if the marks cannot be stored. The authorizations in
 // request.Saved have been verified.
 func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func(*wire.ShardAnswer)) {
