@@ -16,6 +16,8 @@ type shardCheckpoint struct {
 	MarkDigest uint64        `cbor:"3,keyasint,omitempty"`
 	// IsMerged includes a node that was intact.
 	IsMerged bool `cbor:"4,keyasint,omitempty"`
+	// RestorableDigest is shard.restorableDigest. It applies only if Record has wire.MarkGapLoss.
+	RestorableDigest uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // startEvidence is what a node knows, besides the journal, about the time since its last process.
@@ -56,6 +58,7 @@ func (m *member) createCheckpoint() (created checkpoint) {
 		record := s.getListRecord()
 		created = append(created, shardCheckpoint{
 			Record: record, MarkCount: s.marks.count, MarkDigest: s.marks.digest, IsMerged: (s.isMerged || s.isIntact) && record.WasDerivedMerged,
+			RestorableDigest: s.restorableDigest,
 		})
 	}
 	return created
@@ -69,7 +72,7 @@ func (m *member) applyEvidence(evidence startEvidence) {
 		}
 		if evidence.wasRolledBack && s.isVoter() {
 			s.gap = max(s.gap, wire.MarkGapRollback)
-			s.lostDigest = 0
+			s.lostDigest, s.restorableDigest = 0, 0
 		}
 	}
 }
@@ -83,6 +86,15 @@ func (s *shard) applyCheckpoint(last shardCheckpoint, isJournalUnchanged bool) {
 		// Only the disk can state that its marks were merged, and an old one states it of its own list.
 		record := last.Record
 		record.WasDerivedMerged = s.wasDerivedMerged && record.WasDerivedMerged && !s.hasNewSeat(s.list, lastList)
+		switch {
+		case record.Gap == wire.MarkGapNone && s.marks.count < last.MarkCount:
+			s.restorableDigest = last.MarkDigest
+		case record.Gap != wire.MarkGapLoss || last.RestorableDigest == 0:
+		case s.marks.digest == last.RestorableDigest:
+			record.Gap = s.gap // The gap of the checkpoint is that of another journal.
+		default:
+			s.restorableDigest = last.RestorableDigest
+		}
 		s.replayRecord(record, nil)
 	}
 	s.isIntact = isJournalUnchanged && last.IsMerged && s.list.digest == lastList.digest && s.marks.digest == last.MarkDigest

@@ -35,6 +35,9 @@ type shard struct {
 	isIntact   bool
 	gap        wire.MarkGap
 	lostDigest uint64
+	// restorableDigest is lostDigest until any process of this node stores a further mark, and then 0.
+	// A journal with that digest therefore has every mark that the node has acknowledged.
+	restorableDigest uint64
 	// isPreempted means that the list arrived after the reservation of a higher epoch. The node then answers
 	// only repairs, so that no voter opens or merges.
 	isPreempted bool
@@ -218,6 +221,7 @@ func (s *shard) hasNewSeat(previous, next *list) bool {
 
 func (s *shard) observeMarks(added wire.MarkBucket) {
 	s.member.journal.addRecord(journalRecord{Shard: s.index, Marks: &added})
+	s.restorableDigest = 0
 	if s.gap != wire.MarkGapNone && s.marks.digest == s.lostDigest {
 		s.gap = wire.MarkGapNone
 		s.member.journal.addRecord(s.getListRecord())
