@@ -9,11 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
 // delayedBackend calls beforeWrite once the writer has chosen an edition.
@@ -167,7 +169,7 @@ func (b *pausingBackend) WriteCatalog(ctx context.Context, write catalog.Write) 
 func TestConcurrentSpellingsStartOneHistory(t *testing.T) {
 	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
 		client := a.addClient()
-		for writeCount := range 4 {
+		for writeCount := range 8 {
 			for index, spellings := range [][2]string{{"χάρτες", "ΧΆΡΤΕΣ"}, {"ΧΆΡΤΕΣ", "χάρτες"}} {
 				prefix, paused := fmt.Sprint(writeCount, index), client
 				var entries [2]catalog.Entry
@@ -222,5 +224,15 @@ func TestClaimConflictLeavesNoGapForTheSecondRelease(t *testing.T) {
 			violation = fmt.Errorf("void edition %d follows a gap, at which the second release times out", void.Edition)
 		}
 		knownbug.ExpectFailure(t, "F187", violation)
+	})
+}
+
+func TestConcurrentPublicationsFinishOnTheSlowestUplink(t *testing.T) {
+	runArchive(t, 20, node.Config{}, func(_ *testing.T, a archive) {
+		time.Sleep(time.Minute)
+		client := a.addClient()
+		// A third of 128 kbit/s is the share of one of 3 concurrent publications.
+		client.Backend = a.AddClient(nodetest.Options{Config: node.Config{UploadRate: 128_000 / 8 / 3}})
+		a.requireCurrent(a.publish(client, "letters", 1))
 	})
 }

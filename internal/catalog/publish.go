@@ -25,6 +25,9 @@ import (
 const (
 	// maxMarksPerWrite leaves room for the mark of the entry's chunk in one request to the voters.
 	maxMarksPerWrite = 62
+	// maxMarksPerClaimWrite applies before an entry is sent. Every voter gets an authorization for each mark, so
+	// larger requests exceed the call timeout when publications share an uplink of 128 kbit/s. It splits no pair.
+	maxMarksPerClaimWrite = 4
 	// maxUnmarkedEditions bounds how far below a delivered entry a writer supplies missing edition marks.
 	maxUnmarkedEditions = 256
 	// maxClaimCount bounds the editions that one publication tries to claim.
@@ -185,7 +188,7 @@ func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous num
 	batches = append(batches, splitMarks(append(finalMarks, previous.listSupersessions(entry.Edition)...))...)
 
 	write.WaitUntilReady = sync.OnceValue(func() error {
-		if err := w.writeMarks(ctx, append(splitMarks(ownClaims), splitMarks(reservations)...)); err != nil {
+		if err := w.writeMarks(ctx, append(splitClaimMarks(ownClaims), splitClaimMarks(reservations)...)); err != nil {
 			return err
 		}
 		if err := w.checkClaim(ctx, otherClaims); err != nil || len(candidates) == 0 {
@@ -202,6 +205,10 @@ func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous num
 
 func splitMarks(keys []chunk.Key) [][]chunk.Key {
 	return slices.Collect(slices.Chunk(keys, maxMarksPerWrite))
+}
+
+func splitClaimMarks(keys []chunk.Key) [][]chunk.Key {
+	return slices.Collect(slices.Chunk(keys, maxMarksPerClaimWrite))
 }
 
 // writeMarks sends each batch once a quorum has the one before it.

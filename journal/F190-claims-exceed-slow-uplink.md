@@ -1,0 +1,9 @@
+# F190: concurrent `put --name` was refused on an uplink of 128 kbit/s
+
+- **Found by** an independent tester (a model), on the fix of F165. It was never released.
+- **Symptom.** With 4 publications of different names on one link, 15 of 32 exited 5 with "no quorum".
+- **Cause.** Claims made one request to each of 20 voters 16 marks long. Those calls failed on the congested link, and each attempt sent everything again.
+- **Failed attempts.** With call timeouts of up to 30 s, 8 of 32 still failed. With 6 marks in a request, 2 did.
+- **Fix.** The marks before an entry are written 4 at a time. Any prefix is safe, since the claim is checked only after the last.
+- **Cost.** 3 more writes, or 6 round trips, for each edition. The bytes remain, so a link carries fewer concurrent publications than with f5e6ecf. Removing claims would bring back the wrong answers of F165 and F186.
+- **Test.** `TestConcurrentPublicationsFinishOnTheSlowestUplink`.
