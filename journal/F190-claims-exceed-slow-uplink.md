@@ -6,4 +6,5 @@
 - **Failed attempts.** With call timeouts of up to 30 s, 8 of 32 still failed. With 6 marks in a request, 2 did.
 - **Fix.** The marks before an entry are written 4 at a time. Any prefix is safe, since the claim is checked only after the last.
 - **Cost.** 3 more writes, or 6 round trips, for each edition. The bytes remain, so a link carries fewer concurrent publications than with f5e6ecf. Removing claims would bring back the wrong answers of F165 and F186.
-- **Test.** `TestConcurrentPublicationsFinishOnTheSlowestUplink`.
+- **Open.** With 4 publications, 1 of 64 still exited 5.
+- **Tests.** `TestConcurrentPublicationsFinishOnTheSlowestUplink`. `TestManyConcurrentPublicationsFinishOnTheSlowestUplink`, with an eighth of the link, is expected to fail.

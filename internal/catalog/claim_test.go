@@ -236,3 +236,13 @@ func TestConcurrentPublicationsFinishOnTheSlowestUplink(t *testing.T) {
 		a.requireCurrent(a.publish(client, "letters", 1))
 	})
 }
+
+func TestManyConcurrentPublicationsFinishOnTheSlowestUplink(t *testing.T) {
+	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
+		time.Sleep(time.Minute)
+		client := a.addClient()
+		client.Backend = a.AddClient(nodetest.Options{Config: node.Config{UploadRate: 128_000 / 8 / 8}})
+		_, err := client.Record(t.Context(), a.Publisher, "letters", makeCID(1), 1)
+		knownbug.ExpectFailure(t, "F190", err)
+	})
+}
