@@ -5,4 +5,4 @@
 - **Cause.** Archives and listings ignore `Range`. wget then skips its offset in the new body, and appends the rest. Only files had the check of F139.
 - **Fix.** Such a request gets 428 if the name has, or may have, another edition.
 - **Cost.** The download has to start again, even if that directory is the same in every edition.
-- **Test.** `TestWgetCannotResumeAGeneratedResponseOfAChangedName`.
+- **Tests.** `TestWgetCannotResumeAListingOfAChangedName`, and since F193 `TestWgetCannotResumeAnArchive`.

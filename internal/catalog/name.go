@@ -124,24 +124,13 @@ func chooseStoredForm(name string) string {
 	return foldLetters(name)
 }
 
-// listFallbackNames returns name and, if that is another name, its full lower case, in which İ is i with U+0307.
-// As in the second release, a resolution takes the first that exists.
-func listFallbackNames(name string) []string {
-	if lowered := cases.Lower(language.Und).String(name); foldLetters(lowered) != foldLetters(name) {
-		return []string{name, lowered}
-	}
-	return []string{name}
-}
-
 // GetResolutionKey returns a text that is equal only for spellings whose resolutions read the same addresses in
 // the same order. Equal names can differ in that, because the second release stored each encoding separately.
 func GetResolutionKey(publisher, name string) string {
 	var key []byte
-	for _, spelling := range listFallbackNames(name) {
-		for _, encoding := range listEncodings(publisher, spelling) {
-			address := encoding.getAddress()
-			key = append(key, address[:]...)
-		}
+	for _, encoding := range listEncodings(publisher, name) {
+		address := encoding.getAddress()
+		key = append(key, address[:]...)
 	}
 	return string(key)
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -49,12 +48,7 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entr
 	if err := CheckName(publisher, name); err != nil {
 		return Entry{}, err
 	}
-	for _, spelling := range listFallbackNames(name) {
-		if entry, err = c.resolveEncodings(ctx, publisher, spelling); !errors.Is(err, download.ErrNotFound) {
-			break
-		}
-	}
-	if err != nil {
+	if entry, err = c.resolveEncodings(ctx, publisher, name); err != nil {
 		return Entry{}, fmt.Errorf("resolve %s/%s: %w", publisher, name, err)
 	}
 	return entry, nil

@@ -154,15 +154,15 @@ func TestCombiningDotKeepsTheAddressOfTheSecondRelease(t *testing.T) {
 			t.Fatalf("%+q was stored as %+q", name, entry.Name)
 		}
 		dotted := a.saveWithoutReservation(a.makeEntry(name, 2, 2))
-		requireUpperCase := func(expected catalog.Entry) {
+		requireUpperCase := func(expected catalog.Entry, expectedErr error) {
 			for _, typed := range []string{"İzmir", "I\u0307ZMIR"} {
-				if actual, err := client.Resolve(t.Context(), "test", typed); actual != expected {
-					t.Errorf("%+q resolved to %+v, %v; expected %+v", typed, actual, err, expected)
+				if actual, err := client.Resolve(t.Context(), "test", typed); actual != expected || !errors.Is(err, expectedErr) {
+					t.Errorf("%+q resolved to %+v, %v; expected %+v, %v", typed, actual, err, expected, expectedErr)
 				}
 			}
 		}
-		requireUpperCase(dotted)
-		requireUpperCase(a.publish(client, "izmir", 3))
+		requireUpperCase(catalog.Entry{}, download.ErrNotFound)
+		requireUpperCase(a.publish(client, "izmir", 3), nil)
 		a.requireCurrent(dotted)
 		a.requireListing(wire.CatalogFilter{Name: name, Search: dotted.CID.String()}, dotted)
 	})

@@ -23,7 +23,10 @@ const rcloneStreamingCutoff = 100 << 10
 // resumingRange matches a request for the rest of a file.
 var resumingRange = regexp.MustCompile(`^bytes=[1-9]\d*-$`)
 
-var errUnsafeResumption = errors.New("the name may have another edition than when the download began")
+var (
+	errUnsafeResumption  = errors.New("the name may have another edition than when the download began")
+	errArchiveResumption = errors.New("the download of an archive cannot be resumed")
+)
 
 // minContentTime is within the range of every file system.
 var minContentTime = time.Date(1981, time.January, 1, 0, 0, 0, 0, time.UTC)

@@ -50,7 +50,7 @@ func (g *gateway) preventMixedEditions(r *http.Request, t target, item files.Ite
 	return g.compareEditions(r.Context(), t, item)
 }
 
-// preventMixedDirectories refuses the rest of an archive or listing of a name with other editions. Such a
+// preventMixedDirectories refuses the rest of a listing of a name with other editions. Such a
 // response ignores Range, and wget then appends what follows its offset.
 func (g *gateway) preventMixedDirectories(r *http.Request, t target) error {
 	if t.name == "" || !isPartOfDownload(r, 0) {

@@ -72,12 +72,24 @@ func TestDownloadToolsGetRangesOfANameOnlyForAnUnchangedFile(t *testing.T) {
 	}
 }
 
-func TestWgetCannotResumeAGeneratedResponseOfAChangedName(t *testing.T) {
+func TestWgetCannotResumeAnArchive(t *testing.T) {
+	store, names := new(filestest.Store), new(editionCatalog)
+	names.publishTree(t, store, map[string]string{"file": "1"})
+	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: names})
+	for _, root := range []string{"test/site", names.roots[0].String()} {
+		response := sendRequest(handler, http.MethodGet, "/lumen/"+root+"/?download", "User-Agent", "Wget/1.21", "Range", "bytes=2-")
+		if response.Code != http.StatusPreconditionRequired {
+			t.Errorf("%s: status %d, expected 428", root, response.Code)
+		}
+	}
+}
+
+func TestWgetCannotResumeAListingOfAChangedName(t *testing.T) {
 	store, names := new(filestest.Store), new(editionCatalog)
 	for index, expected := range []int{http.StatusOK, http.StatusPreconditionRequired} {
 		names.publishTree(t, store, map[string]string{"file": strconv.Itoa(index)})
 		handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: names})
-		for _, query := range []string{"?download", "?list", "?format=json"} {
+		for _, query := range []string{"?list", "?format=json"} {
 			response := sendRequest(handler, http.MethodGet, "/lumen/test/site/"+query, "User-Agent", "Wget/1.21", "Range", "bytes=2-")
 			if response.Code != expected {
 				t.Errorf("%s with %d editions: status %d, expected %d", query, index+1, response.Code, expected)

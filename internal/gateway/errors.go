@@ -67,6 +67,8 @@ func describeError(err error) failure {
 	case errors.Is(err, errAmbiguousRange): // curl and wget take 416 for a finished download.
 		return failure{Status: http.StatusPreconditionRequired, Cause: "Another edition of the name may have other content in this file.",
 			NextStep: "Download the whole file, use the CID, or send If-Range."}
+	case errors.Is(err, errArchiveResumption):
+		return failure{Status: http.StatusPreconditionRequired, Cause: "The download of an archive cannot be resumed.", NextStep: "Download the whole archive."}
 	case errors.Is(err, errBusy):
 		return failure{Status: http.StatusTooManyRequests, Cause: "There are " + err.Error() + ".", NextStep: "Try again in a moment.", retryAfter: "1"}
 	case errors.Is(err, download.ErrTimeout), errors.Is(err, context.DeadlineExceeded):

@@ -11,7 +11,7 @@ func TestOnlySpellingsWithEqualAddressesShareAResolution(t *testing.T) {
 	for _, test := range []struct {
 		first, second string
 		isShared      bool
-	}{{"KIR", "kir", true}, {"KIR", "kır", false}, {"izmir", "İzmir", false}} {
+	}{{"KIR", "kir", true}, {"KIR", "kır", false}, {"izmir", "İzmir", true}, {"İzmir", "i\u0307zmir", false}} {
 		started, release := make(chan struct{}, 3), make(chan struct{})
 		resolver := nameResolver{queued: make(map[string]*resolution), resolve: func(context.Context, string, string) (catalog.Entry, error) {
 			started <- struct{}{}
