@@ -84,12 +84,7 @@ func (n *network) addMachine(h *host) *machine {
 }
 
 func (m *machine) buildLumenCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	program := []string{m.binaryPath}
-	// All machines share the host's cores. A node of the second release that waits for one delays its readiness by minutes.
-	if m.binaryPath == *secondReleasePath && arguments[0] == "node" {
-		program = []string{"nice", "--adjustment=-20", m.binaryPath}
-	}
-	command := m.buildCommand(ctx, append(program, arguments...)...)
+	command := m.buildCommand(ctx, append([]string{m.binaryPath}, arguments...)...)
 	command.Env = []string{
 		"HOME=" + m.home, "LUMEN_NETWORK=" + filepath.Join(m.network.directory, "network.toml"),
 		"LUMEN_PUBLISHER_KEY=" + filepath.Join(m.network.directory, "publisher.key"),

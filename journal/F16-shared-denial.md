@@ -1,4 +1,4 @@
-# A call takes the denial of an older fetch
+# F16: A call takes the denial of an older fetch
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** The gateway answered 404 to a request that began after `put` had exited 0.

@@ -1,4 +1,4 @@
-# curl resumes after the body of an error
+# F20: curl resumes after the body of an error
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** `curl -C - -o FILE` exited 0 twice, and left a file of the right size that started with `502 Bad Gateway`.

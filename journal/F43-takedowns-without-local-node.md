@@ -1,4 +1,4 @@
-# A gateway misses takedowns without its local node
+# F43: A gateway misses takedowns without its local node
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** With the node stopped or rolled back to the first release, taken-down files got 200.

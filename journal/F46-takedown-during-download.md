@@ -1,4 +1,4 @@
-# A response in progress ignores a takedown
+# F46: A response in progress ignores a takedown
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** The gateway sent 36 MB more of a file for which others got 451.

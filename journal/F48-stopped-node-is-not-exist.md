@@ -1,4 +1,4 @@
-# A stopped local node counts as fs.ErrNotExist
+# F48: A stopped local node counts as fs.ErrNotExist
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** `http.FileServerFS` answered 404 for a saved file, and a denylist skipped editions of a name.

@@ -1,4 +1,4 @@
-# An archived site reaches another origin
+# F51: An archived site reaches another origin
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** A site's script loaded from and posted to another server, through a frame of an audio file or a service worker.

@@ -1,4 +1,4 @@
-# A read through the local node hangs with its disk
+# F58: A read through the local node hangs with its disk
 
 - **Found by:** independent testers (models), on connectors and review.
 - **Symptom:** With four healthy holders, the gateway and `get` neither finished nor timed out.

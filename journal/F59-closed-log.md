@@ -1,4 +1,4 @@
-# A closed log stream kills the node and the gateway
+# F59: A closed log stream kills the node and the gateway
 
 - **Found by:** an independent tester (a model), on reports.
 - **Symptom:** Both died of SIGPIPE at their next log line, which systemd takes for a clean exit.

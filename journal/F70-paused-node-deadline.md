@@ -1,4 +1,4 @@
-# A call overruns its deadline while the node is paused
+# F70: A call overruns its deadline while the node is paused
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** `Stat` with a deadline of 1 s took 28 s.

@@ -1,4 +1,4 @@
-# Close does not end a Put whose reader blocks
+# F71: Close does not end a Put whose reader blocks
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** The call was still in progress 10 s after `Close`.

@@ -1,4 +1,4 @@
-# rclone exits 0 with files missing, deleted or stale
+# F8: rclone exits 0 with files missing, deleted or stale
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** `rclone copy` from another host exited 0 with most files missing. With the local node stopped, `rclone sync` deleted files of a mirror. It also kept a changed file of the same size.

@@ -1,4 +1,4 @@
-# A canceled tar download keeps fetching
+# F92: A canceled tar download keeps fetching
 
 - **Found by:** an independent tester (a model), on connectors.
 - **Symptom:** 48 MB arrived after the client had disconnected.

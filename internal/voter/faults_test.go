@@ -238,7 +238,7 @@ func (r *randomRun) returnHost(h *host) {
 }
 
 func (r *randomRun) upgradeHost(h *host) {
-	if h.isOldBuild && slices.Contains(r.upgradable, h) && !r.enablesSecondFounding(h) && (len(r.repairs) == 0 || r.markSuspect(h)) {
+	if h.isOldBuild && slices.Contains(r.upgradable, h) && (len(r.repairs) == 0 || r.markSuspect(h)) {
 		r.startHost(h, false)
 	}
 }

@@ -124,10 +124,3 @@ func (r *randomRun) countUninformedFounders(additional *host) int {
 		return h == additional || stored.isFounder() && !isInformed
 	}))
 }
-
-// enablesSecondFounding reports whether the upgrade of h would exceed the bound on uninformed founders
-// that markSuspect has checked, while one of them has lost its list.
-func (r *randomRun) enablesSecondFounding(h *host) bool {
-	hasLostList := slices.ContainsFunc(r.hosts, func(other *host) bool { return r.histories[other].lostList != nil })
-	return !r.isHealed && hasLostList && r.countUninformedFounders(h) >= r.quorumSize
-}
