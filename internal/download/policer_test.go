@@ -2,8 +2,6 @@ package download_test
 
 import (
 	"fmt"
-	"net/netip"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,16 +18,7 @@ func checkPolicedDownload(t *testing.T, size, burstSize int) error {
 	link := netem.NewLink(100e6, 2e6, 80*time.Millisecond, 0)
 	link.Down.PolicerBurst = burstSize
 	reader := cluster.CreateMember(nodetest.Options{Link: link})
-	address := reader.GetAddress()
-	var offeredBytes atomic.Int64
-	for _, member := range cluster.Nodes {
-		member.Host.SetDropHook(func(destination netip.AddrPort, datagram []byte) bool {
-			if destination == address {
-				offeredBytes.Add(int64(len(datagram) + 28))
-			}
-			return false
-		})
-	}
+	offeredBytes := countOfferedBytes(cluster, reader)
 	cluster.Start(reader)
 	fetchFile(t, reader, chunks)
 	sendRatio := float64(offeredBytes.Load()+reader.Host.GetStats().SentBytes) / float64(size)

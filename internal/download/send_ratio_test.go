@@ -70,11 +70,8 @@ func countTraffic(members []*nodetest.Member) (counts trafficCounts) {
 	return counts
 }
 
-func (c sendCase) run(t *testing.T) {
-	cluster := nodetest.NewCluster(t, 8, nil)
-	chunks := saveFile(cluster, c.size)
-	before := countTraffic(cluster.Nodes)
-	reader := cluster.CreateMember(nodetest.Options{Link: c.buildLink()})
+// countOfferedBytes counts what the nodes send to reader, with IP and UDP headers, before any loss.
+func countOfferedBytes(cluster *nodetest.Cluster, reader *nodetest.Member) *atomic.Int64 {
 	address := reader.GetAddress()
 	var offeredBytes atomic.Int64
 	for _, member := range cluster.Nodes {
@@ -85,6 +82,15 @@ func (c sendCase) run(t *testing.T) {
 			return false
 		})
 	}
+	return &offeredBytes
+}
+
+func (c sendCase) run(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 8, nil)
+	chunks := saveFile(cluster, c.size)
+	before := countTraffic(cluster.Nodes)
+	reader := cluster.CreateMember(nodetest.Options{Link: c.buildLink()})
+	offeredBytes := countOfferedBytes(cluster, reader)
 	cluster.Start(reader)
 	elapsed := fetchFile(t, reader, chunks).Seconds()
 	after, size, host := countTraffic(append(cluster.Nodes, reader)), float64(c.size), reader.Host.GetStats()

@@ -13,8 +13,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
-	"github.com/lumen-archive/lumen/internal/files/filestest"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/parity"
@@ -118,16 +116,7 @@ func TestManyTakedownsDoNotHideTheNewestParity(t *testing.T) {
 }
 
 func TestParityReplacementReportsUnavailableLists(t *testing.T) {
-	store := new(filestest.Store)
-	builder := parity.Builder{Authorize: func(chunk.Key) identity.Authorization { return nil }, Save: func(data []byte) error {
-		store.Add(data)
-		return nil
-	}}
-	builder.AddProtectedFile(1 << 40)
-	for index := range 65 * parity.MaxMemberCount {
-		data := fmt.Append(nil, "member ", index)
-		must(0, builder.Add(store.Add(data), data))
-	}
+	store, builder := buildPagedParity()
 	root := []byte("manifest")
 	scope, lists := manifest.CID{Key: chunk.Sum(root), IsManifest: true}, must(builder.Finish(root))
 	page := must(parity.DecodeList(lists[0])).Pages[0]

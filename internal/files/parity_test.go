@@ -343,7 +343,8 @@ func TestTreeSurvivesTheLossOfAnyChunk(t *testing.T) {
 	}
 }
 
-func TestGroupIsFoundInAPageThatLostACopy(t *testing.T) {
+// buildPagedParity returns a builder with so many members that its list needs pages.
+func buildPagedParity() (*filestest.Store, *parity.Builder) {
 	store := new(filestest.Store)
 	builder := parity.Builder{Authorize: func(chunk.Key) identity.Authorization { return nil }, Save: func(data []byte) error {
 		store.Add(data)
@@ -354,6 +355,11 @@ func TestGroupIsFoundInAPageThatLostACopy(t *testing.T) {
 		data := fmt.Append(nil, "member ", index)
 		must(0, builder.Add(store.Add(data), data))
 	}
+	return store, &builder
+}
+
+func TestGroupIsFoundInAPageThatLostACopy(t *testing.T) {
+	store, builder := buildPagedParity()
 	root, expected := []byte("manifest"), []byte("member 100")
 	list := must(builder.Finish(root))[0]
 	store.Add(list)

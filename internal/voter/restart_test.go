@@ -110,20 +110,8 @@ func (c *checker) takeDenial() (violation error) {
 
 func TestNoDenialAfterAWriteQuorumGetsOldDisks(t *testing.T) {
 	c := startVotersAndCandidates(t, 12)
-	holders, oldDisks := c.hosts[:QuorumSize], make(map[*host][]byte)
-	for _, h := range holders {
-		oldDisks[h] = h.disk
-	}
-	c.splitNetwork(holders)
-	for range 20 {
-		c.startWrite()
-	}
-	c.advanceTime(2 * clientTimeout)
-	c.stopHosts(holders)
-	for h, contents := range oldDisks {
-		h.disk = contents
-	}
-	c.splitNetwork(nil)
+	holders := c.hosts[:QuorumSize]
+	c.writeAndRestore(holders, holders)
 	c.startHosts(holders, false)
 	knownbug.ExpectFailure(t, "K10", c.takeDenial())
 }
