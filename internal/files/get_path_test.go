@@ -54,13 +54,8 @@ func TestConcurrentOverwritesLeaveACompleteOutput(t *testing.T) {
 	}
 }
 
-func TestResumeUndoesChangesToThePartialOutput(t *testing.T) {
-	store := new(filestest.Store)
-	source := tree{
-		"run": "exec:run", "plain": "file:plain", "link": "link:run", "void": "dir", "longer": "file:short", "empty": "file:",
-		"shared": "file:shared", "directory/a": "file:a", "file": "file:file",
-	}.create(t)
-	cid, output, outside := putTree(t, store, source), filepath.Join(t.TempDir(), "output"), tree{"other": "file:other"}.create(t)
+// interruptCompleteDownload leaves all of cid in the partial output.
+func interruptCompleteDownload(t *testing.T, store *filestest.Store, cid manifest.CID, output string) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	_, err := GetPath(ctx, store, cid, output, GetOptions{OnProgress: func(written, total int64) {
@@ -71,6 +66,30 @@ func TestResumeUndoesChangesToThePartialOutput(t *testing.T) {
 	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("got %v, expected an interruption", err)
 	}
+}
+
+func TestResumeKeepsTheMatchingBlocksOfAnotherEdition(t *testing.T) {
+	store, output := new(filestest.Store), filepath.Join(t.TempDir(), "output")
+	unchanged := "file:" + string(makeData(chunk.MaxSize, 1))
+	interruptCompleteDownload(t, store, putTree(t, store, tree{"large": unchanged, "changed": "file:old", "removed": "file:x"}.create(t)), output)
+	source := tree{"large": unchanged, "changed": "file:new"}.create(t)
+	cid := putTree(t, store, source)
+	store.BlockCount.Store(0)
+	must(GetPath(t.Context(), store, cid, output, GetOptions{}))
+	requireSameTree(t, output, source)
+	if blockCount := store.BlockCount.Load(); blockCount > 2 {
+		t.Errorf("fetched %d blocks, expected only the manifest and the changed file", blockCount)
+	}
+}
+
+func TestResumeUndoesChangesToThePartialOutput(t *testing.T) {
+	store := new(filestest.Store)
+	source := tree{
+		"run": "exec:run", "plain": "file:plain", "link": "link:run", "void": "dir", "longer": "file:short", "empty": "file:",
+		"shared": "file:shared", "directory/a": "file:a", "file": "file:file",
+	}.create(t)
+	cid, output, outside := putTree(t, store, source), filepath.Join(t.TempDir(), "output"), tree{"other": "file:other"}.create(t)
+	interruptCompleteDownload(t, store, cid, output)
 	partial := must(os.OpenRoot(filepath.Dir(must(filepath.Glob(output + PartialSuffix + "/*/run"))[0])))
 	defer partial.Close()
 	must(0, errors.Join(

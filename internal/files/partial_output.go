@@ -39,8 +39,7 @@ type partialOutput struct {
 	lock *flock.Flock
 	// ownerPath, if set, is the marker that stands for lock on a file system without locks.
 	ownerPath string
-	// name is the content's entry in the directory. It depends on what is being downloaded, so
-	// a partial download of other content is never resumed as this one.
+	// name is the content's entry in the directory. It is a hash of the CID and the path.
 	name string
 }
 
@@ -69,7 +68,24 @@ func openPartialOutput(outputPath string, item Item) (*partialOutput, error) {
 	if err != nil {
 		return nil, errors.Join(err, p.releaseLock())
 	}
+	if err := p.adoptOtherContent(); err != nil {
+		return nil, errors.Join(fmt.Errorf("resume from %s: %w", p.path, err), p.close())
+	}
 	return p, nil
+}
+
+// adoptOtherContent leaves at most one content, under p.name, so that the data of a name's earlier edition
+// neither fills the disk nor is fetched again. A resumed download verifies all that it keeps.
+func (p *partialOutput) adoptOtherContent() error {
+	names, err := fs.Glob(p.root.FS(), strings.Repeat("[0-9a-f]", len(p.name)))
+	for index, name := range names {
+		if index == 0 && !slices.Contains(names, p.name) {
+			err = p.root.Rename(name, p.name)
+		} else if name != p.name {
+			err = errors.Join(err, removeTree(p.root, name))
+		}
+	}
+	return err
 }
 
 // acquireLock fails with fs.ErrNotExist if another download has just removed the directory.
