@@ -84,17 +84,12 @@ func (n *Node) addCatalogHandlers(handlers map[string]control.Handler) map[strin
 	return handlers
 }
 
-// HasCatalog is false for a node of the first release, which has no names or takedowns, so its clients cannot read.
-func (c *NodeConnection) HasCatalog(ctx context.Context) bool {
-	return c.backend.WriteCatalog(ctx, catalog.Write{}) == nil // An empty write does nothing.
-}
-
 func (b remoteBackend) FetchAuthorization(ctx context.Context, root manifest.Link) (identity.Authorization, error) {
 	return callNode[identity.Authorization](ctx, b.Client, methodAuthorization, root, nil)
 }
 
 func (b remoteBackend) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
-	return callNode[catalog.Page](ctx, b.Client, methodCatalogPage, request, nil)
+	return callConfirmed[catalog.Page](ctx, b, methodCatalogPage, request)
 }
 
 func (b remoteBackend) FindCatalogMarks(ctx context.Context, pair catalog.MarkPair) (bool, error) {
@@ -111,7 +106,7 @@ func (b remoteBackend) WriteCatalog(ctx context.Context, write catalog.Write) er
 }
 
 func (b remoteBackend) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {
-	return callNode[takedown.Active](ctx, b.Client, methodTakedowns, takedownArguments{Subject: subject, Statements: statements}, nil)
+	return callConfirmed[takedown.Active](ctx, b, methodTakedowns, takedownArguments{Subject: subject, Statements: statements})
 }
 
 // remoteBlocklist is a copy of the blocked ranges of a node in another process.

@@ -59,6 +59,7 @@ func (n *Node) buildHandlers() map[string]control.Handler {
 		methodRestore: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (SavedChunk, error) {
 			return n.node.RestoreChunk(ctx, data, authorization)
 		}),
+		methodConfirms:      control.NewHandler(func(context.Context, any, []byte) (any, error) { return nil, nil }),
 		methodRevocationSet: control.NewHandler(func(context.Context, any, []byte) ([]byte, error) { return n.node.GetRevocationSet().Encode(), nil }),
 		methodRevocations: control.NewHandler(func(ctx context.Context, signed []byte, _ []byte) (any, error) {
 			return nil, n.node.PublishRevocations(ctx, signed)
@@ -170,13 +171,14 @@ func (b remoteBackend) FindParityLists(ctx context.Context, query parity.Query) 
 }
 
 func (b remoteBackend) CheckChunk(ctx context.Context, key ChunkKey) (repair.Health, error) {
-	return callNode[repair.Health](ctx, b.Client, methodCheck, key, nil)
+	return callConfirmed[repair.Health](ctx, b, methodCheck, key)
 }
 
 func (b remoteBackend) RepairChunk(ctx context.Context, key ChunkKey) (repair.Health, error) {
-	return callNode[repair.Health](ctx, b.Client, methodRepair, key, nil)
+	return callConfirmed[repair.Health](ctx, b, methodRepair, key)
 }
 
 func (b remoteBackend) PublishRevocations(ctx context.Context, signed []byte) error {
-	return b.Call(ctx, methodRevocations, signed, nil, new(any))
+	_, err := callConfirmed[any](ctx, b, methodRevocations, signed)
+	return err
 }
