@@ -6,11 +6,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
+	"net/url"
+	"path"
 	"regexp"
 	"strings"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 // probeLimitFactor scales the request limits for probes. rclone's defaults send 64 at once.
@@ -55,6 +59,18 @@ func adaptToRclone(w *response, r *http.Request, t target) error {
 		return errUnsafeResumption
 	}
 	return nil
+}
+
+// needsImmutableURL reports whether r may be a range of rclone whose Range a caching proxy has removed.
+// Such a proxy applies the range only to a cacheable response, and rclone takes a whole file for the range.
+func needsImmutableURL(r *http.Request, t target) bool {
+	return t.name != "" && r.Method == http.MethodGet && isRclone(r) && r.Header.Get("Range") == ""
+}
+
+func (g *gateway) redirectToCID(w *response, r *http.Request, root manifest.CID, item files.Item) {
+	location := url.URL{Path: path.Join(string(mirrorView), root.String(), item.Path()), RawQuery: r.URL.RawQuery}
+	w.Header().Set("Location", g.formatHomeURL(r)+location.String())
+	w.WriteHeader(http.StatusFound)
 }
 
 // isProbe reports whether r asks about an entry of a listing, for a client that takes any failure

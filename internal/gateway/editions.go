@@ -50,8 +50,8 @@ func (g *gateway) preventMixedEditions(r *http.Request, t target, item files.Ite
 	return g.compareEditions(r.Context(), t, item)
 }
 
-// preventMixedDirectories refuses the rest of a listing of a name with other editions. Such a
-// response ignores Range, and wget then appends what follows its offset.
+// preventMixedDirectories refuses the rest of a directory's URL for a name with other editions. A listing
+// ignores Range, and wget then appends what follows its offset; an index page can have been a listing.
 func (g *gateway) preventMixedDirectories(r *http.Request, t target) error {
 	if t.name == "" || !isPartOfDownload(r, 0) {
 		return nil

@@ -97,3 +97,14 @@ func TestWgetCannotResumeAListingOfAChangedName(t *testing.T) {
 		}
 	}
 }
+
+func TestIndexPageCannotResumeTheListingOfAnotherEdition(t *testing.T) {
+	store, names := new(filestest.Store), new(editionCatalog)
+	names.publishTree(t, store, map[string]string{"file": "1"})
+	names.publishTree(t, store, map[string]string{indexName: "<p>page"})
+	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: names})
+	response := sendRequest(handler, http.MethodGet, "/lumen/test/site/", "User-Agent", "curl/8", "Range", "bytes=2-")
+	if response.Code != http.StatusPreconditionRequired {
+		t.Errorf("status %d, expected 428", response.Code)
+	}
+}

@@ -35,6 +35,10 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 	if err := g.preventMixedEditions(r, t, item); err != nil {
 		return err
 	}
+	if needsImmutableURL(r, t) {
+		g.redirectToCID(w, r, t.root, item)
+		return nil
+	}
 	header := w.Header()
 	header.Set("Etag", formatETag(item))
 	header.Set("Cache-Control", "public, max-age=31536000, immutable")

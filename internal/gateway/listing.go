@@ -32,6 +32,9 @@ const (
 // serveDirectory sends the directory's index page if it has one, and otherwise a listing. A
 // directory can have millions of entries, so listings are streamed.
 func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directory files.Item) error {
+	if err := g.preventMixedDirectories(r, t); err != nil {
+		return err
+	}
 	isJSON := strings.EqualFold(r.URL.Query().Get("format"), "json")
 	if t.view != mirrorView && !hasFlag(r, "list") && !isJSON {
 		index := t
@@ -43,9 +46,6 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 		if err != nil && !errors.Is(err, files.ErrPathNotFound) {
 			return err
 		}
-	}
-	if err := g.preventMixedDirectories(r, t); err != nil {
-		return err
 	}
 	w.Header().Set("Cache-Control", generatedCacheControl)
 	w.Header().Set("Vary", "Accept")
