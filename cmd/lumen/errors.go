@@ -8,6 +8,8 @@ import (
 	"github.com/lumen-archive/lumen"
 )
 
+const interruptedExitCode = 130
+
 var (
 	errUsage           = errors.New("usage")
 	errInterrupted     = errors.New("interrupted")
@@ -24,7 +26,7 @@ var errorClasses = []struct {
 	code     string
 	exitCode int
 }{
-	{errInterrupted, "interrupted", 130},
+	{errInterrupted, "interrupted", interruptedExitCode},
 	{errUsage, "usage", 2},
 	{lumen.ErrInvalidName, "usage", 2},
 	{lumen.ErrBlocked, "blocked", 6},
