@@ -43,6 +43,38 @@ func TestRcloneCopiesEveryFile(t *testing.T) {
 	}
 }
 
+func TestRcloneCopiesNamesWithAnyPunctuation(t *testing.T) {
+	expected, contents := map[string]string{}, map[string]string{}
+	for _, character := range " !\"#$%&'()*+,:;<=>@[\\]^`{|}~?" {
+		name := "a" + string(character) + " b"
+		for _, path := range []string{name + ".txt", name + "/file", name + "/" + name + "/" + name} {
+			expected[path], contents["top: level/"+path] = path, path
+		}
+	}
+	for _, rootURL := range []string{serveTree(t, expected).getMirrorURL(), serveTree(t, contents).getMirrorURL() + "top:%20level/"} {
+		outputDirectory := t.TempDir()
+		runProgram(t, "rclone", "copy", "--http-url", rootURL, ":http:", outputDirectory)
+		actual := readTree(outputDirectory)
+		for path := range expected {
+			if actual[path] != path {
+				t.Errorf("%s: file %q has %q", rootURL, path, actual[path])
+			}
+		}
+		if len(actual) != len(expected) {
+			t.Errorf("%s: copied %d files, expected %d", rootURL, len(actual), len(expected))
+		}
+	}
+}
+
+func TestRedundantSlashesLeadToTheSameFile(t *testing.T) {
+	served := serveTree(t, map[string]string{"a b": "requested", "a%20b": "other"})
+	for _, separator := range []string{"/", "./", "x/../"} {
+		if actual := runProgram(t, "curl", "-sfL", "--path-as-is", served.getPathURL()+separator+"a%20b"); actual != "requested" {
+			t.Errorf("with %q, got the %s file", separator, actual)
+		}
+	}
+}
+
 func TestWgetFetchesEachFileOnce(t *testing.T) {
 	outputDirectory := t.TempDir()
 	url := serveTree(t, map[string]string{"a": "a", "d/b": "b", "d/e/c": "c"}).getPathURL()

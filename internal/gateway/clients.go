@@ -73,6 +73,18 @@ func (g *gateway) redirectToCID(w *response, r *http.Request, root manifest.CID,
 	w.WriteHeader(http.StatusFound)
 }
 
+// listLinkPrefixes returns a prefix for each form in which a listing links to an entry. rclone puts "./" before a
+// first segment with a colon, and ignores links whose path lacks that. Its root is unknown, so any segment can be the first.
+func listLinkPrefixes(r *http.Request) []string {
+	prefixes, segments := []string{""}, strings.Split(r.URL.EscapedPath(), "/")
+	for index, segment := range segments {
+		if isRclone(r) && strings.Contains(segment, ":") {
+			prefixes = append(prefixes, strings.Repeat("../", len(segments)-1-index)+"%2E/"+strings.Join(segments[index:], "/"))
+		}
+	}
+	return prefixes
+}
+
 // isProbe reports whether r asks about an entry of a listing, for a client that takes any failure
 // for the entry's absence.
 func isProbe(r *http.Request, view view) bool {

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"log/slog"
 	"net/http"
+	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -87,13 +89,27 @@ func New(config Config) http.Handler {
 	sites.Handle("GET /{path...}", g.handleContent(siteView))
 	sites.HandleFunc("OPTIONS /", servePreflight)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mux := paths
 		if _, _, isSite := g.splitSiteHost(r.Host); isSite {
 			restrictSite(w.Header())
-			sites.ServeHTTP(w, r)
+			mux = sites
+		}
+		// The same redirect of ServeMux escapes the path twice, and so names another file.
+		if cleaned := cleanURLPath(r.URL.EscapedPath()); cleaned != r.URL.EscapedPath() {
+			http.Redirect(w, r, cleaned+(&url.URL{RawQuery: r.URL.RawQuery}).String(), http.StatusTemporaryRedirect)
 		} else {
-			paths.ServeHTTP(w, r)
+			mux.ServeHTTP(w, r)
 		}
 	})
+}
+
+// cleanURLPath removes empty and dot segments, and keeps a final slash.
+func cleanURLPath(escapedPath string) string {
+	cleaned := path.Clean("/" + escapedPath)
+	if cleaned != "/" && strings.HasSuffix(escapedPath, "/") {
+		cleaned += "/"
+	}
+	return cleaned
 }
 
 func servePreflight(w http.ResponseWriter, _ *http.Request) {

@@ -49,6 +49,9 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 	}
 	w.Header().Set("Cache-Control", generatedCacheControl)
 	w.Header().Set("Vary", "Accept")
+	if strings.Contains(r.URL.Path, ":") {
+		w.Header().Set("Vary", "Accept, User-Agent") // See listLinkPrefixes.
+	}
 	if isJSON || strings.HasPrefix(r.Header.Get("Accept"), "application/json") {
 		w.Header().Set("Content-Type", "application/json")
 		return sendGenerated(w, r, func(output io.Writer) error { return g.writeJSONListing(r.Context(), output, directory) })
@@ -63,13 +66,18 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 		return err
 	}
 	g.setPageHeader(w, r)
+	linkPrefixes := listLinkPrefixes(r)
 	return sendGenerated(w, r, func(output io.Writer) error {
 		if err := getPages().ExecuteTemplate(output, "listing", heading); err != nil {
 			return err
 		}
 		for item, err := range g.resolver.List(r.Context(), directory) {
+			var row listingRow
 			if err == nil {
-				err = g.writeRow(r.Context(), output, t.root, item, heading.Query, followedLinks)
+				row, err = g.buildRow(r.Context(), t.root, item, heading.Query, followedLinks)
+			}
+			if err == nil {
+				err = row.write(output, linkPrefixes)
 			}
 			if err != nil {
 				return err
@@ -124,7 +132,23 @@ func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) 
 
 func formatName(name string) string { return strings.ToValidUTF8(name, "\ufffd") }
 
-func (g *gateway) writeRow(ctx context.Context, output io.Writer, root manifest.CID, item files.Item, directoryQuery string, followedLinks []string) error {
+type listingRow struct {
+	Entry  link
+	Detail string
+}
+
+func (row listingRow) write(output io.Writer, linkPrefixes []string) error {
+	for _, prefix := range linkPrefixes {
+		prefixed := row
+		prefixed.Entry.URL = prefix + row.Entry.URL
+		if err := getPages().ExecuteTemplate(output, "row", prefixed); err != nil || row.Entry.URL == "" {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *gateway) buildRow(ctx context.Context, root manifest.CID, item files.Item, directoryQuery string, followedLinks []string) (listingRow, error) {
 	// Programs such as fsspec take the attribute's text as it is, so it has no prefix and needs no entity.
 	entry := link{Name: formatName(item.Name), URL: strings.ReplaceAll(url.QueryEscape(item.Name), "+", "%20")}
 	var detail string
@@ -134,7 +158,7 @@ func (g *gateway) writeRow(ctx context.Context, output io.Writer, root manifest.
 		var err error
 		item, err = g.resolver.Stat(ctx, root, linkPath)
 		if err != nil && !errors.Is(err, files.ErrPathNotFound) {
-			return err
+			return listingRow{}, err
 		}
 		// A link to a parent of itself, or of a link in the URL, would lead a mirroring program into a cycle.
 		isBelowTarget := func(path string) bool { return strings.HasPrefix(path, item.Path()+"/") }
@@ -148,10 +172,7 @@ func (g *gateway) writeRow(ctx context.Context, output io.Writer, root manifest.
 		entry.Name += "/"
 		entry.URL += "/" + directoryQuery
 	}
-	return getPages().ExecuteTemplate(output, "row", struct {
-		Entry  link
-		Detail string
-	}{entry, detail})
+	return listingRow{Entry: entry, Detail: detail}, nil
 }
 
 type jsonEntry struct {
