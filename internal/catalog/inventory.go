@@ -12,13 +12,27 @@ import (
 
 // ListMarkPositions returns the positions within r of the marks of the entries that this node stores. A network
 // repair restores marks from them. It does not reach holders behind NAT, so in a shard that may have lost marks,
-// the result also covers the entries that this node has records of, and can fetch before ctx ends.
+// the result also covers the entries that this node has records of, and can fetch before ctx ends. It may omit all
+// but the lowest query.Limit positions.
 func (s *Service) ListMarkPositions(ctx context.Context, r keyspace.Range, query voter.InventoryQuery) (positions []uint64) {
-	addMarks := func(entry *statement) {
-		for _, mark := range s.listRestorableMarks(entry, query) {
+	addPositions := func(marks []chunk.Key) {
+		for _, mark := range marks {
 			if position := keyspace.GetPosition(mark); (keyspace.Set{r}).Contains(position) {
 				positions = append(positions, position)
 			}
+		}
+		if query.Limit > 0 && len(positions) > 2*query.Limit {
+			slices.Sort(positions)
+			positions = positions[:query.Limit]
+		}
+	}
+	histories := make(map[string][]Entry)
+	addMarks := func(entry *statement) {
+		marks := s.listRestorableMarks(entry, query)
+		addPositions(marks)
+		if len(marks) > 0 && !query.IsRecovered(keyspace.GetPosition(entry.getAddress())) {
+			name := FoldName(entry.Publisher, entry.Name)
+			histories[name] = append(histories[name], Entry{Publisher: entry.Publisher, Name: entry.Name, Edition: entry.Edition})
 		}
 	}
 	shards := keyspace.Range{First: keyspace.NewPrefix(r.First, shardBits).First, Last: keyspace.NewPrefix(r.Last, shardBits).Last}
@@ -42,7 +56,24 @@ func (s *Service) ListMarkPositions(ctx context.Context, r keyspace.Range, query
 			s.visitIndexedEntries(ctx, shard, isStored, query.OnProgress, addMarks)
 		}
 	}
+	for _, history := range histories {
+		visitMissingEditions(history, addPositions)
+		query.OnProgress()
+	}
 	return positions
+}
+
+// visitMissingEditions passes to visit the edition marks of up to maxUnmarkedEditions numbers below each entry of one
+// name, unless history has them. A reader checks only the number after its entry, so a gap would hide all later editions.
+func visitMissingEditions(history []Entry, visit func(marks []chunk.Key)) {
+	slices.SortFunc(history, compareEditions)
+	var previousEdition uint64
+	for _, entry := range history {
+		for edition := max(previousEdition+1, entry.Edition-min(entry.Edition, maxUnmarkedEditions)); edition < entry.Edition; edition++ {
+			visit(entry.getEditionMarks(edition).appendTo(nil))
+		}
+		previousEdition = entry.Edition
+	}
 }
 
 // visitIndexedEntries omits the entries that no holder delivers, whose records make their names time out.

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -61,6 +62,37 @@ func TestNetworkRepairRestoresTheMarksOfEntriesBehindNAT(t *testing.T) {
 		must(a.repairNetwork(voter.RepairOptions{}))
 		a.requireStaleTimeouts(latest)
 	})
+}
+
+func TestNetworkRepairRestoresTheMarksOfSkippedAndVoidEditions(t *testing.T) {
+	for name, createGap := range map[string]func(*archive){
+		"skipped": func(a *archive) {
+			aborting := a.addClient()
+			aborting.Backend = abortingBackend{aborting.Backend}
+			if _, err := aborting.Record(a.t.Context(), a.Publisher, "letters", makeCID(2), 1); !errors.Is(err, context.Canceled) {
+				a.t.Fatalf("Record returned %v, expected context.Canceled", err)
+			}
+		},
+		"void": func(a *archive) {
+			a.publish(a.addClient(), "letters", 2)
+			a.revoke(a.Publisher.Public(), catalog.NewCutoff(a.Publisher.Public(), "letters", 1))
+			a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, "test"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArchive(t, 8, node.Config{}, func(_ *testing.T, a archive) {
+				a.publish(a.addClient(), "letters", 1)
+				a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, "test"))
+				createGap(&a)
+				latest := a.publish(a.addClient(), "letters", 3)
+				a.loseAllMarks()
+				must(a.repairNetwork(voter.RepairOptions{}))
+				a.requireStaleTimeouts(latest)
+				a.requireCurrent(latest)
+				a.requireCurrent(a.publish(a.addClient(), "letters", 4))
+			})
+		})
+	}
 }
 
 func TestRevokedEditionIsNotDeniedAfterItsMarksAreLost(t *testing.T) {
