@@ -44,11 +44,12 @@ func (n *Node) isAbandoned(ctx context.Context, key chunk.Key, authorization ide
 	return errors.Is(n.authorizer.Verify(key, authorization), identity.ErrRevoked) && n.confirmAbsence(ctx, key)
 }
 
-// markSaved writes the mark of key unless its publisher is revoked. A failure must not stop a repair or a drain.
-func (n *Node) markSaved(ctx context.Context, key chunk.Key, authorization identity.Authorization) {
+// markSaved writes the mark of key unless its publisher is revoked. It returns an error only for a timeout.
+func (n *Node) markSaved(ctx context.Context, key chunk.Key, authorization identity.Authorization) error {
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	if err := n.voters.WriteMark(ctx, key, authorization); err != nil {
 		n.config.Logger.Debug("cannot write the mark of a copied chunk", "key", key, "error", err)
 	}
+	return ctx.Err()
 }

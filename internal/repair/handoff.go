@@ -158,7 +158,7 @@ func (s *Service) replaceOwnReplica(ctx context.Context, key chunk.Key, size int
 	knownSignerCount := max(len(coholders)+1, len(s.Table.Find(key).Holders))
 	result, err := s.Uploader.Save(ctx, job)
 	if err == nil && knownSignerCount < placement.ReplicaCount {
-		s.MarkSaved(ctx, key, job.Authorization)
+		_ = s.MarkSaved(ctx, key, job.Authorization) // An outage of the voters must not stop a handoff.
 	}
 	for _, receipt := range result.Receipts {
 		signers = append(signers, receipt.Signer)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -51,7 +50,8 @@ type Dependencies struct {
 	IsAbandoned func(ctx context.Context, key chunk.Key, authorization identity.Authorization) bool
 	// MarkSaved tries to write the mark of a chunk that has 5 signers now. If it had fewer before, its upload may
 	// have been interrupted, and without a mark no node would accept it after its publisher's revocation.
-	MarkSaved func(ctx context.Context, key chunk.Key, authorization identity.Authorization)
+	// It returns an error only if a retry can succeed.
+	MarkSaved func(ctx context.Context, key chunk.Key, authorization identity.Authorization) error
 	// FS and Directory locate the state files.
 	FS        disk.FS
 	Directory string
@@ -94,8 +94,7 @@ type Service struct {
 	verifyStartTime atomic.Pointer[time.Time]
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
-	// markWrites has the calls of MarkSaved that workers have started.
-	markWrites errgroup.Group
+	marks   *markWriter
 
 	withdrawnKeys chan chunk.Key
 
@@ -127,7 +126,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.withdrawnKeys = make(chan chunk.Key, maxWithdrawnKeys)
 	s.verifyGate = rpc.NewGate(maxVerifications, maxCallerVerifications)
 	s.verifyTurn = semaphore.NewWeighted(1)
-	s.markWrites.SetLimit(maxMarkWrites)
+	s.marks = newMarkWriter(s.markStoredChunk)
 	s.failureLog.Interval = time.Minute
 	s.drain.slot = semaphore.NewWeighted(1)
 	s.drain.configuredQuota = s.Store.GetUsage().Quota
@@ -144,6 +143,7 @@ func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context){
 		s.unretireChunks, s.runProber, s.runWithdrawalReports, s.runMonitor, s.runLearner, s.runScrubber, s.runSaver, s.runRebalancer,
+		s.marks.runRetries,
 	} {
 		group.Go(func() { run(ctx) })
 	}
@@ -154,7 +154,7 @@ func (s *Service) Run(ctx context.Context) {
 		group.Go(func() { s.runRewriterSurveys(ctx) })
 	}
 	group.Wait()
-	_ = s.markWrites.Wait() // MarkSaved returns no error.
+	_ = s.marks.writes.Wait() // The writes return no error.
 }
 
 // GetStats returns a snapshot of a storage node's counters.

@@ -21,6 +21,12 @@ import (
 
 // addUnsavedChunk gives holder a replica without a mark, as an interrupted upload does.
 func (n *network) addUnsavedChunk(holder *nodetest.Member, data []byte) chunk.Key {
+	key := n.restartWithUnsavedChunk(holder, data)
+	n.WaitUntilReady(holder)
+	return key
+}
+
+func (n *network) restartWithUnsavedChunk(holder *nodetest.Member, data []byte) chunk.Key {
 	key := chunk.Sum(data)
 	requireSuccess(n.t, holder.Close())
 	chunks, err := store.Open(store.Config{Directory: holder.Options.Config.DataDirectory, Quota: 1 << 20})
@@ -29,7 +35,6 @@ func (n *network) addUnsavedChunk(holder *nodetest.Member, data []byte) chunk.Ke
 	requireSuccess(n.t, err)
 	requireSuccess(n.t, errors.Join(reservation.Commit(key, data, n.Publisher.Authorize(n.Network.ID, key)), chunks.Close()))
 	n.Start(holder)
-	n.WaitUntilReady(holder)
 	return key
 }
 

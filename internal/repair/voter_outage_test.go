@@ -32,3 +32,31 @@ func TestRepairDoesNotWaitForVoters(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainPassesAnUnsavedChunkThatWasRepairedWithoutVoters(t *testing.T) {
+	runNetwork(t, 5, 0, repair.Config{}, func(n *network) {
+		setCutOff := func(members []*nodetest.Member, isCutOff bool) {
+			for _, member := range members {
+				member.SetCutOff(isCutOff)
+			}
+		}
+		voters := n.Nodes[:5]
+		setCutOff(voters[2:], true) // Two voters cannot add seats.
+		for range 5 {
+			n.AddNode(nodetest.Options{})
+		}
+		holder := n.Nodes[5]
+		key := n.restartWithUnsavedChunk(holder, n.MakeData(1000))
+		time.Sleep(30 * time.Second)
+		setCutOff(voters, true)
+		time.Sleep(5 * time.Minute)
+		_, err := holder.RepairChunk(n.t.Context(), key)
+		requireSuccess(n.t, err)
+		time.Sleep(time.Minute)
+		setCutOff(voters, false)
+		time.Sleep(5 * time.Minute)
+		n.revokePublisher()
+		requireSuccess(n.t, holder.Drain(n.t.Context(), 0))
+		n.assertHolders(key, 5, 5)
+	})
+}

@@ -26,8 +26,6 @@ const (
 	announceTimeout = 10 * time.Second
 	// maxDelayedChunks bounds the chunks whose refusal, or whose deferral, is remembered.
 	maxDelayedChunks = 4096
-	// maxMarkWrites bounds the writes of marks that wait for voters.
-	maxMarkWrites = 1024
 )
 
 func (s *Service) runWorker(ctx context.Context) {
@@ -127,21 +125,9 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 	if announceErr := replication.Announce(announceCtx); announceErr != nil {
 		s.Logger.Debug("cannot announce new replicas", "key", key, "error", announceErr)
 	} else if len(v.holders) < placement.ReplicaCount && len(v.listContacts(Verified))+int(createdCount) >= placement.ReplicaCount {
-		s.startMarkWrite(ctx, key, authorization)
+		s.marks.startWrite(ctx, key)
 	}
 	return createdCount * int64(len(data)), err
-}
-
-// startMarkWrite calls MarkSaved in the background, because a repair must not wait for voters.
-func (s *Service) startMarkWrite(ctx context.Context, key chunk.Key, authorization identity.Authorization) {
-	authorization = slices.Clone(authorization) // It must not keep the chunk's buffer alive.
-	isStarted := s.markWrites.TryGo(func() error {
-		s.MarkSaved(ctx, key, authorization)
-		return nil
-	})
-	if !isStarted {
-		s.Logger.Debug("skipping the mark of a copied chunk", "key", key, "pending_writes", maxMarkWrites)
-	}
 }
 
 // defersToCoholder reports whether to leave a chunk to a holder that is copying it. It does so for a
