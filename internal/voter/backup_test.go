@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -39,31 +38,55 @@ func TestCurrentJournalClosesTheGapOfABackup(t *testing.T) {
 	c.expectAvailable()
 }
 
-func TestGapRemainsAfterABackupHasAcknowledgedAMark(t *testing.T) {
+// writeToBackupsAndReturn has a write quorum of backups acknowledge writeCount marks, and then starts the current journals.
+func writeToBackupsAndReturn(t *testing.T, writeCount int) *checker {
 	c := startVotersWithCheckpoints(t, 8)
 	backups, current := c.writeAndCopyDisks(), c.writeAndCopyDisks()
-	c.restartWithDisks(backups[:QuorumSize])
-	savedCount := len(c.savedKeys)
-	for range 5 {
-		c.startWrite()
+	expectedCount := len(c.savedKeys) + writeCount
+	// The second start of the backups lacks the marks of the first.
+	for _, count := range []int{1, writeCount - 1} {
+		c.restartWithDisks(backups[:QuorumSize])
+		for range count {
+			c.runWorstWriter(c.mergeAllLists())
+		}
 	}
-	c.advanceTime(2 * clientTimeout)
-	if len(c.savedKeys) == savedCount {
-		t.Fatal("the backups acknowledged no write")
+	if len(c.savedKeys) != expectedCount {
+		t.Fatalf("%d keys are saved, expected %d", len(c.savedKeys), expectedCount)
 	}
 	c.restartWithDisks(current)
 	c.checkReadQuorums(probeInterval)
-	c.expectWritesOnly()
+	return c
+}
+
+func TestCurrentJournalGetsTheMarksThatABackupHasAcknowledged(t *testing.T) {
+	c := writeToBackupsAndReturn(t, maxRecoveryMarkCount)
+	c.expectAvailable()
+	c.isRebooted = nil
+	c.startHosts(c.hosts, false)
+	c.expectAvailable()
+}
+
+func TestGapRemainsAfterABackupHasAcknowledgedTooManyMarks(t *testing.T) {
+	writeToBackupsAndReturn(t, maxRecoveryMarkCount+1).expectWritesOnly()
+}
+
+// copyToBackupsAndReturn has a write quorum of backups copy over markCount marks, and then starts the current journals.
+func copyToBackupsAndReturn(t *testing.T, markCount int) *checker {
+	c := startVotersWithCheckpoints(t, 8)
+	older := c.writeAndCopyDisks()
+	for range markCount {
+		c.startWrite()
+	}
+	newer, current := c.writeAndCopyDisks(), c.writeAndCopyDisks()
+	c.restartWithDisks(slices.Concat(older[:QuorumSize], newer[QuorumSize:][:1]))
+	c.restartWithDisks(current)
+	return c
 }
 
 func TestCurrentJournalClosesTheGapOfABackupThatHasCopiedMarks(t *testing.T) {
-	c := startVotersWithCheckpoints(t, 8)
-	older, newer, current := c.writeAndCopyDisks(), c.writeAndCopyDisks(), c.writeAndCopyDisks()
-	c.restartWithDisks(slices.Concat(older[:QuorumSize], newer[QuorumSize:][:1]))
-	c.restartWithDisks(current)
-	var violation error
-	if !c.waitUntilAvailable("not_found") {
-		violation = errors.New("an absent key times out, although every voter has all marks")
-	}
-	knownbug.ExpectFailure(t, "F188", violation)
+	copyToBackupsAndReturn(t, 0).expectAvailable()
+}
+
+func TestCurrentJournalClosesTheGapOfABackupThatHasCopiedManyMarks(t *testing.T) {
+	knownbug.ExpectFailure(t, "F188", copyToBackupsAndReturn(t, maxRecoveryMarkCount).checkNotFound())
 }

@@ -16,8 +16,8 @@ type shardCheckpoint struct {
 	MarkDigest uint64        `cbor:"3,keyasint,omitempty"`
 	// IsMerged includes a node that was intact.
 	IsMerged bool `cbor:"4,keyasint,omitempty"`
-	// RestorableDigest is shard.restorableDigest. It applies only if Record has wire.MarkGapLoss.
-	RestorableDigest uint64 `cbor:"5,keyasint,omitempty"`
+	// Recovery applies only if Record has wire.MarkGapLoss.
+	Recovery gapRecovery `cbor:"6,keyasint,omitempty"`
 }
 
 // startEvidence is what a node knows, besides the journal, about the time since its last process.
@@ -58,7 +58,7 @@ func (m *member) createCheckpoint() (created checkpoint) {
 		record := s.getListRecord()
 		created = append(created, shardCheckpoint{
 			Record: record, MarkCount: s.marks.count, MarkDigest: s.marks.digest, IsMerged: (s.isMerged || s.isIntact) && record.WasDerivedMerged,
-			RestorableDigest: s.restorableDigest,
+			Recovery: s.recovery,
 		})
 	}
 	return created
@@ -72,7 +72,7 @@ func (m *member) applyEvidence(evidence startEvidence) {
 		}
 		if evidence.wasRolledBack && s.isVoter() {
 			s.gap = max(s.gap, wire.MarkGapRollback)
-			s.lostDigest, s.restorableDigest = 0, 0
+			s.lostDigest, s.recovery = 0, gapRecovery{}
 		}
 	}
 }
@@ -88,12 +88,13 @@ func (s *shard) applyCheckpoint(last shardCheckpoint, isJournalUnchanged bool) {
 		record.WasDerivedMerged = s.wasDerivedMerged && record.WasDerivedMerged && !s.hasNewSeat(s.list, lastList)
 		switch {
 		case record.Gap == wire.MarkGapNone && s.marks.count < last.MarkCount:
-			s.restorableDigest = last.MarkDigest
-		case record.Gap != wire.MarkGapLoss || last.RestorableDigest == 0:
-		case s.marks.digest == last.RestorableDigest:
+			s.recovery = gapRecovery{Digest: last.MarkDigest}
+		case record.Gap != wire.MarkGapLoss || last.Recovery.Digest == 0:
+		case s.marks.digest == last.Recovery.Digest:
+			last.Recovery.restoreMarks(&s.marks)
 			record.Gap = s.gap // The gap of the checkpoint is that of another journal.
 		default:
-			s.restorableDigest = last.RestorableDigest
+			s.recovery = last.Recovery
 		}
 		s.replayRecord(record, nil)
 	}

@@ -147,9 +147,23 @@ func (f *checkpointFile) refresh() {
 	}
 }
 
+// runRefreshes refreshes the file once more when ctx ends.
 func (f *checkpointFile) runRefreshes(ctx context.Context) {
-	for f.path != "" && rpc.Sleep(ctx, checkpointRefreshInterval) {
+	for isRunning := f.path != ""; isRunning; {
+		isRunning = rpc.Sleep(ctx, checkpointRefreshInterval)
+		f.updateJournalVersion()
 		f.refresh()
+	}
+}
+
+// updateJournalVersion accepts a chown or chmod. This process has locked the data directory, so no other
+// has acknowledged a mark there, and the next start compares the contents with the checkpoint's digests.
+func (f *checkpointFile) updateJournalVersion() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.saved != nil && f.saved.Pending == nil {
+		version, _ := f.getJournalVersion()
+		f.saved.JournalVersion = cmp.Or(version, f.saved.JournalVersion)
 	}
 }
 

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -234,5 +235,30 @@ func TestCheckpointFileResolvesAnInterruptedWrite(t *testing.T) {
 				t.Errorf("load returned %+v and %q, expected %+v", evidence, replayed, test)
 			}
 		})
+	}
+}
+
+func TestCheckpointFileSurvivesAChmodWhileTheNodeRuns(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has checkpoints")
+	}
+	for _, hasPendingWrite := range []bool{false, true} {
+		storage := &StorageConfig{FS: disk.OS, Path: filepath.Join(t.TempDir(), FileName), CheckpointDirectory: t.TempDir()}
+		file := newCheckpointFile(storage, new(identity.Network), identity.PublicKey{})
+		err := os.WriteFile(storage.Path, []byte(journalHeader), 0o600)
+		file.save(checkpoint{{MarkCount: 1}})
+		if hasPendingWrite {
+			file.savePending(journalWrite{data: []byte("snapshot")})
+		}
+		// The change time advances only with the kernel's clock tick.
+		for version := file.saved.JournalVersion; err == nil && version == file.saved.JournalVersion; version, _ = file.getJournalVersion() {
+			err = os.Chmod(storage.Path, 0o600)
+		}
+		stoppedCtx, cancel := context.WithCancel(t.Context())
+		cancel()
+		file.runRefreshes(stoppedCtx)
+		if evidence, _ := file.load([]byte(journalHeader)); err != nil || evidence.isJournalUnchanged == hasPendingWrite {
+			t.Errorf("pending write %t: isJournalUnchanged is %t (error: %v), expected %t", hasPendingWrite, evidence.isJournalUnchanged, err, !hasPendingWrite)
+		}
 	}
 }

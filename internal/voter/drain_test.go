@@ -62,3 +62,19 @@ func TestUnmergedVoterKeepsItsSeatInADrain(t *testing.T) {
 		t.Errorf("%d drains failed and %d voters are active, expected 5 and 12", len(failed), activeCount)
 	}
 }
+
+func TestDrainThatIsCanceledBeforeTheMergeKeepsItsSeat(t *testing.T) {
+	c := startVotersAndCandidates(t, 12)
+	draining, expected := c.hosts[7], c.mergeAllLists()
+	c.stopHosts(c.hosts[6:])
+	draining.role = RoleDraining
+	for _, h := range c.hosts[7:] {
+		c.startHost(h, false)
+	}
+	c.advanceTime(time.Second)
+	draining.role = RoleEligible
+	c.startHosts(c.hosts[6:7], false)
+	if !draining.getShard().isMerged || c.mergeAllLists().digest != expected.digest {
+		t.Errorf("expected a merged voter and an unchanged list:\n%s", c.describeHosts())
+	}
+}

@@ -39,8 +39,7 @@ func (s *shard) startSeatTasks(isRetry bool) {
 func (s *shard) mergeMarks(t *task) {
 	s.isMerged = s.runRound(t, &round{transfer: transferPull, isPersistent: true, hasQuorum: func(r *round) bool {
 		// Derived marks have a smaller merge quorum, which the round may reach long before it ends.
-		// A new seat needs the full quorum, which also ends the writes with lists that lack the seat.
-		if !s.isDerivedMerged && !r.isObsolete() && (r.hasRecoveryQuorum() || s.wasDerivedMerged && r.hasDerivedMergeQuorum()) {
+		if !s.isDerivedMerged && !r.isObsolete() && (r.hasRecoveryQuorum() || s.isSeatKnown(r) && r.hasDerivedMergeQuorum()) {
 			s.isDerivedMerged = true
 			if !s.wasDerivedMerged {
 				s.wasDerivedMerged = true
@@ -50,9 +49,15 @@ func (s *shard) mergeMarks(t *task) {
 		return r.hasMergeQuorum()
 	}})
 	if s.isMerged {
-		s.gap = wire.MarkGapNone
+		s.closeGap()
 		s.member.journal.addRecord(s.getListRecord()) // The checkpoint of this write is merged.
 	}
+}
+
+// isSeatKnown reports whether all but quorumSize - 1 voters have answered with this node's seat, which ends the
+// writes with lists that lack it. A journal of the second release does not record that, so merge has to show it.
+func (s *shard) isSeatKnown(merge *round) bool {
+	return s.wasDerivedMerged || s.hasJoined() && !s.isNewVoter && merge.countUnresponsive(seatLeft) < s.quorumSize
 }
 
 // needsSeatUpdate reports whether updateSeat has work.
@@ -73,7 +78,7 @@ func (s *shard) updateSeat(t *task) {
 	case isIneligible && s.isActive():
 		// A leave that cannot succeed must not interrupt the writes that depend on this voter.
 		if s.runRound(t, &round{hasQuorum: (*round).hasHandoffQuorum}) {
-			s.leave(t)
+			s.leave(t, RoleIneligible)
 		}
 	case isIneligible:
 		s.isLeaveWritten = s.writeList(t)
@@ -108,9 +113,10 @@ func (s *shard) mayCloseSeat() bool {
 	return s.hasOwnMarks() || s.gap != wire.MarkGapNone || s.member.getProfile().role == RoleIneligible
 }
 
-// leave closes the node's seats once other voters have all of its marks.
-func (s *shard) leave(t *task) {
-	if !t.waitUntil(s.now+leaveMergeTimeout, s.hasOwnMarks) || s.isLeaving || !s.isActive() || !s.mayCloseSeat() {
+// leave closes the node's seats once other voters have all of its marks. It does nothing if the node
+// no longer has role after the wait for its merge, as when a drain is canceled.
+func (s *shard) leave(t *task, role Role) {
+	if !t.waitUntil(s.now+leaveMergeTimeout, s.hasOwnMarks) || s.member.profile.role != role || s.isLeaving || !s.isActive() || !s.mayCloseSeat() {
 		return
 	}
 	isHandoffComplete := s.hasOwnMarks() // No compaction asks a voter that has left.
@@ -177,7 +183,7 @@ func (s *shard) maintainList(t *task, due tick) {
 		isUnresponsive := func(other seat) bool { return other.isActive() && probe.answers[other.Key] == nil }
 		s.commitList(t, s.list.updateSeats(isUnresponsive, func(other *seat) { other.State = seatExpired }))
 	case s.isOutranked(probe.listTargets(isOpen)) && s.mayCloseSeat():
-		s.leave(t)
+		s.leave(t, s.member.profile.role)
 	case !s.isLeader():
 	case slices.ContainsFunc(s.list.Seats, seat.isClosed) && probe.hasCompactionQuorum():
 		s.compact(t)

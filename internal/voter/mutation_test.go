@@ -56,7 +56,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"repair_fence", "reset.go", "return unfencedCount >= r.getDenialCount() ||", "return false && unfencedCount >= r.getDenialCount() &&", falseDenial},
 	{"repair_doubt", "reset.go", "(r.hasAllMarks() || r.probe.selectVoters(seatExpired).isUnanimous())", "true", falseNotFound},
 	{"repair_left", "reset.go", "remaining.isUnanimous() && ", "", falseNotFound},
-	{"derived_new_seat", "maintenance.go", "s.wasDerivedMerged && r.hasDerivedMergeQuorum()", "r.hasDerivedMergeQuorum()", falseDenial},
+	{"derived_new_seat", "maintenance.go", "s.isSeatKnown(r) && r.hasDerivedMergeQuorum()", "r.hasDerivedMergeQuorum()", falseDenial},
 	{"repair_unconfirmed", "reset.go", "return !r.isHealthy && !r.assumesStopped && !r.canRecoverMarks()", "return false", falseDenial},
 	{"repair_reservation", "shard.go", "s.receiveReservation(request.Reservation)", "", falseDenial},
 	{"repair_repeated", "reset.go", "r.probe.list.isCompletable() && ", "", falseNotFound},

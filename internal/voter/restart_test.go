@@ -203,19 +203,37 @@ func TestNewVoterThatCannotMergeCatchesUp(t *testing.T) {
 	}
 }
 
-func TestNamesWorkAfterAnUpgradeWhileVotersAreDown(t *testing.T) {
+// upgradeWithVotersDown restarts all but 4 voters in batches of batchLength, with journals of the second release.
+func upgradeWithVotersDown(t *testing.T, batchLength int) error {
 	c := startVotersAndCandidates(t, seatCount)
+	for _, h := range c.hosts {
+		h.getShard().storeFlag(flagNarrowWriter)
+		h.process.syncNow()
+	}
 	c.stopHosts(c.hosts[:QuorumSize-1])
-	for _, h := range c.hosts[QuorumSize-1:] {
-		state := h.getShard()
-		h.disk = appendRecord(h.disk, journalRecord{List: state.list.encode(), OpenNonce: state.openNonce}) // As the second release writes it.
-		c.startHosts([]*host{h}, false)
+	for batch := range slices.Chunk(c.hosts[QuorumSize-1:], batchLength) {
+		for _, h := range batch {
+			state := h.getShard()
+			h.disk = appendRecord(h.disk, journalRecord{List: state.list.encode(), OpenNonce: state.openNonce})
+		}
+		c.startHosts(batch, false)
 	}
-	var violation error
 	if !c.canPublishName() {
-		violation = errors.New("a name times out with 4 voters down")
+		return errors.New("a name times out with 4 voters down")
 	}
-	knownbug.ExpectFailure(t, "F156", violation)
+	return nil
+}
+
+func TestNamesWorkAfterAnUpgradeWhileVotersAreDown(t *testing.T) {
+	for _, batchLength := range []int{1, 6} {
+		if err := upgradeWithVotersDown(t, batchLength); err != nil {
+			t.Errorf("batch length %d: %v", batchLength, err)
+		}
+	}
+}
+
+func TestNamesWorkAfterASimultaneousUpgradeWhileVotersAreDown(t *testing.T) {
+	knownbug.ExpectFailure(t, "F156", upgradeWithVotersDown(t, seatCount))
 }
 
 func TestNotFoundAfterACrashDuringAWriteWhileVotersAreDown(t *testing.T) {

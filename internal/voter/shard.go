@@ -35,9 +35,7 @@ type shard struct {
 	isIntact   bool
 	gap        wire.MarkGap
 	lostDigest uint64
-	// restorableDigest is lostDigest until any process of this node stores a further mark, and then 0.
-	// A journal with that digest therefore has every mark that the node has acknowledged.
-	restorableDigest uint64
+	recovery   gapRecovery
 	// isPreempted means that the list arrived after the reservation of a higher epoch. The node then answers
 	// only repairs, so that no voter opens or merges.
 	isPreempted bool
@@ -194,7 +192,7 @@ func (s *shard) observeList(previous *list) {
 	s.isIntact = s.isIntact && keepsSeat && !s.hasForeignRevision(previous)
 	// The compaction or the repair that ends a seat has allowed for its gap.
 	if !keepsSeat {
-		s.gap = wire.MarkGapNone
+		s.closeGap()
 	}
 	if previous.Epoch != s.list.Epoch {
 		s.isPreempted = s.violatesReservation()
@@ -221,9 +219,9 @@ func (s *shard) hasNewSeat(previous, next *list) bool {
 
 func (s *shard) observeMarks(added wire.MarkBucket) {
 	s.member.journal.addRecord(journalRecord{Shard: s.index, Marks: &added})
-	s.restorableDigest = 0
+	s.recovery.recordMarks(added)
 	if s.gap != wire.MarkGapNone && s.marks.digest == s.lostDigest {
-		s.gap = wire.MarkGapNone
+		s.closeGap()
 		s.member.journal.addRecord(s.getListRecord())
 	}
 }
