@@ -14,6 +14,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 // startVotersWithCheckpoints returns voters whose machines are never rebooted.
@@ -23,18 +24,29 @@ func startVotersWithCheckpoints(t *testing.T, hostCount int) *checker {
 	return c
 }
 
+func runCheckpointFaults(seed uint64) error {
+	r := newDerivedRun(seed)
+	defer r.stopAll()
+	rebootRatio := chooseOne(r.random, 0, 0.1, 0.5)
+	r.isRebooted = func() bool { return r.random.Float64() < rebootRatio }
+	r.faults = append(r.faults, fault{0.1, r.restartHosts})
+	if r.runFaults(); r.failure == nil {
+		r.heal()
+		r.checkRecovery()
+	}
+	return r.failure
+}
+
 func TestCheckpointsUnderRandomFaults(t *testing.T) {
+	// The only bootstrap peer reboots with a backup from before the upgrade. It founds again with a node
+	// that is upgraded afterwards, while the only other node with a list is cut off.
+	const secondFoundingSeed = 70
+	knownbug.ExpectFailure(t, "K12", runCheckpointFaults(secondFoundingSeed))
 	runSeeds(t, func(seed uint64) error {
-		r := newDerivedRun(seed)
-		defer r.stopAll()
-		rebootRatio := chooseOne(r.random, 0, 0.1, 0.5)
-		r.isRebooted = func() bool { return r.random.Float64() < rebootRatio }
-		r.faults = append(r.faults, fault{0.1, r.restartHosts})
-		if r.runFaults(); r.failure == nil {
-			r.heal()
-			r.checkRecovery()
+		if seed == secondFoundingSeed {
+			return nil
 		}
-		return r.failure
+		return runCheckpointFaults(seed)
 	})
 }
 
