@@ -16,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/voter"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -113,5 +114,10 @@ func TestDrainPassesAChunkWhoseUploadStoppedJustBeforeItsMark(t *testing.T) {
 		time.Sleep(time.Minute) // The holders' audits publish their records.
 		n.revokePublisher()
 		knownbug.ExpectFailure(n.t, "F75", n.Nodes[0].Drain(n.t.Context(), 0))
+
+		publisher, err := identity.IssuePublisher(n.Network, n.Root, "test")
+		requireSuccess(n.t, err)
+		_, err = n.client.RepairNetwork(n.t.Context(), voter.RepairOptions{Publisher: publisher, All: true})
+		requireSuccess(n.t, errors.Join(err, n.Nodes[0].Drain(n.t.Context(), 0)))
 	})
 }

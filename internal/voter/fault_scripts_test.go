@@ -272,6 +272,7 @@ func TestScriptedFaults(t *testing.T) {
 		{"repair_without_a_write_quorum", 12, runRepairWithoutAWriteQuorum},
 		{"repair_after_a_leave_with_an_old_disk", 12, runRepairAfterALeaveWithAnOldDisk},
 		{"joins_on_both_sides", 20, runJoinsOnBothSides},
+		{"restarts_after_joins_on_both_sides", 20, runRestartsAfterJoinsOnBothSides},
 		{"repair_during_founding", 10, runRepairDuringFounding},
 		{"repair_of_a_list_without_inheritance", 10, runRepairOfAListWithoutInheritance},
 		{"overtaken_repair", 25, runOvertakenRepair},

@@ -57,6 +57,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"repair_doubt", "reset.go", "(r.hasAllMarks() || r.probe.selectVoters(seatExpired).isUnanimous())", "true", falseNotFound},
 	{"repair_left", "reset.go", "remaining.isUnanimous() && ", "", falseNotFound},
 	{"derived_new_seat", "maintenance.go", "s.isSeatKnown(r) && r.hasDerivedMergeQuorum()", "r.hasDerivedMergeQuorum()", falseDenial},
+	{"derived_known_seat", "maintenance.go", " && merge.countUnresponsive(seatLeft) < s.quorumSize", "", falseDenial},
 	{"repair_unconfirmed", "reset.go", "return !r.isHealthy && !r.assumesStopped && !r.canRecoverMarks()", "return false", falseDenial},
 	{"repair_reservation", "shard.go", "s.receiveReservation(request.Reservation)", "", falseDenial},
 	{"repair_repeated", "reset.go", "r.probe.list.isCompletable() && ", "", falseNotFound},
@@ -70,7 +71,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 }
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
-var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "first_run", "repair_fence", "repair_doubt", "repair_left", "derived_new_seat", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap"}
+var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "first_run", "repair_fence", "repair_doubt", "repair_left", "derived_new_seat", "derived_known_seat", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap"}
 
 // unconfirmedRepairMutations need derived marks, or repairs in partitions.
 var unconfirmedRepairMutations = []string{"derived_old_disks", "derived_wide"}

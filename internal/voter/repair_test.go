@@ -122,15 +122,21 @@ func runRepairsOnBothSides(c *checker) {
 }
 
 // runJoinsOnBothSides splits 16 voters in halves, and adds 2 nodes to each, one after the other.
-func runJoinsOnBothSides(c *checker) {
+func runJoinsOnBothSides(c *checker) { c.joinOnBothSides(0, 1) }
+
+// joinOnBothSides starts or restarts the recruits with recruitIndexes, in that order, on each side of a partition.
+func (c *checker) joinOnBothSides(recruitIndexes ...int) {
 	c.startHosts(c.hosts[2:18], true)
 	c.splitNetwork(c.hosts[:10])
-	for index := range 2 {
+	for _, index := range recruitIndexes {
 		c.startHosts([]*host{c.hosts[index], c.hosts[18+index]}, false)
 		c.advanceTime(2 * probeInterval)
 	}
 	c.checkNamesOfSides(c.hosts[2], c.hosts[10])
 }
+
+// runRestartsAfterJoinsOnBothSides gives each recruit an open seat without a merge at its start, as an upgraded voter has.
+func runRestartsAfterJoinsOnBothSides(c *checker) { c.joinOnBothSides(0, 0, 1, 1) }
 
 // runRepairBesideManyVoters has a confirmed repair find 10 of 20 voters unable to sync. Those can still deny names.
 func runRepairBesideManyVoters(c *checker) {
