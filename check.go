@@ -99,8 +99,9 @@ type CheckResult struct {
 	ParityErr       error `json:"-"`
 }
 
-// Check has every holder of every chunk of cid, manifests included, return a random block, which
-// must match the chunk's key. Chunks that are short are counted in the result, and are no error.
+// Check has every holder of every chunk of cid, manifests included, read its replica and return a random
+// block, which must match the chunk's key. From a holder of an earlier release it downloads every block.
+// Chunks that are short are counted in the result, and are no error.
 // A root manifest that cannot be fetched is one, because all other chunks are unknown, and so is
 // a chunk that cannot be checked, as when the local node stops.
 func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (CheckResult, error) {

@@ -70,10 +70,9 @@ func (n *Node) rewriteDamagedReplicas(ctx context.Context) {
 func (n *Node) rewriteOrReplaceReplica(ctx context.Context, key chunk.Key) error {
 	if err := n.rewriteReplica(ctx, key); err != nil {
 		// This disk takes no writes, or the other holders withhold the blocks. They can still make a copy.
-		_, repairErr := n.RepairChunk(ctx, key)
-		return errors.Join(err, repairErr)
+		return errors.Join(err, n.repair.ReplaceDamagedReplica(ctx, key))
 	}
-	_, _ = n.CheckChunk(ctx, key) // The holders act on what they find.
+	_, _ = n.repair.SampleChunk(ctx, key) // The holders act on what they find.
 	return nil
 }
 

@@ -17,7 +17,7 @@ func (n *Node) SurveyNetwork(ctx context.Context) (survey.Report, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	s := survey.Survey{
-		Endpoint: n.endpoint, Finder: n.finder, CheckChunk: n.CheckChunk, FetchAuthorization: n.fetchAuthorization,
+		Endpoint: n.endpoint, Finder: n.finder, CheckChunk: n.repair.SampleChunk, FetchAuthorization: n.fetchAuthorization,
 		Random: rand.New(rand.NewPCG(n.config.Seed, uint64(n.config.Now().UnixNano()))),
 	}
 	return s.Run(ctx)

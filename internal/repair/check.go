@@ -30,10 +30,28 @@ var ErrUnrepairable = errors.New("cannot repair the chunk")
 // userGoal is what a check expects, and what a repair on request restores.
 var userGoal = placement.Goal{Count: placement.ReplicaCount, Spreads: true}
 
-// CheckChunk finds the holders of key and has each prove that it has the chunk. An error means that
+// surveyFunc finds and examines the holders of key.
+type surveyFunc func(ctx context.Context, key chunk.Key) (*survey, error)
+
+// sampleHolders is a surveyFunc that transfers one block from each holder, whatever its release.
+func (s *Service) sampleHolders(ctx context.Context, key chunk.Key) (*survey, error) {
+	return s.surveyChunk(ctx, key, fullDepth)
+}
+
+// CheckChunk finds the holders of key and has each prove that it has all of the chunk. An error means that
 // the chunk's health is unknown.
 func (s *Service) CheckChunk(ctx context.Context, key chunk.Key) (Health, error) {
-	v, err := s.surveyChunk(ctx, key, fullDepth)
+	return measureHealth(ctx, key, s.newChunkVerifier().verifyHolders)
+}
+
+// SampleChunk is CheckChunk for background work, which must not transfer replicas outside the repair rate.
+// A holder of an earlier release is Verified by one block.
+func (s *Service) SampleChunk(ctx context.Context, key chunk.Key) (Health, error) {
+	return measureHealth(ctx, key, s.sampleHolders)
+}
+
+func measureHealth(ctx context.Context, key chunk.Key, surveyHolders surveyFunc) (Health, error) {
+	v, err := surveyHolders(ctx, key)
 	if err != nil {
 		return Health{Key: key}, err
 	}
@@ -71,11 +89,21 @@ func (v *survey) getHealth() Health {
 // RepairChunk makes key healthy without waiting for absent holders, and returns its health afterwards.
 // That is also valid with ErrUnrepairable.
 func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error) {
-	v, err := s.surveyChunk(ctx, key, fullDepth)
+	return s.restoreHealth(ctx, key, s.newChunkVerifier().verifyHolders)
+}
+
+// ReplaceDamagedReplica is RepairChunk with the surveys of SampleChunk, for a holder that cannot copy key itself.
+func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) error {
+	_, err := s.restoreHealth(ctx, key, s.sampleHolders)
+	return err
+}
+
+func (s *Service) restoreHealth(ctx context.Context, key chunk.Key, surveyHolders surveyFunc) (Health, error) {
+	v, err := surveyHolders(ctx, key)
 	wasShort := err == nil && !v.getHealth().IsHealthy()
 	for deadline := time.Now().Add(maxRewriteWait); err == nil && s.expectsRewrite(v) && time.Now().Before(deadline); {
 		rpc.Sleep(ctx, repairPollDelay)
-		v, err = s.surveyChunk(ctx, key, fullDepth)
+		v, err = surveyHolders(ctx, key)
 	}
 	for attempt := 0; err == nil; attempt++ {
 		health := v.getHealth()
@@ -85,7 +113,7 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 		case health.IsHealthy():
 			return health, nil
 		case len(sources) > 0 && attempt < maxSourceCount:
-			v, err = s.requestRepair(ctx, v, sources[attempt%len(sources)])
+			v, err = s.requestRepair(ctx, v, sources[attempt%len(sources)], surveyHolders)
 		case health.IsConcentrated:
 			return health, fmt.Errorf("%w %s: no node on another host or subnet took a replica", ErrUnrepairable, key)
 		default:
@@ -102,7 +130,7 @@ func (s *Service) expectsRewrite(v *survey) bool {
 }
 
 // requestRepair asks source for replicas, and surveys the chunk again once it has finished or is overdue.
-func (s *Service) requestRepair(ctx context.Context, before *survey, source wire.Contact) (*survey, error) {
+func (s *Service) requestRepair(ctx context.Context, before *survey, source wire.Contact, surveyHolders surveyFunc) (*survey, error) {
 	key := before.key
 	request := &wire.Repair{Keys: []chunk.Key{key}, ReachableCount: userLevel, TargetCount: placement.ReplicaCount}
 	if source.ID == s.Endpoint.Self.ID {
@@ -116,7 +144,7 @@ func (s *Service) requestRepair(ctx context.Context, before *survey, source wire
 			continue
 		}
 		isFinished := holding != nil || err != nil || time.Since(startTime) > blindRepairWait
-		after, err := s.surveyChunk(ctx, key, fullDepth)
+		after, err := surveyHolders(ctx, key)
 		if isFinished || err != nil || after.getHealth().IsHealthy() {
 			return after, err
 		}

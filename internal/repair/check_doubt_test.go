@@ -2,24 +2,15 @@ package repair_test
 
 import (
 	"bytes"
-	"errors"
 	"io/fs"
 	"os"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
-	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
-	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/repair"
-	"github.com/lumen-archive/lumen/internal/routing"
-	"github.com/lumen-archive/lumen/internal/rpc"
-	"github.com/lumen-archive/lumen/internal/transport"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 func TestOwnOutageMakesNoChunkShort(t *testing.T) {
@@ -83,42 +74,5 @@ func TestOverloadedHolderIsVerifiedOnlyAfterReadingItsReplica(t *testing.T) {
 			})
 		}
 		checks.Wait()
-	})
-}
-
-func TestFirstReleaseHolderIsVerifiedOnlyWithAnIntactReplica(t *testing.T) {
-	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
-		data := n.MakeData(2 * chunk.BlockSize)
-		saved, signers := n.Save(n.client, data)
-		_, hashes := chunk.HashBlocks(data)
-		data[0] ^= 1
-
-		// The holder returns as one that ignores queries, with one of its two blocks damaged.
-		requireSuccess(n.t, signers[0].Close())
-		member := n.CreateMember(nodetest.Options{})
-		record := identity.Record{Capabilities: uint64(wire.GetTypes(wire.LatestVersion)), Weight: 1, Address: member.GetAddress()}
-		self := rpc.NewSelf(n.Network.ID, signers[0].Key, record, time.Now())
-		endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, routing.NeighborhoodSize), wire.LatestVersion, transport.Config{Conn: member.Host})
-		requireSuccess(n.t, err)
-		defer endpoint.Close()
-		rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
-		rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Repair) { request.Reply(&wire.Accept{}) })
-		rpc.Handle(endpoint, func(request *rpc.Request, get *wire.Get) {
-			blockBytes, hashBytes := get.GetBodyLayout(len(data))
-			body := slices.Concat(data[int(get.FirstBlock)*chunk.BlockSize:][:blockBytes], hashes[:hashBytes])
-			request.Send(wire.EncodeWithBody(&wire.Data{Size: uint32(len(data))}, body, transport.ClassRead))
-		})
-		endpoint.Serve()
-		checker := signers[1]
-		_, err = endpoint.CallWithBody(n.t.Context(), wire.Contact{ID: checker.Key.Public().ID(), Key: checker.Key.Public(), Address: checker.GetAddress()}, wire.Encode(&wire.Ping{}), new(wire.Pong), 0)
-		requireSuccess(n.t, err)
-
-		var violation error
-		for attempt := 0; attempt < 60 && violation == nil; attempt++ {
-			if health, _ := checker.CheckChunk(n.t.Context(), saved.Key); slices.Contains(health.Holders, repair.Holder{ID: self.ID, Status: repair.Verified}) {
-				violation = errors.New("a damaged replica is verified")
-			}
-		}
-		knownbug.ExpectFailure(n.t, "K16", violation)
 	})
 }

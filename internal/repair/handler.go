@@ -74,8 +74,10 @@ func (s *Service) replyAfterVerifying(request *rpc.Request, key chunk.Key) {
 		startTime := time.Now()
 		s.verifyStartTime.Store(&startTime)
 		request.ReplyWithin(verifyTimeout, func() wire.Message {
-			_, _, _ = s.Store.Read(key) // The store records a damaged or missing file.
-			return s.describeHolding(key)
+			_, _, err := s.Store.Read(key) // The store records a damaged or missing file.
+			holding := s.describeHolding(key)
+			holding.IsRead = err == nil
+			return holding
 		})
 		s.verifyStartTime.Store(nil)
 		time.Sleep(min(time.Since(startTime), verifyTimeout))

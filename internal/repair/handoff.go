@@ -143,7 +143,7 @@ func (s *Service) replaceOwnReplica(ctx context.Context, key chunk.Key, size int
 	if errors.Is(err, store.ErrCorrupt) {
 		// A damaged replica may have the last copy of some blocks, so the others must replace it.
 		job.Data = nil
-		_, err = s.RepairChunk(ctx, key)
+		err = s.ReplaceDamagedReplica(ctx, key)
 	}
 	if err != nil {
 		return nil, err

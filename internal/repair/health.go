@@ -12,9 +12,9 @@ import (
 type HolderStatus string
 
 const (
-	// Verified means that the holder served a randomly chosen block, which matched the key.
+	// Verified means that the holder or the checker has read the whole replica, and that the served blocks matched the key.
 	Verified HolderStatus = "verified"
-	// Busy means that the holder is alive, but served no block in time.
+	// Busy means that the holder is alive, but did not complete its proof in time.
 	Busy HolderStatus = "busy"
 	// Unreachable means that the holder did not answer, or that it cannot read its disk.
 	Unreachable HolderStatus = "unreachable"

@@ -41,7 +41,9 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 	defer cancel()
 	hasAnswered := false
 	s.router.TryRoutes(routeCtx, holder.contact, depth > claimDepth, func(route wire.Contact) bool {
+		queryTime := time.Now()
 		holding, err := s.queryHolder(routeCtx, route, &wire.Repair{Query: &key, Verify: depth == fullDepth})
+		isAnswerLate := time.Since(queryTime) >= verifyTimeout
 		_, isBusy := rpc.GetRetryAfter(err)
 		switch {
 		case err != nil && !rpc.IsAnsweredBy(route, err):
@@ -50,6 +52,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 			holder.status = Busy
 		case err == nil:
 			holder.examination = s.examineReplica(ctx, route, key, holding, depth)
+			holder.isAnswerLate = isAnswerLate
 			// The first release is busy for as long as its disk hangs, which only its probes show.
 			if holding == nil && holder.status == Busy && depth < fullDepth && s.presence.isAbsent(route.Key) {
 				holder.status = Unreachable
@@ -80,9 +83,9 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 		if result.status != Verified {
 			return result
 		}
-		result = s.requestProof(ctx, route, key, result.size)
-		result.claimsReplica = true
-		return result
+		proof := s.requestProof(ctx, route, key, result.size)
+		proof.claimsReplica, proof.unconfirmedSize = true, result.size
+		return proof
 	case !holding.HasReplica:
 		return examination{status: Missing, hasDenied: true, coholders: holding.Coholders}
 	case holding.IsDamaged:
@@ -90,7 +93,11 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 	case depth == claimDepth || holding.IsUnread:
 		return examination{status: Busy, claimsReplica: true, coholders: holding.Coholders}
 	}
-	result := s.requestProof(ctx, route, key, int(min(holding.Size, chunk.MaxSize)))
+	size := int(min(holding.Size, chunk.MaxSize))
+	result := s.requestProof(ctx, route, key, size)
+	if !holding.IsRead {
+		result.unconfirmedSize = size
+	}
 	result.claimsReplica = true
 	result.coholders = holding.Coholders
 	result.isCopying = holding.IsCopying && result.status == Verified

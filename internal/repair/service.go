@@ -36,6 +36,8 @@ type Dependencies struct {
 	Logger   *slog.Logger
 	// IsTakenDown reports whether holders may withhold blocks of a chunk.
 	IsTakenDown func(chunk.Key) bool
+	// IsBlockTakenDown reports whether they withhold the block from byte start to byte end.
+	IsBlockTakenDown func(key chunk.Key, start, end int) bool
 
 	// A client has a nil Store, and needs none of the rest.
 	Store    *store.Store
@@ -77,7 +79,8 @@ type Service struct {
 	router *lookup.Router
 	proofs *semaphore.Weighted
 	// absences has the time at which a check confirmed that a holder does not answer.
-	absences *lru.Cache[identity.NodeID, time.Time]
+	absences       *lru.Cache[identity.NodeID, time.Time]
+	transferQueues *lru.Cache[identity.NodeID, *transferQueue]
 
 	presence    *presenceTracker
 	coholders   coholderIndex
@@ -112,6 +115,7 @@ func New(config Config, dependencies Dependencies) *Service {
 		router: lookup.NewRouter(dependencies.Finder), proofs: semaphore.NewWeighted(maxConcurrentProofs),
 	}
 	s.absences, _ = lru.New[identity.NodeID, time.Time](maxAbsenceCount) // Only a size below 1 is an error.
+	s.transferQueues, _ = lru.New[identity.NodeID, *transferQueue](maxTransferQueues)
 	if s.Store == nil {
 		return s
 	}

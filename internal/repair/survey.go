@@ -33,6 +33,10 @@ type examination struct {
 	status HolderStatus
 	// size is the chunk's size according to a Verified holder.
 	size int
+	// unconfirmedSize is the size of a replica whose holder has not confirmed a read of all of it, or else 0.
+	unconfirmedSize int
+	// isAnswerLate means that the query took verifyTimeout, after which the second release answers without a read.
+	isAnswerLate bool
 	// hasDenied means that the node says it has no replica, so that it can take one.
 	hasDenied bool
 	coholders wire.Contacts

@@ -269,7 +269,12 @@ func (s *Service) Withholds(key chunk.Key, start, end int) bool {
 	if getDenylist := s.getDenylist.Load(); getDenylist != nil && (*getDenylist)().Overlaps(key, start, end) {
 		return true
 	}
-	return s.getSet().blocked.CoversBlock(key, start, end)
+	return s.IsBlockTakenDown(key, start, end)
+}
+
+// IsBlockTakenDown is Withholds without the denylist. s may be nil.
+func (s *Service) IsBlockTakenDown(key chunk.Key, start, end int) bool {
+	return s != nil && s.getSet().blocked.CoversBlock(key, start, end)
 }
 
 // IsTakenDown reports whether a takedown names any part of a chunk. s may be nil.

@@ -43,6 +43,8 @@ type Holding struct {
 	IsCopying bool `cbor:"12,keyasint,omitempty"`
 	// IsUnread means that the sender had no time for the read that Repair.Verify asks for.
 	IsUnread bool `cbor:"14,keyasint,omitempty"`
+	// IsRead means that the sender has completed that read without an error. Earlier releases set neither field.
+	IsRead bool `cbor:"15,keyasint,omitempty"`
 }
 
 // Type implements Message.

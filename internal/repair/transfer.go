@@ -1,0 +1,210 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// maxStalledAttempts is the number of consecutive attempts without progress after which a holder is Busy.
+	maxStalledAttempts = 3
+	// targetRangeDuration sizes each range from the rate of the previous one, far below proofTimeout on any link.
+	targetRangeDuration = 2 * time.Second
+	maxTransferQueues   = 4096
+)
+
+// transferQueue serializes the transfers from one holder, which would reject concurrent ones as busy.
+type transferQueue struct {
+	lock *semaphore.Weighted
+	// progressTime is when a range last arrived, and timeoutTime when a request was last unanswered.
+	progressTime, timeoutTime atomic.Pointer[time.Time]
+}
+
+func (s *Service) getTransferQueue(id identity.NodeID) *transferQueue {
+	queue := &transferQueue{lock: semaphore.NewWeighted(1)}
+	if known, isKnown, _ := s.transferQueues.PeekOrAdd(id, queue); isKnown {
+		return known
+	}
+	return queue
+}
+
+func isSetAfter(eventTime *atomic.Pointer[time.Time], startTime time.Time) bool {
+	loaded := eventTime.Load()
+	return loaded != nil && loaded.After(startTime)
+}
+
+// chunkVerifier surveys a chunk for a user. A holder of an earlier release does not state whether it has read its
+// replica, so that replica is transferred, once for all surveys of one chunkVerifier.
+type chunkVerifier struct {
+	*Service
+	transfers map[identity.NodeID]*replicaTransfer
+}
+
+func (s *Service) newChunkVerifier() *chunkVerifier {
+	return &chunkVerifier{Service: s, transfers: make(map[identity.NodeID]*replicaTransfer)}
+}
+
+// verifyHolders is a surveyFunc. After an interrupted transfer it repeats the survey, which finds another
+// route, and distinguishes a failure of the holder from one of a relay or of this node's link.
+func (c *chunkVerifier) verifyHolders(ctx context.Context, key chunk.Key) (*survey, error) {
+	for {
+		startTime := time.Now()
+		v, err := c.sampleHolders(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		var attempts sync.WaitGroup
+		var needsRetry atomic.Bool
+		for index, holder := range v.holders {
+			if !c.needsTransfer(holder, startTime) {
+				continue
+			}
+			transfer := c.transfers[holder.contact.ID]
+			if transfer == nil {
+				transfer = &replicaTransfer{Service: c.Service, key: key, size: holder.unconfirmedSize}
+				c.transfers[holder.contact.ID] = transfer
+			}
+			attempts.Go(func() {
+				if !transfer.updateHolder(ctx, &v.holders[index]) {
+					needsRetry.Store(true)
+				}
+			})
+		}
+		attempts.Wait()
+		// False lists of co-holders could name new nodes in every survey.
+		if !needsRetry.Load() || ctx.Err() != nil || len(c.transfers) > maxSurveyedHolders {
+			return v, context.Cause(ctx)
+		}
+	}
+}
+
+// needsTransfer includes a Busy holder whose transfer has begun, or that has served this node's other transfers
+// during the survey that began at startTime.
+func (c *chunkVerifier) needsTransfer(holder surveyedHolder, startTime time.Time) bool {
+	switch {
+	case holder.unconfirmedSize == 0:
+		return false
+	case holder.status == Verified:
+		return holder.unconfirmedSize > chunk.BlockSize || holder.isWithheld
+	case holder.status == Busy:
+		return c.transfers[holder.contact.ID] != nil || isSetAfter(&c.getTransferQueue(holder.contact.ID).progressTime, startTime)
+	}
+	return false
+}
+
+// replicaTransfer verifies and discards the blocks of one holder's replica, whose size is that holder's claim.
+type replicaTransfer struct {
+	*Service
+	key    chunk.Key
+	size   int
+	hashes []byte
+	// nextBlock is the index of the first block that is neither verified nor taken down.
+	nextBlock           int
+	stalledAttemptCount int
+}
+
+func (t *replicaTransfer) isComplete() bool { return t.nextBlock >= chunk.CountBlocks(t.size) }
+
+// updateHolder resumes the transfer, sets the status of holder, and reports whether that status is final.
+func (t *replicaTransfer) updateHolder(ctx context.Context, holder *surveyedHolder) (isFinal bool) {
+	firstBlock := t.nextBlock
+	result := t.readRemainingBlocks(ctx, *holder)
+	holder.status, holder.size = result.status, t.size
+	holder.isWithheld = holder.isWithheld || result.isWithheld
+	isStalled := result.status == Busy || result.status == Unreachable && !result.isWithheld
+	isRelayedDenial := result.hasDenied && holder.contact.Via != nil
+	if !isStalled && !isRelayedDenial {
+		holder.hasDenied = result.hasDenied
+		return true
+	}
+	holder.status = Busy
+	if t.stalledAttemptCount++; t.nextBlock > firstBlock {
+		t.stalledAttemptCount = 0
+	}
+	return t.stalledAttemptCount >= maxStalledAttempts
+}
+
+func (t *replicaTransfer) readRemainingBlocks(ctx context.Context, holder surveyedHolder) examination {
+	if t.isComplete() {
+		return examination{status: Verified}
+	}
+	queue, enqueueTime := t.getTransferQueue(holder.contact.ID), time.Now()
+	if queue.lock.Acquire(ctx, 1) != nil {
+		return examination{status: Busy}
+	}
+	defer queue.lock.Release(1)
+	// The transfers that are queued for a failed holder must not each wait for a timeout in sequence.
+	if isSetAfter(&queue.timeoutTime, enqueueTime) {
+		if isSetAfter(&queue.progressTime, enqueueTime) {
+			t.stalledAttemptCount = 0
+		}
+		return examination{status: Busy}
+	}
+	for blockCount := 1; !t.isComplete(); {
+		startTime, firstBlock := time.Now(), t.nextBlock
+		switch result := t.readRange(ctx, holder.contact, blockCount); {
+		case result.status != Verified:
+			if result.hasTimedOut && ctx.Err() == nil {
+				queue.timeoutTime.Store(new(time.Now()))
+			}
+			return result
+		case !result.isWithheld:
+			queue.progressTime.Store(new(time.Now()))
+			targetCount := time.Duration(t.nextBlock-firstBlock) * targetRangeDuration / max(time.Since(startTime), time.Millisecond)
+			blockCount = max(min(int(targetCount), 4*blockCount, wire.MaxRangeBlocks), 1)
+		case blockCount > 1:
+			blockCount = 1 // The range can begin with blocks that the holder serves.
+		case holder.isAnswerLate:
+			return examination{status: Busy} // Only the holder's own read covers withheld blocks.
+		default:
+			t.skipWithheldBlocks()
+		}
+	}
+	return examination{status: Verified}
+}
+
+// skipWithheldBlocks advances nextBlock past a rejected block, and the following ones that are taken down.
+func (t *replicaTransfer) skipWithheldBlocks() {
+	for t.nextBlock++; !t.isComplete(); t.nextBlock++ {
+		if start := t.nextBlock * chunk.BlockSize; !t.IsBlockTakenDown(t.key, start, min(start+chunk.BlockSize, t.size)) {
+			return
+		}
+	}
+}
+
+// readRange requests blockCount blocks from nextBlock, and advances that past those that match the key.
+func (t *replicaTransfer) readRange(ctx context.Context, route wire.Contact, blockCount int) examination {
+	request := &wire.Get{Key: t.key, FirstBlock: uint16(t.nextBlock), BlockCount: uint16(blockCount), Hashes: t.hashes == nil}
+	blockBytes, hashBytes := request.GetBodyLayout(t.size)
+	t.Endpoint.Transport.DownloadCap.Wait(ctx, blockBytes+hashBytes)
+	result, body := t.requestBlocks(ctx, route, request, blockBytes+hashBytes)
+	if result.status != Verified || result.isWithheld {
+		return result
+	}
+	// A holder under load shortens the range.
+	if blockBytes = len(body) - hashBytes; blockBytes <= 0 {
+		return examination{status: Missing}
+	}
+	if hashBytes > 0 {
+		if !chunk.VerifyHashes(t.key, body[blockBytes:]) {
+			return examination{status: Missing}
+		}
+		t.hashes = slices.Clone(body[blockBytes:])
+	}
+	for block := range slices.Chunk(body[:blockBytes], chunk.BlockSize) {
+		if !chunk.VerifyBlock(t.key, t.hashes, t.nextBlock, block) {
+			return examination{status: Missing}
+		}
+		t.nextBlock++
+	}
+	return result
+}

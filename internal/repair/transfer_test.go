@@ -1,0 +1,202 @@
+package repair_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/takedown"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const legacyReplicaSize = 40*chunk.BlockSize + 100
+
+// legacyHolder emulates a holder of an earlier release that never reads its replica, and shortens ranges to 3 blocks.
+type legacyHolder struct {
+	release    int
+	queryDelay time.Duration
+	// filterGet, if set, returns the rejection of a request for the blocks from firstBlock up to endBlock, or nil.
+	filterGet func(firstBlock, endBlock int) wire.Message
+	// corruptOffset, if not 0, is the offset of a byte that it serves inverted.
+	corruptOffset int
+	servedBytes   atomic.Int64
+
+	key             chunk.Key
+	id              identity.NodeID
+	member, checker *nodetest.Member
+}
+
+// startLegacyHolder saves a chunk, and replaces one of its signers with h.
+func (n *network) startLegacyHolder(h *legacyHolder) {
+	data := n.MakeData(legacyReplicaSize)
+	saved, signers := n.Save(n.client, data)
+	_, hashes := chunk.HashBlocks(data)
+	if data = slices.Clone(data); h.corruptOffset > 0 {
+		data[h.corruptOffset] ^= 0xff
+	}
+	requireSuccess(n.t, signers[0].Close())
+	h.key, h.id, h.member, h.checker = saved.Key, signers[0].Key.Public().ID(), n.CreateMember(nodetest.Options{}), signers[1]
+	record := identity.Record{Capabilities: uint64(wire.GetTypes(wire.LatestVersion)), Weight: 1, Address: h.member.GetAddress()}
+	self := rpc.NewSelf(n.Network.ID, signers[0].Key, record, time.Now())
+	endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, routing.NeighborhoodSize), wire.LatestVersion, transport.Config{Conn: h.member.Host})
+	requireSuccess(n.t, err)
+	n.t.Cleanup(func() { _ = endpoint.Close() })
+	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
+	rpc.Handle(endpoint, h.handleRepair)
+	rpc.Handle(endpoint, func(request *rpc.Request, get *wire.Get) { h.handleGet(request, get, data, hashes) })
+	endpoint.Serve()
+	checker := wire.Contact{ID: h.checker.Key.Public().ID(), Key: h.checker.Key.Public(), Address: h.checker.GetAddress()}
+	requireSuccess(n.t, endpoint.Call(n.t.Context(), checker, &wire.Ping{}, new(wire.Pong)))
+}
+
+func (h *legacyHolder) handleRepair(request *rpc.Request, message *wire.Repair) {
+	if h.release == 1 || message.Query == nil {
+		request.Reply(&wire.Accept{})
+		return
+	}
+	request.Go(func() {
+		time.Sleep(h.queryDelay)
+		request.Reply(&wire.Holding{HasReplica: true, Size: legacyReplicaSize})
+	})
+}
+
+func (h *legacyHolder) handleGet(request *rpc.Request, get *wire.Get, data, hashes []byte) {
+	if h.filterGet != nil && get.BlockCount > 0 {
+		if rejection := h.filterGet(int(get.FirstBlock), int(get.FirstBlock+get.BlockCount)); rejection != nil {
+			request.Reply(rejection)
+			return
+		}
+	}
+	get.BlockCount = min(get.BlockCount, 3)
+	blockBytes, hashBytes := get.GetBodyLayout(len(data))
+	h.servedBytes.Add(int64(blockBytes))
+	body := slices.Concat(data[int(get.FirstBlock)*chunk.BlockSize:][:blockBytes], hashes[:hashBytes])
+	request.Send(wire.EncodeWithBody(&wire.Data{Size: uint32(len(data)), BlockCount: get.BlockCount}, body, transport.ClassRead))
+}
+
+// assertHolderStatus retries after a failed lookup, as Client.Check does.
+func (n *network) assertHolderStatus(h *legacyHolder, expected repair.HolderStatus) {
+	n.t.Helper()
+	health, err := h.checker.CheckChunk(n.t.Context(), h.key)
+	for deadline := time.Now().Add(download.DefaultTimeout); errors.Is(err, download.ErrTimeout) && time.Now().Before(deadline); {
+		time.Sleep(time.Second)
+		health, err = h.checker.CheckChunk(n.t.Context(), h.key)
+	}
+	requireSuccess(n.t, err)
+	index := slices.IndexFunc(health.Holders, func(holder repair.Holder) bool { return holder.ID == h.id })
+	if actual := health.Holders[index].Status; actual != expected {
+		n.t.Fatalf("the holder of release %d is %s, expected %s", h.release, actual, expected)
+	}
+}
+
+func TestEarlierReleaseHolderIsVerifiedOnlyWithAnIntactReplica(t *testing.T) {
+	for release := 1; release <= 2; release++ {
+		for _, corruptOffset := range []int{1, legacyReplicaSize - 1} {
+			t.Run(fmt.Sprintf("release=%d/offset=%d", release, corruptOffset), func(t *testing.T) {
+				runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+					holder := &legacyHolder{release: release, corruptOffset: corruptOffset}
+					n.startLegacyHolder(holder)
+					for range 60 {
+						n.assertHolderStatus(holder, repair.Missing)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestCheckTransfersOnlyUnconfirmedReplicas(t *testing.T) {
+	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+		holder := &legacyHolder{release: 2}
+		n.startLegacyHolder(holder)
+		n.assertHolderStatus(holder, repair.Verified)
+		if byteCount := holder.servedBytes.Load(); byteCount <= legacyReplicaSize || byteCount > legacyReplicaSize+chunk.BlockSize {
+			n.t.Errorf("the holder of release 2 served %d bytes, expected %d and one block", byteCount, legacyReplicaSize)
+		}
+		for index, member := range n.Nodes {
+			if member.Key.Public().ID() != holder.id && member.GetStatus().ServedBytes > chunk.BlockSize {
+				n.t.Errorf("node %d served %d bytes, expected at most one block", index, member.GetStatus().ServedBytes)
+			}
+		}
+	})
+}
+
+func TestInterruptedTransferIsNoEvidenceOfDamage(t *testing.T) {
+	for _, test := range []struct {
+		fault    string
+		duration time.Duration
+		expected repair.HolderStatus
+	}{
+		{"busy", 5 * time.Second, repair.Verified},
+		{"busy", time.Hour, repair.Busy},
+		{"checker outage", 7 * time.Second, repair.Verified},
+		{"holder outage", time.Hour, repair.Unreachable},
+	} {
+		t.Run(fmt.Sprint(test.fault, "/", test.duration), func(t *testing.T) {
+			runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+				holder := &legacyHolder{release: 1}
+				var hasStarted, isBusy atomic.Bool
+				holder.filterGet = func(int, int) wire.Message {
+					if holder.servedBytes.Load() > legacyReplicaSize/2 && !hasStarted.Swap(true) {
+						setFault := map[string]func(bool){"busy": isBusy.Store, "checker outage": holder.checker.SetCutOff, "holder outage": holder.member.SetCutOff}[test.fault]
+						setFault(true)
+						time.AfterFunc(test.duration, func() { setFault(false) })
+					}
+					if isBusy.Load() {
+						return wire.NewBusy(time.Second)
+					}
+					return nil
+				}
+				n.startLegacyHolder(holder)
+				n.assertHolderStatus(holder, test.expected)
+				if test.expected == repair.Verified && holder.servedBytes.Load() < legacyReplicaSize {
+					n.t.Errorf("the holder is verified after %d of %d bytes", holder.servedBytes.Load(), legacyReplicaSize)
+				}
+			})
+		})
+	}
+}
+
+func TestTransferCoversTheBlocksAroundATakedown(t *testing.T) {
+	const firstWithheld, endWithheld = 10, 30
+	for name, test := range map[string]struct {
+		corruptOffset int
+		queryDelay    time.Duration
+		expected      repair.HolderStatus
+	}{
+		"intact":         {expected: repair.Verified},
+		"corrupt before": {corruptOffset: firstWithheld*chunk.BlockSize - 1, expected: repair.Missing},
+		"corrupt after":  {corruptOffset: endWithheld * chunk.BlockSize, expected: repair.Missing},
+		"late answer":    {queryDelay: 3 * time.Second, expected: repair.Busy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+				holder := &legacyHolder{release: 2, corruptOffset: test.corruptOffset, queryDelay: test.queryDelay}
+				holder.filterGet = func(firstBlock, endBlock int) wire.Message {
+					if firstBlock < endWithheld && endBlock > firstWithheld {
+						return &wire.Reject{Reason: wire.ReasonBlocked}
+					}
+					return nil
+				}
+				n.startLegacyHolder(holder)
+				moderator, err := identity.IssueModerator(n.Network, n.Root, "moderator")
+				requireSuccess(n.t, err)
+				statement := takedown.Statement{Ranges: takedown.Ranges{takedown.NewRange(holder.key, firstWithheld*chunk.BlockSize, endWithheld*chunk.BlockSize)}}
+				_, err = holder.checker.PublishTakedowns(n.t.Context(), statement.Subject, []takedown.Signed{statement.Sign(n.Network.ID, moderator)})
+				requireSuccess(n.t, err)
+				n.assertHolderStatus(holder, test.expected)
+			})
+		})
+	}
+}
