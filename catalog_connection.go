@@ -51,6 +51,9 @@ type takedownArguments struct {
 type blocklistUpdate struct {
 	Digest  uint64
 	Blocked []takedown.Ranges
+	// IsIncomplete means that most of the node's peers have other statements. The node may already have used
+	// most of a takedown's minute, so maxRemoteBlocklistAge does not apply.
+	IsIncomplete bool
 }
 
 func (n *Node) addCatalogHandlers(handlers map[string]control.Handler) map[string]control.Handler {
@@ -70,18 +73,21 @@ func (n *Node) addCatalogHandlers(handlers map[string]control.Handler) map[strin
 		methodTakedowns: control.NewHandler(func(ctx context.Context, arguments takedownArguments, _ []byte) (takedown.Active, error) {
 			return n.node.PublishTakedowns(ctx, arguments.Subject, arguments.Statements)
 		}),
-		methodBlocked: control.NewHandler(func(ctx context.Context, digest uint64, _ []byte) (update blocklistUpdate, err error) {
-			if _, err := n.node.GetBlocked(ctx); err != nil { // The node's own set may be outdated.
-				return update, err
-			}
-			update.Digest = n.node.GetTakedownDigest()
-			if update.Digest != digest {
-				update.Blocked, err = n.node.GetBlocked(ctx)
-			}
-			return update, err
-		}),
+		methodBlocked: control.NewHandler(n.getBlocklistUpdate),
 	})
 	return handlers
+}
+
+func (n *Node) getBlocklistUpdate(ctx context.Context, digest uint64, _ []byte) (update blocklistUpdate, err error) {
+	if _, err := n.node.GetBlocked(ctx); err != nil { // The node's own set may be outdated.
+		return update, err
+	}
+	update.IsIncomplete = n.node.LacksTakedowns()
+	update.Digest = n.node.GetTakedownDigest()
+	if update.Digest != digest {
+		update.Blocked, err = n.node.GetBlocked(ctx)
+	}
+	return update, err
 }
 
 func (b remoteBackend) FetchAuthorization(ctx context.Context, root manifest.Link) (identity.Authorization, error) {
@@ -128,7 +134,7 @@ func (b remoteBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error
 	switch {
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
-	case errors.Is(err, ErrNoNode) && time.Since(refreshTime) < maxRemoteBlocklistAge:
+	case errors.Is(err, ErrNoNode) && !current.IsIncomplete && time.Since(refreshTime) < maxRemoteBlocklistAge:
 		return current.Blocked, nil
 	case errors.Is(err, takedown.ErrArriving): // Only one sentinel crosses the socket.
 		return nil, fmt.Errorf("%w: %w", ErrTimeout, takedown.ErrArriving)
@@ -137,7 +143,7 @@ func (b remoteBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error
 	case err != nil:
 		return nil, fmt.Errorf("%w that reports takedowns: %s", ErrNoNode, err.Error())
 	case update.Digest == current.Digest:
-		update = current
+		update.Blocked = current.Blocked
 	}
 	list.mutex.Lock()
 	defer list.mutex.Unlock()

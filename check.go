@@ -32,7 +32,7 @@ type CheckOptions struct {
 	// OnChunk, if set, receives each chunk's final state, and OnParityChunk that of each other chunk that
 	// the content's parity consists of or covers. No two calls overlap.
 	OnChunk, OnParityChunk func(ChunkHealth)
-	// OnFile, if set, receives each file that is not empty, after all chunks.
+	// OnFile, if set, receives each file that is not empty and each unreadable entry, after all chunks.
 	OnFile func(FileHealth)
 }
 
@@ -87,7 +87,7 @@ type CheckResult struct {
 	// RestoredCount is the part of RepairedCount that was reconstructed from parity.
 	RestoredCount int `json:"restored_count"`
 
-	// FileCount is the number of files that are not empty, and MinMargin their lowest margin.
+	// FileCount is the number of entries of [CheckOptions.OnFile], and MinMargin their lowest margin.
 	FileCount           int `json:"file_count"`
 	MinMargin           int `json:"min_margin"`
 	UnreadableFileCount int `json:"unreadable_file_count"`
@@ -184,11 +184,15 @@ func (k *checker) restoreChunk(ctx context.Context, audited files.AuditedChunk, 
 	return health
 }
 
-// rebuildAndSave prefers the authorization of the original publisher, which parity has kept.
+// rebuildAndSave prefers the authorization of the original publisher, which parity or the provider records have kept.
 func (k *checker) rebuildAndSave(ctx context.Context, audited files.AuditedChunk) (SavedChunk, error) {
 	data, authorization, err := audited.Rebuild(ctx)
 	if err != nil {
 		return SavedChunk{}, err
+	}
+	if authorization == nil && k.options.Publisher == nil && !k.client.network.Open {
+		// The parity metadata is lost too. After an error, the save reports that a key is required.
+		authorization, _ = k.client.backend.FindRecordedAuthorization(ctx, audited.Key)
 	}
 	// Only the nodes know whether a key is revoked: the network file may be older than the revocation.
 	saved, err := k.client.backend.SaveAuthorizedChunk(ctx, data, authorization)
@@ -227,12 +231,11 @@ func (c *Client) checkChunk(ctx context.Context, key ChunkKey, repairs bool) (Ch
 	if repairs {
 		check = c.backend.RepairChunk
 	}
-	deadline := time.Now().Add(cmp.Or(c.timeout, download.DefaultTimeout))
 	state, firstErr := check(ctx, key)
 	if firstErr != nil {
 		// This gives the state after a failed repair, and keeps one failed lookup from ending a long check.
 		var err error
-		if state, err = c.retryCheck(ctx, key, deadline); err != nil {
+		if state, err = c.retryCheck(ctx, key); err != nil {
 			return ChunkHealth{}, err
 		}
 	}
@@ -249,8 +252,10 @@ func (c *Client) checkChunk(ctx context.Context, key ChunkKey, repairs bool) (Ch
 	return health, nil
 }
 
-// retryCheck checks key at least once, and repeats that after each timeout until deadline.
-func (c *Client) retryCheck(ctx context.Context, key ChunkKey, deadline time.Time) (repair.Health, error) {
+// retryCheck checks key at least once, and repeats that after each ErrTimeout until the client's timeout.
+// That excludes the first attempt, which can have waited for the download cap or transferred replicas.
+func (c *Client) retryCheck(ctx context.Context, key ChunkKey) (repair.Health, error) {
+	deadline := time.Now().Add(cmp.Or(c.timeout, download.DefaultTimeout))
 	for {
 		health, err := c.backend.CheckChunk(ctx, key)
 		if !errors.Is(err, ErrTimeout) || time.Now().After(deadline) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/repair"
@@ -100,6 +101,29 @@ func TestCheckRetriesTheParitySearchUntilItsTimeout(t *testing.T) {
 			if result, err := client.Check(t.Context(), a.cid, CheckOptions{}); !errors.Is(err, expected) || (err == nil && result.MinMargin != 1) {
 				t.Errorf("outage of %v: margin %d with error %v, expected error %v, and margin 1 on success", outage, result.MinMargin, err, expected)
 			}
+		}
+	})
+}
+
+func TestCheckTimeoutExcludesTheWaitForTheDownloadCap(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		// At this rate, 16 other surveys delay those of the check by about 140 s, into an outage of 80 s.
+		member := a.AddClient(nodetest.Options{Config: node.Config{DownloadRate: 16_000}})
+		var checkCount atomic.Int32
+		scheduleOutage := func() {
+			if checkCount.Add(1) == 1 {
+				for range 16 {
+					go func() { _, _ = member.CheckChunk(t.Context(), a.cid.Key) }()
+				}
+				time.AfterFunc(125*time.Second, func() { member.SetCutOff(true) })
+				time.AfterFunc(205*time.Second, func() { member.SetCutOff(false) })
+			}
+			time.Sleep(time.Second)
+		}
+		client := newClient(a.Network, timeoutBackend{backend: member.Node, timesOut: func(ChunkKey) bool { return false }, beforeCheck: scheduleOutage}, 2*time.Minute)
+		result, err := client.Check(t.Context(), a.cid, CheckOptions{})
+		if err != nil || result.ShortCount > 0 || int(checkCount.Load()) <= result.ChunkCount {
+			t.Errorf("got %+v and error %v after %d attempts, expected a successful retry", result, err, checkCount.Load())
 		}
 	})
 }

@@ -52,6 +52,7 @@ type backend interface {
 	catalogBackend
 	SaveAuthorizedChunk(context.Context, []byte, identity.Authorization) (SavedChunk, error)
 	RestoreChunk(context.Context, []byte, identity.Authorization) (SavedChunk, error)
+	FindRecordedAuthorization(context.Context, ChunkKey) (identity.Authorization, error)
 	CheckSpace(ctx context.Context, size int64) error
 	CheckChunk(context.Context, ChunkKey) (repair.Health, error)
 	RepairChunk(context.Context, ChunkKey) (repair.Health, error)

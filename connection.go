@@ -28,6 +28,8 @@ const (
 	methodRestore       = "restore"
 	methodRevocations   = "revocations"
 	methodRevocationSet = "revocation_set"
+
+	methodRecordedAuthorization = "recorded_authorization"
 )
 
 func (n *Node) buildHandlers() map[string]control.Handler {
@@ -58,6 +60,9 @@ func (n *Node) buildHandlers() map[string]control.Handler {
 		}),
 		methodRestore: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (SavedChunk, error) {
 			return n.node.RestoreChunk(ctx, data, authorization)
+		}),
+		methodRecordedAuthorization: control.NewHandler(func(ctx context.Context, key ChunkKey, _ []byte) (identity.Authorization, error) {
+			return n.node.FindRecordedAuthorization(ctx, key)
 		}),
 		methodConfirms:      control.NewHandler(func(context.Context, any, []byte) (any, error) { return nil, nil }),
 		methodRevocationSet: control.NewHandler(func(context.Context, any, []byte) ([]byte, error) { return n.node.GetRevocationSet().Encode(), nil }),
@@ -160,6 +165,10 @@ func (b remoteBackend) SaveAuthorizedChunk(ctx context.Context, data []byte, aut
 
 func (b remoteBackend) RestoreChunk(ctx context.Context, data []byte, authorization identity.Authorization) (SavedChunk, error) {
 	return callNode[SavedChunk](ctx, b.Client, methodRestore, authorization, data)
+}
+
+func (b remoteBackend) FindRecordedAuthorization(ctx context.Context, key ChunkKey) (identity.Authorization, error) {
+	return callNode[identity.Authorization](ctx, b.Client, methodRecordedAuthorization, key, nil)
 }
 
 func (b remoteBackend) CheckSpace(ctx context.Context, size int64) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/control"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
@@ -87,5 +88,30 @@ func TestBlocklistOutlastsOnlyAShortStopOfTheNode(t *testing.T) {
 		if blocked, err := backend.GetBlocked(t.Context()); !errors.Is(err, expectedErr) || err == nil && len(blocked) != 1 {
 			t.Errorf("copy of age %v: %d sets and error %v, expected %v", age, len(blocked), err, expectedErr)
 		}
+	}
+}
+
+func TestBlocklistOfANodeThatLacksTakedownsEndsWithThatNode(t *testing.T) {
+	var update blocklistUpdate
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		member := a.AddNode(nodetest.Options{Link: slowLink})
+		a.WaitUntilReady(member)
+		must(member.GetBlocked(t.Context()))
+		member.SetCutOff(true)
+		a.takeDownWithPadding("a", 1, 120_000)
+		member.SetCutOff(false)
+		time.Sleep(25 * time.Second)
+		if update = must((&Node{node: member.Node}).getBlocklistUpdate(t.Context(), 0, nil)); len(update.Blocked) > 0 {
+			t.Fatal("the node has the takedown, expected its transfer to be in progress")
+		}
+	})
+	backend, server := serveHandlers(t, map[string]control.Handler{
+		methodBlocked: control.NewHandler(func(context.Context, uint64, []byte) (blocklistUpdate, error) { return update, nil }),
+	})
+	must(backend.GetBlocked(t.Context()))
+	must(0, server.Close())
+	backend.blocklist.expiryTime = time.Now()
+	if _, err := backend.GetBlocked(t.Context()); !errors.Is(err, ErrNoNode) {
+		t.Errorf("error %v, expected ErrNoNode", err)
 	}
 }

@@ -54,7 +54,7 @@ type AuditOptions struct {
 	Concurrency int
 	// OmitParity checks only the content's own chunks.
 	OmitParity bool
-	// OnFile receives each file that is not empty, after all chunks.
+	// OnFile receives each file that is not empty and each unreadable entry, after all chunks.
 	OnFile func(FileHealth)
 	// Saver, if set, gets the parity of content whose own is absent or incomplete, as Upload specifies.
 	Saver  Saver
@@ -72,8 +72,10 @@ type auditor struct {
 	slots   *semaphore.Weighted
 	tasks   sync.WaitGroup
 	blocked blocklist
-	// lostManifests belongs to the goroutine of Audit.
-	lostManifests map[chunk.Key]error
+	// lostManifests belongs to the goroutine of Audit. hasUnavailableManifest also covers those that
+	// the cache or parity has supplied.
+	lostManifests          map[chunk.Key]error
+	hasUnavailableManifest bool
 
 	// chunkCounts has the number of the content's chunks in each scope, and is complete when the checks start.
 	chunkCounts map[manifest.CID]int
@@ -85,8 +87,8 @@ type auditor struct {
 }
 
 type auditRecord struct {
-	ref      parity.Ref
-	isParity bool
+	ref                  parity.Ref
+	isParity, isManifest bool
 	// scopes has the manifests whose parity can cover the chunk. It is complete when the check starts.
 	scopes []manifest.CID
 	// The state and blocks are set when done is closed. blocks has the readable ones of a chunk that is not available.
@@ -144,6 +146,9 @@ func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) e
 			return err // The manifest is not lost, and the chunks below it have not been checked.
 		}
 	}
+	for _, record := range a.chunks {
+		a.hasUnavailableManifest = a.hasUnavailableManifest || (record.isManifest && !record.IsAvailable)
+	}
 	return a.reportFiles(item)
 }
 
@@ -161,6 +166,7 @@ func (a *auditor) checkContent(item Item) (scopes []manifest.Link, err error) {
 			records = append(records, record)
 		}
 		record.scopes = append(record.scopes, scope)
+		record.isManifest = record.isManifest || link.CID.IsManifest
 		return context.Cause(a.ctx)
 	}}
 	if err := walker.walkRoot(a.ctx, item.Root); err != nil {

@@ -35,17 +35,21 @@ func (a *auditor) reportLostPage(page lostPage) error {
 }
 
 func (a *auditor) reportFile(file Item) error {
-	if file.Content.Size == 0 {
+	if file.Content.Size == 0 && !a.hasUnavailableManifest {
 		return nil
 	}
 	f := &fileAudit{auditor: a, file: file, health: FileHealth{Path: file.Path(), Margin: parity.MaxParityCount}, seen: make(map[nestedContent]bool)}
 	if err := f.addDirectoryManifests(); err != nil {
 		return err
 	}
-	if err := f.addContent(file.Content, 0); err != nil {
-		return err
+	if file.Content.Size > 0 {
+		if err := f.addContent(file.Content, 0); err != nil {
+			return err
+		}
 	}
-	a.OnFile(f.health)
+	if file.Content.Size > 0 || f.health.Margin < 0 {
+		a.OnFile(f.health)
+	}
 	return nil
 }
 

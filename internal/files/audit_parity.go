@@ -142,17 +142,22 @@ func (s *scopeAudit) addAbsentCopies(list *auditedList) {
 	if len(list.copies) >= parity.CopyCount {
 		return
 	}
-	copies, err := list.Encode()
-	if err != nil || !slices.ContainsFunc(copies, func(data []byte) bool { return chunk.Sum(data) == list.copies[0].ref.Key }) {
-		return // Another encoder has written the list.
-	}
-	for _, data := range copies {
+	for _, data := range encodeCopies(list.List, list.copies[0].ref.Key) {
 		record, isNew := s.ensureRecord(parity.Ref{Key: chunk.Sum(data), Size: len(data)}, true)
 		if isNew {
 			s.startRecordCheck(record, data)
 		}
 		list.addCopy(record)
 	}
+}
+
+// encodeCopies returns every copy of list, of which one has knownKey, or none if another encoder has written that.
+func encodeCopies(list *parity.List, knownKey chunk.Key) [][]byte {
+	copies, err := list.Encode()
+	if err != nil || !slices.ContainsFunc(copies, func(data []byte) bool { return chunk.Sum(data) == knownKey }) {
+		return nil
+	}
+	return copies
 }
 
 // loadList returns the first of copies that has a live replica and is valid, or nil. Unlike a reader, it
@@ -360,12 +365,13 @@ func (r *Resolver) rebuildChunk(ctx context.Context, scope manifest.CID, target 
 	return nil, nil, cmp.Or(scan.err, err)
 }
 
-// findAuthorization returns nil if the group's metadata is lost or false.
+// findAuthorization returns nil if the authorizations in the group's metadata are lost or false.
 func (r *Resolver) findAuthorization(ctx context.Context, group parity.Group, index int) identity.Authorization {
-	metadata, err := r.readUnlessMissing(ctx, newRefExtent(group.Metadata, 0, group.Metadata.Size))
+	offset := group.GetHashesOffset(len(group.Members)) // The block hashes before it may be damaged.
+	encoded, err := r.readUnlessMissing(ctx, newRefExtent(group.Metadata, offset, group.Metadata.Size-offset))
 	if err != nil {
 		return nil
 	}
-	authorization, _ := group.FindAuthorization(metadata, index)
+	authorization, _ := group.FindAuthorization(append(make([]byte, offset), encoded...), index)
 	return authorization
 }

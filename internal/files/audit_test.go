@@ -282,3 +282,28 @@ func TestFSAppliesATakedownOfItsRootToACachedParent(t *testing.T) {
 		t.Fatalf("got %v, expected takedown.ErrBlocked", err)
 	}
 }
+
+func TestAuditCountsACachedLostPageWhoseEntriesHaveNoContent(t *testing.T) {
+	store, contents := new(filestest.Store), make(map[string][]byte)
+	for index := range 3000 {
+		contents[fmt.Sprintf("%0200d", index)] = nil
+	}
+	cid, resolver := putContents(t, store, contents), NewResolver(store, 0)
+	if files := must(runAudit(t, resolver, store, cid, "", false)); len(files) > 0 {
+		t.Fatalf("got %d files, expected no readable empty file", len(files))
+	}
+	rootData, _ := store.Get(cid.Key)
+	page := must(manifest.Decode(rootData)).Pages[1]
+	store.Remove(page.Link.CID.Key)
+	for name, resolver := range map[string]*Resolver{"cached": resolver, "uncached": NewResolver(store, 0)} {
+		unreadableCount := 0
+		for _, health := range must(runAudit(t, resolver, store, cid, "", false)) {
+			if health.Margin < 0 && slices.Equal(health.LostChunks, []chunk.Key{page.Link.CID.Key}) {
+				unreadableCount += 1 + health.UnnamedCount
+			}
+		}
+		if unreadableCount != int(page.Totals.EntryCount) {
+			t.Errorf("%s: %d entries are unreadable, expected %d", name, unreadableCount, page.Totals.EntryCount)
+		}
+	}
+}

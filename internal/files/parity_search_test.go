@@ -134,3 +134,35 @@ func TestParityReplacementReportsUnavailableLists(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedParityReplacementSavesTheAbsentCopyOfItsList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 2 << 20
+		store, contents := newModeratedStore(), make(map[string][]byte)
+		for index := range 5 {
+			contents[fmt.Sprint(index)] = getProtectedData()[index*size:][:size]
+		}
+		cid := putContents(t, store, contents)
+		query := parity.Query{Manifest: cid.Key, IsExhaustive: true}
+		query.Known = must(store.FindParityLists(t.Context(), query))
+		store.takeDown(t, cid, "0")
+		replaceParity := func() (int64, error) {
+			return NewResolver(store, 0).ReplaceBlockedParity(t.Context(), cid, store.blocked, store, PutOptions{})
+		}
+		must(replaceParity())
+		absent := must(store.FindParityLists(t.Context(), query))[0]
+		store.Remove(absent.Key)
+
+		store.BeforeSave = func(context.Context, chunk.Key) error { return download.ErrTimeout }
+		if _, err := replaceParity(); !errors.Is(err, download.ErrTimeout) {
+			t.Errorf("got %v while saves fail, expected download.ErrTimeout", err)
+		}
+		store.BeforeSave = nil
+		for _, expectedBytes := range []int{absent.Size, 0} {
+			savedBytes := must(replaceParity())
+			if _, isStored := store.Get(absent.Key); !isStored || savedBytes != int64(expectedBytes) {
+				t.Errorf("saved %d bytes, expected %d; the copy is stored: %t", savedBytes, expectedBytes, isStored)
+			}
+		}
+	})
+}

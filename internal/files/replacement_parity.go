@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -85,13 +86,37 @@ func (b blocklist) listWithheld(group parity.Group) []parity.Ref {
 // blocked withholds. It returns the number of bytes that it saved.
 func (r *Resolver) ReplaceBlockedParity(ctx context.Context, scope manifest.CID, blocked []takedown.Ranges, saver Saver, options PutOptions) (int64, error) {
 	manifestData, groups, replacements, err := r.planScope(ctx, scope, blocked)
-	if err != nil || len(replacements) == 0 {
+	// The groups with a withheld shard are last.
+	if err != nil || len(groups) == 0 || len(blocklist(blocked).listWithheld(groups[len(groups)-1])) == 0 {
 		return 0, cmp.Or(context.Cause(ctx), err)
 	}
 	u := newUploader(ctx, saver, options)
-	result, err := u.finish(scope, 0, r.encodeReplacements(u, manifestData, replacements, groups))
+	if len(replacements) > 0 {
+		err = r.encodeReplacements(u, manifestData, replacements, groups)
+	} else {
+		err = r.saveAbsentCopies(u, scope)
+	}
+	result, err := u.finish(scope, 0, err)
 	r.memory.paritySearches.Remove(scope.Key)
 	return result.ParitySize, cmp.Or(err, result.ParityErr)
+}
+
+// saveAbsentCopies completes the list with the most groups, which an interrupted replacement can leave with one copy.
+func (r *Resolver) saveAbsentCopies(u *uploader, scope manifest.CID) error {
+	var newest *parity.List
+	var newestKey chunk.Key
+	isAvailable, scan := make(map[chunk.Key]bool), r.newListScan(scope, true)
+	scan.notBefore = time.Time{} // planScope has just searched.
+	for ref, list := range scan.findLists(u.ctx) {
+		isAvailable[ref.Key] = true
+		if newest == nil || list.CountGroups() > newest.CountGroups() {
+			newest, newestKey = list, ref.Key
+		}
+	}
+	if newest == nil || scan.err != nil {
+		return scan.err
+	}
+	return u.startListSaves(slices.DeleteFunc(encodeCopies(newest, newestKey), func(data []byte) bool { return isAvailable[chunk.Sum(data)] }), nil)
 }
 
 // DependsOnBlockedParity reports whether a chunk that ReplaceBlockedParity has yet to read has no holder that

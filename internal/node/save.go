@@ -8,6 +8,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/records"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -26,6 +28,15 @@ func (n *Node) SaveChunkWhenReady(ctx context.Context, data []byte, publisher *i
 // SaveAuthorizedChunk is SaveChunk for a caller that keeps the publisher's key to itself.
 func (n *Node) SaveAuthorizedChunk(ctx context.Context, data []byte, authorization identity.Authorization) (upload.Result, error) {
 	return n.saveChunk(ctx, data, func(chunk.Key) identity.Authorization { return authorization }, nil)
+}
+
+// FindRecordedAuthorization returns the authentic authorization in the provider records of key, or nil.
+func (n *Node) FindRecordedAuthorization(ctx context.Context, key chunk.Key) (identity.Authorization, error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	return records.FetchAuthorization(ctx, n.endpoint, n.finder, key, func(group provider.Group) bool {
+		return n.isAuthentic(key, group.Authorization)
+	}), context.Cause(ctx)
 }
 
 // RestoreChunk stores a chunk that was saved before and has lost its replicas. It writes no mark, so

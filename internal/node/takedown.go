@@ -70,6 +70,9 @@ func (n *Node) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 // GetTakedownDigest changes with the result of GetBlocked. The node has to be a storage node.
 func (n *Node) GetTakedownDigest() uint64 { return *n.takedowns.GetDigest() }
 
+// LacksTakedowns reports whether most peers have statements that the node has yet to receive.
+func (n *Node) LacksTakedowns() bool { return n.takedowns.LacksStatements() }
+
 // SetDenylist makes the node refuse to serve the result of getDenylist, which must not block.
 func (n *Node) SetDenylist(getDenylist func() takedown.Ranges) { n.takedowns.SetDenylist(getDenylist) }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -26,6 +27,8 @@ const legacyReplicaSize = 40*chunk.BlockSize + 100
 type legacyHolder struct {
 	release    int
 	queryDelay time.Duration
+	// confirmsRead makes it dishonest.
+	confirmsRead bool
 	// filterGet, if set, returns the rejection of a request for the blocks from firstBlock up to endBlock, or nil.
 	filterGet func(firstBlock, endBlock int) wire.Message
 	// corruptOffset, if not 0, is the offset of a byte that it serves inverted.
@@ -67,7 +70,7 @@ func (h *legacyHolder) handleRepair(request *rpc.Request, message *wire.Repair) 
 	}
 	request.Go(func() {
 		time.Sleep(h.queryDelay)
-		request.Reply(&wire.Holding{HasReplica: true, Size: legacyReplicaSize})
+		request.Reply(&wire.Holding{HasReplica: true, Size: legacyReplicaSize, IsRead: h.confirmsRead})
 	})
 }
 
@@ -114,6 +117,20 @@ func TestEarlierReleaseHolderIsVerifiedOnlyWithAnIntactReplica(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFalseConfirmationOfAReadIsDetected(t *testing.T) {
+	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+		holder := &legacyHolder{confirmsRead: true, corruptOffset: 1}
+		n.startLegacyHolder(holder)
+		var violation error
+		for attempt := 0; attempt < 60 && violation == nil; attempt++ {
+			if health, _ := holder.checker.CheckChunk(n.t.Context(), holder.key); slices.Contains(health.Holders, repair.Holder{ID: holder.id, Status: repair.Verified}) {
+				violation = errors.New("a damaged replica is verified")
+			}
+		}
+		knownbug.ExpectFailure(n.t, "K16", violation)
+	})
 }
 
 func TestCheckTransfersOnlyUnconfirmedReplicas(t *testing.T) {

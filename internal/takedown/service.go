@@ -235,6 +235,9 @@ func (s *Service) GetBlocked(ctx context.Context) (Ranges, error) {
 	return s.getSet().blocked, context.Cause(ctx)
 }
 
+// LacksStatements reports whether most peers have other statements, which GetBlocked tolerates for maxBehindTime.
+func (s *Service) LacksStatements() bool { return s.peerDigests.isBehindFor(0) }
+
 func (s *Service) isSynced() bool {
 	select {
 	case <-s.synced:
