@@ -94,6 +94,9 @@ func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Res
 		stop := context.AfterFunc(ctx, func() {
 			d.handleFetchEvent(f, func(now time.Time) { f.finish(now, nil, context.Cause(ctx)) })
 		})
+		if request.Salvaged != nil {
+			go d.waitForSalvagedBlocks(fetchContext, f, request.Salvaged)
+		}
 		d.callers[f] = caller{ctx: fetchContext, parentCtx: ctx, result: result, release: func() {
 			stop()
 			cancel()

@@ -243,6 +243,16 @@ func (f *fetch) reportProgress(now time.Time) {
 		}
 		return
 	}
+	f.reportBlocks(now)
+	if a.isComplete() {
+		f.engine.saveHint(now, f)
+		f.trace.ChunkSize = a.size
+		f.finish(now, a.getRange(f.request.GetRange(a.size)), nil)
+	}
+}
+
+func (f *fetch) reportBlocks(now time.Time) {
+	a := f.assembly
 	for {
 		index, count := a.verified.subtract(f.reportedBlocks).findRun(1)
 		if count == 0 {
@@ -255,11 +265,6 @@ func (f *fetch) reportProgress(now time.Time) {
 		if f.request.OnBlock != nil && !a.reused.has(index) {
 			f.request.OnBlock(Block{ChunkSize: a.size, Hashes: a.hashes, Index: index, Data: a.getBlock(index)})
 		}
-	}
-	if a.isComplete() {
-		f.engine.saveHint(now, f)
-		f.trace.ChunkSize = a.size
-		f.finish(now, a.getRange(f.request.GetRange(a.size)), nil)
 	}
 }
 

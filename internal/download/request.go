@@ -54,6 +54,9 @@ type Request struct {
 	// IsResumed says that Buffer[:Size] holds the output of an earlier attempt. Its blocks that match
 	// the chunk's block hashes are neither fetched nor passed to OnBlock. It needs a whole chunk of known size.
 	IsResumed bool
+	// Salvaged, if set, can deliver unverified blocks of a damaged local replica, once. Those that match Key
+	// count as received.
+	Salvaged <-chan []Block
 	// OnLate, if set, is called at most once, when the chunk's sources are missing, or would finish
 	// well after the rest of the stream. The fetch continues. It must not block.
 	OnLate func()

@@ -11,6 +11,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/parity"
 )
 
+// errLostEntry marks a directory that is known only from its children, and that reportLostPage counts.
+var errLostEntry = errors.New("the directory's own entry is on a lost page")
+
 func (a *auditor) reportFiles(item Item) error {
 	if !item.IsDirectory() {
 		return a.reportFile(item)
@@ -39,7 +42,10 @@ func (a *auditor) reportFile(file Item) error {
 		return nil
 	}
 	f := &fileAudit{auditor: a, file: file, health: FileHealth{Path: file.Path(), Margin: parity.MaxParityCount}, seen: make(map[nestedContent]bool)}
-	if err := f.addDirectoryManifests(); err != nil {
+	switch err := f.addDirectoryManifests(); {
+	case errors.Is(err, errLostEntry):
+		return nil
+	case err != nil:
 		return err
 	}
 	if file.Content.Size > 0 {
@@ -73,6 +79,9 @@ func (f *fileAudit) addDirectoryManifests() error {
 		return nil
 	}
 	addManifest := func(link manifest.Link, scope manifest.CID) error {
+		if f.file.IsDirectory() && f.lostManifests[link.CID.Key] != nil {
+			return errLostEntry
+		}
 		margin, _, err := f.measureExtent(newScopedExtent(link, scope))
 		f.addMargin(link, margin, margin < 0)
 		return err

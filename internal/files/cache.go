@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 // segmentOverhead is the memory of a segment apart from its content, in bytes.
-const segmentOverhead = 1 << 10
+const segmentOverhead = 2 << 10
 
 // segment is the unit of the cache: a decoded manifest, or consecutive blocks of a raw chunk.
 // Segments do not overlap, so everyone who needs a block shares one fetch of it. A segment that is
@@ -24,6 +25,8 @@ type segment struct {
 	sequence uint64
 	cancel   context.CancelFunc
 	supply   supply
+	// blocks has those that the fetch has verified.
+	blocks chunk.BlockTracker
 	// awaited is set once a reader is blocked by the segment, and finished once content and err are set.
 	awaited, finished *latch
 	segmentContent
@@ -54,9 +57,9 @@ func (c segmentContent) estimateWeight() int {
 
 // contains reports whether the segment has the first byte of e. A caller whose manifest lists
 // another chunk size gets a segment of its own, so that a false size fails no other caller. So does one
-// whose parity the fetch of a missing chunk does not use.
+// whose parity the fetch of a missing chunk does not use, or that needs none of its missing blocks.
 func (s *segment) contains(e extent) bool {
-	if !s.isLoaded && s.supply.missing.isSet() && s.ignoresScope(e.scope) {
+	if !s.isLoaded && s.supply.missing.isSet() && (s.ignoresScope(e.scope) || s.lacksOnlyOtherBlocks(e)) {
 		return false
 	}
 	if e.link.Size == download.UnknownSize {
@@ -67,6 +70,20 @@ func (s *segment) contains(e extent) bool {
 
 // ignoresScope reports whether scope can have parity that the segment's fetch does not search.
 func (s *segment) ignoresScope(scope manifest.CID) bool { return scope.IsManifest && scope != s.scope }
+
+// exceedsExtent reports whether the segment has blocks outside e, whose failure must not fail a reader of e.
+func (s *segment) exceedsExtent(e extent) bool {
+	if e.isWhole() { // The chunk's size may be unknown.
+		return false
+	}
+	e = e.alignToBlocks()
+	return s.link == e.link && (s.offset < e.offset || s.offset+s.length > e.offset+e.length)
+}
+
+// lacksOnlyOtherBlocks reports whether the segment exceeds e, and its fetch has verified their common blocks.
+func (s *segment) lacksOnlyOtherBlocks(e extent) bool {
+	return s.exceedsExtent(e) && s.blocks.IsRangeVerified(e.offset, min(e.offset+e.length, s.offset+s.length))
+}
 
 func (m *Memory) findSegmentLocked(e extent) *segment {
 	for _, s := range m.segments[e.link.CID] {

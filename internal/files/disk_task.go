@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 // checkpointInterval is the most progress that a killed download loses.
@@ -39,12 +41,54 @@ func (w *treeWriter) startDiskTask(t *task) error {
 
 // skipOrFail keeps the files whose blocks have all been written before the chunk became unavailable.
 func (d *diskTask) skipOrFail(cause error) (err error) {
+	if errors.Is(cause, takedown.ErrBlocked) {
+		// After an error, no file is known to be allowed.
+		if blocked, _ := d.writer.resolver.getBlocked(d.writer.window.ctx); slices.ContainsFunc(blocked, d.isWithheld) {
+			return d.fetchAllowedSpans(blocked, cause)
+		}
+	}
 	for index := 0; index < len(d.spans) && cause != nil && err == nil; index++ {
 		if s := d.spans[index]; !isUnavailable(cause) || !d.blocks.IsRangeVerified(s.chunkOffset, s.chunkOffset+s.length) {
 			err = d.writer.skipOrFail(cause, s.file)
 		}
 	}
 	return err
+}
+
+// fetchAllowedSpans follows a fetch that a takedown has failed with cause. It skips the files that overlap
+// blocked, and fetches the unwritten blocks of the others.
+func (d *diskTask) fetchAllowedSpans(blocked blocklist, cause error) error {
+	var tasks []*task
+	for _, s := range d.spans {
+		e := extent{link: d.link, offset: s.chunkOffset, length: s.length, scope: d.scope}
+		if slices.ContainsFunc(blocked, e.overlaps) {
+			if err := d.writer.skipOrFail(cause, s.file); err != nil {
+				return err
+			}
+			continue
+		}
+		for block := range e.splitBlocks() {
+			start, end := max(block.offset, e.offset), min(block.offset+block.length, e.offset+e.length)
+			if d.blocks.IsRangeVerified(start, end) {
+				continue
+			}
+			block.offset, block.length = start, end-start
+			if len(tasks) == 0 || !d.writer.resolver.canJoin(d.writer.window.ctx, tasks[len(tasks)-1].extent, block) {
+				tasks = append(tasks, &task{supply: newSupply(), blocks: new(chunk.BlockTracker)})
+			}
+			tasks[len(tasks)-1].addSpan(block, s.file, s.fileOffset+int64(start-e.offset))
+		}
+	}
+	// The tasks run in sequence in this one's buffer, because waiting for the window's capacity could deadlock.
+	for _, t := range tasks {
+		t.extent = t.alignToBlocks()
+		retry := &diskTask{task: t, writer: d.writer, request: t.buildRequest()}
+		retry.request.Buffer, retry.request.Stream, retry.request.IsUnordered = d.request.Buffer[:t.length], d.request.Stream, true
+		if err := retry.skipOrFail(retry.startFetch()()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // copyEarlier takes the chunk from another file of the output.

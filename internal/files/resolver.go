@@ -14,6 +14,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 // maxWholeRootSize is the largest raw root that is fetched in order to learn its size. Of any other, that
@@ -68,8 +69,8 @@ func (r *Resolver) reportChunk(request download.Request, trace download.Trace) {
 
 // pinnedRange is a range of a raw chunk that lies in one pinned segment.
 type pinnedRange struct {
-	segment        *segment
-	offset, length int
+	segment *segment
+	extent
 }
 
 // getData requires the segment to be loaded.
@@ -78,7 +79,8 @@ func (p pinnedRange) getData() []byte { return p.segment.data[p.offset-p.segment
 // pinRange returns the longest prefix of e that one segment has. The caller must unpin that segment.
 func (r *Resolver) pinRange(ctx context.Context, e extent, streamID uint64) pinnedRange {
 	s := r.pinSegment(ctx, e, streamID)
-	return pinnedRange{segment: s, offset: e.offset, length: min(e.length, s.offset+s.length-e.offset)}
+	e.length = min(e.length, s.offset+s.length-e.offset)
+	return pinnedRange{segment: s, extent: e}
 }
 
 // pinSegment starts the segment's fetch if it is neither cached nor in flight.
@@ -95,7 +97,7 @@ func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *s
 	} else if s.length > 0 {
 		request.Buffer = make([]byte, s.length) // A pooled buffer would weigh as much as a whole chunk.
 	}
-	f, startTime := fetch{extent: s.extent, request: request, blocks: new(chunk.BlockTracker), awaited: s.awaited, supply: s.supply}, time.Now()
+	f, startTime := fetch{extent: s.extent, request: request, blocks: &s.blocks, awaited: s.awaited, supply: s.supply}, time.Now()
 	var provenSize int
 	if e.link.Size == download.UnknownSize && !e.link.CID.IsManifest && !r.fetchesWholeRoot {
 		f.request.MaxWholeSize, f.chunkSize = maxWholeRootSize, &provenSize
@@ -149,16 +151,20 @@ var errStaleFailure = errors.New("a fetch that began before the call has failed"
 // waitForSegment returns the error of the segment's fetch, or the cause of ctx. callSequence is
 // Memory.segmentCount at the start of the call. An older fetch's denial can predate an upload that the
 // caller knows of, and its other errors count only if the caller has spent most of its timeout on it.
-// A fetch in another scope than the caller's counts only until its chunk is missing.
-func (r *Resolver) waitForSegment(ctx context.Context, s *segment, scope manifest.CID, callSequence uint64) error {
-	startTime, end := time.Now(), s.finished
-	if s.ignoresScope(scope) {
+// A fetch in another scope than the caller's counts only until its chunk is missing, and so does one that
+// then has the blocks of required.
+func (r *Resolver) waitForSegment(ctx context.Context, s *segment, required extent, callSequence uint64) error {
+	startTime, end, scope := time.Now(), s.finished, required.scope
+	s.waitUnless(ctx, s.supply.missing)
+	if s.ignoresScope(scope) || (!s.finished.isSet() && s.lacksOnlyOtherBlocks(required)) {
 		end = s.supply.missing
 	}
 	switch isDone := s.waitUnless(ctx, end); {
 	case !isDone && ctx.Err() != nil:
 		return context.Cause(ctx)
 	case !isDone || (s.err != nil && s.ignoresScope(scope)):
+		return errStaleFailure
+	case isUnavailable(s.err) && s.lacksOnlyOtherBlocks(required), errors.Is(s.err, takedown.ErrBlocked) && s.exceedsExtent(required):
 		return errStaleFailure
 	}
 	if s.err != nil && s.sequence <= callSequence &&
@@ -196,7 +202,7 @@ func (r *Resolver) load(ctx context.Context, link manifest.Link, scope manifest.
 // waitForWhole returns the content of s, which pinWhole has returned for link and scope, and unpins it.
 func (r *Resolver) waitForWhole(ctx context.Context, s *segment, link manifest.Link, scope manifest.CID, callSequence uint64) (segmentContent, error) {
 	s.awaited.set()
-	err := r.waitForSegment(ctx, s, scope, callSequence)
+	err := r.waitForSegment(ctx, s, newScopedExtent(link, scope), callSequence)
 	r.memory.unpin(s)
 	switch {
 	case errors.Is(err, errStaleFailure):

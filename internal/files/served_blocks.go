@@ -81,7 +81,11 @@ func (r *Resolver) fetchServedBlocks(ctx context.Context, e extent, blocked bloc
 			r.reportChunk(request, result.Trace)
 			if result.Err != nil {
 				errs = append(errs, result.Err)
+				return
 			}
+			// A read of the node's own replica does not call OnBlock, and can return another buffer.
+			copy(buffer, result.Data)
+			served.blocks.MarkRangeVerified(start, end)
 		})
 	}
 	for _, wait := range waits {

@@ -45,8 +45,7 @@ func (s *stream) read(ctx context.Context, buffer []byte, declaredEnd int64) (in
 	}
 	// A takedown may have arrived since the range was pinned.
 	head := s.ranges[0]
-	e := extent{link: head.segment.link, offset: head.offset, length: head.length}
-	if err := s.resolver.checkBlocklist(ctx, e.overlaps, s.item.Root.CID, s.item.Path()); err != nil {
+	if err := s.resolver.checkBlocklist(ctx, head.overlaps, s.item.Root.CID, s.item.Path()); err != nil {
 		return 0, err
 	}
 	count := copy(buffer, head.getData())
@@ -67,7 +66,7 @@ func (s *stream) loadHead(ctx context.Context, readSize int, declaredEnd int64) 
 		}
 		head := s.ranges[0].segment
 		head.awaited.set()
-		if err := s.resolver.waitForSegment(ctx, head, s.item.getScope(), callSequence); !errors.Is(err, errStaleFailure) {
+		if err := s.resolver.waitForSegment(ctx, head, s.ranges[0].extent, callSequence); !errors.Is(err, errStaleFailure) {
 			return err
 		}
 		s.dropReadAhead()

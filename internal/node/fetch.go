@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/server"
+	"github.com/lumen-archive/lumen/internal/store"
 )
 
 const (
@@ -51,7 +52,15 @@ func (n *Node) StartFetch(ctx context.Context, request download.Request) <-chan 
 		ctx, cancel := n.bindContext(ctx)
 		defer cancel()
 		local := &localRead{results: make(chan download.Result, 1), startTime: time.Now()}
-		go func() { local.results <- n.readLocalRange(ctx, local, reader, request, size) }()
+		salvaged := make(chan []download.Block, 1)
+		request.Salvaged = salvaged
+		go func() {
+			result := n.readLocalRange(ctx, local, reader, request, size)
+			local.results <- result
+			if errors.Is(result.Err, store.ErrCorrupt) {
+				salvaged <- n.salvageLocalRange(ctx, request)
+			}
+		}()
 		results <- n.hedgeLocalRead(ctx, request, local)
 	}()
 	return results
@@ -91,6 +100,27 @@ func (n *Node) readLocalRange(ctx context.Context, local *localRead, reader serv
 	trace.Finish = time.Since(trace.Start)
 	trace.FirstHolder, trace.FirstBlock = trace.Finish, trace.Finish
 	return download.Result{Data: data[offset-first*chunk.BlockSize : end-first*chunk.BlockSize], Trace: trace}
+}
+
+// salvageLocalRange returns the requested blocks of a damaged replica, which may have their last copy.
+func (n *Node) salvageLocalRange(ctx context.Context, request download.Request) (blocks []download.Block) {
+	select {
+	case n.localReads <- struct{}{}:
+		defer func() { <-n.localReads }()
+	case <-ctx.Done():
+		return nil
+	}
+	salvaged, err := n.store.Salvage(request.Key)
+	if err != nil || !chunk.VerifyHashes(request.Key, salvaged.Hashes) {
+		return nil
+	}
+	size := len(salvaged.Data)
+	offset, end := request.GetRange(size)
+	for index := offset / chunk.BlockSize; index < chunk.CountBlocks(end); index++ {
+		data := salvaged.Data[index*chunk.BlockSize : min((index+1)*chunk.BlockSize, size)]
+		blocks = append(blocks, download.Block{ChunkSize: size, Hashes: salvaged.Hashes, Index: index, Data: data})
+	}
+	return blocks
 }
 
 // hedgeLocalRead returns the result of local or, if that is late or fails, of the other holders.

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 func runInBubble(t *testing.T, test func(t *testing.T)) {
@@ -139,4 +143,45 @@ func TestDownloadRateLimitHolds(t *testing.T) {
 			t.Errorf("fetched at %.0f bytes/s under a limit of %d", rate, limit)
 		}
 	})
+}
+
+func TestFetchUsesTheIntactBlocksOfTheOwnDamagedReplica(t *testing.T) {
+	for _, survivorCount := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			const blockCount, damagedIndex = 40, 20
+			cluster := nodetest.NewCluster(t, 8, nil)
+			data := cluster.MakeData(blockCount * chunk.BlockSize)
+			saved, signers := cluster.Save(cluster.AddClient(nodetest.Options{}), data)
+			for _, signer := range signers[survivorCount:] {
+				requireNoError(t, signer.Close())
+			}
+			// The second survivor serves only the block that the first lacks.
+			signers[1].SetDenylist(func() takedown.Ranges {
+				return takedown.NewRanges([]takedown.Range{
+					takedown.NewRange(saved.Key, 0, damagedIndex*chunk.BlockSize), takedown.NewRange(saved.Key, (damagedIndex+1)*chunk.BlockSize, len(data)),
+				})
+			})
+			path := filepath.Join(signers[0].Options.Config.DataDirectory, "chunks", fmt.Sprintf("%s-%d", saved.Key, len(data)))
+			image, err := os.ReadFile(path)
+			requireNoError(t, err)
+			image[damagedIndex*chunk.BlockSize] ^= 1
+			requireNoError(t, os.WriteFile(path, image, 0o600))
+
+			var blocks chunk.BlockTracker
+			request := download.Request{Key: saved.Key, Size: len(data), Offset: chunk.BlockSize, Buffer: make([]byte, len(data)-chunk.BlockSize)}
+			request.OnBlock = func(block download.Block) {
+				blocks.MarkIfInBuffer(block.Index, block.Data, request.Buffer, request.Offset)
+			}
+			result := <-signers[0].StartFetch(t.Context(), request)
+			if survivorCount == 2 {
+				assertFetched(t, result, data[request.Offset:])
+				return
+			}
+			for index := 1; index < blockCount; index++ {
+				if blocks.IsVerified(index) == (index == damagedIndex) || !errors.Is(result.Err, download.ErrTimeout) {
+					t.Fatalf("block %d is reported: %t; error %v", index, blocks.IsVerified(index), result.Err)
+				}
+			}
+		})
+	}
 }

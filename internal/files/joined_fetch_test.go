@@ -1,0 +1,145 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/takedown"
+)
+
+const (
+	packedFileSize, packedFileCount = 50_000, 60
+	failedFileName                  = "30"
+)
+
+// smallFileTree is a store with a tree of small files. failedFileName is in the chunk packKey, from failedOffset on.
+type smallFileTree struct {
+	*filestest.Store
+	cid          manifest.CID
+	packKey      chunk.Key
+	failedOffset int
+	contents     map[string][]byte
+	isTakenDown  atomic.Bool
+}
+
+func putSmallFileTree(t *testing.T) *smallFileTree {
+	data := makeData(packedFileCount*packedFileSize, 5)
+	tree := &smallFileTree{Store: newFailingStore(), contents: make(map[string][]byte)}
+	for index := range packedFileCount {
+		tree.contents[fmt.Sprintf("%02d", index)] = data[index*packedFileSize:][:packedFileSize]
+	}
+	tree.cid = putContents(t, tree, tree.contents)
+	content := must(NewResolver(tree, 0).Stat(t.Context(), tree.cid, failedFileName)).Content
+	tree.packKey, tree.failedOffset = content.Link.CID.Key, content.Offset
+	return tree
+}
+
+func (p *smallFileTree) GetBlocked(context.Context) ([]takedown.Ranges, error) {
+	if !p.isTakenDown.Load() {
+		return nil, nil
+	}
+	return []takedown.Ranges{{takedown.NewRange(p.packKey, p.failedOffset, p.failedOffset+packedFileSize)}}, nil
+}
+
+// scheduleTakedown takes failedFileName down during the first fetch of the block at triggerIndex, which then times out.
+func (p *smallFileTree) scheduleTakedown(triggerIndex int) {
+	p.BeforeBlock = func(ctx context.Context, key chunk.Key, index int) error {
+		if key != p.packKey || index != triggerIndex || p.isTakenDown.Swap(true) {
+			return nil
+		}
+		receive(ctx, time.After(download.DefaultTimeout))
+		return download.ErrTimeout
+	}
+}
+
+// readInOrder expects only failedFileName to fail, with expectedErr. It returns the longest read of another file.
+func (p *smallFileTree) readInOrder(t *testing.T, view fs.FS, expectedErr error) (maxDuration time.Duration) {
+	t.Helper()
+	for _, name := range slices.Sorted(maps.Keys(p.contents)) {
+		startTime := time.Now()
+		switch data, err := fs.ReadFile(view, name); {
+		case name == failedFileName && errors.Is(err, expectedErr):
+		case name == failedFileName || err != nil || !bytes.Equal(data, p.contents[name]):
+			t.Fatalf("%s: got %d bytes and error %v", name, len(data), err)
+		default:
+			maxDuration = max(maxDuration, time.Since(startTime))
+		}
+		synctest.Wait() // The prefetch starts.
+	}
+	time.Sleep(time.Minute) // It ends.
+	return maxDuration
+}
+
+func TestDamagedBlockInAPrefetchFailsNoOtherFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tree := putSmallFileTree(t)
+		tree.IsDamaged = func(key chunk.Key, index int) bool {
+			return key == tree.packKey && index == tree.failedOffset/chunk.BlockSize+1
+		}
+		if duration := tree.readInOrder(t, NewResolver(tree, 0).FS(t.Context(), tree.cid), download.ErrTimeout); duration > time.Second {
+			t.Errorf("an intact file took %v, expected at most 1 s", duration)
+		}
+	})
+}
+
+func TestTakedownDuringAPrefetchBlocksNoOtherFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tree := putSmallFileTree(t)
+		tree.scheduleTakedown(tree.failedOffset/chunk.BlockSize - 1)
+		tree.readInOrder(t, NewResolver(tree, 0).FS(t.Context(), tree.cid), takedown.ErrBlocked)
+	})
+}
+
+func TestTakedownDuringADownloadSkipsNoOtherFile(t *testing.T) {
+	for _, triggerIndex := range []int{0, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			tree, output := putSmallFileTree(t), filepath.Join(t.TempDir(), "output")
+			tree.scheduleTakedown(triggerIndex)
+			skipCauses, progressBytes := make(map[string]error), int64(0)
+			_, err := GetPath(t.Context(), tree, tree.cid, output, GetOptions{
+				OnSkip:     func(path string, cause error) { skipCauses[path] = cause },
+				OnProgress: func(writtenBytes, _ int64) { progressBytes = writtenBytes },
+			})
+			if !errors.Is(err, ErrIncomplete) || len(skipCauses) != 1 || !errors.Is(skipCauses[failedFileName], takedown.ErrBlocked) {
+				t.Fatalf("skipped %d files with error %v, expected only %s", len(skipCauses), err, failedFileName)
+			}
+			if progressBytes != (packedFileCount-1)*packedFileSize {
+				t.Errorf("the progress is %d bytes, expected the size of the other files", progressBytes)
+			}
+			tree.readInOrder(t, os.DirFS(output), fs.ErrNotExist)
+		})
+	}
+}
+
+// localReplicaFetcher uses neither the Buffer nor the OnBlock of a request, like a node that reads its own replica.
+type localReplicaFetcher struct{ Fetcher }
+
+func (f localReplicaFetcher) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
+	request.Buffer, request.OnBlock = nil, nil
+	return f.Fetcher.StartFetch(ctx, request)
+}
+
+func TestServedBlocksIncludeThoseOfALocalReplica(t *testing.T) {
+	store, data := new(filestest.Store), makeData(packedFileSize, 6)
+	link := manifest.Link{CID: manifest.CID{Key: store.Add(data)}, Size: len(data)}
+	tail := extent{link: link, offset: chunk.BlockSize, length: len(data) - chunk.BlockSize}
+	served, errs := NewResolver(localReplicaFetcher{store}, 0).fetchServedBlocks(t.Context(), tail, nil, false)
+	if !served.isComplete() || !bytes.Equal(served.data, data[tail.offset:]) {
+		t.Errorf("the served blocks are incomplete or differ; errors: %v", errs)
+	}
+}
