@@ -18,6 +18,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
@@ -142,4 +143,19 @@ func TestServedBlocksIncludeThoseOfALocalReplica(t *testing.T) {
 	if !served.isComplete() || !bytes.Equal(served.data, data[tail.offset:]) {
 		t.Errorf("the served blocks are incomplete or differ; errors: %v", errs)
 	}
+}
+
+func TestOverwriteReusesTheFilesOfASharedPack(t *testing.T) {
+	store, data := new(filestest.Store), makeData(20*chunk.BlockSize, 7)
+	cid := putContents(t, store, map[string][]byte{"a/file": data[:len(data)/2], "b/file": data[len(data)/2:]})
+	output := filepath.Join(t.TempDir(), "output")
+	for range 2 {
+		store.BlockCount.Store(0)
+		must(GetPath(t.Context(), store, cid, output, GetOptions{Path: "a", Overwrite: true}))
+	}
+	var violation error
+	if blockCount := store.BlockCount.Load(); blockCount > 1 {
+		violation = fmt.Errorf("fetched %d blocks, expected only the manifest", blockCount)
+	}
+	knownbug.ExpectFailure(t, "F224", violation)
 }

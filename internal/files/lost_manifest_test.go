@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -128,5 +129,22 @@ func TestPathWaitsForAtMostTwoLostPages(t *testing.T) {
 	}
 	if !isUnavailable(err) || len(requestedKeys) > 2 {
 		t.Errorf("requested %d of %d lost pages, expected at most 2; error %v", len(requestedKeys), len(lostKeys), err)
+	}
+}
+
+func TestKeepGoingReadsADirectoryWhoseOwnEntryIsLost(t *testing.T) {
+	store, contents := new(filestest.Store), map[string][]byte{"directory/last": {1}}
+	for index := range 2000 {
+		contents[fmt.Sprintf("directory/%0200d", index)] = nil
+	}
+	cid := putContents(t, store, contents)
+	rootData, _ := store.Get(cid.Key)
+	store.Remove(must(manifest.Decode(rootData)).Pages[0].Link.CID.Key)
+	for path, expectedErr := range map[string]error{"directory/": ErrIncomplete, "direct": download.ErrNotFound, "link/../directory": download.ErrNotFound} {
+		output := filepath.Join(t.TempDir(), "output")
+		_, err := GetPath(t.Context(), store, cid, output, GetOptions{Path: path, OnSkip: func(string, error) {}})
+		if data, _ := os.ReadFile(filepath.Join(output, "last")); !errors.Is(err, expectedErr) || (len(data) == 1) != errors.Is(expectedErr, ErrIncomplete) {
+			t.Errorf("%s: wrote %d bytes with error %v, expected %v", path, len(data), err, expectedErr)
+		}
 	}
 }

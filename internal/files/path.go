@@ -3,8 +3,10 @@ package files
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -32,6 +34,25 @@ func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error
 	}
 	item.Content = manifest.Content{Link: item.Root, Size: item.Totals.Size}
 	return item, nil
+}
+
+// findImpliedDirectory follows a Stat that has failed at a lost page. An entry below directoryPath proves that
+// to be a directory, and none of its parents to be a link.
+func (r *Resolver) findImpliedDirectory(ctx context.Context, root manifest.CID, directoryPath string) (directory Item, isFound bool) {
+	names := slices.DeleteFunc(strings.Split(directoryPath, "/"), func(name string) bool { return name == "" || name == "." })
+	// A lost root must not take a second timeout.
+	if _, isLoaded := r.memory.findLoaded(manifest.Link{CID: root, Size: download.UnknownSize}); !isLoaded || len(names) == 0 {
+		return Item{}, false
+	}
+	directory, err := r.loadRoot(ctx, root)
+	if err != nil {
+		return Item{}, false
+	}
+	directory.Position = manifest.Position{Directory: strings.Join(names[:len(names)-1], "/"), Name: names[len(names)-1]}
+	for _, err := range r.walk(ctx, directory, scanOptions{onLostPage: func(lostPage) error { return nil }}) {
+		return directory, err == nil
+	}
+	return Item{}, false
 }
 
 // ListFollowedLinks returns the paths of the symbolic links that Stat follows for path.
