@@ -9,7 +9,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -22,16 +21,14 @@ func (p *pageSearch) chooseLast() uint64 {
 		return p.completeEnds[1]
 	}
 	last := slices.MinFunc(p.answers, func(a, b tableAnswer) int { return cmp.Compare(a.Last, b.Last) }).Last
-	if len(p.isAsked) < lookup.MaxWidth {
-		return last // The whole network was asked.
-	}
-	// Other tables are closer to the keys outside the subtree that the 20 closest share.
+	// Other tables are closer to the keys outside the subtree that the 20 closest share. A short lookup
+	// does not show that there are none, because dead nodes shorten it too.
 	var commonBits []int
 	for id := range p.isAsked {
 		commonBits = append(commonBits, bits.LeadingZeros64(keyspace.GetPosition(id)^p.First))
 	}
 	slices.Sort(commonBits)
-	return min(last, keyspace.NewPrefix(p.First, commonBits[len(commonBits)-routing.NeighborhoodSize]).Last)
+	return min(last, keyspace.NewPrefix(p.First, commonBits[max(len(commonBits)-routing.NeighborhoodSize, 0)]).Last)
 }
 
 // decodeStatements returns the distinct statements of all answers that have a valid signature.

@@ -149,9 +149,14 @@ func (f *Finder) FindOwnNeighbors(ctx context.Context) ([]identity.NodeID, error
 // FindHolders is FindClosest for the 20 closest nodes that also fills in Replicas. It continues past
 // full provider tables, and Closest then has more than 20 nodes.
 func (f *Finder) FindHolders(ctx context.Context, key chunk.Key) (Neighborhood, error) {
+	return f.FindTables(ctx, key, routing.NeighborhoodSize)
+}
+
+// FindTables is FindHolders for at least minCount nodes.
+func (f *Finder) FindTables(ctx context.Context, key chunk.Key, minCount int) (Neighborhood, error) {
 	search := f.StartSearch(identity.NodeID(key))
 	search.isSeekingProviders = true
-	return f.findClosest(ctx, search, routing.NeighborhoodSize)
+	return f.findClosest(ctx, search, minCount)
 }
 
 // addReplica keeps an address over a relay, and a relay over no route.

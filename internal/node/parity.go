@@ -21,7 +21,7 @@ import (
 
 const (
 	// A search for parity lists asks the quickSearchWidth closest nodes. An exhaustive one goes on to
-	// those that have records which full tables have spilled.
+	// at least exhaustiveSearchWidth, and past all full tables, over which its records can have spilled.
 	quickSearchWidth      = 6
 	exhaustiveSearchWidth = 3 * routing.NeighborhoodSize
 	// listingHedgeDelay is when a further node is asked although others have not answered.
@@ -64,7 +64,7 @@ func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuth
 	if len(found) > 0 || !query.IsExhaustive {
 		return found, err
 	}
-	neighborhood, err := n.finder.FindClosest(ctx, identity.NodeID(query.Manifest), exhaustiveSearchWidth)
+	neighborhood, err := n.finder.FindTables(ctx, query.Manifest, exhaustiveSearchWidth)
 	if err != nil {
 		return nil, wrapTimeout(ctx, err)
 	}

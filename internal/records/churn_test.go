@@ -50,16 +50,19 @@ func (n *network) fillTables(members []*nodetest.Member) {
 	}
 }
 
-func (n *network) saveSpilledChunk(fullCount int) spilledChunk {
-	c := spilledChunk{data: n.MakeData(20_000)}
-	c.key = chunk.Sum(c.data)
-	full := n.listTables(c.key)[:fullCount]
+func (n *network) restartWithFullTables(full []*nodetest.Member) {
 	for _, member := range full {
 		member.Options.Config.ProviderLimit = 1
 	}
 	n.restartNodes(full...)
 	n.fillTables(full)
 	time.Sleep(20 * time.Second) // NAT nodes attach to the restarted relays.
+}
+
+func (n *network) saveSpilledChunk(fullCount int) spilledChunk {
+	c := spilledChunk{data: n.MakeData(20_000)}
+	c.key = chunk.Sum(c.data)
+	n.restartWithFullTables(n.listTables(c.key)[:fullCount])
 	c.signers = n.saveChunk(c.data)
 	c.survivor = n.findNATSigner(c.signers)
 	return c
