@@ -64,3 +64,22 @@ func TestSurveyCountsNodesSpacePublishersAndLostChunks(t *testing.T) {
 		runSurvey(expectedReplicas)
 	})
 }
+
+func TestSurveyReportsTheVersionOfMovedBootstrapPeers(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 8, nil)
+		outdated := *cluster.Network
+		outdated.Bootstrap = slices.Clone(outdated.Bootstrap)
+		for index := range 4 {
+			outdated.Bootstrap[index].Address = cluster.CreateMember(nodetest.Options{}).GetAddress().String()
+		}
+		cluster.Network = &outdated
+		client := cluster.AddClient(nodetest.Options{})
+		for range 3 {
+			report, err := client.SurveyNetwork(t.Context())
+			if err != nil || len(report.Nodes) != 1 || report.Nodes[0].ProtocolVersion != 3 {
+				t.Fatalf("nodes %+v, %v; expected only version 3", report.Nodes, err)
+			}
+		}
+	})
+}

@@ -111,6 +111,10 @@ func (s *Survey) describeNodes(ctx context.Context, nodes []sampledNode) {
 			description.Keys = description.Keys[:min(len(description.Keys), int(requests[index].KeyCount))]
 			nodes[index].description = description
 		}
+		// The contact of a bootstrap peer has no version, unless an answer lists it under the same address.
+		if known, isKnown := s.Endpoint.Table.Find(nodes[index].contact.ID); isKnown {
+			nodes[index].contact.Version = cmp.Or(nodes[index].contact.Version, known.Version)
+		}
 	})
 }
 
