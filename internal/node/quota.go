@@ -5,6 +5,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 	// A voter's marks get one part in markQuotaRatio, up to maxMarkBytes.
 	markQuotaRatio = 256
 	maxMarkBytes   = 64 << 20
+	// takedownBytes covers the largest set and its replacement. A quota below minTakedownQuota cannot spare that.
+	takedownBytes    = 2 * takedown.MaxSetSize
+	minTakedownQuota = 256 << 20
 )
 
 // diskBudget is the division of Config.Quota. A tableBytes of 0 means no cap.
@@ -41,6 +45,9 @@ func divideQuota(config *Config) diskBudget {
 	// A table from a larger quota keeps its space.
 	recordBytes := legacyBytes + max(tableBytes, sumFileSizes(config.FS, filepath.Join(config.DataDirectory, RecordsDirectoryName)))
 	reservedBytes := recordBytes + smallFileBytes + min(config.Quota/markQuotaRatio, maxMarkBytes)
+	if config.Quota >= minTakedownQuota {
+		reservedBytes += takedownBytes
+	}
 	return diskBudget{chunkBytes: max(config.Quota-reservedBytes, 0), tableBytes: int(tableBytes), recordLimit: int(share / bytesPerRecord)}
 }
 

@@ -19,7 +19,7 @@ const (
 	// pageSize is the size of the statements in one answer, so that a slow reader keeps what it has received.
 	pageSize = 512 << 10
 	// maxCallCount bounds the calls of one exchange. It allows for the largest set in each direction.
-	maxCallCount = 3 * maxSetSize / pageSize
+	maxCallCount = 3 * MaxSetSize / pageSize
 	// minRequestCost bounds the number of small requests.
 	minRequestCost = maxBundleSize / 16
 	// minCallProgress is how many bytes a call must receive in each exchangeTimeout to continue.

@@ -13,8 +13,8 @@ import (
 const (
 	// MaxTakedownsSize is the size of a set beyond which only undos can be published.
 	MaxTakedownsSize = 3 << 20
-	// maxSetSize bounds a merged set. It has room for an undo of each takedown, and for concurrent takedowns.
-	maxSetSize = 8 << 20
+	// MaxSetSize bounds a merged set. It has room for an undo of each takedown, and for concurrent takedowns.
+	MaxSetSize = 8 << 20
 	// MaxRangeCount is about the number of ranges that fit, which is 500 GB of whole chunks.
 	MaxRangeCount = 130_000
 )
@@ -92,20 +92,20 @@ func (s *set) merge(offered []Signed, certificates *identity.Authorizer) (_ *set
 	return newSet(union, s.revocations), firstErr
 }
 
-// listExcess returns the largest statements, without which the others fit in maxSetSize.
+// listExcess returns the largest statements, without which the others fit in MaxSetSize.
 func listExcess(statements map[Hash]*verified) []Hash {
 	size := 0
 	for _, v := range statements {
 		size += v.signed.getSize()
 	}
-	if size <= maxSetSize {
+	if size <= MaxSetSize {
 		return nil
 	}
 	ids := slices.SortedFunc(maps.Keys(statements), func(a, b Hash) int {
 		return cmp.Or(cmp.Compare(statements[b].signed.getSize(), statements[a].signed.getSize()), compareHashes(a, b))
 	})
 	count := 0
-	for ; size > maxSetSize; count++ {
+	for ; size > MaxSetSize; count++ {
 		size -= statements[ids[count]].signed.getSize()
 	}
 	return ids[:count]
@@ -119,7 +119,7 @@ func (s *set) checkSpace(statements []Signed) error {
 			continue
 		}
 		size += signed.getSize()
-		if size > maxSetSize || size > MaxTakedownsSize && !signed.isUndo() {
+		if size > MaxSetSize || size > MaxTakedownsSize && !signed.isUndo() {
 			return ErrTooLarge
 		}
 	}

@@ -35,7 +35,7 @@ func TestMergeBeyondItsBoundIsIndependentOfOrder(t *testing.T) {
 	expected, _ := m.mergeEach(statements...)
 	for range 3 {
 		random.Shuffle(len(statements), func(i, j int) { statements[i], statements[j] = statements[j], statements[i] })
-		if actual, _ := m.mergeEach(statements...); actual.digest != expected.digest || actual.size > maxSetSize {
+		if actual, _ := m.mergeEach(statements...); actual.digest != expected.digest || actual.size > MaxSetSize {
 			t.Fatalf("digest %x with %d bytes, expected %x", actual.digest, actual.size, expected.digest)
 		}
 	}

@@ -96,7 +96,7 @@ const (
 	maxBundleSize = 4032 << 10
 )
 
-var bundleDecoder, _ = cbor.DecOptions{MaxArrayElements: maxSetSize / 256}.DecMode()
+var bundleDecoder, _ = cbor.DecOptions{MaxArrayElements: MaxSetSize / 256}.DecMode()
 
 // newBundle returns a message with the first of statements, and as many more as fit in sizeLimit and in maxBundleSize.
 func newBundle(known []Hash, statements []Signed, sizeLimit int) bundle {
