@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -21,6 +22,13 @@ func TestPackagedGatewayCanWriteItsPeerDirectory(t *testing.T) {
 	const unitPath = "../../packaging/debian/lumen-gateway.service"
 	u := newUser(t, findUnitSetting(t, unitPath, "Environment"))
 	requireContains(t, u.run("config", "gateway"), `peer_dir = "/var/lib/`+findUnitSetting(t, unitPath, "StateDirectory")+"/")
+}
+
+// RequiresMountsFor propagates only the stop of a mount unit.
+func TestDocumentedMountUnitStartsTheService(t *testing.T) {
+	const manualPath = "../../docs/packaging.md"
+	mountPoint := filepath.Dir(findUnitSetting(t, manualPath, "RequiresMountsFor"))
+	requireContains(t, string(must(os.ReadFile(manualPath))), "add-wants "+strings.ReplaceAll(mountPoint[1:], "/", "-")+".mount lumen.service")
 }
 
 // systemd binds each of ReadWritePaths onto itself, in a mount namespace that follows the host's.
