@@ -2,7 +2,8 @@
 
 - **Found by** the testbed: on 20,000 nodes, in `growth` on 2 cores, and in `hot-key-defaults`.
 - **Cause.** Unknown. F54, F56, F60, K21 and K23 could each explain them, which nobody has shown. The test of [K21](K21-uplink-estimate-in-a-flood.md) has the symptom of K22: a read beside a hot key times out on a slow signer.
-- **State.** Open. None recurred in the runs below, but only `growth` ran at its full size. No deterministic test exists.
+- **State.** Open. None recurred in the runs below, but only `growth` ran at its full size.
+- **Test.** `TestFetchToleratesLongSchedulingDelays` in internal/download, expected to fail. It shows [the symptoms under CPU starvation](#cpu-starvation-in-virtual-time), and not that the original runs had that cause.
 
 ## Runs after those fixes
 
@@ -43,8 +44,30 @@ The other load was a third of `peak`, with 1 GB of files. [The benchmarks](../do
 
 The failure on 7 cores did not recur: these runs took 16 to 19 cores on average. The second release passes too, so they do not show that K22 is fixed.
 
-We did not trace the failed lookup, which the checker did not count as a violation. At that seed, the slowest lookup of a neighbor before the hot key
+At seed 1, the slowest lookup of a neighbor before the hot key
 took 29.4 s, and 27.6 s in the second release. At seed 3, the end of the run cut off 1 of 211 downloads in each build.
+
+### The failed lookup of seed 1
+
+We replayed that trace with 1,000 real nodes on 6 cores. It kept all faults and all 3,959 lookups, had no downloads, uploads or hot requests, and its files were cut to 100 kB.
+Again exactly one neighboring lookup failed. It began at 108 s, and **all 5 of its signers had been crashed or paused since 20 s at the latest**, so it is no violation.
+The run on 32 cores kept no history, so we infer that its failure was of the same kind: the checker excused it too.
+
+Every other lookup took at most 1.3 s, including two that had one signer left. The lookup of 29.4 s did not recur. A frequent signer of the neighbors resumes at 72 s,
+which would explain it if the other four signers were down, but that is not shown. One lookup with 4 signers down and the last behind NAT needed 30 requests; those of 77 and 87 remain untraced.
+
+## CPU starvation in virtual time
+
+A new reader fetches 64 KiB from 5 signers. On one side, each read of the socket, and with it each transport timer, is delayed. Two runs a cell.
+
+| Delay, s | Starved holders | Starved reader |
+|---|---|---|
+| 1, 2 | Success in 3 and 6 s | Success in 4 and 8 s |
+| 3, 4 | Success in 9 and 12 s | Timeout with 5 known holders, as in K19, after 57 to 79 requests |
+| 6, 8, 12, 20 | Timeout | Timeout without finding a holder |
+
+The likely cause, from the code: dials and unacknowledged sessions expire after `ackTimeout` unless the path's RTT is long. RTTs use the kernel's
+receive time, so a process's own delay does not lengthen its dials, and a peer knows nothing of it.
 
 ## K77 to K83 on real processes
 

@@ -15,6 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/udp"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/voter"
 )
@@ -26,6 +27,8 @@ type Options struct {
 	Link netem.Link
 	// Config has its Network, Conn, Key and DataDirectory filled in.
 	Config node.Config
+	// WrapConn, if set, returns the socket that the node uses in place of host.
+	WrapConn func(host *netem.Host) udp.Conn
 }
 
 // Member is a node or a client, and its emulated host.
@@ -113,6 +116,9 @@ func (c *Cluster) Start(member *Member) {
 		member.Host = c.Links.MustAddHost(netem.HostConfig{Address: address, Link: options.Link, NAT: netem.NAT{Type: options.NAT}})
 	}
 	options.Config.Network, options.Config.Conn, options.Config.Key = c.Network, member.Host, &member.Key
+	if options.WrapConn != nil {
+		options.Config.Conn = options.WrapConn(member.Host)
+	}
 	started, err := node.Start(options.Config)
 	if err != nil {
 		c.t.Fatal(err)
