@@ -69,6 +69,8 @@ A new reader fetches 64 KiB from 5 signers. On one side, each read of the socket
 The likely cause, from the code: dials and unacknowledged sessions expire after `ackTimeout` unless the path's RTT is long. RTTs use the kernel's
 receive time, so a process's own delay does not lengthen its dials, and a peer knows nothing of it.
 
+**Failed attempt.** Measuring a late handshake response when it is processed let the reader with a delay of 6 s find all 5 holders, but it still received no block. The change was removed.
+
 ## K77 to K83 on real processes
 
 One run each. None was repeated on the code before the fixes, so they show the behavior, and not that the fixed lines caused it.

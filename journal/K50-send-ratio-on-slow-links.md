@@ -31,3 +31,5 @@ handshake, which is before any feedback can arrive. Below about 14 kB no link me
 
 A second tester (a model) measured 1.5 to 1.7 for 1.2 to 5 MB behind a policer, and 2.1 for 100 kB at 4 Mbit/s, before the last two changes of the limiter. The first script failed 2 of its 8 runs. So the limit is not shown to hold from 1 MB on either.
 A third tester measured the final limiter: 1.6 to 1.9 at 1 MB and 1.5 to 1.6 at 3 to 5 MB if a policer's burst ends during the download, and 1.6 to 2.3 at 1 MB from first-release holders, which cannot be slowed. The second release's reader sent more in each case.
+
+With only lookups of 1 KiB on 1,000 nodes, data and duplicates alone are 2.3 times the delivered bytes: parallel probes may each return a chunk of up to 2 KiB.

@@ -43,3 +43,17 @@ The rest is the headers of ranges, and relayed or canceled ones. No single part 
 
 The scenario's large downloads hide a worse case. In virtual time, 50 new readers of 64 KiB send 1.54 to 1.64, and 3.7 to 4.1 if all uplinks have just fallen from 20 to 1 Mbit/s.
 Each holder's link then drops 700 to 1,600 packets, where its share of the data is about 450. `TestCrowdKeepsTheSendRatioWhenItsHoldersUplinksFall` is expected to fail.
+
+### Seed 901
+
+Two runs sent 1.509 and 1.518. The second, on 6 cores, by phase and without the bodies of uploads and repair:
+
+| Phase | MB delivered | MB sent | Ratio |
+|---|---|---|---|
+| CPU limit, 5 to 20 s | 38 | 133 | 3.5 |
+| Disk stalls, 20 to 40 s | 183 | 240 | 1.3 |
+| Slow uplinks, 40 to 60 s | 138 | 197 | 1.4 |
+| The rest | 71 | 80 | 1.1 |
+
+Hedges cost 1 MB in the whole run. In the CPU phase, 9,900 reads of 1 KiB caused most of 31,000 initiations (39 MB) and 17,000 `PEERS` (7 MB).
+Nodes received 57 MB more `DATA` than readers delivered, which includes the first hops of relays. Retransmissions, those of uploads included, were 49 MB.
