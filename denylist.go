@@ -240,7 +240,7 @@ func (d *Denylist) getRanges() takedown.Ranges { return d.getMerged().all }
 
 // normalizeReference returns a form that is equal for every spelling of reference.
 func normalizeReference(reference Reference) Reference {
-	reference.Publisher, reference.Name = catalog.NormalizePublisher(reference.Publisher), catalog.NormalizePublisher(reference.Name)
+	reference.Publisher, reference.Name = catalog.NormalizeName(reference.Publisher, reference.Name)
 	reference.Path = path.Clean("/" + reference.Path)[1:]
 	return reference
 }

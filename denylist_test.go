@@ -52,6 +52,18 @@ func TestNameInADenylistCoversEveryEdition(t *testing.T) {
 	})
 }
 
+func TestNameInADenylistCoversOnlyItsOwnSpellings(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		denylist := a.openDenylist(a.addClient(), "test/izmir\n")
+		<-denylist.loaded
+		for name, expected := range map[string]bool{"İzmir": true, "I\u0307ZMIR": true, "i\u0307zmir": false, "ızmir": false} {
+			if actual := denylist.coversReference(Reference{Publisher: "Test", Name: name}); actual != expected {
+				t.Errorf("coversReference(%+q) is %t, expected %t", name, actual, expected)
+			}
+		}
+	})
+}
+
 func TestInvalidLineOfAUTF16DenylistDisablesNoOtherLine(t *testing.T) {
 	runEmulatedArchive(t, 5, map[string]int{"a": 10, "b": 10, "c": 10}, func(t *testing.T, a *emulatedArchive) {
 		client, encoder := a.addClient(), unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()

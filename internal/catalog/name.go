@@ -82,6 +82,11 @@ func NormalizePublisher(publisher string) string {
 	return foldLetters(markedI.ReplaceAllStringFunc(norm.NFD.String(foldCase(publisher)), removeDots))
 }
 
+// NormalizeName returns forms of publisher and name that are equal exactly for the spellings of one PUBLISHER/NAME.
+func NormalizeName(publisher, name string) (normalizedPublisher, normalizedName string) {
+	return NormalizePublisher(publisher), foldLetters(name)
+}
+
 // markedI matches an i with its combining marks.
 var markedI = regexp.MustCompile(`i\pM+`)
 

@@ -165,6 +165,16 @@ func TestListingIsCompleteAfterDrainedTablesHaveRestarted(t *testing.T) {
 	})
 }
 
+func TestListingIsCompleteAfterNeighborsOfDrainedTablesHaveRestarted(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		entry := a.publish(a.addClient(), "", entryIndex)
+		a.drainNodes(homeNodes)
+		a.restartVoters(func(string) {})
+		a.stopNodes(homeNodes)
+		a.requireListing(wire.CatalogFilter{}, entry)
+	})
+}
+
 func TestTablesCountAsOfflineAfterACanceledDrain(t *testing.T) {
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
 		a.drainNodes(homeNodes[:5])

@@ -92,7 +92,8 @@ func (w entryWriter) writeLatestEdition(ctx context.Context, entry Entry, typedN
 	}
 	isCertain := lastUsed == latest.lastEdition && !slices.ContainsFunc(numberings, func(n numbering) bool { return len(n.undelivered) > 0 })
 	if isCertain && latest.name == target.name && entry.CID == latest.current.CID && entry.PublicKey == latest.current.PublicKey && w.confirmLatestEntry(ctx, latest.current) {
-		entry.Edition = latest.current.Edition
+		// Another Name or Size would encode a second entry of that edition.
+		entry.Name, entry.Edition, entry.Size = latest.current.Name, latest.current.Edition, latest.current.Size
 	}
 	if err := w.writeEdition(ctx, entry, target, candidates); err != nil {
 		return Entry{}, err

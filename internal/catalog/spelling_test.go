@@ -187,3 +187,13 @@ func TestRareEncodingsShareTheHistoryOfTheirName(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedPublicationInAnotherCaseAddsNoEntry(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(_ *testing.T, a archive) {
+		client := a.addClient()
+		first := a.publish(client, "Letters", 1)
+		repeated := a.publish(client, "letters", 1)
+		a.requireListing(wire.CatalogFilter{}, first)
+		a.requireCurrent(repeated)
+	})
+}

@@ -140,14 +140,17 @@ func (s *Service) HandOver(ctx context.Context, isLeaving bool) error {
 }
 
 // updateHandoverAnnouncement retracts the announcement after Resume, and repeats it for each new node
-// record, which makes the neighbors forget it.
+// record, which makes the neighbors forget it, and as announcementSchedule requires.
 func (s *Service) updateHandoverAnnouncement(ctx context.Context) {
 	record, _ := s.Endpoint.Self.GetRecord()
 	switch sequence, isLeaving := s.handoverSequence.Load(), s.isLeaving.Load(); {
 	case !isLeaving && sequence != 0:
+		s.announcements = nil
 		s.announceHandover(ctx, false)
 	case isLeaving && sequence != record.Sequence && s.Store.IsDrained():
 		s.announceHandover(ctx, true)
+	case isLeaving && sequence == record.Sequence:
+		s.sendHandoverSequence(ctx, s.announcements.takeDue(s.Endpoint.Table, s.listNeighbors()), sequence)
 	}
 }
 
@@ -162,10 +165,14 @@ func (s *Service) announceHandover(ctx context.Context, hasHandedOver bool) {
 		sequence = record.Sequence
 	}
 	s.handoverSequence.Store(sequence)
+	s.sendHandoverSequence(ctx, s.listNeighbors(), sequence)
+}
+
+func (s *Service) sendHandoverSequence(ctx context.Context, neighbors []wire.Contact, sequence uint64) {
 	meter := &trafficMeter{endpoint: s.Endpoint}
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentAnnouncements)
-	for _, contact := range s.listNeighbors() {
+	for _, contact := range neighbors {
 		calls.Go(func() error {
 			meter.fetchStatus(ctx, contact, &wire.Neighbor{HandoverSequence: &sequence})
 			return nil

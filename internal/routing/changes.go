@@ -124,5 +124,8 @@ func (t *Table) MergeUnresponsive(report wire.UnresponsiveNode) {
 	if e.isReportedUnresponsive || e.sequence > report.Sequence || e.isLive() && now-e.lastSeenAt < directEvidenceLifetime {
 		return
 	}
-	e.isReportedUnresponsive, e.changedAt, e.unresponsiveAt = true, now, now
+	e.isReportedUnresponsive, e.changedAt = true, now
+	if e.isLive() { // A late report must not separate concurrent departures.
+		e.unresponsiveAt = now
+	}
 }
