@@ -57,3 +57,10 @@ Two runs sent 1.509 and 1.518. The second, on 6 cores, by phase and without the 
 
 Hedges cost 1 MB in the whole run. In the CPU phase, 9,900 reads of 1 KiB caused most of 31,000 initiations (39 MB) and 17,000 `PEERS` (7 MB).
 Nodes received 57 MB more `DATA` than readers delivered, which includes the first hops of relays. Retransmissions, those of uploads included, were 49 MB.
+
+| Attempt, each on top of the last | Alone on 6 cores | Both at once on those cores |
+|---|---|---|
+| Relayed bytes cost 4 times as much budget, and the budget admits none while peers are overloaded | 1.490 | 1.447 |
+| Only a session's first loss probe repeats data | 1.491 | 1.426 |
+
+One run a cell. Both changes were removed: their gain of 0.03 equals the variation of one build, and leaves no margin. The second column has no baseline.
