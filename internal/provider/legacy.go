@@ -43,6 +43,8 @@ const (
 	// importMarkerName holds the SHA-256 of the first legacyOverlap bytes of the imported file. They
 	// include both of its meta pages, one of which every commit changes.
 	importMarkerName = "imported"
+	// checkMarkerName holds the same hash. The second release, which imports without detecting a rollback, does not write it.
+	checkMarkerName = "checked"
 )
 
 func decodeLegacyElement(data []byte) (_ Group, isValid bool) {
@@ -126,15 +128,28 @@ func SampleLegacyReceipts(fileSystem disk.FS, path string, limit int) (receipts 
 	return receipts, err
 }
 
-// HasLegacyChanges reports whether the legacy table at path exists, and has changed since the last import.
+// HasLegacyChanges reports whether the legacy table at path exists, and has changed since the last ImportLegacy.
 func (t *Table) HasLegacyChanges(path string) bool {
 	file, err := t.config.FS.OpenFile(path, os.O_RDONLY, 0)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	_, isImported, err := t.readImportMarker(file)
-	return err == nil && !isImported
+	marker, isImported, err := t.readImportMarker(file)
+	checked := t.readCheckMarker()
+	return err == nil && (!isImported || len(checked) > 0 && !bytes.Equal(checked, marker[:]))
+}
+
+func (t *Table) readCheckMarker() []byte {
+	marker, _ := disk.ReadFile(t.config.FS, filepath.Join(t.config.Directory, checkMarkerName)) // A missing marker shows no change.
+	return marker
+}
+
+func (t *Table) updateCheckMarker(marker []byte) error {
+	if bytes.Equal(t.readCheckMarker(), marker) {
+		return nil
+	}
+	return disk.WriteFileAtomic(t.config.FS, filepath.Join(t.config.Directory, checkMarkerName), marker)
 }
 
 // readImportMarker returns the marker that an import of file leaves, and whether the last import has left it.
@@ -160,8 +175,11 @@ func (t *Table) ImportLegacy(ctx context.Context, path string) error {
 	}
 	defer file.Close()
 	marker, isImported, err := t.readImportMarker(file)
-	if err != nil || isImported {
+	if err != nil {
 		return err
+	}
+	if isImported {
+		return t.updateCheckMarker(marker[:])
 	}
 	if err := t.importFile(ctx, file, legacyPassSize); err != nil {
 		return err
@@ -170,7 +188,7 @@ func (t *Table) ImportLegacy(ctx context.Context, path string) error {
 		return err
 	}
 	t.config.Logger.Info("imported provider records", "file", path, "records", t.CountRecords())
-	return disk.WriteFileAtomic(t.config.FS, filepath.Join(t.config.Directory, importMarkerName), marker[:])
+	return errors.Join(disk.WriteFileAtomic(t.config.FS, filepath.Join(t.config.Directory, importMarkerName), marker[:]), t.updateCheckMarker(marker[:]))
 }
 
 // importFile reads file once for each range of about passSize elements. In key order, each commit appends

@@ -66,6 +66,23 @@ func TestImportRunsAgainOnlyAfterARollbackWithWrites(t *testing.T) {
 	assertContents(t, table, indexGroups(groups[1:]))
 }
 
+func TestRollbackIsDetectedAfterAnImportByTheSecondRelease(t *testing.T) {
+	path, groups := filepath.Join(t.TempDir(), "providers.db"), makeLegacyGroups(2)
+	table, secondRelease := openTable(t, Config{Limit: 1000}), openTable(t, Config{Limit: 1000})
+	for index, importer := range []*Table{table, secondRelease} {
+		writeLegacyTable(t, path, groups[index:][:1])
+		requireSuccess(t, importer.ImportLegacy(t.Context(), path))
+	}
+	// That release replaces only this marker.
+	requireSuccess(t, os.Rename(filepath.Join(secondRelease.config.Directory, importMarkerName), filepath.Join(table.config.Directory, importMarkerName)))
+	for index, expected := range []bool{true, false} {
+		if actual := table.HasLegacyChanges(path); actual != expected {
+			t.Errorf("HasLegacyChanges at start %d is %t, expected %t", index, actual, expected)
+		}
+		requireSuccess(t, table.ImportLegacy(t.Context(), path))
+	}
+}
+
 func TestImportInSeveralPasses(t *testing.T) {
 	path, groups := filepath.Join(t.TempDir(), "providers.db"), makeLegacyGroups(250)
 	writeLegacyTable(t, path, groups)
