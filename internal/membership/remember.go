@@ -76,9 +76,17 @@ func (s *Service) rememberPeers() {
 	if s.Directory == "" || s.Endpoint.Table.CountLive() == 0 {
 		return
 	}
+	s.hasSavedPeers = true
 	data, _ := s.selectRememberedPeers().MarshalBinary()
 	if err := s.writePeersFile(append([]byte{peersFormatVersion}, data...)); err != nil {
 		s.Logger.Info("cannot save known peers", "error", err)
+	}
+}
+
+// rememberFirstPeers covers a first run that ends before its first check. Other runs write nothing at their stop.
+func (s *Service) rememberFirstPeers() {
+	if !s.hasSavedPeers && len(s.bootstrap.remembered) == 0 {
+		s.rememberPeers()
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/lab/netem"
 )
 
 func TestShortRunRemembersPeersBeyondTheNetworkFile(t *testing.T) {
@@ -19,5 +21,17 @@ func TestShortRunRemembersPeersBeyondTheNetworkFile(t *testing.T) {
 
 		second := network.startClient(withDirectory)
 		waitUntil(t, 5*time.Second, "the client has a live peer", func() bool { return second.Endpoint.Table.CountLive() > 0 })
+	})
+}
+
+func TestStorageNodeRemembersPeersAfterAShortFirstRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 3, 6, 2)
+		node := network.start(network.createNode(netem.NATNone))
+		waitUntil(t, checkInterval, "the node has joined", node.IsJoined)
+		node.stop()
+		if count := len(node.loadRememberedPeers()); count != 6 {
+			t.Errorf("the node remembers %d peers, expected 6", count)
+		}
 	})
 }

@@ -86,6 +86,7 @@ type Service struct {
 	startedAt         time.Time
 	nextTestAt        time.Time
 	announcedSequence uint64
+	hasSavedPeers     bool
 	mapper            *portmap.Mapper
 	stopAttacher      context.CancelFunc
 	workers           sync.WaitGroup
@@ -126,6 +127,7 @@ func (s *Service) requestRejoin() { rpc.Signal(s.rejoin) }
 func (s *Service) Run(ctx context.Context) {
 	defer s.workers.Wait()
 	defer func() { s.mapper.Close() }()
+	defer s.rememberFirstPeers()
 	s.startResolvers(ctx)
 	if !s.isStorageNode() {
 		defer s.rememberPeers()
