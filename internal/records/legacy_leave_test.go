@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -19,6 +20,25 @@ func TestLegacyNodesCountACurrentNeighborOnlyWhileOneLeaves(t *testing.T) {
 			requireSuccess(n.t, n.inspector.Call(n.t.Context(), getContact(n.Nodes[0]), request, &answer))
 			if (answer.Version != 0) != step.isCounted {
 				n.t.Errorf("step %d (%+v) got version %d", index, step, answer.Version)
+			}
+		}
+	})
+}
+
+func TestOnlyALeavingLegacyNodeGetsAClaimOfAllKeys(t *testing.T) {
+	runNetwork(t, 26, nil, func(n *network) {
+		for _, isLeaving := range []bool{true, false} {
+			claimCount := 0
+			for _, member := range n.Nodes {
+				var answer wire.Neighbor
+				request := &wire.Neighbor{Version: 1, Status: &wire.NeighborStatus{Leaving: isLeaving}}
+				requireSuccess(n.t, n.inspector.Call(n.t.Context(), getContact(member), request, &answer))
+				if answer.Status.Active.Covers(keyspace.Set{keyspace.All}) {
+					claimCount++
+				}
+			}
+			if (claimCount == len(n.Nodes)) != isLeaving {
+				n.t.Errorf("leaving %t: %d of %d nodes claim all keys", isLeaving, claimCount, len(n.Nodes))
 			}
 		}
 	})
