@@ -80,6 +80,7 @@ type Table struct {
 	config     Config
 	current    atomic.Pointer[published]
 	isRefusing atomic.Bool
+	gaps       gapState
 
 	tasks    chan func()
 	updates  chan *update
@@ -118,6 +119,7 @@ func Open(config Config) (*Table, error) {
 	t.usage = newUsage(&t.config)
 	t.next.index.shards = []*shard{{}}
 	t.recoverFiles()
+	t.restoreGaps()
 	go t.runIO()
 	return t, nil
 }

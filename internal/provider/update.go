@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -44,10 +45,12 @@ func (t *Table) Merge(groups []Group) (refused []int, err error) {
 
 func (t *Table) mergeGroups(groups []Group, admits func(before, after *IndexEntry) bool) (refused []int, err error) {
 	var withdrawnKeys []chunk.Key
+	var refusedGroups []Group
 	err = t.updateGroups(ListKeys(groups), func(index int, group storedGroup) storedGroup {
 		merged := t.mergeGroup(group, groups[index])
 		if !t.fitGroup(&merged, group.summarize(), groups[index], admits) {
 			refused = append(refused, index)
+			refusedGroups = append(refusedGroups, groups[index])
 			return group
 		}
 		if slices.ContainsFunc(groups[index].Records, isWithdrawal) && len(merged.ListHolders()) < len(group.ListHolders()) {
@@ -55,6 +58,10 @@ func (t *Table) mergeGroups(groups []Group, admits func(before, after *IndexEntr
 		}
 		return merged
 	})
+	if errors.Is(err, ErrFull) {
+		refusedGroups = groups
+	}
+	t.recordRefusals(refusedGroups)
 	if err == nil && t.config.OnWithdrawal != nil {
 		for _, key := range withdrawnKeys {
 			t.config.OnWithdrawal(key)

@@ -195,6 +195,10 @@ func (t *Table) commitShard(before, after []storedGroup) error {
 	return nil
 }
 
+func isUnwritable(err error) bool {
+	return disk.IsFull(err) || disk.IsReadOnly(err) || errors.Is(err, fs.ErrPermission)
+}
+
 // recordWriteError returns err, wrapped in ErrFull if a retry is unlikely to succeed.
 func (t *Table) recordWriteError(s *shard, err error) error {
 	if errors.Is(err, fs.ErrNotExist) && s.fileSize > 0 {
@@ -202,7 +206,7 @@ func (t *Table) recordWriteError(s *shard, err error) error {
 	} else {
 		t.markUnsynced(s)
 	}
-	if disk.IsFull(err) || disk.IsReadOnly(err) || errors.Is(err, fs.ErrPermission) {
+	if isUnwritable(err) {
 		err = fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	t.next.writeErr = err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/reconcile"
@@ -51,6 +52,8 @@ type copier struct {
 	settlingSince time.Time
 	damageCount   int
 	hadRecords    bool
+	// gapsDueAt paces copyGaps.
+	gapsDueAt time.Time
 }
 
 func (s *Service) runCopier(ctx context.Context) {
@@ -74,6 +77,7 @@ func (s *Service) runCopier(ctx context.Context) {
 		if time.Now().After(compareAt) {
 			meter := &trafficMeter{endpoint: s.Endpoint}
 			s.compareWithNeighbor(ctx, meter)
+			c.copyGaps(ctx)
 			compareAt = time.Now().Add(s.getRepeatDelay(meter, antiEntropyInterval))
 		}
 	}
@@ -82,6 +86,7 @@ func (s *Service) runCopier(ctx context.Context) {
 func (c *copier) updateRegion(ctx context.Context, now time.Time) {
 	neighbors, table := c.listNeighbors(), c.Table.GetStatus()
 	region := computeRegion(c.Endpoint.Self.ID, neighbors, routing.NeighborhoodSize)
+	c.updateGaps(region, table.IsFull)
 	c.fresh = c.fresh.Intersect(region)
 	if table.DamageCount != c.damageCount || len(neighbors) == 0 {
 		c.damageCount = table.DamageCount
@@ -100,11 +105,35 @@ func (c *copier) updateRegion(ctx context.Context, now time.Time) {
 		c.settlingSince = now
 	}
 	isDue := !c.isCaughtUp.Load() || now.Sub(c.settlingSince) >= settlingTime
-	if isDue && len(c.settling) > 0 && c.copyRegion(ctx, c.settling, neighbors) {
+	if isDue && len(c.settling) > 0 && c.copyRegion(ctx, &trafficMeter{endpoint: c.Endpoint}, c.settling, neighbors) {
 		c.fresh = c.fresh.Union(c.settling)
 		c.setCopied(c.getCopied().Union(c.settling))
 		c.isCaughtUp.Store(true)
 	}
+}
+
+// updateGaps adds the keys whose records the table would refuse, but is not offered: peers stop pushing
+// to a full table, and a table copies only its region. A search for spilled records must pass it anyway.
+func (c *copier) updateGaps(region keyspace.Set, isFull bool) {
+	switch all := (keyspace.Set{keyspace.All}); {
+	case isFull:
+		c.Table.AddGaps(all)
+	case c.Table.GetGaps().Overlaps(region):
+		c.Table.AddGaps(all.Subtract(region))
+	default:
+		c.Table.SetGapMarker(false)
+	}
+}
+
+// copyGaps copies the records that the table has refused, in case it has capacity for them now.
+func (c *copier) copyGaps(ctx context.Context) {
+	gaps := c.getGapSpan().Intersect(c.fresh)
+	if len(gaps) == 0 || c.Table.GetStatus().IsFull || time.Now().Before(c.gapsDueAt) {
+		return
+	}
+	meter := &trafficMeter{endpoint: c.Endpoint}
+	c.copyRegion(ctx, meter, gaps, c.listNeighbors())
+	c.gapsDueAt = time.Now().Add(c.getRepeatDelay(meter, antiEntropyInterval))
 }
 
 // listSources returns, in random order, the neighbors that are among the width closest to a key of region.
@@ -116,18 +145,25 @@ func (s *Service) listSources(region keyspace.Set, neighbors []wire.Contact, wid
 	return sources
 }
 
-// copyRegion merges the records of region from sourceCount complete tables or, if there are fewer, from
+// copyRegion is pullRegion, and also removes the gaps in region whose records are not refused again.
+func (c *copier) copyRegion(ctx context.Context, meter *trafficMeter, region keyspace.Set, neighbors []wire.Contact) bool {
+	return c.Table.FillGaps(region, func() bool { return c.pullRegion(ctx, meter, region, neighbors) })
+}
+
+// pullRegion merges the records of region from sourceCount complete tables or, if there are fewer, from
 // every node that may have some. It reports whether any comparison succeeded.
-func (s *Service) copyRegion(ctx context.Context, region keyspace.Set, neighbors []wire.Contact) (isCopied bool) {
+func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region keyspace.Set, neighbors []wire.Contact) (isCopied bool) {
 	sources := s.listSources(region, neighbors, routing.NeighborhoodSize)
 	// The first source of a key sends nearly all of the bytes.
 	slices.SortStableFunc(sources, func(a, b wire.Contact) int { return cmp.Compare(b.Weight, a.Weight) })
-	for _, contact := range s.listSources(region, neighbors, 2*routing.NeighborhoodSize) {
-		if !slices.Contains(sources, contact) {
-			sources = append(sources, contact)
+	addSources := func(contacts []wire.Contact) {
+		for _, contact := range contacts {
+			if !slices.ContainsFunc(sources, func(source wire.Contact) bool { return source.ID == contact.ID }) {
+				sources = append(sources, contact)
+			}
 		}
 	}
-	meter := &trafficMeter{endpoint: s.Endpoint}
+	addSources(s.listSources(region, neighbors, 2*routing.NeighborhoodSize))
 	defer s.logTask("copy", meter, time.Now(), s.Table.CountRecords())
 	pullRange := func(source *neighbor, keys keyspace.Set) bool {
 		err := s.pullRecords(ctx, meter, source, keys)
@@ -138,21 +174,24 @@ func (s *Service) copyRegion(ctx context.Context, region keyspace.Set, neighbors
 	}
 	var compared []*neighbor
 	var complete []keyspace.Set // For each of compared.
+	nearCount := len(sources)
+	var refused keyspace.Set // By any source.
 	// The waves double, so dead sources cost logarithmic time.
-	for waveSize := sourceCount; len(sources) > 0 && len(region) > 0; waveSize *= 2 {
-		wave := sources[:min(waveSize, len(sources))]
-		sources = sources[len(wave):]
+	for askedCount, waveSize := 0, sourceCount; askedCount < len(sources) && len(region) > 0; waveSize *= 2 {
+		wave := sources[askedCount:min(askedCount+waveSize, len(sources))]
+		askedCount += len(wave)
 		for _, source := range s.fetchStatuses(ctx, meter, wave) {
-			offered := source.getRegion()
-			if source.Full {
-				offered = nil
-			}
+			offered := source.getCompleteRegion()
+			refused = refused.Union(source.getRegion().Subtract(offered))
 			if pullRange(source, region.Intersect(offered)) {
 				isCopied = isCopied || region.Overlaps(offered)
 				compared = append(compared, source)
 				complete = append(complete, offered)
 				region = region.Subtract(keyspace.FindCovered(complete, sourceCount))
 			}
+		}
+		if spilled := region.Intersect(refused).Subtract(keyspace.FindCovered(complete, 1)); askedCount == nearCount && len(spilled) > 0 {
+			addSources(s.listSources(spilled, s.listClosest(s.Endpoint.Self.ID, 2*lookup.MaxWidth), lookup.MaxWidth))
 		}
 	}
 	// A table's other keys miss all recent writes, which makes their comparison costly.
@@ -205,6 +244,7 @@ func (s *Service) compareWithNeighbor(ctx context.Context, meter *trafficMeter) 
 // pullRecords merges the records that source has in region.
 func (s *Service) pullRecords(ctx context.Context, meter *trafficMeter, source *neighbor, region keyspace.Set) error {
 	if s.Table.GetStatus().IsFull {
+		s.Table.AddGaps(region)
 		return nil
 	}
 	minHolderCount := 1
@@ -220,6 +260,7 @@ func (s *Service) pullRecords(ctx context.Context, meter *trafficMeter, source *
 			Peer: x.Peer, Local: s.replica.NewScanner(absent, minHolderCount), Absent: absent,
 			OnDifference: func(ranges keyspace.Set) error {
 				if s.Table.GetStatus().IsFull {
+					s.Table.AddGaps(ranges)
 					return nil
 				}
 				return x.ListGroups(x.ctx, ranges, nil, func(groups []provider.Group) error { return s.mergeCopies(x, groups) })

@@ -35,6 +35,7 @@ func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
 	table := s.Table.GetStatus()
 	status := &wire.NeighborStatus{
 		Active: s.getCopied(), Leaving: s.isLeaving.Load(), Empty: table.ReceiptCount == 0, Full: table.IsFull, Format: wire.RecordFormat,
+		GapSpan: s.getGapSpan(),
 	}
 	if message.ListAbsent {
 		status.Absent = s.listAbsentHolders(false).ListTags()
@@ -53,8 +54,16 @@ type neighbor struct {
 	wire.NeighborStatus
 }
 
-// getRegion returns the keys for which the table should have every record.
+// getRegion returns the keys that the table has copied.
 func (n *neighbor) getRegion() keyspace.Set { return n.Active.Union(n.Stale) }
+
+// getCompleteRegion returns the keys for which the table should have every record.
+func (n *neighbor) getCompleteRegion() keyspace.Set {
+	if n.Full {
+		return nil
+	}
+	return n.getRegion().Subtract(n.GapSpan)
+}
 
 // trafficMeter is a reconcile.Caller that counts the bytes of one task.
 type trafficMeter struct {

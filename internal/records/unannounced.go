@@ -37,7 +37,7 @@ func (s *Service) IsUnannounced(ctx context.Context, key chunk.Key) bool {
 			switch group, err := reconcile.ListKey(ctx, s.Endpoint, table.Contact, key); {
 			case seemsAnnounced(group):
 				isAnnounced.Store(true)
-			case err == nil && !table.Full && table.getRegion().Contains(keyspace.GetPosition(key)):
+			case err == nil && table.getCompleteRegion().Contains(keyspace.GetPosition(key)):
 				completeCount.Add(1)
 			}
 		})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
@@ -48,7 +49,7 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 
 // addReplicas flags the holders of key among the contacts of peers, and appends the others.
 func (s *Server) addReplicas(peers *wire.Peers, key chunk.Key) {
-	peers.SpillBits = s.getSpillBits()
+	peers.SpillBits = s.getSpillBits(key)
 	replicas := s.describeReplicas(s.Storage.Providers.Find(key))
 	if _, isStored := s.Storage.Store.GetSize(key); isStored {
 		record, _ := s.Endpoint.Self.GetRecord()
@@ -73,9 +74,9 @@ func (s *Server) describeNeighborhood(key chunk.Key) *wire.Peers {
 	return &wire.Peers{Wide: s.Endpoint.Table.Covers(identity.NodeID(key))}
 }
 
-// getSpillBits says that a full table may have refused records, which can then be on any node.
-func (s *Server) getSpillBits() *uint8 {
-	if s.Storage.Providers.GetStatus().IsFull {
+// getSpillBits says that the table may have refused records of key, which can then be on any node.
+func (s *Server) getSpillBits(key chunk.Key) *uint8 {
+	if s.Storage.Providers.GetStatus().IsFull || s.Storage.Providers.GetGaps().Contains(keyspace.GetPosition(key)) {
 		return new(uint8(0))
 	}
 	return nil
@@ -94,7 +95,7 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 			request.Reply(rejection)
 			return
 		}
-		peers.SpillBits = s.getSpillBits()
+		peers.SpillBits = s.getSpillBits(get.Key)
 		peers.Contacts = s.describeReplicas(s.Storage.Providers.Find(get.Key))
 	}
 	peers.Contacts = append(peers.Contacts, s.sampleCaches(get.Key, cacheSampleSize)...)

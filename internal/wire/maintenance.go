@@ -47,6 +47,8 @@ type NeighborStatus struct {
 	Format uint8 `cbor:"11,keyasint,omitempty"`
 	// Absent has the tags of holders that the node has itself seen absent for its absence timeout.
 	Absent []uint64 `cbor:"12,keyasint,omitempty"`
+	// GapSpan covers the keys of Active whose records the node has refused, and not copied since.
+	GapSpan keyspace.Set `cbor:"13,keyasint,omitempty"`
 }
 
 // RecordFormat is the value of the Format fields. It selects groups that end with an authorization, and

@@ -1,0 +1,52 @@
+package provider
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/keyspace"
+)
+
+func assertGap(t *testing.T, table *Table, keyIndex int, expected bool) {
+	t.Helper()
+	if actual := table.GetGaps().Contains(keyspace.GetPosition(makeKey(keyIndex))); actual != expected {
+		t.Fatalf("key %d is in a gap: %v, expected %v", keyIndex, actual, expected)
+	}
+}
+
+func TestMadeUpRecordsCauseNoGap(t *testing.T) {
+	table := openTable(t, Config{Limit: 20})
+	mergeAll(t, table, []Group{makeGroup(0, 0, 5), makeGroup(1, 0, 3)})
+	for index, group := range []Group{makeGroup(0, 10, 32), makeGroup(1, 10, 32), removeAuthorization(makeGroup(2, 10, 11))} {
+		assertFull(t, table.Add(group))
+		assertGap(t, table, index, false)
+	}
+}
+
+func TestGapEndsOnlyAfterACopyWithoutARefusal(t *testing.T) {
+	table := openTable(t, Config{Limit: 5})
+	mergeAll(t, table, makeGroups(1))
+	refuseGroup := func() bool { return table.Add(makeGroup(1, 0, 5)) != nil }
+	for step, copyRecords := range []func() bool{refuseGroup, func() bool { return false }, func() bool { return true }} {
+		table.FillGaps(keyspace.Set{keyspace.All}, copyRecords)
+		assertGap(t, table, 0, false)
+		assertGap(t, table, 1, step < 2)
+	}
+	table.SetGapMarker(false)
+	assertGap(t, reopenTable(t, table), 1, false)
+}
+
+func TestUnwritableTableOpensWithGaps(t *testing.T) {
+	config := createClosedTable(t, makeGroups(1))
+	config.FS = failUntil(config.FS, time.Hour, syscall.EROFS, false, true)
+	assertGap(t, openTable(t, config), 1, true)
+}
+
+func TestGapsAreBounded(t *testing.T) {
+	table, keys := openTable(t, Config{}), keyspace.NewPositionSet(ListKeys(makeGroups(2*maxGapCount)))
+	table.AddGaps(keys)
+	if gaps := table.GetGaps(); len(gaps) > maxGapCount || !gaps.Covers(keys) {
+		t.Fatalf("got %d ranges, expected at most %d that cover every key", len(gaps), maxGapCount)
+	}
+}

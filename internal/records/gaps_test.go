@@ -1,0 +1,107 @@
+package records_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lab/diskem"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// gapNodeCount puts the farthest table beyond the 40 that every copy may ask.
+const gapNodeCount = 44
+
+var gapKey, gapHolder = chunk.Key{0x55}, identity.NewKeyPair([32]byte{})
+
+func configureGapNode(_ int, options *nodetest.Options) {
+	options.Config.Version = wire.LatestVersion
+	options.Config.ProviderLimit = 19 // The share of revoked keys has capacity for one key.
+}
+
+// announceKey sends 5 authorized receipts of key, gapHolder's included, to each of tables.
+func (n *network) announceKey(key chunk.Key, tables []*nodetest.Member, expectsAccept bool) {
+	n.t.Helper()
+	request := &wire.AddProvider{Key: key, Authorization: n.Publisher.Authorize(n.Network.ID, key)}
+	for index := range byte(5) {
+		request.Receipts = append(request.Receipts, identity.NewKeyPair([32]byte{index}).SignReceipt(n.Network.ID, key, 1, 1, identity.Nonce{}))
+	}
+	for _, member := range tables {
+		if err := n.inspector.Call(n.t.Context(), getContact(member), request, &wire.Accept{}); (err == nil) != expectsAccept {
+			n.t.Fatalf("ADD_PROVIDER returned %v, and expectsAccept is %v", err, expectsAccept)
+		}
+	}
+}
+
+// fetchClaims returns whether member ends a listing, and a lookup, of gapKey.
+func (n *network) fetchClaims(member *nodetest.Member) (endsListing, endsLookup bool) {
+	var page wire.CatalogPage
+	var peers wire.Peers
+	ctx, position := n.t.Context(), keyspace.GetPosition(gapKey)
+	_, _ = n.inspector.Ping(ctx, getContact(member)) // The first call after a restart finds the session gone.
+	_, err := n.inspector.CallWithBody(ctx, getContact(member), wire.Encode(&wire.CatalogQuery{First: position, Last: position}), &page, 1<<10)
+	requireSuccess(n.t, err)
+	requireSuccess(n.t, n.inspector.Call(ctx, getContact(member), &wire.FindNode{Target: identity.NodeID(gapKey), Providers: true}, &peers))
+	return page.IsComplete, peers.SpillBits == nil
+}
+
+func (n *network) assertNoFalseClaims(tables []*nodetest.Member) {
+	n.t.Helper()
+	for rank, member := range tables {
+		endsListing, endsLookup := n.fetchClaims(member)
+		if (endsListing || endsLookup) && len(n.selectTables(tables[rank:rank+1], gapKey, gapHolder.Public())) == 0 {
+			n.t.Fatalf("table %d lacks the record, but endsListing = %v and endsLookup = %v", rank, endsListing, endsLookup)
+		}
+	}
+}
+
+func TestTableOfAFullDiskIsIncompleteUntilItHasCopiedTheRecord(t *testing.T) {
+	runNetwork(t, gapNodeCount, configureGapNode, func(n *network) {
+		time.Sleep(2 * time.Minute) // The first handover is over.
+		tables := n.listTables(gapKey)
+		closest := tables[:routing.NeighborhoodSize]
+		setDisksFull := func(isFull bool) {
+			for _, member := range closest {
+				requireSuccess(n.t, member.Options.Config.FS.(*diskem.Disk).SetConditions(diskem.Conditions{Full: isFull}))
+			}
+		}
+		setDisksFull(true)
+		n.announceKey(gapKey, closest, false)
+		n.announceKey(gapKey, tables[gapNodeCount-1:], true)
+		time.Sleep(70 * time.Second) // The write error expires.
+		n.assertNoFalseClaims(closest)
+		setDisksFull(false)
+		for _, member := range closest {
+			n.waitUntil(20*time.Minute, "the table is complete", func() bool {
+				endsListing, endsLookup := n.fetchClaims(member)
+				return endsListing && endsLookup
+			})
+			n.assertNoFalseClaims(closest)
+		}
+	})
+}
+
+func TestTableWithAFullShareIsIncompleteAfterRestartsAndJoins(t *testing.T) {
+	runNetwork(t, gapNodeCount, configureGapNode, func(n *network) {
+		revoked := *n.Network
+		requireSuccess(n.t, revoked.Revoke(n.Root, n.Publisher.Public()))
+		n.Network = &revoked
+		err := n.AddClient(nodetest.Options{}).PublishRevocations(n.t.Context(), revoked.Revocations)
+		requireSuccess(n.t, err)
+		time.Sleep(2 * time.Minute)
+		tables := n.listTables(gapKey)
+		closest := tables[:routing.NeighborhoodSize]
+		n.announceKey(chunk.Key{0x55, 0, 0, 1}, closest, true)
+		n.announceKey(gapKey, closest, false)
+		n.announceKey(gapKey, tables[gapNodeCount-1:], true)
+		n.assertNoFalseClaims(closest)
+		n.restartNodes(closest[:3]...)
+		n.assertNoFalseClaims(closest)
+		n.assertNoFalseClaims(n.addNodesNear(gapKey, 3, node.Config{}))
+	})
+}
