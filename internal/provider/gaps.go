@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
@@ -19,6 +20,8 @@ const (
 	// gapMarkerName exists while the table has gaps. The file is empty, so most full disks can create it.
 	gapMarkerName = "incomplete"
 	maxGapCount   = 4096
+	// spillTimeout is how long a refused record may take to reach farther nodes. An earlier copy can miss it.
+	spillTimeout = time.Minute
 )
 
 // gapState tracks gaps: the keys whose records the table has refused or skipped. Those records may have
@@ -27,8 +30,11 @@ type gapState struct {
 	hasMarker atomic.Bool
 
 	mu sync.Mutex
-	// recent is the part of all that was added since the last call of FillGaps began.
+	// recent is the part of all that the current call of FillGaps must keep.
 	all, recent keyspace.Set
+	// spilling has the refused keys, until spillTimeout has passed since lastRefusalAt.
+	spilling      keyspace.Set
+	lastRefusalAt time.Time
 }
 
 // coarsenGaps widens the ranges of gaps to ever shorter prefixes, until at most maxGapCount remain.
@@ -63,10 +69,13 @@ func (t *Table) AddGaps(keys keyspace.Set) {
 }
 
 // FillGaps returns the result of copyRecords. If that is true, region keeps only the gaps that were added
-// during the call. Calls must not overlap.
+// during the call, or that may still be spilling. Calls must not overlap.
 func (t *Table) FillGaps(region keyspace.Set, copyRecords func() bool) bool {
 	t.gaps.mu.Lock()
-	t.gaps.recent = nil
+	if time.Since(t.gaps.lastRefusalAt) >= spillTimeout {
+		t.gaps.spilling = nil
+	}
+	t.gaps.recent = t.gaps.spilling
 	t.gaps.mu.Unlock()
 	if !copyRecords() {
 		return false
@@ -88,9 +97,15 @@ func (t *Table) recordRefusals(groups []Group) {
 			keys = append(keys, group.Key)
 		}
 	}
-	if len(keys) > 0 {
-		t.AddGaps(keyspace.NewPositionSet(keys))
+	if len(keys) == 0 {
+		return
 	}
+	refused := keyspace.NewPositionSet(keys)
+	t.gaps.mu.Lock()
+	t.gaps.spilling = coarsenGaps(t.gaps.spilling.Union(refused))
+	t.gaps.lastRefusalAt = time.Now()
+	t.gaps.mu.Unlock()
+	t.AddGaps(refused)
 }
 
 // SetGapMarker sets whether every key is a gap after the next Open. The next call retries a failure.

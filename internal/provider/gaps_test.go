@@ -3,6 +3,7 @@ package provider
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/keyspace"
@@ -25,16 +26,23 @@ func TestMadeUpRecordsCauseNoGap(t *testing.T) {
 }
 
 func TestGapEndsOnlyAfterACopyWithoutARefusal(t *testing.T) {
-	table := openTable(t, Config{Limit: 5})
-	mergeAll(t, table, makeGroups(1))
-	refuseGroup := func() bool { return table.Add(makeGroup(1, 0, 5)) != nil }
-	for step, copyRecords := range []func() bool{refuseGroup, func() bool { return false }, func() bool { return true }} {
-		table.FillGaps(keyspace.Set{keyspace.All}, copyRecords)
-		assertGap(t, table, 0, false)
-		assertGap(t, table, 1, step < 2)
-	}
-	table.SetGapMarker(false)
-	assertGap(t, reopenTable(t, table), 1, false)
+	synctest.Test(t, func(t *testing.T) {
+		table := openTable(t, Config{Limit: 5})
+		assertGapAfterCopy := func(copyRecords func() bool, expected bool) {
+			t.Helper()
+			table.FillGaps(keyspace.Set{keyspace.All}, copyRecords)
+			assertGap(t, table, 0, false)
+			assertGap(t, table, 1, expected)
+		}
+		mergeAll(t, table, makeGroups(1))
+		assertGapAfterCopy(func() bool { return table.Add(makeGroup(1, 0, 5)) != nil }, true)
+		assertGapAfterCopy(func() bool { return true }, true) // The record may not have spilled yet.
+		time.Sleep(spillTimeout)
+		assertGapAfterCopy(func() bool { return false }, true)
+		assertGapAfterCopy(func() bool { return true }, false)
+		table.SetGapMarker(false)
+		assertGap(t, reopenTable(t, table), 1, false)
+	})
 }
 
 func TestUnwritableTableOpensWithGaps(t *testing.T) {
