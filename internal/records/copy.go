@@ -191,7 +191,7 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 			}
 		}
 		if spilled := region.Intersect(refused).Subtract(keyspace.FindCovered(complete, 1)); askedCount == nearCount && len(spilled) > 0 {
-			addSources(s.listSources(spilled, s.listClosest(s.Endpoint.Self.ID, 2*lookup.MaxWidth), lookup.MaxWidth))
+			addSources(s.findSpillTargets(ctx, meter, spilled))
 		}
 	}
 	// A table's other keys miss all recent writes, which makes their comparison costly.
@@ -199,6 +199,17 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 		isCopied = pullRange(source, region.Subtract(complete[index])) || isCopied
 	}
 	return isCopied && ctx.Err() == nil
+}
+
+// findSpillTargets returns the nodes to which records of region may have spilled. It needs a lookup,
+// because the routing table of a new node has few of them.
+func (s *Service) findSpillTargets(ctx context.Context, meter *trafficMeter, region keyspace.Set) []wire.Contact {
+	neighborhood, err := s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, lookup.MaxWidth)
+	if err != nil {
+		s.Table.AddGaps(region)
+	}
+	meter.byteCount.Add(int64(len(neighborhood.Closest)) * lookupBytesPerNode)
+	return s.listSources(region, neighborhood.Closest, lookup.MaxWidth)
 }
 
 // fetchStatuses returns those of contacts that answer, and notes the holders that they report absent.
