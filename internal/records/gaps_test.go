@@ -24,12 +24,15 @@ func configureGapNode(_ int, options *nodetest.Options) {
 	options.Config.ProviderLimit = 19 // The share of revoked keys has capacity for one key.
 }
 
-// announceKey sends 5 authorized receipts of key, gapHolder's included, to each of tables.
-func (n *network) announceKey(key chunk.Key, tables []*nodetest.Member, expectsAccept bool) {
+// announceKey sends 5 authorized receipts of key, those of signers and gapHolder included, to each of tables.
+func (n *network) announceKey(key chunk.Key, tables []*nodetest.Member, expectsAccept bool, signers ...identity.KeyPair) {
 	n.t.Helper()
 	request := &wire.AddProvider{Key: key, Authorization: n.Publisher.Authorize(n.Network.ID, key)}
-	for index := range byte(5) {
-		request.Receipts = append(request.Receipts, identity.NewKeyPair([32]byte{index}).SignReceipt(n.Network.ID, key, 1, 1, identity.Nonce{}))
+	for index := range byte(5 - len(signers)) {
+		signers = append(signers, identity.NewKeyPair([32]byte{index}))
+	}
+	for _, signer := range signers {
+		request.Receipts = append(request.Receipts, signer.SignReceipt(n.Network.ID, key, 1, 1, identity.Nonce{}))
 	}
 	for _, member := range tables {
 		if err := n.inspector.Call(n.t.Context(), getContact(member), request, &wire.Accept{}); (err == nil) != expectsAccept {
@@ -93,12 +96,13 @@ func TestTableWithAFullShareIsIncompleteAfterRestartsAndJoins(t *testing.T) {
 		n.Network = &revoked
 		err := n.AddClient(nodetest.Options{}).PublishRevocations(n.t.Context(), revoked.Revocations)
 		requireSuccess(n.t, err)
+		holder := n.startPassiveHolder() // A revoked key is offered only while a holder is reachable.
 		time.Sleep(2 * time.Minute)
 		tables := n.listTables(gapKey)
 		closest := tables[:routing.NeighborhoodSize]
-		n.announceKey(chunk.Key{0x55, 0, 0, 1}, closest, true)
-		n.announceKey(gapKey, closest, false)
-		n.announceKey(gapKey, tables[gapNodeCount-1:], true)
+		n.announceKey(chunk.Key{0x55, 0, 0, 1}, closest, true, holder.Key)
+		n.announceKey(gapKey, closest, false, holder.Key)
+		n.announceKey(gapKey, tables[gapNodeCount-1:], true, holder.Key)
 		n.assertNoFalseClaims(closest)
 		n.restartNodes(closest[:3]...)
 		n.assertNoFalseClaims(closest)

@@ -78,12 +78,16 @@ func TestReplicaWithADamagedTrailerOutlivesEveryTable(t *testing.T) {
 	})
 }
 
+// startPassiveHolder starts a node that answers probes, but never republishes and supplies no authorization.
+func (n *network) startPassiveHolder() *nodetest.Member {
+	return n.startScriptedNode(func(endpoint *rpc.Endpoint) {
+		rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Repair) { request.Reply(&wire.Accept{}) })
+	})
+}
+
 func TestRecordsOfALegacyHolderOutliveEveryTable(t *testing.T) {
 	runNetwork(t, 5, separateWithShortTimers, func(n *network) {
-		// The holder answers probes, but never republishes and supplies no authorization.
-		holder := n.startScriptedNode(func(endpoint *rpc.Endpoint) {
-			rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Repair) { request.Reply(&wire.Accept{}) })
-		})
+		holder := n.startPassiveHolder()
 		groups := n.signReceipts(holder.Key, 1)
 		n.pushToAll(groups)
 		n.replaceTables()
