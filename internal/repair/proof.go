@@ -84,7 +84,7 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 			return result
 		}
 		proof := s.requestProof(ctx, route, key, result.size)
-		proof.claimsReplica, proof.unconfirmedSize = true, result.size
+		proof.claimsReplica, proof.isFirstRelease, proof.unconfirmedSize = true, true, result.size
 		return proof
 	case !holding.HasReplica:
 		return examination{status: Missing, hasDenied: true, coholders: holding.Coholders}

@@ -35,6 +35,7 @@ type examination struct {
 	size int
 	// unconfirmedSize is the size of a replica whose holder has not confirmed a read of all of it, or else 0.
 	unconfirmedSize int
+	isFirstRelease  bool
 	// isAnswerLate means that the query took verifyTimeout, after which the second release answers without a read.
 	isAnswerLate bool
 	// hasDenied means that the node says it has no replica, so that it can take one.

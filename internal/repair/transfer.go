@@ -11,6 +11,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -62,29 +63,54 @@ func (c *chunkVerifier) verifyHolders(ctx context.Context, key chunk.Key) (*surv
 		if err != nil {
 			return nil, err
 		}
-		var attempts sync.WaitGroup
-		var needsRetry atomic.Bool
-		for index, holder := range v.holders {
-			if !c.needsTransfer(holder, startTime) {
-				continue
-			}
-			transfer := c.transfers[holder.contact.ID]
-			if transfer == nil {
-				transfer = &replicaTransfer{Service: c.Service, key: key, size: holder.unconfirmedSize}
-				c.transfers[holder.contact.ID] = transfer
-			}
-			attempts.Go(func() {
-				if !transfer.updateHolder(ctx, &v.holders[index]) {
-					needsRetry.Store(true)
-				}
-			})
-		}
-		attempts.Wait()
+		isFinal := c.transferSafely(ctx, v, startTime)
 		// False lists of co-holders could name new nodes in every survey.
-		if !needsRetry.Load() || ctx.Err() != nil || len(c.transfers) > maxSurveyedHolders {
+		if isFinal || ctx.Err() != nil || len(c.transfers) > maxSurveyedHolders {
 			return v, context.Cause(ctx)
 		}
 	}
+}
+
+// transferSafely reports whether every status is final. The first release deletes a replica when a read meets damage,
+// and with it blocks that no other holder may have. Its replicas are therefore transferred only after one replica has
+// proved intact, and one of them can supply that proof only if the chunk has all of its replicas.
+func (c *chunkVerifier) transferSafely(ctx context.Context, v *survey, startTime time.Time) (isFinal bool) {
+	var immediate, deferred []*surveyedHolder
+	for index, holder := range v.holders {
+		switch {
+		case !c.needsTransfer(holder, startTime):
+		case holder.isFirstRelease:
+			deferred = append(deferred, &v.holders[index])
+		default:
+			immediate = append(immediate, &v.holders[index])
+		}
+	}
+	isFinal = c.transferReplicas(ctx, v.key, immediate)
+	hasIntactReplica := slices.ContainsFunc(v.holders, func(holder surveyedHolder) bool { return holder.status == Verified && !holder.isFirstRelease })
+	if !hasIntactReplica && len(deferred) >= placement.ReplicaCount {
+		isFinal = c.transferReplicas(ctx, v.key, deferred[:1]) && isFinal
+		hasIntactReplica, deferred = deferred[0].status == Verified, deferred[1:]
+	}
+	return (!hasIntactReplica || c.transferReplicas(ctx, v.key, deferred)) && isFinal
+}
+
+func (c *chunkVerifier) transferReplicas(ctx context.Context, key chunk.Key, holders []*surveyedHolder) (isFinal bool) {
+	var attempts sync.WaitGroup
+	var needsRetry atomic.Bool
+	for _, holder := range holders {
+		transfer := c.transfers[holder.contact.ID]
+		if transfer == nil {
+			transfer = &replicaTransfer{Service: c.Service, key: key, size: holder.unconfirmedSize}
+			c.transfers[holder.contact.ID] = transfer
+		}
+		attempts.Go(func() {
+			if !transfer.updateHolder(ctx, holder) {
+				needsRetry.Store(true)
+			}
+		})
+	}
+	attempts.Wait()
+	return !needsRetry.Load()
 }
 
 // needsTransfer includes a Busy holder whose transfer has begun, or that has served this node's other transfers

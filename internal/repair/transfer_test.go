@@ -3,6 +3,7 @@ package repair_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -117,6 +118,21 @@ func TestEarlierReleaseHolderIsVerifiedOnlyWithAnIntactReplica(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The first release deletes a replica when a read meets damage.
+func TestCheckDoesNotReadAllOfALastReplicaOfTheFirstRelease(t *testing.T) {
+	runNetwork(t, 8, 0, repair.Config{}, func(n *network) {
+		holder := &legacyHolder{release: 1}
+		n.startLegacyHolder(holder)
+		for _, member := range n.Nodes {
+			requireSuccess(n.t, os.RemoveAll(findChunkPath(member, holder.key)))
+		}
+		n.assertHolderStatus(holder, repair.Verified)
+		if byteCount := holder.servedBytes.Load(); byteCount > chunk.BlockSize {
+			n.t.Errorf("the holder served %d bytes, expected one block", byteCount)
+		}
+	})
 }
 
 func TestFalseConfirmationOfAReadIsDetected(t *testing.T) {
