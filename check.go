@@ -106,7 +106,7 @@ type CheckResult struct {
 // a chunk that cannot be checked, as when the local node stops.
 func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (CheckResult, error) {
 	// Stat distinguishes content that does not exist from content without replicas.
-	item, err := c.resolver.Stat(ctx, cid, options.Path)
+	item, err := c.resolver.StatPastLostPages(ctx, cid, options.Path)
 	if err != nil {
 		return CheckResult{}, err
 	}

@@ -134,12 +134,11 @@ func newDownloader(ctx context.Context, fetcher Fetcher, options GetOptions) *do
 
 // resolve finds the item to download and checks its size.
 func (d *downloader) resolve(cid manifest.CID) (Item, error) {
-	item, err := d.resolver.Stat(d.window.ctx, cid, d.options.Path)
-	if isUnavailable(err) && d.options.OnSkip != nil {
-		if directory, isFound := d.resolver.findImpliedDirectory(d.window.ctx, cid, d.options.Path); isFound {
-			item, err = directory, nil
-		}
+	stat := d.resolver.Stat
+	if d.options.OnSkip != nil {
+		stat = d.resolver.StatPastLostPages
 	}
+	item, err := stat(d.window.ctx, cid, d.options.Path)
 	if err != nil {
 		return Item{}, err
 	}

@@ -36,6 +36,17 @@ func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error
 	return item, nil
 }
 
+// StatPastLostPages is Stat that also finds a directory whose own entry is lost.
+func (r *Resolver) StatPastLostPages(ctx context.Context, root manifest.CID, path string) (Item, error) {
+	item, err := r.Stat(ctx, root, path)
+	if isUnavailable(err) {
+		if directory, isFound := r.findImpliedDirectory(ctx, root, path); isFound {
+			return directory, nil
+		}
+	}
+	return item, err
+}
+
 // findImpliedDirectory follows a Stat that has failed at a lost page. An entry below directoryPath proves that
 // to be a directory, and none of its parents to be a link.
 func (r *Resolver) findImpliedDirectory(ctx context.Context, root manifest.CID, directoryPath string) (directory Item, isFound bool) {
