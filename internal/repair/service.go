@@ -34,9 +34,9 @@ type Dependencies struct {
 	Finder   *lookup.Finder
 	Random   *rand.Rand
 	Logger   *slog.Logger
-	// IsTakenDown reports whether holders may withhold blocks of a chunk.
-	IsTakenDown func(chunk.Key) bool
-	// IsBlockTakenDown reports whether they withhold the block from byte start to byte end.
+	// ConfirmTakedown reports whether a takedown explains why holder withholds blocks of key.
+	ConfirmTakedown func(ctx context.Context, holder wire.Contact, key chunk.Key) bool
+	// IsBlockTakenDown reports whether holders withhold the block from byte start to byte end.
 	IsBlockTakenDown func(key chunk.Key, start, end int) bool
 
 	// A client has a nil Store, and needs none of the rest.

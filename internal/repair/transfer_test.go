@@ -223,13 +223,29 @@ func TestTransferCoversTheBlocksAroundATakedown(t *testing.T) {
 					return nil
 				}
 				n.startLegacyHolder(holder)
-				moderator, err := identity.IssueModerator(n.Network, n.Root, "moderator")
-				requireSuccess(n.t, err)
-				statement := takedown.Statement{Ranges: takedown.Ranges{takedown.NewRange(holder.key, firstWithheld*chunk.BlockSize, endWithheld*chunk.BlockSize)}}
-				_, err = holder.checker.PublishTakedowns(n.t.Context(), statement.Subject, []takedown.Signed{statement.Sign(n.Network.ID, moderator)})
-				requireSuccess(n.t, err)
+				n.takeDownRange(holder.checker, takedown.NewRange(holder.key, firstWithheld*chunk.BlockSize, endWithheld*chunk.BlockSize))
 				n.assertHolderStatus(holder, test.expected)
 			})
 		})
 	}
+}
+
+func TestCheckLearnsATakedownFromTheHolderThatEnforcesIt(t *testing.T) {
+	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+		saved, signers := n.Save(n.client, n.MakeData(legacyReplicaSize))
+		n.client.SetCutOff(true)
+		n.takeDownRange(signers[0], takedown.NewRange(saved.Key, 0, legacyReplicaSize))
+		n.client.SetCutOff(false)
+		if health, err := n.client.CheckChunk(n.t.Context(), saved.Key); err != nil || !health.IsHealthy() {
+			n.t.Errorf("got %+v, %v; expected a healthy chunk", health.Holders, err)
+		}
+	})
+}
+
+func (n *network) takeDownRange(sender *nodetest.Member, blocked takedown.Range) {
+	moderator, err := identity.IssueModerator(n.Network, n.Root, "moderator")
+	requireSuccess(n.t, err)
+	statement := takedown.Statement{Ranges: takedown.Ranges{blocked}}
+	_, err = sender.PublishTakedowns(n.t.Context(), statement.Subject, []takedown.Signed{statement.Sign(n.Network.ID, moderator)})
+	requireSuccess(n.t, err)
 }

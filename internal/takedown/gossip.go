@@ -1,12 +1,14 @@
 package takedown
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -139,6 +141,24 @@ func (s *Service) ObservePong(peer wire.Contact, pong *wire.Pong) {
 	case s.differingPeers <- differing:
 	default: // Exchanges are in progress, and later pongs show any remaining difference.
 	}
+}
+
+// ConfirmTakedown is IsTakenDown after holder has withheld a block of key. It first pulls the holder's
+// statements if they differ, because a client learns of a takedown up to pollInterval later.
+func (s *Service) ConfirmTakedown(ctx context.Context, holder wire.Contact, key chunk.Key) bool {
+	if s.IsTakenDown(key) {
+		return true
+	}
+	peer := *cmp.Or(holder.Via, &holder)
+	// After a failure, the known statements decide.
+	_, _, _ = s.confirmations.Do(string(peer.ID[:]), func() (any, error) {
+		pong, err := s.Endpoint.Ping(ctx, peer)
+		if err != nil || pong.TakedownDigest == nil || *pong.TakedownDigest == s.getSet().digest {
+			return nil, err
+		}
+		return s.exchangeStatements(ctx, peer)
+	})
+	return s.IsTakenDown(key)
 }
 
 // pollDigest pings peers until count of them have sent a digest.

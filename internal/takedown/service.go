@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -83,6 +85,7 @@ type Service struct {
 	cappedCount  atomic.Int32
 	// pulledPeers has the IDs of the peers that workers pull from.
 	pulledPeers     sync.Map
+	confirmations   singleflight.Group
 	hasExtendedCall atomic.Bool
 	cappedPullSlot  chan struct{}
 
