@@ -137,7 +137,16 @@ func TestHolderWithMissingDirectoryIsReplaced(t *testing.T) {
 
 func TestRestoredHoldersCorrectTheirRecords(t *testing.T) {
 	// At this rate no replica is copied, which would hide a missing correction.
-	runNetwork(t, 6, 1, repair.Config{Rate: 1}, func(n *network) {
+	restoreHolder(t, repair.Config{Rate: 1}, 4, 0)
+}
+
+func TestRestoredHoldersGetTheirReplicasAgain(t *testing.T) {
+	restoreHolder(t, repair.Config{}, 5, 90*time.Second)
+}
+
+// restoreHolder starts a holder with an empty disk, and then with an old one. It expects holderCount holders of each chunk that it lacks.
+func restoreHolder(t *testing.T, config repair.Config, holderCount int, repairDelay time.Duration) {
+	runNetwork(t, 6, 1, config, func(n *network) {
 		older, olderSigners := n.Save(n.client, n.MakeData(1000))
 		holder := n.Nodes[5]
 		if !slices.Contains(olderSigners, holder) {
@@ -153,8 +162,8 @@ func TestRestoredHoldersCorrectTheirRecords(t *testing.T) {
 		holder.Options.Config.DataDirectory, holder.Options.Config.Founder = n.t.TempDir(), false
 		n.Start(holder)
 		time.Sleep(30 * time.Second)
-		n.assertHolders(older.Key, 4, 4)
-		n.assertHolders(newer.Key, 4, 4)
+		n.assertHolders(older.Key, holderCount, holderCount)
+		n.assertHolders(newer.Key, holderCount, holderCount)
 
 		// The old disk has the older chunk again, and the clock has gone back before its withdrawal.
 		holder.Options.Config.DataDirectory = backup
@@ -162,7 +171,8 @@ func TestRestoredHoldersCorrectTheirRecords(t *testing.T) {
 		n.Start(holder)
 		time.Sleep(30 * time.Second)
 		n.assertHolders(older.Key, 5, 5)
-		n.assertHolders(newer.Key, 4, 4)
+		time.Sleep(repairDelay)
+		n.assertHolders(newer.Key, holderCount, holderCount)
 	})
 }
 

@@ -233,9 +233,8 @@ func TestTransferCoversTheBlocksAroundATakedown(t *testing.T) {
 func TestCheckLearnsATakedownFromTheHolderThatEnforcesIt(t *testing.T) {
 	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
 		saved, signers := n.Save(n.client, n.MakeData(legacyReplicaSize))
-		n.client.SetCutOff(true)
+		time.Sleep(63 * time.Second) // The client has joined, and is between two polls.
 		n.takeDownRange(signers[0], takedown.NewRange(saved.Key, 0, legacyReplicaSize))
-		n.client.SetCutOff(false)
 		if health, err := n.client.CheckChunk(n.t.Context(), saved.Key); err != nil || !health.IsHealthy() {
 			n.t.Errorf("got %+v, %v; expected a healthy chunk", health.Holders, err)
 		}

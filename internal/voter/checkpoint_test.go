@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,7 +42,11 @@ func TestCheckpointsUnderRandomFaults(t *testing.T) {
 	// The only bootstrap peer reboots with a backup from before the upgrade. It founds again with a node
 	// that is upgraded afterwards, while the only other node with a list is cut off.
 	const secondFoundingSeed = 70
-	knownbug.ExpectFailure(t, "K12", runCheckpointFaults(secondFoundingSeed))
+	violation := runCheckpointFaults(secondFoundingSeed)
+	if violation != nil && !strings.Contains(violation.Error(), "false denial: a read quorum lacks derived key") {
+		t.Errorf("seed %d: %v, expected only the false denial of K12", secondFoundingSeed, violation)
+	}
+	knownbug.ExpectFailure(t, "K12", violation)
 	runSeeds(t, func(seed uint64) error {
 		if seed == secondFoundingSeed {
 			return nil

@@ -100,7 +100,7 @@ func (r *randomRun) getRepairReason() string {
 		return "interrupted_repair"
 	case probe.countUnresponsive(seatLeft) > 0 && probe.countAnswers(isOpen) < r.quorumSize:
 		return "writes"
-	case probe.countUnresponsive(seatExpired) >= r.quorumSize || probe.hasGapQuorum():
+	case probe.countUnresponsive(seatExpired) >= r.quorumSize || r.hasDiskFaults && probe.hasGapQuorum():
 		return "not_found"
 	}
 	return ""
