@@ -39,7 +39,7 @@ func NewCutoff(publisher identity.PublicKey, name string, lastEdition uint64) id
 	return catalog.NewCutoff(publisher, name, lastEdition)
 }
 
-// NewScopedCutoff is [NewCutoff] for exactly one name. Pass all of its elements to the Revoke method of network.
+// NewScopedCutoff is [NewCutoff] for exactly one name. Pass all of its elements to one call of the Revoke method of network.
 func NewScopedCutoff(network *Network, publisher identity.PublicKey, name string, lastEdition uint64) ([]identity.PublicKey, error) {
 	list, err := network.ParseRevocations(network.Revocations)
 	if err != nil {

@@ -5,6 +5,8 @@
 - **Cause.** A cutoff hashes its name after upper-casing, which merges both letters.
 - **Fix.** The element stays, so that f5e6ecf still voids the thief's editions. `revoke` adds a scope element, which restricts it to the exact name.
 - **Cost.** A name with `i` or `ı` takes 2 of a list's 120 cutoffs.
-- **Open.** A cutoff without a scope has the same bytes for both names, so it has to void both; `catalog add` restores the owner's. Readers of f5e6ecf ignore scopes. If an unscoped and a scoped cutoff for the two names have the same key and edition, and come from diverging network files or in the reverse order, only the scoped name is void until `revoke` is repeated for the other with the file that has the scope.
-- **Why readers cannot fix the second case.** Nodes merge and compare revocations as sets of elements. A scoped cutoff of `kir` includes the bytes of an unscoped one of `kır`, so adding the latter leaves the set and its digest equal. The only answer for `kır` that fits both histories is a timeout, which would follow every scoped cutoff. Omitting the shared element would let f5e6ecf resolve void editions. Not attempted: a refusal in `announce` of a scope for a cutoff that the network has without one. It would cover only that order.
-- **Tests.** `TestCutoffVoidsOnlyItsOwnName`, `TestCutoffOfTheSecondReleaseKeepsVoidingItsName`. `TestCutoffOfTheSecondReleaseVoidsNoOtherName` is expected to fail.
+- **Second half.** A scoped cutoff of `kir` includes the bytes of an unscoped one of `kır`. Readers applied scopes to the union of all lists, so the scope restricted both, and the thief's `kır` resolved again.
+- **Its fix.** A scope counts only within its own signed list. A list with a cutoff and no scope implies a wildcard scope, which keeps that list in the set, and enters the digest if another list has a scope. `Revoke` treats the file and its arguments as two lists. f5e6ecf changes only the serial when it repeats a cutoff, so a list with scopes has a multiple of 65,536, and scopes under any other serial do not count. Nodes of f5e6ecf discard the smaller list, so `announce` reads their lists before it sends one.
+- **Its cost.** A scope is now derived from its cutoff; the earlier, unreleased form is ignored. A `revoke` of an earlier release cancels all scopes of its file. `announce` has one more round if the list has cutoffs. After a conflict, digests differ from those of f5e6ecf, which causes an exchange per ping or catalog page until the `revoke` that `announce` prints is run.
+- **Open.** A cutoff without a scope has the same bytes for both names, so it has to void both; `catalog add` restores the owner's. Readers of f5e6ecf ignore scopes. If every node runs f5e6ecf, none keeps the list without the scope, so the `revoke` that the first `announce` prints is required.
+- **Tests.** `TestCutoffVoidsOnlyItsOwnName`, `TestCutoffOfTheSecondReleaseKeepsVoidingItsName`, `TestScopeDoesNotRestrictACutoffOfAnotherRevocation`, `TestScopeHasNoEffectAfterAnEarlierReleaseSignedItsList`. `TestCutoffOfTheSecondReleaseVoidsNoOtherName` is expected to fail.

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -12,8 +11,7 @@ import (
 )
 
 // The subject of a cutoff is fixed by the second release, and is equal for names that differ in i and ı. A scope
-// is a further element that restricts one cutoff to one of those names. It has the layout of a cutoff, with a hash
-// of that name for the edition. A cutoff without a scope applies to all names with its subject.
+// is a further element that restricts one cutoff to one of those names. A cutoff without a scope applies to all of them.
 
 // NewCutoff returns the element of a revocation list that voids publisher's editions of name after
 // lastEdition. With an empty name, it voids all entries of publisher. It has no scope: see NewScopedCutoff.
@@ -26,11 +24,9 @@ func NewCutoff(publisher identity.PublicKey, name string, lastEdition uint64) id
 func NewScopedCutoff(listed []identity.PublicKey, publisher identity.PublicKey, name string, lastEdition uint64) (elements []identity.PublicKey) {
 	for _, subject := range listCutoffSubjects(name) {
 		cutoff := identity.NewCutoff(publisher, subject, lastEdition)
-		scope := identity.NewCutoff(publisher, formatScopeSubject(subject, lastEdition), hashScopeName(name))
-		hasScope := slices.ContainsFunc(listed, func(element identity.PublicKey) bool { return identity.HaveEqualSubjects(element, scope) })
 		elements = append(elements, cutoff)
-		if strings.Contains(norm.NFD.String(subject), "i") && (hasScope || !slices.Contains(listed, cutoff)) {
-			elements = append(elements, scope)
+		if strings.Contains(norm.NFD.String(subject), "i") && (identity.HasScope(listed, cutoff) || !slices.Contains(listed, cutoff)) {
+			elements = append(elements, identity.NewScope(cutoff, hashScopeName(name)))
 		}
 	}
 	return elements
@@ -39,11 +35,6 @@ func NewScopedCutoff(listed []identity.PublicKey, publisher identity.PublicKey, 
 // listCutoffSubjects returns the subject that all spellings of name share and, if it differs, the second release's.
 func listCutoffSubjects(name string) []string {
 	return slices.Compact([]string{normalizeText(foldLetters(name)), normalizeText(name)})
-}
-
-// formatScopeSubject cannot return the subject of a name, which has no slash.
-func formatScopeSubject(subject string, lastEdition uint64) string {
-	return fmt.Sprintf("%s/%d", subject, lastEdition)
 }
 
 func hashScopeName(name string) uint64 {
@@ -55,8 +46,7 @@ func hashScopeName(name string) uint64 {
 func (e Entry) isAfterCutoff(revocations *identity.RevocationSet, signer identity.PublicKey) bool {
 	for _, subject := range listCutoffSubjects(e.Name) {
 		for _, lastEdition := range revocations.ListCutoffs(signer, subject) {
-			scopes := revocations.ListCutoffs(signer, formatScopeSubject(subject, lastEdition))
-			if e.Edition > lastEdition && (len(scopes) == 0 || slices.Contains(scopes, hashScopeName(e.Name))) {
+			if e.Edition > lastEdition && revocations.IsInScope(identity.NewCutoff(signer, subject, lastEdition), hashScopeName(e.Name)) {
 				return true
 			}
 		}

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
 func TestCutoffVoidsOnlyItsOwnName(t *testing.T) {
@@ -53,4 +55,29 @@ func TestCutoffOfTheSecondReleaseVoidsNoOtherName(t *testing.T) {
 		_, err := a.addClient().Resolve(t.Context(), "test", "kır")
 		knownbug.ExpectFailure(t, "F164", err)
 	})
+}
+
+func TestScopeDoesNotRestrictACutoffOfAnotherRevocation(t *testing.T) {
+	for _, isSameFile := range []bool{false, true} {
+		for _, isScopeFirst := range []bool{false, true} {
+			t.Run(fmt.Sprintf("isSameFile=%t,isScopeFirst=%t", isSameFile, isScopeFirst), func(t *testing.T) {
+				runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+					key, file := a.Publisher.Public(), *a.Network
+					a.saveWithoutReservation(a.makeEntry("kır", 1, 1))
+					revocations := [][]identity.PublicKey{{catalog.NewCutoff(key, "kır", 0)}, catalog.NewScopedCutoff(nil, key, "kir", 0)}
+					if isScopeFirst {
+						slices.Reverse(revocations)
+					}
+					for _, elements := range revocations {
+						if !isSameFile {
+							file = *a.Network
+						}
+						must(0, file.Revoke(a.Root, append(elements, key)...))
+						must(0, a.AddClient(nodetest.Options{}).PublishRevocations(t.Context(), file.Revocations))
+					}
+					a.requireNotFound("kır")
+				})
+			})
+		}
+	}
 }

@@ -47,6 +47,7 @@ func (n *Network) ParseRevocations(signed []byte) (Revocations, error) {
 }
 
 // Revoke adds publishers, which may include cutoffs, to n.Revocations and signs the list with a higher serial.
+// A scope restricts its cutoff only if every call that passes the cutoff also passes a scope.
 func (n *Network) Revoke(root KeyPair, publishers ...PublicKey) error {
 	if err := n.checkRoot(root); err != nil {
 		return err
@@ -55,19 +56,26 @@ func (n *Network) Revoke(root KeyPair, publishers ...PublicKey) error {
 	if err != nil {
 		return err
 	}
+	list.Keys = list.listEffectiveElements()
+	impliedScopes := append(listImpliedScopes(list.Keys), listImpliedScopes(publishers)...)
 	for _, key := range publishers {
 		if !slices.Contains(list.Keys, key) {
 			list.Keys = append(list.Keys, key)
 		}
 	}
+	list.Keys = appendRequiredScopes(list.Keys, impliedScopes)
 	if count := countCutoffs(list.Keys); count > MaxCutoffCount {
 		return fmt.Errorf("%d cutoffs exceed the limit of %d: one cutoff can void all entries of a key", count, MaxCutoffCount)
 	}
 	if len(list.Keys) > MaxRevocationCount {
 		return fmt.Errorf("%d revoked publishers and cutoffs exceed the limit of %d", len(list.Keys), MaxRevocationCount)
 	}
+	serialStep := uint64(1)
+	if len(removeScopes(list.Keys)) < len(list.Keys) {
+		serialStep = scopedSerialStep
+	}
 	// With the key count, a list that unites diverging ones has a higher serial than each of them.
-	serial := max(list.Serial+1, uint64(len(list.Keys)))
+	serial := max(list.Serial/serialStep+1, uint64(len(list.Keys))) * serialStep
 	payload := binary.BigEndian.AppendUint64([]byte{revocationFormat}, serial)
 	for _, key := range list.Keys {
 		payload = append(payload, key[:]...)

@@ -23,11 +23,26 @@ const (
 
 type signedRevocations struct {
 	Revocations
-	signed []byte
+	signed        []byte
+	impliedScopes []PublicKey
+}
+
+func (l signedRevocations) hasElement(element PublicKey) bool {
+	return slices.Contains(l.Keys, element) || slices.Contains(l.impliedScopes, element)
+}
+
+// isSubsetOf reports whether each key and implied scope of l is in one of lists.
+func (l signedRevocations) isSubsetOf(lists ...signedRevocations) bool {
+	for _, element := range slices.Concat(l.Keys, l.impliedScopes) {
+		if !slices.ContainsFunc(lists, func(other signedRevocations) bool { return other.hasElement(element) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // RevocationSet is the union of root-signed revocation lists. Only the root key could sign one list
-// with all their keys, so the set keeps each list that contributes a key. It is immutable.
+// with all their keys, so the set keeps each list that contributes a key or an implied scope. It is immutable.
 type RevocationSet struct {
 	lists []signedRevocations
 	// latest has the highest serial. It is the one list that the first release enforces.
@@ -79,27 +94,28 @@ func (s *RevocationSet) Encode() []byte {
 	return encoded
 }
 
-// addList returns s itself if list has neither a new key nor a higher serial.
+// addList returns s itself if list has neither a new element nor a higher serial.
 func (s *RevocationSet) addList(list signedRevocations) (*RevocationSet, error) {
-	hasNewKey := slices.ContainsFunc(list.Keys, func(key PublicKey) bool { return !s.Contains(key) })
-	if !hasNewKey && list.Serial <= s.latest.Serial {
+	hasNewElement := !list.isSubsetOf(s.lists...)
+	if !hasNewElement && list.Serial <= s.latest.Serial {
 		return s, nil
 	}
 	merged := *s
 	if list.Serial > s.latest.Serial {
 		merged.latest = list
 	}
-	if !hasNewKey {
+	if !hasNewElement {
 		return &merged, nil
 	}
-	merged.lists = slices.DeleteFunc(slices.Clone(s.lists), func(other signedRevocations) bool {
-		return !slices.ContainsFunc(other.Keys, func(key PublicKey) bool { return !slices.Contains(list.Keys, key) })
-	})
+	merged.lists = slices.DeleteFunc(slices.Clone(s.lists), func(other signedRevocations) bool { return other.isSubsetOf(list) })
 	merged.lists = append(merged.lists, list)
 	if len(merged.lists) > maxRevocationListCount {
 		return nil, fmt.Errorf("more than %d diverging revocation lists: revoke all their keys in one network file", maxRevocationListCount)
 	}
 	merged.keys = slices.Concat(s.keys, list.Keys)
+	for _, other := range merged.lists {
+		merged.keys = appendRequiredScopes(merged.keys, other.impliedScopes)
+	}
 	slices.SortFunc(merged.keys, comparePublicKeys)
 	merged.keys = slices.Compact(merged.keys)
 	hasher := blake3.New(8, nil)
@@ -118,7 +134,7 @@ func (n *Network) NewRevocationSet(signedLists ...[]byte) (*RevocationSet, error
 		if err != nil {
 			return nil, err
 		}
-		if set, err = set.addList(signedRevocations{list, bytes.Clone(signed)}); err != nil {
+		if set, err = set.addList(signedRevocations{list, bytes.Clone(signed), listImpliedScopes(list.listEffectiveElements())}); err != nil {
 			return nil, err
 		}
 	}

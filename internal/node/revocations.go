@@ -110,6 +110,9 @@ func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 	if err != nil {
 		return fmt.Errorf("publish revocations: %w", err)
 	}
+	if published.HasCutoffs() {
+		n.fetchRevocations(ctx, recipients.Responsive)
+	}
 	// The first round collects what any node knows, and the second confirms the union.
 	n.exchangeRevocations(ctx, recipients.Responsive)
 	peerSets := n.exchangeRevocations(ctx, recipients.Responsive)
@@ -139,7 +142,7 @@ func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) 
 	var calls sync.WaitGroup
 	for index, target := range targets {
 		calls.Go(func() {
-			set, err := n.exchangeRevocationSet(ctx, target)
+			set, err := n.exchangeRevocationSet(ctx, target, n.authorizer.GetRevocationSet())
 			if errors.Is(err, transport.ErrUnadvertised) {
 				set, err = n.exchangeLatestRevocations(ctx, target)
 			}
@@ -152,8 +155,20 @@ func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) 
 	return slices.DeleteFunc(peerSets, func(set *identity.RevocationSet) bool { return set == nil })
 }
 
-func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact) (*identity.RevocationSet, error) {
-	message := wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassMaintenance)
+// fetchRevocations merges the lists of targets and sends none. The second release discards a list once another has
+// all of its keys, although that list may be the only evidence that a cutoff has no scope.
+func (n *Node) fetchRevocations(ctx context.Context, targets []wire.Contact) {
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, target := range targets {
+		calls.Go(func() { _, _ = n.exchangeRevocationSet(ctx, target, new(identity.RevocationSet)) }) // The later rounds report failures.
+	}
+	calls.Wait()
+}
+
+func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact, offered *identity.RevocationSet) (*identity.RevocationSet, error) {
+	message := wire.EncodeWithBody(&wire.MergeRevocations{}, offered.Encode(), transport.ClassMaintenance)
 	response, err := n.endpoint.CallWithBody(ctx, target, message, &wire.MergeRevocations{}, identity.MaxRevocationSetSize)
 	if err != nil {
 		return nil, err
