@@ -8,5 +8,5 @@
 - **Second half.** A scoped cutoff of `kir` includes the bytes of an unscoped one of `kır`. Readers applied scopes to the union of all lists, so the scope restricted both, and the thief's `kır` resolved again.
 - **Its fix.** A scope counts only within its own signed list. A list with a cutoff and no scope implies a wildcard scope, which keeps that list in the set, and enters the digest if another list has a scope. `Revoke` treats the file and its arguments as two lists. f5e6ecf changes only the serial when it repeats a cutoff, so a list with scopes has a multiple of 65,536, and scopes under any other serial do not count. Nodes of f5e6ecf discard the smaller list, so `announce` reads their lists before it sends one.
 - **Its cost.** A scope is now derived from its cutoff; the earlier, unreleased form is ignored. A `revoke` of an earlier release cancels all scopes of its file. `announce` has one more round if the list has cutoffs. After a conflict, digests differ from those of f5e6ecf, which causes an exchange per ping or catalog page until the `revoke` that `announce` prints is run.
-- **Open.** A cutoff without a scope has the same bytes for both names, so it has to void both; `catalog add` restores the owner's. Readers of f5e6ecf ignore scopes. If every node runs f5e6ecf, none keeps the list without the scope, so the `revoke` that the first `announce` prints is required.
-- **Tests.** `TestCutoffVoidsOnlyItsOwnName`, `TestCutoffOfTheSecondReleaseKeepsVoidingItsName`, `TestScopeDoesNotRestrictACutoffOfAnotherRevocation`, `TestScopeHasNoEffectAfterAnEarlierReleaseSignedItsList`. `TestCutoffOfTheSecondReleaseVoidsNoOtherName` is expected to fail.
+- **Open.** A cutoff without a scope has the same bytes for both names, so it has to void both; `catalog add` restores the owner's. Readers of f5e6ecf ignore scopes. If every node runs f5e6ecf, none keeps the list without the scope, so the `revoke` that the first `announce` prints is required. If `announce` is also of f5e6ecf and comes second, the nodes discard its list and no current code ever receives it, so that case has no fix short of a timeout for the other name after every scoped cutoff.
+- **Tests.** `TestCutoffVoidsOnlyItsOwnName`, `TestCutoffOfTheSecondReleaseKeepsVoidingItsName`, `TestScopeDoesNotRestrictACutoffOfAnotherRevocation`, `TestScopeHasNoEffectAfterAnEarlierReleaseSignedItsList`. `TestCutoffOfTheSecondReleaseVoidsNoOtherName` and the last check of `TestAnnouncementReportsAScopeConflictThatTheSecondReleaseDiscards` are expected to fail.
