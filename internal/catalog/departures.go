@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/disk"
@@ -31,33 +32,62 @@ const (
 // departureTimes has the time at which each node was first found unresponsive.
 type departureTimes map[identity.NodeID]time.Time
 
+func decodeDepartures(data []byte) departureTimes {
+	departures := make(departureTimes)
+	for ; len(data) >= departureRecordSize; data = data[departureRecordSize:] {
+		id := identity.NodeID(data)
+		departures[id] = time.Unix(int64(binary.BigEndian.Uint64(data[len(id):])), 0)
+	}
+	return departures
+}
+
+func (t departureTimes) listByDistance(target identity.NodeID) []identity.NodeID {
+	return slices.SortedFunc(maps.Keys(t), func(a, b identity.NodeID) int { return routing.CompareDistance(target, a, b) })
+}
+
+// encodeRecords orders the records by their distance from target.
+func (t departureTimes) encodeRecords(target identity.NodeID) (data []byte) {
+	for _, id := range t.listByDistance(target) {
+		data = binary.BigEndian.AppendUint64(append(data, id[:]...), uint64(t[id].Unix()))
+	}
+	return data
+}
+
+// retainClosest deletes all but the lookup.MaxWidth nodes closest to target.
+func (t departureTimes) retainClosest(target identity.NodeID) {
+	for _, id := range t.listByDistance(target)[min(len(t), lookup.MaxWidth):] {
+		delete(t, id)
+	}
+}
+
 // departureTracker is safe for concurrent use.
 type departureTracker struct {
 	table *routing.Table
 	self  identity.NodeID
 
 	mu sync.Mutex
-	// restored has the departures that an earlier process saved, until they expire or table has the node.
+	// restored has the departures that an earlier process saved or neighbors reported, until they are obsolete.
 	restored departureTimes
+
+	hasMergedReports atomic.Bool
 }
 
 // newDepartureTracker restores the departures in saved, a result of encodeMassDepartures.
 func newDepartureTracker(table *routing.Table, self identity.NodeID, saved []byte) *departureTracker {
-	d := &departureTracker{table: table, self: self, restored: make(departureTimes)}
-	for ; len(saved) >= departureRecordSize && len(d.restored) < lookup.MaxWidth; saved = saved[departureRecordSize:] {
-		id := identity.NodeID(saved)
-		d.restored[id] = time.Unix(int64(binary.BigEndian.Uint64(saved[len(id):])), 0)
-	}
-	return d
+	restored := decodeDepartures(saved[:min(len(saved), lookup.MaxWidth*departureRecordSize)])
+	return &departureTracker{table: table, self: self, restored: restored}
+}
+
+// isObsolete reports whether a restored departure has expired, or the routing table has an entry that overrides it.
+func (d *departureTracker) isObsolete(id identity.NodeID, departedAt time.Time) bool {
+	_, isKnown := d.table.Find(id)
+	return isKnown || time.Since(departedAt).Abs() > departureTTL
 }
 
 // listDepartures returns the restored departures, and those among the closest table entries to each of targets.
 func (d *departureTracker) listDepartures(targets ...identity.NodeID) departureTimes {
 	d.mu.Lock()
-	maps.DeleteFunc(d.restored, func(id identity.NodeID, departedAt time.Time) bool {
-		_, isKnown := d.table.Find(id)
-		return isKnown || time.Since(departedAt).Abs() > departureTTL
-	})
+	maps.DeleteFunc(d.restored, d.isObsolete)
 	departures := maps.Clone(d.restored)
 	d.mu.Unlock()
 	for _, target := range targets {
@@ -70,10 +100,15 @@ func (d *departureTracker) listDepartures(targets ...identity.NodeID) departureT
 	return departures
 }
 
-// encodeMassDepartures returns the closest departures that can add up to an offline neighborhood. It is
+// encodeMassDepartures returns the content of the file.
+func (d *departureTracker) encodeMassDepartures() []byte {
+	return d.listMassDepartures(d.self).encodeRecords(d.self)
+}
+
+// listMassDepartures returns the departures closest to target that can add up to an offline neighborhood. It is
 // usually empty.
-func (d *departureTracker) encodeMassDepartures() (data []byte) {
-	departures := d.listDepartures(d.self)
+func (d *departureTracker) listMassDepartures(target identity.NodeID) departureTimes {
+	departures := d.listDepartures(target)
 	selected := make(departureTimes)
 	for _, startTime := range departures {
 		concurrent := maps.Clone(departures)
@@ -82,11 +117,8 @@ func (d *departureTracker) encodeMassDepartures() (data []byte) {
 			maps.Copy(selected, concurrent)
 		}
 	}
-	ids := slices.SortedFunc(maps.Keys(selected), func(a, b identity.NodeID) int { return routing.CompareDistance(d.self, a, b) })
-	for _, id := range ids[:min(len(ids), lookup.MaxWidth)] {
-		data = binary.BigEndian.AppendUint64(append(data, id[:]...), uint64(selected[id].Unix()))
-	}
-	return data
+	selected.retainClosest(target)
+	return selected
 }
 
 func (s *Service) getDeparturesPath() string { return filepath.Join(s.Directory, "departures.bin") }

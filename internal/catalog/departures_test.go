@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -98,4 +99,48 @@ func TestUnannouncedDrainsAreNotOfflineTables(t *testing.T) {
 		violation = fmt.Errorf("%d drained tables count as offline", count)
 	}
 	knownbug.ExpectFailure(t, "F184", violation)
+}
+
+func TestReportedDeparturesNeedTwoNeighbors(t *testing.T) {
+	observer := newTrackerAfterOutage()
+	outage := decodeDepartures(observer.encodeReport(observer.self))
+	expired := make(departureTimes)
+	for id, departedAt := range outage {
+		observer.table.SetHandoverSequence(id, 1)
+		expired[id] = departedAt.Add(-departureTTL - time.Minute)
+	}
+	drain := decodeDepartures(observer.encodeReport(observer.self))
+	for name, testCase := range map[string]struct {
+		reports             []departureTimes
+		liveCount, expected int
+	}{
+		"one report":       {[]departureTimes{outage, {}}, 0, 0},
+		"two reports":      {[]departureTimes{outage, outage, {}, {}, {}}, 0, 20},
+		"three returned":   {[]departureTimes{outage, outage}, 3, 0},
+		"expired":          {[]departureTimes{expired, expired}, 0, 0},
+		"one false drain":  {[]departureTimes{outage, outage, drain}, 0, 20},
+		"missed handovers": {[]departureTimes{outage, outage, drain, drain, drain}, 0, 0},
+	} {
+		tracker := newEmptyTracker(nil)
+		addLiveNodes(tracker.table, rand.NewChaCha8([32]byte{}), testCase.liveCount)
+		if vote := tracker.getOfflineTableVote(keyspace.All); vote != nil {
+			t.Errorf("%s: the vote is %d before any report, expected nil", name, *vote)
+		}
+		tracker.mergeReports(testCase.reports)
+		if count := int(*tracker.getOfflineTableVote(keyspace.All)); count != testCase.expected {
+			t.Errorf("%s: %d offline tables, expected %d", name, count, testCase.expected)
+		}
+	}
+}
+
+func TestReportedDeparturesAreBoundedAndKeepTheirTime(t *testing.T) {
+	tracker, report, departedAt := newEmptyTracker(nil), make(departureTimes), time.Now().Add(-time.Hour)
+	for index := range 255 {
+		report[identity.NodeID{byte(index)}] = departedAt
+	}
+	tracker.mergeReports([]departureTimes{report, report})
+	departures := tracker.listDepartures()
+	if actual := departures[identity.NodeID{1}]; len(departures) != lookup.MaxWidth || !actual.Equal(departedAt) {
+		t.Errorf("%d departures, the closest at %v, expected %d at %v", len(departures), actual, lookup.MaxWidth, departedAt)
+	}
 }

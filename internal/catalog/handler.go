@@ -110,7 +110,7 @@ func (s *Service) answerQuery(ctx context.Context, request *rpc.Request, query w
 	}
 	header.Last = last
 	if !query.IsLatestOnly {
-		header.OfflineTableCount = new(uint8(s.departures.countOfflineTables(keyspace.Range{First: query.First, Last: last})))
+		header.OfflineTableCount = s.departures.getOfflineTableVote(keyspace.Range{First: query.First, Last: last})
 	}
 	body, err := cbor.Marshal(s.buildPageBody(ctx, candidates, query))
 	return wire.EncodeWithBody(&header, body, getClass(body)), err

@@ -46,6 +46,16 @@ func (d *departureTracker) countOfflineTables(keys keyspace.Range) (maxCount int
 	return maxCount
 }
 
+// getOfflineTableVote is countOfflineTables, but returns nil instead of 0 until a neighbor has reported: the table
+// cannot know of departures before its start.
+func (d *departureTracker) getOfflineTableVote(keys keyspace.Range) *uint8 {
+	hasMergedReports := d.hasMergedReports.Load()
+	if count := d.countOfflineTables(keys); count > 0 || hasMergedReports {
+		return new(uint8(count))
+	}
+	return nil
+}
+
 // countConcurrentDepartures returns the most departures of one departureWindow that are among the 20 closest to
 // target, out of those nodes and the live ones. It is exact only above maxOfflineTableCount.
 func (d *departureTracker) countConcurrentDepartures(target identity.NodeID, departures departureTimes) (maxCount int) {
@@ -84,7 +94,7 @@ func (d *departureTracker) countConcurrentDepartures(target identity.NodeID, dep
 }
 
 // getOfflineTableCount returns the count that a majority of the senders reports. One of them may just have
-// had an outage of its own. Senders whose release has no such count are left out.
+// had an outage of its own. Senders without a count are left out.
 func (p *pageSearch) getOfflineTableCount() int {
 	countsBySender := make(map[identity.NodeID]uint8)
 	for _, answer := range p.answers {

@@ -204,15 +204,97 @@ func TestOfflineTablesAreReportedAfterARollingRestart(t *testing.T) {
 	})
 }
 
-// The data directory of an earlier release has no departures.bin.
-func TestOfflineTablesAreReportedAfterARollingUpgrade(t *testing.T) {
+func TestOfflineTablesAreReportedAfterARollingRestartWithoutTheFile(t *testing.T) {
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
 		a.stopNodes(homeNodes)
 		a.restartVoters(func(dataDirectory string) { _ = os.Remove(filepath.Join(dataDirectory, "departures.bin")) })
+		if !a.hasOfflineTables() {
+			a.t.Error("expected offline tables")
+		}
+	})
+}
+
+// An earlier release neither reports departures nor writes departures.bin, so after an upgrade no node has them.
+func TestOfflineTablesAreReportedAfterAnUpgrade(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		a.stopNodes(homeNodes)
+		voters := a.stopClosestVoters(entryIndex, 20)
+		if a.startNodes(voters); !a.hasOfflineTables() {
+			a.t.Error("expected offline tables after a restart of all nodes with departures.bin")
+		}
+		a.stopNodes(voters)
+		for _, member := range voters {
+			_ = os.Remove(filepath.Join(member.Options.Config.DataDirectory, "departures.bin"))
+		}
+		a.startNodes(voters)
 		var violation error
 		if !a.hasOfflineTables() {
 			violation = errors.New("the listing does not report 20 offline tables")
 		}
 		knownbug.ExpectFailure(a.t, "K15", violation)
+	})
+}
+
+// stopClosestVoters returns the count always-on nodes closest to the entry, after stopping them.
+func (a archive) stopClosestVoters(entryIndex, count int) []*nodetest.Member {
+	target := identity.NodeID(a.getEntryKey(entryIndex))
+	voters := slices.DeleteFunc(slices.Clone(a.Nodes), func(member *nodetest.Member) bool { return !member.Options.Config.AlwaysOn })
+	slices.SortFunc(voters, func(first, second *nodetest.Member) int {
+		return routing.CompareDistance(target, first.Key.Public().ID(), second.Key.Public().ID())
+	})
+	a.stopNodes(voters[:count])
+	return voters[:count]
+}
+
+func (a archive) startNodes(members []*nodetest.Member) {
+	for _, member := range members {
+		a.Start(member)
+	}
+	time.Sleep(70 * time.Second)
+}
+
+func TestOfflineTablesAreReportedByTablesThatWereDown(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		voters := a.stopClosestVoters(entryIndex, 14)
+		a.stopNodes(homeNodes)
+		if a.startNodes(voters); !a.hasOfflineTables() {
+			a.t.Error("expected offline tables")
+		}
+		a.startNodes(homeNodes[:3])
+		a.requireListing(wire.CatalogFilter{})
+	})
+}
+
+func TestOfflineTablesAreReportedByTablesThatJoinedLater(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
+		a.stopNodes(homeNodes)
+		if a.addAdjacentNodes(homeNodes); !a.hasOfflineTables() {
+			a.t.Error("expected offline tables")
+		}
+	})
+}
+
+// addAdjacentNodes starts 20 nodes in the sibling of the smallest subtree that has all of members.
+func (a archive) addAdjacentNodes(members []*nodetest.Member) {
+	countCommonBits := func(member *nodetest.Member) int {
+		return routing.CountCommonBits(members[0].Key.Public().ID(), member.Key.Public().ID())
+	}
+	var added []*nodetest.Member
+	for len(added) < routing.NeighborhoodSize {
+		if member := a.CreateMember(nodetest.Options{}); countCommonBits(member) == max(countCommonBits(members[len(members)-1])-1, 0) {
+			member.Options.Config.DataDirectory = a.t.TempDir()
+			added = append(added, member)
+		}
+	}
+	a.startNodes(added)
+}
+
+func TestListingIsCompleteAfterTablesHaveJoinedBesideDrainedTables(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		entry := a.publish(a.addClient(), "", entryIndex)
+		a.drainNodes(homeNodes)
+		a.stopNodes(homeNodes)
+		a.addAdjacentNodes(homeNodes)
+		a.requireListing(wire.CatalogFilter{}, entry)
 	})
 }

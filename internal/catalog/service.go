@@ -30,12 +30,14 @@ type Config struct {
 	Store             *store.Store
 	Table             *provider.Table
 	GetCompleteRegion func() keyspace.Set
+	IsJoined          func() bool
 	FS                disk.FS
 	Directory         string
 	Logger            *slog.Logger
 }
 
-// Service is a node's part of the catalog. Its only stored state and background work are those of PersistDepartures.
+// Service is a node's part of the catalog. Its only stored state and background work are those of PersistDepartures
+// and CopyDepartures.
 type Service struct {
 	Config
 	verifier verifier
@@ -47,7 +49,7 @@ type Service struct {
 	savedDepartures []byte
 }
 
-// NewService registers the handler of a storage node.
+// NewService registers the handlers of a storage node.
 func NewService(config Config) *Service {
 	s := &Service{Config: config, verifier: newVerifier(config.Network)}
 	s.cache = newEntryCache(s.verifier, config.StartFetch)
@@ -55,6 +57,7 @@ func NewService(config Config) *Service {
 		s.loadDepartures()
 		s.gate = rpc.NewGate(maxQueryCount, maxCallerQueryCount)
 		rpc.Handle(config.Endpoint, s.handleQuery)
+		rpc.Handle(config.Endpoint, s.handleDepartures)
 	}
 	return s
 }

@@ -32,11 +32,13 @@ func (n *Node) createCatalog() {
 		config.Store = n.store
 		config.Table = n.providers
 		config.GetCompleteRegion = n.records.GetCompleteRegion
+		config.IsJoined = func() bool { return n.membership.IsJoined() }
 		config.FS, config.Directory, config.Logger = n.config.FS, n.config.DataDirectory, n.config.Logger
 	}
 	n.catalog = catalog.NewService(config)
 	if n.store != nil {
 		n.addWorker(n.catalog.PersistDepartures)
+		n.addWorker(n.catalog.CopyDepartures)
 	}
 	n.createTakedowns()
 }

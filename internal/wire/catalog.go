@@ -49,6 +49,13 @@ type CatalogChunk struct {
 	Size int       `cbor:"2,keyasint"`
 }
 
+// Departures asks for the nodes near the caller that went offline together. The answer has the same type, and
+// lists them in its body.
+type Departures struct{}
+
+// Type implements Message.
+func (*Departures) Type() transport.MessageType { return TypeDepartures }
+
 // Type implements Message.
 func (*CatalogQuery) Type() transport.MessageType { return TypeCatalog }
 

@@ -50,6 +50,7 @@ const (
 	TypeVoterReply       transport.MessageType = 24
 	TypeCatalog          transport.MessageType = 25
 	TypeTakedowns        transport.MessageType = 26
+	TypeDepartures       transport.MessageType = 27
 	TypeDescribeNode     transport.MessageType = 31
 )
 
@@ -104,6 +105,7 @@ var typeInfos = [64]typeInfo{
 	TypeVoterReply:       {"VOTER_REPLY", 1},
 	TypeCatalog:          {"CATALOG", 1},
 	TypeTakedowns:        {"TAKEDOWNS", 1},
+	TypeDepartures:       {"DEPARTURES", 1},
 	TypeDescribeNode:     {"DESCRIBE_NODE", 1},
 }
 

@@ -1,0 +1,122 @@
+package catalog
+
+// This file copies mass departures from neighbors. A table that was down during one, or joined later, would
+// otherwise report 0 offline tables and outvote the tables that observed it.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// minReportCount neighbors have to report a departure, so that one false report does not propagate.
+	minReportCount = 2
+	// maxReportSize allows lookup.MaxWidth departures and as many handovers.
+	maxReportSize = 2 * lookup.MaxWidth * departureRecordSize
+	// The interval between rounds grows, because a running node observes further departures itself.
+	minCopyInterval, maxCopyInterval = 15 * time.Second, time.Hour
+	joinPollInterval                 = 250 * time.Millisecond
+)
+
+// handoverTime replaces the departure time of a drained node in a report.
+var handoverTime = time.Unix(0, 0)
+
+// encodeReport returns the mass departures and the drained nodes that are closest to target.
+func (d *departureTracker) encodeReport(target identity.NodeID) []byte {
+	report := d.listMassDepartures(target)
+	for _, contact := range d.table.FindClosest(routing.Query{Target: target, Count: lookup.MaxWidth, IncludeUnresponsive: true}) {
+		if peer, _ := d.table.Find(contact.ID); peer.HasHandedOver {
+			report[contact.ID] = handoverTime
+		}
+	}
+	return report.encodeRecords(target)
+}
+
+// mergeReports takes one report per neighbor. It adds each departure that minReportCount of them have, unless more
+// have the node as drained. The median time is kept, so copying does not extend departureTTL.
+func (d *departureTracker) mergeReports(reports []departureTimes) {
+	timesByID, handoverCounts := make(map[identity.NodeID][]time.Time), make(map[identity.NodeID]int)
+	for _, report := range reports {
+		for id, departedAt := range report {
+			if departedAt.Equal(handoverTime) {
+				handoverCounts[id]++
+			} else if id != d.self && !d.isObsolete(id, departedAt) {
+				timesByID[id] = append(timesByID[id], departedAt)
+			}
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id, times := range timesByID {
+		if _, isRestored := d.restored[id]; !isRestored && len(times) >= max(minReportCount, handoverCounts[id]) {
+			slices.SortFunc(times, time.Time.Compare)
+			d.restored[id] = times[(len(times)-1)/2]
+		}
+	}
+	d.restored.retainClosest(d.self)
+	d.hasMergedReports.Store(true)
+}
+
+func (s *Service) handleDepartures(request *rpc.Request, _ *wire.Departures) {
+	release := s.gate.Acquire(request.Caller.ID, 1)
+	if release == nil {
+		request.Reply(wire.NewBusy(time.Second))
+		return
+	}
+	request.Go(func() {
+		defer release()
+		body := s.departures.encodeReport(request.Caller.ID)
+		request.Send(wire.EncodeWithBody(&wire.Departures{}, body, getClass(body)))
+	})
+}
+
+// selectReporters returns the 20 closest live nodes, and up to 20 of the next 140 that vary with roundIndex.
+// The closest ones may all have started as recently as this node.
+func (d *departureTracker) selectReporters(roundIndex int) (reporters []wire.Contact) {
+	contacts := d.table.FindClosest(routing.Query{Target: d.self, Count: lookup.MaxWidth})
+	stride := (len(contacts) - 1) / routing.NeighborhoodSize
+	for index, contact := range contacts {
+		if index < routing.NeighborhoodSize || (index+roundIndex)%stride == 0 {
+			reporters = append(reporters, contact)
+		}
+	}
+	return reporters
+}
+
+// fetchReports returns the reports of the reporters that answer. That of an earlier release is empty.
+func (s *Service) fetchReports(ctx context.Context, reporters []wire.Contact) []departureTimes {
+	reports, _ := mapConcurrently(ctx, reporters, func(ctx context.Context, contact wire.Contact) (report departureTimes, _ error) {
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+		response, err := s.Endpoint.CallWithBody(ctx, contact, wire.Encode(&wire.Departures{}), &wire.Departures{}, maxReportSize)
+		if err == nil || isCatalogUnsupported(err) {
+			report = decodeDepartures(response.Body)
+		}
+		return report, nil
+	})
+	return slices.DeleteFunc(reports, func(report departureTimes) bool { return report == nil })
+}
+
+// CopyDepartures merges the reports of neighbors, from when the node has joined with a public address until ctx ends.
+func (s *Service) CopyDepartures(ctx context.Context) {
+	interval := minCopyInterval
+	for roundIndex := 0; rpc.Sleep(ctx, joinPollInterval); {
+		if record, _ := s.Endpoint.Self.GetRecord(); !record.Address.IsValid() || !s.IsJoined() {
+			continue
+		}
+		if reports := s.fetchReports(ctx, s.departures.selectReporters(roundIndex)); len(reports) > 0 {
+			s.departures.mergeReports(reports)
+		} else {
+			interval = minCopyInterval
+		}
+		rpc.Sleep(ctx, interval)
+		roundIndex, interval = roundIndex+1, min(2*interval, maxCopyInterval)
+	}
+}
