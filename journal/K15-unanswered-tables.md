@@ -24,5 +24,14 @@
 - **Cause:** Offline neighbors were only in memory, and an answer without the count was a vote for 0.
 - **Fix:** A node saves a mass departure in `departures.bin`. It always sends the count, and answers without one do not vote.
 - **Cost:** One small file, which earlier releases ignore. A restart no longer ends the exit code 4 after a permanent loss. Among second-release tables, one new table decides alone.
-- **Still open:** The next tables have no record of the outage if they were down, joined later, or ran an earlier release. Copying departures between nodes was not attempted.
-- **Tests:** `TestOfflineTablesAreReportedAfterARollingRestart`, `TestRestoredDeparturesExpire`, `TestSendersWithoutOfflineTableCountDoNotVote`. `TestOfflineTablesAreReportedAfterARollingUpgrade` is expected to fail.
+- **Tests:** `TestOfflineTablesAreReportedAfterARollingRestart`, `TestRestoredDeparturesExpire`, `TestSendersWithoutOfflineTableCountDoNotVote`.
+
+## Tables that were down or joined later
+
+- **Found by:** A developer (a model), as a limit of the previous fix.
+- **Showed:** The 14 next nodes were down while an entry's closest nodes went offline. After they started, `catalog` exited 0 without the entry. 20 new nodes had the same effect.
+- **Cause:** A starting node learns only of live nodes. It voted for 0 offline tables, and such nodes outvoted those that had observed the outage.
+- **Fix:** A table asks up to 40 neighbors for their mass departures, and adds those that 2 report, unless more report a drain or its routing table has the node. It abstains until the first answer. Abstention alone is no fix: every node started at some time, and no table of a page need be older than the outage.
+- **Cost:** One message type, and 40 usually empty calls per node and hour, more in its first hour. Two colluding neighbors, or two that missed 18 drains which the others have forgotten, can make listings exit 4. That took a majority before.
+- **Still open:** Fewer than 2 online neighbors have the outage. One report cannot be told from a false one, and earlier releases neither save nor report departures. If the first round reaches fewer than 2 that have it, the table votes 0 until a later round does.
+- **Tests:** `TestOfflineTablesAreReportedByTablesThatWereDown`, `TestOfflineTablesAreReportedByTablesThatJoinedLater`, `TestListingIsCompleteAfterTablesHaveJoinedBesideDrainedTables`, `TestReportedDeparturesNeedTwoNeighbors`, `TestReportedDeparturesAreBoundedAndKeepTheirTime`. `TestOfflineTablesAreReportedAfterAnUpgrade` is expected to fail.
