@@ -30,7 +30,7 @@ func (s *Service) ListMarkPositions(ctx context.Context, r keyspace.Range, query
 	addMarks := func(entry *statement) {
 		marks := s.listRestorableMarks(entry, query)
 		addPositions(marks)
-		if len(marks) > 0 && !query.IsRecovered(keyspace.GetPosition(entry.getAddress())) {
+		if len(marks) > 0 {
 			name := FoldName(entry.Publisher, entry.Name)
 			histories[name] = append(histories[name], Entry{Publisher: entry.Publisher, Name: entry.Name, Edition: entry.Edition})
 		}
@@ -65,10 +65,14 @@ func (s *Service) ListMarkPositions(ctx context.Context, r keyspace.Range, query
 
 // visitMissingEditions passes to visit the edition marks of up to maxUnmarkedEditions numbers below each entry of one
 // name, unless history has them. A reader checks only the number after its entry, so a gap would hide all later editions.
+// For that reason it also passes the first number of a longer gap.
 func visitMissingEditions(history []Entry, visit func(marks []chunk.Key)) {
 	slices.SortFunc(history, compareEditions)
 	var previousEdition uint64
 	for _, entry := range history {
+		if entry.Edition-previousEdition > maxUnmarkedEditions+1 {
+			visit(entry.getEditionMarks(previousEdition + 1).appendTo(nil))
+		}
 		for edition := max(previousEdition+1, entry.Edition-min(entry.Edition, maxUnmarkedEditions)); edition < entry.Edition; edition++ {
 			visit(entry.getEditionMarks(edition).appendTo(nil))
 		}

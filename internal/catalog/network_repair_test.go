@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -93,6 +94,68 @@ func TestNetworkRepairRestoresTheMarksOfSkippedAndVoidEditions(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNetworkRepairLeavesNoGapInARecoveredShard(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(_ *testing.T, a archive) {
+		a.publish(a.addClient(), "letters", 1)
+		abandoned := a.makeEntry("letters", 3, 3)
+		a.saveWithoutMarks(abandoned)
+		must(a.repairNetwork(voter.RepairOptions{All: true}))
+		a.requireStaleTimeouts(abandoned)
+		a.requireStaleTimeouts(a.publish(a.addClient(), "letters", 4))
+	})
+}
+
+// An interrupted repair, or the inventory of the second release, has marked the abandoned editions 3 and 4, but not 2.
+func TestPublicationClosesAGapBelowAnAbandonedEdition(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		a.publish(client, "letters", 1)
+		// The second step of the exponential search probes edition 3 or 4.
+		for _, abandoned := range []catalog.Entry{a.makeEntry("letters", 3, 3), a.makeEntry("letters", 4, 4)} {
+			a.saveWithoutMarks(abandoned)
+			must(0, client.Backend.WriteCatalog(t.Context(), client.BuildEditionMarksWrite(a.Publisher, abandoned)))
+		}
+		a.requireStaleTimeouts(a.publish(client, "letters", 5))
+	})
+}
+
+func TestLongGapHidesNoEdition(t *testing.T) {
+	for name, writeMarks := range map[string]func(archive){
+		"publication": func(a archive) { a.publish(a.addClient(), "letters", 3) },
+		"repair":      func(a archive) { must(a.repairNetwork(voter.RepairOptions{All: true})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+				a.publish(a.addClient(), "letters", 1)
+				a.saveWithoutMarks(a.makeEntry("letters", 600, 2))
+				writeMarks(a)
+				if entry, err := a.addStaleClient(1).Resolve(t.Context(), "test", "letters"); !errors.Is(err, download.ErrTimeout) {
+					t.Errorf("Resolve with stale tables returned %+v, %v; expected a timeout", entry, err)
+				}
+			})
+		})
+	}
+}
+
+func TestCutoffAfterARepairOfLostMarksEndsTheTimeout(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		expected, validPublisher := a.publish(a.addClient(), "letters", 1), a.Publisher
+		a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, "test"))
+		a.publish(a.addClient(), "letters", 2)
+		a.revoke(a.Publisher.Public())
+		a.loseAllMarks()
+		must(a.repairNetwork(voter.RepairOptions{Publisher: validPublisher}))
+		a.revoke(a.Publisher.Public(), catalog.NewCutoff(a.Publisher.Public(), "letters", 1))
+		entry, err := a.addClient().Resolve(t.Context(), "test", "letters")
+		if entry != expected && !errors.Is(err, download.ErrTimeout) {
+			t.Fatalf("Resolve returned %+v, %v; expected edition 1 or a timeout", entry, err)
+		}
+		knownbug.ExpectFailure(t, "F203", err)
+		a.Publisher = validPublisher
+		a.requireCurrent(a.publish(a.addClient(), "letters", 1))
+	})
 }
 
 func TestRevokedEditionIsNotDeniedAfterItsMarksAreLost(t *testing.T) {

@@ -158,12 +158,48 @@ func (w entryWriter) findNumbering(ctx context.Context, name Entry) (numbering, 
 	})
 }
 
+// listUnconfirmedEditionMarks returns the edition marks of n.lastMarked, and of the numbers between it and the last
+// accepted entry, where an interrupted repair can leave a gap. More than maxUnmarkedEditions below n.lastMarked,
+// it returns only those that a reader checks, which follow an entry.
+func (c Client) listUnconfirmedEditionMarks(ctx context.Context, n numbering) (marks []chunk.Key, err error) {
+	var editions []uint64
+	var lastAccepted uint64
+	if n.isAccepted {
+		lastAccepted = n.lastEdition
+	}
+	for _, stored := range slices.SortedFunc(slices.Values(n.chunks), func(a, b EntryChunk) int { return compareEditions(b.Entry, a.Entry) }) {
+		entry := stored.Entry
+		if entry.Edition <= lastAccepted || entry.Edition > n.lastMarked || entry.getAddress() != n.name.getAddress() {
+			continue
+		}
+		isAccepted, err := retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (bool, error) { return c.findMarks(ctx, entry.getAcceptanceMarks()) })
+		if err != nil {
+			return nil, err
+		}
+		if isAccepted {
+			lastAccepted = entry.Edition
+		}
+		editions = append(editions, entry.Edition+1)
+	}
+	editions = append(editions, lastAccepted+1, n.lastMarked)
+	for edition := max(lastAccepted+1, n.lastMarked-min(n.lastMarked, maxUnmarkedEditions)); edition < n.lastMarked; edition++ {
+		editions = append(editions, edition)
+	}
+	slices.Sort(editions)
+	for _, edition := range slices.Compact(editions) {
+		if edition > 0 && edition <= n.lastMarked {
+			marks = n.name.getEditionMarks(edition).appendTo(marks)
+		}
+	}
+	return marks, nil
+}
+
 // writeEdition reserves and claims the edition of entry, saves entry, and then marks each edition up to it.
 func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous numbering, candidates []Entry) error {
 	firstUnmarked := min(previous.lastMarked+1, entry.Edition)
-	var reservations []chunk.Key
-	if previous.lastMarked > 0 {
-		reservations = entry.getEditionMarks(previous.lastMarked).appendTo(nil)
+	reservations, err := w.listUnconfirmedEditionMarks(ctx, previous)
+	if err != nil {
+		return err
 	}
 	if len(candidates) > 0 {
 		reservations = entry.getProposalMarks().appendTo(reservations)
