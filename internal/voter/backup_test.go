@@ -90,3 +90,12 @@ func TestCurrentJournalClosesTheGapOfABackupThatHasCopiedMarks(t *testing.T) {
 func TestCurrentJournalClosesTheGapOfABackupThatHasCopiedManyMarks(t *testing.T) {
 	knownbug.ExpectFailure(t, "F188", copyToBackupsAndReturn(t, maxRecoveryMarkCount).checkNotFound())
 }
+
+func TestCurrentJournalGetsTheMarksThatAnEqualBackupHasAcknowledged(t *testing.T) {
+	c := startVotersWithCheckpoints(t, 8)
+	current := c.writeAndCopyDisks()
+	c.restartWithDisks(current[:QuorumSize])
+	c.runWorstWriter(c.mergeAllLists())
+	c.restartWithDisks(current)
+	knownbug.ExpectFailure(t, "F201", c.checkNotFound())
+}

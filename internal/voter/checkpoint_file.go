@@ -21,6 +21,8 @@ const (
 	// maxRestartDuration bounds the downtime after which a voter is intact, since a copy of it may run elsewhere meanwhile.
 	maxRestartDuration        = 10 * time.Minute
 	checkpointRefreshInterval = time.Minute
+	// journalPollInterval bounds the time after a chown or chmod of the journal in which a crash counts as a reboot.
+	journalPollInterval = time.Second
 	// maxWriteDelay bounds the time between savePending and a change of the journal that is attributed to
 	// that write. It is too short for another process to acknowledge a mark and have its disk restored.
 	maxWriteDelay = time.Second / 2
@@ -149,22 +151,27 @@ func (f *checkpointFile) refresh() {
 
 // runRefreshes refreshes the file once more when ctx ends.
 func (f *checkpointFile) runRefreshes(ctx context.Context) {
+	refreshTime := time.Now()
 	for isRunning := f.path != ""; isRunning; {
-		isRunning = rpc.Sleep(ctx, checkpointRefreshInterval)
-		f.updateJournalVersion()
-		f.refresh()
+		isRunning = rpc.Sleep(ctx, journalPollInterval)
+		if f.updateJournalVersion() || !isRunning || time.Since(refreshTime) >= checkpointRefreshInterval {
+			f.refresh()
+			refreshTime = time.Now()
+		}
 	}
 }
 
 // updateJournalVersion accepts a chown or chmod. This process has locked the data directory, so no other
 // has acknowledged a mark there, and the next start compares the contents with the checkpoint's digests.
-func (f *checkpointFile) updateJournalVersion() {
+func (f *checkpointFile) updateJournalVersion() (hasChanged bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.saved != nil && f.saved.Pending == nil {
 		version, _ := f.getJournalVersion()
+		hasChanged = version != "" && version != f.saved.JournalVersion
 		f.saved.JournalVersion = cmp.Or(version, f.saved.JournalVersion)
 	}
+	return hasChanged
 }
 
 func removeStaleCheckpoints(directory string) {

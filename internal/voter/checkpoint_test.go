@@ -256,6 +256,28 @@ func TestCheckpointFileResolvesAnInterruptedWrite(t *testing.T) {
 }
 
 func TestCheckpointFileSurvivesAChmodWhileTheNodeRuns(t *testing.T) {
+	checkCheckpointAfterChmod(t, func(file *checkpointFile) {
+		stoppedCtx, cancel := context.WithCancel(t.Context())
+		cancel()
+		file.runRefreshes(stoppedCtx)
+	})
+}
+
+func TestCheckpointFileSurvivesACrashSoonAfterAChmod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer synctest.Wait()
+		defer cancel()
+		checkCheckpointAfterChmod(t, func(file *checkpointFile) {
+			go file.runRefreshes(ctx)
+			time.Sleep(time.Second)
+			synctest.Wait()
+		})
+	})
+}
+
+// checkCheckpointAfterChmod calls runRefreshes between a chmod of the journal and the next start.
+func checkCheckpointAfterChmod(t *testing.T, runRefreshes func(*checkpointFile)) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has checkpoints")
 	}
@@ -271,9 +293,7 @@ func TestCheckpointFileSurvivesAChmodWhileTheNodeRuns(t *testing.T) {
 		for version := file.saved.JournalVersion; err == nil && version == file.saved.JournalVersion; version, _ = file.getJournalVersion() {
 			err = os.Chmod(storage.Path, 0o600)
 		}
-		stoppedCtx, cancel := context.WithCancel(t.Context())
-		cancel()
-		file.runRefreshes(stoppedCtx)
+		runRefreshes(file)
 		if evidence, _ := file.load([]byte(journalHeader)); err != nil || evidence.isJournalUnchanged == hasPendingWrite {
 			t.Errorf("pending write %t: isJournalUnchanged is %t (error: %v), expected %t", hasPendingWrite, evidence.isJournalUnchanged, err, !hasPendingWrite)
 		}
