@@ -73,7 +73,7 @@ func (c *chunkVerifier) verifyHolders(ctx context.Context, key chunk.Key) (*surv
 
 // transferSafely reports whether every status is final. The first release deletes a replica when a read meets damage,
 // and with it blocks that no other holder may have. Its replicas are therefore transferred only after one replica has
-// proved intact, and one of them can supply that proof only if the chunk has all of its replicas.
+// proved intact, and one of them can supply that proof only while 5 remain.
 func (c *chunkVerifier) transferSafely(ctx context.Context, v *survey, startTime time.Time) (isFinal bool) {
 	var immediate, deferred []*surveyedHolder
 	for index, holder := range v.holders {
@@ -87,7 +87,7 @@ func (c *chunkVerifier) transferSafely(ctx context.Context, v *survey, startTime
 	}
 	isFinal = c.transferReplicas(ctx, v.key, immediate)
 	hasIntactReplica := slices.ContainsFunc(v.holders, func(holder surveyedHolder) bool { return holder.status == Verified && !holder.isFirstRelease })
-	if !hasIntactReplica && len(deferred) >= placement.ReplicaCount {
+	for !hasIntactReplica && len(deferred) >= placement.ReplicaCount {
 		isFinal = c.transferReplicas(ctx, v.key, deferred[:1]) && isFinal
 		hasIntactReplica, deferred = deferred[0].status == Verified, deferred[1:]
 	}

@@ -35,6 +35,7 @@ type legacyHolder struct {
 	// corruptOffset, if not 0, is the offset of a byte that it serves inverted.
 	corruptOffset int
 	servedBytes   atomic.Int64
+	isAskedToCopy atomic.Bool
 
 	key             chunk.Key
 	id              identity.NodeID
@@ -44,15 +45,19 @@ type legacyHolder struct {
 // startLegacyHolder saves a chunk, and replaces one of its signers with h.
 func (n *network) startLegacyHolder(h *legacyHolder) {
 	data := n.MakeData(legacyReplicaSize)
-	saved, signers := n.Save(n.client, data)
-	_, hashes := chunk.HashBlocks(data)
+	_, signers := n.Save(n.client, data)
+	n.replaceSigner(h, data, signers[0], signers[1])
+}
+
+func (n *network) replaceSigner(h *legacyHolder, data []byte, signer, checkingNode *nodetest.Member) {
+	key, hashes := chunk.HashBlocks(data)
 	if data = slices.Clone(data); h.corruptOffset > 0 {
 		data[h.corruptOffset] ^= 0xff
 	}
-	requireSuccess(n.t, signers[0].Close())
-	h.key, h.id, h.member, h.checker = saved.Key, signers[0].Key.Public().ID(), n.CreateMember(nodetest.Options{}), signers[1]
+	requireSuccess(n.t, signer.Close())
+	h.key, h.id, h.member, h.checker = key, signer.Key.Public().ID(), n.CreateMember(nodetest.Options{}), checkingNode
 	record := identity.Record{Capabilities: uint64(wire.GetTypes(wire.LatestVersion)), Weight: 1, Address: h.member.GetAddress()}
-	self := rpc.NewSelf(n.Network.ID, signers[0].Key, record, time.Now())
+	self := rpc.NewSelf(n.Network.ID, signer.Key, record, time.Now())
 	endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, routing.NeighborhoodSize), wire.LatestVersion, transport.Config{Conn: h.member.Host})
 	requireSuccess(n.t, err)
 	n.t.Cleanup(func() { _ = endpoint.Close() })
@@ -65,6 +70,9 @@ func (n *network) startLegacyHolder(h *legacyHolder) {
 }
 
 func (h *legacyHolder) handleRepair(request *rpc.Request, message *wire.Repair) {
+	if len(message.Keys) > 0 {
+		h.isAskedToCopy.Store(true)
+	}
 	if h.release == 1 || message.Query == nil {
 		request.Reply(&wire.Accept{})
 		return
@@ -132,6 +140,11 @@ func TestCheckDoesNotReadAllOfALastReplicaOfTheFirstRelease(t *testing.T) {
 		if byteCount := holder.servedBytes.Load(); byteCount > chunk.BlockSize {
 			n.t.Errorf("the holder served %d bytes, expected one block", byteCount)
 		}
+		var violation error
+		if _, _ = holder.checker.RepairChunk(n.t.Context(), holder.key); holder.isAskedToCopy.Load() {
+			violation = errors.New("a repair makes the holder read its whole replica")
+		}
+		knownbug.ExpectFailure(n.t, "F259", violation)
 	})
 }
 
@@ -247,4 +260,24 @@ func (n *network) takeDownRange(sender *nodetest.Member, blocked takedown.Range)
 	statement := takedown.Statement{Ranges: takedown.Ranges{blocked}}
 	_, err = sender.PublishTakedowns(n.t.Context(), statement.Subject, []takedown.Signed{statement.Sign(n.Network.ID, moderator)})
 	requireSuccess(n.t, err)
+}
+
+func TestCheckCountsNoDamagedReplicaAmongSixOfTheFirstRelease(t *testing.T) {
+	runNetwork(t, 12, 0, repair.Config{}, func(n *network) {
+		data := n.MakeData(legacyReplicaSize)
+		saved, signers := n.Save(n.client, data)
+		signers[0].SetCutOff(true)
+		n.Save(n.client, data)
+		signers[0].SetCutOff(false)
+		holders := n.listHolders(saved.Key)
+		checkingNode := n.Nodes[slices.IndexFunc(n.Nodes, func(member *nodetest.Member) bool { return !slices.Contains(holders, member) })]
+		for _, holder := range holders {
+			n.replaceSigner(&legacyHolder{release: 1, corruptOffset: 1}, data, holder, checkingNode)
+		}
+		for range 5 {
+			if health, err := checkingNode.CheckChunk(n.t.Context(), saved.Key); err != nil || health.IsHealthy() || len(holders) < 6 {
+				n.t.Fatalf("got %+v, %v; expected a short chunk with at least 6 holders", health.Holders, err)
+			}
+		}
+	})
 }
