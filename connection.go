@@ -120,12 +120,14 @@ func (c *NodeConnection) HasRevocations(ctx context.Context, network *Network) b
 // NewClient returns a client that uses the node's peers, cache and bandwidth caps. timeout is as
 // in [ClientOptions].
 func (c *NodeConnection) NewClient(timeout time.Duration) *Client {
-	return newClient(c.backend.network, c.backend, timeout)
+	return c.NewClientWithOptions(ClientOptions{Timeout: timeout})
 }
 
 // NewClientWithOptions is like [NodeConnection.NewClient]. Of options, only Timeout and MemoryLimit apply.
 func (c *NodeConnection) NewClientWithOptions(options ClientOptions) *Client {
-	return newClientWithOptions(c.backend.network, c.backend, options)
+	backend := c.backend
+	backend.Client = backend.WithTimeout(options.Timeout)
+	return newClientWithOptions(backend.network, backend, options)
 }
 
 // GetStatus calls [Node.GetStatus].

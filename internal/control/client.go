@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,6 +34,8 @@ var ErrNoNode = errors.New("no running node")
 type Client struct {
 	dataDirectory string
 	id            uint64
+	// timeout, if set, shortens the wait for a node that has stopped responding.
+	timeout time.Duration
 
 	mutex sync.Mutex
 	// lastStarted has a channel for each stream, which is closed when the node has started its latest
@@ -43,6 +46,13 @@ type Client struct {
 // NewClient returns a client without contacting the node.
 func NewClient(dataDirectory string) *Client {
 	return &Client{dataDirectory: dataDirectory, id: rand.Uint64(), lastStarted: make(map[uint64]chan struct{})}
+}
+
+// WithTimeout returns another client of the same caller, for a user whose timeout is as in download.Request.
+func (c *Client) WithTimeout(timeout time.Duration) *Client {
+	other := NewClient(c.dataDirectory)
+	other.id, other.timeout = c.id, max(timeout, 0)
+	return other
 }
 
 // call is one request and the destinations of its results.
@@ -92,11 +102,15 @@ func (c *Client) newNoNodeError(cause error) error {
 
 // watchNode cancels a call whose node has stopped responding, which no timeout of the node's can do.
 func (c *Client) watchNode(ctx context.Context, cancel context.CancelCauseFunc) {
-	for missedCount := 0; missedCount < maxMissedProbes; missedCount++ {
+	timeout := cmp.Or(c.timeout, download.DefaultTimeout)
+	interval := min(probeInterval, timeout/6)
+	// A suspension of this process fails one probe.
+	missedLimit := min(max(int(timeout/(interval+pingTimeout))+1, 2), maxMissedProbes)
+	for missedCount := 0; missedCount < missedLimit; missedCount++ {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(probeInterval):
+		case <-time.After(interval):
 		}
 		if c.Ping(ctx) == nil {
 			missedCount = -1

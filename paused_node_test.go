@@ -1,0 +1,28 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/control"
+)
+
+func TestReadThroughAPausedNodeKeepsToTheClientTimeout(t *testing.T) {
+	t.Parallel()
+	directory := must(os.MkdirTemp("", "node")) //nolint:usetesting // The path of TempDir can be too long for a socket.
+	defer os.RemoveAll(directory)
+	must(0, os.Mkdir(filepath.Join(directory, "control"), 0o700))
+	defer must(new(net.ListenConfig).Listen(t.Context(), "unix", filepath.Join(directory, "control", "socket"))).Close()
+	network, _ := CreateNetwork(true)
+	connection := NodeConnection{backend: remoteBackend{Client: control.NewClient(directory), network: network, blocklist: new(remoteBlocklist)}}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := connection.NewClient(time.Second).Open(ctx, CID{}, ""); !errors.Is(err, ErrTimeout) || ctx.Err() != nil {
+		t.Errorf("error %v, expected ErrTimeout within 20 s", err)
+	}
+}
