@@ -35,8 +35,15 @@ type diskBudget struct {
 // divideQuota reserves the provider table's space in advance, so that a node that is full of chunks
 // still accepts records. With an explicit ProviderLimit the table is outside the quota.
 func divideQuota(config *Config) diskBudget {
-	if config.ProviderLimit != 0 || config.Quota < minDividedQuota {
+	availableBytes := config.Quota - smallFileBytes - min(config.Quota/markQuotaRatio, maxMarkBytes)
+	switch {
+	case config.Quota >= minTakedownQuota:
+		availableBytes -= takedownBytes
+	case config.ProviderLimit != 0 || config.Quota < minDividedQuota:
 		return diskBudget{chunkBytes: config.Quota, recordLimit: config.ProviderLimit}
+	}
+	if config.ProviderLimit != 0 {
+		return diskBudget{chunkBytes: availableBytes, recordLimit: config.ProviderLimit}
 	}
 	share := min(max(config.Quota/8, minTableBytes), provider.DefaultLimit*bytesPerRecord)
 	// The legacy table stays for a rollback. It takes up to half of the share, and the rest from chunks.
@@ -44,11 +51,7 @@ func divideQuota(config *Config) diskBudget {
 	tableBytes := max(share-legacyBytes, share/2)
 	// A table from a larger quota keeps its space.
 	recordBytes := legacyBytes + max(tableBytes, sumFileSizes(config.FS, filepath.Join(config.DataDirectory, RecordsDirectoryName)))
-	reservedBytes := recordBytes + smallFileBytes + min(config.Quota/markQuotaRatio, maxMarkBytes)
-	if config.Quota >= minTakedownQuota {
-		reservedBytes += takedownBytes
-	}
-	return diskBudget{chunkBytes: max(config.Quota-reservedBytes, 0), tableBytes: int(tableBytes), recordLimit: int(share / bytesPerRecord)}
+	return diskBudget{chunkBytes: max(availableBytes-recordBytes, 0), tableBytes: int(tableBytes), recordLimit: int(share / bytesPerRecord)}
 }
 
 // getFileSize returns 0 for a missing file.

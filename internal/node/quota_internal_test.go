@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -10,8 +11,8 @@ import (
 )
 
 func TestQuotaLeavesSpaceForTheTakedowns(t *testing.T) {
-	checkQuota := func(quota int64) error {
-		budget := divideQuota(&Config{FS: disk.OS, DataDirectory: t.TempDir(), Quota: quota})
+	checkQuota := func(quota int64, providerLimit int) error {
+		budget := divideQuota(&Config{FS: disk.OS, DataDirectory: t.TempDir(), Quota: quota, ProviderLimit: providerLimit})
 		freeBytes := quota - budget.chunkBytes - int64(budget.tableBytes) - min(quota/markQuotaRatio, maxMarkBytes)
 		if freeBytes < 2*takedown.MaxSetSize {
 			return fmt.Errorf("quota %d leaves %d bytes, expected space for two copies of the largest set", quota, freeBytes)
@@ -19,9 +20,9 @@ func TestQuotaLeavesSpaceForTheTakedowns(t *testing.T) {
 		return nil
 	}
 	for _, quota := range []int64{256 << 20, 64 << 30} {
-		if err := checkQuota(quota); err != nil {
+		if err := errors.Join(checkQuota(quota, 0), checkQuota(quota, 1000)); err != nil {
 			t.Error(err)
 		}
 	}
-	knownbug.ExpectFailure(t, "F251", checkQuota(64<<20))
+	knownbug.ExpectFailure(t, "F251", checkQuota(64<<20, 0))
 }
