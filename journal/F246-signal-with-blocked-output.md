@@ -3,6 +3,6 @@
 - **Found by** an independent tester (a model), on the clients.
 - **Symptom.** It still ran 40 s after the signal.
 - **Cause.** The signal only canceled a context, which a blocked write does not observe.
-- **Fix.** Any command exits 130 once a write to standard output has been blocked for 2 s after the signal.
-- **Cost.** Such an exit prints no error.
-- **Tests.** `TestSignalEndsACommandWhoseOutputIsBlocked`.
+- **Fix.** Any command exits 130 once a write to standard output or, since another tester showed the same for it, standard error has been blocked for 2 s after the signal.
+- **Cost.** Such an exit prints no error, and a node whose log is blocked stops as in a crash.
+- **Tests.** `TestSignalEndsACommandWhoseOutputIsBlocked`, `TestSignalEndsACommandWhoseErrorOutputIsBlocked`.

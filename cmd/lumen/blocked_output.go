@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"io"
 	"os"
 	"time"
 )
@@ -14,7 +13,7 @@ const blockedWriteTimeout = 2 * time.Second
 // to a full pipe cannot be canceled.
 type interruptibleWriter struct {
 	ctx    context.Context
-	output io.Writer
+	output *os.File
 }
 
 func (w interruptibleWriter) Write(data []byte) (int, error) {

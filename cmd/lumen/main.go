@@ -49,7 +49,7 @@ type commandLine struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	os.Exit(run(ctx, os.Args[1:], interruptibleWriter{ctx: ctx, output: os.Stdout}, os.Stderr))
+	os.Exit(run(ctx, os.Args[1:], interruptibleWriter{ctx: ctx, output: os.Stdout}, interruptibleWriter{ctx: ctx, output: os.Stderr}))
 }
 
 // run executes one command and returns its exit code.

@@ -2,7 +2,7 @@ package main
 
 import (
 	"fmt"
-	"os"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +27,8 @@ type progress struct {
 }
 
 func (c *console) startProgress(verb string) *progress {
-	file, isFile := c.stderr.(*os.File)
-	p := &progress{stopped: make(chan struct{}), isVisible: isFile && !c.isQuiet && term.IsTerminal(int(file.Fd()))}
+	file, isFile := c.stderr.(interruptibleWriter)
+	p := &progress{stopped: make(chan struct{}), isVisible: isFile && !c.isQuiet && term.IsTerminal(int(file.output.Fd()))}
 	if p.isVisible {
 		p.drawing.Go(func() { p.draw(file, verb) })
 	}
@@ -46,7 +46,7 @@ func (p *progress) stop() {
 	p.drawing.Wait()
 }
 
-func (p *progress) draw(terminal *os.File, verb string) {
+func (p *progress) draw(terminal io.Writer, verb string) {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	samples, width := []int64{0}, 0
