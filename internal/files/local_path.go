@@ -43,12 +43,18 @@ func findRelativePath(directory, target string) (relative string, isInside bool)
 	return "", false
 }
 
-// resolvePath returns an absolute path without symbolic links, as far as path exists.
-func resolvePath(path string) string {
+// getAbsolutePath resolves only the symbolic links before a "..". The result is relative if the working directory is unknown.
+func getAbsolutePath(path string) string {
 	path, _ = ResolveParentComponents(path)
 	if absolute, err := filepath.Abs(path); err == nil {
-		path = absolute
+		return absolute
 	}
+	return path
+}
+
+// resolvePath returns an absolute path without symbolic links, as far as path exists.
+func resolvePath(path string) string {
+	path = getAbsolutePath(path)
 	resolved, err := filepath.EvalSymlinks(path)
 	switch parent := filepath.Dir(path); {
 	case err == nil:

@@ -119,7 +119,12 @@ func (u *uploader) putTree(path string) (manifest.Page, error) {
 	scope := u.newScopeWriter()
 	builder := manifest.NewDirectoryBuilder(scope.save)
 	_, err = tree.walk(u.ctx, manifest.MaxPackedSize, func(source *sourceEntry) error {
-		tree.scanned.markRead(source.Position)
+		if source.err != nil {
+			return fmt.Errorf("the tree changed after it was scanned: %w", &ScanError{Findings: []Finding{source.getFinding()}})
+		}
+		if err := tree.scanned.markRead(tree.prefix, source.Position); err != nil {
+			return err
+		}
 		return u.addEntry(builder, scope, source)
 	})
 	if err == nil {
@@ -146,9 +151,6 @@ func (u *uploader) putLargeFile(tree *scopeWriter, source *sourceEntry) (manifes
 }
 
 func (u *uploader) addEntry(builder *manifest.DirectoryBuilder, scope *scopeWriter, source *sourceEntry) (err error) {
-	if source.err != nil {
-		return fmt.Errorf("the tree changed after it was scanned: %w", &ScanError{Findings: []Finding{source.getFinding()}})
-	}
 	packedData := source.head
 	if source.size > manifest.MaxPackedSize {
 		packedData = nil

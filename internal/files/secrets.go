@@ -51,14 +51,28 @@ func invertNameLists(lists map[string]string) map[string]string {
 }
 
 // describeSecretName returns what an entry with this name usually holds, or "" if it is no secret.
-func describeSecretName(position manifest.Position) string {
-	name := trimBackupSuffixes(copyMarker.ReplaceAllLiteralString(strings.ToLower(position.Name), ""))
+// treeNames are the names of the parent of a top-level entry.
+func describeSecretName(position manifest.Position, treeNames []string) string {
+	name := getOriginalName(position.Name)
 	extension := path.Ext(name)
 	if environmentVariant.MatchString(name) && !templateSuffix.MatchString(name) {
 		extension = ".env"
 	}
-	parent := strings.ToLower(path.Base(position.Directory))
-	return cmp.Or(secretNames[parent+"/"+name], secretNames[name], secretNames["*"+extension])
+	parentNames := treeNames
+	if position.Directory != "" {
+		parentNames = []string{path.Base(position.Directory)}
+	}
+	for _, parentName := range parentNames {
+		if description := secretNames[getOriginalName(parentName)+"/"+name]; description != "" {
+			return description
+		}
+	}
+	return cmp.Or(secretNames[name], secretNames["*"+extension])
+}
+
+// getOriginalName returns name in lowercase, without copy markers and backup suffixes.
+func getOriginalName(name string) string {
+	return trimBackupSuffixes(copyMarker.ReplaceAllLiteralString(strings.ToLower(name), ""))
 }
 
 func trimBackupSuffixes(name string) string {

@@ -79,6 +79,41 @@ func TestScanNamesEverySecretBeforeSending(t *testing.T) {
 	computeCID(t, source+"/.env", Selection{})
 }
 
+func TestTreeNameIsTheParentOfTopLevelSecrets(t *testing.T) {
+	source := tree{
+		"etc/shadow": "file:x", "etc/public/shadow": "file:x", "Config/master.key": "file:x", ".config/gcloud": "dir",
+		"alias": "link:etc", "gh": "link:dotfiles", "dotfiles/hosts.yml": "file:x", "backup/etc (1).bak/shadow": "file:x",
+	}.create(t)
+	t.Chdir(source + "/etc")
+	for treePath, expected := range map[string]string{
+		".": "shadow", "public/..": "shadow", "../etc/": "shadow", "../alias": "shadow", "../Config": "master.key",
+		"../.config": "gcloud", "../gh/.": "hosts.yml", "../backup": "etc (1).bak/shadow",
+	} {
+		if actual := requireFindings(t, treePath, Selection{}); !slices.Equal(actual, []string{expected}) {
+			t.Errorf("tree %s: got findings %q, expected only %q", treePath, actual, expected)
+		}
+		computeCID(t, treePath, Selection{Include: []string{expected}})
+	}
+}
+
+func TestEntryExcludedByTheScanIsNeverSent(t *testing.T) {
+	const ignorePath = "letters/" + IgnoreFileName
+	for name, changeTree := range map[string]func(ScanSummary) error{
+		"ignore file removed":   func(ScanSummary) error { return os.Remove(ignorePath) },
+		"ignore file truncated": func(ScanSummary) error { return os.Truncate(ignorePath, 0) },
+		"entry renamed":         func(ScanSummary) error { return os.Rename("letters/private", "letters/old") },
+		"entry moved":           func(ScanSummary) error { return os.Rename("letters/private/donors", "donors") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(tree{ignorePath: "file:private", "letters/private/donors": "file:" + string(makeData(chunk.MaxSize+1, 1))}.create(t))
+			saver := inspectingSaver(func([]byte) { t.Error("a chunk was sent") })
+			if _, err := PutPath(t.Context(), saver, ".", PutOptions{OnScan: changeTree}); !errors.Is(err, errChanged) {
+				t.Fatalf("got %v, expected errChanged", err)
+			}
+		})
+	}
+}
+
 func TestIgnoreFiles(t *testing.T) {
 	text := "# logs\r\n*.log  \r\n!keep.log\r\n\r\n/private notes/\r\n"
 	expected := tree{"keep.log": "file:", "a/private notes/x": "file:", "a/own.log": "file:", "x": "file:"}

@@ -77,7 +77,7 @@ func (s *sourceEntry) inspect(tree *sourceTree, parent *os.Root, info fs.FileInf
 	case s.scope.isIncluded:
 		return nil
 	}
-	reason := cmp.Or(describeSecretContent(s.head), describeSecretName(s.Position))
+	reason := cmp.Or(describeSecretContent(s.head), describeSecretName(s.Position, tree.names))
 	if reason == "" && !s.scope.allowsOwnerOnly && isOwnerOnly(info.Mode()) {
 		reason = fmt.Sprintf("only its owner may read it, mode %04o", info.Mode().Perm())
 	}

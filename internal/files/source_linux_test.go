@@ -53,7 +53,9 @@ func TestEntryRemovedAfterTheScanFailsTheUpload(t *testing.T) {
 		t.Fatalf("got %v, expected errChanged", err)
 	}
 	addEntry := func(ScanSummary) error { return os.WriteFile(source+"/b/e", nil, 0o644) }
-	must(PutPath(t.Context(), DiscardSaver{}, source, PutOptions{OnScan: addEntry}))
+	if _, err := PutPath(t.Context(), DiscardSaver{}, source, PutOptions{OnScan: addEntry}); !errors.Is(err, errChanged) {
+		t.Fatalf("got %v for an added entry, expected errChanged", err)
+	}
 }
 
 func TestChangeThroughSharedMappingIsDetected(t *testing.T) {

@@ -29,7 +29,9 @@ type sourceTree struct {
 	// prefix is the tree's path with a trailing separator. It is not cleaned, which would change the
 	// meaning of "link/..".
 	prefix string
-	root   *os.Root
+	// names has the base name of the tree's path, before and after symbolic links are resolved.
+	names []string
+	root  *os.Root
 	selector
 	scanned scannedEntries
 }
@@ -50,7 +52,11 @@ func openSourceTree(path string, selection Selection) (*sourceTree, error) {
 		path += string(filepath.Separator)
 	}
 	root, err := os.OpenRoot(path)
-	return &sourceTree{prefix: path, root: root, selector: selector}, err
+	return &sourceTree{prefix: path, names: getBaseNames(path), root: root, selector: selector}, err
+}
+
+func getBaseNames(path string) []string {
+	return []string{filepath.Base(getAbsolutePath(path)), filepath.Base(resolvePath(path))}
 }
 
 // scan checks every entry, and sends nothing.
