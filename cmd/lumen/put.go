@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"runtime/debug"
+	"strings"
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/files"
@@ -57,7 +58,8 @@ type receiptOutput struct {
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	options := lumen.PutOptions{
 		Name: string(cmd.Name), ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
-		Exclude: cmd.expandPatterns(cmd.Exclude), Include: cmd.expandPatterns(cmd.Include), OmitParity: !cmd.Parity, DisableIgnoreFiles: cmd.NoIgnoreFiles,
+		Exclude: expandPatterns(cmd.Exclude, cmd.convertPath), Include: expandPatterns(cmd.Include, cmd.convertIncludedPath),
+		OmitParity: !cmd.Parity, DisableIgnoreFiles: cmd.NoIgnoreFiles,
 	}
 	run := cmd.upload
 	if cmd.DryRun {
@@ -79,12 +81,33 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 }
 
 // expandPatterns lets a pattern also be a path from the working directory, as a shell completes it.
-func (cmd *putCommand) expandPatterns(patterns []string) []string {
+func expandPatterns(patterns []string, convertPath func(string) []string) []string {
 	var expanded []string
 	for _, pattern := range patterns {
-		expanded = append(append(expanded, pattern), files.ConvertPathToPatterns(cmd.Path, expandHome(pattern))...)
+		expanded = append(append(expanded, pattern), convertPath(pattern)...)
 	}
 	return expanded
+}
+
+func (cmd *putCommand) convertPath(localPath string) []string {
+	patterns := files.ConvertPathToPatterns(cmd.Path, expandHome(localPath))
+	// expandHome reads the user database, whereas a shell reads HOME, which can differ.
+	if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(localPath, "~/") {
+		patterns = append(patterns, files.ConvertPathToPatterns(cmd.Path, home+localPath[1:])...)
+	}
+	return patterns
+}
+
+// convertIncludedPath also converts a negated path. For --exclude, that second reading could publish more entries.
+func (cmd *putCommand) convertIncludedPath(pattern string) []string {
+	localPath, isNegated := strings.CutPrefix(pattern, "!")
+	patterns := cmd.convertPath(localPath)
+	if isNegated {
+		for index := range patterns {
+			patterns[index] = "!" + patterns[index]
+		}
+	}
+	return patterns
 }
 
 func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.PutOptions) error {

@@ -46,6 +46,27 @@ func TestPutPublishesOnlyWhatIsMeant(t *testing.T) {
 	requireContains(t, d.run("put", "tree/letter", "--json", "--receipt-dir", "tree/letter/receipts"), `"receipt_error"`, `"signature"`)
 }
 
+func TestNegatedIncludeCanBeAPath(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	for _, name := range []string{"demo.env", "production.env"} {
+		u.writeFile("tree/settings/"+name, name)
+	}
+	for _, prefix := range []string{"", "tree/", "./tree/", "~/tree/", u.getPath("tree") + "/"} {
+		message := u.runExpecting(1, "put", "tree", "--dry-run", "--include", prefix+"settings/*.env", "--include", "!"+prefix+"settings/production.env")
+		if !strings.Contains(message, "production.env is likely a secret") || strings.Contains(message, "demo.env") {
+			t.Errorf("prefix %q: got %q, expected a finding for production.env only", prefix, message)
+		}
+	}
+}
+
+func TestExcludedPathExpandsTheHomeVariable(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("tree/private", "x")
+	requireContains(t, u.run("put", "tree", "--dry-run", "--exclude=~/tree/private"), "Excluded entries: 1.")
+}
+
 func TestRepeatedPutGetsFreshReceipts(t *testing.T) {
 	t.Parallel()
 	d := startDevnet(t, "--nodes", "11")
