@@ -6,8 +6,7 @@
 - **Failed attempts.** With call timeouts of up to 30 s, 8 of 32 still failed. With 6 marks in a request, 2 did.
 - **Fix.** The marks before an entry are written 4 at a time. Any prefix is safe, since the claim is checked only after the last.
 - **Cost.** 3 more writes, or 6 round trips, for each edition. The bytes remain, so a link carries fewer concurrent publications than with f5e6ecf. Removing claims would bring back the wrong answers of F165 and F186.
-- **Further causes.** With 4 publications, 1 of 64 and later 1 of 16 still failed. Voters rejected a request whose packets arrived 4 s apart. The writer canceled a call after 10 s, and sent it again. Packet loss closed sessions, which failed every attempt of a write or a read within its 30 s.
-- **Second fix.** A voter waits 30 s for a body of up to 4 KiB, and a writer as long for its answer. A write of derived marks is retried for about 2 minutes once a voter that failed has answered again. The check of a claim has 2 minutes, and the searches for the last edition twice the timeout. With 4 publications, 0 of 64 failed, which does not rule out a rare failure.
-- **Its cost.** An outage of the voters can be reported that much later. Voters of f5e6ecf still reject slow requests.
-- **Open.** With 8 publications, 22 of 32 failed, and 23 of 32 before. Two similar builds had 10 and 13 failures, in one run each. Each process sends at about the rate of the whole link, the queue overflows, and the transport closes sessions that get no acknowledgment: over half of the calls ended as unresponsive. Reading claim marks 4 at a time did not help (26 of 32). Not attempted: a transport that lowers its rate for small messages across all sessions after such loss.
-- **Tests.** `TestConcurrentPublicationsFinishOnTheSlowestUplink`, `TestManyConcurrentPublicationsFinishOnTheSlowestUplink`, `TestPublicationRetriesWhileDifferentVotersAnswer`, `TestClaimCheckMayExceedTheResolutionTimeout`. `TestPublicationFinishesOnAnOverloadedUplink` is expected to fail; it models the overload by a 32nd of the link, without loss.
+- **Open.** With 4 publications, 1 of 64 still exited 5.
+- **Second attempt, undone (c4773d7).** Voters reject a request whose packets arrive 4 s apart, and writers repeat a call after 10 s. With longer timeouts for both, and retries for 2 minutes, 0 of 64 failed with 4 publications, against 1 of 16 and 1 of 64 before. With 8, 22 of 32 failed, against 23. That shows no gain, and the command then overran `--timeout`. Reading claim marks 4 at a time gave 26 of 32.
+- **Likely cause, not attempted.** Each process sends at about the rate of the whole link, the queue overflows, and the transport closes sessions that get no acknowledgment. It would have to lower its rate for small messages across all sessions.
+- **Tests.** `TestConcurrentPublicationsFinishOnTheSlowestUplink`. `TestManyConcurrentPublicationsFinishOnTheSlowestUplink`, with an eighth of the link, is expected to fail.

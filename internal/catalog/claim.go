@@ -17,10 +17,6 @@ import (
 // select the same subset, which has a probability of 1 in 30 million.
 const claimSlotCount, claimSize = 28, 12
 
-// minClaimTimeout exceeds the timeout of a resolution, because the check of a claim sends 16 calls to each voter at
-// once. A quorum has just confirmed the claim, so it rarely delays the report of an outage.
-const minClaimTimeout = 4 * download.DefaultTimeout
-
 var errEditionConflict = fmt.Errorf("%w: other writers are publishing the same name", download.ErrTimeout)
 
 // listClaimMarks splits the claim marks of e's edition by the key of its chunk. They are not pairs, since a
@@ -42,9 +38,8 @@ func (e Entry) listClaimMarks(key chunk.Key) (own, others []chunk.Key) {
 
 // checkClaim returns errEditionConflict unless a read quorum denies each of otherMarks.
 func (c Client) checkClaim(ctx context.Context, otherMarks []chunk.Key) error {
-	timeout := max(c.Timeout, minClaimTimeout)
 	isMarked, err := mapConcurrently(ctx, otherMarks, func(ctx context.Context, mark chunk.Key) (bool, error) {
-		return retryUntilTimeout(ctx, timeout, func(ctx context.Context) (bool, error) { return c.findMarks(ctx, MarkPair{mark, mark}) })
+		return retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (bool, error) { return c.findMarks(ctx, MarkPair{mark, mark}) })
 	})
 	if err == nil && slices.Contains(isMarked, true) {
 		return errEditionConflict

@@ -16,7 +16,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
-	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
 // delayedBackend calls beforeWrite once the writer has chosen an edition.
@@ -243,57 +242,7 @@ func TestManyConcurrentPublicationsFinishOnTheSlowestUplink(t *testing.T) {
 		time.Sleep(time.Minute)
 		client := a.addClient()
 		client.Backend = a.AddClient(nodetest.Options{Config: node.Config{UploadRate: 128_000 / 8 / 8}})
-		a.requireCurrent(must(client.Record(t.Context(), a.Publisher, "letters", makeCID(1), 1)))
-	})
-}
-
-func TestPublicationFinishesOnAnOverloadedUplink(t *testing.T) {
-	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
-		time.Sleep(time.Minute)
-		client := a.addClient()
-		client.Backend = a.AddClient(nodetest.Options{Config: node.Config{UploadRate: 128_000 / 8 / 32}})
 		_, err := client.Record(t.Context(), a.Publisher, "letters", makeCID(1), 1)
 		knownbug.ExpectFailure(t, "F190", err)
-	})
-}
-
-func TestPublicationRetriesWhileDifferentVotersAnswer(t *testing.T) {
-	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
-		time.Sleep(time.Minute)
-		client := a.addClient()
-		// Groups of 8 voters are no quorum for derived marks.
-		connectNodes := func(startIndex, endIndex int) {
-			for index, member := range a.Nodes {
-				member.SetCutOff(index < startIndex || index >= endIndex)
-			}
-		}
-		client.Backend = delayedBackend{client.Backend, sync.OnceFunc(func() {
-			connectNodes(0, 8)
-			time.AfterFunc(15*time.Second, func() { connectNodes(1, 9) })
-			time.AfterFunc(50*time.Second, func() { connectNodes(0, 20) })
-		})}
-		if _, err := client.Record(t.Context(), a.Publisher, "letters", makeCID(1), 1); err != nil {
-			t.Fatal(err)
-		}
-	})
-}
-
-// slowClaimBackend delays each read of a claim mark beyond download.DefaultTimeout.
-type slowClaimBackend struct{ catalog.Backend }
-
-func (b slowClaimBackend) FindCatalogMarks(ctx context.Context, pair catalog.MarkPair) (bool, error) {
-	if pair[0] == pair[1] && !rpc.Sleep(ctx, download.DefaultTimeout+time.Second) {
-		return false, ctx.Err()
-	}
-	return b.Backend.FindCatalogMarks(ctx, pair)
-}
-
-func TestClaimCheckMayExceedTheResolutionTimeout(t *testing.T) {
-	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
-		client := a.addClient()
-		client.Backend = slowClaimBackend{client.Backend}
-		if _, err := client.Record(t.Context(), a.Publisher, "letters", makeCID(1), 1); err != nil {
-			t.Fatal(err)
-		}
 	})
 }

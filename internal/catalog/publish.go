@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
@@ -144,8 +143,7 @@ func (w entryWriter) findNumbering(ctx context.Context, name Entry) (numbering, 
 	if err != nil {
 		return numbering{}, err
 	}
-	// The two searches run in sequence, so the timeout is that of two resolutions.
-	return retryUntilTimeout(ctx, 2*cmp.Or(w.Timeout, download.DefaultTimeout), func(ctx context.Context) (numbering, error) {
+	return retryUntilTimeout(ctx, w.Timeout, func(ctx context.Context) (numbering, error) {
 		first := known.lastEdition
 		if !known.isAccepted {
 			first -= min(first, maxUnmarkedEditions)

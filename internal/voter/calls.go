@@ -46,8 +46,6 @@ func isPage(request wire.ShardRequest) bool {
 	return len(request.Buckets)+len(request.BucketDigests) > 0
 }
 
-func hasSavedKeys(request wire.ShardRequest) bool { return len(request.Saved) > 0 }
-
 func getClass(body []byte) transport.Class {
 	if len(body) <= maxControlSize {
 		return transport.ClassControl
@@ -80,9 +78,6 @@ func (s *Service) sendBatch(ctx context.Context, b *batch) {
 	timeout := callTimeout
 	if isPage(b.requests[0]) {
 		timeout = pageTimeout
-	} else if slices.ContainsFunc(b.requests, hasSavedKeys) {
-		// A repeated write would send its authorizations again, behind the same queue of the uplink.
-		timeout = clientTimeout
 	}
 	var answers []*wire.ShardAnswer
 	var err error

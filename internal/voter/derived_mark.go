@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -64,28 +63,14 @@ func (r *round) hasDerivedReadQuorum() bool {
 		len(r.targets) >= quorumSize && r.countAnswers(isDerivedMerged) > len(r.targets)-quorumSize
 }
 
-// writeDerivedMarks retries beyond clientTimeout once a voter that failed in one attempt has answered in a later
-// one. That indicates packet loss, as when processes overload a shared uplink, and not an outage of the voters.
 func (c *clientShard) writeDerivedMarks(t *task, keys []wire.SavedKey) error {
-	const packetLossTimeout = 4 * clientTimeout
-	hasFailed, hasRecoveredVoter := make(map[identity.PublicKey]bool), false
-	attemptWrite := func() error {
+	return c.retry(t, func() error {
 		first := &round{request: wire.ShardRequest{Saved: keys}, hasQuorum: (*round).hasDerivedWriteQuorum}
 		if c.write(t, first) {
 			return nil
 		}
-		for key := range first.attempted {
-			hasRecoveredVoter = hasRecoveredVoter || hasFailed[key] && isOpen(first.answers[key])
-			hasFailed[key] = first.answers[key] == nil
-		}
 		return first.createQuorumError("confirmed", isOpen)
-	}
-	for startTime := c.now; ; {
-		err := c.retry(t, attemptWrite)
-		if err == nil || t.isCanceled || !hasRecoveredVoter || c.now+clientTimeout > startTime+packetLossTimeout {
-			return err
-		}
-	}
+	})
 }
 
 // WriteDerivedMarks returns once neither FindDerivedMark nor FindMark can deny any of keys, which are

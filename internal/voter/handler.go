@@ -57,7 +57,7 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejec
 
 	ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
 	defer cancel()
-	body, err := receiveCallBody(ctx, request)
+	body, err := request.ReceiveBody(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -73,17 +73,6 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejec
 		}
 	}
 	return s.answerBatch(ctx, from, requests)
-}
-
-// receiveCallBody applies no stall timeout to a body of up to maxControlSize. A writer interleaves its few packets
-// with those for all other voters, so on a shared slow uplink they arrive many seconds apart.
-func receiveCallBody(ctx context.Context, request *rpc.Request) ([]byte, error) {
-	if request.BodySize > maxControlSize {
-		return request.ReceiveBody(ctx)
-	}
-	ctx, cancel := context.WithTimeout(ctx, clientTimeout)
-	defer cancel()
-	return request.ReadBody(ctx)
 }
 
 // verifyMark refuses a revoked key in an open network too, since a mark shows that a write preceded the revocation.
