@@ -3,7 +3,6 @@ package records
 import (
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -24,13 +23,4 @@ func (s *Service) supportsLegacyLeave(message *wire.Neighbor) bool {
 	}
 	leaveTime := s.legacyLeaveTime.Load()
 	return leaveTime != nil && time.Since(*leaveTime) < legacyLeaveDuration && s.Endpoint.Table.CountLive() <= routing.NeighborhoodSize
-}
-
-// extendClaimForLeaver adds the keys of a leaving legacy caller to own.Active. With 20 neighbors, it waits until
-// 16 claim each of its keys, but the legacy nodes among a key's 20 closest claim nothing without a quorum.
-func extendClaimForLeaver(own, caller *wire.NeighborStatus) keyspace.Set {
-	if !caller.Leaving || own.Leaving || len(own.Active) == 0 {
-		return own.Active
-	}
-	return keyspace.Set{keyspace.All}
 }

@@ -25,7 +25,8 @@ func TestLegacyNodesCountACurrentNeighborOnlyWhileOneLeaves(t *testing.T) {
 	})
 }
 
-func TestOnlyALeavingLegacyNodeGetsAClaimOfAllKeys(t *testing.T) {
+// A leaving node of the first release takes a claim for the handover of its records.
+func TestLegacyNodesGetNoClaimOfUncopiedKeys(t *testing.T) {
 	runNetwork(t, 26, nil, func(n *network) {
 		for _, isLeaving := range []bool{true, false} {
 			claimCount := 0
@@ -37,7 +38,7 @@ func TestOnlyALeavingLegacyNodeGetsAClaimOfAllKeys(t *testing.T) {
 					claimCount++
 				}
 			}
-			if (claimCount == len(n.Nodes)) != isLeaving {
+			if claimCount == len(n.Nodes) {
 				n.t.Errorf("leaving %t: %d of %d nodes claim all keys", isLeaving, claimCount, len(n.Nodes))
 			}
 		}

@@ -42,7 +42,6 @@ func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
 	}
 	answer := &wire.Neighbor{Status: status}
 	if s.supportsLegacyLeave(message) {
-		status.Active = extendClaimForLeaver(status, message.Status)
 		answer.Version = crc32.ChecksumIEEE(wire.Encode(answer).Header) | 1
 	}
 	request.Reply(answer)
