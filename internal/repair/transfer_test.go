@@ -254,6 +254,23 @@ func TestCheckLearnsATakedownFromTheHolderThatEnforcesIt(t *testing.T) {
 	})
 }
 
+// The pongs of the emulated holder have no digest, like those of a first-release relay.
+func TestCheckLearnsATakedownFromOtherPeers(t *testing.T) {
+	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+		holder := &legacyHolder{release: 2, filterGet: func(firstBlock, _ int) wire.Message {
+			if firstBlock == 0 {
+				return &wire.Reject{Reason: wire.ReasonBlocked}
+			}
+			return nil
+		}}
+		n.startLegacyHolder(holder)
+		time.Sleep(63 * time.Second)
+		n.takeDownRange(holder.checker, takedown.NewRange(holder.key, 0, chunk.BlockSize))
+		holder.checker = n.client
+		n.assertHolderStatus(holder, repair.Verified)
+	})
+}
+
 func (n *network) takeDownRange(sender *nodetest.Member, blocked takedown.Range) {
 	moderator, err := identity.IssueModerator(n.Network, n.Root, "moderator")
 	requireSuccess(n.t, err)

@@ -153,10 +153,12 @@ func (s *Service) ConfirmTakedown(ctx context.Context, holder wire.Contact, key 
 	// After a failure, the known statements decide.
 	_, _, _ = s.confirmations.Do(string(peer.ID[:]), func() (any, error) {
 		pong, err := s.Endpoint.Ping(ctx, peer)
-		if err != nil || pong.TakedownDigest == nil || *pong.TakedownDigest == s.getSet().digest {
-			return nil, err
+		if err == nil && pong.TakedownDigest == nil { // A relay of the first release has no statements.
+			s.exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(routing.NeighborhoodSize, routing.Peer.IsLive))
+		} else if err == nil && *pong.TakedownDigest != s.getSet().digest {
+			return s.exchangeStatements(ctx, peer)
 		}
-		return s.exchangeStatements(ctx, peer)
+		return nil, err
 	})
 	return s.IsTakenDown(key)
 }
