@@ -81,3 +81,28 @@ func TestScopeDoesNotRestrictACutoffOfAnotherRevocation(t *testing.T) {
 		}
 	}
 }
+
+func TestScopeDoesNotRestrictACutoffAnnouncedThroughTheSecondRelease(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		key, scoped, unscoped := a.Publisher.Public(), *a.Network, *a.Network
+		a.saveWithoutReservation(a.makeEntry("kır", 1, 1))
+		must(0, scoped.Revoke(a.Root, append(catalog.NewScopedCutoff(nil, key, "kir", 0), key)...))
+		must(0, unscoped.Revoke(a.Root, key, catalog.NewCutoff(key, "kır", 0)))
+		localNode := a.AddClient(nodetest.Options{})
+		must(0, localNode.PublishRevocations(t.Context(), scoped.Revocations))
+		// A local node of the second release forwards a list only if it has a new element or a higher serial.
+		stored, received := must(scoped.ParseRevocations(scoped.Revocations)), must(unscoped.ParseRevocations(unscoped.Revocations))
+		isNewElement := func(element identity.PublicKey) bool { return !slices.Contains(stored.Keys, element) }
+		if received.Serial > stored.Serial || slices.ContainsFunc(received.Keys, isNewElement) {
+			must(0, localNode.PublishRevocations(t.Context(), unscoped.Revocations))
+		}
+		var violation error
+		if entry, err := a.addClient().Resolve(t.Context(), "test", "kır"); err == nil {
+			violation = fmt.Errorf("kır resolved to the void edition %d", entry.Edition)
+		}
+		knownbug.ExpectFailure(t, "F164", violation)
+		must(0, unscoped.Revoke(a.Root, catalog.NewScopedCutoff(received.Keys, key, "kır", 0)...))
+		must(0, localNode.PublishRevocations(t.Context(), unscoped.Revocations))
+		a.requireNotFound("kır")
+	})
+}

@@ -158,6 +158,31 @@ func TestCutoffAfterARepairOfLostMarksEndsTheTimeout(t *testing.T) {
 	})
 }
 
+func TestCutoffPassesOverAnAbandonedEditionAfterARepair(t *testing.T) {
+	for name, hasRepair := range map[string]bool{"repair": true, "control": false} {
+		t.Run(name, func(t *testing.T) {
+			runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+				expected := a.publish(a.addClient(), "letters", 1)
+				expected.IsRevoked = true
+				a.saveWithoutMarks(a.makeEntry("letters", 3, 3))
+				if hasRepair {
+					must(a.repairNetwork(voter.RepairOptions{All: true}))
+				}
+				a.revoke(a.Publisher.Public(), catalog.NewCutoff(a.Publisher.Public(), "letters", 1))
+				entry, err := a.addClient().Resolve(t.Context(), "test", "letters")
+				if entry != expected && (!hasRepair || !errors.Is(err, download.ErrTimeout)) {
+					t.Fatalf("Resolve returned %+v, %v; expected edition 1", entry, err)
+				}
+				if hasRepair {
+					knownbug.ExpectFailure(t, "F271", err)
+				}
+				a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, "test"))
+				a.requireCurrent(a.publish(a.addClient(), "letters", 1))
+			})
+		})
+	}
+}
+
 func TestRevokedEditionIsNotDeniedAfterItsMarksAreLost(t *testing.T) {
 	runArchive(t, 8, node.Config{}, func(_ *testing.T, a archive) {
 		a.publish(a.addClient(), "letters", 1)
