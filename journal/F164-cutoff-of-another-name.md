@@ -9,4 +9,6 @@
 - **Its fix.** A scope counts only within its own signed list. A list with a cutoff and no scope implies a wildcard scope, which keeps that list in the set, and enters the digest if another list has a scope. `Revoke` treats the file and its arguments as two lists. f5e6ecf changes only the serial when it repeats a cutoff, so a list with scopes has a multiple of 65,536, and scopes under any other serial do not count. Nodes of f5e6ecf discard the smaller list, so `announce` reads their lists before it sends one.
 - **Its cost.** A scope is now derived from its cutoff; the earlier, unreleased form is ignored. A `revoke` of an earlier release cancels all scopes of its file. `announce` has one more round if the list has cutoffs. After a conflict, digests differ from those of f5e6ecf, which causes an exchange per ping or catalog page until the `revoke` that `announce` prints is run.
 - **Open.** A cutoff without a scope has the same bytes for both names, so it has to void both; `catalog add` restores the owner's. Readers of f5e6ecf ignore scopes. If every node runs f5e6ecf, none keeps the list without the scope, so the `revoke` that the first `announce` prints is required. If `announce` is also of f5e6ecf and comes second, the nodes discard its list and no current code ever receives it, so that case has no fix short of a timeout for the other name after every scoped cutoff.
-- **Tests.** `TestCutoffVoidsOnlyItsOwnName`, `TestCutoffOfTheSecondReleaseKeepsVoidingItsName`, `TestScopeDoesNotRestrictACutoffOfAnotherRevocation`, `TestScopeHasNoEffectAfterAnEarlierReleaseSignedItsList`. `TestCutoffOfTheSecondReleaseVoidsNoOtherName` and the last check of `TestAnnouncementReportsAScopeConflictThatTheSecondReleaseDiscards` are expected to fail.
+- **Also open: a local node of f5e6ecf.** Found by an independent tester (a model), on departures, with 7 of 8 nodes upgraded. After a scoped `kir=0`, f5e6ecf announced `kır=0` from an older file through its local node and exited 0, but `kır` resolved to the void edition. That node already had every element under a higher serial, so it discarded the list and no current code received it. Announcing that file with this release voids the edition.
+- **Why the fix stays.** This case also failed before the fix of the second half. Without scopes, every cutoff voids the owner's other name, with one release alone. A scoped cutoff with other bytes would avoid the conflict, but readers of f5e6ecf would then resolve the thief's editions of every name with an `i`. Neither change was implemented.
+- **Tests.** `TestCutoffVoidsOnlyItsOwnName`, `TestCutoffOfTheSecondReleaseKeepsVoidingItsName`, `TestScopeDoesNotRestrictACutoffOfAnotherRevocation`, `TestScopeHasNoEffectAfterAnEarlierReleaseSignedItsList`. `TestCutoffOfTheSecondReleaseVoidsNoOtherName`, `TestScopeDoesNotRestrictACutoffAnnouncedThroughTheSecondRelease` and the last check of `TestAnnouncementReportsAScopeConflictThatTheSecondReleaseDiscards` are expected to fail.
