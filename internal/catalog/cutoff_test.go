@@ -101,7 +101,6 @@ func TestScopeDoesNotRestrictACutoffAnnouncedThroughTheSecondRelease(t *testing.
 			violation = fmt.Errorf("kır resolved to the void edition %d", entry.Edition)
 		}
 		knownbug.ExpectFailure(t, "F164", violation)
-		must(0, unscoped.Revoke(a.Root, catalog.NewScopedCutoff(received.Keys, key, "kır", 0)...))
 		must(0, localNode.PublishRevocations(t.Context(), unscoped.Revocations))
 		a.requireNotFound("kır")
 	})
