@@ -58,7 +58,8 @@ type receiptOutput struct {
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	options := lumen.PutOptions{
 		Name: string(cmd.Name), ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
-		Exclude: expandPatterns(cmd.Exclude, cmd.convertPath), Include: expandPatterns(cmd.Include, cmd.convertIncludedPath),
+		Exclude:    expandPatterns(files.AddTrimmedExclusions(cmd.Exclude), cmd.convertExcludedPath),
+		Include:    expandPatterns(files.AddTrimmedNegations(cmd.Include), cmd.convertIncludedPath),
 		OmitParity: !cmd.Parity, DisableIgnoreFiles: cmd.NoIgnoreFiles,
 	}
 	run := cmd.upload
@@ -84,28 +85,36 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 func expandPatterns(patterns []string, convertPath func(string) []string) []string {
 	var expanded []string
 	for _, pattern := range patterns {
-		expanded = append(append(expanded, pattern), convertPath(pattern)...)
+		expanded = append(expanded, pattern)
+		if strings.TrimSpace(pattern) != "" { // As a path, a blank line would be trimmed to the working directory.
+			expanded = append(expanded, convertPath(pattern)...)
+		}
 	}
 	return expanded
 }
 
-func (cmd *putCommand) convertPath(localPath string) []string {
-	patterns := files.ConvertPathToPatterns(cmd.Path, expandHome(localPath))
+func (cmd *putCommand) convertPath(localPath string, convertToPatterns func(treePath, localPath string) []string) []string {
+	patterns := convertToPatterns(cmd.Path, expandHome(localPath))
 	// expandHome reads the user database, whereas a shell reads HOME, which can differ.
 	if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(localPath, "~/") {
-		patterns = append(patterns, files.ConvertPathToPatterns(cmd.Path, home+localPath[1:])...)
+		patterns = append(patterns, convertToPatterns(cmd.Path, home+localPath[1:])...)
 	}
 	return patterns
+}
+
+func (cmd *putCommand) convertExcludedPath(localPath string) []string {
+	return append(cmd.convertPath(localPath, files.ConvertPathToPatterns), cmd.convertPath(localPath, files.ConvertAncestorGlobToPatterns)...)
 }
 
 // convertIncludedPath also converts a negated path. For --exclude, that second reading could publish more entries.
 func (cmd *putCommand) convertIncludedPath(pattern string) []string {
 	localPath, isNegated := strings.CutPrefix(pattern, "!")
-	patterns := cmd.convertPath(localPath)
-	if isNegated {
-		for index := range patterns {
-			patterns[index] = "!" + patterns[index]
-		}
+	if !isNegated { // Matching globs against the tree's path would make "*/.env" publish "/.env".
+		return cmd.convertPath(localPath, files.ConvertPathToPatterns)
+	}
+	patterns := cmd.convertExcludedPath(localPath)
+	for index := range patterns {
+		patterns[index] = "!" + patterns[index]
 	}
 	return patterns
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -65,6 +66,38 @@ func TestExcludedPathExpandsTheHomeVariable(t *testing.T) {
 	u := newUser(t)
 	u.writeFile("tree/private", "x")
 	requireContains(t, u.run("put", "tree", "--dry-run", "--exclude=~/tree/private"), "Excluded entries: 1.")
+}
+
+func TestPatternFlagsIgnoreSurroundingWhiteSpace(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("tree/private.env", "x")
+	for _, format := range []string{"%s ", "\t%s", "%s\r\n\r\nother\r", "other\r%s\r", "  other\n  %s\n"} {
+		for _, pattern := range []string{"private.env", "tree/private.env", "~/tree/private.env"} {
+			requireContains(t, u.run("put", "tree", "--dry-run", "--include=*", "--exclude", fmt.Sprintf(format, pattern)), "Excluded entries: 1.")
+			requireContains(t, u.runExpecting(1, "put", "tree", "--dry-run", "--include=*", "--include", fmt.Sprintf(format, "!"+pattern)), "likely a secret")
+		}
+	}
+	requireContains(t, u.run("put", "tree", "--dry-run", "--include=*", "--exclude", "*.env\r\n!private.env\r\n"), "Excluded entries: 0.")
+	requireContains(t, u.run("put", ".", "--dry-run", "--include=*", "--exclude", "\r\n \r\n/ "), "tree/private.env")
+}
+
+func TestPathGlobCanMatchTheTreePath(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("tree/1920/a/private.env", "x")
+	u.writeFile("links/letter", "x")
+	must(0, os.Symlink("../tree/1920", u.getPath("links/latest")))
+	for pattern, treePath := range map[string]string{
+		"tree/*/a/private.env": "tree/1920", "tree/**/private.env": "tree/1920", "~/**/1920/a/*.env": "tree/1920", "t*/19??/a/*": "tree/1920",
+		"{tree/1920,other}/a/*.env": "tree/1920", "links/*/a/*.env": "links/latest", "tree/*/a/*.env": "links/latest",
+	} {
+		requireContains(t, u.run("put", treePath, "--dry-run", "--include=*", "--exclude", pattern), "Excluded entries: 1.")
+		requireContains(t, u.runExpecting(1, "put", treePath, "--dry-run", "--include=*", "--include", "!"+pattern), "likely a secret")
+	}
+	for _, flag := range []string{"--exclude=tree/18*/a", "--exclude=tree/*/private.env", "--exclude=tree/*/a/private.env/", "--include=*/*/a/private.env"} {
+		requireContains(t, u.runExpecting(1, "put", "tree/1920", "--dry-run", flag), "likely a secret")
+	}
 }
 
 func TestRepeatedPutGetsFreshReceipts(t *testing.T) {

@@ -42,3 +42,42 @@ func ConvertPathToPatterns(treePath, localPath string) (patterns []string) {
 	}
 	return slices.Compact([]string{literal + suffix, glob + suffix})
 }
+
+// ConvertAncestorGlobToPatterns is ConvertPathToPatterns for a localPath with a glob at or above the
+// tree's name. It matches treePath before and after symbolic links are resolved, and lists no directory.
+func ConvertAncestorGlobToPatterns(treePath, localPath string) (patterns []string) {
+	parent, name := filepath.Split(localPath)
+	tree, target, suffix := resolvePath(treePath), filepath.Join(resolvePath(parent), name), ""
+	if _, isInside := findRelativePath(tree, target); isInside {
+		return nil
+	}
+	if IsDirectoryPath(localPath) {
+		suffix = "/"
+	}
+	for _, ancestor := range []string{getAbsolutePath(treePath), tree} {
+		for relativeTree := ""; ancestor != filepath.Dir(ancestor); {
+			relativeTree, ancestor = path.Join(filepath.Base(ancestor), relativeTree), filepath.Dir(ancestor)
+			if glob, isInside := findRelativePath(resolvePath(ancestor), target); isInside {
+				patterns = append(patterns, findGlobRemainders(glob+suffix, relativeTree)...)
+			}
+		}
+	}
+	slices.Sort(patterns)
+	return slices.Compact(patterns)
+}
+
+// findGlobRemainders returns an anchored pattern for each way in which the leading components of glob match directory.
+func findGlobRemainders(glob, directory string) (remainders []string) {
+	components := strings.Split(starsPattern.ReplaceAllString(glob, "**"), "/")
+	for index, component := range components {
+		prefix := pattern{isAnchored: true}.withGlob(strings.Join(components[:index+1], "/"))
+		remainder := "/" + strings.Join(components[index+1:], "/")
+		if component == "**" { // It can also match components below directory.
+			remainder = "/" + strings.Join(components[index:], "/")
+		}
+		if !isInvalidPattern(remainder) && (patternList{prefix}).match(directory, true, false) {
+			remainders = append(remainders, remainder)
+		}
+	}
+	return remainders
+}

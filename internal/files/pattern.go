@@ -245,11 +245,46 @@ func parseIgnoreFile(directory string, input io.Reader) (patternList, error) {
 	case slices.Contains(text, 0):
 		return nil, errors.New("it is not UTF-8 text")
 	}
-	var lines []string
-	for _, line := range linePattern.FindAllString(strings.ReplaceAll(string(text)+"\n", "\r\n", "\n"), -1) {
+	return parseExclusions(directory, splitIgnoreLines(string(text)))
+}
+
+func splitIgnoreLines(text string) (lines []string) {
+	for _, line := range linePattern.FindAllString(strings.ReplaceAll(text+"\n", "\r\n", "\n"), -1) {
 		lines = append(lines, expandIgnoreLine(line)...)
 	}
-	return parseExclusions(directory, lines)
+	return lines
+}
+
+func isInvalidPattern(line string) bool {
+	_, err := parsePatterns("", []string{line})
+	return err != nil
+}
+
+// AddTrimmedExclusions follows each pattern with what it means as a line of an ignore file. A line
+// feed inside a pattern is part of a file name.
+func AddTrimmedExclusions(patterns []string) (expanded []string) {
+	for _, text := range patterns {
+		expanded = append(expanded, text)
+		if !strings.Contains(strings.TrimSpace(text), "\n") {
+			expanded = append(expanded, slices.DeleteFunc(splitIgnoreLines(text), isInvalidPattern)...)
+		}
+	}
+	return slices.Compact(expanded)
+}
+
+// AddTrimmedNegations follows each negated inclusion with its form without surrounding white space.
+// Trimming any other inclusion could publish more entries.
+func AddTrimmedNegations(patterns []string) (expanded []string) {
+	for _, text := range patterns {
+		expanded = append(expanded, text)
+		for _, line := range AddTrimmedExclusions([]string{text}) {
+			trimmed := strings.TrimSpace(line)
+			if !isInvalidPattern(trimmed) && trimmed[0] == '!' {
+				expanded = append(expanded, trimmed)
+			}
+		}
+	}
+	return slices.Compact(expanded)
 }
 
 // expandIgnoreLine returns the pattern that Git reads in line, and the exclusion that remains without the

@@ -122,7 +122,7 @@ func (u *uploader) putTree(path string) (manifest.Page, error) {
 		if source.err != nil {
 			return fmt.Errorf("the tree changed after it was scanned: %w", &ScanError{Findings: []Finding{source.getFinding()}})
 		}
-		if err := tree.scanned.markRead(tree.prefix, source.Position); err != nil {
+		if err := tree.scanned.markRead(tree.prefix, source); err != nil {
 			return err
 		}
 		return u.addEntry(builder, scope, source)

@@ -18,18 +18,41 @@ type scannedEntries struct {
 	lastRead     manifest.Position
 }
 
-func (s *scannedEntries) add(position manifest.Position) {
-	s.unreadHashes = append(s.unreadHashes, maphash.Comparable(positionSeed, position))
+// entryFingerprint distinguishes an entry from another one that is renamed or copied to its position.
+type entryFingerprint struct {
+	position  manifest.Position
+	entryType manifest.EntryType
+	target    string
+	size      int64
+	headHash  uint64
+	identity  fileIdentity
 }
 
-// markRead fails unless position is the next entry of the scan. It must precede sending the entry's bytes.
-func (s *scannedEntries) markRead(treePrefix string, position manifest.Position) error {
-	switch slices.Index(s.unreadHashes, maphash.Comparable(positionSeed, position)) {
+// fileIdentity stands for the bytes that the scan does not read. It is zero for a file that the scan reads whole.
+type fileIdentity struct {
+	modificationTime int64
+	inode            uint64
+}
+
+func hashEntry(source *sourceEntry) uint64 {
+	return maphash.Comparable(positionSeed, entryFingerprint{
+		position: source.Position, entryType: source.Type, target: source.Target, size: source.size,
+		headHash: maphash.Bytes(positionSeed, source.head[:min(len(source.head), secretScanSize)]), identity: source.identity,
+	})
+}
+
+func (s *scannedEntries) add(source *sourceEntry) {
+	s.unreadHashes = append(s.unreadHashes, hashEntry(source))
+}
+
+// markRead fails unless source is the next entry of the scan. It must precede sending the entry's bytes.
+func (s *scannedEntries) markRead(treePrefix string, source *sourceEntry) error {
+	switch slices.Index(s.unreadHashes, hashEntry(source)) {
 	case 0:
-		s.unreadHashes, s.lastRead = s.unreadHashes[1:], position
+		s.unreadHashes, s.lastRead = s.unreadHashes[1:], source.Position
 		return nil
 	case -1:
-		return fmt.Errorf("the tree %w: %s was absent or excluded during the scan", errChanged, QuoteName(treePrefix+position.Path()))
+		return fmt.Errorf("the tree %w: %s was absent or excluded during the scan, or has been modified or replaced", errChanged, QuoteName(treePrefix+source.Path()))
 	}
 	return s.checkAllRead(treePrefix)
 }

@@ -36,8 +36,8 @@ type selector struct {
 }
 
 func newSelector(treePath string, selection Selection) (selector, error) {
-	excluded, excludeErr := parseExclusions("", selection.Exclude)
-	included, includeErr := parsePatterns("", selection.Include)
+	excluded, excludeErr := parseExclusions("", AddTrimmedExclusions(selection.Exclude))
+	included, includeErr := parsePatterns("", AddTrimmedNegations(selection.Include))
 	statePaths, err := findStatePaths(treePath, selection.StateDirectories)
 	return selector{excluded: excluded, included: included, allowsOwnerOnly: selection.AllowOwnerOnly, usesIgnoreFiles: !selection.DisableIgnoreFiles, statePaths: statePaths},
 		errors.Join(excludeErr, includeErr, err)

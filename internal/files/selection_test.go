@@ -114,6 +114,40 @@ func TestEntryExcludedByTheScanIsNeverSent(t *testing.T) {
 	}
 }
 
+// putWithReplacedFile renames an excluded file onto a scanned one after the scan, and returns the upload's error.
+func putWithReplacedFile(t *testing.T, source, scannedContent, excludedContent string, timeDifference time.Duration) error {
+	must(0, errors.Join(os.WriteFile(source+"/log.1", []byte(scannedContent), 0o644), os.WriteFile(source+"/log", []byte(excludedContent), 0o644)))
+	modificationTime := time.Unix(1e9, 0)
+	must(0, os.Chtimes(source+"/log.1", time.Time{}, modificationTime))
+	must(0, os.Chtimes(source+"/log", time.Time{}, modificationTime.Add(timeDifference)))
+	rotateLog := func(ScanSummary) error { return os.Rename(source+"/log", source+"/log.1") }
+	_, err := PutPath(t.Context(), DiscardSaver{}, source, PutOptions{Selection: Selection{Exclude: []string{"log"}}, OnScan: rotateLog})
+	return err
+}
+
+func TestFileReplacedAfterTheScanFailsTheUpload(t *testing.T) {
+	head := strings.Repeat("x", secretScanSize)
+	for difference, err := range map[string]error{
+		"content":           putWithReplacedFile(t, t.TempDir(), "a", "b", 0),
+		"size":              putWithReplacedFile(t, t.TempDir(), head+"a", head+"bb", 0),
+		"modification time": putWithReplacedFile(t, t.TempDir(), head+"a", head+"b", time.Hour),
+	} {
+		if !errors.Is(err, errChanged) {
+			t.Errorf("different %s: got %v, expected errChanged", difference, err)
+		}
+	}
+	if err := putWithReplacedFile(t, t.TempDir(), "a", "a", time.Hour); err != nil {
+		t.Errorf("equal content with another inode: %v", err)
+	}
+}
+
+func TestExclusionIgnoresSurroundingWhiteSpace(t *testing.T) {
+	source := tree{"a": "file:x", "b": "file:x", " c ": "file:x"}.create(t)
+	if paths := listPublishedFiles(t, source, Selection{Exclude: []string{"a\r\n", " b ", " c "}}); len(paths) > 0 {
+		t.Fatalf("published %q, expected no file", paths)
+	}
+}
+
 func TestIgnoreFiles(t *testing.T) {
 	text := "# logs\r\n*.log  \r\n!keep.log\r\n\r\n/private notes/\r\n"
 	expected := tree{"keep.log": "file:", "a/private notes/x": "file:", "a/own.log": "file:", "x": "file:"}

@@ -25,6 +25,7 @@ type sourceEntry struct {
 	localPath string
 	scope     directoryScope
 	size      int64
+	identity  fileIdentity
 	// head is a small file's content, or the start of a large one, whose remainder is in file.
 	head []byte
 	file *sourceFile
@@ -107,6 +108,9 @@ func (s *sourceEntry) readFile(parent *os.Root, listed fs.FileInfo, maxWholeSize
 		s.Type = manifest.EntryExecutable
 	}
 	s.size = info.Size()
+	if s.size > secretScanSize {
+		s.identity = fileIdentity{modificationTime: info.ModTime().UnixNano(), inode: s.file.getStableInode()}
+	}
 	// The extra byte makes an empty file be read too, because it may only report a size of 0.
 	bufferSize := s.size + 1
 	if s.size > maxWholeSize {

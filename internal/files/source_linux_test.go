@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 // runInMountNamespace runs test with mounts of its own. Other goroutines reach them through rootPath.
@@ -56,6 +58,33 @@ func TestEntryRemovedAfterTheScanFailsTheUpload(t *testing.T) {
 	if _, err := PutPath(t.Context(), DiscardSaver{}, source, PutOptions{OnScan: addEntry}); !errors.Is(err, errChanged) {
 		t.Fatalf("got %v for an added entry, expected errChanged", err)
 	}
+}
+
+// putWithReplacedTail replaces a scanned file with one of the same size, modification time and head.
+func putWithReplacedTail(t *testing.T, fileSystemType string) (err error) {
+	mountPoint, head := t.TempDir(), strings.Repeat("x", secretScanSize)
+	runInMountNamespace(t, func(rootPath string) {
+		must(0, syscall.Mount("none", mountPoint, fileSystemType, 0, ""))
+		defer func() { must(0, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) }()
+		err = putWithReplacedFile(t, rootPath+mountPoint, head+"a", head+"b", 0)
+	})
+	return err
+}
+
+func TestReplacedFileIsDetectedByItsInode(t *testing.T) {
+	if err := putWithReplacedTail(t, "tmpfs"); !errors.Is(err, errChanged) {
+		t.Fatalf("got %v, expected errChanged", err)
+	}
+}
+
+func TestReplacedFileIsDetectedWithoutItsInode(t *testing.T) {
+	var violation error
+	if err := putWithReplacedTail(t, "ramfs"); err == nil {
+		violation = errors.New("the excluded file was published")
+	} else if !errors.Is(err, errChanged) {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "F233", violation)
 }
 
 func TestChangeThroughSharedMappingIsDetected(t *testing.T) {

@@ -64,7 +64,7 @@ func (t *sourceTree) scan(ctx context.Context) (summary ScanSummary, err error) 
 	scanErr := new(ScanError)
 	summary.ExcludedCount, err = t.walk(ctx, secretScanSize, func(source *sourceEntry) error {
 		summary.Size += source.size
-		t.scanned.add(source.Position)
+		t.scanned.add(source)
 		if source.err != nil {
 			scanErr.add(source.getFinding())
 		}
