@@ -1,4 +1,4 @@
-# K66, K68: loosened tests
+# K66, K68: loosened tests (with K27)
 
 Found by a review (a model) of changed tests.
 
