@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
@@ -28,17 +29,41 @@ func TestSignalEndsACommandWhoseOutputIsBlocked(t *testing.T) {
 
 func TestSignalEndsACommandWhoseErrorOutputIsBlocked(t *testing.T) {
 	d := startDevnet(t, "--nodes", "5")
-	reader, writer, err := os.Pipe()
-	must(0, err)
-	defer reader.Close()
-	defer writer.Close()
-	must(writer.Write(make([]byte, must(unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)))))
 	put := d.buildCommand("put", "-")
-	put.Stderr = writer
+	put.Stderr = createFullPipe(t)
 	input := must(put.StdinPipe())
 	stop := d.start(put)
 	must(input.Write(make([]byte, 2<<20))) // This returns once the command runs.
 	assertEndsOnSignal(t, put, stop)
+}
+
+func TestNodeServesAndStopsWhileItsLogIsBlocked(t *testing.T) {
+	d := startDevnet(t, "--nodes", "5")
+	node := d.buildCommand("node", "--create", "--no-port-mapping", "--listen", "127.0.0.1:0", "--data-dir", "data", "--log-level", "debug")
+	node.Stderr = createFullPipe(t)
+	stop := d.start(node)
+	waitUntil(t, "the node answers", func() bool { return d.buildCommand("peers", "--data-dir", "data").Run() == nil })
+	if code := stop(syscall.SIGTERM); code != 0 {
+		t.Errorf("%v, expected exit code 0", node.ProcessState)
+	}
+}
+
+func TestServiceLogDropsLinesInsteadOfBlocking(t *testing.T) {
+	log := startServiceLog(createFullPipe(t), func(int64) {})
+	for range 2 * maxQueuedLines {
+		must(log.Write([]byte("line\n")))
+	}
+	if droppedCount := log.droppedCount.Load(); droppedCount < maxQueuedLines-1 {
+		t.Errorf("dropped %d lines, expected all beyond the queue", droppedCount)
+	}
+}
+
+func createFullPipe(t *testing.T) *os.File {
+	reader, writer, err := os.Pipe()
+	must(0, err)
+	t.Cleanup(func() { must(0, errors.Join(reader.Close(), writer.Close())) })
+	must(writer.Write(make([]byte, must(unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)))))
+	return writer
 }
 
 func assertEndsOnSignal(t *testing.T, command *exec.Cmd, stop func(os.Signal) int) {

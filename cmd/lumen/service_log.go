@@ -1,0 +1,61 @@
+package main
+
+import (
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+const maxQueuedLines = 8192
+
+// serviceLog never blocks its writers, which can hold locks that reads need. It drops lines while its queue is full.
+type serviceLog struct {
+	// A nil line ends the log. The channel stays open for goroutines that outlive the command.
+	lines        chan []byte
+	done         chan struct{}
+	droppedCount atomic.Int64
+}
+
+// startServiceLog calls reportDrops once output has accepted all queued lines.
+func startServiceLog(output io.Writer, reportDrops func(lineCount int64)) *serviceLog {
+	l := &serviceLog{lines: make(chan []byte, maxQueuedLines), done: make(chan struct{})}
+	go func() {
+		defer close(l.done)
+		for line := <-l.lines; line != nil; line = <-l.lines {
+			_, _ = output.Write(line) // A service outlives the reader of its log.
+			if len(l.lines) == 0 && l.droppedCount.Load() > 0 {
+				reportDrops(l.droppedCount.Swap(0))
+			}
+		}
+	}()
+	return l
+}
+
+func (l *serviceLog) Write(line []byte) (int, error) {
+	select {
+	case l.lines <- append([]byte{}, line...):
+	default:
+		l.droppedCount.Add(1)
+	}
+	return len(line), nil
+}
+
+// close waits up to blockedWriteTimeout for the queued lines.
+func (l *serviceLog) close() {
+	go func() { l.lines <- nil }()
+	select {
+	case <-l.done:
+	case <-time.After(blockedWriteTimeout):
+	}
+}
+
+// useServiceLog replaces c.stderr, and returns the function that flushes it.
+func (c *console) useServiceLog() (flush func()) {
+	if interruptible, isInterruptible := c.stderr.(interruptibleWriter); isInterruptible {
+		c.stderr = interruptible.output // A blocked log must not end a clean stop.
+	}
+	logger := c.newLogger("warn")
+	log := startServiceLog(c.stderr, func(lineCount int64) { logger.Warn("standard error was blocked", "dropped_lines", lineCount) })
+	c.stderr = log
+	return log.close
+}

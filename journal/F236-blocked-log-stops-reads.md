@@ -1,0 +1,8 @@
+# F236: a stalled log reader stopped a node from serving
+
+- **Found by** an independent tester (a model), on the fix of F246.
+- **Symptom.** With its standard error full, one damaged block made 12 of 12 other files on the last signer time out.
+- **Cause.** The store logged within a supervised disk operation. The write blocked, which counted as a hung disk.
+- **Fix.** The node and the gateway log through a queue of 8,192 lines, and drop and count the rest. A stop waits 2 s for it.
+- **Cost.** A crash can lose the last queued lines.
+- **Tests.** `TestNodeServesAndStopsWhileItsLogIsBlocked`, `TestServiceLogDropsLinesInsteadOfBlocking`.
