@@ -21,8 +21,6 @@ const (
 	pingTimeout = 2 * time.Second
 	// probeInterval is how often a call in progress checks that the node still responds.
 	probeInterval = 5 * time.Second
-	// maxMissedProbes lets a transfer outlast a short stall of the node.
-	maxMissedProbes = 4
 	// maxTransferAttempts covers a node that has dropped a fetch or a save while this process was suspended.
 	maxTransferAttempts = 3
 )
@@ -100,12 +98,16 @@ func (c *Client) newNoNodeError(cause error) error {
 	return fmt.Errorf("%w in %s: %s", ErrNoNode, c.dataDirectory, cause.Error())
 }
 
+func (c *Client) getProbeSchedule() (interval time.Duration, missedLimit int) {
+	timeout := cmp.Or(c.timeout, download.DefaultTimeout)
+	interval = min(probeInterval, timeout/6)
+	// A suspension of this process fails one probe.
+	return interval, max(int((timeout+pingTimeout)/(interval+pingTimeout)), 2)
+}
+
 // watchNode cancels a call whose node has stopped responding, which no timeout of the node's can do.
 func (c *Client) watchNode(ctx context.Context, cancel context.CancelCauseFunc) {
-	timeout := cmp.Or(c.timeout, download.DefaultTimeout)
-	interval := min(probeInterval, timeout/6)
-	// A suspension of this process fails one probe.
-	missedLimit := min(max(int(timeout/(interval+pingTimeout))+1, 2), maxMissedProbes)
+	interval, missedLimit := c.getProbeSchedule()
 	for missedCount := 0; missedCount < missedLimit; missedCount++ {
 		select {
 		case <-ctx.Done():
