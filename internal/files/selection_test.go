@@ -246,3 +246,11 @@ func TestPutOfNamedPipeWithoutWriterIsInterruptible(t *testing.T) {
 	}
 	must(0, must(os.OpenFile(path, os.O_RDWR, 0)).Close())
 }
+
+func TestCopiesOfPasswordDatabasesAreSecrets(t *testing.T) {
+	for _, name := range []string{"etc/shadow-", "etc/gshadow", "etc/gshadow-"} {
+		if _, err := PutPath(t.Context(), DiscardSaver{}, tree{name: "file:x"}.create(t), PutOptions{}); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("error %v, expected a refusal of %s", err, name)
+		}
+	}
+}
