@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/control"
+	"github.com/lumen-archive/lumen/internal/download"
 )
 
 func TestReadThroughAPausedNodeKeepsToTheClientTimeout(t *testing.T) {
@@ -24,5 +25,13 @@ func TestReadThroughAPausedNodeKeepsToTheClientTimeout(t *testing.T) {
 	defer cancel()
 	if _, err := connection.NewClient(time.Second).Open(ctx, CID{}, ""); !errors.Is(err, ErrTimeout) || ctx.Err() != nil {
 		t.Errorf("error %v, expected ErrTimeout within 20 s", err)
+	}
+	var lastResult <-chan download.Result
+	client := connection.backend.WithTimeout(time.Second)
+	for range 10 {
+		lastResult = client.StartFetch(ctx, download.Request{Size: download.UnknownSize, Stream: 1})
+	}
+	if err := (<-lastResult).Err; !errors.Is(err, ErrTimeout) || ctx.Err() != nil {
+		t.Errorf("last fetch of a stream: error %v, expected ErrTimeout within the same 20 s", err)
 	}
 }

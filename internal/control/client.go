@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
@@ -32,8 +33,10 @@ var ErrNoNode = errors.New("no running node")
 type Client struct {
 	dataDirectory string
 	id            uint64
-	// timeout, if set, shortens the wait for a node that has stopped responding.
+	// timeout, if set, is the wait for a node that has stopped responding.
 	timeout time.Duration
+	// stallCount is the number of calls that such a node has failed.
+	stallCount atomic.Int64
 
 	mutex sync.Mutex
 	// lastStarted has a channel for each stream, which is closed when the node has started its latest
@@ -118,7 +121,12 @@ func (c *Client) watchNode(ctx context.Context, cancel context.CancelCauseFunc) 
 			missedCount = -1
 		}
 	}
-	cancel(fmt.Errorf("%w: the node in %s has stopped responding", download.ErrTimeout, c.dataDirectory))
+	c.stallCount.Add(1)
+	cancel(c.newStallError())
+}
+
+func (c *Client) newStallError() error {
+	return fmt.Errorf("%w: the node in %s has stopped responding", download.ErrTimeout, c.dataDirectory)
 }
 
 func (c *Client) run(ctx context.Context, call call) ([]byte, error) {

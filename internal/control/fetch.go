@@ -64,6 +64,7 @@ func (a fetchArguments) buildRequest() download.Request {
 // request's range consists of whole blocks and has the length of Buffer, and gets no block hashes.
 func (c *Client) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
 	previous, markStarted := c.joinStream(request.Stream)
+	stallCount := c.stallCount.Load()
 	results := make(chan download.Result, 1)
 	go func() {
 		defer markStarted()
@@ -72,6 +73,11 @@ func (c *Client) StartFetch(ctx context.Context, request download.Request) <-cha
 			case <-previous:
 			case <-ctx.Done():
 			}
+		}
+		// The queued fetches of a stream must not each wait for a paused node in sequence.
+		if c.stallCount.Load() != stallCount && ctx.Err() == nil {
+			results <- download.Result{Err: c.newStallError()}
+			return
 		}
 		results <- c.fetch(ctx, request, markStarted)
 	}()
