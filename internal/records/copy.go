@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
@@ -175,7 +176,8 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 	var compared []*neighbor
 	var complete []keyspace.Set // For each of compared.
 	nearCount := len(sources)
-	var refused keyspace.Set // By any source.
+	refused := s.Table.GetGaps() // By this table or any source.
+	var spilled keyspace.Set
 	// The waves double, so dead sources cost logarithmic time.
 	for askedCount, waveSize := 0, sourceCount; askedCount < len(sources) && len(region) > 0; waveSize *= 2 {
 		wave := sources[askedCount:min(askedCount+waveSize, len(sources))]
@@ -190,15 +192,44 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 				region = region.Subtract(keyspace.FindCovered(complete, sourceCount))
 			}
 		}
-		if spilled := region.Intersect(refused).Subtract(keyspace.FindCovered(complete, 1)); askedCount == nearCount && len(spilled) > 0 {
+		if askedCount != nearCount {
+			continue
+		}
+		if spilled = region.Intersect(refused).Subtract(keyspace.FindCovered(complete, 1)); len(spilled) > 0 {
 			addSources(s.findSpillTargets(ctx, meter, spilled))
 		}
 	}
 	// A table's other keys miss all recent writes, which makes their comparison costly.
+	merged := make(map[identity.NodeID]*neighbor)
 	for index, source := range compared {
-		isCopied = pullRange(source, region.Subtract(complete[index])) || isCopied
+		if pullRange(source, region.Subtract(complete[index])) {
+			merged[source.Contact.ID] = source
+		}
 	}
-	return isCopied && ctx.Err() == nil
+	for _, keys := range spilled {
+		if !s.hasMergedSpillTargets(keys.First, merged) || !s.hasMergedSpillTargets(keys.Last, merged) {
+			s.Table.AddGaps(keyspace.Set{keys})
+		}
+	}
+	return (isCopied || len(merged) > 0) && ctx.Err() == nil
+}
+
+// hasMergedSpillTargets reports whether merged has a majority of the 20 nodes closest to position that may have
+// accepted a spilled record. Unresponsive nodes count, because in a partition only they have the record.
+func (s *Service) hasMergedSpillTargets(position uint64, merged map[identity.NodeID]*neighbor) bool {
+	target := identity.NodeID(keyspace.Range{First: position}.GetFirstKey())
+	mergedCount, missingCount := 0, 0
+	for _, contact := range s.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: lookup.MaxWidth, IncludeUnresponsive: true}) {
+		if source := merged[contact.ID]; source == nil {
+			missingCount++
+		} else if !source.Full && len(source.GapSpan) == 0 {
+			mergedCount++
+		}
+		if mergedCount+missingCount == routing.NeighborhoodSize {
+			break
+		}
+	}
+	return missingCount == 0 || mergedCount > missingCount
 }
 
 // findSpillTargets returns the nodes to which records of region may have spilled. It needs a lookup,

@@ -63,22 +63,23 @@ func (n *network) assertNoFalseClaims(tables []*nodetest.Member) {
 	}
 }
 
+func (n *network) setDisksFull(members []*nodetest.Member, isFull bool) {
+	for _, member := range members {
+		requireSuccess(n.t, member.Options.Config.FS.(*diskem.Disk).SetConditions(diskem.Conditions{Full: isFull}))
+	}
+}
+
 func TestTableOfAFullDiskIsIncompleteUntilItHasCopiedTheRecord(t *testing.T) {
 	runNetwork(t, gapNodeCount, configureGapNode, func(n *network) {
 		time.Sleep(2 * time.Minute) // The first handover is over.
 		tables := n.listTables(gapKey)
 		closest := tables[:routing.NeighborhoodSize]
-		setDisksFull := func(isFull bool) {
-			for _, member := range closest {
-				requireSuccess(n.t, member.Options.Config.FS.(*diskem.Disk).SetConditions(diskem.Conditions{Full: isFull}))
-			}
-		}
-		setDisksFull(true)
+		n.setDisksFull(closest, true)
 		n.announceKey(gapKey, closest, false)
 		n.announceKey(gapKey, tables[gapNodeCount-1:], true)
 		time.Sleep(70 * time.Second) // The write error expires.
 		n.assertNoFalseClaims(closest)
-		setDisksFull(false)
+		n.setDisksFull(closest, false)
 		for _, member := range closest {
 			n.waitUntil(20*time.Minute, "the table is complete", func() bool {
 				endsListing, endsLookup := n.fetchClaims(member)
@@ -107,5 +108,19 @@ func TestTableWithAFullShareIsIncompleteAfterRestartsAndJoins(t *testing.T) {
 		n.restartNodes(closest[:3]...)
 		n.assertNoFalseClaims(closest)
 		n.assertNoFalseClaims(n.addNodesNear(gapKey, 3, node.Config{}))
+	})
+}
+
+func TestGapOutlivesAnOutageOfTheSpillTargets(t *testing.T) {
+	runNetwork(t, gapNodeCount, configureGapNode, func(n *network) {
+		time.Sleep(2 * time.Minute)
+		tables := n.listTables(gapKey)
+		closest, spillTargets := tables[:routing.NeighborhoodSize], tables[routing.NeighborhoodSize:]
+		n.setDisksFull(closest, true)
+		n.announceKey(gapKey, closest, false)
+		n.announceKey(gapKey, spillTargets, true)
+		n.stopNodes(spillTargets...)
+		time.Sleep(5 * time.Minute)
+		n.assertNoFalseClaims(closest)
 	})
 }
