@@ -86,14 +86,14 @@ func (t *Table) FillGaps(region keyspace.Set, copyRecords func() bool) bool {
 	return true
 }
 
-// recordRefusals adds a gap for each of groups, except those that anyone can make up: receipts without
-// an authorization, and surplus receipts of a stored key.
+// recordRefusals adds a gap for each of groups, except for surplus receipts. The first release writes no
+// authorization, so a group without one counts too: if it is made up, its gap only widens searches.
 func (t *Table) recordRefusals(groups []Group) {
 	var keys []chunk.Key
 	for _, group := range groups {
 		isPublished := len(group.Authorization) > 0 || t.IsAuthorized(identity.PublicKey{})
 		holderCount := len(t.Find(group.Key).Holders)
-		if isPublished && (holderCount == 0 || holderCount < placement.ReplicaCount && len(group.Records) <= protectedPerKey) {
+		if isPublished && holderCount == 0 || holderCount < placement.ReplicaCount && len(group.Records) <= protectedPerKey {
 			keys = append(keys, group.Key)
 		}
 	}

@@ -78,3 +78,11 @@ func TestGapsAreBounded(t *testing.T) {
 		t.Fatalf("got %d ranges, expected at most %d that cover every key", len(gaps), maxGapCount)
 	}
 }
+
+func TestRefusedRecordsOfTheFirstReleaseCauseAGap(t *testing.T) {
+	table := openTable(t, Config{Limit: 19})
+	mergeAll(t, table, []Group{removeAuthorization(makeGroup(0, 0, 5))})
+	assertFull(t, table.Add(removeAuthorization(makeGroup(1, 0, 5))))
+	assertGap(t, table, 0, false)
+	assertGap(t, table, 1, true)
+}
