@@ -6,5 +6,5 @@
 - **Fix.** A table remembers the keys that it has refused, for any reason, as gaps. There it is not complete and sets spill bits, until a copy succeeds without a refusal. Reporting a full share as a full table was rejected: five made-up identities could then widen every lookup.
 - **Twins.** A restart forgot refusals (now a marker file). A table that had capacity again was complete at once. A new table copied only from the 40 closest, although all of them had refused the record. The first attempt let a copy between a refusal and its spill remove the gap.
 - **Cost.** A page of a listing inside the gaps asks up to 160 tables, and so does the paced copy. A status has one more optional field.
-- **Not covered.** Refused receipts without any authorization cause no gap, since they cannot be told from made-up ones. Tables of earlier releases report no gaps.
+- **Not covered.** Refused receipts without any authorization caused no gap until F264. Tables of earlier releases report no gaps.
 - **Tests.** `TestTableWithAFullShareIsIncompleteAfterRestartsAndJoins`, `TestMadeUpRecordsCauseNoGap`, `TestGapEndsOnlyAfterACopyWithoutARefusal`.

@@ -1,13 +1,16 @@
 package records_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/diskem"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -122,5 +125,22 @@ func TestGapOutlivesAnOutageOfTheSpillTargets(t *testing.T) {
 		n.stopNodes(spillTargets...)
 		time.Sleep(5 * time.Minute)
 		n.assertNoFalseClaims(closest)
+	})
+}
+
+func TestReaderPassesGapsBeforeItDeniesAKeyWithoutAMark(t *testing.T) {
+	runNetwork(t, gapNodeCount, configureGapNode, func(n *network) {
+		time.Sleep(2 * time.Minute)
+		tables := n.listTables(gapKey)
+		refusing := tables[:gapNodeCount-1]
+		n.setDisksFull(refusing, true)
+		n.announceKey(gapKey, refusing, false)
+		n.announceKey(gapKey, tables[gapNodeCount-1:], true)
+		n.updateBootstrapPeers(chunk.Key{^gapKey[0]}) // No bootstrap peer has the record.
+		var violation error
+		if err := n.AddClient(nodetest.Options{}).Fetch(gapKey).Err; errors.Is(err, download.ErrNotFound) {
+			violation = err
+		}
+		knownbug.ExpectFailure(n.t, "F265", violation)
 	})
 }
