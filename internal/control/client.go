@@ -37,6 +37,8 @@ type Client struct {
 	timeout time.Duration
 	// stallCount is the number of calls that such a node has failed.
 	stallCount atomic.Int64
+	// isStalled holds from then until its next response.
+	isStalled atomic.Bool
 
 	mutex sync.Mutex
 	// lastStarted has a channel for each stream, which is closed when the node has started its latest
@@ -102,6 +104,9 @@ func (c *Client) newNoNodeError(cause error) error {
 }
 
 func (c *Client) getProbeSchedule() (interval time.Duration, missedLimit int) {
+	if c.isStalled.Load() { // The timeout has passed already.
+		return 0, 1
+	}
 	timeout := cmp.Or(c.timeout, download.DefaultTimeout)
 	interval = min(probeInterval, timeout/6)
 	// A suspension of this process fails one probe.
@@ -119,9 +124,13 @@ func (c *Client) watchNode(ctx context.Context, cancel context.CancelCauseFunc) 
 		}
 		if c.Ping(ctx) == nil {
 			missedCount = -1
+			interval, missedLimit = c.getProbeSchedule()
 		}
 	}
-	c.stallCount.Add(1)
+	if ctx.Err() == nil {
+		c.isStalled.Store(true)
+		c.stallCount.Add(1)
+	}
 	cancel(c.newStallError())
 }
 
@@ -136,7 +145,9 @@ func (c *Client) run(ctx context.Context, call call) ([]byte, error) {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go c.watchNode(ctx, cancel)
+	if call.method != methodPing {
+		go c.watchNode(ctx, cancel)
+	}
 
 	request := header{Method: call.method, Value: encoded, Caller: c.id}
 	response, body, err := c.exchange(ctx, request, call)
@@ -146,6 +157,9 @@ func (c *Client) run(ctx context.Context, call call) ([]byte, error) {
 			break
 		}
 		response, body, err = c.exchange(ctx, request, call)
+	}
+	if err == nil {
+		c.isStalled.Store(false)
 	}
 	switch {
 	case err != nil && ctx.Err() != nil:
