@@ -10,7 +10,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/diskem"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -137,10 +136,8 @@ func TestReaderPassesGapsBeforeItDeniesAKeyWithoutAMark(t *testing.T) {
 		n.announceKey(gapKey, refusing, false)
 		n.announceKey(gapKey, tables[gapNodeCount-1:], true)
 		n.updateBootstrapPeers(chunk.Key{^gapKey[0]}) // No bootstrap peer has the record.
-		var violation error
 		if err := n.AddClient(nodetest.Options{}).Fetch(gapKey).Err; errors.Is(err, download.ErrNotFound) {
-			violation = err
+			n.t.Fatalf("the farthest table has a record, but Fetch returned: %v", err)
 		}
-		knownbug.ExpectFailure(n.t, "F265", violation)
 	})
 }
