@@ -1,7 +1,7 @@
 package catalog
 
 // This file lists the nodes that went offline without a handover. A node that restarts learns only of live
-// nodes, so it keeps a mass departure of its neighbors in a file.
+// nodes, so it keeps a mass departure of its neighbors, and the handovers that it observed, in a file.
 
 import (
 	"bytes"
@@ -25,18 +25,33 @@ const (
 	// departureTTL is as long as the routing table retains an unresponsive neighbor.
 	departureTTL          = 7 * 24 * time.Hour
 	departureSaveInterval = 10 * time.Second
-	// A record of the file is a node ID and the big-endian Unix time of the departure, in seconds.
-	departureRecordSize = len(identity.NodeID{}) + 8
+	// A record of the file is a node ID, then the fields of departureRecord: big-endian, with Unix times in seconds.
+	departureRecordSize = len(identity.NodeID{}) + 3*8 + 1
 )
 
-// departureTimes has the time at which each node was first found unresponsive.
-type departureTimes map[identity.NodeID]time.Time
+type departureRecord struct {
+	// departedAt is when the node was first found unresponsive.
+	departedAt time.Time
+	// sequence is that of the node's last known identity.Record, or 0 if unknown. Each start of the node raises it.
+	sequence uint64
+	// lastSeenAt is the last direct contact with the node, or the zero time.
+	lastSeenAt    time.Time
+	hasHandedOver bool
+}
+
+type departureTimes map[identity.NodeID]departureRecord
 
 func decodeDepartures(data []byte) departureTimes {
 	departures := make(departureTimes)
 	for ; len(data) >= departureRecordSize; data = data[departureRecordSize:] {
 		id := identity.NodeID(data)
-		departures[id] = time.Unix(int64(binary.BigEndian.Uint64(data[len(id):])), 0)
+		fields := data[len(id):]
+		departures[id] = departureRecord{
+			departedAt:    time.Unix(int64(binary.BigEndian.Uint64(fields)), 0),
+			sequence:      binary.BigEndian.Uint64(fields[8:]),
+			lastSeenAt:    time.Unix(int64(binary.BigEndian.Uint64(fields[16:])), 0),
+			hasHandedOver: fields[24] == 1,
+		}
 	}
 	return departures
 }
@@ -48,7 +63,12 @@ func (t departureTimes) listByDistance(target identity.NodeID) []identity.NodeID
 // encodeRecords orders the records by their distance from target.
 func (t departureTimes) encodeRecords(target identity.NodeID) (data []byte) {
 	for _, id := range t.listByDistance(target) {
-		data = binary.BigEndian.AppendUint64(append(data, id[:]...), uint64(t[id].Unix()))
+		data = binary.BigEndian.AppendUint64(append(data, id[:]...), uint64(t[id].departedAt.Unix()))
+		data = binary.BigEndian.AppendUint64(data, t[id].sequence)
+		data = append(binary.BigEndian.AppendUint64(data, uint64(t[id].lastSeenAt.Unix())), 0)
+		if t[id].hasHandedOver {
+			data[len(data)-1] = 1
+		}
 	}
 	return data
 }
@@ -67,6 +87,7 @@ type departureTracker struct {
 
 	mu sync.Mutex
 	// restored has the departures that an earlier process saved or neighbors reported, until they are obsolete.
+	// Its handovers come only from the file.
 	restored departureTimes
 
 	hasMergedReports atomic.Bool
@@ -74,26 +95,43 @@ type departureTracker struct {
 
 // newDepartureTracker restores the departures in saved, a result of encodeMassDepartures.
 func newDepartureTracker(table *routing.Table, self identity.NodeID, saved []byte) *departureTracker {
-	restored := decodeDepartures(saved[:min(len(saved), lookup.MaxWidth*departureRecordSize)])
+	restored := decodeDepartures(saved[:min(len(saved), maxReportSize)])
 	return &departureTracker{table: table, self: self, restored: restored}
 }
 
 // isObsolete reports whether a restored departure has expired, or the routing table has an entry that overrides it.
-func (d *departureTracker) isObsolete(id identity.NodeID, departedAt time.Time) bool {
+func (d *departureTracker) isObsolete(id identity.NodeID, record departureRecord) bool {
 	_, isKnown := d.table.Find(id)
-	return isKnown || time.Since(departedAt).Abs() > departureTTL
+	return isKnown || time.Since(record.departedAt).Abs() > departureTTL
 }
 
-// listDepartures returns the restored departures, and those among the closest table entries to each of targets.
+// listDepartures returns the offline nodes without a handover.
 func (d *departureTracker) listDepartures(targets ...identity.NodeID) departureTimes {
+	departures := d.listOfflineNodes(targets...)
+	maps.DeleteFunc(departures, func(_ identity.NodeID, record departureRecord) bool { return record.hasHandedOver })
+	return departures
+}
+
+// listHandovers returns the offline nodes with a handover that are closest to target. A live node can still cancel its drain.
+func (d *departureTracker) listHandovers(target identity.NodeID) departureTimes {
+	handovers := d.listOfflineNodes(target)
+	maps.DeleteFunc(handovers, func(_ identity.NodeID, record departureRecord) bool { return !record.hasHandedOver })
+	handovers.retainClosest(target)
+	return handovers
+}
+
+// listOfflineNodes returns the restored records, and the unresponsive nodes among the closest table entries to each of targets.
+func (d *departureTracker) listOfflineNodes(targets ...identity.NodeID) departureTimes {
 	d.mu.Lock()
 	maps.DeleteFunc(d.restored, d.isObsolete)
 	departures := maps.Clone(d.restored)
 	d.mu.Unlock()
 	for _, target := range targets {
 		for _, contact := range d.table.FindClosest(routing.Query{Target: target, Count: lookup.MaxWidth, IncludeUnresponsive: true}) {
-			if peer, _ := d.table.Find(contact.ID); !peer.IsLive() && !peer.HasHandedOver {
-				departures[contact.ID] = peer.UnresponsiveAt
+			if peer, _ := d.table.Find(contact.ID); !peer.IsLive() {
+				departures[contact.ID] = departureRecord{
+					departedAt: peer.UnresponsiveAt, sequence: peer.Sequence, lastSeenAt: peer.LastSeenAt, hasHandedOver: peer.HasHandedOver,
+				}
 			}
 		}
 	}
@@ -102,7 +140,9 @@ func (d *departureTracker) listDepartures(targets ...identity.NodeID) departureT
 
 // encodeMassDepartures returns the content of the file.
 func (d *departureTracker) encodeMassDepartures() []byte {
-	return d.listMassDepartures(d.self).encodeRecords(d.self)
+	records := d.listHandovers(d.self)
+	maps.Copy(records, d.listMassDepartures(d.self))
+	return records.encodeRecords(d.self)
 }
 
 // listMassDepartures returns the departures closest to target that can add up to an offline neighborhood. It is
@@ -110,9 +150,11 @@ func (d *departureTracker) encodeMassDepartures() []byte {
 func (d *departureTracker) listMassDepartures(target identity.NodeID) departureTimes {
 	departures := d.listDepartures(target)
 	selected := make(departureTimes)
-	for _, startTime := range departures {
+	for _, first := range departures {
 		concurrent := maps.Clone(departures)
-		maps.DeleteFunc(concurrent, func(_ identity.NodeID, departedAt time.Time) bool { return !isInDepartureWindow(startTime, departedAt) })
+		maps.DeleteFunc(concurrent, func(_ identity.NodeID, record departureRecord) bool {
+			return !isInDepartureWindow(first.departedAt, record.departedAt)
+		})
 		if len(concurrent) > maxOfflineTableCount {
 			maps.Copy(selected, concurrent)
 		}

@@ -5,6 +5,7 @@ package catalog
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,53 +26,78 @@ const (
 	joinPollInterval                 = 250 * time.Millisecond
 )
 
-// handoverTime replaces the departure time of a drained node in a report.
+// handoverTime replaces the departure time of a drained node in a report, if the sender's routing table has the node.
 var handoverTime = time.Unix(0, 0)
 
 // encodeReport returns the mass departures and the drained nodes that are closest to target.
 func (d *departureTracker) encodeReport(target identity.NodeID) []byte {
-	report := d.listMassDepartures(target)
+	report := d.listHandovers(target)
 	for _, contact := range d.table.FindClosest(routing.Query{Target: target, Count: lookup.MaxWidth, IncludeUnresponsive: true}) {
 		if peer, _ := d.table.Find(contact.ID); peer.HasHandedOver {
-			report[contact.ID] = handoverTime
+			report[contact.ID] = departureRecord{departedAt: handoverTime, sequence: peer.Sequence, hasHandedOver: true}
 		}
 	}
+	report.retainClosest(target)
+	maps.Copy(report, d.listMassDepartures(target))
 	return report.encodeRecords(target)
 }
 
+// coversDepartures reports whether r is a handover, and none of departures is of a later start of the node. A restored
+// handover does not cover an unknown sequence: the node may have returned while the observer was down. Nor does it cover
+// a contact after r.departedAt: the node may have canceled its drain in a partition, which keeps its sequence.
+func (r departureRecord) coversDepartures(departures []departureRecord) bool {
+	return r.hasHandedOver && !slices.ContainsFunc(departures, func(departure departureRecord) bool {
+		mayHaveReturned := departure.sequence == 0 || departure.lastSeenAt.After(r.departedAt)
+		return departure.sequence > r.sequence || mayHaveReturned && !r.departedAt.Equal(handoverTime)
+	})
+}
+
 // mergeReports takes one report per neighbor. It adds each departure that minReportCount of them have, unless more
-// have the node as drained. The median time is kept, so copying does not extend departureTTL.
+// have a handover that covers it, or this node has restored one. The median time is kept, so copying does not extend departureTTL.
 func (d *departureTracker) mergeReports(reports []departureTimes) {
-	timesByID, handoverCounts := make(map[identity.NodeID][]time.Time), make(map[identity.NodeID]int)
+	departuresByID := make(map[identity.NodeID][]departureRecord)
 	for _, report := range reports {
-		for id, departedAt := range report {
-			if departedAt.Equal(handoverTime) {
-				handoverCounts[id]++
-			} else if id != d.self && !d.isObsolete(id, departedAt) {
-				timesByID[id] = append(timesByID[id], departedAt)
+		for id, record := range report {
+			if !record.hasHandedOver && id != d.self && !d.isObsolete(id, record) {
+				departuresByID[id] = append(departuresByID[id], record)
 			}
 		}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for id, times := range timesByID {
-		if _, isRestored := d.restored[id]; !isRestored && len(times) >= max(minReportCount, handoverCounts[id]) {
-			slices.SortFunc(times, time.Time.Compare)
-			d.restored[id] = times[(len(times)-1)/2]
+	for id, departures := range departuresByID {
+		if restored, isRestored := d.restored[id]; isRestored && (!restored.hasHandedOver || restored.coversDepartures(departures)) {
+			continue
+		}
+		handoverCount := 0
+		for _, report := range reports {
+			if report[id].coversDepartures(departures) {
+				handoverCount++
+			}
+		}
+		if len(departures) >= max(minReportCount, handoverCount) {
+			d.restored[id] = mergeDepartures(departures)
 		}
 	}
 	d.restored.retainClosest(d.self)
 	d.hasMergedReports.Store(true)
 }
 
-func (s *Service) handleDepartures(request *rpc.Request, _ *wire.Departures) {
-	release := s.gate.Acquire(request.Caller.ID, 1)
-	if release == nil {
-		request.Reply(wire.NewBusy(time.Second))
-		return
+// mergeDepartures returns the median departedAt and the highest sequence and lastSeenAt of departures, which it sorts.
+func mergeDepartures(departures []departureRecord) departureRecord {
+	slices.SortFunc(departures, func(a, b departureRecord) int { return a.departedAt.Compare(b.departedAt) })
+	merged := departures[(len(departures)-1)/2]
+	for _, departure := range departures {
+		merged.sequence = max(merged.sequence, departure.sequence)
+		if departure.lastSeenAt.After(merged.lastSeenAt) {
+			merged.lastSeenAt = departure.lastSeenAt
+		}
 	}
-	request.Go(func() {
-		defer release()
+	return merged
+}
+
+func (s *Service) handleDepartures(request *rpc.Request, _ *wire.Departures) {
+	s.admitRequest(request, func() {
 		body := s.departures.encodeReport(request.Caller.ID)
 		request.Send(wire.EncodeWithBody(&wire.Departures{}, body, getClass(body)))
 	})

@@ -105,9 +105,9 @@ func TestReportedDeparturesNeedTwoNeighbors(t *testing.T) {
 	observer := newTrackerAfterOutage()
 	outage := decodeDepartures(observer.encodeReport(observer.self))
 	expired := make(departureTimes)
-	for id, departedAt := range outage {
+	for id, record := range outage {
 		observer.table.SetHandoverSequence(id, 1)
-		expired[id] = departedAt.Add(-departureTTL - time.Minute)
+		expired[id] = departureRecord{departedAt: record.departedAt.Add(-departureTTL - time.Minute)}
 	}
 	drain := decodeDepartures(observer.encodeReport(observer.self))
 	for name, testCase := range map[string]struct {
@@ -136,11 +136,63 @@ func TestReportedDeparturesNeedTwoNeighbors(t *testing.T) {
 func TestReportedDeparturesAreBoundedAndKeepTheirTime(t *testing.T) {
 	tracker, report, departedAt := newEmptyTracker(nil), make(departureTimes), time.Now().Add(-time.Hour)
 	for index := range 255 {
-		report[identity.NodeID{byte(index)}] = departedAt
+		report[identity.NodeID{byte(index)}] = departureRecord{departedAt: departedAt}
 	}
 	tracker.mergeReports([]departureTimes{report, report})
 	departures := tracker.listDepartures()
-	if actual := departures[identity.NodeID{1}]; len(departures) != lookup.MaxWidth || !actual.Equal(departedAt) {
+	if actual := departures[identity.NodeID{1}].departedAt; len(departures) != lookup.MaxWidth || !actual.Equal(departedAt) {
 		t.Errorf("%d departures, the closest at %v, expected %d at %v", len(departures), actual, lookup.MaxWidth, departedAt)
 	}
+}
+
+// newTrackerAfterDrain returns a tracker that restarted after 20 peers drained and stopped, and the report of a
+// neighbor that missed the handovers.
+func newTrackerAfterDrain() (restarted *departureTracker, outage departureTimes) {
+	observer := newTrackerAfterOutage()
+	outage = decodeDepartures(observer.encodeReport(observer.self))
+	for id := range outage {
+		observer.table.SetHandoverSequence(id, 1)
+	}
+	return newEmptyTracker(observer.encodeMassDepartures()), outage
+}
+
+func TestRestoredHandoversDoNotCoverLaterFailures(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		sequence     uint64
+		contactDelay time.Duration
+		expected     int
+	}{
+		"missed handovers":   {1, 0, 0},
+		"restart and outage": {2, 0, 20},
+		"unknown sequence":   {0, 0, 20},
+		"canceled drain":     {1, time.Minute, 20},
+	} {
+		observer, outage := newTrackerAfterDrain()
+		for id, record := range outage {
+			record.sequence, record.lastSeenAt = testCase.sequence, record.lastSeenAt.Add(testCase.contactDelay)
+			outage[id] = record
+		}
+		outage = decodeDepartures(outage.encodeRecords(observer.self))
+		drain, joined := decodeDepartures(observer.encodeReport(observer.self)), newEmptyTracker(nil)
+		joined.mergeReports([]departureTimes{outage, outage, drain, drain, drain})
+		observer.mergeReports([]departureTimes{outage, outage})
+		for role, tracker := range map[string]*departureTracker{"observer": observer, "new node": joined} {
+			if count := tracker.countOfflineTables(keyspace.All); count != testCase.expected {
+				t.Errorf("%s: the %s has %d offline tables, expected %d", name, role, count, testCase.expected)
+			}
+		}
+	}
+}
+
+// Handovers are not copied, so a node that has replaced their observers accepts the 2 remaining reports.
+func TestMissedDrainsAreNotOfflineTablesWithoutObservers(t *testing.T) {
+	observer, outage := newTrackerAfterDrain()
+	drain, joined := decodeDepartures(observer.encodeReport(observer.self)), newEmptyTracker(nil)
+	joined.mergeReports([]departureTimes{outage, outage, drain, drain, drain})
+	joined.mergeReports([]departureTimes{outage, outage})
+	var violation error
+	if count := joined.countOfflineTables(keyspace.All); count != 0 {
+		violation = fmt.Errorf("%d drained tables count as offline", count)
+	}
+	knownbug.ExpectFailure(t, "F209", violation)
 }

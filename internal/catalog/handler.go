@@ -49,6 +49,19 @@ func CheckFilter(filter wire.CatalogFilter) error {
 	return nil
 }
 
+// admitRequest runs handleRequest in a goroutine that holds 1 unit of the gate, or replies BUSY if the gate is at a limit.
+func (s *Service) admitRequest(request *rpc.Request, handleRequest func()) {
+	release := s.gate.Acquire(request.Caller.ID, 1)
+	if release == nil {
+		request.Reply(wire.NewBusy(time.Second))
+		return
+	}
+	request.Go(func() {
+		defer release()
+		handleRequest()
+	})
+}
+
 func (s *Service) handleQuery(request *rpc.Request, query *wire.CatalogQuery) {
 	err := CheckFilter(query.CatalogFilter)
 	if query.First > query.Last {
@@ -61,13 +74,7 @@ func (s *Service) handleQuery(request *rpc.Request, query *wire.CatalogQuery) {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, err))
 		return
 	}
-	release := s.gate.Acquire(request.Caller.ID, 1)
-	if release == nil {
-		request.Reply(wire.NewBusy(time.Second))
-		return
-	}
-	request.Go(func() {
-		defer release()
+	s.admitRequest(request, func() {
 		ctx, cancel := context.WithTimeout(request.Context(), answerTimeout-time.Second)
 		defer cancel()
 		// The timer answers even while a stalled disk blocks the scan.

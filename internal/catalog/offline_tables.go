@@ -73,15 +73,15 @@ func (d *departureTracker) countConcurrentDepartures(target identity.NodeID, dep
 	slices.SortFunc(ids, compareDistances)
 	ids = slices.Compact(ids) // A node may have returned since departures was listed.
 	for _, firstID := range ids {
-		startTime, isOffline := departures[firstID]
+		first, isOffline := departures[firstID]
 		if !isOffline {
 			continue
 		}
 		liveCount, offlineCount := 0, 0
 		for _, id := range ids {
-			if departedAt, isOffline := departures[id]; !isOffline {
+			if record, isOffline := departures[id]; !isOffline {
 				liveCount++
-			} else if isInDepartureWindow(startTime, departedAt) {
+			} else if isInDepartureWindow(first.departedAt, record.departedAt) {
 				offlineCount++
 			}
 			if liveCount+offlineCount == routing.NeighborhoodSize {

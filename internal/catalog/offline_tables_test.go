@@ -298,3 +298,22 @@ func TestListingIsCompleteAfterTablesHaveJoinedBesideDrainedTables(t *testing.T)
 		a.requireListing(wire.CatalogFilter{}, entry)
 	})
 }
+
+func TestListingIsCompleteAfterTwoNeighborsMissedADrain(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		entry := a.publish(a.addClient(), "", entryIndex)
+		disconnected, observers := a.Nodes[18:20], a.Nodes[:18]
+		setCutOff(disconnected, true)
+		a.drainNodes(homeNodes)
+		a.stopNodes(homeNodes)
+		setCutOff(disconnected, false)
+		time.Sleep(70 * time.Second)
+		for _, member := range observers {
+			_ = member.Close()
+			a.Start(member)
+			a.WaitUntilReady(member)
+		}
+		time.Sleep(2 * time.Minute)
+		a.requireListing(wire.CatalogFilter{}, entry)
+	})
+}
