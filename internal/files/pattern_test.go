@@ -12,20 +12,6 @@ import (
 	"testing"
 )
 
-func listPublishedFiles(t *testing.T, source string, selection Selection) (paths []string) {
-	t.Helper()
-	_, err := PutPath(t.Context(), DiscardSaver{}, source, PutOptions{Selection: selection, OnEntry: func(item Item) {
-		if !item.IsDirectory() {
-			paths = append(paths, item.Path())
-		}
-	}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	slices.Sort(paths)
-	return paths
-}
-
 func TestPatternsSelectTheExpectedFiles(t *testing.T) {
 	for text, files := range map[string]struct{ published, excluded string }{
 		"*.csv\n!data/*/**":     {"data/1920/census.csv", "data/donors.csv"},

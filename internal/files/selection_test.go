@@ -254,3 +254,17 @@ func TestCopiesOfPasswordDatabasesAreSecrets(t *testing.T) {
 		}
 	}
 }
+
+func listPublishedFiles(t *testing.T, source string, selection Selection) (paths []string) {
+	t.Helper()
+	_, err := PutPath(t.Context(), DiscardSaver{}, source, PutOptions{Selection: selection, OnEntry: func(item Item) {
+		if !item.IsDirectory() {
+			paths = append(paths, item.Path())
+		}
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	slices.Sort(paths)
+	return paths
+}
