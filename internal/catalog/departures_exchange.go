@@ -52,6 +52,11 @@ func (r departureRecord) coversDepartures(departures []departureRecord) bool {
 	})
 }
 
+// followsReturn reports whether the node was online between earlier and r.
+func (r departureRecord) followsReturn(earlier departureRecord) bool {
+	return r.lastSeenAt.After(earlier.departedAt) || earlier.sequence != 0 && r.sequence > earlier.sequence
+}
+
 // mergeReports takes one report per neighbor. It adds each departure that minReportCount of them have, unless more
 // have a handover that covers it, or this node has restored one. The median time is kept, so copying does not extend departureTTL.
 func (d *departureTracker) mergeReports(reports []departureTimes) {
@@ -66,8 +71,12 @@ func (d *departureTracker) mergeReports(reports []departureTimes) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for id, departures := range departuresByID {
-		if restored, isRestored := d.restored[id]; isRestored && (!restored.hasHandedOver || restored.coversDepartures(departures)) {
+		restored, isRestored := d.restored[id]
+		if restored.coversDepartures(departures) {
 			continue
+		}
+		if isRestored && !restored.hasHandedOver {
+			departures = slices.DeleteFunc(departures, func(reported departureRecord) bool { return !reported.followsReturn(restored) })
 		}
 		handoverCount := 0
 		for _, report := range reports {

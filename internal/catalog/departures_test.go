@@ -196,3 +196,15 @@ func TestMissedDrainsAreNotOfflineTablesWithoutObservers(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F209", violation)
 }
+
+func TestReportedOutageReplacesOnlyTheTimeOfAReturnedNode(t *testing.T) {
+	id, firstTime, secondTime := identity.NodeID{1}, time.Now().Add(-time.Hour).Truncate(time.Second), time.Now()
+	for sequence, expected := range map[uint64]time.Time{1: firstTime, 2: secondTime} {
+		saved, report := departureTimes{id: {departedAt: firstTime, sequence: 1}}, departureTimes{id: {departedAt: secondTime, sequence: sequence}}
+		tracker := newEmptyTracker(saved.encodeRecords(id))
+		tracker.mergeReports([]departureTimes{saved, saved, saved, report, report})
+		if actual := tracker.listDepartures()[id].departedAt; !actual.Equal(expected) {
+			t.Errorf("sequence %d: departed at %v, expected %v", sequence, actual, expected)
+		}
+	}
+}
