@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 func TestPutPublishesOnlyWhatIsMeant(t *testing.T) {
@@ -72,7 +74,7 @@ func TestPatternFlagsIgnoreSurroundingWhiteSpace(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.writeFile("tree/private.env", "x")
-	for _, format := range []string{"%s ", "\t%s", "%s\r\n\r\nother\r", "other\r%s\r", "  other\n  %s\n"} {
+	for _, format := range []string{"%s ", "\t%s", "\ufeff%s", "%s\r\n\r\nother\r", "other\r%s\r", "  other\n  %s\n"} {
 		for _, pattern := range []string{"private.env", "tree/private.env", "~/tree/private.env"} {
 			requireContains(t, u.run("put", "tree", "--dry-run", "--include=*", "--exclude", fmt.Sprintf(format, pattern)), "Excluded entries: 1.")
 			requireContains(t, u.runExpecting(1, "put", "tree", "--dry-run", "--include=*", "--include", fmt.Sprintf(format, "!"+pattern)), "likely a secret")
@@ -80,6 +82,26 @@ func TestPatternFlagsIgnoreSurroundingWhiteSpace(t *testing.T) {
 	}
 	requireContains(t, u.run("put", "tree", "--dry-run", "--include=*", "--exclude", "*.env\r\n!private.env\r\n"), "Excluded entries: 0.")
 	requireContains(t, u.run("put", ".", "--dry-run", "--include=*", "--exclude", "\r\n \r\n/ "), "tree/private.env")
+}
+
+func TestGitPatternsDoNotMatchTheTreePath(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("build/site/letter.txt", "x")
+	for _, pattern := range []string{"**/build/**", "/**/build/**", "**/site/*.txt", "*/**", "build/**"} {
+		requireContains(t, u.run("put", "build/site", "--dry-run", "--exclude", pattern), "Excluded entries: 0.")
+	}
+}
+
+func TestPathPatternCanHaveSeparatorsInBraces(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("tree/1920/private", "x")
+	var violation error
+	if strings.Contains(u.run("put", "tree", "--dry-run", "--exclude", "{tree/1920/private,other}"), "Excluded entries: 0.") {
+		violation = errors.New("the pattern excludes nothing")
+	}
+	knownbug.ExpectFailure(t, "F235", violation)
 }
 
 func TestPathGlobCanMatchTheTreePath(t *testing.T) {

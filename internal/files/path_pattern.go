@@ -48,7 +48,8 @@ func ConvertPathToPatterns(treePath, localPath string) (patterns []string) {
 func ConvertAncestorGlobToPatterns(treePath, localPath string) (patterns []string) {
 	parent, name := filepath.Split(localPath)
 	tree, target, suffix := resolvePath(treePath), filepath.Join(resolvePath(parent), name), ""
-	if _, isInside := findRelativePath(tree, target); isInside {
+	// A leading "*" or "**" has its meaning in Git, whatever the tree is called.
+	if _, isInside := findRelativePath(tree, target); isInside || strings.HasPrefix(strings.TrimPrefix(localPath, "/"), "*") {
 		return nil
 	}
 	if IsDirectoryPath(localPath) {
@@ -75,7 +76,8 @@ func findGlobRemainders(glob, directory string) (remainders []string) {
 		if component == "**" { // It can also match components below directory.
 			remainder = "/" + strings.Join(components[index:], "/")
 		}
-		if !isInvalidPattern(remainder) && (patternList{prefix}).match(directory, true, false) {
+		isWholeTree := path.Clean(remainder) == "/**" // "build/**" does not name the tree build/site.
+		if !isWholeTree && !isInvalidPattern(remainder) && (patternList{prefix}).match(directory, true, false) {
 			remainders = append(remainders, remainder)
 		}
 	}

@@ -266,7 +266,7 @@ func AddTrimmedExclusions(patterns []string) (expanded []string) {
 	for _, text := range patterns {
 		expanded = append(expanded, text)
 		if !strings.Contains(strings.TrimSpace(text), "\n") {
-			expanded = append(expanded, slices.DeleteFunc(splitIgnoreLines(text), isInvalidPattern)...)
+			expanded = append(expanded, slices.DeleteFunc(splitIgnoreLines(strings.TrimPrefix(text, "\ufeff")), isInvalidPattern)...)
 		}
 	}
 	return slices.Compact(expanded)
