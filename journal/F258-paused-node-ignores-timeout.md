@@ -3,6 +3,6 @@
 - **Found by** an independent tester (a model), on the Go API.
 - **Symptom.** With a timeout of 3 s, `Stat` failed after 28 s.
 - **Cause.** The probes that detect a paused node had a fixed interval and count.
-- **Fix.** Both follow the client's timeout. The first fix kept a cap of 28 s, which another tester showed with `--timeout 5m`. It also let the queued fetches of a stream wait one after the other, 91 s in all; they now fail together, and later calls after one probe. Two probes are the least, which take over 4 s, because a suspension of the caller fails one.
+- **Fix.** Both follow the client's timeout. The first fix kept a cap of 28 s, which another tester showed with `--timeout 5m`. It also let the queued fetches of a stream wait one after the other, 91 s in all; they now fail together, and later calls after one probe. The second rounded the count down, and failed before the timeout. Two probes are the least, which take over 4 s, because a suspension of the caller fails one.
 - **Cost.** With a short timeout, a stall of the node fails uploads sooner too.
 - **Tests.** `TestReadThroughAPausedNodeKeepsToTheClientTimeout`, `TestProbesTolerateAPauseForTheClientTimeout`.

@@ -109,8 +109,8 @@ func (c *Client) getProbeSchedule() (interval time.Duration, missedLimit int) {
 	}
 	timeout := cmp.Or(c.timeout, download.DefaultTimeout)
 	interval = min(probeInterval, timeout/6)
-	// A suspension of this process fails one probe.
-	return interval, max(int((timeout+pingTimeout)/(interval+pingTimeout)), 2)
+	// The first interval can precede the pause, and a suspension of this process fails one probe.
+	return interval, max(int((timeout+interval-1)/(interval+pingTimeout))+1, 2)
 }
 
 // watchNode cancels a call whose node has stopped responding, which no timeout of the node's can do.
