@@ -2,6 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -48,6 +51,21 @@ func TestNodeServesAndStopsWhileItsLogIsBlocked(t *testing.T) {
 	}
 }
 
+func TestGatewayStartsWhileItsOutputIsBlocked(t *testing.T) {
+	d := startDevnet(t, "--nodes", "5")
+	address := fmt.Sprint("@lumen-test-notify-", os.Getpid())
+	supervisor := must(net.ListenUnixgram("unixgram", &net.UnixAddr{Name: address}))
+	defer supervisor.Close()
+	gateway := d.buildCommand("gateway", "--listen", "127.0.0.1:0")
+	gateway.Stdout, gateway.Env = createFullPipe(t), append(gateway.Env, "NOTIFY_SOCKET="+address)
+	stop := d.start(gateway)
+	must(0, supervisor.SetDeadline(time.Now().Add(time.Minute)))
+	if _, err := supervisor.Read(make([]byte, 100)); err != nil {
+		t.Errorf("the gateway did not report readiness: %v", err)
+	}
+	stop(syscall.SIGTERM)
+}
+
 func TestServiceLogDropsLinesInsteadOfBlocking(t *testing.T) {
 	log := startServiceLog(createFullPipe(t), func(int64) {})
 	for range 2 * maxQueuedLines {
@@ -56,6 +74,27 @@ func TestServiceLogDropsLinesInsteadOfBlocking(t *testing.T) {
 	if droppedCount := log.droppedCount.Load(); droppedCount < maxQueuedLines-1 {
 		t.Errorf("dropped %d lines, expected all beyond the queue", droppedCount)
 	}
+}
+
+func TestServiceLogBoundsItsBytes(t *testing.T) {
+	log := startServiceLog(createFullPipe(t), func(int64) {})
+	for range 10 {
+		must(log.Write(make([]byte, 1<<20)))
+	}
+	if droppedCount := log.droppedCount.Load(); droppedCount < 8 {
+		t.Errorf("dropped %d of 10 lines of 1 MiB, expected at least 8", droppedCount)
+	}
+}
+
+func TestFatalErrorOfAServiceWaitsForItsLog(t *testing.T) {
+	t.Parallel()
+	reader, writer := io.Pipe()
+	go func() {
+		run(t.Context(), []string{"gateway", "--config", os.DevNull, "--timeout", "0s", "--listen", "127.0.0.1:0"}, io.Discard, writer)
+		_ = writer.Close()
+	}()
+	time.Sleep(blockedWriteTimeout + time.Second)
+	requireContains(t, string(must(io.ReadAll(reader))), "--timeout")
 }
 
 func createFullPipe(t *testing.T) *os.File {

@@ -73,9 +73,16 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	}
 	defer listener.Close()
 	url := formatURL(listener)
-	if err := c.printResult(map[string]string{"url": url}, "Serving %slumen/CID/PATH\n", url); err != nil {
+	serveCtx, stopServing := context.WithCancelCause(ctx)
+	defer stopServing(nil)
+	go func() { // Standard output can be the pipe of a blocked log.
+		if err := c.printResult(map[string]string{"url": url}, "Serving %slumen/CID/PATH\n", url); err != nil {
+			stopServing(err)
+		}
+	}()
+	notifySupervisor(logger, daemon.SdNotifyReady)
+	if err := serveHTTP(serveCtx, listener, client.NewGateway(options), logger); err != nil || ctx.Err() != nil {
 		return err
 	}
-	notifySupervisor(logger, daemon.SdNotifyReady)
-	return serveHTTP(ctx, listener, client.NewGateway(options), logger)
+	return context.Cause(serveCtx)
 }

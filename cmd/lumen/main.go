@@ -82,7 +82,7 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	}
 	if slices.Contains([]string{"node", "gateway"}, command.Command()) {
 		signal.Ignore(syscall.SIGPIPE) // A service outlives the reader of its log.
-		defer c.useServiceLog()()
+		defer c.useServiceLog()(ctx)
 	}
 	command.BindTo(ctx, (*context.Context)(nil))
 	if err = command.Run(c, settings); err == nil {

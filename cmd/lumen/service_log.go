@@ -1,18 +1,20 @@
 package main
 
 import (
+	"context"
 	"io"
 	"sync/atomic"
 	"time"
 )
 
-const maxQueuedLines = 8192
+const maxQueuedLines, maxQueuedBytes = 8192, 2 << 20
 
 // serviceLog never blocks its writers, which can hold locks that reads need. It drops lines while its queue is full.
 type serviceLog struct {
 	// A nil line ends the log. The channel stays open for goroutines that outlive the command.
 	lines        chan []byte
 	done         chan struct{}
+	queuedBytes  atomic.Int64
 	droppedCount atomic.Int64
 }
 
@@ -23,6 +25,7 @@ func startServiceLog(output io.Writer, reportDrops func(lineCount int64)) *servi
 		defer close(l.done)
 		for line := <-l.lines; line != nil; line = <-l.lines {
 			_, _ = output.Write(line) // A service outlives the reader of its log.
+			l.queuedBytes.Add(-int64(len(line)))
 			if len(l.lines) == 0 && l.droppedCount.Load() > 0 {
 				reportDrops(l.droppedCount.Swap(0))
 			}
@@ -32,17 +35,25 @@ func startServiceLog(output io.Writer, reportDrops func(lineCount int64)) *servi
 }
 
 func (l *serviceLog) Write(line []byte) (int, error) {
-	select {
-	case l.lines <- append([]byte{}, line...):
-	default:
-		l.droppedCount.Add(1)
+	if l.queuedBytes.Add(int64(len(line))) <= maxQueuedBytes {
+		select {
+		case l.lines <- append([]byte{}, line...):
+			return len(line), nil
+		default:
+		}
 	}
+	l.queuedBytes.Add(-int64(len(line)))
+	l.droppedCount.Add(1)
 	return len(line), nil
 }
 
-// close waits up to blockedWriteTimeout for the queued lines.
-func (l *serviceLog) close() {
+// close waits for the queued lines, but after ctx has ended only for blockedWriteTimeout.
+func (l *serviceLog) close(ctx context.Context) {
 	go func() { l.lines <- nil }()
+	select {
+	case <-l.done:
+	case <-ctx.Done():
+	}
 	select {
 	case <-l.done:
 	case <-time.After(blockedWriteTimeout):
@@ -50,7 +61,7 @@ func (l *serviceLog) close() {
 }
 
 // useServiceLog replaces c.stderr, and returns the function that flushes it.
-func (c *console) useServiceLog() (flush func()) {
+func (c *console) useServiceLog() (flush func(context.Context)) {
 	if interruptible, isInterruptible := c.stderr.(interruptibleWriter); isInterruptible {
 		c.stderr = interruptible.output // A blocked log must not end a clean stop.
 	}
