@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -83,6 +84,17 @@ func TestServiceLogBoundsItsBytes(t *testing.T) {
 	}
 	if droppedCount := log.droppedCount.Load(); droppedCount < 8 {
 		t.Errorf("dropped %d of 10 lines of 1 MiB, expected at least 8", droppedCount)
+	}
+}
+
+func TestServiceExitsWhileItsLogIsBlocked(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	log := startServiceLog(createFullPipe(t), func(int64) {})
+	must(log.Write([]byte("error\n")))
+	if log.close(ctx); ctx.Err() != nil {
+		t.Error("the log closed only after a signal")
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 
 const maxQueuedLines, maxQueuedBytes = 8192, 2 << 20
 
+// logFlushTimeout lets a supervisor restart a failed service whose log is blocked.
+const logFlushTimeout = 10 * time.Second
+
 // serviceLog never blocks its writers, which can hold locks that reads need. It drops lines while its queue is full.
 type serviceLog struct {
 	// A nil line ends the log. The channel stays open for goroutines that outlive the command.
@@ -53,6 +56,7 @@ func (l *serviceLog) close(ctx context.Context) {
 	select {
 	case <-l.done:
 	case <-ctx.Done():
+	case <-time.After(logFlushTimeout):
 	}
 	select {
 	case <-l.done:
