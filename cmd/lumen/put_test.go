@@ -113,6 +113,7 @@ func TestPathGlobCanMatchTheTreePath(t *testing.T) {
 	for pattern, treePath := range map[string]string{
 		"tree/*/a/private.env": "tree/1920", "tree/**/private.env": "tree/1920", "~/**/1920/a/*.env": "tree/1920", "t*/19??/a/*": "tree/1920",
 		"{tree/1920,other}/a/*.env": "tree/1920", "links/*/a/*.env": "links/latest", "tree/*/a/*.env": "links/latest",
+		"tree/19*/**": "tree/1920",
 	} {
 		requireContains(t, u.run("put", treePath, "--dry-run", "--include=*", "--exclude", pattern), "Excluded entries: 1.")
 		requireContains(t, u.runExpecting(1, "put", treePath, "--dry-run", "--include=*", "--include", "!"+pattern), "likely a secret")

@@ -76,7 +76,8 @@ func findGlobRemainders(glob, directory string) (remainders []string) {
 		if component == "**" { // It can also match components below directory.
 			remainder = "/" + strings.Join(components[index:], "/")
 		}
-		isWholeTree := path.Clean(remainder) == "/**" // "build/**" does not name the tree build/site.
+		// "build/**" does not name the tree build/site, but "build/s*/**" does.
+		isWholeTree := path.Clean(remainder) == "/**" && !strings.ContainsAny(strings.TrimSuffix(path.Clean("/"+glob), "/**"), "*?[{")
 		if !isWholeTree && !isInvalidPattern(remainder) && (patternList{prefix}).match(directory, true, false) {
 			remainders = append(remainders, remainder)
 		}
