@@ -159,3 +159,25 @@ func TestOverwriteReusesTheFilesOfASharedPack(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F224", violation)
 }
+
+func TestDownloadAfterAnOutageFetchesEachChunkOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, data := newFailingStore(), makeData(5*chunk.MaxSize, 9)
+		cid := putContents(t, store, map[string][]byte{"file": data})
+		outageEnd := time.Now().Add(time.Second)
+		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+			if request.Size != chunk.MaxSize || !time.Now().Before(outageEnd) {
+				return nil
+			}
+			receive(ctx, time.After(time.Until(outageEnd)))
+			return download.ErrTimeout
+		}
+		store.BlockCount.Store(0)
+		must(GetPath(t.Context(), store, cid, filepath.Join(t.TempDir(), "output"), GetOptions{}))
+		var violation error
+		if size := store.BlockCount.Load() * chunk.BlockSize; 2*size > 3*int64(len(data)) {
+			violation = fmt.Errorf("fetched %d bytes for %d", size, len(data))
+		}
+		knownbug.ExpectFailure(t, "F238", violation)
+	})
+}
