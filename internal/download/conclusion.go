@@ -25,7 +25,8 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 	// After the voters' denial, the search only guards against an upload without a mark. That has
 	// records on 5 nodes, so up to 4 need not be awaited once their successors have answered.
 	settledAt := now
-	if f.absence == absenceConfirmed && !f.hasEvidence() && f.search.CountEmptyAnswers() > routing.NeighborhoodSize-placement.ReplicaCount {
+	if f.absence == absenceConfirmed && !f.hasEvidence() && !f.search.MayHaveSpilled() &&
+		f.search.CountEmptyAnswers() > routing.NeighborhoodSize-placement.ReplicaCount {
 		settledAt = now.Add(exchangeTimeout)
 	}
 	if !f.search.IsSettled(settledAt) {

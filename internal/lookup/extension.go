@@ -76,22 +76,26 @@ func (s *Search) IsComplete(now time.Time) bool {
 }
 
 // CountEmptyAnswers returns how many of the network's 20 closest nodes have answered and listed no replica.
-// It is 0 if most of them set spill bits, since the records may then be only on farther nodes.
 func (s *Search) CountEmptyAnswers() int {
 	if !s.isExact {
 		return 0
 	}
-	count, spillCount := 0, 0
+	count := 0
 	for c := range s.iterateWindow(time.Time{}, routing.NeighborhoodSize) {
 		if c.status == answered && !c.listsReplica {
 			count++
 		}
-		if c.status == answered && c.reply.SpillBits != nil {
-			spillCount++
-		}
-	}
-	if spillCount > routing.NeighborhoodSize/2 {
-		return 0
 	}
 	return count
+}
+
+// MayHaveSpilled reports whether most of the 20 closest nodes set spill bits, so that only farther ones may have records.
+func (s *Search) MayHaveSpilled() bool {
+	count := 0
+	for c := range s.iterateWindow(time.Time{}, routing.NeighborhoodSize) {
+		if c.status == answered && c.reply.SpillBits != nil {
+			count++
+		}
+	}
+	return count > routing.NeighborhoodSize/2
 }

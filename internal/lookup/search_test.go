@@ -210,3 +210,17 @@ func TestFalseAddressCannotHideANode(t *testing.T) {
 		t.Errorf("window = %v, expected only the genuine address", window)
 	}
 }
+
+// A reader asks all of the closest nodes at once only after empty answers.
+func TestAnswersOfFullTablesCountAsEmpty(t *testing.T) {
+	search := NewSearch(identity.NodeID{}, identity.NodeID{0xff})
+	search.isExact = true
+	for range routing.NeighborhoodSize {
+		search.candidates = append(search.candidates, &candidate{
+			contact: wire.Contact{ID: identity.NodeID{byte(len(search.candidates) + 1)}}, status: answered, reply: wire.Peers{SpillBits: new(uint8(0))},
+		})
+	}
+	if count := search.CountEmptyAnswers(); count != routing.NeighborhoodSize {
+		t.Errorf("%d empty answers, expected 20", count)
+	}
+}
