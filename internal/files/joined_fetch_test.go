@@ -181,3 +181,36 @@ func TestDownloadAfterAnOutageFetchesEachChunkOnce(t *testing.T) {
 		knownbug.ExpectFailure(t, "F238", violation)
 	})
 }
+
+// pausedStore also fails to report its takedowns once a fetch has timed out, as a paused local node does.
+type pausedStore struct {
+	*filestest.Store
+	isPaused atomic.Bool
+}
+
+func (s *pausedStore) GetBlocked(context.Context) ([]takedown.Ranges, error) {
+	if s.isPaused.Load() {
+		return nil, download.ErrTimeout
+	}
+	return nil, nil
+}
+
+func TestDownloadWaitsOnceForAPausedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tree, startTime := putSmallFileTree(t), time.Now()
+		store := &pausedStore{Store: tree.Store}
+		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+			if request.Key != tree.packKey {
+				return nil
+			}
+			receive(ctx, time.After(download.DefaultTimeout))
+			store.isPaused.Store(true)
+			return download.ErrTimeout
+		}
+		var violation error
+		if _, err := GetPath(t.Context(), store, tree.cid, filepath.Join(t.TempDir(), "output"), GetOptions{}); time.Since(startTime) >= 2*download.DefaultTimeout {
+			violation = fmt.Errorf("failed only after %v: %w", time.Since(startTime), err)
+		}
+		knownbug.ExpectFailure(t, "F258", violation)
+	})
+}

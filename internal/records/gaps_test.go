@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/diskem"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -124,6 +125,19 @@ func TestGapOutlivesAnOutageOfTheSpillTargets(t *testing.T) {
 		n.stopNodes(spillTargets...)
 		time.Sleep(5 * time.Minute)
 		n.assertNoFalseClaims(closest)
+
+		n.stopNodes(closest...)
+		for _, member := range closest {
+			n.Start(member)
+		}
+		time.Sleep(5 * time.Minute)
+		var violation error
+		for _, member := range closest {
+			if endsListing, _ := n.fetchClaims(member); endsListing {
+				violation = errors.New("a restarted table claims to be complete")
+			}
+		}
+		knownbug.ExpectFailure(n.t, "F266", violation)
 	})
 }
 
