@@ -4,4 +4,5 @@
 - **Symptom.** A range of intact chunks failed.
 - **Cause.** The content type needed the first block.
 - **Fix.** Such a range waits 5 s for it, and is then served with the type of its extension or `application/octet-stream`, uncacheable.
+- **Cost.** Such a range starts 5 s late, and is not cached.
 - **Tests.** `TestRangeDoesNotNeedTheFirstChunk`.

@@ -5,4 +5,5 @@
 - **Cause.** Spellings with one address shared a resolution, although they read different further addresses.
 - **Fix.** `KIR` is only `kir` (F148). Requests share a resolution only if they read the same addresses in the same order.
 - **Same mistake.** `İzmir` read the addresses of both `izmir` and its own NFD, which did not read each other. The fold now joins all three.
+- **Cost.** Requests for different spellings can each need a resolution.
 - **Tests.** `TestOnlySpellingsWithEqualAddressesShareAResolution`, `TestSpellingsOfANameShareOneHistory`.

@@ -4,4 +4,5 @@
 - **Symptom.** A gateway answered 451 for a name that was not on its denylist.
 - **Cause.** `normalizeReference` folded `NAME` as a publisher, which drops the dot.
 - **Fix.** It uses the equality of names.
+- **Cost.** None.
 - **Test.** `TestNameInADenylistCoversOnlyItsOwnSpellings`.

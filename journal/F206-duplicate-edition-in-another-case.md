@@ -4,4 +4,5 @@
 - **Symptom.** Publishing the latest CID again, with the name in another letter case, added a second entry of that edition.
 - **Cause.** The writer reused the edition, but encoded the name as typed, which gives another chunk.
 - **Fix.** It reuses the name and size of the existing entry too. Existing duplicates stay listed, and have the same CID.
+- **Cost.** The listing keeps the first spelling.
 - **Test.** `TestRepeatedPublicationInAnotherCaseAddsNoEntry`.

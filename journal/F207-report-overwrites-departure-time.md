@@ -4,4 +4,5 @@
 - **Symptom.** A report that arrived after the node's own timeout replaced `UnresponsiveAt`. Listings use that time to count concurrent departures (K15).
 - **Cause.** `MergeUnresponsive` set the time of an entry that was already unresponsive.
 - **Fix.** It keeps the first time, and still passes the report on.
+- **Cost.** None.
 - **Test.** `TestReportKeepsTheTimeOfAnEarlierTimeout`.

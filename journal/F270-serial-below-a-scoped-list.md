@@ -5,4 +5,5 @@
 - **Cause:** A regression of the fix of F164. A list with a scope has a multiple of 65,536 as its serial, here 196,608. f5e6ecf adds 1 for each `revoke`, and the first release enforces only the highest serial.
 - **Fix:** **Open.** Running the printed `revoke` with this release ends it. An element that binds scopes to their list's serial would need no serial step. It changes the list format, the subset rule and the digests that f5e6ecf compares, and was not attempted for lack of time to test mixed networks.
 - **Why the fix of F164 stays:** Only the serial shows that f5e6ecf has repeated a cutoff for another name. Without the step, that name's void editions resolve with no error. This failure is reported, and needs all three releases.
+- **Cost:** None: nothing changed.
 - **Test:** Expected failure: TestUnionSignedByTheSecondReleaseHasTheHighestSerial.

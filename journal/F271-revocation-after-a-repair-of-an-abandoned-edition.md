@@ -5,4 +5,5 @@
 - **Cause:** The repair writes an abandoned entry's edition marks without acceptance marks. Since the fix of F200 it also writes those of the numbers below, without skip marks, so the case with a skipped number is a regression. Once the key is revoked, a reader passes over neither.
 - **Fix:** **Open.** Publishing the name again ends the timeout. Passing over a reserved number without publication marks was not implemented, because it is unsafe: f5e6ecf writes no publication marks, and can have an acknowledged edition with that number. If its holders and records are unreachable, the reader sees the same marks and would return the older edition, as in F203.
 - **Why the fix of F200 stays:** Without it, a gap in the edition marks hides an acknowledged edition. That is a wrong answer, and this is a timeout.
+- **Cost:** None: nothing changed.
 - **Test:** Expected failure: TestCutoffPassesOverAnAbandonedEditionAfterARepair.

@@ -4,4 +4,5 @@
 - **Symptom.** No `path_base64` in `check` and `get`, no `restored`, and no object from `receipts export`.
 - **Cause.** Only `ls` had the first, and the others were never set.
 - **Fix.** All are set. `catalog check` and `takedown` have base64 paths too.
+- **Cost.** None.
 - **Tests.** `TestJSONHasTheDocumentedFields`.
