@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path"
 	"runtime/debug"
+	"slices"
 	"strings"
 
 	"github.com/lumen-archive/lumen"
@@ -56,17 +58,20 @@ type receiptOutput struct {
 }
 
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
+	exclusions, excludeErr := expandPatterns(ctx, files.AddTrimmedExclusions(cmd.Exclude), cmd.convertExcludedPath)
+	inclusions, includeErr := expandPatterns(ctx, files.AddTrimmedNegations(cmd.Include), cmd.convertIncludedPath)
 	options := lumen.PutOptions{
 		Name: string(cmd.Name), ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
-		Exclude:    expandPatterns(files.AddTrimmedExclusions(cmd.Exclude), cmd.convertExcludedPath),
-		Include:    expandPatterns(files.AddTrimmedNegations(cmd.Include), cmd.convertIncludedPath),
-		OmitParity: !cmd.Parity, DisableIgnoreFiles: cmd.NoIgnoreFiles,
+		Exclude: exclusions, Include: inclusions, OmitParity: !cmd.Parity, DisableIgnoreFiles: cmd.NoIgnoreFiles,
 	}
 	run := cmd.upload
 	if cmd.DryRun {
 		run = cmd.preview
 	}
-	err := run(ctx, c, options)
+	err := cmp.Or(excludeErr, includeErr)
+	if err == nil {
+		err = run(ctx, c, options)
+	}
 	_, isScanError := errors.AsType[*lumen.ScanError](err)
 	switch {
 	case errors.Is(err, path.ErrBadPattern):
@@ -82,41 +87,62 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 }
 
 // expandPatterns lets a pattern also be a path from the working directory, as a shell completes it.
-func expandPatterns(patterns []string, convertPath func(string) []string) []string {
+func expandPatterns(ctx context.Context, patterns []string, convertPath func(context.Context, string) ([]string, error)) ([]string, error) {
 	var expanded []string
 	for _, pattern := range patterns {
-		expanded = append(expanded, pattern)
+		converted, err := convertPath(ctx, pattern)
+		if err != nil {
+			return nil, err
+		}
+		expanded = append(append(expanded, pattern), converted...)
+	}
+	return expanded, nil
+}
+
+// listLocalPaths returns the paths that patterns can stand for.
+func listLocalPaths(patterns ...string) (localPaths []string) {
+	for _, pattern := range patterns {
 		if strings.TrimSpace(pattern) != "" { // As a path, a blank line would be trimmed to the working directory.
-			expanded = append(expanded, convertPath(pattern)...)
+			localPaths = append(localPaths, expandHome(pattern))
+		}
+		// expandHome reads the user database, whereas a shell reads HOME, which can differ.
+		if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(pattern, "~/") {
+			localPaths = append(localPaths, home+pattern[1:])
 		}
 	}
-	return expanded
+	slices.Sort(localPaths)
+	return slices.Compact(localPaths)
 }
 
-func (cmd *putCommand) convertPath(localPath string, convertToPatterns func(treePath, localPath string) []string) []string {
-	patterns := convertToPatterns(cmd.Path, expandHome(localPath))
-	// expandHome reads the user database, whereas a shell reads HOME, which can differ.
-	if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(localPath, "~/") {
-		patterns = append(patterns, convertToPatterns(cmd.Path, home+localPath[1:])...)
+func (cmd *putCommand) convertExcludedPath(ctx context.Context, pattern string) (patterns []string, err error) {
+	alternatives, err := files.ExpandBraces(pattern)
+	if err != nil {
+		return nil, err
 	}
-	return patterns
-}
-
-func (cmd *putCommand) convertExcludedPath(localPath string) []string {
-	return append(cmd.convertPath(localPath, files.ConvertPathToPatterns), cmd.convertPath(localPath, files.ConvertAncestorGlobToPatterns)...)
+	for _, localPath := range listLocalPaths(append(alternatives, pattern)...) { // The braces can also be part of a name.
+		linkPatterns, err := files.ConvertLinkGlobToPatterns(ctx, cmd.Path, localPath)
+		if err != nil {
+			return nil, err
+		}
+		patterns = slices.Concat(patterns, linkPatterns, files.ConvertPathToPatterns(cmd.Path, localPath), files.ConvertAncestorGlobToPatterns(cmd.Path, localPath))
+	}
+	return patterns, nil
 }
 
 // convertIncludedPath also converts a negated path. For --exclude, that second reading could publish more entries.
-func (cmd *putCommand) convertIncludedPath(pattern string) []string {
-	localPath, isNegated := strings.CutPrefix(pattern, "!")
+func (cmd *putCommand) convertIncludedPath(ctx context.Context, pattern string) (patterns []string, err error) {
+	pattern, isNegated := strings.CutPrefix(pattern, "!")
 	if !isNegated { // Matching globs against the tree's path would make "*/.env" publish "/.env".
-		return cmd.convertPath(localPath, files.ConvertPathToPatterns)
+		for _, localPath := range listLocalPaths(pattern) {
+			patterns = append(patterns, files.ConvertPathToPatterns(cmd.Path, localPath)...)
+		}
+		return patterns, nil
 	}
-	patterns := cmd.convertExcludedPath(localPath)
+	patterns, err = cmd.convertExcludedPath(ctx, pattern)
 	for index := range patterns {
 		patterns[index] = "!" + patterns[index]
 	}
-	return patterns
+	return patterns, err
 }
 
 func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.PutOptions) error {

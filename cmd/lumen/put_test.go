@@ -3,7 +3,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/lumen-archive/lumen"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 func TestPutPublishesOnlyWhatIsMeant(t *testing.T) {
@@ -93,15 +91,46 @@ func TestGitPatternsDoNotMatchTheTreePath(t *testing.T) {
 	}
 }
 
+// requirePatternApplies checks that pattern matches the only likely secret in treePath, as an exclusion and as a negated inclusion.
+func requirePatternApplies(t *testing.T, u *user, treePath, pattern string) {
+	t.Helper()
+	t.Logf("tree %q, pattern %q", treePath, pattern)
+	requireContains(t, u.run("put", treePath, "--dry-run", "--exclude", pattern), "Excluded entries: 1.")
+	requireContains(t, u.runExpecting(1, "put", treePath, "--dry-run", "--include=*", "--include", "!"+pattern), "likely a secret")
+}
+
 func TestPathPatternCanHaveSeparatorsInBraces(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	u.writeFile("tree/1920/private", "x")
-	var violation error
-	if strings.Contains(u.run("put", "tree", "--dry-run", "--exclude", "{tree/1920/private,other}"), "Excluded entries: 0.") {
-		violation = errors.New("the pattern excludes nothing")
+	u.writeFile("tree/1920/private.env", "x")
+	for _, pattern := range []string{"{tree/1920/private.env,other}", "tree/{1921/a,{1920/*,b}.{env,txt}}", "{,~/tree/19[,2]0/private.env}"} {
+		requirePatternApplies(t, u, "tree", pattern)
+		requirePatternApplies(t, u, "tree/1920", pattern)
 	}
-	knownbug.ExpectFailure(t, "F235", violation)
+	requireContains(t, u.runExpecting(2, "put", "tree", "--dry-run", "--exclude", strings.Repeat("{a,b/}", 40)), "combinations")
+}
+
+func TestPathGlobFollowsSymbolicLinks(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("tree/1920/a [1]/private.env", "x")
+	u.writeFile("links/letter", "x")
+	u.writeFile("parents/letter", "x")
+	for link, target := range map[string]string{
+		"links/latest": "../tree/1920", "links/cycle": "cycle", "links/self": ".", "parents/all": "../tree",
+		"tree/1920/current": "a [1]", ".alias": "tree/1920/a [1]/private.env",
+	} {
+		must(0, os.Symlink(target, u.getPath(link)))
+	}
+	for _, pattern := range []string{
+		"links/*/a*/private.env", "tree/*/current/private.env", "tree/*/current/", "~/l*/latest/cur*/*.env", "links/**/private.env",
+		"parents/*/1920/*/private.env", "parents/**/private.env", "p*/all/**/private.env", "tree/**/current/*", "{links/*/current,b}/*", "./.al*",
+	} {
+		requirePatternApplies(t, u, "tree/1920", pattern)
+	}
+	for _, pattern := range []string{".*", "*/*/current/*", "links/*", "links/*/private.env", "tree/*/current", "links/*/current/private.env/"} {
+		requireContains(t, u.runExpecting(1, "put", "tree/1920", "--dry-run", "--exclude", pattern), "likely a secret")
+	}
 }
 
 func TestPathGlobCanMatchTheTreePath(t *testing.T) {

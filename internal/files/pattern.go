@@ -169,17 +169,36 @@ func (p pattern) withGlob(glob string) pattern {
 
 // match returns the verdict of the last pattern that matches entryPath, or else fallback.
 func (patterns patternList) match(entryPath string, isDirectory, fallback bool) bool {
+	if index := patterns.findLastMatch(entryPath, isDirectory); index >= 0 {
+		return !patterns[index].isNegated
+	}
+	return fallback
+}
+
+// removeOverridden returns the inclusions that apply below directory, which is not included. A negation
+// that matches it overrides the inclusions before it for all descendants.
+func (patterns patternList) removeOverridden(directory string) patternList {
+	index := patterns.findLastMatch(directory, true)
+	if index < 0 {
+		return patterns
+	}
+	negations := slices.DeleteFunc(slices.Clone(patterns[:index]), func(p pattern) bool { return !p.isNegated })
+	return append(negations, patterns[index:]...)
+}
+
+// findLastMatch returns the index of the last pattern that matches entryPath, or -1.
+func (patterns patternList) findLastMatch(entryPath string, isDirectory bool) int {
 	if len(patterns) == 0 {
-		return fallback
+		return -1
 	}
 	normalizedPath := normalizeName(entryPath)
 	gitPaths := spellings{convertBytesToRunes(entryPath), convertBytesToRunes(normalizedPath)}
-	for _, p := range slices.Backward(patterns) {
+	for index, p := range slices.Backward(patterns) {
 		if (isDirectory || !p.isDirectoryOnly) && (p.matchAsGit(gitPaths) || p.matchAsTyped(normalizedPath)) {
-			return !p.isNegated
+			return index
 		}
 	}
-	return fallback
+	return -1
 }
 
 func (p pattern) getSubject(entryPath string) string {

@@ -25,6 +25,7 @@ var secretNames = invertNameLists(map[string]string{
 		"*.p12 *.pfx *.jks *.keystore *.ppk *.keytab config/master.key",
 	"credentials": ".git/config .git-credentials .aws .azure .kube .config/gcloud .docker/config.json gh/hosts.yml .netrc _netrc " +
 		".htpasswd .pgpass .my.cnf .npmrc .pypirc .s3cfg .boto .vault-token rclone.conf wp-config.php etc/shadow etc/shadow- etc/gshadow etc/gshadow- " +
+		"backups/shadow backups/gshadow opasswd master.passwd spwd.db " +
 		"credentials.json credentials.toml secrets.json secrets.yml secrets.yaml secrets.toml *.tfstate " +
 		".dockercfg kubeconfig *.kubeconfig .msmtprc .fetchmailrc .authinfo .smbcredentials .passwd-s3fs .mylogin.cnf .terraformrc kaggle.json",
 	"saved passwords": ".password-store *.kdbx *.keychain *.keychain-db logins.json key4.db cookies.sqlite",

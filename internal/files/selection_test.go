@@ -148,6 +148,18 @@ func TestExclusionIgnoresSurroundingWhiteSpace(t *testing.T) {
 	}
 }
 
+func TestNegatedInclusionCoversDescendants(t *testing.T) {
+	source := tree{"a.env": "file:x", "sub/b.env": "file:x", "sub/deep/c.env": "file:x"}.create(t)
+	for patterns, expected := range map[string]string{
+		"*.env !sub/": "sub/b.env sub/deep/c.env", "* !/sub": "sub/b.env sub/deep/c.env", "* !sub/ b.env": "sub/deep/c.env",
+		"* !sub/ deep/": "sub/b.env", "* !c.env !sub/ deep/": "sub/b.env sub/deep/c.env", "!sub/ *.env !a.env": "a.env",
+	} {
+		if actual := requireFindings(t, source, Selection{Include: strings.Fields(patterns)}); !slices.Equal(actual, strings.Fields(expected)) {
+			t.Errorf("patterns %q: got findings %q, expected %q", patterns, actual, expected)
+		}
+	}
+}
+
 func TestIgnoreFiles(t *testing.T) {
 	text := "# logs\r\n*.log  \r\n!keep.log\r\n\r\n/private notes/\r\n"
 	expected := tree{"keep.log": "file:", "a/private notes/x": "file:", "a/own.log": "file:", "x": "file:"}
@@ -248,7 +260,7 @@ func TestPutOfNamedPipeWithoutWriterIsInterruptible(t *testing.T) {
 }
 
 func TestCopiesOfPasswordDatabasesAreSecrets(t *testing.T) {
-	for _, name := range []string{"etc/shadow-", "etc/gshadow", "etc/gshadow-"} {
+	for _, name := range []string{"etc/shadow-", "etc/gshadow", "etc/gshadow-", "var/backups/shadow.bak", "var/backups/gshadow.bak", "etc/security/opasswd", "etc/security/opasswd.old", "etc/master.passwd"} {
 		if _, err := PutPath(t.Context(), DiscardSaver{}, tree{name: "file:x"}.create(t), PutOptions{}); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("error %v, expected a refusal of %s", err, name)
 		}

@@ -39,6 +39,7 @@ type sourceTree struct {
 // directoryScope is what an entry inherits from its ancestors.
 type directoryScope struct {
 	ignored         patternList
+	inclusions      patternList
 	isIncluded      bool
 	allowsOwnerOnly bool
 }
@@ -87,7 +88,7 @@ func (t *sourceTree) walk(ctx context.Context, maxWholeSize int64, visit func(*s
 	go func() {
 		defer close(w.queue)
 		defer w.cursor.close()
-		w.walkDirectory(&sourceEntry{localPath: t.prefix, scope: directoryScope{allowsOwnerOnly: t.allowsOwnerOnly}}, nil)
+		w.walkDirectory(&sourceEntry{localPath: t.prefix, scope: directoryScope{inclusions: t.included, allowsOwnerOnly: t.allowsOwnerOnly}}, nil)
 	}()
 	defer func() { go w.discardQueue() }()
 	for batch, isOpen := receive(ctx, w.queue); isOpen; batch, isOpen = receive(ctx, w.queue) {
@@ -209,7 +210,10 @@ func (w *sourceWalker) enqueueChildren(directory *sourceEntry, listed fs.FileInf
 			continue
 		}
 		source.localPath = w.prefix + filepath.FromSlash(source.Path())
-		source.scope.isIncluded = w.included.match(source.Path(), isDirectory, scope.isIncluded)
+		source.scope.isIncluded = scope.inclusions.match(source.Path(), isDirectory, scope.isIncluded)
+		if isDirectory && !source.scope.isIncluded {
+			source.scope.inclusions = scope.inclusions.removeOverridden(source.Path())
+		}
 		if isDirectory {
 			source.err = source.inspect(w.sourceTree, parent, info, w.maxWholeSize)
 			// The finding for a directory stands for the modes of everything in it.
