@@ -1,7 +1,8 @@
-# F233 (open): `put` can publish an excluded file that replaces one with equal metadata
+# F233: `put` published an excluded file that replaced one with equal metadata
 
 - **Found by** a developer (a model), with the fix of F232.
 - **Symptom.** As F232, if both files have the same size, modification time and first 64 KiB, on a file system that `getStableInode` does not list.
 - **Cause.** The scan reads only 64 KiB of a file, and the inode number is not compared there.
-- **Why it is open.** Where an unchanged file can be renumbered, these fields cannot distinguish the two cases. Hashing every file whole in the scan would, at the cost of another read of the tree before the first byte is sent; that was not tried. APFS, NTFS and NFS have stable numbers, and could be listed once tested.
-- **Test.** `TestReplacedFileIsDetectedWithoutItsInode`, expected to fail.
+- **Fix.** There, the scan hashes the whole file, and the upload does so again before it sends any of it. A twin: on the listed file systems, a file overwritten in place with its time restored, as by `cp -p`, kept its inode. The change time is now compared too.
+- **Cost.** On macOS, Windows and unlisted file systems (NFS, FUSE, FAT, overlayfs), a file above 64 KiB is read four times instead of twice, once before the first byte is sent. On listed ones, `chmod` or a new hard link after the scan fails the upload, as it did during the file's read.
+- **Tests.** `TestReplacedFileIsDetectedWithoutItsInode`, `TestFileOverwrittenAfterTheScanIsNeverSent`.

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -30,8 +31,19 @@ type entryFingerprint struct {
 
 // fileIdentity stands for the bytes that the scan does not read. It is zero for a file that the scan reads whole.
 type fileIdentity struct {
-	modificationTime int64
-	inode            uint64
+	version     fileVersion
+	inode       uint64
+	contentHash uint64
+}
+
+// computeIdentity hashes the whole file unless its inode number is stable. Other file systems can alter the
+// number and change time of an unchanged file, or report equal ones for two files.
+func (f *sourceFile) computeIdentity(ctx context.Context) (fileIdentity, error) {
+	if inode := f.getStableInode(); inode != 0 {
+		return fileIdentity{version: f.version, inode: inode}, nil
+	}
+	contentHash, err := f.hashRange(ctx, positionSeed, 0, f.info.Size())
+	return fileIdentity{contentHash: contentHash}, err
 }
 
 func hashEntry(source *sourceEntry) uint64 {

@@ -215,7 +215,7 @@ func TestEntryReplacedAfterListingIsNotRead(t *testing.T) {
 			must(0, errors.Join(os.Remove(path), replace(path)))
 		}
 		entry := &sourceEntry{Entry: manifest.Entry{Position: manifest.Position{Name: "file"}}}
-		if err := entry.inspect(opened, opened.root, fileInfo, manifest.MaxPackedSize); err == nil || len(entry.head) > 0 {
+		if err := entry.inspect(t.Context(), opened, opened.root, fileInfo, manifest.MaxPackedSize); err == nil || len(entry.head) > 0 {
 			t.Errorf("%s: read %q, error %v", name, entry.head, err)
 		}
 		walker := &sourceWalker{sourceTree: opened, cursor: newDirectoryCursor(opened.root)}
@@ -233,16 +233,35 @@ func TestSecretAddedAfterTheScanIsRefused(t *testing.T) {
 	}
 }
 
+// overwriteWithRestoredTime repeats its write until the change time differs, because the file system's clock can be coarse.
+func overwriteWithRestoredTime(path, content string) {
+	file := must(os.Open(path))
+	defer file.Close()
+	for source := must(newSourceFile(file)); must(getFileVersion(file)) == source.version; {
+		must(0, errors.Join(os.WriteFile(path, []byte(content), 0), os.Chtimes(path, source.info.ModTime(), source.info.ModTime())))
+	}
+}
+
+func TestFileOverwrittenAfterTheScanIsNeverSent(t *testing.T) {
+	head := strings.Repeat("x", 2*chunk.MaxSize)
+	source := tree{"a": "file:" + head + "a"}.create(t)
+	overwriteFile := func(ScanSummary) error {
+		overwriteWithRestoredTime(source+"/a", head+"b")
+		return nil
+	}
+	saver := inspectingSaver(func([]byte) { t.Error("a chunk was sent") })
+	if _, err := PutPath(t.Context(), saver, source, PutOptions{OnScan: overwriteFile}); !errors.Is(err, errChanged) {
+		t.Fatalf("got %v, expected errChanged", err)
+	}
+}
+
 func TestChangeWithRestoredTimeIsDetected(t *testing.T) {
 	path := tree{"a": "file:old old"}.create(t) + "/a"
 	file := must(os.Open(path))
 	defer file.Close()
 	source := must(newSourceFile(file))
 	must(source.Read(make([]byte, 3)))
-	// The file system's clock can be coarse.
-	for must(getFileVersion(file)) == source.version {
-		must(0, errors.Join(os.WriteFile(path, []byte("new new"), 0), os.Chtimes(path, source.info.ModTime(), source.info.ModTime())))
-	}
+	overwriteWithRestoredTime(path, "new new")
 	if _, err := source.Read(make([]byte, 9)); !errors.Is(err, errChanged) {
 		t.Fatalf("got %v, expected errChanged", err)
 	}

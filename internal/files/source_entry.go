@@ -53,7 +53,7 @@ func (s *sourceEntry) close() {
 
 // inspect reads and checks the entry that info describes. A file of at most maxWholeSize bytes is
 // read whole.
-func (s *sourceEntry) inspect(tree *sourceTree, parent *os.Root, info fs.FileInfo, maxWholeSize int64) (err error) {
+func (s *sourceEntry) inspect(ctx context.Context, tree *sourceTree, parent *os.Root, info fs.FileInfo, maxWholeSize int64) (err error) {
 	if unreadable, isUnreadable := info.(unreadableEntry); isUnreadable {
 		return unreadable.err
 	}
@@ -66,7 +66,7 @@ func (s *sourceEntry) inspect(tree *sourceTree, parent *os.Root, info fs.FileInf
 	case fs.ModeSymlink:
 		return s.readLink(tree.root, parent)
 	case 0:
-		err = s.readFile(parent, info, maxWholeSize)
+		err = s.readFile(ctx, parent, info, maxWholeSize)
 	default:
 		return errSpecialFile
 	}
@@ -90,7 +90,7 @@ func (s *sourceEntry) inspect(tree *sourceTree, parent *os.Root, info fs.FileInf
 
 func isOwnerOnly(mode fs.FileMode) bool { return mode&0o044 == 0 }
 
-func (s *sourceEntry) readFile(parent *os.Root, listed fs.FileInfo, maxWholeSize int64) error {
+func (s *sourceEntry) readFile(ctx context.Context, parent *os.Root, listed fs.FileInfo, maxWholeSize int64) error {
 	// The entry can have become a link or a named pipe since it was listed.
 	file, err := parent.OpenFile(s.Name, os.O_RDONLY|nonblockingFlag, 0)
 	if err != nil {
@@ -109,7 +109,9 @@ func (s *sourceEntry) readFile(parent *os.Root, listed fs.FileInfo, maxWholeSize
 	}
 	s.size = info.Size()
 	if s.size > secretScanSize {
-		s.identity = fileIdentity{modificationTime: info.ModTime().UnixNano(), inode: s.file.getStableInode()}
+		if s.identity, err = s.file.computeIdentity(ctx); err != nil {
+			return err
+		}
 	}
 	// The extra byte makes an empty file be read too, because it may only report a size of 0.
 	bufferSize := s.size + 1
@@ -117,7 +119,7 @@ func (s *sourceEntry) readFile(parent *os.Root, listed fs.FileInfo, maxWholeSize
 		bufferSize = secretScanSize
 	}
 	buffer := make([]byte, bufferSize)
-	count, _, err := fillBuffer(context.Background(), s.file, buffer)
+	count, _, err := fillBuffer(ctx, s.file, buffer)
 	s.head = buffer[:count]
 	if s.size <= manifest.MaxPackedSize {
 		s.close() // Here it runs concurrently with other reads.

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -73,15 +74,23 @@ func (f *sourceFile) checkUnchanged(isEnd bool) error {
 // compareContent reads the file again, because a write through a shared mapping updates no time
 // while its page is dirty.
 func (f *sourceFile) compareContent() error {
-	var digest maphash.Hash
-	digest.SetSeed(f.digest.Seed())
-	size := f.readBytes - f.startOffset
-	buffer := make([]byte, min(size+1, 256<<10))
-	if _, err := io.CopyBuffer(&digest, io.NewSectionReader(f.file, f.startOffset, size), buffer); err != nil {
-		return err
-	}
-	if digest.Sum64() != f.digest.Sum64() {
+	digest, err := f.hashRange(context.Background(), f.digest.Seed(), f.startOffset, f.readBytes-f.startOffset)
+	if err == nil && digest != f.digest.Sum64() {
 		return errChanged
 	}
-	return nil
+	return err
+}
+
+// hashRange reads size bytes at offset, without moving the file's offset.
+func (f *sourceFile) hashRange(ctx context.Context, seed maphash.Seed, offset, size int64) (uint64, error) {
+	var digest maphash.Hash
+	digest.SetSeed(seed)
+	section, buffer := io.NewSectionReader(f.file, offset, size), make([]byte, min(size+1, 256<<10))
+	for {
+		count, isEnd, err := fillBuffer(ctx, section, buffer)
+		_, _ = digest.Write(buffer[:count]) // It never fails.
+		if isEnd || err != nil {
+			return digest.Sum64(), err
+		}
+	}
 }

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 // runInMountNamespace runs test with mounts of its own. Other goroutines reach them through rootPath.
@@ -78,13 +76,9 @@ func TestReplacedFileIsDetectedByItsInode(t *testing.T) {
 }
 
 func TestReplacedFileIsDetectedWithoutItsInode(t *testing.T) {
-	var violation error
-	if err := putWithReplacedTail(t, "ramfs"); err == nil {
-		violation = errors.New("the excluded file was published")
-	} else if !errors.Is(err, errChanged) {
-		t.Fatal(err)
+	if err := putWithReplacedTail(t, "ramfs"); !errors.Is(err, errChanged) {
+		t.Fatalf("got %v, expected errChanged", err)
 	}
-	knownbug.ExpectFailure(t, "F233", violation)
 }
 
 func TestChangeThroughSharedMappingIsDetected(t *testing.T) {

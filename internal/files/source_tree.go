@@ -158,7 +158,7 @@ func (w *sourceWalker) enqueueBatch(parent *os.Root, batch entryBatch) (read fun
 		defer close(batch.done)
 		for _, entry := range batch.entries {
 			if entry.info != nil && !entry.info.IsDir() && w.ctx.Err() == nil {
-				entry.source.err = entry.source.inspect(w.sourceTree, parent, entry.info, w.maxWholeSize)
+				entry.source.err = entry.source.inspect(w.ctx, w.sourceTree, parent, entry.info, w.maxWholeSize)
 			}
 		}
 	}
@@ -215,7 +215,7 @@ func (w *sourceWalker) enqueueChildren(directory *sourceEntry, listed fs.FileInf
 			source.scope.inclusions = scope.inclusions.removeOverridden(source.Path())
 		}
 		if isDirectory {
-			source.err = source.inspect(w.sourceTree, parent, info, w.maxWholeSize)
+			source.err = source.inspect(w.ctx, w.sourceTree, parent, info, w.maxWholeSize)
 			// The finding for a directory stands for the modes of everything in it.
 			source.scope.allowsOwnerOnly = scope.allowsOwnerOnly || source.err != nil
 			if source.err == nil || errors.Is(source.err, ErrLikelySecret) {
