@@ -33,10 +33,14 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 		return
 	}
 	// A rejection is no denial, so the busy nodes must be too few to have all records.
-	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt) && len(f.search.ListBusy(settledAt)) < placement.ReplicaCount
+	busyCount := len(f.search.ListBusy(settledAt))
+	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt) && busyCount < placement.ReplicaCount
 	switch {
 	case isEmpty && f.absence == absenceConfirmed:
-		f.reportNotFound(now)
+		// Nor is an open request. The fetch only waits for it, since a restart would reopen those that have failed.
+		if busyCount+f.search.CountSlow(settledAt) < placement.ReplicaCount {
+			f.reportNotFound(now)
+		}
 	case !f.restartAt.IsZero():
 		if now.After(f.restartAt) {
 			f.restartSearch()

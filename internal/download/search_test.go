@@ -73,3 +73,39 @@ func TestThrottledFetchFindsTheRelayOfTheLastHolder(t *testing.T) {
 	m.startFetch(request)
 	m.finishWithin(request.Timeout / 2)
 }
+
+// The voters deny an upload of the first release, which has no mark.
+func TestSlowHoldersOfAnUnmarkedChunkPreventNotFound(t *testing.T) {
+	for _, nonHolderCount := range []int{7, 15} {
+		for _, busyCount := range []int{0, 4} {
+			var holders []*modelNode
+			for range placement.ReplicaCount {
+				holders = append(holders, &modelNode{isHolder: true, uplinkRate: 10 * megabit, extraDelay: 6 * time.Second})
+			}
+			m := newModel(t, 50*megabit, append(newNonHolders(nonHolderCount), holders...)...)
+			m.isAbsent = true
+			for _, n := range m.nodes {
+				n.listContacts = listNoContacts
+			}
+			for _, n := range holders[:busyCount] {
+				n.reject, n.extraDelay = rejectAsBusy, 0
+			}
+			m.startFetch(m.addChunk(1000))
+			m.finishWithin(15 * time.Second)
+		}
+	}
+}
+
+func TestNotFoundAwaitsTheFailureOfAllButFourStoppedNodes(t *testing.T) {
+	for downCount, limit := range map[int]time.Duration{4: sessionTimeout / 2, 12: sessionTimeout * 3 / 2} {
+		m := newModel(t, 50*megabit, newNonHolders(30)...)
+		m.isAbsent = true
+		for _, n := range m.nodes[:downCount] {
+			n.isDown = true
+		}
+		f := m.startFetch(m.addChunk(1000))
+		if elapsed := m.runFor(time.Minute); !errors.Is(m.results[f].Err, ErrNotFound) || elapsed > limit {
+			t.Errorf("%d stopped nodes: error %v after %v, expected %v within %v", downCount, m.results[f].Err, elapsed, ErrNotFound, limit)
+		}
+	}
+}

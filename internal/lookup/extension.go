@@ -89,6 +89,20 @@ func (s *Search) CountEmptyAnswers() int {
 	return count
 }
 
+// CountSlow returns how many nodes have left the window because they were slow, and may still answer. It omits those of ListBusy.
+func (s *Search) CountSlow(now time.Time) int {
+	slowCount, answerCount := 0, 0
+	for _, c := range s.candidates {
+		if c.status == answered {
+			answerCount++
+		}
+		if answerCount < s.width && c.status == pending && now.After(c.slowAt) && !c.hasStayedBusy(now) {
+			slowCount++
+		}
+	}
+	return slowCount
+}
+
 // MayHaveSpilled reports whether most of the 20 closest nodes set spill bits, so that only farther ones may have records.
 func (s *Search) MayHaveSpilled() bool {
 	count := 0
