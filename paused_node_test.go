@@ -31,7 +31,7 @@ func TestReadThroughAPausedNodeKeepsToTheClientTimeout(t *testing.T) {
 	for range 10 {
 		lastResult = client.StartFetch(ctx, download.Request{Size: download.UnknownSize, Stream: 1})
 	}
-	if err := (<-lastResult).Err; !errors.Is(err, ErrTimeout) || ctx.Err() != nil {
-		t.Errorf("last fetch of a stream: error %v, expected ErrTimeout within the same 20 s", err)
+	if err := (<-lastResult).Err; !errors.Is(err, ErrTimeout) || !errors.Is(err, download.ErrNodeUnresponsive) || ctx.Err() != nil {
+		t.Errorf("last fetch of a stream: error %v, expected ErrTimeout and ErrNodeUnresponsive within the same 20 s", err)
 	}
 }

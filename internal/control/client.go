@@ -135,7 +135,7 @@ func (c *Client) watchNode(ctx context.Context, cancel context.CancelCauseFunc) 
 }
 
 func (c *Client) newStallError() error {
-	return fmt.Errorf("%w: the node in %s has stopped responding", download.ErrTimeout, c.dataDirectory)
+	return fmt.Errorf("%w: the node in %s %w", download.ErrTimeout, c.dataDirectory, download.ErrNodeUnresponsive)
 }
 
 func (c *Client) run(ctx context.Context, call call) ([]byte, error) {

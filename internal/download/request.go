@@ -23,6 +23,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrTimeout means that the chunk may exist, but no holder delivered it in time.
 	ErrTimeout = errors.New("timeout")
+	// ErrNodeUnresponsive accompanies ErrTimeout if the caller's local node, not a holder, has timed out.
+	ErrNodeUnresponsive = errors.New("has stopped responding")
 	// ErrWrongSize means that Request.Size contradicts the verified chunk.
 	ErrWrongSize = errors.New("wrong chunk size")
 )

@@ -103,15 +103,20 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 	}
 	result := <-results
 	isFinal := !isUnavailable(result.Err) && !errors.Is(result.Err, context.Canceled)
-	if isFinal {
+	isNodeUnresponsive := errors.Is(result.Err, download.ErrNodeUnresponsive)
+	if isFinal || isNodeUnresponsive {
 		cancel()
 	}
 	if result.Err != nil {
 		recovery.isDenied.Store(errors.Is(result.Err, download.ErrNotFound))
+		recovery.hasTimedOut.Store(errors.Is(result.Err, download.ErrTimeout))
 		f.failed.set()
 		f.markMissing()
 	}
 	recovering.Wait()
+	if isNodeUnresponsive { // Parity and the blocklist come from the same node, and would each take another timeout.
+		return result
+	}
 	if isUnavailable(result.Err) || recovered != nil {
 		// The takedown may have arrived during the fetch.
 		if err := r.checkBlocklist(context.WithoutCancel(ctx), f.isWithheld, f.link.CID, ""); err != nil {

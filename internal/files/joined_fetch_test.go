@@ -174,11 +174,9 @@ func TestDownloadAfterAnOutageFetchesEachChunkOnce(t *testing.T) {
 		}
 		store.BlockCount.Store(0)
 		must(GetPath(t.Context(), store, cid, filepath.Join(t.TempDir(), "output"), GetOptions{}))
-		var violation error
 		if size := store.BlockCount.Load() * chunk.BlockSize; 2*size > 3*int64(len(data)) {
-			violation = fmt.Errorf("fetched %d bytes for %d", size, len(data))
+			t.Errorf("fetched %d bytes for %d", size, len(data))
 		}
-		knownbug.ExpectFailure(t, "F238", violation)
 	})
 }
 
@@ -205,12 +203,11 @@ func TestDownloadWaitsOnceForAPausedNode(t *testing.T) {
 			}
 			receive(ctx, time.After(download.DefaultTimeout))
 			store.isPaused.Store(true)
-			return download.ErrTimeout
+			return fmt.Errorf("%w: %w", download.ErrTimeout, download.ErrNodeUnresponsive)
 		}
-		var violation error
-		if _, err := GetPath(t.Context(), store, tree.cid, filepath.Join(t.TempDir(), "output"), GetOptions{}); time.Since(startTime) >= 2*download.DefaultTimeout {
-			violation = fmt.Errorf("failed only after %v: %w", time.Since(startTime), err)
+		_, err := GetPath(t.Context(), store, tree.cid, filepath.Join(t.TempDir(), "output"), GetOptions{})
+		if !errors.Is(err, download.ErrTimeout) || time.Since(startTime) > download.DefaultTimeout {
+			t.Errorf("got %v after %v, expected ErrTimeout after %v", err, time.Since(startTime), download.DefaultTimeout)
 		}
-		knownbug.ExpectFailure(t, "F258", violation)
 	})
 }

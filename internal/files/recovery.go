@@ -34,7 +34,9 @@ type recovery struct {
 	fetch
 	// isDenied means that the chunk was never saved, or that the network has given it up.
 	isDenied atomic.Bool
-	hasGroup bool
+	// hasTimedOut means that the fetch has ended with download.ErrTimeout.
+	hasTimedOut atomic.Bool
+	hasGroup    bool
 	// partial, unless it is zero, has the verified blocks that reconstructBlocks has obtained.
 	partial sparseExtent
 	// isInDoubt means that the latest search has met a failure that can have hidden a group.
@@ -157,8 +159,11 @@ func (c *recovery) reconstructBlocks(ctx context.Context, groups []parity.Group)
 	if isTracked {
 		c.partial.copyFrom(received)
 	}
+	p := c.resolver.newPartialReconstruction(ctx, c.extent, groups, c.output)
+	// If the group's metadata is available after a timeout, an outage may have ended for the chunk's holders too.
+	needsRefetch := c.hasTimedOut.Load() && p.hashes != nil
 	// A resumed fetch does not report the blocks that it reuses.
-	c.resolver.newPartialReconstruction(ctx, c.extent, groups, c.output).fillBlocks(ctx, c.partial, isTracked && !c.request.IsResumed)
+	p.fillBlocks(ctx, c.partial, isTracked && !c.request.IsResumed && !needsRefetch)
 	if !c.partial.isComplete() {
 		return nil
 	}
