@@ -11,7 +11,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/placement"
 )
@@ -91,9 +90,8 @@ func (t *Table) FillGaps(region keyspace.Set, copyRecords func() bool) bool {
 func (t *Table) recordRefusals(groups []Group) {
 	var keys []chunk.Key
 	for _, group := range groups {
-		isPublished := len(group.Authorization) > 0 || t.IsAuthorized(identity.PublicKey{})
 		holderCount := len(t.Find(group.Key).Holders)
-		if isPublished && holderCount == 0 || holderCount < placement.ReplicaCount && len(group.Records) <= protectedPerKey {
+		if holderCount == 0 || holderCount < placement.ReplicaCount && holderCount+len(group.Records) <= MaxRecordsPerKey {
 			keys = append(keys, group.Key)
 		}
 	}

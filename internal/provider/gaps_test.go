@@ -21,7 +21,7 @@ func assertGap(t *testing.T, table *Table, keyIndex int, expected bool) {
 func TestMadeUpRecordsCauseNoGap(t *testing.T) {
 	table := openTable(t, Config{Limit: 20})
 	mergeAll(t, table, []Group{makeGroup(0, 0, 5), makeGroup(1, 0, 3)})
-	for index, group := range []Group{makeGroup(0, 10, 32), makeGroup(1, 10, 32), removeAuthorization(makeGroup(2, 10, 11))} {
+	for index, group := range []Group{makeGroup(0, 10, 32), makeGroup(1, 10, 32)} {
 		assertFull(t, table.Add(group))
 		assertGap(t, table, index, false)
 	}
@@ -83,6 +83,8 @@ func TestRefusedRecordsOfTheFirstReleaseCauseAGap(t *testing.T) {
 	table := openTable(t, Config{Limit: 19})
 	mergeAll(t, table, []Group{removeAuthorization(makeGroup(0, 0, 5))})
 	assertFull(t, table.Add(removeAuthorization(makeGroup(1, 0, 5))))
+	assertFull(t, table.Add(removeAuthorization(makeGroup(2, 10, protectedPerKey+1)))) // Repairs add holders.
 	assertGap(t, table, 0, false)
 	assertGap(t, table, 1, true)
+	assertGap(t, table, 2, true)
 }
