@@ -114,6 +114,14 @@ func (a archive) drainNodes(members []*nodetest.Member) {
 	}
 }
 
+func (a archive) cancelDrains(members []*nodetest.Member) {
+	for _, member := range members {
+		if err := member.CancelDrain(a.t.Context()); err != nil {
+			a.t.Fatal(err)
+		}
+	}
+}
+
 func (a archive) stopNodes(members []*nodetest.Member) {
 	for _, member := range members {
 		if err := member.Close(); err != nil {
@@ -178,12 +186,23 @@ func TestListingIsCompleteAfterNeighborsOfDrainedTablesHaveRestarted(t *testing.
 func TestTablesCountAsOfflineAfterACanceledDrain(t *testing.T) {
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
 		a.drainNodes(homeNodes[:5])
-		for _, member := range homeNodes[:5] {
-			if err := member.CancelDrain(a.t.Context()); err != nil {
-				a.t.Fatal(err)
-			}
-		}
+		a.cancelDrains(homeNodes[:5])
 		time.Sleep(10 * time.Second)
+		if a.stopNodes(homeNodes); !a.hasOfflineTables() {
+			a.t.Error("expected offline tables")
+		}
+	})
+}
+
+func TestTablesCountAsOfflineAfterADrainThatWasCanceledInAPartition(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
+		a.drainNodes(homeNodes)
+		time.Sleep(time.Minute)
+		setCutOff(homeNodes, true)
+		a.cancelDrains(homeNodes)
+		time.Sleep(7 * time.Second) // The retractions time out. A longer partition would raise the sequence numbers.
+		setCutOff(homeNodes, false)
+		time.Sleep(2 * time.Minute)
 		if a.stopNodes(homeNodes); !a.hasOfflineTables() {
 			a.t.Error("expected offline tables")
 		}

@@ -145,8 +145,10 @@ func (s *Service) updateHandoverAnnouncement(ctx context.Context) {
 	record, _ := s.Endpoint.Self.GetRecord()
 	switch sequence, isLeaving := s.handoverSequence.Load(), s.isLeaving.Load(); {
 	case !isLeaving && sequence != 0:
-		s.announcements = nil
+		s.announcements, s.retractions = nil, announcementSchedule{}
 		s.announceHandover(ctx, false)
+	case !isLeaving && s.retractions != nil: // A neighbor that misses the retraction would not count an outage.
+		s.sendHandoverSequence(ctx, s.retractions.takeDue(s.Endpoint.Table, s.listNeighbors()), 0)
 	case isLeaving && sequence != record.Sequence && s.Store.IsDrained():
 		s.announceHandover(ctx, true)
 	case isLeaving && sequence == record.Sequence:

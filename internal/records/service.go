@@ -54,8 +54,8 @@ type Service struct {
 	isLeaving               atomic.Bool
 	// handoverSequence is the sequence number of the node's record when it announced its handover, or 0.
 	handoverSequence atomic.Uint64
-	// announcements is owned by updateHandoverAnnouncement.
-	announcements announcementSchedule
+	// updateHandoverAnnouncement owns both schedules. retractions is nil until a drain is canceled.
+	announcements, retractions announcementSchedule
 	// legacyLeaveTime is when a legacy node last said that it is leaving, or nil.
 	legacyLeaveTime atomic.Pointer[time.Time]
 	// hasFullNeighbors tells runHandover that a sample of the closest tables was all full.
