@@ -163,6 +163,13 @@ func (d *departureTracker) listMassDepartures(target identity.NodeID) departureT
 	return selected
 }
 
+// ListDepartures returns the nodes of mass departures that the routing table lacks. isKnown is false until
+// a neighbor has reported.
+func (s *Service) ListDepartures() (ids []identity.NodeID, isKnown bool) {
+	isKnown = s.departures.hasMergedReports.Load()
+	return slices.Collect(maps.Keys(s.departures.listDepartures())), isKnown
+}
+
 func (s *Service) getDeparturesPath() string { return filepath.Join(s.Directory, "departures.bin") }
 
 // loadDepartures treats an unreadable file as empty, which is the state of a new node.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -65,10 +66,16 @@ func (n *Node) createRecords() {
 		Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer, Table: n.providers, Store: n.store,
 		LegacyPath: n.getPath(ProvidersFileName), IsJoined: func() bool { return n.membership.IsJoined() },
 		GetAbsence: n.getHolderAbsence, AbsenceTimeout: settings.AbsenceTimeout, AuditInterval: settings.AuditInterval,
+		AreVotersReachable: n.areVotersReachable, ListDepartures: func() ([]identity.NodeID, bool) { return n.catalog.ListDepartures() },
 		Random: config.newRandom("records"), Logger: config.Logger,
 	})
 	n.addWorker(n.records.Run)
 	n.addProblemSource(n.listRecordProblems)
+}
+
+func (n *Node) areVotersReachable(ctx context.Context) bool {
+	unresponsiveCount, err := n.voters.CountUnresponsiveQuorum(ctx, chunk.Key(n.endpoint.Self.ID))
+	return err == nil && unresponsiveCount == 0
 }
 
 func (n *Node) listRecordProblems() []Problem {

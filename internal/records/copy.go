@@ -28,6 +28,8 @@ const (
 	sourceCount = 3
 	// antiEntropyInterval is how often the node compares its records with those of one random neighbor.
 	antiEntropyInterval = time.Minute
+	// voterProbeTimeout bounds a call of AreVotersReachable, which delays the copier.
+	voterProbeTimeout = 5 * time.Second
 )
 
 func (s *Service) getCopied() keyspace.Set {
@@ -218,9 +220,18 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 // accepted a spilled record. Unresponsive nodes count, because in a partition only they have the record.
 func (s *Service) hasMergedSpillTargets(position uint64, merged map[identity.NodeID]*neighbor) bool {
 	target := identity.NodeID(keyspace.Range{First: position}.GetFirstKey())
-	mergedCount, missingCount := 0, 0
+	ids, isKnown := s.ListDepartures()
+	if !isKnown {
+		return false
+	}
 	for _, contact := range s.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: lookup.MaxWidth, IncludeUnresponsive: true}) {
-		if source := merged[contact.ID]; source == nil {
+		ids = append(ids, contact.ID)
+	}
+	slices.SortFunc(ids, func(a, b identity.NodeID) int { return routing.CompareDistance(target, a, b) })
+	ids = slices.Compact(ids)
+	mergedCount, missingCount := 0, 0
+	for _, id := range ids[:min(len(ids), lookup.MaxWidth)] {
+		if source := merged[id]; source == nil {
 			missingCount++
 		} else if !source.Full && len(source.GapSpan) == 0 {
 			mergedCount++
@@ -235,8 +246,13 @@ func (s *Service) hasMergedSpillTargets(position uint64, merged map[identity.Nod
 // findSpillTargets returns the nodes to which records of region may have spilled. It needs a lookup,
 // because the routing table of a new node has few of them.
 func (s *Service) findSpillTargets(ctx context.Context, meter *trafficMeter, region keyspace.Set) []wire.Contact {
+	// A node that started in a partition knows no unreachable node, except for the voters. They go first,
+	// because a partition that ends between the two steps would otherwise pass both.
+	probeContext, cancel := context.WithTimeout(ctx, voterProbeTimeout+s.Endpoint.GetTimeoutMargin())
+	defer cancel()
+	isPartitioned := !s.AreVotersReachable(probeContext)
 	neighborhood, err := s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, lookup.MaxWidth)
-	if err != nil {
+	if err != nil || isPartitioned {
 		s.Table.AddGaps(region)
 	}
 	meter.byteCount.Add(int64(len(neighborhood.Closest)) * lookupBytesPerNode)

@@ -10,7 +10,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/diskem"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -131,13 +130,40 @@ func TestGapOutlivesAnOutageOfTheSpillTargets(t *testing.T) {
 			n.Start(member)
 		}
 		time.Sleep(5 * time.Minute)
-		var violation error
-		for _, member := range closest {
-			if endsListing, _ := n.fetchClaims(member); endsListing {
-				violation = errors.New("a restarted table claims to be complete")
-			}
+		n.assertNoFalseClaims(closest)
+	})
+}
+
+// addHomeNodes starts count nodes whose IDs share exactly commonBitCount leading bits with gapKey.
+func (n *network) addHomeNodes(count, commonBitCount int) (added []*nodetest.Member) {
+	for range count {
+		member := n.CreateMember(n.makeOptions(node.Config{DataDirectory: n.t.TempDir()}))
+		for routing.CountCommonBits(identity.NodeID(gapKey), member.Key.Public().ID()) != commonBitCount {
+			member.Key = identity.NewKeyPair([32]byte(n.MakeData(32)))
 		}
-		knownbug.ExpectFailure(n.t, "F266", violation)
+		added = append(added, member)
+	}
+	n.restartNodes(added...)
+	return added
+}
+
+func TestGapOutlivesARestartWhileOnlyTheSpillTargetsAreOffline(t *testing.T) {
+	configureVoter := func(_ int, options *nodetest.Options) {
+		options.Config.Version, options.Config.AlwaysOn = wire.LatestVersion, true
+	}
+	runNetwork(t, 16, configureVoter, func(n *network) {
+		closest, spillTargets := n.addHomeNodes(routing.NeighborhoodSize, 10), n.addHomeNodes(routing.NeighborhoodSize, 9)
+		time.Sleep(2 * time.Minute)
+		n.setDisksFull(closest, true)
+		n.announceKey(gapKey, closest, false)
+		n.announceKey(gapKey, spillTargets, true)
+		n.stopNodes(spillTargets...)
+		time.Sleep(time.Minute)
+		for _, member := range closest {
+			n.Start(member)
+		}
+		time.Sleep(3 * time.Minute)
+		n.assertNoFalseClaims(closest)
 	})
 }
 
