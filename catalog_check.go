@@ -222,7 +222,7 @@ func (k *catalogChecker) checkEntry(ctx context.Context, entry CatalogEntry) (*e
 		isLost = errors.Is(err, ErrTimeout) && result.UnreadableFileCount > 0
 	} else if errors.Is(err, ErrTimeout) {
 		health, checkErr := k.client.backend.CheckChunk(ctx, entry.CID.Key)
-		isLost = checkErr == nil && health.CountHolders(repair.Verified)+health.CountHolders(repair.Busy) == 0
+		isLost = checkErr == nil && health.CountHolders(repair.Verified, repair.Unverified, repair.Busy) == 0
 	}
 	switch {
 	case errors.Is(err, ErrBlocked):

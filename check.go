@@ -64,11 +64,15 @@ type ChunkHealth struct {
 // IsShort reports whether fewer than [ReplicaCount] holders proved that they have the chunk.
 func (h ChunkHealth) IsShort() bool { return h.LiveReplicas < ReplicaCount }
 
+func (h ChunkHealth) hasHolder(statuses ...repair.HolderStatus) bool {
+	return slices.ContainsFunc(h.Holders, func(holder Holder) bool { return slices.Contains(statuses, repair.HolderStatus(holder.Status)) })
+}
+
 // Holder is a node that has signed for a chunk.
 type Holder struct {
 	// NodeID is in hexadecimal.
 	NodeID string `json:"node_id"`
-	// Status is "verified", "busy", "unreachable", "damaged" or "missing".
+	// Status is "verified", "unverified", "busy", "unreachable", "damaged" or "missing".
 	Status string `json:"status"`
 }
 
@@ -80,6 +84,9 @@ type CheckResult struct {
 	ShortCount       int `json:"short_count"`
 	UnavailableCount int `json:"unavailable_count"`
 	RepairedCount    int `json:"repaired_count"`
+	// UnverifiedCount is the part of UnavailableCount that has an "unverified" holder. Such a chunk is not known
+	// to be lost or intact. The margins assume that it is intact, so they are upper bounds unless this is 0.
+	UnverifiedCount int `json:"unverified_count"`
 	// ConcentratedCount is the number of chunks for which [ChunkHealth.IsConcentrated] is true.
 	ConcentratedCount int `json:"concentrated_count"`
 	// MinLiveReplicas is the lowest count of any chunk.
@@ -150,7 +157,7 @@ func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (f
 	if err != nil {
 		return files.ChunkState{}, cmp.Or(context.Cause(ctx), err)
 	}
-	if k.options.Repair && health.LiveReplicas == 0 {
+	if k.options.Repair && !health.hasHolder(repair.Verified, repair.Unverified) {
 		health = k.restoreChunk(ctx, audited, health)
 	}
 	k.mutex.Lock()
@@ -165,10 +172,10 @@ func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (f
 	if report != nil {
 		report(health)
 	}
-	isUnproved := func(holder Holder) bool {
-		return holder.Status == string(repair.Damaged) || holder.Status == string(repair.Busy)
-	}
-	return files.ChunkState{IsAvailable: health.LiveReplicas > 0, Size: health.size, HasUnprovedReplica: slices.ContainsFunc(health.Holders, isUnproved)}, nil
+	// The audit must not fetch an unverified replica: the first release deletes one when a read meets damage.
+	return files.ChunkState{
+		IsAvailable: health.hasHolder(repair.Verified, repair.Unverified), Size: health.size, HasUnprovedReplica: health.hasHolder(repair.Damaged, repair.Busy),
+	}, nil
 }
 
 func (k *checker) restoreChunk(ctx context.Context, audited files.AuditedChunk, lost ChunkHealth) ChunkHealth {
@@ -277,6 +284,9 @@ func (r *CheckResult) add(health ChunkHealth) {
 	}
 	if health.LiveReplicas == 0 {
 		r.UnavailableCount++
+		if health.hasHolder(repair.Unverified) {
+			r.UnverifiedCount++
+		}
 	}
 	if health.IsConcentrated {
 		r.ConcentratedCount++

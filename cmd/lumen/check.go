@@ -138,7 +138,7 @@ func printParityNotes(c *console, result lumen.CheckResult) {
 	if result.ParityErr != nil {
 		c.printNote("Some parity could not be added: %v", result.ParityErr)
 	}
-	if result.FileCount > 0 {
+	if result.FileCount > 0 && (result.UnverifiedCount == 0 || result.MinMargin < 0) {
 		c.printNote("Weakest of %d files: %s.", result.FileCount, describeMargin(result.MinMargin))
 	}
 }
@@ -148,6 +148,9 @@ func (cmd *checkCommand) describeFaults(result lumen.CheckResult) string {
 	if result.ShortCount > 0 {
 		faults = append(faults, fmt.Sprintf("%d of %d chunks have fewer than %d live replicas, and %d have none",
 			result.ShortCount, result.ChunkCount, lumen.ReplicaCount, result.UnavailableCount))
+	}
+	if result.UnverifiedCount > 0 {
+		faults = append(faults, fmt.Sprintf("%d of those have unverified replicas on an earlier release, so it is unknown whether their files are readable", result.UnverifiedCount))
 	}
 	if result.ConcentratedCount > 0 {
 		faults = append(faults, fmt.Sprintf("%d of %d chunks have their replicas on too few hosts or subnets", result.ConcentratedCount, result.ChunkCount))

@@ -70,12 +70,18 @@ func describeReplicaCounts(health lumen.NetworkHealth) [][2]string {
 	for _, chunkCount := range health.ChunksByLiveReplicas {
 		sampleSize += chunkCount
 	}
+	for _, chunkCount := range health.UnverifiedChunksByReplicas {
+		sampleSize += chunkCount
+	}
 	rows := [][2]string{{"Chunks", fmt.Sprintf("%d sampled", sampleSize)}}
 	addShare := func(description string, chunkCount int) {
 		rows = append(rows, [2]string{"", fmt.Sprintf("%s: %d (%.1f%%)", description, chunkCount, 100*float64(chunkCount)/float64(sampleSize))})
 	}
 	for _, replicaCount := range slices.Sorted(maps.Keys(health.ChunksByLiveReplicas)) {
 		addShare(fmt.Sprintf("With %d live replicas", replicaCount), health.ChunksByLiveReplicas[replicaCount])
+	}
+	for _, replicaCount := range slices.Sorted(maps.Keys(health.UnverifiedChunksByReplicas)) {
+		addShare(fmt.Sprintf("With at most %d, some unverified on an earlier release", replicaCount), health.UnverifiedChunksByReplicas[replicaCount])
 	}
 	if health.UncheckedChunkCount > 0 {
 		addShare("Not checked in time", health.UncheckedChunkCount)

@@ -25,7 +25,7 @@ type AuditedChunk struct {
 
 // ChunkState is what the holders of an AuditedChunk have shown.
 type ChunkState struct {
-	// IsAvailable means that a holder has proved its replica, and Size is what such a holder claims, or 0.
+	// IsAvailable means that a holder serves its replica without known damage, and Size is what such a holder claims, or 0.
 	IsAvailable bool
 	Size        int
 	// HasUnprovedReplica means that a holder is busy or damaged. Unless IsAvailable, a fetch decides which blocks are readable.

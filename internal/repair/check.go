@@ -33,9 +33,19 @@ var userGoal = placement.Goal{Count: placement.ReplicaCount, Spreads: true}
 // surveyFunc finds and examines the holders of key.
 type surveyFunc func(ctx context.Context, key chunk.Key) (*survey, error)
 
-// sampleHolders is a surveyFunc that transfers one block from each holder, whatever its release.
+// sampleHolders is a surveyFunc that transfers one block from each holder. One that has not confirmed a read of its
+// replica is Unverified, unless that block is the whole chunk.
 func (s *Service) sampleHolders(ctx context.Context, key chunk.Key) (*survey, error) {
-	return s.surveyChunk(ctx, key, fullDepth)
+	v, err := s.surveyChunk(ctx, key, fullDepth)
+	if err != nil {
+		return nil, err
+	}
+	for index, holder := range v.holders {
+		if holder.status == Verified && holder.unconfirmedSize > 0 && (holder.unconfirmedSize > chunk.BlockSize || holder.isWithheld) {
+			v.holders[index].status = Unverified
+		}
+	}
+	return v, nil
 }
 
 // CheckChunk finds the holders of key and has each prove that it has all of the chunk. An error means that
@@ -45,7 +55,6 @@ func (s *Service) CheckChunk(ctx context.Context, key chunk.Key) (Health, error)
 }
 
 // SampleChunk is CheckChunk for background work, which must not transfer replicas outside the repair rate.
-// A holder of an earlier release is Verified by one block.
 func (s *Service) SampleChunk(ctx context.Context, key chunk.Key) (Health, error) {
 	return measureHealth(ctx, key, s.sampleHolders)
 }
@@ -78,7 +87,7 @@ func (v *survey) getHealth() Health {
 		if holder.isRecorded || holder.status != Unreachable && holder.status != Missing {
 			health.Holders = append(health.Holders, Holder{ID: holder.contact.ID, Status: holder.status})
 		}
-		if holder.status == Verified {
+		if holder.status == Verified || holder.status == Unverified && health.Size == 0 {
 			health.Size = holder.size
 		}
 	}
@@ -92,9 +101,10 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 	return s.restoreHealth(ctx, key, s.newChunkVerifier().verifyHolders)
 }
 
-// ReplaceDamagedReplica is RepairChunk with the surveys of SampleChunk, for a holder that cannot copy key itself.
+// ReplaceDamagedReplica is RepairChunk for a holder that cannot copy key itself. Like the holder that makes the
+// copies, it counts a replica of an earlier release by one block.
 func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) error {
-	_, err := s.restoreHealth(ctx, key, s.sampleHolders)
+	_, err := s.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (*survey, error) { return s.surveyChunk(ctx, key, fullDepth) })
 	return err
 }
 
@@ -116,6 +126,9 @@ func (s *Service) restoreHealth(ctx context.Context, key chunk.Key, surveyHolder
 			v, err = s.requestRepair(ctx, v, sources[attempt%len(sources)], surveyHolders)
 		case health.IsConcentrated:
 			return health, fmt.Errorf("%w %s: no node on another host or subnet took a replica", ErrUnrepairable, key)
+		case health.CountHolders(Unverified) > 0:
+			return health, fmt.Errorf("%w %s: %d of %d replicas are verified, and %d on an earlier release are unverified",
+				ErrUnrepairable, key, health.CountHolders(Verified), userGoal.Count, health.CountHolders(Unverified))
 		default:
 			return health, fmt.Errorf("%w %s: %d of %d replicas are reachable", ErrUnrepairable, key, health.CountHolders(Verified), userGoal.Count)
 		}

@@ -41,9 +41,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 	defer cancel()
 	hasAnswered := false
 	s.router.TryRoutes(routeCtx, holder.contact, depth > claimDepth, func(route wire.Contact) bool {
-		queryTime := time.Now()
 		holding, err := s.queryHolder(routeCtx, route, &wire.Repair{Query: &key, Verify: depth == fullDepth})
-		isAnswerLate := time.Since(queryTime) >= verifyTimeout
 		_, isBusy := rpc.GetRetryAfter(err)
 		switch {
 		case err != nil && !rpc.IsAnsweredBy(route, err):
@@ -52,7 +50,6 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 			holder.status = Busy
 		case err == nil:
 			holder.examination = s.examineReplica(ctx, route, key, holding, depth)
-			holder.isAnswerLate = isAnswerLate
 			// The first release is busy for as long as its disk hangs, which only its probes show.
 			if holding == nil && holder.status == Busy && depth < fullDepth && s.presence.isAbsent(route.Key) {
 				holder.status = Unreachable

@@ -38,6 +38,8 @@ type Dependencies struct {
 	ConfirmTakedown func(ctx context.Context, holder wire.Contact, key chunk.Key) bool
 	// IsBlockTakenDown reports whether holders withhold the block from byte start to byte end.
 	IsBlockTakenDown func(key chunk.Key, start, end int) bool
+	// FindRecordedAuthorization returns the authorization in the provider records of key, or nil.
+	FindRecordedAuthorization func(ctx context.Context, key chunk.Key) (identity.Authorization, error)
 
 	// A client has a nil Store, and needs none of the rest.
 	Store    *store.Store

@@ -36,8 +36,6 @@ type examination struct {
 	// unconfirmedSize is the size of a replica whose holder has not confirmed a read of all of it, or else 0.
 	unconfirmedSize int
 	isFirstRelease  bool
-	// isAnswerLate means that the query took verifyTimeout, after which the second release answers without a read.
-	isAnswerLate bool
 	// hasDenied means that the node says it has no replica, so that it can take one.
 	hasDenied bool
 	coholders wire.Contacts
@@ -124,7 +122,7 @@ func (v *survey) listContacts(statuses ...HolderStatus) (contacts []wire.Contact
 // listSources returns the holders that can copy the chunk.
 func (v *survey) listSources() (contacts []wire.Contact) {
 	for _, holder := range v.holders {
-		if holder.status == Verified || holder.isWithheld {
+		if holder.status == Verified || holder.status == Unverified || holder.isWithheld {
 			contacts = append(contacts, holder.contact)
 		}
 	}

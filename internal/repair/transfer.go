@@ -73,7 +73,7 @@ func (c *chunkVerifier) verifyHolders(ctx context.Context, key chunk.Key) (*surv
 
 // transferSafely reports whether every status is final. The first release deletes a replica when a read meets damage,
 // and with it blocks that no other holder may have. Its replicas are therefore transferred only after one replica has
-// proved intact, and one of them can supply that proof only while 5 remain.
+// proved intact, and one of them can supply that proof only while 5 remain. The others stay Unverified.
 func (c *chunkVerifier) transferSafely(ctx context.Context, v *survey, startTime time.Time) (isFinal bool) {
 	var immediate, deferred []*surveyedHolder
 	for index, holder := range v.holders {
@@ -119,8 +119,8 @@ func (c *chunkVerifier) needsTransfer(holder surveyedHolder, startTime time.Time
 	switch {
 	case holder.unconfirmedSize == 0:
 		return false
-	case holder.status == Verified:
-		return holder.unconfirmedSize > chunk.BlockSize || holder.isWithheld
+	case holder.status == Unverified:
+		return true
 	case holder.status == Busy:
 		return c.transfers[holder.contact.ID] != nil || isSetAfter(&c.getTransferQueue(holder.contact.ID).progressTime, startTime)
 	}
@@ -136,6 +136,8 @@ type replicaTransfer struct {
 	// nextBlock is the index of the first block that is neither verified nor taken down.
 	nextBlock           int
 	stalledAttemptCount int
+	// hasSkippedBlocks means that a takedown withholds some blocks, and that no receipt covers them yet.
+	hasSkippedBlocks bool
 }
 
 func (t *replicaTransfer) isComplete() bool { return t.nextBlock >= chunk.CountBlocks(t.size) }
@@ -145,6 +147,9 @@ func (t *replicaTransfer) updateHolder(ctx context.Context, holder *surveyedHold
 	firstBlock := t.nextBlock
 	result := t.readRemainingBlocks(ctx, *holder)
 	holder.status, holder.size = result.status, t.size
+	if result.status == Verified && t.hasSkippedBlocks {
+		holder.status = t.requestReceipt(ctx, holder.contact)
+	}
 	holder.isWithheld = holder.isWithheld || result.isWithheld
 	isStalled := result.status == Busy || result.status == Unreachable && !result.isWithheld
 	isRelayedDenial := result.hasDenied && holder.contact.Via != nil
@@ -189,8 +194,6 @@ func (t *replicaTransfer) readRemainingBlocks(ctx context.Context, holder survey
 			blockCount = max(min(int(targetCount), 4*blockCount, wire.MaxRangeBlocks), 1)
 		case blockCount > 1:
 			blockCount = 1 // The range can begin with blocks that the holder serves.
-		case holder.isAnswerLate:
-			return examination{status: Busy} // Only the holder's own read covers withheld blocks.
 		default:
 			t.skipWithheldBlocks()
 		}
@@ -198,8 +201,30 @@ func (t *replicaTransfer) readRemainingBlocks(ctx context.Context, holder survey
 	return examination{status: Verified}
 }
 
+// requestReceipt covers withheld blocks. The second release answers a query without a read if it is overloaded, but
+// signs for a STORE without a body only after it has verified its whole replica.
+func (t *replicaTransfer) requestReceipt(ctx context.Context, route wire.Contact) HolderStatus {
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	var data wire.Data
+	// A holder sends its authorization only with a body, and a chunk of one block has no hashes.
+	_, err := t.callWhileBusy(ctx, route, &wire.Get{Key: t.key, Authorization: true, Hashes: true}, &data, chunk.GetHashesSize(t.size))
+	if err == nil && data.Authorization == nil {
+		data.Authorization, err = t.FindRecordedAuthorization(ctx, t.key)
+	}
+	if err == nil {
+		_, err = t.callWhileBusy(ctx, route, &wire.Store{Key: t.key, Authorization: data.Authorization, IsRepair: true}, new(wire.Receipt), 0)
+	}
+	if err != nil {
+		return Unverified
+	}
+	t.hasSkippedBlocks = false
+	return Verified
+}
+
 // skipWithheldBlocks advances nextBlock past a rejected block, and the following ones that are taken down.
 func (t *replicaTransfer) skipWithheldBlocks() {
+	t.hasSkippedBlocks = true
 	for t.nextBlock++; !t.isComplete(); t.nextBlock++ {
 		if start := t.nextBlock * chunk.BlockSize; !t.IsBlockTakenDown(t.key, start, min(start+chunk.BlockSize, t.size)) {
 			return

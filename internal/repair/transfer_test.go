@@ -3,6 +3,7 @@ package repair_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -24,12 +25,16 @@ import (
 
 const legacyReplicaSize = 40*chunk.BlockSize + 100
 
-// legacyHolder emulates a holder of an earlier release that never reads its replica, and shortens ranges to 3 blocks.
+// legacyHolder emulates a holder of an earlier release that reads its replica for no query, and shortens ranges to 3 blocks.
 type legacyHolder struct {
 	release    int
 	queryDelay time.Duration
+	// isOverloaded makes it reject a STORE, for which it would read its replica.
+	isOverloaded bool
 	// confirmsRead makes it dishonest.
 	confirmsRead bool
+	// forwardsGets makes it serve the blocks of another holder, in place of its own.
+	forwardsGets bool
 	// filterGet, if set, returns the rejection of a request for the blocks from firstBlock up to endBlock, or nil.
 	filterGet func(firstBlock, endBlock int) wire.Message
 	// corruptOffset, if not 0, is the offset of a byte that it serves inverted.
@@ -63,9 +68,20 @@ func (n *network) replaceSigner(h *legacyHolder, data []byte, signer, checkingNo
 	n.t.Cleanup(func() { _ = endpoint.Close() })
 	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
 	rpc.Handle(endpoint, h.handleRepair)
-	rpc.Handle(endpoint, func(request *rpc.Request, get *wire.Get) { h.handleGet(request, get, data, hashes) })
-	endpoint.Serve()
+	rpc.Handle(endpoint, h.handleStore)
 	checker := wire.Contact{ID: h.checker.Key.Public().ID(), Key: h.checker.Key.Public(), Address: h.checker.GetAddress()}
+	rpc.Handle(endpoint, func(request *rpc.Request, get *wire.Get) {
+		if !h.forwardsGets {
+			h.handleGet(request, get, data, hashes)
+			return
+		}
+		request.Go(func() {
+			var header wire.Data
+			response, _ := endpoint.CallWithBody(request.Context(), checker, wire.Encode(get), &header, get.GetMaxBodySize())
+			request.Send(wire.EncodeWithBody(&header, response.Body, transport.ClassRead))
+		})
+	})
+	endpoint.Serve()
 	requireSuccess(n.t, endpoint.Call(n.t.Context(), checker, &wire.Ping{}, new(wire.Pong)))
 }
 
@@ -81,6 +97,17 @@ func (h *legacyHolder) handleRepair(request *rpc.Request, message *wire.Repair) 
 		time.Sleep(h.queryDelay)
 		request.Reply(&wire.Holding{HasReplica: true, Size: legacyReplicaSize, IsRead: h.confirmsRead})
 	})
+}
+
+func (h *legacyHolder) handleStore(request *rpc.Request, _ *wire.Store) {
+	switch {
+	case h.isOverloaded:
+		request.Reply(wire.NewBusy(time.Second))
+	case h.corruptOffset > 0 && !h.confirmsRead:
+		request.Reply(&wire.Reject{Reason: wire.ReasonInvalid})
+	default:
+		request.Reply(&wire.Receipt{})
+	}
 }
 
 func (h *legacyHolder) handleGet(request *rpc.Request, get *wire.Get, data, hashes []byte) {
@@ -136,7 +163,7 @@ func TestCheckDoesNotReadAllOfALastReplicaOfTheFirstRelease(t *testing.T) {
 		for _, member := range n.Nodes {
 			requireSuccess(n.t, os.RemoveAll(findChunkPath(member, holder.key)))
 		}
-		n.assertHolderStatus(holder, repair.Verified)
+		n.assertHolderStatus(holder, repair.Unverified)
 		if byteCount := holder.servedBytes.Load(); byteCount > chunk.BlockSize {
 			n.t.Errorf("the holder served %d bytes, expected one block", byteCount)
 		}
@@ -148,18 +175,37 @@ func TestCheckDoesNotReadAllOfALastReplicaOfTheFirstRelease(t *testing.T) {
 	})
 }
 
+func TestNetworkSurveyCountsNoUnreadReplicaAsLive(t *testing.T) {
+	for release := 1; release <= 2; release++ {
+		t.Run(fmt.Sprint("release=", release), func(t *testing.T) {
+			runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+				holder := &legacyHolder{release: release}
+				n.startLegacyHolder(holder)
+				report, err := holder.checker.SurveyNetwork(n.t.Context())
+				if err != nil || len(report.ChunksByLiveReplicas) > 0 || !maps.Equal(report.UnverifiedChunksByReplicas, map[int]int{5: 1}) {
+					n.t.Errorf("got %+v, %v; expected one unverified chunk with 5 replicas", report, err)
+				}
+			})
+		})
+	}
+}
+
 func TestFalseConfirmationOfAReadIsDetected(t *testing.T) {
-	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
-		holder := &legacyHolder{confirmsRead: true, corruptOffset: 1}
-		n.startLegacyHolder(holder)
-		var violation error
-		for attempt := 0; attempt < 60 && violation == nil; attempt++ {
-			if health, _ := holder.checker.CheckChunk(n.t.Context(), holder.key); slices.Contains(health.Holders, repair.Holder{ID: holder.id, Status: repair.Verified}) {
-				violation = errors.New("a damaged replica is verified")
-			}
-		}
-		knownbug.ExpectFailure(n.t, "K16", violation)
-	})
+	for _, forwardsGets := range []bool{false, true} {
+		t.Run(fmt.Sprint("forwardsGets=", forwardsGets), func(t *testing.T) {
+			runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+				holder := &legacyHolder{confirmsRead: true, corruptOffset: 1, forwardsGets: forwardsGets}
+				n.startLegacyHolder(holder)
+				var violation error
+				for attempt := 0; attempt < 60 && violation == nil; attempt++ {
+					if health, _ := holder.checker.CheckChunk(n.t.Context(), holder.key); slices.Contains(health.Holders, repair.Holder{ID: holder.id, Status: repair.Verified}) {
+						violation = errors.New("a damaged replica is verified")
+					}
+				}
+				knownbug.ExpectFailure(n.t, "K16", violation)
+			})
+		})
+	}
 }
 
 func TestCheckTransfersOnlyUnconfirmedReplicas(t *testing.T) {
@@ -219,16 +265,19 @@ func TestTransferCoversTheBlocksAroundATakedown(t *testing.T) {
 	for name, test := range map[string]struct {
 		corruptOffset int
 		queryDelay    time.Duration
+		isOverloaded  bool
 		expected      repair.HolderStatus
 	}{
 		"intact":         {expected: repair.Verified},
+		"overloaded":     {isOverloaded: true, expected: repair.Unverified},
+		"corrupt within": {corruptOffset: firstWithheld * chunk.BlockSize, expected: repair.Unverified},
 		"corrupt before": {corruptOffset: firstWithheld*chunk.BlockSize - 1, expected: repair.Missing},
 		"corrupt after":  {corruptOffset: endWithheld * chunk.BlockSize, expected: repair.Missing},
-		"late answer":    {queryDelay: 3 * time.Second, expected: repair.Busy},
+		"late answer":    {queryDelay: 3 * time.Second, isOverloaded: true, expected: repair.Unverified},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
-				holder := &legacyHolder{release: 2, corruptOffset: test.corruptOffset, queryDelay: test.queryDelay}
+				holder := &legacyHolder{release: 2, corruptOffset: test.corruptOffset, queryDelay: test.queryDelay, isOverloaded: test.isOverloaded}
 				holder.filterGet = func(firstBlock, endBlock int) wire.Message {
 					if firstBlock < endWithheld && endBlock > firstWithheld {
 						return &wire.Reject{Reason: wire.ReasonBlocked}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
 )
 
@@ -19,7 +20,9 @@ const (
 type sampledChunk struct {
 	isChecked       bool
 	size, liveCount int
-	publisher       Publisher
+	// replicaCount is liveCount plus the unverified replicas.
+	replicaCount int
+	publisher    Publisher
 }
 
 // selectKeys draws from provider tables. A sample of replicas would favor the chunks that have many,
@@ -50,8 +53,10 @@ func (s *Survey) examineChunk(ctx context.Context, key chunk.Key) sampledChunk {
 	if err != nil || ctx.Err() != nil {
 		return sampledChunk{}
 	}
-	sampled := sampledChunk{isChecked: true, size: health.Size, liveCount: health.CountHolders(repair.Verified)}
-	if sampled.liveCount == 0 {
+	sampled := sampledChunk{
+		isChecked: true, size: health.Size, liveCount: health.CountHolders(repair.Verified), replicaCount: health.CountHolders(repair.Verified, repair.Unverified),
+	}
+	if sampled.replicaCount == 0 {
 		return sampled
 	}
 	// On a failure, the publisher stays unknown.
@@ -62,7 +67,7 @@ func (s *Survey) examineChunk(ctx context.Context, key chunk.Key) sampledChunk {
 }
 
 func (r *Report) addChunks(chunks []sampledChunk) {
-	r.ChunksByLiveReplicas = make(map[int]int)
+	r.ChunksByLiveReplicas, r.UnverifiedChunksByReplicas = make(map[int]int), make(map[int]int)
 	bytesByPublisher := make(map[Publisher]float64)
 	var totalBytes float64
 	for _, sampled := range chunks {
@@ -70,8 +75,12 @@ func (r *Report) addChunks(chunks []sampledChunk) {
 			r.UncheckedChunkCount++
 			continue
 		}
-		r.ChunksByLiveReplicas[sampled.liveCount]++
-		if byteCount := float64(sampled.size) * float64(sampled.liveCount); byteCount > 0 {
+		if sampled.liveCount < min(sampled.replicaCount, placement.ReplicaCount) {
+			r.UnverifiedChunksByReplicas[sampled.replicaCount]++
+		} else {
+			r.ChunksByLiveReplicas[sampled.liveCount]++
+		}
+		if byteCount := float64(sampled.size) * float64(sampled.replicaCount); byteCount > 0 {
 			bytesByPublisher[sampled.publisher] += byteCount
 			totalBytes += byteCount
 		}

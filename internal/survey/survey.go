@@ -25,6 +25,9 @@ type Report struct {
 	CapacityBytes int64 `json:"capacity_bytes"`
 	// ChunksByLiveReplicas counts the sampled chunks by how many holders proved that they have them.
 	ChunksByLiveReplicas map[int]int `json:"chunks_by_live_replicas"`
+	// UnverifiedChunksByReplicas counts instead those with fewer than 5 such holders, and further ones of an earlier
+	// release, whose replicas a sample cannot verify. Its keys are the sum of both, which is an upper bound.
+	UnverifiedChunksByReplicas map[int]int `json:"unverified_chunks_by_replicas"`
 	// UncheckedChunkCount is the number of sampled chunks whose check failed or timed out.
 	UncheckedChunkCount int `json:"unchecked_chunk_count"`
 	// Publishers divides UsedBytes as the sampled chunks do, largest first.

@@ -1,0 +1,33 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/repair"
+)
+
+// unverifiedBackend reports one unverified holder for every chunk.
+type unverifiedBackend struct{ backend }
+
+func (unverifiedBackend) RepairChunk(context.Context, ChunkKey) (repair.Health, error) {
+	return repair.Health{Holders: []repair.Holder{{Status: repair.Unverified}}}, nil
+}
+
+// A fetch would make a holder of the first release delete a damaged replica.
+func TestUnverifiedChunkIsNeitherLiveNorFetched(t *testing.T) {
+	k := &checker{client: &Client{backend: unverifiedBackend{}}, options: CheckOptions{Repair: true}}
+	state, err := k.checkChunk(t.Context(), files.AuditedChunk{Rebuild: func(context.Context) ([]byte, identity.Authorization, error) {
+		t.Error("the chunk is rebuilt as if it were lost")
+		return nil, nil, errors.ErrUnsupported
+	}})
+	if err != nil || !state.IsAvailable {
+		t.Errorf("got %+v, %v; expected a state for which the audit fetches nothing", state, err)
+	}
+	if result := k.result; result.MinLiveReplicas != 0 || result.ShortCount != 1 || result.UnverifiedCount != 1 {
+		t.Errorf("got %+v, expected one unverified chunk without a live replica", result)
+	}
+}
