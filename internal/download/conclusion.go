@@ -32,13 +32,14 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 	if !f.search.IsSettled(settledAt) {
 		return
 	}
-	// A rejection is no denial, so the busy nodes must be too few to have all records.
-	busyCount := len(f.search.ListBusy(settledAt))
-	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt) && busyCount < placement.ReplicaCount
+	// A rejection or a failure is no denial, so the busy and unreachable nodes must be too few to have all records.
+	slowCount, unreachableCount := f.search.CountUnanswered(settledAt)
+	unavailableCount := unreachableCount + len(f.search.ListBusy(settledAt))
+	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt) && unavailableCount < placement.ReplicaCount
 	switch {
 	case isEmpty && f.absence == absenceConfirmed:
 		// Nor is an open request. The fetch only waits for it, since a restart would reopen those that have failed.
-		if busyCount+f.search.CountSlow(settledAt) < placement.ReplicaCount {
+		if unavailableCount+slowCount < placement.ReplicaCount {
 			f.reportNotFound(now)
 		}
 	case !f.restartAt.IsZero():

@@ -109,3 +109,26 @@ func TestNotFoundAwaitsTheFailureOfAllButFourStoppedNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestNotFoundPassesOverAtMostFourUnreachableNodesThatAreListed(t *testing.T) {
+	for _, test := range []struct {
+		downCount      int
+		listedDuration time.Duration
+		expected       error
+	}{{4, time.Hour, ErrNotFound}, {5, time.Hour, ErrTimeout}, {5, 10 * time.Second, ErrNotFound}} {
+		m := newModel(t, 50*megabit, newNonHolders(20)...)
+		m.isAbsent = true
+		listedUntil := m.now.Add(test.listedDuration)
+		for index, n := range m.nodes {
+			n.isDown = index < test.downCount
+			n.listContacts = func(wire.Get) wire.Contacts {
+				return m.listContacts(func(other *modelNode) bool { return !other.isDown || m.now.Before(listedUntil) })
+			}
+		}
+		f := m.startFetch(m.addChunk(1000))
+		m.runFor(time.Minute)
+		if err := m.results[f].Err; !errors.Is(err, test.expected) {
+			t.Errorf("%d unreachable nodes, listed for %v: error %v, expected %v", test.downCount, test.listedDuration, err, test.expected)
+		}
+	}
+}

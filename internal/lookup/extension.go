@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 )
 
@@ -89,18 +90,28 @@ func (s *Search) CountEmptyAnswers() int {
 	return count
 }
 
-// CountSlow returns how many nodes have left the window because they were slow, and may still answer. It omits those of ListBusy.
-func (s *Search) CountSlow(now time.Time) int {
-	slowCount, answerCount := 0, 0
+// CountUnanswered counts the nodes that have left the window without an answer, except those of ListBusy. slowCount
+// is the number with an open request. unreachableCount is the number that failed although another node lists them as live.
+func (s *Search) CountUnanswered(now time.Time) (slowCount, unreachableCount int) {
+	answerCount := 0
 	for _, c := range s.candidates {
-		if c.status == answered {
+		switch {
+		case answerCount == s.width:
+			return slowCount, unreachableCount
+		case c.status == answered:
 			answerCount++
-		}
-		if answerCount < s.width && c.status == pending && now.After(c.slowAt) && !c.hasStayedBusy(now) {
+		case c.status == pending && now.After(c.slowAt) && !c.hasStayedBusy(now):
 			slowCount++
+		case c.status == failed && c.isListed && !s.hasAnswered(c.contact.ID):
+			unreachableCount++
 		}
 	}
-	return slowCount
+	return slowCount, unreachableCount
+}
+
+// hasAnswered reports whether the node with id has answered at either of its addresses.
+func (s *Search) hasAnswered(id identity.NodeID) bool {
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.status == answered && c.contact.ID == id })
 }
 
 // MayHaveSpilled reports whether most of the 20 closest nodes set spill bits, so that only farther ones may have records.
