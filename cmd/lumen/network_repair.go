@@ -76,7 +76,7 @@ func (cmd *repairNetworkCommand) confirmPlan(ctx context.Context, c *console, pl
 		return nil
 	}
 	if plan.MayBePartitioned {
-		warning = strings.TrimSpace("At least half of the known nodes did not answer, or run a release that cannot tell. Chunks that are cut off may get no marks. " + warning)
+		warning = strings.TrimSpace("Five or more, or at least half of the known nodes did not answer, or run a release that cannot tell. Chunks that are cut off may get no marks. " + warning)
 	}
 	if !cmd.isInteractive() {
 		c.printNote("%s", warning)

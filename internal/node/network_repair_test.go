@@ -152,6 +152,24 @@ func TestUpgradeRepairNeedsMostRememberedPeers(t *testing.T) {
 	})
 }
 
+func TestUpgradeRepairNeedsAllButFourKnownNodes(t *testing.T) {
+	for _, stoppedCount := range []int{4, 5} {
+		t.Run(fmt.Sprint(stoppedCount, " stopped"), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				cluster := nodetest.NewCluster(t, 8+stoppedCount, nil)
+				stopMembers(t, cluster.Nodes[8:]...)
+				restartAsUpgraded(t, cluster, cluster.Nodes[:8])
+				if stoppedCount == 5 {
+					assertRepairNeedsConfirmation(t, cluster)
+				} else {
+					requireNoError(t, runUnconfirmedRepair(t, cluster))
+				}
+				assertAbsentKeyError(t, cluster, download.ErrNotFound)
+			})
+		})
+	}
+}
+
 func TestUpgradeRepairReachesHoldersBehindNAT(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 5, nil)

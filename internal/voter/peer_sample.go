@@ -23,6 +23,8 @@ const (
 type peerSample struct {
 	description                string
 	peerCount, responsiveCount int
+	// isProbed means that the nodes beyond responsiveCount did not answer a probe.
+	isProbed bool
 }
 
 // sampleKeys returns up to maxSampledPeerCount distinct elements of keys.
@@ -64,6 +66,7 @@ func (s *Service) probePeerSamples(ctx context.Context, census *round) []peerSam
 	var mu sync.Mutex
 	var probes sync.WaitGroup
 	for index, keys := range [][]identity.PublicKey{holders, remembered, listed} {
+		samples[index].isProbed = true
 		for _, key := range sampleKeys(keys) {
 			samples[index].peerCount++
 			probes.Go(func() {

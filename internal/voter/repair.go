@@ -40,7 +40,7 @@ type RepairReport struct {
 	// IncompleteShards has the shards that are left as they are without RepairOptions.AssumeStopped,
 	// because marks may exist only on voters that did not answer. Absent keys still time out in them.
 	IncompleteShards []int `json:"incomplete_shards"`
-	// MayBePartitioned means that at least half of the known nodes did not answer or report no peers, so that
+	// MayBePartitioned means that too many of the known nodes did not answer or report no peers, so that
 	// chunks may get no marks. Such a repair needs RepairOptions.AssumeStopped.
 	MayBePartitioned bool `json:"-"`
 	// MarkCount is the number of marks written.

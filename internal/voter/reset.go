@@ -219,12 +219,18 @@ func (r *shardRepair) dependsOnInventories() bool {
 	return !r.probe.list.IsComplete || r.probe.selectVoters(seatLeft).hasGapQuorum()
 }
 
-// checkReach returns an error if the marks come from inventories, and most nodes may be cut off.
+// checkReach returns an error if the marks come from inventories, and most nodes may be cut off. Before the first
+// repair of an upgrade no chunk has a mark, so as many nodes as hold one chunk suffice.
 func (r *shardRepair) checkReach() error {
 	if !r.dependsOnInventories() {
 		return nil
 	}
+	isUpgrade := !r.probe.list.IsComplete && r.probe.list.Epoch <= upgradeEpoch
 	for _, sample := range r.peerSamples {
+		if isUpgrade && sample.isProbed && sample.peerCount-sample.responsiveCount >= r.quorumSize {
+			return fmt.Errorf("%w; %d of %d %s, expected all but %d, since the chunks of unreached nodes have no marks",
+				ErrVotersMayBeRunning, sample.responsiveCount, sample.peerCount, sample.description, r.quorumSize-1)
+		}
 		if sample.peerCount > 0 && 2*sample.responsiveCount <= sample.peerCount {
 			return fmt.Errorf("%w; %d of %d %s, expected over half, since the chunks of unreached nodes may lack marks",
 				ErrVotersMayBeRunning, sample.responsiveCount, sample.peerCount, sample.description)
