@@ -2,50 +2,80 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// startSecondReleasePeer adds a bootstrap peer that stores the list of initial until it receives that of replacement.
+func startSecondReleasePeer(t *testing.T, cluster *nodetest.Cluster, initial, replacement identity.Network) *atomic.Pointer[identity.RevocationSet] {
+	initialSet, err := initial.NewRevocationSet(initial.Revocations)
+	requireNoError(t, err)
+	replacementSet, err := replacement.NewRevocationSet(replacement.Revocations)
+	requireNoError(t, err)
+	storedSet := new(atomic.Pointer[identity.RevocationSet])
+	storedSet.Store(initialSet)
+	endpoint, peer := startScriptedPeerOfVersion(t, cluster, 3, func(endpoint *rpc.Endpoint) {
+		rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
+		rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) { request.Reply(&wire.Peers{}) })
+		rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.MergeRevocations) {
+			// The second release replaces a list by one that has all of its keys.
+			if request.BodySize >= len(replacementSet.Encode()) {
+				storedSet.Store(replacementSet)
+			}
+			request.Send(wire.EncodeWithBody(&wire.MergeRevocations{}, storedSet.Load().Encode(), transport.ClassMaintenance))
+		})
+	})
+	endpoint.Self.UpdateRecord(func(record *identity.Record) { record.Capabilities &^= 1 << wire.TypeDepartures })
+	network := *cluster.Network // The running nodes read the original.
+	network.Bootstrap = append(slices.Clip(network.Bootstrap), peer)
+	cluster.Network = &network
+	return storedSet
+}
+
 func TestAnnouncementReportsAScopeConflictThatTheSecondReleaseDiscards(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		cluster := nodetest.NewCluster(t, 0, nil)
-		cutoff := identity.NewCutoff(cluster.Publisher.Public(), "kir", 0)
-		unscoped, scoped := *cluster.Network, *cluster.Network
-		requireNoError(t, errors.Join(unscoped.Revoke(cluster.Root, cutoff), scoped.Revoke(cluster.Root, cutoff, identity.NewScope(cutoff, 1))))
-		unscopedSet, err := unscoped.NewRevocationSet(unscoped.Revocations)
-		requireNoError(t, err)
-		scopedSet, err := scoped.NewRevocationSet(scoped.Revocations)
-		requireNoError(t, err)
-		var storedSet atomic.Pointer[identity.RevocationSet]
-		storedSet.Store(unscopedSet)
-		_, peer := startScriptedPeerOfVersion(t, cluster, 3, func(endpoint *rpc.Endpoint) {
-			rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
-			rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) { request.Reply(&wire.Peers{}) })
-			rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.MergeRevocations) {
-				// The second release replaces a list by one that has all of its keys.
-				if request.BodySize >= len(scopedSet.Encode()) {
-					storedSet.Store(scopedSet)
+	for _, upgradedCount := range []int{0, 5} {
+		t.Run(fmt.Sprint(upgradedCount, " upgraded nodes"), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				cluster := nodetest.NewCluster(t, upgradedCount, nil)
+				cutoff := identity.NewCutoff(cluster.Publisher.Public(), "kir", 0)
+				unscoped, scoped, wildcard := *cluster.Network, *cluster.Network, identity.NewScope(cutoff, 0)
+				requireNoError(t, errors.Join(unscoped.Revoke(cluster.Root, cutoff), scoped.Revoke(cluster.Root, cutoff, identity.NewScope(cutoff, 1))))
+				startSecondReleasePeer(t, cluster, unscoped, scoped)
+				for attempt := range 2 {
+					err := cluster.AddClient(nodetest.Options{}).PublishRevocations(t.Context(), scoped.Revocations)
+					if err == nil || !strings.Contains(err.Error(), wildcard.String()) {
+						t.Fatalf("attempt %d: PublishRevocations returned %v, expected an error with the wildcard scope %s", attempt, err, wildcard)
+					}
 				}
-				request.Send(wire.EncodeWithBody(&wire.MergeRevocations{}, storedSet.Load().Encode(), transport.ClassMaintenance))
 			})
 		})
-		cluster.Network.Bootstrap = []identity.BootstrapPeer{peer}
-		err = cluster.AddClient(nodetest.Options{}).PublishRevocations(t.Context(), scoped.Revocations)
-		if wildcard := identity.NewScope(cutoff, 0); err == nil || !strings.Contains(err.Error(), wildcard.String()) {
-			t.Fatalf("PublishRevocations returned %v, expected an error with the wildcard scope %s", err, wildcard)
+	}
+}
+
+// A later cutoff of the second release for the other name would be discarded.
+func TestAnnouncementWithoutAnUpgradedNodeNeedsWildcardScopes(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 0, nil)
+		cutoff, scoped := identity.NewCutoff(cluster.Publisher.Public(), "kir", 0), *cluster.Network
+		requireNoError(t, scoped.Revoke(cluster.Root, cutoff, identity.NewScope(cutoff, 1)))
+		unrestricted := scoped
+		requireNoError(t, unrestricted.Revoke(cluster.Root, identity.NewScope(cutoff, 0)))
+		storedSet := startSecondReleasePeer(t, cluster, *cluster.Network, unrestricted)
+		if err := cluster.AddClient(nodetest.Options{}).PublishRevocations(t.Context(), scoped.Revocations); err == nil || !strings.Contains(err.Error(), "nothing was announced") {
+			t.Fatalf("PublishRevocations returned %v, expected a refusal", err)
 		}
-		var violation error
-		if cluster.AddClient(nodetest.Options{}).PublishRevocations(t.Context(), scoped.Revocations) == nil {
-			violation = errors.New("a repeated PublishRevocations succeeded without the wildcard scope")
+		requireNoError(t, cluster.AddClient(nodetest.Options{}).PublishRevocations(t.Context(), unrestricted.Revocations))
+		if !storedSet.Load().Contains(cutoff) {
+			t.Error("the peer lacks the cutoff after the announcement with the wildcard scope")
 		}
-		knownbug.ExpectFailure(t, "F164", violation)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -111,7 +112,13 @@ func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 		return fmt.Errorf("publish revocations: %w", err)
 	}
 	if published.HasCutoffs() {
-		n.fetchRevocations(ctx, recipients.Responsive)
+		hasUpgradedNode := n.fetchRevocations(ctx, recipients.Responsive) || n.store != nil
+		// Only an upgraded node keeps a list with the same cutoff and no scope, whether that comes earlier or later.
+		if wildcards := published.ListAbsentWildcards(); len(wildcards) > 0 && !hasUpgradedNode {
+			return fmt.Errorf("nothing was announced, because no node of this release answered, and on others a cutoff for a name with i or ı "+
+				"can cancel one for the other spelling. Upgrade the nodes, or void both spellings with `lumen publisher revoke %s`, and announce again",
+				strings.Trim(fmt.Sprint(wildcards), "[]"))
+		}
 	}
 	// The first round collects what any node knows, and the second confirms the union.
 	n.exchangeRevocations(ctx, recipients.Responsive)
@@ -142,7 +149,7 @@ func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) 
 	var calls sync.WaitGroup
 	for index, target := range targets {
 		calls.Go(func() {
-			set, err := n.exchangeRevocationSet(ctx, target, n.authorizer.GetRevocationSet())
+			set, _, err := n.exchangeRevocationSet(ctx, target, n.authorizer.GetRevocationSet())
 			if errors.Is(err, transport.ErrUnadvertised) {
 				set, err = n.exchangeLatestRevocations(ctx, target)
 			}
@@ -157,24 +164,32 @@ func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) 
 
 // fetchRevocations merges the lists of targets and sends none. The second release discards a list once another has
 // all of its keys, although that list may be the only evidence that a cutoff has no scope.
-func (n *Node) fetchRevocations(ctx context.Context, targets []wire.Contact) {
+func (n *Node) fetchRevocations(ctx context.Context, targets []wire.Contact) (hasUpgradedTarget bool) {
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
+	var isUpgraded atomic.Bool
 	for _, target := range targets {
-		calls.Go(func() { _, _ = n.exchangeRevocationSet(ctx, target, new(identity.RevocationSet)) }) // The later rounds report failures.
+		calls.Go(func() {
+			// The later rounds report failures. Scopes and DEPARTURES are of the same release.
+			if _, capabilities, err := n.exchangeRevocationSet(ctx, target, new(identity.RevocationSet)); err == nil && capabilities.Has(wire.TypeDepartures) {
+				isUpgraded.Store(true)
+			}
+		})
 	}
 	calls.Wait()
+	return isUpgraded.Load()
 }
 
-func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact, offered *identity.RevocationSet) (*identity.RevocationSet, error) {
+// exchangeRevocationSet returns the set and the capabilities of target.
+func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact, offered *identity.RevocationSet) (*identity.RevocationSet, transport.TypeSet, error) {
 	message := wire.EncodeWithBody(&wire.MergeRevocations{}, offered.Encode(), transport.ClassMaintenance)
 	response, err := n.endpoint.CallWithBody(ctx, target, message, &wire.MergeRevocations{}, identity.MaxRevocationSetSize)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	set, _, err := n.adoptRevocations(response.Body, n.config.Network.DecodeRevocationSet)
-	return set, err
+	return set, rpc.GetCapabilities(response.Session), err
 }
 
 // exchangeLatestRevocations offers one list to a node of the first release, and reads back its own.
