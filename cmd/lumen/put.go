@@ -59,6 +59,9 @@ type receiptOutput struct {
 
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	exclusions, excludeErr := expandPatterns(ctx, files.AddTrimmedExclusions(cmd.Exclude), cmd.convertExcludedPath)
+	if err := files.CheckConvertedExclusions(cmd.Path, cmd.Exclude, exclusions); err != nil {
+		return newUsageError("--exclude: %w", err)
+	}
 	inclusions, includeErr := expandPatterns(ctx, files.AddTrimmedNegations(cmd.Include), cmd.convertIncludedPath)
 	options := lumen.PutOptions{
 		Name: string(cmd.Name), ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
@@ -114,17 +117,24 @@ func listLocalPaths(patterns ...string) (localPaths []string) {
 	return slices.Compact(localPaths)
 }
 
-func (cmd *putCommand) convertExcludedPath(ctx context.Context, pattern string) (patterns []string, err error) {
+func (cmd *putCommand) convertExcludedPath(ctx context.Context, pattern string) ([]string, error) {
+	return cmd.convertPathGlob(ctx, pattern, false)
+}
+
+// convertPathGlob returns the patterns for what pattern matches as a path. A negated inclusion gets every
+// reading, because a match can only cause a refusal.
+func (cmd *putCommand) convertPathGlob(ctx context.Context, pattern string, isNegatedInclusion bool) (patterns []string, err error) {
 	alternatives, err := files.ExpandBraces(pattern)
 	if err != nil {
 		return nil, err
 	}
 	for _, localPath := range listLocalPaths(append(alternatives, pattern)...) { // The braces can also be part of a name.
-		linkPatterns, err := files.ConvertLinkGlobToPatterns(ctx, cmd.Path, localPath)
+		allowsParentGlob := isNegatedInclusion || files.IsExplicitPath(localPath)
+		linkPatterns, err := files.ConvertLinkGlobToPatterns(ctx, cmd.Path, localPath, allowsParentGlob)
 		if err != nil {
 			return nil, err
 		}
-		patterns = slices.Concat(patterns, linkPatterns, files.ConvertPathToPatterns(cmd.Path, localPath), files.ConvertAncestorGlobToPatterns(cmd.Path, localPath))
+		patterns = slices.Concat(patterns, linkPatterns, files.ConvertPathToPatterns(cmd.Path, localPath), files.ConvertAncestorGlobToPatterns(cmd.Path, localPath, allowsParentGlob))
 	}
 	return patterns, nil
 }
@@ -138,7 +148,7 @@ func (cmd *putCommand) convertIncludedPath(ctx context.Context, pattern string) 
 		}
 		return patterns, nil
 	}
-	patterns, err = cmd.convertExcludedPath(ctx, pattern)
+	patterns, err = cmd.convertPathGlob(ctx, pattern, true)
 	for index := range patterns {
 		patterns[index] = "!" + patterns[index]
 	}

@@ -86,9 +86,25 @@ func TestGitPatternsDoNotMatchTheTreePath(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.writeFile("build/site/letter.txt", "x")
-	for _, pattern := range []string{"**/build/**", "/**/build/**", "**/site/*.txt", "*/**", "build/**"} {
+	u.writeFile("links/letter", "x")
+	must(0, os.Symlink("../build/site", u.getPath("links/site")))
+	for _, pattern := range []string{"**/build/**", "/**/build/**", "**/site/*.txt", "*/**", "build/**", "[Bb]uild/**", "{build,dist}/**", "build*/**", "build/**/*", "links/**/*"} {
 		requireContains(t, u.run("put", "build/site", "--dry-run", "--exclude", pattern), "Excluded entries: 0.")
 	}
+}
+
+func TestPathPatternCanCoverTheWholeTree(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("tree/1920/private.env", "x")
+	u.writeFile("tree/1920/public.txt", "x")
+	for _, pattern := range []string{"tree/19*/**", "tree/1920/**", "tree/*/*", "./tree/**", "~/tree/**/*", u.getPath("tree") + "/**"} {
+		requireContains(t, u.run("put", "tree/1920", "--dry-run", "--exclude", pattern, "--exclude", "!*.txt"), "public.txt", "Excluded entries: 1.")
+		requireContains(t, u.runExpecting(2, "put", "tree/1920", "--dry-run", "--exclude", pattern, "--exclude", "!absent"), "excludes every entry")
+		requireContains(t, u.runExpecting(1, "put", "tree/1920", "--dry-run", "--include=*", "--include", "!"+pattern), "likely a secret")
+	}
+	requireContains(t, u.runExpecting(1, "put", "tree/1920", "--dry-run", "--include=*", "--include=!tree/**"), "likely a secret")
+	requireContains(t, u.run("put", ".", "--dry-run", "--exclude=*"), "Would publish 0 bytes")
 }
 
 // requirePatternApplies checks that pattern matches the only likely secret in treePath, as an exclusion and as a negated inclusion.
@@ -137,12 +153,13 @@ func TestPathGlobCanMatchTheTreePath(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.writeFile("tree/1920/a/private.env", "x")
+	u.writeFile("tree/1920/public", "x")
 	u.writeFile("links/letter", "x")
 	must(0, os.Symlink("../tree/1920", u.getPath("links/latest")))
 	for pattern, treePath := range map[string]string{
 		"tree/*/a/private.env": "tree/1920", "tree/**/private.env": "tree/1920", "~/**/1920/a/*.env": "tree/1920", "t*/19??/a/*": "tree/1920",
 		"{tree/1920,other}/a/*.env": "tree/1920", "links/*/a/*.env": "links/latest", "tree/*/a/*.env": "links/latest",
-		"tree/19*/**": "tree/1920",
+		"tree/19*/**/": "tree/1920", "./tree/**/": "tree/1920",
 	} {
 		requireContains(t, u.run("put", treePath, "--dry-run", "--include=*", "--exclude", pattern), "Excluded entries: 1.")
 		requireContains(t, u.runExpecting(1, "put", treePath, "--dry-run", "--include=*", "--include", "!"+pattern), "likely a secret")

@@ -22,6 +22,8 @@ type linkSearch struct {
 	components []string
 	visited    map[linkSearchState]bool
 	patterns   []string
+	// allowsParentGlob is as in ConvertAncestorGlobToPatterns.
+	allowsParentGlob bool
 }
 
 // linkSearchState is a resolved path that the components before index have matched.
@@ -33,7 +35,7 @@ type linkSearchState struct {
 }
 
 // ConvertLinkGlobToPatterns is ConvertPathToPatterns for the symbolic links at or after a glob of localPath.
-func ConvertLinkGlobToPatterns(ctx context.Context, treePath, localPath string) ([]string, error) {
+func ConvertLinkGlobToPatterns(ctx context.Context, treePath, localPath string, allowsParentGlob bool) ([]string, error) {
 	volume := filepath.VolumeName(localPath)
 	glob, isAbsolute := strings.CutPrefix(filepath.ToSlash(localPath[len(volume):]), "/")
 	// A glob for names, such as ".*", and one with a leading "*" have only their meaning in Git.
@@ -48,7 +50,7 @@ func ConvertLinkGlobToPatterns(ctx context.Context, treePath, localPath string) 
 	return runInterruptibly(ctx, func() ([]string, error) {
 		search := linkSearch{
 			ctx: ctx, tree: resolvePath(treePath), visited: make(map[linkSearchState]bool),
-			components: strings.Split(starsPattern.ReplaceAllString(glob, "**"), "/"),
+			components: strings.Split(starsPattern.ReplaceAllString(glob, "**"), "/"), allowsParentGlob: allowsParentGlob,
 		}
 		search.visitState(linkSearchState{path: resolvePath(start)})
 		slices.Sort(search.patterns)
@@ -115,13 +117,14 @@ func (s *linkSearch) visitDescendants(state linkSearchState) {
 	if state.needsPattern {
 		s.enterTree(state.path, state.index)
 	}
+	skipsTree := !s.allowsParentGlob && hasOnlyStars(path.Join(s.components[state.index:]...))
 	_ = filepath.WalkDir(state.path, func(entryPath string, entry fs.DirEntry, err error) error {
 		if err != nil || entryPath == processDirectory {
 			return fs.SkipDir
 		}
 		if entry.Type()&fs.ModeSymlink != 0 {
 			target := resolvePath(entryPath)
-			if _, isCovered := findRelativePath(state.path, target); isCovered {
+			if _, isCovered := findRelativePath(state.path, target); isCovered || skipsTree && target == s.tree {
 				return nil
 			}
 			s.enterTree(target, state.index)
@@ -137,6 +140,6 @@ func (s *linkSearch) enterTree(target string, index int) {
 	if _, isInside := findRelativePath(s.tree, target); isInside {
 		s.visitState(linkSearchState{path: target, index: index, needsPattern: true})
 	} else if relativeTree, isAncestor := findRelativePath(target, s.tree); isAncestor {
-		s.patterns = append(s.patterns, findGlobRemainders(strings.Join(s.components[index:], "/"), relativeTree)...)
+		s.patterns = append(s.patterns, findGlobRemainders(strings.Join(s.components[index:], "/"), relativeTree, s.allowsParentGlob)...)
 	}
 }

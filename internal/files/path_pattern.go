@@ -1,6 +1,7 @@
 package files
 
 import (
+	"fmt"
 	"os"
 	"path"
 	"path/filepath"
@@ -45,7 +46,8 @@ func ConvertPathToPatterns(treePath, localPath string) (patterns []string) {
 
 // ConvertAncestorGlobToPatterns is ConvertPathToPatterns for a localPath with a glob at or above the
 // tree's name. It matches treePath before and after symbolic links are resolved, and lists no directory.
-func ConvertAncestorGlobToPatterns(treePath, localPath string) (patterns []string) {
+// Unless allowsParentGlob is set, "PARENT/**" does not match a tree below PARENT.
+func ConvertAncestorGlobToPatterns(treePath, localPath string, allowsParentGlob bool) (patterns []string) {
 	parent, name := filepath.Split(localPath)
 	tree, target, suffix := resolvePath(treePath), filepath.Join(resolvePath(parent), name), ""
 	// A leading "*" or "**" has its meaning in Git, whatever the tree is called.
@@ -59,7 +61,7 @@ func ConvertAncestorGlobToPatterns(treePath, localPath string) (patterns []strin
 		for relativeTree := ""; ancestor != filepath.Dir(ancestor); {
 			relativeTree, ancestor = path.Join(filepath.Base(ancestor), relativeTree), filepath.Dir(ancestor)
 			if glob, isInside := findRelativePath(resolvePath(ancestor), target); isInside {
-				patterns = append(patterns, findGlobRemainders(glob+suffix, relativeTree)...)
+				patterns = append(patterns, findGlobRemainders(glob+suffix, relativeTree, allowsParentGlob)...)
 			}
 		}
 	}
@@ -68,19 +70,51 @@ func ConvertAncestorGlobToPatterns(treePath, localPath string) (patterns []strin
 }
 
 // findGlobRemainders returns an anchored pattern for each way in which the leading components of glob match directory.
-func findGlobRemainders(glob, directory string) (remainders []string) {
+func findGlobRemainders(glob, directory string, allowsParentGlob bool) (remainders []string) {
 	components := strings.Split(starsPattern.ReplaceAllString(glob, "**"), "/")
 	for index, component := range components {
 		prefix := pattern{isAnchored: true}.withGlob(strings.Join(components[:index+1], "/"))
 		remainder := "/" + strings.Join(components[index+1:], "/")
 		if component == "**" { // It can also match components below directory.
 			remainder = "/" + strings.Join(components[index:], "/")
+			// "build/**" does not name the tree build/site, but "build/s*/**" does.
+			if !allowsParentGlob && hasOnlyStars(remainder) {
+				break
+			}
 		}
-		// "build/**" does not name the tree build/site, but "build/s*/**" does.
-		isWholeTree := path.Clean(remainder) == "/**" && !strings.ContainsAny(strings.TrimSuffix(path.Clean("/"+glob), "/**"), "*?[{")
-		if !isWholeTree && !isInvalidPattern(remainder) && (patternList{prefix}).match(directory, true, false) {
+		if !isInvalidPattern(remainder) && (patternList{prefix}).match(directory, true, false) {
 			remainders = append(remainders, remainder)
 		}
 	}
 	return remainders
+}
+
+func hasOnlyStars(glob string) bool { return strings.Trim(glob, "*/") == "" }
+
+// IsExplicitPath reports whether localPath is absolute, or starts with "./" or "../".
+func IsExplicitPath(localPath string) bool {
+	firstComponent, _, _ := strings.Cut(filepath.ToSlash(localPath), "/")
+	return filepath.IsAbs(localPath) || firstComponent == "." || firstComponent == ".."
+}
+
+// CheckConvertedExclusions fails if a pattern that was converted from a path covers the whole tree, and
+// expanded leaves no entry although original does. The original was probably meant relative to the tree.
+func CheckConvertedExclusions(treePath string, original, expanded []string) error {
+	coversTree := func(line string) bool {
+		return strings.Contains(line, "*") && hasOnlyStars(line) && !slices.Contains(original, line)
+	}
+	if !slices.ContainsFunc(expanded, coversTree) || hasSelectedEntry(treePath, expanded) || !hasSelectedEntry(treePath, original) {
+		return nil
+	}
+	return fmt.Errorf("as a path from the working directory, one of %q excludes every entry of %s: in %s, it is only relative to the tree",
+		original, QuoteName(treePath), IgnoreFileName)
+}
+
+// hasSelectedEntry reports whether exclusions leave a top-level entry. The upload reports any error itself.
+func hasSelectedEntry(treePath string, exclusions []string) bool {
+	patterns, _ := parseExclusions("", AddTrimmedExclusions(exclusions))
+	entries, _ := os.ReadDir(treePath)
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		return !strings.EqualFold(entry.Name(), IgnoreFileName) && !patterns.match(entry.Name(), entry.IsDir(), false)
+	})
 }
