@@ -98,6 +98,19 @@ func TestServiceExitsWhileItsLogIsBlocked(t *testing.T) {
 	}
 }
 
+func TestServiceExitsWhileItsJSONErrorIsBlocked(t *testing.T) {
+	t.Parallel()
+	output, exitCodes := createFullPipe(t), make(chan int, 1)
+	go func() {
+		exitCodes <- run(t.Context(), []string{"gateway", "--json", "--config", os.DevNull, "--timeout", "0s"}, output, output)
+	}()
+	select {
+	case <-exitCodes:
+	case <-time.After(time.Minute):
+		t.Error("the failed gateway did not exit")
+	}
+}
+
 func TestFatalErrorOfAServiceWaitsForItsLog(t *testing.T) {
 	t.Parallel()
 	reader, writer := io.Pipe()

@@ -80,7 +80,9 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		c.isJSON = c.isJSON || slices.Contains(arguments, "--json") || isTrue(os.Getenv("LUMEN_JSON"))
 		return c.reportError(describeParseError(err))
 	}
+	reportError := c.reportError
 	if slices.Contains([]string{"node", "gateway"}, command.Command()) {
+		reportError = func(err error) int { return c.reportServiceError(ctx, err) }
 		signal.Ignore(syscall.SIGPIPE) // A service outlives the reader of its log.
 		defer c.useServiceLog()(ctx)
 	}
@@ -91,7 +93,7 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if ctx.Err() != nil {
 		err = errInterrupted
 	}
-	return c.reportError(err)
+	return reportError(err)
 }
 
 func describeParseError(err error) error {

@@ -74,3 +74,12 @@ func (c *console) useServiceLog() (flush func(context.Context)) {
 	c.stderr = log
 	return log.close
 }
+
+// reportServiceError is reportError with the log's timeouts for standard output, which can be the same pipe.
+func (c *console) reportServiceError(ctx context.Context, err error) int {
+	output := startServiceLog(c.stdout, func(int64) {})
+	defer output.close(ctx)
+	queued := *c
+	queued.stdout = output
+	return queued.reportError(err)
+}
