@@ -29,7 +29,11 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 		f.search.CountEmptyAnswers() > routing.NeighborhoodSize-placement.ReplicaCount {
 		settledAt = now.Add(exchangeTimeout)
 	}
-	if !f.search.IsSettled(settledAt) {
+	isSettled := f.search.IsSettled(settledAt)
+	if listReplicas := f.engine.listRecordedReplicas; listReplicas != nil && (isSettled || f.isStalled()) {
+		f.addProviders(now, listReplicas(f.request.Key)) // A search never asks its own node.
+	}
+	if !isSettled {
 		return
 	}
 	// A rejection or a failure is no denial, so the busy and unreachable nodes must be too few to have all records.

@@ -36,6 +36,8 @@ type Config struct {
 	// ConfirmAbsence reports whether key, of which a settled lookup has found no receipt, was never
 	// saved. It may block until ctx ends. After false, the fetch looks up and asks again until its timeout.
 	ConfirmAbsence func(ctx context.Context, key chunk.Key) bool
+	// ListRecordedReplicas, if set, returns the holders in the node's own provider table. It must not block.
+	ListRecordedReplicas func(key chunk.Key) wire.Contacts
 }
 
 // Downloader runs all of a node's fetches, because they share one downlink. It is the driver of an

@@ -71,6 +71,8 @@ type engine struct {
 	directory directory
 	random    *rand.Rand
 	controls  Controls
+	// listRecordedReplicas is Config.ListRecordedReplicas.
+	listRecordedReplicas func(chunk.Key) wire.Contacts
 
 	host     hostState
 	downlink downlink
@@ -98,7 +100,7 @@ type engine struct {
 
 func newEngine(self identity.NodeID, directory directory, config Config) *engine {
 	return &engine{
-		self: self, directory: directory, random: config.Random, controls: config.Controls,
+		self: self, directory: directory, random: config.Random, controls: config.Controls, listRecordedReplicas: config.ListRecordedReplicas,
 		downlink:       newDownlink(),
 		overheadBudget: initialOverheadBudget,
 		searchLimiter:  rate.NewLimiter(searchRate, searchBurst),

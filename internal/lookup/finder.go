@@ -39,6 +39,8 @@ var ErrUnresolved = errors.New("no route to the node")
 type Finder struct {
 	endpoint  *rpc.Endpoint
 	bootstrap atomic.Pointer[[]wire.Contact]
+	// FindAttachedRoute, if set before any lookup, returns the route to a node for which this one relays.
+	FindAttachedRoute func(identity.NodeID) (_ wire.Contact, isAttached bool)
 }
 
 // NewFinder returns a finder with no bootstrap peers.
@@ -246,6 +248,14 @@ func (f *Finder) ResolveWithout(ctx context.Context, id identity.NodeID, isExclu
 		mayBeDirect := search.mayReachTarget(now) || search.isAwaitingTarget(now)
 		return route.HasRoute() && (route.Via == nil || !mayBeDirect)
 	})
+	// A search never asks its own node, which can be the target's last relay.
+	if !route.HasRoute() && f.FindAttachedRoute != nil {
+		if attached, isAttached := f.FindAttachedRoute(id); isAttached && (isExcluded == nil || !isExcluded(attached)) {
+			if _, err := f.endpoint.Ping(ctx, attached); err == nil {
+				return attached, nil
+			}
+		}
+	}
 	if err == nil && !route.HasRoute() {
 		err = ErrUnresolved
 	}

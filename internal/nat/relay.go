@@ -133,6 +133,13 @@ func (r *Relay) FindAttached(id identity.NodeID) (wire.Contact, bool) {
 	return contact, isAttached
 }
 
+// FindAttachedRoute returns an attached node at the address of its NAT mapping, which only this node can use.
+func (r *Relay) FindAttachedRoute(id identity.NodeID) (wire.Contact, bool) {
+	contact, mapping, isAttached := r.findAttached(id)
+	contact.Address = mapping
+	return contact, isAttached
+}
+
 // ListAttached returns up to count attached nodes, closest to target first.
 func (r *Relay) ListAttached(target identity.NodeID, count int) []wire.Contact {
 	var contacts []wire.Contact

@@ -13,6 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/server"
 	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
@@ -38,6 +39,7 @@ func (n *Node) createDownloader() {
 		Endpoint: n.endpoint, Finder: n.finder, Random: n.config.newRandom("download"),
 		Controls: n.config.Controls.Download,
 		OnChunk:  n.cacheChunk, ConfirmAbsence: n.confirmAbsence,
+		ListRecordedReplicas: func(key chunk.Key) wire.Contacts { return n.server.ListReplicas(key) },
 	})
 }
 

@@ -81,3 +81,18 @@ func TestNodeRejoinsAfterOutageWithBootstrapPeersGone(t *testing.T) {
 		assertFetched(t, member.Fetch(result.Key), data)
 	})
 }
+
+func TestLastRelayReadsFromItsAttachedSigner(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 5, nil)
+		reader, survivor := cluster.Nodes[0], cluster.AddNode(nodetest.Options{NAT: netem.NATStrict})
+		time.Sleep(time.Minute)
+		data := cluster.MakeData(20_000)
+		_, signers := cluster.Save(reader, data) // A writer does not sign, so the 5 others do.
+		time.Sleep(5 * time.Minute)              // The reader copies the records.
+		for _, signer := range signers {
+			signer.SetCutOff(signer != survivor)
+		}
+		assertFetched(t, reader.Fetch(chunk.Sum(data)), data)
+	})
+}

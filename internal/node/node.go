@@ -92,6 +92,7 @@ func (n *Node) createServer() {
 	n.configureServing(&config)
 	if n.store != nil {
 		config.Storage = &server.Storage{StoreConfig: n.getStoreConfig(), RecordConfig: n.getRecordConfig(), Relay: nat.NewRelay(n.endpoint)}
+		n.finder.FindAttachedRoute = config.Storage.Relay.FindAttachedRoute
 	}
 	n.server = server.New(config)
 	if n.store != nil {

@@ -117,10 +117,15 @@ func (s *Server) listCloser(get *wire.Get, count int) wire.Contacts {
 
 // listProviders returns the other nodes that are known to have key.
 func (s *Server) listProviders(key chunk.Key) wire.Contacts {
+	return append(s.ListReplicas(key), s.sampleCaches(key, cacheSampleSize)...)
+}
+
+// ListReplicas returns the other holders in this node's provider records of key. It does no I/O.
+func (s *Server) ListReplicas(key chunk.Key) wire.Contacts {
 	if s.Storage == nil {
-		return s.sampleCaches(key, cacheSampleSize)
+		return nil
 	}
-	return append(s.describeReplicas(s.Storage.Providers.Find(key)), s.sampleCaches(key, cacheSampleSize)...)
+	return s.describeReplicas(s.Storage.Providers.Find(key))
 }
 
 func (s *Server) sampleCaches(key chunk.Key, count int) wire.Contacts {
