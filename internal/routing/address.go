@@ -62,3 +62,20 @@ func (t *Table) FindAddress(id identity.NodeID, families identity.Families) (add
 	}
 	return netip.AddrPort{}, true
 }
+
+// CountLivePeers returns the number of live peers that have an address in family, and of all live peers.
+func (t *Table) CountLivePeers(family identity.Families) (familyCount, liveCount int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for index := range t.entries {
+		e := &t.entries[index]
+		if e.unresponsiveAt != 0 {
+			continue
+		}
+		liveCount++
+		if identity.GetFamily(e.address.unpack().Addr()) == family || identity.GetFamily(e.alternate.unpack().Addr()) == family {
+			familyCount++
+		}
+	}
+	return familyCount, liveCount
+}

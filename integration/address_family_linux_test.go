@@ -1,0 +1,39 @@
+package integration
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+)
+
+// readAbsentKey returns an error unless m gets not-found.
+func (m *machine) readAbsentKey() error {
+	command := m.buildLumenCommand(m.t.Context(), "cat", lumen.CID{}.String())
+	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 3 {
+		return fmt.Errorf("cat of an absent key, expected exit code 3: %w: %s", err, output)
+	}
+	return nil
+}
+
+func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyNodes(t *testing.T) {
+	n := createNetwork(t)
+	n.startFounders(lumen.ReplicaCount, dualStack, func(index int, h *host) string { return []string{h.ipv4, h.ipv6}[index%2] })
+	for range lumen.ReplicaCount {
+		n.joinNode(n.addHost(ipv6Only))
+	}
+	time.Sleep(20 * time.Second) // The leaders recruit meanwhile.
+	if err := n.addMachine(n.addHost(ipv4Only)).readAbsentKey(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestIPv6ReaderGetsNotFoundBesideIPv4OnlyVoters(t *testing.T) {
+	n := createNetwork(t)
+	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
+	bootstrapPeer := n.joinNode(n.addHost(dualStack))
+	bootstrapPeer.listAt(bootstrapPeer.host.ipv6)
+	knownbug.ExpectFailure(t, "F275", n.addMachine(n.addHost(ipv6Only)).readAbsentKey())
+}
