@@ -41,6 +41,8 @@ type Client struct {
 	Network identity.NetworkID
 	// Timeout limits a resolution, and each page of a listing. Zero selects download.DefaultTimeout.
 	Timeout time.Duration
+	// seeksEqualEditions is set within Resolve. A writer needs only the number of the last edition.
+	seeksEqualEditions bool
 }
 
 // retryUntilTimeout repeats attempt while its error wraps download.ErrTimeout.

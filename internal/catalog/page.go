@@ -39,6 +39,8 @@ type PageRequest struct {
 	IncludeChunks bool
 	// IsResolution means that marks tell the caller whether the page lacks an entry.
 	IsResolution bool
+	// SeeksEqualEditions also asks the other closest tables that may be live, if the page has an entry.
+	SeeksEqualEditions bool
 	// IsUnconfirmed means that an earlier page has put the listing in doubt. Like IsResolution, it omits the confirmation.
 	IsUnconfirmed bool
 }
@@ -129,6 +131,9 @@ func (s *Service) FetchPage(ctx context.Context, request PageRequest) (Page, err
 			return Page{}, err
 		}
 		page.OfflineTableCount = search.getOfflineTableCount()
+	}
+	if request.SeeksEqualEditions && !request.IsExhaustive {
+		search.findEqualEditions(ctx, target, page.Last)
 	}
 	search.mergeAnswers(ctx, &page)
 	return page, context.Cause(ctx)

@@ -50,7 +50,7 @@ func (p *pageSearch) confirmPage(ctx context.Context, target identity.NodeID, pa
 		known, isKnown := p.Endpoint.Table.Find(contact.ID)
 		wasLive[contact.ID] = !isKnown || known.IsLive()
 	}
-	unanswered := p.askRemainingTables(ctx, tables, page.Last)
+	unanswered := p.askRemainingTables(ctx, tables, page.Last, p.countUnknownTables(tables))
 	if len(unanswered) < placement.ReplicaCount {
 		return nil
 	}
@@ -63,6 +63,20 @@ func (p *pageSearch) confirmPage(ctx context.Context, target identity.NodeID, pa
 		return fmt.Errorf("%d of the closest provider tables did not answer, and can have other entries", len(failed))
 	}
 	return nil
+}
+
+// findEqualEditions adds the entries that complete tables have missed. The second release writes no claims, so no mark
+// shows that an edition has a second entry. Unlike confirmPage it never fails, because names work while 5 nodes are down.
+func (p *pageSearch) findEqualEditions(ctx context.Context, target identity.NodeID, last uint64) {
+	tables := slices.DeleteFunc(p.listRemainingTables(target, last), func(contact wire.Contact) bool {
+		if known, isKnown := p.Endpoint.Table.Find(contact.ID); isKnown {
+			return !known.IsLive()
+		}
+		return contact.Version == 0 // A bootstrap peer that no answer lists.
+	})
+	if len(tables) >= placement.ReplicaCount && len(p.decodeStatements()) > 0 {
+		p.askRemainingTables(ctx, tables, last, 0)
+	}
 }
 
 // listRemainingTables returns the closest nodes that have not answered up to last. It includes those that
@@ -79,9 +93,21 @@ func (p *pageSearch) listRemainingTables(target identity.NodeID, last uint64) []
 	})
 }
 
+// countUnknownTables counts the closest tables that are in neither tables nor p.answers, as just after a partition.
+func (p *pageSearch) countUnknownTables(tables []wire.Contact) int {
+	knownIDs := make(map[identity.NodeID]bool)
+	for _, contact := range tables {
+		knownIDs[contact.ID] = true
+	}
+	for _, answer := range p.answers {
+		knownIDs[answer.sender] = true
+	}
+	return max(routing.NeighborhoodSize-len(knownIDs), 0)
+}
+
 // askRemainingTables adds the entries up to last that tables have and p.answers lack. It returns
-// the tables that have not answered.
-func (p *pageSearch) askRemainingTables(ctx context.Context, tables []wire.Contact, last uint64) (unanswered []wire.Contact) {
+// the tables that have not answered, once those and unknownCount others are too few to have all records of an entry.
+func (p *pageSearch) askRemainingTables(ctx context.Context, tables []wire.Contact, last uint64, unknownCount int) (unanswered []wire.Contact) {
 	defer p.calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
@@ -92,15 +118,7 @@ func (p *pageSearch) askRemainingTables(ctx context.Context, tables []wire.Conta
 			knownTags = append(knownTags, tag[:]...)
 		}
 	}
-	// Just after a partition, some of the closest tables are not known yet. They count as unanswered.
-	knownIDs := make(map[identity.NodeID]bool)
-	for _, contact := range tables {
-		knownIDs[contact.ID] = true
-	}
-	for _, answer := range p.answers {
-		knownIDs[answer.sender] = true
-	}
-	unanswered, unknownCount := slices.Clone(tables), max(routing.NeighborhoodSize-len(knownIDs), 0)
+	unanswered = slices.Clone(tables)
 	for _, contact := range tables {
 		p.startCall(ctx, func() func() {
 			answers, err := p.askTableUntil(ctx, contact, last, knownTags)

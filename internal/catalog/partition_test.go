@@ -2,6 +2,8 @@ package catalog_test
 
 import (
 	"errors"
+	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +40,42 @@ func TestListingDuringAndAfterAPartition(t *testing.T) {
 		}
 		setCutOff(minority, false)
 		a.requireListing(wire.CatalogFilter{}, entries...)
+	})
+}
+
+// Each side of a partition has saved edition 1 for a writer of the second release, which writes its marks afterwards.
+func TestEqualEditionsResolveToTheGreaterAfterAPartition(t *testing.T) {
+	runArchive(t, 16, node.Config{}, func(t *testing.T, a archive) {
+		time.Sleep(time.Minute)
+		minority, indexes := a.Nodes[2:7], listIndexesByCID()
+		saveEntries := func(cidIndex int) (entries []catalog.Entry) {
+			for nameIndex := range 8 {
+				entries = append(entries, a.makeEntry(fmt.Sprint("name ", nameIndex), 1, cidIndex))
+				a.saveWithoutMarks(entries[nameIndex])
+			}
+			time.Sleep(time.Minute) // The writers' open requests end.
+			return entries
+		}
+		setCutOff(a.Nodes, true)
+		setCutOff(minority, false)
+		greaterEntries := saveEntries(indexes[1])
+		setCutOff(a.Nodes, false)
+		setCutOff(minority, true)
+		time.Sleep(time.Minute)
+		lesserEntries := saveEntries(indexes[0])
+		setCutOff(minority, false)
+		var readers sync.WaitGroup
+		for index, expected := range greaterEntries {
+			client := a.addClient()
+			readers.Go(func() {
+				a.writeMarks(client, expected)
+				a.writeMarks(client, lesserEntries[index])
+				if actual, err := client.Resolve(t.Context(), "test", expected.Name); actual != expected {
+					t.Errorf("%q resolved to %s, %v; expected %s", expected.Name, actual.CID, err, expected.CID)
+				}
+			})
+		}
+		readers.Wait()
 	})
 }
 

@@ -56,6 +56,7 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entr
 
 func (c Client) resolveEncodings(ctx context.Context, publisher, name string) (Entry, error) {
 	encodings := listEncodings(publisher, name)
+	c.seeksEqualEditions = true
 	isExhaustive := false
 	return retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) {
 		heads, err := mapConcurrently(ctx, encodings, func(ctx context.Context, name Entry) (head, error) {
@@ -195,7 +196,7 @@ func (e Entry) buildQuery(isLatestOnly bool) wire.CatalogQuery {
 
 // listEditions merges the pages of a name, with the entries in ascending order.
 func (c Client) listEditions(ctx context.Context, name Entry, isLatestOnly, isExhaustive bool) (merged Page, err error) {
-	request := PageRequest{CatalogQuery: name.buildQuery(isLatestOnly), IsExhaustive: isExhaustive, IncludeChunks: true, IsResolution: true}
+	request := PageRequest{CatalogQuery: name.buildQuery(isLatestOnly), IsExhaustive: isExhaustive, IncludeChunks: true, IsResolution: true, SeeksEqualEditions: c.seeksEqualEditions}
 	err = c.VisitPages(ctx, request, func(page Page) error {
 		// The filter also matches other encodings, which have marks of their own.
 		merged.Entries = append(merged.Entries, slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.getAddress() != name.getAddress() })...)
