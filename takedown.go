@@ -54,7 +54,8 @@ type TakedownPlan struct {
 	// StatementSize is the most that the takedown uses of FreeSize, the bytes that remain for the network's takedowns.
 	StatementSize int `json:"statement_size"`
 	FreeSize      int `json:"free_size"`
-	// ParityError is set by [Client.TakeDown] if other files lost parity that it could not replace.
+	// ParityError is set by [Client.TakeDown] if other files lost parity that it could not replace, or may
+	// have, because [Client.FindAffectedEntries] did not compare every entry.
 	ParityError string `json:"parity_error,omitempty"`
 
 	subject    takedown.Hash
@@ -62,6 +63,8 @@ type TakedownPlan struct {
 	active     []takedown.Hash
 	signatures map[fileSignature]bool
 	affected   *scopeSet
+	// isComparisonIncomplete means that affected can lack entries of the catalog.
+	isComparisonIncomplete bool
 }
 
 // fileSignature is equal for files that are likely the same. Manifests have no hash of a packed file.

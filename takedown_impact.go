@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,9 @@ type TakedownImpact struct {
 	UploaderKey string `json:"uploader_key,omitempty"`
 	// Published has the entries of the plan's own CID.
 	Published []CatalogEntry `json:"published"`
+	// SharingFiles are in the plan's own CID but outside its path, and have some of its bytes. LikelyCopies are as in [AffectedEntry].
+	SharingFiles FileSample `json:"sharing_files"`
+	LikelyCopies FileSample `json:"likely_copies"`
 	// Sharing has up to 1,000 entries of other CIDs with some of the same bytes, which SharingCount counts,
 	// or with likely copies.
 	Sharing      []AffectedEntry `json:"sharing"`
@@ -56,6 +60,11 @@ func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (i
 		}
 		return nil
 	})
+	searches.Go(func() error {
+		own, err := c.compareOwnTree(ctx, plan)
+		impact.SharingFiles, impact.LikelyCopies = own.FileSample, own.LikelyCopies
+		return err
+	})
 	var mutex sync.Mutex
 	var comparisons errgroup.Group
 	comparisons.SetLimit(previewConcurrency)
@@ -65,7 +74,7 @@ func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (i
 			continue
 		}
 		comparisons.Go(func() error {
-			affected, err := c.compareEntry(ctx, entry, plan)
+			affected, err := c.compareEntry(ctx, entry, plan, "")
 			mutex.Lock()
 			defer mutex.Unlock()
 			impact.addComparison(affected, err)
@@ -74,7 +83,22 @@ func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (i
 	}
 	listErr = cmp.Or(comparisons.Wait(), searches.Wait(), listErr)
 	slices.SortFunc(impact.Sharing, func(a, b AffectedEntry) int { return catalog.Compare(a.CatalogEntry, b.CatalogEntry) })
+	plan.isComparisonIncomplete = listErr != nil || impact.UnreadableCount > 0
 	return impact, listErr
+}
+
+func (c *Client) compareOwnTree(ctx context.Context, plan *TakedownPlan) (affected AffectedEntry, err error) {
+	if plan.Path == "" {
+		return affected, nil
+	}
+	top, err := c.resolver.Stat(ctx, plan.CID, plan.Path) // Path can lead through symbolic links.
+	if err == nil && top.Path() != "" {
+		affected, err = c.compareEntry(ctx, CatalogEntry{CID: plan.CID}, plan, top.Path())
+	}
+	if errors.Is(err, ErrBlocked) {
+		err = nil
+	}
+	return affected, err
 }
 
 // findUploader returns empty strings unless a holder has a certified publisher's authorization of cid.
@@ -104,7 +128,8 @@ func (i *TakedownImpact) addComparison(entry AffectedEntry, err error) {
 	}
 }
 
-func (c *Client) compareEntry(ctx context.Context, entry CatalogEntry, plan *TakedownPlan) (AffectedEntry, error) {
+// compareEntry skips the files at or below coveredPath, unless that is empty.
+func (c *Client) compareEntry(ctx context.Context, entry CatalogEntry, plan *TakedownPlan, coveredPath string) (AffectedEntry, error) {
 	affected := AffectedEntry{CatalogEntry: entry}
 	if !entry.CID.IsManifest {
 		if plan.ranges.Overlaps(entry.CID.Key, 0, MaxChunkSize) {
@@ -120,6 +145,9 @@ func (c *Client) compareEntry(ctx context.Context, entry CatalogEntry, plan *Tak
 	for part, err := range c.resolver.WalkRanges(ctx, root) {
 		if err != nil {
 			return affected, err
+		}
+		if coveredPath != "" && strings.HasPrefix(part.Path+"/", coveredPath+"/") {
+			continue
 		}
 		if plan.ranges.Overlaps(part.Key, part.Start, part.End) {
 			isShared = true

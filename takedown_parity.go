@@ -63,5 +63,8 @@ func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked 
 			err = errors.Join(err, fmt.Errorf("%s: %w", scope, scopeErr))
 		}
 	}
+	if plan.isComparisonIncomplete {
+		err = errors.Join(err, errors.New("the entries that the preview did not compare can share these bytes, and need `lumen catalog check --repair`"))
+	}
 	return err
 }

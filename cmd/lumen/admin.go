@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -28,7 +29,7 @@ func listenAdmin(address socketAddress) (net.Listener, error) {
 }
 
 // startAdmin serves in the background until ctx ends or stop is called.
-func startAdmin(ctx context.Context, listener net.Listener, node *lumen.Node, network *lumen.Network, logger *slog.Logger) (stop func()) {
+func startAdmin(ctx context.Context, listener net.Listener, node *lumen.Node, network *lumen.Network, hasTrafficLimit bool, logger *slog.Logger) (stop func()) {
 	handler := admin.New(admin.Config{
 		Version:           getVersion(),
 		GetStatus:         node.GetStatus,
@@ -36,6 +37,9 @@ func startAdmin(ctx context.Context, listener net.Listener, node *lumen.Node, ne
 		Describe:          describeStatus,
 		GetTrafficHistory: node.GetTrafficHistory,
 		DescribeNetwork: func(ctx context.Context) ([][2]string, error) {
+			if hasTrafficLimit { // A survey needs an endpoint of its own, which the node's limits do not cover.
+				return nil, errors.New("a survey would bypass this node's rate caps and traffic budget; run `lumen network health` instead")
+			}
 			health, err := lumen.SurveyNetwork(ctx, addLivePeers(*network, node), lumen.ClientOptions{})
 			return describeNetworkHealth(health), err
 		},

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bufio"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -75,13 +74,7 @@ func TestGatewayAndAdminAddress(t *testing.T) {
 		if message := d.runExpecting(2, "node", "--admin-listen", ":4748"); !strings.Contains(message, "expected a loopback address") {
 			t.Errorf("message %q", message)
 		}
-		command := d.buildCommand("node", "--json", "--admin-listen", "localhost:0")
-		logs := bufio.NewScanner(must(command.StderrPipe()))
-		stop := d.start(command)
-		var url string
-		for url == "" && logs.Scan() {
-			url = decodeJSON[struct{ URL string }](logs.Text()).URL
-		}
+		url, stop := d.startAdminNode()
 		waitUntil(t, "the node is ready", func() bool {
 			status, _ := fetchURL(t, url+"ready")
 			return status == http.StatusOK

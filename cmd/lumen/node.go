@@ -101,7 +101,8 @@ func (cmd *nodeCommand) runNode(ctx context.Context, c *console) error {
 	}
 	defer closeDenylist()
 	if adminListener != nil {
-		defer startAdmin(ctx, adminListener, node, network, logger)()
+		hasTrafficLimit := cmd.UploadRate > 0 || cmd.DownloadRate > 0 || cmd.MonthlyTraffic > 0 || len(schedule) > 0
+		defer startAdmin(ctx, adminListener, node, network, hasTrafficLimit, logger)()
 	}
 	status := node.GetStatus()
 	if err := cmd.recordDataDirectory(cmd.DataDirectory); err != nil {

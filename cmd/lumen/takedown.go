@@ -70,7 +70,7 @@ func (cmd *takedownCommand) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	if plan.ParityError != "" {
-		c.printNote("Other files have less parity now: %s. Run `lumen check --repair` on that CID with a publisher key.", plan.ParityError)
+		c.printNote("Other files can have less parity now: %s. Run `lumen check --repair` on each such CID with a publisher key.", plan.ParityError)
 	}
 	return c.printResult(output, "Took down %s. --undo reverses that.\n", subject)
 }
@@ -125,6 +125,12 @@ func (o takedownOutput) formatPreview(subject string) string {
 	fmt.Fprintf(&text, "Catalog entries of this CID: %d\n", len(o.Published))
 	for _, entry := range o.Published {
 		fmt.Fprintf(&text, "  %s\n", strings.TrimSuffix(describeEntry(entry)+", key "+entry.PublicKey, ", key "))
+	}
+	if o.SharingFiles.FileCount > 0 {
+		fmt.Fprintf(&text, "Other files of this CID share these bytes, and become unreadable too:\n%s", formatFileSample(o.SharingFiles, "  "))
+	}
+	if o.LikelyCopies.FileCount > 0 {
+		fmt.Fprintf(&text, "Files of the same name and size stay readable in this CID:\n%s", formatFileSample(o.LikelyCopies, "  "))
 	}
 	fmt.Fprintf(&text, "Other entries with files that share these bytes, and become unreadable too: %d of %d\n", o.SharingCount, o.ComparedCount)
 	for _, entry := range o.Sharing {
