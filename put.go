@@ -1,6 +1,7 @@
 package lumen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -152,9 +153,20 @@ func (c *Client) put(ctx context.Context, input source, options PutOptions) (Put
 	}
 	fileOptions := files.PutOptions{
 		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
-		OnRoot: options.onRoot,
+		OnRoot: options.onRoot, UploadedParity: new(files.UploadedParity),
 		OnScan: func(summary files.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
 	}
+	result, err := c.saveWithReceipts(ctx, input, options, fileOptions)
+	if err != nil {
+		return PutResult{}, err
+	}
+	addedSize, parityErr := c.resolver.ReplaceUploadedParity(ctx, fileOptions.UploadedParity, c.backend, fileOptions)
+	result.ParitySize += addedSize
+	result.ParityErr = cmp.Or(result.ParityErr, parityErr)
+	return result, nil
+}
+
+func (c *Client) saveWithReceipts(ctx context.Context, input source, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
 	if options.ReceiptDirectory == "" {
 		return input.save(ctx, c.backend, options, fileOptions)
 	}

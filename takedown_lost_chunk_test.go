@@ -56,3 +56,14 @@ func TestSlowTakedownWaitsOnlyForALostChunk(t *testing.T) {
 		})
 	}
 }
+
+func TestEditionPublishedAfterATakedownSurvivesALostChunk(t *testing.T) {
+	runEmulatedArchive(t, 7, groupSizes, func(_ *testing.T, a *emulatedArchive) {
+		a.takeDown("a")
+		a.contents["added"] = a.MakeData(2 << 20)
+		a.cid = a.publishContents()
+		a.requireMargin(CheckOptions{Path: "added"}, 1)
+		a.deleteReplicas("added")
+		a.requireBlocked(a.addClient(), "a")
+	})
+}

@@ -40,6 +40,8 @@ type PutOptions struct {
 	Network identity.NetworkID
 	// OmitParity saves only the content's own chunks.
 	OmitParity bool
+	// UploadedParity, if set, receives the parity groups.
+	UploadedParity *UploadedParity
 	// Memory is the budget that the upload shares with others. Nil gives it one of its own.
 	Memory *Memory
 	// Selection applies to a directory tree.

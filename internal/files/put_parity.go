@@ -19,6 +19,7 @@ var ErrSkipParity = errors.New("the network has no space for parity")
 type scopeWriter struct {
 	*uploader
 	builder *parity.Builder
+	groups  []parity.Group
 	// The latest manifest is not a member yet, because it may be the scope's own.
 	lastManifest []byte
 	lastChildren []manifest.Link
@@ -34,7 +35,11 @@ func (u *uploader) newParityBuilder() *parity.Builder {
 }
 
 func (u *uploader) newScopeWriter() *scopeWriter {
-	return &scopeWriter{uploader: u, builder: u.newParityBuilder()}
+	s := &scopeWriter{uploader: u, builder: u.newParityBuilder()}
+	if u.options.UploadedParity != nil {
+		s.builder.OnGroup = func(group parity.Group) { s.groups = append(s.groups, group) }
+	}
+	return s
 }
 
 // save is the scope's manifest.SaveFunc.
@@ -61,7 +66,11 @@ func (s *scopeWriter) finish() error {
 	if s.lastManifest == nil {
 		return nil
 	}
-	return s.saveParityLists(s.builder, s.lastManifest, s.lastChildren)
+	err := s.saveParityLists(s.builder, s.lastManifest, s.lastChildren)
+	if uploaded := s.options.UploadedParity; len(s.groups) > 0 {
+		uploaded.scopes = append(uploaded.scopes, uploadedScope{manifestData: s.lastManifest, groups: s.groups})
+	}
+	return err
 }
 
 // saveParityLists makes the lists wait for children as the manifest does, because they have a copy of it.

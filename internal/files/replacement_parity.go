@@ -145,11 +145,16 @@ func (r *Resolver) DependsOnBlockedParity(ctx context.Context, scope manifest.CI
 // planScope returns the groups of scope, those with the fewest withheld shards first, and the new ones that they need.
 func (r *Resolver) planScope(ctx context.Context, scope manifest.CID, blocked blocklist) (manifestData []byte, groups []parity.Group, _ []groupReplacement, err error) {
 	manifestData, groups, err = r.collectGroups(ctx, scope)
+	return manifestData, groups, planGroups(groups, blocked), err
+}
+
+// planGroups sorts groups by their number of withheld shards, and returns the new ones that they need.
+func planGroups(groups []parity.Group, blocked blocklist) []groupReplacement {
 	// A reader of an earlier release uses only the first group of a list that has its chunk.
 	slices.SortStableFunc(groups, func(a, b parity.Group) int {
 		return cmp.Compare(len(blocked.listWithheld(a)), len(blocked.listWithheld(b)))
 	})
-	return manifestData, groups, append(planReplacements(groups, blocked), planPartialGroups(groups, blocked)...), err
+	return append(planReplacements(groups, blocked), planPartialGroups(groups, blocked)...)
 }
 
 // collectGroups returns the distinct groups of all lists of scope, and their copy of its manifest.

@@ -52,6 +52,8 @@ type Builder struct {
 	Authorize func(chunk.Key) identity.Authorization
 	// Save receives each parity chunk, metadata chunk and page. It owns data.
 	Save func(data []byte) error
+	// OnGroup, if set, receives each group that Add or Finish closes.
+	OnGroup func(Group)
 
 	list       List
 	seen       map[chunk.Key]bool
@@ -163,6 +165,9 @@ func (b *Builder) closeGroup() error {
 	group, err := b.SaveGroup(int(parityCount))
 	if err != nil {
 		return err
+	}
+	if b.OnGroup != nil {
+		b.OnGroup(group)
 	}
 	b.list.Groups = append(b.list.Groups, group)
 	if len(b.list.Groups) < groupsPerPage {
