@@ -49,7 +49,7 @@ type Client struct {
 func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, attempt func(context.Context) (Result, error)) (Result, error) {
 	timeout = cmp.Or(timeout, download.DefaultTimeout)
 	lastErr := fmt.Errorf("%w: the catalog's nodes did not answer within %v", download.ErrTimeout, timeout)
-	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	attemptCtx, cancel := rpc.WithRunningTimeout(ctx, timeout)
 	defer cancel()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		result, err := attempt(attemptCtx)

@@ -28,3 +28,16 @@ func Signal(channel chan<- struct{}) {
 	default:
 	}
 }
+
+// WithRunningTimeout returns a context that ends, with the cause context.DeadlineExceeded, after timeout.
+// A suspension of the process counts as at most a second.
+func WithRunningTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for timeout > 0 && Sleep(ctx, min(timeout, time.Second)) {
+			timeout -= time.Second
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
+}

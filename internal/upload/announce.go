@@ -49,7 +49,8 @@ func (u *Uploader) announceReceipts(ctx context.Context, authorization identity.
 	if a.delegateRound(ctx, neighborhood) {
 		return nil
 	}
-	for startTime, isRetry := time.Now(), false; ; isRetry = true {
+	for startTime, roundCount := time.Now(), 1; ; roundCount++ {
+		isRetry := roundCount > 1
 		// A failed lookup leaves the neighborhood empty, and is retried.
 		if len(neighborhood.Closest) == 0 && !isRetry {
 			neighborhood, _ = u.findClosest(ctx, key, routing.NeighborhoodSize, false)
@@ -61,7 +62,7 @@ func (u *Uploader) announceReceipts(ctx context.Context, authorization identity.
 		if len(neighborhood.Closest) > 0 && a.runRound(ctx, neighborhood) {
 			return nil
 		}
-		if ctx.Err() == nil && time.Since(startTime) > retryTimeout {
+		if ctx.Err() == nil && time.Since(startTime) > retryTimeout && roundCount >= minFailedAttempts {
 			return &RefusedError{Key: key, ReceiptCount: len(receipts), Reason: fmt.Sprintf(
 				"provider records accepted by %d of the %d nodes required%s", len(a.recorded), a.requiredCount, a.failures)}
 		}

@@ -74,7 +74,10 @@ func (c *clientShard) retry(t *task, attempt func() error) error {
 		c.adoptList(c.local.list)
 	}
 	err := errNoList
-	for startTime := c.now; c.now < startTime+clientTimeout && !t.isCanceled; {
+	startTime, attemptTime := c.now, c.now
+	// An attempt takes under half of clientTimeout, unless the process is suspended.
+	for elapsed := time.Duration(0); elapsed < clientTimeout && !t.isCanceled; elapsed += min(c.now-attemptTime, clientTimeout/2) {
+		attemptTime = c.now
 		c.outdatedList = nil
 		previous := c.list
 		if previous != noList {
