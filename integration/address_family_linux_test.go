@@ -37,3 +37,23 @@ func TestIPv6ReaderGetsNotFoundBesideIPv4OnlyVoters(t *testing.T) {
 	bootstrapPeer.listAt(bootstrapPeer.host.ipv6)
 	knownbug.ExpectFailure(t, "F275", n.addMachine(n.addHost(ipv6Only)).readAbsentKey())
 }
+
+func TestIPv6CheckReadsTheTablesOfIPv4OnlyNodes(t *testing.T) {
+	n := createNetwork(t)
+	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
+	// Its table is full after one chunk, so only IPv4-only nodes have the records of the others.
+	bootstrapPeer := n.addMachine(n.addHost(dualStack))
+	bootstrapPeer.listAt(bootstrapPeer.host.ipv6)
+	bootstrapPeer.startNode("--provider-limit", "5")
+	bootstrapPeer.waitUntil(time.Minute, "the node is ready", func(status lumen.Status) bool { return status.IsReadyAmong(lumen.ReplicaCount + 1) })
+	writer, checker := n.addMachine(n.addHost(ipv4Only)), n.addMachine(n.addHost(ipv6Only))
+	for checkCount := 0; checkCount < 5; {
+		const size = 100_000
+		usedBytes := bootstrapPeer.getStatus().UsedBytes
+		// Without records, the checker can read only the replicas of bootstrapPeer.
+		if file := writer.putFile(size); bootstrapPeer.getStatus().UsedBytes >= usedBytes+size {
+			checker.runLumen("check", file.cid)
+			checkCount++
+		}
+	}
+}

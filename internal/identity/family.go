@@ -26,3 +26,6 @@ func GetFamily(address netip.Addr) Families {
 func (f Families) Contains(address netip.Addr) bool {
 	return address.IsValid() && (f == 0 || address.IsLoopback() || f&GetFamily(address) != 0)
 }
+
+// IsSingle reports whether f is known to have only one family.
+func (f Families) IsSingle() bool { return f == FamilyIPv4 || f == FamilyIPv6 }

@@ -58,13 +58,7 @@ func (s *Service) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighb
 	keepers := found.Closest
 	for width := routing.NeighborhoodSize; err == nil; width *= 2 {
 		older := slices.DeleteFunc(slices.Clone(keepers), s.Finder.ListsProviders)
-		lists := make([][]wire.Contact, len(older))
-		var group sync.WaitGroup
-		for index, keeper := range older {
-			group.Go(func() { lists[index] = s.listReplicas(ctx, keeper, key) })
-		}
-		group.Wait()
-		found.Replicas = append(found.Replicas, slices.Concat(lists...)...)
+		found.Replicas = append(found.Replicas, s.collectReplicas(ctx, older, key)...)
 		if len(found.Replicas) >= placement.ReplicaCount || len(older) == 0 || width >= lookup.MaxWidth {
 			break
 		}
@@ -73,7 +67,21 @@ func (s *Service) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighb
 		wider, err = s.Finder.FindClosest(ctx, identity.NodeID(key), 2*width)
 		keepers = wider.Closest[min(len(wider.Closest), width):]
 	}
+	// Tables of another address family are listed as attached, and only a GET is relayed.
+	if own, _ := s.Endpoint.Self.GetRecord(); err == nil && len(found.Replicas) < placement.ReplicaCount && own.Families.IsSingle() {
+		found.Replicas = append(found.Replicas, s.collectReplicas(ctx, found.Attached[:min(len(found.Attached), routing.NeighborhoodSize)], key)...)
+	}
 	return found, err
+}
+
+func (s *Service) collectReplicas(ctx context.Context, keepers []wire.Contact, key chunk.Key) []wire.Contact {
+	lists := make([][]wire.Contact, len(keepers))
+	var group sync.WaitGroup
+	for index, keeper := range keepers {
+		group.Go(func() { lists[index] = s.listReplicas(ctx, keeper, key) })
+	}
+	group.Wait()
+	return slices.Concat(lists...)
 }
 
 // listReplicas sends a GET for no blocks, which every build answers with the other holders that it
