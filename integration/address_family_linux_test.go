@@ -34,7 +34,7 @@ func TestIPv6ReaderGetsNotFoundBesideIPv4OnlyVoters(t *testing.T) {
 	n := createNetwork(t)
 	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
 	bootstrapPeer := n.joinNode(n.addHost(dualStack))
-	bootstrapPeer.listAt(bootstrapPeer.host.ipv6)
+	bootstrapPeer.listAt(bootstrapPeer.ipv6)
 	knownbug.ExpectFailure(t, "F275", n.addMachine(n.addHost(ipv6Only)).readAbsentKey())
 }
 
@@ -43,7 +43,7 @@ func TestIPv6CheckReadsTheTablesOfIPv4OnlyNodes(t *testing.T) {
 	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
 	// Its table is full after one chunk, so only IPv4-only nodes have the records of the others.
 	bootstrapPeer := n.addMachine(n.addHost(dualStack))
-	bootstrapPeer.listAt(bootstrapPeer.host.ipv6)
+	bootstrapPeer.listAt(bootstrapPeer.ipv6)
 	bootstrapPeer.startNode("--provider-limit", "5")
 	bootstrapPeer.waitUntil(time.Minute, "the node is ready", func(status lumen.Status) bool { return status.IsReadyAmong(lumen.ReplicaCount + 1) })
 	writer, checker := n.addMachine(n.addHost(ipv4Only)), n.addMachine(n.addHost(ipv6Only))

@@ -74,7 +74,8 @@ func (c *clientShard) retry(t *task, attempt func() error) error {
 		c.adoptList(c.local.list)
 	}
 	err := errNoList
-	startTime, attemptTime := c.now, c.now
+	startTime := c.now
+	var attemptTime time.Duration
 	// An attempt takes under half of clientTimeout, unless the process is suspended.
 	for elapsed := time.Duration(0); elapsed < clientTimeout && !t.isCanceled; elapsed += min(c.now-attemptTime, clientTimeout/2) {
 		attemptTime = c.now
