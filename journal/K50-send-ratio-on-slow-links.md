@@ -33,3 +33,23 @@ A second tester (a model) measured 1.5 to 1.7 for 1.2 to 5 MB behind a policer, 
 A third tester measured the final limiter: 1.6 to 1.9 at 1 MB and 1.5 to 1.6 at 3 to 5 MB if a policer's burst ends during the download, and 1.6 to 2.3 at 1 MB from first-release holders, which cannot be slowed. The second release's reader sent more in each case.
 
 With only lookups of 1 KiB on 1,000 nodes, data and duplicates alone are 2.3 times the delivered bytes: parallel probes may each return a chunk of up to 2 KiB.
+
+## The end of a policer's burst
+
+The limiter began at the rate of the interval before the loss, which was the burst's, and kept it for the 200 to 400 ms of its first sample. Now an interval that loses half
+of its packets, and at least 32, lowers the rate at once, by up to 70%, unless the link has shown a queue (`TestLossLimitFallsInTheIntervalThatEndsABurst`).
+
+Mean and worst send ratio in virtual time, at 0.5, 2 and 8 Mbit/s, with 12 runs a cell before and 24 after:
+
+| File | Burst of half the file, before | After | Burst of three quarters, before | After |
+|---|---|---|---|---|
+| 1 MB | 1.66; 1.79 | 1.55; 1.66 | 1.57; 1.92 | 1.52; 1.83 |
+| 2 MB | 1.55; 1.74 | 1.48; 1.60 | 1.52; 1.75 | 1.44; 1.61 |
+| 3 MB | 1.52; 1.54 | 1.41; 1.47 | 1.59; 1.67 | 1.50; 1.56 |
+| 5 MB | 1.52; 1.65 | 1.43; 1.49 | 1.56; 1.67 | 1.47; 1.56 |
+
+So the case stays open. The window that is in flight when the burst ends, about a fifth of the file, is lost before any feedback, and a part of it twice. A smaller window would slow healthy links.
+
+**Failed attempt.** Without the bound of 70%, an outage of 120 or 250 ms made 3 MB at 200 Mbit/s five times slower than before (`TestShortOutageKeepsAShareOfTheLinkRate`).
+
+**Cost.** With the bound, an outage of 60 to 250 ms makes a new reader's download of 3 MB up to a quarter slower than before.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/transport"
 )
 
 // observeArrivals takes the counters after some packets have been read.
@@ -47,7 +48,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	d.updateJitter(elapsed)
 	d.updateCapacity(rate, elapsed)
 	d.updateGain(rate, elapsed)
-	d.updateLossLimit(now, packetCount, missedCount, rate, elapsed)
+	d.updateLossLimit(now, packetCount, missedCount, transport.PayloadRatio*float64(current.byteCount-start.byteCount), elapsed)
 	d.previousRate = rate
 	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
 }

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// A limited reader requests safeRateShare of the link's rate. If under overrunShare arrives amid
 	// loss, that rate is too high.
 	safeRateShare, overrunShare = 0.8, 0.6
+	// One interval lowers that rate to no less than minKeptRateShare of it, since a short outage loses most packets too.
+	minKeptRateShare = 0.3
 	// minSenderShare of that rate is the least limit of a source.
 	minSenderShare = 0.05
 	// Loss above maxBaseRatio always counts as excess.
@@ -47,6 +50,9 @@ type lossLimiter struct {
 	// linkRate is the assumed rate of the link, or 0 while there is no limit. Loss resets it to provenRate,
 	// the most that two samples in a row have had. So loss at any rate does not lower it again and again.
 	linkRate, provenRate, previousRate float64
+	// floorRate is the rate of the first sample with excess loss, or of the latest below overrunShare. Loss above
+	// maxBaseRatio lowers provenRate only that far, because it may be random.
+	floorRate float64
 	// baseRatio is the loss outside of probes.
 	baseRatio float64
 	// cleanCount counts the samples since the last with excess loss. A probe starts after holdCount.
@@ -73,8 +79,9 @@ func (d *downlink) observeSourceLoad(now time.Time, p *path) {
 	}
 }
 
-// updateLossLimit takes an interval in which packetCount packets were due, and bytes arrived at rate.
-func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64, rate float64, elapsed time.Duration) {
+// updateLossLimit takes an interval in which packetCount packets were due, and byteCount payload bytes arrived.
+// A rate between arrival times would overstate a policer, whose packets arrive in bursts.
+func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64, byteCount float64, elapsed time.Duration) {
 	if now.Sub(d.sourceOverloadedAt) < sourceOverloadTTL+elapsed {
 		return
 	}
@@ -83,6 +90,10 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 	l.excessCount = min(max(l.excessCount, -maxLossCredit), maxLossDebt)
 	advanceBytes := toleratedLossRatio * max(d.getTotalDemand()-d.receivedBytes-reservedDemand, 0)
 	debt := l.excessCount - min(advanceBytes/fullPacketSize, maxLossDebt/2)
+	rate := byteCount / elapsed.Seconds()
+	hasQueue := d.losses.heavyRatio == maxBurstLossRatio
+	// A policer drops most packets once its burst has ended.
+	hasBurstEnded := !hasQueue && missedCount >= max(samplePackets, packetCount/2)
 	switch {
 	case debt <= 0, !l.isActive() && debt < minLossDebt:
 		if l.isActive() {
@@ -94,16 +105,20 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 		// A policer passes a few packets at any rate.
 		credibility := min(float64(packetCount-missedCount)/samplePackets, 1)
 		l.linkRate = max(credibility*rate, d.previousRate, minCapacity)
+		if hasBurstEnded {
+			l.lowerLinkRate(rate)
+		}
 		l.baseRatio = d.losses.baseRatio
 		return
+	case hasBurstEnded:
+		l.lowerLinkRate(rate)
 	}
 	d.jitter = max(d.jitter, maxJitter) // Without congestion, every burst would raise the capacity.
 	sample.packetCount += float64(packetCount)
 	sample.missedCount += float64(missedCount)
-	sample.byteCount += rate * elapsed.Seconds()
+	sample.byteCount += byteCount
 	sample.duration += elapsed
 	isFull := sample.packetCount-sample.missedCount >= samplePackets || sample.duration >= maxSampleDuration
-	hasQueue := d.losses.heavyRatio == maxBurstLossRatio
 	if isFull && sample.duration.Seconds() >= d.getLatency() {
 		holdLimit := maxHoldCount
 		if !hasQueue {
@@ -115,6 +130,11 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 	if hasQueue {
 		l.linkRate = max(l.linkRate, slices.Max(d.provenRates[:]))
 	}
+}
+
+// lowerLinkRate moves linkRate toward rate without waiting for a sample, which would lose a window per latency.
+func (l *lossLimiter) lowerLinkRate(rate float64) {
+	l.linkRate = min(l.linkRate, max(rate, l.provenRate, minKeptRateShare*l.linkRate, minCapacity))
 }
 
 func (d *downlink) lowerCapacity(rate float64) {
@@ -136,8 +156,12 @@ func (l *lossLimiter) endSample(holdCount int) {
 		l.baseRatio += (min(max(sample.missedCount, 0)/sample.packetCount, maxBaseRatio) - l.baseRatio) / 8
 	}
 	if isLossy {
+		l.floorRate = cmp.Or(l.floorRate, rate)
 		if l.provenRate == 0 || rate < overrunShare*l.provenRate {
-			l.provenRate = rate
+			l.provenRate, l.floorRate = rate, rate
+		} else if sample.exceedsRatio(maxBaseRatio) {
+			// A policer's burst may have raised provenRate, and the loss would then last.
+			l.provenRate = min(l.provenRate, max(rate, l.floorRate))
 		}
 		l.holdCount = holdCount
 		l.linkRate = l.provenRate
