@@ -58,7 +58,9 @@ type ChunkHealth struct {
 	Err error
 
 	// size is the chunk's size according to a verified holder, or 0.
-	size int
+	size                 int
+	hasDenylistedReplica bool
+	servedBlocks         []int
 }
 
 // IsShort reports whether fewer than [ReplicaCount] holders proved that they have the chunk.
@@ -157,7 +159,7 @@ func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (f
 	if err != nil {
 		return files.ChunkState{}, cmp.Or(context.Cause(ctx), err)
 	}
-	if k.options.Repair && !health.hasHolder(repair.Verified, repair.Unverified) {
+	if k.options.Repair && !health.hasHolder(repair.Verified, repair.Unverified) && !health.hasDenylistedReplica {
 		health = k.restoreChunk(ctx, audited, health)
 	}
 	k.mutex.Lock()
@@ -174,7 +176,8 @@ func (k *checker) checkChunk(ctx context.Context, audited files.AuditedChunk) (f
 	}
 	// The audit must not fetch an unverified replica: the first release deletes one when a read meets damage.
 	return files.ChunkState{
-		IsAvailable: health.hasHolder(repair.Verified, repair.Unverified), Size: health.size, HasUnprovedReplica: health.hasHolder(repair.Damaged, repair.Busy),
+		IsAvailable: health.hasHolder(repair.Verified, repair.Unverified), Size: health.size,
+		HasUnprovedReplica: health.hasHolder(repair.Damaged, repair.Busy), ServedBlocks: health.servedBlocks,
 	}, nil
 }
 
@@ -248,6 +251,7 @@ func (c *Client) checkChunk(ctx context.Context, key ChunkKey, repairs bool) (Ch
 	}
 	health := ChunkHealth{
 		Key: key, LiveReplicas: state.CountHolders(repair.Verified), size: state.Size,
+		hasDenylistedReplica: state.HasDenylistedReplica, servedBlocks: state.ServedBlocks,
 		IsConcentrated: state.IsConcentrated, IsRepaired: state.WasShort && state.IsHealthy(),
 	}
 	if repairs && !state.IsHealthy() {

@@ -30,6 +30,8 @@ type ChunkState struct {
 	Size        int
 	// HasUnprovedReplica means that a holder is busy or damaged. Unless IsAvailable, a fetch decides which blocks are readable.
 	HasUnprovedReplica bool
+	// ServedBlocks has the indexes of the blocks that are readable from holders whose denylists withhold others.
+	ServedBlocks []int
 }
 
 // FileHealth says how close a file is to being unreadable.
@@ -217,6 +219,12 @@ func (a *auditor) startRecordCheck(record *auditRecord, knownData []byte) {
 		record.ChunkState, err = a.CheckChunk(a.ctx, AuditedChunk{Key: record.ref.Key, IsParity: record.isParity, Rebuild: rebuild})
 		if err == nil && !record.IsAvailable && record.HasUnprovedReplica {
 			err = a.fetchServedBlocks(record)
+		}
+		for _, index := range record.ServedBlocks {
+			if record.blocks == nil {
+				record.blocks = new(chunk.BlockTracker)
+			}
+			record.blocks.MarkVerified(index)
 		}
 		if err != nil {
 			a.fail(err)

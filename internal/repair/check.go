@@ -40,6 +40,7 @@ func (s *Service) sampleHolders(ctx context.Context, key chunk.Key) (*survey, er
 	if err != nil {
 		return nil, err
 	}
+	v.discountDenylistedReplicas()
 	for index, holder := range v.holders {
 		if holder.status == Verified && holder.unconfirmedSize > 0 && (holder.unconfirmedSize > chunk.BlockSize || holder.isWithheld) {
 			v.holders[index].status = Unverified
@@ -82,7 +83,7 @@ func (s *Service) surveyOnce(ctx context.Context, key chunk.Key, depth surveyDep
 
 // getHealth leaves out the nodes that only a peer has named, unless they confirm it.
 func (v *survey) getHealth() Health {
-	health := Health{Key: v.key}
+	health := Health{Key: v.key, ServedBlocks: v.listServedBlocks()}
 	for _, holder := range v.holders {
 		if holder.isRecorded || holder.status != Unreachable && holder.status != Missing {
 			health.Holders = append(health.Holders, Holder{ID: holder.contact.ID, Status: holder.status})
@@ -90,6 +91,7 @@ func (v *survey) getHealth() Health {
 		if holder.status == Verified || holder.status == Unverified && health.Size == 0 {
 			health.Size = holder.size
 		}
+		health.HasDenylistedReplica = health.HasDenylistedReplica || holder.status == Unreachable && holder.isWithheld
 	}
 	health.IsConcentrated = health.CountHolders(Verified) >= userGoal.Count && v.countCopies(userGoal) > 0
 	return health

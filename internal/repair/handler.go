@@ -77,6 +77,7 @@ func (s *Service) replyAfterVerifying(request *rpc.Request, key chunk.Key) {
 			_, _, err := s.Store.Read(key) // The store records a damaged or missing file.
 			holding := s.describeHolding(key)
 			holding.IsRead = err == nil
+			holding.DenylistedBlocks = s.GetDenylistedBlocks(key, int(holding.Size)).Bytes()
 			return holding
 		})
 		s.verifyStartTime.Store(nil)

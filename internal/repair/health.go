@@ -52,6 +52,10 @@ type Health struct {
 	Holders []Holder
 	// IsConcentrated means that the verified holders share too few hosts or subnets.
 	IsConcentrated bool
+	// HasDenylistedReplica means that a holder is Unreachable only because its denylist withholds some blocks.
+	HasDenylistedReplica bool
+	// ServedBlocks has the indexes of the blocks that such holders say that they serve.
+	ServedBlocks []int
 	// WasShort means that RepairChunk had to add replicas.
 	WasShort bool
 }

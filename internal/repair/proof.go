@@ -28,6 +28,9 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 		holder.contact = s.getOwnContact()
 		holder.size, _ = s.Store.GetSize(key)
 		holder.status = s.examineOwnReplica(ctx, key, depth)
+		if depth == fullDepth {
+			holder.denylistedBlocks = s.GetDenylistedBlocks(key, holder.size).Bytes()
+		}
 		return holder
 	}
 	holder.status = Unreachable
@@ -95,7 +98,7 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 	if !holding.IsRead {
 		result.unconfirmedSize = size
 	}
-	result.claimsReplica = true
+	result.claimsReplica, result.denylistedBlocks = true, holding.DenylistedBlocks
 	result.coholders = holding.Coholders
 	result.isCopying = holding.IsCopying && result.status == Verified
 	return result

@@ -6,6 +6,7 @@ package repair
 import (
 	"context"
 	"log/slog"
+	"math/big"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,8 @@ type Dependencies struct {
 	Table    *provider.Table
 	Uploader *upload.Uploader
 	Records  *records.Service
+	// GetDenylistedBlocks returns a bit for each block of key that this node withholds without a takedown.
+	GetDenylistedBlocks func(key chunk.Key, size int) *big.Int
 	// LeaveSeats returns once other nodes have taken over this node's duties as a voter.
 	LeaveSeats func(context.Context) error
 	// FetchAuthorization gets the authorization of a damaged replica from its other holders.

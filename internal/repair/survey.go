@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"math/big"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -44,6 +45,8 @@ type examination struct {
 	claimsReplica bool
 	// isWithheld means that a takedown or the holder's denylist forbids a proof. It can still make copies.
 	isWithheld bool
+	// denylistedBlocks is wire.Holding.DenylistedBlocks, for which only fullDepth asks.
+	denylistedBlocks []byte
 	// hasTimedOut means that a request of this survey got no answer.
 	hasTimedOut bool
 }
@@ -108,6 +111,32 @@ func (s *Service) runSurvey(ctx context.Context, v *survey, depth surveyDepth) {
 	slices.SortFunc(v.holders, func(a, b surveyedHolder) int {
 		return routing.CompareDistance(identity.NodeID(v.key), a.contact.ID, b.contact.ID)
 	})
+}
+
+// discountDenylistedReplicas gives such holders the status that they have if the proof asks for a withheld block.
+func (v *survey) discountDenylistedReplicas() {
+	for index := range v.holders {
+		if holder := &v.holders[index]; len(holder.denylistedBlocks) > 0 && holder.status == Verified {
+			holder.status, holder.isWithheld = Unreachable, true
+		}
+	}
+}
+
+// listServedBlocks returns the indexes of the blocks that any denylisted replica has, and its holder does not withhold.
+func (v *survey) listServedBlocks() (indexes []int) {
+	for _, holder := range v.holders {
+		if len(holder.denylistedBlocks) == 0 || !holder.isWithheld || holder.unconfirmedSize > 0 {
+			continue
+		}
+		denylisted := new(big.Int).SetBytes(holder.denylistedBlocks)
+		for index := range chunk.CountBlocks(holder.size) {
+			if denylisted.Bit(index) == 0 {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }
 
 func (v *survey) listContacts(statuses ...HolderStatus) (contacts []wire.Contact) {

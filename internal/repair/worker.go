@@ -97,6 +97,7 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 		return 0, err
 	}
 	s.coholders.setCoholders(key, s.listCoholders(v, nil))
+	v.discountDenylistedReplicas()
 	if v.countCopies(goal) == 0 || goal.CountsUnknown && s.defersToCoholder(v) {
 		return 0, nil
 	}

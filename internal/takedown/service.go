@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/big"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -276,6 +277,17 @@ func (s *Service) Withholds(key chunk.Key, start, end int) bool {
 		return true
 	}
 	return s.IsBlockTakenDown(key, start, end)
+}
+
+// GetDenylistedBlocks returns a bit for each block that the denylist alone withholds, of a chunk of size bytes. s may be nil.
+func (s *Service) GetDenylistedBlocks(key chunk.Key, size int) *big.Int {
+	blocks := new(big.Int)
+	for start := 0; start < size; start += chunk.BlockSize {
+		if end := min(start+chunk.BlockSize, size); s.Withholds(key, start, end) && !s.IsBlockTakenDown(key, start, end) {
+			blocks.SetBit(blocks, start/chunk.BlockSize, 1)
+		}
+	}
+	return blocks
 }
 
 // IsBlockTakenDown is Withholds without the denylist. s may be nil.

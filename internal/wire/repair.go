@@ -45,6 +45,9 @@ type Holding struct {
 	IsUnread bool `cbor:"14,keyasint,omitempty"`
 	// IsRead means that the sender has completed that read without an error. Earlier releases set neither field.
 	IsRead bool `cbor:"15,keyasint,omitempty"`
+	// DenylistedBlocks answers Repair.Verify. It is a big-endian integer whose bit i is set if the sender's denylist
+	// withholds block i, and no takedown does.
+	DenylistedBlocks []byte `cbor:"16,keyasint,omitempty"`
 }
 
 // Type implements Message.
