@@ -51,6 +51,7 @@ func (s *Store) loadEpoch() error {
 	if len(data) >= 12 && crc32.ChecksumIEEE(data[:8]) == binary.BigEndian.Uint32(data[8:]) {
 		stored = binary.BigEndian.Uint64(data)
 	}
+	s.reportMissingReplicas(stored)
 	s.epoch.Store(max(stored+1, uint64(max(s.config.Now().UnixMicro(), 0))))
 	return nil
 }

@@ -57,7 +57,10 @@ func (s *Store) setRetired(key chunk.Key, isRetired bool) error {
 // Delete removes a chunk, if it is stored. A file that cannot be deleted is retried until Close. A
 // handoff calls it only after Retire, once other nodes have signed for the chunk.
 func (s *Store) Delete(key chunk.Key) error {
+	s.count.deletionCount.Add(1)
+	defer s.count.deletionCount.Add(-1)
 	return s.change(key, func() error {
+		_ = s.writeCount() // A failure can only make the next Open report this replica as missing.
 		failureCount := s.syncer.getFailureCount()
 		if stored, isStored := s.index.get(key); isStored {
 			s.removeLocked(stored)

@@ -35,6 +35,7 @@ func (s *Store) runMonitor(ctx context.Context) {
 			interval = missingDirectoryInterval
 		} else if !disk.IsReadOnly(err) {
 			_ = s.retryDeletions() // The next probe reports the fault.
+			s.saveCount()
 		}
 		isProbeDue := time.Since(probedAt) >= readProbeInterval || s.readFault.get() != nil
 		if isProbeDue && s.directoryFault.get() == nil {

@@ -78,7 +78,8 @@ type Store struct {
 	hasUnreadableMarker bool
 
 	epoch     atomic.Uint64
-	epochLock chan struct{} // Serializes AdvanceEpoch.
+	epochLock chan struct{} // Serializes AdvanceEpoch and writeCount.
+	count     countState
 
 	index    *index
 	space    space
@@ -143,7 +144,10 @@ func (s *Store) load() error {
 	if err := s.loadMarkers(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadIndex(), s.loadEpoch(), s.loadDrained()); err != nil {
+	if err := s.loadIndex(); err != nil {
+		return err
+	}
+	if err := errors.Join(s.loadEpoch(), s.loadDrained()); err != nil {
 		return err
 	}
 	// The sync covers a process that crashed between a rename and its own sync.
@@ -185,6 +189,7 @@ func (s *Store) loadIndex() error {
 
 // Close waits for running changes and unlocks the directory. Later changes fail with ErrClosed.
 func (s *Store) Close() error {
+	s.saveCount()
 	if !s.keyLocks.close() {
 		return nil
 	}
