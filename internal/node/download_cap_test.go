@@ -111,3 +111,17 @@ func TestRelaysStayWithinTheirDownloadCap(t *testing.T) {
 		requireWithinCap(t, func() { assertFetched(t, reader.Fetch(saved.Key), data) }, relays...)
 	})
 }
+
+func TestSmallUploadsStayWithinTheHoldersDownloadCap(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 5, func(int) nodetest.Options {
+			return nodetest.Options{Config: node.Config{DownloadRate: testDownloadCap}}
+		})
+		writer := cluster.AddClient(nodetest.Options{})
+		requireWithinCap(t, func() {
+			for range 20 {
+				cluster.Save(writer, cluster.MakeData(16_000))
+			}
+		}, cluster.Nodes...)
+	})
+}
