@@ -90,4 +90,4 @@ One run each. None was repeated on the code before the fixes, so they show the b
 
 Both of these send ratios charge minutes of membership traffic to few downloads. We did not separate it.
 
-Not run: EIO and EBADMSG, over 8,192 holders, the NAT budget, moves off slow holders, the Debian package, a file system without `mmap`, and local denylists.
+The remaining paths are in [K83](K83-real-process-runs.md).
