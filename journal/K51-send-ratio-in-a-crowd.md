@@ -64,3 +64,10 @@ Nodes received 57 MB more `DATA` than readers delivered, which includes the firs
 | Only a session's first loss probe repeats data | 1.491 | 1.426 |
 
 One run a cell. Both changes were removed: their gain of 0.03 equals the variation of one build, and leaves no margin. The second column has no baseline.
+
+Two further attempts ran on 4 cores, where the unchanged build sent 1.503 and 1.424. Neither showed a gain, so neither was kept.
+
+| Attempt, each on top of the last | Send ratio |
+|---|---|
+| No small packet is sent twice while the RTT exceeds 500 ms or dials are backed off | 1.498 |
+| A probe to overloaded peers is hedged after 4 s instead of 2 | 1.490 and 1.507 |
