@@ -35,3 +35,18 @@
 - **Cost:** One message type, and 40 usually empty calls per node and hour, more in its first hour. Two colluding neighbors, or two that missed 18 drains which the others have forgotten, can make listings exit 4. That took a majority before.
 - **Still open:** Fewer than 2 online neighbors have the outage. One report cannot be told from a false one, and earlier releases neither save nor report departures. If the first round reaches fewer than 2 that have it, the table votes 0 until a later round does.
 - **Tests:** `TestOfflineTablesAreReportedByTablesThatWereDown`, `TestOfflineTablesAreReportedByTablesThatJoinedLater`, `TestListingIsCompleteAfterTablesHaveJoinedBesideDrainedTables`, `TestReportedDeparturesNeedTwoNeighbors`, `TestReportedDeparturesAreBoundedAndKeepTheirTime`. `TestOfflineTablesAreReportedAfterAnUpgrade` is expected to fail.
+
+## Undetected outages, and the first round of reports
+
+- **Found by:** A developer (a model), in an emulated network.
+- **Showed:** A page that began 0 or 5 s after the 20 closest nodes were cut off was empty and had no error.
+- **Cause:** The reader's own lookup had marked those nodes unresponsive, so they passed for old churn. Separately, a starting table asked only 40 of 160 neighbors, and reports of different rounds do not add up.
+- **Fix:** A page is repeated if 18 of its closest tables have stopped answering within 30 s. A table's first round asks up to 160 neighbors.
+- **Cost:** A client does not know of drains, so its listing can time out if it starts within 30 s after 18 drained neighbors have stopped. Up to 120 more calls for each start.
+- **Tests:** `TestPageIsIncompleteBeforeNeighborsDetectOfflineTables`, `TestFirstRoundAsksEveryNeighborForDepartures`.
+
+## Given up
+
+- **A partly detected outage.** With that fix, 1 of 11 pages in the first 30 s was still wrong. Lookups omit the departures that tables have detected, so probably neither the reader nor the tables counted 18. A lower limit for the reader is the failed attempt under "Offline tables".
+- **Substitute tables.** Take the same outages with the upload of an entry, and with that of any other chunk. Only the value of one mark differs on the online nodes, and a mark does not show that its chunk is an entry.
+- **Fewer than 2 reports.** With none, every online node has the state of a network that never had the offline nodes. With one, a table receives the same messages as from one neighbor that makes an outage up.

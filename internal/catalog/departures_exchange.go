@@ -113,12 +113,12 @@ func (s *Service) handleDepartures(request *rpc.Request, _ *wire.Departures) {
 }
 
 // selectReporters returns the 20 closest live nodes, and up to 20 of the next 140 that vary with roundIndex.
-// The closest ones may all have started as recently as this node.
+// The closest ones may all have started as recently as this node, so round 0, which ends its abstention, has all 160.
 func (d *departureTracker) selectReporters(roundIndex int) (reporters []wire.Contact) {
 	contacts := d.table.FindClosest(routing.Query{Target: d.self, Count: lookup.MaxWidth})
 	stride := (len(contacts) - 1) / routing.NeighborhoodSize
 	for index, contact := range contacts {
-		if index < routing.NeighborhoodSize || (index+roundIndex)%stride == 0 {
+		if roundIndex == 0 || index < routing.NeighborhoodSize || (index+roundIndex)%stride == 0 {
 			reporters = append(reporters, contact)
 		}
 	}
@@ -148,10 +148,11 @@ func (s *Service) CopyDepartures(ctx context.Context) {
 		}
 		if reports := s.fetchReports(ctx, s.departures.selectReporters(roundIndex)); len(reports) > 0 {
 			s.departures.mergeReports(reports)
+			roundIndex++
 		} else {
 			interval = minCopyInterval
 		}
 		rpc.Sleep(ctx, interval)
-		roundIndex, interval = roundIndex+1, min(2*interval, maxCopyInterval)
+		interval = min(2*interval, maxCopyInterval)
 	}
 }

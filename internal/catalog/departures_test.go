@@ -208,3 +208,13 @@ func TestReportedOutageReplacesOnlyTheTimeOfAReturnedNode(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstRoundAsksEveryNeighborForDepartures(t *testing.T) {
+	tracker := newEmptyTracker(nil)
+	addLiveNodes(tracker.table, rand.NewChaCha8([32]byte{}), 100)
+	for roundIndex, expected := range []int{100, 2 * routing.NeighborhoodSize} {
+		if actual := len(tracker.selectReporters(roundIndex)); actual != expected {
+			t.Errorf("round %d has %d reporters, expected %d", roundIndex, actual, expected)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -79,6 +80,20 @@ func TestListingIsIncompleteWhileTheClosestTablesAreOffline(t *testing.T) {
 		setCutOff(nonHolders[:8], true) // Ordinary churn leaves a listing complete.
 		time.Sleep(time.Minute)
 		a.requireListing(wire.CatalogFilter{}, entry)
+	})
+}
+
+func TestPageIsIncompleteBeforeNeighborsDetectOfflineTables(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		a.publish(a.addClient(), "", entryIndex)
+		time.Sleep(5 * time.Second)
+		setCutOff(homeNodes, true)
+		position := keyspace.GetPosition(a.getEntryKey(entryIndex))
+		request := catalog.PageRequest{CatalogQuery: wire.CatalogQuery{First: position, Last: position}}
+		page, err := a.addClient().Backend.FetchCatalogPage(a.t.Context(), request)
+		if err == nil && page.OfflineTableCount == 0 {
+			a.t.Errorf("got the page %+v, expected an error or offline tables", page)
+		}
 	})
 }
 

@@ -80,8 +80,9 @@ type tableAnswer struct {
 type pageSearch struct {
 	*Service
 	PageRequest
-	calls   sync.WaitGroup
-	results chan func()
+	startTime time.Time
+	calls     sync.WaitGroup
+	results   chan func()
 	// pendingCount includes a lookup.
 	pendingCount int
 	// receivingCount is the number of answers that have begun to arrive.
@@ -99,6 +100,8 @@ type pageSearch struct {
 	// legacyQueue has the nodes whose release has no catalog, until their records are read.
 	legacyQueue     []wire.Contact
 	legacyCallCount int
+	// legacyClaimCount is the number of first-release tables that a listing has read, and that claim to be complete.
+	legacyClaimCount int
 
 	answers []tableAnswer
 	// completeEnds has the Last of each complete answer.
@@ -113,7 +116,7 @@ func (s *Service) FetchPage(ctx context.Context, request PageRequest) (Page, err
 	if request.IsLatestOnly {
 		s.Voters.PrepareWrite(chunk.Key(target)) // The caller looks up a mark next.
 	}
-	search := &pageSearch{Service: s, PageRequest: request, results: make(chan func()), isAsked: make(map[identity.NodeID]bool)}
+	search := &pageSearch{Service: s, PageRequest: request, startTime: time.Now(), results: make(chan func()), isAsked: make(map[identity.NodeID]bool)}
 	if err := search.askTables(ctx, target); err != nil {
 		return Page{}, err
 	}
@@ -139,6 +142,8 @@ func (s *Service) FetchPage(ctx context.Context, request PageRequest) (Page, err
 	return page, context.Cause(ctx)
 }
 
+func (p *pageSearch) isListing() bool { return !p.IsResolution && !p.IsLatestOnly }
+
 func (p *pageSearch) hasEnoughAnswers() bool {
 	return len(p.completeEnds) >= tableCount && !p.IsExhaustive
 }
@@ -150,7 +155,7 @@ func (p *pageSearch) askTables(ctx context.Context, target identity.NodeID) erro
 	defer cancel()
 	initialCount, hedgeDelay := p.getFanout()
 	p.allowedCount = initialCount
-	startTime, hedges := time.Now(), time.NewTicker(hedgeDelay)
+	hedges := time.NewTicker(hedgeDelay)
 	defer hedges.Stop()
 	for !p.hasEnoughAnswers() {
 		p.askQueued(ctx)
@@ -169,7 +174,7 @@ func (p *pageSearch) askTables(ctx context.Context, target identity.NodeID) erro
 			applyResult()
 		case <-hedges.C:
 			// Each queryTimeout adds a spare, so that a table cannot stall the page by sending slowly.
-			if len(p.completeEnds)+int(p.receivingCount.Load()) < tableCount+int(time.Since(startTime)/queryTimeout) {
+			if len(p.completeEnds)+int(p.receivingCount.Load()) < tableCount+int(time.Since(p.startTime)/queryTimeout) {
 				p.allowedCount++
 			}
 			if len(p.queue) == 0 {
@@ -202,6 +207,10 @@ func (p *pageSearch) askQueued(ctx context.Context) {
 		p.isAsked[contact.ID] = true
 		p.startCall(ctx, func() func() {
 			answer, err := p.askTable(ctx, contact, p.CatalogQuery, nil)
+			// The second release sends no OfflineTableCount, and claims completeness although it has refused records.
+			if answer.OfflineTableCount == nil && p.isListing() {
+				answer.IsComplete = false
+			}
 			return func() { p.allowedCount += p.recordAnswer(contact, answer, err) }
 		})
 	}

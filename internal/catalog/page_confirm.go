@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -19,6 +20,8 @@ const (
 	maxKnownTagsSize = tableCount * maxPageLength * keyTagSize
 	// maxConfirmationPages bounds the pages that one table adds to a page.
 	maxConfirmationPages = maxScannedKeyCount / maxPageLength
+	// departureDetectionTime is how long neighbors may take to find a node unresponsive.
+	departureDetectionTime = 30 * time.Second
 )
 
 // keyTag is the end of a chunk's key.
@@ -58,6 +61,9 @@ func (p *pageSearch) confirmPage(ctx context.Context, target identity.NodeID, pa
 	if err := askVoters(); err != nil || page.UnresponsiveVoterCount > 0 {
 		return err
 	}
+	if count := p.countUndetectedDepartures(unanswered); count > maxOfflineTableCount && p.getOfflineTableCount() == 0 {
+		return fmt.Errorf("%d of the closest provider tables have just stopped answering, and can have other entries", count)
+	}
 	// Under churn, as many of the closest nodes have often been offline for long, and others have their records.
 	if failed := slices.DeleteFunc(unanswered, func(contact wire.Contact) bool { return !wasLive[contact.ID] }); len(failed) >= placement.ReplicaCount {
 		return fmt.Errorf("%d of the closest provider tables did not answer, and can have other entries", len(failed))
@@ -77,6 +83,18 @@ func (p *pageSearch) findEqualEditions(ctx context.Context, target identity.Node
 	if len(tables) >= placement.ReplicaCount && len(p.decodeStatements()) > 0 {
 		p.askRemainingTables(ctx, tables, last, 0)
 	}
+}
+
+// countUndetectedDepartures returns how many of unanswered have no known handover, and became unresponsive so
+// recently that their neighbors may not have detected that at p.startTime.
+func (p *pageSearch) countUndetectedDepartures(unanswered []wire.Contact) (count int) {
+	for _, contact := range unanswered {
+		peer, _ := p.Endpoint.Table.Find(contact.ID)
+		if !peer.HasHandedOver && (peer.IsLive() || p.startTime.Sub(peer.UnresponsiveAt) < departureDetectionTime) {
+			count++
+		}
+	}
+	return count
 }
 
 // listRemainingTables returns the closest nodes that have not answered up to last. It includes those that

@@ -35,26 +35,44 @@ func (p *pageSearch) askLegacyTables(ctx context.Context, target identity.NodeID
 		return
 	}
 	sortByDistance(p.legacyQueue, target)
-	for len(p.legacyQueue) > 0 && len(p.completeEnds)+p.legacyCallCount < tableCount {
-		contact := p.legacyQueue[0]
+	for len(p.legacyQueue) > 0 && p.legacyCallCount < p.getLegacyCallLimit() {
+		contact, isSpillOnly := p.legacyQueue[0], p.hasEnoughClaims()
 		p.legacyQueue = p.legacyQueue[1:]
 		p.legacyCallCount++
 		p.startCall(ctx, func() func() {
-			answer, err := p.readLegacyTable(ctx, contact)
+			answer, err := p.readLegacyTable(ctx, contact, isSpillOnly)
 			return func() {
 				p.legacyCallCount--
 				if err != nil {
 					p.failureCount++
-				} else {
-					p.recordAnswer(contact, answer, nil)
+					return
 				}
+				// That release claims completeness although its disk has refused records, so a listing goes on.
+				if answer.IsComplete && p.isListing() {
+					answer.IsComplete = false
+					p.legacyClaimCount++
+				}
+				p.recordAnswer(contact, answer, nil)
 			}
 		})
 	}
 }
 
-// readLegacyTable builds, from the records of a table, the answer that its release cannot give.
-func (p *pageSearch) readLegacyTable(ctx context.Context, contact wire.Contact) (tableAnswer, error) {
+func (p *pageSearch) hasEnoughClaims() bool {
+	return len(p.completeEnds)+p.legacyClaimCount >= tableCount
+}
+
+// getLegacyCallLimit is higher once only spilled records remain to be read, which are few.
+func (p *pageSearch) getLegacyCallLimit() int {
+	if p.hasEnoughClaims() && p.isListing() {
+		return 2 * routing.NeighborhoodSize
+	}
+	return tableCount - len(p.completeEnds) - p.legacyClaimCount
+}
+
+// readLegacyTable builds, from the records of a table, the answer that its release cannot give. isSpillOnly
+// omits the keys for which the table claims to be complete.
+func (p *pageSearch) readLegacyTable(ctx context.Context, contact wire.Contact, isSpillOnly bool) (tableAnswer, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*queryTimeout)
 	defer cancel()
 	var neighbor wire.Neighbor
@@ -69,9 +87,16 @@ func (p *pageSearch) readLegacyTable(ctx context.Context, contact wire.Contact) 
 		region = neighbor.Status.Active.Union(neighbor.Status.Stale)
 	}
 	answer := tableAnswer{sender: contact.ID, CatalogPage: newPageHeader(p.CatalogQuery, region)}
+	keys := keyspace.Set{{First: p.First, Last: answer.Last}}
+	if isSpillOnly {
+		answer.CatalogPage = wire.CatalogPage{Last: p.Last}
+		if keys = (keyspace.Set{{First: p.First, Last: p.Last}}).Subtract(region); len(keys) == 0 {
+			return answer, nil
+		}
+	}
 	var candidates []candidate
 	startTime, peer := time.Now(), reconcile.Peer{Caller: p.Endpoint, Contact: contact}
-	err := peer.ListGroups(ctx, keyspace.Set{{First: p.First, Last: answer.Last}}, nil, func(groups []provider.Group) error {
+	err := peer.ListGroups(ctx, keys, nil, func(groups []provider.Group) error {
 		for index, group := range groups {
 			for _, found := range p.findCandidates(group, p.CatalogFilter) {
 				// Such a table keeps no authorizations, so the receipts of a saved chunk stand in for one.

@@ -178,7 +178,8 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 	var compared []*neighbor
 	var complete []keyspace.Set // For each of compared.
 	nearCount := len(sources)
-	refused := s.Table.GetGaps() // By this table or any source.
+	gaps := s.Table.GetGaps()
+	refused := gaps // By this table or any source.
 	var spilled keyspace.Set
 	// The waves double, so dead sources cost logarithmic time.
 	for askedCount, waveSize := 0, sourceCount; askedCount < len(sources) && len(region) > 0; waveSize *= 2 {
@@ -187,6 +188,9 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 		for _, source := range s.fetchStatuses(ctx, meter, wave) {
 			offered := source.getCompleteRegion()
 			refused = refused.Union(source.getRegion().Subtract(offered))
+			if !source.ReportsGaps { // It may have refused the same records as this table.
+				offered = offered.Subtract(gaps)
+			}
 			if pullRange(source, region.Intersect(offered)) {
 				isCopied = isCopied || region.Overlaps(offered)
 				compared = append(compared, source)

@@ -35,7 +35,7 @@ func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
 	table := s.Table.GetStatus()
 	status := &wire.NeighborStatus{
 		Active: s.getCopied(), Leaving: s.isLeaving.Load(), Empty: table.ReceiptCount == 0, Full: table.IsFull, Format: wire.RecordFormat,
-		GapSpan: s.getGapSpan(),
+		GapSpan: s.getGapSpan(), ReportsGaps: true,
 	}
 	if message.ListAbsent {
 		status.Absent = s.listAbsentHolders(false).ListTags()

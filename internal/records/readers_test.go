@@ -14,7 +14,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/reconcile"
 	"github.com/lumen-archive/lumen/internal/rpc"
-	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -73,16 +72,7 @@ func TestListingReadsTheTablesOfTheFirstRelease(t *testing.T) {
 		}
 		n.wipeTables(n.Nodes)
 		n.startScriptedNode(func(endpoint *rpc.Endpoint) {
-			rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Neighbor) {
-				request.Reply(&wire.Neighbor{Status: &wire.NeighborStatus{Active: keyspace.Set{keyspace.All}}})
-			})
-			rpc.Handle(endpoint, func(request *rpc.Request, list *wire.ListRecords) {
-				var body []byte
-				if list.Ranges.Contains(keyspace.GetPosition(group.Key)) {
-					body = provider.AppendGroup(nil, group, false)
-				}
-				request.Send(wire.EncodeWithBody(&wire.Records{}, body, transport.ClassUpload))
-			})
+			registerFirstRelease(endpoint, keyspace.Set{keyspace.All}, []provider.Group{group})
 		})
 		n.assertListing(entry)
 	})

@@ -49,6 +49,8 @@ type NeighborStatus struct {
 	Absent []uint64 `cbor:"12,keyasint,omitempty"`
 	// GapSpan covers the keys of Active whose records the node has refused, and not copied since.
 	GapSpan keyspace.Set `cbor:"13,keyasint,omitempty"`
+	// ReportsGaps is false from earlier releases, whose empty GapSpan proves nothing.
+	ReportsGaps bool `cbor:"14,keyasint,omitempty"`
 }
 
 // RecordFormat is the value of the Format fields. It selects groups that end with an authorization, and
