@@ -39,16 +39,45 @@ type Write struct {
 type Client struct {
 	Backend Backend
 	Network identity.NetworkID
-	// Timeout limits a resolution, and each page of a listing. Zero selects download.DefaultTimeout.
+	// Timeout limits a resolution, and the time without progress of each page of a listing.
+	// Zero selects download.DefaultTimeout.
 	Timeout time.Duration
 	// seeksEqualEditions is set within Resolve. A writer needs only the number of the last edition.
 	seeksEqualEditions bool
 }
 
+func newTimeoutError(timeout time.Duration) error {
+	return fmt.Errorf("%w: the catalog's nodes did not answer within %v", download.ErrTimeout, timeout)
+}
+
+// fetchPage retries a page until c.Timeout passes without progress. Attempts that fail
+// can report progress too, so none starts later than c.Timeout after the first failure.
+func (c Client) fetchPage(ctx context.Context, request PageRequest) (Page, error) {
+	timeout := cmp.Or(c.Timeout, download.DefaultTimeout)
+	idleCtx, cancel := rpc.WithIdleTimeout(ctx, timeout)
+	defer cancel()
+	lastErr := newTimeoutError(timeout)
+	attempt := func(context.Context) (Page, error) {
+		page, err := c.Backend.FetchCatalogPage(idleCtx, request)
+		if errors.Is(err, download.ErrTimeout) {
+			lastErr = err
+		}
+		return page, err
+	}
+	page, err := attempt(idleCtx)
+	if errors.Is(err, download.ErrTimeout) && rpc.Sleep(idleCtx, minRetryDelay) {
+		page, err = retryUntilTimeout(idleCtx, timeout, attempt)
+	}
+	if err != nil && idleCtx.Err() != nil {
+		return page, cmp.Or(context.Cause(ctx), lastErr)
+	}
+	return page, err
+}
+
 // retryUntilTimeout repeats attempt while its error wraps download.ErrTimeout.
 func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, attempt func(context.Context) (Result, error)) (Result, error) {
 	timeout = cmp.Or(timeout, download.DefaultTimeout)
-	lastErr := fmt.Errorf("%w: the catalog's nodes did not answer within %v", download.ErrTimeout, timeout)
+	lastErr := newTimeoutError(timeout)
 	attemptCtx, cancel := rpc.WithRunningTimeout(ctx, timeout)
 	defer cancel()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {

@@ -149,7 +149,7 @@ func (c Client) visitPagesInWindow(ctx context.Context, shared *listing, request
 			return err
 		}
 		request.IsUnconfirmed = shared.isUnconfirmed.Load()
-		page, err := retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Page, error) { return c.Backend.FetchCatalogPage(ctx, request) })
+		page, err := c.fetchPage(ctx, request)
 		releaseSlot()
 		if err != nil {
 			return err

@@ -28,6 +28,10 @@ const (
 	nameHedgeDelay, listHedgeDelay = 300 * time.Millisecond, time.Second
 	// queryTimeout is how long a table may send nothing.
 	queryTimeout = 2 * answerTimeout
+	// maxReceivingCount answers in transfer stop the hedging: on a slow downlink, each spare delays all others.
+	maxReceivingCount = tableCount + 1
+	// FullPageBytes is the maximum size of the tableCount answers of a page.
+	FullPageBytes = tableCount * maxPageSize
 )
 
 // PageRequest asks for the first page of a query.
@@ -174,7 +178,8 @@ func (p *pageSearch) askTables(ctx context.Context, target identity.NodeID) erro
 			applyResult()
 		case <-hedges.C:
 			// Each queryTimeout adds a spare, so that a table cannot stall the page by sending slowly.
-			if len(p.completeEnds)+int(p.receivingCount.Load()) < tableCount+int(time.Since(p.startTime)/queryTimeout) {
+			receivingCount := int(p.receivingCount.Load())
+			if receivingCount < maxReceivingCount && len(p.completeEnds)+receivingCount < tableCount+int(time.Since(p.startTime)/queryTimeout) {
 				p.allowedCount++
 			}
 			if len(p.queue) == 0 {
@@ -288,6 +293,7 @@ func (p *pageSearch) sendQuery(ctx context.Context, contact wire.Contact, query 
 		Message: query, MaxResponseBody: maxPageSize,
 		OnProgress: func(int) {
 			timeout.Reset(queryTimeout)
+			rpc.ReportProgress(ctx)
 			if !isReceiving {
 				isReceiving = true
 				p.receivingCount.Add(1)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
 const (
@@ -64,13 +65,20 @@ type call struct {
 	arguments, result any
 	body, buffer      []byte
 	onStart           func()
+	acceptsProgress   bool
 	// onEvent must consume bodySize bytes of body.
 	onEvent func(event header, bodySize int, body io.Reader) error
 }
 
 // Call invokes a method and decodes its result into result.
 func (c *Client) Call(ctx context.Context, method string, arguments any, body []byte, result any) error {
-	_, err := c.run(ctx, call{method: method, arguments: arguments, body: body, result: result})
+	_, err := c.run(ctx, call{
+		method: method, arguments: arguments, body: body, result: result, acceptsProgress: rpc.HasProgressHandler(ctx),
+		onEvent: func(header, int, io.Reader) error { // A handler's only event is eventCallProgress, which has no body.
+			rpc.ReportProgress(ctx)
+			return nil
+		},
+	})
 	return err
 }
 
@@ -149,7 +157,7 @@ func (c *Client) run(ctx context.Context, call call) ([]byte, error) {
 		go c.watchNode(ctx, cancel)
 	}
 
-	request := header{Method: call.method, Value: encoded, Caller: c.id}
+	request := header{Method: call.method, Value: encoded, Caller: c.id, AcceptsProgress: call.acceptsProgress}
 	response, body, err := c.exchange(ctx, request, call)
 	isTransfer := call.method == methodFetch || len(call.body) > 0
 	for attempt := 1; attempt < maxTransferAttempts && isTransfer; attempt++ {

@@ -41,6 +41,8 @@ type header struct {
 	Caller uint64 `json:"caller,omitempty"`
 	// Offset is the position of an event's body in its chunk.
 	Offset int `json:"offset,omitempty"`
+	// AcceptsProgress requests eventCallProgress, which a caller of an earlier release would decode as the result.
+	AcceptsProgress bool `json:"accepts_progress,omitempty"`
 }
 
 // sentinels are the errors that keep their identity across the socket, where their text names them.

@@ -179,7 +179,7 @@ func (s *Server) serveHandler(c *serverCall) error {
 		return fmt.Errorf("the running node has no method %q: restart it with this version of Lumen", c.request.Method)
 	}
 	sendFrame(c.conn, header{}, nil)
-	result, err := handle(c.ctx, c.request.Value, body)
+	result, err := c.runHandler(handle, body)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -21,6 +23,8 @@ import (
 type catalogServices struct {
 	catalog   *catalog.Service
 	takedowns *takedown.Service
+	// pageReservations has the capacity maxPageDebt, in nanoseconds.
+	pageReservations *semaphore.Weighted
 }
 
 func (n *Node) createCatalog() {
@@ -36,6 +40,7 @@ func (n *Node) createCatalog() {
 		config.FS, config.Directory, config.Logger = n.config.FS, n.config.DataDirectory, n.config.Logger
 	}
 	n.catalog = catalog.NewService(config)
+	n.pageReservations = semaphore.NewWeighted(int64(maxPageDebt))
 	if n.store != nil {
 		n.addWorker(n.catalog.PersistDepartures)
 		n.addWorker(n.catalog.CopyDepartures)
@@ -62,8 +67,17 @@ func wrapTimeout(ctx context.Context, err error) error {
 func (n *Node) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
+	// The pages of one name are small, and a denylist that needs them must not queue behind listings.
+	isSingleName := request.IsResolution || request.Publisher != "" && request.Name != ""
+	if !isSingleName {
+		release, err := n.admitCatalogPage(ctx)
+		if err != nil {
+			return catalog.Page{}, err
+		}
+		defer release()
+	}
 	page, err := n.catalog.FetchPage(ctx, request)
-	if err == nil && !request.IsResolution { // The pages of a name are small, and share one timeout.
+	if err == nil && isSingleName && !request.IsResolution { // The pages of a resolution share one timeout.
 		n.endpoint.Transport.DownloadCap.WaitAtMost(ctx, download.DefaultTimeout/6)
 	}
 	return page, wrapTimeout(ctx, err)
