@@ -3,13 +3,16 @@
 package gateway
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"os"
 	"strings"
 	"testing"
 
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 )
@@ -36,6 +39,39 @@ func TestListingsHaveNoLinkCyclesAndKeepNonUTF8Names(t *testing.T) {
 		body := sendRequest(handler, http.MethodGet, "/list/"+result.CID.String()+test.path).Body.String()
 		if actual := strings.Contains(body, test.text); actual != test.isExpected {
 			t.Errorf("%s contains %s: got %t, expected %t", test.path, test.text, actual, test.isExpected)
+		}
+	}
+}
+
+func TestListingWithALinkIntoALostManifest(t *testing.T) {
+	store, root := new(filestest.Store), t.TempDir()
+	createErr := errors.Join(os.Mkdir(root+"/a", 0o755), os.Mkdir(root+"/z", 0o755), os.WriteFile(root+"/z/target", nil, 0o644),
+		os.Symlink("../z/target", root+"/a/first"), os.Symlink("../z/target", root+"/a/second"))
+	for index := range 3000 { // These put the target on another manifest page than the links.
+		createErr = errors.Join(createErr, os.WriteFile(fmt.Sprintf("%s/z/%04d%s", root, index, strings.Repeat("x", 200)), nil, 0o644))
+	}
+	result, err := files.PutPath(t.Context(), store, root, files.PutOptions{})
+	if err := errors.Join(createErr, err); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := files.NewResolver(store, 0).Stat(t.Context(), result.CID, "z/target"); err != nil {
+		t.Fatal(err)
+	}
+	requests := store.TakeRequests()
+	for _, fetchErr := range []error{download.ErrTimeout, download.ErrNotFound} {
+		store.BeforeFetch = func(_ context.Context, request download.Request) error {
+			if request.Key == requests[len(requests)-1].Key {
+				return fetchErr
+			}
+			return nil
+		}
+		handler, target := New(Config{Resolver: files.NewResolver(store, 0)}), "/lumen/"+result.CID.String()+"/a/"
+		response := sendRequest(handler, http.MethodGet, target, "Accept", "text/html")
+		if body := response.Body.String(); response.Code != http.StatusOK || !strings.Contains(body, `href="first"`) || !strings.Contains(body, `href="second"`) {
+			t.Errorf("%v: status %d for a browser, expected 200 with both links", fetchErr, response.Code)
+		}
+		if status := sendRequest(handler, http.MethodGet, target).Code; status != http.StatusGatewayTimeout {
+			t.Errorf("%v: status %d for a program, expected 504", fetchErr, status)
 		}
 	}
 }
