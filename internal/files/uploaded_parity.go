@@ -27,6 +27,7 @@ func (r *Resolver) ReplaceUploadedParity(ctx context.Context, uploaded *Uploaded
 	if err != nil {
 		return 0, fmt.Errorf("check the parity for taken-down chunks: %w", err)
 	}
+	options.OnRoot = nil // Parity has no root to publish.
 	u := newUploader(ctx, saver, options)
 	for _, scope := range uploaded.scopes {
 		replacements := planGroups(scope.groups, blocked)
