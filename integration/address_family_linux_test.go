@@ -2,6 +2,7 @@ package integration
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyNodes(t *testing.T) {
 	if err := n.addMachine(n.addHost(ipv4Only)).readAbsentKey(); err != nil {
 		t.Error(err)
 	}
+	n.nodes[0].stopNode(os.Kill) // The upload then needs an IPv6-only voter.
+	n.addMachine(n.addHost(dualStack)).putFile(100)
 }
 
 func TestIPv6ReaderGetsNotFoundBesideIPv4OnlyVoters(t *testing.T) {

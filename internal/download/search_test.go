@@ -114,9 +114,11 @@ func TestNotFoundPassesOverAtMostFourUnreachableNodesThatAreListed(t *testing.T)
 	for _, test := range []struct {
 		downCount      int
 		listedDuration time.Duration
+		isUpgraded     bool
 		expected       error
-	}{{4, time.Hour, ErrNotFound}, {5, time.Hour, ErrTimeout}, {5, 10 * time.Second, ErrNotFound}} {
+	}{{4, time.Hour, false, ErrNotFound}, {5, time.Hour, false, ErrTimeout}, {5, 10 * time.Second, false, ErrNotFound}, {5, time.Hour, true, ErrNotFound}} {
 		m := newModel(t, 50*megabit, newNonHolders(20)...)
+		m.isUpgraded = test.isUpgraded
 		m.isAbsent = true
 		listedUntil := m.now.Add(test.listedDuration)
 		for index, n := range m.nodes {

@@ -48,22 +48,12 @@ func (n *Node) getVoterRole() voter.Role {
 		return voter.RoleDuplicate
 	case n.membership.GetReachability() == membership.ReachabilityNAT:
 		return voter.RoleIneligible
-	case n.isDrained(), n.lacksCommonAddressFamily(record):
+	case n.isDrained():
 		return voter.RoleDraining
 	case record.Address.IsValid():
 		return voter.RoleEligible
 	}
 	return voter.RoleUndetermined
-}
-
-// lacksCommonAddressFamily reports whether record has only an IPv6 address, while most live peers, and enough for
-// a quorum, have an IPv4 one. Votes are not relayed, so such a voter would be down for every IPv4-only caller.
-func (n *Node) lacksCommonAddressFamily(record identity.Record) bool {
-	if identity.GetFamily(record.Address.Addr()) != identity.FamilyIPv6 {
-		return false
-	}
-	ipv4Count, liveCount := n.endpoint.Table.CountLivePeers(identity.FamilyIPv4)
-	return ipv4Count >= voter.QuorumSize && 2*ipv4Count > liveCount
 }
 
 func (n *Node) hasData() bool {

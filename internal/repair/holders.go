@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,7 +59,8 @@ func (s *Service) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighb
 	keepers := found.Closest
 	for width := routing.NeighborhoodSize; err == nil; width *= 2 {
 		older := slices.DeleteFunc(slices.Clone(keepers), s.Finder.ListsProviders)
-		found.Replicas = append(found.Replicas, s.collectReplicas(ctx, older, key)...)
+		replicas, _ := s.collectReplicas(ctx, older, key)
+		found.Replicas = append(found.Replicas, replicas...)
 		if len(found.Replicas) >= placement.ReplicaCount || len(older) == 0 || width >= lookup.MaxWidth {
 			break
 		}
@@ -69,31 +71,42 @@ func (s *Service) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighb
 	}
 	// Tables of another address family are listed as attached, and only a GET is relayed.
 	if own, _ := s.Endpoint.Self.GetRecord(); err == nil && len(found.Replicas) < placement.ReplicaCount && own.Families.IsSingle() {
-		found.Replicas = append(found.Replicas, s.collectReplicas(ctx, found.Attached[:min(len(found.Attached), routing.NeighborhoodSize)], key)...)
+		replicas, unreadCount := s.collectReplicas(ctx, found.Attached[:min(len(found.Attached), routing.NeighborhoodSize)], key)
+		found.Replicas = append(found.Replicas, replicas...)
+		// For an IPv4 host, nearly all attached nodes are behind NAT and have no table. They must not stop a repair.
+		if own.Families == identity.FamilyIPv6 && len(found.Replicas) < placement.ReplicaCount && unreadCount >= placement.ReplicaCount {
+			err = fmt.Errorf("%d nodes that can have its records did not answer through their relays", unreadCount)
+		}
 	}
 	return found, err
 }
 
-func (s *Service) collectReplicas(ctx context.Context, keepers []wire.Contact, key chunk.Key) []wire.Contact {
+func (s *Service) collectReplicas(ctx context.Context, keepers []wire.Contact, key chunk.Key) (replicas []wire.Contact, unreadCount int) {
 	lists := make([][]wire.Contact, len(keepers))
+	var failureCount atomic.Int32
 	var group sync.WaitGroup
 	for index, keeper := range keepers {
-		group.Go(func() { lists[index] = s.listReplicas(ctx, keeper, key) })
+		group.Go(func() {
+			var isRead bool
+			if lists[index], isRead = s.listReplicas(ctx, keeper, key); !isRead {
+				failureCount.Add(1)
+			}
+		})
 	}
 	group.Wait()
-	return slices.Concat(lists...)
+	return slices.Concat(lists...), int(failureCount.Load())
 }
 
 // listReplicas sends a GET for no blocks, which every build answers with the other holders that it
-// has on record. It returns nil on any failure.
-func (s *Service) listReplicas(ctx context.Context, keeper wire.Contact, key chunk.Key) []wire.Contact {
+// has on record.
+func (s *Service) listReplicas(ctx context.Context, keeper wire.Contact, key chunk.Key) (replicas []wire.Contact, isRead bool) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	response, err := s.Endpoint.Exchange(ctx, keeper, wire.Encode(&wire.Get{Key: key, Providers: true}), 0)
 	var peers wire.Peers
 	var data wire.Data
 	if rpc.Decode(response, err, &peers) != nil && rpc.Decode(response, err, &data) != nil {
-		return nil
+		return nil, false
 	}
-	return slices.DeleteFunc(slices.Concat(peers.Contacts, data.Providers), func(contact wire.Contact) bool { return !contact.Replica })
+	return slices.DeleteFunc(slices.Concat(peers.Contacts, data.Providers), func(contact wire.Contact) bool { return !contact.Replica }), true
 }

@@ -58,7 +58,8 @@ func (s *Service) addCoholders(key chunk.Key, holders []identity.PublicKey) {
 // near its ID, so even a narrow routing table knows such neighbors.
 func (s *Service) askRecordKeepers(ctx context.Context, key chunk.Key) (holders []identity.PublicKey) {
 	for _, keeper := range s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: informantCount}) {
-		for _, contact := range s.listReplicas(ctx, keeper, key) {
+		replicas, _ := s.listReplicas(ctx, keeper, key)
+		for _, contact := range replicas {
 			if !slices.Contains(holders, contact.Key) {
 				holders = append(holders, contact.Key)
 			}

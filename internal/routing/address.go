@@ -63,19 +63,15 @@ func (t *Table) FindAddress(id identity.NodeID, families identity.Families) (add
 	return netip.AddrPort{}, true
 }
 
-// CountLivePeers returns the number of live peers that have an address in family, and of all live peers.
-func (t *Table) CountLivePeers(family identity.Families) (familyCount, liveCount int) {
+// CountIPv6OnlyBefore counts the live peers that have no IPv4 address, and a lower ID than id.
+func (t *Table) CountIPv6OnlyBefore(id identity.NodeID) (count int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for index := range t.entries {
-		e := &t.entries[index]
-		if e.unresponsiveAt != 0 {
-			continue
-		}
-		liveCount++
-		if identity.GetFamily(e.address.unpack().Addr()) == family || identity.GetFamily(e.alternate.unpack().Addr()) == family {
-			familyCount++
+	end, _ := t.findLocked(id)
+	for index := range end {
+		if e := &t.entries[index]; e.unresponsiveAt == 0 && !e.address.unpack().Addr().Is4() && !e.alternate.unpack().Addr().Is4() {
+			count++
 		}
 	}
-	return familyCount, liveCount
+	return count
 }
