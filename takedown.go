@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -19,6 +20,8 @@ const (
 	maxPreviewPaths, maxPreviewEntries = 20, 1000
 	// previewConcurrency is the number of entries whose manifests are read at once.
 	previewConcurrency = 64
+	// maxComparedCIDs bounds the memory of a plan. Further CIDs are compared again after the takedown.
+	maxComparedCIDs = 1 << 20
 )
 
 // FileSample has the number of some files, and the paths of the first 20.
@@ -65,6 +68,9 @@ type TakedownPlan struct {
 	affected   *scopeSet
 	// isComparisonIncomplete means that affected can lack entries of the catalog.
 	isComparisonIncomplete bool
+	// comparedCIDs has the CIDs that the preview listed, in previewDuration. It is nil without a preview.
+	comparedCIDs    map[CID]bool
+	previewDuration time.Duration
 }
 
 // fileSignature is equal for files that are likely the same. Manifests have no hash of a packed file.
@@ -172,7 +178,7 @@ func (c *Client) CheckModerator(moderator *Publisher) error {
 
 // TakeDown stops nodes, gateways and clients from serving the bytes of plan. It deletes nothing.
 // Files that share parity with those bytes get new parity: those of plan's CID, and of the entries that
-// [Client.FindAffectedEntries] has found.
+// [Client.FindAffectedEntries] has found or that were published after it.
 func (c *Client) TakeDown(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
 	if len(plan.ranges) == 0 {
 		return fmt.Errorf("%s has no bytes to take down", path.Join(plan.CID.String(), plan.Path))
@@ -189,7 +195,7 @@ func (c *Client) TakeDown(ctx context.Context, plan *TakedownPlan, moderator *Pu
 		return err
 	}
 	plan.ParityError = ""
-	if err := waitForParity(); err != nil {
+	if err := errors.Join(waitForParity(), c.replaceParityOfNewEntries(ctx, plan, moderator)); err != nil {
 		plan.ParityError = err.Error()
 	}
 	return nil

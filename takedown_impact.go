@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,6 +46,7 @@ type TakedownImpact struct {
 // ctx, it returns what it has found so far.
 func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (impact TakedownImpact, listErr error) {
 	impact = TakedownImpact{Published: []CatalogEntry{}, Sharing: []AffectedEntry{}}
+	startTime := time.Now()
 	// These run concurrently because a search of a large catalog can outlast ctx.
 	var searches errgroup.Group
 	searches.Go(func() error {
@@ -65,13 +67,27 @@ func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (i
 		impact.SharingFiles, impact.LikelyCopies = own.FileSample, own.LikelyCopies
 		return err
 	})
+	plan.comparedCIDs, listErr = c.compareCatalog(ctx, plan, nil, &impact)
+	listErr = cmp.Or(listErr, searches.Wait())
+	plan.previewDuration = time.Since(startTime)
+	slices.SortFunc(impact.Sharing, func(a, b AffectedEntry) int { return catalog.Compare(a.CatalogEntry, b.CatalogEntry) })
+	plan.isComparisonIncomplete = listErr != nil || impact.UnreadableCount > 0
+	return impact, listErr
+}
+
+// compareCatalog adds the entries of the catalog to impact, except those of plan's CID and of skippedCIDs.
+func (c *Client) compareCatalog(ctx context.Context, plan *TakedownPlan, skippedCIDs map[CID]bool, impact *TakedownImpact) (comparedCIDs map[CID]bool, listErr error) {
+	comparedCIDs = make(map[CID]bool)
 	var mutex sync.Mutex
 	var comparisons errgroup.Group
 	comparisons.SetLimit(previewConcurrency)
 	for entry, err := range c.getCatalog().List(ctx, CatalogFilter{}) {
 		listErr = cmp.Or(listErr, err)
-		if err != nil || entry.CID == plan.CID {
+		if err != nil || entry.CID == plan.CID || skippedCIDs[entry.CID] {
 			continue
+		}
+		if len(comparedCIDs) < maxComparedCIDs {
+			comparedCIDs[entry.CID] = true
 		}
 		comparisons.Go(func() error {
 			affected, err := c.compareEntry(ctx, entry, plan, "")
@@ -81,10 +97,7 @@ func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (i
 			return context.Cause(ctx)
 		})
 	}
-	listErr = cmp.Or(comparisons.Wait(), searches.Wait(), listErr)
-	slices.SortFunc(impact.Sharing, func(a, b AffectedEntry) int { return catalog.Compare(a.CatalogEntry, b.CatalogEntry) })
-	plan.isComparisonIncomplete = listErr != nil || impact.UnreadableCount > 0
-	return impact, listErr
+	return comparedCIDs, cmp.Or(comparisons.Wait(), listErr)
 }
 
 func (c *Client) compareOwnTree(ctx context.Context, plan *TakedownPlan) (affected AffectedEntry, err error) {

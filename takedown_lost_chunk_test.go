@@ -67,3 +67,19 @@ func TestEditionPublishedAfterATakedownSurvivesALostChunk(t *testing.T) {
 		a.requireBlocked(a.addClient(), "a")
 	})
 }
+
+func TestEditionPublishedAfterAPreviewSurvivesALostChunk(t *testing.T) {
+	runEmulatedArchive(t, 7, groupSizes, func(t *testing.T, a *emulatedArchive) {
+		client := a.addClient()
+		plan := must(client.PlanTakedown(t.Context(), a.cid, "a"))
+		must(client.FindAffectedEntries(t.Context(), plan))
+		a.contents["added"] = a.MakeData(2 << 20)
+		a.cid = a.publishContents()
+		must(0, client.TakeDown(t.Context(), plan, a.moderator))
+		if plan.ParityError != "" {
+			t.Errorf("ParityError is %q, expected none", plan.ParityError)
+		}
+		a.deleteReplicas("added")
+		a.requireBlocked(a.addClient(), "a")
+	})
+}

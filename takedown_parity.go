@@ -16,6 +16,9 @@ import (
 // The old parity can reconstruct that only until the takedown is published.
 const parityLeadTime = 10 * time.Second
 
+// comparisonExtraTime is how much longer than the preview the comparison after a takedown may take.
+const comparisonExtraTime = 30 * time.Second
+
 // scopeSet has the manifests whose parity groups have bytes of a takedown. It is safe for concurrent use.
 type scopeSet struct{ scopes sync.Map }
 
@@ -54,6 +57,22 @@ func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan,
 		<-done
 		return err
 	}
+}
+
+// replaceParityOfNewEntries covers the entries that were published after the preview. It must follow the
+// publication of the statement, from which on an upload replaces its own parity.
+func (c *Client) replaceParityOfNewEntries(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
+	if plan.comparedCIDs == nil || plan.isComparisonIncomplete { // The latter asks for a repair of every entry already.
+		return nil
+	}
+	comparisonCtx, cancel := context.WithTimeout(ctx, plan.previewDuration+comparisonExtraTime)
+	defer cancel()
+	remainder := *plan
+	remainder.affected = new(scopeSet)
+	var impact TakedownImpact
+	_, err := c.compareCatalog(comparisonCtx, &remainder, plan.comparedCIDs, &impact)
+	remainder.isComparisonIncomplete = err != nil || impact.UnreadableCount > 0
+	return c.startParityReplacement(ctx, &remainder, moderator)()
 }
 
 func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked []takedown.Ranges, moderator *Publisher) (err error) {
