@@ -64,7 +64,7 @@ func (s *scannedEntries) markRead(treePrefix string, source *sourceEntry) error 
 		s.unreadHashes, s.lastRead = s.unreadHashes[1:], source.Position
 		return nil
 	case -1:
-		return fmt.Errorf("the tree %w: %s was absent or excluded during the scan, or has been modified or replaced", errChanged, QuoteName(treePrefix+source.Path()))
+		return fmt.Errorf("the tree %w: %s was absent or excluded during the scan, has been modified or replaced, or has a new change time (as after chmod or a new hard link)", errChanged, QuoteName(treePrefix+source.Path()))
 	}
 	return s.checkAllRead(treePrefix)
 }

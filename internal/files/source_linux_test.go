@@ -117,3 +117,24 @@ func TestSourceOfBindMountedHomeIsNeverReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestErrorNamesTheChangeTimeAfterANewHardLink(t *testing.T) {
+	source := tree{"a": "file:" + strings.Repeat("x", 2*secretScanSize)}.create(t)
+	file := must(os.Open(source + "/a"))
+	defer file.Close()
+	scanned := must(newSourceFile(file))
+	if scanned.getStableInode() == 0 {
+		t.Skip("needs a file system with stable inode numbers")
+	}
+	linkPath := t.TempDir() + "/link"
+	addHardLink := func(ScanSummary) error {
+		for must(newSourceFile(file)).version == scanned.version { // The change time has a coarse resolution.
+			must(0, os.Link(file.Name(), linkPath))
+			must(0, os.Remove(linkPath))
+		}
+		return nil
+	}
+	if _, err := PutPath(t.Context(), DiscardSaver{}, source, PutOptions{OnScan: addHardLink}); err == nil || !strings.Contains(err.Error(), "hard link") {
+		t.Errorf("got %v, expected an error that names a hard link as a cause", err)
+	}
+}
