@@ -79,6 +79,8 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	switch {
 	case errors.Is(err, path.ErrBadPattern):
 		return newUsageError("%w", err)
+	case errors.Is(err, files.ErrAmbiguousPattern):
+		return newUsageError("--exclude: %w\n(to keep that entry, move the pattern to .lumenignore; to exclude it, write the pattern for its own path in the tree)", err)
 	case errors.Is(err, lumen.ErrPrivateKey):
 		return fmt.Errorf("%w\n(move the key out of the content to upload, or leave it out with --exclude PATTERN)", err)
 	case errors.Is(err, lumen.ErrLikelySecret) || errors.Is(err, lumen.ErrExternalLink):
@@ -121,20 +123,18 @@ func (cmd *putCommand) convertExcludedPath(ctx context.Context, pattern string) 
 	return cmd.convertPathGlob(ctx, pattern, false)
 }
 
-// convertPathGlob returns the patterns for what pattern matches as a path. A negated inclusion gets every
-// reading, because a match can only cause a refusal.
+// convertPathGlob returns the patterns for what pattern matches as a path.
 func (cmd *putCommand) convertPathGlob(ctx context.Context, pattern string, isNegatedInclusion bool) (patterns []string, err error) {
 	alternatives, err := files.ExpandBraces(pattern)
 	if err != nil {
 		return nil, err
 	}
 	for _, localPath := range listLocalPaths(append(alternatives, pattern)...) { // The braces can also be part of a name.
-		allowsParentGlob := isNegatedInclusion || files.IsExplicitPath(localPath)
-		linkPatterns, err := files.ConvertLinkGlobToPatterns(ctx, cmd.Path, localPath, allowsParentGlob)
+		converted, err := files.ConvertPathGlobToPatterns(ctx, cmd.Path, localPath, isNegatedInclusion)
 		if err != nil {
 			return nil, err
 		}
-		patterns = slices.Concat(patterns, linkPatterns, files.ConvertPathToPatterns(cmd.Path, localPath), files.ConvertAncestorGlobToPatterns(cmd.Path, localPath, allowsParentGlob))
+		patterns = append(patterns, converted...)
 	}
 	return patterns, nil
 }

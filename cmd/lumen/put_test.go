@@ -199,3 +199,43 @@ func TestRepeatedPutGetsFreshReceipts(t *testing.T) {
 	d.run("get", d.put("pipe"), "--output", "copy")
 	d.requireSameTree("copy", "pipe")
 }
+
+func TestWildcardDoesNotExcludeLinkTargetsInTheTree(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("tree/packages/ui/README.md", "x")
+	u.writeFile("tree/modules/left/index.js", "x")
+	must(0, os.Symlink("../packages/ui", u.getPath("tree/modules/ui")))
+	for _, treePath := range []string{".", "tree"} {
+		for _, glob := range []string{"**/*", "*/", "*/*", "**/*.js", "*/index.js"} {
+			requireContains(t, u.run("put", treePath, "--dry-run", "--exclude", "tree/modules/"+glob), "packages/ui/README.md")
+		}
+		for _, glob := range []string{"**/*.md", "*/README.md"} {
+			requireContains(t, u.runExpecting(2, "put", treePath, "--dry-run", "--exclude", "tree/modules/"+glob), "is ambiguous", "packages/ui/README.md")
+		}
+	}
+	u.writeFile("tree/packages/ui/private.env", "x")
+	for _, glob := range []string{"**/*", "*/private.env"} {
+		requireContains(t, u.runExpecting(1, "put", "tree", "--dry-run", "--include=*", "--include", "!tree/modules/"+glob), "likely a secret")
+	}
+}
+
+func TestAnchoredPatternThatIsAlsoAnAbsolutePathIsRefused(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("tree/letters/1920.txt", "x")
+	u.writeFile("tree/README.md", "x")
+	requireRefusal := func(pattern string) {
+		t.Helper()
+		requireContains(t, u.runExpecting(2, "put", "tree", "--dry-run", "--exclude", pattern, "--exclude=!README.md"), "is ambiguous")
+	}
+	topName := strings.Split(u.getPath("tree"), "/")[1]
+	requireRefusal("/" + topName + "/**")
+	u.writeFile("tree/"+topName+"/cache", "x")
+	for _, format := range []string{"/%s/**", "/%s/**/", "/{%s,absent}/**"} {
+		requireRefusal(fmt.Sprintf(format, topName))
+	}
+	requireContains(t, u.run("put", "tree", "--dry-run", "--exclude", u.getPath("tree/letters")), "Excluded entries: 1.")
+	u.writeFile("tree"+u.getPath("tree/letters"), "x")
+	requireRefusal(u.getPath("tree/letters"))
+}

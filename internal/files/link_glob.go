@@ -21,10 +21,15 @@ type linkSearch struct {
 	tree       string
 	components []string
 	visited    map[linkSearchState]bool
-	patterns   []string
+	patterns   linkPatterns
 	// allowsParentGlob is as in ConvertAncestorGlobToPatterns.
 	allowsParentGlob bool
+	// followsAllLinks disables the exception of followLink.
+	followsAllLinks bool
 }
+
+// linkPatterns is the result of a linkSearch.
+type linkPatterns struct{ unambiguous, ambiguous []string }
 
 // linkSearchState is a resolved path that the components before index have matched.
 type linkSearchState struct {
@@ -32,30 +37,54 @@ type linkSearchState struct {
 	index int
 	// needsPattern holds from a symbolic link until a pattern covers the remaining components.
 	needsPattern bool
+	// isAmbiguous holds after a symbolic link in the tree that only "*" or "**" has matched. Git does not follow it.
+	isAmbiguous bool
 }
 
-// ConvertLinkGlobToPatterns is ConvertPathToPatterns for the symbolic links at or after a glob of localPath.
-func ConvertLinkGlobToPatterns(ctx context.Context, treePath, localPath string, allowsParentGlob bool) ([]string, error) {
+// convertLinkGlobToPatterns is ConvertPathToPatterns for the symbolic links at or after a glob of localPath.
+func convertLinkGlobToPatterns(ctx context.Context, treePath, localPath string, allowsParentGlob, followsAllLinks bool) (linkPatterns, error) {
 	volume := filepath.VolumeName(localPath)
 	glob, isAbsolute := strings.CutPrefix(filepath.ToSlash(localPath[len(volume):]), "/")
 	// A glob for names, such as ".*", and one with a leading "*" have only their meaning in Git.
 	isPath := isAbsolute || strings.Contains(strings.TrimSuffix(glob, "/"), "/")
 	if !isPath || !hasWildcard(glob) || strings.HasPrefix(glob, "*") {
-		return nil, nil
+		return linkPatterns{}, nil
 	}
 	start := volume + "."
 	if isAbsolute {
 		start = volume + "/"
 	}
-	return runInterruptibly(ctx, func() ([]string, error) {
+	return runInterruptibly(ctx, func() (linkPatterns, error) {
 		search := linkSearch{
-			ctx: ctx, tree: resolvePath(treePath), visited: make(map[linkSearchState]bool),
+			ctx: ctx, tree: resolvePath(treePath), visited: make(map[linkSearchState]bool), followsAllLinks: followsAllLinks,
 			components: strings.Split(starsPattern.ReplaceAllString(glob, "**"), "/"), allowsParentGlob: allowsParentGlob,
 		}
 		search.visitState(linkSearchState{path: resolvePath(start)})
-		slices.Sort(search.patterns)
-		return slices.DeleteFunc(slices.Compact(search.patterns), isInvalidPattern), context.Cause(ctx)
+		for _, patterns := range []*[]string{&search.patterns.unambiguous, &search.patterns.ambiguous} {
+			slices.Sort(*patterns)
+			*patterns = slices.DeleteFunc(slices.Compact(*patterns), isInvalidPattern)
+		}
+		return search.patterns, context.Cause(ctx)
 	})
+}
+
+func (s *linkSearch) addPatterns(state linkSearchState, patterns ...string) {
+	if state.isAmbiguous {
+		s.patterns.ambiguous = append(s.patterns.ambiguous, patterns...)
+	} else {
+		s.patterns.unambiguous = append(s.patterns.unambiguous, patterns...)
+	}
+}
+
+// followLink moves state to the target of linkPath, which the component at state.index has matched. It does not
+// follow a link in the tree if only stars remain: like "modules/**", "modules/**/*" names only that directory's entries.
+func (s *linkSearch) followLink(state linkSearchState, linkPath string) (target linkSearchState, isFollowed bool) {
+	state.path, state.needsPattern = resolvePath(linkPath), true
+	if _, isInside := findRelativePath(s.tree, filepath.Dir(linkPath)); !isInside || !hasOnlyStars(s.components[state.index]) {
+		return state, true
+	}
+	state.isAmbiguous = true
+	return state, s.followsAllLinks || !hasOnlyStars(strings.Join(s.components[state.index:], "/"))
 }
 
 func hasWildcard(glob string) bool { return strings.ContainsAny(glob, `*?[\`) }
@@ -72,7 +101,7 @@ func (s *linkSearch) visitState(state linkSearchState) {
 	}
 	if isInside && state.needsPattern && !slices.Contains(remainder, "..") {
 		prefix := strings.TrimSuffix(path.Clean("/"+relative), "/")
-		s.patterns = append(s.patterns, strings.Join(append([]string{globEscaper.Replace(prefix)}, remainder...), "/"))
+		s.addPatterns(state, strings.Join(append([]string{globEscaper.Replace(prefix)}, remainder...), "/"))
 		state.needsPattern = false
 	}
 	switch {
@@ -105,17 +134,21 @@ func (s *linkSearch) visitChildren(state linkSearchState) {
 
 // visitMatch continues the search at entryPath, which the component at state.index has matched.
 func (s *linkSearch) visitMatch(state linkSearchState, entryPath string, mode fs.FileMode) {
+	state.path = entryPath
+	isEntered := mode.IsDir()
 	if mode&fs.ModeSymlink != 0 {
-		s.visitState(linkSearchState{path: resolvePath(entryPath), index: state.index + 1, needsPattern: true})
-	} else if mode.IsDir() {
-		s.visitState(linkSearchState{path: entryPath, index: state.index + 1, needsPattern: state.needsPattern})
+		state, isEntered = s.followLink(state, entryPath)
+	}
+	if isEntered {
+		state.index++
+		s.visitState(state)
 	}
 }
 
 // visitDescendants matches "**".
 func (s *linkSearch) visitDescendants(state linkSearchState) {
 	if state.needsPattern {
-		s.enterTree(state.path, state.index)
+		s.enterTree(state)
 	}
 	skipsTree := !s.allowsParentGlob && hasOnlyStars(path.Join(s.components[state.index:]...))
 	_ = filepath.WalkDir(state.path, func(entryPath string, entry fs.DirEntry, err error) error {
@@ -123,23 +156,23 @@ func (s *linkSearch) visitDescendants(state linkSearchState) {
 			return fs.SkipDir
 		}
 		if entry.Type()&fs.ModeSymlink != 0 {
-			target := resolvePath(entryPath)
-			if _, isCovered := findRelativePath(state.path, target); isCovered || skipsTree && target == s.tree {
+			target, isFollowed := s.followLink(state, entryPath)
+			if _, isCovered := findRelativePath(state.path, target.path); !isFollowed || isCovered || skipsTree && target.path == s.tree {
 				return nil
 			}
-			s.enterTree(target, state.index)
+			s.enterTree(target)
 		}
-		s.visitMatch(linkSearchState{index: state.index}, entryPath, entry.Type())
+		s.visitMatch(linkSearchState{index: state.index, isAmbiguous: state.isAmbiguous}, entryPath, entry.Type())
 		return s.ctx.Err()
 	})
 }
 
-// enterTree continues the "**" at index below a link's target, if that is in the tree or above it. A target
+// enterTree continues the "**" at target.index below a link's target, if that is in the tree or above it. A target
 // outside the tree is not walked, because it can be the whole file system.
-func (s *linkSearch) enterTree(target string, index int) {
-	if _, isInside := findRelativePath(s.tree, target); isInside {
-		s.visitState(linkSearchState{path: target, index: index, needsPattern: true})
-	} else if relativeTree, isAncestor := findRelativePath(target, s.tree); isAncestor {
-		s.patterns = append(s.patterns, findGlobRemainders(strings.Join(s.components[index:], "/"), relativeTree, s.allowsParentGlob)...)
+func (s *linkSearch) enterTree(target linkSearchState) {
+	if _, isInside := findRelativePath(s.tree, target.path); isInside {
+		s.visitState(target)
+	} else if relativeTree, isAncestor := findRelativePath(target.path, s.tree); isAncestor {
+		s.addPatterns(target, findGlobRemainders(strings.Join(s.components[target.index:], "/"), relativeTree, s.allowsParentGlob)...)
 	}
 }
