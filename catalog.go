@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -148,7 +149,7 @@ func (c *Client) confirmSaved(ctx context.Context, key ChunkKey, publisher *Publ
 	if isMarked, err := c.backend.FindCatalogMarks(markCtx, catalog.MarkPair{key, key}); isMarked && err == nil {
 		return nil
 	}
-	if health.LiveReplicas == 0 {
+	if !health.hasHolder(repair.Verified, repair.Unverified) && !health.hasDenylistedReplica {
 		return refusal
 	}
 	mark := wire.SavedKey{Key: key, Authorization: publisher.Authorize(c.network.ID, key)}
