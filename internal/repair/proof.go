@@ -196,7 +196,7 @@ func (s *Service) requestBlocks(ctx context.Context, route wire.Contact, request
 		return examination{status: Damaged}, nil
 	case isBusy:
 		return examination{status: Busy}, nil
-	case rpc.IsRejected(err, wire.ReasonBlocked) && s.ConfirmTakedown(ctx, route, request.Key):
+	case rpc.IsRejected(err, wire.ReasonBlocked) && s.ConfirmTakedown(ctx, route, request.Key, int(request.FirstBlock)):
 		return examination{status: Verified, isWithheld: true}, nil
 	case rpc.IsRejected(err, wire.ReasonBlocked):
 		return examination{status: Unreachable, isWithheld: true}, nil

@@ -36,7 +36,7 @@ type Dependencies struct {
 	Random   *rand.Rand
 	Logger   *slog.Logger
 	// ConfirmTakedown reports whether a takedown explains why holder withholds blocks of key.
-	ConfirmTakedown func(ctx context.Context, holder wire.Contact, key chunk.Key) bool
+	ConfirmTakedown func(ctx context.Context, holder wire.Contact, key chunk.Key, blockIndex int) bool
 	// IsBlockTakenDown reports whether holders withhold the block from byte start to byte end.
 	IsBlockTakenDown func(key chunk.Key, start, end int) bool
 	// FindRecordedAuthorization returns the authorization in the provider records of key, or nil.

@@ -194,6 +194,8 @@ func (t *replicaTransfer) readRemainingBlocks(ctx context.Context, holder survey
 			blockCount = max(min(int(targetCount), 4*blockCount, wire.MaxRangeBlocks), 1)
 		case blockCount > 1:
 			blockCount = 1 // The range can begin with blocks that the holder serves.
+		case !t.isNextBlockTakenDown():
+			return examination{status: Unreachable, isWithheld: true} // The holder's denylist withholds it.
 		default:
 			t.skipWithheldBlocks()
 		}
@@ -225,11 +227,15 @@ func (t *replicaTransfer) requestReceipt(ctx context.Context, route wire.Contact
 // skipWithheldBlocks advances nextBlock past a rejected block, and the following ones that are taken down.
 func (t *replicaTransfer) skipWithheldBlocks() {
 	t.hasSkippedBlocks = true
-	for t.nextBlock++; !t.isComplete(); t.nextBlock++ {
-		if start := t.nextBlock * chunk.BlockSize; !t.IsBlockTakenDown(t.key, start, min(start+chunk.BlockSize, t.size)) {
-			return
-		}
+	t.nextBlock++
+	for !t.isComplete() && t.isNextBlockTakenDown() {
+		t.nextBlock++
 	}
+}
+
+func (t *replicaTransfer) isNextBlockTakenDown() bool {
+	start := t.nextBlock * chunk.BlockSize
+	return t.IsBlockTakenDown(t.key, start, min(start+chunk.BlockSize, t.size))
 }
 
 // readRange requests blockCount blocks from nextBlock, and advances that past those that match the key.

@@ -292,6 +292,21 @@ func TestTransferCoversTheBlocksAroundATakedown(t *testing.T) {
 	}
 }
 
+func TestTakedownDoesNotHideTheDenylistOfAnEarlierRelease(t *testing.T) {
+	const denylistedIndex = 20
+	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+		holder := &legacyHolder{release: 2, filterGet: func(firstBlock, endBlock int) wire.Message {
+			if firstBlock == 0 || firstBlock <= denylistedIndex && endBlock > denylistedIndex {
+				return &wire.Reject{Reason: wire.ReasonBlocked}
+			}
+			return nil
+		}}
+		n.startLegacyHolder(holder)
+		n.takeDownRange(holder.checker, takedown.NewRange(holder.key, 0, chunk.BlockSize))
+		n.assertHolderStatus(holder, repair.Unreachable)
+	})
+}
+
 func TestCheckLearnsATakedownFromTheHolderThatEnforcesIt(t *testing.T) {
 	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
 		saved, signers := n.Save(n.client, n.MakeData(legacyReplicaSize))
@@ -300,6 +315,18 @@ func TestCheckLearnsATakedownFromTheHolderThatEnforcesIt(t *testing.T) {
 		if health, err := n.client.CheckChunk(n.t.Context(), saved.Key); err != nil || !health.IsHealthy() {
 			n.t.Errorf("got %+v, %v; expected a healthy chunk", health.Holders, err)
 		}
+	})
+}
+
+func TestCheckLearnsASecondTakedownOfAChunk(t *testing.T) {
+	runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
+		holder := &legacyHolder{release: 2, filterGet: func(int, int) wire.Message { return &wire.Reject{Reason: wire.ReasonBlocked} }}
+		n.startLegacyHolder(holder)
+		time.Sleep(63 * time.Second)
+		n.takeDownRange(n.client, takedown.NewRange(holder.key, 0, chunk.BlockSize))
+		n.takeDownRange(holder.checker, takedown.NewRange(holder.key, chunk.BlockSize, legacyReplicaSize))
+		holder.checker = n.client
+		n.assertHolderStatus(holder, repair.Verified)
 	})
 }
 

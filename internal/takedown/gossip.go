@@ -143,10 +143,10 @@ func (s *Service) ObservePong(peer wire.Contact, pong *wire.Pong) {
 	}
 }
 
-// ConfirmTakedown is IsTakenDown after holder has withheld a block of key. It first pulls the holder's
-// statements if they differ, because a client learns of a takedown up to pollInterval later.
-func (s *Service) ConfirmTakedown(ctx context.Context, holder wire.Contact, key chunk.Key) bool {
-	if s.IsTakenDown(key) {
+// ConfirmTakedown is IsTakenDown after holder has withheld a range that begins at blockIndex. Unless a known takedown
+// covers that block, it first pulls the holder's statements if they differ, because a client learns of a takedown up to pollInterval later.
+func (s *Service) ConfirmTakedown(ctx context.Context, holder wire.Contact, key chunk.Key, blockIndex int) bool {
+	if start := blockIndex * chunk.BlockSize; s.IsBlockTakenDown(key, start, start+chunk.BlockSize) {
 		return true
 	}
 	peer := *cmp.Or(holder.Via, &holder)
