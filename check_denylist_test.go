@@ -1,9 +1,13 @@
 package lumen
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
@@ -45,4 +49,89 @@ func TestCheckCountsNoHolderThatDeniesPartOfAPack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// denylistedPack is the only pack of an archive on 12 nodes, with a denylist for its file "a".
+type denylistedPack struct {
+	*emulatedArchive
+	key      ChunkKey
+	denylist *Denylist
+}
+
+func runDenylistedPack(t *testing.T, test func(*testing.T, *denylistedPack)) {
+	sizes := map[string]int{"a": 100}
+	for index := range 20 {
+		sizes[fmt.Sprint("f", index)] = 50_000
+	}
+	runEmulatedArchive(t, 12, sizes, func(t *testing.T, a *emulatedArchive) {
+		p := &denylistedPack{emulatedArchive: a, denylist: a.openDenylist(a.addClient(), a.cid.String()+"/a")}
+		<-p.denylist.loaded
+		must(a.addClient().Check(t.Context(), a.cid, CheckOptions{OnChunk: func(health ChunkHealth) {
+			if health.size > 500_000 {
+				p.key = health.Key
+			}
+		}}))
+		test(t, p)
+	})
+}
+
+func (p *denylistedPack) applyDenylist(members ...*nodetest.Member) {
+	for _, member := range members {
+		(&Node{node: member.Node}).SetDenylist(p.denylist)
+	}
+}
+
+func (p *denylistedPack) findReplicaPaths(member *nodetest.Member) []string {
+	return must(filepath.Glob(filepath.Join(member.Options.Config.DataDirectory, "chunks", p.key.String()+"-*")))
+}
+
+func (p *denylistedPack) requireReplicaCount(expectedCount int) (holders []*nodetest.Member) {
+	p.t.Helper()
+	for _, member := range p.Nodes {
+		if len(p.findReplicaPaths(member)) > 0 {
+			holders = append(holders, member)
+		}
+	}
+	if len(holders) != expectedCount {
+		p.t.Fatalf("the pack has %d replicas, expected %d", len(holders), expectedCount)
+	}
+	return holders
+}
+
+func TestDrainCountsNoHolderThatWithholdsAServedBlock(t *testing.T) {
+	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
+		holders := p.requireReplicaCount(ReplicaCount)
+		p.applyDenylist(holders[1:]...)
+		must(0, holders[0].Drain(t.Context(), 0))
+		if result := must(p.addClient().Check(t.Context(), p.cid, CheckOptions{})); result.MinLiveReplicas != ReplicaCount {
+			t.Errorf("got %d live replicas after the drain, expected %d", result.MinLiveReplicas, ReplicaCount)
+		}
+	})
+}
+
+func TestDrainKeepsTheLastServedReplicaUntilItIsDenylisted(t *testing.T) {
+	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
+		leaving := p.requireReplicaCount(ReplicaCount)[0]
+		p.applyDenylist(slices.DeleteFunc(slices.Clone(p.Nodes), func(member *nodetest.Member) bool { return member == leaving })...)
+		if err := leaving.Drain(t.Context(), 0); !errors.Is(err, ErrRefused) {
+			t.Fatalf("got %v, expected %v", err, ErrRefused)
+		}
+		p.applyDenylist(leaving)
+		must(0, leaving.Drain(t.Context(), 0))
+		p.requireReplicaCount(ReplicaCount)
+	})
+}
+
+func TestRepairUnderASharedDenylistMakesOnlyMissingReplicas(t *testing.T) {
+	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
+		p.applyDenylist(p.Nodes...)
+		for _, lostCount := range []int{0, 2} {
+			for _, holder := range p.requireReplicaCount(ReplicaCount)[:lostCount] {
+				must(0, os.Remove(p.findReplicaPaths(holder)[0]))
+			}
+			time.Sleep(30 * time.Second) // The stores close their descriptors.
+			must(p.addClient().Check(t.Context(), p.cid, CheckOptions{Repair: true}))
+			p.requireReplicaCount(ReplicaCount)
+		}
+	})
 }

@@ -106,7 +106,13 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 // ReplaceDamagedReplica is RepairChunk for a holder that cannot copy key itself. Like the holder that makes the
 // copies, it counts a replica of an earlier release by one block.
 func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) error {
-	_, err := s.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (*survey, error) { return s.surveyChunk(ctx, key, fullDepth) })
+	_, err := s.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (*survey, error) {
+		v, err := s.surveyChunk(ctx, key, fullDepth)
+		if size, _ := s.Store.GetSize(key); err == nil && s.GetDenylistedBlocks(key, size).Sign() == 0 {
+			v.discountDenylistedReplicas() // They do not sign for the handoff of a served replica.
+		}
+		return v, err
+	})
 	return err
 }
 

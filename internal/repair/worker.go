@@ -97,7 +97,13 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 		return 0, err
 	}
 	s.coholders.setCoholders(key, s.listCoholders(v, nil))
-	v.discountDenylistedReplicas()
+	// Durability comes first: while stored replicas are missing, a node with any denylist may take one.
+	var serving *wire.ServingCondition
+	if v.hasStoredReplicas(goal) {
+		size, _ := s.Store.GetSize(key)
+		serving = v.buildServingCondition(goal, size)
+		v.discountDenylistedReplicas()
+	}
 	if v.countCopies(goal) == 0 || goal.CountsUnknown && s.defersToCoholder(v) {
 		return 0, nil
 	}
@@ -108,7 +114,7 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 		return 0, err
 	}
 	replication, err := s.Uploader.Replicate(ctx, upload.Job{
-		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: goal, Holders: v.listHolders(), IsRepair: true,
+		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: goal, Holders: v.listHolders(), IsRepair: true, Serving: serving,
 	})
 	receipts := replication.Receipts
 	if len(receipts) == 0 {

@@ -76,6 +76,10 @@ func (s *Server) storeChunk(ctx context.Context, request *rpc.Request, message *
 		return
 	}
 	size, isStored := s.Storage.Store.GetSize(message.Key)
+	if message.Serving != nil && !message.Serving.IsSatisfied(s.Takedowns.GetDenylistedBlocks(message.Key, max(size, request.BodySize))) {
+		request.Reply(&wire.Reject{Reason: wire.ReasonBlocked})
+		return
+	}
 	if isStored && s.confirmChunk(request, message, size) {
 		return
 	}

@@ -91,7 +91,7 @@ func (w *write) confirmHolder(ctx context.Context, holder wire.Contact) confirma
 	route, hasAnswered := router.TryRoutes(attemptCtx, holder, true, func(route wire.Contact) bool {
 		answer := w.requestConfirmation(attemptCtx, route)
 		_, isBusy := rpc.GetRetryAfter(answer.err)
-		if answer.err != nil && !isDenial(answer.err) && !isBusy {
+		if answer.err != nil && !isDenial(answer.err) && !w.isDenylistRejection(answer.err) && !isBusy {
 			return false
 		}
 		result.storeResult = answer

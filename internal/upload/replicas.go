@@ -37,6 +37,7 @@ type write struct {
 	// The rest describes the current attempt.
 	failures                     failureCauses
 	hasTransientFailure          bool
+	hasDenylistRejection         bool
 	unauthorizedCount, fullCount int
 }
 
@@ -69,6 +70,7 @@ func (w *write) placeReplicas(ctx context.Context) error {
 func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (isComplete bool, err error) {
 	w.failures = make(failureCauses)
 	w.hasTransientFailure = false
+	w.hasDenylistRejection = false
 	w.unauthorizedCount = 0
 	w.fullCount = 0
 	if isRetry {
@@ -154,6 +156,9 @@ func (w *write) buildRefusal(lookupErr error) *RefusedError {
 	switch {
 	case lookupErr != nil:
 		refusal.Reason += "; " + lookupErr.Error()
+	case w.hasDenylistRejection:
+		// Another Cause would delay the repairs without Job.Serving, which those nodes accept.
+		refusal.Reason += "; the denylists of the blocked nodes withhold blocks of this chunk"
 	case w.unauthorizedCount > w.fullCount:
 		refusal.Cause = CauseUnauthorized
 	case w.fullCount > 0:
@@ -163,7 +168,7 @@ func (w *write) buildRefusal(lookupErr error) *RefusedError {
 }
 
 func (w *write) getStoreRequest() *wire.Store {
-	return &wire.Store{Key: w.job.Key, Nonce: w.nonce, Authorization: w.job.Authorization, IsRepair: w.job.IsRepair}
+	return &wire.Store{Key: w.job.Key, Nonce: w.nonce, Authorization: w.job.Authorization, IsRepair: w.job.IsRepair, Serving: w.job.Serving}
 }
 
 func (w *write) addReceipt(signer wire.Contact, receipt identity.Receipt) {
@@ -187,10 +192,16 @@ func (w *write) recordFailure(target wire.Contact, err error) {
 		w.unauthorizedCount++
 	case rpc.IsRejected(err, wire.ReasonFull):
 		w.fullCount++
+	case w.isDenylistRejection(err):
+		w.hasDenylistRejection = true
 	default:
 		w.hasTransientFailure = true
 	}
 	w.failures.record(target.ID, err)
+}
+
+func (w *write) isDenylistRejection(err error) bool {
+	return w.job.Serving != nil && rpc.IsRejected(err, wire.ReasonBlocked)
 }
 
 // verifyReceipt accepts only the receipt that was asked for: this chunk, this write, this signer.

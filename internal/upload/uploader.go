@@ -17,6 +17,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
@@ -79,6 +80,8 @@ type Job struct {
 	Holders []placement.Holder
 	// IsRepair marks copies of a chunk that is already saved, for which nobody waits.
 	IsRepair bool
+	// Serving, if set, excludes the nodes whose denylists violate it.
+	Serving *wire.ServingCondition
 	// WaitUntilReady, if set, is called between the first lookup and the first copy. Its error ends the job.
 	WaitUntilReady func() error
 	// PrefersFastNodes places the copies on the nodes that answer first, where readers do not predict them.

@@ -13,6 +13,8 @@ type Store struct {
 	Authorization identity.Authorization `cbor:"3,keyasint,omitempty"`
 	// IsRepair says that the chunk has been saved before, and is not being uploaded.
 	IsRepair bool `cbor:"4,keyasint,omitempty"`
+	// Serving, if set, makes a node reject the chunk as blocked if its denylist violates the condition.
+	Serving *ServingCondition `cbor:"5,keyasint,omitempty"`
 }
 
 // Receipt answers Store and Forward.

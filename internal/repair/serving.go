@@ -1,0 +1,54 @@
+package repair
+
+import (
+	"math/big"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// requireBlocksExcept returns the condition that a signer serves all of a chunk of size bytes, apart from exemptBlocks.
+func requireBlocksExcept(exemptBlocks *big.Int, size int) *wire.ServingCondition {
+	blocks := new(big.Int)
+	for index := range chunk.CountBlocks(size) {
+		blocks.SetBit(blocks, index, 1-exemptBlocks.Bit(index))
+	}
+	return &wire.ServingCondition{AllOf: blocks.Bytes()}
+}
+
+// hasStoredReplicas reports whether the chunk meets goal if the replicas that denylists withhold count too.
+func (v *survey) hasStoredReplicas(goal placement.Goal) bool {
+	stored := survey{key: v.key, holders: slices.Clone(v.holders), closest: v.closest}
+	for index, holder := range stored.holders {
+		if holder.isWithheld {
+			stored.holders[index].status = Verified
+		}
+	}
+	return stored.countCopies(goal) == 0
+}
+
+// buildServingCondition admits a further replica only if it serves a block that fewer than goal.Count holders
+// serve, or the whole chunk. Otherwise each repair would add replicas on nodes that share one denylist.
+func (v *survey) buildServingCondition(goal placement.Goal, size int) *wire.ServingCondition {
+	servingCounts := make([]int, chunk.CountBlocks(size))
+	for _, holder := range v.holders {
+		if holder.status == Verified || holder.isWithheld && len(holder.denylistedBlocks) > 0 {
+			denylisted := new(big.Int).SetBytes(holder.denylistedBlocks)
+			for index := range servingCounts {
+				servingCounts[index] += 1 - int(denylisted.Bit(index))
+			}
+		}
+	}
+	shortBlocks := new(big.Int)
+	for index, count := range servingCounts {
+		if count < goal.Count {
+			shortBlocks.SetBit(shortBlocks, index, 1)
+		}
+	}
+	if shortBlocks.Sign() == 0 {
+		return requireBlocksExcept(new(big.Int), size)
+	}
+	return &wire.ServingCondition{AnyOf: shortBlocks.Bytes()}
+}
