@@ -68,7 +68,9 @@ func (n *network) replaceSigner(h *legacyHolder, data []byte, signer, checkingNo
 	n.t.Cleanup(func() { _ = endpoint.Close() })
 	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
 	rpc.Handle(endpoint, h.handleRepair)
-	rpc.Handle(endpoint, h.handleStore)
+	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.Store) {
+		h.handleStore(request, signer.Key.SignReceipt(n.Network.ID, key, uint32(len(data)), 0, message.Nonce))
+	})
 	checker := wire.Contact{ID: h.checker.Key.Public().ID(), Key: h.checker.Key.Public(), Address: h.checker.GetAddress()}
 	rpc.Handle(endpoint, func(request *rpc.Request, get *wire.Get) {
 		if !h.forwardsGets {
@@ -99,14 +101,14 @@ func (h *legacyHolder) handleRepair(request *rpc.Request, message *wire.Repair) 
 	})
 }
 
-func (h *legacyHolder) handleStore(request *rpc.Request, _ *wire.Store) {
+func (h *legacyHolder) handleStore(request *rpc.Request, receipt identity.Receipt) {
 	switch {
 	case h.isOverloaded:
 		request.Reply(wire.NewBusy(time.Second))
 	case h.corruptOffset > 0 && !h.confirmsRead:
 		request.Reply(&wire.Reject{Reason: wire.ReasonInvalid})
 	default:
-		request.Reply(&wire.Receipt{})
+		request.Reply(&wire.Receipt{Receipt: receipt})
 	}
 }
 
@@ -304,6 +306,21 @@ func TestTakedownDoesNotHideTheDenylistOfAnEarlierRelease(t *testing.T) {
 		n.startLegacyHolder(holder)
 		n.takeDownRange(holder.checker, takedown.NewRange(holder.key, 0, chunk.BlockSize))
 		n.assertHolderStatus(holder, repair.Unreachable)
+	})
+}
+
+func TestDrainCountsNoDenylistedReplicaOfTheSecondRelease(t *testing.T) {
+	runNetwork(t, 8, 0, repair.Config{}, func(n *network) {
+		holder := &legacyHolder{release: 2, filterGet: func(int, int) wire.Message { return &wire.Reject{Reason: wire.ReasonBlocked} }}
+		n.startLegacyHolder(holder)
+		requireSuccess(n.t, holder.checker.Drain(n.t.Context(), 1))
+		health, err := n.client.CheckChunk(n.t.Context(), holder.key)
+		requireSuccess(n.t, err)
+		var violation error
+		if count := health.CountHolders(repair.Verified); count < 5 {
+			violation = fmt.Errorf("the drain left %d served replicas", count)
+		}
+		knownbug.ExpectFailure(n.t, "F315", violation)
 	})
 }
 
