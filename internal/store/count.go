@@ -37,7 +37,8 @@ func (s *Store) reportMissingReplicas(previousEpoch uint64) {
 		return
 	}
 	saved := savedCount{previousEpoch, binary.BigEndian.Uint64(data)}
-	if missingCount := int64(saved.replicaCount) - int64(s.index.count()); missingCount > 0 && bytes.Equal(data, saved.encodeBytes()) {
+	// writeCount does not truncate, so a damaged file can keep bytes after the record.
+	if missingCount := int64(saved.replicaCount) - int64(s.index.count()); missingCount > 0 && bytes.HasPrefix(data, saved.encodeBytes()) {
 		s.corruptCount.Add(missingCount)
 		s.config.Logger.Error("files of replicas were deleted while the node was stopped", "missing_count", missingCount, "chunk_count", s.index.count())
 	}

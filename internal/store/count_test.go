@@ -8,6 +8,7 @@ import (
 func TestOpenCountsOnlyReplicasThatDisappearedWhileClosed(t *testing.T) {
 	config, _ := newConfig(t)
 	s := openStore(t, config)
+	expectError(t, os.WriteFile(s.getPath(countName), make([]byte, 64), 0o600), nil) // Longer than a record.
 	var chunks []testChunk
 	var paths []string
 	for seed := range 6 {
