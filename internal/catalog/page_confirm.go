@@ -72,7 +72,8 @@ func (p *pageSearch) confirmPage(ctx context.Context, target identity.NodeID, pa
 }
 
 // findEqualEditions adds the entries that complete tables have missed. The second release writes no claims, so no mark
-// shows that an edition has a second entry. Unlike confirmPage it never fails, because names work while 5 nodes are down.
+// shows that an edition has a second entry. Unlike confirmPage it accepts failed calls, because names work while 5 nodes
+// are down. It waits for those failures even if ctx expires first: 5 slow tables can have the greater entry.
 func (p *pageSearch) findEqualEditions(ctx context.Context, target identity.NodeID, last uint64) {
 	tables := slices.DeleteFunc(p.listRemainingTables(target, last), func(contact wire.Contact) bool {
 		if known, isKnown := p.Endpoint.Table.Find(contact.ID); isKnown {
