@@ -10,6 +10,9 @@ const MaxEdition = maxEdition
 // MaxPageLength is the number of entries in a full page.
 const MaxPageLength = maxPageLength
 
+// ShardCount is the number of voter shards.
+const ShardCount = 1 << shardBits
+
 // BuildEditionMarksWrite returns the write of only the edition marks of entry.
 func (c Client) BuildEditionMarksWrite(publisher *identity.Publisher, entry Entry) Write {
 	return Write{Marks: entryWriter{Client: c, publisher: publisher}.authorizeMarks(entry.getEditionMarks(entry.Edition).appendTo(nil))}

@@ -83,17 +83,39 @@ func TestListingIsIncompleteWhileTheClosestTablesAreOffline(t *testing.T) {
 	})
 }
 
+func (a archive) fetchEntryPage(entryIndex int) (catalog.Page, error) {
+	position := keyspace.GetPosition(a.getEntryKey(entryIndex))
+	request := catalog.PageRequest{CatalogQuery: wire.CatalogQuery{First: position, Last: position}}
+	return a.addClient().Backend.FetchCatalogPage(a.t.Context(), request)
+}
+
 func TestPageIsIncompleteBeforeNeighborsDetectOfflineTables(t *testing.T) {
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
 		a.publish(a.addClient(), "", entryIndex)
 		time.Sleep(5 * time.Second)
 		setCutOff(homeNodes, true)
-		position := keyspace.GetPosition(a.getEntryKey(entryIndex))
-		request := catalog.PageRequest{CatalogQuery: wire.CatalogQuery{First: position, Last: position}}
-		page, err := a.addClient().Backend.FetchCatalogPage(a.t.Context(), request)
+		page, err := a.fetchEntryPage(entryIndex)
 		if err == nil && page.OfflineTableCount == 0 {
 			a.t.Errorf("got the page %+v, expected an error or offline tables", page)
 		}
+	})
+}
+
+// Neighbors have detected 4 departures, and omit those nodes from lookups. The reader detects only the other 16.
+func TestPageIsIncompleteWhileAnOutageIsPartlyDetected(t *testing.T) {
+	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
+		a.publish(a.addClient(), "", entryIndex)
+		time.Sleep(5 * time.Second)
+		setCutOff(homeNodes[:4], true)
+		time.Sleep(18 * time.Second) // Ends after the detection, and before the next tables copy the record.
+		setCutOff(homeNodes[4:], true)
+		page, err := a.fetchEntryPage(entryIndex)
+		a.t.Logf("got the page %+v and error %v", page, err)
+		var violation error
+		if err == nil && len(page.Entries)+len(page.Unavailable)+page.UnresponsiveVoterCount+page.OfflineTableCount == 0 {
+			violation = errors.New("the page lacks an acknowledged entry, and is reported as complete")
+		}
+		knownbug.ExpectFailure(a.t, "K15", violation)
 	})
 }
 

@@ -27,14 +27,28 @@ func countUnstripedEntries(ctx context.Context, client catalog.Client) (entryCou
 	return entryCount, err
 }
 
+// countProgressReports fetches one page of the whole key space.
+func (a archive) countProgressReports() int32 {
+	var reportCount atomic.Int32
+	ctx := rpc.WithProgressHandler(a.t.Context(), func() { reportCount.Add(1) })
+	must(a.addClient().Backend.FetchCatalogPage(ctx, catalog.PageRequest{CatalogQuery: wire.CatalogQuery{Last: keyspace.All.Last}}))
+	return reportCount.Load()
+}
+
 func TestArrivingAnswersReportProgress(t *testing.T) {
 	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
 		a.publishMany(16)
-		var reportCount atomic.Int32
-		ctx := rpc.WithProgressHandler(t.Context(), func() { reportCount.Add(1) })
-		must(a.addClient().Backend.FetchCatalogPage(ctx, catalog.PageRequest{CatalogQuery: wire.CatalogQuery{Last: keyspace.All.Last}}))
-		if reportCount.Load() == 0 {
+		if a.countProgressReports() == 0 {
 			t.Error("FetchCatalogPage reported no progress")
+		}
+	})
+}
+
+// The 6 tables of an empty catalog cause at most one report each.
+func TestVoterAnswersReportProgress(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		if reportCount := a.countProgressReports(); reportCount < catalog.ShardCount {
+			t.Errorf("%d progress reports, expected at least one for each of %d shards", reportCount, catalog.ShardCount)
 		}
 	})
 }
