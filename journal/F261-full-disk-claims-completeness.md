@@ -16,7 +16,7 @@
 - **Fix.** A listing counts no table of those releases as complete. After 3 first-release tables, it reads only the keys that the others do not claim. A first attempt relied on their spill flags, and still lacked the 24 entries. A table fills its own gaps as if those releases had them too.
 - **Cost.** Without 3 complete upgraded tables, each page asks up to 160 and waits for the dead ones. On 44 second-release nodes, listings took 3 to 7 times as long, and 17 s instead of 10 s just after 8 were killed. One optional status field.
 - **Still open.** A table that joins or is upgraded after the refusal copies from those tables, and is then complete. Its disk and every second-release status equal those of a history without the upload, so only a copy from all 160 after every start could tell them apart.
-- **Tests.** `TestListingPassesTablesOfTheSecondRelease`, `TestListingPassesTablesOfTheFirstRelease`, `TestGapOutlivesACopyFromEarlierReleases`.
+- **Tests.** `TestListingPassesTablesOfTheSecondRelease`, `TestListingPassesTablesOfTheFirstRelease`, `TestGapOutlivesACopyFromEarlierReleases`. `TestListingPassesTablesThatJoinedAfterAnEarlierReleaseRefused` is expected to fail.
 
 ## Read-only disks (given up)
 
