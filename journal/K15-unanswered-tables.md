@@ -47,6 +47,6 @@
 
 ## Given up
 
-- **A partly detected outage.** With that fix, 1 of 11 pages in the first 30 s was still wrong. Lookups omit the departures that tables have detected, so probably neither the reader nor the tables counted 18. A lower limit for the reader is the failed attempt under "Offline tables". `TestPageIsIncompleteWhileAnOutageIsPartlyDetected` cuts off 4 tables 18 s before the other 16, and is expected to fail.
+- **A partly detected outage.** With that fix, 1 of 11 pages in the first 30 s was still wrong. Lookups omit the departures that tables have detected, so probably neither the reader nor the tables counted 18. A lower limit for the reader is the failed attempt under "Offline tables". `TestPageIsIncompleteWhileAnOutageIsPartlyDetected` cuts off 8 tables 18 s before the other 12, and is expected to fail.
 - **Substitute tables.** Take the same outages with the upload of an entry, and with that of any other chunk. Only the value of one mark differs on the online nodes, and a mark does not show that its chunk is an entry.
 - **Fewer than 2 reports.** With none, every online node has the state of a network that never had the offline nodes. With one, a table receives the same messages as from one neighbor that makes an outage up.

@@ -101,14 +101,14 @@ func TestPageIsIncompleteBeforeNeighborsDetectOfflineTables(t *testing.T) {
 	})
 }
 
-// Neighbors have detected 4 departures, and omit those nodes from lookups. The reader detects only the other 16.
+// Neighbors have detected 8 departures, and omit those nodes from lookups. The reader detects only the other 12.
 func TestPageIsIncompleteWhileAnOutageIsPartlyDetected(t *testing.T) {
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
 		a.publish(a.addClient(), "", entryIndex)
 		time.Sleep(5 * time.Second)
-		setCutOff(homeNodes[:4], true)
+		setCutOff(homeNodes[:8], true)
 		time.Sleep(18 * time.Second) // Ends after the detection, and before the next tables copy the record.
-		setCutOff(homeNodes[4:], true)
+		setCutOff(homeNodes[8:], true)
 		page, err := a.fetchEntryPage(entryIndex)
 		a.t.Logf("got the page %+v and error %v", page, err)
 		var violation error
