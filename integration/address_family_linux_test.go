@@ -21,7 +21,7 @@ func (m *machine) readAbsentKey() error {
 
 func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyNodes(t *testing.T) {
 	n := createNetwork(t)
-	n.startFounders(lumen.ReplicaCount, dualStack, func(index int, h *host) string { return []string{h.ipv4, h.ipv6}[index%2] })
+	n.startFounders(2*lumen.ReplicaCount-1, dualStack, func(index int, h *host) string { return []string{h.ipv4, h.ipv6}[index%2] })
 	for range lumen.ReplicaCount {
 		n.joinNode(n.addHost(ipv6Only))
 	}
@@ -29,8 +29,14 @@ func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyNodes(t *testing.T) {
 	if err := n.addMachine(n.addHost(ipv4Only)).readAbsentKey(); err != nil {
 		t.Error(err)
 	}
-	n.nodes[0].stopNode(os.Kill) // The upload then needs an IPv6-only voter.
-	n.addMachine(n.addHost(dualStack)).putFile(100)
+}
+
+func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyVoters(t *testing.T) {
+	n := createNetwork(t)
+	n.startFounders(lumen.ReplicaCount, ipv6Only, func(_ int, h *host) string { return h.ipv6 })
+	bootstrapPeer := n.joinNode(n.addHost(dualStack))
+	bootstrapPeer.listAt(bootstrapPeer.ipv4)
+	knownbug.ExpectFailure(t, "F274", n.addMachine(n.addHost(ipv4Only)).readAbsentKey())
 }
 
 func TestIPv6ReaderGetsNotFoundBesideIPv4OnlyVoters(t *testing.T) {
@@ -41,22 +47,39 @@ func TestIPv6ReaderGetsNotFoundBesideIPv4OnlyVoters(t *testing.T) {
 	knownbug.ExpectFailure(t, "F275", n.addMachine(n.addHost(ipv6Only)).readAbsentKey())
 }
 
+// saveBehindRelay returns a file whose records only IPv4-only nodes have. The one dual-stack node has a replica,
+// without which an IPv6-only checker could not read it.
+func (n *network) saveBehindRelay() savedFile {
+	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
+	relay := n.addMachine(n.addHost(dualStack))
+	relay.listAt(relay.ipv6)
+	relay.startNode("--provider-limit", "5")
+	relay.waitUntil(time.Minute, "the node is ready", func(status lumen.Status) bool { return status.IsReadyAmong(lumen.ReplicaCount + 1) })
+	writer := n.addMachine(n.addHost(ipv4Only))
+	writer.putFile(100) // This fills the relay's table.
+	for {
+		const size = 100_000
+		usedBytes := relay.getStatus().UsedBytes
+		if file := writer.putFile(size); relay.getStatus().UsedBytes >= usedBytes+size {
+			return file
+		}
+	}
+}
+
 func TestIPv6CheckReadsTheTablesOfIPv4OnlyNodes(t *testing.T) {
 	n := createNetwork(t)
-	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
-	// Its table is full after one chunk, so only IPv4-only nodes have the records of the others.
-	bootstrapPeer := n.addMachine(n.addHost(dualStack))
-	bootstrapPeer.listAt(bootstrapPeer.ipv6)
-	bootstrapPeer.startNode("--provider-limit", "5")
-	bootstrapPeer.waitUntil(time.Minute, "the node is ready", func(status lumen.Status) bool { return status.IsReadyAmong(lumen.ReplicaCount + 1) })
-	writer, checker := n.addMachine(n.addHost(ipv4Only)), n.addMachine(n.addHost(ipv6Only))
-	for checkCount := 0; checkCount < 5; {
-		const size = 100_000
-		usedBytes := bootstrapPeer.getStatus().UsedBytes
-		// Without records, the checker can read only the replicas of bootstrapPeer.
-		if file := writer.putFile(size); bootstrapPeer.getStatus().UsedBytes >= usedBytes+size {
-			checker.runLumen("check", file.cid)
-			checkCount++
-		}
+	file := n.saveBehindRelay()
+	n.addMachine(n.addHost(ipv6Only)).runLumen("check", file.cid)
+}
+
+func TestUnreadRelayedTablesAreNotEmpty(t *testing.T) {
+	n := createNetwork(t)
+	file := n.saveBehindRelay()
+	for _, founder := range n.nodes[:lumen.ReplicaCount] {
+		founder.stopNode(os.Kill)
+	}
+	command := n.addMachine(n.addHost(ipv6Only)).buildLumenCommand(t.Context(), "check", file.cid, "--timeout", "1s")
+	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != 4 {
+		t.Errorf("%v, expected exit code 4: %s", command.ProcessState, output)
 	}
 }

@@ -47,7 +47,7 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 	switch {
 	case isEmpty && f.absence == absenceConfirmed:
 		// Nor is an open request. The fetch only waits for it, since a restart would reopen those that have failed.
-		if unavailableCount+slowCount < placement.ReplicaCount {
+		if unavailableCount+slowCount+f.probeRelayedTables(now) < placement.ReplicaCount {
 			f.reportNotFound(now)
 		}
 	case !f.restartAt.IsZero():

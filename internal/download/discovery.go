@@ -43,7 +43,8 @@ type discovery struct {
 	lookupAt             time.Time
 	redundantLookupCount int
 
-	absence absenceCheck
+	relayedTables []relayedTable
+	absence       absenceCheck
 	// restartAt is when an exhausted search begins again, or the zero time.
 	restartAt    time.Time
 	restartCount int

@@ -184,6 +184,7 @@ func (x *exchange) receivePeers(now time.Time, peers *wire.Peers, measured timin
 	f, s := x.fetch, x.source
 	if s.isRelayed() {
 		// A relayed answer is not authenticated, and any node can pose as a relay, so it is never a denial.
+		f.receiveRelayedTable(now, s.contact.ID, peers.Contacts)
 		x.receiveFailure(now)
 		return
 	}
@@ -192,6 +193,7 @@ func (x *exchange) receivePeers(now time.Time, peers *wire.Peers, measured timin
 	s.state = sourceDenied
 	f.search.MarkAnswered(s.contact, *peers)
 	f.addProviders(now, peers.Contacts)
+	f.addRelayedTables(peers.Contacts)
 	if peers.Full {
 		f.copyRequest.recordRefusal(s)
 	}

@@ -134,3 +134,24 @@ func TestNotFoundPassesOverAtMostFourUnreachableNodesThatAreListed(t *testing.T)
 		}
 	}
 }
+
+func TestNotFoundNeedsTheTablesOfAnotherAddressFamily(t *testing.T) {
+	for hasRecord, expected := range map[bool]error{false: ErrNotFound, true: ErrTimeout} {
+		m := newModel(t, 50*megabit, newNonHolders(10)...)
+		m.isAbsent = true
+		contacts := m.listContacts(func(*modelNode) bool { return true })
+		for index, n := range m.nodes {
+			n.listContacts = func(wire.Get) wire.Contacts { return contacts }
+			if index >= 5 {
+				n.isRelayed, n.isUnknown = true, true
+				contacts[index] = wire.Contact{ID: n.contact.ID, Via: &m.nodes[0].contact}
+				n.listContacts = func(wire.Get) wire.Contacts { return wire.Contacts{{ID: m.nodes[0].contact.ID, Replica: hasRecord}} }
+			}
+		}
+		f := m.startFetch(m.addChunk(1000))
+		m.runFor(time.Minute)
+		if err := m.results[f].Err; !errors.Is(err, expected) {
+			t.Errorf("error %v, expected %v", err, expected)
+		}
+	}
+}

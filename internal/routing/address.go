@@ -62,16 +62,3 @@ func (t *Table) FindAddress(id identity.NodeID, families identity.Families) (add
 	}
 	return netip.AddrPort{}, true
 }
-
-// CountIPv6OnlyBefore counts the live peers that have no IPv4 address, and a lower ID than id.
-func (t *Table) CountIPv6OnlyBefore(id identity.NodeID) (count int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	end, _ := t.findLocked(id)
-	for index := range end {
-		if e := &t.entries[index]; e.unresponsiveAt == 0 && !e.address.unpack().Addr().Is4() && !e.alternate.unpack().Addr().Is4() {
-			count++
-		}
-	}
-	return count
-}

@@ -90,7 +90,7 @@ func (s *shard) isCatchingUp() bool {
 		missingCount = max(missingCount, s.unmergedCount)
 	}
 	awaitsMerge := s.list.IsComplete && s.isActive() && !s.isMerged && missingCount < s.quorumSize
-	return !s.hasWriteQuorum() || awaitsMerge || expectsSeat && s.member.isEligible() && !s.hasJoined()
+	return !s.hasWriteQuorum() || awaitsMerge || expectsSeat && s.acceptsSeat() && !s.hasJoined()
 }
 
 // refreshCondition asks one voter whether a problem persists, because gossip takes minutes to end it.

@@ -107,11 +107,7 @@ func New(config Config) *Service {
 func (s *Service) startMember(storage *StorageConfig) {
 	s.member = &member{machine: &s.machine, expiryTimeout: cmp.Or(storage.ExpiryTimeout, defaultExpiryTimeout), getProfile: func() profile {
 		record, _ := s.config.Endpoint.Self.GetRecord()
-		role := storage.GetRole()
-		if role == RoleEligible && s.isSurplusIPv6Node(record) {
-			role = RoleIneligible
-		}
-		return profile{peer: peer{Key: record.Key, Address: record.Address, AlwaysOn: record.AlwaysOn}, role: role, hasData: storage.HasData()}
+		return profile{peer: peer{Key: record.Key, Address: record.Address, AlwaysOn: record.AlwaysOn}, role: storage.GetRole(), hasData: storage.HasData()}
 	}}
 	s.member.founding.isFirstRun = storage.IsFirstRun
 	contents, err := disk.ReadFile(storage.FS, storage.Path)

@@ -153,7 +153,7 @@ func (s *shard) storeRequestMarks(request wire.ShardRequest) bool {
 
 func (s *shard) createAnswer() *wire.ShardAnswer {
 	m := s.member
-	answer := &wire.ShardAnswer{ListDigest: s.list.digest, BootID: m.bootID, IsEligible: m.isEligible(), Gap: s.gap}
+	answer := &wire.ShardAnswer{ListDigest: s.list.digest, BootID: m.bootID, IsEligible: s.acceptsSeat(), Gap: s.gap}
 	if m.profile.role != RoleDuplicate && !s.isSuspended() {
 		answer.IsOpen = s.hasJoined() && !s.isLeaving
 		answer.IsMerged = s.isMerged

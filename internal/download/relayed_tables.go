@@ -1,0 +1,61 @@
+package download
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// relayedTable is a node near the key that a search cannot ask, because it has only another address family.
+type relayedTable struct {
+	contact wire.Contact
+	isRead  bool
+}
+
+func (f *fetch) findRelayedTable(id identity.NodeID) int {
+	return slices.IndexFunc(f.relayedTables, func(table relayedTable) bool { return table.contact.ID == id })
+}
+
+// addRelayedTables keeps the 20 closest. In an answer to GET, only they and providers are attached.
+func (f *fetch) addRelayedTables(contacts wire.Contacts) {
+	for _, contact := range contacts {
+		if contact.Via != nil && !contact.Replica && !contact.Cache && f.findRelayedTable(contact.ID) < 0 {
+			f.relayedTables = append(f.relayedTables, relayedTable{contact: contact})
+		}
+	}
+	slices.SortFunc(f.relayedTables, func(a, b relayedTable) int {
+		return routing.CompareDistance(identity.NodeID(f.request.Key), a.contact.ID, b.contact.ID)
+	})
+	f.relayedTables = f.relayedTables[:min(len(f.relayedTables), routing.NeighborhoodSize)]
+}
+
+// probeRelayedTables returns how many have not answered. They can have all records of an upload without a mark.
+func (f *fetch) probeRelayedTables(now time.Time) (unreadCount int) {
+	for _, table := range f.relayedTables {
+		if table.isRead {
+			continue
+		}
+		unreadCount++
+		if s := f.ensureSource(table.contact); s.state != sourceProbing && now.Sub(s.failedAt) > maxRestartDelay && f.mayProbe(now, s) {
+			f.sendProbe(now, s)
+		}
+	}
+	return unreadCount
+}
+
+// receiveRelayedTable takes only the holders' IDs, because their routes are those of the relay.
+func (f *fetch) receiveRelayedTable(now time.Time, id identity.NodeID, contacts wire.Contacts) {
+	index := f.findRelayedTable(id)
+	if index < 0 {
+		return
+	}
+	f.relayedTables[index].isRead = true
+	for _, contact := range contacts {
+		if contact.Replica && contact.ID != f.engine.self {
+			f.addReplica(now, contact.ID)
+		}
+	}
+}
