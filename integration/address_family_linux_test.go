@@ -21,7 +21,9 @@ func (m *machine) readAbsentKey() error {
 
 func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyNodes(t *testing.T) {
 	n := createNetwork(t)
-	n.startFounders(2*lumen.ReplicaCount-1, dualStack, func(index int, h *host) string { return []string{h.ipv4, h.ipv6}[index%2] })
+	n.startFounders(2*lumen.ReplicaCount-1, dualStack, getIPv4)
+	bootstrapPeer := n.joinNode(n.addHost(dualStack))
+	bootstrapPeer.listAt(bootstrapPeer.ipv6)
 	for range lumen.ReplicaCount {
 		n.joinNode(n.addHost(ipv6Only))
 	}

@@ -10,7 +10,7 @@ import (
 // newer condition in this time has no voter left that probes.
 const conditionLifetime = 30 * time.Minute
 
-// Condition says which operations a shard supports. It is only reported, and decides nothing.
+// Condition says which operations a shard supports. No quorum depends on it.
 type Condition uint8
 
 // Conditions. Those up to ConditionNoWriteQuorum are results of probes, and appear in messages.
