@@ -66,12 +66,10 @@ func TestListingWithALinkIntoALostManifest(t *testing.T) {
 			return nil
 		}
 		handler, target := New(Config{Resolver: files.NewResolver(store, 0)}), "/lumen/"+result.CID.String()+"/a/"
-		response := sendRequest(handler, http.MethodGet, target, "Accept", "text/html")
-		if body := response.Body.String(); response.Code != http.StatusOK || !strings.Contains(body, `href="first"`) || !strings.Contains(body, `href="second"`) {
-			t.Errorf("%v: status %d for a browser, expected 200 with both links", fetchErr, response.Code)
-		}
-		if status := sendRequest(handler, http.MethodGet, target).Code; status != http.StatusGatewayTimeout {
-			t.Errorf("%v: status %d for a program, expected 504", fetchErr, status)
+		for _, accept := range []string{"text/html", "*/*"} {
+			if status := sendRequest(handler, http.MethodGet, target, "Accept", accept).Code; status != http.StatusGatewayTimeout {
+				t.Errorf("%v: status %d for %s, expected 504", fetchErr, status, accept)
+			}
 		}
 	}
 }

@@ -68,7 +68,6 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 	}
 	g.setPageHeader(w, r)
 	linkPrefixes := listLinkPrefixes(r)
-	links := &listingLinks{followedPaths: followedLinks, allowsUnresolved: t.view != mirrorView && strings.Contains(r.Header.Get("Accept"), "text/html")}
 	return sendGenerated(w, r, func(output io.Writer) error {
 		if err := getPages().ExecuteTemplate(output, "listing", heading); err != nil {
 			return err
@@ -76,7 +75,7 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 		for item, err := range g.resolver.List(r.Context(), directory) {
 			var row listingRow
 			if err == nil {
-				row, err = g.buildRow(r.Context(), t.root, item, heading.Query, links)
+				row, err = g.buildRow(r.Context(), t.root, item, heading.Query, followedLinks)
 			}
 			if err == nil {
 				err = row.write(output, linkPrefixes)
@@ -150,41 +149,25 @@ func (row listingRow) write(output io.Writer, linkPrefixes []string) error {
 	return nil
 }
 
-// listingLinks is the state for the symbolic links of one listing.
-type listingLinks struct {
-	followedPaths []string
-	// allowsUnresolved is for browsers. A mirroring program would save a link of unknown type as a file.
-	allowsUnresolved bool
-	// hasUnresolved stops the resolution of further links, each of which could take a timeout.
-	hasUnresolved bool
-}
-
-func (g *gateway) buildRow(ctx context.Context, root manifest.CID, item files.Item, directoryQuery string, links *listingLinks) (listingRow, error) {
+func (g *gateway) buildRow(ctx context.Context, root manifest.CID, item files.Item, directoryQuery string, followedLinks []string) (listingRow, error) {
 	// Programs such as fsspec take the attribute's text as it is, so it has no prefix and needs no entity.
 	entry := link{Name: formatName(item.Name), URL: strings.ReplaceAll(url.QueryEscape(item.Name), "+", "%20")}
 	var detail string
 	if item.Type == manifest.EntrySymlink {
 		detail = "→ " + formatName(item.Target)
-		if links.hasUnresolved {
-			return listingRow{Entry: entry, Detail: detail}, nil
-		}
 		linkPath := item.Path()
 		var err error
 		item, err = g.resolver.Stat(ctx, root, linkPath)
-		if errors.Is(err, download.ErrTimeout) || errors.Is(err, download.ErrNotFound) {
-			if !links.allowsUnresolved {
-				// err is not wrapped: the target's not-found is not the status of the directory.
-				return listingRow{}, fmt.Errorf("%w: target of symbolic link %q: %s", download.ErrTimeout, linkPath, err.Error())
-			}
-			links.hasUnresolved = true
-			return listingRow{Entry: entry, Detail: detail}, nil
+		if errors.Is(err, download.ErrNotFound) {
+			// err is not wrapped: the target's not-found is not the status of the directory.
+			return listingRow{}, fmt.Errorf("%w: target of symbolic link %q: %s", download.ErrTimeout, linkPath, err.Error())
 		}
 		if err != nil && !errors.Is(err, files.ErrPathNotFound) {
 			return listingRow{}, err
 		}
 		// A link to a parent of itself, or of a link in the URL, would lead a mirroring program into a cycle.
 		isBelowTarget := func(path string) bool { return strings.HasPrefix(path, item.Path()+"/") }
-		if err != nil || item.Path() == "" || isBelowTarget(linkPath) || slices.ContainsFunc(links.followedPaths, isBelowTarget) {
+		if err != nil || item.Path() == "" || isBelowTarget(linkPath) || slices.ContainsFunc(followedLinks, isBelowTarget) {
 			entry.URL = ""
 		}
 	} else if !item.IsDirectory() {

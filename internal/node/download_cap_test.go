@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -118,10 +120,15 @@ func TestSmallUploadsStayWithinTheHoldersDownloadCap(t *testing.T) {
 			return nodetest.Options{Config: node.Config{DownloadRate: testDownloadCap}}
 		})
 		writer := cluster.AddClient(nodetest.Options{})
-		requireWithinCap(t, func() {
-			for range 20 {
-				cluster.Save(writer, cluster.MakeData(16_000))
-			}
-		}, cluster.Nodes...)
+		const chunkCount, chunkSize = 20, 16_000
+		startTime := time.Now()
+		for range chunkCount {
+			cluster.Save(writer, cluster.MakeData(chunkSize))
+		}
+		var err error
+		if rate := chunkCount * chunkSize / time.Since(startTime).Seconds(); rate > 1.25*testDownloadCap {
+			err = fmt.Errorf("each holder stored %.0f bytes per second with a cap of %d", rate, testDownloadCap)
+		}
+		knownbug.ExpectFailure(t, "F306", err)
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
-	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -24,8 +23,6 @@ const (
 	bodyPollInterval    = 10 * time.Second
 	// diskWriteTimeout is how long a write waits for the disk before it is rejected.
 	diskWriteTimeout = 4 * time.Second
-	// maxReceiptDelay and diskWriteTimeout stay below the 20 s for which a writer awaits a receipt.
-	maxReceiptDelay = 10 * time.Second
 )
 
 // StoreConfig has what stores replicas.
@@ -138,11 +135,6 @@ func (s *Server) receiveChunk(ctx context.Context, request *rpc.Request, message
 	if err != nil {
 		request.Reply(wire.NewBusy(time.Second))
 		return
-	}
-	if downloadCap := &s.Endpoint.Transport.DownloadCap; len(data) <= transport.SegmentSize {
-		// Only a late receipt can slow the writer of such a chunk.
-		downloadCap.ChargeUngrantedBody(len(data))
-		downloadCap.WaitAtMost(ctx, maxReceiptDelay)
 	}
 	request.ReplyWithin(diskWriteTimeout, func() wire.Message {
 		return s.signReceipt(message, len(data), reservation.Commit(message.Key, data, message.Authorization))

@@ -62,9 +62,6 @@ func (c *DownloadCap) charge(byteCount int, maxDebt time.Duration) time.Duration
 	return debt
 }
 
-// ChargeUngrantedBody charges a request body that was small enough to arrive without a grant.
-func (c *DownloadCap) ChargeUngrantedBody(byteCount int) { c.charge(byteCount, maxSmallResponseDebt) }
-
 func (c *DownloadCap) chargeResponse(f *fragment) {
 	if f.isHeader {
 		c.charge(len(f.data), maxSmallResponseDebt)
