@@ -1,8 +1,8 @@
-# F320: absent keys timed out for a reader that could not reach 5 running nodes
+# F320: absent keys time out for a reader that cannot reach 5 running nodes (open)
 
 - **Found by** an independent tester (a model), on address families.
-- **Symptom.** A reader with an unrouted IPv6 address got no not-found beside IPv6-only nodes. It was never released.
-- **Cause.** The fix of K9 counted unreachable nodes even where no upload can lack a mark.
-- **Fix.** They count only if one of the closest nodes that answered runs the first release.
-- **Cost.** K9 remains where those 5 are the only such nodes near the key, and this timeout where there are others.
-- **Tests.** `TestNotFoundPassesOverAtMostFourUnreachableNodesThatAreListed`.
+- **Symptom.** A reader with an unrouted IPv6 address got no not-found beside IPv6-only nodes.
+- **Cause.** The fix of K9 counts unreachable nodes even where no upload can lack a mark.
+- **Fix.** **Attempted, and undone.** They counted only if a close node had answered as the first release. The script passed, but another tester then got a false not-found with all nodes of that release unreachable. A contact does not state its release. The fix of K9 stays, since it replaces a wrong answer by a timeout.
+- **Cost.** None: nothing changed.
+- **Tests.** `TestNotFoundDespiteFiveBlockedRoutes` is expected to fail.

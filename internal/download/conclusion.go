@@ -1,7 +1,6 @@
 package download
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/placement"
@@ -39,9 +38,6 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 	}
 	// A rejection or a failure is no denial, so the busy and unreachable nodes must be too few to have all records.
 	slowCount, unreachableCount := f.search.CountUnanswered(settledAt)
-	if unreachableCount > 0 && !slices.ContainsFunc(f.search.ListWindow(settledAt), f.engine.directory.IsFirstRelease) {
-		unreachableCount = 0 // Only that release saves without a mark, and a blocked route can last.
-	}
 	unavailableCount := unreachableCount + len(f.search.ListBusy(settledAt))
 	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt) && unavailableCount < placement.ReplicaCount
 	switch {

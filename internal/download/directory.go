@@ -22,7 +22,6 @@ type directory interface {
 	IsRecentlyUnresponsive(contact wire.Contact, now time.Time) bool
 	ChoosePathCache(target identity.NodeID, random *rand.Rand) (_ wire.Contact, isFound bool)
 	estimateRoundTrip(id identity.NodeID) time.Duration
-	IsFirstRelease(contact wire.Contact) bool
 	// sortReferrers orders the candidates of a search that is not exact yet, best first.
 	sortReferrers(window []wire.Contact)
 	// predictHolders returns the likely holders of a chunk, given the nodes closest to its key.

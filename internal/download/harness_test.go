@@ -24,9 +24,6 @@ const (
 // model drives an engine without a transport: a discrete-event simulation of nodes and one downlink,
 // which moves whole blocks and loses nothing.
 type model struct {
-	// isUpgraded means that no node runs the first release.
-	isUpgraded bool
-
 	t      *testing.T
 	engine *engine
 	now    time.Time
@@ -150,7 +147,6 @@ func (m *model) listCopyTargets(chunk.Key) []wire.Contact {
 func (*model) RestartSearch(search *lookup.Search)                 { search.Restart() }
 func (*model) AddNewPeers(*lookup.Search) []wire.Contact           { return nil }
 func (*model) IsRecentlyUnresponsive(wire.Contact, time.Time) bool { return false }
-func (m *model) IsFirstRelease(wire.Contact) bool                  { return !m.isUpgraded }
 func (*model) estimateRoundTrip(identity.NodeID) time.Duration     { return testRoundTrip }
 func (*model) sortReferrers([]wire.Contact)                        {}
 

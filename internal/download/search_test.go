@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -114,11 +115,9 @@ func TestNotFoundPassesOverAtMostFourUnreachableNodesThatAreListed(t *testing.T)
 	for _, test := range []struct {
 		downCount      int
 		listedDuration time.Duration
-		isUpgraded     bool
 		expected       error
-	}{{4, time.Hour, false, ErrNotFound}, {5, time.Hour, false, ErrTimeout}, {5, 10 * time.Second, false, ErrNotFound}, {5, time.Hour, true, ErrNotFound}} {
+	}{{4, time.Hour, ErrNotFound}, {5, time.Hour, ErrTimeout}, {5, 10 * time.Second, ErrNotFound}} {
 		m := newModel(t, 50*megabit, newNonHolders(20)...)
-		m.isUpgraded = test.isUpgraded
 		m.isAbsent = true
 		listedUntil := m.now.Add(test.listedDuration)
 		for index, n := range m.nodes {
@@ -154,4 +153,20 @@ func TestNotFoundNeedsTheTablesOfAnotherAddressFamily(t *testing.T) {
 			t.Errorf("error %v, expected %v", err, expected)
 		}
 	}
+}
+
+func TestNotFoundDespiteFiveBlockedRoutes(t *testing.T) {
+	m := newModel(t, 50*megabit, newNonHolders(20)...)
+	m.isAbsent = true
+	for _, n := range m.nodes[:5] {
+		n.isDown = true
+	}
+	m.nodes[5].listContacts = func(wire.Get) wire.Contacts { return m.listContacts(func(*modelNode) bool { return true }) }
+	f := m.startFetch(m.addChunk(1000))
+	m.runFor(time.Minute)
+	err := m.results[f].Err
+	if errors.Is(err, ErrNotFound) {
+		err = nil
+	}
+	knownbug.ExpectFailure(t, "F320", err)
 }

@@ -37,9 +37,3 @@ func (f *Finder) ListsProviders(contact wire.Contact) bool {
 	session, _ := f.endpoint.FindSession(contact.Key)
 	return wire.GetTypes(1)&^session.Types == 0
 }
-
-// IsFirstRelease reports whether the session with contact shows a build that has no voters.
-func (f *Finder) IsFirstRelease(contact wire.Contact) bool {
-	session, hasSession := f.endpoint.FindSession(contact.Key)
-	return hasSession && !session.Types.Has(wire.TypeVoterCall)
-}
