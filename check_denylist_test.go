@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
@@ -133,5 +135,42 @@ func TestRepairUnderASharedDenylistMakesOnlyMissingReplicas(t *testing.T) {
 			must(p.addClient().Check(t.Context(), p.cid, CheckOptions{Repair: true}))
 			p.requireReplicaCount(ReplicaCount)
 		}
+	})
+}
+
+func TestPartialDrainPassesAChunkThatNoOtherNodeTakes(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 100}, func(t *testing.T, a *emulatedArchive) {
+		data := a.MakeData(100)
+		for key := chunk.Sum(data); key[0]|key[1] != 0; key = chunk.Sum(data) { // A drain begins with the lowest key.
+			data = a.MakeData(100)
+		}
+		saved, _ := a.Save(a.AddClient(nodetest.Options{}), data)
+		peer, denylist := a.AddNode(nodetest.Options{}), a.openDenylist(a.addClient(), CID{Key: saved.Key}.String())
+		a.WaitUntilReady(peer)
+		<-denylist.loaded
+		(&Node{node: peer.Node}).SetDenylist(denylist)
+		if err := a.Nodes[0].Drain(t.Context(), (&Node{node: a.Nodes[0].Node, network: a.Network}).GetStatus().UsedBytes-1); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestRepairOfAWhollyDenylistedChunkMakesOnlyMissingReplicas(t *testing.T) {
+	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
+		p.denylist = p.openDenylist(p.addClient(), CID{Key: p.key}.String())
+		<-p.denylist.loaded
+		p.applyDenylist(p.Nodes...)
+		must(0, os.Remove(p.findReplicaPaths(p.requireReplicaCount(ReplicaCount)[0])[0]))
+		time.Sleep(30 * time.Second) // The stores close their descriptors.
+		_, _ = p.AddClient(nodetest.Options{}).RepairChunk(t.Context(), p.key)
+		holders := slices.DeleteFunc(slices.Clone(p.Nodes), func(member *nodetest.Member) bool { return len(p.findReplicaPaths(member)) == 0 })
+		if len(holders) < ReplicaCount {
+			t.Fatalf("the repair left %d replicas", len(holders))
+		}
+		var err error
+		if len(holders) > ReplicaCount {
+			err = fmt.Errorf("the chunk has %d replicas, expected %d", len(holders), ReplicaCount)
+		}
+		knownbug.ExpectFailure(t, "F324", err)
 	})
 }

@@ -80,7 +80,7 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	case errors.Is(err, path.ErrBadPattern):
 		return newUsageError("%w", err)
 	case errors.Is(err, files.ErrAmbiguousPattern):
-		return newUsageError("--exclude: %w\n(to keep that entry, move the pattern to .lumenignore; to exclude it, write the pattern for its own path in the tree)", err)
+		return newUsageError("--exclude: %w\n(rewrite the pattern relative to the tree, and move it to the tree's .lumenignore; add that entry's path to exclude it too; check with --dry-run)", err)
 	case errors.Is(err, lumen.ErrPrivateKey):
 		return fmt.Errorf("%w\n(move the key out of the content to upload, or leave it out with --exclude PATTERN)", err)
 	case errors.Is(err, lumen.ErrLikelySecret) || errors.Is(err, lumen.ErrExternalLink):

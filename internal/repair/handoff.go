@@ -91,8 +91,14 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handof
 	for key := range s.Store.IterateKeys(chunk.Key{}) {
 		size, _ := s.Store.GetSize(key)
 		weight := int64(max(size, minHandoffBytes))
-		if buffers.Acquire(ctx, weight) != nil || !s.Endpoint.Throttle.Wait(ctx, 0) || !pass.admitChunk(size, s.Store.GetUsage().UsedBytes-targetBytes) {
+		if buffers.Acquire(ctx, weight) != nil || !s.Endpoint.Throttle.Wait(ctx, 0) {
 			break
+		}
+		if tryAdmit := func() bool { return pass.admitChunk(size, s.Store.GetUsage().UsedBytes-targetBytes) }; !tryAdmit() {
+			group.Wait() // If a pending handoff fails, another chunk has to leave.
+			if !tryAdmit() {
+				break
+			}
 		}
 		group.Go(func() {
 			defer buffers.Release(weight)
