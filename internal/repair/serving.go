@@ -18,8 +18,9 @@ func requireBlocksExcept(exemptBlocks *big.Int, size int) *wire.ServingCondition
 	return &wire.ServingCondition{AllOf: blocks.Bytes()}
 }
 
-// hasStoredReplicas reports whether the chunk meets goal if the replicas that denylists withhold count too.
+// hasStoredReplicas reports whether the chunk has goal.Count replicas if those that denylists withhold count too.
 func (v *survey) hasStoredReplicas(goal placement.Goal) bool {
+	goal.Spreads = false // Other subnets may have no room.
 	stored := survey{key: v.key, holders: slices.Clone(v.holders), closest: v.closest}
 	for index, holder := range stored.holders {
 		if holder.isWithheld {

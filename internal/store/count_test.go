@@ -6,9 +6,16 @@ import (
 )
 
 func TestOpenCountsOnlyReplicasThatDisappearedWhileClosed(t *testing.T) {
+	t.Run("normal file", func(t *testing.T) { testDisappearedReplicas(t, 0) })
+	t.Run("overlong file", func(t *testing.T) { testDisappearedReplicas(t, 64) })
+}
+
+func testDisappearedReplicas(t *testing.T, initialFileSize int) {
 	config, _ := newConfig(t)
 	s := openStore(t, config)
-	expectError(t, os.WriteFile(s.getPath(countName), make([]byte, 64), 0o600), nil) // Longer than a record.
+	if initialFileSize > 0 {
+		expectError(t, os.WriteFile(s.getPath(countName), make([]byte, initialFileSize), 0o600), nil)
+	}
 	var chunks []testChunk
 	var paths []string
 	for seed := range 6 {
