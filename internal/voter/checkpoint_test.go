@@ -294,7 +294,8 @@ func checkCheckpointAfterChmod(t *testing.T, runRefreshes func(*checkpointFile))
 			err = os.Chmod(storage.Path, 0o600)
 		}
 		runRefreshes(file)
-		if evidence, _ := file.load([]byte(journalHeader)); err != nil || evidence.isJournalUnchanged == hasPendingWrite {
+		restarted := newCheckpointFile(storage, new(identity.Network), identity.PublicKey{}) // file still refreshes.
+		if evidence, _ := restarted.load([]byte(journalHeader)); err != nil || evidence.isJournalUnchanged == hasPendingWrite {
 			t.Errorf("pending write %t: isJournalUnchanged is %t (error: %v), expected %t", hasPendingWrite, evidence.isJournalUnchanged, err, !hasPendingWrite)
 		}
 	}
