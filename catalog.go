@@ -75,7 +75,8 @@ func (c *Client) Resolve(ctx context.Context, reference string) (cid CID, path s
 }
 
 // ResolveName returns the latest edition of a name, and never one older than was acknowledged before
-// the call. The error wraps [ErrNotFound] if the name has none, and [ErrTimeout] in any doubt.
+// the call. Editions that a revocation has voided do not count. The error wraps [ErrNotFound] if the
+// name has none, and [ErrTimeout] in any doubt.
 func (c *Client) ResolveName(ctx context.Context, publisher, name string) (CatalogEntry, error) {
 	return c.getCatalog().Resolve(ctx, publisher, name)
 }

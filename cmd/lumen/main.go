@@ -37,7 +37,7 @@ type commandLine struct {
 	Drain  drainCommand  `cmd:"" group:"Nodes" help:"Hand the running node's chunks to other nodes."`
 	Devnet devnetCommand `cmd:"" group:"Nodes" help:"Run a network of node processes on loopback."`
 
-	Network   networkCommand   `cmd:"" group:"Coordination" help:"Create and edit a network file."`
+	Network   networkCommand   `cmd:"" group:"Coordination" help:"Manage a network file, and survey or repair the network."`
 	Publisher publisherCommand `cmd:"" group:"Coordination" help:"Issue and revoke publisher certificates."`
 	Receipts  receiptsCommand  `cmd:"" group:"Coordination" help:"Export and verify storage receipts."`
 
