@@ -135,6 +135,7 @@ func Open(config Config) (*Store, error) {
 	s.stopMonitor = cancel
 	s.monitor.Go(func() { s.runMonitor(ctx) })
 	s.monitor.Go(func() { s.runWatchdog(ctx) })
+	s.monitor.Go(func() { s.runInventory(ctx) })
 	return s, nil
 }
 
