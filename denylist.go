@@ -46,6 +46,8 @@ type Denylist struct {
 	loaded           chan struct{}
 	unattemptedCount atomic.Int64
 	progress         chan struct{}
+	// unresolvedCount is the number of lookups that have neither succeeded nor run for denylistResolutionTimeout.
+	unresolvedCount atomic.Int64
 
 	mutex sync.Mutex
 	lines map[Reference]*denylistLine
@@ -174,12 +176,12 @@ func (d *Denylist) updateLines(ctx context.Context, references map[Reference]boo
 		d.lines[reference] = l.line
 		d.merged.Store(nil)
 		if reference.Name != "" {
-			l.startLookup(func(markAttempted func()) { l.denyEditions(lineCtx, markAttempted) })
+			l.startLookup(func(markAttempted func(error)) { l.denyEditions(lineCtx, markAttempted) })
 			continue
 		}
 		l.line.roots = []CID{reference.CID}
 		if reference.CID.IsManifest || reference.Path != "" {
-			l.startLookup(func(markAttempted func()) { l.denyContent(lineCtx, reference.CID, markAttempted) })
+			l.startLookup(func(markAttempted func(error)) { l.denyContent(lineCtx, reference.CID, markAttempted) })
 		}
 	}
 }
@@ -258,8 +260,9 @@ func (d *Denylist) coversReference(reference Reference) bool {
 }
 
 // SetDenylist makes the node refuse to serve the files of denylist to other nodes and readers. It serves
-// their manifests, without which no other process could apply the same line.
+// their manifests, without which no other process could apply the same line. Call it directly after [StartNode].
 func (n *Node) SetDenylist(denylist *Denylist) {
+	n.node.SetDenylistPending(func() bool { return denylist.unresolvedCount.Load() > 0 })
 	n.node.SetDenylist(func() takedown.Ranges { return denylist.getMerged().content })
 }
 

@@ -22,6 +22,9 @@ const (
 	// network denies that the content exists.
 	denylistRetryDelay    = 2 * time.Second
 	maxDenylistRetryDelay = time.Minute
+	// denylistResolutionTimeout is how long a new lookup that has not succeeded keeps a node from signing
+	// handoffs. Without it, a line whose content is lost would do so permanently.
+	denylistResolutionTimeout = 2 * time.Minute
 	// denylistEditionInterval is how often the catalog is searched for new editions of a denied name.
 	denylistEditionInterval = 40 * time.Second
 	// A pool runs denylistConcurrency lookups. Those without progress for denylistStallTimeout count only
@@ -69,22 +72,31 @@ type lineLookup struct {
 	firstPool lookupPool
 }
 
-// startLookup runs work in the background. work calls markAttempted after its first attempt.
-func (l *lineLookup) startLookup(work func(markAttempted func())) {
+// startLookup runs work in the background. work calls markAttempted with the result of each attempt.
+func (l *lineLookup) startLookup(work func(markAttempted func(error))) {
 	l.unattemptedCount.Add(1)
+	l.unresolvedCount.Add(1)
 	l.workers.Go(func() {
+		markResolved := sync.OnceFunc(func() { l.unresolvedCount.Add(-1) })
+		defer markResolved()
+		defer time.AfterFunc(denylistResolutionTimeout, markResolved).Stop()
 		markAttempted := sync.OnceFunc(func() {
 			if l.unattemptedCount.Add(-1) == 0 {
 				rpc.Signal(l.progress)
 			}
 		})
 		defer markAttempted()
-		work(markAttempted)
+		work(func(err error) {
+			if err == nil {
+				markResolved()
+			}
+			markAttempted()
+		})
 	})
 }
 
 // repeatLookup runs attempt, first in pool, until it succeeds, ctx ends or no retry can help.
-func (l *lineLookup) repeatLookup(ctx context.Context, pool lookupPool, markAttempted func(), attempt lookup) {
+func (l *lineLookup) repeatLookup(ctx context.Context, pool lookupPool, markAttempted func(error), attempt lookup) {
 	delay, isLogged := denylistRetryDelay, false
 	for ; ; pool = l.retryPool {
 		err := pool.runLookup(ctx, func(onProgress func()) error {
@@ -93,7 +105,7 @@ func (l *lineLookup) repeatLookup(ctx context.Context, pool lookupPool, markAtte
 				rpc.Signal(l.progress)
 			})
 		})
-		markAttempted()
+		markAttempted(err)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
@@ -114,10 +126,10 @@ func (l *lineLookup) repeatLookup(ctx context.Context, pool lookupPool, markAtte
 }
 
 // denyContent denies the line's path of cid, each part as soon as its manifest arrives.
-func (l *lineLookup) denyContent(ctx context.Context, cid CID, markAttempted func()) {
+func (l *lineLookup) denyContent(ctx context.Context, cid CID, markAttempted func(error)) {
 	// Holders withhold the root of a tree that is taken down, whose files are all blocked.
 	for l.isTakenDown(ctx, cid) {
-		markAttempted()
+		markAttempted(nil)
 		if !rpc.Sleep(ctx, denylistRetryDelay) {
 			return
 		}
@@ -125,7 +137,7 @@ func (l *lineLookup) denyContent(ctx context.Context, cid CID, markAttempted fun
 	// Readers reach a directory's files although the page with its own entry is lost, so those wait for no Stat.
 	linePath := normalizeReference(l.reference).Path
 	if linePath != "" {
-		l.startLookup(func(markAttempted func()) {
+		l.startLookup(func(markAttempted func(error)) {
 			l.denyRanges(ctx, cid, markAttempted, func() (*files.RangeLister, error) {
 				top, err := l.resolver.Stat(ctx, cid, "")
 				if err != nil || !top.IsDirectory() {
@@ -149,7 +161,7 @@ func (l *lineLookup) denyContent(ctx context.Context, cid CID, markAttempted fun
 }
 
 // denyRanges denies the ranges of the result of createLister, which is nil if there are none.
-func (l *lineLookup) denyRanges(ctx context.Context, cid CID, markAttempted func(), createLister func() (*files.RangeLister, error)) {
+func (l *lineLookup) denyRanges(ctx context.Context, cid CID, markAttempted func(error), createLister func() (*files.RangeLister, error)) {
 	var lister *files.RangeLister
 	l.repeatLookup(ctx, l.firstPool, markAttempted, func(onProgress func()) (err error) {
 		if lister == nil {
@@ -174,7 +186,7 @@ func (l *lineLookup) isTakenDown(ctx context.Context, cid CID) bool {
 }
 
 // denyEditions denies each edition of the line's name, until ctx ends.
-func (l *lineLookup) denyEditions(ctx context.Context, markAttempted func()) {
+func (l *lineLookup) denyEditions(ctx context.Context, markAttempted func(error)) {
 	deniedEditions, isLogged := make(map[CID]bool), false
 	listEditions := func(onProgress func()) error {
 		for entry, err := range l.client.getCatalog().List(ctx, CatalogFilter{Publisher: l.reference.Publisher, Name: l.reference.Name}) {
@@ -184,7 +196,7 @@ func (l *lineLookup) denyEditions(ctx context.Context, markAttempted func()) {
 			if !deniedEditions[entry.CID] {
 				deniedEditions[entry.CID] = true
 				l.addRoot(l.line, entry.CID)
-				l.startLookup(func(markAttempted func()) { l.denyContent(ctx, entry.CID, markAttempted) })
+				l.startLookup(func(markAttempted func(error)) { l.denyContent(ctx, entry.CID, markAttempted) })
 			}
 		}
 		onProgress()

@@ -76,6 +76,9 @@ func (n *Node) LacksTakedowns() bool { return n.takedowns.LacksStatements() }
 // SetDenylist makes the node refuse to serve the result of getDenylist, which must not block.
 func (n *Node) SetDenylist(getDenylist func() takedown.Ranges) { n.takedowns.SetDenylist(getDenylist) }
 
+// SetDenylistPending keeps the node from promising to serve a chunk while isPending, which must not block, returns true.
+func (n *Node) SetDenylistPending(isPending func() bool) { n.takedowns.SetDenylistPending(isPending) }
+
 // FetchAuthorization returns the verified authorization with which a holder stores a chunk.
 func (n *Node) FetchAuthorization(ctx context.Context, link manifest.Link) (identity.Authorization, error) {
 	return n.fetchAuthorization(ctx, link.CID.Key, link.Size)

@@ -108,10 +108,14 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) error {
 	_, err := s.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (*survey, error) {
 		v, err := s.surveyChunk(ctx, key, fullDepth)
-		if size, _ := s.Store.GetSize(key); err == nil && s.GetDenylistedBlocks(key, size).Sign() == 0 {
-			v.discountDenylistedReplicas() // They do not sign for the handoff of a served replica.
+		if err != nil {
+			return nil, err
 		}
-		return v, err
+		if size, _ := s.Store.GetSize(key); s.GetDenylistedBlocks(key, size).Sign() != 0 {
+			return v.includeWithheldReplicas(), nil // Each verifies its replica before it signs for the handoff.
+		}
+		v.discountDenylistedReplicas() // They do not sign for the handoff of a served replica.
+		return v, nil
 	})
 	return err
 }

@@ -78,7 +78,10 @@ func (p *handoffPass) recordResult(size int, err error) {
 	p.pendingBytes -= int64(size)
 	if err != nil {
 		p.lastErr = err
-		p.failureCount++
+		// Denylisted chunks accumulate at the start of the key order, where they would end every pass.
+		if !upload.IsDenylistRefusal(err) {
+			p.failureCount++
+		}
 		return
 	}
 	p.successCount++

@@ -16,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -120,7 +121,10 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 		coholders, isKnown := p.listPresentCoholders(key)
 		isComplete = isComplete && isKnown
 		size, _ := p.Store.GetSize(key)
-		if isKnown && p.shouldMove(ctx, key, size, coholders) && p.moveReplica(ctx, key, size) != nil {
+		if !isKnown || !p.shouldMove(ctx, key, size, coholders) {
+			continue
+		}
+		if err := p.moveReplica(ctx, key, size); err != nil && !upload.IsDenylistRefusal(err) {
 			failureCount++
 		}
 	}

@@ -21,13 +21,18 @@ func requireBlocksExcept(exemptBlocks *big.Int, size int) *wire.ServingCondition
 // hasStoredReplicas reports whether the chunk has goal.Count replicas if those that denylists withhold count too.
 func (v *survey) hasStoredReplicas(goal placement.Goal) bool {
 	goal.Spreads = false // Other subnets may have no room.
-	stored := survey{key: v.key, holders: slices.Clone(v.holders), closest: v.closest}
+	return v.includeWithheldReplicas().countCopies(goal) == 0
+}
+
+// includeWithheldReplicas returns a copy of v in which the replicas that denylists withhold are Verified.
+func (v *survey) includeWithheldReplicas() *survey {
+	stored := &survey{key: v.key, holders: slices.Clone(v.holders), closest: v.closest}
 	for index, holder := range stored.holders {
 		if holder.isWithheld {
 			stored.holders[index].status = Verified
 		}
 	}
-	return stored.countCopies(goal) == 0
+	return stored
 }
 
 // buildServingCondition admits a further replica only if it serves a block that fewer than goal.Count holders

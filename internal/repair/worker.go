@@ -98,12 +98,23 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 	}
 	s.coholders.setCoholders(key, s.listCoholders(v, nil))
 	// Durability comes first: while stored replicas are missing, a node with any denylist may take one.
-	var serving *wire.ServingCondition
-	if v.hasStoredReplicas(goal) {
-		size, _ := s.Store.GetSize(key)
-		serving = v.buildServingCondition(goal, size)
-		v.discountDenylistedReplicas()
+	if !v.hasStoredReplicas(goal) {
+		return s.sendCopies(ctx, v, goal, nil)
 	}
+	size, _ := s.Store.GetSize(key)
+	stored, serving := v.includeWithheldReplicas(), v.buildServingCondition(goal, size)
+	v.discountDenylistedReplicas()
+	createdBytes, err = s.sendCopies(ctx, v, goal, serving)
+	// The same holds for their spread, if no node that serves more of the chunk has taken one.
+	if createdBytes == 0 && upload.IsDenylistRefusal(err) && stored.countCopies(goal) > 0 {
+		return s.sendCopies(ctx, stored, goal, nil)
+	}
+	return createdBytes, err
+}
+
+// sendCopies makes the replicas that v lacks, on nodes that satisfy serving unless that is nil.
+func (s *Service) sendCopies(ctx context.Context, v *survey, goal placement.Goal, serving *wire.ServingCondition) (createdBytes int64, err error) {
+	key := v.key
 	if v.countCopies(goal) == 0 || goal.CountsUnknown && s.defersToCoholder(v) {
 		return 0, nil
 	}

@@ -73,6 +73,10 @@ func (s *Server) storeChunk(ctx context.Context, request *rpc.Request, message *
 		return
 	}
 	size, isStored := s.Storage.Store.GetSize(message.Key)
+	if message.Serving != nil && s.Takedowns.IsDenylistPending() {
+		request.Reply(wire.NewBusy(time.Second))
+		return
+	}
 	if message.Serving != nil && !message.Serving.IsSatisfied(s.Takedowns.GetDenylistedBlocks(message.Key, max(size, request.BodySize))) {
 		request.Reply(&wire.Reject{Reason: wire.ReasonBlocked})
 		return

@@ -70,7 +70,8 @@ type Service struct {
 	mutex   sync.Mutex
 	current atomic.Pointer[set]
 	// getDenylist returns what the node's operator does not serve.
-	getDenylist atomic.Pointer[func() Ranges]
+	getDenylist       atomic.Pointer[func() Ranges]
+	isDenylistPending atomic.Pointer[func() bool]
 
 	startTime time.Time
 	// contactTime is when the node was first seen to have a session, or nil.

@@ -35,6 +35,14 @@ type RefusedError struct {
 	ReceiptCount int
 	Cause        Cause
 	Reason       string
+
+	hasDenylistRejection bool
+}
+
+// IsDenylistRefusal reports whether denylists have contributed to the refusal err, which is then specific to its chunk.
+func IsDenylistRefusal(err error) bool {
+	refused, isRefused := errors.AsType[*RefusedError](err)
+	return isRefused && refused.hasDenylistRejection
 }
 
 func (e *RefusedError) Error() string {

@@ -150,7 +150,7 @@ func (w *write) isDefinitelyRefused() bool {
 
 func (w *write) buildRefusal(lookupErr error) *RefusedError {
 	refusal := &RefusedError{
-		Key: w.job.Key, ReceiptCount: len(w.receipts),
+		Key: w.job.Key, ReceiptCount: len(w.receipts), hasDenylistRejection: w.hasDenylistRejection,
 		Reason: fmt.Sprintf("%d of %d receipts, %d storage nodes found%s", w.countVerified(), w.job.Goal.Count, w.countNodes(), w.failures),
 	}
 	switch {

@@ -22,7 +22,9 @@ import (
 
 // Options describe one member. The zero value is a reachable node on a 100 Mbit/s link.
 type Options struct {
-	NAT netem.NATType
+	// Address defaults to one in a subnet of its own.
+	Address netip.Addr
+	NAT     netem.NATType
 	// Link defaults to 100 Mbit/s each way, 40 ms and no loss.
 	Link netem.Link
 	// Config has its Network, Conn, Key and DataDirectory filled in.
@@ -102,7 +104,7 @@ func (c *Cluster) CreateMember(options Options) *Member {
 	if options.Link.Up.Rate == 0 {
 		options.Link = netem.NewLink(100e6, 100e6, 40*time.Millisecond, 0)
 	}
-	host := c.Links.MustAddHost(netem.HostConfig{Link: options.Link, NAT: netem.NAT{Type: options.NAT}})
+	host := c.Links.MustAddHost(netem.HostConfig{Address: options.Address, Link: options.Link, NAT: netem.NAT{Type: options.NAT}})
 	return &Member{Host: host, Key: identity.NewKeyPair([32]byte(c.MakeData(32))), Options: options}
 }
 

@@ -1,0 +1,99 @@
+package lumen
+
+import (
+	"errors"
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/takedown"
+)
+
+func TestNodeSignsNoHandoffBeforeItsDenylistIsResolved(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 2 << 20}, func(t *testing.T, a *emulatedArchive) {
+		resolver := a.AddClient(nodetest.Options{})
+		resolver.SetCutOff(true)
+		denylist := a.openDenylist(newClient(a.Network, resolver.Node, time.Second), "test/site/a")
+		peer := a.AddNode(nodetest.Options{})
+		(&Node{node: peer.Node}).SetDenylist(denylist)
+		a.WaitUntilReady(peer)
+		time.AfterFunc(10*time.Second, func() { resolver.SetCutOff(false) })
+		if err := a.Nodes[0].Drain(t.Context(), 0); !errors.Is(err, ErrRefused) {
+			t.Errorf("got %v, expected %v", err, ErrRefused)
+		}
+	})
+}
+
+func TestUnresolvableDenylistLineDelaysHandoffsOnlyForMinutes(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 100}, func(t *testing.T, a *emulatedArchive) {
+		resolver, peer := a.AddClient(nodetest.Options{}), a.AddNode(nodetest.Options{})
+		resolver.SetCutOff(true)
+		(&Node{node: peer.Node}).SetDenylist(a.openDenylist(newClient(a.Network, resolver.Node, time.Second), "test/other"))
+		time.Sleep(3 * time.Minute)
+		must(0, a.Nodes[0].Drain(t.Context(), 0))
+	})
+}
+
+func TestRepairSpreadsAChunkUnderASharedDenylist(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		p := &denylistedPack{emulatedArchive: &emulatedArchive{t: t}}
+		p.Cluster = nodetest.NewCluster(t, ReplicaCount, func(index int) nodetest.Options {
+			return nodetest.Options{Address: netip.AddrFrom4([4]byte{28, 200, 0, byte(index + 1)})}
+		})
+		saved, _ := p.Save(p.AddClient(nodetest.Options{}), p.MakeData(1<<20))
+		p.key = saved.Key
+		for range 7 {
+			p.WaitUntilReady(p.AddNode(nodetest.Options{}))
+		}
+		for _, member := range p.Nodes {
+			member.SetDenylist(func() takedown.Ranges { return takedown.Ranges{takedown.NewRange(p.key, 0, 100)} })
+		}
+		for range 2 {
+			_, _ = p.AddClient(nodetest.Options{}).RepairChunk(t.Context(), p.key) // No node serves the first block.
+			p.requireReplicaCount(ReplicaCount + 2)
+		}
+	})
+}
+
+func TestPartialDrainPassesManyDenylistedChunks(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 100}, func(t *testing.T, a *emulatedArchive) {
+		var ranges []takedown.Range
+		for writer := a.AddClient(nodetest.Options{}); len(ranges) < 100; {
+			if data := a.MakeData(100); chunk.Sum(data)[0] == 0 && chunk.Sum(data)[1] < 16 { // A drain begins with the lowest keys.
+				saved, _ := a.Save(writer, data)
+				ranges = append(ranges, takedown.NewRange(saved.Key, 0, len(data)))
+			}
+		}
+		peer, withheld := a.AddNode(nodetest.Options{}), takedown.NewRanges(ranges)
+		peer.SetDenylist(func() takedown.Ranges { return withheld })
+		a.WaitUntilReady(peer)
+		leaving := &Node{node: a.Nodes[0].Node, network: a.Network}
+		if err := a.Nodes[0].Drain(t.Context(), leaving.GetStatus().UsedBytes-1); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestDrainHandsOffADamagedReplicaOfADenylistedChunk(t *testing.T) {
+	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
+		leaving := p.requireReplicaCount(ReplicaCount)[0]
+		leaving.SetCutOff(true)
+		must(p.AddClient(nodetest.Options{}).RepairChunk(t.Context(), p.key))
+		leaving.SetCutOff(false)
+		p.withholdChunks(p.key)
+		must(0, os.Truncate(p.findReplicaPaths(leaving)[0], 1000))
+		time.Sleep(time.Minute)
+		if err := leaving.Drain(t.Context(), 0); err != nil {
+			t.Fatal(err)
+		}
+		if slices.Contains(p.requireReplicaCount(ReplicaCount), leaving) {
+			t.Error("the drained node has kept its replica")
+		}
+	})
+}
