@@ -1,5 +1,7 @@
 # Who may say "not found"
 
+This is the first release's design. [Voters](voters.md) replaced it; its package and tests are in e0607f3.
+
 ## Problem
 
 A write is saved when 14 of a key's 20 owners have its records, and a key is not found when 12 deny

@@ -189,7 +189,7 @@ A fourth model reviewed the changes for crowds and overload, and found no test w
 | After three unanswered probes, a fetch probed one peer at a time for good, and timed out with 19 of 20 peers cut off. | Fixed: the rule ends after a quarter of the timeout. |
 | The backoff after Busy held a dial to an idle peer for 40 s. | Fixed: at most 5 s. |
 | A rejecting holder is limited to one request only for one key at a time. | Not fixed. |
-| With one live bootstrap peer in 30, a new reader's fetch times out 2 times in 16, as it did before. | Not fixed; docs/guarantees.md states it. |
+| With one live bootstrap peer in 30, a new reader's fetch times out 2 times in 16, as it did before. | [Fixed later](reachability.md). |
 | A fetch with no confirmed holder bypasses the budget of relayed reads. | Not fixed. |
 
 ## With voters and soft provider records
