@@ -217,6 +217,9 @@ func (k *catalogChecker) checkEntry(ctx context.Context, entry CatalogEntry) (*e
 	result := &entryCheck{entry: entry, filesAtRisk: make(map[string]FileAtRisk)}
 	var isLost bool
 	root, err := k.client.resolver.Stat(ctx, entry.CID, "")
+	if k.options.Repair && k.client.repairDenylistedRoot(ctx, entry.CID, err) {
+		root, err = k.client.resolver.Stat(ctx, entry.CID, "")
+	}
 	if err == nil {
 		err = k.checkContent(ctx, root, result)
 		isLost = errors.Is(err, ErrTimeout) && result.UnreadableFileCount > 0

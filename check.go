@@ -116,10 +116,31 @@ type CheckResult struct {
 func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (CheckResult, error) {
 	// Stat distinguishes content that does not exist from content without replicas.
 	item, err := c.resolver.StatPastLostPages(ctx, cid, options.Path)
+	if options.Repair && c.repairDenylistedRoot(ctx, cid, err) {
+		item, err = c.resolver.StatPastLostPages(ctx, cid, options.Path)
+	}
 	if err != nil {
 		return CheckResult{}, err
 	}
 	return c.checkItem(ctx, item, options)
+}
+
+// isDenylistedRoot reports whether denylists explain statErr. Stat reads a file that is a single chunk.
+func (c *Client) isDenylistedRoot(ctx context.Context, cid CID, statErr error) bool {
+	if cid.IsManifest || !errors.Is(statErr, ErrTimeout) {
+		return false
+	}
+	health, err := c.backend.CheckChunk(ctx, cid.Key)
+	return err == nil && health.HasDenylistedReplica
+}
+
+// repairDenylistedRoot reports whether cid was such a chunk, and a repair has given it a served replica.
+func (c *Client) repairDenylistedRoot(ctx context.Context, cid CID, statErr error) bool {
+	if !c.isDenylistedRoot(ctx, cid, statErr) {
+		return false
+	}
+	health, err := c.checkChunk(ctx, cid.Key, true)
+	return err == nil && health.LiveReplicas > 0
 }
 
 func (c *Client) checkItem(ctx context.Context, item files.Item, options CheckOptions) (CheckResult, error) {

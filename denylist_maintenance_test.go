@@ -97,3 +97,44 @@ func TestDrainHandsOffADamagedReplicaOfADenylistedChunk(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainDuringATakedownCountsNoDenylistedReplica(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 2 << 20}, func(t *testing.T, a *emulatedArchive) {
+		a.WaitUntilReady(a.AddNode(nodetest.Options{}))
+		a.takeDown("a")
+		time.Sleep(time.Minute)
+		key := chunk.Sum(a.contents["a"])
+		a.withholdChunks(key)
+		a.Nodes[0].SetDenylist(func() takedown.Ranges { return nil })
+		if err := a.Nodes[0].Drain(t.Context(), 0); !errors.Is(err, ErrRefused) {
+			t.Fatalf("got %v, expected %v", err, ErrRefused)
+		}
+		a.withholdChunks(key)
+		must(0, a.Nodes[0].Drain(t.Context(), 0))
+	})
+}
+
+func TestSingleChunkThatItsHoldersDenyCanBeRepairedAndTakenDown(t *testing.T) {
+	runEmulatedArchive(t, 10, map[string]int{"a": 100}, func(t *testing.T, a *emulatedArchive) {
+		for _, checksCatalog := range []bool{false, true} {
+			saved, signers := a.Save(a.AddClient(nodetest.Options{}), a.MakeData(100_000))
+			cid := CID{Key: saved.Key}
+			must(a.addClient().AddToCatalog(t.Context(), cid, "", a.Publisher))
+			for _, signer := range signers {
+				signer.SetDenylist(func() takedown.Ranges { return takedown.Ranges{takedown.NewRange(cid.Key, 0, chunk.MaxSize)} })
+			}
+			if plan, err := a.addClient().PlanTakedown(t.Context(), cid, ""); err != nil || !plan.ranges.CoversBlock(cid.Key, 0, 100_000) {
+				t.Errorf("got the plan %+v and %v, expected a takedown of the whole chunk", plan, err)
+			}
+			var err error
+			if checksCatalog {
+				err = a.addClient().CheckCatalog(t.Context(), new(CatalogCheck), CatalogCheckOptions{Repair: true})
+			} else {
+				_, err = a.addClient().Check(t.Context(), cid, CheckOptions{Repair: true})
+			}
+			if err := errors.Join(err, a.AddClient(nodetest.Options{}).Fetch(cid.Key).Err); err != nil {
+				t.Errorf("checksCatalog is %t: %v", checksCatalog, err)
+			}
+		}
+	})
+}

@@ -117,6 +117,10 @@ func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) 
 	plan.ranges = active.Ranges
 	if !plan.IsInForce {
 		plan.ranges, err = listRanges(ctx, c.resolver, cid, plan.Path, plan.addCoveredFile)
+		if plan.Path == "" && c.isDenylistedRoot(ctx, cid, err) {
+			plan.addFile("")
+			plan.ranges, err = takedown.Ranges{takedown.NewRange(cid.Key, 0, MaxChunkSize)}, nil // No holder proves its size.
+		}
 	} else if plan.Path != "" {
 		// The earlier takedown may have ended before it replaced the parity.
 		plan.affected.addScope(files.FileRange{Scope: cid})

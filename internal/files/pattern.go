@@ -41,6 +41,8 @@ type pattern struct {
 	// isAnchored means that the pattern applies to the path below its directory. Otherwise it applies to the name.
 	isAnchored                 bool
 	isNegated, isDirectoryOnly bool
+	// isImplied marks the "X/" that is added for "X/**". A negation of another list can still keep a child of X.
+	isImplied bool
 }
 
 // spellings is a text as it is, and after normalizeName.
@@ -146,9 +148,9 @@ func parsePatterns(directory string, lines []string) (patternList, error) {
 		// In doublestar, "X/**" also matches X, even if that is a file.
 		if parent := descendantsPattern.ReplaceAllString(glob, ""); parent != glob {
 			glob = parent + "/**/*"
-			if index > lastNegationIndex && !isDirectoryOnly { // Nothing in the directory can remain.
+			if index > lastNegationIndex && !isDirectoryOnly { // This list leaves nothing in the directory.
 				wholeDirectory := p
-				wholeDirectory.isDirectoryOnly = true
+				wholeDirectory.isDirectoryOnly, wholeDirectory.isImplied = true, true
 				patterns = append(patterns, wholeDirectory.withGlob(parent))
 			}
 		}
@@ -173,6 +175,10 @@ func (patterns patternList) match(entryPath string, isDirectory, fallback bool) 
 		return !patterns[index].isNegated
 	}
 	return fallback
+}
+
+func (patterns patternList) removeImplied() patternList {
+	return slices.DeleteFunc(slices.Clone(patterns), func(p pattern) bool { return p.isImplied })
 }
 
 // removeOverridden returns the inclusions that apply below directory, which is not included. A negation

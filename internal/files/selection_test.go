@@ -299,3 +299,16 @@ func listPublishedFiles(t *testing.T, source string, selection Selection) (paths
 	slices.Sort(paths)
 	return paths
 }
+
+func TestNegationOfAnotherListKeepsAChildOfAnExcludedGlob(t *testing.T) {
+	source := tree{
+		IgnoreFileName: "file:a/**\nb/**\nc/**\nd/\nd/**", "b/keep": "file:", "b/x": "file:",
+		"a/" + IgnoreFileName: "file:!keep", "a/keep": "file:", "a/x": "file:", "a/sub/keep": "file:",
+		"c/" + IgnoreFileName: "file:!keep", "c/x": "file:",
+		"d/" + IgnoreFileName: "file:!keep", "d/keep": "file:",
+	}.create(t)
+	selection := Selection{Exclude: []string{"!b/keep"}}
+	if computeCID(t, source, selection) != computeCID(t, tree{"a/keep": "file:", "b/keep": "file:"}.create(t), Selection{}) {
+		t.Errorf("got the files %q, expected a/keep and b/keep, and no other directory", listPublishedFiles(t, source, selection))
+	}
+}

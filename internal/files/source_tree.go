@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -205,7 +206,7 @@ func (w *sourceWalker) enqueueChildren(directory *sourceEntry, listed fs.FileInf
 		info := entries[index]
 		source := &sourceEntry{Entry: manifest.Entry{Position: manifest.Position{Directory: path, Name: info.Name()}}, scope: scope}
 		isDirectory := info.IsDir()
-		if w.isExcluded(source.Path(), isDirectory, scope.ignored) {
+		if w.isExcluded(source.Path(), isDirectory, scope.ignored) && (!isDirectory || !w.keepsChild(source.Path(), info, scope.ignored)) {
 			w.excludedCount++
 			continue
 		}
@@ -231,6 +232,25 @@ func (w *sourceWalker) enqueueChildren(directory *sourceEntry, listed fs.FileInf
 	}
 	reads.Go(w.enqueueBatch(parent, batch))
 	return subdirectories, err
+}
+
+// keepsChild reports whether only implied patterns exclude a directory, and a negation keeps one of its
+// children. One that cannot be read stays excluded.
+func (w *sourceWalker) keepsChild(path string, listed fs.FileInfo, ignored patternList) bool {
+	explicit := w.selector
+	explicit.excluded = explicit.excluded.removeImplied()
+	if explicit.isExcluded(path, true, ignored.removeImplied()) {
+		return false
+	}
+	directory, entries, err := w.openDirectory(path, listed)
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	if w.usesIgnoreFiles {
+		entries, ignored, _ = extractIgnoreFiles(directory, path, entries, ignored) // An error leaves no entries.
+	}
+	return slices.ContainsFunc(entries, func(child fs.FileInfo) bool { return !w.isExcluded(path+"/"+child.Name(), child.IsDir(), ignored) })
 }
 
 // openDirectory returns a handle that the caller closes, and the sorted entries.

@@ -61,3 +61,19 @@ func TestOrdinaryRangesOfANameAreOfOneEdition(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F139", violation)
 }
+
+func TestCurlGetsNoBodyForAFailedConditionOrRange(t *testing.T) {
+	store := new(filestest.Store)
+	target, handler := putTree(t, store, map[string]string{"a": "complete"})+"/a", New(Config{Resolver: files.NewResolver(store, 0)})
+	for _, test := range []struct {
+		header, value  string
+		expectedStatus int
+		expectedLength string
+	}{{"Range", "bytes=8-", 416, "0"}, {"If-Match", `"other"`, 412, "1"}} {
+		response := sendRequest(handler, http.MethodGet, target, "User-Agent", "curl/8.0", test.header, test.value)
+		header := response.Header()
+		if response.Code != test.expectedStatus || response.Body.Len() > 0 || header.Get("Content-Length") != test.expectedLength || header.Get("Lumen-Error") == "" {
+			t.Errorf("%+v: status %d, body %q, header %v", test, response.Code, response.Body, header)
+		}
+	}
+}

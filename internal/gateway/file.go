@@ -43,6 +43,9 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 	header.Set("Etag", formatETag(item))
 	header.Set("Cache-Control", "public, max-age=31536000, immutable")
 	offset, length := evaluateConditions(w, r, item.Content.Size)
+	if w.status >= http.StatusBadRequest {
+		return sendFailedCondition(w, r)
+	}
 	if w.status != http.StatusOK && w.status != http.StatusPartialContent {
 		return nil
 	}
@@ -126,6 +129,28 @@ func (g *gateway) readOptionalHead(ctx context.Context, item files.Item, buffer 
 	return head, err
 }
 
+// headerWriter discards the body that ServeContent writes for an error.
+type headerWriter struct{ http.ResponseWriter }
+
+func (headerWriter) Write(data []byte) (int, error) { return len(data), nil }
+
+// sendFailedCondition completes a response whose status evaluateConditions has set to an error.
+func sendFailedCondition(w *response, r *http.Request) error {
+	line := fmt.Sprintf("%d %s", w.status, http.StatusText(w.status))
+	w.Header().Set("Lumen-Error", line)
+	switch {
+	case !savesErrorBodies(r):
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		_, err := fmt.Fprintln(w, line)
+		return err
+	case w.status == http.StatusRequestedRangeNotSatisfiable:
+		w.Header().Set("Content-Length", "0") // Resuming a complete file adds nothing, and is no failure.
+	default:
+		w.Header().Set("Content-Length", "1") // As in sendError.
+	}
+	return nil
+}
+
 // evaluateConditions applies the preconditions and the range of r to a file of size bytes. It sets
 // the status and headers of w, and returns the part of the file that is the body.
 func evaluateConditions(w *response, r *http.Request, size int64) (offset, length int64) {
@@ -146,7 +171,7 @@ func evaluateConditions(w *response, r *http.Request, size int64) (offset, lengt
 	}
 	w.Header()["Content-Type"] = nil // ServeContent then reads nothing.
 	position := io.NewSectionReader(nil, 0, size)
-	http.ServeContent(w, request, "", time.Time{}, position)
+	http.ServeContent(headerWriter{w}, request, "", time.Time{}, position)
 	if r.Method == http.MethodHead {
 		return 0, 0
 	}

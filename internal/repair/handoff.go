@@ -148,7 +148,7 @@ func (s *Service) setAsideIfAbandoned(ctx context.Context, key chunk.Key) (isSet
 // replaceOwnReplica returns 5 other signers of a stored chunk, each of which serves every block that this node serves.
 func (s *Service) replaceOwnReplica(ctx context.Context, key chunk.Key, size int) (signers []identity.PublicKey, err error) {
 	job := upload.Job{Key: key, Size: size, Goal: placement.Goal{Count: placement.ReplicaCount}, IsRepair: true}
-	job.Serving = requireBlocksExcept(s.GetDenylistedBlocks(key, size), size)
+	job.Serving = requireBlocksExcept(s.GetAllDenylistedBlocks(key, size), size)
 	job.Data, job.Authorization, err = s.Store.Read(key)
 	if errors.Is(err, store.ErrCorrupt) {
 		// A damaged replica may have the last copy of some blocks, so the others must replace it.

@@ -270,21 +270,34 @@ func (s *Service) SetDenylist(getDenylist func() Ranges) { s.getDenylist.Store(&
 
 // Withholds reports whether a holder refuses the blocks [start, end) of a chunk, given in bytes. s may be nil.
 func (s *Service) Withholds(key chunk.Key, start, end int) bool {
+	return s.isDenylisted(key, start, end) || s.IsBlockTakenDown(key, start, end)
+}
+
+func (s *Service) isDenylisted(key chunk.Key, start, end int) bool {
 	if s == nil {
 		return false
 	}
 	// Other holders serve the files that share a block with a denied one.
-	if getDenylist := s.getDenylist.Load(); getDenylist != nil && (*getDenylist)().Overlaps(key, start, end) {
-		return true
-	}
-	return s.IsBlockTakenDown(key, start, end)
+	getDenylist := s.getDenylist.Load()
+	return getDenylist != nil && (*getDenylist)().Overlaps(key, start, end)
 }
 
 // GetDenylistedBlocks returns a bit for each block that the denylist alone withholds, of a chunk of size bytes. s may be nil.
 func (s *Service) GetDenylistedBlocks(key chunk.Key, size int) *big.Int {
+	return selectBlocks(size, func(start, end int) bool {
+		return s.isDenylisted(key, start, end) && !s.IsBlockTakenDown(key, start, end)
+	})
+}
+
+// GetAllDenylistedBlocks is GetDenylistedBlocks as it would be if every takedown were undone.
+func (s *Service) GetAllDenylistedBlocks(key chunk.Key, size int) *big.Int {
+	return selectBlocks(size, func(start, end int) bool { return s.isDenylisted(key, start, end) })
+}
+
+func selectBlocks(size int, isSelected func(start, end int) bool) *big.Int {
 	blocks := new(big.Int)
 	for start := 0; start < size; start += chunk.BlockSize {
-		if end := min(start+chunk.BlockSize, size); s.Withholds(key, start, end) && !s.IsBlockTakenDown(key, start, end) {
+		if isSelected(start, min(start+chunk.BlockSize, size)) {
 			blocks.SetBit(blocks, start/chunk.BlockSize, 1)
 		}
 	}
