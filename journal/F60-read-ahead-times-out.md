@@ -20,5 +20,12 @@ the stream's call counts only if the call has waited half of its timeout for it.
 **Cost.** A chunk that its holder withholds times out only after that holder has served the stream's other chunks. A read of an unavailable chunk can take 1.5 timeouts.
 
 **Tests.** `TestOutagesDoNotAddUpInTheReadAhead`, `TestRejectedReadAheadOutlastsTheChunksBeforeIt`, `TestUnlistedHolderIsAskedAgainAfterAnOutage`, `TestStreamRetriesFailedReadAhead`.
-`TestFetchesSucceedWhileOneHolderServes` runs 200 seeds of outages, rejections, stalls, pauses and dead holders. Of 2,000 seeds, one times out (901): four holders
-hang, the fifth is behind a relay, and the reader is offline for 20 of the 30 s.
+`TestFetchesSucceedWhileOneHolderServes` runs 200 seeds of outages, rejections, stalls, pauses and dead holders. Of 5,000 seeds, one times out (901): four holders
+hang, the fifth is behind a relay, and the reader is offline for 20 of the 30 s. Its link is up for 5 s between the outages. The backoff of the route search takes 4 s of those,
+so the relay is found 1 s before the next outage, and no block arrives. We kept the backoff, since it limits the searches for crashed holders.
+
+**Real processes.** After the fix, each of the testers' 3 scripts passed 5 of 5 runs, and one run with all three on one core.
+
+With 16 busy loops on that core too, the outage script reported 4 of 6 timeouts in each of 2 runs. The cause is in the script, which counts loop iterations as seconds.
+The second run also measured the outages: in all 4 failures the first one had lasted at least 28 to 35 s instead of 9, and had not ended. In 2 further runs beside 16 and 120 busy loops,
+no outage exceeded 15 s, and all 24 downloads succeeded. One earlier failure on an overloaded host left no log, so its cause is unknown.

@@ -12,6 +12,7 @@ Real processes on one shared machine. `growth` had 2 cores, and the others 7.
 | Scenario, seed | Changes | Result |
 |---|---|---|
 | `growth`, 2 and 101 to 104 | None | All 6,582 downloads and 3,194 lookups succeeded, at 80 to 95% CPU. Only 20 to 60 of the 100 drains ended within a run, which misses the goal ([K26](K26-saturated-host.md)). |
+| `growth`, 2 and 105 | None; a later build | All 2,820 downloads and 1,303 lookups succeeded, at 89 and 90% CPU, without a violation. Only 33 and 16 of the drains ended. |
 | `hot-key-defaults`, 1 | A tenth of the downloads, 2 uploaders, 500 MB of files | **226,914 `lost_after_ack` and 175,885 `unanswered_request`**; see below |
 | The same in virtual time | | Stopped as too slow, before the hot key began |
 | `hot-key-defaults`, 2 | Also 300 nodes, 0.3 downloads and 1,500 hot requests a second | No timeout in 89,881 hot requests and 4,102 lookups. **A `send_ratio` violation of 1.54** |
