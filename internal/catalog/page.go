@@ -106,6 +106,8 @@ type pageSearch struct {
 	legacyCallCount int
 	// legacyClaimCount is the number of first-release tables that a listing has read, and that claim to be complete.
 	legacyClaimCount int
+	// unreadLegacyIDs has the first-release tables that were asked for all records of the page, and did not deliver them.
+	unreadLegacyIDs []identity.NodeID
 
 	answers []tableAnswer
 	// completeEnds has the Last of each complete answer.

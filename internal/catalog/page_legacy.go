@@ -45,6 +45,9 @@ func (p *pageSearch) askLegacyTables(ctx context.Context, target identity.NodeID
 				p.legacyCallCount--
 				if err != nil {
 					p.failureCount++
+					if !isSpillOnly {
+						p.unreadLegacyIDs = append(p.unreadLegacyIDs, contact.ID)
+					}
 					return
 				}
 				// That release claims completeness although its disk has refused records, so a listing goes on.
