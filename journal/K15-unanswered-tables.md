@@ -14,7 +14,7 @@
 - **Failed attempt:** Failing a page for any 5 unanswered tables. Lookups list no offline node, so a new reader still got the empty listing.
 - **Fix:** Tables remember their offline neighbors, and say in each answer whether 18 of the 20 closest to some key of the page are offline. If most answers say so, the listing is incomplete. A limit of 5 would fail every large listing under ordinary churn.
 - **Cost:** One optional field. After the permanent loss of nearly all nodes of a neighborhood, listings exit 4 for up to 7 days. Tables of earlier releases do not report it.
-- **Still open:** The 30 s in which neighbors detect the departures, and this history. An entry is written to substitutes while some of its closest nodes are offline, and those return after the substitutes have gone offline. Every live table then has the state that it would have without the upload. Only the voters' mark differs, and it does not tell an entry from any other chunk. Marks that can be enumerated would need a new write and read, would not cover existing entries, and would let one lost entry fail every listing permanently.
+- **Still open:** An entry is written to substitutes while some of its closest nodes are offline, and those return after the substitutes have gone offline. Every live table then has the state that it would have without the upload. Only the voters' mark differs, and it does not tell an entry from any other chunk. Marks that can be enumerated would need a new write and read, would not cover existing entries, and would let one lost entry fail every listing permanently.
 - **Tests:** `TestListingIsIncompleteWhileTheClosestTablesAreOffline`. `TestListingIsIncompleteWhileSubstituteTablesAreOffline` is expected to fail.
 
 ## Restarts and earlier releases
@@ -45,8 +45,17 @@
 - **Cost:** A client does not know of drains, so its listing can time out if it starts within 30 s after 18 drained neighbors have stopped. Up to 120 more calls for each start.
 - **Tests:** `TestPageIsIncompleteBeforeNeighborsDetectOfflineTables`, `TestFirstRoundAsksEveryNeighborForDepartures`.
 
+## Partly detected outages
+
+- **Found by:** A developer (a model), in an emulated network.
+- **Showed:** If the 20 closest nodes were cut off in two groups 12 to 25 s apart, a page was empty and had no error.
+- **Cause:** Lookups omit the departures that tables have detected, so neither the reader nor the tables counted 18.
+- **Fix:** Each answer lists the closest nodes of its page, live or offline for up to 10 minutes, which does not depend on detection. A page covers only keys for which 3 of the 20 closest of those have answered, sampled as for the offline count.
+- **Measured:** MEASURED
+- **Cost:** One optional field with 5 bytes for each listed node: at least 20 in a large network, and at most 160. If 14 to 17 of a key's closest nodes have gone offline within 10 minutes, slow ones among the rest can make a page time out. Tables of earlier releases send no list.
+- **Tests:** `TestPageIsIncompleteWhileAnOutageIsPartlyDetected`, `TestPageEndsBeforeKeysWithoutAnsweredTables`, `TestTablePrefixesIncludeOnlyRecentDepartures`.
+
 ## Given up
 
-- **A partly detected outage.** With that fix, 1 of 11 pages in the first 30 s was still wrong. Lookups omit the departures that tables have detected, so probably neither the reader nor the tables counted 18. A lower limit for the reader is the failed attempt under "Offline tables". `TestPageIsIncompleteWhileAnOutageIsPartlyDetected` cuts off 8 tables 18 s before the other 12, and is expected to fail.
 - **Substitute tables.** Take the same outages with the upload of an entry, and with that of any other chunk. Only the value of one mark differs on the online nodes, and a mark does not show that its chunk is an entry.
 - **Fewer than 2 reports.** With none, every online node has the state of a network that never had the offline nodes. With one, a table receives the same messages as from one neighbor that makes an outage up.

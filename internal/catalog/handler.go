@@ -116,10 +116,13 @@ func (s *Service) answerQuery(ctx context.Context, request *rpc.Request, query w
 		return transport.Message{}, err
 	}
 	header.Last = last
+	page := s.buildPageBody(ctx, candidates, query)
 	if !query.IsLatestOnly {
-		header.OfflineTableCount = s.departures.getOfflineTableVote(keyspace.Range{First: query.First, Last: last})
+		keys := keyspace.Range{First: query.First, Last: last}
+		header.OfflineTableCount = s.departures.getOfflineTableVote(keys)
+		page.TablePrefixes = s.departures.listTablePrefixes(keys)
 	}
-	body, err := cbor.Marshal(s.buildPageBody(ctx, candidates, query))
+	body, err := cbor.Marshal(page)
 	return wire.EncodeWithBody(&header, body, getClass(body)), err
 }
 

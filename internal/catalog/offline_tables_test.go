@@ -110,12 +110,9 @@ func TestPageIsIncompleteWhileAnOutageIsPartlyDetected(t *testing.T) {
 		time.Sleep(18 * time.Second) // Ends after the detection, and before the next tables copy the record.
 		setCutOff(homeNodes[8:], true)
 		page, err := a.fetchEntryPage(entryIndex)
-		a.t.Logf("got the page %+v and error %v", page, err)
-		var violation error
 		if err == nil && len(page.Entries)+len(page.Unavailable)+page.UnresponsiveVoterCount+page.OfflineTableCount == 0 {
-			violation = errors.New("the page lacks an acknowledged entry, and is reported as complete")
+			a.t.Errorf("the page %+v lacks an acknowledged entry, and is reported as complete", page)
 		}
-		knownbug.ExpectFailure(a.t, "K15", violation)
 	})
 }
 

@@ -108,6 +108,8 @@ type pageSearch struct {
 	legacyClaimCount int
 	// unreadLegacyIDs has the first-release tables that were asked for all records of the page, and did not deliver them.
 	unreadLegacyIDs []identity.NodeID
+	// legacyIDs has the other nodes without a catalog that askRemainingTables has counted as answered.
+	legacyIDs []identity.NodeID
 
 	answers []tableAnswer
 	// completeEnds has the Last of each complete answer.
@@ -140,6 +142,11 @@ func (s *Service) FetchPage(ctx context.Context, request PageRequest) (Page, err
 			return Page{}, err
 		}
 		page.OfflineTableCount = search.getOfflineTableCount()
+		if page.UnresponsiveVoterCount == 0 && page.OfflineTableCount == 0 {
+			if err := search.limitToAnsweredKeys(&page); err != nil {
+				return Page{}, err
+			}
+		}
 	}
 	if request.SeeksEqualEditions && !request.IsExhaustive {
 		search.findEqualEditions(ctx, target, page.Last)

@@ -143,7 +143,11 @@ func (p *pageSearch) askRemainingTables(ctx context.Context, tables []wire.Conta
 			answers, err := p.askTableUntil(ctx, contact, last, knownTags)
 			return func() {
 				p.answers = append(p.answers, answers...)
-				if err == nil || isCatalogUnsupported(err) && !slices.Contains(p.unreadLegacyIDs, contact.ID) {
+				isLegacy := isCatalogUnsupported(err) && !slices.Contains(p.unreadLegacyIDs, contact.ID)
+				if isLegacy {
+					p.legacyIDs = append(p.legacyIDs, contact.ID)
+				}
+				if err == nil || isLegacy {
 					unanswered = slices.DeleteFunc(unanswered, func(other wire.Contact) bool { return other.ID == contact.ID })
 				}
 			}

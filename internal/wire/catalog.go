@@ -41,6 +41,9 @@ type CatalogPageBody struct {
 	Statements [][]byte `cbor:"1,keyasint,omitempty"`
 	// Unavailable has the chunks that may be entries, and that the sender could not fetch.
 	Unavailable []CatalogChunk `cbor:"2,keyasint,omitempty"`
+	// TablePrefixes has the first 32 bits of the IDs of the other nodes that are closest to the page's keys,
+	// including those that have recently gone offline. The second release omits it.
+	TablePrefixes []uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // CatalogChunk is a chunk that has the size of an entry.
