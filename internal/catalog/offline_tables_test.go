@@ -185,35 +185,43 @@ func (a archive) hasOfflineTables() bool {
 	return isIncomplete && missing.OfflineTableCount > 0
 }
 
-func TestListingIsCompleteAfterTheClosestTablesHaveDrained(t *testing.T) {
+func (a archive) assertOfflineTables() {
+	a.t.Helper()
+	if !a.hasOfflineTables() {
+		a.t.Error("expected offline tables")
+	}
+}
+
+// testListingAfterDrain publishes an entry, drains its 20 closest nodes, and requires a complete listing once afterDrain has returned.
+func testListingAfterDrain(t *testing.T, afterDrain func(a archive, homeNodes []*nodetest.Member)) {
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
 		entry := a.publish(a.addClient(), "", entryIndex)
 		a.drainNodes(homeNodes)
-		a.stopNodes(homeNodes)
+		afterDrain(a, homeNodes)
 		a.requireListing(wire.CatalogFilter{}, entry)
 	})
 }
 
+func TestListingIsCompleteAfterTheClosestTablesHaveDrained(t *testing.T) {
+	testListingAfterDrain(t, func(a archive, homeNodes []*nodetest.Member) {
+		a.stopNodes(homeNodes)
+	})
+}
+
 func TestListingIsCompleteAfterDrainedTablesHaveRestarted(t *testing.T) {
-	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
-		entry := a.publish(a.addClient(), "", entryIndex)
-		a.drainNodes(homeNodes)
+	testListingAfterDrain(t, func(a archive, homeNodes []*nodetest.Member) {
 		for _, member := range homeNodes {
 			a.Start(member)
 		}
 		time.Sleep(30 * time.Second)
 		a.stopNodes(homeNodes)
-		a.requireListing(wire.CatalogFilter{}, entry)
 	})
 }
 
 func TestListingIsCompleteAfterNeighborsOfDrainedTablesHaveRestarted(t *testing.T) {
-	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
-		entry := a.publish(a.addClient(), "", entryIndex)
-		a.drainNodes(homeNodes)
+	testListingAfterDrain(t, func(a archive, homeNodes []*nodetest.Member) {
 		a.restartVoters(func(string) {})
 		a.stopNodes(homeNodes)
-		a.requireListing(wire.CatalogFilter{}, entry)
 	})
 }
 
@@ -222,9 +230,8 @@ func TestTablesCountAsOfflineAfterACanceledDrain(t *testing.T) {
 		a.drainNodes(homeNodes[:5])
 		a.cancelDrains(homeNodes[:5])
 		time.Sleep(10 * time.Second)
-		if a.stopNodes(homeNodes); !a.hasOfflineTables() {
-			a.t.Error("expected offline tables")
-		}
+		a.stopNodes(homeNodes)
+		a.assertOfflineTables()
 	})
 }
 
@@ -237,18 +244,16 @@ func TestTablesCountAsOfflineAfterADrainThatWasCanceledInAPartition(t *testing.T
 		time.Sleep(7 * time.Second) // The retractions time out. A longer partition would raise the sequence numbers.
 		setCutOff(homeNodes, false)
 		time.Sleep(2 * time.Minute)
-		if a.stopNodes(homeNodes); !a.hasOfflineTables() {
-			a.t.Error("expected offline tables")
-		}
+		a.stopNodes(homeNodes)
+		a.assertOfflineTables()
 	})
 }
 
 func TestOfflineTablesAreReportedAfterARollingRestart(t *testing.T) {
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
 		a.stopNodes(homeNodes)
-		if a.restartVoters(func(string) {}); !a.hasOfflineTables() {
-			a.t.Error("expected offline tables")
-		}
+		a.restartVoters(func(string) {})
+		a.assertOfflineTables()
 		for _, member := range homeNodes[:3] {
 			a.Start(member)
 		}
@@ -261,9 +266,7 @@ func TestOfflineTablesAreReportedAfterARollingRestartWithoutTheFile(t *testing.T
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
 		a.stopNodes(homeNodes)
 		a.restartVoters(func(dataDirectory string) { _ = os.Remove(filepath.Join(dataDirectory, "departures.bin")) })
-		if !a.hasOfflineTables() {
-			a.t.Error("expected offline tables")
-		}
+		a.assertOfflineTables()
 	})
 }
 
@@ -310,9 +313,8 @@ func TestOfflineTablesAreReportedByTablesThatWereDown(t *testing.T) {
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
 		voters := a.stopClosestVoters(entryIndex, 14)
 		a.stopNodes(homeNodes)
-		if a.startNodes(voters); !a.hasOfflineTables() {
-			a.t.Error("expected offline tables")
-		}
+		a.startNodes(voters)
+		a.assertOfflineTables()
 		a.startNodes(homeNodes[:3])
 		a.requireListing(wire.CatalogFilter{})
 	})
@@ -321,9 +323,8 @@ func TestOfflineTablesAreReportedByTablesThatWereDown(t *testing.T) {
 func TestOfflineTablesAreReportedByTablesThatJoinedLater(t *testing.T) {
 	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, _ int, homeNodes []*nodetest.Member) {
 		a.stopNodes(homeNodes)
-		if a.addAdjacentNodes(homeNodes); !a.hasOfflineTables() {
-			a.t.Error("expected offline tables")
-		}
+		a.addAdjacentNodes(homeNodes)
+		a.assertOfflineTables()
 	})
 }
 
@@ -343,12 +344,9 @@ func (a archive) addAdjacentNodes(members []*nodetest.Member) {
 }
 
 func TestListingIsCompleteAfterTablesHaveJoinedBesideDrainedTables(t *testing.T) {
-	runWithHomeTables(t, routing.NeighborhoodSize, func(a archive, entryIndex int, homeNodes []*nodetest.Member) {
-		entry := a.publish(a.addClient(), "", entryIndex)
-		a.drainNodes(homeNodes)
+	testListingAfterDrain(t, func(a archive, homeNodes []*nodetest.Member) {
 		a.stopNodes(homeNodes)
 		a.addAdjacentNodes(homeNodes)
-		a.requireListing(wire.CatalogFilter{}, entry)
 	})
 }
 
