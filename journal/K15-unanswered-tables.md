@@ -51,7 +51,7 @@
 - **Showed:** If the 20 closest nodes were cut off in two groups 12 to 25 s apart, a page was empty and had no error.
 - **Cause:** Lookups omit the departures that tables have detected, so neither the reader nor the tables counted 18.
 - **Fix:** Each answer lists the closest nodes of its page, live or offline for up to 10 minutes, which does not depend on detection. A page covers only keys for which 3 of the 20 closest of those have answered, sampled as for the offline count.
-- **Measured:** MEASURED
+- **Measured:** In 21 emulated runs with two such outages, on 40 or 120 nodes, 20 pages and 6 listings were wrong before, and none after. With a fifth of 120 nodes cut off, 20 of 20 listings were complete, before and after. On 40 real processes, with 8 paused 18 s before 12 more, 4 of 4 listings exited 0 without 6 of 12 entries before, and all 4 exited 4 after.
 - **Cost:** One optional field with 5 bytes for each listed node: at least 20 in a large network, and at most 160. If 14 to 17 of a key's closest nodes have gone offline within 10 minutes, slow ones among the rest can make a page time out. Tables of earlier releases send no list.
 - **Tests:** `TestPageIsIncompleteWhileAnOutageIsPartlyDetected`, `TestPageEndsBeforeKeysWithoutAnsweredTables`, `TestTablePrefixesIncludeOnlyRecentDepartures`.
 
