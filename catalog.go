@@ -198,23 +198,26 @@ func (c *Client) putAndRecord(ctx context.Context, input source, options PutOpti
 			return err
 		})
 	}
-	result, putErr := c.put(ctx, input, options)
+	uploaded := new(files.UploadedParity)
+	result, putErr := c.put(ctx, input, options, uploaded)
 	if putErr != nil {
 		cancel()
 	}
 	close(putDone)
-	switch err := recording.Wait(); {
+	err := recording.Wait()
+	switch {
 	case putErr != nil:
 		return result, putErr
 	case options.Name == "":
-		result.CatalogErr = err
-		return result, nil
+		result.CatalogErr, err = err, nil
 	case err != nil:
 		_, _ = c.getCatalog().Record(ctx, options.Publisher, "", result.CID, result.Size) // This needs fewer voters.
-		return result, fmt.Errorf("the content is saved as %s, but its name is not confirmed (`lumen catalog add` repeats that step): %w", result.CID, err)
+		err = fmt.Errorf("the content is saved as %s, but its name is not confirmed (`lumen catalog add` repeats that step): %w", result.CID, err)
+	default:
+		result.Publisher = entry.Publisher
+		result.Name = entry.Name
+		result.Edition = entry.Edition
 	}
-	result.Publisher = entry.Publisher
-	result.Name = entry.Name
-	result.Edition = entry.Edition
-	return result, nil
+	c.replaceParityForNewTakedowns(ctx, uploaded, options.Publisher, &result)
+	return result, err
 }

@@ -40,11 +40,15 @@ type catalogBackend interface {
 	files.BlocklistSource
 	FetchAuthorization(context.Context, manifest.Link) (identity.Authorization, error)
 	PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error)
+	RefreshTakedowns(context.Context) error
 }
 
 type takedownArguments struct {
 	Subject    takedown.Hash
 	Statements []takedown.Signed
+	// IsRefresh selects RefreshTakedowns. A node of the second release ignores it and publishes no statements,
+	// which also fetches those of its peers.
+	IsRefresh bool
 }
 
 // blocklistUpdate has Blocked only if Digest differs from the caller's.
@@ -71,6 +75,9 @@ func (n *Node) addCatalogHandlers(handlers map[string]control.Handler) map[strin
 			return n.node.FetchAuthorization(ctx, root)
 		}),
 		methodTakedowns: control.NewHandler(func(ctx context.Context, arguments takedownArguments, _ []byte) (takedown.Active, error) {
+			if arguments.IsRefresh {
+				return takedown.Active{}, n.node.RefreshTakedowns(ctx)
+			}
 			return n.node.PublishTakedowns(ctx, arguments.Subject, arguments.Statements)
 		}),
 		methodBlocked: control.NewHandler(n.getBlocklistUpdate),
@@ -115,6 +122,14 @@ func (b remoteBackend) PublishTakedowns(ctx context.Context, subject takedown.Ha
 	return callConfirmed[takedown.Active](ctx, b, methodTakedowns, takedownArguments{Subject: subject, Statements: statements})
 }
 
+func (b remoteBackend) RefreshTakedowns(ctx context.Context) error {
+	if _, err := callNode[takedown.Active](ctx, b.Client, methodTakedowns, takedownArguments{IsRefresh: true}, nil); err != nil {
+		return err
+	}
+	_, err := b.fetchBlocked(ctx, 0)
+	return err
+}
+
 // remoteBlocklist is a copy of the blocked ranges of a node in another process.
 type remoteBlocklist struct {
 	mutex      sync.Mutex
@@ -124,17 +139,22 @@ type remoteBlocklist struct {
 
 // GetBlocked fails rather than use a copy that may lack takedowns for longer than maxRemoteBlocklistAge.
 func (b remoteBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
-	list := b.blocklist
-	current, refreshTime := list.getCurrent()
-	if time.Since(refreshTime) < remoteBlocklistTTL {
+	if current, refreshTime := b.blocklist.getCurrent(); time.Since(refreshTime) < remoteBlocklistTTL {
 		return current.Blocked, nil
 	}
+	return b.fetchBlocked(ctx, maxRemoteBlocklistAge)
+}
+
+// fetchBlocked updates the copy. While the node is stopped, it returns a copy that is younger than maxAge.
+func (b remoteBackend) fetchBlocked(ctx context.Context, maxAge time.Duration) ([]takedown.Ranges, error) {
+	list := b.blocklist
+	current, refreshTime := list.getCurrent()
 	expiryTime := time.Now().Add(remoteBlocklistTTL)
 	update, err := callNode[blocklistUpdate](ctx, b.Client, methodBlocked, current.Digest, nil)
 	switch {
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
-	case errors.Is(err, ErrNoNode) && !current.IsIncomplete && time.Since(refreshTime) < maxRemoteBlocklistAge:
+	case errors.Is(err, ErrNoNode) && !current.IsIncomplete && time.Since(refreshTime) < maxAge:
 		return current.Blocked, nil
 	case errors.Is(err, takedown.ErrArriving): // Only one sentinel crosses the socket.
 		return nil, fmt.Errorf("%w: %w", ErrTimeout, takedown.ErrArriving)

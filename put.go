@@ -147,23 +147,42 @@ func (s source) save(ctx context.Context, saver files.Saver, options PutOptions,
 	return PutResult{CID: result.CID, Size: result.Size, ExcludedCount: excludedCount, ParitySize: result.ParitySize, ParityErr: result.ParityErr}, nil
 }
 
-func (c *Client) put(ctx context.Context, input source, options PutOptions) (PutResult, error) {
+func (c *Client) put(ctx context.Context, input source, options PutOptions, uploaded *files.UploadedParity) (PutResult, error) {
 	if err := c.checkPublisher(options.Publisher); err != nil {
 		return PutResult{}, err
 	}
 	fileOptions := files.PutOptions{
 		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
-		OnRoot: options.onRoot, UploadedParity: new(files.UploadedParity),
+		OnRoot: options.onRoot, UploadedParity: uploaded,
 		OnScan: func(summary files.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
 	}
 	result, err := c.saveWithReceipts(ctx, input, options, fileOptions)
 	if err != nil {
 		return PutResult{}, err
 	}
-	addedSize, parityErr := c.resolver.ReplaceUploadedParity(ctx, fileOptions.UploadedParity, c.backend, fileOptions)
-	result.ParitySize += addedSize
-	result.ParityErr = cmp.Or(result.ParityErr, parityErr)
+	c.replaceUploadedParity(ctx, uploaded, options.Publisher, &result)
 	return result, nil
+}
+
+// replaceUploadedParity covers the takedowns that the backend knows, and adds the outcome to result.
+func (c *Client) replaceUploadedParity(ctx context.Context, uploaded *files.UploadedParity, publisher *Publisher, result *PutResult) {
+	options := files.PutOptions{Publisher: publisher, Network: c.network.ID, Memory: c.memory}
+	addedSize, err := c.resolver.ReplaceUploadedParity(ctx, uploaded, c.backend, options)
+	result.ParitySize += addedSize
+	result.ParityErr = cmp.Or(result.ParityErr, err)
+}
+
+// replaceParityForNewTakedowns must follow the write of the upload's catalog entry. TakeDown lists the catalog
+// after it has published its statement, so either that listing has the entry, or this refresh has the statement.
+func (c *Client) replaceParityForNewTakedowns(ctx context.Context, uploaded *files.UploadedParity, publisher *Publisher, result *PutResult) {
+	if !uploaded.HasGroups() || result.ParityErr != nil { // The latter asks for a repair already.
+		return
+	}
+	if err := c.backend.RefreshTakedowns(ctx); err != nil {
+		result.ParityErr = fmt.Errorf("check the parity for new takedowns: %w", err)
+		return
+	}
+	c.replaceUploadedParity(ctx, uploaded, publisher, result)
 }
 
 func (c *Client) saveWithReceipts(ctx context.Context, input source, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {

@@ -60,7 +60,7 @@ func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan,
 }
 
 // replaceParityOfNewEntries covers the entries that were published after the preview. It must follow the
-// publication of the statement. An upload that has received that replaces its own parity.
+// publication of the statement. An upload with a later entry calls replaceParityForNewTakedowns.
 func (c *Client) replaceParityOfNewEntries(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
 	if plan.comparedCIDs == nil || plan.isComparisonIncomplete { // The latter asks for a repair of every entry already.
 		return nil

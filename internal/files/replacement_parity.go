@@ -92,7 +92,7 @@ func (r *Resolver) ReplaceBlockedParity(ctx context.Context, scope manifest.CID,
 	}
 	u := newUploader(ctx, saver, options)
 	if len(replacements) > 0 {
-		err = r.encodeReplacements(u, manifestData, replacements, groups)
+		_, err = r.encodeReplacements(u, manifestData, replacements, groups)
 	} else {
 		err = r.saveAbsentCopies(u, scope)
 	}
@@ -248,8 +248,8 @@ func (u *uploader) newReplacementBuilder() *parity.Builder {
 	return builder
 }
 
-// encodeReplacements saves lists that have the old groups too, so that no list hides a better one.
-func (r *Resolver) encodeReplacements(u *uploader, manifestData []byte, replacements []groupReplacement, oldGroups []parity.Group) error {
+// encodeReplacements saves lists that have the old groups too, so that no list hides a better one. It returns the new groups.
+func (r *Resolver) encodeReplacements(u *uploader, manifestData []byte, replacements []groupReplacement, oldGroups []parity.Group) ([]parity.Group, error) {
 	scope := manifest.CID{Key: chunk.Sum(manifestData), IsManifest: true}
 	var groups []parity.Group
 	var groupErr error
@@ -265,18 +265,18 @@ func (r *Resolver) encodeReplacements(u *uploader, manifestData []byte, replacem
 		case isUnavailable(err) || errors.Is(err, upload.ErrRefused):
 			groupErr = cmp.Or(groupErr, err)
 		default:
-			return err
+			return nil, err
 		}
 	}
 	if len(groups) == 0 {
-		return groupErr
+		return nil, groupErr
 	}
 	u.recordParity(0, groupErr)
 	lists, err := u.newReplacementBuilder().EncodeLists(manifestData, append(groups, oldGroups...))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return u.startListSaves(lists, nil)
+	return groups, u.startListSaves(lists, nil)
 }
 
 // encodeGroup leaves out the members that are unavailable.

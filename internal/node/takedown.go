@@ -67,6 +67,13 @@ func (n *Node) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 	return []takedown.Ranges{blocked}, err
 }
 
+// RefreshTakedowns makes GetBlocked include the takedowns that peers have at the time of the call.
+func (n *Node) RefreshTakedowns(ctx context.Context) error {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	return wrapTimeout(ctx, n.takedowns.Refresh(ctx))
+}
+
 // GetTakedownDigest changes with the result of GetBlocked. The node has to be a storage node.
 func (n *Node) GetTakedownDigest() uint64 { return *n.takedowns.GetDigest() }
 

@@ -169,8 +169,7 @@ func (s *Service) pollDigest(ctx context.Context, count int) {
 	defer pings.Wait()
 	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	candidates := s.Endpoint.Table.SampleContacts(routing.NeighborhoodSize, routing.Peer.IsLive)
-	candidates = append(candidates, s.listOtherBootstrapPeers(candidates)...)
+	candidates := s.samplePollCandidates()
 	if !s.isSynced() {
 		slices.SortStableFunc(candidates, func(a, b wire.Contact) int { return s.countHandshakes(a) - s.countHandshakes(b) })
 	}
@@ -182,6 +181,11 @@ func (s *Service) pollDigest(ctx context.Context, count int) {
 		s.ObservePong(peer, pong)
 		return pong, nil
 	})
+}
+
+func (s *Service) samplePollCandidates() []wire.Contact {
+	candidates := s.Endpoint.Table.SampleContacts(routing.NeighborhoodSize, routing.Peer.IsLive)
+	return append(candidates, s.listOtherBootstrapPeers(candidates)...)
 }
 
 func (s *Service) countHandshakes(peer wire.Contact) int {
