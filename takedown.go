@@ -58,7 +58,8 @@ type TakedownPlan struct {
 	StatementSize int `json:"statement_size"`
 	FreeSize      int `json:"free_size"`
 	// ParityError is set by [Client.TakeDown] if other files lost parity that it could not replace, or may
-	// have, because [Client.FindAffectedEntries] did not compare every entry.
+	// have, because [Client.FindAffectedEntries] did not compare every entry. [Client.UndoTakedown] sets it
+	// likewise for the files that it restores.
 	ParityError string `json:"parity_error,omitempty"`
 
 	subject    takedown.Hash
@@ -206,12 +207,19 @@ func (c *Client) TakeDown(ctx context.Context, plan *TakedownPlan, moderator *Pu
 }
 
 // UndoTakedown cancels the takedowns of plan's CID and Path, by any moderator. The error wraps
-// [ErrNotFound] if there is none.
+// [ErrNotFound] if there is none. Restored files that share parity with another takedown get new parity.
 func (c *Client) UndoTakedown(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
 	if !plan.IsInForce {
 		return fmt.Errorf("%w: no takedown names %s; an undo needs the same CID and path", ErrNotFound, path.Join(plan.CID.String(), plan.Path))
 	}
-	return c.publishStatement(ctx, plan, takedown.Statement{Cancels: plan.active}, moderator)
+	if err := c.publishStatement(ctx, plan, takedown.Statement{Cancels: plan.active}, moderator); err != nil {
+		return err
+	}
+	plan.ParityError = ""
+	if err := c.replaceParityAfterUndo(ctx, *plan, moderator); err != nil {
+		plan.ParityError = err.Error()
+	}
+	return nil
 }
 
 // publishStatement updates plan to the state after statement.

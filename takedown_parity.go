@@ -65,14 +65,32 @@ func (c *Client) replaceParityOfNewEntries(ctx context.Context, plan *TakedownPl
 	if plan.comparedCIDs == nil || plan.isComparisonIncomplete { // The latter asks for a repair of every entry already.
 		return nil
 	}
-	comparisonCtx, cancel := context.WithTimeout(ctx, plan.previewDuration+comparisonExtraTime)
+	return c.startParityReplacement(ctx, c.findAffectedScopes(ctx, *plan, plan.comparedCIDs), moderator)()
+}
+
+// findAffectedScopes returns a copy of plan with the affected scopes of the entries that are not in skippedCIDs.
+func (c *Client) findAffectedScopes(ctx context.Context, plan TakedownPlan, skippedCIDs map[CID]bool) *TakedownPlan {
+	ctx, cancel := context.WithTimeout(ctx, plan.previewDuration+comparisonExtraTime)
 	defer cancel()
-	remainder := *plan
-	remainder.affected = new(scopeSet)
+	plan.affected = new(scopeSet)
 	var impact TakedownImpact
-	_, err := c.compareCatalog(comparisonCtx, &remainder, plan.comparedCIDs, &impact)
-	remainder.isComparisonIncomplete = err != nil || impact.UnreadableCount > 0
-	return c.startParityReplacement(ctx, &remainder, moderator)()
+	_, err := c.compareCatalog(ctx, &plan, skippedCIDs, &impact)
+	plan.isComparisonIncomplete = err != nil || impact.UnreadableCount > 0
+	return &plan
+}
+
+// replaceParityAfterUndo covers the bytes of plan, which the groups of any takedown in the meantime have omitted.
+func (c *Client) replaceParityAfterUndo(ctx context.Context, plan TakedownPlan, moderator *Publisher) error {
+	if err := c.backend.RefreshTakedowns(ctx); err != nil { // A remoteBlocklist can predate the undo.
+		return err
+	}
+	blocked, err := c.backend.GetBlocked(ctx)
+	if err != nil || len(blocked) == 0 { // Without takedowns, the original groups are usable.
+		return err
+	}
+	restored := c.findAffectedScopes(ctx, plan, nil)
+	restored.affected.addScope(files.FileRange{Scope: plan.CID})
+	return c.replaceParity(ctx, restored, blocked, moderator)
 }
 
 func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked []takedown.Ranges, moderator *Publisher) (err error) {

@@ -56,6 +56,9 @@ func (cmd *takedownCommand) Run(ctx context.Context, c *console) error {
 		if err := client.UndoTakedown(ctx, plan, moderator); err != nil {
 			return err
 		}
+		if plan.ParityError != "" {
+			c.printNote("The restored files can lack parity: %s. Run `lumen catalog check --repair` with a publisher key.", plan.ParityError)
+		}
 		return c.printResult(plan, "Undid the takedown of %s.\n", subject)
 	}
 	output := cmd.buildPreview(ctx, client, plan)
