@@ -8,5 +8,11 @@ func (s *shard) acceptsSeat() bool {
 	}
 	isIPv4 := func(other seat) bool { return other.isActive() && other.Address.Addr().Is4() }
 	return !s.member.profile.peer.Address.Addr().Is6() || s.isActive() ||
-		len(s.list.listNodes(isIPv4)) < 2*s.quorumSize-1 || s.getCondition() == ConditionNoWriteQuorum
+		len(s.list.listNodes(isIPv4)) < 2*s.quorumSize-1
+}
+
+// acceptsRepairSeat also lets an IPv6-only node replace unresponsive IPv4 voters. A leader recruits only
+// with a write quorum, so ConditionNoWriteQuorum is stale whenever its offer arrives.
+func (s *shard) acceptsRepairSeat() bool {
+	return s.acceptsSeat() || s.member.isEligible() && s.getCondition() == ConditionNoWriteQuorum
 }

@@ -93,6 +93,7 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 	}
 	answer := s.createAnswer()
 	if from.isRepair {
+		answer.IsEligible = s.acceptsRepairSeat()
 		s.receiveReservation(request.Reservation)
 		answer.Reservation = s.getPendingReservation()
 		answer.IsPreempted = s.isPreempted
