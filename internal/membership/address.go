@@ -9,6 +9,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/portmap"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -99,16 +100,35 @@ func (s *Service) correctObserved(helper wire.Contact, observed netip.AddrPort) 
 	return candidates[max(slices.IndexFunc(candidates, isPlausible), 0)]
 }
 
-// findIPv4Helper pings the IPv4 nodes that source lists. A session that is open on IPv6 rules one out.
+// findIPv4Helper pings the IPv4 nodes that source lists, then those of listDirectIPv4Peers.
+// A session that is open on IPv6 rules one out.
 func (s *Service) findIPv4Helper(ctx context.Context, source wire.Contact) (wire.Contact, *wire.Pong) {
 	var peers wire.Peers
 	if s.getFamilies() == identity.FamilyIPv6 || s.Endpoint.Call(ctx, source, &wire.FindNode{Target: s.Endpoint.Self.ID}, &peers) != nil {
 		return wire.Contact{}, nil
 	}
-	return s.pingFirst(ctx, slices.DeleteFunc(peers.Contacts, func(contact wire.Contact) bool {
+	return s.pingFirst(ctx, slices.DeleteFunc(append(peers.Contacts, s.listDirectIPv4Peers(source)...), func(contact wire.Contact) bool {
 		session, _ := s.Endpoint.FindSession(contact.Key)
 		return !contact.Address.Addr().Is4() || session.Address.Addr().Is6() || contact.ID == s.Endpoint.Self.ID
 	}))
+}
+
+// listDirectIPv4Peers returns known peers that can dial a local IPv4 address, since an IPv6-only source lists none.
+// That address needs at least the scope of source, or a translated one would replace a reachable IPv6 address.
+func (s *Service) listDirectIPv4Peers(source wire.Contact) []wire.Contact {
+	if !s.isStorageNode() || s.Advertise.IsValid() {
+		return nil
+	}
+	localAddresses := s.listLocalAddresses()
+	translatorPrefix := netip.MustParsePrefix("192.0.0.0/29") // RFC 7335: 464XLAT and DS-Lite.
+	contacts := s.Endpoint.Table.SampleContacts(4, func(peer routing.Peer) bool { return peer.IsLive() && peer.Address.Addr().Is4() })
+	return slices.DeleteFunc(append(contacts, s.Finder.SampleBootstrapPeers(wire.MaxContacts)...), func(contact wire.Contact) bool {
+		return !slices.ContainsFunc(localAddresses, func(local netip.Addr) bool {
+			address := netip.AddrPortFrom(local, s.Conn.LocalAddress().Port())
+			return local.Is4() && !translatorPrefix.Contains(local) &&
+				rpc.IsDialable(address, source.Address.Addr()) && rpc.IsDialable(address, contact.Address.Addr())
+		})
+	})
 }
 
 // hasMovedTo reports whether observed shows that the node's public address has changed.
