@@ -15,7 +15,7 @@ func TestIPv6OnlyNodeIsEligibleOnlyForRepairAfterOutage(t *testing.T) {
 		voters = append(voters, peer{Key: identity.PublicKey{30: 1, 31: index}, Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, index}), 4747)})
 	}
 	state.list = newList(listContents{Epoch: 1, IsComplete: true}).addSeats(voters, 1)
-	state.member.profile.peer.Address = netip.MustParseAddrPort("[2001:db8::1]:4747")
+	state.member.profile.Address = netip.MustParseAddrPort("[2001:db8::1]:4747")
 	state.condition, state.conditionTime = ConditionNoWriteQuorum, state.now
 	for _, isRepair := range []bool{false, true} {
 		var answer *wire.ShardAnswer
