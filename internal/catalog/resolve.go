@@ -58,6 +58,8 @@ func (c Client) resolveEncodings(ctx context.Context, publisher, name string) (E
 	encodings := listEncodings(publisher, name)
 	c.seeksEqualEditions = true
 	isExhaustive := false
+	// denied has the name and number of an edition whose marks the voters denied during this call, or edition 0.
+	var denied Entry
 	return retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) {
 		heads, err := mapConcurrently(ctx, encodings, func(ctx context.Context, name Entry) (head, error) {
 			return c.findHead(ctx, name, isExhaustive)
@@ -69,13 +71,25 @@ func (c Client) resolveEncodings(ctx context.Context, publisher, name string) (E
 		if err != nil {
 			return Entry{}, err
 		}
+		isConcurrent, err := c.confirmConcurrentEdition(ctx, selected, denied)
+		if err != nil {
+			return Entry{}, err
+		}
 		// The edition marks are read last, so they include those of each writer whose supersession marks were read.
-		doubts, err := mapConcurrently(ctx, heads, func(ctx context.Context, known head) (string, error) { return c.findDoubt(ctx, known, selected) })
+		doubts, err := mapConcurrently(ctx, heads, func(ctx context.Context, known head) (string, error) {
+			if isConcurrent && known.isAccepted && known.current == selected && len(known.undelivered) == 0 && !known.mayHaveLostAcceptance {
+				return "", nil
+			}
+			return c.findDoubt(ctx, known, selected)
+		})
 		if err != nil {
 			return Entry{}, err
 		}
 		if doubt := cmp.Or(doubts...); doubt != "" {
 			isExhaustive = true
+			if selected.Edition > 0 && selected.Edition >= denied.Edition && !isConcurrent {
+				denied = c.findDeniedEdition(ctx, selected)
+			}
 			return Entry{}, fmt.Errorf("%w: %s; `lumen catalog` lists the other editions, and publishing the name again replaces it", download.ErrTimeout, doubt)
 		}
 		if selected.Edition == 0 {
@@ -83,6 +97,31 @@ func (c Client) resolveEncodings(ctx context.Context, publisher, name string) (E
 		}
 		return selected, nil
 	})
+}
+
+// findDeniedEdition returns entry with a later edition number whose marks the voters deny. It returns the zero Entry
+// after an error, or if it finds none within maxUnmarkedEditions.
+func (c Client) findDeniedEdition(ctx context.Context, entry Entry) Entry {
+	for offset := uint64(2); offset <= maxUnmarkedEditions; offset *= 2 {
+		isMarked, err := c.findMarks(ctx, entry.getEditionMarks(entry.Edition+offset))
+		if err != nil {
+			break
+		}
+		if !isMarked {
+			entry.Edition += offset
+			return entry
+		}
+	}
+	return Entry{}
+}
+
+// confirmConcurrentEdition reports whether selected is later than each edition of its encoding that was acknowledged
+// before the voters denied denied.Edition. Marks can have gaps, so as in findDoubt, that number has to follow an entry.
+func (c Client) confirmConcurrentEdition(ctx context.Context, selected, denied Entry) (bool, error) {
+	if denied.Edition == 0 || selected.Edition < denied.Edition || selected.IsRevoked || selected.getAddress() != denied.getAddress() {
+		return false, nil
+	}
+	return c.findMarks(ctx, denied.getPublicationMarks(denied.Edition-1))
 }
 
 // selectEncoding returns the latest of the current entries of a name's encodings, or the zero Entry. A release
