@@ -43,7 +43,7 @@ func (cmd *repairNetworkCommand) Run(ctx context.Context, c *console) error {
 	assumesStopped := cmd.Yes || cmd.isInteractive()
 	report, err := client.RepairNetwork(ctx, lumen.NetworkRepairOptions{Publisher: publisher, All: cmd.All, AssumeStopped: assumesStopped, Confirm: confirm})
 	if errors.Is(err, lumen.ErrVotersMayBeRunning) {
-		err = fmt.Errorf("%w. Reconnect them, or make sure that they are stopped and repeat the repair with --yes", err)
+		err = fmt.Errorf("%w. Reconnect them, use a host with both IPv4 and IPv6, or make sure that they are stopped and repeat the repair with --yes", err)
 	}
 	switch {
 	case err != nil && hasStarted:

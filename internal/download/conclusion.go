@@ -43,8 +43,14 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 	switch {
 	case isEmpty && f.absence == absenceConfirmed:
 		// Nor is an open request. The fetch only waits for it, since a restart would reopen those that have failed.
-		if unavailableCount+slowCount+f.probeRelayedTables(now) < placement.ReplicaCount {
+		switch relayedCount := f.probeRelayedTables(now); {
+		case unavailableCount+slowCount+relayedCount < placement.ReplicaCount:
 			f.reportNotFound(now)
+		case unavailableCount+relayedCount < placement.ReplicaCount:
+		case f.restartAt.IsZero(): // Only another answer of its relay shows that a table has left.
+			f.restartAt = now.Add(maxRestartDelay)
+		case now.After(f.restartAt):
+			f.restartSearch()
 		}
 	case !f.restartAt.IsZero():
 		if now.After(f.restartAt) {

@@ -20,7 +20,11 @@ func (f *fetch) findRelayedTable(id identity.NodeID) int {
 }
 
 // addRelayedTables keeps the 20 closest. In an answer to GET, only they and providers are attached.
-func (f *fetch) addRelayedTables(contacts wire.Contacts) {
+// A table is dropped only once its own relay answers without it.
+func (f *fetch) addRelayedTables(relay identity.NodeID, contacts wire.Contacts) {
+	f.relayedTables = slices.DeleteFunc(f.relayedTables, func(table relayedTable) bool {
+		return table.contact.Via.ID == relay && !slices.ContainsFunc(contacts, func(listed wire.Contact) bool { return listed.ID == table.contact.ID })
+	})
 	for _, contact := range contacts {
 		if contact.Via != nil && !contact.Replica && !contact.Cache && f.findRelayedTable(contact.ID) < 0 {
 			f.relayedTables = append(f.relayedTables, relayedTable{contact: contact})

@@ -193,7 +193,7 @@ func (x *exchange) receivePeers(now time.Time, peers *wire.Peers, measured timin
 	s.state = sourceDenied
 	f.search.MarkAnswered(s.contact, *peers)
 	f.addProviders(now, peers.Contacts)
-	f.addRelayedTables(peers.Contacts)
+	f.addRelayedTables(s.contact.ID, peers.Contacts)
 	if peers.Full {
 		f.copyRequest.recordRefusal(s)
 	}

@@ -170,3 +170,26 @@ func TestNotFoundDespiteFiveBlockedRoutes(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F320", err)
 }
+
+func TestNotFoundAwaitsRelayedTablesOnlyWhileTheirRelayListsThem(t *testing.T) {
+	m := newModel(t, 50*megabit, newNonHolders(10)...)
+	m.isAbsent = true
+	contacts := m.listContacts(func(*modelNode) bool { return true })
+	for index, n := range m.nodes {
+		n.listContacts = func(wire.Get) wire.Contacts { return contacts }
+		if index >= 5 {
+			n.isRelayed, n.isUnknown, n.isDown = true, true, true
+			contacts[index] = wire.Contact{ID: n.contact.ID, Via: &m.nodes[0].contact}
+		}
+	}
+	f := m.startFetch(m.addChunk(1000))
+	m.runFor(15 * time.Second)
+	if result, isFinished := m.results[f]; isFinished {
+		t.Fatalf("error %v while 5 tables were listed", result.Err)
+	}
+	contacts = contacts[:5]
+	m.runFor(time.Minute)
+	if err := m.results[f].Err; !errors.Is(err, ErrNotFound) {
+		t.Errorf("error %v, expected %v", err, ErrNotFound)
+	}
+}

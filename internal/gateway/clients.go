@@ -43,7 +43,8 @@ func savesErrorBodies(r *http.Request) bool {
 
 func isCurl(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "curl/") }
 
-func isWget(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Wget/") }
+// isWget includes BusyBox's "Wget", and "wget2/".
+func isWget(r *http.Request) bool { return strings.HasPrefix(strings.ToLower(r.UserAgent()), "wget") }
 
 func isRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
@@ -75,5 +76,21 @@ func TestCurlGetsNoBodyForAFailedConditionOrRange(t *testing.T) {
 		if response.Code != test.expectedStatus || response.Body.Len() > 0 || header.Get("Content-Length") != test.expectedLength || header.Get("Lumen-Error") == "" {
 			t.Errorf("%+v: status %d, body %q, header %v", test, response.Code, response.Body, header)
 		}
+	}
+}
+
+func TestRangeOfANameWithAPlaceholderTypeIsNotCached(t *testing.T) {
+	store, data := new(filestest.Store), generateData(2*chunk.MaxSize)
+	root, _ := manifest.ParseCID(path.Base(putFile(t, store, data)))
+	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+		if request.Key == chunk.Sum(data[:chunk.MaxSize]) {
+			return download.ErrTimeout
+		}
+		return nil
+	}
+	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: &editionCatalog{roots: []manifest.CID{root}}})
+	response := sendRequest(handler, http.MethodGet, "/lumen/test/site", "Range", "bytes=-10")
+	if response.Code != http.StatusPartialContent || response.Header().Get("Cache-Control") != "no-store" {
+		t.Errorf("status %d with %v, expected 206 and no-store", response.Code, response.Header())
 	}
 }

@@ -55,6 +55,7 @@ func TestDownloadToolsGetRangesOfANameOnlyForAnUnchangedFile(t *testing.T) {
 		expected                            int
 	}{
 		{"curl/8", "changed", "2-", "", 428}, {"curl/8", "changed", "4-", "", 428}, {"Wget/1.21", "changed", "2-", "", 428},
+		{"Wget", "changed", "2-", "", 428}, {"wget2/1.99.1", "changed", "2-", "", 428},
 		{rcloneAgent, "changed", "0-1", "", 428}, {rcloneAgent, "changed", "2-3", "", 428},
 		{"curl/8", "unchanged", "2-", "", 206}, {"curl/8", "added", "2-", "", 206}, {rcloneAgent, "unchanged", "2-3", "", 206},
 		{"curl/8", "changed", "2-", etag, 206}, {"curl/8", "changed", "2-3", "", 206}, {"Mozilla/5.0", "changed", "2-", "", 206},

@@ -94,7 +94,7 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 			return err
 		}
 		if isHeadUnknown = head == nil; isHeadUnknown {
-			header.Set("Cache-Control", "no-store") // A later response can have the true content type.
+			w.cacheControl = "no-store" // A later response can have the true content type.
 		}
 	}
 	describeFile(header, r, t, name, head, isHeadUnknown)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -90,10 +91,18 @@ func countReportingNodes(census *round) peerSample {
 	}
 }
 
-// probePeer reports whether the node with key answers, directly or through a relay.
+// probePeer reports whether the node with key answers, directly or from behind NAT.
 func (s *Service) probePeer(ctx context.Context, router *lookup.Router, key identity.PublicKey) bool {
 	_, isResponsive := router.TryRoutes(ctx, wire.Contact{Key: key, ID: key.ID()}, true, func(route wire.Contact) bool {
-		return s.config.Endpoint.Call(ctx, route, &wire.Repair{}, &wire.Accept{}) == nil
+		return s.config.Endpoint.Call(ctx, route, &wire.Repair{}, &wire.Accept{}) == nil && (route.Via == nil || s.isBehindNAT(ctx, route))
 	})
 	return isResponsive
+}
+
+// isBehindNAT is false for a relayed node of another address family. That has a provider table, whose
+// inventory a repair cannot read, and is the only kind that its relay lists in an answer to GET.
+func (s *Service) isBehindNAT(ctx context.Context, route wire.Contact) bool {
+	var peers wire.Peers
+	err := s.config.Endpoint.Call(ctx, *route.Via, &wire.Get{Key: chunk.Key(route.ID)}, &peers)
+	return err == nil && !slices.ContainsFunc(peers.Contacts, func(listed wire.Contact) bool { return listed.ID == route.ID && listed.Via != nil })
 }
