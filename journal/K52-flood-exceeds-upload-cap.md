@@ -12,3 +12,7 @@ Known from the review of the pacer ([read-timeouts.md](read-timeouts.md)).
 No node can limit the packets that others send to it, so those can still use up a monthly budget.
 
 **Tests.** `TestFloodOfDialsDoesNotExceedTheUploadCap` and `TestFloodOfRequestsDoesNotExceedTheUploadCap` in internal/transport.
+
+**Open, and impossible.** That cost breaks "never silence": of 1,500 callers within 1.5 s, over 1,000 got no answer with a cap of 10 kB/s, and all got one without it.
+Each caller needs a datagram of its own, so at any cap some rate of callers exceeds it: about 190 a second here, for Busy datagrams of 52 bytes. Queuing them only delays them past the caller's timeout.
+Giving refusals the whole cap would double the present limit, and serve no data. `TestEveryDialOfAFloodGetsAnAnswer` is expected to fail.
