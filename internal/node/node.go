@@ -96,6 +96,7 @@ func (n *Node) createServer() {
 	}
 	n.server = server.New(config)
 	if n.store != nil {
+		n.uploader.AddOwnRecords = n.addOwnRecords
 		n.uploader.ServeForwarding(n.server)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/membership"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/records"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -93,6 +94,17 @@ func (n *Node) getRecordConfig() server.RecordConfig {
 		SpreadReceipts: func(authorization identity.Authorization, receipts []identity.Receipt) {
 			n.uploader.SpreadReceipts(n.ctx, authorization, receipts)
 		},
+	}
+}
+
+// addOwnRecords stores the receipts of this node's upload, unless the node is behind NAT.
+func (n *Node) addOwnRecords(authorization identity.Authorization, receipts []identity.Receipt) {
+	if n.membership.GetReachability() == membership.ReachabilityNAT {
+		return
+	}
+	key := receipts[0].Key
+	if err := n.providers.Add(provider.NewGroup(key, authorization, receipts...)); err != nil {
+		n.config.Logger.Debug("cannot store provider records", "key", key, "error", err)
 	}
 }
 

@@ -44,8 +44,11 @@ func (u *Uploader) newAnnouncement(authorization identity.Authorization, receipt
 // announceReceipts repeats rounds until readers can find each signer without the others. neighborhood
 // may be empty.
 func (u *Uploader) announceReceipts(ctx context.Context, authorization identity.Authorization, receipts []identity.Receipt, neighborhood lookup.Neighborhood) error {
-	key := receipts[0].Key
-	a := u.newAnnouncement(authorization, receipts)
+	return u.runAnnouncement(ctx, u.newAnnouncement(authorization, receipts), neighborhood)
+}
+
+func (u *Uploader) runAnnouncement(ctx context.Context, a *announcement, neighborhood lookup.Neighborhood) error {
+	key := a.request.Key
 	if a.delegateRound(ctx, neighborhood) {
 		return nil
 	}
@@ -63,13 +66,27 @@ func (u *Uploader) announceReceipts(ctx context.Context, authorization identity.
 			return nil
 		}
 		if ctx.Err() == nil && time.Since(startTime) > retryTimeout && roundCount >= minFailedAttempts {
-			return &RefusedError{Key: key, ReceiptCount: len(receipts), Reason: fmt.Sprintf(
+			return &RefusedError{Key: key, ReceiptCount: len(a.request.Receipts), Reason: fmt.Sprintf(
 				"provider records accepted by %d of the %d nodes required%s", len(a.recorded), a.requiredCount, a.failures)}
 		}
 		if !rpc.Sleep(ctx, getRetryDelay(time.Since(startTime))) {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// recordInOwnTable includes the writer's table, which no lookup returns, if fewer than 5 others exist.
+// A full or hung table does not fail the upload.
+func (a *announcement) recordInOwnTable(ctx context.Context) {
+	if a.uploader.AddOwnRecords == nil || a.requiredCount >= placement.ReplicaCount {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, announceRoundTimeout)
+	go func() {
+		defer cancel()
+		a.uploader.AddOwnRecords(a.request.Authorization, a.request.Receipts)
+	}()
+	<-ctx.Done()
 }
 
 func (a *announcement) isFindable() bool { return len(a.recorded) >= a.requiredCount }

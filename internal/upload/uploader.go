@@ -42,6 +42,9 @@ type Controls struct {
 
 // Uploader is safe for concurrent use.
 type Uploader struct {
+	// AddOwnRecords, if set before the first Save, syncs receipts to the writer's provider table.
+	AddOwnRecords func(identity.Authorization, []identity.Receipt)
+
 	endpoint *rpc.Endpoint
 	finder   *lookup.Finder
 	router   *lookup.Router
@@ -106,9 +109,11 @@ func (u *Uploader) Save(ctx context.Context, job Job) (Result, error) {
 	if job.OnReceipts != nil {
 		job.OnReceipts()
 	}
-	if err := u.announceReceipts(ctx, job.Authorization, write.receipts, write.neighborhood); err != nil {
+	a := u.newAnnouncement(job.Authorization, write.receipts)
+	if err := u.runAnnouncement(ctx, a, write.neighborhood); err != nil {
 		return Result{}, err
 	}
+	a.recordInOwnTable(ctx)
 	return Result{Key: job.Key, Size: job.Size, Receipts: write.receipts}, nil
 }
 
