@@ -113,3 +113,18 @@ func TestTimeoutBlamesBootstrapPeersOnlyIfNoneAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestTimeoutAfterOutageOmitsBootstrapPeersThatAnswered(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *emulatedArchive) {
+		member := a.AddClient(nodetest.Options{})
+		a.WaitUntilReady(member)
+		member.SetCutOff(true)
+		for range 10 {
+			member.Fetch(a.cid.Key)
+			time.Sleep(time.Minute)
+		}
+		if err := (diagnosingBackend{member.Node}).addProblems(ErrTimeout); !strings.HasSuffix(err.Error(), "; all known peers have stopped answering") {
+			t.Errorf("got %v, expected a diagnosis of lost contact", err)
+		}
+	})
+}

@@ -17,7 +17,11 @@ func (b diagnosingBackend) addProblems(err error) error {
 	}
 	// A busy client postpones joining, although its peers answer.
 	if status := b.GetStatus(); !status.Joined && status.PeerCount == 0 {
-		err = fmt.Errorf("%w; no bootstrap peer of the network file has answered", err)
+		if status.Transport.Handshakes == 0 {
+			err = fmt.Errorf("%w; no bootstrap peer of the network file has answered", err)
+		} else {
+			err = fmt.Errorf("%w; all known peers have stopped answering", err)
+		}
 	}
 	for _, problem := range b.ListProblems() {
 		err = fmt.Errorf("%w; %s", err, problem.Message)
