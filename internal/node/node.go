@@ -32,6 +32,8 @@ type Node struct {
 	localReads chan struct{}
 	// localProgressTime is when any of those reads last got bytes.
 	localProgressTime atomic.Pointer[time.Time]
+	// revocationsChanged starts a push to the attached nodes. It is nil in a client.
+	revocationsChanged chan struct{}
 
 	problemSources []func() []Problem
 	// pendingWorkers start once every service exists.
@@ -93,6 +95,7 @@ func (n *Node) createServer() {
 	if n.store != nil {
 		config.Storage = &server.Storage{StoreConfig: n.getStoreConfig(), RecordConfig: n.getRecordConfig(), Relay: nat.NewRelay(n.endpoint)}
 		n.finder.FindAttachedRoute = config.Storage.Relay.FindAttachedRoute
+		n.addRevocationPusher(config.Storage.Relay)
 	}
 	n.server = server.New(config)
 	if n.store != nil {

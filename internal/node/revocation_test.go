@@ -120,3 +120,27 @@ func TestNewChunkOfARevokedPublisherIsRefusedDespiteALiveHolder(t *testing.T) {
 		}
 	})
 }
+
+func TestRelaysPushRevocationsToAttachedNodes(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 6, nil)
+		var attached []*nodetest.Member
+		for index := range 6 {
+			options := nodetest.Options{NAT: netem.NATStrict}
+			options.Config.Version = index % 3 // 0 selects the current version.
+			attached = append(attached, cluster.AddNode(options))
+		}
+		cluster.WaitUntilReady(attached...)
+		// The pending push to this node must not delay the confirmation or the next list.
+		attached[0].SetCutOff(true)
+		networkCopy := *cluster.Network
+		for expectedCount := 1; expectedCount <= 2; expectedCount++ {
+			revokeAndAnnounce(t, cluster, &networkCopy, issuePublisher(t, cluster, "revoked"))
+			for index, member := range attached[1:] {
+				if count := member.GetStatus().RevokedPublisherCount; count != expectedCount {
+					t.Errorf("attached node %d enforces %d revocations, expected %d", index+1, count, expectedCount)
+				}
+			}
+		}
+	})
+}

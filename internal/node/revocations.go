@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -71,8 +73,27 @@ func (n *Node) adoptRevocations(data []byte, decode revocationDecoder) (received
 	}
 	if isChanged, err = n.authorizer.MergeRevocations(received); isChanged && n.store != nil {
 		n.revocationWriter.NotifyChange()
+		rpc.Signal(n.revocationsChanged)
 	}
 	return received, isChanged, err
+}
+
+// addRevocationPusher sends each change of the revocations to the nodes that are attached to relay. They are in no
+// routing table, so the fanout omits them. Pushes overlap, so that an unresponsive node does not delay the next change.
+func (n *Node) addRevocationPusher(relay *nat.Relay) {
+	n.revocationsChanged = make(chan struct{}, 1)
+	n.addWorker(func(ctx context.Context) {
+		var pushes sync.WaitGroup
+		defer pushes.Wait()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-n.revocationsChanged:
+				pushes.Go(func() { n.exchangeRevocations(ctx, relay.ListAttached(n.endpoint.Self.ID, math.MaxInt)) })
+			}
+		}
+	})
 }
 
 func (n *Node) writeRevocations(set *identity.RevocationSet) error {
