@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
@@ -136,5 +137,20 @@ func TestSingleChunkThatItsHoldersDenyCanBeRepairedAndTakenDown(t *testing.T) {
 				t.Errorf("checksCatalog is %t: %v", checksCatalog, err)
 			}
 		}
+	})
+}
+
+func TestDenylistLineOfATakenDownTreePreventsHandoffs(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 2 << 20}, func(t *testing.T, a *emulatedArchive) {
+		peer := a.AddNode(nodetest.Options{})
+		a.takeDown("")
+		time.Sleep(time.Minute)
+		(&Node{node: peer.Node}).SetDenylist(a.openDenylist(a.addClient(), a.cid.String()))
+		time.Sleep(time.Minute)
+		var violation error
+		if a.Nodes[0].Drain(t.Context(), 0) == nil {
+			violation = errors.New("a node signed the handoff of a tree that it denies")
+		}
+		knownbug.ExpectFailure(t, "F355", violation)
 	})
 }

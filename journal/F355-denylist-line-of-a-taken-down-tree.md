@@ -5,4 +5,4 @@
 - **Cause.** Holders withhold the tree's root, so a node cannot learn which chunks its line covers.
 - **Fix.** **Open,** and not attempted. Treating the line as pending would stop all handoffs to that node for as long as the takedown lasts. Saving the ranges would cover a restart, but not a line that is added later.
 - **Cost.** None: nothing changed.
-- **Tests.** None.
+- **Tests.** `TestDenylistLineOfATakenDownTreePreventsHandoffs` is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause.** From the code: the loss is attributed to the reader's link, whose one estimate admits the requests of all fetches. Waiting for it suspends their timeouts.
 - **Fix.** **Open,** and not attempted.
 - **Cost.** None: nothing changed.
-- **Tests.** None.
+- **Tests.** `TestHealthySignerDeliversBesideLossyOnes` is expected to fail. It shows only the slow download.
