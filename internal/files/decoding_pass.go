@@ -40,11 +40,14 @@ type shardTransition struct {
 // addShards returns once the decoder has as many shards as the group has members, or cannot get them.
 // Any shards will do, so a read that is late goes on, and starts that of another shard.
 func (p *decodingPass) addShards(ctx context.Context, concurrency int) {
+	queue, requiredCount, spareCount := slices.Clone(p.order), len(p.group.Members), len(p.group.Parity)-1
+	if p.countUnwrittenShards() > spareCount { // The pass is certain to fail, so any fetch would be wasted.
+		return
+	}
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	queue, requiredCount, spareCount := slices.Clone(p.order), len(p.group.Members), len(p.group.Parity)-1
 	transitions := make(chan shardTransition, 2*len(queue))
 	var counts [shardStateCount]int
 	for counts[shardAdded] < requiredCount && counts[shardFailed] <= spareCount {
@@ -63,6 +66,18 @@ func (p *decodingPass) addShards(ctx context.Context, concurrency int) {
 			p.demoteShard(transition.index)
 		}
 	}
+}
+
+// countUnwrittenShards returns how many of the other shards are erasures because the download has not written them.
+func (p *decodingPass) countUnwrittenShards() (count int) {
+	shards := p.group.ListShards()
+	for _, index := range p.order {
+		e := newRefExtent(shards[index], p.offset, p.length)
+		if local := p.output.find(e.link); e.length > 0 && local != nil && !local.isWritten.Load() {
+			count++
+		}
+	}
+	return count
 }
 
 // runRead sends at most two transitions.

@@ -165,8 +165,13 @@ func TestDownloadAfterAnOutageFetchesEachChunkOnce(t *testing.T) {
 		store, data := newFailingStore(), makeData(5*chunk.MaxSize, 9)
 		cid := putContents(t, store, map[string][]byte{"file": data})
 		outageEnd := time.Now().Add(time.Second)
+		var laterFetchCount atomic.Int64
 		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
-			if request.Size != chunk.MaxSize || !time.Now().Before(outageEnd) {
+			if request.Size != chunk.MaxSize {
+				return nil
+			}
+			if !time.Now().Before(outageEnd) {
+				laterFetchCount.Add(1)
 				return nil
 			}
 			receive(ctx, time.After(time.Until(outageEnd)))
@@ -176,6 +181,9 @@ func TestDownloadAfterAnOutageFetchesEachChunkOnce(t *testing.T) {
 		must(GetPath(t.Context(), store, cid, filepath.Join(t.TempDir(), "output"), GetOptions{}))
 		if size := store.BlockCount.Load() * chunk.BlockSize; 2*size > 3*int64(len(data)) {
 			t.Errorf("fetched %d bytes for %d", size, len(data))
+		}
+		if fetchCount := laterFetchCount.Load(); fetchCount > 5 {
+			t.Errorf("%d fetches of chunks started after the outage, expected 5", fetchCount)
 		}
 	})
 }
