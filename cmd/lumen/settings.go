@@ -183,7 +183,31 @@ func isList(flag *kong.Flag) bool { return flag.Target.Kind() == reflect.Slice }
 
 func isConfigurable(flag *kong.Flag) bool { return flag.Name != "help" && flag.Name != "config" }
 
+// checkQuoted refuses a number where flag takes text. TOML drops its spelling: 1.10 becomes 1.1, and 2019_01 201901.
+func checkQuoted(flag *kong.Flag, value any) error {
+	target := flag.Target.Type()
+	if isList(flag) {
+		target = target.Elem()
+	}
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			if err := checkQuoted(flag, element); err != nil {
+				return err
+			}
+		}
+	case int64, float64:
+		if target.Kind() == reflect.String {
+			return fmt.Errorf("expected text, which needs quotes, but found the number %v", value)
+		}
+	}
+	return nil
+}
+
 func (s *settings) setValue(flag *kong.Flag, value any) error {
+	if err := checkQuoted(flag, value); err != nil {
+		return err
+	}
 	text := fmt.Sprint(value)
 	switch value := value.(type) {
 	case float64:
