@@ -59,6 +59,8 @@ type denylistLine struct {
 	// roots has the line's CID, or the known editions of its name.
 	roots  []CID
 	ranges []takedown.Range
+	// bounds has a superset of the result of each unfinished lookup whose root has been taken down.
+	bounds map[*rangeLookup]takedown.Ranges
 	cancel context.CancelFunc
 }
 
@@ -66,6 +68,8 @@ type denylistLine struct {
 type mergedDenylist struct {
 	// content has the bytes of files. all adds the root manifests of the lines without a path.
 	content, all takedown.Ranges
+	// bounds has those of every line.
+	bounds []takedown.Ranges
 	// references has the result of normalizeReference for each line and edition.
 	references map[Reference]bool
 }
@@ -172,7 +176,7 @@ func (d *Denylist) updateLines(ctx context.Context, references map[Reference]boo
 			continue
 		}
 		lineCtx, cancel := context.WithCancel(ctx)
-		l := &lineLookup{Denylist: d, reference: reference, line: &denylistLine{cancel: cancel}, firstPool: pool}
+		l := &lineLookup{Denylist: d, reference: reference, line: &denylistLine{cancel: cancel, bounds: make(map[*rangeLookup]takedown.Ranges)}, firstPool: pool}
 		d.lines[reference] = l.line
 		d.merged.Store(nil)
 		if reference.Name != "" {
@@ -200,6 +204,17 @@ func (d *Denylist) addRanges(line *denylistLine, ranges takedown.Ranges) {
 	d.merged.Store(nil)
 }
 
+// setBound removes the bound of owner if bound is nil.
+func (d *Denylist) setBound(line *denylistLine, owner *rangeLookup, bound takedown.Ranges) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	line.bounds[owner] = bound
+	if bound == nil {
+		delete(line.bounds, owner)
+	}
+	d.merged.Store(nil)
+}
+
 func (d *Denylist) hasRanges(line *denylistLine) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -221,6 +236,7 @@ func (d *Denylist) getMerged() *mergedDenylist {
 		reference = normalizeReference(reference)
 		merged.references[reference] = true
 		content = append(content, line.ranges...)
+		merged.bounds = slices.AppendSeq(merged.bounds, maps.Values(line.bounds))
 		for _, root := range line.roots {
 			merged.references[Reference{CID: root, Path: reference.Path}] = true
 			switch whole := takedown.NewRange(root.Key, 0, MaxChunkSize); {
@@ -263,6 +279,7 @@ func (d *Denylist) coversReference(reference Reference) bool {
 // their manifests, without which no other process could apply the same line. Call it directly after [StartNode].
 func (n *Node) SetDenylist(denylist *Denylist) {
 	n.node.SetDenylistPending(func() bool { return denylist.unresolvedCount.Load() > 0 })
+	n.node.SetDenylistBounds(func() []takedown.Ranges { return denylist.getMerged().bounds })
 	n.node.SetDenylist(func() takedown.Ranges { return denylist.getMerged().content })
 }
 

@@ -127,13 +127,6 @@ func (l *lineLookup) repeatLookup(ctx context.Context, pool lookupPool, markAtte
 
 // denyContent denies the line's path of cid, each part as soon as its manifest arrives.
 func (l *lineLookup) denyContent(ctx context.Context, cid CID, markAttempted func(error)) {
-	// Holders withhold the root of a tree that is taken down, whose files are all blocked.
-	for l.isTakenDown(ctx, cid) {
-		markAttempted(nil)
-		if !rpc.Sleep(ctx, denylistRetryDelay) {
-			return
-		}
-	}
 	// Readers reach a directory's files although the page with its own entry is lost, so those wait for no Stat.
 	linePath := normalizeReference(l.reference).Path
 	if linePath != "" {
@@ -160,8 +153,23 @@ func (l *lineLookup) denyContent(ctx context.Context, cid CID, markAttempted fun
 	})
 }
 
+// rangeLookup is one call of denyRanges.
+type rangeLookup struct {
+	*lineLookup
+	cid      CID
+	hasBound bool
+}
+
 // denyRanges denies the ranges of the result of createLister, which is nil if there are none.
 func (l *lineLookup) denyRanges(ctx context.Context, cid CID, markAttempted func(error), createLister func() (*files.RangeLister, error)) {
+	r := &rangeLookup{lineLookup: l, cid: cid}
+	// Holders withhold the root of a tree that is taken down, whose files are all blocked.
+	for r.checkTakedown(ctx) {
+		markAttempted(nil)
+		if !rpc.Sleep(ctx, denylistRetryDelay) {
+			return
+		}
+	}
 	var lister *files.RangeLister
 	l.repeatLookup(ctx, l.firstPool, markAttempted, func(onProgress func()) (err error) {
 		if lister == nil {
@@ -174,15 +182,45 @@ func (l *lineLookup) denyRanges(ctx context.Context, cid CID, markAttempted func
 			})
 		}
 		if err != nil {
+			r.checkTakedown(ctx) // The takedown can have arrived after the first check.
 			return fmt.Errorf("path %q of %s: %w", l.reference.Path, cid, err)
 		}
 		return nil
 	})
+	if r.hasBound && ctx.Err() == nil {
+		l.setBound(l.line, r, nil)
+	}
 }
 
-func (l *lineLookup) isTakenDown(ctx context.Context, cid CID) bool {
-	blocked, _ := l.client.backend.GetBlocked(ctx) // In doubt, the lookup runs.
-	return slices.ContainsFunc(blocked, func(ranges takedown.Ranges) bool { return ranges.Overlaps(cid.Key, 0, MaxChunkSize) })
+// checkTakedown reports whether the root is taken down. The first time, it takes the line's ranges, or a bound of
+// them, from the takedown, so that a node signs no handoff of blocks that it withholds after an undo.
+func (r *rangeLookup) checkTakedown(ctx context.Context) (isTakenDown bool) {
+	blocked, _ := r.client.backend.GetBlocked(ctx) // In doubt, the lookup runs.
+	index := slices.IndexFunc(blocked, func(ranges takedown.Ranges) bool { return ranges.Overlaps(r.cid.Key, 0, MaxChunkSize) })
+	if index < 0 || r.hasBound {
+		return index >= 0
+	}
+	r.hasBound = true
+	ranges := r.findTreeRanges()
+	if len(ranges) == 0 {
+		ranges = blocked[index] // The takedown has another subject, such as a symbolic link to the root.
+	} else if normalizeReference(r.reference).Path == "" {
+		r.addRanges(r.line, ranges)
+	}
+	r.setBound(r.line, r, ranges)
+	return true
+}
+
+// findTreeRanges returns the bytes of the tree's files according to a takedown of the whole tree, or none.
+func (r *rangeLookup) findTreeRanges() takedown.Ranges {
+	local, isLocal := r.client.backend.(interface {
+		FindActiveTakedowns(takedown.Hash) takedown.Active
+	})
+	if !isLocal {
+		return nil
+	}
+	root := takedown.NewRange(r.cid.Key, 0, MaxChunkSize)
+	return slices.DeleteFunc(local.FindActiveTakedowns(newTakedownSubject(r.cid, "")).Ranges, func(next takedown.Range) bool { return next.Chunk == root.Chunk })
 }
 
 // denyEditions denies each edition of the line's name, until ctx ends.

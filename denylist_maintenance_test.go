@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
@@ -141,16 +140,55 @@ func TestSingleChunkThatItsHoldersDenyCanBeRepairedAndTakenDown(t *testing.T) {
 }
 
 func TestDenylistLineOfATakenDownTreePreventsHandoffs(t *testing.T) {
-	runEmulatedArchive(t, 5, map[string]int{"a": 2 << 20}, func(t *testing.T, a *emulatedArchive) {
-		peer := a.AddNode(nodetest.Options{})
+	for _, linePath := range []string{"", "/a"} {
+		t.Run("linePath="+linePath, func(t *testing.T) {
+			runEmulatedArchive(t, 5, map[string]int{"a": 2 << 20}, func(t *testing.T, a *emulatedArchive) {
+				peer := a.AddNode(nodetest.Options{})
+				a.takeDown("")
+				a.setDenylistLine(peer, linePath)
+				a.requireRefusedDrain()
+				a.setDenylistLine(a.Nodes[0], "")
+				must(0, a.Nodes[0].Drain(t.Context(), 0))
+			})
+		})
+	}
+}
+
+func TestDenylistLineOfAnotherPathPreventsHandoffsOnlyUntilTheUndo(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 2 << 20, "b": 2 << 20}, func(t *testing.T, a *emulatedArchive) {
+		peer, undo := a.AddNode(nodetest.Options{}), a.takeDown("")
+		a.setDenylistLine(peer, "/a")
+		a.setDenylistLine(a.Nodes[0], "/b")
+		a.requireRefusedDrain()
+		undo()
+		a.setDenylistLine(a.Nodes[0], "/a")
+		must(0, a.Nodes[0].Drain(t.Context(), 0))
+	})
+}
+
+func TestTakedownDuringADenylistLookupPreventsHandoffs(t *testing.T) {
+	runEmulatedArchive(t, 5, map[string]int{"a": 2 << 20}, func(_ *testing.T, a *emulatedArchive) {
+		peer, resolver := a.AddNode(nodetest.Options{}), a.AddClient(nodetest.Options{})
+		resolver.SetCutOff(true)
+		(&Node{node: peer.Node}).SetDenylist(a.openDenylist(newClient(a.Network, resolver.Node, 0), a.cid.String()))
 		a.takeDown("")
 		time.Sleep(time.Minute)
-		(&Node{node: peer.Node}).SetDenylist(a.openDenylist(a.addClient(), a.cid.String()))
-		time.Sleep(time.Minute)
-		var violation error
-		if a.Nodes[0].Drain(t.Context(), 0) == nil {
-			violation = errors.New("a node signed the handoff of a tree that it denies")
-		}
-		knownbug.ExpectFailure(t, "F355", violation)
+		resolver.SetCutOff(false)
+		time.Sleep(denylistResolutionTimeout)
+		a.requireRefusedDrain()
 	})
+}
+
+// setDenylistLine gives member a denylist with linePath of a.cid, and waits until no lookup is pending.
+func (a *emulatedArchive) setDenylistLine(member *nodetest.Member, linePath string) {
+	time.Sleep(time.Minute)
+	(&Node{node: member.Node}).SetDenylist(a.openDenylist(a.addClient(), a.cid.String()+linePath))
+	time.Sleep(time.Minute)
+}
+
+func (a *emulatedArchive) requireRefusedDrain() {
+	a.t.Helper()
+	if err := a.Nodes[0].Drain(a.t.Context(), 0); !errors.Is(err, ErrRefused) {
+		a.t.Fatalf("Drain returned %v, expected %v", err, ErrRefused)
+	}
 }

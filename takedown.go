@@ -103,11 +103,15 @@ func (c *Client) newUnblockedResolver() *files.Resolver {
 	}{c.backend, c.backend}, c.timeout)
 }
 
+func newTakedownSubject(cid CID, cleanPath string) takedown.Hash {
+	return takedown.NewSubject(cid.String() + "/" + cleanPath)
+}
+
 // PlanTakedown describes the takedown of a file, or of every file of a directory. It changes nothing.
 func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) (*TakedownPlan, error) {
 	plan := &TakedownPlan{CID: cid, Path: path.Clean("/" + contentPath)[1:], signatures: make(map[fileSignature]bool), affected: new(scopeSet)}
 	plan.PathBase64 = files.EncodeNonUTF8Name(plan.Path)
-	plan.subject = takedown.NewSubject(cid.String() + "/" + plan.Path)
+	plan.subject = newTakedownSubject(cid, plan.Path)
 	active, err := c.backend.PublishTakedowns(ctx, plan.subject, nil)
 	if err != nil {
 		return nil, err

@@ -86,6 +86,16 @@ func (n *Node) SetDenylist(getDenylist func() takedown.Ranges) { n.takedowns.Set
 // SetDenylistPending keeps the node from promising to serve a chunk while isPending, which must not block, returns true.
 func (n *Node) SetDenylistPending(isPending func() bool) { n.takedowns.SetDenylistPending(isPending) }
 
+// SetDenylistBounds keeps the node from promising to serve the result of getBounds, which must not block.
+func (n *Node) SetDenylistBounds(getBounds func() []takedown.Ranges) {
+	n.takedowns.SetDenylistBounds(getBounds)
+}
+
+// FindActiveTakedowns returns the takedowns of subject that the node knows, without a request.
+func (n *Node) FindActiveTakedowns(subject takedown.Hash) takedown.Active {
+	return n.takedowns.FindActive(subject)
+}
+
 // FetchAuthorization returns the verified authorization with which a holder stores a chunk.
 func (n *Node) FetchAuthorization(ctx context.Context, link manifest.Link) (identity.Authorization, error) {
 	return n.fetchAuthorization(ctx, link.CID.Key, link.Size)

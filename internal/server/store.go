@@ -77,7 +77,7 @@ func (s *Server) storeChunk(ctx context.Context, request *rpc.Request, message *
 		request.Reply(wire.NewBusy(time.Second))
 		return
 	}
-	if message.Serving != nil && !message.Serving.IsSatisfied(s.Takedowns.GetAllDenylistedBlocks(message.Key, max(size, request.BodySize))) {
+	if message.Serving != nil && !message.Serving.IsSatisfied(s.Takedowns.GetPossiblyDenylistedBlocks(message.Key, max(size, request.BodySize))) {
 		request.Reply(&wire.Reject{Reason: wire.ReasonBlocked})
 		return
 	}

@@ -72,6 +72,8 @@ type Service struct {
 	// getDenylist returns what the node's operator does not serve.
 	getDenylist       atomic.Pointer[func() Ranges]
 	isDenylistPending atomic.Pointer[func() bool]
+	// getDenylistBounds returns supersets of the denylist lines that a takedown keeps from being looked up.
+	getDenylistBounds atomic.Pointer[func() []Ranges]
 
 	startTime time.Time
 	// contactTime is when the node was first seen to have a session, or nil.
