@@ -93,6 +93,18 @@ func requireFsspec(t *testing.T) {
 	}
 }
 
+func TestFsspecFindsNamesThatStartWithHTTP(t *testing.T) {
+	requireFsspec(t)
+	const script = `
+import fsspec, sys
+fs = fsspec.filesystem("http")
+print(*sorted(fs.cat(path).decode() for path in fs.find(sys.argv[1])))`
+	url := serveTree(t, map[string]string{"other": "0", "httpd.conf": "1", "http/https": "2"}).getPathURL()
+	if output := runProgram(t, python, "-c", script, url); output != "0 1 2\n" {
+		t.Errorf("found %q", output)
+	}
+}
+
 func TestFsspecFindsExactlyTheFiles(t *testing.T) {
 	requireFsspec(t)
 	const script = `

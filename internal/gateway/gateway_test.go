@@ -158,6 +158,21 @@ func TestContentTypesAgreeAndActiveContentIsSandboxed(t *testing.T) {
 	}
 }
 
+func TestDirectoryRedirectRepeatsEscapedSegments(t *testing.T) {
+	store := new(filestest.Store)
+	root, handler := putTree(t, store, map[string]string{"a/b c/d/e%3A/f/file": "content"}), New(Config{Resolver: files.NewResolver(store, 0)})
+	for directory, expected := range map[string]string{
+		"/a":                  "./a/",
+		"/a/b%20c":            "./b%20c/",
+		"/a/b%20c/d":          "./../b%20c/d/",
+		"/a/b%20c/d/e%253A/f": "./../../../b%20c/d/e%253A/f/",
+	} {
+		if location := sendRequest(handler, http.MethodGet, root+directory).Header().Get("Location"); location != expected {
+			t.Errorf("%s: redirect to %q, expected %q", directory, location, expected)
+		}
+	}
+}
+
 func TestEveryLinkInAListingLeadsToItsFile(t *testing.T) {
 	store, contents := new(filestest.Store), map[string]string{}
 	for _, name := range []string{"<b>", "javascript:x", "a b?c#d%2F", `"&'`, "ü", `a\b`} {

@@ -149,9 +149,18 @@ func (row listingRow) write(output io.Writer, linkPrefixes []string) error {
 	return nil
 }
 
+// formatEntryURL returns a relative URL without a prefix or a need for entities, because programs such as fsspec take the
+// attribute's text as it is. fsspec also takes any text that starts with "http" for an absolute URL.
+func formatEntryURL(name string) string {
+	escaped := strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
+	if strings.HasPrefix(escaped, "http") {
+		return "%68" + escaped[1:]
+	}
+	return escaped
+}
+
 func (g *gateway) buildRow(ctx context.Context, root manifest.CID, item files.Item, directoryQuery string, followedLinks []string) (listingRow, error) {
-	// Programs such as fsspec take the attribute's text as it is, so it has no prefix and needs no entity.
-	entry := link{Name: formatName(item.Name), URL: strings.ReplaceAll(url.QueryEscape(item.Name), "+", "%20")}
+	entry := link{Name: formatName(item.Name), URL: formatEntryURL(item.Name)}
 	var detail string
 	if item.Type == manifest.EntrySymlink {
 		detail = "→ " + formatName(item.Target)

@@ -1,0 +1,8 @@
+# F364: fsspec omitted subdirectories below an escaped name
+
+- **Found by** an independent tester (a model), on clients and connectors.
+- **Symptom.** With yarl 1.25, `find` exited 0 without the subdirectories of `time=10%3A00`, and failed below a name with a space.
+- **Cause.** fsspec requests a directory without its final slash. The redirect was relative to the parent, and that yarl unescapes the segments that it takes from the base URL.
+- **Fix.** The redirect stays relative, but repeats every segment from the first escaped one on.
+- **Cost.** A proxy that publishes only a subtree below an escaped name, under another path, must rewrite that redirect.
+- **Tests.** `TestDirectoryRedirectRepeatsEscapedSegments`. Debian's yarl, which `clienttest` uses, does not have the defect.
