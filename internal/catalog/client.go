@@ -39,7 +39,7 @@ type Write struct {
 type Client struct {
 	Backend Backend
 	Network identity.NetworkID
-	// Timeout limits a resolution, and the time without progress of each page of a listing.
+	// Timeout limits a resolution, and the time without progress of each page of a listing or of a name's history.
 	// Zero selects download.DefaultTimeout.
 	Timeout time.Duration
 	// seeksEqualEditions is set within Resolve. A writer needs only the number of the last edition.
@@ -50,28 +50,42 @@ func newTimeoutError(timeout time.Duration) error {
 	return fmt.Errorf("%w: the catalog's nodes did not answer within %v", download.ErrTimeout, timeout)
 }
 
-// fetchPage retries a page until c.Timeout passes without progress. Attempts that fail
-// can report progress too, so none starts later than c.Timeout after the first failure.
+// fetchPage retries a page until c.Timeout passes without progress. The history of a name can have any length, so its
+// progress also restarts the timeout of ctx. An exhaustive request only follows a failed attempt, and does not.
 func (c Client) fetchPage(ctx context.Context, request PageRequest) (Page, error) {
-	timeout := cmp.Or(c.Timeout, download.DefaultTimeout)
+	return retryUntilIdleTimeout(ctx, c.Timeout, func(pageCtx context.Context) (Page, error) {
+		if !request.IsResolution || request.IsLatestOnly || request.IsExhaustive {
+			return c.Backend.FetchCatalogPage(pageCtx, request)
+		}
+		return c.Backend.FetchCatalogPage(rpc.WithProgressHandler(pageCtx, func() {
+			rpc.ReportProgress(pageCtx)
+			rpc.ReportProgress(ctx)
+		}), request)
+	})
+}
+
+// retryUntilIdleTimeout is retryUntilTimeout, except that rpc.ReportProgress restarts timeout. Attempts that fail
+// can report progress too, so none starts later than timeout after the first failure.
+func retryUntilIdleTimeout[Result any](ctx context.Context, timeout time.Duration, attempt func(context.Context) (Result, error)) (Result, error) {
+	timeout = cmp.Or(timeout, download.DefaultTimeout)
 	idleCtx, cancel := rpc.WithIdleTimeout(ctx, timeout)
 	defer cancel()
 	lastErr := newTimeoutError(timeout)
-	attempt := func(context.Context) (Page, error) {
-		page, err := c.Backend.FetchCatalogPage(idleCtx, request)
+	runAttempt := func(context.Context) (Result, error) {
+		result, err := attempt(idleCtx)
 		if errors.Is(err, download.ErrTimeout) {
 			lastErr = err
 		}
-		return page, err
+		return result, err
 	}
-	page, err := attempt(idleCtx)
+	result, err := runAttempt(idleCtx)
 	if errors.Is(err, download.ErrTimeout) && rpc.Sleep(idleCtx, minRetryDelay) {
-		page, err = retryUntilTimeout(idleCtx, timeout, attempt)
+		result, err = retryUntilTimeout(idleCtx, timeout, runAttempt)
 	}
 	if err != nil && idleCtx.Err() != nil {
-		return page, cmp.Or(context.Cause(ctx), lastErr)
+		return result, cmp.Or(context.Cause(ctx), lastErr)
 	}
-	return page, err
+	return result, err
 }
 
 // retryUntilTimeout repeats attempt while its error wraps download.ErrTimeout.

@@ -39,6 +39,8 @@ type numbering struct {
 	head
 	// lastMarked has edition marks. lastUsed is the highest number that an entry may have.
 	lastMarked, lastUsed uint64
+	// lastAccepted is the result of findLastAcceptedEdition.
+	lastAccepted uint64
 }
 
 // publishEntry repeats writeLatestEdition after a conflict. The backoff is random, because all claims of an edition can fail.
@@ -122,21 +124,57 @@ func (c Client) confirmLatestEntry(ctx context.Context, current Entry) bool {
 }
 
 // listSupersessions returns the marks that put the chunks of n behind an entry with the given edition.
+// It omits the editions below n.lastAccepted, as does a publication that reads only the highest entry.
 func (n numbering) listSupersessions(edition uint64) (marks []chunk.Key) {
 	for _, key := range n.undelivered {
 		marks = n.name.getSupersessionMarks(key).appendTo(marks)
 	}
 	for _, stored := range n.chunks {
-		if stored.Entry.Edition < edition || stored.Entry.IsRevoked {
+		if stored.Entry.Edition >= n.lastAccepted && (stored.Entry.Edition < edition || stored.Entry.IsRevoked) {
 			marks = n.name.getSupersessionMarks(stored.Key).appendTo(marks)
 		}
 	}
 	return marks
 }
 
+// findLastAcceptedEdition returns the last edition up to known.current with an accepted entry that is not void, or 0.
+func (c Client) findLastAcceptedEdition(ctx context.Context, known head) (uint64, error) {
+	if known.isAccepted {
+		return known.current.Edition, nil
+	}
+	for _, entry := range known.listEntriesDescending() {
+		if entry.Edition >= known.current.Edition || entry.IsVoid {
+			continue
+		}
+		if isAccepted, err := c.findAcceptance(ctx, entry); isAccepted || err != nil {
+			return entry.Edition, err
+		}
+	}
+	return 0, nil
+}
+
+// listEntriesDescending returns the entries of h.chunks that have the encoding of h.name, from the highest to the lowest.
+func (h head) listEntriesDescending() (entries []Entry) {
+	for _, stored := range h.chunks {
+		if stored.Entry.getAddress() == h.name.getAddress() {
+			entries = append(entries, stored.Entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return compareEditions(b, a) })
+	return entries
+}
+
+func (c Client) findAcceptance(ctx context.Context, entry Entry) (bool, error) {
+	return retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (bool, error) { return c.findMarks(ctx, entry.getAcceptanceMarks()) })
+}
+
 // findNumbering reads the marks only once the content is saved, so that the upload that ends last is the latest.
 func (w entryWriter) findNumbering(ctx context.Context, name Entry) (numbering, error) {
-	known, err := retryUntilTimeout(ctx, w.Timeout, func(ctx context.Context) (head, error) { return w.findHead(ctx, name, false) })
+	known, err := retryUntilIdleTimeout(ctx, w.Timeout, func(ctx context.Context) (head, error) { return w.findHead(ctx, name, false) })
+	var lastAccepted uint64
+	if err == nil {
+		lastAccepted, err = w.findLastAcceptedEdition(ctx, known)
+	}
 	if err == nil {
 		err = w.waitUntilSaved()
 	}
@@ -154,7 +192,7 @@ func (w entryWriter) findNumbering(ctx context.Context, name Entry) (numbering, 
 		}
 		lastReserved, err := w.findLastMarkedEdition(ctx, name.getReservationMarks, max(lastMarked, known.lastEdition))
 		// The voters may have lost the marks of the undelivered entries.
-		return numbering{head: known, lastMarked: lastMarked, lastUsed: max(lastReserved, known.lastEdition+uint64(len(known.undelivered)))}, err
+		return numbering{head: known, lastAccepted: lastAccepted, lastMarked: lastMarked, lastUsed: max(lastReserved, known.lastEdition+uint64(len(known.undelivered)))}, err
 	})
 }
 
@@ -167,12 +205,11 @@ func (c Client) listUnconfirmedEditionMarks(ctx context.Context, n numbering) (m
 	if n.isAccepted {
 		lastAccepted = n.lastEdition
 	}
-	for _, stored := range slices.SortedFunc(slices.Values(n.chunks), func(a, b EntryChunk) int { return compareEditions(b.Entry, a.Entry) }) {
-		entry := stored.Entry
-		if entry.Edition <= lastAccepted || entry.Edition > n.lastMarked || entry.getAddress() != n.name.getAddress() {
+	for _, entry := range n.listEntriesDescending() {
+		if entry.Edition <= lastAccepted || entry.Edition > n.lastMarked {
 			continue
 		}
-		isAccepted, err := retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (bool, error) { return c.findMarks(ctx, entry.getAcceptanceMarks()) })
+		isAccepted, err := c.findAcceptance(ctx, entry)
 		if err != nil {
 			return nil, err
 		}

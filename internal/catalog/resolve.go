@@ -60,7 +60,7 @@ func (c Client) resolveEncodings(ctx context.Context, publisher, name string) (E
 	isExhaustive := false
 	// denied has the name and number of an edition whose marks the voters denied during this call, or edition 0.
 	var denied Entry
-	return retryUntilTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) {
+	return retryUntilIdleTimeout(ctx, c.Timeout, func(ctx context.Context) (Entry, error) {
 		heads, err := mapConcurrently(ctx, encodings, func(ctx context.Context, name Entry) (head, error) {
 			return c.findHead(ctx, name, isExhaustive)
 		})
@@ -247,7 +247,32 @@ func (c Client) listEditions(ctx context.Context, name Entry, isLatestOnly, isEx
 	return merged, err
 }
 
+// findAttempt reports whether entry, which one of chunks stores, is of a writer that reserved its edition.
+func (c Client) findAttempt(ctx context.Context, entry Entry, chunks []EntryChunk) (bool, error) {
+	index := slices.IndexFunc(chunks, func(stored EntryChunk) bool { return stored.Entry == entry })
+	if index < 0 {
+		return false, nil
+	}
+	return c.findMarks(ctx, entry.getAttemptMarks(chunks[index].Key))
+}
+
+// findPossibleSibling returns false only if highest has a reservation, and no entry of its edition is acknowledged.
+// No other entry of the history then takes precedence.
+func (c Client) findPossibleSibling(ctx context.Context, highest Entry, chunks []EntryChunk) (bool, error) {
+	if isAttempted, err := c.findAttempt(ctx, highest, chunks); !isAttempted || err != nil {
+		return true, err
+	}
+	return c.findPossibleAcknowledgement(ctx, highest, highest.Edition)
+}
+
+// findPossibleAcknowledgement returns false only if no entry of name with the given edition or a later one is acknowledged.
+func (c Client) findPossibleAcknowledgement(ctx context.Context, name Entry, edition uint64) (bool, error) {
+	isMarked, err := mapConcurrently(ctx, []MarkPair{name.getEditionMarks(edition), voter.GetLossMarks(name.getAddress())}, c.findMarks)
+	return slices.Contains(isMarked, true), err
+}
+
 // findHead reads the whole history only if the highest entry has a revoked key or no acceptance marks.
+// A resolution also omits it after an interrupted publication of this release.
 func (c Client) findHead(ctx context.Context, name Entry, isExhaustive bool) (known head, err error) {
 	page, err := c.listEditions(ctx, name, true, isExhaustive)
 	if err == nil && len(page.Entries) > 0 {
@@ -256,7 +281,11 @@ func (c Client) findHead(ctx context.Context, name Entry, isExhaustive bool) (kn
 		if !known.current.IsRevoked {
 			known.isAccepted, err = c.findMarks(ctx, known.current.getAcceptanceMarks())
 		}
-		if err == nil && !known.isAccepted {
+		needsHistory := !known.isAccepted
+		if err == nil && needsHistory && c.seeksEqualEditions && !known.current.IsRevoked {
+			needsHistory, err = c.findPossibleSibling(ctx, known.current, page.Chunks)
+		}
+		if err == nil && needsHistory {
 			if page, err = c.listEditions(ctx, name, false, isExhaustive); err == nil {
 				known, err = c.findHeadInHistory(ctx, removeEditionJumps(page.Entries), isExhaustive && len(page.Unavailable) == 0)
 			}
