@@ -115,8 +115,29 @@ func (a *Attacher) hasDistantRelay(neighbors []identity.NodeID) bool {
 func (a *Attacher) attach(ctx context.Context, candidates []wire.Contact) []wire.Contact {
 	roundCtx, cancel := context.WithTimeout(ctx, keepaliveInterval)
 	defer cancel()
-	options := rpc.HedgeOptions{Count: RelayCount, Delay: a.Endpoint.GetHedgeDelay(candidates, minAttachHedgeDelay), Workers: &a.calls}
-	return rpc.Hedge(roundCtx, candidates, options, func(candidate wire.Contact) (wire.Contact, error) {
-		return candidate, a.Endpoint.Call(ctx, candidate, &wire.Attach{}, &wire.Accept{})
+	attachToFirst := func(count int, candidates []wire.Contact) []wire.Contact {
+		options := rpc.HedgeOptions{Count: count, Delay: a.Endpoint.GetHedgeDelay(candidates, minAttachHedgeDelay), Workers: &a.calls}
+		return rpc.Hedge(roundCtx, candidates, options, func(candidate wire.Contact) (wire.Contact, error) {
+			return candidate, a.Endpoint.Call(ctx, candidate, &wire.Attach{}, &wire.Accept{})
+		})
+	}
+	relays := attachToFirst(RelayCount, candidates)
+	if len(relays) < RelayCount {
+		return relays
+	}
+	// A single-stack caller needs a relay in its own family. That one is not returned, because it may be distant.
+	for _, family := range []identity.Families{identity.FamilyIPv4, identity.FamilyIPv6} {
+		if len(a.selectByFamily(relays, family)) == 0 {
+			attachToFirst(1, a.selectByFamily(candidates, family))
+		}
+	}
+	return relays
+}
+
+// selectByFamily returns the contacts that have an address in family.
+func (a *Attacher) selectByFamily(contacts []wire.Contact, family identity.Families) []wire.Contact {
+	return slices.DeleteFunc(slices.Clone(contacts), func(contact wire.Contact) bool {
+		address, _ := a.Endpoint.Table.FindAddress(contact.ID, family)
+		return !address.IsValid()
 	})
 }

@@ -237,3 +237,29 @@ func TestOldMappingsDoNotMakeANodeReachable(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeAlsoAttachesToTheClosestRelayOfAnotherFamily(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := netem.NewTestNetwork(t)
+		node := startEmulatedNode(t, links, netem.NATStrict)
+		var relays []*testNode
+		var candidates []wire.Contact
+		for index := range RelayCount + 3 {
+			relay := startEmulatedNode(t, links, netem.NATNone)
+			record, signed := relay.Self.GetRecord()
+			record.Address = relay.contact.Address
+			if index > RelayCount {
+				record.Alternate = netip.MustParseAddrPort("[2001:db8::1]:4747")
+			}
+			node.Table.ReportAlive(record, signed, time.Millisecond)
+			relays, candidates = append(relays, relay), append(candidates, relay.contact)
+		}
+		(&Attacher{Endpoint: node.Endpoint}).attach(t.Context(), candidates)
+		for index, relay := range relays {
+			expected := index < RelayCount || index == RelayCount+1
+			if _, isAttached := relay.relay.FindAttached(node.Self.ID); isAttached != expected {
+				t.Errorf("attached to candidate %d: %t, expected %t", index, isAttached, expected)
+			}
+		}
+	})
+}
