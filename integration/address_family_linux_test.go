@@ -20,18 +20,34 @@ func (m *machine) readAbsentKey() error {
 	return nil
 }
 
+// readAbsentKeyBesideIPv6OnlyNodes adds 5 IPv6-only nodes, and returns the result of an IPv4-only reader.
+// It then kills a founder, and requires an upload to succeed.
+func (n *network) readAbsentKeyBesideIPv6OnlyNodes() error {
+	for range lumen.ReplicaCount {
+		n.joinNode(n.addHost(ipv6Only))
+	}
+	time.Sleep(20 * time.Second) // The leaders recruit meanwhile.
+	err := n.addMachine(n.addHost(ipv4Only)).readAbsentKey()
+	n.nodes[0].stopNode(os.Kill)
+	n.addMachine(n.addHost(dualStack)).putFile(100)
+	return err
+}
+
 func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyNodes(t *testing.T) {
 	n := createNetwork(t)
 	n.startFounders(2*lumen.ReplicaCount-1, dualStack, getIPv4)
 	bootstrapPeer := n.joinNode(n.addHost(dualStack))
 	bootstrapPeer.listAt(bootstrapPeer.ipv6)
-	for range lumen.ReplicaCount {
-		n.joinNode(n.addHost(ipv6Only))
-	}
-	time.Sleep(20 * time.Second) // The leaders recruit meanwhile.
-	if err := n.addMachine(n.addHost(ipv4Only)).readAbsentKey(); err != nil {
+	if err := n.readAbsentKeyBesideIPv6OnlyNodes(); err != nil {
 		t.Error(err)
 	}
+}
+
+// With 4 remaining founders, the upload needs an IPv6-only voter.
+func TestIPv4ReaderGetsNotFoundAfterIPv6OnlyNodesJoinFiveFounders(t *testing.T) {
+	n := createNetwork(t)
+	n.startFounders(lumen.ReplicaCount, dualStack, func(index int, h *host) string { return []string{h.ipv4, h.ipv6}[index%2] })
+	knownbug.ExpectFailure(t, "F274", n.readAbsentKeyBesideIPv6OnlyNodes())
 }
 
 func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyVoters(t *testing.T) {
@@ -50,9 +66,9 @@ func TestIPv6ReaderGetsNotFoundBesideIPv4OnlyVoters(t *testing.T) {
 	knownbug.ExpectFailure(t, "F275", n.addMachine(n.addHost(ipv6Only)).readAbsentKey())
 }
 
-// saveBehindRelay returns a file whose records only IPv4-only nodes have. The one dual-stack node has a replica,
-// without which an IPv6-only checker could not read it.
-func (n *network) saveBehindRelay() savedFile {
+// saveBehindRelay calls onSave with fileCount files whose records only IPv4-only nodes have. The one dual-stack node has
+// a replica of each, without which an IPv6-only checker could not read it.
+func (n *network) saveBehindRelay(fileCount int, onSave func(savedFile)) {
 	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
 	relay := n.addMachine(n.addHost(dualStack))
 	relay.listAt(relay.ipv6)
@@ -60,24 +76,26 @@ func (n *network) saveBehindRelay() savedFile {
 	relay.waitUntil(time.Minute, "the node is ready", func(status lumen.Status) bool { return status.IsReadyAmong(lumen.ReplicaCount + 1) })
 	writer := n.addMachine(n.addHost(ipv4Only))
 	writer.putFile(100) // This fills the relay's table.
-	for {
+	for savedCount := 0; savedCount < fileCount; {
 		const size = 100_000
 		usedBytes := relay.getStatus().UsedBytes
 		if file := writer.putFile(size); relay.getStatus().UsedBytes >= usedBytes+size {
-			return file
+			onSave(file)
+			savedCount++
 		}
 	}
 }
 
 func TestIPv6CheckReadsTheTablesOfIPv4OnlyNodes(t *testing.T) {
 	n := createNetwork(t)
-	file := n.saveBehindRelay()
-	n.addMachine(n.addHost(ipv6Only)).runLumen("check", file.cid)
+	checker := n.addMachine(n.addHost(ipv6Only))
+	n.saveBehindRelay(5, func(file savedFile) { checker.runLumen("check", file.cid) })
 }
 
 func TestUnreadRelayedTablesAreNotEmpty(t *testing.T) {
 	n := createNetwork(t)
-	file := n.saveBehindRelay()
+	var file savedFile
+	n.saveBehindRelay(1, func(saved savedFile) { file = saved })
 	for _, founder := range n.nodes[:lumen.ReplicaCount] {
 		founder.stopNode(os.Kill)
 	}

@@ -162,6 +162,8 @@ func TestCombiningDotKeepsTheAddressOfTheSecondRelease(t *testing.T) {
 			}
 		}
 		requireUpperCase(catalog.Entry{}, download.ErrNotFound)
+		_, err := client.Resolve(t.Context(), "test", "İzmir") // The second release resolves it to dotted.
+		knownbug.ExpectFailure(t, "F185", err)
 		requireUpperCase(a.publish(client, "izmir", 3), nil)
 		a.requireCurrent(dotted)
 		a.requireListing(wire.CatalogFilter{Name: name, Search: dotted.CID.String()}, dotted)

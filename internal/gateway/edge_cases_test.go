@@ -67,9 +67,17 @@ func TestListingWithALinkIntoALostManifest(t *testing.T) {
 		}
 		handler, target := New(Config{Resolver: files.NewResolver(store, 0)}), "/lumen/"+result.CID.String()+"/a/"
 		for _, accept := range []string{"text/html", "*/*"} {
-			if status := sendRequest(handler, http.MethodGet, target, "Accept", accept).Code; status != http.StatusGatewayTimeout {
-				t.Errorf("%v: status %d for %s, expected 504", fetchErr, status, accept)
+			response := sendRequest(handler, http.MethodGet, target, "Accept", accept)
+			if cacheControl := response.Header().Get("Cache-Control"); response.Code != http.StatusGatewayTimeout || cacheControl != "no-store" {
+				t.Errorf("%v: status %d and Cache-Control %q for %s, expected 504 and no-store", fetchErr, response.Code, cacheControl, accept)
 			}
+		}
+		if status := sendRequest(handler, http.MethodGet, target).Code; status != http.StatusGatewayTimeout {
+			t.Errorf("%v: status %d without Accept, expected 504", fetchErr, status)
+		}
+		response := sendRequest(handler, http.MethodGet, target, "Accept", "application/json")
+		if body := response.Body.String(); response.Code != http.StatusOK || !strings.Contains(body, `"name":"first"`) || !strings.Contains(body, `"name":"second"`) {
+			t.Errorf("%v: status %d and body %q for JSON, expected 200 with both links", fetchErr, response.Code, body)
 		}
 	}
 }

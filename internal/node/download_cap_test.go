@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -17,9 +18,15 @@ import (
 
 const testDownloadCap = 20_000
 
-// requireWithinCap checks the bytes that each member receives during run.
 func requireWithinCap(t *testing.T, run func(), members ...*nodetest.Member) {
 	t.Helper()
+	if err := checkWithinCap(run, members...); err != nil {
+		t.Error(err)
+	}
+}
+
+// checkWithinCap returns an error for each member that receives more than testDownloadCap allows during run.
+func checkWithinCap(run func(), members ...*nodetest.Member) (err error) {
 	const burstBytes = 100_000
 	startTime, startBytes := time.Now(), make([]int64, len(members))
 	for index, member := range members {
@@ -29,9 +36,10 @@ func requireWithinCap(t *testing.T, run func(), members ...*nodetest.Member) {
 	for index, member := range members {
 		receivedBytes, duration := member.GetStatus().Transport.ReceivedBytes-startBytes[index], time.Since(startTime)
 		if float64(receivedBytes) > 1.1*testDownloadCap*duration.Seconds()+burstBytes {
-			t.Errorf("received %d bytes in %v with a cap of %d bytes per second", receivedBytes, duration, testDownloadCap)
+			err = errors.Join(err, fmt.Errorf("received %d bytes in %v with a cap of %d bytes per second", receivedBytes, duration, testDownloadCap))
 		}
 	}
+	return err
 }
 
 func TestDownloadCapCoversEveryRequest(t *testing.T) {
@@ -120,15 +128,10 @@ func TestSmallUploadsStayWithinTheHoldersDownloadCap(t *testing.T) {
 			return nodetest.Options{Config: node.Config{DownloadRate: testDownloadCap}}
 		})
 		writer := cluster.AddClient(nodetest.Options{})
-		const chunkCount, chunkSize = 20, 16_000
-		startTime := time.Now()
-		for range chunkCount {
-			cluster.Save(writer, cluster.MakeData(chunkSize))
-		}
-		var err error
-		if rate := chunkCount * chunkSize / time.Since(startTime).Seconds(); rate > 1.25*testDownloadCap {
-			err = fmt.Errorf("each holder stored %.0f bytes per second with a cap of %d", rate, testDownloadCap)
-		}
-		knownbug.ExpectFailure(t, "F306", err)
+		knownbug.ExpectFailure(t, "F306", checkWithinCap(func() {
+			for range 20 {
+				cluster.Save(writer, cluster.MakeData(16_000))
+			}
+		}, cluster.Nodes...))
 	})
 }

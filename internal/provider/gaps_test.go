@@ -24,6 +24,13 @@ func TestMadeUpRecordsCauseNoGap(t *testing.T) {
 	for index, group := range []Group{makeGroup(0, 10, 32), makeGroup(1, 10, 32)} {
 		assertFull(t, table.Add(group))
 		assertGap(t, table, index, false)
+		assertFull(t, table.Add(removeAuthorization(group)))
+		assertGap(t, table, index, false)
+	}
+	// These receipts cannot be distinguished from those of the first release, so only their own key is in a gap.
+	assertFull(t, table.Add(removeAuthorization(makeGroup(2, 10, 11))))
+	for index := range 100 {
+		assertGap(t, table, index, index == 2)
 	}
 }
 

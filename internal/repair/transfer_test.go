@@ -275,7 +275,10 @@ func TestTransferCoversTheBlocksAroundATakedown(t *testing.T) {
 		"corrupt within": {corruptOffset: firstWithheld * chunk.BlockSize, expected: repair.Unverified},
 		"corrupt before": {corruptOffset: firstWithheld*chunk.BlockSize - 1, expected: repair.Missing},
 		"corrupt after":  {corruptOffset: endWithheld * chunk.BlockSize, expected: repair.Missing},
-		"late answer":    {queryDelay: 3 * time.Second, isOverloaded: true, expected: repair.Unverified},
+		// A late answer proves no read, so only a receipt covers the withheld blocks.
+		"late answer":                 {queryDelay: 3 * time.Second, expected: repair.Verified},
+		"late answer, overloaded":     {queryDelay: 3 * time.Second, isOverloaded: true, expected: repair.Unverified},
+		"late answer, corrupt within": {queryDelay: 3 * time.Second, corruptOffset: firstWithheld * chunk.BlockSize, expected: repair.Unverified},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 6, 0, repair.Config{}, func(n *network) {
