@@ -134,7 +134,7 @@ func getClass(body []byte) transport.Class {
 }
 
 func (s *Service) buildPageBody(ctx context.Context, candidates []candidate, query wire.CatalogQuery) (body wire.CatalogPageBody) {
-	statements, undelivered := s.loadCandidates(ctx, candidates, loadTimeout)
+	statements, undelivered := s.loadCandidates(ctx, s.removeTakenDown(candidates, query.CatalogFilter), loadTimeout)
 	if query.IsLatestOnly {
 		for _, c := range candidates {
 			s.cache.findLoad(c.CatalogChunk, editionTTL)
@@ -224,6 +224,15 @@ func (s *Service) findCandidates(group provider.Group, filter wire.CatalogFilter
 		}
 	}
 	return candidates
+}
+
+// removeTakenDown removes the candidates that no holder serves by design, such as files with the size of an entry.
+// The query of one name keeps them, so that the takedown of an entry cannot make an older edition the latest.
+func (s *Service) removeTakenDown(candidates []candidate, filter wire.CatalogFilter) []candidate {
+	if s.IsTakenDown == nil || filter.Publisher != "" && filter.Name != "" {
+		return candidates
+	}
+	return slices.DeleteFunc(candidates, func(c candidate) bool { return s.IsTakenDown(c.Key, 0, c.Size) })
 }
 
 // loadCandidates waits for each fetch until maxAge after its start. Authorized candidates get the first fetches.

@@ -75,7 +75,7 @@ func (p *pageSearch) listUndelivered(covered keyspace.Set, delivered []*statemen
 func (p *pageSearch) mergeAnswers(ctx context.Context, page *Page) {
 	covered := keyspace.Set{{First: p.First, Last: page.Last}}
 	statements := p.decodeStatements()
-	undelivered := p.listUndelivered(covered, statements)
+	undelivered := p.removeTakenDown(p.listUndelivered(covered, statements), p.CatalogFilter)
 	// The marks tell a resolver whether it needs an entry that the tables could not fetch.
 	if !p.IsLatestOnly || p.IsExhaustive {
 		var fetched []*statement

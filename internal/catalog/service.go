@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -26,6 +27,8 @@ type Config struct {
 	StartFetch func(context.Context, download.Request) <-chan download.Result
 	// MergeRevocations adds a peer's revocations to Authorizer, and reports whether the peer answered.
 	MergeRevocations func(context.Context, wire.Contact) bool
+	// IsTakenDown, if set, reports whether a takedown withholds a block in [start, end) of a chunk.
+	IsTakenDown func(key chunk.Key, start, end int) bool
 	// A client leaves the other fields nil.
 	Store             *store.Store
 	Table             *provider.Table

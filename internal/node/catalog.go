@@ -31,6 +31,7 @@ func (n *Node) createCatalog() {
 	config := catalog.Config{
 		Network: n.config.Network, Endpoint: n.endpoint, Finder: n.finder, Voters: n.voters, Authorizer: n.authorizer,
 		StartFetch: n.StartFetch, MergeRevocations: n.mergePeerRevocations,
+		IsTakenDown: func(key chunk.Key, start, end int) bool { return n.takedowns.IsBlockTakenDown(key, start, end) },
 	}
 	if n.store != nil {
 		config.Store = n.store
