@@ -200,11 +200,11 @@ func (c *Client) TakeDown(ctx context.Context, plan *TakedownPlan, moderator *Pu
 	waitForParity := c.startParityReplacement(ctx, plan, moderator)
 	if err := c.publishStatement(ctx, plan, takedown.Statement{Ranges: plan.ranges}, moderator); err != nil {
 		cancel()
-		_ = waitForParity() // Without the takedown, the old parity suffices.
+		_, _ = waitForParity() // Without the takedown, the old parity suffices.
 		return err
 	}
 	plan.ParityError = ""
-	if err := errors.Join(waitForParity(), c.replaceParityOfNewEntries(ctx, plan, moderator)); err != nil {
+	if err := errors.Join(c.finishParityReplacement(ctx, plan, moderator, waitForParity), c.replaceParityOfNewEntries(ctx, plan, moderator)); err != nil {
 		plan.ParityError = err.Error()
 	}
 	return nil

@@ -30,10 +30,11 @@ func (s *scopeSet) addScope(part files.FileRange) {
 
 // startParityReplacement gives new parity to the files that share a parity group with the bytes of plan.
 // It returns when that is done, or after parityLeadTime if the rest does not need those bytes.
-func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan, moderator *Publisher) (waitForResult func() error) {
+// The result has the bytes that the new groups omit.
+func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan, moderator *Publisher) (waitForResult func() (takedown.Ranges, error)) {
 	blocked, err := c.backend.GetBlocked(ctx)
 	if err != nil {
-		return func() error { return err }
+		return func() (takedown.Ranges, error) { return nil, err }
 	}
 	blocked = append(slices.Clip(blocked), plan.ranges)
 	running, markDone := context.WithCancel(ctx)
@@ -53,10 +54,29 @@ func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan,
 			}
 		}
 	}
-	return func() error {
+	return func() (takedown.Ranges, error) {
 		<-done
-		return err
+		return takedown.NewRanges(slices.Concat(blocked...)), err
 	}
+}
+
+// finishParityReplacement repeats the replacement if it has missed a takedown or an undo. It must follow the
+// publication of plan's statement, so that of several concurrent commands, the last to refresh has every statement.
+func (c *Client) finishParityReplacement(ctx context.Context, plan *TakedownPlan, moderator *Publisher, waitForResult func() (takedown.Ranges, error)) error {
+	omitted, replacementErr := waitForResult()
+	blocked, err := c.refreshBlocked(ctx)
+	if err != nil || slices.Equal(omitted, takedown.NewRanges(slices.Concat(blocked...))) {
+		return errors.Join(replacementErr, err)
+	}
+	return c.replaceParity(ctx, plan, blocked, moderator)
+}
+
+// refreshBlocked is GetBlocked with the statements that peers have now, which a remoteBlocklist can lack too.
+func (c *Client) refreshBlocked(ctx context.Context) ([]takedown.Ranges, error) {
+	if err := c.backend.RefreshTakedowns(ctx); err != nil {
+		return nil, fmt.Errorf("check the parity for new takedowns: %w", err)
+	}
+	return c.backend.GetBlocked(ctx)
 }
 
 // replaceParityOfNewEntries covers the entries that were published after the preview. It must follow the
@@ -65,7 +85,8 @@ func (c *Client) replaceParityOfNewEntries(ctx context.Context, plan *TakedownPl
 	if plan.comparedCIDs == nil || plan.isComparisonIncomplete { // The latter asks for a repair of every entry already.
 		return nil
 	}
-	return c.startParityReplacement(ctx, c.findAffectedScopes(ctx, *plan, plan.comparedCIDs), moderator)()
+	_, err := c.startParityReplacement(ctx, c.findAffectedScopes(ctx, *plan, plan.comparedCIDs), moderator)()
+	return err
 }
 
 // findAffectedScopes returns a copy of plan with the affected scopes of the entries that are not in skippedCIDs.
@@ -81,10 +102,7 @@ func (c *Client) findAffectedScopes(ctx context.Context, plan TakedownPlan, skip
 
 // replaceParityAfterUndo covers the bytes of plan, which the groups of any takedown in the meantime have omitted.
 func (c *Client) replaceParityAfterUndo(ctx context.Context, plan TakedownPlan, moderator *Publisher) error {
-	if err := c.backend.RefreshTakedowns(ctx); err != nil { // A remoteBlocklist can predate the undo.
-		return err
-	}
-	blocked, err := c.backend.GetBlocked(ctx)
+	blocked, err := c.refreshBlocked(ctx)
 	if err != nil || len(blocked) == 0 { // Without takedowns, the original groups are usable.
 		return err
 	}

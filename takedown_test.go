@@ -67,16 +67,21 @@ func (a *emulatedArchive) addClient() *Client {
 }
 
 func (a *emulatedArchive) publishContents() CID {
+	return a.publishWithClient(a.addClient(), PutOptions{Name: "site"})
+}
+
+func (a *emulatedArchive) publishWithClient(client *Client, options PutOptions) CID {
 	directory := a.t.TempDir()
 	for name, content := range a.contents {
 		must(0, os.WriteFile(filepath.Join(directory, name), content, 0o644))
 	}
-	options := PutOptions{Publisher: a.Publisher, Name: "site", AllowOwnerOnly: true, OnChunk: func(saved SavedChunk) {
+	options.Publisher, options.AllowOwnerOnly = a.Publisher, true
+	options.OnChunk = func(saved SavedChunk) {
 		a.signers[saved.Key] = slices.DeleteFunc(slices.Clone(a.Nodes), func(member *nodetest.Member) bool {
 			return !slices.ContainsFunc(saved.Receipts, func(receipt Receipt) bool { return receipt.Signer == member.Key.Public() })
 		})
-	}}
-	return must(a.addClient().PutPath(a.t.Context(), directory, options)).CID
+	}
+	return must(client.PutPath(a.t.Context(), directory, options)).CID
 }
 
 func (a *emulatedArchive) takeDown(path string) (undo func()) {
