@@ -75,6 +75,11 @@ type CatalogTotals struct {
 	// ChunkCounts has the number of chunks with 0 to 4, and with 5 or more, live replicas.
 	ChunkCounts   [ReplicaCount + 1]int `json:"chunks_by_live_replicas"`
 	RepairedCount int                   `json:"repaired_count"`
+	// AddedParitySize sums [CheckResult.AddedParitySize]. ParityErrorCount entries had a
+	// [CheckResult.ParityErr], and ParityError is the first, with its CID.
+	AddedParitySize  int64  `json:"added_parity_size"`
+	ParityErrorCount int    `json:"parity_error_count"`
+	ParityError      string `json:"parity_error,omitempty"`
 }
 
 // CatalogCheck is the progress and the result of [Client.CheckCatalog]. The zero value starts a check,
@@ -198,6 +203,11 @@ func (c *CatalogCheck) addEntry(result *entryCheck) {
 	}
 	c.FileCount += result.FileCount
 	c.RepairedCount += result.RepairedCount
+	c.AddedParitySize += result.AddedParitySize
+	if result.ParityErr != nil {
+		c.ParityErrorCount++
+		c.ParityError = cmp.Or(c.ParityError, fmt.Sprintf("%s: %v", result.entry.CID, result.ParityErr))
+	}
 	for liveReplicas, count := range result.chunkCounts {
 		c.ChunkCounts[liveReplicas] += count
 	}

@@ -2,10 +2,14 @@ package lumen
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/upload"
 )
 
 func TestTakenDownFileWithTheSizeOfAnEntryIsNoMissingEntry(t *testing.T) {
@@ -28,4 +32,27 @@ func TestTakenDownFileWithTheSizeOfAnEntryIsNoMissingEntry(t *testing.T) {
 			t.Error("the entry of the taken-down file is not listed")
 		}
 	})
+}
+
+func TestCatalogRepairReportsAddedAndRefusedParity(t *testing.T) {
+	runEmulatedArchive(t, 7, map[string]int{"a": 100}, func(t *testing.T, a *emulatedArchive) {
+		client := a.addClient()
+		cid := must(client.Put(t.Context(), bytes.NewReader(a.MakeData(5*MaxChunkSize)), PutOptions{Publisher: a.Publisher, OmitParity: true})).CID
+		var refused, accepted CatalogCheck
+		refusing := newClient(a.Network, refusingSaveBackend{client.backend}, 0)
+		must(0, refusing.CheckCatalog(t.Context(), &refused, CatalogCheckOptions{Repair: true, Publisher: a.Publisher}))
+		if refused.ParityErrorCount != 1 || !strings.Contains(refused.ParityError, cid.String()) {
+			t.Errorf("with refused saves: %+v", refused.CatalogTotals)
+		}
+		must(0, client.CheckCatalog(t.Context(), &accepted, CatalogCheckOptions{Repair: true, Publisher: a.Publisher}))
+		if accepted.ParityErrorCount != 0 || accepted.AddedParitySize < MaxChunkSize {
+			t.Errorf("with accepted saves: %+v", accepted.CatalogTotals)
+		}
+	})
+}
+
+type refusingSaveBackend struct{ backend }
+
+func (refusingSaveBackend) SaveChunk(context.Context, []byte, *Publisher) (upload.Result, error) {
+	return upload.Result{}, errors.New("the nodes are full")
 }

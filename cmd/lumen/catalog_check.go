@@ -169,6 +169,11 @@ func printCatalogCheck(c *console, check *lumen.CatalogCheck, listingErr error) 
 		UnresponsiveVoterCount int                `json:"unresponsive_voter_count,omitempty"`
 		OfflineTableCount      int                `json:"offline_table_count,omitempty"`
 	}{check.CatalogTotals, check.FilesAtRisk, check.UnresponsiveVoterCount, check.OfflineTableCount}
+	parity := lumen.CheckResult{AddedParitySize: check.AddedParitySize}
+	if check.ParityErrorCount > 0 {
+		parity.ParityErr = fmt.Errorf("%d entries, first %s", check.ParityErrorCount, check.ParityError)
+	}
+	printParityNotes(c, parity)
 	fault := listingErr
 	if check.AtRiskCount+check.UnavailableEntryCount > 0 {
 		fault = fmt.Errorf("%w: %d files are at risk, %d of them unreadable, and %d catalog entries are unavailable",
