@@ -54,6 +54,11 @@ func (e Entry) getPublicationMarks(edition uint64) MarkPair {
 	return e.deriveEditionMarks("catalog-publication/1", edition)
 }
 
+// getRepublicationMarks state that a writer found no entry with the given edition, and published the current one again.
+func (e Entry) getRepublicationMarks(edition uint64) MarkPair {
+	return e.deriveEditionMarks("catalog-republication/1", edition)
+}
+
 // getSelectionMarks state that the writer of the given edition has selected e's encoding: see selection.go.
 func (e Entry) getSelectionMarks(edition uint64) MarkPair {
 	return e.deriveEditionMarks("catalog-selection/1", edition)

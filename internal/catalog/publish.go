@@ -259,6 +259,9 @@ func (w entryWriter) writeEdition(ctx context.Context, entry Entry, previous num
 		batches = append(batches, entry.getSkipMarks(edition).appendTo(entry.getEditionMarks(edition).appendTo(nil)))
 	}
 	finalMarks := entry.getPublicationMarks(entry.Edition).appendTo(entry.getCompletionMarks(key).appendTo(entry.listMarks()))
+	if entry.Edition == previous.current.Edition {
+		finalMarks = entry.getRepublicationMarks(previous.lastEdition + 1).appendTo(finalMarks)
+	}
 	batches = append(batches, splitMarks(append(finalMarks, previous.listSupersessions(entry.Edition)...))...)
 
 	write.WaitUntilReady = sync.OnceValue(func() error {

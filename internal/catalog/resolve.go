@@ -31,7 +31,8 @@ type head struct {
 	// unaccepted has the entries after current that have a revoked key and no acceptance marks.
 	unaccepted            []Entry
 	mayHaveLostAcceptance bool
-	// isForked means that current has no acceptance marks, and that an accepted entry shares a lower edition with one without.
+	// isForked means that current has no acceptance marks, and that an accepted entry shares a lower edition with one without,
+	// or may have been published again after it.
 	isForked bool
 }
 
@@ -287,7 +288,7 @@ func (c Client) findHead(ctx context.Context, name Entry, isExhaustive bool) (kn
 		}
 		if err == nil && needsHistory {
 			if page, err = c.listEditions(ctx, name, false, isExhaustive); err == nil {
-				known, err = c.findHeadInHistory(ctx, removeEditionJumps(page.Entries), isExhaustive && len(page.Unavailable) == 0)
+				known, err = c.findHeadInPage(ctx, page, isExhaustive && len(page.Unavailable) == 0)
 			}
 		}
 	}
@@ -339,6 +340,27 @@ func (c Client) confirmGap(ctx context.Context, previousEdition uint64, next Ent
 		}
 	}
 	return true, nil
+}
+
+// findHeadInPage is findHeadInHistory, except that a resolution ignores an entry without a reservation that may have been
+// abandoned before a republication. A writer does not, so that it numbers its own entry above that one.
+func (c Client) findHeadInPage(ctx context.Context, history Page, isComplete bool) (head, error) {
+	entries := removeEditionJumps(history.Entries)
+	known, err := c.findHeadInHistory(ctx, entries, isComplete)
+	current := known.current
+	if err != nil || !c.seeksEqualEditions || known.isAccepted || current.Edition == 0 {
+		return known, err
+	}
+	if isRepublished, err := c.findMarks(ctx, current.getRepublicationMarks(current.Edition)); !isRepublished || err != nil {
+		return known, err
+	}
+	if isAttempted, err := c.findAttempt(ctx, current, history.Chunks); isAttempted || err != nil {
+		return known, err
+	}
+	if known.isForked, err = c.findPossibleAcknowledgement(ctx, current, current.Edition); known.isForked || err != nil {
+		return known, err
+	}
+	return c.findHeadInHistory(ctx, slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Edition >= current.Edition }), isComplete)
 }
 
 // findHeadInHistory passes over skipped editions only if isComplete, which means that no table has a record of
