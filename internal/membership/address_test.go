@@ -136,14 +136,32 @@ func (c *proxiedConn) Write(trains []udp.Train) error {
 	return c.Host.Write(trains)
 }
 
+// newProxiedNetwork starts one bootstrap peer behind a proxy.
+func newProxiedNetwork(t *testing.T) *testNetwork {
+	network := newTestNetwork(t, 3, 0, 0)
+	proxied := network.createNode(netem.NATNone)
+	network.file.Bootstrap = []identity.BootstrapPeer{proxied.describe()}
+	network.start(proxied, func(config *Config) { config.Conn = &proxiedConn{Host: proxied.host} })
+	return network
+}
+
 func TestPublicNodeIgnoresTheAddressOfItsHelpersProxy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 3, 0, 0)
-		proxied := network.createNode(netem.NATNone)
-		network.file.Bootstrap = []identity.BootstrapPeer{proxied.describe()}
-		network.start(proxied, func(config *Config) { config.Conn = &proxiedConn{Host: proxied.host} })
+		network := newProxiedNetwork(t)
 		node := network.start(network.createNode(netem.NATNone))
 		waitUntil(t, time.Minute, "the node publishes its own address", func() bool { return node.GetAddressState().Published == node.host.LocalAddress() })
+	})
+}
+
+func TestNodesFindEachOtherThroughAProxiedBootstrapPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newProxiedNetwork(t)
+		first, second := network.start(network.createNode(netem.NATNone)), network.start(network.createNode(netem.NATNone))
+		translated := network.start(network.createNode(netem.NATStrict))
+		waitUntil(t, time.Minute, "each public node has the other as live", func() bool { return first.hasLive(second) && second.hasLive(first) })
+		if network.nodes[0].hasLive(translated) {
+			t.Error("the proxied peer lists a node behind NAT")
+		}
 	})
 }
 

@@ -189,6 +189,19 @@ func IsReachable(session transport.Session) bool {
 	return isInScope && record.HasAddress(session.Address)
 }
 
+// isProxied reports whether a proxy in front of this node hides the source of session, and its peer publishes
+// an address in this node's family and scope. Like a record from table sync, that address is unverified.
+func (e *Endpoint) isProxied(session transport.Session) bool {
+	record := &getIdentity(session).record
+	if !session.Inbound || !record.Address.IsValid() {
+		return false
+	}
+	own, _ := e.Self.GetRecord()
+	published := own.Address.Addr()
+	return published.IsValid() && !IsDialable(session.Address, published) &&
+		record.Address.Addr().Is4() == published.Is4() && IsRecordDialable(record, published)
+}
+
 // GetRecord returns the record of the peer of session.
 func GetRecord(session transport.Session) identity.Record { return getIdentity(session).record }
 
@@ -196,7 +209,7 @@ func GetRecord(session transport.Session) identity.Record { return getIdentity(s
 // reachable storage node.
 func (e *Endpoint) reportAlive(session transport.Session) {
 	peer := getIdentity(session)
-	if peer.record.Weight > 0 && IsReachable(session) {
+	if peer.record.Weight > 0 && (IsReachable(session) || e.isProxied(session)) {
 		e.Table.ReportAlive(peer.record, peer.signed, session.SmoothedRTT)
 	} else if known, isKnown := e.Table.Find(peer.contact.ID); isKnown && peer.record.Sequence > known.Sequence {
 		e.Table.ReportUnresponsive(peer.contact.ID)
