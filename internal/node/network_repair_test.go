@@ -19,6 +19,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/reconcile"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/voter"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -181,6 +182,69 @@ func TestUpgradeRepairReachesHoldersBehindNAT(t *testing.T) {
 		if report := repairNetwork(t, cluster, false); report.MarkCount != 1 {
 			t.Errorf("report %+v, expected 1 mark", report)
 		}
+	})
+}
+
+// startScriptedRelay adds a bootstrap peer that lists tables in its answers to GET, 2 at a time, and attached in
+// those to FIND_NODE. It accepts every relayed request. With isCongested, it answers GET with busy rejections.
+func startScriptedRelay(t *testing.T, cluster *nodetest.Cluster, tables, attached []*nodetest.Member, isCongested bool) {
+	listContacts := func(members []*nodetest.Member) (contacts wire.Contacts) {
+		for _, member := range members {
+			contacts = append(contacts, wire.Contact{Key: member.Key.Public(), ID: member.Key.Public().ID(), Weight: 1, Attached: true})
+		}
+		return contacts
+	}
+	_, relay := startScriptedPeer(t, cluster, func(endpoint *rpc.Endpoint) {
+		rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
+		rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Repair) { request.Reply(&wire.Accept{}) })
+		rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Relay) { request.Reply(&wire.Accept{}) })
+		rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) {
+			request.Reply(&wire.Peers{Contacts: listContacts(attached)})
+		})
+		rpc.Handle(endpoint, func(request *rpc.Request, get *wire.Get) {
+			target := identity.NodeID(get.Key)
+			contacts := slices.DeleteFunc(append(listContacts(tables), getContact(cluster.Nodes[0])), func(contact wire.Contact) bool {
+				return get.After != nil && routing.CompareDistance(target, contact.ID, *get.After) <= 0
+			})
+			slices.SortFunc(contacts, func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) })
+			if contacts = contacts[:min(len(contacts), 2)]; isCongested {
+				request.Reply(&wire.Reject{Reason: wire.ReasonBusy, Closer: contacts})
+			} else {
+				request.Reply(&wire.Peers{Contacts: contacts})
+			}
+		})
+	})
+	cluster.Network.Bootstrap = []identity.BootstrapPeer{relay, cluster.Network.Bootstrap[0]}
+}
+
+// A relay lists the nodes of another address family as attached, and only it knows them.
+func TestUpgradeRepairCountsUnsampledTablesOfAnotherAddressFamily(t *testing.T) {
+	for _, test := range []struct {
+		tableCount  int
+		isCongested bool
+		expected    error
+	}{{4, false, nil}, {5, false, voter.ErrVotersMayBeRunning}, {4, true, nil}, {5, true, voter.ErrVotersMayBeRunning}} {
+		t.Run(fmt.Sprintf("%d tables, congested %t", test.tableCount, test.isCongested), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				cluster := nodetest.NewCluster(t, 6, nil)
+				restartAsUpgraded(t, cluster, cluster.Nodes)
+				startScriptedRelay(t, cluster, createOfflineMembers(cluster, test.tableCount), nil, test.isCongested)
+				if err := runUnconfirmedRepair(t, cluster); !errors.Is(err, test.expected) {
+					t.Errorf("the unconfirmed repair gave %v, expected %v", err, test.expected)
+				}
+			})
+		})
+	}
+}
+
+func TestUpgradeRepairReachesHoldersBehindACongestedRelay(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 5, nil)
+		holders := createOfflineMembers(cluster, 5)
+		pushLegacyRecords(t, cluster, cluster.Nodes[0], holders)
+		restartAsUpgraded(t, cluster, cluster.Nodes)
+		startScriptedRelay(t, cluster, nil, holders, true)
+		requireNoError(t, runUnconfirmedRepair(t, cluster))
 	})
 }
 

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -58,6 +60,7 @@ func (s *Service) probePeerSamples(ctx context.Context, census *round) []peerSam
 	for _, bootstrapPeer := range s.config.Network.Bootstrap {
 		listed = append(listed, bootstrapPeer.Key)
 	}
+	unreadCount := s.countUnreadTables(ctx, census)
 	ctx, cancel := context.WithTimeout(ctx, s.config.Endpoint.ExtendTimeout(peerProbeTimeout))
 	defer cancel()
 	router := lookup.NewRouter(s.config.Finder)
@@ -80,7 +83,10 @@ func (s *Service) probePeerSamples(ctx context.Context, census *round) []peerSam
 		}
 	}
 	probes.Wait()
-	return append(samples, countReportingNodes(census))
+	return append(samples, countReportingNodes(census), peerSample{
+		description: "nodes answered in an address family of this host", isProbed: true,
+		peerCount: len(census.answers) + unreadCount, responsiveCount: len(census.answers),
+	})
 }
 
 // countReportingNodes counts a node of the second release as unresponsive, since it cannot show a partition.
@@ -102,7 +108,21 @@ func (s *Service) probePeer(ctx context.Context, router *lookup.Router, key iden
 // isBehindNAT is false for a relayed node of another address family. That has a provider table, whose
 // inventory a repair cannot read, and is the only kind that its relay lists in an answer to GET.
 func (s *Service) isBehindNAT(ctx context.Context, route wire.Contact) bool {
-	var peers wire.Peers
-	err := s.config.Endpoint.Call(ctx, *route.Via, &wire.Get{Key: chunk.Key(route.ID)}, &peers)
-	return err == nil && !slices.ContainsFunc(peers.Contacts, func(listed wire.Contact) bool { return listed.ID == route.ID && listed.Via != nil })
+	contacts, err := s.listClosestTables(ctx, *route.Via, &wire.Get{Key: chunk.Key(route.ID)})
+	return err == nil && !slices.ContainsFunc(contacts, func(listed wire.Contact) bool { return listed.ID == route.ID && listed.Via != nil })
+}
+
+// listClosestTables returns the contacts with which source answers get, whose key names no chunk. A congested
+// source lists fewer in its rejection. A busy one that lists none is asked again.
+func (s *Service) listClosestTables(ctx context.Context, source wire.Contact, get *wire.Get) (wire.Contacts, error) {
+	for {
+		var peers wire.Peers
+		err := s.config.Endpoint.Call(ctx, source, get, &peers)
+		if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected && len(rejection.Closer) > 0 {
+			return rejection.Closer, nil
+		}
+		if delay, isBusy := rpc.GetRetryAfter(err); !isBusy || !rpc.Sleep(ctx, delay) {
+			return peers.Contacts, err
+		}
+	}
 }
