@@ -211,19 +211,19 @@ func (c *Client) TakeDown(ctx context.Context, plan *TakedownPlan, moderator *Pu
 }
 
 // UndoTakedown cancels the takedowns of plan's CID and Path, by any moderator. The error wraps
-// [ErrNotFound] if there is none. Restored files that share parity with another takedown get new parity.
-func (c *Client) UndoTakedown(ctx context.Context, plan *TakedownPlan, moderator *Publisher) error {
+// [ErrNotFound] if there is none. In both cases, the files get new parity if they share it with another
+// takedown, so a repetition completes an undo that was interrupted.
+func (c *Client) UndoTakedown(ctx context.Context, plan *TakedownPlan, moderator *Publisher) (err error) {
 	if !plan.IsInForce {
-		return fmt.Errorf("%w: no takedown names %s; an undo needs the same CID and path", ErrNotFound, path.Join(plan.CID.String(), plan.Path))
-	}
-	if err := c.publishStatement(ctx, plan, takedown.Statement{Cancels: plan.active}, moderator); err != nil {
+		err = fmt.Errorf("%w: no takedown names %s; an undo needs the same CID and path", ErrNotFound, path.Join(plan.CID.String(), plan.Path))
+	} else if err := c.publishStatement(ctx, plan, takedown.Statement{Cancels: plan.active}, moderator); err != nil {
 		return err
 	}
 	plan.ParityError = ""
 	if err := c.replaceParityAfterUndo(ctx, *plan, moderator); err != nil {
 		plan.ParityError = err.Error()
 	}
-	return nil
+	return err
 }
 
 // publishStatement updates plan to the state after statement.

@@ -1,12 +1,14 @@
 package lumen
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 func TestUndoReplacesParityThatAnotherTakedownImpairs(t *testing.T) {
@@ -43,6 +45,74 @@ func TestRepairReplacesParityAfterARevocationVoidsOneOfTwoTakedowns(t *testing.T
 			violation = fmt.Errorf("MinMargin is %d before the repair, expected 1", margin)
 		}
 		must(a.addClient().Check(t.Context(), a.cid, CheckOptions{Repair: true, Publisher: a.Publisher}))
+		a.requireMargin(CheckOptions{Path: "a"}, 1)
+	})
+}
+
+func TestRepairAddsTheParityThatWasOmittedDuringATakedown(t *testing.T) {
+	runEmulatedArchive(t, 7, map[string]int{"small": 10}, func(t *testing.T, a *emulatedArchive) {
+		a.publishWithoutParity()
+		undo, repair := a.takeDown("a"), CheckOptions{Repair: true, Publisher: a.Publisher}
+		must(a.addClient().Check(t.Context(), a.cid, repair))
+		a.requireMargin(CheckOptions{Path: "c"}, 1)
+		undo()
+		time.Sleep(time.Minute)
+		a.requireMargin(repair, 1)
+		a.requireNoAddedParity()
+		a.deleteReplicas("a")
+		a.requireBlocked(a.addClient())
+	})
+}
+
+func TestRepairAddsParityForThePackOfATakenDownFile(t *testing.T) {
+	runEmulatedArchive(t, 7, map[string]int{"small1": 50_000, "small2": 50_000, "small3": 50_000}, func(t *testing.T, a *emulatedArchive) {
+		a.publishWithoutParity()
+		undo, repair := a.takeDown("small2"), CheckOptions{Repair: true, Publisher: a.Publisher}
+		must(a.addClient().Check(t.Context(), a.cid, repair))
+		a.requireMargin(CheckOptions{Path: "small1"}, 1)
+		a.requireNoAddedParity()
+		a.requireBlocked(a.addClient(), "small2")
+		undo()
+		time.Sleep(time.Minute)
+		a.requireMargin(repair, 1)
+	})
+}
+
+// publishWithoutParity adds enough files to afford parity while one is taken down, and updates a.cid.
+func (a *emulatedArchive) publishWithoutParity() {
+	for _, name := range "abcdef" {
+		a.contents[string(name)] = a.MakeData(2 << 20)
+	}
+	a.cid = a.publishWithClient(a.addClient(), PutOptions{OmitParity: true})
+}
+
+func (a *emulatedArchive) requireNoAddedParity() {
+	a.t.Helper()
+	result := must(a.addClient().Check(a.t.Context(), a.cid, CheckOptions{Repair: true, Publisher: a.Publisher}))
+	if result.AddedParitySize > 0 || result.ParityErr != nil {
+		a.t.Errorf("AddedParitySize is %d and ParityErr %v, expected 0 and nil", result.AddedParitySize, result.ParityErr)
+	}
+}
+
+func TestRepairAddsNoParityForUnaffordableChunks(t *testing.T) {
+	runEmulatedArchive(t, 7, map[string]int{"a": 3 << 20, "b": 3 << 20, "small": 50_000}, func(_ *testing.T, a *emulatedArchive) {
+		a.requireMargin(CheckOptions{Path: "a"}, 0)
+		a.requireNoAddedParity()
+	})
+}
+
+func TestRepeatedUndoReplacesTheParityThatAnInterruptedOneDidNot(t *testing.T) {
+	runEmulatedArchive(t, 7, groupSizes, func(t *testing.T, a *emulatedArchive) {
+		a.takeDown("a")
+		a.takeDown("b")
+		client := a.addClient()
+		plan := must(client.PlanTakedown(t.Context(), a.cid, "a"))
+		must(0, client.publishStatement(t.Context(), plan, takedown.Statement{Cancels: plan.active}, a.moderator))
+		a.requireMargin(CheckOptions{Path: "a"}, 0)
+		plan = must(client.PlanTakedown(t.Context(), a.cid, "a"))
+		if err := client.UndoTakedown(t.Context(), plan, a.moderator); !errors.Is(err, ErrNotFound) || plan.ParityError != "" {
+			t.Errorf("error %v and ParityError %q, expected only %v", err, plan.ParityError, ErrNotFound)
+		}
 		a.requireMargin(CheckOptions{Path: "a"}, 1)
 	})
 }

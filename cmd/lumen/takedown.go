@@ -53,11 +53,13 @@ func (cmd *takedownCommand) Run(ctx context.Context, c *console) error {
 	}
 	subject := quoteName(path.Join(plan.CID.String(), plan.Path))
 	if cmd.Undo {
-		if err := client.UndoTakedown(ctx, plan, moderator); err != nil {
-			return err
-		}
+		err := client.UndoTakedown(ctx, plan, moderator)
 		if plan.ParityError != "" {
+			c.errorFields = plan
 			c.printNote("The restored files can lack parity: %s. Run `lumen catalog check --repair` with a publisher key.", plan.ParityError)
+		}
+		if err != nil {
+			return err
 		}
 		return c.printResult(plan, "Undid the takedown of %s.\n", subject)
 	}

@@ -79,8 +79,8 @@ type auditor struct {
 	lostManifests          map[chunk.Key]error
 	hasUnavailableManifest bool
 
-	// chunkCounts has the number of the content's chunks in each scope, and is complete when the checks start.
-	chunkCounts map[manifest.CID]int
+	// scopeRecords has the content's chunks below each scope, and is complete when the checks start.
+	scopeRecords map[manifest.CID][]*auditRecord
 
 	mutex  sync.Mutex
 	chunks map[chunk.Key]*auditRecord
@@ -115,7 +115,7 @@ func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) e
 	}
 	a := &auditor{resolver: r, blocked: blocked, AuditOptions: options, slots: semaphore.NewWeighted(int64(options.Concurrency)), chunks: make(map[chunk.Key]*auditRecord)}
 	a.lostManifests = make(map[chunk.Key]error)
-	a.chunkCounts = make(map[manifest.CID]int)
+	a.scopeRecords = make(map[manifest.CID][]*auditRecord)
 	a.hasList = make(map[manifest.CID]bool)
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	defer a.fail(nil)
@@ -158,12 +158,12 @@ func (r *Resolver) Audit(ctx context.Context, item Item, options AuditOptions) e
 func (a *auditor) checkContent(item Item) (scopes []manifest.Link, err error) {
 	var records []*auditRecord
 	walker := chunkWalker{resolver: a.resolver, selected: item.Position, lostManifests: a.lostManifests, visit: func(link manifest.Link, scope manifest.CID) error {
+		record, isNew := a.ensureRecord(newRef(link), false)
 		if link.CID == scope && scope.IsManifest {
 			scopes = append(scopes, link)
 		} else {
-			a.chunkCounts[scope]++
+			a.scopeRecords[scope] = append(a.scopeRecords[scope], record)
 		}
-		record, isNew := a.ensureRecord(newRef(link), false)
 		if isNew {
 			records = append(records, record)
 		}

@@ -27,14 +27,51 @@ func (a *auditor) checkScope(scope manifest.Link) {
 	if a.Saver == nil || a.ctx.Err() != nil {
 		return
 	}
-	if !isComplete {
+	if !isComplete || len(a.listOmittedMembers(scope, a.blocked, a.lacksWholeGroup)) > 0 {
 		savedBytes, err := a.resolver.addParity(a.ctx, scope, a.blocked, a.Saver, a.Upload)
 		a.recordAddedParity(scope, savedBytes, err)
 	}
 	if len(a.blocked) > 0 {
-		savedBytes, err := a.resolver.ReplaceBlockedParity(a.ctx, scope.CID, a.blocked, a.Saver, a.Upload)
+		omittedPacks := a.listOmittedMembers(scope, nil, a.lacksPartialGroup)
+		savedBytes, err := a.resolver.replaceBlockedParity(a.ctx, scope.CID, a.blocked, omittedPacks, a.Saver, a.Upload)
 		a.recordAddedParity(scope, savedBytes, err)
 	}
+}
+
+// listOmittedMembers returns the available chunks of scope for which lacksGroup is true, although the groups
+// of addParity with blocked would have them. addParity omits the chunks that are withheld when it runs.
+func (a *auditor) listOmittedMembers(scope manifest.Link, blocked blocklist, lacksGroup func(parity.Ref, []*groupHealth) bool) []parity.Ref {
+	lacking := make(map[parity.Ref]bool)
+	for _, record := range a.scopeRecords[scope.CID] {
+		a.mutex.Lock()
+		groups := record.listGroups(scope.CID)
+		a.mutex.Unlock()
+		if lacksGroup(record.ref, groups) && a.isAvailable(record) {
+			lacking[record.ref] = true
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	members, err := a.resolver.listAffordableMembers(a.ctx, scope, blocked)
+	if err != nil {
+		a.OnParityAdded(0, err)
+	}
+	return slices.DeleteFunc(members, func(member parity.Ref) bool { return !lacking[member] })
+}
+
+func (r *auditRecord) listGroups(scope manifest.CID) []*groupHealth {
+	return slices.DeleteFunc(slices.Clone(r.groups), func(health *groupHealth) bool { return health.scope != scope })
+}
+
+// lacksWholeGroup reports whether ref is served, and none of groups encodes all of it.
+func (a *auditor) lacksWholeGroup(ref parity.Ref, groups []*groupHealth) bool {
+	return !slices.ContainsFunc(groups, func(health *groupHealth) bool { return len(health.ZeroedRanges) == 0 }) && !a.blocked.withholdsChunk(ref)
+}
+
+// lacksPartialGroup reports whether ref is withheld only in part, and groups is empty.
+func (a *auditor) lacksPartialGroup(ref parity.Ref, groups []*groupHealth) bool {
+	return len(groups) == 0 && a.blocked.withholdsChunk(ref) && len(listOtherExtents(ref, a.blocked.listWithheldRanges(ref))) > 0
 }
 
 func (a *auditor) recordAddedParity(scope manifest.Link, savedBytes int64, err error) {
@@ -50,7 +87,7 @@ type auditedList struct {
 	copies []*auditRecord
 	// isIntact means that its pages, metadata and parity chunks are available.
 	isIntact, hasWithheldShard bool
-	// memberCount is the number of its members that the audited content has.
+	// memberCount is the number of the audited chunks that its groups encode whole.
 	memberCount int
 }
 
@@ -98,7 +135,7 @@ func (s *scopeAudit) addLists() error {
 	for ref, list := range scan.findLists(s.ctx) {
 		// A further list may replace a group that has a withheld shard, or cover more chunks.
 		audited := s.addCopy(ref, list)
-		if audited != nil && s.isComplete(audited) && !audited.hasWithheldShard && audited.memberCount >= s.chunkCounts[s.scope] {
+		if audited != nil && s.isComplete(audited) && !audited.hasWithheldShard && audited.memberCount >= len(s.scopeRecords[s.scope]) {
 			return nil
 		}
 	}
@@ -201,16 +238,18 @@ func (s *scopeAudit) checkList(list *parity.List) *auditedList {
 		}
 	}
 	audited := &auditedList{List: list, isIntact: s.countLost(s.startChecks(descriptors)) == 0}
+	members := make(map[chunk.Key]bool)
 	for _, group := range groups {
 		audited.isIntact = audited.isIntact && s.countLost(s.startChecks(group.Parity)) == 0
 		audited.hasWithheldShard = audited.hasWithheldShard || slices.ContainsFunc(group.ListShards(), s.blocked.withholdsChunk)
 		for _, member := range group.Members {
-			if s.isContent(member) {
-				audited.memberCount++
+			if len(group.ZeroedRanges) == 0 && s.isContent(member) {
+				members[member.Key] = true
 			}
 		}
 		s.recordGroup(group)
 	}
+	audited.memberCount = len(members)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasList[s.scope] = true
@@ -269,7 +308,7 @@ func (s *scopeAudit) recordGroup(group parity.Group) {
 // computeMargin returns the margin that the groups of its scope give to the range required of record's chunk, or -1.
 // As for a partialReconstruction, that is the margin of the weakest block in its best group.
 func (a *auditor) computeMargin(record *auditRecord, required extent) int {
-	healths := slices.DeleteFunc(slices.Clone(record.groups), func(health *groupHealth) bool { return health.scope != required.scope })
+	healths := record.listGroups(required.scope)
 	if len(healths) == 0 {
 		return -1
 	}

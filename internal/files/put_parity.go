@@ -159,9 +159,47 @@ func (r *Resolver) addParity(ctx context.Context, scope manifest.Link, blocked b
 
 func (r *Resolver) encodeScope(u *uploader, scope manifest.Link, blocked blocklist) error {
 	builder := u.newParityBuilder()
-	root, err := r.load(u.ctx, scope, scope.CID)
+	links, err := r.listScopeChunks(u.ctx, scope, blocked, builder)
 	if err != nil {
 		return err
+	}
+	return r.visitChunks(u.ctx, scope.CID, links, func(link manifest.Link, data []byte, err error) error {
+		if err != nil {
+			return err
+		}
+		if link == scope {
+			return u.saveParityLists(builder, data, nil)
+		}
+		return builder.Add(link.CID.Key, data)
+	})
+}
+
+// listAffordableMembers returns the members of the groups that addParity would save. Those depend only on
+// the sizes of the chunks, so it encodes zeros, and fetches only manifests.
+func (r *Resolver) listAffordableMembers(ctx context.Context, scope manifest.Link, blocked blocklist) (members []parity.Ref, _ error) {
+	builder := &parity.Builder{
+		Authorize: func(chunk.Key) identity.Authorization { return nil },
+		Save:      func([]byte) error { return context.Cause(ctx) },
+		OnGroup:   func(group parity.Group) { members = append(members, group.Members...) },
+	}
+	links, err := r.listScopeChunks(ctx, scope, blocked, builder)
+	zeros := make([]byte, chunk.MaxSize)
+	for index := 0; index < len(links) && err == nil; index++ {
+		if link := links[index]; link != scope {
+			err = builder.Add(link.CID.Key, zeros[:link.Size])
+		}
+	}
+	if err == nil {
+		err = builder.CloseGroup()
+	}
+	return members, err
+}
+
+// listScopeChunks returns the chunks of scope that are not withheld, and adds the budget of its other content to builder.
+func (r *Resolver) listScopeChunks(ctx context.Context, scope manifest.Link, blocked blocklist, builder *parity.Builder) ([]manifest.Link, error) {
+	root, err := r.load(ctx, scope, scope.CID)
+	if err != nil {
+		return nil, err
 	}
 	var links []manifest.Link
 	repeatedBytes := root.manifest.Totals.Size
@@ -178,19 +216,11 @@ func (r *Resolver) encodeScope(u *uploader, scope manifest.Link, blocked blockli
 		repeatedBytes -= size
 		builder.AddProtectedFile(size)
 	}
-	if err := walker.walkRoot(u.ctx, scope); err != nil {
-		return err
+	if err := walker.walkRoot(ctx, scope); err != nil {
+		return nil, err
 	}
 	builder.AddRepeatedBytes(max(repeatedBytes, 0))
-	return r.visitChunks(u.ctx, scope.CID, links, func(link manifest.Link, data []byte, err error) error {
-		if err != nil {
-			return err
-		}
-		if link == scope {
-			return u.saveParityLists(builder, data, nil)
-		}
-		return builder.Add(link.CID.Key, data)
-	})
+	return links, nil
 }
 
 // visitChunks fetches whole chunks of scope, and passes each, or its error, to visit in the order of links.

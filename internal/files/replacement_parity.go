@@ -85,9 +85,20 @@ func (b blocklist) listWithheld(group parity.Group) []parity.Ref {
 // ReplaceBlockedParity saves new groups for the chunks of scope whose every group has a shard that
 // blocked withholds. It returns the number of bytes that it saved.
 func (r *Resolver) ReplaceBlockedParity(ctx context.Context, scope manifest.CID, blocked []takedown.Ranges, saver Saver, options PutOptions) (int64, error) {
+	return r.replaceBlockedParity(ctx, scope, blocked, nil, saver, options)
+}
+
+// replaceBlockedParity also gives a partial group to each of omittedPacks, which are withheld in part and in no group.
+func (r *Resolver) replaceBlockedParity(
+	ctx context.Context, scope manifest.CID, blocked blocklist, omittedPacks []parity.Ref, saver Saver, options PutOptions,
+) (int64, error) {
 	manifestData, groups, replacements, err := r.planScope(ctx, scope, blocked)
+	for _, pack := range omittedPacks {
+		replacements = append(replacements, groupReplacement{members: []parity.Ref{pack}, zeroedRanges: blocked.listWithheldRanges(pack)})
+	}
 	// The groups with a withheld shard are last.
-	if err != nil || len(groups) == 0 || len(blocklist(blocked).listWithheld(groups[len(groups)-1])) == 0 {
+	hasWithheldShard := len(groups) > 0 && len(blocked.listWithheld(groups[len(groups)-1])) > 0
+	if err != nil || manifestData == nil || !hasWithheldShard && len(omittedPacks) == 0 {
 		return 0, cmp.Or(context.Cause(ctx), err)
 	}
 	u := newUploader(ctx, saver, options)
@@ -185,7 +196,7 @@ func (r *Resolver) collectGroups(ctx context.Context, scope manifest.CID) (manif
 type groupReplacement struct {
 	members     []parity.Ref
 	parityCount int
-	// zeroedRanges, if set, are the withheld blocks of the only member, whose block hashes oldGroups have.
+	// zeroedRanges, if set, are the withheld blocks of the only member, whose block hashes oldGroups have, if any.
 	zeroedRanges []parity.Range
 	oldGroups    []parity.Group
 }
@@ -309,13 +320,9 @@ func (r *Resolver) encodeGroup(u *uploader, scope manifest.CID, replacement grou
 // encodePartialGroup reads no withheld block, so the new parity cannot reveal one.
 func (r *Resolver) encodePartialGroup(u *uploader, scope manifest.CID, replacement groupReplacement) (parity.Group, error) {
 	member := replacement.members[0]
-	var hashes []byte
-	for index := 0; index < len(replacement.oldGroups) && hashes == nil; index++ {
-		group := replacement.oldGroups[index]
-		hashes = r.newReconstruction(scope, group, slices.Index(group.Members, member)).readHashes(u.ctx)
-	}
-	if hashes == nil {
-		return parity.Group{}, fmt.Errorf("read the block hashes of chunk %s from its parity metadata: %w", member.Key, download.ErrTimeout)
+	hashes, err := r.readMemberHashes(u.ctx, scope, replacement)
+	if err != nil {
+		return parity.Group{}, err
 	}
 	data := make([]byte, member.Size)
 	for _, e := range listOtherExtents(member, replacement.zeroedRanges) {
@@ -327,4 +334,29 @@ func (r *Resolver) encodePartialGroup(u *uploader, scope manifest.CID, replaceme
 		copy(data[e.offset:], served)
 	}
 	return u.newReplacementBuilder().SavePartialGroup(member, data, hashes, replacement.zeroedRanges)
+}
+
+// readMemberHashes returns the block hashes of the only member of replacement. Without old groups, a holder sends them.
+func (r *Resolver) readMemberHashes(ctx context.Context, scope manifest.CID, replacement groupReplacement) (hashes []byte, _ error) {
+	member := replacement.members[0]
+	for _, group := range replacement.oldGroups {
+		if hashes = r.newReconstruction(scope, group, slices.Index(group.Members, member)).readHashes(ctx); hashes != nil {
+			return hashes, nil
+		}
+	}
+	if len(replacement.oldGroups) > 0 {
+		return nil, fmt.Errorf("read the block hashes of chunk %s from its parity metadata: %w", member.Key, download.ErrTimeout)
+	}
+	probe := listOtherExtents(member, replacement.zeroedRanges)[0]
+	probe.length = 1
+	request := probe.buildRequest()
+	request.Timeout = r.timeout
+	request.OnBlock = func(block download.Block) { hashes = block.Hashes }
+	if result := <-r.fetcher.StartFetch(ctx, request); result.Err != nil {
+		return nil, result.Err
+	}
+	if hashes == nil {
+		return nil, fmt.Errorf("a local node does not return the block hashes of chunk %s, so repeat the repair with --no-local-node: %w", member.Key, download.ErrTimeout)
+	}
+	return hashes, nil
 }

@@ -52,7 +52,7 @@ type Builder struct {
 	Authorize func(chunk.Key) identity.Authorization
 	// Save receives each parity chunk, metadata chunk and page. It owns data.
 	Save func(data []byte) error
-	// OnGroup, if set, receives each group that Add or Finish closes.
+	// OnGroup, if set, receives each group that Add, CloseGroup or Finish closes.
 	OnGroup func(Group)
 
 	list       List
@@ -109,7 +109,7 @@ func (b *Builder) Add(key chunk.Key, data []byte) error {
 	}
 	// The chunks that follow can pay for those that this group cannot afford.
 	postponed := slices.DeleteFunc(slices.Clone(b.deferred), b.isAffordable)
-	err := b.closeGroup()
+	err := b.CloseGroup()
 	if len(postponed) < MaxMemberCount {
 		b.deferred = postponed
 	}
@@ -149,8 +149,8 @@ func (b *Builder) resetGroup() {
 	b.deferred = nil
 }
 
-// closeGroup saves as many parity chunks of the open group as the budget allows.
-func (b *Builder) closeGroup() error {
+// CloseGroup saves as many parity chunks of the open group as the budget allows.
+func (b *Builder) CloseGroup() error {
 	defer b.resetGroup()
 	if b.totalBytes <= chunk.MaxSize {
 		return nil
@@ -255,7 +255,7 @@ func (b *Builder) savePage() error {
 // Finish saves the last group, and returns the copies of the list for the caller to save. It returns
 // none for content that would fit in one chunk.
 func (b *Builder) Finish(manifest []byte) ([][]byte, error) {
-	if err := b.closeGroup(); err != nil {
+	if err := b.CloseGroup(); err != nil {
 		return nil, err
 	}
 	if b.totalBytes <= chunk.MaxSize {
