@@ -36,6 +36,9 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 	if !isSettled {
 		return
 	}
+	if !hasLiveHolder && f.absence != absenceConfirmed && (f.absence == absenceUnconfirmed || f.isStalled()) {
+		f.probeRelayedTables(now) // The tables of this node's address family may be full, or too far from the key.
+	}
 	// A rejection or a failure is no denial, so the busy and unreachable nodes must be too few to have all records.
 	slowCount, unreachableCount := f.search.CountUnanswered(settledAt)
 	unavailableCount := unreachableCount + len(f.search.ListBusy(settledAt))

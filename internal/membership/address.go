@@ -202,7 +202,7 @@ func (s *Service) testAddresses(ctx context.Context, helper wire.Contact, observ
 func (s *Service) findAlternate(ctx context.Context, test nat.ReachabilityTest) netip.AddrPort {
 	record, _ := s.Endpoint.Self.GetRecord()
 	for _, address := range s.listAlternateCandidates(test.Address, record.Alternate) {
-		test.Address, test.OnUnsolicitedPing = address, nil
+		test.Address, test.OnUnsolicitedPing, test.IsAlternate = address, nil, true
 		test.Expected = nat.Reachable // No mapping can admit a new port, so one answered ping is proof.
 		if verdict := test.Run(ctx); verdict == nat.Reachable || verdict == nat.Inconclusive && address == record.Alternate {
 			s.preferSource(address.Addr())

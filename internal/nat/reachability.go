@@ -43,6 +43,8 @@ type ReachabilityTest struct {
 	Region   identity.NodeID
 	// Expected is the last verdict on Address. One prober that agrees with it is enough.
 	Expected Verdict
+	// IsAlternate means that few probers may have the family of Address, so that those without it are passed over.
+	IsAlternate bool
 	// MayHaveOldMappings says that a NAT or firewall may still admit the peers of an earlier process.
 	MayHaveOldMappings bool
 	// OnUnsolicitedPing, if set, is called if a prober that this node has not contacted reaches it.
@@ -110,15 +112,22 @@ func (t ReachabilityTest) wasContacted(prober wire.Contact) bool {
 // pollProbers asks one prober to confirm the expected verdict, and otherwise up to proberCount.
 func (t ReachabilityTest) pollProbers(ctx context.Context, probers []wire.Contact, ask func(context.Context, wire.Contact) error) Verdict {
 	var counts verdictCounts
-	probers = probers[:min(len(probers), proberCount)]
-	if t.Expected != Inconclusive && len(probers) > 0 {
-		verdict := classifyProbe(ask(ctx, probers[0]))
+	parallelCount := proberCount
+	for t.Expected != Inconclusive && len(probers) > 0 {
+		err := ask(ctx, probers[0])
+		probers = probers[1:]
+		if t.IsAlternate && rpc.IsRejected(err, wire.ReasonUnsupported) {
+			continue
+		}
+		verdict := classifyProbe(err)
 		if verdict == t.Expected {
 			return verdict
 		}
 		counts[verdict]++
-		probers = probers[1:]
+		parallelCount--
+		break
 	}
+	probers = probers[:min(len(probers), parallelCount)]
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
