@@ -5,4 +5,4 @@
 - **Cause.** Each pass starts at the lowest key and ends after 32 consecutive failures. Refused chunks accumulate there.
 - **Fix.** A refusal by denylists is specific to its chunk, and does not count toward that limit, or toward the same limit of rebalancing.
 - **Cost.** A drain that has to fail tries each denylisted chunk twice first.
-- **Tests.** `TestPartialDrainPassesManyDenylistedChunks`.
+- **Tests.** `TestPartialDrainPassesManyDenylistedChunks`, `TestRebalancingPassesManyDenylistedChunks`.

@@ -35,3 +35,15 @@ func TestAnnouncementsNeedAMajorityOfALargeNetwork(t *testing.T) {
 		}
 	})
 }
+
+// The commands get the same answers as in TestAnnouncementsNeedAMajorityOfALargeNetwork.
+func TestAnnouncementsSucceedAfterMostNodesOfALargeNetworkStop(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 24, nil)
+		stopMembers(t, cluster.Nodes[11:]...)
+		time.Sleep(time.Hour)
+		if err := errors.Join(announceBoth(t, cluster)); err != nil {
+			t.Error(err)
+		}
+	})
+}

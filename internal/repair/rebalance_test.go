@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 func TestJoinersTakeOverReplicasFromFullNodesOnly(t *testing.T) {
@@ -24,11 +25,7 @@ func TestJoinerBehindNATStartsAPass(t *testing.T) {
 		for range chunkCount {
 			n.Save(n.client, n.MakeData(30_000))
 		}
-		for _, founder := range n.Nodes {
-			founder.Options.Config.Quota = founder.GetStatus().UsedBytes
-			founder.Options.Config.ProviderLimit = 1000
-			n.Start(founder)
-		}
+		n.restartAsFull(n.Nodes)
 		time.Sleep(12 * time.Minute)
 		joiner := n.AddNode(nodetest.Options{NAT: netem.NATStrict})
 		time.Sleep(2 * time.Minute)
@@ -36,6 +33,40 @@ func TestJoinerBehindNATStartsAPass(t *testing.T) {
 			n.t.Errorf("the joiner has %d of %d replicas, expected at least %d of %d", count, total, chunkCount/2, 5*chunkCount)
 		}
 	})
+}
+
+func TestRebalancingPassesManyDenylistedChunks(t *testing.T) {
+	runNetwork(t, 5, 0, repair.Config{}, func(n *network) {
+		const deniedCount, servedCount = 150, 20
+		var keys []chunk.Key
+		for range deniedCount + servedCount {
+			saved, _ := n.Save(n.client, n.MakeData(1000))
+			keys = append(keys, saved.Key)
+		}
+		slices.SortFunc(keys, func(a, b chunk.Key) int { return slices.Compare(a[:], b[:]) }) // A pass begins with the lowest keys.
+		var ranges []takedown.Range
+		for _, key := range keys[:deniedCount] {
+			ranges = append(ranges, takedown.NewRange(key, 0, chunk.MaxSize))
+		}
+		denied := takedown.NewRanges(ranges)
+		n.restartAsFull(n.Nodes)
+		time.Sleep(12 * time.Minute)
+		joiner := n.AddNode(nodetest.Options{NAT: netem.NATStrict})
+		joiner.SetDenylist(func() takedown.Ranges { return denied })
+		time.Sleep(10 * time.Minute)
+		if count := joiner.GetStatus().ChunkCount; count < servedCount/2 || count > servedCount {
+			n.t.Errorf("the joiner has %d chunks, expected %d to %d", count, servedCount/2, servedCount)
+		}
+	})
+}
+
+// restartAsFull lowers the quota of each of members to its usage.
+func (n *network) restartAsFull(members []*nodetest.Member) {
+	for _, member := range members {
+		member.Options.Config.Quota = member.GetStatus().UsedBytes
+		member.Options.Config.ProviderLimit = 1000
+		n.Start(member)
+	}
 }
 
 func TestChunksOfSlowHoldersMoveToFastJoiners(t *testing.T) {
@@ -73,11 +104,7 @@ func checkJoiners(t *testing.T, natFounderCount int) {
 		if count := countReplicas(founders); count != 5*len(contents) {
 			n.t.Fatalf("nodes with room kept only %d replicas", count)
 		}
-		for _, founder := range founders {
-			founder.Options.Config.Quota = founder.GetStatus().UsedBytes
-			founder.Options.Config.ProviderLimit = 1000
-			n.Start(founder)
-		}
+		n.restartAsFull(founders)
 		time.Sleep(2 * time.Minute)
 		reachableCount, natCount := joiner.GetStatus().ChunkCount, natJoiner.GetStatus().ChunkCount
 		if total := countReplicas(n.Nodes); reachableCount < 10 || natCount < 5 || total > 5*len(contents)+2 {
