@@ -111,6 +111,21 @@ func (c *Client) replaceParityAfterUndo(ctx context.Context, plan TakedownPlan, 
 	return c.replaceParity(ctx, restored, blocked, moderator)
 }
 
+// ReplaceParityAfterRevocation follows [Client.PublishRevocations], which voids the takedowns and undos of revoked
+// moderators. It gives new parity to the catalog's files that share theirs with a remaining takedown. Only then does it need publisher.
+func (c *Client) ReplaceParityAfterRevocation(ctx context.Context, publisher *Publisher) error {
+	blocked, err := c.refreshBlocked(ctx)
+	if err != nil || len(blocked) == 0 {
+		return err
+	}
+	if err := c.checkPublisher(publisher); err != nil {
+		return fmt.Errorf("takedowns remain, and new parity needs a valid publisher key: %w", err)
+	}
+	// Nodes drop the void statements, so their bytes are unknown.
+	remaining := TakedownPlan{ranges: takedown.NewRanges(slices.Concat(blocked...))}
+	return c.replaceParity(ctx, c.findAffectedScopes(ctx, remaining, nil), blocked, publisher)
+}
+
 func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked []takedown.Ranges, moderator *Publisher) (err error) {
 	options := files.PutOptions{Publisher: moderator, Network: c.network.ID, Memory: c.memory}
 	for scope := range plan.affected.scopes.Range {

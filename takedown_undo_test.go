@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
-	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
@@ -30,16 +29,37 @@ func TestUndoReplacesParityThatAnotherTakedownImpairs(t *testing.T) {
 	})
 }
 
+// revokeFirstOfTwoModerators takes down "a" and "b" with a key each, and returns the client that has announced the revocation.
+func (a *emulatedArchive) revokeFirstOfTwoModerators() *Client {
+	a.takeDown("a")
+	revoking := *a.Network
+	must(0, revoking.Revoke(a.Root, a.moderator.Public()))
+	a.moderator = must(IssueModerator(a.Network, a.Root, "second"))
+	a.takeDown("b")
+	client := a.addClient()
+	must(0, client.PublishRevocations(a.t.Context(), &revoking))
+	return client
+}
+
+func TestParityIsReplacedDirectlyAfterAModeratorsRevocation(t *testing.T) {
+	runEmulatedArchive(t, 7, groupSizes, func(t *testing.T, a *emulatedArchive) {
+		must(0, a.addClient().ReplaceParityAfterRevocation(t.Context(), nil))
+		client := a.revokeFirstOfTwoModerators()
+		if err := client.ReplaceParityAfterRevocation(t.Context(), nil); !errors.Is(err, ErrRefused) {
+			t.Errorf("without a key, the error is %v, expected %v", err, ErrRefused)
+		}
+		must(0, client.ReplaceParityAfterRevocation(t.Context(), a.Publisher))
+		a.requireMargin(CheckOptions{Path: "a"}, 1)
+		a.deleteReplicas("a")
+		a.requireBlocked(a.addClient(), "b")
+	})
+}
+
 func TestRepairReplacesParityAfterARevocationVoidsOneOfTwoTakedowns(t *testing.T) {
 	var violation error
 	t.Cleanup(func() { knownbug.ExpectFailure(t, "F344", violation) })
 	runEmulatedArchive(t, 7, groupSizes, func(t *testing.T, a *emulatedArchive) {
-		a.takeDown("a")
-		revoking := *a.Network
-		must(0, revoking.Revoke(a.Root, a.moderator.Public()))
-		a.moderator = must(IssueModerator(a.Network, a.Root, "second"))
-		a.takeDown("b")
-		must(0, a.AddClient(nodetest.Options{}).PublishRevocations(t.Context(), revoking.Revocations))
+		a.revokeFirstOfTwoModerators()
 		time.Sleep(time.Minute)
 		if margin := must(a.addClient().Check(t.Context(), a.cid, CheckOptions{Path: "a"})).MinMargin; margin < 1 {
 			violation = fmt.Errorf("MinMargin is %d before the repair, expected 1", margin)

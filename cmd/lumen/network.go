@@ -154,6 +154,8 @@ type networkOutput struct {
 	Cutoffs   []string `json:"cutoffs,omitempty"`
 	// PublisherKey is the public key of the first publisher, which only `network create` knows.
 	PublisherKey string `json:"publisher_public_key,omitempty"`
+	// ParityError is set only by `publisher announce`.
+	ParityError string `json:"parity_error,omitempty"`
 }
 
 func printNetwork(c *console, network *lumen.Network) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -129,7 +130,10 @@ func (cmd *revokeCommand) buildCutoffs(network *lumen.Network, key identity.Publ
 	return cutoffs, nil
 }
 
-type announceCommand struct{ clientFlags }
+type announceCommand struct {
+	PublisherKey string `type:"path" default:"${default_publisher_key}" placeholder:"FILE" help:"Publisher key for the parity of files whose moderator is revoked (default: ${default})."`
+	clientFlags
+}
 
 func (cmd *announceCommand) Run(ctx context.Context, c *console) error {
 	client, network, err := cmd.connect(ctx, c, 0, 0)
@@ -140,5 +144,16 @@ func (cmd *announceCommand) Run(ctx context.Context, c *console) error {
 	if err := client.PublishRevocations(ctx, network); err != nil {
 		return fmt.Errorf("announce revocations: %w", err)
 	}
-	return printNetwork(c, network)
+	output, text, err := describeNetwork(network)
+	if err != nil {
+		return err
+	}
+	// The key is loaded last, so that an invalid one prevents no revocation.
+	publisher, err := publisherKeyFlag{PublisherKey: cmd.PublisherKey}.loadPublisher()
+	if parityErr := client.ReplaceParityAfterRevocation(ctx, publisher); parityErr != nil {
+		output.ParityError = cmp.Or(err, parityErr).Error()
+		c.printNote("The revocations are in force. If a revoked key was a moderator's, files can lack parity: %s. "+
+			"Then run `lumen catalog check --repair` with a publisher key.", output.ParityError)
+	}
+	return c.printResult(output, "%s", text)
 }
