@@ -48,14 +48,18 @@ func (b entryHookBackend) WriteCatalog(ctx context.Context, write catalog.Write)
 }
 
 func TestUploadWithATakedownJustBeforeItsEntryHasParity(t *testing.T) {
-	runEmulatedArchive(t, 7, map[string]int{"a": MaxChunkSize}, func(_ *testing.T, a *emulatedArchive) {
-		result := a.putExtendedFile(newClient(a.Network, entryHookBackend{a.addClient().backend, func(writeEntry func() error) error {
-			a.takeDown("a")
-			return writeEntry()
-		}}, 0))
-		a.cid = must(result.CID, result.ParityErr)
-		a.requireMargin(CheckOptions{}, 1)
-	})
+	for _, nodeCount := range []int{7, 60} {
+		t.Run(fmt.Sprint("nodeCount=", nodeCount), func(t *testing.T) {
+			runEmulatedArchive(t, nodeCount, map[string]int{"a": MaxChunkSize}, func(_ *testing.T, a *emulatedArchive) {
+				result := a.putExtendedFile(newClient(a.Network, entryHookBackend{a.addClient().backend, func(writeEntry func() error) error {
+					a.takeDown("a")
+					return writeEntry()
+				}}, 0))
+				a.cid = must(result.CID, result.ParityErr)
+				a.requireMargin(CheckOptions{}, 1)
+			})
+		})
+	}
 }
 
 func TestUploadReplacesParityOnceForAKnownTakedown(t *testing.T) {
