@@ -50,7 +50,7 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 		case unavailableCount+slowCount+relayedCount < placement.ReplicaCount:
 			f.reportNotFound(now)
 		case unavailableCount+relayedCount < placement.ReplicaCount:
-		case f.restartAt.IsZero(): // Only another answer of its relay shows that a table has left.
+		case f.restartAt.IsZero(): // Only further answers of its relays show that a table has left.
 			f.restartAt = now.Add(maxRestartDelay)
 		case now.After(f.restartAt):
 			f.restartSearch()

@@ -11,27 +11,37 @@ import (
 
 // relayedTable is a node near the key that a search cannot ask, because it has only another address family.
 type relayedTable struct {
-	contact wire.Contact
-	isRead  bool
+	id identity.NodeID
+	// routes has one contact for each relay whose last answer lists the table.
+	routes []wire.Contact
+	isRead bool
 }
 
 func (f *fetch) findRelayedTable(id identity.NodeID) int {
-	return slices.IndexFunc(f.relayedTables, func(table relayedTable) bool { return table.contact.ID == id })
+	return slices.IndexFunc(f.relayedTables, func(table relayedTable) bool { return table.id == id })
 }
 
 // addRelayedTables keeps the 20 closest. In an answer to GET, only they and providers are attached.
-// A table is dropped only once its own relay answers without it.
+// A table is dropped only once every relay that has listed it answers without it.
 func (f *fetch) addRelayedTables(relay identity.NodeID, contacts wire.Contacts) {
-	f.relayedTables = slices.DeleteFunc(f.relayedTables, func(table relayedTable) bool {
-		return table.contact.Via.ID == relay && !slices.ContainsFunc(contacts, func(listed wire.Contact) bool { return listed.ID == table.contact.ID })
-	})
+	for index, table := range f.relayedTables {
+		if !slices.ContainsFunc(contacts, func(listed wire.Contact) bool { return listed.ID == table.id }) {
+			f.relayedTables[index].routes = slices.DeleteFunc(table.routes, func(route wire.Contact) bool { return route.Via.ID == relay })
+		}
+	}
+	f.relayedTables = slices.DeleteFunc(f.relayedTables, func(table relayedTable) bool { return len(table.routes) == 0 })
 	for _, contact := range contacts {
-		if contact.Via != nil && !contact.Replica && !contact.Cache && f.findRelayedTable(contact.ID) < 0 {
-			f.relayedTables = append(f.relayedTables, relayedTable{contact: contact})
+		if contact.Via == nil || contact.Replica || contact.Cache {
+			continue
+		}
+		if index := f.findRelayedTable(contact.ID); index < 0 {
+			f.relayedTables = append(f.relayedTables, relayedTable{id: contact.ID, routes: []wire.Contact{contact}})
+		} else if table := &f.relayedTables[index]; !slices.ContainsFunc(table.routes, func(route wire.Contact) bool { return route.Via.ID == contact.Via.ID }) {
+			table.routes = append(table.routes, contact)
 		}
 	}
 	slices.SortFunc(f.relayedTables, func(a, b relayedTable) int {
-		return routing.CompareDistance(identity.NodeID(f.request.Key), a.contact.ID, b.contact.ID)
+		return routing.CompareDistance(identity.NodeID(f.request.Key), a.id, b.id)
 	})
 	f.relayedTables = f.relayedTables[:min(len(f.relayedTables), routing.NeighborhoodSize)]
 }
@@ -43,7 +53,7 @@ func (f *fetch) probeRelayedTables(now time.Time) (unreadCount int) {
 			continue
 		}
 		unreadCount++
-		if s := f.ensureSource(table.contact); s.state != sourceProbing && now.Sub(s.failedAt) > maxRestartDelay && f.mayProbe(now, s) {
+		if s := f.ensureSource(table.routes[0]); s.state != sourceProbing && now.Sub(s.failedAt) > maxRestartDelay && f.mayProbe(now, s) {
 			f.sendProbe(now, s)
 		}
 	}

@@ -193,3 +193,31 @@ func TestNotFoundAwaitsRelayedTablesOnlyWhileTheirRelayListsThem(t *testing.T) {
 		t.Errorf("error %v, expected %v", err, ErrNotFound)
 	}
 }
+
+// The first relay has restarted with an empty routing table, and answers before or after the other.
+func TestNotFoundAwaitsRelayedTablesThatAnotherRelayLists(t *testing.T) {
+	for _, slowIndex := range []int{0, 1} {
+		m := newModel(t, 50*megabit, newNonHolders(10)...)
+		m.isAbsent = true
+		relays, tables := m.nodes[:2], m.nodes[5:]
+		for _, n := range tables {
+			n.isRelayed, n.isUnknown, n.isDown = true, true, true
+		}
+		for _, relay := range relays {
+			var contacts wire.Contacts
+			for _, n := range tables {
+				contacts = append(contacts, wire.Contact{ID: n.contact.ID, Via: &relay.contact})
+			}
+			relay.listContacts = func(wire.Get) wire.Contacts { return contacts }
+		}
+		relays[1].extraDelay = testRoundTrip
+		f := m.startFetch(m.addChunk(1000))
+		m.runFor(2 * time.Second)
+		relays[0].listContacts, relays[1].extraDelay = nil, 0
+		relays[slowIndex].extraDelay = 2 * testRoundTrip
+		m.runFor(time.Minute)
+		if err := m.results[f].Err; !errors.Is(err, ErrTimeout) {
+			t.Errorf("slow relay %d: error %v, expected %v", slowIndex, err, ErrTimeout)
+		}
+	}
+}
