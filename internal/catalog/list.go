@@ -150,7 +150,7 @@ func (c Client) visitPagesInWindow(ctx context.Context, shared *listing, request
 		}
 		request.IsUnconfirmed = shared.isUnconfirmed.Load()
 		page, err := c.fetchPage(ctx, request)
-		releaseSlot()
+		releaseSlot(page.IdleTime)
 		if err != nil {
 			return err
 		}

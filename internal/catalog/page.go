@@ -62,6 +62,8 @@ type Page struct {
 	UnresponsiveVoterCount int
 	// OfflineTableCount is as in IncompleteError.
 	OfflineTableCount int
+	// IdleTime is how long the confirmation waited for at most 4 tables after the last byte of any answer.
+	IdleTime time.Duration
 }
 
 // EntryChunk has the key of the chunk that stores Entry.
@@ -91,6 +93,8 @@ type pageSearch struct {
 	pendingCount int
 	// receivingCount is the number of answers that have begun to arrive.
 	receivingCount atomic.Int32
+	// progressTime is when a part of an answer last arrived.
+	progressTime atomic.Pointer[time.Time]
 
 	lookupCount int
 	isLookingUp bool
@@ -302,6 +306,7 @@ func (p *pageSearch) sendQuery(ctx context.Context, contact wire.Contact, query 
 		Message: query, MaxResponseBody: maxPageSize,
 		OnProgress: func(int) {
 			timeout.Reset(queryTimeout)
+			p.progressTime.Store(new(time.Now()))
 			rpc.ReportProgress(ctx)
 			if !isReceiving {
 				isReceiving = true

@@ -53,8 +53,10 @@ func (p *pageSearch) confirmPage(ctx context.Context, target identity.NodeID, pa
 		known, isKnown := p.Endpoint.Table.Find(contact.ID)
 		wasLive[contact.ID] = !isKnown || known.IsLive()
 	}
+	p.progressTime.Store(new(time.Now()))
 	unanswered := p.askRemainingTables(ctx, tables, page.Last, p.countUnknownTables(tables))
 	if len(unanswered) < placement.ReplicaCount {
+		page.IdleTime = time.Since(*p.progressTime.Load())
 		return nil
 	}
 	// A partition may have begun since the voters answered.

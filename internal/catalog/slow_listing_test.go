@@ -118,3 +118,18 @@ func TestProgressRestartsThePageTimeoutButNotTheRetries(t *testing.T) {
 		}
 	})
 }
+
+// With fewer than 17 nodes, each page waits for every table that does not answer.
+func TestPagesWaitConcurrentlyForAStoppedTable(t *testing.T) {
+	runArchive(t, 12, node.Config{}, func(t *testing.T, a archive) {
+		const maxDuration = 30 * time.Second // The default of --preview-timeout. In sequence, the pages take 75 s.
+		entries := a.publishMany(4)
+		time.Sleep(time.Minute)
+		a.Nodes[1].SetCutOff(true)
+		startTime := time.Now()
+		a.requireListing(wire.CatalogFilter{}, entries...)
+		if duration := time.Since(startTime); duration > maxDuration {
+			t.Errorf("the listing took %v, expected at most %v", duration, maxDuration)
+		}
+	})
+}

@@ -29,7 +29,8 @@ func newPageWindow() *pageWindow {
 	return w
 }
 
-func (w *pageWindow) acquireSlot(ctx context.Context) (releaseSlot func(), err error) {
+// acquireSlot returns a function that takes the page's IdleTime, which is no measure of the downlink.
+func (w *pageWindow) acquireSlot(ctx context.Context) (releaseSlot func(idleTime time.Duration), err error) {
 	select {
 	case <-w.freeSlots:
 	case <-ctx.Done():
@@ -38,8 +39,8 @@ func (w *pageWindow) acquireSlot(ctx context.Context) (releaseSlot func(), err e
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	startTime, startSize := time.Now(), w.size
-	return func() {
-		targetSize := time.Duration(startSize) * targetPageTime / max(time.Since(startTime), 1)
+	return func(idleTime time.Duration) {
+		targetSize := time.Duration(startSize) * targetPageTime / max(time.Since(startTime)-idleTime, 1)
 		w.releaseSlot(int(min(max(targetSize, 1), stripeCount)))
 	}, nil
 }
