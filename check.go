@@ -125,9 +125,10 @@ func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (Chec
 	return c.checkItem(ctx, item, options)
 }
 
-// isDenylistedRoot reports whether denylists explain statErr. Stat reads a file that is a single chunk.
+// isDenylistedRoot reports whether denylists explain statErr. Stat reads a file that is a single chunk, and
+// holders of the second release also withhold the root manifest of a tree.
 func (c *Client) isDenylistedRoot(ctx context.Context, cid CID, statErr error) bool {
-	if cid.IsManifest || !errors.Is(statErr, ErrTimeout) {
+	if !errors.Is(statErr, ErrTimeout) {
 		return false
 	}
 	health, err := c.backend.CheckChunk(ctx, cid.Key)

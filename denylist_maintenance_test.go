@@ -2,6 +2,7 @@ package lumen
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"slices"
@@ -137,6 +138,34 @@ func TestSingleChunkThatItsHoldersDenyCanBeRepairedAndTakenDown(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Holders of the second release withhold the root manifest of a denied tree.
+func TestTreeWhoseHoldersDenyItsRootCanBeRepairedAndTakenDown(t *testing.T) {
+	for name, run := range map[string]func(*emulatedArchive) error{
+		"check": func(a *emulatedArchive) error {
+			_, err := a.addClient().Check(a.t.Context(), a.cid, CheckOptions{Repair: true})
+			return err
+		},
+		"takedown": func(a *emulatedArchive) error {
+			plan, err := a.addClient().PlanTakedown(a.t.Context(), a.cid, "")
+			if err == nil && plan.Size < 100_000 {
+				err = fmt.Errorf("the plan covers %d bytes, expected both files", plan.Size)
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runEmulatedArchive(t, 10, map[string]int{"a": 50_000, "b": 50_000}, func(t *testing.T, a *emulatedArchive) {
+				for _, signer := range a.signers[a.cid.Key] {
+					signer.SetDenylist(func() takedown.Ranges { return takedown.Ranges{takedown.NewRange(a.cid.Key, 0, chunk.MaxSize)} })
+				}
+				if err := run(a); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
 }
 
 func TestDenylistLineOfATakenDownTreePreventsHandoffs(t *testing.T) {

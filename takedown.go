@@ -107,7 +107,8 @@ func newTakedownSubject(cid CID, cleanPath string) takedown.Hash {
 	return takedown.NewSubject(cid.String() + "/" + cleanPath)
 }
 
-// PlanTakedown describes the takedown of a file, or of every file of a directory. It changes nothing.
+// PlanTakedown describes the takedown of a file, or of every file of a directory. It changes nothing, except that it
+// repairs a root manifest that the denylists of all its holders withhold.
 func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) (*TakedownPlan, error) {
 	plan := &TakedownPlan{CID: cid, Path: path.Clean("/" + contentPath)[1:], signatures: make(map[fileSignature]bool), affected: new(scopeSet)}
 	plan.PathBase64 = files.EncodeNonUTF8Name(plan.Path)
@@ -122,7 +123,9 @@ func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) 
 	plan.ranges = active.Ranges
 	if !plan.IsInForce {
 		plan.ranges, err = listRanges(ctx, c.resolver, cid, plan.Path, plan.addCoveredFile)
-		if plan.Path == "" && c.isDenylistedRoot(ctx, cid, err) {
+		if cid.IsManifest && plan.FileCount == 0 && c.repairDenylistedRoot(ctx, cid, err) {
+			plan.ranges, err = listRanges(ctx, c.resolver, cid, plan.Path, plan.addCoveredFile)
+		} else if !cid.IsManifest && plan.Path == "" && c.isDenylistedRoot(ctx, cid, err) {
 			plan.addFile("")
 			plan.ranges, err = takedown.Ranges{takedown.NewRange(cid.Key, 0, MaxChunkSize)}, nil // No holder proves its size.
 		}
