@@ -35,6 +35,9 @@ type Node struct {
 	// revocationsChanged starts a push to the attached nodes. It is nil in a client.
 	revocationsChanged chan struct{}
 
+	// isFirstRun means that no node has run with this node's key before.
+	isFirstRun bool
+
 	problemSources []func() []Problem
 	// pendingWorkers start once every service exists.
 	pendingWorkers []func(context.Context)
@@ -75,6 +78,7 @@ func (n *Node) open() error {
 }
 
 func (n *Node) startServices() {
+	n.isFirstRun = n.store != nil && n.claimFirstRun(n.endpoint.Self.KeyPair.Public())
 	n.createRecords()
 	n.createDownloader()
 	n.createMembership()

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -63,8 +64,10 @@ func (n *Node) createRecords() {
 		return
 	}
 	settings := config.Repair.WithDefaults()
+	_, keyFileErr := os.Stat(n.getPath(KeyFileName))
 	n.records = records.New(records.Config{
-		Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer, Table: n.providers, Store: n.store,
+		HasRunBefore: keyFileErr == nil && !n.isFirstRun,
+		Endpoint:     n.endpoint, Finder: n.finder, Authorizer: n.authorizer, Table: n.providers, Store: n.store,
 		LegacyPath: n.getPath(ProvidersFileName), IsJoined: func() bool { return n.membership.IsJoined() },
 		GetAbsence: n.getHolderAbsence, AbsenceTimeout: settings.AbsenceTimeout, AuditInterval: settings.AuditInterval,
 		AreVotersReachable: n.areVotersReachable, ListDepartures: func() ([]identity.NodeID, bool) { return n.catalog.ListDepartures() },

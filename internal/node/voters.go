@@ -28,9 +28,8 @@ func (n *Node) createVoters() {
 		Random: n.config.newRandom(fmt.Sprint("voters", n.config.Now().UnixNano())), Logger: n.config.Logger,
 	}
 	if n.store != nil {
-		record, _ := n.endpoint.Self.GetRecord()
 		config.Storage = &voter.StorageConfig{
-			FS: n.config.FS, Path: n.getPath(voter.FileName), IsFirstRun: n.claimFirstRun(record.Key),
+			FS: n.config.FS, Path: n.getPath(voter.FileName), IsFirstRun: n.isFirstRun,
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
 			WasRolledBack: n.providers.HasLegacyChanges(n.getPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
 			GetRole: n.getVoterRole, HasData: n.hasData, ListHolders: n.listRecordedHolders, ListPositions: n.listMarkPositions,

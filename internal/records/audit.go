@@ -118,11 +118,18 @@ func (s *Service) waitForLastRemoval(ctx context.Context) {
 func (s *Service) auditAll(ctx context.Context, level effort) error {
 	// The writers of a new store's chunks have only just published them.
 	isNew := !s.hasAudited.Swap(true) && s.Store.IsNew()
-	if (isNew || s.Store.GetUsage().ChunkCount == 0) && s.hasNoStaleReceipts(ctx) {
-		return s.withdrawRemoved(ctx, level)
+	isEmpty := isNew || s.Store.GetUsage().ChunkCount == 0
+	// An emptied or old disk can lack only distant chunks, which writers place on always-on nodes above all.
+	var wideErr error
+	if record, _ := s.Endpoint.Self.GetRecord(); s.HasRunBefore && (isEmpty || record.AlwaysOn) && !s.hasWidenedAudit.Load() {
+		wideErr = s.scheduleWideAudit(ctx)
+		s.hasWidenedAudit.Store(wideErr == nil)
+	}
+	if isEmpty && s.hasNoStaleReceipts(ctx) {
+		return errors.Join(wideErr, s.withdrawRemoved(ctx, level))
 	}
 	// A lost disk leaves no key to start from, but most of a node's chunks are near its ID.
-	return s.auditSuspects(ctx, level, s.getNearbyRegion(), keyspace.Set{keyspace.All})
+	return errors.Join(wideErr, s.auditSuspects(ctx, level, s.getNearbyRegion(), keyspace.Set{keyspace.All}))
 }
 
 // withdrawRemoved audits only the keys around those that have been reported as removed.

@@ -32,6 +32,8 @@ type Config struct {
 	Store      *store.Store
 	// LegacyPath is the file that Table.ImportLegacy reads at each start.
 	LegacyPath string
+	// HasRunBefore means that tables can have receipts of an earlier process with this node's key.
+	HasRunBefore bool
 	// IsJoined reports whether the routing table has the node's neighbors.
 	IsJoined func() bool
 	// AreVotersReachable reports whether all but 4 voters of the node's shard answer.
@@ -68,6 +70,7 @@ type Service struct {
 	hasRemovedChunks atomic.Bool
 	isCaughtUp       atomic.Bool
 	hasAudited       atomic.Bool
+	hasWidenedAudit  atomic.Bool
 
 	mu sync.Mutex // Guards Random and the fields below.
 	// copied has the keys that this node is close to, and whose records it has copied.
