@@ -81,22 +81,49 @@ func TestPartialDrainPassesManyDenylistedChunks(t *testing.T) {
 	})
 }
 
+// addReplicaInPlaceOf leaves the pack with a surplus replica.
+func (p *denylistedPack) addReplicaInPlaceOf(holder *nodetest.Member) {
+	holder.SetCutOff(true)
+	must(p.AddClient(nodetest.Options{}).RepairChunk(p.t.Context(), p.key))
+	holder.SetCutOff(false)
+}
+
+func (p *denylistedPack) drainDamagedReplica(leaving *nodetest.Member) {
+	p.t.Helper()
+	must(0, os.Truncate(p.findReplicaPaths(leaving)[0], 1000))
+	time.Sleep(time.Minute)
+	if err := leaving.Drain(p.t.Context(), 0); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
 func TestDrainHandsOffADamagedReplicaOfADenylistedChunk(t *testing.T) {
 	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
 		leaving := p.requireReplicaCount(ReplicaCount)[0]
-		leaving.SetCutOff(true)
-		must(p.AddClient(nodetest.Options{}).RepairChunk(t.Context(), p.key))
-		leaving.SetCutOff(false)
+		p.addReplicaInPlaceOf(leaving)
 		p.withholdChunks(p.key)
-		must(0, os.Truncate(p.findReplicaPaths(leaving)[0], 1000))
-		time.Sleep(time.Minute)
-		if err := leaving.Drain(t.Context(), 0); err != nil {
-			t.Fatal(err)
-		}
+		p.drainDamagedReplica(leaving)
 		if slices.Contains(p.requireReplicaCount(ReplicaCount), leaving) {
 			t.Error("the drained node has kept its replica")
 		}
 	})
+}
+
+func TestDrainDuringATakedownHandsOffADamagedReplica(t *testing.T) {
+	for _, isDeniedEverywhere := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDeniedEverywhere=", isDeniedEverywhere), func(t *testing.T) {
+			runDenylistedPack(t, func(_ *testing.T, p *denylistedPack) {
+				holders := p.requireReplicaCount(ReplicaCount)
+				p.addReplicaInPlaceOf(holders[0])
+				p.takeDown("")
+				p.applyDenylist(holders[1:]...)
+				if isDeniedEverywhere {
+					p.applyDenylist(p.Nodes...)
+				}
+				p.drainDamagedReplica(holders[0])
+			})
+		})
+	}
 }
 
 func TestDrainDuringATakedownCountsNoDenylistedReplica(t *testing.T) {

@@ -29,7 +29,8 @@ func (n *Node) createMaintenance() {
 		ConfirmTakedown: n.takedowns.ConfirmTakedown, IsBlockTakenDown: n.takedowns.IsBlockTakenDown, FindRecordedAuthorization: n.FindRecordedAuthorization,
 		Store: n.store, Table: n.providers, Uploader: n.uploader, Records: n.records,
 		GetDenylistedBlocks: n.takedowns.GetDenylistedBlocks, GetAllDenylistedBlocks: n.takedowns.GetAllDenylistedBlocks,
-		LeaveSeats: n.leaveSeats, FetchAuthorization: n.fetchAuthorization, IsAbandoned: n.isAbandoned, MarkSaved: n.markSaved,
+		GetUnpromisedBlocks: n.takedowns.GetPossiblyDenylistedBlocks,
+		LeaveSeats:          n.leaveSeats, FetchAuthorization: n.fetchAuthorization, IsAbandoned: n.isAbandoned, MarkSaved: n.markSaved,
 		FS: config.FS, Directory: config.DataDirectory,
 	})
 	if n.store != nil {

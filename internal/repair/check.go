@@ -111,10 +111,8 @@ func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) erro
 		if err != nil {
 			return nil, err
 		}
-		if size, _ := s.Store.GetSize(key); s.GetDenylistedBlocks(key, size).Sign() != 0 {
-			return v.includeWithheldReplicas(), nil // Each verifies its replica before it signs for the handoff.
-		}
-		v.discountDenylistedReplicas() // They do not sign for the handoff of a served replica.
+		size, _ := s.Store.GetSize(key)
+		v.markHandoffSigners(s.GetAllDenylistedBlocks(key, size), size)
 		return v, nil
 	})
 	return err

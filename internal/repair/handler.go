@@ -78,6 +78,7 @@ func (s *Service) replyAfterVerifying(request *rpc.Request, key chunk.Key) {
 			holding := s.describeHolding(key)
 			holding.IsRead = err == nil
 			holding.DenylistedBlocks = s.GetDenylistedBlocks(key, int(holding.Size)).Bytes()
+			holding.UnpromisedBlocks = s.GetUnpromisedBlocks(key, int(holding.Size)).Bytes()
 			return holding
 		})
 		s.verifyStartTime.Store(nil)

@@ -30,6 +30,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 		holder.status = s.examineOwnReplica(ctx, key, depth)
 		if depth == fullDepth {
 			holder.denylistedBlocks = s.GetDenylistedBlocks(key, holder.size).Bytes()
+			holder.unpromisedBlocks = s.GetUnpromisedBlocks(key, holder.size).Bytes()
 		}
 		return holder
 	}
@@ -99,6 +100,7 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 		result.unconfirmedSize = size
 	}
 	result.claimsReplica, result.denylistedBlocks = true, holding.DenylistedBlocks
+	result.unpromisedBlocks = holding.UnpromisedBlocks
 	result.coholders = holding.Coholders
 	result.isCopying = holding.IsCopying && result.status == Verified
 	return result

@@ -50,6 +50,8 @@ type Dependencies struct {
 	// GetDenylistedBlocks returns a bit for each block of key that this node withholds without a takedown.
 	// GetAllDenylistedBlocks includes the denylisted blocks that are taken down, since a takedown can be undone.
 	GetDenylistedBlocks, GetAllDenylistedBlocks func(key chunk.Key, size int) *big.Int
+	// GetUnpromisedBlocks returns the blocks for which this node signs no handoff.
+	GetUnpromisedBlocks func(key chunk.Key, size int) *big.Int
 	// LeaveSeats returns once other nodes have taken over this node's duties as a voter.
 	LeaveSeats func(context.Context) error
 	// FetchAuthorization gets the authorization of a damaged replica from its other holders.

@@ -18,6 +18,28 @@ func requireBlocksExcept(exemptBlocks *big.Int, size int) *wire.ServingCondition
 	return &wire.ServingCondition{AllOf: blocks.Bytes()}
 }
 
+// ignoreTakedowns gives each holder the denylisted blocks by which it answers a wire.ServingCondition.
+func (v *survey) ignoreTakedowns() {
+	for index, holder := range v.holders {
+		if len(holder.unpromisedBlocks) > 0 {
+			v.holders[index].denylistedBlocks = holder.unpromisedBlocks
+		}
+	}
+}
+
+// markHandoffSigners makes those holders Verified that sign the handoff of a replica which withholds exemptBlocks.
+// Each verifies its replica before it signs.
+func (v *survey) markHandoffSigners(exemptBlocks *big.Int, size int) {
+	v.ignoreTakedowns()
+	v.discountDenylistedReplicas()
+	condition := requireBlocksExcept(exemptBlocks, size)
+	for index, holder := range v.holders {
+		if holder.isWithheld && exemptBlocks.Sign() != 0 && condition.IsSatisfied(new(big.Int).SetBytes(holder.denylistedBlocks)) {
+			v.holders[index].status = Verified
+		}
+	}
+}
+
 // hasStoredReplicas reports whether the chunk has goal.Count replicas if those that denylists withhold count too.
 func (v *survey) hasStoredReplicas(goal placement.Goal) bool {
 	goal.Spreads = false // Other subnets may have no room.

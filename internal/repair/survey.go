@@ -47,6 +47,8 @@ type examination struct {
 	isWithheld bool
 	// denylistedBlocks is wire.Holding.DenylistedBlocks, for which only fullDepth asks.
 	denylistedBlocks []byte
+	// unpromisedBlocks is wire.Holding.UnpromisedBlocks, likewise.
+	unpromisedBlocks []byte
 	// hasTimedOut means that a request of this survey got no answer.
 	hasTimedOut bool
 }

@@ -101,6 +101,7 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 	if !v.hasStoredReplicas(goal) {
 		return s.sendCopies(ctx, v, goal, nil)
 	}
+	v.ignoreTakedowns()
 	size, _ := s.Store.GetSize(key)
 	stored, serving := v.includeWithheldReplicas(), v.buildServingCondition(goal, size)
 	v.discountDenylistedReplicas()

@@ -48,6 +48,8 @@ type Holding struct {
 	// DenylistedBlocks answers Repair.Verify. It is a big-endian integer whose bit i is set if the sender's denylist
 	// withholds block i, and no takedown does.
 	DenylistedBlocks []byte `cbor:"16,keyasint,omitempty"`
+	// UnpromisedBlocks is like DenylistedBlocks, for the blocks that fail a ServingCondition. Those include taken-down ones.
+	UnpromisedBlocks []byte `cbor:"17,keyasint,omitempty"`
 }
 
 // Type implements Message.
