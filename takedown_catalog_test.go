@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -31,6 +34,17 @@ func TestTakenDownFileWithTheSizeOfAnEntryIsNoMissingEntry(t *testing.T) {
 		if !isListed {
 			t.Error("the entry of the taken-down file is not listed")
 		}
+	})
+}
+
+func TestDenylistedFileWithTheSizeOfAnEntryIsNoMissingEntry(t *testing.T) {
+	runEmulatedArchive(t, 7, map[string]int{"a": 100}, func(t *testing.T, a *emulatedArchive) {
+		saved, signers := a.Save(a.AddClient(nodetest.Options{}), a.MakeData(1020))
+		for _, signer := range signers {
+			signer.SetDenylist(func() takedown.Ranges { return takedown.Ranges{takedown.NewRange(saved.Key, 0, saved.Size)} })
+		}
+		_, err := a.addClient().SumCatalog(t.Context(), CatalogFilter{})
+		knownbug.ExpectFailure(t, "F399", err)
 	})
 }
 

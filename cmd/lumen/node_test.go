@@ -105,9 +105,7 @@ func TestSettingPrecedence(t *testing.T) {
 		"[get]\nquota = '1GB'":            `unknown key "get.quota"`,
 		"[nodes]":                         "unknown table [nodes]",
 		"quota = 1GB":                     "line 1",
-		"exclude = ['a', 2019_01]":        "needs quotes",
-		"exclude = 1.10":                  "needs quotes",
-		"[put]\nname = 1.10":              "needs quotes",
+		"exclude = [['a']]":               "not of lists",
 		"timeout = 30":                    "missing unit",
 		"log_level = 'loud'":              "not one of",
 		"always-on = true\nalways_on = 1": "same setting",
@@ -117,6 +115,16 @@ func TestSettingPrecedence(t *testing.T) {
 	}
 	requireContains(t, u.runExpecting(2, "id", "--config", "absent.toml"), "absent.toml")
 	requireContains(t, newUser(t, "LUMEN_QUOTA=much").runExpecting(2, "node"), "LUMEN_QUOTA")
+}
+
+func TestUnquotedTextSettingKeepsItsSpelling(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.writeFile("config.toml", "node = {quota = 1_000_000_000}\r\n[put]\r\nname = 1.10 # 5\r\n"+
+		"exclude = ['a', 2019_01, 1.10, +inf, 0x1F,\r\n 2024-01-01T10:00:00Z, 2024-01-01 10:00:00, 2024-01-01 , 10:00:00.50]\r\n")
+	requireContains(t, u.run("config", "put", "--config", "config.toml"), `name = "1.10"`,
+		`"a\n2019_01\n1.10\n+inf\n0x1F\n2024-01-01T10:00:00Z\n2024-01-01 10:00:00\n2024-01-01\n10:00:00.50"`)
+	requireContains(t, u.run("config", "node", "--config", "config.toml"), `quota = "1000000000"`)
 }
 
 func TestCompletion(t *testing.T) {

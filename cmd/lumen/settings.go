@@ -108,7 +108,7 @@ func (s *settings) parse(input io.Reader, root *kong.Node) error {
 	if len(text) > maxConfigSize {
 		return fmt.Errorf("larger than %d bytes", maxConfigSize)
 	}
-	var table map[string]any
+	var table, quotedTable map[string]any
 	if err := toml.Unmarshal(text, &table); err != nil {
 		if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := malformed.Position()
@@ -116,11 +116,15 @@ func (s *settings) parse(input io.Reader, root *kong.Node) error {
 		}
 		return err
 	}
-	return s.addTable(table, root, "")
+	if err := toml.Unmarshal(quoteLiterals(text), &quotedTable); err != nil {
+		return err
+	}
+	return s.addTable(table, quotedTable, root, "")
 }
 
 // addTable applies a table's keys to command and its subcommands, and then its nested tables.
-func (s *settings) addTable(table map[string]any, command *kong.Node, prefix string) error {
+// quotedTable is table after quoteLiterals.
+func (s *settings) addTable(table, quotedTable map[string]any, command *kong.Node, prefix string) error {
 	var nestedKeys []string
 	spellings := make(map[string]string)
 	for _, key := range slices.Sorted(maps.Keys(table)) {
@@ -138,7 +142,7 @@ func (s *settings) addTable(table map[string]any, command *kong.Node, prefix str
 			return fmt.Errorf("unknown key %q", prefix+key)
 		}
 		for _, flag := range flags {
-			if err := s.setValue(flag, table[key]); err != nil {
+			if err := s.setValue(flag, table[key], quotedTable[key]); err != nil {
 				return fmt.Errorf("key %q: %w", prefix+key, err)
 			}
 		}
@@ -148,7 +152,7 @@ func (s *settings) addTable(table map[string]any, command *kong.Node, prefix str
 		if subcommand == nil {
 			return fmt.Errorf("unknown table [%s%s]: tables are named after commands", prefix, key)
 		}
-		if err := s.addTable(table[key].(map[string]any), subcommand, prefix+key+"."); err != nil {
+		if err := s.addTable(table[key].(map[string]any), quotedTable[key].(map[string]any), subcommand, prefix+key+"."); err != nil {
 			return err
 		}
 	}
@@ -183,30 +187,17 @@ func isList(flag *kong.Flag) bool { return flag.Target.Kind() == reflect.Slice }
 
 func isConfigurable(flag *kong.Flag) bool { return flag.Name != "help" && flag.Name != "config" }
 
-// checkQuoted refuses a number where flag takes text. TOML drops its spelling: 1.10 becomes 1.1, and 2019_01 201901.
-func checkQuoted(flag *kong.Flag, value any) error {
+func takesText(flag *kong.Flag) bool {
 	target := flag.Target.Type()
 	if isList(flag) {
 		target = target.Elem()
 	}
-	switch value := value.(type) {
-	case []any:
-		for _, element := range value {
-			if err := checkQuoted(flag, element); err != nil {
-				return err
-			}
-		}
-	case int64, float64:
-		if target.Kind() == reflect.String {
-			return fmt.Errorf("expected text, which needs quotes, but found the number %v", value)
-		}
-	}
-	return nil
+	return target.Kind() == reflect.String
 }
 
-func (s *settings) setValue(flag *kong.Flag, value any) error {
-	if err := checkQuoted(flag, value); err != nil {
-		return err
+func (s *settings) setValue(flag *kong.Flag, value, quoted any) error {
+	if takesText(flag) {
+		value = quoted
 	}
 	text := fmt.Sprint(value)
 	switch value := value.(type) {
@@ -218,6 +209,10 @@ func (s *settings) setValue(flag *kong.Flag, value any) error {
 		}
 		elements := make([]string, len(value))
 		for index, element := range value {
+			switch element.(type) {
+			case []any, map[string]any:
+				return errors.New("expected a list of values, not of lists or tables")
+			}
 			elements[index] = fmt.Sprint(element)
 		}
 		text = kong.JoinEscaped(elements, flag.Tag.Sep)

@@ -74,6 +74,18 @@ func (g *gateway) redirectToCID(w *response, r *http.Request, root manifest.CID,
 	w.WriteHeader(http.StatusFound)
 }
 
+// formatDirectoryURL returns the path of r with a final slash, as a relative URL. For aiohttp, which fsspec uses, it repeats
+// the segments from the first escaped one on, because that client unescapes those that it takes from the base URL.
+func formatDirectoryURL(r *http.Request) string {
+	escapedPath := r.URL.EscapedPath()
+	prefix := escapedPath
+	if strings.Contains(r.UserAgent(), "aiohttp/") && path.Clean(r.URL.Path) == r.URL.Path { // ".." does not undo a dot segment.
+		prefix, _, _ = strings.Cut(escapedPath, "%")
+	}
+	suffix := escapedPath[strings.LastIndex(prefix, "/")+1:]
+	return "./" + strings.Repeat("../", strings.Count(suffix, "/")) + suffix + "/"
+}
+
 // listLinkPrefixes returns a prefix for each form in which a listing links to an entry. rclone puts "./" before a
 // first segment with a colon, and ignores links whose path lacks that. Its root is unknown, so any segment can be the first.
 func listLinkPrefixes(r *http.Request) []string {

@@ -208,21 +208,9 @@ func (g *gateway) serveContent(w *response, r *http.Request, t target) error {
 		return errUnknownURL // After a deferred probe, rclone would save the listing as a file.
 	}
 	// Links in the page are relative. So is the redirect, for a proxy that adds a prefix.
-	w.Header().Set("Location", strings.TrimSuffix(formatDirectoryURL(r.URL)+"?"+r.URL.RawQuery, "?"))
+	w.Header().Set("Location", strings.TrimSuffix(formatDirectoryURL(r)+"?"+r.URL.RawQuery, "?"))
 	w.WriteHeader(http.StatusMovedPermanently)
 	return nil
-}
-
-// formatDirectoryURL returns the path of requested with a final slash, relative to requested. It repeats the segments
-// from the first escaped one on, because yarl, which fsspec uses, unescapes those that it takes from the base URL.
-func formatDirectoryURL(requested *url.URL) string {
-	escapedPath := requested.EscapedPath()
-	prefix := escapedPath
-	if path.Clean(requested.Path) == requested.Path { // ".." does not undo a dot segment.
-		prefix, _, _ = strings.Cut(escapedPath, "%")
-	}
-	suffix := escapedPath[strings.LastIndex(prefix, "/")+1:]
-	return "./" + strings.Repeat("../", strings.Count(suffix, "/")) + suffix + "/"
 }
 
 // hasFlag reports whether the query has the parameter name, with no value that means false.

@@ -167,9 +167,12 @@ func TestDirectoryRedirectRepeatsEscapedSegments(t *testing.T) {
 		"/a/b%20c/d":          "./../b%20c/d/",
 		"/a/b%20c/d/e%253A/f": "./../../../b%20c/d/e%253A/f/",
 	} {
-		if location := sendRequest(handler, http.MethodGet, root+directory).Header().Get("Location"); location != expected {
+		if location := sendRequest(handler, http.MethodGet, root+directory, "User-Agent", "Python/3.13 aiohttp/3.12").Header().Get("Location"); location != expected {
 			t.Errorf("%s: redirect to %q, expected %q", directory, location, expected)
 		}
+	}
+	if location := sendRequest(handler, http.MethodGet, root+"/a/b%20c/d").Header().Get("Location"); location != "./d/" {
+		t.Errorf("another client is redirected to %q, which can leave the path of a proxy", location)
 	}
 }
 
