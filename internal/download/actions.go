@@ -136,6 +136,8 @@ func (c call) handleProgress(receivedBytes int) {
 	defer d.mu.Unlock()
 	if !c.exchange.isClosed {
 		now := time.Now()
+		packetCount, missedCount := d.calls[c.exchange].TakePacketCounts()
+		d.engine.downlink.observePathLoss(now, c.exchange.source.path, packetCount, missedCount)
 		d.engine.downlink.observeArrivals(now, d.countArrivals())
 		c.exchange.receiveProgress(now, receivedBytes)
 	}

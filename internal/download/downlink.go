@@ -118,6 +118,7 @@ type downlink struct {
 	interval    interval
 	losses      lossWindow
 	lossLimiter lossLimiter
+	sourceLoss  sourceLoss
 	// sourceOverloadedAt is the latest sign that a source is overloaded.
 	sourceOverloadedAt time.Time
 	// previousRate and wasCongested describe the last interval.
@@ -137,6 +138,8 @@ type interval struct {
 	queueDelays []time.Duration
 	// isLimited is set if the charges held back a request.
 	isLimited bool
+	// excludedCount is its part of the missed packets that sourceLoss attributes to their sources.
+	excludedCount int64
 }
 
 func newDownlink() downlink {

@@ -17,7 +17,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	d.capacity = max(d.capacity, current.computeRate(d.burstStart, d.jitter))
 
 	start, elapsed := d.interval.start, now.Sub(d.interval.startedAt)
-	missedCount := current.missedCount - start.missedCount
+	missedCount := current.missedCount - start.missedCount - d.interval.excludedCount
 	packetCount := current.packetCount - start.packetCount + max(missedCount, 0)
 	if elapsed < minIntervalDuration || packetCount < minIntervalPackets || d.isPoliced() && packetCount < lossWindowPackets/2 {
 		return

@@ -29,10 +29,14 @@ type lossWindow struct {
 	level      lossLevel
 }
 
-func (w *lossWindow) addInterval(packetCount, missedCount int64, isUnderused bool) {
+func (w *lossWindow) addPackets(packetCount, missedCount int64) {
 	keptShare := min(float64(max(lossWindowPackets-packetCount, 0))/max(w.packetCount, 1), 1)
 	w.packetCount = keptShare*w.packetCount + float64(packetCount)
 	w.missedCount = max(keptShare*w.missedCount+float64(missedCount), 0) // Reordered packets count negatively.
+}
+
+func (w *lossWindow) addInterval(packetCount, missedCount int64, isUnderused bool) {
+	w.addPackets(packetCount, missedCount)
 	switch {
 	case missedCount <= 0 || !w.exceedsRatio(maxRandomLossRatio):
 		w.level = lossRandom

@@ -50,6 +50,10 @@ type path struct {
 	uplinkRate, flowCount float64
 	// maxRate is the latest wire.Get.MaxRate.
 	maxRate uint32
+	// losses are those of its session. lossyAt is when they were last above maxRandomLossRatio, and
+	// witnessedAt when it last served as a witness for sourceLoss.
+	losses               lossWindow
+	lossyAt, witnessedAt time.Time
 
 	openCount        int
 	outstandingBytes int

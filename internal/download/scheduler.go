@@ -132,6 +132,9 @@ func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assign
 			continue
 		}
 		load := s.path.getLoad()
+		if s.path.hasSevereLoss() {
+			load++ // Otherwise it could take every request that a restricted downlink admits.
+		}
 		if unrequested.isEmpty() {
 			load = s.path.estimateDelay(chunk.BlockSize).Seconds()
 		}
@@ -213,6 +216,9 @@ func (f *fetch) needsHashesFrom(s *source) bool {
 func (f *fetch) mayUse(s *source) bool {
 	if !s.isRelayed() {
 		return true
+	}
+	if f.needsRelayedWitness(s) {
+		return !f.isRedundant(s)
 	}
 	if f.supply == supplySufficient || f.isRedundant(s) {
 		return false

@@ -26,6 +26,8 @@ type ackState struct {
 	largestReceivedAt instant
 	// missedCount is the session's part of Stats.MissedPackets.
 	missedCount int
+	// takenPacketCount and takenMissedCount are the totals that takeCounts has returned.
+	takenPacketCount, takenMissedCount int
 
 	// pendingCount is the number of ack-eliciting packets since the last ACK.
 	pendingCount int
@@ -61,6 +63,13 @@ func (a *ackState) updateMissedCount(number int) int {
 	change := min(max(number-a.getLargest()-1, -1, -a.missedCount), maxPacketsPerAck)
 	a.missedCount += change
 	return change
+}
+
+// takeCounts returns the growth of the packet numbers and of missedCount since its last call.
+func (a *ackState) takeCounts() (packetCount, missedCount int64) {
+	packetCount, missedCount = int64(a.getLargest()+1-a.takenPacketCount), int64(a.missedCount-a.takenMissedCount)
+	a.takenPacketCount, a.takenMissedCount = a.getLargest()+1, a.missedCount
+	return packetCount, missedCount
 }
 
 // detectSharing notes when a train of another session arrives between two packets of one flight.

@@ -23,6 +23,8 @@ type Exchange struct {
 	hasRetried bool
 	// isIgnoring is set when the response has a type that this endpoint cannot decode.
 	isIgnoring bool
+	// bodySession has carried the response's body. Unlike session, it outlasts the call.
+	bodySession *session
 
 	// Guarded by the endpoint's passMutex.
 	progress         int
@@ -61,6 +63,17 @@ func (x *Exchange) GetAcknowledgedBytes() int {
 		return 0
 	}
 	return x.request.body.ackedCount
+}
+
+// TakePacketCounts returns how many packets were due on the session of the response's body, and its part
+// of Stats.MissedPackets, since any of that session's exchanges last took them.
+func (x *Exchange) TakePacketCounts() (packetCount, missedCount int64) {
+	x.endpoint.mutex.Lock()
+	defer x.endpoint.mutex.Unlock()
+	if x.bodySession == nil {
+		return 0, 0
+	}
+	return x.bodySession.acks.takeCounts()
 }
 
 func (x *Exchange) connect() {
@@ -208,6 +221,7 @@ func (x *Exchange) receiveBodyFragment(f *fragment) error {
 	if err := m.addBodyFragment(f, &e.stats); err != nil {
 		return err
 	}
+	x.bodySession = x.session
 	if x.call.OnProgress != nil && m.receivedCount > x.progress {
 		if x.progress = m.receivedCount; !x.isProgressQueued {
 			x.isProgressQueued = true

@@ -1,0 +1,103 @@
+package download
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+const (
+	// minWitnessPackets is one block. At 50% loss, 1 path in 4,000 delivers that without a loss.
+	minWitnessPackets = 12
+	// witnessTTL is how long a witness's latest packets count as evidence.
+	witnessTTL = 5 * time.Second
+	// A false witness costs an overflow of the link. So a path is no witness for pathLossTTL after its
+	// excess loss, and no path is for refutationTTL after that of a witness, unless the rate has collapsed.
+	pathLossTTL, refutationTTL = 10 * time.Minute, time.Minute
+	// From severeLossRatio on, a path's retransmissions alone give a send ratio of 1.5.
+	severeLossRatio = 1.0 / 3
+	// collapsedCapacity is below the rate of a link of 128 kbit/s.
+	collapsedCapacity = 3 * minCapacity
+)
+
+// sourceLoss separates the loss of sources from that of the downlink, which is common to all paths. A witness
+// is a path that delivers without excess loss while loss restricts the downlink. That ends the restriction, and
+// the lossy paths' loss does not count. If the downlink was the cause, a witness then loses packets too.
+type sourceLoss struct {
+	// witnessedAt is the latest packet of a witness, and refutedAt the latest excess loss of one.
+	witnessedAt, refutedAt time.Time
+	// debt is the loss that witnesses have kept out of lossLimiter.excessCount, less what they have earned since.
+	debt float64
+}
+
+// observePathLoss takes packetCount packets that were due on p, before observeArrivals sees them.
+func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCount int64) {
+	s := &d.sourceLoss
+	p.losses.addPackets(packetCount, missedCount)
+	hasWitness := now.Sub(s.witnessedAt) < witnessTTL
+	if p.isLossy() {
+		p.lossyAt = now
+		if p.witnessedAt.After(s.refutedAt) && now.Sub(p.witnessedAt) < refutationTTL {
+			d.lossLimiter.excessCount += s.debt
+			*s = sourceLoss{refutedAt: now}
+		} else if hasWitness {
+			d.interval.excludedCount += missedCount
+			s.debt += float64(missedCount)
+		}
+		return
+	}
+	if p.losses.missedCount > maxRandomLossRatio*(p.losses.packetCount-minWitnessPackets) || !d.mayWitness(now, p) {
+		return
+	}
+	switch isRestricted := d.lossLimiter.isActive() || d.jitter > maxJitter; {
+	case isRestricted && !hasWitness:
+		s.debt = max(d.lossLimiter.excessCount, 0)
+		d.endLossRestriction(p)
+	case isRestricted, !hasWitness:
+		return // A restriction that began despite a witness lasts for witnessTTL.
+	}
+	s.debt = max(s.debt-toleratedLossRatio*float64(packetCount), 0)
+	s.witnessedAt, p.witnessedAt = now, now
+}
+
+func (d *downlink) mayWitness(now time.Time, p *path) bool {
+	return now.Sub(p.lossyAt) >= pathLossTTL && (now.Sub(d.sourceLoss.refutedAt) >= refutationTTL || d.isCollapsed())
+}
+
+func (d *downlink) isCollapsed() bool {
+	return d.capacity < collapsedCapacity || d.lossLimiter.isActive() && d.lossLimiter.linkRate < collapsedCapacity
+}
+
+// endLossRestriction lets the capacity grow again, from at least one block per latency of witness.
+func (d *downlink) endLossRestriction(witness *path) {
+	d.lossLimiter = lossLimiter{excessCount: min(d.lossLimiter.excessCount, 0)}
+	d.losses = lossWindow{baseRatio: d.losses.baseRatio, heavyRatio: d.losses.heavyRatio}
+	d.jitter, d.gain = maxJitter, 1
+	d.capacity = max(d.capacity, chunk.BlockSize/witness.getLatency().Seconds())
+}
+
+func (p *path) isLossy() bool { return p.losses.exceedsRatio(maxRandomLossRatio) }
+
+func (p *path) hasSevereLoss() bool {
+	return p.isLossy() && p.losses.missedCount > severeLossRatio*p.losses.packetCount
+}
+
+// needsRelayedWitness reports whether relayed may be a witness, and every direct source that has sent data
+// has severe loss that the downlink does not explain. Those cost about as much as a relay, and count as sufficient
+// at a collapsed rate.
+func (f *fetch) needsRelayedWitness(relayed *source) (isNeeded bool) {
+	d := &f.engine.downlink
+	hasEvidence := d.isCollapsed() || f.tickedAt.Sub(d.sourceLoss.witnessedAt) < refutationTTL
+	if !hasEvidence || f.isHot || f.isThrottled() || !d.mayWitness(f.tickedAt, relayed.path) {
+		return false
+	}
+	for _, s := range f.sources {
+		if s.isRelayed() || s.state != sourceConfirmed || s.path.losses.packetCount == 0 {
+			continue
+		}
+		if isNeeded = s.path.hasSevereLoss(); !isNeeded {
+			break
+		}
+	}
+	return isNeeded
+}
