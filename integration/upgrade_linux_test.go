@@ -136,6 +136,20 @@ func startReleasedNetwork(t *testing.T, releasePath string) (n *network, release
 	return n, releasedClients, []*machine{n.addMachine(n.addHost(ipv4Only)), n.addMachine(n.addHomeHost(strictNAT))}
 }
 
+// maxRolledBackVoterCount is the largest number of a shard's voters whose rollback to the first release
+// and second upgrade need no `lumen network repair` (docs/not-found.md).
+const maxRolledBackVoterCount = 4
+
+// countReachableNodes counts the nodes that are not behind NAT. Only those can be voters.
+func countReachableNodes(nodes []*machine) (count int) {
+	for _, node := range nodes {
+		if node.router == nil {
+			count++
+		}
+	}
+	return count
+}
+
 func TestUpgradeUnderLoad(t *testing.T) {
 	if *releasedBinaryPath == "" {
 		t.Skip("-released-binary is not set")
@@ -170,10 +184,19 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	w.setPhase(secondUpgradePhase)
 	w.replaceBinary(rolledBack, *binaryPath)
 
-	w.setPhase(finalPhase)
+	needsRepair := countReachableNodes(rolledBack) > maxRolledBackVoterCount
+	if !needsRepair {
+		w.setPhase(finalPhase)
+	}
+	// Names never depend on this repair.
 	newClients[1].assertNameResolves(files[0].cid)
 	coordinator.runLumen("catalog", "add", files[1].cid, "--name", "upgrade")
 	newClients[1].assertNameResolves(files[1].cid)
+	if needsRepair {
+		t.Log(coordinator.runLumen("network", "repair"))
+		w.setPhase(finalPhase)
+		newClients[1].assertNameResolves(files[1].cid)
+	}
 	time.Sleep(steadyTime)
 	stopClients()
 	w.forEachFile(releasedClients[0], w.getFile)
