@@ -83,3 +83,19 @@ func TestRestartedNodeBehindNATCatchesUpOnASaturatedHost(t *testing.T) {
 		}
 	})
 }
+
+// Only its own probe tells a restarted voter that it cannot merge, because 5 others are down.
+func TestRestartedVoterWithoutAMergeQuorumCatchesUpOnASaturatedHost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 16, nil)
+		stopMembers(t, cluster.Nodes[10:]...)
+		member := cluster.Nodes[9]
+		member.Options.Config.MeasureRunQueue = func() float64 { return rpc.SaturatedQueueLength }
+		cluster.Start(member)
+		startTime := time.Now()
+		cluster.WaitUntilReady(member)
+		if elapsed := time.Since(startTime); elapsed > 20*time.Second {
+			t.Errorf("the voter caught up after %v, expected at most 20 s", elapsed)
+		}
+	})
+}

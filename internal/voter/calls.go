@@ -70,7 +70,13 @@ func (s *Service) sendRequest(target peer, request wire.ShardRequest, onAnswer f
 	pending.callbacks = append(pending.callbacks, onAnswer)
 }
 
-func (s *Service) requestTurn(onTurn func()) { s.onTurn = onTurn }
+func (s *Service) requestTurn(skipsThrottle bool, onTurn func()) {
+	if skipsThrottle {
+		s.postEvent(onTurn)
+	} else {
+		s.onTurn = onTurn
+	}
+}
 
 func (s *Service) isShortOfNATEntries() bool { return s.config.Endpoint.IsShortOfNATEntries() }
 

@@ -23,7 +23,8 @@ type environment interface {
 	// sendRequest calls onAnswer once, as a later event, with nil if the call failed.
 	sendRequest(target peer, request wire.ShardRequest, onAnswer func(*wire.ShardAnswer))
 	// requestTurn calls onTurn once, as a later event, when the node has CPU time for maintenance.
-	requestTurn(onTurn func())
+	// With skipsThrottle, it does not wait for that.
+	requestTurn(skipsThrottle bool, onTurn func())
 	// samplePeers returns up to count random live peers other than this node.
 	samplePeers(count int, accept func(peer) bool) []peer
 	// listBootstrapPeers returns the distinct peers of the network file, in its order.

@@ -128,9 +128,13 @@ func (m *member) startMaintenance(due tick) {
 	if !needsGossip && !slices.ContainsFunc(m.shards, func(s *shard) bool { return s.mayBeOutdated || s.needsMaintenance(due) }) {
 		return
 	}
+	// A restarted voter that cannot merge catches up only by a probe, so its first probe does not wait.
+	needsFirstProbe := !m.isCaughtUp && slices.ContainsFunc(m.shards, func(s *shard) bool {
+		return s.unresponsiveSince == nil && s.needsMaintenance(due)
+	})
 	m.maintaining = m.startTask(func(t *task) {
 		hasTurn := false
-		m.requestTurn(func() { hasTurn = true })
+		m.requestTurn(needsFirstProbe, func() { hasTurn = true })
 		if !t.waitUntil(noDeadline, func() bool { return hasTurn }) {
 			return
 		}

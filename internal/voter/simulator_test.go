@@ -324,7 +324,7 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	})
 }
 
-func (p *process) requestTurn(onTurn func()) {
+func (p *process) requestTurn(_ bool, onTurn func()) {
 	p.simulator.schedule(chooseOne(p.random, 0, 0, 0, 200*time.Millisecond), func() { p.applyEvent(onTurn) })
 }
 
