@@ -160,9 +160,13 @@ func (l *entryLoad) hasSucceeded() bool {
 // isStaleDenial reports whether the load has ended in a denial that can predate an upload that the caller
 // knows of. callSequence is entryCache.loadCount at the start of the call.
 func (l *entryLoad) isStaleDenial(callSequence uint64) bool {
+	return l.hasEndedInDenial() && l.sequence <= callSequence
+}
+
+func (l *entryLoad) hasEndedInDenial() bool {
 	select {
 	case <-l.done:
-		return l.isDenied && l.sequence <= callSequence
+		return l.isDenied
 	default:
 		return false
 	}

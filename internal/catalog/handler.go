@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -164,6 +165,8 @@ type candidate struct {
 	wire.CatalogChunk
 	// isUnauthorized means that others than the publisher can have made up its records, so that its loss is not reported.
 	isUnauthorized bool
+	// isRefused means that the table has no record of it, so its upload may have failed.
+	isRefused bool
 }
 
 // listCandidates returns the chunks of the first page that may match query, and the page's last position.
@@ -184,14 +187,32 @@ func (s *Service) listCandidates(query wire.CatalogQuery, isKnown map[keyTag]boo
 	if len(keys) == maxScannedKeyCount {
 		last = keyspace.GetPosition(keys[len(keys)-1])
 	}
+	var refused map[chunk.Key]provider.Group
+	if !query.IsLatestOnly { // Marks show whether a name has a later entry.
+		refused = s.Refusals.findGroups(keyspace.Range{First: query.First, Last: last})
+	}
+	for key := range refused {
+		if !isKnown[getKeyTag(key)] {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, func(a, b chunk.Key) int { return bytes.Compare(a[:], b[:]) })
+	keys = slices.Compact(keys)
 	pageLength := 0
 	for batch := range slices.Chunk(keys, scanBatchLength) {
 		groups, err := s.Table.ReadGroups(batch)
 		if err != nil {
 			return nil, 0, err
 		}
-		for _, group := range groups {
-			found := slices.DeleteFunc(s.findCandidates(group, query.CatalogFilter), func(c candidate) bool {
+		for index, group := range groups {
+			found := s.findCandidates(group, query.CatalogFilter)
+			if len(group.Records) == 0 {
+				found = s.findCandidates(refused[batch[index]], query.CatalogFilter)
+				for foundIndex := range found {
+					found[foundIndex].isRefused = true
+				}
+			}
+			found = slices.DeleteFunc(found, func(c candidate) bool {
 				cached, isCached := s.cache.findStatement(c.CatalogChunk)
 				isExcluded := isCached && (cached == nil || !cached.matches(query.CatalogFilter))
 				if !isExcluded && (!isCached || !query.IsLatestOnly) {
@@ -253,7 +274,10 @@ func (s *Service) loadCandidates(ctx context.Context, candidates []candidate, ma
 	isDelivered := make(map[chunk.Key]bool)
 	for index, load := range loads {
 		if load == nil || !load.waitForResult(ctx, maxAge) {
-			undelivered = append(undelivered, candidates[index])
+			// A denied chunk without records is that of a failed upload.
+			if load == nil || !candidates[index].isRefused || !load.hasEndedInDenial() {
+				undelivered = append(undelivered, candidates[index])
+			}
 		} else if load.statement != nil {
 			statements = append(statements, load.statement)
 			isDelivered[candidates[index].Key] = true

@@ -32,6 +32,7 @@ type Config struct {
 	// A client leaves the other fields nil.
 	Store             *store.Store
 	Table             *provider.Table
+	Refusals          *Refusals
 	GetCompleteRegion func() keyspace.Set
 	IsJoined          func() bool
 	FS                disk.FS

@@ -23,6 +23,8 @@ import (
 type catalogServices struct {
 	catalog   *catalog.Service
 	takedowns *takedown.Service
+	// refusedEntries is filled by the provider table, which opens before catalog exists.
+	refusedEntries catalog.Refusals
 	// pageReservations has the capacity maxPageDebt, in nanoseconds.
 	pageReservations *semaphore.Weighted
 }
@@ -36,6 +38,7 @@ func (n *Node) createCatalog() {
 	if n.store != nil {
 		config.Store = n.store
 		config.Table = n.providers
+		config.Refusals = &n.refusedEntries
 		config.GetCompleteRegion = n.records.GetCompleteRegion
 		config.IsJoined = func() bool { return n.membership.IsJoined() }
 		config.FS, config.Directory, config.Logger = n.config.FS, n.config.DataDirectory, n.config.Logger

@@ -36,6 +36,11 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 			return config.Network.Open || publisher != identity.PublicKey{} && !n.authorizer.IsRevoked(publisher)
 		},
 		OnWithdrawal: func(key chunk.Key) { n.repair.ReportWithdrawal(key) },
+		OnRefusal: func(group provider.Group) {
+			if config.Network.Open || len(group.Authorization) > 0 {
+				n.refusedEntries.AddGroup(group)
+			}
+		},
 		IsAbsent: func(holder provider.HolderTag) bool {
 			absence, _ := n.getHolderAbsence(holder)
 			return absence >= absenceTimeout

@@ -29,12 +29,18 @@ func configureGapNode(_ int, options *nodetest.Options) {
 // announceKey sends 5 authorized receipts of key, those of signers and gapHolder included, to each of tables.
 func (n *network) announceKey(key chunk.Key, tables []*nodetest.Member, expectsAccept bool, signers ...identity.KeyPair) {
 	n.t.Helper()
+	n.announceChunk(key, 1, tables, expectsAccept, signers...)
+}
+
+// announceChunk is announceKey for receipts of the given size.
+func (n *network) announceChunk(key chunk.Key, size uint32, tables []*nodetest.Member, expectsAccept bool, signers ...identity.KeyPair) {
+	n.t.Helper()
 	request := &wire.AddProvider{Key: key, Authorization: n.Publisher.Authorize(n.Network.ID, key)}
 	for index := range byte(5 - len(signers)) {
 		signers = append(signers, identity.NewKeyPair([32]byte{index}))
 	}
 	for _, signer := range signers {
-		request.Receipts = append(request.Receipts, signer.SignReceipt(n.Network.ID, key, 1, 1, identity.Nonce{}))
+		request.Receipts = append(request.Receipts, signer.SignReceipt(n.Network.ID, key, size, 1, identity.Nonce{}))
 	}
 	for _, member := range tables {
 		if err := n.inspector.Call(n.t.Context(), getContact(member), request, &wire.Accept{}); (err == nil) != expectsAccept {
