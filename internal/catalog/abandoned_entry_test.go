@@ -56,3 +56,14 @@ func TestAbandonedEntryDoesNotReplaceACIDThatTheSecondReleaseRepublished(t *test
 		a.requireCurrent(a.publish(a.addClient(), "letters", 1))
 	})
 }
+
+func TestEntryAbandonedAfterARepublicationDoesNotBlockItsName(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		a.publish(client, "letters", 1)
+		_, abandoned := a.abandonSecondEdition("letters")
+		must(0, client.Backend.WriteCatalog(t.Context(), client.BuildEditionMarksWrite(a.Publisher, abandoned)))
+		_, err := client.Resolve(t.Context(), "test", "letters")
+		knownbug.ExpectFailure(t, "F367", err)
+	})
+}
