@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -102,11 +104,12 @@ func TestVerdictHistory(t *testing.T) {
 	}
 }
 
-// proxiedConn shows each peer as a port of the container's bridge, as a userland proxy does.
+// proxiedConn shows each peer as a port of proxyAddress, as a userland proxy does.
 type proxiedConn struct {
 	*netem.Host
-	mutex sync.Mutex
-	peers []netip.AddrPort
+	proxyAddress netip.Addr
+	mutex        sync.Mutex
+	peers        []netip.AddrPort
 }
 
 var bridgeAddress = netip.MustParseAddr("172.17.0.1")
@@ -119,7 +122,7 @@ func (c *proxiedConn) Read() ([]udp.Train, error) {
 		if !slices.Contains(c.peers, train.Address) {
 			c.peers = append(c.peers, train.Address)
 		}
-		trains[index].Address = netip.AddrPortFrom(bridgeAddress, uint16(1+slices.Index(c.peers, train.Address)))
+		trains[index].Address = netip.AddrPortFrom(c.proxyAddress, uint16(1+slices.Index(c.peers, train.Address)))
 	}
 	return trains, err
 }
@@ -128,7 +131,7 @@ func (c *proxiedConn) Write(trains []udp.Train) error {
 	trains = slices.Clone(trains)
 	c.mutex.Lock()
 	for index, train := range trains {
-		if train.Address.Addr() == bridgeAddress {
+		if train.Address.Addr() == c.proxyAddress {
 			trains[index].Address = c.peers[train.Address.Port()-1]
 		}
 	}
@@ -137,17 +140,17 @@ func (c *proxiedConn) Write(trains []udp.Train) error {
 }
 
 // newProxiedNetwork starts one bootstrap peer behind a proxy.
-func newProxiedNetwork(t *testing.T) *testNetwork {
+func newProxiedNetwork(t *testing.T, proxyAddress netip.Addr) *testNetwork {
 	network := newTestNetwork(t, 3, 0, 0)
 	proxied := network.createNode(netem.NATNone)
 	network.file.Bootstrap = []identity.BootstrapPeer{proxied.describe()}
-	network.start(proxied, func(config *Config) { config.Conn = &proxiedConn{Host: proxied.host} })
+	network.start(proxied, func(config *Config) { config.Conn = &proxiedConn{Host: proxied.host, proxyAddress: proxyAddress} })
 	return network
 }
 
 func TestPublicNodeIgnoresTheAddressOfItsHelpersProxy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := newProxiedNetwork(t)
+		network := newProxiedNetwork(t, bridgeAddress)
 		node := network.start(network.createNode(netem.NATNone))
 		waitUntil(t, time.Minute, "the node publishes its own address", func() bool { return node.GetAddressState().Published == node.host.LocalAddress() })
 	})
@@ -155,13 +158,26 @@ func TestPublicNodeIgnoresTheAddressOfItsHelpersProxy(t *testing.T) {
 
 func TestNodesFindEachOtherThroughAProxiedBootstrapPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := newProxiedNetwork(t)
+		network := newProxiedNetwork(t, bridgeAddress)
 		first, second := network.start(network.createNode(netem.NATNone)), network.start(network.createNode(netem.NATNone))
 		translated := network.start(network.createNode(netem.NATStrict))
 		waitUntil(t, time.Minute, "each public node has the other as live", func() bool { return first.hasLive(second) && second.hasLive(first) })
 		if network.nodes[0].hasLive(translated) {
 			t.Error("the proxied peer lists a node behind NAT")
 		}
+	})
+}
+
+func TestNodesFindEachOtherThroughAProxyWithAPublicSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newProxiedNetwork(t, netip.MustParseAddr("203.0.113.1"))
+		first, second := network.start(network.createNode(netem.NATNone)), network.start(network.createNode(netem.NATNone))
+		time.Sleep(time.Minute)
+		var violation error
+		if !first.hasLive(second) || !second.hasLive(first) {
+			violation = errors.New("the public nodes do not know each other after a minute")
+		}
+		knownbug.ExpectFailure(t, "F406", violation)
 	})
 }
 
