@@ -114,6 +114,9 @@ func TestUpgradeRepairNeedsEveryAddressFamily(t *testing.T) {
 	n.addMachine(n.addHost(ipv4Only)).putFile(100)
 	n.binaryPath = *binaryPath
 	(&workload{t: t}).replaceBinary(n.nodes, *binaryPath)
+	// A node whose earlier build declined a seat gets the next offer within 32 s, and no status shows that. Until
+	// all 9 have seats, an IPv6-only node takes one, and cannot reach the other voters (F274, F275).
+	time.Sleep(45 * time.Second)
 	relay := n.joinNode(n.addHost(dualStack))
 	relay.listAt(relay.ipv6)
 	for range lumen.ReplicaCount {

@@ -180,6 +180,8 @@ func (s *Service) testAddresses(ctx context.Context, helper wire.Contact, observ
 	if state.Published.IsValid() && s.isStorageNode() {
 		alternate = s.findAlternate(ctx, test)
 	}
+	s.awaitsAlternateProber = state.Published.IsValid() && s.isStorageNode() && !alternate.IsValid() &&
+		len(s.listAlternateCandidates(candidate.address, alternate)) > 0
 	s.nextTestAt = time.Now().Add(delay)
 	if previous := s.state.Swap(&state); state.Lost.IsValid() && !previous.Lost.IsValid() {
 		s.Logger.Warn("peers cannot reach the node's address; it uses relays", "address", state.Lost)
@@ -210,6 +212,23 @@ func (s *Service) findAlternate(ctx context.Context, test nat.ReachabilityTest) 
 		}
 	}
 	return netip.AddrPort{}
+}
+
+// repeatAlternateTest gives a failed test of the alternate one more attempt, once the table has a node of that family.
+// Until this node publishes the address, it is in the table of no such node, and the first cannot catch up.
+func (s *Service) repeatAlternateTest(ctx context.Context) {
+	record, _ := s.Endpoint.Self.GetRecord()
+	helpers := s.Endpoint.Table.SampleContacts(1, func(peer routing.Peer) bool {
+		return peer.IsLive() && peer.Address.Addr().Is4() != record.Address.Addr().Is4()
+	})
+	if len(helpers) == 0 {
+		return
+	}
+	s.awaitsAlternateProber = false
+	test := nat.ReachabilityTest{Endpoint: s.Endpoint, Address: record.Address, Helper: helpers[0], Region: s.makeRandomID(0)}
+	if alternate := s.findAlternate(ctx, test); alternate.IsValid() {
+		s.Endpoint.Self.UpdateRecord(func(record *identity.Record) { record.Alternate = alternate })
+	}
 }
 
 // listAlternateCandidates returns local addresses of the same scope as primary, and of the other family.

@@ -85,11 +85,13 @@ type Service struct {
 	unfilteredAddress netip.AddrPort
 	startedAt         time.Time
 	nextTestAt        time.Time
-	announcedSequence uint64
-	hasSavedPeers     bool
-	mapper            *portmap.Mapper
-	stopAttacher      context.CancelFunc
-	workers           sync.WaitGroup
+	// awaitsAlternateProber means that the last test has confirmed none of the candidates for the alternate.
+	awaitsAlternateProber bool
+	announcedSequence     uint64
+	hasSavedPeers         bool
+	mapper                *portmap.Mapper
+	stopAttacher          context.CancelFunc
+	workers               sync.WaitGroup
 }
 
 // New gives the finder its bootstrap peers, so lookups work before Run has joined.
@@ -255,6 +257,8 @@ func (s *Service) checkContact(ctx context.Context) bool {
 	}
 	if s.isStorageNode() && time.Now().After(s.nextTestAt) {
 		s.testAddresses(ctx, helper, pong.Observed)
+	} else if s.awaitsAlternateProber {
+		s.repeatAlternateTest(ctx)
 	}
 	return true
 }
