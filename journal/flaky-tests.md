@@ -76,4 +76,4 @@ suspected the admin test's node of taking the default UDP port, wrongly: on a lo
 
 ## A crash under the race detector
 
-See [K62](K62-race-detector-crash.md).
+See [K62](bugs/K62-race-detector-crash.md).

@@ -38,4 +38,4 @@ These entries of the second release's list of faults were compared with the docu
 
 K77, K78, K79, K80, K81, K82 and K83 are fixes of the second release that had run only in tests or simulation. They have not been rerun on real processes at their scale.
 
-K63 was the sweep of the send ratio, which now passes (K50). K70 and K71 are in [K69](K69-checker-excuses.md).
+K63 was the sweep of the send ratio, which now passes (K50). K70 and K71 are in [K69](bugs/K69-checker-excuses.md).

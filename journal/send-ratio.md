@@ -63,7 +63,7 @@ A bound of a tenth on all early hedges raised p90 in `peak-diverse` from 1.09 to
 
 ## Results
 
-`go test ./internal/download -run AnyLink -sweep -v` still failed, until [K50](K50-send-ratio-on-slow-links.md). Its 240 links, from 128 kbit/s on, had a mean of 1.34 and a slowdown of 1.14.
+`go test ./internal/download -run AnyLink -sweep -v` still failed, until [K50](bugs/K50-send-ratio-on-slow-links.md). Its 240 links, from 128 kbit/s on, had a mean of 1.34 and a slowdown of 1.14.
 
 | Download | Links | Above 1.5 | Worst |
 |---|---|---|---|

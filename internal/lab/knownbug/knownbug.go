@@ -9,7 +9,7 @@ import "testing"
 func ExpectFailure(t testing.TB, bugID string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("%s no longer occurs: assert the promise directly, and remove %s from the README's known issues", bugID, bugID)
+		t.Errorf("%s no longer occurs: assert the promise directly, and remove %s from docs/known-issues.md", bugID, bugID)
 		return
 	}
 	t.Logf("expected failure of %s: %v", bugID, violation)

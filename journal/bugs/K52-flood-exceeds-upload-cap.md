@@ -1,6 +1,6 @@
 # K52: A flood of requests exceeded the upload cap
 
-Known from the review of the pacer ([read-timeouts.md](read-timeouts.md)).
+Known from the review of the pacer ([read-timeouts.md](../read-timeouts.md)).
 
 **Symptom.** With a cap of 10 kB/s, a node sent 20 kB/s under a flood of dials, and 64 kB/s under one of requests.
 

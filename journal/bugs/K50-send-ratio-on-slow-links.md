@@ -1,6 +1,6 @@
 # K50: Downloads on slow or policed links sent over 1.5 bytes for each byte delivered
 
-Known from the sweep in [send-ratio.md](send-ratio.md). An independent tester (a model) showed it on real processes. **Partly fixed.**
+Known from the sweep in [send-ratio.md](../send-ratio.md). An independent tester (a model) showed it on real processes. **Partly fixed.**
 
 **Symptom.** 39 of the sweep's 240 links exceeded the limit. 5 MB through a policer with a burst of 1 MB sent 1.9 to 2.3.
 

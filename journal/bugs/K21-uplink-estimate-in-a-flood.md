@@ -1,6 +1,6 @@
 # K21: The uplink estimate collapsed under a flood
 
-Found in `hot-key-defaults`, and shown in virtual time ([read-timeouts.md](read-timeouts.md)).
+Found in `hot-key-defaults`, and shown in virtual time ([read-timeouts.md](../read-timeouts.md)).
 
 **Symptom.** With 500 callers on a link limited to 125 kB/s, the estimate fell to 6 kB/s. The holder served almost nobody for 3 to 7 s after the link's return.
 
