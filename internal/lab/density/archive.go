@@ -1,4 +1,4 @@
-// Package density fills the disks of a run's storage nodes with tiny chunks and their provider
+// Package density fills the disks of a run's storage nodes with chunks and their provider
 // records, as if they had been uploaded. Every machine derives the same archive from the trace, and
 // writes only its own nodes' part.
 package density
@@ -6,6 +6,7 @@ package density
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -37,10 +38,7 @@ func newArchive(t *trace.Trace, getAddress func(node int) netip.Addr) *archive {
 		keyPairs:  map[identity.NodeID]identity.KeyPair{},
 		reachable: routing.NewTable(identity.NodeID{}, routing.WideBucketWidth), behindNAT: routing.NewTable(identity.NodeID{}, routing.WideBucketWidth),
 	}
-	for _, node := range t.Nodes {
-		if node.Role != trace.RoleStorage || node.JoinAt != 0 {
-			continue
-		}
+	for _, node := range listFounders(t) {
 		keyPair, table := trace.DeriveNodeKey(a.seed, node.ID), a.reachable
 		if node.NAT.Type != "" {
 			table = a.behindNAT
@@ -55,7 +53,11 @@ func newArchive(t *trace.Trace, getAddress func(node int) netip.Addr) *archive {
 	return a
 }
 
-// MakeChunk returns the bytes of the chunk with the given index.
+func listFounders(t *trace.Trace) []trace.Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node trace.Node) bool { return node.Role != trace.RoleStorage || node.JoinAt != 0 })
+}
+
+// MakeChunk returns the bytes of the tiny chunk with the given index. A large one continues with zeros.
 func MakeChunk(seed uint64, index int) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, seed), uint64(index))
 }
@@ -63,16 +65,20 @@ func MakeChunk(seed uint64, index int) []byte {
 // placedChunk is a chunk and the nodes that keep it.
 type placedChunk struct {
 	key             chunk.Key
-	data            []byte
+	index, size     int
 	holders, owners []wire.Contact
 }
 
-// placeChunk chooses holders as a writer does: the best-ranked reachable nodes, and one behind NAT.
+func (a *archive) findOwners(key chunk.Key) []wire.Contact {
+	return a.reachable.FindClosest(routing.Query{Target: identity.NodeID(key), Count: a.ownerCount})
+}
+
+// placeChunk chooses the holders of a tiny chunk as a writer does: the best-ranked reachable nodes, and one behind NAT.
 func (a *archive) placeChunk(index int) placedChunk {
 	data := MakeChunk(a.seed, index)
 	key := chunk.Sum(data)
-	owners := a.reachable.FindClosest(routing.Query{Target: identity.NodeID(key), Count: a.ownerCount})
+	owners := a.findOwners(key)
 	holders := placement.Rank(key, a.behindNAT.FindClosest(routing.Query{Target: identity.NodeID(key), Count: natChoiceCount}))
 	holders = append(holders[:min(len(holders), 1)], placement.Rank(key, owners[:min(len(owners), routing.NeighborhoodSize)])...)
-	return placedChunk{key: key, data: data, holders: holders[:min(len(holders), placement.ReplicaCount)], owners: owners}
+	return placedChunk{key: key, index: index, size: len(data), holders: holders[:min(len(holders), placement.ReplicaCount)], owners: owners}
 }

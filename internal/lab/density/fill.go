@@ -1,6 +1,7 @@
 package density
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -64,12 +65,27 @@ func Fill(ctx context.Context, t *trace.Trace, getAddress func(node int) netip.A
 	if err := writeMarks(t, directories); err != nil {
 		return 0, err
 	}
+	if t.Header.Density.FillRatio > 0 {
+		placed := newVolume(f.archive, t).placeChunks()
+		slices.SortFunc(placed, func(a, b placedChunk) int { return bytes.Compare(a.key[:], b.key[:]) })
+		return len(placed), f.writeChunks(ctx, len(placed), func(rank int) placedChunk { return placed[rank] })
+	}
 	indexes := f.listInKeyOrder(t.Header.Density)
-	// Each worker takes a contiguous range of keys, and so mostly other nodes than the rest.
+	return len(indexes), f.writeChunks(ctx, len(indexes), func(rank int) placedChunk { return f.placeChunk(int(indexes[rank].index)) })
+}
+
+// writeChunks writes count chunks, which getChunk returns in key order. Each worker takes a contiguous
+// range of keys, and so mostly other nodes than the rest.
+func (f *filler) writeChunks(ctx context.Context, count int, getChunk func(rank int) placedChunk) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	for keyRange := range slices.Chunk(indexes, len(indexes)/runtime.GOMAXPROCS(0)+1) {
+	rangeSize := count/runtime.GOMAXPROCS(0) + 1
+	for first := 0; first < count; first += rangeSize {
 		workers.Go(func() error {
-			for batch := range slices.Chunk(keyRange, batchSize) {
+			for rank, end := first, min(first+rangeSize, count); rank < end; {
+				var batch []*signedChunk
+				for ; rank < end && len(batch) < batchSize; rank++ {
+					batch = append(batch, f.signChunk(getChunk(rank)))
+				}
 				if err := cmp.Or(context.Cause(ctx), f.writeBatch(batch)); err != nil {
 					return err
 				}
@@ -77,7 +93,7 @@ func Fill(ctx context.Context, t *trace.Trace, getAddress func(node int) netip.A
 			return nil
 		})
 	}
-	return len(indexes), workers.Wait()
+	return workers.Wait()
 }
 
 func openDisk(directory string, providerLimit int) (*nodeDisk, error) {
@@ -85,7 +101,7 @@ func openDisk(directory string, providerLimit int) (*nodeDisk, error) {
 	if err != nil {
 		return nil, err
 	}
-	chunks, err := store.Open(store.Config{FS: fileSystem, Directory: directory, Quota: math.MaxInt64 / 2})
+	chunks, err := store.Open(store.Config{FS: sparseFS{fileSystem}, Directory: directory, Quota: math.MaxInt64 / 2})
 	if err != nil {
 		return nil, err
 	}
@@ -130,25 +146,24 @@ type signedChunk struct {
 	records       []provider.Record
 }
 
-func (f *filler) signChunk(index int) signedChunk {
-	c := signedChunk{placedChunk: f.placeChunk(index)}
+func (f *filler) signChunk(placed placedChunk) *signedChunk {
+	c := &signedChunk{placedChunk: placed}
 	isLocal := func(contact wire.Contact) bool { return f.disks[contact.ID] != nil }
 	if slices.ContainsFunc(c.holders, isLocal) || slices.ContainsFunc(c.owners, isLocal) {
 		c.authorization = f.publisher.Authorize(f.network, c.key)
 	}
 	if slices.ContainsFunc(c.owners, isLocal) {
 		for _, holder := range c.holders {
-			receipt := f.keyPairs[holder.ID].SignReceipt(f.network, c.key, uint32(len(c.data)), receiptEpoch, identity.Nonce{})
+			receipt := f.keyPairs[holder.ID].SignReceipt(f.network, c.key, uint32(c.size), receiptEpoch, identity.Nonce{})
 			c.records = append(c.records, provider.Record{Receipt: receipt})
 		}
 	}
 	return c
 }
 
-func (f *filler) writeBatch(batch []chunkIndex) error {
+func (f *filler) writeBatch(batch []*signedChunk) error {
 	replicas, groups := map[identity.NodeID][]*signedChunk{}, map[identity.NodeID][]provider.Group{}
-	for _, entry := range batch {
-		c := new(f.signChunk(int(entry.index)))
+	for _, c := range batch {
 		for _, holder := range c.holders {
 			replicas[holder.ID] = append(replicas[holder.ID], c)
 		}
@@ -156,24 +171,25 @@ func (f *filler) writeBatch(batch []chunkIndex) error {
 			groups[owner.ID] = append(groups[owner.ID], provider.Group{Key: c.key, Records: c.records, Authorization: c.authorization})
 		}
 	}
+	buffer := make([]byte, batch[0].size) // All chunks of a fill have one size.
 	for id, opened := range f.disks {
-		if err := opened.write(replicas[id], groups[id]); err != nil {
+		for _, c := range replicas[id] {
+			copy(buffer, MakeChunk(f.seed, c.index))
+			if err := opened.writeReplica(c, buffer); err != nil {
+				return fmt.Errorf("store chunk %s: %w", c.key, err)
+			}
+		}
+		if _, err := opened.table.Merge(groups[id]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *nodeDisk) write(replicas []*signedChunk, groups []provider.Group) error {
-	for _, c := range replicas {
-		reservation, err := d.chunks.Reserve(len(c.data))
-		if err == nil {
-			err = reservation.Commit(c.key, c.data, c.authorization)
-		}
-		if err != nil {
-			return fmt.Errorf("store chunk %s: %w", c.key, err)
-		}
+func (d *nodeDisk) writeReplica(c *signedChunk, data []byte) error {
+	reservation, err := d.chunks.Reserve(len(data))
+	if err != nil {
+		return err
 	}
-	_, err := d.table.Merge(groups)
-	return err
+	return reservation.Commit(c.key, data, c.authorization)
 }

@@ -51,6 +51,7 @@ type Conditions struct {
 type Disk struct {
 	journal      *journal // nil without JournalDirectory
 	skipHostSync bool
+	busy         busyMeter
 
 	mutex      sync.Mutex // guards the fields below; never held while waiting
 	conditions Conditions
@@ -157,6 +158,7 @@ func newFullError(operation, path string) error {
 
 // OpenFile implements disk.FS.
 func (d *Disk) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, error) {
+	defer d.busy.begin()()
 	isFull := d.waitForDevice(access{isLookup: true}).Full
 	var createdPaths []string
 	if flag&os.O_CREATE != 0 {
@@ -233,6 +235,7 @@ func (d *Disk) SyncDirectory(path string) error {
 
 // sync takes the weakest reading of fsync: changes made before it starts are durable once it ends.
 func (d *Disk) sync(target fs.FileInfo, syncHost func() error) error {
+	defer d.busy.begin()()
 	sequence := d.journal.getSequence()
 	time.Sleep(d.waitForDevice(access{isSync: true}).SyncLatency)
 	if !d.skipHostSync {

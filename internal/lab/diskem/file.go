@@ -22,6 +22,7 @@ func (f *file) describeTransfer(offset int64, byteCount int) access {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.disk.busy.begin()()
 	count, err := f.inner.ReadAt(buffer, offset)
 	if ratio := f.disk.waitForDevice(f.describeTransfer(offset, count)).ReadCorruptionRatio; ratio > 0 && count > 0 {
 		f.disk.mutex.Lock()
@@ -52,6 +53,7 @@ func (f *file) Write(data []byte) (int, error) {
 }
 
 func (f *file) write(offset *int64, deviceOffset int64, data []byte, apply func() (int, error)) (count int, err error) {
+	defer f.disk.busy.begin()()
 	if f.disk.waitForDevice(f.describeTransfer(deviceOffset, len(data))).Full {
 		return 0, newFullError("write", f.inner.Name())
 	}

@@ -61,6 +61,9 @@ type NodeSummary struct {
 	SampleCount   int   `json:"sample_count"`
 	SentBytes     int64 `json:"sent_bytes"`
 	ReceivedBytes int64 `json:"received_bytes"`
+	// CPUTime and DiskTime are in microseconds.
+	CPUTime  int64 `json:"cpu_us,omitzero"`
+	DiskTime int64 `json:"disk_us,omitzero"`
 	// Contents are those of the last sample.
 	Contents NodeContents `json:"contents"`
 	// IsDense marks a node in the range of a density that covers part of the key space.
@@ -81,6 +84,9 @@ type NodeContents struct {
 	Peers   int `json:"peers"`
 	Chunks  int `json:"chunks"`
 	Records int `json:"records"`
+	// UsedBytes of QuotaBytes hold chunks.
+	UsedBytes  int64 `json:"used_bytes,omitzero"`
+	QuotaBytes int64 `json:"quota_bytes,omitzero"`
 }
 
 // NodeStart is how long a node took to open its disk, and in all to join and catch up.
@@ -159,6 +165,7 @@ type Result struct {
 	RoundTripCount int      `json:"round_trip_count,omitzero"`
 	RequestCount   int      `json:"request_count,omitzero"`
 	ChunkCount     int      `json:"chunk_count,omitzero"`
+	Phases         Phases   `json:"phases,omitzero"`
 	Detail         *Detail  `json:"detail,omitzero"`
 	Stream         *Stream  `json:"stream,omitzero"`
 	Playback       Playback `json:"playback,omitzero"`
@@ -181,14 +188,11 @@ type SavedChunk struct {
 	Signers []int `json:"signers"`
 }
 
-// DetailInterval is the period of Detail.ReceivedBytes.
-const DetailInterval = 250 * time.Millisecond
-
 // Detail shows where a download spent its time.
 type Detail struct {
 	// ManifestTime is when the root manifest arrived; 0 for a file of one chunk.
 	ManifestTime trace.Seconds `json:"manifest_time"`
-	// ReceivedBytes are the IP bytes that the reader's link delivered in each DetailInterval.
+	// ReceivedBytes are the IP bytes that the reader's link delivered in each period of GetDetailInterval.
 	ReceivedBytes []int64      `json:"received_bytes"`
 	Chunks        []ChunkFetch `json:"chunks"`
 }

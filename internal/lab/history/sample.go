@@ -43,6 +43,8 @@ const (
 	// StorageCPU and ClientCPU are the CPU time of workers, in microseconds.
 	StorageCPU = "storage_cpu_us"
 	ClientCPU  = "client_cpu_us"
+	// DiskBusy is the time in which a storage node's disk had an operation in progress, in microseconds.
+	DiskBusy = "disk_busy_us"
 	// NodeSamples counts the samples of nodes and clients, and ThrottledSamples those in which one was CPU-bound.
 	NodeSamples      = "node_samples"
 	ThrottledSamples = "throttled_samples"

@@ -41,6 +41,7 @@ type Downloads struct {
 	InProgressAtStart   Slowdowns            `json:"in_progress_at_start"`
 	SlowestLookup       Latencies            `json:"slowest_lookup"`
 	SlowestHolderSearch Latencies            `json:"slowest_holder_search"`
+	Phases              Phases               `json:"phases"`
 	Groups              map[string]Slowdowns `json:"groups"`
 	// Typical and Slowest explain the middle half and the slowest 1%.
 	Typical Explanation `json:"typical"`
@@ -60,9 +61,6 @@ func (b *builder) addDownloads() {
 	if len(downloads) == 0 {
 		return
 	}
-	measureField := func(getField func(*history.Operation) trace.Seconds) distribution {
-		return newDistribution(downloads, func(o *history.Operation) float64 { return ifSuccessful(o, 1000*float64(getField(o))) })
-	}
 	times := newDistribution(downloads, measureLatency)
 	b.Download = &Downloads{
 		Slowdowns: summarizeSlowdowns(downloads), Outcomes: countOutcomes(downloads),
@@ -74,8 +72,9 @@ func (b *builder) addDownloads() {
 			return o.Kind == trace.Download && o.Background && o.Start < b.timing.WarmUp && o.GetEnd() > b.timing.WarmUp &&
 				o.Outcome != history.Unfinished && o.Outcome != history.Interrupted
 		})),
-		SlowestLookup:       summarizeLatencies(measureField(func(o *history.Operation) trace.Seconds { return o.SlowestLookup })),
-		SlowestHolderSearch: summarizeLatencies(measureField(func(o *history.Operation) trace.Seconds { return o.SlowestHolderSearch })),
+		SlowestLookup:       summarizeLatencies(measureSuccessful(downloads, func(o *history.Operation) trace.Seconds { return o.SlowestLookup })),
+		SlowestHolderSearch: summarizeLatencies(measureSuccessful(downloads, func(o *history.Operation) trace.Seconds { return o.SlowestHolderSearch })),
+		Phases:              summarizePhases(downloads),
 		Groups:              map[string]Slowdowns{},
 	}
 	b.Download.Typical, b.Download.Slowest = explainDownloads(downloads)

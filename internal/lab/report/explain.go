@@ -96,13 +96,9 @@ func findCauses(download *history.Operation) (causes Causes) {
 	}
 	// The reader's link loses its half of the packets after they have used its capacity.
 	capacity := Number(float64(link.Downlink) / 8 * (1 - netem.SplitLoss(link.Loss)))
-	interval, elapsed := Number(history.DetailInterval.Seconds()), Number(download.Elapsed)
-	manifestTime, firstBlockTime := Number(detail.ManifestTime), elapsed
-	for _, fetch := range detail.Chunks {
-		if !fetch.IsManifest && fetch.FirstBlock > 0 {
-			firstBlockTime = min(firstBlockTime, Number(fetch.Start)+Number(fetch.FirstBlock.Seconds()))
-		}
-	}
+	interval, elapsed := Number(history.GetDetailInterval(link.Downlink).Seconds()), Number(download.Elapsed)
+	phases := detail.FindPhases(download.Elapsed, link.Downlink)
+	manifestTime, firstBlockTime := Number(phases.Manifest), Number(phases.FirstBlock)
 	firstFull, lastFull := -1, -1
 	for index, received := range detail.ReceivedBytes {
 		if Number(received) >= fullLinkRatio*capacity*interval {

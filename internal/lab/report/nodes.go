@@ -32,6 +32,12 @@ type Nodes struct {
 	ReceivedRate Spread `json:"received_kb_per_s"`
 	// UplinkUse is the used share of each uplink: by class, and for rented nodes by part of the key space.
 	UplinkUse map[string]Spread `json:"uplink_use,omitzero"`
+	// CPUUse is the share of one core, and DiskUse that of the time with a disk operation in progress.
+	CPUUse  Spread `json:"cpu_use"`
+	DiskUse Spread `json:"disk_use"`
+	// QuotaUse is the used share of each node's space for chunks at the end, and FillRatio that of their sum.
+	QuotaUse  Spread `json:"quota_use"`
+	FillRatio Number `json:"fill_ratio"`
 	// Memory is anonymous memory at the end, in MB.
 	Memory Spread `json:"memory_mb"`
 	Peers  Spread `json:"peers"`
@@ -73,10 +79,16 @@ func summarizeNodes(nodes []history.NodeSummary) Nodes {
 	getRate := func(size int64, node summary) float64 {
 		return float64(size) / 1000 / (float64(node.SampleCount) * history.SampleInterval.Seconds())
 	}
+	getTimeShare := func(microseconds int64, node summary) float64 {
+		return float64(divide(microseconds, int64(node.SampleCount)*history.SampleInterval.Microseconds()))
+	}
 	owners := filter(nodes, func(node summary) bool { return node.Contents.Records > 0 })
 	running := filter(nodes, func(node summary) bool { return node.Memory > 0 })
 	result := Nodes{
 		UplinkUse:    summarizeUplinkUse(nodes),
+		CPUUse:       summarizeSpread(nodes, func(node summary) float64 { return getTimeShare(node.CPUTime, node) }),
+		DiskUse:      summarizeSpread(nodes, func(node summary) float64 { return getTimeShare(node.DiskTime, node) }),
+		QuotaUse:     summarizeSpread(nodes, func(node summary) float64 { return float64(divide(node.Contents.UsedBytes, node.Contents.QuotaBytes)) }),
 		Memory:       summarizeSpread(running, func(node summary) float64 { return float64(node.Memory) / 1e6 }),
 		SentRate:     summarizeSpread(nodes, func(node summary) float64 { return getRate(node.SentBytes, node) }),
 		ReceivedRate: summarizeSpread(nodes, func(node summary) float64 { return getRate(node.ReceivedBytes, node) }),
@@ -92,7 +104,10 @@ func summarizeNodes(nodes []history.NodeSummary) Nodes {
 		total.SampleCount += node.SampleCount
 		total.SentBytes += node.SentBytes
 		total.ReceivedBytes += node.ReceivedBytes
+		total.Contents.UsedBytes += node.Contents.UsedBytes
+		total.Contents.QuotaBytes += node.Contents.QuotaBytes
 	}
+	result.FillRatio = divide(total.Contents.UsedBytes, total.Contents.QuotaBytes)
 	if total.SampleCount > 0 {
 		result.SentRate.Mean, result.ReceivedRate.Mean = Number(getRate(total.SentBytes, total)), Number(getRate(total.ReceivedBytes, total))
 	}

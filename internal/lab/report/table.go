@@ -113,6 +113,10 @@ func (r *Report) tabulateLatencies() table {
 		addLookups("lookup in the dense range, ", r.Dense.Lookup)
 	}
 	if r.Download != nil {
+		addGroup("download, manifest", r.Download.Phases.Manifest)
+		addGroup("download, first block", r.Download.Phases.FirstBlock)
+		addGroup("download, 90% of its bytes", r.Download.Phases.MostBytes)
+		addGroup("download, its last 10% alone", r.Download.Phases.Remainder)
 		addGroup("slowest holder search of a file", r.Download.SlowestHolderSearch)
 		addGroup("slowest first block of a file", r.Download.SlowestLookup)
 	}
@@ -150,6 +154,9 @@ func tabulateNodes(title string, nodes Nodes) table {
 	for _, name := range slices.Sorted(maps.Keys(nodes.UplinkUse)) {
 		addSpread("uplink use, "+name, nodes.UplinkUse[name])
 	}
+	addSpread("use of one core", nodes.CPUUse)
+	addSpread("use of the disk's time", nodes.DiskUse)
+	addSpread("use of the quota", nodes.QuotaUse)
 	addSpread("MB of anonymous memory", nodes.Memory)
 	addSpread("live peers", nodes.Peers)
 	addSpread("chunks", nodes.Chunks)
@@ -176,6 +183,7 @@ func (r *Report) tabulateTotals() table {
 		addLine("round trips of a lookup", "mean %.2f, p99 %.0f for version 3; mean %.2f, p99 %.0f for new readers", lookup.RoundTrips["version_3"].Mean,
 			lookup.RoundTrips["version_3"].P99, lookup.RoundTrips["new_reader"].Mean, lookup.RoundTrips["new_reader"].P99)
 	}
+	addLine("quotas", "%s used", formatPercent(r.Node.FillRatio))
 	addLine("send ratio", "%.3f for downloads (upper bound %.3f), %.3f for all traffic", r.SendRatio, r.SendRatioBound, r.SendRatioAll)
 	if caches := r.Caches; caches.Records.Peak > 0 {
 		addLine("caches", "%.1f MB and %.0f records at the peak; %.1f MB and %.0f at the end",

@@ -86,6 +86,7 @@ func (r *runner) findSpareReader(operation trace.Operation) int {
 func (r *runner) sendJob(node *localNode, operation trace.Operation, record *history.Operation) {
 	job := &worker.Job{Operation: operation, File: r.trace.Files[operation.File], Scheduled: r.toWallTime(record.Start)}
 	if operation.Kind != trace.Upload {
+		job.Downlink = record.Client.Link.Downlink
 		job.CID, job.Timeout = new(r.cids[operation.File]), trace.ComputeTimeout(record.Ideal)
 		r.schedule(record.Start+operation.Duration+job.Timeout+lostResultMargin, func() {
 			r.abandonOperation(operation.ID, history.Timeout, "the worker reported no result")

@@ -64,6 +64,8 @@ func (r *runner) summarizeSample(id int, sample *worker.Sample) {
 		summary.UplinkBytes += int64(float64(r.computeState(node).spec.Conditions.Link.Uplink) / 8 * history.SampleInterval.Seconds())
 		summary.SentBytes += sample.Counters[history.SentBytes]
 		summary.ReceivedBytes += sample.Counters[history.StorageReceivedBytes]
+		summary.CPUTime += sample.Counters[history.StorageCPU]
+		summary.DiskTime += sample.Counters[history.DiskBusy]
 		if summary.IsDense {
 			summary.Counters.Add(sample.Counters, 1)
 		}

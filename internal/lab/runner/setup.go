@@ -36,7 +36,7 @@ const (
 // fillDisks gives this machine's founders their part of the trace's density.
 func (r *runner) fillDisks(ctx context.Context) error {
 	header := r.trace.Header
-	if header.Density.ChunksPerNode <= 0 || r.isWorkloadRunning {
+	if header.Density.ChunksPerNode <= 0 && header.Density.FillRatio == 0 || r.isWorkloadRunning {
 		return nil
 	}
 	directories, startTime := map[int]string{}, time.Now()

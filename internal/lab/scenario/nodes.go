@@ -67,6 +67,7 @@ func (e *expander) addStorageNodes() {
 		}
 		e.addNode(node)
 	}
+	e.assignQuotas()
 	e.markBootstrapPeers()
 	e.markFullNodes(random)
 }

@@ -95,6 +95,8 @@ type Nodes struct {
 	Versions       VersionShares `json:"versions"`
 	Rented         Class         `json:"rented"`
 	Home           Class         `json:"home"`
+	// Quotas, if set, replaces the quotas of both classes.
+	Quotas Sizes `json:"quotas"`
 	// DefaultSettings keeps rented nodes from declaring always_on.
 	DefaultSettings bool `json:"default_settings"`
 	// AbsenceTimeout is that of repair, or 0 for the default.

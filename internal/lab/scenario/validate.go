@@ -55,6 +55,8 @@ func (s *Scenario) validateNodes() error {
 		return errors.New("nodes.rented_share and nodes.nat_share exceed 1: a rented node is never behind NAT")
 	case len(s.Network.RegionDelays) != regionCount || slices.ContainsFunc(s.Network.RegionDelays, hasWrongLength):
 		return fmt.Errorf("network.region_delays must be %d by %d, to match network.region_shares", regionCount, regionCount)
+	case s.Nodes.Quotas != Sizes{} && !s.Nodes.Quotas.isValid():
+		return errors.New("nodes.quotas needs 0 < min <= median <= max")
 	case s.Churn.MeanSession > 0 && s.Churn.Availability == 0:
 		return errors.New("churn.availability must be positive")
 	case s.Overload.Share > 0 && s.Overload.MeanDuration <= 0:

@@ -62,6 +62,9 @@ type Disk struct {
 type Density struct {
 	// ChunksPerNode is the mean number of replicas, each of 16 bytes.
 	ChunksPerNode int `json:"chunks_per_node,omitzero"`
+	// FillRatio, in place of ChunksPerNode, is the share of the space for chunks that is used once the preloaded
+	// files are uploaded. Chunks of the largest size take the rest of that share first.
+	FillRatio float64 `json:"fill_ratio,omitzero"`
 	// OwnerCount nodes, at least 21, have each key's records. Long churn leaves them on about 30.
 	OwnerCount int `json:"owner_count,omitzero"`
 	// PrefixBits limits the density to the keys and the nodes whose IDs start with this many zero bits.

@@ -62,6 +62,9 @@ func (h Header) validate() error {
 	if h.Density.PrefixBits < 0 || h.Density.PrefixBits > MaxPrefixBits {
 		return fmt.Errorf("density.prefix_bits %d is outside 0 to %d", h.Density.PrefixBits, MaxPrefixBits)
 	}
+	if ratio := h.Density.FillRatio; ratio < 0 || ratio > 1 || ratio > 0 && h.Density.ChunksPerNode+h.Density.PrefixBits > 0 {
+		return fmt.Errorf("density.fill_ratio is %v, expected 0 to 1, and neither chunks_per_node nor prefix_bits with it", ratio)
+	}
 	for region, row := range h.RegionDelays {
 		if len(row) != len(h.RegionDelays) || slices.Min(row) < 0 {
 			return fmt.Errorf("region_delays[%d] is %v, expected %d non-negative delays", region, row, len(h.RegionDelays))

@@ -36,10 +36,11 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 		w.hedgedBytes.Add(int64(chunkTrace.DuplicateBytes))
 		detail.Chunks = append(detail.Chunks, fetch)
 	}}
-	stopSampling := sampleReceivedBytes(m.host, job.Scheduled)
+	stopSampling := sampleReceivedBytes(m.host, job.Scheduled, history.GetDetailInterval(job.Downlink))
 	_, err := files.GetTo(ctx, injectFetcher(m.node, w.init.Injection), *job.CID, output, options)
 	result := w.buildResult(job.Scheduled, output.checkEnd(err))
 	detail.ReceivedBytes = stopSampling()
+	result.Phases = detail.FindPhases(result.Elapsed, job.Downlink)
 	result.Detail, result.SlowestLookup, result.SlowestHolderSearch = detail, trace.ToSeconds(slowestLookup), trace.ToSeconds(slowestSearch)
 	result.RoundTripCount, result.RequestCount = roundTripCount, requestCount
 	result.ChunkCount = len(detail.Chunks)
@@ -48,14 +49,14 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 }
 
 // sampleReceivedBytes returns a function that stops it and returns the bytes of each interval.
-func sampleReceivedBytes(host *netem.Host, start time.Time) func() []int64 {
+func sampleReceivedBytes(host *netem.Host, start time.Time, interval time.Duration) func() []int64 {
 	stop, samples := make(chan struct{}), make(chan []int64)
 	previous := host.GetStats().ReceivedBytes
 	go func() {
 		var received []int64
 		for isStopped := false; !isStopped; {
 			select {
-			case <-time.After(time.Until(start.Add(time.Duration(len(received)+1) * history.DetailInterval))):
+			case <-time.After(time.Until(start.Add(time.Duration(len(received)+1) * interval))):
 			case <-stop:
 				isStopped = true
 			}

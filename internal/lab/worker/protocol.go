@@ -130,6 +130,8 @@ type Job struct {
 	// Scheduled is the time from which the result is measured.
 	Scheduled time.Time     `json:"scheduled"`
 	Timeout   trace.Seconds `json:"timeout,omitzero"`
+	// Downlink is the reader's, for history.GetDetailInterval.
+	Downlink trace.BitRate `json:"downlink,omitzero"`
 	// Transient, if set, is a client to start for this job alone.
 	Transient *NodeSpec `json:"transient,omitzero"`
 }

@@ -37,7 +37,11 @@ func (w *worker) sendSample(elapsed time.Duration) {
 		}
 		if m.disk != nil {
 			sample.UplinkEstimate = status.Load.UplinkRate
-			sample.Contents = history.NodeContents{Peers: status.PeerCount, Chunks: status.ChunkCount, Records: status.ProviderRecordCount}
+			sample.Contents = history.NodeContents{
+				Peers: status.PeerCount, Chunks: status.ChunkCount, Records: status.ProviderRecordCount,
+				UsedBytes: status.UsedBytes, QuotaBytes: status.Quota,
+			}
+			totals[history.DiskBusy] = m.disk.GetBusyTime().Microseconds()
 			totals[history.StorageReceivedBytes] = m.host.GetStats().ReceivedBytes
 			gauges.Add(buildStorageGauges(status), 1)
 		}
