@@ -31,6 +31,13 @@ func listDocumentedPackages() (directories []string) {
 	return directories
 }
 
+// The root package is a facade: a new mechanism belongs in a package of internal/.
+func TestRootPackageHasAtMost20Files(t *testing.T) {
+	if paths := must(filepath.Glob("*.go")); len(paths) > 20 {
+		t.Errorf("the root package has %d files with its tests, expected at most 20", len(paths))
+	}
+}
+
 func TestPackagesMatchTheArchitectureTable(t *testing.T) {
 	directories := listDocumentedPackages()
 	for _, source := range must(filepath.Glob("internal/*/*.go")) {

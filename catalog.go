@@ -1,18 +1,16 @@
 package lumen
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"iter"
+	"maps"
+	"math"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
-	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -109,11 +107,34 @@ func (c *Client) ListCatalog(ctx context.Context, filter CatalogFilter) iter.Seq
 	}
 }
 
+// PublisherUsage sums a publisher's entries. Content that several of them share counts for each.
+type PublisherUsage struct {
+	Publisher  string `json:"publisher"`
+	EntryCount int    `json:"entry_count"`
+	Size       int64  `json:"size"`
+}
+
+// SumCatalog returns the usage of each publisher, the largest first. With an error, it covers a part of the catalog.
+func (c *Client) SumCatalog(ctx context.Context, filter CatalogFilter) (_ []PublisherUsage, listErr error) {
+	usages := make(map[string]PublisherUsage)
+	for entry, err := range c.getCatalog().List(ctx, filter) {
+		listErr = err
+		if err == nil {
+			key := catalog.NormalizePublisher(entry.Publisher)
+			size := usages[key].Size + min(entry.Size, math.MaxInt64-usages[key].Size)
+			usages[key] = PublisherUsage{Publisher: entry.Publisher, EntryCount: usages[key].EntryCount + 1, Size: size}
+		}
+	}
+	return slices.SortedFunc(maps.Values(usages), func(a, b PublisherUsage) int {
+		return cmp.Or(cmp.Compare(b.Size, a.Size), cmp.Compare(a.Publisher, b.Publisher))
+	}), listErr
+}
+
 // AddToCatalog records content that is already saved, as [Client.Put] does for new content. With a
 // name, it becomes the latest edition of that name. It returns a [RefusedError] if a chunk of
 // the content has not been saved.
 func (c *Client) AddToCatalog(ctx context.Context, cid CID, name string, publisher *Publisher) (CatalogEntry, error) {
-	if err := c.checkPublisher(publisher); err != nil {
+	if err := upload.CheckPublisher(c.network, publisher); err != nil {
 		return CatalogEntry{}, err
 	}
 	if err := c.checkName(name, publisher); err != nil {
@@ -123,38 +144,10 @@ func (c *Client) AddToCatalog(ctx context.Context, cid CID, name string, publish
 	if err != nil {
 		return CatalogEntry{}, err
 	}
-	checkChunk := func(ctx context.Context, audited files.AuditedChunk) (files.ChunkState, error) {
-		return files.ChunkState{IsAvailable: true}, c.confirmSaved(ctx, audited.Key, publisher)
-	}
-	audit := files.AuditOptions{CheckChunk: checkChunk, Concurrency: maxConcurrentChecks, OmitParity: true, OnFile: func(FileHealth) {}}
-	if err := c.resolver.Audit(ctx, root, audit); err != nil {
+	if err := c.newChecker().ConfirmSaved(ctx, root, publisher); err != nil {
 		return CatalogEntry{}, err
 	}
 	return c.getCatalog().Record(ctx, publisher, name, cid, root.Totals.Size)
-}
-
-// confirmSaved returns nil if key has its receipts and its mark, which it writes if needed. A mark alone
-// proves no receipts, because a network repair marks every stored chunk.
-func (c *Client) confirmSaved(ctx context.Context, key ChunkKey, publisher *Publisher) error {
-	health, err := c.checkChunk(ctx, key, false)
-	if err != nil {
-		return err
-	}
-	refusal := &RefusedError{Key: key, ReceiptCount: len(health.Holders), Reason: "the content is not saved completely, so repair it or upload it again"}
-	if len(health.Holders) < ReplicaCount {
-		return refusal
-	}
-	const markTimeout = 5 * time.Second
-	markCtx, cancel := context.WithTimeout(ctx, markTimeout)
-	defer cancel()
-	if isMarked, err := c.backend.FindCatalogMarks(markCtx, catalog.MarkPair{key, key}); isMarked && err == nil {
-		return nil
-	}
-	if !health.hasHolder(repair.Verified, repair.Unverified) && !health.hasDenylistedReplica {
-		return refusal
-	}
-	mark := wire.SavedKey{Key: key, Authorization: publisher.Authorize(c.network.ID, key)}
-	return c.backend.WriteCatalog(ctx, catalog.Write{Marks: []wire.SavedKey{mark}, IsChunkMark: true})
 }
 
 // checkName returns an error unless name is empty, or publisher can publish it.
@@ -168,56 +161,4 @@ func (c *Client) checkName(name string, publisher *Publisher) error {
 	}
 	_, err := catalog.NewEntry(publisher, name)
 	return err
-}
-
-// putAndRecord is put, followed by the catalog entry, which is prepared while the last chunks are saved.
-func (c *Client) putAndRecord(ctx context.Context, input source, options PutOptions) (PutResult, error) {
-	// A node in this process ends the call when it closes, even while the input blocks.
-	if local, isLocal := c.backend.(interface {
-		BindContext(context.Context) (context.Context, context.CancelFunc)
-	}); isLocal {
-		var unbind context.CancelFunc
-		ctx, unbind = local.BindContext(ctx)
-		defer unbind()
-	}
-	if err := c.checkName(options.Name, options.Publisher); err != nil {
-		return PutResult{}, err
-	}
-	recordCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var entry CatalogEntry
-	var recording errgroup.Group
-	putDone := make(chan struct{})
-	waitUntilSaved := func() error {
-		<-putDone
-		return context.Cause(recordCtx)
-	}
-	options.onRoot = func(cid CID, size int64) {
-		recording.Go(func() (err error) {
-			entry, err = c.getCatalog().RecordWhenSaved(recordCtx, options.Publisher, options.Name, cid, size, waitUntilSaved)
-			return err
-		})
-	}
-	uploaded := new(files.UploadedParity)
-	result, putErr := c.put(ctx, input, options, uploaded)
-	if putErr != nil {
-		cancel()
-	}
-	close(putDone)
-	err := recording.Wait()
-	switch {
-	case putErr != nil:
-		return result, putErr
-	case options.Name == "":
-		result.CatalogErr, err = err, nil
-	case err != nil:
-		_, _ = c.getCatalog().Record(ctx, options.Publisher, "", result.CID, result.Size) // This needs fewer voters.
-		err = fmt.Errorf("the content is saved as %s, but its name is not confirmed (`lumen catalog add` repeats that step): %w", result.CID, err)
-	default:
-		result.Publisher = entry.Publisher
-		result.Name = entry.Name
-		result.Edition = entry.Edition
-	}
-	c.replaceParityForNewTakedowns(ctx, uploaded, options.Publisher, &result)
-	return result, err
 }

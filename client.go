@@ -9,11 +9,10 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/backend"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/node"
-	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/udp"
 )
@@ -44,26 +43,11 @@ type ClientOptions struct {
 	Logger *slog.Logger
 }
 
-// backend is a node in this process or in another.
-type backend interface {
-	files.Fetcher
-	files.ParityFinder
-	files.Saver
-	catalogBackend
-	SaveAuthorizedChunk(context.Context, []byte, identity.Authorization) (SavedChunk, error)
-	RestoreChunk(context.Context, []byte, identity.Authorization) (SavedChunk, error)
-	FindRecordedAuthorization(context.Context, ChunkKey) (identity.Authorization, error)
-	CheckSpace(ctx context.Context, size int64) error
-	CheckChunk(context.Context, ChunkKey) (repair.Health, error)
-	RepairChunk(context.Context, ChunkKey) (repair.Health, error)
-	PublishRevocations(ctx context.Context, signed []byte) error
-}
-
 // Client stores and fetches files. It is safe for concurrent use, and is meant to be shared: it
 // gets faster as it learns peers, and its readers share one cache.
 type Client struct {
 	network  *Network
-	backend  backend
+	backend  backend.Backend
 	timeout  time.Duration
 	memory   *files.Memory
 	resolver *files.Resolver
@@ -90,16 +74,22 @@ func NewClient(network *Network, options ClientOptions) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := newClientWithOptions(network, diagnosingBackend{ownNode}, options)
+	client := newClientWithOptions(network, backend.Diagnosing{Node: ownNode}, options)
 	client.ownNode = ownNode
 	return client, nil
 }
 
-func newClient(network *Network, backend backend, timeout time.Duration) *Client {
+func init() {
+	backend.NewPublicClient = func(network *Network, backend backend.Backend, timeout time.Duration) any {
+		return newClient(network, backend, timeout)
+	}
+}
+
+func newClient(network *Network, backend backend.Backend, timeout time.Duration) *Client {
 	return newClientWithOptions(network, backend, ClientOptions{Timeout: timeout})
 }
 
-func newClientWithOptions(network *Network, backend backend, options ClientOptions) *Client {
+func newClientWithOptions(network *Network, backend backend.Backend, options ClientOptions) *Client {
 	memory := files.NewMemory(max(cmp.Or(options.MemoryLimit, DefaultMemoryLimit), MinMemoryLimit))
 	return &Client{network: network, backend: backend, timeout: options.Timeout, memory: memory, resolver: memory.NewResolver(backend, options.Timeout)}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/lumentest"
@@ -67,5 +68,39 @@ func TestUploadNeedsFiveReceipts(t *testing.T) {
 	_, err := network.Client.Put(t.Context(), bytes.NewReader(make([]byte, 2000)), lumen.PutOptions{Publisher: network.Publisher})
 	if refused, ok := errors.AsType[*lumen.RefusedError](err); !ok || refused.ReceiptCount != 4 || !errors.Is(err, lumen.ErrRefused) {
 		t.Fatalf("got %v, expected a refusal with 4 receipts", err)
+	}
+}
+
+func TestCheckFailsOnceItsNodeHasStopped(t *testing.T) {
+	network, data := lumentest.Start(t, lumentest.Options{}), make([]byte, lumen.MaxChunkSize+1)
+	must(rand.Read(data))
+	saved := must(network.Client.Put(t.Context(), bytes.NewReader(data), lumen.PutOptions{Publisher: network.Publisher}))
+	connection := must(lumen.ConnectNode(t.Context(), network.GetDataDirectory(0)))
+	for _, test := range []struct {
+		client *lumen.Client
+		stop   func() error
+	}{{network.Client, network.Client.Close}, {connection.NewClient(0), network.Nodes[0].Close}} {
+		// The first check caches the manifest, so that the second gets as far as the chunks.
+		must(test.client.Check(t.Context(), saved.CID, lumen.CheckOptions{}))
+		must(0, test.stop())
+		if result, err := test.client.Check(t.Context(), saved.CID, lumen.CheckOptions{}); err == nil || result.ShortCount > 0 {
+			t.Errorf("Check = %+v, %v, expected an error and no short chunk", result, err)
+		}
+	}
+}
+
+func TestTimeoutNamesBootstrapPeersOnlyIfNoneAnswered(t *testing.T) {
+	network := lumentest.Start(t, lumentest.Options{NodeCount: lumen.ReplicaCount})
+	// One node answers, but is too few to deny a key.
+	for _, liveCount := range []int{1, 0} {
+		for _, node := range network.Nodes[liveCount:] {
+			_ = node.Close()
+		}
+		client := must(lumen.NewClient(network.Network, lumen.ClientOptions{Timeout: 2 * time.Second}))
+		_, err := client.Stat(t.Context(), lumen.CID{Key: lumen.ChunkKey{1}}, "")
+		must(0, client.Close())
+		if !errors.Is(err, lumen.ErrTimeout) || strings.Contains(err.Error(), "no bootstrap peer") != (liveCount == 0) {
+			t.Errorf("with %d live nodes, got %v", liveCount, err)
+		}
 	}
 }

@@ -1,10 +1,8 @@
 package lumen
 
 import (
-	"errors"
-
+	"github.com/lumen-archive/lumen/internal/backend"
 	"github.com/lumen-archive/lumen/internal/control"
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/manifest"
@@ -70,9 +68,4 @@ const (
 
 // IsRetryable reports whether the call that returned err may succeed later without anyone's action:
 // nodes did not answer, the local node was not running, or another download had locked the output.
-func IsRetryable(err error) bool {
-	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused {
-		return refused.Cause == CauseUnavailable
-	}
-	return errors.Is(err, ErrTimeout) || errors.Is(err, ErrNoNode) || errors.Is(err, disk.ErrLocked)
-}
+func IsRetryable(err error) bool { return backend.IsRetryable(err) }

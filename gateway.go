@@ -26,11 +26,11 @@ type GatewayOptions struct {
 // It is valid until the client closes.
 func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	config := gateway.Config{
-		Resolver: c.getGatewayResolver(options.Denylist), Catalog: c.getCatalog(), Domain: options.Domain,
+		Resolver: c.resolver, Catalog: c.getCatalog(), Domain: options.Domain,
 		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
 	}
 	if options.Denylist != nil {
-		config.IsDenied = options.Denylist.coversReference
+		c.newModerationClient().ApplyGatewayDenylist(&config, options.Denylist)
 	}
 	return gateway.New(config)
 }

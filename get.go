@@ -3,6 +3,8 @@ package lumen
 import (
 	"context"
 	"io"
+	"io/fs"
+	"iter"
 
 	"github.com/lumen-archive/lumen/internal/files"
 )
@@ -44,4 +46,93 @@ func (c *Client) Get(ctx context.Context, cid CID, output io.WriterAt, options G
 // If outputPath ends in a separator, a file fails with [ErrNotDirectory].
 func (c *Client) GetPath(ctx context.Context, cid CID, outputPath string, options GetOptions) (int64, error) {
 	return files.GetPath(ctx, c.backend, cid, outputPath, c.convertGetOptions(options))
+}
+
+// Entry describes a file, a directory or a symbolic link.
+type Entry struct {
+	// Path is slash-separated and relative to the CID, whose own Path is empty. It need not be UTF-8.
+	Path string
+	// Mode has the type, and the permissions that a download applies before the umask.
+	Mode fs.FileMode
+	// Size is a file's size in bytes.
+	Size int64
+	// Target is a symbolic link's target.
+	Target string
+	// CID is nil for an entry that is addressed only by its path: a subdirectory, a link, or a
+	// small file that shares its chunk.
+	CID *CID
+}
+
+func newEntry(item files.Item) Entry {
+	entry := Entry{Path: item.Path(), Mode: item.GetMode(), Size: item.Content.Size, Target: item.Target}
+	if cid, ok := item.GetCID(); ok {
+		entry.CID = &cid
+	}
+	return entry
+}
+
+// Stat describes the entry at path below cid; an empty path is cid itself. Here and in the other
+// methods, a path follows symbolic links as long as they stay inside the tree.
+func (c *Client) Stat(ctx context.Context, cid CID, path string) (Entry, error) {
+	item, err := c.resolver.Stat(ctx, cid, path)
+	if err != nil {
+		return Entry{}, err
+	}
+	return newEntry(item), nil
+}
+
+// List yields the entries of the directory at path, in order of name. An error is the last element.
+func (c *Client) List(ctx context.Context, cid CID, path string) iter.Seq2[Entry, error] {
+	return c.scan(ctx, cid, path, c.resolver.List)
+}
+
+// Walk is like [Client.List], but continues with each subdirectory. It follows no links.
+func (c *Client) Walk(ctx context.Context, cid CID, path string) iter.Seq2[Entry, error] {
+	return c.scan(ctx, cid, path, c.resolver.Walk)
+}
+
+func (c *Client) scan(ctx context.Context, cid CID, path string, listItems func(context.Context, files.Item) iter.Seq2[files.Item, error]) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		directory, err := c.resolver.Stat(ctx, cid, path)
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		for item, err := range listItems(ctx, directory) {
+			if !yield(newEntry(item), err) {
+				return
+			}
+		}
+	}
+}
+
+// FS returns a read-only view of the tree at cid that is valid until ctx ends. It implements
+// [fs.StatFS] and [fs.ReadLinkFS], and its files have the methods of [File].
+func (c *Client) FS(ctx context.Context, cid CID) fs.FS { return c.resolver.FS(ctx, cid) }
+
+// File is an open file. Sequential reads fetch ahead within the client's memory limit. ReadAt is safe
+// for concurrent use; the other methods are not.
+type File interface {
+	io.ReadSeekCloser
+	io.ReaderAt
+	io.WriterTo
+	// Size returns the file's size in bytes.
+	Size() int64
+	// SetReadAheadLimit stops the read-ahead at offset end. Reading further still works.
+	SetReadAheadLimit(end int64)
+}
+
+// Open opens the file at path below cid; an empty path is cid itself. ctx covers all reads.
+func (c *Client) Open(ctx context.Context, cid CID, path string) (File, error) {
+	item, err := c.resolver.Stat(ctx, cid, path)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := c.resolver.Open(ctx, item)
+	if err != nil {
+		return nil, err
+	}
+	return reader, nil
 }

@@ -1,13 +1,12 @@
 package lumen
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"io"
+	"iter"
+	"os"
 
 	"github.com/lumen-archive/lumen/internal/files"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/receipts"
 )
 
@@ -106,104 +105,24 @@ func (o PutOptions) getSelection() files.Selection {
 	}
 }
 
-// source is the input of an upload.
-type source func(context.Context, files.Saver, files.PutOptions) (files.PutResult, error)
+// ReceiptSummary has the CID, ChunkCount, ReceiptCount and SignerCount of a verified bundle.
+type ReceiptSummary = receipts.Summary
 
-func newReaderSource(reader io.Reader) source {
-	return func(ctx context.Context, saver files.Saver, options files.PutOptions) (files.PutResult, error) {
-		return files.PutReader(ctx, saver, reader, options)
-	}
-}
-
-func newPathSource(path string) source {
-	return func(ctx context.Context, saver files.Saver, options files.PutOptions) (files.PutResult, error) {
-		return files.PutPath(ctx, saver, path, options)
-	}
-}
-
-// save adds to fileOptions those options that need no network.
-func (s source) save(ctx context.Context, saver files.Saver, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
-	fileOptions.Selection = options.getSelection()
-	fileOptions.OnProgress = options.OnProgress
-	if options.OnEntry != nil {
-		fileOptions.OnEntry = func(item files.Item) { options.OnEntry(newEntry(item)) }
-	}
-	var excludedCount int
-	checkScan := fileOptions.OnScan
-	fileOptions.OnScan = func(summary files.ScanSummary) error {
-		excludedCount = summary.ExcludedCount
-		if options.OnScan != nil {
-			options.OnScan(summary.Size)
-		}
-		if checkScan == nil {
-			return nil
-		}
-		return checkScan(summary)
-	}
-	result, err := s(ctx, saver, fileOptions)
+// OpenReceipts opens the receipt bundle that the latest upload of cid left in
+// [PutOptions.ReceiptDirectory]. The error wraps [io/fs.ErrNotExist] if there is none.
+func OpenReceipts(receiptDirectory string, network *Network, cid CID) (io.ReadCloser, error) {
+	file, err := os.Open(receipts.GetBundlePath(receiptDirectory, network.ID, cid))
 	if err != nil {
-		return PutResult{}, err
+		return nil, err
 	}
-	return PutResult{CID: result.CID, Size: result.Size, ExcludedCount: excludedCount, ParitySize: result.ParitySize, ParityErr: result.ParityErr}, nil
+	return file, nil
 }
 
-func (c *Client) put(ctx context.Context, input source, options PutOptions, uploaded *files.UploadedParity) (PutResult, error) {
-	if err := c.checkPublisher(options.Publisher); err != nil {
-		return PutResult{}, err
-	}
-	fileOptions := files.PutOptions{
-		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
-		OnRoot: options.onRoot, UploadedParity: uploaded,
-		OnScan: func(summary files.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
-	}
-	result, err := c.saveWithReceipts(ctx, input, options, fileOptions)
-	if err != nil {
-		return PutResult{}, err
-	}
-	c.replaceUploadedParity(ctx, uploaded, options.Publisher, &result)
-	return result, nil
-}
+// ReadReceipts yields a bundle's chunks without verifying them. An error is the last element.
+func ReadReceipts(bundle io.Reader) iter.Seq2[SavedChunk, error] { return receipts.Read(bundle) }
 
-// replaceUploadedParity covers the takedowns that the backend knows, and adds the outcome to result.
-func (c *Client) replaceUploadedParity(ctx context.Context, uploaded *files.UploadedParity, publisher *Publisher, result *PutResult) {
-	options := files.PutOptions{Publisher: publisher, Network: c.network.ID, Memory: c.memory}
-	addedSize, err := c.resolver.ReplaceUploadedParity(ctx, uploaded, c.backend, options)
-	result.ParitySize += addedSize
-	result.ParityErr = cmp.Or(result.ParityErr, err)
-}
-
-// replaceParityForNewTakedowns must follow the write of the upload's catalog entry. TakeDown lists the catalog
-// after it has published its statement, so either that listing has the entry, or this refresh has the statement.
-func (c *Client) replaceParityForNewTakedowns(ctx context.Context, uploaded *files.UploadedParity, publisher *Publisher, result *PutResult) {
-	if !uploaded.HasGroups() || result.ParityErr != nil { // The latter asks for a repair already.
-		return
-	}
-	if err := c.backend.RefreshTakedowns(ctx); err != nil {
-		result.ParityErr = fmt.Errorf("check the parity for new takedowns: %w", err)
-		return
-	}
-	c.replaceUploadedParity(ctx, uploaded, publisher, result)
-}
-
-func (c *Client) saveWithReceipts(ctx context.Context, input source, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
-	if options.ReceiptDirectory == "" {
-		return input.save(ctx, c.backend, options, fileOptions)
-	}
-	journal := receipts.OpenJournal(options.ReceiptDirectory, c.network.ID)
-	defer journal.Close()
-	fileOptions.Journal = journal
-	result, err := input.save(ctx, c.backend, options, fileOptions)
-	if err == nil {
-		result.ReceiptErr = journal.Commit(result.CID)
-	}
-	return result, err
-}
-
-// checkPublisher applies the nodes' own check, so that a wrong key fails before anything is read.
-func (c *Client) checkPublisher(publisher *Publisher) error {
-	var key ChunkKey
-	if err := identity.NewAuthorizer(c.network).Verify(key, publisher.Authorize(c.network.ID, key)); err != nil {
-		return fmt.Errorf("%w: %w", ErrRefused, &RefusedError{Cause: CauseUnauthorized, Reason: err.Error()})
-	}
-	return nil
+// VerifyReceipts checks offline that [ReplicaCount] distinct nodes signed for every chunk of a
+// bundle's CID. That proves past acceptance; [Client.Check] tests the present.
+func VerifyReceipts(network *Network, bundle io.Reader) (ReceiptSummary, error) {
+	return receipts.Verify(network.ID, bundle)
 }

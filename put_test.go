@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/backend/archivetest"
 	"github.com/lumen-archive/lumen/lumentest"
 )
 
@@ -89,5 +92,33 @@ func TestErrorSaysThatNoBootstrapPeerAnswers(t *testing.T) {
 	defer client.Close()
 	if _, err := client.Stat(t.Context(), lumen.CID{IsManifest: true}, ""); !lumen.IsRetryable(err) || !strings.Contains(err.Error(), "no bootstrap peer") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestUploadWithParityPublishesOneEdition(t *testing.T) {
+	archivetest.Run(t, 5, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+		if entry := must(a.NewClient().ResolveName(t.Context(), a.Publisher.Name(), "site")); entry.CID != a.CID || entry.Edition != 1 {
+			t.Errorf("the name resolves to %+v, expected edition 1 with CID %s", entry, a.CID)
+		}
+	})
+}
+
+func TestCloseEndsPutWhoseReaderBlocks(t *testing.T) {
+	network, _ := lumen.CreateNetwork(true)
+	node, err := lumen.StartNode(network, lumen.NodeConfig{DataDirectory: t.TempDir(), Listen: netip.MustParseAddrPort("127.0.0.1:0"), Founder: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	defer node.Close()
+	go func() {
+		_, _ = writer.Write([]byte("x"))
+		_ = node.Close()
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := node.Client().Put(ctx, reader, lumen.PutOptions{}); err == nil || ctx.Err() != nil {
+		t.Errorf("error %v, expected a failure at Close", err)
 	}
 }

@@ -1,10 +1,15 @@
 package lumen
 
 import (
+	"cmp"
+	"encoding/json"
 	"net/netip"
 	"slices"
+	"time"
 
+	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/traffic"
 )
 
 // Status is a snapshot of a node. Its counters run from the node's start.
@@ -125,3 +130,106 @@ func formatAddress(address netip.AddrPort) string {
 	}
 	return address.String()
 }
+
+// Problem is a present fault that the node's operator should know of.
+type Problem struct {
+	// Code is a stable name, such as "disk_full". docs/monitoring.md lists them.
+	Code string `json:"code"`
+	// Message states the cause and the remedy.
+	Message string `json:"message"`
+	// Critical means that the node cannot do its job until the fault ends.
+	Critical bool `json:"critical"`
+}
+
+// Problems is a list that keeps [Status] comparable. In JSON it is an array.
+type Problems struct{ list *[]Problem }
+
+// NewProblems returns a list of the given problems.
+func NewProblems(problems ...Problem) Problems {
+	if len(problems) == 0 {
+		return Problems{}
+	}
+	return Problems{list: new(slices.Clone(problems))}
+}
+
+// List returns the problems.
+func (p Problems) List() []Problem {
+	if p.list == nil {
+		return []Problem{}
+	}
+	return slices.Clone(*p.list)
+}
+
+// MarshalJSON implements json.Marshaler.
+func (p Problems) MarshalJSON() ([]byte, error) { return json.Marshal(p.List()) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (p *Problems) UnmarshalJSON(data []byte) error {
+	var problems []Problem
+	err := json.Unmarshal(data, &problems)
+	*p = NewProblems(problems...)
+	return err
+}
+
+func exportProblems(internal []node.Problem) Problems {
+	var problems []Problem
+	for _, problem := range internal {
+		problems = append(problems, Problem{Code: problem.Code, Message: problem.Message, Critical: problem.IsCritical()})
+	}
+	return NewProblems(problems...)
+}
+
+// Peer is an entry of a node's routing table.
+type Peer struct {
+	// ID and PublicKey are in hexadecimal.
+	ID              string `json:"id"`
+	PublicKey       string `json:"public_key"`
+	Address         string `json:"address"`
+	ProtocolVersion int    `json:"protocol_version"`
+	AlwaysOn        bool   `json:"always_on"`
+	// Live is false for a peer that has stopped answering.
+	Live bool `json:"live"`
+	// RoundTrip and LastHeard are zero for a peer that the node has never contacted.
+	RoundTrip time.Duration `json:"round_trip_ns"`
+	LastHeard time.Time     `json:"last_heard,omitzero"`
+}
+
+// ListPeers returns the node's routing table, in order of ID.
+func (n *Node) ListPeers() []Peer {
+	peers := []Peer{}
+	for _, p := range n.node.ListPeers() {
+		peers = append(peers, Peer{
+			ID: p.ID.String(), PublicKey: p.Key.String(), Address: formatAddress(p.Address), ProtocolVersion: p.Version,
+			AlwaysOn: p.AlwaysOn, Live: p.Live, RoundTrip: p.RoundTrip, LastHeard: p.LastHeard,
+		})
+	}
+	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Compare(a.ID, b.ID) })
+	return peers
+}
+
+// RateRule caps a node's UploadRate and DownloadRate between the local times of day Start and End,
+// on the given Days or, without any, every day.
+type RateRule = traffic.Rule
+
+// TrafficTotals has SentBytes and ReceivedBytes as an ISP counts them, and the chunk bytes
+// ServedBytes and RepairedBytes.
+type TrafficTotals = traffic.Totals
+
+// TrafficHistory has a node's Lifetime totals, and those of its last 48 Hours and 62 Days.
+type TrafficHistory = traffic.History
+
+// TrafficStatus is the part of a [Status] that survives restarts.
+type TrafficStatus struct {
+	Lifetime TrafficTotals `json:"lifetime"`
+	// MonthBytes were sent and received in the budget's month, which lasts until ResetTime.
+	MonthBytes int64     `json:"month_bytes"`
+	ResetTime  time.Time `json:"reset_time"`
+	// MonthlyBudget is [NodeConfig.MonthlyTraffic].
+	MonthlyBudget int64 `json:"monthly_budget"`
+	// UploadRate and DownloadRate are the caps that apply now, in bytes per second, or 0.
+	UploadRate   int64 `json:"upload_rate"`
+	DownloadRate int64 `json:"download_rate"`
+}
+
+// GetTrafficHistory returns the node's traffic, including that of earlier runs.
+func (n *Node) GetTrafficHistory() TrafficHistory { return n.node.GetTrafficHistory() }

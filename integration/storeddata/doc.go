@@ -1,0 +1,2 @@
+// Package storeddata tests that the present code opens the data directories of earlier releases.
+package storeddata

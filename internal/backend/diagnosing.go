@@ -1,0 +1,47 @@
+package backend
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/upload"
+)
+
+// Diagnosing is a client's own node. It has no status command, so its errors name its problems.
+type Diagnosing struct{ *node.Node }
+
+func (b Diagnosing) addProblems(err error) error {
+	if !IsRetryable(err) {
+		return err
+	}
+	// A busy client postpones joining, although its peers answer.
+	if status := b.GetStatus(); !status.Joined && status.PeerCount == 0 {
+		if status.Transport.Handshakes == 0 {
+			err = fmt.Errorf("%w; no bootstrap peer of the network file has answered", err)
+		} else {
+			err = fmt.Errorf("%w; all known peers have stopped answering", err)
+		}
+	}
+	for _, problem := range b.ListProblems() {
+		err = fmt.Errorf("%w; %s", err, problem.Message)
+	}
+	return err
+}
+
+func (b Diagnosing) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
+	results, diagnosed := b.Node.StartFetch(ctx, request), make(chan download.Result, 1)
+	go func() {
+		result := <-results
+		result.Err = b.addProblems(result.Err)
+		diagnosed <- result
+	}()
+	return diagnosed
+}
+
+func (b Diagnosing) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
+	saved, err := b.Node.SaveChunk(ctx, data, publisher)
+	return saved, b.addProblems(err)
+}

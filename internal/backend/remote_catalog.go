@@ -1,0 +1,174 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/control"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/takedown"
+)
+
+// The methods of the control socket for the catalog and for takedowns.
+const (
+	methodCatalogPage   = "catalog_page"
+	methodCatalogMarks  = "catalog_marks"
+	methodCatalogWrite  = "catalog_write"
+	methodAuthorization = "authorization"
+	methodBlocked       = "blocked"
+	methodTakedowns     = "takedowns"
+)
+
+const (
+	// remoteBlocklistTTL is how long a client uses the blocked ranges of a node in another process.
+	remoteBlocklistTTL = time.Second
+	// maxRemoteBlocklistAge applies instead while that node is stopped, so that downloads outlast its restart.
+	// A takedown has a minute to take effect.
+	maxRemoteBlocklistAge = 30 * time.Second
+)
+
+type takedownArguments struct {
+	Subject    takedown.Hash
+	Statements []takedown.Signed
+	// IsRefresh selects RefreshTakedowns. A node of the second release ignores it and publishes no statements,
+	// which also fetches those of its peers.
+	IsRefresh bool
+}
+
+// blocklistUpdate has Blocked only if Digest differs from the caller's.
+type blocklistUpdate struct {
+	Digest  uint64
+	Blocked []takedown.Ranges
+	// IsIncomplete means that most of the node's peers have other statements. The node may already have used
+	// most of a takedown's minute, so maxRemoteBlocklistAge does not apply.
+	IsIncomplete bool
+}
+
+func addCatalogHandlers(local *node.Node, handlers map[string]control.Handler) map[string]control.Handler {
+	maps.Copy(handlers, map[string]control.Handler{
+		methodCatalogPage: control.NewHandler(func(ctx context.Context, request catalog.PageRequest, _ []byte) (catalog.Page, error) {
+			return local.FetchCatalogPage(ctx, request)
+		}),
+		methodCatalogMarks: control.NewHandler(func(ctx context.Context, pair catalog.MarkPair, _ []byte) (bool, error) {
+			return local.FindCatalogMarks(ctx, pair)
+		}),
+		methodCatalogWrite: control.NewHandler(func(ctx context.Context, write catalog.Write, _ []byte) (any, error) {
+			return nil, local.WriteCatalog(ctx, write)
+		}),
+		methodAuthorization: control.NewHandler(func(ctx context.Context, root manifest.Link, _ []byte) (identity.Authorization, error) {
+			return local.FetchAuthorization(ctx, root)
+		}),
+		methodTakedowns: control.NewHandler(func(ctx context.Context, arguments takedownArguments, _ []byte) (takedown.Active, error) {
+			if arguments.IsRefresh {
+				return takedown.Active{}, local.RefreshTakedowns(ctx)
+			}
+			return local.PublishTakedowns(ctx, arguments.Subject, arguments.Statements)
+		}),
+		methodBlocked: control.NewHandler(func(ctx context.Context, digest uint64, _ []byte) (blocklistUpdate, error) {
+			return getBlocklistUpdate(ctx, local, digest)
+		}),
+	})
+	return handlers
+}
+
+func getBlocklistUpdate(ctx context.Context, local *node.Node, digest uint64) (update blocklistUpdate, err error) {
+	if _, err := local.GetBlocked(ctx); err != nil { // The node's own set may be outdated.
+		return update, err
+	}
+	update.IsIncomplete = local.LacksTakedowns()
+	update.Digest = local.GetTakedownDigest()
+	if update.Digest != digest {
+		update.Blocked, err = local.GetBlocked(ctx)
+	}
+	return update, err
+}
+
+func (b Remote) FetchAuthorization(ctx context.Context, root manifest.Link) (identity.Authorization, error) {
+	return Call[identity.Authorization](ctx, b.Client, methodAuthorization, root, nil)
+}
+
+func (b Remote) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+	return callConfirmed[catalog.Page](ctx, b, methodCatalogPage, request)
+}
+
+func (b Remote) FindCatalogMarks(ctx context.Context, pair catalog.MarkPair) (bool, error) {
+	return Call[bool](ctx, b.Client, methodCatalogMarks, pair, nil)
+}
+
+func (b Remote) WriteCatalog(ctx context.Context, write catalog.Write) error {
+	if write.WaitUntilReady != nil {
+		if err := write.WaitUntilReady(); err != nil {
+			return err
+		}
+	}
+	return b.Call(ctx, methodCatalogWrite, write, nil, new(any))
+}
+
+func (b Remote) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {
+	return callConfirmed[takedown.Active](ctx, b, methodTakedowns, takedownArguments{Subject: subject, Statements: statements})
+}
+
+func (b Remote) RefreshTakedowns(ctx context.Context) error {
+	if _, err := Call[takedown.Active](ctx, b.Client, methodTakedowns, takedownArguments{IsRefresh: true}, nil); err != nil {
+		return err
+	}
+	_, err := b.fetchBlocked(ctx, 0)
+	return err
+}
+
+// remoteBlocklist is a copy of the blocked ranges of a node in another process.
+type remoteBlocklist struct {
+	mutex      sync.Mutex
+	current    blocklistUpdate
+	expiryTime time.Time
+}
+
+// GetBlocked fails rather than use a copy that may lack takedowns for longer than maxRemoteBlocklistAge.
+func (b Remote) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
+	if current, refreshTime := b.blocklist.getCurrent(); time.Since(refreshTime) < remoteBlocklistTTL {
+		return current.Blocked, nil
+	}
+	return b.fetchBlocked(ctx, maxRemoteBlocklistAge)
+}
+
+// fetchBlocked updates the copy. While the node is stopped, it returns a copy that is younger than maxAge.
+func (b Remote) fetchBlocked(ctx context.Context, maxAge time.Duration) ([]takedown.Ranges, error) {
+	list := b.blocklist
+	current, refreshTime := list.getCurrent()
+	expiryTime := time.Now().Add(remoteBlocklistTTL)
+	update, err := Call[blocklistUpdate](ctx, b.Client, methodBlocked, current.Digest, nil)
+	switch {
+	case ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	case errors.Is(err, control.ErrNoNode) && !current.IsIncomplete && time.Since(refreshTime) < maxAge:
+		return current.Blocked, nil
+	case errors.Is(err, takedown.ErrArriving): // Only one sentinel crosses the socket.
+		return nil, fmt.Errorf("%w: %w", download.ErrTimeout, takedown.ErrArriving)
+	case errors.Is(err, control.ErrNoNode), errors.Is(err, download.ErrTimeout):
+		return nil, err
+	case err != nil:
+		return nil, fmt.Errorf("%w that reports takedowns: %s", control.ErrNoNode, err.Error())
+	case update.Digest == current.Digest:
+		update.Blocked = current.Blocked
+	}
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	if expiryTime.After(list.expiryTime) { // Concurrent refreshes can end in any order.
+		list.current, list.expiryTime = update, expiryTime
+	}
+	return update.Blocked, nil
+}
+
+func (l *remoteBlocklist) getCurrent() (current blocklistUpdate, refreshTime time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.current, l.expiryTime.Add(-remoteBlocklistTTL)
+}

@@ -1,0 +1,58 @@
+package lumen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/survey"
+	"github.com/lumen-archive/lumen/internal/voter"
+)
+
+// NetworkHealth estimates a network's Nodes, UsedBytes, FreeBytes, Publishers and
+// ChunksByLiveReplicas from a sample. docs/monitoring.md describes the fields.
+type NetworkHealth = survey.Report
+
+// SurveyNetwork samples about 300 nodes and 200 chunks, within a minute. It needs no key, and joins
+// under a temporary identity, because a node's lookups would omit that node.
+func SurveyNetwork(ctx context.Context, network *Network, options ClientOptions) (NetworkHealth, error) {
+	client, err := NewClient(network, options)
+	if err != nil {
+		return NetworkHealth{}, err
+	}
+	defer client.Close()
+	return client.ownNode.SurveyNetwork(ctx)
+}
+
+// ShardCount is the number of parts of the key space that have voters of their own.
+const ShardCount = voter.ShardCount
+
+// NetworkRepairOptions configures [Client.RepairNetwork]. Publisher is required, also in an open
+// network. All also adds missing marks to the healthy shards. AssumeStopped states that the voters
+// that do not answer are stopped, and not merely cut off. Confirm, if set, gets the plan before
+// anything is changed, and its error ends the repair.
+type NetworkRepairOptions = voter.RepairOptions
+
+// NetworkRepairReport has the NodeCount, UpgradedNodeCount, Shards, UnresponsiveVoters,
+// IncompleteShards, MayBePartitioned and MarkCount of a repair.
+type NetworkRepairReport = voter.RepairReport
+
+// ErrVotersMayBeRunning means that a repair needs AssumeStopped, because the voters that did not
+// answer could deny later uploads.
+var ErrVotersMayBeRunning = voter.ErrVotersMayBeRunning
+
+// RepairNetwork restores uploads and [ErrNotFound] after an upgrade, or after too many voters are
+// lost. Without AssumeStopped it causes no wrong answer, whatever the voters that do not answer are
+// doing: it returns [ErrVotersMayBeRunning], or reports IncompleteShards. An interrupted
+// repair has to be repeated. The client must be one of [NewClient].
+func (c *Client) RepairNetwork(ctx context.Context, options NetworkRepairOptions) (NetworkRepairReport, error) {
+	if c.ownNode == nil {
+		return NetworkRepairReport{}, errors.New("RepairNetwork needs a client of NewClient, not that of a node")
+	}
+	report, err := c.ownNode.RepairNetwork(ctx, options)
+	if errors.Is(err, identity.ErrUnauthorized) || errors.Is(err, identity.ErrRevoked) {
+		err = fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return report, err
+}

@@ -1,0 +1,208 @@
+package lumen
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/parity"
+	"github.com/lumen-archive/lumen/internal/receipts"
+	"github.com/lumen-archive/lumen/internal/upload"
+)
+
+// source is the input of an upload.
+type source func(context.Context, files.Saver, files.PutOptions) (files.PutResult, error)
+
+func newReaderSource(reader io.Reader) source {
+	return func(ctx context.Context, saver files.Saver, options files.PutOptions) (files.PutResult, error) {
+		return files.PutReader(ctx, saver, reader, options)
+	}
+}
+
+func newPathSource(path string) source {
+	return func(ctx context.Context, saver files.Saver, options files.PutOptions) (files.PutResult, error) {
+		return files.PutPath(ctx, saver, path, options)
+	}
+}
+
+// save adds to fileOptions those options that need no network.
+func (s source) save(ctx context.Context, saver files.Saver, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
+	fileOptions.Selection = options.getSelection()
+	fileOptions.OnProgress = options.OnProgress
+	if options.OnEntry != nil {
+		fileOptions.OnEntry = func(item files.Item) { options.OnEntry(newEntry(item)) }
+	}
+	var excludedCount int
+	checkScan := fileOptions.OnScan
+	fileOptions.OnScan = func(summary files.ScanSummary) error {
+		excludedCount = summary.ExcludedCount
+		if options.OnScan != nil {
+			options.OnScan(summary.Size)
+		}
+		if checkScan == nil {
+			return nil
+		}
+		return checkScan(summary)
+	}
+	result, err := s(ctx, saver, fileOptions)
+	if err != nil {
+		return PutResult{}, err
+	}
+	return PutResult{CID: result.CID, Size: result.Size, ExcludedCount: excludedCount, ParitySize: result.ParitySize, ParityErr: result.ParityErr}, nil
+}
+
+// putAndRecord is put, followed by the catalog entry, which is prepared while the last chunks are saved.
+func (c *Client) putAndRecord(ctx context.Context, input source, options PutOptions) (PutResult, error) {
+	// A node in this process ends the call when it closes, even while the input blocks.
+	if local, isLocal := c.backend.(interface {
+		BindContext(context.Context) (context.Context, context.CancelFunc)
+	}); isLocal {
+		var unbind context.CancelFunc
+		ctx, unbind = local.BindContext(ctx)
+		defer unbind()
+	}
+	if err := c.checkName(options.Name, options.Publisher); err != nil {
+		return PutResult{}, err
+	}
+	recordCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var entry CatalogEntry
+	var recording errgroup.Group
+	putDone := make(chan struct{})
+	waitUntilSaved := func() error {
+		<-putDone
+		return context.Cause(recordCtx)
+	}
+	options.onRoot = func(cid CID, size int64) {
+		recording.Go(func() (err error) {
+			entry, err = c.getCatalog().RecordWhenSaved(recordCtx, options.Publisher, options.Name, cid, size, waitUntilSaved)
+			return err
+		})
+	}
+	uploaded := new(files.UploadedParity)
+	result, putErr := c.put(ctx, input, options, uploaded)
+	if putErr != nil {
+		cancel()
+	}
+	close(putDone)
+	err := recording.Wait()
+	switch {
+	case putErr != nil:
+		return result, putErr
+	case options.Name == "":
+		result.CatalogErr, err = err, nil
+	case err != nil:
+		_, _ = c.getCatalog().Record(ctx, options.Publisher, "", result.CID, result.Size) // This needs fewer voters.
+		err = fmt.Errorf("the content is saved as %s, but its name is not confirmed (`lumen catalog add` repeats that step): %w", result.CID, err)
+	default:
+		result.Publisher = entry.Publisher
+		result.Name = entry.Name
+		result.Edition = entry.Edition
+	}
+	c.replaceParityForNewTakedowns(ctx, uploaded, options.Publisher, &result)
+	return result, err
+}
+
+func (c *Client) put(ctx context.Context, input source, options PutOptions, uploaded *files.UploadedParity) (PutResult, error) {
+	if err := upload.CheckPublisher(c.network, options.Publisher); err != nil {
+		return PutResult{}, err
+	}
+	fileOptions := files.PutOptions{
+		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
+		OnRoot: options.onRoot, UploadedParity: uploaded,
+		OnScan: func(summary files.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
+	}
+	result, err := c.saveWithReceipts(ctx, input, options, fileOptions)
+	if err != nil {
+		return PutResult{}, err
+	}
+	c.replaceUploadedParity(ctx, uploaded, options.Publisher, &result)
+	return result, nil
+}
+
+// replaceUploadedParity covers the takedowns that the backend knows, and adds the outcome to result.
+func (c *Client) replaceUploadedParity(ctx context.Context, uploaded *files.UploadedParity, publisher *Publisher, result *PutResult) {
+	options := files.PutOptions{Publisher: publisher, Network: c.network.ID, Memory: c.memory}
+	addedSize, err := c.resolver.ReplaceUploadedParity(ctx, uploaded, c.backend, options)
+	result.ParitySize += addedSize
+	result.ParityErr = cmp.Or(result.ParityErr, err)
+}
+
+// replaceParityForNewTakedowns must follow the write of the upload's catalog entry. TakeDown lists the catalog
+// after it has published its statement, so either that listing has the entry, or this refresh has the statement.
+func (c *Client) replaceParityForNewTakedowns(ctx context.Context, uploaded *files.UploadedParity, publisher *Publisher, result *PutResult) {
+	if !uploaded.HasGroups() || result.ParityErr != nil { // The latter asks for a repair already.
+		return
+	}
+	if err := c.backend.RefreshTakedowns(ctx); err != nil {
+		result.ParityErr = fmt.Errorf("check the parity for new takedowns: %w", err)
+		return
+	}
+	c.replaceUploadedParity(ctx, uploaded, publisher, result)
+}
+
+func (c *Client) saveWithReceipts(ctx context.Context, input source, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
+	if options.ReceiptDirectory == "" {
+		return input.save(ctx, c.backend, options, fileOptions)
+	}
+	journal := receipts.OpenJournal(options.ReceiptDirectory, c.network.ID)
+	defer journal.Close()
+	fileOptions.Journal = journal
+	result, err := input.save(ctx, c.backend, options, fileOptions)
+	if err == nil {
+		result.ReceiptErr = journal.Commit(result.CID)
+	}
+	return result, err
+}
+
+// probeTimeout is how long a chunk may take to show that it is already stored.
+const probeTimeout = 5 * time.Second
+
+// checkSpace refuses an upload of size bytes that cannot fit, because the chunks that it would leave
+// behind are permanent. It returns files.ErrSkipParity if only the content fits.
+func (c *Client) checkSpace(ctx context.Context, input source, options PutOptions, size int64) error {
+	// Any other error leaves the question open.
+	isRefused := func(size int64) bool { return errors.Is(c.backend.CheckSpace(ctx, size), ErrRefused) }
+	if !isRefused(size + parity.EstimateSize(size)) {
+		return nil
+	}
+	// Repeated chunks, and those of an earlier attempt, need no space.
+	counter := &newChunkCounter{fetcher: c.backend}
+	var newContentBytes int64
+	_, err := input(ctx, counter, files.PutOptions{
+		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, Selection: options.getSelection(), OmitParity: options.OmitParity,
+		OnChunk: func(counted SavedChunk) { newContentBytes += int64(counted.Size) },
+	})
+	if err != nil || !isRefused(counter.newBytes.Load()) {
+		return err
+	}
+	if err := c.backend.CheckSpace(ctx, newContentBytes); errors.Is(err, ErrRefused) {
+		return fmt.Errorf("%w, and nothing was sent: %w", ErrRefused, err)
+	}
+	return files.ErrSkipParity
+}
+
+// newChunkCounter is a files.Saver that only measures the chunks that the network lacks.
+type newChunkCounter struct {
+	fetcher  files.Fetcher
+	newBytes atomic.Int64
+}
+
+// SaveChunk returns a Size of 0 for a chunk that is stored.
+func (n *newChunkCounter) SaveChunk(ctx context.Context, data []byte, _ *Publisher) (SavedChunk, error) {
+	request := download.Request{Key: chunk.Sum(data), Size: len(data), Length: min(len(data), 1), Timeout: probeTimeout}
+	if result := <-n.fetcher.StartFetch(ctx, request); result.Err == nil {
+		return SavedChunk{}, nil
+	}
+	n.newBytes.Add(int64(len(data)))
+	return SavedChunk{Size: len(data)}, nil
+}
