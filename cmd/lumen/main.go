@@ -62,6 +62,7 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 			"Every flag can also be set as a LUMEN_* variable or in the configuration file."),
 		kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.WithBeforeReset(rejectRepeatedFlags),
 		kong.WithBeforeResolve(settings.load),
 		kong.Resolvers(kong.ResolverFunc(settings.resolveFlag)),
 		kong.NamedMapper("path", pathMapper{MapperFunc: decodePath, defaults: getDefaultPaths()}),
