@@ -23,7 +23,7 @@ var archiveTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 // serveArchive sends a directory tree as one tar stream, which saves a request for each file.
 func (g *gateway) serveArchive(w *response, r *http.Request, t target, directory files.Item) error {
 	// The client's part can be of another edition, or end with the invalid header that marks a failure.
-	if isPartOfDownload(r, 0) {
+	if requestsPart(r, 0) {
 		return errArchiveResumption
 	}
 	name := cmp.Or(directory.Name, t.root.String())

@@ -4,11 +4,9 @@ package gateway
 
 import (
 	"encoding/binary"
-	"errors"
 	"net/http"
 	"net/url"
 	"path"
-	"regexp"
 	"strings"
 	"time"
 
@@ -23,14 +21,6 @@ const probeLimitFactor = 4
 // rcloneStreamingCutoff is the size below which rclone takes a broken response for a whole file, unless
 // it knows the length from a probe.
 const rcloneStreamingCutoff = 100 << 10
-
-// resumingRange matches a request for the rest of a file.
-var resumingRange = regexp.MustCompile(`^bytes=[1-9]\d*-$`)
-
-var (
-	errUnsafeResumption  = errors.New("the name may have another edition than when the download began")
-	errArchiveResumption = errors.New("the download of an archive cannot be resumed")
-)
 
 // minContentTime is within the range of every file system.
 var minContentTime = time.Date(1981, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -49,18 +39,6 @@ func isWget(r *http.Request) bool { return strings.HasPrefix(strings.ToLower(r.U
 func isRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
 
 func isRcloneMirror(r *http.Request, view view) bool { return view == mirrorView && isRclone(r) }
-
-// adaptToRclone keeps rclone from saving a part of a file, or parts of two editions, as the whole.
-func adaptToRclone(w *response, r *http.Request, t target) error {
-	if !isRclone(r) {
-		return nil
-	}
-	w.heldSize = rcloneStreamingCutoff
-	if t.name != "" && r.Header.Get("If-Range") == "" && resumingRange.MatchString(r.Header.Get("Range")) {
-		return errUnsafeResumption
-	}
-	return nil
-}
 
 // needsImmutableURL reports whether r may be a range of rclone whose Range a caching proxy has removed.
 // Such a proxy applies the range only to a cacheable response, and rclone takes a whole file for the range.

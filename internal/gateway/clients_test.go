@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"path"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -31,36 +29,6 @@ func TestRcloneGetsAnErrorStatusForAFailureInTheFirst100KiB(t *testing.T) {
 	if response := sendRequest(handler, http.MethodGet, target, "User-Agent", rcloneAgent); response.Body.String() != string(data) {
 		t.Errorf("status %d with %d wrong bytes", response.Code, response.Body.Len())
 	}
-}
-
-func TestRcloneCannotResumeAFileOfAName(t *testing.T) {
-	store := new(filestest.Store)
-	root, _ := manifest.ParseCID(path.Base(putTree(t, store, map[string]string{"a": "edition"})))
-	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: &editionCatalog{roots: []manifest.CID{root}}})
-	for _, test := range []struct {
-		reference, byteRange string
-		expected             int
-	}{{"test/site", "3-", 416}, {"test/site", "0-", 206}, {"test/site", "3-4", 206}, {root.String(), "3-", 206}} {
-		response := sendRequest(handler, http.MethodGet, "/list/"+test.reference+"/a", "User-Agent", rcloneAgent, "Range", "bytes="+test.byteRange)
-		if response.Code != test.expected {
-			t.Errorf("%+v: status %d", test, response.Code)
-		}
-	}
-}
-
-// fsspec reads a file in this way. Each request is also a valid one for the latest edition.
-func TestOrdinaryRangesOfANameAreOfOneEdition(t *testing.T) {
-	store, roots, body := new(filestest.Store), make(map[string]manifest.CID), ""
-	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: fakeCatalog{roots: roots}})
-	for _, step := range [][2]string{{"aaaa", "bytes=0-1"}, {"bbbb", "bytes=2-3"}} {
-		roots["test/site"], _ = manifest.ParseCID(path.Base(putTree(t, store, map[string]string{"a": step[0]})))
-		body += sendRequest(handler, http.MethodGet, "/list/test/site/a", "Range", step[1]).Body.String()
-	}
-	var violation error
-	if body == "aabb" {
-		violation = errors.New("the ranges are of two editions")
-	}
-	knownbug.ExpectFailure(t, "F139", violation)
 }
 
 func TestCurlGetsNoBodyForAFailedConditionOrRange(t *testing.T) {

@@ -1,7 +1,8 @@
 package gateway
 
-// This file keeps download tools from joining ranges of two editions of a name in one file. Their requests
-// have no validator, and a gateway may have restarted since the first part, so every edition counts.
+// This file keeps every client from joining ranges of two editions of a name: a request without a validator
+// gets a part of a file only if all editions agree on that file. A gateway may have restarted since the
+// client's first part, so every edition counts.
 
 import (
 	"context"
@@ -23,37 +24,71 @@ const (
 	maxComparedEditions, editionConcurrency = 64, 8
 	// rcloneParallelCutoff is the size from which rclone, by default, fetches a file as several ranges.
 	rcloneParallelCutoff = 250 << 20
+	// etagParameter in a query acts as If-Match.
+	etagParameter = "etag"
 )
 
-var errAmbiguousRange = errors.New("the other ranges of the download may be of another edition")
+var (
+	errAmbiguousRange    = errors.New("the other ranges of the download may be of another edition")
+	errArchiveResumption = errors.New("the download of an archive cannot be resumed")
+)
 
-// isPartOfDownload reports whether the client of r joins its range of a file of size bytes with those of
-// other responses, whose ETags it does not compare.
-func isPartOfDownload(r *http.Request, size int64) bool {
-	byteRange := r.Header.Get("Range")
-	if r.Method != http.MethodGet || byteRange == "" || r.Header.Get("If-Range") != "" || r.Header.Get("If-Match") != "" {
-		return false
-	}
-	if !isRclone(r) {
-		return (isCurl(r) || isWget(r)) && resumingRange.MatchString(byteRange)
-	}
-	lastText, startsAtZero := strings.CutPrefix(byteRange, "bytes=0-")
-	last, err := strconv.ParseInt(lastText, 10, 64)
-	return !startsAtZero || err == nil && last < size
+// hasValidator reports whether r fails, or gets the whole file, if the file has changed.
+func hasValidator(r *http.Request) bool {
+	return r.Header.Get("If-Range") != "" || strings.Contains(r.Header.Get("If-Match"), `"`)
 }
 
-// preventMixedEditions refuses a part of a download of item, unless no edition of the name has another file at its path.
+// getUnvalidatedRange returns what follows "bytes=" in a GET without a validator, or "".
+func getUnvalidatedRange(r *http.Request) string {
+	unit, byteRange, _ := strings.Cut(r.Header.Get("Range"), "=")
+	if r.Method != http.MethodGet || hasValidator(r) || !strings.EqualFold(unit, "bytes") {
+		return ""
+	}
+	return strings.TrimSpace(byteRange)
+}
+
+// requestsPart reports whether r has no validator, and asks for less than all of a body of size bytes.
+func requestsPart(r *http.Request, size int64) bool {
+	byteRange := getUnvalidatedRange(r)
+	lastText, startsAtZero := strings.CutPrefix(byteRange, "0-")
+	last, err := strconv.ParseInt(lastText, 10, 64)
+	return byteRange != "" && (!startsAtZero || err == nil && last < size-1)
+}
+
+// applyETagParameter makes the URLs of redirectToValidatedURL conditional.
+func applyETagParameter(r *http.Request) *http.Request {
+	if etag := r.URL.Query().Get(etagParameter); etag != "" {
+		r = r.Clone(r.Context())
+		r.Header.Set("If-Match", `"`+etag+`"`)
+	}
+	return r
+}
+
+// preventMixedEditions refuses a part of item, unless no edition of the name has another file at its path.
 func (g *gateway) preventMixedEditions(r *http.Request, t target, item files.Item) error {
-	if t.name == "" || !isPartOfDownload(r, item.Content.Size) {
+	if t.name == "" || !requestsPart(r, item.Content.Size) {
 		return nil
 	}
 	return g.compareEditions(r.Context(), t, item)
 }
 
+// needsValidatedURL reports whether r is the first request of a media player, whose seeks
+// preventMixedEditions would refuse. A player sends those to the URL to which it was redirected.
+func (g *gateway) needsValidatedURL(r *http.Request, t target, item files.Item) bool {
+	return t.name != "" && getUnvalidatedRange(r) == "0-" && g.compareEditions(r.Context(), t, item) != nil
+}
+
+func redirectToValidatedURL(w *response, r *http.Request, item files.Item) {
+	query := r.URL.Query()
+	query.Set(etagParameter, strings.Trim(formatETag(item), `"`))
+	w.Header().Set("Location", "?"+query.Encode())
+	w.WriteHeader(http.StatusTemporaryRedirect)
+}
+
 // preventMixedDirectories refuses the rest of a directory's URL for a name with other editions. A listing
 // ignores Range, and wget then appends what follows its offset; an index page can have been a listing.
 func (g *gateway) preventMixedDirectories(r *http.Request, t target) error {
-	if t.name == "" || !isPartOfDownload(r, 0) {
+	if t.name == "" || !requestsPart(r, 0) {
 		return nil
 	}
 	if roots, err := g.listOtherEditions(r.Context(), t); err != nil || len(roots) > 0 {

@@ -43,7 +43,7 @@ func (c *editionCatalog) List(context.Context, wire.CatalogFilter) iter.Seq2[cat
 	}
 }
 
-func TestDownloadToolsGetRangesOfANameOnlyForAnUnchangedFile(t *testing.T) {
+func TestEveryClientGetsRangesOfANameOnlyForAnUnchangedFile(t *testing.T) {
 	store, names := new(filestest.Store), new(editionCatalog)
 	unchanged := string(generateData(2 << 20))
 	names.publishTree(t, store, map[string]string{"changed": "aaaa", "unchanged": unchanged})
@@ -51,25 +51,52 @@ func TestDownloadToolsGetRangesOfANameOnlyForAnUnchangedFile(t *testing.T) {
 	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: names})
 	etag := sendRequest(handler, http.MethodHead, "/list/test/site/changed").Header().Get("Etag")
 	for _, test := range []struct {
-		userAgent, file, byteRange, ifRange string
-		expected                            int
+		file, byteRange, ifRange string
+		expected                 int
 	}{
-		{"curl/8", "changed", "2-", "", 428}, {"curl/8", "changed", "4-", "", 428}, {"Wget/1.21", "changed", "2-", "", 428},
-		{"Wget", "changed", "2-", "", 428}, {"wget2/1.99.1", "changed", "2-", "", 428},
-		{rcloneAgent, "changed", "0-1", "", 428}, {rcloneAgent, "changed", "2-3", "", 428},
-		{"curl/8", "unchanged", "2-", "", 206}, {"curl/8", "added", "2-", "", 206}, {rcloneAgent, "unchanged", "2-3", "", 206},
-		{"curl/8", "changed", "2-", etag, 206}, {"curl/8", "changed", "2-3", "", 206}, {"Mozilla/5.0", "changed", "2-", "", 206},
-		{rcloneAgent, "changed", "0-", "", 206}, {rcloneAgent, "changed", "0-99", "", 206},
+		{"changed", "2-", "", 428}, {"changed", "4-", "", 428}, {"changed", "0-1", "", 428}, {"changed", "2-3", "", 428}, {"changed", "-1", "", 428},
+		{"unchanged", "2-", "", 206}, {"added", "2-", "", 206}, {"unchanged", "2-3", "", 206}, {"unchanged", "0-", "", 206},
+		{"changed", "2-", etag, 206}, {"changed", "0-", "", 307}, {"changed", "0-3", "", 206}, {"changed", "0-99", "", 206},
 	} {
-		response := sendRequest(handler, http.MethodGet, "/list/test/site/"+test.file,
-			"User-Agent", test.userAgent, "Range", "bytes="+test.byteRange, "If-Range", test.ifRange)
-		if response.Code != test.expected {
-			t.Errorf("%+v: status %d", test, response.Code)
+		for _, userAgent := range []string{"curl/8", "Wget", "wget2/1.99.1", rcloneAgent, "Python/3.13 aiohttp/3.12", "Mozilla/5.0", ""} {
+			response := sendRequest(handler, http.MethodGet, "/list/test/site/"+test.file,
+				"User-Agent", userAgent, "Range", "bytes="+test.byteRange, "If-Range", test.ifRange)
+			if response.Code != test.expected {
+				t.Errorf("%+v from %q: status %d", test, userAgent, response.Code)
+			}
 		}
 	}
 	names.listErr = catalog.ErrIncomplete
 	if response := sendRequest(handler, http.MethodGet, "/list/test/site/unchanged", "User-Agent", "curl/8", "Range", "bytes=2-"); response.Code != 428 {
 		t.Errorf("status %d with an incomplete list of editions, expected 428", response.Code)
+	}
+}
+
+func TestPlayerSeeksWithinOneEdition(t *testing.T) {
+	store, names := new(filestest.Store), new(editionCatalog)
+	names.publishTree(t, store, map[string]string{"film": "aaaa"})
+	names.publishTree(t, store, map[string]string{"film": "bbbb"})
+	handler, target := New(Config{Resolver: files.NewResolver(store, 0), Catalog: names}), "/lumen/test/site/film"
+	target += sendRequest(handler, http.MethodGet, target, "Range", "bytes=0-").Header().Get("Location")
+	if response := sendRequest(handler, http.MethodGet, target, "Range", "bytes=2-"); response.Body.String() != "bb" {
+		t.Errorf("a seek in %s gives status %d and %q, expected bb", target, response.Code, response.Body)
+	}
+	names.publishTree(t, store, map[string]string{"film": "cccc"})
+	if response := sendRequest(handler, http.MethodGet, target, "Range", "bytes=2-"); response.Code != http.StatusPreconditionFailed {
+		t.Errorf("a seek after another edition gives status %d, expected 412", response.Code)
+	}
+}
+
+// fsspec reads a file in this way.
+func TestOrdinaryRangesOfANameAreOfOneEdition(t *testing.T) {
+	store, names := new(filestest.Store), new(editionCatalog)
+	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: names})
+	names.publishTree(t, store, map[string]string{"a": "aaaa"})
+	first := sendRequest(handler, http.MethodGet, "/list/test/site/a", "Range", "bytes=0-1")
+	names.publishTree(t, store, map[string]string{"a": "bbbb"})
+	second := sendRequest(handler, http.MethodGet, "/list/test/site/a", "Range", "bytes=2-3")
+	if first.Body.String() != "aa" || second.Code != http.StatusPreconditionRequired {
+		t.Errorf("the ranges are %q and %q, expected aa and status 428", first.Body, second.Body)
 	}
 }
 

@@ -61,9 +61,6 @@ func describeError(err error) failure {
 			NextStep: "Check the path's spelling and letter case."}
 	case errors.Is(err, files.ErrNotDirectory):
 		return failure{Status: http.StatusNotFound, Cause: "This is a file, not a directory.", NextStep: "Remove the slash at the end of the URL."}
-	case errors.Is(err, errUnsafeResumption):
-		return failure{Status: http.StatusRequestedRangeNotSatisfiable, Cause: "The name may have a new edition since this download began.",
-			NextStep: "Download the whole file, or use the CID."}
 	case errors.Is(err, errAmbiguousRange): // curl and wget take 416 for a finished download.
 		return failure{Status: http.StatusPreconditionRequired, Cause: "Another edition of the name may have other content in this file.",
 			NextStep: "Download the whole file, use the CID, or send If-Range."}

@@ -35,6 +35,10 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 	if err := g.preventMixedEditions(r, t, item); err != nil {
 		return err
 	}
+	if g.needsValidatedURL(r, t, item) {
+		redirectToValidatedURL(w, r, item)
+		return nil
+	}
 	if needsImmutableURL(r, t) {
 		g.redirectToCID(w, r, t.root, item)
 		return nil

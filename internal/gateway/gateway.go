@@ -114,7 +114,7 @@ func cleanURLPath(escapedPath string) string {
 
 func servePreflight(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Allow-Headers", "Range, If-Range, If-None-Match")
+	w.Header().Set("Access-Control-Allow-Headers", "Range, If-Range, If-Match, If-None-Match")
 	w.WriteHeader(http.StatusNoContent)
 }
 
@@ -178,13 +178,13 @@ func (g *gateway) serveReference(w *response, r *http.Request, view view, limite
 	}
 	defer release()
 	t, err := g.resolveTarget(w, r, view, references)
-	if err == nil {
-		err = adaptToRclone(w, r, t)
-	}
 	if err != nil {
 		return err
 	}
-	return g.serveContent(w, r, t)
+	if isRclone(r) {
+		w.heldSize = rcloneStreamingCutoff
+	}
+	return g.serveContent(w, applyETagParameter(r), t)
 }
 
 func (g *gateway) serveContent(w *response, r *http.Request, t target) error {

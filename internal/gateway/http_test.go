@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"path"
 	"slices"
 	"strconv"
@@ -106,18 +105,6 @@ func TestJSONListing(t *testing.T) {
 	}
 }
 
-func TestFormAcceptsLinks(t *testing.T) {
-	cid, handler := manifest.CID{}.String(), New(Config{Resolver: files.NewResolver(new(filestest.Store), 0)})
-	for _, text := range []string{
-		" CID/a b ", "CID/a%20b", "/lumen/CID/a%20b", "https://example.org/prefix/lumen/CID/a%20b?list#top", "http://CID.lumen.localhost:8080/a%20b",
-	} {
-		response := sendRequest(handler, http.MethodGet, "/?cid="+url.QueryEscape(strings.Replace(text, "CID", cid, 1)))
-		if location := response.Header().Get("Location"); location != "lumen/"+cid+"/a%20b" {
-			t.Errorf("%q leads to %q", text, location)
-		}
-	}
-}
-
 func TestSiteServesOnlyItsOwnTree(t *testing.T) {
 	store := new(filestest.Store)
 	root, other := putTree(t, store, map[string]string{"index.html": "own"}), putFile(t, store, []byte("other"))
@@ -138,15 +125,6 @@ func TestErrorsRevealNothingOfTheServer(t *testing.T) {
 			t.Errorf("status %d: %s", response.Code, body)
 		}
 	}
-}
-
-func FuzzParseLink(f *testing.F) {
-	f.Add("http://" + manifest.CID{}.String() + ".lumen.localhost/a/../%2e%2e?x")
-	f.Fuzz(func(t *testing.T, text string) {
-		if _, filePath, err := parseLink(text); err == nil && (!strings.HasPrefix(filePath, "/") || strings.Contains(filePath+"/", "/../")) {
-			t.Fatalf("path %q leaves the tree", filePath)
-		}
-	})
 }
 
 func TestFirstCharacterOutsideASCIIDecidesTheCharset(t *testing.T) {

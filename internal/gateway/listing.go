@@ -88,13 +88,13 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 	})
 }
 
-type link struct{ Name, URL string }
+type anchor struct{ Name, URL string }
 
 type listingHeading struct {
 	Path, Summary, SiteURL string
 	// Query is added to the links to directories.
 	Query   string
-	Parents []link
+	Parents []anchor
 	Name    string
 }
 
@@ -110,7 +110,7 @@ func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) 
 	for index, name := range names {
 		// The URLs of all parents together would grow with the square of the depth.
 		if distance := len(names) - index; index == 0 || distance <= maxBreadcrumbCount {
-			heading.Parents = append(heading.Parents, link{Name: heading.Name, URL: strings.Repeat("../", distance) + heading.Query})
+			heading.Parents = append(heading.Parents, anchor{Name: heading.Name, URL: strings.Repeat("../", distance) + heading.Query})
 		}
 		heading.Name = formatName(name)
 	}
@@ -134,7 +134,7 @@ func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) 
 func formatName(name string) string { return strings.ToValidUTF8(name, "\ufffd") }
 
 type listingRow struct {
-	Entry  link
+	Entry  anchor
 	Detail string
 }
 
@@ -160,7 +160,7 @@ func formatEntryURL(name string) string {
 }
 
 func (g *gateway) buildRow(ctx context.Context, root manifest.CID, item files.Item, directoryQuery string, followedLinks []string) (listingRow, error) {
-	entry := link{Name: formatName(item.Name), URL: formatEntryURL(item.Name)}
+	entry := anchor{Name: formatName(item.Name), URL: formatEntryURL(item.Name)}
 	var detail string
 	if item.Type == manifest.EntrySymlink {
 		detail = "→ " + formatName(item.Target)

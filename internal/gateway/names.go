@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/url"
-	"path"
 	"strings"
 	"sync"
 
-	"golang.org/x/net/idna"
-
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/link"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -24,31 +21,19 @@ const nameCacheControl = "public, no-cache"
 // errAmbiguousHost keeps one publisher's scripts out of the origin of another's site.
 var errAmbiguousHost = errors.New("the host stands for several names")
 
-// parseReferences returns what the URL of r can name. The host of a site starts with CID or NAME.PUBLISHER,
-// and both parts of a name can contain dots.
-func (g *gateway) parseReferences(r *http.Request) (references []catalog.Reference, err error) {
+// parseReferences returns what the URL of r can name.
+func (g *gateway) parseReferences(r *http.Request) ([]catalog.Reference, error) {
 	label, _, isSite := g.splitSiteHost(r.Host)
-	if decoded, err := idna.Punycode.ToUnicode(label); err == nil {
-		label = decoded // A browser encodes a name that is not ASCII.
-	}
 	first := cmp.Or(r.PathValue("cid"), label)
-	if g.names == nil || strings.Contains(first, "/") || isSite && !strings.Contains(label, ".") {
+	switch {
+	case g.names == nil || strings.Contains(first, "/"):
 		root, err := manifest.ParseCID(first)
 		return []catalog.Reference{{CID: root, Path: r.PathValue("path")}}, err
+	case isSite:
+		return link.ParseSite(label, r.PathValue("path"))
 	}
-	if !isSite {
-		reference, err := catalog.ParseReference(first + "/" + r.PathValue("path"))
-		return []catalog.Reference{reference}, err
-	}
-	for index := range min(len(label), catalog.MaxNameSize+1) {
-		if label[index] == '.' && catalog.CheckName(label[index+1:], label[:index]) == nil {
-			references = append(references, catalog.Reference{Publisher: label[index+1:], Name: label[:index], Path: r.PathValue("path")})
-		}
-	}
-	if len(references) == 0 {
-		return nil, catalog.ErrInvalidName
-	}
-	return references, nil
+	reference, err := catalog.ParseReference(first + "/" + r.PathValue("path"))
+	return []catalog.Reference{reference}, err
 }
 
 // resolveTarget returns the only one of references that exists. It also prepares w for the content of a name.
@@ -138,16 +123,4 @@ func (n *nameResolver) takeResolution(key string) *resolution {
 		delete(n.queued, key)
 	}
 	return next
-}
-
-// redirectToName answers the form if text is PUBLISHER/NAME[/PATH], and otherwise returns linkErr.
-func (g *gateway) redirectToName(w *response, text string, linkErr error) error {
-	reference, err := catalog.ParseReference(strings.TrimSpace(text))
-	if err != nil || g.names == nil {
-		return linkErr
-	}
-	location := url.URL{Path: path.Join(string(pathView), reference.Publisher, reference.Name, path.Clean("/"+reference.Path))}
-	w.Header().Set("Location", location.String())
-	w.WriteHeader(http.StatusSeeOther)
-	return nil
 }

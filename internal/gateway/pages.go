@@ -6,10 +6,11 @@ import (
 	"html/template"
 	"io"
 	"net/http"
-	"net/url"
 	"path"
 	"strings"
 	"sync"
+
+	"github.com/lumen-archive/lumen/internal/link"
 )
 
 // pagePolicy is that of the gateway's own pages.
@@ -24,7 +25,7 @@ func (g *gateway) setPageHeader(w *response, r *http.Request) {
 	policy := pagePolicy
 	if _, gatewayHost, isSite := g.splitSiteHost(r.Host); isSite {
 		// The form leads to the gateway, which can redirect to a site.
-		policy += "; form-action 'self' " + gatewayHost + " *" + siteInfix + gatewayHost
+		policy += "; form-action 'self' " + gatewayHost + " *" + link.SiteInfix + gatewayHost
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", policy)
@@ -54,15 +55,5 @@ func (g *gateway) serveHome(w *response, r *http.Request) error {
 	if strings.TrimSpace(text) == "" {
 		return g.serveCatalog(w, r)
 	}
-	root, filePath, err := parseLink(text)
-	if err != nil {
-		return g.redirectToName(w, text, err)
-	}
-	location := url.URL{Path: path.Join(string(pathView), root.String(), filePath)}
-	if suffix := g.findSiteSuffix(r); suffix != "" && hasFlag(r, "site") {
-		location = url.URL{Host: root.String() + suffix, Path: filePath}
-	}
-	w.Header().Set("Location", location.String())
-	w.WriteHeader(http.StatusSeeOther)
-	return nil
+	return g.redirectToLink(w, r, text)
 }

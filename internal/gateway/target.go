@@ -4,11 +4,11 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"path"
 	"slices"
 	"strings"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/link"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
@@ -24,9 +24,6 @@ const (
 	// siteView gives each tree an origin of its own.
 	siteView view = "site"
 )
-
-// siteInfix separates the CID from the gateway's domain in the host of a site.
-const siteInfix = ".lumen."
 
 // target is what a URL names.
 type target struct {
@@ -53,10 +50,10 @@ func normalizeHost(host string) string { return strings.TrimSuffix(strings.ToLow
 
 // splitSiteHost divides CID.lumen.DOMAIN:PORT into the CID and DOMAIN:PORT.
 func (g *gateway) splitSiteHost(host string) (label, gatewayHost string, isSite bool) {
-	// Both a name and the gateway's domain can contain siteInfix.
+	// Both a name and the gateway's domain can contain link.SiteInfix.
 	host = strings.ToLower(host)
 	for index := range len(host) {
-		if suffix, hasInfix := strings.CutPrefix(host[index:], siteInfix); hasInfix && g.hasSites(suffix) {
+		if suffix, hasInfix := strings.CutPrefix(host[index:], link.SiteInfix); hasInfix && g.hasSites(suffix) {
 			return host[:index], suffix, true
 		}
 	}
@@ -72,13 +69,13 @@ func (g *gateway) hasSites(host string) bool {
 func (g *gateway) findSiteSuffix(r *http.Request) string {
 	requested := url.URL{Host: r.Host}
 	if _, gatewayHost, isSite := g.splitSiteHost(r.Host); isSite {
-		return siteInfix + gatewayHost
+		return link.SiteInfix + gatewayHost
 	}
 	if address, err := netip.ParseAddr(requested.Hostname()); err == nil && address.IsLoopback() {
-		return strings.TrimSuffix(siteInfix+"localhost:"+requested.Port(), ":")
+		return strings.TrimSuffix(link.SiteInfix+"localhost:"+requested.Port(), ":")
 	}
 	if g.hasSites(r.Host) {
-		return siteInfix + r.Host
+		return link.SiteInfix + r.Host
 	}
 	return ""
 }
@@ -89,28 +86,4 @@ func (g *gateway) formatHomeURL(r *http.Request) string {
 		return "//" + gatewayHost + "/"
 	}
 	return "./" + strings.Repeat("../", max(strings.Count(r.URL.EscapedPath(), "/")-1, 0))
-}
-
-// parseLink finds a CID and a path in what a reader has pasted: CID/PATH, or any gateway's URL of it.
-func parseLink(text string) (root manifest.CID, filePath string, err error) {
-	text = strings.TrimSpace(text)
-	if unquoted := strings.TrimLeft(text, `<"'`); unquoted != text {
-		text = strings.TrimRight(unquoted, `>"'`)
-	}
-	segments := strings.Split(text, "/")
-	for index, segment := range segments {
-		label := segment[:strings.IndexAny(segment+".", ".?#")]
-		if root, err = manifest.ParseCID(label); err != nil {
-			continue
-		}
-		filePath = strings.Join(segments[index+1:], "/")
-		if index > 0 { // Only a URL has a query or a fragment.
-			filePath = filePath[:strings.IndexAny(filePath+"?", "?#")]
-		}
-		if decoded, err := url.PathUnescape(filePath); err == nil {
-			filePath = decoded
-		}
-		return root, path.Clean("/" + filePath), nil
-	}
-	return root, "", err
 }

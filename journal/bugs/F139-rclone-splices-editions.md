@@ -8,3 +8,4 @@
 - **Cost.** rclone starts an interrupted file of a name again. Each such range lists the name's editions. A file that has ever changed, or shares a chunk with one that has, cannot be resumed by name, nor read in parts by `rclone mount` or with a lower `--multi-thread-cutoff`. Without a size, rclone needs the manual's `--streaming-upload-cutoff 0` to detect a connection that breaks in the first 100 KiB (F127).
 - **Still open** for the closed ranges of other programs, such as fsspec. The second of two is the same request as a new reader's, which has to get the latest edition.
 - **Tests.** `TestRcloneCannotResumeAFileOfAName`, `TestDownloadToolsGetRangesOfANameOnlyForAnUnchangedFile`; in clienttest, `TestResumedDownloadOfANameIsOfOneEdition` and `TestRcloneGetsNoSizeForALargeFileThatChanged`. `TestOrdinaryRangesOfANameAreOfOneEdition` is expected to fail.
+- **Closed** by [one rule for every client](../name-ranges.md).
