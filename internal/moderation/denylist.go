@@ -6,17 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/url"
-	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -36,8 +31,8 @@ const (
 	denylistStartTimeout = 5 * time.Second
 )
 
-// Denylist is content that one operator does not serve. Its file has one catalog.Reference on each line, and
-// # starts a comment line. A name stands for all of its editions. Changes of the file apply within seconds.
+// Denylist is content that one operator does not serve. Its file has a text for link.Parse on each line, and
+// # starts a comment. A name stands for all of its editions. Changes of the file apply within seconds.
 type Denylist struct {
 	path     string
 	client   *Client
@@ -67,6 +62,8 @@ type denylistLine struct {
 	// bounds has a superset of the result of each unfinished lookup whose root has been taken down.
 	bounds map[*rangeLookup]takedown.Ranges
 	cancel context.CancelFunc
+	// unresolvedCount is the line's part of Denylist.unresolvedCount.
+	unresolvedCount atomic.Int64
 }
 
 // mergedDenylist is immutable.
@@ -81,7 +78,7 @@ type mergedDenylist struct {
 
 // OpenDenylist implements lumen.Client.OpenDenylist.
 func (c *Client) OpenDenylist(path string, logger *slog.Logger) (*Denylist, error) {
-	references, err := readDenylist(path)
+	lines, err := readDenylist(path)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +88,9 @@ func (c *Client) OpenDenylist(path string, logger *slog.Logger) (*Denylist, erro
 		retryPool: newLookupPool(), editionPool: newLookupPool(), loaded: make(chan struct{}), progress: make(chan struct{}, 1),
 		lines: make(map[catalog.Reference]*denylistLine),
 	}
-	d.updateLines(ctx, references)
+	d.updateLines(ctx, d.selectReadings(lines))
 	d.workers.Go(d.waitForFirstAttempts)
-	d.workers.Go(func() { d.watchFile(ctx, references) })
+	d.workers.Go(func() { d.watchFile(ctx, lines) })
 	return d, nil
 }
 
@@ -114,53 +111,64 @@ func (d *Denylist) Close() {
 	d.workers.Wait()
 }
 
-// readDenylist returns the valid lines, and the error of the first invalid one.
-func readDenylist(path string) (references map[catalog.Reference]bool, firstErr error) {
-	references = make(map[catalog.Reference]bool)
-	text, err := os.ReadFile(path)
-	if err == nil {
-		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
-	}
-	if err != nil {
-		return references, fmt.Errorf("read the denylist: %w", err)
-	}
-	for index, line := range strings.Split(string(text), "\n") {
-		line = strings.TrimSpace(line)
-		if line == "" || strings.HasPrefix(line, "#") {
-			continue
-		}
-		line, isURL := strings.CutPrefix(line, "/lumen/")
-		if reference, err := catalog.ParseReference(line); err == nil {
-			references[reference] = true
-		} else if firstErr == nil {
-			firstErr = fmt.Errorf("denylist %s, line %d: %w", path, index+1, err)
-		}
-		// A line that was copied from a URL may or may not be percent-encoded.
-		if decoded, err := url.PathUnescape(line); isURL && err == nil {
-			if reference, err := catalog.ParseReference(decoded); err == nil {
-				references[reference] = true
-			}
-		}
-	}
-	return references, firstErr
-}
-
-func (d *Denylist) watchFile(ctx context.Context, previous map[catalog.Reference]bool) {
+func (d *Denylist) watchFile(ctx context.Context, previous map[string]fileLine) {
 	var lastFailure string
+	var unmatched map[string]bool
 	for rpc.Sleep(ctx, denylistReloadInterval) {
-		references, err := readDenylist(d.path)
+		lines, err := readDenylist(d.path)
 		if err != nil {
-			maps.Copy(references, previous)
+			maps.Copy(previous, lines)
+			lines = previous
 			if err.Error() != lastFailure {
 				d.logger.Error("the denylist is invalid; its valid lines apply in addition to the previous ones", "error", err)
 			}
 		}
 		// A line ends after two reads without it, because one can see a file that is being rewritten.
-		maps.Copy(previous, references)
-		d.updateLines(ctx, previous)
-		previous = references
+		maps.Copy(previous, lines)
+		d.updateLines(ctx, d.selectReadings(previous))
+		unmatched = d.logUnmatchedLines(lines, unmatched)
+		previous = lines
 		lastFailure = fmt.Sprint(err)
 	}
+}
+
+// selectReadings returns each line's readings up to the first that has matched content, or all while none has.
+func (d *Denylist) selectReadings(lines map[string]fileLine) map[catalog.Reference]bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	references := make(map[catalog.Reference]bool)
+	for _, line := range lines {
+		for _, reading := range line.readings {
+			references[reading] = true
+			if d.hasMatchLocked(reading) {
+				break
+			}
+		}
+	}
+	return references
+}
+
+func (d *Denylist) hasMatchLocked(reference catalog.Reference) bool {
+	line := d.lines[reference]
+	return line != nil && (len(line.ranges) > 0 || reference.Path == "" && len(line.roots) > 0)
+}
+
+// logUnmatchedLines returns the lines whose lookups have found nothing, and logs those that previous lacks.
+func (d *Denylist) logUnmatchedLines(lines map[string]fileLine, previous map[string]bool) map[string]bool {
+	mayMatch := func(reading catalog.Reference) bool {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		line := d.lines[reading]
+		return line == nil || d.hasMatchLocked(reading) || line.unresolvedCount.Load() > 0 || len(line.bounds) > 0
+	}
+	unmatched := make(map[string]bool)
+	for text, line := range lines {
+		unmatched[text] = previous[text] || !slices.ContainsFunc(line.readings, mayMatch)
+		if unmatched[text] && !previous[text] {
+			d.logger.Error("a line of the denylist matches no content", "line", line.number, "text", text)
+		}
+	}
+	return unmatched
 }
 
 // updateLines starts a lookup for each new line.
@@ -217,12 +225,6 @@ func (d *Denylist) setBound(line *denylistLine, owner *rangeLookup, bound takedo
 		delete(line.bounds, owner)
 	}
 	d.merged.Store(nil)
-}
-
-func (d *Denylist) hasRanges(line *denylistLine) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return len(line.ranges) > 0
 }
 
 func (d *Denylist) getMerged() *mergedDenylist {

@@ -81,8 +81,12 @@ type lineLookup struct {
 func (l *lineLookup) startLookup(work func(markAttempted func(error))) {
 	l.unattemptedCount.Add(1)
 	l.unresolvedCount.Add(1)
+	l.line.unresolvedCount.Add(1)
 	l.workers.Go(func() {
-		markResolved := sync.OnceFunc(func() { l.unresolvedCount.Add(-1) })
+		markResolved := sync.OnceFunc(func() {
+			l.unresolvedCount.Add(-1)
+			l.line.unresolvedCount.Add(-1)
+		})
 		defer markResolved()
 		defer time.AfterFunc(denylistResolutionTimeout, markResolved).Stop()
 		markAttempted := sync.OnceFunc(func() {
@@ -111,10 +115,11 @@ func (l *lineLookup) repeatLookup(ctx context.Context, pool lookupPool, markAtte
 			})
 		})
 		markAttempted(err)
-		if err == nil || ctx.Err() != nil {
+		// logUnmatchedLines reports a missing path, unless the line has another reading.
+		if err == nil || ctx.Err() != nil || errors.Is(err, files.ErrPathNotFound) {
 			return
 		}
-		isFinal := errors.Is(err, files.ErrPathNotFound) || errors.Is(err, manifest.ErrInvalid)
+		isFinal := errors.Is(err, manifest.ErrInvalid)
 		if !isLogged || isFinal {
 			isLogged = true
 			l.logger.Error("cannot list the chunks of a line of the denylist", "retrying", !isFinal, "error", err)
@@ -230,7 +235,7 @@ func (r *rangeLookup) findTreeRanges() takedown.Ranges {
 
 // denyEditions denies each edition of the line's name, until ctx ends.
 func (l *lineLookup) denyEditions(ctx context.Context, markAttempted func(error)) {
-	deniedEditions, isLogged := make(map[manifest.CID]bool), false
+	deniedEditions := make(map[manifest.CID]bool)
 	listEditions := func(onProgress func()) error {
 		for entry, err := range l.client.Catalog.List(ctx, wire.CatalogFilter{Publisher: l.reference.Publisher, Name: l.reference.Name}) {
 			if err != nil {
@@ -249,11 +254,6 @@ func (l *lineLookup) denyEditions(ctx context.Context, markAttempted func(error)
 		l.repeatLookup(ctx, pool, markAttempted, listEditions)
 		if !rpc.Sleep(ctx, denylistEditionInterval) {
 			return
-		}
-		if !isLogged && !l.hasRanges(l.line) {
-			isLogged = true
-			l.logger.Error("no edition of a name in the denylist has bytes at its path",
-				"publisher", l.reference.Publisher, "name", l.reference.Name, "path", l.reference.Path)
 		}
 	}
 }

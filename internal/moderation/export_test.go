@@ -23,3 +23,5 @@ func (p *TakedownPlan) GetActive() []takedown.Hash       { return p.active }
 func (p *TakedownPlan) AddActive(ids []takedown.Hash)    { p.active = append(p.active, ids...) }
 
 var PublishStatement = (*Client).publishStatement
+
+var ParseDenylist = parseDenylist
