@@ -40,8 +40,8 @@ func (n *Node) createMaintenance() {
 
 func (n *Node) reportCorrupt(key chunk.Key) {
 	// The audit after each start covers what the store drops while it opens.
-	if n.records != nil {
-		n.records.ReportRemoved(key)
+	if n.repair != nil {
+		n.repair.ReportLost(key)
 	}
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -69,10 +68,8 @@ func (n *Node) createRecords() {
 		return
 	}
 	settings := config.Repair.WithDefaults()
-	_, keyFileErr := os.Stat(n.getPath(KeyFileName))
 	n.records = records.New(records.Config{
-		HasRunBefore: keyFileErr == nil && !n.isFirstRun,
-		Endpoint:     n.endpoint, Finder: n.finder, Authorizer: n.authorizer, Table: n.providers, Store: n.store,
+		Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer, Table: n.providers, Store: n.store,
 		LegacyPath: n.getPath(ProvidersFileName), IsJoined: func() bool { return n.membership.IsJoined() },
 		GetAbsence: n.getHolderAbsence, AbsenceTimeout: settings.AbsenceTimeout, AuditInterval: settings.AuditInterval,
 		AreVotersReachable: n.areVotersReachable, ListDepartures: func() ([]identity.NodeID, bool) { return n.catalog.ListDepartures() },

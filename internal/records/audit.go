@@ -9,7 +9,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -26,8 +25,6 @@ const (
 	nearbyWidth = 2 * routing.NeighborhoodSize
 	// suspectPrefixBits bounds Service.suspect to 2,048 ranges, each within one zone.
 	suspectPrefixBits = 12
-	// maxClaimedRanges bounds the lookups that unproved claims of peers can add to an audit.
-	maxClaimedRanges = 8
 )
 
 var errIncompleteAudit = errors.New("the comparison with a provider table failed")
@@ -36,16 +33,6 @@ var errIncompleteAudit = errors.New("the comparison with a provider table failed
 func (s *Service) ReportRemoved(key chunk.Key) {
 	s.hasRemovedChunks.Store(true)
 	s.addSuspect(keyspace.Set{keyspace.NewPrefix(keyspace.GetPosition(key), suspectPrefixBits)})
-	rpc.Signal(s.withdrawalDue)
-}
-
-// ReportStaleReceipt is ReportRemoved for a peer's unproved claim to have this node's receipt of key.
-func (s *Service) ReportStaleReceipt(key chunk.Key) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.suspect) < maxClaimedRanges {
-		s.suspect = s.suspect.Union(keyspace.NewPositionSet([]chunk.Key{key}))
-	}
 	rpc.Signal(s.withdrawalDue)
 }
 
@@ -82,6 +69,8 @@ func (s *Service) runAuditor(ctx context.Context) {
 			dueAt = time.Now().Add(s.AuditInterval)
 			gap = minAuditGap
 		case <-s.auditDue:
+		case <-s.claimDue:
+			audit = s.withdrawRemoved
 		case <-s.withdrawalDue:
 			audit = s.withdrawRemoved
 			s.waitForLastRemoval(ctx)
@@ -89,7 +78,7 @@ func (s *Service) runAuditor(ctx context.Context) {
 		if !s.Endpoint.Throttle.Wait(ctx, 0) {
 			return
 		}
-		if err := audit(ctx, level); err != nil {
+		if err := errors.Join(audit(ctx, level), s.auditClaims(ctx, level)); err != nil {
 			s.Logger.Debug("audit of provider records incomplete", "error", err)
 			dueAt = time.Now().Add(retryDelay)
 			retryDelay = min(2*retryDelay, s.AuditInterval)
@@ -119,17 +108,11 @@ func (s *Service) auditAll(ctx context.Context, level effort) error {
 	// The writers of a new store's chunks have only just published them.
 	isNew := !s.hasAudited.Swap(true) && s.Store.IsNew()
 	isEmpty := isNew || s.Store.GetUsage().ChunkCount == 0
-	// An emptied or old disk can lack only distant chunks, which writers place on always-on nodes above all.
-	var wideErr error
-	if record, _ := s.Endpoint.Self.GetRecord(); s.HasRunBefore && (isEmpty || record.AlwaysOn) && !s.hasWidenedAudit.Load() {
-		wideErr = s.scheduleWideAudit(ctx)
-		s.hasWidenedAudit.Store(wideErr == nil)
-	}
 	if isEmpty && s.hasNoStaleReceipts(ctx) {
-		return errors.Join(wideErr, s.withdrawRemoved(ctx, level))
+		return s.withdrawRemoved(ctx, level)
 	}
-	// A lost disk leaves no key to start from, but most of a node's chunks are near its ID.
-	return errors.Join(wideErr, s.auditSuspects(ctx, level, s.getNearbyRegion(), keyspace.Set{keyspace.All}))
+	// A lost disk leaves no key to start from, but most of a node's chunks are near its ID. Co-holders report the others.
+	return s.auditSuspects(ctx, level, s.getNearbyRegion(), keyspace.Set{keyspace.All})
 }
 
 // withdrawRemoved audits only the keys around those that have been reported as removed.
@@ -148,9 +131,6 @@ func (s *Service) auditSuspects(ctx context.Context, level effort, nearby, regio
 	source, meter := s.newStoreSource(nearby.Union(suspect)), &trafficMeter{endpoint: s.Endpoint}
 	defer s.logTask("audit", meter, time.Now(), s.Table.CountRecords())
 	err := s.auditRegion(ctx, &publication{source: source, meter: meter, effort: level}, region.Union(suspect))
-	if _, unreported := partitionKeys(source.listCorrections(withdrawn), suspect.Union(s.getSuspect())); len(unreported) > 0 {
-		err = errors.Join(err, s.scheduleWideAudit(ctx))
-	}
 	if err != nil {
 		s.addSuspect(suspect)
 	}
@@ -217,25 +197,25 @@ func (s *Service) getHorizon(nodes []wire.Contact, marginBits int) keyspace.Set 
 	return keyspace.Set{keyspace.NewPrefix(keyspace.GetPosition(self), max(bitCount-marginBits, 0))}
 }
 
-// scheduleWideAudit extends the next audit to every key that a writer can have placed on this node. A
-// store that has lost chunks without knowing it may also have lost distant ones.
-func (s *Service) scheduleWideAudit(ctx context.Context) error {
-	neighborhood, err := s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, lookup.MaxWidth)
-	s.addSuspect(s.getHorizon(neighborhood.Closest, 0))
-	rpc.Signal(s.withdrawalDue)
-	return err
-}
-
 func (s *Service) auditRegion(ctx context.Context, p *publication, region keyspace.Set) error {
 	if err := s.Store.Err(); err != nil {
 		return err
 	}
-	p.Service = s
-	p.firstWidth = routing.NeighborhoodSize
-	p.goalCount = copyGoal
+	s.prepareAudit(p)
 	if err := p.publishRegion(ctx, region); err != nil {
 		return err
 	}
+	return s.checkAudit(p)
+}
+
+func (s *Service) prepareAudit(p *publication) {
+	p.Service = s
+	p.firstWidth = routing.NeighborhoodSize
+	p.goalCount = copyGoal
+}
+
+// checkAudit returns an error if the finished publication p has to be repeated.
+func (s *Service) checkAudit(p *publication) error {
 	if key, isFound := s.findFirstStoredKey(p.unsafe); isFound {
 		return fmt.Errorf("too few provider tables have confirmed the key %s", key)
 	}

@@ -92,17 +92,23 @@ func (p *publication) publishRegion(ctx context.Context, region keyspace.Set) er
 		if !isFound {
 			break
 		}
-		nodes, err := p.findNodes(ctx, key, zoneNodeCount)
+		zone, err := p.publishAround(ctx, key, region)
 		if err != nil {
-			return err
-		}
-		zone := region.Intersect(keyspace.Set{computeZone(key, nodes)})
-		if err := p.publishZone(ctx, key, zone, nodes); err != nil {
 			return err
 		}
 		region = region.Subtract(zone)
 	}
 	return context.Cause(ctx)
+}
+
+// publishAround publishes the part of region that is in the zone of key, and returns that part.
+func (p *publication) publishAround(ctx context.Context, key chunk.Key, region keyspace.Set) (keyspace.Set, error) {
+	nodes, err := p.findNodes(ctx, key, zoneNodeCount)
+	if err != nil {
+		return nil, err
+	}
+	zone := region.Intersect(keyspace.Set{computeZone(key, nodes)})
+	return zone, p.publishZone(ctx, key, zone, nodes)
 }
 
 // findNodes returns the count closest live nodes to key, closest first.

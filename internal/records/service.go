@@ -32,8 +32,6 @@ type Config struct {
 	Store      *store.Store
 	// LegacyPath is the file that Table.ImportLegacy reads at each start.
 	LegacyPath string
-	// HasRunBefore means that tables can have receipts of an earlier process with this node's key.
-	HasRunBefore bool
 	// IsJoined reports whether the routing table has the node's neighbors.
 	IsJoined func() bool
 	// AreVotersReachable reports whether all but 4 voters of the node's shard answer.
@@ -57,6 +55,7 @@ type Service struct {
 	startTime               time.Time
 	replica                 *reconcile.Replica
 	auditDue, withdrawalDue chan struct{}
+	claimDue                chan struct{}
 	auditSlot               *semaphore.Weighted
 	isLeaving               atomic.Bool
 	// handoverSequence is the sequence number of the node's record when it announced its handover, or 0.
@@ -70,13 +69,14 @@ type Service struct {
 	hasRemovedChunks atomic.Bool
 	isCaughtUp       atomic.Bool
 	hasAudited       atomic.Bool
-	hasWidenedAudit  atomic.Bool
 
 	mu sync.Mutex // Guards Random and the fields below.
 	// copied has the keys that this node is close to, and whose records it has copied.
 	copied keyspace.Set
 	// suspect has the keys of which tables may have a receipt that the next audit must withdraw.
 	suspect keyspace.Set
+	// claimed is like suspect, for the unproved claims of peers.
+	claimed keyspace.Set
 	absent  map[provider.HolderTag]absentHolder
 }
 
@@ -85,8 +85,9 @@ func New(config Config) *Service {
 	s := &Service{
 		Config: config, startTime: time.Now(),
 		auditDue: make(chan struct{}, 1), withdrawalDue: make(chan struct{}, 1), auditSlot: semaphore.NewWeighted(1),
-		absent:  make(map[provider.HolderTag]absentHolder),
-		replica: &reconcile.Replica{Table: config.Table, Authorizer: config.Authorizer, Network: config.Endpoint.Self.Network},
+		claimDue: make(chan struct{}, 1),
+		absent:   make(map[provider.HolderTag]absentHolder),
+		replica:  &reconcile.Replica{Table: config.Table, Authorizer: config.Authorizer, Network: config.Endpoint.Self.Network},
 	}
 	s.replica.IsUnreachable = func(holder provider.HolderTag) bool {
 		absence, _ := s.GetAbsence(holder)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,10 +57,14 @@ func TestClaimsOfStaleReceiptsAreBoundedAndDisplaceNoRemovedKey(t *testing.T) {
 		s, removedKey := createIsolatedService(t), chunk.Key{1}
 		s.ReportRemoved(removedKey)
 		for index := range 20_000 {
-			s.ReportStaleReceipt(chunk.Key{byte(index), byte(index >> 8), 1})
+			s.ReportStaleReceipts(uint64(index) * 0x9e3779b97f4a7c15)
 		}
-		if suspect := s.getSuspect(); len(suspect) > maxClaimedRanges || !suspect.Contains(keyspace.GetPosition(removedKey)) {
-			t.Errorf("the next audit covers %v, expected at most %d ranges that include the removed key", suspect, maxClaimedRanges)
+		if rangeCount := len(s.takeClaimed()); rangeCount > 1<<suspectPrefixBits/2 {
+			t.Errorf("the claims have %d ranges, expected at most %d", rangeCount, 1<<suspectPrefixBits/2)
+		}
+		expected := keyspace.Set{keyspace.NewPrefix(keyspace.GetPosition(removedKey), suspectPrefixBits)}
+		if suspect := s.getSuspect(); !slices.Equal(suspect, expected) {
+			t.Errorf("the next audit covers %v whatever it finds, expected %v", suspect, expected)
 		}
 	})
 }

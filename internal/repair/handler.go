@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -32,16 +30,22 @@ func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 		return
 	}
 	s.enqueueRequest(message)
-	if message.Query == nil {
+	if message.Suspect != nil {
+		s.presence.suspectHolder(*message.Suspect)
+	}
+	switch {
+	case message.Sender != nil:
+		s.watcher.answerProbe(request, message)
+	case message.Query == nil:
 		request.Reply(&wire.Accept{})
-		return
-	}
-	s.enqueueRefresh(*message.Query, message.Holders)
-	if message.Verify && s.isStored(*message.Query) {
+	case len(message.Holders) > 0:
+		s.watcher.applyNotice(*message.Query, message.Holders)
+		request.Reply(&wire.Accept{})
+	case message.Verify && s.isStored(*message.Query):
 		s.replyAfterVerifying(request, *message.Query)
-		return
+	default:
+		request.Reply(s.describeHolding(*message.Query))
 	}
-	request.Reply(s.describeHolding(*message.Query))
 }
 
 // replyAfterVerifying reads one replica at a time and then rests for as long, so that checks take at
@@ -84,35 +88,6 @@ func (s *Service) replyAfterVerifying(request *rpc.Request, key chunk.Key) {
 		s.verifyStartTime.Store(nil)
 		time.Sleep(min(time.Since(startTime), verifyTimeout))
 	})
-}
-
-func (s *Service) enqueueRequest(message *wire.Repair) {
-	for _, key := range message.Keys {
-		s.enqueueChunk(key, int(message.ReachableCount), int(message.TargetCount))
-	}
-}
-
-func (s *Service) enqueueChunk(key chunk.Key, reachableCount, targetCount int) {
-	size, isStored := s.Store.GetSize(key)
-	if !isStored {
-		s.Records.ReportStaleReceipt(key)
-		return
-	}
-	s.queue.pushTask(key, repairTask{
-		size: int32(size), level: uint8(min(reachableCount, placement.ReplicaCount)), targetCount: uint8(min(targetCount, placement.ReplicaCount)),
-	})
-}
-
-func (s *Service) enqueueRefresh(key chunk.Key, holders wire.Contacts) {
-	size, isStored := s.Store.GetSize(key)
-	if !isStored || len(holders) == 0 {
-		return
-	}
-	hints := make([]identity.PublicKey, min(len(holders), maxCoholders+1))
-	for index := range hints {
-		hints[index] = holders[index].Key
-	}
-	s.queue.pushTask(key, repairTask{size: int32(size), level: refreshLevel, hints: hints})
 }
 
 func (s *Service) describeHolding(key chunk.Key) *wire.Holding {

@@ -129,7 +129,7 @@ func (s *Service) handOffChunk(ctx context.Context, key chunk.Key, size int) err
 		return err
 	}
 	s.Records.ReportRemoved(key)
-	s.notifyHolders(ctx, key, signers)
+	s.notifyHolders(ctx, key, signers, s.watcher.removeChunk(key))
 	return nil
 }
 
@@ -141,7 +141,7 @@ func (s *Service) setAsideIfAbandoned(ctx context.Context, key chunk.Key) (isSet
 		return false
 	}
 	s.Logger.Warn("not handing off a chunk whose upload never finished and whose publisher is revoked; its file is kept", "key", key)
-	s.Records.ReportRemoved(key)
+	s.ReportLost(key)
 	return true
 }
 

@@ -3,70 +3,86 @@ package repair
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// maxLearningRequests holds the traffic for unindexed chunks near 400 B/s. That is still four
-	// times the rate at which an always-on node of the archive gains chunks at peak.
-	maxLearningRequests = 64
-	// informantCount is how many record keepers are asked before a chunk counts as unrecorded.
+	// A round asks for at least minLearningRequests chunks, at about 500 B/s, and for enough to learn
+	// the whole store in maxLearningTime.
+	minLearningRequests = 128
+	maxLearningTime     = 12 * time.Hour
+	// informantCount is how many record keepers are asked before a lookup.
 	informantCount = 3
 )
 
-// runLearner adds new chunks to the co-holder index. A chunk waits one round, so that its writer
-// has announced the receipts. One whose records are not found gets an empty entry, and so a survey.
-func (s *Service) runLearner(ctx context.Context) {
-	var waiting []chunk.Key
-	for s.sleepWithJitter(ctx, s.config.GetScanInterval()) {
-		for _, key := range waiting {
-			if s.Endpoint.Throttle.Wait(ctx, 0) && s.isConnected() {
-				s.addCoholders(key, s.askRecordKeepers(ctx, key))
-			}
+// learner finds, in the provider records, the co-holders of chunks whose writer has sent no notice. One goroutine owns it.
+type learner struct {
+	*watcher
+	table       *provider.Table
+	findHolders func(context.Context, chunk.Key) ([]identity.PublicKey, error)
+	// waiting chunks are asked for in the next round, by when their writer has announced the receipts.
+	waiting []chunk.Key
+}
+
+// learnChunks is one round. A chunk that has no records gets an entry all the same, and so a survey.
+func (l *learner) learnChunks(ctx context.Context) {
+	runLimited(ctx, l.endpoint.Throttle, l.waiting, func(key chunk.Key) {
+		if _, isLearned := l.index.appendCoholders(nil, key); isLearned || !isConnected(l.endpoint) {
+			return
 		}
-		waiting = waiting[:0]
-		for key := range s.Store.IterateKeys(chunk.Key{}) {
-			if _, isIndexed := s.coholders.appendCoholders(nil, key); isIndexed {
-				continue
-			}
-			if recorded := s.Table.Find(key).Holders; len(recorded) > 1 {
-				s.addCoholders(key, recorded)
-			} else if len(waiting) < maxLearningRequests {
-				waiting = append(waiting, key)
-			}
+		if holders, err := l.findHolders(ctx, key); err == nil {
+			l.addCoholders(keyspace.GetPosition(key), true, holders...)
+		}
+	})
+	l.waiting = nil
+	chunkCount := l.store.GetUsage().ChunkCount
+	if l.index.countLearned() == chunkCount {
+		return
+	}
+	limit := max(chunkCount/int(maxLearningTime/l.config.GetScanInterval()), minLearningRequests)
+	var coholders []identity.PublicKey
+	for key := range l.store.IterateKeys(chunk.Key{}) {
+		var isLearned bool
+		if coholders, isLearned = l.index.appendCoholders(coholders[:0], key); isLearned {
+			continue
+		}
+		if recorded := l.table.Find(key).Holders; len(recorded) > 1 {
+			l.addCoholders(keyspace.GetPosition(key), true, recorded...)
+		} else if len(l.waiting) < limit {
+			l.waiting = append(l.waiting, key)
 		}
 	}
 }
 
-// addCoholders merges holders into the index entry of key.
-func (s *Service) addCoholders(key chunk.Key, holders []identity.PublicKey) {
-	merged, _ := s.coholders.appendCoholders(nil, key)
-	for _, holder := range holders {
-		if holder != s.Endpoint.Self.KeyPair.Public() && !slices.Contains(merged, holder) {
-			merged = append(merged, holder)
-		}
-	}
-	slices.SortStableFunc(merged, s.compareAbsences)
-	s.coholders.setCoholders(key, merged)
-}
-
-// askRecordKeepers returns the holders that the nearest neighbors of key list. A holder's chunks lie
-// near its ID, so even a narrow routing table knows such neighbors.
-func (s *Service) askRecordKeepers(ctx context.Context, key chunk.Key) (holders []identity.PublicKey) {
-	for _, keeper := range s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: informantCount}) {
-		replicas, _ := s.listReplicas(ctx, keeper, key)
+// findRecordedHolders first asks the nearest known neighbors of key. A lookup follows only if they list
+// no other holder, as when the key is distant or its records have spilled.
+func (s *Service) findRecordedHolders(ctx context.Context, key chunk.Key) (holders []identity.PublicKey, err error) {
+	addHolders := func(replicas []wire.Contact) {
 		for _, contact := range replicas {
 			if !slices.Contains(holders, contact.Key) {
 				holders = append(holders, contact.Key)
 			}
 		}
+	}
+	for _, keeper := range s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: informantCount}) {
+		replicas, _ := s.listReplicas(ctx, keeper, key)
+		addHolders(replicas)
 		if len(holders) >= placement.ReplicaCount {
 			break
 		}
 	}
-	return holders
+	if len(holders) > 1 {
+		return holders, nil
+	}
+	neighborhood, _ := s.findHolders(ctx, key) // After a failure, the survey looks again.
+	addHolders(neighborhood.Replicas)
+	return holders, ctx.Err()
 }

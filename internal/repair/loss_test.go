@@ -9,16 +9,9 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
-	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/repair"
-	"github.com/lumen-archive/lumen/internal/routing"
-	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
-	"github.com/lumen-archive/lumen/internal/transport"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 func (n *network) restartWithoutChunks(holder *nodetest.Member) {
@@ -27,21 +20,6 @@ func (n *network) restartWithoutChunks(holder *nodetest.Member) {
 	requireSuccess(n.t, os.RemoveAll(filepath.Join(directory, "chunks")))
 	requireSuccess(n.t, os.Remove(filepath.Join(directory, "store.toml")))
 	n.Start(holder)
-}
-
-func TestRepairOutrunsTheLossOfOneDiskEvery5Seconds(t *testing.T) {
-	runNetwork(t, 14, 1, repair.Config{}, func(n *network) {
-		saved, signers := n.Save(n.client, n.MakeData(1000))
-		for _, signer := range signers {
-			n.restartWithoutChunks(signer)
-			time.Sleep(5 * time.Second)
-		}
-		var violation error
-		if len(n.listHolders(saved.Key)) == 0 {
-			violation = errors.New("the chunk has no replica left")
-		}
-		knownbug.ExpectFailure(n.t, "K5", violation)
-	})
 }
 
 func TestRepairOutrunsTheLossOfTwoDisksEvery45Seconds(t *testing.T) {
@@ -55,49 +33,6 @@ func TestRepairOutrunsTheLossOfTwoDisksEvery45Seconds(t *testing.T) {
 			n.waitForReplicas(saved.Key, 5, 0)
 		}
 	})
-}
-
-// replaceByFirstRelease stops holder, and answers in its place as the first release does. Its disk is hung
-// if isHung is set.
-func (n *network) replaceByFirstRelease(holder *nodetest.Member, data []byte, isHung bool) {
-	address := holder.GetAddress()
-	requireSuccess(n.t, holder.Close())
-	host := n.Links.MustAddHost(netem.HostConfig{Address: address.Addr(), Link: holder.Options.Link})
-	self := rpc.NewSelf(n.Network.ID, holder.Key, identity.Record{Capabilities: uint64(wire.GetTypes(1)), Weight: 1, Address: address}, time.Now())
-	endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, routing.NeighborhoodSize), 1, transport.Config{Conn: host})
-	requireSuccess(n.t, err)
-	n.t.Cleanup(func() { _ = endpoint.Close() })
-	rpc.Handle(endpoint, func(r *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(r, ping, wire.Pong{}) })
-	rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.FindNode) { r.Reply(&wire.Peers{Full: true}) })
-	rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.Repair) { r.Reply(&wire.Accept{}) })
-	rpc.Handle(endpoint, func(r *rpc.Request, get *wire.Get) {
-		blockBytes, _ := get.GetBodyLayout(len(data))
-		switch {
-		case get.Key != chunk.Sum(data):
-			r.Reply(&wire.Peers{})
-		case isHung && blockBytes > 0:
-			r.Reply(wire.NewBusy(400 * time.Millisecond))
-		default:
-			r.Send(wire.EncodeWithBody(&wire.Data{Size: uint32(len(data))}, data[:blockBytes], transport.ClassRead))
-		}
-	})
-	endpoint.Serve()
-}
-
-func TestFirstReleaseHolderIsReplacedOnlyIfItsDiskHangs(t *testing.T) {
-	for name, expectedCount := range map[string]int{"working": 5, "hung": 6} {
-		t.Run(name, func(t *testing.T) {
-			runNetwork(t, 8, 0, testSettings, func(n *network) {
-				data := n.MakeData(1000)
-				saved, signers := n.Save(n.client, data)
-				n.replaceByFirstRelease(signers[0], data, name == "hung")
-				time.Sleep(3 * testSettings.AbsenceTimeout)
-				if count := len(n.listHolders(saved.Key)); count != expectedCount {
-					n.t.Errorf("%d replicas, expected %d", count, expectedCount)
-				}
-			})
-		})
-	}
 }
 
 func TestCommandsEndWhileTheLocalDiskHangs(t *testing.T) {

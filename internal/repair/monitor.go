@@ -49,7 +49,7 @@ func (s *Service) runMonitor(ctx context.Context) {
 			continue
 		}
 		s.presence.advanceClock(elapsed)
-		s.trackHolders()
+		s.prober.trackHolders()
 		m.scanStoredChunks()
 		s.sendReports(ctx, m.scanRecords())
 	}

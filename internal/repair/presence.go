@@ -2,8 +2,7 @@ package repair
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -22,20 +21,35 @@ const (
 	untrackedAbsence = time.Duration(1<<63 - 1)
 )
 
-// presence is what this node has observed of one holder. Its times are on the tracker's clock.
+// presence is what this node has observed of one holder.
 type presence struct {
-	// contact has the route of the last successful probe, if state is Verified.
+	// contact has the route of the last successful probe. An absent holder keeps only a relayed one.
 	contact wire.Contact
+	// lastAddress is where the holder last answered directly. It is invalid for one behind NAT.
+	lastAddress netip.AddrPort
 	// state is Unknown until the first probe ends.
 	state placement.State
-	// absentSince is the end of the first failed probe, or when tracking began if none has succeeded.
+	// absentSince, on the tracker's clock, is the end of the first failed probe, or when tracking began if none has succeeded.
 	absentSince time.Duration
 	// probedAt and lookedUpAt are the last probe, and the last one that included lookups.
-	probedAt, lookedUpAt time.Duration
-	// diskCheckedAt is the last probe that had checksDisk.
-	diskCheckedAt time.Duration
-	// isRecorded means that this node's provider table names the holder.
-	isRecorded bool
+	probedAt, lookedUpAt time.Time
+	// membership is what the routing table knew at the last probe.
+	membership membership
+	// bootID and coholderCount are from the holder's last answer, or 0.
+	bootID        uint64
+	coholderCount int
+	// isRecorded means that this node's provider table names the holder, and isCoholder that its index does.
+	isRecorded, isCoholder bool
+	// isSuspected makes the next probe due.
+	isSuspected bool
+}
+
+// membership is what the routing table knows of a node, at no cost.
+type membership struct {
+	// state is Unknown for a node whose departure the table would not notice.
+	state placement.State
+	// sequence is that of the node's record, which rises at each restart. It is 0 if unknown.
+	sequence uint64
 }
 
 // presenceTracker keeps one absence timer for each holder, not for each chunk, so that its cost does
@@ -47,6 +61,8 @@ type presenceTracker struct {
 	// now counts only the time in which this node was running and connected, so it needs no wall clock.
 	now     time.Duration
 	holders map[provider.HolderTag]*presence
+	// coholderCount and presentCount count the co-holders, and all holders, that were present at the last setHolders.
+	coholderCount, presentCount int
 }
 
 func newPresenceTracker(config Config) *presenceTracker {
@@ -67,29 +83,68 @@ func (t *presenceTracker) setHolders(recorded, coholders []identity.PublicKey) (
 	defer t.mu.Unlock()
 	previous := t.holders
 	t.holders = make(map[provider.HolderTag]*presence, len(previous))
-	track := func(key identity.PublicKey, isRecorded bool) {
+	track := func(key identity.PublicKey) *presence {
 		tag := provider.GetHolderTag(key)
-		holder := previous[tag]
-		if holder == nil {
-			holder = &presence{contact: newContact(key), absentSince: t.now, probedAt: t.now}
+		if t.holders[tag] == nil {
+			t.holders[tag] = cmp.Or(previous[tag], t.newPresenceLocked(key))
+			t.holders[tag].isRecorded = false
+			t.holders[tag].isCoholder = false
 		}
-		holder.isRecorded = isRecorded
-		t.holders[tag] = holder
+		return t.holders[tag]
 	}
 	for _, key := range coholders {
-		track(key, false)
+		track(key).isCoholder = true
 	}
 	for _, key := range recorded {
 		if tag := provider.GetHolderTag(key); previous[tag] != nil || t.holders[tag] != nil {
-			track(key, true)
+			track(key).isRecorded = true
 		} else {
 			untracked = append(untracked, key)
 		}
 	}
-	for ; len(untracked) > 0 && len(t.holders) < maxTrackedHolders; untracked = untracked[1:] {
-		track(untracked[0], true)
+	for limit := len(coholders) + maxTrackedHolders; len(untracked) > 0 && len(t.holders) < limit; untracked = untracked[1:] {
+		track(untracked[0]).isRecorded = true
 	}
+	t.countPresentLocked()
 	return untracked
+}
+
+func (t *presenceTracker) newPresenceLocked(key identity.PublicKey) *presence {
+	return &presence{contact: newContact(key), absentSince: t.now}
+}
+
+// countPresentLocked leaves out made-up holders, which would otherwise lengthen the probe interval of real ones.
+func (t *presenceTracker) countPresentLocked() {
+	t.coholderCount = 0
+	t.presentCount = 0
+	for _, holder := range t.holders {
+		if holder.state != placement.Verified {
+			continue
+		}
+		t.presentCount++
+		if holder.isCoholder {
+			t.coholderCount++
+		}
+	}
+}
+
+// trackCoholder tracks a new co-holder ahead of the next setHolders.
+func (t *presenceTracker) trackCoholder(key identity.PublicKey) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tag := provider.GetHolderTag(key)
+	if t.holders[tag] == nil && len(t.holders) < maxTrackedHolders+maxCoholderNodes {
+		t.holders[tag] = t.newPresenceLocked(key)
+	}
+	if holder := t.holders[tag]; holder != nil {
+		holder.isCoholder = true
+	}
+}
+
+func (t *presenceTracker) getCoholderCount() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.coholderCount
 }
 
 func (t *presenceTracker) getAbsenceLocked(holder *presence) time.Duration {
@@ -107,13 +162,24 @@ func (t *presenceTracker) findHolder(tag provider.HolderTag) (placement.Holder, 
 	if holder == nil {
 		return placement.Holder{}, untrackedAbsence
 	}
-	return placement.Holder{Contact: holder.contact, State: holder.state}, t.getAbsenceLocked(holder)
+	found := placement.Holder{Contact: holder.contact, State: holder.state}
+	if holder.state != placement.Verified {
+		found.Contact.Via = nil
+	}
+	return found, t.getAbsenceLocked(holder)
 }
 
 // isAbsent reports whether the last probe of the holder failed.
 func (t *presenceTracker) isAbsent(key identity.PublicKey) bool {
 	holder, _ := t.findHolder(provider.GetHolderTag(key))
 	return holder.State == placement.Absent
+}
+
+// compareAbsences orders holders from the present ones to the longest absent.
+func (t *presenceTracker) compareAbsences(a, b identity.PublicKey) int {
+	_, first := t.findHolder(provider.GetHolderTag(a))
+	_, second := t.findHolder(provider.GetHolderTag(b))
+	return cmp.Compare(first, second)
 }
 
 // listAbsences returns the timer of each holder that has been probed.
@@ -133,97 +199,108 @@ func (t *presenceTracker) listAbsences() map[identity.PublicKey]time.Duration {
 func (t *presenceTracker) restoreAbsence(key identity.PublicKey, absence time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	since := t.now - absence
-	t.holders[provider.GetHolderTag(key)] = &presence{contact: newContact(key), state: placement.Absent, absentSince: since, probedAt: since, lookedUpAt: since}
+	t.holders[provider.GetHolderTag(key)] = &presence{contact: newContact(key), state: placement.Absent, absentSince: t.now - absence}
 }
 
-// probe is a request to find out whether a holder is present.
-type probe struct {
-	contact    wire.Contact
-	isThorough bool
-	// checksDisk requires a block from a holder of the first release, which accepts probes on a hung disk.
-	checksDisk bool
-}
-
-// listDueProbes returns up to limit probes for holders of each state, longest unprobed first, so that
-// made-up holders cannot displace the probes of real ones. getMembership returns what the routing
-// table knows of a node at no cost.
-func (t *presenceTracker) listDueProbes(limit int, getMembership func(identity.NodeID) placement.State) (probes []probe) {
+// listAddresses returns the last addresses of the co-holders that have not been absent for AbsenceTimeout.
+// With isAbsentOnly, it leaves out those that are not known to be absent.
+func (t *presenceTracker) listAddresses(isAbsentOnly bool) map[netip.AddrPort]identity.PublicKey {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	counts := make(map[placement.State]int)
-	for _, holder := range slices.SortedFunc(maps.Values(t.holders), compareProbeOrder) {
-		if counts[holder.state] == limit || !t.isProbeDueLocked(holder, getMembership(holder.contact.ID)) {
-			continue
+	keys := make(map[netip.AddrPort]identity.PublicKey)
+	for _, holder := range t.holders {
+		isSelected := holder.isCoholder && (!isAbsentOnly || holder.state == placement.Absent)
+		if isSelected && holder.lastAddress.IsValid() && t.getAbsenceLocked(holder) < t.config.AbsenceTimeout {
+			keys[holder.lastAddress] = holder.contact.Key
 		}
-		counts[holder.state]++
-		// Most absences end before they matter, so lookups start only when one is about to.
-		absence := t.getAbsenceLocked(holder)
-		isThorough := absence >= t.config.UrgentDelay/2 && t.now-holder.lookedUpAt >= absence/3
-		checksDisk := holder.state == placement.Absent || t.now-holder.diskCheckedAt >= t.config.UrgentDelay/2
-		probes = append(probes, probe{holder.contact, isThorough, checksDisk})
 	}
-	return probes
+	return keys
 }
 
-func compareProbeOrder(a, b *presence) int {
-	return cmp.Or(cmp.Compare(a.probedAt, b.probedAt), slices.Compare(a.contact.ID[:], b.contact.ID[:]))
+// restoreAddress follows restoreAbsence.
+func (t *presenceTracker) restoreAddress(key identity.PublicKey, address netip.AddrPort) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tag := provider.GetHolderTag(key)
+	t.holders[tag] = cmp.Or(t.holders[tag], t.newPresenceLocked(key))
+	t.holders[tag].lastAddress = address
 }
 
-func (t *presenceTracker) isProbeDueLocked(holder *presence, membership placement.State) bool {
-	age, slowInterval := t.now-holder.probedAt, t.config.getSlowInterval()
-	switch {
-	case holder.state == placement.Unknown:
-		return true
-	case membership != placement.Unknown && membership != holder.state:
-		return age > 0
-	case holder.state == placement.Absent:
-		return age > min(t.getAbsenceLocked(holder)/8, slowInterval)
-	case membership == placement.Unknown && holder.isRecorded:
-		return age > 0
+// expireHolder makes an absent holder's replicas cease to count, until it answers again.
+func (t *presenceTracker) expireHolder(key identity.PublicKey) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if holder := t.holders[provider.GetHolderTag(key)]; holder != nil && holder.state == placement.Absent {
+		holder.absentSince = min(holder.absentSince, t.now-t.config.AbsenceTimeout)
 	}
-	// Membership or the record keepers notice a departure, so this probe is for the holder's disk.
-	if holder.isRecorded {
-		return age >= t.config.GetScanInterval()
-	}
-	return age >= min(t.config.UrgentDelay, slowInterval)
 }
 
-// recordProbe notes the outcome of a probe. route is the zero Contact if it failed.
-func (t *presenceTracker) recordProbe(probed probe, route wire.Contact) {
+// suspectHolder makes the probe of a co-holder due.
+func (t *presenceTracker) suspectHolder(key identity.PublicKey) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if holder := t.holders[provider.GetHolderTag(key)]; holder != nil && holder.isCoholder {
+		holder.isSuspected = true
+	}
+}
+
+// observeProbe takes a received probe, which anyone can forge, as a hint that its sender has returned or restarted.
+func (t *presenceTracker) observeProbe(sender identity.PublicKey, bootID uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	holder := t.holders[provider.GetHolderTag(sender)]
+	if holder != nil && (holder.state == placement.Absent || holder.bootID != bootID) {
+		holder.isSuspected = true
+	}
+}
+
+// probeResult is the outcome of a probe.
+type probeResult struct {
+	// route is the zero Contact if the probe failed.
+	route         wire.Contact
+	membership    membership
+	bootID        uint64
+	coholderCount int
+}
+
+// recordProbe notes the outcome of a probe that ended at now.
+func (t *presenceTracker) recordProbe(probed probe, result probeResult, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	tag := provider.GetHolderTag(probed.contact.Key)
 	holder := t.holders[tag]
 	if holder == nil {
-		if !route.HasRoute() || !t.evictUnverifiedLocked() {
+		if !result.route.HasRoute() || !t.evictUnverifiedLocked() {
 			return
 		}
 		holder = &presence{isRecorded: true}
 		t.holders[tag] = holder
 	}
-	holder.probedAt = t.now
-	if probed.checksDisk {
-		holder.diskCheckedAt = t.now
-	}
+	holder.probedAt = now
+	holder.membership = result.membership
 	if probed.isThorough {
-		holder.lookedUpAt = t.now
+		holder.lookedUpAt = now
 	}
-	if route.HasRoute() {
-		holder.contact = route
+	if result.route.HasRoute() {
+		holder.contact = result.route
+		holder.lastAddress = result.route.Address
 		holder.state = placement.Verified
+		holder.bootID = result.bootID
+		holder.coholderCount = result.coholderCount
 		return
 	}
 	if holder.state == placement.Verified {
 		holder.absentSince = t.now
 	}
+	relay := holder.contact.Via
 	holder.contact = newContact(holder.contact.Key)
+	holder.contact.Via = relay
 	holder.state = placement.Absent
 }
 
 func (t *presenceTracker) evictUnverifiedLocked() bool {
 	for tag, holder := range t.holders {
-		if holder.state != placement.Verified && holder.isRecorded {
+		if holder.state != placement.Verified && !holder.isCoholder {
 			delete(t.holders, tag)
 			return true
 		}

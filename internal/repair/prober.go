@@ -2,10 +2,8 @@ package repair
 
 import (
 	"context"
-	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -13,70 +11,149 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// These bound the traffic that records of made-up holders can cause in one round.
-	maxProbesPerState, maxUntrackedProbes = 256, 64
-	maxConcurrentProbes                   = 32
-	probeTimeout                          = 20 * time.Second
+	// These bound the traffic that made-up holders can cause: in one tick, and in one update of the tracked holders.
+	maxProbesPerState, maxUntrackedProbes = 96, 64
+	// maxFirstProbes replaces maxProbesPerState for the co-holders of the previous run, so that a node
+	// with 12,000 has probed them long before they count as absent.
+	maxFirstProbes      = 2048
+	maxConcurrentProbes = 32
+	probeTimeout        = 20 * time.Second
 	// maxNeighborIdleTime exceeds the interval at which neighbors or relays answer membership.
 	maxNeighborIdleTime = time.Minute
 )
 
-// runProber keeps the tracker's states current. It is apart from the monitor, because a round can
-// spend minutes on absent holders.
-func (s *Service) runProber(ctx context.Context) {
-	for s.sleepWithJitter(ctx, s.config.GetScanInterval()/2) {
-		if s.isConnected() {
-			s.probeHolders(ctx)
+// prober keeps the tracker's states current, and passes the answers of co-holders to the watcher.
+type prober struct {
+	*watcher
+	table *provider.Table
+	// getOwnContact and sleepWithJitter are those of Service.
+	getOwnContact   func() wire.Contact
+	sleepWithJitter func(context.Context, time.Duration) bool
+	drawIndex       func(count int) int
+}
+
+// runProbes has one loop for each state, because a round can spend minutes on absent holders.
+func (p *prober) runProbes(ctx context.Context) {
+	p.trackHolders()
+	firstProbeCount := len(p.index.listAll())
+	var loops sync.WaitGroup
+	repeat := func(interval time.Duration, runRound func()) {
+		loops.Go(func() {
+			for p.sleepWithJitter(ctx, interval) {
+				if isConnected(p.endpoint) {
+					runRound()
+				}
+			}
+		})
+	}
+	takeDue := func(state placement.State, limit int) []probe {
+		return p.presence.takeDueProbes(state, limit, time.Now(), p.findMembership)
+	}
+	tick := p.config.getProbeTick()
+	repeat(tick, func() { p.sendProbes(ctx, takeDue(placement.Verified, maxProbesPerState)) })
+	repeat(tick, func() {
+		probes := takeDue(placement.Unknown, max(min(firstProbeCount, maxFirstProbes), maxProbesPerState))
+		firstProbeCount = max(firstProbeCount-len(probes), 0)
+		p.sendProbes(ctx, probes)
+	})
+	repeat(tick, func() {
+		p.expireReplacedHolders(ctx)
+		p.sendProbes(ctx, takeDue(placement.Absent, maxProbesPerState))
+	})
+	repeat(p.config.GetScanInterval()/2, func() {
+		untracked := p.trackHolders()
+		p.comparer.forgetFormerCoholders()
+		probes := make([]probe, min(len(untracked), maxUntrackedProbes))
+		for index := range probes {
+			probes[index].contact = newContact(untracked[p.drawIndex(len(untracked))])
 		}
+		p.sendProbes(ctx, probes)
+	})
+	loops.Wait()
+}
+
+func (p *prober) sendProbes(ctx context.Context, probes []probe) {
+	runLimited(ctx, p.endpoint.Throttle, probes, func(due probe) { p.probeHolder(ctx, due) })
+}
+
+// probeHolder records whether the holder accepts a probe. A busy answer does not count: the transport's
+// is unauthenticated, and a relayed one may be the relay's own.
+func (p *prober) probeHolder(ctx context.Context, due probe) {
+	if due.contact.ID == p.endpoint.Self.ID {
+		p.presence.recordProbe(due, probeResult{route: p.getOwnContact()}, time.Now())
+		return
+	}
+	request := p.newProbe()
+	// A build that sends no digest answers this query instead.
+	if position, isShared := p.index.findSample(due.contact.Key); isShared {
+		if key, isStored := p.findStoredKey(position); isStored {
+			request.Query = &key
+		}
+	}
+	route, answer := p.tryRoutes(ctx, due.contact, due.isThorough, request)
+	if ctx.Err() != nil {
+		return
+	}
+	result := probeResult{route: route, membership: p.findMembership(due.contact.ID)}
+	if answer != nil {
+		result.bootID = answer.BootID
+		result.coholderCount = int(min(answer.CoholderCount, maxCoholderNodes))
+	}
+	p.presence.recordProbe(due, result, time.Now())
+	if answer != nil && request.Query != nil {
+		p.comparer.observeAnswer(due.contact.Key, answer, result.membership.sequence)
 	}
 }
 
-func (s *Service) probeHolders(ctx context.Context) {
-	untracked := s.trackHolders()
-	probes := s.presence.listDueProbes(maxProbesPerState, s.getMembership)
-	for range min(len(untracked), maxUntrackedProbes) {
-		probes = append(probes, probe{contact: newContact(untracked[s.random.drawIndex(len(untracked))])})
+// expireReplacedHolders ends the wait for each absent co-holder at whose address another node answers.
+// That is how a machine returns whose whole data directory was lost, its key included.
+func (p *prober) expireReplacedHolders(ctx context.Context) {
+	absent := p.presence.listAddresses(true)
+	if len(absent) == 0 {
+		return
 	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentProbes)
-	for _, due := range probes {
-		if !s.Endpoint.Throttle.Wait(ctx, 0) {
-			break
-		}
-		group.Go(func() error {
-			if route := s.probeHolder(ctx, due); ctx.Err() == nil {
-				s.presence.recordProbe(due, route)
+	isSuccessor := func(peer routing.Peer) bool {
+		previous, isListed := absent[peer.Address]
+		return isListed && previous != peer.Key && peer.IsLive()
+	}
+	var pings sync.WaitGroup
+	for _, successor := range p.endpoint.Table.SampleContacts(maxConcurrentProbes, isSuccessor) {
+		pings.Go(func() {
+			// The table's entry may be that of a predecessor.
+			if p.endpoint.Call(ctx, successor, &wire.Ping{}, &wire.Pong{}) == nil {
+				p.expireHolder(absent[successor.Address])
 			}
-			return nil
 		})
 	}
-	_ = group.Wait() // No probe returns an error.
+	pings.Wait()
 }
 
 // trackHolders returns the recorded holders for which the tracker has no room.
-func (s *Service) trackHolders() (untracked []identity.PublicKey) {
-	self := s.getOwnContact()
-	untracked = s.presence.setHolders(s.listRecordedHolders(), append(s.coholders.listAll(), self.Key))
-	s.presence.recordProbe(probe{contact: self}, self)
+func (p *prober) trackHolders() (untracked []identity.PublicKey) {
+	self := p.getOwnContact()
+	recorded := p.listRecordedHolders()
+	untracked = p.presence.setHolders(recorded, append(p.index.listAll(), self.Key))
+	p.presence.recordProbe(probe{contact: self}, probeResult{route: self}, time.Now())
 	return untracked
 }
 
 // listRecordedHolders returns every holder that the provider table names.
-func (s *Service) listRecordedHolders() (holders []identity.PublicKey) {
+func (p *prober) listRecordedHolders() (holders []identity.PublicKey) {
 	samples := make(map[provider.HolderTag]chunk.Key)
 	// A table that cannot be read names nobody.
-	_ = s.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
+	_ = p.table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
 		for _, tag := range entry.Holders {
 			samples[tag] = entry.Key
 		}
 		return true
 	})
 	for tag, key := range samples {
-		for _, signer := range s.Table.Find(key).Holders {
+		for _, signer := range p.table.Find(key).Holders {
 			if provider.GetHolderTag(signer) == tag {
 				holders = append(holders, signer)
 			}
@@ -85,75 +162,31 @@ func (s *Service) listRecordedHolders() (holders []identity.PublicKey) {
 	return holders
 }
 
-// probeHolder returns a route on which the holder accepts a probe, or the zero Contact. A busy answer
-// does not count: the transport's is unauthenticated, and a relayed one may be the relay's own.
-func (s *Service) probeHolder(ctx context.Context, due probe) wire.Contact {
-	if due.contact.ID == s.Endpoint.Self.ID {
-		return s.getOwnContact()
+func (p *prober) findMembership(id identity.NodeID) membership {
+	table := p.endpoint.Table
+	peer, isKnown := table.Find(id)
+	found := membership{sequence: peer.Sequence}
+	switch isCovered := table.Covers(id); {
+	case !isKnown:
+	case !peer.IsLive():
+		found.state = placement.Absent
+	case isCovered || time.Since(peer.LastSeenAt) < p.config.GetScanInterval()/2:
+		found.state = placement.Verified
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	route, _ := s.router.TryRoutes(ctx, due.contact, due.isThorough, func(route wire.Contact) bool {
-		if due.checksDisk {
-			return s.probeDisk(ctx, route)
-		}
-		return s.Endpoint.Call(ctx, route, &wire.Repair{}, &wire.Accept{}) == nil
-	})
-	return route
-}
-
-// probeDisk reports whether the holder at route answers and can read its disk. A build that answers
-// queries rejects them if it cannot. The first release has to serve a block instead.
-func (s *Service) probeDisk(ctx context.Context, route wire.Contact) bool {
-	holding, err := s.queryHolder(ctx, route, &wire.Repair{Query: new(chunk.Key)})
-	if err != nil || holding != nil {
-		return err == nil
-	}
-	key, isFound := s.findChunkOfHolder(route.Key)
-	if !isFound {
-		return true
-	}
-	return s.examineReplica(ctx, route, key, nil, proofDepth).status != Busy
-}
-
-// findChunkOfHolder returns a chunk that holder has, according to the co-holder index or the provider table.
-func (s *Service) findChunkOfHolder(holder identity.PublicKey) (found chunk.Key, isFound bool) {
-	tag := provider.GetHolderTag(holder)
-	// A table that cannot be read names nobody.
-	_ = s.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
-		found, isFound = entry.Key, slices.Contains(entry.Holders, tag)
-		return !isFound
-	})
-	if isFound {
-		return found, true
-	}
-	var coholders []identity.PublicKey
-	for key := range s.Store.IterateKeys(chunk.Key{}) {
-		if coholders, _ = s.coholders.appendCoholders(coholders[:0], key); slices.Contains(coholders, holder) {
-			return key, true
-		}
-	}
-	return chunk.Key{}, false
+	return found
 }
 
 // getMembership returns Unknown for a node whose departure the routing table would not notice.
 func (s *Service) getMembership(id identity.NodeID) placement.State {
-	table := s.Endpoint.Table
-	switch peer, isKnown := table.Find(id); {
-	case !isKnown:
-		return placement.Unknown
-	case !peer.IsLive():
-		return placement.Absent
-	case table.Covers(id) || time.Since(peer.LastSeenAt) < s.config.GetScanInterval()/2:
-		return placement.Verified
-	}
-	return placement.Unknown
+	return s.prober.findMembership(id).state
 }
 
+func (s *Service) isConnected() bool { return isConnected(s.Endpoint) }
+
 // isConnected reports whether the failure of others can be told from this node's own isolation.
-func (s *Service) isConnected() bool {
+func isConnected(endpoint *rpc.Endpoint) bool {
 	isRecentlySeen := func(peer routing.Peer) bool {
 		return peer.IsLive() && time.Since(peer.LastSeenAt) < maxNeighborIdleTime
 	}
-	return len(s.Endpoint.Table.Sample(1, isRecentlySeen)) > 0
+	return len(endpoint.Table.Sample(1, isRecentlySeen)) > 0
 }

@@ -5,36 +5,28 @@ import (
 	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// A task's level is the number of reachable holders, or one of these.
-	userLevel    = 0
-	refreshLevel = placement.ReplicaCount + 1
+	// A task's level is the number of reachable holders, or userLevel.
+	userLevel = 0
 	// maxQueuedPerLevel bounds memory to a few megabytes. What does not fit is reported again.
 	maxQueuedPerLevel = 32 << 10
-	// maxQueuedRefreshes is lower, because those tasks have hints.
-	maxQueuedRefreshes = 2 << 10
 )
 
-// repairTask is a stored chunk that should have targetCount reachable holders. At refreshLevel, only its
-// entry in the co-holder index needs an update.
+// repairTask is a stored chunk that should have targetCount reachable holders.
 type repairTask struct {
 	size               int32
 	level, targetCount uint8
-	// hints are nodes that a peer has named as holders.
-	hints []identity.PublicKey
 }
 
 // estimateBytes returns the size of the copies that the task is expected to make.
 func (t repairTask) estimateBytes() int64 {
-	switch t.level {
-	case refreshLevel:
-		return 0
-	case userLevel:
+	if t.level == userLevel {
 		return int64(t.size) // The request does not say how many copies are missing, and one is likeliest.
 	}
 	return int64(t.size) * max(int64(t.targetCount)-int64(t.level), 1)
@@ -47,7 +39,7 @@ type queue struct {
 
 	mu sync.Mutex
 	// A key is in at most one level. It may be in active as well.
-	levels [refreshLevel + 1]map[chunk.Key]repairTask
+	levels [placement.ReplicaCount + 1]map[chunk.Key]repairTask
 	active map[chunk.Key]repairTask
 }
 
@@ -59,11 +51,7 @@ func newQueue() *queue {
 func (q *queue) pushTask(key chunk.Key, pushed repairTask) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	limit := maxQueuedPerLevel
-	if pushed.level == refreshLevel {
-		limit = maxQueuedRefreshes
-	}
-	if len(q.levels[pushed.level]) >= limit {
+	if len(q.levels[pushed.level]) >= maxQueuedPerLevel {
 		return
 	}
 	for _, level := range q.levels {
@@ -71,9 +59,6 @@ func (q *queue) pushTask(key chunk.Key, pushed repairTask) {
 			delete(level, key)
 			pushed.level = min(pushed.level, waiting.level)
 			pushed.targetCount = max(pushed.targetCount, waiting.targetCount)
-			if pushed.hints == nil {
-				pushed.hints = waiting.hints
-			}
 		}
 	}
 	if q.levels[pushed.level] == nil {
@@ -138,12 +123,10 @@ func (q *queue) measureBacklog() (chunkCount int, byteCount int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, running := range q.active {
-		if running.level < refreshLevel {
-			chunkCount++
-			byteCount += running.estimateBytes()
-		}
+		chunkCount++
+		byteCount += running.estimateBytes()
 	}
-	for _, level := range q.levels[:refreshLevel] {
+	for _, level := range q.levels {
 		for key, waiting := range level {
 			if _, isActive := q.active[key]; !isActive {
 				chunkCount++
@@ -152,4 +135,21 @@ func (q *queue) measureBacklog() (chunkCount int, byteCount int64) {
 		}
 	}
 	return chunkCount, byteCount
+}
+
+func (s *Service) enqueueRequest(message *wire.Repair) {
+	for _, key := range message.Keys {
+		s.enqueueChunk(key, int(message.ReachableCount), int(message.TargetCount))
+	}
+}
+
+func (s *Service) enqueueChunk(key chunk.Key, reachableCount, targetCount int) {
+	size, isStored := s.Store.GetSize(key)
+	if !isStored {
+		s.Records.ReportStaleReceipts(keyspace.GetPosition(key))
+		return
+	}
+	s.queue.pushTask(key, repairTask{
+		size: int32(size), level: uint8(min(reachableCount, placement.ReplicaCount)), targetCount: uint8(min(targetCount, placement.ReplicaCount)),
+	})
 }

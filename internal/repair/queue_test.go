@@ -7,7 +7,7 @@ import (
 )
 
 func TestBacklogCountsTheMissingCopies(t *testing.T) {
-	for level, expectedBytes := range map[uint8]int64{userLevel: 100, 1: 400, 4: 100, refreshLevel: 0} {
+	for level, expectedBytes := range map[uint8]int64{userLevel: 100, 1: 400, 4: 100} {
 		q := newQueue()
 		q.pushTask(chunk.Key{}, repairTask{size: 100, level: level, targetCount: 5})
 		if _, byteCount := q.measureBacklog(); byteCount != expectedBytes {

@@ -91,7 +91,10 @@ type Service struct {
 	transferQueues *lru.Cache[identity.NodeID, *transferQueue]
 
 	presence    *presenceTracker
-	coholders   coholderIndex
+	coholders   *coholderIndex
+	watcher     *watcher
+	prober      *prober
+	shortages   *shortageReporter
 	queue       *queue
 	budget      *budget
 	refusals    *lru.Cache[chunk.Key, refusal]
@@ -106,8 +109,6 @@ type Service struct {
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
 	marks   *markWriter
-
-	withdrawnKeys chan chunk.Key
 
 	rewriterMutex   sync.Mutex // Makes each update of rewriters atomic.
 	rewriters       *lru.Cache[chunk.Key, rewriterList]
@@ -128,14 +129,16 @@ func New(config Config, dependencies Dependencies) *Service {
 		return s
 	}
 	s.presence = newPresenceTracker(s.config)
-	s.coholders.coholderContents = newCoholderContents()
+	s.coholders = newCoholderIndex(func(position uint64) bool {
+		_, isStored := findStoredKey(s.Store, position)
+		return isStored
+	})
 	s.queue = newQueue()
 	s.budget = newBudget(s.getRate)
 	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
 	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
 	s.rewriters, _ = lru.New[chunk.Key, rewriterList](maxDelayedChunks)
 	s.rewriterSurveys = make(chan chunk.Key, maxPendingRewriterSurveys)
-	s.withdrawnKeys = make(chan chunk.Key, maxWithdrawnKeys)
 	s.verifyGate = rpc.NewGate(maxVerifications, maxCallerVerifications)
 	s.verifyTurn = semaphore.NewWeighted(1)
 	s.marks = newMarkWriter(s.markStoredChunk)
@@ -146,6 +149,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	if err := s.loadState(); err != nil {
 		s.Logger.Warn("relearning the state of repair", "error", err)
 	}
+	s.createWatcher()
 	rpc.Handle(s.Endpoint, s.handleRepair)
 	return s
 }
@@ -154,7 +158,7 @@ func New(config Config, dependencies Dependencies) *Service {
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context){
-		s.unretireChunks, s.runProber, s.runWithdrawalReports, s.runMonitor, s.runLearner, s.runScrubber, s.runSaver, s.runRebalancer,
+		s.unretireChunks, s.runWatcher, s.runMonitor, s.runScrubber, s.runSaver, s.runRebalancer,
 		s.marks.runRetries,
 	} {
 		group.Go(func() { run(ctx) })

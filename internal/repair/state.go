@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"net/netip"
 	"path/filepath"
 	"time"
 
@@ -20,21 +21,23 @@ import (
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
-// Both files are stateVersion, a payload and the CRC-32 of the two. Either can be lost at the cost of time.
+// Both files are a format number, a payload and the CRC-32 of the two. Either can be lost at the cost of time.
 const (
 	timersFileName    = "repair-timers.bin"
 	coholdersFileName = "coholders.bin"
-	stateVersion      = 1
+	timersFormat      = 1
 )
 
 // savedTimers is the CBOR payload of timersFileName.
 type savedTimers struct {
 	AbsentSeconds map[identity.PublicKey]uint32 `cbor:"1,keyasint,omitempty"`
 	ScrubCursor   chunk.Key                     `cbor:"2,keyasint"`
+	// Addresses are where co-holders last answered.
+	Addresses map[identity.PublicKey]netip.AddrPort `cbor:"3,keyasint,omitempty"`
 }
 
 // readStateFile passes the payload of a file to decode, unless the file does not exist.
-func (s *Service) readStateFile(name string, decode func(payload []byte) error) error {
+func (s *Service) readStateFile(name string, maxFormat byte, decode func(format byte, payload []byte) error) error {
 	data, err := disk.ReadFile(s.FS, filepath.Join(s.Directory, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -43,20 +46,20 @@ func (s *Service) readStateFile(name string, decode func(payload []byte) error) 
 		return err
 	}
 	end := len(data) - crc32.Size
-	if end < 1 || data[0] != stateVersion || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return fmt.Errorf("%s is damaged, or not of format %d", name, stateVersion)
+	if end < 1 || data[0] < 1 || data[0] > maxFormat || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return fmt.Errorf("%s is damaged, or not of format 1 to %d", name, maxFormat)
 	}
-	return decode(data[1:end])
+	return decode(data[0], data[1:end])
 }
 
-func (s *Service) writeStateFile(name string, payload []byte) error {
-	data := append([]byte{stateVersion}, payload...)
+// writeStateFile appends the checksum to data, which is the format number and the payload.
+func (s *Service) writeStateFile(name string, data []byte) error {
 	return disk.WriteFileAtomic(s.FS, filepath.Join(s.Directory, name), binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
 // loadState must precede any concurrent use of s.
 func (s *Service) loadState() error {
-	timersErr := s.readStateFile(timersFileName, func(payload []byte) error {
+	timersErr := s.readStateFile(timersFileName, timersFormat, func(_ byte, payload []byte) error {
 		var timers savedTimers
 		if err := cbor.Unmarshal(payload, &timers); err != nil {
 			return err
@@ -65,12 +68,15 @@ func (s *Service) loadState() error {
 		for key, seconds := range timers.AbsentSeconds {
 			s.presence.restoreAbsence(key, time.Duration(seconds)*time.Second)
 		}
+		for key, address := range timers.Addresses {
+			s.presence.restoreAddress(key, address)
+		}
 		return nil
 	})
-	return errors.Join(timersErr, s.readStateFile(coholdersFileName, func(payload []byte) error {
-		contents, err := decodeCoholders(payload)
+	return errors.Join(timersErr, s.readStateFile(coholdersFileName, coholdersFormat, func(format byte, payload []byte) error {
+		index, err := decodeCoholders(format, payload, s.coholders.isStored)
 		if err == nil {
-			s.coholders.coholderContents = contents
+			s.coholders = index
 		}
 		return err
 	}))
@@ -88,7 +94,7 @@ func (s *Service) runSaver(ctx context.Context) {
 		err := s.saveTimers()
 		if !isRunning || time.Since(compactedAt) >= s.config.getSlowInterval() {
 			compactedAt = time.Now()
-			s.coholders.compactIndex(s.Store.IterateKeys(chunk.Key{}), s.hasDeparted)
+			s.coholders.compactIndex(s.hasDeparted)
 			err = errors.Join(err, s.saveCoholders(&savedChangeCount))
 		}
 		if err != nil {
@@ -104,20 +110,24 @@ func (s *Service) saveTimers() error {
 			timers.AbsentSeconds[key] = uint32(absence / time.Second)
 		}
 	}
+	timers.Addresses = make(map[identity.PublicKey]netip.AddrPort)
+	for address, key := range s.presence.listAddresses(false) {
+		timers.Addresses[key] = address
+	}
 	payload, err := cbor.Marshal(timers)
 	if err != nil {
 		return err
 	}
-	return s.writeStateFile(timersFileName, payload)
+	return s.writeStateFile(timersFileName, append([]byte{timersFormat}, payload...))
 }
 
 // saveCoholders writes the index if it has changed since *savedChangeCount, and updates that.
 func (s *Service) saveCoholders(savedChangeCount *uint64) error {
-	payload, changeCount := s.coholders.encodeIndex()
+	changeCount := s.coholders.getChangeCount()
 	if changeCount == *savedChangeCount {
 		return nil
 	}
-	if err := s.writeStateFile(coholdersFileName, payload); err != nil {
+	if err := s.writeStateFile(coholdersFileName, s.coholders.appendIndex([]byte{coholdersFormat})); err != nil {
 		return err
 	}
 	*savedChangeCount = changeCount

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -29,10 +27,10 @@ func (t *presenceTracker) recordOutcome(key identity.PublicKey, isPresent bool) 
 	if isPresent {
 		route.Via = new(wire.Contact)
 	}
-	t.recordProbe(probe{contact: newContact(key)}, route)
+	t.recordProbe(probe{contact: newContact(key)}, probeResult{route: route}, time.Now())
 }
 
-func getUnknownMembership(identity.NodeID) placement.State { return placement.Unknown }
+func getUnknownMembership(identity.NodeID) membership { return membership{} }
 
 func TestHoldersBeyondTheTrackersBoundCountOnlyOnceTheyAnswer(t *testing.T) {
 	config, keys := Config{}.WithDefaults(), makeHolderKeys(maxTrackedHolders+5)
@@ -49,22 +47,6 @@ func TestHoldersBeyondTheTrackersBoundCountOnlyOnceTheyAnswer(t *testing.T) {
 	}
 	if _, isKnown := m.GetAbsence(tags[4]); isKnown {
 		t.Error("an untracked holder has a known absence, so its records could expire")
-	}
-}
-
-func TestAbsentHoldersAreProbedHourlyAndDisplaceNoPresentOne(t *testing.T) {
-	tracker, keys := newPresenceTracker(Config{}.WithDefaults()), makeHolderKeys(100)
-	tracker.setHolders(keys, nil)
-	tracker.advanceClock(20 * day)
-	for index, key := range keys {
-		tracker.recordOutcome(key, index == 99)
-	}
-	for _, expectedCount := range []int{1, 11} {
-		tracker.advanceClock(31 * time.Minute)
-		probes := tracker.listDueProbes(10, getUnknownMembership)
-		if len(probes) != expectedCount || !slices.ContainsFunc(probes, func(due probe) bool { return due.contact.Key == keys[99] }) {
-			t.Errorf("%d probes are due, expected %d with that of the present holder", len(probes), expectedCount)
-		}
 	}
 }
 
@@ -119,40 +101,6 @@ func TestBudgetFollowsAChangingRateAndSavesNothingWhileIdle(t *testing.T) {
 		}
 		if elapsed := time.Since(startTime); (elapsed - 8*time.Second).Abs() > 2*rateSampleInterval {
 			t.Errorf("20,000 bytes took %v, expected 8s", elapsed)
-		}
-	})
-}
-
-func TestCompactionForgetsDeletedChunksAndDepartedCoholders(t *testing.T) {
-	index, nodes := &coholderIndex{coholderContents: newCoholderContents()}, makeHolderKeys(6)
-	index.setCoholders(chunk.Key{1}, nodes[:4])
-	index.setCoholders(chunk.Key{2}, nodes[2:])
-	index.compactIndex(slices.Values([]chunk.Key{{2}}), func(node identity.PublicKey) bool { return node == nodes[2] })
-	encoded, _ := index.encodeIndex()
-	contents, err := decodeCoholders(encoded)
-	restored := &coholderIndex{coholderContents: contents}
-	coholders, _ := restored.appendCoholders(nil, chunk.Key{2})
-	if err != nil || len(contents.sets) != 1 || !slices.Equal(coholders, nodes[3:]) || !slices.Equal(restored.listAll(), nodes[3:]) {
-		t.Errorf("the restored index is %+v, with error %v", contents, err)
-	}
-}
-
-func FuzzDecodeCoholders(f *testing.F) {
-	seed := &coholderIndex{coholderContents: newCoholderContents()}
-	seed.setCoholders(chunk.Key{1}, makeHolderKeys(3))
-	encoded, _ := seed.encodeIndex()
-	f.Add(encoded)
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		contents, err := decodeCoholders(encoded)
-		if err != nil {
-			return
-		}
-		for _, set := range contents.sets {
-			contents.appendNodes(nil, set)
-		}
-		encoded, _ = (&coholderIndex{coholderContents: contents}).encodeIndex()
-		if again, err := decodeCoholders(encoded); err != nil || !maps.Equal(again.sets, contents.sets) || !slices.Equal(again.nodes, contents.nodes) {
-			t.Errorf("the index changed in a round trip, with error %v", err)
 		}
 	})
 }

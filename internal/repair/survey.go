@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"math/big"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -189,12 +187,6 @@ func (s *Service) listCoholders(v *survey, receipts []identity.Receipt) []identi
 			unreachable = append(unreachable, holder.contact.Key)
 		}
 	}
-	slices.SortStableFunc(unreachable, s.compareAbsences)
+	slices.SortStableFunc(unreachable, s.presence.compareAbsences)
 	return append(present, unreachable...)
-}
-
-func (s *Service) compareAbsences(a, b identity.PublicKey) int {
-	_, first := s.presence.findHolder(provider.GetHolderTag(a))
-	_, second := s.presence.findHolder(provider.GetHolderTag(b))
-	return cmp.Compare(first, second)
 }

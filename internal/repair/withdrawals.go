@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -13,61 +14,82 @@ import (
 )
 
 const (
-	// withdrawalDelay lets one report cover the withdrawals of one audit, and the receipts that replace them.
-	withdrawalDelay = 2 * time.Second
-	// maxWithdrawnKeys bounds the reports that wait for that delay.
-	maxWithdrawnKeys = 1024
+	// maxPendingLosses bounds the losses that wait for batchDelay. The next scan finds those that do not fit.
+	maxPendingLosses = 32 << 10
+	// maxLossReports is how many holders in turn are asked to replace a lost replica, a third of a scan interval apart.
+	maxLossReports = 4
 )
 
-// ReportWithdrawal says that the provider table has lost a holder of key. Unlike an absence, that is
-// final, so the repair need not wait for a scan. It does not block.
+// loss is a chunk that has lost a replica.
+type loss struct {
+	key chunk.Key
+	// isWithdrawal means that the provider table has shown it, and not a co-holder.
+	isWithdrawal bool
+	attemptCount uint8
+}
+
+// shortageReporter starts the repair of lost replicas. Unlike an absence, a loss is final, so it need not wait
+// for a scan. All who notice one ask the same holder, which therefore copies the chunk once.
+type shortageReporter struct {
+	service *Service
+	losses  *batchQueue[loss]
+}
+
+func newShortageReporter(service *Service) *shortageReporter {
+	return &shortageReporter{service: service, losses: newBatchQueue[loss](maxPendingLosses)}
+}
+
+// ReportWithdrawal says that the provider table has lost a holder of key. It does not block.
 func (s *Service) ReportWithdrawal(key chunk.Key) {
-	select {
-	case s.withdrawnKeys <- key:
-	default: // The next scan finds the shortage.
-	}
+	s.shortages.losses.addItems(loss{key: key, isWithdrawal: true})
 }
 
-// runWithdrawalReports does the part of scanRecords that concerns the withdrawn keys.
-func (s *Service) runWithdrawalReports(ctx context.Context) {
-	for {
-		keys := make(map[chunk.Key]bool)
-		select {
-		case <-ctx.Done():
-			return
-		case key := <-s.withdrawnKeys:
-			keys[key] = true
-		}
-		if !s.Endpoint.Throttle.Wait(ctx, withdrawalDelay) {
-			return
-		}
-		for range len(s.withdrawnKeys) {
-			keys[<-s.withdrawnKeys] = true
-		}
-		self := s.Endpoint.Self.ID
-		neighbors := s.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
-		var reports []report
-		for key := range keys {
-			if computeKeeperDelay(key, self, neighbors) > 0 {
-				continue
-			}
-			if candidates, missingCount := s.assessRecordedHolders(key); missingCount > 0 && len(candidates) > 0 {
-				reports = append(reports, newReport(key, candidates, missingCount, 0))
-			}
-		}
-		slices.SortFunc(reports, compareUrgency)
-		s.sendReports(ctx, reports)
-	}
+func (r *shortageReporter) reportLoss(key chunk.Key) { r.losses.addItems(loss{key: key}) }
+
+// runReports waits batchDelay, so that one report covers the withdrawals of one audit, and the receipts that replace them.
+func (r *shortageReporter) runReports(ctx context.Context) {
+	r.losses.consumeBatches(ctx, r.service.Endpoint.Throttle, batchDelay, r.sendBatch)
 }
 
-// assessRecordedHolders is assessHolders that presumes a holder to be present until its first probe.
-func (s *Service) assessRecordedHolders(key chunk.Key) (candidates []wire.Contact, missingCount int) {
+func (r *shortageReporter) sendBatch(ctx context.Context, losses []loss) {
+	s := r.service
+	self := s.Endpoint.Self
+	neighbors := s.Endpoint.Table.FindClosest(routing.Query{Target: self.ID, Count: 4 * routing.NeighborhoodSize})
+	var reports []report
+	var retries []loss
+	for _, lost := range losses {
+		var holders []identity.PublicKey
+		switch {
+		case lost.isWithdrawal && computeKeeperDelay(lost.key, self.ID, neighbors) == 0:
+			holders = s.Table.Find(lost.key).Holders
+		case !lost.isWithdrawal && s.isStored(lost.key):
+			holders, _ = s.coholders.appendCoholders([]identity.PublicKey{self.KeyPair.Public()}, lost.key)
+		}
+		candidates, missingCount := r.assessHolders(holders)
+		if missingCount == 0 || len(candidates) == 0 {
+			continue
+		}
+		reports = append(reports, newReport(lost.key, candidates, missingCount, int(lost.attemptCount)))
+		lost.attemptCount++
+		if !lost.isWithdrawal && lost.attemptCount < maxLossReports {
+			retries = append(retries, lost)
+		}
+	}
+	slices.SortFunc(reports, compareUrgency)
+	s.sendReports(ctx, reports)
+	time.AfterFunc(s.config.GetScanInterval()/3, func() { r.losses.addItems(retries...) })
+}
+
+// assessHolders is monitor.assessHolders that presumes a holder to be present until its first probe.
+func (r *shortageReporter) assessHolders(keys []identity.PublicKey) (candidates []wire.Contact, missingCount int) {
+	s := r.service
 	var absences []time.Duration
-	for _, signer := range s.Table.Find(key).Holders {
-		holder, absence := s.presence.findHolder(provider.GetHolderTag(signer))
+	for _, key := range keys {
+		holder, absence := s.presence.findHolder(provider.GetHolderTag(key))
 		if holder.State == placement.Unknown {
-			holder.Contact, absence = newContact(signer), 0
-			if known, isKnown := s.Endpoint.Table.Find(signer.ID()); isKnown {
+			holder.Contact = newContact(key)
+			absence = 0
+			if known, isKnown := s.Endpoint.Table.Find(key.ID()); isKnown {
 				holder.Contact = known.Contact
 			}
 		}

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -57,14 +55,13 @@ func (s *Service) runTask(ctx context.Context, key chunk.Key, next repairTask) e
 		return s.restoreReplicas(ctx, key, userGoal, next.estimateBytes())
 	}
 	last, _ := s.refusals.Peek(key)
-	if next.hints == nil && next.level >= last.level && time.Since(last.at) < s.config.getRefusalDelay(int(next.level)) {
+	if next.level >= last.level && time.Since(last.at) < s.config.getRefusalDelay(int(next.level)) {
 		return nil
 	}
 	if err := s.budget.acquireBytes(ctx, claimSurveyBytes); err != nil {
 		return err
 	}
 	claims := &survey{key: key, closest: s.listKnownClosest(key)}
-	claims.addNamed(next.hints...)
 	s.runSurvey(ctx, claims, claimDepth)
 	s.coholders.setCoholders(key, s.listCoholders(claims, nil))
 
@@ -134,7 +131,7 @@ func (s *Service) sendCopies(ctx context.Context, v *survey, goal placement.Goal
 	}
 	coholders := s.listCoholders(v, receipts)
 	s.coholders.setCoholders(key, coholders)
-	s.notifyHolders(ctx, key, slices.Insert(coholders, 0, s.Endpoint.Self.KeyPair.Public()))
+	s.notifyHolders(ctx, key, slices.Insert(coholders, 0, s.Endpoint.Self.KeyPair.Public()), nil)
 	createdCount := int64(v.countNewSigners(receipts))
 	s.createdReplicas.Add(createdCount)
 	s.createdBytes.Add(createdCount * int64(len(data)))
@@ -167,31 +164,4 @@ func (v *survey) countNewSigners(receipts []identity.Receipt) (count int) {
 		}
 	}
 	return count
-}
-
-// notifyHolders tells each of a chunk's holders about the others. One that misses it sees a shortage
-// later, and learns the same from its survey.
-func (s *Service) notifyHolders(ctx context.Context, key chunk.Key, holders []identity.PublicKey) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	request := &wire.Repair{Query: &key}
-	for _, holder := range holders[:min(len(holders), maxCoholders+1)] {
-		// The receiver's timer of a holder starts at 0, so one that has ceased to count is left out.
-		if tracked, absence := s.presence.findHolder(provider.GetHolderTag(holder)); tracked.State != placement.Absent || absence < s.config.AbsenceTimeout {
-			request.Holders = append(request.Holders, newContact(holder))
-		}
-	}
-	var group sync.WaitGroup
-	for _, holder := range request.Holders {
-		if holder.ID == s.Endpoint.Self.ID || s.presence.isAbsent(holder.Key) {
-			continue
-		}
-		group.Go(func() {
-			s.router.TryRoutes(ctx, holder, false, func(route wire.Contact) bool {
-				response, err := s.Endpoint.Exchange(ctx, route, wire.Encode(request), 0)
-				return err == nil && response.Type != wire.TypeReject
-			})
-		})
-	}
-	group.Wait()
 }

@@ -10,17 +10,24 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkfile"
 )
 
-// inventoryInterval is how often the index is compared with the directory. The scrub alone would
-// take up to 30 days to find a deleted file.
-const inventoryInterval = 5 * time.Minute
+const (
+	// The index is compared with the directory at these intervals. The scrub alone would take up to 30
+	// days to find a deleted file.
+	minInventoryInterval, maxInventoryInterval = 2 * time.Minute, 5 * time.Minute
+	// inventoryIntervalFactor is the interval, within those limits, as a multiple of the last listing's duration.
+	inventoryIntervalFactor = 20
+)
 
 // runInventory is separate from runMonitor, whose probes must not wait for a long listing.
 func (s *Store) runInventory(ctx context.Context) {
-	for sleep(ctx, inventoryInterval) {
+	for interval := minInventoryInterval; sleep(ctx, interval); {
 		if s.index.count() == 0 || s.Err() != nil {
 			continue
 		}
-		for _, key := range s.findUnlistedKeys() {
+		startTime := time.Now()
+		unlistedKeys := s.findUnlistedKeys()
+		interval = min(max(inventoryIntervalFactor*time.Since(startTime), minInventoryInterval), maxInventoryInterval)
+		for _, key := range unlistedKeys {
 			if ctx.Err() != nil || s.Err() != nil {
 				break
 			}

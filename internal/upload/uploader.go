@@ -106,6 +106,7 @@ func (u *Uploader) Save(ctx context.Context, job Job) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	write.notifySigners()
 	if job.OnReceipts != nil {
 		job.OnReceipts()
 	}

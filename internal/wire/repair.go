@@ -2,14 +2,19 @@ package wire
 
 import (
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/transport"
 )
 
-// MaxRepairKeys bounds Repair.Keys.
-const MaxRepairKeys = 128
+const (
+	// MaxRepairKeys bounds Repair.Keys.
+	MaxRepairKeys = 128
+	// MaxSharedPositions bounds Repair.Shared, which has to fit in the header of a RELAY.
+	MaxSharedPositions = 768
+)
 
 // Repair tells a holder that chunks seem to lack replicas. With no fields, it checks that the
-// holder is alive and can read its disk. Accept answers it, or Holding if Query is set.
+// holder is alive and can read its disk. Accept answers it, or Holding if Query or Sender is set.
 type Repair struct {
 	Keys []chunk.Key `cbor:"1,keyasint,omitempty"`
 	// ReachableCount is how many holders of each chunk the sender can reach. It sets the priority.
@@ -25,9 +30,19 @@ type Repair struct {
 	Holders Contacts `cbor:"5,keyasint,omitempty"`
 	// Verify asks the receiver to read its whole replica of Query before it answers.
 	Verify bool `cbor:"13,keyasint,omitempty"`
+
+	// Sender makes the request a probe, and names its origin, which a relay would hide. A receiver that
+	// answers with a BootID ignores Query.
+	Sender *identity.PublicKey `cbor:"18,keyasint,omitempty"`
+	// SenderBootID is the Holding.BootID of Sender.
+	SenderBootID uint64 `cbor:"19,keyasint,omitempty"`
+	// Shared has the positions of chunks that Sender stores, and expects the receiver to store.
+	Shared []uint64 `cbor:"20,keyasint,omitempty"`
+	// Suspect is a node that seems to have lost replicas. The receiver probes it if they share chunks.
+	Suspect *identity.PublicKey `cbor:"21,keyasint,omitempty"`
 }
 
-// Holding answers Repair.Query. It has the type of Repair, and fields of its own.
+// Holding answers Repair.Query and Repair.Sender. It has the type of Repair, and fields of its own.
 type Holding struct {
 	// HasReplica is false for a cached copy. IsDamaged means that some of its blocks are unreadable.
 	HasReplica bool   `cbor:"6,keyasint,omitempty"`
@@ -50,6 +65,17 @@ type Holding struct {
 	DenylistedBlocks []byte `cbor:"16,keyasint,omitempty"`
 	// UnpromisedBlocks is like DenylistedBlocks, for the blocks that fail a ServingCondition. Those include taken-down ones.
 	UnpromisedBlocks []byte `cbor:"17,keyasint,omitempty"`
+
+	// BootID is drawn at each start, and is never 0. It and the following fields answer Repair.Sender.
+	BootID uint64 `cbor:"22,keyasint,omitempty"`
+	// RemovalCount is the number of replicas that have left the store since that start.
+	RemovalCount uint64 `cbor:"23,keyasint,omitempty"`
+	// SharedDigest is the sum, modulo 2^64, of the positions of the stored chunks that have Repair.Sender as a co-holder.
+	SharedDigest uint64 `cbor:"24,keyasint,omitempty"`
+	// CoholderCount is the number of nodes with which the sender shares chunks. They divide its probe rate.
+	CoholderCount uint32 `cbor:"25,keyasint,omitempty"`
+	// Missing is a big-endian integer whose bit i is set if the sender stores no chunk at Repair.Shared[i].
+	Missing []byte `cbor:"26,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -1,0 +1,326 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// alertFanOut is how many co-holders hear of a loss from each node that finds it. They find their own
+	// share of it, and pass it on, which reaches the pairs that seldom probe.
+	alertFanOut = 12
+	// maxPendingMessages bounds both the alerts and the doubts that wait for batchDelay.
+	maxPendingMessages = 4096
+	batchDelay         = 2 * time.Second
+	// These bound the lists of positions that a node compares with its store at once.
+	maxAnsweredLists, maxCallerLists = 32, 16
+)
+
+var errNoAnswer = errors.New("the holder has not answered on any route")
+
+// watcher exchanges, with the co-holders of this node's chunks, who has which chunk. It is safe for concurrent use.
+type watcher struct {
+	config   Config
+	endpoint *rpc.Endpoint
+	router   *lookup.Router
+	store    *store.Store
+	index    *coholderIndex
+	presence *presenceTracker
+	comparer *comparer
+	// onShortage is called with each stored chunk that has lost a holder, and onStaleReceipts with the
+	// positions of chunks that a peer expects this node to store.
+	onShortage      func(chunk.Key)
+	onStaleReceipts func(positions ...uint64)
+
+	bootID       uint64
+	removalCount atomic.Uint64
+	listGate     *rpc.Gate
+	alerts       *batchQueue[alert]
+	doubts       *batchQueue[doubt]
+}
+
+// alert asks receiver to probe suspect.
+type alert struct{ receiver, suspect identity.PublicKey }
+
+// doubt is a co-holder that a notice about the chunk at position has left out.
+type doubt struct {
+	holder   identity.PublicKey
+	position uint64
+}
+
+// createWatcher follows loadState, which replaces the index.
+func (s *Service) createWatcher() {
+	s.shortages = newShortageReporter(s)
+	s.watcher = &watcher{
+		config: s.config, endpoint: s.Endpoint, router: s.router, store: s.Store, index: s.coholders, presence: s.presence,
+		onShortage: s.shortages.reportLoss, onStaleReceipts: s.Records.ReportStaleReceipts,
+		// An injected generator repeats its numbers after a restart.
+		bootID:   rand.Uint64() | 1,
+		listGate: rpc.NewGate(maxAnsweredLists, maxCallerLists),
+		alerts:   newBatchQueue[alert](maxPendingMessages), doubts: newBatchQueue[doubt](maxPendingMessages),
+	}
+	s.watcher.comparer = newComparer(s.watcher, s.coholders, s.config)
+	s.prober = &prober{
+		watcher: s.watcher, table: s.Table,
+		getOwnContact: s.getOwnContact, sleepWithJitter: s.sleepWithJitter, drawIndex: s.random.drawIndex,
+	}
+}
+
+// runWatcher does all the work of noticing lost replicas, until ctx ends.
+func (s *Service) runWatcher(ctx context.Context) {
+	w, throttle := s.watcher, s.Endpoint.Throttle
+	learner := &learner{watcher: w, table: s.Table, findHolders: s.findRecordedHolders}
+	var group sync.WaitGroup
+	group.Go(func() { s.prober.runProbes(ctx) })
+	group.Go(func() { w.comparer.runComparisons(ctx, throttle) })
+	group.Go(func() { w.alerts.consumeBatches(ctx, throttle, batchDelay, w.sendAlerts) })
+	group.Go(func() { w.doubts.consumeBatches(ctx, throttle, batchDelay, w.resolveDoubts) })
+	group.Go(func() { s.shortages.runReports(ctx) })
+	for s.sleepWithJitter(ctx, s.config.GetScanInterval()) {
+		learner.learnChunks(ctx)
+	}
+	group.Wait()
+}
+
+// ReportLost says that the store no longer has key, and has not handed it off. It does not block.
+func (s *Service) ReportLost(key chunk.Key) {
+	s.Records.ReportRemoved(key)
+	for _, coholder := range s.watcher.removeChunk(key) {
+		s.watcher.alerts.addItems(alert{receiver: coholder, suspect: s.Endpoint.Self.KeyPair.Public()})
+	}
+}
+
+// removeChunk must follow each removal from the store. It returns the chunk's co-holders.
+func (w *watcher) removeChunk(key chunk.Key) []identity.PublicKey {
+	defer w.removalCount.Add(1)
+	return w.index.removeChunk(key)
+}
+
+// findStoredKey returns the stored key that has the given position.
+func findStoredKey(chunks *store.Store, position uint64) (chunk.Key, bool) {
+	// The first key of a range ends in 192 zero bits, so no chunk has it.
+	keys := chunks.ListKeys(keyspace.Range{First: position}.GetFirstKey(), 1)
+	if len(keys) == 0 || keyspace.GetPosition(keys[0]) != position {
+		return chunk.Key{}, false
+	}
+	return keys[0], true
+}
+
+func (w *watcher) findStoredKey(position uint64) (chunk.Key, bool) {
+	return findStoredKey(w.store, position)
+}
+
+func (w *watcher) newProbe() *wire.Repair {
+	return &wire.Repair{Sender: new(w.endpoint.Self.KeyPair.Public()), SenderBootID: w.bootID}
+}
+
+// tryRoutes returns the route on which holder has accepted request, or the zero Contact. answer is nil for an ACCEPT.
+func (w *watcher) tryRoutes(ctx context.Context, holder wire.Contact, isThorough bool, request *wire.Repair) (route wire.Contact, answer *wire.Holding) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	route, _ = w.router.TryRoutes(ctx, holder, isThorough, func(route wire.Contact) bool {
+		holding := new(wire.Holding)
+		response, err := w.endpoint.CallWithBody(ctx, route, wire.Encode(request), holding, 0)
+		if err == nil {
+			answer = holding
+		}
+		return err == nil || response.Type == wire.TypeAccept
+	})
+	return route, answer
+}
+
+// findRoute returns the route of the last probe of holder, or a contact without one.
+func (w *watcher) findRoute(holder identity.PublicKey) wire.Contact {
+	if tracked, _ := w.presence.findHolder(provider.GetHolderTag(holder)); tracked.State == placement.Verified {
+		return tracked.Contact
+	}
+	return newContact(holder)
+}
+
+func (w *watcher) callHolder(ctx context.Context, holder identity.PublicKey, request *wire.Repair) (*wire.Holding, error) {
+	if _, answer := w.tryRoutes(ctx, w.findRoute(holder), false, request); answer != nil {
+		return answer, nil
+	}
+	return nil, errNoAnswer
+}
+
+// answerProbe answers a request that has a Sender. The chunks in its list that this node stores gain the
+// sender as a co-holder, which restores an index that a crash or a missed notice has left incomplete.
+func (w *watcher) answerProbe(request *rpc.Request, message *wire.Repair) {
+	sender := *message.Sender
+	w.presence.observeProbe(sender, message.SenderBootID)
+	if len(message.Shared) == 0 {
+		request.Reply(w.describeStore(sender))
+		return
+	}
+	if len(message.Shared) > wire.MaxSharedPositions {
+		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("%d positions exceed the limit of %d", len(message.Shared), wire.MaxSharedPositions)))
+		return
+	}
+	release := w.listGate.Acquire(request.Caller.ID, 1)
+	if release == nil {
+		request.Reply(wire.NewBusy(time.Second))
+		return
+	}
+	request.Go(func() {
+		defer release()
+		var missingBits big.Int
+		var missing []uint64
+		for index, position := range message.Shared {
+			if _, isStored := w.findStoredKey(position); isStored {
+				w.addCoholders(position, false, sender)
+			} else {
+				missingBits.SetBit(&missingBits, index, 1)
+				missing = append(missing, position)
+			}
+		}
+		answer := w.describeStore(sender)
+		answer.Missing = missingBits.Bytes()
+		request.Reply(answer)
+		w.onStaleReceipts(missing...)
+	})
+}
+
+func (w *watcher) describeStore(coholder identity.PublicKey) *wire.Holding {
+	return &wire.Holding{
+		BootID: w.bootID, RemovalCount: w.removalCount.Load(), SharedDigest: w.index.findNode(coholder).digest,
+		CoholderCount: uint32(w.presence.getCoholderCount()),
+	}
+}
+
+// addCoholders merges holders into the entry of a stored chunk. If that is full, the longest absent give way.
+func (w *watcher) addCoholders(position uint64, isLearned bool, holders ...identity.PublicKey) {
+	w.index.updateEntry(position, isLearned, func(merged []identity.PublicKey) []identity.PublicKey {
+		for _, holder := range holders {
+			if holder != w.endpoint.Self.KeyPair.Public() && !slices.Contains(merged, holder) {
+				w.presence.trackCoholder(holder)
+				merged = append(merged, holder)
+			}
+		}
+		if len(merged) > maxCoholders {
+			slices.SortStableFunc(merged, w.presence.compareAbsences)
+		}
+		return merged
+	})
+}
+
+// applyNotice takes a list of the holders of key from a writer, a repair or a handoff. Anyone can forge
+// one, so a co-holder that it leaves out is asked, and not removed.
+func (w *watcher) applyNotice(key chunk.Key, contacts wire.Contacts) {
+	var holders []identity.PublicKey
+	for _, contact := range contacts[:min(len(contacts), maxCoholders+1)] {
+		holders = append(holders, contact.Key)
+	}
+	position := keyspace.GetPosition(key)
+	previous, _ := w.index.appendCoholders(nil, key)
+	w.addCoholders(position, true, holders...)
+	for _, coholder := range previous {
+		if !slices.Contains(holders, coholder) && !w.presence.isAbsent(coholder) {
+			w.doubts.addItems(doubt{coholder, position})
+		}
+	}
+}
+
+func (w *watcher) resolveDoubts(ctx context.Context, doubts []doubt) {
+	runLimited(ctx, w.endpoint.Throttle, doubts, func(doubted doubt) {
+		if !w.presence.isAbsent(doubted.holder) {
+			_, _ = w.comparer.queryChunk(ctx, doubted.holder, doubted.position) // The next probe is the retry.
+		}
+	})
+}
+
+// recordLosses implements comparerHost.
+func (w *watcher) recordLosses(holder identity.PublicKey, positions []uint64) {
+	receivers := make(map[identity.PublicKey]bool)
+	for _, position := range positions {
+		remaining := w.index.removeCoholder(position, holder)
+		if key, isStored := w.findStoredKey(position); isStored {
+			w.onShortage(key)
+		}
+		for _, coholder := range remaining {
+			// After a handoff, enough holders remain.
+			if len(remaining) < placement.ReplicaCount-1 && len(receivers) < alertFanOut && !w.presence.isAbsent(coholder) {
+				receivers[coholder] = true
+			}
+		}
+	}
+	for receiver := range receivers {
+		w.alerts.addItems(alert{receiver: receiver, suspect: holder})
+	}
+}
+
+// expireHolder treats the replicas of an absent holder as lost.
+func (w *watcher) expireHolder(holder identity.PublicKey) {
+	w.presence.expireHolder(holder)
+	for position := range w.index.iterateShared(holder) {
+		if key, isStored := w.findStoredKey(position); isStored {
+			w.onShortage(key)
+		}
+	}
+}
+
+func (w *watcher) sendAlerts(ctx context.Context, alerts []alert) {
+	runLimited(ctx, w.endpoint.Throttle, alerts, func(pending alert) {
+		if !w.presence.isAbsent(pending.receiver) {
+			w.tryRoutes(ctx, w.findRoute(pending.receiver), false, &wire.Repair{Suspect: &pending.suspect})
+		}
+	})
+}
+
+// notifyHolders tells each of a chunk's holders about the others, and tells others about them too. One that
+// misses it is told by the new holders' comparisons, or learns it from its own survey.
+func (s *Service) notifyHolders(ctx context.Context, key chunk.Key, holders, others []identity.PublicKey) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	request := &wire.Repair{Query: &key}
+	for _, holder := range holders[:min(len(holders), maxCoholders+1)] {
+		// The receiver's timer of a holder starts at 0, so one that has ceased to count is left out.
+		if tracked, absence := s.presence.findHolder(provider.GetHolderTag(holder)); tracked.State != placement.Absent || absence < s.config.AbsenceTimeout {
+			request.Holders = append(request.Holders, newContact(holder))
+		}
+	}
+	var group sync.WaitGroup
+	receivers := slices.Concat(holders, others)
+	for index, receiver := range receivers {
+		isOther := receiver != s.Endpoint.Self.KeyPair.Public() && slices.Index(receivers, receiver) == index
+		if isOther && !s.presence.isAbsent(receiver) {
+			group.Go(func() { s.watcher.tryRoutes(ctx, s.watcher.findRoute(receiver), false, request) })
+		}
+	}
+	group.Wait()
+}
+
+// runLimited calls send for each item, maxConcurrentProbes at a time, as throttle allows.
+func runLimited[Item any](ctx context.Context, throttle *rpc.Throttle, items []Item, send func(Item)) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentProbes)
+	for _, item := range items {
+		if !throttle.Wait(ctx, 0) {
+			break
+		}
+		group.Go(func() error {
+			send(item)
+			return nil
+		})
+	}
+	_ = group.Wait() // No call returns an error.
+}
