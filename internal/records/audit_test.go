@@ -127,7 +127,11 @@ func TestNewReceiptIsFindableAfterADrainAWipeAndAClockRegression(t *testing.T) {
 }
 
 func TestAuditSignsOnlyForVerifiedChunks(t *testing.T) {
-	runNetwork(t, 10, separateTablesFromHolders, func(n *network) {
+	configure := func(index int, options *nodetest.Options) {
+		separateTablesFromHolders(index, options)
+		options.Config.Repair.Rate = 1 // A repair would replace the file before its receipt is withdrawn.
+	}
+	runNetwork(t, 10, configure, func(n *network) {
 		data := n.MakeData(100_000)
 		key, holder := chunk.Sum(data), n.saveChunk(data)[0]
 		path := n.findChunkPath(holder, key)

@@ -30,8 +30,6 @@ func (t *presenceTracker) recordOutcome(key identity.PublicKey, isPresent bool) 
 	t.recordProbe(probe{contact: newContact(key)}, probeResult{route: route}, time.Now())
 }
 
-func getUnknownMembership(identity.NodeID) membership { return membership{} }
-
 func TestHoldersBeyondTheTrackersBoundCountOnlyOnceTheyAnswer(t *testing.T) {
 	config, keys := Config{}.WithDefaults(), makeHolderKeys(maxTrackedHolders+5)
 	m := &monitor{Service: &Service{config: config, presence: newPresenceTracker(config)}}
