@@ -40,9 +40,6 @@ func countCutoffs(elements []PublicKey) int {
 	return len(elements) - len(slices.DeleteFunc(slices.Clone(elements), IsCutoff))
 }
 
-// HasCutoffs reports whether any element of s is a cutoff.
-func (s *RevocationSet) HasCutoffs() bool { return slices.ContainsFunc(s.keys, IsCutoff) }
-
 // HaveEqualSubjects reports whether two cutoffs are for the same publisher and name.
 func HaveEqualSubjects(a, b PublicKey) bool {
 	return bytes.Equal(a[:cutoffEditionOffset], b[:cutoffEditionOffset])

@@ -31,16 +31,6 @@ func (s *RevocationSet) IsInScope(cutoff PublicKey, nameHash uint64) bool {
 	return len(nameHashes) == 0 || slices.Contains(nameHashes, wildcardNameHash) || slices.Contains(nameHashes, nameHash)
 }
 
-// ListAbsentWildcards returns the wildcard scope of each cutoff that a scope restricts.
-func (s *RevocationSet) ListAbsentWildcards() (wildcards []PublicKey) {
-	for _, element := range s.keys {
-		if IsCutoff(element) && !s.IsInScope(element, wildcardNameHash) {
-			wildcards = append(wildcards, NewScope(element, wildcardNameHash))
-		}
-	}
-	return wildcards
-}
-
 func containsSubject(elements []PublicKey, scope PublicKey) bool {
 	return slices.ContainsFunc(elements, func(element PublicKey) bool { return HaveEqualSubjects(element, scope) })
 }

@@ -273,6 +273,9 @@ func newRelayRejection(err error) *wire.Reject {
 	if busy, isBusy := errors.AsType[*transport.BusyError](err); isBusy {
 		return wire.NewBusy(busy.RetryAfter)
 	}
+	if errors.Is(err, rpc.ErrOutdated) {
+		return &wire.Reject{Reason: wire.ReasonUnsupported, IsTargetOutdated: true}
+	}
 	if errors.Is(err, transport.ErrUnadvertised) {
 		return wire.NewReject(wire.ReasonUnsupported, err)
 	}

@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -25,7 +22,7 @@ import (
 
 const (
 	revocationSetFileName = "revocation-set.bin"
-	// latestRevocationsFileName has the list with the highest serial, which is all that the first release reads.
+	// latestRevocationsFileName has the one list that e0607f3 stored. It is only read.
 	latestRevocationsFileName = "revocations.bin"
 
 	// revocationFanout is how many peers a node tells of a new list. Pings repair any gaps.
@@ -100,17 +97,14 @@ func (n *Node) writeRevocations(set *identity.RevocationSet) error {
 	if err := n.store.Err(); err != nil {
 		return err // Without its disk, the files would be written under the mount point.
 	}
-	_, latest := set.GetLatest()
-	return errors.Join(
-		disk.WriteFileAtomic(n.config.FS, n.getPath(revocationSetFileName), set.Encode()),
-		disk.WriteFileAtomic(n.config.FS, n.getPath(latestRevocationsFileName), latest))
+	return disk.WriteFileAtomic(n.config.FS, n.getPath(revocationSetFileName), set.Encode())
 }
 
 // findRecipients counts voters and bootstrap peers as known nodes, because a partition does not remove them from their lists.
 func (n *Node) findRecipients(ctx context.Context) (lookup.Recipients, error) {
 	listCtx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	memberIDs, _ := n.voters.ListVoterIDs(listCtx, chunk.Key(n.endpoint.Self.ID)) // A network of the first release has no list.
+	memberIDs, _ := n.voters.ListVoterIDs(listCtx, chunk.Key(n.endpoint.Self.ID)) // A network that is not founded has no list.
 	if len(memberIDs) > 0 {
 		for _, peer := range n.config.Network.Bootstrap {
 			memberIDs = append(memberIDs, peer.Key.ID())
@@ -124,138 +118,60 @@ func (n *Node) findRecipients(ctx context.Context) (lookup.Recipients, error) {
 func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	published, _, err := n.adoptRevocations(signed, n.decodeRevocationList)
-	if err != nil {
+	if _, _, err := n.adoptRevocations(signed, n.decodeRevocationList); err != nil {
 		return err
 	}
 	recipients, err := n.findRecipients(ctx)
 	if err != nil {
 		return fmt.Errorf("publish revocations: %w", err)
 	}
-	if published.HasCutoffs() {
-		hasUpgradedNode := n.fetchRevocations(ctx, recipients.Responsive) || n.store != nil
-		// Only an upgraded node keeps a list with the same cutoff and no scope, whether that comes earlier or later.
-		if wildcards := published.ListAbsentWildcards(); len(wildcards) > 0 && !hasUpgradedNode {
-			return fmt.Errorf("nothing was announced, because no node of this release answered, and on others a cutoff for a name with i or ı "+
-				"can cancel one for the other spelling. Upgrade the nodes, or void both spellings with `lumen publisher revoke %s`, and announce again",
-				strings.Trim(fmt.Sprint(wildcards), "[]"))
-		}
-	}
 	// The first round collects what any node knows, and the second confirms the union.
 	n.exchangeRevocations(ctx, recipients.Responsive)
-	peerSets := n.exchangeRevocations(ctx, recipients.Responsive)
-	answerCount := len(peerSets)
-	if 2*answerCount <= recipients.ExpectedCount {
+	if answerCount := len(n.exchangeRevocations(ctx, recipients.Responsive)); 2*answerCount <= recipients.ExpectedCount {
 		return fmt.Errorf("only %d of %d nodes confirmed the revocations; try again", answerCount, recipients.ExpectedCount)
 	}
-	merged := n.authorizer.GetRevocationSet()
-	incomplete := slices.DeleteFunc(peerSets, func(set *identity.RevocationSet) bool { return set.Digest() == merged.Digest() })
-	if len(incomplete) == 0 {
-		return nil
-	}
-	absentKeys := merged.ListKeysAbsentFrom(published)
-	if len(absentKeys) == 0 { // The file is complete, and only needs a higher serial.
-		absentKeys = merged.ListKeysAbsentFrom(incomplete[0])
-	}
-	return fmt.Errorf("%d of %d nodes still accept a revoked publisher, because their release cannot merge lists from different copies "+
-		"of the network file. With this file, run `lumen publisher revoke %s`, and announce again",
-		len(incomplete), answerCount, strings.Trim(fmt.Sprint(absentKeys), "[]"))
+	return nil
 }
 
-// exchangeRevocations returns what each target that answered enforces afterwards.
-func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) []*identity.RevocationSet {
+// exchangeRevocations returns the targets that have saved this node's revocations, and sent theirs.
+func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) (confirmed []wire.Contact) {
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	peerSets := make([]*identity.RevocationSet, len(targets))
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for index, target := range targets {
-		calls.Go(func() {
-			set, _, err := n.exchangeRevocationSet(ctx, target, n.authorizer.GetRevocationSet())
-			if errors.Is(err, transport.ErrUnadvertised) {
-				set, err = n.exchangeLatestRevocations(ctx, target)
-			}
-			if err == nil {
-				peerSets[index] = set
-			}
-		})
-	}
-	calls.Wait()
-	return slices.DeleteFunc(peerSets, func(set *identity.RevocationSet) bool { return set == nil })
-}
-
-// fetchRevocations merges the lists of targets and sends none. The second release discards a list once another has
-// all of its keys, although that list may be the only evidence that a cutoff has no scope.
-func (n *Node) fetchRevocations(ctx context.Context, targets []wire.Contact) (hasUpgradedTarget bool) {
-	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	var isUpgraded atomic.Bool
 	for _, target := range targets {
 		calls.Go(func() {
-			// The later rounds report failures. Scopes and DEPARTURES are of the same release.
-			if _, capabilities, err := n.exchangeRevocationSet(ctx, target, new(identity.RevocationSet)); err == nil && capabilities.Has(wire.TypeDepartures) {
-				isUpgraded.Store(true)
+			if n.exchangeRevocationSet(ctx, target) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				confirmed = append(confirmed, target)
 			}
 		})
 	}
 	calls.Wait()
-	return isUpgraded.Load()
+	return confirmed
 }
 
-// exchangeRevocationSet returns the set and the capabilities of target.
-func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact, offered *identity.RevocationSet) (*identity.RevocationSet, transport.TypeSet, error) {
-	message := wire.EncodeWithBody(&wire.MergeRevocations{}, offered.Encode(), transport.ClassMaintenance)
+func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact) error {
+	message := wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassMaintenance)
 	response, err := n.endpoint.CallWithBody(ctx, target, message, &wire.MergeRevocations{}, identity.MaxRevocationSetSize)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
-	set, _, err := n.adoptRevocations(response.Body, n.config.Network.DecodeRevocationSet)
-	return set, rpc.GetCapabilities(response.Session), err
-}
-
-// exchangeLatestRevocations offers one list to a node of the first release, and reads back its own.
-func (n *Node) exchangeLatestRevocations(ctx context.Context, target wire.Contact) (*identity.RevocationSet, error) {
-	serial, signed := n.authorizer.GetRevocationSet().GetLatest()
-	offer := wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassMaintenance)
-	if _, err := n.endpoint.CallWithBody(ctx, target, offer, &wire.Revocations{}, transport.SegmentSize); err != nil {
-		return nil, err
-	}
-	response, err := n.endpoint.CallWithBody(ctx, target, wire.Encode(&wire.Revocations{}), &wire.Revocations{}, transport.SegmentSize)
-	if err != nil {
-		return nil, err
-	}
-	set, _, err := n.adoptRevocations(response.Body, n.decodeRevocationList)
-	return set, err
+	_, _, err = n.adoptRevocations(response.Body, n.config.Network.DecodeRevocationSet)
+	return err
 }
 
 func (n *Node) compareRevocations(ctx context.Context, peer wire.Contact, pong *wire.Pong) {
 	set := n.authorizer.GetRevocationSet()
 	serial, _ := set.GetLatest()
-	// The first release sends no digest.
-	hasOtherKeys := pong.RevocationDigest != 0 && pong.RevocationDigest != set.Digest()
-	if n.store != nil && (serial != pong.RevocationSerial || hasOtherKeys) {
+	if n.store != nil && (serial != pong.RevocationSerial || pong.RevocationDigest != set.Digest()) {
 		n.exchangeRevocations(ctx, []wire.Contact{peer})
 	}
 }
 
+// handleMergeRevocations adopts the body of request, answers, and passes any change on.
 func (n *Node) handleMergeRevocations(request *rpc.Request, _ *wire.MergeRevocations) {
-	n.receiveRevocations(request, n.config.Network.DecodeRevocationSet, func() transport.Message {
-		return wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassMaintenance)
-	})
-}
-
-func (n *Node) handleRevocations(request *rpc.Request, message *wire.Revocations) {
-	n.receiveRevocations(request, n.decodeRevocationList, func() transport.Message {
-		serial, signed := n.authorizer.GetRevocationSet().GetLatest()
-		if serial <= message.Serial {
-			signed = nil
-		}
-		return wire.EncodeWithBody(&wire.Revocations{Serial: serial}, signed, transport.ClassMaintenance)
-	})
-}
-
-// receiveRevocations adopts the body of request, answers, and passes any change on.
-func (n *Node) receiveRevocations(request *rpc.Request, decode revocationDecoder, buildAnswer func() transport.Message) {
 	if request.BodySize > identity.MaxRevocationSetSize {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("revocations of %d bytes exceed the limit of %d", request.BodySize, identity.MaxRevocationSetSize)))
 		return
@@ -272,7 +188,7 @@ func (n *Node) receiveRevocations(request *rpc.Request, decode revocationDecoder
 		var received *identity.RevocationSet
 		isChanged := false
 		if err == nil {
-			received, isChanged, err = n.adoptRevocations(body, decode)
+			received, isChanged, err = n.adoptRevocations(body, n.config.Network.DecodeRevocationSet)
 		}
 		isSaved := err == nil && len(received.ListKeysAbsentFrom(n.revocationWriter.Flush(ctx))) == 0
 		release()
@@ -281,7 +197,7 @@ func (n *Node) receiveRevocations(request *rpc.Request, decode revocationDecoder
 			return
 		}
 		if isSaved {
-			request.Send(buildAnswer())
+			request.Send(wire.EncodeWithBody(&wire.MergeRevocations{}, n.authorizer.GetRevocationSet().Encode(), transport.ClassMaintenance))
 		} else {
 			request.Reply(wire.NewBusy(time.Second))
 		}

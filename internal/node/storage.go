@@ -32,7 +32,6 @@ type storageServices struct {
 func (n *Node) createStorageServices() {
 	n.revocationGate = rpc.NewGate(maxRevocationBytes, identity.MaxRevocationSetSize)
 	if n.store != nil {
-		rpc.Handle(n.endpoint, n.handleRevocations)
 		rpc.Handle(n.endpoint, n.handleMergeRevocations)
 		rpc.Handle(n.endpoint, n.handleDescribeNode)
 		n.addWorker(n.rewriteDamagedReplicas)

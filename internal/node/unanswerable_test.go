@@ -23,7 +23,7 @@ func TestReplyEndsTheBodyOfACallerThatLacksReject(t *testing.T) {
 			rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Store) { requests <- request })
 		})
 		member := cluster.CreateMember(nodetest.Options{})
-		_, hello := rpc.NewSelf(cluster.Network.ID, member.Key, identity.Record{}, time.Now()).GetRecord()
+		_, hello := rpc.NewSelf(cluster.Network.ID, member.Key, identity.Record{Capabilities: uint64(wire.GetTypes(1))}, time.Now()).GetRecord()
 		caller, err := transport.NewEndpoint(transport.Config{
 			Conn: member.Host, Prologue: cluster.Network.ID[:], PrivateKey: member.Key.DeriveExchangeSecret(),
 			Types: wire.GetTypes(1) &^ (1 << wire.TypeReject), Hello: func() []byte { return hello },

@@ -71,7 +71,7 @@ func (t *Table) MergeRecords(network identity.NetworkID, records []identity.Sign
 			t.MergeRecord(network, record, signed)
 			continue
 		}
-		e := entry{sequence: record.Sequence, signed: signed}
+		e := entry{sequence: record.Sequence, signed: signed, isOutdated: wire.IsOutdated(record.Capabilities)}
 		e.setAlive(contact, alternate)
 		unverified = append(unverified, e)
 	}
@@ -92,8 +92,8 @@ func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, 
 		return
 	}
 	// Signatures are checked without the lock, which the packet path needs.
-	isOutdated := known.Sequence >= record.Sequence && known.signed != nil && known.signed.IsAuthentic(network)
-	if isOutdated || !signed.IsAuthentic(network) {
+	isSuperseded := known.Sequence >= record.Sequence && known.signed != nil && known.signed.IsAuthentic(network)
+	if isSuperseded || !signed.IsAuthentic(network) {
 		return
 	}
 	t.mu.Lock()
@@ -105,6 +105,7 @@ func (t *Table) MergeRecord(network identity.NetworkID, record identity.Record, 
 	if e != nil && e.sequence == known.Sequence {
 		e.setAlive(contact, alternate)
 		e.setRecord(signed, record.Sequence, t.getNow())
+		e.isOutdated = wire.IsOutdated(record.Capabilities)
 		if !isDialable {
 			t.removeLocked(contact.ID)
 		}

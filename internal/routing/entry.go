@@ -34,6 +34,8 @@ type entry struct {
 	isReportedUnresponsive bool
 	// isAuthentic is set if sequence came from the node itself, or from a verified record.
 	isAuthentic bool
+	// isOutdated is false until a record of the node has been seen.
+	isOutdated bool
 
 	// sequence is the highest seen. signed is its record, or nil once that is no longer needed.
 	sequence uint64

@@ -19,6 +19,8 @@ type Peer struct {
 	UnresponsiveAt time.Time
 	// HasHandedOver means that the node has drained, so its departure loses no provider record.
 	HasHandedOver bool
+	// IsOutdated is wire.IsOutdated of the node's record, and false if the table has not seen one.
+	IsOutdated bool
 
 	isAuthentic bool
 	signed      identity.SignedRecord
@@ -31,7 +33,7 @@ func (t *Table) describeEntry(e *entry) Peer {
 	return Peer{
 		Contact: e.getContact(), Sequence: e.sequence,
 		RoundTrip: e.roundTrip, LastSeenAt: t.toTime(e.lastSeenAt), UnresponsiveAt: t.toTime(e.unresponsiveAt),
-		HasHandedOver: e.handoverSequence >= max(e.sequence, 1), isAuthentic: e.isAuthentic, signed: e.signed,
+		HasHandedOver: e.handoverSequence >= max(e.sequence, 1), IsOutdated: e.isOutdated, isAuthentic: e.isAuthentic, signed: e.signed,
 	}
 }
 
@@ -129,6 +131,19 @@ func (t *Table) CountLive() int {
 	count := 0
 	for index := range t.entries {
 		if t.entries[index].isLive() {
+			count++
+		}
+	}
+	return count
+}
+
+// CountOutdated returns the number of nodes that are presumed alive and have Peer.IsOutdated.
+func (t *Table) CountOutdated() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	count := 0
+	for index := range t.entries {
+		if e := &t.entries[index]; e.isLive() && e.isOutdated {
 			count++
 		}
 	}

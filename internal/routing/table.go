@@ -97,6 +97,7 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 		t.typicalRoundTrip += (roundTrip - t.typicalRoundTrip) / 8
 	}
 	e.setAlive(contact, alternate)
+	e.isOutdated = wire.IsOutdated(record.Capabilities)
 	e.lastSeenAt = now
 	if roundTrip > 0 {
 		e.roundTrip = roundTrip

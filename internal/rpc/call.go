@@ -61,6 +61,9 @@ func (e *Endpoint) IsShortOfNATEntries() bool {
 // its callbacks.
 func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Exchange {
 	e.Throttle.callCount.Add(1)
+	if !outdatedPeerTypes.Has(call.Message.Type) {
+		call.CheckPeer = refuseOutdatedPeer
+	}
 	nextHop := target
 	if target.Via != nil {
 		nextHop = *target.Via
@@ -156,6 +159,9 @@ func Decode(response transport.Response, err error, reply wire.Message) error {
 	}
 	err = wire.Decode(response.Type, response.Header, reply)
 	if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected {
+		if rejection.IsTargetOutdated {
+			return ErrOutdated
+		}
 		reply = rejection
 	}
 	switch reply := reply.(type) {

@@ -18,7 +18,7 @@ import (
 // startEndpoint starts a reachable storage node that handles FIND_NODE with handler.
 func startEndpoint(t *testing.T, links *netem.TestNetwork, handler func(*Request, *wire.FindNode)) (*Endpoint, wire.Contact) {
 	host := links.MustAddHost(netem.HostConfig{Link: netem.NewLink(10e6, 10e6, 40*time.Millisecond, 0)})
-	self := NewSelf(identity.NetworkID{}, identity.GenerateKeyPair(), identity.Record{Weight: 1, Address: host.LocalAddress()}, time.Now())
+	self := NewSelf(identity.NetworkID{}, identity.GenerateKeyPair(), identity.Record{Capabilities: uint64(wire.GetTypes(3)), Weight: 1, Address: host.LocalAddress()}, time.Now())
 	endpoint, err := NewEndpoint(self, routing.NewTable(self.ID, routing.NeighborhoodSize), 3, transport.Config{Conn: host})
 	if err != nil {
 		t.Fatal(err)

@@ -120,11 +120,6 @@ type peerIdentity struct {
 // sessionValue is transport.Session.Value. PING and PONG replace the identity.
 type sessionValue = atomic.Pointer[peerIdentity]
 
-// GetCapabilities returns the message types in the record of the peer of session.
-func GetCapabilities(session transport.Session) transport.TypeSet {
-	return transport.TypeSet(getIdentity(session).record.Capabilities)
-}
-
 func getIdentity(session transport.Session) *peerIdentity {
 	return session.Value.(*sessionValue).Load()
 }

@@ -28,6 +28,10 @@ func (e *Endpoint) Ping(ctx context.Context, target wire.Contact) (*wire.Pong, e
 			// Other peers see this node at the router that it shares with target.
 			pong.Observed = netip.AddrPortFrom(response.Session.Address.Addr(), pong.Observed.Port())
 		}
+		if IsOutdated(response.Session) {
+			// It has missed the changes that current nodes no longer send to it.
+			pong.RevocationSerial, pong.RevocationDigest, pong.TakedownDigest = 0, 0, nil
+		}
 		e.reportAlive(response.Session)
 		if attempt > 0 || pong.Supersede == nil || !e.Self.Supersede(pong.Supersede) {
 			return pong, nil

@@ -88,7 +88,9 @@ func (e *Endpoint) dispatch(received *transport.Request) {
 	<-e.isServing
 	e.requestCount.Add(1)
 	request := &Request{Request: received, Caller: GetContact(received.Session), endpoint: e}
-	if handler := e.handlers[received.Type]; handler != nil {
+	if isRefusedAsOutdated(received) {
+		request.Reply(wire.NewReject(wire.ReasonUnsupported, errOutdatedCaller))
+	} else if handler := e.handlers[received.Type]; handler != nil {
 		handler(request)
 	} else {
 		request.Reply(&wire.Reject{Reason: wire.ReasonUnsupported})

@@ -173,6 +173,9 @@ type Call struct {
 	Message Message
 	// MaxResponseBody fails the call, before anything is allocated, if the body is longer.
 	MaxResponseBody int
+	// CheckPeer, if set, receives Session.Value before a request outside Config.EarlyTypes is sent. It runs
+	// under the endpoint's mutex. Its error ends the call, and the request is not sent.
+	CheckPeer func(value any) error
 	// OnHeader, if set, receives the response without its Body, before any OnSegment.
 	OnHeader func(Response)
 	// OnSegment, if set, receives each SegmentSize-aligned part of the body once, in any order.

@@ -108,6 +108,12 @@ func (x *Exchange) attach(s *session) {
 
 func (x *Exchange) sendRequest() {
 	s := x.session
+	if x.call.CheckPeer != nil && !x.isEarly() {
+		if err := x.call.CheckPeer(s.value); err != nil {
+			x.abort(err)
+			return
+		}
+	}
 	var err error
 	if x.request, err = s.sendMessage(&x.call.Message, x.id, false); err != nil {
 		x.abort(err)

@@ -46,6 +46,8 @@ type Reject struct {
 	Closer Contacts `cbor:"6,keyasint,omitempty"`
 	// Authorization is that of a chunk whose blocks are withheld, if the Get has asked for it.
 	Authorization []byte `cbor:"7,keyasint,omitempty"`
+	// IsTargetOutdated means that a relay has not passed the request on, because its target is outdated.
+	IsTargetOutdated bool `cbor:"8,keyasint,omitempty"`
 }
 
 // NewBusy returns a rejection that asks the caller to retry after the given time.

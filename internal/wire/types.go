@@ -27,7 +27,7 @@ const (
 	TypeRelay       transport.MessageType = 12
 	TypeAttach      transport.MessageType = 13
 	TypeDialBack    transport.MessageType = 14
-	TypeRevocations transport.MessageType = 15
+	TypeRevocations transport.MessageType = 15 // Never sent. Nodes of a5fea08 take a peer without it for version 1.
 	TypeNeighbor    transport.MessageType = 16
 	TypeSummarize   transport.MessageType = 17
 	TypeSummary     transport.MessageType = 18
@@ -129,6 +129,12 @@ func GetVersion(capabilities uint64) uint8 {
 		version--
 	}
 	return version
+}
+
+// IsOutdated reports whether capabilities are those of a release before a5fea08. That release and every
+// later one advertise TypeDepartures at each protocol version, whether or not they serve it.
+func IsOutdated(capabilities uint64) bool {
+	return !transport.TypeSet(capabilities).Has(TypeDepartures)
 }
 
 // GetTypeName returns the name that docs/protocol.md gives to messageType.
