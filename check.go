@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/lumen-archive/lumen/internal/audit"
-	"github.com/lumen-archive/lumen/internal/files"
 )
 
 const (
@@ -29,7 +28,7 @@ type CheckOptions = audit.CheckOptions
 // FileHealth has a file's Path below the CID, the keys of its LostChunks, which have no live replica, and
 // its Margin: the number of further chunks that parity can replace, whichever they are. Margin is 0 for a
 // file without parity, and negative for one that is unreadable.
-type FileHealth = files.FileHealth
+type FileHealth = audit.FileHealth
 
 // ChunkHealth is the state of the replicas of the chunk Key.
 //

@@ -6,7 +6,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/output"
 	"github.com/lumen-archive/lumen/internal/receipts"
+	"github.com/lumen-archive/lumen/internal/source"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -20,16 +22,16 @@ var (
 	ErrRefused = upload.ErrRefused
 	// ErrPrivateKey means that an upload includes a node, root or publisher key file. No byte of
 	// that file was sent.
-	ErrPrivateKey = files.ErrPrivateKey
+	ErrPrivateKey = source.ErrPrivateKey
 	// ErrLikelySecret means that the name, content or mode of an entry suggests that it is private.
 	// [PutOptions.Exclude] leaves it out, and [PutOptions.Include] publishes it.
-	ErrLikelySecret = files.ErrLikelySecret
+	ErrLikelySecret = source.ErrLikelySecret
 	// ErrExternalLink means that a symbolic link is absolute or leaves the tree. The same options apply.
-	ErrExternalLink = files.ErrExternalLink
+	ErrExternalLink = source.ErrExternalLink
 	// ErrUnsupportedEntry means that the output's file system cannot hold an entry's name, type or size.
-	ErrUnsupportedEntry = files.ErrUnsupportedEntry
+	ErrUnsupportedEntry = output.ErrUnsupportedEntry
 	// ErrIncomplete means that an output lacks the entries that were passed to [GetOptions.OnSkip].
-	ErrIncomplete = files.ErrIncomplete
+	ErrIncomplete = output.ErrIncomplete
 	// ErrPathNotFound means that a directory tree has no such path. It wraps [io/fs.ErrNotExist].
 	ErrPathNotFound = files.ErrPathNotFound
 	// ErrIsDirectory reports a file operation on a directory.
@@ -37,7 +39,7 @@ var (
 	// ErrNotDirectory reports a directory operation on a file.
 	ErrNotDirectory = files.ErrNotDirectory
 	// ErrTooLarge means that content exceeds [GetOptions.MaxSize].
-	ErrTooLarge = files.ErrTooLarge
+	ErrTooLarge = output.ErrTooLarge
 	// ErrInvalidCID means that a string is not the CID of Lumen content.
 	ErrInvalidCID = manifest.ErrInvalidCID
 	// ErrInvalidManifest means that a CID names a malformed file or directory.
@@ -54,7 +56,7 @@ type RefusedError = upload.RefusedError
 
 // ScanError has the Findings that stopped an upload, each with the Path of an entry and its Err. Find
 // it with [errors.As]; it matches the Err of each finding.
-type ScanError = files.ScanError
+type ScanError = source.ScanError
 
 // The values of a [RefusedError]'s Cause.
 const (

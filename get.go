@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/output"
 )
 
 // GetOptions configures a download.
@@ -27,17 +28,17 @@ type GetOptions struct {
 	OnProgress func(writtenBytes, totalBytes int64)
 }
 
-func (c *Client) convertGetOptions(options GetOptions) files.GetOptions {
-	return files.GetOptions{
+func (c *Client) convertGetOptions(options GetOptions) output.GetOptions {
+	return output.GetOptions{
 		Path: options.Path, Timeout: c.timeout, MaxSize: options.MaxSize, Overwrite: options.Overwrite,
 		Memory: c.memory, OnSkip: options.OnSkip, OnProgress: options.OnProgress,
 	}
 }
 
-// Get writes a file to output and returns its size. It calls WriteAt concurrently and out of
+// Get writes a file to writer and returns its size. It calls WriteAt concurrently and out of
 // order, so one slow chunk delays no other. For bytes in order, use [Client.Open].
-func (c *Client) Get(ctx context.Context, cid CID, output io.WriterAt, options GetOptions) (int64, error) {
-	return files.GetTo(ctx, c.backend, cid, output, c.convertGetOptions(options))
+func (c *Client) Get(ctx context.Context, cid CID, writer io.WriterAt, options GetOptions) (int64, error) {
+	return output.GetTo(ctx, c.backend, cid, writer, c.convertGetOptions(options))
 }
 
 // GetPath downloads a file or directory tree and returns its content size. outputPath appears only
@@ -45,7 +46,7 @@ func (c *Client) Get(ctx context.Context, cid CID, output io.WriterAt, options G
 // same call resumes. An output that is in the way gives an error that wraps [io/fs.ErrExist].
 // If outputPath ends in a separator, a file fails with [ErrNotDirectory].
 func (c *Client) GetPath(ctx context.Context, cid CID, outputPath string, options GetOptions) (int64, error) {
-	return files.GetPath(ctx, c.backend, cid, outputPath, c.convertGetOptions(options))
+	return output.GetPath(ctx, c.backend, cid, outputPath, c.convertGetOptions(options))
 }
 
 // Entry describes a file, a directory or a symbolic link.

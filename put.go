@@ -6,8 +6,9 @@ import (
 	"iter"
 	"os"
 
-	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/receipts"
+	"github.com/lumen-archive/lumen/internal/source"
 )
 
 // PutOptions configures an upload.
@@ -89,17 +90,17 @@ func (c *Client) PutPath(ctx context.Context, path string, options PutOptions) (
 
 // Preview returns what [Client.Put] would, without a network.
 func Preview(ctx context.Context, reader io.Reader) (PutResult, error) {
-	return newReaderSource(reader).save(ctx, files.DiscardSaver{}, PutOptions{}, files.PutOptions{OmitParity: true})
+	return newReaderSource(reader).save(ctx, ingest.DiscardSaver{}, PutOptions{}, ingest.PutOptions{OmitParity: true})
 }
 
 // PreviewPath returns what [Client.PutPath] would, without a network. It writes no receipts, and does
 // not call OnChunk.
 func PreviewPath(ctx context.Context, path string, options PutOptions) (PutResult, error) {
-	return newPathSource(path).save(ctx, files.DiscardSaver{}, options, files.PutOptions{OmitParity: true})
+	return newPathSource(path).save(ctx, ingest.DiscardSaver{}, options, ingest.PutOptions{OmitParity: true})
 }
 
-func (o PutOptions) getSelection() files.Selection {
-	return files.Selection{
+func (o PutOptions) getSelection() source.Selection {
+	return source.Selection{
 		Exclude: o.Exclude, Include: o.Include, AllowOwnerOnly: o.AllowOwnerOnly, DisableIgnoreFiles: o.DisableIgnoreFiles,
 		StateDirectories: append([]string{o.ReceiptDirectory}, o.StateDirectories...),
 	}

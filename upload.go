@@ -11,31 +11,34 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lumen-archive/lumen/internal/audit"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/receipts"
+	"github.com/lumen-archive/lumen/internal/source"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
-// source is the input of an upload.
-type source func(context.Context, files.Saver, files.PutOptions) (files.PutResult, error)
+// uploadSource is the input of an upload.
+type uploadSource func(context.Context, ingest.Saver, ingest.PutOptions) (ingest.PutResult, error)
 
-func newReaderSource(reader io.Reader) source {
-	return func(ctx context.Context, saver files.Saver, options files.PutOptions) (files.PutResult, error) {
-		return files.PutReader(ctx, saver, reader, options)
+func newReaderSource(reader io.Reader) uploadSource {
+	return func(ctx context.Context, saver ingest.Saver, options ingest.PutOptions) (ingest.PutResult, error) {
+		return ingest.PutReader(ctx, saver, reader, options)
 	}
 }
 
-func newPathSource(path string) source {
-	return func(ctx context.Context, saver files.Saver, options files.PutOptions) (files.PutResult, error) {
-		return files.PutPath(ctx, saver, path, options)
+func newPathSource(path string) uploadSource {
+	return func(ctx context.Context, saver ingest.Saver, options ingest.PutOptions) (ingest.PutResult, error) {
+		return ingest.PutPath(ctx, saver, path, options)
 	}
 }
 
 // save adds to fileOptions those options that need no network.
-func (s source) save(ctx context.Context, saver files.Saver, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
+func (s uploadSource) save(ctx context.Context, saver ingest.Saver, options PutOptions, fileOptions ingest.PutOptions) (PutResult, error) {
 	fileOptions.Selection = options.getSelection()
 	fileOptions.OnProgress = options.OnProgress
 	if options.OnEntry != nil {
@@ -43,7 +46,7 @@ func (s source) save(ctx context.Context, saver files.Saver, options PutOptions,
 	}
 	var excludedCount int
 	checkScan := fileOptions.OnScan
-	fileOptions.OnScan = func(summary files.ScanSummary) error {
+	fileOptions.OnScan = func(summary source.ScanSummary) error {
 		excludedCount = summary.ExcludedCount
 		if options.OnScan != nil {
 			options.OnScan(summary.Size)
@@ -61,7 +64,7 @@ func (s source) save(ctx context.Context, saver files.Saver, options PutOptions,
 }
 
 // putAndRecord is put, followed by the catalog entry, which is prepared while the last chunks are saved.
-func (c *Client) putAndRecord(ctx context.Context, input source, options PutOptions) (PutResult, error) {
+func (c *Client) putAndRecord(ctx context.Context, input uploadSource, options PutOptions) (PutResult, error) {
 	// A node in this process ends the call when it closes, even while the input blocks.
 	if local, isLocal := c.backend.(interface {
 		BindContext(context.Context) (context.Context, context.CancelFunc)
@@ -88,7 +91,7 @@ func (c *Client) putAndRecord(ctx context.Context, input source, options PutOpti
 			return err
 		})
 	}
-	uploaded := new(files.UploadedParity)
+	uploaded := new(ingest.UploadedParity)
 	result, putErr := c.put(ctx, input, options, uploaded)
 	if putErr != nil {
 		cancel()
@@ -112,14 +115,14 @@ func (c *Client) putAndRecord(ctx context.Context, input source, options PutOpti
 	return result, err
 }
 
-func (c *Client) put(ctx context.Context, input source, options PutOptions, uploaded *files.UploadedParity) (PutResult, error) {
+func (c *Client) put(ctx context.Context, input uploadSource, options PutOptions, uploaded *ingest.UploadedParity) (PutResult, error) {
 	if err := upload.CheckPublisher(c.network, options.Publisher); err != nil {
 		return PutResult{}, err
 	}
-	fileOptions := files.PutOptions{
+	fileOptions := ingest.PutOptions{
 		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
 		OnRoot: options.onRoot, UploadedParity: uploaded,
-		OnScan: func(summary files.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
+		OnScan: func(summary source.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
 	}
 	result, err := c.saveWithReceipts(ctx, input, options, fileOptions)
 	if err != nil {
@@ -130,16 +133,16 @@ func (c *Client) put(ctx context.Context, input source, options PutOptions, uplo
 }
 
 // replaceUploadedParity covers the takedowns that the backend knows, and adds the outcome to result.
-func (c *Client) replaceUploadedParity(ctx context.Context, uploaded *files.UploadedParity, publisher *Publisher, result *PutResult) {
-	options := files.PutOptions{Publisher: publisher, Network: c.network.ID, Memory: c.memory}
-	addedSize, err := c.resolver.ReplaceUploadedParity(ctx, uploaded, c.backend, options)
+func (c *Client) replaceUploadedParity(ctx context.Context, uploaded *ingest.UploadedParity, publisher *Publisher, result *PutResult) {
+	options := ingest.PutOptions{Publisher: publisher, Network: c.network.ID, Memory: c.memory}
+	addedSize, err := audit.ReplaceUploadedParity(ctx, c.resolver, uploaded, c.backend, options)
 	result.ParitySize += addedSize
 	result.ParityErr = cmp.Or(result.ParityErr, err)
 }
 
 // replaceParityForNewTakedowns must follow the write of the upload's catalog entry. TakeDown lists the catalog
 // after it has published its statement, so either that listing has the entry, or this refresh has the statement.
-func (c *Client) replaceParityForNewTakedowns(ctx context.Context, uploaded *files.UploadedParity, publisher *Publisher, result *PutResult) {
+func (c *Client) replaceParityForNewTakedowns(ctx context.Context, uploaded *ingest.UploadedParity, publisher *Publisher, result *PutResult) {
 	if !uploaded.HasGroups() || result.ParityErr != nil { // The latter asks for a repair already.
 		return
 	}
@@ -150,7 +153,7 @@ func (c *Client) replaceParityForNewTakedowns(ctx context.Context, uploaded *fil
 	c.replaceUploadedParity(ctx, uploaded, publisher, result)
 }
 
-func (c *Client) saveWithReceipts(ctx context.Context, input source, options PutOptions, fileOptions files.PutOptions) (PutResult, error) {
+func (c *Client) saveWithReceipts(ctx context.Context, input uploadSource, options PutOptions, fileOptions ingest.PutOptions) (PutResult, error) {
 	if options.ReceiptDirectory == "" {
 		return input.save(ctx, c.backend, options, fileOptions)
 	}
@@ -168,8 +171,8 @@ func (c *Client) saveWithReceipts(ctx context.Context, input source, options Put
 const probeTimeout = 5 * time.Second
 
 // checkSpace refuses an upload of size bytes that cannot fit, because the chunks that it would leave
-// behind are permanent. It returns files.ErrSkipParity if only the content fits.
-func (c *Client) checkSpace(ctx context.Context, input source, options PutOptions, size int64) error {
+// behind are permanent. It returns ingest.ErrSkipParity if only the content fits.
+func (c *Client) checkSpace(ctx context.Context, input uploadSource, options PutOptions, size int64) error {
 	// Any other error leaves the question open.
 	isRefused := func(size int64) bool { return errors.Is(c.backend.CheckSpace(ctx, size), ErrRefused) }
 	if !isRefused(size + parity.EstimateSize(size)) {
@@ -178,7 +181,7 @@ func (c *Client) checkSpace(ctx context.Context, input source, options PutOption
 	// Repeated chunks, and those of an earlier attempt, need no space.
 	counter := &newChunkCounter{fetcher: c.backend}
 	var newContentBytes int64
-	_, err := input(ctx, counter, files.PutOptions{
+	_, err := input(ctx, counter, ingest.PutOptions{
 		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, Selection: options.getSelection(), OmitParity: options.OmitParity,
 		OnChunk: func(counted SavedChunk) { newContentBytes += int64(counted.Size) },
 	})
@@ -188,10 +191,10 @@ func (c *Client) checkSpace(ctx context.Context, input source, options PutOption
 	if err := c.backend.CheckSpace(ctx, newContentBytes); errors.Is(err, ErrRefused) {
 		return fmt.Errorf("%w, and nothing was sent: %w", ErrRefused, err)
 	}
-	return files.ErrSkipParity
+	return ingest.ErrSkipParity
 }
 
-// newChunkCounter is a files.Saver that only measures the chunks that the network lacks.
+// newChunkCounter is an ingest.Saver that only measures the chunks that the network lacks.
 type newChunkCounter struct {
 	fetcher  files.Fetcher
 	newBytes atomic.Int64

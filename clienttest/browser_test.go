@@ -16,7 +16,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/ingest"
 )
 
 type browser struct {
@@ -149,7 +149,7 @@ fetch("URL", {mode: "no-cors"}).catch(() => document.body.append("refused"))
 	b.run(chromedp.Navigate(served.getSiteURL()))
 	b.waitForText("refused")
 	const page = `<html><body><script>document.write("[" + localStorage.length + document.cookie + "]")</script>`
-	served.cid = must(files.PutReader(t.Context(), served.store, strings.NewReader(page), files.PutOptions{})).CID.String()
+	served.cid = must(ingest.PutReader(t.Context(), served.store, strings.NewReader(page), ingest.PutOptions{})).CID.String()
 	b.run(chromedp.Navigate(served.getSiteURL()))
 	b.waitForText("[0]")
 	if count := requestCount.Load(); count != 0 {

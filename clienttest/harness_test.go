@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/gateway"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -48,7 +49,7 @@ func writeTree(t *testing.T, contents map[string]string) string {
 }
 
 func putTree(t *testing.T, store *filestest.Store, contents map[string]string) manifest.CID {
-	return must(files.PutPath(t.Context(), store, writeTree(t, contents), files.PutOptions{})).CID
+	return must(ingest.PutPath(t.Context(), store, writeTree(t, contents), ingest.PutOptions{})).CID
 }
 
 func serveTree(t *testing.T, contents map[string]string) tree {

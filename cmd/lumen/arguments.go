@@ -12,7 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lumen-archive/lumen"
-	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/localfs"
 )
 
 // contentPath is an argument of the form CID[/PATH] or PUBLISHER/NAME[/PATH].
@@ -40,8 +40,8 @@ func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 	path, err := popText(context, "path")
 	if path != "" && path != "-" {
 		// expandPath removes the trailing separator that forbids an output to be a file.
-		requiresDirectory := context.Value.Name == "output" && files.IsDirectoryPath(path)
-		if path = expandPath(path); requiresDirectory && !files.IsDirectoryPath(path) {
+		requiresDirectory := context.Value.Name == "output" && localfs.IsDirectoryPath(path)
+		if path = expandPath(path); requiresDirectory && !localfs.IsDirectoryPath(path) {
 			path += string(filepath.Separator)
 		}
 	} else if path == "" && context.Value.Required && err == nil {
@@ -53,7 +53,7 @@ func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 
 // expandPath returns the absolute path of the entry that the operating system would open for path.
 func expandPath(path string) string {
-	resolved, err := files.ResolveParentComponents(expandHome(path))
+	resolved, err := localfs.ResolveParentComponents(expandHome(path))
 	if err != nil {
 		return resolved // Opening it reports the error, whereas cleaning it would name another entry.
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/lumen-archive/lumen"
-	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 type checkCommand struct {
@@ -65,7 +65,7 @@ func (p *checkPrinter) printFault(prefix string, health lumen.ChunkHealth) {
 }
 
 func (p *checkPrinter) printFile(health lumen.FileHealth) {
-	output := fileHealthOutput{Path: health.Path, PathBase64: files.EncodeNonUTF8Name(health.Path), Margin: health.Margin, UnnamedCount: health.UnnamedCount}
+	output := fileHealthOutput{Path: health.Path, PathBase64: manifest.EncodeNonUTF8Name(health.Path), Margin: health.Margin, UnnamedCount: health.UnnamedCount}
 	for _, key := range health.LostChunks {
 		output.LostChunks = append(output.LostChunks, key.String())
 	}

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 // console writes results to stdout, and everything else to stderr.
@@ -86,7 +86,7 @@ func (c *console) reportError(err error) int {
 	return report.ExitCode
 }
 
-func quoteName(name string) string { return files.QuoteName(name) }
+func quoteName(name string) string { return manifest.QuoteName(name) }
 
 // escapeControls makes a message that can contain file names safe to print on a terminal.
 func escapeControls(message string) string {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/disk"
-	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 type getCommand struct {
@@ -63,7 +63,7 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	var skipped []skippedOutput
 	if cmd.KeepGoing {
 		options.OnSkip = func(path string, cause error) {
-			skipped = append(skipped, skippedOutput{Path: path, PathBase64: files.EncodeNonUTF8Name(path), Error: classifyError(cause)})
+			skipped = append(skipped, skippedOutput{Path: path, PathBase64: manifest.EncodeNonUTF8Name(path), Error: classifyError(cause)})
 		}
 	}
 	size, err := client.GetPath(ctx, cmd.Content.cid, cmd.Output, options)
@@ -81,7 +81,7 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 		c.printNote("Fetched %s in %v to %s", formatSize(size), elapsed.Round(time.Millisecond), quoteName(cmd.Output))
 	}
 	output := getOutput{CID: cmd.Content.cid, Path: cmd.Content.path, Output: filepath.Clean(cmd.Output), Size: size, Seconds: elapsed.Seconds()}
-	output.PathBase64, output.OutputBase64 = files.EncodeNonUTF8Name(output.Path), files.EncodeNonUTF8Name(output.Output)
+	output.PathBase64, output.OutputBase64 = manifest.EncodeNonUTF8Name(output.Path), manifest.EncodeNonUTF8Name(output.Output)
 	return c.printResult(output, "")
 }
 

@@ -21,13 +21,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/gateway"
+	"github.com/lumen-archive/lumen/internal/ingest"
 )
 
 // HTTP/1.0 has no chunked encoding, so only a stated length reveals a truncation, whatever its cause.
 func TestTruncatedArchiveIsDetectableInHTTP10(t *testing.T) {
 	u, store := newUser(t), new(filestest.Store)
 	u.writeRandomFile("tree/large", chunk.MaxSize+1)
-	cid := must(files.PutPath(t.Context(), store, u.getPath("tree"), files.PutOptions{OmitParity: true})).CID
+	cid := must(ingest.PutPath(t.Context(), store, u.getPath("tree"), ingest.PutOptions{OmitParity: true})).CID
 	store.BeforeFetch = func(_ context.Context, request download.Request) error {
 		if request.Size == 1 {
 			return download.ErrTimeout

@@ -8,7 +8,7 @@ import (
 	"io/fs"
 
 	"github.com/lumen-archive/lumen"
-	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
 type listCommand struct {
@@ -90,6 +90,6 @@ func newEntryOutput(entry lumen.Entry) entryOutput {
 	case entry.Mode&0o100 != 0:
 		output.Type = "executable"
 	}
-	output.PathBase64, output.TargetBase64 = files.EncodeNonUTF8Name(entry.Path), files.EncodeNonUTF8Name(entry.Target)
+	output.PathBase64, output.TargetBase64 = manifest.EncodeNonUTF8Name(entry.Path), manifest.EncodeNonUTF8Name(entry.Target)
 	return output
 }

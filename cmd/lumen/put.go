@@ -14,7 +14,7 @@ import (
 	"strings"
 
 	"github.com/lumen-archive/lumen"
-	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/source"
 )
 
 // uploadGCPercent halves the time of a tree's scan, which allocates much and keeps little. The memory
@@ -58,11 +58,11 @@ type receiptOutput struct {
 }
 
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
-	exclusions, excludeErr := expandPatterns(ctx, files.AddTrimmedExclusions(cmd.Exclude), cmd.convertExcludedPath)
-	if err := files.CheckConvertedExclusions(cmd.Path, cmd.Exclude, exclusions); err != nil {
+	exclusions, excludeErr := expandPatterns(ctx, source.AddTrimmedExclusions(cmd.Exclude), cmd.convertExcludedPath)
+	if err := source.CheckConvertedExclusions(cmd.Path, cmd.Exclude, exclusions); err != nil {
 		return newUsageError("--exclude: %w", err)
 	}
-	inclusions, includeErr := expandPatterns(ctx, files.AddTrimmedNegations(cmd.Include), cmd.convertIncludedPath)
+	inclusions, includeErr := expandPatterns(ctx, source.AddTrimmedNegations(cmd.Include), cmd.convertIncludedPath)
 	options := lumen.PutOptions{
 		Name: string(cmd.Name), ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
 		Exclude: exclusions, Include: inclusions, OmitParity: !cmd.Parity, DisableIgnoreFiles: cmd.NoIgnoreFiles,
@@ -79,7 +79,7 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	switch {
 	case errors.Is(err, path.ErrBadPattern):
 		return newUsageError("%w", err)
-	case errors.Is(err, files.ErrAmbiguousPattern):
+	case errors.Is(err, source.ErrAmbiguousPattern):
 		return newUsageError("--exclude: %w\n(rewrite the pattern relative to the tree, and move it to the tree's .lumenignore; add that entry's path to exclude it too; check with --dry-run)", err)
 	case errors.Is(err, lumen.ErrPrivateKey):
 		return fmt.Errorf("%w\n(move the key out of the content to upload, or leave it out with --exclude PATTERN)", err)
@@ -125,12 +125,12 @@ func (cmd *putCommand) convertExcludedPath(ctx context.Context, pattern string) 
 
 // convertPathGlob returns the patterns for what pattern matches as a path.
 func (cmd *putCommand) convertPathGlob(ctx context.Context, pattern string, isNegatedInclusion bool) (patterns []string, err error) {
-	alternatives, err := files.ExpandBraces(pattern)
+	alternatives, err := source.ExpandBraces(pattern)
 	if err != nil {
 		return nil, err
 	}
 	for _, localPath := range listLocalPaths(append(alternatives, pattern)...) { // The braces can also be part of a name.
-		converted, err := files.ConvertPathGlobToPatterns(ctx, cmd.Path, localPath, isNegatedInclusion)
+		converted, err := source.ConvertPathGlobToPatterns(ctx, cmd.Path, localPath, isNegatedInclusion)
 		if err != nil {
 			return nil, err
 		}
@@ -144,7 +144,7 @@ func (cmd *putCommand) convertIncludedPath(ctx context.Context, pattern string) 
 	pattern, isNegated := strings.CutPrefix(pattern, "!")
 	if !isNegated { // Matching globs against the tree's path would make "*/.env" publish "/.env".
 		for _, localPath := range listLocalPaths(pattern) {
-			patterns = append(patterns, files.ConvertPathToPatterns(cmd.Path, localPath)...)
+			patterns = append(patterns, source.ConvertPathToPatterns(cmd.Path, localPath)...)
 		}
 		return patterns, nil
 	}

@@ -176,7 +176,7 @@ func (e *entryCheck) addRisk(path string, liveReplicas int, isUnreadable bool) {
 		liveReplicas = min(liveReplicas, file.LiveReplicas)
 	}
 	e.filesAtRisk[path] = FileAtRisk{
-		CatalogEntry: e.entry, Path: path, PathBase64: files.EncodeNonUTF8Name(path), LiveReplicas: liveReplicas, IsUnreadable: isUnreadable || file.IsUnreadable,
+		CatalogEntry: e.entry, Path: path, PathBase64: manifest.EncodeNonUTF8Name(path), LiveReplicas: liveReplicas, IsUnreadable: isUnreadable || file.IsUnreadable,
 	}
 }
 
@@ -243,7 +243,7 @@ func (k *catalogChecker) checkContent(ctx context.Context, root files.Item, resu
 				weakChunks[health.Key] = health.LiveReplicas
 			}
 		},
-		OnFile: func(health files.FileHealth) {
+		OnFile: func(health FileHealth) {
 			if health.Margin < 0 {
 				result.addRisk(health.Path, 0, true)
 			}

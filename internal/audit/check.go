@@ -13,6 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
@@ -38,7 +39,7 @@ type CheckOptions struct {
 	// the content's parity consists of or covers. No two calls overlap.
 	OnChunk, OnParityChunk func(ChunkHealth)
 	// OnFile, if set, receives each file that is not empty and each unreadable entry, after all chunks.
-	OnFile func(files.FileHealth)
+	OnFile func(FileHealth)
 }
 
 // ChunkHealth is the state of one chunk's replicas.
@@ -142,13 +143,13 @@ func (c *Checker) RepairDenylistedRoot(ctx context.Context, cid manifest.CID, st
 
 func (c *Checker) checkItem(ctx context.Context, item files.Item, options CheckOptions) (CheckResult, error) {
 	k := &contentCheck{checker: c, options: options}
-	auditOptions := files.AuditOptions{CheckChunk: k.checkChunk, Concurrency: maxConcurrentChecks, OnFile: k.recordFile, OnParityAdded: k.recordAddedParity}
+	auditOptions := Options{CheckChunk: k.checkChunk, Concurrency: maxConcurrentChecks, OnFile: k.recordFile, OnParityAdded: k.recordAddedParity}
 	if options.Repair {
 		auditOptions.Concurrency = maxConcurrentRepairs
-		auditOptions.Upload = files.PutOptions{Publisher: options.Publisher, Network: c.Network.ID, Memory: c.Memory}
+		auditOptions.Upload = ingest.PutOptions{Publisher: options.Publisher, Network: c.Network.ID, Memory: c.Memory}
 		auditOptions.Saver = k.getParitySaver()
 	}
-	err := c.Resolver.Audit(ctx, item, auditOptions)
+	err := Run(ctx, c.Resolver, item, auditOptions)
 	return k.result, err
 }
 
@@ -161,7 +162,7 @@ type contentCheck struct {
 }
 
 // getParitySaver returns nil if the caller may not upload.
-func (k *contentCheck) getParitySaver() files.Saver {
+func (k *contentCheck) getParitySaver() ingest.Saver {
 	err := upload.CheckPublisher(k.checker.Network, k.options.Publisher)
 	if err == nil {
 		return k.checker.Backend
@@ -172,10 +173,10 @@ func (k *contentCheck) getParitySaver() files.Saver {
 	return nil
 }
 
-func (k *contentCheck) checkChunk(ctx context.Context, audited files.AuditedChunk) (files.ChunkState, error) {
+func (k *contentCheck) checkChunk(ctx context.Context, audited AuditedChunk) (ChunkState, error) {
 	health, err := k.checker.CheckChunk(ctx, audited.Key, k.options.Repair)
 	if err != nil {
-		return files.ChunkState{}, cmp.Or(context.Cause(ctx), err)
+		return ChunkState{}, cmp.Or(context.Cause(ctx), err)
 	}
 	if k.options.Repair && !health.hasHolder(repair.Verified, repair.Unverified) && !health.hasDenylistedReplica {
 		health = k.restoreChunk(ctx, audited, health)
@@ -193,13 +194,13 @@ func (k *contentCheck) checkChunk(ctx context.Context, audited files.AuditedChun
 		report(health)
 	}
 	// The audit must not fetch an unverified replica: the first release deletes one when a read meets damage.
-	return files.ChunkState{
+	return ChunkState{
 		IsAvailable: health.hasHolder(repair.Verified, repair.Unverified), Size: health.size,
 		HasUnprovedReplica: health.hasHolder(repair.Damaged, repair.Busy), ServedBlocks: health.servedBlocks,
 	}, nil
 }
 
-func (k *contentCheck) restoreChunk(ctx context.Context, audited files.AuditedChunk, lost ChunkHealth) ChunkHealth {
+func (k *contentCheck) restoreChunk(ctx context.Context, audited AuditedChunk, lost ChunkHealth) ChunkHealth {
 	saved, err := k.rebuildAndSave(ctx, audited)
 	if err != nil {
 		lost.Err = fmt.Errorf("restore from parity: %w", err)
@@ -213,7 +214,7 @@ func (k *contentCheck) restoreChunk(ctx context.Context, audited files.AuditedCh
 }
 
 // rebuildAndSave prefers the authorization of the original publisher, which parity or the provider records have kept.
-func (k *contentCheck) rebuildAndSave(ctx context.Context, audited files.AuditedChunk) (upload.Result, error) {
+func (k *contentCheck) rebuildAndSave(ctx context.Context, audited AuditedChunk) (upload.Result, error) {
 	data, authorization, err := audited.Rebuild(ctx)
 	if err != nil {
 		return upload.Result{}, err
@@ -240,7 +241,7 @@ func (k *contentCheck) recordAddedParity(savedBytes int64, err error) {
 	k.result.ParityErr = cmp.Or(k.result.ParityErr, err)
 }
 
-func (k *contentCheck) recordFile(health files.FileHealth) {
+func (k *contentCheck) recordFile(health FileHealth) {
 	if k.result.FileCount == 0 || health.Margin < k.result.MinMargin {
 		k.result.MinMargin = health.Margin
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
@@ -25,7 +24,7 @@ func (unverifiedBackend) RepairChunk(context.Context, chunk.Key) (repair.Health,
 // A fetch would make a holder of the first release delete a damaged replica.
 func TestUnverifiedChunkIsNeitherLiveNorFetched(t *testing.T) {
 	k := &contentCheck{checker: &Checker{Backend: unverifiedBackend{}}, options: CheckOptions{Repair: true}}
-	state, err := k.checkChunk(t.Context(), files.AuditedChunk{Rebuild: func(context.Context) ([]byte, identity.Authorization, error) {
+	state, err := k.checkChunk(t.Context(), AuditedChunk{Rebuild: func(context.Context) ([]byte, identity.Authorization, error) {
 		t.Error("the chunk is rebuilt as if it were lost")
 		return nil, nil, errors.ErrUnsupported
 	}})

@@ -10,13 +10,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
 // Backend is the part of a node that a [Checker] uses.
 type Backend interface {
-	files.Saver
+	ingest.Saver
 	CheckChunk(context.Context, chunk.Key) (repair.Health, error)
 	RepairChunk(context.Context, chunk.Key) (repair.Health, error)
 	SaveAuthorizedChunk(context.Context, []byte, identity.Authorization) (upload.Result, error)

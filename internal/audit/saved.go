@@ -16,11 +16,11 @@ import (
 
 // ConfirmSaved returns nil if every chunk of root has its receipts and its mark, and otherwise an upload.RefusedError.
 func (c *Checker) ConfirmSaved(ctx context.Context, root files.Item, publisher *identity.Publisher) error {
-	checkChunk := func(ctx context.Context, audited files.AuditedChunk) (files.ChunkState, error) {
-		return files.ChunkState{IsAvailable: true}, c.confirmChunkSaved(ctx, audited.Key, publisher)
+	checkChunk := func(ctx context.Context, audited AuditedChunk) (ChunkState, error) {
+		return ChunkState{IsAvailable: true}, c.confirmChunkSaved(ctx, audited.Key, publisher)
 	}
-	options := files.AuditOptions{CheckChunk: checkChunk, Concurrency: maxConcurrentChecks, OmitParity: true, OnFile: func(files.FileHealth) {}}
-	return c.Resolver.Audit(ctx, root, options)
+	options := Options{CheckChunk: checkChunk, Concurrency: maxConcurrentChecks, OmitParity: true, OnFile: func(FileHealth) {}}
+	return Run(ctx, c.Resolver, root, options)
 }
 
 // confirmChunkSaved returns nil if key has its receipts and its mark, which it writes if needed. A mark alone

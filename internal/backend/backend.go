@@ -13,6 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/takedown"
@@ -23,7 +24,7 @@ import (
 type Backend interface {
 	files.Fetcher
 	files.ParityFinder
-	files.Saver
+	ingest.Saver
 	catalog.Backend
 	files.BlocklistSource
 	FetchAuthorization(context.Context, manifest.Link) (identity.Authorization, error)

@@ -13,13 +13,14 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/gateway"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
 func putFile(t *testing.T, cluster *nodetest.Cluster, data []byte) manifest.CID {
 	t.Helper()
-	result, err := files.PutReader(t.Context(), cluster.AddClient(nodetest.Options{}), bytes.NewReader(data), files.PutOptions{Publisher: cluster.Publisher})
+	result, err := ingest.PutReader(t.Context(), cluster.AddClient(nodetest.Options{}), bytes.NewReader(data), ingest.PutOptions{Publisher: cluster.Publisher})
 	if err != nil {
 		t.Fatal(err)
 	}

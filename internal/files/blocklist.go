@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +26,8 @@ type BlocklistSource interface {
 // blocklistRetryDelay is the time between two requests for an incomplete blocklist.
 const blocklistRetryDelay = 100 * time.Millisecond
 
-// getBlocked waits for a complete blocklist until that has made no progress for the resolver's timeout.
-func (r *Resolver) getBlocked(ctx context.Context) ([]takedown.Ranges, error) {
+// GetBlocked waits for a complete blocklist until that has made no progress for the resolver's timeout.
+func (r *Resolver) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 	source, hasBlocklist := r.fetcher.(BlocklistSource)
 	if !hasBlocklist {
 		return nil, nil
@@ -40,7 +39,7 @@ func (r *Resolver) getBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timeout, timeoutErr := cmp.Or(r.timeout, download.DefaultTimeout), err
+	timeout, timeoutErr := r.GetTimeout(), err
 	timer := time.AfterFunc(timeout-time.Since(startTime), func() { cancel(timeoutErr) })
 	defer timer.Stop()
 	for errors.Is(err, download.ErrTimeout) {
@@ -59,74 +58,75 @@ func (r *Resolver) getBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 
 // checkBlocklist returns takedown.ErrBlocked if isBlocked is true for any set.
 func (r *Resolver) checkBlocklist(ctx context.Context, isBlocked func(takedown.Ranges) bool, root manifest.CID, itemPath string) error {
-	blocked, err := r.getBlocked(ctx)
+	blocked, err := r.GetBlocked(ctx)
 	if slices.ContainsFunc(blocked, isBlocked) {
-		return fmt.Errorf("%w: %s has been taken down", takedown.ErrBlocked, QuoteName(path.Join(root.String(), itemPath)))
+		return fmt.Errorf("%w: %s has been taken down", takedown.ErrBlocked, manifest.QuoteName(path.Join(root.String(), itemPath)))
 	}
 	return err
 }
 
-func (e extent) overlaps(blocked takedown.Ranges) bool {
-	if e.link.Size == download.UnknownSize {
-		e.length = chunk.MaxSize
+// Overlaps reports whether any byte of e is in blocked.
+func (e Extent) Overlaps(blocked takedown.Ranges) bool {
+	if e.Link.Size == download.UnknownSize {
+		e.Length = chunk.MaxSize
 	}
-	return blocked.Overlaps(e.link.CID.Key, e.offset, e.offset+e.length)
+	return blocked.Overlaps(e.Link.CID.Key, e.Offset, e.Offset+e.Length)
 }
 
-// isWithheld is for an extent of whole blocks, which may share one with a blocked file.
-func (e extent) isWithheld(blocked takedown.Ranges) bool {
-	if e.link.Size == download.UnknownSize {
-		return e.overlaps(blocked)
+// IsWithheld is for an extent of whole blocks, which may share one with a blocked file.
+func (e Extent) IsWithheld(blocked takedown.Ranges) bool {
+	if e.Link.Size == download.UnknownSize {
+		return e.Overlaps(blocked)
 	}
-	return blocked.CoversBlock(e.link.CID.Key, e.offset, e.offset+e.length)
+	return blocked.CoversBlock(e.Link.CID.Key, e.Offset, e.Offset+e.Length)
 }
 
 // loadAllowedRoot starts the fetch before the check, so that a new client waits for both at once.
 func (r *Resolver) loadAllowedRoot(ctx context.Context, root manifest.CID) (segmentContent, error) {
-	whole := newWholeExtent(manifest.Link{CID: root, Size: download.UnknownSize})
-	if _, isLoaded := r.memory.findLoaded(whole.link); isLoaded || ctx.Err() != nil {
-		if err := r.checkBlocklist(ctx, whole.overlaps, root, ""); err != nil {
+	whole := NewWholeExtent(manifest.Link{CID: root, Size: download.UnknownSize})
+	if _, isLoaded := r.memory.findLoaded(whole.Link); isLoaded || ctx.Err() != nil {
+		if err := r.checkBlocklist(ctx, whole.Overlaps, root, ""); err != nil {
 			return segmentContent{}, err
 		}
-		return r.load(ctx, whole.link, root)
+		return r.load(ctx, whole.Link, root)
 	}
 	callSequence := r.memory.segmentCount.Load()
-	s := r.pinWhole(ctx, whole.link, root)
-	if err := r.checkBlocklist(ctx, whole.overlaps, root, ""); err != nil {
+	s := r.pinWhole(ctx, whole.Link, root)
+	if err := r.checkBlocklist(ctx, whole.Overlaps, root, ""); err != nil {
 		r.memory.unpin(s)
 		return segmentContent{}, err
 	}
-	return r.waitForWhole(ctx, s, whole.link, root, callSequence)
+	return r.waitForWhole(ctx, s, whole.Link, root, callSequence)
 }
 
-// findAllowedExtent is findExtent for bytes that will reach the caller.
-func (r *Resolver) findAllowedExtent(ctx context.Context, file Item, offset int64) (extent, error) {
+// FindAllowedExtent is findExtent for bytes that will reach the caller.
+func (r *Resolver) FindAllowedExtent(ctx context.Context, file Item, offset int64) (Extent, error) {
 	e, err := r.findExtent(ctx, file, offset)
 	if err != nil {
-		return extent{}, err
+		return Extent{}, err
 	}
-	return e, r.checkBlocklist(ctx, e.overlaps, file.Root.CID, file.Path())
+	return e, r.checkBlocklist(ctx, e.Overlaps, file.Root.CID, file.Path())
 }
 
-// canJoin reports whether one request can cover two extents, with the bytes between them.
-func (r *Resolver) canJoin(ctx context.Context, a, b extent) bool {
-	joined := extent{link: a.link, offset: min(a.offset, b.offset)}
-	joined.length = max(a.offset+a.length, b.offset+b.length) - joined.offset
-	return a.link == b.link && r.checkBlocklist(ctx, joined.overlaps, a.link.CID, "") == nil
+// CanJoin reports whether one request can cover two extents, with the bytes between them.
+func (r *Resolver) CanJoin(ctx context.Context, a, b Extent) bool {
+	joined := Extent{Link: a.Link, Offset: min(a.Offset, b.Offset)}
+	joined.Length = max(a.Offset+a.Length, b.Offset+b.Length) - joined.Offset
+	return a.Link == b.Link && r.checkBlocklist(ctx, joined.Overlaps, a.Link.CID, "") == nil
 }
 
 // CheckAllowed returns takedown.ErrBlocked if any byte of file is blocked. It fetches the file's
 // manifests only in a network that has takedowns.
 func (r *Resolver) CheckAllowed(ctx context.Context, file Item) error {
-	if blocked, err := r.getBlocked(ctx); len(blocked) == 0 {
+	if blocked, err := r.GetBlocked(ctx); len(blocked) == 0 {
 		return err
 	}
 	for offset := int64(0); offset < file.Content.Size; {
-		e, err := r.findAllowedExtent(ctx, file, offset)
+		e, err := r.FindAllowedExtent(ctx, file, offset)
 		if err != nil {
 			return err
 		}
-		offset += int64(e.length)
+		offset += int64(e.Length)
 	}
 	return nil
 }
@@ -147,7 +147,7 @@ type FileRange struct {
 func (r *Resolver) WalkRanges(ctx context.Context, top Item) iter.Seq2[FileRange, error] {
 	items := func(yield func(Item, error) bool) { yield(top, nil) }
 	if top.IsDirectory() {
-		items = r.walk(ctx, top, scanOptions{loadsFileManifests: true})
+		items = r.WalkWithOptions(ctx, top, ScanOptions{LoadsFileManifests: true})
 	}
 	return func(yield func(FileRange, error) bool) {
 		for file, err := range items {
@@ -157,8 +157,8 @@ func (r *Resolver) WalkRanges(ctx context.Context, top Item) iter.Seq2[FileRange
 			}
 			for offset := int64(0); offset < file.Content.Size; {
 				e, err := r.findExtent(ctx, file, offset)
-				next := FileRange{Path: file.Path(), FileSize: file.Content.Size, Key: e.link.CID.Key, Start: e.offset, End: e.offset + e.length, Scope: e.scope}
-				offset += int64(e.length)
+				next := FileRange{Path: file.Path(), FileSize: file.Content.Size, Key: e.Link.CID.Key, Start: e.Offset, End: e.Offset + e.Length, Scope: e.Scope}
+				offset += int64(e.Length)
 				next.IsLast = offset == file.Content.Size
 				if !yield(next, err) || err != nil {
 					return

@@ -20,7 +20,7 @@ const segmentOverhead = 2 << 10
 // pinned is never evicted, and its fetch is canceled when the last pin is released.
 type segment struct {
 	// extent changes only when a chunk of unknown size arrives.
-	extent
+	Extent
 	// sequence is Memory.segmentCount just after the creation, which precedes the fetch.
 	sequence uint64
 	cancel   context.CancelFunc
@@ -58,35 +58,35 @@ func (c segmentContent) estimateWeight() int {
 // contains reports whether the segment has the first byte of e. A caller whose manifest lists
 // another chunk size gets a segment of its own, so that a false size fails no other caller. So does one
 // whose parity the fetch of a missing chunk does not use, or that needs none of its missing blocks.
-func (s *segment) contains(e extent) bool {
-	if !s.isLoaded && s.supply.missing.isSet() && (s.ignoresScope(e.scope) || s.lacksOnlyOtherBlocks(e)) {
+func (s *segment) contains(e Extent) bool {
+	if !s.isLoaded && s.supply.missing.isSet() && (s.ignoresScope(e.Scope) || s.lacksOnlyOtherBlocks(e)) {
 		return false
 	}
-	if e.link.Size == download.UnknownSize {
-		return s.link == e.link || (s.isLoaded && s.offset+s.length == s.link.Size) // The last block proves the size.
+	if e.Link.Size == download.UnknownSize {
+		return s.Link == e.Link || (s.isLoaded && s.Offset+s.Length == s.Link.Size) // The last block proves the size.
 	}
-	return s.link == e.link && s.offset <= e.offset && e.offset < s.offset+s.length
+	return s.Link == e.Link && s.Offset <= e.Offset && e.Offset < s.Offset+s.Length
 }
 
 // ignoresScope reports whether scope can have parity that the segment's fetch does not search.
-func (s *segment) ignoresScope(scope manifest.CID) bool { return scope.IsManifest && scope != s.scope }
+func (s *segment) ignoresScope(scope manifest.CID) bool { return scope.IsManifest && scope != s.Scope }
 
 // exceedsExtent reports whether the segment has blocks outside e, whose failure must not fail a reader of e.
-func (s *segment) exceedsExtent(e extent) bool {
-	if e.isWhole() { // The chunk's size may be unknown.
+func (s *segment) exceedsExtent(e Extent) bool {
+	if e.IsWhole() { // The chunk's size may be unknown.
 		return false
 	}
 	e = e.alignToBlocks()
-	return s.link == e.link && (s.offset < e.offset || s.offset+s.length > e.offset+e.length)
+	return s.Link == e.Link && (s.Offset < e.Offset || s.Offset+s.Length > e.Offset+e.Length)
 }
 
 // lacksOnlyOtherBlocks reports whether the segment exceeds e, and its fetch has verified their common blocks.
-func (s *segment) lacksOnlyOtherBlocks(e extent) bool {
-	return s.exceedsExtent(e) && s.blocks.IsRangeVerified(e.offset, min(e.offset+e.length, s.offset+s.length))
+func (s *segment) lacksOnlyOtherBlocks(e Extent) bool {
+	return s.exceedsExtent(e) && s.blocks.IsRangeVerified(e.Offset, min(e.Offset+e.Length, s.Offset+s.Length))
 }
 
-func (m *Memory) findSegmentLocked(e extent) *segment {
-	for _, s := range m.segments[e.link.CID] {
+func (m *Memory) findSegmentLocked(e Extent) *segment {
+	for _, s := range m.segments[e.Link.CID] {
 		if s.contains(e) {
 			return s
 		}
@@ -98,7 +98,7 @@ func (m *Memory) findSegmentLocked(e extent) *segment {
 func (m *Memory) findLoaded(link manifest.Link) (content segmentContent, isFound bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	s := m.findSegmentLocked(newWholeExtent(link))
+	s := m.findSegmentLocked(NewWholeExtent(link))
 	if s == nil || !s.isLoaded {
 		return segmentContent{}, false
 	}
@@ -109,44 +109,44 @@ func (m *Memory) findLoaded(link manifest.Link) (content segmentContent, isFound
 }
 
 // copyIfLoaded copies e to buffer if one loaded segment has all of it.
-func (m *Memory) copyIfLoaded(e extent, buffer []byte) bool {
+func (m *Memory) copyIfLoaded(e Extent, buffer []byte) bool {
 	m.mutex.Lock()
 	s := m.findSegmentLocked(e)
-	if s == nil || !s.isLoaded || e.offset+e.length > s.offset+s.length {
+	if s == nil || !s.isLoaded || e.Offset+e.Length > s.Offset+s.Length {
 		m.mutex.Unlock()
 		return false
 	}
 	m.addPinLocked(s)
 	m.mutex.Unlock()
 	defer m.unpin(s)
-	copy(buffer, s.data[e.offset-s.offset:])
+	copy(buffer, s.data[e.Offset-s.Offset:])
 	return true
 }
 
 // countSuppliedBytes returns how much of e is loaded, or is being fetched and is not late.
-func (m *Memory) countSuppliedBytes(e extent) (total int) {
+func (m *Memory) countSuppliedBytes(e Extent) (total int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, s := range m.segments[e.link.CID] {
-		if s.link == e.link && (s.isLoaded || !s.supply.late.isSet()) {
-			total += max(min(s.offset+s.length, e.offset+e.length)-max(s.offset, e.offset), 0)
+	for _, s := range m.segments[e.Link.CID] {
+		if s.Link == e.Link && (s.isLoaded || !s.supply.late.isSet()) {
+			total += max(min(s.Offset+s.Length, e.Offset+e.Length)-max(s.Offset, e.Offset), 0)
 		}
 	}
-	return min(total, e.length)
+	return min(total, e.Length)
 }
 
 // pin returns the segment that has the first byte of e. If it is new, fetchCtx is not nil, and the
 // caller must fetch its extent and call complete.
-func (m *Memory) pin(ctx context.Context, e extent) (s *segment, fetchCtx context.Context) {
+func (m *Memory) pin(ctx context.Context, e Extent) (s *segment, fetchCtx context.Context) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s = m.findSegmentLocked(e)
 	if s == nil {
-		s = &segment{extent: m.alignLocked(e), sequence: m.segmentCount.Add(1), supply: newSupply(), awaited: newLatch(), finished: newLatch()}
-		s.weight = segmentOverhead + s.length
+		s = &segment{Extent: m.alignLocked(e), sequence: m.segmentCount.Add(1), supply: newSupply(), awaited: newLatch(), finished: newLatch()}
+		s.weight = segmentOverhead + s.Length
 		// The fetch can outlive this caller.
 		fetchCtx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
-		m.segments[e.link.CID] = append(m.segments[e.link.CID], s)
+		m.segments[e.Link.CID] = append(m.segments[e.Link.CID], s)
 	}
 	m.addPinLocked(s)
 	return s, fetchCtx
@@ -162,14 +162,14 @@ func (m *Memory) addPinLocked(s *segment) {
 }
 
 // alignLocked extends e to whole blocks, and ends it before the next segment of its chunk.
-func (m *Memory) alignLocked(e extent) extent {
-	if e.link.Size == download.UnknownSize {
+func (m *Memory) alignLocked(e Extent) Extent {
+	if e.Link.Size == download.UnknownSize {
 		return e
 	}
 	e = e.alignToBlocks()
-	for _, next := range m.segments[e.link.CID] {
-		if next.link == e.link && next.offset > e.offset {
-			e.length = min(e.length, next.offset-e.offset)
+	for _, next := range m.segments[e.Link.CID] {
+		if next.Link == e.Link && next.Offset > e.Offset {
+			e.Length = min(e.Length, next.Offset-e.Offset)
 		}
 	}
 	return e
@@ -188,10 +188,10 @@ func (m *Memory) complete(s *segment, content segmentContent, err error) {
 	}
 	s.segmentContent = content
 	s.isLoaded = true
-	if s.link.Size == download.UnknownSize {
-		s.link.Size, s.length = content.chunkSize, content.chunkSize
+	if s.Link.Size == download.UnknownSize {
+		s.Link.Size, s.Length = content.chunkSize, content.chunkSize
 		if content.manifest == nil && len(content.data) < content.chunkSize { // The segment has only the size.
-			s.offset, s.length = content.chunkSize, 0
+			s.Offset, s.Length = content.chunkSize, 0
 		}
 	}
 	m.reservedBytes += content.estimateWeight() - s.weight
@@ -231,7 +231,7 @@ func (m *Memory) getChargedBytes(ranges ...pinnedRange) int {
 }
 
 func (m *Memory) getEvictionList(s *segment) *evictionList {
-	if s.link.CID.IsManifest {
+	if s.Link.CID.IsManifest {
 		return &m.evictableManifests
 	}
 	return &m.evictableData
@@ -264,7 +264,7 @@ func (m *Memory) removeEvictableLocked(s *segment) {
 }
 
 func (m *Memory) removeFromIndexLocked(s *segment) {
-	cid := s.link.CID
+	cid := s.Link.CID
 	m.segments[cid] = slices.DeleteFunc(m.segments[cid], func(other *segment) bool { return other == s })
 	if len(m.segments[cid]) == 0 {
 		delete(m.segments, cid)

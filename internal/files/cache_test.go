@@ -1,4 +1,4 @@
-package files
+package files_test
 
 import (
 	"bytes"
@@ -17,48 +17,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/contenttest"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/output"
 )
 
-const testRoundTrip = 100 * time.Millisecond
-
-// newDelayedStore answers every fetch after one round trip.
-func newDelayedStore() *filestest.Store {
-	return &filestest.Store{BeforeFetch: func(ctx context.Context, _ download.Request) error {
-		receive(ctx, time.After(testRoundTrip))
-		return nil
-	}}
-}
-
-// requireBlockCount waits for the prefetches, and then allows 1.2 times expectedCount.
-func requireBlockCount(t *testing.T, store *filestest.Store, expectedCount int) {
-	t.Helper()
-	time.Sleep(time.Minute)
-	count := store.BlockCount.Swap(0)
-	t.Logf("fetched %d blocks for %d", count, expectedCount)
-	if float64(count) > 1.2*float64(expectedCount) {
-		t.Fatal("expected at most 1.2 times the blocks")
-	}
-}
-
-func (m *Memory) getUsedBytes() int {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.reservedBytes + m.evictableData.weight + m.evictableManifests.weight
-}
-
-func requireNothingReserved(t *testing.T, m *Memory) {
-	t.Helper()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.reservedBytes != 0 || m.transferCount != 0 {
-		t.Fatalf("%d bytes are reserved by %d transfers", m.reservedBytes, m.transferCount)
-	}
-}
-
-func openPath(t testing.TB, resolver *Resolver, cid manifest.CID, path string) *Reader {
+func openPath(t testing.TB, resolver *files.Resolver, cid manifest.CID, path string) *files.Reader {
 	return must(resolver.Open(t.Context(), must(resolver.Stat(t.Context(), cid, path))))
 }
 
@@ -104,8 +71,8 @@ func TestReadersOfOneFileShareItsBlocks(t *testing.T) {
 	for name, stagger := range map[string]time.Duration{"together": 0, "staggered": 30 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				store, data := newDelayedStore(), makeData(3*chunk.MaxSize+1, 1)
-				cid, resolver := putBytes(t, store, data).CID, NewMemory(24<<20).NewResolver(store, 0)
+				store, data := filestest.NewDelayedStore(), filestest.MakeData(3*chunk.MaxSize+1, 1)
+				cid, resolver := contenttest.PutBytes(t, store, data).CID, files.NewMemory(24<<20).NewResolver(store, 0)
 				var readers sync.WaitGroup
 				for index := range 64 {
 					readers.Go(func() {
@@ -118,8 +85,8 @@ func TestReadersOfOneFileShareItsBlocks(t *testing.T) {
 					})
 				}
 				readers.Wait()
-				requireBlockCount(t, store, chunk.CountBlocks(len(data)))
-				requireNothingReserved(t, resolver.memory)
+				filestest.RequireBlockCount(t, store, chunk.CountBlocks(len(data)))
+				files.RequireNothingReserved(t, resolver.GetMemory())
 			})
 		})
 	}
@@ -128,10 +95,10 @@ func TestReadersOfOneFileShareItsBlocks(t *testing.T) {
 func TestReadersOfEverySpeedStayWithinTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readerCount, rangeSize = 12, 6 << 20
-		store, data := newDelayedStore(), makeData(readerCount*rangeSize, 2)
-		cid, resolver := putBytes(t, store, data).CID, NewMemory(MinMemoryLimit).NewResolver(store, 0)
+		store, data := filestest.NewDelayedStore(), filestest.MakeData(readerCount*rangeSize, 2)
+		cid, resolver := contenttest.PutBytes(t, store, data).CID, files.NewMemory(files.MinMemoryLimit).NewResolver(store, 0)
 		checkMemory := func() {
-			if used := resolver.memory.getUsedBytes(); used > MinMemoryLimit {
+			if used := resolver.GetMemory().GetUsedBytes(); used > files.MinMemoryLimit {
 				t.Errorf("%d bytes are in use", used)
 			}
 		}
@@ -140,48 +107,50 @@ func TestReadersOfEverySpeedStayWithinTheMemoryLimit(t *testing.T) {
 			reader := openPath(t, resolver, cid, "")
 			must(reader.Seek(index*rangeSize, io.SeekStart))
 			reader.SetReadAheadLimit((index + 1) * rangeSize)
-			output := &comparingWriter{expected: data[index*rangeSize:], delay: time.Duration(index*index) * time.Millisecond, onWrite: checkMemory}
+			destination := &comparingWriter{expected: data[index*rangeSize:], delay: time.Duration(index*index) * time.Millisecond, onWrite: checkMemory}
 			readers.Go(func() {
 				defer reader.Close()
-				must(io.CopyN(output, reader, rangeSize))
+				must(io.CopyN(destination, reader, rangeSize))
 			})
 			synctest.Wait()
 		}
 		readers.Wait()
-		requireBlockCount(t, store, chunk.CountBlocks(len(data)))
-		requireNothingReserved(t, resolver.memory)
+		filestest.RequireBlockCount(t, store, chunk.CountBlocks(len(data)))
+		files.RequireNothingReserved(t, resolver.GetMemory())
 	})
 }
 
 func TestShortReadsOfManyOpenFilesTakeLittleMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readerCount = 200
-		store, data := newDelayedStore(), makeData(8*chunk.MaxSize, 3)
-		cid, resolver := putBytes(t, store, data).CID, NewResolver(store, 0)
+		store, data := filestest.NewDelayedStore(), filestest.MakeData(8*chunk.MaxSize, 3)
+		cid, resolver := contenttest.PutBytes(t, store, data).CID, files.NewResolver(store, 0)
 		for index := range int64(readerCount) {
 			reader := openPath(t, resolver, cid, "")
-			must(reader.Seek(index*2*minRangeSize, io.SeekStart))
+			must(reader.Seek(index*2*files.MinRangeSize, io.SeekStart))
 			must(io.ReadFull(reader, make([]byte, 512)))
 		}
-		requireBlockCount(t, store, readerCount*minRangeSize/chunk.BlockSize)
+		filestest.RequireBlockCount(t, store, readerCount*files.MinRangeSize/chunk.BlockSize)
 		// The files are still open, but idle.
-		requireNothingReserved(t, resolver.memory)
+		files.RequireNothingReserved(t, resolver.GetMemory())
 	})
 }
 
 func TestStalledTransfersBlockNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, data, memory := newDelayedStore(), makeData(4*chunk.MaxSize, 4), NewMemory(MinMemoryLimit)
-		cid := putBytes(t, store, data).CID
+		store, data, memory := filestest.NewDelayedStore(), filestest.MakeData(4*chunk.MaxSize, 4), files.NewMemory(files.MinMemoryLimit)
+		cid := contenttest.PutBytes(t, store, data).CID
 		stalled := &filestest.Store{BeforeSave: func(ctx context.Context, _ chunk.Key) error {
 			<-ctx.Done()
 			return ctx.Err()
 		}}
 		for range 4 {
-			go func() { _, _ = PutReader(t.Context(), stalled, bytes.NewReader(data), PutOptions{Memory: memory}) }()
+			go func() {
+				_, _ = ingest.PutReader(t.Context(), stalled, bytes.NewReader(data), ingest.PutOptions{Memory: memory})
+			}()
 		}
 		synctest.Wait()
-		must(GetTo(t.Context(), store, cid, discardFile{}, GetOptions{Memory: memory}))
+		must(output.GetTo(t.Context(), store, cid, discardFile{}, output.GetOptions{Memory: memory}))
 		must(openPath(t, memory.NewResolver(store, 0), cid, "").WriteTo(&comparingWriter{expected: data}))
 	})
 }
@@ -189,19 +158,19 @@ func TestStalledTransfersBlockNoOther(t *testing.T) {
 func TestRandomSmallFilesFetchOnlyTheirBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fileCount, fileSize = 2000, 20_000
-		store, data := newDelayedStore(), makeData(fileCount*fileSize, 5)
-		cid, resolver := addSmallFiles(store, data, fileSize), NewResolver(store, 0)
-		random, blocks := rand.New(rand.NewPCG(1, 2)), make(map[extent]bool)
+		store, data := filestest.NewDelayedStore(), filestest.MakeData(fileCount*fileSize, 5)
+		cid, resolver := addSmallFiles(store, data, fileSize), files.NewResolver(store, 0)
+		random, blocks := rand.New(rand.NewPCG(1, 2)), make(map[files.Extent]bool)
 		for range 600 {
 			index := random.IntN(fileCount)
 			reader := openPath(t, resolver, cid, getSmallFilePath(index))
 			must(reader.WriteTo(&comparingWriter{expected: data[index*fileSize:]}))
-			content := reader.item.Content
+			content := reader.GetItem().Content
 			for block := content.Offset / chunk.BlockSize; block < chunk.CountBlocks(content.Offset+fileSize); block++ {
-				blocks[extent{link: content.Link, offset: block}] = true
+				blocks[files.Extent{Link: content.Link, Offset: block}] = true
 			}
 		}
-		requireBlockCount(t, store, len(blocks))
+		filestest.RequireBlockCount(t, store, len(blocks))
 	})
 }
 
@@ -209,8 +178,8 @@ func TestTraversalIsPrefetched(t *testing.T) {
 	for _, fileSize := range []int{4000, 700_000} {
 		for _, workerCount := range []int{1, 8} {
 			synctest.Test(t, func(t *testing.T) {
-				store, data := newDelayedStore(), makeData(28_000_000, 6)
-				cid, resolver := addSmallFiles(store, data, fileSize), NewResolver(store, 0)
+				store, data := filestest.NewDelayedStore(), filestest.MakeData(28_000_000, 6)
+				cid, resolver := addSmallFiles(store, data, fileSize), files.NewResolver(store, 0)
 				start := time.Now()
 				var requests errgroup.Group
 				requests.SetLimit(workerCount)
@@ -224,13 +193,13 @@ func TestTraversalIsPrefetched(t *testing.T) {
 					})
 				}
 				must(0, requests.Wait())
-				roundTripCount := int(time.Since(start) / testRoundTrip)
+				roundTripCount := int(time.Since(start) / filestest.TestRoundTrip)
 				t.Logf("%d files of %d bytes, %d at a time: %d round trips", len(data)/fileSize, fileSize, workerCount, roundTripCount)
 				if roundTripCount > 12 {
 					t.Error("expected at most 12 round trips")
 				}
-				requireBlockCount(t, store, chunk.CountBlocks(len(data)))
-				requireNothingReserved(t, resolver.memory)
+				filestest.RequireBlockCount(t, store, chunk.CountBlocks(len(data)))
+				files.RequireNothingReserved(t, resolver.GetMemory())
 			})
 		}
 	}
@@ -238,36 +207,36 @@ func TestTraversalIsPrefetched(t *testing.T) {
 
 func TestSequentialReadAtIsPrefetched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, data := newDelayedStore(), makeData(4*chunk.MaxSize, 7)
-		reader := openReader(t, store, putBytes(t, store, data).CID)
+		store, data := filestest.NewDelayedStore(), filestest.MakeData(4*chunk.MaxSize, 7)
+		reader := openReader(t, store, contenttest.PutBytes(t, store, data).CID)
 		start := time.Now()
 		must(io.Copy(&comparingWriter{expected: data}, io.NewSectionReader(reader, 0, reader.Size())))
-		if elapsed := time.Since(start); elapsed > 12*testRoundTrip {
+		if elapsed := time.Since(start); elapsed > 12*filestest.TestRoundTrip {
 			t.Errorf("took %v, expected at most 12 round trips", elapsed)
 		}
-		requireBlockCount(t, store, chunk.CountBlocks(len(data)))
+		filestest.RequireBlockCount(t, store, chunk.CountBlocks(len(data)))
 	})
 }
 
 func TestRepeatedChunkIsFetchedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := newDelayedStore()
+		store := filestest.NewDelayedStore()
 		cid := addRepeatedFile(store, 50)
-		must(GetTo(t.Context(), store, cid, discardFile{}, GetOptions{}))
-		requireBlockCount(t, store, chunk.MaxBlockCount)
+		must(output.GetTo(t.Context(), store, cid, discardFile{}, output.GetOptions{}))
+		filestest.RequireBlockCount(t, store, chunk.MaxBlockCount)
 		must(openReader(t, store, cid).WriteTo(io.Discard))
-		requireBlockCount(t, store, chunk.MaxBlockCount)
+		filestest.RequireBlockCount(t, store, chunk.MaxBlockCount)
 	})
 }
 
 func TestFalseChunkSizeFailsNoOtherReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, data := newDelayedStore(), []byte("data")
-		resolver := NewResolver(store, 0)
+		store, data := filestest.NewDelayedStore(), []byte("data")
+		resolver := files.NewResolver(store, 0)
 		var readers sync.WaitGroup
 		for _, size := range []int{9, len(data), 2} {
 			link := manifest.Link{CID: manifest.CID{Key: store.Add(data)}, Size: size}
-			cid := addManifest(store, &manifest.Manifest{Type: manifest.TypeFile, Parts: []manifest.Content{{Link: link, Size: int64(size)}}}).CID
+			cid := filestest.AddManifest(store, &manifest.Manifest{Type: manifest.TypeFile, Parts: []manifest.Content{{Link: link, Size: int64(size)}}}).CID
 			readers.Go(func() {
 				if _, err := io.ReadAll(openPath(t, resolver, cid, "")); errors.Is(err, manifest.ErrInvalid) != (size != len(data)) {
 					t.Errorf("size %d: got %v", size, err)
@@ -282,9 +251,9 @@ func TestFalseChunkSizeFailsNoOtherReader(t *testing.T) {
 func BenchmarkReadSmallFiles(b *testing.B) {
 	const fileCount, fileSize = 50_000, 4 << 10
 	store := new(filestest.Store)
-	cid := addSmallFiles(store, makeData(fileCount*fileSize, 1), fileSize)
+	cid := addSmallFiles(store, filestest.MakeData(fileCount*fileSize, 1), fileSize)
 	for b.Loop() {
-		view := NewResolver(store, 0).FS(b.Context(), cid)
+		view := files.NewResolver(store, 0).FS(b.Context(), cid)
 		for index := range fileCount {
 			must(fs.ReadFile(view, getSmallFilePath(index)))
 		}

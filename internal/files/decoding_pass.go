@@ -72,8 +72,8 @@ func (p *decodingPass) addShards(ctx context.Context, concurrency int) {
 func (p *decodingPass) countUnwrittenShards() (count int) {
 	shards := p.group.ListShards()
 	for _, index := range p.order {
-		e := newRefExtent(shards[index], p.offset, p.length)
-		if local := p.output.find(e.link); e.length > 0 && local != nil && !local.isWritten.Load() {
+		e := NewRefExtent(shards[index], p.offset, p.length)
+		if local := p.output.Find(e.Link); e.Length > 0 && local != nil && !local.isWritten.Load() {
 			count++
 		}
 	}
@@ -98,46 +98,46 @@ func (p *decodingPass) runRead(ctx context.Context, index int, transitions chan<
 
 // addShard adds all of the shard's range to the decoder, or none of it.
 func (p *decodingPass) addShard(ctx context.Context, index int, onLate func()) error {
-	e := newRefExtent(p.group.ListShards()[index], p.offset, p.length)
-	if e.length == 0 {
+	e := NewRefExtent(p.group.ListShards()[index], p.offset, p.length)
+	if e.Length == 0 {
 		p.addBytes(index, p.offset, nil)
 		return nil
 	}
-	if index == 0 && isZeroed(p.group, e) {
+	if index == 0 && IsZeroed(p.group, e) {
 		return p.addPartialMember(ctx, e)
 	}
-	if local := p.output.find(e.link); local != nil {
+	if local := p.output.Find(e.Link); local != nil {
 		if !local.isWritten.Load() {
 			return errMissing
 		}
-		buffer := chunkbuffer.Allocate(e.length)
+		buffer := chunkbuffer.Allocate(e.Length)
 		defer chunkbuffer.Release(buffer)
-		if p.output.readSpans(local.spans, buffer, e.offset) {
-			p.addBytes(index, e.offset, buffer)
+		if local.read(buffer, e.Offset) {
+			p.addBytes(index, e.Offset, buffer)
 			return nil
 		}
 	}
-	e.scope = p.scope // A reader may come to share the segment.
+	e.Scope = p.scope // A reader may come to share the segment.
 	return p.resolver.visitUnlessMissing(ctx, e, p.streamID, onLate, func(pinned pinnedRange) {
-		p.addBytes(index, pinned.offset, pinned.getData())
+		p.addBytes(index, pinned.Offset, pinned.getData())
 	})
 }
 
 // addPartialMember adds the range e of a group's only member as its parity has it.
-func (p *decodingPass) addPartialMember(ctx context.Context, e extent) error {
-	data := make([]byte, e.length)
-	for _, part := range listOtherExtents(p.group.Members[0], p.group.ZeroedRanges) {
-		start, end := max(part.offset, e.offset), min(part.offset+part.length, e.offset+e.length)
+func (p *decodingPass) addPartialMember(ctx context.Context, e Extent) error {
+	data := make([]byte, e.Length)
+	for _, part := range ListOtherExtents(p.group.Members[0], p.group.ZeroedRanges) {
+		start, end := max(part.Offset, e.Offset), min(part.Offset+part.Length, e.Offset+e.Length)
 		if start >= end {
 			continue
 		}
-		served, err := p.resolver.readUnlessMissing(ctx, extent{link: e.link, offset: start, length: end - start, scope: p.scope})
+		served, err := p.resolver.ReadUnlessMissing(ctx, Extent{Link: e.Link, Offset: start, Length: end - start, Scope: p.scope})
 		if err != nil {
 			return err
 		}
-		copy(data[start-e.offset:], served)
+		copy(data[start-e.Offset:], served)
 	}
-	p.addBytes(0, e.offset, data)
+	p.addBytes(0, e.Offset, data)
 	return nil
 }
 
@@ -149,14 +149,14 @@ func (p *decodingPass) addBytes(index, offset int, data []byte) {
 
 // visitUnlessMissing reads e through the cache, and passes all of it to visit, or none. It never waits
 // for a recovery, so no two recoveries wait for each other. onLate can be called repeatedly.
-func (r *Resolver) visitUnlessMissing(ctx context.Context, e extent, streamID uint64, onLate func(), visit func(pinnedRange)) error {
+func (r *Resolver) visitUnlessMissing(ctx context.Context, e Extent, streamID uint64, onLate func(), visit func(pinnedRange)) error {
 	var ranges []pinnedRange
-	for e.length > 0 && ctx.Err() == nil {
+	for e.Length > 0 && ctx.Err() == nil {
 		pinned := r.pinRange(ctx, e, streamID)
 		defer r.memory.unpin(pinned.segment)
 		ranges = append(ranges, pinned)
-		e.offset += pinned.length
-		e.length -= pinned.length
+		e.Offset += pinned.Length
+		e.Length -= pinned.Length
 	}
 	for _, pinned := range ranges {
 		s := pinned.segment
@@ -179,8 +179,9 @@ func (r *Resolver) visitUnlessMissing(ctx context.Context, e extent, streamID ui
 	return nil
 }
 
-func (r *Resolver) readUnlessMissing(ctx context.Context, e extent) (data []byte, err error) {
-	err = r.visitUnlessMissing(ctx, e, generateStreamID(), func() {}, func(pinned pinnedRange) { data = append(data, pinned.getData()...) })
+// ReadUnlessMissing reads e without parity, and fails once its holders report it missing.
+func (r *Resolver) ReadUnlessMissing(ctx context.Context, e Extent) (data []byte, err error) {
+	err = r.visitUnlessMissing(ctx, e, GenerateStreamID(), func() {}, func(pinned pinnedRange) { data = append(data, pinned.getData()...) })
 	return data, err
 }
 

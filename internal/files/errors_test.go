@@ -1,43 +1,27 @@
-package files
+package files_test
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 	"testing"
 	"testing/iotest"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
-	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/ingest"
 )
 
-var errConnectionLost = fmt.Errorf("connection lost: %w", io.EOF)
-
-// An errgroup cancels its context with the error of the first upload that fails.
-func TestUploadCanceledByAnotherRefusalFails(t *testing.T) {
-	ctx, cancel := context.WithCancelCause(t.Context())
-	store := &filestest.Store{BeforeSave: func(context.Context, chunk.Key) error {
-		cancel(upload.ErrRefused)
-		return ctx.Err()
-	}}
-	if result, err := PutReader(ctx, store, strings.NewReader("unsaved"), PutOptions{}); !errors.Is(err, upload.ErrRefused) {
-		t.Fatalf("got %s, %v, expected the context's cause", result.CID, err)
-	}
-}
-
 func TestWrappedEOFDoesNotEndAnUpload(t *testing.T) {
-	input := io.MultiReader(strings.NewReader("half"), iotest.ErrReader(errConnectionLost))
-	if _, err := PutReader(t.Context(), new(filestest.Store), input, PutOptions{}); !errors.Is(err, errConnectionLost) {
+	input := io.MultiReader(strings.NewReader("half"), iotest.ErrReader(filestest.ErrConnectionLost))
+	if _, err := ingest.PutReader(t.Context(), new(filestest.Store), input, ingest.PutOptions{}); !errors.Is(err, filestest.ErrConnectionLost) {
 		t.Fatalf("got %v, expected the reader's error", err)
 	}
 }
 
 func TestFailedFetchIsNeverTheEndOfTheFile(t *testing.T) {
-	for _, cause := range []error{io.EOF, errConnectionLost} {
+	for _, cause := range []error{io.EOF, filestest.ErrConnectionLost} {
 		store := new(filestest.Store)
 		reader := openReader(t, store, addRepeatedFile(store, 2))
 		store.BeforeFetch = func(context.Context, download.Request) error { return cause }

@@ -12,28 +12,32 @@ import (
 	"github.com/lumen-archive/lumen/internal/parity"
 )
 
-// extent is a range of a chunk.
-type extent struct {
-	link           manifest.Link
-	offset, length int
-	// scope is the manifest whose parity lists cover the chunk. Any other CID means that none does.
-	scope manifest.CID
+// Extent is a range of a chunk.
+type Extent struct {
+	Link           manifest.Link
+	Offset, Length int
+	// Scope is the manifest whose parity lists cover the chunk. Any other CID means that none does.
+	Scope manifest.CID
 }
 
-func newWholeExtent(link manifest.Link) extent { return extent{link: link, length: link.Size} }
+// NewWholeExtent returns all of link, without a scope.
+func NewWholeExtent(link manifest.Link) Extent { return Extent{Link: link, Length: link.Size} }
 
-func newScopedExtent(link manifest.Link, scope manifest.CID) extent {
-	return extent{link: link, length: link.Size, scope: scope}
+// NewScopedExtent returns all of link, which the parity of scope covers.
+func NewScopedExtent(link manifest.Link, scope manifest.CID) Extent {
+	return Extent{Link: link, Length: link.Size, Scope: scope}
 }
 
-func newRef(link manifest.Link) parity.Ref { return parity.Ref{Key: link.CID.Key, Size: link.Size} }
+// NewRef returns link as parity lists name it.
+func NewRef(link manifest.Link) parity.Ref { return parity.Ref{Key: link.CID.Key, Size: link.Size} }
 
-// hasOwnScope reports whether a file has the same parity inside a tree as it has by itself.
-func hasOwnScope(content manifest.Content) bool { return content.Size >= parity.MinFileSize }
+// HasOwnScope reports whether a file has the same parity inside a tree as it has by itself.
+func HasOwnScope(content manifest.Content) bool { return content.Size >= parity.MinFileSize }
 
-func (i Item) getScope() manifest.CID {
+// GetScope returns the manifest whose parity lists cover the item's content.
+func (i Item) GetScope() manifest.CID {
 	switch {
-	case hasOwnScope(i.Content):
+	case HasOwnScope(i.Content):
 		return i.Content.Link.CID
 	case i.Totals.Size <= chunk.MaxSize:
 		return manifest.CID{}
@@ -41,57 +45,64 @@ func (i Item) getScope() manifest.CID {
 	return i.Root.CID
 }
 
-func (e extent) isWhole() bool { return e.length == e.link.Size }
+func (e Extent) IsWhole() bool { return e.Length == e.Link.Size }
 
 // alignToBlocks returns the blocks that cover e.
-func (e extent) alignToBlocks() extent {
-	end := min(chunk.CountBlocks(e.offset+e.length)*chunk.BlockSize, e.link.Size)
-	e.offset -= e.offset % chunk.BlockSize
-	e.length = end - e.offset
+func (e Extent) alignToBlocks() Extent {
+	end := min(chunk.CountBlocks(e.Offset+e.Length)*chunk.BlockSize, e.Link.Size)
+	e.Offset -= e.Offset % chunk.BlockSize
+	e.Length = end - e.Offset
 	return e
 }
 
-// splitBlocks yields each block that covers a byte of e.
-func (e extent) splitBlocks() iter.Seq[extent] {
-	return func(yield func(extent) bool) {
+// SplitBlocks yields each block that covers a byte of e.
+func (e Extent) SplitBlocks() iter.Seq[Extent] {
+	return func(yield func(Extent) bool) {
 		block := e
-		for block.offset -= e.offset % chunk.BlockSize; block.offset < e.offset+e.length; block.offset += chunk.BlockSize {
-			if block.length = min(chunk.BlockSize, e.link.Size-block.offset); !yield(block) {
+		for block.Offset -= e.Offset % chunk.BlockSize; block.Offset < e.Offset+e.Length; block.Offset += chunk.BlockSize {
+			if block.Length = min(chunk.BlockSize, e.Link.Size-block.Offset); !yield(block) {
 				return
 			}
 		}
 	}
 }
 
-func (e extent) buildRequest() download.Request {
-	request := download.Request{Key: e.link.CID.Key, Size: e.link.Size}
-	if !e.isWhole() {
-		request.Offset = e.offset
-		request.Length = e.length
+func (e Extent) BuildRequest() download.Request {
+	request := download.Request{Key: e.Link.CID.Key, Size: e.Link.Size}
+	if !e.IsWhole() {
+		request.Offset = e.Offset
+		request.Length = e.Length
 	}
 	return request
 }
 
 // findExtent returns the bytes of a file from offset to the end of their chunk. offset is less
 // than the file's size.
-func (r *Resolver) findExtent(ctx context.Context, file Item, offset int64) (extent, error) {
-	content, scope := file.Content, file.getScope()
+func (r *Resolver) findExtent(ctx context.Context, file Item, offset int64) (Extent, error) {
+	content, scope := file.Content, file.GetScope()
 	for depth := 0; content.Link.CID.IsManifest; depth++ {
 		if depth == manifest.MaxDepth {
-			return extent{}, errTooDeep
+			return Extent{}, ErrTooDeep
 		}
-		m, err := r.loadFileManifest(ctx, content, scope)
+		m, err := r.LoadFileManifest(ctx, content, scope)
 		if err != nil {
-			return extent{}, err
+			return Extent{}, err
 		}
 		nextIndex, _ := slices.BinarySearch(m.Offsets, offset+1)
 		content = m.Parts[nextIndex-1]
 		offset -= m.Offsets[nextIndex-1]
 	}
-	return extent{link: content.Link, offset: content.Offset + int(offset), length: int(content.Size - offset), scope: scope}, nil
+	return Extent{Link: content.Link, Offset: content.Offset + int(offset), Length: int(content.Size - offset), Scope: scope}, nil
 }
 
-func (r *Resolver) loadFileManifest(ctx context.Context, content manifest.Content, scope manifest.CID) (*manifest.Manifest, error) {
+// LoadManifest returns the decoded manifest link, which the parity of scope covers.
+func (r *Resolver) LoadManifest(ctx context.Context, link manifest.Link, scope manifest.CID) (*manifest.Manifest, error) {
+	loaded, err := r.load(ctx, link, scope)
+	return loaded.manifest, err
+}
+
+// LoadFileManifest fails unless the manifest of content describes a file of its size.
+func (r *Resolver) LoadFileManifest(ctx context.Context, content manifest.Content, scope manifest.CID) (*manifest.Manifest, error) {
 	loaded, err := r.load(ctx, content.Link, scope)
 	if err != nil {
 		return nil, err

@@ -14,10 +14,10 @@ import (
 
 // fetch gets the blocks of an extent from the chunk's holders or from parity, whichever is first.
 type fetch struct {
-	extent
+	Extent
 	request download.Request
 	// output is what the fetch's download has written, or nil if that cannot be read.
-	output *outputIndex
+	output *OutputIndex
 	// blocks receives the verified blocks of request.Buffer.
 	blocks *chunk.BlockTracker
 	// awaited, if not nil, is unset while the fetch only reads ahead.
@@ -29,7 +29,7 @@ type fetch struct {
 
 // getReceivedBlocks returns a view of request.Buffer. isTracked is false for a fetch that has none.
 func (f fetch) getReceivedBlocks() (_ sparseExtent, isTracked bool) {
-	return sparseExtent{extent: f.extent, data: f.request.Buffer, blocks: f.blocks}, len(f.request.Buffer) == f.length
+	return sparseExtent{Extent: f.Extent, data: f.request.Buffer, Blocks: f.blocks}, len(f.request.Buffer) == f.Length
 }
 
 // supply is how badly a chunk's holders serve a fetch. Each state implies those before it.
@@ -48,7 +48,7 @@ func (r *Resolver) startFetch(ctx context.Context, f fetch) func() ([]byte, erro
 	f.request.OnLate = f.late.set
 	f.request.OnMissing = f.markMissing
 	f.request.OnBlock = func(block download.Block) {
-		f.blocks.MarkIfInBuffer(block.Index, block.Data, f.request.Buffer, f.offset)
+		f.blocks.MarkIfInBuffer(block.Index, block.Data, f.request.Buffer, f.Offset)
 	}
 	fetchCtx, cancel := context.WithCancel(ctx)
 	results := r.fetcher.StartFetch(fetchCtx, f.request)
@@ -65,26 +65,27 @@ func (r *Resolver) startFetch(ctx context.Context, f fetch) func() ([]byte, erro
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
 		case errors.Is(result.Err, download.ErrWrongSize):
-			return nil, newWrongSizeError(f.request)
+			return nil, NewWrongSizeError(f.request)
 		}
 		return nil, result.Err
 	}
 }
 
-// startUncachedFetch is startFetch for the whole blocks e, with a buffer of its own.
-func (r *Resolver) startUncachedFetch(ctx context.Context, e extent, streamID uint64) func() ([]byte, error) {
-	f := fetch{extent: e, request: e.buildRequest(), blocks: new(chunk.BlockTracker), supply: newSupply()}
+// StartUncachedFetch is startFetch for the whole blocks e, with a buffer of its own.
+func (r *Resolver) StartUncachedFetch(ctx context.Context, e Extent, streamID uint64) func() ([]byte, error) {
+	f := fetch{Extent: e, request: e.BuildRequest(), blocks: new(chunk.BlockTracker), supply: newSupply()}
 	f.request.Stream = streamID
 	return r.startFetch(ctx, f)
 }
 
-func newWrongSizeError(request download.Request) error {
+// NewWrongSizeError blames the manifest that lists the size of request.
+func NewWrongSizeError(request download.Request) error {
 	return fmt.Errorf("%w: chunk %s does not have the listed size of %d bytes", manifest.ErrInvalid, request.Key, request.Size)
 }
 
-// isChunkFailure reports whether the error of a fetch concerns its chunk, and not the client or its node.
-func isChunkFailure(err error) bool {
-	return isUnavailable(err) || errors.Is(err, takedown.ErrBlocked) || errors.Is(err, download.ErrWrongSize)
+// IsChunkFailure reports whether the error of a fetch concerns its chunk, and not the client or its node.
+func IsChunkFailure(err error) bool {
+	return IsUnavailable(err) || errors.Is(err, takedown.ErrBlocked) || errors.Is(err, download.ErrWrongSize)
 }
 
 // waitForResult races the holders against a recovery. A failed recovery never replaces their error.
@@ -93,7 +94,7 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 	var recovered []byte
 	var recovering sync.WaitGroup
 	recovery := &recovery{resolver: r, fetch: f}
-	if f.scope.IsManifest {
+	if f.Scope.IsManifest {
 		recovering.Go(func() {
 			recovered = recovery.run(ctx)
 			if recovered != nil {
@@ -102,7 +103,7 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 		})
 	}
 	result := <-results
-	isFinal := !isUnavailable(result.Err) && !errors.Is(result.Err, context.Canceled)
+	isFinal := !IsUnavailable(result.Err) && !errors.Is(result.Err, context.Canceled)
 	isNodeUnresponsive := errors.Is(result.Err, download.ErrNodeUnresponsive)
 	if isFinal || isNodeUnresponsive {
 		cancel()
@@ -117,17 +118,28 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 	if isNodeUnresponsive { // Parity and the blocklist come from the same node, and would each take another timeout.
 		return result
 	}
-	if isUnavailable(result.Err) || recovered != nil {
+	if IsUnavailable(result.Err) || recovered != nil {
 		// The takedown may have arrived during the fetch.
-		if err := r.checkBlocklist(context.WithoutCancel(ctx), f.isWithheld, f.link.CID, ""); err != nil {
+		if err := r.checkBlocklist(context.WithoutCancel(ctx), f.IsWithheld, f.Link.CID, ""); err != nil {
 			return download.Result{Err: err, Trace: result.Trace}
 		}
 	}
-	if received, isTracked := f.getReceivedBlocks(); isTracked && isUnavailable(result.Err) && recovered == nil && recovery.partial.data != nil {
+	if received, isTracked := f.getReceivedBlocks(); isTracked && IsUnavailable(result.Err) && recovered == nil && recovery.partial.data != nil {
 		received.copyFrom(recovery.partial)
 	}
 	if isFinal || recovered == nil {
 		return result
 	}
 	return download.Result{Data: recovered, Trace: result.Trace}
+}
+
+// IsUnavailable reports whether err concerns one chunk, so that others may still be fetched.
+func IsUnavailable(err error) bool {
+	return errors.Is(err, download.ErrNotFound) || errors.Is(err, download.ErrTimeout)
+}
+
+// FetchFromHolders bypasses the cache and parity.
+func (r *Resolver) FetchFromHolders(ctx context.Context, request download.Request) download.Result {
+	request.Timeout = r.timeout
+	return <-r.fetcher.StartFetch(ctx, request)
 }

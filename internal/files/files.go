@@ -1,14 +1,12 @@
-// Package files stores and fetches whole files and directory trees on top of a node's chunk
-// operations, in bounded memory.
+// Package files reads files and directory trees on top of a node's chunk operations, in one memory budget. It
+// resolves paths, caches and reads ahead, applies takedowns, and reconstructs late and lost chunks from parity.
 package files
 
 import (
 	"context"
 
 	"github.com/lumen-archive/lumen/internal/download"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/parity"
-	"github.com/lumen-archive/lumen/internal/upload"
 )
 
 // Fetcher fetches verified chunks. The returned channel has capacity for its one result.
@@ -20,23 +18,4 @@ type Fetcher interface {
 type ParityFinder interface {
 	// FindParityLists returns some candidates that query does not know, or none if there are no more.
 	FindParityLists(context.Context, parity.Query) ([]parity.Ref, error)
-}
-
-// Saver stores a chunk durably. It does not use the data after it returns without an error.
-type Saver interface {
-	SaveChunk(context.Context, []byte, *identity.Publisher) (upload.Result, error)
-}
-
-// EarlySaver is a Saver that can look up a manifest's holders while its children are being saved.
-type EarlySaver interface {
-	// SaveChunkWhenReady sends no data before waitUntilReady, which may be nil, has returned nil.
-	SaveChunkWhenReady(ctx context.Context, data []byte, publisher *identity.Publisher, waitUntilReady func() error) (upload.Result, error)
-}
-
-// DiscardSaver saves nothing. An upload to it computes the CID.
-type DiscardSaver struct{}
-
-// SaveChunk implements Saver. Its results have no key and no receipts.
-func (DiscardSaver) SaveChunk(_ context.Context, data []byte, _ *identity.Publisher) (upload.Result, error) {
-	return upload.Result{Size: len(data)}, nil
 }

@@ -1,4 +1,4 @@
-package files
+package files_test
 
 import (
 	"bytes"
@@ -8,47 +8,26 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/iotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/contenttest"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
-	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/output"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func makeData(size int, seed byte) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
-	return data
-}
-
-type memoryFile []byte
-
-func (f memoryFile) WriteAt(data []byte, offset int64) (int, error) {
-	return copy(f[offset:], data), nil
-}
 
 type chunkList []upload.Result
 
 func (l *chunkList) add(result upload.Result) { *l = append(*l, result) }
 
-func putBytes(t *testing.T, store *filestest.Store, data []byte) PutResult {
-	return must(PutReader(t.Context(), store, bytes.NewReader(data), PutOptions{}))
-}
-
-func openReader(t *testing.T, store *filestest.Store, cid manifest.CID) *Reader {
-	resolver := NewResolver(store, 0)
+func openReader(t *testing.T, store *filestest.Store, cid manifest.CID) *files.Reader {
+	resolver := files.NewResolver(store, 0)
 	reader := must(resolver.Open(t.Context(), must(resolver.Stat(t.Context(), cid, ""))))
 	t.Cleanup(func() { _ = reader.Close() })
 	return reader
@@ -56,17 +35,17 @@ func openReader(t *testing.T, store *filestest.Store, cid manifest.CID) *Reader 
 
 func TestFileRoundTrip(t *testing.T) {
 	for size, chunkCount := range map[int]int{0: 1, 1: 1, chunk.MaxSize: 1, chunk.MaxSize + 1: 3, 2 * chunk.MaxSize: 3} {
-		store, data := new(filestest.Store), makeData(size, 1)
+		store, data := new(filestest.Store), filestest.MakeData(size, 1)
 		var saved chunkList
-		result := must(PutReader(t.Context(), store, bytes.NewReader(data), PutOptions{OnChunk: saved.add}))
+		result := must(ingest.PutReader(t.Context(), store, bytes.NewReader(data), ingest.PutOptions{OnChunk: saved.add}))
 		if result.Size != int64(size) || len(saved) != chunkCount || saved[chunkCount-1].Key != result.CID.Key {
 			t.Fatalf("size %d: result %+v", size, result)
 		}
 		if chunkCount == 1 && result.CID != (manifest.CID{Key: chunk.Sum(data)}) {
 			t.Fatalf("size %d: CID %s is not the hash of the file", size, result.CID)
 		}
-		output := make(memoryFile, size)
-		if must(GetTo(t.Context(), store, result.CID, output, GetOptions{})) != int64(size) || !bytes.Equal(output, data) {
+		destination := make(filestest.MemoryFile, size)
+		if must(output.GetTo(t.Context(), store, result.CID, destination, output.GetOptions{})) != int64(size) || !bytes.Equal(destination, data) {
 			t.Fatalf("size %d: GetTo wrote other bytes", size)
 		}
 		if count := len(store.TakeRequests()); count != chunkCount {
@@ -78,42 +57,6 @@ func TestFileRoundTrip(t *testing.T) {
 	}
 }
 
-func TestTruncatedInputIsNotPublished(t *testing.T) {
-	input := io.MultiReader(bytes.NewReader([]byte("half")), iotest.ErrReader(io.ErrUnexpectedEOF))
-	if _, err := PutReader(t.Context(), new(filestest.Store), input, PutOptions{}); !errors.Is(err, io.ErrUnexpectedEOF) {
-		t.Fatalf("got %v, expected the reader's error", err)
-	}
-}
-
-type earlyStore struct{ *filestest.Store }
-
-func (s earlyStore) SaveChunkWhenReady(ctx context.Context, data []byte, publisher *identity.Publisher, waitUntilReady func() error) (upload.Result, error) {
-	if err := waitUntilReady(); err != nil {
-		return upload.Result{}, err
-	}
-	return s.SaveChunk(ctx, data, publisher)
-}
-
-func TestManifestWaitsForItsChunks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		data := makeData(2*chunk.MaxSize+1, 2)
-		root := putBytes(t, new(filestest.Store), data).CID
-		store := &filestest.Store{BeforeSave: func(_ context.Context, key chunk.Key) error {
-			if key == chunk.Sum(data[:chunk.MaxSize]) {
-				time.Sleep(time.Minute)
-				return upload.ErrRefused
-			}
-			return nil
-		}}
-		for _, saver := range []Saver{store, earlyStore{store}} {
-			_, err := PutReader(t.Context(), saver, bytes.NewReader(data), PutOptions{})
-			if _, isSaved := store.Get(root.Key); !errors.Is(err, upload.ErrRefused) || isSaved {
-				t.Fatalf("%T: error %v, manifest saved %t", saver, err, isSaved)
-			}
-		}
-	})
-}
-
 // addRepeatedFile stores a file that repeats one full chunk.
 func addRepeatedFile(store *filestest.Store, chunkCount int) manifest.CID {
 	link := manifest.Link{CID: manifest.CID{Key: store.Add(make([]byte, chunk.MaxSize))}, Size: chunk.MaxSize}
@@ -121,12 +64,7 @@ func addRepeatedFile(store *filestest.Store, chunkCount int) manifest.CID {
 	for range chunkCount {
 		m.Parts = append(m.Parts, manifest.Content{Link: link, Size: chunk.MaxSize})
 	}
-	return addManifest(store, m).CID
-}
-
-func addManifest(store *filestest.Store, m *manifest.Manifest) manifest.Link {
-	data := must(manifest.Encode(m))
-	return manifest.Link{CID: manifest.CID{Key: store.Add(data), IsManifest: true}, Size: len(data)}
+	return filestest.AddManifest(store, m).CID
 }
 
 type discardFile struct{}
@@ -153,7 +91,7 @@ func TestSlowChunkDoesNotBlockTheWindow(t *testing.T) {
 			return nil
 		}}
 		start := time.Now()
-		must(GetTo(t.Context(), store, putBytes(t, store, makeData(36*chunk.MaxSize, 1)).CID, discardFile{}, GetOptions{}))
+		must(output.GetTo(t.Context(), store, contenttest.PutBytes(t, store, filestest.MakeData(36*chunk.MaxSize, 1)).CID, discardFile{}, output.GetOptions{}))
 		if elapsed := time.Since(start); elapsed != time.Minute+time.Second || maxInFlight != 32 {
 			t.Fatalf("took %v with %d chunks in flight", elapsed, maxInFlight)
 		}
@@ -175,20 +113,20 @@ func TestFetchErrorsKeepTheirType(t *testing.T) {
 			return nil
 		}}
 		cid := addRepeatedFile(store, 30)
-		_, getErr := GetTo(t.Context(), store, cid, discardFile{}, GetOptions{})
+		_, getErr := output.GetTo(t.Context(), store, cid, discardFile{}, output.GetOptions{})
 		_, readErr := io.Copy(io.Discard, openReader(t, store, cid))
 		if !errors.Is(getErr, expected) || !errors.Is(readErr, expected) {
 			t.Fatalf("got %v and %v, expected %v", getErr, readErr, expected)
 		}
-		if _, err := GetTo(t.Context(), store, cid, discardFile{}, GetOptions{MaxSize: 1 << 20}); !errors.Is(err, ErrTooLarge) {
+		if _, err := output.GetTo(t.Context(), store, cid, discardFile{}, output.GetOptions{MaxSize: 1 << 20}); !errors.Is(err, output.ErrTooLarge) {
 			t.Fatalf("got %v, expected ErrTooLarge", err)
 		}
 	}
 }
 
 func TestReaderMatchesBytesReader(t *testing.T) {
-	store, data := new(filestest.Store), makeData(2*chunk.MaxSize+12345, 3)
-	reader, model := openReader(t, store, putBytes(t, store, data).CID), bytes.NewReader(data)
+	store, data := new(filestest.Store), filestest.MakeData(2*chunk.MaxSize+12345, 3)
+	reader, model := openReader(t, store, contenttest.PutBytes(t, store, data).CID), bytes.NewReader(data)
 	random := rand.New(rand.NewPCG(1, 2))
 	for step := range 150 {
 		offset, length := random.Int64N(int64(len(data))+100), 1+random.IntN(1<<random.IntN(23))
@@ -234,7 +172,7 @@ func TestCanceledCallerDoesNotFailAnother(t *testing.T) {
 			time.Sleep(time.Minute)
 			return nil
 		}}
-		resolver, cid := NewResolver(store, 0), addRepeatedFile(store, 2)
+		resolver, cid := files.NewResolver(store, 0), addRepeatedFile(store, 2)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		go func() { _, _ = resolver.Stat(ctx, cid, "") }()
@@ -243,4 +181,11 @@ func TestCanceledCallerDoesNotFailAnother(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

@@ -29,8 +29,8 @@ type Item struct {
 	treeOffset int64
 }
 
-// getRootDirectory returns the root of the tree that the item is in.
-func (i Item) getRootDirectory() Item {
+// GetRootDirectory returns the root of the tree that the item is in.
+func (i Item) GetRootDirectory() Item {
 	return Item{Entry: manifest.Entry{Type: manifest.EntryDirectory}, Root: i.Root, Totals: i.Totals}
 }
 

@@ -1,4 +1,4 @@
-package files
+package files_test
 
 import (
 	"bytes"
@@ -17,9 +17,13 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/contenttest"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/output"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
@@ -39,13 +43,13 @@ type smallFileTree struct {
 }
 
 func putSmallFileTree(t *testing.T) *smallFileTree {
-	data := makeData(packedFileCount*packedFileSize, 5)
-	tree := &smallFileTree{Store: newFailingStore(), contents: make(map[string][]byte)}
+	data := filestest.MakeData(packedFileCount*packedFileSize, 5)
+	tree := &smallFileTree{Store: filestest.NewFailingStore(), contents: make(map[string][]byte)}
 	for index := range packedFileCount {
 		tree.contents[fmt.Sprintf("%02d", index)] = data[index*packedFileSize:][:packedFileSize]
 	}
-	tree.cid = putContents(t, tree, tree.contents)
-	content := must(NewResolver(tree, 0).Stat(t.Context(), tree.cid, failedFileName)).Content
+	tree.cid = contenttest.PutContents(t, tree, tree.contents)
+	content := must(files.NewResolver(tree, 0).Stat(t.Context(), tree.cid, failedFileName)).Content
 	tree.packKey, tree.failedOffset = content.Link.CID.Key, content.Offset
 	return tree
 }
@@ -63,7 +67,7 @@ func (p *smallFileTree) scheduleTakedown(triggerIndex int) {
 		if key != p.packKey || index != triggerIndex || p.isTakenDown.Swap(true) {
 			return nil
 		}
-		receive(ctx, time.After(download.DefaultTimeout))
+		rpc.Sleep(ctx, download.DefaultTimeout)
 		return download.ErrTimeout
 	}
 }
@@ -92,7 +96,7 @@ func TestDamagedBlockInAPrefetchFailsNoOtherFile(t *testing.T) {
 		tree.IsDamaged = func(key chunk.Key, index int) bool {
 			return key == tree.packKey && index == tree.failedOffset/chunk.BlockSize+1
 		}
-		if duration := tree.readInOrder(t, NewResolver(tree, 0).FS(t.Context(), tree.cid), download.ErrTimeout); duration > time.Second {
+		if duration := tree.readInOrder(t, files.NewResolver(tree, 0).FS(t.Context(), tree.cid), download.ErrTimeout); duration > time.Second {
 			t.Errorf("an intact file took %v, expected at most 1 s", duration)
 		}
 	})
@@ -102,33 +106,33 @@ func TestTakedownDuringAPrefetchBlocksNoOtherFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tree := putSmallFileTree(t)
 		tree.scheduleTakedown(tree.failedOffset/chunk.BlockSize - 1)
-		tree.readInOrder(t, NewResolver(tree, 0).FS(t.Context(), tree.cid), takedown.ErrBlocked)
+		tree.readInOrder(t, files.NewResolver(tree, 0).FS(t.Context(), tree.cid), takedown.ErrBlocked)
 	})
 }
 
 func TestTakedownDuringADownloadSkipsNoOtherFile(t *testing.T) {
 	for _, triggerIndex := range []int{0, 10} {
 		synctest.Test(t, func(t *testing.T) {
-			tree, output := putSmallFileTree(t), filepath.Join(t.TempDir(), "output")
+			tree, destination := putSmallFileTree(t), filepath.Join(t.TempDir(), "output")
 			tree.scheduleTakedown(triggerIndex)
 			skipCauses, progressBytes := make(map[string]error), int64(0)
-			_, err := GetPath(t.Context(), tree, tree.cid, output, GetOptions{
+			_, err := output.GetPath(t.Context(), tree, tree.cid, destination, output.GetOptions{
 				OnSkip:     func(path string, cause error) { skipCauses[path] = cause },
 				OnProgress: func(writtenBytes, _ int64) { progressBytes = writtenBytes },
 			})
-			if !errors.Is(err, ErrIncomplete) || len(skipCauses) != 1 || !errors.Is(skipCauses[failedFileName], takedown.ErrBlocked) {
+			if !errors.Is(err, output.ErrIncomplete) || len(skipCauses) != 1 || !errors.Is(skipCauses[failedFileName], takedown.ErrBlocked) {
 				t.Fatalf("skipped %d files with error %v, expected only %s", len(skipCauses), err, failedFileName)
 			}
 			if progressBytes != (packedFileCount-1)*packedFileSize {
 				t.Errorf("the progress is %d bytes, expected the size of the other files", progressBytes)
 			}
-			tree.readInOrder(t, os.DirFS(output), fs.ErrNotExist)
+			tree.readInOrder(t, os.DirFS(destination), fs.ErrNotExist)
 		})
 	}
 }
 
 // localReplicaFetcher uses neither the Buffer nor the OnBlock of a request, like a node that reads its own replica.
-type localReplicaFetcher struct{ Fetcher }
+type localReplicaFetcher struct{ files.Fetcher }
 
 func (f localReplicaFetcher) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
 	request.Buffer, request.OnBlock = nil, nil
@@ -136,22 +140,22 @@ func (f localReplicaFetcher) StartFetch(ctx context.Context, request download.Re
 }
 
 func TestServedBlocksIncludeThoseOfALocalReplica(t *testing.T) {
-	store, data := new(filestest.Store), makeData(packedFileSize, 6)
+	store, data := new(filestest.Store), filestest.MakeData(packedFileSize, 6)
 	link := manifest.Link{CID: manifest.CID{Key: store.Add(data)}, Size: len(data)}
-	tail := extent{link: link, offset: chunk.BlockSize, length: len(data) - chunk.BlockSize}
-	served, errs := NewResolver(localReplicaFetcher{store}, 0).fetchServedBlocks(t.Context(), tail, nil, false)
-	if !served.isComplete() || !bytes.Equal(served.data, data[tail.offset:]) {
+	tail := files.Extent{Link: link, Offset: chunk.BlockSize, Length: len(data) - chunk.BlockSize}
+	served, errs := files.NewResolver(localReplicaFetcher{store}, 0).FetchServedBlocks(t.Context(), tail, nil, false)
+	if actual, isComplete := served.GetData(); !isComplete || !bytes.Equal(actual, data[tail.Offset:]) {
 		t.Errorf("the served blocks are incomplete or differ; errors: %v", errs)
 	}
 }
 
 func TestOverwriteReusesTheFilesOfASharedPack(t *testing.T) {
-	store, data := new(filestest.Store), makeData(20*chunk.BlockSize, 7)
-	cid := putContents(t, store, map[string][]byte{"a/file": data[:len(data)/2], "b/file": data[len(data)/2:]})
-	output := filepath.Join(t.TempDir(), "output")
+	store, data := new(filestest.Store), filestest.MakeData(20*chunk.BlockSize, 7)
+	cid := contenttest.PutContents(t, store, map[string][]byte{"a/file": data[:len(data)/2], "b/file": data[len(data)/2:]})
+	destination := filepath.Join(t.TempDir(), "output")
 	for range 2 {
 		store.BlockCount.Store(0)
-		must(GetPath(t.Context(), store, cid, output, GetOptions{Path: "a", Overwrite: true}))
+		must(output.GetPath(t.Context(), store, cid, destination, output.GetOptions{Path: "a", Overwrite: true}))
 	}
 	var violation error
 	if blockCount := store.BlockCount.Load(); blockCount > 1 {
@@ -162,8 +166,8 @@ func TestOverwriteReusesTheFilesOfASharedPack(t *testing.T) {
 
 func TestDownloadAfterAnOutageFetchesEachChunkOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, data := newFailingStore(), makeData(5*chunk.MaxSize, 9)
-		cid := putContents(t, store, map[string][]byte{"file": data})
+		store, data := filestest.NewFailingStore(), filestest.MakeData(5*chunk.MaxSize, 9)
+		cid := contenttest.PutContents(t, store, map[string][]byte{"file": data})
 		outageEnd := time.Now().Add(time.Second)
 		var laterFetchCount atomic.Int64
 		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
@@ -174,11 +178,11 @@ func TestDownloadAfterAnOutageFetchesEachChunkOnce(t *testing.T) {
 				laterFetchCount.Add(1)
 				return nil
 			}
-			receive(ctx, time.After(time.Until(outageEnd)))
+			rpc.Sleep(ctx, time.Until(outageEnd))
 			return download.ErrTimeout
 		}
 		store.BlockCount.Store(0)
-		must(GetPath(t.Context(), store, cid, filepath.Join(t.TempDir(), "output"), GetOptions{}))
+		must(output.GetPath(t.Context(), store, cid, filepath.Join(t.TempDir(), "output"), output.GetOptions{}))
 		if size := store.BlockCount.Load() * chunk.BlockSize; 2*size > 3*int64(len(data)) {
 			t.Errorf("fetched %d bytes for %d", size, len(data))
 		}
@@ -209,11 +213,11 @@ func TestDownloadWaitsOnceForAPausedNode(t *testing.T) {
 			if request.Key != tree.packKey {
 				return nil
 			}
-			receive(ctx, time.After(download.DefaultTimeout))
+			rpc.Sleep(ctx, download.DefaultTimeout)
 			store.isPaused.Store(true)
 			return fmt.Errorf("%w: %w", download.ErrTimeout, download.ErrNodeUnresponsive)
 		}
-		_, err := GetPath(t.Context(), store, tree.cid, filepath.Join(t.TempDir(), "output"), GetOptions{})
+		_, err := output.GetPath(t.Context(), store, tree.cid, filepath.Join(t.TempDir(), "output"), output.GetOptions{})
 		if !errors.Is(err, download.ErrTimeout) || time.Since(startTime) > download.DefaultTimeout {
 			t.Errorf("got %v after %v, expected ErrTimeout after %v", err, time.Since(startTime), download.DefaultTimeout)
 		}

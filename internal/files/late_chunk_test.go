@@ -1,4 +1,4 @@
-package files
+package files_test
 
 import (
 	"bytes"
@@ -11,11 +11,16 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/contenttest"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/output"
 	"github.com/lumen-archive/lumen/internal/parity"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
 // delayShards makes each block of shards take blockTime, and reports their fetches as late.
-func (f protectedFile) delayShards(blockTime time.Duration, shards ...parity.Ref) {
+func delayShards(f contenttest.ProtectedFile, blockTime time.Duration, shards ...parity.Ref) {
 	isSlow := func(key chunk.Key) bool {
 		return slices.ContainsFunc(shards, func(shard parity.Ref) bool { return shard.Key == key })
 	}
@@ -23,19 +28,19 @@ func (f protectedFile) delayShards(blockTime time.Duration, shards ...parity.Ref
 		if isSlow(request.Key) {
 			time.AfterFunc(500*time.Millisecond, request.OnLate)
 		}
-		receive(ctx, time.After(testRoundTrip))
+		rpc.Sleep(ctx, filestest.TestRoundTrip)
 		return nil
 	}
 	f.BeforeBlock = func(ctx context.Context, key chunk.Key, _ int) error {
 		if isSlow(key) {
-			receive(ctx, time.After(blockTime))
+			rpc.Sleep(ctx, blockTime)
 		}
 		return ctx.Err()
 	}
 }
 
 // requireCost fails unless read takes at most maxTime and fetches at most maxBytes.
-func (f protectedFile) requireCost(t *testing.T, name string, maxTime time.Duration, maxBytes int, read func()) {
+func requireCost(f contenttest.ProtectedFile, t *testing.T, name string, maxTime time.Duration, maxBytes int, read func()) {
 	t.Helper()
 	f.BlockCount.Store(0)
 	start := time.Now()
@@ -45,27 +50,27 @@ func (f protectedFile) requireCost(t *testing.T, name string, maxTime time.Durat
 	}
 }
 
-func (f protectedFile) readStream(t *testing.T, memoryLimit int) {
+func readStream(f contenttest.ProtectedFile, t *testing.T, memoryLimit int) {
 	t.Helper()
-	resolver := NewMemory(memoryLimit).NewResolver(f, 0)
-	reader := must(resolver.Open(t.Context(), must(resolver.Stat(t.Context(), f.cid, ""))))
-	must(reader.WriteTo(&comparingWriter{expected: f.data}))
-	requireNothingReserved(t, resolver.memory)
+	resolver := files.NewMemory(memoryLimit).NewResolver(f, 0)
+	reader := must(resolver.Open(t.Context(), must(resolver.Stat(t.Context(), f.CID, ""))))
+	must(reader.WriteTo(&comparingWriter{expected: f.Data}))
+	files.RequireNothingReserved(t, resolver.GetMemory())
 }
 
 // The holders alone would take 256 s for each chunk, and each reconstruction must do without both.
 func TestEveryInterfaceReconstructsLateChunks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := putProtectedFile(t)
-		f.delayShards(time.Second, f.Members[0], f.Members[7])
-		size := len(f.data)
-		f.requireCost(t, "a download", 2*time.Second, size*101/100, func() { f.download(t) })
-		f.requireCost(t, "a stream", 4*time.Second, size*101/100, func() { f.readStream(t, DefaultMemoryLimit) })
-		f.requireCost(t, "a stream in the least memory", 20*time.Second, 3*size, func() { f.readStream(t, MinMemoryLimit) })
-		f.requireCost(t, "a range", 2*time.Second, 15<<20, func() { f.requireRange(t, 7*chunk.MaxSize+5, 1<<20) })
-		f.requireCost(t, "a download to an unreadable output", 3*time.Second, 2*size, func() {
-			output := make(memoryFile, size)
-			if _, err := GetTo(t.Context(), f, f.cid, output, GetOptions{}); err != nil || !bytes.Equal(output, f.data) {
+		f := contenttest.PutProtectedFile(t)
+		delayShards(f, time.Second, f.Members[0], f.Members[7])
+		size := len(f.Data)
+		requireCost(f, t, "a download", 2*time.Second, size*101/100, func() { f.Download(t) })
+		requireCost(f, t, "a stream", 4*time.Second, size*101/100, func() { readStream(f, t, files.DefaultMemoryLimit) })
+		requireCost(f, t, "a stream in the least memory", 20*time.Second, 3*size, func() { readStream(f, t, files.MinMemoryLimit) })
+		requireCost(f, t, "a range", 2*time.Second, 15<<20, func() { requireRange(f, t, 7*chunk.MaxSize+5, 1<<20) })
+		requireCost(f, t, "a download to an unreadable output", 3*time.Second, 2*size, func() {
+			destination := make(filestest.MemoryFile, size)
+			if _, err := output.GetTo(t.Context(), f, f.CID, destination, output.GetOptions{}); err != nil || !bytes.Equal(destination, f.Data) {
 				t.Fatalf("the download failed or differs: %v", err)
 			}
 		})
@@ -74,45 +79,45 @@ func TestEveryInterfaceReconstructsLateChunks(t *testing.T) {
 
 func TestLateParityChunkIsReplacedByAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := putProtectedFile(t)
-		f.delayShards(time.Second, f.Members[2], f.Parity[0])
-		f.requireCost(t, "a range", 2*time.Second, 15<<20, func() { f.requireRange(t, 2*chunk.MaxSize, 1<<20) })
+		f := contenttest.PutProtectedFile(t)
+		delayShards(f, time.Second, f.Members[2], f.Parity[0])
+		requireCost(f, t, "a range", 2*time.Second, 15<<20, func() { requireRange(f, t, 2*chunk.MaxSize, 1<<20) })
 	})
 }
 
 func TestRangeFetchesNoMemberInAnOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := putProtectedFile(t)
-		f.delayShards(100*time.Millisecond, f.ListShards()...)
-		f.requireCost(t, "a range", 7*time.Second, 1<<20*5/4, func() { f.requireRange(t, 2*chunk.MaxSize, 1<<20) })
+		f := contenttest.PutProtectedFile(t)
+		delayShards(f, 100*time.Millisecond, f.ListShards()...)
+		requireCost(f, t, "a range", 7*time.Second, 1<<20*5/4, func() { requireRange(f, t, 2*chunk.MaxSize, 1<<20) })
 	})
 }
 
 func TestLateChunkThatBlocksNoReaderIsNotReconstructed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := putProtectedFile(t)
-		f.delayShards(20*time.Millisecond, f.Members[1])
-		reader := openReader(t, f.Store, f.cid)
+		f := contenttest.PutProtectedFile(t)
+		delayShards(f, 20*time.Millisecond, f.Members[1])
+		reader := openReader(t, f.Store, f.CID)
 		defer reader.Close()
 		reader.SetReadAheadLimit(reader.Size())
-		f.requireCost(t, "the read-ahead", time.Minute, initialReadAhead+chunk.BlockSize, func() {
+		requireCost(f, t, "the read-ahead", time.Minute, files.InitialReadAhead+chunk.BlockSize, func() {
 			must(io.ReadFull(reader, make([]byte, 1)))
-			time.Sleep(streamIdleTimeout - time.Second)
+			time.Sleep(files.StreamIdleTimeout - time.Second)
 		})
 	})
 }
 
 func TestParityBudgetLimitsOnlyLateChunks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := putProtectedFile(t)
-		f.delayShards(time.Second, f.Members[0])
-		f.removeAll(f.Members[1])
-		reader, buffer := openReader(t, f.Store, f.cid), make([]byte, 10*chunk.BlockSize)
-		reader.resolver.memory.parityBudget.trySpend(maxParityDebt)
+		f := contenttest.PutProtectedFile(t)
+		delayShards(f, time.Second, f.Members[0])
+		f.RemoveAll(f.Members[1])
+		reader, buffer := openReader(t, f.Store, f.CID), make([]byte, 10*chunk.BlockSize)
+		reader.GetMemory().ExhaustParityBudget()
 		readAt := func(offset int64) func() { return func() { must(reader.ReadAt(buffer, offset)) } }
-		f.requireCost(t, "a late range without a budget", 11*time.Second, len(buffer)+chunk.BlockSize, readAt(0))
-		f.requireCost(t, "a missing range without a budget", 2*time.Second, 16*len(buffer), readAt(chunk.MaxSize))
+		requireCost(f, t, "a late range without a budget", 11*time.Second, len(buffer)+chunk.BlockSize, readAt(0))
+		requireCost(f, t, "a missing range without a budget", 2*time.Second, 16*len(buffer), readAt(chunk.MaxSize))
 		must(reader.ReadAt(make([]byte, 3*chunk.MaxSize), 2*chunk.MaxSize))
-		f.requireCost(t, "a late range after other reads", 2*time.Second, 16*len(buffer), readAt(1<<20))
+		requireCost(f, t, "a late range after other reads", 2*time.Second, 16*len(buffer), readAt(1<<20))
 	})
 }

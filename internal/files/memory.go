@@ -67,7 +67,8 @@ func NewMemory(limit int) *Memory {
 // GetMemoryLimit returns the limit of the resolver's budget.
 func (r *Resolver) GetMemoryLimit() int { return r.memory.limit }
 
-func ensureMemory(memory *Memory) *Memory {
+// EnsureMemory returns memory or, if that is nil, a new budget of DefaultMemoryLimit.
+func EnsureMemory(memory *Memory) *Memory {
 	if memory == nil {
 		return NewMemory(DefaultMemoryLimit)
 	}

@@ -1,4 +1,4 @@
-package files
+package files_test
 
 import (
 	"bytes"
@@ -11,9 +11,13 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files/contenttest"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/output"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
@@ -22,9 +26,9 @@ import (
 func TestParityIsFoundAfterEveryNodeIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 6, nil)
-		data, writer := getProtectedData()[:parity.MinFileSize], cluster.AddClient(nodetest.Options{})
+		data, writer := contenttest.GetProtectedData()[:parity.MinFileSize], cluster.AddClient(nodetest.Options{})
 		var saved chunkList
-		result := must(PutReader(t.Context(), writer, bytes.NewReader(data), PutOptions{Publisher: cluster.Publisher, Network: cluster.Network.ID, OnChunk: saved.add}))
+		result := must(ingest.PutReader(t.Context(), writer, bytes.NewReader(data), ingest.PutOptions{Publisher: cluster.Publisher, Network: cluster.Network.ID, OnChunk: saved.add}))
 		must(0, result.ParityErr)
 
 		founders := slices.Clone(cluster.Nodes)
@@ -41,9 +45,9 @@ func TestParityIsFoundAfterEveryNodeIsReplaced(t *testing.T) {
 		cluster.Network = &network
 
 		for _, lost := range []upload.Result{saved[0], saved[len(saved)-1]} {
-			start, output := time.Now(), make(memoryFile, len(data))
+			start, destination := time.Now(), make(filestest.MemoryFile, len(data))
 			reader := hidingFetcher{Member: cluster.AddClient(nodetest.Options{}), hidden: lost.Key}
-			if _, err := GetTo(t.Context(), reader, result.CID, readableFile{output}, GetOptions{}); err != nil || !bytes.Equal(output, data) {
+			if _, err := output.GetTo(t.Context(), reader, result.CID, filestest.ReadableFile{MemoryFile: destination}, output.GetOptions{}); err != nil || !bytes.Equal(destination, data) {
 				t.Fatalf("without chunk %s, the download failed or differs: %v", lost.Key, err)
 			}
 			t.Logf("without a chunk of %d bytes: %v", lost.Size, time.Since(start))
@@ -60,7 +64,7 @@ type hidingFetcher struct {
 
 func (f hidingFetcher) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
 	if request.Key == f.hidden {
-		return newFailingStore().StartFetch(ctx, request)
+		return filestest.NewFailingStore().StartFetch(ctx, request)
 	}
 	return f.Member.StartFetch(ctx, request)
 }

@@ -2,8 +2,6 @@ package files
 
 import (
 	"context"
-	"io"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,28 +13,27 @@ import (
 )
 
 const (
-	// maxIndexedSpans bounds the memory of an outputIndex.
+	// maxIndexedSpans bounds the memory of an OutputIndex.
 	maxIndexedSpans = 64 << 10
 	// groupPollInterval is the resolution at which a late chunk notices that a reconstruction has become worthwhile.
 	groupPollInterval = 20 * time.Millisecond
 )
 
-// outputIndex finds the latest chunks of a download in its output, so that neither a repeated chunk
+// OutputIndex finds the latest chunks of a download in its output, so that neither a repeated chunk
 // nor a reconstruction fetches them again. Whoever reads them verifies the result.
-type outputIndex struct {
-	// readSpans fills buffer with a chunk's bytes from offset on, and reports whether spans had them all.
-	readSpans func(spans []span, buffer []byte, offset int) bool
-
+type OutputIndex struct {
 	mutex     sync.Mutex
-	chunks    map[manifest.Link]*outputChunk
+	chunks    map[manifest.Link]*OutputChunk
 	order     []manifest.Link // Oldest first.
 	spanCount int
-	open      map[*outputChunk]bool
+	open      map[*OutputChunk]bool
 }
 
-// outputChunk is the state of a chunk's first task.
-type outputChunk struct {
-	spans []span
+// OutputChunk is the state of a chunk's first task.
+type OutputChunk struct {
+	// read fills buffer with the chunk's bytes from offset on, and reports whether the output has them all.
+	read      func(buffer []byte, offset int) bool
+	spanCount int
 	supply
 	blocks *chunk.BlockTracker
 	// isWritten is final once done is closed.
@@ -44,31 +41,12 @@ type outputChunk struct {
 	done      chan struct{}
 }
 
-func newOutputIndex(readSpans func([]span, []byte, int) bool) *outputIndex {
-	return &outputIndex{readSpans: readSpans, chunks: make(map[manifest.Link]*outputChunk), open: make(map[*outputChunk]bool)}
+func NewOutputIndex() *OutputIndex {
+	return &OutputIndex{chunks: make(map[manifest.Link]*OutputChunk), open: make(map[*OutputChunk]bool)}
 }
 
-func newReaderIndex(reader io.ReaderAt) *outputIndex {
-	return newOutputIndex(func(spans []span, buffer []byte, offset int) bool {
-		return readCoveringSpans(spans, buffer, offset, func(_ *outputFile, part []byte, fileOffset int64) bool {
-			count, _ := reader.ReadAt(part, fileOffset)
-			return count == len(part)
-		})
-	})
-}
-
-func newDirectoryIndex(root *os.Root) *outputIndex {
-	return newOutputIndex(func(spans []span, buffer []byte, offset int) bool {
-		cursor := newDirectoryCursor(root)
-		defer cursor.close()
-		return readCoveringSpans(spans, buffer, offset, func(file *outputFile, part []byte, fileOffset int64) bool {
-			return file.readAt(cursor, part, fileOffset)
-		})
-	})
-}
-
-// find returns nil for an unknown chunk, and for a nil index.
-func (x *outputIndex) find(link manifest.Link) *outputChunk {
+// Find returns nil for an unknown chunk, and for a nil index.
+func (x *OutputIndex) Find(link manifest.Link) *OutputChunk {
 	if x == nil {
 		return nil
 	}
@@ -77,20 +55,21 @@ func (x *outputIndex) find(link manifest.Link) *outputChunk {
 	return x.chunks[link]
 }
 
-// add records a task that starts, and returns the function that records its end.
-func (x *outputIndex) add(t *task) (finish func(isWritten bool)) {
-	if x == nil || x.find(t.link) != nil {
+// Add records a fetch that starts, and returns the function that records its end. read finds the chunk in the
+// output, which has it in spanCount ranges.
+func (x *OutputIndex) Add(progress *ChunkProgress, spanCount int, read func(buffer []byte, offset int) bool) (finish func(isWritten bool)) {
+	if x == nil || x.Find(progress.Link) != nil {
 		return func(bool) {}
 	}
-	added := &outputChunk{spans: t.spans, supply: t.supply, blocks: t.blocks, done: make(chan struct{})}
+	added := &OutputChunk{read: read, spanCount: spanCount, supply: progress.supply, blocks: progress.Blocks, done: make(chan struct{})}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.chunks[t.link] = added
-	x.order = append(x.order, t.link)
+	x.chunks[progress.Link] = added
+	x.order = append(x.order, progress.Link)
 	x.open[added] = true
-	x.spanCount += len(t.spans)
+	x.spanCount += spanCount
 	for x.spanCount > maxIndexedSpans {
-		x.spanCount -= len(x.chunks[x.order[0]].spans)
+		x.spanCount -= x.chunks[x.order[0]].spanCount
 		delete(x.chunks, x.order[0])
 		x.order = x.order[1:]
 	}
@@ -105,12 +84,12 @@ func (x *outputIndex) add(t *task) (finish func(isWritten bool)) {
 
 // waitForGroup returns once waiting no longer makes a reconstruction cheaper. Until then, parity
 // would also take the downlink from chunks that are on time.
-func (x *outputIndex) waitForGroup(ctx context.Context, group parity.Group) error {
+func (x *OutputIndex) waitForGroup(ctx context.Context, group parity.Group) error {
 	ticker := time.NewTicker(groupPollInterval)
 	defer ticker.Stop()
 	// The second poll covers the moment between the end of one task and the start of the next.
 	for settledCount := 0; settledCount < 2 && ctx.Err() == nil; {
-		receive(ctx, ticker.C)
+		waitFor(ctx, ticker.C)
 		settledCount++
 		if !x.isSettled(group) {
 			settledCount = 0
@@ -119,7 +98,7 @@ func (x *outputIndex) waitForGroup(ctx context.Context, group parity.Group) erro
 	return context.Cause(ctx)
 }
 
-func (x *outputIndex) isSettled(group parity.Group) bool {
+func (x *OutputIndex) isSettled(group parity.Group) bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	isAdvancing := false
@@ -128,7 +107,7 @@ func (x *outputIndex) isSettled(group parity.Group) bool {
 	}
 	lateCount, missingCount := 0, 0
 	for _, member := range group.Members {
-		switch local := x.chunks[newRefExtent(member, 0, 0).link]; {
+		switch local := x.chunks[NewRefExtent(member, 0, 0).Link]; {
 		case local == nil && isAdvancing && member.Size > manifest.MaxSize:
 			return false // It may be still to come.
 		case local == nil || local.isWritten.Load():
@@ -144,18 +123,24 @@ func (x *outputIndex) isSettled(group parity.Group) bool {
 }
 
 // listAdvancing returns the members of group, other than excluded, whose holders are still supplying them.
-func (x *outputIndex) listAdvancing(group parity.Group, excluded manifest.Link) (advancing []*outputChunk) {
+func (x *OutputIndex) listAdvancing(group parity.Group, excluded manifest.Link) (advancing []*OutputChunk) {
 	for _, member := range group.Members {
-		link := newRefExtent(member, 0, 0).link
-		if local := x.find(link); local != nil && link != excluded && local.isAdvancing() {
+		link := NewRefExtent(member, 0, 0).Link
+		if local := x.Find(link); local != nil && link != excluded && local.isAdvancing() {
 			advancing = append(advancing, local)
 		}
 	}
 	return advancing
 }
 
+// ReadWhenDone waits for the end of the chunk's fetch, and fills buffer with what the output has of it.
+func (c *OutputChunk) ReadWhenDone(buffer []byte) {
+	<-c.done
+	c.read(buffer, 0)
+}
+
 // isAdvancing is false once the fetch has failed, so no two recoveries wait for each other.
-func (c *outputChunk) isAdvancing() bool {
+func (c *OutputChunk) isAdvancing() bool {
 	select {
 	case <-c.done:
 		return false
@@ -169,34 +154,17 @@ func (c *outputChunk) isAdvancing() bool {
 }
 
 // isSupplied is isAdvancing for a chunk that has never been reported as missing.
-func (c *outputChunk) isSupplied() bool { return !c.missing.isSet() && c.isAdvancing() }
+func (c *OutputChunk) isSupplied() bool { return !c.missing.isSet() && c.isAdvancing() }
 
 // waitForAnyChunk returns true once one of chunks is written, and false once isAwaited is true for none.
-func waitForAnyChunk(ctx context.Context, chunks []*outputChunk, isAwaited func(*outputChunk) bool) bool {
+func waitForAnyChunk(ctx context.Context, chunks []*OutputChunk, isAwaited func(*OutputChunk) bool) bool {
 	ticker := time.NewTicker(groupPollInterval)
 	defer ticker.Stop()
-	for ; ctx.Err() == nil; receive(ctx, ticker.C) {
+	for ; ctx.Err() == nil; waitFor(ctx, ticker.C) {
 		isAdvancing := slices.ContainsFunc(chunks, isAwaited)
-		if isWritten := slices.ContainsFunc(chunks, func(c *outputChunk) bool { return c.isWritten.Load() }); isWritten || !isAdvancing {
+		if isWritten := slices.ContainsFunc(chunks, func(c *OutputChunk) bool { return c.isWritten.Load() }); isWritten || !isAdvancing {
 			return isWritten
 		}
 	}
 	return false
-}
-
-// readCoveringSpans calls readAt for each part of buffer, which starts at offset in a chunk, that a
-// span has. It reports whether every byte was read.
-func readCoveringSpans(spans []span, buffer []byte, offset int, readAt func(file *outputFile, part []byte, fileOffset int64) bool) bool {
-	readBytes, next := 0, offset
-	for _, s := range spans {
-		from, to := max(next, s.chunkOffset), min(offset+len(buffer), s.chunkOffset+s.length)
-		if from >= to {
-			continue
-		}
-		if readAt(s.file, buffer[from-offset:to-offset], s.fileOffset+int64(from-s.chunkOffset)) {
-			readBytes += to - from
-		}
-		next = to
-	}
-	return readBytes == len(buffer)
 }

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
 )
@@ -32,28 +34,29 @@ type paritySearch struct {
 	emptyAt map[bool]time.Time
 }
 
-// listScan is one caller's pass over the parity lists of scope.
-type listScan struct {
+// ListScan is one caller's pass over the parity lists of scope.
+type ListScan struct {
 	resolver     *Resolver
 	scope        manifest.CID
 	isExhaustive bool
-	// notBefore excludes the empty result of any query that did not start after it.
-	notBefore time.Time
+	// NotBefore excludes the empty result of any query that did not start after it.
+	NotBefore time.Time
 
-	// err is the error of a query, and unread has the candidates and pages that could not be fetched.
-	err    error
-	unread []parity.Ref
+	// Err is the error of a query, and unread has the candidates and pages that could not be fetched.
+	Err    error
+	Unread []parity.Ref
 }
 
-func (r *Resolver) newListScan(scope manifest.CID, isExhaustive bool) *listScan {
-	return &listScan{resolver: r, scope: scope, isExhaustive: isExhaustive, notBefore: time.Now()}
+// NewListScan starts a pass over the lists of scope. isExhaustive is that of parity.Query.
+func (r *Resolver) NewListScan(scope manifest.CID, isExhaustive bool) *ListScan {
+	return &ListScan{resolver: r, scope: scope, isExhaustive: isExhaustive, NotBefore: time.Now()}
 }
 
 // isConclusive reports whether the scan has met no failure that can have hidden a group.
-func (s *listScan) isConclusive() bool { return s.err == nil && len(s.unread) == 0 }
+func (s *ListScan) isConclusive() bool { return s.Err == nil && len(s.Unread) == 0 }
 
 // findCandidate returns the candidate at index, and queries the network if fewer are known.
-func (s *listScan) findCandidate(ctx context.Context, index int) (candidate parity.Ref, isFound bool) {
+func (s *ListScan) findCandidate(ctx context.Context, index int) (candidate parity.Ref, isFound bool) {
 	finder, canFind := s.resolver.fetcher.(ParityFinder)
 	if !canFind {
 		return parity.Ref{}, false
@@ -62,15 +65,15 @@ func (s *listScan) findCandidate(ctx context.Context, index int) (candidate pari
 	if known, isKnown, _ := s.resolver.memory.paritySearches.PeekOrAdd(s.scope.Key, search); isKnown {
 		search = known
 	}
-	if s.err = search.lock.Acquire(ctx, 1); s.err != nil {
+	if s.Err = search.lock.Acquire(ctx, 1); s.Err != nil {
 		return parity.Ref{}, false
 	}
 	defer search.lock.Release(1)
-	if index >= len(search.candidates) && !search.emptyAt[s.isExhaustive].After(s.notBefore) {
+	if index >= len(search.candidates) && !search.emptyAt[s.isExhaustive].After(s.NotBefore) {
 		startTime := time.Now()
 		found, err := finder.FindParityLists(ctx, parity.Query{Manifest: s.scope.Key, Known: search.candidates, IsExhaustive: s.isExhaustive})
 		search.candidates = append(search.candidates, found...)
-		s.err = err
+		s.Err = err
 		if err == nil && len(found) == 0 {
 			search.emptyAt[s.isExhaustive] = startTime
 		}
@@ -81,9 +84,9 @@ func (s *listScan) findCandidate(ctx context.Context, index int) (candidate pari
 	return search.candidates[index], true
 }
 
-// findLists yields the available lists that have a copy of the manifest scope. Anyone who may
+// FindLists yields the available lists that have a copy of the manifest scope. Anyone who may
 // upload can make one, so the rest of a list is only a hint.
-func (s *listScan) findLists(ctx context.Context) iter.Seq2[parity.Ref, *parity.List] {
+func (s *ListScan) FindLists(ctx context.Context) iter.Seq2[parity.Ref, *parity.List] {
 	return func(yield func(parity.Ref, *parity.List) bool) {
 		for index, limit := 0, maxCandidateCount; index < min(limit, maxRaisedCandidateCount); index++ {
 			candidate, isFound := s.findCandidate(ctx, index)
@@ -91,7 +94,7 @@ func (s *listScan) findLists(ctx context.Context) iter.Seq2[parity.Ref, *parity.
 				return
 			}
 			list := s.readList(ctx, candidate)
-			if !describesScope(list, s.scope) {
+			if !DescribesScope(list, s.scope) {
 				continue
 			}
 			limit = max(limit, maxCandidateCount+parity.CopyCount*(list.CountGroups()-1))
@@ -102,27 +105,28 @@ func (s *listScan) findLists(ctx context.Context) iter.Seq2[parity.Ref, *parity.
 	}
 }
 
-func describesScope(list *parity.List, scope manifest.CID) bool {
+// DescribesScope reports whether list, which may be nil, has a copy of the manifest scope.
+func DescribesScope(list *parity.List, scope manifest.CID) bool {
 	return list != nil && chunk.Sum(list.Manifest) == scope.Key
 }
 
 // readList returns the first of copies that is available and valid, or nil.
-func (s *listScan) readList(ctx context.Context, copies ...parity.Ref) *parity.List {
+func (s *ListScan) readList(ctx context.Context, copies ...parity.Ref) *parity.List {
 	var unread []parity.Ref
 	for _, ref := range copies {
-		data, err := s.resolver.readUnlessMissing(ctx, newRefExtent(ref, 0, ref.Size))
+		data, err := s.resolver.ReadUnlessMissing(ctx, NewRefExtent(ref, 0, ref.Size))
 		if err != nil {
 			unread = append(unread, ref)
 		} else if list, err := parity.DecodeList(data); err == nil {
 			return list
 		}
 	}
-	s.unread = append(s.unread, unread...)
+	s.Unread = append(s.Unread, unread...)
 	return nil
 }
 
 // listGroups yields the groups of list and of its available pages.
-func (s *listScan) listGroups(ctx context.Context, list *parity.List) iter.Seq[parity.Group] {
+func (s *ListScan) listGroups(ctx context.Context, list *parity.List) iter.Seq[parity.Group] {
 	return func(yield func(parity.Group) bool) {
 		isStopped := func(group parity.Group) bool { return !yield(group) }
 		if slices.ContainsFunc(list.Groups, isStopped) {
@@ -139,10 +143,10 @@ func (s *listScan) listGroups(ctx context.Context, list *parity.List) iter.Seq[p
 
 // findGroups yields up to maxCandidateCount distinct groups that have target, with the index of that
 // shard. Those that takedowns have used up are last: only holders that ignore takedowns can supply them.
-func (s *listScan) findGroups(ctx context.Context, target extent) iter.Seq2[parity.Group, int] {
-	ref := parity.Ref{Key: target.link.CID.Key, Size: target.link.Size}
+func (s *ListScan) findGroups(ctx context.Context, target Extent) iter.Seq2[parity.Group, int] {
+	ref := parity.Ref{Key: target.Link.CID.Key, Size: target.Link.Size}
 	return func(yield func(parity.Group, int) bool) {
-		blocked, _ := s.resolver.getBlocked(ctx) // Without it, only the order is worse.
+		blocked, _ := s.resolver.GetBlocked(ctx) // Without it, only the order is worse.
 		var yielded, postponed []parity.Group
 		yieldOnce := func(group parity.Group) bool {
 			if slices.ContainsFunc(yielded, group.Equal) {
@@ -151,11 +155,11 @@ func (s *listScan) findGroups(ctx context.Context, target extent) iter.Seq2[pari
 			yielded = append(yielded, group)
 			return yield(group, slices.Index(group.ListShards(), ref)) && len(yielded) < maxCandidateCount
 		}
-		for _, list := range s.findLists(ctx) {
+		for _, list := range s.FindLists(ctx) {
 			for group := range s.listGroups(ctx, list) {
 				switch {
 				case !slices.Contains(group.ListShards(), ref):
-				case blocklist(blocked).leavesParity(group, target):
+				case Blocklist(blocked).leavesParity(group, target):
 					if !yieldOnce(group) {
 						return
 					}
@@ -171,3 +175,30 @@ func (s *listScan) findGroups(ctx context.Context, target extent) iter.Seq2[pari
 		}
 	}
 }
+
+// CollectGroups returns the distinct groups of all lists of scope, and their copy of its manifest.
+// An unavailable list or page is an error, unless some list was read with all of its pages.
+func (r *Resolver) CollectGroups(ctx context.Context, scope manifest.CID) (manifestData []byte, groups []parity.Group, err error) {
+	r.ForgetParitySearch(scope)
+	byMetadata := make(map[parity.Ref][]parity.Group)
+	scan := r.NewListScan(scope, true)
+	hasCompleteList := false
+	for _, list := range scan.FindLists(ctx) {
+		manifestData = list.Manifest
+		unreadCount := len(scan.Unread)
+		for group := range scan.listGroups(ctx, list) {
+			if !slices.ContainsFunc(byMetadata[group.Metadata], group.Equal) {
+				byMetadata[group.Metadata] = append(byMetadata[group.Metadata], group)
+				groups = append(groups, group)
+			}
+		}
+		hasCompleteList = hasCompleteList || len(scan.Unread) == unreadCount
+	}
+	if scan.Err == nil && len(scan.Unread) > 0 && !hasCompleteList {
+		return nil, nil, fmt.Errorf("read the parity list %s: %w", scan.Unread[0].Key, download.ErrTimeout)
+	}
+	return manifestData, groups, scan.Err
+}
+
+// ForgetParitySearch makes the next scan of scope query the network again.
+func (r *Resolver) ForgetParitySearch(scope manifest.CID) { r.memory.paritySearches.Remove(scope.Key) }

@@ -11,9 +11,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/parity"
 )
 
-// isZeroed reports whether the parity of group omits any byte in the range of e.
-func isZeroed(group parity.Group, e extent) bool {
-	return slices.ContainsFunc(group.ZeroedRanges, func(zeroed parity.Range) bool { return zeroed.Start < e.offset+e.length && e.offset < zeroed.End })
+// IsZeroed reports whether the parity of group omits any byte in the range of e.
+func IsZeroed(group parity.Group, e Extent) bool {
+	return slices.ContainsFunc(group.ZeroedRanges, func(zeroed parity.Range) bool { return zeroed.Start < e.Offset+e.Length && e.Offset < zeroed.End })
 }
 
 // partialReconstruction decodes each block of a chunk by itself, after a reconstruction, to which a shard that
@@ -24,18 +24,18 @@ type partialReconstruction struct {
 	// groups have the chunk as a shard.
 	groups []parity.Group
 	// output, if not nil, has members that need no fetch.
-	output  *outputIndex
-	blocked blocklist
+	output  *OutputIndex
+	blocked Blocklist
 	// hashes are the chunk's verified block hashes, or nil.
 	hashes []byte
 }
 
-func (r *Resolver) newPartialReconstruction(ctx context.Context, target extent, groups []parity.Group, output *outputIndex) *partialReconstruction {
-	blocked, _ := r.getBlocked(ctx) // Without it, a fetch that includes a withheld block fails.
+func (r *Resolver) newPartialReconstruction(ctx context.Context, target Extent, groups []parity.Group, output *OutputIndex) *partialReconstruction {
+	blocked, _ := r.GetBlocked(ctx) // Without it, a fetch that includes a withheld block fails.
 	p := &partialReconstruction{resolver: r, groups: groups, output: output, blocked: blocked}
 	for _, group := range groups {
-		if index := slices.Index(group.Members, newRef(target.link)); index >= 0 && p.hashes == nil {
-			p.hashes = r.newReconstruction(target.scope, group, index).readHashes(ctx)
+		if index := slices.Index(group.Members, NewRef(target.Link)); index >= 0 && p.hashes == nil {
+			p.hashes = r.newReconstruction(target.Scope, group, index).readHashes(ctx)
 		}
 	}
 	return p
@@ -45,29 +45,29 @@ func (r *Resolver) newPartialReconstruction(ctx context.Context, target extent, 
 func (p *partialReconstruction) fillBlocks(ctx context.Context, target sparseExtent, hasServedBlocks bool) {
 	decoded := target
 	if p.hashes == nil { // Only the key can verify the blocks, and that takes all of them.
-		decoded = newSparseExtent(newScopedExtent(target.link, target.scope))
+		decoded = newSparseExtent(NewScopedExtent(target.Link, target.Scope))
 		decoded.copyFrom(target)
 	}
-	if missing := decoded.findMissingRange(decoded.extent); missing.length > 0 && (!hasServedBlocks || decoded.length > target.length) {
-		served, _ := p.resolver.fetchServedBlocks(ctx, missing, p.blocked, false)
+	if missing := decoded.findMissingRange(decoded.Extent); missing.Length > 0 && (!hasServedBlocks || decoded.Length > target.Length) {
+		served, _ := p.resolver.FetchServedBlocks(ctx, missing, p.blocked, false)
 		decoded.copyFrom(served)
 	}
-	passSize, end := p.resolver.memory.getPassSize(), decoded.offset+decoded.length
+	passSize, end := p.resolver.memory.getPassSize(), decoded.Offset+decoded.Length
 	for _, group := range p.groups {
-		for offset := decoded.offset; offset < end; offset += passSize {
-			if missing := decoded.findMissingRange(extent{link: target.link, offset: offset, length: min(passSize, end-offset)}); missing.length > 0 {
+		for offset := decoded.Offset; offset < end; offset += passSize {
+			if missing := decoded.findMissingRange(Extent{Link: target.Link, Offset: offset, Length: min(passSize, end-offset)}); missing.Length > 0 {
 				p.decodeRange(ctx, group, decoded, missing)
 			}
 		}
 	}
-	if p.hashes == nil && decoded.isComplete() && chunk.Sum(decoded.data) == target.link.CID.Key {
+	if p.hashes == nil && decoded.isComplete() && chunk.Sum(decoded.data) == target.Link.CID.Key {
 		target.copyFrom(decoded)
 	}
 }
 
 // stripe is the block at one offset of every shard of a group. Its extent is the block to decode.
 type stripe struct {
-	extent
+	Extent
 	decoder *parity.Decoder
 	// The decoder needs requiredCount more shards, and tolerates spareCount more erasures.
 	requiredCount, spareCount int
@@ -76,8 +76,8 @@ type stripe struct {
 func (s *stripe) isPending() bool { return s.requiredCount > 0 && s.spareCount >= 0 }
 
 func (s *stripe) addShard(group parity.Group, index int, shard sparseExtent) {
-	switch block := newRefExtent(newRef(shard.link), s.offset, s.length); {
-	case block.length == 0 || isZeroed(group, block):
+	switch block := NewRefExtent(NewRef(shard.Link), s.Offset, s.Length); {
+	case block.Length == 0 || IsZeroed(group, block):
 		s.decoder.Add(index, 0, nil)
 	case shard.hasRange(block):
 		s.decoder.Add(index, 0, shard.getRange(block))
@@ -89,47 +89,47 @@ func (s *stripe) addShard(group parity.Group, index int, shard sparseExtent) {
 }
 
 // decodeRange adds the blocks of e that group can supply to target. They are unverified if p.hashes is nil.
-func (p *partialReconstruction) decodeRange(ctx context.Context, group parity.Group, target sparseExtent, e extent) {
+func (p *partialReconstruction) decodeRange(ctx context.Context, group parity.Group, target sparseExtent, e Extent) {
 	slots := p.resolver.memory.reconstructionSlots
 	if slots.Acquire(ctx, 1) != nil {
 		return
 	}
 	defer slots.Release(1)
-	index := slices.Index(group.ListShards(), newRef(e.link))
+	index := slices.Index(group.ListShards(), NewRef(e.Link))
 	var stripes []*stripe
-	for block := range e.splitBlocks() {
-		if !target.hasRange(block) && (index >= len(group.Members) || !isZeroed(group, block)) {
-			stripes = append(stripes, &stripe{extent: block, decoder: parity.NewDecoder(group, block.length), requiredCount: len(group.Members), spareCount: len(group.Parity) - 1})
+	for block := range e.SplitBlocks() {
+		if !target.hasRange(block) && (index >= len(group.Members) || !IsZeroed(group, block)) {
+			stripes = append(stripes, &stripe{Extent: block, decoder: parity.NewDecoder(group, block.Length), requiredCount: len(group.Members), spareCount: len(group.Parity) - 1})
 		}
 	}
 	if len(stripes) > 0 {
-		p.addShards(ctx, p.resolver.newReconstruction(target.scope, group, index), e, stripes)
+		p.addShards(ctx, p.resolver.newReconstruction(target.Scope, group, index), e, stripes)
 	}
 	for _, s := range stripes {
 		if s.requiredCount > 0 {
 			continue
 		}
 		data, err := s.decoder.Decode(index)
-		if err == nil && (p.hashes == nil || verifyExtent(s.extent, p.hashes, data)) {
-			target.setBlock(s.extent, data)
+		if err == nil && (p.hashes == nil || verifyExtent(s.Extent, p.hashes, data)) {
+			target.setBlock(s.Extent, data)
 		}
 	}
 }
 
 // addShards reads the range e of the shards in c.order, until none of stripes is pending.
-func (p *partialReconstruction) addShards(ctx context.Context, c *reconstruction, e extent, stripes []*stripe) {
+func (p *partialReconstruction) addShards(ctx context.Context, c *reconstruction, e Extent, stripes []*stripe) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var stripesMutex sync.Mutex
 	var reads errgroup.Group
-	reads.SetLimit(concurrentPasses * p.resolver.memory.getPassSize() / max(e.length, chunk.BlockSize))
+	reads.SetLimit(concurrentPasses * p.resolver.memory.getPassSize() / max(e.Length, chunk.BlockSize))
 	shards := c.group.ListShards()
 	for _, index := range c.order {
 		reads.Go(func() error {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			shard := p.readShard(ctx, newRefExtent(shards[index], e.offset, e.length))
+			shard := p.readShard(ctx, NewRefExtent(shards[index], e.Offset, e.Length))
 			stripesMutex.Lock()
 			defer stripesMutex.Unlock()
 			for _, s := range stripes {
@@ -147,16 +147,16 @@ func (p *partialReconstruction) addShards(ctx context.Context, c *reconstruction
 }
 
 // readShard returns the blocks of e that the output, the cache or the holders have.
-func (p *partialReconstruction) readShard(ctx context.Context, e extent) sparseExtent {
-	if e.length == 0 {
+func (p *partialReconstruction) readShard(ctx context.Context, e Extent) sparseExtent {
+	if e.Length == 0 {
 		return newSparseExtent(e)
 	}
-	shard, local := newSparseExtent(e.alignToBlocks()), p.output.find(e.link)
-	isInOutput := local != nil && local.isWritten.Load() && p.output.readSpans(local.spans, shard.data, shard.offset)
-	if isInOutput || p.resolver.memory.copyIfLoaded(shard.extent, shard.data) {
-		shard.blocks.MarkRangeVerified(e.offset, e.offset+e.length)
+	shard, local := newSparseExtent(e.alignToBlocks()), p.output.Find(e.Link)
+	isInOutput := local != nil && local.isWritten.Load() && local.read(shard.data, shard.Offset)
+	if isInOutput || p.resolver.memory.copyIfLoaded(shard.Extent, shard.data) {
+		shard.Blocks.MarkRangeVerified(e.Offset, e.Offset+e.Length)
 		return shard
 	}
-	shard, _ = p.resolver.fetchServedBlocks(ctx, e, p.blocked, false) // A block that has not arrived is an erasure.
+	shard, _ = p.resolver.FetchServedBlocks(ctx, e, p.blocked, false) // A block that has not arrived is an erasure.
 	return shard
 }

@@ -39,7 +39,7 @@ func (r *Resolver) loadRoot(ctx context.Context, root manifest.CID) (Item, error
 // StatPastLostPages is Stat that also finds a directory whose own entry is lost.
 func (r *Resolver) StatPastLostPages(ctx context.Context, root manifest.CID, path string) (Item, error) {
 	item, err := r.Stat(ctx, root, path)
-	if isUnavailable(err) {
+	if IsUnavailable(err) {
 		if directory, isFound := r.findImpliedDirectory(ctx, root, path); isFound {
 			return directory, nil
 		}
@@ -60,7 +60,7 @@ func (r *Resolver) findImpliedDirectory(ctx context.Context, root manifest.CID, 
 		return Item{}, false
 	}
 	directory.Position = manifest.Position{Directory: strings.Join(names[:len(names)-1], "/"), Name: names[len(names)-1]}
-	for _, err := range r.walk(ctx, directory, scanOptions{onLostPage: func(lostPage) error { return nil }}) {
+	for _, err := range r.WalkWithOptions(ctx, directory, ScanOptions{OnLostPage: func(LostPage) error { return nil }}) {
 		return directory, err == nil
 	}
 	return Item{}, false
@@ -88,7 +88,7 @@ func (r *Resolver) tracePath(ctx context.Context, root manifest.CID, path string
 	var parents []Item
 	// lostPageErr is set while item is assumed to be a directory, because the page with its entry is lost.
 	var lostPageErr error
-	var lost lostPageSet
+	var lost LostPageSet
 	names := strings.Split(path, "/")
 	for linkCount := 0; len(names) > 0; {
 		name := names[0]
@@ -109,15 +109,15 @@ func (r *Resolver) tracePath(ctx context.Context, root manifest.CID, path string
 		child, isFound, err := Item{}, false, lostPageErr
 		// Below a lost page only the last name is looked up, since each further page could take a timeout.
 		if lostPageErr == nil || strings.Trim(strings.Join(names, "/"), "/") == "" {
-			child, isFound, err = lost.findPosition(ctx, r, item, manifest.Position{Directory: item.Path(), Name: name})
+			child, isFound, err = lost.FindPosition(ctx, r, item, manifest.Position{Directory: item.Path(), Name: name})
 		}
 		if isFound {
 			lostPageErr = nil // Only a directory has entries.
 		}
 		switch {
-		case isUnavailable(err):
+		case IsUnavailable(err):
 			lostPageErr = err
-			child = item.getRootDirectory()
+			child = item.GetRootDirectory()
 			child.Position = manifest.Position{Directory: item.Path(), Name: name}
 			item, parents = child, append(parents, item)
 		case err != nil:

@@ -46,7 +46,7 @@ func (r *Resolver) prefetchTree(ctx context.Context, item Item, next interval) {
 	defer p.flush()
 	entryCount := 0
 	isInRange := func(manifest.Position) bool { return entryCount < maxPrefetchEntries }
-	for file, err := range r.scan(ctx, item.getRootDirectory(), item.Position, isInRange, scanOptions{}) {
+	for file, err := range r.scan(ctx, item.GetRootDirectory(), item.Position, isInRange, ScanOptions{}) {
 		if err != nil || file.treeOffset >= next.end {
 			return
 		}
@@ -61,7 +61,7 @@ type prefetcher struct {
 	resolver *Resolver
 	ctx      context.Context
 	streamID uint64
-	pending  extent
+	pending  Extent
 }
 
 func (r *Resolver) newPrefetcher(ctx context.Context) *prefetcher {
@@ -72,14 +72,14 @@ func (r *Resolver) newPrefetcher(ctx context.Context) *prefetcher {
 func (p *prefetcher) addFile(item Item, next interval) {
 	end := min(next.end, item.Content.Size)
 	for offset := max(next.start, 0); offset < end; {
-		e, err := p.resolver.findAllowedExtent(p.ctx, item, offset)
+		e, err := p.resolver.FindAllowedExtent(p.ctx, item, offset)
 		if err != nil {
 			return
 		}
-		e.length = int(min(int64(e.length), end-offset))
-		offset += int64(e.length)
-		if e.link == p.pending.link && e.offset == p.pending.offset+p.pending.length {
-			p.pending.length += e.length
+		e.Length = int(min(int64(e.Length), end-offset))
+		offset += int64(e.Length)
+		if e.Link == p.pending.Link && e.Offset == p.pending.Offset+p.pending.Length {
+			p.pending.Length += e.Length
 			continue
 		}
 		p.flush()
@@ -88,10 +88,10 @@ func (p *prefetcher) addFile(item Item, next interval) {
 }
 
 func (p *prefetcher) flush() {
-	for p.pending.length > 0 && p.resolver.memory.hasCapacity(0, p.pending.length) {
+	for p.pending.Length > 0 && p.resolver.memory.hasCapacity(0, p.pending.Length) {
 		pinned := p.resolver.pinRange(p.ctx, p.pending, p.streamID)
 		go p.resolver.unpinWhenFinished(p.ctx, pinned.segment)
-		p.pending.offset += pinned.length
-		p.pending.length -= pinned.length
+		p.pending.Offset += pinned.Length
+		p.pending.Length -= pinned.Length
 	}
 }

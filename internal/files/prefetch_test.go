@@ -1,6 +1,6 @@
 //go:build unix
 
-package files
+package files_test
 
 import (
 	"context"
@@ -10,28 +10,33 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/contenttest"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 )
 
 func TestPrefetchEndsAfterItsTraversal(t *testing.T) {
 	store := new(filestest.Store)
-	cid := putTree(t, store, makeWideTree(100, 50_000).create(t))
+	cid := contenttest.PutTree(t, store, filestest.MakeWideTree(100, 50_000).Create(t))
 	synctest.Test(t, func(t *testing.T) {
-		resolver := NewResolver(store, 0)
+		resolver := files.NewResolver(store, 0)
 		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
-			if request.Stream == resolver.prefetchStreamID {
-				receive(ctx, t.Context().Done())
+			if request.Stream == resolver.GetPrefetchStreamID() {
+				select {
+				case <-ctx.Done():
+				case <-t.Context().Done():
+				}
 			}
 			return nil
 		}
 		readCount := 0
 		for item, err := range resolver.Walk(t.Context(), must(resolver.Stat(t.Context(), cid, ""))) {
-			if !must(item, err).IsDirectory() && readCount < minRunLength {
+			if !must(item, err).IsDirectory() && readCount < files.MinRunLength {
 				must(io.Copy(io.Discard, must(resolver.Open(t.Context(), item))))
 				readCount++
 			}
 		}
 		time.Sleep(6 * time.Second)
-		requireNothingReserved(t, resolver.memory)
+		files.RequireNothingReserved(t, resolver.GetMemory())
 	})
 }

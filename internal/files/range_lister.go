@@ -23,16 +23,16 @@ type RangeLister struct {
 	mutex sync.Mutex
 	seen  map[manifest.Link]bool
 	// pending has the manifests that the next call of ListRemaining loads.
-	pending []extent
+	pending []Extent
 }
 
 // NewRangeLister returns a lister for top.
 func (r *Resolver) NewRangeLister(top Item) *RangeLister {
 	l := &RangeLister{resolver: r, top: top, seen: make(map[manifest.Link]bool)}
 	if top.IsDirectory() {
-		l.pending = []extent{newScopedExtent(top.Root, top.Root.CID)}
+		l.pending = []Extent{NewScopedExtent(top.Root, top.Root.CID)}
 	} else if top.Content.Link.CID.IsManifest {
-		l.pending = []extent{newScopedExtent(top.Content.Link, top.getScope())}
+		l.pending = []Extent{NewScopedExtent(top.Content.Link, top.GetScope())}
 	}
 	return l
 }
@@ -45,11 +45,11 @@ func (l *RangeLister) ListRemaining(ctx context.Context, onRanges func([]takedow
 	}
 	var loads errgroup.Group
 	loads.SetLimit(manifestLookahead)
-	var visitAll func([]extent)
-	visit := func(parent extent) error {
-		loaded, err := l.resolver.load(ctx, parent.link, parent.scope)
+	var visitAll func([]Extent)
+	visit := func(parent Extent) error {
+		loaded, err := l.resolver.load(ctx, parent.Link, parent.Scope)
 		if err == nil {
-			ranges, children := l.listContents(loaded.manifest, parent.scope)
+			ranges, children := l.listContents(loaded.manifest, parent.Scope)
 			onRanges(ranges)
 			visitAll(children)
 		} else if !errors.Is(err, manifest.ErrInvalid) {
@@ -60,7 +60,7 @@ func (l *RangeLister) ListRemaining(ctx context.Context, onRanges func([]takedow
 		}
 		return nil
 	}
-	visitAll = func(manifests []extent) {
+	visitAll = func(manifests []Extent) {
 		for _, next := range manifests {
 			if !loads.TryGo(func() error { return visit(next) }) {
 				_ = visit(next)
@@ -75,10 +75,10 @@ func (l *RangeLister) ListRemaining(ctx context.Context, onRanges func([]takedow
 }
 
 // listContents returns the ranges that m has below the top, and the manifests that have not been seen yet.
-func (l *RangeLister) listContents(m *manifest.Manifest, scope manifest.CID) (ranges []takedown.Range, children []extent) {
+func (l *RangeLister) listContents(m *manifest.Manifest, scope manifest.CID) (ranges []takedown.Range, children []Extent) {
 	addContent := func(content manifest.Content, scope manifest.CID) {
 		if content.Link.CID.IsManifest {
-			children = append(children, newScopedExtent(content.Link, scope))
+			children = append(children, NewScopedExtent(content.Link, scope))
 		} else if content.Size > 0 {
 			ranges = append(ranges, newContentRange(content))
 		}
@@ -86,26 +86,26 @@ func (l *RangeLister) listContents(m *manifest.Manifest, scope manifest.CID) (ra
 	for _, part := range m.Parts {
 		addContent(part, scope)
 	}
-	topPath, item := l.top.Path(), l.top.getRootDirectory()
+	topPath, item := l.top.Path(), l.top.GetRootDirectory()
 	isBelow := func(position manifest.Position) bool {
 		return topPath == "" || strings.HasPrefix(position.Directory+"/", topPath+"/")
 	}
 	firstPage := findPage(m.Pages, manifest.Position{Directory: topPath})
 	for index, page := range m.Pages {
 		if index == firstPage || isBelow(page.First) {
-			children = append(children, newScopedExtent(page.Link, item.getScope()))
+			children = append(children, NewScopedExtent(page.Link, item.GetScope()))
 		}
 	}
 	for _, entry := range m.Entries {
 		if item.Entry = entry; isBelow(entry.Position) {
-			addContent(entry.Content, item.getScope())
+			addContent(entry.Content, item.GetScope())
 		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return ranges, slices.DeleteFunc(children, func(child extent) bool {
-		isSeen := l.seen[child.link]
-		l.seen[child.link] = true
+	return ranges, slices.DeleteFunc(children, func(child Extent) bool {
+		isSeen := l.seen[child.Link]
+		l.seen[child.Link] = true
 		return isSeen
 	})
 }

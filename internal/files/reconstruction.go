@@ -31,7 +31,7 @@ type reconstruction struct {
 	index    int
 	streamID uint64
 	// output, if not nil, has members that need no fetch.
-	output *outputIndex
+	output *OutputIndex
 	// order has the indexes of the other shards, in the order in which a pass reads them.
 	order []int
 }
@@ -47,7 +47,7 @@ func (r *Resolver) newReconstruction(scope manifest.CID, group parity.Group, ind
 	for row := 1; row < len(group.Parity); row++ {
 		order = append(order, memberCount+row)
 	}
-	return &reconstruction{resolver: r, scope: scope, group: group, index: index, streamID: generateStreamID(), order: removeIndex(order, index)}
+	return &reconstruction{resolver: r, scope: scope, group: group, index: index, streamID: GenerateStreamID(), order: removeIndex(order, index)}
 }
 
 func removeIndex(indexes []int, index int) []int {
@@ -58,10 +58,10 @@ func removeIndex(indexes []int, index int) []int {
 func (c *reconstruction) demoteShard(index int) { c.order = append(removeIndex(c.order, index), index) }
 
 // countRemoteBytes returns how much of the other members a reconstruction of required would fetch.
-func (c *reconstruction) countRemoteBytes(required extent) (total int) {
+func (c *reconstruction) countRemoteBytes(required Extent) (total int) {
 	for index, member := range c.group.Members {
-		if e := newRefExtent(member, required.offset, required.length); index != c.index && c.output.find(e.link) == nil {
-			total += e.length - c.resolver.memory.countSuppliedBytes(e)
+		if e := NewRefExtent(member, required.Offset, required.Length); index != c.index && c.output.Find(e.Link) == nil {
+			total += e.Length - c.resolver.memory.countSuppliedBytes(e)
 		}
 	}
 	return total
@@ -69,14 +69,14 @@ func (c *reconstruction) countRemoteBytes(required extent) (total int) {
 
 // measureParityFetch loads the range required of a parity chunk into the cache, and returns the
 // seconds per byte that this took. That is infinite if every parity chunk is late or missing.
-func (c *reconstruction) measureParityFetch(ctx context.Context, required extent) (secondsPerByte float64) {
+func (c *reconstruction) measureParityFetch(ctx context.Context, required Extent) (secondsPerByte float64) {
 	for row, ref := range c.group.Parity {
 		var fetchTime time.Duration
 		fetchedBytes := 0
 		rowCtx, cancel := context.WithCancel(ctx)
-		err := c.resolver.visitUnlessMissing(rowCtx, newRefExtent(ref, required.offset, required.length), c.streamID, cancel, func(pinned pinnedRange) {
+		err := c.resolver.visitUnlessMissing(rowCtx, NewRefExtent(ref, required.Offset, required.Length), c.streamID, cancel, func(pinned pinnedRange) {
 			fetchTime = max(fetchTime, pinned.segment.fetchTime)
-			fetchedBytes += pinned.segment.length
+			fetchedBytes += pinned.segment.Length
 		})
 		cancel()
 		if err == nil {
@@ -87,21 +87,22 @@ func (c *reconstruction) measureParityFetch(ctx context.Context, required extent
 	return math.Inf(1)
 }
 
-func newRefExtent(ref parity.Ref, offset, length int) extent {
+// NewRefExtent returns a range of a parity group's shard, without a scope.
+func NewRefExtent(ref parity.Ref, offset, length int) Extent {
 	link := manifest.Link{CID: manifest.CID{Key: ref.Key}, Size: ref.Size}
-	return extent{link: link, offset: offset, length: max(min(length, ref.Size-offset), 0)}
+	return Extent{Link: link, Offset: offset, Length: max(min(length, ref.Size-offset), 0)}
 }
 
 // fillVerified reconstructs the part required of data, which holds the blocks e, and verifies all of it.
-func (c *reconstruction) fillVerified(ctx context.Context, e, required extent, data []byte) error {
+func (c *reconstruction) fillVerified(ctx context.Context, e, required Extent, data []byte) error {
 	var hashes []byte
-	if !e.isWhole() {
+	if !e.IsWhole() {
 		hashes = c.readHashes(ctx)
 		if hashes == nil {
 			return c.fillFromWholeChunk(ctx, e, data)
 		}
 	}
-	if err := c.fill(ctx, required.offset, data[required.offset-e.offset:][:required.length]); err != nil {
+	if err := c.fill(ctx, required.Offset, data[required.Offset-e.Offset:][:required.Length]); err != nil {
 		return err
 	}
 	if !verifyExtent(e, hashes, data) {
@@ -111,31 +112,31 @@ func (c *reconstruction) fillVerified(ctx context.Context, e, required extent, d
 }
 
 // fillFromWholeChunk needs no block hashes, because the key verifies a whole chunk.
-func (c *reconstruction) fillFromWholeChunk(ctx context.Context, e extent, data []byte) error {
-	whole, buffer := newWholeExtent(e.link), make([]byte, e.link.Size)
+func (c *reconstruction) fillFromWholeChunk(ctx context.Context, e Extent, data []byte) error {
+	whole, buffer := NewWholeExtent(e.Link), make([]byte, e.Link.Size)
 	err := c.fillVerified(ctx, whole, whole, buffer)
-	copy(data, buffer[e.offset:])
+	copy(data, buffer[e.Offset:])
 	return err
 }
 
 // readHashes returns the verified block hashes of the member, or nil.
 func (c *reconstruction) readHashes(ctx context.Context) []byte {
 	member := c.group.Members[c.index]
-	e := newRefExtent(c.group.Metadata, c.group.GetHashesOffset(c.index), chunk.GetHashesSize(member.Size))
-	hashes, err := c.resolver.readUnlessMissing(ctx, e)
+	e := NewRefExtent(c.group.Metadata, c.group.GetHashesOffset(c.index), chunk.GetHashesSize(member.Size))
+	hashes, err := c.resolver.ReadUnlessMissing(ctx, e)
 	if err != nil || !chunk.VerifyHashes(member.Key, hashes) {
 		return nil
 	}
 	return hashes
 }
 
-func verifyExtent(e extent, hashes, data []byte) bool {
-	if e.isWhole() {
-		return chunk.Sum(data) == e.link.CID.Key
+func verifyExtent(e Extent, hashes, data []byte) bool {
+	if e.IsWhole() {
+		return chunk.Sum(data) == e.Link.CID.Key
 	}
-	index := e.offset / chunk.BlockSize
+	index := e.Offset / chunk.BlockSize
 	for block := range slices.Chunk(data, chunk.BlockSize) {
-		if !chunk.VerifyBlock(e.link.CID.Key, hashes, index, block) {
+		if !chunk.VerifyBlock(e.Link.CID.Key, hashes, index, block) {
 			return false
 		}
 		index++

@@ -17,8 +17,8 @@ const (
 	missingDelay = time.Second
 	// minSearchTime is how long the search for parity may last although the fetch has failed.
 	minSearchTime = 5 * time.Second
-	// searchRetryDelay precedes the repetition of a search that has failed, and doubles each time up to minSearchTime.
-	searchRetryDelay = time.Second
+	// SearchRetryDelay precedes the repetition of a search that has failed, and doubles each time up to minSearchTime.
+	SearchRetryDelay = time.Second
 	// maxExtrapolation bounds a fetch's estimated remaining time, as a multiple of how long it has been
 	// late. A busy holder that has sent nothing for a second is not one that will take minutes.
 	maxExtrapolation = 8
@@ -63,7 +63,7 @@ func (c *recovery) run(ctx context.Context) []byte {
 		c.waitUntilMissing(lateCtx)
 	}()
 	// A scope's manifest is late when it is hot, and a search would add to the load of the same nodes.
-	if c.link.CID != c.scope && (c.awaited == nil || waitFor(lateCtx, c.awaited.done)) {
+	if c.Link.CID != c.Scope && (c.awaited == nil || waitFor(lateCtx, c.awaited.done)) {
 		if data := c.attempt(ctx, false); data != nil {
 			return data
 		}
@@ -71,7 +71,7 @@ func (c *recovery) run(ctx context.Context) []byte {
 	if !waitFor(ctx, lateCtx.Done()) {
 		return nil
 	}
-	for delay := searchRetryDelay; ; delay = min(2*delay, minSearchTime) {
+	for delay := SearchRetryDelay; ; delay = min(2*delay, minSearchTime) {
 		isLastAttempt := c.failed.isSet()
 		if data := c.attempt(ctx, true); data != nil || isLastAttempt {
 			return data
@@ -109,8 +109,11 @@ func (c *recovery) waitUntilMissing(ctx context.Context) {
 }
 
 // waitFor reports whether done was closed while ctx was active.
-func waitFor(ctx context.Context, done <-chan struct{}) bool {
-	receive(ctx, done)
+func waitFor[Element any](ctx context.Context, channel <-chan Element) bool {
+	select {
+	case <-channel:
+	case <-ctx.Done():
+	}
 	return ctx.Err() == nil
 }
 
@@ -118,14 +121,14 @@ func waitFor(ctx context.Context, done <-chan struct{}) bool {
 func (c *recovery) attempt(ctx context.Context, isMissing bool) []byte {
 	searchCtx, cancel := c.limitSearch(ctx)
 	defer cancel()
-	scan := c.resolver.newListScan(c.scope, isMissing && !c.isDenied.Load())
-	scan.notBefore = c.lateAt
+	scan := c.resolver.NewListScan(c.Scope, isMissing && !c.isDenied.Load())
+	scan.NotBefore = c.lateAt
 	if !isMissing {
-		scan.notBefore = time.Now().Add(-emptySearchTTL)
+		scan.NotBefore = time.Now().Add(-emptySearchTTL)
 	}
 	defer func() { c.isInDoubt = !scan.isConclusive() }()
-	if c.link.CID == c.scope {
-		for _, list := range scan.findLists(searchCtx) {
+	if c.Link.CID == c.Scope {
+		for _, list := range scan.FindLists(searchCtx) {
 			return c.getManifestCopy(list)
 		}
 		return nil
@@ -153,13 +156,13 @@ func (c *recovery) reconstructBlocks(ctx context.Context, groups []parity.Group)
 		return nil
 	}
 	if c.partial.data == nil {
-		c.partial = newSparseExtent(c.extent)
+		c.partial = newSparseExtent(c.Extent)
 	}
 	received, isTracked := c.getReceivedBlocks()
 	if isTracked {
 		c.partial.copyFrom(received)
 	}
-	p := c.resolver.newPartialReconstruction(ctx, c.extent, groups, c.output)
+	p := c.resolver.newPartialReconstruction(ctx, c.Extent, groups, c.output)
 	// If the group's metadata is available after a timeout, an outage may have ended for the chunk's holders too.
 	needsRefetch := c.hasTimedOut.Load() && p.hashes != nil
 	// A resumed fetch does not report the blocks that it reuses.
@@ -191,7 +194,7 @@ func (c *recovery) limitSearch(ctx context.Context) (context.Context, context.Ca
 }
 
 func (c *recovery) reconstruct(ctx context.Context, group parity.Group, index int) ([]byte, error) {
-	r := c.resolver.newReconstruction(c.scope, group, index)
+	r := c.resolver.newReconstruction(c.Scope, group, index)
 	if c.output != nil {
 		if err := c.output.waitForGroup(ctx, group); err != nil {
 			return nil, err
@@ -201,34 +204,34 @@ func (c *recovery) reconstruct(ctx context.Context, group parity.Group, index in
 	c.waitUntilWorthwhile(c.lateCtx, r)
 	for {
 		// A member that the download is still fetching is an erasure only until it has arrived.
-		advancing := c.output.listAdvancing(group, c.link)
+		advancing := c.output.listAdvancing(group, c.Link)
 		data, err := c.fillExtent(ctx, r)
 		if !errors.Is(err, parity.ErrTooManyErasures) {
 			return data, err
 		}
-		if waitForAnyChunk(ctx, advancing, (*outputChunk).isSupplied) {
+		if waitForAnyChunk(ctx, advancing, (*OutputChunk).isSupplied) {
 			continue
 		}
 		// A member with a damaged block counts as advancing until its timeout, and its other blocks may suffice.
-		if slices.ContainsFunc(advancing, (*outputChunk).isAdvancing) {
+		if slices.ContainsFunc(advancing, (*OutputChunk).isAdvancing) {
 			if data := c.reconstructBlocks(ctx, []parity.Group{group}); data != nil {
 				return data, nil
 			}
 		}
-		if !waitForAnyChunk(ctx, advancing, (*outputChunk).isAdvancing) {
+		if !waitForAnyChunk(ctx, advancing, (*OutputChunk).isAdvancing) {
 			return data, err
 		}
 	}
 }
 
 func (c *recovery) fillExtent(ctx context.Context, r *reconstruction) ([]byte, error) {
-	required, data := c.findRequiredExtent(), make([]byte, c.length)
-	if required.length < c.length {
-		start, end := required.offset-c.offset, required.offset+required.length-c.offset
+	required, data := c.findRequiredExtent(), make([]byte, c.Length)
+	if required.Length < c.Length {
+		start, end := required.Offset-c.Offset, required.Offset+required.Length-c.Offset
 		copy(data, c.request.Buffer[:start])
 		copy(data[end:], c.request.Buffer[end:])
 	}
-	return data, r.fillVerified(ctx, c.extent, required, data)
+	return data, r.fillVerified(ctx, c.Extent, required, data)
 }
 
 // waitUntilWorthwhile returns once r needs only parity, or the other members would arrive sooner than
@@ -239,12 +242,12 @@ func (c *recovery) waitUntilWorthwhile(ctx context.Context, r *reconstruction) {
 	defer ticker.Stop()
 	budget := &c.resolver.memory.parityBudget
 	var secondsPerByte float64
-	for isMeasured := false; ctx.Err() == nil; receive(ctx, ticker.C) {
+	for isMeasured := false; ctx.Err() == nil; waitFor(ctx, ticker.C) {
 		required := c.findRequiredExtent()
 		switch remoteBytes := r.countRemoteBytes(required); {
 		case remoteBytes == 0:
 			return
-		case !isMeasured && budget.trySpend(required.length):
+		case !isMeasured && budget.trySpend(required.Length):
 			secondsPerByte = r.measureParityFetch(ctx, required)
 			isMeasured = true
 		case isMeasured && float64(remoteBytes)*secondsPerByte < c.estimateRemainingSeconds() && budget.trySpend(remoteBytes):
@@ -260,7 +263,7 @@ func (c *recovery) estimateRemainingSeconds() float64 {
 }
 
 func (c *recovery) countMissingBlocks() (count int) {
-	for index := c.offset / chunk.BlockSize; index < chunk.CountBlocks(c.offset+c.length); index++ {
+	for index := c.Offset / chunk.BlockSize; index < chunk.CountBlocks(c.Offset+c.Length); index++ {
 		if !c.blocks.IsVerified(index) {
 			count++
 		}
@@ -269,13 +272,13 @@ func (c *recovery) countMissingBlocks() (count int) {
 }
 
 // findRequiredExtent returns the extent less the blocks that have arrived at both of its ends.
-func (c *recovery) findRequiredExtent() extent {
-	start, end := c.offset, c.offset+c.length
+func (c *recovery) findRequiredExtent() Extent {
+	start, end := c.Offset, c.Offset+c.Length
 	for end > start && c.blocks.IsVerified((end-1)/chunk.BlockSize) {
 		end = (end - 1) / chunk.BlockSize * chunk.BlockSize
 	}
 	for start < end && c.blocks.IsVerified(start/chunk.BlockSize) {
 		start = min(start+chunk.BlockSize, end)
 	}
-	return extent{link: c.link, offset: start, length: end - start}
+	return Extent{Link: c.Link, Offset: start, Length: end - start}
 }

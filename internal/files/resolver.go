@@ -21,7 +21,8 @@ import (
 // takes two blocks as well: the first, which finds the holders, and the last.
 const maxWholeRootSize = 2 * chunk.BlockSize
 
-var errTooDeep = fmt.Errorf("%w: more than %d nested manifests", manifest.ErrInvalid, manifest.MaxDepth)
+// ErrTooDeep wraps manifest.ErrInvalid.
+var ErrTooDeep = fmt.Errorf("%w: more than %d nested manifests", manifest.ErrInvalid, manifest.MaxDepth)
 
 // Resolver reads files and directories through a cache. It is safe for concurrent use and holds
 // nothing that needs closing.
@@ -47,11 +48,14 @@ func NewResolver(fetcher Fetcher, timeout time.Duration) *Resolver {
 // NewResolver returns a resolver whose fetches fail after timeout without progress. Zero selects
 // download.DefaultTimeout.
 func (m *Memory) NewResolver(fetcher Fetcher, timeout time.Duration) *Resolver {
-	return &Resolver{fetcher: fetcher, timeout: timeout, memory: m, prefetchStreamID: generateStreamID()}
+	return &Resolver{fetcher: fetcher, timeout: timeout, memory: m, prefetchStreamID: GenerateStreamID()}
 }
 
-// generateStreamID returns a nonzero ID. It is random because several processes can share a node.
-func generateStreamID() uint64 { return rand.Uint64() | 1 }
+// GetTimeout returns how long a fetch may make no progress.
+func (r *Resolver) GetTimeout() time.Duration { return cmp.Or(r.timeout, download.DefaultTimeout) }
+
+// GenerateStreamID returns a nonzero ID. It is random because several processes can share a node.
+func GenerateStreamID() uint64 { return rand.Uint64() | 1 }
 
 func (r *Resolver) setOnChunk(onChunk func(download.Request, download.Trace)) {
 	r.onChunkMutex.Lock()
@@ -70,36 +74,36 @@ func (r *Resolver) reportChunk(request download.Request, trace download.Trace) {
 // pinnedRange is a range of a raw chunk that lies in one pinned segment.
 type pinnedRange struct {
 	segment *segment
-	extent
+	Extent
 }
 
 // getData requires the segment to be loaded.
-func (p pinnedRange) getData() []byte { return p.segment.data[p.offset-p.segment.offset:][:p.length] }
+func (p pinnedRange) getData() []byte { return p.segment.data[p.Offset-p.segment.Offset:][:p.Length] }
 
 // pinRange returns the longest prefix of e that one segment has. The caller must unpin that segment.
-func (r *Resolver) pinRange(ctx context.Context, e extent, streamID uint64) pinnedRange {
+func (r *Resolver) pinRange(ctx context.Context, e Extent, streamID uint64) pinnedRange {
 	s := r.pinSegment(ctx, e, streamID)
-	e.length = min(e.length, s.offset+s.length-e.offset)
-	return pinnedRange{segment: s, extent: e}
+	e.Length = min(e.Length, s.Offset+s.Length-e.Offset)
+	return pinnedRange{segment: s, Extent: e}
 }
 
 // pinSegment starts the segment's fetch if it is neither cached nor in flight.
-func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *segment {
+func (r *Resolver) pinSegment(ctx context.Context, e Extent, streamID uint64) *segment {
 	s, fetchCtx := r.memory.pin(ctx, e)
 	if fetchCtx == nil {
 		return s
 	}
-	request := s.buildRequest()
+	request := s.BuildRequest()
 	request.Stream = streamID
-	if s.length == chunk.MaxSize {
-		request.Buffer = chunkbuffer.Acquire(s.length)
+	if s.Length == chunk.MaxSize {
+		request.Buffer = chunkbuffer.Acquire(s.Length)
 		touchPages(request.Buffer)
-	} else if s.length > 0 {
-		request.Buffer = make([]byte, s.length) // A pooled buffer would weigh as much as a whole chunk.
+	} else if s.Length > 0 {
+		request.Buffer = make([]byte, s.Length) // A pooled buffer would weigh as much as a whole chunk.
 	}
-	f, startTime := fetch{extent: s.extent, request: request, blocks: &s.blocks, awaited: s.awaited, supply: s.supply}, time.Now()
+	f, startTime := fetch{Extent: s.Extent, request: request, blocks: &s.blocks, awaited: s.awaited, supply: s.supply}, time.Now()
 	var provenSize int
-	if e.link.Size == download.UnknownSize && !e.link.CID.IsManifest && !r.fetchesWholeRoot {
+	if e.Link.Size == download.UnknownSize && !e.Link.CID.IsManifest && !r.fetchesWholeRoot {
 		f.request.MaxWholeSize, f.chunkSize = maxWholeRootSize, &provenSize
 	}
 	// The fetch starts on this goroutine, because a stream's order is its priority.
@@ -108,7 +112,7 @@ func (r *Resolver) pinSegment(ctx context.Context, e extent, streamID uint64) *s
 		var content segmentContent
 		data, err := wait()
 		if err == nil {
-			content, err = decodeSegment(e.link, data)
+			content, err = decodeSegment(e.Link, data)
 			if provenSize > len(data) {
 				content = segmentContent{chunkSize: provenSize}
 			}
@@ -142,7 +146,7 @@ func decodeSegment(link manifest.Link, data []byte) (segmentContent, error) {
 
 // pinWhole gives the chunk a stream of its own, so that it does not wait behind bulk data.
 func (r *Resolver) pinWhole(ctx context.Context, link manifest.Link, scope manifest.CID) *segment {
-	return r.pinSegment(ctx, newScopedExtent(link, scope), generateStreamID())
+	return r.pinSegment(ctx, NewScopedExtent(link, scope), GenerateStreamID())
 }
 
 // errStaleFailure means that the caller must fetch the segment's extent again. It reaches no user.
@@ -153,8 +157,8 @@ var errStaleFailure = errors.New("a fetch that began before the call has failed"
 // caller knows of, and its other errors count only if the caller has spent most of its timeout on it.
 // A fetch in another scope than the caller's counts only until its chunk is missing, and so does one that
 // then has the blocks of required.
-func (r *Resolver) waitForSegment(ctx context.Context, s *segment, required extent, callSequence uint64) error {
-	startTime, end, scope := time.Now(), s.finished, required.scope
+func (r *Resolver) waitForSegment(ctx context.Context, s *segment, required Extent, callSequence uint64) error {
+	startTime, end, scope := time.Now(), s.finished, required.Scope
 	s.waitUnless(ctx, s.supply.missing)
 	if s.ignoresScope(scope) || (!s.finished.isSet() && s.lacksOnlyOtherBlocks(required)) {
 		end = s.supply.missing
@@ -164,11 +168,11 @@ func (r *Resolver) waitForSegment(ctx context.Context, s *segment, required exte
 		return context.Cause(ctx)
 	case !isDone || (s.err != nil && s.ignoresScope(scope)):
 		return errStaleFailure
-	case isUnavailable(s.err) && s.lacksOnlyOtherBlocks(required), errors.Is(s.err, takedown.ErrBlocked) && s.exceedsExtent(required):
+	case IsUnavailable(s.err) && s.lacksOnlyOtherBlocks(required), errors.Is(s.err, takedown.ErrBlocked) && s.exceedsExtent(required):
 		return errStaleFailure
 	}
 	if s.err != nil && s.sequence <= callSequence &&
-		(errors.Is(s.err, download.ErrNotFound) || time.Since(startTime) < cmp.Or(r.timeout, download.DefaultTimeout)/2) {
+		(errors.Is(s.err, download.ErrNotFound) || time.Since(startTime) < r.GetTimeout()/2) {
 		return errStaleFailure
 	}
 	return s.err
@@ -176,7 +180,7 @@ func (r *Resolver) waitForSegment(ctx context.Context, s *segment, required exte
 
 // unpinWhenFinished keeps a fetch that nobody waits for in progress until ctx ends.
 func (r *Resolver) unpinWhenFinished(ctx context.Context, s *segment) {
-	receive(ctx, s.finished.done)
+	waitFor(ctx, s.finished.done)
 	r.memory.unpin(s)
 }
 
@@ -202,7 +206,7 @@ func (r *Resolver) load(ctx context.Context, link manifest.Link, scope manifest.
 // waitForWhole returns the content of s, which pinWhole has returned for link and scope, and unpins it.
 func (r *Resolver) waitForWhole(ctx context.Context, s *segment, link manifest.Link, scope manifest.CID, callSequence uint64) (segmentContent, error) {
 	s.awaited.set()
-	err := r.waitForSegment(ctx, s, newScopedExtent(link, scope), callSequence)
+	err := r.waitForSegment(ctx, s, NewScopedExtent(link, scope), callSequence)
 	r.memory.unpin(s)
 	switch {
 	case errors.Is(err, errStaleFailure):

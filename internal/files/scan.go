@@ -20,20 +20,21 @@ const manifestLookahead = 16
 // errScanEnd ends a scan early. It never reaches a caller.
 var errScanEnd = errors.New("end of scan")
 
-type scanOptions struct {
-	loadsFileManifests bool
-	// onLostPage, if set, receives each unavailable page. The scan goes on without it if the result is nil.
-	onLostPage func(page lostPage) error
+// ScanOptions configures [Resolver.WalkWithOptions].
+type ScanOptions struct {
+	LoadsFileManifests bool
+	// OnLostPage, if set, receives each unavailable page. The scan goes on without it if the result is nil.
+	OnLostPage func(page LostPage) error
 }
 
-// lostPage is a page whose entries, which are before limit unless that is nil, are unknown because of err.
-type lostPage struct {
+// LostPage is a page whose entries, which are before limit unless that is nil, are unknown because of err.
+type LostPage struct {
 	manifest.Page
 	limit *manifest.Position
-	err   error
+	Err   error
 }
 
-func (p lostPage) contains(position manifest.Position) bool {
+func (p LostPage) contains(position manifest.Position) bool {
 	return p.First.Compare(position) <= 0 && (p.limit == nil || position.Compare(*p.limit) < 0)
 }
 
@@ -41,17 +42,17 @@ func (p lostPage) contains(position manifest.Position) bool {
 func (r *Resolver) List(ctx context.Context, directory Item) iter.Seq2[Item, error] {
 	root := directory.Path()
 	isChild := func(position manifest.Position) bool { return position.Directory == root }
-	return r.scan(ctx, directory, manifest.Position{Directory: root}, isChild, scanOptions{})
+	return r.scan(ctx, directory, manifest.Position{Directory: root}, isChild, ScanOptions{})
 }
 
 // Walk yields everything below directory, each directory's entries together and after the
 // directory itself. It follows no links. An error is the last element.
 func (r *Resolver) Walk(ctx context.Context, directory Item) iter.Seq2[Item, error] {
-	return r.walk(ctx, directory, scanOptions{})
+	return r.WalkWithOptions(ctx, directory, ScanOptions{})
 }
 
-// walk also yields those directories of lost pages that have entries in other pages.
-func (r *Resolver) walk(ctx context.Context, directory Item, options scanOptions) iter.Seq2[Item, error] {
+// WalkWithOptions also yields those directories of lost pages that have entries in other pages.
+func (r *Resolver) WalkWithOptions(ctx context.Context, directory Item, options ScanOptions) iter.Seq2[Item, error] {
 	root := directory.Path()
 	prefix := root + "/"
 	isBelow := func(position manifest.Position) bool {
@@ -59,10 +60,10 @@ func (r *Resolver) walk(ctx context.Context, directory Item, options scanOptions
 	}
 	return func(yield func(Item, error) bool) {
 		parents, ownOptions := parentStack{directories: []parentDirectory{{path: root}}}, options
-		if options.onLostPage != nil {
-			ownOptions.onLostPage = func(page lostPage) error {
+		if options.OnLostPage != nil {
+			ownOptions.OnLostPage = func(page LostPage) error {
 				parents.lostPages = append(parents.lostPages, page)
-				return options.onLostPage(page)
+				return options.OnLostPage(page)
 			}
 		}
 		for item, err := range r.scan(ctx, directory, manifest.Position{Directory: root}, isBelow, ownOptions) {
@@ -86,7 +87,7 @@ func (r *Resolver) walk(ctx context.Context, directory Item, options scanOptions
 // entry's parent is a directory entry, and never a link or a file.
 type parentStack struct {
 	directories []parentDirectory
-	lostPages   []lostPage
+	lostPages   []LostPage
 }
 
 type parentDirectory struct {
@@ -107,7 +108,7 @@ func (s *parentStack) add(entry manifest.Entry) (implied []manifest.Entry, err e
 		name, _, _ := strings.Cut(relativePath, "/")
 		ancestor := manifest.Position{Directory: top.path, Name: name}
 		if _, isListed := slices.BinarySearch(top.subdirectories, name); !isListed {
-			if !slices.ContainsFunc(s.lostPages, func(page lostPage) bool { return page.contains(ancestor) }) {
+			if !slices.ContainsFunc(s.lostPages, func(page LostPage) bool { return page.contains(ancestor) }) {
 				return nil, fmt.Errorf("%w: the parent of %q is not a directory", manifest.ErrInvalid, entry.Path())
 			}
 			implied = append(implied, manifest.Entry{Position: ancestor, Type: manifest.EntryDirectory})
@@ -121,13 +122,13 @@ func (s *parentStack) add(entry manifest.Entry) (implied []manifest.Entry, err e
 }
 
 // scan yields the entries from position start on, for as long as isInRange holds.
-func (r *Resolver) scan(ctx context.Context, directory Item, start manifest.Position, isInRange func(manifest.Position) bool, options scanOptions) iter.Seq2[Item, error] {
+func (r *Resolver) scan(ctx context.Context, directory Item, start manifest.Position, isInRange func(manifest.Position) bool, options ScanOptions) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		if !directory.IsDirectory() {
 			yield(Item{}, fmt.Errorf("%s: %w", path.Join(directory.Root.CID.String(), directory.Path()), ErrNotDirectory))
 			return
 		}
-		s := scanner{resolver: r, root: directory.getRootDirectory(), start: start, isInRange: isInRange, scanOptions: options}
+		s := scanner{resolver: r, root: directory.GetRootDirectory(), start: start, isInRange: isInRange, ScanOptions: options}
 		s.visit = func(entry manifest.Entry, treeOffset int64) bool {
 			return yield(Item{Entry: entry, Root: directory.Root, Totals: directory.Totals, treeOffset: treeOffset}, nil)
 		}
@@ -149,7 +150,7 @@ type scanner struct {
 	start     manifest.Position
 	isInRange func(manifest.Position) bool
 	visit     func(entry manifest.Entry, treeOffset int64) bool
-	scanOptions
+	ScanOptions
 }
 
 // scanManifest scans m, whose positions are less than limit unless that is nil.
@@ -158,7 +159,7 @@ func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, treeOf
 		return s.scanEntries(ctx, m, treeOffset)
 	}
 	if depth == manifest.MaxDepth {
-		return errTooDeep
+		return ErrTooDeep
 	}
 	first := findPage(m.Pages, s.start)
 	isNeeded := func(index int) bool {
@@ -170,7 +171,7 @@ func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, treeOf
 			return errScanEnd
 		}
 		for ; nextLoad <= index+manifestLookahead && isNeeded(nextLoad); nextLoad++ {
-			s.resolver.startLoad(ctx, m.Pages[nextLoad].Link, s.root.getScope())
+			s.resolver.startLoad(ctx, m.Pages[nextLoad].Link, s.root.GetScope())
 		}
 		childLimit := limit
 		if index+1 < len(m.Pages) {
@@ -179,8 +180,8 @@ func (s *scanner) scanManifest(ctx context.Context, m *manifest.Manifest, treeOf
 		child, err := s.resolver.loadPage(ctx, s.root, m.Pages[index], childLimit)
 		if err == nil {
 			err = s.scanManifest(ctx, child, treeOffset+m.Offsets[index], childLimit, depth+1)
-		} else if isUnavailable(err) && s.onLostPage != nil {
-			err = s.onLostPage(lostPage{Page: m.Pages[index], limit: childLimit, err: err})
+		} else if IsUnavailable(err) && s.OnLostPage != nil {
+			err = s.OnLostPage(LostPage{Page: m.Pages[index], limit: childLimit, Err: err})
 		}
 		if err != nil {
 			return err
@@ -201,11 +202,11 @@ func findEntry(entries []manifest.Entry, position manifest.Position) int {
 
 // findChild descends to the one page that can have the entry. directory must be a directory.
 func (r *Resolver) findChild(ctx context.Context, directory Item, name string) (child Item, isFound bool, err error) {
-	return r.findPosition(ctx, directory, manifest.Position{Directory: directory.Path(), Name: name}, func(manifest.Link) error { return nil })
+	return r.FindPosition(ctx, directory, manifest.Position{Directory: directory.Path(), Name: name}, func(manifest.Link) error { return nil })
 }
 
-// findPosition searches the tree that has directory. It calls beforeLoad for each page on the way, and stops at its error.
-func (r *Resolver) findPosition(ctx context.Context, directory Item, position manifest.Position, beforeLoad func(page manifest.Link) error) (item Item, isFound bool, err error) {
+// FindPosition searches the tree that has directory. It calls beforeLoad for each page on the way, and stops at its error.
+func (r *Resolver) FindPosition(ctx context.Context, directory Item, position manifest.Position, beforeLoad func(page manifest.Link) error) (item Item, isFound bool, err error) {
 	root, err := r.load(ctx, directory.Root, directory.Root.CID)
 	if err != nil {
 		return Item{}, false, err
@@ -215,7 +216,7 @@ func (r *Resolver) findPosition(ctx context.Context, directory Item, position ma
 	var treeOffset int64
 	for depth := 1; m.Type != manifest.TypeDirectory; depth++ {
 		if depth == manifest.MaxDepth {
-			return Item{}, false, errTooDeep
+			return Item{}, false, ErrTooDeep
 		}
 		index := findPage(m.Pages, position)
 		treeOffset += m.Offsets[index]
@@ -236,26 +237,26 @@ func (r *Resolver) findPosition(ctx context.Context, directory Item, position ma
 	return Item{Entry: m.Entries[index], Root: directory.Root, Totals: directory.Totals, treeOffset: treeOffset + m.Offsets[index]}, true, nil
 }
 
-// lostPageSet keeps repeated searches from waiting for the same unavailable page. It is safe for concurrent use.
-type lostPageSet struct{ errorsByLink sync.Map }
+// LostPageSet keeps repeated searches from waiting for the same unavailable page. It is safe for concurrent use.
+type LostPageSet struct{ errorsByLink sync.Map }
 
-// findPosition is Resolver.findPosition, but fails at once for a page that has been unavailable.
-func (s *lostPageSet) findPosition(ctx context.Context, r *Resolver, directory Item, position manifest.Position) (item Item, isFound bool, err error) {
+// FindPosition is Resolver.FindPosition, but fails at once for a page that has been unavailable.
+func (s *LostPageSet) FindPosition(ctx context.Context, r *Resolver, directory Item, position manifest.Position) (item Item, isFound bool, err error) {
 	var lastPage manifest.Link
-	item, isFound, err = r.findPosition(ctx, directory, position, func(page manifest.Link) error {
+	item, isFound, err = r.FindPosition(ctx, directory, position, func(page manifest.Link) error {
 		lastPage = page
 		stored, _ := s.errorsByLink.Load(page)
 		err, _ := stored.(error)
 		return err
 	})
-	if isUnavailable(err) {
+	if IsUnavailable(err) {
 		s.errorsByLink.Store(lastPage, err)
 	}
 	return item, isFound, err
 }
 
 func (r *Resolver) loadPage(ctx context.Context, directory Item, page manifest.Page, limit *manifest.Position) (*manifest.Manifest, error) {
-	loaded, err := r.load(ctx, page.Link, directory.getScope())
+	loaded, err := r.load(ctx, page.Link, directory.GetScope())
 	if err != nil {
 		return nil, err
 	}
@@ -270,7 +271,7 @@ func (s *scanner) scanEntries(ctx context.Context, m *manifest.Manifest, treeOff
 	first := findEntry(m.Entries, s.start)
 	entries := m.Entries[first:]
 	var upcomingFiles []manifest.Entry
-	if s.loadsFileManifests {
+	if s.LoadsFileManifests {
 		for _, entry := range entries {
 			if entry.Content.Link.CID.IsManifest && s.isInRange(entry.Position) {
 				upcomingFiles = append(upcomingFiles, entry)
@@ -281,7 +282,7 @@ func (s *scanner) scanEntries(ctx context.Context, m *manifest.Manifest, treeOff
 		if len(upcomingFiles) > 0 {
 			file := s.root
 			file.Entry = upcomingFiles[0]
-			s.resolver.startLoad(ctx, file.Content.Link, file.getScope())
+			s.resolver.startLoad(ctx, file.Content.Link, file.GetScope())
 			upcomingFiles = upcomingFiles[1:]
 		}
 	}

@@ -9,32 +9,32 @@ import (
 
 // sparseExtent has some of the blocks of a block-aligned extent.
 type sparseExtent struct {
-	extent
+	Extent
 	// data begins at the extent's offset, and is valid only where blocks says so.
 	data   []byte
-	blocks *chunk.BlockTracker
+	Blocks *chunk.BlockTracker
 }
 
-func newSparseExtent(e extent) sparseExtent {
-	return sparseExtent{extent: e, data: make([]byte, e.length), blocks: new(chunk.BlockTracker)}
+func newSparseExtent(e Extent) sparseExtent {
+	return sparseExtent{Extent: e, data: make([]byte, e.Length), Blocks: new(chunk.BlockTracker)}
 }
 
-func (s sparseExtent) hasRange(e extent) bool {
-	return s.blocks.IsRangeVerified(e.offset, e.offset+e.length)
+func (s sparseExtent) hasRange(e Extent) bool {
+	return s.Blocks.IsRangeVerified(e.Offset, e.Offset+e.Length)
 }
 
-func (s sparseExtent) isComplete() bool { return s.hasRange(s.extent) }
+func (s sparseExtent) isComplete() bool { return s.hasRange(s.Extent) }
 
-func (s sparseExtent) getRange(e extent) []byte { return s.data[e.offset-s.offset:][:e.length] }
+func (s sparseExtent) getRange(e Extent) []byte { return s.data[e.Offset-s.Offset:][:e.Length] }
 
-func (s sparseExtent) setBlock(block extent, data []byte) {
+func (s sparseExtent) setBlock(block Extent, data []byte) {
 	copy(s.getRange(block), data)
-	s.blocks.MarkVerified(block.offset / chunk.BlockSize)
+	s.Blocks.MarkVerified(block.Offset / chunk.BlockSize)
 }
 
 // copyFrom adds the blocks of source that s lacks. It writes no other, because those can have a concurrent reader.
 func (s sparseExtent) copyFrom(source sparseExtent) {
-	for block := range s.splitBlocks() {
+	for block := range s.SplitBlocks() {
 		if !s.hasRange(block) && source.hasRange(block) {
 			s.setBlock(block, source.getRange(block))
 		}
@@ -42,35 +42,35 @@ func (s sparseExtent) copyFrom(source sparseExtent) {
 }
 
 // findMissingRange returns the shortest extent that covers the blocks of e that s lacks.
-func (s sparseExtent) findMissingRange(e extent) extent {
-	missing := extent{link: e.link, offset: e.offset}
-	for block := range e.splitBlocks() {
+func (s sparseExtent) findMissingRange(e Extent) Extent {
+	missing := Extent{Link: e.Link, Offset: e.Offset}
+	for block := range e.SplitBlocks() {
 		if s.hasRange(block) {
 			continue
 		}
-		if missing.length == 0 {
-			missing.offset = block.offset
+		if missing.Length == 0 {
+			missing.Offset = block.Offset
 		}
-		missing.length = block.offset + block.length - missing.offset
+		missing.Length = block.Offset + block.Length - missing.Offset
 	}
 	return missing
 }
 
-// fetchServedBlocks returns the blocks of e that the holders serve, bypassing the cache and parity, and the error of
+// FetchServedBlocks returns the blocks of e that the holders serve, bypassing the cache and parity, and the error of
 // each fetch that failed. Unless waitsForTimeout is set, a fetch ends once no holder that answers has a further block.
-func (r *Resolver) fetchServedBlocks(ctx context.Context, e extent, blocked blocklist, waitsForTimeout bool) (_ sparseExtent, errs []error) {
-	served, ref, streamID := newSparseExtent(e.alignToBlocks()), newRef(e.link), generateStreamID()
+func (r *Resolver) FetchServedBlocks(ctx context.Context, e Extent, blocked Blocklist, waitsForTimeout bool) (_ sparseExtent, errs []error) {
+	served, ref, streamID := newSparseExtent(e.alignToBlocks()), NewRef(e.Link), GenerateStreamID()
 	var waits []func()
-	for _, part := range listOtherExtents(ref, blocked.listWithheldRanges(ref)) {
-		start, end := max(part.offset, served.offset), min(part.offset+part.length, served.offset+served.length)
+	for _, part := range ListOtherExtents(ref, blocked.ListWithheldRanges(ref)) {
+		start, end := max(part.Offset, served.Offset), min(part.Offset+part.Length, served.Offset+served.Length)
 		if start >= end {
 			continue
 		}
-		part.offset, part.length = start, end-start
+		part.Offset, part.Length = start, end-start
 		fetchCtx, cancel := context.WithCancel(ctx)
-		request, buffer := part.buildRequest(), served.getRange(part)
+		request, buffer := part.BuildRequest(), served.getRange(part)
 		request.Timeout, request.Stream, request.Buffer = r.timeout, streamID, buffer[:len(buffer):len(buffer)]
-		request.OnBlock = func(block download.Block) { served.blocks.MarkIfInBuffer(block.Index, block.Data, buffer, start) }
+		request.OnBlock = func(block download.Block) { served.Blocks.MarkIfInBuffer(block.Index, block.Data, buffer, start) }
 		if !waitsForTimeout {
 			request.OnMissing = cancel
 		}
@@ -85,7 +85,7 @@ func (r *Resolver) fetchServedBlocks(ctx context.Context, e extent, blocked bloc
 			}
 			// A read of the node's own replica does not call OnBlock, and can return another buffer.
 			copy(buffer, result.Data)
-			served.blocks.MarkRangeVerified(start, end)
+			served.Blocks.MarkRangeVerified(start, end)
 		})
 	}
 	for _, wait := range waits {

@@ -1,4 +1,4 @@
-package files
+package files_test
 
 import (
 	"bytes"
@@ -11,7 +11,11 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/contenttest"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/ingest"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
@@ -19,16 +23,16 @@ func TestCallIgnoresDenialThatBeganBeforeIt(t *testing.T) {
 	for _, isRootDenied := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			store := new(filestest.Store)
-			cid := must(PutReader(t.Context(), store, bytes.NewReader(makeData(chunk.MaxSize+1, 1)), PutOptions{OmitParity: true})).CID
+			cid := must(ingest.PutReader(t.Context(), store, bytes.NewReader(filestest.MakeData(chunk.MaxSize+1, 1)), ingest.PutOptions{OmitParity: true})).CID
 			savedAt := time.Now().Add(time.Second)
 			store.BeforeFetch = func(ctx context.Context, request download.Request) error {
 				if time.Now().Before(savedAt) && (request.Key == cid.Key) == isRootDenied {
-					receive(ctx, time.After(25*time.Second))
+					rpc.Sleep(ctx, 25*time.Second)
 					return download.ErrNotFound
 				}
 				return nil
 			}
-			resolver := NewResolver(store, 0)
+			resolver := files.NewResolver(store, 0)
 			readByte := func() error {
 				item, err := resolver.Stat(t.Context(), cid, "")
 				if err == nil {
@@ -49,7 +53,7 @@ func TestStreamRetriesFailedReadAhead(t *testing.T) {
 	for _, failure := range []error{download.ErrTimeout, errors.New("no running node")} {
 		synctest.Test(t, func(t *testing.T) {
 			store := new(filestest.Store)
-			reader, outageEnd := openReader(t, store, putBytes(t, store, makeData(chunk.MaxSize+1, 1)).CID), time.Now().Add(time.Second)
+			reader, outageEnd := openReader(t, store, contenttest.PutBytes(t, store, filestest.MakeData(chunk.MaxSize+1, 1)).CID), time.Now().Add(time.Second)
 			store.BeforeFetch = func(_ context.Context, request download.Request) error {
 				if request.Size == 1 && time.Now().Before(outageEnd) {
 					return failure
@@ -76,7 +80,7 @@ func (s *refusingStore) GetBlocked(context.Context) ([]takedown.Ranges, error) {
 
 func TestStreamChecksBlocklistForPinnedRanges(t *testing.T) {
 	store := &refusingStore{Store: new(filestest.Store)}
-	reader := openPath(t, NewResolver(store, 0), putBytes(t, store.Store, makeData(1000, 1)).CID, "")
+	reader := openPath(t, files.NewResolver(store, 0), contenttest.PutBytes(t, store.Store, filestest.MakeData(1000, 1)).CID, "")
 	defer reader.Close()
 	must(reader.Read(make([]byte, 1)))
 	store.err = takedown.ErrBlocked

@@ -35,7 +35,7 @@ type stream struct {
 }
 
 func (r *Resolver) newStream(item Item, offset int64) *stream {
-	return &stream{resolver: r, item: item, id: generateStreamID(), start: offset, offset: offset, next: offset}
+	return &stream{resolver: r, item: item, id: GenerateStreamID(), start: offset, offset: offset, next: offset}
 }
 
 // read copies at least one byte to buffer, or fails. The offset is less than the file's size.
@@ -45,7 +45,7 @@ func (s *stream) read(ctx context.Context, buffer []byte, declaredEnd int64) (in
 	}
 	// A takedown may have arrived since the range was pinned.
 	head := s.ranges[0]
-	if err := s.resolver.checkBlocklist(ctx, head.overlaps, s.item.Root.CID, s.item.Path()); err != nil {
+	if err := s.resolver.checkBlocklist(ctx, head.Overlaps, s.item.Root.CID, s.item.Path()); err != nil {
 		return 0, err
 	}
 	count := copy(buffer, head.getData())
@@ -66,7 +66,7 @@ func (s *stream) loadHead(ctx context.Context, readSize int, declaredEnd int64) 
 		}
 		head := s.ranges[0].segment
 		head.awaited.set()
-		if err := s.resolver.waitForSegment(ctx, head, s.ranges[0].extent, callSequence); !errors.Is(err, errStaleFailure) {
+		if err := s.resolver.waitForSegment(ctx, head, s.ranges[0].Extent, callSequence); !errors.Is(err, errStaleFailure) {
 			return err
 		}
 		s.dropReadAhead()
@@ -100,23 +100,23 @@ func (s *stream) fill(ctx context.Context, readSize int, declaredEnd int64) erro
 	rangeSize := memory.getRangeSize()
 	ownBytes := memory.getChargedBytes(s.ranges...)
 	for s.next < min(limit, s.offset+readAhead) && len(s.ranges) < maxStreamRanges {
-		e, err := s.resolver.findAllowedExtent(ctx, s.item, s.next)
+		e, err := s.resolver.FindAllowedExtent(ctx, s.item, s.next)
 		if err != nil {
 			return err
 		}
-		e.length = int(min(int64(e.length), int64(rangeSize-e.offset%rangeSize), limit-s.next))
-		if s.next == s.start && e.length > 4*firstRangeSize {
-			e.length = firstRangeSize
+		e.Length = int(min(int64(e.Length), int64(rangeSize-e.Offset%rangeSize), limit-s.next))
+		if s.next == s.start && e.Length > 4*firstRangeSize {
+			e.Length = firstRangeSize
 		}
-		if !memory.hasCapacity(ownBytes, e.length) {
+		if !memory.hasCapacity(ownBytes, e.Length) {
 			if len(s.ranges) > 0 {
 				return nil
 			}
-			e.length = min(e.length, minRangeSize)
+			e.Length = min(e.Length, minRangeSize)
 		}
 		pinned := s.resolver.pinRange(ctx, e, s.id)
 		s.ranges = append(s.ranges, pinned)
-		s.next += int64(pinned.length)
+		s.next += int64(pinned.Length)
 		ownBytes += memory.getChargedBytes(pinned)
 	}
 	return nil
@@ -127,12 +127,12 @@ func (s *stream) advance(count int64) {
 	s.offset += count
 	for count > 0 {
 		head := &s.ranges[0]
-		if count < int64(head.length) {
-			head.offset += int(count)
-			head.length -= int(count)
+		if count < int64(head.Length) {
+			head.Offset += int(count)
+			head.Length -= int(count)
 			return
 		}
-		count -= int64(head.length)
+		count -= int64(head.Length)
 		s.resolver.memory.unpin(head.segment)
 		head.segment = nil
 		s.ranges = s.ranges[1:]

@@ -1,4 +1,4 @@
-package files
+package files_test
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/contenttest"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -15,7 +17,7 @@ import (
 func TestUnavailableRawChunksDelayNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := new(filestest.Store)
-		healthy, resolver := putBytes(t, store, []byte("a")).CID, NewMemory(MinMemoryLimit).NewResolver(store, 0)
+		healthy, resolver := contenttest.PutBytes(t, store, []byte("a")).CID, files.NewMemory(files.MinMemoryLimit).NewResolver(store, 0)
 		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
 			if request.Key != healthy.Key {
 				request.OnMissing()

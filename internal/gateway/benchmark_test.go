@@ -14,9 +14,11 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/output"
 )
 
 var compareRunCount = flag.Int("compare", 0, "runs of TestCompareWithGet for each file size")
@@ -45,7 +47,7 @@ func TestCompareWithGet(t *testing.T) {
 		writer := cluster.AddClient(getOptions(100e6, 100*time.Millisecond))
 		for _, size := range []int{1e3, 20e6, 100e6} {
 			data := cluster.MakeData(size)
-			result, err := files.PutReader(t.Context(), writer, bytes.NewReader(data), files.PutOptions{Publisher: cluster.Publisher})
+			result, err := ingest.PutReader(t.Context(), writer, bytes.NewReader(data), ingest.PutOptions{Publisher: cluster.Publisher})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -60,9 +62,9 @@ func TestCompareWithGet(t *testing.T) {
 			var getTimes, gatewayTimes []time.Duration
 			for range *compareRunCount {
 				getTimes = append(getTimes, measure(func(fetcher files.Fetcher) []byte {
-					output := make(memoryFile, size)
-					_, _ = files.GetTo(t.Context(), fetcher, result.CID, output, files.GetOptions{}) // measure checks the output.
-					return output
+					file := make(memoryFile, size)
+					_, _ = output.GetTo(t.Context(), fetcher, result.CID, file, output.GetOptions{}) // measure checks the output.
+					return file
 				}))
 				gatewayTimes = append(gatewayTimes, measure(func(fetcher files.Fetcher) []byte {
 					return sendRequest(New(Config{Resolver: files.NewResolver(fetcher, 0)}), http.MethodGet, "/lumen/"+result.CID.String()).Body.Bytes()

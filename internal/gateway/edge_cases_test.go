@@ -15,13 +15,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/ingest"
 )
 
 func TestListingsHaveNoLinkCyclesAndKeepNonUTF8Names(t *testing.T) {
 	store, root := new(filestest.Store), t.TempDir()
 	createErr := errors.Join(os.Mkdir(root+"/a", 0o755), os.Mkdir(root+"/b", 0o755), os.Mkdir(root+"/c", 0o755), os.WriteFile(root+"/caf\xe9", nil, 0o644),
 		os.Symlink("../b", root+"/a/to-b"), os.Symlink("../a", root+"/b/to-a"), os.Symlink("../c", root+"/b/to-c"))
-	result, err := files.PutPath(t.Context(), store, root, files.PutOptions{})
+	result, err := ingest.PutPath(t.Context(), store, root, ingest.PutOptions{})
 	if err := errors.Join(createErr, err); err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +51,7 @@ func TestListingWithALinkIntoALostManifest(t *testing.T) {
 	for index := range 3000 { // These put the target on another manifest page than the links.
 		createErr = errors.Join(createErr, os.WriteFile(fmt.Sprintf("%s/z/%04d%s", root, index, strings.Repeat("x", 200)), nil, 0o644))
 	}
-	result, err := files.PutPath(t.Context(), store, root, files.PutOptions{})
+	result, err := ingest.PutPath(t.Context(), store, root, ingest.PutOptions{})
 	if err := errors.Join(createErr, err); err != nil {
 		t.Fatal(err)
 	}

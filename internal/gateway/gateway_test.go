@@ -27,6 +27,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -38,7 +39,7 @@ func generateData(size int) []byte {
 
 // putFile returns the URL path of a new file.
 func putFile(t testing.TB, store *filestest.Store, data []byte) string {
-	result, err := files.PutReader(t.Context(), store, bytes.NewReader(data), files.PutOptions{})
+	result, err := ingest.PutReader(t.Context(), store, bytes.NewReader(data), ingest.PutOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,7 +55,7 @@ func putTree(t testing.TB, store *filestest.Store, contents map[string]string) s
 			t.Fatal(err)
 		}
 	}
-	result, err := files.PutPath(t.Context(), store, root, files.PutOptions{})
+	result, err := ingest.PutPath(t.Context(), store, root, ingest.PutOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -21,7 +22,7 @@ type Backend interface {
 	files.Fetcher
 	files.ParityFinder
 	files.BlocklistSource
-	files.Saver
+	ingest.Saver
 	FetchAuthorization(context.Context, manifest.Link) (identity.Authorization, error)
 	PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error)
 	RefreshTakedowns(context.Context) error

@@ -37,7 +37,7 @@ func (s *FileSample) addFile(filePath string) {
 	s.FileCount++
 	if filePath != "" && len(s.Paths) < maxPreviewPaths {
 		s.Paths = append(s.Paths, filePath)
-		if encoded := files.EncodeNonUTF8Name(filePath); encoded != "" {
+		if encoded := manifest.EncodeNonUTF8Name(filePath); encoded != "" {
 			s.PathsBase64 = append(s.PathsBase64, encoded)
 		}
 	}
@@ -103,7 +103,7 @@ func newTakedownSubject(cid manifest.CID, cleanPath string) takedown.Hash {
 // PlanTakedown implements lumen.Client.PlanTakedown.
 func (c *Client) PlanTakedown(ctx context.Context, cid manifest.CID, contentPath string) (*TakedownPlan, error) {
 	plan := &TakedownPlan{CID: cid, Path: path.Clean("/" + contentPath)[1:], signatures: make(map[fileSignature]bool), affected: new(scopeSet)}
-	plan.PathBase64 = files.EncodeNonUTF8Name(plan.Path)
+	plan.PathBase64 = manifest.EncodeNonUTF8Name(plan.Path)
 	plan.subject = newTakedownSubject(cid, plan.Path)
 	active, err := c.Backend.PublishTakedowns(ctx, plan.subject, nil)
 	if err != nil {

@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/audit"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -51,7 +53,7 @@ func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan,
 	case <-done:
 	case <-time.After(parityLeadTime):
 		for scope := range plan.affected.scopes.Range {
-			if c.Resolver.DependsOnBlockedParity(running, scope.(manifest.CID), blocked) {
+			if audit.DependsOnBlockedParity(running, c.Resolver, scope.(manifest.CID), blocked) {
 				<-done
 				break
 			}
@@ -129,9 +131,9 @@ func (c *Client) ReplaceParityAfterRevocation(ctx context.Context, publisher *id
 }
 
 func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked []takedown.Ranges, moderator *identity.Publisher) (err error) {
-	options := files.PutOptions{Publisher: moderator, Network: c.Network.ID, Memory: c.Memory}
+	options := ingest.PutOptions{Publisher: moderator, Network: c.Network.ID, Memory: c.Memory}
 	for scope := range plan.affected.scopes.Range {
-		if _, scopeErr := c.Resolver.ReplaceBlockedParity(ctx, scope.(manifest.CID), blocked, c.Backend, options); scopeErr != nil {
+		if _, scopeErr := audit.ReplaceBlockedParity(ctx, c.Resolver, scope.(manifest.CID), blocked, c.Backend, options); scopeErr != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", scope, scopeErr))
 		}
 	}

@@ -20,7 +20,7 @@ func (n *Node) SaveChunk(ctx context.Context, data []byte, publisher *identity.P
 	return n.SaveChunkWhenReady(ctx, data, publisher, nil)
 }
 
-// SaveChunkWhenReady implements files.EarlySaver.
+// SaveChunkWhenReady implements ingest.EarlySaver.
 func (n *Node) SaveChunkWhenReady(ctx context.Context, data []byte, publisher *identity.Publisher, waitUntilReady func() error) (upload.Result, error) {
 	return n.saveChunk(ctx, data, func(key chunk.Key) identity.Authorization { return publisher.Authorize(n.config.Network.ID, key) }, waitUntilReady)
 }

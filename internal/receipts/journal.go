@@ -27,7 +27,7 @@ const (
 	maxExpiryChecks = 64
 )
 
-// Journal collects the receipts of one upload until its CID is known, and implements files.Journal.
+// Journal collects the receipts of one upload until its CID is known, and implements ingest.Journal.
 // Every upload writes a file of its own, so concurrent ones need no lock. No upload reads another's:
 // an old receipt does not show that its signer still has the chunk.
 //

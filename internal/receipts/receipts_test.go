@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -36,7 +36,7 @@ var fiveSigners = signingSaver{1, 2, 3, 4, 5}
 func makeBundle(t testing.TB, saver signingSaver) string {
 	directory := t.TempDir()
 	journal := OpenJournal(directory, testNetwork)
-	result, err := files.PutReader(t.Context(), saver, bytes.NewReader(make([]byte, chunk.MaxSize+1)), files.PutOptions{Journal: journal})
+	result, err := ingest.PutReader(t.Context(), saver, bytes.NewReader(make([]byte, chunk.MaxSize+1)), ingest.PutOptions{Journal: journal})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +81,7 @@ func TestFailedJournalStoresNoBundle(t *testing.T) {
 	unwritable := OpenJournal(directory, testNetwork)
 	_ = unwritable.file.Close()
 	for _, journal := range []*Journal{OpenJournal(unwritable.file.Name(), testNetwork), unwritable} {
-		result, err := files.PutReader(t.Context(), fiveSigners, strings.NewReader("content"), files.PutOptions{Journal: journal})
+		result, err := ingest.PutReader(t.Context(), fiveSigners, strings.NewReader("content"), ingest.PutOptions{Journal: journal})
 		if err != nil {
 			t.Fatalf("the upload failed with its journal: %v", err)
 		}

@@ -1,4 +1,4 @@
-// Package filestest provides an in-memory files.Fetcher and files.Saver for tests.
+// Package filestest provides an in-memory files.Fetcher and ingest.Saver, and local trees, for tests.
 package filestest
 
 import (
@@ -72,7 +72,7 @@ func (s *Store) TakeRequests() []download.Request {
 	return requests
 }
 
-// SaveChunk implements files.Saver. Its results have no receipts.
+// SaveChunk implements ingest.Saver. Its results have no receipts.
 func (s *Store) SaveChunk(ctx context.Context, data []byte, _ *identity.Publisher) (upload.Result, error) {
 	if s.BeforeSave != nil {
 		if err := s.BeforeSave(ctx, chunk.Sum(data)); err != nil {

@@ -6,20 +6,20 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
-	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/output"
 )
 
 func (w *worker) downloadFile(m *member, job Job, content trace.Content) history.Result {
 	ctx, cancel := context.WithDeadline(w.ctx, job.Scheduled.Add(job.Timeout.Duration()))
 	defer cancel()
-	detail, output := &history.Detail{}, &checkedOutput{content: content, deliveredBytes: &w.deliveredBytes}
+	detail, writer := &history.Detail{}, &checkedOutput{content: content, deliveredBytes: &w.deliveredBytes}
 	var slowestLookup, slowestSearch time.Duration
 	var roundTripCount, requestCount, lastKeyPart int
 	var lastEnd time.Time
-	options := files.GetOptions{OnChunk: func(request download.Request, chunkTrace download.Trace) {
+	options := output.GetOptions{OnChunk: func(request download.Request, chunkTrace download.Trace) {
 		fetch := history.ChunkFetch{
 			Trace: chunkTrace, Start: trace.ToSeconds(chunkTrace.Start.Sub(job.Scheduled)), Size: request.Size,
 			Key: hex.EncodeToString(request.Key[:8]), IsManifest: job.CID.IsManifest && request.Key == job.CID.Key,
@@ -37,8 +37,8 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 		detail.Chunks = append(detail.Chunks, fetch)
 	}}
 	stopSampling := sampleReceivedBytes(m.host, job.Scheduled, history.GetDetailInterval(job.Downlink))
-	_, err := files.GetTo(ctx, injectFetcher(m.node, w.init.Injection), *job.CID, output, options)
-	result := w.buildResult(job.Scheduled, output.checkEnd(err))
+	_, err := output.GetTo(ctx, injectFetcher(m.node, w.init.Injection), *job.CID, writer, options)
+	result := w.buildResult(job.Scheduled, writer.checkEnd(err))
 	detail.ReceivedBytes = stopSampling()
 	result.Phases = detail.FindPhases(result.Elapsed, job.Downlink)
 	result.Detail, result.SlowestLookup, result.SlowestHolderSearch = detail, trace.ToSeconds(slowestLookup), trace.ToSeconds(slowestSearch)

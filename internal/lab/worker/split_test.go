@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
@@ -25,7 +25,7 @@ func TestComputeCIDMatchesAnUpload(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		expected, putErr := files.PutReader(t.Context(), discardingSaver{}, content, files.PutOptions{})
+		expected, putErr := ingest.PutReader(t.Context(), discardingSaver{}, content, ingest.PutOptions{})
 		if cid, err := ComputeCID(t.Context(), 1, file); err != nil || putErr != nil || cid != expected.CID {
 			t.Errorf("%d bytes have the CID %v (%v), expected %v (%v)", size, cid, err, expected.CID, putErr)
 		}

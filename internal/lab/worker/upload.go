@@ -8,8 +8,8 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -24,10 +24,10 @@ type acknowledgementLog struct {
 	entries []Acknowledgement
 }
 
-// loggingSaver is a node as a files.EarlySaver whose saved chunks are logged.
+// loggingSaver is a node as an ingest.EarlySaver whose saved chunks are logged.
 type loggingSaver struct {
 	log  *acknowledgementLog
-	node files.EarlySaver
+	node ingest.EarlySaver
 }
 
 func (s loggingSaver) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
@@ -62,8 +62,8 @@ func (l *acknowledgementLog) getEntries() []Acknowledgement {
 func (w *worker) uploadFile(m *member, job Job, content trace.Content) (history.Result, []Acknowledgement) {
 	log := &acknowledgementLog{start: job.Scheduled, injection: w.init.Injection}
 	isContent := make(map[chunk.Key]bool)
-	options := files.PutOptions{Publisher: w.publisher, Network: w.network.ID, OnChunk: func(saved upload.Result) { isContent[saved.Key] = true }}
-	_, err := files.PutReader(w.ctx, loggingSaver{log, m.node}, content, options)
+	options := ingest.PutOptions{Publisher: w.publisher, Network: w.network.ID, OnChunk: func(saved upload.Result) { isContent[saved.Key] = true }}
+	_, err := ingest.PutReader(w.ctx, loggingSaver{log, m.node}, content, options)
 	result := w.buildResult(job.Scheduled, err)
 	var entries []Acknowledgement
 	for _, entry := range log.getEntries() {

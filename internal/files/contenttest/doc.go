@@ -1,0 +1,2 @@
+// Package contenttest uploads, downloads and audits content in a filestest.Store.
+package contenttest

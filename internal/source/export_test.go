@@ -1,0 +1,5 @@
+package source
+
+const SecretScanSize = secretScanSize
+
+var ErrChanged = errChanged
