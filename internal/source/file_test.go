@@ -58,10 +58,3 @@ func TestChangeWithRestoredTimeIsDetected(t *testing.T) {
 		t.Fatalf("got %v, expected errChanged", err)
 	}
 }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
