@@ -33,17 +33,24 @@ type batch struct {
 	target    peer
 	requests  []wire.ShardRequest
 	callbacks []func(*wire.ShardAnswer)
+	// log has located the CopiedStatements of the only request.
+	log *statementLog
 }
 
-// batchKey separates durable requests, so that a stalled disk does not delay a denial.
+// batchKey separates the requests that wait for the disk, so that a stalled disk does not delay a denial.
 type batchKey struct {
-	target    identity.PublicKey
-	isDurable bool
-	index     int
+	target              identity.PublicKey
+	isDurable, readsLog bool
+	index               int
 }
 
-func isPage(request wire.ShardRequest) bool {
+func isMarkPage(request wire.ShardRequest) bool {
 	return len(request.Buckets)+len(request.BucketDigests) > 0
+}
+
+// isPage reports whether request or its answer can be too large to share a call.
+func isPage(request wire.ShardRequest) bool {
+	return isMarkPage(request) || len(request.CopiedStatements) > 0 || len(request.Statements) > 1 || request.Log != nil && request.Log.MaxSize > 0
 }
 
 func getClass(body []byte) transport.Class {
@@ -58,7 +65,7 @@ func (b *batch) canAdd(request wire.ShardRequest) bool {
 }
 
 func (s *Service) sendRequest(target peer, request wire.ShardRequest, onAnswer func(*wire.ShardAnswer)) {
-	key := batchKey{target: target.Key, isDurable: request.IsDurable}
+	key := batchKey{target: target.Key, isDurable: request.IsDurable, readsLog: request.Name != nil}
 	for s.batches[key] != nil && !s.batches[key].canAdd(request) {
 		key.index++
 	}
@@ -68,13 +75,19 @@ func (s *Service) sendRequest(target peer, request wire.ShardRequest, onAnswer f
 	pending := s.batches[key]
 	pending.requests = append(pending.requests, request)
 	pending.callbacks = append(pending.callbacks, onAnswer)
+	if len(request.CopiedStatements) > 0 {
+		pending.log = s.member.shards[request.Shard].log
+	}
 }
 
 func (s *Service) requestTurn(skipsThrottle bool, onTurn func()) {
 	if skipsThrottle {
 		s.postEvent(onTurn)
 	} else {
-		s.onTurn = onTurn
+		s.startedWork = append(s.startedWork, func(ctx context.Context) {
+			s.config.Endpoint.Throttle.Wait(ctx, 0)
+			s.postEvent(onTurn)
+		})
 	}
 }
 
@@ -86,11 +99,16 @@ func (s *Service) sendBatch(ctx context.Context, b *batch) {
 		timeout = pageTimeout
 	}
 	var answers []*wire.ShardAnswer
-	var err error
-	if b.target.Key == s.machine.key {
-		answers, err = s.answerBatch(ctx, caller{key: b.target.Key}, b.requests)
-	} else {
+	err := s.loadStatements(b.requests[0].Shard, b.log, b.requests[0].CopiedStatements)
+	if err == nil && b.target.Key == s.machine.key {
+		answers, err = s.answerOwnBatch(ctx, b.requests)
+	} else if err == nil {
 		err = s.call(ctx, b.target, timeout, wire.VoterCall{}, encode(b.requests), &answers)
+	}
+	for index, answer := range answers[:min(len(answers), len(b.requests))] {
+		if err == nil && answer != nil && s.verifyAnswer(ctx, b.target, b.requests[index], answer) != nil {
+			answers[index] = nil
+		}
 	}
 	if rpc.IsRejected(err, wire.ReasonUnauthorized) {
 		s.refusal.Store(&err)
@@ -107,6 +125,15 @@ func (s *Service) sendBatch(ctx context.Context, b *batch) {
 			}
 		}
 	})
+}
+
+func (s *Service) answerOwnBatch(ctx context.Context, requests []wire.ShardRequest) ([]*wire.ShardAnswer, error) {
+	for _, request := range requests {
+		if err := s.verifyStatements(request.Shard, request.CopiedStatements); err != nil {
+			return nil, err
+		}
+	}
+	return s.answerBatch(ctx, caller{key: s.machine.key}, requests)
 }
 
 // call decodes the body of the reply into result.

@@ -67,9 +67,11 @@ func (m *member) createCheckpoint() (created checkpoint) {
 // applyEvidence follows restore.
 func (m *member) applyEvidence(evidence startEvidence) {
 	for index, s := range m.shards {
+		journaled := s.journaledStatements
 		if index < len(evidence.checkpoint) {
 			s.applyCheckpoint(evidence.checkpoint[index], evidence.isJournalUnchanged && !evidence.wasRolledBack)
 		}
+		s.requireStatements(journaled)
 		if evidence.wasRolledBack && s.isVoter() {
 			s.gap = max(s.gap, wire.MarkGapRollback)
 			s.lostDigest, s.recovery = 0, gapRecovery{}
@@ -105,6 +107,9 @@ func (s *shard) applyCheckpoint(last shardCheckpoint, isJournalUnchanged bool) {
 		}
 		s.gap = wire.MarkGapLoss
 		s.wasDerivedMerged = false
+	}
+	if last.Record.Statements != nil {
+		s.requireStatements(*last.Record.Statements)
 	}
 }
 

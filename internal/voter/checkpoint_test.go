@@ -8,14 +8,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 // startVotersWithCheckpoints returns voters whose machines are never rebooted.
@@ -38,22 +36,7 @@ func runCheckpointFaults(seed uint64) error {
 	return r.failure
 }
 
-func TestCheckpointsUnderRandomFaults(t *testing.T) {
-	// The only bootstrap peer reboots with a backup from before the upgrade. It founds again with a node
-	// that is upgraded afterwards, while the only other node with a list is cut off.
-	const secondFoundingSeed = 70
-	violation := runCheckpointFaults(secondFoundingSeed)
-	if violation != nil && !strings.Contains(violation.Error(), "false denial: a read quorum lacks derived key") {
-		t.Errorf("seed %d: %v, expected only the false denial of K12", secondFoundingSeed, violation)
-	}
-	knownbug.ExpectFailure(t, "K12", violation)
-	runSeeds(t, func(seed uint64) error {
-		if seed == secondFoundingSeed {
-			return nil
-		}
-		return runCheckpointFaults(seed)
-	})
-}
+func TestCheckpointsUnderRandomFaults(t *testing.T) { runSeeds(t, runCheckpointFaults) }
 
 func TestNotFoundAfterARestartWhileVotersAreDown(t *testing.T) {
 	for _, test := range []struct{ voterCount, downCount, batchLength int }{{20, 1, 19}, {20, 4, 16}, {20, 4, 1}, {12, 1, 11}, {9, 4, 5}} {

@@ -82,8 +82,9 @@ func (c *clientShard) retry(t *task, attempt func() error) error {
 		c.outdatedList = nil
 		previous := c.list
 		if previous != noList {
-			if err = attempt(); err == nil {
-				return nil
+			err = attempt()
+			if _, isFinal := errors.AsType[finalError](err); err == nil || isFinal {
+				return err
 			}
 		}
 		if c.list != previous {

@@ -21,10 +21,11 @@ const (
 	ConditionNoWriteQuorum
 	ConditionIncomplete
 	ConditionNoList
+	ConditionEntriesIncomplete
 )
 
 func (c Condition) String() string {
-	return [...]string{"unknown", "healthy", "no_read_quorum", "no_write_quorum", "incomplete", "no_list"}[c]
+	return [...]string{"unknown", "healthy", "no_read_quorum", "no_write_quorum", "incomplete", "no_list", "entries_incomplete"}[c]
 }
 
 // getCondition evaluates a probe. Voters that all answer will soon be open and merged, unless they have gaps.

@@ -46,17 +46,19 @@ func (r *round) getMaxLackingCount() int {
 // hasDerivedMergeQuorum reports whether the voters that answered have every derived mark, even if
 // quorumSize - 1 of those that have restarted have old disks.
 func (r *round) hasDerivedMergeQuorum() bool {
+	r = r.selectAnswers(storesStatements)
 	restartedCount := r.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.IsOpen && answer.WasDerivedMerged })
 	intactCount := r.countAnswers(isOpenAndDerivedMerged) + max(0, restartedCount-(r.replica.quorumSize-1))
 	return intactCount > r.getMaxLackingCount()
 }
 
-// hasDerivedReadQuorum does not count the voters that have left, if quorumSize others know of that: too
-// few then remain for a wide write with an earlier list.
 func (r *round) hasDerivedReadQuorum() bool {
-	if !r.list.hasDerivedMarks() {
-		return false
-	}
+	return r.list.hasDerivedMarks() && r.intersectsDerivedWrites()
+}
+
+// intersectsDerivedWrites does not count the voters that have left, if quorumSize others know of that: too
+// few then remain for a wide write with an earlier list.
+func (r *round) intersectsDerivedWrites() bool {
 	quorumSize, denialCount := r.replica.quorumSize, r.countAnswers(isOpenAndDerivedMerged)
 	remainingCount := len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))
 	return denialCount >= min(r.replica.getDenialCount(), max(quorumSize, remainingCount-quorumSize+1)) ||

@@ -2,13 +2,14 @@ package voter
 
 import "github.com/lumen-archive/lumen/internal/wire"
 
-// transferMode says which marks are copied before an answer counts.
+// transferMode says which marks and statements are copied before an answer counts.
 type transferMode uint8
 
 const (
-	transferNone transferMode = iota
-	transferPull              // The caller gets all marks of the target.
-	transferBoth              // The target also gets all marks of the caller.
+	transferNone       transferMode = iota
+	transferPull                    // The caller gets all that the target has. A repair gets only its marks.
+	transferBoth                    // The target also gets all that the caller has.
+	transferStatements              // transferBoth without the marks.
 )
 
 // exchange is the sequence of requests that yields one answer of one target in a round.
@@ -21,7 +22,8 @@ type exchange struct {
 	nextBucket      uint8
 	uncomparedCount int
 	// unsent has marks that the target lacks.
-	unsent []wire.MarkBucket
+	unsent     []wire.MarkBucket
+	statements statementTransfer
 }
 
 func (r *round) startExchange(target peer) {
@@ -34,9 +36,10 @@ func (e *exchange) send(request wire.ShardRequest) {
 	owner := e.replica
 	request.Shard = owner.index
 	request.ListDigest = owner.list.digest
+	request.UsesStatements = true
 	owner.sendRequest(e.target, request, func(answer *wire.ShardAnswer) {
 		if answer == nil {
-			e.recordOutcome(e.target, nil)
+			e.finish(nil)
 			return
 		}
 		if owner.observer == nil {
@@ -57,31 +60,39 @@ func (e *exchange) send(request wire.ShardRequest) {
 		}
 		canSendList := owner.sendsLists && request.List == nil && hasAnswered(answer)
 		switch {
-		case e.isObsolete():
-		case isTargetOutdated && canSendList:
+		case isTargetOutdated && canSendList && !e.isObsolete():
 			request.List = owner.list.encode()
 			e.send(request)
+		case e.isObsolete() || e.isOver:
+			e.leaveTransferQueue()
 		case hasSameList || e.acceptsAnyList:
 			e.handleAnswer(answer)
 		default:
-			e.recordOutcome(e.target, nil)
+			e.finish(nil)
 		}
 	})
 }
 
+// finish takes the answer that counts, or nil for a failure.
+func (e *exchange) finish(answer *wire.ShardAnswer) {
+	e.leaveTransferQueue()
+	e.recordOutcome(e.target, answer)
+}
+
 func (e *exchange) handleAnswer(answer *wire.ShardAnswer) {
-	if e.isOver {
-		return
-	}
 	if e.first == nil {
 		e.first = answer
-		if e.transfer != transferNone && answer.MarkDigest != e.replica.marks.digest {
+		e.startStatements(answer)
+		if (e.transfer == transferPull || e.transfer == transferBoth) && answer.MarkDigest != e.replica.marks.digest {
 			// Concurrent exchanges begin at different buckets, so that each is copied about once.
 			e.nextBucket = uint8(e.replica.random.Uint32())
 			e.uncomparedCount = bucketCount
 		}
-	} else if answer.BootID != e.first.BootID || !e.storePage(answer) {
-		e.recordOutcome(e.target, nil)
+	} else if answer.BootID != e.first.BootID || !e.storeStatementPage(answer) || !e.storePage(answer) {
+		e.finish(nil)
+		return
+	}
+	if e.continueStatements() {
 		return
 	}
 
@@ -96,7 +107,7 @@ func (e *exchange) handleAnswer(answer *wire.ShardAnswer) {
 		request.FirstBucket = e.nextBucket
 		request.BucketDigests = e.replica.marks.listDigests(e.nextBucket, e.uncomparedCount)
 	default:
-		e.recordOutcome(e.target, e.first)
+		e.finish(e.first)
 		return
 	}
 	e.send(request)

@@ -20,6 +20,8 @@ type randomRun struct {
 	isHealed                 bool
 	// isolationRatio of the nodes are isolated just after they have joined or changed the list.
 	isolationRatio float64
+	// replaceLog, if set, gives a host that loses its disk an old file of statements.
+	replaceLog func(*host)
 
 	founders, unstarted, upgradable []*host
 	histories                       map[*host]*hostHistory
@@ -256,6 +258,9 @@ func (r *randomRun) replaceDisk(h *host, contents []byte, isLegacy bool) {
 	}
 	r.stopHost(h)
 	h.disk = contents
+	if r.replaceLog != nil {
+		r.replaceLog(h)
+	}
 	h.isLegacyDisk = isLegacy
 	r.histories[h].hasLostDisk = true
 	r.counts["disk_faults"]++

@@ -13,7 +13,7 @@ type shardFlag string
 const (
 	// flagLoss means that derived marks may have been lost.
 	flagLoss shardFlag = "voter-loss/1"
-	// flagNarrowWriter means that a client without wire.ShardRequest.HasWideWrites has asked for a denial.
+	// flagNarrowWriter means that a client without wire.ShardRequest.HasWideWrites has had a denial. Only earlier releases set it.
 	flagNarrowWriter shardFlag = "voter-narrow-writer/1"
 )
 

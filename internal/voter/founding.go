@@ -94,7 +94,7 @@ func (s *shard) found(t *task, targets []peer) {
 			voters = append(voters, p)
 		}
 	}
-	contents := listContents{Epoch: foundingEpoch, IsComplete: true}
+	contents := listContents{Epoch: foundingEpoch, IsComplete: true, Generation: uint64(inheritsStatements)}
 	if survey.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.HasHistory }) > 0 {
 		contents = listContents{Epoch: upgradeEpoch}
 		if seatedCount := len(voters) - s.quorumSize; len(bootstrapPeers) > 0 && 2*seatedCount <= len(bootstrapPeers) {

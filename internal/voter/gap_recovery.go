@@ -36,4 +36,14 @@ func (g *gapRecovery) restoreMarks(marks *markSet) {
 	}
 }
 
-func (s *shard) closeGap() { s.gap, s.recovery = wire.MarkGapNone, gapRecovery{} }
+func (s *shard) closeGap() {
+	s.gap, s.recovery, s.lostStatements = wire.MarkGapNone, gapRecovery{}, wire.LogPrefix{}
+}
+
+// closeFilledGap ends a gap once the node has exactly what it had before.
+func (s *shard) closeFilledGap() {
+	if s.gap != wire.MarkGapNone && s.lostDigest != 0 && s.marks.digest == s.lostDigest && s.log.hasPrefix(s.lostStatements) {
+		s.closeGap()
+		s.member.journal.addRecord(s.getListRecord())
+	}
+}

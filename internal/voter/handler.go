@@ -14,8 +14,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// syncTimeout is how long an answer waits for the disk before the call is rejected.
-const syncTimeout = 3 * time.Second
+const (
+	// syncTimeout is how long an answer waits for the disk before the call is rejected.
+	syncTimeout = 3 * time.Second
+	// maxRequestArrayLength bounds what a short body can make a node allocate.
+	maxRequestArrayLength = 1024
+)
+
+var errOutdatedPublisher = errors.New("this network keeps its catalog on the voters, and refuses the uploads of earlier releases: upgrade the program that uploads")
 
 func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 	if request.BodySize > maxBodySize {
@@ -31,20 +37,27 @@ func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 		defer release()
 		var response sync.Once
 		rejectAsBusy := func() { response.Do(func() { request.Reply(wire.NewBusy(time.Second)) }) }
-		result, err := s.answerCall(request, header, rejectAsBusy)
+		releasePage := func() {}
+		defer func() { releasePage() }()
+		result, err := s.answerCall(request, header, rejectAsBusy, &releasePage)
 		if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected {
 			response.Do(func() { request.Reply(rejection) })
 		} else if err != nil {
 			rejectAsBusy()
 		} else {
 			body := encode(result)
-			response.Do(func() { request.Send(wire.EncodeWithBody(&wire.VoterReply{}, body, getClass(body))) })
+			response.Do(func() {
+				message := wire.EncodeWithBody(&wire.VoterReply{}, body, getClass(body))
+				message.Release, releasePage = releasePage, func() {}
+				request.Send(message)
+			})
 		}
 	})
 }
 
-func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejectAsBusy func()) (result any, err error) {
-	from := caller{key: request.Caller.Key, isReachable: request.Caller.Weight > 0 && rpc.IsReachable(request.Session)}
+// answerCall sets releasePage if the result holds a part of pageGate.
+func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejectAsBusy func(), releasePage *func()) (result any, err error) {
+	from := caller{key: request.Caller.Key, isReachable: request.Caller.Weight > 0 && rpc.IsReachable(request.Session), isClient: request.Caller.Weight == 0}
 	if header.RepairAuthorization != nil || header.InventoryStart != nil {
 		if err := s.config.Authorizer.VerifyPublisher(deriveCallerStatement(from.key), header.RepairAuthorization); err != nil {
 			return nil, wire.NewReject(wire.ReasonUnauthorized, err)
@@ -66,13 +79,34 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejec
 		return nil, wire.NewReject(wire.ReasonInvalid, err)
 	}
 	for _, shardRequest := range requests {
-		for _, saved := range shardRequest.Saved {
-			if err := s.verifyMark(saved); err != nil {
-				return nil, wire.NewReject(wire.ReasonUnauthorized, err)
+		if err := s.verifyRequest(shardRequest); err != nil {
+			return nil, wire.NewReject(wire.ReasonUnauthorized, err)
+		}
+		if query := shardRequest.Log; query != nil && query.MaxSize > 0 && !query.IsCopy {
+			release := s.pageGate.Acquire(request.Caller.ID, int(query.MaxSize))
+			if release == nil {
+				return nil, wire.NewBusy(time.Second)
 			}
+			*releasePage = release
 		}
 	}
+	// The timer answers even while a stalled disk blocks the read of a statement.
+	rejection := time.AfterFunc(syncTimeout, rejectAsBusy)
+	defer rejection.Stop()
 	return s.answerBatch(ctx, from, requests)
+}
+
+func (s *Service) verifyRequest(request wire.ShardRequest) error {
+	// The mark may be that of a catalog entry, which would be acknowledged and never listed. Voters spread marks without a sync.
+	if len(request.Saved) > 0 && request.IsDurable && !request.UsesStatements {
+		return errOutdatedPublisher
+	}
+	for _, saved := range request.Saved {
+		if err := s.verifyMark(saved); err != nil {
+			return err
+		}
+	}
+	return errors.Join(s.verifyStatements(request.Shard, request.Statements), s.verifyStatements(request.Shard, request.CopiedStatements))
 }
 
 // verifyMark refuses a revoked key in an open network too, since a mark shows that a write preceded the revocation.
@@ -83,8 +117,7 @@ func (s *Service) verifyMark(saved wire.SavedKey) error {
 	return s.config.Authorizer.Verify(saved.Key, saved.Authorization)
 }
 
-// requestDecoder bounds what a short body can make a node allocate. No valid array is longer.
-var requestDecoder, _ = cbor.DecOptions{MaxArrayElements: bucketCount}.DecMode()
+var requestDecoder, _ = cbor.DecOptions{MaxArrayElements: maxRequestArrayLength}.DecMode()
 
 func decodeRequests(body []byte) (requests []wire.ShardRequest, err error) {
 	if err := requestDecoder.Unmarshal(body, &requests); err != nil {
@@ -99,6 +132,9 @@ func decodeRequests(body []byte) (requests []wire.ShardRequest, err error) {
 			return nil, fmt.Errorf("request has shard %d and %d keys, expected a shard below %d and at most %d of its keys",
 				request.Shard, len(request.Saved), ShardCount, maxSavedKeyCount)
 		}
+		if err := checkStatementLimits(request); err != nil {
+			return nil, err
+		}
 	}
 	return requests, nil
 }
@@ -108,10 +144,12 @@ func (s *Service) answerBatch(ctx context.Context, from caller, requests []wire.
 		return nil, &wire.Reject{Reason: wire.ReasonUnsupported}
 	}
 	answers := make([]*wire.ShardAnswer, len(requests))
+	logs := make([]*statementLog, len(requests))
 	answered := make(chan struct{}, len(requests))
 	s.postEvent(func() {
 		s.member.updateProfile()
 		for index, request := range requests {
+			logs[index] = s.member.shards[request.Shard].log
 			s.member.shards[request.Shard].handleRequest(from, request, func(answer *wire.ShardAnswer) {
 				answers[index] = answer
 				answered <- struct{}{}
@@ -125,6 +163,11 @@ func (s *Service) answerBatch(ctx context.Context, from caller, requests []wire.
 		case <-answered:
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		}
+	}
+	for index, answer := range answers {
+		if answer != nil && s.completeAnswer(requests[index], answer, logs[index]) != nil {
+			answers[index] = nil
 		}
 	}
 	if table := s.config.Endpoint.Table; from.isRepair && !slices.ContainsFunc(requests, isPage) {

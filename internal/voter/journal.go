@@ -46,6 +46,8 @@ type journalRecord struct {
 	IsPreempted      bool                   `cbor:"8,keyasint,omitempty"`
 	Gap              wire.MarkGap           `cbor:"9,keyasint,omitempty"`
 	Absences         []absence              `cbor:"10,keyasint,omitempty"`
+	// Statements is a prefix that the shard's log has to have. It is nil from a release without statements.
+	Statements *wire.LogPrefix `cbor:"11,keyasint,omitempty"`
 }
 
 // journal is the state of the file, which has a snapshot followed by changes. Every prefix of the
@@ -54,10 +56,14 @@ type journal struct {
 	pending []byte
 	// needsSnapshot makes the next write replace the file. It is set at the start, and after a
 	// failure, since a repeated fsync proves nothing about earlier writes.
-	needsSnapshot      bool
+	needsSnapshot bool
+	// hasStatements means that the log of a shard has changed. Its file is written with this one.
+	hasStatements      bool
 	size, snapshotSize int
 	isWriting          bool
-	hasFailed          bool
+	// logWrites are part of the write in progress.
+	logWrites []logWrite
+	hasFailed bool
 	// waiters depend on the next write, and currentWaiters on the one in progress.
 	waiters, currentWaiters []func(isSynced bool)
 }
@@ -66,7 +72,8 @@ type journal struct {
 type journalWrite struct {
 	offset int
 	data   []byte
-	// checkpoint describes the file after the write.
+	logs   []logWrite
+	// checkpoint describes the files after the write.
 	checkpoint checkpoint
 }
 
@@ -106,7 +113,7 @@ func (j *journal) addRecord(record journalRecord) {
 	j.needsSnapshot = len(j.pending) > maxPendingSize || j.size+len(j.pending) > j.snapshotSize*5/4+minAppendedSize
 }
 
-func (j *journal) isDirty() bool { return j.needsSnapshot || len(j.pending) > 0 }
+func (j *journal) isDirty() bool { return j.needsSnapshot || j.hasStatements || len(j.pending) > 0 }
 
 // notifyWhenSynced calls notify once the present state is on disk, or cannot be written.
 func (j *journal) notifyWhenSynced(notify func(isSynced bool)) {
@@ -133,10 +140,11 @@ func (m *member) startWrite() (write journalWrite, isDue bool) {
 		write = journalWrite{data: m.encodeSnapshot()}
 		j.snapshotSize = len(write.data)
 	}
+	write.logs = m.listLogWrites()
 	write.checkpoint = m.createCheckpoint()
 	*j = journal{
 		size: write.offset + len(write.data), snapshotSize: j.snapshotSize,
-		isWriting: true, hasFailed: j.hasFailed, currentWaiters: j.waiters,
+		isWriting: true, logWrites: write.logs, hasFailed: j.hasFailed, currentWaiters: j.waiters,
 	}
 	return write, true
 }
@@ -148,7 +156,12 @@ func (m *member) finishWrite(isSynced bool) {
 	if !isSynced {
 		j.needsSnapshot = true
 		m.nextWriteTime = m.now + maxTickInterval
+	} else {
+		for _, write := range j.logWrites {
+			write.finish(m.now)
+		}
 	}
+	j.logWrites = nil
 	for _, notify := range j.currentWaiters {
 		notify(isSynced)
 	}
@@ -210,7 +223,11 @@ func (s *shard) replayRecord(record journalRecord, suffixes *[bucketCount]wire.M
 		}
 		s.list = stored
 		s.openNonce = record.OpenNonce
-		s.wasDerivedMerged = record.WasDerivedMerged
+		// A release without statements has merged none.
+		s.wasDerivedMerged = record.WasDerivedMerged && record.Statements != nil
+		if record.Statements != nil {
+			s.journaledStatements = *record.Statements
+		}
 		s.isPreempted = record.IsPreempted
 		s.gap = record.Gap
 		s.absences = record.Absences
@@ -226,5 +243,6 @@ func (s *shard) getListRecord() journalRecord {
 	return journalRecord{
 		Shard: s.index, List: stored.encode(), OpenNonce: s.openNonce, WasDerivedMerged: s.wasDerivedMerged && !s.hasNewSeat(s.list, stored),
 		Reservation: s.getPendingReservation(), IsPreempted: s.isPreempted, Gap: s.gap, Absences: s.absences,
+		Statements: s.getRequiredStatements(),
 	}
 }

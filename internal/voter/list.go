@@ -99,6 +99,10 @@ const (
 	inheritsDerivedMarks inheritance = 1 << (48 + iota)
 	// inheritsChunkMarks means that they had every mark, or that the operator has given up the other voters.
 	inheritsChunkMarks
+	// inheritsStatements means that they had every statement, so that the epoch needs no rebuild.
+	inheritsStatements
+	// lacksStatements means that the rebuild follows a loss, and is no import from an earlier release.
+	lacksStatements inheritance = 1 << 52
 )
 
 // listContents is the encoded part of a list.

@@ -35,6 +35,8 @@ type environment interface {
 	verifyPublisher(statement chunk.Key, authorization identity.Authorization) error
 	// getEpochLimit returns the lowest epoch that is too high to be valid.
 	getEpochLimit() uint64
+	// startRebuild adds the shard's statements to session, and calls onDone once, as a later event.
+	startRebuild(session *rebuildSession, onDone func(error))
 }
 
 // unsupportedAnswer stands for the answer of a live node whose build has no voters.

@@ -136,13 +136,13 @@ func (s *shard) needsMaintenance(due tick) bool {
 	switch {
 	case !s.isVoter() || s.member.profile.role == RoleDuplicate:
 		return false
-	case due.isPeriodic || s.hasCandidates():
+	case due.isPeriodic || s.isSyncRequested || s.hasCandidates():
 		return true
 	case !due.isRetry:
 		return false
 	}
 	needsCompaction := slices.ContainsFunc(s.list.Seats, seat.isClosed) && s.isLeader()
-	return s.condition != ConditionHealthy || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
+	return s.condition != ConditionHealthy || !s.hasCompleteStatements() || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
 }
 
 // isOutranked reports whether this node is active, and seatCount of voters outrank it.
@@ -176,6 +176,7 @@ func (s *shard) maintainList(t *task, due tick) {
 		return
 	}
 	longestAbsence := s.recordProbe(probe)
+	s.maintainStatements(probe)
 	switch {
 	case longestAbsence >= s.member.expiryTimeout && probe.hasExpiryQuorum():
 		// With steady turnover, closing only the oldest absence would always leave an active voter

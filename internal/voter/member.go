@@ -68,6 +68,7 @@ func (m *member) restore(shardCount int, contents []byte, flags origin) (ignored
 	for index := range shardCount {
 		s := &shard{member: m, proposal: noList, declined: make(map[identity.PublicKey]bool)}
 		s.replica = replica{machine: m.machine, index: uint8(index), list: noList, sendsLists: true, observer: s}
+		s.log = newStatementLog()
 		m.shards = append(m.shards, s)
 	}
 	ignoredSize = m.replayJournal(contents)

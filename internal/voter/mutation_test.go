@@ -32,7 +32,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"same_list", "exchange.go", "case hasSameList || e.acceptsAnyList:", "case true:", falseNotFound},
 	{"restart_round", "round.go", "return !r.acceptsAnyList && r.replica.list != r.list", "return r.replica.sendsLists && !r.acceptsAnyList && r.replica.list != r.list", falseNotFound},
 	{"ignore_closed", "shard.go", "own.Nonce == s.openNonce && own.isActive()", "own.Nonce == s.openNonce && (own.isActive() || own.isListed() && !s.isActive())", falseNotFound},
-	{"confirm", "round.go", "return r.runRound(t, &round{targets: first.listTargets", "return true || r.runRound(t, &round{targets: first.listTargets", falseNotFound},
+	{"confirm", "round.go", "return r.runRound(t, read)", "return hasReadQuorum == nil || r.runRound(t, read)", falseNotFound},
 	{"unanimous_write", "quorum.go", "r.hasOpenQuorum() || r.isUnanimous()", "r.hasOpenQuorum()", deadlock},
 	{"unanimous_closed", "quorum.go", "len(r.answers) == len(r.targets)", "(len(r.answers) == len(r.targets) || len(r.answers) >= r.replica.quorumSize && r.countUnresponsive(seatActive) == 0)", falseNotFound},
 	{"count_closed", "quorum.go", "(isMerged) > max(0, len(r.targets)-", "(isMerged) > max(0, len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))-", falseNotFound},

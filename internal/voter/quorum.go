@@ -61,7 +61,7 @@ func (r *round) hasHandoffQuorum() bool {
 	if isOpen(r.answers[r.replica.key]) {
 		openCount--
 	}
-	return openCount >= r.replica.quorumSize
+	return openCount >= r.replica.quorumSize && r.hasStatementHolders(true)
 }
 
 // countUnresponsive counts the nodes without an answer that have a seat in at most maxState.
@@ -81,7 +81,7 @@ func (r *round) hasGapQuorum() bool {
 }
 
 func (r *round) hasCompactionQuorum() bool {
-	return r.hasExpiryQuorum() && r.countUnresponsive(seatActive) == 0 && !r.hasGapQuorum()
+	return r.hasExpiryQuorum() && r.countUnresponsive(seatActive) == 0 && !r.hasGapQuorum() && r.hasStatementHolders(false)
 }
 
 func (r *round) hasBootstrapMajority() bool {

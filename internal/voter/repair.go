@@ -95,6 +95,9 @@ func (s *Service) Repair(ctx context.Context, options RepairOptions) (report Rep
 	if err := s.runRepairStep(ctx, repairs, (*shardRepair).complete); err != nil {
 		return report, err
 	}
+	if err := s.runRepairStep(ctx, repairs, (*shardRepair).waitForRebuild); err != nil {
+		return report, err
+	}
 	report.IncompleteShards = slices.DeleteFunc(report.IncompleteShards, func(index int) bool { return slices.Contains(report.Shards, index) })
 	for _, r := range repairs {
 		if !r.isComplete {

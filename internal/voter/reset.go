@@ -262,7 +262,7 @@ func (r *shardRepair) getInheritance(voters []peer) (inherited inheritance) {
 	if r.canRecoverMarks() || r.assumesStopped && len(r.listUnfenced(old, voters)) < r.quorumSize {
 		inherited |= inheritsChunkMarks
 	}
-	return inherited
+	return inherited | r.probe.getStatementInheritance(inherited)
 }
 
 // reset copies the marks of all nodes. Unless the shard is healthy, it then installs a list of a new epoch.

@@ -55,7 +55,10 @@ func TestNarrowWriteIsNotDeniedAfterARestart(t *testing.T) {
 		}
 		r.advanceTime(time.Second)
 	}
-	sendRequest(r.hosts[:8], wire.ShardRequest{Query: new(uint64(getPosition(makeKey(index))))})
+	for _, h := range r.hosts[:8] {
+		h.process.applyEvent(func() { h.getShard().storeFlag(flagNarrowWriter) }) // As an earlier release did before a denial.
+	}
+	r.advanceTime(time.Second)
 	sendRequest(r.hosts[:QuorumSize], wire.ShardRequest{Saved: []wire.SavedKey{{Key: makeKey(index)}}})
 	r.derivedKeys = []int{index}
 	r.stopHosts(r.hosts)
@@ -129,7 +132,7 @@ func TestNoDenialAfterEmptiedBootstrapPeersAreCutOff(t *testing.T) {
 
 func TestOneVoterCannotReplaceTheList(t *testing.T) {
 	c := startVotersAndCandidates(t, 12)
-	forged := newList(listContents{Epoch: foundingEpoch, Generation: 2, IsComplete: true}).addSeats([]peer{c.addHost().peer}, 1)
+	forged := newList(listContents{Epoch: foundingEpoch, Generation: c.mergeAllLists().Generation + 2, IsComplete: true}).addSeats([]peer{c.addHost().peer}, 1)
 	sender := c.hosts[11]
 	sender.process.applyEvent(func() { sender.getShard().adoptList(forged) })
 	c.advanceTime(4 * probeInterval)

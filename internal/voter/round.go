@@ -103,6 +103,8 @@ type round struct {
 	// hasQuorum ends the round. If it is nil, each target is asked once, and the round succeeds when
 	// all have answered or failed.
 	hasQuorum func(*round) bool
+	// isRefused, if set, ends the round without a quorum.
+	isRefused func(*round) bool
 	// isPersistent continues a round in which all targets have answered or failed without a quorum.
 	isPersistent bool
 	// acceptsAnyList is for rounds that decide nothing by a quorum.
@@ -117,6 +119,7 @@ type round struct {
 	attempted map[identity.PublicKey]bool
 	retries   []peer
 	isQuorate bool
+	hasFailed bool
 	isOver    bool
 }
 
@@ -143,12 +146,17 @@ func (r *replica) runRound(t *task, current *round) bool {
 // write runs first as a durable round, and then checks that the same processes still have the
 // list. There was then an instant at which the whole quorum held the write, which a disk that is
 // restored between two answers of one round would prevent.
-func (r *replica) write(t *task, first *round) bool {
+func (r *replica) write(t *task, first *round) bool { return r.writeAndRead(t, first, new(round)) }
+
+// writeAndRead uses read as the second round of write. Its answers follow that instant.
+func (r *replica) writeAndRead(t *task, first, read *round) bool {
 	first.request.IsDurable = true
 	if !r.runRound(t, first) {
 		return false
 	}
-	return r.runRound(t, &round{targets: first.listTargets(hasAnswered), hasQuorum: func(second *round) bool {
+	hasReadQuorum := read.hasQuorum
+	read.targets = first.listTargets(hasAnswered)
+	read.hasQuorum = func(second *round) bool {
 		confirmed := *first
 		confirmed.answers = make(map[identity.PublicKey]*wire.ShardAnswer)
 		for key, answer := range second.answers {
@@ -156,8 +164,9 @@ func (r *replica) write(t *task, first *round) bool {
 				confirmed.answers[key] = first.answers[key]
 			}
 		}
-		return first.hasQuorum(&confirmed)
-	}})
+		return first.hasQuorum(&confirmed) && (hasReadQuorum == nil || hasReadQuorum(second))
+	}
+	return r.runRound(t, read)
 }
 
 func (r *replica) writeList(t *task) bool {
@@ -192,7 +201,7 @@ func (r *round) start(owner *replica) {
 func (r *round) isObsolete() bool { return !r.acceptsAnyList && r.replica.list != r.list }
 
 func (r *round) isDecided() bool {
-	return r.isQuorate || r.isObsolete() || !r.isPersistent && len(r.attempted) == len(r.targets)
+	return r.isQuorate || r.hasFailed || r.isObsolete() || !r.isPersistent && len(r.attempted) == len(r.targets)
 }
 
 // recordOutcome takes the answer of target, or nil for a failure.
@@ -206,6 +215,7 @@ func (r *round) recordOutcome(target peer, answer *wire.ShardAnswer) {
 	}
 	// The failure of the last target can complete hasIntactQuorum.
 	r.isQuorate = r.hasQuorum != nil && len(r.answers) > 0 && r.hasQuorum(r)
+	r.hasFailed = r.isRefused != nil && r.isRefused(r)
 	if !isOpen(answer) || !isMerged(answer) {
 		r.retries = append(r.retries, target)
 	}

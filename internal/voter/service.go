@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -36,6 +38,9 @@ type Config struct {
 	Authorizer *identity.Authorizer
 	Random     *rand.Rand
 	Logger     *slog.Logger
+	Statements StatementRules
+	// MergeRevocations adds a peer's revocations to Authorizer, and reports whether the peer answered.
+	MergeRevocations func(context.Context, wire.Contact) bool
 	// Storage is nil in a client.
 	Storage *StorageConfig
 }
@@ -65,9 +70,13 @@ type StorageConfig struct {
 
 // Service is safe for concurrent use. The contexts of its methods must end when that of Run does.
 type Service struct {
-	config      Config
-	startTime   time.Time
-	gate        *rpc.Gate
+	config    Config
+	startTime time.Time
+	// gate bounds the bytes of the requests in progress, and pageGate those of the pages of listings.
+	gate, pageGate     *rpc.Gate
+	verifiedStatements *lru.Cache[wire.StatementID, StatementInfo]
+	// listings are indexed by the token of their cursor.
+	listings    *lru.Cache[uint64, *openListing]
 	workers     sync.WaitGroup
 	checkpoints *checkpointFile // Nil in a client.
 	// repair is set during Repair.
@@ -85,16 +94,19 @@ type Service struct {
 	member  *member // Nil in a client.
 	client  *client
 	batches map[batchKey]*batch
-	// onTurn is the argument of a requestTurn that applyEvents has not started.
-	onTurn func()
+	// startedWork is what applyEvents has to run outside the machine.
+	startedWork []func(context.Context)
 }
 
 // New reads the journal, and registers the handler. A journal that is unreadable counts as empty.
 func New(config Config) *Service {
 	s := &Service{
 		config: config, startTime: time.Now(), gate: rpc.NewGate(16*maxBodySize, 2*maxBodySize),
-		hasEvents: make(chan struct{}, 1), batches: make(map[batchKey]*batch),
+		hasEvents: make(chan struct{}, 1), batches: make(map[batchKey]*batch), pageGate: rpc.NewGate(128*maxPageSize, ShardCount*maxPageSize),
 	}
+	// Only a size below 1 is an error.
+	s.verifiedStatements, _ = lru.New[wire.StatementID, StatementInfo](verifiedStatementCount)
+	s.listings, _ = lru.New[uint64, *openListing](maxOpenListingCount)
 	s.machine = machine{environment: s, key: config.Endpoint.Self.KeyPair.Public(), quorumSize: QuorumSize, seatCount: seatCount, random: config.Random}
 	if storage := config.Storage; storage != nil {
 		s.startMember(storage)
@@ -115,6 +127,7 @@ func (s *Service) startMember(storage *StorageConfig) {
 	s.checkpoints = newCheckpointFile(storage, s.config.Network, s.machine.key)
 	evidence, contents := s.checkpoints.load(contents)
 	ignoredSize := s.member.restore(ShardCount, contents, origin{IsFounder: storage.IsFounder, IsUpgraded: isMissing && !storage.IsNewDirectory})
+	s.restoreStatements(storage)
 	evidence.wasRolledBack = storage.WasRolledBack
 	s.member.applyEvidence(evidence)
 	if ignoredSize > 0 || err != nil && !isMissing {
@@ -169,13 +182,10 @@ func (s *Service) applyEvents(ctx context.Context) time.Duration {
 		s.workers.Go(func() { s.sendBatch(ctx, pending) })
 	}
 	clear(s.batches)
-	if onTurn := s.onTurn; onTurn != nil {
-		s.onTurn = nil
-		s.workers.Go(func() {
-			s.config.Endpoint.Throttle.Wait(ctx, 0)
-			s.postEvent(onTurn)
-		})
+	for _, work := range s.startedWork {
+		s.workers.Go(func() { work(ctx) })
 	}
+	s.startedWork = nil
 	if s.member != nil {
 		if write, isDue := s.member.startWrite(); isDue {
 			s.workers.Go(func() { s.writeJournal(write) })
@@ -185,13 +195,21 @@ func (s *Service) applyEvents(ctx context.Context) time.Duration {
 }
 
 func (s *Service) writeJournal(write journalWrite) {
-	err := write.apply(s.config.Storage.FS, s.config.Storage.Path, func() { s.checkpoints.savePending(write) })
+	// The journal must not describe statements that are not on disk, nor a seat whose log has been discarded.
+	fileSystem, path := s.config.Storage.FS, s.config.Storage.Path
+	err := applyLogWrites(fileSystem, path, write.logs, false)
+	if err == nil && len(write.data) > 0 {
+		err = write.apply(fileSystem, path, func() { s.checkpoints.savePending(write) })
+	}
+	if err == nil {
+		err = applyLogWrites(fileSystem, path, write.logs, true)
+	}
 	if err == nil {
 		s.checkpoints.save(write.checkpoint)
 	}
 	s.postEvent(func() {
 		if err != nil && !s.member.journal.hasFailed {
-			s.config.Logger.Warn("cannot write the voter journal; this node stores no marks", "error", err)
+			s.config.Logger.Warn("cannot write the voter journal; this node stores no marks or catalog entries", "error", err)
 		}
 		s.member.finishWrite(err == nil)
 	})

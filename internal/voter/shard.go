@@ -18,6 +18,7 @@ const (
 // shard is a storage node's state for one shard.
 type shard struct {
 	replica
+	statementState
 	member *member
 	// proposal is this node's latest change of the list. It is on disk before list includes it.
 	proposal *list
@@ -41,8 +42,6 @@ type shard struct {
 	isPreempted bool
 	// isLeaveWritten means that a write quorum knows that the node's seats are closed.
 	isLeaveWritten bool
-	// isNarrowWriterSynced means that flagNarrowWriter is known to be on disk.
-	isNarrowWriterSynced bool
 
 	merging, updating *task
 	// unspreadKeys go to all voters at the next tick, which bounds what callers can make this node send.
@@ -85,8 +84,8 @@ func (s *shard) isNeededForCompaction() bool {
 	return len(expired) >= s.quorumSize && containsKey(expired, s.key)
 }
 
-// handleRequest calls reply once, with nil if the marks cannot be stored. The authorizations in
-// request.Saved have been verified.
+// handleRequest calls reply once, with nil if the marks or statements cannot be stored. Their
+// signatures have been verified.
 func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func(*wire.ShardAnswer)) {
 	if request.ListDigest != s.list.digest {
 		s.receiveCallerList(from, request.List)
@@ -99,7 +98,7 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 		answer.IsPreempted = s.isPreempted
 	}
 	if request.ListDigest != s.list.digest {
-		isClient := request.Query != nil || len(request.Saved) > 0
+		isClient := request.Query != nil || len(request.Saved)+len(request.Statements) > 0 || request.Name != nil || request.Log != nil && !request.Log.IsCopy
 		if isClient && !slices.Contains(s.earlierDigests[:], request.ListDigest) {
 			s.mayBeOutdated = true
 		}
@@ -108,11 +107,17 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 		return
 	}
 
-	if s.isPreempted && !from.isRepair {
+	// An earlier release takes answers to an empty request for proof that its listing of the catalog is complete.
+	isOutdatedProbe := from.isClient && !request.UsesStatements && request.Query == nil
+	if (s.isPreempted || isOutdatedProbe) && !from.isRepair {
 		reply(nil)
 		return
 	}
-	if isPage(request) && !s.isVoterOrRepair(from) || len(request.Saved) > 0 && s.isSuspended() || s.isVoter() && !s.storeRequestMarks(request) {
+	if isMarkPage(request) && !s.isVoterOrRepair(from) || len(request.Saved) > 0 && s.isSuspended() || s.isVoter() && !s.storeRequestMarks(request) {
+		reply(nil)
+		return
+	}
+	if !s.handleStatements(from, request, answer) {
 		reply(nil)
 		return
 	}
@@ -122,11 +127,11 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 	answer.HasMark = request.Query != nil && s.marks.contains(position(*request.Query))
 	answer.MarkDigest = s.marks.digest
 	answer.Buckets, answer.ComparedCount = s.marks.compareDigests(request.FirstBucket, request.BucketDigests)
-	// Such a client writes derived marks only after a denial, so the flag is on disk before they exist.
-	awaitsFlag := request.Query != nil && !request.HasWideWrites && s.isVoter() && !s.isNarrowWriterSynced
-	if awaitsFlag {
-		s.storeFlag(flagNarrowWriter)
-	} else if !request.IsDurable {
+	if request.Query != nil && !request.UsesStatements {
+		// The caller would take a denial for proof that a name has no later edition.
+		answer.IsMerged, answer.IsDerivedMerged = false, false
+	}
+	if !request.IsDurable {
 		reply(answer)
 		return
 	}
@@ -136,8 +141,6 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 	s.member.journal.notifyWhenSynced(func(isSynced bool) {
 		if !isSynced {
 			answer = nil
-		} else if awaitsFlag {
-			s.isNarrowWriterSynced = s.hasFlag(flagNarrowWriter)
 		}
 		reply(answer)
 	})
@@ -154,7 +157,7 @@ func (s *shard) storeRequestMarks(request wire.ShardRequest) bool {
 
 func (s *shard) createAnswer() *wire.ShardAnswer {
 	m := s.member
-	answer := &wire.ShardAnswer{ListDigest: s.list.digest, BootID: m.bootID, IsEligible: s.acceptsSeat(), Gap: s.gap}
+	answer := &wire.ShardAnswer{ListDigest: s.list.digest, BootID: m.bootID, IsEligible: s.acceptsSeat(), Gap: s.gap, Log: s.getLogState()}
 	if m.profile.role != RoleDuplicate && !s.isSuspended() {
 		answer.IsOpen = s.hasJoined() && !s.isLeaving
 		answer.IsMerged = s.isMerged
@@ -203,10 +206,10 @@ func (s *shard) observeList(previous *list) {
 		s.conditionTime = s.now
 	}
 	// A repair collects the marks of former voters until it completes the list.
-	if !s.isVoter() && s.list.IsComplete && s.marks.buckets != nil {
+	if !s.isVoter() && s.list.IsComplete {
+		s.member.journal.needsSnapshot = s.member.journal.needsSnapshot || s.marks.count > 0
 		s.marks = markSet{}
-		s.isNarrowWriterSynced = false
-		s.member.journal.needsSnapshot = true
+		s.discardStatements()
 	}
 	s.member.journal.addRecord(s.getListRecord())
 }
@@ -221,10 +224,7 @@ func (s *shard) hasNewSeat(previous, next *list) bool {
 func (s *shard) observeMarks(added wire.MarkBucket) {
 	s.member.journal.addRecord(journalRecord{Shard: s.index, Marks: &added})
 	s.recovery.recordMarks(added)
-	if s.gap != wire.MarkGapNone && s.marks.digest == s.lostDigest {
-		s.closeGap()
-		s.member.journal.addRecord(s.getListRecord())
-	}
+	s.closeFilledGap()
 }
 
 // commitList syncs this node's own change before any node can see it, so that a crash never makes

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"container/heap"
 	"encoding/binary"
 	"math/rand/v2"
@@ -38,6 +39,12 @@ type simulator struct {
 	isRebooted func() bool
 	// afterEvent is called after each event of a storage node.
 	afterEvent func(*host)
+	// revokedSigner is the key that the voters know to be revoked, if it is not zero.
+	revokedSigner identity.PublicKey
+	// listRebuilt returns what a rebuild finds. If it is nil, that is nothing.
+	listRebuilt func(*rebuildSession) []wire.Statement
+	// sentStatementCount counts those in requests and answers.
+	sentStatementCount int
 }
 
 // host is a storage node across its restarts.
@@ -59,7 +66,11 @@ type host struct {
 	interruptedWrite *pendingWrite
 	interruptedDisk  []byte
 	// unsyncedWrite is in progress.
-	unsyncedWrite              *journalWrite
+	unsyncedWrite *journalWrite
+	// logDisk is the file of the statements.
+	logDisk []byte
+	// ignoresStatements makes the host's processes act as those of the release before statements.
+	ignoresStatements          bool
 	isolatedUntil, pausedUntil time.Duration
 }
 
@@ -173,6 +184,7 @@ func (s *simulator) startHost(h *host, isFounder bool) {
 		contents = evidence.resolveWrite(h.interruptedWrite, contents)
 	}
 	p.member.restore(1, contents, origin{IsFounder: isFounder, IsUpgraded: h.isLegacyDisk && h.disk == nil})
+	p.member.shards[0].log.replay(bytes.NewReader(h.logDisk))
 	p.member.applyEvidence(evidence)
 	h.wasRolledBack = false
 	h.process = p
@@ -181,6 +193,9 @@ func (s *simulator) startHost(h *host, isFounder bool) {
 
 // stopHost is a power loss: any part of the write in progress may reach the disk.
 func (s *simulator) stopHost(h *host) {
+	if write := h.unsyncedWrite; write != nil && !h.applyLogPrefix(s.random, write.logs) {
+		h.unsyncedWrite = nil
+	}
 	if write := h.unsyncedWrite; write != nil && write.offset > 0 {
 		h.applyWrite(journalWrite{offset: write.offset, data: write.data[:s.random.IntN(len(write.data)+1)]})
 		h.interruptedWrite, h.interruptedDisk = newPendingWrite(*write), h.disk
@@ -256,6 +271,9 @@ func (p *process) applyEvent(apply func()) {
 func (p *process) finishWrite(isSynced bool) {
 	if isSynced {
 		p.host.applyWrite(*p.host.unsyncedWrite)
+		for _, write := range p.host.unsyncedWrite.logs {
+			p.host.applyLogWrite(write)
+		}
 		p.host.checkpoint, p.host.checkpointedDisk = p.host.unsyncedWrite.checkpoint, p.host.disk
 		p.host.interruptedWrite = nil
 	}
@@ -292,6 +310,7 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 		return
 	}
 	p.requestCount++
+	request = p.prepareRequest(request)
 	isDone := false
 	finish := func(answer *wire.ShardAnswer) {
 		if !isDone {
@@ -307,6 +326,7 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 		finish(nil)
 	})
 	reply := func(answer *wire.ShardAnswer) {
+		answer = p.prepareAnswer(target, answer)
 		if answer != nil && p.isRepair {
 			answer.KnownPeerCount, answer.LivePeerCount = s.knownPeerCount, s.knownPeerCount
 		}
@@ -317,7 +337,7 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	p.transmit(p.host, target, func() {
 		if receiver := target.process; receiver != nil {
 			from := caller{key: p.key, isReachable: p.member != nil, isRepair: p.isRepair}
-			receiver.applyEvent(func() { receiver.member.shards[0].handleRequest(from, request, reply) })
+			receiver.applyEvent(func() { receiver.member.shards[0].handleRequest(from, s.receiveRequest(target, request), reply) })
 		} else if target.isOldBuild {
 			reply(unsupportedAnswer)
 		}

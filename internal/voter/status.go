@@ -37,7 +37,7 @@ func (s *Service) ListProblems() (problems []Problem) {
 			problems = append(problems, Problem{problem.Condition, fmt.Sprintf(problem.Message, count, ShardCount, repairAdvice)})
 		}
 	}
-	return problems
+	return append(problems, s.member.listRebuildProblems()...)
 }
 
 func (m *member) describeFounding() string {

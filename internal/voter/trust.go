@@ -7,6 +7,8 @@ type caller struct {
 	key identity.PublicKey
 	// isReachable means a directly reachable storage node, and isRepair a publisher's repair.
 	isReachable, isRepair bool
+	// isClient means that the caller is no storage node.
+	isClient bool
 }
 
 func (s *shard) isVoterOrRepair(from caller) bool {

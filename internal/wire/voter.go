@@ -55,6 +55,13 @@ type ShardRequest struct {
 	HasWideWrites bool `cbor:"11,keyasint,omitempty"`
 	// Reservation announces the epoch of the list that a repair is about to write.
 	Reservation *EpochReservation `cbor:"12,keyasint,omitempty"`
+	// UsesStatements means that the caller keeps names in statements, and not in marks.
+	UsesStatements bool `cbor:"13,keyasint,omitempty"`
+	// Statements are a client's, to store. CopiedStatements are from the log of a voter.
+	Statements       []Statement `cbor:"14,keyasint,omitempty"`
+	CopiedStatements []Statement `cbor:"15,keyasint,omitempty"`
+	Name             *NameQuery  `cbor:"16,keyasint,omitempty"`
+	Log              *LogQuery   `cbor:"17,keyasint,omitempty"`
 }
 
 // EpochReservation keeps a node from opening a repair's list of a lower Epoch that it receives afterwards.
@@ -112,6 +119,10 @@ type ShardAnswer struct {
 	// Only a repair gets them, for shard 0.
 	Holders         []identity.PublicKey `cbor:"25,keyasint,omitempty"`
 	RememberedPeers []identity.PublicKey `cbor:"26,keyasint,omitempty"`
+	// Log is nil from a release without statements. Name and Page answer the request's Name and Log.
+	Log  *LogState   `cbor:"27,keyasint,omitempty"`
+	Name *NameAnswer `cbor:"28,keyasint,omitempty"`
+	Page *LogPage    `cbor:"29,keyasint,omitempty"`
 }
 
 // MarkGap is a cause of missing marks. A higher one includes the consequences of a lower one.

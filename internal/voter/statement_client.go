@@ -1,0 +1,243 @@
+package voter
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// rebuildWaitTimeout is how long a client waits for the rebuild of a shard, which is short in a small network.
+	rebuildWaitTimeout = 5 * time.Second
+	// maxCutoffCount bounds the keys that have void editions of one name.
+	maxCutoffCount = 128
+)
+
+// ErrEntriesIncomplete means that the voters of a shard have not imported or rebuilt its entries yet.
+var ErrEntriesIncomplete = errors.New("the catalog is unavailable until its voters have rebuilt it after an upgrade or a loss of voters; `lumen status` on a voter shows the progress")
+
+var refusalErrors = map[wire.StatementRefusal]error{
+	wire.RefusalRevoked:     identity.ErrRevoked,
+	wire.RefusalUntrusted:   fmt.Errorf("%w: only a rebuild may add the statement", identity.ErrUnauthorized),
+	wire.RefusalEditionJump: fmt.Errorf("the edition exceeds the name's last one by more than %d", maxEditionJump),
+	wire.RefusalSignerLimit: fmt.Errorf("the publisher key has reached its limit of %d statements or %d bytes in one shard; use another key", maxSignerCost/minStatementCost, maxSignerCost),
+	wire.RefusalShardLimit:  fmt.Errorf("the shard has reached its limit of %d statements or %d bytes", maxShardCost/minStatementCost, int64(maxShardCost)),
+}
+
+// storesStatements is false for a voter of an earlier release, which counts as unresponsive in their quorums.
+func storesStatements(answer *wire.ShardAnswer) bool { return answer != nil && answer.Log != nil }
+
+func hasCompleteLog(answer *wire.ShardAnswer) bool {
+	return storesStatements(answer) && answer.Log.IsComplete
+}
+
+// selectAnswers returns the round as if only the accepted answers had arrived.
+func (r *round) selectAnswers(accept func(*wire.ShardAnswer) bool) *round {
+	part := *r
+	part.answers = maps.Clone(r.answers)
+	maps.DeleteFunc(part.answers, func(_ identity.PublicKey, answer *wire.ShardAnswer) bool { return !accept(answer) })
+	return &part
+}
+
+func (r *round) hasStatementWriteQuorum() bool {
+	return r.selectAnswers(func(answer *wire.ShardAnswer) bool {
+		return storesStatements(answer) && answer.Log.Refusal == wire.RefusalNone
+	}).hasDerivedWriteQuorum()
+}
+
+// hasStatementReadQuorum counts only complete logs, each of which has all that the rebuild found.
+func (r *round) hasStatementReadQuorum() bool {
+	return r.selectAnswers(hasCompleteLog).intersectsDerivedWrites()
+}
+
+// finalError ends clientShard.retry.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }
+
+// createStatementError explains a round of an operation that began at startTime.
+func (r *round) createStatementError(startTime time.Duration) error {
+	isIncomplete := func(answer *wire.ShardAnswer) bool { return !hasCompleteLog(answer) }
+	if !r.isObsolete() && r.intersectsDerivedWrites() && r.countAnswers(isIncomplete) > 0 && !r.hasStatementReadQuorum() {
+		err := fmt.Errorf("shard %d: %w", r.replica.index, ErrEntriesIncomplete)
+		if r.replica.now-startTime >= rebuildWaitTimeout {
+			return finalError{err}
+		}
+		return err
+	}
+	return r.createStatementQuorumError()
+}
+
+func (r *round) createStatementQuorumError() error {
+	return fmt.Errorf("no quorum: %d of the %d voters of shard %d answered for the catalog and have caught up; if the others are permanently gone, %s",
+		r.selectAnswers(storesStatements).countAnswers(isOpenAndDerivedMerged), len(r.targets), r.replica.index, repairAdvice)
+}
+
+// findRefusal returns the reason of the voters that refused the round's statements, if the others are no write quorum.
+func (r *round) findRefusal() error {
+	var refusal wire.StatementRefusal
+	possible := *r
+	possible.answers = make(map[identity.PublicKey]*wire.ShardAnswer)
+	for _, target := range r.targets {
+		if answer := r.answers[target.Key]; storesStatements(answer) && answer.Log.Refusal != wire.RefusalNone {
+			refusal = answer.Log.Refusal
+		} else {
+			possible.answers[target.Key] = &wire.ShardAnswer{IsOpen: true, IsMerged: true}
+		}
+	}
+	if refusalErrors[refusal] == nil || possible.hasDerivedWriteQuorum() {
+		return nil
+	}
+	return finalError{fmt.Errorf("the voters of shard %d refused: %w", r.replica.index, refusalErrors[refusal])}
+}
+
+// attemptStatementWrite writes statements. read, which may be empty, shares the second round of the write.
+func (c *clientShard) attemptStatementWrite(t *task, statements []wire.Statement, read *round) (first *round, isWritten bool) {
+	first = &round{request: wire.ShardRequest{Statements: statements}}
+	first.hasQuorum = func(r *round) bool {
+		return r.hasStatementWriteQuorum() && (read.hasQuorum == nil || r.hasStatementReadQuorum())
+	}
+	first.isRefused = func(r *round) bool { return r.findRefusal() != nil }
+	return first, c.writeAndRead(t, first, read)
+}
+
+func (c *clientShard) writeStatements(t *task, statements []wire.Statement) error {
+	return c.retry(t, func() error {
+		first, isWritten := c.attemptStatementWrite(t, statements, new(round))
+		if isWritten {
+			return nil
+		}
+		return cmp.Or(first.findRefusal(), first.createStatementQuorumError())
+	})
+}
+
+// Name is the state of a name.
+type Name struct {
+	// Entry is the highest statement of KindEdition, or nil.
+	Entry []byte
+	// LastEdition is the highest among the statements of all kinds.
+	LastEdition uint64
+}
+
+// CutoffFunc returns the last edition of the name that is valid if signer has signed it. It must not block.
+type CutoffFunc func(signer identity.PublicKey) (lastEdition uint64, hasCutoff bool)
+
+// nameRead evaluates the answers to one NameQuery.
+type nameRead struct {
+	query     wire.NameQuery
+	startTime time.Duration
+}
+
+// isValid rejects an entry that the query has not asked for.
+func (n *nameRead) isValid(answer *wire.ShardAnswer) bool {
+	if answer.Name == nil || answer.Name.Entry == nil {
+		return answer.Name != nil
+	}
+	entry := answer.Name.Entry
+	isVoid := func(cutoff wire.Cutoff) bool {
+		return cutoff.Signer == entry.Signer && entry.Edition > cutoff.LastEdition
+	}
+	return entry.Subject == n.query.Subject && entry.Kind == wire.KindEdition && !slices.ContainsFunc(n.query.Cutoffs, isVoid)
+}
+
+func getEditionOrder(s *wire.Statement) *logRecord {
+	return &logRecord{edition: s.Edition, priority: s.Priority, id: s.ID}
+}
+
+// findHighest takes a round of valid answers.
+func findHighest(r *round) (entry *wire.Statement, lastEdition uint64) {
+	for _, answer := range r.answers {
+		lastEdition = max(lastEdition, answer.Name.LastEdition)
+		if other := answer.Name.Entry; other != nil && (entry == nil || compareEditions(getEditionOrder(other), getEditionOrder(entry)) > 0) {
+			entry = other
+		}
+	}
+	return entry, lastEdition
+}
+
+// isWritten reports whether a write quorum has had entry on disk since the start of r. As after the second
+// round of a write, there was then an instant at which all of them had it.
+func (n *nameRead) isWritten(r *round, entry *wire.Statement) bool {
+	duration := r.replica.now - n.startTime
+	return r.selectAnswers(func(answer *wire.ShardAnswer) bool {
+		hasEntry := answer.Name.Entry != nil && answer.Name.Entry.ID == entry.ID
+		return hasEntry && time.Duration(answer.Name.StoredMs)*time.Millisecond > duration
+	}).hasStatementWriteQuorum()
+}
+
+// hasQuorum waits for a write quorum if there is an entry, since no smaller one can show that it is written.
+func (n *nameRead) hasQuorum(r *round) bool {
+	valid := r.selectAnswers(n.isValid)
+	entry, _ := findHighest(valid)
+	return valid.hasStatementReadQuorum() && (entry == nil || valid.hasStatementWriteQuorum())
+}
+
+// readName returns an entry only once a write quorum has it, so no later read returns an earlier one.
+func (c *clientShard) readName(t *task, subject chunk.Key, getCutoff CutoffFunc) (name Name, err error) {
+	read, startTime := &nameRead{query: wire.NameQuery{Subject: subject}}, c.now
+	err = c.retry(t, func() error {
+		for len(read.query.Cutoffs) <= maxCutoffCount {
+			read.startTime = c.now
+			r := &round{request: wire.ShardRequest{Name: new(read.query)}, hasQuorum: read.hasQuorum}
+			if !c.runRound(t, r) {
+				return r.createStatementError(startTime)
+			}
+			r = r.selectAnswers(read.isValid)
+			entry, lastEdition := findHighest(r)
+			name = Name{LastEdition: lastEdition}
+			if entry == nil {
+				return nil
+			}
+			if lastValid, hasCutoff := getCutoff(entry.Signer); hasCutoff && entry.Edition > lastValid {
+				read.query.Cutoffs = append(read.query.Cutoffs, wire.Cutoff{Signer: entry.Signer, LastEdition: lastValid})
+				continue
+			}
+			name.Entry = entry.Data
+			if read.isWritten(r, entry) {
+				return nil
+			}
+			// A refusal is not final: the voters that have the entry pass it on.
+			if first, isWritten := c.attemptStatementWrite(t, []wire.Statement{*entry}, new(round)); !isWritten {
+				return first.createStatementQuorumError()
+			}
+			return nil
+		}
+		return finalError{fmt.Errorf("more than %d keys have void editions of the name", maxCutoffCount)}
+	})
+	if err != nil {
+		return Name{}, err
+	}
+	return name, nil
+}
+
+type reservationOutcome struct {
+	isGranted   bool
+	lastEdition uint64
+}
+
+// reserveEdition writes reservation, and then reads whether another statement has its edition or a higher one.
+// Of two publishers that do so for one edition, the later reader finds the other's reservation.
+func (c *clientShard) reserveEdition(t *task, reservation wire.Statement) (outcome reservationOutcome, err error) {
+	query := &wire.NameQuery{Subject: reservation.Subject, Claim: &wire.EditionClaim{Edition: reservation.Edition, ID: reservation.ID}}
+	hasName := func(answer *wire.ShardAnswer) bool { return answer.Name != nil }
+	startTime := c.now
+	err = c.retry(t, func() error {
+		read := &round{request: wire.ShardRequest{Name: query}, hasQuorum: func(r *round) bool { return r.selectAnswers(hasName).hasStatementReadQuorum() }}
+		if first, isWritten := c.attemptStatementWrite(t, []wire.Statement{reservation}, read); !isWritten {
+			return cmp.Or(first.findRefusal(), first.createStatementError(startTime))
+		}
+		read = read.selectAnswers(hasName)
+		_, lastEdition := findHighest(read)
+		hasConflict := read.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.Name.HasConflict }) > 0
+		outcome = reservationOutcome{isGranted: !hasConflict && lastEdition <= reservation.Edition, lastEdition: max(lastEdition, reservation.Edition)}
+		return nil
+	})
+	return outcome, err
+}

@@ -1,0 +1,196 @@
+package voter
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// targetPageDuration is the time of transfer to which a listing adapts the size of its pages.
+const targetPageDuration = 2 * time.Second
+
+// ErrInvalidCursor means that a cursor is not one that ListPage has returned for the shard.
+var ErrInvalidCursor = errors.New("invalid cursor")
+
+// listing reads the union of the logs of a read quorum. It pages through one of them, after which the
+// others usually have nothing to add.
+type listing struct {
+	shard *clientShard
+	query wire.LogQuery
+	// earlier has prefixes of the last page, and ends the ends of the latest pages and logs. The listing has
+	// returned every selected statement of both.
+	earlier, ends prefixSet
+	// sources are the voters of the quorum that remain to be read, the next one first. nil precedes the quorum.
+	sources []listingSource
+	// lastSource has sent the last page.
+	lastSource identity.PublicKey
+	// failed has the voters that have not delivered a page.
+	failed map[identity.PublicKey]bool
+}
+
+type listingSource struct {
+	peer
+	// answer is the one that counted in the quorum.
+	answer *wire.ShardAnswer
+}
+
+func (l *listing) isDone() bool { return l.sources != nil && len(l.sources) == 0 }
+
+func (l *listing) createQuery(maxSize uint32) *wire.LogQuery {
+	query := l.query
+	query.Known, query.MaxSize = slices.Concat(l.ends, l.earlier), maxSize
+	return &query
+}
+
+// readPage returns statements, some of which earlier pages may have had.
+func (l *listing) readPage(t *task) (statements []wire.Statement, err error) {
+	startTime := l.shard.now
+	err = l.shard.retry(t, func() error {
+		if l.sources == nil {
+			if err := l.findSources(t, startTime); err != nil || l.isDone() {
+				return err
+			}
+		}
+		source := l.sources[0]
+		page := l.fetchPage(t, source)
+		if page == nil {
+			l.failed[source.Key] = true
+			l.sources = nil
+			return fmt.Errorf("voter %s of shard %d did not deliver its entries", source.peer, l.shard.index)
+		}
+		statements, l.lastSource = page.Statements, source.Key
+		l.earlier = nil
+		l.earlier.add(page.Earlier...)
+		// The end of the previous page is of no further use.
+		l.ends = slices.DeleteFunc(l.ends, func(end wire.LogPrefix) bool { return end.Count <= page.Start })
+		l.ends.add(page.End)
+		if page.End.Count >= source.answer.Log.Head.Count {
+			l.sources = slices.DeleteFunc(l.sources, func(other listingSource) bool {
+				head := other.answer.Log.Head
+				return head == source.answer.Log.Head || slices.Contains(l.ends, head) || slices.Contains(l.earlier, head)
+			})
+		}
+		return nil
+	})
+	return statements, err
+}
+
+// findSources asks a read quorum for the lengths of their logs, and for how much of them the listing has.
+func (l *listing) findSources(t *task, startTime time.Duration) error {
+	hasPage := func(answer *wire.ShardAnswer) bool { return hasCompleteLog(answer) && answer.Page != nil }
+	r := &round{request: wire.ShardRequest{Log: l.createQuery(0)}}
+	selectUsable := func() *round {
+		usable := r.selectAnswers(hasPage)
+		for key := range l.failed {
+			delete(usable.answers, key)
+		}
+		return usable
+	}
+	r.hasQuorum = func(*round) bool { return selectUsable().hasStatementReadQuorum() }
+	if !l.shard.runRound(t, r) {
+		clear(l.failed)
+		return r.createStatementError(startTime)
+	}
+	l.sources = []listingSource{}
+	usable := selectUsable()
+	for _, voter := range usable.listTargets(hasAnswered) {
+		if answer := usable.answers[voter.Key]; answer.Page.Start < answer.Log.Head.Count {
+			l.sources = append(l.sources, listingSource{peer: voter, answer: answer})
+		}
+	}
+	// The best match repeats the fewest statements. Among equal ones, listings spread over the fast nodes.
+	l.shard.random.Shuffle(len(l.sources), func(i, j int) { l.sources[i], l.sources[j] = l.sources[j], l.sources[i] })
+	slices.SortStableFunc(l.sources, func(a, b listingSource) int {
+		return cmp.Or(cmp.Compare(b.answer.Page.Start, a.answer.Page.Start), compareRank(0, peer{AlwaysOn: a.AlwaysOn}, peer{AlwaysOn: b.AlwaysOn}))
+	})
+	return nil
+}
+
+// fetchPage returns nil unless the page continues the log that counted in the quorum.
+func (l *listing) fetchPage(t *task, source listingSource) *wire.LogPage {
+	startTime := l.shard.now
+	r := &round{targets: []peer{source.peer}, request: wire.ShardRequest{Log: l.createQuery(l.query.MaxSize)}}
+	if !l.shard.runRound(t, r) {
+		return nil
+	}
+	answer := r.answers[source.Key]
+	if answer == nil || answer.Page == nil || answer.BootID != source.answer.BootID {
+		l.query.MaxSize = minPageSize
+		return nil
+	}
+	if page := answer.Page; page.End.Count <= page.Start && page.End.Count < source.answer.Log.Head.Count {
+		return nil
+	}
+	if duration := l.shard.now - startTime; duration < targetPageDuration/2 {
+		l.query.MaxSize = min(2*l.query.MaxSize, maxPageSize)
+	} else if duration > targetPageDuration {
+		l.query.MaxSize = max(l.query.MaxSize/2, minPageSize)
+	}
+	return answer.Page
+}
+
+// A cursor is the shard (1), a token (8) that is 0 after the last page, and prefixes: a count (4) and a digest (16).
+const (
+	cursorHeaderSize = 9
+	cursorPrefixSize = 20
+)
+
+func (l *listing) encodeCursor(token uint64) []byte {
+	cursor := binary.BigEndian.AppendUint64([]byte{l.shard.index}, token)
+	var prefixes prefixSet
+	prefixes.add(slices.Concat(l.ends, l.earlier)...)
+	for _, prefix := range prefixes {
+		cursor = append(binary.BigEndian.AppendUint32(cursor, prefix.Count), prefix.Digest[:]...)
+	}
+	return cursor
+}
+
+// newListing accepts an empty cursor, which lists everything.
+func newListing(shard *clientShard, query wire.LogQuery, cursor []byte) (l *listing, token uint64, err error) {
+	query.MaxSize = minPageSize
+	l = &listing{shard: shard, query: query, failed: make(map[identity.PublicKey]bool)}
+	if len(cursor) == 0 {
+		return l, 0, nil
+	}
+	size := len(cursor) - cursorHeaderSize
+	if size < 0 || size%cursorPrefixSize != 0 || size > maxPrefixCount*cursorPrefixSize || cursor[0] != shard.index {
+		return nil, 0, fmt.Errorf("%w: its %d bytes are no cursor of shard %d", ErrInvalidCursor, len(cursor), shard.index)
+	}
+	for encoded := range slices.Chunk(cursor[cursorHeaderSize:], cursorPrefixSize) {
+		l.ends = append(l.ends, wire.LogPrefix{Count: binary.BigEndian.Uint32(encoded), Digest: [16]byte(encoded[4:])})
+	}
+	return l, binary.BigEndian.Uint64(cursor[1:]), nil
+}
+
+// duplicateFilter remembers 8 bytes of each statement that a listing has returned.
+type duplicateFilter struct {
+	seed maphash.Seed
+	// sorted has the hashes from earlier sources, and recent those from the present one, which repeats none.
+	sorted, recent []uint64
+	source         identity.PublicKey
+}
+
+func newDuplicateFilter() duplicateFilter { return duplicateFilter{seed: maphash.MakeSeed()} }
+
+func (f *duplicateFilter) selectNew(source identity.PublicKey, statements []wire.Statement) (selected [][]byte) {
+	if source != f.source && len(statements) > 0 {
+		f.sorted = append(f.sorted, f.recent...)
+		slices.Sort(f.sorted)
+		f.source, f.recent = source, nil
+	}
+	for _, statement := range statements {
+		hash := maphash.Bytes(f.seed, statement.Data)
+		if _, isDuplicate := slices.BinarySearch(f.sorted, hash); !isDuplicate {
+			f.recent = append(f.recent, hash)
+			selected = append(selected, statement.Data)
+		}
+	}
+	return selected
+}
