@@ -52,10 +52,12 @@ type remoteError struct {
 	Message  string               `json:"message"`
 	Sentinel string               `json:"sentinel,omitempty"`
 	Refused  *upload.RefusedError `json:"refused,omitempty"`
+	// HasNoRecord narrows the Sentinel of a timeout to download.ErrNoRecord.
+	HasNoRecord bool `json:"has_no_record,omitempty"`
 }
 
 func newRemoteError(err error) *remoteError {
-	encoded := &remoteError{Message: err.Error()}
+	encoded := &remoteError{Message: err.Error(), HasNoRecord: errors.Is(err, download.ErrNoRecord)}
 	encoded.Refused, _ = errors.AsType[*upload.RefusedError](err)
 	if index := slices.IndexFunc(sentinels, func(sentinel error) bool { return errors.Is(err, sentinel) }); index >= 0 {
 		encoded.Sentinel = sentinels[index].Error()
@@ -68,6 +70,9 @@ func (e *remoteError) Error() string { return e.Message }
 func (e *remoteError) Unwrap() error {
 	if e.Refused != nil {
 		return e.Refused
+	}
+	if e.HasNoRecord {
+		return download.ErrNoRecord
 	}
 	for _, sentinel := range sentinels {
 		if sentinel.Error() == e.Sentinel {

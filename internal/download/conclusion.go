@@ -43,6 +43,7 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 	slowCount, unreachableCount := f.search.CountUnanswered(settledAt)
 	unavailableCount := unreachableCount + len(f.search.ListBusy(settledAt))
 	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt) && unavailableCount < placement.ReplicaCount
+	f.wasSearchEmpty = f.wasSearchEmpty || isEmpty
 	switch {
 	case isEmpty && f.absence == absenceConfirmed:
 		// Nor is an open request. The fetch only waits for it, since a restart would reopen those that have failed.

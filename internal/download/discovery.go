@@ -45,6 +45,8 @@ type discovery struct {
 
 	relayedTables []relayedTable
 	absence       absenceCheck
+	// wasSearchEmpty means that a search has reached the closest nodes, and found no receipt.
+	wasSearchEmpty bool
 	// restartAt is when an exhausted search begins again, or the zero time.
 	restartAt    time.Time
 	restartCount int

@@ -160,7 +160,7 @@ func (f *fetch) tick(now time.Time) {
 	f.limitedTime += elapsed
 	// The extension is bounded, because a source that withholds the chunk looks the same.
 	if f.waitTime-min(f.backlogTime, f.request.Timeout) > f.request.Timeout {
-		f.finish(now, nil, fmt.Errorf("%w: %s", ErrTimeout, f.describeStall()))
+		f.finish(now, nil, f.createTimeoutError())
 	}
 	f.advance(now)
 }
@@ -268,12 +268,15 @@ func (f *fetch) reportBlocks(now time.Time) {
 	}
 }
 
-func (f *fetch) describeStall() string {
+func (f *fetch) createTimeoutError() error {
 	holderCount := max(len(f.replicas), f.countSources(func(s *source) bool { return s.state == sourceConfirmed }))
 	if holderCount > 0 {
-		return fmt.Sprintf("none of %d known holders sent data for %v (%d rejections)", holderCount, f.request.Timeout, f.trace.RejectionCount)
+		return fmt.Errorf("%w: none of %d known holders sent data for %v (%d rejections)", ErrTimeout, holderCount, f.request.Timeout, f.trace.RejectionCount)
 	}
-	return fmt.Sprintf("no holder found in %v, and too few nodes answered to rule one out", f.request.Timeout)
+	if f.wasSearchEmpty && !f.hasEvidence() && f.request.Size == UnknownSize {
+		return fmt.Errorf("%w after %v; check the CID for a typo, and if it is right, try again later", ErrNoRecord, f.request.Timeout)
+	}
+	return fmt.Errorf("%w: no holder found in %v, and too few nodes answered to rule one out", ErrTimeout, f.request.Timeout)
 }
 
 // finish delivers the result, and cancels whatever could still carry data.

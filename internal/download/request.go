@@ -23,6 +23,9 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrTimeout means that the chunk may exist, but no holder delivered it in time.
 	ErrTimeout = errors.New("timeout")
+	// ErrNoRecord is the ErrTimeout of a chunk that no manifest describes, and that the nodes closest to its key do not know.
+	// Voters keep only a prefix of each key, so they cannot deny one that is mistyped after it.
+	ErrNoRecord = fmt.Errorf("%w: the nodes that answered have no record of this content", ErrTimeout)
 	// ErrNodeUnresponsive accompanies ErrTimeout if the caller's local node, not a holder, has timed out.
 	ErrNodeUnresponsive = errors.New("has stopped responding")
 	// ErrWrongSize means that Request.Size contradicts the verified chunk.

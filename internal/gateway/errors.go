@@ -68,6 +68,9 @@ func describeError(err error) failure {
 		return failure{Status: http.StatusPreconditionRequired, Cause: "The download of an archive cannot be resumed.", NextStep: "Download the whole archive."}
 	case errors.Is(err, errBusy):
 		return failure{Status: http.StatusTooManyRequests, Cause: "There are " + err.Error() + ".", NextStep: "Try again in a moment.", retryAfter: "1"}
+	case errors.Is(err, download.ErrNoRecord):
+		return failure{Status: http.StatusGatewayTimeout, Cause: "The nodes that answered have no record of this content.",
+			NextStep: "Check the CID for a typo. If it is right, try again in a minute.", retryAfter: "30"}
 	case errors.Is(err, download.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
 		return failure{Status: http.StatusGatewayTimeout, Cause: "No node with this content answered in time.",
 			NextStep: "The content may exist. Try again in a minute.", retryAfter: "30"}
