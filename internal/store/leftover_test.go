@@ -65,7 +65,7 @@ func TestMarkerWithAFlippedFormatIsRestoredFromItsCopy(t *testing.T) {
 	expectError(t, commitChunk(s, c), nil)
 	flipFormat := func(name string) {
 		text, err := os.ReadFile(s.getPath(name))
-		expectError(t, errors.Join(err, os.WriteFile(s.getPath(name), []byte(strings.Replace(string(text), "format = 1", "format = 3", 1)), 0o600)), nil)
+		expectError(t, errors.Join(err, os.WriteFile(s.getPath(name), []byte(strings.Replace(string(text), "format = 2", "format = 3", 1)), 0o600)), nil)
 	}
 	for _, name := range []string{outerMarkerName, innerMarkerName, outerMarkerName} {
 		flipFormat(name)

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// format is the version of the directory layout and of chunk files.
-	format = 1
+	// format is the version of the whole data directory. Raise it, and change the store ID, whenever the last
+	// release would misread or damage a file.
+	format = 2
 
 	lockName   = "store.lock"
 	chunksName = "chunks"
@@ -46,21 +47,31 @@ func (s *Store) newUnavailableError(cause error) error {
 		ErrUnavailable, cause, s.getPath(outerMarkerName), s.getPath(chunksName))
 }
 
-// readMarker returns the store ID in the marker file called name, also with the error of another format.
+type marker struct{ Format, ID int64 }
+
+func decodeMarker(fileSystem disk.FS, path string) (stored marker, _ error) {
+	text, err := disk.ReadFile(fileSystem, path)
+	if err != nil {
+		return marker{}, err
+	}
+	if err := toml.Unmarshal(text, &stored); err != nil || stored.Format < firstFormat || (stored.Format <= format && stored.ID < 1) {
+		return marker{}, fmt.Errorf("%s: %w", path, errDamagedMarker)
+	}
+	return stored, nil
+}
+
+// readMarker returns the store ID in the marker file called name, also with the error of a later format.
 func (s *Store) readMarker(name string) (uint64, error) {
 	path := s.getPath(name)
-	text, err := disk.ReadFile(s.config.FS, path)
-	if err != nil {
-		return 0, err
+	stored, err := decodeMarker(s.config.FS, path)
+	switch {
+	case stored.Format == firstFormat:
+		stored.ID = convertFirstFormatID(stored.ID)
+	case stored.Format > format:
+		err = fmt.Errorf("%s: format %d is not supported: a later release of Lumen has opened this directory, and this one reads formats up to %d. Run that release",
+			path, stored.Format, format)
 	}
-	var marker struct{ Format, ID int64 }
-	if err := toml.Unmarshal(text, &marker); err != nil || marker.Format < 1 || (marker.Format == format && marker.ID < 1) {
-		return 0, fmt.Errorf("%s: %w", path, errDamagedMarker)
-	}
-	if marker.Format != format {
-		return uint64(marker.ID), fmt.Errorf("%s: format %d is not supported: this version of Lumen reads format %d", path, marker.Format, format)
-	}
-	return uint64(marker.ID), nil
+	return uint64(stored.ID), err
 }
 
 var errDamagedMarker = errors.New("marker is damaged")
@@ -71,13 +82,17 @@ func isUnreadable(err error) bool {
 	return isSystemError && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !disk.IsTransient(err)
 }
 
+func (s *Store) encodeMarker() []byte {
+	return fmt.Appendf(nil, "# Identifies a Lumen chunk store. Do not edit.\nformat = %d\nid = %d\n", format, s.id)
+}
+
 func (s *Store) writeMarker(name string) error {
-	text := fmt.Appendf(nil, "# Identifies a Lumen chunk store. Do not edit.\nformat = %d\nid = %d\n", format, s.id)
-	return disk.WriteFileAtomic(s.config.FS, s.getPath(name), text)
+	return disk.WriteFileAtomic(s.config.FS, s.getPath(name), s.encodeMarker())
 }
 
 // loadMarkers sets s.id, and creates the store if it has no marker.
 func (s *Store) loadMarkers() error {
+	s.scheduleFormatUpgrade()
 	outerID, outerErr := s.readMarker(outerMarkerName)
 	innerID, innerErr := s.readMarker(innerMarkerName)
 	// A later format changes the ID, so a copy that differs only in its format is damaged.
