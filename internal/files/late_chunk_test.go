@@ -64,8 +64,8 @@ func TestEveryInterfaceReconstructsLateChunks(t *testing.T) {
 		f := contenttest.PutProtectedFile(t)
 		delayShards(f, time.Second, f.Members[0], f.Members[7])
 		size := len(f.Data)
-		requireCost(f, t, "a download", 2*time.Second, size*101/100, func() { f.Download(t) })
-		requireCost(f, t, "a stream", 4*time.Second, size*101/100, func() { readStream(f, t, files.DefaultMemoryLimit) })
+		requireCost(f, t, "a download", 2*time.Second, size+size/100, func() { f.Download(t) })
+		requireCost(f, t, "a stream", 4*time.Second, size+size/100, func() { readStream(f, t, files.DefaultMemoryLimit) })
 		requireCost(f, t, "a stream in the least memory", 20*time.Second, 3*size, func() { readStream(f, t, files.MinMemoryLimit) })
 		requireCost(f, t, "a range", 2*time.Second, 15<<20, func() { requireRange(f, t, 7*chunk.MaxSize+5, 1<<20) })
 		requireCost(f, t, "a download to an unreadable output", 3*time.Second, 2*size, func() {

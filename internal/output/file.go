@@ -76,7 +76,7 @@ func (o *outputFile) openExisting(cursor *localfs.Cursor, flag int) (*os.File, e
 	if err != nil {
 		return nil, err
 	}
-	return parent.OpenFile(o.position.Name, flag, 0)
+	return localfs.OpenFile(parent, o.position.Name, flag, 0)
 }
 
 // update opens the file for one change, so a download holds no descriptors while it waits.
@@ -87,7 +87,7 @@ func (o *outputFile) update(cursor *localfs.Cursor, change func(*os.File) error)
 		err = o.describeError(err)
 	} else {
 		err = o.create(cursor, func(parent *os.Root, name string) error {
-			file, err = parent.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, o.mode)
+			file, err = localfs.OpenFile(parent, name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, o.mode)
 			return err
 		})
 	}

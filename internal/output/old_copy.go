@@ -82,7 +82,7 @@ func (w *treeWriter) indexOldCopy() {
 }
 
 func (o *oldCopy) indexChunks(ctx context.Context, parent *os.Root, old *outputFile) {
-	file, err := parent.OpenFile(old.position.Name, os.O_RDONLY|localfs.NonblockingFlag, 0)
+	file, err := localfs.OpenFile(parent, old.position.Name, os.O_RDONLY|localfs.NonblockingFlag, 0)
 	if err != nil {
 		return
 	}

@@ -8,12 +8,14 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lumen-archive/lumen/internal/localfs"
 )
 
 func hasHardLinks(_ *os.Root, info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 1 }
 
 func openForCommit(parent *os.Root, info fs.FileInfo) (*os.File, error) {
-	return parent.Open(info.Name())
+	return localfs.OpenFile(parent, info.Name(), os.O_RDONLY, 0)
 }
 
 // syncEntry avoids File.Sync, which on macOS flushes the device's cache for each file.

@@ -93,7 +93,7 @@ func isOwnerOnly(mode fs.FileMode) bool { return mode&0o044 == 0 }
 
 func (s *Entry) readFile(ctx context.Context, parent *os.Root, listed fs.FileInfo, maxWholeSize int64) error {
 	// The entry can have become a link or a named pipe since it was listed.
-	file, err := parent.OpenFile(s.Name, os.O_RDONLY|localfs.NonblockingFlag, 0)
+	file, err := localfs.OpenFile(parent, s.Name, os.O_RDONLY|localfs.NonblockingFlag, 0)
 	if err != nil {
 		return err
 	}

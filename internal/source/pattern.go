@@ -251,7 +251,7 @@ func extractIgnoreFiles(parent *os.Root, directory string, entries []fs.FileInfo
 }
 
 func readIgnoreFile(parent *os.Root, directory, name string) (patternList, error) {
-	file, err := parent.OpenFile(name, os.O_RDONLY|localfs.NonblockingFlag, 0)
+	file, err := localfs.OpenFile(parent, name, os.O_RDONLY|localfs.NonblockingFlag, 0)
 	if err != nil {
 		return nil, err
 	}

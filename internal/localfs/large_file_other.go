@@ -1,0 +1,5 @@
+//go:build !linux
+
+package localfs
+
+const largeFileFlag = 0
