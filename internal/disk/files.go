@@ -69,8 +69,8 @@ func writeAndRename(fileSystem FS, file File, temporaryPath, path string, should
 
 // WriteFileAtomic durably replaces the file at path, readable only by its owner. After a crash the
 // file has either its old contents or data. Calls for the same path must not overlap.
-func WriteFileAtomic(fileSystem FS, path string, data []byte) error {
-	if err := ReplaceFile(fileSystem, path, WriteOptions{Mode: 0o600, Sync: true}, data); err != nil {
+func WriteFileAtomic(fileSystem FS, path string, data ...[]byte) error {
+	if err := ReplaceFile(fileSystem, path, WriteOptions{Mode: 0o600, Sync: true}, data...); err != nil {
 		return err
 	}
 	return fileSystem.SyncDirectory(filepath.Dir(path))

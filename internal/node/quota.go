@@ -18,9 +18,9 @@ const (
 	minTableBytes  = 512 << 10
 	// smallFileBytes covers the key, the markers, the revocations, the voter lists and the directories.
 	smallFileBytes = 256 << 10
-	// A voter's marks get one part in markQuotaRatio, up to maxMarkBytes.
+	// A voter's marks and catalog entries get one part in markQuotaRatio, up to maxMarkBytes.
 	markQuotaRatio = 256
-	maxMarkBytes   = 64 << 20
+	maxMarkBytes   = 1 << 30
 	// takedownBytes covers the largest set and its replacement. A quota below minTakedownQuota cannot spare that.
 	takedownBytes    = 2 * takedown.MaxSetSize
 	minTakedownQuota = 256 << 20

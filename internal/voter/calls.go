@@ -45,7 +45,7 @@ type batchKey struct {
 }
 
 func isMarkPage(request wire.ShardRequest) bool {
-	return len(request.Buckets)+len(request.BucketDigests) > 0
+	return len(request.Buckets)+len(request.BucketDigests)+len(request.PartDigests) > 0
 }
 
 // isPage reports whether request or its answer can be too large to share a call.

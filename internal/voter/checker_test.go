@@ -205,7 +205,7 @@ func (c *checker) checkWorstReader() {
 			rounds = append(rounds, c.predictRound(state.list))
 		}
 		for _, b := range state.marks.buckets {
-			for keyIndex := range b.suffixes.visitAll {
+			for _, keyIndex := range b.unpack() {
 				if uint64(keyIndex) < uint64(c.keyCount) { // The others are flags.
 					holderMasks[keyIndex][index/64] |= 1 << (index % 64)
 				}

@@ -37,20 +37,20 @@ type pendingWrite struct {
 }
 
 func newPendingWrite(write journalWrite) *pendingWrite {
-	return &pendingWrite{Offset: write.offset, EndOffset: write.offset + len(write.data), Checkpoint: write.checkpoint}
+	return &pendingWrite{Offset: write.offset, EndOffset: write.getEndOffset(), Checkpoint: write.checkpoint}
 }
 
-// resolveWrite takes the contents of a journal that only write has changed since the checkpoint, and returns
+// resolveWrite takes the size of a journal that only write has changed since the checkpoint, and returns that of
 // the part to replay. A partial append was never synced, so no answer depends on the bytes that it omits.
-func (e *startEvidence) resolveWrite(write *pendingWrite, contents []byte) []byte {
+func (e *startEvidence) resolveWrite(write *pendingWrite, size int) int {
 	switch {
-	case len(contents) == write.EndOffset:
+	case size == write.EndOffset:
 		e.checkpoint, e.isJournalUnchanged = write.Checkpoint, true
-	case write.Offset > 0 && len(contents) >= write.Offset && len(contents) < write.EndOffset:
+	case write.Offset > 0 && size >= write.Offset && size < write.EndOffset:
 		e.isJournalUnchanged = true
-		return contents[:write.Offset]
+		return write.Offset
 	}
-	return contents
+	return size
 }
 
 func (m *member) createCheckpoint() (created checkpoint) {

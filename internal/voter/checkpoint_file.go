@@ -75,16 +75,16 @@ func (f *checkpointFile) getJournalVersion() (version string, changeTime time.Ti
 	return getFileVersion(info)
 }
 
-// load takes the contents of the journal, and returns the part to replay. It returns no evidence if the file is missing.
-func (f *checkpointFile) load(journalData []byte) (startEvidence, []byte) {
+// load takes the size of the journal, and returns that of the part to replay. It returns no evidence if the file is missing.
+func (f *checkpointFile) load(journalSize int) (startEvidence, int) {
 	if f.path == "" {
-		return startEvidence{}, journalData
+		return startEvidence{}, journalSize
 	}
 	defer removeStaleCheckpoints(filepath.Dir(f.path))
 	var contents checkpointContents
 	data, err := disk.ReadFile(disk.OS, f.path)
 	if err != nil || cbor.Unmarshal(data, &contents) != nil {
-		return startEvidence{}, journalData
+		return startEvidence{}, journalSize
 	}
 	version, changeTime := f.getJournalVersion()
 	if contents.JournalPath != f.journalPath {
@@ -93,12 +93,12 @@ func (f *checkpointFile) load(journalData []byte) (startEvidence, []byte) {
 	}
 	evidence := startEvidence{checkpoint: contents.Checkpoint, isJournalUnchanged: version != "" && version == contents.JournalVersion}
 	if !evidence.isJournalUnchanged && contents.Pending != nil && changeTime.Sub(time.Unix(0, contents.PendingUnixNano)).Abs() < maxWriteDelay {
-		journalData = evidence.resolveWrite(contents.Pending, journalData)
+		journalSize = evidence.resolveWrite(contents.Pending, journalSize)
 	}
 	// With other bootstrap peers and another journal, the node joins lists that were founded apart from its earlier ones.
 	isShared := func(key identity.PublicKey) bool { return slices.Contains(f.bootstrapKeys, key) }
 	if !evidence.isJournalUnchanged && len(contents.BootstrapKeys) > 0 && !slices.ContainsFunc(contents.BootstrapKeys, isShared) {
-		return startEvidence{}, journalData
+		return startEvidence{}, journalSize
 	}
 	age := time.Since(time.Unix(contents.UnixTime, 0))
 	evidence.isJournalUnchanged = evidence.isJournalUnchanged && age >= 0 && age < maxRestartDuration
@@ -106,7 +106,7 @@ func (f *checkpointFile) load(journalData []byte) (startEvidence, []byte) {
 	if evidence.isJournalUnchanged {
 		f.inherited.JournalVersion = version
 	}
-	return evidence, journalData
+	return evidence, journalSize
 }
 
 // savePending directly precedes the system call with which write changes the journal.

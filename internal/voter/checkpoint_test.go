@@ -167,7 +167,7 @@ func TestCheckpointFileProvesOnlyARecentAndUnchangedJournal(t *testing.T) {
 			}
 		}
 		expectEvidence := func(description string, hasCheckpoint, isUnchanged bool) {
-			evidence, _ := newCheckpointFile(storage, network, identity.PublicKey{}).load(nil)
+			evidence, _ := newCheckpointFile(storage, network, identity.PublicKey{}).load(0)
 			if (evidence.checkpoint != nil) != hasCheckpoint || evidence.isJournalUnchanged != isUnchanged {
 				t.Errorf("%s: %+v, expected a checkpoint: %t, and an unchanged journal: %t", description, evidence, hasCheckpoint, isUnchanged)
 			}
@@ -220,7 +220,7 @@ func TestCheckpointFileResolvesAnInterruptedWrite(t *testing.T) {
 			err := os.WriteFile(storage.Path, []byte(synced), 0o600)
 			openFile().save(checkpoint{{MarkCount: 1}})
 			file := openFile()
-			file.load([]byte(synced))
+			file.load(len(synced))
 			write := journalWrite{offset: test.offset, data: []byte(complete[test.offset:]), checkpoint: checkpoint{{MarkCount: 2}}}
 			if err := errors.Join(err, write.apply(disk.OS, storage.Path, func() { file.savePending(write) })); err != nil {
 				t.Fatal(err)
@@ -230,8 +230,9 @@ func TestCheckpointFileResolvesAnInterruptedWrite(t *testing.T) {
 			file.updateContents(func(contents *checkpointContents) {
 				contents.PendingUnixNano = changeTime.Add(-test.changeDelay).UnixNano()
 			})
-			evidence, replayed := openFile().load([]byte(test.found))
-			if string(replayed) != test.expected || evidence.isJournalUnchanged != test.isUnchanged || evidence.checkpoint[0].MarkCount != test.expectedMarkCount {
+			evidence, size := openFile().load(len(test.found))
+			replayed := test.found[:size]
+			if replayed != test.expected || evidence.isJournalUnchanged != test.isUnchanged || evidence.checkpoint[0].MarkCount != test.expectedMarkCount {
 				t.Errorf("load returned %+v and %q, expected %+v", evidence, replayed, test)
 			}
 		})
@@ -278,7 +279,7 @@ func checkCheckpointAfterChmod(t *testing.T, runRefreshes func(*checkpointFile))
 		}
 		runRefreshes(file)
 		restarted := newCheckpointFile(storage, new(identity.Network), identity.PublicKey{}) // file still refreshes.
-		if evidence, _ := restarted.load([]byte(journalHeader)); err != nil || evidence.isJournalUnchanged == hasPendingWrite {
+		if evidence, _ := restarted.load(len(journalHeader)); err != nil || evidence.isJournalUnchanged == hasPendingWrite {
 			t.Errorf("pending write %t: isJournalUnchanged is %t (error: %v), expected %t", hasPendingWrite, evidence.isJournalUnchanged, err, !hasPendingWrite)
 		}
 	}

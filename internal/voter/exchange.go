@@ -1,6 +1,10 @@
 package voter
 
-import "github.com/lumen-archive/lumen/internal/wire"
+import (
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/wire"
+)
 
 // transferMode says which marks and statements are copied before an answer counts.
 type transferMode uint8
@@ -18,8 +22,9 @@ type exchange struct {
 	target peer
 	// first is the answer that counts, since its flags held before any mark was copied.
 	first *wire.ShardAnswer
-	// uncomparedCount buckets from nextBucket on remain to be compared.
-	nextBucket      uint8
+	// uncomparedCount buckets, or parts with comparesParts, from nextRange on remain to be compared.
+	comparesParts   bool
+	nextRange       int
 	uncomparedCount int
 	// unsent has marks that the target lacks.
 	unsent     []wire.MarkBucket
@@ -85,8 +90,9 @@ func (e *exchange) handleAnswer(answer *wire.ShardAnswer) {
 		e.startStatements(answer)
 		if (e.transfer == transferPull || e.transfer == transferBoth) && answer.MarkDigest != e.replica.marks.digest {
 			// Concurrent exchanges begin at different buckets, so that each is copied about once.
-			e.nextBucket = uint8(e.replica.random.Uint32())
-			e.uncomparedCount = bucketCount
+			e.comparesParts = answer.HasSplitBuckets || e.replica.marks.isSplit && storesStatements(answer)
+			e.uncomparedCount = e.getMarkRanges().getCount()
+			e.nextRange = int(e.replica.random.Uint32() % uint32(e.uncomparedCount))
 		}
 	} else if answer.BootID != e.first.BootID || !e.storeStatementPage(answer) || !e.storePage(answer) {
 		e.finish(nil)
@@ -103,9 +109,12 @@ func (e *exchange) handleAnswer(answer *wire.ShardAnswer) {
 			request.Buckets = append(request.Buckets, e.unsent[0])
 			markCount += len(e.unsent[0].Suffixes)
 		}
+	case e.uncomparedCount > 0 && e.comparesParts:
+		request.FirstPart = uint16(e.nextRange)
+		request.PartDigests = e.getMarkRanges().listDigests(e.nextRange, min(e.uncomparedCount, bucketCount))
 	case e.uncomparedCount > 0:
-		request.FirstBucket = e.nextBucket
-		request.BucketDigests = e.replica.marks.listDigests(e.nextBucket, e.uncomparedCount)
+		request.FirstBucket = uint8(e.nextRange)
+		request.BucketDigests = e.getMarkRanges().listDigests(e.nextRange, e.uncomparedCount)
 	default:
 		e.finish(e.first)
 		return
@@ -113,15 +122,20 @@ func (e *exchange) handleAnswer(answer *wire.ShardAnswer) {
 	e.send(request)
 }
 
+func (e *exchange) getMarkRanges() *markRanges {
+	return &markRanges{set: &e.replica.marks, byParts: e.comparesParts}
+}
+
 func (e *exchange) storePage(answer *wire.ShardAnswer) bool {
-	e.nextBucket += uint8(answer.ComparedCount)
+	ranges := e.getMarkRanges()
+	e.nextRange = (e.nextRange + int(answer.ComparedCount)) % ranges.getCount()
 	e.uncomparedCount -= int(answer.ComparedCount)
 	if len(answer.Buckets) > int(answer.ComparedCount) || e.uncomparedCount < 0 {
 		return false
 	}
 	if e.transfer == transferBoth {
 		for _, remote := range answer.Buckets {
-			if missing := subtractSuffixes(e.replica.marks.buckets[remote.Index].suffixes.unpack(), remote.Suffixes); len(missing) > 0 {
+			for missing := range slices.Chunk(ranges.subtractRange(remote), pageMarkCount) {
 				e.unsent = append(e.unsent, wire.MarkBucket{Index: remote.Index, Suffixes: missing})
 			}
 		}

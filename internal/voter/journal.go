@@ -1,9 +1,11 @@
 package voter
 
 import (
-	"bytes"
+	"bufio"
 	"encoding/binary"
 	"hash/crc32"
+	"io"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -14,9 +16,17 @@ import (
 const (
 	// FileName is that of the journal in the data directory.
 	FileName      = "voters.log"
-	journalHeader = "lumen voters 1\n"
-	// A record is its length, its CRC-32C and a CBOR journalRecord.
+	journalHeader = "lumen voters 2\n"
+	// A file with unpackedJournalHeader has no packed records.
+	unpackedJournalHeader = "lumen voters 1\n"
+	// A record is its length, its CRC-32C and a payload. That is a CBOR journalRecord, or packedRecordTag,
+	// a shard, a bucket and the packedSuffixes of one of its parts.
 	recordHeaderSize = 8
+	packedRecordTag  = 0
+	// maxRecordSize is above that of a bucket of an earlier release.
+	maxRecordSize = 8 * maxCopiedMarkCount
+	// maxCopiedPartSize is the size up to which a snapshot copies a part instead of writing it by itself.
+	maxCopiedPartSize = 1 << 10
 	// minAppendedSize is how much may be appended to a snapshot, besides a quarter of its size.
 	minAppendedSize = 32 << 10
 	// maxPendingSize and maxWaiterCount bound the memory that a stalled disk takes.
@@ -72,9 +82,19 @@ type journal struct {
 type journalWrite struct {
 	offset int
 	data   []byte
-	logs   []logWrite
+	// marks follows data in a snapshot. It refers to the packed marks, which are immutable.
+	marks [][]byte
+	logs  []logWrite
 	// checkpoint describes the files after the write.
 	checkpoint checkpoint
+}
+
+func (w journalWrite) getEndOffset() int {
+	endOffset := w.offset + len(w.data)
+	for _, part := range w.marks {
+		endOffset += len(part)
+	}
+	return endOffset
 }
 
 func appendRecord(buffer []byte, record journalRecord) []byte {
@@ -88,21 +108,25 @@ func appendRecord(buffer []byte, record journalRecord) []byte {
 func EncodeJournal(shardIndex uint8, buckets []wire.MarkBucket) []byte {
 	data := []byte(journalHeader)
 	for _, marks := range buckets {
-		data = appendRecord(data, journalRecord{Shard: shardIndex, Marks: &marks})
+		for suffixes := range slices.Chunk(marks.Suffixes, maxCopiedMarkCount) {
+			data = appendRecord(data, journalRecord{Shard: shardIndex, Marks: &wire.MarkBucket{Index: marks.Index, Suffixes: suffixes}})
+		}
 	}
 	return data
 }
 
-// cutRecord returns false if data does not begin with an intact record.
-func cutRecord(data []byte) (record journalRecord, rest []byte, ok bool) {
-	if len(data) < recordHeaderSize || int64(binary.BigEndian.Uint32(data)) > int64(len(data)-recordHeaderSize) {
-		return record, data, false
+// readPayload returns false unless reader continues with an intact record. The next read overwrites the payload.
+func readPayload(reader *bufio.Reader) (payload []byte, ok bool) {
+	header, err := reader.Peek(recordHeaderSize)
+	if err != nil || binary.BigEndian.Uint32(header) == 0 || binary.BigEndian.Uint32(header) > maxRecordSize {
+		return nil, false
 	}
-	payload := data[recordHeaderSize:][:binary.BigEndian.Uint32(data)]
-	if crc32.Checksum(payload, checksumTable) != binary.BigEndian.Uint32(data[4:]) || cbor.Unmarshal(payload, &record) != nil {
-		return record, data, false
+	record, err := reader.Peek(recordHeaderSize + int(binary.BigEndian.Uint32(header)))
+	if err != nil || crc32.Checksum(record[recordHeaderSize:], checksumTable) != binary.BigEndian.Uint32(record[4:]) {
+		return nil, false
 	}
-	return record, data[recordHeaderSize+len(payload):], true
+	_, _ = reader.Discard(len(record)) // Peek has buffered these bytes.
+	return record[recordHeaderSize:], true
 }
 
 func (j *journal) addRecord(record journalRecord) {
@@ -137,13 +161,13 @@ func (m *member) startWrite() (write journalWrite, isDue bool) {
 	}
 	write = journalWrite{offset: j.size, data: j.pending}
 	if j.needsSnapshot {
-		write = journalWrite{data: m.encodeSnapshot()}
-		j.snapshotSize = len(write.data)
+		write = m.createSnapshot()
+		j.snapshotSize = write.getEndOffset()
 	}
 	write.logs = m.listLogWrites()
 	write.checkpoint = m.createCheckpoint()
 	*j = journal{
-		size: write.offset + len(write.data), snapshotSize: j.snapshotSize,
+		size: write.getEndOffset(), snapshotSize: j.snapshotSize,
 		isWriting: true, logWrites: write.logs, hasFailed: j.hasFailed, currentWaiters: j.waiters,
 	}
 	return write, true
@@ -168,46 +192,71 @@ func (m *member) finishWrite(isSynced bool) {
 	j.currentWaiters = nil
 }
 
-func (m *member) encodeSnapshot() []byte {
-	data := appendRecord([]byte(journalHeader), journalRecord{Origin: &m.origin})
-	// Appending alone would allocate five times the size of the marks.
-	const maxBucketOverhead = 32
-	markBytes := 0
+func (m *member) createSnapshot() journalWrite {
+	write := journalWrite{data: appendRecord([]byte(journalHeader), journalRecord{Origin: &m.origin})}
+	var copied []byte
 	for _, s := range m.shards {
-		data = appendRecord(data, s.getListRecord())
-		for _, b := range s.marks.buckets {
-			markBytes += maxBucketOverhead + 4*b.suffixes.count
-		}
-	}
-	data = slices.Grow(data, markBytes)
-	for _, s := range m.shards {
+		write.data = appendRecord(write.data, s.getListRecord())
 		for index := range bucketCount {
-			if b, isUsed := s.marks.buckets[uint8(index)]; isUsed {
-				data = appendRecord(data, journalRecord{Shard: s.index, Marks: &wire.MarkBucket{Index: uint8(index), Suffixes: b.suffixes.unpack()}})
+			for _, p := range s.marks.buckets[uint8(index)] {
+				if p.suffixes.count == 0 {
+					continue
+				}
+				start, data := p.suffixes.appendHeader([]byte{packedRecordTag, s.index, uint8(index)}), p.suffixes.data
+				copied = binary.BigEndian.AppendUint32(copied, uint32(len(start)+len(data)))
+				copied = binary.BigEndian.AppendUint32(copied, crc32.Update(crc32.Checksum(start, checksumTable), checksumTable, data))
+				copied = append(copied, start...)
+				if len(data) <= maxCopiedPartSize {
+					copied = append(copied, data...)
+				} else {
+					write.marks, copied = append(write.marks, copied, data), nil
+				}
 			}
 		}
 	}
-	return data
+	write.marks = append(write.marks, copied)
+	return write
 }
 
-// replayJournal applies data up to the first damaged record, which has the effect of an old disk.
+// replayJournal applies contents up to the first damaged record, which has the effect of an old disk.
 // It returns the number of bytes that it ignored.
-func (m *member) replayJournal(data []byte) (ignoredSize int) {
-	// Most records have one mark, so each bucket is collected first, and packed once.
+func (m *member) replayJournal(contents *io.SectionReader) (ignoredSize int) {
+	ignoredSize = int(contents.Size())
+	reader := bufio.NewReaderSize(contents, min(ignoredSize, recordHeaderSize+maxRecordSize))
+	header := make([]byte, len(journalHeader))
+	if _, err := io.ReadFull(reader, header); err != nil || string(header) != journalHeader && string(header) != unpackedJournalHeader {
+		return ignoredSize
+	}
+	ignoredSize -= len(header)
+	// Most appended records have one mark, so each bucket is collected first, and packed once.
 	suffixes := make([][bucketCount]wire.MarkSuffixes, len(m.shards))
-	data, ok := bytes.CutPrefix(data, []byte(journalHeader))
-	for ok {
-		var record journalRecord
-		record, data, ok = cutRecord(data)
-		ok = ok && int(record.Shard) < len(m.shards) && m.shards[record.Shard].replayRecord(record, &suffixes[record.Shard])
+	for {
+		payload, ok := readPayload(reader)
+		if !ok || !m.replayPayload(payload, suffixes) {
+			break
+		}
+		ignoredSize -= recordHeaderSize + len(payload)
 	}
 	for _, s := range m.shards {
 		for index, collected := range &suffixes[s.index] {
 			slices.Sort(collected)
-			s.marks.add(wire.MarkBucket{Index: uint8(index), Suffixes: slices.Compact(collected)}, len(collected))
+			s.marks.add(wire.MarkBucket{Index: uint8(index), Suffixes: slices.Compact(collected)}, math.MaxInt)
 		}
 	}
-	return len(data)
+	return ignoredSize
+}
+
+func (m *member) replayPayload(payload []byte, suffixes [][bucketCount]wire.MarkSuffixes) bool {
+	if payload[0] != packedRecordTag {
+		var record journalRecord
+		return cbor.Unmarshal(payload, &record) == nil && int(record.Shard) < len(m.shards) && m.shards[record.Shard].replayRecord(record, &suffixes[record.Shard])
+	}
+	if len(payload) < 3 || int(payload[1]) >= len(m.shards) {
+		return false
+	}
+	unpacked, isValid := decodePackedSuffixes(payload[3:])
+	m.shards[payload[1]].marks.add(wire.MarkBucket{Index: payload[2], Suffixes: unpacked}, math.MaxInt)
+	return isValid
 }
 
 func (s *shard) replayRecord(record journalRecord, suffixes *[bucketCount]wire.MarkSuffixes) bool {

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"io"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ type member struct {
 }
 
 // restore creates the shards from the contents of the journal. The caller then starts runTicks.
-func (m *member) restore(shardCount int, contents []byte, flags origin) (ignoredSize int) {
+func (m *member) restore(shardCount int, contents *io.SectionReader, flags origin) (ignoredSize int) {
 	for index := range shardCount {
 		s := &shard{member: m, proposal: noList, declined: make(map[identity.PublicKey]bool)}
 		s.replica = replica{machine: m.machine, index: uint8(index), list: noList, sendsLists: true, observer: s}

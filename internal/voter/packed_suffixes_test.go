@@ -53,21 +53,12 @@ func TestGroupMarksSortsAndRemovesDuplicates(t *testing.T) {
 	}
 }
 
-// BenchmarkBucket uses a bucket of a network with 60 million keys.
-func BenchmarkBucket(b *testing.B) {
-	random := rand.New(rand.NewPCG(1, 1))
-	var set markSet
-	set.add(wire.MarkBucket{Suffixes: generateSuffixes(random, 60_000_000/ShardCount/bucketCount, 0, math.MaxUint32)}, maxSavedMarkCount)
-	original := set.buckets[0]
-	b.Run("contains", func(b *testing.B) {
-		for b.Loop() {
-			set.contains(position(random.Uint64() >> 12))
-		}
-	})
-	b.Run("add", func(b *testing.B) {
-		for b.Loop() {
-			set.buckets[0] = original
-			set.add(position(random.Uint64()>>12).getMark(), maxSavedMarkCount)
+func FuzzPackedSuffixes(f *testing.F) {
+	packed := packSuffixes(wire.MarkSuffixes{1, 7, 1 << 20, math.MaxUint32})
+	f.Add(append(packed.appendHeader(nil), packed.data...))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if suffixes, isValid := decodePackedSuffixes(encoded); isValid && !slices.Equal(packSuffixes(suffixes).unpack(), suffixes) {
+			t.Errorf("%v differ after they are packed again", suffixes)
 		}
 	})
 }

@@ -256,7 +256,7 @@ func TestNotFoundAfterACrashDuringAWriteWhileVotersAreDown(t *testing.T) {
 			write := *crashed.unsyncedWrite
 			crashed.unsyncedWrite = nil // stopHost would choose the written part at random.
 			c.stopHosts(c.hosts[:QuorumSize])
-			crashed.applyWrite(journalWrite{offset: write.offset, data: write.data[:len(write.data)-test.missingSize]})
+			crashed.applyWrite(journalWrite{offset: write.offset, data: write.data[:len(write.data)-test.missingSize], marks: write.marks})
 			crashed.interruptedWrite, crashed.interruptedDisk = newPendingWrite(write), crashed.disk
 			c.startHosts([]*host{crashed}, false)
 			if err := c.checkNotFound(); err != nil {

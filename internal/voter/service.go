@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -122,17 +124,31 @@ func (s *Service) startMember(storage *StorageConfig) {
 		return profile{peer: peer{Key: record.Key, Address: record.Address, AlwaysOn: record.AlwaysOn}, role: storage.GetRole(), hasData: storage.HasData()}
 	}}
 	s.member.founding.isFirstRun = storage.IsFirstRun
-	contents, err := disk.ReadFile(storage.FS, storage.Path)
+	file, size, err := openJournal(storage)
+	if err == nil {
+		defer file.Close()
+	}
 	isMissing := errors.Is(err, fs.ErrNotExist)
 	s.checkpoints = newCheckpointFile(storage, s.config.Network, s.machine.key)
-	evidence, contents := s.checkpoints.load(contents)
-	ignoredSize := s.member.restore(ShardCount, contents, origin{IsFounder: storage.IsFounder, IsUpgraded: isMissing && !storage.IsNewDirectory})
+	evidence, size := s.checkpoints.load(size)
+	ignoredSize := s.member.restore(ShardCount, io.NewSectionReader(file, 0, int64(size)), origin{IsFounder: storage.IsFounder, IsUpgraded: isMissing && !storage.IsNewDirectory})
 	s.restoreStatements(storage)
 	evidence.wasRolledBack = storage.WasRolledBack
 	s.member.applyEvidence(evidence)
 	if ignoredSize > 0 || err != nil && !isMissing {
 		s.config.Logger.Warn("ignoring a damaged part of the voter journal; other voters will supply it", "path", storage.Path, "bytes", ignoredSize, "error", err)
 	}
+}
+
+func openJournal(storage *StorageConfig) (file disk.File, size int, err error) {
+	info, err := storage.FS.Stat(storage.Path)
+	if err == nil {
+		file, err = storage.FS.OpenFile(storage.Path, os.O_RDONLY, 0)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return file, int(info.Size()), nil
 }
 
 // Run drives the machine until ctx ends.
@@ -229,7 +245,7 @@ func (f renameHookFS) Rename(oldPath, newPath string) error {
 // apply calls beforeChange directly before it changes the file at path.
 func (w journalWrite) apply(fileSystem disk.FS, path string, beforeChange func()) error {
 	if w.offset == 0 {
-		return disk.WriteFileAtomic(renameHookFS{fileSystem, beforeChange}, path, w.data)
+		return disk.WriteFileAtomic(renameHookFS{fileSystem, beforeChange}, path, slices.Concat([][]byte{w.data}, w.marks)...)
 	}
 	file, err := fileSystem.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {

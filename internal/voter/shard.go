@@ -117,7 +117,7 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 		reply(nil)
 		return
 	}
-	if !s.handleStatements(from, request, answer) {
+	if !s.marks.answerComparison(request, answer) || !s.handleStatements(from, request, answer) {
 		reply(nil)
 		return
 	}
@@ -125,8 +125,6 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 		s.unspreadKeys = append(s.unspreadKeys, request.Saved[:min(len(request.Saved), maxSavedKeyCount-len(s.unspreadKeys))]...)
 	}
 	answer.HasMark = request.Query != nil && s.marks.contains(position(*request.Query))
-	answer.MarkDigest = s.marks.digest
-	answer.Buckets, answer.ComparedCount = s.marks.compareDigests(request.FirstBucket, request.BucketDigests)
 	if request.Query != nil && !request.UsesStatements {
 		// The caller would take a denial for proof that a name has no later edition.
 		answer.IsMerged, answer.IsDerivedMerged = false, false

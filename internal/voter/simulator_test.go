@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/heap"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -45,6 +46,8 @@ type simulator struct {
 	listRebuilt func(*rebuildSession) []wire.Statement
 	// sentStatementCount counts those in requests and answers.
 	sentStatementCount int
+	// maxPageMarkCount is the largest number of marks in one message.
+	maxPageMarkCount int
 }
 
 // host is a storage node across its restarts.
@@ -181,9 +184,9 @@ func (s *simulator) startHost(h *host, isFounder bool) {
 	evidence := startEvidence{checkpoint: h.checkpoint, isJournalUnchanged: slices.Equal(h.disk, h.checkpointedDisk), wasRolledBack: h.wasRolledBack}
 	contents := h.disk
 	if !evidence.isJournalUnchanged && h.interruptedWrite != nil && slices.Equal(h.disk, h.interruptedDisk) {
-		contents = evidence.resolveWrite(h.interruptedWrite, contents)
+		contents = contents[:evidence.resolveWrite(h.interruptedWrite, len(contents))]
 	}
-	p.member.restore(1, contents, origin{IsFounder: isFounder, IsUpgraded: h.isLegacyDisk && h.disk == nil})
+	p.member.restore(1, readBytes(contents), origin{IsFounder: isFounder, IsUpgraded: h.isLegacyDisk && h.disk == nil})
 	p.member.shards[0].log.replay(bytes.NewReader(h.logDisk))
 	p.member.applyEvidence(evidence)
 	h.wasRolledBack = false
@@ -211,7 +214,11 @@ func (s *simulator) stopHost(h *host) {
 }
 
 func (h *host) applyWrite(write journalWrite) {
-	h.disk = slices.Concat(h.disk[:write.offset], write.data)
+	h.disk = slices.Concat(h.disk[:write.offset], write.data, slices.Concat(write.marks...))
+}
+
+func readBytes(data []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 }
 
 func (p *process) stop() {

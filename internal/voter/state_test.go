@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"math/rand/v2"
 	"net/netip"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -33,7 +32,12 @@ func startFiveVoters(t testing.TB) *checker {
 
 func restoreMember(contents []byte) (restored *member, ignoredSize int) {
 	restored = &member{machine: &machine{random: rand.New(rand.NewPCG(1, 1))}}
-	return restored, restored.restore(1, contents, origin{})
+	return restored, restored.restore(1, readBytes(contents), origin{})
+}
+
+func (m *member) encodeSnapshot() []byte {
+	write := m.createSnapshot()
+	return slices.Concat(write.data, slices.Concat(write.marks...))
 }
 
 func TestListEncodingIsStable(t *testing.T) {
@@ -120,27 +124,4 @@ func FuzzRequests(f *testing.F) {
 			t.Fatal("the state after the requests does not survive a restart")
 		}
 	})
-}
-
-// BenchmarkMarksOfOneShard reports what a voter of the archive, with 60 million keys, stores.
-func BenchmarkMarksOfOneShard(b *testing.B) {
-	voter, _ := restoreMember(nil)
-	addRandomMarks(&voter.shards[0].marks, voter.random, 60_000_000/ShardCount)
-	snapshot := voter.encodeSnapshot()
-	// The start is slowest just before the next snapshot.
-	for maxSize := len(snapshot) * 5 / 4; len(snapshot) < maxSize; {
-		snapshot = appendRecord(snapshot, journalRecord{Marks: new(position(voter.random.Uint64()).getMark())})
-	}
-	var before, after runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&before)
-	var restored *member
-	for b.Loop() {
-		restored, _ = restoreMember(snapshot)
-	}
-	runtime.GC()
-	runtime.ReadMemStats(&after)
-	runtime.KeepAlive([]any{voter, restored, snapshot})
-	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/1e6, "heap-MB")
-	b.ReportMetric(float64(len(snapshot))/1e6, "journal-MB")
 }

@@ -1,12 +1,15 @@
 package voter
 
 import (
+	"bufio"
 	"bytes"
 	"maps"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -323,13 +326,18 @@ func (r *randomRun) enableStatements(h *host) {
 
 func (s *simulator) upgradeJournal(h *host) {
 	h.ignoresStatements = false
-	rest, hasHeader := bytes.CutPrefix(h.disk, []byte(journalHeader))
-	if !hasHeader {
+	if len(h.disk) == 0 {
 		return
 	}
 	isCheckpointed := bytes.Equal(h.disk, h.checkpointedDisk)
-	h.disk = []byte(journalHeader)
-	for record, rest, ok := cutRecord(rest); ok; record, rest, ok = cutRecord(rest) {
+	reader := bufio.NewReaderSize(bytes.NewReader(h.disk[len(journalHeader):]), len(h.disk))
+	h.disk = []byte(unpackedJournalHeader)
+	for payload, ok := readPayload(reader); ok; payload, ok = readPayload(reader) {
+		var record journalRecord
+		if cbor.Unmarshal(payload, &record) != nil {
+			suffixes, _ := decodePackedSuffixes(payload[3:])
+			record.Marks = &wire.MarkBucket{Index: payload[2], Suffixes: suffixes}
+		}
 		record.Statements = nil
 		h.disk = appendRecord(h.disk, record)
 	}

@@ -61,11 +61,20 @@ func (s *simulator) transmitStatements(sender *host, statements []wire.Statement
 	return received, true
 }
 
+func (s *simulator) recordMarkPage(page []wire.MarkBucket) {
+	markCount := 0
+	for _, marks := range page {
+		markCount += len(marks.Suffixes)
+	}
+	s.maxPageMarkCount = max(s.maxPageMarkCount, markCount)
+}
+
 func (p *process) prepareRequest(request wire.ShardRequest) wire.ShardRequest {
 	var isRead bool
 	if request.CopiedStatements, isRead = p.simulator.transmitStatements(p.host, request.CopiedStatements); !isRead {
 		panic("the voter's disk lacks a statement that its log has located")
 	}
+	p.simulator.recordMarkPage(request.Buckets)
 	request.UsesStatements = p.member == nil || !p.host.ignoresStatements
 	return request
 }
@@ -88,6 +97,7 @@ func (p *process) prepareAnswer(sender *host, answer *wire.ShardAnswer) *wire.Sh
 	if sender.ignoresStatements {
 		answer.Log = nil
 	}
+	p.simulator.recordMarkPage(answer.Buckets)
 	isRead := true
 	if answer.Page != nil {
 		answer.Page.Statements, isRead = p.simulator.transmitStatements(sender, answer.Page.Statements)

@@ -116,7 +116,7 @@ func (r *randomRun) countUninformedFounders(additional *host) int {
 	}
 	return len(r.listHosts(func(h *host) bool {
 		stored := &member{machine: &machine{random: r.random}}
-		stored.restore(1, h.disk, origin{IsFounder: slices.Contains(r.founders, h) && !r.isUpgrade, IsUpgraded: h.isLegacyDisk && !h.isOldBuild})
+		stored.restore(1, readBytes(h.disk), origin{IsFounder: slices.Contains(r.founders, h) && !r.isUpgrade, IsUpgraded: h.isLegacyDisk && !h.isOldBuild})
 		isInformed := slices.ContainsFunc(stored.shards[0].list.Seats, func(s seat) bool {
 			history := r.seats[seatID{s.Key, s.Nonce}]
 			return history != nil && history.isOpened && history.epoch == latestEpoch

@@ -62,6 +62,9 @@ type ShardRequest struct {
 	CopiedStatements []Statement `cbor:"15,keyasint,omitempty"`
 	Name             *NameQuery  `cbor:"16,keyasint,omitempty"`
 	Log              *LogQuery   `cbor:"17,keyasint,omitempty"`
+	// PartDigests are those of the sixteenths of the caller's buckets from FirstPart on, modulo 4,096.
+	FirstPart   uint16   `cbor:"18,keyasint,omitempty"`
+	PartDigests []uint64 `cbor:"19,keyasint,omitempty"`
 }
 
 // EpochReservation keeps a node from opening a repair's list of a lower Epoch that it receives afterwards.
@@ -92,7 +95,7 @@ type ShardAnswer struct {
 	HasHistory bool   `cbor:"8,keyasint,omitempty"`
 	HasMark    bool   `cbor:"9,keyasint,omitempty"`
 	MarkDigest uint64 `cbor:"10,keyasint,omitempty"`
-	// Buckets are those that differ among the first ComparedCount of the request's BucketDigests.
+	// Buckets are those that differ among the first ComparedCount of the request's digests.
 	ComparedCount uint16       `cbor:"11,keyasint,omitempty"`
 	Buckets       []MarkBucket `cbor:"12,keyasint,omitempty"`
 	// Condition is the latest result of a voter's probe that the node knows of.
@@ -123,6 +126,8 @@ type ShardAnswer struct {
 	Log  *LogState   `cbor:"27,keyasint,omitempty"`
 	Name *NameAnswer `cbor:"28,keyasint,omitempty"`
 	Page *LogPage    `cbor:"29,keyasint,omitempty"`
+	// HasSplitBuckets asks the caller to compare PartDigests, since whole buckets are large.
+	HasSplitBuckets bool `cbor:"30,keyasint,omitempty"`
 }
 
 // MarkGap is a cause of missing marks. A higher one includes the consequences of a lower one.
@@ -141,6 +146,8 @@ const (
 type MarkBucket struct {
 	Index    uint8        `cbor:"1,keyasint,omitempty"`
 	Suffixes MarkSuffixes `cbor:"2,keyasint,omitempty"`
+	// Part is the sixteenth of the bucket that an answer to PartDigests covers.
+	Part uint8 `cbor:"3,keyasint,omitempty"`
 }
 
 // MarkSuffixes are the last 32 bits of marks, strictly ascending, packed into one byte string.
