@@ -41,7 +41,7 @@ type header struct {
 	Caller uint64 `json:"caller,omitempty"`
 	// Offset is the position of an event's body in its chunk.
 	Offset int `json:"offset,omitempty"`
-	// AcceptsProgress requests eventCallProgress, which a caller of an earlier release would decode as the result.
+	// AcceptsProgress requests eventCallProgress, which costs the call a goroutine.
 	AcceptsProgress bool `json:"accepts_progress,omitempty"`
 }
 

@@ -22,8 +22,8 @@ const (
 // concludeSearch handles a search that has asked all the closest nodes. If they know no receipt it
 // asks whether the key is absent, and otherwise it searches farther, or again.
 func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
-	// After the voters' denial, the search only guards against an upload without a mark. That has
-	// records on 5 nodes, so up to 4 need not be awaited once their successors have answered.
+	// The voters' denial decides. The search still awaits a chunk that an outdated program saved without a mark.
+	// That has records on 5 nodes, so up to 4 need not be awaited once their successors have answered.
 	settledAt := now
 	if f.absence == absenceConfirmed && !f.hasEvidence() && !f.search.MayHaveSpilled() &&
 		f.search.CountEmptyAnswers() > routing.NeighborhoodSize-placement.ReplicaCount {
@@ -39,22 +39,13 @@ func (f *fetch) concludeSearch(now time.Time, hasLiveHolder bool) {
 	if !hasLiveHolder && f.absence != absenceConfirmed && (f.absence == absenceUnconfirmed || f.isStalled()) {
 		f.probeRelayedTables(now) // The tables of this node's address family may be full, or too far from the key.
 	}
-	// A rejection or a failure is no denial, so the busy and unreachable nodes must be too few to have all records.
-	slowCount, unreachableCount := f.search.CountUnanswered(settledAt)
-	unavailableCount := unreachableCount + len(f.search.ListBusy(settledAt))
-	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt) && unavailableCount < placement.ReplicaCount
+	busyCount := len(f.search.ListBusy(settledAt))
+	isEmpty := !f.hasEvidence() && f.search.IsComplete(settledAt) && busyCount < placement.ReplicaCount
 	f.wasSearchEmpty = f.wasSearchEmpty || isEmpty
 	switch {
 	case isEmpty && f.absence == absenceConfirmed:
-		// Nor is an open request. The fetch only waits for it, since a restart would reopen those that have failed.
-		switch relayedCount := f.probeRelayedTables(now); {
-		case unavailableCount+slowCount+relayedCount < placement.ReplicaCount:
+		if busyCount+f.search.CountSlow(settledAt) < placement.ReplicaCount {
 			f.reportNotFound(now)
-		case unavailableCount+relayedCount < placement.ReplicaCount:
-		case f.restartAt.IsZero(): // Only further answers of its relays show that a table has left.
-			f.restartAt = now.Add(maxRestartDelay)
-		case now.After(f.restartAt):
-			f.restartSearch()
 		}
 	case !f.restartAt.IsZero():
 		if now.After(f.restartAt) {

@@ -46,18 +46,16 @@ func (f *fetch) addRelayedTables(relay identity.NodeID, contacts wire.Contacts) 
 	f.relayedTables = f.relayedTables[:min(len(f.relayedTables), routing.NeighborhoodSize)]
 }
 
-// probeRelayedTables returns how many have not answered. They can have all records of an upload without a mark.
-func (f *fetch) probeRelayedTables(now time.Time) (unreadCount int) {
+// probeRelayedTables asks the tables that have not answered.
+func (f *fetch) probeRelayedTables(now time.Time) {
 	for _, table := range f.relayedTables {
 		if table.isRead {
 			continue
 		}
-		unreadCount++
 		if s := f.ensureSource(table.routes[0]); s.state != sourceProbing && now.Sub(s.failedAt) > maxRestartDelay && f.mayProbe(now, s) {
 			f.sendProbe(now, s)
 		}
 	}
-	return unreadCount
 }
 
 // receiveRelayedTable takes only the holders' IDs, because their routes are those of the relay.

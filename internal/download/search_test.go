@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -111,50 +110,6 @@ func TestNotFoundAwaitsTheFailureOfAllButFourStoppedNodes(t *testing.T) {
 	}
 }
 
-func TestNotFoundPassesOverAtMostFourUnreachableNodesThatAreListed(t *testing.T) {
-	for _, test := range []struct {
-		downCount      int
-		listedDuration time.Duration
-		expected       error
-	}{{4, time.Hour, ErrNotFound}, {5, time.Hour, ErrTimeout}, {5, 10 * time.Second, ErrNotFound}} {
-		m := newModel(t, 50*megabit, newNonHolders(20)...)
-		m.isAbsent = true
-		listedUntil := m.now.Add(test.listedDuration)
-		for index, n := range m.nodes {
-			n.isDown = index < test.downCount
-			n.listContacts = func(wire.Get) wire.Contacts {
-				return m.listContacts(func(other *modelNode) bool { return !other.isDown || m.now.Before(listedUntil) })
-			}
-		}
-		f := m.startFetch(m.addChunk(1000))
-		m.runFor(time.Minute)
-		if err := m.results[f].Err; !errors.Is(err, test.expected) {
-			t.Errorf("%d unreachable nodes, listed for %v: error %v, expected %v", test.downCount, test.listedDuration, err, test.expected)
-		}
-	}
-}
-
-func TestNotFoundNeedsTheTablesOfAnotherAddressFamily(t *testing.T) {
-	for hasRecord, expected := range map[bool]error{false: ErrNotFound, true: ErrTimeout} {
-		m := newModel(t, 50*megabit, newNonHolders(10)...)
-		m.isAbsent = true
-		contacts := m.listContacts(func(*modelNode) bool { return true })
-		for index, n := range m.nodes {
-			n.listContacts = func(wire.Get) wire.Contacts { return contacts }
-			if index >= 5 {
-				n.isRelayed, n.isUnknown = true, true
-				contacts[index] = wire.Contact{ID: n.contact.ID, Via: &m.nodes[0].contact}
-				n.listContacts = func(wire.Get) wire.Contacts { return wire.Contacts{{ID: m.nodes[0].contact.ID, Replica: hasRecord}} }
-			}
-		}
-		f := m.startFetch(m.addChunk(1000))
-		m.runFor(time.Minute)
-		if err := m.results[f].Err; !errors.Is(err, expected) {
-			t.Errorf("error %v, expected %v", err, expected)
-		}
-	}
-}
-
 func TestNotFoundDespiteFiveBlockedRoutes(t *testing.T) {
 	m := newModel(t, 50*megabit, newNonHolders(20)...)
 	m.isAbsent = true
@@ -164,60 +119,27 @@ func TestNotFoundDespiteFiveBlockedRoutes(t *testing.T) {
 	m.nodes[5].listContacts = func(wire.Get) wire.Contacts { return m.listContacts(func(*modelNode) bool { return true }) }
 	f := m.startFetch(m.addChunk(1000))
 	m.runFor(time.Minute)
-	err := m.results[f].Err
-	if errors.Is(err, ErrNotFound) {
-		err = nil
-	}
-	knownbug.ExpectFailure(t, "F320", err)
-}
-
-func TestNotFoundAwaitsRelayedTablesOnlyWhileTheirRelayListsThem(t *testing.T) {
-	m := newModel(t, 50*megabit, newNonHolders(10)...)
-	m.isAbsent = true
-	contacts := m.listContacts(func(*modelNode) bool { return true })
-	for index, n := range m.nodes {
-		n.listContacts = func(wire.Get) wire.Contacts { return contacts }
-		if index >= 5 {
-			n.isRelayed, n.isUnknown, n.isDown = true, true, true
-			contacts[index] = wire.Contact{ID: n.contact.ID, Via: &m.nodes[0].contact}
-		}
-	}
-	f := m.startFetch(m.addChunk(1000))
-	m.runFor(15 * time.Second)
-	if result, isFinished := m.results[f]; isFinished {
-		t.Fatalf("error %v while 5 tables were listed", result.Err)
-	}
-	contacts = contacts[:5]
-	m.runFor(time.Minute)
 	if err := m.results[f].Err; !errors.Is(err, ErrNotFound) {
 		t.Errorf("error %v, expected %v", err, ErrNotFound)
 	}
 }
 
-// The first relay has restarted with an empty routing table, and answers before or after the other.
-func TestNotFoundAwaitsRelayedTablesThatAnotherRelayLists(t *testing.T) {
-	for _, slowIndex := range []int{0, 1} {
+func TestOnlyTheVotersDecideWhileTablesOfAnotherAddressFamilyAreDown(t *testing.T) {
+	for isAbsent, expected := range map[bool]error{true: ErrNotFound, false: ErrTimeout} {
 		m := newModel(t, 50*megabit, newNonHolders(10)...)
-		m.isAbsent = true
-		relays, tables := m.nodes[:2], m.nodes[5:]
-		for _, n := range tables {
-			n.isRelayed, n.isUnknown, n.isDown = true, true, true
-		}
-		for _, relay := range relays {
-			var contacts wire.Contacts
-			for _, n := range tables {
-				contacts = append(contacts, wire.Contact{ID: n.contact.ID, Via: &relay.contact})
+		m.isAbsent = isAbsent
+		contacts := m.listContacts(func(*modelNode) bool { return true })
+		for index, n := range m.nodes {
+			n.listContacts = func(wire.Get) wire.Contacts { return contacts }
+			if index >= 5 {
+				n.isRelayed, n.isUnknown, n.isDown = true, true, true
+				contacts[index] = wire.Contact{ID: n.contact.ID, Via: &m.nodes[0].contact}
 			}
-			relay.listContacts = func(wire.Get) wire.Contacts { return contacts }
 		}
-		relays[1].extraDelay = testRoundTrip
 		f := m.startFetch(m.addChunk(1000))
-		m.runFor(2 * time.Second)
-		relays[0].listContacts, relays[1].extraDelay = nil, 0
-		relays[slowIndex].extraDelay = 2 * testRoundTrip
 		m.runFor(time.Minute)
-		if err := m.results[f].Err; !errors.Is(err, ErrTimeout) {
-			t.Errorf("slow relay %d: error %v, expected %v", slowIndex, err, ErrTimeout)
+		if err := m.results[f].Err; !errors.Is(err, expected) {
+			t.Errorf("isAbsent %t: error %v, expected %v", isAbsent, err, expected)
 		}
 	}
 }

@@ -87,8 +87,7 @@ func (s *Spreader) ObserveMiss(request *rpc.Request, get *wire.Get) *wire.Reject
 }
 
 func (s *Spreader) handlePushCopy(request *rpc.Request, offer *wire.PushCopy) {
-	// Released builds send a small chunk as the body instead of its size. It is pulled like any other.
-	size := max(int(min(offer.Size, chunk.MaxSize+1)), request.BodySize)
+	size := int(min(offer.Size, chunk.MaxSize+1))
 	if size > chunk.MaxSize || !s.Cache.Fits(size) {
 		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
 		return

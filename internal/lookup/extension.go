@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 )
 
@@ -90,28 +89,20 @@ func (s *Search) CountEmptyAnswers() int {
 	return count
 }
 
-// CountUnanswered counts the nodes that have left the window without an answer, except those of ListBusy. slowCount
-// is the number with an open request. unreachableCount is the number that failed although another node lists them as live.
-func (s *Search) CountUnanswered(now time.Time) (slowCount, unreachableCount int) {
+// CountSlow counts the nodes that have left the window with an open request, except those of ListBusy.
+func (s *Search) CountSlow(now time.Time) (slowCount int) {
 	answerCount := 0
 	for _, c := range s.candidates {
 		switch {
 		case answerCount == s.width:
-			return slowCount, unreachableCount
+			return slowCount
 		case c.status == answered:
 			answerCount++
 		case c.status == pending && now.After(c.slowAt) && !c.hasStayedBusy(now):
 			slowCount++
-		case c.status == failed && c.isListed && !s.hasAnswered(c.contact.ID):
-			unreachableCount++
 		}
 	}
-	return slowCount, unreachableCount
-}
-
-// hasAnswered reports whether the node with id has answered at either of its addresses.
-func (s *Search) hasAnswered(id identity.NodeID) bool {
-	return slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.status == answered && c.contact.ID == id })
+	return slowCount
 }
 
 // MayHaveSpilled reports whether most of the 20 closest nodes set spill bits, so that only farther ones may have records.

@@ -8,6 +8,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -31,9 +32,8 @@ func compactByID(window []wire.Contact) []wire.Contact {
 	return slices.CompactFunc(window, func(a, b wire.Contact) bool { return a.ID == b.ID })
 }
 
-// ListsProviders reports whether a node that has just answered honors FindNode.Providers. The builds
-// that do not also lack some of this build's base types.
+// ListsProviders reports whether a node that has just answered honors FindNode.Providers, as all but outdated ones do.
 func (f *Finder) ListsProviders(contact wire.Contact) bool {
-	session, _ := f.endpoint.FindSession(contact.Key)
-	return wire.GetTypes(1)&^session.Types == 0
+	session, hasSession := f.endpoint.FindSession(contact.Key)
+	return hasSession && !rpc.IsOutdated(session)
 }

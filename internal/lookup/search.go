@@ -41,8 +41,6 @@ type candidate struct {
 	retryAt         time.Time  // While unasked, after a busy rejection.
 	reply           wire.Peers // Without its Contacts.
 	listsReplica    bool
-	// isListed is set if an answer since the last Restart has the node as live at this address.
-	isListed bool
 	// busyDeadline is maxBusyWait after the node was first busy, or the zero time.
 	busyDeadline time.Time
 }
@@ -211,11 +209,6 @@ func (s *Search) MarkAsked(contact wire.Contact, now time.Time, hedgeDelay time.
 // MarkAnswered records the reply of contact, and adds the nodes that it lists.
 func (s *Search) MarkAnswered(contact wire.Contact, reply wire.Peers) {
 	s.Add(reply.Contacts)
-	for _, listed := range reply.Contacts {
-		if c := s.find(listed); c != nil && !listed.Cache {
-			c.isListed = true
-		}
-	}
 	listsReplica := slices.ContainsFunc(reply.Contacts, func(listed wire.Contact) bool { return listed.Replica })
 	listsCache := slices.ContainsFunc(reply.Contacts, func(listed wire.Contact) bool { return listed.Cache })
 	if s.after == nil && (listsReplica || listsCache) {

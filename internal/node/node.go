@@ -94,7 +94,7 @@ func (n *Node) startServices() {
 }
 
 func (n *Node) createServer() {
-	config := server.Config{Endpoint: n.endpoint, Authorizer: n.authorizer, FindMark: n.findMark, Logger: n.config.Logger}
+	config := server.Config{Endpoint: n.endpoint, Authorizer: n.authorizer, Logger: n.config.Logger}
 	n.configureServing(&config)
 	if n.store != nil {
 		config.Storage = &server.Storage{StoreConfig: n.getStoreConfig(), RecordConfig: n.getRecordConfig(), Relay: nat.NewRelay(n.endpoint)}

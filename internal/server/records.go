@@ -1,16 +1,13 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
-	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -103,19 +100,7 @@ func (s *Server) addRecords(request *rpc.Request, message *wire.AddProvider) wir
 		s.Logger.Debug("cannot store provider records", "key", message.Key, "error", err)
 		return wire.NewBusy(time.Second)
 	}
-	return &wire.Accept{Spread: message.Spread && s.startSpread(request, message), Owner: s.answersAsOwner(request.Context(), request.Session.Types, message.Key)}
-}
-
-// answersAsOwner lets a node of the first release hand off or repair a chunk that has its mark. That
-// release writes none, so its upload of another chunk must not be acknowledged.
-func (s *Server) answersAsOwner(ctx context.Context, callerTypes transport.TypeSet, key chunk.Key) bool {
-	if callerTypes.Has(wire.TypeVoterCall) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, diskWriteTimeout/2)
-	defer cancel()
-	isMarked, err := s.FindMark(ctx, key)
-	return isMarked && err == nil
+	return &wire.Accept{Spread: message.Spread && s.startSpread(request, message)}
 }
 
 func (s *Server) verifyReceipts(message *wire.AddProvider) error {

@@ -3,10 +3,8 @@
 package server
 
 import (
-	"context"
 	"log/slog"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -26,9 +24,7 @@ type Config struct {
 	ReadConfig
 	// Storage is nil for a client, which serves only its cache.
 	Storage *Storage
-	// FindMark is voter.Service.FindMark.
-	FindMark func(context.Context, chunk.Key) (isMarked bool, err error)
-	Logger   *slog.Logger
+	Logger  *slog.Logger
 }
 
 // Server holds the state of the request handlers.

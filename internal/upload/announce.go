@@ -95,11 +95,11 @@ func (a *announcement) isFindable() bool { return len(a.recorded) >= a.requiredC
 func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighborhood) bool {
 	closest := neighborhood.Closest[:min(len(neighborhood.Closest), routing.NeighborhoodSize)]
 	hasMajority := func() bool { return a.isFindable() && 2*len(a.recorded) > len(closest) }
-	answers := a.sendRequests(closest, a.request)
+	answers := a.sendRequests(closest)
 	a.collectAnswers(ctx, answers, announceRoundTimeout, a.isFindable)
 	a.collectAnswers(ctx, answers, stragglerTimeout, hasMajority)
 	if !hasMajority() {
-		a.spillRecords(ctx, neighborhood, closest)
+		a.spillRecords(ctx, neighborhood)
 		return a.isFindable()
 	}
 	// Spilling for the full nodes among the rest only adds redundancy.
@@ -107,7 +107,7 @@ func (a *announcement) runRound(ctx context.Context, neighborhood lookup.Neighbo
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retryTimeout)
 		defer cancel()
 		a.collectAnswers(ctx, answers, stragglerTimeout, func() bool { return false })
-		a.spillRecords(ctx, neighborhood, closest)
+		a.spillRecords(ctx, neighborhood)
 	}()
 	return true
 }
@@ -121,20 +121,18 @@ type acceptResult struct {
 type pendingAnswers struct {
 	results chan acceptResult
 	count   int
-	// isFlag means that an acceptance is for a spill flag, and not for the records.
-	isFlag bool
 }
 
 // sendRequests leaves out the targets that have the records.
-func (a *announcement) sendRequests(targets []wire.Contact, request wire.AddProvider) *pendingAnswers {
-	answers := &pendingAnswers{results: make(chan acceptResult, len(targets)), isFlag: request.SpillBits != nil}
+func (a *announcement) sendRequests(targets []wire.Contact) *pendingAnswers {
+	answers := &pendingAnswers{results: make(chan acceptResult, len(targets))}
 	for _, target := range targets {
 		if a.recorded[target.ID] {
 			continue
 		}
 		answers.count++
 		a.failures[target.ID] = "no answer"
-		a.uploader.endpoint.StartCall(target, &request, func(response transport.Response, err error) {
+		a.uploader.endpoint.StartCall(target, &a.request, func(response transport.Response, err error) {
 			answers.results <- acceptResult{target: target.ID, err: rpc.Decode(response, err, &wire.Accept{})}
 		})
 	}
@@ -149,25 +147,23 @@ func (a *announcement) collectAnswers(ctx context.Context, answers *pendingAnswe
 	for ; answers.count > 0 && !isEnough(); answers.count-- {
 		select {
 		case result := <-answers.results:
-			a.recordResult(result, answers.isFlag)
+			a.recordResult(result)
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (a *announcement) recordResult(result acceptResult, isFlag bool) {
-	switch id := result.target; {
-	case result.err != nil:
+func (a *announcement) recordResult(result acceptResult) {
+	id := result.target
+	if result.err != nil {
 		a.failures.record(id, result.err)
 		if rpc.IsRejected(result.err, wire.ReasonFull) {
 			a.full[id] = true
 		}
-	case isFlag:
-		a.failures[id] = wire.ReasonFull.String()
-	default:
-		a.recorded[id] = true
-		delete(a.full, id)
-		delete(a.failures, id)
+		return
 	}
+	a.recorded[id] = true
+	delete(a.full, id)
+	delete(a.failures, id)
 }

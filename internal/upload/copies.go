@@ -217,8 +217,7 @@ func (r *round) finishTransfer(t *transfer, result storeResult) {
 			r.recordDelivery(t)
 		}
 		r.addReceipt(t.target, result.receipt)
-		// An older build rejects FORWARD until it has stored the chunk, so it gets a second attempt.
-		if r.canForward(t.target) && (early == nil || early.failureCount >= maxForwardFailures) {
+		if r.canForward(t.target) && early == nil {
 			r.addForwarder(t.target).receivedAt = time.Now()
 		}
 		r.targets = slices.DeleteFunc(r.targets, func(target wire.Contact) bool { return target.ID == t.target.ID })

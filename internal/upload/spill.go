@@ -9,33 +9,12 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// spillRecords makes up for the targets that are full. It then tells each how far the records went,
-// without which a legacy node would deny the key to legacy readers.
-func (a *announcement) spillRecords(ctx context.Context, neighborhood lookup.Neighborhood, targets []wire.Contact) {
+// spillRecords sends the records outward, until one node has accepted for each of the 20 closest that is
+// full, or the network is exhausted.
+func (a *announcement) spillRecords(ctx context.Context, neighborhood lookup.Neighborhood) {
 	if len(a.full) == 0 || a.uploader.controls.DisableSpillover {
 		return
 	}
-	a.offerToFartherNodes(ctx, neighborhood)
-	if !a.isFindable() {
-		return
-	}
-	flagRequest, bits := a.request, 8*len(a.request.Key)-1
-	for id := range a.recorded {
-		bits = min(bits, routing.CountCommonBits(identity.NodeID(a.request.Key), id))
-	}
-	flagRequest.SpillBits = new(uint8(bits))
-	var fullNodes []wire.Contact
-	for _, contact := range targets {
-		if a.full[contact.ID] {
-			fullNodes = append(fullNodes, contact)
-		}
-	}
-	a.collectAnswers(ctx, a.sendRequests(fullNodes, flagRequest), stragglerTimeout, func() bool { return false })
-}
-
-// offerToFartherNodes sends the records outward, until one has accepted for each of the 20
-// closest that is full, or the network is exhausted.
-func (a *announcement) offerToFartherNodes(ctx context.Context, neighborhood lookup.Neighborhood) {
 	goal := min(max(len(a.recorded)+len(a.full), a.requiredCount), routing.NeighborhoodSize)
 	asked := make(map[identity.NodeID]bool)
 	offerRecords := func(farther []wire.Contact) {
@@ -47,7 +26,7 @@ func (a *announcement) offerToFartherNodes(ctx context.Context, neighborhood loo
 					targets = append(targets, farther[0])
 				}
 			}
-			a.collectAnswers(ctx, a.sendRequests(targets, a.request), announceRoundTimeout/3, func() bool { return false })
+			a.collectAnswers(ctx, a.sendRequests(targets), announceRoundTimeout/3, func() bool { return false })
 		}
 	}
 	// A few more nodes usually suffice.

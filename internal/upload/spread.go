@@ -33,7 +33,7 @@ func (a *announcement) delegateRound(ctx context.Context, neighborhood lookup.Ne
 	}
 	a.requiredCount = placement.ReplicaCount
 	targets := slices.Concat(contacted, others)[:max(len(contacted), directTargetCount)]
-	a.collectAnswers(ctx, a.sendRequests(targets, a.request), a.getAnswerTimeout(targets[0]), a.isFindable)
+	a.collectAnswers(ctx, a.sendRequests(targets), a.getAnswerTimeout(targets[0]), a.isFindable)
 	if !a.isFindable() {
 		return false
 	}
@@ -50,7 +50,7 @@ func (a *announcement) getAnswerTimeout(target wire.Contact) time.Duration {
 	return stragglerTimeout + 3*endpoint.Table.EstimateRoundTrip(target.ID) + endpoint.Transport.GetLoad().DialDelay
 }
 
-// requestSpread reports whether target agrees to pass the records on. A legacy or busy node does not.
+// requestSpread reports whether target agrees to pass the records on. A busy node does not.
 func (a *announcement) requestSpread(ctx context.Context, target wire.Contact) bool {
 	ctx, cancel := context.WithTimeout(ctx, a.getAnswerTimeout(target))
 	defer cancel()

@@ -14,8 +14,8 @@ const MaxReceipts = 16
 type AddProvider struct {
 	Key      chunk.Key          `cbor:"1,keyasint"`
 	Receipts []identity.Receipt `cbor:"2,keyasint,omitempty"`
-	// SpillBits, if set, lets a full legacy node accept by persisting a spill flag in place of the records.
-	SpillBits *uint8 `cbor:"3,keyasint,omitempty"`
+	// Key 3 is reserved.
+
 	// Authorization lets a node that holds no replica refuse records of unauthorized chunks.
 	Authorization identity.Authorization `cbor:"4,keyasint,omitempty"`
 	// SpareRate, in a cache record, is the unused part of the caller's uplink, in bytes per second.
@@ -25,10 +25,8 @@ type AddProvider struct {
 	Spread bool `cbor:"6,keyasint,omitempty"`
 }
 
-// Accept is the positive answer to requests that return no data. Key 2 is reserved.
+// Accept is the positive answer to requests that return no data. Keys 1 and 2 are reserved.
 type Accept struct {
-	// Owner makes the first release count an answer to AddProvider toward its write quorum.
-	Owner bool `cbor:"1,keyasint,omitempty"`
 	// Contacts has the target's observed address, in an answer to Connect.
 	Contacts Contacts `cbor:"3,keyasint,omitempty"`
 	// Spread means that the sender does what AddProvider.Spread asks for.
