@@ -3,7 +3,6 @@ package integration
 import (
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -103,29 +102,4 @@ func TestUnreadRelayedTablesAreNotEmpty(t *testing.T) {
 	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != 4 {
 		t.Errorf("%v, expected exit code 4: %s", command.ProcessState, output)
 	}
-}
-
-func TestUpgradeRepairNeedsEveryAddressFamily(t *testing.T) {
-	if *releasedBinaryPath == "" {
-		t.Skip("-released-binary is not set")
-	}
-	n := createNetworkWith(t, *releasedBinaryPath)
-	n.startFounders(2*lumen.ReplicaCount-1, ipv4Only, getIPv4)
-	n.addMachine(n.addHost(ipv4Only)).putFile(100)
-	n.binaryPath = *binaryPath
-	(&workload{t: t}).replaceBinary(n.nodes, *binaryPath)
-	// A node whose earlier build declined a seat gets the next offer within 32 s, and no status shows that. Until
-	// all 9 have seats, an IPv6-only node takes one, and cannot reach the other voters (F274, F275).
-	time.Sleep(45 * time.Second)
-	relay := n.joinNode(n.addHost(dualStack))
-	relay.listAt(relay.ipv6)
-	for range lumen.ReplicaCount {
-		node := n.joinNode(n.addHost(ipv6Only))
-		node.listAt(node.ipv6) // A repair samples the bootstrap peers.
-	}
-	command := n.addMachine(n.addHost(ipv4Only)).buildLumenCommand(t.Context(), "network", "repair")
-	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "unreached nodes") {
-		t.Fatalf("%v, expected exit code 1 for unreached nodes: %s", command.ProcessState, output)
-	}
-	n.addMachine(n.addHost(dualStack)).runLumen("network", "repair")
 }

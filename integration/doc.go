@@ -6,7 +6,7 @@
 //
 // -long adds the tests that wait for the default timers of maintenance.
 //
-// The upgrade from the first release runs only if it is given that binary. -artifacts keeps its history:
+// The upgrade from a5fea08 runs only if it is given that binary. -artifacts keeps its history:
 //
 //	go test ./integration -v -namespaces -run UpgradeUnderLoad -released-binary PATH
 package integration

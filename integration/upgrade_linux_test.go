@@ -3,8 +3,8 @@ package integration
 import (
 	"flag"
 	"fmt"
+	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -15,59 +15,44 @@ import (
 )
 
 var (
-	releasedBinaryPath = flag.String("released-binary", "", "absolute path of the first release's lumen binary, for TestUpgradeUnderLoad")
-	secondReleasePath  = flag.String("second-release", "", "absolute path of the second release's lumen binary, for TestUpgradeFromSecondReleaseUnderLoad")
-	upgradeNodeCount   = flag.Int("upgrade-nodes", 36, "number of nodes of each upgrade test, of which every third is behind strict NAT")
+	releasedBinaryPath = flag.String("released-binary", "", "absolute path of the lumen binary of a5fea08, for TestUpgradeUnderLoad")
+	upgradeNodeCount   = flag.Int("upgrade-nodes", 36, "number of nodes of the upgrade test, of which every third is behind strict NAT")
 )
 
 type upgradePhase int
 
 const (
+	// In releasedPhase, every node runs the release.
 	releasedPhase upgradePhase = iota
-	// In bootstrapUpgradePhase, fewer than 5 nodes have been upgraded.
-	bootstrapUpgradePhase
 	upgradingPhase
-	// repairedPhase begins when `lumen network repair` has ended, or an upgrade that needs no repair.
-	repairedPhase
-	rollbackPhase
-	secondUpgradePhase
-	finalPhase
+	// upgradedPhase begins when every node runs this build, and names resolve.
+	upgradedPhase
 )
 
 func (p upgradePhase) String() string {
-	return fmt.Sprintf("%d (%s)", int(p), []string{"released", "bootstrap upgrade", "upgrade", "repaired", "rollback", "second upgrade", "final"}[p])
+	return fmt.Sprintf("%d (%s)", int(p), []string{"released", "upgrading", "upgraded"}[p])
 }
 
-// listAllowedExitCodes states the exceptions that docs/not-found.md makes for an upgrade. Reads have none.
+// listAllowedExitCodes lets a replaced protocol refuse or time out, unless the client and all nodes run the
+// same build. Reads by CID, and unnamed uploads of this build, have no exception.
 func listAllowedExitCodes(o operation) []int {
-	hasReadQuorum := o.StartPhase == o.EndPhase && (o.StartPhase == repairedPhase || o.StartPhase == finalPhase)
-	mayBeRefused := o.StartPhase < upgradingPhase
-	if o.IsReleased {
-		mayBeRefused = o.EndPhase > releasedPhase
+	expectedCode := exitSuccess
+	switch o.Kind {
+	case absentOperation:
+		expectedCode = exitNotFound
+	case blockedOperation:
+		expectedCode = exitBlocked
 	}
+	isUniform := o.IsReleased && o.EndPhase == releasedPhase || !o.IsReleased && o.StartPhase == upgradedPhase
 	switch {
-	case o.Kind == absentOperation && hasReadQuorum && !o.IsReleased:
-		return []int{exitNotFound}
-	case o.Kind == absentOperation:
+	case o.Kind == absentOperation && o.StartPhase != upgradedPhase: // Its timeout is only 5 s, and voters may be catching up.
 		return []int{exitNotFound, exitTimeout}
-	case o.Kind == putOperation && mayBeRefused:
-		return []int{exitSuccess, exitRefused}
+	case isUniform, o.Kind == getOperation, o.Kind == blockedOperation, o.Kind == putOperation && !o.IsReleased:
+		return []int{expectedCode}
+	case o.Kind == putOperation, o.Kind == publishOperation:
+		return []int{exitSuccess, exitTimeout, exitRefused}
 	default:
-		return []int{exitSuccess}
-	}
-}
-
-// listSecondReleaseExitCodes makes no exception for an upgrade from a release with voters. The timeout
-// of an absent key is only 5 s, so it may expire while nodes restart.
-func listSecondReleaseExitCodes(o operation) []int {
-	isSteady := o.StartPhase == o.EndPhase && slices.Contains([]upgradePhase{repairedPhase, finalPhase}, o.StartPhase)
-	switch {
-	case o.Kind != absentOperation:
-		return []int{exitSuccess}
-	case isSteady:
-		return []int{exitNotFound}
-	default:
-		return []int{exitNotFound, exitTimeout}
+		return []int{expectedCode, exitTimeout}
 	}
 }
 
@@ -85,10 +70,7 @@ func (w *workload) replaceBinary(nodes []*machine, binaryPath string) {
 		}
 		node.binaryPath = binaryPath
 		node.startNode()
-		// The first release catches up only from a quorum of its own kind. Until then it serves, but denies no key.
-		node.waitUntil(time.Minute, "the node is ready", func(status lumen.Status) bool {
-			return status.IsReady() || binaryPath == *releasedBinaryPath && status.Address != ""
-		})
+		node.waitUntil(time.Minute, "the node is ready", lumen.Status.IsReady)
 	}
 }
 
@@ -104,18 +86,12 @@ func (w *workload) forEachFile(client *machine, runCommand func(*machine, acknow
 	_ = commands.Wait()
 }
 
-func (m *machine) assertNameResolves(cid string) {
-	m.t.Helper()
-	if resolved := m.runLumen("resolve", "default/upgrade"); resolved != cid {
-		m.t.Errorf("the name resolves to %s, expected %s", resolved, cid)
-	}
-	if catalog := m.runLumen("catalog"); !strings.Contains(catalog, cid) {
-		m.t.Errorf("the catalog lacks %s", cid)
-	}
-}
-
-// steadyTime is the duration of each phase without restarts.
-const steadyTime = 10 * time.Second
+const (
+	// steadyTime is the duration of each period without restarts.
+	steadyTime = 10 * time.Second
+	// importTimeout bounds the time in which the voters import the release's catalog.
+	importTimeout = 3 * time.Minute
+)
 
 // startReleasedNetwork returns ready nodes of releasePath, and a reachable client and one behind NAT of each binary.
 func startReleasedNetwork(t *testing.T, releasePath string) (n *network, releasedClients, newClients []*machine) {
@@ -136,18 +112,12 @@ func startReleasedNetwork(t *testing.T, releasePath string) (n *network, release
 	return n, releasedClients, []*machine{n.addMachine(n.addHost(ipv4Only)), n.addMachine(n.addHomeHost(strictNAT))}
 }
 
-// maxRolledBackVoterCount is the largest number of a shard's voters whose rollback to the first release
-// and second upgrade need no `lumen network repair` (docs/not-found.md).
-const maxRolledBackVoterCount = 4
-
-// countReachableNodes counts the nodes that are not behind NAT. Only those can be voters.
-func countReachableNodes(nodes []*machine) (count int) {
-	for _, node := range nodes {
-		if node.router == nil {
-			count++
-		}
-	}
-	return count
+// takeDownNewFile returns the CID of a file that the moderator has taken down.
+func (m *machine) takeDownNewFile() string {
+	cid, keyPath := m.putFile(1000).cid, filepath.Join(m.t.TempDir(), "moderator.key")
+	m.runLumen("publisher", "issue", "moderator", "--moderator", "--output", keyPath, "--root-key", filepath.Join(m.network.directory, "root.key"))
+	m.runLumen("takedown", cid, "--yes", "--publisher-key", keyPath, "--preview-timeout", "2s")
+	return cid
 }
 
 func TestUpgradeUnderLoad(t *testing.T) {
@@ -155,96 +125,38 @@ func TestUpgradeUnderLoad(t *testing.T) {
 		t.Skip("-released-binary is not set")
 	}
 	n, releasedClients, newClients := startReleasedNetwork(t, *releasedBinaryPath)
-	coordinator := newClients[0]
-
-	w := &workload{t: t, listAllowedExitCodes: listAllowedExitCodes}
+	clients := slices.Concat(releasedClients, newClients)
+	w := &workload{t: t, blockedCID: releasedClients[0].takeDownNewFile()}
 	t.Cleanup(w.checkHistory)
-	stopClients := w.startClients(slices.Concat(releasedClients, newClients))
-	defer stopClients()
-	time.Sleep(steadyTime)
-
-	w.setPhase(bootstrapUpgradePhase)
-	w.replaceBinary(n.nodes[:lumen.ReplicaCount], *binaryPath)
-	w.setPhase(upgradingPhase)
-	w.replaceBinary(n.nodes[lumen.ReplicaCount:], *binaryPath)
-	t.Log(coordinator.runLumen("network", "repair"))
-
-	w.setPhase(repairedPhase)
-	files := w.listFiles()
-	coordinator.runLumen("catalog", "add", files[0].cid, "--name", "upgrade")
-	newClients[1].assertNameResolves(files[0].cid)
-	time.Sleep(steadyTime)
-
-	// These include two bootstrap peers, and nodes behind NAT.
-	rolledBack := n.nodes[3:][:len(n.nodes)/3]
-	w.setPhase(rollbackPhase)
-	w.replaceBinary(rolledBack, *releasedBinaryPath)
-	time.Sleep(steadyTime)
-	w.forEachFile(coordinator, w.checkFile)
-	w.setPhase(secondUpgradePhase)
-	w.replaceBinary(rolledBack, *binaryPath)
-
-	needsRepair := countReachableNodes(rolledBack) > maxRolledBackVoterCount
-	if !needsRepair {
-		w.setPhase(finalPhase)
-	}
-	// Names never depend on this repair.
-	newClients[1].assertNameResolves(files[0].cid)
-	coordinator.runLumen("catalog", "add", files[1].cid, "--name", "upgrade")
-	newClients[1].assertNameResolves(files[1].cid)
-	if needsRepair {
-		t.Log(coordinator.runLumen("network", "repair"))
-		w.setPhase(finalPhase)
-		newClients[1].assertNameResolves(files[1].cid)
-	}
-	time.Sleep(steadyTime)
-	stopClients()
-	w.forEachFile(releasedClients[0], w.getFile)
-	w.forEachFile(newClients[1], w.getFile)
-	w.forEachFile(coordinator, w.checkFile)
-}
-
-// No step of this upgrade needs `lumen network repair`, and the rollback covers every node.
-func TestUpgradeFromSecondReleaseUnderLoad(t *testing.T) {
-	if *secondReleasePath == "" {
-		t.Skip("-second-release is not set")
-	}
-	n, releasedClients, newClients := startReleasedNetwork(t, *secondReleasePath)
-	w := &workload{t: t, listAllowedExitCodes: listSecondReleaseExitCodes}
-	t.Cleanup(w.checkHistory)
-	publishEdition := func(publisher *machine) (cid string) {
-		cid = publisher.putFile(1000).cid
-		publisher.runLumen("catalog", "add", cid, "--name", "upgrade")
-		return cid
-	}
-	assertEdition := func(cid string) {
-		releasedClients[1].assertNameResolves(cid)
-		newClients[1].assertNameResolves(cid)
-	}
-	edition := publishEdition(releasedClients[0])
-	stopClients := w.startClients(slices.Concat(releasedClients, newClients))
+	w.publishEdition(releasedClients[0], "first")
+	stopClients := w.startClients(clients)
 	defer stopClients()
 	time.Sleep(steadyTime)
 
 	w.setPhase(upgradingPhase)
-	w.replaceBinary(n.nodes, *binaryPath)
-	w.setPhase(repairedPhase)
-	assertEdition(edition)
-	edition = publishEdition(newClients[0])
+	w.replaceBinary(n.nodes[:len(n.nodes)/2], *binaryPath)
 	time.Sleep(steadyTime)
-
-	w.setPhase(rollbackPhase)
-	w.replaceBinary(n.nodes, *secondReleasePath)
-	assertEdition(edition)
-	edition = publishEdition(releasedClients[0])
-	w.forEachFile(releasedClients[0], w.getFile)
-	w.setPhase(secondUpgradePhase)
-	w.replaceBinary(n.nodes, *binaryPath)
-
-	w.setPhase(finalPhase)
-	assertEdition(edition)
+	w.replaceBinary(n.nodes[len(n.nodes)/2:], *binaryPath)
+	for startTime := time.Now(); newClients[0].buildLumenCommand(t.Context(), "catalog", "--timeout", "5s").Run() != nil; time.Sleep(time.Second) {
+		if time.Since(startTime) > importTimeout {
+			t.Fatalf("listings still fail %v after the upgrade of the last node", importTimeout)
+		}
+	}
+	w.setPhase(upgradedPhase)
 	time.Sleep(steadyTime)
 	stopClients()
+
+	w.forEachFile(releasedClients[0], w.getFile)
 	w.forEachFile(newClients[1], w.getFile)
 	w.forEachFile(newClients[0], w.checkFile)
+	w.listCatalog(newClients[1])
+	for _, name := range w.listNames() {
+		w.resolveName(newClients[1], name)
+		w.publishEdition(newClients[0], name)
+		w.resolveName(newClients[1], name)
+	}
+	w.blockedCID = newClients[0].takeDownNewFile()
+	for _, client := range clients {
+		w.getBlockedFile(client)
+	}
 }

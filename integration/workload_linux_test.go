@@ -27,15 +27,20 @@ const (
 	exitNotFound = 3
 	exitTimeout  = 4
 	exitRefused  = 5
+	exitBlocked  = 6
 )
 
 type operationKind string
 
 const (
-	putOperation    operationKind = "put"
-	getOperation    operationKind = "get"
-	absentOperation operationKind = "absent"
-	checkOperation  operationKind = "check"
+	putOperation     operationKind = "put"
+	getOperation     operationKind = "get"
+	absentOperation  operationKind = "absent"
+	checkOperation   operationKind = "check"
+	blockedOperation operationKind = "blocked"
+	publishOperation operationKind = "publish"
+	resolveOperation operationKind = "resolve"
+	listOperation    operationKind = "list"
 )
 
 // operation is one command of a client, and its result.
@@ -59,13 +64,17 @@ type acknowledgedFile struct {
 
 // workload runs the commands of clients, and records every result. It is safe for concurrent use.
 type workload struct {
-	t                    *testing.T
-	listAllowedExitCodes func(operation) []int
+	t *testing.T
+	// blockedCID has been taken down.
+	blockedCID string
 
 	mutex      sync.Mutex // Guards the fields below.
 	phase      upgradePhase
 	files      []acknowledgedFile
 	operations []operation
+	names      map[string]*nameHistory
+	// listedCIDs are those whose catalog entries have been acknowledged.
+	listedCIDs []string
 }
 
 func (w *workload) setPhase(phase upgradePhase) {
@@ -128,6 +137,9 @@ func (w *workload) putRandomFile(client *machine) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.files = append(w.files, acknowledgedFile{cid: cid, hash: sha256.Sum256(data)})
+		if !bytes.Contains(output, []byte(`"catalog_error"`)) {
+			w.listedCIDs = append(w.listedCIDs, cid)
+		}
 		return verifyPutOutput(output, cid)
 	}, "put", "-", "--json")
 }
@@ -183,6 +195,11 @@ func (w *workload) getAbsentKey(client *machine) {
 		"cat", cid, "--timeout", "5s")
 }
 
+func (w *workload) getBlockedFile(client *machine) {
+	w.runOperation(client, operation{Kind: blockedOperation, CID: w.blockedCID}, nil, func([]byte) string { return "a taken-down file has content" },
+		"cat", w.blockedCID)
+}
+
 func (w *workload) checkFile(client *machine, file acknowledgedFile) {
 	w.runOperation(client, operation{Kind: checkOperation, CID: file.cid}, nil, func([]byte) string { return "" }, "check", file.cid)
 }
@@ -193,8 +210,15 @@ func (w *workload) startClients(clients []*machine) (stop func()) {
 	const interval = 500 * time.Millisecond
 	ctx, cancel := context.WithCancel(w.t.Context())
 	var loops sync.WaitGroup
-	for _, client := range clients {
-		for _, runCommand := range []func(*machine){w.putRandomFile, w.getRandomFile, w.getLatestFile, w.getAbsentKey} {
+	for index, client := range clients {
+		useCatalog := func(*machine) {
+			w.publishEdition(client, fmt.Sprint("client-", index))
+			if names := w.listNames(); len(names) > 0 {
+				w.resolveName(client, names[rand.IntN(len(names))])
+			}
+			w.listCatalog(client)
+		}
+		for _, runCommand := range []func(*machine){w.putRandomFile, w.getRandomFile, w.getLatestFile, w.getAbsentKey, w.getBlockedFile, useCatalog} {
 			loops.Go(func() {
 				for ctx.Err() == nil {
 					runCommand(client)
@@ -213,7 +237,7 @@ func (w *workload) startClients(clients []*machine) (stop func()) {
 func (w *workload) checkHistory() {
 	durations := make(map[string][]time.Duration)
 	for _, o := range w.operations {
-		if allowed := w.listAllowedExitCodes(o); o.Violation != "" || !slices.Contains(allowed, o.ExitCode) {
+		if allowed := listAllowedExitCodes(o); o.Violation != "" || !slices.Contains(allowed, o.ExitCode) {
 			w.t.Errorf("%+v: expected no violation, and an exit code in %v", o, allowed)
 		}
 		group := fmt.Sprintf("%v: %s, released client: %t, exit code %d", o.StartPhase, o.Kind, o.IsReleased, o.ExitCode)
