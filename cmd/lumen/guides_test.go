@@ -147,7 +147,7 @@ func TestGuideCommandsPrintTheDocumentedOutput(t *testing.T) {
 	for _, entry := range must(os.ReadDir("../../docs/guides")) {
 		t.Run(entry.Name(), func(t *testing.T) {
 			t.Parallel()
-			steps := parseGuideSteps(replaceGuidePorts(t, string(must(os.ReadFile("../../docs/guides/" + entry.Name())))))
+			steps := parseGuideSteps(replaceGuidePorts(t, string(must(os.ReadFile("../../docs/guides/"+entry.Name())))))
 			if len(steps) == 0 {
 				t.Fatal("the guide has no console block")
 			}
