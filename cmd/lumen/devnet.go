@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen"
@@ -70,6 +71,9 @@ func (cmd *devnetCommand) Run(ctx context.Context, c *console) error {
 	if err := cmd.waitUntilReady(ctx, nodes); err != nil {
 		return err
 	}
+	if err := disk.RemoveIfExists(disk.OS, cmd.getFoundingKeyPath()); err != nil {
+		return err
+	}
 	list, err := json.MarshalIndent(nodes, "", "  ")
 	if err != nil {
 		return err
@@ -86,6 +90,11 @@ func (cmd *devnetCommand) Run(ctx context.Context, c *console) error {
 	}
 	reportExits(ctx, c, nodes)
 	return nil
+}
+
+// getFoundingKeyPath returns the path of a file that exists until the devnet is first ready.
+func (cmd *devnetCommand) getFoundingKeyPath() string {
+	return filepath.Join(cmd.Directory, foundingKeyFileName)
 }
 
 // loadOrCreateNetwork refuses a network with real peers, whose bootstrap list would be replaced.
@@ -138,6 +147,9 @@ func (cmd *devnetCommand) startNodes(ports []net.Listener) ([]*devnetNode, error
 			"--state-dir", filepath.Join(cmd.Directory, "state"), "--recreate",
 			"--protocol-version", fmt.Sprint(cmd.ProtocolVersions[index%len(cmd.ProtocolVersions)]),
 		}, cmd.NodeArguments...)
+		if _, err := os.Stat(cmd.getFoundingKeyPath()); err == nil && index == 0 {
+			arguments = slices.Insert(arguments, 1, "--founding-key", cmd.getFoundingKeyPath())
+		}
 		if err := node.start(arguments, len(nodes)); err != nil {
 			return nodes[:index], err
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
@@ -19,11 +20,13 @@ const (
 	networkFileName   = "network.toml"
 	rootKeyFileName   = "root.key"
 	publisherFileName = "publisher.key"
+	// The first `network add-peer` deletes the founding key.
+	foundingKeyFileName = "founding.key"
 )
 
 type networkCommand struct {
-	Create     createNetworkCommand `cmd:"" help:"Write network.toml, root.key and publisher.key."`
-	AddPeer    addPeerCommand       `cmd:"" help:"Add bootstrap peers to the network file."`
+	Create     createNetworkCommand `cmd:"" help:"Write network.toml, root.key, publisher.key and founding.key."`
+	AddPeer    addPeerCommand       `cmd:"" help:"Add bootstrap peers to the network file. In a new network, the first one becomes the founder."`
 	RemovePeer removePeerCommand    `cmd:"" help:"Remove bootstrap peers from the network file."`
 	Repair     repairNetworkCommand `cmd:"" help:"Restore uploads and not-found after an upgrade, or after too many voters are lost."`
 	Health     networkHealthCommand `cmd:"" help:"Estimate the nodes, space and replicas of the whole network from a sample."`
@@ -31,7 +34,7 @@ type networkCommand struct {
 }
 
 type createNetworkCommand struct {
-	Directory string `name:"dir" required:"" type:"path" placeholder:"DIR" help:"Directory for the three files."`
+	Directory string `name:"dir" required:"" type:"path" placeholder:"DIR" help:"Directory for the files."`
 	Open      bool   `help:"Let anyone upload, without a publisher key. This cannot be changed later."`
 }
 
@@ -49,25 +52,28 @@ func (cmd *createNetworkCommand) Run(c *console) error {
 		return err
 	}
 	output.PublisherKey = publisher.Public().String()
-	c.printNote("Wrote %s, %s and %s to %s. Move %[2]s offline, with the publisher's public key below, by which it can be revoked.\n"+
+	c.printNote("Wrote %s, %s, %s and %s to %s. Move %[2]s offline, with the publisher's public key below, by which it can be revoked.\n"+
 		"Next, run `lumen id --advertise HOST:PORT` on each of the first nodes, and pass the results to `lumen network add-peer`.",
-		networkFileName, rootKeyFileName, publisherFileName, cmd.Directory)
+		networkFileName, rootKeyFileName, publisherFileName, foundingKeyFileName, cmd.Directory)
 	return c.printResult(output, "%sPublisher  %s\n", text, output.PublisherKey)
 }
 
 // createNetwork writes the network file last, so that its presence means that the keys exist.
 func createNetwork(directory string, isOpen bool) (*lumen.Network, error) {
-	for _, name := range []string{networkFileName, rootKeyFileName, publisherFileName} {
+	for _, name := range []string{networkFileName, rootKeyFileName, publisherFileName, foundingKeyFileName} {
 		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
 			return nil, fmt.Errorf("%s: %w, and a network's files are never replaced", filepath.Join(directory, name), fs.ErrExist)
 		}
 	}
 	network, root := lumen.CreateNetwork(isOpen)
 	publisher, err := lumen.IssuePublisher(network, root, "default")
-	if err = errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
+	foundingKey, foundingErr := identity.IssueFoundingKey(network, root)
+	if err = errors.Join(err, foundingErr, os.MkdirAll(directory, 0o755)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(root.Save(filepath.Join(directory, rootKeyFileName)), publisher.Save(filepath.Join(directory, publisherFileName))); err != nil {
+	err = errors.Join(root.Save(filepath.Join(directory, rootKeyFileName)), publisher.Save(filepath.Join(directory, publisherFileName)),
+		foundingKey.Save(filepath.Join(directory, foundingKeyFileName)))
+	if err != nil {
 		return nil, err
 	}
 	return network, network.Save(filepath.Join(directory, networkFileName))
@@ -79,13 +85,46 @@ type addPeerCommand struct {
 }
 
 func (cmd *addPeerCommand) Run(c *console) error {
-	return editBootstrap(c, cmd.networkFlag, cmd.Peers, func(peers []lumen.BootstrapPeer, text string) ([]lumen.BootstrapPeer, error) {
-		peer, err := lumen.ParseBootstrapPeer(text)
-		if err != nil || slices.Contains(peers, peer) {
-			return peers, err
+	var usedKeyPath string
+	network, err := cmd.editNetwork(func(network *lumen.Network) (err error) {
+		isFirstPeer := len(network.Bootstrap) == 0
+		for _, text := range cmd.Peers {
+			peer, err := lumen.ParseBootstrapPeer(text)
+			if err != nil {
+				return newUsageError("%w", err)
+			}
+			if !slices.Contains(network.Bootstrap, peer) {
+				network.Bootstrap = append(network.Bootstrap, peer)
+			}
 		}
-		return append(peers, peer), nil
+		if isFirstPeer {
+			usedKeyPath, err = nameFounder(network, filepath.Join(filepath.Dir(cmd.NetworkPath), foundingKeyFileName))
+		}
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	if usedKeyPath != "" {
+		if err := disk.RemoveIfExists(disk.OS, usedKeyPath); err != nil {
+			return err
+		}
+		c.printNote("%s is the founder: start it with --founder and this network file.", network.Bootstrap[0])
+	}
+	return printNetwork(c, network)
+}
+
+// nameFounder signs the first bootstrap peer with the founding key at keyPath, and returns that path. It
+// returns "" if the network has a founder, or if there is no such key.
+func nameFounder(network *lumen.Network, keyPath string) (usedKeyPath string, err error) {
+	key, err := identity.LoadFoundingKey(keyPath)
+	if _, isNamed := network.GetFounder(); isNamed || errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	if err != nil {
+		return "", err
+	}
+	return keyPath, network.NameFounder(key, network.Bootstrap[0].Key)
 }
 
 type removePeerCommand struct {
@@ -94,23 +133,15 @@ type removePeerCommand struct {
 }
 
 func (cmd *removePeerCommand) Run(c *console) error {
-	return editBootstrap(c, cmd.networkFlag, cmd.Peers, func(peers []lumen.BootstrapPeer, text string) ([]lumen.BootstrapPeer, error) {
-		remaining := slices.DeleteFunc(peers, func(peer lumen.BootstrapPeer) bool {
-			return slices.Contains([]string{peer.String(), peer.Key.String(), peer.Address}, strings.ToLower(text))
-		})
-		if len(remaining) == len(peers) {
-			return nil, fmt.Errorf("%q is not a bootstrap peer", text)
-		}
-		return remaining, nil
-	})
-}
-
-func editBootstrap(c *console, flag networkFlag, arguments []string, edit func([]lumen.BootstrapPeer, string) ([]lumen.BootstrapPeer, error)) error {
-	network, err := flag.editNetwork(func(network *lumen.Network) (err error) {
-		for _, argument := range arguments {
-			if network.Bootstrap, err = edit(network.Bootstrap, argument); err != nil {
-				return newUsageError("%w", err)
+	network, err := cmd.editNetwork(func(network *lumen.Network) error {
+		for _, text := range cmd.Peers {
+			remaining := slices.DeleteFunc(network.Bootstrap, func(peer lumen.BootstrapPeer) bool {
+				return slices.Contains([]string{peer.String(), peer.Key.String(), peer.Address}, strings.ToLower(text))
+			})
+			if len(remaining) == len(network.Bootstrap) {
+				return newUsageError("%q is not a bootstrap peer", text)
 			}
+			network.Bootstrap = remaining
 		}
 		return nil
 	})

@@ -76,7 +76,8 @@ func (cmd *repairNetworkCommand) confirmPlan(ctx context.Context, c *console, pl
 		return nil
 	}
 	if plan.MayBePartitioned {
-		warning = strings.TrimSpace("Five or more, or at least half of the known nodes did not answer, or run a release that cannot tell. Chunks that are cut off may get no marks. " + warning)
+		warning = strings.TrimSpace("The voters lack marks, so these are rebuilt from the nodes that answered. Compare their number with the size of the network: " +
+			"chunks on other nodes get no marks. " + warning)
 	}
 	if !cmd.isInteractive() {
 		c.printNote("%s", warning)

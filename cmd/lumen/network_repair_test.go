@@ -185,5 +185,5 @@ func TestRepairWarnsOfAPartitionWithoutUnresponsiveVoters(t *testing.T) {
 	var stderr strings.Builder
 	command := repairNetworkCommand{Yes: true}
 	must(0, command.confirmPlan(t.Context(), &console{stderr: &stderr}, lumen.NetworkRepairReport{MayBePartitioned: true}))
-	requireContains(t, stderr.String(), "half of the known nodes did not answer")
+	requireContains(t, stderr.String(), "chunks on other nodes get no marks")
 }

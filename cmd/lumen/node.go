@@ -10,6 +10,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/traffic"
 )
@@ -35,7 +36,8 @@ type nodeCommand struct {
 	AlwaysOn        bool       `help:"Declare that this node is rarely offline."`
 	PortMapping     bool       `negatable:"" default:"true" help:"Ask the router for a port with UPnP or NAT-PMP if unreachable (default: true)."`
 	Create          bool       `negatable:"" default:"true" help:"Start as a new node if the data directory has no key and no node has run in it (default: true)."`
-	Founder         bool       `help:"One of the first nodes of a new network. It has no effect in a network that has been founded."`
+	Founder         bool       `help:"Found a new network, if the network file names this node as its founder. It has no effect otherwise."`
+	FoundingKey     string     `hidden:"" help:"Founding key with which devnet lets this process found its network."`
 	ProtocolVersion int        `enum:"1,2,3" default:"3" help:"Protocol version to speak: 1, 2 or 3."`
 	LogLevel        string     `enum:"debug,info,warn,error" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
 }
@@ -65,7 +67,10 @@ func (cmd *nodeCommand) runNode(ctx context.Context, c *console) error {
 		return err
 	}
 	if len(network.Bootstrap) == 0 && !cmd.Founder {
-		return fmt.Errorf("%s lists no bootstrap peers: add some with `lumen network add-peer`, or found a network with --founder", cmd.NetworkPath)
+		return fmt.Errorf("%s lists no bootstrap peers: add some with `lumen network add-peer`, or start a first node with --founder", cmd.NetworkPath)
+	}
+	if err := cmd.permitFounding(network); err != nil {
+		return err
 	}
 	if _, err := os.Stat(filepath.Join(cmd.DataDirectory, nodeKeyFileName)); err != nil && !cmd.Create {
 		return fmt.Errorf("%w (is the disk mounted? --create starts a new, empty node)", err)
@@ -126,4 +131,17 @@ func (cmd *nodeCommand) runNode(ctx context.Context, c *console) error {
 	}
 	logger.Info("node stopped")
 	return nil
+}
+
+// permitFounding uses FoundingKey only for the first node of this process.
+func (cmd *nodeCommand) permitFounding(network *lumen.Network) error {
+	if cmd.FoundingKey == "" {
+		return nil
+	}
+	key, err := identity.LoadFoundingKey(cmd.FoundingKey)
+	if err != nil {
+		return err
+	}
+	cmd.FoundingKey = ""
+	return network.PermitFounding(key)
 }

@@ -90,6 +90,7 @@ func TestKeyFilesRoundTripAndAreNotReplaced(t *testing.T) {
 	if err := GenerateKeyPair().Save(rootPath); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("replacing a key: %v", err)
 	}
+	network.foundingPermit = nil // No file has it.
 	loadedNetwork, networkErr := LoadNetwork(networkPath)
 	loadedRoot, rootErr := LoadKeyPair(rootPath)
 	loadedPublisher, publisherErr := LoadPublisher(publisherPath)

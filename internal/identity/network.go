@@ -22,6 +22,9 @@ type Network struct {
 	Bootstrap []BootstrapPeer
 	// Revocations is a signed revocation list, or empty.
 	Revocations []byte
+
+	founderStatement []byte
+	foundingPermit   *FoundingPermit
 }
 
 // BootstrapPeer is a node through which others can join.
@@ -63,10 +66,10 @@ func ParseBootstrapPeer(text string) (BootstrapPeer, error) {
 	return BootstrapPeer{Key: key, Address: net.JoinHostPort(host, strconv.FormatUint(port, 10))}, nil
 }
 
-// CreateNetwork returns a new network without bootstrap peers, and its root key.
+// CreateNetwork returns a new network without bootstrap peers, and its root key. The network has a founding permit.
 func CreateNetwork(open bool) (*Network, KeyPair) {
 	root := GenerateKeyPair()
-	network := &Network{RootKey: root.Public(), Open: open}
+	network := &Network{RootKey: root.Public(), Open: open, foundingPermit: new(FoundingPermit)}
 	_, _ = rand.Read(network.ID[:]) // crypto/rand.Read never fails.
 	return network, root
 }
@@ -92,7 +95,7 @@ func ParseNetwork(text []byte) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	network := &Network{Open: file.Open}
+	network := &Network{Open: file.Open, founderStatement: parseFounderStatement(text)}
 	if network.ID, err = decodeHex32("id", file.ID); err != nil {
 		return nil, err
 	}
@@ -125,6 +128,9 @@ func (n *Network) Format() []byte {
 		fileFormat, n.ID[:], n.RootKey, n.Open)
 	if len(n.Revocations) > 0 {
 		text = fmt.Appendf(text, "revocations = \"%x\"\n", n.Revocations)
+	}
+	if len(n.founderStatement) > 0 {
+		text = fmt.Appendf(text, "# founder = \"%x\"\n", n.founderStatement)
 	}
 	text = append(text, "\n# Nodes to join through, as \"KEY@HOST:PORT\".\nbootstrap = [\n"...)
 	for _, peer := range n.Bootstrap {

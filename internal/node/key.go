@@ -19,6 +19,9 @@ func CreateKey(dataDirectory string) (identity.KeyPair, error) {
 	if err := key.Save(filepath.Join(dataDirectory, KeyFileName)); err != nil {
 		return key, err
 	}
+	if err := saveFoundingToken(dataDirectory); err != nil {
+		return key, err
+	}
 	return key, disk.WriteFileAtomic(disk.OS, filepath.Join(dataDirectory, unusedKeyFileName), []byte(key.Public().String()))
 }
 

@@ -29,10 +29,10 @@ func (n *Node) createVoters() {
 	}
 	if n.store != nil {
 		config.Storage = &voter.StorageConfig{
-			FS: n.config.FS, Path: n.getPath(voter.FileName), IsFirstRun: n.isFirstRun,
+			FS: n.config.FS, Path: n.getPath(voter.FileName), FoundingPermit: n.takeFoundingPermit(),
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
 			WasRolledBack: n.providers.HasLegacyChanges(n.getPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
-			GetRole: n.getVoterRole, HasData: n.hasData, ListHolders: n.listRecordedHolders, ListPositions: n.listMarkPositions,
+			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listMarkPositions,
 		}
 		n.addProblemSource(n.listVoterProblems)
 	}
@@ -75,22 +75,6 @@ func (n *Node) listKeyPositions(query voter.InventoryQuery) (positions []uint64,
 	}
 	slices.Sort(positions)
 	return positions[:min(limit, len(positions))], err
-}
-
-// listRecordedHolders returns the holders of evenly spaced keys of the provider table, with repetitions.
-// Adjacent keys would have the same few holders.
-func (n *Node) listRecordedHolders() (holders []identity.PublicKey) {
-	const sampledKeyCount = 1024
-	stride := 1 + n.providers.CountRecords()/(placement.ReplicaCount*sampledKeyCount)
-	index, keyCount := n.providers.GetIndex(), 0
-	_ = index.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool { // An unreadable table knows no holder.
-		if keyCount%stride == 0 {
-			holders = append(holders, index.FindHolders(entry.Key)...)
-		}
-		keyCount++
-		return true
-	})
-	return holders
 }
 
 func (n *Node) listVoterProblems() (problems []Problem) {

@@ -191,15 +191,12 @@ func TestFoundingAfterAStartWithoutTheFlag(t *testing.T) {
 		}
 		_, err := cluster.AddClient(nodetest.Options{}).SaveChunk(t.Context(), cluster.MakeData(100), cluster.Publisher)
 		assertRefused(t, err, "--founder")
-		// The flag is remembered, so no two nodes have it at the same time.
-		for _, member := range cluster.Nodes {
-			assertVoterProblem(t, cluster.Nodes[0], "voters_no_list", true)
-			for _, isFounder := range []bool{true, false} {
-				member.Options.Config.Founder = isFounder
-				cluster.Start(member)
-				time.Sleep(100 * time.Millisecond)
-			}
-			time.Sleep(10 * time.Second)
+		assertVoterProblem(t, cluster.Nodes[0], "voters_no_list", true)
+		// The flag is remembered.
+		for _, isFounder := range []bool{true, false} {
+			cluster.Nodes[0].Options.Config.Founder = isFounder
+			cluster.Start(cluster.Nodes[0])
+			time.Sleep(10 * time.Millisecond)
 		}
 		cluster.WaitUntilReady(cluster.Nodes...)
 		assertVoterProblem(t, cluster.Nodes[0], "voters_no_list", false)
@@ -293,9 +290,8 @@ func TestUpgradedNetworkDeniesOnlyAfterARepair(t *testing.T) {
 			cluster.Start(member)
 		}
 		cluster.WaitUntilReady(cluster.Nodes...)
-		contents = append(contents, saveSmallChunks(cluster, cluster.AddClient(nodetest.Options{}), 4)...)
 		assertAbsentKeyError(t, cluster, download.ErrTimeout)
-		assertVoterProblem(t, cluster.Nodes[0], "voters_incomplete", true)
+		assertVoterProblem(t, cluster.Nodes[0], "voters_no_list", true)
 
 		// An interrupted repair leaves a state that the next one repairs.
 		ctx, cancel := context.WithCancel(t.Context())
@@ -304,13 +300,13 @@ func TestUpgradedNetworkDeniesOnlyAfterARepair(t *testing.T) {
 			time.AfterFunc(300*time.Millisecond, cancel)
 			return nil
 		}
-		_, err := cluster.AddClient(nodetest.Options{}).RepairNetwork(ctx, voter.RepairOptions{Publisher: cluster.Publisher, Confirm: interrupt})
+		_, err := cluster.AddClient(nodetest.Options{}).RepairNetwork(ctx, voter.RepairOptions{Publisher: cluster.Publisher, AssumeStopped: true, Confirm: interrupt})
 		if !errors.Is(err, context.Canceled) {
 			t.Fatalf("the interrupted repair gave %v", err)
 		}
 		assertAbsentKeyError(t, cluster, download.ErrTimeout)
-		if report := repairNetwork(t, cluster, false); report.MarkCount != len(contents) {
-			t.Errorf("the repair wrote %d marks, expected %d", report.MarkCount, len(contents))
+		if report := repairNetwork(t, cluster, true); !report.MayBePartitioned || report.MarkCount != len(contents) {
+			t.Errorf("report %+v, expected MayBePartitioned and %d marks", report, len(contents))
 		}
 		assertFullyAvailable(t, cluster)
 		assertVoterProblem(t, cluster.Nodes[0], "voters_incomplete", false)

@@ -116,8 +116,8 @@ func (s *Service) sendBatch(ctx context.Context, b *batch) {
 	s.postEvent(func() {
 		for index, onAnswer := range b.callbacks {
 			switch {
-			case errors.Is(err, transport.ErrUnadvertised):
-				onAnswer(unsupportedAnswer)
+			case errors.Is(err, rpc.ErrOutdated):
+				onAnswer(outdatedAnswer)
 			case err != nil || index >= len(answers):
 				onAnswer(nil)
 			default:

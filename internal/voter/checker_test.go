@@ -127,7 +127,6 @@ func (c *checker) startRepairAt(h *host, assumesStopped bool) *process {
 		p.isRepair, p.isReliable = true, assumesStopped
 		r := newShardRepair(&p.machine, 0, assumesStopped)
 		err := r.survey(t, listPeers(c.hosts))
-		r.peerSamples = []peerSample{{peerCount: c.holderCount, responsiveCount: len(r.census.answers)}}
 		if err != nil || r.checkPreconditions() != nil || r.needsConfirmation() {
 			c.counts["refused_repairs"]++
 			return

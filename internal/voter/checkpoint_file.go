@@ -72,7 +72,7 @@ func (f *checkpointFile) getJournalVersion() (version string, changeTime time.Ti
 	if err != nil {
 		return "", time.Time{}
 	}
-	return getFileVersion(info)
+	return GetFileVersion(info)
 }
 
 // load takes the size of the journal, and returns that of the part to replay. It returns no evidence if the file is missing.

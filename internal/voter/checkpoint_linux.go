@@ -24,8 +24,9 @@ func CreateCheckpointDirectory() string {
 	return path
 }
 
-// getFileVersion uses the change time, which no program can set.
-func getFileVersion(info fs.FileInfo) (version string, changeTime time.Time) {
+// GetFileVersion returns a value that every write, copy and restoration of the file changes. It uses the
+// change time, which no program can set.
+func GetFileVersion(info fs.FileInfo) (version string, changeTime time.Time) {
 	status, isNative := info.Sys().(*syscall.Stat_t)
 	if !isNative {
 		return "", time.Time{}

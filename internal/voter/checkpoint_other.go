@@ -10,4 +10,5 @@ import (
 // CreateCheckpointDirectory returns "", because this system has no standard directory in memory.
 func CreateCheckpointDirectory() string { return "" }
 
-func getFileVersion(fs.FileInfo) (version string, changeTime time.Time) { return "", time.Time{} }
+// GetFileVersion returns "", because this system has no portable change time.
+func GetFileVersion(fs.FileInfo) (version string, changeTime time.Time) { return "", time.Time{} }

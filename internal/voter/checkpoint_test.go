@@ -138,7 +138,7 @@ func TestSecondUpgradeDeniesNothingBeforeARepair(t *testing.T) {
 	if !c.canPublishName() {
 		t.Error("a name times out")
 	}
-	c.startRepairAt(c.hosts[0], false)
+	c.startRepair()
 	c.expectAvailable()
 }
 

@@ -22,10 +22,13 @@ const (
 	listHedgeDelay = 500 * time.Millisecond
 )
 
-const repairAdvice = "a publisher has to run `lumen network repair`"
+const (
+	repairAdvice         = "a publisher has to run `lumen network repair`"
+	foundingRepairAdvice = "a publisher has to run `lumen network repair --yes`"
+)
 
 var errNoList = fmt.Errorf("no peer answered with a voter list: check the connection; a new network needs %d directly "+
-	"reachable nodes that were started with --founder, and one of an earlier release needs %[1]d upgraded nodes", QuorumSize)
+	"reachable nodes and a first bootstrap peer with --founder, and `lumen status` on that peer says what is missing", QuorumSize)
 
 // client is the part of every node that writes and looks up marks.
 type client struct {

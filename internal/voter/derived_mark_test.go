@@ -105,22 +105,19 @@ func TestDerivedMarksUnderRandomFaults(t *testing.T) {
 	t.Logf("%d seeds: %d writes, and %d read quorums that were smaller than a chunk's", *seedCount, writeCount.Load(), smallQuorumCount.Load())
 }
 
-func TestUpgradeServesNamesOnlyIfItsListsShareABootstrapPeer(t *testing.T) {
-	for _, isBootstrapUpgraded := range []bool{false, true} {
+func TestListOfAnUpgradeServesNamesOnlyIfItSeatedMostBootstrapPeers(t *testing.T) {
+	for epoch, servesNames := range map[uint64]bool{earlyUpgradeEpoch: false, upgradeEpoch: true} {
 		c := newChecker(0, 7, QuorumSize)
-		c.bootstrapHosts = c.hosts[:1]
-		for _, h := range c.hosts {
-			h.isOldBuild = true
-			h.isLegacyDisk = true
-		}
-		if isBootstrapUpgraded {
-			c.startHosts(c.bootstrapHosts, false)
-		}
-		c.startHosts(c.hosts[1:], false)
+		c.startHosts(c.hosts, false)
+		first := c.hosts[0]
+		first.process.applyEvent(func() {
+			first.getShard().adoptList(newList(listContents{Epoch: epoch}).addSeats(listPeers(c.hosts), epoch))
+		})
+		c.advanceTime(probeInterval)
 		probe := c.predictRound(c.mergeAllLists())
-		if !probe.hasWriteQuorum() || probe.hasDerivedWriteQuorum() != isBootstrapUpgraded || probe.hasDerivedReadQuorum() != isBootstrapUpgraded {
+		if !probe.hasWriteQuorum() || probe.hasDerivedWriteQuorum() != servesNames || probe.hasDerivedReadQuorum() != servesNames {
 			t.Errorf("quorums for chunks %t, for derived writes %t and reads %t, expected true, %t and %[4]t",
-				probe.hasWriteQuorum(), probe.hasDerivedWriteQuorum(), probe.hasDerivedReadQuorum(), isBootstrapUpgraded)
+				probe.hasWriteQuorum(), probe.hasDerivedWriteQuorum(), probe.hasDerivedReadQuorum(), servesNames)
 		}
 		c.stopAll()
 	}

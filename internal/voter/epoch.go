@@ -10,7 +10,8 @@ import (
 
 const (
 	foundingEpoch = 1
-	// Lists of earlyUpgradeEpoch are founded before most bootstrap peers can vote, so two may share no voter.
+	// Earlier releases created incomplete lists of these epochs for the data of the first release. Two lists
+	// of earlyUpgradeEpoch may share no voter.
 	earlyUpgradeEpoch = 2
 	upgradeEpoch      = 3
 	// A repair's epoch is a counter followed by this many bits: random ones, and then the shard's index.

@@ -275,6 +275,7 @@ func TestScriptedFaults(t *testing.T) {
 		{"restarts_after_joins_on_both_sides", 20, runRestartsAfterJoinsOnBothSides},
 		{"repair_during_founding", 10, runRepairDuringFounding},
 		{"repair_of_a_list_without_inheritance", 10, runRepairOfAListWithoutInheritance},
+		{"repair_of_first_release_data", 12, runRepairOfFirstReleaseData},
 		{"overtaken_repair", 25, runOvertakenRepair},
 		{"concurrent_foundings", 11, runConcurrentFoundings},
 		{"concurrent_compactions", 12, runConcurrentCompactions},

@@ -130,6 +130,7 @@ func (r *randomRun) chooseFaults() {
 	}
 	if r.isUpgrade {
 		addFault(r.saveWithOldBuild, 0.05)
+		addFault(r.foundAsEarlierRelease, 0, 0.2, 0.2)
 	}
 }
 
@@ -291,5 +292,14 @@ func (r *randomRun) saveWithOldBuild(*host) {
 		index := r.allocateKey()
 		r.savedKeys = append(r.savedKeys, index)
 		r.unmarkedKeys = append(r.unmarkedKeys, index)
+	}
+}
+
+// foundAsEarlierRelease creates the incomplete list with which earlier releases took over the first release's data.
+func (r *randomRun) foundAsEarlierRelease(h *host) {
+	running := r.listHosts((*host).isRunning)
+	if h.isRunning() && len(running) >= r.quorumSize && len(r.repairs) == 0 && r.unconfirmedRepair == nil && r.foundingPermit.Spend() {
+		first := newList(listContents{Epoch: upgradeEpoch}).addSeats(listPeers(running), upgradeEpoch)
+		h.process.applyEvent(func() { h.process.startTask(func(t *task) { h.getShard().commitList(t, first) }) })
 	}
 }

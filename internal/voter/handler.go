@@ -170,15 +170,5 @@ func (s *Service) answerBatch(ctx context.Context, from caller, requests []wire.
 			answers[index] = nil
 		}
 	}
-	if table := s.config.Endpoint.Table; from.isRepair && !slices.ContainsFunc(requests, isPage) {
-		for index, answer := range answers {
-			if answer != nil {
-				answer.KnownPeerCount, answer.LivePeerCount = table.CountEntries(), table.CountLive()
-				if requests[index].Shard == 0 {
-					s.addPeerSamples(answer)
-				}
-			}
-		}
-	}
 	return answers, nil
 }

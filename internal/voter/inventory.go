@@ -92,8 +92,8 @@ func checkCoverage(inventoryCount, nodeCount int) error {
 // needsUnauthorizedRecords reports whether a record without an authorization, as the first release writes
 // them, may be the only trace of a saved key. Any epoch but the founding one may follow an upgrade.
 func (r *shardRepair) needsUnauthorizedRecords() bool {
-	hasFirstReleaseNodes := r.census.countAnswers(hasAnswered) < len(r.census.answers)
-	return hasFirstReleaseNodes || r.probe.list.Epoch != foundingEpoch || r.probe.countAnswers(hasGap) > 0 || !r.hasAllMarks()
+	hasOutdatedNodes := r.census.countAnswers(hasAnswered) < len(r.census.answers)
+	return hasOutdatedNodes || r.probe.list.Epoch != foundingEpoch || r.probe.countAnswers(hasGap) > 0 || !r.hasAllMarks()
 }
 
 // collectMarks adds the marks of all nodes' chunks and provider records to repairs.

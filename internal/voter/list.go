@@ -101,8 +101,10 @@ const (
 	inheritsChunkMarks
 	// inheritsStatements means that they had every statement, so that the epoch needs no rebuild.
 	inheritsStatements
+	// inheritsAllMarks means that they had the mark of every saved key, so that the list needs no inventory.
+	inheritsAllMarks
 	// lacksStatements means that the rebuild follows a loss, and is no import from an earlier release.
-	lacksStatements inheritance = 1 << 52
+	lacksStatements
 )
 
 // listContents is the encoded part of a list.

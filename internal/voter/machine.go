@@ -39,8 +39,8 @@ type environment interface {
 	startRebuild(session *rebuildSession, onDone func(error))
 }
 
-// unsupportedAnswer stands for the answer of a live node whose build has no voters.
-var unsupportedAnswer = &wire.ShardAnswer{HasHistory: true}
+// outdatedAnswer stands for the answer of a live node of an outdated release. Only a repair's census takes it for an answer.
+var outdatedAnswer = &wire.ShardAnswer{HasHistory: true}
 
 // machine runs tasks one at a time. Its owner applies events, and then calls advance.
 type machine struct {

@@ -49,10 +49,10 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"expired_limit", "quorum.go", "return r.hasExpiryQuorum() &&", "return r.countAnswers(isOpen) >= r.replica.quorumSize &&", falseNotFound},
 	{"compact_copy", "maintenance.go", "transfer: transferBoth, hasQuorum: (*round).hasCompactionQuorum", "hasQuorum: (*round).hasCompactionQuorum", falseNotFound},
 	{"durable_founder", "member.go", "m.origin.IsFounder || flags.IsFounder", "flags.IsFounder", deadlock},
-	{"founder_count", "founding.go", "isEligible(answer) && answer.IsFounder", "isEligible(answer)", falseNotFound},
-	{"first_run", "founding.go", " || !answer.IsFirstRun", "", falseNotFound},
-	{"bootstrap_majority", "founding.go", " || !state.hasBootstrapMajority", "", falseNotFound},
-	{"upgrade_incomplete", "founding.go", "listContents{Epoch: upgradeEpoch}", "listContents{Epoch: upgradeEpoch, IsComplete: true}", falseNotFound},
+	{"founding_once", "founding.go", "!m.founding.permit.Spend()", "false", falseNotFound},
+	{"bootstrap_majority", "founding.go", " || !survey.hasBootstrapMajority()", "", falseNotFound},
+	{"repair_confirmed", "reset.go", "r.dependsOnInventories() && !r.assumesStopped", "false", falseNotFound},
+	{"repair_outdated", "reset.go", "outdatedCount > 0 &&", "false &&", falseNotFound},
 	{"repair_fence", "reset.go", "return unfencedCount >= r.getDenialCount() ||", "return false && unfencedCount >= r.getDenialCount() &&", falseDenial},
 	{"repair_doubt", "reset.go", "(r.hasAllMarks() || r.probe.selectVoters(seatExpired).isUnanimous())", "true", falseNotFound},
 	{"repair_left", "reset.go", "remaining.isUnanimous() && ", "", falseNotFound},
@@ -71,7 +71,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 }
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
-var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founder_count", "first_run", "repair_fence", "repair_doubt", "repair_left", "derived_new_seat", "derived_known_seat", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap"}
+var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founding_once", "bootstrap_majority", "repair_confirmed", "repair_outdated", "repair_fence", "repair_doubt", "repair_left", "derived_new_seat", "derived_known_seat", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap"}
 
 // unconfirmedRepairMutations need derived marks, or repairs in partitions.
 var unconfirmedRepairMutations = []string{"derived_old_disks", "derived_wide"}

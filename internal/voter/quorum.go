@@ -5,7 +5,7 @@ import "github.com/lumen-archive/lumen/internal/wire"
 // maxBootstrapCount is how many of the network file's peers take part in founding.
 const maxBootstrapCount = 5
 
-func hasAnswered(answer *wire.ShardAnswer) bool { return answer != nil && answer != unsupportedAnswer }
+func hasAnswered(answer *wire.ShardAnswer) bool { return answer != nil && answer != outdatedAnswer }
 
 func isOpen(answer *wire.ShardAnswer) bool { return answer != nil && answer.IsOpen }
 
@@ -88,7 +88,7 @@ func (r *round) hasBootstrapMajority() bool {
 	peers := r.replica.listFoundingBootstrapPeers()
 	answerCount := 0
 	for _, p := range peers {
-		if r.answers[p.Key] != nil {
+		if hasAnswered(r.answers[p.Key]) {
 			answerCount++
 		}
 	}

@@ -72,6 +72,9 @@ func (r *randomRun) checkRecovery() {
 	}
 	r.counts["seeds_repaired_for_"+reason]++
 	r.bootstrapHosts = r.listHosts((*host).isRunning) // The operator updates the network file of the clients.
+	for _, h := range r.hosts {
+		h.isOldBuild = false // The operator stops the outdated nodes.
+	}
 	r.startRepair()
 	if !r.waitUntilAvailable("writes", "reads", "not_found") {
 		r.recordFailure("deadlock: the shard is unavailable after a repair for %s", reason)
@@ -81,16 +84,10 @@ func (r *randomRun) checkRecovery() {
 func (r *randomRun) getRepairReason() string {
 	l := r.mergeAllLists()
 	probe := r.predictRound(l)
-	founders := r.founders
-	if r.isUpgrade {
-		founders = r.upgradable
-	}
-	founderCount := len(r.listHosts(func(h *host) bool {
-		return h.isRunning() && slices.Contains(founders, h) && !r.histories[h].hasLostDisk
-	}))
-	bootstrapCount := len(r.listHosts(func(h *host) bool { return (h.isRunning() || h.isOldBuild) && slices.Contains(r.bootstrapHosts, h) }))
+	founderCount := len(r.listHosts(func(h *host) bool { return h.isRunning() && h.process.member.mayFound() }))
+	bootstrapCount := len(r.listHosts(func(h *host) bool { return h.isRunning() && slices.Contains(r.bootstrapHosts, h) }))
 	switch {
-	case l == noList && (founderCount < r.quorumSize || 2*bootstrapCount <= len(r.bootstrapHosts)):
+	case l == noList && (founderCount == 0 || 2*bootstrapCount <= len(r.bootstrapHosts)):
 		return "founding"
 	case l.isOfUpgrade():
 		return "upgrade"

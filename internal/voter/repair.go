@@ -40,8 +40,8 @@ type RepairReport struct {
 	// IncompleteShards has the shards that are left as they are without RepairOptions.AssumeStopped,
 	// because marks may exist only on voters that did not answer. Absent keys still time out in them.
 	IncompleteShards []int `json:"incomplete_shards"`
-	// MayBePartitioned means that too many of the known nodes did not answer or report no peers, so that
-	// chunks may get no marks. Such a repair needs RepairOptions.AssumeStopped.
+	// MayBePartitioned means that the marks come from the nodes that answered, so that the chunks of
+	// nodes that are cut off get none. Such a repair needs RepairOptions.AssumeStopped.
 	MayBePartitioned bool `json:"-"`
 	// MarkCount is the number of marks written.
 	MarkCount int `json:"mark_count"`
@@ -130,16 +130,8 @@ func (s *Service) planRepair(ctx context.Context, options RepairOptions) (repair
 		return nil, report, fmt.Errorf("%w: %w", identity.ErrUnauthorized, *refusal)
 	}
 	repairs = slices.DeleteFunc(repairs, func(r *shardRepair) bool { return r.isHealthy && !options.All })
-	var samples []peerSample
-	if slices.ContainsFunc(repairs, (*shardRepair).dependsOnInventories) {
-		samples = s.probePeerSamples(ctx, census)
-	}
-	if err := context.Cause(ctx); err != nil {
-		return nil, report, err
-	}
 	for _, r := range repairs {
-		r.peerSamples = samples
-		report.MayBePartitioned = report.MayBePartitioned || r.checkReach() != nil
+		report.MayBePartitioned = report.MayBePartitioned || r.dependsOnInventories()
 		if err := errors.Join(r.checkPreconditions(), checkCoverage(report.UpgradedNodeCount, report.NodeCount)); err != nil {
 			return nil, report, err
 		}

@@ -178,7 +178,7 @@ func runRepairDuringFounding(c *checker) {
 	c.startHosts(c.hosts, false)
 	c.startClient(c.hosts[QuorumSize], func(p *process, t *task) {
 		p.isRepair = true
-		r := newShardRepair(&p.machine, 0, false)
+		r := newShardRepair(&p.machine, 0, true)
 		if r.survey(t, listPeers(c.hosts)) == nil {
 			c.splitNetwork(c.bootstrapHosts)
 			_ = r.reset(t, func(chunk.Key) identity.Authorization { return nil }) // Only the answers of the voters matter.
@@ -319,30 +319,27 @@ func TestRepairRecoversFromAnyStoredEpoch(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedRepairAfterAnUpgradeNeedsMostKnownNodes(t *testing.T) {
-	checkReachOfAnUpgradeRepair(t, 3*QuorumSize-1, 0)
-}
-
-func TestUnconfirmedRepairCountsTheHoldersOfNodesThatStartedInAPartition(t *testing.T) {
-	checkReachOfAnUpgradeRepair(t, QuorumSize-1, 5*QuorumSize)
-}
-
-func checkReachOfAnUpgradeRepair(t *testing.T, knownPeerCount, holderCount int) {
-	c := newChecker(0, 3*QuorumSize, QuorumSize)
-	defer c.stopAll()
-	c.knownPeerCount, c.holderCount = knownPeerCount, holderCount
+// runRepairOfFirstReleaseData upgrades the bootstrap peers in a partition, where they know of no other node.
+func runRepairOfFirstReleaseData(c *checker) {
+	c.savedKeys = append(c.savedKeys, c.allocateKey())
 	for _, h := range c.hosts {
 		h.isOldBuild, h.isLegacyDisk = true, true
 	}
+	c.splitNetwork(c.bootstrapHosts)
 	c.startHosts(c.bootstrapHosts, false)
-	for _, side := range [][]*host{c.bootstrapHosts, nil} {
-		c.splitNetwork(side)
-		c.startRepairAt(c.hosts[0], false)
-		c.advanceTime(time.Minute)
-		if isComplete := c.mergeAllLists().IsComplete; isComplete != (side == nil) {
-			t.Fatalf("with %d nodes cut off from the others, the list is complete: %t", len(side), isComplete)
-		}
-	}
+	c.startRepairAt(c.hosts[0], false)
+	c.checkReadQuorums(time.Minute)
+
+	// Only the outdated nodes have the chunk and its records.
+	c.splitNetwork(nil)
+	c.hasEmptyInventories = true
+	c.startRepair()
+	c.checkReadQuorums(time.Minute)
+
+	c.hasEmptyInventories = false
+	c.startHosts(c.hosts, false)
+	c.startRepair()
+	c.expectAvailable()
 }
 
 func TestRevocationLetsARepairExceedTheHighestEpoch(t *testing.T) {
@@ -365,16 +362,5 @@ func TestRevocationLetsARepairExceedTheHighestEpoch(t *testing.T) {
 		c.signatureErr = identity.ErrRevoked
 		c.startRepair()
 		c.expectAvailable()
-	}
-}
-
-func TestUpgradeRepairNeedsNodesThatReportTheirPeers(t *testing.T) {
-	for knownPeerCount, isRefused := range map[int]bool{0: true, 1: false} {
-		answer := &wire.ShardAnswer{KnownPeerCount: knownPeerCount, LivePeerCount: knownPeerCount}
-		census := &round{list: noList, answers: map[identity.PublicKey]*wire.ShardAnswer{{1}: answer, {2}: answer}}
-		r := shardRepair{census: census, probe: census, peerSamples: []peerSample{countReportingNodes(census)}}
-		if err := r.checkReach(); (err != nil) != isRefused {
-			t.Errorf("with KnownPeerCount %d, checkReach returned %v", knownPeerCount, err)
-		}
 	}
 }

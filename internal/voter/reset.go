@@ -32,8 +32,6 @@ type shardRepair struct {
 	census, probe *round
 	// unresponsiveVoters missed the survey.
 	unresponsiveVoters []peer
-	// peerSamples are set by the caller after survey, if dependsOnInventories holds.
-	peerSamples []peerSample
 	// hasUnknownVoters means that nodes have lists, but only empty or invalid ones.
 	hasUnknownVoters bool
 	isHealthy        bool
@@ -180,11 +178,8 @@ func (r *shardRepair) checkPreconditions() error {
 	if lastEpoch, signer := r.getLastEpoch(); (r.epoch == 0 || lastEpoch > r.epoch) && lastEpoch>>epochSuffixBits+1 >= r.getEpochLimit()>>epochSuffixBits {
 		return fmt.Errorf("publisher key %s has signed the highest valid epoch of shard %d: revoke that key, announce it, and repeat the repair", signer, r.index)
 	}
-	if err := r.checkReach(); err != nil && !r.assumesStopped {
+	if err := r.checkInventories(); err != nil {
 		return err
-	}
-	if r.hasUnknownVoters && !r.assumesStopped {
-		return fmt.Errorf("%w; no node has a valid list that names those of shard %d", ErrVotersMayBeRunning, r.index)
 	}
 	// Until a voter has opened, an earlier list or one of a concurrent founding may be in use.
 	unfenced := r.listUnfenced(old, voters)
@@ -216,32 +211,21 @@ func (r *shardRepair) needsConfirmation() bool {
 
 // dependsOnInventories reports whether saved keys may have a mark on no voter.
 func (r *shardRepair) dependsOnInventories() bool {
-	return !r.probe.list.IsComplete || r.probe.selectVoters(seatLeft).hasGapQuorum()
+	old := r.probe.list
+	return !old.IsComplete && !old.hasInherited(inheritsAllMarks) || r.probe.selectVoters(seatLeft).hasGapQuorum()
 }
 
-// checkReach returns an error if the marks come from inventories, and most nodes may be cut off. Before the first
-// repair of an upgrade no chunk has a mark, so as many nodes as hold one chunk suffice.
-func (r *shardRepair) checkReach() error {
-	if !r.dependsOnInventories() {
-		return nil
+// checkInventories returns an error if the marks come from inventories, and some may be missing. No answer
+// shows that the nodes which a repair reaches are the whole network.
+func (r *shardRepair) checkInventories() error {
+	// A writer of the first release uses only tables of its address family, so no share of the nodes covers its keys.
+	outdatedCount := len(r.census.answers) - r.census.countAnswers(hasAnswered)
+	if old := r.probe.list; outdatedCount > 0 && (old == noList || old.isOfUpgrade()) {
+		return fmt.Errorf("%d nodes run an outdated release, which cannot list its chunks: upgrade or stop them", outdatedCount)
 	}
-	isUpgrade := !r.probe.list.IsComplete && r.probe.list.Epoch <= upgradeEpoch
-	for _, sample := range r.peerSamples {
-		if isUpgrade && sample.isProbed && sample.peerCount-sample.responsiveCount >= r.quorumSize {
-			return fmt.Errorf("%w; %d of %d %s, expected all but %d, since the chunks of unreached nodes have no marks",
-				ErrVotersMayBeRunning, sample.responsiveCount, sample.peerCount, sample.description, r.quorumSize-1)
-		}
-		if sample.peerCount > 0 && 2*sample.responsiveCount <= sample.peerCount {
-			return fmt.Errorf("%w; %d of %d %s, expected over half, since the chunks of unreached nodes may lack marks",
-				ErrVotersMayBeRunning, sample.responsiveCount, sample.peerCount, sample.description)
-		}
-	}
-	isMissingMost := func(answer *wire.ShardAnswer) bool {
-		return hasAnswered(answer) && 2*min(len(r.census.answers), answer.LivePeerCount+1) <= answer.KnownPeerCount+1 && answer.KnownPeerCount > 0
-	}
-	if count := r.census.countAnswers(isMissingMost); 2*count > r.census.countAnswers(hasAnswered) {
-		return fmt.Errorf("%w; %d nodes answered, and %d of them know at least twice as many nodes as answer, whose chunks may lack marks",
-			ErrVotersMayBeRunning, len(r.census.answers), count)
+	if r.dependsOnInventories() && !r.assumesStopped {
+		return fmt.Errorf("%w; shard %d has no list or lacks marks, and gets only those of the %d nodes that answered",
+			ErrVotersMayBeRunning, r.index, len(r.census.answers))
 	}
 	return nil
 }
@@ -261,6 +245,9 @@ func (r *shardRepair) getInheritance(voters []peer) (inherited inheritance) {
 	}
 	if r.canRecoverMarks() || r.assumesStopped && len(r.listUnfenced(old, voters)) < r.quorumSize {
 		inherited |= inheritsChunkMarks
+	}
+	if !r.dependsOnInventories() && r.hasAllMarks() {
+		inherited |= inheritsAllMarks
 	}
 	return inherited | r.probe.getStatementInheritance(inherited)
 }

@@ -127,7 +127,9 @@ func TestNoDenialAfterEmptiedBootstrapPeersAreCutOff(t *testing.T) {
 	}
 	c.splitNetwork(c.bootstrapHosts)
 	c.startHosts(c.bootstrapHosts, true)
-	knownbug.ExpectFailure(t, "K12", c.takeDenial())
+	c.checkReadQuorums(2 * probeInterval)
+	c.splitNetwork(nil)
+	c.expectAvailable()
 }
 
 func TestOneVoterCannotReplaceTheList(t *testing.T) {

@@ -53,8 +53,8 @@ type StorageConfig struct {
 	Path string
 	// IsFounder is remembered. IsNewDirectory means that this start created the data directory.
 	IsFounder, IsNewDirectory bool
-	// IsFirstRun means that no earlier process has had the node's key.
-	IsFirstRun bool
+	// FoundingPermit, if not nil, lets the node create the first lists if IsFounder is or was set.
+	FoundingPermit *identity.FoundingPermit
 	// WasRolledBack means that a build without voters has used the data directory since the last start.
 	WasRolledBack bool
 	// CheckpointDirectory is the result of CreateCheckpointDirectory, or empty.
@@ -64,8 +64,6 @@ type StorageConfig struct {
 	// GetRole and HasData must not block. HasData reports whether the node has chunks or provider records.
 	GetRole func() Role
 	HasData func() bool
-	// ListHolders returns the holders in a bounded part of the provider records.
-	ListHolders func() []identity.PublicKey
 	// ListPositions returns the positions of their marks that the query selects, in ascending order.
 	ListPositions func(context.Context, InventoryQuery) ([]uint64, error)
 }
@@ -123,7 +121,7 @@ func (s *Service) startMember(storage *StorageConfig) {
 		record, _ := s.config.Endpoint.Self.GetRecord()
 		return profile{peer: peer{Key: record.Key, Address: record.Address, AlwaysOn: record.AlwaysOn}, role: storage.GetRole(), hasData: storage.HasData()}
 	}}
-	s.member.founding.isFirstRun = storage.IsFirstRun
+	s.member.founding.permit = storage.FoundingPermit
 	file, size, err := openJournal(storage)
 	if err == nil {
 		defer file.Close()
@@ -282,8 +280,7 @@ func (s *Service) runTask(ctx context.Context, operation func(*task) error) erro
 	return err
 }
 
-// WaitUntilFounded returns an error unless the network has voters. A chunk that is stored earlier
-// would make the first lists incomplete.
+// WaitUntilFounded returns an error unless the network has voters.
 func (s *Service) WaitUntilFounded(ctx context.Context) error {
 	return s.runTask(ctx, s.client.shards[0].waitForList)
 }

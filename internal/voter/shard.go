@@ -164,8 +164,6 @@ func (s *shard) createAnswer() *wire.ShardAnswer {
 		answer.WasDerivedMerged = s.wasDerivedMerged && !s.isDerivedMerged
 	}
 	if s.list == noList {
-		answer.IsFounder = m.isFounder()
-		answer.IsFirstRun = m.founding.isFirstRun
 		answer.HasHistory = m.origin.IsUpgraded || m.profile.hasData
 	}
 	if age := s.now - s.conditionTime; age < conditionLifetime {

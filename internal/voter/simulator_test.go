@@ -31,8 +31,8 @@ type simulator struct {
 	expiryTimeout    time.Duration
 	// cutLinks has the directed links that deliver nothing.
 	cutLinks map[[2]*host]bool
-	// knownPeerCount and holderCount are what each node reports to a repair.
-	knownPeerCount, holderCount int
+	// foundingPermit is offered to every process, as a permit that a restored disk or a new machine replays would be.
+	foundingPermit identity.FoundingPermit
 	// authorization is what repairs sign with. signatureErr is the result of verifying an empty one: nil, or identity.ErrRevoked.
 	authorization identity.Authorization
 	signatureErr  error
@@ -178,6 +178,7 @@ func (s *simulator) startHost(h *host, isFounder bool) {
 	p := s.createProcess(h)
 	p.key = h.Key
 	p.member = &member{machine: &p.machine, expiryTimeout: s.expiryTimeout, getProfile: func() profile { return profile{peer: h.peer, role: h.role} }}
+	p.member.founding.permit = &s.foundingPermit
 	if s.isRebooted == nil || s.isRebooted() {
 		h.checkpoint, h.interruptedWrite = nil, nil
 	}
@@ -334,9 +335,6 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	})
 	reply := func(answer *wire.ShardAnswer) {
 		answer = p.prepareAnswer(target, answer)
-		if answer != nil && p.isRepair {
-			answer.KnownPeerCount, answer.LivePeerCount = s.knownPeerCount, s.knownPeerCount
-		}
 		if answer != nil || !p.isReliable {
 			p.transmit(target, p.host, func() { finish(answer) })
 		}
@@ -346,7 +344,7 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 			from := caller{key: p.key, isReachable: p.member != nil, isRepair: p.isRepair}
 			receiver.applyEvent(func() { receiver.member.shards[0].handleRequest(from, s.receiveRequest(target, request), reply) })
 		} else if target.isOldBuild {
-			reply(unsupportedAnswer)
+			reply(outdatedAnswer)
 		}
 	})
 }

@@ -91,7 +91,7 @@ func (s *simulator) receiveRequest(receiver *host, request wire.ShardRequest) wi
 }
 
 func (p *process) prepareAnswer(sender *host, answer *wire.ShardAnswer) *wire.ShardAnswer {
-	if answer == nil || answer == unsupportedAnswer {
+	if answer == nil || answer == outdatedAnswer {
 		return answer
 	}
 	if sender.ignoresStatements {

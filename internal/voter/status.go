@@ -42,18 +42,14 @@ func (s *Service) ListProblems() (problems []Problem) {
 
 func (m *member) describeFounding() string {
 	switch {
-	case !m.isFounder() && m.founding.isNetworkInUse:
-		return fmt.Sprintf("upgrade at least %d directly reachable nodes, or restart as many with --founder", m.quorumSize)
-	case !m.isFounder():
-		return fmt.Sprintf("if the network is new, restart its first %d nodes with --founder", m.quorumSize)
-	case !m.isEligible():
+	case m.mayFound() && !m.isEligible():
 		return "this founder is not directly reachable, or cannot write to its disk"
-	case m.founding.isNetworkNew:
-		return fmt.Sprintf("founding completes once %d directly reachable nodes are connected", m.quorumSize)
-	case len(m.founding.founders) < m.quorumSize:
-		return fmt.Sprintf("%d directly reachable founders are connected, expected %d; start more nodes with --founder, or upgrade more", len(m.founding.founders), m.quorumSize)
-	case !m.founding.hasBootstrapMajority:
-		return fmt.Sprintf("founding needs a majority of the first %d bootstrap peers; start them, or remove them from the network file", maxBootstrapCount)
+	case m.mayFound():
+		return fmt.Sprintf("founding completes once %d directly reachable nodes are connected, a majority of the first %d bootstrap peers among them",
+			m.quorumSize, maxBootstrapCount)
+	case m.founding.isNetworkInUse:
+		return "check the connection; if the network comes from a release without voters, upgrade all nodes, and then " + foundingRepairAdvice
 	}
-	return "founding is in progress"
+	return "check the connection; if the network is new, start the bootstrap peer that was added first with --founder, and read its status; " +
+		"if that peer reports this too, it cannot prove that its key is unused, and " + foundingRepairAdvice
 }

@@ -89,7 +89,7 @@ func (r *randomRun) isSuspect(h *host) bool {
 
 // markSuspect returns false if the assumptions do not allow h to lose its state now.
 func (r *randomRun) markSuspect(h *host) bool {
-	if r.countSuspects(h) >= r.quorumSize || r.countUninformedFounders(h) >= r.quorumSize {
+	if r.countSuspects(h) >= r.quorumSize {
 		return false
 	}
 	known := noList
@@ -105,22 +105,4 @@ func (r *randomRun) markSuspect(h *host) bool {
 		r.histories[h].overlappingTasks = append(r.histories[h].overlappingTasks, repair.tasks...)
 	}
 	return true
-}
-
-// countUninformedFounders counts additional, and the founders whose disks have no seat that has been
-// open in the latest epoch.
-func (r *randomRun) countUninformedFounders(additional *host) int {
-	var latestEpoch uint64
-	for _, h := range r.hosts {
-		latestEpoch = max(latestEpoch, r.histories[h].list.Epoch)
-	}
-	return len(r.listHosts(func(h *host) bool {
-		stored := &member{machine: &machine{random: r.random}}
-		stored.restore(1, readBytes(h.disk), origin{IsFounder: slices.Contains(r.founders, h) && !r.isUpgrade, IsUpgraded: h.isLegacyDisk && !h.isOldBuild})
-		isInformed := slices.ContainsFunc(stored.shards[0].list.Seats, func(s seat) bool {
-			history := r.seats[seatID{s.Key, s.Nonce}]
-			return history != nil && history.isOpened && history.epoch == latestEpoch
-		})
-		return h == additional || stored.isFounder() && !isInformed
-	}))
 }

@@ -55,10 +55,7 @@ func (s *shard) addWitness(key identity.PublicKey, received *list) (count int) {
 func (s *shard) receiveCallerList(from caller, encoded []byte) {
 	received := s.verifyList(encoded)
 	s.receiveList(received, s.trustsCaller(from))
-	switch {
-	case from.isRepair:
-		s.adoptList(received) // The repair of an earlier release begins with an empty list.
-	case len(received.Seats) > 0 && s.isSupersededBy(received):
+	if len(received.Seats) > 0 && s.isSupersededBy(received) {
 		if !s.isSuspended() {
 			s.member.changeTime = s.now
 		}

@@ -79,7 +79,7 @@ type SavedKey struct {
 	Authorization identity.Authorization `cbor:"2,keyasint,omitempty"`
 }
 
-// ShardAnswer is the state of the receiver of a ShardRequest.
+// ShardAnswer is the state of the receiver of a ShardRequest. Earlier releases use the fields 7, 20 and 22 to 26.
 type ShardAnswer struct {
 	ListDigest uint64 `cbor:"1,keyasint,omitempty"`
 	// List is set if ListDigest is not that of the request.
@@ -89,9 +89,7 @@ type ShardAnswer struct {
 	IsMerged bool   `cbor:"5,keyasint,omitempty"`
 	// IsEligible means that the node accepts a seat.
 	IsEligible bool `cbor:"6,keyasint,omitempty"`
-	// IsFounder and HasHistory are set only by a node without a list. HasHistory means that chunks
-	// without marks may exist.
-	IsFounder  bool   `cbor:"7,keyasint,omitempty"`
+	// HasHistory is set only by a node without a list. It means that chunks without marks may exist.
 	HasHistory bool   `cbor:"8,keyasint,omitempty"`
 	HasMark    bool   `cbor:"9,keyasint,omitempty"`
 	MarkDigest uint64 `cbor:"10,keyasint,omitempty"`
@@ -111,17 +109,8 @@ type ShardAnswer struct {
 	IsIntact bool `cbor:"18,keyasint,omitempty"`
 	// Gap says why the node is known to lack marks until it merges.
 	Gap MarkGap `cbor:"19,keyasint,omitempty"`
-	// IsFirstRun is set by a node without a list that is the first process with its key, and so never had one.
-	IsFirstRun bool `cbor:"20,keyasint,omitempty"`
 	// IsPreempted means that the node answers only repairs, because its list came after a higher Reservation.
 	IsPreempted bool `cbor:"21,keyasint,omitempty"`
-	// KnownPeerCount is the size of the node's routing table, of which LivePeerCount answer. Only a repair gets them.
-	KnownPeerCount int `cbor:"22,keyasint,omitempty"`
-	LivePeerCount  int `cbor:"23,keyasint,omitempty"`
-	// Holders are a sample of those in its provider records, and RememberedPeers of the peers that it started with.
-	// Only a repair gets them, for shard 0.
-	Holders         []identity.PublicKey `cbor:"25,keyasint,omitempty"`
-	RememberedPeers []identity.PublicKey `cbor:"26,keyasint,omitempty"`
 	// Log is nil from a release without statements. Name and Page answer the request's Name and Log.
 	Log  *LogState   `cbor:"27,keyasint,omitempty"`
 	Name *NameAnswer `cbor:"28,keyasint,omitempty"`

@@ -22,6 +22,9 @@ func TestFilledNetworkServesItsChunks(t *testing.T) {
 		run := &trace.Trace{Header: trace.Header{Seed: seed, Density: trace.Density{ChunksPerNode: chunksPerNode}}}
 		cluster := nodetest.NewCluster(t, 0, nil)
 		cluster.Network, _ = trace.DeriveNetwork(seed)
+		if err := trace.PermitFounding(seed, cluster.Network); err != nil {
+			t.Fatal(err)
+		}
 		machines := []map[int]string{{}, {}}
 		for id := range nodeCount {
 			spec := trace.Node{ID: id, Role: trace.RoleStorage}

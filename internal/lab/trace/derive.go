@@ -39,6 +39,16 @@ func DeriveNetwork(seed uint64) (*identity.Network, identity.KeyPair) {
 	return &identity.Network{ID: DeriveSecret(seed, "network"), RootKey: root.Public()}, root
 }
 
+// PermitFounding lets one node that is started with network, a run's result of DeriveNetwork, found it.
+func PermitFounding(seed uint64, network *identity.Network) error {
+	_, root := DeriveNetwork(seed)
+	key, err := identity.IssueFoundingKey(network, root)
+	if err != nil {
+		return err
+	}
+	return network.PermitFounding(key)
+}
+
 // Content gives random access to the bytes of a file.
 type Content struct {
 	*io.SectionReader

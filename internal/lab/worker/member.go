@@ -69,6 +69,12 @@ func (w *worker) startNode(m *member) (err error) {
 		AlwaysOn: spec.AlwaysOn, Logger: w.logger.With("node", spec.ID), Observer: m.observer, Controls: w.controls,
 		Seed: w.init.Seed<<32 + uint64(spec.ID) + 1,
 	}
+	if spec.Founder && len(w.init.Bootstrap) > 0 && spec.ID == w.init.Bootstrap[0].Node {
+		config.Network = new(*w.network)
+		if err := trace.PermitFounding(w.init.Seed, config.Network); err != nil {
+			return errors.Join(err, m.host.Close())
+		}
+	}
 	config.Repair.AbsenceTimeout = spec.AbsenceTimeout.Duration()
 	config.Controls.BypassOwnCache = true
 	// A seeder has no uplink limit, so its own five copies are quicker than forwarded ones.
