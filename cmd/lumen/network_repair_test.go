@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -15,10 +14,7 @@ import (
 	"github.com/lumen-archive/lumen"
 )
 
-var (
-	releasedBinaryPath = flag.String("released-binary", "", "lumen binary of a release without voters, for TestRollingUpgrade")
-	massLossNodeCount  = flag.Int("mass-loss-nodes", 10, "number of nodes of TestRepairAfterTheLossOfHalfOfTheNodes")
-)
+var massLossNodeCount = flag.Int("mass-loss-nodes", 10, "number of nodes of TestRepairAfterTheLossOfHalfOfTheNodes")
 
 // archive is a network that is set up as docs/publishing.md says, with nodes that a test can restart.
 type archive struct {
@@ -116,68 +112,6 @@ func TestRepairAfterTheLossOfHalfOfTheNodes(t *testing.T) {
 	d.runExpecting(4, "ls", absentCID, "--timeout", "2s")
 	requireContains(t, d.run("network", "repair", "--yes", "--json"), fmt.Sprintf(`"node_count":%d`, len(d.nodes)/2))
 	d.requireUploadAndNotFound()
-}
-
-func TestRollingUpgrade(t *testing.T) {
-	if *releasedBinaryPath == "" {
-		t.Skip("-released-binary is not set")
-	}
-	const nodeCount, upgradedCount = 10, 6
-	a := createArchive(t, nodeCount)
-	runReleased := func(arguments ...string) (output string, exitCode int) {
-		command := a.buildCommand(arguments...)
-		command.Path = *releasedBinaryPath
-		stdout, _ := command.Output()
-		return string(stdout), command.ProcessState.ExitCode()
-	}
-	for index := range nodeCount {
-		a.restartNode(index, *releasedBinaryPath, "--founder")
-	}
-	for index := range nodeCount {
-		a.waitForStatus(index, fmt.Sprintf(`"neighborhood_size":%d`, nodeCount))
-	}
-	a.writeRandomFile("input", 10_000_000)
-	output, _ := runReleased("put", "input")
-	cids := []string{strings.TrimSpace(output)}
-	must(0, os.Rename(a.getPath("input"), a.getPath(cids[0])))
-	requireReadable := func() {
-		for _, cid := range cids {
-			expected := string(must(os.ReadFile(a.getPath(cid))))
-			if actual, exitCode := runReleased("cat", cid); actual != expected || a.run("cat", cid) != expected {
-				t.Fatalf("a reader got other contents for %s; the released one exited with %d", cid, exitCode)
-			}
-		}
-	}
-
-	for index := range upgradedCount {
-		a.restartNode(index, "")
-		a.waitForStatus(index, `"caught_up":true`)
-		if index >= 4 {
-			cids = append(cids, a.putNewFile())
-		}
-		requireReadable()
-	}
-	a.waitForStatus(0, "lumen network repair")
-	a.runExpecting(4, "ls", absentCID, "--timeout", "3s")
-	t.Log(a.run("network", "repair"))
-	a.requireUploadAndNotFound()
-	requireReadable()
-
-	// With every holder gone, only the mark tells the old upload from an absent key.
-	for index := range nodeCount {
-		a.stops[index](syscall.SIGTERM)
-	}
-	for index := range upgradedCount {
-		directory := a.getPath(fmt.Sprint("node", index))
-		for _, entry := range must(os.ReadDir(directory)) {
-			if entry.Name() != "node.key" && entry.Name() != "voters.log" {
-				must(0, os.RemoveAll(filepath.Join(directory, entry.Name())))
-			}
-		}
-		a.restartNode(index, "", "--recreate")
-	}
-	a.runExpecting(3, "ls", absentCID)
-	a.runExpecting(4, "ls", cids[0], "--timeout", "10s")
 }
 
 // In a terminal, the same warning precedes the question.

@@ -40,7 +40,7 @@ func newChecker(seed uint64, hostCount, quorumSize int) *checker {
 	c.simulator = simulator{
 		random: rand.New(rand.NewPCG(seed, 0)), quorumSize: quorumSize, seatCount: seatCount,
 		delays: []time.Duration{20 * time.Millisecond}, timeouts: []time.Duration{2 * time.Second, 5 * time.Second},
-		expiryTimeout: noExpiry, afterEvent: func(*host) {},
+		expiryTimeout: noExpiry, retirementDelay: defaultExpiryTimeout / retirementDivisor, afterEvent: func(*host) {},
 	}
 	for range hostCount {
 		c.addHost()
@@ -282,4 +282,9 @@ func (c *checker) mergeAllLists() *list {
 		merged = merged.merge(h.getShard().list)
 	}
 	return merged
+}
+
+// changeList gives h a change that it has not made by the rules.
+func (c *checker) changeList(h *host, changed *list) {
+	h.process.applyEvent(func() { h.getShard().adoptList(changed) })
 }

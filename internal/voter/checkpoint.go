@@ -87,7 +87,7 @@ func (s *shard) applyCheckpoint(last shardCheckpoint, isJournalUnchanged bool) {
 	if lastList.merge(s.list) == lastList {
 		// Only the disk can state that its marks were merged, and an old one states it of its own list.
 		record := last.Record
-		record.WasDerivedMerged = s.wasDerivedMerged && record.WasDerivedMerged && !s.hasNewSeat(s.list, lastList)
+		record.WasDerivedMerged = record.WasDerivedMerged && s.keepsDerivedMerge(lastList)
 		switch {
 		case record.Gap == wire.MarkGapNone && s.marks.count < last.MarkCount:
 			s.recovery = gapRecovery{Digest: last.MarkDigest}
@@ -117,6 +117,8 @@ func (s *shard) applyCheckpoint(last shardCheckpoint, isJournalUnchanged bool) {
 func (s *shard) hasForeignRevision(previous *list) bool {
 	known := slices.Concat(previous.Seats, s.proposal.Seats)
 	return s.list.hasSeat(s.key, func(own seat) bool {
-		return own.isListed() && !slices.ContainsFunc(known, func(other seat) bool { return compareSeats(own, other) == 0 && other.Revision >= own.Revision })
+		return own.isListed() && !slices.ContainsFunc(known, func(other seat) bool {
+			return compareSeats(own, other) == 0 && other.getAddressRevision() >= own.getAddressRevision()
+		})
 	})
 }

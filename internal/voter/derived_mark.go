@@ -7,35 +7,31 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// A derived mark is that of a key that names no chunk. Every resolution of a name needs the denial of
-// one, so they have a larger write quorum than other marks, and a smaller read quorum.
-//
-// Invariant: at most getMaxLackingCount voters are open, have merged with their seat, have intact disks,
-// and lack a completed write. No change of the list adds one, because a voter merges all completed
-// writes for each new seat, and a compaction copies them to all voters.
+// A derived mark is that of a key that names no chunk, as earlier releases wrote them for names. They and
+// the statements need a majority, and a voter catches up with both before it counts in one.
 
-// getDenialCount returns the number of denials that rule out a derived mark, however long the list is.
+// getDenialCount returns the number of denials with which earlier releases rule out a derived mark, however long the list is.
 func (m *machine) getDenialCount() int { return max(m.quorumSize, m.seatCount/2) }
 
-func isDerivedMerged(answer *wire.ShardAnswer) bool { return answer.IsMerged || answer.IsDerivedMerged }
+func isDerivedMerged(answer *wire.ShardAnswer) bool {
+	return answer.IsMerged && !answer.AwaitsDerivedMerge || answer.IsDerivedMerged
+}
 
 func isOpenAndDerivedMerged(answer *wire.ShardAnswer) bool {
 	return answer.IsOpen && isDerivedMerged(answer)
 }
 
-// hasDerivedWriteQuorum refuses a list that one of upgradeEpoch may replace without copying its marks.
+// hasDerivedWriteQuorum leaves too few other voters for a denial to an earlier release. It refuses a list that
+// one of upgradeEpoch may replace without copying its marks.
 func (r *round) hasDerivedWriteQuorum() bool {
-	return r.list.Epoch != earlyUpgradeEpoch && r.hasWriteQuorum() && r.countUnresponsive(seatLeft) < r.replica.getDenialCount() && r.isWide()
+	missing := r.list.listNodes(func(s seat) bool { return s.isCounted() && r.answers[s.Key] == nil })
+	return r.list.Epoch != earlyUpgradeEpoch && r.hasMajority() && len(missing) < r.replica.getDenialCount()
 }
 
-// isWide reports whether as many voters have answered as a denial needs.
-func (r *round) isWide() bool {
-	return r.countUnresponsive(seatActive) < r.replica.quorumSize || r.countAnswers(isOpenAndDerivedMerged) >= r.replica.getDenialCount()
-}
-
-// getMaxLackingCount returns the bound of the invariant. The replica has the marks of the voters that answered.
+// getMaxLackingCount returns how many merged voters can lack a derived mark that an earlier release has written.
+// The replica has the marks of the voters that answered.
 func (r *round) getMaxLackingCount() int {
-	voterCount, quorumSize, denialCount := len(r.targets), r.replica.quorumSize, r.replica.getDenialCount()
+	voterCount, quorumSize, denialCount := len(r.list.listNodes(seat.isCounted)), r.replica.quorumSize, r.replica.getDenialCount()
 	count := max(0, min(denialCount-1, voterCount-quorumSize))
 	if r.replica.hasFlag(flagNarrowWriter) {
 		return count
@@ -43,26 +39,19 @@ func (r *round) getMaxLackingCount() int {
 	return min(count, max(quorumSize-1, voterCount-denialCount))
 }
 
-// hasDerivedMergeQuorum reports whether the voters that answered have every derived mark, even if
+// hasDerivedMergeQuorum reports whether the voters that answered include one of every majority, even if
 // quorumSize - 1 of those that have restarted have old disks.
 func (r *round) hasDerivedMergeQuorum() bool {
-	r = r.selectAnswers(storesStatements)
-	restartedCount := r.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.IsOpen && answer.WasDerivedMerged })
-	intactCount := r.countAnswers(isOpenAndDerivedMerged) + max(0, restartedCount-(r.replica.quorumSize-1))
-	return intactCount > r.getMaxLackingCount()
+	votes := r.selectAnswers(storesStatements).countVotes()
+	intactCount := max(0, votes.restartedCount-(r.replica.quorumSize-1))
+	return votes.yesCount+intactCount >= votes.noCount-intactCount && votes.yesCount+intactCount > r.getMaxLackingCount()
 }
 
+// hasDerivedReadQuorum also covers the narrow writes of earlier releases, which need not have reached a majority.
 func (r *round) hasDerivedReadQuorum() bool {
-	return r.list.hasDerivedMarks() && r.intersectsDerivedWrites()
-}
-
-// intersectsDerivedWrites does not count the voters that have left, if quorumSize others know of that: too
-// few then remain for a wide write with an earlier list.
-func (r *round) intersectsDerivedWrites() bool {
-	quorumSize, denialCount := r.replica.quorumSize, r.countAnswers(isOpenAndDerivedMerged)
-	remainingCount := len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))
-	return denialCount >= min(r.replica.getDenialCount(), max(quorumSize, remainingCount-quorumSize+1)) ||
-		len(r.targets) >= quorumSize && r.countAnswers(isDerivedMerged) > len(r.targets)-quorumSize
+	remainingCount := len(r.list.listNodes(func(s seat) bool { return s.isCounted() && s.State < seatLeft }))
+	expectedCount := min(r.replica.getDenialCount(), remainingCount-r.replica.quorumSize+1)
+	return r.list.hasDerivedMarks() && r.hasMajority() && r.countVotes().yesCount >= expectedCount
 }
 
 func (c *clientShard) writeDerivedMarks(t *task, keys []wire.SavedKey) error {

@@ -61,7 +61,7 @@ func (e *exchange) send(request wire.ShardRequest) {
 		}
 		hasSameList := answer.ListDigest == owner.list.digest
 		if hasSameList && owner.observer != nil {
-			owner.observer.observeAnswer(answer)
+			owner.observer.observeAnswer(e.target, answer)
 		}
 		canSendList := owner.sendsLists && request.List == nil && hasAnswered(answer)
 		switch {

@@ -211,15 +211,10 @@ func runGrowthAndDrain(c *checker) {
 		c.recordFailure("%s: %d of %d writes succeeded", writeRefused, c.counts["writes"], c.keyCount)
 	}
 	c.advanceTime(2 * probeInterval)
-	listTiers := func(peers []peer) (tiers []tier) {
-		for _, p := range peers {
-			tiers = append(tiers, c.hosts[0].getShard().getTier(p))
-		}
-		return tiers
-	}
-	expected := listTiers(selectBest(listPeers(c.listHosts((*host).isRunning)), 0, seatCount))
-	if tiers := listTiers(selectBest(c.mergeAllLists().listVoters(), 0, maxSeatCount)); !slices.Equal(tiers, expected) {
-		c.recordFailure("the voters have tiers %v, expected %v", tiers, expected)
+	countAlwaysOn := func(peers []peer) int { return len(slices.DeleteFunc(peers, func(p peer) bool { return !p.AlwaysOn })) }
+	voters, expectedCount := c.mergeAllLists().listVoters(), min(seatCount, countAlwaysOn(listPeers(c.listHosts((*host).isRunning))))
+	if voterCount, count := len(voters), countAlwaysOn(voters); voterCount != seatCount || count != expectedCount {
+		c.recordFailure("%d of %d voters are always on, expected %d of %d", count, voterCount, expectedCount, seatCount)
 	}
 	for range 100 {
 		c.startRead(true)
@@ -276,6 +271,8 @@ func TestScriptedFaults(t *testing.T) {
 		{"repair_during_founding", 10, runRepairDuringFounding},
 		{"repair_of_a_list_without_inheritance", 10, runRepairOfAListWithoutInheritance},
 		{"repair_of_first_release_data", 12, runRepairOfFirstReleaseData},
+		{"retirements_on_both_sides", 32, runRetirementsOnBothSides},
+		{"loss_after_recruits_in_a_minority", 36, runLossAfterRecruitsInAMinority},
 		{"overtaken_repair", 25, runOvertakenRepair},
 		{"concurrent_foundings", 11, runConcurrentFoundings},
 		{"concurrent_compactions", 12, runConcurrentCompactions},

@@ -188,6 +188,9 @@ func (r *randomRun) startMaintenance(h *host) {
 			if slices.ContainsFunc(state.list.Seats, seat.isClosed) {
 				operations = append(operations, state.compact)
 			}
+			if slices.ContainsFunc(state.list.Seats, seat.isRetiring) {
+				operations = append(operations, state.retire)
+			}
 			state.member.maintaining = state.startTask(chooseOne(r.random, operations...))
 		}
 	})

@@ -53,7 +53,7 @@ func (m *member) found(t *task) {
 		return
 	}
 	m.founding.hasSpentPermit = true
-	voters := selectBest(candidates, 0, m.quorumSize)
+	voters := newSeating(0, nil, nil).addCheapest(candidates, m.quorumSize)
 	// A concurrent repair reserves its epoch at a majority of the bootstrap peers, so one of these learns of it.
 	for _, p := range survey.listTargets(hasAnswered) {
 		if containsKey(m.listFoundingBootstrapPeers(), p.Key) {

@@ -290,7 +290,7 @@ func (s *shard) replayRecord(record journalRecord, suffixes *[bucketCount]wire.M
 func (s *shard) getListRecord() journalRecord {
 	stored := s.list.merge(s.proposal)
 	return journalRecord{
-		Shard: s.index, List: stored.encode(), OpenNonce: s.openNonce, WasDerivedMerged: s.wasDerivedMerged && !s.hasNewSeat(s.list, stored),
+		Shard: s.index, List: stored.encode(), OpenNonce: s.openNonce, WasDerivedMerged: s.keepsDerivedMerge(stored),
 		Reservation: s.getPendingReservation(), IsPreempted: s.isPreempted, Gap: s.gap, Absences: s.absences,
 		Statements: s.getRequiredStatements(),
 	}

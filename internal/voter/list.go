@@ -76,7 +76,7 @@ type seat struct {
 	peer
 	Nonce uint64
 	State seatState
-	// Revision orders the values of Address and AlwaysOn.
+	// Revision orders the values of Address and AlwaysOn. Its high bits have the seat's standing.
 	Revision uint32
 }
 
@@ -227,6 +227,11 @@ func (l *list) updateSeats(isSelected func(seat) bool, update func(*seat)) *list
 		}
 	}
 	return newList(contents)
+}
+
+// expireSeats closes the active seats of voters.
+func (l *list) expireSeats(voters []peer) *list {
+	return l.updateSeats(func(s seat) bool { return s.isActive() && containsKey(voters, s.Key) }, func(s *seat) { s.State = seatExpired })
 }
 
 func (l *list) addSeats(peers []peer, nonce uint64) *list {

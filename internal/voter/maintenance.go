@@ -27,7 +27,7 @@ func (s *shard) startSeatTasks(isRetry bool) {
 		s.notifyPeers(s.list.listVoters(), wire.ShardRequest{Saved: s.unspreadKeys})
 		s.unspreadKeys = nil
 	}
-	if !s.isMerged && !s.merging.isRunning() {
+	if !(s.isMerged && s.isDerivedMerged) && !s.merging.isRunning() {
 		s.merging = s.startTask(s.mergeMarks)
 	}
 	if isRetry && s.needsSeatUpdate() && !s.updating.isRunning() {
@@ -37,27 +37,23 @@ func (s *shard) startSeatTasks(isRetry bool) {
 
 // mergeMarks restores the marks that an old or empty disk has lost. Until then the node denies nothing.
 func (s *shard) mergeMarks(t *task) {
-	s.isMerged = s.runRound(t, &round{transfer: transferPull, isPersistent: true, hasQuorum: func(r *round) bool {
+	wasMerged := s.isMerged
+	hasMerged := s.runRound(t, &round{transfer: transferPull, isPersistent: true, hasQuorum: func(r *round) bool {
 		// Derived marks have a smaller merge quorum, which the round may reach long before it ends.
-		if !s.isDerivedMerged && !r.isObsolete() && (r.hasRecoveryQuorum() || s.isSeatKnown(r) && r.hasDerivedMergeQuorum()) {
+		if !s.isDerivedMerged && !r.isObsolete() && (r.hasRecoveryQuorum() || r.hasDerivedMergeQuorum()) {
 			s.isDerivedMerged = true
 			if !s.wasDerivedMerged {
 				s.wasDerivedMerged = true
 				s.member.journal.addRecord(s.getListRecord())
 			}
 		}
-		return r.hasMergeQuorum()
+		return r.hasMergeQuorum() || wasMerged && s.isDerivedMerged
 	}})
-	if s.isMerged {
+	if hasMerged && !wasMerged {
+		s.isMerged = true
 		s.closeGap()
 		s.member.journal.addRecord(s.getListRecord()) // The checkpoint of this write is merged.
 	}
-}
-
-// isSeatKnown reports whether all but quorumSize - 1 voters have answered with this node's seat, which ends the
-// writes with lists that lack it. A journal of the second release does not record that, so merge has to show it.
-func (s *shard) isSeatKnown(merge *round) bool {
-	return s.wasDerivedMerged || s.hasJoined() && !s.isNewVoter && merge.countUnresponsive(seatLeft) < s.quorumSize
 }
 
 // needsSeatUpdate reports whether updateSeat has work.
@@ -81,6 +77,10 @@ func (s *shard) updateSeat(t *task) {
 			s.leave(t, RoleIneligible)
 		}
 	case isIneligible:
+		// A blocked compaction would leave the seat counting against every majority once this node has stopped.
+		if len(s.unresponsiveSince) > 0 && s.list.hasSeat(s.key, seat.isRetiring) {
+			s.retire(t)
+		}
 		s.isLeaveWritten = s.writeList(t)
 	case slices.ContainsFunc(s.list.Seats, s.isOutdatedOwnSeat):
 		s.commitList(t, s.list.updateSeats(s.isOutdatedOwnSeat, func(own *seat) {
@@ -142,21 +142,21 @@ func (s *shard) needsMaintenance(due tick) bool {
 		return false
 	}
 	needsCompaction := slices.ContainsFunc(s.list.Seats, seat.isClosed) && s.isLeader()
-	return s.condition != ConditionHealthy || !s.hasCompleteStatements() || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
+	hasReturnedVoter := slices.ContainsFunc(s.list.Seats, s.awaitsReinstatement) && s.isLeader()
+	return s.condition != ConditionHealthy || hasReturnedVoter || !s.hasCompleteStatements() || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
 }
 
-// isOutranked reports whether this node is active, and seatCount of voters outrank it.
+// isOutranked reports whether this node is active, and seatCount of voters have cheaper seats.
 func (s *shard) isOutranked(voters []peer) bool {
-	better := slices.DeleteFunc(voters, func(p peer) bool { return compareRank(s.index, p, s.member.profile.peer) >= 0 })
-	return len(better) >= s.seatCount && s.isActive()
+	return len(voters) > s.seatCount && s.isActive() && containsKey(s.rateVoters(voters).listSurplus(s.seatCount), s.key)
 }
 
-// isLeader reports whether this node is the first responsive voter, active ones before closed
-// ones. Any voter may compact and recruit: a single leader only avoids repeated work.
+// isLeader reports whether this node is the first responsive voter of this release, active ones
+// before closed ones. Any voter may compact and recruit: a single leader only avoids repeated work.
 func (s *shard) isLeader() bool {
 	for _, maxState := range []seatState{seatActive, seatLeft} {
 		for _, other := range s.list.Seats {
-			if _, isUnresponsive := s.unresponsiveSince[other.Key]; other.State <= maxState && !isUnresponsive {
+			if _, isUnresponsive := s.unresponsiveSince[other.Key]; other.State <= maxState && !isUnresponsive && !s.isEarlierRelease[other.Key] {
 				return other.Key == s.key
 			}
 		}
@@ -181,13 +181,15 @@ func (s *shard) maintainList(t *task, due tick) {
 	case longestAbsence >= s.member.expiryTimeout && probe.hasExpiryQuorum():
 		// With steady turnover, closing only the oldest absence would always leave an active voter
 		// that blocks compaction.
-		isUnresponsive := func(other seat) bool { return other.isActive() && probe.answers[other.Key] == nil }
-		s.commitList(t, s.list.updateSeats(isUnresponsive, func(other *seat) { other.State = seatExpired }))
+		s.commitList(t, s.list.expireSeats(probe.listTargets(isMissing)))
 	case s.isOutranked(probe.listTargets(isOpen)) && s.mayCloseSeat():
 		s.leave(t, s.member.profile.role)
 	case !s.isLeader():
 	case slices.ContainsFunc(s.list.Seats, seat.isClosed) && probe.hasCompactionQuorum():
 		s.compact(t)
+	case s.updateStandings(t, probe):
+	case len(s.listEvictable(probe)) > 0:
+		s.commitList(t, s.list.expireSeats(s.listEvictable(probe)))
 	case probe.hasWriteQuorum() && s.mayRecruit() && (due.isPeriodic || probe.countAnswers(isMerged) == len(probe.answers)):
 		s.recruit(t)
 	}
@@ -195,16 +197,17 @@ func (s *shard) maintainList(t *task, due tick) {
 
 // recordProbe returns the longest time for which an active voter has been unresponsive.
 func (s *shard) recordProbe(probe *round) (longestAbsence time.Duration) {
-	s.condition = probe.getCondition()
-	s.conditionTime = s.now
+	s.setCondition(probe.getCondition(), s.now)
+	s.recordReleases(probe)
 	s.unmergedCount = len(probe.targets) - probe.countAnswers(isMerged)
+	s.majorityMargin = probe.getMajorityMargin()
 	s.gapCount = probe.countAnswers(hasGap)
 	previous := s.unresponsiveSince
 	if previous == nil {
 		previous = s.restoreAbsences()
 	}
 	s.unresponsiveSince = make(map[identity.PublicKey]time.Duration)
-	for _, voter := range probe.listTargets(func(answer *wire.ShardAnswer) bool { return answer == nil }) {
+	for _, voter := range probe.listTargets(isMissing) {
 		since, isKnown := previous[voter.Key]
 		if !isKnown {
 			since = s.now

@@ -45,6 +45,8 @@ type member struct {
 	getProfile func() profile
 	// expiryTimeout is how long a voter has to be unresponsive before its seat is closed.
 	expiryTimeout time.Duration
+	// retirementDelay is the same for its part in majorities.
+	retirementDelay time.Duration
 
 	// bootID tells the answers of this process from those of its predecessors.
 	bootID        uint32
@@ -62,6 +64,9 @@ type member struct {
 	founding         foundingState
 	maintaining      *task
 	nextExchangeTime time.Duration
+	// alertTargets get this node's alerts until nextAlertSampleTime.
+	alertTargets        []peer
+	nextAlertSampleTime time.Duration
 }
 
 // restore creates the shards from the contents of the journal. The caller then starts runTicks.
@@ -127,7 +132,7 @@ func (m *member) runTicks(t *task) {
 // shards start together, so that their requests share calls.
 func (m *member) startMaintenance(due tick) {
 	needsGossip := due.isPeriodic || due.isRetry && (!m.isCaughtUp || slices.ContainsFunc(m.shards, (*shard).isSuspended))
-	if !needsGossip && !slices.ContainsFunc(m.shards, func(s *shard) bool { return s.mayBeOutdated || s.needsMaintenance(due) }) {
+	if !needsGossip && !slices.ContainsFunc(m.shards, func(s *shard) bool { return s.mayBeOutdated || s.isCheckDue() || s.needsMaintenance(due) }) {
 		return
 	}
 	// A restarted voter that cannot merge catches up only by a probe, so its first probe does not wait.
@@ -144,11 +149,7 @@ func (m *member) startMaintenance(due tick) {
 			m.exchangeLists(m.sampleGossipPeers())
 		}
 		selector := m.random.Int()
-		if due.isPeriodic {
-			for _, s := range m.shards {
-				s.refreshCondition(selector)
-			}
-		}
+		m.startChecks(due.isPeriodic, selector)
 		runForEach(t, m.shards, func(t *task, s *shard) {
 			if s.needsMaintenance(due) {
 				s.maintainList(t, due)

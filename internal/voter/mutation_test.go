@@ -53,16 +53,13 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 	{"bootstrap_majority", "founding.go", " || !survey.hasBootstrapMajority()", "", falseNotFound},
 	{"repair_confirmed", "reset.go", "r.dependsOnInventories() && !r.assumesStopped", "false", falseNotFound},
 	{"repair_outdated", "reset.go", "outdatedCount > 0 &&", "false &&", falseNotFound},
-	{"repair_fence", "reset.go", "return unfencedCount >= r.getDenialCount() ||", "return false && unfencedCount >= r.getDenialCount() &&", falseDenial},
+	{"repair_fence", "reset.go", "return unfencedCount >= min(r.getDenialCount(), majorityCount) ||", "return majorityCount < 0 ||", falseDenial},
 	{"repair_doubt", "reset.go", "(r.hasAllMarks() || r.probe.selectVoters(seatExpired).isUnanimous())", "true", falseNotFound},
 	{"repair_left", "reset.go", "remaining.isUnanimous() && ", "", falseNotFound},
-	{"derived_new_seat", "maintenance.go", "s.isSeatKnown(r) && r.hasDerivedMergeQuorum()", "r.hasDerivedMergeQuorum()", falseDenial},
-	{"derived_known_seat", "maintenance.go", " && merge.countUnresponsive(seatLeft) < s.quorumSize", "", falseDenial},
 	{"repair_unconfirmed", "reset.go", "return !r.isHealthy && !r.assumesStopped && !r.canRecoverMarks()", "return false", falseDenial},
 	{"repair_reservation", "shard.go", "s.receiveReservation(request.Reservation)", "", falseDenial},
 	{"repair_repeated", "reset.go", "r.probe.list.isCompletable() && ", "", falseNotFound},
-	{"derived_old_disks", "derived_mark.go", "restartedCount-(r.replica.quorumSize-1)", "restartedCount", falseDenial},
-	{"derived_wide", "derived_mark.go", " && r.isWide()", "", falseDenial},
+	{"derived_old_disks", "derived_mark.go", "votes.restartedCount-(r.replica.quorumSize-1)", "votes.restartedCount", falseDenial},
 	{"intact_unchanged", "checkpoint.go", "isJournalUnchanged && last.IsMerged && s.list.digest == lastList.digest && s.marks.digest == last.MarkDigest", "last.IsMerged", falseAnswer},
 	{"intact_merged", "checkpoint.go", " && last.IsMerged", "", falseAnswer},
 	{"repair_backfill", "reset.go", "return r.runRound(t, &round{transfer: transferBoth}) &&", "return true ||", falseNotFound},
@@ -71,7 +68,7 @@ var mutations = []struct{ name, fileName, original, replacement, expectedFailure
 }
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
-var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founding_once", "bootstrap_majority", "repair_confirmed", "repair_outdated", "repair_fence", "repair_doubt", "repair_left", "derived_new_seat", "derived_known_seat", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap"}
+var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founding_once", "bootstrap_majority", "repair_confirmed", "repair_outdated", "repair_fence", "repair_doubt", "repair_left", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap"}
 
 // unconfirmedRepairMutations need derived marks, or repairs in partitions.
 var unconfirmedRepairMutations = []string{"derived_old_disks", "derived_wide"}

@@ -7,6 +7,8 @@ const maxBootstrapCount = 5
 
 func hasAnswered(answer *wire.ShardAnswer) bool { return answer != nil && answer != outdatedAnswer }
 
+func isMissing(answer *wire.ShardAnswer) bool { return answer == nil }
+
 func isOpen(answer *wire.ShardAnswer) bool { return answer != nil && answer.IsOpen }
 
 func isMerged(answer *wire.ShardAnswer) bool { return answer != nil && answer.IsMerged }

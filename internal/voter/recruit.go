@@ -2,6 +2,9 @@ package voter
 
 import (
 	"slices"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
 )
 
 const (
@@ -14,57 +17,64 @@ const (
 	substitutionDivisor = 24
 )
 
-// tier is the part of a node's rank that is worth a change of the list. Lower is better.
-type tier uint8
-
-const (
-	tierInShard tier = iota // Always on, with a key in the shard. That spreads the shards over different nodes.
-	tierAlwaysOn
-	tierOther
-	tierVacant
-)
-
-func (s *shard) getTier(p peer) tier {
-	switch {
-	case !p.AlwaysOn:
-		return tierOther
-	case p.Key[0]>>4 != s.index:
-		return tierAlwaysOn
-	}
-	return tierInShard
+func (s *shard) rateVoters(voters []peer) *seating {
+	return newSeating(s.index, voters, s.isEarlierRelease)
 }
 
-// listSeatTiers returns the tiers of the seatCount best active voters that need no substitute, worst first.
-func (s *shard) listSeatTiers() []tier {
-	present := s.list.listNodes(func(other seat) bool {
-		since, isUnresponsive := s.unresponsiveSince[other.Key]
-		return other.isActive() && (!isUnresponsive || s.now-since < s.member.expiryTimeout/substitutionDivisor)
-	})
-	tiers := slices.Repeat([]tier{tierVacant}, s.seatCount)
-	for index, voter := range selectBest(present, s.index, s.seatCount) {
-		tiers[s.seatCount-1-index] = s.getTier(voter)
+// recordReleases keeps what it knew of the voters that have missed probe.
+func (s *shard) recordReleases(probe *round) {
+	previous := s.isEarlierRelease
+	s.isEarlierRelease = make(map[identity.PublicKey]bool)
+	for _, voter := range probe.targets {
+		answer := probe.answers[voter.Key]
+		s.isEarlierRelease[voter.Key] = answer == nil && previous[voter.Key] || answer != nil && !storesStatements(answer)
 	}
-	return tiers
 }
 
-// sampleCandidates returns peers of a better tier than the worst seat.
+// listEvictable returns the surplus voters of an earlier release, which rank themselves by other rules and
+// would not leave. They are closed only if the compaction can follow.
+func (s *shard) listEvictable(probe *round) []peer {
+	if !probe.hasCompactionQuorum() {
+		return nil
+	}
+	surplus := s.rateVoters(probe.listTargets(isOpen)).listSurplus(s.seatCount)
+	surplus = slices.DeleteFunc(surplus, func(p peer) bool { return !s.isEarlierRelease[p.Key] })
+	return surplus[:min(len(surplus), s.quorumSize-1)]
+}
+
+// ratePresentVoters returns the seating of the active voters that need no substitute.
+func (s *shard) ratePresentVoters() *seating {
+	return s.rateVoters(s.list.listNodes(func(other seat) bool { return other.isActive() && !s.isAbsent(other, s.getSubstitutionDelay()) }))
+}
+
+// getSubstitutionDelay is long while a shard can deny, since each further seat makes that harder.
+func (s *shard) getSubstitutionDelay() time.Duration {
+	if len(s.unresponsiveSince) >= s.quorumSize {
+		return s.member.retirementDelay
+	}
+	return s.member.expiryTimeout / substitutionDivisor
+}
+
+// sampleCandidates returns peers whose seats would be cheaper than the worst one.
 func (s *shard) sampleCandidates() []peer {
-	worstTier := s.listSeatTiers()[0]
-	if s.countFreeSeats() <= 0 || worstTier == tierInShard {
+	present := s.ratePresentVoters()
+	worstCost := present.getCostAt(s.seatCount - 1)
+	if s.countFreeSeats() <= 0 || worstCost == 0 {
 		return nil
 	}
 	isCandidate := func(p peer) bool {
-		return s.getTier(p) < worstTier && !s.declined[p.Key] && !s.list.hasSeat(p.Key, seat.isActive)
+		return present.getOwnCost(p) < worstCost && present.getCost(p, false) < worstCost && !s.declined[p.Key] && !s.list.hasSeat(p.Key, seat.isActive)
 	}
 	candidates := s.samplePeers(candidateSampleSize, func(p peer) bool { return p.AlwaysOn && isCandidate(p) })
-	if len(candidates) == 0 && worstTier == tierVacant {
+	if len(candidates) == 0 && worstCost > intermittentCost {
 		candidates = s.samplePeers(candidateSampleSize, isCandidate)
 	}
 	if s.member.isEligible() && isCandidate(s.member.profile.peer) {
 		candidates = append(candidates, s.member.profile.peer)
 	}
-	// In a network too small for a full batch, the shards keep the same voters, and so share their calls.
-	if worstTier == tierAlwaysOn && len(candidates) < s.quorumSize-1 {
+	// A shorter distance from the shard is worth only a full batch.
+	isMajorGain := func(p peer) bool { return present.getCost(p, false)/costStep < worstCost/costStep }
+	if len(candidates) < s.quorumSize-1 && !slices.ContainsFunc(candidates, isMajorGain) {
 		return nil
 	}
 	return candidates
@@ -100,12 +110,12 @@ func (s *shard) mayRecruit() bool {
 		_, isUnresponsive := s.unresponsiveSince[other.Key]
 		return other.isActive() && isUnresponsive
 	})
-	switch worstTier := s.listSeatTiers()[0]; {
-	case worstTier == tierVacant:
+	switch present := s.ratePresentVoters().voters; {
+	case len(present) < s.seatCount:
 		return true
 	case isCompactionBlocked:
-		// Voters of tierOther may never all be online at once.
-		return worstTier == tierOther && s.getMergeCapacity() > 0
+		// Voters that are not always on may never all be online at once.
+		return !present[s.seatCount-1].AlwaysOn && s.getMergeCapacity() > 0
 	}
 	return len(s.list.listVoters()) <= s.seatCount
 }
@@ -116,21 +126,33 @@ func (s *shard) hasCandidates() bool {
 
 // recruit adds seats for peers that accept one. Only voters add seats, which bounds their number.
 func (s *shard) recruit(t *task) {
-	// All shards take their candidates in one order, so that the joins share their calls.
-	offer := &round{targets: selectBest(s.sampleCandidates(), 0, offerCount), acceptsAnyList: true, trustsTargets: true}
+	offer := &round{targets: s.ratePresentVoters().addCheapest(s.sampleCandidates(), offerCount), acceptsAnyList: true, trustsTargets: true}
 	if len(offer.targets) == 0 || !s.runRound(t, offer) || s.list != offer.list {
 		return
 	}
 	var recruits []peer
-	tiers := s.listSeatTiers()
-	for _, candidate := range offer.targets {
-		if !isEligible(offer.answers[candidate.Key]) {
-			s.declined[candidate.Key] = true
-		} else if len(recruits) < s.getRecruitLimit() && s.getTier(candidate) < tiers[len(recruits)] {
-			recruits = append(recruits, candidate)
+	before, after := s.ratePresentVoters(), s.ratePresentVoters()
+	// Nodes of this release come first.
+	for _, isEarlierRelease := range []bool{false, true} {
+		for _, candidate := range offer.targets {
+			switch answer := offer.answers[candidate.Key]; {
+			case !isEligible(answer) || isEarlierRelease && !storesStatements(answer) && len(after.voters) >= s.seatCount:
+				s.declined[candidate.Key] = true
+			case storesStatements(answer) == isEarlierRelease || len(recruits) >= s.getRecruitLimit():
+			case after.getCost(candidate, isEarlierRelease) < before.getCostAt(s.seatCount-1-len(recruits)):
+				after.add(candidate, isEarlierRelease)
+				recruits = append(recruits, candidate)
+			}
 		}
 	}
-	if len(recruits) > 0 {
-		s.commitList(t, s.list.addSeats(recruits, s.random.Uint64()))
+	if len(recruits) == 0 {
+		return
 	}
+	nonce := s.random.Uint64()
+	changed := s.list.addSeats(recruits, nonce)
+	if len(recruits) > max(s.getMergeCapacity(), s.majorityMargin) {
+		// They could not merge, and would count against every majority for good.
+		changed = changed.updateSeats(func(added seat) bool { return added.Nonce == nonce }, func(added *seat) { added.advanceStanding(standingRetired) })
+	}
+	s.commitList(t, changed)
 }

@@ -55,3 +55,36 @@ func TestProblemEndsOnEveryNodeSoonAfterItsCause(t *testing.T) {
 		t.Errorf("%d nodes report a problem 2 probe intervals after the partition", count)
 	}
 }
+
+// In a large network the shards have different voters, and a sixteenth of the nodes check this one in a probeInterval.
+func TestAlertsReachTheNodesThatCheckOtherShards(t *testing.T) {
+	c := startVotersAndCandidates(t, 10*seatCount)
+	c.timeouts = []time.Duration{callTimeout}
+	c.afterEvent = func(h *host) {
+		state := h.getShard()
+		isPeriodicCheck := state.checking.isRunning() && (state.nextCheckTime-probeInterval/2)%probeInterval < time.Second/4
+		if isPeriodicCheck && h.Key[0]%ShardCount != 0 {
+			state.checking.isCanceled = true
+		}
+	}
+	c.stopHosts(c.hosts[:seatCount])
+	c.advanceTime(2 * time.Minute)
+	if unaware := c.listHosts(func(h *host) bool { return h.isRunning() && h.getShard().getCondition() != ConditionNoWriteQuorum }); len(unaware) > 0 {
+		t.Errorf("%d nodes report no problem 2 minutes after the loss of all voters", len(unaware))
+	}
+}
+
+func TestNodeWithABrokenLinkAlarmsNoOther(t *testing.T) {
+	c := startVotersAndCandidates(t, 3*seatCount)
+	isolated := c.hosts[len(c.hosts)-1]
+	c.cutLinks = make(map[[2]*host]bool)
+	for _, voter := range c.hosts[:seatCount] {
+		c.cutLinks[[2]*host{isolated, voter}] = true
+	}
+	c.afterEvent = func(h *host) {
+		if h != isolated && h.getShard().getCondition() != ConditionHealthy {
+			c.recordFailure("a node reports the problem of another")
+		}
+	}
+	c.advanceTime(10 * probeInterval)
+}

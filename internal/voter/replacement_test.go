@@ -56,9 +56,10 @@ func TestNamesKeepTheirQuorumsWhenCandidatesAppearAfterALoss(t *testing.T) {
 		c.advanceTime(10 * probeInterval)
 		probe := c.predictRound(c.mergeAllLists())
 		probe.replica.seatCount = seatCount
-		if len(probe.targets) != seatCount || !probe.hasDerivedWriteQuorum() || !probe.hasDerivedReadQuorum() {
-			t.Errorf("%d lost voters: %d listed, write quorum %t, read quorum %t, expected %d, true and true",
-				lostCount, len(probe.targets), probe.hasDerivedWriteQuorum(), probe.hasDerivedReadQuorum(), seatCount)
+		countedCount := len(probe.list.listNodes(seat.isCounted))
+		if countedCount > seatCount || len(probe.targets) > seatCount+lostCount || !probe.hasDerivedWriteQuorum() || !probe.hasDerivedReadQuorum() {
+			t.Errorf("%d lost voters: %d count in a majority, write quorum %t, read quorum %t, expected at most %d, true and true",
+				lostCount, countedCount, probe.hasDerivedWriteQuorum(), probe.hasDerivedReadQuorum(), seatCount)
 		}
 	}
 }

@@ -99,7 +99,7 @@ func (r *shardRepair) runProbe(t *task, transfer transferMode, reservation *wire
 		targets = r.listFoundingBootstrapPeers()
 	}
 	candidates := slices.DeleteFunc(r.census.listTargets(isEligible), func(p peer) bool { return containsKey(targets, p.Key) })
-	targets = append(targets, selectBest(candidates, r.index, r.seatCount)...)
+	targets = append(targets, newSeating(r.index, nil, nil).addCheapest(candidates, r.seatCount)...)
 	r.probe = &round{targets: targets, request: wire.ShardRequest{IsDurable: true, Reservation: reservation}, transfer: transfer, acceptsAnyList: true}
 	return r.runRound(t, r.probe) && r.list == r.probe.list
 }
@@ -139,7 +139,7 @@ func (r *shardRepair) chooseVoters() []peer {
 	voters := r.probe.list.listNodes(func(s seat) bool { return s.State < seatLeft && hasAnswered(r.probe.answers[s.Key]) })
 	candidates := slices.DeleteFunc(r.probe.listTargets(isEligible), func(p peer) bool { return containsKey(voters, p.Key) })
 	eligibleVoterCount := r.probe.countAnswers(isEligible) - len(candidates)
-	return append(voters, selectBest(candidates, r.index, max(0, r.seatCount-eligibleVoterCount))...)
+	return append(voters, newSeating(r.index, voters, nil).addCheapest(candidates, r.seatCount-eligibleVoterCount)...)
 }
 
 // mayKeepRunning reports whether the node with key can go on in an old epoch once voters have a new one.
@@ -160,7 +160,8 @@ func (r *shardRepair) canStillDeny(old *list, voters []peer) bool {
 		isJoining := old == r.probe.list && containsKey(voters, s.Key) && !isOpen(r.probe.answers[s.Key])
 		return s.isActive() && !isJoining && !r.mayKeepRunning(s.Key, voters)
 	}))
-	return unfencedCount >= r.getDenialCount() || unfencedCount > 0 && fencedCount < r.quorumSize
+	majorityCount := max(r.quorumSize, len(old.listNodes(seat.isCounted))/2+1)
+	return unfencedCount >= min(r.getDenialCount(), majorityCount) || unfencedCount > 0 && fencedCount < r.quorumSize
 }
 
 // checkPreconditions returns an error if reset would be unsafe, or would leave the shard without voters.
@@ -327,7 +328,7 @@ func (r *shardRepair) complete(t *task) error {
 	}
 	err := r.retry(t, "write the marks", func() bool {
 		// The first round waits for every voter, and not only for a quorum.
-		return r.runRound(t, &round{transfer: transferBoth}) && r.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasDerivedWriteQuorum})
+		return r.runRound(t, &round{transfer: transferBoth}) && r.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasRepairWriteQuorum})
 	})
 	r.isComplete = r.list.isCompletable()
 	if err := errors.Join(err, r.checkEpoch(t)); err != nil || r.list.IsComplete || !r.isComplete {
@@ -338,6 +339,11 @@ func (r *shardRepair) complete(t *task) error {
 	contents.IsComplete = true
 	r.adoptList(newList(contents))
 	return r.publishList(t)
+}
+
+// hasRepairWriteQuorum intersects every majority, and needs no merged voter.
+func (r *round) hasRepairWriteQuorum() bool {
+	return r.hasWriteQuorum() && r.countUnresponsive(seatLeft) < r.replica.quorumSize || r.hasDerivedWriteQuorum()
 }
 
 // publishList writes the list, and sends it to all nodes, from which clients get it.

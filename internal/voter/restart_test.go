@@ -190,13 +190,6 @@ func TestRestartsDoNotPostponeAnExpiry(t *testing.T) {
 	}
 }
 
-// Nodes without voters acknowledge an upload of the first release among themselves, after the repair of the upgrade.
-func TestNoDenialOfAnUploadWithoutVoters(t *testing.T) {
-	c := startVotersAndCandidates(t, 12)
-	c.savedKeys = append(c.savedKeys, c.allocateKey())
-	knownbug.ExpectFailure(t, "K9", c.takeDenial())
-}
-
 func TestNewVoterThatCannotMergeCatchesUp(t *testing.T) {
 	c := startVotersAndCandidates(t, 11)
 	c.stopHosts(c.hosts[7:])

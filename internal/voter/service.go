@@ -121,6 +121,7 @@ func (s *Service) startMember(storage *StorageConfig) {
 		record, _ := s.config.Endpoint.Self.GetRecord()
 		return profile{peer: peer{Key: record.Key, Address: record.Address, AlwaysOn: record.AlwaysOn}, role: storage.GetRole(), hasData: storage.HasData()}
 	}}
+	s.member.retirementDelay = s.member.expiryTimeout / retirementDivisor
 	s.member.founding.permit = storage.FoundingPermit
 	file, size, err := openJournal(storage)
 	if err == nil {

@@ -18,6 +18,7 @@ const (
 // shard is a storage node's state for one shard.
 type shard struct {
 	replica
+	conditionState
 	statementState
 	member *member
 	// proposal is this node's latest change of the list. It is on disk before list includes it.
@@ -54,6 +55,8 @@ type shard struct {
 	gapCount int
 	// unmergedCount is the number of voters that missed the last probe or were not merged.
 	unmergedCount int
+	// majorityMargin is the result of getMajorityMargin for the last probe.
+	majorityMargin int
 	// declined has the peers that did not accept a seat in this probeInterval.
 	declined map[identity.PublicKey]bool
 	// witnesses has the peers that answered with a signed higher epoch that is no proof in itself, and that epoch.
@@ -62,10 +65,8 @@ type shard struct {
 	failedRefreshCount int
 	// earlierDigests are those of the lists that the present one has replaced, latest first.
 	earlierDigests [earlierDigestCount]uint64
-
-	// condition is the result of the latest known probe by any voter, which ended at conditionTime.
-	condition     Condition
-	conditionTime time.Duration
+	// isEarlierRelease has the voters whose last answer was that of a release without statements.
+	isEarlierRelease map[identity.PublicKey]bool
 }
 
 func (s *shard) isVoter() bool { return s.list.hasSeat(s.key, seat.isListed) }
@@ -90,6 +91,7 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 	if request.ListDigest != s.list.digest {
 		s.receiveCallerList(from, request.List)
 	}
+	s.isProblemSuspected = s.isProblemSuspected || request.ReportsProblem && s.condition != ConditionNoWriteQuorum
 	answer := s.createAnswer()
 	if from.isRepair {
 		answer.IsEligible = s.acceptsRepairSeat()
@@ -161,6 +163,7 @@ func (s *shard) createAnswer() *wire.ShardAnswer {
 		answer.IsMerged = s.isMerged
 		answer.IsIntact = s.isIntact && !s.isMerged
 		answer.IsDerivedMerged = s.isDerivedMerged && !s.isMerged
+		answer.AwaitsDerivedMerge = s.isMerged && !s.isDerivedMerged
 		answer.WasDerivedMerged = s.wasDerivedMerged && !s.isDerivedMerged
 	}
 	if s.list == noList {
@@ -188,6 +191,9 @@ func (s *shard) observeList(previous *list) {
 	// A write of derived marks may have had a list with none of the node's seats.
 	if !keepsSeat || s.hasNewSeat(previous, s.list) {
 		s.isMerged, s.isDerivedMerged, s.wasDerivedMerged = false, false, false
+	}
+	if s.hasNewTerm(previous, s.list) {
+		s.isDerivedMerged, s.wasDerivedMerged = false, false
 	}
 	s.isIntact = s.isIntact && keepsSeat && !s.hasForeignRevision(previous)
 	// The compaction or the repair that ends a seat has allowed for its gap.

@@ -26,9 +26,9 @@ type simulator struct {
 	hosts, bootstrapHosts []*host
 	clients               []*process
 	// Each message takes one of delays, and each call fails after one of timeouts.
-	delays, timeouts []time.Duration
-	lossRatio        float64
-	expiryTimeout    time.Duration
+	delays, timeouts               []time.Duration
+	lossRatio                      float64
+	expiryTimeout, retirementDelay time.Duration
 	// cutLinks has the directed links that deliver nothing.
 	cutLinks map[[2]*host]bool
 	// foundingPermit is offered to every process, as a permit that a restored disk or a new machine replays would be.
@@ -178,6 +178,7 @@ func (s *simulator) startHost(h *host, isFounder bool) {
 	p := s.createProcess(h)
 	p.key = h.Key
 	p.member = &member{machine: &p.machine, expiryTimeout: s.expiryTimeout, getProfile: func() profile { return profile{peer: h.peer, role: h.role} }}
+	p.member.retirementDelay = s.retirementDelay
 	p.member.founding.permit = &s.foundingPermit
 	if s.isRebooted == nil || s.isRebooted() {
 		h.checkpoint, h.interruptedWrite = nil, nil

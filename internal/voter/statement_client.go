@@ -54,7 +54,7 @@ func (r *round) hasStatementWriteQuorum() bool {
 
 // hasStatementReadQuorum counts only complete logs, each of which has all that the rebuild found.
 func (r *round) hasStatementReadQuorum() bool {
-	return r.selectAnswers(hasCompleteLog).intersectsDerivedWrites()
+	return r.selectAnswers(hasCompleteLog).hasMajority()
 }
 
 // finalError ends clientShard.retry.
@@ -65,7 +65,7 @@ func (e finalError) Unwrap() error { return e.error }
 // createStatementError explains a round of an operation that began at startTime.
 func (r *round) createStatementError(startTime time.Duration) error {
 	isIncomplete := func(answer *wire.ShardAnswer) bool { return !hasCompleteLog(answer) }
-	if !r.isObsolete() && r.intersectsDerivedWrites() && r.countAnswers(isIncomplete) > 0 && !r.hasStatementReadQuorum() {
+	if !r.isObsolete() && r.hasMajority() && r.countAnswers(isIncomplete) > 0 && !r.hasStatementReadQuorum() {
 		err := fmt.Errorf("shard %d: %w", r.replica.index, ErrEntriesIncomplete)
 		if r.replica.now-startTime >= rebuildWaitTimeout {
 			return finalError{err}

@@ -65,6 +65,8 @@ type ShardRequest struct {
 	// PartDigests are those of the sixteenths of the caller's buckets from FirstPart on, modulo 4,096.
 	FirstPart   uint16   `cbor:"18,keyasint,omitempty"`
 	PartDigests []uint64 `cbor:"19,keyasint,omitempty"`
+	// ReportsProblem asks the receiver to check the shard, in which the caller has found a quorum missing.
+	ReportsProblem bool `cbor:"20,keyasint,omitempty"`
 }
 
 // EpochReservation keeps a node from opening a repair's list of a lower Epoch that it receives afterwards.
@@ -117,6 +119,8 @@ type ShardAnswer struct {
 	Page *LogPage    `cbor:"29,keyasint,omitempty"`
 	// HasSplitBuckets asks the caller to compare PartDigests, since whole buckets are large.
 	HasSplitBuckets bool `cbor:"30,keyasint,omitempty"`
+	// AwaitsDerivedMerge means that IsMerged does not imply IsDerivedMerged, because the node was retired from majorities.
+	AwaitsDerivedMerge bool `cbor:"32,keyasint,omitempty"`
 }
 
 // MarkGap is a cause of missing marks. A higher one includes the consequences of a lower one.

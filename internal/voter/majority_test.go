@@ -1,0 +1,132 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// startRetirement makes h begin to retire any voter, as a wrong clock could.
+func (c *checker) startRetirement(h, target *host) {
+	isTarget := func(s seat) bool { return s.Key == target.Key && s.isVoting() }
+	if h.isRunning() && h.getShard().isVoter() {
+		c.changeList(h, h.getShard().list.updateSeats(isTarget, func(s *seat) { s.advanceStanding(standingRetiring) }))
+	}
+}
+
+// runMajoritySeed has long lists, of which a majority is far from all but quorumSize - 1.
+func runMajoritySeed(seed uint64) *randomRun {
+	r := newRandomRun(seed, 7+int(seed%6), 2+int(seed%4)/3)
+	defer r.stopAll()
+	m := newCatalogModel(r.checker)
+	r.retirementDelay = chooseOne(r.random, time.Millisecond, time.Second, 5*time.Second)
+	r.faults = append(r.faults,
+		fault{chooseOne(r.random, 0, 0.03), func(h *host) { r.startRetirement(h, chooseOne(r.random, r.hosts...)) }},
+		fault{chooseOne(r.random, 0.01, 0.03), r.cutRandomLinks},
+		fault{0.03, func(*host) { m.startPublication(true) }},
+		fault{0.2, func(h *host) { m.runWorstWriter(r.histories[h].list) }},
+		fault{1, func(*host) { m.checkWorstReader() }},
+	)
+	if r.runFaults(); r.failure != nil {
+		return r
+	}
+	r.heal()
+	if r.checkRecovery(); r.failure == nil && !m.waitUntilCatalogAvailable() {
+		r.recordFailure("%s: marks are available, but the catalog is not", deadlock)
+	}
+	return r
+}
+
+func TestMajoritiesUnderRandomFaults(t *testing.T) {
+	var retiredCount, reinstatedCount atomic.Int64
+	runSeeds(t, func(seed uint64) error {
+		r := runMajoritySeed(seed)
+		hasSeat := func(isSelected func(seat) bool) bool {
+			return slices.ContainsFunc(r.seenLists, func(l *list) bool { return slices.ContainsFunc(l.Seats, isSelected) })
+		}
+		if hasSeat(func(s seat) bool { return s.isActive() && !s.isCounted() }) {
+			retiredCount.Add(1)
+		}
+		if hasSeat(func(s seat) bool { return s.getTerm() > 0 }) {
+			reinstatedCount.Add(1)
+		}
+		return r.failure
+	})
+	t.Logf("%d seeds: %d with a retired voter, and %d with a reinstated one", *seedCount, retiredCount.Load(), reinstatedCount.Load())
+}
+
+func (m *catalogModel) expectCatalog(description string) {
+	if !m.waitUntilAvailable("writes") {
+		m.recordFailure("%s %s", writeRefused, description)
+	} else if !m.waitUntilCatalogAvailable() {
+		m.recordFailure("%s: the catalog is unavailable %s", deadlock, description)
+	}
+}
+
+func TestCatalogSurvivesThreeLossesOfThirtyPercent(t *testing.T) {
+	for _, hostCount := range []int{16, 20, 28, 60} {
+		t.Run(fmt.Sprint(hostCount, " nodes"), func(t *testing.T) {
+			c := startVotersAndCandidates(t, hostCount)
+			c.setExpiryTimeout(defaultExpiryTimeout)
+			m := newCatalogModel(c)
+			for loss := 1; loss <= 3; loss++ {
+				m.expectCatalog(fmt.Sprint("before loss ", loss))
+				isVoting := func(h *host) bool { return c.mergeAllLists().hasSeat(h.Key, seat.isVoting) }
+				voters := c.listHosts(func(h *host) bool { return h.isRunning() && isVoting(h) })
+				others := c.listHosts(func(h *host) bool { return h.isRunning() && !isVoting(h) })
+				c.stopHosts(slices.Concat(shuffleCopy(c.random, voters)[:(3*len(voters)+5)/10], others[:3*len(others)/10]))
+				m.expectCatalog(fmt.Sprint("just after loss ", loss))
+				c.advanceTime(16 * time.Minute)
+			}
+
+			// The lost nodes were only switched off.
+			c.startHosts(c.listHosts(func(h *host) bool { return !h.isRunning() }), false)
+			c.expectAvailable()
+			c.advanceTime(10 * time.Minute)
+			m.expectCatalog("after the return")
+			if l := c.mergeAllLists(); len(l.listNodes(seat.isVoting)) != min(hostCount, seatCount) || len(l.listVoters()) > seatCount {
+				t.Errorf("%d of %d voters vote, expected %d", len(l.listNodes(seat.isVoting)), len(l.listVoters()), min(hostCount, seatCount))
+			}
+		})
+	}
+}
+
+// runRetirementsOnBothSides splits 11 voters from 9 and the spare nodes, and then splits the 11.
+func runRetirementsOnBothSides(c *checker) {
+	c.retirementDelay = time.Minute
+	c.startHosts(c.hosts[:seatCount], true)
+	m := newCatalogModel(c)
+	checkSides := func(first, second *host) {
+		for range 4 * time.Minute / time.Second {
+			c.advanceTime(time.Second)
+			m.runWorstWriter(first.getShard().list)
+			m.runWorstWriter(second.getShard().list)
+			m.checkWorstReader()
+		}
+	}
+	c.splitNetwork(c.hosts[:11])
+	c.startHosts(c.hosts[seatCount:], false)
+	checkSides(c.hosts[0], c.hosts[11])
+	c.splitNetwork(c.hosts[:6])
+	checkSides(c.hosts[0], c.hosts[11])
+	c.splitNetwork(nil)
+	checkSides(c.hosts[0], c.hosts[11])
+	m.expectCatalog("after the partitions")
+}
+
+// runLossAfterRecruitsInAMinority has the recruits of a minority outnumber the majority that returns.
+func runLossAfterRecruitsInAMinority(c *checker) {
+	c.retirementDelay = time.Minute
+	c.startHosts(c.hosts[:seatCount], true)
+	c.splitNetwork(c.hosts[:12])
+	for _, h := range c.hosts[:12] {
+		h.pausedUntil = c.now + 10*time.Minute
+	}
+	c.startHosts(c.hosts[seatCount:], false)
+	c.advanceTime(9 * time.Minute)
+	c.stopHosts(c.hosts[:6])
+	c.splitNetwork(nil)
+	newCatalogModel(c).expectCatalog("with 14 of the first 20 voters")
+}
