@@ -114,8 +114,8 @@ func TestManyTakedownsDoNotHideTheNewestParity(t *testing.T) {
 		if data, err := fs.ReadFile(files.NewResolver(store, 0).FS(t.Context(), cid), "0"); !bytes.Equal(data, contents["0"]) {
 			t.Errorf("the read failed: %v", err)
 		}
-		if health := must(contenttest.RunAudit(t, files.NewResolver(store, 0), store.Store, cid, "0", false))["0"]; health.Margin != 0 {
-			t.Errorf("got %+v, expected margin 0", health)
+		if health := must(contenttest.RunAudit(t, files.NewResolver(store, 0), store.Store, cid, "0", false))["0"]; health.Margin != 1 {
+			t.Errorf("got %+v, expected margin 1", health)
 		}
 	})
 }

@@ -27,9 +27,12 @@ const (
 	maxSeenKeys = 1 << 16
 )
 
+// MinParityCount is the number of parity chunks that every group has, if the budget allows.
+const MinParityCount = 2
+
 // maxMemberCounts has the size of the largest group for each number of parity chunks. The steps get
 // shorter, because a file with full groups has several, and needs all of them.
-var maxMemberCounts = [MaxParityCount + 1]int64{0, 14, 28, 40, 48, 54, MaxMemberCount}
+var maxMemberCounts = [MaxParityCount + 1]int64{0, 0, 28, 40, 48, 54, MaxMemberCount}
 
 // countParity returns the number of parity chunks for memberCount members, if the budget allows.
 func countParity(memberCount int64) int64 {
@@ -40,7 +43,12 @@ func countParity(memberCount int64) int64 {
 // EstimateSize returns an upper bound on the bytes that parity adds to a file of size bytes.
 func EstimateSize(size int64) int64 {
 	chunkCount := size/chunk.MaxSize + 1
-	return min(countParity(chunkCount)*chunk.MaxSize+chunkCount*getMemberCost(chunk.MaxSize), size/budgetDivisor)
+	overhead, budget := chunkCount*getMemberCost(chunk.MaxSize), size/budgetDivisor
+	if size < MinFileSize {
+		return budget
+	}
+	// From MinFileSize on, every parity chunk has the full size.
+	return min(min(countParity(chunkCount), budget/chunk.MaxSize)*chunk.MaxSize+overhead, budget)
 }
 
 func getMemberCost(size int) int64 { return int64(chunk.GetHashesSize(size) + memberOverhead) }
@@ -54,6 +62,8 @@ type Builder struct {
 	Save func(data []byte) error
 	// OnGroup, if set, receives each group that Add, CloseGroup or Finish closes.
 	OnGroup func(Group)
+	// OnUnderprotected, if set, receives each chunk of Add that ends with fewer than MinParityCount parity chunks.
+	OnUnderprotected func(member Ref, parityCount int)
 
 	list       List
 	seen       map[chunk.Key]bool
@@ -109,10 +119,12 @@ func (b *Builder) Add(key chunk.Key, data []byte) error {
 	}
 	// The chunks that follow can pay for those that this group cannot afford.
 	postponed := slices.DeleteFunc(slices.Clone(b.deferred), b.isAffordable)
-	err := b.CloseGroup()
-	if len(postponed) < MaxMemberCount {
-		b.deferred = postponed
+	if len(postponed) == MaxMemberCount {
+		return b.CloseGroup()
 	}
+	b.deferred = slices.DeleteFunc(b.deferred, func(member deferredChunk) bool { return !b.isAffordable(member) })
+	err := b.CloseGroup()
+	b.deferred = postponed
 	return err
 }
 
@@ -134,12 +146,26 @@ func (b *Builder) encodeDeferred(shardSize int) {
 // encodeAffordable leaves out the deferred chunks that are larger than the budget, because no code can
 // replace a chunk with fewer bytes than it has.
 func (b *Builder) encodeAffordable() {
+	for _, member := range b.deferred {
+		if !b.isAffordable(member) {
+			b.reportUnderprotected(0, Ref{Key: member.key, Size: len(member.data)})
+		}
+	}
 	b.deferred = slices.DeleteFunc(b.deferred, func(member deferredChunk) bool { return !b.isAffordable(member) })
 	shardSize := 0
 	for _, member := range b.deferred {
 		shardSize = max(shardSize, len(member.data))
 	}
 	b.encodeDeferred(shardSize)
+}
+
+func (b *Builder) reportUnderprotected(parityCount int, members ...Ref) {
+	if b.OnUnderprotected == nil || parityCount >= MinParityCount {
+		return
+	}
+	for _, member := range members {
+		b.OnUnderprotected(member, parityCount)
+	}
 }
 
 func (b *Builder) resetGroup() {
@@ -153,12 +179,16 @@ func (b *Builder) resetGroup() {
 func (b *Builder) CloseGroup() error {
 	defer b.resetGroup()
 	if b.totalBytes <= chunk.MaxSize {
+		for _, member := range b.deferred {
+			b.reportUnderprotected(0, Ref{Key: member.key, Size: len(member.data)})
+		}
 		return nil
 	}
 	b.encodeAffordable()
 	shardSize := int64(max(Group{Members: b.members}.getShardSize(), 1))
-	parityCount := min(countParity(int64(len(b.members))), b.budget/shardSize)
-	if parityCount <= 0 {
+	parityCount := min(countParity(int64(len(b.members))), max(b.budget, 0)/shardSize)
+	b.reportUnderprotected(int(parityCount), b.members...)
+	if parityCount == 0 {
 		return nil
 	}
 	b.budget -= parityCount * shardSize

@@ -29,16 +29,20 @@ func makeData(random *rand.Rand, size int) []byte {
 
 type chunkMap map[chunk.Key][]byte
 
-// buildList protects members with an unlimited budget, and returns the first copy of their list.
-func (chunks chunkMap) buildList(members [][]byte) []byte {
+func (chunks chunkMap) newBuilder() *Builder {
 	save := func(data []byte) error {
 		chunks[chunk.Sum(data)] = data
 		return nil
 	}
-	builder := Builder{Save: save, Authorize: func(key chunk.Key) identity.Authorization { return key[:] }}
+	return &Builder{Save: save, Authorize: func(key chunk.Key) identity.Authorization { return key[:] }}
+}
+
+// buildList protects members with an unlimited budget, and returns the first copy of their list.
+func (chunks chunkMap) buildList(members [][]byte) []byte {
+	builder := chunks.newBuilder()
 	builder.AddProtectedFile(1 << 40)
 	for _, data := range members {
-		must(0, errors.Join(save(data), builder.Add(chunk.Sum(data), data)))
+		must(0, errors.Join(builder.Save(data), builder.Add(chunk.Sum(data), data)))
 	}
 	return must(builder.Finish([]byte("manifest")))[0]
 }
@@ -76,7 +80,11 @@ func TestAnyShardsUpToTheParityCountAreReconstructed(t *testing.T) {
 // Stored parity is permanent, so neither the code nor the encoding may change with a library.
 func TestFormatIsStable(t *testing.T) {
 	chunks := chunkMap{}
-	data := chunks.buildList([][]byte{{1}, {0, 1}})
+	builder := chunks.newBuilder()
+	for _, member := range [][]byte{{1}, {0, 1}} {
+		builder.AddMember(chunk.Sum(member), member)
+	}
+	data := must(builder.EncodeLists([]byte("manifest"), []Group{must(builder.SaveGroup(1))}))[0]
 	// The inverses of 60 xor 0 and 60 xor 1 in GF(2^8).
 	if actual := chunks[must(DecodeList(data)).Groups[0].Parity[0].Key]; !bytes.Equal(actual, []byte{0xab, 0x0c}) {
 		t.Errorf("parity is %x", actual)
@@ -108,8 +116,8 @@ func TestCostOverTheCatalogOfPeak(t *testing.T) {
 	}
 	ratio := float64(parityBytes) / float64(contentBytes)
 	t.Logf("parity adds %.1f%%", 100*ratio)
-	if ratio > 0.12 {
-		t.Error("expected at most 12%")
+	if ratio > 0.125 {
+		t.Error("expected at most 12.5%")
 	}
 }
 
@@ -162,5 +170,41 @@ func TestFullChunkLeavesTheParityOfSmallMembers(t *testing.T) {
 	}
 	if expected := [][2]int{{MaxMemberCount - 1, MaxParityCount}, {4, 1}}; !slices.Equal(shapes, expected) {
 		t.Fatalf("the groups have %v members and parity chunks, expected %v", shapes, expected)
+	}
+}
+
+func TestGroupsGetTwoParityChunksOrAreReported(t *testing.T) {
+	data := make([]byte, chunk.MaxSize)
+	for _, test := range []struct {
+		size, expectedParityCount int
+		// expectedReports counts the reported chunks by their parity count.
+		expectedReports [MinParityCount]int
+	}{
+		{300_000, 0, [2]int{1, 0}},
+		{2*chunk.MaxSize + 1000, 2, [2]int{2, 0}}, // Only the short chunk is a member.
+		{20e6, 1, [2]int{0, 5}},
+		{33e6, 1, [2]int{0, 8}},
+		{35e6, 2, [2]int{}},
+		{61 * chunk.MaxSize, MaxParityCount + 2, [2]int{}},
+	} {
+		var reports [MinParityCount]int
+		var parityCount, savedBytes int
+		builder := Builder{
+			Authorize:        func(chunk.Key) identity.Authorization { return nil },
+			OnGroup:          func(group Group) { parityCount += len(group.Parity) },
+			OnUnderprotected: func(_ Ref, count int) { reports[count]++ },
+			Save: func(saved []byte) error {
+				savedBytes += len(saved)
+				return nil
+			},
+		}
+		for offset := 0; offset < test.size; offset += chunk.MaxSize {
+			must(0, builder.Add(chunk.Key{byte(offset / chunk.MaxSize)}, data[:min(test.size-offset, chunk.MaxSize)]))
+		}
+		must(0, builder.CloseGroup())
+		if parityCount != test.expectedParityCount || reports != test.expectedReports || int64(savedBytes) > EstimateSize(int64(test.size)) {
+			t.Errorf("%d bytes: %d parity chunks of %d bytes in all, reports %v; expected %+v and at most %d bytes",
+				test.size, parityCount, savedBytes, reports, test, EstimateSize(int64(test.size)))
+		}
 	}
 }
