@@ -46,7 +46,7 @@ func TestConcurrentPutsShareAReceiptDirectory(t *testing.T) {
 
 func TestUploadThatCannotFitSendsNothing(t *testing.T) {
 	network := lumentest.Start(t, lumentest.Options{NodeCount: lumen.ReplicaCount, Configure: func(_ int, config *lumen.NodeConfig) {
-		config.Quota = 20e6
+		config.Quota = 23e6
 		config.ProviderLimit = 1000
 	}})
 	path, options := filepath.Join(t.TempDir(), "file"), lumen.PutOptions{Publisher: network.Publisher}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
+	"github.com/lumen-archive/lumen/internal/store"
 )
 
 type statusCommand struct{ dataDirectoryFlag }
@@ -80,8 +81,8 @@ func describeState(status lumen.Status) string {
 		return "Connected and serving, but still catching up."
 	case status.AcceptsChunks:
 		return "Caught up, serving and accepting chunks."
-	case status.UsedBytes+chunkfile.GetFootprint(lumen.MaxChunkSize) > status.Quota:
-		return "Caught up and serving. The quota is full, so it accepts no new chunks."
+	case status.UsedBytes+2*chunkfile.GetFootprint(lumen.MaxChunkSize) > store.ComputeUploadLimit(status.Quota):
+		return "Caught up and serving. The quota is full but for the repair reserve, so it accepts no new chunks."
 	}
 	return "Caught up and serving, but it accepts no new chunks."
 }

@@ -25,6 +25,7 @@ type Backend interface {
 	files.Fetcher
 	files.ParityFinder
 	ingest.Saver
+	ingest.ReplicaRaiser
 	catalog.Backend
 	files.BlocklistSource
 	FetchAuthorization(context.Context, manifest.Link) (identity.Authorization, error)

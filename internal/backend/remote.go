@@ -27,7 +27,13 @@ const (
 	methodRevocationSet = "revocation_set"
 
 	methodRecordedAuthorization = "recorded_authorization"
+	methodRaiseReplicaCount     = "raise_replica_count"
 )
+
+type replicaCountArguments struct {
+	Key   chunk.Key
+	Count int
+}
 
 // NewHandlers returns the handlers with which local serves a [Remote].
 func NewHandlers(local *node.Node, network *identity.Network) map[string]control.Handler {
@@ -47,6 +53,10 @@ func NewHandlers(local *node.Node, network *identity.Network) map[string]control
 		}),
 		methodSave: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (upload.Result, error) {
 			return local.SaveAuthorizedChunk(ctx, data, authorization)
+		}),
+		methodRaiseReplicaCount: control.NewHandler(func(ctx context.Context, arguments replicaCountArguments, _ []byte) (any, error) {
+			local.RaiseReplicaCount(ctx, arguments.Key, arguments.Count)
+			return nil, nil
 		}),
 		methodRestore: control.NewHandler(func(ctx context.Context, authorization identity.Authorization, data []byte) (upload.Result, error) {
 			return local.RestoreChunk(ctx, data, authorization)
@@ -112,6 +122,11 @@ func (b Remote) SaveChunk(ctx context.Context, data []byte, publisher *identity.
 
 func (b Remote) SaveAuthorizedChunk(ctx context.Context, data []byte, authorization identity.Authorization) (upload.Result, error) {
 	return Call[upload.Result](ctx, b.Client, methodSave, authorization, data)
+}
+
+// RaiseReplicaCount has no effect on a node of an earlier release, whose chunks keep 5 replicas.
+func (b Remote) RaiseReplicaCount(ctx context.Context, key chunk.Key, count int) {
+	_ = b.Call(ctx, methodRaiseReplicaCount, replicaCountArguments{key, count}, nil, new(any))
 }
 
 func (b Remote) RestoreChunk(ctx context.Context, data []byte, authorization identity.Authorization) (upload.Result, error) {

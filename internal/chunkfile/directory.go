@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/lumen-archive/lumen/internal/disk"
@@ -33,6 +34,14 @@ type Listing struct {
 	PartialPaths []string
 	// Damaged are the entries that have a damage marker.
 	Damaged []Entry
+	// ReplicaCounts are the markers of SetReplicaCountMarker.
+	ReplicaCounts []ReplicaCountMarker
+}
+
+// ReplicaCountMarker says that the chunk of Entry should have Count replicas.
+type ReplicaCountMarker struct {
+	Entry
+	Count uint8
 }
 
 // List calls visit for each chunk file. It ignores unknown names.
@@ -40,8 +49,13 @@ func (d *Directory) List(visit func(Entry)) (listing Listing, err error) {
 	err = d.fs.ListDirectory(d.path, func(name string) {
 		baseName, isPartial := strings.CutSuffix(name, disk.TemporarySuffix)
 		baseName, isMarker := strings.CutSuffix(baseName, damagedSuffix)
+		baseName, countText, hasCount := strings.Cut(baseName, replicaCountInfix)
 		switch entry, ok := parseName(baseName); {
 		case !ok:
+		case hasCount:
+			if count, err := strconv.ParseUint(countText, 10, 8); err == nil {
+				listing.ReplicaCounts = append(listing.ReplicaCounts, ReplicaCountMarker{entry, uint8(count)})
+			}
 		case isPartial:
 			listing.PartialPaths = append(listing.PartialPaths, filepath.Join(d.path, name))
 		case isMarker:
@@ -57,6 +71,12 @@ func (d *Directory) List(visit func(Entry)) (listing Listing, err error) {
 func (d *Directory) SetDamageMarker(entry Entry, isDamaged bool) error {
 	entry.Retired = false
 	return disk.SetMarkerFile(d.fs, d.getPath(entry)+damagedSuffix, isDamaged)
+}
+
+// SetReplicaCountMarker creates or deletes marker, which List reports.
+func (d *Directory) SetReplicaCountMarker(marker ReplicaCountMarker, exists bool) error {
+	marker.Retired = false
+	return disk.SetMarkerFile(d.fs, d.getPath(marker.Entry)+replicaCountInfix+strconv.Itoa(int(marker.Count)), exists)
 }
 
 // Contents is what a chunk's file holds.

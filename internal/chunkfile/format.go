@@ -39,6 +39,8 @@ const (
 	retiredSuffix = ".retired"
 	// damagedSuffix names an empty file beside a damaged one.
 	damagedSuffix = ".damaged"
+	// replicaCountInfix and a decimal count name an empty file beside a chunk that should have that many replicas.
+	replicaCountInfix = ".replicas-"
 
 	// allocationUnit is the block size of ext4, XFS, APFS and NTFS.
 	allocationUnit = 4096

@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
+	"github.com/lumen-archive/lumen/internal/placement"
 )
 
 // ErrSkipParity, returned by PutOptions.OnScan, makes the upload go on without parity.
@@ -20,6 +21,8 @@ type scopeWriter struct {
 	*uploader
 	builder *parity.Builder
 	groups  []parity.Group
+	// replicaCounts has the large chunks that need more than 5 replicas. Holders give those to small chunks unasked.
+	replicaCounts map[chunk.Key]int
 	// The latest manifest is not a member yet, because it may be the scope's own.
 	lastManifest []byte
 	lastChildren []manifest.Link
@@ -35,11 +38,18 @@ func (u *uploader) newParityBuilder() *parity.Builder {
 }
 
 func (u *uploader) newScopeWriter() *scopeWriter {
-	s := &scopeWriter{uploader: u, builder: u.newParityBuilder()}
+	s := &scopeWriter{uploader: u, builder: u.newParityBuilder(), replicaCounts: make(map[chunk.Key]int)}
+	s.builder.OnUnderprotected = s.addUnderprotected
 	if u.options.UploadedParity != nil {
 		s.builder.OnGroup = func(group parity.Group) { s.groups = append(s.groups, group) }
 	}
 	return s
+}
+
+func (s *scopeWriter) addUnderprotected(member parity.Ref, parityCount int) {
+	if member.Size >= placement.MinLargeChunkSize {
+		s.replicaCounts[member.Key] = placement.CountReplicas(parityCount)
+	}
 }
 
 // save is the scope's manifest.SaveFunc.
@@ -64,13 +74,36 @@ func (s *scopeWriter) save(cid manifest.CID, data []byte, children []manifest.Li
 // finish saves the remaining parity, after the scope's manifest has been passed to save.
 func (s *scopeWriter) finish() error {
 	if s.lastManifest == nil {
-		return nil
+		return cmp.Or(s.builder.CloseGroup(), s.raiseReplicaCounts())
 	}
-	err := s.saveParityLists(s.builder, s.lastManifest, s.lastChildren)
+	s.addUnderprotected(parity.Ref{Key: chunk.Sum(s.lastManifest), Size: len(s.lastManifest)}, 0)
+	err := cmp.Or(s.saveParityLists(s.builder, s.lastManifest, s.lastChildren), s.raiseReplicaCounts())
 	if uploaded := s.options.UploadedParity; len(s.groups) > 0 {
 		uploaded.Scopes = append(uploaded.Scopes, UploadedScope{ManifestData: s.lastManifest, Groups: s.groups})
 	}
 	return err
+}
+
+// raiseReplicaCounts tells the holders of each underprotected chunk, as soon as that is saved.
+func (s *scopeWriter) raiseReplicaCounts() error {
+	raiser, canRaise := s.saver.(ReplicaRaiser)
+	if !canRaise {
+		return nil
+	}
+	for key, count := range s.replicaCounts {
+		err := s.startTask(0, func() error {
+			isSaved := s.waitUntilSaved(manifest.Link{CID: manifest.CID{Key: key}}) == nil &&
+				s.waitUntilSaved(manifest.Link{CID: manifest.CID{Key: key, IsManifest: true}}) == nil
+			if isSaved {
+				raiser.RaiseReplicaCount(s.ctx, key, count)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // saveParityLists makes the lists wait for children as the manifest does, because they have a copy of it.
@@ -102,8 +135,11 @@ func (u *uploader) putUnsizedInput(name string, reader io.Reader) (manifest.Cont
 		return nil
 	}
 	content, err := u.putFile(name, reader, scope.save)
-	if err != nil || scope.lastManifest == nil {
+	if err != nil {
 		return content, err
+	}
+	if scope.lastManifest == nil {
+		return content, scope.finish()
 	}
 	u.reportRoot(content.Link.CID, content.Size)
 	if err := u.waitUntilSaved(content.Link); err != nil {

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
@@ -16,6 +17,12 @@ type Saver interface {
 type EarlySaver interface {
 	// SaveChunkWhenReady sends no data before waitUntilReady, which may be nil, has returned nil.
 	SaveChunkWhenReady(ctx context.Context, data []byte, publisher *identity.Publisher, waitUntilReady func() error) (upload.Result, error)
+}
+
+// ReplicaRaiser is a Saver whose holders can keep further replicas of the chunks that have too little parity.
+type ReplicaRaiser interface {
+	// RaiseReplicaCount takes a large chunk that the Saver has just saved.
+	RaiseReplicaCount(ctx context.Context, key chunk.Key, count int)
 }
 
 // DiscardSaver saves nothing. An upload to it computes the CID.

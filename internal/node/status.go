@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/chunkfile"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/membership"
@@ -82,7 +80,7 @@ func (n *Node) GetStatus() Status {
 		status.CorruptChunkCount = usage.CorruptCount
 		status.DamagedChunkCount = usage.DamagedCount
 		status.SetAsideChunkCount = n.store.CountSetAside()
-		status.AcceptsChunks = n.store.GetWriteError() == nil && usage.UsedBytes+chunkfile.GetFootprint(chunk.MaxSize) <= usage.Quota
+		status.AcceptsChunks = n.store.AcceptsUploads()
 		status.Drained = n.store.IsDrained()
 		status.DiskSpace = n.store.GetDiskSpace()
 		status.Traffic = n.getTrafficStatus()

@@ -56,6 +56,22 @@ func (l domainLevel) countMissingDomains(holders, closest []wire.Contact) int {
 	return max(min(len(available), len(holders), minDomainCount)-len(used)-unknownCount, 0)
 }
 
+// IsHomeNode reports whether contact is of the kind that does not fail together with a hosting provider.
+func IsHomeNode(contact wire.Contact) bool { return contact.Via != nil || !contact.AlwaysOn }
+
+// HasHomeNodes reports whether a third of the 20 first of closest are home nodes. Fewer could not take their share of
+// every chunk.
+func HasHomeNodes(closest []wire.Contact) bool {
+	closest = closest[:min(len(closest), routing.NeighborhoodSize)]
+	homeCount := 0
+	for _, contact := range closest {
+		if IsHomeNode(contact) {
+			homeCount++
+		}
+	}
+	return homeCount > 0 && 3*homeCount >= len(closest)
+}
+
 // SharesDomains reports whether holders span so few subnets that IsConcentrated may be true.
 func SharesDomains(holders []wire.Contact) bool {
 	used, unknownCount := subnetLevel.listDomains(holders)

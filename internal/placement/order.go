@@ -77,18 +77,29 @@ type selection struct {
 	remaining   []candidate
 	allocations []netip.Prefix
 
-	primaryCount, reachableCount, attachedCount int
+	primaryCount, reachableCount, attachedCount, homeCount int
+	// primaryGoal and homeGoal are the holders of each kind that the chunk should have.
+	primaryGoal, homeGoal int
 }
 
 // buildPlan lists every usable node of input, in the order in which to add it to holders.
 func buildPlan(input *Input, holders []wire.Contact, copyCount int) Plan {
 	s := selection{weights: newWeighting(input.Size, input.Reachable, input.Farther)}
+	s.primaryGoal = PrimaryCount
+	if input.Goal.Count == UrgentReplicaCount {
+		// The absent holders are mostly home nodes. Replacing them by primary ones would in time leave no other kind.
+		s.primaryGoal = UrgentReplicaCount - 1
+	}
+	// A new chunk has no such goal, because readers predict its holders.
+	if len(holders) > 0 && HasHomeNodes(input.Reachable) {
+		s.homeGoal = ReplicaCount - PrimaryCount
+	}
 	s.addCandidates(input)
 	s.remaining = s.candidates
 	for index := range holders {
 		s.addHolder(&holders[index])
 	}
-	for count := len(holders); count < ReplicaCount && len(s.remaining) > 0; count++ {
+	for count := len(holders); count < max(ReplicaCount, input.Goal.Count) && len(s.remaining) > 0; count++ {
 		for index := range s.remaining {
 			if s.compareCandidates(&s.remaining[index], &s.remaining[0]) < 0 {
 				s.remaining[0], s.remaining[index] = s.remaining[index], s.remaining[0]
@@ -161,6 +172,9 @@ func (s *selection) addCandidate(input *Input, contact *wire.Contact, pool pool)
 }
 
 func (s *selection) addHolder(holder *wire.Contact) {
+	if IsHomeNode(*holder) {
+		s.homeCount++
+	}
 	if holder.Via != nil {
 		s.attachedCount++
 		return
@@ -220,8 +234,10 @@ func (s *selection) getPreference(c *candidate) preference {
 		return preference{noOverlap, requiredPool, c.score - float64(len(s.candidates))}
 	case c.pool == attachedPool:
 		return preference{unknownOverlap, c.pool, c.score}
-	case c.isPrimary && s.primaryCount < PrimaryCount:
+	case c.isPrimary && s.primaryCount < s.primaryGoal:
 		return preference{c.overlap, requiredPool, c.primaryScore}
+	case c.pool == nearPool && c.contact.AlwaysOn && s.homeCount < s.homeGoal:
+		return preference{c.overlap, farPrimaryPool, c.score}
 	}
 	return preference{c.overlap, c.pool, c.score}
 }

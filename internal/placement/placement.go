@@ -17,6 +17,10 @@ import (
 const (
 	// ReplicaCount is the number of receipts that save a chunk.
 	ReplicaCount = 5
+	// UrgentReplicaCount is the number of reachable replicas below which a repair is urgent.
+	UrgentReplicaCount = 3
+	// MaxReplicaCount is the number of replicas that holders keep of a chunk without parity.
+	MaxReplicaCount = 7
 	// PrimaryCount is how many replicas go to primary nodes, those that can serve the most. With two,
 	// both are overloaded at once often enough to decide the p99 of downloads.
 	PrimaryCount = 3
@@ -31,6 +35,10 @@ const (
 	// its holders little, and its lookup is its whole download, so it stays within the 20 closest.
 	MinLargeChunkSize = 256 << 10
 )
+
+// CountReplicas returns the replicas that a chunk should have if its group has parityCount parity chunks. Each of the
+// first two protects a file about as well as one more replica of all its chunks.
+func CountReplicas(parityCount int) int { return max(MaxReplicaCount-parityCount, ReplicaCount) }
 
 // SelectPrimary returns the primary nodes that compete for a large chunk, given the SearchWidth nodes
 // closest to its key, closest first.

@@ -34,6 +34,8 @@ type Goal struct {
 	CountsUnknown bool
 	// Spreads asks for further copies of a chunk that IsConcentrated.
 	Spreads bool
+	// RequiresHomeNode asks for a further copy, on a node that is not always-on, of a chunk that has Count replicas.
+	RequiresHomeNode bool
 }
 
 // Input describes one chunk and the nodes that could take it.
@@ -97,6 +99,11 @@ func PlanCopies(input Input) Plan {
 	}
 	if copyCount := input.Goal.Count - len(counted); copyCount > 0 {
 		return buildPlan(&input, counted, copyCount)
+	}
+	if input.Goal.RequiresHomeNode && !slices.ContainsFunc(counted, IsHomeNode) {
+		plan := buildPlan(&input, counted, 1)
+		plan.Targets = slices.DeleteFunc(plan.Targets, func(target wire.Contact) bool { return !IsHomeNode(target) })
+		return plan
 	}
 	if !input.Goal.Spreads {
 		return Plan{}

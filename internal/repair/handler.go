@@ -94,9 +94,9 @@ func (s *Service) describeHolding(key chunk.Key) *wire.Holding {
 	size, isStored := s.Store.GetSize(key)
 	holding := &wire.Holding{HasReplica: isStored, Size: uint32(size), IsDamaged: s.Store.IsDamaged(key), IsQueued: s.queue.hasUserTask(key)}
 	_, holding.IsCopying = s.copying.Load(key)
-	if usage := s.Store.GetUsage(); s.Store.GetWriteError() == nil {
-		holding.FreeBytes = uint64(max(usage.Quota-usage.UsedBytes-usage.ReservedBytes, 0))
-	}
+	freeBytes := s.Store.GetFreeBytes(wire.PriorityUrgent)
+	holding.FreeBytes = uint64(freeBytes)
+	holding.ReserveBytes = uint64(max(freeBytes-s.Store.GetFreeBytes(wire.PriorityOptional), 0))
 	coholders, _ := s.coholders.appendCoholders(nil, key)
 	for _, coholder := range coholders {
 		if !s.presence.isAbsent(coholder) {

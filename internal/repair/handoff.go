@@ -105,20 +105,28 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handof
 		}
 		group.Go(func() {
 			defer buffers.Release(weight)
-			pass.recordResult(size, s.handOffChunk(ctx, key, size))
+			pass.recordResult(size, s.handOffChunk(ctx, upload.Job{Key: key, Size: size, Goal: s.getHandoffGoal(key)}))
 		})
 	}
 	group.Wait()
 	return pass
 }
 
-// handOffChunk deletes a chunk only after 5 other nodes have signed for it afresh, and readers can
+// getHandoffGoal keeps the optional replicas that a chunk has, and leaves those that it lacks to repair.
+func (s *Service) getHandoffGoal(key chunk.Key) placement.Goal {
+	var current assessment
+	s.assessStoredChunk(&current, key)
+	return placement.Goal{Count: max(min(len(current.reachable), s.getReplicaCount(key)), placement.ReplicaCount)}
+}
+
+// handOffChunk deletes the chunk of job only after at least 5 other nodes have signed for it afresh, and readers can
 // find each of them. Retiring it first keeps two draining holders from each counting on the other.
-func (s *Service) handOffChunk(ctx context.Context, key chunk.Key, size int) error {
+func (s *Service) handOffChunk(ctx context.Context, job upload.Job) error {
+	key := job.Key
 	if err := s.Store.Retire(key); err != nil {
 		return ignoreAbsence(err)
 	}
-	signers, err := s.replaceOwnReplica(ctx, key, size)
+	signers, err := s.replaceOwnReplica(ctx, job)
 	if err != nil && s.drain.isLeaving.Load() && s.setAsideIfAbandoned(ctx, key) {
 		return nil
 	}
@@ -145,9 +153,11 @@ func (s *Service) setAsideIfAbandoned(ctx context.Context, key chunk.Key) (isSet
 	return true
 }
 
-// replaceOwnReplica returns 5 other signers of a stored chunk, each of which serves every block that this node serves.
-func (s *Service) replaceOwnReplica(ctx context.Context, key chunk.Key, size int) (signers []identity.PublicKey, err error) {
-	job := upload.Job{Key: key, Size: size, Goal: placement.Goal{Count: placement.ReplicaCount}, IsRepair: true}
+// replaceOwnReplica returns at least 5 other signers of a stored chunk, each of which serves every block that this node serves.
+func (s *Service) replaceOwnReplica(ctx context.Context, job upload.Job) (signers []identity.PublicKey, err error) {
+	key, size := job.Key, job.Size
+	job.IsRepair = true
+	job.ReplicaCount = s.Store.GetReplicaCount(key)
 	job.Serving = requireBlocksExcept(s.GetAllDenylistedBlocks(key, size), size)
 	job.Data, job.Authorization, err = s.Store.Read(key)
 	if errors.Is(err, store.ErrCorrupt) {

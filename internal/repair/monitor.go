@@ -21,8 +21,10 @@ const (
 	eagerKeeperCount = 2
 	// staggerScans exceeds the difference between two nodes' timers of the same absence.
 	staggerScans = 3
-	// urgentRetryScans bounds a holder's backoff while a chunk has fewer than urgentReplicaCount reachable holders.
+	// urgentRetryScans bounds a holder's backoff while a chunk's repair is urgent.
 	urgentRetryScans = 4
+	// ticksPerScan is the resolution of the absence timers, which has to tell a brief outage from a mass loss.
+	ticksPerScan = 4
 	// maxReportedKeys bounds the REPAIR requests of one scan to 256 KiB.
 	maxReportedKeys = 8192
 )
@@ -32,72 +34,87 @@ const (
 type monitor struct {
 	*Service
 	recordedSchedule, storedSchedule reportSchedule
-	// These are buffers of assessHolders.
-	reachable []wire.Contact
-	absences  []time.Duration
+	assessment                       assessment
 }
 
 func (s *Service) runMonitor(ctx context.Context) {
 	interval := s.config.GetScanInterval()
 	schedule := reportSchedule{maxInterval: int(max(s.config.AbsenceTimeout/4/interval, staggerScans))}
 	m := &monitor{Service: s, recordedSchedule: schedule, storedSchedule: schedule}
-	for scannedAt := time.Now(); s.sleepWithJitter(ctx, interval); {
-		// A longer gap is a pause of this node, during which nothing was observed.
-		elapsed := min(time.Since(scannedAt), 2*interval+probeTimeout)
-		scannedAt = time.Now()
-		if !s.isConnected() {
+	maxElapsed := 2*interval/ticksPerScan + probeTimeout
+	// After a gap, the states of holders are out of date until each has been probed again.
+	var staleUntil time.Time
+	for tickedAt, tickCount := time.Now(), 0; s.sleepWithJitter(ctx, interval/ticksPerScan); {
+		// A longer time is a pause of this node, during which nothing was observed. Only the wall clock shows a suspension.
+		elapsed := min(time.Since(tickedAt), maxElapsed)
+		hasGap := time.Since(tickedAt.Round(0)) > s.config.UrgentDelay+maxElapsed
+		tickedAt = time.Now()
+		isConnected := s.isConnected()
+		if hasGap || !isConnected {
+			s.massLosses.forgetObservations()
+			staleUntil = tickedAt.Add(s.config.UrgentDelay / 2)
+		}
+		if !isConnected {
 			continue
 		}
 		s.presence.advanceClock(elapsed)
+		hasNewLosses := tickedAt.After(staleUntil) && s.massLosses.observeHolders(s.listHolderReports())
+		if tickCount++; tickCount < ticksPerScan && !hasNewLosses {
+			continue
+		}
+		tickCount = 0
 		s.prober.trackHolders()
 		m.scanStoredChunks()
 		s.sendReports(ctx, m.scanRecords())
 	}
 }
 
-// assessHolders applies the policy to a chunk. reachable is valid until the next call.
-func (m *monitor) assessHolders(tags []provider.HolderTag) (reachable []wire.Contact, missingCount int) {
-	m.reachable = m.reachable[:0]
-	m.absences = m.absences[:0]
-	for _, tag := range tags {
-		holder, absence := m.presence.findHolder(tag)
-		m.absences = append(m.absences, absence)
-		if holder.State == placement.Verified {
-			m.reachable = append(m.reachable, holder.Contact)
-		}
-	}
-	return m.reachable, m.config.CountMissing(m.absences)
-}
-
 // scanStoredChunks is the holder's side. It needs no provider table, and since every holder queues a
 // shortage in the end, those that finish their own share take over that of the slower ones.
 func (m *monitor) scanStoredChunks() {
 	m.storedSchedule.startScan()
-	self := m.Endpoint.Self
-	var coholders []identity.PublicKey
-	var tags []provider.HolderTag
+	a, livePeerCount := &m.assessment, m.Endpoint.Table.CountLive()
+	// This spares a network of servers a search of the routing table for each chunk.
+	hasHomeNodes := placement.HasHomeNodes(m.listKnownClosest(chunk.Key(m.Endpoint.Self.ID)))
 	for key := range m.Store.IterateKeys(chunk.Key{}) {
-		var isIndexed bool
-		coholders, isIndexed = m.coholders.appendCoholders(append(coholders[:0], self.KeyPair.Public()), key)
-		tags = tags[:0]
-		for _, coholder := range coholders {
-			tags = append(tags, provider.GetHolderTag(coholder))
-		}
-		reachable, missingCount := m.assessHolders(tags)
-		if !isIndexed || missingCount == 0 && !m.seemsConcentrated(key, reachable) {
+		if !m.assessStoredChunk(a, key) {
 			continue
 		}
-		getRank := func() int {
-			return slices.IndexFunc(placement.RankForSize(key, chunk.MaxSize, reachable), func(holder wire.Contact) bool { return holder.ID == self.ID })
+		requiredCount := m.policy.CountMissing(placement.ReplicaCount, a.states)
+		missingCount := requiredCount
+		if m.canAddOptionalReplicas(a, livePeerCount) {
+			missingCount = m.policy.CountMissing(m.getReplicaCount(key), a.states)
 		}
-		if _, isDue := m.storedSchedule.observeShortage(key, missingCount, func() int { return staggerScans * (1 + getRank()) }); isDue {
+		targetCount := len(a.reachable) + missingCount
+		if missingCount == 0 {
+			if needsSpread := m.seemsConcentrated(key, a.reachable) || hasHomeNodes && m.lacksHomeNode(key, a); !needsSpread {
+				continue
+			}
+			targetCount = placement.ReplicaCount
+		}
+		getDelay := func() int { return m.computeHolderDelay(key, a, requiredCount == 0 && missingCount > 0) }
+		if _, isDue := m.storedSchedule.observeShortage(key, missingCount, getDelay); isDue {
 			m.storedSchedule.recordReport(key)
-			if len(reachable) < urgentReplicaCount {
+			if len(a.reachable) < placement.UrgentReplicaCount {
 				m.storedSchedule.limitDelay(key, urgentRetryScans)
 			}
-			m.enqueueChunk(key, len(reachable), len(reachable)+missingCount)
+			m.enqueueChunk(key, len(a.reachable), targetCount)
 		}
 	}
+}
+
+// computeHolderDelay returns the scans for which this holder leaves a shortage to others.
+func (m *monitor) computeHolderDelay(key chunk.Key, a *assessment, lacksOnlyOptional bool) int {
+	if slices.ContainsFunc(a.states, func(state HolderState) bool { return state.IsLost }) {
+		// Not every holder has seen the mass loss. Those that have take their chunks in random order.
+		return 0
+	}
+	ranked := placement.RankForSize(key, chunk.MaxSize, a.reachable)
+	rank := slices.IndexFunc(ranked, func(holder wire.Contact) bool { return holder.ID == m.Endpoint.Self.ID })
+	if lacksOnlyOptional {
+		return staggerScans * rank // No record keeper reports these.
+	}
+	return staggerScans * (rank + 1)
 }
 
 func (m *monitor) seemsConcentrated(key chunk.Key, reachable []wire.Contact) bool {
@@ -139,7 +156,8 @@ func (m *monitor) scanRecords() (reports []report) {
 	neighbors := m.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
 	// The table reports its own faults.
 	_ = m.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
-		reachable, missingCount := m.assessHolders(entry.Holders)
+		m.assessHolders(&m.assessment, entry.Holders)
+		reachable, missingCount := m.assessment.reachable, m.policy.CountMissing(placement.ReplicaCount, m.assessment.states)
 		if missingCount == 0 || len(reachable) == 0 {
 			return true
 		}

@@ -102,8 +102,9 @@ func TestOnlySurvivorBehindNATRepairsUrgently(t *testing.T) {
 		for _, signer := range signers {
 			signer.SetCutOff(signer.Options.NAT == netem.NATNone)
 		}
+		// All of the survivor's co-holders are gone, which is a mass loss to it.
 		time.Sleep(90 * time.Second)
-		n.assertHolders(saved.Key, 3, 7)
+		n.assertHolders(saved.Key, 5, 9)
 	})
 }
 

@@ -24,6 +24,10 @@ type repairTask struct {
 	level, targetCount uint8
 }
 
+func (t repairTask) getStage() placement.Stage {
+	return placement.GetNextStage(int(t.level), int(t.targetCount))
+}
+
 // estimateBytes returns the size of the copies that the task is expected to make.
 func (t repairTask) estimateBytes() int64 {
 	if t.level == userLevel {
@@ -39,7 +43,7 @@ type queue struct {
 
 	mu sync.Mutex
 	// A key is in at most one level. It may be in active as well.
-	levels [placement.ReplicaCount + 1]map[chunk.Key]repairTask
+	levels [placement.MaxReplicaCount + 1]map[chunk.Key]repairTask
 	active map[chunk.Key]repairTask
 }
 
@@ -137,9 +141,10 @@ func (q *queue) measureBacklog() (chunkCount int, byteCount int64) {
 	return chunkCount, byteCount
 }
 
+// enqueueRequest lets no peer ask for optional replicas, whose number only the holders know.
 func (s *Service) enqueueRequest(message *wire.Repair) {
 	for _, key := range message.Keys {
-		s.enqueueChunk(key, int(message.ReachableCount), int(message.TargetCount))
+		s.enqueueChunk(key, int(message.ReachableCount), min(int(message.TargetCount), placement.ReplicaCount))
 	}
 }
 
@@ -150,6 +155,6 @@ func (s *Service) enqueueChunk(key chunk.Key, reachableCount, targetCount int) {
 		return
 	}
 	s.queue.pushTask(key, repairTask{
-		size: int32(size), level: uint8(min(reachableCount, placement.ReplicaCount)), targetCount: uint8(min(targetCount, placement.ReplicaCount)),
+		size: int32(size), level: uint8(min(reachableCount, placement.MaxReplicaCount)), targetCount: uint8(targetCount),
 	})
 }

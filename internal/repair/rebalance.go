@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// A node offers replicas to others from fullRatio of its quota, until it is down to relievedRatio.
+	// A node offers replicas to others from fullRatio of the space that uploads may use, until it is down to relievedRatio.
 	fullRatio, relievedRatio = 0.95, 0.8
 	// joinPollInterval is how often a full node looks for new neighbors.
 	joinPollInterval = 30 * time.Second
@@ -47,7 +47,8 @@ func (s *Service) runRebalancer(ctx context.Context) {
 			continue
 		}
 		pass := &rebalancePass{Service: s, self: s.getOwnContact(), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
-		pass.isFull = float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(usage.Quota) || errors.Is(s.Store.GetWriteError(), store.ErrDiskFull)
+		pass.uploadLimit = s.Store.GetUploadLimit()
+		pass.isFull = float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(pass.uploadLimit) || errors.Is(s.Store.GetWriteError(), store.ErrDiskFull)
 		if pass.isFull {
 			pass.targetBytes = int64(relievedRatio * float64(min(usage.UsedBytes+chunk.MaxSize, usage.Quota)))
 			for _, neighbor := range s.listNeighbors(ctx) {
@@ -95,6 +96,7 @@ type rebalancePass struct {
 	self        wire.Contact
 	isFull      bool
 	targetBytes int64
+	uploadLimit int64
 	// attached has the neighbors behind NAT, and this node if it is one.
 	attached []wire.Contact
 	// freeBytes has the room of each node that was asked, and full those with too little.
@@ -121,10 +123,14 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 		coholders, isKnown := p.listPresentCoholders(key)
 		isComplete = isComplete && isKnown
 		size, _ := p.Store.GetSize(key)
-		if !isKnown || !p.shouldMove(ctx, key, size, coholders) {
+		job := upload.Job{Key: key, Size: size, Goal: p.getHandoffGoal(key), IsOptional: true}
+		if p.Store.GetUsage().UsedBytes > p.uploadLimit {
+			job.Goal.Count = placement.ReplicaCount // Optional replicas give way until the repair reserve is free again.
+		}
+		if !isKnown || !p.shouldMove(ctx, job, coholders) {
 			continue
 		}
-		if err := p.moveReplica(ctx, key, size); err != nil && !upload.IsDenylistRefusal(err) {
+		if err := p.moveReplica(ctx, job); err != nil && !upload.IsDenylistRefusal(err) {
 			failureCount++
 		}
 	}
@@ -144,13 +150,13 @@ func (p *rebalancePass) listPresentCoholders(key chunk.Key) (present []wire.Cont
 }
 
 // shouldMove sends a request only to learn the room of a target, once in a pass.
-func (p *rebalancePass) shouldMove(ctx context.Context, key chunk.Key, size int, coholders []wire.Contact) bool {
-	if len(coholders) < placement.ReplicaCount-1 || !p.isFull && size < placement.MinLargeChunkSize {
+func (p *rebalancePass) shouldMove(ctx context.Context, job upload.Job, coholders []wire.Contact) bool {
+	if len(coholders) < placement.ReplicaCount-1 || !p.isFull && job.Size < placement.MinLargeChunkSize {
 		return false
 	}
-	input := p.buildInput(key, size, coholders)
+	input := p.buildInput(job, coholders)
 	ideal := placement.PlanCopies(input)
-	preferred := ideal.Targets[:min(len(ideal.Targets), placement.ReplicaCount)]
+	preferred := ideal.Targets[:min(len(ideal.Targets), job.Goal.Count)]
 	if !p.isFull {
 		if !p.isSlowestOfSlowHolders(ideal, coholders) {
 			return false
@@ -173,7 +179,7 @@ func (p *rebalancePass) shouldMove(ctx context.Context, key chunk.Key, size int,
 		if len(plan.Targets) == 0 || p.full[plan.Targets[0].ID] || !containsNode(preferred, plan.Targets[0].ID) {
 			return false
 		}
-		if p.reserveRoom(ctx, plan.Targets[0], size) {
+		if p.reserveRoom(ctx, plan.Targets[0], job.Size) {
 			return true
 		}
 	}
@@ -198,10 +204,10 @@ func (p *rebalancePass) isSlowestOfSlowHolders(plan placement.Plan, coholders []
 }
 
 // buildInput returns what a writer of the chunk would give the planner today.
-func (p *rebalancePass) buildInput(key chunk.Key, size int, coholders []wire.Contact) placement.Input {
-	target := identity.NodeID(key)
+func (p *rebalancePass) buildInput(job upload.Job, coholders []wire.Contact) placement.Input {
+	target := identity.NodeID(job.Key)
 	compareDistances := func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) }
-	input := placement.Input{Key: key, Size: size, Goal: placement.Goal{Count: placement.ReplicaCount}}
+	input := placement.Input{Key: job.Key, Size: job.Size, Goal: job.Goal}
 	input.Reachable = p.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
 	if p.self.Via == nil {
 		index, _ := slices.BinarySearchFunc(input.Reachable, p.self, compareDistances)
@@ -211,7 +217,7 @@ func (p *rebalancePass) buildInput(key chunk.Key, size int, coholders []wire.Con
 	input.Attached = slices.DeleteFunc(slices.Clone(coholders), func(coholder wire.Contact) bool { return coholder.Via == nil })
 	if p.self.Via != nil || len(input.Attached) == 0 {
 		slices.SortFunc(p.attached, compareDistances)
-		input.Attached = placement.RankAttached(key, size, p.attached[:min(len(p.attached), placement.AttachedChoiceCount)], placement.Group{})
+		input.Attached = placement.RankAttached(job.Key, job.Size, p.attached[:min(len(p.attached), placement.AttachedChoiceCount)], placement.Group{})
 	}
 	return input
 }
@@ -222,7 +228,7 @@ func (p *rebalancePass) reserveRoom(ctx context.Context, target wire.Contact, si
 		ctx, cancel := context.WithTimeout(ctx, listTimeout)
 		defer cancel()
 		if holding, _ := p.queryHolder(ctx, target, &wire.Repair{Query: new(chunk.Key)}); holding != nil {
-			p.freeBytes[target.ID] = int64(holding.FreeBytes)
+			p.freeBytes[target.ID] = int64(holding.GetFreeBytes(wire.PriorityOptional))
 		}
 	}
 	p.freeBytes[target.ID] -= int64(size)
@@ -230,16 +236,16 @@ func (p *rebalancePass) reserveRoom(ctx context.Context, target wire.Contact, si
 	return !p.full[target.ID]
 }
 
-func (p *rebalancePass) moveReplica(ctx context.Context, key chunk.Key, size int) error {
+func (p *rebalancePass) moveReplica(ctx context.Context, job upload.Job) error {
 	if !p.Endpoint.Throttle.Wait(ctx, 0) {
 		return context.Cause(ctx)
 	}
-	if err := p.budget.acquireBytes(ctx, proofSurveyBytes+int64(size)); err != nil {
+	if err := p.budget.acquireBytes(ctx, proofSurveyBytes+int64(job.Size)); err != nil {
 		return err
 	}
 	if err := p.drain.slot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer p.drain.slot.Release(1)
-	return p.handOffChunk(ctx, key, size)
+	return p.handOffChunk(ctx, job)
 }

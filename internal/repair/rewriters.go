@@ -68,19 +68,19 @@ func (s *Service) findRewriters(ctx context.Context, key chunk.Key) (holders []i
 	if err != nil {
 		return nil
 	}
-	var absences []time.Duration
+	var states []HolderState
 	for _, holder := range v.holders {
-		tracked, absence := s.presence.findHolder(provider.GetHolderTag(holder.contact.Key))
+		tracked, state := s.findHolderState(provider.GetHolderTag(holder.contact.Key))
 		switch {
 		case holder.status == Damaged:
 			holders = append(holders, holder.contact.Key)
 		case holder.status == Verified || holder.status == Busy:
-			absences = append(absences, 0)
+			states = append(states, HolderState{})
 		case holder.status == Unreachable || tracked.State == placement.Verified && holder.contact.Via != nil:
-			absences = append(absences, absence) // A relayed denial may be the relay's own.
+			states = append(states, state) // A relayed denial may be the relay's own.
 		}
 	}
-	if s.config.CountMissing(absences) == 0 {
+	if s.policy.CountMissing(placement.ReplicaCount, states) == 0 {
 		return nil
 	}
 	return holders

@@ -95,6 +95,8 @@ type Service struct {
 	watcher     *watcher
 	prober      *prober
 	shortages   *shortageReporter
+	policy      Policy
+	massLosses  *massLossDetector
 	queue       *queue
 	budget      *budget
 	refusals    *lru.Cache[chunk.Key, refusal]
@@ -106,6 +108,8 @@ type Service struct {
 	scrubCursor atomic.Pointer[chunk.Key]
 	// verifyStartTime is nil unless the request that has verifyTurn is reading.
 	verifyStartTime atomic.Pointer[time.Time]
+	// optionalRefusalTime is when the network last had no room for an optional replica, or nil.
+	optionalRefusalTime atomic.Pointer[time.Time]
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
 	marks   *markWriter
@@ -150,6 +154,8 @@ func New(config Config, dependencies Dependencies) *Service {
 		s.Logger.Warn("relearning the state of repair", "error", err)
 	}
 	s.createWatcher()
+	s.policy = s.config.GetPolicy()
+	s.massLosses = newMassLossDetector(s.policy, s.coholders.listAll())
 	rpc.Handle(s.Endpoint, s.handleRepair)
 	return s
 }

@@ -69,7 +69,7 @@ type simulatedChunk struct {
 	isSuspect    bool
 }
 
-// simulation runs Config.CountMissing and placement.Rank on a network of constant size, in which a
+// simulation runs Policy.CountMissing and placement.Rank on a network of constant size, in which a
 // new node takes the position of each one that departs.
 type simulation struct {
 	config  Config
@@ -202,14 +202,16 @@ func (s *simulation) findSuspects() {
 }
 
 func (s *simulation) countMissing(c *simulatedChunk) int {
-	var buffer [32]time.Duration
-	absences := buffer[:0]
+	var buffer [32]HolderState
+	states := buffer[:0]
 	for _, node := range c.holders {
-		if absences = append(absences, 0); !node.isOnline {
-			absences[len(absences)-1] = s.now - node.offlineAt
+		var state HolderState
+		if !node.isOnline {
+			state.Absence = s.now - node.offlineAt
 		}
+		states = append(states, state)
 	}
-	return s.config.CountMissing(absences)
+	return s.config.GetPolicy().CountMissing(placement.ReplicaCount, states)
 }
 
 func (c *simulatedChunk) countHolders(isCounted func(*simulatedNode) bool) (count int) {

@@ -77,7 +77,7 @@ func (s *Service) sampleSpace(ctx context.Context, target identity.NodeID, neigh
 	for index, contact := range contacts {
 		sample := spaceSample{nodeCount: nodeCount}
 		if holdings[index] != nil {
-			sample.freeBytes = float64(holdings[index].FreeBytes)
+			sample.freeBytes = float64(getUploadBytes(holdings[index]))
 		} else if neighborhood.Full[contact.ID] {
 			sample.freeBytes = chunk.MaxSize
 		} else {
@@ -85,6 +85,14 @@ func (s *Service) sampleSpace(ctx context.Context, target identity.NodeID, neigh
 		}
 		samples[contact.ID] = sample
 	}
+}
+
+// getUploadBytes returns a node's room for chunks of the full size, each of which leaves a small store room for another.
+func getUploadBytes(holding *wire.Holding) uint64 {
+	if holding.ReserveBytes > 0 {
+		holding.ReserveBytes = max(holding.ReserveBytes, chunk.MaxSize)
+	}
+	return holding.GetFreeBytes(wire.PriorityOptional)
 }
 
 // canHold reports whether 5 replicas of size bytes fit, given that no node takes a chunk twice.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -32,7 +33,7 @@ func (t *presenceTracker) recordOutcome(key identity.PublicKey, isPresent bool) 
 
 func TestHoldersBeyondTheTrackersBoundCountOnlyOnceTheyAnswer(t *testing.T) {
 	config, keys := Config{}.WithDefaults(), makeHolderKeys(maxTrackedHolders+5)
-	m := &monitor{Service: &Service{config: config, presence: newPresenceTracker(config)}}
+	m := &monitor{Service: &Service{config: config, presence: newPresenceTracker(config), massLosses: newMassLossDetector(config.GetPolicy(), nil)}}
 	signers := m.presence.setHolders(keys, nil)
 	var tags []provider.HolderTag
 	for index, signer := range signers {
@@ -40,7 +41,9 @@ func TestHoldersBeyondTheTrackersBoundCountOnlyOnceTheyAnswer(t *testing.T) {
 		m.presence.recordOutcome(signer, index < 2)
 	}
 	m.presence.setHolders(keys, nil)
-	if reachable, missingCount := m.assessHolders(tags); len(reachable) != 2 || missingCount != 3 || len(m.presence.holders) > maxTrackedHolders {
+	m.assessHolders(&m.assessment, tags)
+	reachable, missingCount := m.assessment.reachable, config.GetPolicy().CountMissing(placement.ReplicaCount, m.assessment.states)
+	if len(reachable) != 2 || missingCount != 3 || len(m.presence.holders) > maxTrackedHolders {
 		t.Errorf("%d holders are reachable and %d missing, expected 2 and 3; %d are tracked", len(reachable), missingCount, len(m.presence.holders))
 	}
 	if _, isKnown := m.GetAbsence(tags[4]); isKnown {

@@ -80,15 +80,15 @@ func (r *shortageReporter) sendBatch(ctx context.Context, losses []loss) {
 	time.AfterFunc(s.config.GetScanInterval()/3, func() { r.losses.addItems(retries...) })
 }
 
-// assessHolders is monitor.assessHolders that presumes a holder to be present until its first probe.
+// assessHolders is Service.assessHolders that presumes a holder to be present until its first probe.
 func (r *shortageReporter) assessHolders(keys []identity.PublicKey) (candidates []wire.Contact, missingCount int) {
 	s := r.service
-	var absences []time.Duration
+	var states []HolderState
 	for _, key := range keys {
-		holder, absence := s.presence.findHolder(provider.GetHolderTag(key))
+		holder, state := s.findHolderState(provider.GetHolderTag(key))
 		if holder.State == placement.Unknown {
 			holder.Contact = newContact(key)
-			absence = 0
+			state.Absence = 0
 			if known, isKnown := s.Endpoint.Table.Find(key.ID()); isKnown {
 				holder.Contact = known.Contact
 			}
@@ -96,7 +96,7 @@ func (r *shortageReporter) assessHolders(keys []identity.PublicKey) (candidates 
 		if holder.State != placement.Absent {
 			candidates = append(candidates, holder.Contact)
 		}
-		absences = append(absences, absence)
+		states = append(states, state)
 	}
-	return candidates, s.config.CountMissing(absences)
+	return candidates, s.policy.CountMissing(placement.ReplicaCount, states)
 }

@@ -34,11 +34,16 @@ func (s *Service) runWorker(ctx context.Context) {
 		}
 		err := s.runTask(ctx, key, next)
 		s.queue.finishTask(key)
-		if refused, _ := errors.AsType[*upload.RefusedError](err); refused != nil && refused.Cause != upload.CauseUnavailable {
+		refused, _ := errors.AsType[*upload.RefusedError](err)
+		if refused != nil && refused.Cause != upload.CauseUnavailable {
 			s.refusals.Add(key, refusal{time.Now(), next.level})
 		}
-		if err != nil && ctx.Err() == nil {
+		switch {
+		case err == nil || ctx.Err() != nil:
+		case refused == nil || next.getStage().Priority != wire.PriorityOptional:
 			s.failureLog.Do(func() { s.Logger.Warn("cannot repair a chunk", "key", key, "error", err) })
+		case refused.Cause == upload.CauseFull && refused.ReceiptCount == 0:
+			s.optionalRefusalTime.Store(new(time.Now()))
 		}
 	}
 }
@@ -49,7 +54,7 @@ type refusal struct {
 	level uint8
 }
 
-// runTask first asks the co-holders for their claims, which settles outdated and duplicate reports.
+// runTask does one stage of a repair, and queues the next behind the chunks that have fewer replicas.
 func (s *Service) runTask(ctx context.Context, key chunk.Key, next repairTask) error {
 	if next.level == userLevel {
 		return s.restoreReplicas(ctx, key, userGoal, next.estimateBytes())
@@ -58,6 +63,18 @@ func (s *Service) runTask(ctx context.Context, key chunk.Key, next repairTask) e
 	if next.level >= last.level && time.Since(last.at) < s.config.getRefusalDelay(int(next.level)) {
 		return nil
 	}
+	stageCount := next.getStage().ReplicaCount
+	if err := s.runStage(ctx, key, repairTask{size: next.size, level: next.level, targetCount: uint8(stageCount)}); err != nil {
+		return err
+	}
+	if stageCount < int(next.targetCount) {
+		s.enqueueChunk(key, stageCount, int(next.targetCount))
+	}
+	return nil
+}
+
+// runStage first asks the co-holders for their claims, which settles outdated and duplicate reports.
+func (s *Service) runStage(ctx context.Context, key chunk.Key, next repairTask) error {
 	if err := s.budget.acquireBytes(ctx, claimSurveyBytes); err != nil {
 		return err
 	}
@@ -65,7 +82,9 @@ func (s *Service) runTask(ctx context.Context, key chunk.Key, next repairTask) e
 	s.runSurvey(ctx, claims, claimDepth)
 	s.coholders.setCoholders(key, s.listCoholders(claims, nil))
 
-	goal := placement.Goal{Count: int(next.targetCount), CountsUnknown: true, Spreads: next.targetCount == placement.ReplicaCount}
+	goal := placement.Goal{Count: int(next.targetCount), CountsUnknown: true, Spreads: next.targetCount >= placement.ReplicaCount}
+	var current assessment
+	goal.RequiresHomeNode = s.assessStoredChunk(&current, key) && s.lacksHomeNode(key, &current)
 	copyCount := claims.countCopies(goal)
 	if copyCount == 0 {
 		return nil
@@ -123,7 +142,8 @@ func (s *Service) sendCopies(ctx context.Context, v *survey, goal placement.Goal
 		return 0, err
 	}
 	replication, err := s.Uploader.Replicate(ctx, upload.Job{
-		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: goal, Holders: v.listHolders(), IsRepair: true, Serving: serving,
+		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: goal, Holders: v.listHolders(),
+		IsRepair: true, Serving: serving, ReplicaCount: s.Store.GetReplicaCount(key),
 	})
 	receipts := replication.Receipts
 	if len(receipts) == 0 {

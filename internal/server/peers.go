@@ -38,8 +38,7 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 		if findNode.Providers {
 			s.addReplicas(peers, chunk.Key(findNode.Target))
 		}
-		usage := s.Storage.Store.GetUsage()
-		peers.Full = s.Storage.Store.GetWriteError() != nil || usage.UsedBytes+usage.ReservedBytes+chunk.MaxSize > usage.Quota
+		peers.Full = !s.Storage.Store.AcceptsUploads()
 		if s.Endpoint.Version >= 2 {
 			peers.SpareRate = getSpareRate(s.Endpoint.Transport.GetLoad())
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -102,6 +103,7 @@ func (s *Server) storeChunk(ctx context.Context, request *rpc.Request, message *
 func (s *Server) confirmChunk(request *rpc.Request, message *wire.Store, size int) (isAnswered bool) {
 	timer := time.AfterFunc(diskWriteTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
 	err := s.Storage.Store.ConfirmAuthorized(message.Key, message.Authorization)
+	s.raiseReplicaCount(message)
 	if !timer.Stop() {
 		return true
 	}
@@ -127,7 +129,7 @@ func (s *Server) rejectUnsavedChunk(ctx context.Context, sender wire.Contact, me
 }
 
 func (s *Server) receiveChunk(ctx context.Context, request *rpc.Request, message *wire.Store) {
-	reservation, err := s.Storage.Store.Reserve(request.BodySize)
+	reservation, err := s.Storage.Store.ReserveWithPriority(request.BodySize, message.GetPriority())
 	if err != nil {
 		request.Reply(s.signReceipt(message, 0, err))
 		return
@@ -141,8 +143,20 @@ func (s *Server) receiveChunk(ctx context.Context, request *rpc.Request, message
 		return
 	}
 	request.ReplyWithin(diskWriteTimeout, func() wire.Message {
-		return s.signReceipt(message, len(data), reservation.Commit(message.Key, data, message.Authorization))
+		err := reservation.Commit(message.Key, data, message.Authorization)
+		s.raiseReplicaCount(message)
+		return s.signReceipt(message, len(data), err)
 	})
+}
+
+// raiseReplicaCount never prevents a receipt, because the other holders know the count too.
+func (s *Server) raiseReplicaCount(message *wire.Store) {
+	if message.ReplicaCount <= placement.ReplicaCount {
+		return
+	}
+	if err := s.Storage.Store.RaiseReplicaCount(message.Key, min(message.ReplicaCount, placement.MaxReplicaCount)); err != nil {
+		s.Logger.Debug("cannot record the replica count of a chunk", "key", message.Key, "error", err)
+	}
 }
 
 // incomingBody is the part of a request that readBody uses.

@@ -9,6 +9,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkfile"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // errFileGone means that a chunk has left the index because its file no longer exists.
@@ -111,7 +112,7 @@ func (s *Store) RewriteReplica(key chunk.Key, data []byte, authorization identit
 func (s *Store) rewriteLocked(stored replica, contents chunkfile.Contents) error {
 	return s.writeLocked(stored, func() error {
 		footprint := chunkfile.GetFootprint(int(stored.Size))
-		if s.space.reserve(footprint) == nil {
+		if s.space.reserve(footprint, wire.PriorityUrgent) == nil {
 			defer s.space.adjust(0, -footprint)
 			if err := s.files.Write(stored.Entry, contents); !disk.IsFull(err) {
 				return err

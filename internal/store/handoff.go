@@ -85,6 +85,7 @@ func (s *Store) forgetLocked(stored replica) {
 	if stored.condition == damaged {
 		_ = s.files.SetDamageMarker(stored.Entry, false) // Open removes a marker that has no chunk.
 	}
+	s.removeReplicaCountMarker(stored)
 	s.files.CloseFile(stored.Entry)
 	s.index.remove(stored.Key)
 	s.space.adjust(-chunkfile.GetFootprint(int(stored.Size)), 0)

@@ -27,6 +27,8 @@ type replica struct {
 	condition condition
 	// isRetired differs from Entry.Retired if a read-only disk has prevented the rename.
 	isRetired bool
+	// replicaCount is the highest count of RaiseReplicaCount, or 0.
+	replicaCount uint8
 }
 
 // index is the ordered set of stored chunks.

@@ -185,6 +185,7 @@ func (s *Store) loadIndex() error {
 			_ = s.files.SetDamageMarker(entry, false)
 		}
 	}
+	s.loadReplicaCounts(listing.ReplicaCounts)
 	return nil
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/diskem"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // testingT is implemented by *testing.T and *rapid.T.
@@ -68,8 +69,13 @@ func reopenStore(t testingT, s *Store) *Store {
 	return openStore(t, s.config)
 }
 
+// commitChunk may use the whole quota.
 func commitChunk(s *Store, c testChunk) error {
-	reservation, err := s.Reserve(len(c.data))
+	return commitWithPriority(s, c, wire.PriorityUrgent)
+}
+
+func commitWithPriority(s *Store, c testChunk, priority wire.Priority) error {
+	reservation, err := s.ReserveWithPriority(len(c.data), priority)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // Reservation is quota allocated for one chunk, until Commit or Release.
@@ -17,14 +18,19 @@ type Reservation struct {
 	isConsumed atomic.Bool
 }
 
-// Reserve allocates quota for a chunk of at most size bytes, or fails with ErrFull or the result of
-// GetWriteError. It does no I/O.
+// Reserve is ReserveWithPriority for an upload.
 func (s *Store) Reserve(size int) (*Reservation, error) {
+	return s.ReserveWithPriority(size, wire.PriorityOptional)
+}
+
+// ReserveWithPriority allocates quota for a chunk of at most size bytes, or fails with ErrFull or the result of
+// GetWriteError. It does no I/O.
+func (s *Store) ReserveWithPriority(size int, priority wire.Priority) (*Reservation, error) {
 	if size < 0 || size > chunk.MaxSize {
 		return nil, fmt.Errorf("chunk size %d is outside [0, %d]", size, chunk.MaxSize)
 	}
 	// The quota is taken first, so that a drain that has set its state sees every admitted upload.
-	quotaErr := s.space.reserve(chunkfile.GetFootprint(size))
+	quotaErr := s.space.reserve(chunkfile.GetFootprint(size), priority)
 	reservation := &Reservation{store: s, size: size}
 	reservation.isConsumed.Store(quotaErr != nil)
 	for _, err := range []error{s.GetWriteError(), quotaErr} {

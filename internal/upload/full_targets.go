@@ -45,7 +45,7 @@ func (w *write) listTargetsWithSpace(ctx context.Context, targets []wire.Contact
 		queries.Go(func() {
 			var holding wire.Holding
 			err := w.uploader.endpoint.Call(ctx, target, &wire.Repair{Query: &w.job.Key}, &holding)
-			isFull[index] = err == nil && !holding.HasReplica && holding.FreeBytes < uint64(chunkfile.GetFootprint(w.job.Size))
+			isFull[index] = err == nil && !holding.HasReplica && holding.GetFreeBytes(w.stage.Priority) < uint64(chunkfile.GetFootprint(w.job.Size))
 		})
 	}
 	queries.Wait()

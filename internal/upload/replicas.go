@@ -27,6 +27,8 @@ type write struct {
 
 	neighborhood lookup.Neighborhood
 	group        placement.Group
+	// stage is what the current round is to reach.
+	stage placement.Stage
 	// signers[i] has signed receipts[i].
 	receipts   []identity.Receipt
 	signers    []wire.Contact
@@ -57,7 +59,9 @@ func (w *write) placeReplicas(ctx context.Context) error {
 			failedCount = 0
 		}
 		isExhausted := time.Since(progressAt) > retryTimeout && failedCount >= minFailedAttempts
-		if ctx.Err() == nil && (isExhausted || lookupErr == nil && w.isDefinitelyRefused()) {
+		// Nobody waits for optional replicas, and a later repair adds them.
+		lacksOnlyOptional := w.job.Goal.Count > placement.ReplicaCount && w.countHolders() >= placement.ReplicaCount
+		if ctx.Err() == nil && (isExhausted || lacksOnlyOptional || lookupErr == nil && w.isDefinitelyRefused()) {
 			return w.buildRefusal(lookupErr)
 		}
 		if !rpc.Sleep(ctx, getRetryDelay(time.Since(progressAt))) {
@@ -96,7 +100,7 @@ func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (isComplete 
 
 // sendCopies carries out plans on the current neighborhood, and reports whether the goal is reached.
 func (w *write) sendCopies(ctx context.Context) bool {
-	for w.planCopies(nil).CopyCount > 0 {
+	for w.updateStage(); w.planCopies(nil).CopyCount > 0; w.updateStage() {
 		if !w.canSendCopies() {
 			return false
 		}
@@ -108,6 +112,33 @@ func (w *write) sendCopies(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// updateStage keeps a repair's less urgent copies out of the space that is reserved for the more urgent ones.
+func (w *write) updateStage() {
+	w.stage = placement.Stage{ReplicaCount: w.job.Goal.Count}
+	if w.job.IsRepair {
+		w.stage = placement.GetNextStage(w.countHolders(), w.job.Goal.Count)
+	}
+	if w.job.IsOptional {
+		w.stage.Priority = wire.PriorityOptional
+	}
+}
+
+func (w *write) getStageGoal() placement.Goal {
+	goal := w.job.Goal
+	goal.Count = w.stage.ReplicaCount
+	return goal
+}
+
+// countHolders returns the number of replicas that count toward the goal.
+func (w *write) countHolders() (count int) {
+	for _, holder := range w.listHolders() {
+		if holder.State != placement.Absent {
+			count++
+		}
+	}
+	return count
 }
 
 func (w *write) canSendCopies() bool { return len(w.job.Data) == w.job.Size && !w.isUnauthorized() }
@@ -168,7 +199,10 @@ func (w *write) buildRefusal(lookupErr error) *RefusedError {
 }
 
 func (w *write) getStoreRequest() *wire.Store {
-	return &wire.Store{Key: w.job.Key, Nonce: w.nonce, Authorization: w.job.Authorization, IsRepair: w.job.IsRepair, Serving: w.job.Serving}
+	return &wire.Store{
+		Key: w.job.Key, Nonce: w.nonce, Authorization: w.job.Authorization, Serving: w.job.Serving,
+		IsRepair: w.job.IsRepair, Priority: w.stage.Priority, ReplicaCount: uint8(w.job.ReplicaCount),
+	}
 }
 
 func (w *write) addReceipt(signer wire.Contact, receipt identity.Receipt) {

@@ -61,7 +61,7 @@ func (w *write) planCopies(farther []wire.Contact) placement.Plan {
 		}
 	}
 	return placement.PlanCopies(placement.Input{
-		Key: w.job.Key, Size: w.job.Size, Goal: w.job.Goal, Group: w.group, Holders: w.listHolders(),
+		Key: w.job.Key, Size: w.job.Size, Goal: w.getStageGoal(), Group: w.group, Holders: w.listHolders(),
 		Reachable: w.neighborhood.Closest, Farther: farther, Attached: attached, Full: lastResorts,
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -58,15 +59,18 @@ type Uploader struct {
 	bodyRate        maxFilter[int64]
 	toleratedAckGap maxFilter[time.Duration]
 
+	recentSaves *lru.Cache[chunk.Key, recentSave]
+
 	groupMutex sync.Mutex
 	group      placement.Group
 }
 
 // NewUploader returns an uploader that sends through endpoint.
 func NewUploader(endpoint *rpc.Endpoint, finder *lookup.Finder, controls Controls) *Uploader {
+	recentSaves, _ := lru.New[chunk.Key, recentSave](maxRecentSaves) // Only a size below 1 is an error.
 	return &Uploader{
 		endpoint: endpoint, finder: finder, router: lookup.NewRouter(finder), controls: controls, admitted: semaphore.NewWeighted(int64(admissionBudget)),
-		sending: semaphore.NewWeighted(int64(sendingBudget)), lookups: semaphore.NewWeighted(maxConcurrentLookups),
+		sending: semaphore.NewWeighted(int64(sendingBudget)), lookups: semaphore.NewWeighted(maxConcurrentLookups), recentSaves: recentSaves,
 	}
 }
 
@@ -83,6 +87,10 @@ type Job struct {
 	Holders []placement.Holder
 	// IsRepair marks copies of a chunk that is already saved, for which nobody waits.
 	IsRepair bool
+	// IsOptional keeps a repair that only moves a replica out of the space that is reserved for repairs.
+	IsOptional bool
+	// ReplicaCount, if set, is that of wire.Store.
+	ReplicaCount int
 	// Serving, if set, excludes the nodes whose denylists violate it.
 	Serving *wire.ServingCondition
 	// WaitUntilReady, if set, is called between the first lookup and the first copy. Its error ends the job.
@@ -100,13 +108,15 @@ func (j *Job) getClass() transport.Class {
 	return transport.ClassUpload
 }
 
-// Save is Replicate that also announces the receipts. job must have no verified holder.
+// Save is Replicate that also announces the receipts. job must have no verified holder. It succeeds without the
+// replicas of job.Goal beyond the fifth.
 func (u *Uploader) Save(ctx context.Context, job Job) (Result, error) {
 	write, err := u.runJob(ctx, job)
-	if err != nil {
+	if err != nil && len(write.receipts) < placement.ReplicaCount {
 		return Result{}, err
 	}
 	write.notifySigners()
+	write.rememberSigners()
 	if job.OnReceipts != nil {
 		job.OnReceipts()
 	}

@@ -54,6 +54,8 @@ type Holding struct {
 	IsQueued bool `cbor:"10,keyasint,omitempty"`
 	// FreeBytes is the sender's room for replicas.
 	FreeBytes uint64 `cbor:"11,keyasint,omitempty"`
+	// ReserveBytes is the part of FreeBytes that only repairs can use.
+	ReserveBytes uint64 `cbor:"30,keyasint,omitempty"`
 	// IsCopying means that the sender is sending further replicas of the chunk now.
 	IsCopying bool `cbor:"12,keyasint,omitempty"`
 	// IsUnread means that the sender had no time for the read that Repair.Verify asks for.
@@ -76,6 +78,14 @@ type Holding struct {
 	CoholderCount uint32 `cbor:"25,keyasint,omitempty"`
 	// Missing is a big-endian integer whose bit i is set if the sender stores no chunk at Repair.Shared[i].
 	Missing []byte `cbor:"26,keyasint,omitempty"`
+}
+
+// GetFreeBytes returns an upper bound of the sender's room for replicas of priority.
+func (h *Holding) GetFreeBytes(priority Priority) uint64 {
+	if priority > PriorityOptional {
+		return h.FreeBytes
+	}
+	return h.FreeBytes - min(h.ReserveBytes, h.FreeBytes)
 }
 
 // Type implements Message.

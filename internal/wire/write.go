@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -15,6 +17,30 @@ type Store struct {
 	IsRepair bool `cbor:"4,keyasint,omitempty"`
 	// Serving, if set, makes a node reject the chunk as blocked if its denylist violates the condition.
 	Serving *ServingCondition `cbor:"5,keyasint,omitempty"`
+	// Priority applies to a repair. Earlier releases omit it.
+	Priority Priority `cbor:"8,keyasint,omitempty"`
+	// ReplicaCount, if set, is how many replicas the holders are to keep of a large chunk that has too little parity.
+	ReplicaCount uint8 `cbor:"9,keyasint,omitempty"`
+}
+
+// Priority says how much of a node's space a new replica may use.
+type Priority uint8
+
+const (
+	// PriorityOptional is that of uploads, of rebalancing, and of the replicas beyond the fifth.
+	PriorityOptional Priority = iota + 1
+	// PriorityRoutine is that of drains, and of the repair of a fourth or fifth replica.
+	PriorityRoutine
+	// PriorityUrgent is that of the repair of a chunk with fewer than 3 reachable replicas.
+	PriorityUrgent
+)
+
+// GetPriority returns the priority of the requested replica, whichever release has sent s.
+func (s *Store) GetPriority() Priority {
+	if !s.IsRepair {
+		return PriorityOptional
+	}
+	return cmp.Or(s.Priority, PriorityRoutine)
 }
 
 // Receipt answers Store and Forward.

@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/lab/history"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
+	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -27,11 +28,15 @@ type acknowledgementLog struct {
 // loggingSaver is a node as an ingest.EarlySaver whose saved chunks are logged.
 type loggingSaver struct {
 	log  *acknowledgementLog
-	node ingest.EarlySaver
+	node *node.Node
 }
 
 func (s loggingSaver) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
 	return s.SaveChunkWhenReady(ctx, data, publisher, nil)
+}
+
+func (s loggingSaver) RaiseReplicaCount(ctx context.Context, key chunk.Key, count int) {
+	s.node.RaiseReplicaCount(ctx, key, count)
 }
 
 // SaveChunkWhenReady hashes data itself, so that receipts for another chunk cannot pass.

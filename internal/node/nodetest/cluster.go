@@ -3,6 +3,7 @@
 package nodetest
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/netip"
@@ -15,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/udp"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/voter"
@@ -27,7 +29,8 @@ type Options struct {
 	NAT     netem.NATType
 	// Link defaults to 100 Mbit/s each way, 40 ms and no loss.
 	Link netem.Link
-	// Config has its Network, Conn, Key and DataDirectory filled in.
+	// Config has its Network, Conn, Key and DataDirectory filled in. Repair.SmallChunkReplicaCount defaults to 5,
+	// because the small chunks of most tests stand for the members of a parity group.
 	Config node.Config
 	// WrapConn, if set, returns the socket that the node uses in place of host.
 	WrapConn func(host *netem.Host) udp.Conn
@@ -104,6 +107,7 @@ func (c *Cluster) CreateMember(options Options) *Member {
 	if options.Link.Up.Rate == 0 {
 		options.Link = netem.NewLink(100e6, 100e6, 40*time.Millisecond, 0)
 	}
+	options.Config.Repair.SmallChunkReplicaCount = cmp.Or(options.Config.Repair.SmallChunkReplicaCount, placement.ReplicaCount)
 	host := c.Links.MustAddHost(netem.HostConfig{Address: options.Address, Link: options.Link, NAT: netem.NAT{Type: options.NAT}})
 	return &Member{Host: host, Key: identity.NewKeyPair([32]byte(c.MakeData(32))), Options: options}
 }
