@@ -1,0 +1,109 @@
+# Journal
+
+Each file records one design decision: the problem, the options that were tried, with their numbers, and what failed. An entry describes the code of
+its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record of each bug, by its ID.
+
+## Reading
+
+- [kademlia](kademlia.md): what deployed Kademlia networks taught about the slowest lookups.
+- [download-scheduler](download-scheduler.md): the first scheduler of ranges across holders.
+- [reader-model](reader-model.md): one model of supply and of the downlink, in place of a flag for each symptom.
+- [read-order](read-order.md): holders serve the shortest download first, with a rotation for the rest.
+- [read-tail](read-tail.md): where the slowest downloads lost their time.
+- [read-timeouts](read-timeouts.md): timeouts while a holder was up.
+- [link-estimates](link-estimates.md): three wrong estimates that made long runs slower.
+- [send-ratio](send-ratio.md): staying under 1.5 bytes sent per byte delivered, on any link.
+- [client-memory](client-memory.md): one memory budget, and a cache of blocks.
+
+## Popular content and overload
+
+- [hot-keys](hot-keys.md): the first design for many requests to one key.
+- [hot-copies](hot-copies.md): one rule for how many copies a hot chunk gets.
+- [hot-roots](hot-roots.md): serving a hot root without its neighborhood.
+- [cpu-overload](cpu-overload.md): what a process does when it is short of CPU.
+- [retry-storms](retry-storms.md): keeping retries from sustaining an overload.
+
+## Writing and placement
+
+- [placement](placement.md): which nodes hold a chunk.
+- [placement-by-capacity](placement-by-capacity.md): choosing fast holders by their measured uplinks.
+- [upload-pipeline](upload-pipeline.md): filling the uploader's uplink.
+- [upload-slots](upload-slots.md): keeping slow writers from blocking a holder.
+- [provider-records](provider-records.md): provider records as soft state.
+- [provider-table-quota](provider-table-quota.md): keeping the provider table inside the quota.
+
+## Storage and repair
+
+- [store-format](store-format.md): how replicas are kept on disk.
+- [damaged-replicas](damaged-replicas.md): keeping a damaged replica, and rewriting it.
+- [parity](parity.md): parity across the chunks of a file.
+- [repair-policy](repair-policy.md): when to replace an absent holder.
+- [repair-speed](repair-speed.md): the speed of repair, and what it costs readers.
+- [repair-without-tables](repair-without-tables.md): repair that depends on no provider table.
+- [check-on-hung-holder](check-on-hung-holder.md): how long `check` waits for a hung disk.
+
+## Not-found and names
+
+- [catch-up](catch-up.md): the first design of not-found, which voters replaced.
+- [voters](voters.md): marks and voter lists.
+- [leave-before-merge](leave-before-merge.md): a voter with an old disk that left before it had merged.
+- [repair-inventory](repair-inventory.md): missing and false marks in `network repair`.
+- [repair-omits-first-release-records](repair-omits-first-release-records.md): old records that `network repair` left out.
+- [catalog](catalog.md): how entries are stored, and how a name's latest edition is proved.
+
+## Authority
+
+- [revocation-merge](revocation-merge.md): merging revocation lists, and repairing a revoked publisher's chunks.
+- [local-node-revocations](local-node-revocations.md): applying a command's revocations through a local node.
+- [takedown](takedown.md): takedowns are gossiped, and readers enforce them too.
+- [unsigned-claims](unsigned-claims.md): what any peer can say without proof.
+
+## Transport and membership
+
+- [transport-choice](transport-choice.md): why Lumen does not use QUIC.
+- [transport-acknowledgements](transport-acknowledgements.md): ACK ranges, and the collapse at 3% loss.
+- [transport-congestion-control](transport-congestion-control.md): one estimate of the uplink, and no slow start.
+- [uplink-estimate](uplink-estimate.md): one owner for that estimate.
+- [reordering](reordering.md): reordered packets that counted as lost.
+- [reachability](reachability.md): a route for every caller, behind real NATs.
+- [membership](membership.md): noticing neighbors' joins and departures, and healing partitions.
+
+## Formats and interfaces
+
+- [hash-choice](hash-choice.md): BLAKE3, and verifying each block by itself.
+- [directory-format](directory-format.md): one B-tree for a whole directory tree.
+- [command-line](command-line.md): the commands, and local transfers.
+- [publishing-and-replacing](publishing-and-replacing.md): what `put` publishes, and what `get` replaces.
+- [put-and-get-speed](put-and-get-speed.md): what the safety checks cost those two commands.
+- [gateway](gateway.md): verified, ordered bytes over HTTP.
+- [name-ranges](name-ranges.md): one rule that keeps clients from joining two editions.
+- [package-splits](package-splits.md): splitting `files` and the root package.
+
+## The cost of a node
+
+- [idle-cost](idle-cost.md): the memory and traffic of an idle node.
+- [density](density.md): the same with voters and soft records.
+- [cpu-per-packet](cpu-per-packet.md): CPU time per packet.
+- [mass-join](mass-join.md): costs that grow with the network.
+- [traffic-budget](traffic-budget.md): a monthly budget, and a survey of the network.
+
+## Testing
+
+- [testbed-design](testbed-design.md): scenarios, traces and the checker.
+- [emulator](emulator.md): emulating links and disks without root.
+- [virtual-time](virtual-time.md): large scenarios on a small machine.
+- [independent-check](independent-check.md): a check of the promises that shares no code with the testbed.
+- [flaky-tests](flaky-tests.md): tests that failed on a loaded machine.
+- [upgrade-under-load](upgrade-under-load.md): a rolling upgrade behind kernel NAT.
+- [platforms](platforms.md): what was checked on ARM, Windows and systemd.
+- [known-limits](known-limits.md): recorded limits that break no promise.
+
+## Measurements
+
+- [baseline](baseline.md): the untuned version, and its rooflines.
+- [first-release-benchmarks](first-release-benchmarks.md): each goal beside the first release's figure.
+- [libp2p](libp2p.md): a comparison with a tuned go-libp2p.
+- [harder-workloads](harder-workloads.md): the heavy scenarios on real processes.
+- [many-machines](many-machines.md): runs on many machines, with real power cuts.
+- [full-scale](full-scale.md): 20,000 nodes.
+- [soak](soak.md): one hour on disks that fill up.
