@@ -21,7 +21,7 @@ func (r *runner) openNetwork() (err error) {
 		ProtocolVersion: worker.ProtocolVersion, Seed: header.Seed, RunID: r.getRunID(),
 		Machines: worker.Machines{PortCount: r.layout.portCount}, RegionDelays: header.RegionDelays,
 		Controls: header.Controls, Injection: header.Injection, LogLevel: r.options.LogLevel,
-		MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes,
+		MinDelay: findMinDelay(r.trace), IsPinned: r.options.PinNodes, HasDenseArchive: header.Density.ChunksPerNode > 0,
 	}
 	for _, node := range r.trace.Nodes {
 		if node.Role == trace.RoleStorage && node.NAT.Type == "" && node.JoinAt == 0 {

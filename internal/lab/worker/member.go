@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
@@ -76,6 +77,9 @@ func (w *worker) startNode(m *member) (err error) {
 		}
 	}
 	config.Repair.AbsenceTimeout = spec.AbsenceTimeout.Duration()
+	if w.init.HasDenseArchive {
+		config.Repair.SmallChunkReplicaCount = placement.ReplicaCount
+	}
 	config.Controls.BypassOwnCache = true
 	// A seeder has no uplink limit, so its own five copies are quicker than forwarded ones.
 	config.Controls.DisableForwarding = config.Controls.DisableForwarding || spec.Role == trace.RoleSeeder

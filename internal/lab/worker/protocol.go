@@ -59,6 +59,8 @@ type Init struct {
 	RegionDelays    [][]trace.Seconds `json:"region_delays,omitzero"`
 	// ReachableFounderCount tells the harness, and not the nodes, when a node has met its neighbors.
 	ReachableFounderCount int `json:"reachable_founder_count,omitzero"`
+	// HasDenseArchive means that small chunks stand for those of 4 MiB, and so keep 5 replicas.
+	HasDenseArchive bool `json:"has_dense_archive,omitzero"`
 	// MinDelay is twice the shortest delay of any link.
 	MinDelay trace.Seconds `json:"min_delay,omitzero"`
 	// IsPinned binds the process to one core, chosen by its index.
