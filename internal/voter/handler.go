@@ -21,7 +21,7 @@ const (
 	maxRequestArrayLength = 1024
 )
 
-var errOutdatedPublisher = errors.New("this network keeps its catalog on the voters, and refuses the uploads of earlier releases: upgrade the program that uploads")
+var errOutdatedPublisher = errors.New("this network keeps its catalog on the voters, and refuses the uploads and repairs of earlier releases: upgrade this program")
 
 func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 	if request.BodySize > maxBodySize {
@@ -79,7 +79,7 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejec
 		return nil, wire.NewReject(wire.ReasonInvalid, err)
 	}
 	for _, shardRequest := range requests {
-		if err := s.verifyRequest(shardRequest); err != nil {
+		if err := s.verifyRequest(from, shardRequest); err != nil {
 			return nil, wire.NewReject(wire.ReasonUnauthorized, err)
 		}
 		if query := shardRequest.Log; query != nil && query.MaxSize > 0 && !query.IsCopy {
@@ -96,7 +96,11 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejec
 	return s.answerBatch(ctx, from, requests)
 }
 
-func (s *Service) verifyRequest(request wire.ShardRequest) error {
+func (s *Service) verifyRequest(from caller, request wire.ShardRequest) error {
+	// Its list would not say whether statements were lost.
+	if from.isRepair && !request.UsesStatements {
+		return errOutdatedPublisher
+	}
 	// The mark may be that of a catalog entry, which would be acknowledged and never listed. Voters spread marks without a sync.
 	if len(request.Saved) > 0 && request.IsDurable && !request.UsesStatements {
 		return errOutdatedPublisher

@@ -136,7 +136,7 @@ func (s *shard) needsMaintenance(due tick) bool {
 	switch {
 	case !s.isVoter() || s.member.profile.role == RoleDuplicate:
 		return false
-	case due.isPeriodic || s.isSyncRequested || s.hasCandidates():
+	case due.isPeriodic || s.isProbeRequested || s.hasCandidates():
 		return true
 	case !due.isRetry:
 		return false

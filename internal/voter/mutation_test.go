@@ -24,8 +24,10 @@ const (
 	writeRefused  = "write refused"
 )
 
-// mutations each remove one rule of the protocol from its source.
-var mutations = []struct{ name, fileName, original, replacement, expectedFailure string }{
+// mutation removes one rule of the protocol from its source.
+type mutation struct{ name, fileName, original, replacement, expectedFailure string }
+
+var mutations = []mutation{
 	{"merge_adjacent", "list.go", "newer.Generation-older.Generation >= 2", "newer.Generation-older.Generation >= 1", falseNotFound},
 	{"discard_old", "list.go", "newer.Generation-older.Generation >= 2", "false", falseNotFound},
 	{"keep_removed", "list.go", "return s.State == seatObsolete })", "return s.State >= seatObsolete })", falseNotFound},
@@ -73,36 +75,71 @@ var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open",
 // unconfirmedRepairMutations need derived marks, or repairs in partitions.
 var unconfirmedRepairMutations = []string{"derived_old_disks", "derived_wide"}
 
-// TestMutations compiles each mutation through an overlay, so the product has no switch for them.
-func TestMutations(t *testing.T) {
-	for _, mutation := range mutations {
-		t.Run(mutation.name, func(t *testing.T) {
-			source, err := os.ReadFile(mutation.fileName)
-			if count := strings.Count(string(source), mutation.original); err != nil || count != 1 {
-				t.Fatalf("%s has %q %d times, expected once (error: %v)", mutation.fileName, mutation.original, count, err)
-			}
-			if *mutationSeedCount == 0 {
-				return
-			}
-			testName := "TestRandomFaults"
-			if slices.Contains(scriptedMutations, mutation.name) {
-				testName = "TestScriptedFaults"
-			} else if strings.HasPrefix(mutation.name, "intact_") {
-				testName = "TestCheckpointsUnderRandomFaults"
-			} else if slices.Contains(unconfirmedRepairMutations, mutation.name) {
-				testName = "TestUnconfirmedRepairsUnderRandomFaults"
-			}
-			overlayPath := writeOverlay(t, mutation.fileName, strings.Replace(string(source), mutation.original, mutation.replacement, 1))
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlayPath,
-				"-run="+testName, ".", fmt.Sprintf("-seeds=%d", *mutationSeedCount))
-			output, _ := command.CombinedOutput() // The output has the outcome.
-			failure := regexp.MustCompile(`(seed \d+|script \w+): at \S+ ` + mutation.expectedFailure).Find(output)
-			if failure == nil {
-				t.Fatalf("expected the failure %q, but the output is:\n%s", mutation.expectedFailure, output)
-			}
-			t.Logf("%s", failure)
-		})
+// statementMutations fail in TestScriptedStatementFaults if isScripted, and otherwise in TestStatementsUnderRandomFaults.
+var statementMutations = []struct {
+	mutation
+	isScripted bool
+}{
+	{mutation{"write_back", "statement_client.go", "isCommitted(r, entry) || read.isWritten(r, entry) {", "true {", missingEntry}, false},
+	{mutation{"stored_duration", "statement_client.go", "time.Millisecond > duration", "time.Millisecond > 0*duration-1", missingEntry}, true},
+	{mutation{"statement_confirm", "round.go", "answer.BootID == first.answers[key].BootID", "answer != nil", missingEntry}, true},
+	{mutation{"commit_of_entry", "statement_voter.go", "s.log.contains(new(createCommit(query.Subject, answer.Entry.ID)))", "true", missingEntry}, false},
+	{mutation{"edition_conflict", "statement_client.go", "isGranted: !hasConflict &&", "isGranted: (true || hasConflict) &&", sharedEdition}, false},
+	{mutation{"edition_order", "statement_client.go", " && lastEdition <= reservation.Edition", "", sharedEdition}, false},
+	{mutation{"complete_logs", "statement_client.go", "complete := r.selectAnswers(hasCompleteLog)", "complete := r.selectAnswers(storesStatements)", "(" + missingEntry + "|" + oldEdition + ")"}, false},
+	{mutation{"upgraded_writes", "statement_client.go", "return storesStatements(answer) && answer.Log.Refusal ==", "return !storesStatements(answer) || answer.Log.Refusal ==", missingEntry}, false},
+	{mutation{"revoked_signer", "statement_voter.go", "case statement.IsRevoked:", "case false:", injectedStatement}, false},
+	{mutation{"statement_pull", "statement_transfer.go", "e.transfer == transferNone ||", "e.transfer <= transferPull ||", missingEntry}, false},
+	{mutation{"statement_push", "statement_transfer.go", "e.transfer != transferPull {", "e.transfer == transferStatements {", missingEntry}, false},
+	{mutation{"statement_sync", "journal.go", " || j.hasStatements", "", "(" + missingEntry + "|" + oldEdition + ")"}, false},
+	{mutation{"required_statements", "statement_voter.go", "if !s.isVoter() || s.log.hasPrefix(expected) {", "if true {", oldEdition}, true},
+	{mutation{"statement_inheritance", "statement_rebuild.go", "case hasAll && keepers.countAnswers(isDerivedMerged) > 0:", "case true || hasAll && keepers != nil:", "(" + missingEntry + "|" + oldEdition + ")"}, false},
+	{mutation{"listing_union", "statement_listing.go", "return head == source.answer.Log.Head ||", "return true ||", missingEntry}, false},
+	{mutation{"listing_boot_id", "statement_listing.go", " || answer.BootID != source.answer.BootID", "", missingEntry}, true},
+}
+
+func TestStatementMutations(t *testing.T) {
+	for _, m := range statementMutations {
+		testName := "TestStatementsUnderRandomFaults"
+		if m.isScripted {
+			testName = "TestScriptedStatementFaults"
+		}
+		t.Run(m.name, func(t *testing.T) { m.expectFailure(t, testName) })
 	}
+}
+
+func TestMutations(t *testing.T) {
+	for _, m := range mutations {
+		testName := "TestRandomFaults"
+		if slices.Contains(scriptedMutations, m.name) {
+			testName = "TestScriptedFaults"
+		} else if strings.HasPrefix(m.name, "intact_") {
+			testName = "TestCheckpointsUnderRandomFaults"
+		} else if slices.Contains(unconfirmedRepairMutations, m.name) {
+			testName = "TestUnconfirmedRepairsUnderRandomFaults"
+		}
+		t.Run(m.name, func(t *testing.T) { m.expectFailure(t, testName) })
+	}
+}
+
+// expectFailure compiles the mutation through an overlay, so the product has no switch for it.
+func (m mutation) expectFailure(t *testing.T, testName string) {
+	source, err := os.ReadFile(m.fileName)
+	if count := strings.Count(string(source), m.original); err != nil || count != 1 {
+		t.Fatalf("%s has %q %d times, expected once (error: %v)", m.fileName, m.original, count, err)
+	}
+	if *mutationSeedCount == 0 {
+		return
+	}
+	overlayPath := writeOverlay(t, m.fileName, strings.Replace(string(source), m.original, m.replacement, 1))
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlayPath,
+		"-run="+testName, ".", fmt.Sprintf("-seeds=%d", *mutationSeedCount))
+	output, _ := command.CombinedOutput() // The output has the outcome.
+	failure := regexp.MustCompile(`(seed \d+|script \w+): at \S+ ` + m.expectedFailure).Find(output)
+	if failure == nil {
+		t.Fatalf("expected the failure %q, but the output is:\n%s", m.expectedFailure, output)
+	}
+	t.Logf("%s", failure)
 }
 
 func writeOverlay(t *testing.T, fileName, source string) (overlayPath string) {

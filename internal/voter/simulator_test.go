@@ -31,6 +31,8 @@ type simulator struct {
 	expiryTimeout, retirementDelay time.Duration
 	// cutLinks has the directed links that deliver nothing.
 	cutLinks map[[2]*host]bool
+	// extraDelays lengthens directed links.
+	extraDelays map[[2]*host]time.Duration
 	// foundingPermit is offered to every process, as a permit that a restored disk or a new machine replays would be.
 	foundingPermit identity.FoundingPermit
 	// authorization is what repairs sign with. signatureErr is the result of verifying an empty one: nil, or identity.ErrRevoked.
@@ -305,7 +307,7 @@ func (p *process) syncNow() {
 // transmit calls deliver after a delay, unless the link is cut then.
 func (p *process) transmit(source, target *host, deliver func()) {
 	s := p.simulator
-	s.schedule(chooseOne(s.random, s.delays...)+time.Duration(s.random.Int64N(int64(p.maxExtraDelay)+1)), func() {
+	s.schedule(chooseOne(s.random, s.delays...)+s.extraDelays[[2]*host{source, target}]+time.Duration(s.random.Int64N(int64(p.maxExtraDelay)+1)), func() {
 		isCut := max(source.isolatedUntil, target.isolatedUntil) > s.now || s.cutLinks[[2]*host{source, target}] || s.random.Float64() < s.lossRatio
 		if p.isReliable || source == target || !isCut {
 			deliver()

@@ -54,7 +54,10 @@ func (r *round) hasStatementWriteQuorum() bool {
 
 // hasStatementReadQuorum counts only complete logs, each of which has all that the rebuild found.
 func (r *round) hasStatementReadQuorum() bool {
-	return r.selectAnswers(hasCompleteLog).hasMajority()
+	complete := r.selectAnswers(hasCompleteLog)
+	voterCount, quorumSize := len(r.list.listVoters()), r.replica.quorumSize
+	// Every write has quorumSize voters, which in a short list are more than a majority.
+	return complete.hasMajority() || voterCount >= quorumSize && complete.countAnswers(isDerivedMerged) > voterCount-quorumSize
 }
 
 // finalError ends clientShard.retry.
@@ -98,23 +101,37 @@ func (r *round) findRefusal() error {
 	return finalError{fmt.Errorf("the voters of shard %d refused: %w", r.replica.index, refusalErrors[refusal])}
 }
 
-// attemptStatementWrite writes statements. read, which may be empty, shares the second round of the write.
-func (c *clientShard) attemptStatementWrite(t *task, statements []wire.Statement, read *round) (first *round, isWritten bool) {
-	first = &round{request: wire.ShardRequest{Statements: statements}}
-	first.hasQuorum = func(r *round) bool {
-		return r.hasStatementWriteQuorum() && (read.hasQuorum == nil || r.hasStatementReadQuorum())
+func newStatementWrite(statements ...wire.Statement) *round {
+	return &round{
+		request: wire.ShardRequest{Statements: statements}, hasQuorum: (*round).hasStatementWriteQuorum,
+		isRefused: func(r *round) bool { return r.findRefusal() != nil },
 	}
-	first.isRefused = func(r *round) bool { return r.findRefusal() != nil }
-	return first, c.writeAndRead(t, first, read)
+}
+
+// writeBack makes a write quorum store entry, which some voter has.
+func (c *clientShard) writeBack(t *task, entry wire.Statement) error {
+	write := newStatementWrite(entry)
+	// Only the voters that have such an entry can pass it on, which this request makes them do.
+	write.isRefused = func(r *round) bool {
+		return r.countAnswers(func(answer *wire.ShardAnswer) bool {
+			return storesStatements(answer) && (answer.Log.Refusal == wire.RefusalRevoked || answer.Log.Refusal == wire.RefusalUntrusted)
+		}) > 0
+	}
+	if !c.write(t, write) {
+		return write.createStatementQuorumError()
+	}
+	c.writeCommits(t, []wire.Statement{entry})
+	return nil
 }
 
 func (c *clientShard) writeStatements(t *task, statements []wire.Statement) error {
 	return c.retry(t, func() error {
-		first, isWritten := c.attemptStatementWrite(t, statements, new(round))
-		if isWritten {
-			return nil
+		write := newStatementWrite(statements...)
+		if !c.write(t, write) {
+			return cmp.Or(write.findRefusal(), write.createStatementQuorumError())
 		}
-		return cmp.Or(first.findRefusal(), first.createStatementQuorumError())
+		c.writeCommits(t, statements)
+		return nil
 	})
 }
 
@@ -172,11 +189,17 @@ func (n *nameRead) isWritten(r *round, entry *wire.Statement) bool {
 	}).hasStatementWriteQuorum()
 }
 
-// hasQuorum waits for a write quorum if there is an entry, since no smaller one can show that it is written.
+// hasQuorum waits for a write quorum if there is an entry without a commit, since no smaller one can show that it is written.
 func (n *nameRead) hasQuorum(r *round) bool {
 	valid := r.selectAnswers(n.isValid)
 	entry, _ := findHighest(valid)
-	return valid.hasStatementReadQuorum() && (entry == nil || valid.hasStatementWriteQuorum())
+	return valid.hasStatementReadQuorum() && (entry == nil || isCommitted(valid, entry) || valid.hasStatementWriteQuorum())
+}
+
+func isCommitted(r *round, entry *wire.Statement) bool {
+	return r.countAnswers(func(answer *wire.ShardAnswer) bool {
+		return answer.Name.IsCommitted && answer.Name.Entry != nil && answer.Name.Entry.ID == entry.ID
+	}) > 0
 }
 
 // readName returns an entry only once a write quorum has it, so no later read returns an earlier one.
@@ -200,14 +223,10 @@ func (c *clientShard) readName(t *task, subject chunk.Key, getCutoff CutoffFunc)
 				continue
 			}
 			name.Entry = entry.Data
-			if read.isWritten(r, entry) {
+			if isCommitted(r, entry) || read.isWritten(r, entry) {
 				return nil
 			}
-			// A refusal is not final: the voters that have the entry pass it on.
-			if first, isWritten := c.attemptStatementWrite(t, []wire.Statement{*entry}, new(round)); !isWritten {
-				return first.createStatementQuorumError()
-			}
-			return nil
+			return c.writeBack(t, *entry)
 		}
 		return finalError{fmt.Errorf("more than %d keys have void editions of the name", maxCutoffCount)}
 	})
@@ -230,8 +249,11 @@ func (c *clientShard) reserveEdition(t *task, reservation wire.Statement) (outco
 	startTime := c.now
 	err = c.retry(t, func() error {
 		read := &round{request: wire.ShardRequest{Name: query}, hasQuorum: func(r *round) bool { return r.selectAnswers(hasName).hasStatementReadQuorum() }}
-		if first, isWritten := c.attemptStatementWrite(t, []wire.Statement{reservation}, read); !isWritten {
-			return cmp.Or(first.findRefusal(), first.createStatementError(startTime))
+		write := newStatementWrite(reservation)
+		// The read asks only the voters that have answered the write.
+		write.hasQuorum = func(r *round) bool { return r.hasStatementWriteQuorum() && r.hasStatementReadQuorum() }
+		if !c.writeAndRead(t, write, read) {
+			return cmp.Or(write.findRefusal(), write.createStatementError(startTime))
 		}
 		read = read.selectAnswers(hasName)
 		_, lastEdition := findHighest(read)

@@ -83,7 +83,8 @@ func appendStatementRecord(buffer []byte, s *wire.Statement) []byte {
 
 // decodeStatementRecord takes exactly one record, which the result aliases.
 func decodeStatementRecord(record []byte) (s wire.Statement, isIntact bool) {
-	if crc32.Checksum(record[8:], checksumTable) != binary.BigEndian.Uint32(record[4:]) {
+	hasSize := int(binary.BigEndian.Uint32(record)) == len(record)-statementHeaderSize
+	if !hasSize || crc32.Checksum(record[8:], checksumTable) != binary.BigEndian.Uint32(record[4:]) {
 		return s, false
 	}
 	s.Data = record[statementHeaderSize:]

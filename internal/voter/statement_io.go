@@ -20,7 +20,7 @@ func (s *Service) verifyStatement(statement *wire.Statement) error {
 		return fmt.Errorf("statement has %d bytes, expected 1 to %d", len(statement.Data), MaxStatementSize)
 	}
 	statement.ID = hashStatement(statement.Data)
-	info, isKnown := decodeCompletion(statement.Data)
+	info, isKnown := decodeBuiltIn(statement.Data)
 	if !isKnown {
 		info, isKnown = s.verifiedStatements.Get(statement.ID)
 	}

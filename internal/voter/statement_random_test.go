@@ -272,7 +272,7 @@ func (m *catalogModel) waitUntilCatalogAvailable() bool {
 
 // runStatementSeed adds the catalog to the random faults, with restarts, repairs and voters of the earlier release.
 func runStatementSeed(seed uint64) *randomRun {
-	size := []struct{ hostCount, quorumSize int }{{5, 2}, {5, 2}, {6, 2}, {7, 3}, {8, 2}}[seed%5]
+	size := []struct{ hostCount, quorumSize int }{{5, 2}, {5, 2}, {6, 2}, {7, 3}, {8, 2}, {5, 4}, {6, 4}}[seed%7]
 	r := newRandomRun(seed, size.hostCount, size.quorumSize)
 	defer r.stopAll()
 	m := newCatalogModel(r.checker)

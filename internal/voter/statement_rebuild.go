@@ -91,7 +91,8 @@ func (r *rebuildSession) addStatements(t *task, statements []wire.Statement) err
 		return errRebuildObsolete
 	}
 	var isSynced *bool
-	if s.copyStatements(statements) {
+	// Every log that counts in a read will have the completion, and so these statements.
+	if s.copyStatements(slices.Concat(statements, s.listCommits(statements))) {
 		s.member.journal.notifyWhenSynced(func(outcome bool) { isSynced = &outcome })
 		t.waitUntil(s.now+commitTimeout, func() bool { return isSynced != nil })
 	}
@@ -142,12 +143,11 @@ func (r *round) getStatementInheritance(inherited inheritance) inheritance {
 	// The repair does not copy statements, so only the voters that keep a seat pass them on.
 	keepers := r.selectVoters(seatExpired).selectAnswers(hasCompleteLog)
 	hasAll := voters.selectAnswers(storesStatements).hasRecoveryQuorum() || complete.hasDerivedMergeQuorum()
+	wasImported := len(complete.answers) > 0 || r.list.hasInherited(inheritsStatements|lacksStatements)
 	switch {
 	case hasAll && keepers.countAnswers(isDerivedMerged) > 0:
 		return inheritsStatements
-	case len(complete.answers) > 0 || r.list.hasInherited(inheritsStatements|lacksStatements):
-		return lacksStatements
-	case inherited&inheritsDerivedMarks == 0 && r.list.hasDerivedMarks():
+	case wasImported || inherited&inheritsDerivedMarks == 0:
 		return lacksStatements
 	}
 	return 0

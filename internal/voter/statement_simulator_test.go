@@ -23,8 +23,8 @@ func makeSubject(index int) (subject chunk.Key) {
 }
 
 func decodeTestStatement(data []byte) wire.Statement {
-	info, isCompletion := decodeCompletion(data)
-	if !isCompletion {
+	info, isBuiltIn := decodeBuiltIn(data)
+	if !isBuiltIn {
 		info = wire.StatementInfo{
 			Subject: makeSubject(int(binary.BigEndian.Uint32(data))), Signer: identity.PublicKey{data[4]},
 			Kind: wire.StatementKind(data[5]), Edition: binary.BigEndian.Uint64(data[6:]),

@@ -127,20 +127,28 @@ func (e *exchange) pushStatements() (isSent bool) {
 }
 
 // maintainStatements follows each probe. Writes miss voters that are down or cut off, so the node compares
-// its log with one that differs, or with all if a client waits.
+// its log with one that differs.
 func (s *shard) maintainStatements(probe *round) {
-	isRequested := s.isSyncRequested
-	s.isSyncRequested = false
+	s.isProbeRequested = false
 	s.considerRebuild(probe)
 	head := s.log.getHead()
 	targets := probe.listTargets(func(answer *wire.ShardAnswer) bool { return storesStatements(answer) && answer.Log.Head != head })
-	if len(targets) == 0 || s.syncing.isRunning() || s.merging.isRunning() && !isRequested {
+	if len(targets) > 0 && s.isDerivedMerged && !s.syncing.isRunning() {
+		target := targets[s.random.IntN(len(targets))]
+		s.syncing = s.startTask(func(t *task) { s.runRound(t, &round{targets: []peer{target}, transfer: transferStatements}) })
+	}
+}
+
+// spreadStatements compares the log with all others. Clients can cause that at most once in maxTickInterval.
+func (s *shard) spreadStatements() {
+	if s.spreading.isRunning() {
 		return
 	}
-	if !isRequested {
-		targets = targets[s.random.IntN(len(targets)):][:1]
-	}
-	s.syncing = s.startTask(func(t *task) { s.runRound(t, &round{targets: targets, transfer: transferStatements}) })
+	s.spreading = s.startTask(func(t *task) {
+		endTime := s.now + maxTickInterval
+		s.runRound(t, &round{transfer: transferStatements})
+		t.waitUntil(endTime, func() bool { return false })
+	})
 }
 
 // hasStatementHolders reports whether the open voters that answered, other than the caller if excludesCaller,

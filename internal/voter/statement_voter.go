@@ -24,11 +24,11 @@ type statementState struct {
 	lostStatements wire.LogPrefix
 	// journaledStatements is the prefix that the journal required at the start.
 	journaledStatements wire.LogPrefix
-	// isSyncRequested means that a client waits for a rebuild, or for a statement that only voters can spread.
-	isSyncRequested bool
-	syncing         *task
-	transferQueue   transferQueue
-	rebuild         rebuildState
+	// isProbeRequested means that a client waits for a rebuild, which a probe starts.
+	isProbeRequested   bool
+	syncing, spreading *task
+	transferQueue      transferQueue
+	rebuild            rebuildState
 }
 
 func (s *shard) hasCompleteStatements() bool {
@@ -53,8 +53,11 @@ func (s *shard) handleStatements(from caller, request wire.ShardRequest, answer 
 	for index := range request.Statements {
 		statement := &request.Statements[index]
 		if s.log.contains(statement) {
-			// This is a reader's write-back, which the voters that lack the statement refuse.
-			s.isSyncRequested = s.isSyncRequested || statement.IsRevoked || statement.NeedsTrust
+			if statement.IsRevoked || statement.NeedsTrust {
+				s.spreadStatements() // This is a reader's write-back, which the voters that lack the statement refuse.
+			}
+		} else if statement.Kind == wire.KindCommit && !s.log.isCommitOfLastEntry(statement) {
+			continue
 		} else if refusal := s.checkAdmission(statement); refusal != wire.RefusalNone {
 			answer.Log.Refusal = refusal
 		} else if !s.storeStatement(statement) {
@@ -67,7 +70,7 @@ func (s *shard) handleStatements(from caller, request wire.ShardRequest, answer 
 	if request.Log != nil {
 		answer.Page = s.log.createPage(request.Log)
 	}
-	s.isSyncRequested = s.isSyncRequested || isQuery && !isCopy && !answer.Log.IsComplete
+	s.isProbeRequested = s.isProbeRequested || isQuery && !isCopy && !answer.Log.IsComplete
 	return true
 }
 
@@ -118,6 +121,7 @@ func (s *shard) answerNameQuery(query *wire.NameQuery) *wire.NameAnswer {
 	} else if index, isFound := s.log.findEntry(query.Subject, query.Cutoffs); isFound {
 		answer.Entry = new(s.log.getStatement(index))
 		answer.StoredMs = uint32(s.log.file.getStoredDuration(index, s.now).Milliseconds())
+		answer.IsCommitted = s.log.contains(new(createCommit(query.Subject, answer.Entry.ID)))
 	}
 	return answer
 }
@@ -180,7 +184,6 @@ func encodeCompletion(shardIndex uint8, epoch uint64) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte(completionMagic), shardIndex), epoch)
 }
 
-// decodeCompletion returns false for a statement of the catalog.
 func decodeCompletion(data []byte) (info wire.StatementInfo, isCompletion bool) {
 	if len(data) != len(completionMagic)+9 || string(data[:len(completionMagic)]) != completionMagic {
 		return info, false

@@ -20,6 +20,8 @@ const (
 	KindEdition
 	// KindCompletion is the voters' own record that a shard has been rebuilt.
 	KindCompletion
+	// KindCommit is the record that a write quorum has a statement of KindEdition.
+	KindCommit
 )
 
 // StatementInfo is what voters index a statement by. It is a function of the statement's bytes.
@@ -125,6 +127,8 @@ type NameAnswer struct {
 	LastEdition uint64 `cbor:"3,keyasint,omitempty"`
 	// HasConflict means that a statement other than the claim has its edition.
 	HasConflict bool `cbor:"4,keyasint,omitempty"`
+	// IsCommitted means that the voter has the statement of KindCommit for Entry.
+	IsCommitted bool `cbor:"5,keyasint,omitempty"`
 }
 
 // LogQuery asks for the statements after the longest of Known that is a prefix of the receiver's log.
