@@ -76,6 +76,9 @@ type Status struct {
 	// RepairRemainingSeconds estimates when that queue will be empty.
 	RepairRemainingSeconds int64 `json:"repair_remaining_seconds"`
 	RepairedBytes          int64 `json:"repaired_bytes"`
+	// RebuildQueueLength chunks that the node's parity lists name have no live replica, and wait to be rebuilt from parity.
+	RebuildQueueLength int   `json:"rebuild_queue_length"`
+	RebuiltChunkCount  int64 `json:"rebuilt_chunk_count"`
 }
 
 // IsReady reports whether the node is a full member of the network.
@@ -98,7 +101,7 @@ func (s Status) IsReadyAmong(nodeCount int) bool {
 
 // GetStatus returns the node's state.
 func (n *Node) GetStatus() Status {
-	s := n.node.GetStatus()
+	s, rebuilds := n.node.GetStatus(), n.node.GetRebuildStats()
 	status := Status{
 		ID: s.ID.String(), PublicKey: s.PublicKey.String(), ProtocolVersion: s.Version,
 		ListenAddress: formatAddress(s.Listen), Address: formatAddress(s.Address), RelayCount: s.RelayCount,
@@ -117,6 +120,7 @@ func (n *Node) GetStatus() Status {
 		AcceptsChunks: s.AcceptsChunks, Drained: s.Drained, DamagedChunkCount: s.DamagedChunkCount, SetAsideChunkCount: s.SetAsideChunkCount,
 		DiskBytes: s.DiskSpace.Total, DiskFreeBytes: s.DiskSpace.Available, Problems: exportProblems(s.Problems),
 		RepairQueueLength: s.Repair.QueuedChunks, RepairedBytes: s.Repair.CreatedBytes,
+		RebuildQueueLength: rebuilds.WaitingChunks, RebuiltChunkCount: rebuilds.RebuiltChunks,
 	}
 	if s.StorageError != nil {
 		status.StorageError = s.StorageError.Error()

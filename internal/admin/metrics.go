@@ -79,6 +79,8 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("repair_queued_bytes", "Size of the replicas that this node still has to make.", s.RepairQueueBytes)
 	addGauge("repair_remaining_seconds", "Estimated time until the repair queue is empty.", s.RepairRemainingSeconds)
 	addCounter("repaired_bytes", "Bytes of the replicas made for repair.", s.RepairedBytes)
+	addGauge("rebuild_queued_chunks", "Chunks without a live replica that this node's parity lists name.", int64(s.RebuildQueueLength))
+	addCounter("rebuilt_chunks", "Chunks that this node has rebuilt from parity.", s.RebuiltChunkCount)
 	addCounter("scrubbed_chunks", "Replicas verified in the background.", s.ScrubbedChunkCount)
 	addCounter("corrupt_chunks", "Replicas found damaged or deleted.", s.CorruptChunkCount)
 

@@ -53,7 +53,7 @@ func (r *Resolver) rebuildFromScope(ctx context.Context, scope manifest.CID, tar
 		}
 		// Another group may still have its metadata.
 		if authorization == nil {
-			authorization = r.findAuthorization(ctx, group, index)
+			authorization = r.FindShardAuthorization(ctx, group, index)
 		}
 		if err == nil && authorization != nil {
 			break
@@ -63,17 +63,39 @@ func (r *Resolver) rebuildFromScope(ctx context.Context, scope manifest.CID, tar
 		return data, authorization, nil
 	}
 	if len(groups) > 0 {
-		partial := newSparseExtent(whole)
-		r.newPartialReconstruction(ctx, whole, groups, nil).fillBlocks(ctx, partial, false)
-		if partial.isComplete() {
-			return partial.data, authorization, nil
+		if data = r.rebuildByBlocks(ctx, whole, groups); data != nil {
+			return data, authorization, nil
 		}
 	}
 	return nil, nil, cmp.Or(scan.Err, err)
 }
 
-// findAuthorization returns nil if the authorizations in the group's metadata are lost or false.
-func (r *Resolver) findAuthorization(ctx context.Context, group parity.Group, index int) identity.Authorization {
+// RebuildShard reconstructs and verifies the shard of group at index. It searches for no other parity.
+func (r *Resolver) RebuildShard(ctx context.Context, group parity.Group, index int) ([]byte, error) {
+	target := group.ListShards()[index]
+	whole, data := NewRefExtent(target, 0, target.Size), make([]byte, target.Size)
+	err := r.newReconstruction(manifest.CID{}, group, index).fillVerified(ctx, whole, whole, data)
+	if err == nil {
+		return data, nil
+	}
+	if data = r.rebuildByBlocks(ctx, whole, []parity.Group{group}); data != nil {
+		return data, nil
+	}
+	return nil, err
+}
+
+// rebuildByBlocks returns nil unless the chunk's holders and groups together supply each of its blocks.
+func (r *Resolver) rebuildByBlocks(ctx context.Context, whole Extent, groups []parity.Group) []byte {
+	partial := newSparseExtent(whole)
+	r.newPartialReconstruction(ctx, whole, groups, nil).fillBlocks(ctx, partial, false)
+	if !partial.isComplete() {
+		return nil
+	}
+	return partial.data
+}
+
+// FindShardAuthorization returns nil if the authorizations in the group's metadata are lost or false.
+func (r *Resolver) FindShardAuthorization(ctx context.Context, group parity.Group, index int) identity.Authorization {
 	offset := group.GetHashesOffset(len(group.Members)) // The block hashes before it may be damaged.
 	encoded, err := r.ReadUnlessMissing(ctx, NewRefExtent(group.Metadata, offset, group.Metadata.Size-offset))
 	if err != nil {

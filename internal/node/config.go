@@ -87,6 +87,9 @@ type Controls struct {
 	// DisableForwarding makes a writer send all five copies itself. That saves a hop but takes five times
 	// the uplink, so only the testbed's seeders, which have no limit, set it (journal/upload-pipeline.md).
 	DisableForwarding bool
+	// DisableRebuild leaves lost chunks to readers and to `check --repair`. It gains nothing, so only their
+	// tests set it (journal/rebuild.md).
+	DisableRebuild bool
 }
 
 func (c *Config) applyDefaults() error {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/rebuild"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -14,6 +15,7 @@ import (
 type replicaServices struct {
 	uploader *upload.Uploader
 	repair   *repair.Service
+	rebuild  *rebuild.Service
 
 	repairReplyBytes atomic.Int64
 }
@@ -35,6 +37,7 @@ func (n *Node) createMaintenance() {
 	})
 	if n.store != nil {
 		n.addWorker(func(ctx context.Context) { n.repair.Run(rpc.WithReplyCounter(ctx, &n.repairReplyBytes)) })
+		n.createRebuild()
 	}
 }
 

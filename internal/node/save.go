@@ -51,8 +51,12 @@ func (n *Node) RestoreChunk(ctx context.Context, data []byte, authorization iden
 	case !isMarked || !n.isAuthentic(key, authorization):
 		return upload.Result{}, &upload.RefusedError{Key: key, Cause: upload.CauseUnauthorized, Reason: "it was never saved with this authorization, so it needs a publisher key"}
 	}
+	return n.saveAsRepair(ctx, data, authorization)
+}
+
+func (n *Node) saveAsRepair(ctx context.Context, data []byte, authorization identity.Authorization) (upload.Result, error) {
 	return n.uploader.Save(ctx, upload.Job{
-		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: placement.Goal{Count: placement.ReplicaCount}, IsRepair: true,
+		Key: chunk.Sum(data), Size: len(data), Data: data, Authorization: authorization, Goal: placement.Goal{Count: placement.ReplicaCount}, IsRepair: true,
 	})
 }
 

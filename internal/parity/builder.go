@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 )
@@ -259,11 +257,11 @@ func (b *Builder) saveMetadata(group Group) (Ref, error) {
 	for _, shard := range group.ListShards() {
 		authorizations = append(authorizations, b.Authorize(shard.Key))
 	}
-	encoded, err := cbor.Marshal(authorizations)
+	encoded, err := EncodeMetadata(b.hashes, authorizations)
 	if err != nil {
 		return Ref{}, err
 	}
-	return b.saveChunk(append(b.hashes, encoded...))
+	return b.saveChunk(encoded)
 }
 
 func (b *Builder) savePage() error {

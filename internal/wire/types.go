@@ -52,6 +52,8 @@ const (
 	TypeTakedowns        transport.MessageType = 26
 	TypeDepartures       transport.MessageType = 27
 	TypeDescribeNode     transport.MessageType = 31
+	TypeRebuildLease     transport.MessageType = 45
+	TypeTakedownQuery    transport.MessageType = 47
 )
 
 // EarlyTypes are the requests that may travel in a handshake's first packet, which can be replayed.
@@ -107,6 +109,8 @@ var typeInfos = [64]typeInfo{
 	TypeTakedowns:        {"TAKEDOWNS", 1},
 	TypeDepartures:       {"DEPARTURES", 1},
 	TypeDescribeNode:     {"DESCRIBE_NODE", 1},
+	TypeRebuildLease:     {"REBUILD_LEASE", 1},
+	TypeTakedownQuery:    {"TAKEDOWN_QUERY", 1},
 }
 
 // GetTypes returns the message types that a node of the given version decodes.

@@ -39,6 +39,7 @@ func Run(t *testing.T, nodeCount int, sizes map[string]int, test func(*testing.T
 		a := &Archive{T: t, Contents: make(map[string][]byte), Signers: make(map[lumen.ChunkKey][]*nodetest.Member)}
 		a.Cluster = nodetest.NewCluster(t, nodeCount, func(index int) (options nodetest.Options) {
 			options.Config = node.Config{Repair: repair.Config{AbsenceTimeout: 5 * time.Minute, UrgentDelay: 5 * time.Minute}}
+			options.Config.Controls.DisableRebuild = true // The tests decide when a lost chunk is restored.
 			if index >= 12 && index%3 == 0 {
 				options.NAT = netem.NATStrict
 			}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/parity"
+	"github.com/lumen-archive/lumen/internal/rebuild"
+)
+
+// createRebuild makes a storage node watch its parity lists.
+func (n *Node) createRebuild() {
+	n.rebuild = rebuild.New(n.config.Repair, rebuild.Dependencies{
+		Endpoint: n.endpoint, Finder: n.finder, Store: n.store, Repair: n.repair, Reader: n,
+		Random: n.config.newRandom("rebuild"), Logger: n.config.Logger,
+		IsBlockTakenDown: n.takedowns.IsBlockTakenDown, IsAuthentic: n.isAuthentic, FindRecordedAuthorization: n.records.FindAuthorization,
+		FetchShardMetadata: n.fetchShardMetadata, StoreChunk: n.storeRebuiltChunk,
+	})
+	if !n.config.Controls.DisableRebuild {
+		n.addWorker(n.rebuild.Run)
+	}
+}
+
+// GetRebuildStats returns the counters of a storage node's rebuilds.
+func (n *Node) GetRebuildStats() rebuild.Stats { return n.rebuild.GetStats() }
+
+// storeRebuiltChunk also tries to write the chunk's mark, which an interrupted upload has not.
+func (n *Node) storeRebuiltChunk(ctx context.Context, data []byte, authorization identity.Authorization) error {
+	saved, err := n.saveAsRepair(ctx, data, authorization)
+	if err == nil {
+		_ = n.markSaved(ctx, saved.Key, authorization) // The replicas do not depend on it.
+	}
+	return err
+}
+
+// fetchShardMetadata bypasses the node's own replica, whose reads report no block hashes.
+func (n *Node) fetchShardMetadata(ctx context.Context, shard parity.Ref) (hashes []byte, authorization identity.Authorization, err error) {
+	if !n.config.Network.Open {
+		if authorization, err = n.findAuthorization(ctx, shard.Key, shard.Size); err != nil {
+			return nil, nil, err
+		}
+	} else {
+		authorization = n.records.FindAuthorization(ctx, shard.Key)
+	}
+	var received atomic.Pointer[[]byte]
+	request := download.Request{Key: shard.Key, Size: shard.Size, Length: min(shard.Size, chunk.BlockSize)}
+	request.OnBlock = func(block download.Block) { received.Store(&block.Hashes) }
+	if err := (<-n.downloader.StartFetch(ctx, request)).Err; err != nil {
+		return nil, nil, err
+	}
+	return *received.Load(), authorization, nil
+}

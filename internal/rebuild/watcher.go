@@ -1,0 +1,173 @@
+package rebuild
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/parity"
+	"github.com/lumen-archive/lumen/internal/repair"
+)
+
+// The probe rates bound a node's traffic whatever the size of the archive, which only lengthens a pass.
+// journal/rebuild.md has the costs.
+const (
+	probeRate, massLossProbeRate rate.Limit = 0.2, 16
+	// probeBurst lets a node with few lists finish its pass at once.
+	probeBurst          = 256
+	maxConcurrentProbes = 32
+	// backupPassCount is the number of passes in which a node visits once each list of which it is not the first
+	// holder. That one may run a release that does not watch.
+	backupPassCount = 8
+	// readDelay precedes each read of a chunk that may be a list.
+	readDelay = 50 * time.Millisecond
+	// maxCachedChunks bounds each of the watcher's caches.
+	maxCachedChunks = 1 << 14
+)
+
+// watcher probes the chunks that the node's parity lists name. One goroutine owns it.
+type watcher struct {
+	*Service
+	limiter *rate.Limiter
+	probes  errgroup.Group
+	// otherChunks has the positions of stored chunks that have the size of a list, and are none.
+	otherChunks *lru.Cache[uint64, struct{}]
+	// otherCopies has the other copy of each stored list, by the latter's position. The zero Ref means that it is unknowable.
+	otherCopies *lru.Cache[uint64, parity.Ref]
+}
+
+func newWatcher(s *Service) *watcher {
+	w := &watcher{Service: s, limiter: rate.NewLimiter(probeRate, probeBurst)}
+	w.probes.SetLimit(maxConcurrentProbes)
+	w.otherChunks, _ = lru.New[uint64, struct{}](maxCachedChunks) // Only a size below 1 is an error.
+	w.otherCopies, _ = lru.New[uint64, parity.Ref](maxCachedChunks)
+	return w
+}
+
+// runPasses begins at a random key, so that a node that never runs for a whole pass needs no saved cursor.
+func (w *watcher) runPasses(ctx context.Context) {
+	start := chunk.Key(keyspace.Range{First: w.Random.Uint64()}.GetFirstKey())
+	interval := w.config.GetScanInterval()
+	for passIndex := w.Random.Uint64(); w.Endpoint.Throttle.Wait(ctx, interval/2+time.Duration(w.Random.Int64N(int64(interval)))); passIndex++ {
+		for key := range w.iterateKeysFrom(start) {
+			size, _ := w.Store.GetSize(key)
+			position := keyspace.GetPosition(key)
+			if !parity.HasListSize(size) || w.otherChunks.Contains(position) {
+				continue
+			}
+			if isBackupTurn := (position+passIndex)%backupPassCount == 0; !isBackupTurn && !w.Repair.IsFirstHolder(key) {
+				continue
+			}
+			if !w.Endpoint.Throttle.Wait(ctx, readDelay) {
+				break
+			}
+			w.visitChunk(ctx, parity.Ref{Key: key, Size: size})
+		}
+		_ = w.probes.Wait() // No probe returns an error.
+	}
+}
+
+// iterateKeysFrom yields the stored keys after start, and then the others.
+func (w *watcher) iterateKeysFrom(start chunk.Key) iter.Seq[chunk.Key] {
+	return func(yield func(chunk.Key) bool) {
+		for key := range w.Store.IterateKeys(start) {
+			if !yield(key) {
+				return
+			}
+		}
+		for key := range w.Store.IterateKeys(chunk.Key{}) {
+			if bytes.Compare(key[:], start[:]) > 0 || !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+func (w *watcher) visitChunk(ctx context.Context, own parity.Ref) {
+	list, err := w.readOwnList(own)
+	if errors.Is(err, errNoList) {
+		w.otherChunks.Add(keyspace.GetPosition(own.Key), struct{}{})
+	}
+	if err != nil {
+		return // The store reports its own faults.
+	}
+	w.startProbe(ctx, target{Ref: parity.Ref{Key: chunk.Sum(list.Manifest), Size: len(list.Manifest)}, kind: manifestTarget, source: own})
+	if other := w.findOtherCopy(ctx, own, list); other.Size > 0 {
+		w.startProbe(ctx, target{Ref: other, kind: listTarget, source: own})
+	}
+	w.probeGroups(ctx, list.Groups)
+	for _, index := range w.Random.Perm(len(list.Pages)) {
+		w.visitPage(ctx, list.Pages[index])
+	}
+}
+
+// findOtherCopy prefers the provider records, because computing the copy's key takes a search for its nonce.
+func (w *watcher) findOtherCopy(ctx context.Context, own parity.Ref, list *parity.List) parity.Ref {
+	position := keyspace.GetPosition(own.Key)
+	if other, isKnown := w.otherCopies.Get(position); isKnown || !w.waitForProbeTurn(ctx) {
+		return other
+	}
+	candidates, err := w.Reader.FindParityLists(ctx, parity.Query{Manifest: chunk.Sum(list.Manifest), Known: []parity.Ref{own}})
+	if err != nil {
+		return parity.Ref{}
+	}
+	var other parity.Ref
+	if candidates = slices.DeleteFunc(candidates, func(ref parity.Ref) bool { return ref.Size != own.Size }); len(candidates) == 1 {
+		other = candidates[0]
+	} else if data, err := encodeOtherCopy(list, own.Key); err == nil {
+		other = parity.Ref{Key: chunk.Sum(data), Size: len(data)}
+	}
+	w.otherCopies.Add(position, other)
+	return other
+}
+
+func (w *watcher) visitPage(ctx context.Context, copies [parity.CopyCount]parity.Ref) {
+	for index, ref := range copies {
+		w.startProbe(ctx, target{Ref: ref, kind: pageTarget, source: copies[(index+1)%len(copies)]})
+	}
+	for _, ref := range copies {
+		if page, err := w.fetchList(ctx, ref); err == nil {
+			w.probeGroups(ctx, page.Groups)
+			return
+		}
+	}
+}
+
+func (w *watcher) probeGroups(ctx context.Context, groups []parity.Group) {
+	for _, index := range w.Random.Perm(len(groups)) {
+		for _, probed := range listGroupTargets(groups[index]) {
+			w.startProbe(ctx, probed)
+		}
+	}
+}
+
+// waitForProbeTurn returns false if ctx ends.
+func (w *watcher) waitForProbeTurn(ctx context.Context) bool {
+	limit := probeRate
+	if w.Repair.IsMassLoss() {
+		limit = massLossProbeRate
+	}
+	w.limiter.SetLimit(limit)
+	return w.limiter.Wait(ctx) == nil && w.Endpoint.Throttle.Wait(ctx, 0)
+}
+
+func (w *watcher) startProbe(ctx context.Context, probed target) {
+	if w.suspects.hasSuspect(probed.Key) || !w.waitForProbeTurn(ctx) {
+		return
+	}
+	w.probes.Go(func() error {
+		if liveness, err := w.probeChunk(ctx, probed.Key); err == nil && liveness != repair.Live {
+			w.suspects.addSuspect(probed, liveness, time.Now())
+		}
+		return nil
+	})
+}
