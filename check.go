@@ -13,6 +13,10 @@ const (
 	MaxListedFilesAtRisk = audit.MaxListedFilesAtRisk
 )
 
+// ErrLost means that content is destroyed: no replica is left, no holder is merely offline, and parity cannot replace it.
+// Only checks return it. Reads of such content end with [ErrTimeout].
+var ErrLost = audit.ErrLost
+
 // CheckOptions configures [Client.Check]. The zero value checks a whole CID and changes nothing.
 //
 //   - Path limits the check to a slash-separated path below a directory's CID.
@@ -27,7 +31,8 @@ type CheckOptions = audit.CheckOptions
 
 // FileHealth has a file's Path below the CID, the keys of its LostChunks, which have no live replica, and
 // its Margin: the number of further chunks that parity can replace, whichever they are. Margin is 0 for a
-// file without parity, and negative for one that is unreadable.
+// file without parity, and negative for one that is unreadable. IsLost means that it would stay so even if
+// every offline holder returned.
 type FileHealth = audit.FileHealth
 
 // ChunkHealth is the state of the replicas of the chunk Key.
@@ -38,6 +43,7 @@ type FileHealth = audit.FileHealth
 //     the network has more.
 //   - IsRepaired means that it was short or concentrated before this check, and no longer is.
 //   - IsRestored means that it had no live replica, and was reconstructed from parity.
+//   - IsLost means that no intact replica is left, and that no holder is merely offline.
 //   - Err says why it could not be repaired.
 type ChunkHealth = audit.ChunkHealth
 
@@ -51,8 +57,10 @@ type Holder = audit.Holder
 //     have none, and ConcentratedCount are concentrated. MinLiveReplicas is the lowest count of any chunk.
 //   - UnverifiedCount is the part of UnavailableCount that has an "unverified" holder. The margins assume that
 //     such a chunk is intact, so they are upper bounds unless this is 0.
+//   - LostCount is the part of UnavailableCount that is lost.
 //   - RestoredCount is the part of RepairedCount that was reconstructed from parity.
-//   - Of FileCount files, UnreadableFileCount are unreadable. MinMargin is their lowest margin.
+//   - Of FileCount files, UnreadableFileCount are unreadable, and LostFileCount of those lost. MinMargin is the lowest margin.
+//   - HasWeakenedParity means that a takedown has weakened parity that a repair with a publisher key would replace.
 //   - ParityChunkCount and ShortParityCount cover the chunks of OnParityChunk, which no other field counts.
 //   - AddedParitySize is the number of bytes that were saved as parity, and ParityErr says why some were not.
 type CheckResult = audit.CheckResult
@@ -60,15 +68,16 @@ type CheckResult = audit.CheckResult
 // Check has every holder of every chunk of cid, manifests included, read its replica and return a random
 // block, which must match the chunk's key. From a holder of an earlier release it downloads every block.
 // Chunks that are short are counted in the result, and are no error.
-// A root manifest that cannot be fetched is one, because all other chunks are unknown, and so is
-// a chunk that cannot be checked, as when the local node stops.
+// A root manifest that cannot be fetched is one, because all other chunks are unknown: [ErrLost] or [ErrTimeout].
+// So is a chunk that cannot be checked, as when the local node stops.
 func (c *Client) Check(ctx context.Context, cid CID, options CheckOptions) (CheckResult, error) {
 	return c.newChecker().Check(ctx, cid, options)
 }
 
 // CatalogCheckOptions configures [Client.CheckCatalog]. A resumed check needs the same ones.
 //
-//   - Filter is a [CatalogFilter].
+//   - Filter is a [CatalogFilter], and Part a [CatalogPart].
+//   - TemporaryDirectory has the record of the checked chunks, at about 100 bytes each. Empty is [os.TempDir].
 //   - MinReplicas is the number of live replicas below which a chunk puts its files at risk. Zero is [DefaultMinReplicas].
 //   - Repair and Publisher are as in [CheckOptions].
 //   - OnProgress, if set, is called after each change of the check, which it may read. Its error ends the check.
@@ -84,10 +93,11 @@ type CatalogCheck = audit.CatalogCheck
 
 // CatalogTotals counts what a check has covered. Content that several entries share counts for each.
 //
-//   - It has the EntryCount, FileCount, AtRiskCount, UnreadableCount, RepairedCount and AddedParitySize.
+//   - It has the EntryCount, FileCount, AtRiskCount, UnreadableCount, LostCount, RepairedCount and AddedParitySize.
+//   - UncheckedEntryCount entries were skipped by a watch, and WeakenedParityCount have weakened parity.
 //   - BlockedEntryCount entries were left out because they are taken down as a whole, and
 //     UnavailableEntryCount because no holder delivered the entry itself.
-//   - ChunkCounts has the number of chunks with 0 to 4, and with 5 or more, live replicas.
+//   - ChunkCounts has the number of chunks with 0 to 4, and with 5 or more, live replicas. LostChunkCount of the first are lost.
 //   - ParityErrorCount entries had a ParityErr, and ParityError is the first, with its CID.
 type CatalogTotals = audit.CatalogTotals
 
@@ -95,13 +105,31 @@ type CatalogTotals = audit.CatalogTotals
 //
 //   - An empty Path is the entry's own chunk or file, or the manifests of its tree. PathBase64 is set if Path is not UTF-8.
 //   - LiveReplicas is the lowest count of any of its chunks.
-//   - IsUnreadable means that it has lost more chunks than its parity can replace.
+//   - IsUnreadable means that it has lost more chunks than its parity can replace, and IsLost is as in [FileHealth].
 type FileAtRisk = audit.FileAtRisk
 
 // CheckCatalog runs [Client.Check] on every entry that is not void and that check does not cover yet, and adds the results to it.
+// A chunk that several entries share is read once.
 // If unreachable nodes can have further entries, it checks the others and returns a [*CatalogIncompleteError].
 func (c *Client) CheckCatalog(ctx context.Context, check *CatalogCheck, options CatalogCheckOptions) error {
 	return c.newChecker().CheckCatalog(ctx, check, options)
+}
+
+// CatalogPart is part Number, from 1, of Count parts that together have each entry once, so that Count machines can
+// share a check. All editions of a name are in the same part. The zero value is the whole catalog.
+type CatalogPart = audit.CatalogPart
+
+// CatalogWatchOptions configures [Client.WatchCatalog]. It embeds [CatalogCheckOptions].
+//
+//   - Interval is the time between the starts of two passes. Zero selects ten times the duration of the pass, at most 24 hours.
+//   - OnPass, if set, is called when the check is complete, with the result of [Client.CheckCatalog]. Its error ends the watch.
+//   - OnRetry, if set, receives each timeout that has interrupted a pass, which then resumes.
+type CatalogWatchOptions = audit.CatalogWatchOptions
+
+// WatchCatalog completes check as [Client.CheckCatalog] does, resets it, and repeats that until ctx ends or an error is
+// no [ErrTimeout]. An entry whose check times out twice counts as unchecked.
+func (c *Client) WatchCatalog(ctx context.Context, check *CatalogCheck, options CatalogWatchOptions) error {
+	return c.newChecker().WatchCatalog(ctx, check, options)
 }
 
 func (c *Client) newChecker() *audit.Checker {

@@ -1,28 +1,42 @@
 package lumen
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/audit"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/voter"
 )
 
-// NetworkHealth estimates a network's Nodes, UsedBytes, FreeBytes, Publishers and
-// ChunksByLiveReplicas from a sample. docs/monitoring.md describes the fields.
+// NetworkHealth estimates a network's Nodes, UsedBytes, FreeBytes, Publishers and ChunksByLiveReplicas
+// from a sample, and names the LostFiles in it. docs/monitoring.md describes the fields.
 type NetworkHealth = survey.Report
 
-// SurveyNetwork samples about 300 nodes and 200 chunks, within a minute. It needs no key, and joins
+// SurveyNetwork samples about 300 nodes and 200 chunks of the catalog, within a minute. It needs no key, and joins
 // under a temporary identity, because a node's lookups would omit that node.
 func SurveyNetwork(ctx context.Context, network *Network, options ClientOptions) (NetworkHealth, error) {
+	options.Timeout = min(cmp.Or(options.Timeout, DefaultTimeout), audit.SampleFetchTimeout)
 	client, err := NewClient(network, options)
 	if err != nil {
 		return NetworkHealth{}, err
 	}
 	defer client.Close()
-	return client.ownNode.SurveyNetwork(ctx)
+	var sample survey.CatalogSample
+	var sampling errgroup.Group
+	sampling.Go(func() (err error) {
+		sample, err = client.newChecker().SampleCatalog(ctx)
+		return err
+	})
+	health, err := client.ownNode.SurveyNetwork(ctx)
+	listingErr := sampling.Wait()
+	health.SetCatalogSample(sample, listingErr)
+	return health, cmp.Or(err, context.Cause(ctx))
 }
 
 // ShardCount is the number of parts of the key space that have voters of their own.

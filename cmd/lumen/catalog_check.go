@@ -3,24 +3,14 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math"
-	"os"
-	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
-	"lukechampine.com/blake3"
 
 	"github.com/lumen-archive/lumen"
-	"github.com/lumen-archive/lumen/internal/disk"
 )
 
 const checkpointInterval = 5 * time.Second
@@ -55,24 +45,31 @@ func (cmd *catalogUsageCommand) Run(ctx context.Context, c *console) error {
 
 type catalogCheckCommand struct {
 	catalogFilterFlags
-	Repair            bool   `help:"Repair each entry, as check --repair does."`
-	MinReplicas       int    `default:"3" enum:"1,2,3,4,5" placeholder:"COUNT" help:"A file is at risk if a chunk of it has fewer live replicas (default: ${default})."`
-	MetricsFile       string `type:"path" placeholder:"FILE" help:"Keep the progress and the results in this file, in Prometheus's text format."`
-	ProgressDirectory string `name:"progress-dir" type:"path" default:"${default_progress_dir}" placeholder:"DIR" help:"Where the progress is kept, from which the same command resumes (default: ${default})."`
-	Restart           bool   `help:"Discard the progress of an interrupted check."`
+	Repair            bool              `help:"Repair each entry, as check --repair does."`
+	MinReplicas       int               `default:"3" enum:"1,2,3,4,5" placeholder:"COUNT" help:"A file is at risk if a chunk of it has fewer live replicas (default: ${default})."`
+	Watch             bool              `help:"Repeat the check until interrupted, and print the result of each pass."`
+	Interval          time.Duration     `placeholder:"DURATION" help:"With --watch, the time between the starts of two passes (default: ten times a pass's duration, at most 24h)."`
+	Part              lumen.CatalogPart `placeholder:"K/N" help:"Check only the Kth of N parts of the catalog, such as 2/4, so that N machines share the work."`
+	MetricsFile       string            `type:"path" placeholder:"FILE" help:"Keep the progress and the results in this file, in Prometheus's text format."`
+	ProgressDirectory string            `name:"progress-dir" type:"path" default:"${default_progress_dir}" placeholder:"DIR" help:"Where the progress is kept, from which the same command resumes (default: ${default})."`
+	Restart           bool              `help:"Discard the progress of an interrupted check."`
 	publisherKeyFlag
 	fetchFlags
 }
 
 func (cmd *catalogCheckCommand) Run(ctx context.Context, c *console) error {
+	if cmd.Interval < 0 {
+		return newUsageError("--interval is %v, expected a positive duration such as 6h", cmd.Interval)
+	}
 	client, network, err := cmd.connect(ctx, c, max(cmd.Timeout, 0), 0)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	options := lumen.CatalogCheckOptions{Filter: cmd.getFilter(), MinReplicas: cmd.MinReplicas, Repair: cmd.Repair}
-	statePath := cmd.getStatePath(network)
-	check, err := cmd.loadProgress(c, statePath)
+	options := lumen.CatalogCheckOptions{
+		Filter: cmd.getFilter(), Part: cmd.Part, MinReplicas: cmd.MinReplicas, Repair: cmd.Repair, TemporaryDirectory: cmd.ProgressDirectory,
+	}
+	state, err := cmd.loadState(c, network)
 	if err == nil && cmd.Repair {
 		options.Publisher, err = cmd.loadPublisher()
 	}
@@ -82,84 +79,49 @@ func (cmd *catalogCheckCommand) Run(ctx context.Context, c *console) error {
 	checkpoints := rate.Sometimes{Interval: checkpointInterval}
 	options.OnProgress = func() (err error) {
 		checkpoints.Do(func() {
-			c.printNote("Entries checked: %d (%.1f%% of the key space).", check.EntryCount, 100*getCheckedFraction(check))
-			err = cmd.saveProgress(statePath, check)
+			c.printNote("Entries checked: %d (%.1f%%).", state.check.EntryCount, 100*state.getProgress())
+			err = state.saveFiles()
 		})
 		return err
 	}
-	err = client.CheckCatalog(ctx, check, options)
-	var listingErr error
-	if errors.Is(err, lumen.ErrCatalogIncomplete) {
-		listingErr = err
-		err = nil
+	if cmd.Watch {
+		return cmd.watchCatalog(ctx, c, client, state, options)
 	}
-	if err := errors.Join(err, cmd.saveProgress(statePath, check)); err != nil {
+	err = client.CheckCatalog(ctx, state.check, options)
+	var listingErr error
+	if state.check.IsComplete {
+		listingErr, err = err, nil
+	}
+	if err := errors.Join(err, state.saveFiles()); err != nil {
 		c.printNote("Run the same command again to resume.")
 		return err
 	}
-	return printCatalogCheck(c, check, listingErr)
+	return printCatalogCheck(c, state.check, listingErr)
 }
 
-// getStatePath differs between checks that cannot resume each other.
-func (cmd *catalogCheckCommand) getStatePath(network *lumen.Network) string {
-	id := blake3.Sum256(fmt.Appendf(nil, "%x %q %d %t", network.ID, cmd.getFilter(), cmd.MinReplicas, cmd.Repair))
-	return filepath.Join(cmd.ProgressDirectory, fmt.Sprintf("%x.v1.json", id[:8]))
-}
-
-func (cmd *catalogCheckCommand) loadProgress(c *console, statePath string) (*lumen.CatalogCheck, error) {
-	check := &lumen.CatalogCheck{FilesAtRisk: []lumen.FileAtRisk{}}
-	data, err := os.ReadFile(statePath)
-	if cmd.Restart || errors.Is(err, fs.ErrNotExist) {
-		return check, disk.MkdirAll(disk.OS, filepath.Dir(statePath))
+// watchCatalog returns nil after an interruption. The faults that a pass finds are printed, and do not end it.
+func (cmd *catalogCheckCommand) watchCatalog(ctx context.Context, c *console, client *lumen.Client, state *checkState, options lumen.CatalogCheckOptions) error {
+	logger := c.newLogger("warn")
+	err := client.WatchCatalog(ctx, state.check, lumen.CatalogWatchOptions{
+		CatalogCheckOptions: options, Interval: cmd.Interval,
+		OnPass: func(listingErr error) error {
+			if err := state.saveFiles(); err != nil {
+				return err
+			}
+			err := printCatalogCheck(c, state.check, listingErr)
+			if errors.Is(err, lumen.ErrLost) || errors.Is(err, errUnderReplicated) || errors.Is(err, lumen.ErrTimeout) {
+				c.reportError(err)
+				err = nil
+			}
+			c.errorFields = nil
+			return err
+		},
+		OnRetry: func(err error) { logger.Warn("the check will resume", "error", err) },
+	})
+	if ctx.Err() != nil {
+		return state.saveFiles()
 	}
-	if err == nil {
-		err = json.Unmarshal(data, check)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read the progress in %s: %w (--restart discards it)", statePath, err)
-	}
-	c.printNote("Resuming after %d entries.", check.EntryCount)
-	return check, nil
-}
-
-func (cmd *catalogCheckCommand) saveProgress(statePath string, check *lumen.CatalogCheck) error {
-	if cmd.MetricsFile != "" {
-		if err := prometheus.WriteToTextfile(cmd.MetricsFile, buildCheckMetrics(check)); err != nil {
-			return fmt.Errorf("write --metrics-file: %w", err)
-		}
-	}
-	if check.IsComplete {
-		return disk.RemoveIfExists(disk.OS, statePath)
-	}
-	data, err := json.Marshal(check)
-	if err != nil {
-		return err
-	}
-	return disk.WriteFileAtomic(disk.OS, statePath, data)
-}
-
-func getCheckedFraction(check *lumen.CatalogCheck) float64 {
-	return float64(check.Position) / math.MaxUint64
-}
-
-func buildCheckMetrics(check *lumen.CatalogCheck) *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	addGauge := func(name, help string, value float64, labels prometheus.Labels) {
-		promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: "lumen_catalog_" + name, Help: help, ConstLabels: labels}).Set(value)
-	}
-	addGauge("check_progress_ratio", "Part of the catalog that the check has covered.", getCheckedFraction(check), nil)
-	addGauge("check_timestamp_seconds", "When these metrics were written.", float64(time.Now().Unix()), nil)
-	addGauge("entries", "Entries checked.", float64(check.EntryCount), nil)
-	addGauge("blocked_entries", "Entries that are taken down as a whole.", float64(check.BlockedEntryCount), nil)
-	addGauge("unavailable_entries", "Entries that no holder delivered.", float64(check.UnavailableEntryCount), nil)
-	addGauge("files", "Files checked.", float64(check.FileCount), nil)
-	addGauge("files_at_risk", "Files with a chunk that has too few live replicas.", float64(check.AtRiskCount), nil)
-	addGauge("unreadable_files", "Files that have lost more chunks than parity can replace.", float64(check.UnreadableCount), nil)
-	addGauge("repaired_chunks", "Chunks that the check has repaired.", float64(check.RepairedCount), nil)
-	for liveReplicas, count := range check.ChunkCounts {
-		addGauge("chunks", "Chunks by live replicas; 5 includes more.", float64(count), prometheus.Labels{"live_replicas": strconv.Itoa(liveReplicas)})
-	}
-	return registry
+	return err
 }
 
 func printCatalogCheck(c *console, check *lumen.CatalogCheck, listingErr error) error {
@@ -168,29 +130,47 @@ func printCatalogCheck(c *console, check *lumen.CatalogCheck, listingErr error) 
 		FilesAtRisk            []lumen.FileAtRisk `json:"files_at_risk"`
 		UnresponsiveVoterCount int                `json:"unresponsive_voter_count,omitempty"`
 		OfflineTableCount      int                `json:"offline_table_count,omitempty"`
-	}{check.CatalogTotals, check.FilesAtRisk, check.UnresponsiveVoterCount, check.OfflineTableCount}
-	parity := lumen.CheckResult{AddedParitySize: check.AddedParitySize}
-	if check.ParityErrorCount > 0 {
-		parity.ParityErr = fmt.Errorf("%d entries, first %s", check.ParityErrorCount, check.ParityError)
-	}
-	printParityNotes(c, parity)
-	fault := listingErr
-	if check.AtRiskCount+check.UnavailableEntryCount > 0 {
-		fault = fmt.Errorf("%w: %d files are at risk, %d of them unreadable, and %d catalog entries are unavailable",
-			errUnderReplicated, check.AtRiskCount, check.UnreadableCount, check.UnavailableEntryCount)
-	}
+	}{check.CatalogTotals, append([]lumen.FileAtRisk{}, check.FilesAtRisk...), check.UnresponsiveVoterCount, check.OfflineTableCount}
+	printCatalogNotes(c, check.CatalogTotals)
+	fault := cmp.Or(getCatalogFault(check.CatalogTotals), listingErr)
 	if fault != nil && c.isJSON {
 		return fault
 	}
 	var text strings.Builder
 	for _, file := range check.FilesAtRisk {
-		state := fmt.Sprintf("%d live replicas", file.LiveReplicas)
-		if file.IsUnreadable {
-			state = "unreadable"
-		}
-		fmt.Fprintf(&text, "%s: %s in %s\n", state, quoteName(cmp.Or(file.Path, ".")), describeEntry(file.CatalogEntry))
+		fmt.Fprintf(&text, "%s: %s in %s\n", describeRisk(file), quoteName(cmp.Or(file.Path, ".")), describeEntry(file.CatalogEntry))
 	}
 	fmt.Fprintf(&text, "Checked %d entries with %d files, and repaired %d chunks. Chunks with 0 to 5 live replicas: %v\n",
 		check.EntryCount, check.FileCount, check.RepairedCount, check.ChunkCounts)
 	return cmp.Or(c.printResult(c.errorFields, "%s", &text), fault)
+}
+
+func printCatalogNotes(c *console, totals lumen.CatalogTotals) {
+	parity := lumen.CheckResult{AddedParitySize: totals.AddedParitySize, HasWeakenedParity: totals.WeakenedParityCount > 0}
+	if totals.ParityErrorCount > 0 {
+		parity.ParityErr = fmt.Errorf("%d entries, first %s", totals.ParityErrorCount, totals.ParityError)
+	}
+	printParityNotes(c, parity)
+}
+
+func describeRisk(file lumen.FileAtRisk) string {
+	switch {
+	case file.IsLost:
+		return "lost"
+	case file.IsUnreadable:
+		return "unreadable"
+	}
+	return fmt.Sprintf("%d live replicas", file.LiveReplicas)
+}
+
+// getCatalogFault returns the error of the worst finding, or nil.
+func getCatalogFault(totals lumen.CatalogTotals) error {
+	switch {
+	case totals.AtRiskCount+totals.UnavailableEntryCount > 0:
+		return fmt.Errorf("%w: %d files are at risk, %d of them unreadable while holders are unreachable and %d lost permanently, and %d catalog entries are unavailable",
+			classifyFaults(totals.LostCount, totals.UnreadableCount), totals.AtRiskCount, totals.UnreadableCount-totals.LostCount, totals.LostCount, totals.UnavailableEntryCount)
+	case totals.UncheckedEntryCount > 0:
+		return fmt.Errorf("%w: the checks of %d entries did not finish", lumen.ErrTimeout, totals.UncheckedEntryCount)
+	}
+	return nil
 }

@@ -24,6 +24,7 @@ type healthOutput struct {
 	Concentrated bool           `json:"concentrated"`
 	Repaired     bool           `json:"repaired"`
 	Restored     bool           `json:"restored,omitempty"`
+	Lost         bool           `json:"lost,omitempty"`
 	Error        string         `json:"error,omitempty"`
 }
 
@@ -38,6 +39,7 @@ type fileHealthOutput struct {
 	Margin       int      `json:"margin"`
 	LostChunks   []string `json:"lost_chunks,omitempty"`
 	UnnamedCount int      `json:"unnamed_count,omitempty"`
+	Lost         bool     `json:"lost,omitempty"`
 }
 
 // checkPrinter prints every chunk and then every file as JSON, and otherwise those with a fault.
@@ -65,7 +67,7 @@ func (p *checkPrinter) printFault(prefix string, health lumen.ChunkHealth) {
 }
 
 func (p *checkPrinter) printFile(health lumen.FileHealth) {
-	output := fileHealthOutput{Path: health.Path, PathBase64: manifest.EncodeNonUTF8Name(health.Path), Margin: health.Margin, UnnamedCount: health.UnnamedCount}
+	output := fileHealthOutput{Path: health.Path, PathBase64: manifest.EncodeNonUTF8Name(health.Path), Margin: health.Margin, UnnamedCount: health.UnnamedCount, Lost: health.IsLost}
 	for _, key := range health.LostChunks {
 		output.LostChunks = append(output.LostChunks, key.String())
 	}
@@ -81,8 +83,18 @@ func (p *checkPrinter) printFile(health lumen.FileHealth) {
 		if health.UnnamedCount > 0 {
 			name += fmt.Sprintf(" and the next %d entries, whose names are lost", health.UnnamedCount)
 		}
-		p.err = cmp.Or(p.err, p.console.printResult(nil, "%s: %d of its chunks lost; %s\n", name, len(health.LostChunks), describeMargin(health.Margin)))
+		p.err = cmp.Or(p.err, p.console.printResult(nil, "%s: %d of its chunks have no live replica; %s\n", name, len(health.LostChunks), describeFile(health)))
 	}
+}
+
+func describeFile(health lumen.FileHealth) string {
+	switch {
+	case health.IsLost:
+		return "unreadable, and lost permanently"
+	case health.Margin < 0:
+		return "unreadable while holders are unreachable"
+	}
+	return describeMargin(health.Margin)
 }
 
 func describeMargin(margin int) string {
@@ -128,7 +140,18 @@ func (cmd *checkCommand) Run(ctx context.Context, c *console) error {
 		return c.printResult(summary, "All %d chunks have at least %d live replicas.\n", result.ChunkCount, result.MinLiveReplicas)
 	}
 	c.errorFields = summary
-	return fmt.Errorf("%w: %s", errUnderReplicated, cmd.describeFaults(result))
+	return fmt.Errorf("%w: %s", classifyFaults(result.LostFileCount, result.UnreadableFileCount), cmd.describeFaults(result))
+}
+
+// classifyFaults returns the error of a check that has found faults.
+func classifyFaults(lostFileCount, unreadableFileCount int) error {
+	switch {
+	case lostFileCount > 0:
+		return lumen.ErrLost
+	case unreadableFileCount > 0:
+		return errOutage
+	}
+	return errUnderReplicated
 }
 
 func printParityNotes(c *console, result lumen.CheckResult) {
@@ -137,6 +160,9 @@ func printParityNotes(c *console, result lumen.CheckResult) {
 	}
 	if result.ParityErr != nil {
 		c.printNote("Some parity could not be added: %v", result.ParityErr)
+	}
+	if result.HasWeakenedParity {
+		c.printNote("A takedown has weakened the parity. --repair with a publisher key replaces it.")
 	}
 	if result.FileCount > 0 && (result.UnverifiedCount == 0 || result.MinMargin < 0) {
 		c.printNote("Weakest of %d files: %s.", result.FileCount, describeMargin(result.MinMargin))
@@ -155,8 +181,11 @@ func (cmd *checkCommand) describeFaults(result lumen.CheckResult) string {
 	if result.ConcentratedCount > 0 {
 		faults = append(faults, fmt.Sprintf("%d of %d chunks have their replicas on too few hosts or subnets", result.ConcentratedCount, result.ChunkCount))
 	}
-	if result.UnreadableFileCount > 0 {
-		faults = append(faults, fmt.Sprintf("%d of %d files are unreadable", result.UnreadableFileCount, result.FileCount))
+	if result.LostFileCount > 0 {
+		faults = append(faults, fmt.Sprintf("%d of %d files are unreadable, and have to be uploaded again", result.LostFileCount, result.FileCount))
+	}
+	if offlineCount := result.UnreadableFileCount - result.LostFileCount; offlineCount > 0 {
+		faults = append(faults, fmt.Sprintf("%d of %d files are unreadable while holders are unreachable", offlineCount, result.FileCount))
 	}
 	isRepairable := result.UnreadableFileCount == 0 || result.ShortCount+result.ConcentratedCount > result.UnavailableCount
 	if !cmd.Repair && isRepairable {
@@ -168,7 +197,7 @@ func (cmd *checkCommand) describeFaults(result lumen.CheckResult) string {
 func newHealthOutput(health lumen.ChunkHealth) healthOutput {
 	output := healthOutput{
 		Key: health.Key.String(), LiveReplicas: health.LiveReplicas, Holders: append([]lumen.Holder{}, health.Holders...),
-		Concentrated: health.IsConcentrated, Repaired: health.IsRepaired, Restored: health.IsRestored,
+		Concentrated: health.IsConcentrated, Repaired: health.IsRepaired, Restored: health.IsRestored, Lost: health.IsLost,
 	}
 	if health.Err != nil {
 		output.Error = health.Err.Error()
@@ -180,6 +209,9 @@ func describeHealth(health lumen.ChunkHealth) string {
 	parts := []string{fmt.Sprintf("%s: %d live replicas", health.Key, health.LiveReplicas)}
 	if health.IsRepaired {
 		return parts[0] + " after repair"
+	}
+	if health.IsLost {
+		parts[0] += ", and no holder is offline"
 	}
 	if health.IsConcentrated {
 		parts[0] += " on too few hosts or subnets"

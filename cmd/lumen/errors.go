@@ -14,6 +14,8 @@ var (
 	errUsage           = errors.New("usage")
 	errInterrupted     = errors.New("interrupted")
 	errUnderReplicated = errors.New("under-replicated")
+	// errOutage means that files are unreadable until their holders return.
+	errOutage = fmt.Errorf("%w", errUnderReplicated)
 )
 
 func newUsageError(format string, arguments ...any) error {
@@ -29,6 +31,7 @@ var errorClasses = []struct {
 	{errInterrupted, "interrupted", interruptedExitCode},
 	{errUsage, "usage", 2},
 	{lumen.ErrInvalidName, "usage", 2},
+	{lumen.ErrLost, "lost", 7},
 	{lumen.ErrBlocked, "blocked", 6},
 	{lumen.ErrRefused, "refused", 5},
 	{lumen.ErrTimeout, "timeout", 4},
@@ -54,7 +57,7 @@ type errorReport struct {
 }
 
 func classifyError(err error) errorReport {
-	report := errorReport{Code: "failure", Message: err.Error(), ExitCode: 1, IsRetryable: lumen.IsRetryable(err)}
+	report := errorReport{Code: "failure", Message: err.Error(), ExitCode: 1, IsRetryable: lumen.IsRetryable(err) || errors.Is(err, errOutage)}
 	if refused, isRefused := errors.AsType[*lumen.RefusedError](err); isRefused {
 		report.Cause = cmp.Or(string(refused.Cause), "unavailable")
 	}

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
 
@@ -25,7 +27,15 @@ func (cmd *networkHealthCommand) Run(ctx context.Context, c *console) error {
 	if err != nil {
 		return err
 	}
-	return c.printResult(health, "%s", formatRows(describeNetworkHealth(health)))
+	var fault error
+	if len(health.LostFiles) > 0 {
+		c.errorFields = health
+		fault = fmt.Errorf("%w: %d sampled files are destroyed; `lumen catalog check` lists all", lumen.ErrLost, len(health.LostFiles))
+	}
+	if fault != nil && c.isJSON {
+		return fault
+	}
+	return cmp.Or(c.printResult(health, "%s", formatRows(describeNetworkHealth(health))), fault)
 }
 
 // describeNetworkHealth returns the labels and texts of `lumen network health` and of its page.
@@ -49,6 +59,9 @@ func describeNetworkHealth(health lumen.NetworkHealth) (rows [][2]string) {
 		}
 		addRow("", "%d directly reachable, %d behind NAT: release %s, protocol version %d", group.DirectCount, group.NATCount, release, group.ProtocolVersion)
 	}
+	if health.OutdatedNodeCount > 0 {
+		addRow("Outdated", "%d nodes of a release before a5fea08: only read from; upgrade them", health.OutdatedNodeCount)
+	}
 	if health.UsedBytes+health.FreeBytes == 0 {
 		addRow("Space", "No node reported any")
 	} else {
@@ -62,7 +75,21 @@ func describeNetworkHealth(health lumen.NetworkHealth) (rows [][2]string) {
 			addRow("Publisher", "%q (%.16s): about %s of the used space", publisher.Name, publisher.PublicKey, formatSize(publisher.UsedBytes))
 		}
 	}
-	return append(rows, describeReplicaCounts(health)...)
+	return slices.Concat(rows, describeReplicaCounts(health), describeLostFiles(health))
+}
+
+func describeLostFiles(health lumen.NetworkHealth) (rows [][2]string) {
+	switch {
+	case health.CatalogError != "":
+		return [][2]string{{"Lost files", "Unknown, because the catalog could not be listed: " + escapeControls(health.CatalogError)}}
+	case len(health.LostFiles) == 0:
+		return [][2]string{{"Lost files", "None in the sample"}}
+	}
+	rows = append(rows, [2]string{"Lost files", fmt.Sprintf("%d in the sample", len(health.LostFiles))})
+	for _, file := range health.LostFiles {
+		rows = append(rows, [2]string{"", quoteName(path.Join(file.CID.String(), file.Path))})
+	}
+	return rows
 }
 
 func describeReplicaCounts(health lumen.NetworkHealth) [][2]string {
@@ -73,7 +100,11 @@ func describeReplicaCounts(health lumen.NetworkHealth) [][2]string {
 	for _, chunkCount := range health.UnverifiedChunksByReplicas {
 		sampleSize += chunkCount
 	}
-	rows := [][2]string{{"Chunks", fmt.Sprintf("%d sampled", sampleSize)}}
+	source := "provider records, which omit destroyed chunks"
+	if health.SampledEntryCount > 0 {
+		source = fmt.Sprintf("%d catalog entries", health.SampledEntryCount)
+	}
+	rows := [][2]string{{"Chunks", fmt.Sprintf("%d sampled from %s", sampleSize, source)}}
 	addShare := func(description string, chunkCount int) {
 		rows = append(rows, [2]string{"", fmt.Sprintf("%s: %d (%.1f%%)", description, chunkCount, 100*float64(chunkCount)/float64(sampleSize))})
 	}
@@ -82,6 +113,10 @@ func describeReplicaCounts(health lumen.NetworkHealth) [][2]string {
 	}
 	for _, replicaCount := range slices.Sorted(maps.Keys(health.UnverifiedChunksByReplicas)) {
 		addShare(fmt.Sprintf("With at most %d, some unverified on an earlier release", replicaCount), health.UnverifiedChunksByReplicas[replicaCount])
+	}
+	if unavailableCount := health.ChunksByLiveReplicas[0]; unavailableCount > 0 {
+		addShare("With none, because every replica is gone", health.LostChunkCount)
+		addShare("With none, while holders are offline", unavailableCount-health.LostChunkCount)
 	}
 	if health.UncheckedChunkCount > 0 {
 		addShare("Not checked in time", health.UncheckedChunkCount)

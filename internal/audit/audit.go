@@ -21,6 +21,8 @@ type AuditedChunk struct {
 	Key chunk.Key
 	// IsParity means that the content does not consist of the chunk, but its parity groups do.
 	IsParity bool
+	// IsManifest means that it is one of the content's manifests.
+	IsManifest bool
 	// Rebuild reconstructs the chunk. The authorization is unverified, and nil if it is lost too.
 	Rebuild func(context.Context) ([]byte, identity.Authorization, error)
 }
@@ -34,6 +36,9 @@ type ChunkState struct {
 	HasUnprovedReplica bool
 	// ServedBlocks has the indexes of the blocks that are readable from holders whose denylists withhold others.
 	ServedBlocks []int
+	// IsLost is repair.Health.IsLost, and LiveReplicas the number of verified holders.
+	IsLost       bool
+	LiveReplicas int
 }
 
 // FileHealth says how close a file is to being unreadable.
@@ -49,6 +54,11 @@ type FileHealth struct {
 	// UnnamedCount is set if Path is the first entry of a lost directory manifest. It counts the other
 	// entries, whose names are lost with it.
 	UnnamedCount int
+	// IsLost means that the file would stay unreadable even if every offline holder returned.
+	IsLost bool
+
+	// liveReplicas is the lowest count of the chunks that have its bytes, at most placement.ReplicaCount.
+	liveReplicas int
 }
 
 // Options configures Resolver.Audit.
@@ -65,6 +75,8 @@ type Options struct {
 	Upload ingest.PutOptions
 	// OnParityAdded receives the outcome for each manifest. Calls can overlap.
 	OnParityAdded func(savedBytes int64, err error)
+	// OnWeakenedParity, if set, is called for each manifest whose parity has to be replaced after a takedown. Calls can overlap.
+	OnWeakenedParity func()
 }
 
 // auditor holds a few bytes for each chunk of the content.
@@ -86,8 +98,9 @@ type auditor struct {
 
 	mutex  sync.Mutex
 	chunks map[chunk.Key]*auditRecord
-	// hasList has the scopes of which an available parity list has a copy.
-	hasList map[manifest.CID]bool
+	// hasList has the scopes of which an available parity list has a copy, and hasOfflineList those with
+	// a list or a page that is unavailable and not lost.
+	hasList, hasOfflineList map[manifest.CID]bool
 }
 
 type auditRecord struct {
@@ -109,8 +122,19 @@ func (r *auditRecord) hasRange(e files.Extent) bool {
 	return r.IsAvailable || e.Length == 0 || (r.blocks != nil && r.blocks.IsRangeVerified(e.Offset, e.Offset+e.Length))
 }
 
+// mayHaveRange is hasRange after the return of every offline holder.
+func (r *auditRecord) mayHaveRange(e files.Extent) bool { return !r.IsLost || r.hasRange(e) }
+
+// rangeTest is auditRecord.hasRange or auditRecord.mayHaveRange.
+type rangeTest func(*auditRecord, files.Extent) bool
+
 // Run checks the chunks of item and of its parity, and then reports the health of each file.
 func Run(ctx context.Context, r *files.Resolver, item files.Item, options Options) error {
+	return runAuditor(ctx, r, item, options, func(a *auditor) error { return a.reportFiles(item) })
+}
+
+// runAuditor calls report once every chunk is checked.
+func runAuditor(ctx context.Context, r *files.Resolver, item files.Item, options Options, report func(*auditor) error) error {
 	blocked, err := r.GetBlocked(ctx)
 	if err != nil {
 		return err
@@ -119,6 +143,7 @@ func Run(ctx context.Context, r *files.Resolver, item files.Item, options Option
 	a.lostManifests = make(map[chunk.Key]error)
 	a.scopeRecords = make(map[manifest.CID][]*auditRecord)
 	a.hasList = make(map[manifest.CID]bool)
+	a.hasOfflineList = make(map[manifest.CID]bool)
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	defer a.fail(nil)
 	scopes, err := a.checkContent(item)
@@ -153,7 +178,7 @@ func Run(ctx context.Context, r *files.Resolver, item files.Item, options Option
 	for _, record := range a.chunks {
 		a.hasUnavailableManifest = a.hasUnavailableManifest || (record.isManifest && !record.IsAvailable)
 	}
-	return a.reportFiles(item)
+	return report(a)
 }
 
 // checkContent starts the checks of item's own chunks, and returns the manifests that can have parity.
@@ -218,7 +243,7 @@ func (a *auditor) startRecordCheck(record *auditRecord, knownData []byte) {
 		defer a.slots.Release(1)
 		defer close(record.done)
 		var err error
-		record.ChunkState, err = a.CheckChunk(a.ctx, AuditedChunk{Key: record.ref.Key, IsParity: record.isParity, Rebuild: rebuild})
+		record.ChunkState, err = a.CheckChunk(a.ctx, AuditedChunk{Key: record.ref.Key, IsParity: record.isParity, IsManifest: record.isManifest, Rebuild: rebuild})
 		if err == nil && !record.IsAvailable && record.HasUnprovedReplica {
 			err = a.fetchServedBlocks(record)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
+	"github.com/lumen-archive/lumen/internal/placement"
 )
 
 // errLostEntry marks a directory that is known only from its children, and that reportLostPage counts.
@@ -19,7 +20,8 @@ func (a *auditor) reportFiles(item files.Item) error {
 	if !item.IsDirectory() {
 		return a.reportFile(item)
 	}
-	for child, err := range a.resolver.WalkWithOptions(a.ctx, item, files.ScanOptions{LoadsFileManifests: true, OnLostPage: a.reportLostPage}) {
+	reportLostPage := func(page files.LostPage) error { return a.reportLostPage(page, item.Root.CID) }
+	for child, err := range a.resolver.WalkWithOptions(a.ctx, item, files.ScanOptions{LoadsFileManifests: true, OnLostPage: reportLostPage}) {
 		if err == nil {
 			err = a.reportFile(child)
 		}
@@ -30,11 +32,14 @@ func (a *auditor) reportFiles(item files.Item) error {
 	return nil
 }
 
-func (a *auditor) reportLostPage(page files.LostPage) error {
+func (a *auditor) reportLostPage(page files.LostPage, scope manifest.CID) error {
 	if a.lostManifests[page.Link.CID.Key] == nil {
 		return page.Err
 	}
-	a.OnFile(FileHealth{Path: page.First.Path(), Margin: -1, LostChunks: []chunk.Key{page.Link.CID.Key}, UnnamedCount: int(page.Totals.EntryCount - 1)})
+	a.OnFile(FileHealth{
+		Path: page.First.Path(), Margin: -1, LostChunks: []chunk.Key{page.Link.CID.Key}, UnnamedCount: int(page.Totals.EntryCount - 1),
+		IsLost: a.isExtentLost(files.NewScopedExtent(page.Link, scope)),
+	})
 	return nil
 }
 
@@ -42,7 +47,8 @@ func (a *auditor) reportFile(file files.Item) error {
 	if file.Content.Size == 0 && !a.hasUnavailableManifest {
 		return nil
 	}
-	f := &fileAudit{auditor: a, file: file, health: FileHealth{Path: file.Path(), Margin: parity.MaxParityCount}, seen: make(map[nestedContent]bool)}
+	health := FileHealth{Path: file.Path(), Margin: parity.MaxParityCount, liveReplicas: placement.ReplicaCount}
+	f := &fileAudit{auditor: a, file: file, health: health, seen: make(map[nestedContent]bool)}
 	switch err := f.addDirectoryManifests(); {
 	case errors.Is(err, errLostEntry):
 		return nil
@@ -147,7 +153,11 @@ func (f *fileAudit) measureExtent(required files.Extent) (margin int, isLost boo
 	if record == nil {
 		return 0, false, fmt.Errorf("%q has not been checked, because the manifest that lists it was unavailable at first: %w", f.file.Path(), download.ErrTimeout)
 	}
-	margin, isLost = f.computeMargin(record, required), !record.hasRange(required)
+	margin, isLost = f.computeMargin(record, required, (*auditRecord).hasRange), !record.hasRange(required)
+	f.health.IsLost = f.health.IsLost || f.isExtentLost(required)
+	if !required.Link.CID.IsManifest {
+		f.health.liveReplicas = min(f.health.liveReplicas, record.LiveReplicas)
+	}
 	// The manifest of a scope is in no group: each list has a copy of it.
 	if required.Link.CID == required.Scope && (!isLost || f.hasList[required.Scope]) {
 		margin = parity.MaxParityCount

@@ -22,9 +22,27 @@ const maxConcurrentScopes = 4
 // checkScope checks the parity of a manifest, and adds it again if that is needed and possible.
 func (a *auditor) checkScope(scope manifest.Link) {
 	isComplete := a.checkLists(scope.CID)
-	if a.Saver == nil || a.ctx.Err() != nil {
-		return
+	if a.Saver != nil && a.ctx.Err() == nil {
+		a.completeParity(scope, isComplete)
 	}
+	if a.OnWeakenedParity != nil && len(a.blocked) > 0 && a.hasWeakenedParity(scope.CID) {
+		a.OnWeakenedParity()
+	}
+}
+
+// hasWeakenedParity reports whether scope has a served chunk of which every group has a withheld shard.
+func (a *auditor) hasWeakenedParity(scope manifest.CID) bool {
+	isUnimpaired := func(health *groupHealth) bool { return len(a.blocked.ListWithheld(health.Group)) == 0 }
+	return slices.ContainsFunc(a.scopeRecords[scope], func(record *auditRecord) bool {
+		a.mutex.Lock()
+		groups := record.listGroups(scope)
+		a.mutex.Unlock()
+		isServed := !a.blocked.WithholdsChunk(record.ref) && a.isAvailable(record)
+		return isServed && len(groups) > 0 && !slices.ContainsFunc(groups, isUnimpaired)
+	})
+}
+
+func (a *auditor) completeParity(scope manifest.Link, isComplete bool) {
 	if !isComplete || len(a.listOmittedMembers(scope, a.blocked, a.lacksWholeGroup)) > 0 {
 		savedBytes, err := addParity(a.ctx, a.resolver, scope, a.blocked, a.Saver, a.Upload)
 		a.recordAddedParity(scope, savedBytes, err)
@@ -154,7 +172,7 @@ func (s *scopeAudit) addLists() error {
 // addCopy returns nil for a copy that was read from a cache, and has no live replica.
 func (s *scopeAudit) addCopy(ref parity.Ref, list *parity.List) *auditedList {
 	record := s.startCheck(ref, s.scope)
-	if !s.isAvailable(record) {
+	if !s.isListAvailable(record) {
 		return nil
 	}
 	index := slices.IndexFunc(s.lists, func(other *auditedList) bool { return reflect.DeepEqual(list, other.List) })
@@ -164,6 +182,17 @@ func (s *scopeAudit) addCopy(ref parity.Ref, list *parity.List) *auditedList {
 	}
 	s.lists[index].addCopy(record)
 	return s.lists[index]
+}
+
+// isListAvailable is isAvailable for a list or a page. One that is only offline can have groups that the audit does not know.
+func (s *scopeAudit) isListAvailable(record *auditRecord) bool {
+	isAvailable := s.isAvailable(record)
+	if !isAvailable && s.ctx.Err() == nil && !record.IsLost {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.hasOfflineList[s.scope] = true
+	}
+	return isAvailable
 }
 
 func (l *auditedList) addCopy(record *auditRecord) {
@@ -177,7 +206,7 @@ func (s *scopeAudit) addAbsentCopies(list *auditedList) {
 	if len(list.copies) >= parity.CopyCount {
 		return
 	}
-	for _, data := range encodeCopies(list.List, list.copies[0].ref.Key) {
+	for _, data := range list.EncodeKnownCopies(list.copies[0].ref.Key) {
 		record, isNew := s.ensureRecord(parity.Ref{Key: chunk.Sum(data), Size: len(data)}, true)
 		if isNew {
 			s.startRecordCheck(record, data)
@@ -186,20 +215,11 @@ func (s *scopeAudit) addAbsentCopies(list *auditedList) {
 	}
 }
 
-// encodeCopies returns every copy of list, of which one has knownKey, or none if another encoder has written that.
-func encodeCopies(list *parity.List, knownKey chunk.Key) [][]byte {
-	copies, err := list.Encode()
-	if err != nil || !slices.ContainsFunc(copies, func(data []byte) bool { return chunk.Sum(data) == knownKey }) {
-		return nil
-	}
-	return copies
-}
-
 // loadList returns the first of copies that has a live replica and is valid, or nil. Unlike a reader, it
 // waits for the whole timeout, and fails the audit if such a copy does not arrive.
 func (s *scopeAudit) loadList(copies ...parity.Ref) *parity.List {
 	for _, record := range s.startChecks(copies) {
-		if !s.isAvailable(record) {
+		if !s.isListAvailable(record) {
 			continue
 		}
 		request := files.NewRefExtent(record.ref, 0, record.ref.Size).BuildRequest()
@@ -304,40 +324,40 @@ func (s *scopeAudit) recordGroup(group parity.Group) {
 
 // computeMargin returns the margin that the groups of its scope give to the range required of record's chunk, or -1.
 // As for a partialReconstruction, that is the margin of the weakest block in its best group.
-func (a *auditor) computeMargin(record *auditRecord, required files.Extent) int {
+func (a *auditor) computeMargin(record *auditRecord, required files.Extent, hasRange rangeTest) int {
 	healths := record.listGroups(required.Scope)
 	if len(healths) == 0 {
 		return -1
 	}
-	if !slices.ContainsFunc(healths, func(health *groupHealth) bool { return health.hasHashes(record.ref) }) {
+	if !slices.ContainsFunc(healths, func(health *groupHealth) bool { return health.hasHashes(record.ref, hasRange) }) {
 		required = files.NewWholeExtent(required.Link)
 	}
 	margin := parity.MaxParityCount
 	for block := range required.SplitBlocks() {
 		best := -1
-		if record.hasRange(block) {
+		if hasRange(record, block) {
 			best = 0
 		}
 		for _, health := range healths {
-			best = max(best, a.computeGroupMargin(health, record, block))
+			best = max(best, a.computeGroupMargin(health, record, block, hasRange))
 		}
 		margin = min(margin, best)
 	}
 	return margin
 }
 
-func (h *groupHealth) hasHashes(member parity.Ref) bool {
+func (h *groupHealth) hasHashes(member parity.Ref, hasRange rangeTest) bool {
 	index := slices.Index(h.Members, member)
-	return index >= 0 && h.metadata.hasRange(files.Extent{Offset: h.GetHashesOffset(index), Length: chunk.GetHashesSize(member.Size)})
+	return index >= 0 && hasRange(h.metadata, files.Extent{Offset: h.GetHashesOffset(index), Length: chunk.GetHashesSize(member.Size)})
 }
 
-func (a *auditor) computeGroupMargin(health *groupHealth, record *auditRecord, decoded files.Extent) int {
+func (a *auditor) computeGroupMargin(health *groupHealth, record *auditRecord, decoded files.Extent, hasRange rangeTest) int {
 	if files.IsZeroed(health.Group, decoded) {
 		return -1
 	}
 	margin := len(health.Parity)
 	for _, shard := range health.impaired {
-		if !shard.hasRange(decoded) || (shard != record && a.blocked.WithholdsRange(shard.ref, decoded)) {
+		if !hasRange(shard, decoded) || (shard != record && a.blocked.WithholdsRange(shard.ref, decoded)) {
 			margin--
 		}
 	}

@@ -4,23 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
-	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/repair"
-	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -44,8 +37,10 @@ type FileAtRisk struct {
 	PathBase64 string `json:"path_base64,omitempty"`
 	// LiveReplicas is the lowest count of any of its chunks.
 	LiveReplicas int `json:"live_replicas"`
-	// IsUnreadable means that it has lost more chunks than its parity can replace.
+	// IsUnreadable means that it has lost more chunks than its parity can replace, and IsLost that it would stay
+	// unreadable even if every offline holder returned.
 	IsUnreadable bool `json:"unreadable"`
+	IsLost       bool `json:"lost"`
 }
 
 // CatalogTotals counts what a check has covered. Content that several entries share counts for each.
@@ -55,9 +50,17 @@ type CatalogTotals struct {
 	// UnavailableEntryCount because no holder delivered the entry itself.
 	BlockedEntryCount     int `json:"blocked_entry_count"`
 	UnavailableEntryCount int `json:"unavailable_entry_count"`
-	FileCount             int `json:"file_count"`
-	AtRiskCount           int `json:"at_risk_count"`
-	UnreadableCount       int `json:"unreadable_count"`
+	// UncheckedEntryCount entries were skipped by a watch, after their checks had timed out.
+	UncheckedEntryCount int `json:"unchecked_entry_count"`
+	// WeakenedParityCount entries have [CheckResult.HasWeakenedParity].
+	WeakenedParityCount int `json:"weakened_parity_count"`
+	// Each of these is a part of the one before.
+	FileCount       int `json:"file_count"`
+	AtRiskCount     int `json:"at_risk_count"`
+	UnreadableCount int `json:"unreadable_count"`
+	LostCount       int `json:"lost_count"`
+	// LostChunkCount is the part of ChunkCounts[0] for which [ChunkHealth.IsLost] is true.
+	LostChunkCount int `json:"lost_chunk_count"`
 	// ChunkCounts has the number of chunks with 0 to 4, and with 5 or more, live replicas.
 	ChunkCounts   [placement.ReplicaCount + 1]int `json:"chunks_by_live_replicas"`
 	RepairedCount int                             `json:"repaired_count"`
@@ -72,6 +75,7 @@ type CatalogTotals struct {
 // and one that was saved as JSON resumes it.
 type CatalogCheck struct {
 	CatalogTotals
+	// FilesAtRisk has the lost files first, and then the other unreadable ones.
 	FilesAtRisk []FileAtRisk `json:"files_at_risk"`
 	// UnresponsiveVoterCount and OfflineTableCount are as in catalog.IncompleteError.
 	UnresponsiveVoterCount int  `json:"unresponsive_voter_count,omitempty"`
@@ -85,6 +89,7 @@ type CatalogCheck struct {
 // CatalogCheckOptions configures [Checker.CheckCatalog]. A resumed check needs the same ones.
 type CatalogCheckOptions struct {
 	Filter wire.CatalogFilter
+	Part   CatalogPart
 	// MinReplicas is the number of live replicas below which a chunk puts its files at risk. Zero is [DefaultMinReplicas].
 	MinReplicas int
 	// Repair and Publisher are as in [CheckOptions].
@@ -92,25 +97,16 @@ type CatalogCheckOptions struct {
 	Publisher *identity.Publisher
 	// OnProgress, if set, is called after each change of the check, which it may read. Its error ends the check.
 	OnProgress func() error
+	// TemporaryDirectory has the record of the checked chunks, at about 100 bytes each. Empty is os.TempDir.
+	TemporaryDirectory string
+
+	// skipsTimeouts counts an entry whose check times out as unchecked, so that it cannot stall every pass of a watch.
+	skipsTimeouts bool
 }
 
 // CheckCatalog implements lumen.Client.CheckCatalog.
 func (c *Checker) CheckCatalog(ctx context.Context, check *CatalogCheck, options CatalogCheckOptions) error {
-	if check.IsComplete {
-		return check.getListingError()
-	}
-	k := &catalogChecker{checker: c, options: options, check: check}
-	query := wire.CatalogQuery{First: check.Position, Last: math.MaxUint64, CatalogFilter: options.Filter}
-	request := catalog.PageRequest{CatalogQuery: query, IncludeChunks: true}
-	err := c.Catalog.VisitPages(ctx, request, func(page catalog.Page) error { return k.checkPage(ctx, page) })
-	return cmp.Or(err, check.getListingError())
-}
-
-func (c *CatalogCheck) getListingError() error {
-	if c.UnresponsiveVoterCount == 0 && c.OfflineTableCount == 0 {
-		return nil
-	}
-	return &catalog.IncompleteError{Count: c.UnavailableEntryCount, UnresponsiveVoterCount: c.UnresponsiveVoterCount, OfflineTableCount: c.OfflineTableCount}
+	return c.runWithMemo(options.TemporaryDirectory, func(pass *Checker) error { return pass.resumePass(ctx, check, options) })
 }
 
 type catalogChecker struct {
@@ -130,17 +126,24 @@ func (k *catalogChecker) updateCheck(update func()) error {
 	return k.options.OnProgress()
 }
 
-func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page) error {
+// checkEntries adds to the check each of entries that it does not cover yet. checkOwnChunk completes the result of an entry.
+func (k *catalogChecker) checkEntries(ctx context.Context, entries []catalog.Entry, checkOwnChunk func(context.Context, *entryCheck) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentEntryChecks)
-	for _, entry := range slices.DeleteFunc(page.Entries, func(entry catalog.Entry) bool { return entry.IsVoid || slices.Contains(k.check.Checked, entry) }) {
+	isCovered := func(entry catalog.Entry) bool { return entry.IsVoid || slices.Contains(k.check.Checked, entry) }
+	for _, entry := range slices.DeleteFunc(slices.Clone(entries), isCovered) {
 		group.Go(func() error {
 			result, err := k.checkEntry(ctx, entry)
 			if errors.Is(err, download.ErrTimeout) {
 				result, err = k.checkEntry(ctx, entry) // One outage does not end a long check.
 			}
+			if errors.Is(err, download.ErrTimeout) && k.options.skipsTimeouts {
+				result, err = k.newEntryCheck(entry), nil
+				result.UncheckedEntryCount = 1
+			}
+			// This also fails if the checker's own link has caused the timeouts.
 			if err == nil {
-				err = k.checkEntryChunk(ctx, page, result)
+				err = checkOwnChunk(ctx, result)
 			}
 			if err != nil {
 				return err
@@ -148,152 +151,46 @@ func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page) error
 			return k.updateCheck(func() { k.check.addEntry(result) })
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return k.updateCheck(func() {
-		k.check.UnresponsiveVoterCount = max(k.check.UnresponsiveVoterCount, page.UnresponsiveVoterCount)
-		k.check.OfflineTableCount = max(k.check.OfflineTableCount, page.OfflineTableCount)
-		k.check.UnavailableEntryCount += len(page.Unavailable)
-		k.check.Checked = slices.DeleteFunc(k.check.Checked, func(entry catalog.Entry) bool { return !page.CanRecur(entry) })
-		k.check.IsComplete = page.Last == math.MaxUint64
-		k.check.Position = max(page.Last, page.Last+1)
-	})
-}
-
-// entryCheck is the result for one entry.
-type entryCheck struct {
-	CheckResult
-	entry       CatalogEntry
-	isBlocked   bool
-	chunkCounts [placement.ReplicaCount + 1]int
-	filesAtRisk map[string]FileAtRisk
-}
-
-func (e *entryCheck) addRisk(path string, liveReplicas int, isUnreadable bool) {
-	file, isListed := e.filesAtRisk[path]
-	if isListed {
-		liveReplicas = min(liveReplicas, file.LiveReplicas)
-	}
-	e.filesAtRisk[path] = FileAtRisk{
-		CatalogEntry: e.entry, Path: path, PathBase64: manifest.EncodeNonUTF8Name(path), LiveReplicas: liveReplicas, IsUnreadable: isUnreadable || file.IsUnreadable,
-	}
+	return group.Wait()
 }
 
 func (c *CatalogCheck) addEntry(result *entryCheck) {
+	result.addOwnRisk()
 	c.Checked = append(c.Checked, result.entry)
 	c.EntryCount++
-	if result.isBlocked {
-		c.BlockedEntryCount++
-	}
+	c.BlockedEntryCount += result.BlockedEntryCount
+	c.UncheckedEntryCount += result.UncheckedEntryCount
+	c.WeakenedParityCount += result.WeakenedParityCount
 	c.FileCount += result.FileCount
+	c.AtRiskCount += result.AtRiskCount
+	c.UnreadableCount += result.UnreadableCount
+	c.LostCount += result.LostCount
+	c.LostChunkCount += result.LostChunkCount
 	c.RepairedCount += result.RepairedCount
 	c.AddedParitySize += result.AddedParitySize
-	if result.ParityErr != nil {
-		c.ParityErrorCount++
-		c.ParityError = cmp.Or(c.ParityError, fmt.Sprintf("%s: %v", result.entry.CID, result.ParityErr))
-	}
-	for liveReplicas, count := range result.chunkCounts {
+	c.ParityErrorCount += result.ParityErrorCount
+	c.ParityError = cmp.Or(c.ParityError, result.ParityError)
+	for liveReplicas, count := range result.ChunkCounts {
 		c.ChunkCounts[liveReplicas] += count
 	}
-	for _, path := range slices.Sorted(maps.Keys(result.filesAtRisk)) {
-		c.AtRiskCount++
-		if result.filesAtRisk[path].IsUnreadable {
-			c.UnreadableCount++
-		}
-		if len(c.FilesAtRisk) < MaxListedFilesAtRisk {
-			c.FilesAtRisk = append(c.FilesAtRisk, result.filesAtRisk[path])
-		}
+	for _, file := range result.filesAtRisk {
+		c.FilesAtRisk = insertFileAtRisk(c.FilesAtRisk, file)
 	}
 }
 
-// checkEntry reports content as unreadable only on evidence. A timeout alone is none, since this client can cause it.
-func (k *catalogChecker) checkEntry(ctx context.Context, entry catalog.Entry) (*entryCheck, error) {
-	result := &entryCheck{entry: entry, filesAtRisk: make(map[string]FileAtRisk)}
-	var isLost bool
-	root, err := k.checker.Resolver.Stat(ctx, entry.CID, "")
-	if k.options.Repair && k.checker.RepairDenylistedRoot(ctx, entry.CID, err) {
-		root, err = k.checker.Resolver.Stat(ctx, entry.CID, "")
-	}
-	if err == nil {
-		err = k.checkContent(ctx, root, result)
-		isLost = errors.Is(err, download.ErrTimeout) && result.UnreadableFileCount > 0
-	} else if errors.Is(err, download.ErrTimeout) {
-		health, checkErr := k.checker.Backend.CheckChunk(ctx, entry.CID.Key)
-		isLost = checkErr == nil && health.CountHolders(repair.Verified, repair.Unverified, repair.Busy) == 0
-	}
+// insertFileAtRisk keeps listed in descending order of severity, and drops the mildest beyond MaxListedFilesAtRisk.
+func insertFileAtRisk(listed []FileAtRisk, file FileAtRisk) []FileAtRisk {
+	index := sort.Search(len(listed), func(index int) bool { return listed[index].getSeverity() < file.getSeverity() })
+	listed = slices.Insert(listed, index, file)
+	return listed[:min(len(listed), MaxListedFilesAtRisk)]
+}
+
+func (f FileAtRisk) getSeverity() int {
 	switch {
-	case errors.Is(err, takedown.ErrBlocked):
-		result.isBlocked = true
-	case isLost || errors.Is(err, download.ErrNotFound) || errors.Is(err, manifest.ErrInvalid):
-		result.addRisk("", 0, true)
-	case err != nil:
-		return nil, fmt.Errorf("check %s: %w", entry.CID, cmp.Or(context.Cause(ctx), err))
+	case f.IsLost:
+		return 2
+	case f.IsUnreadable:
+		return 1
 	}
-	return result, nil
-}
-
-func (k *catalogChecker) checkContent(ctx context.Context, root files.Item, result *entryCheck) (err error) {
-	weakChunks := make(map[chunk.Key]int)
-	result.CheckResult, err = k.checker.checkItem(ctx, root, CheckOptions{
-		Repair: k.options.Repair, Publisher: k.options.Publisher,
-		OnChunk: func(health ChunkHealth) {
-			result.chunkCounts[min(health.LiveReplicas, placement.ReplicaCount)]++
-			if health.LiveReplicas < cmp.Or(k.options.MinReplicas, DefaultMinReplicas) {
-				weakChunks[health.Key] = health.LiveReplicas
-			}
-		},
-		OnFile: func(health FileHealth) {
-			if health.Margin < 0 {
-				result.addRisk(health.Path, 0, true)
-			}
-		},
-	})
-	if err == nil && len(weakChunks) > 0 {
-		err = k.findWeakFiles(ctx, result, weakChunks)
-	}
-	return err
-}
-
-// checkEntryChunk covers the chunk that stores the entry, without which its content cannot be found.
-func (k *catalogChecker) checkEntryChunk(ctx context.Context, page catalog.Page, result *entryCheck) error {
-	index := slices.IndexFunc(page.Chunks, func(stored catalog.EntryChunk) bool { return stored.Entry == result.entry })
-	if index < 0 {
-		result.addRisk("", 0, false) // No table that lists the entry has a chunk for it.
-		return nil
-	}
-	health, err := k.checker.CheckChunk(ctx, page.Chunks[index].Key, k.options.Repair)
-	if err != nil {
-		return err
-	}
-	result.chunkCounts[min(health.LiveReplicas, placement.ReplicaCount)]++
-	if health.IsRepaired {
-		result.RepairedCount++
-	}
-	if health.LiveReplicas < cmp.Or(k.options.MinReplicas, DefaultMinReplicas) {
-		result.addRisk("", health.LiveReplicas, false)
-	}
-	return nil
-}
-
-// findWeakFiles attributes the chunks that are in no file, which are manifests, to the entry itself.
-func (k *catalogChecker) findWeakFiles(ctx context.Context, result *entryCheck, weakChunks map[chunk.Key]int) error {
-	root, err := k.checker.Resolver.Stat(ctx, result.entry.CID, "")
-	if err != nil {
-		return err
-	}
-	manifests := maps.Clone(weakChunks)
-	for part, err := range k.checker.Resolver.WalkRanges(ctx, root) {
-		if err != nil {
-			return err
-		}
-		if liveReplicas, isWeak := weakChunks[part.Key]; isWeak {
-			result.addRisk(part.Path, liveReplicas, false)
-			delete(manifests, part.Key)
-		}
-	}
-	for _, liveReplicas := range manifests {
-		result.addRisk("", liveReplicas, false)
-	}
-	return nil
+	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -55,6 +56,8 @@ type ChunkHealth struct {
 	IsRepaired bool
 	// IsRestored means that the chunk had no live replica, and was reconstructed from parity.
 	IsRestored bool
+	// IsLost means that no intact replica is left, and that no holder is merely offline. Parity may still replace the chunk.
+	IsLost bool
 	// Err says why the chunk could not be repaired.
 	Err error
 
@@ -62,10 +65,14 @@ type ChunkHealth struct {
 	size                 int
 	hasDenylistedReplica bool
 	servedBlocks         []int
+	isManifest           bool
 }
 
 // IsShort reports whether fewer than placement.ReplicaCount holders proved that they have the chunk.
 func (h ChunkHealth) IsShort() bool { return h.LiveReplicas < placement.ReplicaCount }
+
+// isAvailable includes unverified replicas, which the audit must not fetch: the first release deletes one when a read meets damage.
+func (h ChunkHealth) isAvailable() bool { return h.LiveReplicas > 0 || h.hasHolder(repair.Unverified) }
 
 func (h ChunkHealth) hasHolder(statuses ...repair.HolderStatus) bool {
 	return slices.ContainsFunc(h.Holders, func(holder Holder) bool { return slices.Contains(statuses, repair.HolderStatus(holder.Status)) })
@@ -87,6 +94,8 @@ type CheckResult struct {
 	ShortCount       int `json:"short_count"`
 	UnavailableCount int `json:"unavailable_count"`
 	RepairedCount    int `json:"repaired_count"`
+	// LostCount is the part of UnavailableCount for which [ChunkHealth.IsLost] is true.
+	LostCount int `json:"lost_count"`
 	// UnverifiedCount is the part of UnavailableCount that has an "unverified" holder. Such a chunk is not known
 	// to be lost or intact. The margins assume that it is intact, so they are upper bounds unless this is 0.
 	UnverifiedCount int `json:"unverified_count"`
@@ -101,6 +110,10 @@ type CheckResult struct {
 	FileCount           int `json:"file_count"`
 	MinMargin           int `json:"min_margin"`
 	UnreadableFileCount int `json:"unreadable_file_count"`
+	// LostFileCount is the part of UnreadableFileCount for which [FileHealth.IsLost] is true.
+	LostFileCount int `json:"lost_file_count"`
+	// HasWeakenedParity means that a takedown has weakened parity that a repair with a publisher key would replace.
+	HasWeakenedParity bool `json:"weakened_parity,omitempty"`
 	// The chunks of [CheckOptions.OnParityChunk] are counted only here.
 	ParityChunkCount int `json:"parity_chunk_count"`
 	ShortParityCount int `json:"short_parity_count"`
@@ -115,6 +128,9 @@ func (c *Checker) Check(ctx context.Context, cid manifest.CID, options CheckOpti
 	item, err := c.Resolver.StatPastLostPages(ctx, cid, options.Path)
 	if options.Repair && c.RepairDenylistedRoot(ctx, cid, err) {
 		item, err = c.Resolver.StatPastLostPages(ctx, cid, options.Path)
+	}
+	if errors.Is(err, download.ErrTimeout) && c.isPathLost(ctx, cid, options.Path) {
+		return CheckResult{}, fmt.Errorf("%w: no replica or parity of %s is left", ErrLost, manifest.QuoteName(path.Join(cid.String(), options.Path)))
 	}
 	if err != nil {
 		return CheckResult{}, err
@@ -143,7 +159,10 @@ func (c *Checker) RepairDenylistedRoot(ctx context.Context, cid manifest.CID, st
 
 func (c *Checker) checkItem(ctx context.Context, item files.Item, options CheckOptions) (CheckResult, error) {
 	k := &contentCheck{checker: c, options: options}
-	auditOptions := Options{CheckChunk: k.checkChunk, Concurrency: maxConcurrentChecks, OnFile: k.recordFile, OnParityAdded: k.recordAddedParity}
+	auditOptions := Options{
+		CheckChunk: k.checkChunk, Concurrency: maxConcurrentChecks,
+		OnFile: k.recordFile, OnParityAdded: k.recordAddedParity, OnWeakenedParity: k.recordWeakenedParity,
+	}
 	if options.Repair {
 		auditOptions.Concurrency = maxConcurrentRepairs
 		auditOptions.Upload = ingest.PutOptions{Publisher: options.Publisher, Network: c.Network.ID, Memory: c.Memory}
@@ -174,13 +193,17 @@ func (k *contentCheck) getParitySaver() ingest.Saver {
 }
 
 func (k *contentCheck) checkChunk(ctx context.Context, audited AuditedChunk) (ChunkState, error) {
-	health, err := k.checker.CheckChunk(ctx, audited.Key, k.options.Repair)
+	health, err := k.checker.memo.checkOnce(audited.Key, func() (ChunkHealth, error) {
+		health, err := k.checker.CheckChunk(ctx, audited.Key, k.options.Repair)
+		if err == nil && k.options.Repair && !health.isAvailable() && !health.hasDenylistedReplica {
+			health = k.restoreChunk(ctx, audited, health)
+		}
+		return health, err
+	})
 	if err != nil {
 		return ChunkState{}, cmp.Or(context.Cause(ctx), err)
 	}
-	if k.options.Repair && !health.hasHolder(repair.Verified, repair.Unverified) && !health.hasDenylistedReplica {
-		health = k.restoreChunk(ctx, audited, health)
-	}
+	health.isManifest = audited.IsManifest
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	report := k.options.OnChunk
@@ -193,9 +216,8 @@ func (k *contentCheck) checkChunk(ctx context.Context, audited AuditedChunk) (Ch
 	if report != nil {
 		report(health)
 	}
-	// The audit must not fetch an unverified replica: the first release deletes one when a read meets damage.
 	return ChunkState{
-		IsAvailable: health.hasHolder(repair.Verified, repair.Unverified), Size: health.size,
+		IsAvailable: health.isAvailable(), Size: health.size, IsLost: health.IsLost, LiveReplicas: health.LiveReplicas,
 		HasUnprovedReplica: health.hasHolder(repair.Damaged, repair.Busy), ServedBlocks: health.servedBlocks,
 	}, nil
 }
@@ -241,6 +263,12 @@ func (k *contentCheck) recordAddedParity(savedBytes int64, err error) {
 	k.result.ParityErr = cmp.Or(k.result.ParityErr, err)
 }
 
+func (k *contentCheck) recordWeakenedParity() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.result.HasWeakenedParity = true
+}
+
 func (k *contentCheck) recordFile(health FileHealth) {
 	if k.result.FileCount == 0 || health.Margin < k.result.MinMargin {
 		k.result.MinMargin = health.Margin
@@ -248,6 +276,9 @@ func (k *contentCheck) recordFile(health FileHealth) {
 	k.result.FileCount += 1 + health.UnnamedCount
 	if health.Margin < 0 {
 		k.result.UnreadableFileCount += 1 + health.UnnamedCount
+	}
+	if health.IsLost {
+		k.result.LostFileCount += 1 + health.UnnamedCount
 	}
 	if k.options.OnFile != nil {
 		k.options.OnFile(health)
@@ -271,7 +302,7 @@ func (c *Checker) CheckChunk(ctx context.Context, key chunk.Key, repairs bool) (
 	health := ChunkHealth{
 		Key: key, LiveReplicas: state.CountHolders(repair.Verified), size: state.Size,
 		hasDenylistedReplica: state.HasDenylistedReplica, servedBlocks: state.ServedBlocks,
-		IsConcentrated: state.IsConcentrated, IsRepaired: state.WasShort && state.IsHealthy(),
+		IsConcentrated: state.IsConcentrated, IsRepaired: state.WasShort && state.IsHealthy(), IsLost: state.IsLost,
 	}
 	if repairs && !state.IsHealthy() {
 		health.Err = firstErr
@@ -310,6 +341,9 @@ func (r *CheckResult) add(health ChunkHealth) {
 		if health.hasHolder(repair.Unverified) {
 			r.UnverifiedCount++
 		}
+	}
+	if health.IsLost {
+		r.LostCount++
 	}
 	if health.IsConcentrated {
 		r.ConcentratedCount++

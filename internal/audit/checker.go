@@ -25,7 +25,7 @@ type Backend interface {
 	FindRecordedAuthorization(context.Context, chunk.Key) (identity.Authorization, error)
 }
 
-// Checker checks and repairs content through one client. It has no state of its own.
+// Checker checks and repairs content through one client.
 type Checker struct {
 	Backend  Backend
 	Network  *identity.Network
@@ -34,4 +34,7 @@ type Checker struct {
 	Catalog  catalog.Client
 	// Timeout bounds the retries of one chunk's check. Zero is download.DefaultTimeout.
 	Timeout time.Duration
+
+	// memo is set within a pass over the catalog.
+	memo *chunkMemo
 }

@@ -63,7 +63,7 @@ func saveAbsentCopies(r *files.Resolver, u ingest.ParityUpload, scope manifest.C
 	if newest == nil || scan.Err != nil {
 		return scan.Err
 	}
-	return u.StartListSaves(slices.DeleteFunc(encodeCopies(newest, newestKey), func(data []byte) bool { return isAvailable[chunk.Sum(data)] }))
+	return u.StartListSaves(slices.DeleteFunc(newest.EncodeKnownCopies(newestKey), func(data []byte) bool { return isAvailable[chunk.Sum(data)] }))
 }
 
 // DependsOnBlockedParity reports whether a chunk that ReplaceBlockedParity has yet to read has no holder that

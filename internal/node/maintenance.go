@@ -52,7 +52,7 @@ func (n *Node) reportCorrupt(key chunk.Key) {
 func (n *Node) CheckChunk(ctx context.Context, key chunk.Key) (repair.Health, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	return n.repair.CheckChunk(ctx, key)
+	return n.classifyLoss(ctx, key, n.repair.CheckChunk)
 }
 
 // RepairChunk brings key to 5 reachable holders now, and returns its health afterwards. It needs no

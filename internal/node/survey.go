@@ -4,9 +4,14 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -17,22 +22,16 @@ func (n *Node) SurveyNetwork(ctx context.Context) (survey.Report, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	s := survey.Survey{
-		Endpoint: n.endpoint, Finder: n.finder, CheckChunk: n.repair.SampleChunk, FetchAuthorization: n.fetchAuthorization,
+		Endpoint: n.endpoint, Finder: n.finder, CheckChunk: n.CheckChunk, FetchAuthorization: n.fetchAuthorization,
 		Random: rand.New(rand.NewPCG(n.config.Seed, uint64(n.config.Now().UnixNano()))),
 	}
 	return s.Run(ctx)
 }
 
 func (n *Node) handleDescribeNode(request *rpc.Request, message *wire.DescribeNode) {
-	usage := n.store.GetUsage()
-	freeBytes := usage.Quota - usage.UsedBytes
-	if space := n.store.GetDiskSpace(); space.Total > 0 {
-		freeBytes = min(freeBytes, space.Available)
+	answer := &wire.DescribeNode{
+		Release: n.config.Release, UsedBytes: uint64(n.store.GetUsage().UsedBytes), FreeBytes: uint64(max(n.store.GetFreeBytes(wire.PriorityOptional), 0)),
 	}
-	if n.store.GetWriteError() != nil {
-		freeBytes = 0
-	}
-	answer := &wire.DescribeNode{Release: n.config.Release, UsedBytes: uint64(usage.UsedBytes), FreeBytes: uint64(max(freeBytes, 0))}
 	keyCount, position := min(int(message.KeyCount), wire.MaxDescribedKeys), max(message.Position, 1)
 	for _, keys := range []keyspace.Range{{First: position, Last: math.MaxUint64}, {Last: position - 1}} {
 		// An unreadable part of the table only makes the sample smaller.
@@ -44,5 +43,32 @@ func (n *Node) handleDescribeNode(request *rpc.Request, message *wire.DescribeNo
 			return keyCount > 0
 		})
 	}
+	if message.Chunk != nil {
+		answer.IsKeeper, answer.DepartedHolders = n.isKeeper(*message.Chunk), n.listDepartedHolders(*message.Chunk)
+	}
 	request.Reply(answer)
+}
+
+// isKeeper counts unresponsive nodes, so that it is false for a node that is close to key only within a partition.
+func (n *Node) isKeeper(key chunk.Key) bool {
+	target := identity.NodeID(key)
+	known := n.endpoint.Table.FindClosest(routing.Query{Target: target, Count: routing.NeighborhoodSize, IncludeUnresponsive: true})
+	isClose := len(known) < routing.NeighborhoodSize || routing.CompareDistance(target, n.endpoint.Self.ID, known[len(known)-1].ID) < 0
+	return isClose && n.isRecordTableCaughtUp() && n.providers.GetStatus().Err == nil
+}
+
+func (n *Node) listDepartedHolders(key chunk.Key) []identity.PublicKey {
+	return slices.DeleteFunc(n.providers.GetIndex().FindHolders(key), func(holder identity.PublicKey) bool {
+		absence, _ := n.getHolderAbsence(provider.GetHolderTag(holder))
+		return absence < n.config.Repair.WithDefaults().AbsenceTimeout
+	})
+}
+
+// classifyLoss returns the result of check with Health.IsLost filled in.
+func (n *Node) classifyLoss(ctx context.Context, key chunk.Key, check func(context.Context, chunk.Key) (repair.Health, error)) (repair.Health, error) {
+	health, err := check(ctx, key)
+	if err == nil {
+		health.IsLost = survey.LossCheck{Endpoint: n.endpoint, Finder: n.finder, FindMark: n.findMark}.ConfirmLoss(ctx, health)
+	}
+	return health, err
 }

@@ -56,6 +56,8 @@ type Health struct {
 	HasDenylistedReplica bool
 	// ServedBlocks has the indexes of the blocks that such holders say that they serve.
 	ServedBlocks []int
+	// IsLost means that no intact replica is left, and that no holder is merely offline. survey.LossCheck decides it.
+	IsLost bool
 	// WasShort means that RepairChunk had to add replicas.
 	WasShort bool
 }

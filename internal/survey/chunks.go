@@ -13,20 +13,41 @@ import (
 )
 
 const (
-	chunkSampleSize = 200
+	// ChunkSampleSize is the number of chunks of a sample.
+	ChunkSampleSize = 200
 	checkTimeout    = 35 * time.Second
 )
 
-type sampledChunk struct {
-	isChecked       bool
-	size, liveCount int
-	// replicaCount is liveCount plus the unverified replicas.
-	replicaCount int
-	publisher    Publisher
+// SampledChunk is the state of one chunk of a sample. The zero value is one whose check did not finish.
+type SampledChunk struct {
+	IsChecked, IsLost bool
+	// ReplicaCount is LiveCount plus the unverified replicas.
+	LiveCount, ReplicaCount int
 }
 
-// selectKeys draws from provider tables. A sample of replicas would favor the chunks that have many,
-// and miss those that have none.
+// NewSampledChunk summarizes a finished check.
+func NewSampledChunk(health repair.Health) SampledChunk {
+	return SampledChunk{
+		IsChecked: true, IsLost: health.IsLost,
+		LiveCount: health.CountHolders(repair.Verified), ReplicaCount: health.CountHolders(repair.Verified, repair.Unverified),
+	}
+}
+
+// CatalogSample has chunks of EntryCount catalog entries. Unlike provider records, those outlive their replicas.
+type CatalogSample struct {
+	EntryCount int
+	Chunks     []SampledChunk
+	LostFiles  []LostFile
+}
+
+// recordedChunk is a chunk of the sample of provider records.
+type recordedChunk struct {
+	SampledChunk
+	size      int
+	publisher Publisher
+}
+
+// selectKeys draws from provider tables, which also have parity and the content that is in no catalog entry.
 func (s *Survey) selectKeys(nodes []sampledNode) (keys []chunk.Key) {
 	for _, node := range nodes {
 		if node.description == nil {
@@ -39,24 +60,22 @@ func (s *Survey) selectKeys(nodes []sampledNode) (keys []chunk.Key) {
 		}
 	}
 	s.Random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	return keys[:min(len(keys), chunkSampleSize)]
+	return keys[:min(len(keys), ChunkSampleSize)]
 }
 
-func (s *Survey) checkChunks(ctx context.Context, keys []chunk.Key) []sampledChunk {
-	chunks := make([]sampledChunk, len(keys))
+func (s *Survey) checkChunks(ctx context.Context, keys []chunk.Key) []recordedChunk {
+	chunks := make([]recordedChunk, len(keys))
 	runConcurrently(ctx, checkTimeout, len(keys), func(ctx context.Context, index int) { chunks[index] = s.examineChunk(ctx, keys[index]) })
 	return chunks
 }
 
-func (s *Survey) examineChunk(ctx context.Context, key chunk.Key) sampledChunk {
+func (s *Survey) examineChunk(ctx context.Context, key chunk.Key) recordedChunk {
 	health, err := s.CheckChunk(ctx, key)
 	if err != nil || ctx.Err() != nil {
-		return sampledChunk{}
+		return recordedChunk{}
 	}
-	sampled := sampledChunk{
-		isChecked: true, size: health.Size, liveCount: health.CountHolders(repair.Verified), replicaCount: health.CountHolders(repair.Verified, repair.Unverified),
-	}
-	if sampled.replicaCount == 0 {
+	sampled := recordedChunk{SampledChunk: NewSampledChunk(health), size: health.Size}
+	if sampled.ReplicaCount == 0 {
 		return sampled
 	}
 	// On a failure, the publisher stays unknown.
@@ -66,21 +85,51 @@ func (s *Survey) examineChunk(ctx context.Context, key chunk.Key) sampledChunk {
 	return sampled
 }
 
-func (r *Report) addChunks(chunks []sampledChunk) {
-	r.ChunksByLiveReplicas, r.UnverifiedChunksByReplicas = make(map[int]int), make(map[int]int)
+// SetCatalogSample replaces the counts of replicas with those of sample, unless that has no chunk.
+func (r *Report) SetCatalogSample(sample CatalogSample, listingErr error) {
+	if listingErr != nil {
+		r.CatalogError = listingErr.Error()
+	}
+	if len(sample.Chunks) == 0 {
+		return
+	}
+	r.SampledEntryCount = sample.EntryCount
+	r.resetReplicaCounts()
+	r.LostFiles = append(r.LostFiles, sample.LostFiles...)
+	for _, sampled := range sample.Chunks {
+		r.countReplicas(sampled)
+	}
+}
+
+func (r *Report) resetReplicaCounts() {
+	r.ChunksByLiveReplicas = make(map[int]int)
+	r.UnverifiedChunksByReplicas = make(map[int]int)
+	r.UncheckedChunkCount = 0
+	r.LostChunkCount = 0
+	r.LostFiles = []LostFile{}
+}
+
+func (r *Report) countReplicas(sampled SampledChunk) {
+	switch {
+	case !sampled.IsChecked:
+		r.UncheckedChunkCount++
+	case sampled.LiveCount < min(sampled.ReplicaCount, placement.ReplicaCount):
+		r.UnverifiedChunksByReplicas[sampled.ReplicaCount]++
+	default:
+		r.ChunksByLiveReplicas[sampled.LiveCount]++
+	}
+	if sampled.IsLost {
+		r.LostChunkCount++
+	}
+}
+
+func (r *Report) addChunks(chunks []recordedChunk) {
+	r.resetReplicaCounts()
 	bytesByPublisher := make(map[Publisher]float64)
 	var totalBytes float64
 	for _, sampled := range chunks {
-		if !sampled.isChecked {
-			r.UncheckedChunkCount++
-			continue
-		}
-		if sampled.liveCount < min(sampled.replicaCount, placement.ReplicaCount) {
-			r.UnverifiedChunksByReplicas[sampled.replicaCount]++
-		} else {
-			r.ChunksByLiveReplicas[sampled.liveCount]++
-		}
-		if byteCount := float64(sampled.size) * float64(sampled.replicaCount); byteCount > 0 {
+		r.countReplicas(sampled.SampledChunk)
+		if byteCount := float64(sampled.size) * float64(sampled.ReplicaCount); byteCount > 0 {
 			bytesByPublisher[sampled.publisher] += byteCount
 			totalBytes += byteCount
 		}

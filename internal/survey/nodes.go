@@ -3,6 +3,7 @@ package survey
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -39,6 +41,7 @@ type sampledNode struct {
 	radius uint64
 	// description is nil if the node gave none.
 	description *wire.DescribeNode
+	isOutdated  bool
 }
 
 // runConcurrently calls work with each index below count.
@@ -101,13 +104,15 @@ func (s *Survey) describeNodes(ctx context.Context, nodes []sampledNode) {
 	requests := make([]wire.DescribeNode, len(nodes))
 	for index, node := range nodes {
 		// Old nodes and those behind NAT supply no keys, and neighbors' keys overlap.
-		keyCount := min(4*chunkSampleSize/len(nodes)+1, wire.MaxDescribedKeys)
+		keyCount := min(4*ChunkSampleSize/len(nodes)+1, wire.MaxDescribedKeys)
 		position := keyspace.GetPosition(node.contact.ID) ^ s.Random.Uint64N(max(node.radius, 1))
 		requests[index] = wire.DescribeNode{KeyCount: uint8(keyCount), Position: position}
 	}
 	runConcurrently(ctx, describeTimeout, len(nodes), func(ctx context.Context, index int) {
 		description := new(wire.DescribeNode)
-		if s.Endpoint.Call(ctx, nodes[index].contact, &requests[index], description) == nil {
+		err := s.Endpoint.Call(ctx, nodes[index].contact, &requests[index], description)
+		nodes[index].isOutdated = errors.Is(err, rpc.ErrOutdated)
+		if err == nil {
 			description.Keys = description.Keys[:min(len(description.Keys), int(requests[index].KeyCount))]
 			nodes[index].description = description
 		}
@@ -131,6 +136,9 @@ func (r *Report) addNodes(nodes []sampledNode) {
 			freeSizes = append(freeSizes, int64(min(description.FreeBytes, maxReportedBytes)))
 			describedCount++
 		}
+		if node.isOutdated {
+			r.OutdatedNodeCount++
+		}
 		if groups[kind] == nil {
 			groups[kind] = new(kind)
 		}
@@ -140,6 +148,7 @@ func (r *Report) addNodes(nodes []sampledNode) {
 			groups[kind].NATCount++
 		}
 	}
+	r.OutdatedNodeCount = int(math.Round(float64(r.OutdatedNodeCount) / r.SampledFraction))
 	r.Nodes = []NodeGroup{}
 	for group := range maps.Values(groups) {
 		group.DirectCount = int(math.Round(float64(group.DirectCount) / r.SampledFraction))

@@ -9,6 +9,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
@@ -18,20 +19,36 @@ type Report struct {
 	// SampledFraction is the share of the nodes that was examined. With 1, node counts are exact.
 	SampledFraction float64     `json:"sampled_fraction"`
 	Nodes           []NodeGroup `json:"nodes"`
+	// OutdatedNodeCount is the part of Nodes that other nodes only read from.
+	OutdatedNodeCount int `json:"outdated_node_count"`
 	// UsedBytes and FreeBytes are disk space for replicas. A node that reports none counts as average.
 	UsedBytes int64 `json:"used_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
 	// CapacityBytes is the most content that FreeBytes can take, with each replica on another node.
 	CapacityBytes int64 `json:"capacity_bytes"`
+	// SampledEntryCount catalog entries supplied the sampled chunks. With 0 they come from provider records, which omit
+	// destroyed chunks: the catalog is empty, or CatalogError says why it could not be listed.
+	SampledEntryCount int    `json:"sampled_entry_count"`
+	CatalogError      string `json:"catalog_error,omitempty"`
 	// ChunksByLiveReplicas counts the sampled chunks by how many holders proved that they have them.
 	ChunksByLiveReplicas map[int]int `json:"chunks_by_live_replicas"`
 	// UnverifiedChunksByReplicas counts instead those with fewer than 5 such holders, and further ones of an earlier
 	// release, whose replicas a sample cannot verify. Its keys are the sum of both, which is an upper bound.
 	UnverifiedChunksByReplicas map[int]int `json:"unverified_chunks_by_replicas"`
+	// LostChunkCount is the part of ChunksByLiveReplicas[0] of which no replica is left. The holders of the others are offline.
+	LostChunkCount int `json:"lost_chunk_count"`
+	// LostFiles have such a chunk, and too little parity to replace it.
+	LostFiles []LostFile `json:"lost_files"`
 	// UncheckedChunkCount is the number of sampled chunks whose check failed or timed out.
 	UncheckedChunkCount int `json:"unchecked_chunk_count"`
-	// Publishers divides UsedBytes as the sampled chunks do, largest first.
+	// Publishers divides UsedBytes as the chunks of a sample of provider records do, largest first.
 	Publishers []Publisher `json:"publishers"`
+}
+
+// LostFile is the file at Path below CID. An empty Path is all of CID.
+type LostFile struct {
+	CID  manifest.CID `json:"cid"`
+	Path string       `json:"path"`
 }
 
 // NodeGroup counts the running nodes of one release.

@@ -1,0 +1,122 @@
+package audit_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/audit"
+	"github.com/lumen-archive/lumen/internal/backend/archivetest"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/survey"
+)
+
+// destroyChunks restarts the holders of keys without those replicas.
+func destroyChunks(a *archivetest.Archive, keys ...chunk.Key) {
+	for _, member := range a.Nodes {
+		var paths []string
+		for _, key := range keys {
+			paths = append(paths, must(filepath.Glob(filepath.Join(member.Options.Config.DataDirectory, "chunks", key.String()+"-*")))...)
+		}
+		if len(paths) == 0 {
+			continue
+		}
+		must(0, member.Close())
+		for _, path := range paths {
+			must(0, os.Remove(path))
+		}
+		a.Start(member)
+	}
+}
+
+func sampleCatalog(a *archivetest.Archive) survey.Report {
+	startTime := time.Now()
+	var report survey.Report
+	client := archivetest.NewClient(a.Network, a.AddClient(nodetest.Options{}).Node, audit.SampleFetchTimeout)
+	report.SetCatalogSample(client.Checker.SampleCatalog(a.T.Context()))
+	if elapsed := time.Since(startTime); elapsed > time.Minute || report.CatalogError != "" {
+		a.T.Fatalf("the sample took %v and has the error %q, expected under a minute and none", elapsed, report.CatalogError)
+	}
+	return report
+}
+
+func checkCatalog(a *archivetest.Archive, options lumen.CatalogCheckOptions) (check lumen.CatalogCheck) {
+	must(0, a.NewClient().CheckCatalog(a.T.Context(), &check, options))
+	return check
+}
+
+func TestDestroyedRootsAreReportedAsLost(t *testing.T) {
+	archivetest.Run(t, 8, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+		writer := a.NewClient()
+		file := must(writer.Put(t.Context(), strings.NewReader("destroyed"), lumen.PutOptions{Publisher: a.Publisher})).CID
+		must(writer.Put(t.Context(), strings.NewReader("intact"), lumen.PutOptions{Publisher: a.Publisher}))
+		destroyChunks(a, a.CID.Key, file.Key)
+		time.Sleep(11 * time.Minute) // The withdrawals expire.
+
+		for _, cid := range []lumen.CID{a.CID, file} {
+			if _, err := a.NewClient().Check(t.Context(), cid, lumen.CheckOptions{}); !errors.Is(err, lumen.ErrLost) || lumen.IsRetryable(err) {
+				t.Errorf("check of %s: %v, expected ErrLost", cid, err)
+			}
+		}
+		check := checkCatalog(a, lumen.CatalogCheckOptions{})
+		if check.FileCount != 3 || check.LostCount != 2 || check.UnreadableCount != 2 || check.ChunkCounts[0] != 2 || check.LostChunkCount != 2 || !check.FilesAtRisk[1].IsLost {
+			t.Errorf("the catalog check is %+v, expected 2 of 3 files and their roots to be lost", check)
+		}
+		if report := sampleCatalog(a); report.ChunksByLiveReplicas[0] != 2 || report.LostChunkCount != 2 || len(report.LostFiles) != 2 || report.SampledEntryCount != 3 {
+			t.Errorf("the sample is %+v, expected 2 lost files of 3 entries", report)
+		}
+	})
+}
+
+func TestOfflineHoldersAreAnOutageUntilTheAbsenceTimeout(t *testing.T) {
+	archivetest.Run(t, 14, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+		for _, member := range a.Signers[a.CID.Key] {
+			member.SetCutOff(true)
+		}
+		if _, err := a.NewClient().Check(t.Context(), a.CID, lumen.CheckOptions{}); !errors.Is(err, lumen.ErrTimeout) || errors.Is(err, lumen.ErrLost) {
+			t.Errorf("check during the outage: %v, expected ErrTimeout", err)
+		}
+		time.Sleep(8 * time.Minute)
+		if _, err := a.NewClient().Check(t.Context(), a.CID, lumen.CheckOptions{}); !errors.Is(err, lumen.ErrLost) {
+			t.Errorf("check after the absence timeout: %v, expected ErrLost", err)
+		}
+	})
+}
+
+func TestFileIsLostOnlyIfOfflineHoldersCannotRestoreIt(t *testing.T) {
+	archivetest.Run(t, 10, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+		getKey := func(name string) chunk.Key { return chunk.Sum(a.Contents[name]) }
+		listLostPaths := func(expectedUnreadableCount int) (paths []string) {
+			t.Helper()
+			a.WithholdChunks(getKey("b")) // That makes b unreachable without affecting any other chunk.
+			time.Sleep(time.Minute)
+			result := must(a.NewClient().Check(t.Context(), a.CID, lumen.CheckOptions{OnFile: func(file lumen.FileHealth) {
+				if file.IsLost {
+					paths = append(paths, file.Path)
+				}
+			}}))
+			if result.UnreadableFileCount != expectedUnreadableCount || result.LostFileCount != len(paths) {
+				t.Errorf("the check is %+v, expected %d unreadable files and %d lost ones", result, expectedUnreadableCount, len(paths))
+			}
+			return paths
+		}
+		destroyChunks(a, getKey("a"))
+		if paths := listLostPaths(2); len(paths) > 0 {
+			t.Errorf("%v are lost, expected none: parity restores a once b is reachable", paths)
+		}
+		destroyChunks(a, getKey("c"))
+		if paths := listLostPaths(3); !slices.Equal(paths, []string{"a", "c"}) {
+			t.Errorf("%v are lost, expected a and c", paths)
+		}
+		check := checkCatalog(a, lumen.CatalogCheckOptions{})
+		if check.LostCount != 2 || check.AtRiskCount != 3 || check.FilesAtRisk[2].Path != "b" {
+			t.Errorf("the catalog check is %+v, expected a and c to be lost, and b to follow them", check)
+		}
+	})
+}
