@@ -36,3 +36,34 @@ groups:
         for: 1h
         labels: {severity: info}
         annotations: {summary: "Peers run a newer protocol version."}
+  # The metrics file of `lumen catalog check --watch`. docs/checking.md explains them.
+  - name: lumen-archive
+    rules:
+      - alert: LumenFilesLost
+        expr: lumen_catalog_lost_files > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} files are destroyed. Upload them again."}
+      - alert: LumenFilesUnavailable
+        expr: lumen_catalog_unreadable_files - lumen_catalog_lost_files > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} files are unreadable until offline holders return."}
+      - alert: LumenFilesAtRisk
+        expr: lumen_catalog_files_at_risk - lumen_catalog_unreadable_files > 0
+        for: 2d
+        labels: {severity: warning}
+        annotations: {summary: "Files have had too few live replicas for two days. Check the network's free space."}
+      - alert: LumenParityWeakened
+        expr: lumen_catalog_weakened_parity_entries > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Takedowns have weakened the parity of {{ $value }} entries. Run lumen catalog check --repair with a publisher key."}
+      - alert: LumenEntriesUnchecked
+        expr: lumen_catalog_unchecked_entries > 0
+        for: 2d
+        labels: {severity: warning}
+        annotations: {summary: "The checks of some entries have timed out for two days."}
+      - alert: LumenCheckStalled
+        expr: time() - lumen_catalog_check_timestamp_seconds > 2 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The check has made no progress for two days, so losses go unreported."}

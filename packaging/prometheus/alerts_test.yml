@@ -111,3 +111,67 @@ tests:
         exp_alerts:
           - exp_labels: {protocol_version: newer, job: lumen, instance: a, severity: info}
             exp_annotations: {summary: "Peers run a newer protocol version."}
+  - name: destroyed files, which are no outage
+    interval: 1m
+    input_series:
+      - {series: 'lumen_catalog_lost_files{instance="a"}', values: 0x9 3x4000}
+      - {series: 'lumen_catalog_unreadable_files{instance="a"}', values: 0x9 3x4000}
+      - {series: 'lumen_catalog_files_at_risk{instance="a"}', values: 0x9 3x4000}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LumenFilesLost, exp_alerts: []}
+      - eval_time: 10m
+        alertname: LumenFilesLost
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "3 files are destroyed. Upload them again."}
+      - {eval_time: 2h, alertname: LumenFilesUnavailable, exp_alerts: []}
+      - {eval_time: 50h, alertname: LumenFilesAtRisk, exp_alerts: []}
+  - name: an outage in one part of the catalog
+    interval: 1m
+    input_series:
+      - {series: 'lumen_catalog_lost_files{instance="a",part="2/4"}', values: 0x120}
+      - {series: 'lumen_catalog_unreadable_files{instance="a",part="2/4"}', values: 2x120}
+    alert_rule_test:
+      - {eval_time: 2h, alertname: LumenFilesLost, exp_alerts: []}
+      - {eval_time: 30m, alertname: LumenFilesUnavailable, exp_alerts: []}
+      - eval_time: 2h
+        alertname: LumenFilesUnavailable
+        exp_alerts:
+          - exp_labels: {instance: a, part: 2/4, severity: warning}
+            exp_annotations: {summary: "2 files are unreadable until offline holders return."}
+  - name: faults that outlast a pass
+    interval: 1m
+    input_series:
+      - {series: 'lumen_catalog_files_at_risk{instance="a"}', values: 5x3000}
+      - {series: 'lumen_catalog_unreadable_files{instance="a"}', values: 0x3000}
+      - {series: 'lumen_catalog_unchecked_entries{instance="a"}', values: 1x3000}
+      - {series: 'lumen_catalog_weakened_parity_entries{instance="a"}', values: 4x3000}
+    alert_rule_test:
+      - {eval_time: 25h, alertname: LumenFilesAtRisk, exp_alerts: []}
+      - eval_time: 49h
+        alertname: LumenFilesAtRisk
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Files have had too few live replicas for two days. Check the network's free space."}
+      - eval_time: 49h
+        alertname: LumenEntriesUnchecked
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The checks of some entries have timed out for two days."}
+      - eval_time: 2h
+        alertname: LumenParityWeakened
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Takedowns have weakened the parity of 4 entries. Run lumen catalog check --repair with a publisher key."}
+  - name: a check that has stopped
+    interval: 1m
+    input_series:
+      - {series: 'lumen_catalog_check_timestamp_seconds{instance="a"}', values: 0x3000}
+      - {series: 'lumen_catalog_check_timestamp_seconds{instance="b"}', values: 0+60x3000}
+    alert_rule_test:
+      - {eval_time: 25h, alertname: LumenCheckStalled, exp_alerts: []}
+      - eval_time: 49h
+        alertname: LumenCheckStalled
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The check has made no progress for two days, so losses go unreported."}
