@@ -12,7 +12,6 @@ import (
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/moderation"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
@@ -163,13 +162,8 @@ func TestRepairOfAWhollyDenylistedChunkMakesOnlyMissingReplicas(t *testing.T) {
 		time.Sleep(30 * time.Second) // The stores close their descriptors.
 		_, _ = p.AddClient(nodetest.Options{}).RepairChunk(t.Context(), p.key)
 		holders := slices.DeleteFunc(slices.Clone(p.Nodes), func(member *nodetest.Member) bool { return len(p.findReplicaPaths(member)) == 0 })
-		if len(holders) < lumen.ReplicaCount {
-			t.Fatalf("the repair left %d replicas", len(holders))
+		if len(holders) != lumen.ReplicaCount {
+			t.Errorf("the chunk has %d replicas, expected %d", len(holders), lumen.ReplicaCount)
 		}
-		var err error
-		if len(holders) > lumen.ReplicaCount {
-			err = fmt.Errorf("the chunk has %d replicas, expected %d", len(holders), lumen.ReplicaCount)
-		}
-		knownbug.ExpectFailure(t, "F324", err)
 	})
 }

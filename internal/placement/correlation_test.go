@@ -1,21 +1,19 @@
 package placement
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// measureMassLosses returns, in ascending order, the share of small chunks that each of many random losses
+// measureMassLosses returns, in ascending order, the share of chunks that each of many random losses
 // of 40% of 30 nodes destroys.
-func measureMassLosses(alwaysOnCount int) (shares []float64) {
+func measureMassLosses(alwaysOnCount, replicaCount int) (shares []float64) {
 	const nodeCount, lostCount, chunkCount, trialCount = 30, 12, 1000, 4000
 	nodes, bits := make([]wire.Contact, nodeCount), make(map[identity.NodeID]int)
 	for index := range nodes {
@@ -26,7 +24,12 @@ func measureMassLosses(alwaysOnCount int) (shares []float64) {
 	for index := range holderSets {
 		key := makeKey(index)
 		slices.SortFunc(nodes, func(a, b wire.Contact) int { return routing.CompareDistance(identity.NodeID(key), a.ID, b.ID) })
-		for _, holder := range Rank(key, nodes[:routing.NeighborhoodSize])[:ReplicaCount] {
+		// The writer places the first 5 replicas, and a holder the others.
+		input := Input{Key: key, Reachable: nodes[:routing.NeighborhoodSize], Goal: Goal{Count: replicaCount}}
+		holders := Rank(key, input.Reachable)[:ReplicaCount]
+		input.Holders = makeHolders(Verified, holders...)
+		plan := PlanCopies(input)
+		for _, holder := range append(holders, plan.Targets[:plan.CopyCount]...) {
 			holderSets[index] |= bits[holder.ID]
 		}
 	}
@@ -50,21 +53,24 @@ func measureMassLosses(alwaysOnCount int) (shares []float64) {
 func TestMassLossDestroysNoMoreThanWithIndependentReplicas(t *testing.T) {
 	// Any 5 of 30 nodes are among 12 random ones with this probability, whatever the placement.
 	const expectedMean = 12.0 * 11 * 10 * 9 * 8 / (30 * 29 * 28 * 27 * 26)
-	var percentiles []float64
 	for _, alwaysOnCount := range []int{0, 7} {
-		shares, mean := measureMassLosses(alwaysOnCount), 0.0
+		shares, mean := measureMassLosses(alwaysOnCount, ReplicaCount), 0.0
 		for _, share := range shares {
 			mean += share / float64(len(shares))
 		}
-		percentiles = append(percentiles, shares[len(shares)*99/100])
-		t.Logf("%d always-on nodes: mean %.4f, median %.4f, p99 %.4f", alwaysOnCount, mean, shares[len(shares)/2], percentiles[len(percentiles)-1])
+		t.Logf("%d always-on nodes: mean %.4f, median %.4f, p99 %.4f", alwaysOnCount, mean, shares[len(shares)/2], shares[len(shares)*99/100])
 		if math.Abs(mean/expectedMean-1) > 0.1 {
 			t.Errorf("with %d always-on nodes the mean loss is %.4f, expected %.4f", alwaysOnCount, mean, expectedMean)
 		}
 	}
-	var violation error
-	if percentiles[1] > 1.5*percentiles[0] {
-		violation = fmt.Errorf("1 loss in 100 destroys %.3f of the chunks, and %.3f without always-on nodes", percentiles[1], percentiles[0])
+}
+
+// With 5 replicas, 7 always-on nodes nearly triple the 99th percentile.
+func TestExtraReplicasOutweighTheCorrelationOfFewAlwaysOnNodes(t *testing.T) {
+	independent, actual := measureMassLosses(0, ReplicaCount), measureMassLosses(7, CountReplicas(0))
+	index := len(actual) * 99 / 100
+	t.Logf("1 loss in 100 destroys %.3f of the chunks without parity, and %.3f with 5 independent replicas", actual[index], independent[index])
+	if actual[index] > independent[index] {
+		t.Error("expected no more than with independent replicas")
 	}
-	knownbug.ExpectFailure(t, "K1", violation)
 }

@@ -115,10 +115,22 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 	s.coholders.setCoholders(key, s.listCoholders(v, nil))
 	// Durability comes first: while stored replicas are missing, a node with any denylist may take one.
 	if !v.hasStoredReplicas(goal) {
-		return s.sendCopies(ctx, v, goal, nil)
+		createdBytes, err = s.sendCopies(ctx, v.includeWithheldReplicas(), goal, nil)
+		if err != nil || createdBytes == 0 || !slices.ContainsFunc(v.holders, func(holder surveyedHolder) bool { return holder.isWithheld }) {
+			return createdBytes, err
+		}
+		if v, err = s.surveyChunk(ctx, key, depth); err != nil {
+			return createdBytes, err
+		}
 	}
+	servedBytes, err := s.addServingReplicas(ctx, v, goal)
+	return createdBytes + servedBytes, err
+}
+
+// addServingReplicas makes up for the stored replicas that denylists withhold, on nodes that serve more of the chunk.
+func (s *Service) addServingReplicas(ctx context.Context, v *survey, goal placement.Goal) (createdBytes int64, err error) {
 	v.ignoreTakedowns()
-	size, _ := s.Store.GetSize(key)
+	size, _ := s.Store.GetSize(v.key)
 	stored, serving := v.includeWithheldReplicas(), v.buildServingCondition(goal, size)
 	v.discountDenylistedReplicas()
 	createdBytes, err = s.sendCopies(ctx, v, goal, serving)
