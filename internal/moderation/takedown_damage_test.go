@@ -15,7 +15,7 @@ import (
 
 // No holder serves the blocks that a rewrite needs.
 func TestDamagedReplicaOfABlockedChunkIsReplaced(t *testing.T) {
-	archivetest.Run(t, 7, map[string]int{"a": 200 << 10}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.Run(t, 7, map[string]int{"a": 2 << 20}, func(t *testing.T, a *archivetest.Archive) {
 		key := chunk.Sum(a.Contents["a"])
 		a.TakeDown("a")
 		time.Sleep(time.Minute)

@@ -106,7 +106,7 @@ func TestTakedownReachesEveryNodeAndEndsWithItsModerator(t *testing.T) {
 }
 
 func TestBlockedChunksAreRepaired(t *testing.T) {
-	archivetest.Run(t, 12, map[string]int{"a": 200 << 10}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.Run(t, 12, map[string]int{"a": 2 << 20}, func(t *testing.T, a *archivetest.Archive) {
 		undo, key, client := a.TakeDown("a"), chunk.Sum(a.Contents["a"]), a.NewClient()
 		for departing := range slices.Chunk(a.Signers[key][1:], 2) {
 			for _, member := range departing {

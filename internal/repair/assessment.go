@@ -79,9 +79,9 @@ func (s *Service) assessStoredChunk(a *assessment, key chunk.Key) (isLearned boo
 // mostly a manifest, a catalog entry or a whole file, and costs little, so it counts as having no parity.
 func (s *Service) getReplicaCount(key chunk.Key) int {
 	if size, _ := s.Store.GetSize(key); size < placement.MinLargeChunkSize {
-		return s.config.SmallChunkReplicaCount
+		return s.config.MaxReplicaCount
 	}
-	return min(max(s.Store.GetReplicaCount(key), placement.ReplicaCount), placement.MaxReplicaCount)
+	return min(max(s.Store.GetReplicaCount(key), placement.ReplicaCount), s.config.MaxReplicaCount)
 }
 
 // canAddOptionalReplicas keeps the nodes of a small or full network from trying each of their chunks in vain.

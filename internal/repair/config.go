@@ -24,9 +24,9 @@ type Config struct {
 	// UrgentDelay is how long a chunk may have fewer than 3 reachable replicas. After half of it, the holders
 	// of a mass loss are replaced.
 	UrgentDelay time.Duration
-	// SmallChunkReplicaCount is the number of replicas to keep of a chunk below placement.MinLargeChunkSize. Tests
-	// whose small chunks stand for the members of a parity group lower it to placement.ReplicaCount.
-	SmallChunkReplicaCount int
+	// MaxReplicaCount limits the replicas to keep of a chunk with too little parity. Tests whose few chunks
+	// stand for the members of a large parity group lower it to placement.ReplicaCount.
+	MaxReplicaCount int
 	// Rate limits the replicas that this node sends for repair, in bytes per second. With 0, the
 	// limit is DefaultRate, and on an always-on node three quarters of its spare uplink if that is more.
 	Rate int64
@@ -60,7 +60,7 @@ func (c Config) Validate() error {
 func (c Config) WithDefaults() Config {
 	c.AbsenceTimeout = cmp.Or(c.AbsenceTimeout, DefaultAbsenceTimeout)
 	c.UrgentDelay = min(cmp.Or(c.UrgentDelay, DefaultUrgentDelay), c.AbsenceTimeout)
-	c.SmallChunkReplicaCount = cmp.Or(c.SmallChunkReplicaCount, placement.MaxReplicaCount)
+	c.MaxReplicaCount = cmp.Or(c.MaxReplicaCount, placement.MaxReplicaCount)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.AuditInterval = cmp.Or(c.AuditInterval, DefaultAuditInterval)
 	return c

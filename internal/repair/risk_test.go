@@ -205,14 +205,14 @@ func TestUploadsLeaveSpaceForUrgentRepair(t *testing.T) {
 	})
 }
 
-var smallChunkSettings = repair.Config{
-	AbsenceTimeout: 90 * time.Second, UrgentDelay: 20 * time.Second, Rate: 8 << 20, SmallChunkReplicaCount: placement.MaxReplicaCount,
+var extraReplicaSettings = repair.Config{
+	AbsenceTimeout: 90 * time.Second, UrgentDelay: 20 * time.Second, Rate: 8 << 20, MaxReplicaCount: placement.MaxReplicaCount,
 }
 
 func TestRepairAndDrainKeepTheReplicaCountOfContentWithoutParity(t *testing.T) {
 	for name, size := range map[string]int{"small chunk": 1000, "large chunk": placement.MinLargeChunkSize} {
 		t.Run(name, func(t *testing.T) {
-			runMixedNetwork(t, 12, node.Config{Repair: smallChunkSettings}, func(n *mixedNetwork) {
+			runMixedNetwork(t, 12, node.Config{Repair: extraReplicaSettings}, func(n *mixedNetwork) {
 				data := n.MakeData(size)
 				n.putFile(data)
 				key := chunk.Sum(data)
@@ -234,7 +234,7 @@ func TestRepairAndDrainKeepTheReplicaCountOfContentWithoutParity(t *testing.T) {
 				for _, holder := range n.listHolders(key) {
 					n.Start(holder)
 				}
-				time.Sleep(2 * smallChunkSettings.AbsenceTimeout)
+				time.Sleep(2 * extraReplicaSettings.AbsenceTimeout)
 				requireCount("after the loss of the first holders")
 			})
 		})
@@ -244,7 +244,7 @@ func TestRepairAndDrainKeepTheReplicaCountOfContentWithoutParity(t *testing.T) {
 func TestNetworkOfFewerThanSevenNodesStaysHealthyAndIdle(t *testing.T) {
 	for name, nodeCount := range map[string]int{"five": 5, "six": 6} {
 		t.Run(name, func(t *testing.T) {
-			runNetwork(t, nodeCount, 0, smallChunkSettings, func(n *network) {
+			runNetwork(t, nodeCount, 0, extraReplicaSettings, func(n *network) {
 				keys := n.saveChunks(10, 1000)
 				time.Sleep(time.Minute)
 				for range 60 {

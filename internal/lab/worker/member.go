@@ -78,7 +78,7 @@ func (w *worker) startNode(m *member) (err error) {
 	}
 	config.Repair.AbsenceTimeout = spec.AbsenceTimeout.Duration()
 	if w.init.HasDenseArchive {
-		config.Repair.SmallChunkReplicaCount = placement.ReplicaCount
+		config.Repair.MaxReplicaCount = placement.ReplicaCount
 	}
 	config.Controls.BypassOwnCache = true
 	// A seeder has no uplink limit, so its own five copies are quicker than forwarded ones.

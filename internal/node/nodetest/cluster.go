@@ -29,8 +29,8 @@ type Options struct {
 	NAT     netem.NATType
 	// Link defaults to 100 Mbit/s each way, 40 ms and no loss.
 	Link netem.Link
-	// Config has its Network, Conn, Key and DataDirectory filled in. Repair.SmallChunkReplicaCount defaults to 5,
-	// because the small chunks of most tests stand for the members of a parity group.
+	// Config has its Network, Conn, Key and DataDirectory filled in. Repair.MaxReplicaCount defaults to 5,
+	// because the few chunks of most tests stand for the members of a large parity group.
 	Config node.Config
 	// WrapConn, if set, returns the socket that the node uses in place of host.
 	WrapConn func(host *netem.Host) udp.Conn
@@ -107,7 +107,7 @@ func (c *Cluster) CreateMember(options Options) *Member {
 	if options.Link.Up.Rate == 0 {
 		options.Link = netem.NewLink(100e6, 100e6, 40*time.Millisecond, 0)
 	}
-	options.Config.Repair.SmallChunkReplicaCount = cmp.Or(options.Config.Repair.SmallChunkReplicaCount, placement.ReplicaCount)
+	options.Config.Repair.MaxReplicaCount = cmp.Or(options.Config.Repair.MaxReplicaCount, placement.ReplicaCount)
 	host := c.Links.MustAddHost(netem.HostConfig{Address: options.Address, Link: options.Link, NAT: netem.NAT{Type: options.NAT}})
 	return &Member{Host: host, Key: identity.NewKeyPair([32]byte(c.MakeData(32))), Options: options}
 }
