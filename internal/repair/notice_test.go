@@ -1,0 +1,227 @@
+package repair_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/repair"
+)
+
+// noticeTimeout is the promised time from the loss of a replica to its replacement.
+const noticeTimeout = 5 * time.Minute
+
+// grownNetwork has chunks that were saved before the nodes closest to their keys joined.
+type grownNetwork struct {
+	*network
+	keys []chunk.Key
+	// holders are the nodes that were there first. The first two are behind NAT.
+	holders []*nodetest.Member
+	// backups has a copy of each holder's directory that lacks half of the chunks.
+	backups map[*nodetest.Member]string
+}
+
+// addNodeInHalf starts a node whose ID has the given first bit.
+func (n *network) addNodeInHalf(firstBit byte, options nodetest.Options) *nodetest.Member {
+	member := n.CreateMember(options)
+	for member.Key.Public().ID()[0]>>7 != firstBit {
+		member.Key = identity.NewKeyPair([32]byte(n.MakeData(32)))
+	}
+	member.Options.Config.DataDirectory = n.t.TempDir()
+	n.Start(member)
+	n.Nodes = append(n.Nodes, member)
+	return member
+}
+
+// runGrownNetwork saves chunks whose keys start with the bit 1 on 6 holders whose IDs start with 0. It then
+// adds nearCount nodes with config to the half of the holders, and farCount to that of the keys.
+func runGrownNetwork(t *testing.T, nearCount, farCount int, config node.Config, test func(*grownNetwork)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 5, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{Quota: 1}} })
+		n := &grownNetwork{network: &network{Cluster: cluster, t: t, client: cluster.AddClient(nodetest.Options{})}, backups: make(map[*nodetest.Member]string)}
+		for _, natType := range []netem.NATType{netem.NATStrict, netem.NATStrict, netem.NATNone, netem.NATNone, netem.NATNone, netem.NATNone} {
+			n.holders = append(n.holders, n.addNodeInHalf(0, nodetest.Options{NAT: natType, Config: node.Config{Version: config.Version}}))
+		}
+		n.WaitUntilReady(n.holders...)
+		n.saveChunks(6)
+		for _, holder := range n.holders {
+			n.backups[holder] = t.TempDir()
+			requireSuccess(t, errors.Join(holder.Close(), os.CopyFS(n.backups[holder], os.DirFS(holder.Options.Config.DataDirectory))))
+			n.Start(holder)
+			n.WaitUntilReady(holder)
+		}
+		n.saveChunks(6)
+		for index := range nearCount + farCount {
+			firstBit := byte(1)
+			if index < nearCount {
+				firstBit = 0
+			}
+			n.addNodeInHalf(firstBit, nodetest.Options{Config: config})
+			time.Sleep(300 * time.Millisecond)
+		}
+		n.WaitUntilReady(n.Nodes...)
+		time.Sleep(2 * time.Minute)
+		test(n)
+	})
+}
+
+func (n *grownNetwork) saveChunks(count int) {
+	for total := len(n.keys) + count; len(n.keys) < total; {
+		if data := n.MakeData(1000); chunk.Sum(data)[0]>>7 == 1 {
+			saved, _ := n.Save(n.client, data)
+			n.keys = append(n.keys, saved.Key)
+		}
+	}
+}
+
+// restartOn starts holder with its key on another data directory.
+func (n *grownNetwork) restartOn(holder *nodetest.Member, directory string) {
+	requireSuccess(n.t, holder.Close())
+	holder.Options.Config.DataDirectory = directory
+	// A node takes the key file as the sign that tables can have its receipts.
+	requireSuccess(n.t, holder.Key.Save(filepath.Join(directory, node.KeyFileName)))
+	n.Start(holder)
+}
+
+func (n *grownNetwork) countShortChunks() (count int) {
+	for _, key := range n.keys {
+		if len(n.listHolders(key)) < 5 {
+			count++
+		}
+	}
+	return count
+}
+
+// measureRepair returns the time until every chunk has 5 replicas, or timeout.
+func (n *grownNetwork) measureRepair(timeout time.Duration) time.Duration {
+	if n.countShortChunks() == 0 {
+		n.t.Fatal("the fault has removed no replica")
+	}
+	startTime := time.Now()
+	for n.countShortChunks() > 0 && time.Since(startTime) < timeout {
+		time.Sleep(2 * time.Second)
+	}
+	return time.Since(startTime)
+}
+
+// replicaFault makes holders of a grownNetwork lose replicas. Each uses holders of its own.
+type replicaFault struct {
+	name   string
+	inject func(n *grownNetwork)
+}
+
+var replicaFaults = []replicaFault{
+	{"deleted file", func(n *grownNetwork) {
+		index := slices.IndexFunc(n.keys, func(key chunk.Key) bool { return findChunkPath(n.holders[2], key) != "" })
+		requireSuccess(n.t, os.Remove(findChunkPath(n.holders[2], n.keys[index])))
+	}},
+	{"two restored disks, one behind NAT", func(n *grownNetwork) {
+		n.restartOn(n.holders[0], n.backups[n.holders[0]])
+		n.restartOn(n.holders[2], n.backups[n.holders[2]])
+	}},
+	{"emptied disk while the co-holders are stopped", func(n *grownNetwork) {
+		for _, holder := range n.holders {
+			requireSuccess(n.t, holder.Close())
+		}
+		n.restartOn(n.holders[3], n.t.TempDir())
+		time.Sleep(time.Minute)
+		for _, holder := range slices.Delete(slices.Clone(n.holders), 3, 4) {
+			n.Start(holder)
+		}
+	}},
+	{"new key", func(n *grownNetwork) {
+		requireSuccess(n.t, n.holders[4].Close())
+		n.holders[4].Key = identity.NewKeyPair([32]byte(n.MakeData(32)))
+		n.restartOn(n.holders[4], n.t.TempDir())
+	}},
+	{"emptied disk behind NAT, after an absence", func(n *grownNetwork) {
+		requireSuccess(n.t, n.holders[1].Close())
+		time.Sleep(4 * time.Minute)
+		n.restartOn(n.holders[1], n.t.TempDir())
+	}},
+}
+
+// With 42 closer nodes, no holder's own audit covers the keys.
+func TestLostReplicasOfDistantKeysAreReplacedAndWithdrawn(t *testing.T) {
+	t.Parallel()
+	runGrownNetwork(t, 0, 42, node.Config{}, func(n *grownNetwork) {
+		for _, fault := range replicaFaults {
+			fault.inject(n)
+			elapsed := n.measureRepair(noticeTimeout)
+			n.t.Logf("%s: repaired after %v", fault.name, elapsed)
+			if elapsed >= noticeTimeout {
+				n.t.Fatalf("%s: %d chunks lack a replica after %v", fault.name, n.countShortChunks(), noticeTimeout)
+			}
+		}
+		time.Sleep(2 * time.Minute)
+		for _, key := range n.keys {
+			if health := n.check(key); !health.IsHealthy() || health.CountHolders(repair.Missing) > 0 {
+				n.t.Errorf("%d replicas and %d stale receipts, expected at least 5 and 0", health.CountHolders(repair.Verified), health.CountHolders(repair.Missing))
+			}
+		}
+	})
+}
+
+func TestDeletedReplicasAreReplacedIfTheClosestTablesAreFull(t *testing.T) {
+	t.Parallel()
+	runGrownNetwork(t, 0, 14, node.Config{ProviderLimit: 1}, func(n *grownNetwork) {
+		for _, key := range n.keys {
+			for _, holder := range n.listHolders(key)[:2] {
+				requireSuccess(n.t, os.Remove(findChunkPath(holder, key)))
+			}
+		}
+		if n.measureRepair(noticeTimeout) >= noticeTimeout {
+			n.t.Errorf("%d chunks lack a replica after %v", n.countShortChunks(), noticeTimeout)
+		}
+	})
+}
+
+// TestMeasureNotice runs in virtual time, with the keys beyond the 160 closest nodes of their holders.
+func TestMeasureNotice(t *testing.T) {
+	requireMeasurement(t)
+	const timeout = 15 * time.Minute
+	for _, version := range []int{1, 3} {
+		for _, fault := range replicaFaults {
+			t.Run(fmt.Sprintf("version %d, %s", version, fault.name), func(t *testing.T) {
+				runGrownNetwork(t, 165, 42, node.Config{Version: version}, func(n *grownNetwork) {
+					fault.inject(n)
+					fmt.Printf("version %d, %s: %v, %d chunks short\n", version, fault.name, n.measureRepair(timeout), n.countShortChunks())
+				})
+			})
+		}
+	}
+}
+
+// TestMeasureWatchTraffic runs in virtual time. Its figures include routing, relay keepalives and records.
+func TestMeasureWatchTraffic(t *testing.T) {
+	requireMeasurement(t)
+	runNetwork(t, 150, 45, repair.Config{}, func(n *network) {
+		const chunkCount = 1500
+		sentBytes := n.client.Host.GetStats().SentBytes
+		startTime := time.Now()
+		for range chunkCount {
+			n.Save(n.client, n.MakeData(1000))
+		}
+		fmt.Printf("upload of a chunk: %d bytes sent, %v\n", (n.client.Host.GetStats().SentBytes-sentBytes)/chunkCount, time.Since(startTime)/chunkCount)
+		time.Sleep(10 * time.Minute)
+		meanRate, maxRate := measureTraffic(n.Nodes, 10*time.Minute)
+		fmt.Printf("idle: mean %.0f B/s sent, highest %.0f\n", meanRate, maxRate)
+		for index := 9; index < len(n.Nodes); index += 5 {
+			n.Nodes[index].SetCutOff(true)
+		}
+		time.Sleep(40 * time.Minute)
+		online := slices.DeleteFunc(slices.Clone(n.Nodes), func(member *nodetest.Member) bool { return slices.Index(n.Nodes, member)%5 == 4 })
+		meanRate, maxRate = measureTraffic(online, 10*time.Minute)
+		fmt.Printf("with a fifth absent: mean %.0f B/s sent, highest %.0f\n", meanRate, maxRate)
+	})
+}
