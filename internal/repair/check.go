@@ -17,9 +17,8 @@ const (
 	// maxSourceCount is how many holders RepairChunk asks in turn.
 	maxSourceCount  = 3
 	repairPollDelay = time.Second
-	// maxRepairWait applies while a holder says that it is working on the request, and
-	// blindRepairWait to a build that cannot say.
-	maxRepairWait, blindRepairWait = 20 * time.Minute, 45 * time.Second
+	// maxRepairWait applies while a holder says that it is working on the request.
+	maxRepairWait = 20 * time.Minute
 	// maxRewriteWait is how long RepairChunk lets holders rewrite their damaged replicas.
 	maxRewriteWait = 20 * time.Second
 )
@@ -33,35 +32,20 @@ var userGoal = placement.Goal{Count: placement.ReplicaCount, Spreads: true}
 // surveyFunc finds and examines the holders of key.
 type surveyFunc func(ctx context.Context, key chunk.Key) (*survey, error)
 
-// sampleHolders is a surveyFunc that transfers one block from each holder. One that has not confirmed a read of its
-// replica is Unverified, unless that block is the whole chunk.
-func (s *Service) sampleHolders(ctx context.Context, key chunk.Key) (*survey, error) {
+// verifyHolders is a surveyFunc in which each holder reads its replica, and serves one block of it.
+func (s *Service) verifyHolders(ctx context.Context, key chunk.Key) (*survey, error) {
 	v, err := s.surveyChunk(ctx, key, fullDepth)
 	if err != nil {
 		return nil, err
 	}
 	v.discountDenylistedReplicas()
-	for index, holder := range v.holders {
-		if holder.status == Verified && holder.unconfirmedSize > 0 && (holder.unconfirmedSize > chunk.BlockSize || holder.isWithheld) {
-			v.holders[index].status = Unverified
-		}
-	}
 	return v, nil
 }
 
 // CheckChunk finds the holders of key and has each prove that it has all of the chunk. An error means that
 // the chunk's health is unknown.
 func (s *Service) CheckChunk(ctx context.Context, key chunk.Key) (Health, error) {
-	return measureHealth(ctx, key, s.newChunkVerifier().verifyHolders)
-}
-
-// SampleChunk is CheckChunk for background work, which must not transfer replicas outside the repair rate.
-func (s *Service) SampleChunk(ctx context.Context, key chunk.Key) (Health, error) {
-	return measureHealth(ctx, key, s.sampleHolders)
-}
-
-func measureHealth(ctx context.Context, key chunk.Key, surveyHolders surveyFunc) (Health, error) {
-	v, err := surveyHolders(ctx, key)
+	v, err := s.verifyHolders(ctx, key)
 	if err != nil {
 		return Health{Key: key}, err
 	}
@@ -88,7 +72,7 @@ func (v *survey) getHealth() Health {
 		if holder.isRecorded || holder.status != Unreachable && holder.status != Missing {
 			health.Holders = append(health.Holders, Holder{ID: holder.contact.ID, Status: holder.status})
 		}
-		if holder.status == Verified || holder.status == Unverified && health.Size == 0 {
+		if holder.status == Verified {
 			health.Size = holder.size
 		}
 		health.HasDenylistedReplica = health.HasDenylistedReplica || holder.status == Unreachable && holder.isWithheld
@@ -100,11 +84,10 @@ func (v *survey) getHealth() Health {
 // RepairChunk makes key healthy without waiting for absent holders, and returns its health afterwards.
 // That is also valid with ErrUnrepairable.
 func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error) {
-	return s.restoreHealth(ctx, key, s.newChunkVerifier().verifyHolders)
+	return s.restoreHealth(ctx, key, s.verifyHolders)
 }
 
-// ReplaceDamagedReplica is RepairChunk for a holder that cannot copy key itself. Like the holder that makes the
-// copies, it counts a replica of an earlier release by one block.
+// ReplaceDamagedReplica is RepairChunk for a holder that cannot copy key itself.
 func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) error {
 	_, err := s.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (*survey, error) {
 		v, err := s.surveyChunk(ctx, key, fullDepth)
@@ -137,7 +120,7 @@ func (s *Service) restoreHealth(ctx context.Context, key chunk.Key, surveyHolder
 		case health.IsConcentrated:
 			return health, fmt.Errorf("%w %s: no node on another host or subnet took a replica", ErrUnrepairable, key)
 		case health.CountHolders(Unverified) > 0:
-			return health, fmt.Errorf("%w %s: %d of %d replicas are verified, and %d on an earlier release are unverified",
+			return health, fmt.Errorf("%w %s: %d of %d replicas are verified, and %d on an outdated release are unverified",
 				ErrUnrepairable, key, health.CountHolders(Verified), userGoal.Count, health.CountHolders(Unverified))
 		default:
 			return health, fmt.Errorf("%w %s: %d of %d replicas are reachable", ErrUnrepairable, key, health.CountHolders(Verified), userGoal.Count)
@@ -163,13 +146,8 @@ func (s *Service) requestRepair(ctx context.Context, before *survey, source wire
 	}
 	for startTime := time.Now(); rpc.Sleep(ctx, repairPollDelay); {
 		holding, err := s.queryHolder(ctx, source, &wire.Repair{Query: &key})
-		if holding != nil && holding.IsQueued && time.Since(startTime) < maxRepairWait {
-			continue
-		}
-		isFinished := holding != nil || err != nil || time.Since(startTime) > blindRepairWait
-		after, err := surveyHolders(ctx, key)
-		if isFinished || err != nil || after.getHealth().IsHealthy() {
-			return after, err
+		if err != nil || !holding.IsQueued || time.Since(startTime) >= maxRepairWait {
+			return surveyHolders(ctx, key)
 		}
 	}
 	return nil, context.Cause(ctx)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -158,7 +157,8 @@ func (c *comparer) observeAnswer(holder identity.PublicKey, answer *wire.Holding
 }
 
 // runComparisons works on the queues until ctx ends. A sweep takes minutes, so it has its own worker.
-func (c *comparer) runComparisons(ctx context.Context, throttle *rpc.Throttle) {
+// waitForTurn is rpc.Throttle.Wait.
+func (c *comparer) runComparisons(ctx context.Context, waitForTurn func(context.Context, time.Duration) bool) {
 	var workers sync.WaitGroup
 	for _, queue := range append(slices.Repeat([]*comparisonQueue{c.comparisons}, comparisonWorkerCount), c.sweeps) {
 		workers.Go(func() {
@@ -167,7 +167,7 @@ func (c *comparer) runComparisons(ctx context.Context, throttle *rpc.Throttle) {
 				case <-ctx.Done():
 					return
 				case job := <-queue.jobs:
-					if throttle.Wait(ctx, 0) {
+					if waitForTurn(ctx, 0) {
 						c.runComparison(ctx, queue, job)
 					}
 				}

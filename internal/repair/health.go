@@ -14,7 +14,7 @@ type HolderStatus string
 const (
 	// Verified means that the holder or the checker has read the whole replica, and that the served blocks matched the key.
 	Verified HolderStatus = "verified"
-	// Unverified means that a holder of an earlier release has shown no damage, but that some blocks may be unread.
+	// Unverified means that the holder is outdated, or has not confirmed a read of its replica. It counts in no repair.
 	Unverified HolderStatus = "unverified"
 	// Busy means that the holder is alive, but did not complete its proof in time.
 	Busy HolderStatus = "busy"
@@ -31,7 +31,7 @@ func (status HolderStatus) getState() placement.State {
 	switch status {
 	case Verified:
 		return placement.Verified
-	case Unverified, Busy:
+	case Busy:
 		return placement.Unknown
 	}
 	return placement.Absent
@@ -46,7 +46,7 @@ type Holder struct {
 // Health is the state of a chunk's replicas.
 type Health struct {
 	Key chunk.Key
-	// Size is the chunk's size according to a Verified or Unverified holder, or 0 if there is none.
+	// Size is the chunk's size according to a Verified holder, or 0 if there is none.
 	Size int
 	// Holders is empty if no provider record was found.
 	Holders []Holder

@@ -52,23 +52,9 @@ func (s *Service) ConfirmReplica(ctx context.Context, key chunk.Key, candidate w
 	return nil
 }
 
-// findHolders is Finder.FindHolders that also reads the tables of older builds, which list holders
-// only in answer to GET. Replicas may have duplicates.
+// findHolders is Finder.FindHolders that also reads the tables of another address family. Replicas may have duplicates.
 func (s *Service) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighborhood, error) {
 	found, err := s.Finder.FindHolders(ctx, key)
-	keepers := found.Closest
-	for width := routing.NeighborhoodSize; err == nil; width *= 2 {
-		older := slices.DeleteFunc(slices.Clone(keepers), s.Finder.ListsProviders)
-		replicas, _ := s.collectReplicas(ctx, older, key)
-		found.Replicas = append(found.Replicas, replicas...)
-		if len(found.Replicas) >= placement.ReplicaCount || len(older) == 0 || width >= lookup.MaxWidth {
-			break
-		}
-		// The records may have been spilled.
-		var wider lookup.Neighborhood
-		wider, err = s.Finder.FindClosest(ctx, identity.NodeID(key), 2*width)
-		keepers = wider.Closest[min(len(wider.Closest), width):]
-	}
 	// Tables of another address family are listed as attached, and only a GET is relayed.
 	if own, _ := s.Endpoint.Self.GetRecord(); err == nil && len(found.Replicas) < placement.ReplicaCount && own.Families.IsSingle() {
 		replicas, unreadCount := s.collectReplicas(ctx, found.Attached[:min(len(found.Attached), routing.NeighborhoodSize)], key)
@@ -97,7 +83,7 @@ func (s *Service) collectReplicas(ctx context.Context, keepers []wire.Contact, k
 	return slices.Concat(lists...), int(failureCount.Load())
 }
 
-// listReplicas sends a GET for no blocks, which every build answers with the other holders that it
+// listReplicas sends a GET for no blocks, which a node answers with the other holders that it
 // has on record.
 func (s *Service) listReplicas(ctx context.Context, keeper wire.Contact, key chunk.Key) (replicas []wire.Contact, isRead bool) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)

@@ -42,6 +42,8 @@ type presence struct {
 	isRecorded, isCoholder bool
 	// isSuspected makes the next probe due.
 	isSuspected bool
+	// isOutdated means that the holder is Absent only because it is outdated. Readers can still use it.
+	isOutdated bool
 }
 
 // membership is what the routing table knows of a node, at no cost.
@@ -175,6 +177,17 @@ func (t *presenceTracker) isAbsent(key identity.PublicKey) bool {
 	return holder.State == placement.Absent
 }
 
+// findProbedAbsence returns false for a holder that has not been probed, or is outdated.
+func (t *presenceTracker) findProbedAbsence(tag provider.HolderTag) (absence time.Duration, isKnown bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	holder := t.holders[tag]
+	if holder == nil || holder.state == placement.Unknown || holder.isOutdated {
+		return 0, false
+	}
+	return t.getAbsenceLocked(holder), true
+}
+
 // compareAbsences orders holders from the present ones to the longest absent.
 func (t *presenceTracker) compareAbsences(a, b identity.PublicKey) int {
 	_, first := t.findHolder(provider.GetHolderTag(a))
@@ -258,6 +271,7 @@ func (t *presenceTracker) observeProbe(sender identity.PublicKey, bootID uint64)
 type probeResult struct {
 	// route is the zero Contact if the probe failed.
 	route         wire.Contact
+	isOutdated    bool
 	membership    membership
 	bootID        uint64
 	coholderCount int
@@ -277,6 +291,7 @@ func (t *presenceTracker) recordProbe(probed probe, result probeResult, now time
 		t.holders[tag] = holder
 	}
 	holder.probedAt = now
+	holder.isOutdated = result.isOutdated
 	holder.membership = result.membership
 	if probed.isThorough {
 		holder.lookedUpAt = now

@@ -92,7 +92,8 @@ func (t *presenceTracker) getIntervalLocked(holder *presence) time.Duration {
 	interval := min(absence/8, t.config.getSlowInterval())
 	// A co-holder that returns with an empty disk tells nobody. Unless the routing table will show its
 	// return, only probes do, and they matter for as long as its replicas count.
-	if holder.isCoholder && holder.membership.state != placement.Absent && absence < t.config.AbsenceTimeout {
+	canReturnUnseen := holder.membership.state != placement.Absent && !holder.isOutdated
+	if holder.isCoholder && canReturnUnseen && absence < t.config.AbsenceTimeout {
 		interval = min(interval, t.config.GetScanInterval()*3/2)
 	}
 	return max(interval, t.config.getProbeInterval(peerCount)/2)

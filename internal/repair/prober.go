@@ -95,11 +95,12 @@ func (p *prober) probeHolder(ctx context.Context, due probe) {
 			request.Query = &key
 		}
 	}
-	route, answer := p.tryRoutes(ctx, due.contact, due.isThorough, request)
+	called := p.tryRoutes(ctx, due.contact, due.isThorough, request)
 	if ctx.Err() != nil {
 		return
 	}
-	result := probeResult{route: route, membership: p.findMembership(due.contact.ID)}
+	answer := called.answer
+	result := probeResult{route: called.route, isOutdated: called.isOutdated, membership: p.findMembership(due.contact.ID)}
 	if answer != nil {
 		result.bootID = answer.BootID
 		result.coholderCount = int(min(answer.CoholderCount, maxCoholderNodes))

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -48,21 +49,19 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 		holding, err := s.queryHolder(routeCtx, route, &wire.Repair{Query: &key, Verify: depth == fullDepth})
 		_, isBusy := rpc.GetRetryAfter(err)
 		switch {
+		case errors.Is(err, rpc.ErrOutdated):
+			holder.status = Unverified
 		case err != nil && !rpc.IsAnsweredBy(route, err):
 			return false
 		case isBusy:
 			holder.status = Busy
 		case err == nil:
 			holder.examination = s.examineReplica(ctx, route, key, holding, depth)
-			// The first release is busy for as long as its disk hangs, which only its probes show.
-			if holding == nil && holder.status == Busy && depth < fullDepth && s.presence.isAbsent(route.Key) {
-				holder.status = Unreachable
-			}
 		}
 		holder.contact = route
 		hasAnswered = true
-		// A relayed denial may be the relay's own, so other relays are asked too.
-		return route.Via == nil || holder.status == Verified || depth == claimDepth
+		// A relayed denial may be the relay's own, and the relay may be what is outdated, so other relays are asked too.
+		return route.Via == nil || holder.status == Verified || depth == claimDepth && holder.status != Unverified
 	})
 	holder.hasTimedOut = holder.hasTimedOut || !hasAnswered
 	if !hasAnswered && depth > claimDepth && ctx.Err() == nil {
@@ -71,34 +70,25 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 	return holder
 }
 
-// examineReplica follows a query of the node at route. holding is its answer, or nil from an older build.
+// examineReplica follows a query of the node at route. holding is its answer.
 func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding, depth surveyDepth) examination {
 	holding, err := s.waitForReplicaRead(ctx, route, key, holding)
 	_, isBusy := rpc.GetRetryAfter(err)
 	switch {
 	case err != nil && !isBusy:
 		return examination{status: Unreachable, hasTimedOut: !rpc.IsAnsweredBy(route, err), coholders: holding.Coholders}
-	case holding == nil:
-		// A GET for no blocks gives the size.
-		result, _ := s.requestBlocks(ctx, route, &wire.Get{Key: key}, 0)
-		if result.status != Verified {
-			return result
-		}
-		proof := s.requestProof(ctx, route, key, result.size)
-		proof.claimsReplica, proof.isFirstRelease, proof.unconfirmedSize = true, true, result.size
-		return proof
 	case !holding.HasReplica:
 		return examination{status: Missing, hasDenied: true, coholders: holding.Coholders}
 	case holding.IsDamaged:
 		return examination{status: Damaged, claimsReplica: true, coholders: holding.Coholders}
 	case depth == claimDepth || holding.IsUnread:
 		return examination{status: Busy, claimsReplica: true, coholders: holding.Coholders}
+	case depth == fullDepth && !holding.IsRead:
+		// Its read has failed, or it is outdated and its relay does not say so.
+		return examination{status: Unverified, claimsReplica: true, coholders: holding.Coholders}
 	}
 	size := int(min(holding.Size, chunk.MaxSize))
 	result := s.requestProof(ctx, route, key, size)
-	if !holding.IsRead {
-		result.unconfirmedSize = size
-	}
 	result.claimsReplica, result.denylistedBlocks = true, holding.DenylistedBlocks
 	result.unpromisedBlocks = holding.UnpromisedBlocks
 	result.coholders = holding.Coholders
@@ -109,7 +99,7 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 // waitForReplicaRead repeats the query of a holder that has had no time to read its replica, for up to
 // proofTimeout or until a query fails. It returns the last answer, also with an error.
 func (s *Service) waitForReplicaRead(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding) (*wire.Holding, error) {
-	for deadline := time.Now().Add(proofTimeout); holding != nil && holding.IsUnread && !holding.IsDamaged; {
+	for deadline := time.Now().Add(proofTimeout); holding.IsUnread && !holding.IsDamaged; {
 		if time.Now().After(deadline) || !rpc.Sleep(ctx, repairPollDelay) {
 			break
 		}
@@ -148,7 +138,7 @@ func (s *Service) examineOwnReplica(ctx context.Context, key chunk.Key, depth su
 	return Verified
 }
 
-// queryHolder returns a nil Holding if the node at route is alive, but its build ignores queries.
+// queryHolder returns the answer of the node at route to a request that has a Query.
 func (s *Service) queryHolder(ctx context.Context, route wire.Contact, query *wire.Repair) (*wire.Holding, error) {
 	if route.ID == s.Endpoint.Self.ID && s.Store != nil {
 		if err := s.Store.Err(); err != nil {
@@ -159,7 +149,7 @@ func (s *Service) queryHolder(ctx context.Context, route wire.Contact, query *wi
 	holding := new(wire.Holding)
 	response, err := s.callWhileBusy(ctx, route, query, holding, 0)
 	if response.Type == wire.TypeAccept {
-		return nil, nil
+		return nil, rpc.ErrOutdated // Its relay has not recognized it.
 	}
 	if err != nil {
 		return nil, err

@@ -32,9 +32,6 @@ type examination struct {
 	status HolderStatus
 	// size is the chunk's size according to a Verified holder.
 	size int
-	// unconfirmedSize is the size of a replica whose holder has not confirmed a read of all of it, or else 0.
-	unconfirmedSize int
-	isFirstRelease  bool
 	// hasDenied means that the node says it has no replica, so that it can take one.
 	hasDenied bool
 	coholders wire.Contacts
@@ -125,7 +122,7 @@ func (v *survey) discountDenylistedReplicas() {
 // listServedBlocks returns the indexes of the blocks that any denylisted replica has, and its holder does not withhold.
 func (v *survey) listServedBlocks() (indexes []int) {
 	for _, holder := range v.holders {
-		if len(holder.denylistedBlocks) == 0 || !holder.isWithheld || holder.unconfirmedSize > 0 {
+		if len(holder.denylistedBlocks) == 0 || !holder.isWithheld {
 			continue
 		}
 		denylisted := new(big.Int).SetBytes(holder.denylistedBlocks)
@@ -151,7 +148,7 @@ func (v *survey) listContacts(statuses ...HolderStatus) (contacts []wire.Contact
 // listSources returns the holders that can copy the chunk.
 func (v *survey) listSources() (contacts []wire.Contact) {
 	for _, holder := range v.holders {
-		if holder.status == Verified || holder.status == Unverified || holder.isWithheld {
+		if holder.status == Verified || holder.isWithheld {
 			contacts = append(contacts, holder.contact)
 		}
 	}
@@ -183,7 +180,7 @@ func (s *Service) listCoholders(v *survey, receipts []identity.Receipt) []identi
 		case holder.contact.ID == s.Endpoint.Self.ID || slices.Contains(present, holder.contact.Key):
 		case holder.status == Verified || holder.status == Busy:
 			present = append(present, holder.contact.Key)
-		case holder.status == Unreachable && !s.hasDeparted(holder.contact.Key):
+		case (holder.status == Unreachable || holder.status == Unverified) && !s.hasDeparted(holder.contact.Key):
 			unreachable = append(unreachable, holder.contact.Key)
 		}
 	}

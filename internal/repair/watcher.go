@@ -91,7 +91,7 @@ func (s *Service) runWatcher(ctx context.Context) {
 	learner := &learner{watcher: w, table: s.Table, findHolders: s.findRecordedHolders}
 	var group sync.WaitGroup
 	group.Go(func() { s.prober.runProbes(ctx) })
-	group.Go(func() { w.comparer.runComparisons(ctx, throttle) })
+	group.Go(func() { w.comparer.runComparisons(ctx, throttle.Wait) })
 	group.Go(func() { w.alerts.consumeBatches(ctx, throttle, batchDelay, w.sendAlerts) })
 	group.Go(func() { w.doubts.consumeBatches(ctx, throttle, batchDelay, w.resolveDoubts) })
 	group.Go(func() { s.shortages.runReports(ctx) })
@@ -133,19 +133,36 @@ func (w *watcher) newProbe() *wire.Repair {
 	return &wire.Repair{Sender: new(w.endpoint.Self.KeyPair.Public()), SenderBootID: w.bootID}
 }
 
-// tryRoutes returns the route on which holder has accepted request, or the zero Contact. answer is nil for an ACCEPT.
-func (w *watcher) tryRoutes(ctx context.Context, holder wire.Contact, isThorough bool, request *wire.Repair) (route wire.Contact, answer *wire.Holding) {
+// callResult is the outcome of a REPAIR request.
+type callResult struct {
+	// route is the one on which the holder has accepted the request, or the zero Contact.
+	route wire.Contact
+	// answer is nil for an ACCEPT.
+	answer *wire.Holding
+	// isOutdated means that the holder, or one of its relays, takes no such request.
+	isOutdated bool
+}
+
+func (w *watcher) tryRoutes(ctx context.Context, holder wire.Contact, isThorough bool, request *wire.Repair) (result callResult) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	route, _ = w.router.TryRoutes(ctx, holder, isThorough, func(route wire.Contact) bool {
+	w.router.TryRoutes(ctx, holder, isThorough, func(route wire.Contact) bool {
 		holding := new(wire.Holding)
 		response, err := w.endpoint.CallWithBody(ctx, route, wire.Encode(request), holding, 0)
-		if err == nil {
-			answer = holding
+		isAccepted := response.Type == wire.TypeAccept
+		switch {
+		case err == nil:
+			result = callResult{route: route, answer: holding}
+		// Only the first release ignores a probe's query. Its relay may not have recognized it.
+		case errors.Is(err, rpc.ErrOutdated), isAccepted && request.Sender != nil && request.Query != nil:
+			result.isOutdated = true
+			return route.Via == nil
+		case isAccepted:
+			result = callResult{route: route}
 		}
-		return err == nil || response.Type == wire.TypeAccept
+		return result.route.HasRoute()
 	})
-	return route, answer
+	return result
 }
 
 // findRoute returns the route of the last probe of holder, or a contact without one.
@@ -157,7 +174,7 @@ func (w *watcher) findRoute(holder identity.PublicKey) wire.Contact {
 }
 
 func (w *watcher) callHolder(ctx context.Context, holder identity.PublicKey, request *wire.Repair) (*wire.Holding, error) {
-	if _, answer := w.tryRoutes(ctx, w.findRoute(holder), false, request); answer != nil {
+	if answer := w.tryRoutes(ctx, w.findRoute(holder), false, request).answer; answer != nil {
 		return answer, nil
 	}
 	return nil, errNoAnswer
