@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
@@ -59,4 +61,20 @@ func (q *batchQueue[Item]) takeItems() []Item {
 	q.items = nil
 	q.isQueued = make(map[Item]bool) // A map never shrinks.
 	return items
+}
+
+// runLimited calls send for each item, maxConcurrentProbes at a time, as throttle allows.
+func runLimited[Item any](ctx context.Context, throttle *rpc.Throttle, items []Item, send func(Item)) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentProbes)
+	for _, item := range items {
+		if !throttle.Wait(ctx, 0) {
+			break
+		}
+		group.Go(func() error {
+			send(item)
+			return nil
+		})
+	}
+	_ = group.Wait() // No call returns an error.
 }

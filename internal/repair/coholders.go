@@ -289,8 +289,8 @@ func (x *coholderIndex) countLearned() int {
 	return x.learnedCount
 }
 
-// compactIndex forgets the nodes that hasDeparted selects, and those that no entry names. It must not run
-// concurrently with itself or appendIndex.
+// compactIndex forgets the nodes that hasDeparted selects or no entry names, and any chunk whose removal has
+// not been reported. It must not run concurrently with itself or appendIndex.
 func (x *coholderIndex) compactIndex(hasDeparted func(identity.PublicKey) bool) {
 	departed := make(map[nodeNumber]bool)
 	for _, key := range slices.DeleteFunc(x.listAll(), func(key identity.PublicKey) bool { return !hasDeparted(key) }) {
@@ -298,8 +298,8 @@ func (x *coholderIndex) compactIndex(hasDeparted func(identity.PublicKey) bool) 
 		departed[x.numbers[key]] = true
 		x.mu.Unlock()
 	}
-	for shardIndex := 0; len(departed) > 0 && shardIndex < indexShardCount; shardIndex++ {
-		x.removeNumbers(shardIndex, departed)
+	for shardIndex := range indexShardCount {
+		x.compactShard(shardIndex, departed)
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -312,13 +312,17 @@ func (x *coholderIndex) compactIndex(hasDeparted func(identity.PublicKey) bool) 
 	}
 }
 
-func (x *coholderIndex) removeNumbers(shardIndex int, removed map[nodeNumber]bool) {
+func (x *coholderIndex) compactShard(shardIndex int, departed map[nodeNumber]bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	isDeparted := func(number nodeNumber) bool { return departed[number] }
 	for _, entry := range slices.Clone(x.shards[shardIndex]) {
 		numbers := entry.listNumbers()
-		// DeleteFunc zeroes the elements that it vacates.
-		if len(slices.DeleteFunc(numbers, func(number nodeNumber) bool { return removed[number] })) < len(numbers) {
+		remaining := slices.DeleteFunc(numbers, isDeparted) // It zeroes the elements that it vacates.
+		switch {
+		case !x.isStored(entry.position):
+			x.storeEntryLocked(indexEntry{position: entry.position})
+		case len(remaining) < len(numbers):
 			x.storeEntryLocked(entry)
 		}
 	}

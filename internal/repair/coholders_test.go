@@ -103,6 +103,9 @@ func TestIndexHasNoEntryOfAChunkThatIsNotStored(t *testing.T) {
 		t.Fatal(err)
 	}
 	assertIndexEquals(t, restored, map[uint64][]identity.PublicKey{1: nodes[:1]}, nodes)
+	index.isStored = restored.isStored
+	index.compactIndex(func(identity.PublicKey) bool { return false })
+	assertIndexEquals(t, index, map[uint64][]identity.PublicKey{1: nodes[:1]}, nodes)
 	if !slices.Equal(restored.listAll(), nodes) {
 		t.Errorf("the nodes to probe are %v, expected also that of the lost chunk", restored.listAll())
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -248,35 +249,42 @@ func (c *comparer) comparePage(ctx context.Context, holder identity.PublicKey, r
 
 // queryEachChunk is the comparison with a co-holder that sends no digest.
 func (c *comparer) queryEachChunk(ctx context.Context, job comparison) error {
+	// Such a holder withdraws its receipts of the chunks in a report that it lacks.
+	report := &wire.Repair{ReachableCount: placement.ReplicaCount, TargetCount: placement.ReplicaCount}
 	for position := range c.index.iterateShared(job.holder) {
 		limiter := c.sweepLimiter
-		if job.hasLoss {
+		if job.hasLoss || len(report.Keys) > 0 {
 			limiter = c.queryLimiter
 		}
 		if err := limiter.Wait(ctx); err != nil {
 			return err
 		}
-		isLost, err := c.queryChunk(ctx, job.holder, position)
+		key, isLost, err := c.queryChunk(ctx, job.holder, position)
 		if err != nil {
 			return err
 		}
-		job.hasLoss = job.hasLoss || isLost
+		if isLost && len(report.Keys) < wire.MaxRepairKeys {
+			report.Keys = append(report.Keys, key)
+		}
+	}
+	if len(report.Keys) > 0 {
+		_, _ = c.host.callHolder(ctx, job.holder, report) // A stale receipt costs a reader only a request.
 	}
 	return nil
 }
 
 // queryChunk asks holder whether it has the chunk at position, and records a denial.
-func (c *comparer) queryChunk(ctx context.Context, holder identity.PublicKey, position uint64) (isLost bool, err error) {
+func (c *comparer) queryChunk(ctx context.Context, holder identity.PublicKey, position uint64) (key chunk.Key, isLost bool, err error) {
 	key, isStored := c.host.findStoredKey(position)
 	if !isStored {
-		return false, nil
+		return key, false, nil
 	}
 	answer, err := c.host.callHolder(ctx, holder, &wire.Repair{Query: &key})
 	if err != nil || answer.HasReplica {
-		return false, err
+		return key, false, err
 	}
 	c.host.recordLosses(holder, []uint64{position})
-	return true, nil
+	return key, true, nil
 }
 
 // forgetFormerCoholders bounds the pairs by the index.

@@ -128,10 +128,11 @@ func TestCoholderWithoutDigestsIsSweptSlowlyUntilItDeniesAChunk(t *testing.T) {
 		f.assertProbe(t, present, 9500*time.Millisecond, 10, 100)
 		time.Sleep(2 * time.Minute)
 		f.assertProbe(t, present, 2*time.Minute, 0, 100)
+		// After the queries, one report names the lost chunks.
 		f.lostCount = 1
 		present.FreeBytes++
-		f.assertProbe(t, present, 2*time.Second, 100, 99)
+		f.assertProbe(t, present, 2*time.Second, 100+1, 99)
 		f.lostCount = 100
-		f.assertProbe(t, wire.Holding{}, 2*time.Second, 99, 0)
+		f.assertProbe(t, wire.Holding{}, 2*time.Second, 99+1, 0)
 	})
 }

@@ -198,9 +198,9 @@ func TestLossOfAHolderWithoutDigestsIsRepaired(t *testing.T) {
 				for _, data := range chunks {
 					n.Save(n.client, data)
 				}
+				n.WaitUntilReady(n.AddNode(nodetest.Options{}))
 				holder := new(scriptedHolder)
 				n.replaceSigner(holder, chunks[0], n.Nodes[0], n.Nodes[1])
-				n.WaitUntilReady(n.AddNode(nodetest.Options{}))
 				time.Sleep(noticeTimeout)
 				lostKey := chunk.Sum(chunks[lostIndex])
 				holder.lostKey.Store(&lostKey)

@@ -3,6 +3,7 @@ package repair_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // noticeTimeout is the promised time from the loss of a replica to its replacement.
@@ -223,5 +228,26 @@ func TestMeasureWatchTraffic(t *testing.T) {
 		online := slices.DeleteFunc(slices.Clone(n.Nodes), func(member *nodetest.Member) bool { return slices.Index(n.Nodes, member)%5 == 4 })
 		meanRate, maxRate = measureTraffic(online, 10*time.Minute)
 		fmt.Printf("with a fifth absent: mean %.0f B/s sent, highest %.0f\n", meanRate, maxRate)
+	})
+}
+
+func TestMeasureProbeCost(t *testing.T) {
+	requireMeasurement(t)
+	runNetwork(t, 5, 0, repair.Config{}, func(n *network) {
+		member := n.CreateMember(nodetest.Options{})
+		self := rpc.NewSelf(n.Network.ID, member.Key, identity.Record{Capabilities: uint64(wire.GetTypes(wire.LatestVersion))}, time.Now())
+		endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, routing.NeighborhoodSize), wire.LatestVersion, transport.Config{Conn: member.Host})
+		requireSuccess(n.t, err)
+		n.t.Cleanup(func() { _ = endpoint.Close() })
+		endpoint.Serve()
+		target := wire.Contact{Key: n.Nodes[0].Key.Public(), Address: n.Nodes[0].GetAddress()}
+		for _, name := range []string{"with a handshake", "in a session"} {
+			before := member.Host.GetStats()
+			probe := &wire.Repair{Query: new(chunk.Key), Sender: new(member.Key.Public()), SenderBootID: math.MaxUint64}
+			requireSuccess(n.t, endpoint.Call(n.t.Context(), target, probe, new(wire.Holding)))
+			time.Sleep(time.Minute)
+			after := member.Host.GetStats()
+			fmt.Printf("a probe %s: %d bytes sent, %d received\n", name, after.SentBytes-before.SentBytes, after.ReceivedBytes-before.ReceivedBytes)
+		}
 	})
 }
