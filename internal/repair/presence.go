@@ -52,6 +52,8 @@ type membership struct {
 	state placement.State
 	// sequence is that of the node's record, which rises at each restart. It is 0 if unknown.
 	sequence uint64
+	// isCovered means that the table learns of the node whenever it is directly reachable.
+	isCovered bool
 }
 
 // presenceTracker keeps one absence timer for each holder, not for each chunk, so that its cost does

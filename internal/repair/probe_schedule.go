@@ -12,10 +12,11 @@ import (
 
 const (
 	// maxFrequentPeers is how many peers a node probes, and is probed by, at the base interval. Their
-	// sessions stay open, so those probes need no handshake.
-	maxFrequentPeers = 512
-	// infrequentProbeCount is the number of probes in a base interval of a node with more peers: about 2 a second.
-	infrequentProbeCount = 256
+	// sessions stay open, so a probe and its answer have 280 bytes: 2 kB/s each way in all.
+	maxFrequentPeers = 1024
+	// infrequentProbeCount is the number of probes in a base interval of a node with more peers. Each
+	// needs a handshake, and 2 kB, so that is the same traffic.
+	infrequentProbeCount = 128
 )
 
 // getProbeTick returns how often the prober looks for due probes: 19 s by default.
@@ -92,9 +93,12 @@ func (t *presenceTracker) getIntervalLocked(holder *presence) time.Duration {
 	interval := min(absence/8, t.config.getSlowInterval())
 	// A co-holder that returns with an empty disk tells nobody. Unless the routing table will show its
 	// return, only probes do, and they matter for as long as its replicas count.
-	canReturnUnseen := holder.membership.state != placement.Absent && !holder.isOutdated
-	if holder.isCoholder && canReturnUnseen && absence < t.config.AbsenceTimeout {
+	isReturnVisible := holder.lastAddress.IsValid() && holder.membership.isCovered
+	if holder.isCoholder && !isReturnVisible && !holder.isOutdated && absence < t.config.AbsenceTimeout {
 		interval = min(interval, t.config.GetScanInterval()*3/2)
 	}
-	return max(interval, t.config.getProbeInterval(peerCount)/2)
+	if peerCount > maxFrequentPeers {
+		return max(interval, t.config.getProbeInterval(peerCount))
+	}
+	return max(interval, t.config.GetScanInterval()/2)
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func (s *probeSimulation) runRounds(state placement.State, duration time.Duratio
 	for range duration / tick {
 		s.clock = s.clock.Add(tick)
 		s.advanceClock(tick)
-		for _, due := range s.takeDueProbes(state, maxProbesPerState, s.clock, func(identity.NodeID) membership { return s.membership }) {
+		for _, due := range s.takeDueProbes(state, maxPresentProbes, s.clock, func(identity.NodeID) membership { return s.membership }) {
 			probed = append(probed, due.contact.Key)
 			s.recordResult(due)
 		}
@@ -57,9 +58,9 @@ func TestProbeRateIsBoundedOnBothSidesOfAPair(t *testing.T) {
 	const duration = 2 * time.Hour
 	for _, test := range []struct{ ownCount, peerCount, expectedCount int }{
 		{ownCount: 4, peerCount: 4, expectedCount: 4 * 54},
-		{ownCount: 300, peerCount: maxFrequentPeers, expectedCount: 300 * 54},
-		{ownCount: 3000, peerCount: 4, expectedCount: 3000 * 4},
-		{ownCount: 4, peerCount: 12_000, expectedCount: 4},
+		{ownCount: 150, peerCount: maxFrequentPeers, expectedCount: 150 * 54},
+		{ownCount: 3000, peerCount: 4, expectedCount: 3000 * 2},
+		{ownCount: 4, peerCount: 6000, expectedCount: 4},
 	} {
 		s := newProbeSimulation(test.ownCount, probeResult{route: relayedRoute, coholderCount: test.peerCount})
 		if count := len(s.runRounds(placement.Verified, duration)); count != test.expectedCount {
@@ -90,16 +91,17 @@ func TestHintsBringAnInfrequentProbeForwardOnce(t *testing.T) {
 
 func TestAbsentCoholderIsProbedOftenOnlyWhileItsReturnCanBeUnseenAndMatters(t *testing.T) {
 	s := newProbeSimulation(1, probeResult{})
+	s.restoreAddress(s.keys[0], netip.MustParseAddrPort("192.0.2.1:4747"))
 	for _, test := range []struct {
 		absence       time.Duration
-		state         placement.State
+		isCovered     bool
 		expectedCount int
 	}{
-		{8 * time.Hour, placement.Unknown, 32},
-		{time.Hour, placement.Absent, 2},
-		{day, placement.Unknown, 2},
+		{8 * time.Hour, false, 32},
+		{time.Hour, true, 2},
+		{day, false, 2},
 	} {
-		s.membership.state = test.state
+		s.membership.isCovered = test.isCovered
 		s.runRounds(placement.Absent, test.absence)
 		if count := len(s.runRounds(placement.Absent, 2*time.Hour)); count != test.expectedCount {
 			t.Errorf("%+v: %d probes in 2 hours", test, count)

@@ -18,6 +18,8 @@ import (
 const (
 	// These bound the traffic that made-up holders can cause: in one tick, and in one update of the tracked holders.
 	maxProbesPerState, maxUntrackedProbes = 96, 64
+	// maxPresentProbes lets one base interval cover maxFrequentPeers.
+	maxPresentProbes = maxFrequentPeers / 6
 	// maxFirstProbes replaces maxProbesPerState for the co-holders of the previous run, so that a node
 	// with 12,000 has probed them long before they count as absent.
 	maxFirstProbes      = 2048
@@ -55,7 +57,7 @@ func (p *prober) runProbes(ctx context.Context) {
 		return p.presence.takeDueProbes(state, limit, time.Now(), p.findMembership)
 	}
 	tick := p.config.getProbeTick()
-	repeat(tick, func() { p.sendProbes(ctx, takeDue(placement.Verified, maxProbesPerState)) })
+	repeat(tick, func() { p.sendProbes(ctx, takeDue(placement.Verified, maxPresentProbes)) })
 	repeat(tick, func() {
 		probes := takeDue(placement.Unknown, max(min(firstProbeCount, maxFirstProbes), maxProbesPerState))
 		firstProbeCount = max(firstProbeCount-len(probes), 0)
@@ -166,12 +168,12 @@ func (p *prober) listRecordedHolders() (holders []identity.PublicKey) {
 func (p *prober) findMembership(id identity.NodeID) membership {
 	table := p.endpoint.Table
 	peer, isKnown := table.Find(id)
-	found := membership{sequence: peer.Sequence}
-	switch isCovered := table.Covers(id); {
+	found := membership{sequence: peer.Sequence, isCovered: table.Covers(id)}
+	switch {
 	case !isKnown:
 	case !peer.IsLive():
 		found.state = placement.Absent
-	case isCovered || time.Since(peer.LastSeenAt) < p.config.GetScanInterval()/2:
+	case found.isCovered || time.Since(peer.LastSeenAt) < p.config.GetScanInterval()/2:
 		found.state = placement.Verified
 	}
 	return found
