@@ -73,18 +73,19 @@ func TestDrainWaitsForACommitInProgress(t *testing.T) {
 
 func TestDrainOfAFaultyDisk(t *testing.T) {
 	for name, test := range map[string]struct {
-		injectFault   func(*nodetest.Member, chunk.Key) error
-		expectedCount int
+		injectFault func(*nodetest.Member, chunk.Key) error
+		// repairTime is 0 if the drain has to make the copy itself.
+		repairTime time.Duration
 	}{
 		"read-only": {func(member *nodetest.Member, _ chunk.Key) error {
 			getFaultFS(member).isReadOnly.Store(true)
 			return nil
-		}, 5},
-		"missing file": {func(member *nodetest.Member, key chunk.Key) error { return os.Remove(findChunkPath(member, key)) }, 4},
+		}, 0},
+		"missing file": {func(member *nodetest.Member, key chunk.Key) error { return os.Remove(findChunkPath(member, key)) }, noticeTimeout},
 		"damaged file": {func(member *nodetest.Member, key chunk.Key) error {
 			getFaultFS(member).isReadOnly.Store(true)
 			return os.Truncate(findChunkPath(member, key), 20_000)
-		}, 5},
+		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 8, 0, repair.Config{}, func(n *network) {
@@ -92,8 +93,9 @@ func TestDrainOfAFaultyDisk(t *testing.T) {
 				requireSuccess(n.t, test.injectFault(signers[0], saved.Key))
 				requireSuccess(n.t, signers[0].Drain(n.t.Context(), 0))
 				n.destroyNode(signers[0])
-				if count := n.check(saved.Key).CountHolders(repair.Verified); count != test.expectedCount {
-					n.t.Errorf("%d verified replicas, expected %d", count, test.expectedCount)
+				time.Sleep(test.repairTime)
+				if count := n.check(saved.Key).CountHolders(repair.Verified); count != 5 {
+					n.t.Errorf("%d verified replicas, expected 5", count)
 				}
 			})
 		})
