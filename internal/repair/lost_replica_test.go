@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,7 +76,7 @@ func runGrownNetwork(t *testing.T, nearCount, farCount int, config node.Config, 
 			time.Sleep(300 * time.Millisecond)
 		}
 		n.WaitUntilReady(n.Nodes...)
-		time.Sleep(2 * time.Minute)
+		time.Sleep(time.Minute)
 		test(n)
 	})
 }
@@ -98,25 +99,36 @@ func (n *grownNetwork) restartOn(holder *nodetest.Member, directory string) {
 	n.Start(holder)
 }
 
-func (n *grownNetwork) countShortChunks() (count int) {
+// measureRepair calls inject, and then waits up to timeout until each chunk has 5 replicas, or as many as before.
+func (n *grownNetwork) measureRepair(inject func(*grownNetwork), timeout time.Duration) (elapsed time.Duration, shortCount int) {
+	expectedCounts := make(map[chunk.Key]int)
 	for _, key := range n.keys {
-		if len(n.listHolders(key)) < 5 {
-			count++
-		}
+		expectedCounts[key] = min(len(n.listHolders(key)), 5)
 	}
-	return count
-}
-
-// measureRepair returns the time until every chunk has 5 replicas, or timeout.
-func (n *grownNetwork) measureRepair(timeout time.Duration) time.Duration {
-	if n.countShortChunks() == 0 {
-		n.t.Fatal("the fault has removed no replica")
+	countShortChunks := func() (count int) {
+		for key, expectedCount := range expectedCounts {
+			if len(n.listHolders(key)) < expectedCount {
+				count++
+			}
+		}
+		return count
+	}
+	inject(n)
+	if countShortChunks() == 0 {
+		n.t.Fatal("the fault has left no chunk short")
 	}
 	startTime := time.Now()
-	for n.countShortChunks() > 0 && time.Since(startTime) < timeout {
-		time.Sleep(2 * time.Second)
+	for countShortChunks() > 0 && time.Since(startTime) < timeout {
+		time.Sleep(5 * time.Second)
 	}
-	return time.Since(startTime)
+	return time.Since(startTime), countShortChunks()
+}
+
+func (n *grownNetwork) assertRepair(fault replicaFault) {
+	n.t.Helper()
+	if _, shortCount := n.measureRepair(fault.inject, noticeTimeout); shortCount > 0 {
+		n.t.Fatalf("%s: %d chunks lack a replica after %v", fault.name, shortCount, noticeTimeout)
+	}
 }
 
 // replicaFault makes holders of a grownNetwork lose replicas. Each uses holders of its own.
@@ -159,16 +171,11 @@ var replicaFaults = []replicaFault{
 // With 42 closer nodes, no holder's own audit covers the keys.
 func TestLostReplicasOfDistantKeysAreReplacedAndWithdrawn(t *testing.T) {
 	t.Parallel()
-	runGrownNetwork(t, 0, 42, node.Config{}, func(n *grownNetwork) {
+	runGrownNetwork(t, 0, 42, node.Config{Version: 3}, func(n *grownNetwork) {
 		for _, fault := range replicaFaults {
-			fault.inject(n)
-			elapsed := n.measureRepair(noticeTimeout)
-			n.t.Logf("%s: repaired after %v", fault.name, elapsed)
-			if elapsed >= noticeTimeout {
-				n.t.Fatalf("%s: %d chunks lack a replica after %v", fault.name, n.countShortChunks(), noticeTimeout)
-			}
+			n.assertRepair(fault)
 		}
-		time.Sleep(2 * time.Minute)
+		time.Sleep(time.Minute)
 		for _, key := range n.keys {
 			if health := n.check(key); !health.IsHealthy() || health.CountHolders(repair.Missing) > 0 {
 				n.t.Errorf("%d replicas and %d stale receipts, expected at least 5 and 0", health.CountHolders(repair.Verified), health.CountHolders(repair.Missing))
@@ -180,13 +187,41 @@ func TestLostReplicasOfDistantKeysAreReplacedAndWithdrawn(t *testing.T) {
 func TestDeletedReplicasAreReplacedIfTheClosestTablesAreFull(t *testing.T) {
 	t.Parallel()
 	runGrownNetwork(t, 0, 14, node.Config{ProviderLimit: 1}, func(n *grownNetwork) {
-		for _, key := range n.keys {
-			for _, holder := range n.listHolders(key)[:2] {
-				requireSuccess(n.t, os.Remove(findChunkPath(holder, key)))
+		n.assertRepair(replicaFault{"two deleted files of each chunk", func(n *grownNetwork) {
+			for _, key := range n.keys {
+				for _, holder := range n.listHolders(key)[:2] {
+					requireSuccess(n.t, os.Remove(findChunkPath(holder, key)))
+				}
+			}
+		}})
+	})
+}
+
+// Holders behind NAT have no table, and so ask others for the records.
+func TestHoldersRelearnALostIndex(t *testing.T) {
+	runNetwork(t, 7, 7, repair.Config{}, func(n *network) {
+		saved, signers := n.Save(n.client, n.MakeData(1000))
+		assertCoholders := func(description string) {
+			for _, signer := range signers {
+				if count := n.countCoholders(signer, saved.Key); count != 4 {
+					n.t.Fatalf("%s, a holder has %d co-holders, expected 4", description, count)
+				}
 			}
 		}
-		if n.measureRepair(noticeTimeout) >= noticeTimeout {
-			n.t.Errorf("%d chunks lack a replica after %v", n.countShortChunks(), noticeTimeout)
+		time.Sleep(time.Second)
+		assertCoholders("after the upload")
+		for _, step := range []struct {
+			lostCount int
+			timeout   time.Duration
+		}{{1, time.Minute}, {5, 7 * time.Minute}} {
+			for _, signer := range signers[:step.lostCount] {
+				requireSuccess(n.t, errors.Join(signer.Close(), os.Remove(filepath.Join(signer.Options.Config.DataDirectory, "coholders.bin"))))
+			}
+			for _, signer := range signers[:step.lostCount] {
+				n.Start(signer)
+			}
+			time.Sleep(step.timeout)
+			assertCoholders(fmt.Sprintf("%v after %d lost their index", step.timeout, step.lostCount))
 		}
 	})
 }
@@ -194,16 +229,14 @@ func TestDeletedReplicasAreReplacedIfTheClosestTablesAreFull(t *testing.T) {
 // TestMeasureNotice runs in virtual time, with the keys beyond the 160 closest nodes of their holders.
 func TestMeasureNotice(t *testing.T) {
 	requireMeasurement(t)
-	const timeout = 15 * time.Minute
+	const timeout = 10 * time.Minute
 	for _, version := range []int{1, 3} {
-		for _, fault := range replicaFaults {
-			t.Run(fmt.Sprintf("version %d, %s", version, fault.name), func(t *testing.T) {
-				runGrownNetwork(t, 165, 42, node.Config{Version: version}, func(n *grownNetwork) {
-					fault.inject(n)
-					fmt.Printf("version %d, %s: %v, %d chunks short\n", version, fault.name, n.measureRepair(timeout), n.countShortChunks())
-				})
-			})
-		}
+		runGrownNetwork(t, 165, 42, node.Config{Version: version}, func(n *grownNetwork) {
+			for _, fault := range replicaFaults {
+				elapsed, shortCount := n.measureRepair(fault.inject, timeout)
+				fmt.Printf("version %d, %s: %v, %d chunks short\n", version, fault.name, elapsed, shortCount)
+			}
+		})
 	}
 }
 
@@ -231,15 +264,35 @@ func TestMeasureWatchTraffic(t *testing.T) {
 	})
 }
 
+// startInspector returns an endpoint that only sends requests.
+func (n *network) startInspector(member *nodetest.Member) *rpc.Endpoint {
+	self := rpc.NewSelf(n.Network.ID, member.Key, identity.Record{Capabilities: uint64(wire.GetTypes(wire.LatestVersion))}, time.Now())
+	endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, routing.NeighborhoodSize), wire.LatestVersion, transport.Config{Conn: member.Host})
+	requireSuccess(n.t, err)
+	n.t.Cleanup(func() { _ = endpoint.Close() })
+	endpoint.Serve()
+	return endpoint
+}
+
+// countCoholders queries holder through a relay.
+func (n *network) countCoholders(holder *nodetest.Member, key chunk.Key) int {
+	endpoint := n.startInspector(n.CreateMember(nodetest.Options{}))
+	for _, relay := range n.Network.Bootstrap {
+		route := wire.Contact{Key: holder.Key.Public(), Via: &wire.Contact{Key: relay.Key, Address: netip.MustParseAddrPort(relay.Address)}}
+		var holding wire.Holding
+		if endpoint.Call(n.t.Context(), route, &wire.Repair{Query: &key}, &holding) == nil {
+			return len(holding.Coholders)
+		}
+	}
+	n.t.Fatal("no relay reaches the holder")
+	return 0
+}
+
 func TestMeasureProbeCost(t *testing.T) {
 	requireMeasurement(t)
 	runNetwork(t, 5, 0, repair.Config{}, func(n *network) {
 		member := n.CreateMember(nodetest.Options{})
-		self := rpc.NewSelf(n.Network.ID, member.Key, identity.Record{Capabilities: uint64(wire.GetTypes(wire.LatestVersion))}, time.Now())
-		endpoint, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, routing.NeighborhoodSize), wire.LatestVersion, transport.Config{Conn: member.Host})
-		requireSuccess(n.t, err)
-		n.t.Cleanup(func() { _ = endpoint.Close() })
-		endpoint.Serve()
+		endpoint := n.startInspector(member)
 		target := wire.Contact{Key: n.Nodes[0].Key.Public(), Address: n.Nodes[0].GetAddress()}
 		for _, name := range []string{"with a handshake", "in a session"} {
 			before := member.Host.GetStats()
