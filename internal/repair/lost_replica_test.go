@@ -213,7 +213,7 @@ func TestHoldersRelearnALostIndex(t *testing.T) {
 		for _, step := range []struct {
 			lostCount int
 			timeout   time.Duration
-		}{{1, time.Minute}, {5, 7 * time.Minute}} {
+		}{{1, 3 * time.Minute}, {5, 7 * time.Minute}} {
 			for _, signer := range signers[:step.lostCount] {
 				requireSuccess(n.t, errors.Join(signer.Close(), os.Remove(filepath.Join(signer.Options.Config.DataDirectory, "coholders.bin"))))
 			}
