@@ -28,8 +28,8 @@ func (n *Node) createMaintenance() {
 	})
 	n.repair = repair.New(config.Repair, repair.Dependencies{
 		Endpoint: n.endpoint, Finder: n.finder, Random: config.newRandom("repair"), Logger: config.Logger,
-		ConfirmTakedown: n.takedowns.ConfirmTakedown, IsBlockTakenDown: n.takedowns.IsBlockTakenDown, FindRecordedAuthorization: n.FindRecordedAuthorization,
-		Store: n.store, Table: n.providers, Uploader: n.uploader, Records: n.records,
+		ConfirmTakedown: n.takedowns.ConfirmTakedown,
+		Store:           n.store, Table: n.providers, Uploader: n.uploader, Records: n.records,
 		GetDenylistedBlocks: n.takedowns.GetDenylistedBlocks, GetAllDenylistedBlocks: n.takedowns.GetAllDenylistedBlocks,
 		GetUnpromisedBlocks: n.takedowns.GetPossiblyDenylistedBlocks,
 		LeaveSeats:          n.leaveSeats, FetchAuthorization: n.fetchAuthorization, IsAbandoned: n.isAbandoned, MarkSaved: n.markSaved,

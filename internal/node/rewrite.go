@@ -72,7 +72,7 @@ func (n *Node) rewriteOrReplaceReplica(ctx context.Context, key chunk.Key) error
 		// This disk takes no writes, or the other holders withhold the blocks. They can still make a copy.
 		return errors.Join(err, n.repair.ReplaceDamagedReplica(ctx, key))
 	}
-	_, _ = n.repair.SampleChunk(ctx, key) // The holders act on what they find.
+	_, _ = n.repair.CheckChunk(ctx, key) // The holders act on what they find.
 	return nil
 }
 

@@ -20,7 +20,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/records"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -37,10 +36,6 @@ type Dependencies struct {
 	Logger   *slog.Logger
 	// ConfirmTakedown reports whether a takedown explains why holder withholds blocks of key.
 	ConfirmTakedown func(ctx context.Context, holder wire.Contact, key chunk.Key, blockIndex int) bool
-	// IsBlockTakenDown reports whether holders withhold the block from byte start to byte end.
-	IsBlockTakenDown func(key chunk.Key, start, end int) bool
-	// FindRecordedAuthorization returns the authorization in the provider records of key, or nil.
-	FindRecordedAuthorization func(ctx context.Context, key chunk.Key) (identity.Authorization, error)
 
 	// A client has a nil Store, and needs none of the rest.
 	Store    *store.Store
@@ -87,8 +82,7 @@ type Service struct {
 	router *lookup.Router
 	proofs *semaphore.Weighted
 	// absences has the time at which a check confirmed that a holder does not answer.
-	absences       *lru.Cache[identity.NodeID, time.Time]
-	transferQueues *lru.Cache[identity.NodeID, *transferQueue]
+	absences *lru.Cache[identity.NodeID, time.Time]
 
 	presence    *presenceTracker
 	coholders   *coholderIndex
@@ -128,7 +122,6 @@ func New(config Config, dependencies Dependencies) *Service {
 		router: lookup.NewRouter(dependencies.Finder), proofs: semaphore.NewWeighted(maxConcurrentProofs),
 	}
 	s.absences, _ = lru.New[identity.NodeID, time.Time](maxAbsenceCount) // Only a size below 1 is an error.
-	s.transferQueues, _ = lru.New[identity.NodeID, *transferQueue](maxTransferQueues)
 	if s.Store == nil {
 		return s
 	}
@@ -188,13 +181,9 @@ func (s *Service) GetStats() Stats {
 }
 
 // GetAbsence returns the running time for which a holder has failed every probe while this node was
-// connected, or 0 if it is present. isKnown is false if it has not been probed.
+// connected, or 0 if it is present. isKnown is false if it has not been probed, or is outdated.
 func (s *Service) GetAbsence(tag provider.HolderTag) (absence time.Duration, isKnown bool) {
-	holder, absence := s.presence.findHolder(tag)
-	if holder.State == placement.Unknown {
-		return 0, false
-	}
-	return absence, true
+	return s.presence.findProbedAbsence(tag)
 }
 
 // isStored also works in a client.
