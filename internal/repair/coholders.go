@@ -185,13 +185,11 @@ func (x *coholderIndex) setCoholders(key chunk.Key, nodes []identity.PublicKey) 
 	x.updateEntry(keyspace.GetPosition(key), true, func([]identity.PublicKey) []identity.PublicKey { return nodes })
 }
 
-// removeCoholder records that node lacks the chunk at position, and returns the remaining co-holders.
-func (x *coholderIndex) removeCoholder(position uint64, node identity.PublicKey) (remaining []identity.PublicKey) {
+// removeCoholder records that node lacks the chunk at position.
+func (x *coholderIndex) removeCoholder(position uint64, node identity.PublicKey) {
 	x.updateEntry(position, false, func(nodes []identity.PublicKey) []identity.PublicKey {
-		remaining = slices.DeleteFunc(nodes, func(other identity.PublicKey) bool { return other == node })
-		return remaining
+		return slices.DeleteFunc(nodes, func(other identity.PublicKey) bool { return other == node })
 	})
-	return remaining
 }
 
 // removeChunk deletes the entry of a chunk that has left the store, and returns its co-holders.

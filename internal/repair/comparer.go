@@ -263,6 +263,9 @@ func (c *comparer) queryEachChunk(ctx context.Context, job comparison) error {
 		if err != nil {
 			return err
 		}
+		if isLost {
+			c.host.recordLosses(job.holder, []uint64{position})
+		}
 		if isLost && len(report.Keys) < wire.MaxRepairKeys {
 			report.Keys = append(report.Keys, key)
 		}
@@ -273,18 +276,14 @@ func (c *comparer) queryEachChunk(ctx context.Context, job comparison) error {
 	return nil
 }
 
-// queryChunk asks holder whether it has the chunk at position, and records a denial.
+// queryChunk asks holder whether it has the chunk at position.
 func (c *comparer) queryChunk(ctx context.Context, holder identity.PublicKey, position uint64) (key chunk.Key, isLost bool, err error) {
 	key, isStored := c.host.findStoredKey(position)
 	if !isStored {
 		return key, false, nil
 	}
 	answer, err := c.host.callHolder(ctx, holder, &wire.Repair{Query: &key})
-	if err != nil || answer.HasReplica {
-		return key, false, err
-	}
-	c.host.recordLosses(holder, []uint64{position})
-	return key, true, nil
+	return key, err == nil && !answer.HasReplica, err
 }
 
 // forgetFormerCoholders bounds the pairs by the index.

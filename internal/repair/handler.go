@@ -31,7 +31,7 @@ func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 	}
 	s.enqueueRequest(message)
 	if message.Suspect != nil {
-		s.presence.suspectHolder(*message.Suspect)
+		s.presence.suspectHolder(*message.Suspect, message.Successor)
 	}
 	switch {
 	case message.Sender != nil:

@@ -54,8 +54,13 @@ func (w *watcher) applyNotice(key chunk.Key, contacts wire.Contacts) {
 
 func (w *watcher) resolveDoubts(ctx context.Context, doubts []doubt) {
 	runLimited(ctx, w.endpoint.Throttle, doubts, func(doubted doubt) {
-		if !w.presence.isAbsent(doubted.holder) {
-			_, _, _ = w.comparer.queryChunk(ctx, doubted.holder, doubted.position) // The next probe is the retry.
+		if w.presence.isAbsent(doubted.holder) {
+			return
+		}
+		// The usual cause is a handoff, which needs no alert. After an error, the next probe is the retry.
+		if key, isLost, _ := w.comparer.queryChunk(ctx, doubted.holder, doubted.position); isLost {
+			w.index.removeCoholder(doubted.position, doubted.holder)
+			w.onShortage(key)
 		}
 	})
 }

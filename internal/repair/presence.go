@@ -27,6 +27,8 @@ type presence struct {
 	contact wire.Contact
 	// lastAddress is where the holder last answered directly. It is invalid for one behind NAT.
 	lastAddress netip.AddrPort
+	// successor is a node that an alert has named as the next one at lastAddress, or nil.
+	successor *identity.PublicKey
 	// state is Unknown until the first probe ends.
 	state placement.State
 	// absentSince, on the tracker's clock, is the end of the first failed probe, or when tracking began if none has succeeded.
@@ -250,13 +252,27 @@ func (t *presenceTracker) expireHolder(key identity.PublicKey) {
 	}
 }
 
-// suspectHolder makes the probe of a co-holder due.
-func (t *presenceTracker) suspectHolder(key identity.PublicKey) {
+// suspectHolder makes the probe of a co-holder due. successor is nil, or a node that is said to have its address.
+func (t *presenceTracker) suspectHolder(key identity.PublicKey, successor *identity.PublicKey) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if holder := t.holders[provider.GetHolderTag(key)]; holder != nil && holder.isCoholder {
 		holder.isSuspected = true
+		holder.successor = cmp.Or(successor, holder.successor)
 	}
+}
+
+// takeSuccessors returns up to limit nodes that alerts have named, each at the last address of an absent co-holder.
+func (t *presenceTracker) takeSuccessors(limit int) (successors []wire.Contact) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, holder := range t.holders {
+		if holder.successor != nil && holder.state == placement.Absent && len(successors) < limit {
+			successors = append(successors, wire.Contact{Key: *holder.successor, ID: holder.successor.ID(), Address: holder.lastAddress})
+			holder.successor = nil
+		}
+	}
+	return successors
 }
 
 // observeProbe takes a received probe, which anyone can forge, as a hint that its sender has returned or restarted.

@@ -78,7 +78,7 @@ func TestHintsBringAnInfrequentProbeForwardOnce(t *testing.T) {
 	}{
 		{"probe from the same process", func() { s.observeProbe(s.keys[0], 1) }, 0},
 		{"probe after a restart", func() { s.observeProbe(s.keys[0], 2) }, 1},
-		{"alert", func() { s.suspectHolder(s.keys[0]) }, 1},
+		{"alert", func() { s.suspectHolder(s.keys[0], nil) }, 1},
 		{"new node record", func() { s.membership.sequence++ }, 1},
 		{"departure from the routing table", func() { s.membership.state = placement.Absent }, 1},
 	} {

@@ -120,20 +120,17 @@ func (p *prober) expireReplacedHolders(ctx context.Context) {
 	if len(absent) == 0 {
 		return
 	}
-	isSuccessor := func(peer routing.Peer) bool {
-		previous, isListed := absent[peer.Address]
-		return isListed && previous != peer.Key && peer.IsLive()
+	isSuccessor := func(contact wire.Contact) bool {
+		previous, isListed := absent[contact.Address]
+		return isListed && previous != contact.Key
 	}
-	var pings sync.WaitGroup
-	for _, successor := range p.endpoint.Table.SampleContacts(maxConcurrentProbes, isSuccessor) {
-		pings.Go(func() {
-			// The table's entry may be that of a predecessor.
-			if p.endpoint.Call(ctx, successor, &wire.Ping{}, &wire.Pong{}) == nil {
-				p.expireHolder(absent[successor.Address])
-			}
-		})
-	}
-	pings.Wait()
+	listed := p.endpoint.Table.SampleContacts(maxConcurrentProbes, func(peer routing.Peer) bool { return peer.IsLive() && isSuccessor(peer.Contact) })
+	runLimited(ctx, p.endpoint.Throttle, append(listed, p.presence.takeSuccessors(maxConcurrentProbes)...), func(successor wire.Contact) {
+		// An alert can be false, and the table's entry can be that of a predecessor.
+		if isSuccessor(successor) && p.endpoint.Call(ctx, successor, &wire.Ping{}, &wire.Pong{}) == nil {
+			p.expireHolder(absent[successor.Address], successor.Key)
+		}
+	})
 }
 
 // trackHolders returns the recorded holders for which the tracker has no room.

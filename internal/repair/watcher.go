@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,8 +57,8 @@ type watcher struct {
 	doubts       *batchQueue[doubt]
 }
 
-// alert asks receiver to probe suspect.
-type alert struct{ receiver, suspect identity.PublicKey }
+// alert asks receiver to probe suspect. successor is zero, or the node that has taken the address of suspect.
+type alert struct{ receiver, suspect, successor identity.PublicKey }
 
 // createWatcher follows loadState, which replaces the index.
 func (s *Service) createWatcher() {
@@ -217,38 +219,49 @@ func (w *watcher) describeStore(coholder identity.PublicKey) *wire.Holding {
 
 // recordLosses implements comparerHost.
 func (w *watcher) recordLosses(holder identity.PublicKey, positions []uint64) {
-	receivers := make(map[identity.PublicKey]bool)
 	for _, position := range positions {
-		remaining := w.index.removeCoholder(position, holder)
-		if key, isStored := w.findStoredKey(position); isStored {
-			w.onShortage(key)
+		w.index.removeCoholder(position, holder)
+	}
+	w.reportShortages(slices.Values(positions), alert{suspect: holder})
+}
+
+// expireHolder treats the replicas of an absent holder as lost.
+func (w *watcher) expireHolder(holder, successor identity.PublicKey) {
+	w.presence.expireHolder(holder)
+	w.reportShortages(w.index.iterateShared(holder), alert{suspect: holder, successor: successor})
+}
+
+// reportShortages starts the repair of the chunks at positions, and sends template to alertFanOut of their co-holders.
+func (w *watcher) reportShortages(positions iter.Seq[uint64], template alert) {
+	receivers := make(map[identity.PublicKey]bool)
+	var coholders []identity.PublicKey
+	for position := range positions {
+		key, isStored := w.findStoredKey(position)
+		if !isStored {
+			continue
 		}
-		for _, coholder := range remaining {
-			// After a handoff, enough holders remain.
-			if len(remaining) < placement.ReplicaCount-1 && len(receivers) < alertFanOut && !w.presence.isAbsent(coholder) {
+		w.onShortage(key)
+		coholders, _ = w.index.appendCoholders(coholders[:0], key)
+		for _, coholder := range coholders {
+			if len(receivers) < alertFanOut && !w.presence.isAbsent(coholder) {
 				receivers[coholder] = true
 			}
 		}
 	}
 	for receiver := range receivers {
-		w.alerts.addItems(alert{receiver: receiver, suspect: holder})
-	}
-}
-
-// expireHolder treats the replicas of an absent holder as lost.
-func (w *watcher) expireHolder(holder identity.PublicKey) {
-	w.presence.expireHolder(holder)
-	for position := range w.index.iterateShared(holder) {
-		if key, isStored := w.findStoredKey(position); isStored {
-			w.onShortage(key)
-		}
+		template.receiver = receiver
+		w.alerts.addItems(template)
 	}
 }
 
 func (w *watcher) sendAlerts(ctx context.Context, alerts []alert) {
 	runLimited(ctx, w.endpoint.Throttle, alerts, func(pending alert) {
+		request := &wire.Repair{Suspect: &pending.suspect}
+		if pending.successor != (identity.PublicKey{}) {
+			request.Successor = &pending.successor
+		}
 		if !w.presence.isAbsent(pending.receiver) {
-			w.tryRoutes(ctx, w.findRoute(pending.receiver), false, &wire.Repair{Suspect: &pending.suspect})
+			w.tryRoutes(ctx, w.findRoute(pending.receiver), false, request)
 		}
 	})
 }

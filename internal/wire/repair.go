@@ -40,6 +40,8 @@ type Repair struct {
 	Shared []uint64 `cbor:"20,keyasint,omitempty"`
 	// Suspect is a node that seems to have lost replicas. The receiver probes it if they share chunks.
 	Suspect *identity.PublicKey `cbor:"21,keyasint,omitempty"`
+	// Successor is a node that has answered at the address of Suspect.
+	Successor *identity.PublicKey `cbor:"27,keyasint,omitempty"`
 }
 
 // Holding answers Repair.Query and Repair.Sender. It has the type of Repair, and fields of its own.
