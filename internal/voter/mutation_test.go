@@ -86,7 +86,7 @@ var statementMutations = []struct {
 	{mutation{"commit_of_entry", "statement_voter.go", "s.log.contains(new(createCommit(query.Subject, answer.Entry.ID)))", "true", missingEntry}, false},
 	{mutation{"edition_conflict", "statement_client.go", "isGranted: !hasConflict &&", "isGranted: (true || hasConflict) &&", sharedEdition}, false},
 	{mutation{"edition_order", "statement_client.go", " && lastEdition <= reservation.Edition", "", sharedEdition}, false},
-	{mutation{"complete_logs", "statement_client.go", "complete := r.selectAnswers(hasCompleteLog)", "complete := r.selectAnswers(storesStatements)", "(" + missingEntry + "|" + oldEdition + ")"}, false},
+	{mutation{"complete_logs", "statement_client.go", "complete := r.selectAnswers(hasCompleteLog)", "complete := r.selectAnswers(storesStatements)", missingEntry}, true},
 	{mutation{"upgraded_writes", "statement_client.go", "return storesStatements(answer) && answer.Log.Refusal ==", "return !storesStatements(answer) || answer.Log.Refusal ==", missingEntry}, false},
 	{mutation{"revoked_signer", "statement_voter.go", "case statement.IsRevoked:", "case false:", injectedStatement}, false},
 	{mutation{"statement_pull", "statement_transfer.go", "e.transfer == transferNone ||", "e.transfer <= transferPull ||", missingEntry}, false},

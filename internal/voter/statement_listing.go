@@ -24,9 +24,12 @@ var ErrInvalidCursor = errors.New("invalid cursor")
 type listing struct {
 	shard *clientShard
 	query wire.LogQuery
-	// earlier has prefixes of the last page, and ends the ends of the latest pages and logs. The listing has
-	// returned every selected statement of both.
-	earlier, ends prefixSet
+	// Every selected statement of these has been returned: the prefixes of the cursor that the listing began with,
+	// those of its last page, and the ends of its pages that no later one has superseded.
+	resumed, earlier, ends prefixSet
+	// starts has the counts at which pages began. isUniform means that the logs of the quorum were equal.
+	starts    map[uint32]bool
+	isUniform bool
 	// sources are the voters of the quorum that remain to be read, the next one first. nil precedes the quorum.
 	sources []listingSource
 	// lastSource has sent the last page.
@@ -45,8 +48,18 @@ func (l *listing) isDone() bool { return l.sources != nil && len(l.sources) == 0
 
 func (l *listing) createQuery(maxSize uint32) *wire.LogQuery {
 	query := l.query
-	query.Known, query.MaxSize = slices.Concat(l.ends, l.earlier), maxSize
+	query.Known, query.MaxSize = slices.Concat(l.listLatestPrefixes(), l.resumed), maxSize
 	return &query
+}
+
+// listLatestPrefixes keeps those of the first cursor that other voters may need: under concurrent writes, each log
+// has an order of its own.
+func (l *listing) listLatestPrefixes() (prefixes prefixSet) {
+	remaining := slices.DeleteFunc(slices.Clone(l.resumed), func(prefix wire.LogPrefix) bool {
+		return l.starts[prefix.Count] || l.isUniform && len(l.ends) > 0
+	})
+	prefixes.add(slices.Concat(l.ends, l.earlier, remaining)...)
+	return prefixes
 }
 
 // readPage returns statements, some of which earlier pages may have had.
@@ -68,8 +81,8 @@ func (l *listing) readPage(t *task) (statements []wire.Statement, err error) {
 		statements, l.lastSource = page.Statements, source.Key
 		l.earlier = nil
 		l.earlier.add(page.Earlier...)
-		// The end of the previous page is of no further use.
-		l.ends = slices.DeleteFunc(l.ends, func(end wire.LogPrefix) bool { return end.Count <= page.Start })
+		l.starts[page.Start] = true
+		l.ends = slices.DeleteFunc(l.ends, func(end wire.LogPrefix) bool { return end.Count == page.Start })
 		l.ends.add(page.End)
 		if page.End.Count >= source.answer.Log.Head.Count {
 			l.sources = slices.DeleteFunc(l.sources, func(other listingSource) bool {
@@ -100,11 +113,15 @@ func (l *listing) findSources(t *task, startTime time.Duration) error {
 	}
 	l.sources = []listingSource{}
 	usable := selectUsable()
+	heads := make(map[wire.LogPrefix]bool)
 	for _, voter := range usable.listTargets(hasAnswered) {
-		if answer := usable.answers[voter.Key]; answer.Page.Start < answer.Log.Head.Count {
+		answer := usable.answers[voter.Key]
+		heads[answer.Log.Head] = true
+		if answer.Page.Start < answer.Log.Head.Count {
 			l.sources = append(l.sources, listingSource{peer: voter, answer: answer})
 		}
 	}
+	l.isUniform = len(heads) == 1
 	// The best match repeats the fewest statements. Among equal ones, listings spread over the fast nodes.
 	l.shard.random.Shuffle(len(l.sources), func(i, j int) { l.sources[i], l.sources[j] = l.sources[j], l.sources[i] })
 	slices.SortStableFunc(l.sources, func(a, b listingSource) int {
@@ -144,9 +161,7 @@ const (
 
 func (l *listing) encodeCursor(token uint64) []byte {
 	cursor := binary.BigEndian.AppendUint64([]byte{l.shard.index}, token)
-	var prefixes prefixSet
-	prefixes.add(slices.Concat(l.ends, l.earlier)...)
-	for _, prefix := range prefixes {
+	for _, prefix := range l.listLatestPrefixes() {
 		cursor = append(binary.BigEndian.AppendUint32(cursor, prefix.Count), prefix.Digest[:]...)
 	}
 	return cursor
@@ -155,7 +170,7 @@ func (l *listing) encodeCursor(token uint64) []byte {
 // newListing accepts an empty cursor, which lists everything.
 func newListing(shard *clientShard, query wire.LogQuery, cursor []byte) (l *listing, token uint64, err error) {
 	query.MaxSize = minPageSize
-	l = &listing{shard: shard, query: query, failed: make(map[identity.PublicKey]bool)}
+	l = &listing{shard: shard, query: query, starts: make(map[uint32]bool), failed: make(map[identity.PublicKey]bool)}
 	if len(cursor) == 0 {
 		return l, 0, nil
 	}
@@ -164,7 +179,7 @@ func newListing(shard *clientShard, query wire.LogQuery, cursor []byte) (l *list
 		return nil, 0, fmt.Errorf("%w: its %d bytes are no cursor of shard %d", ErrInvalidCursor, len(cursor), shard.index)
 	}
 	for encoded := range slices.Chunk(cursor[cursorHeaderSize:], cursorPrefixSize) {
-		l.ends = append(l.ends, wire.LogPrefix{Count: binary.BigEndian.Uint32(encoded), Digest: [16]byte(encoded[4:])})
+		l.resumed = append(l.resumed, wire.LogPrefix{Count: binary.BigEndian.Uint32(encoded), Digest: [16]byte(encoded[4:])})
 	}
 	return l, binary.BigEndian.Uint64(cursor[1:]), nil
 }

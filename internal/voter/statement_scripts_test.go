@@ -189,6 +189,33 @@ func TestCursorListsOnlyNewEntriesAfterEveryVoterIsReplaced(t *testing.T) {
 	}
 }
 
+func TestFollowerOfFiftyWritesASecondGetsFewEntriesTwice(t *testing.T) {
+	const entryCount = 1000
+	m := startCatalog(t, seatCount)
+	m.delays = []time.Duration{10 * time.Millisecond, 30 * time.Millisecond, 120 * time.Millisecond}
+	for index := range entryCount {
+		m.schedule(time.Duration(m.random.Int64N(int64(entryCount*time.Second/50))), func() {
+			m.startOperation(func(t *task, state *clientShard) {
+				_ = state.writeStatements(t, []wire.Statement{createStatement(index, ownSigner, wire.KindListed, 0, 0)}) // The listing shows a failure.
+			})
+		})
+	}
+	var cursor []byte
+	listed, listedCount := make(map[string]bool), 0
+	for range entryCount / 20 {
+		m.advanceTime(time.Second / 2)
+		statements, next, _ := m.list(cursor, nil)
+		for _, data := range statements {
+			listed[string(data)] = true
+		}
+		cursor, listedCount = next, listedCount+len(statements)
+	}
+	t.Logf("%d entries were listed for %d", listedCount, len(listed))
+	if len(listed) != entryCount || listedCount > entryCount*3/2 {
+		t.Errorf("%d entries were listed, %d of them distinct, expected %d", listedCount, len(listed), entryCount)
+	}
+}
+
 func TestResolutionSkipsTheEditionsAfterACutoff(t *testing.T) {
 	m := startCatalog(t, 7)
 	for edition, signer := range []uint8{ownSigner, stolenSigner, stolenSigner, stolenSigner} {
@@ -432,6 +459,24 @@ var statementScripts = map[string]func(*catalogModel){
 		}
 		m.startHosts(m.hosts, false)
 		m.resolveAt(m.hosts[0])
+	},
+	// Every voter is lost, and those of the repair's list are asked before their rebuild.
+	"read_before_rebuild": func(m *catalogModel) {
+		m.publish(1)
+		m.stopHosts(m.hosts)
+		for range QuorumSize {
+			m.addHost()
+		}
+		m.bootstrapHosts = m.hosts[seatCount:]
+		m.startHosts(m.bootstrapHosts, false)
+		m.startRepair()
+		for range 1000 {
+			m.advanceTime(roundTrip)
+			m.checkWorstReader()
+		}
+		if edition, _ := m.resolveAt(m.getLastHost()); edition == 0 {
+			m.recordFailure("%s: the name times out after the repair", deadlock)
+		}
 	},
 	// The voter that a listing reads gets an old disk, and is the only one of its quorum with the last entry.
 	"restoration_during_listing": func(m *catalogModel) {
