@@ -17,34 +17,43 @@ import (
 var (
 	// ErrInvalidName means that a NAME or PUBLISHER/NAME is malformed.
 	ErrInvalidName = catalog.ErrInvalidName
-	// ErrCatalogIncomplete ends a listing that may lack entries of nodes that did not answer. It wraps [ErrTimeout].
+	// ErrInvalidMetadata means that a key or a value is malformed, or that they exceed 2,048 bytes together.
+	ErrInvalidMetadata = catalog.ErrInvalidMetadata
+	// ErrInvalidCursor means that a [CatalogCursor] is damaged, or is of another network or filter.
+	ErrInvalidCursor = catalog.ErrInvalidCursor
+	// ErrCatalogIncomplete ends a listing that lacks the entries of voters that did not answer. It wraps [ErrTimeout].
 	ErrCatalogIncomplete = catalog.ErrIncomplete
 )
 
-// CatalogEntry has the Publisher, Name, Edition, CID and Size of an upload, and the PublicKey that
-// signed it, which IsRevoked or not. Name is empty, and Edition 0, for an upload without a name.
-// No name resolves to an entry that IsVoid, which is one after a cutoff: see [NewCutoff].
+// CatalogEntry has the Publisher, Name, Edition, CID, Size and Metadata of an upload, the time at which it was
+// PublishedAt, and the PublicKey that signed it, which IsRevoked or not. Name is empty, and Edition 0, for an upload
+// without a name. No name resolves to an entry that IsVoid, which is one after a cutoff: see [NewCutoff].
 type CatalogEntry = catalog.Entry
 
-// CatalogIncompleteError wraps [ErrCatalogIncomplete]. It has the Count of the chunks that may be
-// entries and were not delivered, and the Keys of up to 1,000. If UnresponsiveVoterCount or
-// OfflineTableCount is not 0, further entries can be missing.
+// CatalogMetadata is a comparable set of keys and values. Its method ToMap returns them.
+type CatalogMetadata = catalog.Metadata
+
+// CatalogIncompleteError wraps [ErrCatalogIncomplete]. It has the Shards whose entries are missing, and a Cause.
 type CatalogIncompleteError = catalog.IncompleteError
 
+// CatalogCursor is opaque text that stands for the entries that a listing has yielded.
+type CatalogCursor = catalog.Cursor
+
+// CatalogProgress has the Cursor of a listing. LostCount chunks that may have been entries had lost all replicas
+// when the catalog was imported or rebuilt, and LostChunks has the keys of up to 1,000.
+type CatalogProgress = catalog.Progress
+
 // NewCutoff returns a further argument for the Revoke method of a [Network] that revokes publisher. It
-// voids that key's editions of name after lastEdition or, with an empty name, all of its entries. It also
-// applies to the names that differ from name only in i and ı, which [NewScopedCutoff] avoids.
+// voids that key's editions of name after lastEdition or, with an empty name, all of its entries.
 func NewCutoff(publisher identity.PublicKey, name string, lastEdition uint64) identity.PublicKey {
 	return catalog.NewCutoff(publisher, name, lastEdition)
 }
 
-// NewScopedCutoff is [NewCutoff] for exactly one name. Pass all of its elements to one call of the Revoke method of network.
-func NewScopedCutoff(network *Network, publisher identity.PublicKey, name string, lastEdition uint64) ([]identity.PublicKey, error) {
-	list, err := network.ParseRevocations(network.Revocations)
-	if err != nil {
-		return nil, err
-	}
-	return catalog.NewScopedCutoff(list.Keys, publisher, name, lastEdition), nil
+// NewScopedCutoff returns the result of [NewCutoff] in a slice.
+//
+// Deprecated: NewCutoff applies to exactly one name too.
+func NewScopedCutoff(_ *Network, publisher identity.PublicKey, name string, lastEdition uint64) ([]identity.PublicKey, error) {
+	return []identity.PublicKey{NewCutoff(publisher, name, lastEdition)}, nil
 }
 
 // CatalogFilter selects entries by their whole Publisher and Name, and by the words of Search, each of
@@ -79,31 +88,45 @@ func (c *Client) ResolveName(ctx context.Context, publisher, name string) (Catal
 	return c.getCatalog().Resolve(ctx, publisher, name)
 }
 
-// ListCatalog yields the entries that match filter, in bounded memory. Each run of 16,384 is sorted by
-// publisher, name and edition. An error is the last element.
+// ListCatalog yields every entry that matches filter and was acknowledged before the call, or ends with an error.
+// Its memory is bounded: each run of 16,384 entries is sorted by publisher, name and edition.
 func (c *Client) ListCatalog(ctx context.Context, filter CatalogFilter) iter.Seq2[CatalogEntry, error] {
+	return func(yield func(CatalogEntry, error) bool) {
+		c.ListCatalogSince(ctx, filter, new(CatalogProgress))(yield)
+	}
+}
+
+// ListCatalogSince is [Client.ListCatalog] for the entries that progress.Cursor, which may be empty, does not stand
+// for. It can repeat a few of the others. Unless the loop is left early, progress then covers all that it has yielded,
+// also after an error.
+func (c *Client) ListCatalogSince(ctx context.Context, filter CatalogFilter, progress *CatalogProgress) iter.Seq2[CatalogEntry, error] {
 	const runLength = 1 << 14
 	return func(yield func(CatalogEntry, error) bool) {
 		var run []CatalogEntry
 		yieldRun := func() bool {
-			slices.SortFunc(run, catalog.Compare)
+			catalog.Sort(run)
 			isStopped := slices.ContainsFunc(run, func(entry CatalogEntry) bool { return !yield(entry, nil) })
 			run = run[:0]
 			return !isStopped
 		}
-		for entry, err := range c.getCatalog().List(ctx, filter) {
-			if err != nil {
-				if yieldRun() {
-					yield(CatalogEntry{}, err)
-				}
-				return
+		listed := *progress
+		var listErr error
+		for entry, err := range c.getCatalog().ListSince(ctx, filter, &listed) {
+			if listErr = err; err != nil {
+				break
 			}
 			run = append(run, entry)
 			if len(run) == runLength && !yieldRun() {
 				return
 			}
 		}
-		yieldRun()
+		if !yieldRun() {
+			return
+		}
+		*progress = listed
+		if listErr != nil {
+			yield(CatalogEntry{}, listErr)
+		}
 	}
 }
 
@@ -120,7 +143,7 @@ func (c *Client) SumCatalog(ctx context.Context, filter CatalogFilter) (_ []Publ
 	for entry, err := range c.getCatalog().List(ctx, filter) {
 		listErr = err
 		if err == nil {
-			key := catalog.NormalizePublisher(entry.Publisher)
+			key := catalog.Fold(entry.Publisher)
 			size := usages[key].Size + min(entry.Size, math.MaxInt64-usages[key].Size)
 			usages[key] = PublisherUsage{Publisher: entry.Publisher, EntryCount: usages[key].EntryCount + 1, Size: size}
 		}
@@ -134,10 +157,16 @@ func (c *Client) SumCatalog(ctx context.Context, filter CatalogFilter) (_ []Publ
 // name, it becomes the latest edition of that name. It returns a [RefusedError] if a chunk of
 // the content has not been saved.
 func (c *Client) AddToCatalog(ctx context.Context, cid CID, name string, publisher *Publisher) (CatalogEntry, error) {
+	return c.AddToCatalogWithMetadata(ctx, cid, name, publisher, nil)
+}
+
+// AddToCatalogWithMetadata is [Client.AddToCatalog] with metadata as in [PutOptions].
+func (c *Client) AddToCatalogWithMetadata(ctx context.Context, cid CID, name string, publisher *Publisher, metadata map[string]string) (CatalogEntry, error) {
 	if err := upload.CheckPublisher(c.network, publisher); err != nil {
 		return CatalogEntry{}, err
 	}
-	if err := c.checkName(name, publisher); err != nil {
+	publication, err := c.newPublication(name, publisher, metadata)
+	if err != nil {
 		return CatalogEntry{}, err
 	}
 	root, err := c.resolver.Stat(ctx, cid, "")
@@ -147,18 +176,21 @@ func (c *Client) AddToCatalog(ctx context.Context, cid CID, name string, publish
 	if err := c.newChecker().ConfirmSaved(ctx, root, publisher); err != nil {
 		return CatalogEntry{}, err
 	}
-	return c.getCatalog().Record(ctx, publisher, name, cid, root.Totals.Size)
+	publication.CID = cid
+	publication.Size = root.Totals.Size
+	return c.getCatalog().Record(ctx, publication)
 }
 
-// checkName returns an error unless name is empty, or publisher can publish it.
-func (c *Client) checkName(name string, publisher *Publisher) error {
-	if name == "" {
-		return nil
+// newPublication returns one without content, or an error if publisher cannot publish name or metadata.
+func (c *Client) newPublication(name string, publisher *Publisher, metadata map[string]string) (publication catalog.Publication, err error) {
+	publication = catalog.Publication{Publisher: publisher, Name: name}
+	if publication.Metadata, err = catalog.NewMetadata(metadata); err != nil || name == "" {
+		return publication, err
 	}
 	var key ChunkKey
 	if err := identity.NewCertificateVerifier(c.network).Verify(key, publisher.Authorize(c.network.ID, key)); err != nil {
-		return &RefusedError{Cause: CauseUnauthorized, Reason: "a name needs a publisher key of this network, even if the network is open"}
+		return publication, &RefusedError{Cause: CauseUnauthorized, Reason: "a name needs a publisher key of this network, even if the network is open"}
 	}
-	_, err := catalog.NewEntry(publisher, name)
-	return err
+	_, err = catalog.NewEntry(publisher, name)
+	return publication, err
 }

@@ -87,16 +87,16 @@ type CatalogCheckOptions = audit.CatalogCheckOptions
 // and one that was saved as JSON resumes it.
 //
 //   - It embeds [CatalogTotals], lists the FilesAtRisk, and IsComplete at the end.
-//   - UnresponsiveVoterCount and OfflineTableCount are as in [CatalogIncompleteError].
-//   - The entries before Position, a fraction of 2⁶⁴, have been checked, and so have those in Checked.
+//   - IncompleteShards are the Shards of its [CatalogIncompleteError].
+//   - The entries that Cursor stands for have been checked, and so have those in Checked.
 type CatalogCheck = audit.CatalogCheck
 
 // CatalogTotals counts what a check has covered. Content that several entries share counts for each.
 //
 //   - It has the EntryCount, FileCount, AtRiskCount, UnreadableCount, LostCount, RepairedCount and AddedParitySize.
 //   - UncheckedEntryCount entries were skipped by a watch, and WeakenedParityCount have weakened parity.
-//   - BlockedEntryCount entries were left out because they are taken down as a whole, and
-//     UnavailableEntryCount because no holder delivered the entry itself.
+//   - BlockedEntryCount entries were left out because they are taken down as a whole.
+//   - UnavailableEntryCount entries are stored only by their voters, since their own chunks have no live replica.
 //   - ChunkCounts has the number of chunks with 0 to 4, and with 5 or more, live replicas. LostChunkCount of the first are lost.
 //   - ParityErrorCount entries had a ParityErr, and ParityError is the first, with its CID.
 type CatalogTotals = audit.CatalogTotals
@@ -110,7 +110,7 @@ type FileAtRisk = audit.FileAtRisk
 
 // CheckCatalog runs [Client.Check] on every entry that is not void and that check does not cover yet, and adds the results to it.
 // A chunk that several entries share is read once.
-// If unreachable nodes can have further entries, it checks the others and returns a [*CatalogIncompleteError].
+// If the voters of some shards do not answer, it checks the others and returns a [*CatalogIncompleteError].
 func (c *Client) CheckCatalog(ctx context.Context, check *CatalogCheck, options CatalogCheckOptions) error {
 	return c.newChecker().CheckCatalog(ctx, check, options)
 }

@@ -89,8 +89,8 @@ func (c *NodeConnection) CancelDrain(ctx context.Context) error {
 	return c.backend.Call(ctx, methodCancelDrain, nil, nil, new(any))
 }
 
-// HasCatalog is false for a node of the first two releases. Its clients cannot list, resolve names, check,
-// take down or announce, and with the first release cannot read: use [NewClient] instead.
+// HasCatalog is false for a node of an earlier release. Its clients cannot list, resolve or record
+// entries: use [NewClient] instead.
 func (c *NodeConnection) HasCatalog(ctx context.Context) bool {
-	return c.backend.CheckRelease(ctx) == nil
+	return c.backend.CheckCatalog(ctx) == nil
 }

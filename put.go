@@ -18,6 +18,9 @@ type PutOptions struct {
 	// Name, if set, makes the upload the latest edition of PUBLISHER/Name, where PUBLISHER is the name in
 	// Publisher's certificate. If that fails, the error comes with the result of the saved content.
 	Name string
+	// Metadata describes the upload in its catalog entry, with keys such as title, creator, date and license.
+	// A key has up to 64 letters, digits and characters of "_.:-". All keys and values may take 2,048 bytes.
+	Metadata map[string]string
 	// ReceiptDirectory, if set, keeps the upload's receipts for [OpenReceipts]. If they cannot be
 	// written there, the upload goes on, and [PutResult.ReceiptErr] says why. It is never published.
 	ReceiptDirectory string

@@ -73,7 +73,8 @@ func (c *Client) putAndRecord(ctx context.Context, input uploadSource, options P
 		ctx, unbind = local.BindContext(ctx)
 		defer unbind()
 	}
-	if err := c.checkName(options.Name, options.Publisher); err != nil {
+	publication, err := c.newPublication(options.Name, options.Publisher, options.Metadata)
+	if err != nil {
 		return PutResult{}, err
 	}
 	recordCtx, cancel := context.WithCancel(ctx)
@@ -81,13 +82,15 @@ func (c *Client) putAndRecord(ctx context.Context, input uploadSource, options P
 	var entry CatalogEntry
 	var recording errgroup.Group
 	putDone := make(chan struct{})
-	waitUntilSaved := func() error {
+	publication.WaitUntilSaved = func() error {
 		<-putDone
 		return context.Cause(recordCtx)
 	}
 	options.onRoot = func(cid CID, size int64) {
+		publication.CID = cid
+		publication.Size = size
 		recording.Go(func() (err error) {
-			entry, err = c.getCatalog().RecordWhenSaved(recordCtx, options.Publisher, options.Name, cid, size, waitUntilSaved)
+			entry, err = c.getCatalog().Record(recordCtx, publication)
 			return err
 		})
 	}
@@ -97,14 +100,15 @@ func (c *Client) putAndRecord(ctx context.Context, input uploadSource, options P
 		cancel()
 	}
 	close(putDone)
-	err := recording.Wait()
+	err = recording.Wait()
 	switch {
 	case putErr != nil:
 		return result, putErr
 	case options.Name == "":
 		result.CatalogErr, err = err, nil
 	case err != nil:
-		_, _ = c.getCatalog().Record(ctx, options.Publisher, "", result.CID, result.Size) // This needs fewer voters.
+		publication.Name = ""
+		_, _ = c.getCatalog().Record(ctx, publication) // At least its chunk is saved, for a rebuild to find.
 		err = fmt.Errorf("the content is saved as %s, but its name is not confirmed (`lumen catalog add` repeats that step): %w", result.CID, err)
 	default:
 		result.Publisher = entry.Publisher

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
+	"os"
 	"strconv"
 	"strings"
 
@@ -14,6 +16,7 @@ import (
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/disk"
 )
 
 // catalogCommands are a part of commandLine.
@@ -43,56 +46,63 @@ func (f catalogFilterFlags) getFilter() lumen.CatalogFilter {
 
 type catalogListCommand struct {
 	catalogFilterFlags
+	Since      lumen.CatalogCursor `xor:"cursor" placeholder:"CURSOR" help:"Only the entries that were added since the listing whose JSON had this cursor."`
+	CursorFile string              `xor:"cursor" type:"path" placeholder:"FILE" help:"Like --since with the cursor in this file, which is then created or updated."`
 	fetchFlags
 }
 
+// listingSummary follows the entries in JSON.
+type listingSummary struct {
+	Cursor    lumen.CatalogCursor `json:"cursor"`
+	LostCount int                 `json:"unavailable_count,omitempty"`
+	LostCIDs  []lumen.CID         `json:"unavailable,omitempty"`
+}
+
 func (cmd *catalogListCommand) Run(ctx context.Context, c *console) error {
+	progress := lumen.CatalogProgress{Cursor: cmd.Since}
+	if cmd.CursorFile != "" {
+		text, err := os.ReadFile(cmd.CursorFile)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("--cursor-file: %w", err)
+		}
+		progress.Cursor = lumen.CatalogCursor(text)
+	}
 	client, err := cmd.openClient(ctx, c)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	entries := client.ListCatalog(ctx, cmd.getFilter())
 	printEntries := printEntryTable
 	if c.isJSON {
 		printEntries = printEntryList
 	}
-	missing, err := reportMissingEntries(c, printEntries(c, entries))
-	if err != nil {
+	if err := printEntries(c, client.ListCatalogSince(ctx, cmd.getFilter(), &progress)); err != nil {
 		return err
 	}
-	return c.printResult(missing, "")
+	if cmd.Since != "" {
+		c.printNote("Next cursor: %s", progress.Cursor)
+	}
+	// The cursor is saved last, so that a failed output skips no entry.
+	if err := c.printResult(summarizeListing(c, progress), ""); err != nil || cmd.CursorFile == "" {
+		return err
+	}
+	return disk.WriteFileAtomic(disk.OS, cmd.CursorFile, []byte(progress.Cursor+"\n"))
 }
 
-// missingEntries has the JSON fields of a lumen.CatalogIncompleteError.
-type missingEntries struct {
-	Count                  int         `json:"unavailable_count,omitempty"`
-	CIDs                   []lumen.CID `json:"unavailable,omitempty"`
-	UnresponsiveVoterCount int         `json:"unresponsive_voter_count,omitempty"`
-}
-
-// reportMissingEntries returns listErr, unless that only says that some entries are unavailable.
-func reportMissingEntries(c *console, listErr error) (missing missingEntries, err error) {
+// summarizeListing also names the lost chunks on standard error, even with --quiet.
+func summarizeListing(c *console, progress lumen.CatalogProgress) listingSummary {
 	const maxPrintedCount = 10
-	incomplete, isIncomplete := errors.AsType[*lumen.CatalogIncompleteError](listErr)
-	if !isIncomplete || !incomplete.NamesMissingChunks() {
-		return missing, listErr
+	summary := listingSummary{Cursor: progress.Cursor, LostCount: progress.LostCount}
+	for _, key := range progress.LostChunks {
+		summary.LostCIDs = append(summary.LostCIDs, lumen.CID{Key: key})
 	}
-	missing.Count = incomplete.Count
-	missing.UnresponsiveVoterCount = incomplete.UnresponsiveVoterCount
-	for _, key := range incomplete.Keys {
-		missing.CIDs = append(missing.CIDs, lumen.CID{Key: key})
-	}
-	if !c.isJSON { // --quiet does not hide this.
-		fmt.Fprintf(c.stderr, "Entries may be missing. Chunks of an entry's size that no holder delivered: %d. `lumen check CID` shows the holders of each:\n", missing.Count)
-		for _, cid := range missing.CIDs[:min(len(missing.CIDs), maxPrintedCount)] {
+	if summary.LostCount > 0 && !c.isJSON {
+		fmt.Fprintf(c.stderr, "Entries may be lost. Chunks of an entry's size that had no replica when the catalog was imported or rebuilt: %d\n", summary.LostCount)
+		for _, cid := range summary.LostCIDs[:min(len(summary.LostCIDs), maxPrintedCount)] {
 			fmt.Fprintf(c.stderr, "  %s\n", cid)
 		}
-		if missing.UnresponsiveVoterCount > 0 {
-			fmt.Fprintf(c.stderr, "%d voters of one shard did not answer, so further entries may be missing.\n", missing.UnresponsiveVoterCount)
-		}
 	}
-	return missing, nil
+	return summary
 }
 
 // printEntryList leaves the JSON object open.
@@ -168,9 +178,34 @@ func (n *entryName) Decode(context *kong.DecodeContext) error {
 	return cmp.Or(err, catalog.CheckName("publisher", strings.TrimSpace(text)))
 }
 
+// metadataFlag collects the values of --meta.
+type metadataFlag map[string]string
+
+// Decode implements kong.MapperValue.
+func (m *metadataFlag) Decode(context *kong.DecodeContext) error {
+	text, err := popText(context, "KEY=VALUE")
+	if err != nil {
+		return err
+	}
+	key, value, hasValue := strings.Cut(text, "=")
+	if !hasValue {
+		return fmt.Errorf("%.80q is not KEY=VALUE, such as title=Emma", text)
+	}
+	if _, isRepeated := (*m)[key]; isRepeated {
+		return fmt.Errorf("key %.80q is given twice, and can have only one value", key)
+	}
+	if *m == nil {
+		*m = make(metadataFlag)
+	}
+	(*m)[key] = value
+	_, err = catalog.NewMetadata(*m)
+	return err
+}
+
 type catalogAddCommand struct {
-	Content contentPath `arg:"" name:"cid" help:"CID, or PUBLISHER/NAME."`
-	Name    entryName   `placeholder:"NAME" help:"Make it the latest edition of this name."`
+	Content contentPath  `arg:"" name:"cid" help:"CID, or PUBLISHER/NAME."`
+	Name    entryName    `placeholder:"NAME" help:"Make it the latest edition of this name."`
+	Meta    metadataFlag `placeholder:"KEY=VALUE" help:"Describe it, with a key such as title, creator, date or license. Repeatable."`
 	publisherKeyFlag
 	fetchFlags
 }
@@ -191,7 +226,7 @@ func (cmd *catalogAddCommand) Run(ctx context.Context, c *console) error {
 	if err := cmd.Content.resolveName(ctx, client); err != nil {
 		return err
 	}
-	entry, err := client.AddToCatalog(ctx, cmd.Content.cid, string(cmd.Name), publisher)
+	entry, err := client.AddToCatalogWithMetadata(ctx, cmd.Content.cid, string(cmd.Name), publisher, cmd.Meta)
 	if err != nil {
 		return err
 	}

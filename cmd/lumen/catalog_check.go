@@ -27,11 +27,9 @@ func (cmd *catalogUsageCommand) Run(ctx context.Context, c *console) error {
 	}
 	defer client.Close()
 	usages, listErr := client.SumCatalog(ctx, cmd.getFilter())
-	missing, listErr := reportMissingEntries(c, listErr)
 	c.errorFields = struct {
 		Publishers []lumen.PublisherUsage `json:"publishers"`
-		missingEntries
-	}{append([]lumen.PublisherUsage{}, usages...), missing}
+	}{append([]lumen.PublisherUsage{}, usages...)}
 	if listErr != nil && c.isJSON {
 		return listErr
 	}
@@ -127,10 +125,9 @@ func (cmd *catalogCheckCommand) watchCatalog(ctx context.Context, c *console, cl
 func printCatalogCheck(c *console, check *lumen.CatalogCheck, listingErr error) error {
 	c.errorFields = struct {
 		lumen.CatalogTotals
-		FilesAtRisk            []lumen.FileAtRisk `json:"files_at_risk"`
-		UnresponsiveVoterCount int                `json:"unresponsive_voter_count,omitempty"`
-		OfflineTableCount      int                `json:"offline_table_count,omitempty"`
-	}{check.CatalogTotals, append([]lumen.FileAtRisk{}, check.FilesAtRisk...), check.UnresponsiveVoterCount, check.OfflineTableCount}
+		FilesAtRisk      []lumen.FileAtRisk `json:"files_at_risk"`
+		IncompleteShards []int              `json:"incomplete_shards,omitempty"`
+	}{check.CatalogTotals, append([]lumen.FileAtRisk{}, check.FilesAtRisk...), check.IncompleteShards}
 	printCatalogNotes(c, check.CatalogTotals)
 	fault := cmp.Or(getCatalogFault(check.CatalogTotals), listingErr)
 	if fault != nil && c.isJSON {
@@ -151,6 +148,9 @@ func printCatalogNotes(c *console, totals lumen.CatalogTotals) {
 		parity.ParityErr = fmt.Errorf("%d entries, first %s", totals.ParityErrorCount, totals.ParityError)
 	}
 	printParityNotes(c, parity)
+	if totals.UnavailableEntryCount > 0 {
+		c.printNote("The chunks that back up %d catalog entries have no live replica. --repair with a publisher key saves them again.", totals.UnavailableEntryCount)
+	}
 }
 
 func describeRisk(file lumen.FileAtRisk) string {
@@ -166,9 +166,9 @@ func describeRisk(file lumen.FileAtRisk) string {
 // getCatalogFault returns the error of the worst finding, or nil.
 func getCatalogFault(totals lumen.CatalogTotals) error {
 	switch {
-	case totals.AtRiskCount+totals.UnavailableEntryCount > 0:
-		return fmt.Errorf("%w: %d files are at risk, %d of them unreadable while holders are unreachable and %d lost permanently, and %d catalog entries are unavailable",
-			classifyFaults(totals.LostCount, totals.UnreadableCount), totals.AtRiskCount, totals.UnreadableCount-totals.LostCount, totals.LostCount, totals.UnavailableEntryCount)
+	case totals.AtRiskCount > 0:
+		return fmt.Errorf("%w: %d files are at risk, %d of them unreadable while holders are unreachable and %d lost permanently",
+			classifyFaults(totals.LostCount, totals.UnreadableCount), totals.AtRiskCount, totals.UnreadableCount-totals.LostCount, totals.LostCount)
 	case totals.UncheckedEntryCount > 0:
 		return fmt.Errorf("%w: the checks of %d entries did not finish", lumen.ErrTimeout, totals.UncheckedEntryCount)
 	}

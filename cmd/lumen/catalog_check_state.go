@@ -42,7 +42,7 @@ func (cmd *catalogCheckCommand) loadState(c *console, network *lumen.Network) (*
 	id := blake3.Sum256(settings)
 	prefix := filepath.Join(cmd.ProgressDirectory, fmt.Sprintf("%x", id[:8]))
 	state := &checkState{
-		check: new(lumen.CatalogCheck), part: cmd.Part, progressPath: prefix + ".v1.json", lastPassPath: prefix + ".last.json", metricsPath: cmd.MetricsFile,
+		check: new(lumen.CatalogCheck), part: cmd.Part, progressPath: prefix + ".v2.json", lastPassPath: prefix + ".last.json", metricsPath: cmd.MetricsFile,
 	}
 	if readJSONFile(state.lastPassPath, &state.last) != nil {
 		state.last = finishedPass{} // The next complete pass replaces it.
@@ -77,7 +77,7 @@ func writeJSONFile(path string, value any) error {
 	return disk.WriteFileAtomic(disk.OS, path, data)
 }
 
-func (s *checkState) getProgress() float64 { return s.check.GetProgress(s.part) }
+func (s *checkState) getProgress() float64 { return s.check.GetProgress() }
 
 func (s *checkState) saveFiles() error {
 	if !s.check.IsComplete {
@@ -112,7 +112,7 @@ func (s *checkState) writeMetrics() error {
 	addGauge("last_pass_timestamp_seconds", "When the last complete pass ended, or 0.", float64(last.FinishedAt), nil)
 	addCount("entries", "Entries checked.", current.EntryCount, last.EntryCount)
 	addCount("blocked_entries", "Entries that are taken down as a whole.", current.BlockedEntryCount, last.BlockedEntryCount)
-	addCount("unavailable_entries", "Entries that no holder delivered.", current.UnavailableEntryCount, last.UnavailableEntryCount)
+	addCount("unavailable_entries", "Entries whose own chunk has no live replica.", current.UnavailableEntryCount, last.UnavailableEntryCount)
 	addCount("unchecked_entries", "Entries whose check timed out.", current.UncheckedEntryCount, last.UncheckedEntryCount)
 	addCount("weakened_parity_entries", "Entries whose parity a takedown has weakened.", current.WeakenedParityCount, last.WeakenedParityCount)
 	addCount("files", "Files checked.", current.FileCount, last.FileCount)

@@ -32,6 +32,8 @@ var errorClasses = []struct {
 	{errUsage, "usage", 2},
 	{lumen.ErrInvalidName, "usage", 2},
 	{lumen.ErrLost, "lost", 7},
+	{lumen.ErrInvalidMetadata, "usage", 2},
+	{lumen.ErrInvalidCursor, "usage", 2},
 	{lumen.ErrBlocked, "blocked", 6},
 	{lumen.ErrRefused, "refused", 5},
 	{lumen.ErrTimeout, "timeout", 4},

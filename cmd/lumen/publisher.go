@@ -72,7 +72,7 @@ type revokeCommand struct {
 }
 
 func (cmd *revokeCommand) Run(c *console) error {
-	network, root, err := cmd.load()
+	_, root, err := cmd.load()
 	if err != nil {
 		return err
 	}
@@ -90,13 +90,13 @@ func (cmd *revokeCommand) Run(c *console) error {
 			}
 			key = publisher.Public()
 		}
-		cutoffs, err := cmd.buildCutoffs(network, key)
+		cutoffs, err := cmd.buildCutoffs(key)
 		if err != nil {
 			return err
 		}
 		keys = append(append(keys, key), cutoffs...)
 	}
-	network, err = cmd.editNetwork(func(network *lumen.Network) error { return network.Revoke(root, keys...) })
+	network, err := cmd.editNetwork(func(network *lumen.Network) error { return network.Revoke(root, keys...) })
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (cmd *revokeCommand) Run(c *console) error {
 	return printNetwork(c, network)
 }
 
-func (cmd *revokeCommand) buildCutoffs(network *lumen.Network, key identity.PublicKey) (cutoffs []identity.PublicKey, err error) {
+func (cmd *revokeCommand) buildCutoffs(key identity.PublicKey) (cutoffs []identity.PublicKey, err error) {
 	if cmd.VoidAll && len(cmd.LastValid) > 0 {
 		return nil, newUsageError("--void-all leaves no valid entry, so it cannot be combined with --last-valid")
 	}
@@ -121,11 +121,7 @@ func (cmd *revokeCommand) buildCutoffs(network *lumen.Network, key identity.Publ
 		if err := catalog.CheckName("publisher", name); err != nil {
 			return nil, fmt.Errorf("--last-valid: %w", err)
 		}
-		elements, err := lumen.NewScopedCutoff(network, key, name, edition)
-		if err != nil {
-			return nil, err
-		}
-		cutoffs = append(cutoffs, elements...)
+		cutoffs = append(cutoffs, lumen.NewCutoff(key, name, edition))
 	}
 	return cutoffs, nil
 }

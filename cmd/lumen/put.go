@@ -22,8 +22,9 @@ import (
 const uploadGCPercent = 800
 
 type putCommand struct {
-	Path string    `arg:"" type:"path" help:"File or directory to store, or - for standard input."`
-	Name entryName `placeholder:"NAME" help:"Publish it as the latest edition of PUBLISHER/NAME."`
+	Path string       `arg:"" type:"path" help:"File or directory to store, or - for standard input."`
+	Name entryName    `placeholder:"NAME" help:"Publish it as the latest edition of PUBLISHER/NAME."`
+	Meta metadataFlag `placeholder:"KEY=VALUE" help:"Describe it in the catalog, with a key such as title, creator, date or license. Repeatable."`
 	clientFlags
 	publisherKeyFlag
 	receiptDirectoryFlag
@@ -64,7 +65,7 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	}
 	inclusions, includeErr := expandPatterns(ctx, source.AddTrimmedNegations(cmd.Include), cmd.convertIncludedPath)
 	options := lumen.PutOptions{
-		Name: string(cmd.Name), ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
+		Name: string(cmd.Name), Metadata: cmd.Meta, ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
 		Exclude: exclusions, Include: inclusions, OmitParity: !cmd.Parity, DisableIgnoreFiles: cmd.NoIgnoreFiles,
 	}
 	run := cmd.upload

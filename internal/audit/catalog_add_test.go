@@ -11,10 +11,10 @@ import (
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/backend"
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
-	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/voter"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 func TestAddToCatalogRefusesContentWhoseUploadWasRefused(t *testing.T) {
@@ -38,16 +38,11 @@ func TestAddToCatalogRefusesContentWhoseUploadWasRefused(t *testing.T) {
 // silentVotersBackend has voters that neither find nor write the marks of chunks.
 type silentVotersBackend struct{ backend.Backend }
 
-func (silentVotersBackend) FindCatalogMarks(context.Context, catalog.MarkPair) (bool, error) {
+func (silentVotersBackend) FindMark(context.Context, chunk.Key) (bool, error) {
 	return false, lumen.ErrTimeout
 }
 
-func (b silentVotersBackend) WriteCatalog(ctx context.Context, write catalog.Write) error {
-	if write.Chunk == nil {
-		return lumen.ErrRefused
-	}
-	return b.Backend.WriteCatalog(ctx, write)
-}
+func (silentVotersBackend) WriteMark(context.Context, wire.SavedKey) error { return lumen.ErrRefused }
 
 func TestAddToCatalogNeedsAMarkThatItHasFoundOrWritten(t *testing.T) {
 	archivetest.Run(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *archivetest.Archive) {
@@ -92,7 +87,7 @@ func TestAddToCatalogNeedsNoParityList(t *testing.T) {
 // unmarkedBackend finds no mark, as for an upload of the first release.
 type unmarkedBackend struct{ backend.Backend }
 
-func (unmarkedBackend) FindCatalogMarks(context.Context, catalog.MarkPair) (bool, error) {
+func (unmarkedBackend) FindMark(context.Context, chunk.Key) (bool, error) {
 	return false, lumen.ErrTimeout
 }
 

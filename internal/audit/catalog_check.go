@@ -46,8 +46,8 @@ type FileAtRisk struct {
 // CatalogTotals counts what a check has covered. Content that several entries share counts for each.
 type CatalogTotals struct {
 	EntryCount int `json:"entry_count"`
-	// BlockedEntryCount entries were left out because they are taken down as a whole, and
-	// UnavailableEntryCount because no holder delivered the entry itself.
+	// BlockedEntryCount entries were left out because they are taken down as a whole.
+	// UnavailableEntryCount entries are stored only by their voters, since their own chunks have no live replica.
 	BlockedEntryCount     int `json:"blocked_entry_count"`
 	UnavailableEntryCount int `json:"unavailable_entry_count"`
 	// UncheckedEntryCount entries were skipped by a watch, after their checks had timed out.
@@ -77,13 +77,13 @@ type CatalogCheck struct {
 	CatalogTotals
 	// FilesAtRisk has the lost files first, and then the other unreadable ones.
 	FilesAtRisk []FileAtRisk `json:"files_at_risk"`
-	// UnresponsiveVoterCount and OfflineTableCount are as in catalog.IncompleteError.
-	UnresponsiveVoterCount int  `json:"unresponsive_voter_count,omitempty"`
-	OfflineTableCount      int  `json:"offline_table_count,omitempty"`
-	IsComplete             bool `json:"complete"`
-	// The entries before Position, a fraction of 2⁶⁴, have been checked, and so have those in Checked.
-	Position uint64          `json:"position,string"`
-	Checked  []catalog.Entry `json:"checked"`
+	// IncompleteShards did not answer, so the complete check lacks their entries.
+	IncompleteShards []int `json:"incomplete_shards,omitempty"`
+	IsComplete       bool  `json:"complete"`
+	// The entries that Cursor stands for have been checked, and so have those in Checked. FinishedFraction is their approximate share.
+	Cursor           catalog.Cursor  `json:"cursor"`
+	FinishedFraction float64         `json:"finished_fraction"`
+	Checked          []catalog.Entry `json:"checked"`
 }
 
 // CatalogCheckOptions configures [Checker.CheckCatalog]. A resumed check needs the same ones.
@@ -159,6 +159,7 @@ func (c *CatalogCheck) addEntry(result *entryCheck) {
 	c.Checked = append(c.Checked, result.entry)
 	c.EntryCount++
 	c.BlockedEntryCount += result.BlockedEntryCount
+	c.UnavailableEntryCount += result.UnavailableEntryCount
 	c.UncheckedEntryCount += result.UncheckedEntryCount
 	c.WeakenedParityCount += result.WeakenedParityCount
 	c.FileCount += result.FileCount

@@ -3,11 +3,14 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // resumePass checks the entries that check does not cover yet.
@@ -17,52 +20,85 @@ func (c *Checker) resumePass(ctx context.Context, check *CatalogCheck, options C
 		return cmp.Or(err, check.getListingError())
 	}
 	k := &catalogChecker{checker: c, options: options, check: check}
-	query := wire.CatalogQuery{First: max(check.Position, keys.First), Last: keys.Last, CatalogFilter: options.Filter}
-	request := catalog.PageRequest{CatalogQuery: query, IncludeChunks: true}
-	err = c.Catalog.VisitPages(ctx, request, func(page catalog.Page) error { return k.checkPage(ctx, page, keys) })
-	return cmp.Or(err, check.getListingError())
+	query := catalog.Query{CatalogFilter: options.Filter, Keys: keys}
+	finishedCount, err := k.checkPages(ctx, query)
+	if errors.Is(err, catalog.ErrIncomplete) && finishedCount > 0 {
+		// If the other shards still answer, the outage is not this machine's, and the pass ends without the missing ones.
+		finishedCount, err = k.checkPages(ctx, query)
+	}
+	if incomplete, isIncomplete := errors.AsType[*catalog.IncompleteError](err); isIncomplete && finishedCount > 0 {
+		check.IncompleteShards = incomplete.Shards
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(k.updateCheck(func() { check.IsComplete = true }), err)
 }
 
-// GetProgress returns the share of part that the check has covered.
-func (c *CatalogCheck) GetProgress(part CatalogPart) float64 {
-	keys, _ := part.getKeys() // An invalid part starts no check.
+// GetProgress returns the approximate share of the entries that the check has covered.
+func (c *CatalogCheck) GetProgress() float64 {
 	if c.IsComplete {
 		return 1
 	}
-	return float64(max(c.Position, keys.First)-keys.First) / float64(max(keys.Last-keys.First, 1))
+	return c.FinishedFraction
 }
 
 func (c *CatalogCheck) getListingError() error {
-	if c.UnresponsiveVoterCount == 0 && c.OfflineTableCount == 0 {
+	if len(c.IncompleteShards) == 0 {
 		return nil
 	}
-	return &catalog.IncompleteError{Count: c.UnavailableEntryCount, UnresponsiveVoterCount: c.UnresponsiveVoterCount, OfflineTableCount: c.OfflineTableCount}
+	return &catalog.IncompleteError{Shards: c.IncompleteShards, Cause: download.ErrTimeout}
 }
 
-func (k *catalogChecker) checkPage(ctx context.Context, page catalog.Page, keys keyspace.Range) error {
-	if err := k.checkEntries(ctx, page.Entries, func(ctx context.Context, result *entryCheck) error { return k.checkEntryChunk(ctx, page, result) }); err != nil {
+// checkPages continues from the check's cursor, and returns the number of shards that it has read to their end.
+func (k *catalogChecker) checkPages(ctx context.Context, query catalog.Query) (finishedCount int, err error) {
+	check := k.check
+	progress := catalog.Progress{Cursor: check.Cursor}
+	// progress covers a page only once its visit has returned.
+	isCovered := make(map[catalog.Entry]bool)
+	advanceCursor := func() {
+		check.Cursor = progress.Cursor
+		check.Checked = slices.DeleteFunc(check.Checked, func(entry catalog.Entry) bool { return isCovered[entry] })
+		check.FinishedFraction = max(check.FinishedFraction, float64(progress.FinishedShardCount)/float64(max(progress.ShardCount, 1)))
+		clear(isCovered)
+	}
+	defer advanceCursor()
+	err = k.checker.Catalog.VisitPages(ctx, query, &progress, func(page catalog.Page) error {
+		advanceCursor()
+		err := k.checkEntries(ctx, page.Entries, func(ctx context.Context, result *entryCheck) error {
+			return k.checkEntryChunk(ctx, page.Statements[slices.Index(page.Entries, result.entry)], result)
+		})
+		for _, entry := range page.Entries {
+			isCovered[entry] = err == nil
+		}
 		return err
-	}
-	return k.updateCheck(func() {
-		k.check.UnresponsiveVoterCount = max(k.check.UnresponsiveVoterCount, page.UnresponsiveVoterCount)
-		k.check.OfflineTableCount = max(k.check.OfflineTableCount, page.OfflineTableCount)
-		k.check.UnavailableEntryCount += len(page.Unavailable)
-		k.check.Checked = slices.DeleteFunc(k.check.Checked, func(entry catalog.Entry) bool { return !page.CanRecur(entry) })
-		k.check.IsComplete = page.Last == keys.Last
-		k.check.Position = max(page.Last, page.Last+1)
 	})
+	return progress.FinishedShardCount, err
 }
 
-// checkEntryChunk covers the chunk that stores the entry, without which its content cannot be found.
-func (k *catalogChecker) checkEntryChunk(ctx context.Context, page catalog.Page, result *entryCheck) error {
-	index := slices.IndexFunc(page.Chunks, func(stored catalog.EntryChunk) bool { return stored.Entry == result.entry })
-	if index < 0 {
-		result.own.LiveReplicas = 0 // No table that lists the entry has a chunk for it.
-		return nil
-	}
-	health, err := k.checker.CheckChunk(ctx, page.Chunks[index].Key, k.options.Repair)
+// checkEntryChunk covers the chunk from which the entry is rebuilt if its voters are lost. The voters have a copy, so a
+// chunk without a live replica puts no file at risk, and a repair saves it again.
+func (k *catalogChecker) checkEntryChunk(ctx context.Context, statement []byte, result *entryCheck) error {
+	data, err := catalog.EncodeChunk(statement)
 	if err != nil {
 		return err
+	}
+	key := chunk.Sum(data)
+	health, err := k.checker.CheckChunk(ctx, key, k.options.Repair)
+	if err != nil {
+		return err
+	}
+	if health.LiveReplicas == 0 && k.options.Repair {
+		var authorization identity.Authorization
+		if k.options.Publisher == nil {
+			authorization, _ = k.checker.Backend.FindRecordedAuthorization(ctx, key) // After an error, the save is refused.
+		}
+		if saved, err := k.checker.saveAgain(ctx, data, authorization, k.options.Publisher); err == nil {
+			health = ChunkHealth{Key: key, LiveReplicas: len(saved.Receipts), IsRepaired: true}
+		}
+	}
+	if health.LiveReplicas == 0 {
+		result.UnavailableEntryCount = 1
+		return context.Cause(ctx)
 	}
 	result.addChunk(health)
 	result.own.LiveReplicas = min(result.own.LiveReplicas, health.LiveReplicas)
@@ -71,6 +107,5 @@ func (k *catalogChecker) checkEntryChunk(ctx context.Context, page catalog.Page,
 
 // visitEntries passes the entries with a position in keys to visit, a page at a time.
 func (c *Checker) visitEntries(ctx context.Context, keys keyspace.Range, visit func([]catalog.Entry) error) error {
-	request := catalog.PageRequest{CatalogQuery: wire.CatalogQuery{First: keys.First, Last: keys.Last}}
-	return c.Catalog.VisitPages(ctx, request, func(page catalog.Page) error { return visit(page.Entries) })
+	return c.Catalog.VisitPages(ctx, catalog.Query{Keys: keys}, new(catalog.Progress), func(page catalog.Page) error { return visit(page.Entries) })
 }

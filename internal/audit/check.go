@@ -245,13 +245,18 @@ func (k *contentCheck) rebuildAndSave(ctx context.Context, audited AuditedChunk)
 		// The parity metadata is lost too. After an error, the save reports that a key is required.
 		authorization, _ = k.checker.Backend.FindRecordedAuthorization(ctx, audited.Key)
 	}
+	return k.checker.saveAgain(ctx, data, authorization, k.options.Publisher)
+}
+
+// saveAgain saves a lost chunk with its original authorization, or else with publisher. Either may be nil.
+func (c *Checker) saveAgain(ctx context.Context, data []byte, authorization identity.Authorization, publisher *identity.Publisher) (upload.Result, error) {
 	// Only the nodes know whether a key is revoked: the network file may be older than the revocation.
-	saved, err := k.checker.Backend.SaveAuthorizedChunk(ctx, data, authorization)
-	if errors.Is(err, upload.ErrRefused) && k.options.Publisher != nil {
-		saved, err = k.checker.Backend.SaveChunk(ctx, data, k.options.Publisher)
+	saved, err := c.Backend.SaveAuthorizedChunk(ctx, data, authorization)
+	if errors.Is(err, upload.ErrRefused) && publisher != nil {
+		saved, err = c.Backend.SaveChunk(ctx, data, publisher)
 	}
 	if errors.Is(err, upload.ErrRefused) && authorization != nil {
-		return k.checker.Backend.RestoreChunk(ctx, data, authorization)
+		return c.Backend.RestoreChunk(ctx, data, authorization)
 	}
 	return saved, err
 }

@@ -35,7 +35,7 @@ func TestCatalogCheckCoversTheChunksOfEntries(t *testing.T) {
 		var entryPaths []string
 		for _, member := range a.Nodes {
 			for _, path := range must(filepath.Glob(filepath.Join(member.Options.Config.DataDirectory, "chunks", "*-*"))) {
-				if bytes.HasPrefix(must(os.ReadFile(path)), []byte("lumen-catalog/1\n")) {
+				if bytes.HasPrefix(must(os.ReadFile(path)), []byte("lumen-catalog/2\n")) {
 					entryPaths = append(entryPaths, path)
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // unverifiedBackend reports one unverified holder for every chunk.
@@ -49,11 +50,11 @@ func (b uniformHoldersBackend) CheckChunk(context.Context, chunk.Key) (repair.He
 // unmarkedCatalog has no marks, and accepts every write.
 type unmarkedCatalog struct{ catalog.Backend }
 
-func (unmarkedCatalog) FindCatalogMarks(context.Context, catalog.MarkPair) (bool, error) {
+func (unmarkedCatalog) FindMark(context.Context, chunk.Key) (bool, error) {
 	return false, nil
 }
 
-func (unmarkedCatalog) WriteCatalog(context.Context, catalog.Write) error { return nil }
+func (unmarkedCatalog) WriteMark(context.Context, wire.SavedKey) error { return nil }
 
 func TestChunkWithUnverifiedHoldersIsSaved(t *testing.T) {
 	network, root := identity.CreateNetwork(false)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -37,12 +36,12 @@ func (c *Checker) confirmChunkSaved(ctx context.Context, key chunk.Key, publishe
 	const markTimeout = 5 * time.Second
 	markCtx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
-	if isMarked, err := c.Catalog.Backend.FindCatalogMarks(markCtx, catalog.MarkPair{key, key}); isMarked && err == nil {
+	if isMarked, err := c.Catalog.Backend.FindMark(markCtx, key); isMarked && err == nil {
 		return nil
 	}
 	if !health.hasHolder(repair.Verified, repair.Unverified) && !health.hasDenylistedReplica {
 		return refusal
 	}
 	mark := wire.SavedKey{Key: key, Authorization: publisher.Authorize(c.Network.ID, key)}
-	return c.Catalog.Backend.WriteCatalog(ctx, catalog.Write{Marks: []wire.SavedKey{mark}, IsChunkMark: true})
+	return c.Catalog.Backend.WriteMark(ctx, mark)
 }

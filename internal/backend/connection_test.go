@@ -25,7 +25,7 @@ func TestNodeOfTheSecondReleaseConfirmsNothing(t *testing.T) {
 	directory := t.TempDir()
 	connection, _ := connectToHandlers(t, directory, handlers)
 	remote := must(backend.Connect(t.Context(), directory))
-	_, pageErr := remote.FetchCatalogPage(t.Context(), catalog.PageRequest{})
+	_, pageErr := remote.ReadCatalogPage(t.Context(), catalog.PageRequest{})
 	_, takedownErr := remote.PublishTakedowns(t.Context(), takedown.Hash{}, nil)
 	_, checkErr := remote.CheckChunk(t.Context(), lumen.ChunkKey{})
 	_, repairErr := remote.RepairChunk(t.Context(), lumen.ChunkKey{})

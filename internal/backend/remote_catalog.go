@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,19 +10,26 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/control"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/takedown"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // The methods of the control socket for the catalog and for takedowns.
 const (
-	methodCatalogPage   = "catalog_page"
-	methodCatalogMarks  = "catalog_marks"
-	methodCatalogWrite  = "catalog_write"
+	methodCatalogHead    = "catalog2_head"
+	methodCatalogPage    = "catalog2_page"
+	methodCatalogReserve = "catalog2_reserve"
+	methodCatalogWrite   = "catalog2_write"
+	// methodHasCatalog does nothing. A node that lacks it has a catalog of format 1.
+	methodHasCatalog    = "catalog2"
+	methodFindMark      = "find_mark"
+	methodWriteMark     = "write_mark"
 	methodAuthorization = "authorization"
 	methodBlocked       = "blocked"
 	methodTakedowns     = "takedowns"
@@ -54,14 +62,24 @@ type blocklistUpdate struct {
 
 func addCatalogHandlers(local *node.Node, handlers map[string]control.Handler) map[string]control.Handler {
 	maps.Copy(handlers, map[string]control.Handler{
-		methodCatalogPage: control.NewHandler(func(ctx context.Context, request catalog.PageRequest, _ []byte) (catalog.Page, error) {
-			return local.FetchCatalogPage(ctx, request)
+		methodHasCatalog: control.NewHandler(func(context.Context, any, []byte) (any, error) { return nil, nil }),
+		methodCatalogHead: control.NewHandler(func(ctx context.Context, name catalog.Entry, _ []byte) (catalog.Head, error) {
+			return local.ReadCatalogHead(ctx, name)
 		}),
-		methodCatalogMarks: control.NewHandler(func(ctx context.Context, pair catalog.MarkPair, _ []byte) (bool, error) {
-			return local.FindCatalogMarks(ctx, pair)
+		methodCatalogPage: control.NewHandler(func(ctx context.Context, request catalog.PageRequest, _ []byte) (catalog.Page, error) {
+			return local.ReadCatalogPage(ctx, request)
+		}),
+		methodCatalogReserve: control.NewHandler(func(ctx context.Context, reservation, _ []byte) (catalog.Grant, error) {
+			return local.ReserveEdition(ctx, reservation)
 		}),
 		methodCatalogWrite: control.NewHandler(func(ctx context.Context, write catalog.Write, _ []byte) (any, error) {
-			return nil, local.WriteCatalog(ctx, write)
+			return nil, local.WriteCatalogEntry(ctx, write)
+		}),
+		methodFindMark: control.NewHandler(func(ctx context.Context, key chunk.Key, _ []byte) (bool, error) {
+			return local.FindMark(ctx, key)
+		}),
+		methodWriteMark: control.NewHandler(func(ctx context.Context, mark wire.SavedKey, _ []byte) (any, error) {
+			return nil, local.WriteMark(ctx, mark)
 		}),
 		methodAuthorization: control.NewHandler(func(ctx context.Context, root manifest.Link, _ []byte) (identity.Authorization, error) {
 			return local.FetchAuthorization(ctx, root)
@@ -95,21 +113,47 @@ func (b Remote) FetchAuthorization(ctx context.Context, root manifest.Link) (ide
 	return Call[identity.Authorization](ctx, b.Client, methodAuthorization, root, nil)
 }
 
-func (b Remote) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
-	return callConfirmed[catalog.Page](ctx, b, methodCatalogPage, request)
+// CheckCatalog fails for a node of an earlier release.
+func (b Remote) CheckCatalog(ctx context.Context) error { return b.checkMethod(ctx, methodHasCatalog) }
+
+// callCatalog tells a node of an earlier release from a failed call.
+func callCatalog[Result any](ctx context.Context, b Remote, method string, arguments any) (Result, error) {
+	result, err := Call[Result](ctx, b.Client, method, arguments, nil)
+	if err != nil {
+		err = cmp.Or(b.CheckCatalog(ctx), err)
+	}
+	return result, err
 }
 
-func (b Remote) FindCatalogMarks(ctx context.Context, pair catalog.MarkPair) (bool, error) {
-	return Call[bool](ctx, b.Client, methodCatalogMarks, pair, nil)
+func (b Remote) FindMark(ctx context.Context, key chunk.Key) (bool, error) {
+	return callCatalog[bool](ctx, b, methodFindMark, key)
 }
 
-func (b Remote) WriteCatalog(ctx context.Context, write catalog.Write) error {
+func (b Remote) WriteMark(ctx context.Context, mark wire.SavedKey) error {
+	_, err := callCatalog[any](ctx, b, methodWriteMark, mark)
+	return err
+}
+
+func (b Remote) ReadCatalogHead(ctx context.Context, name catalog.Entry) (catalog.Head, error) {
+	return callCatalog[catalog.Head](ctx, b, methodCatalogHead, name)
+}
+
+func (b Remote) ReadCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+	return callCatalog[catalog.Page](ctx, b, methodCatalogPage, request)
+}
+
+func (b Remote) ReserveEdition(ctx context.Context, reservation []byte) (catalog.Grant, error) {
+	return callCatalog[catalog.Grant](ctx, b, methodCatalogReserve, reservation)
+}
+
+func (b Remote) WriteCatalogEntry(ctx context.Context, write catalog.Write) error {
 	if write.WaitUntilReady != nil {
 		if err := write.WaitUntilReady(); err != nil {
 			return err
 		}
 	}
-	return b.Call(ctx, methodCatalogWrite, write, nil, new(any))
+	_, err := callCatalog[any](ctx, b, methodCatalogWrite, write)
+	return err
 }
 
 func (b Remote) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {

@@ -14,8 +14,10 @@ import (
 const methodConfirms = "confirms"
 
 // CheckRelease fails for a node that lacks methodConfirms.
-func (b Remote) CheckRelease(ctx context.Context) error {
-	err := b.Call(ctx, methodConfirms, nil, nil, new(any))
+func (b Remote) CheckRelease(ctx context.Context) error { return b.checkMethod(ctx, methodConfirms) }
+
+func (b Remote) checkMethod(ctx context.Context, method string) error {
+	err := b.Call(ctx, method, nil, nil, new(any))
 	if err == nil || ctx.Err() != nil || errors.Is(err, control.ErrNoNode) || errors.Is(err, download.ErrTimeout) {
 		return err
 	}

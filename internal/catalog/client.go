@@ -7,8 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -19,19 +18,28 @@ const minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 4 * time.Second
 
 // Backend is a node, in this process or in another. It never sees a publisher's private key.
 type Backend interface {
-	FetchCatalogPage(context.Context, PageRequest) (Page, error)
-	FindCatalogMarks(context.Context, MarkPair) (isMarked bool, err error)
-	WriteCatalog(context.Context, Write) error
+	ReadCatalogHead(ctx context.Context, name Entry) (Head, error)
+	ReadCatalogPage(context.Context, PageRequest) (Page, error)
+	ReserveEdition(ctx context.Context, reservation []byte) (Grant, error)
+	WriteCatalogEntry(context.Context, Write) error
+	// FindMark and WriteMark are for the chunks of content that is recorded after its upload.
+	FindMark(context.Context, chunk.Key) (isMarked bool, err error)
+	WriteMark(context.Context, wire.SavedKey) error
 }
 
-// Write is an entry's Chunk, if any, and the Marks to write once readers can find that.
+// Grant is the outcome of a reservation.
+type Grant struct {
+	IsGranted bool
+	// LastEdition is the highest number that the voters know to be used.
+	LastEdition uint64
+}
+
+// Write stores a Statement on the voters, and saves the Chunk that backs it up. Either may be nil.
 type Write struct {
+	Statement     []byte
 	Chunk         []byte
 	Authorization identity.Authorization
-	Marks         []wire.SavedKey
-	// IsChunkMark means that Marks is the one mark of a saved chunk, which needs only the quorum of an upload.
-	IsChunkMark bool
-	// WaitUntilReady, if set, is called before Chunk is sent. Its error ends the write.
+	// WaitUntilReady, if set, is called once before either is sent. Its error ends the write.
 	WaitUntilReady func() error `json:"-"`
 }
 
@@ -39,85 +47,65 @@ type Write struct {
 type Client struct {
 	Backend Backend
 	Network identity.NetworkID
-	// Timeout limits a resolution, and the time without progress of each page of a listing or of a name's history.
+	// Timeout limits a resolution, and the time for which a listing makes no progress.
 	// Zero selects download.DefaultTimeout.
 	Timeout time.Duration
-	// seeksEqualEditions is set within Resolve. A writer needs only the number of the last edition.
-	seeksEqualEditions bool
 }
 
-func newTimeoutError(timeout time.Duration) error {
-	return fmt.Errorf("%w: the catalog's nodes did not answer within %v", download.ErrTimeout, timeout)
-}
-
-// fetchPage retries a page until c.Timeout passes without progress. The history of a name can have any length, so its
-// progress also restarts the timeout of ctx. An exhaustive request only follows a failed attempt, and does not.
-func (c Client) fetchPage(ctx context.Context, request PageRequest) (Page, error) {
-	return retryUntilIdleTimeout(ctx, c.Timeout, func(pageCtx context.Context) (Page, error) {
-		if !request.IsResolution || request.IsLatestOnly || request.IsExhaustive {
-			return c.Backend.FetchCatalogPage(pageCtx, request)
-		}
-		return c.Backend.FetchCatalogPage(rpc.WithProgressHandler(pageCtx, func() {
-			rpc.ReportProgress(pageCtx)
-			rpc.ReportProgress(ctx)
-		}), request)
-	})
-}
-
-// retryUntilIdleTimeout is retryUntilTimeout, except that rpc.ReportProgress restarts timeout. Attempts that fail
-// can report progress too, so none starts later than timeout after the first failure.
-func retryUntilIdleTimeout[Result any](ctx context.Context, timeout time.Duration, attempt func(context.Context) (Result, error)) (Result, error) {
-	timeout = cmp.Or(timeout, download.DefaultTimeout)
-	idleCtx, cancel := rpc.WithIdleTimeout(ctx, timeout)
-	defer cancel()
-	lastErr := newTimeoutError(timeout)
-	runAttempt := func(context.Context) (Result, error) {
-		result, err := attempt(idleCtx)
-		if errors.Is(err, download.ErrTimeout) {
-			lastErr = err
-		}
-		return result, err
+// Resolve returns the latest edition of a name that was acknowledged before the call, or a later one.
+// Its error wraps download.ErrNotFound if there is none, and download.ErrTimeout in any doubt.
+func (c Client) Resolve(ctx context.Context, publisher, name string) (Entry, error) {
+	if err := CheckName(publisher, name); err != nil {
+		return Entry{}, err
 	}
-	result, err := runAttempt(idleCtx)
-	if errors.Is(err, download.ErrTimeout) && rpc.Sleep(idleCtx, minRetryDelay) {
-		result, err = retryUntilTimeout(idleCtx, timeout, runAttempt)
+	head, err := c.readHead(ctx, Entry{Publisher: publisher, Name: name})
+	switch {
+	case err != nil:
+	case head.Doubt != "":
+		err = fmt.Errorf("%w: %s; `lumen catalog` lists the known editions, and publishing the name again ends this", download.ErrTimeout, head.Doubt)
+	case head.Current.Edition == 0:
+		err = fmt.Errorf("%w: the catalog has no such name", download.ErrNotFound)
+	default:
+		return head.Current, nil
 	}
-	if err != nil && idleCtx.Err() != nil {
-		return result, cmp.Or(context.Cause(ctx), lastErr)
-	}
-	return result, err
+	return Entry{}, fmt.Errorf("resolve %s/%s: %w", publisher, name, err)
 }
 
-// retryUntilTimeout repeats attempt while its error wraps download.ErrTimeout.
-func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, attempt func(context.Context) (Result, error)) (Result, error) {
-	timeout = cmp.Or(timeout, download.DefaultTimeout)
-	lastErr := newTimeoutError(timeout)
-	attemptCtx, cancel := rpc.WithRunningTimeout(ctx, timeout)
+func (c Client) getTimeout() time.Duration { return cmp.Or(c.Timeout, download.DefaultTimeout) }
+
+// readHead repeats the read until c.Timeout.
+func (c Client) readHead(ctx context.Context, name Entry) (Head, error) {
+	lastErr := newTimeoutError(c.getTimeout())
+	attemptCtx, cancel := rpc.WithRunningTimeout(ctx, c.getTimeout())
 	defer cancel()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		result, err := attempt(attemptCtx)
+		head, err := c.Backend.ReadCatalogHead(attemptCtx, name)
 		if errors.Is(err, download.ErrTimeout) {
 			lastErr = err
 		} else if err == nil || attemptCtx.Err() == nil {
-			return result, err
+			return head, err
 		}
 		if !rpc.Sleep(attemptCtx, delay) {
-			return result, cmp.Or(context.Cause(ctx), lastErr)
+			return Head{}, cmp.Or(context.Cause(ctx), lastErr)
 		}
 	}
 }
 
-// mapConcurrently returns the result of convert for each input, or the first error.
-func mapConcurrently[Input, Result any](ctx context.Context, inputs []Input, convert func(context.Context, Input) (Result, error)) ([]Result, error) {
-	const maxConcurrency = 16
-	results := make([]Result, len(inputs))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrency)
-	for index, input := range inputs {
-		group.Go(func() (err error) {
-			results[index], err = convert(ctx, input)
-			return err
-		})
+// EncodeChunk returns the chunk that backs up a statement of a [Page] or a [Head]. It takes about 20 ms of CPU time.
+func EncodeChunk(statement []byte) ([]byte, error) {
+	s, err := parseStatement(statement)
+	if err != nil {
+		return nil, err
 	}
-	return results, group.Wait()
+	return s.encodeChunk(), nil
+}
+
+// buildWrite returns the write of only the chunk of statement.
+func (c Client) buildWrite(publisher *identity.Publisher, statement []byte) (Write, error) {
+	data, err := EncodeChunk(statement)
+	return Write{Chunk: data, Authorization: publisher.Authorize(c.Network, chunk.Sum(data))}, err
+}
+
+func newTimeoutError(timeout time.Duration) error {
+	return fmt.Errorf("%w: too few voters answered within %v; if the others are permanently gone, a publisher has to run `lumen network repair`", download.ErrTimeout, timeout)
 }

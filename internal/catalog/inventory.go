@@ -1,125 +1,130 @@
 package catalog
 
 import (
-	"context"
+	"math"
 	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/voter"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// ListMarkPositions returns the positions within r of the marks of the entries that this node stores. A network
-// repair restores marks from them. It does not reach holders behind NAT, so in a shard that may have lost marks,
-// the result also covers the entries that this node has records of, and can fetch before ctx ends. It may omit all
-// but the lowest query.Limit positions.
-func (s *Service) ListMarkPositions(ctx context.Context, r keyspace.Range, query voter.InventoryQuery) (positions []uint64) {
-	addPositions := func(marks []chunk.Key) {
-		for _, mark := range marks {
-			if position := keyspace.GetPosition(mark); (keyspace.Set{r}).Contains(position) {
-				positions = append(positions, position)
-			}
-		}
-		if query.Limit > 0 && len(positions) > 2*query.Limit {
-			slices.Sort(positions)
-			positions = positions[:query.Limit]
-		}
+const (
+	// All shards can be rebuilt at once, also by one voter.
+	maxInventoryCount, maxCallerInventoryCount = 2 * voter.ShardCount, voter.ShardCount
+	// An answer covers up to maxRecordedKeyCount keys of the table, or maxReplicaCount replicas of an entry's size.
+	maxRecordedKeyCount = 4096
+	maxReplicaCount     = 256
+	// recordBatchLength keys are read at a time, between which the table commits writes.
+	recordBatchLength    = 512
+	maxInventoryBodySize = maxReplicaCount * (maxChunkSize + 64)
+	// inventoryStallTimeout is how long a disk may take before the request is rejected.
+	inventoryStallTimeout = 8 * time.Second
+)
+
+// inventory tells a rebuilding voter which chunks that may be entries this node stores or has records of.
+type inventory struct {
+	store  *store.Store
+	table  *provider.Table
+	isOpen bool
+	gate   *rpc.Gate
+}
+
+func (v *inventory) handleRequest(request *rpc.Request, query *wire.ListEntryChunks) {
+	release := v.gate.Acquire(request.Caller.ID, 1)
+	if release == nil {
+		request.Reply(wire.NewBusy(time.Second))
+		return
 	}
-	histories := make(map[string][]Entry)
-	addMarks := func(entry *statement) {
-		marks := s.listRestorableMarks(entry, query)
-		addPositions(marks)
-		if len(marks) > 0 {
-			name := FoldName(entry.Publisher, entry.Name)
-			histories[name] = append(histories[name], Entry{Publisher: entry.Publisher, Name: entry.Name, Edition: entry.Edition})
+	request.Go(func() {
+		defer release()
+		rejection := time.AfterFunc(inventoryStallTimeout, func() { request.Reply(wire.NewBusy(time.Second)) })
+		answer, err := v.buildAnswer(query)
+		if err != nil {
+			answer = wire.Encode(wire.NewBusy(time.Second))
 		}
+		if rejection.Stop() {
+			request.Send(answer)
+		}
+	})
+}
+
+func (v *inventory) buildAnswer(query *wire.ListEntryChunks) (transport.Message, error) {
+	chunks, last, err := v.listChunks(query)
+	if err != nil {
+		return transport.Message{}, err
 	}
-	shards := keyspace.Range{First: keyspace.NewPrefix(r.First, shardBits).First, Last: keyspace.NewPrefix(r.Last, shardBits).Last}
-	isStored := make(map[keyTag]bool)
-	for key := range s.Store.IterateKeys(shards.GetFirstKey()) {
-		if keyspace.GetPosition(key) > shards.Last {
-			break
-		}
-		if size, _ := s.Store.GetSize(key); !IsEntrySize(size) {
+	body, err := cbor.Marshal(chunks)
+	return wire.EncodeWithBody(&wire.EntryChunks{Last: last}, body, transport.ClassUpload), err
+}
+
+func (v *inventory) listChunks(query *wire.ListEntryChunks) (chunks []wire.EntryChunk, last uint64, err error) {
+	if query.IsStored {
+		return v.listStored(query)
+	}
+	return v.listRecorded(query)
+}
+
+func (v *inventory) listStored(query *wire.ListEntryChunks) (chunks []wire.EntryChunk, last uint64, err error) {
+	for key := range v.store.IterateKeys(keyspace.Range{First: query.First}.GetFirstKey()) {
+		size, _ := v.store.GetSize(key)
+		if !isEntrySize(size) {
 			continue
 		}
-		data, _ := s.Store.ReadBlocks(key, 0, 1, nil) // The other holders supply the marks of a damaged replica.
-		query.OnProgress()
-		if stored, err := s.verifier.decodeChunk(key, data); err == nil {
-			isStored[getKeyTag(key)] = true
-			addMarks(&stored)
+		found := wire.EntryChunk{Key: key, Size: size}
+		if data, _, err := v.store.Read(key); err == nil { // Other holders supply a damaged replica.
+			s, err := parseSigned(data)
+			found.IsUnrelated = err != nil || getShard(s.GetKey()) != query.Shard
+			if !found.IsUnrelated {
+				found.Data = data
+			}
+		}
+		chunks = append(chunks, found)
+		if len(chunks) == maxReplicaCount {
+			return chunks, keyspace.GetPosition(key), nil
 		}
 	}
-	for _, shard := range keyspace.All.Split(1 << shardBits) {
-		if shard.First >= shards.First && shard.Last <= shards.Last && !query.IsRecovered(shard.First) {
-			s.visitIndexedEntries(ctx, shard, isStored, query.OnProgress, addMarks)
-		}
-	}
-	for _, history := range histories {
-		visitMissingEditions(history, addPositions)
-		query.OnProgress()
-	}
-	return positions
+	return chunks, math.MaxUint64, nil
 }
 
-// visitMissingEditions passes to visit the edition marks of up to maxUnmarkedEditions numbers below each entry of one
-// name, unless history has them. A reader checks only the number after its entry, so a gap would hide all later editions.
-// For that reason it also passes the first number of a longer gap.
-func visitMissingEditions(history []Entry, visit func(marks []chunk.Key)) {
-	slices.SortFunc(history, compareEditions)
-	var previousEdition uint64
-	for _, entry := range history {
-		if entry.Edition-previousEdition > maxUnmarkedEditions+1 {
-			visit(entry.getEditionMarks(previousEdition + 1).appendTo(nil))
+// listRecorded omits the records without an authorization, which anyone can make up.
+func (v *inventory) listRecorded(query *wire.ListEntryChunks) (chunks []wire.EntryChunk, last uint64, err error) {
+	var keys []chunk.Key
+	last = math.MaxUint64
+	err = v.table.Scan(keyspace.Set{{First: query.First, Last: last}}, func(entry *provider.IndexEntry) bool {
+		if len(entry.Holders) > 0 {
+			keys = append(keys, entry.Key)
 		}
-		for edition := max(previousEdition+1, entry.Edition-min(entry.Edition, maxUnmarkedEditions)); edition < entry.Edition; edition++ {
-			visit(entry.getEditionMarks(edition).appendTo(nil))
-		}
-		previousEdition = entry.Edition
+		return len(keys) < maxRecordedKeyCount
+	})
+	if err != nil {
+		return nil, 0, err
 	}
-}
-
-// visitIndexedEntries omits the entries that no holder delivers, whose records make their names time out.
-func (s *Service) visitIndexedEntries(ctx context.Context, keys keyspace.Range, isKnown map[keyTag]bool, onProgress func(), visit func(*statement)) {
-	for query := (wire.CatalogQuery{First: keys.First, Last: keys.Last}); ctx.Err() == nil; {
-		candidates, last, err := s.listCandidates(query, isKnown)
+	if len(keys) == maxRecordedKeyCount {
+		last = keyspace.GetPosition(keys[len(keys)-1])
+	}
+	for batch := range slices.Chunk(keys, recordBatchLength) {
+		groups, err := v.table.ReadGroups(batch)
 		if err != nil {
-			return
+			return nil, 0, err
 		}
-		onProgress()
-		pageCtx, cancel := context.WithTimeout(ctx, answerTimeout)
-		statements, _ := s.loadCandidates(pageCtx, slices.DeleteFunc(candidates, func(c candidate) bool { return c.isUnauthorized }), answerTimeout)
-		cancel()
-		onProgress()
-		for _, delivered := range statements {
-			visit(delivered)
+		for _, group := range groups {
+			// Anyone can sign a receipt with any size, so one with an entry's size suffices.
+			index := slices.IndexFunc(group.Records, func(record provider.Record) bool { return isEntrySize(int(record.Size)) })
+			if index >= 0 && (v.isOpen || len(group.Authorization) > 0) {
+				chunks = append(chunks, wire.EntryChunk{Key: group.Key, Size: int(group.Records[index].Size)})
+			}
 		}
-		if last == keys.Last {
-			return
-		}
-		query.First = last + 1
 	}
+	return chunks, last, nil
 }
 
-// listRestorableMarks never accepts the entry of a revoked key, which may have signed it after its revocation.
-// Where marks may be lost, its edition marks make every release time out instead of returning an earlier edition.
-func (s *Service) listRestorableMarks(entry *statement, query voter.InventoryQuery) []chunk.Key {
-	state, isRecovered := entry.applyRevocations(s.Authorizer.GetRevocationSet()), query.IsRecovered(keyspace.GetPosition(entry.getAddress()))
-	if entry.Name == "" || state.IsVoid || state.IsRevoked && isRecovered {
-		return nil
-	}
-	marks := entry.getEditionMarks(entry.Edition).appendTo(nil)
-	if state.IsRevoked {
-		return marks
-	}
-	// Where no marks are lost, an entry without acceptance marks was abandoned, and must not compete with an acknowledged one.
-	if !isRecovered {
-		marks = entry.getAcceptanceMarks().appendTo(marks)
-	}
-	if !isRecovered && len(listEncodings(entry.Publisher, entry.Name)) > 1 {
-		// A repair of the second release sets no flag of lost marks. The reservation then keeps joined encodings joined.
-		marks = entry.getReservationMarks(entry.Edition).appendTo(marks)
-	}
-	return marks
-}
+func getShard(key chunk.Key) uint8 { return key[0] / (256 / voter.ShardCount) }

@@ -1,78 +1,138 @@
-package catalog
+package catalog_test
 
 import (
-	"cmp"
 	"context"
-	"runtime"
+	"errors"
+	"fmt"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// syntheticBackend lists entries that it generates on demand.
-type syntheticBackend struct {
-	Backend
-	rows []syntheticRow // In order of position.
-}
-
-type syntheticRow struct {
-	position uint64
-	index    int
-}
-
-func makeEntry(index int) Entry {
-	return Entry{Publisher: "test", Name: strconv.Itoa(index), Edition: 1}
-}
-
-func compareRows(a, b syntheticRow) int { return cmp.Compare(a.position, b.position) }
-
-func (b syntheticBackend) FetchCatalogPage(_ context.Context, request PageRequest) (Page, error) {
-	page := Page{Last: request.Last}
-	first, _ := slices.BinarySearchFunc(b.rows, syntheticRow{position: request.First}, compareRows)
-	for _, row := range b.rows[first:] {
-		if row.position > page.Last {
-			break
-		}
-		page.Entries = append(page.Entries, makeEntry(row.index))
-		if len(page.Entries) == maxPageLength {
-			page.Last = row.position
-		}
+// writeStatements stores count entries without their chunks, which take most of a publication's CPU time.
+func (a archive) writeStatements(count int) {
+	client := a.addClient()
+	var writers errgroup.Group
+	writers.SetLimit(256)
+	for index := range count {
+		writers.Go(func() error {
+			statement := client.Sign(a.Publisher, catalog.Entry{Name: fmt.Sprint("bulk ", index), Edition: 1, CID: makeCID(index)})
+			return client.Backend.WriteCatalogEntry(a.t.Context(), catalog.Write{Statement: statement})
+		})
 	}
-	return page, nil
+	must(0, writers.Wait())
 }
 
-func measureHeap() float64 {
-	var stats runtime.MemStats
-	time.Sleep(100 * time.Millisecond) // The stripes allocate until each has a page to deliver.
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return float64(stats.HeapAlloc)
+// F261, F399: neither full provider tables nor files with the size of an entry affect a listing.
+func TestListingSelectsEntries(t *testing.T) {
+	runArchive(t, 40, node.Config{ProviderLimit: 60}, func(t *testing.T, a archive) {
+		entries := a.publishMany(22)
+		_, holders := a.Save(a.AddClient(nodetest.Options{}), a.MakeData(1020))
+		setCutOff(holders, true)
+		a.requireListing(wire.CatalogFilter{}, entries...)
+		a.requireListing(wire.CatalogFilter{Search: "test/NAME 17"}, entries[17])
+		a.requireListing(wire.CatalogFilter{Search: makeCID(8).String()}, entries[8])
+		a.requireListing(wire.CatalogFilter{Publisher: "TEST", Name: "name 3"}, entries[3])
+		a.requireListing(wire.CatalogFilter{Publisher: "other"})
+		var inParts []catalog.Entry
+		for _, keys := range keyspace.All.Split(3) {
+			must(0, a.addClient().VisitPages(t.Context(), catalog.Query{Keys: keys}, new(catalog.Progress), func(page catalog.Page) error {
+				inParts = append(inParts, page.Entries...)
+				return nil
+			}))
+		}
+		a.requireEqualEntries(inParts, entries)
+	})
 }
 
-func BenchmarkListFiveMillionEntries(b *testing.B) {
-	backend := syntheticBackend{rows: make([]syntheticRow, 5_000_000)}
-	for index := range backend.rows {
-		backend.rows[index] = syntheticRow{position: makeEntry(index).getKeyRange().First + uint64(index), index: index}
-	}
-	slices.SortFunc(backend.rows, compareRows)
-	initialHeap, peakHeap := measureHeap(), 0.0
-	for b.Loop() {
-		entryCount := 0
-		for _, err := range (Client{Backend: backend}).List(b.Context(), wire.CatalogFilter{}) {
-			if err != nil {
-				b.Fatal(err)
-			}
-			entryCount++
-			if entryCount%100_000 == 0 {
-				peakHeap = max(peakHeap, measureHeap())
+// K15, F209, F263, F184: the entries are written while one part of the nodes is away, and listed while another is.
+func TestListingIsCompleteOrFails(t *testing.T) {
+	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
+		setCutOff(a.Nodes[11:], true)
+		entries := a.publishMany(8)
+		setCutOff(a.Nodes[11:], false)
+		for downCount := 11; downCount >= 9; downCount -= 2 {
+			setCutOff(a.Nodes[:11], false)
+			setCutOff(a.Nodes[11-downCount:11], true)
+			client := catalog.Client{Backend: a.Nodes[19], Network: a.Network.ID}
+			actual, err := a.list(client, wire.CatalogFilter{}, nil)
+			if downCount == 9 {
+				a.requireEqualEntries(must(actual, err), entries)
+			} else if !errors.Is(err, catalog.ErrIncomplete) {
+				t.Errorf("listed %d of %d entries without any voter that has them: %v", len(actual), len(entries), err)
 			}
 		}
-		if entryCount != len(backend.rows) {
-			b.Fatalf("listed %d entries, expected %d", entryCount, len(backend.rows))
-		}
+	})
+}
+
+// unavailableShard times out for shard 0 while isDown.
+type unavailableShard struct {
+	catalog.Backend
+	isDown bool
+}
+
+func (b *unavailableShard) ReadCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+	if b.isDown && request.Shard == 0 {
+		return catalog.Page{}, download.ErrTimeout
 	}
-	b.ReportMetric((peakHeap-initialHeap)/1e6, "heap-MB")
+	return b.Backend.ReadCatalogPage(ctx, request)
+}
+
+// F368.
+func TestCursorResumesAListingThatLacksOneShard(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		a.writeStatements(100)
+		client := a.addClient()
+		entries := must(a.list(client, wire.CatalogFilter{}, nil))
+		backend := &unavailableShard{Backend: client.Backend, isDown: true}
+		client.Backend = backend
+		var progress catalog.Progress
+		reachable, err := a.list(client, wire.CatalogFilter{}, &progress)
+		if incomplete, _ := errors.AsType[*catalog.IncompleteError](err); incomplete == nil || !slices.Equal(incomplete.Shards, []int{0}) {
+			t.Fatalf("error is %v, expected one for shard 0", err)
+		}
+		a.requireEqualEntries(reachable, slices.DeleteFunc(slices.Clone(entries), func(entry catalog.Entry) bool { return entry.GetKey()[0] < 16 }))
+		backend.isDown = false
+		a.requireEqualEntries(append(reachable, must(a.list(client, wire.CatalogFilter{}, &progress))...), entries)
+	})
+}
+
+func TestCursorListsWhatIsNew(t *testing.T) {
+	runArchive(t, 12, node.Config{}, func(t *testing.T, a archive) {
+		var progress catalog.Progress
+		entries := a.publishMany(6)
+		a.requireEqualEntries(must(a.list(a.addClient(), wire.CatalogFilter{}, &progress)), entries)
+		a.requireEqualEntries(must(a.list(a.addClient(), wire.CatalogFilter{}, &progress)), nil)
+		added := []catalog.Entry{a.publish(a.addClient(), "Name 1", 7), a.publish(a.addClient(), "", 8)}
+		setCutOff(a.Nodes[8:], true)
+		a.requireEqualEntries(must(a.list(a.addClient(), wire.CatalogFilter{}, &progress)), added)
+
+		truncated := catalog.Progress{Cursor: progress.Cursor[1:]}
+		for filter, invalid := range map[wire.CatalogFilter]*catalog.Progress{{}: &truncated, {Search: "name"}: &progress} {
+			if _, err := a.list(a.addClient(), filter, invalid); !errors.Is(err, catalog.ErrInvalidCursor) {
+				t.Errorf("filter %+v: %v, expected %v", filter, err, catalog.ErrInvalidCursor)
+			}
+		}
+	})
+}
+
+func TestListingOnASlowDownlink(t *testing.T) {
+	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
+		const entryCount = 1500
+		a.writeStatements(entryCount)
+		client := a.addClientWithOptions(nodetest.Options{Link: netem.NewLink(128e3, 128e3, 100*time.Millisecond, 0.03)})
+		if entries, err := a.list(client, wire.CatalogFilter{}, nil); err != nil || len(entries) != entryCount {
+			t.Errorf("listed %d entries, expected %d: %v", len(entries), entryCount, err)
+		}
+	})
 }

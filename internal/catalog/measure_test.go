@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,32 +53,25 @@ func (a archive) measureListing(label string, client catalog.Client, filter wire
 	}
 }
 
-// TestMeasureCatalog has 60 nodes. With 15,000 entries, each has as many as with 5 million on 20,000.
+// TestMeasureCatalog has 60 nodes. Its times are virtual, so they leave out CPU time.
 func TestMeasureCatalog(t *testing.T) {
 	if *measuredEntryCount == 0 {
 		t.Skip("needs -measure")
 	}
 	synctest.Test(t, func(t *testing.T) {
-		const nodeCount, writerCount = 60, 64
+		const nodeCount = 60
 		random := rand.New(rand.NewPCG(1, 2))
 		a := archive{nodetest.NewCluster(t, nodeCount, func(index int) nodetest.Options { return drawOptions(random, index) }), t}
 		addClient := func() catalog.Client {
 			return catalog.Client{Backend: a.AddClient(nodetest.Options{Link: netem.NewLink(20e6, 50e6, 100*time.Millisecond, 0.03)}), Network: a.Network.ID}
 		}
-		var writers sync.WaitGroup
-		for first := range writerCount {
-			writer := addClient()
-			writers.Go(func() {
-				for index := first; index < *measuredEntryCount; index += writerCount {
-					a.publish(writer, "", index)
-				}
-			})
-		}
-		writers.Wait()
+		time.Sleep(2 * time.Minute) // The lists grow to their full length.
+		a.writeStatements(*measuredEntryCount)
 		client := addClient()
 		time.Sleep(time.Minute)
 		a.measureLatency("add with a name", func(index int) { a.publish(client, fmt.Sprint("name ", index), index) })
 		a.measureLatency("resolve", func(index int) { must(client.Resolve(t.Context(), "test", fmt.Sprint("name ", index))) })
+		a.measureLatency("resolve from a new client", func(index int) { must(addClient().Resolve(t.Context(), "test", fmt.Sprint("name ", index))) })
 		a.measureLatency("add a second edition", func(index int) { a.publish(client, fmt.Sprint("name ", index), index+1) })
 		a.measureLatency("add without a name", func(index int) { a.publish(client, "", *measuredEntryCount+index) })
 		a.measureListing("first listing", client, wire.CatalogFilter{}, *measuredEntryCount+120)

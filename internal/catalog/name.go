@@ -4,15 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -66,35 +64,25 @@ func checkSegment(label, segment string, maxSize int) error {
 	return nil
 }
 
-func foldCase(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
-
-// FoldName returns the form of PUBLISHER/NAME that determines its address.
-func FoldName(publisher, name string) string { return foldCase(publisher) + "/" + foldCase(name) }
-
-// normalizeText is the second release's folding, which also merges ı with i. It is for search words and the
-// subjects of cutoffs, and does not decide whether two names are equal.
-func normalizeText(text string) string { return norm.NFC.String(foldCase(strings.ToUpper(text))) }
-
-// NormalizePublisher returns a form of publisher that is equal for all of its spellings. A certificate
-// can have İ in NFD, which has the address of i with U+0307, so that is i too.
-func NormalizePublisher(publisher string) string {
-	removeDots := func(letter string) string { return strings.ReplaceAll(letter, "\u0307", "") }
-	return foldLetters(markedI.ReplaceAllStringFunc(norm.NFD.String(foldCase(publisher)), removeDots))
-}
-
-// NormalizeName returns forms of publisher and name that are equal exactly for the spellings of one PUBLISHER/NAME.
-func NormalizeName(publisher, name string) (normalizedPublisher, normalizedName string) {
-	return NormalizePublisher(publisher), foldLetters(name)
-}
-
 // markedI matches an i with its combining marks.
 var markedI = regexp.MustCompile(`i\pM+`)
 
-// foldLetters defines name equality: two names are equal exactly if its results are. It ignores
-// letter case and the normalization form. Texts with one address have to be equal, so I and İ are i, as in
-// foldCase, and ı is a letter of its own. So is i with U+0307, which the second release stores at another address.
+// Fold returns a form of a PUBLISHER or a NAME that is equal exactly for its spellings. It ignores surrounding
+// space, letter case and the normalization form. I, İ and i with U+0307 are i, and ı is a letter of its own.
+func Fold(text string) string {
+	text = lowerCase(text)
+	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return text
+	}
+	removeDots := func(letter string) string { return strings.ReplaceAll(letter, "\u0307", "") }
+	return foldLetters(markedI.ReplaceAllStringFunc(norm.NFD.String(text), removeDots))
+}
+
+func lowerCase(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
+
+// foldLetters is Fold, except that i with U+0307 is a letter of its own, as in the names of format 1.
 func foldLetters(text string) string {
-	text = foldCase(norm.NFC.String(text))
+	text = lowerCase(norm.NFC.String(text))
 	return norm.NFC.String(strings.Map(func(r rune) rune {
 		if r == 'ı' {
 			return r
@@ -103,60 +91,16 @@ func foldLetters(text string) string {
 	}, norm.NFC.String(text)))
 }
 
-// wordFinalSigma matches where people write a final sigma.
-var wordFinalSigma = regexp.MustCompile(`(\pL\pM*)σ([^\pL\pM]|$)`)
+// foldLoosely also merges ı with i. It is for search words and for cutoffs of format 1.
+func foldLoosely(text string) string { return norm.NFC.String(lowerCase(strings.ToUpper(text))) }
 
-// unitPrefixMu matches a mu outside a Greek word, which people type as the micro sign.
-var unitPrefixMu = regexp.MustCompile(`(^|\P{Greek})\x{3bc}(\P{Greek}|$)`)
-
-// listCommonForms returns the encodings of text that can be derived from each of its spellings.
-func listCommonForms(text string) (forms []string) {
-	folded := foldLetters(text)
-	// Unlike foldCase, cases.Lower yields the final sigma, but not before ".pdf".
-	lowered := cases.Lower(language.Und).String(strings.ReplaceAll(folded, "σ", "Σ"))
-	for _, form := range []string{folded, lowered, wordFinalSigma.ReplaceAllString(folded, "${1}ς$2")} {
-		withMicroSign := unitPrefixMu.ReplaceAllString(form, "${1}\u00b5$2")
-		forms = append(forms, form, norm.NFD.String(form), withMicroSign, norm.NFD.String(withMicroSign))
-	}
-	return forms
+// DeriveNameKey returns the key under which the voters store the editions of PUBLISHER/NAME, in any spelling.
+func DeriveNameKey(publisher, name string) chunk.Key {
+	return deriveAddress(Fold(publisher) + "/" + Fold(name))
 }
 
-// chooseStoredForm returns name in NFC, or else a common form, so that each spelling leads to its address.
-func chooseStoredForm(name string) string {
-	if composed := norm.NFC.String(name); slices.Contains(listCommonForms(name), foldCase(composed)) {
-		return composed
-	}
-	return foldLetters(name)
-}
-
-// GetResolutionKey returns a text that is equal only for spellings whose resolutions read the same addresses in
-// the same order. Equal names can differ in that, because the second release stored each encoding separately.
-func GetResolutionKey(publisher, name string) string {
-	var key []byte
-	for _, encoding := range listEncodings(publisher, name) {
-		address := encoding.getAddress()
-		key = append(key, address[:]...)
-	}
-	return string(key)
-}
-
-// listEncodings returns the encodings with distinct addresses under which a name may be stored, in order of
-// precedence. A certificate has any normalization form. NAME is written in a common form, but older entries have any.
-func listEncodings(publisher, name string) (encodings []Entry) {
-	listForms := func(text, folded string) []string {
-		typed := []string{text, norm.NFC.String(text), norm.NFD.String(text), folded, cases.Lower(language.Und).String(text)}
-		return append(typed, listCommonForms(folded)...)
-	}
-	names := slices.Compact(append([]string{norm.NFC.String(name)}, listForms(name, foldLetters(name))...))
-	// The NFD of İ has the address of another name.
-	names = slices.DeleteFunc(names, func(form string) bool { return foldLetters(foldCase(form)) != foldLetters(name) })
-	for _, publisher := range slices.Compact(listForms(publisher, NormalizePublisher(publisher))) {
-		for _, name := range names {
-			isListed := slices.ContainsFunc(encodings, func(other Entry) bool { return FoldName(other.Publisher, other.Name) == FoldName(publisher, name) })
-			if !isListed && len(publisher) <= identity.MaxPublisherNameSize && len(name) <= MaxNameSize {
-				encodings = append(encodings, Entry{Publisher: publisher, Name: name})
-			}
-		}
-	}
-	return encodings
+func deriveAddress(text string) chunk.Key {
+	address := identity.DeriveStatementKey("catalog-address/1", []byte(text))
+	address[len(address)-1] |= entrySizeBits & 0xff
+	return address
 }

@@ -5,212 +5,252 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
-	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/voter"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-var errCrash = errors.New("the writer has crashed")
+var letters = wire.CatalogFilter{Publisher: "test", Name: "letters"}
 
-// crashingBackend performs remainingStepCount writes of a chunk or of marks.
-type crashingBackend struct {
+func TestConcurrentWritersGetDistinctEditions(t *testing.T) {
+	runArchive(t, 10, node.Config{}, func(t *testing.T, a archive) {
+		entries := make([]catalog.Entry, 12)
+		var writers sync.WaitGroup
+		for first, spelling := range []string{"letters", "LETTERS", "letterſ", "Letters"} {
+			client := a.addClient()
+			writers.Go(func() {
+				for index := first; index < len(entries); index += 4 {
+					entries[index] = a.publish(client, spelling, index)
+				}
+			})
+		}
+		writers.Wait()
+		slices.SortFunc(entries, catalog.Compare)
+		if len(slices.CompactFunc(slices.Clone(entries), func(a, b catalog.Entry) bool { return a.Edition == b.Edition })) < len(entries) {
+			t.Errorf("two of %+v share an edition", entries)
+		}
+		a.requireListing(letters, entries...)
+		a.requireCurrent(entries[len(entries)-1])
+	})
+}
+
+func TestOnlyAChangeAddsAnEntry(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		var entries []catalog.Entry
+		for _, name := range []string{"", "letters"} {
+			first := a.publish(a.addClient(), name, 1)
+			if time.Since(first.PublishedAt).Abs() > time.Minute {
+				t.Errorf("published at %v, and the time is %v", first.PublishedAt, time.Now())
+			}
+			time.Sleep(2 * time.Second)
+			if repeated := a.publish(a.addClient(), name, 1); repeated != first {
+				t.Errorf("unchanged content became %+v, expected %+v", repeated, first)
+			}
+			described := a.newPublication(name, 1)
+			described.Metadata = must(catalog.NewMetadata(map[string]string{"title": "Letters"}))
+			entries = append(entries, first, must(a.addClient().Record(t.Context(), described)))
+		}
+		if latest := entries[3]; latest.Edition != 2 || latest.Metadata.ToMap()["title"] != "Letters" {
+			t.Errorf("new metadata gave %+v, expected edition 2 with a title", latest)
+		}
+		a.requireCurrent(entries[3])
+		a.requireListing(wire.CatalogFilter{}, entries...)
+	})
+}
+
+var errInterrupted = errors.New("interrupted")
+
+// interruptedBackend stops after the reservation, and keeps the write that it has not sent.
+type interruptedBackend struct {
 	catalog.Backend
-	remainingStepCount int
+	write catalog.Write
 }
 
-func (b *crashingBackend) WriteCatalog(ctx context.Context, write catalog.Write) error {
-	if write.WaitUntilReady != nil {
-		if err := write.WaitUntilReady(); err != nil {
-			return err
-		}
-	}
-	steps := []catalog.Write{{Chunk: write.Chunk, Authorization: write.Authorization}, {Marks: write.Marks}}
-	if write.Chunk == nil {
-		steps = steps[1:]
-	}
-	for _, step := range steps {
-		if b.remainingStepCount == 0 {
-			return errCrash
-		}
-		b.remainingStepCount--
-		if err := b.Backend.WriteCatalog(ctx, step); err != nil {
-			return err
-		}
-	}
-	return nil
+func (b *interruptedBackend) WriteCatalogEntry(_ context.Context, write catalog.Write) error {
+	must(0, write.WaitUntilReady())
+	b.write = write
+	b.write.WaitUntilReady = nil
+	return errInterrupted
 }
 
-// listIndexesByCID returns arguments of makeCID in ascending order of its result.
-func listIndexesByCID() []int {
-	return slices.SortedFunc(slices.Values([]int{1, 2, 3}), func(a, b int) int { return strings.Compare(makeCID(a).String(), makeCID(b).String()) })
-}
-
-func (a archive) makeEntry(name string, edition uint64, index int) catalog.Entry {
-	return catalog.Entry{Publisher: a.Publisher.Name(), PublicKey: a.Publisher.Public().String(), Name: name, Edition: edition, CID: makeCID(index)}
-}
-
-// saveWithoutMarks returns the holders of the entry's chunk.
-func (a archive) saveWithoutMarks(entry catalog.Entry) []*nodetest.Member {
-	_, holders := a.Save(a.AddClient(nodetest.Options{}), catalog.Client{Network: a.Network.ID}.BuildWrite(a.Publisher, entry).Chunk)
-	return holders
-}
-
-func (a archive) writeMarks(client catalog.Client, entry catalog.Entry) {
-	must(0, client.Backend.WriteCatalog(a.t.Context(), catalog.Write{Marks: client.BuildWrite(a.Publisher, entry).Marks}))
-}
-
-// saveWithoutReservation writes entry as the second release does.
-func (a archive) saveWithoutReservation(entry catalog.Entry) catalog.Entry {
+func (a archive) interruptPublication(name string, index int) catalog.Write {
 	client := a.addClient()
-	must(0, client.Backend.WriteCatalog(a.t.Context(), client.BuildWrite(a.Publisher, entry)))
-	return entry
+	backend := &interruptedBackend{Backend: client.Backend}
+	client.Backend = backend
+	if _, err := client.Record(a.t.Context(), a.newPublication(name, index)); !errors.Is(err, errInterrupted) {
+		a.t.Fatalf("interrupted publication: %v", err)
+	}
+	return backend.write
 }
 
-func TestCrashedPublicationNeverReplacesALaterOne(t *testing.T) {
-	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
-		client, indexes := a.addClient(), listIndexesByCID()
-		// The abandoned entries have no provider records yet when the next writer starts.
-		stale := a.addStaleClient(1)
-		for stepCount, hasCrashed := 0, true; hasCrashed; stepCount++ {
-			for _, nextIndex := range append(indexes, 0) {
-				name := fmt.Sprint("letters ", stepCount, nextIndex)
-				a.publish(client, name, 0)
-				crashing := client
-				for range 1 + nextIndex%2 {
-					crashing.Backend = &crashingBackend{Backend: stale.Backend, remainingStepCount: stepCount}
-					_, err := crashing.Record(t.Context(), a.Publisher, name, makeCID(indexes[1]), 0)
-					hasCrashed = errors.Is(err, errCrash)
-					must(client.Resolve(t.Context(), "test", name))
-				}
-				expected := a.publish(stale, name, nextIndex)
-				if actual := must(client.Resolve(t.Context(), "test", name)); actual != expected {
-					t.Fatalf("after a crash at step %d: resolved to %+v, expected %+v", stepCount, actual, expected)
-				}
-				if _, err := stale.Resolve(t.Context(), "test", name); expected.Edition > 1 && !errors.Is(err, download.ErrTimeout) {
-					t.Fatalf("after a crash at step %d, with stale tables: %v, expected a timeout", stepCount, err)
-				}
+// F15, F367, F401.
+func TestInterruptedPublicationNeverReplacesALaterOne(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		latest := a.publish(client, "letters", 1)
+		for _, laterIndex := range []int{1, 3} {
+			delayed := a.interruptPublication("letters", 2)
+			a.requireCurrent(latest)
+			latest = a.publish(client, "letters", laterIndex)
+			must(0, client.Backend.WriteCatalogEntry(t.Context(), delayed))
+			a.requireCurrent(latest)
+		}
+		must(a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, All: true}))
+		a.requireCurrent(latest)
+	})
+}
+
+func TestEntryWaitsForItsContent(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		for _, name := range []string{"", "letters"} {
+			failed := a.newPublication(name, 1)
+			failed.WaitUntilSaved = func() error { return errInterrupted }
+			if _, err := client.Record(t.Context(), failed); !errors.Is(err, errInterrupted) {
+				t.Errorf("name %q: %v, expected %v", name, err, errInterrupted)
+			}
+		}
+		a.requireListing(wire.CatalogFilter{})
+
+		// The upload that ends last has the latest edition, although it was prepared first. The second one is unchanged.
+		for _, expectedEdition := range []uint64{2, 4} {
+			slow := a.newPublication("letters", 2)
+			slow.WaitUntilSaved = sync.OnceValue(func() error {
+				a.publish(a.addClient(), "letters", 3)
+				return nil
+			})
+			latest := must(client.Record(t.Context(), slow))
+			a.requireCurrent(latest)
+			if latest.Edition != expectedEdition {
+				t.Errorf("the later upload has edition %d, expected %d", latest.Edition, expectedEdition)
 			}
 		}
 	})
 }
 
-func TestAbandonedEntryWithoutAReservationLosesItsEdition(t *testing.T) {
-	runArchive(t, 6, node.Config{}, func(_ *testing.T, a archive) {
-		indexes := listIndexesByCID()
-		acknowledged := a.publish(a.addClient(), "letters", indexes[0])
-		a.saveWithoutMarks(a.makeEntry("letters", 1, indexes[1]))
-		a.requireCurrent(acknowledged)
+// F190.
+func TestConcurrentPublicationsFinishOnTheSlowestUplink(t *testing.T) {
+	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClientWithOptions(nodetest.Options{Link: netem.NewLink(128e3, 1e6, 100*time.Millisecond, 0)})
+		var writers sync.WaitGroup
+		for index := range 8 {
+			writers.Go(func() {
+				if _, err := client.Record(t.Context(), a.newPublication(fmt.Sprint("name ", index), index)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		writers.Wait()
 	})
 }
 
-func TestUndeliveredEntryMakesItsNameTimeOutUntilItIsReplaced(t *testing.T) {
-	for label, edition := range map[string]uint64{"equal edition": 1, "later edition without marks": 2} {
-		t.Run(label, func(t *testing.T) {
-			runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
-				client, indexes := a.addClient(), listIndexesByCID()
-				time.Sleep(time.Minute)
-				a.saveWithoutReservation(a.makeEntry("letters", 1, indexes[0]))
-				latest := a.makeEntry("letters", edition, indexes[1])
-				holders := a.saveWithoutMarks(latest)
-				if edition == 1 {
-					a.writeMarks(client, latest)
+func TestNamesWorkWhileVotersAreDown(t *testing.T) {
+	for _, test := range []struct{ nodeCount, downCount int }{{5, 1}, {5, 4}, {8, 4}, {20, 9}, {30, 9}} {
+		t.Run(fmt.Sprintf("%d of %d", test.downCount, test.nodeCount), func(t *testing.T) {
+			runArchive(t, test.nodeCount, node.Config{}, func(_ *testing.T, a archive) {
+				entries := []catalog.Entry{a.publish(a.addClient(), "letters", 1)}
+				setCutOff(a.Nodes[test.nodeCount-test.downCount:], true)
+				a.requireCurrent(entries[0])
+				a.requireNotFound("absent")
+				if test.nodeCount-test.downCount >= voter.QuorumSize {
+					entries = append(entries, a.publish(a.addClient(), "letters", 2))
+					a.requireCurrent(entries[1])
 				}
-				setCutOff(holders, true)
-				if entry, err := client.Resolve(t.Context(), "test", "letters"); !errors.Is(err, download.ErrTimeout) {
-					t.Fatalf("resolved to %+v, %v; expected a timeout", entry, err)
-				}
-				expected := a.publish(client, "letters", indexes[0])
-				if actual := must(client.Resolve(t.Context(), "test", "letters")); actual != expected {
-					t.Fatalf("resolved to %+v, expected %+v", actual, expected)
-				}
-				setCutOff(holders, false)
-				time.Sleep(time.Minute)
-				a.requireCurrent(expected)
+				a.requireListing(wire.CatalogFilter{}, entries...)
 			})
 		})
 	}
 }
 
-// undeliveredBackend has provider records of key, and no holder that answers.
-type undeliveredBackend struct {
-	catalog.Backend
-	key chunk.Key
-}
-
-func (b undeliveredBackend) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
-	page, err := b.Backend.FetchCatalogPage(ctx, request)
-	page.Unavailable = append(page.Unavailable, b.key)
-	return page, err
-}
-
-func TestUndeliveredEntryOfACrashedWriterDoesNotBlockItsName(t *testing.T) {
-	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
-		client := a.addClient()
-		crashing := client
-		crashing.Backend = &crashingBackend{Backend: client.Backend, remainingStepCount: 1}
-		if _, err := crashing.Record(t.Context(), a.Publisher, "letters", makeCID(1), 0); !errors.Is(err, errCrash) {
-			t.Fatal(err)
-		}
-		// Its first copy gets provider records only after the next publication.
-		expected := a.publish(client, "letters", 2)
-		abandoned := client.BuildWrite(a.Publisher, a.makeEntry("letters", 1, 1)).Chunk
-		client.Backend = undeliveredBackend{Backend: client.Backend, key: chunk.Sum(abandoned)}
-		if actual, err := client.Resolve(t.Context(), "test", "letters"); actual != expected {
-			t.Errorf("resolved to %+v, %v; expected %+v", actual, err, expected)
-		}
-	})
-}
-
-func setCutOff(members []*nodetest.Member, isCutOff bool) {
-	for _, member := range members {
-		member.SetCutOff(isCutOff)
-	}
-}
-
+// F185.
 func TestSpellingsOfANameShareOneHistory(t *testing.T) {
-	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
-		client := a.addClient()
-		for _, spellings := range [][]string{
-			{"a/χάρτες", "a/ΧΆΡΤΕΣ", "a/χάρτεσ"}, {"a/ΟΔΟΣ", "a/οδος"}, {"a/5µm", "a/5ΜM", "a/5μm"}, {"a/Geſchichte", "a/GESCHICHTE"},
-			{"a/οδός.pdf", "a/ΟΔΌΣ.PDF"}, {"a/yazılar", "a/Yazılar"}, {"Yıldız/maps", "yıldız/maps"},
-			{"a/İzmir", "a/I\u0307ZMIR", "a/izmir"},
-			{"Luc\u00eda/maps", "Luci\u0301a/maps", "LUC\u00cdA/maps"},
-		} {
-			for index, written := range spellings {
-				publisher, name, _ := strings.Cut(written, "/")
-				a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, publisher))
-				expected := a.publish(client, name, index)
-				expected.Edition = uint64(index + 1)
-				for _, typed := range spellings {
-					publisher, name, _ := strings.Cut(typed, "/")
-					if actual, err := client.Resolve(t.Context(), publisher, name); err != nil || actual != expected {
-						t.Errorf("%+q resolved to %+v, %v; expected %+v", typed, actual, err, expected)
-					}
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		a.Publisher = must(identity.IssuePublisher(a.Network, a.Root, "I\u0307pek Luci\u0301a"))
+		client, spellings := a.addClient(), []string{"İznik ſs", "i\u0307znik SS", "IZNIK ss"}
+		var entries []catalog.Entry
+		for index, stored := range spellings {
+			entries = append(entries, a.publish(client, stored, index))
+			for _, typed := range spellings {
+				if actual, err := client.Resolve(t.Context(), "ipek lucía", typed); err != nil || actual != entries[index] {
+					t.Fatalf("%+q resolved to %+v, %v; expected %+v", typed, actual, err, entries[index])
 				}
+				a.requireEqualEntries(must(a.list(client, wire.CatalogFilter{Publisher: "İPEK LUCÍA", Name: typed}, nil)), entries)
 			}
+		}
+		if other := a.publish(client, "ıznik ss", 9); other.Edition != 1 {
+			t.Errorf("the name with a dotless i has edition %d, expected 1", other.Edition)
 		}
 	})
 }
 
-func TestForkedSpellingsResolveUntilAPublicationJoinsThem(t *testing.T) {
-	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
-		forks := []catalog.Entry{a.saveWithoutReservation(a.makeEntry("χάρτες", 1, 1)), a.saveWithoutReservation(a.makeEntry("ΧΆΡΤΕΣ", 1, 2))}
-		for _, fork := range forks {
-			a.requireCurrent(fork)
+// F39, F271.
+func TestReplacementKeyInheritsTheNameFromACompromisedKey(t *testing.T) {
+	runArchive(t, 10, node.Config{}, func(t *testing.T, a archive) {
+		client, stolen := a.addClient(), a.Publisher
+		original := a.publish(client, "letters", 1)
+		if client.Backend.WriteCatalogEntry(t.Context(), client.BuildWrite(stolen, catalog.Entry{Name: "letters", Edition: catalog.MaxEdition})) == nil {
+			t.Error("the last edition number was accepted")
 		}
-		client := a.addClient()
-		expected := a.publish(client, "χάρτες", 3)
-		for _, fork := range forks {
-			if actual := must(client.Resolve(t.Context(), "test", fork.Name)); actual != expected {
-				t.Errorf("%q resolved to %+v, expected %+v", fork.Name, actual, expected)
+		// Nodes of the key's thief can store a chunk that the voters never see.
+		injected := client.BuildWrite(stolen, catalog.Entry{Name: "letters", Edition: 2, CID: makeCID(3)})
+		a.Save(a.AddClient(nodetest.Options{}), injected.Chunk)
+		a.revoke(stolen.Public())
+		for _, index := range []int{1, 4} {
+			if _, err := client.Record(t.Context(), a.newPublication("letters", index)); !errors.Is(err, upload.ErrRefused) {
+				t.Errorf("revoked key: %v, expected a refusal", err)
 			}
 		}
+		if err := client.Backend.WriteCatalogEntry(t.Context(), injected); !errors.Is(err, upload.ErrRefused) {
+			t.Errorf("revoked key without a reservation: %v, expected a refusal", err)
+		}
+		a.replacePublisher()
+		must(a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, All: true}))
+		original.IsRevoked = true
+		a.requireCurrent(original)
+
+		replacement := a.publish(a.addClient(), "letters", 1)
+		a.requireCurrent(replacement)
+		if replacement.Edition != 2 {
+			t.Errorf("the replacement key chose edition %d, expected 2", replacement.Edition)
+		}
+	})
+}
+
+// F187, F271.
+func TestRevocationNamesTheLastValidEditions(t *testing.T) {
+	runArchive(t, 10, node.Config{}, func(_ *testing.T, a archive) {
+		client, stolen := a.addClient(), a.Publisher.Public()
+		valid, unaffected := a.publish(client, "letters", 1), a.publish(client, "maps", 2)
+		valid.IsRevoked = true
+		unaffected.IsRevoked = true
+		history := []catalog.Entry{valid}
+		for index := range 2 {
+			a.interruptPublication("letters", 9) // Its number is skipped.
+			void := a.publish(client, "letters", 3+index)
+			void.IsRevoked = true
+			void.IsVoid = true
+			history = append(history, void)
+		}
+		a.publish(client, "spam", 5)
+		a.revoke(stolen, catalog.NewCutoff(stolen, "Letters", 1), catalog.NewCutoff(stolen, "spam", 0))
+		a.requireCurrent(valid)
+		a.requireCurrent(unaffected)
+		a.requireNotFound("spam")
+		a.requireListing(letters, history...)
+
+		a.replacePublisher()
+		replacement := a.publish(a.addClient(), "letters", 6)
+		a.revoke(stolen, catalog.NewCutoff(stolen, "", 0))
+		a.requireNotFound("maps")
+		a.requireCurrent(replacement)
 	})
 }

@@ -2,14 +2,15 @@ package catalog
 
 import (
 	"context"
-	"log/slog"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
@@ -21,47 +22,101 @@ import (
 type Config struct {
 	Network    *identity.Network
 	Endpoint   *rpc.Endpoint
-	Finder     *lookup.Finder
 	Voters     *voter.Service
 	Authorizer *identity.Authorizer
 	StartFetch func(context.Context, download.Request) <-chan download.Result
-	// MergeRevocations adds a peer's revocations to Authorizer, and reports whether the peer answered.
-	MergeRevocations func(context.Context, wire.Contact) bool
-	// IsTakenDown, if set, reports whether a takedown withholds a block in [start, end) of a chunk.
-	IsTakenDown func(key chunk.Key, start, end int) bool
 	// A client leaves the other fields nil.
-	Store             *store.Store
-	Table             *provider.Table
-	Refusals          *Refusals
-	GetCompleteRegion func() keyspace.Set
-	IsJoined          func() bool
-	FS                disk.FS
-	Directory         string
-	Logger            *slog.Logger
+	Store *store.Store
+	Table *provider.Table
 }
 
-// Service is a node's part of the catalog. Its only stored state and background work are those of PersistDepartures
-// and CopyDepartures.
+// Service is a node's part of the catalog. It has no stored state.
 type Service struct {
 	Config
-	verifier verifier
-	cache    *entryCache
-	gate     *rpc.Gate
-
-	departures *departureTracker
-	// savedDepartures is the content of the file. PersistDepartures owns it.
-	savedDepartures []byte
+	verifier  verifier
+	inventory *inventory
 }
 
 // NewService registers the handlers of a storage node.
 func NewService(config Config) *Service {
 	s := &Service{Config: config, verifier: newVerifier(config.Network)}
-	s.cache = newEntryCache(s.verifier, config.StartFetch)
 	if config.Table != nil {
-		s.loadDepartures()
-		s.gate = rpc.NewGate(maxQueryCount, maxCallerQueryCount)
-		rpc.Handle(config.Endpoint, s.handleQuery)
-		rpc.Handle(config.Endpoint, s.handleDepartures)
+		s.inventory = &inventory{store: config.Store, table: config.Table, isOpen: config.Network.Open, gate: rpc.NewGate(maxInventoryCount, maxCallerInventoryCount)}
+		rpc.Handle(config.Endpoint, s.inventory.handleRequest)
+		rpc.Handle(config.Endpoint, rejectTableQuery)
 	}
 	return s
+}
+
+// rejectTableQuery makes the listings of format 1 fail. Their readers would count ReasonUnsupported as an empty answer.
+func rejectTableQuery(request *rpc.Request, _ *wire.CatalogQuery) {
+	request.Reply(wire.NewReject(wire.ReasonInvalid, errors.New("the voters store the catalog: upgrade this program")))
+}
+
+// NewStatementRules returns the rules by which the voters of network index and filter statements, except for Rebuild.
+func NewStatementRules(network *identity.Network) voter.StatementRules {
+	v := newVerifier(network)
+	verify := func(data []byte) (voter.StatementInfo, error) {
+		s, err := v.decodeStatement(data)
+		return s.getInfo(), err
+	}
+	return voter.StatementRules{Verify: verify, NewMatcher: newStatementMatcher}
+}
+
+func newStatementMatcher(encodedQuery []byte) (func([]byte) bool, error) {
+	var query Query
+	if err := cbor.Unmarshal(encodedQuery, &query); err != nil {
+		return nil, fmt.Errorf("decode the filter: %w", err)
+	}
+	matches := query.newMatcher()
+	return func(data []byte) bool {
+		s, err := parseStatement(data)
+		return err == nil && matches(&s)
+	}, CheckFilter(query.CatalogFilter)
+}
+
+// newMatcher selects the placeholders of chunks with any filter, since their entries are unknown.
+func (q Query) newMatcher() func(*statement) bool {
+	matches, keys := newEntryMatcher(q.CatalogFilter), keyspace.Set{q.getKeys()}
+	return func(s *statement) bool {
+		if !s.isEntry() {
+			return s.lostChunk != chunk.Key{} && keys.Contains(keyspace.GetPosition(s.lostChunk))
+		}
+		return matches(s.Entry) && (q.Keys == keyspace.Range{} || keys.Contains(keyspace.GetPosition(s.GetKey())))
+	}
+}
+
+// ReadHead asks a read quorum for the name of an entry.
+func (s *Service) ReadHead(ctx context.Context, name Entry) (Head, error) {
+	return headReader{readName: s.Voters.ReadName, getRevocations: s.Authorizer.GetRevocationSet}.readHead(ctx, name)
+}
+
+// ReadPage drops the statements that no publisher has signed, which only a faulty voter sends.
+func (s *Service) ReadPage(ctx context.Context, request PageRequest) (Page, error) {
+	query := voter.PageQuery{Shard: request.Shard, Subject: request.Subject, Cursor: request.Cursor}
+	if request.Subject != nil {
+		query.Shard = getShard(*request.Subject)
+	}
+	if request.Query != (Query{}) {
+		query.Filter, _ = cbor.Marshal(request.Query) // Strings and integers always encode.
+	}
+	listed, err := s.Voters.ListPage(ctx, query)
+	if err != nil {
+		return Page{}, err
+	}
+	page := Page{Cursor: listed.Cursor, IsLast: listed.IsDone}
+	matches, revocations := request.newMatcher(), s.Authorizer.GetRevocationSet()
+	for _, data := range listed.Statements {
+		decoded, err := s.verifier.decodeStatement(data)
+		switch {
+		case err != nil || !matches(&decoded):
+		case decoded.isEntry():
+			decoded.applyRevocations(revocations)
+			page.Entries = append(page.Entries, decoded.Entry)
+			page.Statements = append(page.Statements, data)
+		default:
+			page.LostChunks = append(page.LostChunks, decoded.lostChunk)
+		}
+	}
+	return page, nil
 }

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -19,8 +21,9 @@ const (
 	maxCatalogRows = 200
 	// The front page also has the form for CIDs, so without a search it waits only briefly.
 	frontPageTimeout, searchTimeout = 3 * time.Second, 30 * time.Second
-	// maxCatalogListings bounds the listings in progress. Each one queries nodes all over the network.
-	maxCatalogListings = 4
+	// maxSearchCount bounds the searches in progress, each of which makes voters read the whole catalog.
+	// maxListingCount includes those that wait.
+	maxSearchCount, maxListingCount = 4, 1024
 )
 
 // Catalog is implemented by catalog.Client.
@@ -47,6 +50,13 @@ type catalogRow struct {
 	NameURL, SizeText string
 }
 
+func (g *gateway) setCatalog(source Catalog) {
+	g.catalog = source
+	g.names = newSharedCalls[chunk.Key, catalog.Entry](maxResolutionCount)
+	g.listings = newSharedCalls[wire.CatalogFilter, *catalogSection](maxListingCount)
+	g.searchSlots = semaphore.NewWeighted(maxSearchCount)
+}
+
 func (g *gateway) serveCatalog(w *response, r *http.Request) error {
 	page := homePage{Form: g.buildForm(r)}
 	if g.catalog != nil {
@@ -60,18 +70,29 @@ func (g *gateway) serveCatalog(w *response, r *http.Request) error {
 	return g.sendPage(w, r, "home", page)
 }
 
+// listCatalog returns a section that concurrent requests share.
 func (g *gateway) listCatalog(ctx context.Context, filter wire.CatalogFilter) *catalogSection {
+	section, err := g.listings.getResult(ctx, filter, func(ctx context.Context) (*catalogSection, error) { return g.buildCatalogSection(ctx, filter), nil })
+	if err != nil {
+		return &catalogSection{Search: filter.Search, IsIncomplete: true}
+	}
+	return section
+}
+
+func (g *gateway) buildCatalogSection(ctx context.Context, filter wire.CatalogFilter) *catalogSection {
 	section, timeout := &catalogSection{Search: filter.Search}, searchTimeout
 	if filter.Search == "" {
 		timeout = frontPageTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if g.catalogListings.Acquire(ctx, 1) != nil {
-		section.IsIncomplete = true
-		return section
+	if filter.Search != "" {
+		if g.searchSlots.Acquire(ctx, 1) != nil {
+			section.IsIncomplete = true
+			return section
+		}
+		defer g.searchSlots.Release(1)
 	}
-	defer g.catalogListings.Release(1)
 	for entry, err := range g.catalog.List(ctx, filter) {
 		if entry.IsVoid {
 			continue

@@ -18,6 +18,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // Defaults of Config.
@@ -52,9 +53,10 @@ type gateway struct {
 
 	copyBuffers sync.Pool
 
-	catalog         Catalog
-	names           *nameResolver
-	catalogListings *semaphore.Weighted
+	catalog     Catalog
+	names       *sharedCalls[chunk.Key, catalog.Entry]
+	listings    *sharedCalls[wire.CatalogFilter, *catalogSection]
+	searchSlots *semaphore.Weighted
 }
 
 // New returns the gateway's handler.
@@ -72,9 +74,7 @@ func New(config Config) http.Handler {
 	bufferSize := min(max(config.Resolver.GetMemoryLimit()/8/limit/chunk.BlockSize, 1)*chunk.BlockSize, writeSize)
 	g.copyBuffers.New = func() any { return new(make([]byte, bufferSize)) }
 	if config.Catalog != nil {
-		g.catalog = config.Catalog
-		g.names = &nameResolver{resolve: config.Catalog.Resolve, queued: make(map[string]*resolution)}
-		g.catalogListings = semaphore.NewWeighted(maxCatalogListings)
+		g.setCatalog(config.Catalog)
 	}
 	paths := http.NewServeMux()
 	paths.Handle("GET /{$}", g.adapt(g.serveHome))

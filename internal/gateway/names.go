@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"sync"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -43,7 +42,7 @@ func (g *gateway) resolveTarget(w *response, r *http.Request, view view, referen
 	}
 	var found []target
 	for _, reference := range references {
-		entry, err := g.names.resolveName(r.Context(), reference.Publisher, reference.Name)
+		entry, err := g.resolveName(r.Context(), reference.Publisher, reference.Name)
 		if err == nil {
 			found = append(found, target{view: view, root: entry.CID, path: reference.Path, publisher: reference.Publisher, name: reference.Name})
 		} else if !errors.Is(err, download.ErrNotFound) {
@@ -61,66 +60,11 @@ func (g *gateway) resolveTarget(w *response, r *http.Request, view view, referen
 	return target{}, errAmbiguousHost
 }
 
-// nameResolver runs one resolution of a name at a time. The requests that arrive meanwhile share the
-// next one, so none gets an edition that was replaced before it arrived.
-type nameResolver struct {
-	resolve func(ctx context.Context, publisher, name string) (catalog.Entry, error)
-	mutex   sync.Mutex
-	// queued has a key for each name that is being resolved. The value is the next resolution, or nil.
-	queued map[string]*resolution
-}
-
-type resolution struct {
-	done  chan struct{}
-	entry catalog.Entry
-	err   error
-}
-
-// maxResolutionCount bounds the resolutions in progress, which outlive canceled requests.
+// maxResolutionCount bounds the names that are being resolved.
 const maxResolutionCount = 1024
 
-func (n *nameResolver) resolveName(ctx context.Context, publisher, name string) (catalog.Entry, error) {
-	shared, err := n.joinResolution(context.WithoutCancel(ctx), publisher, name)
-	if err != nil {
-		return catalog.Entry{}, err
-	}
-	select {
-	case <-shared.done:
-		return shared.entry, shared.err
-	case <-ctx.Done():
-		return catalog.Entry{}, context.Cause(ctx)
-	}
-}
-
-func (n *nameResolver) joinResolution(ctx context.Context, publisher, name string) (*resolution, error) {
-	key := catalog.GetResolutionKey(publisher, name)
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	next, isRunning := n.queued[key]
-	if !isRunning && len(n.queued) == maxResolutionCount {
-		return nil, errBusy
-	}
-	if next == nil {
-		n.queued[key] = &resolution{done: make(chan struct{})}
-	}
-	if !isRunning {
-		go func() {
-			for current := n.takeResolution(key); current != nil; current = n.takeResolution(key) {
-				current.entry, current.err = n.resolve(ctx, publisher, name)
-				close(current.done)
-			}
-		}()
-	}
-	return n.queued[key], nil
-}
-
-func (n *nameResolver) takeResolution(key string) *resolution {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	next := n.queued[key]
-	n.queued[key] = nil
-	if next == nil {
-		delete(n.queued, key)
-	}
-	return next
+func (g *gateway) resolveName(ctx context.Context, publisher, name string) (catalog.Entry, error) {
+	return g.names.getResult(ctx, catalog.DeriveNameKey(publisher, name), func(ctx context.Context) (catalog.Entry, error) {
+		return g.catalog.Resolve(ctx, publisher, name)
+	})
 }

@@ -264,7 +264,8 @@ func (d *Denylist) getRanges() takedown.Ranges { return d.getMerged().all }
 
 // normalizeReference returns a form that is equal for every spelling of reference.
 func normalizeReference(reference catalog.Reference) catalog.Reference {
-	reference.Publisher, reference.Name = catalog.NormalizeName(reference.Publisher, reference.Name)
+	reference.Publisher = catalog.Fold(reference.Publisher)
+	reference.Name = catalog.Fold(reference.Name)
 	reference.Path = path.Clean("/" + reference.Path)[1:]
 	return reference
 }

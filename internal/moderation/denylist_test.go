@@ -48,7 +48,7 @@ func TestNameInADenylistCoversOnlyItsOwnSpellings(t *testing.T) {
 	archivetest.Run(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *archivetest.Archive) {
 		denylist := openDenylist(a, a.NewClient(), "test/izmir\n")
 		denylist.WaitUntilLoaded()
-		for name, expected := range map[string]bool{"İzmir": true, "I\u0307ZMIR": true, "i\u0307zmir": false, "ızmir": false} {
+		for name, expected := range map[string]bool{"İzmir": true, "I\u0307ZMIR": true, "i\u0307zmir": true, "ızmir": false} {
 			if actual := denylist.CoversReference(lumen.Reference{Publisher: "Test", Name: name}); actual != expected {
 				t.Errorf("coversReference(%+q) is %t, expected %t", name, actual, expected)
 			}

@@ -6,13 +6,10 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/backend"
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
-	"github.com/lumen-archive/lumen/internal/catalog"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -20,13 +17,9 @@ import (
 
 func TestTakenDownFileWithTheSizeOfAnEntryIsNoMissingEntry(t *testing.T) {
 	const size = 1020
-	if !catalog.IsEntrySize(size) {
-		t.Fatalf("%d is not the size of an entry", size)
-	}
 	archivetest.Run(t, 7, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
 		a.CID = must(a.NewClient().Put(t.Context(), bytes.NewReader(a.MakeData(size)), lumen.PutOptions{Publisher: a.Publisher, Name: "small"})).CID
 		a.TakeDown("")
-		time.Sleep(15 * time.Minute) // The tables' cached copies expire.
 		client, isListed := a.NewClient(), false
 		for entry, err := range client.ListCatalog(t.Context(), lumen.CatalogFilter{}) {
 			if err != nil {
@@ -46,8 +39,10 @@ func TestDenylistedFileWithTheSizeOfAnEntryIsNoMissingEntry(t *testing.T) {
 		for _, signer := range signers {
 			signer.SetDenylist(func() takedown.Ranges { return takedown.Ranges{takedown.NewRange(saved.Key, 0, saved.Size)} })
 		}
-		_, err := a.NewClient().SumCatalog(t.Context(), lumen.CatalogFilter{})
-		knownbug.ExpectFailure(t, "F399", err)
+		var check lumen.CatalogCheck
+		if err := a.NewClient().CheckCatalog(t.Context(), &check, lumen.CatalogCheckOptions{}); err != nil || check.EntryCount != 1 || check.UnavailableEntryCount > 0 {
+			t.Errorf("the check has %+v and the error %v, expected 1 available entry", check.CatalogTotals, err)
+		}
 	})
 }
 

@@ -40,11 +40,12 @@ type entryHookBackend struct {
 	wrapWrite func(writeEntry func() error) error
 }
 
-func (b entryHookBackend) WriteCatalog(ctx context.Context, write catalog.Write) error {
+func (b entryHookBackend) WriteCatalogEntry(ctx context.Context, write catalog.Write) error {
 	if err := write.WaitUntilReady(); err != nil {
 		return err
 	}
-	return b.wrapWrite(func() error { return b.Backend.WriteCatalog(ctx, write) })
+	write.WaitUntilReady = nil
+	return b.wrapWrite(func() error { return b.Backend.WriteCatalogEntry(ctx, write) })
 }
 
 func TestUploadWithATakedownJustBeforeItsEntryHasParity(t *testing.T) {

@@ -2,16 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math"
-	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
-	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -23,33 +22,26 @@ import (
 type catalogServices struct {
 	catalog   *catalog.Service
 	takedowns *takedown.Service
-	// refusedEntries is filled by the provider table, which opens before catalog exists.
-	refusedEntries catalog.Refusals
 	// pageReservations has the capacity maxPageDebt, in nanoseconds.
 	pageReservations *semaphore.Weighted
 }
 
 func (n *Node) createCatalog() {
-	config := catalog.Config{
-		Network: n.config.Network, Endpoint: n.endpoint, Finder: n.finder, Voters: n.voters, Authorizer: n.authorizer,
-		StartFetch: n.StartFetch, MergeRevocations: n.mergePeerRevocations,
-		IsTakenDown: func(key chunk.Key, start, end int) bool { return n.takedowns.IsBlockTakenDown(key, start, end) },
-	}
+	config := catalog.Config{Network: n.config.Network, Endpoint: n.endpoint, Voters: n.voters, Authorizer: n.authorizer, StartFetch: n.StartFetch}
 	if n.store != nil {
 		config.Store = n.store
 		config.Table = n.providers
-		config.Refusals = &n.refusedEntries
-		config.GetCompleteRegion = n.records.GetCompleteRegion
-		config.IsJoined = func() bool { return n.membership.IsJoined() }
-		config.FS, config.Directory, config.Logger = n.config.FS, n.config.DataDirectory, n.config.Logger
 	}
 	n.catalog = catalog.NewService(config)
 	n.pageReservations = semaphore.NewWeighted(int64(maxPageDebt))
-	if n.store != nil {
-		n.addWorker(n.catalog.PersistDepartures)
-		n.addWorker(n.catalog.CopyDepartures)
-	}
 	n.createTakedowns()
+}
+
+// newStatementRules is for the voter service, which is created before n.catalog and runs after it.
+func (n *Node) newStatementRules() voter.StatementRules {
+	rules := catalog.NewStatementRules(n.config.Network)
+	rules.Rebuild = func(ctx context.Context, request voter.RebuildRequest) error { return n.catalog.Rebuild(ctx, request) }
+	return rules
 }
 
 func (n *Node) mergePeerRevocations(ctx context.Context, peer wire.Contact) (hasAnswered bool) {
@@ -67,84 +59,96 @@ func wrapTimeout(ctx context.Context, err error) error {
 	return fmt.Errorf("%w: %w", download.ErrTimeout, err)
 }
 
-// FetchCatalogPage implements catalog.Backend.
-func (n *Node) FetchCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+// ReadCatalogHead implements catalog.Backend.
+func (n *Node) ReadCatalogHead(ctx context.Context, name catalog.Entry) (catalog.Head, error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	head, err := n.catalog.ReadHead(ctx, name)
+	return head, wrapTimeout(ctx, err)
+}
+
+// ReadCatalogPage implements catalog.Backend.
+func (n *Node) ReadCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	// The pages of one name are small, and a denylist that needs them must not queue behind listings.
-	isSingleName := request.IsResolution || request.Publisher != "" && request.Name != ""
-	if !isSingleName {
+	if request.Subject == nil {
 		release, err := n.admitCatalogPage(ctx)
 		if err != nil {
 			return catalog.Page{}, err
 		}
 		defer release()
 	}
-	page, err := n.catalog.FetchPage(ctx, request)
-	if err == nil && isSingleName && !request.IsResolution { // The pages of a resolution share one timeout.
-		n.endpoint.Transport.DownloadCap.WaitAtMost(ctx, download.DefaultTimeout/6)
+	page, err := n.catalog.ReadPage(ctx, request)
+	if errors.Is(err, voter.ErrInvalidCursor) {
+		return page, fmt.Errorf("%w: shard %d", catalog.ErrInvalidCursor, request.Shard)
 	}
 	return page, wrapTimeout(ctx, err)
 }
 
-// FindCatalogMarks implements catalog.Backend.
-func (n *Node) FindCatalogMarks(ctx context.Context, pair catalog.MarkPair) (bool, error) {
+// ReserveEdition implements catalog.Backend.
+func (n *Node) ReserveEdition(ctx context.Context, reservation []byte) (grant catalog.Grant, err error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	isMarked, err := n.catalog.FindMarks(ctx, pair)
-	return isMarked, wrapTimeout(ctx, err)
+	if grant.IsGranted, grant.LastEdition, err = n.voters.ReserveEdition(ctx, reservation); err != nil {
+		return grant, newVoterError(ctx, upload.Result{}, err)
+	}
+	return grant, nil
 }
 
-// WriteCatalog implements catalog.Backend.
-func (n *Node) WriteCatalog(ctx context.Context, write catalog.Write) error {
+// WriteCatalogEntry implements catalog.Backend. The lookup for the chunk overlaps write.WaitUntilReady.
+func (n *Node) WriteCatalogEntry(ctx context.Context, write catalog.Write) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	if write.Chunk == nil {
-		if err := n.writeCatalogMarks(ctx, write); err != nil {
+	var readyErr error
+	ready := make(chan struct{})
+	waitUntilReady := func() error {
+		<-ready
+		return readyErr
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if write.WaitUntilReady != nil {
+			readyErr = write.WaitUntilReady()
+		}
+		close(ready)
+		if readyErr != nil || write.Statement == nil {
+			return readyErr
+		}
+		if err := n.voters.WriteStatements(ctx, [][]byte{write.Statement}); err != nil {
 			return newVoterError(ctx, upload.Result{}, err)
 		}
 		return nil
-	}
-	own := wire.SavedKey{Key: chunk.Sum(write.Chunk), Authorization: write.Authorization}
-	n.voters.PrepareWrite(own.Key)
-	saved, err := n.uploader.Save(ctx, upload.Job{
-		Key: own.Key, Size: len(write.Chunk), Data: write.Chunk, Authorization: write.Authorization,
-		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: write.WaitUntilReady, PrefersFastNodes: true,
 	})
-	if err != nil {
-		return err
+	if write.Chunk == nil {
+		return group.Wait()
 	}
-	// Marks without provider records would make the name time out if this writer stopped.
-	if err := n.writeEntryMarks(ctx, own, write.Marks); err != nil {
-		return newVoterError(ctx, saved, err)
+	key := chunk.Sum(write.Chunk)
+	n.voters.PrepareWrite(key)
+	group.Go(func() error {
+		writeMark := func() error { return n.WriteMark(ctx, wire.SavedKey{Key: key, Authorization: write.Authorization}) }
+		_, err := n.uploader.Save(ctx, upload.Job{
+			Key: key, Size: len(write.Chunk), Data: write.Chunk, Authorization: write.Authorization,
+			Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: waitUntilReady, PrefersFastNodes: true,
+			OnReceipts: func() { group.Go(writeMark) },
+		})
+		return err
+	})
+	return group.Wait()
+}
+
+// FindMark returns false, without an error, only if key was never saved.
+func (n *Node) FindMark(ctx context.Context, key chunk.Key) (bool, error) {
+	isMarked, err := n.findMark(ctx, key)
+	return isMarked, wrapTimeout(ctx, err)
+}
+
+// WriteMark writes the mark of a chunk that has its receipts.
+func (n *Node) WriteMark(ctx context.Context, mark wire.SavedKey) error {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	if err := n.voters.WriteMark(ctx, mark.Key, mark.Authorization); err != nil {
+		return newVoterError(ctx, upload.Result{}, err)
 	}
 	return nil
-}
-
-func (n *Node) writeCatalogMarks(ctx context.Context, write catalog.Write) error {
-	if write.IsChunkMark && len(write.Marks) == 1 {
-		return n.voters.WriteMark(ctx, write.Marks[0].Key, write.Marks[0].Authorization)
-	}
-	return n.voters.WriteDerivedMarks(ctx, write.Marks)
-}
-
-// writeEntryMarks lets the mark of an entry's chunk share a write with its derived marks.
-func (n *Node) writeEntryMarks(ctx context.Context, own wire.SavedKey, derived []wire.SavedKey) error {
-	if len(derived) == 0 {
-		return n.voters.WriteMark(ctx, own.Key, own.Authorization)
-	}
-	return n.voters.WriteDerivedMarks(ctx, append(slices.Clip(derived), own))
-}
-
-// listMarkPositions is listKeyPositions with the marks of the catalog entries that the node stores or indexes.
-func (n *Node) listMarkPositions(ctx context.Context, query voter.InventoryQuery) ([]uint64, error) {
-	positions, err := n.listKeyPositions(query)
-	query.OnProgress()
-	page, limit := keyspace.Range{First: query.Start, Last: math.MaxUint64}, query.Limit
-	if len(positions) == limit {
-		page.Last = positions[limit-1]
-	}
-	positions = append(positions, n.catalog.ListMarkPositions(ctx, page, query)...)
-	slices.Sort(positions)
-	return positions[:min(limit, len(positions))], err
 }

@@ -35,11 +35,6 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 			return config.Network.Open || publisher != identity.PublicKey{} && !n.authorizer.IsRevoked(publisher)
 		},
 		OnWithdrawal: func(key chunk.Key) { n.repair.ReportWithdrawal(key) },
-		OnRefusal: func(group provider.Group) {
-			if config.Network.Open || len(group.Authorization) > 0 {
-				n.refusedEntries.AddGroup(group)
-			}
-		},
 		IsAbsent: func(holder provider.HolderTag) bool {
 			absence, _ := n.getHolderAbsence(holder)
 			return absence >= absenceTimeout
@@ -72,8 +67,8 @@ func (n *Node) createRecords() {
 		Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer, Table: n.providers, Store: n.store,
 		LegacyPath: n.getPath(ProvidersFileName), IsJoined: func() bool { return n.membership.IsJoined() },
 		GetAbsence: n.getHolderAbsence, AbsenceTimeout: settings.AbsenceTimeout, AuditInterval: settings.AuditInterval,
-		AreVotersReachable: n.areVotersReachable, ListDepartures: func() ([]identity.NodeID, bool) { return n.catalog.ListDepartures() },
-		Random: config.newRandom("records"), Logger: config.Logger,
+		AreVotersReachable: n.areVotersReachable,
+		Random:             config.newRandom("records"), Logger: config.Logger,
 	})
 	n.addWorker(n.records.Run)
 	n.addProblemSource(n.listRecordProblems)

@@ -26,13 +26,14 @@ func (n *Node) createVoters() {
 		Endpoint: n.endpoint, Finder: n.finder, Network: n.config.Network, Authorizer: n.authorizer,
 		// Boot IDs and nonces must differ between two starts with the same Config.Seed.
 		Random: n.config.newRandom(fmt.Sprint("voters", n.config.Now().UnixNano())), Logger: n.config.Logger,
+		Statements: n.newStatementRules(), MergeRevocations: n.mergePeerRevocations,
 	}
 	if n.store != nil {
 		config.Storage = &voter.StorageConfig{
 			FS: n.config.FS, Path: n.getPath(voter.FileName), FoundingPermit: n.takeFoundingPermit(),
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
 			WasRolledBack: n.providers.HasLegacyChanges(n.getPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
-			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listMarkPositions,
+			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listKeyPositions,
 		}
 		n.addProblemSource(n.listVoterProblems)
 	}
@@ -60,7 +61,7 @@ func (n *Node) hasData() bool {
 }
 
 // listKeyPositions returns the positions of the node's chunks and provider records that query selects.
-func (n *Node) listKeyPositions(query voter.InventoryQuery) (positions []uint64, err error) {
+func (n *Node) listKeyPositions(_ context.Context, query voter.InventoryQuery) (positions []uint64, err error) {
 	remaining, limit := keyspace.Range{First: query.Start, Last: math.MaxUint64}, query.Limit
 	acceptsAnyRecord := !query.OmitsUnauthorized || n.config.Network.Open
 	err = n.providers.Scan(keyspace.Set{remaining}, func(entry *provider.IndexEntry) bool {

@@ -93,9 +93,6 @@ func (t *Table) recordRefusals(groups []Group) {
 		holderCount := len(t.Find(group.Key).Holders)
 		if holderCount == 0 || holderCount < placement.ReplicaCount && holderCount+len(group.Records) <= MaxRecordsPerKey {
 			keys = append(keys, group.Key)
-			if t.config.OnRefusal != nil {
-				t.config.OnRefusal(group)
-			}
 		}
 	}
 	if len(keys) == 0 {

@@ -49,8 +49,6 @@ type Config struct {
 	IsAuthorized func(publisher identity.PublicKey) bool
 	// OnWithdrawal is called after a withdrawal has removed a receipt of key. It must not block.
 	OnWithdrawal func(key chunk.Key)
-	// OnRefusal is called with each group that causes a gap. It must not block.
-	OnRefusal func(group Group)
 	// IsAbsent reports whether a key without capacity gives up holder's receipt for a new one.
 	IsAbsent func(holder HolderTag) bool
 	// GetReachability returns the result of the last probe of holder, if there was one.

@@ -224,18 +224,9 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 // accepted a spilled record. Unresponsive nodes count, because in a partition only they have the record.
 func (s *Service) hasMergedSpillTargets(position uint64, merged map[identity.NodeID]*neighbor) bool {
 	target := identity.NodeID(keyspace.Range{First: position}.GetFirstKey())
-	ids, isKnown := s.ListDepartures()
-	if !isKnown {
-		return false
-	}
-	for _, contact := range s.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: lookup.MaxWidth, IncludeUnresponsive: true}) {
-		ids = append(ids, contact.ID)
-	}
-	slices.SortFunc(ids, func(a, b identity.NodeID) int { return routing.CompareDistance(target, a, b) })
-	ids = slices.Compact(ids)
 	mergedCount, missingCount := 0, 0
-	for _, id := range ids[:min(len(ids), lookup.MaxWidth)] {
-		if source := merged[id]; source == nil {
+	for _, contact := range s.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: lookup.MaxWidth, IncludeUnresponsive: true}) {
+		if source := merged[contact.ID]; source == nil {
 			missingCount++
 		} else if !source.Full && len(source.GapSpan) == 0 {
 			mergedCount++

@@ -8,7 +8,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lab/diskem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -29,18 +28,12 @@ func configureGapNode(_ int, options *nodetest.Options) {
 // announceKey sends 5 authorized receipts of key, those of signers and gapHolder included, to each of tables.
 func (n *network) announceKey(key chunk.Key, tables []*nodetest.Member, expectsAccept bool, signers ...identity.KeyPair) {
 	n.t.Helper()
-	n.announceChunk(key, 1, tables, expectsAccept, signers...)
-}
-
-// announceChunk is announceKey for receipts of the given size.
-func (n *network) announceChunk(key chunk.Key, size uint32, tables []*nodetest.Member, expectsAccept bool, signers ...identity.KeyPair) {
-	n.t.Helper()
 	request := &wire.AddProvider{Key: key, Authorization: n.Publisher.Authorize(n.Network.ID, key)}
 	for index := range byte(5 - len(signers)) {
 		signers = append(signers, identity.NewKeyPair([32]byte{index}))
 	}
 	for _, signer := range signers {
-		request.Receipts = append(request.Receipts, signer.SignReceipt(n.Network.ID, key, size, 1, identity.Nonce{}))
+		request.Receipts = append(request.Receipts, signer.SignReceipt(n.Network.ID, key, 1, 1, identity.Nonce{}))
 	}
 	for _, member := range tables {
 		if err := n.inspector.Call(n.t.Context(), getContact(member), request, &wire.Accept{}); (err == nil) != expectsAccept {
@@ -49,24 +42,19 @@ func (n *network) announceChunk(key chunk.Key, size uint32, tables []*nodetest.M
 	}
 }
 
-// fetchClaims returns whether member ends a listing, and a lookup, of gapKey.
-func (n *network) fetchClaims(member *nodetest.Member) (endsListing, endsLookup bool) {
-	var page wire.CatalogPage
+// endsLookup reports whether member claims that no record of gapKey has spilled.
+func (n *network) endsLookup(member *nodetest.Member) bool {
 	var peers wire.Peers
-	ctx, position := n.t.Context(), keyspace.GetPosition(gapKey)
-	_, _ = n.inspector.Ping(ctx, getContact(member)) // The first call after a restart finds the session gone.
-	_, err := n.inspector.CallWithBody(ctx, getContact(member), wire.Encode(&wire.CatalogQuery{First: position, Last: position}), &page, 1<<10)
-	requireSuccess(n.t, err)
-	requireSuccess(n.t, n.inspector.Call(ctx, getContact(member), &wire.FindNode{Target: identity.NodeID(gapKey), Providers: true}, &peers))
-	return page.IsComplete, peers.SpillBits == nil
+	_, _ = n.inspector.Ping(n.t.Context(), getContact(member)) // The first call after a restart finds the session gone.
+	requireSuccess(n.t, n.inspector.Call(n.t.Context(), getContact(member), &wire.FindNode{Target: identity.NodeID(gapKey), Providers: true}, &peers))
+	return peers.SpillBits == nil
 }
 
 func (n *network) assertNoFalseClaims(tables []*nodetest.Member) {
 	n.t.Helper()
 	for rank, member := range tables {
-		endsListing, endsLookup := n.fetchClaims(member)
-		if (endsListing || endsLookup) && len(n.selectTables(tables[rank:rank+1], gapKey, gapHolder.Public())) == 0 {
-			n.t.Fatalf("table %d lacks the record, but endsListing = %v and endsLookup = %v", rank, endsListing, endsLookup)
+		if n.endsLookup(member) && len(n.selectTables(tables[rank:rank+1], gapKey, gapHolder.Public())) == 0 {
+			n.t.Fatalf("table %d lacks the record, but ends the lookup", rank)
 		}
 	}
 }
@@ -89,10 +77,7 @@ func TestTableOfAFullDiskIsIncompleteUntilItHasCopiedTheRecord(t *testing.T) {
 		n.assertNoFalseClaims(closest)
 		n.setDisksFull(closest, false)
 		for _, member := range closest {
-			n.waitUntil(20*time.Minute, "the table is complete", func() bool {
-				endsListing, endsLookup := n.fetchClaims(member)
-				return endsListing && endsLookup
-			})
+			n.waitUntil(20*time.Minute, "the table is complete", func() bool { return n.endsLookup(member) })
 			n.assertNoFalseClaims(closest)
 		}
 	})
@@ -136,39 +121,6 @@ func TestGapOutlivesAnOutageOfTheSpillTargets(t *testing.T) {
 			n.Start(member)
 		}
 		time.Sleep(5 * time.Minute)
-		n.assertNoFalseClaims(closest)
-	})
-}
-
-// addHomeNodes starts count nodes whose IDs share exactly commonBitCount leading bits with gapKey.
-func (n *network) addHomeNodes(count, commonBitCount int) (added []*nodetest.Member) {
-	for range count {
-		member := n.CreateMember(n.makeOptions(node.Config{DataDirectory: n.t.TempDir()}))
-		for routing.CountCommonBits(identity.NodeID(gapKey), member.Key.Public().ID()) != commonBitCount {
-			member.Key = identity.NewKeyPair([32]byte(n.MakeData(32)))
-		}
-		added = append(added, member)
-	}
-	n.restartNodes(added...)
-	return added
-}
-
-func TestGapOutlivesARestartWhileOnlyTheSpillTargetsAreOffline(t *testing.T) {
-	configureVoter := func(_ int, options *nodetest.Options) {
-		options.Config.Version, options.Config.AlwaysOn = wire.LatestVersion, true
-	}
-	runNetwork(t, 16, configureVoter, func(n *network) {
-		closest, spillTargets := n.addHomeNodes(routing.NeighborhoodSize, 10), n.addHomeNodes(routing.NeighborhoodSize, 9)
-		time.Sleep(2 * time.Minute)
-		n.setDisksFull(closest, true)
-		n.announceKey(gapKey, closest, false)
-		n.announceKey(gapKey, spillTargets, true)
-		n.stopNodes(spillTargets...)
-		time.Sleep(time.Minute)
-		for _, member := range closest {
-			n.Start(member)
-		}
-		time.Sleep(3 * time.Minute)
 		n.assertNoFalseClaims(closest)
 	})
 }

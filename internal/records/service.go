@@ -36,9 +36,6 @@ type Config struct {
 	IsJoined func() bool
 	// AreVotersReachable reports whether all but 4 voters of the node's shard answer.
 	AreVotersReachable func(context.Context) bool
-	// ListDepartures returns the offline nodes that the routing table lacks, as after a restart.
-	// isKnown is false until a neighbor has reported its own.
-	ListDepartures func() (ids []identity.NodeID, isKnown bool)
 	// GetAbsence returns the running time for which this node has failed to reach a holder.
 	GetAbsence func(provider.HolderTag) (absence time.Duration, isKnown bool)
 	// AbsenceTimeout is the absence after which repair replaces a holder.

@@ -54,6 +54,7 @@ const (
 	TypeDescribeNode     transport.MessageType = 31
 	TypeRebuildLease     transport.MessageType = 45
 	TypeTakedownQuery    transport.MessageType = 47
+	TypeEntryChunks      transport.MessageType = 36
 )
 
 // EarlyTypes are the requests that may travel in a handshake's first packet, which can be replayed.
@@ -111,6 +112,7 @@ var typeInfos = [64]typeInfo{
 	TypeDescribeNode:     {"DESCRIBE_NODE", 1},
 	TypeRebuildLease:     {"REBUILD_LEASE", 1},
 	TypeTakedownQuery:    {"TAKEDOWN_QUERY", 1},
+	TypeEntryChunks:      {"ENTRY_CHUNKS", 1},
 }
 
 // GetTypes returns the message types that a node of the given version decodes.

@@ -12,7 +12,7 @@ func (w *worker) runArchiveOperation(m *member, job Job) history.Result {
 	client, name := catalog.Client{Backend: m.node, Network: w.network.ID}, fmt.Sprint("file ", job.File.ID)
 	switch job.Operation.Kind {
 	case trace.Publish:
-		_, err := client.Record(w.ctx, w.publisher, name, *job.CID, int64(job.File.Size))
+		_, err := client.Record(w.ctx, catalog.Publication{Publisher: w.publisher, Name: name, CID: *job.CID, Size: int64(job.File.Size)})
 		return w.buildResult(job.Scheduled, err)
 	case trace.Resolve:
 		entry, err := client.Resolve(w.ctx, w.publisher.Name(), name)

@@ -1,0 +1,88 @@
+package audit_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/backend"
+	"github.com/lumen-archive/lumen/internal/backend/archivetest"
+	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+)
+
+// F502, F507.
+func TestLostEntryChunkIsNoRiskAndIsSavedAgain(t *testing.T) {
+	archivetest.Run(t, 8, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+		client := a.NewClient()
+		head := must(client.Backend.ReadCatalogHead(t.Context(), catalog.Entry{Publisher: "test", Name: "site"}))
+		listReplicas := func() (paths []string) {
+			pattern := chunk.Sum(must(catalog.EncodeChunk(head.Statement))).String() + "-*"
+			for _, member := range a.Nodes {
+				paths = append(paths, must(filepath.Glob(filepath.Join(member.Options.Config.DataDirectory, "chunks", pattern)))...)
+			}
+			return paths
+		}
+		for _, path := range listReplicas() {
+			must(0, os.Remove(path))
+		}
+		time.Sleep(30 * time.Second) // The stores close their descriptors.
+		for _, step := range []struct {
+			options                         lumen.CatalogCheckOptions
+			unavailableCount, repairedCount int
+		}{{unavailableCount: 1}, {options: lumen.CatalogCheckOptions{Repair: true, Publisher: a.Moderator}, repairedCount: 1}, {}} {
+			var check lumen.CatalogCheck
+			must(0, client.CheckCatalog(t.Context(), &check, step.options))
+			if check.EntryCount != 1 || check.AtRiskCount > 0 || check.UnavailableEntryCount != step.unavailableCount || check.RepairedCount != step.repairedCount {
+				t.Errorf("step %+v: the check has %+v", step, check.CatalogTotals)
+			}
+		}
+		if count := len(listReplicas()); count < lumen.ReplicaCount {
+			t.Errorf("the entry's chunk has %d replicas, expected %d", count, lumen.ReplicaCount)
+		}
+	})
+}
+
+// partialCatalog times out for the shards below downCount.
+type partialCatalog struct {
+	backend.Backend
+	downCount uint8
+}
+
+func (b partialCatalog) ReadCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {
+	if request.Shard < b.downCount {
+		return catalog.Page{}, download.ErrTimeout
+	}
+	return b.Backend.ReadCatalogPage(ctx, request)
+}
+
+func TestCatalogCheckCoversTheShardsThatAnswer(t *testing.T) {
+	archivetest.Run(t, 7, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+		client, expectedCount := a.NewClient(), 0
+		for index := range 6 {
+			must(client.Put(t.Context(), strings.NewReader(fmt.Sprint(index)), lumen.PutOptions{Publisher: a.Publisher}))
+		}
+		for entry, err := range client.ListCatalog(t.Context(), lumen.CatalogFilter{}) {
+			if must(entry, err).GetKey()[0]>>4 >= 3 {
+				expectedCount++
+			}
+		}
+		var check lumen.CatalogCheck
+		err := archivetest.NewClient(a.Network, partialCatalog{client.Backend, 16}, 0).CheckCatalog(t.Context(), &check, lumen.CatalogCheckOptions{})
+		if !errors.Is(err, lumen.ErrTimeout) || check.IsComplete {
+			t.Errorf("without any shard, the check is %+v with the error %v, expected a timeout that it can resume from", check, err)
+		}
+		err = archivetest.NewClient(a.Network, partialCatalog{client.Backend, 3}, 0).CheckCatalog(t.Context(), &check, lumen.CatalogCheckOptions{})
+		if !errors.Is(err, lumen.ErrCatalogIncomplete) || !check.IsComplete || check.EntryCount != expectedCount || !slices.Equal(check.IncompleteShards, []int{0, 1, 2}) {
+			t.Errorf("without 3 shards, the check is %+v with the error %v, expected %d entries", check, err, expectedCount)
+		}
+	})
+}

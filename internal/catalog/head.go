@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/voter"
+)
+
+// Head is the end of a name's history.
+type Head struct {
+	// Current is the last entry that is not void, or has edition 0. Statement is its signed form.
+	Current   Entry
+	Statement []byte
+	// LastEdition is the highest number that is used or reserved.
+	LastEdition uint64
+	// Doubt, if set, says why Current may not be the latest edition.
+	Doubt string
+}
+
+// headReader applies cutoffs and the standings of a rebuild to what the voters have.
+type headReader struct {
+	readName       func(context.Context, chunk.Key, voter.CutoffFunc) (voter.Name, error)
+	getRevocations func() *identity.RevocationSet
+}
+
+// readHead needs further rounds only for a name without an entry, whose only chunks may be lost.
+func (r headReader) readHead(ctx context.Context, name Entry) (Head, error) {
+	const lostDoubt = "its latest edition may be among the entries that lost all replicas before the catalog was imported or rebuilt"
+	current, lastEdition, err := r.readLastStatement(ctx, name.GetKey(), name.Name)
+	for _, encoding := range name.listEncodings() {
+		if err != nil || current != nil {
+			break
+		}
+		var lastLost uint64
+		current, lastLost, err = r.readLastStatement(ctx, deriveNameLossKey(encoding.deriveAddress(lowerCase)))
+		lastEdition = max(lastEdition, lastLost)
+	}
+	head := Head{LastEdition: lastEdition}
+	if err != nil || current == nil {
+		return head, err
+	}
+	isAttested := current.applyRevocations(r.getRevocations())
+	switch {
+	case current.standing == standingLost:
+		head.Doubt = lostDoubt
+	case current.standing == standingAmbiguous:
+		head.Doubt = fmt.Sprintf("an import or a rebuild could not tell whether edition %d is the latest", current.Edition)
+	case current.standing == standingUnattested && !isAttested:
+		head.Doubt = fmt.Sprintf("the voters that knew whether edition %d preceded the revocation of its key are lost, and no cutoff covers it", current.Edition)
+	default:
+		head.Current = current.Entry
+		head.Statement = current.encodeRestored()
+	}
+	return head, nil
+}
+
+// readLastStatement returns nil if key has no statement that the cutoffs for spellings leave valid.
+func (r headReader) readLastStatement(ctx context.Context, key chunk.Key, spellings ...string) (_ *statement, lastEdition uint64, err error) {
+	name, err := r.readName(ctx, key, func(signer identity.PublicKey) (uint64, bool) {
+		return findCutoff(r.getRevocations(), signer, spellings...)
+	})
+	if err != nil || name.Entry == nil {
+		return nil, name.LastEdition, err
+	}
+	last, err := parseStatement(name.Entry) // The voter service has verified it.
+	if err != nil {
+		return nil, 0, err
+	}
+	last.applyRevocations(r.getRevocations())
+	if last.IsVoid { // By a cutoff of format 1 for the entry's own spelling, or by one that has just arrived.
+		return r.readLastStatement(ctx, key, append(spellings, last.Name)...)
+	}
+	return &last, name.LastEdition, nil
+}

@@ -1,0 +1,209 @@
+package catalog
+
+import (
+	"cmp"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/voter"
+)
+
+var format1NamesPath = flag.String("format1-names", "testdata/format1_names.json.gz", "histories of TestImportKeepsTheCIDOfEveryName")
+
+// memoryVoters stands in for the voters of all shards.
+type memoryVoters struct {
+	t           *testing.T
+	verifier    verifier
+	revocations *identity.RevocationSet
+	statements  [][]byte
+}
+
+// runRebuild takes a nil findMark for a loss of the voters.
+func (v *memoryVoters) runRebuild(chunks, lostChunks [][]byte, findMark func(context.Context, chunk.Key) (bool, error)) {
+	r, lost := rebuild{findMark: findMark}, make(map[chunk.Key]int)
+	for _, data := range chunks {
+		r.entries = append(r.entries, &foundEntry{statement: must(v.verifier.decodeChunk(chunk.Sum(data), data)), chunkKey: chunk.Sum(data)})
+	}
+	for _, data := range lostChunks {
+		lost[chunk.Sum(data)] = len(data)
+	}
+	listStored := func(yield func([]byte, error) bool) {
+		for _, data := range v.statements {
+			if !yield(data, nil) {
+				return
+			}
+		}
+	}
+	must(0, r.mergeStored(listStored, lost))
+	added := must(r.judgeEntries(v.t.Context(), v.revocations))
+	for shard := range uint8(voter.ShardCount) {
+		added = append(added, r.listChunkPlaceholders(shard)...)
+	}
+	for _, data := range added {
+		if !slices.ContainsFunc(v.statements, func(other []byte) bool { return slices.Equal(other, data) }) {
+			v.statements = append(v.statements, data)
+		}
+	}
+}
+
+func (v *memoryVoters) ReadName(_ context.Context, key chunk.Key, findCutoff voter.CutoffFunc) (name voter.Name, err error) {
+	var highest voter.StatementInfo
+	for _, data := range v.statements {
+		decoded := must(v.verifier.decodeStatement(data))
+		info := decoded.getInfo()
+		if info.Subject != key {
+			continue
+		}
+		name.LastEdition = max(name.LastEdition, info.Edition)
+		lastValid, hasCutoff := findCutoff(info.Signer)
+		isHigher := cmp.Or(cmp.Compare(info.Edition, highest.Edition), cmp.Compare(info.Priority, highest.Priority)) > 0
+		if info.Kind == voter.KindEdition && isHigher && (!hasCutoff || info.Edition <= lastValid) {
+			highest = info
+			name.Entry = data
+		}
+	}
+	return name, nil
+}
+
+// describeHead returns "timeout", "not-found", or the edition and the CID.
+func (v *memoryVoters) describeHead(name string) string {
+	reader := headReader{readName: v.ReadName, getRevocations: func() *identity.RevocationSet { return v.revocations }}
+	switch head := must(reader.readHead(v.t.Context(), Entry{Publisher: "lucia", Name: name})); {
+	case head.Doubt != "":
+		return "timeout"
+	case head.Current.Edition == 0:
+		return "not-found"
+	default:
+		return fmt.Sprint(head.Current.Edition, " ", head.Current.CID)
+	}
+}
+
+func (v *memoryVoters) countEntries() (count int) {
+	for _, data := range v.statements {
+		if decoded := must(parseStatement(data)); decoded.isEntry() {
+			count++
+		}
+	}
+	return count
+}
+
+// The last release with format 1 has written each history, and resolved its name. Its Steps are publications with and
+// without reservations, interrupted and duplicate ones, other encodings, revocations, cutoffs and lost chunks.
+func TestImportKeepsTheCIDOfEveryName(t *testing.T) {
+	t.Parallel()
+	var fixture struct {
+		ID      identity.NetworkID
+		RootKey identity.PublicKey
+		Names   []struct {
+			Name, Steps, Result string
+			Chunks, LostChunks  [][]byte
+			// Marks has the first 4 bytes of each.
+			Marks, Revocations []byte
+			CID                manifest.CID
+			Edition            uint64
+		}
+	}
+	file := must(os.Open(*format1NamesPath))
+	defer file.Close()
+	must(0, json.NewDecoder(must(gzip.NewReader(file))).Decode(&fixture))
+	network := &identity.Network{ID: fixture.ID, RootKey: fixture.RootKey}
+	resultCounts := make(map[string]int)
+	for _, name := range fixture.Names {
+		v := memoryVoters{t: t, verifier: newVerifier(network), revocations: must(network.NewRevocationSet(name.Revocations))}
+		findMark := func(_ context.Context, key chunk.Key) (bool, error) {
+			return slices.ContainsFunc(slices.Collect(slices.Chunk(name.Marks, 4)), func(mark []byte) bool { return [4]byte(mark) == [4]byte(key[:]) }), nil
+		}
+		for range 2 { // The second import must change nothing.
+			v.runRebuild(name.Chunks, name.LostChunks, findMark)
+			actual, expected := v.describeHead(name.Name), name.Result
+			if expected == "resolved" {
+				expected = fmt.Sprint(name.Edition, " ", name.CID)
+			}
+			if actual != expected || v.countEntries() != len(name.Chunks) {
+				t.Errorf("%q after %s: %s with %d entries, expected %s with %d", name.Name, name.Steps, actual, v.countEntries(), expected, len(name.Chunks))
+				break
+			}
+		}
+		resultCounts[name.Result]++
+	}
+	if len(resultCounts) != 3 {
+		t.Errorf("results are %v, expected resolved, not-found and timeout", resultCounts)
+	}
+}
+
+func TestRebuildAfterALossNeverResolvesToAnEarlierOrInjectedEdition(t *testing.T) {
+	t.Parallel()
+	network, root := identity.CreateNetwork(false)
+	owner, stolen := must(identity.IssuePublisher(network, root, "Lucia")), must(identity.IssuePublisher(network, root, "Lucia"))
+	type entry struct {
+		signed, chunk []byte
+		result        string
+	}
+	newEntry := func(magic string, publisher *identity.Publisher, name string, edition uint64, content byte) entry {
+		cid := manifest.CID{Key: chunk.Key{content}}
+		s := must(parseSigned(Entry{Name: name, Edition: edition, CID: cid}.sign(magic, network.ID, publisher)))
+		return entry{s.signed, s.encodeChunk(), fmt.Sprint(edition, " ", cid)}
+	}
+	first, second, rival := newEntry(magicEntry2, owner, "café", 1, 1), newEntry(magicEntry2, owner, "café", 2, 2), newEntry(magicEntry2, owner, "café", 2, 3)
+	revoked, injected := newEntry(magicEntry2, stolen, "café", 2, 4), newEntry(magicEntry2, stolen, "café", 2, 5)
+	jump := newEntry(magicEntry2, stolen, "café", maxEdition, 6)
+	oldComposed, oldDecomposed := newEntry(magicEntry1, owner, "café", 1, 7), newEntry(magicEntry1, owner, "cafe\u0301", 3, 8)
+	for label, test := range map[string]struct {
+		found, lost, stored []entry
+		cutoffs             []uint64
+		expected            string
+	}{
+		"all chunks":                             {found: []entry{first, second}, expected: second.result},
+		"latest chunk lost":                      {found: []entry{first}, lost: []entry{second}, expected: "timeout"},
+		"only chunk lost":                        {lost: []entry{first}, expected: "timeout"},
+		"lost chunk that a voter has":            {found: []entry{first}, lost: []entry{second}, stored: []entry{second}, expected: second.result},
+		"revoked key":                            {found: []entry{first, revoked}, expected: "timeout"},
+		"revoked key that a voter has accepted":  {found: []entry{first, revoked, injected}, stored: []entry{revoked}, expected: revoked.result},
+		"revoked key, voided afterwards":         {found: []entry{first, revoked}, cutoffs: []uint64{1}, expected: first.result},
+		"revoked key, attested afterwards":       {found: []entry{first, revoked}, cutoffs: []uint64{2}, expected: revoked.result},
+		"attested edition with an injected twin": {found: []entry{revoked, injected}, cutoffs: []uint64{2}, expected: "timeout"},
+		"injected twin of a valid edition":       {found: []entry{second, injected}, expected: second.result},
+		"injected jump":                          {found: []entry{first, jump}, expected: first.result},
+		"abandoned twin":                         {found: []entry{second, rival}, expected: "timeout"},
+		"abandoned twin of a stored edition":     {found: []entry{second, rival}, stored: []entry{second}, expected: second.result},
+		"two encodings of format 1":              {found: []entry{oldComposed, oldDecomposed}, expected: "timeout"},
+		"format 1 that the import missed":        {found: []entry{oldComposed, second, oldDecomposed}, expected: second.result},
+	} {
+		revoking := *network
+		must(0, revoking.Revoke(root, stolen.Public()))
+		v := memoryVoters{t: t, verifier: newVerifier(network), revocations: must(revoking.NewRevocationSet(revoking.Revocations))}
+		listChunks := func(entries []entry) (chunks [][]byte) {
+			for _, e := range entries {
+				chunks = append(chunks, e.chunk)
+			}
+			return chunks
+		}
+		for _, e := range test.stored {
+			v.statements = append(v.statements, e.signed)
+		}
+		v.runRebuild(listChunks(test.found), listChunks(test.lost), nil)
+		for _, edition := range test.cutoffs {
+			must(0, revoking.Revoke(root, NewCutoff(stolen.Public(), "café", edition)))
+			v.revocations = must(revoking.NewRevocationSet(revoking.Revocations))
+		}
+		if actual := v.describeHead("café"); actual != test.expected {
+			t.Errorf("%s: %s, expected %s", label, actual, test.expected)
+		}
+		lastEdition := must(headReader{v.ReadName, func() *identity.RevocationSet { return v.revocations }}.readHead(t.Context(), Entry{Publisher: "Lucia", Name: "café"})).LastEdition
+		next := newEntry(magicEntry2, owner, "café", lastEdition+1, 9)
+		v.statements = append(v.statements, next.signed)
+		v.runRebuild(listChunks(test.found), listChunks(test.lost), nil)
+		if actual := v.describeHead("café"); actual != next.result || lastEdition > 2*lostEditionGap {
+			t.Errorf("%s: %s after a publication and another rebuild, expected %s", label, actual, next.result)
+		}
+	}
+}
