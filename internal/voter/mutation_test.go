@@ -93,7 +93,7 @@ var statementMutations = []struct {
 	{mutation{"statement_push", "statement_transfer.go", "e.transfer != transferPull {", "e.transfer == transferStatements {", missingEntry}, false},
 	{mutation{"statement_sync", "journal.go", " || j.hasStatements", "", "(" + missingEntry + "|" + oldEdition + ")"}, false},
 	{mutation{"required_statements", "statement_voter.go", "if !s.isVoter() || s.log.hasPrefix(expected) {", "if true {", oldEdition}, true},
-	{mutation{"statement_inheritance", "statement_rebuild.go", "case hasAll && keepers.countAnswers(isDerivedMerged) > 0:", "case true || hasAll && keepers != nil:", "(" + missingEntry + "|" + oldEdition + ")"}, false},
+	{mutation{"statement_inheritance", "statement_rebuild.go", "case hasAll && keepers.countAnswers(isDerivedMerged) > 0:", "case true || hasAll && keepers != nil:", missingEntry}, true},
 	{mutation{"listing_union", "statement_listing.go", "return head == source.answer.Log.Head ||", "return true ||", missingEntry}, false},
 	{mutation{"listing_boot_id", "statement_listing.go", " || answer.BootID != source.answer.BootID", "", missingEntry}, true},
 }

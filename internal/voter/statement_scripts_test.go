@@ -2,7 +2,6 @@ package voter
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -478,21 +477,23 @@ var statementScripts = map[string]func(*catalogModel){
 			m.recordFailure("%s: the name times out after the repair", deadlock)
 		}
 	},
-	// The voter that a listing reads gets an old disk, and is the only one of its quorum with the last entry.
+	// The two voters of a listing's quorum that have the last entry get old disks, and another entry in its stead.
 	"restoration_during_listing": func(m *catalogModel) {
 		m.addEntries(1000)
-		images, entry := copyDisks(m.hosts[10:11]), m.sign(0, ownSigner, wire.KindEdition, 1)
+		m.advanceTime(time.Second)
+		holders := m.hosts[9:11]
+		images, entry := copyDisks(holders), m.sign(0, ownSigner, wire.KindEdition, 1)
 		for _, h := range m.hosts[:11] {
 			m.storeAt(h, m.mergeAllLists(), entry)
 		}
-		m.splitNetwork(m.hosts[10:])
-		m.hosts[10].AlwaysOn = true
-		restored := maps.Clone(images)
+		m.splitNetwork(m.hosts[9:])
 		statements, _, err := m.list(nil, func(*listing) {
 			m.schedule(0, func() {
-				m.restoreDisks(restored)
-				clear(restored)
-				m.storeAt(m.hosts[10], m.mergeAllLists(), createStatement(9, ownSigner, wire.KindListed, 0, 0))
+				m.restoreDisks(images)
+				clear(images)
+				for _, h := range holders {
+					m.storeAt(h, m.mergeAllLists(), createStatement(9, ownSigner, wire.KindListed, 0, 0))
+				}
 			})
 		})
 		if err == nil && !slices.ContainsFunc(statements, func(data []byte) bool { return hashStatement(data) == entry.ID }) {
