@@ -61,7 +61,7 @@ func (n *Node) hasData() bool {
 }
 
 // listKeyPositions returns the positions of the node's chunks and provider records that query selects.
-func (n *Node) listKeyPositions(_ context.Context, query voter.InventoryQuery) (positions []uint64, err error) {
+func (n *Node) listKeyPositions(query voter.InventoryQuery) (positions []uint64, err error) {
 	remaining, limit := keyspace.Range{First: query.Start, Last: math.MaxUint64}, query.Limit
 	acceptsAnyRecord := !query.OmitsUnauthorized || n.config.Network.Open
 	err = n.providers.Scan(keyspace.Set{remaining}, func(entry *provider.IndexEntry) bool {

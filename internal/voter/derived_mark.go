@@ -54,29 +54,8 @@ func (r *round) hasDerivedReadQuorum() bool {
 	return r.list.hasDerivedMarks() && r.hasMajority() && r.countVotes().yesCount >= expectedCount
 }
 
-func (c *clientShard) writeDerivedMarks(t *task, keys []wire.SavedKey) error {
-	return c.retry(t, func() error {
-		first := &round{request: wire.ShardRequest{Saved: keys}, hasQuorum: (*round).hasDerivedWriteQuorum}
-		if c.write(t, first) {
-			return nil
-		}
-		return first.createQuorumError("confirmed", isOpen)
-	})
-}
-
-// WriteDerivedMarks returns once neither FindDerivedMark nor FindMark can deny any of keys, which are
-// up to 64 keys of one shard.
-func (s *Service) WriteDerivedMarks(ctx context.Context, keys []wire.SavedKey) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	if err := s.verifyMark(keys[0]); err != nil {
-		return err
-	}
-	return s.runTask(ctx, func(t *task) error { return s.getClientShard(keys[0].Key).writeDerivedMarks(t, keys) })
-}
-
-// FindDerivedMark returns false, without an error, only if no WriteDerivedMarks of key had completed when it was called.
+// FindDerivedMark returns false, without an error, only if no earlier release has completed a write of the mark of key.
+// The import of names needs it.
 func (s *Service) FindDerivedMark(ctx context.Context, key chunk.Key) (isMarked bool, err error) {
 	return runTask(ctx, s, func(t *task) (bool, error) {
 		return s.getClientShard(key).findMark(t, getPosition(key), (*round).hasDerivedReadQuorum)

@@ -31,6 +31,17 @@ func (r *derivedRun) predictDerivedRound(l *list) *round {
 	return predicted
 }
 
+// writeDerivedMarks writes the marks of a name, as release a5fea08 did.
+func (c *clientShard) writeDerivedMarks(t *task, keys []wire.SavedKey) error {
+	return c.retry(t, func() error {
+		first := &round{request: wire.ShardRequest{Saved: keys}, hasQuorum: (*round).hasDerivedWriteQuorum}
+		if c.write(t, first) {
+			return nil
+		}
+		return first.createQuorumError("confirmed", isOpen)
+	})
+}
+
 func (r *derivedRun) startDerivedWrite(*host) {
 	index := r.allocateKey()
 	r.startOperation(func(t *task, state *clientShard) {

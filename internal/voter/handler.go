@@ -10,9 +10,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
-	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -39,9 +37,9 @@ func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 		defer release()
 		var response sync.Once
 		rejectAsBusy := func() { response.Do(func() { request.Reply(wire.NewBusy(time.Second)) }) }
-		admitted := admission{release: func() {}}
-		defer func() { admitted.release() }()
-		result, err := s.answerCall(request, header, rejectAsBusy, &admitted)
+		releasePage := func() {}
+		defer func() { releasePage() }()
+		result, err := s.answerCall(request, header, rejectAsBusy, &releasePage)
 		if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected {
 			response.Do(func() { request.Reply(rejection) })
 		} else if err != nil {
@@ -49,37 +47,16 @@ func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 		} else {
 			body := encode(result)
 			response.Do(func() {
-				message := wire.EncodeWithBody(&wire.VoterReply{}, body, max(getClass(body), admitted.minClass))
-				message.Release, admitted.release = admitted.release, func() {}
+				message := wire.EncodeWithBody(&wire.VoterReply{}, body, getClass(body))
+				message.Release, releasePage = releasePage, func() {}
 				request.Send(message)
 			})
 		}
 	})
 }
 
-// admission is what a reply holds until it is delivered.
-type admission struct {
-	release  func()
-	minClass transport.Class
-}
-
-// admitReply returns false if too many replies of the kind that requests need are in transfer.
-func (s *Service) admitReply(from identity.NodeID, requests []wire.ShardRequest, admitted *admission) bool {
-	var release func()
-	if s.popularNames.recordQueries(time.Now(), requests) {
-		release, admitted.minClass = s.popularGate.Acquire(from, 1), transport.ClassUpload
-	} else if len(requests) == 1 && requests[0].Log != nil && !requests[0].Log.IsCopy {
-		release = s.pageGate.Acquire(from, int(requests[0].Log.MaxSize))
-	} else {
-		return true
-	}
-	if release != nil {
-		admitted.release = release
-	}
-	return release != nil
-}
-
-func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejectAsBusy func(), admitted *admission) (result any, err error) {
+// answerCall sets releasePage if the result holds a part of pageGate.
+func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejectAsBusy func(), releasePage *func()) (result any, err error) {
 	from := caller{key: request.Caller.Key, isReachable: request.Caller.Weight > 0 && rpc.IsReachable(request.Session), isClient: request.Caller.Weight == 0}
 	if header.RepairAuthorization != nil || header.InventoryStart != nil {
 		if err := s.config.Authorizer.VerifyPublisher(deriveCallerStatement(from.key), header.RepairAuthorization); err != nil {
@@ -88,7 +65,7 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejec
 		from.isRepair = true
 	}
 	if header.InventoryStart != nil {
-		return s.answerInventory(request, header, rejectAsBusy)
+		return s.answerInventory(header, rejectAsBusy)
 	}
 
 	ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
@@ -105,9 +82,14 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejec
 		if err := s.verifyRequest(from, shardRequest); err != nil {
 			return nil, wire.NewReject(wire.ReasonUnauthorized, err)
 		}
-	}
-	if !s.admitReply(request.Caller.ID, requests, admitted) {
-		return nil, wire.NewBusy(time.Second)
+		// A request for a page is the only one of its call.
+		if query := shardRequest.Log; query != nil && query.MaxSize > 0 && !query.IsCopy {
+			release := s.pageGate.Acquire(request.Caller.ID, int(query.MaxSize))
+			if release == nil {
+				return nil, wire.NewBusy(time.Second)
+			}
+			*releasePage = release
+		}
 	}
 	// The timer answers even while a stalled disk blocks the read of a statement.
 	rejection := time.AfterFunc(syncTimeout, rejectAsBusy)

@@ -102,9 +102,6 @@ func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, node
 	header := wire.VoterCall{RecoveredShards: math.MaxUint16, OmitsUnauthorized: true}
 	for _, r := range repairs {
 		byShard[r.index] = r
-		if r.mayLackDerivedMarks() {
-			header.RecoveredShards &^= 1 << r.index
-		}
 		header.OmitsUnauthorized = header.OmitsUnauthorized && !r.needsUnauthorizedRecords()
 	}
 	var isFull atomic.Bool

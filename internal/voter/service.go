@@ -65,7 +65,7 @@ type StorageConfig struct {
 	GetRole func() Role
 	HasData func() bool
 	// ListPositions returns the positions of their marks that the query selects, in ascending order.
-	ListPositions func(context.Context, InventoryQuery) ([]uint64, error)
+	ListPositions func(InventoryQuery) ([]uint64, error)
 }
 
 // Service is safe for concurrent use. The contexts of its methods must end when that of Run does.
@@ -74,8 +74,6 @@ type Service struct {
 	startTime time.Time
 	// gate bounds the bytes of the requests in progress, and pageGate those of the pages of listings.
 	gate, pageGate     *rpc.Gate
-	popularGate        *rpc.Gate
-	popularNames       popularity
 	verifiedStatements *lru.Cache[wire.StatementID, StatementInfo]
 	// listings are indexed by the token of their cursor.
 	listings    *lru.Cache[uint64, *openListing]
@@ -105,7 +103,6 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, startTime: time.Now(), gate: rpc.NewGate(16*maxBodySize, 2*maxBodySize),
 		hasEvents: make(chan struct{}, 1), batches: make(map[batchKey]*batch), pageGate: rpc.NewGate(128*maxPageSize, ShardCount*maxPageSize),
-		popularGate: rpc.NewGate(maxPopularAnswerCount, maxPopularAnswerCount/16),
 	}
 	// Only a size below 1 is an error.
 	s.verifiedStatements, _ = lru.New[wire.StatementID, StatementInfo](verifiedStatementCount)

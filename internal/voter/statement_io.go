@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -68,11 +69,15 @@ func checkStatementLimits(request wire.ShardRequest) error {
 
 // restoreStatements follows member.restore. A file that is unreadable counts as empty.
 func (s *Service) restoreStatements(storage *StorageConfig) {
+	var replays sync.WaitGroup
+	defer replays.Wait()
 	for _, state := range s.member.shards {
 		file, err := storage.FS.OpenFile(getStatementPath(storage.Path, state.index), os.O_RDONLY, 0)
 		if err == nil {
-			state.log.replay(file)
-			_ = file.Close() // It was only read.
+			replays.Go(func() {
+				defer file.Close()
+				state.log.replay(file)
+			})
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			s.config.Logger.Warn("ignoring the catalog entries of a shard; other voters will supply them", "error", err)
 		}

@@ -17,7 +17,7 @@ type VoterCall struct {
 	// InventoryStart, if set, replaces the body. It asks for the positions of the receiver's chunks
 	// and provider records, from this position on.
 	InventoryStart *uint64 `cbor:"2,keyasint,omitempty"`
-	// RecoveredShards has bit i set if the repair has all marks of names that were written to shard i.
+	// RecoveredShards has all bits set. For the others, release a5fea08 would make up the marks of names.
 	RecoveredShards uint16 `cbor:"3,keyasint,omitempty"`
 	// OmitsUnauthorized leaves out the provider records that one peer can have made up.
 	OmitsUnauthorized bool `cbor:"4,keyasint,omitempty"`
@@ -51,7 +51,7 @@ type ShardRequest struct {
 	BucketDigests []uint64 `cbor:"9,keyasint,omitempty"`
 	// Spread asks a voter to pass Saved on to the other voters.
 	Spread bool `cbor:"10,keyasint,omitempty"`
-	// HasWideWrites accompanies Query. It means that the caller writes derived marks to as many voters as a denial needs.
+	// HasWideWrites accompanies Query. Without it, a voter of release a5fea08 would widen the merges of its shard for good.
 	HasWideWrites bool `cbor:"11,keyasint,omitempty"`
 	// Reservation announces the epoch of the list that a repair is about to write.
 	Reservation *EpochReservation `cbor:"12,keyasint,omitempty"`
