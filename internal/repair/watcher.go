@@ -88,7 +88,7 @@ func (s *Service) runWatcher(ctx context.Context) {
 	group.Go(func() { w.alerts.consumeBatches(ctx, throttle, batchDelay, w.sendAlerts) })
 	group.Go(func() { w.doubts.consumeBatches(ctx, throttle, batchDelay, w.resolveDoubts) })
 	group.Go(func() { s.shortages.runReports(ctx) })
-	for s.sleepWithJitter(ctx, s.config.GetScanInterval()) {
+	for isRunning := true; isRunning; isRunning = s.sleepWithJitter(ctx, s.config.GetScanInterval()) {
 		learner.learnChunks(ctx)
 	}
 	group.Wait()
