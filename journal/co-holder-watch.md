@@ -34,11 +34,11 @@ the holders' 160 closest nodes. The faults follow each other on one network, and
 
 | Fault | a5fea08, version 3 | Now | a5fea08, version 1 | Now |
 |---|---|---|---|---|
-| A file is deleted | 190 s | V3A | 25 s | 125 s |
-| Two disks are restored, one behind NAT | 50 s | V3B | Never (1) | 30 s |
-| A disk is emptied while all co-holders are stopped | Never (8) | V3C | Never (3) | 20 s |
-| A machine returns with a new key | Never (9) | V3D | Never (4) | 35 s |
-| A node behind NAT returns after 4 minutes with an empty disk | Never (7) | V3E | Never (2) | 25 s |
+| A file is deleted | 190 s | 120 s | 25 s | 125 s |
+| Two disks are restored, one behind NAT | 50 s | 30 s | Never (1) | 30 s |
+| A disk is emptied while all co-holders are stopped | Never (8) | 25 s | Never (3) | 20 s |
+| A machine returns with a new key | Never (9) | 35 s | Never (4) | 35 s |
+| A node behind NAT returns after 4 minutes with an empty disk | Never (7) | 30 s | Never (2) | 25 s |
 
 A deleted file waits for the store's listing, now every 2 minutes instead of 5, or for a read: the 25 s was luck. With 14 full tables around the keys and
 two files of each of 12 chunks deleted, a5fea08 left 11 chunks short after 5 minutes, and now none is. The reproduction of F402 on 196 processes now has 5 replicas of

@@ -28,7 +28,7 @@ func TestRepairWritesNoMarkForAMadeUpRecord(t *testing.T) {
 		peer, _ := startScriptedPeer(t, cluster, func(*rpc.Endpoint) {})
 		key := chunk.Sum(cluster.MakeData(32))
 		record := provider.Record{Receipt: peer.Self.KeyPair.SignReceipt(cluster.Network.ID, key, 32, 1, identity.Nonce{})}
-		table := reconcile.Peer{Caller: peer, Contact: getContact(cluster.Nodes[0]), IsLegacy: true}
+		table := reconcile.Peer{Caller: peer, Contact: getContact(cluster.Nodes[0])}
 		_, err := table.PushGroups(t.Context(), []provider.Group{{Key: key, Records: []provider.Record{record}}})
 		requireNoError(t, err)
 		report, err := cluster.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: cluster.Publisher, All: true})
@@ -88,7 +88,7 @@ func pushLegacyRecords(t *testing.T, cluster *nodetest.Cluster, table *nodetest.
 	peer, _ := startScriptedPeer(t, cluster, func(*rpc.Endpoint) {})
 	for _, holder := range holders {
 		group.Records = []provider.Record{{Receipt: holder.Key.SignReceipt(cluster.Network.ID, group.Key, 32, 1, identity.Nonce{})}}
-		receiver := reconcile.Peer{Caller: peer, Contact: getContact(table), IsLegacy: true}
+		receiver := reconcile.Peer{Caller: peer, Contact: getContact(table)}
 		_, err := receiver.PushGroups(t.Context(), []provider.Group{group})
 		requireNoError(t, err)
 	}

@@ -21,9 +21,8 @@ const (
 
 var errTruncatedGroup = errors.New("truncated group of provider records")
 
-// AppendGroup appends the key, the number of records and the records to buffer, and then, if
-// hasAuthorization is set, the length of the authorization and its bytes.
-func AppendGroup(buffer []byte, group Group, hasAuthorization bool) []byte {
+// AppendGroup appends the key, the number of records, the records, the length of the authorization and its bytes to buffer.
+func AppendGroup(buffer []byte, group Group) []byte {
 	buffer = append(append(buffer, group.Key[:]...), byte(len(group.Records)))
 	for _, record := range group.Records {
 		var kind byte
@@ -34,17 +33,14 @@ func AppendGroup(buffer []byte, group Group, hasAuthorization bool) []byte {
 		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, record.Epoch), record.Size)
 		buffer = append(append(buffer, record.Nonce[:]...), record.Signature[:]...)
 	}
-	if hasAuthorization {
-		buffer = append(append(buffer, byte(len(group.Authorization))), group.Authorization...)
-	}
-	return buffer
+	return append(append(buffer, byte(len(group.Authorization))), group.Authorization...)
 }
 
 // DecodeGroups parses a sequence of groups, each with at least one record, without verifying them.
-func DecodeGroups(data []byte, hasAuthorizations bool) ([]Group, error) {
+func DecodeGroups(data []byte) ([]Group, error) {
 	var groups []Group
 	for len(data) > 0 {
-		group, rest, err := decodeGroup(data, hasAuthorizations)
+		group, rest, err := decodeGroup(data)
 		if err != nil {
 			return nil, err
 		}
@@ -58,7 +54,7 @@ func DecodeGroups(data []byte, hasAuthorizations bool) ([]Group, error) {
 }
 
 // decodeGroup returns a group that does not refer to the memory of data.
-func decodeGroup(data []byte, hasAuthorization bool) (group Group, rest []byte, err error) {
+func decodeGroup(data []byte) (group Group, rest []byte, err error) {
 	if len(data) < groupHeaderSize {
 		return Group{}, nil, errTruncatedGroup
 	}
@@ -68,7 +64,7 @@ func decodeGroup(data []byte, hasAuthorization bool) (group Group, rest []byte, 
 	}
 	group, err = decodeRecords(chunk.Key(data), data[groupHeaderSize:end])
 	rest = data[end:]
-	if err != nil || !hasAuthorization {
+	if err != nil {
 		return group, rest, err
 	}
 	if len(rest) == 0 || len(rest) <= int(rest[0]) {

@@ -49,7 +49,7 @@ func appendFrame(buffer []byte, group storedGroup) []byte {
 	buffer = append(append(buffer, frameMagic...), 0, 0, 0, 0)
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(group.getFrameSize()))
 	buffer = binary.BigEndian.AppendUint32(buffer, group.withdrawnAt)
-	buffer = AppendGroup(buffer, group.Group, true)
+	buffer = AppendGroup(buffer, group.Group)
 	binary.BigEndian.PutUint32(buffer[start+2:], crc32.Checksum(buffer[start+6:], checksumTable))
 	return buffer
 }
@@ -66,6 +66,6 @@ func decodeFrame(data []byte) (_ storedGroup, isValid bool) {
 	if crc32.Checksum(data[6:size], checksumTable) != binary.BigEndian.Uint32(data[2:]) {
 		return storedGroup{}, false
 	}
-	group, rest, err := decodeGroup(data[frameHeaderSize:size], true)
+	group, rest, err := decodeGroup(data[frameHeaderSize:size])
 	return storedGroup{Group: group, withdrawnAt: binary.BigEndian.Uint32(data[8:])}, err == nil && len(rest) == 0
 }

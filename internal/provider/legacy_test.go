@@ -26,7 +26,7 @@ func writeLegacyTable(t testing.TB, path string, groups []Group) {
 			bucket, err := tx.CreateBucketIfNotExists([]byte("records"))
 			requireSuccess(t, err)
 			for _, group := range batch {
-				element := slices.Concat(group.Key[:], make([]byte, 4), AppendGroup(nil, group, false)[groupHeaderSize:])
+				element := slices.Concat(group.Key[:], make([]byte, 4), AppendGroup(nil, group)[groupHeaderSize:][:len(group.Records)*recordSize])
 				element = binary.BigEndian.AppendUint32(element, crc32.Checksum(element, checksumTable))
 				requireSuccess(t, bucket.Put(group.Key[:], element[len(group.Key):]))
 			}
@@ -154,7 +154,7 @@ func FuzzScanLegacyPage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, page []byte) {
 		scanLegacyPage(page, func(group Group) {
-			if _, err := DecodeGroups(AppendGroup(nil, group, false), false); err != nil {
+			if _, err := DecodeGroups(AppendGroup(nil, group)); err != nil {
 				t.Fatalf("the group of %s is not valid: %v", group.Key, err)
 			}
 		})

@@ -411,13 +411,13 @@ func TestRefusingTableTakesOnlyWithdrawals(t *testing.T) {
 }
 
 func FuzzDecodeGroups(f *testing.F) {
-	f.Add(AppendGroup(nil, makeGroup(0, 0, 3), true), true)
-	f.Add(AppendGroup(nil, makeWithdrawals(makeGroup(0, 0, 3)), false), false)
-	f.Fuzz(func(t *testing.T, data []byte, hasAuthorizations bool) {
-		groups, err := DecodeGroups(data, hasAuthorizations)
+	f.Add(AppendGroup(nil, makeGroup(0, 0, 3)))
+	f.Add(AppendGroup(nil, makeWithdrawals(makeGroup(0, 0, 3))))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		groups, err := DecodeGroups(data)
 		var encoded []byte
 		for _, group := range groups {
-			encoded = AppendGroup(encoded, group, hasAuthorizations)
+			encoded = AppendGroup(encoded, group)
 		}
 		if err == nil && !slices.Equal(encoded, data) {
 			t.Fatalf("encoded %x, expected %x", encoded, data)

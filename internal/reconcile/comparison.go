@@ -111,14 +111,7 @@ func (c *Comparison) compareLocalKeys(ctx context.Context, region keyspace.Set) 
 }
 
 func (c *Comparison) isDifferent(local, remote part) bool {
-	// A legacy table's digests cover epochs, withdrawals and departed holders.
-	comparesCounts := c.Peer.IsLegacy && c.Holder == nil
-	switch {
-	case comparesCounts && c.Direction == ToPeer:
-		return local.keyCount > remote.keyCount
-	case comparesCounts:
-		return remote.keyCount > local.keyCount
-	case c.Direction == ToPeer && local.keyCount == 0:
+	if c.Direction == ToPeer && local.keyCount == 0 {
 		return false
 	}
 	// Where the peer has no keys, it may have the withdrawals of the local ones.
@@ -145,10 +138,7 @@ func (c *Comparison) reportLeaves(leaves []part) error {
 }
 
 func (c *Comparison) fetchSummary(ctx context.Context, ranges keyspace.Set, partCount int) ([]part, error) {
-	request := &wire.Summarize{Ranges: ranges, PartCount: uint8(partCount), Holder: c.Holder, Format: wire.RecordFormat}
-	if !c.Peer.IsLegacy {
-		request.Absent = c.Absent.ListTags()
-	}
+	request := &wire.Summarize{Ranges: ranges, PartCount: uint8(partCount), Holder: c.Holder, Format: wire.RecordFormat, Absent: c.Absent.ListTags()}
 	var summary wire.Summary
 	if _, err := c.Peer.sendRequest(ctx, wire.Encode(request), &summary, 0); err != nil {
 		return nil, err

@@ -53,7 +53,7 @@ func answerRequest(replica *Replica, request transport.Message) (transport.Messa
 	}
 	var push wire.PushRecords
 	if wire.Decode(request.Type, request.Header, &push) == nil {
-		return replica.answerPush(testHolder.Public(), &push, request.Body)
+		return replica.answerPush(testHolder.Public(), request.Body)
 	}
 	var list wire.ListRecords
 	if err := wire.Decode(request.Type, request.Header, &list); err != nil {
@@ -92,7 +92,7 @@ func createReplica(t testing.TB, groups []provider.Group) *Replica {
 
 func pullRecords(local *Replica, peer Peer, region keyspace.Set, absent AbsentSet) error {
 	comparison := Comparison{
-		Peer: peer, Local: local.NewScanner(absent, 1), Absent: absent,
+		Peer: peer, Local: local.NewScanner(absent), Absent: absent,
 		OnDifference: func(ranges keyspace.Set) error {
 			return peer.ListGroups(context.Background(), ranges, nil, func(groups []provider.Group) error {
 				_, _, err := local.MergeGroups(groups)
@@ -127,7 +127,7 @@ func TestOfferOfFewKeysListsOnlyThoseThatDiffer(t *testing.T) {
 	caller := &directCaller{replica: createReplica(t, groups[1:])}
 	var reported keyspace.Set
 	comparison := Comparison{
-		Peer: Peer{Caller: caller}, Local: createReplica(t, groups[:100]).NewScanner(nil, 1), Direction: ToPeer,
+		Peer: Peer{Caller: caller}, Local: createReplica(t, groups[:100]).NewScanner(nil), Direction: ToPeer,
 		OnDifference: func(ranges keyspace.Set) error {
 			reported = reported.Union(ranges)
 			return nil
@@ -201,10 +201,8 @@ func TestReceiptsOfAReplacedHolderCauseNoTraffic(t *testing.T) {
 	for tag := range provider.HolderTag(wire.MaxAbsentHolders - 1) {
 		absent[1<<63+tag] = true
 	}
-	legacy := &directCaller{replica: remote}
-	requireSuccess(t, pullRecords(local, Peer{Caller: legacy, IsLegacy: true}, everything, nil))
-	if current := measurePull(t, local, remote, everything, absent); current.callCount != 1 || legacy.callCount != 1 {
-		t.Errorf("%d calls, and %d with a legacy table, expected 1 each", current.callCount, legacy.callCount)
+	if callCount := measurePull(t, local, remote, everything, absent).callCount; callCount != 1 {
+		t.Errorf("%d calls, expected 1", callCount)
 	}
 	// A key with no other holder still needs the absent one.
 	_, err := remote.Table.Merge(signGroups(testHolder, makeKey, 200, 201))
@@ -261,7 +259,7 @@ func TestOnlyItsSignerCanWithdrawAReceiptWithoutItsNonce(t *testing.T) {
 	replica := createReplica(t, slices.Concat(signGroups(testHolder, makeKey, 0, 1), signGroups(other, makeKey, 0, 1)))
 	for _, signer := range []identity.KeyPair{testHolder, other} {
 		withdrawal := provider.NewWithdrawalRecord(signer.SignWithdrawal(testNetwork.ID, key, 1))
-		peer := Peer{Caller: &directCaller{replica: replica}, IsLegacy: true}
+		peer := Peer{Caller: &directCaller{replica: replica}}
 		_, err := peer.PushGroups(t.Context(), []provider.Group{{Key: key, Records: []provider.Record{withdrawal}}})
 		requireSuccess(t, err)
 	}
@@ -278,7 +276,7 @@ func TestForgedRecordsChangeNothing(t *testing.T) {
 	forged.Nonce = groups[0].Records[0].Nonce
 	caller := &directCaller{replica: createReplica(t, groups[1:]), tamper: func(answer *transport.Message) {
 		if answer.Type == wire.TypeRecords {
-			answer.Body = provider.AppendGroup(answer.Body, provider.Group{Key: forged.Key, Records: []provider.Record{forged}}, true)
+			answer.Body = provider.AppendGroup(answer.Body, provider.Group{Key: forged.Key, Records: []provider.Record{forged}})
 		}
 	}}
 	if err := pullRecords(local, Peer{Caller: caller}, everything, nil); !errors.Is(err, errInvalidRecord) || len(local.Table.Find(makeKey(0)).Holders) != 1 {
@@ -317,7 +315,7 @@ func FuzzAnswerRequest(f *testing.F) {
 		&wire.ListRecords{Ranges: everything, After: &chunk.Key{9}, Holder: new(testHolder.Public())},
 		&wire.PushRecords{Format: wire.RecordFormat},
 	} {
-		f.Add(uint8(message.Type()), wire.Encode(message).Header, provider.AppendGroup(nil, groups[0], true))
+		f.Add(uint8(message.Type()), wire.Encode(message).Header, provider.AppendGroup(nil, groups[0]))
 	}
 	f.Fuzz(func(t *testing.T, messageType uint8, header, body []byte) {
 		answer, err := answerRequest(replica, transport.Message{Type: transport.MessageType(messageType), Header: header, Body: body})

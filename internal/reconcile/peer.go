@@ -27,9 +27,7 @@ type Caller interface {
 type Peer struct {
 	Caller  Caller
 	Contact wire.Contact
-	// IsLegacy means that the node does not know wire.RecordFormat.
-	IsLegacy bool
-	// These set SizeTag, Copy and AuthorizedOnly of wire.ListRecords. A legacy node ignores them.
+	// These set SizeTag, Copy and AuthorizedOnly of wire.ListRecords.
 	SizeTag                     *uint8
 	IsCopying, IsAuthorizedOnly bool
 }
@@ -54,7 +52,7 @@ func (p Peer) ListGroups(ctx context.Context, ranges keyspace.Set, holder *ident
 		if err != nil {
 			return err
 		}
-		groups, err := provider.DecodeGroups(body, reply.Format == wire.RecordFormat)
+		groups, err := provider.DecodeGroups(body)
 		if err != nil {
 			return err
 		}
@@ -83,18 +81,14 @@ func ListKey(ctx context.Context, caller Caller, contact wire.Contact, key chunk
 	return found, err
 }
 
-// PushGroups gives the peer groups, and returns the keys of those that did not fit. A legacy peer takes
-// only groups of one record, signed by the caller.
+// PushGroups gives the peer groups, and returns the keys of those that did not fit.
 func (p Peer) PushGroups(ctx context.Context, groups []provider.Group) (refused []chunk.Key, err error) {
 	request := &wire.PushRecords{Format: wire.RecordFormat}
-	if p.IsLegacy {
-		request.Format = 0
-	}
 	for len(groups) > 0 {
 		var body []byte
 		count := 0
 		for ; count < len(groups) && len(body) < maxPushSize; count++ {
-			body = provider.AppendGroup(body, groups[count], !p.IsLegacy)
+			body = provider.AppendGroup(body, groups[count])
 		}
 		var reply wire.Records
 		if _, err := p.sendRequest(ctx, wire.EncodeWithBody(request, body, transport.ClassMaintenance), &reply, 0); err != nil {

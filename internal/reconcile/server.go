@@ -58,8 +58,8 @@ func (r *Replica) Register(endpoint *rpc.Endpoint) {
 	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.ListRecords) {
 		serve(request, func() (transport.Message, error) { return r.answerList(message) })
 	})
-	rpc.Handle(endpoint, func(request *rpc.Request, message *wire.PushRecords) {
-		serve(request, func() (transport.Message, error) { return r.receivePush(request, message) })
+	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.PushRecords) {
+		serve(request, func() (transport.Message, error) { return r.receivePush(request) })
 	})
 }
 
@@ -71,9 +71,9 @@ func (r *Replica) answerSummarize(request *wire.Summarize) (transport.Message, e
 	if partCount := len(request.Ranges) * max(1, int(request.PartCount)); partCount > wire.MaxSummaryParts {
 		return rejectInvalid("%d parts exceed the limit of %d", partCount, wire.MaxSummaryParts)
 	}
-	scanner := r.NewScanner(newAbsentSet(request.Absent), 1)
+	scanner := r.NewScanner(newAbsentSet(request.Absent))
 	if request.Holder != nil {
-		scanner = newHolderScanner(r.Table, *request.Holder, request.Format)
+		scanner = newHolderScanner(r.Table, *request.Holder)
 	}
 	parts, err := summarize(scanner, splitRanges(request.Ranges, int(request.PartCount)))
 	return wire.Encode(encodeSummary(parts)), err
@@ -91,14 +91,14 @@ func (r *Replica) answerList(request *wire.ListRecords) (transport.Message, erro
 	if err != nil {
 		return transport.Message{}, err
 	}
-	reply := wire.Records{Format: min(request.Format, wire.RecordFormat)}
+	reply := wire.Records{Format: wire.RecordFormat}
 	var body []byte
 	for index, group := range groups {
 		if request.Holder != nil {
 			group.Records = slices.DeleteFunc(group.Records, func(record provider.Record) bool { return record.Signer != *request.Holder })
 		}
 		if len(group.Records) > 0 && (request.SizeTag == nil || hasSizeTag(group, *request.SizeTag)) {
-			body = provider.AppendGroup(body, group, reply.Format == wire.RecordFormat)
+			body = provider.AppendGroup(body, group)
 		}
 		if index+1 == maxListedKeys || len(body) > wire.MaxRecordsBody-provider.MaxGroupSize {
 			reply.Next = &group.Key
@@ -132,7 +132,7 @@ func (r *Replica) selectKeys(request *wire.ListRecords) (keys []chunk.Key, err e
 	return keys, err
 }
 
-func (r *Replica) receivePush(request *rpc.Request, push *wire.PushRecords) (transport.Message, error) {
+func (r *Replica) receivePush(request *rpc.Request) (transport.Message, error) {
 	if request.BodySize > wire.MaxRecordsBody {
 		return rejectInvalid("body of %d bytes exceeds the limit of %d", request.BodySize, wire.MaxRecordsBody)
 	}
@@ -140,11 +140,11 @@ func (r *Replica) receivePush(request *rpc.Request, push *wire.PushRecords) (tra
 	if err != nil {
 		return transport.Message{}, err
 	}
-	return r.answerPush(request.Caller.Key, push, body)
+	return r.answerPush(request.Caller.Key, body)
 }
 
-func (r *Replica) answerPush(caller identity.PublicKey, push *wire.PushRecords, body []byte) (transport.Message, error) {
-	groups, err := provider.DecodeGroups(body, push.Format == wire.RecordFormat)
+func (r *Replica) answerPush(caller identity.PublicKey, body []byte) (transport.Message, error) {
+	groups, err := provider.DecodeGroups(body)
 	if err != nil {
 		return rejectInvalid("%w", err)
 	}

@@ -73,13 +73,13 @@ func (a AbsentSet) FilterGroup(group provider.Group) provider.Group {
 	return group
 }
 
-// NewScanner scans the offered keys that have at least minHolderCount holders. A key's digest covers its
+// NewScanner scans the offered keys that have a holder. A key's digest covers its
 // holders and not their epochs, because any receipt of a holder serves a reader equally well.
-func (r *Replica) NewScanner(absent AbsentSet, minHolderCount int) Scanner {
+func (r *Replica) NewScanner(absent AbsentSet) Scanner {
 	return func(region keyspace.Set, visit func(chunk.Key, Digest) bool) error {
 		var buffer []byte
 		return r.Table.Scan(region, func(entry *provider.IndexEntry) bool {
-			if len(entry.Holders) < minHolderCount || !r.IsOffered(entry) {
+			if len(entry.Holders) == 0 || !r.IsOffered(entry) {
 				return true
 			}
 			buffer = append(buffer[:0], entry.Key[:]...)
@@ -95,10 +95,10 @@ func (r *Replica) NewScanner(absent AbsentSet, minHolderCount int) Scanner {
 	}
 }
 
-// newHolderScanner scans the keys that have a receipt of holder. From wire.RecordFormat on, a key that
+// newHolderScanner scans the keys that have a receipt of holder. A key that
 // lacks its authorization has the zero digest, so that the holder finds it and supplies one.
-func newHolderScanner(table *provider.Table, holder identity.PublicKey, format uint8) Scanner {
-	needsAuthorization := format >= wire.RecordFormat && !table.IsAuthorized(identity.PublicKey{})
+func newHolderScanner(table *provider.Table, holder identity.PublicKey) Scanner {
+	needsAuthorization := !table.IsAuthorized(identity.PublicKey{})
 	return func(region keyspace.Set, visit func(chunk.Key, Digest) bool) error {
 		return table.Scan(region, func(entry *provider.IndexEntry) bool {
 			switch {

@@ -156,7 +156,7 @@ func (s *Service) hasNoStaleReceipts(ctx context.Context) bool {
 		if err != nil || slices.ContainsFunc(listed, isStale) {
 			return false
 		}
-		isConfirmed = isConfirmed || !table.Full && len(table.getRegion()) > 0
+		isConfirmed = isConfirmed || !table.Full && len(table.Active) > 0
 	}
 	return isConfirmed
 }

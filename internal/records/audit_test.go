@@ -43,10 +43,10 @@ func (n *network) signReceipts(holder identity.KeyPair, count int) (groups []pro
 	return groups
 }
 
-// pushToAll gives groups to every table, in the format of a legacy holder.
+// pushToAll gives groups to every table.
 func (n *network) pushToAll(groups []provider.Group) {
 	for _, member := range n.listTables(chunk.Key{}) {
-		_, err := reconcile.Peer{Caller: n.inspector, Contact: getContact(member), IsLegacy: true}.PushGroups(n.t.Context(), groups)
+		_, err := reconcile.Peer{Caller: n.inspector, Contact: getContact(member)}.PushGroups(n.t.Context(), groups)
 		requireSuccess(n.t, err)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/reconcile"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -178,8 +177,7 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 	var compared []*neighbor
 	var complete []keyspace.Set // For each of compared.
 	nearCount := len(sources)
-	gaps := s.Table.GetGaps()
-	refused := gaps // By this table or any source.
+	refused := s.Table.GetGaps() // By this table or any source.
 	var spilled keyspace.Set
 	// The waves double, so dead sources cost logarithmic time.
 	for askedCount, waveSize := 0, sourceCount; askedCount < len(sources) && len(region) > 0; waveSize *= 2 {
@@ -187,10 +185,7 @@ func (s *Service) pullRegion(ctx context.Context, meter *trafficMeter, region ke
 		askedCount += len(wave)
 		for _, source := range s.fetchStatuses(ctx, meter, wave) {
 			offered := source.getCompleteRegion()
-			refused = refused.Union(source.getRegion().Subtract(offered))
-			if !source.ReportsGaps { // It may have refused the same records as this table.
-				offered = offered.Subtract(gaps)
-			}
+			refused = refused.Union(source.Active.Subtract(offered))
 			if pullRange(source, region.Intersect(offered)) {
 				isCopied = isCopied || region.Overlaps(offered)
 				compared = append(compared, source)
@@ -279,14 +274,12 @@ func (s *Service) compareWithNeighbor(ctx context.Context, meter *trafficMeter) 
 	fullCount := 0
 	for index := range min(len(sources), sourceCount) {
 		for _, source := range s.fetchStatuses(ctx, meter, sources[index:index+1]) {
-			// A full or legacy table differs from this one, however often they are compared.
-			if !source.Full && !source.IsLegacy {
+			// A full table differs from this one, however often they are compared.
+			if !source.Full {
 				_ = s.pullRecords(ctx, meter, source, region.Intersect(source.Active)) // The next comparison is the retry.
 				return
 			}
-			if source.Full {
-				fullCount++
-			}
+			fullCount++
 		}
 	}
 	if fullCount == sourceCount {
@@ -300,17 +293,14 @@ func (s *Service) pullRecords(ctx context.Context, meter *trafficMeter, source *
 		s.Table.AddGaps(region)
 		return nil
 	}
-	minHolderCount := 1
-	if source.IsLegacy { // Only key counts are compared, so a key that lacks holders must count as missing.
-		minHolderCount = placement.ReplicaCount
-	} else if source.Empty {
+	if source.Empty {
 		return nil
 	}
 	source.IsCopying = true
 	return meter.runExchange(ctx, source, func(x *exchange) error {
 		absent := s.listAbsentHolders(true)
 		comparison := reconcile.Comparison{
-			Peer: x.Peer, Local: s.replica.NewScanner(absent, minHolderCount), Absent: absent,
+			Peer: x.Peer, Local: s.replica.NewScanner(absent), Absent: absent,
 			OnDifference: func(ranges keyspace.Set) error {
 				if s.Table.GetStatus().IsFull {
 					s.Table.AddGaps(ranges)

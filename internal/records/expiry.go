@@ -71,7 +71,7 @@ func (s *Service) listAbsentHolders(includesReported bool) reconcile.AbsentSet {
 }
 
 // noteSurplusHolders presumes that an unknown holder is absent if a neighbor offers its receipt for a key
-// that has enough present holders. A legacy table, or one that was offline for weeks, offers many.
+// that has enough present holders. A table that was offline for weeks offers many.
 func (s *Service) noteSurplusHolders(offered provider.Group) {
 	presentCount := 0
 	for _, holder := range s.Table.Find(offered.Key).Holders {

@@ -251,16 +251,13 @@ func (t tableSource) findAnyKey(region keyspace.Set) (key chunk.Key, isFound boo
 
 func (t tableSource) updateTable(x *exchange, share, needed keyspace.Set) (lacking []chunk.Key, err error) {
 	comparison := reconcile.Comparison{
-		Peer: x.Peer, Local: t.replica.NewScanner(t.absent, 1), Absent: t.absent, Direction: reconcile.ToPeer,
+		Peer: x.Peer, Local: t.replica.NewScanner(t.absent), Absent: t.absent, Direction: reconcile.ToPeer,
 		OnDifference: func(ranges keyspace.Set) error {
 			missing, err := t.findMissingKeys(x, ranges)
 			if err != nil {
 				return err
 			}
 			offered, skipped := partitionKeys(missing, needed)
-			if x.IsLegacy { // It takes a record only from its signer.
-				offered, skipped = partitionKeys(missing, nil)
-			}
 			refused, err := x.offerKeys(offered, t.readGroups)
 			lacking = append(append(lacking, skipped...), refused...)
 			return err

@@ -2,7 +2,6 @@ package records
 
 import (
 	"context"
-	"hash/crc32"
 	"sync/atomic"
 	"time"
 
@@ -40,11 +39,7 @@ func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
 	if message.ListAbsent {
 		status.Absent = s.listAbsentHolders(false).ListTags()
 	}
-	answer := &wire.Neighbor{Status: status}
-	if s.supportsLegacyLeave(message) {
-		answer.Version = crc32.ChecksumIEEE(wire.Encode(answer).Header) | 1
-	}
-	request.Reply(answer)
+	request.Reply(&wire.Neighbor{Status: status})
 }
 
 // neighbor is another node's table, and its status.
@@ -53,15 +48,12 @@ type neighbor struct {
 	wire.NeighborStatus
 }
 
-// getRegion returns the keys that the table has copied.
-func (n *neighbor) getRegion() keyspace.Set { return n.Active.Union(n.Stale) }
-
 // getCompleteRegion returns the keys for which the table should have every record.
 func (n *neighbor) getCompleteRegion() keyspace.Set {
 	if n.Full {
 		return nil
 	}
-	return n.getRegion().Subtract(n.GapSpan)
+	return n.Active.Subtract(n.GapSpan)
 }
 
 // trafficMeter is a reconcile.Caller that counts the bytes of one task.
@@ -90,7 +82,7 @@ func (s *Service) logTask(name string, meter *trafficMeter, startTime time.Time,
 }
 
 // getRepeatDelay returns how long to wait before repeating a task, so that it stays within backgroundRate.
-// Differences that last, as with a full or legacy table, therefore cost time and not traffic.
+// Differences that last, as with a full table, therefore cost time and not traffic.
 func (s *Service) getRepeatDelay(meter *trafficMeter, minDelay time.Duration) time.Duration {
 	// The traffic for a key that has been changed will not recur.
 	const bytesPerChange = 2 << 10
@@ -110,10 +102,7 @@ func (m *trafficMeter) fetchStatus(ctx context.Context, contact wire.Contact, re
 	if err != nil || answer.Status == nil {
 		return nil
 	}
-	return &neighbor{
-		Peer:           reconcile.Peer{Caller: m, Contact: contact, IsLegacy: answer.Status.Format == 0},
-		NeighborStatus: *answer.Status,
-	}
+	return &neighbor{Peer: reconcile.Peer{Caller: m, Contact: contact}, NeighborStatus: *answer.Status}
 }
 
 func (s *Service) listClosest(target identity.NodeID, count int) []wire.Contact {

@@ -22,7 +22,7 @@ import (
 
 var (
 	currentBinary = flag.String("lumen", "", "absolute `path` of lumen; enables the tests on real processes, which need root, ip and nft")
-	legacyBinary  = flag.String("legacy-lumen", "", "absolute `path` of the first release's lumen; enables the tests of an upgrade")
+
 	isInNamespace = flag.Bool("in-namespace", false, "set by a test that has started itself in a network namespace")
 )
 
@@ -67,7 +67,7 @@ func runProcessNetwork(t *testing.T, test func(*processNetwork)) {
 	if !*isInNamespace {
 		t.Parallel()
 		child := exec.CommandContext(t.Context(), os.Args[0],
-			"-test.v", "-test.run=^"+t.Name()+"$", "-in-namespace", "-lumen="+*currentBinary, "-legacy-lumen="+*legacyBinary)
+			"-test.v", "-test.run=^"+t.Name()+"$", "-in-namespace", "-lumen="+*currentBinary)
 		// The end of a PID namespace's first process ends every node.
 		child.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID}
 		output, err := child.CombinedOutput()

@@ -232,7 +232,7 @@ func (p *publication) selectPresumed(n *neighbor, share keyspace.Set, width int)
 	case n.Full || width > routing.NeighborhoodSize:
 		return nil
 	}
-	return share.Subtract(n.getRegion())
+	return share.Subtract(n.Active)
 }
 
 func (p *publication) updateDestination(ctx context.Context, d *destination, share, needed keyspace.Set) {

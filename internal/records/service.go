@@ -59,8 +59,6 @@ type Service struct {
 	handoverSequence atomic.Uint64
 	// updateHandoverAnnouncement owns both schedules. retractions is nil until a drain is canceled.
 	announcements, retractions announcementSchedule
-	// legacyLeaveTime is when a legacy node last said that it is leaving, or nil.
-	legacyLeaveTime atomic.Pointer[time.Time]
 	// hasFullNeighbors tells runHandover that a sample of the closest tables was all full.
 	hasFullNeighbors atomic.Bool
 	hasRemovedChunks atomic.Bool

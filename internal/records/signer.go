@@ -141,14 +141,14 @@ func (s *storeSource) correctGroup(x *exchange, listed provider.Group) (provider
 	self, record := s.service.Endpoint.Self, listed.Records[0]
 	_, isStored := s.service.Store.GetSize(record.Key)
 	switch {
-	case isStored && !record.IsWithdrawal && !x.IsLegacy:
+	case isStored && !record.IsWithdrawal:
 		return s.addAuthorization(listed), nil
 	case isStored != record.IsWithdrawal:
 		return provider.Group{}, nil
 	case record.Signer != self.KeyPair.Public() || record.Verify(self.Network) != nil:
 		return provider.Group{}, fmt.Errorf("the table listed a forged record of %s", record.Key)
 	case isStored:
-		// A legacy table takes the new receipt only with a higher epoch.
+		// A higher epoch keeps that withdrawal from applying to the new receipt.
 		s.setCorrection(record.Key, reinstated)
 		_, err := s.passEpoch(record.Epoch)
 		return provider.Group{}, err

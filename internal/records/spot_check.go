@@ -99,11 +99,11 @@ func (s *spotChecker) checkRecordsNear(ctx context.Context, meter *trafficMeter,
 	if table := s.drawCompleteTable(ctx, meter, key); table != nil {
 		// What a failed comparison has corrected is still passed on. The next check is the retry.
 		_ = meter.runExchange(ctx, table, func(x *exchange) error {
-			_, err := source.updateTable(x, table.getRegion(), table.getRegion())
+			_, err := source.updateTable(x, table.Active, table.Active)
 			return err
 		})
 		suspectedKeys = source.listCorrections(published, reinstated, withdrawn)
-		checked = table.getRegion()
+		checked = table.Active
 	}
 	if len(source.listCorrections(reinstated)) > 0 || len(suspectedKeys) > pushBatchSize {
 		// The tables of other keys are probably wrong too.
@@ -131,7 +131,7 @@ func (s *Service) drawCompleteTable(ctx context.Context, meter *trafficMeter, ke
 	closest := s.listClosest(identity.NodeID(key), routing.NeighborhoodSize)
 	for _, index := range s.forkRandom().Perm(len(closest))[:min(len(closest), sourceCount)] {
 		table := meter.fetchStatus(ctx, closest[index], &wire.Neighbor{})
-		if table != nil && !table.Full && table.getRegion().Contains(keyspace.GetPosition(key)) {
+		if table != nil && !table.Full && table.Active.Contains(keyspace.GetPosition(key)) {
 			return table
 		}
 	}

@@ -19,11 +19,8 @@ const (
 	MaxRecordsBody = 256 << 10
 )
 
-// Neighbor asks for the status of a provider table, and is its own answer. Keys 1, 2 and 4 to 7 are
-// reserved: a legacy node takes an answer with key 1 as a bid for its quorums.
+// Neighbor asks for the status of a provider table, and is its own answer. Keys 1, 2 and 4 to 7 are reserved.
 type Neighbor struct {
-	// Version names Status. A legacy node ignores an answer without one.
-	Version uint32 `cbor:"1,keyasint,omitempty"`
 	// Status is missing from the answer of a node that is not directly reachable.
 	Status *NeighborStatus `cbor:"3,keyasint,omitempty"`
 	// ListAbsent asks for NeighborStatus.Absent.
@@ -33,28 +30,25 @@ type Neighbor struct {
 	HandoverSequence *uint64 `cbor:"16,keyasint,omitempty"`
 }
 
-// NeighborStatus describes a provider table. Keys 3, 4, 6, 9 and 10 are reserved.
+// NeighborStatus describes a provider table. Keys 2, 3, 4, 6, 9 and 10 are reserved.
 type NeighborStatus struct {
-	// Active has the keys whose records the node has copied from its neighbors. Stale, which only a
-	// legacy node sends, has those that it had copied before a restart or an outage.
+	// Active has the keys whose records the node has copied from its neighbors.
 	Active keyspace.Set `cbor:"1,keyasint,omitempty"`
-	Stale  keyspace.Set `cbor:"2,keyasint,omitempty"`
 	// Leaving means that the node may stop at any time, so its records count for nothing.
 	Leaving bool `cbor:"5,keyasint,omitempty"`
 	Empty   bool `cbor:"7,keyasint,omitempty"`
 	Full    bool `cbor:"8,keyasint,omitempty"`
-	// Format is RecordFormat, or 0 from a legacy node.
+	// Format is RecordFormat.
 	Format uint8 `cbor:"11,keyasint,omitempty"`
 	// Absent has the tags of holders that the node has itself seen absent for its absence timeout.
 	Absent []uint64 `cbor:"12,keyasint,omitempty"`
 	// GapSpan covers the keys of Active whose records the node has refused, and not copied since.
 	GapSpan keyspace.Set `cbor:"13,keyasint,omitempty"`
-	// ReportsGaps is false from earlier releases, whose empty GapSpan proves nothing.
+	// ReportsGaps is always sent, because the previous release trusts no GapSpan without it.
 	ReportsGaps bool `cbor:"14,keyasint,omitempty"`
 }
 
-// RecordFormat is the value of the Format fields. It selects groups that end with an authorization, and
-// digests of holders in place of digests of records. A legacy node ignores it.
+// RecordFormat is the value of the Format fields. Receivers ignore it, but the previous release requires it.
 const RecordFormat = 1
 
 // Summarize asks for digests of the receiver's records. Summary answers it. Key 4 is reserved.
@@ -101,7 +95,7 @@ type Records struct {
 	Format  uint8    `cbor:"3,keyasint,omitempty"`
 }
 
-// PushRecords carries groups of records as its body. A legacy node takes only the caller's own.
+// PushRecords carries groups of records as its body.
 type PushRecords struct {
 	Format uint8 `cbor:"1,keyasint,omitempty"`
 }

@@ -7,3 +7,4 @@
 - **Cost.** An optional field of about 40 bytes. A drain fails if fewer than 5 other nodes serve what it serves.
 - **Still open.** Earlier releases neither send nor evaluate the field. Only a transfer of every block shows their denylists, which was not attempted for handoffs. `TestDrainCountsNoDenylistedReplicaOfTheSecondRelease` is expected to fail.
 - **Tests.** `TestDrainCountsNoHolderThatWithholdsAServedBlock`, `TestDrainKeepsTheLastServedReplicaUntilItIsDenylisted`.
+- **Closed.** An outdated holder counts in no handoff, and its own handoffs are refused. Test: `TestOutdatedHolderCountsInNoHandoff`.

@@ -8,3 +8,4 @@
 - **Open from about 20 nodes.** It hangs with about 60% of 23 to 44 nodes upgraded. With 13 of 20 it exits 5, since a handoff needs 14 owners. Giving all legacy callers a version at any size also ended the hang at 16 of 26, but not that failure. It was rejected, because legacy nodes that catch up deny more (K8). Not attempted: copying the leaving node's records, and claiming only those keys.
 - **Cost:** A lookup of the mark for each `ADD_PROVIDER` of the first release. The drain needs the repair of the upgrade first. In a small network, uploads of the first release can be refused during it.
 - **Test:** TestOnlyTheFirstReleaseGetsAnOwnersAnswerAndOnlyForAMarkedChunk, TestLegacyNodesCountACurrentNeighborOnlyWhileOneLeaves; expected failure: TestProcessesDrainALegacyNodeAmong13UpgradedNodes.
+- **Closed.** An outdated node can no longer drain among current ones, and the code for that is deleted. Upgrade it first.
