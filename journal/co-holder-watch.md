@@ -53,7 +53,7 @@ every file 90 s after each of the six replacements.
 | The same with a fifth absent | 1,626; 2,898 | 1,711; 3,053 |
 | Heap for each chunk | 51 bytes for 8 co-holders (an earlier measurement) | 35 bytes for 11 |
 | Distinct co-holders | 4,096 | 32,768 |
-DENSITY
+
 A probe and its answer have 280 bytes in an open session, and 1,990 with a handshake. By arithmetic, probes of present co-holders therefore cost at most 2 kB/s
 each way, at 1,024 co-holders as at 12,000. No network that large was run; the schedule is tested alone.
 

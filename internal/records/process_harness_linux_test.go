@@ -171,15 +171,6 @@ func (n *processNetwork) stopNodes(nodes ...*nodeProcess) {
 	}
 }
 
-func (n *processNetwork) restartNodes(binary string, nodes ...*nodeProcess) {
-	n.stopNodes(nodes...)
-	for _, p := range nodes {
-		p.binary = binary
-	}
-	n.startNodes(nodes...)
-}
-
-// getStatus returns the zero value for a node that does not answer.
 func (n *processNetwork) getStatus(p *nodeProcess) (status processStatus) {
 	output, _ := n.runCommand(p.binary, "status", "--json", "--data-dir", p.directory)
 	_ = json.Unmarshal(output, &status)

@@ -88,7 +88,9 @@ func (s *Service) runWatcher(ctx context.Context) {
 	group.Go(func() { w.alerts.consumeBatches(ctx, throttle, batchDelay, w.sendAlerts) })
 	group.Go(func() { w.doubts.consumeBatches(ctx, throttle, batchDelay, w.resolveDoubts) })
 	group.Go(func() { s.shortages.runReports(ctx) })
-	for isRunning := true; isRunning; isRunning = s.sleepWithJitter(ctx, s.config.GetScanInterval()) {
+	// The first round reads only the node's own table. The second waits for no writer, only for the node to join.
+	learner.learnChunks(ctx)
+	for delay := s.config.getProbeTick(); s.sleepWithJitter(ctx, delay); delay = s.config.GetScanInterval() {
 		learner.learnChunks(ctx)
 	}
 	group.Wait()
