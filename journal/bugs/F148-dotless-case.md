@@ -9,3 +9,5 @@
 - **Open.** The Turkish upper or title case of a name with `ı` is another name. A search finds both.
 - **Cost.** f5e6ecf fell back from an unpublished `ırmak` to `Irmak` or `irmak`. That is now not-found. Each stored name resolves as it was published.
 - **Tests.** `TestEachSpellingBelongsToOneName`, `TestEqualNamesShareTheirFoldAndStoredAddress`. `TestTurkishUpperCaseFindsItsLowerCase` is expected to fail.
+
+**Closed** as a [stated limit](../../docs/catalog.md#names-and-editions): no case rule serves both English and Turkish.

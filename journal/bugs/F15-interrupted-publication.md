@@ -21,3 +21,5 @@
 - **Failed attempt:** Treating every entry without acceptance and attempt marks as if it had republication marks. The open test passed, but `TestNetworkRepairRestoresTheMarksOfEditions` and `TestAbandonedEditionsDoNotOverrideALaterPublication` failed: in the first, a repaired name timed out.
 - **Why no reader can decide:** That release's republication writes only marks that already exist. In one history, edition 2 is abandoned and edition 1 is republished. In another, edition 2 is acknowledged, the marks are lost, and that release's `network repair` misses its holders behind NAT and sets no flag of lost marks. The name has the same entries and marks in both, and the correct answers differ. A timeout in both would stop the name after every interrupted publication of that release.
 - **Test:** `TestAbandonedEntryDoesNotReplaceACIDThatTheSecondReleaseRepublished` is expected to fail.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestInterruptedPublicationNeverReplacesALaterOne`.

@@ -15,3 +15,5 @@
 - **Also open: a local node of f5e6ecf.** Found by an independent tester (a model), on departures, with 7 of 8 nodes upgraded. After a scoped `kir=0`, f5e6ecf announced `kır=0` from an older file through its local node and exited 0, but `kır` resolved to the void edition. That node already had every element under a higher serial, so it discarded the list and no current code received it. Announcing that file with this release voids the edition.
 - **Why the fix stays.** This case also failed before the fix of the second half. Without scopes, every cutoff voids the owner's other name, with one release alone. A scoped cutoff with other bytes would avoid the conflict, but readers of f5e6ecf would then resolve the thief's editions of every name with an `i`. Neither change was implemented.
 - **Tests.** `TestCutoffVoidsOnlyItsOwnName`, `TestCutoffOfTheSecondReleaseKeepsVoidingItsName`, `TestScopeDoesNotRestrictACutoffOfAnotherRevocation`, `TestScopeHasNoEffectAfterAnEarlierReleaseSignedItsList`, `TestAnnouncementReportsAScopeConflictThatTheSecondReleaseDiscards`, `TestAnnouncementWithoutAnUpgradedNodeNeedsWildcardScopes`. `TestCutoffOfTheSecondReleaseVoidsNoOtherName` and `TestScopeDoesNotRestrictACutoffAnnouncedThroughTheSecondRelease` are expected to fail.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestCutoffVoidsExactlyOneName`. Existing cutoffs keep their meaning.

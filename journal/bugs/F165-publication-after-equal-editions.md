@@ -9,3 +9,5 @@
 - **Its cost.** Up to 17 more requests and one more round trip, with a handshake for a new reader: 252 ms instead of 210 ms on 20 nodes in virtual time. Each of those tables fetches the name's editions once. While 5 of them have failed and are still listed, a resolution takes about 5 s longer, and exits 4 with a `--timeout` of 5 s or less (F322).
 - **Open.** The lesser CID is still returned if no awaited table has the greater entry, as during that partition. In a second history, the same 5 nodes are stopped and the greater entry was never written. The reader's answers are equal in both: only that entry's own marks differ, and it cannot derive them without the entry. A timeout in both is possible, but would stop every name while 5 nodes are down, and names have to work then, so it was not implemented.
 - **Tests.** `TestWriterSkipsAnEditionThatAnotherHasClaimed`, `TestConcurrentWritersGetDistinctEditions`, `TestPublicationAfterEqualEditionsIsTheLatest`, `TestEqualEditionsResolveToTheGreaterAfterAPartition`. `TestEqualEditionsOfTheSecondReleaseNeverResolveToTheLesser` is expected to fail.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestConcurrentWritersGetDistinctEditions`. The import keeps the greater CID.

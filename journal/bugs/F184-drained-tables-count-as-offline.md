@@ -7,3 +7,5 @@
 - **Cost:** One optional field of `NEIGHBOR`, and up to 100 calls for each drain.
 - **Still open:** A node of an earlier release announces nothing, so its drain looks like an outage.
 - **Tests:** `TestListingIsCompleteAfterTheClosestTablesHaveDrained`, `TestListingIsCompleteAfterDrainedTablesHaveRestarted`, `TestTablesCountAsOfflineAfterACanceledDrain`, `TestAccumulatedDeparturesAreNotOfflineTables`. `TestUnannouncedDrainsAreNotOfflineTables` is expected to fail.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestListingIsCompleteOrFails`.

@@ -7,3 +7,5 @@
 - **Cost.** The dotted spelling no longer shares its editions with `İ` and `i`.
 - **Open, with proof.** That, and two cases that f5e6ecf has too: `s` misses the editions under `ſ` once f5e6ecf has written one, and `i` misses a certificate with `İ` in NFD. f5e6ecf writes such an entry only at the address of its spelling. A reader of the ASCII spelling would have to look under 2^k addresses for k letters `i` and `s`.
 - **Tests.** `TestCombiningDotKeepsTheAddressOfTheSecondRelease`. `TestRareEncodingsShareTheHistoryOfTheirName` is expected to fail, and takes over the dotted spelling from `TestSpellingsOfANameShareOneHistory`. `TestEqualNamesShareTheirFoldAndStoredAddress` requires three such pairs to differ as names, and to be equal as publishers.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestSpellingsOfANameShareOneHistory`.

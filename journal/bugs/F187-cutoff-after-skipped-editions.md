@@ -7,3 +7,5 @@
 - **Cost.** 2 more marks for each number. Such a name resolves in the second attempt. f5e6ecf writes no publication marks, so an entry of it that a concurrent writer has skipped is protected only by its provider records.
 - **Open.** Readers of f5e6ecf stop at any gap, and time out until the name is published again. Only an entry fills a gap, and it could share its edition with a delayed writer's. Undoing claims would bring back F165, which lost publications.
 - **Tests.** `TestCutoffPassesOverSkippedEditions`. `TestClaimConflictLeavesNoGapForTheSecondRelease` is expected to fail.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestRevocationNamesTheLastValidEditions`.

@@ -10,3 +10,5 @@
 - **Second attempt, undone (c4773d7).** Voters reject a request whose packets arrive 4 s apart, and writers repeat a call after 10 s. With longer timeouts for both, and retries for 2 minutes, 0 of 64 failed with 4 publications, against 1 of 16 and 1 of 64 before. With 8, 22 of 32 failed, against 23. That shows no gain, and the command then overran `--timeout`. Reading claim marks 4 at a time gave 26 of 32.
 - **Likely cause, not attempted.** Each process sends at about the rate of the whole link, the queue overflows, and the transport closes sessions that get no acknowledgment. It would have to lower its rate for small messages across all sessions.
 - **Tests.** `TestConcurrentPublicationsFinishOnTheSlowestUplink`. `TestManyConcurrentPublicationsFinishOnTheSlowestUplink`, with an eighth of the link, is expected to fail.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestConcurrentPublicationsFinishOnTheSlowestUplink`.

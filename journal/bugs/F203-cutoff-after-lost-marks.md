@@ -6,3 +6,5 @@
 - **Fix:** **Open.** Passing over an unaccepted void entry is unsafe: the revoked key can sign the number of another key's acknowledged edition. If that one's holders and records are unreachable, the reader sees the same marks and entries, and would return the older edition. Publishing the name again ends the timeout.
 - **Cost:** None: nothing changed.
 - **Test:** Expected failure: TestCutoffAfterARepairOfLostMarksEndsTheTimeout.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestEntriesSurviveTheLossOfAllVoters`.

@@ -22,3 +22,5 @@
 
 - **Proof.** In one history, a disk becomes read-only, the table refuses a record, and the disk is repaired after the stop. In the other, the process is killed at the first of those moments. The disks are identical, so a fix has to assume gaps after every crash.
 - **Failed attempt.** A table with records reopened with gaps. That passed the test, but after a restart of all 44 emulated nodes and the loss of 4, none of the 20 closest tables ended a lookup 10 minutes later; without it, all 20 did. No table was left without gaps to copy from, so a power failure would widen every lookup until the lost nodes are forgotten.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestListingSelectsEntries`.

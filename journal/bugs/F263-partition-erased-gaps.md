@@ -17,3 +17,5 @@
 - **Open.** The memory is lost at a restart, is bounded, and is not copied to new tables. A table that refuses a record has no space to save it. With the key forgotten, two histories are equal on the online nodes: 5 nodes accept the spill and go offline, or they go offline first and the upload fails. The voters' mark does not tell an entry from another chunk (K15). A listing would have to fail whenever 5 possible spill targets are offline, which is always so under churn.
 - **Not attempted.** Storing the remembered receipts once the table has space, which would survive later restarts. It could restore a receipt whose withdrawal the table has ignored.
 - **Tests.** `TestListingReportsAnOutageOfAMinorityOfSpillTargets`, whose last step, after a restart, is expected to fail. `TestRefusalsKeepOnlyTheLastPossibleEntries`.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestListingIsCompleteOrFails`.

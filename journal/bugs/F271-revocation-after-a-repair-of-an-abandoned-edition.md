@@ -7,3 +7,5 @@
 - **Why the fix of F200 stays:** Without it, a gap in the edition marks hides an acknowledged edition. That is a wrong answer, and this is a timeout.
 - **Cost:** None: nothing changed.
 - **Test:** Expected failure: TestCutoffPassesOverAnAbandonedEditionAfterARepair.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestRevocationNamesTheLastValidEditions`. A name that already timed out does so until it is published again.

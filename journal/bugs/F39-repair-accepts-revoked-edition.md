@@ -8,3 +8,5 @@
 - **Rejected, by analysis.** Ignoring the second release's inventories in healthy shards would omit the unmarked uploads of the first release that only those nodes know, for which `--all` exists (K9).
 - **Cost.** A repair of lost marks does not restore a revoked key's acceptance marks (F203).
 - **Test.** `TestRepairIgnoresAListedAcceptanceMark` is expected to fail.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestReplacementKeyInheritsTheNameFromACompromisedKey`.

@@ -59,3 +59,5 @@
 
 - **Substitute tables.** Take the same outages with the upload of an entry, and with that of any other chunk. Only the value of one mark differs on the online nodes, and a mark does not show that its chunk is an entry.
 - **Fewer than 2 reports.** With none, every online node has the state of a network that never had the offline nodes. With one, a table receives the same messages as from one neighbor that makes an outage up.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestListingIsCompleteOrFails`.

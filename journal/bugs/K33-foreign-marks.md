@@ -6,3 +6,5 @@
 - **Fix:** **Open.** Marks of names share their space with those of chunks, whose keys a publisher signs freely, so any further mark that names the writer can be forged in the same way. Voters of f5e6ecf store the same bits for the owner's edition, whose holders and tables may be down, and for a forgery; the first must time out. Refusing the request in the local node would stop no modified client. A fix needs a separate, signed store of editions on the voters, and no voter of f5e6ecf. Publishing the name again ends the timeout.
 - **Cost:** None.
 - **Test:** Expected failure: TestForeignMarksDoNotMakeANameTimeOut.
+
+**Closed** by [storing the entries on the voters](../catalog.md): `TestPublisherCannotWriteUnderAnotherName`.
