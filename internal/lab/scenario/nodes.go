@@ -77,7 +77,8 @@ func (e *expander) markBootstrapPeers() {
 	for _, isRented := range []bool{true, false} {
 		for id := range e.trace.Nodes {
 			node := &e.trace.Nodes[id]
-			if remaining > 0 && node.Rented == isRented && node.NAT.Type == "" && node.JoinAt == 0 {
+			isAllowed := !e.Nodes.BootstrapAtProvider || slices.Contains(e.providerNodes, id)
+			if remaining > 0 && isAllowed && node.Rented == isRented && node.NAT.Type == "" && node.JoinAt == 0 {
 				node.Bootstrap = true
 				remaining--
 			}

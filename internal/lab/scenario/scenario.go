@@ -103,6 +103,8 @@ type Nodes struct {
 	AbsenceTimeout trace.Seconds `json:"absence_timeout"`
 	// ProviderShare of the rented nodes are at one hosting provider: in different subnets of adjacent /16 prefixes.
 	ProviderShare float64 `json:"provider_share"`
+	// BootstrapAtProvider takes the bootstrap peers from those nodes.
+	BootstrapAtProvider bool `json:"bootstrap_at_provider"`
 	// SubnetCount, if not 0, is the number of subnets that the nodes share.
 	SubnetCount int `json:"subnet_count"`
 	// BinaryShare of the nodes run the lumen-lab executable at Binary.
