@@ -192,6 +192,11 @@ func (s *Service) samplePeers(count int, accept func(peer) bool) (peers []peer) 
 	return peers
 }
 
+func (s *Service) findPeer(key identity.PublicKey) (known peer, isLive bool) {
+	entry, isKnown := s.config.Endpoint.Table.Find(key.ID())
+	return convertContact(entry.Contact), isKnown && entry.IsLive()
+}
+
 // listBootstrapPeers leaves the address of a peer empty until its name has been resolved.
 func (s *Service) listBootstrapPeers() (peers []peer) {
 	resolved := s.config.Finder.SampleBootstrapPeers(math.MaxInt)

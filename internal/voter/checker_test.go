@@ -159,6 +159,7 @@ func (c *checker) predictRound(l *list) *round {
 			memberCopy, shardCopy := *h.process.member, *h.getShard()
 			memberCopy.journal = journal{needsSnapshot: true}
 			shardCopy.member = &memberCopy
+			shardCopy.reportedLists, shardCopy.proposalCertificates, shardCopy.budgets = nil, nil, nil
 			shardCopy.observer = &shardCopy
 			if shardCopy.adoptList(l); shardCopy.list.digest == l.digest {
 				r.answers[h.Key] = shardCopy.createAnswer()
@@ -284,7 +285,16 @@ func (c *checker) mergeAllLists() *list {
 	return merged
 }
 
-// changeList gives h a change that it has not made by the rules.
-func (c *checker) changeList(h *host, changed *list) {
-	h.process.applyEvent(func() { h.getShard().adoptList(changed) })
+// changeList gives h a change that no rule has led to, with the endorsements that its list needs.
+func (h *host) changeList(changed *list) {
+	state := h.getShard()
+	if !state.isCertified() || changed.Epoch != state.list.Epoch {
+		state.adoptList(changed)
+		return
+	}
+	c := certificate{list: changed}
+	for _, voter := range state.list.listVoters()[:min(maxEndorsementCount, len(state.list.listVoters()))] {
+		c.endorsements = append(c.endorsements, wire.Endorsement{Key: voter.Key, Signature: signAs(voter.Key, getEndorsedValue(0, changed))})
+	}
+	state.adoptCertificates(certificates{c})
 }

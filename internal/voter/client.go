@@ -75,6 +75,9 @@ type markWrite struct {
 func (c *clientShard) retry(t *task, attempt func() error) error {
 	if c.local != nil {
 		c.adoptList(c.local.list)
+		if c.local.isCertified() && c.local.list.Epoch == c.list.Epoch {
+			c.certificates = c.local.certificates
+		}
 	}
 	err := errNoList
 	startTime := c.now
@@ -97,7 +100,7 @@ func (c *clientShard) retry(t *task, attempt func() error) error {
 		t.waitUntil(c.getRetryTime(startTime, maxBackoff), func() bool { return c.list != previous })
 		if c.outdatedList != nil && c.list == previous {
 			// The voters may never learn a change whose author has stopped.
-			c.list = c.outdatedList
+			c.setList(c.outdatedList)
 		}
 	}
 	return err

@@ -180,6 +180,7 @@ func (s *shard) checkCondition(t *task, selector int) {
 		return
 	}
 	s.setCondition(probe.getCondition(), s.now)
+	s.hasLostVoters = !probe.hasWriteQuorum()
 	for _, other := range s.member.shards {
 		other.isProblemSuspected = other.isProblemSuspected || s.condition > max(other.condition, ConditionHealthy)
 	}

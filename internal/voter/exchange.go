@@ -42,6 +42,10 @@ func (e *exchange) send(request wire.ShardRequest) {
 	request.Shard = owner.index
 	request.ListDigest = owner.list.digest
 	request.UsesStatements = true
+	request.NeedsCertificates = !owner.isCertified()
+	if request.List != nil {
+		request.List, request.Certificates = owner.list.encode(), owner.certificates.encode(owner.list)
+	}
 	owner.sendRequest(e.target, request, func(answer *wire.ShardAnswer) {
 		if answer == nil {
 			e.finish(nil)
@@ -52,12 +56,14 @@ func (e *exchange) send(request wire.ShardRequest) {
 		}
 		isTargetOutdated := false
 		if answer.ListDigest != owner.list.digest {
-			received := owner.verifyList(answer.List)
-			owner.receiveList(received, e.trustsTargets || owner.observer == nil || owner.observer.trustsAnswerOf(e.target.Key, received))
+			from := listSource{caller: caller{key: e.target.Key, isReachable: true}, isAnswer: true, isCandidate: e.trustsTargets, subnet: getSubnet(e.target)}
+			received := owner.receiveList(from, answer.List, answer.Certificates)
 			isTargetOutdated = received.merge(owner.list) != received
-			if isTargetOutdated && received != noList {
+			if isTargetOutdated && received != noList && (!owner.isCertified() || owner.isVouchedFor(received)) {
 				owner.outdatedList = received
 			}
+		} else {
+			owner.observeAgreement(e.target.Key, answer.Certificates)
 		}
 		hasSameList := answer.ListDigest == owner.list.digest
 		if hasSameList && owner.observer != nil {

@@ -42,7 +42,7 @@ func (c *checker) startDrain(h *host) {
 
 func (h *host) expireVoter(target *host) {
 	isTarget := func(s seat) bool { return s.Key == target.Key && s.isActive() }
-	h.getShard().adoptList(h.getShard().list.updateSeats(isTarget, func(s *seat) { s.State = seatExpired }))
+	h.changeList(h.getShard().list.updateSeats(isTarget, func(s *seat) { s.State = seatExpired }))
 }
 
 func (c *checker) runCompaction(h *host) {
@@ -273,6 +273,11 @@ func TestScriptedFaults(t *testing.T) {
 		{"repair_of_first_release_data", 12, runRepairOfFirstReleaseData},
 		{"retirements_on_both_sides", 32, runRetirementsOnBothSides},
 		{"loss_after_recruits_in_a_minority", 36, runLossAfterRecruitsInAMinority},
+		{"forgeries_of_one_voter", 12, runForgeriesOfOneVoter},
+		{"forgeries_of_one_subnet", 16, runForgeriesOfOneSubnet},
+		{"voter_that_never_confirms", 12, runVoterThatNeverConfirms},
+		{"endless_changes", 12, runEndlessChanges},
+		{"idle_leader", 12, runIdleLeader},
 		{"overtaken_repair", 25, runOvertakenRepair},
 		{"concurrent_foundings", 11, runConcurrentFoundings},
 		{"concurrent_compactions", 12, runConcurrentCompactions},

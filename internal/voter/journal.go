@@ -57,7 +57,8 @@ type journalRecord struct {
 	Gap              wire.MarkGap           `cbor:"9,keyasint,omitempty"`
 	Absences         []absence              `cbor:"10,keyasint,omitempty"`
 	// Statements is a prefix that the shard's log has to have. It is nil from a release without statements.
-	Statements *wire.LogPrefix `cbor:"11,keyasint,omitempty"`
+	Statements   *wire.LogPrefix        `cbor:"11,keyasint,omitempty"`
+	Certificates []wire.ListCertificate `cbor:"13,keyasint,omitempty"`
 }
 
 // journal is the state of the file, which has a snapshot followed by changes. Every prefix of the
@@ -271,6 +272,7 @@ func (s *shard) replayRecord(record journalRecord, suffixes *[bucketCount]wire.M
 			return false
 		}
 		s.list = stored
+		s.certificates = decodeCertificates(record.Certificates, stored)
 		s.openNonce = record.OpenNonce
 		// A release without statements has merged none.
 		s.wasDerivedMerged = record.WasDerivedMerged && record.Statements != nil
@@ -292,6 +294,6 @@ func (s *shard) getListRecord() journalRecord {
 	return journalRecord{
 		Shard: s.index, List: stored.encode(), OpenNonce: s.openNonce, WasDerivedMerged: s.keepsDerivedMerge(stored),
 		Reservation: s.getPendingReservation(), IsPreempted: s.isPreempted, Gap: s.gap, Absences: s.absences,
-		Statements: s.getRequiredStatements(),
+		Statements: s.getRequiredStatements(), Certificates: s.getStoredCertificates(stored),
 	}
 }

@@ -33,6 +33,11 @@ type environment interface {
 	isShortOfNATEntries() bool
 	// verifyPublisher is identity.Authorizer.VerifyPublisher.
 	verifyPublisher(statement chunk.Key, authorization identity.Authorization) error
+	// findPeer returns the live peer with key, as this node knows it.
+	findPeer(key identity.PublicKey) (known peer, isLive bool)
+	// signEndorsement signs value with this node's key. verifyEndorsement checks such a signature.
+	signEndorsement(value []byte) identity.Signature
+	verifyEndorsement(endorsement wire.Endorsement, value []byte) bool
 	// getEpochLimit returns the lowest epoch that is too high to be valid.
 	getEpochLimit() uint64
 	// startRebuild adds the shard's statements to session, and calls onDone once, as a later event.

@@ -122,13 +122,23 @@ func (s *shard) leave(t *task, role Role) {
 	isHandoffComplete := s.hasOwnMarks() // No compaction asks a voter that has left.
 	s.isLeaving = true
 	if s.write(t, &round{transfer: transferBoth, hasQuorum: (*round).hasHandoffQuorum}) {
-		isOwn := func(own seat) bool { return own.Key == s.key && own.isActive() }
-		if !isHandoffComplete || !s.commitList(t, s.list.updateSeats(isOwn, func(own *seat) { own.State = seatLeft })) {
-			// Unlike a leave, an expiry is safe although the node forgets it.
-			s.adoptList(s.list.updateSeats(isOwn, func(own *seat) { own.State = seatExpired }))
-		}
+		s.closeSeats(t, isHandoffComplete)
 	}
 	s.isLeaving = false
+}
+
+func (s *shard) closeSeats(t *task, isHandoffComplete bool) {
+	if isHandoffComplete {
+		left := s.list.updateSeats(func(own seat) bool { return own.Key == s.key && own.isActive() }, func(own *seat) { own.State = seatLeft })
+		if proof, hasConsent := s.obtainConsent(t, left); !hasConsent || s.syncChange(t, left, proof) {
+			return
+		}
+	}
+	// Unlike a leave, an expiry is safe although the node forgets it.
+	expired := s.list.expireSeats([]peer{{Key: s.key}})
+	if proof, hasConsent := s.obtainConsent(t, expired); hasConsent {
+		s.adoptChange(expired, proof)
+	}
 }
 
 // needsMaintenance reports whether maintainList is due.
@@ -184,7 +194,10 @@ func (s *shard) maintainList(t *task, due tick) {
 		s.commitList(t, s.list.expireSeats(probe.listTargets(isMissing)))
 	case s.isOutranked(probe.listTargets(isOpen)) && s.mayCloseSeat():
 		s.leave(t, s.member.profile.role)
-	case !s.isLeader():
+	// Each voter leads now and then, so that an idle leader only delays the changes.
+	case !s.isLeader() && (!due.isPeriodic || s.random.IntN(2*len(probe.targets)) > 0):
+	case due.isPeriodic && s.needsCertificate() && s.certifyList(t):
+	case due.isPeriodic && s.sponsorChange(t):
 	case slices.ContainsFunc(s.list.Seats, seat.isClosed) && probe.hasCompactionQuorum():
 		s.compact(t)
 	case s.updateStandings(t, probe):
@@ -198,6 +211,7 @@ func (s *shard) maintainList(t *task, due tick) {
 // recordProbe returns the longest time for which an active voter has been unresponsive.
 func (s *shard) recordProbe(probe *round) (longestAbsence time.Duration) {
 	s.setCondition(probe.getCondition(), s.now)
+	s.hasLostVoters = !probe.hasWriteQuorum()
 	s.recordReleases(probe)
 	s.unmergedCount = len(probe.targets) - probe.countAnswers(isMerged)
 	s.majorityMargin = probe.getMajorityMargin()

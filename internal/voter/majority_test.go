@@ -12,7 +12,7 @@ import (
 func (c *checker) startRetirement(h, target *host) {
 	isTarget := func(s seat) bool { return s.Key == target.Key && s.isVoting() }
 	if h.isRunning() && h.getShard().isVoter() {
-		c.changeList(h, h.getShard().list.updateSeats(isTarget, func(s *seat) { s.advanceStanding(standingRetiring) }))
+		h.changeList(h.getShard().list.updateSeats(isTarget, func(s *seat) { s.advanceStanding(standingRetiring) }))
 	}
 }
 

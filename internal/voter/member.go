@@ -72,7 +72,7 @@ type member struct {
 // restore creates the shards from the contents of the journal. The caller then starts runTicks.
 func (m *member) restore(shardCount int, contents *io.SectionReader, flags origin) (ignoredSize int) {
 	for index := range shardCount {
-		s := &shard{member: m, proposal: noList, declined: make(map[identity.PublicKey]bool)}
+		s := &shard{member: m, proposal: noList, declined: make(map[identity.PublicKey]bool), budgets: make(map[identity.PublicKey]*changeBudget)}
 		s.replica = replica{machine: m.machine, index: uint8(index), list: noList, sendsLists: true, observer: s}
 		s.log = newStatementLog()
 		m.shards = append(m.shards, s)

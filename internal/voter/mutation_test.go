@@ -34,7 +34,7 @@ var mutations = []mutation{
 	{"same_list", "exchange.go", "case hasSameList || e.acceptsAnyList:", "case true:", falseNotFound},
 	{"restart_round", "round.go", "return !r.acceptsAnyList && r.replica.list != r.list", "return r.replica.sendsLists && !r.acceptsAnyList && r.replica.list != r.list", falseNotFound},
 	{"ignore_closed", "shard.go", "own.Nonce == s.openNonce && own.isActive()", "own.Nonce == s.openNonce && (own.isActive() || own.isListed() && !s.isActive())", falseNotFound},
-	{"confirm", "round.go", "return r.runRound(t, read)", "return hasReadQuorum == nil || r.runRound(t, read)", falseNotFound},
+	{"confirm", "round.go", ":= r.runRound(t, read)", ":= hasReadQuorum == nil || r.runRound(t, read)", falseNotFound},
 	{"unanimous_write", "quorum.go", "r.hasOpenQuorum() || r.isUnanimous()", "r.hasOpenQuorum()", deadlock},
 	{"unanimous_closed", "quorum.go", "len(r.answers) == len(r.targets)", "(len(r.answers) == len(r.targets) || len(r.answers) >= r.replica.quorumSize && r.countUnresponsive(seatActive) == 0)", falseNotFound},
 	{"count_closed", "quorum.go", "(isMerged) > max(0, len(r.targets)-", "(isMerged) > max(0, len(r.list.listNodes(func(s seat) bool { return s.State < seatLeft }))-", falseNotFound},
@@ -66,14 +66,32 @@ var mutations = []mutation{
 	{"intact_merged", "checkpoint.go", " && last.IsMerged", "", falseAnswer},
 	{"repair_backfill", "reset.go", "return r.runRound(t, &round{transfer: transferBoth}) &&", "return true ||", falseNotFound},
 	{"repair_founding", "reset.go", "!r.probe.hasBootstrapMajority()", "!r.census.hasBootstrapMajority()", falseNotFound},
+	{"majority_count", "majority.go", "votes.yesCount > votes.noCount &&", "", missingEntry},
+	{"majority_unmerged", "majority.go", "answer == nil || !isDerivedMerged(answer)", "answer == nil", missingEntry},
+	{"majority_retiring", "majority.go", "s.getStanding() != standingRetired", "s.getStanding() == standingVoting", missingEntry},
+	{"majority_copy", "majority.go", "transfer: transferBoth, hasQuorum", "hasQuorum", missingEntry},
+	{"majority_term", "shard.go", "s.hasNewTerm(previous, s.list)", "false", missingEntry},
+	{"majority_merge", "derived_mark.go", "votes.yesCount+intactCount >= votes.noCount-intactCount &&", "", missingEntry},
+	{"recruit_retired", "recruit.go", "len(recruits) > max(s.getMergeCapacity(), s.majorityMargin)", "false", deadlock},
+	{"certified_only", "trust.go", "case r.isCertified():", "case false:", forgedChange},
+	{"certificate_signatures", "certificate.go", " && r.verifyEndorsement(endorsement, value)", " && value != nil", forgedChange},
+	{"certificate_subnet", "certificate.go", "count == signerCount &&", "count < 0 &&", forgedChange},
+	{"endorse_justified", "endorsement.go", " || !s.isJustified(author, proposal)", "", forgedChange},
+	{"endorse_budget", "endorsement.go", "b.paidUntil >= now+changeBurst*changeInterval", "false", writeRefused},
+	{"first_list", "trust.go", "return r.now-r.firstReportTime >= firstListTimeout ||", "return true ||", writeRefused},
+	{"unconfirmed_voter", "round.go", "len(r.unconfirmed) > 0 &&", "false &&", writeRefused},
+	{"occasional_leader", "maintenance.go", "s.random.IntN(2*len(probe.targets)) > 0", "true", deadlock},
 	{"repair_bootstrap", "reset.go", "old == noList && !r.probe.hasBootstrapMajority()", "false", falseNotFound},
 }
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
-var scriptedMutations = []string{"keep_removed", "expiry_guard", "compact_open", "founding_once", "bootstrap_majority", "repair_confirmed", "repair_outdated", "repair_fence", "repair_doubt", "repair_left", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap"}
+var scriptedMutations = []string{
+	"recruit_retired", "certified_only", "certificate_signatures", "certificate_subnet", "endorse_justified", "endorse_budget", "first_list", "unconfirmed_voter", "occasional_leader",
+	"keep_removed", "expiry_guard", "compact_open", "founding_once", "bootstrap_majority", "repair_confirmed", "repair_outdated", "repair_fence", "repair_doubt", "repair_left", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap",
+}
 
 // unconfirmedRepairMutations need derived marks, or repairs in partitions.
-var unconfirmedRepairMutations = []string{"derived_old_disks", "derived_wide"}
+var unconfirmedRepairMutations = []string{"derived_old_disks"}
 
 // statementMutations fail in TestScriptedStatementFaults if isScripted, and otherwise in TestStatementsUnderRandomFaults.
 var statementMutations = []struct {
@@ -82,7 +100,7 @@ var statementMutations = []struct {
 }{
 	{mutation{"write_back", "statement_client.go", "isCommitted(r, entry) || read.isWritten(r, entry) {", "true {", missingEntry}, false},
 	{mutation{"stored_duration", "statement_client.go", "time.Millisecond > duration", "time.Millisecond > 0*duration-1", missingEntry}, true},
-	{mutation{"statement_confirm", "round.go", "answer.BootID == first.answers[key].BootID", "answer != nil", missingEntry}, true},
+	{mutation{"statement_confirm", "round.go", "if answer.BootID == first.answers[key].BootID", "if answer != nil", missingEntry}, true},
 	{mutation{"commit_of_entry", "statement_voter.go", "s.log.contains(new(createCommit(query.Subject, answer.Entry.ID)))", "true", missingEntry}, false},
 	{mutation{"edition_conflict", "statement_client.go", "isGranted: !hasConflict &&", "isGranted: (true || hasConflict) &&", sharedEdition}, false},
 	{mutation{"edition_order", "statement_client.go", " && lastEdition <= reservation.Edition", "", sharedEdition}, false},
@@ -113,6 +131,8 @@ func TestMutations(t *testing.T) {
 		testName := "TestRandomFaults"
 		if slices.Contains(scriptedMutations, m.name) {
 			testName = "TestScriptedFaults"
+		} else if strings.HasPrefix(m.name, "majority_") {
+			testName = "TestMajoritiesUnderRandomFaults"
 		} else if strings.HasPrefix(m.name, "intact_") {
 			testName = "TestCheckpointsUnderRandomFaults"
 		} else if slices.Contains(unconfirmedRepairMutations, m.name) {

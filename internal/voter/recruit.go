@@ -103,17 +103,17 @@ func (s *shard) getRecruitLimit() int {
 	return min(s.quorumSize-1, freeCount)
 }
 
+func (s *shard) isCompactionBlocked() bool {
+	return slices.ContainsFunc(s.list.Seats, func(other seat) bool { return other.isActive() && s.isAbsent(other, 0) })
+}
+
 // mayRecruit defers a replacement until the previous one is compacted. Quorums tolerate a fixed number of
 // unresponsive voters, closed ones included, so each surplus seat makes a mass failure more likely to exceed it.
 func (s *shard) mayRecruit() bool {
-	isCompactionBlocked := slices.ContainsFunc(s.list.Seats, func(other seat) bool {
-		_, isUnresponsive := s.unresponsiveSince[other.Key]
-		return other.isActive() && isUnresponsive
-	})
 	switch present := s.ratePresentVoters().voters; {
 	case len(present) < s.seatCount:
 		return true
-	case isCompactionBlocked:
+	case s.isCompactionBlocked():
 		// Voters that are not always on may never all be online at once.
 		return !present[s.seatCount-1].AlwaysOn && s.getMergeCapacity() > 0
 	}
@@ -132,13 +132,17 @@ func (s *shard) recruit(t *task) {
 	}
 	var recruits []peer
 	before, after := s.ratePresentVoters(), s.ratePresentVoters()
+	limit := s.getRecruitLimit()
+	if vacancyCount := s.seatCount - len(before.voters); vacancyCount > 0 && s.isCompactionBlocked() {
+		limit = min(limit, vacancyCount)
+	}
 	// Nodes of this release come first.
 	for _, isEarlierRelease := range []bool{false, true} {
 		for _, candidate := range offer.targets {
 			switch answer := offer.answers[candidate.Key]; {
 			case !isEligible(answer) || isEarlierRelease && !storesStatements(answer) && len(after.voters) >= s.seatCount:
 				s.declined[candidate.Key] = true
-			case storesStatements(answer) == isEarlierRelease || len(recruits) >= s.getRecruitLimit():
+			case storesStatements(answer) == isEarlierRelease || len(recruits) >= limit:
 			case after.getCost(candidate, isEarlierRelease) < before.getCostAt(s.seatCount-1-len(recruits)):
 				after.add(candidate, isEarlierRelease)
 				recruits = append(recruits, candidate)

@@ -166,7 +166,7 @@ func runRepairAfterALeaveWithAnOldDisk(c *checker) {
 	c.startHosts(c.hosts[1:QuorumSize], false)
 	// Only the second release closes its seat as left before it has merged.
 	state := c.hosts[1].getShard()
-	state.adoptList(state.list.updateSeats(func(s seat) bool { return s.Key == state.key }, func(s *seat) { s.State = seatLeft }))
+	c.hosts[1].changeList(state.list.updateSeats(func(s seat) bool { return s.Key == state.key }, func(s *seat) { s.State = seatLeft }))
 	c.startDrain(c.hosts[1])
 	c.advanceTime(probeInterval)
 	c.startRepairAt(c.hosts[QuorumSize], false)

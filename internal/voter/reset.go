@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -62,6 +63,12 @@ func (r *shardRepair) retry(t *task, description string, attempt func() bool) er
 func (r *shardRepair) survey(t *task, nodes []peer) error {
 	r.census = &round{targets: nodes, acceptsAnyList: true}
 	r.runRound(t, r.census)
+	if r.list == noList {
+		// No two nodes agree, and a list that one has is better than none.
+		for _, node := range nodes {
+			r.adoptList(cmp.Or(r.reportedLists[node.Key], noList))
+		}
+	}
 	r.sendsLists = true
 	if err := r.retry(t, "probe the voters", func() bool { return r.runProbe(t, transferNone, nil) }); err != nil {
 		return err

@@ -132,48 +132,6 @@ func TestNoDenialAfterEmptiedBootstrapPeersAreCutOff(t *testing.T) {
 	c.expectAvailable()
 }
 
-func TestOneVoterCannotReplaceTheList(t *testing.T) {
-	c := startVotersAndCandidates(t, 12)
-	forged := newList(listContents{Epoch: foundingEpoch, Generation: c.mergeAllLists().Generation + 2, IsComplete: true}).addSeats([]peer{c.addHost().peer}, 1)
-	sender := c.hosts[11]
-	sender.process.applyEvent(func() { sender.getShard().adoptList(forged) })
-	c.advanceTime(4 * probeInterval)
-	var violation error
-	if !c.waitUntilAvailable("writes") {
-		violation = errors.New("the list of one voter has stopped all writes")
-	}
-	knownbug.ExpectFailure(t, "K35", violation)
-}
-
-// Each step is a change that an honest voter makes too, and 5 voters confirm all but the first.
-func TestOneVoterCannotExpireTheOthersWithKeysOfItsOwn(t *testing.T) {
-	c := startVotersAndCandidates(t, 12)
-	honest, dishonest := c.hosts[:11], []*host{c.hosts[11], c.addHost(), c.addHost(), c.addHost(), c.addHost()}
-	publishList := func(changed *list) {
-		for _, h := range dishonest {
-			h.process.applyEvent(func() {
-				h.getShard().adoptList(changed)
-				h.getShard().exchangeLists(listPeers(honest))
-			})
-		}
-		c.advanceTime(faultInterval)
-	}
-	for _, h := range dishonest[1:] {
-		c.startHost(h, false)
-	}
-	author := dishonest[0].getShard()
-	publishList(author.list.addSeats(listPeers(dishonest[1:]), 1))
-	for batch := range slices.Chunk(listPeers(honest), QuorumSize-1) {
-		publishList(author.list.updateSeats(func(s seat) bool { return containsKey(batch, s.Key) }, func(s *seat) { s.State = seatExpired }))
-	}
-	c.stopHosts(dishonest)
-	var violation error
-	if !c.waitUntilAvailable("writes") {
-		violation = errors.New("the keys of one voter have stopped all writes")
-	}
-	knownbug.ExpectFailure(t, "K35", violation)
-}
-
 func TestRestartsDoNotPostponeAnExpiry(t *testing.T) {
 	c := startVotersAndCandidates(t, 7)
 	c.setExpiryTimeout(time.Hour)

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"maps"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -13,6 +14,7 @@ const maxResendDelay = 16 * time.Second
 // replica is what a voter, a client or a repair knows of one shard.
 type replica struct {
 	*machine
+	trustState
 	index uint8
 	list  *list
 	marks markSet
@@ -27,6 +29,8 @@ type replica struct {
 	highestEpochSigner identity.PublicKey
 	// reservation is the highest that a repair has sent to this storage node, or that this repair has seen.
 	reservation wire.EpochReservation
+	// unconfirmed has the voters that have missed the second round of a write.
+	unconfirmed map[identity.PublicKey]bool
 	// observer is set in a storage node.
 	observer *shard
 }
@@ -41,6 +45,7 @@ func (r *replica) setList(next *list) {
 		return
 	}
 	r.list = next
+	r.discardEvidence(previous)
 	if r.observer != nil {
 		r.observer.observeList(previous)
 	}
@@ -56,22 +61,6 @@ func (r *replica) verifyList(encoded []byte) *list {
 		r.highestEpoch, r.highestEpochSigner = received.Epoch, received.Authorization.GetPublisher()
 	}
 	return received
-}
-
-// receiveList takes a result of verifyList. It adopts only a trusted list.
-func (r *replica) receiveList(received *list, isTrusted bool) {
-	switch {
-	case len(received.Seats) == 0:
-		// An empty list serves nothing, and would erase the record of who the voters are.
-	case isTrusted && r.observer != nil && r.list.Epoch >= r.getEpochLimit() && received.Epoch >= minRecoveryEpoch && received.Epoch < r.list.Epoch:
-		// No repair can exceed the epoch that an earlier release has stored.
-		r.observer.proposal = noList
-		r.setList(received)
-	case isTrusted:
-		r.adoptList(received)
-	case r.list.merge(received) != r.list:
-		r.mayBeOutdated = true
-	}
 }
 
 // hasOtherEpoch reports whether answer came with a list of another epoch than the replica's.
@@ -151,6 +140,16 @@ func (r *replica) write(t *task, first *round) bool { return r.writeAndRead(t, f
 // writeAndRead uses read as the second round of write. Its answers follow that instant.
 func (r *replica) writeAndRead(t *task, first, read *round) bool {
 	first.request.IsDurable = true
+	hasWriteQuorum := first.hasQuorum
+	// A voter that answers first and never confirms would be in every quorum, and fail every write.
+	first.hasQuorum = func(all *round) bool {
+		reliable := *all
+		if len(r.unconfirmed) > 0 && len(all.attempted) < len(all.targets) {
+			reliable.answers = maps.Clone(all.answers)
+			maps.DeleteFunc(reliable.answers, func(key identity.PublicKey, _ *wire.ShardAnswer) bool { return r.unconfirmed[key] })
+		}
+		return hasWriteQuorum(&reliable)
+	}
 	if !r.runRound(t, first) {
 		return false
 	}
@@ -164,9 +163,26 @@ func (r *replica) writeAndRead(t *task, first, read *round) bool {
 				confirmed.answers[key] = first.answers[key]
 			}
 		}
-		return first.hasQuorum(&confirmed) && (hasReadQuorum == nil || hasReadQuorum(second))
+		return hasWriteQuorum(&confirmed) && (hasReadQuorum == nil || hasReadQuorum(second))
 	}
-	return r.runRound(t, read)
+	isWritten := r.runRound(t, read)
+	if !read.isObsolete() {
+		r.recordConfirmations(first, read)
+	}
+	return isWritten
+}
+
+func (r *replica) recordConfirmations(first, second *round) {
+	for key := range second.attempted {
+		if answer := second.answers[key]; answer != nil && answer.BootID == first.answers[key].BootID {
+			delete(r.unconfirmed, key)
+		} else if r.unconfirmed != nil {
+			r.unconfirmed[key] = true
+		} else {
+			r.unconfirmed = map[identity.PublicKey]bool{key: true}
+		}
+	}
+	maps.DeleteFunc(r.unconfirmed, func(key identity.PublicKey, _ bool) bool { return !r.list.hasSeat(key, seat.isListed) })
 }
 
 func (r *replica) writeList(t *task) bool {

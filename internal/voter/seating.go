@@ -61,6 +61,8 @@ func (l domainLevel) getDomain(p peer) netip.Prefix {
 	return domain
 }
 
+func getSubnet(p peer) netip.Prefix { return domainLevels[0].getDomain(p) }
+
 // getOwnCost omits the domains. The distance spreads the shards over different always-on nodes, whenever they joined.
 func (s *seating) getOwnCost(p peer) seatCost {
 	if !p.AlwaysOn {

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -23,6 +24,14 @@ type shard struct {
 	member *member
 	// proposal is this node's latest change of the list. It is on disk before list includes it.
 	proposal *list
+	// proposalCertificates prove it.
+	proposalCertificates certificates
+	// hasEndorsed means that this process has signed for the epoch's first certificate, which may exist by now.
+	hasEndorsed bool
+	// budgets limits the changes that this node endorses for each voter.
+	budgets map[identity.PublicKey]*changeBudget
+	// hasLostVoters means that this node's own last probe of the list has found no write quorum.
+	hasLostVoters bool
 	// openNonce is that of the seat with which the node has joined, or 0.
 	openNonce uint64
 	// isNewVoter means that this process has joined with that seat.
@@ -59,8 +68,6 @@ type shard struct {
 	majorityMargin int
 	// declined has the peers that did not accept a seat in this probeInterval.
 	declined map[identity.PublicKey]bool
-	// witnesses has the peers that answered with a signed higher epoch that is no proof in itself, and that epoch.
-	witnesses map[identity.PublicKey]uint64
 	// failedRefreshCount is the number of refreshes since the last probe or change of the list.
 	failedRefreshCount int
 	// earlierDigests are those of the lists that the present one has replaced, latest first.
@@ -88,11 +95,14 @@ func (s *shard) isNeededForCompaction() bool {
 // handleRequest calls reply once, with nil if the marks or statements cannot be stored. Their
 // signatures have been verified.
 func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func(*wire.ShardAnswer)) {
-	if request.ListDigest != s.list.digest {
-		s.receiveCallerList(from, request.List)
+	if request.ListDigest != s.list.digest || len(request.Certificates) > 0 {
+		s.receiveCallerList(from, request)
 	}
 	s.isProblemSuspected = s.isProblemSuspected || request.ReportsProblem && s.condition != ConditionNoWriteQuorum
 	answer := s.createAnswer()
+	if request.UsesStatements && (request.NeedsCertificates || request.ListDigest != s.list.digest) {
+		answer.Certificates = s.certificates.encode(s.list)
+	}
 	if from.isRepair {
 		answer.IsEligible = s.acceptsRepairSeat()
 		s.receiveReservation(request.Reservation)
@@ -122,6 +132,9 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 	if !s.marks.answerComparison(request, answer) || !s.handleStatements(from, request, answer) {
 		reply(nil)
 		return
+	}
+	if request.Proposal != nil {
+		answer.Endorsement = s.endorse(from.key, request.Proposal)
 	}
 	if request.Spread && s.isVoter() {
 		s.unspreadKeys = append(s.unspreadKeys, request.Saved[:min(len(request.Saved), maxSavedKeyCount-len(s.unspreadKeys))]...)
@@ -179,6 +192,11 @@ func (s *shard) createAnswer() *wire.ShardAnswer {
 func (s *shard) observeList(previous *list) {
 	s.member.changeTime = s.now
 	s.failedRefreshCount = 0
+	s.hasLostVoters = false
+	s.proposalCertificates = slices.DeleteFunc(s.proposalCertificates, func(c certificate) bool { return s.list.includes(c.list) })
+	maps.DeleteFunc(s.budgets, func(key identity.PublicKey, budget *changeBudget) bool {
+		return budget.paidUntil < s.now && !s.list.hasSeat(key, seat.isListed)
+	})
 	copy(s.earlierDigests[1:], s.earlierDigests[:])
 	s.earlierDigests[0] = previous.digest
 	s.isLeaveWritten = s.hasLeft()
@@ -203,7 +221,7 @@ func (s *shard) observeList(previous *list) {
 	if previous.Epoch != s.list.Epoch {
 		s.isPreempted = s.violatesReservation()
 		s.suspendedUntil = 0
-		s.witnesses = nil
+		s.hasEndorsed = false
 		s.condition = ConditionUnknown
 		s.conditionTime = s.now
 	}
@@ -227,20 +245,4 @@ func (s *shard) observeMarks(added wire.MarkBucket) {
 	s.member.journal.addRecord(journalRecord{Shard: s.index, Marks: &added})
 	s.recovery.recordMarks(added)
 	s.closeFilledGap()
-}
-
-// commitList syncs this node's own change before any node can see it, so that a crash never makes
-// the author forget it. It returns false if the disk fails, and the change may then appear after a restart.
-func (s *shard) commitList(t *task, changed *list) (isSynced bool) {
-	s.proposal = s.proposal.merge(changed)
-	s.member.journal.addRecord(s.getListRecord())
-	var outcome *bool
-	s.member.journal.notifyWhenSynced(func(isSynced bool) { outcome = &isSynced })
-	if !t.waitUntil(s.now+commitTimeout, func() bool { return outcome != nil }) || outcome == nil || !*outcome {
-		return false
-	}
-	s.adoptList(changed)
-	others := s.list.listNodes(func(other seat) bool { return other.State != seatObsolete && other.Key != s.key })
-	s.notifyPeers(others, wire.ShardRequest{List: s.list.encode()})
-	return true
 }

@@ -70,6 +70,8 @@ type host struct {
 	// interruptedWrite is stored with checkpoint. interruptedDisk is the journal that it has left.
 	interruptedWrite *pendingWrite
 	interruptedDisk  []byte
+	// forgeAnswer, if set, changes each answer of the host.
+	forgeAnswer func(*wire.ShardAnswer)
 	// unsyncedWrite is in progress.
 	unsyncedWrite *journalWrite
 	// logDisk is the file of the statements.
@@ -338,6 +340,9 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	})
 	reply := func(answer *wire.ShardAnswer) {
 		answer = p.prepareAnswer(target, answer)
+		if answer != nil && target.forgeAnswer != nil {
+			target.forgeAnswer(answer)
+		}
 		if answer != nil || !p.isReliable {
 			p.transmit(target, p.host, func() { finish(answer) })
 		}
@@ -389,4 +394,24 @@ func listPeers(hosts []*host) (peers []peer) {
 		peers = append(peers, h.peer)
 	}
 	return peers
+}
+
+func (p *process) findPeer(key identity.PublicKey) (known peer, isLive bool) {
+	index := slices.IndexFunc(p.simulator.hosts, func(h *host) bool { return h.Key == key && h.isRunning() })
+	if index < 0 {
+		return known, false
+	}
+	return p.simulator.hosts[index].peer, true
+}
+
+// signAs stands for a signature by the node with key, which no other node computes.
+func signAs(key identity.PublicKey, value []byte) (signature identity.Signature) {
+	copy(signature[copy(signature[:], value):], key[:])
+	return signature
+}
+
+func (p *process) signEndorsement(value []byte) identity.Signature { return signAs(p.key, value) }
+
+func (p *process) verifyEndorsement(endorsement wire.Endorsement, value []byte) bool {
+	return endorsement.Signature == signAs(endorsement.Key, value)
 }

@@ -67,6 +67,24 @@ type ShardRequest struct {
 	PartDigests []uint64 `cbor:"19,keyasint,omitempty"`
 	// ReportsProblem asks the receiver to check the shard, in which the caller has found a quorum missing.
 	ReportsProblem bool `cbor:"20,keyasint,omitempty"`
+	// Certificates are those of List. With NeedsCertificates, the answer has the receiver's although the lists are equal.
+	Certificates      []ListCertificate `cbor:"21,keyasint,omitempty"`
+	NeedsCertificates bool              `cbor:"22,keyasint,omitempty"`
+	// Proposal is a changed list that the caller asks the receiver to endorse.
+	Proposal []byte `cbor:"23,keyasint,omitempty"`
+}
+
+// ListCertificate has the endorsements of List, which is empty for the list of the same request or answer.
+type ListCertificate struct {
+	List         []byte        `cbor:"1,keyasint,omitempty"`
+	Endorsements []Endorsement `cbor:"2,keyasint"`
+}
+
+// Endorsement is a voter's signature of a list.
+type Endorsement struct {
+	_         struct{} `cbor:",toarray"`
+	Key       identity.PublicKey
+	Signature identity.Signature
 }
 
 // EpochReservation keeps a node from opening a repair's list of a lower Epoch that it receives afterwards.
@@ -121,6 +139,9 @@ type ShardAnswer struct {
 	HasSplitBuckets bool `cbor:"30,keyasint,omitempty"`
 	// AwaitsDerivedMerge means that IsMerged does not imply IsDerivedMerged, because the node was retired from majorities.
 	AwaitsDerivedMerge bool `cbor:"32,keyasint,omitempty"`
+	// Certificates are those of the node's list. Endorsement is its signature of the request's Proposal.
+	Certificates []ListCertificate   `cbor:"33,keyasint,omitempty"`
+	Endorsement  *identity.Signature `cbor:"34,keyasint,omitempty"`
 }
 
 // MarkGap is a cause of missing marks. A higher one includes the consequences of a lower one.
