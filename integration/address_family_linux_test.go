@@ -3,11 +3,11 @@ package integration
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 // readAbsentKey returns an error unless m gets not-found.
@@ -17,6 +17,21 @@ func (m *machine) readAbsentKey() error {
 		return fmt.Errorf("cat of an absent key, expected exit code 3: %w: %s", err, output)
 	}
 	return nil
+}
+
+// requireNamesAndNotFound publishes a name from a dual-stack host, and asks for it from one with the given families.
+func (n *network) requireNamesAndNotFound(families stack) {
+	writer, reader := n.addMachine(n.addHost(dualStack)), n.addMachine(n.addHost(families))
+	cid := writer.putFile(100).cid
+	writer.runLumen("catalog", "add", cid, "--name", "letters")
+	for _, arguments := range [][]string{{"resolve", "default/letters"}, {"catalog"}} {
+		if output := reader.runLumen(arguments...); !strings.Contains(output, cid) {
+			n.t.Errorf("%v printed %q, expected %s", arguments, output, cid)
+		}
+	}
+	if err := reader.readAbsentKey(); err != nil {
+		n.t.Error(err)
+	}
 }
 
 // readAbsentKeyBesideIPv6OnlyNodes adds 5 IPv6-only nodes, and returns the result of an IPv4-only reader.
@@ -46,7 +61,9 @@ func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyNodes(t *testing.T) {
 func TestIPv4ReaderGetsNotFoundAfterIPv6OnlyNodesJoinFiveFounders(t *testing.T) {
 	n := createNetwork(t)
 	n.startFounders(lumen.ReplicaCount, dualStack, func(index int, h *host) string { return []string{h.ipv4, h.ipv6}[index%2] })
-	knownbug.ExpectFailure(t, "F274", n.readAbsentKeyBesideIPv6OnlyNodes())
+	if err := n.readAbsentKeyBesideIPv6OnlyNodes(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyVoters(t *testing.T) {
@@ -54,7 +71,11 @@ func TestIPv4ReaderGetsNotFoundBesideIPv6OnlyVoters(t *testing.T) {
 	n.startFounders(lumen.ReplicaCount, ipv6Only, func(_ int, h *host) string { return h.ipv6 })
 	bootstrapPeer := n.joinNode(n.addHost(dualStack))
 	bootstrapPeer.listAt(bootstrapPeer.ipv4)
-	knownbug.ExpectFailure(t, "F274", n.addMachine(n.addHost(ipv4Only)).readAbsentKey())
+	n.requireNamesAndNotFound(ipv4Only)
+	// No voter but the bootstrap peer can reach it, and it catches up only with a seat.
+	node := n.addMachine(n.addHost(ipv4Only))
+	node.startNode()
+	node.waitUntil(90*time.Second, "the node has caught up", func(status lumen.Status) bool { return status.CaughtUp })
 }
 
 func TestIPv6ReaderGetsNotFoundBesideIPv4OnlyVoters(t *testing.T) {
@@ -62,7 +83,7 @@ func TestIPv6ReaderGetsNotFoundBesideIPv4OnlyVoters(t *testing.T) {
 	n.startFounders(lumen.ReplicaCount, ipv4Only, getIPv4)
 	bootstrapPeer := n.joinNode(n.addHost(dualStack))
 	bootstrapPeer.listAt(bootstrapPeer.ipv6)
-	knownbug.ExpectFailure(t, "F275", n.addMachine(n.addHost(ipv6Only)).readAbsentKey())
+	n.requireNamesAndNotFound(ipv6Only)
 }
 
 // saveBehindRelay calls onSave with fileCount files whose records only IPv4-only nodes have. The one dual-stack node has

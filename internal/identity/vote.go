@@ -6,6 +6,8 @@ type VotePurpose string
 // Purposes.
 const (
 	PurposeListEndorsement VotePurpose = "list-endorsement/1"
+	PurposeRelayedCall     VotePurpose = "relayed-voter-call/1"
+	PurposeRelayedReply    VotePurpose = "relayed-voter-reply/1"
 )
 
 // SignVote signs value with a node's key.

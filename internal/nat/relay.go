@@ -41,7 +41,8 @@ const (
 
 // relayedTypes are the requests that mean the same whoever sends them. The attached node sees the
 // relay as their sender.
-const relayedTypes transport.TypeSet = 1<<wire.TypeGet | 1<<wire.TypeStore | 1<<wire.TypeRepair | 1<<wire.TypeDescribeNode
+const relayedTypes transport.TypeSet = 1<<wire.TypeGet | 1<<wire.TypeStore | 1<<wire.TypeRepair | 1<<wire.TypeDescribeNode |
+	1<<wire.TypeRelayedVoterCall
 
 var errNotAttached = errors.New("the target is not attached to this node")
 
@@ -187,6 +188,14 @@ func (r *Relay) handleRelay(request *rpc.Request, relay *wire.Relay) {
 			return
 		}
 	}
+	if relay.InnerType == wire.TypeRelayedVoterCall {
+		var voterCall wire.RelayedVoterCall
+		if err := wire.Decode(relay.InnerType, relay.Header, &voterCall); err != nil {
+			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
+			return
+		}
+		call.maxResponseBody = int(min(voterCall.MaxReplySize, wire.MaxVoterBodySize))
+	}
 	release := r.gate.Acquire(request.Caller.ID, request.BodySize+call.maxResponseBody+chunk.BlockSize)
 	if release == nil {
 		request.Reply(wire.NewBusy(time.Second))
@@ -207,7 +216,7 @@ type relayedCall struct {
 	request *rpc.Request
 	target  wire.Contact
 	message transport.Message
-	// These are 0 unless the message is a GET.
+	// These are 0 unless the reply has a body.
 	maxResponseBody int
 	priority        uint64
 }

@@ -1,7 +1,7 @@
 package voter
 
 // acceptsSeat is false for an IPv6-only node while the IPv4 voters alone tolerate quorumSize - 1 failures.
-// Votes are not relayed, so such a voter is down for every IPv4-only caller.
+// IPv4-only callers need a relay to reach such a voter.
 func (s *shard) acceptsSeat() bool {
 	if !s.member.isEligible() {
 		return false

@@ -19,8 +19,7 @@ import (
 )
 
 const (
-	// maxBodySize holds one page of marks, or maxBatchLength lists.
-	maxBodySize    = 1 << 20
+	maxBodySize    = wire.MaxVoterBodySize
 	maxBatchLength = ShardCount
 	// maxControlSize is the largest body that is sent ahead of chunks.
 	maxControlSize = 4 << 10
@@ -147,15 +146,14 @@ func (s *Service) call(ctx context.Context, target peer, timeout time.Duration, 
 	}
 	callCtx, cancel := context.WithTimeout(ctx, s.config.Endpoint.ExtendTimeout(timeout))
 	defer cancel()
-	message := wire.EncodeWithBody(&header, body, getClass(body))
-	response, err := s.config.Endpoint.CallWithBody(callCtx, s.resolvePeer(target), message, &wire.VoterReply{}, maxBodySize)
+	reply, err := s.exchangeCall(callCtx, target, outgoingCall{header: header, body: body, isPage: timeout == pageTimeout})
 	if err != nil {
 		return err
 	}
-	if len(response.Body) > transport.SegmentSize {
+	if len(reply) > transport.SegmentSize {
 		s.config.Endpoint.Transport.DownloadCap.WaitAtMost(ctx, timeout/2)
 	}
-	if err := cbor.Unmarshal(response.Body, result); err != nil {
+	if err := cbor.Unmarshal(reply, result); err != nil {
 		return fmt.Errorf("decode VOTER_REPLY: %w", err)
 	}
 	return nil

@@ -119,7 +119,7 @@ func (s *shard) isOwnChange(author identity.PublicKey, old, next seat) bool {
 		return next.isClosed() && next.peer == old.peer && next.Revision == old.Revision
 	}
 	_, isKnown := s.findKnownPeer(next.peer)
-	return isKnown && next.Revision == old.Revision+1
+	return (isKnown || s.lacksFamilyOf(next.peer)) && next.Revision == old.Revision+1
 }
 
 // isJustifiedChange covers the changes of another node's seat.
@@ -148,6 +148,9 @@ func (s *shard) areJustifiedRecruits(recruits []seat) bool {
 	worstCost := present.getCostAt(s.seatCount - 1)
 	for _, recruit := range recruits {
 		known, isKnown := s.findKnownPeer(recruit.peer)
+		if !isKnown && s.lacksFamilyOf(recruit.peer) && worstCost == vacancyCost {
+			known, isKnown = recruit.peer, true
+		}
 		isNew := recruit.isActive() && recruit.Revision <= uint32(standingRetired)<<standingShift
 		isBetter := s.mayRecruit() && present.getCost(known, false) < worstCost && !s.list.hasSeat(recruit.Key, seat.isActive)
 		if !isKnown || !isNew || !isBetter && !s.isConcurrentRecruit(recruit) {

@@ -107,6 +107,17 @@ func runRepairBeforeFounding(c *checker) {
 	c.expectAvailable()
 }
 
+// runFounderAfterARepair starts the founder, cut off with new nodes, after a repair has founded the network without it.
+func runFounderAfterARepair(c *checker) {
+	side := append([]*host{c.hosts[0]}, c.hosts[6:]...)
+	c.startHosts(c.hosts[1:6], false)
+	c.startRepair()
+	c.expectAvailable()
+	c.splitNetwork(side)
+	c.startHosts(side, true)
+	c.checkReadQuorums(time.Minute)
+}
+
 // runRepairWithDisjointVoters has only the repair connect the old voters and the new ones.
 func runRepairWithDisjointVoters(c *checker) {
 	c.seatCount = QuorumSize
@@ -278,6 +289,7 @@ func TestScriptedFaults(t *testing.T) {
 		{"voter_that_never_confirms", 12, runVoterThatNeverConfirms},
 		{"endless_changes", 12, runEndlessChanges},
 		{"idle_leader", 12, runIdleLeader},
+		{"founder_after_a_repair", 10, runFounderAfterARepair},
 		{"overtaken_repair", 25, runOvertakenRepair},
 		{"concurrent_foundings", 11, runConcurrentFoundings},
 		{"concurrent_compactions", 12, runConcurrentCompactions},

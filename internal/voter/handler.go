@@ -23,7 +23,16 @@ const (
 
 var errOutdatedPublisher = errors.New("this network keeps its catalog on the voters, and refuses the uploads and repairs of earlier releases: upgrade this program")
 
-func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
+func (s *Service) registerHandlers() {
+	rpc.Handle(s.config.Endpoint, func(request *rpc.Request, header *wire.VoterCall) {
+		s.handleCall(incomingCall{Request: request, header: header})
+	})
+	rpc.Handle(s.config.Endpoint, func(request *rpc.Request, header *wire.RelayedVoterCall) {
+		s.handleCall(incomingCall{Request: request, header: &header.Call, relayed: header})
+	})
+}
+
+func (s *Service) handleCall(request incomingCall) {
 	if request.BodySize > maxBodySize {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("body of %d bytes exceeds the limit of %d", request.BodySize, maxBodySize)))
 		return
@@ -39,7 +48,7 @@ func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 		rejectAsBusy := func() { response.Do(func() { request.Reply(wire.NewBusy(time.Second)) }) }
 		releasePage := func() {}
 		defer func() { releasePage() }()
-		result, err := s.answerCall(request, header, rejectAsBusy, &releasePage)
+		result, err := s.answerCall(request, rejectAsBusy, &releasePage)
 		if rejection, isRejected := errors.AsType[*wire.Reject](err); isRejected {
 			response.Do(func() { request.Reply(rejection) })
 		} else if err != nil {
@@ -47,7 +56,7 @@ func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 		} else {
 			body := encode(result)
 			response.Do(func() {
-				message := wire.EncodeWithBody(&wire.VoterReply{}, body, getClass(body))
+				message := s.encodeReply(request, body)
 				message.Release, releasePage = releasePage, func() {}
 				request.Send(message)
 			})
@@ -56,8 +65,18 @@ func (s *Service) handleCall(request *rpc.Request, header *wire.VoterCall) {
 }
 
 // answerCall sets releasePage if the result holds a part of pageGate.
-func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejectAsBusy func(), releasePage *func()) (result any, err error) {
-	from := caller{key: request.Caller.Key, isReachable: request.Caller.Weight > 0 && rpc.IsReachable(request.Session), isClient: request.Caller.Weight == 0}
+func (s *Service) answerCall(request incomingCall, rejectAsBusy func(), releasePage *func()) (result any, err error) {
+	ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
+	defer cancel()
+	body, err := request.ReceiveBody(ctx)
+	if err != nil {
+		return nil, err
+	}
+	from, err := s.authenticate(request, body)
+	if err != nil {
+		return nil, wire.NewReject(wire.ReasonInvalid, err)
+	}
+	header := request.header
 	if header.RepairAuthorization != nil || header.InventoryStart != nil {
 		if err := s.config.Authorizer.VerifyPublisher(deriveCallerStatement(from.key), header.RepairAuthorization); err != nil {
 			return nil, wire.NewReject(wire.ReasonUnauthorized, err)
@@ -66,13 +85,6 @@ func (s *Service) answerCall(request *rpc.Request, header *wire.VoterCall, rejec
 	}
 	if header.InventoryStart != nil {
 		return s.answerInventory(header, rejectAsBusy)
-	}
-
-	ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
-	defer cancel()
-	body, err := request.ReceiveBody(ctx)
-	if err != nil {
-		return nil, err
 	}
 	requests, err := decodeRequests(body)
 	if err != nil {

@@ -35,6 +35,8 @@ type environment interface {
 	verifyPublisher(statement chunk.Key, authorization identity.Authorization) error
 	// findPeer returns the live peer with key, as this node knows it.
 	findPeer(key identity.PublicKey) (known peer, isLive bool)
+	// lacksFamilyOf reports whether this node cannot send to the address of target, and so may not know it.
+	lacksFamilyOf(target peer) bool
 	// signEndorsement signs value with this node's key. verifyEndorsement checks such a signature.
 	signEndorsement(value []byte) identity.Signature
 	verifyEndorsement(endorsement wire.Endorsement, value []byte) bool

@@ -161,17 +161,28 @@ func (s *shard) isOutranked(voters []peer) bool {
 	return len(voters) > s.seatCount && s.isActive() && containsKey(s.rateVoters(voters).listSurplus(s.seatCount), s.key)
 }
 
-// isLeader reports whether this node is the first responsive voter of this release, active ones
-// before closed ones. Any voter may compact and recruit: a single leader only avoids repeated work.
-func (s *shard) isLeader() bool {
+// findLeader returns the first responsive voter of this release, active ones before closed ones. Any voter may
+// compact and recruit: a single leader only avoids repeated work.
+func (s *shard) findLeader() peer {
 	for _, maxState := range []seatState{seatActive, seatLeft} {
 		for _, other := range s.list.Seats {
-			if _, isUnresponsive := s.unresponsiveSince[other.Key]; other.State <= maxState && !isUnresponsive && !s.isEarlierRelease[other.Key] {
-				return other.Key == s.key
+			if other.State <= maxState && !s.isAbsent(other, 0) && !s.isEarlierRelease[other.Key] {
+				return other.peer
 			}
 		}
 	}
-	return false
+	return peer{}
+}
+
+func (s *shard) isLeader() bool { return s.findLeader().Key == s.key }
+
+// replacesLeader lets each voter lead now and then, so that an idle leader only delays the changes. A leader may
+// also be unable to see the candidates of the other address family.
+func (s *shard) replacesLeader() bool {
+	isIPv4 := s.findLeader().Address.Addr().Is4()
+	hasOtherFamily := func(p peer) bool { return p.Address.Addr().Is4() != isIPv4 }
+	isVacant := len(s.list.listNodes(seat.isActive)) < s.seatCount
+	return s.random.IntN(2*len(s.list.Seats)) == 0 || isVacant && slices.ContainsFunc(s.sampleCandidates(), hasOtherFamily)
 }
 
 // maintainList probes the voters, and makes at most one change of the list.
@@ -194,8 +205,7 @@ func (s *shard) maintainList(t *task, due tick) {
 		s.commitList(t, s.list.expireSeats(probe.listTargets(isMissing)))
 	case s.isOutranked(probe.listTargets(isOpen)) && s.mayCloseSeat():
 		s.leave(t, s.member.profile.role)
-	// Each voter leads now and then, so that an idle leader only delays the changes.
-	case !s.isLeader() && (!due.isPeriodic || s.random.IntN(2*len(probe.targets)) > 0):
+	case !s.isLeader() && !(due.isPeriodic && s.replacesLeader()):
 	case due.isPeriodic && s.needsCertificate() && s.certifyList(t):
 	case due.isPeriodic && s.sponsorChange(t):
 	case slices.ContainsFunc(s.list.Seats, seat.isClosed) && probe.hasCompactionQuorum():

@@ -80,7 +80,7 @@ var mutations = []mutation{
 	{"endorse_budget", "endorsement.go", "b.paidUntil >= now+changeBurst*changeInterval", "false", writeRefused},
 	{"first_list", "trust.go", "return r.now-r.firstReportTime >= firstListTimeout ||", "return true ||", writeRefused},
 	{"unconfirmed_voter", "round.go", "len(r.unconfirmed) > 0 &&", "false &&", writeRefused},
-	{"occasional_leader", "maintenance.go", "s.random.IntN(2*len(probe.targets)) > 0", "true", deadlock},
+	{"occasional_leader", "maintenance.go", "s.random.IntN(2*len(s.list.Seats)) == 0", "false", deadlock},
 	{"repair_bootstrap", "reset.go", "old == noList && !r.probe.hasBootstrapMajority()", "false", falseNotFound},
 }
 

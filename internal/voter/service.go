@@ -71,6 +71,7 @@ type StorageConfig struct {
 // Service is safe for concurrent use. The contexts of its methods must end when that of Run does.
 type Service struct {
 	config    Config
+	router    *lookup.Router
 	startTime time.Time
 	// gate bounds the bytes of the requests in progress, and pageGate those of the pages of listings.
 	gate, pageGate     *rpc.Gate
@@ -101,7 +102,7 @@ type Service struct {
 // New reads the journal, and registers the handler. A journal that is unreadable counts as empty.
 func New(config Config) *Service {
 	s := &Service{
-		config: config, startTime: time.Now(), gate: rpc.NewGate(16*maxBodySize, 2*maxBodySize),
+		config: config, router: lookup.NewRouter(config.Finder), startTime: time.Now(), gate: rpc.NewGate(16*maxBodySize, 2*maxBodySize),
 		hasEvents: make(chan struct{}, 1), batches: make(map[batchKey]*batch), pageGate: rpc.NewGate(128*maxPageSize, ShardCount*maxPageSize),
 	}
 	// Only a size below 1 is an error.
@@ -110,7 +111,7 @@ func New(config Config) *Service {
 	s.machine = machine{environment: s, key: config.Endpoint.Self.KeyPair.Public(), quorumSize: QuorumSize, seatCount: seatCount, random: config.Random}
 	if storage := config.Storage; storage != nil {
 		s.startMember(storage)
-		rpc.Handle(config.Endpoint, s.handleCall)
+		s.registerHandlers()
 	}
 	s.client = newClient(&s.machine, ShardCount, s.member)
 	return s

@@ -415,3 +415,5 @@ func (p *process) signEndorsement(value []byte) identity.Signature { return sign
 func (p *process) verifyEndorsement(endorsement wire.Endorsement, value []byte) bool {
 	return endorsement.Signature == signAs(endorsement.Key, value)
 }
+
+func (p *process) lacksFamilyOf(peer) bool { return false }

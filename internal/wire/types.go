@@ -52,6 +52,7 @@ const (
 	TypeTakedowns        transport.MessageType = 26
 	TypeDepartures       transport.MessageType = 27
 	TypeDescribeNode     transport.MessageType = 31
+	TypeRelayedVoterCall transport.MessageType = 37
 	TypeRebuildLease     transport.MessageType = 45
 	TypeTakedownQuery    transport.MessageType = 47
 	TypeEntryChunks      transport.MessageType = 36
@@ -110,6 +111,7 @@ var typeInfos = [64]typeInfo{
 	TypeTakedowns:        {"TAKEDOWNS", 1},
 	TypeDepartures:       {"DEPARTURES", 1},
 	TypeDescribeNode:     {"DESCRIBE_NODE", 1},
+	TypeRelayedVoterCall: {"RELAYED_VOTER_CALL", 1},
 	TypeRebuildLease:     {"REBUILD_LEASE", 1},
 	TypeTakedownQuery:    {"TAKEDOWN_QUERY", 1},
 	TypeEntryChunks:      {"ENTRY_CHUNKS", 1},

@@ -24,7 +24,28 @@ type VoterCall struct {
 }
 
 // VoterReply has a CBOR array as its body: one ShardAnswer for each request, or ascending positions.
-type VoterReply struct{}
+type VoterReply struct {
+	// Signature is the receiver's, in the reply to a RelayedVoterCall.
+	Signature *identity.Signature `cbor:"1,keyasint,omitempty"`
+}
+
+// MaxVoterBodySize bounds the body of a call and of its reply. It holds one page, or a list of each shard.
+const MaxVoterBodySize = 1 << 20
+
+// RelayedVoterCall is a VoterCall of Caller that a relay passes on.
+type RelayedVoterCall struct {
+	Call     VoterCall          `cbor:"1,keyasint"`
+	Caller   identity.PublicKey `cbor:"2,keyasint"`
+	IsClient bool               `cbor:"3,keyasint,omitempty"`
+	Nonce    [16]byte           `cbor:"4,keyasint"`
+	// MaxReplySize is the memory that the relay reserves.
+	MaxReplySize uint32 `cbor:"5,keyasint"`
+	// Signature covers the other fields, the body and the receiver's key.
+	Signature identity.Signature `cbor:"6,keyasint"`
+}
+
+// Type implements Message.
+func (*RelayedVoterCall) Type() transport.MessageType { return TypeRelayedVoterCall }
 
 // Type implements Message.
 func (*VoterCall) Type() transport.MessageType { return TypeVoterCall }
