@@ -30,6 +30,9 @@ func (cmd *configCommand) Run(c *console, parsed *kong.Context, settings *settin
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	effective := []effectiveSetting{}
 	for _, flag := range command.Flags {
+		if flag.Hidden {
+			continue
+		}
 		value, source := settings.find(flag)
 		if flag.IsBool() {
 			value = cmp.Or(value, "false")
