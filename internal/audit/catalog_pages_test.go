@@ -23,7 +23,7 @@ import (
 func TestLostEntryChunkIsNoRiskAndIsSavedAgain(t *testing.T) {
 	archivetest.Run(t, 8, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
 		client := a.NewClient()
-		head := must(client.Backend.ReadCatalogHead(t.Context(), catalog.Entry{Publisher: "test", Name: "site"}))
+		head := must(client.Backend.ReadCatalogHead(t.Context(), catalog.HeadRequest{Publisher: "test", Name: "site"}))
 		listReplicas := func() (paths []string) {
 			pattern := chunk.Sum(must(catalog.EncodeChunk(head.Statement))).String() + "-*"
 			for _, member := range a.Nodes {

@@ -63,8 +63,8 @@ type blocklistUpdate struct {
 func addCatalogHandlers(local *node.Node, handlers map[string]control.Handler) map[string]control.Handler {
 	maps.Copy(handlers, map[string]control.Handler{
 		methodHasCatalog: control.NewHandler(func(context.Context, any, []byte) (any, error) { return nil, nil }),
-		methodCatalogHead: control.NewHandler(func(ctx context.Context, name catalog.Entry, _ []byte) (catalog.Head, error) {
-			return local.ReadCatalogHead(ctx, name)
+		methodCatalogHead: control.NewHandler(func(ctx context.Context, request catalog.HeadRequest, _ []byte) (catalog.Head, error) {
+			return local.ReadCatalogHead(ctx, request)
 		}),
 		methodCatalogPage: control.NewHandler(func(ctx context.Context, request catalog.PageRequest, _ []byte) (catalog.Page, error) {
 			return local.ReadCatalogPage(ctx, request)
@@ -134,8 +134,8 @@ func (b Remote) WriteMark(ctx context.Context, mark wire.SavedKey) error {
 	return err
 }
 
-func (b Remote) ReadCatalogHead(ctx context.Context, name catalog.Entry) (catalog.Head, error) {
-	return callCatalog[catalog.Head](ctx, b, methodCatalogHead, name)
+func (b Remote) ReadCatalogHead(ctx context.Context, request catalog.HeadRequest) (catalog.Head, error) {
+	return callCatalog[catalog.Head](ctx, b, methodCatalogHead, request)
 }
 
 func (b Remote) ReadCatalogPage(ctx context.Context, request catalog.PageRequest) (catalog.Page, error) {

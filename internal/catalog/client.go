@@ -18,7 +18,7 @@ const minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 4 * time.Second
 
 // Backend is a node, in this process or in another. It never sees a publisher's private key.
 type Backend interface {
-	ReadCatalogHead(ctx context.Context, name Entry) (Head, error)
+	ReadCatalogHead(context.Context, HeadRequest) (Head, error)
 	ReadCatalogPage(context.Context, PageRequest) (Page, error)
 	ReserveEdition(ctx context.Context, reservation []byte) (Grant, error)
 	WriteCatalogEntry(context.Context, Write) error
@@ -58,7 +58,7 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (Entry, err
 	if err := CheckName(publisher, name); err != nil {
 		return Entry{}, err
 	}
-	head, err := c.readHead(ctx, Entry{Publisher: publisher, Name: name})
+	head, err := c.readHead(ctx, HeadRequest{Publisher: publisher, Name: name})
 	switch {
 	case err != nil:
 	case head.Doubt != "":
@@ -74,12 +74,12 @@ func (c Client) Resolve(ctx context.Context, publisher, name string) (Entry, err
 func (c Client) getTimeout() time.Duration { return cmp.Or(c.Timeout, download.DefaultTimeout) }
 
 // readHead repeats the read until c.Timeout.
-func (c Client) readHead(ctx context.Context, name Entry) (Head, error) {
+func (c Client) readHead(ctx context.Context, request HeadRequest) (Head, error) {
 	lastErr := newTimeoutError(c.getTimeout())
 	attemptCtx, cancel := rpc.WithRunningTimeout(ctx, c.getTimeout())
 	defer cancel()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		head, err := c.Backend.ReadCatalogHead(attemptCtx, name)
+		head, err := c.Backend.ReadCatalogHead(attemptCtx, request)
 		if errors.Is(err, download.ErrTimeout) {
 			lastErr = err
 		} else if err == nil || attemptCtx.Err() == nil {

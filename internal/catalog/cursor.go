@@ -36,7 +36,7 @@ func (s *shardCursors) encode(network identity.NetworkID, query Query) Cursor {
 }
 
 func (c Cursor) decode(network identity.NetworkID, query Query) (shards shardCursors, err error) {
-	text := strings.TrimSpace(string(c))
+	text := strings.TrimSpace(strings.TrimPrefix(string(c), "\ufeff")) // An editor may have saved it.
 	if text == "" {
 		return shards, nil
 	}

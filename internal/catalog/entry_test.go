@@ -174,7 +174,7 @@ func FuzzDecodeStatement(f *testing.F) {
 func FuzzDecodeCursor(f *testing.F) {
 	f.Add(string((&shardCursors{{1}, {2, 3}}).encode(identity.NetworkID{}, Query{})))
 	f.Fuzz(func(t *testing.T, text string) {
-		if _, err := Cursor(text).decode(identity.NetworkID{1}, Query{}); strings.TrimSpace(text) != "" && !errors.Is(err, ErrInvalidCursor) {
+		if _, err := Cursor(text).decode(identity.NetworkID{1}, Query{}); strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")) != "" && !errors.Is(err, ErrInvalidCursor) {
 			t.Errorf("%q, which no listing of the network has produced, gave %v", text, err)
 		}
 	})

@@ -3,6 +3,9 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -26,17 +29,30 @@ type headReader struct {
 	getRevocations func() *identity.RevocationSet
 }
 
-// readHead needs further rounds only for a name without an entry, whose only chunks may be lost.
-func (r headReader) readHead(ctx context.Context, name Entry) (Head, error) {
+// HeadRequest asks for the end of a name's history.
+type HeadRequest struct {
+	Publisher, Name string
+	// MayBeNew spends further queries to save a round if the name has no entry.
+	MayBeNew bool
+}
+
+func (r headReader) readHead(ctx context.Context, request HeadRequest) (Head, error) {
 	const lostDoubt = "its latest edition may be among the entries that lost all replicas before the catalog was imported or rebuilt"
+	name := Entry{Publisher: request.Publisher, Name: request.Name}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var waitForLoss func() (*statement, error)
+	if request.MayBeNew {
+		waitForLoss = r.startLossLookup(ctx, name)
+	}
 	current, lastEdition, err := r.readLastStatement(ctx, name.GetKey(), name.Name)
-	for _, encoding := range name.listEncodings() {
-		if err != nil || current != nil {
-			break
+	if err == nil && current == nil {
+		if waitForLoss == nil {
+			waitForLoss = r.startLossLookup(ctx, name)
 		}
-		var lastLost uint64
-		current, lastLost, err = r.readLastStatement(ctx, deriveNameLossKey(encoding.deriveAddress(lowerCase)))
-		lastEdition = max(lastEdition, lastLost)
+		if current, err = waitForLoss(); current != nil {
+			lastEdition = max(lastEdition, current.Edition)
+		}
 	}
 	head := Head{LastEdition: lastEdition}
 	if err != nil || current == nil {
@@ -55,6 +71,23 @@ func (r headReader) readHead(ctx context.Context, name Entry) (Head, error) {
 		head.Statement = current.encodeRestored()
 	}
 	return head, nil
+}
+
+// startLossLookup looks for the placeholder of a lost chunk that may have been the only entry of name. It ends with ctx.
+func (r headReader) startLossLookup(ctx context.Context, name Entry) (waitForResult func() (*statement, error)) {
+	var lookups errgroup.Group
+	var found atomic.Pointer[statement]
+	for _, encoding := range name.listEncodings() {
+		lookups.Go(func() error {
+			lost, _, err := r.readLastStatement(ctx, deriveNameLossKey(encoding.deriveAddress(lowerCase)))
+			found.CompareAndSwap(nil, lost)
+			return err
+		})
+	}
+	return func() (*statement, error) {
+		err := lookups.Wait()
+		return found.Load(), err
+	}
 }
 
 // readLastStatement returns nil if key has no statement that the cutoffs for spellings leave valid.

@@ -92,10 +92,11 @@ func (c Client) recordUnnamed(ctx context.Context, p Publication, entry *Entry) 
 // effect, but never after a later one. The number is reserved once the content is saved, so the upload that ends last
 // is the latest.
 func (c Client) recordEdition(ctx context.Context, p Publication, entry *Entry) error {
-	head, err := c.readHead(ctx, *entry)
+	request := HeadRequest{Publisher: entry.Publisher, Name: entry.Name, MayBeNew: true}
+	head, err := c.readHead(ctx, request)
 	if err == nil && head.isRepeatedBy(*entry) {
 		if err = p.waitUntilSaved(); err == nil {
-			head, err = c.readHead(ctx, *entry)
+			head, err = c.readHead(ctx, request)
 		}
 	}
 	if err != nil {

@@ -77,7 +77,7 @@ func (v *memoryVoters) ReadName(_ context.Context, key chunk.Key, findCutoff vot
 // describeHead returns "timeout", "not-found", or the edition and the CID.
 func (v *memoryVoters) describeHead(name string) string {
 	reader := headReader{readName: v.ReadName, getRevocations: func() *identity.RevocationSet { return v.revocations }}
-	switch head := must(reader.readHead(v.t.Context(), Entry{Publisher: "lucia", Name: name})); {
+	switch head := must(reader.readHead(v.t.Context(), HeadRequest{Publisher: "lucia", Name: name})); {
 	case head.Doubt != "":
 		return "timeout"
 	case head.Current.Edition == 0:
@@ -198,7 +198,7 @@ func TestRebuildAfterALossNeverResolvesToAnEarlierOrInjectedEdition(t *testing.T
 		if actual := v.describeHead("café"); actual != test.expected {
 			t.Errorf("%s: %s, expected %s", label, actual, test.expected)
 		}
-		lastEdition := must(headReader{v.ReadName, func() *identity.RevocationSet { return v.revocations }}.readHead(t.Context(), Entry{Publisher: "Lucia", Name: "café"})).LastEdition
+		lastEdition := must(headReader{v.ReadName, func() *identity.RevocationSet { return v.revocations }}.readHead(t.Context(), HeadRequest{Publisher: "Lucia", Name: "café", MayBeNew: true})).LastEdition
 		next := newEntry(magicEntry2, owner, "café", lastEdition+1, 9)
 		v.statements = append(v.statements, next.signed)
 		v.runRebuild(listChunks(test.found), listChunks(test.lost), nil)

@@ -86,9 +86,9 @@ func (q Query) newMatcher() func(*statement) bool {
 	}
 }
 
-// ReadHead asks a read quorum for the name of an entry.
-func (s *Service) ReadHead(ctx context.Context, name Entry) (Head, error) {
-	return headReader{readName: s.Voters.ReadName, getRevocations: s.Authorizer.GetRevocationSet}.readHead(ctx, name)
+// ReadHead asks a read quorum for the end of a name's history.
+func (s *Service) ReadHead(ctx context.Context, request HeadRequest) (Head, error) {
+	return headReader{readName: s.Voters.ReadName, getRevocations: s.Authorizer.GetRevocationSet}.readHead(ctx, request)
 }
 
 // ReadPage drops the statements that no publisher has signed, which only a faulty voter sends.

@@ -60,10 +60,10 @@ func wrapTimeout(ctx context.Context, err error) error {
 }
 
 // ReadCatalogHead implements catalog.Backend.
-func (n *Node) ReadCatalogHead(ctx context.Context, name catalog.Entry) (catalog.Head, error) {
+func (n *Node) ReadCatalogHead(ctx context.Context, request catalog.HeadRequest) (catalog.Head, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	head, err := n.catalog.ReadHead(ctx, name)
+	head, err := n.catalog.ReadHead(ctx, request)
 	return head, wrapTimeout(ctx, err)
 }
 
