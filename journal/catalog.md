@@ -1,97 +1,92 @@
-# Catalog entries are chunks, and marks prove the latest edition
+# The voters store the catalog's signed entries
 
 ## Problem
 
-Nothing listed an archive's contents, and readers could not find a second edition. An entry has to be as durable as a chunk.
-A name must never resolve to an older edition. Both have to work with 5 million entries, and with 40% of the nodes on the first release.
+An archive needs a list of its contents, and names that follow editions. A name must never resolve to an older edition, and a
+listing must have every entry or fail, with 5 million entries and a changing set of nodes.
+
+The first design (up to a5fea08) stored an entry only as a chunk whose key starts like its name's hash. Provider tables were the index,
+and 12 kinds of anonymous marks on the voters stood in for a register, a lock and a Paxos round. Tables prove nothing, so a listing's
+completeness was inferred from the gossip of departures. One round of fixes took the package from 1,752 to 3,890 lines, and left wrong
+answers: K15, F261, F263, F185, F164, F165, F15, F401, F39. K33, F203, F209, F271, F367, F368, F399, F184, F187, F190 and F507 were timeouts
+or false alarms with the same two causes.
 
 ## Options
 
-Only the last was built. The figures of the others are estimates.
+The figures of those that were not built are estimates.
 
-| Design | Why not |
+| Design | Result |
 |---|---|
-| Gossip every entry, as revocations are | 5 million × 330 bytes is 1.6 GB on each node. |
-| Entries beside the marks, on the voters | 100 MB for each voter, in every merge and handoff, and a second kind of durable data. It is the only one that would add a name in 3 round trips. |
-| A tree of chunks for each publisher, with a mutable root | Each addition leaves 3 or 4 chunks that are never deleted. A lookup takes 3 fetches in sequence, and two machines need a merge of trees. The root still needs a quorum. |
-| A replicated table of entries beside the provider records | Its own files, copying, handover, spilling and republication. |
-| Entries as chunks, fetched one by one by the reader | No new message, but a search costs 5 million fetches, and a resolution one for each edition. |
-| **Entries as chunks, which provider tables fetch and filter on demand** | One message, no stored format besides the chunk, no background work. |
+| Gossip every entry, as revocations are | 5 million × 330 bytes is 1.6 GB on each node |
+| A tree of chunks for each publisher, with a mutable root | Each addition leaves 3 or 4 chunks forever, two machines need a merge of trees, and the root still needs a quorum |
+| Entries as chunks, indexed by provider tables, with marks | Built first, see above |
+| One roster of 32 nodes that store everything | 100 GB each at a billion chunks, and in effect central servers |
+| **Entries on the voters of 16 shards, and as chunks for a rebuild** | Chosen. The first design had rejected it for its 100 MB on each voter, which was the wrong guess: the inference cost more |
 
-The chunk's key is made to start like the name's hash, as a parity list's does. Tables are soft state, so they cannot prove that an edition is the
-latest. The voters can: each edition writes marks, and a reader needs a denial of the next.
+## Results
 
-## Details that mattered
+`go test ./internal/catalog -run Measure -measure 1000 -v`: 60 nodes in virtual time, round trips of 20 to 250 ms, 3% loss, 30% behind NAT,
+40 samples, p50 / p90. a5fea08 ran its own version of the test with 200 entries.
 
-- One mark has 44 bits. Among 60 million keys, 17 of 5 million names would have had a false next edition, and timed out for good. Hence pairs.
-- Marks first shared the name's prefix. 16,000 editions would then have filled a voter's bucket, and refused everyone's uploads. They now share only the shard.
-- A writer that stops between its chunk and its marks leaves a gap, at which a reader with stale tables would stop. The next writer therefore writes those marks again first.
-- Voters refuse a revoked key, so an entry's own marks show that it was written before the revocation.
-- Ranking every valid key above revoked ones looked simpler, but revoking the newer of two honest keys would have rolled names back.
-
-## Naming a revoked key's last valid entries
-
-With marks alone, a thief's edition from before the revocation stayed current, and a name that the thief had created could never be removed.
-
-| Design | Why not |
-|---|---|
-| A time in each entry, and one in the revocation | The thief chooses the entry's time. |
-| A root-signed list of all valid entries, stored as chunks | 80 MB for 5 million. The offline root key cannot upload it, and its loss would stop every name of the key. |
-| Tombstones by the replacement key | A new entry format, which existing tables would drop. |
-| **Cutoffs of 32 bytes among the revocation list's keys** | Chosen: no new message or file, and the first release passes them on. The price is a limit of 120, so one cutoff can void a whole key. |
-
-## Quorums for names
-
-Names first shared the quorums of not-found. On a devnet of 5 nodes with 2 down, every name timed out while every CID was readable. So did
-a shard's names with 5 of its 20 voters down, which at 80% availability is 37% of the time (computed).
-
-| Write, denial | Result |
-|---|---|
-| 5, all but 4 and at least 5 | As above. |
-| Majority, majority | Unsafe on paper: 10 new voters and 6 of the old 20 can write, while 11 old ones with the old list deny. |
-| All but 4, any 5 | Not built: publishing would stay as fragile as before, and wait twice for the 16th answer. |
-| **All but 9; any 10, or all but 4** | 0.3% of the time without a write quorum, and 0.06% without a denial (computed, without restarts). |
-
-The simulator refuted the first two versions. A voter that left and got a new seat before its removal stayed merged, and writers had not
-counted it (seed 148). Counting it was not enough, since a concurrent compaction can remove it (seed 846). A new seat now needs a new merge.
-Seed 1350 showed an older hole, which is now a stated assumption: an upgrade whose bootstrap peers have no voters can found two lists.
-With that, the 6,000 first seeds pass.
-
-## Not closed: false marks
-
-Any publisher can write the marks of another's next edition, and the name times out until it is published again. To a reader, false marks
-and an unavailable entry look the same, so voters would have to authenticate marks. None of these was built:
-
-| Design | Why not |
-|---|---|
-| Ignore marks for which no table has a record | A table would then give a denial, which turns a timeout into an older edition. |
-| Voters hash the signer's name into a name's marks, and keep chunk marks apart by one bit | A collision takes 2⁴³ hashes for a chosen mark, and about 2²⁰ for some mark of 5 million names. Existing names keep their old marks. |
-| A preimage with each chunk's mark | The same collisions, and 100 bytes more to 20 voters for every chunk. |
-| Voters keep the signed statements | It works, at 100 MB a voter. |
-
-Any publisher can also sign a network repair, which writes marks in bulk, or stop all names by interrupting one. That would have to change first.
-
-## Latency
-
-`idle` with 200 nodes, no lookups, 20 s of warm-up and 20 s at `archive.rate=10`, in virtual time; 132 additions by running clients.
-
-| Change | Named add, p50 / p90 | Resolve |
+| | a5fea08 | Now |
 |---|---|---|
-| At first | 1.69 / 2.94 s | 0.42 / 0.64 s |
-| Check the edition during the chunk's lookup, write the marks during the announcement; new quorums | 1.36 / 2.87 s | 0.41 / 0.63 s |
-| Also end both lookups at a majority | 0.79 / 1.62 s | 0.34 / 0.57 s |
+| Resolve | 448 / 579 ms | 122 / 133 ms; 425 / 501 ms from a client without state |
+| Publish a new name | 2.38 / 2.57 s | 0.88 / 1.01 s, which misses the goal of 0.8 s; 1.00 / 1.11 s with the lookup of lost chunks in a round of its own |
+| Publish a second edition | 2.70 / 2.92 s | 0.84 / 1.00 s |
+| Record without a name | 0.68 / 0.85 s | 0.79 / 0.93 s: it first reads whether the entry exists, since its time makes each one differ |
+| List | 320 entries in 1.1 to 1.8 s | 1,120 entries in 0.4 s |
 
-The guess was that the count of round trips mattered most. Timing each phase showed the chunk's lookup at 573 / 1,670 ms, because it waited for
-failed nodes; it now takes 145 / 239. Storing (221 / 556), announcing (125 / 236) and the marks' second round (122 / 275) remain.
+In `put`, the first read overlaps the upload. The longest part of the rest is the chunk: a lookup, its copies and its mark.
 
-A `put` of 1 kB on loopback took 153 ms, against 68 ms in the first release (medians of 41 alternating runs on a loaded machine). It now takes
-101 ms. The nonce search, 2¹⁸ hashes, runs on all cores and during the content's upload, and marks overlap announcements; these were not timed
-apart. Entries without a name need no address, but tables that are in use would leave such entries out of listings.
+`lumen catalog` listed 600,000 entries from 5 processes on loopback in 7.7, 10.0 and 13.9 s with 8 cores, on a machine with a load of 85 on 32 cores.
+That is 43,000 to 78,000 entries a second, against a goal of 100,000. It took 68 µs of CPU time for each entry, which includes one signature check, and at most 107 MB
+(87 MB for 100,000). A search took 1.3 s, and a listing from a cursor of 4.5 kB with nothing new 0.1 s.
+
+A rolling upgrade of 28 real processes was probed with both releases after 4, 12, 17 and 24 nodes, and gave no wrong answer. With 4, only the old programs
+had names. With 12, neither had. From 17 on, the import was complete within 40 s, and the old programs were refused.
+
+## Decisions
+
+- **The chunk keeps its address,** although no reader looks it up any more, at 2¹⁸ hashes (about 20 ms) for each entry. A loss that takes a majority of the
+  voters also takes replicas: in `TestEntriesSurviveTheLossOfAllVoters`, some of 50 entry chunks. With a plain chunk, the rebuild would
+  not know which names those were, and would resolve them to an older edition. Their provider records show the address, so those names time out.
+- **The nonce is not stored on the voters.** No signature covers it, so anyone could store an entry again with each valid nonce. `catalog check`
+  repeats the search instead.
+- **A rebuild runs on a voter, without an operator.** The first plan was a step of `network repair`, whose key could have signed the results. But
+  lists are also replaced automatically, and names have to return then too. The price is that standings are unsigned, and only voters may supply them.
+- **A standing for each entry, instead of a pinned head.** A later cutoff can void the head, and the name then needs the verdict on the entry before it.
+- **Old marks count only in the import.** After a loss, any node's inventory can add any mark (F39), so a revoked key's last edition is then
+  undecided. The root key decides it with a cutoff, also afterwards (F203).
+- **Earlier programs are refused by the voters.** Forwarding their entries from upgraded nodes cannot be complete: 5 old holders and old tables acknowledge
+  one alone, and its mark looks like any chunk's. Upgraded nodes keep advertising `CATALOG` and reject it as invalid, because a5fea08 counts a node
+  without that type, or one that answers *unsupported*, as an empty table.
+- **A cutoff's subject is the folded name** (F164), in an element of the same layout, so every release still counts it as a cutoff and passes it on.
+  Times in entries were rejected for this earlier, since the thief chooses them.
+- **The gateway shares listings, and caches none** (F525). A cache that follows the cursor would miss later revocations, and a front page costs one page of each shard.
+- **Gaps of provider tables stay.** They were expected to go with the listings, but lookups need them to pass a table that was full.
+
+## The import, against the release that wrote the data
+
+a5fea08's own writer and resolver produced 2,000 random histories: publications with and without reservations, interrupted and duplicate ones, NFC and NFD,
+revocations, cutoffs, injected entries, lost chunks and lost marks. `testdata/format1_names.json.gz` has 200 of them.
+
+| Version of the import | Names with another result |
+|---|---|
+| Prefer the completed one of two equal editions; trust edition marks over lost chunks | Over 10 of the first 200, one with another CID |
+| Follow the old rule for both | 29 of 2,000: one with another CID, where a cutoff attested an abandoned entry |
+| Also look for lost chunks at the NFC and NFD addresses, and ignore abandoned entries of revoked keys | 16: a repeated import took its own ignored entries for missing ones |
+| Final | 9, all of which timed out before and now give their highest edition. No name that resolved has another CID |
+
+## What remains
+
+- An entry that loses its voters, all replicas and all provider records leaves no trace.
+- A rebuild reads the inventories of all nodes over the whole key space, since an entry of format 1 can lie in another shard than its folded name.
+  By calculation that is 4 GB for each shard at 5 million entries. It has run only on up to 32 nodes and about 50 entries.
+- After two total losses, what the import knew about an abandoned entry of a writer without reservations is gone, and that entry can be the latest.
+- a5fea08's listing of one name can still succeed through a local node of its own, if under 5 of that name's 20 tables are upgraded.
 
 ## Found by trial
 
-- A resolution took one page for each 256 editions, and tables dropped them after 5 minutes. Cached editions no longer end a page, and stay for 48 hours.
-- A listing of 1,600 entries took 23 s at 1 Mbit/s, and failed at 500 kbit/s: hedges added to the congestion, and a fixed timeout discarded partial pages.
-  Hedging and timing out by progress, with short first pages, still failed, because each page costs a lookup of about 25 kB. With a window of pages instead, it takes
-  14 s, 26 s and, at 128 kbit/s, 115 s.
-- A listing of 5 million entries seemed to hold over 100 MB. Map tombstones were the wrong guess. It was garbage: the library's key derivation allocates 40 kB a call. The live heap is 3 MB.
+- At 128 kbit/s, a timeout for each shard's page failed 9 of 16 shards, since they share the downlink. One timeout for the whole listing replaced the
+  first design's adaptive window of pages.
+- A mutex around the wait for an upload stopped virtual time in every test. It is a channel now.
