@@ -30,6 +30,8 @@ type Status struct {
 	// CaughtUp means that the node has the provider records that it is responsible for.
 	CaughtUp  bool `json:"caught_up"`
 	PeerCount int  `json:"peer_count"`
+	// OutdatedPeerCount is the part of PeerCount that runs a release before a5fea08, and is only read from.
+	OutdatedPeerCount int `json:"outdated_peer_count"`
 	// NeighborhoodSize is the number of nodes, this one included and at most 20, that it knows to
 	// share its provider records.
 	NeighborhoodSize int `json:"neighborhood_size"`
@@ -105,7 +107,7 @@ func (n *Node) GetStatus() Status {
 	status := Status{
 		ID: s.ID.String(), PublicKey: s.PublicKey.String(), ProtocolVersion: s.Version,
 		ListenAddress: formatAddress(s.Listen), Address: formatAddress(s.Address), RelayCount: s.RelayCount,
-		Joined: s.Joined, CaughtUp: s.CaughtUp, PeerCount: s.PeerCount, NeighborhoodSize: s.MemberCount,
+		Joined: s.Joined, CaughtUp: s.CaughtUp, PeerCount: s.PeerCount, OutdatedPeerCount: s.OutdatedPeerCount, NeighborhoodSize: s.MemberCount,
 		ChunkCount: s.ChunkCount, UsedBytes: s.UsedBytes, CacheBytes: s.CacheBytes, Quota: s.Quota, ProviderRecordCount: s.ProviderRecordCount,
 		RequestCount: s.RequestCount, RejectionCount: s.RejectionCount, ServedBytes: s.ServedBytes,
 		SentBytes: s.Transport.SentBytes, ReceivedBytes: s.Transport.ReceivedBytes,

@@ -55,7 +55,7 @@ func describeStatus(status lumen.Status, versionCounts map[int]int) [][2]string 
 	lifetime := status.Traffic.Lifetime
 	return append(rows, [][2]string{
 		{"Reachable", describeReachability(status)},
-		{"Peers", describeVersions(versionCounts)},
+		{"Peers", describeVersions(versionCounts) + describeOutdatedPeers(status.OutdatedPeerCount)},
 		{"Stored", fmt.Sprintf("%s chunks, %s of %s (and %s cached in memory)",
 			humanize.Comma(int64(status.ChunkCount)), formatSize(status.UsedBytes), formatSize(status.Quota), formatSize(status.CacheBytes))},
 		{"Records", humanize.Comma(int64(status.ProviderRecordCount)) + " provider records"},
@@ -67,6 +67,13 @@ func describeStatus(status lumen.Status, versionCounts map[int]int) [][2]string 
 			formatSize(lifetime.ServedBytes), formatSize(lifetime.RepairedBytes), formatSize(lifetime.SentBytes), formatSize(lifetime.ReceivedBytes))},
 		{"Node", fmt.Sprintf("%s, protocol version %d", status.ID, status.ProtocolVersion)},
 	}...)
+}
+
+func describeOutdatedPeers(count int) string {
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d outdated, which are only read from", count)
 }
 
 func describeState(status lumen.Status) string {

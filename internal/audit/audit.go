@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -178,7 +179,10 @@ func runAuditor(ctx context.Context, r *files.Resolver, item files.Item, options
 	for _, record := range a.chunks {
 		a.hasUnavailableManifest = a.hasUnavailableManifest || (record.isManifest && !record.IsAvailable)
 	}
-	return report(a)
+	if err := blocked.Err(); err != nil {
+		return err
+	}
+	return cmp.Or(report(a), blocked.Err())
 }
 
 // checkContent starts the checks of item's own chunks, and returns the manifests that can have parity.

@@ -44,7 +44,7 @@ func newModeratedStore() *moderatedStore {
 	failAbsent := s.BeforeFetch
 	s.BeforeFetch = func(ctx context.Context, request download.Request) error {
 		start, end := request.GetRange(request.Size)
-		if request.Size > 0 && files.Blocklist(s.blocked).WithholdsRange(parity.Ref{Key: request.Key, Size: request.Size}, files.Extent{Offset: start, Length: end - start}) {
+		if request.Size > 0 && s.getBlocklist().WithholdsRange(parity.Ref{Key: request.Key, Size: request.Size}, files.Extent{Offset: start, Length: end - start}) {
 			return takedown.ErrBlocked
 		}
 		return failAbsent(ctx, request)
@@ -60,7 +60,14 @@ func newModeratedStore() *moderatedStore {
 	return s
 }
 
-func (s *moderatedStore) GetBlocked(context.Context) ([]takedown.Ranges, error) {
+func (s *moderatedStore) getBlocklist() (blocklist files.Blocklist) {
+	for _, ranges := range s.blocked {
+		blocklist = append(blocklist, ranges)
+	}
+	return blocklist
+}
+
+func (s *moderatedStore) GetBlocked(context.Context, ...chunk.Key) ([]takedown.Ranges, error) {
 	return s.blocked, nil
 }
 
@@ -130,7 +137,7 @@ func compareAuditWithGet(t *testing.T, random *rand.Rand) {
 			store.takeDown(t, cid, names[random.IntN(len(names))])
 		}
 		if round == 4 {
-			must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(store, 0), cid, store.blocked, store, ingest.PutOptions{}))
+			must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(store, 0), cid, store.getBlocklist(), store, ingest.PutOptions{}))
 		}
 		// The auditor has the manifests in its cache in every other round.
 		resolver, keys := files.NewResolver(store, 0), store.listKeys()

@@ -108,7 +108,7 @@ func TestManyTakedownsDoNotHideTheNewestParity(t *testing.T) {
 		cid := contenttest.PutContents(t, store, contents)
 		for index := 2; index < fileCount; index++ {
 			store.takeDown(t, cid, fmt.Sprint(index))
-			must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(store, 0), cid, store.blocked, store, ingest.PutOptions{}))
+			must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(store, 0), cid, store.getBlocklist(), store, ingest.PutOptions{}))
 		}
 		store.Remove(chunk.Sum(contents["0"]))
 		if data, err := fs.ReadFile(files.NewResolver(store, 0).FS(t.Context(), cid), "0"); !bytes.Equal(data, contents["0"]) {
@@ -152,7 +152,7 @@ func TestRepeatedParityReplacementSavesTheAbsentCopyOfItsList(t *testing.T) {
 		query.Known = must(store.FindParityLists(t.Context(), query))
 		store.takeDown(t, cid, "0")
 		replaceParity := func() (int64, error) {
-			return audit.ReplaceBlockedParity(t.Context(), files.NewResolver(store, 0), cid, store.blocked, store, ingest.PutOptions{})
+			return audit.ReplaceBlockedParity(t.Context(), files.NewResolver(store, 0), cid, store.getBlocklist(), store, ingest.PutOptions{})
 		}
 		must(replaceParity())
 		absent := must(store.FindParityLists(t.Context(), query))[0]

@@ -86,7 +86,7 @@ func TestSecondTakedownKeepsTheParityOfAPack(t *testing.T) {
 			oldKeys := p.listKeys()
 			for _, name := range []string{first, second} {
 				p.takeDown(t, p.cid, name)
-				must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.blocked, p, ingest.PutOptions{}))
+				must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.getBlocklist(), p, ingest.PutOptions{}))
 			}
 			// A repair restores the new parity, and adds no more.
 			newKeys := slices.DeleteFunc(p.listKeys(), func(key chunk.Key) bool { return slices.Contains(oldKeys, key) })
@@ -97,7 +97,7 @@ func TestSecondTakedownKeepsTheParityOfAPack(t *testing.T) {
 				}
 			}
 			must(contenttest.RunAudit(t, files.NewResolver(p, 0), p.Store, p.cid, "", true))
-			if savedBytes := must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.blocked, p, ingest.PutOptions{})); savedBytes > 0 {
+			if savedBytes := must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.getBlocklist(), p, ingest.PutOptions{})); savedBytes > 0 {
 				t.Errorf("a repetition saved %d bytes", savedBytes)
 			}
 
@@ -183,7 +183,7 @@ func TestLostMemberCostsNoOtherItsReplacementParity(t *testing.T) {
 		p := putPackedTree(t)
 		p.takeDown(t, p.cid, "large")
 		p.Remove(p.firstKey)
-		if _, err := audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.blocked, p, ingest.PutOptions{}); !files.IsUnavailable(err) {
+		if _, err := audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.getBlocklist(), p, ingest.PutOptions{}); !files.IsUnavailable(err) {
 			t.Errorf("got %v, expected the error of the lost member", err)
 		}
 		name := p.packs[1][0]
@@ -207,10 +207,10 @@ func TestRepeatedReplacementSavesRefusedParity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := putPackedTree(t)
 		p.takeDown(t, p.cid, "large")
-		if _, err := audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.blocked, sizeLimitedSaver{p}, ingest.PutOptions{}); !errors.Is(err, upload.ErrRefused) {
+		if _, err := audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.getBlocklist(), sizeLimitedSaver{p}, ingest.PutOptions{}); !errors.Is(err, upload.ErrRefused) {
 			t.Fatalf("got %v, expected %v", err, upload.ErrRefused)
 		}
-		must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.blocked, p, ingest.PutOptions{}))
+		must(audit.ReplaceBlockedParity(t.Context(), files.NewResolver(p, 0), p.cid, p.getBlocklist(), p, ingest.PutOptions{}))
 		if health := must(contenttest.RunAudit(t, files.NewResolver(p, 0), p.Store, p.cid, "000", false))["000"]; health.Margin != 1 {
 			t.Errorf("got %+v, expected margin 1", health)
 		}

@@ -15,13 +15,12 @@ import (
 	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
-	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
 // ReplaceBlockedParity saves new groups for the chunks of scope whose every group has a shard that
 // blocked withholds. It returns the number of bytes that it saved.
-func ReplaceBlockedParity(ctx context.Context, r *files.Resolver, scope manifest.CID, blocked []takedown.Ranges, saver ingest.Saver, options ingest.PutOptions) (int64, error) {
+func ReplaceBlockedParity(ctx context.Context, r *files.Resolver, scope manifest.CID, blocked files.Blocklist, saver ingest.Saver, options ingest.PutOptions) (int64, error) {
 	return replaceBlockedParity(ctx, r, scope, blocked, nil, saver, options)
 }
 
@@ -68,7 +67,7 @@ func saveAbsentCopies(r *files.Resolver, u ingest.ParityUpload, scope manifest.C
 
 // DependsOnBlockedParity reports whether a chunk that ReplaceBlockedParity has yet to read has no holder that
 // answers, or whether that is unknown. Reconstructing such a chunk can take the bytes of blocked.
-func DependsOnBlockedParity(ctx context.Context, r *files.Resolver, scope manifest.CID, blocked []takedown.Ranges) bool {
+func DependsOnBlockedParity(ctx context.Context, r *files.Resolver, scope manifest.CID, blocked files.Blocklist) bool {
 	const maxConcurrentProbes = 16
 	_, _, replacements, err := planScope(ctx, r, scope, blocked)
 	if err != nil {
@@ -255,5 +254,5 @@ func ReplaceUploadedParity(ctx context.Context, r *files.Resolver, uploaded *ing
 		u.RecordError(err)
 		uploaded.Scopes[index].Groups = slices.Concat(newGroups, scope.Groups)
 	}
-	return u.Finish(nil)
+	return u.Finish(blocked.Err())
 }

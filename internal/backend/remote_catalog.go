@@ -58,6 +58,8 @@ type blocklistUpdate struct {
 	// IsIncomplete means that most of the node's peers have other statements. The node may already have used
 	// most of a takedown's minute, so maxRemoteBlocklistAge does not apply.
 	IsIncomplete bool
+	// requiresKeys stands for takedown.ErrKeysRequired, which the node sends as an error so that a5fea08 fails too.
+	requiresKeys bool
 }
 
 func addCatalogHandlers(local *node.Node, handlers map[string]control.Handler) map[string]control.Handler {
@@ -92,6 +94,9 @@ func addCatalogHandlers(local *node.Node, handlers map[string]control.Handler) m
 		}),
 		methodBlocked: control.NewHandler(func(ctx context.Context, digest uint64, _ []byte) (blocklistUpdate, error) {
 			return getBlocklistUpdate(ctx, local, digest)
+		}),
+		methodBlockedChunks: control.NewHandler(func(ctx context.Context, keys []chunk.Key, _ []byte) ([]takedown.Ranges, error) {
+			return local.GetBlocked(ctx, keys...)
 		}),
 	})
 	return handlers
@@ -173,33 +178,41 @@ type remoteBlocklist struct {
 	mutex      sync.Mutex
 	current    blocklistUpdate
 	expiryTime time.Time
+	// setsByKey has the answers of methodBlockedChunks since current was received.
+	setsByKey map[chunk.Key][]takedown.Ranges
 }
 
 // GetBlocked fails rather than use a copy that may lack takedowns for longer than maxRemoteBlocklistAge.
-func (b Remote) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
-	if current, refreshTime := b.blocklist.getCurrent(); time.Since(refreshTime) < remoteBlocklistTTL {
-		return current.Blocked, nil
+func (b Remote) GetBlocked(ctx context.Context, keys ...chunk.Key) (_ []takedown.Ranges, err error) {
+	current, refreshTime := b.blocklist.getCurrent()
+	if time.Since(refreshTime) >= remoteBlocklistTTL {
+		current, err = b.fetchBlocked(ctx, maxRemoteBlocklistAge)
 	}
-	return b.fetchBlocked(ctx, maxRemoteBlocklistAge)
+	if current.requiresKeys {
+		return b.fetchBlockedChunks(ctx, keys)
+	}
+	return current.Blocked, err
 }
 
 // fetchBlocked updates the copy. While the node is stopped, it returns a copy that is younger than maxAge.
-func (b Remote) fetchBlocked(ctx context.Context, maxAge time.Duration) ([]takedown.Ranges, error) {
+func (b Remote) fetchBlocked(ctx context.Context, maxAge time.Duration) (blocklistUpdate, error) {
 	list := b.blocklist
 	current, refreshTime := list.getCurrent()
 	expiryTime := time.Now().Add(remoteBlocklistTTL)
 	update, err := Call[blocklistUpdate](ctx, b.Client, methodBlocked, current.Digest, nil)
 	switch {
 	case ctx.Err() != nil:
-		return nil, context.Cause(ctx)
+		return blocklistUpdate{}, context.Cause(ctx)
 	case errors.Is(err, control.ErrNoNode) && !current.IsIncomplete && time.Since(refreshTime) < maxAge:
-		return current.Blocked, nil
+		return current, nil
+	case errors.Is(err, takedown.ErrKeysRequired):
+		update = blocklistUpdate{requiresKeys: true}
 	case errors.Is(err, takedown.ErrArriving): // Only one sentinel crosses the socket.
-		return nil, fmt.Errorf("%w: %w", download.ErrTimeout, takedown.ErrArriving)
+		return blocklistUpdate{}, fmt.Errorf("%w: %w", download.ErrTimeout, takedown.ErrArriving)
 	case errors.Is(err, control.ErrNoNode), errors.Is(err, download.ErrTimeout):
-		return nil, err
+		return blocklistUpdate{}, err
 	case err != nil:
-		return nil, fmt.Errorf("%w that reports takedowns: %s", control.ErrNoNode, err.Error())
+		return blocklistUpdate{}, fmt.Errorf("%w that reports takedowns: %s", control.ErrNoNode, err.Error())
 	case update.Digest == current.Digest:
 		update.Blocked = current.Blocked
 	}
@@ -207,8 +220,9 @@ func (b Remote) fetchBlocked(ctx context.Context, maxAge time.Duration) ([]taked
 	defer list.mutex.Unlock()
 	if expiryTime.After(list.expiryTime) { // Concurrent refreshes can end in any order.
 		list.current, list.expiryTime = update, expiryTime
+		list.setsByKey = nil
 	}
-	return update.Blocked, nil
+	return update, nil
 }
 
 func (l *remoteBlocklist) getCurrent() (current blocklistUpdate, refreshTime time.Time) {

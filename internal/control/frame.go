@@ -46,7 +46,7 @@ type header struct {
 }
 
 // sentinels are the errors that keep their identity across the socket, where their text names them.
-var sentinels = []error{takedown.ErrArriving, download.ErrNotFound, download.ErrTimeout, download.ErrWrongSize}
+var sentinels = []error{takedown.ErrArriving, takedown.ErrKeysRequired, download.ErrNotFound, download.ErrTimeout, download.ErrWrongSize}
 
 type remoteError struct {
 	Message  string               `json:"message"`

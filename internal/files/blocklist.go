@@ -18,22 +18,53 @@ import (
 // BlocklistSource is a Fetcher whose readers refuse blocked bytes, whether those would come from a
 // holder, the cache, parity or an older copy.
 type BlocklistSource interface {
-	// GetBlocked returns sets of blocked bytes. While it knows them to be incomplete, it waits briefly and
-	// returns download.ErrTimeout, with takedown.ErrArriving if their transfer makes progress.
-	GetBlocked(context.Context) ([]takedown.Ranges, error)
+	// GetBlocked returns sets that have the blocked bytes of the chunks named keys. Without keys, they have those of all
+	// chunks, or the error is takedown.ErrKeysRequired. While it knows them to be incomplete, it waits briefly and returns
+	// download.ErrTimeout, with takedown.ErrArriving if their transfer makes progress. That transfer goes on after the context ends.
+	GetBlocked(ctx context.Context, keys ...chunk.Key) ([]takedown.Ranges, error)
 }
 
 // blocklistRetryDelay is the time between two requests for an incomplete blocklist.
 const blocklistRetryDelay = 100 * time.Millisecond
 
-// GetBlocked waits for a complete blocklist until that has made no progress for the resolver's timeout.
-func (r *Resolver) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
+// GetBlocked returns a blocklist for any chunk. It is empty if nothing is blocked. In a network with many takedowns, it
+// looks up each chunk within ctx when it is first asked about it, so a caller that relies on it has to check its Err.
+func (r *Resolver) GetBlocked(ctx context.Context) (blocked Blocklist, _ error) {
+	sets, err := r.waitForBlocked(ctx)
+	if errors.Is(err, takedown.ErrKeysRequired) {
+		return Blocklist{&onDemandBlocklist{resolver: r, ctx: ctx, setsByKey: make(map[chunk.Key][]takedown.Ranges)}}, nil
+	}
+	for _, ranges := range sets {
+		blocked = append(blocked, ranges)
+	}
+	return blocked, err
+}
+
+// prefetchBlocked starts one lookup for all chunks of m, so that none of them costs a reader a round trip of its own.
+func (r *Resolver) prefetchBlocked(m *manifest.Manifest) {
+	source, hasBlocklist := r.fetcher.(BlocklistSource)
+	if !hasBlocklist {
+		return
+	}
+	var keys []chunk.Key
+	for _, link := range m.ListLinks() {
+		if !link.CID.IsManifest {
+			keys = append(keys, link.CID.Key)
+		}
+	}
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	_, _ = source.GetBlocked(ended, slices.Compact(keys)...) // Each chunk is checked before it is read.
+}
+
+// waitForBlocked is BlocklistSource.GetBlocked that waits until the transfer has made no progress for the resolver's timeout.
+func (r *Resolver) waitForBlocked(ctx context.Context, keys ...chunk.Key) ([]takedown.Ranges, error) {
 	source, hasBlocklist := r.fetcher.(BlocklistSource)
 	if !hasBlocklist {
 		return nil, nil
 	}
 	startTime := time.Now()
-	blocked, err := source.GetBlocked(ctx)
+	blocked, err := source.GetBlocked(ctx, keys...)
 	if !errors.Is(err, download.ErrTimeout) {
 		return blocked, err
 	}
@@ -50,23 +81,23 @@ func (r *Resolver) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-time.After(blocklistRetryDelay):
-			blocked, err = source.GetBlocked(ctx)
+			blocked, err = source.GetBlocked(ctx, keys...)
 		}
 	}
 	return blocked, err
 }
 
-// checkBlocklist returns takedown.ErrBlocked if isBlocked is true for any set.
-func (r *Resolver) checkBlocklist(ctx context.Context, isBlocked func(takedown.Ranges) bool, root manifest.CID, itemPath string) error {
-	blocked, err := r.GetBlocked(ctx)
-	if slices.ContainsFunc(blocked, isBlocked) {
+// checkBlocklist returns takedown.ErrBlocked if isBlocked, which is Extent.Overlaps or Extent.IsWithheld, is true for e and any set.
+func (r *Resolver) checkBlocklist(ctx context.Context, e Extent, isBlocked func(Extent, BlockedBytes) bool, root manifest.CID, itemPath string) error {
+	blocked, err := r.waitForBlocked(ctx, e.Link.CID.Key)
+	if slices.ContainsFunc(blocked, func(ranges takedown.Ranges) bool { return isBlocked(e, ranges) }) {
 		return fmt.Errorf("%w: %s has been taken down", takedown.ErrBlocked, manifest.QuoteName(path.Join(root.String(), itemPath)))
 	}
 	return err
 }
 
 // Overlaps reports whether any byte of e is in blocked.
-func (e Extent) Overlaps(blocked takedown.Ranges) bool {
+func (e Extent) Overlaps(blocked BlockedBytes) bool {
 	if e.Link.Size == download.UnknownSize {
 		e.Length = chunk.MaxSize
 	}
@@ -74,7 +105,7 @@ func (e Extent) Overlaps(blocked takedown.Ranges) bool {
 }
 
 // IsWithheld is for an extent of whole blocks, which may share one with a blocked file.
-func (e Extent) IsWithheld(blocked takedown.Ranges) bool {
+func (e Extent) IsWithheld(blocked BlockedBytes) bool {
 	if e.Link.Size == download.UnknownSize {
 		return e.Overlaps(blocked)
 	}
@@ -85,14 +116,14 @@ func (e Extent) IsWithheld(blocked takedown.Ranges) bool {
 func (r *Resolver) loadAllowedRoot(ctx context.Context, root manifest.CID) (segmentContent, error) {
 	whole := NewWholeExtent(manifest.Link{CID: root, Size: download.UnknownSize})
 	if _, isLoaded := r.memory.findLoaded(whole.Link); isLoaded || ctx.Err() != nil {
-		if err := r.checkBlocklist(ctx, whole.Overlaps, root, ""); err != nil {
+		if err := r.checkBlocklist(ctx, whole, Extent.Overlaps, root, ""); err != nil {
 			return segmentContent{}, err
 		}
 		return r.load(ctx, whole.Link, root)
 	}
 	callSequence := r.memory.segmentCount.Load()
 	s := r.pinWhole(ctx, whole.Link, root)
-	if err := r.checkBlocklist(ctx, whole.Overlaps, root, ""); err != nil {
+	if err := r.checkBlocklist(ctx, whole, Extent.Overlaps, root, ""); err != nil {
 		r.memory.unpin(s)
 		return segmentContent{}, err
 	}
@@ -105,14 +136,14 @@ func (r *Resolver) FindAllowedExtent(ctx context.Context, file Item, offset int6
 	if err != nil {
 		return Extent{}, err
 	}
-	return e, r.checkBlocklist(ctx, e.Overlaps, file.Root.CID, file.Path())
+	return e, r.checkBlocklist(ctx, e, Extent.Overlaps, file.Root.CID, file.Path())
 }
 
 // CanJoin reports whether one request can cover two extents, with the bytes between them.
 func (r *Resolver) CanJoin(ctx context.Context, a, b Extent) bool {
 	joined := Extent{Link: a.Link, Offset: min(a.Offset, b.Offset)}
 	joined.Length = max(a.Offset+a.Length, b.Offset+b.Length) - joined.Offset
-	return a.Link == b.Link && r.checkBlocklist(ctx, joined.Overlaps, a.Link.CID, "") == nil
+	return a.Link == b.Link && r.checkBlocklist(ctx, joined, Extent.Overlaps, a.Link.CID, "") == nil
 }
 
 // CheckAllowed returns takedown.ErrBlocked if any byte of file is blocked. It fetches the file's

@@ -120,7 +120,7 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 	}
 	if IsUnavailable(result.Err) || recovered != nil {
 		// The takedown may have arrived during the fetch.
-		if err := r.checkBlocklist(context.WithoutCancel(ctx), f.IsWithheld, f.Link.CID, ""); err != nil {
+		if err := r.checkBlocklist(context.WithoutCancel(ctx), f.Extent, Extent.IsWithheld, f.Link.CID, ""); err != nil {
 			return download.Result{Err: err, Trace: result.Trace}
 		}
 	}

@@ -39,7 +39,7 @@ func (t *treeFS) resolve(operation, name string, followsLastLink bool) (Item, er
 	}
 	parentName, base := path.Split(name)
 	if parent := t.lastParent.Load(); parent != nil && parent.name == parentName {
-		if err := t.resolver.checkBlocklist(t.ctx, NewWholeExtent(parent.item.Root).Overlaps, t.root, ""); err != nil {
+		if err := t.resolver.checkBlocklist(t.ctx, NewWholeExtent(parent.item.Root), Extent.Overlaps, t.root, ""); err != nil {
 			return Item{}, &fs.PathError{Op: operation, Path: name, Err: err}
 		}
 		if item, isFound, _ := t.resolver.findChild(t.ctx, parent.item, base); isFound && item.Type != manifest.EntrySymlink {

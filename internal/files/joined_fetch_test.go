@@ -54,7 +54,7 @@ func putSmallFileTree(t *testing.T) *smallFileTree {
 	return tree
 }
 
-func (p *smallFileTree) GetBlocked(context.Context) ([]takedown.Ranges, error) {
+func (p *smallFileTree) GetBlocked(context.Context, ...chunk.Key) ([]takedown.Ranges, error) {
 	if !p.isTakenDown.Load() {
 		return nil, nil
 	}
@@ -198,7 +198,7 @@ type pausedStore struct {
 	isPaused atomic.Bool
 }
 
-func (s *pausedStore) GetBlocked(context.Context) ([]takedown.Ranges, error) {
+func (s *pausedStore) GetBlocked(context.Context, ...chunk.Key) ([]takedown.Ranges, error) {
 	if s.isPaused.Load() {
 		return nil, download.ErrTimeout
 	}

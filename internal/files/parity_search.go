@@ -159,7 +159,7 @@ func (s *ListScan) findGroups(ctx context.Context, target Extent) iter.Seq2[pari
 			for group := range s.listGroups(ctx, list) {
 				switch {
 				case !slices.Contains(group.ListShards(), ref):
-				case Blocklist(blocked).leavesParity(group, target):
+				case blocked.leavesParity(group, target):
 					if !yieldOnce(group) {
 						return
 					}

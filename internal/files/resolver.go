@@ -117,6 +117,9 @@ func (r *Resolver) pinSegment(ctx context.Context, e Extent, streamID uint64) *s
 				content = segmentContent{chunkSize: provenSize}
 			}
 			content.fetchTime = time.Since(startTime)
+			if content.manifest != nil {
+				r.prefetchBlocked(content.manifest)
+			}
 		} else {
 			chunkbuffer.Release(request.Buffer)
 		}

@@ -76,7 +76,9 @@ type refusingStore struct {
 	err error
 }
 
-func (s *refusingStore) GetBlocked(context.Context) ([]takedown.Ranges, error) { return nil, s.err }
+func (s *refusingStore) GetBlocked(context.Context, ...chunk.Key) ([]takedown.Ranges, error) {
+	return nil, s.err
+}
 
 func TestStreamChecksBlocklistForPinnedRanges(t *testing.T) {
 	store := &refusingStore{Store: new(filestest.Store)}

@@ -45,7 +45,7 @@ func (s *stream) read(ctx context.Context, buffer []byte, declaredEnd int64) (in
 	}
 	// A takedown may have arrived since the range was pinned.
 	head := s.ranges[0]
-	if err := s.resolver.checkBlocklist(ctx, head.Overlaps, s.item.Root.CID, s.item.Path()); err != nil {
+	if err := s.resolver.checkBlocklist(ctx, head.Extent, Extent.Overlaps, s.item.Root.CID, s.item.Path()); err != nil {
 		return 0, err
 	}
 	count := copy(buffer, head.getData())

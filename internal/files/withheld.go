@@ -5,11 +5,16 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/parity"
-	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
-// Blocklist is the result of BlocklistSource.GetBlocked.
-type Blocklist []takedown.Ranges
+// BlockedBytes is a set of bytes of chunks, such as takedown.Ranges.
+type BlockedBytes interface {
+	Overlaps(key chunk.Key, start, end int) bool
+	CoversBlock(key chunk.Key, start, end int) bool
+}
+
+// Blocklist is the union of its elements.
+type Blocklist []BlockedBytes
 
 // WithholdsRange reports whether holders refuse any block of ref in the range of e. To a decoder
 // of that range, ref is then an erasure.
@@ -25,6 +30,7 @@ func (b Blocklist) WithholdsChunk(ref parity.Ref) bool {
 
 // leavesParity reports whether takedowns leave group a parity chunk for the range of e, which is one of its shards.
 func (b Blocklist) leavesParity(group parity.Group, e Extent) bool {
+	b.loadGroup(group)
 	spareCount := len(group.Parity)
 	for _, shard := range group.ListShards() {
 		if shard.Key != e.Link.CID.Key && b.WithholdsRange(shard, e) {
@@ -65,6 +71,7 @@ func ListOtherExtents(ref parity.Ref, ranges []parity.Range) (extents []Extent) 
 
 // ListWithheld returns the shards of group of which holders refuse any block.
 func (b Blocklist) ListWithheld(group parity.Group) []parity.Ref {
+	b.loadGroup(group)
 	var withheld []parity.Ref
 	for _, shard := range group.ListShards() {
 		if b.WithholdsChunk(shard) {

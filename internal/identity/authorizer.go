@@ -20,18 +20,24 @@ var (
 	ErrRevoked = errors.New("publisher revoked")
 )
 
+// cachedCertificate is a publisher's certificate, or a moderator's key and the signature of that key.
+type cachedCertificate struct {
+	isModerator bool
+	data        string
+}
+
 // Authorizer decides which chunks a node may store. It is safe for concurrent use.
 type Authorizer struct {
 	network Network
 
 	mutex        sync.Mutex // Guards certificates, and serializes the changes of revocations.
-	certificates map[string]bool
+	certificates map[cachedCertificate]bool
 	revocations  atomic.Pointer[RevocationSet]
 }
 
 // NewAuthorizer returns an Authorizer that starts with network's revocation list.
 func NewAuthorizer(network *Network) *Authorizer {
-	authorizer := &Authorizer{network: *network, certificates: map[string]bool{}}
+	authorizer := &Authorizer{network: *network, certificates: map[cachedCertificate]bool{}}
 	authorizer.revocations.Store(new(RevocationSet))
 	_, _ = authorizer.UpdateRevocations(network.Revocations) // ParseNetwork and Revoke yield only valid lists.
 	return authorizer
@@ -72,22 +78,27 @@ func (a *Authorizer) VerifyPublisher(key chunk.Key, authorization Authorization)
 }
 
 func (a *Authorizer) checkCertificate(c certificate) error {
-	a.mutex.Lock()
-	isCached := a.certificates[string(c)]
-	a.mutex.Unlock()
-	if isCached {
-		return nil
-	}
-	if !c.verify(a.network.ID, a.network.RootKey) {
+	if !a.isCertified(cachedCertificate{data: string(c)}, func() bool { return c.verify(a.network.ID, a.network.RootKey) }) {
 		return fmt.Errorf("%w: publisher %q is not certified by this network's root key", ErrUnauthorized, c.getName())
+	}
+	return nil
+}
+
+// isCertified caches the positive results of verify, which checks the root key's signature in certificate.
+func (a *Authorizer) isCertified(certificate cachedCertificate, verify func() bool) bool {
+	a.mutex.Lock()
+	isCached := a.certificates[certificate]
+	a.mutex.Unlock()
+	if isCached || !verify() {
+		return isCached
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(a.certificates) >= maxCachedCertificates {
 		clear(a.certificates)
 	}
-	a.certificates[string(c)] = true
-	return nil
+	a.certificates[certificate] = true
+	return true
 }
 
 // IsRevoked reports whether any known list revokes publisher.
@@ -108,11 +119,9 @@ func (a *Authorizer) UpdateRevocations(signed []byte) (isChanged bool, err error
 func (a *Authorizer) MergeRevocations(set *RevocationSet) (isChanged bool, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	merged := a.GetRevocationSet()
-	for _, list := range set.getAllLists() {
-		if merged, err = merged.addList(list); err != nil {
-			return false, err
-		}
+	merged, err := a.GetRevocationSet().addLists(set.getAllLists())
+	if err != nil {
+		return false, err
 	}
 	return a.revocations.Swap(merged) != merged, nil
 }

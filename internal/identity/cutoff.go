@@ -12,8 +12,6 @@ import (
 const (
 	cutoffMagic         = "cutoff/1"
 	cutoffEditionOffset = 24
-	// MaxCutoffCount leaves half of a list for keys.
-	MaxCutoffCount = MaxRevocationCount / 2
 )
 
 // NewCutoff returns the element of a revocation list that voids publisher's editions of name after lastEdition.
@@ -40,10 +38,13 @@ func countCutoffs(elements []PublicKey) int {
 	return len(elements) - len(slices.DeleteFunc(slices.Clone(elements), IsCutoff))
 }
 
+// cutoffSubject is equal for the cutoffs of one publisher and name.
+type cutoffSubject [cutoffEditionOffset]byte
+
+func getSubject(cutoff PublicKey) cutoffSubject { return cutoffSubject(cutoff[:]) }
+
 // HaveEqualSubjects reports whether two cutoffs are for the same publisher and name.
-func HaveEqualSubjects(a, b PublicKey) bool {
-	return bytes.Equal(a[:cutoffEditionOffset], b[:cutoffEditionOffset])
-}
+func HaveEqualSubjects(a, b PublicKey) bool { return getSubject(a) == getSubject(b) }
 
 // ListCutoffs returns the editions of the cutoffs for publisher and name.
 func (s *RevocationSet) ListCutoffs(publisher PublicKey, name string) (editions []uint64) {

@@ -46,6 +46,26 @@ func removeScopes(elements []PublicKey) []PublicKey {
 	return slices.DeleteFunc(slices.Clone(elements), func(element PublicKey) bool { return containsSubject(scopes, element) })
 }
 
+// groupByCutoff returns each of elements with its scopes, which have to be in the same list. Those are in no other group.
+func groupByCutoff(elements []PublicKey) (groups [][]PublicKey) {
+	bySubject, isScope := make(map[cutoffSubject][]PublicKey), make(map[cutoffSubject]bool)
+	for _, element := range elements {
+		if IsCutoff(element) {
+			bySubject[getSubject(element)] = append(bySubject[getSubject(element)], element)
+			isScope[getSubject(NewScope(element, wildcardNameHash))] = true
+		}
+	}
+	for _, element := range elements {
+		switch {
+		case !IsCutoff(element):
+			groups = append(groups, []PublicKey{element})
+		case !isScope[getSubject(element)]:
+			groups = append(groups, append([]PublicKey{element}, bySubject[getSubject(NewScope(element, wildcardNameHash))]...))
+		}
+	}
+	return groups
+}
+
 // listEffectiveElements omits the scopes of a list that an earlier release signed. That release may have repeated
 // a listed cutoff for another name, which changes only the serial.
 func (r Revocations) listEffectiveElements() []PublicKey {
@@ -65,8 +85,7 @@ func listImpliedScopes(elements []PublicKey) (scopes []PublicKey) {
 	return scopes
 }
 
-// appendRequiredScopes adds each of impliedScopes whose cutoff has another scope in union. The others have no
-// effect, and would make the digest differ from that of the second release.
+// appendRequiredScopes adds each of impliedScopes whose cutoff has another scope in union. The others have no effect.
 func appendRequiredScopes(union, impliedScopes []PublicKey) []PublicKey {
 	for _, scope := range impliedScopes {
 		if containsSubject(union, scope) && !slices.Contains(union, scope) {

@@ -33,14 +33,20 @@ func (p *Publisher) Moderate(network NetworkID, key chunk.Key) Moderation {
 	return slices.Concat(Moderation(p.Authorize(network, key)), p.moderatorCertificate)
 }
 
+// GetModerator returns the key that m names, without verifying m.
+func (m Moderation) GetModerator() PublicKey {
+	return Authorization(m[:max(len(m)-ed25519.SignatureSize, 0)]).GetPublisher()
+}
+
 // VerifyModeration is Verify for a moderator's signature, and returns the moderator's key.
 func (a *Authorizer) VerifyModeration(key chunk.Key, moderation Moderation) (PublicKey, error) {
 	if len(moderation) < ed25519.SignatureSize {
 		return PublicKey{}, fmt.Errorf("%w: the key is no moderator's; `lumen publisher issue --moderator` creates one", ErrUnauthorized)
 	}
 	authorization, signature := splitSignature(moderation)
-	moderator := Authorization(authorization).GetPublisher()
-	if !a.network.RootKey.verify(moderatorPurpose, a.network.ID, moderator[:], signature) {
+	moderator := moderation.GetModerator()
+	certificate := cachedCertificate{isModerator: true, data: string(moderator[:]) + string(moderation[len(authorization):])}
+	if !a.isCertified(certificate, func() bool { return a.network.RootKey.verify(moderatorPurpose, a.network.ID, moderator[:], signature) }) {
 		return PublicKey{}, fmt.Errorf("%w: this network's root key has not certified %s as a moderator", ErrUnauthorized, moderator)
 	}
 	return moderator, a.Verify(key, authorization)

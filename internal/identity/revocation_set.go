@@ -11,44 +11,54 @@ import (
 )
 
 const (
-	// maxRevocationListCount bounds the lists of which none includes another. Only the root key can
-	// add one, by revoking in another outdated copy of the network file.
-	maxRevocationListCount = 64
-	maxRevocationListSize  = revocationHeaderSize + MaxRevocationCount*ed25519.PublicKeySize + ed25519.SignatureSize
-	// MaxRevocationSetSize is the longest result of RevocationSet.Encode, in bytes.
-	MaxRevocationSetSize = 1 + (maxRevocationListCount+1)*(2+maxRevocationListSize)
+	// maxRevocationListCount bounds the lists of which none includes another. Beyond those of one network file, only
+	// the root key can add one, by revoking in another, outdated copy of that file.
+	maxRevocationListCount = maxChainLength + 64
+	// revocationPageLength is the number of lists in a page, which a link of 128 kbit/s carries in 8 s.
+	revocationPageLength = 16
+	// MaxUnpagedListCount is the number of lists in the largest set of a5fea08, which sends a set whole.
+	MaxUnpagedListCount   = 65
+	maxRevocationListSize = revocationHeaderSize + maxListElementCount*ed25519.PublicKeySize + ed25519.SignatureSize
+	// MaxUnpagedSetSize is the size of such a set, in bytes.
+	MaxUnpagedSetSize = 1 + MaxUnpagedListCount*(2+maxRevocationListSize)
 
 	revocationSetFormat = 1
 )
 
 type signedRevocations struct {
 	Revocations
-	signed        []byte
+	signed []byte
+	// id is a hash of signed.
+	id            uint64
 	impliedScopes []PublicKey
 }
 
-func (l signedRevocations) hasElement(element PublicKey) bool {
-	return slices.Contains(l.Keys, element) || slices.Contains(l.impliedScopes, element)
+// elementSet has keys and implied scopes.
+type elementSet map[PublicKey]struct{}
+
+func (e elementSet) addList(list signedRevocations) {
+	for _, element := range slices.Concat(list.Keys, list.impliedScopes) {
+		e[element] = struct{}{}
+	}
 }
 
-// isSubsetOf reports whether each key and implied scope of l is in one of lists.
-func (l signedRevocations) isSubsetOf(lists ...signedRevocations) bool {
-	for _, element := range slices.Concat(l.Keys, l.impliedScopes) {
-		if !slices.ContainsFunc(lists, func(other signedRevocations) bool { return other.hasElement(element) }) {
-			return false
-		}
+func (e elementSet) includesList(list signedRevocations) bool {
+	isAbsent := func(element PublicKey) bool {
+		_, isFound := e[element]
+		return !isFound
 	}
-	return true
+	return !slices.ContainsFunc(list.Keys, isAbsent) && !slices.ContainsFunc(list.impliedScopes, isAbsent)
 }
 
 // RevocationSet is the union of root-signed revocation lists. Only the root key could sign one list
 // with all their keys, so the set keeps each list that contributes a key or an implied scope. It is immutable.
 type RevocationSet struct {
 	lists []signedRevocations
-	// latest has the highest serial. It is the one list that the first release enforces.
-	latest signedRevocations
-	keys   []PublicKey // Sorted.
-	digest uint64
+	// latest has the highest serial. Nodes of a5fea08 compare that too.
+	latest         signedRevocations
+	keys           []PublicKey // Sorted.
+	digest         uint64
+	publisherCount int
 }
 
 func comparePublicKeys(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }
@@ -60,7 +70,7 @@ func (s *RevocationSet) Contains(publisher PublicKey) bool {
 }
 
 // Len returns the number of revoked publishers.
-func (s *RevocationSet) Len() int { return len(s.keys) - countCutoffs(s.keys) }
+func (s *RevocationSet) Len() int { return s.publisherCount }
 
 // ListKeysAbsentFrom returns the keys of s that other lacks.
 func (s *RevocationSet) ListKeysAbsentFrom(other *RevocationSet) []PublicKey {
@@ -77,68 +87,129 @@ func (s *RevocationSet) GetLatest() (serial uint64, signed []byte) {
 
 // getAllLists returns the contributing lists and the latest.
 func (s *RevocationSet) getAllLists() []signedRevocations {
-	isLatest := func(list signedRevocations) bool { return bytes.Equal(list.signed, s.latest.signed) }
+	isLatest := func(list signedRevocations) bool { return list.id == s.latest.id }
 	if s.latest.Serial == 0 || slices.ContainsFunc(s.lists, isLatest) {
 		return s.lists
 	}
 	return append(slices.Clone(s.lists), s.latest)
 }
 
-// Encode returns the format byte, and each signed list after its big-endian 16-bit size.
-func (s *RevocationSet) Encode() []byte {
-	encoded := []byte{revocationSetFormat}
+// ListIDs returns a hash of each signed list.
+func (s *RevocationSet) ListIDs() (ids []uint64) {
 	for _, list := range s.getAllLists() {
-		encoded = binary.BigEndian.AppendUint16(encoded, uint16(len(list.signed)))
-		encoded = append(encoded, list.signed...)
+		ids = append(ids, list.id)
 	}
-	return encoded
+	return ids
 }
 
-// addList returns s itself if list has neither a new element nor a higher serial.
-func (s *RevocationSet) addList(list signedRevocations) (*RevocationSet, error) {
-	hasNewElement := !list.isSubsetOf(s.lists...)
-	if !hasNewElement && list.Serial <= s.latest.Serial {
+// Encode returns the format byte, and each signed list after its big-endian 16-bit size.
+func (s *RevocationSet) Encode() []byte { return s.encodeAbsent(nil, maxRevocationListCount+1) }
+
+// EncodePage is Encode for up to revocationPageLength of the lists whose IDs are not in knownIDs.
+func (s *RevocationSet) EncodePage(knownIDs []uint64) []byte {
+	return s.encodeAbsent(knownIDs, revocationPageLength)
+}
+
+func (s *RevocationSet) encodeAbsent(knownIDs []uint64, maxCount int) []byte {
+	var signedLists [][]byte
+	for _, list := range s.getAllLists() {
+		if len(signedLists) < maxCount && !slices.Contains(knownIDs, list.id) {
+			signedLists = append(signedLists, list.signed)
+		}
+	}
+	return joinSignedLists(revocationSetFormat, signedLists)
+}
+
+// addLists returns s itself if no list has a new element or a higher serial.
+func (s *RevocationSet) addLists(lists []signedRevocations) (*RevocationSet, error) {
+	knownIDs := s.ListIDs()
+	lists = slices.DeleteFunc(slices.Clone(lists), func(list signedRevocations) bool { return slices.Contains(knownIDs, list.id) })
+	if len(lists) == 0 {
 		return s, nil
 	}
-	merged := *s
-	if list.Serial > s.latest.Serial {
-		merged.latest = list
+	union := make(elementSet)
+	for _, list := range s.lists {
+		union.addList(list)
 	}
-	if !hasNewElement {
-		return &merged, nil
+	merged, elementCount := *s, len(union)
+	merged.lists = slices.Clone(s.lists)
+	merged.keys = slices.Clip(s.keys)
+	for _, list := range lists {
+		if list.Serial > merged.latest.Serial {
+			merged.latest = list
+		}
+		if !union.includesList(list) {
+			added := make(elementSet)
+			added.addList(list)
+			union.addList(list)
+			merged.lists = append(slices.DeleteFunc(merged.lists, added.includesList), list)
+			merged.keys = append(merged.keys, list.Keys...)
+		}
 	}
-	merged.lists = slices.DeleteFunc(slices.Clone(s.lists), func(other signedRevocations) bool { return other.isSubsetOf(list) })
-	merged.lists = append(merged.lists, list)
-	if len(merged.lists) > maxRevocationListCount {
+	switch {
+	case len(merged.lists) > maxRevocationListCount:
 		return nil, fmt.Errorf("more than %d diverging revocation lists: revoke all their keys in one network file", maxRevocationListCount)
+	case len(union) > elementCount:
+		merged.indexKeys()
+	case merged.latest.Serial == s.latest.Serial:
+		return s, nil
 	}
-	merged.keys = slices.Concat(s.keys, list.Keys)
-	for _, other := range merged.lists {
-		merged.keys = appendRequiredScopes(merged.keys, other.impliedScopes)
-	}
-	slices.SortFunc(merged.keys, comparePublicKeys)
-	merged.keys = slices.Compact(merged.keys)
-	hasher := blake3.New(8, nil)
-	for _, key := range merged.keys {
-		_, _ = hasher.Write(key[:]) // A hash never fails.
-	}
-	merged.digest = binary.BigEndian.Uint64(hasher.Sum(nil))
 	return &merged, nil
 }
 
-// NewRevocationSet verifies signed lists, and returns their union.
-func (n *Network) NewRevocationSet(signedLists ...[]byte) (*RevocationSet, error) {
-	set := new(RevocationSet)
-	for _, signed := range signedLists {
-		list, err := n.ParseRevocations(signed)
+// indexKeys sorts s.keys, which no other set shares, and adds each implied scope whose cutoff has another scope.
+func (s *RevocationSet) indexKeys() {
+	hasSubject := make(map[cutoffSubject]bool)
+	for _, key := range s.keys {
+		if IsCutoff(key) {
+			hasSubject[getSubject(key)] = true
+		}
+	}
+	for _, list := range s.lists {
+		for _, scope := range list.impliedScopes {
+			if hasSubject[getSubject(scope)] {
+				s.keys = append(s.keys, scope)
+			}
+		}
+	}
+	slices.SortFunc(s.keys, comparePublicKeys)
+	s.keys = slices.Compact(s.keys)
+	s.publisherCount = len(s.keys) - countCutoffs(s.keys)
+	encoded := make([]byte, 0, len(s.keys)*len(PublicKey{}))
+	for _, key := range s.keys {
+		encoded = append(encoded, key[:]...)
+	}
+	s.digest = computeShortHash(encoded)
+}
+
+func computeShortHash(data []byte) uint64 {
+	sum := blake3.Sum256(data)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// NewRevocationSet verifies signed lists or chains, and returns their union.
+func (n *Network) NewRevocationSet(chains ...[]byte) (*RevocationSet, error) {
+	var signedLists [][]byte
+	for _, chain := range chains {
+		added, err := splitRevocationChain(chain)
 		if err != nil {
 			return nil, err
 		}
-		if set, err = set.addList(signedRevocations{list, bytes.Clone(signed), listImpliedScopes(list.listEffectiveElements())}); err != nil {
+		signedLists = append(signedLists, added...)
+	}
+	return n.verifyRevocationLists(signedLists)
+}
+
+func (n *Network) verifyRevocationLists(signedLists [][]byte) (*RevocationSet, error) {
+	var lists []signedRevocations
+	for _, signed := range signedLists {
+		list, err := n.parseRevocationList(signed)
+		if err != nil {
 			return nil, err
 		}
+		lists = append(lists, signedRevocations{list, bytes.Clone(signed), computeShortHash(signed), listImpliedScopes(list.listEffectiveElements())})
 	}
-	return set, nil
+	return new(RevocationSet).addLists(lists)
 }
 
 // DecodeRevocationSet reverses RevocationSet.Encode, and verifies every list.
@@ -147,17 +218,9 @@ func (n *Network) DecodeRevocationSet(encoded []byte) (*RevocationSet, error) {
 	if !isKnownFormat {
 		return nil, fmt.Errorf("revocation set of %d bytes is not in format %d", len(encoded), revocationSetFormat)
 	}
-	var signedLists [][]byte
-	for len(rest) >= 2 && len(signedLists) <= maxRevocationListCount {
-		end := 2 + int(binary.BigEndian.Uint16(rest))
-		if end > len(rest) {
-			break
-		}
-		signedLists = append(signedLists, rest[2:end])
-		rest = rest[end:]
+	signedLists, err := splitSignedLists(rest, maxRevocationListCount+1)
+	if err != nil {
+		return nil, err
 	}
-	if len(rest) > 0 {
-		return nil, fmt.Errorf("revocation set has %d extra bytes after %d lists", len(rest), len(signedLists))
-	}
-	return n.NewRevocationSet(signedLists...)
+	return n.verifyRevocationLists(signedLists)
 }

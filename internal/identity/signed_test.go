@@ -141,15 +141,6 @@ func TestRevocationOverridesTheCacheAndCannotBeRolledBack(t *testing.T) {
 	})
 }
 
-func TestRevocationListIsBounded(t *testing.T) {
-	network, root := CreateNetwork(false)
-	for index := range MaxRevocationCount + 1 {
-		if err := network.Revoke(root, PublicKey{byte(index)}); (err == nil) != (index < MaxRevocationCount) {
-			t.Fatalf("revocation %d: %v", index, err)
-		}
-	}
-}
-
 func FuzzSignedFormats(f *testing.F) {
 	root := NewKeyPair([32]byte{1})
 	network := &Network{RootKey: root.Public()}

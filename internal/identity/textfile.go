@@ -18,8 +18,8 @@ import (
 const (
 	// fileFormat is the version of the network file and of key files.
 	fileFormat = 1
-	// maxFileSize stops a mistyped path from loading a large file into memory.
-	maxFileSize = 1 << 20
+	// maxFileSize stops a mistyped path from loading a large file into memory. MaxRevocationCount keys take 4 MB.
+	maxFileSize = 5 << 20
 )
 
 // loadFile reads and parses the file at path. Errors name the file as description.

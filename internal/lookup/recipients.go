@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -10,32 +11,49 @@ import (
 
 // Recipients are the nodes that confirm a statement, and pass it on to the whole network.
 type Recipients struct {
-	// Responsive are the closest nodes that answered.
-	Responsive []wire.Contact
-	// ExpectedCount is the length that Responsive would have if every known node answered. A majority is taken of it.
+	// Targets are the closest nodes that answered.
+	Targets []wire.Contact
+	// ExpectedCount is the number of nodes of which most have to confirm. It includes known nodes that have not answered.
 	ExpectedCount int
+
+	// otherVoters are the voters that are not in Targets.
+	otherVoters []wire.Contact
 }
 
-// FindRecipients looks up this node's neighbors. Peers soon stop listing the nodes behind a partition, so
-// memberIDs count as known too. Remembered peers and the unresponsive nodes of the routing table may have
-// left for good, so they count, with the bootstrap peers, only without memberIDs.
-func (f *Finder) FindRecipients(ctx context.Context, memberIDs []identity.NodeID) (Recipients, error) {
+// IncludeVoters adds the voters of all shards. Neighbors alone can all be on the small side of a partition, whereas
+// the voters are a sample of the whole network that a partition does not change.
+func (r Recipients) IncludeVoters() Recipients {
+	targets := slices.Concat(r.Targets, r.otherVoters)
+	return Recipients{Targets: targets, ExpectedCount: max(r.ExpectedCount, len(targets))}
+}
+
+// FindRecipients looks up this node's neighbors. Peers soon stop listing the nodes behind a partition, so voters and
+// bootstrapIDs count as known too. Remembered peers and the unresponsive nodes of the routing table may have left
+// for good, so they count only without voters.
+func (f *Finder) FindRecipients(ctx context.Context, voters []wire.Contact, bootstrapIDs []identity.NodeID) (Recipients, error) {
 	search := f.StartSearch(f.endpoint.Self.ID)
 	f.RestartSearch(search)
 	neighborhood, err := f.findClosest(ctx, search, routing.NeighborhoodSize)
-	knownIDs := make(map[identity.NodeID]bool)
-	for _, id := range memberIDs {
-		knownIDs[id] = true
+	recipients := Recipients{Targets: compactByID(neighborhood.Closest)}
+	isKnown := map[identity.NodeID]bool{search.self: true}
+	for _, peer := range recipients.Targets {
+		isKnown[peer.ID] = true
 	}
-	responsive := compactByID(neighborhood.Closest)
-	for _, peer := range responsive {
-		knownIDs[peer.ID] = true
+	for _, voter := range voters {
+		if !isKnown[voter.ID] {
+			recipients.otherVoters = append(recipients.otherVoters, voter)
+		}
+		isKnown[voter.ID] = true
 	}
-	if len(memberIDs) == 0 {
+	if len(voters) > 0 {
+		for _, id := range bootstrapIDs {
+			isKnown[id] = true
+		}
+	} else {
 		for _, c := range search.candidates {
-			knownIDs[c.contact.ID] = true
+			isKnown[c.contact.ID] = true
 		}
 	}
-	delete(knownIDs, search.self)
-	return Recipients{Responsive: responsive, ExpectedCount: max(len(responsive), min(len(knownIDs), routing.NeighborhoodSize))}, err
+	recipients.ExpectedCount = max(len(recipients.Targets), min(len(isKnown)-1, routing.NeighborhoodSize))
+	return recipients, err
 }

@@ -295,11 +295,11 @@ type denyingBackend struct {
 	denylist *Denylist
 }
 
-func (b denyingBackend) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
+func (b denyingBackend) GetBlocked(ctx context.Context, keys ...chunk.Key) ([]takedown.Ranges, error) {
 	if err := b.denylist.waitUntilLoaded(ctx); err != nil {
 		return nil, err
 	}
-	blocked, err := b.Backend.GetBlocked(ctx)
+	blocked, err := b.Backend.GetBlocked(ctx, keys...)
 	return append(slices.Clip(blocked), b.denylist.getRanges()), err
 }
 

@@ -205,7 +205,7 @@ func (l *lineLookup) denyRanges(ctx context.Context, cid manifest.CID, markAttem
 // checkTakedown reports whether the root is taken down. The first time, it takes the line's ranges, or a bound of
 // them, from the takedown, so that a node signs no handoff of blocks that it withholds after an undo.
 func (r *rangeLookup) checkTakedown(ctx context.Context) (isTakenDown bool) {
-	blocked, _ := r.client.Backend.GetBlocked(ctx) // In doubt, the lookup runs.
+	blocked, _ := r.client.Backend.GetBlocked(ctx, r.cid.Key) // In doubt, the lookup runs.
 	index := slices.IndexFunc(blocked, func(ranges takedown.Ranges) bool { return ranges.Overlaps(r.cid.Key, 0, chunk.MaxSize) })
 	if index < 0 || r.hasBound {
 		return index >= 0

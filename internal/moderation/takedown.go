@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -63,11 +64,13 @@ type TakedownPlan struct {
 	// likewise for the files that it restores.
 	ParityError string `json:"parity_error,omitempty"`
 
-	subject    takedown.Hash
-	ranges     takedown.Ranges
-	active     []takedown.Hash
-	signatures map[fileSignature]bool
-	affected   *scopeSet
+	subject takedown.Hash
+	ranges  takedown.Ranges
+	// sharedBytes has further bytes for which the comparison of the catalog looks.
+	sharedBytes files.Blocklist
+	active      []takedown.Hash
+	signatures  map[fileSignature]bool
+	affected    *scopeSet
 	// isComparisonIncomplete means that affected can lack entries of the catalog.
 	isComparisonIncomplete bool
 	// comparedCIDs has the CIDs that the preview listed, in previewDuration. It is nil without a preview.
@@ -94,6 +97,10 @@ func (p *TakedownPlan) addCoveredFile(part files.FileRange) {
 	if part.Path != "" && len(p.signatures) < takedown.MaxRangeCount {
 		p.signatures[getSignature(part)] = true
 	}
+}
+
+func (p *TakedownPlan) overlaps(key chunk.Key, start, end int) bool {
+	return p.ranges.Overlaps(key, start, end) || slices.ContainsFunc(p.sharedBytes, func(shared files.BlockedBytes) bool { return shared.Overlaps(key, start, end) })
 }
 
 func newTakedownSubject(cid manifest.CID, cleanPath string) takedown.Hash {

@@ -151,7 +151,7 @@ func (i *TakedownImpact) addComparison(entry AffectedEntry, err error) {
 func (c *Client) compareEntry(ctx context.Context, entry catalog.Entry, plan *TakedownPlan, coveredPath string) (AffectedEntry, error) {
 	affected := AffectedEntry{CatalogEntry: entry}
 	if !entry.CID.IsManifest {
-		if plan.ranges.Overlaps(entry.CID.Key, 0, chunk.MaxSize) {
+		if plan.overlaps(entry.CID.Key, 0, chunk.MaxSize) {
 			affected.addFile("")
 		}
 		return affected, nil
@@ -168,7 +168,7 @@ func (c *Client) compareEntry(ctx context.Context, entry catalog.Entry, plan *Ta
 		if coveredPath != "" && strings.HasPrefix(part.Path+"/", coveredPath+"/") {
 			continue
 		}
-		if plan.ranges.Overlaps(part.Key, part.Start, part.End) {
+		if plan.overlaps(part.Key, part.Start, part.End) {
 			isShared = true
 			if root.IsDirectory() && part.Scope == entry.CID {
 				plan.affected.addScope(part)

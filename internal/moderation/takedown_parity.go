@@ -13,7 +13,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
-	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -36,10 +35,10 @@ func (s *scopeSet) addScope(part files.FileRange) {
 // startParityReplacement gives new parity to the files that share a parity group with the bytes of plan.
 // It returns when that is done, or after parityLeadTime if the rest does not need those bytes.
 // The result has the bytes that the new groups omit.
-func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan, moderator *identity.Publisher) (waitForResult func() (takedown.Ranges, error)) {
-	blocked, err := c.Backend.GetBlocked(ctx)
+func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan, moderator *identity.Publisher) (waitForResult func() (files.Blocklist, error)) {
+	blocked, err := c.getTakedowns(ctx)
 	if err != nil {
-		return func() (takedown.Ranges, error) { return nil, err }
+		return func() (files.Blocklist, error) { return nil, err }
 	}
 	blocked = append(slices.Clip(blocked), plan.ranges)
 	running, markDone := context.WithCancel(ctx)
@@ -59,29 +58,34 @@ func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan,
 			}
 		}
 	}
-	return func() (takedown.Ranges, error) {
+	return func() (files.Blocklist, error) {
 		<-done
-		return takedown.NewRanges(slices.Concat(blocked...)), err
+		return blocked, err
 	}
 }
 
 // finishParityReplacement repeats the replacement if it has missed a takedown or an undo. It must follow the
 // publication of plan's statement, so that of several concurrent commands, the last to refresh has every statement.
-func (c *Client) finishParityReplacement(ctx context.Context, plan *TakedownPlan, moderator *identity.Publisher, waitForResult func() (takedown.Ranges, error)) error {
+func (c *Client) finishParityReplacement(ctx context.Context, plan *TakedownPlan, moderator *identity.Publisher, waitForResult func() (files.Blocklist, error)) error {
 	omitted, replacementErr := waitForResult()
 	blocked, err := c.refreshBlocked(ctx)
-	if err != nil || slices.Equal(omitted, takedown.NewRanges(slices.Concat(blocked...))) {
+	if err != nil || omitted.IsConfirmedBy(blocked) {
 		return errors.Join(replacementErr, err)
 	}
 	return c.replaceParity(ctx, plan, blocked, moderator)
 }
 
-// refreshBlocked is GetBlocked with the statements that peers have now, which a remoteBlocklist can lack too.
-func (c *Client) refreshBlocked(ctx context.Context) ([]takedown.Ranges, error) {
+// getTakedowns returns the network's blocklist, without a denylist of c.Resolver.
+func (c *Client) getTakedowns(ctx context.Context) (files.Blocklist, error) {
+	return c.Memory.NewResolver(c.Backend, c.Timeout).GetBlocked(ctx)
+}
+
+// refreshBlocked is getTakedowns with the statements that peers have now, which a remoteBlocklist can lack too.
+func (c *Client) refreshBlocked(ctx context.Context) (files.Blocklist, error) {
 	if err := c.Backend.RefreshTakedowns(ctx); err != nil {
 		return nil, fmt.Errorf("check the parity for new takedowns: %w", err)
 	}
-	return c.Backend.GetBlocked(ctx)
+	return c.getTakedowns(ctx)
 }
 
 // replaceParityOfNewEntries covers the entries that were published after the preview. It must follow the
@@ -126,17 +130,18 @@ func (c *Client) ReplaceParityAfterRevocation(ctx context.Context, publisher *id
 		return fmt.Errorf("takedowns remain, and new parity needs a valid publisher key: %w", err)
 	}
 	// Nodes drop the void statements, so their bytes are unknown.
-	remaining := TakedownPlan{ranges: takedown.NewRanges(slices.Concat(blocked...))}
+	remaining := TakedownPlan{sharedBytes: blocked}
 	return c.replaceParity(ctx, c.findAffectedScopes(ctx, remaining, nil), blocked, publisher)
 }
 
-func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked []takedown.Ranges, moderator *identity.Publisher) (err error) {
+func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked files.Blocklist, moderator *identity.Publisher) (err error) {
 	options := ingest.PutOptions{Publisher: moderator, Network: c.Network.ID, Memory: c.Memory}
 	for scope := range plan.affected.scopes.Range {
 		if _, scopeErr := audit.ReplaceBlockedParity(ctx, c.Resolver, scope.(manifest.CID), blocked, c.Backend, options); scopeErr != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", scope, scopeErr))
 		}
 	}
+	err = errors.Join(err, blocked.Err())
 	if plan.isComparisonIncomplete {
 		err = errors.Join(err, errors.New("the entries that the preview did not compare can share these bytes, and need `lumen catalog check --repair`"))
 	}

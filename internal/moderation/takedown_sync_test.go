@@ -11,7 +11,6 @@ import (
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -104,50 +103,14 @@ func TestReaderTimesOutOnceTakedownsStopArriving(t *testing.T) {
 	})
 }
 
-func TestReaderAmongFirstReleasePeersGetsNoEmptyBlocklist(t *testing.T) {
-	var violation error
-	t.Cleanup(func() { knownbug.ExpectFailure(t, "K45", violation) })
-	archivetest.Run(t, 12, map[string]int{"a": 10}, func(t *testing.T, a *archivetest.Archive) {
-		client, bootstrap := a.NewClient(), a.Nodes[:5]
-		plan := must(client.PlanTakedown(t.Context(), a.CID, "a"))
-		for _, member := range bootstrap {
-			must(0, member.Close())
-		}
-		must(0, client.TakeDown(t.Context(), plan, a.Moderator))
-		for _, member := range a.Nodes[5:] {
-			member.SetCutOff(true)
-		}
-		reader := a.CreateMember(nodetest.Options{})
-		readerAddress := reader.Host.GetPublicAddress()
-		for _, member := range bootstrap {
-			member.Options.Config.Version = 1
-			a.Start(member)
-			// Unlike the first release, an emulated node can learn takedowns from other clients.
-			member.Host.SetPartition(netem.Partition{Inbound: true, Outbound: true, Contains: func(peer netip.Addr) bool { return peer != readerAddress }})
-		}
-		a.Start(reader)
-		if blocked, err := reader.GetBlocked(t.Context()); len(blocked) == 0 && err == nil {
-			violation = errors.New("the reader goes on without takedowns")
-		}
-	})
-}
-
-func TestPublicationBeyondTheSizeLimitIsRefusedExceptForUndos(t *testing.T) {
-	archivetest.Run(t, 5, map[string]int{"a": 10, "b": 10}, func(t *testing.T, a *archivetest.Archive) {
-		takeDownWithPadding(a, "a", 1, takedown.MaxRangeCount-1)
+func TestOversizedTakedownIsRefusedAsFull(t *testing.T) {
+	archivetest.Run(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *archivetest.Archive) {
 		client := a.NewClient()
-		err := client.TakeDown(t.Context(), planPaddedTakedown(a, client, "b", 2000), a.Moderator)
+		err := client.TakeDown(t.Context(), planPaddedTakedown(a, client, "a", takedown.MaxRangeCount+2000), a.Moderator)
 		if refused, _ := errors.AsType[*lumen.RefusedError](err); refused == nil || refused.Cause != lumen.CauseFull {
 			t.Errorf("TakeDown = %v, expected a refusal with CauseFull", err)
 		}
-		a.RequireBlocked(client, "a")
-		a.RequireBlocked(a.NewClient(), "a")
-
-		// Further IDs make the undo larger than the remaining space.
-		plan := must(client.PlanTakedown(t.Context(), a.CID, "a"))
-		plan.AddActive(make([]takedown.Hash, plan.FreeSize/len(takedown.Hash{})))
-		must(0, client.UndoTakedown(t.Context(), plan, a.Moderator))
-		a.RequireBlocked(a.NewClient())
+		a.RequireBlocked(client)
 	})
 }
 

@@ -2,7 +2,6 @@ package moderation_test
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -216,27 +215,6 @@ func TestPreviewNamesTheUploaderOfContentWithoutAnEntry(t *testing.T) {
 				t.Errorf("%s has the impact %+v, expected the uploader %q", cid, impact, a.Publisher.Name())
 			}
 		}
-	})
-}
-
-func TestTakedownBeyondTheLimitIsRefusedAsFull(t *testing.T) {
-	archivetest.Run(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *archivetest.Archive) {
-		client := a.NewClient()
-		takeDownChunks := func(count int) (*lumen.TakedownPlan, error) {
-			plan := must(client.PlanTakedown(t.Context(), a.CID, "a"))
-			ranges := make([]takedown.Range, count)
-			for index := range ranges {
-				ranges[index] = takedown.NewRange(chunk.Sum(fmt.Append(nil, index)), 0, 1)
-			}
-			plan.SetRanges(takedown.NewRanges(ranges))
-			return plan, client.TakeDown(t.Context(), plan, a.Moderator)
-		}
-		must(takeDownChunks(takedown.MaxRangeCount))
-		plan, err := takeDownChunks(2000)
-		if refused, _ := errors.AsType[*lumen.RefusedError](err); refused == nil || refused.Cause != lumen.CauseFull || plan.FreeSize >= takedown.EstimateSize(plan.GetRanges()) {
-			t.Errorf("with %d bytes free: %v, expected a refusal as full", plan.FreeSize, err)
-		}
-		must(0, client.UndoTakedown(t.Context(), plan, a.Moderator))
 	})
 }
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/voter"
 )
 
 func TestAnnouncementsNeedAMajorityOfALargeNetwork(t *testing.T) {
@@ -19,11 +19,9 @@ func TestAnnouncementsNeedAMajorityOfALargeNetwork(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		takedownErr, revocationErr := announceBoth(t, cluster)
 		time.Sleep(2 * time.Minute)
-		var violation error
-		if takedownErr == nil && revocationErr == nil {
-			violation = errors.New("11 of 24 running nodes confirmed a takedown and a revocation")
+		if takedownErr == nil || revocationErr == nil {
+			t.Errorf("with 11 of 24 running nodes, the takedown gives %v and the revocation %v, expected errors", takedownErr, revocationErr)
 		}
-		knownbug.ExpectFailure(t, "F37", violation)
 		for _, member := range majority {
 			member.SetCutOff(false)
 		}
@@ -36,14 +34,14 @@ func TestAnnouncementsNeedAMajorityOfALargeNetwork(t *testing.T) {
 	})
 }
 
-// The commands get the same answers as in TestAnnouncementsNeedAMajorityOfALargeNetwork.
-func TestAnnouncementsSucceedAfterMostNodesOfALargeNetworkStop(t *testing.T) {
+// Until the repair, the commands get the same answers as in TestAnnouncementsNeedAMajorityOfALargeNetwork.
+func TestAnnouncementsSucceedAfterTheRepairOfANetworkThatLostMostNodes(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 24, nil)
 		stopMembers(t, cluster.Nodes[11:]...)
-		time.Sleep(time.Hour)
-		if err := errors.Join(announceBoth(t, cluster)); err != nil {
-			t.Error(err)
-		}
+		time.Sleep(time.Minute)
+		_, err := cluster.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: cluster.Publisher, AssumeStopped: true})
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(announceBoth(t, cluster)))
 	})
 }

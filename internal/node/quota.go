@@ -21,8 +21,8 @@ const (
 	// A voter's marks and catalog entries get one part in markQuotaRatio, up to maxMarkBytes.
 	markQuotaRatio = 256
 	maxMarkBytes   = 1 << 30
-	// takedownBytes covers the largest set and its replacement. A quota below minTakedownQuota cannot spare that.
-	takedownBytes    = 2 * takedown.MaxSetSize
+	// takedownBytes is the room for takedowns beyond those that are stored at the start. A quota below minTakedownQuota cannot spare that.
+	takedownBytes    = 2 * takedown.MaxWholeSize
 	minTakedownQuota = 256 << 20
 )
 
@@ -38,7 +38,7 @@ func divideQuota(config *Config) diskBudget {
 	availableBytes := config.Quota - smallFileBytes - min(config.Quota/markQuotaRatio, maxMarkBytes)
 	switch {
 	case config.Quota >= minTakedownQuota:
-		availableBytes -= takedownBytes
+		availableBytes -= takedownBytes + sumFileSizes(config.FS, filepath.Join(config.DataDirectory, takedownsDirectoryName))
 	case config.ProviderLimit != 0 || config.Quota < minDividedQuota:
 		return diskBudget{chunkBytes: config.Quota, recordLimit: config.ProviderLimit}
 	}
@@ -46,7 +46,7 @@ func divideQuota(config *Config) diskBudget {
 		return diskBudget{chunkBytes: availableBytes, recordLimit: config.ProviderLimit}
 	}
 	share := min(max(config.Quota/8, minTableBytes), provider.DefaultLimit*bytesPerRecord)
-	// The legacy table stays for a rollback. It takes up to half of the share, and the rest from chunks.
+	// The table of e0607f3 takes up to half of the share, and the rest from chunks.
 	legacyBytes := getFileSize(config.FS, filepath.Join(config.DataDirectory, ProvidersFileName))
 	tableBytes := max(share-legacyBytes, share/2)
 	// A table from a larger quota keeps its space.

@@ -14,7 +14,7 @@ func TestQuotaLeavesSpaceForTheTakedowns(t *testing.T) {
 	checkQuota := func(quota int64, providerLimit int) error {
 		budget := divideQuota(&Config{FS: disk.OS, DataDirectory: t.TempDir(), Quota: quota, ProviderLimit: providerLimit})
 		freeBytes := quota - budget.chunkBytes - int64(budget.tableBytes) - min(quota/markQuotaRatio, maxMarkBytes)
-		if freeBytes < 2*takedown.MaxSetSize {
+		if freeBytes < 2*takedown.MaxWholeSize {
 			return fmt.Errorf("quota %d leaves %d bytes, expected space for two copies of the largest set", quota, freeBytes)
 		}
 		return nil

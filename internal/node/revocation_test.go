@@ -144,3 +144,32 @@ func TestRelaysPushRevocationsToAttachedNodes(t *testing.T) {
 		}
 	})
 }
+
+func TestManyRevocationsSpreadAndOnlyTheNewListIsSent(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const keyCount = 20_000
+		cluster := nodetest.NewCluster(t, 5, nil)
+		revoking, keys := *cluster.Network, make([]identity.PublicKey, keyCount-1)
+		for index := range keys {
+			keys[index] = identity.PublicKey(cluster.MakeData(len(keys[index])))
+		}
+		requireNoError(t, revoking.Revoke(cluster.Root, keys...))
+		revokeAndAnnounce(t, cluster, &revoking, cluster.Publisher)
+		joiner := cluster.AddNode(nodetest.Options{})
+		time.Sleep(time.Minute)
+		cluster.Start(joiner)
+		if count := joiner.GetStatus().RevokedPublisherCount; count != keyCount {
+			t.Errorf("a new node has %d revocations after its restart, expected %d", count, keyCount)
+		}
+		if _, err := cluster.AddClient(nodetest.Options{}).SaveChunk(t.Context(), cluster.MakeData(1000), cluster.Publisher); err == nil {
+			t.Error("the last revoked key has saved a chunk")
+		}
+
+		requireNoError(t, revoking.Revoke(cluster.Root, identity.PublicKey{1}))
+		announcer := cluster.AddClient(nodetest.Options{})
+		requireNoError(t, announcer.PublishRevocations(t.Context(), revoking.Revocations))
+		if stats := announcer.GetStatus().Transport; stats.SentBytes+stats.ReceivedBytes > int64(len(revoking.Revocations))/2 {
+			t.Errorf("one more key took %d bytes sent and %d received, expected far less than the chain's %d", stats.SentBytes, stats.ReceivedBytes, len(revoking.Revocations))
+		}
+	})
+}

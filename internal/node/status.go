@@ -28,6 +28,8 @@ type Status struct {
 	// nodes behind NAT keep none, so for them it follows from being usable.
 	CaughtUp  bool
 	PeerCount int
+	// OutdatedPeerCount is the part of PeerCount that runs an outdated release.
+	OutdatedPeerCount int
 	// MemberCount is the size of the neighborhood that shares its records, this node included, at most 20.
 	MemberCount int
 
@@ -64,7 +66,7 @@ func (n *Node) GetStatus() Status {
 	status := Status{
 		ID: n.endpoint.Self.ID, PublicKey: record.Key, Address: record.Address, Listen: n.config.Conn.LocalAddress(),
 		Version: n.config.Version, Reachability: n.membership.GetReachability(), RelayCount: n.membership.CountRelays(),
-		Joined: n.membership.IsJoined(), PeerCount: n.endpoint.Table.CountLive(),
+		Joined: n.membership.IsJoined(), PeerCount: n.endpoint.Table.CountLive(), OutdatedPeerCount: n.endpoint.Table.CountOutdated(),
 		ServedBytes: n.server.GetServedBytes(), Load: n.endpoint.Transport.GetLoad(), Transport: n.endpoint.Transport.GetStats(),
 	}
 	status.RequestCount, status.RejectionCount = n.endpoint.GetCounts()

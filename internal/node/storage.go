@@ -30,7 +30,7 @@ type storageServices struct {
 }
 
 func (n *Node) createStorageServices() {
-	n.revocationGate = rpc.NewGate(maxRevocationBytes, identity.MaxRevocationSetSize)
+	n.revocationGate = rpc.NewGate(maxRevocationBytes, identity.MaxUnpagedSetSize)
 	if n.store != nil {
 		rpc.Handle(n.endpoint, n.handleMergeRevocations)
 		rpc.Handle(n.endpoint, n.handleDescribeNode)
@@ -56,6 +56,8 @@ func (n *Node) openStorage() (key identity.KeyPair, err error) {
 		if err := n.openTables(); err != nil {
 			return key, err
 		}
+	} else if config.PeerDirectory != "" {
+		n.openRevocations()
 	}
 
 	switch {

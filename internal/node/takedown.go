@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -15,39 +16,36 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-const takedownsFileName = "takedowns.bin"
+const (
+	takedownsFileName      = "takedowns.bin"
+	takedownsDirectoryName = "takedowns"
+	// takedownQuotaRatio keeps a moderator from filling the disk, and the memory, of a small node.
+	takedownQuotaRatio = 16
+)
 
 func (n *Node) createTakedowns() {
 	config := takedown.Config{
 		Network: n.config.Network, Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer,
 		MergeRevocations: n.mergePeerRevocations, FindRecipients: n.findRecipients, IsStorageNode: n.store != nil, Logger: n.config.Logger,
 	}
-	if n.store != nil || n.config.PeerDirectory != "" {
-		config.ReadFile = func() ([]byte, error) { return disk.ReadFile(n.config.FS, n.getTakedownsPath()) }
-		config.WriteFile = n.writeTakedowns
+	switch {
+	case n.store != nil:
+		config.SizeLimit = int(min(n.config.Quota/takedownQuotaRatio, takedown.MaxSetSize))
+		// Without its disk, the files would be written under the mount point.
+		config.Files = takedown.Files{FS: n.config.FS, Path: n.getPath(takedownsFileName), SegmentDirectory: n.getPath(takedownsDirectoryName), Prepare: n.store.Err}
+	case n.config.PeerDirectory != "":
+		config.Files = takedown.Files{FS: n.config.FS, Path: n.getPeerDirectoryPath(takedownsFileName), Prepare: n.createPeerDirectory}
 	}
 	n.takedowns = takedown.NewService(config)
 	n.addWorker(n.takedowns.Run)
 }
 
-func (n *Node) getTakedownsPath() string {
-	if n.store != nil {
-		return n.getPath(takedownsFileName)
-	}
-	return filepath.Join(n.config.PeerDirectory, fmt.Sprintf("%x-%s", n.config.Network.ID[:8], takedownsFileName))
+// getPeerDirectoryPath returns the path at which a client keeps the named file of its network.
+func (n *Node) getPeerDirectoryPath(name string) string {
+	return filepath.Join(n.config.PeerDirectory, fmt.Sprintf("%x-%s", n.config.Network.ID[:8], name))
 }
 
-func (n *Node) writeTakedowns(data []byte) (err error) {
-	if n.store != nil {
-		err = n.store.Err() // Without its disk, the file would be written under the mount point.
-	} else {
-		err = disk.MkdirAll(n.config.FS, n.config.PeerDirectory)
-	}
-	if err != nil {
-		return err
-	}
-	return disk.WriteFileAtomic(n.config.FS, n.getTakedownsPath(), data)
-}
+func (n *Node) createPeerDirectory() error { return disk.MkdirAll(n.config.FS, n.config.PeerDirectory) }
 
 // observePong compares this node's signed statements with a peer's.
 func (n *Node) observePong(ctx context.Context, peer wire.Contact, pong *wire.Pong) {
@@ -56,8 +54,8 @@ func (n *Node) observePong(ctx context.Context, peer wire.Contact, pong *wire.Po
 }
 
 // GetBlocked implements files.BlocklistSource.
-func (n *Node) GetBlocked(ctx context.Context) ([]takedown.Ranges, error) {
-	blocked, err := n.takedowns.GetBlocked(ctx)
+func (n *Node) GetBlocked(ctx context.Context, keys ...chunk.Key) ([]takedown.Ranges, error) {
+	blocked, err := n.takedowns.GetBlocked(ctx, keys...)
 	if errors.Is(err, takedown.ErrOutdated) {
 		return nil, fmt.Errorf("%w: %w", download.ErrTimeout, err)
 	}
@@ -75,7 +73,7 @@ func (n *Node) RefreshTakedowns(ctx context.Context) error {
 }
 
 // GetTakedownDigest changes with the result of GetBlocked. The node has to be a storage node.
-func (n *Node) GetTakedownDigest() uint64 { return *n.takedowns.GetDigest() }
+func (n *Node) GetTakedownDigest() uint64 { return n.takedowns.GetDigest() }
 
 // LacksTakedowns reports whether most peers have statements that the node has yet to receive.
 func (n *Node) LacksTakedowns() bool { return n.takedowns.LacksStatements() }
@@ -106,7 +104,7 @@ func (n *Node) FetchAuthorization(ctx context.Context, link manifest.Link) (iden
 func (n *Node) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	err := n.takedowns.Publish(ctx, statements...)
+	active, err := n.takedowns.Publish(ctx, subject, statements...)
 	switch {
 	case errors.Is(err, takedown.ErrUnconfirmed):
 		err = wrapTimeout(ctx, err)
@@ -115,5 +113,5 @@ func (n *Node) PublishTakedowns(ctx context.Context, subject takedown.Hash, stat
 	case errors.Is(err, identity.ErrRevoked):
 		err = &upload.RefusedError{Cause: upload.CauseUnauthorized, Reason: err.Error()}
 	}
-	return n.takedowns.FindActive(subject), err
+	return active, err
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// startUnpagedTakedownPeers makes the bootstrap peers answer TAKEDOWNS as the second release does, with every
+// startUnpagedTakedownPeers makes the bootstrap peers ignore the page size, and answer with every
 // statement that the caller lacks. It returns the size of their statements, about 1.5 MB.
 func startUnpagedTakedownPeers(t *testing.T, cluster *nodetest.Cluster) (setSize int64) {
 	moderator, err := identity.IssueModerator(cluster.Network, cluster.Root, "moderator")
@@ -49,8 +49,8 @@ func startUnpagedTakedownPeers(t *testing.T, cluster *nodetest.Cluster) (setSize
 				absent = append(absent, statements[id])
 			}
 		}
-		bundle, _ := cbor.Marshal(map[int]any{1: ids, 2: absent})
-		r.Send(wire.EncodeWithBody(&wire.Takedowns{}, append([]byte{1}, bundle...), transport.ClassUpload))
+		bundle, _ := cbor.Marshal(map[int]any{2: absent})
+		r.Send(wire.EncodeWithBody(&wire.TakedownQuery{}, append([]byte{1}, bundle...), transport.ClassUpload))
 	}
 	for range 5 {
 		_, peer := startScriptedPeerOfVersion(t, cluster, wire.LatestVersion, func(endpoint *rpc.Endpoint) {
@@ -59,7 +59,7 @@ func startUnpagedTakedownPeers(t *testing.T, cluster *nodetest.Cluster) (setSize
 			rpc.Handle(endpoint, func(r *rpc.Request, ping *wire.Ping) {
 				endpoint.AnswerPing(r, ping, wire.Pong{TakedownDigest: &digest})
 			})
-			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.Takedowns) { r.Go(func() { sendStatements(r) }) })
+			rpc.Handle(endpoint, func(r *rpc.Request, _ *wire.TakedownQuery) { r.Go(func() { sendStatements(r) }) })
 		})
 		cluster.Network.Bootstrap = append(cluster.Network.Bootstrap, peer)
 	}

@@ -8,5 +8,5 @@ import (
 func (s *Server) handlePing(request *rpc.Request, ping *wire.Ping) {
 	revocations := s.Authorizer.GetRevocationSet()
 	serial, _ := revocations.GetLatest()
-	s.Endpoint.AnswerPing(request, ping, wire.Pong{RevocationSerial: serial, RevocationDigest: revocations.Digest(), TakedownDigest: s.Takedowns.GetDigest()})
+	s.Endpoint.AnswerPing(request, ping, s.Takedowns.DescribeSet(wire.Pong{RevocationSerial: serial, RevocationDigest: revocations.Digest()}))
 }

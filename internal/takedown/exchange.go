@@ -1,82 +1,212 @@
 package takedown
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
-	// pageSize is the size of the statements in one answer, so that a slow reader keeps what it has received.
-	pageSize = 512 << 10
-	// maxCallCount bounds the calls of one exchange. It allows for the largest set in each direction.
-	maxCallCount = 3 * MaxSetSize / pageSize
-	// minRequestCost bounds the number of small requests.
-	minRequestCost = maxBundleSize / 16
+	// maxListedCount is the number of own IDs up to which a range is compared by its IDs, and not by its branches.
+	maxListedCount = 256
+	// maxPushCount and MaxWholeSize bound what one exchange pushes. A peer that lacks more pulls it.
+	maxPushCount = MaxWholeSize / 256
 	// minCallProgress is how many bytes a call must receive in each exchangeTimeout to continue.
 	minCallProgress = 32 << 10
 )
 
-var errExchangeIncomplete = errors.New("the peer has further statements")
+var (
+	errExchangeIncomplete = errors.New("the peer has further statements")
+	errInvalidAnswer      = errors.New("the peer's answer does not match the request")
+)
 
-// exchangeStatements pulls what this node lacks, and then pushes what peer lacks.
-func (s *Service) exchangeStatements(ctx context.Context, peer wire.Contact) (hasPeerAll bool, err error) {
-	// refusedIDs count as known, or the peer would send the same page again.
-	var refusedIDs []Hash
-	var absent []Signed
-	startTime := time.Now()
-	for callCount := 0; callCount < maxCallCount && time.Since(startTime) < exchangeTimeout; callCount++ {
-		known := slices.Concat(s.getSet().listIDs(), refusedIDs)
-		slices.SortFunc(known, compareHashes)
-		request := newBundle(known, absent, maxBundleSize)
-		request.PageSize = pageSize
-		body, err := s.callPeer(ctx, peer, request.encode())
-		if err != nil {
-			return false, err
-		}
-		received, err := s.receiveBundle(body)
-		if err != nil {
-			return false, err
-		}
-		current, offeredCount := s.getSet(), len(absent)
-		for _, signed := range received.Statements {
-			if id := signed.getID(); current.statements[id] == nil {
-				refusedIDs = append(refusedIDs, id)
-			}
-		}
-		if received.HasMore {
-			s.cappedCount.Add(1)
-			s.Endpoint.Transport.DownloadCap.Wait(ctx, 0)
-			s.cappedCount.Add(-1)
-			continue
-		}
-		s.peerDigests.recordMerge(peer.ID, current.digest)
-		s.markSyncedUnlessBehind()
-		absent = current.listAbsentFrom(received.Known)
-		if len(absent) == 0 || offeredCount > 0 && len(absent) >= offeredCount {
-			return len(absent) == 0, nil
-		}
-	}
-	return false, errExchangeIncomplete
+// exchange reconciles a part of a set with one peer: it pulls what the set lacks, and then pushes what the peer lacks.
+type exchange struct {
+	service *Service
+	peer    wire.Contact
+	// local has the set, to which merge adds statements.
+	local *storage
+	merge func([]Signed) error
+	// No call begins after deadline. A later exchange goes on from what this one has merged.
+	deadline time.Time
+	// isWhole means that the peer runs a5fea08, which has no TAKEDOWN_QUERY.
+	isWhole bool
+	// absent has IDs that the peer lacks.
+	absent []Hash
 }
 
-// callPeer returns the body of peer's answer. One call at a time may outlast exchangeTimeout while it makes
+func (s *Service) newExchange(peer wire.Contact, local *storage, merge func([]Signed) error) *exchange {
+	return &exchange{service: s, peer: peer, local: local, merge: merge, deadline: time.Now().Add(exchangeTimeout)}
+}
+
+// exchangeStatements reconciles the node's whole set with that of peer.
+func (s *Service) exchangeStatements(ctx context.Context, peer wire.Contact) (hasPeerAll bool, err error) {
+	x := s.newExchange(peer, s.storage, func(statements []Signed) error {
+		err := s.mergeStatements(statements)
+		if s.set.getUnsealedSize() > MaxWholeSize/2 {
+			s.writer.Flush(ctx) // The disk paces a long transfer.
+		}
+		return err
+	})
+	err = x.pullRange(ctx, selector{})
+	if errors.Is(err, transport.ErrUnadvertised) && s.getSummary().size <= MaxWholeSize {
+		x.isWhole = true
+		err = x.pullSelection(ctx, selector{})
+	}
+	if err != nil {
+		return false, err
+	}
+	s.peerDigests.recordMerge(peer.ID, s.getSummary().digest)
+	s.markSyncedUnlessBehind()
+	return x.pushAbsent(ctx)
+}
+
+// pullRange descends into the branches whose digests differ.
+func (x *exchange) pullRange(ctx context.Context, selected selector) error {
+	idCount, digests := x.local.set.summarizeRange(selected)
+	if idCount <= maxListedCount || selected.Depth == maxDepth {
+		return x.pullSelection(ctx, selected)
+	}
+	answer, err := x.call(ctx, bundle{Selector: selected})
+	if err != nil {
+		return err
+	}
+	if len(answer.BranchDigests) != branchCount {
+		return errInvalidAnswer
+	}
+	for index, peerDigest := range answer.BranchDigests {
+		switch branch := selected.getBranch(index); {
+		case peerDigest == digests[index]:
+		case peerDigest != 0:
+			if err := x.pullRange(ctx, branch); err != nil {
+				return err
+			}
+		case len(x.absent) <= maxPushCount:
+			x.absent = append(x.absent, x.local.set.listIDs(branch)...)
+		}
+	}
+	return nil
+}
+
+// pullSelection lists the selected IDs to the peer.
+func (x *exchange) pullSelection(ctx context.Context, selected selector) error {
+	known := x.local.set.listIDs(selected)
+	last, err := x.pullPages(ctx, bundle{Selector: selected, Known: known})
+	if err == nil && len(x.absent) <= maxPushCount {
+		x.absent = append(x.absent, x.listAbsent(known, last)...)
+	}
+	return err
+}
+
+// pullPages merges the pages of the answer to request, and returns the last one.
+func (x *exchange) pullPages(ctx context.Context, request bundle) (bundle, error) {
+	request.PageSize = pageSize
+	for {
+		answer, err := x.call(ctx, request)
+		if err != nil || !answer.HasMore {
+			return answer, err
+		}
+		if len(answer.Statements) == 0 {
+			return bundle{}, errInvalidAnswer
+		}
+		if x.isWhole {
+			request.Known = slices.Clone(request.Known)
+			for _, signed := range answer.Statements {
+				request.Known = append(request.Known, signed.getID())
+			}
+			slices.SortFunc(request.Known, compareHashes)
+		} else {
+			request.After = new(answer.Statements[len(answer.Statements)-1].getID())
+		}
+		x.service.cappedCount.Add(1)
+		x.service.Endpoint.Transport.DownloadCap.Wait(ctx, 0)
+		x.service.cappedCount.Add(-1)
+	}
+}
+
+// listAbsent returns those of ids, which the request has listed as Known, that the sender of answer has not saved.
+func (x *exchange) listAbsent(ids []Hash, answer bundle) []Hash {
+	return slices.DeleteFunc(slices.Clone(ids), func(id Hash) bool {
+		if x.isWhole {
+			_, isSaved := slices.BinarySearchFunc(answer.Known, id, compareHashes)
+			return isSaved
+		}
+		_, isAbsent := slices.BinarySearchFunc(answer.Absent, id, compareHashes)
+		return !isAbsent
+	})
+}
+
+// pushAbsent ends at the first page of which the peer saves nothing.
+func (x *exchange) pushAbsent(ctx context.Context) (hasPeerAll bool, _ error) {
+	hasPeerAll = len(x.absent) <= maxPushCount
+	for pushedSize := 0; len(x.absent) > 0; {
+		if pushedSize > MaxWholeSize {
+			return false, nil
+		}
+		pushed := x.takeAbsentPage()
+		pushedSize += pushed.size
+		statements, err := pushed.readStatements(x.local)
+		if err != nil {
+			return false, err
+		}
+		request := bundle{Statements: statements, Known: slices.SortedFunc(slices.Values(pushed.ids), compareHashes)}
+		if x.isWhole {
+			request.Known = x.local.set.listIDs(selector{})
+			request.PageSize = pageSize
+		}
+		answer, err := x.call(ctx, request)
+		if err != nil {
+			return false, err
+		}
+		unsavedCount := len(x.listAbsent(pushed.ids, answer))
+		if unsavedCount > 0 && unsavedCount == len(pushed.ids) {
+			return false, nil
+		}
+		hasPeerAll = hasPeerAll && unsavedCount == 0
+	}
+	return hasPeerAll, nil
+}
+
+func (x *exchange) takeAbsentPage() page {
+	taken := page{sizeLimit: pageSize}
+	for ; len(x.absent) > 0; x.absent = x.absent[1:] {
+		if r, isFound := x.local.set.findRecord(x.absent[0]); isFound && !taken.addRecord(r) {
+			break
+		}
+	}
+	return taken
+}
+
+// call merges the statements of the answer. It fails if one does not fit, since the set then lacks it.
+func (x *exchange) call(ctx context.Context, request bundle) (bundle, error) {
+	if time.Now().After(x.deadline) {
+		return bundle{}, errExchangeIncomplete
+	}
+	var header wire.Message = &wire.TakedownQuery{}
+	if x.isWhole {
+		header = &wire.Takedowns{}
+	}
+	answer, err := x.service.callPeer(ctx, x.peer, header, request)
+	if err != nil {
+		return bundle{}, err
+	}
+	return answer, ignoreRevoked(x.merge(answer.Statements))
+}
+
+// callPeer returns peer's answer to request. One call at a time may outlast exchangeTimeout while it makes
 // progress, because a single statement can take longer on a slow link.
-func (s *Service) callPeer(ctx context.Context, peer wire.Contact, body []byte) ([]byte, error) {
+func (s *Service) callPeer(ctx context.Context, peer wire.Contact, header wire.Message, request bundle) (bundle, error) {
 	var receivedBytes atomic.Int64
 	var answer []byte
 	done := make(chan error, 1)
 	exchange := s.Endpoint.Start(peer, transport.Call{
-		Message: encodeMessage(body), MaxResponseBody: maxBundleSize,
+		Message: request.encodeMessage(header), MaxResponseBody: maxBundleSize,
 		OnProgress: func(count int) {
 			receivedBytes.Store(int64(count))
 			if count > transport.SegmentSize { // A peer that repeats short answers makes no progress.
@@ -85,7 +215,7 @@ func (s *Service) callPeer(ctx context.Context, peer wire.Contact, body []byte) 
 		},
 		OnDone: func(response transport.Response, err error) {
 			answer = response.Body
-			done <- rpc.Decode(response, err, &wire.Takedowns{})
+			done <- rpc.Decode(response, err, header)
 		},
 	})
 	defer context.AfterFunc(ctx, exchange.Cancel)()
@@ -97,7 +227,10 @@ func (s *Service) callPeer(ctx context.Context, peer wire.Contact, body []byte) 
 			if isExtended {
 				s.hasExtendedCall.Store(false)
 			}
-			return answer, err
+			if err != nil {
+				return bundle{}, err
+			}
+			return decodeBundle(answer)
 		case <-time.After(exchangeTimeout):
 		}
 		isExtended = isExtended || s.hasExtendedCall.CompareAndSwap(false, true)
@@ -105,55 +238,4 @@ func (s *Service) callPeer(ctx context.Context, peer wire.Contact, body []byte) 
 			exchange.Cancel()
 		}
 	}
-}
-
-func encodeMessage(body []byte) transport.Message {
-	const maxControlSize = 16 << 10
-	if len(body) <= maxControlSize {
-		return wire.EncodeWithBody(&wire.Takedowns{}, body, transport.ClassControl)
-	}
-	return wire.EncodeWithBody(&wire.Takedowns{}, body, transport.ClassUpload)
-}
-
-// receiveBundle decodes body, and merges its statements.
-func (s *Service) receiveBundle(body []byte) (bundle, error) {
-	received, err := decodeBundle(body)
-	if err == nil {
-		err = s.mergeStatements(received.Statements)
-	}
-	// A correct peer can lack a revocation, or the smaller statements that have filled this set.
-	if err != nil && !errors.Is(err, identity.ErrRevoked) && !errors.Is(err, ErrTooLarge) {
-		return bundle{}, err
-	}
-	return received, nil
-}
-
-func (s *Service) handleTakedowns(request *rpc.Request, _ *wire.Takedowns) {
-	if request.BodySize > maxBundleSize {
-		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("takedowns of %d bytes exceed the limit of %d", request.BodySize, maxBundleSize)))
-		return
-	}
-	release := s.gate.Acquire(request.Caller.ID, max(request.BodySize, min(s.getSet().size, maxBundleSize), minRequestCost))
-	if release == nil {
-		request.Reply(wire.NewBusy(time.Second))
-		return
-	}
-	request.Go(func() {
-		ctx, cancel := context.WithTimeout(request.Context(), exchangeTimeout)
-		defer cancel()
-		defer release()
-		body, err := request.ReadBody(ctx)
-		var received bundle
-		if err == nil {
-			received, err = s.receiveBundle(body)
-		}
-		if err != nil {
-			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
-			return
-		}
-		// Known is the acknowledgment, so it lists only durable statements. Readers get the others too.
-		absent := s.getSet().listAbsentFrom(received.Known)
-		request.Send(encodeMessage(newBundle(s.writer.Flush(ctx).listIDs(), absent, cmp.Or(received.PageSize, maxBundleSize)).encode()))
-		<-ctx.Done() // The gate also bounds the answers that are being sent.
-	})
 }

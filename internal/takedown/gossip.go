@@ -20,7 +20,7 @@ const (
 	// pollInterval without a digest makes a node, such as an idle gateway, ping a peer.
 	pollInterval   = 10 * time.Second
 	pollHedgeDelay = 300 * time.Millisecond
-	// firstPollCount keeps a lost packet, or a peer of the first release, from delaying a new reader.
+	// firstPollCount keeps a lost packet, or an outdated peer, from delaying a new reader.
 	firstPollCount = 3
 	// pullWorkerCount keeps one slow peer from delaying a takedown.
 	pullWorkerCount = 2
@@ -50,9 +50,16 @@ func (s *Service) Run(ctx context.Context) {
 	})
 	if s.IsStorageNode {
 		workers.Go(func() {
-			consumeEvents(ctx, s.needsSpread, func(struct{}) { s.exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(fanout, routing.Peer.IsLive)) })
+			consumeEvents(ctx, s.needsSpread, func(struct{}) {
+				if !s.usesLookups() { // A node that is still copying a large set would pull it from each.
+					exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(fanout, routing.Peer.IsLive), s.exchangeStatements)
+				}
+			})
 		})
 	}
+	workers.Go(func() {
+		consumeEvents(ctx, s.lookups.queue, func(b *batch) { workers.Go(func() { s.runLookup(ctx, b) }) })
+	})
 	workers.Go(func() { s.pollFirstDigest(ctx) })
 	workers.Go(func() { consumeEvents(ctx, s.needsPoll, func(struct{}) { s.pollWhileInDoubt(ctx) }) })
 	for rpc.Sleep(ctx, pollInterval) {
@@ -68,7 +75,7 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) pollFirstDigest(ctx context.Context) {
 	s.watchHandshakes(ctx, func() bool { return s.contactTime.Load() != nil })
 	if !s.isSynced() && !s.isBehind.Load() {
-		s.findUpgradedPeer(ctx)
+		s.findCurrentPeer(ctx)
 	}
 	if !s.isSynced() {
 		s.pollDigest(ctx, firstPollCount)
@@ -78,7 +85,7 @@ func (s *Service) pollFirstDigest(ctx context.Context) {
 // pollWhileInDoubt asks further peers, which either supply the statements that one has claimed, or outvote it.
 func (s *Service) pollWhileInDoubt(ctx context.Context) {
 	for count := firstPollCount; rpc.Sleep(ctx, claimPollInterval*time.Duration(count+1-firstPollCount)); count = min(count+1, maxReportCount) {
-		if s.isSynced() && !s.peerDigests.hasOpenClaim() {
+		if s.lacksCapacity() || s.isSynced() && !s.peerDigests.hasOpenClaim() {
 			return
 		}
 		s.pollDigest(ctx, count)
@@ -94,19 +101,16 @@ func (s *Service) watchHandshakes(ctx context.Context, isDone func() bool) {
 	}
 }
 
-// findUpgradedPeer dials further peers. If a whole neighborhood runs the first release, reads stop waiting.
-func (s *Service) findUpgradedPeer(ctx context.Context) {
+// findCurrentPeer dials further peers, because the first ones are outdated.
+func (s *Service) findCurrentPeer(ctx context.Context) {
 	var search sync.WaitGroup
 	defer search.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	search.Go(func() {
 		defer cancel()
-		_, err := s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, routing.NeighborhoodSize)
+		_, _ = s.Finder.FindClosest(ctx, s.Endpoint.Self.ID, routing.NeighborhoodSize) // Only its sessions matter.
 		s.compareHandshakes()
-		if err == nil && !s.isBehind.Load() {
-			s.markSynced()
-		}
 	})
 	s.watchHandshakes(ctx, s.isBehind.Load)
 }
@@ -128,13 +132,20 @@ func (s *Service) ObservePong(peer wire.Contact, pong *wire.Pong) {
 		return
 	}
 	s.hasRecentDigest.Store(true)
-	current := s.getSet()
+	s.recordSize(peer, pong)
+	current := s.getSummary()
 	s.peerDigests.recordDigest(peer.ID, *pong.TakedownDigest, current.digest)
 	if *pong.TakedownDigest == current.digest {
 		s.markSyncedUnlessBehind()
 		return
 	}
 	s.markBehind()
+	if s.usesLookups() {
+		s.markReady()
+	}
+	if !s.canCopy(pong) {
+		return
+	}
 	// The difference may be a moderator's revocation, which a client has no other reason to learn.
 	differing := differingPeer{contact: peer, hasOtherRevocations: current.digest != 0 && pong.RevocationDigest != current.revocations.Digest()}
 	select {
@@ -143,19 +154,37 @@ func (s *Service) ObservePong(peer wire.Contact, pong *wire.Pong) {
 	}
 }
 
+// recordSize takes a pong that has a digest.
+func (s *Service) recordSize(peer wire.Contact, pong *wire.Pong) {
+	s.peerSizes.recordSize(peer.ID, getSetSize(pong))
+	s.lookups.setNetworkDigest(*pong.TakedownDigest)
+}
+
+// getSetSize returns 0 for a5fea08, whose set every node can copy.
+func getSetSize(pong *wire.Pong) uint64 { return *cmp.Or(pong.TakedownSize, new(uint64)) }
+
+func (s *Service) canCopy(pong *wire.Pong) bool {
+	return !s.lacksCapacity() && getSetSize(pong) <= uint64(s.set.sizeLimit)
+}
+
 // ConfirmTakedown is IsTakenDown after holder has withheld a range that begins at blockIndex. Unless a known takedown
 // covers that block, it first pulls the holder's statements if they differ, because a client learns of a takedown up to pollInterval later.
 func (s *Service) ConfirmTakedown(ctx context.Context, holder wire.Contact, key chunk.Key, blockIndex int) bool {
 	if start := blockIndex * chunk.BlockSize; s.IsBlockTakenDown(key, start, start+chunk.BlockSize) {
 		return true
 	}
-	peer := *cmp.Or(holder.Via, &holder)
 	// After a failure, the known statements decide.
+	if s.usesLookups() {
+		s.lookups.forget(hashChunkKey(key))
+		blocked, _ := s.lookups.waitForRanges(ctx, []Hash{hashChunkKey(key)}, refreshPullTimeout)
+		return blocked.Overlaps(key, 0, chunk.MaxSize)
+	}
+	peer := *cmp.Or(holder.Via, &holder)
 	_, _, _ = s.confirmations.Do(string(peer.ID[:]), func() (any, error) {
 		pong, err := s.Endpoint.Ping(ctx, peer)
-		if err == nil && pong.TakedownDigest == nil { // A relay of the first release has no statements.
-			s.exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(routing.NeighborhoodSize, routing.Peer.IsLive))
-		} else if err == nil && *pong.TakedownDigest != s.getSet().digest {
+		if err == nil && pong.TakedownDigest == nil { // An outdated relay offers no statements.
+			exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(routing.NeighborhoodSize, routing.Peer.IsLive), s.exchangeStatements)
+		} else if err == nil && *pong.TakedownDigest != s.getSummary().digest {
 			return s.exchangeStatements(ctx, peer)
 		}
 		return nil, err
@@ -204,12 +233,15 @@ func (s *Service) pullStatements(ctx context.Context, peer differingPeer) {
 	if peer.hasOtherRevocations && s.MergeRevocations(ctx, peer.contact) {
 		s.writer.NotifyChange() // A client stores no revocations, so it has to drop the statements that they void.
 	}
-	// Concurrent pulls fetch the same statements, and reads would wait until the download cap has covered both.
-	if s.Endpoint.Transport.DownloadCap.GetRate() > 0 {
+	// Concurrent pulls fetch the same statements, which a download cap or a large set makes costly.
+	if s.Endpoint.Transport.DownloadCap.GetRate() > 0 || s.usesLookups() {
 		select {
 		case s.cappedPullSlot <- struct{}{}:
 			defer func() { <-s.cappedPullSlot }()
 		case <-time.After(cappedPullHedgeDelay):
+			if s.usesLookups() && errors.Is(s.explainDelay(ctx), ErrArriving) {
+				return
+			}
 		case <-ctx.Done():
 			return
 		}

@@ -1,6 +1,7 @@
 package takedown
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,3 +91,29 @@ func (p *peerDigests) isBehindFor(duration time.Duration) bool {
 	since := p.behindSince.Load()
 	return since != nil && time.Since(*since) >= duration
 }
+
+// peerSizes has the sizes of the sets of the last few peers, so that one peer does not decide how this node
+// reads. The zero value is ready to use.
+type peerSizes struct {
+	mutex sync.Mutex
+	// reports has the oldest first.
+	reports []sizeReport
+	median  atomic.Uint64
+}
+
+type sizeReport struct {
+	peer identity.NodeID
+	size uint64
+}
+
+func (p *peerSizes) recordSize(peer identity.NodeID, size uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.reports = slices.DeleteFunc(p.reports, func(r sizeReport) bool { return r.peer == peer })
+	p.reports = append(p.reports[max(len(p.reports)+1-maxReportCount, 0):], sizeReport{peer: peer, size: size})
+	sorted := slices.SortedFunc(slices.Values(p.reports), func(a, b sizeReport) int { return cmp.Compare(a.size, b.size) })
+	p.median.Store(sorted[len(sorted)/2].size)
+}
+
+// getMedian returns the larger of the two middle sizes, or 0 before the first report.
+func (p *peerSizes) getMedian() uint64 { return p.median.Load() }

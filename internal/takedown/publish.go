@@ -9,43 +9,105 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // ErrUnconfirmed means that too few nodes answered Publish. The statements may still spread.
-var ErrUnconfirmed = errors.New("too few nodes confirmed the takedowns")
+var ErrUnconfirmed = errors.New("too few nodes confirmed the takedowns, which may be in force on this side of a partition alone")
 
-// Publish adds statements, and exchanges all that this node has with its neighbors and the bootstrap
-// peers, which new readers ask. It returns nil once most neighbors that keep takedowns have saved them.
-func (s *Service) Publish(ctx context.Context, statements ...Signed) error {
+// errUpgradeRequired is ErrTooLarge in a network whose nodes could not copy a larger set.
+var errUpgradeRequired = fmt.Errorf("while most nodes run a release that keeps only %d bytes of takedowns, upgrade them first: %w", maxSmallSize, ErrTooLarge)
+
+// exchangeFunc is exchangeStatements, or the same for a part of the set.
+type exchangeFunc func(context.Context, wire.Contact) (hasPeerAll bool, err error)
+
+// Publish gives statements of subject, which may be none, to this node's neighbors, the voters, and the bootstrap peers, which
+// new readers ask. Once most neighbors and voters have saved them, it returns the takedowns of subject that are in force.
+func (s *Service) Publish(ctx context.Context, subject Hash, statements ...Signed) (Active, error) {
 	recipients, err := s.FindRecipients(ctx)
+	var pongs []peerPong
+	if err == nil {
+		pongs, err = s.collectPongs(ctx, recipients.Targets)
+	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+		return Active{}, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 	}
 	// A revoked moderator learns of that here. Nodes would only leave its statement out.
-	for _, peer := range recipients.Responsive {
-		if s.MergeRevocations(ctx, peer) {
+	for _, pong := range pongs {
+		if s.MergeRevocations(ctx, pong.peer) {
 			break
 		}
 	}
-	if err := s.getSet().checkSpace(statements); err != nil {
+	setSize := max(s.getSummary().size, int(min(s.peerSizes.getMedian(), MaxSetSize)))
+	if err := s.checkNetworkSpace(statements, setSize, pongs); err != nil {
+		return Active{}, err
+	}
+	if !s.usesLookups() {
+		if err := s.mergeStatements(statements); err != nil {
+			return Active{}, err
+		}
+	}
+	local, exchangeWith := s.storage, exchangeFunc(s.exchangeStatements)
+	if setSize > MaxWholeSize || s.usesLookups() {
+		defer s.lookups.forgetAll()
+		if local, exchangeWith, err = s.prepareSubjectExchange(subject, statements); err != nil {
+			return Active{}, err
+		}
+	}
+	if len(statements) > 0 {
+		recipients = recipients.IncludeVoters()
+	}
+	if err := s.confirmWith(ctx, recipients, exchangeWith); err != nil {
+		return Active{}, err
+	}
+	active, err := local.findActive(subject)
+	active.SetSize = max(active.SetSize, setSize)
+	return active, err
+}
+
+// checkNetworkSpace takes the size of the network's set, and the pongs of the recipients.
+func (s *Service) checkNetworkSpace(statements []Signed, setSize int, pongs []peerPong) error {
+	added := slices.DeleteFunc(slices.Clone(statements), func(signed Signed) bool {
+		_, isKnown := s.set.findNumber(signed.getID())
+		return isKnown
+	})
+	if err := checkSpace(added, setSize, MaxTakedownsSize); err != nil {
 		return err
 	}
-	if err := s.mergeStatements(statements); err != nil {
-		return err
+	upgraded := slices.DeleteFunc(slices.Clone(pongs), func(pong peerPong) bool { return pong.TakedownSize == nil })
+	if 2*len(upgraded) <= len(pongs) && checkSpace(added, setSize, maxSmallSize) != nil {
+		return errUpgradeRequired
 	}
+	return nil
+}
+
+// prepareSubjectExchange returns a set in memory that has statements, and the exchange of all that have their subject.
+func (s *Service) prepareSubjectExchange(subject Hash, statements []Signed) (*storage, exchangeFunc, error) {
+	local := &storage{set: newSet(MaxSetSize, s.Authorizer.GetRevocationSet())}
+	merge := func(received []Signed) error { return local.set.merge(received, s.certificates) }
+	return local, func(ctx context.Context, peer wire.Contact) (bool, error) {
+		x := s.newExchange(peer, local, merge)
+		if err := x.pullSelection(ctx, selector{Subject: &subject}); err != nil {
+			return false, err
+		}
+		return x.pushAbsent(ctx)
+	}, merge(statements)
+}
+
+func (s *Service) confirmWith(ctx context.Context, recipients lookup.Recipients, exchangeWith exchangeFunc) error {
 	var bootstrap sync.WaitGroup
 	defer bootstrap.Wait()
 	bootstrapCtx, cancel := context.WithCancel(ctx)
 	startTime := time.Now()
 	defer func() { time.AfterFunc(getStragglerTimeout(startTime), cancel) }()
-	bootstrap.Go(func() { s.exchangeWithAll(bootstrapCtx, s.listOtherBootstrapPeers(recipients.Responsive)) })
-	capableCount, confirmedCount := s.exchangeWithAll(ctx, recipients.Responsive)
-	legacyCount := len(recipients.Responsive) - capableCount
-	if expectedCount := recipients.ExpectedCount - legacyCount; 2*confirmedCount <= expectedCount {
-		return fmt.Errorf("%w: %d of %d, and %d more run a release without takedowns", ErrUnconfirmed, confirmedCount, expectedCount, legacyCount)
+	bootstrap.Go(func() { exchangeWithAll(bootstrapCtx, s.listOtherBootstrapPeers(recipients.Targets), exchangeWith) })
+	excludedCount, confirmedCount := exchangeWithAll(ctx, recipients.Targets, exchangeWith)
+	if expectedCount := recipients.ExpectedCount - excludedCount; 2*confirmedCount <= expectedCount {
+		return fmt.Errorf("%w: %d of %d, and %d more cannot keep them", ErrUnconfirmed, confirmedCount, expectedCount, excludedCount)
 	}
 	return nil
 }
@@ -56,30 +118,35 @@ func (s *Service) listOtherBootstrapPeers(excluded []wire.Contact) []wire.Contac
 	})
 }
 
-// exchangeWithAll returns the number of peers that keep takedowns, and of those that then have all of this node's.
-func (s *Service) exchangeWithAll(ctx context.Context, peers []wire.Contact) (capableCount, confirmedCount int) {
+// cannotKeepSet reports whether err is that of a peer whose release or quota excludes it from the exchange.
+func cannotKeepSet(err error) bool {
+	return errors.Is(err, rpc.ErrOutdated) || errors.Is(err, transport.ErrUnadvertised) || rpc.IsRejected(err, wire.ReasonUnsupported)
+}
+
+// exchangeWithAll returns the number of peers that cannot keep the set, and of those that then have all of this node's statements.
+func exchangeWithAll(ctx context.Context, peers []wire.Contact, exchangeWith exchangeFunc) (excludedCount, confirmedCount int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startTime := time.Now()
-	var legacy, confirmed atomic.Int64
+	var excluded, confirmed atomic.Int64
 	var calls sync.WaitGroup
 	for _, peer := range peers {
 		calls.Go(func() {
-			hasPeerAll, err := s.exchangeStatements(ctx, peer)
-			if errors.Is(err, transport.ErrUnadvertised) {
-				legacy.Add(1)
+			hasPeerAll, err := exchangeWith(ctx, peer)
+			if cannotKeepSet(err) {
+				excluded.Add(1)
 			}
 			if hasPeerAll {
 				confirmed.Add(1)
 			}
 			// The majority passes the statements on, so the others get only a short time.
-			if 2*confirmed.Load() > int64(len(peers))-legacy.Load() {
+			if 2*confirmed.Load() > int64(len(peers))-excluded.Load() {
 				time.AfterFunc(getStragglerTimeout(startTime), cancel)
 			}
 		})
 	}
 	calls.Wait()
-	return len(peers) - int(legacy.Load()), int(confirmed.Load())
+	return int(excluded.Load()), int(confirmed.Load())
 }
 
 // getStragglerTimeout returns how long to wait for further answers, once a round has its majority.

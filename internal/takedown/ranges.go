@@ -36,8 +36,10 @@ type Range struct {
 
 // NewRange returns the bytes [start, end) of the chunk named key.
 func NewRange(key chunk.Key, start, end int) Range {
-	return Range{Chunk: deriveHash("takedown-chunk/1", key[:]), Start: uint32(start), End: uint32(end)}
+	return Range{Chunk: hashChunkKey(key), Start: uint32(start), End: uint32(end)}
 }
+
+func hashChunkKey(key chunk.Key) Hash { return deriveHash("takedown-chunk/1", key[:]) }
 
 // Ranges is an immutable set of bytes. Its ranges are in ascending order, and neither overlap nor touch.
 type Ranges []Range
@@ -69,6 +71,24 @@ func (r Ranges) findOverlap(key chunk.Key, start, end int) (Range, bool) {
 		return Range{}, false
 	}
 	return r[index], r[index].Chunk == target.Chunk && r[index].Start < target.End
+}
+
+// SelectChunks returns the ranges of the chunks named keys.
+func (r Ranges) SelectChunks(keys ...chunk.Key) (selected Ranges) {
+	for _, key := range keys {
+		selected = append(selected, r.selectChunk(hashChunkKey(key))...)
+	}
+	return NewRanges(selected)
+}
+
+// selectChunk returns the ranges of the chunk with the given hash.
+func (r Ranges) selectChunk(hash Hash) Ranges {
+	start, _ := slices.BinarySearchFunc(r, hash, func(a Range, hash Hash) int { return compareHashes(a.Chunk, hash) })
+	end := start
+	for end < len(r) && r[end].Chunk == hash {
+		end++
+	}
+	return r[start:end:end]
 }
 
 // Overlaps reports whether r has any of the bytes [start, end) of the chunk named key.

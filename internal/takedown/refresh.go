@@ -22,9 +22,17 @@ const (
 // Refresh pulls the statements that peers have at the time of the call. Unlike Publish, it needs no quorum:
 // it returns ErrOutdated only if no peer answers, or if most digests are of statements that do not arrive.
 func (s *Service) Refresh(ctx context.Context) error {
-	peersByDigest, digestCount, err := s.collectDigests(ctx)
+	pongs, err := s.collectPongs(ctx, s.samplePollCandidates())
 	if err != nil {
 		return err
+	}
+	s.lookups.forgetAll()
+	if s.usesLookups() {
+		return nil
+	}
+	digestCount, peersByDigest := len(pongs), make(map[uint64][]wire.Contact)
+	for _, pong := range pongs {
+		peersByDigest[*pong.TakedownDigest] = append(peersByDigest[*pong.TakedownDigest], pong.peer)
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshPullTimeout)
 	defer cancel()
@@ -39,14 +47,17 @@ func (s *Service) Refresh(ctx context.Context) error {
 	}
 }
 
-// collectDigests pings live peers and the bootstrap peers, to which Publish sends every statement directly.
-// digestCount is the number of peers in peersByDigest. Peers of the first release have no digest.
-func (s *Service) collectDigests(ctx context.Context) (peersByDigest map[uint64][]wire.Contact, digestCount int, err error) {
+// peerPong is a pong that has a digest, and its sender.
+type peerPong struct {
+	*wire.Pong
+	peer wire.Contact
+}
+
+// collectPongs pings peers, and fails if none of them sends a digest.
+func (s *Service) collectPongs(ctx context.Context, peers []wire.Contact) (pongs []peerPong, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers, startTime := s.samplePollCandidates(), time.Now()
-	peersByDigest = make(map[uint64][]wire.Contact)
-	legacyCount := 0
+	startTime, sourceCount := time.Now(), len(peers)
 	var mutex sync.Mutex
 	var pings sync.WaitGroup
 	for _, peer := range peers {
@@ -57,24 +68,28 @@ func (s *Service) collectDigests(ctx context.Context) (peersByDigest map[uint64]
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if digest := pong.TakedownDigest; digest != nil {
-				peersByDigest[*digest] = append(peersByDigest[*digest], peer)
-				digestCount++
+			if pong.TakedownDigest != nil {
+				pongs = append(pongs, peerPong{pong, peer})
+				s.recordSize(peer, pong)
 			} else {
-				legacyCount++
+				sourceCount--
 			}
 			timeout := getStragglerTimeout(startTime)
-			if 2*digestCount <= len(peers)-legacyCount {
+			if 2*len(pongs) <= sourceCount {
 				timeout += majorityTimeout
 			}
 			time.AfterFunc(timeout, cancel)
 		})
 	}
 	pings.Wait()
-	if digestCount+legacyCount == 0 {
-		return nil, 0, fmt.Errorf("%w: none of %d peers answered", ErrOutdated, len(peers))
+	if len(pongs) == 0 {
+		return nil, fmt.Errorf("%w: none of %d peers offered them", ErrOutdated, len(peers))
 	}
-	return peersByDigest, digestCount, nil
+	if s.usesLookups() {
+		s.markBehind()
+		s.markReady()
+	}
+	return pongs, nil
 }
 
 // pullDigests exchanges statements with one peer of each digest other than this node's. It returns the
@@ -87,12 +102,12 @@ func (s *Service) pullDigests(ctx context.Context, peersByDigest map[uint64][]wi
 	options := rpc.HedgeOptions{Count: 1, Delay: refreshHedgeDelay, Workers: &attempts}
 	var unmergedCount atomic.Int64
 	for digest, peers := range peersByDigest {
-		if digest == s.getSet().digest {
+		if digest == s.getSummary().digest {
 			continue
 		}
 		pulls.Go(func() {
 			results := rpc.Hedge(ctx, peers, options, func(peer wire.Contact) (bool, error) { return s.exchangeStatements(ctx, peer) })
-			if len(results) == 0 && digest != s.getSet().digest {
+			if len(results) == 0 && digest != s.getSummary().digest {
 				unmergedCount.Add(int64(len(peers)))
 			}
 		})

@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"maps"
-	"math/big"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +39,8 @@ var (
 	ErrOutdated = errors.New("the network's takedowns have not arrived yet")
 	// ErrArriving is ErrOutdated while their transfer makes progress.
 	ErrArriving = fmt.Errorf("%w, and are being received", ErrOutdated)
+	// ErrKeysRequired means that the takedowns are too many for GetBlocked to return them all.
+	ErrKeysRequired = errors.New("the network's takedowns are too many to list; upgrade this program")
 )
 
 // Config holds the parameters of NewService.
@@ -54,9 +53,9 @@ type Config struct {
 	MergeRevocations func(context.Context, wire.Contact) bool
 	// FindRecipients returns the nodes that confirm new statements.
 	FindRecipients func(context.Context) (lookup.Recipients, error)
-	// ReadFile and WriteFile keep the statements across restarts. Both may be nil.
-	ReadFile  func() ([]byte, error)
-	WriteFile func([]byte) error
+	Files          Files
+	// SizeLimit bounds the set. It is between MaxWholeSize and MaxSetSize.
+	SizeLimit int
 	// IsStorageNode makes the node answer peers, and pass new statements on.
 	IsStorageNode bool
 	Logger        *slog.Logger
@@ -66,9 +65,9 @@ type Config struct {
 type Service struct {
 	Config
 	certificates *identity.Authorizer
-	// mutex serializes the changes of current.
-	mutex   sync.Mutex
-	current atomic.Pointer[set]
+	set          *set
+	storage      *storage
+	lookups      *lookupCache
 	// getDenylist returns what the node's operator does not serve.
 	getDenylist       atomic.Pointer[func() Ranges]
 	isDenylistPending atomic.Pointer[func() bool]
@@ -81,6 +80,12 @@ type Service struct {
 	// synced is closed once the node has had the statements of a peer.
 	synced     chan struct{}
 	markSynced func()
+	// ready is closed once the node is synced, or has used lookups.
+	ready     chan struct{}
+	markReady func()
+	// hasOutdatedPeer means that the node has met a peer that says nothing about the network's takedowns.
+	hasOutdatedPeer atomic.Bool
+	peerSizes       peerSizes
 	// isBehind means that a peer may have other statements, and hasRecentDigest that a digest was seen since the last poll.
 	isBehind, hasRecentDigest atomic.Bool
 	peerDigests               peerDigests
@@ -97,72 +102,51 @@ type Service struct {
 	differingPeers chan differingPeer
 	needsSpread    chan struct{}
 	needsPoll      chan struct{}
-	writer         *disk.StateWriter[set]
+	writer         *disk.StateWriter[summary]
 }
 
 // NewService loads the stored statements, and registers the handler of a storage node.
 func NewService(config Config) *Service {
 	s := &Service{
-		Config: config, certificates: identity.NewCertificateVerifier(config.Network), startTime: time.Now(), synced: make(chan struct{}),
+		Config: config, certificates: identity.NewCertificateVerifier(config.Network), startTime: time.Now(), synced: make(chan struct{}), ready: make(chan struct{}),
 		gate: rpc.NewGate(4*maxBundleSize, 2*maxBundleSize), differingPeers: make(chan differingPeer, 1),
 		needsSpread: make(chan struct{}, 1), needsPoll: make(chan struct{}, 1), cappedPullSlot: make(chan struct{}, 1),
 	}
-	s.markSynced = sync.OnceFunc(func() { close(s.synced) })
-	s.current.Store(newSet(nil, config.Authorizer.GetRevocationSet()))
-	if err := s.loadStatements(); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, identity.ErrRevoked) {
+	s.markReady = sync.OnceFunc(func() { close(s.ready) })
+	s.markSynced = sync.OnceFunc(func() {
+		close(s.synced)
+		s.markReady()
+	})
+	s.set = newSet(min(max(config.SizeLimit, MaxWholeSize), MaxSetSize), config.Authorizer.GetRevocationSet())
+	s.storage = &storage{Files: config.Files, set: s.set}
+	s.lookups = newLookupCache()
+	if err := s.storage.load(s.certificates); err != nil {
 		s.Logger.Warn("ignoring stored takedowns; peers will supply them", "error", err)
 	}
-	s.writer = disk.NewStateWriter(s.getSet, s.saveStatements)
+	s.writer = disk.NewStateWriter(s.getSummary, func(*summary) error { return s.storage.save() })
 	s.advertiseTakedowns()
 	if config.IsStorageNode {
 		rpc.Handle(config.Endpoint, s.handleTakedowns)
+		rpc.Handle(config.Endpoint, s.handleQuery)
 	}
 	return s
 }
 
-func (s *Service) loadStatements() error {
-	if s.ReadFile == nil {
-		return nil
+// getSummary first applies any new revocations.
+func (s *Service) getSummary() *summary {
+	if s.set.applyRevocations(s.Authorizer.GetRevocationSet) {
+		s.writer.NotifyChange()
 	}
-	data, err := s.ReadFile()
-	if err != nil {
-		return err
-	}
-	stored, err := decodeBundle(data)
-	if err != nil {
-		return err
-	}
-	loaded, err := s.getSet().merge(stored.Statements, s.certificates)
-	s.current.Store(loaded)
-	return err
-}
-
-func (s *Service) saveStatements(current *set) error {
-	if s.WriteFile == nil {
-		return nil
-	}
-	return s.WriteFile(bundle{Statements: current.listAbsentFrom(nil)}.encode())
-}
-
-// getSet first applies any new revocations.
-func (s *Service) getSet() *set {
-	if current := s.current.Load(); current.revocations == s.Authorizer.GetRevocationSet() {
-		return current
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if current, revocations := s.current.Load(), s.Authorizer.GetRevocationSet(); current.revocations != revocations {
-		s.current.Store(newSet(maps.Clone(current.statements), revocations))
-	}
-	return s.current.Load()
+	return s.set.getSummary()
 }
 
 func (s *Service) mergeStatements(offered []Signed) error {
-	s.getSet()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	merged, err := s.current.Load().merge(offered, s.certificates)
-	if s.current.Swap(merged) != merged {
+	previousCount := s.getSummary().recordCount
+	if len(offered) > 0 && s.set.getUnsealedSize() > MaxWholeSize {
+		return ErrTooLarge // While the disk fails, statements stay in memory.
+	}
+	err := s.set.merge(offered, s.certificates)
+	if s.getSummary().recordCount > previousCount {
 		s.advertiseTakedowns()
 		s.writer.NotifyChange()
 		rpc.Signal(s.needsSpread)
@@ -172,31 +156,34 @@ func (s *Service) mergeStatements(offered []Signed) error {
 
 // advertiseTakedowns changes the node's record only once, because every change spreads to all routing tables.
 func (s *Service) advertiseTakedowns() {
-	if s.IsStorageNode && s.current.Load().digest != 0 {
+	if s.IsStorageNode && s.set.getSummary().digest != 0 {
 		s.Endpoint.Self.UpdateRecord(func(record *identity.Record) { record.HasTakedowns = true })
 	}
 }
 
 // compareHandshakes counts as a digest if neither this node nor its peers know a takedown.
 func (s *Service) compareHandshakes() {
-	hasCapablePeer := false
+	hasCurrentPeer := false
 	for _, peer := range s.Endpoint.Table.SampleContacts(maxInspectedPeers, routing.Peer.IsLive) {
 		session, hasSession := s.Endpoint.FindSession(peer.Key)
 		if !hasSession {
 			continue
 		}
-		record := rpc.GetRecord(session)
-		if record.HasTakedowns {
+		s.contactTime.CompareAndSwap(nil, new(time.Now()))
+		if rpc.IsOutdated(session) {
+			s.hasOutdatedPeer.Store(true)
+			continue
+		}
+		if rpc.GetRecord(session).HasTakedowns {
 			s.markBehind()
 		}
-		hasCapablePeer = hasCapablePeer || record.Capabilities&(1<<wire.TypeTakedowns) != 0
-		s.contactTime.CompareAndSwap(nil, new(time.Now()))
+		hasCurrentPeer = true
 	}
 	// A peer without takedowns may know the revocation that voids this node's.
-	if hasCapablePeer && s.getSet().digest != 0 {
+	if hasCurrentPeer && s.getSummary().digest != 0 {
 		s.markBehind()
 	}
-	if hasCapablePeer && !s.isBehind.Load() {
+	if hasCurrentPeer && !s.isBehind.Load() {
 		s.hasRecentDigest.Store(true)
 		s.markSynced()
 	}
@@ -213,107 +200,132 @@ func (s *Service) markSyncedUnlessBehind() {
 	}
 }
 
-// GetDigest returns the value for Pong.TakedownDigest. Only a storage node has one.
-func (s *Service) GetDigest() *uint64 {
-	if s == nil || !s.IsStorageNode {
-		return nil
+// GetDigest changes with the node's own set.
+func (s *Service) GetDigest() uint64 { return s.getSummary().digest }
+
+// DescribeSet returns pong with the digest and the size of the set, if this node offers it to peers. s may be nil.
+func (s *Service) DescribeSet(pong wire.Pong) wire.Pong {
+	if s != nil && s.IsStorageNode && !s.lacksCapacity() {
+		current := s.getSummary()
+		pong.TakedownDigest = new(current.digest)
+		pong.TakedownSize = new(uint64(current.size))
 	}
-	return new(s.getSet().digest)
+	return pong
 }
 
-// GetBlocked returns the bytes that readers must refuse. Just after the node's start, it waits briefly for a peer's
-// statements. It returns ErrOutdated rather than a set that is known to be incomplete.
-func (s *Service) GetBlocked(ctx context.Context) (Ranges, error) {
-	isIncomplete := !s.waitUntilSynced(ctx, firstDigestTimeout) && s.isBehind.Load()
-	if isIncomplete {
+// lacksCapacity reports whether most peers have a set that this node does not copy.
+func (s *Service) lacksCapacity() bool {
+	if s.IsStorageNode {
+		return s.peerSizes.getMedian() > uint64(s.set.sizeLimit)
+	}
+	return s.peerSizes.getMedian() > maxSmallSize
+}
+
+// hasAllStatements reports whether the node may conclude from its set that a chunk is not blocked.
+func (s *Service) hasAllStatements() bool {
+	return s.isSynced() && !s.peerDigests.isBehindFor(maxBehindTime)
+}
+
+// usesLookups reports whether the node asks peers about each chunk, instead of waiting for a large set.
+func (s *Service) usesLookups() bool {
+	return s.lacksCapacity() || s.peerSizes.getMedian() > maxSmallSize && !s.hasAllStatements()
+}
+
+// GetBlocked returns the bytes that readers must refuse: those of the chunks named keys, and possibly others.
+// Without keys, it returns those of all chunks, or ErrKeysRequired. It waits briefly for what it lacks, and then
+// returns ErrOutdated rather than an incomplete result. A lookup goes on after ctx ends.
+func (s *Service) GetBlocked(ctx context.Context, keys ...chunk.Key) (Ranges, error) {
+	mayBeIncomplete := !s.waitUntilReady(ctx, firstDigestTimeout) && (s.isBehind.Load() || s.hasOutdatedPeer.Load())
+	if mayBeIncomplete {
 		select {
-		case <-s.synced:
-			isIncomplete = false
+		case <-s.ready:
 		case <-time.After(statementTimeout):
 		case <-ctx.Done():
 		}
 	}
-	if isIncomplete || s.peerDigests.isBehindFor(maxBehindTime) {
-		if progressTime := s.progressTime.Load(); s.cappedCount.Load() > 0 || progressTime != nil && time.Since(*progressTime) < 2*statementTimeout {
-			return nil, cmp.Or(context.Cause(ctx), ErrArriving)
-		}
-		return nil, cmp.Or(context.Cause(ctx), ErrOutdated)
+	usesLookups := s.usesLookups()
+	isIncomplete := !s.isSynced() && (s.isBehind.Load() || s.hasOutdatedPeer.Load()) || s.peerDigests.isBehindFor(maxBehindTime)
+	switch {
+	case isIncomplete && !usesLookups:
+		return nil, s.explainDelay(ctx)
+	case !usesLookups && s.getSummary().size <= MaxWholeSize:
+		return s.set.listBlocked(), context.Cause(ctx)
+	case len(keys) == 0:
+		return nil, ErrKeysRequired
 	}
-	return s.getSet().blocked, context.Cause(ctx)
+	hashes := make([]Hash, len(keys))
+	for index, key := range keys {
+		hashes[index] = hashChunkKey(key)
+	}
+	if !usesLookups {
+		return s.set.findBlocked(hashes...), context.Cause(ctx)
+	}
+	blocked, isKnown := s.lookups.waitForRanges(ctx, hashes, statementTimeout)
+	if !isKnown {
+		return nil, s.explainDelay(ctx)
+	}
+	return blocked, nil
+}
+
+// explainDelay returns the error of a reader that lacks statements.
+func (s *Service) explainDelay(ctx context.Context) error {
+	if progressTime := s.progressTime.Load(); s.cappedCount.Load() > 0 || progressTime != nil && time.Since(*progressTime) < 2*statementTimeout {
+		return cmp.Or(context.Cause(ctx), ErrArriving)
+	}
+	if s.hasOutdatedPeer.Load() && !s.isBehind.Load() {
+		return cmp.Or(context.Cause(ctx), fmt.Errorf("%w: only nodes of an outdated release have answered", ErrOutdated))
+	}
+	return cmp.Or(context.Cause(ctx), ErrOutdated)
 }
 
 // LacksStatements reports whether most peers have other statements, which GetBlocked tolerates for maxBehindTime.
 func (s *Service) LacksStatements() bool { return s.peerDigests.isBehindFor(0) }
 
-func (s *Service) isSynced() bool {
+func (s *Service) isSynced() bool { return isClosed(s.synced) }
+
+func isClosed(channel <-chan struct{}) bool {
 	select {
-	case <-s.synced:
+	case <-channel:
 		return true
 	default:
 		return false
 	}
 }
 
-func (s *Service) waitUntilSynced(ctx context.Context, timeout time.Duration) bool {
-	if s.isSynced() {
+func (s *Service) waitUntilReady(ctx context.Context, timeout time.Duration) bool {
+	if isClosed(s.ready) {
 		return true
 	}
 	s.compareHandshakes()
 	select {
-	case <-s.synced:
+	case <-s.ready:
 	case <-time.After(time.Until(cmp.Or(s.contactTime.Load(), &s.startTime).Add(timeout))):
 	case <-ctx.Done():
 	}
-	return s.isSynced()
+	return isClosed(s.ready)
 }
 
-// SetDenylist makes Withholds include the result of getDenylist, which must not block.
-func (s *Service) SetDenylist(getDenylist func() Ranges) { s.getDenylist.Store(&getDenylist) }
-
-// Withholds reports whether a holder refuses the blocks [start, end) of a chunk, given in bytes. s may be nil.
-func (s *Service) Withholds(key chunk.Key, start, end int) bool {
-	return s.isDenylisted(key, start, end) || s.IsBlockTakenDown(key, start, end)
-}
-
-func (s *Service) isDenylisted(key chunk.Key, start, end int) bool {
-	if s == nil {
-		return false
+// findKnownRanges returns the blocked bytes of a chunk, without a request. s may be nil.
+func (s *Service) findKnownRanges(key chunk.Key) Ranges {
+	switch {
+	case s == nil:
+		return nil
+	case s.lacksCapacity(): // The node's own set can lack an undo.
+		return s.lookups.findRanges(hashChunkKey(key))
+	case s.getSummary().size == 0:
+		return nil
 	}
-	// Other holders serve the files that share a block with a denied one.
-	getDenylist := s.getDenylist.Load()
-	return getDenylist != nil && (*getDenylist)().Overlaps(key, start, end)
-}
-
-// GetDenylistedBlocks returns a bit for each block that the denylist alone withholds, of a chunk of size bytes. s may be nil.
-func (s *Service) GetDenylistedBlocks(key chunk.Key, size int) *big.Int {
-	return selectBlocks(size, func(start, end int) bool {
-		return s.isDenylisted(key, start, end) && !s.IsBlockTakenDown(key, start, end)
-	})
-}
-
-// GetAllDenylistedBlocks is GetDenylistedBlocks as it would be if every takedown were undone.
-func (s *Service) GetAllDenylistedBlocks(key chunk.Key, size int) *big.Int {
-	return selectBlocks(size, func(start, end int) bool { return s.isDenylisted(key, start, end) })
-}
-
-func selectBlocks(size int, isSelected func(start, end int) bool) *big.Int {
-	blocks := new(big.Int)
-	for start := 0; start < size; start += chunk.BlockSize {
-		if isSelected(start, min(start+chunk.BlockSize, size)) {
-			blocks.SetBit(blocks, start/chunk.BlockSize, 1)
-		}
-	}
-	return blocks
+	return s.set.findBlocked(hashChunkKey(key))
 }
 
 // IsBlockTakenDown is Withholds without the denylist. s may be nil.
 func (s *Service) IsBlockTakenDown(key chunk.Key, start, end int) bool {
-	return s != nil && s.getSet().blocked.CoversBlock(key, start, end)
+	return s.findKnownRanges(key).CoversBlock(key, start, end)
 }
 
 // IsTakenDown reports whether a takedown names any part of a chunk. s may be nil.
 func (s *Service) IsTakenDown(key chunk.Key) bool {
-	return s != nil && s.getSet().blocked.Overlaps(key, 0, chunk.MaxSize)
+	return s.findKnownRanges(key).Overlaps(key, 0, chunk.MaxSize)
 }
 
 // Active has the takedowns of one subject that are in force.
@@ -324,16 +336,9 @@ type Active struct {
 	SetSize int
 }
 
-// FindActive returns the takedowns of subject that this node knows.
-func (s *Service) FindActive(subject Hash) (active Active) {
-	current := s.getSet()
-	active.SetSize = current.size
-	for id, v := range current.active {
-		if v.Subject == subject {
-			active.IDs = append(active.IDs, id)
-			active.Ranges = append(active.Ranges, v.Ranges...)
-		}
-	}
-	active.Ranges = NewRanges(active.Ranges)
+// FindActive returns the takedowns of subject that this node knows and can read.
+func (s *Service) FindActive(subject Hash) Active {
+	s.getSummary()
+	active, _ := s.storage.findActive(subject)
 	return active
 }

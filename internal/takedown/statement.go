@@ -1,7 +1,6 @@
 package takedown
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -71,55 +70,14 @@ func (s Signed) verify(certificates *identity.Authorizer) (*verified, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.decode(moderator)
+}
+
+// decode is verify for a statement that has been verified before.
+func (s Signed) decode(moderator identity.PublicKey) (*verified, error) {
 	v := &verified{signed: s, moderator: moderator}
 	if err := cbor.Unmarshal(s.Payload, &v.Statement); err != nil {
 		return nil, fmt.Errorf("decode a statement of moderator %s: %w", moderator, err)
 	}
 	return v, nil
-}
-
-// bundle is the body of a message, and the contents of the file.
-type bundle struct {
-	// Known has the IDs of the sender's statements, in ascending order.
-	Known      []Hash   `cbor:"1,keyasint,omitempty"`
-	Statements []Signed `cbor:"2,keyasint,omitempty"`
-	// PageSize, in a request, limits the size of the answer's statements. The answer has at least one.
-	PageSize int `cbor:"3,keyasint,omitempty"`
-	// HasMore means that the sender has left out statements that the receiver lacks.
-	HasMore bool `cbor:"4,keyasint,omitempty"`
-}
-
-const (
-	bundleFormat = 1
-	// maxBundleSize is the largest message of every release. It has room for the IDs of a full set, whose
-	// statements have over 256 bytes each, and for the largest takedown.
-	maxBundleSize = 4032 << 10
-)
-
-var bundleDecoder, _ = cbor.DecOptions{MaxArrayElements: MaxSetSize / 256}.DecMode()
-
-// newBundle returns a message with the first of statements, and as many more as fit in sizeLimit and in maxBundleSize.
-func newBundle(known []Hash, statements []Signed, sizeLimit int) bundle {
-	const bundleFraming, idFraming, statementFraming = 64, 1, 9
-	remaining := min(sizeLimit, maxBundleSize-bundleFraming-len(known)*(len(Hash{})+idFraming))
-	for index, signed := range statements {
-		if remaining -= signed.getSize() + statementFraming; remaining < 0 && index > 0 {
-			return bundle{Known: known, Statements: statements[:index], HasMore: true}
-		}
-	}
-	return bundle{Known: known, Statements: statements}
-}
-
-func (b bundle) encode() []byte {
-	encoded, _ := cbor.Marshal(b) // Every field encodes.
-	return append([]byte{bundleFormat}, encoded...)
-}
-
-func decodeBundle(data []byte) (b bundle, err error) {
-	encoded, isKnownFormat := bytes.CutPrefix(data, []byte{bundleFormat})
-	if !isKnownFormat {
-		return b, fmt.Errorf("takedowns of %d bytes are not in format %d", len(data), bundleFormat)
-	}
-	err = bundleDecoder.Unmarshal(encoded, &b)
-	return b, err
 }

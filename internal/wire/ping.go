@@ -26,6 +26,8 @@ type Pong struct {
 	RevocationDigest uint64 `cbor:"5,keyasint,omitempty"`
 	// TakedownDigest identifies the takedowns that the sender knows. It is nil if the sender serves none.
 	TakedownDigest *uint64 `cbor:"16,keyasint,omitempty"`
+	// TakedownSize is their size in bytes. It is nil if TakedownDigest is, and from a5fea08.
+	TakedownSize *uint64 `cbor:"17,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -7,3 +7,9 @@ type Takedowns struct{}
 
 // Type implements Message.
 func (*Takedowns) Type() transport.MessageType { return TypeTakedowns }
+
+// TakedownQuery is Takedowns for a part of the statements: a range of IDs, a subject, or those that name some chunks.
+type TakedownQuery struct{}
+
+// Type implements Message.
+func (*TakedownQuery) Type() transport.MessageType { return TypeTakedownQuery }

@@ -55,15 +55,15 @@ type Forward struct {
 	Route Contacts `cbor:"2,keyasint"`
 }
 
-// Revocations carries the sender's root-signed revocation list as its body, which may be empty.
-// The answer is Revocations too, with a body if the receiver's list is newer than Serial.
-type Revocations struct {
-	Serial uint64 `cbor:"1,keyasint,omitempty"`
+// MergeRevocations carries a page of the sender's identity.RevocationSet as its body. The answer is MergeRevocations
+// too, with the lists that the caller lacks. Without IsPaged, as from a5fea08, the body has all of the sender's lists.
+type MergeRevocations struct {
+	IsPaged bool `cbor:"1,keyasint,omitempty"`
+	// KnownIDs are those of all of the sender's lists.
+	KnownIDs []uint64 `cbor:"2,keyasint,omitempty"`
+	// SavedDigest, in an answer, is that of the set on the sender's disk.
+	SavedDigest uint64 `cbor:"3,keyasint,omitempty"`
 }
-
-// MergeRevocations carries the sender's identity.RevocationSet as its body. The answer is
-// MergeRevocations too, with the union that the receiver now enforces.
-type MergeRevocations struct{}
 
 // Type implements Message.
 func (*MergeRevocations) Type() transport.MessageType { return TypeMergeRevocations }
@@ -76,6 +76,3 @@ func (*Receipt) Type() transport.MessageType { return TypeReceipt }
 
 // Type implements Message.
 func (*Forward) Type() transport.MessageType { return TypeForward }
-
-// Type implements Message.
-func (*Revocations) Type() transport.MessageType { return TypeRevocations }

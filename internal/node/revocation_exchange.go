@@ -1,0 +1,182 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+const (
+	// revocationFanout is how many peers a node tells of a new list. Pings repair any gaps.
+	revocationFanout = 8
+	// revocationTimeout bounds one call.
+	revocationTimeout = 10 * time.Second
+	// maxRevocationCallCount allows for the largest set, and a first call that only compares.
+	maxRevocationCallCount = 24
+	// These bound the requests in memory, and the number of small ones.
+	maxRevocationBytes = 8 * identity.MaxUnpagedSetSize
+	minRevocationCost  = identity.MaxUnpagedSetSize / 8
+)
+
+var errRevocationsDiffer = errors.New("the peer has not saved this node's revocations")
+
+// findRecipients counts voters and bootstrap peers as known nodes, because a partition does not remove them from their lists.
+func (n *Node) findRecipients(ctx context.Context) (lookup.Recipients, error) {
+	listCtx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	voters := n.voters.ListVoters(listCtx) // A network that is not founded has none.
+	var bootstrapIDs []identity.NodeID
+	for _, peer := range n.config.Network.Bootstrap {
+		bootstrapIDs = append(bootstrapIDs, peer.Key.ID())
+	}
+	return n.finder.FindRecipients(ctx, voters, bootstrapIDs)
+}
+
+// PublishRevocations gives a root-signed list to its neighbors and the voters, which pass it on to all
+// others. It returns nil only if most of them have saved every known revocation.
+func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	if _, _, err := n.adoptRevocations(signed, n.decodeRevocationList); err != nil {
+		return err
+	}
+	recipients, err := n.findRecipients(ctx)
+	if err != nil {
+		return fmt.Errorf("publish revocations: %w", err)
+	}
+	// The first round collects what any node knows, and the second confirms the union.
+	n.exchangeRevocations(ctx, recipients.Targets)
+	recipients = recipients.IncludeVoters()
+	if answerCount := len(n.exchangeRevocations(ctx, recipients.Targets)); 2*answerCount <= recipients.ExpectedCount {
+		return fmt.Errorf("only %d of %d nodes confirmed the revocations, which may be in force on this side of a partition alone; try again, "+
+			"after `lumen network repair` if the others are gone for good", answerCount, recipients.ExpectedCount)
+	}
+	return nil
+}
+
+// exchangeRevocations returns the targets that have saved this node's revocations, and sent theirs.
+func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) (confirmed []wire.Contact) {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, target := range targets {
+		calls.Go(func() {
+			if n.exchangeRevocationSet(ctx, target) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				confirmed = append(confirmed, target)
+			}
+		})
+	}
+	calls.Wait()
+	return confirmed
+}
+
+// exchangeRevocationSet sends pages in both directions until target has saved the set of this node.
+func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact) error {
+	// The first call offers a small set whole, which saves a round trip, and nothing of a large one.
+	const maxOfferedCount = 2
+	var peerIDs []uint64
+	if ids := n.authorizer.GetRevocationSet().ListIDs(); len(ids) > maxOfferedCount {
+		peerIDs = ids
+	}
+	for range maxRevocationCallCount {
+		offered := n.authorizer.GetRevocationSet()
+		answer, err := n.callWithRevocations(ctx, target, offered, peerIDs)
+		if err != nil {
+			return err
+		}
+		merged := n.authorizer.GetRevocationSet()
+		if answer.SavedDigest == merged.Digest() {
+			return nil
+		}
+		if merged == offered && slices.Equal(answer.KnownIDs, peerIDs) {
+			break
+		}
+		peerIDs = answer.KnownIDs
+	}
+	return errRevocationsDiffer
+}
+
+// callWithRevocations sends the lists of offered that are not in peerIDs, and adopts those of the answer.
+func (n *Node) callWithRevocations(ctx context.Context, target wire.Contact, offered *identity.RevocationSet, peerIDs []uint64) (answer wire.MergeRevocations, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	request := &wire.MergeRevocations{IsPaged: true, KnownIDs: offered.ListIDs()}
+	message := wire.EncodeWithBody(request, offered.EncodePage(peerIDs), transport.ClassMaintenance)
+	response, err := n.endpoint.CallWithBody(ctx, target, message, &answer, identity.MaxUnpagedSetSize)
+	if err != nil {
+		return answer, err
+	}
+	received, _, err := n.adoptRevocations(response.Body, n.config.Network.DecodeRevocationSet)
+	if err == nil && !answer.IsPaged {
+		answer = wire.MergeRevocations{KnownIDs: received.ListIDs(), SavedDigest: received.Digest()}
+	}
+	return answer, err
+}
+
+func (n *Node) compareRevocations(ctx context.Context, peer wire.Contact, pong *wire.Pong) {
+	set := n.authorizer.GetRevocationSet()
+	serial, _ := set.GetLatest()
+	if n.store != nil && (serial != pong.RevocationSerial || pong.RevocationDigest != set.Digest()) {
+		n.exchangeRevocations(ctx, []wire.Contact{peer})
+	}
+}
+
+// handleMergeRevocations adopts the body of request, answers, and passes any change on.
+func (n *Node) handleMergeRevocations(request *rpc.Request, message *wire.MergeRevocations) {
+	if !message.IsPaged && len(n.authorizer.GetRevocationSet().ListIDs()) > identity.MaxUnpagedListCount {
+		request.Reply(wire.NewReject(wire.ReasonUnsupported, errors.New("the network's revocations exceed what this release can receive; upgrade it")))
+		return
+	}
+	if request.BodySize > identity.MaxUnpagedSetSize {
+		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("revocations of %d bytes exceed the limit of %d", request.BodySize, identity.MaxUnpagedSetSize)))
+		return
+	}
+	release := n.revocationGate.Acquire(request.Caller.ID, max(request.BodySize, minRevocationCost))
+	if release == nil {
+		request.Reply(wire.NewBusy(time.Second))
+		return
+	}
+	request.Go(func() {
+		ctx, cancel := context.WithTimeout(request.Context(), revocationTimeout)
+		defer cancel()
+		body, err := request.ReadBody(ctx)
+		var received *identity.RevocationSet
+		isChanged := false
+		if err == nil {
+			received, isChanged, err = n.adoptRevocations(body, n.config.Network.DecodeRevocationSet)
+		}
+		saved := n.revocationWriter.Flush(ctx)
+		release()
+		if err != nil {
+			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
+			return
+		}
+		if len(received.ListKeysAbsentFrom(saved)) == 0 {
+			request.Send(encodeRevocationAnswer(message, n.authorizer.GetRevocationSet(), saved))
+		} else {
+			request.Reply(wire.NewBusy(time.Second))
+		}
+		if isChanged {
+			n.exchangeRevocations(n.ctx, n.endpoint.Table.SampleContacts(revocationFanout, routing.Peer.IsLive))
+		}
+	})
+}
+
+func encodeRevocationAnswer(request *wire.MergeRevocations, current, saved *identity.RevocationSet) transport.Message {
+	if !request.IsPaged {
+		return wire.EncodeWithBody(&wire.MergeRevocations{}, current.Encode(), transport.ClassMaintenance)
+	}
+	answer := &wire.MergeRevocations{IsPaged: true, KnownIDs: current.ListIDs(), SavedDigest: saved.Digest()}
+	return wire.EncodeWithBody(answer, current.EncodePage(request.KnownIDs), transport.ClassMaintenance)
+}
