@@ -24,38 +24,20 @@ func runMeasurement(t *testing.T, l layout, measure func(*testNetwork)) {
 	runNetwork(t, l, measure)
 }
 
-func (n *testNetwork) countTraffic() (sentBytes, probeCount int64) {
+func (n *testNetwork) countSentBytes() (sentBytes int64) {
 	for _, member := range n.Nodes {
 		sentBytes += member.GetStatus().Transport.SentBytes
-		probeCount += member.GetRebuildStats().ProbedChunks
 	}
-	return sentBytes, probeCount
-}
-
-func TestMeasureWatching(t *testing.T) {
-	runMeasurement(t, layout{nodeCount: 80, groupCount: 30, memberCount: 12, parityCount: 2}, func(n *testNetwork) {
-		measureInterval := func() (sentBytes, probeCount int64) {
-			time.Sleep(15 * time.Minute)
-			startBytes, startCount := n.countTraffic()
-			time.Sleep(20 * time.Minute)
-			sentBytes, probeCount = n.countTraffic()
-			return sentBytes - startBytes, probeCount - startCount
-		}
-		watchingBytes, probeCount := measureInterval()
-		n.deleteReplicas(n.lists...)
-		idleBytes, _ := measureInterval()
-		t.Logf("%d probes, %d bytes with them and %d without: %d bytes a probe", probeCount, watchingBytes, idleBytes, (watchingBytes-idleBytes)/probeCount)
-	})
+	return sentBytes
 }
 
 func TestMeasureOneRebuild(t *testing.T) {
 	runMeasurement(t, layout{nodeCount: 20, groupCount: 1, memberCount: 14, parityCount: 2, memberSize: chunk.MaxSize}, func(n *testNetwork) {
 		time.Sleep(15 * time.Minute)
 		n.deleteReplicas(n.groups[0].Members[3])
-		startBytes, _ := n.countTraffic()
+		startBytes := n.countSentBytes()
 		n.requireRebuilt(10*time.Minute, n.groups[0].Members[3])
-		sentBytes, _ := n.countTraffic()
-		t.Logf("%.1f MiB sent, of which %.1f MiB served", float64(sentBytes-startBytes)/(1<<20), float64(n.countServedBytes())/(1<<20))
+		t.Logf("%.1f MiB sent, of which %.1f MiB served", float64(n.countSentBytes()-startBytes)/(1<<20), float64(n.countServedBytes())/(1<<20))
 	})
 }
 

@@ -43,6 +43,8 @@ type layout struct {
 	// These default to the constants of the same names.
 	memberSize  int
 	urgentDelay time.Duration
+	// link defaults to that of nodetest.
+	link netem.Link
 }
 
 var defaultLayout = layout{nodeCount: 10, groupCount: 1, memberCount: 6, parityCount: 2}
@@ -53,6 +55,7 @@ func runNetwork(t *testing.T, l layout, test func(*testNetwork)) {
 		n := &testNetwork{t: t}
 		n.Cluster = nodetest.NewCluster(t, l.nodeCount, func(index int) (options nodetest.Options) {
 			options.Config.Repair.UrgentDelay = cmp.Or(l.urgentDelay, urgentDelay)
+			options.Link = l.link
 			if index >= 8 && index%3 == 0 {
 				options.NAT = netem.NATStrict
 			}

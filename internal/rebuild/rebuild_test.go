@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/takedown"
@@ -27,6 +28,15 @@ func TestEachKindOfLostChunkIsRebuiltOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// On these links a rebuild takes over a minute, in which the watcher of the list's other copy finds the chunk too.
+func TestSlowRebuildIsNotDuplicated(t *testing.T) {
+	slow := layout{nodeCount: 10, groupCount: 1, memberCount: 4, parityCount: 1, memberSize: 1 << 20, link: netem.NewLink(1e6, 1e6, 40*time.Millisecond, 0)}
+	runNetwork(t, slow, func(n *testNetwork) {
+		n.deleteReplicas(n.groups[0].Members[0])
+		n.requireRebuilt(2*detectionTime, n.groups[0].Members[0])
+	})
 }
 
 func TestGroupOfAPageAndTheCopyOfThePageAreRebuilt(t *testing.T) {

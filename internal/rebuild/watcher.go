@@ -18,12 +18,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/repair"
 )
 
-// The probe rates bound a node's traffic whatever the size of the archive, which only lengthens a pass.
-// journal/rebuild.md has the costs.
 const (
-	probeRate, massLossProbeRate rate.Limit = 0.2, 16
-	// probeBurst lets a node with few lists finish its pass at once.
-	probeBurst          = 256
 	maxConcurrentProbes = 32
 	// backupPassCount is the number of passes in which a node visits once each list of which it is not the first
 	// holder. That one may run a release that does not watch.
@@ -37,6 +32,7 @@ const (
 // watcher probes the chunks that the node's parity lists name. One goroutine owns it.
 type watcher struct {
 	*Service
+	pace    probePace
 	limiter *rate.Limiter
 	probes  errgroup.Group
 	// otherChunks has the positions of stored chunks that have the size of a list, and are none.
@@ -152,11 +148,7 @@ func (w *watcher) probeGroups(ctx context.Context, groups []parity.Group) {
 
 // waitForProbeTurn returns false if ctx ends.
 func (w *watcher) waitForProbeTurn(ctx context.Context) bool {
-	limit := probeRate
-	if w.Repair.IsMassLoss() {
-		limit = massLossProbeRate
-	}
-	w.limiter.SetLimit(limit)
+	w.limiter.SetLimit(w.pace.updateRate(w.Repair.IsMassLoss(), time.Now()))
 	return w.limiter.Wait(ctx) == nil && w.Endpoint.Throttle.Wait(ctx, 0)
 }
 
