@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/time/rate"
 
 	"github.com/lumen-archive/lumen"
@@ -74,10 +75,12 @@ func (cmd *catalogCheckCommand) Run(ctx context.Context, c *console) error {
 	if err != nil {
 		return err
 	}
-	checkpoints := rate.Sometimes{Interval: checkpointInterval}
+	startTime, checkpoints := time.Now(), rate.Sometimes{Interval: checkpointInterval}
 	options.OnProgress = func() (err error) {
 		checkpoints.Do(func() {
-			c.printNote("Entries checked: %d (%.1f%%).", state.check.EntryCount, 100*state.getProgress())
+			if time.Since(startTime) >= checkpointInterval {
+				c.printNote("Entries checked so far: %d.", state.check.EntryCount)
+			}
 			err = state.saveFiles()
 		})
 		return err
@@ -137,9 +140,21 @@ func printCatalogCheck(c *console, check *lumen.CatalogCheck, listingErr error) 
 	for _, file := range check.FilesAtRisk {
 		fmt.Fprintf(&text, "%s: %s in %s\n", describeRisk(file), quoteName(cmp.Or(file.Path, ".")), describeEntry(file.CatalogEntry))
 	}
-	fmt.Fprintf(&text, "Checked %d entries with %d files, and repaired %d chunks. Chunks with 0 to 5 live replicas: %v\n",
-		check.EntryCount, check.FileCount, check.RepairedCount, check.ChunkCounts)
+	fmt.Fprintf(&text, "Checked %s with %s, and repaired %s.\n",
+		english.Plural(check.EntryCount, "entry", ""), english.Plural(check.FileCount, "file", ""), english.Plural(check.RepairedCount, "chunk", ""))
+	for liveReplicas, chunkCount := range check.ChunkCounts {
+		if chunkCount > 0 {
+			fmt.Fprintf(&text, "%s with %s\n", english.Plural(chunkCount, "chunk", ""), describeReplicaClass(liveReplicas))
+		}
+	}
 	return cmp.Or(c.printResult(c.errorFields, "%s", &text), fault)
+}
+
+func describeReplicaClass(liveReplicas int) string {
+	if liveReplicas == lumen.ReplicaCount {
+		return fmt.Sprintf("at least %d live replicas", liveReplicas)
+	}
+	return english.Plural(liveReplicas, "live replica", "")
 }
 
 func printCatalogNotes(c *console, totals lumen.CatalogTotals) {

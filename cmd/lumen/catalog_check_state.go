@@ -21,7 +21,20 @@ import (
 // finishedPass is what the metrics keep of the last complete pass.
 type finishedPass struct {
 	lumen.CatalogTotals
-	FinishedAt int64 `json:"finished_at"`
+	IncompleteShardCount int   `json:"incomplete_shard_count"`
+	FinishedAt           int64 `json:"finished_at"`
+}
+
+// addPass returns the successor of p. A pass that has skipped entries does not show that earlier losses have ended.
+func (p finishedPass) addPass(check *lumen.CatalogCheck, now time.Time) finishedPass {
+	next := finishedPass{CatalogTotals: check.CatalogTotals, IncompleteShardCount: len(check.IncompleteShards), FinishedAt: now.Unix()}
+	if next.IncompleteShardCount+next.UncheckedEntryCount > 0 {
+		next.AtRiskCount = max(next.AtRiskCount, p.AtRiskCount)
+		next.UnreadableCount = max(next.UnreadableCount, p.UnreadableCount)
+		next.LostCount = max(next.LostCount, p.LostCount)
+		next.LostChunkCount = max(next.LostChunkCount, p.LostChunkCount)
+	}
+	return next
 }
 
 // checkState is a check of the catalog with its files: the progress, the last complete pass, and the metrics.
@@ -83,7 +96,7 @@ func (s *checkState) saveFiles() error {
 	if !s.check.IsComplete {
 		return errors.Join(s.writeMetrics(), writeJSONFile(s.progressPath, s.check))
 	}
-	s.last = finishedPass{CatalogTotals: s.check.CatalogTotals, FinishedAt: time.Now().Unix()}
+	s.last = s.last.addPass(s.check, time.Now())
 	err := errors.Join(s.writeMetrics(), disk.RemoveIfExists(disk.OS, s.progressPath))
 	if s.metricsPath == "" {
 		return err
@@ -114,6 +127,7 @@ func (s *checkState) writeMetrics() error {
 	addCount("blocked_entries", "Entries that are taken down as a whole.", current.BlockedEntryCount, last.BlockedEntryCount)
 	addCount("unavailable_entries", "Entries whose own chunk has no live replica.", current.UnavailableEntryCount, last.UnavailableEntryCount)
 	addCount("unchecked_entries", "Entries whose check timed out.", current.UncheckedEntryCount, last.UncheckedEntryCount)
+	addCount("incomplete_shards", "Shards whose entries could not be listed.", len(current.IncompleteShards), last.IncompleteShardCount)
 	addCount("weakened_parity_entries", "Entries whose parity a takedown has weakened.", current.WeakenedParityCount, last.WeakenedParityCount)
 	addCount("files", "Files checked.", current.FileCount, last.FileCount)
 	addCount("files_at_risk", "Files with a chunk that has too few live replicas.", current.AtRiskCount, last.AtRiskCount)

@@ -164,7 +164,9 @@ func printParityNotes(c *console, result lumen.CheckResult) {
 	if result.HasWeakenedParity {
 		c.printNote("A takedown has weakened the parity. --repair with a publisher key replaces it.")
 	}
-	if result.FileCount > 0 && (result.UnverifiedCount == 0 || result.MinMargin < 0) {
+	if result.FileCount > 0 && result.ParityChunkCount == 0 && result.MinMargin == 0 {
+		c.printNote("The content has no parity, so each chunk depends on its own replicas.")
+	} else if result.FileCount > 0 && (result.UnverifiedCount == 0 || result.MinMargin < 0) {
 		c.printNote("Weakest of %d files: %s.", result.FileCount, describeMargin(result.MinMargin))
 	}
 }

@@ -93,3 +93,12 @@ func TestNodesRebuildALostChunk(t *testing.T) {
 	}
 	d.run("check", saved.CID)
 }
+
+func TestPassThatSkipsEntriesKeepsEarlierLosses(t *testing.T) {
+	last := finishedPass{CatalogTotals: lumen.CatalogTotals{LostCount: 3}}
+	for expected, check := range map[int]*lumen.CatalogCheck{3: {IncompleteShards: []int{7}}, 0: {}} {
+		if next := last.addPass(check, time.Now()); next.LostCount != expected {
+			t.Errorf("%d lost files after %+v, expected %d", next.LostCount, check, expected)
+		}
+	}
+}

@@ -81,11 +81,12 @@ func describeNetworkHealth(health lumen.NetworkHealth) (rows [][2]string) {
 func describeLostFiles(health lumen.NetworkHealth) (rows [][2]string) {
 	switch {
 	case health.CatalogError != "":
-		return [][2]string{{"Lost files", "Unknown, because the catalog could not be listed: " + escapeControls(health.CatalogError)}}
+		rows = append(rows, [2]string{"Lost files", "Unknown, because the listing of the catalog failed: " + escapeControls(health.CatalogError)})
 	case len(health.LostFiles) == 0:
-		return [][2]string{{"Lost files", "None in the sample"}}
+		rows = append(rows, [2]string{"Lost files", "None in the sample"})
+	default:
+		rows = append(rows, [2]string{"Lost files", fmt.Sprintf("%d in the sample", len(health.LostFiles))})
 	}
-	rows = append(rows, [2]string{"Lost files", fmt.Sprintf("%d in the sample", len(health.LostFiles))})
 	for _, file := range health.LostFiles {
 		rows = append(rows, [2]string{"", quoteName(path.Join(file.CID.String(), file.Path))})
 	}

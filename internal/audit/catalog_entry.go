@@ -80,7 +80,7 @@ func (e *entryCheck) addRisk(file FileAtRisk, fileCount int) {
 // checkEntry reports content as unreadable only on evidence. A timeout alone is none, since this client can cause it.
 func (k *catalogChecker) checkEntry(ctx context.Context, entry catalog.Entry) (*entryCheck, error) {
 	result := k.newEntryCheck(entry)
-	root, err := k.checker.Resolver.Stat(ctx, entry.CID, "")
+	root, err := k.checker.statUnlessLost(ctx, entry.CID, "")
 	if k.options.Repair && k.checker.RepairDenylistedRoot(ctx, entry.CID, err) {
 		root, err = k.checker.Resolver.Stat(ctx, entry.CID, "")
 	}

@@ -125,7 +125,7 @@ type CheckResult struct {
 // Check implements lumen.Client.Check.
 func (c *Checker) Check(ctx context.Context, cid manifest.CID, options CheckOptions) (CheckResult, error) {
 	// Stat distinguishes content that does not exist from content without replicas.
-	item, err := c.Resolver.StatPastLostPages(ctx, cid, options.Path)
+	item, err := c.statUnlessLost(ctx, cid, options.Path)
 	if options.Repair && c.RepairDenylistedRoot(ctx, cid, err) {
 		item, err = c.Resolver.StatPastLostPages(ctx, cid, options.Path)
 	}

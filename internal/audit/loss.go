@@ -3,13 +3,21 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"strings"
+	"sync"
+	"time"
 
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
+
+// lossCheckDelay is longer than the fetch of nearly any root that has a holder.
+const lossCheckDelay = 3 * time.Second
 
 // ErrLost means that no replica of some content is left, that no holder is merely offline, and that parity cannot replace it.
 var ErrLost = errors.New("lost")
@@ -44,11 +52,29 @@ func (c *Checker) isRootLost(ctx context.Context, cid manifest.CID, isChunkLost 
 	return scan.Err == nil
 }
 
+// statUnlessLost is Resolver.StatPastLostPages, which times out early if the root is lost. A check of the catalog
+// would otherwise spend the whole timeout on each destroyed entry, in every pass.
+func (c *Checker) statUnlessLost(ctx context.Context, cid manifest.CID, itemPath string) (files.Item, error) {
+	var lossCheck sync.WaitGroup
+	defer lossCheck.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	lossCheck.Go(func() {
+		if !rpc.Sleep(ctx, lossCheckDelay) {
+			return
+		}
+		if health, err := c.Backend.CheckChunk(ctx, cid.Key); err == nil && !health.IsUnsaved && c.isRootLost(ctx, cid, health.IsLost) {
+			cancel(fmt.Errorf("%w: %s has no holder", download.ErrTimeout, cid))
+		}
+	})
+	return c.Resolver.StatPastLostPages(ctx, cid, itemPath)
+}
+
 // isPathLost follows a Stat that has timed out. It reports whether the root is lost, or a directory manifest that
 // would have the entry of itemPath.
 func (c *Checker) isPathLost(ctx context.Context, cid manifest.CID, itemPath string) bool {
 	health, err := c.Backend.CheckChunk(ctx, cid.Key)
-	if err != nil {
+	if err != nil || health.IsUnsaved {
 		return false
 	}
 	if c.isRootLost(ctx, cid, health.IsLost) {

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,11 @@ import (
 	"github.com/lumen-archive/lumen/internal/audit"
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/survey"
 )
 
@@ -60,9 +65,16 @@ func TestDestroyedRootsAreReportedAsLost(t *testing.T) {
 		time.Sleep(11 * time.Minute) // The withdrawals expire.
 
 		for _, cid := range []lumen.CID{a.CID, file} {
-			if _, err := a.NewClient().Check(t.Context(), cid, lumen.CheckOptions{}); !errors.Is(err, lumen.ErrLost) || lumen.IsRetryable(err) {
-				t.Errorf("check of %s: %v, expected ErrLost", cid, err)
+			startTime := time.Now()
+			_, err := a.NewClient().Check(t.Context(), cid, lumen.CheckOptions{})
+			if !errors.Is(err, lumen.ErrLost) || lumen.IsRetryable(err) || time.Since(startTime) >= lumen.DefaultTimeout/2 {
+				t.Errorf("check of %s: %v after %v, expected ErrLost well before the timeout", cid, err, time.Since(startTime))
 			}
+		}
+		// This client's fetches time out before the voters can deny the key.
+		shortTimeoutClient := archivetest.NewClient(a.Network, a.AddClient(nodetest.Options{}).Node, time.Millisecond)
+		if _, err := shortTimeoutClient.Check(t.Context(), lumen.CID{Key: chunk.Key{1}}, lumen.CheckOptions{}); !errors.Is(err, lumen.ErrTimeout) {
+			t.Errorf("check of a key that was never saved: %v, expected ErrTimeout", err)
 		}
 		check := checkCatalog(a, lumen.CatalogCheckOptions{})
 		if check.FileCount != 3 || check.LostCount != 2 || check.UnreadableCount != 2 || check.ChunkCounts[0] != 2 || check.LostChunkCount != 2 || !check.FilesAtRisk[1].IsLost {
@@ -117,6 +129,43 @@ func TestFileIsLostOnlyIfOfflineHoldersCannotRestoreIt(t *testing.T) {
 		check := checkCatalog(a, lumen.CatalogCheckOptions{})
 		if check.LostCount != 2 || check.AtRiskCount != 3 || check.FilesAtRisk[2].Path != "b" {
 			t.Errorf("the catalog check is %+v, expected a and c to be lost, and b to follow them", check)
+		}
+	})
+}
+
+func TestPartitionWithoutTheKeepersOfAChunkConfirmsNoLoss(t *testing.T) {
+	archivetest.Run(t, 40, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+		members := slices.SortedFunc(slices.Values(a.Nodes), func(x, y *nodetest.Member) int {
+			return routing.CompareDistance(identity.NodeID(a.CID.Key), x.Key.Public().ID(), y.Key.Public().ID())
+		})
+		client := a.AddClient(nodetest.Options{})
+		must(client.SurveyNetwork(t.Context())) // The client learns peers on both sides.
+		tables := slices.DeleteFunc(members, func(member *nodetest.Member) bool { return !member.GetStatus().Address.IsValid() })
+		for _, member := range slices.Concat(tables[:23], a.Signers[a.CID.Key]) {
+			member.SetCutOff(true)
+		}
+		time.Sleep(2 * time.Minute)
+		if health := must(client.CheckChunk(t.Context(), a.CID.Key)); len(health.Holders) > 0 || health.IsLost {
+			t.Errorf("the chunk is %+v, expected no known holder and no loss", health)
+		}
+	})
+}
+
+func TestPathOnALostDirectoryPageIsLost(t *testing.T) {
+	sizes := make(map[string]int)
+	for index := range 2000 {
+		sizes[fmt.Sprintf("%0200d", index)] = 1
+	}
+	archivetest.Run(t, 7, sizes, func(t *testing.T, a *archivetest.Archive) {
+		root := must(a.NewClient().Checker.Resolver.LoadManifest(t.Context(), manifest.Link{CID: a.CID, Size: download.UnknownSize}, a.CID))
+		page := root.Pages[1]
+		destroyChunks(a, page.Link.CID.Key)
+		time.Sleep(time.Minute)
+		if _, err := a.NewClient().Check(t.Context(), a.CID, lumen.CheckOptions{Path: page.First.Path()}); !errors.Is(err, lumen.ErrLost) {
+			t.Errorf("check of a path on the page: %v, expected ErrLost", err)
+		}
+		if check := checkCatalog(a, lumen.CatalogCheckOptions{}); check.FileCount != len(sizes) || int64(check.LostCount) != page.Totals.EntryCount || check.UnreadableCount != check.LostCount {
+			t.Errorf("the catalog check is %+v, expected %d of %d files to be lost", check.CatalogTotals, page.Totals.EntryCount, len(sizes))
 		}
 	})
 }

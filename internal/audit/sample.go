@@ -56,14 +56,11 @@ type sampler struct {
 }
 
 // SampleCatalog checks up to survey.ChunkSampleSize chunks of catalog entries, each about equally likely, within a minute.
-// A manifest that cannot be read stands for the chunks below it.
+// A manifest that cannot be read stands for the chunks below it. With an error, the sample has the entries that were listed.
 func (c *Checker) SampleCatalog(ctx context.Context) (survey.CatalogSample, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
-	entries, err := c.listEntryPool(ctx)
-	if err != nil {
-		return survey.CatalogSample{}, err
-	}
+	entries, listingErr := c.listEntryPool(ctx)
 	s := &sampler{checker: c, fileChecks: semaphore.NewWeighted(maxConcurrentFileChecks), visited: make(map[chunk.Key]bool)}
 	drawnEntries := make(map[catalog.Entry]bool)
 	var checks sync.WaitGroup
@@ -77,7 +74,7 @@ func (c *Checker) SampleCatalog(ctx context.Context) (survey.CatalogSample, erro
 		return cmp.Or(cmp.Compare(a.CID.String(), b.CID.String()), cmp.Compare(a.Path, b.Path))
 	})
 	s.sample.LostFiles = slices.Compact(s.sample.LostFiles)
-	return s.sample, nil
+	return s.sample, listingErr
 }
 
 func (c *Checker) listEntryPool(ctx context.Context) (pool []catalog.Entry, err error) {
@@ -97,10 +94,10 @@ func (c *Checker) listEntryPool(ctx context.Context) (pool []catalog.Entry, err 
 			pool = listed
 		}
 	}
-	if len(pool) > 0 {
-		return pool, nil // Any part of the catalog is a sample of it.
+	if errors.Is(err, errPoolFull) {
+		return pool, nil
 	}
-	return nil, err
+	return pool, err
 }
 
 // drawChunks returns up to count distinct draws. An entry has one for its root, and one for each chunk's worth of its bytes.

@@ -68,7 +68,7 @@ func (n *Node) listDepartedHolders(key chunk.Key) []identity.PublicKey {
 func (n *Node) classifyLoss(ctx context.Context, key chunk.Key, check func(context.Context, chunk.Key) (repair.Health, error)) (repair.Health, error) {
 	health, err := check(ctx, key)
 	if err == nil {
-		health.IsLost = survey.LossCheck{Endpoint: n.endpoint, Finder: n.finder, FindMark: n.findMark}.ConfirmLoss(ctx, health)
+		health.IsLost, health.IsUnsaved = survey.LossCheck{Endpoint: n.endpoint, Finder: n.finder, FindMark: n.findMark}.ConfirmLoss(ctx, health)
 	}
 	return health, err
 }

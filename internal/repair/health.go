@@ -58,6 +58,8 @@ type Health struct {
 	ServedBlocks []int
 	// IsLost means that no intact replica is left, and that no holder is merely offline. survey.LossCheck decides it.
 	IsLost bool
+	// IsUnsaved accompanies IsLost if the voters deny that the chunk was ever saved.
+	IsUnsaved bool
 	// WasShort means that RepairChunk had to add replicas.
 	WasShort bool
 }

@@ -28,30 +28,30 @@ type LossCheck struct {
 	FindMark func(context.Context, chunk.Key) (isMarked bool, err error)
 }
 
-// ConfirmLoss returns the value of health.IsLost. Any doubt makes it false.
-func (c LossCheck) ConfirmLoss(ctx context.Context, health repair.Health) bool {
+// ConfirmLoss returns the values of health.IsLost and health.IsUnsaved. Any doubt makes them false.
+func (c LossCheck) ConfirmLoss(ctx context.Context, health repair.Health) (isLost, isUnsaved bool) {
 	if health.CountHolders(repair.Verified, repair.Unverified, repair.Busy) > 0 || health.HasDenylistedReplica {
-		return false
+		return false, false
 	}
 	neighborhood, err := c.Finder.FindClosest(ctx, identity.NodeID(health.Key), routing.NeighborhoodSize)
 	if err != nil {
-		return false
+		return false, false
 	}
 	answers := make([]wire.DescribeNode, len(neighborhood.Closest))
 	runConcurrently(ctx, keeperTimeout, len(answers), func(ctx context.Context, index int) {
 		_ = c.Endpoint.Call(ctx, neighborhood.Closest[index], &wire.DescribeNode{Chunk: &health.Key}, &answers[index]) // Silence is no evidence.
 	})
 	if !isLossEvident(health, answers) {
-		return false
+		return false, false
 	}
 	if len(health.Holders) > 0 {
-		return true
+		return true, false
 	}
-	// Only the voters distinguish a chunk whose records are withdrawn from a mistyped key, which readers report as not found.
+	// Only the voters distinguish a chunk whose records are withdrawn from a mistyped key.
 	ctx, cancel := context.WithTimeout(ctx, keeperTimeout)
 	defer cancel()
-	_, err = c.FindMark(ctx, health.Key)
-	return err == nil
+	isMarked, err := c.FindMark(ctx, health.Key)
+	return err == nil, err == nil && !isMarked
 }
 
 // isLossEvident reports whether enough keepers have answered, and each unreachable holder has departed according to one.

@@ -59,10 +59,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Takedowns have weakened the parity of {{ $value }} entries. Run lumen catalog check --repair with a publisher key."}
       - alert: LumenEntriesUnchecked
-        expr: lumen_catalog_unchecked_entries > 0
+        expr: lumen_catalog_unchecked_entries > 0 or lumen_catalog_incomplete_shards > 0
         for: 2d
         labels: {severity: warning}
-        annotations: {summary: "The checks of some entries have timed out for two days."}
+        annotations: {summary: "The listing or the checks of some entries have timed out for two days."}
       - alert: LumenCheckStalled
         expr: time() - lumen_catalog_check_timestamp_seconds > 2 * 86400
         labels: {severity: warning}

@@ -145,6 +145,7 @@ tests:
       - {series: 'lumen_catalog_files_at_risk{instance="a"}', values: 5x3000}
       - {series: 'lumen_catalog_unreadable_files{instance="a"}', values: 0x3000}
       - {series: 'lumen_catalog_unchecked_entries{instance="a"}', values: 1x3000}
+      - {series: 'lumen_catalog_incomplete_shards{instance="b"}', values: 1x3000}
       - {series: 'lumen_catalog_weakened_parity_entries{instance="a"}', values: 4x3000}
     alert_rule_test:
       - {eval_time: 25h, alertname: LumenFilesAtRisk, exp_alerts: []}
@@ -157,7 +158,9 @@ tests:
         alertname: LumenEntriesUnchecked
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "The checks of some entries have timed out for two days."}
+            exp_annotations: {summary: "The listing or the checks of some entries have timed out for two days."}
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: "The listing or the checks of some entries have timed out for two days."}
       - eval_time: 2h
         alertname: LumenParityWeakened
         exp_alerts:
