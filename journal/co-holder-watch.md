@@ -42,7 +42,11 @@ the holders' 160 closest nodes. The faults follow each other on one network, and
 
 A deleted file waits for the store's listing, now every 2 minutes instead of 5, or for a read: the 25 s was luck. With 14 full tables around the keys and
 two files of each of 12 chunks deleted, a5fea08 left 11 chunks short after 5 minutes, and now none is. The reproduction of F402 on 196 processes now has 5 replicas of
-every file 90 s after each of the six replacements.
+every file 90 s after each of the six replacements, and its control passes too.
+
+A variant ran 193 processes of a5fea08, and upgraded three of the six holders 2 minutes after the upload, before any had an index. Three a5fea08 holders were then emptied,
+90 s apart. Every file was whole again within 270 s of the first loss, but some had only 2 replicas meanwhile, because the upgraded nodes spent two rounds
+learning their co-holders. The first round now runs at the start, and the second 19 s later. The variant was not repeated.
 
 ## Cost
 
@@ -53,6 +57,10 @@ every file 90 s after each of the six replacements.
 | The same with a fifth absent | 1,626; 2,898 | 1,711; 3,053 |
 | Heap for each chunk | 51 bytes for 8 co-holders (an earlier measurement) | 35 bytes for 11 |
 | Distinct co-holders | 4,096 | 32,768 |
+
+The `density` scenario starts every node without an index, so it shows the one-time cost of learning. It ran in virtual time with 30 nodes of 3,000 chunks and no marks, once each.
+From minute 2 to 10, a node sent 5.6 kB/s with this change alone, against 4.5, and so missed the goal of 5. That difference was not traced. In a later run that counted bytes by message type,
+`REPAIR` took 3.4 MB in the first 2 minutes, for all nodes together, and then 70 B/s a node against 30. `GET` and `FIND_NODE`, which the learner uses, took about 300 B/s more.
 
 A probe and its answer have 280 bytes in an open session, and 1,990 with a handshake. By arithmetic, probes of present co-holders therefore cost at most 2 kB/s
 each way, at 1,024 co-holders as at 12,000. No network that large was run; the schedule is tested alone.
