@@ -99,6 +99,16 @@ func (s *Service) canAddOptionalReplicas(a *assessment, livePeerCount int) bool 
 	return !a.hasUnprobedHolder && livePeerCount > listedHolderCount
 }
 
+// isOverdue reports whether a stored chunk lacks some of its 5 replicas even if the holders of a mass loss return.
+func (s *Service) isOverdue(key chunk.Key) bool {
+	var current assessment
+	s.assessStoredChunk(&current, key)
+	for index := range current.states {
+		current.states[index].IsLost = false
+	}
+	return s.policy.CountMissing(placement.ReplicaCount, current.states) > 0
+}
+
 // lacksHomeNode reports whether a chunk that has its replicas needs one more, on a home node.
 func (s *Service) lacksHomeNode(key chunk.Key, a *assessment) bool {
 	return len(a.reachable) >= placement.ReplicaCount && s.policy.LacksHomeNode(a.states) && placement.HasHomeNodes(s.listKnownClosest(key))

@@ -123,7 +123,7 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 		coholders, isKnown := p.listPresentCoholders(key)
 		isComplete = isComplete && isKnown
 		size, _ := p.Store.GetSize(key)
-		job := upload.Job{Key: key, Size: size, Goal: p.getHandoffGoal(key), IsOptional: true}
+		job := upload.Job{Key: key, Size: size, Goal: p.getHandoffGoal(key), YieldsReserve: true}
 		if p.Store.GetUsage().UsedBytes > p.uploadLimit {
 			job.Goal.Count = placement.ReplicaCount // Optional replicas give way until the repair reserve is free again.
 		}

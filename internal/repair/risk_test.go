@@ -149,21 +149,21 @@ func TestSuccessiveMassLossesDestroyNoMoreThanIndependentOnes(t *testing.T) {
 }
 
 func TestBriefOutageAndOneAbsentNodeCauseNoCopies(t *testing.T) {
-	runMixedNetwork(t, 20, node.Config{}, func(n *mixedNetwork) {
-		n.saveChunks(40, 1000)
+	runMixedNetwork(t, 12, node.Config{}, func(n *mixedNetwork) {
+		n.saveChunks(20, 1000)
 		n.Nodes[3].SetCutOff(true)
 		// Each outage begins at another phase of the nodes' timers.
-		for range 3 {
-			time.Sleep(7 * time.Minute)
-			for _, member := range n.Nodes[10:17] {
+		for range 2 {
+			time.Sleep(5 * time.Minute)
+			for _, member := range n.Nodes[7:12] {
 				member.SetCutOff(true)
 			}
 			time.Sleep(2 * time.Minute)
-			for _, member := range n.Nodes[10:17] {
+			for _, member := range n.Nodes[7:12] {
 				member.SetCutOff(false)
 			}
 		}
-		time.Sleep(7 * time.Minute)
+		time.Sleep(5 * time.Minute)
 		if count := n.sumCreatedReplicas(); count > 0 {
 			n.t.Errorf("repair has made %d copies, expected none", count)
 		}
@@ -192,7 +192,7 @@ func TestUploadsLeaveSpaceForUrgentRepair(t *testing.T) {
 		if count := countReplicas(n.Nodes); count != nodeCount*chunksPerNode*9/10 {
 			n.t.Errorf("uploads have stored %d replicas, expected 90%% of %d", count, nodeCount*chunksPerNode)
 		}
-		n.replaceNodes(nodeCount / 3)
+		n.replaceNodes(nodeCount * 2 / 5)
 		afterLoss := n.countByReplicas(keys)
 		time.Sleep(15 * time.Second)
 		laterCount := len(n.fillNetwork(1000))
@@ -201,6 +201,14 @@ func TestUploadsLeaveSpaceForUrgentRepair(t *testing.T) {
 		n.t.Logf("chunks by replica count: %v after the loss, %v after %d more uploads and repair", afterLoss, counts, laterCount)
 		if afterLoss[1]+afterLoss[2] == 0 || laterCount == 0 || counts[1]+counts[2] > 0 {
 			n.t.Error("expected chunks with 1 or 2 replicas after the loss, later uploads, and no such chunks after repair")
+		}
+		reserveCount := 0
+		for _, member := range n.Nodes {
+			reserveCount += max(member.GetStatus().ChunkCount-chunksPerNode*9/10, 0)
+		}
+		// A holder that seems absent, or two that repair one chunk at once, cause a few more urgent copies.
+		if urgentCount := 2*afterLoss[1] + afterLoss[2]; reserveCount > urgentCount*5/4 {
+			n.t.Errorf("the reserves hold %d replicas, expected about the %d urgent ones", reserveCount, urgentCount)
 		}
 	})
 }

@@ -156,6 +156,8 @@ func (s *Service) sendCopies(ctx context.Context, v *survey, goal placement.Goal
 	replication, err := s.Uploader.Replicate(ctx, upload.Job{
 		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: goal, Holders: v.listHolders(),
 		IsRepair: true, Serving: serving, ReplicaCount: s.Store.GetReplicaCount(key),
+		// After a mass loss, the urgent repairs of other chunks can need the whole reserve.
+		YieldsReserve: goal.CountsUnknown && !s.isOverdue(key),
 	})
 	receipts := replication.Receipts
 	if len(receipts) == 0 {

@@ -87,8 +87,8 @@ type Job struct {
 	Holders []placement.Holder
 	// IsRepair marks copies of a chunk that is already saved, for which nobody waits.
 	IsRepair bool
-	// IsOptional keeps a repair that only moves a replica out of the space that is reserved for repairs.
-	IsOptional bool
+	// YieldsReserve keeps all but the urgent copies of a repair out of the nodes' repair reserves.
+	YieldsReserve bool
 	// ReplicaCount, if set, is that of wire.Store.
 	ReplicaCount int
 	// Serving, if set, excludes the nodes whose denylists violate it.
