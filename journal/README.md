@@ -51,6 +51,8 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [repair-inventory](repair-inventory.md): missing and false marks in `network repair`.
 - [repair-omits-first-release-records](repair-omits-first-release-records.md): old records that `network repair` left out.
 - [catalog](catalog.md): how entries are stored, and how a name's latest edition is proved.
+- [statements](statements.md): logs of signed statements on the voters, cursors, and reads that never go back.
+- [mark-capacity](mark-capacity.md): marks for 2 billion keys.
 
 ## Authority
 

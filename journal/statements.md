@@ -30,11 +30,16 @@ The price is that a listing has no order by key, and that logs must pass through
 **A wrong guess: that a cursor needs only the prefixes of one log.** With 5 writes a second in one shard, a follower got each of 1,000 entries once. With 50, some write
 is always in flight, each log has an order of its own, and no prefix matches:
 
-| The cursor keeps | Entries delivered for 1,000 |
+| Change | Entries delivered for 1,000 |
 |---|---|
-| The latest page's prefixes, and longer ends | 6,648 |
-| Also the first cursor, until the listing ends | 3,885 |
-| **Also the end of each voter's log, until that voter's next page** | 1,250 |
+| The cursor has the latest page's prefixes, and longer ends | 6,648, with one seed |
+| The listing also sends its first cursor until it ends | 3,885, with one seed |
+| The cursor keeps the end of each voter's log, until that voter's next page | 1,250 with that seed, which was luck: 1,632 to 2,078 with 7 others |
+| With that, each log is read only up to its end at the first round | 1,572 to 3,148, 8 seeds |
+| Instead, the first round waits as long again, and takes the quorum that matches the cursor best | 1,073 to 1,318 |
+| **Both** | 1,040 to 1,239 |
+
+Most repeats came from voters that had not been in the previous quorum, and so sent the previous interval again.
 
 A digest is a sum of 512 bits, because publishers choose the elements. A generalized birthday attack needs about 2²² hashes against a sum of 128 bits.
 The index is in memory and only the bytes are on disk, so the protocol still runs without I/O, and the simulator runs the real log.

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -97,43 +98,75 @@ func (l *listing) readPage(t *task) (statements []wire.Statement, err error) {
 
 // findSources asks a read quorum for the lengths of their logs, and for how much of them the listing has.
 func (l *listing) findSources(t *task, startTime time.Duration) error {
-	hasPage := func(answer *wire.ShardAnswer) bool { return hasCompleteLog(answer) && answer.Page != nil }
-	r := &round{request: wire.ShardRequest{Log: l.createQuery(0)}}
-	selectUsable := func() *round {
-		usable := r.selectAnswers(hasPage)
-		for key := range l.failed {
-			delete(usable.answers, key)
-		}
-		return usable
+	roundStartTime, hasQuorum := l.shard.now, false
+	r := &round{request: wire.ShardRequest{Log: l.createQuery(0)}, hasQuorum: func(r *round) bool {
+		usable := l.selectUsable(r)
+		hasQuorum = usable.hasStatementReadQuorum()
+		return hasQuorum && (len(l.resumed) == 0 || hasEqualLogs(usable))
+	}}
+	asking := l.shard.startTask(func(t *task) { l.shard.runRound(t, r) })
+	t.waitUntil(noDeadline, func() bool { return hasQuorum || asking.isDone })
+	// Under concurrent writes, only the voters that the cursor comes from match its end, so wait for more.
+	t.waitUntil(2*l.shard.now-roundStartTime, func() bool { return asking.isDone })
+	asking.isCanceled = true
+	if t.isCanceled {
+		return context.Canceled
 	}
-	r.hasQuorum = func(*round) bool { return selectUsable().hasStatementReadQuorum() }
-	if !l.shard.runRound(t, r) {
+	quorum := l.selectUsable(r)
+	if r.isObsolete() || !quorum.hasStatementReadQuorum() {
 		clear(l.failed)
 		return r.createStatementError(startTime)
 	}
-	l.sources = []listingSource{}
-	usable := selectUsable()
-	heads := make(map[wire.LogPrefix]bool)
-	for _, voter := range usable.listTargets(hasAnswered) {
-		answer := usable.answers[voter.Key]
-		heads[answer.Log.Head] = true
-		if answer.Page.Start < answer.Log.Head.Count {
-			l.sources = append(l.sources, listingSource{peer: voter, answer: answer})
+	sources := l.rankSources(quorum)
+	for _, source := range slices.Backward(sources) {
+		delete(quorum.answers, source.Key)
+		if !quorum.hasStatementReadQuorum() {
+			quorum.answers[source.Key] = source.answer
 		}
 	}
-	l.isUniform = len(heads) == 1
-	// The best match repeats the fewest statements. Among equal ones, listings spread over the fast nodes.
-	l.shard.random.Shuffle(len(l.sources), func(i, j int) { l.sources[i], l.sources[j] = l.sources[j], l.sources[i] })
-	slices.SortStableFunc(l.sources, func(a, b listingSource) int {
-		return cmp.Or(cmp.Compare(b.answer.Page.Start, a.answer.Page.Start), compareRank(0, peer{AlwaysOn: a.AlwaysOn}, peer{AlwaysOn: b.AlwaysOn}))
+	l.isUniform = hasEqualLogs(quorum)
+	l.sources = slices.DeleteFunc(sources, func(source listingSource) bool {
+		return quorum.answers[source.Key] == nil || source.answer.Page.Start >= source.answer.Log.Head.Count
 	})
 	return nil
+}
+
+func (l *listing) selectUsable(r *round) *round {
+	usable := r.selectAnswers(func(answer *wire.ShardAnswer) bool { return hasCompleteLog(answer) && answer.Page != nil })
+	for key := range l.failed {
+		delete(usable.answers, key)
+	}
+	return usable
+}
+
+func hasEqualLogs(r *round) bool {
+	heads := make(map[wire.LogPrefix]bool)
+	for _, answer := range r.answers {
+		heads[answer.Log.Head] = true
+	}
+	return len(heads) <= 1
+}
+
+// rankSources puts the best match first, which repeats the fewest statements. Among equal ones, listings
+// spread over the always-on nodes.
+func (l *listing) rankSources(quorum *round) (sources []listingSource) {
+	for _, voter := range quorum.listTargets(hasAnswered) {
+		sources = append(sources, listingSource{peer: voter, answer: quorum.answers[voter.Key]})
+	}
+	l.shard.random.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	slices.SortStableFunc(sources, func(a, b listingSource) int {
+		return cmp.Or(cmp.Compare(b.answer.Page.Start, a.answer.Page.Start), compareRank(0, peer{AlwaysOn: a.AlwaysOn}, peer{AlwaysOn: b.AlwaysOn}))
+	})
+	return sources
 }
 
 // fetchPage returns nil unless the page continues the log that counted in the quorum.
 func (l *listing) fetchPage(t *task, source listingSource) *wire.LogPage {
 	startTime := l.shard.now
-	r := &round{targets: []peer{source.peer}, request: wire.ShardRequest{Log: l.createQuery(l.query.MaxSize)}}
+	query := l.createQuery(l.query.MaxSize)
+	// Logs that end at about the same time differ least, so the next listing repeats few statements.
+	query.MaxEnd = source.answer.Log.Head.Count
+	r := &round{targets: []peer{source.peer}, request: wire.ShardRequest{Log: query}}
 	if !l.shard.runRound(t, r) {
 		return nil
 	}

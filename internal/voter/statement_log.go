@@ -233,7 +233,7 @@ func (l *statementLog) createPage(query *wire.LogQuery) *wire.LogPage {
 	if query.Subject != nil {
 		subjectHash = l.hashSubject(*query.Subject)
 	}
-	end, limit := page.Start, min(l.getCount(), page.Start+maxScannedRecordCount)
+	end, limit := page.Start, min(l.getCount(), page.Start+maxScannedRecordCount, cmp.Or(query.MaxEnd, math.MaxUint32))
 	for size := 0; end < limit && size < int(query.MaxSize); end++ {
 		record := &l.records[end]
 		isListed := record.kind == wire.KindListed || record.kind == wire.KindEdition

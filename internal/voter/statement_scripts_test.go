@@ -2,6 +2,8 @@ package voter
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -189,8 +191,15 @@ func TestCursorListsOnlyNewEntriesAfterEveryVoterIsReplaced(t *testing.T) {
 }
 
 func TestFollowerOfFiftyWritesASecondGetsFewEntriesTwice(t *testing.T) {
+	for seed := range max(1, *seedCount/10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { followConcurrentWrites(t, seed) })
+	}
+}
+
+func followConcurrentWrites(t *testing.T, seed uint64) {
 	const entryCount = 1000
 	m := startCatalog(t, seatCount)
+	m.random = rand.New(rand.NewPCG(seed, 0))
 	m.delays = []time.Duration{10 * time.Millisecond, 30 * time.Millisecond, 120 * time.Millisecond}
 	for index := range entryCount {
 		m.schedule(time.Duration(m.random.Int64N(int64(entryCount*time.Second/50))), func() {

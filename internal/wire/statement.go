@@ -141,6 +141,8 @@ type LogQuery struct {
 	// Subject and Filter select among the listed statements. The catalog defines Filter.
 	Subject *chunk.Key `cbor:"4,keyasint,omitempty"`
 	Filter  []byte     `cbor:"5,keyasint,omitempty"`
+	// MaxEnd, unless it is 0, is the index at which the page ends at the latest.
+	MaxEnd uint32 `cbor:"6,keyasint,omitempty"`
 }
 
 // LogPage has the selected statements among those of the log from index Start to End.Count.
