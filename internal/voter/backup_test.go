@@ -92,10 +92,16 @@ func TestCurrentJournalClosesTheGapOfABackupThatHasCopiedManyMarks(t *testing.T)
 }
 
 func TestCurrentJournalGetsTheMarksThatAnEqualBackupHasAcknowledged(t *testing.T) {
-	c := startVotersWithCheckpoints(t, 8)
-	current := c.writeAndCopyDisks()
-	c.restartWithDisks(current[:QuorumSize])
-	c.runWorstWriter(c.mergeAllLists())
-	c.restartWithDisks(current)
-	knownbug.ExpectFailure(t, "F201", c.checkNotFound())
+	for _, backupCount := range []int{QuorumSize, 8} {
+		c := startVotersWithCheckpoints(t, 8)
+		current := c.writeAndCopyDisks()
+		for _, h := range c.hosts {
+			h.checkpointedDisk = nil // A backup is another file.
+		}
+		c.restartWithDisks(current[:backupCount])
+		c.runWorstWriter(c.mergeAllLists())
+		c.restartWithDisks(current)
+		c.checkReadQuorums(probeInterval)
+		c.expectAvailable()
+	}
 }

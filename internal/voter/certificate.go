@@ -47,13 +47,17 @@ func (c certificates) combine() *list {
 	return combined
 }
 
+func (c certificates) sort() {
+	slices.SortStableFunc(c, func(a, b certificate) int { return cmp.Compare(a.list.Generation, b.list.Generation) })
+}
+
 // add drops the certificates that are redundant, and the oldest beyond maxCertificateCount.
 func (c certificates) add(others ...certificate) certificates {
 	if len(others) == 0 {
 		return c
 	}
 	all := slices.Concat(c, others)
-	slices.SortStableFunc(all, func(a, b certificate) int { return cmp.Compare(a.list.Generation, b.list.Generation) })
+	all.sort()
 	digest := all.combine().digest
 	for index := 0; index < len(all); {
 		if rest := slices.Concat(all[:index], all[index+1:]); rest.combine().digest == digest {
@@ -90,6 +94,7 @@ func decodeCertificates(encoded []wire.ListCertificate, carrier *list) (decoded 
 			decoded = append(decoded, certificate{certified, next.Endorsements})
 		}
 	}
+	decoded.sort()
 	return decoded
 }
 
@@ -146,15 +151,17 @@ func (r *replica) adoptCertificates(proof certificates) {
 // changes that the list has already.
 func (r *replica) receiveCertificates(received certificates) {
 	isForeign := func(c certificate) bool { return c.list.Epoch != r.list.Epoch }
-	if len(received) == 0 || slices.ContainsFunc(received, isForeign) || r.certificates.covers(received.combine()) {
+	combined := received.combine()
+	if len(received) == 0 || slices.ContainsFunc(received, isForeign) || r.certificates.covers(combined) {
 		return
 	}
+	isKnown := combined.Generation == r.list.Generation && r.list.includes(combined)
 	valid := slices.DeleteFunc(slices.Clone(received), func(c certificate) bool {
-		isKnown := c.list.Generation == r.list.Generation && r.list.includes(c.list)
 		// The signers of a compaction include voters that it has removed.
 		return !r.isEndorsedBy(r.list, c) && !(isKnown && r.isEndorsedBy(c.list.reviveSeats(), c))
 	})
-	if len(valid) > 0 && !r.certificates.covers(valid.combine()) {
+	// A certificate that only its own seats have signed counts only within a whole that adds nothing.
+	if len(valid) > 0 && !r.certificates.covers(valid.combine()) && (!isKnown || len(valid) == len(received)) {
 		r.adoptCertificates(valid)
 	}
 }

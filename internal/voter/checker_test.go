@@ -27,8 +27,10 @@ type checker struct {
 	// hasEmptyInventories means that the holders and provider records of the other keys are offline.
 	hasEmptyInventories bool
 	// seenLists has every list that a storage node has had. Clients start from any of them.
-	seenLists      []*list
-	maxClientDelay time.Duration
+	seenLists []*list
+	// seenCertificates has those of seenLists, by digest.
+	seenCertificates map[uint64]certificates
+	maxClientDelay   time.Duration
 	// isBeyondAssumptions ends the safety checks.
 	isBeyondAssumptions bool
 	counts              map[string]int
@@ -36,7 +38,7 @@ type checker struct {
 }
 
 func newChecker(seed uint64, hostCount, quorumSize int) *checker {
-	c := &checker{seenLists: []*list{noList}, counts: make(map[string]int)}
+	c := &checker{seenLists: []*list{noList}, seenCertificates: make(map[uint64]certificates), counts: make(map[string]int)}
 	c.simulator = simulator{
 		random: rand.New(rand.NewPCG(seed, 0)), quorumSize: quorumSize, seatCount: seatCount,
 		delays: []time.Duration{20 * time.Millisecond}, timeouts: []time.Duration{2 * time.Second, 5 * time.Second},
@@ -82,7 +84,7 @@ func (c *checker) startOperation(operation func(*task, *clientShard)) {
 	}
 	c.startClient(h, func(p *process, t *task) {
 		state := newClient(&p.machine, 1, nil).shards[0]
-		state.list = initial
+		state.list, state.certificates = initial, c.seenCertificates[initial.digest]
 		p.maxExtraDelay = chooseOne(c.random, 0, c.maxClientDelay)
 		operation(t, state)
 	})
@@ -180,7 +182,7 @@ func (c *checker) runWorstWriter(l *list) {
 		slices.SortStableFunc(acceptors, func(a, b peer) int { return cmp.Compare(c.findHost(b.Key).role, c.findHost(a.Key).role) })
 	}
 	index := c.allocateKey()
-	request := wire.ShardRequest{ListDigest: l.digest, List: l.encode(), Saved: []wire.SavedKey{{Key: makeKey(index)}}}
+	request := c.attachList(wire.ShardRequest{Saved: []wire.SavedKey{{Key: makeKey(index)}}}, l)
 	for _, acceptor := range acceptors[:c.quorumSize] {
 		h := c.findHost(acceptor.Key)
 		h.getShard().handleRequest(caller{isRepair: true}, request, func(*wire.ShardAnswer) {})
@@ -297,4 +299,10 @@ func (h *host) changeList(changed *list) {
 		c.endorsements = append(c.endorsements, wire.Endorsement{Key: voter.Key, Signature: signAs(voter.Key, getEndorsedValue(0, changed))})
 	}
 	state.adoptCertificates(certificates{c})
+}
+
+// attachList returns request as a node that has l sends it.
+func (c *checker) attachList(request wire.ShardRequest, l *list) wire.ShardRequest {
+	request.ListDigest, request.List, request.Certificates = l.digest, l.encode(), c.seenCertificates[l.digest].encode(l)
+	return request
 }

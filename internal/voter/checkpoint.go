@@ -15,8 +15,7 @@ type shardCheckpoint struct {
 	MarkCount  int           `cbor:"2,keyasint,omitempty"`
 	MarkDigest uint64        `cbor:"3,keyasint,omitempty"`
 	// IsMerged includes a node that was intact.
-	IsMerged bool `cbor:"4,keyasint,omitempty"`
-	// Recovery applies only if Record has wire.MarkGapLoss.
+	IsMerged bool        `cbor:"4,keyasint,omitempty"`
 	Recovery gapRecovery `cbor:"6,keyasint,omitempty"`
 }
 
@@ -88,15 +87,19 @@ func (s *shard) applyCheckpoint(last shardCheckpoint, isJournalUnchanged bool) {
 		// Only the disk can state that its marks were merged, and an old one states it of its own list.
 		record := last.Record
 		record.WasDerivedMerged = record.WasDerivedMerged && s.keepsDerivedMerge(lastList)
+		s.recovery = last.Recovery
 		switch {
-		case record.Gap == wire.MarkGapNone && s.marks.count < last.MarkCount:
-			s.recovery = gapRecovery{Digest: last.MarkDigest}
-		case record.Gap != wire.MarkGapLoss || last.Recovery.Digest == 0:
-		case s.marks.digest == last.Recovery.Digest:
+		case record.Gap == wire.MarkGapRollback:
+			s.recovery = gapRecovery{}
+		case isJournalUnchanged && record.Gap == wire.MarkGapNone:
+		case last.Recovery.Digest != 0 && s.marks.digest == last.Recovery.Digest:
 			last.Recovery.restoreMarks(&s.marks)
-			record.Gap = s.gap // The gap of the checkpoint is that of another journal.
-		default:
-			s.recovery = last.Recovery
+			if record.Gap == wire.MarkGapLoss {
+				record.Gap = s.gap // The gap of the checkpoint is that of another journal.
+			}
+		case record.Gap == wire.MarkGapNone:
+			// This may be a backup, with or without all marks.
+			s.recovery = gapRecovery{Digest: last.MarkDigest}
 		}
 		s.replayRecord(record, nil)
 	}

@@ -58,7 +58,7 @@ func (r *derivedRun) runWorstDerivedWriter(source *host) {
 		return
 	}
 	index := r.allocateKey()
-	request := wire.ShardRequest{ListDigest: write.list.digest, List: write.list.encode(), Saved: []wire.SavedKey{{Key: makeKey(index)}}}
+	request := r.attachList(wire.ShardRequest{Saved: []wire.SavedKey{{Key: makeKey(index)}}}, write.list)
 	for _, voter := range shuffleCopy(r.random, write.listTargets(hasAnswered)) {
 		answer := write.answers[voter.Key]
 		delete(write.answers, voter.Key)

@@ -290,6 +290,8 @@ func TestScriptedFaults(t *testing.T) {
 		{"endless_changes", 12, runEndlessChanges},
 		{"idle_leader", 12, runIdleLeader},
 		{"founder_after_a_repair", 10, runFounderAfterARepair},
+		{"retirement_of_most_holders", 20, runRetirementOfMostHolders},
+		{"voting_recruits_in_a_minority", 18, runVotingRecruitsInAMinority},
 		{"overtaken_repair", 25, runOvertakenRepair},
 		{"concurrent_foundings", 11, runConcurrentFoundings},
 		{"concurrent_compactions", 12, runConcurrentCompactions},
@@ -300,11 +302,14 @@ func TestScriptedFaults(t *testing.T) {
 		{"offer_after_a_decline", 6, runOfferAfterADecline},
 		{"growth_to_many_always_on_nodes", 50, runGrowthToManyAlwaysOnNodes},
 	} {
-		c := newChecker(*firstSeed, script.hostCount, QuorumSize)
-		script.run(c)
-		c.stopAll()
-		if c.failure != nil {
-			t.Errorf("script %s: %v", script.name, c.failure)
-		}
+		t.Run(script.name, func(t *testing.T) {
+			t.Parallel()
+			c := newChecker(*firstSeed, script.hostCount, QuorumSize)
+			script.run(c)
+			c.stopAll()
+			if c.failure != nil {
+				t.Errorf("script %s: %v", script.name, c.failure)
+			}
+		})
 	}
 }

@@ -10,7 +10,7 @@ import (
 // maxRecoveryMarkCount bounds gapRecovery.Positions, which each write of the checkpoint encodes.
 const maxRecoveryMarkCount = 1024
 
-// gapRecovery ends a gap if the node returns to the journal that it had before. Invariant: the marks with
+// gapRecovery prevents a gap if the node returns to the journal that it had before a backup. Invariant: the marks with
 // Digest, together with Positions, include all that any process of the node has stored since. The zero value ends no gap.
 type gapRecovery struct {
 	Digest    uint64     `cbor:"1,keyasint,omitempty"`
@@ -37,7 +37,7 @@ func (g *gapRecovery) restoreMarks(marks *markSet) {
 }
 
 func (s *shard) closeGap() {
-	s.gap, s.recovery, s.lostStatements = wire.MarkGapNone, gapRecovery{}, wire.LogPrefix{}
+	s.gap, s.lostStatements = wire.MarkGapNone, wire.LogPrefix{}
 }
 
 // closeFilledGap ends a gap once the node has exactly what it had before.

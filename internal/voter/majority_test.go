@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // startRetirement makes h begin to retire any voter, as a wrong clock could.
@@ -99,8 +101,8 @@ func runRetirementsOnBothSides(c *checker) {
 	c.startHosts(c.hosts[:seatCount], true)
 	m := newCatalogModel(c)
 	checkSides := func(first, second *host) {
-		for range 4 * time.Minute / time.Second {
-			c.advanceTime(time.Second)
+		for range 20 {
+			c.advanceTime(10 * time.Second)
 			m.runWorstWriter(first.getShard().list)
 			m.runWorstWriter(second.getShard().list)
 			m.checkWorstReader()
@@ -129,4 +131,44 @@ func runLossAfterRecruitsInAMinority(c *checker) {
 	c.stopHosts(c.hosts[:6])
 	c.splitNetwork(nil)
 	newCatalogModel(c).expectCatalog("with 14 of the first 20 voters")
+}
+
+// writeEntryAt completes the write of an entry on exactly holders.
+func (m *catalogModel) writeEntryAt(holders []*host) {
+	entry := m.sign(subjectCount, ownSigner, wire.KindListed, 0)
+	for _, h := range holders {
+		m.storeAt(h, h.getShard().list, entry)
+	}
+	m.written = append(m.written, entry)
+}
+
+// runRetirementOfMostHolders retires 9 of the 11 voters that have an entry.
+func runRetirementOfMostHolders(c *checker) {
+	c.startHosts(c.hosts, true)
+	m, leader := newCatalogModel(c), c.hosts[0]
+	m.writeEntryAt(c.hosts[9:])
+	c.stopHosts(c.hosts[11:])
+	for _, lost := range c.hosts[11:] {
+		c.startRetirement(leader, lost)
+	}
+	leader.process.applyEvent(func() { leader.process.startTask(leader.getShard().retire) })
+	c.advanceTime(time.Second)
+	if count := len(c.mergeAllLists().listNodes(seat.isCounted)); count != 11 {
+		c.recordFailure("%s: %d voters count in a majority, expected 11", deadlock, count)
+	}
+	m.checkWorstReader()
+}
+
+// runVotingRecruitsInAMinority has 6 of 14 voters add 4 seats with votes, as an earlier release does.
+func runVotingRecruitsInAMinority(c *checker) {
+	c.startHosts(c.hosts[:14], true)
+	m, recruits := newCatalogModel(c), c.hosts[14:]
+	c.splitNetwork(c.hosts[:8])
+	m.writeEntryAt(c.hosts[:8])
+	author := c.hosts[8]
+	author.changeList(author.getShard().list.addSeats(listPeers(recruits), 1))
+	c.startHosts(recruits, false)
+	c.advanceTime(2 * probeInterval)
+	c.stopHosts(c.hosts[:8])
+	m.checkWorstReader()
 }

@@ -86,7 +86,7 @@ var mutations = []mutation{
 
 // scriptedMutations need sequences of faults that random runs seldom produce.
 var scriptedMutations = []string{
-	"recruit_retired", "certified_only", "certificate_signatures", "certificate_subnet", "endorse_justified", "endorse_budget", "first_list", "unconfirmed_voter", "occasional_leader",
+	"majority_copy", "majority_merge", "recruit_retired", "certified_only", "certificate_signatures", "certificate_subnet", "endorse_justified", "endorse_budget", "first_list", "unconfirmed_voter", "occasional_leader",
 	"keep_removed", "expiry_guard", "compact_open", "founding_once", "bootstrap_majority", "repair_confirmed", "repair_outdated", "repair_fence", "repair_doubt", "repair_left", "repair_unconfirmed", "repair_reservation", "repair_repeated", "repair_founding", "repair_bootstrap",
 }
 

@@ -193,7 +193,9 @@ func (s *shard) observeList(previous *list) {
 	s.member.changeTime = s.now
 	s.failedRefreshCount = 0
 	s.hasLostVoters = false
-	s.proposalCertificates = slices.DeleteFunc(s.proposalCertificates, func(c certificate) bool { return s.list.includes(c.list) })
+	if len(s.proposalCertificates) > 0 && s.list.includes(s.proposal) {
+		s.proposalCertificates = nil
+	}
 	maps.DeleteFunc(s.budgets, func(key identity.PublicKey, budget *changeBudget) bool {
 		return budget.paidUntil < s.now && !s.list.hasSeat(key, seat.isListed)
 	})
@@ -217,6 +219,7 @@ func (s *shard) observeList(previous *list) {
 	// The compaction or the repair that ends a seat has allowed for its gap.
 	if !keepsSeat {
 		s.closeGap()
+		s.recovery = gapRecovery{}
 	}
 	if previous.Epoch != s.list.Epoch {
 		s.isPreempted = s.violatesReservation()

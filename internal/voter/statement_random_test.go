@@ -193,7 +193,7 @@ func (m *catalogModel) predictStatementRound(l *list) *round {
 
 // storeAt gives h the statement at once, as a client whose list is l.
 func (m *catalogModel) storeAt(h *host, l *list, statement wire.Statement) {
-	request := wire.ShardRequest{ListDigest: l.digest, List: l.encode(), UsesStatements: true, Statements: []wire.Statement{statement}}
+	request := m.attachList(wire.ShardRequest{UsesStatements: true, Statements: []wire.Statement{statement}}, l)
 	h.getShard().handleRequest(caller{isRepair: true}, m.receiveRequest(h, request), func(*wire.ShardAnswer) {})
 	h.process.syncNow()
 	h.process.applyEvent(func() {})

@@ -10,6 +10,9 @@ func (r *randomRun) observeHost(h *host) {
 		r.seenLists = append(r.seenLists, state.list)
 		r.recordSeats(state.list)
 	}
+	if r.seenCertificates[state.list.digest] == nil && state.certificates.covers(state.list) {
+		r.seenCertificates[state.list.digest] = state.certificates
+	}
 	hasJoined := state.openNonce != history.openNonce && state.hasJoined()
 	if hasJoined {
 		r.countOnce(&r.seats[seatID{h.Key, state.openNonce}].isOpened, "joined_seats")
