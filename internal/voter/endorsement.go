@@ -152,19 +152,21 @@ func (s *shard) areJustifiedRecruits(recruits []seat) bool {
 			known, isKnown = recruit.peer, true
 		}
 		isNew := recruit.isActive() && recruit.Revision <= uint32(standingRetired)<<standingShift
-		isBetter := s.mayRecruit() && present.getCost(known, false) < worstCost && !s.list.hasSeat(recruit.Key, seat.isActive)
-		if !isKnown || !isNew || !isBetter && !s.isConcurrentRecruit(recruit) {
+		cost, isSeated := present.getCost(known, false), s.list.hasSeat(recruit.Key, seat.isActive)
+		isBetter := !isSeated && cost < worstCost && s.mayRecruit()
+		isEquivalent := (isSeated || cost/costStep <= worstCost/costStep) && s.isConcurrentRecruit(recruit)
+		if !isKnown || !isNew || !isBetter && !isEquivalent {
 			return false
 		}
 	}
 	return len(recruits) < s.quorumSize && len(recruits) <= s.countFreeSeats()
 }
 
-// isConcurrentRecruit reports whether a voter of an earlier release has added the seat while this list has
+// isConcurrentRecruit reports whether a voter has added the seat without a certificate, while this list has
 // filled the same vacancy. That voter would otherwise never have the list of the others again.
 func (s *shard) isConcurrentRecruit(recruit seat) bool {
-	for key, reported := range s.reportedLists {
-		if s.isEarlierRelease[key] && slices.Contains(reported.Seats, recruit) {
+	for _, reported := range s.reportedLists {
+		if slices.Contains(reported.Seats, recruit) {
 			return len(s.list.Seats) < 2*s.seatCount && len(s.list.listVoters()) <= s.seatCount
 		}
 	}
