@@ -1,5 +1,8 @@
 # Marks and voter lists
 
+Later decisions: [signed founding](signed-founding.md), [seats](voter-seats.md), [majorities](voter-majorities.md), [lost quorums](lost-quorum-reports.md),
+[certified lists](certified-lists.md), [relayed votes](relayed-votes.md) and [what stays a limit](voter-limits.md).
+
 ## Problem
 
 An independent check got not-found for saved chunks 511 times. Owners were replaced after 21 s of silence

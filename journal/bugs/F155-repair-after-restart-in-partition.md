@@ -8,3 +8,5 @@
 - **Open, and only costly:** A sample has 48 nodes, so it can miss a small part of a large network. The repetition of an interrupted repair needs only half, because its list does not show whether it follows an upgrade, and other repairs have to work with 5 nodes down. Requiring `--yes` for every repair would close all of these by definition, but would give the same denial once scripts pass it, and would turn off these checks for them.
 - **Cost:** Such a repair takes about 15 s longer if a sampled node is offline, and needs a confirmation if half of a set is, or after an upgrade 5 of a sample. That is usual in a large network with churn. Its answers for shard 0 grow by up to 3.3 kB.
 - **Test:** TestUpgradeRepairNeedsMostRecordedHolders, TestUpgradeRepairNeedsMostRememberedPeers, TestUpgradeRepairNeedsAllButFourKnownNodes, TestUpgradeRepairReachesHoldersBehindNAT, TestRepairWarnsOfAPartitionWithoutUnresponsiveVoters; expected failure: TestNoDenialAfterTheRepairOfAnUpgradeThatKnowsNoOtherNode.
+
+**Fixed:** every repair that takes its marks from inventories needs a confirmation, and the samples are deleted ([signed founding](../signed-founding.md)). Tests: `TestNoDenialAfterTheRepairOfAnUpgradeThatKnowsNoOtherNode`, script `repair_of_first_release_data`.

@@ -6,3 +6,5 @@
 - **Fix:** The checkpoint keeps that digest, and up to 1,024 marks of each shard that the node stores afterwards. A journal with that digest gets those marks, and does not inherit the gap. **Open if 5 backups store more,** even copies from another backup. Keeping the digest then would deny uploads that only the backups have acknowledged: a digest cannot show that one set contains another. Copies cannot be exempt, because a handoff counts a voter that has copied its marks.
 - **Cost:** Up to 9 kB for each shard in a checkpoint while it has a gap, and twice that during a write.
 - **Test:** TestCurrentJournalClosesTheGapOfABackup, TestCurrentJournalClosesTheGapOfABackupThatHasCopiedMarks, TestCurrentJournalGetsTheMarksThatABackupHasAcknowledged, TestGapRemainsAfterABackupHasAcknowledgedTooManyMarks; expected failure: TestCurrentJournalClosesTheGapOfABackupThatHasCopiedManyMarks.
+
+**A stated limit** of docs/not-found.md; see [voter limits](../voter-limits.md).

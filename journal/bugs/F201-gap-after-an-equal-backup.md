@@ -6,3 +6,5 @@
 - **Fix:** **Open,** and not attempted. The record is valid only during a gap, and a merge ends both. Without a gap it needs another lifetime, and an error there would close a gap wrongly and deny a saved chunk. The present result is a timeout.
 - **Cost:** None: nothing changed.
 - **Test:** Expected failure: TestCurrentJournalGetsTheMarksThatAnEqualBackupHasAcknowledged.
+
+**Fixed** for marks: the record now begins at every start with another journal, and outlasts the gap ([voter limits](../voter-limits.md)). Its test asserts the promise.

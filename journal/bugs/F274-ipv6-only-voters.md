@@ -7,3 +7,5 @@
 - **Failed attempts.** The first made such nodes leave among 5 or more live IPv4 peers. The script passed, but another tester showed that one crash then stopped the uploads of 9 nodes, that an IPv6-only founder no longer counted, and that unmerged voters could not leave. The second let up to 4 of them, by ID, fill a list of 9. That ended those regressions, but the original script failed again.
 - **Cost.** A network with such nodes can have 9 voters instead of 20.
 - **Tests.** `TestIPv4ReaderGetsNotFoundBesideIPv6OnlyNodes`. `TestIPv4ReaderGetsNotFoundBesideIPv6OnlyVoters` and `TestIPv4ReaderGetsNotFoundAfterIPv6OnlyNodesJoinFiveFounders` are expected to fail.
+
+**Fixed** by [relayed votes](../relayed-votes.md). The two expected failures now assert the promise.

@@ -5,3 +5,5 @@
 - **Cause**, by the code. `checkCoverage` takes half of all nodes as proof that one of a key's tables is read, but a single-stack writer uses only tables of its family. `countUnreadTables` counts first-release nodes that answer as read.
 - **Fix.** Not attempted. Coverage needs a count for each family.
 - **Tests.** None yet.
+
+**Fixed:** that repair fails while an outdated node answers. Test: script `repair_of_first_release_data`, mutation `repair_outdated`.

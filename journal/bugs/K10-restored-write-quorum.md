@@ -6,3 +6,5 @@
 - **Fix:** A voter whose checkpoint (see F57) counts more marks than its journal has a gap. 5 gaps block merges and compactions until a repair. **Open if the machines were also rebooted or replaced:** every node then has the state of a history without the write, in which not-found is promised.
 - **Cost:** After 5 voters of a shard are restored at once, absent keys time out until `network repair`, unless the other voters have exactly the lost marks.
 - **Test:** TestRestoredWriteQuorumDeniesNothingBeforeARepair, TestRestoredVotersRecoverTheirMarksFromOthers; expected failure: TestNoDenialAfterAWriteQuorumGetsOldDisks.
+
+**A stated limit** of docs/not-found.md; see [voter limits](../voter-limits.md).

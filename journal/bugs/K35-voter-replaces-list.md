@@ -14,3 +14,5 @@
   None stops a voter that adds 4 keys of its own, as any leader may, and has them confirm the expiry of the others, 4 at a time. Keys are free, so a count of senders or signatures is no defense. A fix needs an admission of voters, which is a new feature. `network repair --yes` restores a list.
 - **Cost:** None.
 - **Test:** Expected failures: TestOneVoterCannotReplaceTheList, TestOneVoterCannotExpireTheOthersWithKeysOfItsOwn.
+
+**Fixed** for one volunteer with one subnet by [certified lists](../certified-lists.md). The threat model states what many identities still allow. Tests: the scripts in `dishonest_test.go`.

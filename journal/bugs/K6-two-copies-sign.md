@@ -19,3 +19,5 @@
 
   No message crosses, so in 3 the side of R has the files and messages of 1, and the side of W those of 2. One denies the key that the other has accepted. A delay or a shorter life of the checkpoint changes only the time, since the partition can outlast either. A voter would have to be tied to its machine, which ends 2, or have to wait for W, which ends 1.
 - **Test.** `TestNoDenialAfterACopyOfAVoterHasAcknowledgedWrites` is expected to fail, and asserts that there is no denial without the checkpoint.
+
+**A stated limit** of docs/not-found.md; see [voter limits](../voter-limits.md).

@@ -1,0 +1,47 @@
+# Seats by failure domain
+
+Fixes F510.
+
+## Problem
+
+A seat changed hands only for an always-on node whose key began with the shard's 4 bits. Below about 320 always-on nodes, the first ones
+kept the other seats of all 16 shards. In a network of 700 whose founders shared a provider, its outage left 1 to 4 of 20 voters.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A hard limit for each /16 | A network on one host or provider would have 4 voters |
+| The exact 20 closest keys | It is blind to domains, and every new node can cause a change |
+| Classes by the most crowded level | If all nodes share a /8, all are in the worst class, and the /16s no longer matter |
+| **A sum of costs** | Chosen |
+
+A seat costs more for each level (/24, /16, /8) at which its domain is crowded, for not being always on, and a little for each bit of distance.
+A candidate is rated as one more seat of its domains, so each swap lowers the sum, and swaps end; `TestSeatsSettleForRandomAddresses` checks that.
+Distance alone is worth only a batch of 4. The /8 level is for a provider with adjacent allocations, as in the testbed.
+
+A home node beats the tenth always-on node of one domain, but not the fifth: home voters make absent keys time out under churn, and a
+majority needs only that no domain has 10.
+
+Voters of a5fea08 store no entries, and leave by their own rank. They cost most, and the leader expires the surplus ones.
+
+## Results
+
+`founder-provider-failure`, 300 nodes, virtual time, seed 1, one run each:
+
+| | Uploads | Publications | Resolutions |
+|---|---|---|---|
+| a5fea08 | 149 of 149 | 56 of 85 | 56 of 56 |
+| Seats by cost, and majorities | 149 of 149 | 85 of 85 | 85 of 85 |
+
+That size does not reproduce the refused uploads. In the simulator, a provider with the 25 founders and the best keys keeps at most 4 seats, or 9 if it
+has 4 allocations or all always-on nodes.
+
+## What failed
+
+With 5 voters down, a batch filled the last vacancy and replaced 3 others. No compaction could follow, so the list had 28 seats. A batch now
+only fills vacancies while a voter is down.
+
+## Cost
+
+From about 24 always-on nodes on, the shards have different lists, so a voter probes more peers.
