@@ -88,5 +88,5 @@ revocations, cutoffs, injected entries, lost chunks and lost marks. `testdata/fo
 ## Found by trial
 
 - At 128 kbit/s, a timeout for each shard's page failed 9 of 16 shards, since they share the downlink. One timeout for the whole listing replaced the
-  first design's adaptive window of pages.
+  first design's adaptive window of pages. That still failed when all 16 first pages arrived together, so the bytes of a page now count as progress.
 - A mutex around the wait for an upload stopped virtual time in every test. It is a channel now.

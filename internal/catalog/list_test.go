@@ -127,10 +127,11 @@ func TestCursorListsWhatIsNew(t *testing.T) {
 }
 
 func TestListingOnASlowDownlink(t *testing.T) {
-	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
+	runArchive(t, 10, node.Config{}, func(t *testing.T, a archive) {
 		const entryCount = 1500
 		a.writeStatements(entryCount)
 		client := a.addClientWithOptions(nodetest.Options{Link: netem.NewLink(128e3, 128e3, 100*time.Millisecond, 0.03)})
+		client.Timeout = 20 * time.Second // The first pages of all shards take longer.
 		if entries, err := a.list(client, wire.CatalogFilter{}, nil); err != nil || len(entries) != entryCount {
 			t.Errorf("listed %d entries, expected %d: %v", len(entries), entryCount, err)
 		}

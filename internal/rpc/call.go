@@ -114,8 +114,9 @@ func (e *Endpoint) StartCall(target wire.Contact, request wire.Message, onDone f
 func (e *Endpoint) Exchange(ctx context.Context, target wire.Contact, message transport.Message, maxResponseBody int) (transport.Response, error) {
 	var response transport.Response
 	done := make(chan error, 1)
+	onProgress, _ := ctx.Value(bodyHandlerKey{}).(func(int))
 	exchange := e.Start(target, transport.Call{
-		Message: message, MaxResponseBody: maxResponseBody,
+		Message: message, MaxResponseBody: maxResponseBody, OnProgress: onProgress,
 		OnDone: func(received transport.Response, err error) {
 			response = received
 			done <- err

@@ -27,6 +27,13 @@ func ReportProgress(ctx context.Context) {
 	}
 }
 
+type bodyHandlerKey struct{}
+
+// WithBodyHandler sets the transport.Call.OnProgress of each Exchange under ctx.
+func WithBodyHandler(ctx context.Context, onProgress func(receivedBytes int)) context.Context {
+	return context.WithValue(ctx, bodyHandlerKey{}, onProgress)
+}
+
 // WithIdleTimeout is WithRunningTimeout, except that ReportProgress restarts timeout.
 func WithIdleTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	var hasProgress atomic.Bool

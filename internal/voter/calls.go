@@ -96,6 +96,7 @@ func (s *Service) sendBatch(ctx context.Context, b *batch) {
 	timeout := callTimeout
 	if isPage(b.requests[0]) {
 		timeout = pageTimeout
+		ctx = rpc.WithBodyHandler(ctx, func(int) { s.pageActivity[b.requests[0].Shard].Add(1) })
 	}
 	var answers []*wire.ShardAnswer
 	err := s.loadStatements(b.requests[0].Shard, b.log, b.requests[0].CopiedStatements)

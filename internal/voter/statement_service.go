@@ -159,6 +159,9 @@ func (s *Service) ListPage(ctx context.Context, query PageQuery) (Page, error) {
 	if !s.listings.Remove(token) || open == nil || !bytes.Equal(open.encodeCursor(token), query.Cursor) {
 		open = &openListing{listing: resumed, duplicates: newDuplicateFilter()}
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.reportPageProgress(ctx, query.Shard)
 	statements, err := runTask(ctx, s, open.readPage)
 	if err != nil {
 		return Page{}, err
@@ -174,6 +177,16 @@ func (s *Service) ListPage(ctx context.Context, query PageQuery) (Page, error) {
 		s.listings.Add(token, open)
 	}
 	return page, nil
+}
+
+// reportPageProgress keeps a caller from timing out while the pages of all shards share a slow downlink.
+func (s *Service) reportPageProgress(ctx context.Context, shard uint8) {
+	for previous := s.pageActivity[shard].Load(); rpc.Sleep(ctx, rpc.ProgressInterval); {
+		if current := s.pageActivity[shard].Load(); current != previous {
+			previous = current
+			rpc.ReportProgress(ctx)
+		}
+	}
 }
 
 // ListNodes returns the directly reachable nodes that lookups over the whole ID space find.
