@@ -41,12 +41,21 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [co-holder-watch](co-holder-watch.md): holders notice each other's lost replicas, wherever the keys lie.
 - [repair-speed](repair-speed.md): the speed of repair, and what it costs readers.
 - [repair-without-tables](repair-without-tables.md): repair that depends on no provider table.
+- [rebuild](rebuild.md): rebuilding lost chunks from parity without an operator.
+- [losses](losses.md): telling lost content from offline content, and reporting it.
 - [check-on-hung-holder](check-on-hung-holder.md): how long `check` waits for a hung disk.
 
 ## Not-found and names
 
 - [catch-up](catch-up.md): the first design of not-found, which voters replaced.
 - [voters](voters.md): marks and voter lists.
+- [signed-founding](signed-founding.md): the root key names the node that founds a network.
+- [certified-lists](certified-lists.md): which signatures a new list of voters needs.
+- [voter-seats](voter-seats.md): spreading seats over failure domains.
+- [voter-majorities](voter-majorities.md): majorities that retire lost voters.
+- [relayed-votes](relayed-votes.md): asking a voter that the caller cannot dial.
+- [lost-quorum-reports](lost-quorum-reports.md): how nodes report a lost quorum.
+- [voter-limits](voter-limits.md): the timeouts and denials that remain, and why.
 - [leave-before-merge](leave-before-merge.md): a voter with an old disk that left before it had merged.
 - [repair-inventory](repair-inventory.md): missing and false marks in `network repair`.
 - [repair-omits-first-release-records](repair-omits-first-release-records.md): old records that `network repair` left out.
@@ -107,6 +116,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [first-release-benchmarks](first-release-benchmarks.md): each goal beside the first release's figure.
 - [libp2p](libp2p.md): a comparison with a tuned go-libp2p.
 - [harder-workloads](harder-workloads.md): the heavy scenarios on real processes.
+- [where-the-time-goes](where-the-time-goes.md): what a download waits for, and the question for a run at full size.
 - [many-machines](many-machines.md): runs on many machines, with real power cuts.
 - [full-scale](full-scale.md): 20,000 nodes.
 - [soak](soak.md): one hour on disks that fill up.

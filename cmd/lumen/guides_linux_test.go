@@ -1,5 +1,3 @@
-//go:build unix
-
 package main
 
 import (
@@ -141,7 +139,7 @@ func replaceGuidePorts(t *testing.T, guide string) string {
 	})
 }
 
-// A command may fail only if the next one shows its exit code.
+// A command may fail only if the next one shows its exit code. The founding in the coordinator's guide needs Linux.
 func TestGuideCommandsPrintTheDocumentedOutput(t *testing.T) {
 	t.Parallel()
 	for _, entry := range must(os.ReadDir("../../docs/guides")) {
