@@ -39,18 +39,20 @@ type HeadRequest struct {
 func (r headReader) readHead(ctx context.Context, request HeadRequest) (Head, error) {
 	const lostDoubt = "its latest edition may be among the entries that lost all replicas before the catalog was imported or rebuilt"
 	name := Entry{Publisher: request.Publisher, Name: request.Name}
+	var losses lossLookup
+	defer func() { _ = losses.group.Wait() }() // A result that counts has been read.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var waitForLoss func() (*statement, error)
 	if request.MayBeNew {
-		waitForLoss = r.startLossLookup(ctx, name)
+		losses.start(ctx, r, name)
 	}
 	current, lastEdition, err := r.readLastStatement(ctx, name.GetKey(), name.Name)
 	if err == nil && current == nil {
-		if waitForLoss == nil {
-			waitForLoss = r.startLossLookup(ctx, name)
+		if !request.MayBeNew {
+			losses.start(ctx, r, name)
 		}
-		if current, err = waitForLoss(); current != nil {
+		err = losses.group.Wait()
+		if current = losses.found.Load(); current != nil {
 			lastEdition = max(lastEdition, current.Edition)
 		}
 	}
@@ -73,20 +75,19 @@ func (r headReader) readHead(ctx context.Context, request HeadRequest) (Head, er
 	return head, nil
 }
 
-// startLossLookup looks for the placeholder of a lost chunk that may have been the only entry of name. It ends with ctx.
-func (r headReader) startLossLookup(ctx context.Context, name Entry) (waitForResult func() (*statement, error)) {
-	var lookups errgroup.Group
-	var found atomic.Pointer[statement]
+// lossLookup looks for the placeholder of a lost chunk that may have been the only entry of a name.
+type lossLookup struct {
+	group errgroup.Group
+	found atomic.Pointer[statement]
+}
+
+func (l *lossLookup) start(ctx context.Context, r headReader, name Entry) {
 	for _, encoding := range name.listEncodings() {
-		lookups.Go(func() error {
+		l.group.Go(func() error {
 			lost, _, err := r.readLastStatement(ctx, deriveNameLossKey(encoding.deriveAddress(lowerCase)))
-			found.CompareAndSwap(nil, lost)
+			l.found.CompareAndSwap(nil, lost)
 			return err
 		})
-	}
-	return func() (*statement, error) {
-		err := lookups.Wait()
-		return found.Load(), err
 	}
 }
 
