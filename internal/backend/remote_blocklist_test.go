@@ -137,3 +137,27 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+func TestRemoteAsksForEachChunkOfALargeSet(t *testing.T) {
+	blockedKey := chunk.Key{1}
+	remote, server := serveHandlers(t, map[string]control.Handler{
+		methodBlocked: control.NewHandler(func(context.Context, uint64, []byte) (blocklistUpdate, error) {
+			return blocklistUpdate{}, takedown.ErrKeysRequired
+		}),
+		methodBlockedChunks: control.NewHandler(func(_ context.Context, keys []chunk.Key, _ []byte) ([]takedown.Ranges, error) {
+			return []takedown.Ranges{takedown.Ranges{takedown.NewRange(blockedKey, 0, 1)}.SelectChunks(keys...)}, nil
+		}),
+	})
+	if _, err := remote.GetBlocked(t.Context()); !errors.Is(err, takedown.ErrKeysRequired) {
+		t.Errorf("GetBlocked without keys: %v, expected ErrKeysRequired", err)
+	}
+	for _, key := range []chunk.Key{{2}, blockedKey, {2}, blockedKey} {
+		if blocked := must(remote.GetBlocked(t.Context(), key)); blocked[0].Overlaps(key, 0, 1) != (key == blockedKey) {
+			t.Errorf("chunk %s has the blocklist %v", key, blocked)
+		}
+	}
+	must(0, server.Close())
+	if _, err := remote.GetBlocked(t.Context(), chunk.Key{3}); !errors.Is(err, control.ErrNoNode) {
+		t.Errorf("GetBlocked of a further chunk without the node: %v, expected ErrNoNode", err)
+	}
+}

@@ -53,7 +53,9 @@ func TestReadersOfALargeSetFetchOnlyWhatTheyNeed(t *testing.T) {
 		a.RequireBlocked(running, "a")
 		publishLargeSet(a)
 		const roundTrip = 80 * time.Millisecond
-		if duration, byteCount := measureNewReader("a"); duration > smallDuration+roundTrip || byteCount > smallByteCount+4000 {
+		duration, byteCount := measureNewReader("a")
+		t.Logf("a new reader takes %v and %d bytes with one takedown, and %v and %d with a large set", smallDuration, smallByteCount, duration, byteCount)
+		if duration > smallDuration+roundTrip || byteCount > smallByteCount+4000 {
 			t.Errorf("a new reader took %v and %d bytes, expected about the %v and %d of one takedown", duration, byteCount, smallDuration, smallByteCount)
 		}
 		a.RequireBlocked(running, "a")

@@ -15,7 +15,7 @@ import (
 const (
 	// maxListedCount is the number of own IDs up to which a range is compared by its IDs, and not by its branches.
 	maxListedCount = 256
-	// maxPushCount and MaxWholeSize bound what one exchange pushes. A peer that lacks more pulls it.
+	// maxPushCount statements exceed MaxWholeSize. A peer that lacks so much pulls it from one node, and is sent none.
 	maxPushCount = MaxWholeSize / 256
 	// minCallProgress is how many bytes a call must receive in each exchangeTimeout to continue.
 	minCallProgress = 32 << 10
@@ -144,13 +144,16 @@ func (x *exchange) listAbsent(ids []Hash, answer bundle) []Hash {
 
 // pushAbsent ends at the first page of which the peer saves nothing.
 func (x *exchange) pushAbsent(ctx context.Context) (hasPeerAll bool, _ error) {
-	hasPeerAll = len(x.absent) <= maxPushCount
-	for pushedSize := 0; len(x.absent) > 0; {
-		if pushedSize > MaxWholeSize {
-			return false, nil
-		}
+	absentSize := 0
+	for _, id := range x.absent {
+		r, _ := x.local.set.findRecord(id)
+		absentSize += int(r.size)
+	}
+	if absentSize > MaxWholeSize {
+		return false, nil
+	}
+	for hasPeerAll = true; len(x.absent) > 0; {
 		pushed := x.takeAbsentPage()
-		pushedSize += pushed.size
 		statements, err := pushed.readStatements(x.local)
 		if err != nil {
 			return false, err

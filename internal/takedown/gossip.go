@@ -158,6 +158,7 @@ func (s *Service) ObservePong(peer wire.Contact, pong *wire.Pong) {
 func (s *Service) recordSize(peer wire.Contact, pong *wire.Pong) {
 	s.peerSizes.recordSize(peer.ID, getSetSize(pong))
 	s.lookups.setNetworkDigest(*pong.TakedownDigest)
+	s.advertiseTakedowns()
 }
 
 // getSetSize returns 0 for a5fea08, whose set every node can copy.

@@ -20,9 +20,10 @@ var (
 	errAnswerIsLarge = errors.New("too many answers are being sent")
 )
 
-// handleTakedowns answers a5fea08, which exchanges whole sets. A part of a larger set would pass for all of it.
+// handleTakedowns answers a5fea08, which exchanges whole sets, and would take a part of a larger set for all of it. Of such a set
+// it gets only a first page, so that it does not tell new readers that the network has no takedowns.
 func (s *Service) handleTakedowns(request *rpc.Request, header *wire.Takedowns) {
-	if s.getSummary().size > MaxWholeSize {
+	if knowsAny := request.BodySize > len(Hash{}); knowsAny && s.getSummary().size > MaxWholeSize {
 		request.Reply(wire.NewReject(wire.ReasonUnsupported, errNoWholeSet))
 		return
 	}

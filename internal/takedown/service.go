@@ -156,7 +156,7 @@ func (s *Service) mergeStatements(offered []Signed) error {
 
 // advertiseTakedowns changes the node's record only once, because every change spreads to all routing tables.
 func (s *Service) advertiseTakedowns() {
-	if s.IsStorageNode && s.set.getSummary().digest != 0 {
+	if s.IsStorageNode && (s.set.getSummary().digest != 0 || s.lacksCapacity()) {
 		s.Endpoint.Self.UpdateRecord(func(record *identity.Record) { record.HasTakedowns = true })
 	}
 }
