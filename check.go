@@ -66,7 +66,7 @@ type Holder = audit.Holder
 type CheckResult = audit.CheckResult
 
 // Check has every holder of every chunk of cid, manifests included, read its replica and return a random
-// block, which must match the chunk's key. From a holder of an earlier release it downloads every block.
+// block, which must match the chunk's key. The replica of an outdated holder counts as unverified.
 // Chunks that are short are counted in the result, and are no error.
 // A root manifest that cannot be fetched is one, because all other chunks are unknown: [ErrLost] or [ErrTimeout].
 // So is a chunk that cannot be checked, as when the local node stops.

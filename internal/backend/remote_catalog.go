@@ -46,8 +46,7 @@ const (
 type takedownArguments struct {
 	Subject    takedown.Hash
 	Statements []takedown.Signed
-	// IsRefresh selects RefreshTakedowns. A node of the second release ignores it and publishes no statements,
-	// which also fetches those of its peers.
+	// IsRefresh selects RefreshTakedowns.
 	IsRefresh bool
 }
 

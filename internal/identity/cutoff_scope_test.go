@@ -2,11 +2,9 @@ package identity
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 // incrementSerial is Revoke of the second release for a cutoff that the list already has.
@@ -46,43 +44,4 @@ func TestScopeHasNoEffectAfterAnEarlierReleaseSignedItsList(t *testing.T) {
 	requireInScope(true)
 	revokeElements(GenerateKeyPair().Public())
 	requireInScope(true)
-}
-
-// signAsSecondRelease returns the list that the second release signs after it has extended previous.Keys.
-func signAsSecondRelease(network *Network, root KeyPair, previous Revocations) []byte {
-	payload := binary.BigEndian.AppendUint64([]byte{revocationFormat}, max(previous.Serial+1, uint64(len(previous.Keys))))
-	for _, key := range previous.Keys {
-		payload = append(payload, key[:]...)
-	}
-	signature := root.sign(revocationPurpose, network.ID, payload)
-	return slices.Concat(payload, signature[:])
-}
-
-// The first release enforces only the list with the highest serial.
-func TestUnionSignedByTheSecondReleaseHasTheHighestSerial(t *testing.T) {
-	root, firstKey, secondKey := GenerateKeyPair(), GenerateKeyPair().Public(), GenerateKeyPair().Public()
-	network, cutoff := &Network{RootKey: root.Public()}, NewCutoff(firstKey, "diary", 1)
-	scopedElements := []PublicKey{firstKey, cutoff, NewScope(cutoff, 1)}
-	if err := network.Revoke(root, scopedElements...); err != nil {
-		t.Fatal(err)
-	}
-	scopedList := network.Revocations
-	checkLatestList := func() error {
-		set, err := network.NewRevocationSet(scopedList, network.Revocations)
-		if err != nil || !set.Contains(secondKey) {
-			t.Fatalf("expected a set with secondKey; error: %v", err)
-		}
-		if serial, signed := set.GetLatest(); !slices.Equal(signed, network.Revocations) {
-			return fmt.Errorf("the list with the highest serial, %d, lacks secondKey", serial)
-		}
-		return nil
-	}
-	network.Revocations = signAsSecondRelease(network, root, Revocations{Serial: 1, Keys: append([]PublicKey{secondKey}, scopedElements...)})
-	knownbug.ExpectFailure(t, "F270", checkLatestList())
-	if err := network.Revoke(root, scopedElements...); err != nil {
-		t.Fatal(err)
-	}
-	if err := checkLatestList(); err != nil {
-		t.Errorf("after Revoke of this release: %v", err)
-	}
 }

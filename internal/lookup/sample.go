@@ -19,7 +19,7 @@ func (f *Finder) SampleHolders(ctx context.Context, key chunk.Key) (Neighborhood
 	search.isSeekingProviders = true
 	search.width = Parallelism
 	sample, err := f.findClosest(ctx, search, search.width)
-	if err == nil && !slices.ContainsFunc(sample.Closest, f.ListsProviders) {
+	if err == nil && !slices.ContainsFunc(sample.Closest, f.listsProviders) {
 		return f.FindHolders(ctx, key)
 	}
 	search.width = max(search.width, routing.NeighborhoodSize)
@@ -32,8 +32,8 @@ func compactByID(window []wire.Contact) []wire.Contact {
 	return slices.CompactFunc(window, func(a, b wire.Contact) bool { return a.ID == b.ID })
 }
 
-// ListsProviders reports whether a node that has just answered honors FindNode.Providers, as all but outdated ones do.
-func (f *Finder) ListsProviders(contact wire.Contact) bool {
+// listsProviders reports whether a node that has just answered honors FindNode.Providers, as all but outdated ones do.
+func (f *Finder) listsProviders(contact wire.Contact) bool {
 	session, hasSession := f.endpoint.FindSession(contact.Key)
 	return hasSession && !rpc.IsOutdated(session)
 }

@@ -8,3 +8,4 @@
 - **Attempt.** With intact holders refusing all rewrites, the leak ended, but 4 truncated replicas stayed damaged and `TestTruncatedReplicaOfAWithheldChunkIsRewrittenBehindNAT` failed.
 - **Cost.** Five nodes that falsely claim intact replicas can stop the rewrite of a withheld chunk, as they could already stop its repair.
 - **Tests.** `TestFalseHolderGetsNoWithheldBlockFromAReplacedDamagedReplica`. `TestFalseHolderGetsNoWithheldBlockWhileARepairIsDue` is expected to fail.
+- **Closed** as a limit that docs/takedown.md states.

@@ -7,3 +7,4 @@
 - **Why the fix of F164 stays:** Only the serial shows that f5e6ecf has repeated a cutoff for another name. Without the step, that name's void editions resolve with no error. This failure is reported, and needs all three releases.
 - **Cost:** None: nothing changed.
 - **Test:** Expected failure: TestUnionSignedByTheSecondReleaseHasTheHighestSerial.
+- **Closed** as unsupported by [the gate](../outdated-peers.md): it needs a running program of an outdated release, which is now only read from.

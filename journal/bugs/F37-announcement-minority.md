@@ -9,3 +9,4 @@
 - **No fix exists** that keeps the commands working after a mass failure. With 13 of 24 nodes cut off, or with the same 13 stopped, the other 11 send and receive the same packets. A command thus has the same result in both cases: a success is premature in the first, and a refusal is false in the second, where every running node has the statement.
 - **Failed attempt.** A majority of all known nodes, without the limit of 20. The minority no longer confirmed. But an hour after 13 of 24 nodes had stopped, both commands still failed with "11 of 22". `takedown` needs that majority for its preview too, so a moderator could take nothing down. A majority would also still confirm without the other side. It was reverted.
 - **Tests.** `TestAnnouncementsNeedMostOfTheKnownNodes`, and `TestAnnouncementsSucceedAfterMostNodesOfALargeNetworkStop`, which the attempt fails. `TestAnnouncementsNeedAMajorityOfALargeNetwork` is expected to fail.
+- **Closed** by a majority of the voters of all shards, [with its cost](../takedown-capacity.md#confirmation-in-a-partition). `TestAnnouncementsNeedAMajorityOfALargeNetwork` now asserts the promise.

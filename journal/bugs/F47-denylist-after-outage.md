@@ -8,3 +8,4 @@
 - **No fix exists** for that remainder. Without the manifest, a CID is only a hash: a gateway has the same inputs whether or not the tree contains a requested file, and has to deny it in one case and serve it in the other.
 - **Failed attempt.** A timeout for every request while a line has no ranges. It passed the test below, but one lost or mistyped line gave 504 for all content, which is F50 without an end.
 - **Tests.** `TestDenylistAppliesAfterAnOutage`, `TestDenylistLineInURLFormIsDecoded`. `TestUnresolvedDenylistLineCoversTheSameBytesUnderAnotherCID` is expected to fail.
+- **Closed** as a limit that docs/takedown.md states.

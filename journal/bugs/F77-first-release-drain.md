@@ -9,3 +9,4 @@
 - **Cost:** A lookup of the mark for each `ADD_PROVIDER` of the first release. The drain needs the repair of the upgrade first. In a small network, uploads of the first release can be refused during it.
 - **Test:** TestOnlyTheFirstReleaseGetsAnOwnersAnswerAndOnlyForAMarkedChunk, TestLegacyNodesCountACurrentNeighborOnlyWhileOneLeaves; expected failure: TestProcessesDrainALegacyNodeAmong13UpgradedNodes.
 - **Closed.** An outdated node can no longer drain among current ones, and the code for that is deleted. Upgrade it first.
+- **Closed** as unsupported by [the gate](../outdated-peers.md): it needs a running program of an outdated release, which is now only read from.

@@ -7,3 +7,4 @@
 - **Failed attempt.** Reads waited for the end of the search instead of 2 s. That was not kept: the search does not wait for overdue peers either, and no test could show a gain. The emulator's nodes of protocol version 1 still run the takedown service, so the case needs real first-release processes.
 - **Remedy.** Upgrade the bootstrap peers first. Every new reader then learns of takedowns from its first handshake.
 - **Tests.** `TestReaderAmongFirstReleasePeersGetsNoEmptyBlocklist` is expected to fail. It shows the case without a fix: every upgraded peer is silent.
+- **Closed** by [the gate](../outdated-peers.md): a reader that has met only outdated peers times out. Test: `TestOutdatedPeersAreNoEvidenceThatNothingIsTakenDown`.

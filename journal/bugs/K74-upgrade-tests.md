@@ -12,3 +12,4 @@
   With that priority, 6 of 6 runs passed under the same load. The failed runs also reported refused uploads, because the test's cleanup killed the nodes before it stopped the clients. It now stops the clients first.
 - **Still outside CI.** `TestRunningAnArchive` with first-release nodes, `TestJoinerBehindNATTakesOverFromFullNodes`, the mutated runs of `TestMutations`, the sweeps, and govulncheck without a network.
 - **Tests.** `TestUpgradeUnderLoad`, `TestUpgradeFromSecondReleaseUnderLoad`, `TestRollingUpgrade`, `TestProcessesUpgradeRollBackAndUpgradeAgain`, and those of `second_release_test.go`.
+- **Closed** by [the gate](../outdated-peers.md): rollback is no longer promised, and the test is deleted.

@@ -1,4 +1,4 @@
-# K8: Nodes of the first release deny saved chunks to its readers (open)
+# K8: Nodes of the first release deny saved chunks to its readers
 
 - **Found by** an independent check (a model).
 - **Symptom.** Five upgraded nodes save a chunk in a partition. A reader of the first release that reaches only the 8 others gets not-found.
@@ -15,3 +15,4 @@
 Writers could instead wait for a write quorum of old nodes. But departed old nodes look like unreachable ones, so their loss would stop all uploads.
 
 - **Test.** `TestProcessesDenyNoSavedChunkToALegacyReader`, in `.ci/upgrade`, is expected to fail. It also requires a timeout from the current reader.
+- **Closed** as unsupported by [the gate](../outdated-peers.md): it needs a running program of an outdated release, which is now only read from.

@@ -8,3 +8,4 @@
 - **What a complete fix would cost.** The only safe answer in both is a timeout: for every absent key, without end, in any network that has lost 5 nodes of the first release. That is possible, but removes the not-found that the upgrade promises, so it was not implemented. K8 involves only released programs.
 - **Cost:** After 5 or more of a key's closest nodes fail together, not-found waits until their neighbors notice. With 20 of 60 nodes cut off in virtual time, the slowest of 60 fetches took 21 s instead of 5 s, and 0.3 s from 40 s on. With this fix and that of F285, the `absent-key` scenario still denies all 1,095 keys, but 97.6% within 2 s instead of 100%, which misses its goal of 99%.
 - **Test:** TestNotFoundPassesOverAtMostFourUnreachableNodesThatAreListed; expected failure: TestNoDenialOfAnUploadWithoutVoters. K8 has [its own file](K8-first-release-denials.md).
+- **Closed** by [the gate](../outdated-peers.md): current nodes refuse such an upload, and not-found is promised only for uploads that left a mark.
