@@ -39,7 +39,7 @@ drops its largest statements to converge: nodes refuse further ones, and a revoc
 | A new client's `cat` of a blocked file; with one takedown | 73, 83, 72, 110 ms; 75 ms |
 | A new client's `cat` of 50 MB; with one takedown | 342, 269, 289 ms; 545, 676, 589 ms, at another load |
 | `takedown` of a further file | 137 ms |
-| A new node copies the set, and reads by lookups meanwhile | COPY_FIGURE |
+| A new node copies the set, and reads by lookups meanwhile | 90 s, and 387 MB received, chunks included |
 | Revoking the moderator frees the disks | Within 20 s |
 
 In virtual time with a round trip of 40 ms (`TestReadersOfALargeSetFetchOnlyWhatTheyNeed`), a new reader of two files takes 168 ms and 3,781 bytes with one takedown, and 209 ms and
