@@ -43,7 +43,7 @@ drops its largest statements to converge: nodes refuse further ones, and a revoc
 | Revoking the moderator frees the disks | Within 20 s |
 
 In virtual time with a round trip of 40 ms (`TestReadersOfALargeSetFetchOnlyWhatTheyNeed`), a new reader of two files takes 168 ms and 3,781 bytes with one takedown, and 209 ms and
-4,855 bytes with 8 MiB of them. **That is one round trip more**, for the lookup that follows the manifest, and it does not grow with the set. Overlapping it with the first range
+4,855 bytes with 3 or 8 MiB of them. **That is one round trip more**, for the lookup that follows the manifest, and it does not grow with the set. Overlapping it with the first range
 would request blocked bytes, and was left out.
 
 **Wrong guesses.** The index was estimated at 250 MB: growing its buckets fragments the heap. The first new node received 690 MB, because every peer also pushed 8 MiB

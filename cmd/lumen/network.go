@@ -206,19 +206,20 @@ func describeNetwork(network *lumen.Network) (networkOutput, string, error) {
 		ID: hex.EncodeToString(network.ID[:]), RootKey: network.RootKey.String(), Open: network.Open,
 		Bootstrap: []string{}, Revoked: []string{},
 	}
-	text := fmt.Sprintf("Network    %s\nRoot key   %s\nOpen       %t\n", output.ID, output.RootKey, output.Open)
+	var text strings.Builder
+	fmt.Fprintf(&text, "Network    %s\nRoot key   %s\nOpen       %t\n", output.ID, output.RootKey, output.Open)
 	for _, peer := range network.Bootstrap {
 		output.Bootstrap = append(output.Bootstrap, peer.String())
-		text += fmt.Sprintf("Bootstrap  %s\n", peer)
+		fmt.Fprintf(&text, "Bootstrap  %s\n", peer)
 	}
 	for _, key := range revocations.Keys {
 		if identity.IsCutoff(key) {
 			output.Cutoffs = append(output.Cutoffs, key.String())
-			text += fmt.Sprintf("Cutoff     %s\n", key)
+			fmt.Fprintf(&text, "Cutoff     %s\n", key)
 			continue
 		}
 		output.Revoked = append(output.Revoked, key.String())
-		text += fmt.Sprintf("Revoked    %s\n", key)
+		fmt.Fprintf(&text, "Revoked    %s\n", key)
 	}
-	return output, text, nil
+	return output, text.String(), nil
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
-
 )
 
 // incrementSerial is Revoke of the second release for a cutoff that the list already has.

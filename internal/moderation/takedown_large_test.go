@@ -30,10 +30,13 @@ func signPadding(a *archivetest.Archive, moderator *lumen.Publisher, statementCo
 	return statements
 }
 
-// publishLargeSet publishes more takedowns than a client copies, or than a node handles as a whole.
-func publishLargeSet(a *archivetest.Archive) {
-	const statementCount = 600 // They are compared by ranges of IDs.
-	statements := signPadding(a, must(lumen.IssueModerator(a.Network, a.Root, "padding")), statementCount, takedown.MaxWholeSize/statementCount/24)
+// lookupSetSize is just above what a client copies.
+const lookupSetSize = 3 << 20
+
+// publishLargeSet publishes somewhat more than size bytes of takedowns.
+func publishLargeSet(a *archivetest.Archive, size int) {
+	const statementCount = 300 // They are compared by ranges of IDs.
+	statements := signPadding(a, must(lumen.IssueModerator(a.Network, a.Root, "padding")), statementCount, size/statementCount/24)
 	for part := range slices.Chunk(statements, statementCount/2) {
 		must(a.Nodes[0].PublishTakedowns(a.T.Context(), takedown.Hash{}, part))
 	}
@@ -51,7 +54,7 @@ func TestReadersOfALargeSetFetchOnlyWhatTheyNeed(t *testing.T) {
 		smallDuration, smallByteCount := measureNewReader("a")
 		running := a.NewClient()
 		a.RequireBlocked(running, "a")
-		publishLargeSet(a)
+		publishLargeSet(a, lookupSetSize)
 		const roundTrip = 80 * time.Millisecond
 		duration, byteCount := measureNewReader("a")
 		t.Logf("a new reader takes %v and %d bytes with one takedown, and %v and %d with a large set", smallDuration, smallByteCount, duration, byteCount)
@@ -76,7 +79,7 @@ func TestReadersOfALargeSetFetchOnlyWhatTheyNeed(t *testing.T) {
 
 func TestLookupOutlastsAStalePeerAndFailsWithoutAny(t *testing.T) {
 	archivetest.Run(t, 5, map[string]int{"a": 10, "b": 10}, func(t *testing.T, a *archivetest.Archive) {
-		publishLargeSet(a)
+		publishLargeSet(a, lookupSetSize)
 		undo := a.TakeDown("a")
 		// The nearest peer misses the undo and the next takedown.
 		stale, readers := a.Nodes[0], []*nodetest.Member{a.CreateMember(nodetest.Options{}), a.CreateMember(nodetest.Options{})}
@@ -98,7 +101,7 @@ func TestLookupOutlastsAStalePeerAndFailsWithoutAny(t *testing.T) {
 
 func TestNewNodeCopiesALargeSetUnlessItsQuotaIsSmall(t *testing.T) {
 	archivetest.Run(t, 5, map[string]int{"a": 10, "b": 10}, func(t *testing.T, a *archivetest.Archive) {
-		publishLargeSet(a)
+		publishLargeSet(a, takedown.MaxWholeSize)
 		joiner, small := a.AddNode(nodetest.Options{}), a.AddNode(nodetest.Options{Config: node.Config{Quota: 64 << 20}})
 		time.Sleep(time.Minute)
 		if byteCount := joiner.GetStatus().Transport.ReceivedBytes; byteCount > takedown.MaxWholeSize*3/2 {
@@ -128,7 +131,7 @@ func TestNewNodeCopiesALargeSetUnlessItsQuotaIsSmall(t *testing.T) {
 
 func TestTakedownInALargeSetKeepsTheParityOfOtherFiles(t *testing.T) {
 	archivetest.Run(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
-		publishLargeSet(a)
+		publishLargeSet(a, lookupSetSize)
 		a.TakeDown("a")
 		a.TakeDown("b")
 		a.DeleteReplicas("c")

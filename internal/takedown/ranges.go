@@ -121,17 +121,29 @@ func (r Ranges) CountBytes() (byteCount int64) {
 	return byteCount
 }
 
+const encodedRangeSize = len(Hash{}) + 4 + 4
+
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (r Ranges) MarshalBinary() ([]byte, error) {
-	return binary.Append(nil, binary.BigEndian, []Range(r))
+	data := make([]byte, 0, len(r)*encodedRangeSize)
+	for _, next := range r {
+		data = append(data, next.Chunk[:]...)
+		data = binary.BigEndian.AppendUint32(data, next.Start)
+		data = binary.BigEndian.AppendUint32(data, next.End)
+	}
+	return data, nil
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. binary.Decode would use reflection for each byte of a hash.
 func (r *Ranges) UnmarshalBinary(data []byte) error {
-	ranges := make([]Range, len(data)/binary.Size(Range{}))
-	size, err := binary.Decode(data, binary.BigEndian, ranges)
+	ranges := make([]Range, len(data)/encodedRangeSize)
+	for index := range ranges {
+		encoded := data[index*encodedRangeSize:]
+		bounds := encoded[len(Hash{}):]
+		ranges[index] = Range{Chunk: Hash(encoded), Start: binary.BigEndian.Uint32(bounds), End: binary.BigEndian.Uint32(bounds[4:])}
+	}
 	isInvalid := func(next Range) bool { return next.Start >= next.End || next.End > chunk.MaxSize }
-	if err != nil || size != len(data) || slices.ContainsFunc(ranges, isInvalid) {
+	if len(data)%encodedRangeSize != 0 || slices.ContainsFunc(ranges, isInvalid) {
 		return fmt.Errorf("%d bytes are no list of ranges within chunks", len(data))
 	}
 	*r = NewRanges(ranges)
