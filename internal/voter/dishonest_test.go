@@ -164,6 +164,7 @@ func runIdleLeader(c *checker) {
 	leader := c.listHosts(func(h *host) bool { return h.isRunning() && h.getShard().isLeader() })[0]
 	leader.process.member.maintaining = new(task) // It never ends.
 	recruit := c.addHost()
+	recruit.Address = makeAddress(11, 0, 0)
 	c.startHost(recruit, false)
 	c.advanceTime(20 * probeInterval)
 	if !a.getHonestList().hasSeat(recruit.Key, seat.isActive) {

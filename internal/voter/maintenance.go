@@ -38,7 +38,10 @@ func (s *shard) startSeatTasks(isRetry bool) {
 // mergeMarks restores the marks that an old or empty disk has lost. Until then the node denies nothing.
 func (s *shard) mergeMarks(t *task) {
 	wasMerged := s.isMerged
-	hasMerged := s.runRound(t, &round{transfer: transferPull, isPersistent: true, hasQuorum: func(r *round) bool {
+	if s.mergeStartTime == 0 {
+		s.mergeStartTime = s.now
+	}
+	hasMerged := s.runRound(t, &round{transfer: transferPull, isPersistent: true, earlierDuration: s.now - s.mergeStartTime, hasQuorum: func(r *round) bool {
 		// Derived marks have a smaller merge quorum, which the round may reach long before it ends.
 		if !s.isDerivedMerged && !r.isObsolete() && (r.hasRecoveryQuorum() || r.hasDerivedMergeQuorum()) {
 			s.isDerivedMerged = true
@@ -49,6 +52,9 @@ func (s *shard) mergeMarks(t *task) {
 		}
 		return r.hasMergeQuorum() || wasMerged && s.isDerivedMerged
 	}})
+	if hasMerged {
+		s.mergeStartTime = 0
+	}
 	if hasMerged && !wasMerged {
 		s.isMerged = true
 		s.closeGap()
@@ -153,7 +159,9 @@ func (s *shard) needsMaintenance(due tick) bool {
 	}
 	needsCompaction := slices.ContainsFunc(s.list.Seats, seat.isClosed) && s.isLeader()
 	hasReturnedVoter := slices.ContainsFunc(s.list.Seats, s.awaitsReinstatement) && s.isLeader()
-	return s.condition != ConditionHealthy || hasReturnedVoter || !s.hasCompleteStatements() || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
+	// A lack of denials can last for hours, and only the leader acts on its end.
+	isUnsettled := s.condition != ConditionHealthy && (s.condition != ConditionNoReadQuorum || !s.member.isCaughtUp || s.isLeader())
+	return isUnsettled || hasReturnedVoter || !s.hasCompleteStatements() || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
 }
 
 // isOutranked reports whether this node is active, and seatCount of voters have cheaper seats.

@@ -166,9 +166,11 @@ func runVotingRecruitsInAMinority(c *checker) {
 	c.splitNetwork(c.hosts[:8])
 	m.writeEntryAt(c.hosts[:8])
 	author := c.hosts[8]
-	author.changeList(author.getShard().list.addSeats(listPeers(recruits), 1))
-	c.startHosts(recruits, false)
-	c.advanceTime(2 * probeInterval)
+	for batch := range slices.Chunk(recruits, 1) {
+		author.changeList(author.getShard().list.addSeats(listPeers(batch), 1))
+		c.startHosts(batch, false)
+		c.advanceTime(probeInterval)
+	}
 	c.stopHosts(c.hosts[:8])
 	m.checkWorstReader()
 }

@@ -88,3 +88,29 @@ func TestNodeWithABrokenLinkAlarmsNoOther(t *testing.T) {
 	}
 	c.advanceTime(10 * probeInterval)
 }
+
+// Each retirement and reinstatement changes the list, and restarts the merges that cannot finish.
+func TestChurnWithoutAReadQuorumCausesFewCalls(t *testing.T) {
+	c := startVotersAndCandidates(t, seatCount)
+	c.stopHosts(c.hosts[:QuorumSize])
+	c.startHosts(c.hosts[QuorumSize:][:3], false)
+	c.advanceTime(10 * time.Minute)
+	steady, flapping := c.hosts[QuorumSize:seatCount-1], c.hosts[seatCount-1]
+	for _, h := range steady {
+		h.process.requestCount = 0
+	}
+	const cycleCount, cycleDuration = 3, 6 * time.Minute
+	for range cycleCount {
+		flapping.isolatedUntil = c.now + 4*time.Minute
+		c.advanceTime(cycleDuration)
+	}
+	requestCount := 0
+	for _, h := range steady {
+		requestCount += h.process.requestCount
+	}
+	probeRequestCount := len(steady) * seatCount * int(cycleCount*cycleDuration/probeInterval)
+	t.Logf("%d requests, of which %d are periodic probes", requestCount, probeRequestCount)
+	if requestCount > 3*probeRequestCount/2 {
+		t.Errorf("%d requests, expected at most half as many again as the %d of the periodic probes", requestCount, probeRequestCount)
+	}
+}

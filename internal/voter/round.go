@@ -96,6 +96,8 @@ type round struct {
 	isRefused func(*round) bool
 	// isPersistent continues a round in which all targets have answered or failed without a quorum.
 	isPersistent bool
+	// earlierDuration is that of the earlier attempts, whose backoff the round continues.
+	earlierDuration time.Duration
 	// acceptsAnyList is for rounds that decide nothing by a quorum.
 	acceptsAnyList bool
 	// trustsTargets is for peers that are about to become voters.
@@ -116,7 +118,7 @@ type round struct {
 func (r *replica) runRound(t *task, current *round) bool {
 	current.start(r)
 	defer func() { current.isOver = true }()
-	for startTime := r.now; ; {
+	for startTime := r.now - current.earlierDuration; ; {
 		if !t.waitUntil(r.getRetryTime(startTime, maxResendDelay), current.isDecided) {
 			return false
 		}

@@ -54,6 +54,8 @@ type shard struct {
 	isLeaveWritten bool
 
 	merging, updating *task
+	// mergeStartTime is that of the first attempt of the present merge, or 0.
+	mergeStartTime time.Duration
 	// unspreadKeys go to all voters at the next tick, which bounds what callers can make this node send.
 	unspreadKeys []wire.SavedKey
 	// unresponsiveSince has the voters that missed the last probe, and the time of their first miss.
@@ -211,6 +213,7 @@ func (s *shard) observeList(previous *list) {
 	// A write of derived marks may have had a list with none of the node's seats.
 	if !keepsSeat || s.hasNewSeat(previous, s.list) {
 		s.isMerged, s.isDerivedMerged, s.wasDerivedMerged = false, false, false
+		s.mergeStartTime = 0
 	}
 	if s.hasNewTerm(previous, s.list) {
 		s.isDerivedMerged, s.wasDerivedMerged = false, false
