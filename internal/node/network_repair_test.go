@@ -38,7 +38,7 @@ func TestRepairWritesNoMarkForAMadeUpRecord(t *testing.T) {
 	})
 }
 
-func TestInventoryIsRejectedWhileTheDiskHangs(t *testing.T) {
+func TestInventoryIsAnsweredWhileTheDiskHangs(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		const entrySize, stallDuration = 1012, 5 * time.Minute
 		emulated, err := diskem.Open(diskem.Config{SkipHostSync: true})
@@ -57,8 +57,8 @@ func TestInventoryIsRejectedWhileTheDiskHangs(t *testing.T) {
 		startTime := time.Now()
 		query := wire.Encode(&wire.VoterCall{RepairAuthorization: authorization, InventoryStart: new(uint64)})
 		_, err = peer.CallWithBody(t.Context(), getContact(cluster.Nodes[0]), query, &wire.VoterReply{}, 1<<20)
-		if elapsed := time.Since(startTime); !rpc.IsRejected(err, wire.ReasonBusy) || elapsed > 10*time.Second {
-			t.Errorf("the inventory gave %v after %v, expected a rejection within 10s", err, elapsed)
+		if elapsed := time.Since(startTime); err != nil || elapsed > time.Second {
+			t.Errorf("the inventory gave %v after %v, expected its keys within 1s", err, elapsed)
 		}
 		time.Sleep(stallDuration)
 	})

@@ -33,7 +33,9 @@ type exchange struct {
 
 func (r *round) startExchange(target peer) {
 	e := &exchange{round: r, target: target}
-	e.send(r.request)
+	request := r.request
+	request.NeedsHead = r.transfer != transferNone
+	e.send(request)
 }
 
 // send repeats request with the caller's list if the target lacks a part of it.

@@ -276,6 +276,16 @@ func TestEntryThatOneVoterGotBeforeARevocationResolves(t *testing.T) {
 	}
 }
 
+func TestVoterThatMissedAWriteCatchesUpWithoutARestart(t *testing.T) {
+	m := startCatalog(t, seatCount)
+	m.hosts[0].isolatedUntil = m.now + time.Second
+	m.publish(1)
+	m.advanceTime(2 * probeInterval)
+	if count := m.hosts[0].getShard().log.getCount(); count != 1 {
+		t.Errorf("the voter has %d statements, expected 1", count)
+	}
+}
+
 func TestVoterWithADamagedLogCopiesItAgain(t *testing.T) {
 	m := startCatalog(t, 7)
 	m.addEntries(100)

@@ -127,14 +127,16 @@ func (e *exchange) pushStatements() (isSent bool) {
 }
 
 // maintainStatements follows each probe. Writes miss voters that are down or cut off, so the node compares
-// its log with one that differs.
+// its log with one other in each probeInterval.
 func (s *shard) maintainStatements(probe *round) {
 	s.isProbeRequested = false
 	s.considerRebuild(probe)
-	head := s.log.getHead()
-	targets := probe.listTargets(func(answer *wire.ShardAnswer) bool { return storesStatements(answer) && answer.Log.Head != head })
-	if len(targets) > 0 && s.isDerivedMerged && !s.syncing.isRunning() {
-		target := targets[s.random.IntN(len(targets))]
+	targets := slices.DeleteFunc(probe.listTargets(storesStatements), func(p peer) bool { return p.Key == s.key })
+	turn := int(s.now/probeInterval) + int(s.key[len(s.key)-1])
+	if len(targets) > 0 && s.isDerivedMerged && !s.syncing.isRunning() && turn != s.lastSyncTurn {
+		s.lastSyncTurn = turn
+		// Shards with the same voters choose the same one, and so share a call.
+		target := targets[turn%len(targets)]
 		s.syncing = s.startTask(func(t *task) { s.runRound(t, &round{targets: []peer{target}, transfer: transferStatements}) })
 	}
 }

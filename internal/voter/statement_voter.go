@@ -27,6 +27,7 @@ type statementState struct {
 	// isProbeRequested means that a client waits for a rebuild, which a probe starts.
 	isProbeRequested   bool
 	syncing, spreading *task
+	lastSyncTurn       int
 	transferQueue      transferQueue
 	rebuild            rebuildState
 }
@@ -36,12 +37,15 @@ func (s *shard) hasCompleteStatements() bool {
 }
 
 func (s *shard) getLogState() *wire.LogState {
-	return &wire.LogState{Head: s.log.getHead(), IsComplete: s.hasCompleteStatements(), IsRebuilding: s.rebuild.task.isRunning()}
+	return &wire.LogState{IsComplete: s.hasCompleteStatements(), IsRebuilding: s.rebuild.task.isRunning()}
 }
 
 // handleStatements does the part of request that concerns statements, which have been verified.
 // It returns false if the request has to fail.
 func (s *shard) handleStatements(from caller, request wire.ShardRequest, answer *wire.ShardAnswer) bool {
+	if request.NeedsHead || request.Log != nil {
+		answer.Log.Head = s.log.getHead()
+	}
 	isQuery := request.Name != nil || request.Log != nil
 	if !isQuery && len(request.Statements)+len(request.CopiedStatements) == 0 {
 		return true

@@ -72,6 +72,7 @@ type LogPrefix struct {
 
 // LogState is the part of a ShardAnswer that only a node which stores statements sends.
 type LogState struct {
+	// Head is the whole log. It is sent only on request, since it would add half to the size of a probe.
 	Head LogPrefix `cbor:"1,keyasint,omitzero"`
 	// IsComplete means that the statements need no rebuild in the epoch of the list.
 	IsComplete   bool `cbor:"2,keyasint,omitempty"`

@@ -83,6 +83,8 @@ type ShardRequest struct {
 	CopiedStatements []Statement `cbor:"15,keyasint,omitempty"`
 	Name             *NameQuery  `cbor:"16,keyasint,omitempty"`
 	Log              *LogQuery   `cbor:"17,keyasint,omitempty"`
+	// NeedsHead asks for LogState.Head, as Log does.
+	NeedsHead bool `cbor:"31,keyasint,omitempty"`
 	// PartDigests are those of the sixteenths of the caller's buckets from FirstPart on, modulo 4,096.
 	FirstPart   uint16   `cbor:"18,keyasint,omitempty"`
 	PartDigests []uint64 `cbor:"19,keyasint,omitempty"`

@@ -6,3 +6,5 @@
 - **Fix:** A timer rejects the call after 8 s without progress, or after 52 s in all.
 - **Cost:** None.
 - **Test:** TestInventoryIsRejectedWhileTheDiskHangs.
+
+Since the voters store the catalog, an inventory reads no chunk, and is answered from memory: TestInventoryIsAnsweredWhileTheDiskHangs.
