@@ -59,7 +59,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [leave-before-merge](leave-before-merge.md): a voter with an old disk that left before it had merged.
 - [repair-inventory](repair-inventory.md): missing and false marks in `network repair`.
 - [repair-omits-first-release-records](repair-omits-first-release-records.md): old records that `network repair` left out.
-- [catalog](catalog.md): how entries are stored, and how a name's latest edition is proved.
+- [catalog](catalog.md): why the voters store the entries, and how they are imported and rebuilt.
 - [statements](statements.md): logs of signed statements on the voters, cursors, and reads that never go back.
 - [mark-capacity](mark-capacity.md): marks for 2 billion keys.
 

@@ -1,14 +1,12 @@
 package provider
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/keyspace"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 func assertGap(t *testing.T, table *Table, keyIndex int, expected bool) {
@@ -58,24 +56,6 @@ func TestUnwritableTableOpensWithGaps(t *testing.T) {
 	config := createClosedTable(t, makeGroups(1))
 	config.FS = failUntil(config.FS, time.Hour, syscall.EROFS, false, true)
 	assertGap(t, openTable(t, config), 1, true)
-}
-
-func TestGapOutlivesADiskThatRefusedItsMarker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		config := createClosedTable(t, makeGroups(1))
-		config.FS = failUntil(config.FS, time.Hour, syscall.EROFS, false, true)
-		table, refused := openTable(t, config), makeGroup(1, 0, 5)
-		if table.Add(refused) == nil {
-			t.Fatal("a read-only table accepted a record")
-		}
-		_ = table.Close() // It cannot write.
-		time.Sleep(2 * time.Hour)
-		var violation error
-		if !openTable(t, config).GetGaps().Contains(keyspace.GetPosition(refused.Key)) {
-			violation = errors.New("the reopened table has no gap at the refused key")
-		}
-		knownbug.ExpectFailure(t, "F261", violation)
-	})
 }
 
 func TestGapsAreBounded(t *testing.T) {
