@@ -123,13 +123,13 @@ type CatalogPart = audit.CatalogPart
 //
 //   - Interval is the time between the starts of two passes. Zero selects ten times the duration of the pass, at most 24 hours.
 //   - OnPass, if set, is called when the check is complete, with the result of [Client.CheckCatalog]. Its error ends the watch.
-//   - OnRetry, if set, receives each timeout that has interrupted a pass, which then resumes.
+//   - OnRetry, if set, receives each retryable error that has interrupted a pass, which then resumes.
 type CatalogWatchOptions = audit.CatalogWatchOptions
 
-// WatchCatalog completes check as [Client.CheckCatalog] does, resets it, and repeats that until ctx ends or an error is
-// no [ErrTimeout]. An entry whose check times out twice counts as unchecked.
+// WatchCatalog completes check as [Client.CheckCatalog] does, resets it, and repeats that until ctx ends or [IsRetryable]
+// is false for an error. An entry whose check times out twice counts as unchecked.
 func (c *Client) WatchCatalog(ctx context.Context, check *CatalogCheck, options CatalogWatchOptions) error {
-	return c.newChecker().WatchCatalog(ctx, check, options)
+	return c.newChecker().WatchCatalog(ctx, check, options, IsRetryable)
 }
 
 func (c *Client) newChecker() *audit.Checker {

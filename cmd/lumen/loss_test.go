@@ -102,3 +102,18 @@ func TestPassThatSkipsEntriesKeepsEarlierLosses(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOutageOfFilesIsRetryable(t *testing.T) {
+	for expected, totals := range map[errorReport]lumen.CatalogTotals{
+		{Code: "lost", ExitCode: 7}:                                {AtRiskCount: 2, UnreadableCount: 2, LostCount: 1},
+		{Code: "under_replicated", ExitCode: 1, IsRetryable: true}: {AtRiskCount: 2, UnreadableCount: 1},
+		{Code: "under_replicated", ExitCode: 1}:                    {AtRiskCount: 2},
+		{Code: "timeout", ExitCode: 4, IsRetryable: true}:          {UncheckedEntryCount: 1},
+	} {
+		report := classifyError(getCatalogFault(totals))
+		report.Message = ""
+		if report != expected {
+			t.Errorf("%+v gives %+v, expected %+v", totals, report, expected)
+		}
+	}
+}

@@ -24,6 +24,15 @@ func TestPackagedGatewayCanWriteItsPeerDirectory(t *testing.T) {
 	requireContains(t, u.run("config", "gateway"), `peer_dir = "/var/lib/`+findUnitSetting(t, unitPath, "StateDirectory")+"/")
 }
 
+func TestPackagedCheckWritesOnlyToItsStateDirectory(t *testing.T) {
+	const unitPath = "../../packaging/debian/lumen-check.service"
+	stateDirectory := "/var/lib/" + findUnitSetting(t, unitPath, "StateDirectory") + "/"
+	settings := newUser(t, findUnitSetting(t, unitPath, "Environment")).run("config", "catalog", "check")
+	requireContains(t, settings, `peer_dir = "`+stateDirectory)
+	requireContains(t, settings, `progress_dir = "`+stateDirectory)
+	requireContains(t, findUnitSetting(t, unitPath, "ExecStart"), "--metrics-file "+stateDirectory)
+}
+
 // RequiresMountsFor propagates only the stop of a mount unit.
 func TestDocumentedMountUnitStartsTheService(t *testing.T) {
 	const manualPath = "../../docs/packaging.md"

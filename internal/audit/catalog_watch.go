@@ -2,10 +2,8 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
@@ -26,16 +24,16 @@ type CatalogWatchOptions struct {
 	Interval time.Duration
 	// OnPass, if set, is called when the check is complete, with the result of CheckCatalog. Its error ends the watch.
 	OnPass func(listingErr error) error
-	// OnRetry, if set, receives each timeout that has interrupted a pass.
+	// OnRetry, if set, receives each retryable error that has interrupted a pass.
 	OnRetry func(error)
 }
 
-// WatchCatalog completes check, resets it, and repeats that until ctx ends or an error is no timeout.
-func (c *Checker) WatchCatalog(ctx context.Context, check *CatalogCheck, options CatalogWatchOptions) error {
+// WatchCatalog completes check, resets it, and repeats that until ctx ends or isRetryable is false for an error.
+func (c *Checker) WatchCatalog(ctx context.Context, check *CatalogCheck, options CatalogWatchOptions, isRetryable func(error) bool) error {
 	options.skipsTimeouts = true
 	for {
 		startTime := time.Now()
-		err := c.runWithMemo(options.TemporaryDirectory, func(pass *Checker) error { return pass.completePass(ctx, check, options) })
+		err := c.runWithMemo(options.TemporaryDirectory, func(pass *Checker) error { return pass.completePass(ctx, check, options, isRetryable) })
 		if !check.IsComplete {
 			return err
 		}
@@ -51,11 +49,11 @@ func (c *Checker) WatchCatalog(ctx context.Context, check *CatalogCheck, options
 	}
 }
 
-func (c *Checker) completePass(ctx context.Context, check *CatalogCheck, options CatalogWatchOptions) error {
+func (c *Checker) completePass(ctx context.Context, check *CatalogCheck, options CatalogWatchOptions, isRetryable func(error) bool) error {
 	for delay := minResumeDelay; ; delay = min(2*delay, maxResumeDelay) {
 		entryCount := check.EntryCount
 		err := c.resumePass(ctx, check, options.CatalogCheckOptions)
-		if check.IsComplete || ctx.Err() != nil || !errors.Is(err, download.ErrTimeout) {
+		if check.IsComplete || ctx.Err() != nil || !isRetryable(err) {
 			return err
 		}
 		if options.OnRetry != nil {

@@ -23,12 +23,18 @@ type countingBackend struct {
 	backend.Backend
 	mutex       sync.Mutex
 	checkCounts map[chunk.Key]int
+	// isStopped makes it a local node that is restarting.
+	isStopped bool
 }
 
 func (b *countingBackend) CheckChunk(ctx context.Context, key chunk.Key) (repair.Health, error) {
 	b.mutex.Lock()
 	b.checkCounts[key]++
+	isStopped := b.isStopped
 	b.mutex.Unlock()
+	if isStopped {
+		return repair.Health{}, lumen.ErrNoNode
+	}
 	return b.Backend.CheckChunk(ctx, key)
 }
 
@@ -49,6 +55,7 @@ func TestWatchReadsEachChunkOnceAPassAndOutlastsAnOutage(t *testing.T) {
 			OnRetry: func(error) {
 				retryCount++
 				member.SetCutOff(false)
+				counter.isStopped = false
 			},
 			OnPass: func(listingErr error) error {
 				lostCounts = append(lostCounts, check.LostCount)
@@ -63,14 +70,16 @@ func TestWatchReadsEachChunkOnceAPassAndOutlastsAnOutage(t *testing.T) {
 						t.Errorf("two passes checked the shared chunk %d times, expected 2", count)
 					}
 					destroyChunks(a, sharedKey) // The next pass starts a minute later.
+				case 3:
+					counter.isStopped = true
 				case 4:
 					return errDone
 				}
 				return listingErr
 			},
 		})
-		if expected := []int{0, 0, editionCount, editionCount}; !errors.Is(err, errDone) || !slices.Equal(lostCounts, expected) || retryCount == 0 {
-			t.Errorf("the watch ended with %v after %d retries and found %v lost files, expected some retries and %v", err, retryCount, lostCounts, expected)
+		if expected := []int{0, 0, editionCount, editionCount}; !errors.Is(err, errDone) || !slices.Equal(lostCounts, expected) || retryCount < 2 {
+			t.Errorf("the watch ended with %v after %d retries and found %v lost files, expected at least 2 retries and %v", err, retryCount, lostCounts, expected)
 		}
 	})
 }
