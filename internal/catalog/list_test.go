@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -135,5 +136,25 @@ func TestListingOnASlowDownlink(t *testing.T) {
 		if entries, err := a.list(client, wire.CatalogFilter{}, nil); err != nil || len(entries) != entryCount {
 			t.Errorf("listed %d entries, expected %d: %v", len(entries), entryCount, err)
 		}
+	})
+}
+
+func TestConcurrentListingsStayWithinTheDownloadCap(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		const rate, listingCount, entryCount = 16_000, 32, 40
+		a.writeStatements(entryCount)
+		reader := a.AddClient(nodetest.Options{Config: node.Config{DownloadRate: rate}})
+		startTime := time.Now()
+		var listings sync.WaitGroup
+		for range listingCount {
+			listings.Go(func() {
+				entries, err := a.list(catalog.Client{Backend: reader}, wire.CatalogFilter{}, nil)
+				excessBytes := float64(reader.GetStatus().Transport.ReceivedBytes) - 1.1*rate*time.Since(startTime).Seconds()
+				if err != nil || len(entries) != entryCount || excessBytes > catalog.FullPageBytes {
+					t.Errorf("%d entries and error %v, with %.0f bytes above the cap; expected %d with at most one page", len(entries), err, excessBytes, entryCount)
+				}
+			})
+		}
+		listings.Wait()
 	})
 }
