@@ -33,7 +33,7 @@ drops its largest statements to converge: nodes refuse further ones, and a revoc
 
 | At 537,871 takedowns of 13 chunks, 311 MB | |
 |---|---|
-| Verifying and saving them; loading them at a start | 55 s; 14 s |
+| Verifying and saving them; loading them at a start, both before ranges were decoded without reflection | 55 s; 14 s |
 | Heap; resident memory of a node | 386 MB; 430 to 570 MB |
 | Checking a chunk on a holder | 1.5 µs |
 | A new client's `cat` of a blocked file; with one takedown | 73, 83, 72, 110 ms; 75 ms |
@@ -56,6 +56,10 @@ list changes, and nodes send the hashes of their lists and then only those that 
 would resend it. With a chain, running a5fea08 nodes enforce up to 15,360. They cannot read a network file with over 240, and keep their old one.
 
 Adding lists one at a time sorted all keys for each, so the set now adds them in one pass. A client keeps the lists in its peer directory, so it fetches them once.
+
+On a devnet of 5 nodes and one of a5fea08, at 61,440 keys (a file of 4 MB): `revoke` takes 0.8 s and `announce` 1.2 s. A new `cat` takes 50 ms with the network file from before
+the revocations, as it needs none of them, and **0.3 s with the full file**, which it verifies. `resolve` takes 0.5 s and 0.3 s. The node of a5fea08 followed to 15,000 keys and
+stayed there, and took 11 s to merge them. At first `revoke` took 43 s, because its output was joined in quadratic time.
 
 ## Confirmation in a partition
 
