@@ -33,7 +33,7 @@ drops its largest statements to converge: nodes refuse further ones, and a revoc
 
 | At 537,871 takedowns of 13 chunks, 311 MB | |
 |---|---|
-| Verifying and saving them; loading them at a start, both before ranges were decoded without reflection | 55 s; 14 s |
+| Verifying and saving them; loading them at a start | 55 s; 14 s. With 1,045,058 takedowns of one chunk: 107 s; 8 s, and a heap of 170 MB |
 | Heap; resident memory of a node | 386 MB; 430 to 570 MB |
 | Checking a chunk on a holder | 1.5 µs |
 | A new client's `cat` of a blocked file; with one takedown | 73, 83, 72, 110 ms; 75 ms |
