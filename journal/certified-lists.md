@@ -31,6 +31,8 @@ without pause, be the leader and do nothing, or be a new client's first source. 
 - Two sources for a client's first list were two keys of one host. They now need different subnets.
 - A first certificate with 5 signatures could leave a voter with an uncertified change behind, so it needs all of them. A restored disk can still bring one back (seed 843).
   The leader now sponsors such a change if it is justified or repeats a seat. Otherwise that voter counts as down until it expires. Letting it drop the change was rejected: that is one more old disk.
+- A node that ran twice changed its address while the first certificate spread, and split 6 voters into two parts without a quorum. A voter that has signed for it now takes no
+  uncertified change for a minute, also after a restart (seed 1840 of the majorities).
 
 ## Costs and limits
 

@@ -137,6 +137,9 @@ func (r *replica) isEndorsedBy(voters *list, c certificate) bool {
 // all voters of an epoch can sign.
 func (r *replica) isCertified() bool { return len(r.certificates) > 0 }
 
+// requiresCertificates includes the time in which the first certificate may be on its way.
+func (r *replica) requiresCertificates() bool { return r.isCertified() || r.now < r.lockedUntil }
+
 // adoptCertificates takes proof without a check.
 func (r *replica) adoptCertificates(proof certificates) {
 	previous := r.list

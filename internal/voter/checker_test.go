@@ -290,7 +290,7 @@ func (c *checker) mergeAllLists() *list {
 // changeList gives h a change that no rule has led to, with the endorsements that its list needs.
 func (h *host) changeList(changed *list) {
 	state := h.getShard()
-	if !state.isCertified() || changed.Epoch != state.list.Epoch {
+	if !state.requiresCertificates() || changed.Epoch != state.list.Epoch {
 		state.adoptList(changed)
 		return
 	}

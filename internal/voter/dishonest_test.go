@@ -212,3 +212,26 @@ func FuzzCertificates(f *testing.F) {
 		}
 	})
 }
+
+// A second process of one voter, which has signed nothing, changes its seat while the first certificate is on its way.
+func TestChangeDuringTheFirstCertificateSplitsNoVoters(t *testing.T) {
+	c := newChecker(0, QuorumSize+1, QuorumSize)
+	defer c.stopAll()
+	c.startHosts(c.hosts, true)
+	a := &attack{checker: c, honest: c.hosts[1:], dishonest: c.hosts[:1]}
+	original, author := a.getHonestList(), a.honest[0].getShard()
+	var first certificate
+	author.member.startTask(func(t *task) { first, _ = author.collectEndorsements(t, original) })
+	a.honest[0].process.applyEvent(func() {})
+	c.advanceTime(time.Second)
+	changed := original.updateSeats(func(s seat) bool { return s.Key == c.hosts[0].Key }, func(s *seat) { s.Revision += 2 })
+	for _, h := range a.honest[:3] {
+		h.getShard().adoptCertificates(certificates{first})
+	}
+	for _, h := range a.honest {
+		a.sendAs(c.hosts[0], h, wire.ShardRequest{ListDigest: changed.digest, List: changed.encode()}, func(*wire.ShardAnswer) {})
+	}
+	if a.expectUploads("a change during the first certificate"); c.failure != nil {
+		t.Error(c.failure)
+	}
+}

@@ -16,6 +16,9 @@ const (
 	changeBurst    = 32
 )
 
+// lockDuration is how long a voter expects the first certificate after it has signed for it.
+const lockDuration = 2 * probeInterval
+
 // changeBudget limits the changes of one author. A proposal that never becomes a change is free.
 type changeBudget struct {
 	lastProposal *list
@@ -42,7 +45,7 @@ func (s *shard) collectEndorsements(t *task, changed *list) (c certificate, isEn
 	expectedCount := min(maxEndorsementCount, len(s.list.listVoters())-len(s.unresponsiveSince))
 	var signers []identity.PublicKey
 	c.list = changed
-	request := &round{request: wire.ShardRequest{Proposal: changed.encode()}, hasQuorum: func(r *round) bool {
+	request := &round{request: wire.ShardRequest{Proposal: changed.encode(), IsDurable: !s.isCertified()}, hasQuorum: func(r *round) bool {
 		for _, voter := range r.listTargets(func(answer *wire.ShardAnswer) bool { return answer != nil && answer.Endorsement != nil }) {
 			endorsement := wire.Endorsement{Key: voter.Key, Signature: *r.answers[voter.Key].Endorsement}
 			if isValid[voter.Key] || !s.verifyEndorsement(endorsement, value) {
@@ -55,7 +58,7 @@ func (s *shard) collectEndorsements(t *task, changed *list) (c certificate, isEn
 			}
 			signers, c.endorsements = append(signers, voter.Key), append(c.endorsements, endorsement)
 		}
-		if !s.isCertified() && changed == r.list && len(isValid) < len(r.targets) {
+		if !s.isCertified() && len(isValid) < len(r.targets) {
 			return false // The first certificate needs all voters, since any may have a change that is not certified.
 		}
 		return (len(signers) >= expectedCount || len(r.attempted) == len(r.targets)) && r.list.isAuthority(signers, s.quorumSize)
@@ -75,7 +78,8 @@ func (s *shard) endorse(author identity.PublicKey, encoded []byte) *identity.Sig
 		if !s.list.includes(s.proposal) {
 			return nil
 		}
-		s.hasEndorsed = true
+		s.lockedUntil = s.now + lockDuration
+		s.member.journal.addRecord(s.getListRecord())
 	}
 	if s.budgets[author] == nil {
 		s.budgets[author] = new(changeBudget)
@@ -219,7 +223,7 @@ func (s *shard) sponsorChange(t *task) (isProposed bool) {
 
 // obtainConsent returns the certificate that changed needs, or none if the list is not certified.
 func (s *shard) obtainConsent(t *task, changed *list) (proof certificates, hasConsent bool) {
-	if !s.isCertified() && !s.hasEndorsed {
+	if !s.requiresCertificates() {
 		return nil, true
 	}
 	c, isEndorsed := s.collectEndorsements(t, changed)

@@ -59,6 +59,8 @@ type journalRecord struct {
 	// Statements is a prefix that the shard's log has to have. It is nil from a release without statements.
 	Statements   *wire.LogPrefix        `cbor:"11,keyasint,omitempty"`
 	Certificates []wire.ListCertificate `cbor:"13,keyasint,omitempty"`
+	// IsLocked means that the first certificate may be on its way.
+	IsLocked bool `cbor:"14,keyasint,omitempty"`
 }
 
 // journal is the state of the file, which has a snapshot followed by changes. Every prefix of the
@@ -273,6 +275,10 @@ func (s *shard) replayRecord(record journalRecord, suffixes *[bucketCount]wire.M
 		}
 		s.list = stored
 		s.certificates = decodeCertificates(record.Certificates, stored)
+		s.lockedUntil = 0
+		if record.IsLocked {
+			s.lockedUntil = lockDuration
+		}
 		s.openNonce = record.OpenNonce
 		// A release without statements has merged none.
 		s.wasDerivedMerged = record.WasDerivedMerged && record.Statements != nil
@@ -294,6 +300,6 @@ func (s *shard) getListRecord() journalRecord {
 	return journalRecord{
 		Shard: s.index, List: stored.encode(), OpenNonce: s.openNonce, WasDerivedMerged: s.keepsDerivedMerge(stored),
 		Reservation: s.getPendingReservation(), IsPreempted: s.isPreempted, Gap: s.gap, Absences: s.absences,
-		Statements: s.getRequiredStatements(), Certificates: s.getStoredCertificates(stored),
+		Statements: s.getRequiredStatements(), Certificates: s.getStoredCertificates(stored), IsLocked: !s.isCertified() && s.requiresCertificates(),
 	}
 }

@@ -73,7 +73,7 @@ var mutations = []mutation{
 	{"majority_term", "shard.go", "s.hasNewTerm(previous, s.list)", "false", missingEntry},
 	{"majority_merge", "derived_mark.go", "votes.yesCount+intactCount >= votes.noCount-intactCount &&", "", missingEntry},
 	{"recruit_retired", "recruit.go", "len(recruits) > max(s.getMergeCapacity(), s.majorityMargin)", "false", deadlock},
-	{"certified_only", "trust.go", "case r.isCertified():", "case false:", forgedChange},
+	{"certified_only", "trust.go", "case r.requiresCertificates():", "case false:", forgedChange},
 	{"certificate_signatures", "certificate.go", " && r.verifyEndorsement(endorsement, value)", " && value != nil", forgedChange},
 	{"certificate_subnet", "certificate.go", "count == signerCount &&", "count < 0 &&", forgedChange},
 	{"endorse_justified", "endorsement.go", " || !s.isJustified(author, proposal)", "", forgedChange},

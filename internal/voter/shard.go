@@ -26,8 +26,6 @@ type shard struct {
 	proposal *list
 	// proposalCertificates prove it.
 	proposalCertificates certificates
-	// hasEndorsed means that this process has signed for the epoch's first certificate, which may exist by now.
-	hasEndorsed bool
 	// budgets limits the changes that this node endorses for each voter.
 	budgets map[identity.PublicKey]*changeBudget
 	// hasLostVoters means that this node's own last probe of the list has found no write quorum.
@@ -227,7 +225,6 @@ func (s *shard) observeList(previous *list) {
 	if previous.Epoch != s.list.Epoch {
 		s.isPreempted = s.violatesReservation()
 		s.suspendedUntil = 0
-		s.hasEndorsed = false
 		s.condition = ConditionUnknown
 		s.conditionTime = s.now
 	}

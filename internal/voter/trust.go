@@ -37,6 +37,9 @@ type listSource struct {
 // trustState has the evidence for lists that a replica has not adopted.
 type trustState struct {
 	certificates certificates
+	// lockedUntil is set by an endorsement for the epoch's first certificate. If some voters took a change without
+	// a certificate while others got that one, neither part might have a quorum.
+	lockedUntil time.Duration
 	// reportedLists has the latest such list of each voter, or without a list that of each source.
 	reportedLists map[identity.PublicKey]*list
 	// witnesses has the digests with which other peers have answered since the last one that had the replica's list.
@@ -99,7 +102,7 @@ func (r *replica) recordReport(from listSource, received *list) {
 // discardEvidence follows a change of the list.
 func (r *replica) discardEvidence(previous *list) {
 	if previous.Epoch != r.list.Epoch {
-		r.certificates = nil
+		r.certificates, r.lockedUntil = nil, 0
 	}
 	r.witnesses, r.sourceSubnets = nil, nil
 	maps.DeleteFunc(r.reportedLists, func(key identity.PublicKey, reported *list) bool {
@@ -117,7 +120,7 @@ func (r *replica) isTrusted(from listSource, received *list, attached certificat
 		return r.isTrustedFirstList(from, received, attached)
 	case r.isSupersededBy(received) && (from.isAnswer || isKnownSender):
 		return true
-	case r.isCertified():
+	case r.requiresCertificates():
 		return r.isVouchedFor(received) || r.addWitness(from, received) >= r.quorumSize
 	case r.observer == nil:
 		return true
