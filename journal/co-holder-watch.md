@@ -46,7 +46,7 @@ every file 90 s after each of the six replacements, and its control passes too.
 
 A variant ran 193 processes of a5fea08, and upgraded three of the six holders 2 minutes after the upload, before any had an index. Three a5fea08 holders were then emptied,
 90 s apart. Every file was whole again within 270 s of the first loss, but some had only 2 replicas meanwhile, because the upgraded nodes spent two rounds
-learning their co-holders. The first round now runs at the start, and the second 19 s later. The variant was not repeated.
+learning their co-holders. The first round now runs at the start, and the second 19 s later. In a second run, every file had at least 5 replicas 90 s after each loss.
 
 ## Cost
 
@@ -73,6 +73,7 @@ comparison, 0.5 s to encode it to 85 MB, and 1.3 s to decode it. Scans and saves
 - The first rate for large nodes was 2 probes a second. A handshake turned out to cost 2 kB, since its first packet is padded, which would have made 4 kB/s.
 - With narrow routing tables, a new key at first took 295 s, and left an error behind. Only the co-holders whose tables listed the successor stopped counting the old key. The others
   took it for an absent holder, and did not repair the next loss. Alerts now name the successor.
+- A loss at first started a repair only below 5 replicas. Chunks that should have 7 then stayed at 5 for over 3 minutes, until the scan of the right holder.
 - Claims at first shared the 10 s of quiet that batches removals. Each co-holder's comparison renewed that wait, and delayed the audit after a start.
 - Three tests assumed that a lost replica stays lost for half a minute. The expected failure of K5, five disks emptied 5 s apart, became a race that repair sometimes wins.
 

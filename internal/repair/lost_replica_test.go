@@ -197,6 +197,25 @@ func TestDeletedReplicasAreReplacedIfTheClosestTablesAreFull(t *testing.T) {
 	})
 }
 
+func TestLostSixthAndSeventhReplicasAreReplacedWithoutAScan(t *testing.T) {
+	runNetwork(t, 12, 0, repair.Config{MaxReplicaCount: 7}, func(n *network) {
+		var keys []chunk.Key
+		for range 10 {
+			saved, _ := n.Save(n.client, n.MakeData(1000))
+			keys = append(keys, saved.Key)
+		}
+		for _, key := range keys {
+			n.waitForReplicas(key, 7, 30*time.Minute)
+		}
+		time.Sleep(time.Minute) // The new holders are probed.
+		n.restartWithoutChunks(n.listHolders(keys[0])[0])
+		time.Sleep(70 * time.Second)
+		for _, key := range keys {
+			n.waitForReplicas(key, 7, 0)
+		}
+	})
+}
+
 // Holders behind NAT have no table, and so ask others for the records.
 func TestHoldersRelearnALostIndex(t *testing.T) {
 	runNetwork(t, 7, 7, repair.Config{}, func(n *network) {

@@ -55,6 +55,7 @@ func (r *shortageReporter) sendBatch(ctx context.Context, losses []loss) {
 	s := r.service
 	self := s.Endpoint.Self
 	neighbors := s.Endpoint.Table.FindClosest(routing.Query{Target: self.ID, Count: 4 * routing.NeighborhoodSize})
+	livePeerCount := s.Endpoint.Table.CountLive()
 	var reports []report
 	var retries []loss
 	for _, lost := range losses {
@@ -65,11 +66,11 @@ func (r *shortageReporter) sendBatch(ctx context.Context, losses []loss) {
 		case !lost.isWithdrawal && s.isStored(lost.key):
 			holders, _ = s.coholders.appendCoholders([]identity.PublicKey{self.KeyPair.Public()}, lost.key)
 		}
-		candidates, missingCount := r.assessHolders(holders)
-		if missingCount == 0 || len(candidates) == 0 {
+		if candidates, missingCount := r.assessHolders(holders); missingCount > 0 && len(candidates) > 0 {
+			reports = append(reports, newReport(lost.key, candidates, missingCount, int(lost.attemptCount)))
+		} else if lost.isWithdrawal || !r.replaceOptionalReplicas(lost, livePeerCount) {
 			continue
 		}
-		reports = append(reports, newReport(lost.key, candidates, missingCount, int(lost.attemptCount)))
 		lost.attemptCount++
 		if !lost.isWithdrawal && lost.attemptCount < maxLossReports {
 			retries = append(retries, lost)
@@ -78,6 +79,24 @@ func (r *shortageReporter) sendBatch(ctx context.Context, losses []loss) {
 	slices.SortFunc(reports, compareUrgency)
 	s.sendReports(ctx, reports)
 	time.AfterFunc(s.config.GetScanInterval()/3, func() { r.losses.addItems(retries...) })
+}
+
+// replaceOptionalReplicas reports whether a stored chunk lacks replicas beyond the fifth. A report cannot ask for
+// those, so the holder that it would go to queues the chunk itself.
+func (r *shortageReporter) replaceOptionalReplicas(lost loss, livePeerCount int) (isShort bool) {
+	s := r.service
+	var current assessment
+	if !s.assessStoredChunk(&current, lost.key) || len(current.reachable) == 0 || !s.canAddOptionalReplicas(&current, livePeerCount) {
+		return false
+	}
+	missingCount := s.policy.CountMissing(s.getReplicaCount(lost.key), current.states)
+	if missingCount == 0 {
+		return false
+	}
+	if due := newReport(lost.key, current.reachable, missingCount, int(lost.attemptCount)); due.contact.ID == s.Endpoint.Self.ID {
+		s.enqueueChunk(lost.key, due.reachableCount, due.targetCount)
+	}
+	return true
 }
 
 // assessHolders is Service.assessHolders that presumes a holder to be present until its first probe.
