@@ -38,6 +38,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [damaged-replicas](damaged-replicas.md): keeping a damaged replica, and rewriting it.
 - [parity](parity.md): parity across the chunks of a file.
 - [repair-policy](repair-policy.md): when to replace an absent holder.
+- [repair-by-risk](repair-by-risk.md): mass losses, the repair reserve, and replica and parity counts.
 - [co-holder-watch](co-holder-watch.md): holders notice each other's lost replicas, wherever the keys lie.
 - [repair-speed](repair-speed.md): the speed of repair, and what it costs readers.
 - [repair-without-tables](repair-without-tables.md): repair that depends on no provider table.

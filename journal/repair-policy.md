@@ -83,3 +83,5 @@ the same departed holder, once for each of its chunks; the verdict is now reused
 Deleting the records of long-departed holders was dropped. Owners would do so at different times, and
 their digests would differ on thousands of keys in every comparison. Such records now go only when a
 key has 32.
+
+Later, mass losses, the mix of holders and the repair reserve were added: [repair-by-risk.md](repair-by-risk.md).

@@ -165,6 +165,7 @@ func TestTurnover(t *testing.T) {
 		r := &turnover{turnoverSize: size, config: node.Config{
 			FS: fileSystem, ProviderLimit: int(recordsPerTable / *tableFillRatio), VoterExpiry: size.scaleTime(24 * time.Hour),
 			Repair: repair.Config{
+				MaxReplicaCount: placement.ReplicaCount,
 				AbsenceTimeout: size.scaleTime(repair.DefaultAbsenceTimeout), UrgentDelay: size.scaleTime(repair.DefaultUrgentDelay),
 				ScrubInterval: size.scaleTime(repair.DefaultScrubInterval), AuditInterval: size.scaleTime(repair.DefaultAuditInterval),
 			},
