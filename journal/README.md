@@ -39,6 +39,8 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [parity](parity.md): parity across the chunks of a file.
 - [repair-policy](repair-policy.md): when to replace an absent holder.
 - [repair-by-risk](repair-by-risk.md): mass losses, the repair reserve, and replica and parity counts.
+- [outdated-peers](outdated-peers.md): one check for programs of the first two releases, and format 2 of the data directory.
+- [takedown-capacity](takedown-capacity.md): takedowns and revocations a hundred times larger, and their confirmation in a partition.
 - [co-holder-watch](co-holder-watch.md): holders notice each other's lost replicas, wherever the keys lie.
 - [repair-speed](repair-speed.md): the speed of repair, and what it costs readers.
 - [repair-without-tables](repair-without-tables.md): repair that depends on no provider table.
