@@ -166,7 +166,7 @@ func TestTurnover(t *testing.T) {
 			FS: fileSystem, ProviderLimit: int(recordsPerTable / *tableFillRatio), VoterExpiry: size.scaleTime(24 * time.Hour),
 			Repair: repair.Config{
 				MaxReplicaCount: placement.ReplicaCount,
-				AbsenceTimeout: size.scaleTime(repair.DefaultAbsenceTimeout), UrgentDelay: size.scaleTime(repair.DefaultUrgentDelay),
+				AbsenceTimeout:  size.scaleTime(repair.DefaultAbsenceTimeout), UrgentDelay: size.scaleTime(repair.DefaultUrgentDelay),
 				ScrubInterval: size.scaleTime(repair.DefaultScrubInterval), AuditInterval: size.scaleTime(repair.DefaultAuditInterval),
 			},
 		}}
