@@ -32,7 +32,7 @@ type CheckOptions = audit.CheckOptions
 // FileHealth has a file's Path below the CID, the keys of its LostChunks, which have no live replica, and
 // its Margin: the number of further chunks that parity can replace, whichever they are. Margin is 0 for a
 // file without parity, and negative for one that is unreadable. IsLost means that it would stay so even if
-// every offline holder returned.
+// every offline holder returned. IsBlocked replaces that if the missing bytes are taken down.
 type FileHealth = audit.FileHealth
 
 // ChunkHealth is the state of the replicas of the chunk Key.
@@ -59,7 +59,8 @@ type Holder = audit.Holder
 //     such a chunk is intact, so they are upper bounds unless this is 0.
 //   - LostCount is the part of UnavailableCount that is lost.
 //   - RestoredCount is the part of RepairedCount that was reconstructed from parity.
-//   - Of FileCount files, UnreadableFileCount are unreadable, and LostFileCount of those lost. MinMargin is the lowest margin.
+//   - Of FileCount files, UnreadableFileCount are unreadable, LostFileCount of those lost and BlockedFileCount
+//     taken down. MinMargin is the lowest margin.
 //   - HasWeakenedParity means that a takedown has weakened parity that a repair with a publisher key would replace.
 //   - ParityChunkCount and ShortParityCount cover the chunks of OnParityChunk, which no other field counts.
 //   - AddedParitySize is the number of bytes that were saved as parity, and ParityErr says why some were not.

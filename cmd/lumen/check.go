@@ -40,6 +40,7 @@ type fileHealthOutput struct {
 	LostChunks   []string `json:"lost_chunks,omitempty"`
 	UnnamedCount int      `json:"unnamed_count,omitempty"`
 	Lost         bool     `json:"lost,omitempty"`
+	Blocked      bool     `json:"blocked,omitempty"`
 }
 
 // checkPrinter prints every chunk and then every file as JSON, and otherwise those with a fault.
@@ -67,7 +68,7 @@ func (p *checkPrinter) printFault(prefix string, health lumen.ChunkHealth) {
 }
 
 func (p *checkPrinter) printFile(health lumen.FileHealth) {
-	output := fileHealthOutput{Path: health.Path, PathBase64: manifest.EncodeNonUTF8Name(health.Path), Margin: health.Margin, UnnamedCount: health.UnnamedCount, Lost: health.IsLost}
+	output := fileHealthOutput{Path: health.Path, PathBase64: manifest.EncodeNonUTF8Name(health.Path), Margin: health.Margin, UnnamedCount: health.UnnamedCount, Lost: health.IsLost, Blocked: health.IsBlocked}
 	for _, key := range health.LostChunks {
 		output.LostChunks = append(output.LostChunks, key.String())
 	}
@@ -91,6 +92,8 @@ func describeFile(health lumen.FileHealth) string {
 	switch {
 	case health.IsLost:
 		return "unreadable, and lost permanently"
+	case health.IsBlocked:
+		return "taken down"
 	case health.Margin < 0:
 		return "unreadable while holders are unreachable"
 	}
@@ -140,7 +143,7 @@ func (cmd *checkCommand) Run(ctx context.Context, c *console) error {
 		return c.printResult(summary, "All %d chunks have at least %d live replicas.\n", result.ChunkCount, result.MinLiveReplicas)
 	}
 	c.errorFields = summary
-	return fmt.Errorf("%w: %s", classifyFaults(result.LostFileCount, result.UnreadableFileCount), cmd.describeFaults(result))
+	return fmt.Errorf("%w: %s", classifyFaults(result.LostFileCount, result.UnreadableFileCount-result.BlockedFileCount), cmd.describeFaults(result))
 }
 
 // classifyFaults returns the error of a check that has found faults.
@@ -186,7 +189,7 @@ func (cmd *checkCommand) describeFaults(result lumen.CheckResult) string {
 	if result.LostFileCount > 0 {
 		faults = append(faults, fmt.Sprintf("%d of %d files are unreadable, and have to be uploaded again", result.LostFileCount, result.FileCount))
 	}
-	if offlineCount := result.UnreadableFileCount - result.LostFileCount; offlineCount > 0 {
+	if offlineCount := result.UnreadableFileCount - result.LostFileCount - result.BlockedFileCount; offlineCount > 0 {
 		faults = append(faults, fmt.Sprintf("%d of %d files are unreadable while holders are unreachable", offlineCount, result.FileCount))
 	}
 	isRepairable := result.UnreadableFileCount == 0 || result.ShortCount+result.ConcentratedCount > result.UnavailableCount

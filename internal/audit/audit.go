@@ -57,6 +57,9 @@ type FileHealth struct {
 	UnnamedCount int
 	// IsLost means that the file would stay unreadable even if every offline holder returned.
 	IsLost bool
+	// IsBlocked replaces IsLost if the bytes that the holders lack are taken down. No reader may have them anyway, and
+	// the takedown may be what withholds their parity.
+	IsBlocked bool
 
 	// liveReplicas is the lowest count of the chunks that have its bytes, at most placement.ReplicaCount.
 	liveReplicas int

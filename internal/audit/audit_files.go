@@ -60,6 +60,7 @@ func (a *auditor) reportFile(file files.Item) error {
 			return err
 		}
 	}
+	f.health.IsLost = f.health.IsLost && !f.health.IsBlocked
 	if file.Content.Size > 0 || f.health.Margin < 0 {
 		a.OnFile(f.health)
 	}
@@ -154,7 +155,11 @@ func (f *fileAudit) measureExtent(required files.Extent) (margin int, isLost boo
 		return 0, false, fmt.Errorf("%q has not been checked, because the manifest that lists it was unavailable at first: %w", f.file.Path(), download.ErrTimeout)
 	}
 	margin, isLost = f.computeMargin(record, required, (*auditRecord).hasRange), !record.hasRange(required)
-	f.health.IsLost = f.health.IsLost || f.isExtentLost(required)
+	if isLost && slices.ContainsFunc(f.blocked, required.Overlaps) {
+		f.health.IsBlocked = true
+	} else if f.isExtentLost(required) {
+		f.health.IsLost = true
+	}
 	if !required.Link.CID.IsManifest {
 		f.health.liveReplicas = min(f.health.liveReplicas, record.LiveReplicas)
 	}

@@ -45,6 +45,9 @@ func (e *entryCheck) addChunk(health ChunkHealth) {
 
 func (e *entryCheck) addFile(health FileHealth) {
 	e.FileCount += 1 + health.UnnamedCount
+	if health.IsBlocked {
+		return
+	}
 	file := FileAtRisk{
 		CatalogEntry: e.entry, Path: health.Path, PathBase64: manifest.EncodeNonUTF8Name(health.Path),
 		LiveReplicas: health.liveReplicas, IsUnreadable: health.Margin < 0, IsLost: health.IsLost,

@@ -112,6 +112,8 @@ type CheckResult struct {
 	UnreadableFileCount int `json:"unreadable_file_count"`
 	// LostFileCount is the part of UnreadableFileCount for which [FileHealth.IsLost] is true.
 	LostFileCount int `json:"lost_file_count"`
+	// BlockedFileCount is the part of UnreadableFileCount for which [FileHealth.IsBlocked] is true.
+	BlockedFileCount int `json:"blocked_file_count,omitempty"`
 	// HasWeakenedParity means that a takedown has weakened parity that a repair with a publisher key would replace.
 	HasWeakenedParity bool `json:"weakened_parity,omitempty"`
 	// The chunks of [CheckOptions.OnParityChunk] are counted only here.
@@ -281,6 +283,9 @@ func (k *contentCheck) recordFile(health FileHealth) {
 	k.result.FileCount += 1 + health.UnnamedCount
 	if health.Margin < 0 {
 		k.result.UnreadableFileCount += 1 + health.UnnamedCount
+	}
+	if health.IsBlocked && health.Margin < 0 {
+		k.result.BlockedFileCount++
 	}
 	if health.IsLost {
 		k.result.LostFileCount += 1 + health.UnnamedCount

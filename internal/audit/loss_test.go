@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -166,6 +167,31 @@ func TestPathOnALostDirectoryPageIsLost(t *testing.T) {
 		}
 		if check := checkCatalog(a, lumen.CatalogCheckOptions{}); check.FileCount != len(sizes) || int64(check.LostCount) != page.Totals.EntryCount || check.UnreadableCount != check.LostCount {
 			t.Errorf("the catalog check is %+v, expected %d of %d files to be lost", check.CatalogTotals, page.Totals.EntryCount, len(sizes))
+		}
+	})
+}
+
+// The takedown also withholds the shards that would restore the first file, so an undo makes that readable again.
+func TestTakenDownFilesAreNotReportedAsLost(t *testing.T) {
+	archivetest.Run(t, 8, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+		client := a.NewClient()
+		var cids []lumen.CID
+		var keys []chunk.Key
+		for _, data := range [][]byte{a.MakeData(17 << 20), a.MakeData(100)} {
+			cid := must(client.Put(t.Context(), bytes.NewReader(data), lumen.PutOptions{Publisher: a.Publisher})).CID
+			must(0, client.TakeDown(t.Context(), must(client.PlanTakedown(t.Context(), cid, "")), a.Moderator))
+			cids, keys = append(cids, cid), append(keys, chunk.Sum(data[:min(len(data), chunk.MaxSize)]))
+		}
+		destroyChunks(a, keys...)
+		time.Sleep(time.Minute)
+		if result := must(a.NewClient().Check(t.Context(), cids[0], lumen.CheckOptions{})); result.LostCount != 1 || result.LostFileCount != 0 || result.BlockedFileCount != 1 {
+			t.Errorf("the check is %+v, expected a lost chunk of a blocked file, and no lost file", result)
+		}
+		if check := checkCatalog(a, lumen.CatalogCheckOptions{}); check.AtRiskCount > 0 {
+			t.Errorf("the catalog check is %+v, expected no file at risk", check)
+		}
+		if report := sampleCatalog(a); report.LostChunkCount != 2 || len(report.LostFiles) > 0 {
+			t.Errorf("the sample is %+v, expected 2 lost chunks and no lost file", report)
 		}
 	})
 }

@@ -185,10 +185,12 @@ func (s *sampler) visitChunk(key chunk.Key) bool {
 	return isNew
 }
 
-// isFileLost reports whether parity cannot replace lostKey, which the file at path needs.
+// isFileLost reports whether parity cannot replace lostKey, which the file at path needs. It is false for a file that is taken down.
 func (s *sampler) isFileLost(ctx context.Context, root manifest.CID, lostKey chunk.Key, path string) bool {
 	if lostKey == root.Key {
-		return s.checker.isRootLost(ctx, root, true)
+		blocked, err := s.checker.Resolver.GetBlocked(ctx)
+		isBlocked := slices.ContainsFunc(blocked, files.NewWholeExtent(manifest.Link{CID: root, Size: download.UnknownSize}).Overlaps)
+		return !isBlocked && cmp.Or(err, blocked.Err()) == nil && s.checker.isRootLost(ctx, root, true)
 	}
 	if s.fileChecks.Acquire(ctx, 1) != nil {
 		return false
