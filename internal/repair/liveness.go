@@ -31,16 +31,23 @@ func (s *Service) ProbeChunk(ctx context.Context, key chunk.Key) (Liveness, erro
 	if s.isStored(key) && s.examineOwnReplica(ctx, key, claimDepth) == Verified || s.hasClaimedReplica(ctx, key) {
 		return Live, nil
 	}
-	v, err := s.surveyChunk(ctx, key, proofDepth)
+	v, err := s.surveyOnce(ctx, key, claimDepth)
+	if err == nil && !v.hasLiveHolder() {
+		v, err = s.surveyChunk(ctx, key, proofDepth) // Only this searches thoroughly for routes, but it also transfers blocks.
+	}
 	switch {
 	case err != nil:
 		return Live, err
-	case len(v.listSources())+len(v.listContacts(Unverified, Busy)) > 0:
+	case v.hasLiveHolder():
 		return Live, nil
 	case len(v.listContacts(Unreachable, Damaged)) > 0:
 		return Offline, nil
 	}
 	return Unheld, nil
+}
+
+func (v *survey) hasLiveHolder() bool {
+	return len(v.listSources())+len(v.listContacts(Unverified, Busy)) > 0
 }
 
 func (s *Service) hasClaimedReplica(ctx context.Context, key chunk.Key) bool {
