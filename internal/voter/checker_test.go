@@ -290,7 +290,10 @@ func (c *checker) mergeAllLists() *list {
 // changeList gives h a change that no rule has led to, with the endorsements that its list needs.
 func (h *host) changeList(changed *list) {
 	state := h.getShard()
-	if !state.requiresCertificates() || changed.Epoch != state.list.Epoch {
+	if !state.isCertified() && state.requiresCertificates() {
+		return // A locked list does not change.
+	}
+	if !state.isCertified() || changed.Epoch != state.list.Epoch {
 		state.adoptList(changed)
 		return
 	}

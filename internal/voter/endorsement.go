@@ -73,7 +73,7 @@ func (s *shard) endorse(author identity.PublicKey, encoded []byte) *identity.Sig
 	if err != nil || !s.isVoter() || !s.list.hasSeat(author, seat.isListed) || !s.isJustified(author, proposal) {
 		return nil
 	}
-	if !s.isCertified() {
+	if !s.isCertified() && proposal.digest == s.list.digest {
 		// A change without a certificate would never reach the voters that have the first one.
 		if !s.list.includes(s.proposal) {
 			return nil
@@ -135,7 +135,7 @@ func (s *shard) isJustifiedChange(old, next seat) bool {
 		// The leader's probes have begun earlier or later than this node's.
 		isOverdue := func(other seat) bool { return other.isActive() && s.isAbsent(other, s.member.expiryTimeout/2) }
 		isExpired := s.isAbsent(old, 0) && slices.ContainsFunc(s.list.Seats, isOverdue)
-		return next == expected && (isExpired || s.isEarlierRelease[old.Key] && len(s.list.listNodes(seat.isActive)) > s.seatCount)
+		return next == expected && (isExpired || s.isEarlierRelease[old.Key])
 	case old.isRetiring() && next.getStanding() == standingRetired:
 		expected.advanceStanding(standingRetired)
 		return next == expected
@@ -158,8 +158,8 @@ func (s *shard) areJustifiedRecruits(recruits []seat) bool {
 		isNew := recruit.isActive() && recruit.Revision <= uint32(standingRetired)<<standingShift
 		cost, isSeated := present.getCost(known, false), s.list.hasSeat(recruit.Key, seat.isActive)
 		isBetter := !isSeated && cost < worstCost && s.mayRecruit()
-		isEquivalent := (isSeated || cost/costStep <= worstCost/costStep) && s.isConcurrentRecruit(recruit)
-		if !isKnown || !isNew || !isBetter && !isEquivalent {
+		isEquivalent := isSeated && s.countFreeSeats() > s.seatCount || cost/costStep <= worstCost/costStep && len(s.list.listVoters()) <= s.seatCount
+		if !isKnown || !isNew || !isBetter && !(isEquivalent && s.isConcurrentRecruit(recruit)) {
 			return false
 		}
 	}
@@ -171,7 +171,7 @@ func (s *shard) areJustifiedRecruits(recruits []seat) bool {
 func (s *shard) isConcurrentRecruit(recruit seat) bool {
 	for _, reported := range s.reportedLists {
 		if slices.Contains(reported.Seats, recruit) {
-			return len(s.list.Seats) < 2*s.seatCount && len(s.list.listVoters()) <= s.seatCount
+			return true
 		}
 	}
 	return false
@@ -194,7 +194,9 @@ func (s *shard) needsCertificate() bool {
 		return len(s.certificates) > 1 || !s.certificates.covers(s.list)
 	}
 	hasEarlierRelease := slices.ContainsFunc(s.list.listVoters(), func(p peer) bool { return s.isEarlierRelease[p.Key] })
-	return s.list.IsComplete && !hasEarlierRelease && len(s.unresponsiveSince) == 0
+	// A failed attempt has locked the list, which needs time to change before the next.
+	mayLock := s.lockedUntil == 0 || s.now >= s.lockedUntil+lockDuration
+	return s.list.IsComplete && !hasEarlierRelease && len(s.unresponsiveSince) == 0 && mayLock
 }
 
 // certifyList changes no seat, and sends the certificate to the voters. It reports whether the list has changed meanwhile.
@@ -221,10 +223,10 @@ func (s *shard) sponsorChange(t *task) (isProposed bool) {
 	return false
 }
 
-// obtainConsent returns the certificate that changed needs, or none if the list is not certified.
+// obtainConsent returns the certificate that changed needs, or none if the list is not certified. A locked list does not change.
 func (s *shard) obtainConsent(t *task, changed *list) (proof certificates, hasConsent bool) {
-	if !s.requiresCertificates() {
-		return nil, true
+	if !s.isCertified() {
+		return nil, !s.requiresCertificates()
 	}
 	c, isEndorsed := s.collectEndorsements(t, changed)
 	return certificates{c}, isEndorsed

@@ -150,7 +150,7 @@ func runConcurrentFoundings(c *checker) {
 func runConcurrentCompactions(c *checker) {
 	c.startHosts(c.hosts, true)
 	c.afterEvent = func(h *host) {
-		if h == c.hosts[0] && h.getShard().proposal.Generation > 0 && c.cutLinks == nil {
+		if h == c.hosts[0] && uint32(h.getShard().proposal.Generation) > 0 && c.cutLinks == nil {
 			c.splitNetwork(c.hosts[:1])
 		}
 	}

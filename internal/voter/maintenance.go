@@ -220,7 +220,7 @@ func (s *shard) maintainList(t *task, due tick) {
 		s.compact(t)
 	case s.updateStandings(t, probe):
 	case len(s.listEvictable(probe)) > 0:
-		s.commitList(t, s.list.expireSeats(s.listEvictable(probe)))
+		s.evict(t, s.listEvictable(probe))
 	case probe.hasWriteQuorum() && s.mayRecruit() && (due.isPeriodic || probe.countAnswers(isMerged) == len(probe.answers)):
 		s.recruit(t)
 	}

@@ -3,8 +3,6 @@ package voter
 import (
 	"slices"
 	"time"
-
-	"github.com/lumen-archive/lumen/internal/identity"
 )
 
 const (
@@ -19,27 +17,6 @@ const (
 
 func (s *shard) rateVoters(voters []peer) *seating {
 	return newSeating(s.index, voters, s.isEarlierRelease)
-}
-
-// recordReleases keeps what it knew of the voters that have missed probe.
-func (s *shard) recordReleases(probe *round) {
-	previous := s.isEarlierRelease
-	s.isEarlierRelease = make(map[identity.PublicKey]bool)
-	for _, voter := range probe.targets {
-		answer := probe.answers[voter.Key]
-		s.isEarlierRelease[voter.Key] = answer == nil && previous[voter.Key] || answer != nil && !storesStatements(answer)
-	}
-}
-
-// listEvictable returns the surplus voters of an earlier release, which rank themselves by other rules and
-// would not leave. They are closed only if the compaction can follow.
-func (s *shard) listEvictable(probe *round) []peer {
-	if !probe.hasCompactionQuorum() {
-		return nil
-	}
-	surplus := s.rateVoters(probe.listTargets(isOpen)).listSurplus(s.seatCount)
-	surplus = slices.DeleteFunc(surplus, func(p peer) bool { return !s.isEarlierRelease[p.Key] })
-	return surplus[:min(len(surplus), s.quorumSize-1)]
 }
 
 // ratePresentVoters returns the seating of the active voters that need no substitute.
@@ -140,7 +117,7 @@ func (s *shard) recruit(t *task) {
 	for _, isEarlierRelease := range []bool{false, true} {
 		for _, candidate := range offer.targets {
 			switch answer := offer.answers[candidate.Key]; {
-			case !isEligible(answer) || isEarlierRelease && !storesStatements(answer) && len(after.voters) >= s.seatCount:
+			case !isEligible(answer) || isEarlierRelease && !storesStatements(answer) && !s.acceptsEarlierRelease(after):
 				s.declined[candidate.Key] = true
 			case storesStatements(answer) == isEarlierRelease || len(recruits) >= limit:
 			case after.getCost(candidate, isEarlierRelease) < before.getCostAt(s.seatCount-1-len(recruits)):

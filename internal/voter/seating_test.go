@@ -98,3 +98,22 @@ func TestVotersOfAnEarlierReleaseAreReplaced(t *testing.T) {
 	}
 	newCatalogModel(c).expectCatalog("after the replacement")
 }
+
+// No upgraded node is left to take a seat.
+func TestCatalogWorksWhileFortyPercentStayOnAnEarlierRelease(t *testing.T) {
+	for _, hostCount := range []int{12, seatCount} {
+		c := startVotersAndCandidates(t, hostCount)
+		for _, h := range c.hosts[hostCount-(2*hostCount+4)/5:] {
+			h.ignoresStatements = true
+		}
+		c.advanceTime(4 * probeInterval)
+		for range 2 {
+			isEarlier := func(s seat) bool { return s.isListed() && c.findHost(s.Key).ignoresStatements }
+			if count := len(c.mergeAllLists().listNodes(isEarlier)); count >= QuorumSize {
+				t.Errorf("%d nodes: %d voters run the earlier release, expected fewer than a write quorum", hostCount, count)
+			}
+			c.advanceTime(4 * probeInterval)
+		}
+		newCatalogModel(c).expectCatalog("beside the earlier release")
+	}
+}

@@ -20,6 +20,7 @@ const (
 type shard struct {
 	replica
 	conditionState
+	releaseState
 	statementState
 	member *member
 	// proposal is this node's latest change of the list. It is on disk before list includes it.
@@ -72,8 +73,6 @@ type shard struct {
 	failedRefreshCount int
 	// earlierDigests are those of the lists that the present one has replaced, latest first.
 	earlierDigests [earlierDigestCount]uint64
-	// isEarlierRelease has the voters whose last answer was that of a release without statements.
-	isEarlierRelease map[identity.PublicKey]bool
 }
 
 func (s *shard) isVoter() bool { return s.list.hasSeat(s.key, seat.isListed) }
