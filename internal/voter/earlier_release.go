@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -36,17 +37,19 @@ func (s *shard) recordReleases(probe *round) {
 	}
 }
 
-// acceptsEarlierRelease reports whether such a node may fill a vacancy of present. It reports caught_up only then.
-func (s *shard) acceptsEarlierRelease(present *seating) bool {
-	earlierCount := 0
+// acceptsEarlierRelease reports whether such a candidate may fill a vacancy of present. It reports caught_up only then.
+func (s *shard) acceptsEarlierRelease(present *seating, candidate peer) bool {
+	earlierCount, wouldLead := 0, true
 	for _, voter := range present.voters {
 		if voter.cost >= earlierReleaseCost {
 			earlierCount++
+		} else if bytes.Compare(voter.Key[:], candidate.Key[:]) < 0 {
+			wouldLead = false
 		}
 	}
-	// Too few other voters serve no catalog, and writes need the seat.
-	isNeeded := len(present.voters)-earlierCount < s.quorumSize
-	return len(present.voters) < s.seatCount && (isNeeded || earlierCount < s.quorumSize-1 && !s.hasEvicted)
+	// Before the import, too few other voters serve no catalog anyway.
+	isNeeded := len(present.voters)-earlierCount < s.quorumSize && !s.hasCompleteStatements()
+	return len(present.voters) < s.seatCount && (isNeeded || earlierCount < s.quorumSize-1 && !wouldLead && !s.hasEvicted)
 }
 
 // listEvictable returns the voters of an earlier release to close, if the compaction can follow. They rank
@@ -62,9 +65,11 @@ func (s *shard) listEvictable(probe *round) []peer {
 	upgradedCount := len(open) - len(earlier)
 	// From here on, the earlier release can publish no name either.
 	hasLostNames := upgradedCount >= s.quorumSize && (upgradedCount >= s.getDenialCount() || len(earlier) < s.getDenialCount())
-	if len(earlier) >= s.quorumSize && hasLostNames && s.now-s.upgradeTime >= evictionDelay {
-		// One whose key is the first would lead its release's voters, and fill the vacancies again.
-		evictable = earlier[:min(len(earlier), max(len(earlier)-s.quorumSize+1, slices.IndexFunc(open, isUpgraded)))]
+	isDue := hasLostNames && s.now-s.upgradeTime >= evictionDelay && len(earlier) >= s.quorumSize
+	// One whose key is the first would lead its release's voters, and fill the vacancies with them.
+	excessCount := max(len(earlier)-s.quorumSize+1, slices.IndexFunc(open, isUpgraded))
+	if excessCount > 0 && (isDue || s.hasCompleteStatements() && upgradedCount >= s.quorumSize) {
+		evictable = earlier[:excessCount]
 	}
 	return evictable[:min(len(evictable), s.quorumSize-1)]
 }

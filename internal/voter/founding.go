@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // A network's first lists have one author: the node that spends the founding permit, which the root key has
@@ -53,6 +54,12 @@ func (m *member) found(t *task) {
 		return
 	}
 	m.founding.hasSpentPermit = true
+	contents := listContents{Epoch: foundingEpoch, IsComplete: true}
+	// Voters of an earlier release accept entries that no log has. A network that needs them imports its catalog later.
+	upgraded := survey.listTargets(func(answer *wire.ShardAnswer) bool { return isEligible(answer) && storesStatements(answer) })
+	if len(upgraded) >= m.quorumSize {
+		candidates, contents.Generation = upgraded, uint64(inheritsStatements)
+	}
 	voters := newSeating(0, nil, nil).addCheapest(candidates, m.quorumSize)
 	// A concurrent repair reserves its epoch at a majority of the bootstrap peers, so one of these learns of it.
 	for _, p := range survey.listTargets(hasAnswered) {
@@ -60,7 +67,7 @@ func (m *member) found(t *task) {
 			voters = append(voters, p)
 		}
 	}
-	first := newList(listContents{Epoch: foundingEpoch, IsComplete: true, Generation: uint64(inheritsStatements)}).addSeats(voters, foundingEpoch)
+	first := newList(contents).addSeats(voters, foundingEpoch)
 	runForEach(t, m.shards, func(t *task, s *shard) { s.commitList(t, first) })
 }
 
