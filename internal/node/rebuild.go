@@ -9,6 +9,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/rebuild"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
 // createRebuild makes a storage node watch its parity lists.
@@ -20,7 +21,7 @@ func (n *Node) createRebuild() {
 		FetchShardMetadata: n.fetchShardMetadata, StoreChunk: n.storeRebuiltChunk,
 	})
 	if !n.config.Controls.DisableRebuild {
-		n.addWorker(n.rebuild.Run)
+		n.addWorker(func(ctx context.Context) { n.rebuild.Run(rpc.WithReplyCounter(ctx, &n.repairReplyBytes)) })
 	}
 }
 
