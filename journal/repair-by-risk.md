@@ -50,6 +50,10 @@ Uploads stop at 90% of the quota, or of what the disk leaves. A loss of 40% leav
 | That third withheld while the repairing node sees a mass loss | Failed. Record keepers often see it first, and the holder that they ask then used the reserve: 40 replicas there for 27 urgent copies |
 | **That third only for copies that are due without the mass loss** | 30 replicas for 27 urgent copies. On real processes no file stayed below 3 replicas, in two seeds that needed 73 and 56 copies |
 
+The 3 further replicas were the remains of refused uploads. With one empty node in a full network, every refused upload left a replica there, and its "urgent" repair
+took the reserve. A chunk that the provider tables show as never announced is now repaired outside it. One test seed left a third of the chunks on a single survivor, which
+needs 54 copies for a reserve of 45: the arithmetic above assumes independent holders.
+
 A tenth of a quota of a few chunks holds no chunk, so a store also leaves room for one more of the offered size.
 
 ## Mass loss

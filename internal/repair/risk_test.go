@@ -206,7 +206,7 @@ func TestUploadsLeaveSpaceForUrgentRepair(t *testing.T) {
 		for _, member := range n.Nodes {
 			reserveCount += max(member.GetStatus().ChunkCount-chunksPerNode*9/10, 0)
 		}
-		// A holder that seems absent, or two that repair one chunk at once, cause a few more urgent copies.
+		// A holder that seems absent can make another repair urgent.
 		if urgentCount := 2*afterLoss[1] + afterLoss[2]; reserveCount > urgentCount*5/4 {
 			n.t.Errorf("the reserves hold %d replicas, expected about the %d urgent ones", reserveCount, urgentCount)
 		}
@@ -284,6 +284,25 @@ func TestChunkOnAlwaysOnNodesAloneGainsAHomeNode(t *testing.T) {
 			time.Sleep(90 * time.Second)
 			if count := countReplicas(n.Nodes[6:]); count != expectedCount || countReplicas(n.Nodes[:6]) != 5*len(keys) {
 				t.Fatalf("%d home nodes have %d of %d replicas, expected %d", len(n.Nodes)-6, count, countReplicas(n.Nodes), expectedCount)
+			}
+		}
+	})
+}
+
+func TestRemainsOfRefusedUploadsAreNotRepairedIntoTheReserve(t *testing.T) {
+	const nodeCount, chunksPerNode, footprint = 7, 30, 4352
+	config := node.Config{Quota: chunksPerNode * footprint, Repair: repair.Config{UrgentDelay: 20 * time.Second}}
+	runMixedNetwork(t, nodeCount, config, func(n *mixedNetwork) {
+		n.fillNetwork(1000)
+		joiner := n.AddNode(nodetest.Options{Config: node.Config{Repair: config.Repair}})
+		time.Sleep(10 * time.Second)
+		if keys := n.fillNetwork(1000); joiner.GetStatus().ChunkCount <= len(keys) {
+			n.t.Fatalf("%d uploads are saved, expected also refused ones with a replica on the joiner", len(keys))
+		}
+		time.Sleep(6 * config.Repair.UrgentDelay)
+		for _, member := range n.Nodes[:nodeCount] {
+			if count := member.GetStatus().ChunkCount; count > chunksPerNode*9/10 {
+				n.t.Errorf("a node has %d chunks, expected at most 90%% of %d", count, chunksPerNode)
 			}
 		}
 	})

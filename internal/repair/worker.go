@@ -153,11 +153,13 @@ func (s *Service) sendCopies(ctx context.Context, v *survey, goal placement.Goal
 	if err != nil {
 		return 0, err
 	}
+	isUnsaved := len(v.holders) < placement.ReplicaCount && s.Records.IsUnannounced(ctx, key)
 	replication, err := s.Uploader.Replicate(ctx, upload.Job{
 		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: goal, Holders: v.listHolders(),
 		IsRepair: true, Serving: serving, ReplicaCount: s.Store.GetReplicaCount(key),
 		// After a mass loss, the urgent repairs of other chunks can need the whole reserve.
 		YieldsReserve: goal.CountsUnknown && !s.isOverdue(key),
+		IsUnsaved:     isUnsaved,
 	})
 	receipts := replication.Receipts
 	if len(receipts) == 0 {
@@ -169,6 +171,10 @@ func (s *Service) sendCopies(ctx context.Context, v *survey, goal placement.Goal
 	createdCount := int64(v.countNewSigners(receipts))
 	s.createdReplicas.Add(createdCount)
 	s.createdBytes.Add(createdCount * int64(len(data)))
+	if isUnsaved && len(v.holders)+int(createdCount) < placement.ReplicaCount {
+		// An announcement would make it pass for a saved chunk. The new holders publish their own receipts.
+		return createdCount * int64(len(data)), err
+	}
 	// If too few nodes had room, each new replica still helps. Its holder retries a failed announcement.
 	announceCtx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()

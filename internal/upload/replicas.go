@@ -120,7 +120,7 @@ func (w *write) updateStage() {
 	if w.job.IsRepair {
 		w.stage = placement.GetNextStage(w.countHolders(), w.job.Goal.Count)
 	}
-	if w.job.YieldsReserve && w.stage.Priority != wire.PriorityUrgent {
+	if w.job.IsUnsaved || w.job.YieldsReserve && w.stage.Priority != wire.PriorityUrgent {
 		w.stage.Priority = wire.PriorityOptional
 	}
 }

@@ -89,6 +89,8 @@ type Job struct {
 	IsRepair bool
 	// YieldsReserve keeps all but the urgent copies of a repair out of the nodes' repair reserves.
 	YieldsReserve bool
+	// IsUnsaved keeps all of them out, because they complete an upload that has failed.
+	IsUnsaved bool
 	// ReplicaCount, if set, is that of wire.Store.
 	ReplicaCount int
 	// Serving, if set, excludes the nodes whose denylists violate it.
