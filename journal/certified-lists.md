@@ -33,6 +33,9 @@ without pause, be the leader and do nothing, or be a new client's first source. 
   The leader now sponsors such a change if it is justified or repeats a seat. Otherwise that voter counts as down until it expires. Letting it drop the change was rejected: that is one more old disk.
 - A node that ran twice changed its address while the first certificate spread, and split 6 voters into two parts without a quorum. A voter that has signed for it now takes no
   uncertified change for a minute, also after a restart (seed 1840 of the majorities).
+- That lock was renewed by every proposal, and never ended (seed 2014). Only the first certificate sets it now, and a locked list does not change.
+- A compaction removed the signers of a concurrent change, which split the voters for good (seed 4192 of the statements). Such a certificate may now have recently removed signers.
+- A repair asked a node whose list it had refused for marks without end (seed 2159 of the majorities).
 
 ## Costs and limits
 

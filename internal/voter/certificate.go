@@ -160,8 +160,9 @@ func (r *replica) receiveCertificates(received certificates) {
 	}
 	isKnown := combined.Generation == r.list.Generation && r.list.includes(combined)
 	valid := slices.DeleteFunc(slices.Clone(received), func(c certificate) bool {
-		// The signers of a compaction include voters that it has removed.
-		return !r.isEndorsedBy(r.list, c) && !(isKnown && r.isEndorsedBy(c.list.reviveSeats(), c))
+		// The signers of a compaction, or of a change that it has overtaken, include voters that it has removed.
+		isOvertaken := c.list.Generation < r.list.Generation && r.isEndorsedBy(r.list.reviveSeats(), c)
+		return !isOvertaken && !r.isEndorsedBy(r.list, c) && !(isKnown && r.isEndorsedBy(c.list.reviveSeats(), c))
 	})
 	// A certificate that only its own seats have signed counts only within a whole that adds nothing.
 	if len(valid) > 0 && !r.certificates.covers(valid.combine()) && (!isKnown || len(valid) == len(received)) {
@@ -169,9 +170,9 @@ func (r *replica) receiveCertificates(received certificates) {
 	}
 }
 
-// reviveSeats returns the list with the seats that its generation has removed.
+// reviveSeats returns the list with the seats that it and the previous generation have removed.
 func (l *list) reviveSeats() *list {
-	return l.updateSeats(func(s seat) bool { return s.State == seatRemoved }, func(s *seat) { s.State = seatLeft })
+	return l.updateSeats(func(s seat) bool { return !s.isListed() }, func(s *seat) { s.State = seatLeft })
 }
 
 func (s *Service) signEndorsement(value []byte) identity.Signature {

@@ -235,3 +235,22 @@ func TestChangeDuringTheFirstCertificateSplitsNoVoters(t *testing.T) {
 		t.Error(c.failure)
 	}
 }
+
+func TestRepairEndsBesideANodeWhoseListItRefuses(t *testing.T) {
+	c := newChecker(0, 12, QuorumSize)
+	defer c.stopAll()
+	a := startAttack(c, 1)
+	a.expectUploads("the start")
+	c.stopHosts(a.honest[len(a.honest)-QuorumSize:])
+	forger := a.dishonest[0]
+	forger.forgeAnswer = func(answer *wire.ShardAnswer) {
+		forged := a.getHonestList().removeClosedSeats()
+		*answer = wire.ShardAnswer{ListDigest: forged.digest, List: forged.encode(), MarkDigest: 1}
+	}
+	c.startRepair()
+	for startTime := c.now; c.mergeAllLists().Epoch == foundingEpoch; c.advanceTime(time.Second) {
+		if c.now > startTime+5*time.Minute {
+			t.Fatal("the repair has not replaced the list")
+		}
+	}
+}

@@ -78,6 +78,8 @@ func (e *exchange) send(request wire.ShardRequest) {
 			e.send(request)
 		case e.isObsolete() || e.isOver:
 			e.leaveTransferQueue()
+		case e.acceptsAnyList && !hasSameList && e.transfer != transferNone:
+			e.finish(answer) // The target sends no page to a caller with another list.
 		case hasSameList || e.acceptsAnyList:
 			e.handleAnswer(answer)
 		default:
