@@ -66,6 +66,11 @@ The probe rate is fixed, so a node spends at most 1.2 kB/s on its own probes, an
 Mass losses cause nearly all lost chunks, so they raise the rate to 16 probes a second, or 93 kB/s. Repair reports a mass loss for a day, which at that rate would have
 been 8 GB a node. The rate therefore decays, and the day costs at most 650 MB. A loss of 30% of 20,000 nodes destroys about 146,000 chunks: 10 rebuilds for each remaining node.
 
+The testbed charges handshakes and ACKs to downloads, so these probes raise its send ratio where little is read. `lumen-lab run scenarios/repair.toml --virtual --link-replicas --seed 7302`
+delivers 173 MB, and its short timers make the passes continuous. It has a ratio of 2.2 without the watchers, and 3.8 with them: 275 MB more, with no reconstruction in the measured time.
+It was 5.4 while a probe whose first holders failed went straight to fetching a block from each. Its grace period of under a second also let watchers start 4 rebuilds
+of chunks whose upload had not finished. An uploader that takes over 37 s between a list and its last parity chunk can cause that under the defaults, at the cost of one group's read.
+
 ## Takedowns, denylists and revocations
 
 - A takedown deletes nothing and can be undone, so a taken-down chunk is rebuilt, and its new holders withhold it. A withheld shard counts as an erasure.
