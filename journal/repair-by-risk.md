@@ -1,6 +1,6 @@
 # Repair by risk
 
-Fixes F500, F501 and K1, and narrows K5. The baseline is a5fea08.
+Fixes F500 and F501, and narrows K1 and K5. The baseline is a5fea08.
 
 ## Problem
 
