@@ -26,7 +26,7 @@ majority needs only that no domain has 10.
 Voters of a5fea08 store no entries, and leave by their own rank. They cost most, and the leader expires the surplus ones.
 
 That was not enough. In an independent check of 25 nodes, of which 40% stayed on a5fea08, no upgraded node was left to take a seat, so the import never began, and names worked for
-neither release. Five such voters could also acknowledge an entry that no listing has. They now keep at most 4 seats, with or without a replacement. A cap alone failed, since one with the first key leads its release and recruits more, so none gets or keeps that seat. The cost is that the others
+neither release. Five such voters could also acknowledge an entry that no listing has. They now keep at most 4 seats, with or without a replacement. A cap alone failed, since one with the first key leads its release and recruits more, so none gets or keeps that seat. Any of them also leads during an outage of those before it, so after the import they keep no seat at all. The cost is that the others
 wait for a seat in a short list, and so never report `caught_up`.
 
 ## Results

@@ -9,7 +9,8 @@ import (
 )
 
 // A voter of a5fea08 keeps marks, but no statements. A write quorum of them would acknowledge the entries of that
-// release, which no listing has, and so also holds up the import. They keep at most quorumSize - 1 seats.
+// release, which no listing has, and so also holds up the import. They keep at most quorumSize - 1 seats until
+// the import, and none after it.
 
 // evictionDelay lets a rolling upgrade that goes on upgrade the voters in their seats.
 const evictionDelay = probeInterval
@@ -47,9 +48,9 @@ func (s *shard) acceptsEarlierRelease(present *seating, candidate peer) bool {
 			wouldLead = false
 		}
 	}
-	// Before the import, too few other voters serve no catalog anyway.
-	isNeeded := len(present.voters)-earlierCount < s.quorumSize && !s.hasCompleteStatements()
-	return len(present.voters) < s.seatCount && (isNeeded || earlierCount < s.quorumSize-1 && !wouldLead && !s.hasEvicted)
+	// Too few other voters serve no catalog anyway.
+	isNeeded := len(present.voters)-earlierCount < s.quorumSize
+	return len(present.voters) < s.seatCount && !s.hasCompleteStatements() && (isNeeded || earlierCount < s.quorumSize-1 && !wouldLead && !s.hasEvicted)
 }
 
 // listEvictable returns the voters of an earlier release to close, if the compaction can follow. They rank
@@ -68,7 +69,9 @@ func (s *shard) listEvictable(probe *round) []peer {
 	isDue := hasLostNames && s.now-s.upgradeTime >= evictionDelay && len(earlier) >= s.quorumSize
 	// One whose key is the first would lead its release's voters, and fill the vacancies with them.
 	excessCount := max(len(earlier)-s.quorumSize+1, slices.IndexFunc(open, isUpgraded))
-	if excessCount > 0 && (isDue || s.hasCompleteStatements() && upgradedCount >= s.quorumSize) {
+	if s.hasCompleteStatements() && upgradedCount >= s.quorumSize {
+		evictable = earlier // Any of them leads while the upgraded voters before it are down.
+	} else if isDue {
 		evictable = earlier[:excessCount]
 	}
 	return evictable[:min(len(evictable), s.quorumSize-1)]
