@@ -38,7 +38,7 @@ func listAnchors(path string) []string {
 }
 
 func TestRelativeLinksOfTheManualResolve(t *testing.T) {
-	pages := slices.Concat([]string{"README.md", "journal/README.md"}, must(filepath.Glob("docs/*.md")), must(filepath.Glob("docs/*/*.md")))
+	pages := slices.Concat([]string{"README.md", "CHANGELOG.md", "journal/README.md"}, must(filepath.Glob("docs/*.md")), must(filepath.Glob("docs/*/*.md")))
 	for _, page := range pages {
 		for _, link := range relativeLinkPattern.FindAllStringSubmatch(codeSpanPattern.ReplaceAllString(readProse(page), ""), -1) {
 			target := page
