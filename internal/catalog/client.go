@@ -107,5 +107,6 @@ func (c Client) buildWrite(publisher *identity.Publisher, statement []byte) (Wri
 }
 
 func newTimeoutError(timeout time.Duration) error {
-	return fmt.Errorf("%w: too few voters answered within %v; if the others are permanently gone, a publisher has to run `lumen network repair`", download.ErrTimeout, timeout)
+	return fmt.Errorf("%w: too few voters served the catalog within %v; a longer timeout, or `lumen status` on a voter, shows whether "+
+		"they are unreachable or wait for an upgrade or an import", download.ErrTimeout, timeout)
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// rebuildWaitTimeout is how long a client waits for the rebuild of a shard, which is short in a small network.
 	rebuildWaitTimeout = 5 * time.Second
+	// upgradeWaitTimeout is how long it looks for a newer list when voters of an earlier release prevent a quorum.
+	upgradeWaitTimeout = time.Second
 	// maxCutoffCount bounds the keys that have void editions of one name.
 	maxCutoffCount = 128
 )
@@ -68,17 +70,34 @@ func (e finalError) Unwrap() error { return e.error }
 // createStatementError explains a round of an operation that began at startTime.
 func (r *round) createStatementError(startTime time.Duration) error {
 	isIncomplete := func(answer *wire.ShardAnswer) bool { return !hasCompleteLog(answer) }
-	if !r.isObsolete() && r.hasMajority() && r.countAnswers(isIncomplete) > 0 && !r.hasStatementReadQuorum() {
-		err := fmt.Errorf("shard %d: %w", r.replica.index, ErrEntriesIncomplete)
-		if r.replica.now-startTime >= rebuildWaitTimeout {
-			return finalError{err}
-		}
-		return err
+	err, waitTimeout := r.createStatementQuorumError(), noDeadline
+	switch {
+	case r.isObsolete() || r.hasStatementReadQuorum():
+	case r.isBlockedByEarlierRelease():
+		waitTimeout = upgradeWaitTimeout
+	case r.hasMajority() && r.countAnswers(isIncomplete) > 0:
+		err, waitTimeout = fmt.Errorf("shard %d: %w", r.replica.index, ErrEntriesIncomplete), rebuildWaitTimeout
 	}
-	return r.createStatementQuorumError()
+	if r.replica.now-startTime >= waitTimeout {
+		return finalError{err}
+	}
+	return err
+}
+
+// isBlockedByEarlierRelease reports whether a majority has answered, but its voters without statements prevent the
+// import or are missing from the quorum. A repair would find such a shard healthy.
+func (r *round) isBlockedByEarlierRelease() bool {
+	earlierCount := len(r.answers) - r.countAnswers(storesStatements)
+	preventsImport := earlierCount >= r.replica.quorumSize && 2*len(r.answers) > len(r.targets)
+	return preventsImport || earlierCount > 0 && 2*(earlierCount+r.countAnswers(hasCompleteLog)) > len(r.targets)
 }
 
 func (r *round) createStatementQuorumError() error {
+	if r.isBlockedByEarlierRelease() {
+		return fmt.Errorf("%d of the %d voters of shard %d run an earlier release, which cannot store the catalog: finish upgrading "+
+			"the nodes; `lumen status` on an upgraded voter shows the progress of the import",
+			len(r.answers)-r.countAnswers(storesStatements), len(r.targets), r.replica.index)
+	}
 	return fmt.Errorf("no quorum: %d of the %d voters of shard %d answered for the catalog and have caught up; if the others are permanently gone, %s",
 		r.selectAnswers(storesStatements).countAnswers(isOpenAndDerivedMerged), len(r.targets), r.replica.index, repairAdvice)
 }
