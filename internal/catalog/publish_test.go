@@ -254,3 +254,26 @@ func TestRevocationNamesTheLastValidEditions(t *testing.T) {
 		a.requireCurrent(replacement)
 	})
 }
+
+func TestRevokedKeyNeitherPublishesNorRepairsInAnOpenNetwork(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		open := *a.Network
+		open.Open = true
+		a.Network = &open
+		for _, member := range a.Nodes {
+			a.Start(member)
+		}
+		a.WaitUntilReady(a.Nodes...)
+		valid := a.publish(a.addClient(), "letters", 1)
+		a.revoke(a.Publisher.Public())
+		if _, err := a.addClient().Record(t.Context(), a.newPublication("letters", 2)); !errors.Is(err, upload.ErrRefused) {
+			t.Errorf("the publication gave %v, expected a refusal", err)
+		}
+		valid.IsRevoked = true
+		a.requireCurrent(valid)
+		_, err := a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, All: true})
+		if !errors.Is(err, identity.ErrRevoked) && !errors.Is(err, identity.ErrUnauthorized) {
+			t.Errorf("the repair gave %v, expected a refusal", err)
+		}
+	})
+}
