@@ -64,6 +64,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [repair-omits-first-release-records](repair-omits-first-release-records.md): old records that `network repair` left out.
 - [catalog](catalog.md): why the voters store the entries, and how they are imported and rebuilt.
 - [statements](statements.md): logs of signed statements on the voters, cursors, and reads that never go back.
+- [slow-listing](slow-listing.md): why a listing overloaded a slow downlink.
 - [mark-capacity](mark-capacity.md): marks for 2 billion keys.
 
 ## Authority

@@ -69,8 +69,8 @@ func TestListingIsCompleteOrFails(t *testing.T) {
 			actual, err := a.list(client, wire.CatalogFilter{}, nil)
 			if downCount == 9 {
 				a.requireEqualEntries(must(actual, err), entries)
-			} else if !errors.Is(err, catalog.ErrIncomplete) {
-				t.Errorf("listed %d of %d entries without any voter that has them: %v", len(actual), len(entries), err)
+			} else if !errors.Is(err, catalog.ErrIncomplete) || !errors.Is(err, download.ErrTimeout) {
+				t.Errorf("listed %d of %d entries without any voter that has them: %v; expected ErrIncomplete and ErrTimeout", len(actual), len(entries), err)
 			}
 		}
 	})
@@ -127,14 +127,34 @@ func TestCursorListsWhatIsNew(t *testing.T) {
 	})
 }
 
+func TestListingDoesNotWaitForAStoppedVoter(t *testing.T) {
+	runArchive(t, 8, node.Config{}, func(t *testing.T, a archive) {
+		const maxDuration = 2 * time.Second // A call to a stopped node fails after 5 s.
+		a.writeStatements(100)
+		entries := must(a.list(a.addClient(), wire.CatalogFilter{}, nil))
+		for index, member := range a.Nodes {
+			client := a.addClient()
+			member.SetCutOff(true)
+			startTime := time.Now()
+			a.requireEqualEntries(must(a.list(client, wire.CatalogFilter{}, nil)), entries)
+			if duration := time.Since(startTime); duration > maxDuration {
+				t.Errorf("without node %d, the listing took %v, expected at most %v", index, duration, maxDuration)
+			}
+			member.SetCutOff(false)
+		}
+	})
+}
+
 func TestListingOnASlowDownlink(t *testing.T) {
-	runArchive(t, 10, node.Config{}, func(t *testing.T, a archive) {
+	runArchive(t, 20, node.Config{}, func(t *testing.T, a archive) {
 		const entryCount = 1500
 		a.writeStatements(entryCount)
-		client := a.addClientWithOptions(nodetest.Options{Link: netem.NewLink(128e3, 128e3, 100*time.Millisecond, 0.03)})
-		client.Timeout = 20 * time.Second // The first pages of all shards take longer.
-		if entries, err := a.list(client, wire.CatalogFilter{}, nil); err != nil || len(entries) != entryCount {
-			t.Errorf("listed %d entries, expected %d: %v", len(entries), entryCount, err)
+		for _, timeout := range []time.Duration{download.DefaultTimeout, 20 * time.Second} {
+			client := a.addClientWithOptions(nodetest.Options{Link: netem.NewLink(128e3, 128e3, 100*time.Millisecond, 0.03)})
+			client.Timeout = timeout
+			if entries, err := a.list(client, wire.CatalogFilter{}, nil); err != nil || len(entries) != entryCount {
+				t.Errorf("with timeout %v, listed %d entries, expected %d: %v", timeout, len(entries), entryCount, err)
+			}
 		}
 	})
 }

@@ -52,6 +52,8 @@ func isPage(request wire.ShardRequest) bool {
 	return isMarkPage(request) || len(request.CopiedStatements) > 0 || len(request.Statements) > 1 || request.Log != nil && request.Log.MaxSize > 0
 }
 
+func lacksList(request wire.ShardRequest) bool { return request.ListDigest == noList.digest }
+
 func getClass(body []byte) transport.Class {
 	if len(body) <= maxControlSize {
 		return transport.ClassControl
@@ -96,7 +98,12 @@ func (s *Service) sendBatch(ctx context.Context, b *batch) {
 	timeout := callTimeout
 	if isPage(b.requests[0]) {
 		timeout = pageTimeout
-		ctx = rpc.WithBodyHandler(ctx, func(int) { s.pageActivity[b.requests[0].Shard].Add(1) })
+		ctx = rpc.WithBodyHandler(ctx, func(int) { s.transferActivity.Add(1) })
+	} else if slices.ContainsFunc(b.requests, lacksList) {
+		ctx = rpc.WithBodyHandler(ctx, func(int) {
+			s.transferActivity.Add(1)
+			s.postEvent(func() { s.client.recordListData(b.target.Key, s.machine.now) })
+		})
 	}
 	var answers []*wire.ShardAnswer
 	err := s.loadStatements(b.requests[0].Shard, b.log, b.requests[0].CopiedStatements)

@@ -18,8 +18,6 @@ const (
 	spareVoterCount = 2
 	// clientTimeout is how long an operation is retried.
 	clientTimeout = 30 * time.Second
-	// listHedgeDelay is how long a client waits for a list before it asks other nodes too.
-	listHedgeDelay = 500 * time.Millisecond
 )
 
 const (
@@ -33,8 +31,8 @@ var errNoList = fmt.Errorf("no peer answered with a voter list: check the connec
 // client is the part of every node that writes and looks up marks.
 type client struct {
 	shards []*clientShard
-	// sources were last asked for a list, so there are sessions with them.
-	sources []peer
+	listSources
+	pageWindow pageWindow
 }
 
 // newClient starts from the lists of local, unless it is nil.
@@ -61,8 +59,9 @@ type clientShard struct {
 	// lastQuorum has the voters that confirmed the last write, and hasWriteFailed is set if too few did.
 	lastQuorum     []peer
 	hasWriteFailed bool
-	// nextFetchTime limits the requests for the list.
+	// nextFetchTime limits the requests for the list, and fetches has those that may be pending.
 	nextFetchTime time.Duration
+	fetches       []*round
 }
 
 type markWrite struct {
@@ -104,18 +103,6 @@ func (c *clientShard) retry(t *task, attempt func() error) error {
 		}
 	}
 	return err
-}
-
-// fetchList asks other nodes than the voters, which may all have been replaced.
-func (c *clientShard) fetchList(isRetry bool) {
-	if c.now < c.nextFetchTime {
-		return
-	}
-	c.nextFetchTime = c.now + listHedgeDelay
-	if isRetry || len(c.client.sources) == 0 {
-		c.client.sources = c.sampleSources(2)
-	}
-	c.exchangeLists(c.client.sources)
 }
 
 func (c *clientShard) waitForList(t *task) error {

@@ -76,8 +76,8 @@ type Service struct {
 	// gate bounds the bytes of the requests in progress, and pageGate those of the pages of listings.
 	gate, pageGate     *rpc.Gate
 	verifiedStatements *lru.Cache[wire.StatementID, StatementInfo]
-	// pageActivity increases while a page of the shard arrives.
-	pageActivity [ShardCount]atomic.Uint64
+	// transferActivity increases while a page or a first list arrives.
+	transferActivity atomic.Uint64
 	// listings are indexed by the token of their cursor.
 	listings    *lru.Cache[uint64, *openListing]
 	workers     sync.WaitGroup

@@ -73,7 +73,7 @@ func (l *listing) readPage(t *task) (statements []wire.Statement, err error) {
 			}
 		}
 		source := l.sources[0]
-		page := l.fetchPage(t, source)
+		page := l.fetchPageInWindow(t, source)
 		if page == nil {
 			l.failed[source.Key] = true
 			l.sources = nil
@@ -158,6 +158,22 @@ func (l *listing) rankSources(quorum *round) (sources []listingSource) {
 		return cmp.Or(cmp.Compare(b.answer.Page.Start, a.answer.Page.Start), compareRank(0, peer{AlwaysOn: a.AlwaysOn}, peer{AlwaysOn: b.AlwaysOn}))
 	})
 	return sources
+}
+
+// fetchPageInWindow exempts the pages of one name, which are small and must not queue behind listings.
+func (l *listing) fetchPageInWindow(t *task, source listingSource) *wire.LogPage {
+	if l.query.Subject != nil {
+		return l.fetchPage(t, source)
+	}
+	window := &l.shard.client.pageWindow
+	if !t.waitUntil(noDeadline, window.hasCapacity) {
+		return nil
+	}
+	cost, startTime := estimatePageCost(source.answer.Log.Head.Count-source.answer.Page.Start), l.shard.now
+	window.acquire(cost, startTime)
+	page := l.fetchPage(t, source)
+	window.release(cost, l.shard.now, l.shard.now-startTime, page != nil)
+	return page
 }
 
 // fetchPage returns nil unless the page continues the log that counted in the quorum.

@@ -161,7 +161,7 @@ func (s *Service) ListPage(ctx context.Context, query PageQuery) (Page, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go s.reportPageProgress(ctx, query.Shard)
+	go s.reportPageProgress(ctx)
 	statements, err := runTask(ctx, s, open.readPage)
 	if err != nil {
 		return Page{}, err
@@ -179,10 +179,10 @@ func (s *Service) ListPage(ctx context.Context, query PageQuery) (Page, error) {
 	return page, nil
 }
 
-// reportPageProgress keeps a caller from timing out while the pages of all shards share a slow downlink.
-func (s *Service) reportPageProgress(ctx context.Context, shard uint8) {
-	for previous := s.pageActivity[shard].Load(); rpc.Sleep(ctx, rpc.ProgressInterval); {
-		if current := s.pageActivity[shard].Load(); current != previous {
+// reportPageProgress keeps a caller from timing out while the lists and pages of all shards and listings share a slow downlink.
+func (s *Service) reportPageProgress(ctx context.Context) {
+	for previous := s.transferActivity.Load(); rpc.Sleep(ctx, rpc.ProgressInterval); {
+		if current := s.transferActivity.Load(); current != previous {
 			previous = current
 			rpc.ReportProgress(ctx)
 		}
