@@ -19,7 +19,8 @@ import (
 type NetworkHealth = survey.Report
 
 // SurveyNetwork samples about 300 nodes and 200 chunks of the catalog, within a minute. It needs no key, and joins
-// under a temporary identity, because a node's lookups would omit that node.
+// under a temporary identity, because a node's lookups would omit that node. If only the listing of the catalog
+// fails, it returns the rest of the report, with CatalogError set, and [ErrTimeout]: lost files are then unknown.
 func SurveyNetwork(ctx context.Context, network *Network, options ClientOptions) (NetworkHealth, error) {
 	options.Timeout = min(cmp.Or(options.Timeout, DefaultTimeout), audit.SampleFetchTimeout)
 	client, err := NewClient(network, options)
@@ -35,8 +36,17 @@ func SurveyNetwork(ctx context.Context, network *Network, options ClientOptions)
 	})
 	health, err := client.ownNode.SurveyNetwork(ctx)
 	listingErr := sampling.Wait()
+	if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+		return NetworkHealth{}, err
+	}
 	health.SetCatalogSample(sample, listingErr)
-	return health, cmp.Or(err, context.Cause(ctx))
+	if listingErr == nil {
+		return health, nil
+	}
+	if !errors.Is(listingErr, ErrTimeout) {
+		listingErr = fmt.Errorf("%w: %w", ErrTimeout, listingErr)
+	}
+	return health, fmt.Errorf("list the catalog to find lost files: %w", listingErr)
 }
 
 // ShardCount is the number of parts of the key space that have voters of their own.

@@ -41,6 +41,9 @@ func startAdmin(ctx context.Context, listener net.Listener, node *lumen.Node, ne
 				return nil, errors.New("a survey would bypass this node's rate caps and traffic budget; run `lumen network health` instead")
 			}
 			health, err := lumen.SurveyNetwork(ctx, addLivePeers(*network, node), lumen.ClientOptions{})
+			if health.CatalogError != "" {
+				err = nil // The page has the rest of the report, and a row with that error.
+			}
 			return describeNetworkHealth(health), err
 		},
 	})

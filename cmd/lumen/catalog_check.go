@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/time/rate"
 
@@ -56,7 +57,11 @@ type catalogCheckCommand struct {
 	fetchFlags
 }
 
-func (cmd *catalogCheckCommand) Run(ctx context.Context, c *console) error {
+func (cmd *catalogCheckCommand) Run(ctx context.Context, c *console, parsed *kong.Context) error {
+	// A configuration file may set the interval for the service, and still serve single checks.
+	if !cmd.Watch && isOnCommandLine(parsed, func(flag *kong.Flag) bool { return flag.Name == "interval" }) {
+		return newUsageError("--interval needs --watch")
+	}
 	if cmd.Interval < 0 {
 		return newUsageError("--interval is %v, expected a positive duration such as 6h", cmd.Interval)
 	}

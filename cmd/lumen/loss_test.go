@@ -69,8 +69,40 @@ func TestEveryCheckReportsADestroyedFile(t *testing.T) {
 	}
 }
 
+func TestNetworkHealthTimesOutIfTheCatalogCannotBeListed(t *testing.T) {
+	t.Parallel()
+	d := startDevnet(t, "--nodes", "6")
+	d.writeFile("file", "file")
+	d.put("file")
+	for _, node := range d.nodes[1:] {
+		must(0, syscall.Kill(node.PID, syscall.SIGKILL))
+	}
+
+	const timeoutExitCode = 4
+	var text strings.Builder
+	textCommand := d.buildCommand("network", "health")
+	textCommand.Stdout = &text
+	must(0, textCommand.Start())
+	defer func() {
+		if err := textCommand.Wait(); textCommand.ProcessState.ExitCode() != timeoutExitCode || !strings.Contains(text.String(), "1 running") {
+			t.Errorf("%v after %q, expected the report and exit code %d", err, &text, timeoutExitCode)
+		}
+	}()
+	output := decodeJSON[struct {
+		lumen.NetworkHealth
+		Error errorReport
+	}](d.runExpecting(timeoutExitCode, "network", "health", "--json"))
+	if output.Error.Code != "timeout" || !output.Error.IsRetryable || output.CatalogError == "" || len(output.Nodes) == 0 {
+		t.Errorf("the output is %+v, expected the nodes, a catalog error and a retryable timeout", output)
+	}
+}
+
 func TestCatalogCheckRefusesABadPart(t *testing.T) {
 	requireContains(t, newUser(t).runExpecting(2, "catalog", "check", "--part", "5/4"), "expected K/N")
+}
+
+func TestCatalogCheckRefusesAnIntervalWithoutWatch(t *testing.T) {
+	requireContains(t, newUser(t).runExpecting(2, "catalog", "check", "--interval", "1h"), "--interval needs --watch")
 }
 
 func TestNodesRebuildALostChunk(t *testing.T) {

@@ -23,13 +23,12 @@ func (cmd *networkHealthCommand) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	c.printNote("Sampling the network. This takes up to a minute.")
-	health, err := lumen.SurveyNetwork(ctx, network, lumen.ClientOptions{PeerDirectory: cmd.PeerDirectory})
-	if err != nil {
-		return err
+	health, fault := lumen.SurveyNetwork(ctx, network, lumen.ClientOptions{PeerDirectory: cmd.PeerDirectory})
+	if fault != nil && health.CatalogError == "" {
+		return fault
 	}
-	var fault error
+	c.errorFields = health
 	if len(health.LostFiles) > 0 {
-		c.errorFields = health
 		fault = fmt.Errorf("%w: %d sampled files are destroyed; `lumen catalog check` lists all", lumen.ErrLost, len(health.LostFiles))
 	}
 	if fault != nil && c.isJSON {
@@ -80,7 +79,7 @@ func describeNetworkHealth(health lumen.NetworkHealth) (rows [][2]string) {
 
 func describeLostFiles(health lumen.NetworkHealth) (rows [][2]string) {
 	switch {
-	case health.CatalogError != "":
+	case health.CatalogError != "" && len(health.LostFiles) == 0:
 		rows = append(rows, [2]string{"Lost files", "Unknown, because the listing of the catalog failed: " + escapeControls(health.CatalogError)})
 	case len(health.LostFiles) == 0:
 		rows = append(rows, [2]string{"Lost files", "None in the sample"})
