@@ -39,7 +39,7 @@ func (b *countingBackend) CheckChunk(ctx context.Context, key chunk.Key) (repair
 }
 
 func TestWatchReadsEachChunkOnceAPassAndOutlastsAnOutage(t *testing.T) {
-	archivetest.Run(t, 8, map[string]int{"shared": 2 << 20}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 8, map[string]int{"shared": 2 << 20}, func(t *testing.T, a *archivetest.Archive) {
 		const editionCount = 4
 		for index := range editionCount - 1 {
 			a.Contents["changed"] = fmt.Append(nil, index)

@@ -35,7 +35,7 @@ func flipBit(path string, offset int) {
 }
 
 func TestKeylessRepairNeedsNoBlockHashesOfTheParityMetadata(t *testing.T) {
-	archivetest.Run(t, 5, archivetest.GroupSizes, func(_ *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 5, archivetest.GroupSizes, func(_ *testing.T, a *archivetest.Archive) {
 		corruptParityMetadata(a, false)
 		a.DeleteReplicas("c")
 		a.RequireMargin(lumen.CheckOptions{Path: "c"}, 0)
@@ -46,7 +46,7 @@ func TestKeylessRepairNeedsNoBlockHashesOfTheParityMetadata(t *testing.T) {
 }
 
 func TestKeylessRepairUsesTheAuthorizationOfTheProviderRecords(t *testing.T) {
-	archivetest.Run(t, 5, archivetest.GroupSizes, func(_ *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 5, archivetest.GroupSizes, func(_ *testing.T, a *archivetest.Archive) {
 		corruptParityMetadata(a, true)
 		for _, path := range a.ListReplicaPaths("c") {
 			flipBit(path, 0)

@@ -13,7 +13,7 @@ import (
 )
 
 func TestCheckTellsDamagedFromUnreadable(t *testing.T) {
-	archivetest.Run(t, 5, map[string]int{"readable": 2 << 20, "unreadable": 2 << 20}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 5, map[string]int{"readable": 2 << 20, "unreadable": 2 << 20}, func(t *testing.T, a *archivetest.Archive) {
 		for name, damageStride := range map[string]int{"readable": chunk.BlockSize, "unreadable": 0} {
 			data := a.Contents[name]
 			for index, member := range a.Nodes {

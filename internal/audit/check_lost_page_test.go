@@ -12,7 +12,7 @@ import (
 )
 
 func TestCheckCoversADirectoryWhoseOwnEntryIsLost(t *testing.T) {
-	archivetest.Run(t, 5, nil, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 5, nil, func(t *testing.T, a *archivetest.Archive) {
 		root := t.TempDir()
 		for index := range 2000 {
 			must(0, os.MkdirAll(filepath.Join(root, "directory", fmt.Sprintf("%0200d", index)), 0o755))

@@ -58,7 +58,7 @@ func checkCatalog(a *archivetest.Archive, options lumen.CatalogCheckOptions) (ch
 }
 
 func TestDestroyedRootsAreReportedAsLost(t *testing.T) {
-	archivetest.Run(t, 8, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 8, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
 		writer := a.NewClient()
 		file := must(writer.Put(t.Context(), strings.NewReader("destroyed"), lumen.PutOptions{Publisher: a.Publisher})).CID
 		must(writer.Put(t.Context(), strings.NewReader("intact"), lumen.PutOptions{Publisher: a.Publisher}))
@@ -88,7 +88,7 @@ func TestDestroyedRootsAreReportedAsLost(t *testing.T) {
 }
 
 func TestOfflineHoldersAreAnOutageUntilTheAbsenceTimeout(t *testing.T) {
-	archivetest.Run(t, 14, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 14, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
 		for _, member := range a.Signers[a.CID.Key] {
 			member.SetCutOff(true)
 		}
@@ -103,7 +103,7 @@ func TestOfflineHoldersAreAnOutageUntilTheAbsenceTimeout(t *testing.T) {
 }
 
 func TestFileIsLostOnlyIfOfflineHoldersCannotRestoreIt(t *testing.T) {
-	archivetest.Run(t, 10, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 10, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
 		getKey := func(name string) chunk.Key { return chunk.Sum(a.Contents[name]) }
 		listLostPaths := func(expectedUnreadableCount int) (paths []string) {
 			t.Helper()
@@ -135,7 +135,7 @@ func TestFileIsLostOnlyIfOfflineHoldersCannotRestoreIt(t *testing.T) {
 }
 
 func TestPartitionWithoutTheKeepersOfAChunkConfirmsNoLoss(t *testing.T) {
-	archivetest.Run(t, 40, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 40, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
 		members := slices.SortedFunc(slices.Values(a.Nodes), func(x, y *nodetest.Member) int {
 			return routing.CompareDistance(identity.NodeID(a.CID.Key), x.Key.Public().ID(), y.Key.Public().ID())
 		})
@@ -157,7 +157,7 @@ func TestPathOnALostDirectoryPageIsLost(t *testing.T) {
 	for index := range 2000 {
 		sizes[fmt.Sprintf("%0200d", index)] = 1
 	}
-	archivetest.Run(t, 7, sizes, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, sizes, func(t *testing.T, a *archivetest.Archive) {
 		root := must(a.NewClient().Checker.Resolver.LoadManifest(t.Context(), manifest.Link{CID: a.CID, Size: download.UnknownSize}, a.CID))
 		page := root.Pages[1]
 		destroyChunks(a, page.Link.CID.Key)
@@ -173,7 +173,7 @@ func TestPathOnALostDirectoryPageIsLost(t *testing.T) {
 
 // The takedown also withholds the shards that would restore the first file, so an undo makes that readable again.
 func TestTakenDownFilesAreNotReportedAsLost(t *testing.T) {
-	archivetest.Run(t, 8, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 8, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
 		client := a.NewClient()
 		var cids []lumen.CID
 		var keys []chunk.Key

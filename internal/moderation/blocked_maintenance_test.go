@@ -41,7 +41,7 @@ func TestBlockedChunkOfARevokedPublisherIsDrainedAndRepaired(t *testing.T) {
 }
 
 func TestChunkOfARevokedPublisherIsRestoredFromParity(t *testing.T) {
-	archivetest.Run(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
 		a.RevokePublisher()
 		for name, publisher := range map[string]*lumen.Publisher{"a": nil, "b": a.Moderator, "c": a.Publisher} {
 			a.DeleteReplicas(name)
@@ -52,7 +52,7 @@ func TestChunkOfARevokedPublisherIsRestoredFromParity(t *testing.T) {
 }
 
 func TestTakedownKeepsTheParityOfOtherFiles(t *testing.T) {
-	archivetest.Run(t, 7, archivetest.GroupSizes, func(_ *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(_ *testing.T, a *archivetest.Archive) {
 		a.TakeDown("a")
 		a.RequireMargin(lumen.CheckOptions{Path: "c"}, 1)
 		a.DeleteReplicas("c")
@@ -66,7 +66,7 @@ func TestTakedownKeepsTheParityOfOtherFiles(t *testing.T) {
 }
 
 func TestMarginCountsMembersThatAnotherEditionsTakedownWithholds(t *testing.T) {
-	archivetest.Run(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
 		client := a.NewClient()
 		planTakedown := func(name string) *lumen.TakedownPlan {
 			return must(client.PlanTakedown(t.Context(), lumen.CID{Key: chunk.Sum(a.Contents[name])}, ""))

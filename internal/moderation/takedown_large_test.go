@@ -130,7 +130,7 @@ func TestNewNodeCopiesALargeSetUnlessItsQuotaIsSmall(t *testing.T) {
 }
 
 func TestTakedownInALargeSetKeepsTheParityOfOtherFiles(t *testing.T) {
-	archivetest.Run(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
 		publishLargeSet(a, lookupSetSize)
 		a.TakeDown("a")
 		a.TakeDown("b")

@@ -38,7 +38,7 @@ func (b slowBackend) StartFetch(ctx context.Context, request download.Request) <
 func TestSlowTakedownWaitsOnlyForALostChunk(t *testing.T) {
 	for _, isLost := range []bool{true, false} {
 		t.Run(fmt.Sprint("isLost=", isLost), func(t *testing.T) {
-			archivetest.Run(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+			archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
 				if isLost {
 					a.DeleteReplicas("e")
 				}
@@ -62,7 +62,7 @@ func TestSlowTakedownWaitsOnlyForALostChunk(t *testing.T) {
 }
 
 func TestEditionPublishedAfterATakedownSurvivesALostChunk(t *testing.T) {
-	archivetest.Run(t, 7, archivetest.GroupSizes, func(_ *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(_ *testing.T, a *archivetest.Archive) {
 		a.TakeDown("a")
 		a.Contents["added"] = a.MakeData(2 << 20)
 		a.CID = a.PublishContents()
@@ -73,7 +73,7 @@ func TestEditionPublishedAfterATakedownSurvivesALostChunk(t *testing.T) {
 }
 
 func TestEditionPublishedAfterAPreviewSurvivesALostChunk(t *testing.T) {
-	archivetest.Run(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
 		client := a.NewClient()
 		plan := must(client.PlanTakedown(t.Context(), a.CID, "a"))
 		must(client.FindAffectedEntries(t.Context(), plan))

@@ -67,7 +67,7 @@ func TestManyConcurrentTakedownsKeepTheParityOfAnotherFile(t *testing.T) {
 	for _, name := range "abcdel" {
 		sizes[string(name)] = 2 << 20
 	}
-	archivetest.Run(t, 7, sizes, func(_ *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, sizes, func(_ *testing.T, a *archivetest.Archive) {
 		blockedNames := []string{"a", "b", "c", "d"}
 		var commands sync.WaitGroup
 		for _, name := range blockedNames {

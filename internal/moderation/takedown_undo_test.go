@@ -13,7 +13,7 @@ import (
 )
 
 func TestUndoReplacesParityThatAnotherTakedownImpairs(t *testing.T) {
-	archivetest.Run(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
 		a.Contents["added"] = a.MakeData(2 << 20)
 		editions := []lumen.CID{a.CID, a.PublishContents()}
 		a.TakeDown("a")
@@ -44,7 +44,7 @@ func revokeFirstOfTwoModerators(a *archivetest.Archive) *archivetest.Client {
 }
 
 func TestParityIsReplacedDirectlyAfterAModeratorsRevocation(t *testing.T) {
-	archivetest.Run(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
 		must(0, a.NewClient().ReplaceParityAfterRevocation(t.Context(), nil))
 		client := revokeFirstOfTwoModerators(a)
 		if err := client.ReplaceParityAfterRevocation(t.Context(), nil); !errors.Is(err, lumen.ErrRefused) {
@@ -72,7 +72,7 @@ func TestRepairReplacesParityAfterARevocationVoidsOneOfTwoTakedowns(t *testing.T
 }
 
 func TestRepairAddsTheParityThatWasOmittedDuringATakedown(t *testing.T) {
-	archivetest.Run(t, 7, map[string]int{"small": 10}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithoutRebuild(t, 7, map[string]int{"small": 10}, func(t *testing.T, a *archivetest.Archive) {
 		publishWithoutParity(a)
 		undo, repair := a.TakeDown("a"), lumen.CheckOptions{Repair: true, Publisher: a.Publisher}
 		must(a.NewClient().Check(t.Context(), a.CID, repair))

@@ -34,12 +34,20 @@ type Archive struct {
 
 // Run calls test in parallel with other tests, after publishing files of the given sizes on nodeCount nodes.
 func Run(t *testing.T, nodeCount int, sizes map[string]int, test func(*testing.T, *Archive)) {
+	runArchive(t, nodeCount, sizes, node.Controls{}, test)
+}
+
+// RunWithoutRebuild is Run for a test that leaves a chunk without a live replica, and decides itself when that is restored.
+func RunWithoutRebuild(t *testing.T, nodeCount int, sizes map[string]int, test func(*testing.T, *Archive)) {
+	runArchive(t, nodeCount, sizes, node.Controls{DisableRebuild: true}, test)
+}
+
+func runArchive(t *testing.T, nodeCount int, sizes map[string]int, controls node.Controls, test func(*testing.T, *Archive)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		a := &Archive{T: t, Contents: make(map[string][]byte), Signers: make(map[lumen.ChunkKey][]*nodetest.Member)}
 		a.Cluster = nodetest.NewCluster(t, nodeCount, func(index int) (options nodetest.Options) {
-			options.Config = node.Config{Repair: repair.Config{AbsenceTimeout: 5 * time.Minute, UrgentDelay: 5 * time.Minute}}
-			options.Config.Controls.DisableRebuild = true // The tests decide when a lost chunk is restored.
+			options.Config = node.Config{Repair: repair.Config{AbsenceTimeout: 5 * time.Minute, UrgentDelay: 5 * time.Minute}, Controls: controls}
 			if index >= 12 && index%3 == 0 {
 				options.NAT = netem.NATStrict
 			}
@@ -126,6 +134,9 @@ func (a *Archive) ListReplicaPaths(name string) (paths []string) {
 }
 
 func (a *Archive) DeleteReplicas(name string) {
+	if !a.Nodes[0].Options.Config.Controls.DisableRebuild {
+		a.T.Fatal("DeleteReplicas needs RunWithoutRebuild, because a rebuild would race with the test")
+	}
 	for _, path := range a.ListReplicaPaths(name) {
 		must(0, os.Remove(path))
 	}
