@@ -2,6 +2,7 @@ package records_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -137,5 +138,34 @@ func TestReaderPassesGapsBeforeItDeniesAKeyWithoutAMark(t *testing.T) {
 		if err := n.AddClient(nodetest.Options{}).Fetch(gapKey).Err; errors.Is(err, download.ErrNotFound) {
 			n.t.Fatalf("the farthest table has a record, but Fetch returned: %v", err)
 		}
+	})
+}
+
+// A restarted table may end lookups while only the spill targets are offline. That must not hide their chunk.
+func TestSpilledChunkIsReadableAfterAnOutageOfTheSpillTargets(t *testing.T) {
+	runNetwork(t, 8, nil, func(n *network) {
+		data := n.MakeData(1000)
+		key := chunk.Sum(data)
+		closest := n.addNodesNear(key, routing.NeighborhoodSize, node.Config{})
+		spillTargets := n.addMatchingNodes(key, routing.NeighborhoodSize, node.Config{}, func(commonBitCount int) bool { return commonBitCount == 7 })
+		time.Sleep(2 * time.Minute)
+		n.setDisksFull(closest, true)
+		holder := n.saveChunk(data)[0]
+		if !slices.Contains(spillTargets, holder) || len(n.selectTables(closest, key, holder.Key.Public())) > 0 {
+			n.t.Fatal("expected the replicas and their records on the spill targets only")
+		}
+
+		n.stopNodes(slices.Concat(closest, spillTargets)...)
+		time.Sleep(time.Minute)
+		for _, member := range closest {
+			n.Start(member)
+		}
+		time.Sleep(3 * time.Minute)
+		if err := n.AddClient(nodetest.Options{}).Fetch(key).Err; !errors.Is(err, download.ErrTimeout) {
+			n.t.Fatalf("Fetch during the outage returned %v, expected ErrTimeout", err)
+		}
+		n.restartNodes(spillTargets...)
+		time.Sleep(5 * time.Second)
+		n.assertFetchable(data)
 	})
 }

@@ -160,12 +160,17 @@ func (n *network) updateBootstrapPeers(key chunk.Key) {
 }
 
 // addNodesNear starts count nodes whose IDs share at least 8 leading bits with key.
-func (n *network) addNodesNear(key chunk.Key, count int, config node.Config) (added []*nodetest.Member) {
+func (n *network) addNodesNear(key chunk.Key, count int, config node.Config) []*nodetest.Member {
+	return n.addMatchingNodes(key, count, config, func(commonBitCount int) bool { return commonBitCount >= 8 })
+}
+
+// addMatchingNodes starts count nodes for which isMatch accepts the number of leading bits that their IDs share with key.
+func (n *network) addMatchingNodes(key chunk.Key, count int, config node.Config, isMatch func(commonBitCount int) bool) (added []*nodetest.Member) {
 	for index := range count {
 		config.Version = 1 + index%3
 		config.DataDirectory = n.t.TempDir()
 		member := n.CreateMember(n.makeOptions(config))
-		for routing.CountCommonBits(identity.NodeID(key), member.Key.Public().ID()) < 8 {
+		for !isMatch(routing.CountCommonBits(identity.NodeID(key), member.Key.Public().ID())) {
 			member.Key = identity.NewKeyPair([32]byte(n.MakeData(32)))
 		}
 		added = append(added, member)
