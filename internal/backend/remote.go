@@ -28,6 +28,8 @@ const (
 
 	methodRecordedAuthorization = "recorded_authorization"
 	methodRaiseReplicaCount     = "raise_replica_count"
+	// methodConfirms does nothing. Programs of a5fea08 refuse a node that lacks it.
+	methodConfirms = "confirms"
 )
 
 type replicaCountArguments struct {
@@ -146,14 +148,14 @@ func (b Remote) FindParityLists(ctx context.Context, query parity.Query) ([]pari
 }
 
 func (b Remote) CheckChunk(ctx context.Context, key chunk.Key) (repair.Health, error) {
-	return callConfirmed[repair.Health](ctx, b, methodCheck, key)
+	return Call[repair.Health](ctx, b.Client, methodCheck, key, nil)
 }
 
 func (b Remote) RepairChunk(ctx context.Context, key chunk.Key) (repair.Health, error) {
-	return callConfirmed[repair.Health](ctx, b, methodRepair, key)
+	return Call[repair.Health](ctx, b.Client, methodRepair, key, nil)
 }
 
 func (b Remote) PublishRevocations(ctx context.Context, signed []byte) error {
-	_, err := callConfirmed[any](ctx, b, methodRevocations, signed)
+	_, err := Call[any](ctx, b.Client, methodRevocations, signed, nil)
 	return err
 }
