@@ -77,9 +77,31 @@ revocations, cutoffs, injected entries, lost chunks and lost marks. `testdata/fo
 | Also look for lost chunks at the NFC and NFD addresses, and ignore abandoned entries of revoked keys | 16: a repeated import took its own ignored entries for missing ones |
 | Final | 9, all of which timed out before and now give their highest edition. No name that resolved has another CID |
 
+## Entries whose holders were offline (F552)
+
+The import and the rebuild ran once. An entry whose 5 holders were all offline, about 1 in 3,000 at the archive's size, stayed a placeholder: its name
+timed out, and listings exited 0 without it, also after the holders had returned.
+
+| Design | Result |
+|---|---|
+| Repeat the whole rebuild | Not built. It reads every inventory again, and a provider record that has expired by then would make a lost edition look absent |
+| Readers ignore a placeholder that an entry supersedes | Not built. A listing streams, so it has counted the placeholder before the entry arrives, and a filter can hide the entry |
+| **Voters retry the chunks, and append the entry and then a retraction** | Chosen. The log stays grow-only, and has all the state of the retries |
+
+- A name's placeholders now carry their chunks, since the chunk's own placeholder can lie in another shard. They are retracted together, so that one voter has compared all chunks.
+- Nothing that a name resolves to is added above its placeholder, so the recovery needs no quorum against concurrent publications.
+- A name without an entry still times out on a retracted placeholder. Its two reads could otherwise straddle the recovery, and return not-found.
+- Marks can only keep a name timing out, because any publisher can have added some since the import. The price is that a revoked key's entry needs a cutoff.
+
+`TestRecoveryResolvesOnlyToTheEditionOfACompleteImport` withholds 1 to 3 chunks of each of a5fea08's histories, and resolves the name after every appended statement.
+On all 2,000, no answer differed from both the earlier one and that of a complete import. Of the 1,382 names that only the missing chunks blocked, 916 resolved again. The others keep timing out; those
+histories are dense in twins, other spellings, revocations and chunks that never return. Removing any one of six rules of the recovery fails a test.
+The test's first reference was wrong: it included offline chunks of publications that the marks show as unacknowledged, which get no placeholder and stay unlisted.
+
 ## What remains
 
 - An entry that loses its voters, all replicas and all provider records leaves no trace.
+- A voter cannot write to another shard, so the placeholder of a format 1 chunk outside the shard of its folded name is never retracted.
 - A rebuild reads the inventories of all nodes over the whole key space, since an entry of format 1 can lie in another shard than its folded name.
   By calculation that is 4 GB for each shard at 5 million entries. It has run only on up to 32 nodes and about 50 entries.
 - After two total losses, what the import knew about an abandoned entry of a writer without reservations is gone, and that entry can be the latest.

@@ -180,9 +180,7 @@ func (c *collector) fetchCandidates(ctx context.Context) (lost map[chunk.Key]int
 	group.SetLimit(fetchConcurrency)
 	for _, key := range keys {
 		group.Go(func() error {
-			// A receipt can state a false size, so only the chunk decides.
-			request := download.Request{Key: key, Size: download.UnknownSize, MaxWholeSize: chunk.BlockSize, Timeout: fetchTimeout}
-			if result := <-c.StartFetch(ctx, request); result.Err == nil {
+			if result := c.fetchChunk(ctx, key); result.Err == nil {
 				c.addChunk(key, result.Data)
 			}
 			return nil
@@ -199,4 +197,9 @@ func (c *collector) fetchCandidates(ctx context.Context) (lost map[chunk.Key]int
 		c.candidates[key] = known
 	}
 	return lost
+}
+
+// fetchChunk accepts any size, because a receipt can state a false one.
+func (s *Service) fetchChunk(ctx context.Context, key chunk.Key) download.Result {
+	return <-s.StartFetch(ctx, download.Request{Key: key, Size: download.UnknownSize, MaxWholeSize: chunk.BlockSize, Timeout: fetchTimeout})
 }

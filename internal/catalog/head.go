@@ -84,11 +84,19 @@ type lossLookup struct {
 func (l *lossLookup) start(ctx context.Context, r headReader, name Entry) {
 	for _, encoding := range name.listEncodings() {
 		l.group.Go(func() error {
-			lost, _, err := r.readLastStatement(ctx, deriveNameLossKey(encoding.deriveAddress(lowerCase)))
-			l.found.CompareAndSwap(nil, lost)
+			hasLoss, err := r.hasLoss(ctx, deriveNameLossKey(encoding.deriveAddress(lowerCase)))
+			if hasLoss {
+				l.found.Store(&statement{Entry: Entry{Edition: lostEditionGap}, magic: magicLost, standing: standingLost})
+			}
 			return err
 		})
 	}
+}
+
+// hasLoss also counts a retracted placeholder, because the read of the name may have preceded the recovery of its entry.
+func (r headReader) hasLoss(ctx context.Context, lossKey chunk.Key) (bool, error) {
+	_, lastEdition, err := r.readLastStatement(ctx, lossKey)
+	return lastEdition > 0, err
 }
 
 // readLastStatement returns nil if key has no statement that the cutoffs for spellings leave valid.

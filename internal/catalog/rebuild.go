@@ -129,13 +129,11 @@ func (r *rebuild) judgeHistory(ctx context.Context, h history) (statements [][]b
 			h = h.filter(func(e *foundEntry) bool { return e.isStored || e.magic == magicEntry1 })
 		}
 		h.sort()
-		lostEditions, err := r.judgeEditions(ctx, h.removeJumps())
+		placeholders, err := r.judgeEditions(ctx, h.removeJumps())
 		if err != nil {
 			return nil, err
 		}
-		for _, edition := range lostEditions {
-			statements = append(statements, placeholder{Key: h[0].GetKey(), Edition: edition}.encode())
-		}
+		statements = encodeNamePlaceholders(h[0].GetKey(), placeholders)
 	}
 	for _, e := range h {
 		if !e.isStored {
@@ -145,8 +143,8 @@ func (r *rebuild) judgeHistory(ctx context.Context, h history) (statements [][]b
 	return statements, nil
 }
 
-// judgeEditions sets the standing of each entry of a name, and returns the editions that need a placeholder.
-func (r *rebuild) judgeEditions(ctx context.Context, h history) (lostEditions []uint64, err error) {
+// judgeEditions sets the standing of each entry of a name, and returns the chunks and editions of its placeholders.
+func (r *rebuild) judgeEditions(ctx context.Context, h history) (placeholders []placeholder, err error) {
 	h.ignoreLateImports()
 	m := importer{ctx: ctx, findMark: r.findMark}
 	switch {
@@ -155,17 +153,26 @@ func (r *rebuild) judgeEditions(ctx context.Context, h history) (lostEditions []
 	case slices.ContainsFunc(h, isValidInFormat2):
 		return nil, nil // The import is over.
 	default:
-		lostEditions = m.judgeHistory(h)
+		for _, edition := range m.judgeHistory(h) {
+			placeholders = append(placeholders, placeholder{Edition: edition})
+		}
 	}
-	mayHaveLostEdition := slices.ContainsFunc(h.listEncodings(), func(name Entry) bool {
-		return slices.ContainsFunc(r.lostChunks[deriveNameLossKey(name.deriveAddress(lowerCase))], func(key chunk.Key) bool {
-			return r.findMark == nil || !m.isSuperseded(key, name)
-		})
-	})
-	if mayHaveLostEdition {
-		lostEditions = append(lostEditions, h.getLast().Edition+lostEditionGap)
+	for _, name := range h.listEncodings() {
+		for _, key := range r.lostChunks[deriveNameLossKey(name.deriveAddress(lowerCase))] {
+			if r.findMark == nil || !m.isSuperseded(key, name) {
+				placeholders = append(placeholders, placeholder{Chunk: key, Edition: h.getLast().Edition + lostEditionGap})
+			}
+		}
 	}
-	return lostEditions, m.err
+	return placeholders, m.err
+}
+
+func encodeNamePlaceholders(nameKey chunk.Key, placeholders []placeholder) (statements [][]byte) {
+	for _, p := range placeholders {
+		p.Key, p.IsOfName = nameKey, true
+		statements = append(statements, p.encode())
+	}
+	return statements
 }
 
 // listChunkPlaceholders covers the names of which no entry was found.

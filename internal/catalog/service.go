@@ -7,7 +7,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
@@ -53,7 +52,7 @@ func rejectTableQuery(request *rpc.Request, _ *wire.CatalogQuery) {
 	request.Reply(wire.NewReject(wire.ReasonInvalid, errors.New("the voters store the catalog: upgrade this program")))
 }
 
-// NewStatementRules returns the rules by which the voters of network index and filter statements, except for Rebuild.
+// NewStatementRules returns the rules by which the voters of network index and filter statements, except for Rebuild and Recover.
 func NewStatementRules(network *identity.Network) voter.StatementRules {
 	v := newVerifier(network)
 	verify := func(data []byte) (voter.StatementInfo, error) {
@@ -80,7 +79,7 @@ func (q Query) newMatcher() func(*statement) bool {
 	matches, keys := newEntryMatcher(q.CatalogFilter), keyspace.Set{q.getKeys()}
 	return func(s *statement) bool {
 		if !s.isEntry() {
-			return s.lostChunk != chunk.Key{} && keys.Contains(keyspace.GetPosition(s.lostChunk))
+			return s.magic == magicLost && !s.isOfName && keys.Contains(keyspace.GetPosition(s.lostChunk))
 		}
 		return matches(s.Entry) && (q.Keys == keyspace.Range{} || keys.Contains(keyspace.GetPosition(s.GetKey())))
 	}

@@ -58,8 +58,10 @@ type statement struct {
 	standing standing
 	// isRestored means that a rebuild has produced the statement. No signature covers its standing.
 	isRestored bool
-	// lostKey is the key under which a placeholder is stored. lostChunk is zero in the placeholder of a known name.
+	// lostKey is the key under which a placeholder is stored. lostChunk is zero if no chunk can end it.
 	lostKey, lostChunk chunk.Key
+	// isOfName means that lostKey is the key of a name, and no result of deriveLossKey.
+	isOfName bool
 	// signed is the payload, followed by the authorization with its length.
 	signed, payload []byte
 	authorization   identity.Authorization
@@ -111,6 +113,7 @@ func (s *statement) encodeRestored() []byte {
 type placeholder struct {
 	Key, Chunk chunk.Key
 	Edition    uint64
+	IsOfName   bool
 }
 
 func (p placeholder) encode() []byte {
@@ -123,7 +126,10 @@ func parsePlaceholder(body []byte) (s statement, err error) {
 	if size, err := binary.Decode(body, binary.BigEndian, &lost); err != nil || size != len(body) || lost.Edition > maxEdition {
 		return s, fmt.Errorf("%w: placeholder of %d bytes for edition %d", errMalformed, len(body), lost.Edition)
 	}
-	return statement{Entry: Entry{Edition: lost.Edition}, magic: magicLost, standing: standingLost, isRestored: true, lostKey: lost.Key, lostChunk: lost.Chunk}, nil
+	return statement{
+		Entry: Entry{Edition: lost.Edition}, magic: magicLost, standing: standingLost, isRestored: true,
+		lostKey: lost.Key, lostChunk: lost.Chunk, isOfName: lost.IsOfName,
+	}, nil
 }
 
 // parseStatement decodes what the voters store. It verifies no signature.

@@ -41,6 +41,7 @@ func (n *Node) createCatalog() {
 func (n *Node) newStatementRules() voter.StatementRules {
 	rules := catalog.NewStatementRules(n.config.Network)
 	rules.Rebuild = func(ctx context.Context, request voter.RebuildRequest) error { return n.catalog.Rebuild(ctx, request) }
+	rules.Recover = func(ctx context.Context, request voter.RecoveryRequest) error { return n.catalog.Recover(ctx, request) }
 	return rules
 }
 

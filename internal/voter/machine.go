@@ -44,6 +44,8 @@ type environment interface {
 	getEpochLimit() uint64
 	// startRebuild adds the shard's statements to session, and calls onDone once, as a later event.
 	startRebuild(session *rebuildSession, onDone func(error))
+	// startEntryRecovery retries placeholders, and calls onDone once, as a later event.
+	startEntryRecovery(session *rebuildSession, placeholders []wire.Statement, onDone func())
 }
 
 // outdatedAnswer stands for the answer of a live node of an outdated release. Only a repair's census takes it for an answer.

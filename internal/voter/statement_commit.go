@@ -33,6 +33,9 @@ func decodeBuiltIn(data []byte) (info wire.StatementInfo, isBuiltIn bool) {
 	if info, isCommit := decodeCommit(data); isCommit {
 		return info, true
 	}
+	if info, isRetraction := decodeRetraction(data); isRetraction {
+		return info, true
+	}
 	return decodeCompletion(data)
 }
 

@@ -48,6 +48,7 @@ type statementLog struct {
 	totalCost     int64
 	// completedEpochs has the editions of the statements of wire.KindCompletion.
 	completedEpochs []uint64
+	placeholders    placeholderIndex
 	// copied has prefixes of other voters' logs whose statements are all in this one.
 	copied prefixSet
 	file   logFile
@@ -153,6 +154,7 @@ func (l *statementLog) addToIndex(s *wire.Statement, endOffset int64) {
 	l.totalCost += getStatementCost(s)
 	l.records = append(l.records, record)
 	l.bySubject.Set(l.getCount() - 1)
+	l.placeholders.add(s, l.getCount()-1)
 	l.sum.add(s.ID)
 	if len(l.records)%sumInterval == 0 {
 		l.sums = append(l.sums, l.sum)
@@ -236,7 +238,9 @@ func (l *statementLog) createPage(query *wire.LogQuery) *wire.LogPage {
 	end, limit := page.Start, min(l.getCount(), page.Start+maxScannedRecordCount, cmp.Or(query.MaxEnd, math.MaxUint32))
 	for size := 0; end < limit && size < int(query.MaxSize); end++ {
 		record := &l.records[end]
-		isListed := record.kind == wire.KindListed || record.kind == wire.KindEdition
+		// A listing that ends before the retraction may also end before the recovered entry.
+		isListed := (record.kind == wire.KindListed || record.kind == wire.KindEdition) &&
+			!l.placeholders.isRetractedBefore(record.id, cmp.Or(query.MaxEnd, math.MaxUint32))
 		if query.IsCopy || isListed && (query.Subject == nil || record.subjectHash == subjectHash) {
 			page.Statements = append(page.Statements, l.getStatement(end))
 			size += page.Statements[len(page.Statements)-1].Size
@@ -256,11 +260,17 @@ func (l *statementLog) findPrevious(pivot logRecord) (index uint32, isFound bool
 	return index, isFound
 }
 
-// findInGroup returns the last record up to edition that has the subject, signer and kind of group.
+// findInGroup returns the last record up to edition that has the subject, signer and kind of group, and is not retracted.
 func (l *statementLog) findInGroup(group logRecord, edition uint64) (index uint32, isFound bool) {
 	group.edition, group.priority, group.id = edition, math.MaxUint8, lastStatementID
-	index, isFound = l.findPrevious(group)
-	return index, isFound && l.records[index].signer == group.signer && l.records[index].kind == group.kind
+	l.pivot = group
+	l.bySubject.Descend(pivotIndex, func(item uint32) bool {
+		record := &l.records[item]
+		isInGroup := record.subjectHash == group.subjectHash && record.signer == group.signer && record.kind == group.kind
+		index, isFound = item, isInGroup && !l.placeholders.isRetracted(record.id)
+		return isInGroup && !isFound
+	})
+	return index, isFound
 }
 
 var lastStatementID = wire.StatementID(bytes.Repeat([]byte{math.MaxUint8}, len(wire.StatementID{})))

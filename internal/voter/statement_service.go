@@ -46,6 +46,9 @@ type StatementRules struct {
 	// Rebuild adds the statements that a shard may lack after an upgrade or a loss of voters. It returns an
 	// error unless it has added all. It is repeated after a failure, and may run on several voters at once.
 	Rebuild func(context.Context, RebuildRequest) error
+	// Recover adds the entries that placeholders stand for, and then their retractions. Every voter repeats it,
+	// with a backoff, while its log has a placeholder.
+	Recover func(context.Context, RecoveryRequest) error
 }
 
 // RebuildRequest holds the parameters of StatementRules.Rebuild.

@@ -127,3 +127,8 @@ func (p *process) startRebuild(session *rebuildSession, onDone func(error)) {
 		onDone(session.addStatements(t, found))
 	})
 }
+
+// The simulated statements all have signers.
+func (*process) startEntryRecovery(*rebuildSession, []wire.Statement, func()) {
+	panic("the log has a placeholder")
+}

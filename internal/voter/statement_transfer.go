@@ -131,6 +131,7 @@ func (e *exchange) pushStatements() (isSent bool) {
 func (s *shard) maintainStatements(probe *round) {
 	s.isProbeRequested = false
 	s.considerRebuild(probe)
+	s.considerEntryRecovery()
 	targets := slices.DeleteFunc(probe.listTargets(storesStatements), func(p peer) bool { return p.Key == s.key })
 	turn := int(s.now/probeInterval) + int(s.key[len(s.key)-1])
 	if len(targets) > 0 && s.isDerivedMerged && !s.syncing.isRunning() && turn != s.lastSyncTurn {

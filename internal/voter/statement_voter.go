@@ -30,6 +30,7 @@ type statementState struct {
 	lastSyncTurn       int
 	transferQueue      transferQueue
 	rebuild            rebuildState
+	entryRecovery      entryRecoveryState
 }
 
 func (s *shard) hasCompleteStatements() bool {

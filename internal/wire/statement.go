@@ -22,6 +22,8 @@ const (
 	KindCompletion
 	// KindCommit is the record that a write quorum has a statement of KindEdition.
 	KindCommit
+	// KindRetraction is the voters' own record that a placeholder no longer counts.
+	KindRetraction
 )
 
 // StatementInfo is what voters index a statement by. It is a function of the statement's bytes.
