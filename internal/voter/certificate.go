@@ -140,14 +140,30 @@ func (r *replica) isCertified() bool { return len(r.certificates) > 0 }
 // requiresCertificates includes the time in which the first certificate may be on its way.
 func (r *replica) requiresCertificates() bool { return r.isCertified() || r.now < r.lockedUntil }
 
+// isLocked reports whether the list cannot change before its first certificate.
+func (r *replica) isLocked() bool { return !r.isCertified() && r.requiresCertificates() }
+
 // adoptCertificates takes proof without a check.
 func (r *replica) adoptCertificates(proof certificates) {
-	previous := r.list
+	previous, certified := r.list, proof.combine()
+	discardsChanges := r.mayDiscardChanges(certified)
 	r.certificates = r.certificates.add(proof...)
-	r.adoptList(proof.combine())
+	if discardsChanges && !certified.includes(previous) {
+		r.setList(certified)
+	}
+	r.adoptList(certified)
 	if r.list == previous && r.observer != nil {
 		r.observer.member.journal.addRecord(r.observer.getListRecord())
 	}
+}
+
+// mayDiscardChanges reports whether certified replaces the list of a storage node without a seat or a certificate.
+// No quorum has counted that list, and the voters would refuse its uncertified changes for good. An earlier
+// generation may have a seat whose marks the node has discarded.
+func (r *replica) mayDiscardChanges(certified *list) bool {
+	hasSeat := r.list.hasSeat(r.key, func(seat) bool { return true })
+	isCurrent := certified.Epoch == r.list.Epoch && certified.Generation >= r.list.Generation
+	return r.observer != nil && !r.isCertified() && !hasSeat && isCurrent && certified.includes(r.observer.proposal)
 }
 
 // receiveCertificates adopts the changes that the present voters have endorsed, and keeps the certificates of the

@@ -129,7 +129,7 @@ func (s *shard) isCatchingUp() bool {
 		return !s.member.founding.isNetworkInUse
 	}
 	// In an upgrade, this node's earlier build has declined a seat, and the next offer can take a probeInterval.
-	expectsSeat := s.isActive() || !s.list.isOfUpgrade() && len(s.list.listNodes(seat.isActive)) < s.seatCount
+	expectsSeat := s.isActive() || !s.list.isOfUpgrade() && s.hasVacancy()
 	// With quorumSize voters down or with a gap, the shard has no read quorum whatever this node does.
 	missingCount := len(s.unresponsiveSince) + s.gapCount
 	// A restarted voter that cannot merge has to hold up the restart of the next, but a new one does not.

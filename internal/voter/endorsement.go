@@ -19,6 +19,9 @@ const (
 // lockDuration is how long a voter expects the first certificate after it has signed for it.
 const lockDuration = 2 * probeInterval
 
+// firstCertificateTimeout leaves half of lockDuration for the last call and for the spread of the certificate.
+const firstCertificateTimeout = lockDuration / 2
+
 // changeBudget limits the changes of one author. A proposal that never becomes a change is free.
 type changeBudget struct {
 	lastProposal *list
@@ -63,6 +66,12 @@ func (s *shard) collectEndorsements(t *task, changed *list) (c certificate, isEn
 		}
 		return (len(signers) >= expectedCount || len(r.attempted) == len(r.targets)) && r.list.isAuthority(signers, s.quorumSize)
 	}}
+	if !s.isCertified() {
+		// A failure leaves the list locked, so lost calls are repeated.
+		deadline := s.now + firstCertificateTimeout
+		request.isPersistent = true
+		request.isRefused = func(r *round) bool { return r.isUnanimous() || s.now >= deadline }
+	}
 	isEndorsed = s.runRound(t, request)
 	return c, isEndorsed
 }

@@ -164,6 +164,12 @@ func (s *shard) needsMaintenance(due tick) bool {
 	return isUnsettled || hasReturnedVoter || !s.hasCompleteStatements() || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
 }
 
+// needsUrgentMaintenance reports whether a node's readiness depends on maintenance, which then does not wait for
+// CPU time. A growing list soon has signers that a joining node does not know, so that only a refresh updates it.
+func (s *shard) needsUrgentMaintenance() bool {
+	return s.canFillVacancy() || s.mayBeOutdated && !s.member.isCaughtUp
+}
+
 // isOutranked reports whether this node is active, and seatCount of voters have cheaper seats.
 func (s *shard) isOutranked(voters []peer) bool {
 	return len(voters) > s.seatCount && s.isActive() && containsKey(s.rateVoters(voters).listSurplus(s.seatCount), s.key)
@@ -189,8 +195,7 @@ func (s *shard) isLeader() bool { return s.findLeader().Key == s.key }
 func (s *shard) replacesLeader() bool {
 	isIPv4 := s.findLeader().Address.Addr().Is4()
 	hasOtherFamily := func(p peer) bool { return p.Address.Addr().Is4() != isIPv4 }
-	isVacant := len(s.list.listNodes(seat.isActive)) < s.seatCount
-	return s.random.IntN(2*len(s.list.Seats)) == 0 || isVacant && slices.ContainsFunc(s.sampleCandidates(), hasOtherFamily)
+	return s.random.IntN(2*len(s.list.Seats)) == 0 || s.hasVacancy() && slices.ContainsFunc(s.sampleCandidates(), hasOtherFamily)
 }
 
 // maintainList probes the voters, and makes at most one change of the list.

@@ -64,6 +64,8 @@ type member struct {
 	founding         foundingState
 	maintaining      *task
 	nextExchangeTime time.Duration
+	// isMaintenanceUrgent is the result of needsUrgentMaintenance at the last tick.
+	isMaintenanceUrgent bool
 	// alertTargets get this node's alerts until nextAlertSampleTime.
 	alertTargets        []peer
 	nextAlertSampleTime time.Duration
@@ -112,7 +114,11 @@ func (m *member) runTicks(t *task) {
 		}
 		for _, s := range m.shards {
 			s.startSeatTasks(isRetry)
+			if !m.isCaughtUp {
+				s.introduceToVoters()
+			}
 		}
+		m.isMaintenanceUrgent = slices.ContainsFunc(m.shards, (*shard).needsUrgentMaintenance)
 		if !m.maintaining.isRunning() {
 			m.startMaintenance(pending)
 			pending = tick{}
@@ -141,8 +147,8 @@ func (m *member) startMaintenance(due tick) {
 	})
 	m.maintaining = m.startTask(func(t *task) {
 		hasTurn := false
-		m.requestTurn(needsFirstProbe, func() { hasTurn = true })
-		if !t.waitUntil(noDeadline, func() bool { return hasTurn }) {
+		m.requestTurn(needsFirstProbe || m.isMaintenanceUrgent, func() { hasTurn = true })
+		if !t.waitUntil(noDeadline, func() bool { return hasTurn || m.isMaintenanceUrgent }) {
 			return
 		}
 		if needsGossip {

@@ -3,6 +3,8 @@ package voter
 import (
 	"slices"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
@@ -97,8 +99,10 @@ func (s *shard) mayRecruit() bool {
 	return len(s.list.listVoters()) <= s.seatCount
 }
 
-func (s *shard) hasCandidates() bool {
-	return s.condition == ConditionHealthy && len(s.declined) < 2*offerCount && s.isLeader() && s.mayRecruit() && len(s.sampleCandidates()) > 0
+func (s *shard) hasCandidates() bool { return s.condition == ConditionHealthy && s.leadsRecruiting() }
+
+func (s *shard) leadsRecruiting() bool {
+	return len(s.declined) < 2*offerCount && s.isLeader() && s.mayRecruit() && len(s.sampleCandidates()) > 0
 }
 
 // recruit adds seats for peers that accept one. Only voters add seats, which bounds their number.
@@ -117,7 +121,7 @@ func (s *shard) recruit(t *task) {
 	for _, isEarlierRelease := range []bool{false, true} {
 		for _, candidate := range offer.targets {
 			switch answer := offer.answers[candidate.Key]; {
-			case !isEligible(answer) || isEarlierRelease && !storesStatements(answer) && !s.acceptsEarlierRelease(after, candidate):
+			case !isEligible(answer) || s.hasRefusedChange(answer) || isEarlierRelease && !storesStatements(answer) && !s.acceptsEarlierRelease(after, candidate):
 				s.declined[candidate.Key] = true
 			case storesStatements(answer) == isEarlierRelease || len(recruits) >= limit:
 			case after.getCost(candidate, isEarlierRelease) < before.getCostAt(s.seatCount-1-len(recruits)):
@@ -135,5 +139,39 @@ func (s *shard) recruit(t *task) {
 		// They could not merge, and would count against every majority for good.
 		changed = changed.updateSeats(func(added seat) bool { return added.Nonce == nonce }, func(added *seat) { added.advanceStanding(standingRetired) })
 	}
-	s.commitList(t, changed)
+	// Too few voters may have a recruit in their routing tables, so the next attempt takes other candidates.
+	if !s.commitList(t, changed) && s.list == offer.list && s.isCertified() && len(offer.targets) > len(recruits) {
+		for _, recruit := range recruits {
+			s.declined[recruit.Key] = true
+		}
+	}
+}
+
+// hasRefusedChange reports whether answer has a change that this node has not adopted. Its sender would count in no quorum.
+func (s *shard) hasRefusedChange(answer *wire.ShardAnswer) bool {
+	reported, err := decodeList(answer.List)
+	return err != nil || !s.list.includes(reported)
+}
+
+func (s *shard) hasVacancy() bool { return len(s.list.listNodes(seat.isActive)) < s.seatCount }
+
+// canFillVacancy is true while other nodes wait for this one, since no node catches up beside a vacancy.
+func (s *shard) canFillVacancy() bool {
+	return s.hasVacancy() && !s.isLocked() && s.hasWriteQuorum() && s.leadsRecruiting()
+}
+
+// introduceToVoters puts a node that waits for a vacant seat into the routing tables of the voters, which
+// endorse only recruits that they know. The synchronization of tables waits for CPU time.
+func (s *shard) introduceToVoters() {
+	if !s.isCertified() || s.isVoter() || !s.hasVacancy() || !s.acceptsSeat() {
+		return
+	}
+	leader := s.findLeader()
+	if s.now >= s.nextIntroductionTime {
+		s.nextIntroductionTime = s.now + probeInterval
+		s.exchangeLists(s.list.listVoters())
+	} else if leader != s.introducedLeader && leader != (peer{}) {
+		s.exchangeLists([]peer{leader})
+	}
+	s.introducedLeader = leader
 }

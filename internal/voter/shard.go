@@ -69,6 +69,9 @@ type shard struct {
 	majorityMargin int
 	// declined has the peers that did not accept a seat in this probeInterval.
 	declined map[identity.PublicKey]bool
+	// nextIntroductionTime and introducedLeader limit the calls of introduceToVoters.
+	nextIntroductionTime time.Duration
+	introducedLeader     peer
 	// failedRefreshCount is the number of refreshes since the last probe or change of the list.
 	failedRefreshCount int
 	// earlierDigests are those of the lists that the present one has replaced, latest first.

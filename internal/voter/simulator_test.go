@@ -33,6 +33,10 @@ type simulator struct {
 	cutLinks map[[2]*host]bool
 	// extraDelays lengthens directed links.
 	extraDelays map[[2]*host]time.Duration
+	// missingRoutes has the pairs in which the routing table of the first host lacks the second, until that one calls.
+	missingRoutes map[[2]*host]bool
+	// throttleDelay is added to each wait of maintenance for CPU time.
+	throttleDelay time.Duration
 	// foundingPermit is offered to every process, as a permit that a restored disk or a new machine replays would be.
 	foundingPermit identity.FoundingPermit
 	// authorization is what repairs sign with. signatureErr is the result of verifying an empty one: nil, or identity.ErrRevoked.
@@ -349,6 +353,9 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	}
 	p.transmit(p.host, target, func() {
 		if receiver := target.process; receiver != nil {
+			if p.member != nil {
+				delete(s.missingRoutes, [2]*host{target, p.host})
+			}
 			from := caller{key: p.key, isReachable: p.member != nil, isRepair: p.isRepair}
 			receiver.applyEvent(func() { receiver.member.shards[0].handleRequest(from, s.receiveRequest(target, request), reply) })
 		} else if target.isOldBuild {
@@ -357,15 +364,21 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	})
 }
 
-func (p *process) requestTurn(_ bool, onTurn func()) {
-	p.simulator.schedule(chooseOne(p.random, 0, 0, 0, 200*time.Millisecond), func() { p.applyEvent(onTurn) })
+func (p *process) requestTurn(skipsThrottle bool, onTurn func()) {
+	delay := chooseOne(p.random, 0, 0, 0, 200*time.Millisecond)
+	if !skipsThrottle {
+		delay += p.simulator.throttleDelay
+	}
+	p.simulator.schedule(delay, func() { p.applyEvent(onTurn) })
 }
+
+func (p *process) knowsHost(h *host) bool { return !p.simulator.missingRoutes[[2]*host{p.host, h}] }
 
 func (p *process) isShortOfNATEntries() bool { return p.random.IntN(2) == 0 }
 
 func (p *process) samplePeers(count int, accept func(peer) bool) (peers []peer) {
 	for _, h := range shuffleCopy(p.random, p.simulator.hosts) {
-		if len(peers) < count && h.Key != p.key && (h.isRunning() || h.isOldBuild) && accept(h.peer) {
+		if len(peers) < count && h.Key != p.key && (h.isRunning() || h.isOldBuild) && p.knowsHost(h) && accept(h.peer) {
 			peers = append(peers, h.peer)
 		}
 	}
@@ -397,7 +410,7 @@ func listPeers(hosts []*host) (peers []peer) {
 }
 
 func (p *process) findPeer(key identity.PublicKey) (known peer, isLive bool) {
-	index := slices.IndexFunc(p.simulator.hosts, func(h *host) bool { return h.Key == key && h.isRunning() })
+	index := slices.IndexFunc(p.simulator.hosts, func(h *host) bool { return h.Key == key && h.isRunning() && p.knowsHost(h) })
 	if index < 0 {
 		return known, false
 	}
