@@ -37,6 +37,38 @@ without pause, be the leader and do nothing, or be a new client's first source. 
 - A compaction removed the signers of a concurrent change, which split the voters for good (seed 4192 of the statements). Such a certificate may now have recently removed signers.
 - A repair asked a node whose list it had refused for marks without end (seed 2159 of the majorities).
 
+## Mass join
+
+In one of three runs of `peak` on a host that was short of CPU, only the 5 founders caught up for over a minute. Its logs were lost, so the cause in that run
+is unknown. No node catches up beside a vacancy, and the simulator found several ways to keep one. It started 55 nodes beside 5 founders, with 40 seeds:
+
+| Fault | Time until 55 of the 60 nodes had caught up, before the changes: median, worst |
+|---|---|
+| None | 9 s, 11 s |
+| Routing tables fill within 10 s | 10 s, 20 s |
+| Pauses of 3 s | 19 s, 31 s |
+| 5% of the messages lost | 71 s, 129 s |
+| Maintenance waits 20 s for CPU time | 97 s, 107 s |
+| 10% of the entries missing from each routing table | 10 s, never. Exactly the 5 founders had caught up |
+
+Each cause has a test in `mass_join_test.go`:
+
+- A certified list of 5 needs all voters to know all 4 recruits, and the leader proposed the same ones without end. A node that waits for a seat now calls the voters,
+  and a failed proposal is followed by other candidates. Calling only the first voters was not enough, since a recruit may become the leader (seed 32).
+- One lost call failed the first certificate, and left the list locked for 64 s. That round now repeats lost calls for 32 s. A voter that stops then still costs the 64 s.
+- Each batch of recruits waited for the throttle. Exempting the leader was not enough (seed 6): recruits that knew only the first 5 voters could not verify
+  the later certificates, and their refresh waited too. Both are exempt now.
+
+Two options were rejected without a run. Endorsers could dial the recruits that they do not know, but one voter could then direct all others at any address.
+The first certificate could wait for the vacancies to be filled, but a candidate that always declines would keep the list unprotected.
+
+## An uncertified change outside the list
+
+Seed 2190 of the statements deadlocked. A node without a seat signs nothing, so the first certificate passed over its uncertified expiry. It was recruited later,
+never had the list of the others, and so prevented the unanimous round that the other recruits needed to open. Such a node now takes its first certificate
+in place of its list, and a candidate with a change that the leader refuses gets no seat. The first version of that rule accepted a certificate that the voters
+of one subnet had signed for only their own seats. A voter still keeps such a change (F560).
+
 ## Costs and limits
 
 A change takes one more round trip, and a list grows by 0.8 kB. A voter of a5fea08 cannot propose, so the leader sponsors its justified changes, once in 32 s.

@@ -146,9 +146,9 @@ func (r *replica) isLocked() bool { return !r.isCertified() && r.requiresCertifi
 // adoptCertificates takes proof without a check.
 func (r *replica) adoptCertificates(proof certificates) {
 	previous, certified := r.list, proof.combine()
-	discardsChanges := r.mayDiscardChanges(certified)
+	discardsChanges := !certified.includes(previous) && r.mayDiscardChanges(proof)
 	r.certificates = r.certificates.add(proof...)
-	if discardsChanges && !certified.includes(previous) {
+	if discardsChanges {
 		r.setList(certified)
 	}
 	r.adoptList(certified)
@@ -157,13 +157,17 @@ func (r *replica) adoptCertificates(proof certificates) {
 	}
 }
 
-// mayDiscardChanges reports whether certified replaces the list of a storage node without a seat or a certificate.
-// No quorum has counted that list, and the voters would refuse its uncertified changes for good. An earlier
-// generation may have a seat whose marks the node has discarded.
-func (r *replica) mayDiscardChanges(certified *list) bool {
-	hasSeat := r.list.hasSeat(r.key, func(seat) bool { return true })
-	isCurrent := certified.Epoch == r.list.Epoch && certified.Generation >= r.list.Generation
-	return r.observer != nil && !r.isCertified() && !hasSeat && isCurrent && certified.includes(r.observer.proposal)
+// mayDiscardChanges reports whether proof replaces the list of a storage node without a seat or a certificate.
+// No quorum has counted that list, and the voters would refuse its uncertified changes for good.
+func (r *replica) mayDiscardChanges(proof certificates) bool {
+	if r.observer == nil || r.isCertified() || r.list.hasSeat(r.key, func(seat) bool { return true }) {
+		return false
+	}
+	// An earlier generation may have a seat whose marks the node has discarded.
+	certified := proof.combine()
+	isCurrent := certified.Epoch == r.list.Epoch && certified.Generation >= r.list.Generation && certified.includes(r.observer.proposal)
+	// The voters of one subnet can sign a list of only their own seats.
+	return isCurrent && !slices.ContainsFunc(proof, func(c certificate) bool { return !r.isEndorsedBy(r.list, c) })
 }
 
 // receiveCertificates adopts the changes that the present voters have endorsed, and keeps the certificates of the

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -120,5 +121,24 @@ func TestCandidateWithAnUncertifiedChangeGetsNoSeat(t *testing.T) {
 	c.advanceTime(2 * probeInterval)
 	if voter.list.hasSeat(h.Key, seat.isListed) {
 		t.Errorf("the node has a seat, but not the list of the other voters:\n%s", c.describeHosts())
+	}
+}
+
+func TestCertificateOfOneSubnetDiscardsNoSeats(t *testing.T) {
+	c := newChecker(0, seatCount, QuorumSize)
+	defer c.stopAll()
+	a := startAttack(c, QuorumSize)
+	original, ownPeers := a.getHonestList(), listPeers(a.dishonest[:QuorumSize])
+	contents := original.listContents
+	contents.Seats = slices.DeleteFunc(slices.Clone(contents.Seats), func(s seat) bool { return !containsKey(ownPeers, s.Key) })
+	forged := certificate{list: newList(contents)}
+	for _, p := range ownPeers {
+		forged.endorsements = append(forged.endorsements, wire.Endorsement{Key: p.Key, Signature: signAs(p.Key, getEndorsedValue(0, forged.list))})
+	}
+	h := c.addHost()
+	c.startHost(h, false)
+	h.getShard().setList(original)
+	if h.getShard().receiveCertificates(certificates{forged}); h.getShard().list != original {
+		t.Errorf("the list has %d seats, expected %d", len(h.getShard().list.Seats), len(original.Seats))
 	}
 }
