@@ -160,11 +160,17 @@ func (r *replica) adoptCertificates(proof certificates) {
 // mayDiscardChanges reports whether proof replaces the list of a storage node without a seat or a certificate.
 // No quorum has counted that list, and the voters would refuse its uncertified changes for good.
 func (r *replica) mayDiscardChanges(proof certificates) bool {
-	if r.observer == nil || r.isCertified() || r.list.hasSeat(r.key, func(seat) bool { return true }) {
+	if r.observer == nil || r.isCertified() || r.observer.isVoter() {
 		return false
 	}
-	// An earlier generation may have a seat whose marks the node has discarded.
+	// The node has discarded the marks of its removed seats, and an earlier generation may have further ones.
 	certified := proof.combine()
+	isRevived := func(removed seat) bool {
+		return certified.hasSeat(r.key, func(own seat) bool { return own.isListed() && own.Nonce == removed.Nonce })
+	}
+	if r.list.hasSeat(r.key, isRevived) {
+		return false
+	}
 	isCurrent := certified.Epoch == r.list.Epoch && certified.Generation >= r.list.Generation && certified.includes(r.observer.proposal)
 	// The voters of one subnet can sign a list of only their own seats.
 	return isCurrent && !slices.ContainsFunc(proof, func(c certificate) bool { return !r.isEndorsedBy(r.list, c) })

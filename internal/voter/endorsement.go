@@ -19,9 +19,6 @@ const (
 // lockDuration is how long a voter expects the first certificate after it has signed for it.
 const lockDuration = 2 * probeInterval
 
-// firstCertificateTimeout leaves half of lockDuration for the last call and for the spread of the certificate.
-const firstCertificateTimeout = lockDuration / 2
-
 // changeBudget limits the changes of one author. A proposal that never becomes a change is free.
 type changeBudget struct {
 	lastProposal *list
@@ -66,12 +63,6 @@ func (s *shard) collectEndorsements(t *task, changed *list) (c certificate, isEn
 		}
 		return (len(signers) >= expectedCount || len(r.attempted) == len(r.targets)) && r.list.isAuthority(signers, s.quorumSize)
 	}}
-	if !s.isCertified() {
-		// A failure leaves the list locked, so lost calls are repeated.
-		deadline := s.now + firstCertificateTimeout
-		request.isPersistent = true
-		request.isRefused = func(r *round) bool { return r.isUnanimous() || s.now >= deadline }
-	}
 	isEndorsed = s.runRound(t, request)
 	return c, isEndorsed
 }
@@ -87,8 +78,7 @@ func (s *shard) endorse(author identity.PublicKey, encoded []byte) *identity.Sig
 		if !s.list.includes(s.proposal) {
 			return nil
 		}
-		s.lockedUntil = s.now + lockDuration
-		s.member.journal.addRecord(s.getListRecord())
+		s.lockList(author)
 	}
 	if s.budgets[author] == nil {
 		s.budgets[author] = new(changeBudget)
@@ -97,6 +87,32 @@ func (s *shard) endorse(author identity.PublicKey, encoded []byte) *identity.Sig
 		return nil
 	}
 	return new(s.signEndorsement(getEndorsedValue(s.index, proposal)))
+}
+
+// lockList precedes an endorsement of the first certificate that author collects.
+func (s *shard) lockList(author identity.PublicKey) {
+	if s.now >= s.lockedUntil {
+		s.lockAuthors = make(map[identity.PublicKey]bool)
+	}
+	// A lock from before the start has no known authors, and only expires.
+	if s.lockAuthors != nil {
+		s.lockAuthors[author] = true
+	}
+	s.lockedUntil = s.now + lockDuration
+	s.member.journal.addRecord(s.getListRecord())
+}
+
+// releaseLock ends the lock once no author can complete the first certificate.
+func (s *shard) releaseLock(author identity.PublicKey) {
+	if !s.isLocked() || !s.lockAuthors[author] {
+		return
+	}
+	if delete(s.lockAuthors, author); len(s.lockAuthors) == 0 {
+		s.lockedUntil = s.now
+		s.mayBeOutdated = s.mayBeOutdated || len(s.reportedLists) > 0
+		s.member.changeTime = s.now
+		s.member.journal.addRecord(s.getListRecord())
+	}
 }
 
 // isJustified compares proposal with what this node has seen itself. It cannot see whether author has copied the marks.
@@ -215,6 +231,9 @@ func (s *shard) certifyList(t *task) (hasChanged bool) {
 	if isEndorsed {
 		s.adoptCertificates(certificates{c})
 		s.announceList()
+	} else if !s.isCertified() {
+		// The lock would keep out a concurrent change, whose author and recruits then count in no quorum.
+		s.notifyPeers(previous.listVoters(), wire.ShardRequest{ReleasesLock: true})
 	}
 	return s.list != previous
 }

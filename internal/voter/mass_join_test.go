@@ -95,6 +95,26 @@ func TestMassJoinAfterALostEndorsementOfTheFirstCertificate(t *testing.T) {
 	}
 }
 
+// Any voter may lead for one tick, and collect the first certificate while the leader adds seats.
+func TestMassJoinDuringTheFirstCertificate(t *testing.T) {
+	runSeeds(t, func(seed uint64) error {
+		c, joiners := startFounders(seed)
+		defer c.stopAll()
+		c.delays = []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond}
+		for range 1 + c.random.IntN(3) {
+			c.schedule(time.Duration(c.random.Int64N(int64(3*time.Second))), func() {
+				p := chooseOne(c.random, c.hosts[:QuorumSize]...).process
+				p.applyEvent(func() {
+					if state := p.member.shards[0]; state.needsCertificate() {
+						p.startTask(func(t *task) { state.certifyList(t) })
+					}
+				})
+			})
+		}
+		return c.joinAll(joiners, len(c.hosts))
+	})
+}
+
 func TestNodeWithoutASeatDiscardsAnUncertifiedChange(t *testing.T) {
 	c, joiners := startFounders(0)
 	defer c.stopAll()

@@ -29,6 +29,8 @@ type shard struct {
 	proposalCertificates certificates
 	// budgets limits the changes that this node endorses for each voter.
 	budgets map[identity.PublicKey]*changeBudget
+	// lockAuthors are the voters that may still complete the first certificate for which the list is locked.
+	lockAuthors map[identity.PublicKey]bool
 	// hasLostVoters means that this node's own last probe of the list has found no write quorum.
 	hasLostVoters bool
 	// openNonce is that of the seat with which the node has joined, or 0.
@@ -97,6 +99,9 @@ func (s *shard) isNeededForCompaction() bool {
 // handleRequest calls reply once, with nil if the marks or statements cannot be stored. Their
 // signatures have been verified.
 func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func(*wire.ShardAnswer)) {
+	if request.ReleasesLock {
+		s.releaseLock(from.key)
+	}
 	if request.ListDigest != s.list.digest || len(request.Certificates) > 0 {
 		s.receiveCallerList(from, request)
 	}

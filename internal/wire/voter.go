@@ -95,6 +95,8 @@ type ShardRequest struct {
 	NeedsCertificates bool              `cbor:"22,keyasint,omitempty"`
 	// Proposal is a changed list that the caller asks the receiver to endorse.
 	Proposal []byte `cbor:"23,keyasint,omitempty"`
+	// ReleasesLock means that the caller has discarded the endorsements that it collected for a first certificate.
+	ReleasesLock bool `cbor:"30,keyasint,omitempty"`
 }
 
 // ListCertificate has the endorsements of List, which is empty for the list of the same request or answer.
