@@ -55,9 +55,11 @@ Each cause has a test in `mass_join_test.go`:
 
 - A certified list of 5 needs all voters to know all 4 recruits, and the leader proposed the same ones without end. A node that waits for a seat now calls the voters,
   and a failed proposal is followed by other candidates. Calling only the first voters was not enough, since a recruit may become the leader (seed 32).
-- One lost call failed the first certificate, and left the list locked for 64 s. That round now repeats lost calls for 32 s. A voter that stops then still costs the 64 s.
+- A failed first certificate left the list locked for 64 s. Repeating its lost calls was tried first, but 1 of 16 runs of 30 real processes still stalled: a voter had
+  collected the certificate while the leader added seats, so 6 locked voters refused the list of the other 4, which could not write. The collector now releases the lock
+  when it fails, and waits until the list has been unchanged for 8 s. A collector that stops, a lost release or a restart under the lock still costs the 64 s.
 - Each batch of recruits waited for the throttle. Exempting the leader was not enough (seed 6): recruits that knew only the first 5 voters could not verify
-  the later certificates, and their refresh waited too. Both are exempt now.
+  the later certificates, and their refresh waited too. Both now wait for at most 1 s.
 
 Two options were rejected without a run. Endorsers could dial the recruits that they do not know, but one voter could then direct all others at any address.
 The first certificate could wait for the vacancies to be filled, but a candidate that always declines would keep the list unprotected.

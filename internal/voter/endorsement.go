@@ -19,6 +19,10 @@ const (
 // lockDuration is how long a voter expects the first certificate after it has signed for it.
 const lockDuration = 2 * probeInterval
 
+// defaultCertificateDelay exceeds the time between two batches of recruits. A list that is still growing would
+// fail its first certificate, and grows more slowly with one.
+const defaultCertificateDelay = 8 * time.Second
+
 // changeBudget limits the changes of one author. A proposal that never becomes a change is free.
 type changeBudget struct {
 	lastProposal *list
@@ -221,7 +225,8 @@ func (s *shard) needsCertificate() bool {
 	hasEarlierRelease := slices.ContainsFunc(s.list.listVoters(), func(p peer) bool { return s.isEarlierRelease[p.Key] })
 	// A failed attempt has locked the list, which needs time to change before the next.
 	mayLock := s.lockedUntil == 0 || s.now >= s.lockedUntil+lockDuration
-	return s.list.IsComplete && !hasEarlierRelease && len(s.unresponsiveSince) == 0 && mayLock
+	isStable := s.now >= s.listChangeTime+s.member.certificateDelay
+	return s.list.IsComplete && isStable && !hasEarlierRelease && len(s.unresponsiveSince) == 0 && mayLock
 }
 
 // certifyList changes no seat, and sends the certificate to the voters. It reports whether the list has changed meanwhile.

@@ -164,8 +164,8 @@ func (s *shard) needsMaintenance(due tick) bool {
 	return isUnsettled || hasReturnedVoter || !s.hasCompleteStatements() || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
 }
 
-// needsUrgentMaintenance reports whether a node's readiness depends on maintenance, which then does not wait for
-// CPU time. A growing list soon has signers that a joining node does not know, so that only a refresh updates it.
+// needsUrgentMaintenance reports whether a node's readiness depends on maintenance. A growing
+// list soon has signers that a joining node does not know, so that only a refresh updates it.
 func (s *shard) needsUrgentMaintenance() bool {
 	return s.canFillVacancy() || s.mayBeOutdated && !s.member.isCaughtUp
 }

@@ -101,9 +101,14 @@ func TestMassJoinDuringTheFirstCertificate(t *testing.T) {
 		c, joiners := startFounders(seed)
 		defer c.stopAll()
 		c.delays = []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond}
-		for range 1 + c.random.IntN(3) {
-			c.schedule(time.Duration(c.random.Int64N(int64(3*time.Second))), func() {
-				p := chooseOne(c.random, c.hosts[:QuorumSize]...).process
+		remainingCount := 1 + c.random.IntN(3)
+		c.afterEvent = func(h *host) {
+			if leader := h.getShard(); remainingCount == 0 || leader.list.includes(leader.proposal) {
+				return
+			}
+			remainingCount--
+			p := chooseOne(c.random, c.hosts[:QuorumSize]...).process
+			c.schedule(0, func() {
 				p.applyEvent(func() {
 					if state := p.member.shards[0]; state.needsCertificate() {
 						p.startTask(func(t *task) { state.certifyList(t) })
@@ -160,5 +165,22 @@ func TestCertificateOfOneSubnetDiscardsNoSeats(t *testing.T) {
 	h.getShard().setList(original)
 	if h.getShard().receiveCertificates(certificates{forged}); h.getShard().list != original {
 		t.Errorf("the list has %d seats, expected %d", len(h.getShard().list.Seats), len(original.Seats))
+	}
+}
+
+func TestFirstCertificateWaitsForAStableList(t *testing.T) {
+	c, joiners := startFounders(0)
+	defer c.stopAll()
+	for _, h := range c.hosts[:QuorumSize] {
+		h.process.member.certificateDelay = defaultCertificateDelay
+	}
+	c.advanceTime(probeInterval - defaultCertificateDelay/2 - c.now)
+	c.startHost(joiners[0], false)
+	joiners[0].process.member.certificateDelay = defaultCertificateDelay
+	if c.advanceTime(defaultCertificateDelay); c.hosts[0].getShard().requiresCertificates() {
+		t.Error("the list was locked within certificateDelay of a change")
+	}
+	if c.advanceTime(probeInterval); !c.hosts[0].getShard().isCertified() {
+		t.Error("the stable list has no certificate")
 	}
 }

@@ -13,6 +13,8 @@ const (
 	probeInterval = 32 * time.Second
 	// maxTickInterval bounds the delay until a node acts on a change of its role or its peers.
 	maxTickInterval = 2 * time.Second
+	// maxUrgentDelay is how long maintenance waits for CPU time while the readiness of a node depends on it.
+	maxUrgentDelay = time.Second
 )
 
 // Role says whether a storage node is to have seats.
@@ -47,6 +49,8 @@ type member struct {
 	expiryTimeout time.Duration
 	// retirementDelay is the same for its part in majorities.
 	retirementDelay time.Duration
+	// certificateDelay is how long a list has to be unchanged before this node collects its first certificate.
+	certificateDelay time.Duration
 
 	// bootID tells the answers of this process from those of its predecessors.
 	bootID        uint32
@@ -64,8 +68,8 @@ type member struct {
 	founding         foundingState
 	maintaining      *task
 	nextExchangeTime time.Duration
-	// isMaintenanceUrgent is the result of needsUrgentMaintenance at the last tick.
-	isMaintenanceUrgent bool
+	// isTurnPending means that a call of requestTurn is in progress.
+	isTurnPending bool
 	// alertTargets get this node's alerts until nextAlertSampleTime.
 	alertTargets        []peer
 	nextAlertSampleTime time.Duration
@@ -118,7 +122,6 @@ func (m *member) runTicks(t *task) {
 				s.introduceToVoters()
 			}
 		}
-		m.isMaintenanceUrgent = slices.ContainsFunc(m.shards, (*shard).needsUrgentMaintenance)
 		if !m.maintaining.isRunning() {
 			m.startMaintenance(pending)
 			pending = tick{}
@@ -146,9 +149,7 @@ func (m *member) startMaintenance(due tick) {
 		return s.unresponsiveSince == nil && s.needsMaintenance(due)
 	})
 	m.maintaining = m.startTask(func(t *task) {
-		hasTurn := false
-		m.requestTurn(needsFirstProbe || m.isMaintenanceUrgent, func() { hasTurn = true })
-		if !t.waitUntil(noDeadline, func() bool { return hasTurn || m.isMaintenanceUrgent }) {
+		if !m.waitForTurn(t, needsFirstProbe) {
 			return
 		}
 		if needsGossip {
@@ -164,6 +165,21 @@ func (m *member) startMaintenance(due tick) {
 			}
 		})
 	})
+}
+
+// waitForTurn returns false if t is canceled. Urgent maintenance leaves its request pending for the next call, so
+// that the throttle's queue does not grow.
+func (m *member) waitForTurn(t *task, skipsThrottle bool) bool {
+	if skipsThrottle || !m.isTurnPending {
+		m.isTurnPending = true
+		m.requestTurn(skipsThrottle, func() { m.isTurnPending = false })
+	}
+	for t.waitUntil(m.now+maxUrgentDelay, func() bool { return !m.isTurnPending }) {
+		if !m.isTurnPending || slices.ContainsFunc(m.shards, (*shard).needsUrgentMaintenance) {
+			return true
+		}
+	}
+	return false
 }
 
 // sampleGossipPeers adds a node without a seat while this one catches up. Voters that return together

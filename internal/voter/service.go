@@ -125,6 +125,7 @@ func (s *Service) startMember(storage *StorageConfig) {
 		return profile{peer: peer{Key: record.Key, Address: record.Address, AlwaysOn: record.AlwaysOn}, role: storage.GetRole(), hasData: storage.HasData()}
 	}}
 	s.member.retirementDelay = s.member.expiryTimeout / retirementDivisor
+	s.member.certificateDelay = defaultCertificateDelay
 	s.member.founding.permit = storage.FoundingPermit
 	file, size, err := openJournal(storage)
 	if err == nil {

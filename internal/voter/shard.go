@@ -29,6 +29,8 @@ type shard struct {
 	proposalCertificates certificates
 	// budgets limits the changes that this node endorses for each voter.
 	budgets map[identity.PublicKey]*changeBudget
+	// listChangeTime is when the list last changed.
+	listChangeTime time.Duration
 	// lockAuthors are the voters that may still complete the first certificate for which the list is locked.
 	lockAuthors map[identity.PublicKey]bool
 	// hasLostVoters means that this node's own last probe of the list has found no write quorum.
@@ -197,7 +199,7 @@ func (s *shard) createAnswer() *wire.ShardAnswer {
 }
 
 func (s *shard) observeList(previous *list) {
-	s.member.changeTime = s.now
+	s.member.changeTime, s.listChangeTime = s.now, s.now
 	s.failedRefreshCount = 0
 	s.hasLostVoters = false
 	if len(s.proposalCertificates) > 0 && s.list.includes(s.proposal) {
