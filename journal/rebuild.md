@@ -66,10 +66,31 @@ The probe rate is fixed, so a node spends at most 1.2 kB/s on its own probes, an
 Mass losses cause nearly all lost chunks, so they raise the rate to 16 probes a second, or 93 kB/s. Repair reports a mass loss for a day, which at that rate would have
 been 8 GB a node. The rate therefore decays, and the day costs at most 650 MB. A loss of 30% of 20,000 nodes destroys about 146,000 chunks: 10 rebuilds for each remaining node.
 
-The testbed charges handshakes and ACKs to downloads, so these probes raise its send ratio where little is read. `lumen-lab run scenarios/repair.toml --virtual --link-replicas --seed 7302`
-delivers 173 MB, and its short timers make the passes continuous. It has a ratio of 2.2 without the watchers, and 3.8 with them: 275 MB more, with no reconstruction in the measured time.
-It was 5.4 while a probe whose first holders failed went straight to fetching a block from each. Its grace period of under a second also let watchers start 4 rebuilds
-of chunks whose upload had not finished. An uploader that takes over 37 s between a list and its last parity chunk can cause that under the defaults, at the cost of one group's read.
+### With short timers
+
+The testbed charges handshakes, ACKs and a rebuilder's reads to downloads, so the watchers raise its send ratio where little is read.
+`lumen-lab run scenarios/repair.toml --virtual --link-replicas --seed 7302` delivers 173 MB, and has an urgent delay of 10 s, from which all timers of the watchers were derived.
+Each row is one run, and runs of one seed differ:
+
+| Variant | Send ratio | Bytes received twice |
+|---|---|---|
+| No watchers (`--set controls.DisableRebuild=true`) | 2.23 | 2% |
+| Passes every 2.5 s, and leases of 10 s | 3.29; 3.8 on an earlier commit | 42% |
+| The same, with the raised rate limited to two passes after each loss | 3.61 and 4.24 | 57% and 51% |
+| **Passes at least 30 s apart on average, and leases of at least 2 minutes** | 2.35 | 3% |
+
+The ratio was 5.4 while a probe whose first holders failed went straight to fetching a block from each.
+
+I blamed the probes at the raised rate, and was wrong. Counters in the run of 4.24 showed 12,000 probes in the measured time, of which only 1,650 had that rate,
+and 6,100 came before the loss, from the burst. They also showed four reconstructions of 4 MiB shards. Two were of uploads in progress, and ended in the first seconds. Two others began
+after the loss, 16 s apart, and took 42 and 30 s: longer than a lease, so probably of one chunk. The limit on the raised rate was therefore dropped. In `TestMeasureMassLoss` it had 4 of 10 shards back after 15 minutes,
+against 6 without it, and all after 20 in both.
+
+With the two minimums, the measured time has about 8,000 probes and no reconstruction. That run does not show which minimum gains what, nor whether a chunk was lost in it and
+found too late: a needed rebuild still costs one group's read. Neither minimum changes anything under the default timers.
+
+The grace period of under a second still lets watchers rebuild chunks whose upload has not finished: 2 in that run, and 4 before. An uploader that takes over 37 s between a list and
+its last parity chunk can cause that under the defaults, at the cost of one group's read.
 
 ## Takedowns, denylists and revocations
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -19,7 +20,13 @@ import (
 const (
 	maxLeaseCount = 1024
 	leaseTimeout  = 5 * time.Second
+	// minLeaseDuration covers the read of a full group at 20 Mbit/s, which short timers of repair do not shorten.
+	minLeaseDuration = 2 * time.Minute
 )
+
+func getLeaseDuration(config repair.Config) time.Duration {
+	return max(config.UrgentDelay, minLeaseDuration)
+}
 
 type lease struct {
 	holder    identity.NodeID

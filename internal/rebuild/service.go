@@ -66,7 +66,7 @@ type Service struct {
 // New registers the handler of REBUILD_LEASE. Nothing is sent until Run.
 func New(config repair.Config, dependencies Dependencies) *Service {
 	config = config.WithDefaults()
-	s := &Service{Dependencies: dependencies, config: config, suspects: newSuspectQueue(config), leases: newLeaseTable(config.UrgentDelay)}
+	s := &Service{Dependencies: dependencies, config: config, suspects: newSuspectQueue(config), leases: newLeaseTable(getLeaseDuration(config))}
 	rpc.Handle(s.Endpoint, s.handleLease)
 	return s
 }

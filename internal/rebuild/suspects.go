@@ -83,7 +83,7 @@ func (q *suspectQueue) postponeSuspect(postponed suspect, now time.Time) {
 // deferSuspect schedules the next attempt for the end of another node's lease.
 func (q *suspectQueue) deferSuspect(deferred suspect, now time.Time) {
 	deferred.deferralCount++
-	deferred.dueAt = now.Add(q.config.UrgentDelay)
+	deferred.dueAt = now.Add(getLeaseDuration(q.config))
 	q.updateSuspect(deferred)
 }
 

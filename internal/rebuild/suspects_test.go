@@ -28,6 +28,16 @@ func TestSuspectIsRetriedAtTheEndOfItsGracePeriodAndThenRarely(t *testing.T) {
 	}
 }
 
+func TestShortTimersOfRepairDoNotShortenALease(t *testing.T) {
+	queue, now := newSuspectQueue(repair.Config{AbsenceTimeout: 10 * time.Second}.WithDefaults()), time.Now()
+	queue.deferSuspect(suspect{}, now)
+	for elapsed, expected := range map[time.Duration]bool{time.Minute: false, minLeaseDuration: true} {
+		if _, isDue := queue.findDueSuspect(now.Add(elapsed)); isDue != expected {
+			t.Errorf("%v after another node's lease, isDue is %t, expected %t", elapsed, isDue, expected)
+		}
+	}
+}
+
 func TestSuspectQueueIsBounded(t *testing.T) {
 	queue := newSuspectQueue(repair.Config{}.WithDefaults())
 	for index := range 2 * maxSuspectCount {

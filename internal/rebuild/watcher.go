@@ -23,6 +23,8 @@ const (
 	// backupPassCount is the number of passes in which a node visits once each list of which it is not the first
 	// holder. That one may run a release that does not watch.
 	backupPassCount = 8
+	// minPassInterval keeps short timers of repair from repeating the probes of chunks that were just found live.
+	minPassInterval = 30 * time.Second
 	// readDelay precedes each read of a chunk that may be a list.
 	readDelay = 50 * time.Millisecond
 	// maxCachedChunks bounds each of the watcher's caches.
@@ -52,7 +54,7 @@ func newWatcher(s *Service) *watcher {
 // runPasses begins at a random key, so that a node that never runs for a whole pass needs no saved cursor.
 func (w *watcher) runPasses(ctx context.Context) {
 	start := chunk.Key(keyspace.Range{First: w.Random.Uint64()}.GetFirstKey())
-	interval := w.config.GetScanInterval()
+	interval := max(w.config.GetScanInterval(), minPassInterval)
 	for passIndex := w.Random.Uint64(); w.Endpoint.Throttle.Wait(ctx, interval/2+time.Duration(w.Random.Int64N(int64(interval)))); passIndex++ {
 		for key := range w.iterateKeysFrom(start) {
 			size, _ := w.Store.GetSize(key)
