@@ -68,4 +68,5 @@ stayed there, and took 11 s to merge them. At first `revoke` took 43 s, because 
 
 An earlier attempt was reverted because it blocked moderators for good after a mass failure. This one differs in two ways. The preview needs only the neighbors, and
 the statement is sent and takes effect whatever the count, so only the exit code says that it is unconfirmed. And lists shrink by retirement or `network repair`, after which the commands exit 0.
-A side that has nearly half of the nodes can still have most of the voters, but two sides cannot both have them.
+A bare majority was not enough: 11 of 24 nodes had most of the 20 voters in 5 of 15 runs of the test. From 20 recipients on, the commands therefore need three fifths.
+After a loss of 40 to 50% they then exit non-zero until the lost voters are retired. A side that has nearly half of the nodes can still, rarely, have three fifths of the voters, but two sides cannot both.

@@ -9,12 +9,17 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// samplingMarginDivisor makes the majority of a sample three fifths.
+const samplingMarginDivisor = 10
+
 // Recipients are the nodes that confirm a statement, and pass it on to the whole network.
 type Recipients struct {
 	// Targets are the closest nodes that answered.
 	Targets []wire.Contact
 	// ExpectedCount is the number of nodes of which most have to confirm. It includes known nodes that have not answered.
 	ExpectedCount int
+	// MarginCount more than half of them have to confirm.
+	MarginCount int
 
 	// otherVoters are the voters that are not in Targets.
 	otherVoters []wire.Contact
@@ -24,7 +29,17 @@ type Recipients struct {
 // the voters are a sample of the whole network that a partition does not change.
 func (r Recipients) IncludeVoters() Recipients {
 	targets := slices.Concat(r.Targets, r.otherVoters)
-	return Recipients{Targets: targets, ExpectedCount: max(r.ExpectedCount, len(targets))}
+	included := Recipients{Targets: targets, ExpectedCount: max(r.ExpectedCount, len(targets))}
+	// With that many, the network can have further nodes, and its small side can have just over half of the sample.
+	if len(targets) >= routing.NeighborhoodSize {
+		included.MarginCount = included.ExpectedCount / samplingMarginDivisor
+	}
+	return included
+}
+
+// CountRequired returns the number of confirmations that are needed, if excludedCount nodes cannot take part.
+func (r Recipients) CountRequired(excludedCount int) int {
+	return (r.ExpectedCount-excludedCount)/2 + 1 + r.MarginCount
 }
 
 // FindRecipients looks up this node's neighbors. Peers soon stop listing the nodes behind a partition, so voters and

@@ -57,7 +57,7 @@ func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 	// The first round collects what any node knows, and the second confirms the union.
 	n.exchangeRevocations(ctx, recipients.Targets)
 	recipients = recipients.IncludeVoters()
-	if answerCount := len(n.exchangeRevocations(ctx, recipients.Targets)); 2*answerCount <= recipients.ExpectedCount {
+	if answerCount := len(n.exchangeRevocations(ctx, recipients.Targets)); answerCount < recipients.CountRequired(0) {
 		return fmt.Errorf("only %d of %d nodes confirmed the revocations, which may be in force on this side of a partition alone; try again, "+
 			"after `lumen network repair` if the others are gone for good", answerCount, recipients.ExpectedCount)
 	}

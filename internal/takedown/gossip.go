@@ -52,7 +52,7 @@ func (s *Service) Run(ctx context.Context) {
 		workers.Go(func() {
 			consumeEvents(ctx, s.needsSpread, func(struct{}) {
 				if !s.usesLookups() { // A node that is still copying a large set would pull it from each.
-					exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(fanout, routing.Peer.IsLive), s.exchangeStatements)
+					exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(fanout, routing.Peer.IsLive), 0, s.exchangeStatements)
 				}
 			})
 		})
@@ -184,7 +184,7 @@ func (s *Service) ConfirmTakedown(ctx context.Context, holder wire.Contact, key 
 	_, _, _ = s.confirmations.Do(string(peer.ID[:]), func() (any, error) {
 		pong, err := s.Endpoint.Ping(ctx, peer)
 		if err == nil && pong.TakedownDigest == nil { // An outdated relay offers no statements.
-			exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(routing.NeighborhoodSize, routing.Peer.IsLive), s.exchangeStatements)
+			exchangeWithAll(ctx, s.Endpoint.Table.SampleContacts(routing.NeighborhoodSize, routing.Peer.IsLive), 0, s.exchangeStatements)
 		} else if err == nil && *pong.TakedownDigest != s.getSummary().digest {
 			return s.exchangeStatements(ctx, peer)
 		}

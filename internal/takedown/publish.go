@@ -104,10 +104,10 @@ func (s *Service) confirmWith(ctx context.Context, recipients lookup.Recipients,
 	bootstrapCtx, cancel := context.WithCancel(ctx)
 	startTime := time.Now()
 	defer func() { time.AfterFunc(getStragglerTimeout(startTime), cancel) }()
-	bootstrap.Go(func() { exchangeWithAll(bootstrapCtx, s.listOtherBootstrapPeers(recipients.Targets), exchangeWith) })
-	excludedCount, confirmedCount := exchangeWithAll(ctx, recipients.Targets, exchangeWith)
-	if expectedCount := recipients.ExpectedCount - excludedCount; 2*confirmedCount <= expectedCount {
-		return fmt.Errorf("%w: %d of %d, and %d more cannot keep them", ErrUnconfirmed, confirmedCount, expectedCount, excludedCount)
+	bootstrap.Go(func() { exchangeWithAll(bootstrapCtx, s.listOtherBootstrapPeers(recipients.Targets), 0, exchangeWith) })
+	excludedCount, confirmedCount := exchangeWithAll(ctx, recipients.Targets, recipients.MarginCount, exchangeWith)
+	if confirmedCount < recipients.CountRequired(excludedCount) {
+		return fmt.Errorf("%w: %d of %d, and %d more cannot keep them", ErrUnconfirmed, confirmedCount, recipients.ExpectedCount-excludedCount, excludedCount)
 	}
 	return nil
 }
@@ -124,7 +124,7 @@ func cannotKeepSet(err error) bool {
 }
 
 // exchangeWithAll returns the number of peers that cannot keep the set, and of those that then have all of this node's statements.
-func exchangeWithAll(ctx context.Context, peers []wire.Contact, exchangeWith exchangeFunc) (excludedCount, confirmedCount int) {
+func exchangeWithAll(ctx context.Context, peers []wire.Contact, marginCount int, exchangeWith exchangeFunc) (excludedCount, confirmedCount int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startTime := time.Now()
@@ -140,7 +140,7 @@ func exchangeWithAll(ctx context.Context, peers []wire.Contact, exchangeWith exc
 				confirmed.Add(1)
 			}
 			// The majority passes the statements on, so the others get only a short time.
-			if 2*confirmed.Load() > int64(len(peers))-excluded.Load() {
+			if 2*(confirmed.Load()-int64(marginCount)) > int64(len(peers))-excluded.Load() {
 				time.AfterFunc(getStragglerTimeout(startTime), cancel)
 			}
 		})
