@@ -14,18 +14,25 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/control"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
-func TestNodeOfAnEarlierReleaseHasNoCatalog(t *testing.T) {
+func TestNodeOfTheSecondReleaseConfirmsNothing(t *testing.T) {
 	handlers := make(map[string]control.Handler)
-	for _, method := range []string{"catalog_page", "catalog_write", "drain"} {
+	for _, method := range []string{"catalog_page", "catalog_write", "takedowns", "revocations", "check", "repair", "drain"} {
 		handlers[method] = control.NewHandler(func(context.Context, any, []byte) (any, error) { return nil, nil })
 	}
 	directory := t.TempDir()
 	connection, _ := connectToHandlers(t, directory, handlers)
 	remote := must(backend.Connect(t.Context(), directory))
-	if _, err := remote.ReadCatalogPage(t.Context(), catalog.PageRequest{}); !errors.Is(err, lumen.ErrNoNode) {
-		t.Errorf("ReadCatalogPage returned %v, expected ErrNoNode", err)
+	_, pageErr := remote.ReadCatalogPage(t.Context(), catalog.PageRequest{})
+	_, takedownErr := remote.PublishTakedowns(t.Context(), takedown.Hash{}, nil)
+	_, checkErr := remote.CheckChunk(t.Context(), lumen.ChunkKey{})
+	_, repairErr := remote.RepairChunk(t.Context(), lumen.ChunkKey{})
+	for index, err := range []error{pageErr, takedownErr, checkErr, repairErr, remote.PublishRevocations(t.Context(), nil)} {
+		if !errors.Is(err, lumen.ErrNoNode) {
+			t.Errorf("call %d: error %v, expected ErrNoNode", index, err)
+		}
 	}
 	if connection.HasCatalog(t.Context()) {
 		t.Error("HasCatalog is true, so commands use the node")

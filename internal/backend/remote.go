@@ -28,8 +28,6 @@ const (
 
 	methodRecordedAuthorization = "recorded_authorization"
 	methodRaiseReplicaCount     = "raise_replica_count"
-	// methodConfirms does nothing. Programs of a5fea08 refuse a node that lacks it.
-	methodConfirms = "confirms"
 )
 
 type replicaCountArguments struct {
@@ -148,14 +146,14 @@ func (b Remote) FindParityLists(ctx context.Context, query parity.Query) ([]pari
 }
 
 func (b Remote) CheckChunk(ctx context.Context, key chunk.Key) (repair.Health, error) {
-	return Call[repair.Health](ctx, b.Client, methodCheck, key, nil)
+	return callConfirmed[repair.Health](ctx, b, methodCheck, key)
 }
 
 func (b Remote) RepairChunk(ctx context.Context, key chunk.Key) (repair.Health, error) {
-	return Call[repair.Health](ctx, b.Client, methodRepair, key, nil)
+	return callConfirmed[repair.Health](ctx, b, methodRepair, key)
 }
 
 func (b Remote) PublishRevocations(ctx context.Context, signed []byte) error {
-	_, err := Call[any](ctx, b.Client, methodRevocations, signed, nil)
+	_, err := callConfirmed[any](ctx, b, methodRevocations, signed)
 	return err
 }

@@ -75,6 +75,7 @@ func TestBlocklistOutlastsOnlyAShortStopOfTheNode(t *testing.T) {
 	}
 }
 
+// The handlers lack methodConfirms, as those of the second release do.
 func TestTakedownRefreshThroughANodeUpdatesTheCachedBlocklist(t *testing.T) {
 	var digest atomic.Uint64
 	remote, _ := serveHandlers(t, map[string]control.Handler{

@@ -118,13 +118,7 @@ func (b Remote) FetchAuthorization(ctx context.Context, root manifest.Link) (ide
 }
 
 // CheckCatalog fails for a node of an earlier release.
-func (b Remote) CheckCatalog(ctx context.Context) error {
-	err := b.Call(ctx, methodHasCatalog, nil, nil, new(any))
-	if err == nil || ctx.Err() != nil || errors.Is(err, control.ErrNoNode) || errors.Is(err, download.ErrTimeout) {
-		return err
-	}
-	return fmt.Errorf("%w of this release: %s", control.ErrNoNode, err.Error())
-}
+func (b Remote) CheckCatalog(ctx context.Context) error { return b.checkMethod(ctx, methodHasCatalog) }
 
 // callCatalog tells a node of an earlier release from a failed call.
 func callCatalog[Result any](ctx context.Context, b Remote, method string, arguments any) (Result, error) {
@@ -167,7 +161,7 @@ func (b Remote) WriteCatalogEntry(ctx context.Context, write catalog.Write) erro
 }
 
 func (b Remote) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {
-	return Call[takedown.Active](ctx, b.Client, methodTakedowns, takedownArguments{Subject: subject, Statements: statements}, nil)
+	return callConfirmed[takedown.Active](ctx, b, methodTakedowns, takedownArguments{Subject: subject, Statements: statements})
 }
 
 func (b Remote) RefreshTakedowns(ctx context.Context) error {
