@@ -1,6 +1,6 @@
 # Seats by failure domain
 
-Fixes F510.
+Fixes F510 and F563.
 
 ## Problem
 
@@ -26,8 +26,27 @@ majority needs only that no domain has 10.
 Voters of a5fea08 store no entries, and leave by their own rank. They cost most, and the leader expires the surplus ones.
 
 That was not enough. In an independent check of 25 nodes, of which 40% stayed on a5fea08, no upgraded node was left to take a seat, so the import never began, and names worked for
-neither release. Five such voters could also acknowledge an entry that no listing has. They now keep at most 4 seats, with or without a replacement. A cap alone failed, since one with the first key leads its release and recruits more, so none gets or keeps that seat. Any of them also leads during an outage of those before it, so after the import they keep no seat at all. The cost is that the others
+neither release. Five such voters could also acknowledge an entry that no listing has. They were then left at most 4 seats, with or without a replacement. A cap alone failed, since one with the first key leads its release and recruits more, so none gets or keeps that seat. Any of them also leads during an outage of those before it, so after the import they keep no seat at all. The cost is that the others
 wait for a seat in a short list, and so never report `caught_up`.
+
+## Eviction before the import (F563)
+
+The import still completed beside up to 4 voters of a5fea08, and their eviction waited for every active voter. With one voter stopped and the 9 upgraded ones with the lowest keys
+paused, that release acknowledged uploads that no listing had, and resolved edition 2 after edition 3, in 4 of 4 runs on 25 processes. In its source, the first responsive active voter
+leads, and recruits if any 5 open voters answer. Upgraded voters take that change, since the list has no certificate yet.
+
+| Option | Why not |
+|---|---|
+| Upgraded voters refuse the durable requests of a5fea08 voters after the import | Not built. It leaves the import itself open, and those voters could not drain and would report a lost quorum |
+| Wait for the compaction of their seats | Not built. It is not needed: a5fea08 lets a closed seat lead only if no active voter answers, and then has no write quorum |
+| **Close their seats, and then import** | Chosen |
+
+Once the voters that do not answer as upgraded are fewer than 5, the leader expires them all, which needs no compaction quorum. That includes stopped voters, whose release is unknown.
+An upgraded one is recruited again when it returns. The import needs a durable probe in which all active voters answer as upgraded, so at most 4 nodes have the earlier list, and they cannot recruit.
+Nodes of a5fea08 are now recruited only while fewer than 5 voters are upgraded, which replaces the cap and its rule about the first key.
+
+What remains, by analysis: a recruitment that an a5fea08 leader has begun before its seat closed can still add up to 4 seats. The next probe closes them, so harm needs an outage in that interval too.
+An upgrade that pauses with 5 or more voters of a5fea08 while a voter is down still has no catalog until that voter returns or expires.
 
 ## Results
 

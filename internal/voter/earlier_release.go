@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -9,8 +8,8 @@ import (
 )
 
 // A voter of a5fea08 keeps marks, but no statements. A write quorum of them would acknowledge the entries of that
-// release, which no listing has, and so also holds up the import. They keep at most quorumSize - 1 seats until
-// the import, and none after it.
+// release, which no listing has. A single one with an active seat leads while the voters before it are down, and
+// then recruits such a quorum. One with a closed seat never does, so the import waits until all their seats are closed.
 
 // evictionDelay lets a rolling upgrade that goes on upgrade the voters in their seats.
 const evictionDelay = probeInterval
@@ -21,8 +20,6 @@ type releaseState struct {
 	isEarlierRelease map[identity.PublicKey]bool
 	// upgradeTime is when a probe last found a voter upgraded.
 	upgradeTime time.Duration
-	// hasEvicted ends the recruiting of such nodes.
-	hasEvicted bool
 }
 
 // recordReleases keeps what it knew of the voters that have missed probe.
@@ -38,24 +35,37 @@ func (s *shard) recordReleases(probe *round) {
 	}
 }
 
-// acceptsEarlierRelease reports whether such a candidate may fill a vacancy of present. It reports caught_up only then.
-func (s *shard) acceptsEarlierRelease(present *seating, candidate peer) bool {
-	earlierCount, wouldLead := 0, true
+// acceptsEarlierRelease reports whether such a candidate may fill a vacancy of present, which is the case only while
+// the other voters are too few to serve the catalog.
+func (s *shard) acceptsEarlierRelease(present *seating) bool {
+	upgradedCount := 0
 	for _, voter := range present.voters {
-		if voter.cost >= earlierReleaseCost {
-			earlierCount++
-		} else if bytes.Compare(voter.Key[:], candidate.Key[:]) < 0 {
-			wouldLead = false
+		if voter.cost < earlierReleaseCost {
+			upgradedCount++
 		}
 	}
-	// Too few other voters serve no catalog anyway.
-	isNeeded := len(present.voters)-earlierCount < s.quorumSize
-	return len(present.voters) < s.seatCount && !s.hasCompleteStatements() && (isNeeded || earlierCount < s.quorumSize-1 && !wouldLead && !s.hasEvicted)
+	return len(present.voters) < s.seatCount && !s.hasCompleteStatements() && upgradedCount < s.quorumSize
 }
 
-// listEvictable returns the voters of an earlier release to close, if the compaction can follow. They rank
-// themselves by other rules, and would not leave.
+// listUnupgradedVoters returns the active voters that may run an earlier release, once they are no write quorum.
+// Before an import that includes those that missed probe. It does not on a certified list, whose voters have all
+// answered as upgraded, and would not endorse the expiry.
+func (s *shard) listUnupgradedVoters(probe *round) []peer {
+	if !probe.selectAnswers(storesStatements).hasExpiryQuorum() {
+		return nil
+	}
+	includesMissing := probe.canRebuild() && !probe.list.hasInherited(lacksStatements) && !s.isCertified()
+	return probe.list.listNodes(func(other seat) bool {
+		return other.isActive() && (s.isEarlierRelease[other.Key] || includesMissing && probe.answers[other.Key] == nil)
+	})
+}
+
+// listEvictable returns the voters of an earlier release to close. They rank themselves by other rules, and would
+// not leave. While they are a write quorum, each batch needs the compaction of the previous one.
 func (s *shard) listEvictable(probe *round) []peer {
+	if last := s.listUnupgradedVoters(probe); len(last) > 0 {
+		return last
+	}
 	if !probe.hasCompactionQuorum() {
 		return nil
 	}
@@ -70,7 +80,7 @@ func (s *shard) listEvictable(probe *round) []peer {
 	// One whose key is the first would lead its release's voters, and fill the vacancies with them.
 	excessCount := max(len(earlier)-s.quorumSize+1, slices.IndexFunc(open, isUpgraded))
 	if s.hasCompleteStatements() && upgradedCount >= s.quorumSize {
-		evictable = earlier // Any of them leads while the upgraded voters before it are down.
+		evictable = earlier
 	} else if isDue {
 		evictable = earlier[:excessCount]
 	}
@@ -78,6 +88,5 @@ func (s *shard) listEvictable(probe *round) []peer {
 }
 
 func (s *shard) evict(t *task, voters []peer) {
-	s.hasEvicted = true
 	s.commitList(t, s.list.expireSeats(voters))
 }

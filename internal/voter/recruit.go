@@ -121,7 +121,7 @@ func (s *shard) recruit(t *task) {
 	for _, isEarlierRelease := range []bool{false, true} {
 		for _, candidate := range offer.targets {
 			switch answer := offer.answers[candidate.Key]; {
-			case !isEligible(answer) || s.hasRefusedChange(answer) || isEarlierRelease && !storesStatements(answer) && !s.acceptsEarlierRelease(after, candidate):
+			case !isEligible(answer) || s.hasRefusedChange(answer) || isEarlierRelease && !storesStatements(answer) && !s.acceptsEarlierRelease(after):
 				s.declined[candidate.Key] = true
 			case storesStatements(answer) == isEarlierRelease || len(recruits) >= limit:
 			case after.getCost(candidate, isEarlierRelease) < before.getCostAt(s.seatCount-1-len(recruits)):

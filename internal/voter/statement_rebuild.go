@@ -47,7 +47,7 @@ func (r *round) canRebuild() bool {
 
 func (s *shard) considerRebuild(probe *round) {
 	state := &s.rebuild
-	if s.hasCompleteStatements() || state.task.isRunning() || !s.isDerivedMerged || !probe.canRebuild() {
+	if s.hasCompleteStatements() || state.task.isRunning() || !s.isDerivedMerged || !probe.canRebuild() || len(s.listUnupgradedVoters(probe)) > 0 {
 		state.readyTime = 0
 		return
 	}
