@@ -58,7 +58,7 @@ func (a confirmAbsence) perform(d *Downloader) {
 	ctx, key := d.callers[a.fetch].ctx, a.fetch.request.Key
 	d.workers.Go(func() {
 		isAbsent := d.config.ConfirmAbsence(ctx, key)
-		d.handleFetchEvent(a.fetch, func(time.Time) { a.fetch.receiveAbsence(isAbsent) })
+		d.handleFetchEvent(a.fetch, func(time.Time) { a.fetch.locator.receiveAbsence(isAbsent) })
 	})
 }
 

@@ -2,12 +2,10 @@ package download
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/time/rate"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -67,54 +65,31 @@ func (h hostState) isCPUBound() bool { return h.timeoutMargin > 0 }
 // engine is the state machine of all of a node's fetches. It has no lock, clock or I/O: the driver
 // passes each event and its time to the engine, a fetch or an exchange, and then calls step.
 type engine struct {
-	self      identity.NodeID
-	directory directory
-	random    *rand.Rand
-	controls  Controls
-	// listRecordedReplicas is Config.ListRecordedReplicas.
-	listRecordedReplicas func(chunk.Key) wire.Contacts
+	network
+	controls Controls
 
-	host     hostState
 	downlink downlink
 	// isDownlinkFull says that the last step ended for lack of downlink, not of sources.
 	isDownlinkFull bool
 	streams        []*stream
 	// overheadBudget is how many bytes may be hedged or relayed.
 	overheadBudget float64
-	// arePeersOverloaded is set from very late or rejected probes on, until a holder answers one promptly.
-	arePeersOverloaded bool
-	searchLimiter      *rate.Limiter
-	// connectCredit is how many holders behind NAT may be sought only for a direct session.
-	connectCredit int
 	// fetchCount is the sequence number of the latest fetch.
 	fetchCount uint64
 	// leaders has the fetch that is looking up each key.
 	leaders map[chunk.Key]*fetch
-
-	paths         *simplelru.LRU[route, *path]
-	routeSearches *simplelru.LRU[identity.NodeID, *routeSearch]
-	hints         *simplelru.LRU[chunk.Key, hint]
-
-	actions []action
+	hints   *simplelru.LRU[chunk.Key, hint]
 }
 
 func newEngine(self identity.NodeID, directory directory, config Config) *engine {
 	return &engine{
-		self: self, directory: directory, random: config.Random, controls: config.Controls, listRecordedReplicas: config.ListRecordedReplicas,
+		network:        newNetwork(self, directory, config),
+		controls:       config.Controls,
 		downlink:       newDownlink(),
 		overheadBudget: initialOverheadBudget,
-		searchLimiter:  rate.NewLimiter(searchRate, searchBurst),
-		connectCredit:  initialConnectCredit,
 		leaders:        make(map[chunk.Key]*fetch),
-		paths:          newLRU[route, *path](maxPathCount),
-		routeSearches:  newLRU[identity.NodeID, *routeSearch](maxRouteSearchCount),
 		hints:          newLRU[chunk.Key, hint](maxHintCount),
 	}
-}
-
-func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
-	cache, _ := simplelru.NewLRU[K, V](size, nil) // It fails only if size is not positive.
-	return cache
 }
 
 func (e *engine) isIdle() bool { return len(e.streams) == 0 }
@@ -129,12 +104,9 @@ func (e *engine) resume(now time.Time, host hostState) {
 // addFetch starts a valid request.
 func (e *engine) addFetch(now time.Time, request Request) *fetch {
 	request.Timeout = cmp.Or(request.Timeout, DefaultTimeout)
-	f := &fetch{engine: e, request: request, trace: Trace{Start: now}, tickedAt: now, isCopy: request.Authorize != nil}
+	f := newFetch(now, e, request)
 	e.fetchCount++
 	f.sequence = e.fetchCount
-	if request.Size != UnknownSize {
-		f.assumeSize(request.Size)
-	}
 	index := slices.IndexFunc(e.streams, func(s *stream) bool { return s.id == request.Stream })
 	if index < 0 {
 		// A new stream starts level with the least served one, not with credit for the past.
@@ -166,21 +138,6 @@ func (e *engine) listFetches() (fetches []*fetch) {
 	return fetches
 }
 
-func (e *engine) ensurePath(contact wire.Contact) *path {
-	p, isKnown := e.paths.Get(getRoute(contact))
-	if isKnown {
-		return p
-	}
-	p = &path{roundTrip: e.directory.estimateRoundTrip(contact.ID)}
-	if contact.Via != nil {
-		// The first request also waits for the handshake with the relay.
-		p.roundTrip += 2 * e.directory.estimateRoundTrip(contact.Via.ID)
-	}
-	p.rate = initialWindow / 2 / p.getLatency().Seconds()
-	e.paths.Add(getRoute(contact), p)
-	return p
-}
-
 // tick applies the passage of time to every fetch.
 func (e *engine) tick(now time.Time, host hostState) {
 	e.host = host
@@ -198,13 +155,6 @@ func (e *engine) tick(now time.Time, host hostState) {
 		}
 	}
 }
-
-// drawDuration returns a random duration up to limit.
-func (e *engine) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(e.random.Float64() * float64(limit))
-}
-
-func (e *engine) emit(a action) { e.actions = append(e.actions, a) }
 
 // step fills the downlink, and returns the actions since the last step. They are valid until the next event.
 func (e *engine) step(now time.Time) []action {

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,6 +69,17 @@ func (x *exchange) getBlocks() blockSet {
 
 func (x *exchange) getOutstandingBytes() int { return max(x.expectedBytes-x.receivedBytes, 0) }
 
+// setOverdue is the only writer of isOverdue, so source.overdueCount stays its sum.
+func (x *exchange) setOverdue(isOverdue bool) {
+	if x.isOverdue {
+		x.source.overdueCount--
+	}
+	x.isOverdue = isOverdue
+	if isOverdue {
+		x.source.overdueCount++
+	}
+}
+
 // setProgress is the only writer of the byte counts, so the totals of the path and the downlink stay
 // their sums.
 func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
@@ -89,6 +101,32 @@ func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
 	downlink.chargedRate += x.charge
 }
 
+// addProbePayload makes the lookup a part of the transfer: until a holder has answered, the probes of a
+// stream's first chunk also ask for a block.
+func (f *fetch) addProbePayload(s *source, get wire.Get) wire.Get {
+	e := f.engine
+	f.coveredSequence = cmp.Or(f.coveredSequence, e.fetchCount)
+	if f.getSize() <= chunk.BlockSize {
+		get.BlockCount = 1
+		get.Hashes = f.assembly == nil
+		if s.damaged.has(0) && f.assembly == nil || f.expectsBody() || e.downlink.isHeldByCap() {
+			get.MaxSize = duplicateSizeLimit
+		}
+	} else if f.trace.FirstHolder == 0 && f.precedingBytes == 0 && !e.downlink.isHeldByCap() {
+		first, count := f.getUnrequested().subtract(s.damaged).findRun(1)
+		get.FirstBlock = uint16(first)
+		get.BlockCount = uint16(count)
+		// No block verifies without the hashes, so two probes ask for them.
+		get.Hashes = f.needsHashesFrom(s) || f.assembly.needsHashes() && len(f.exchanges) == 1
+	}
+	if f.request.Authorize != nil {
+		// Only an answer with a body has the authorization.
+		get.Hashes = true
+		get.MaxSize = 0
+	}
+	return get
+}
+
 // openExchange sends get to s.
 func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	get.Key = f.request.Key
@@ -99,7 +137,7 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 		get.Rewrite = f.request.SignRewrite(s.contact.Key)
 	}
 	x := &exchange{
-		fetch: f, source: s, get: get, size: UnknownSize, round: f.answeredRound + 1,
+		fetch: f, source: s, get: get, size: UnknownSize, round: f.locator.answeredRound + 1,
 		sentAt: now, progressAt: now, needsSample: !get.Providers,
 		pathBytes: s.path.receivedBytes, queuedAt: now.Add(s.path.roundTrip),
 	}
@@ -113,11 +151,10 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	x.get.MaxRate = f.engine.downlink.getSenderLimit(s.path)
 	s.path.maxRate = x.get.MaxRate
 	s.path.openCount++
-	s.isProbed = true
-	f.exchanges = append(f.exchanges, x)
+	f.addExchange(x)
 	f.stream.requestedBytes += int64(bodySize)
 	f.trace.RequestCount++
-	if s.isRelayed() && f.supply != supplyNone {
+	if s.isRelayed() && f.supply.level != supplyNone {
 		f.engine.spendOverhead(bodySize)
 	}
 	f.engine.emit(sendRequest{x})
@@ -145,7 +182,7 @@ func (x *exchange) close() {
 	if path.openCount == 0 {
 		path.rate = max(path.rate, minIdleRate)
 	}
-	x.fetch.exchanges = slices.DeleteFunc(x.fetch.exchanges, func(other *exchange) bool { return other == x })
+	x.fetch.removeExchange(x)
 }
 
 // cancel closes an exchange that is no longer needed.
@@ -182,10 +219,10 @@ func (x *exchange) checkDeadlines(now time.Time) {
 		x.cancel(now)
 		f.failSource(now, x.source, sourceUnreachable)
 	case now.Sub(x.overdueAt) > f.engine.host.timeoutMargin:
-		if !x.isOverdue && x.source.state == sourceProbing {
-			f.unansweredCount++
+		if !x.isOverdue {
+			f.locator.receiveOverdue(x)
 		}
-		x.isOverdue = true
+		x.setOverdue(true)
 		x.overdueAge = now.Sub(x.sentAt)
 		x.setProgress(x.expectedBytes, x.receivedBytes)
 		if x.needsSample {
@@ -208,10 +245,7 @@ func (x *exchange) limitPathRate(now time.Time) {
 
 // failSource stops using s.
 func (f *fetch) failSource(now time.Time, s *source, state sourceState) {
-	s.state = state
-	s.failureCount++
-	s.failedAt = now
-	f.search.MarkFailed(s.contact)
+	f.locator.markFailed(now, s, state)
 	for _, x := range slices.Clone(f.exchanges) {
 		if x.source == s {
 			x.cancel(now)

@@ -98,13 +98,13 @@ func TestUnlistedHolderIsAskedAgainAfterAnOutage(t *testing.T) {
 	m := newModel(t, 100*megabit, nodes...)
 	m.listOtherHolders(nodes[0])
 	f := m.startFile(1, false)[0]
-	f.restartAt = m.now.Add(time.Hour) // Dials to dead nodes can keep the lookup from restarting.
+	f.locator.restartAt = m.now.Add(time.Hour) // Dials to dead nodes can keep the lookup from restarting.
 	for _, outage := range []time.Duration{7 * time.Second, 9 * time.Second, 12 * time.Second, 17 * time.Second} {
 		m.runFor(time.Second)
 		m.startOutage(outage)
 		m.runFor(outage + sessionTimeout + 2*reviveDelay)
-		if f.phase != phaseDone && f.isStalled() {
-			t.Fatalf("the fetch has stalled for %v, expected blocks within one dial after the outage", f.stallTime)
+		if f.phase != phaseDone && f.clock.isStalled() {
+			t.Fatalf("the fetch has stalled for %v, expected blocks within one dial after the outage", f.clock.stallTime)
 		}
 	}
 	m.finishWithin(time.Minute)

@@ -6,18 +6,10 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
 )
 
-const (
-	// stallThreshold without a block makes a fetch try what it otherwise finds too costly or unlikely.
-	stallThreshold = 2 * time.Second
-	// maxSizeAdoptions bounds how often one source's size is tried, so that a dispute ends.
-	maxSizeAdoptions = 4
-	// maxTickGap is above the interval of a CPU-bound process's ticks. The rest of a longer gap is a pause of
-	// the process, in which no source could have delivered.
-	maxTickGap = 2 * time.Second
-)
+// maxSizeAdoptions bounds how often one source's size is tried, so that a dispute ends.
+const maxSizeAdoptions = 4
 
 type phase uint8
 
@@ -46,26 +38,32 @@ type fetch struct {
 	// assembly is nil until there is a size to assume.
 	assembly       *assembly
 	reportedBlocks blockSet
-	exchanges      []*exchange
 
-	sources    []*source
-	replicas   []identity.NodeID
-	cacheCount int
-	supply     supply
-	// roundTrip is the mean RTT of the direct sources, weighted by their rates.
-	roundTrip time.Duration
-
-	// As of tickedAt, it has waited for its sources for stallTime since the last block, and for
-	// directStallTime since the last one without a relay. Its supply has been insufficient for limitedTime.
-	stallTime, directStallTime, limitedTime time.Duration
-	tickedAt                                time.Time
-	// waitTime is the part of stallTime that counts toward the timeout: that since a holder of the chunk last
-	// served a fetch ahead of this one. backlogTime is its part in which the requests shared a full downlink.
-	waitTime, backlogTime time.Duration
-
-	discovery
+	sourceSet
+	locator locator
+	supply  supply
+	clock   progressClock
 	sharing
-	copyRequest copyRequest
+}
+
+func newFetch(now time.Time, e *engine, request Request) *fetch {
+	f := &fetch{
+		engine: e, request: request, trace: Trace{Start: now}, isCopy: request.Authorize != nil,
+		sourceSet: sourceSet{network: &e.network}, clock: progressClock{timeout: request.Timeout, tickedAt: now},
+	}
+	f.locator = locator{sourceSet: &f.sourceSet, transfer: f, key: request.Key}
+	if request.Size != UnknownSize {
+		f.assumeSize(request.Size)
+	}
+	return f
+}
+
+// getSize returns the assumed size, or UnknownSize.
+func (f *fetch) getSize() int {
+	if f.assembly == nil {
+		return UnknownSize
+	}
+	return f.assembly.size
 }
 
 // assumeSize starts to assemble the chunk as one of size bytes. If that contradicts the request,
@@ -89,7 +87,7 @@ func (f *fetch) assumeSize(size int) {
 func (f *fetch) reconsiderSize() {
 	var chosen *source
 	for _, s := range f.sources {
-		if f.canServe(s) && !f.isStalled() {
+		if f.canServe(s) && !f.clock.isStalled() {
 			return
 		}
 		if s.state != sourceConfirmed || f.canServe(s) || s.sizeAdoptionCount == maxSizeAdoptions {
@@ -103,7 +101,7 @@ func (f *fetch) reconsiderSize() {
 	// A verified block proves the number of blocks.
 	if chosen != nil && (f.reportedBlocks.isEmpty() || chunk.CountBlocks(chosen.size) == chunk.CountBlocks(f.assembly.size)) {
 		f.assumeSize(chosen.size)
-		f.restartTimeout()
+		f.clock.restart()
 		chosen.sizeAdoptionCount++
 	}
 }
@@ -120,21 +118,22 @@ func (f *fetch) advance(now time.Time) {
 	if f.trace.FirstHolder != 0 {
 		f.releaseFollowers(now)
 	}
-	f.reviveSources(now)
-	f.updateSupply(now)
+	f.locator.reviveSources(now, f.clock.isStalled())
+	f.updateSupply()
 	f.expireDamageReports(now)
-	f.discoverSources(now)
-	if f.phase == phaseRunning {
-		f.probePathCache(now)
+	f.locator.advance(now, demand{
+		statedSize: f.request.Size, size: f.getSize(), missingBytes: f.getMissingBytes(), followingBytes: f.request.FollowingBytes,
+		dueTime: f.getDueTime(), supply: f.supply, clock: f.clock, hasVerifiedBlock: !f.reportedBlocks.isEmpty(), isCopy: f.isCopy,
+	})
+	if f.locator.isNotFound {
+		f.reportNotFound(now)
 	}
 }
 
 // tick applies the passage of time.
 func (f *fetch) tick(now time.Time) {
-	previousTickAt := f.tickedAt
-	elapsed := min(now.Sub(previousTickAt), maxTickGap)
-	pauseTime := now.Sub(previousTickAt) - elapsed
-	f.tickedAt = now
+	previousTickAt := f.clock.tickedAt
+	elapsed, pauseTime := f.clock.tick(now, f.engine.host.isCPUBound())
 	if f.phase == phaseQueued {
 		f.startIfDue(now)
 		return
@@ -145,91 +144,21 @@ func (f *fetch) tick(now time.Time) {
 			x.checkDeadlines(now)
 		}
 	}
-	if f.engine.host.isCPUBound() {
-		elapsed /= 4 // The wait is mostly this process's own.
-	}
-	if !f.isWaitingForTurn(now) {
-		f.stallTime += elapsed
-		f.directStallTime += elapsed
-		f.addWaitTime(now, elapsed)
-	}
+	f.clock.addTime(elapsed, f.classifyWait(now))
 	if f.isBehindOwnStream(previousTickAt) {
-		f.waitTime = 0
-		f.backlogTime = 0
+		f.clock.restartWait()
 	}
-	f.limitedTime += elapsed
-	// The extension is bounded, because a source that withholds the chunk looks the same.
-	if f.waitTime-min(f.backlogTime, f.request.Timeout) > f.request.Timeout {
+	f.supply.limitedTime += elapsed
+	if f.clock.hasExpired() {
 		f.finish(now, nil, f.createTimeoutError())
 	}
 	f.advance(now)
 }
 
-// addWaitTime counts elapsed toward the timeout, unless f awaits its turn at one holder while another is late.
-func (f *fetch) addWaitTime(now time.Time, elapsed time.Duration) {
-	if slices.ContainsFunc(f.sources, func(s *source) bool { return f.isQueuedAt(now, s) && !f.awaitsBodyFrom(s) }) {
-		return
-	}
-	f.waitTime += elapsed
-	if f.isBehindBacklog(now) {
-		f.backlogTime += elapsed
-	}
-}
+func (f *fetch) requestAbsenceCheck() { f.engine.emit(confirmAbsence{f}) }
 
-func (f *fetch) restartTimeout() {
-	f.stallTime = 0
-	f.waitTime = 0
-	f.backlogTime = 0
-}
-
-// isBehindOwnStream reports whether a holder of the chunk has, since the given time, sent a block to a
-// fetch ahead of f in its stream. The caller's data then makes progress, and f's turn is still to come.
-// In an unordered stream, the scheduler may put any fetch ahead.
-func (f *fetch) isBehindOwnStream(since time.Time) bool {
-	return slices.ContainsFunc(f.sources, func(s *source) bool {
-		p := s.path
-		isAhead := p.deliveredStream == f.stream.id && (f.request.IsUnordered || p.deliveredSequence < f.sequence)
-		return isAhead && !p.deliveredAt.Before(since) && f.mayDeliver(s) && s.damagedAt.IsZero()
-	})
-}
-
-func (f *fetch) hasRequestToHolder() bool {
-	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source.state == sourceConfirmed })
-}
-
-func (f *fetch) awaitsBodyFrom(s *source) bool {
-	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source == s && x.expectedBytes > 0 })
-}
-
-// isBehindBacklog reports whether the responses to f may be waiting for others that fill the downlink.
-func (f *fetch) isBehindBacklog(now time.Time) bool {
-	return f.engine.isDownlinkFull && now.Sub(f.engine.downlink.progressAt) < stallThreshold && f.hasRequestToHolder()
-}
-
-func (f *fetch) isStalled() bool { return f.stallTime > min(stallThreshold, f.request.Timeout/4) }
-
-// risksTimeout reports whether f has to try every holder and route now, whatever that costs.
-func (f *fetch) risksTimeout() bool { return f.stallTime > f.request.Timeout/4 }
-
-// isWaitingForTurn reports whether only this node's other requests keep f from asking a source. That
-// suspends the timeout, and does not restart it: a source that always rejects has room after each backoff.
-func (f *fetch) isWaitingForTurn(now time.Time) bool {
-	if f.hasRequestToHolder() {
-		return false
-	}
-	return slices.ContainsFunc(f.sources, func(s *source) bool {
-		return f.isQueuedAt(now, s) || f.engine.isDownlinkFull && f.isUsable(s) && s.hasRoom(now)
-	})
-}
-
-func (f *fetch) isUsable(s *source) bool { return f.canServe(s) && f.mayDeliver(s) && f.mayUse(s) }
-
-// isQueuedAt reports whether s could serve f, and is busy serving this node's other requests.
-func (f *fetch) isQueuedAt(now time.Time, s *source) bool {
-	// A rejection is obsolete once the path has served another fetch after the backoff.
-	isAdmitting := s.rejectionCount == 0 || s.path.deliveredAt.After(s.getRetryTime())
-	return isAdmitting && !s.hasRoom(now) && now.Sub(s.path.deliveredAt) < f.request.Timeout/2 && f.isUsable(s)
-}
+// isThrottled is network.isThrottled for the assumed size.
+func (f *fetch) isThrottled() bool { return f.network.isThrottled(f.getSize()) }
 
 // reportProgress passes the newly verified blocks to Request.OnBlock, and ends a complete fetch.
 func (f *fetch) reportProgress(now time.Time) {
@@ -268,17 +197,6 @@ func (f *fetch) reportBlocks(now time.Time) {
 	}
 }
 
-func (f *fetch) createTimeoutError() error {
-	holderCount := max(len(f.replicas), f.countSources(func(s *source) bool { return s.state == sourceConfirmed }))
-	if holderCount > 0 {
-		return fmt.Errorf("%w: none of %d known holders sent data for %v (%d rejections)", ErrTimeout, holderCount, f.request.Timeout, f.trace.RejectionCount)
-	}
-	if f.wasSearchEmpty && !f.hasEvidence() && f.request.Size == UnknownSize {
-		return fmt.Errorf("%w after %v; check the CID for a typo, and if it is right, try again later", ErrNoRecord, f.request.Timeout)
-	}
-	return fmt.Errorf("%w: no holder found in %v, and too few nodes answered to rule one out", ErrTimeout, f.request.Timeout)
-}
-
 // finish delivers the result, and cancels whatever could still carry data.
 func (f *fetch) finish(now time.Time, data []byte, err error) {
 	f.phase = phaseDone
@@ -293,4 +211,14 @@ func (f *fetch) finish(now time.Time, data []byte, err error) {
 	f.engine.removeFetch(f)
 	f.engine.emit(deliverResult{fetch: f, result: Result{Data: data, Err: err, Trace: f.trace}})
 	f.releaseFollowers(now)
+}
+
+func (f *fetch) reportNotFound(now time.Time) {
+	for _, follower := range f.followers {
+		// The answers may predate a save that completed before a later fetch started.
+		if follower.phase == phaseFollowing && follower.sequence <= f.coveredSequence {
+			follower.finish(now, nil, ErrNotFound)
+		}
+	}
+	f.finish(now, nil, ErrNotFound)
 }

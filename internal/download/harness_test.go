@@ -261,7 +261,7 @@ func (m *model) performActions() {
 			m.absenceCheckCount++
 			m.schedule(m.now.Add(testRoundTrip), func() {
 				if a.fetch.phase != phaseDone {
-					a.fetch.receiveAbsence(m.isAbsent)
+					a.fetch.locator.receiveAbsence(m.isAbsent)
 					a.fetch.advance(m.now)
 				}
 			})

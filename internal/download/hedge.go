@@ -9,7 +9,7 @@ import (
 // getHedgeable returns the missing blocks that s would probably deliver before their open requests
 // do. In the endgame the downlink has nothing else to do, so a request need not be overdue.
 func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
-	if f.isOverdue(s) && !f.isStalled() {
+	if s.isOverdue() && !f.clock.isStalled() {
 		return blockSet{}
 	}
 	blocks := f.assembly.getRequestable().subtract(s.damaged)
@@ -23,7 +23,7 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 		if s.rejectionCount > 0 {
 			minStallTime = f.request.Timeout / 4 // Overloaded sources recover together.
 		}
-		if !f.isStalled() {
+		if !f.clock.isStalled() {
 			delay *= unbudgetedHedgeFactor
 		}
 	}

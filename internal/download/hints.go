@@ -45,7 +45,7 @@ func (f *fetch) makeHint(now time.Time) hint {
 	for _, s := range slices.Backward(f.sources) {
 		if f.isServing(s) {
 			h.serving = append(h.serving, s.contact)
-		} else if s.isListed && s.mayHaveChunk() && !f.isOverdue(s) && len(h.others) < maxHintContacts {
+		} else if s.isListed && s.mayHaveChunk() && !s.isOverdue() && len(h.others) < maxHintContacts {
 			h.others = append(h.others, s.contact)
 		}
 	}
@@ -60,8 +60,8 @@ func (e *engine) saveHint(now time.Time, f *fetch) {
 	previous, _ := e.hints.Peek(f.request.Key)
 	saved.closest = previous.closest
 	saved.foundAt = previous.foundAt
-	if f.search.IsExact() && !f.lookupAt.IsZero() {
-		saved.closest = f.search.ListWindow(now)
+	if f.locator.search.IsExact() && !f.locator.lookupAt.IsZero() {
+		saved.closest = f.locator.search.ListWindow(now)
 		saved.foundAt = now
 	}
 	e.hints.Add(f.request.Key, saved)
@@ -76,10 +76,10 @@ func (f *fetch) applyHint(now time.Time, h hint) {
 		f.assembly.addHashes(h.hashes, nil)
 	}
 	for _, id := range h.replicas {
-		f.addReplica(now, id)
+		f.locator.addReplica(now, id)
 	}
 	for _, contact := range slices.Concat(h.serving, h.others) {
-		f.addListedSource(contact)
+		f.locator.addListedSource(contact)
 	}
 	if h.isHot {
 		return // Probes spread the readers over the caches.
@@ -120,8 +120,7 @@ func (f *fetch) start(now time.Time) {
 
 func (f *fetch) run(now time.Time, h *hint) {
 	f.phase = phaseRunning
-	f.search = f.engine.directory.StartSearch(identity.NodeID(f.request.Key))
-	f.addProviders(now, f.request.Providers)
+	f.locator.start(now, f.request.Providers)
 	if h != nil {
 		f.applyHint(now, *h)
 	}

@@ -17,57 +17,57 @@ type relayedTable struct {
 	isRead bool
 }
 
-func (f *fetch) findRelayedTable(id identity.NodeID) int {
-	return slices.IndexFunc(f.relayedTables, func(table relayedTable) bool { return table.id == id })
+func (l *locator) findRelayedTable(id identity.NodeID) int {
+	return slices.IndexFunc(l.relayedTables, func(table relayedTable) bool { return table.id == id })
 }
 
 // addRelayedTables keeps the 20 closest. In an answer to GET, only they and providers are attached.
 // A table is dropped only once every relay that has listed it answers without it.
-func (f *fetch) addRelayedTables(relay identity.NodeID, contacts wire.Contacts) {
-	for index, table := range f.relayedTables {
+func (l *locator) addRelayedTables(relay identity.NodeID, contacts wire.Contacts) {
+	for index, table := range l.relayedTables {
 		if !slices.ContainsFunc(contacts, func(listed wire.Contact) bool { return listed.ID == table.id }) {
-			f.relayedTables[index].routes = slices.DeleteFunc(table.routes, func(route wire.Contact) bool { return route.Via.ID == relay })
+			l.relayedTables[index].routes = slices.DeleteFunc(table.routes, func(route wire.Contact) bool { return route.Via.ID == relay })
 		}
 	}
-	f.relayedTables = slices.DeleteFunc(f.relayedTables, func(table relayedTable) bool { return len(table.routes) == 0 })
+	l.relayedTables = slices.DeleteFunc(l.relayedTables, func(table relayedTable) bool { return len(table.routes) == 0 })
 	for _, contact := range contacts {
 		if contact.Via == nil || contact.Replica || contact.Cache {
 			continue
 		}
-		if index := f.findRelayedTable(contact.ID); index < 0 {
-			f.relayedTables = append(f.relayedTables, relayedTable{id: contact.ID, routes: []wire.Contact{contact}})
-		} else if table := &f.relayedTables[index]; !slices.ContainsFunc(table.routes, func(route wire.Contact) bool { return route.Via.ID == contact.Via.ID }) {
+		if index := l.findRelayedTable(contact.ID); index < 0 {
+			l.relayedTables = append(l.relayedTables, relayedTable{id: contact.ID, routes: []wire.Contact{contact}})
+		} else if table := &l.relayedTables[index]; !slices.ContainsFunc(table.routes, func(route wire.Contact) bool { return route.Via.ID == contact.Via.ID }) {
 			table.routes = append(table.routes, contact)
 		}
 	}
-	slices.SortFunc(f.relayedTables, func(a, b relayedTable) int {
-		return routing.CompareDistance(identity.NodeID(f.request.Key), a.id, b.id)
+	slices.SortFunc(l.relayedTables, func(a, b relayedTable) int {
+		return routing.CompareDistance(identity.NodeID(l.key), a.id, b.id)
 	})
-	f.relayedTables = f.relayedTables[:min(len(f.relayedTables), routing.NeighborhoodSize)]
+	l.relayedTables = l.relayedTables[:min(len(l.relayedTables), routing.NeighborhoodSize)]
 }
 
 // probeRelayedTables asks the tables that have not answered.
-func (f *fetch) probeRelayedTables(now time.Time) {
-	for _, table := range f.relayedTables {
+func (l *locator) probeRelayedTables(now time.Time) {
+	for _, table := range l.relayedTables {
 		if table.isRead {
 			continue
 		}
-		if s := f.ensureSource(table.routes[0]); s.state != sourceProbing && now.Sub(s.failedAt) > maxRestartDelay && f.mayProbe(now, s) {
-			f.sendProbe(now, s)
+		if s := l.ensureSource(table.routes[0]); s.state != sourceProbing && now.Sub(s.failedAt) > maxRestartDelay && l.mayProbe(now, s) {
+			l.sendProbe(now, s)
 		}
 	}
 }
 
 // receiveRelayedTable takes only the holders' IDs, because their routes are those of the relay.
-func (f *fetch) receiveRelayedTable(now time.Time, id identity.NodeID, contacts wire.Contacts) {
-	index := f.findRelayedTable(id)
+func (l *locator) receiveRelayedTable(now time.Time, id identity.NodeID, contacts wire.Contacts) {
+	index := l.findRelayedTable(id)
 	if index < 0 {
 		return
 	}
-	f.relayedTables[index].isRead = true
+	l.relayedTables[index].isRead = true
 	for _, contact := range contacts {
-		if contact.Replica && contact.ID != f.engine.self {
-			f.addReplica(now, contact.ID)
+		if contact.Replica && contact.ID != l.network.self {
+			l.addReplica(now, contact.ID)
 		}
 	}
 }

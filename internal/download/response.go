@@ -33,13 +33,9 @@ func (x *exchange) recordAnswer(now time.Time, measured timing) {
 	case x.source.isRelayed() && (path.lastSeenAt.IsZero() || now.Sub(x.sentAt) < path.roundTrip):
 		path.roundTrip = now.Sub(x.sentAt) // The session ends at the relay.
 	}
-	if e := x.fetch.engine; x.isProbe() && now.Sub(x.sentAt) > overloadDelay+e.host.roundTrip {
-		e.arePeersOverloaded = true
-	}
 	path.lastSeenAt = now
 	path.isRejecting = false
-	x.fetch.unansweredCount--
-	x.fetch.answeredRound = max(x.fetch.answeredRound, x.round)
+	x.fetch.locator.receiveAnswer(now, x)
 }
 
 // receiveData handles the header of DATA, whose body has bodySize bytes.
@@ -59,13 +55,9 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 	s.path.applyReport(now, data.LoadReport, data.SpareRate)
 	f.engine.downlink.observeSourceLoad(now, s.path)
 	if x.isProbe() {
-		if now.Sub(x.sentAt) < overloadDelay/2+f.engine.host.roundTrip {
-			f.engine.arePeersOverloaded = false
-		}
-		f.search.MarkAnswered(s.contact, wire.Peers{})
 		// On a new session the body follows one round trip later, after address validation.
 		x.setDeadlines(now, bodySize)
-		x.isOverdue = false
+		x.setOverdue(false)
 	} else {
 		f.engine.downlink.addQueueSample(s.path, measured.queueDelay-s.path.getSendTime(senderQueueBytes))
 	}
@@ -74,9 +66,7 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 		x.queuedAt = now
 	}
 	x.setProgress(bodySize, x.receivedBytes)
-	s.state = sourceConfirmed
-	s.wasConfirmed = true
-	s.size = x.size
+	f.locator.receiveData(now, x, data)
 
 	if f.trace.FirstHolder == 0 {
 		f.trace.FirstHolder = max(now.Sub(f.trace.Start), 1)
@@ -86,8 +76,6 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 	if f.assembly == nil {
 		f.assumeSize(x.size)
 	}
-	f.isHot = f.isHot || data.Hot
-	f.addProviders(now, data.Providers)
 	if x.size == 0 {
 		x.receiveBlock(now, 0, nil)
 	}
@@ -137,10 +125,7 @@ func (x *exchange) receiveBlock(now time.Time, index int, block []byte) {
 	case !f.assembly.getMissing().has(index):
 		f.trace.DuplicateBytes += len(block)
 	case f.assembly.addBlock(index, block, s):
-		f.restartTimeout()
-		if !s.isRelayed() {
-			f.directStallTime = 0
-		}
+		f.clock.recordBlock(s.isRelayed())
 		s.hasDelivered = true
 		s.streakCount++
 		s.rejectionCount = 0
@@ -184,25 +169,18 @@ func (x *exchange) receivePeers(now time.Time, peers *wire.Peers, measured timin
 	f, s := x.fetch, x.source
 	if s.isRelayed() {
 		// A relayed answer is not authenticated, and any node can pose as a relay, so it is never a denial.
-		f.receiveRelayedTable(now, s.contact.ID, peers.Contacts)
+		f.locator.receiveRelayedTable(now, s.contact.ID, peers.Contacts)
 		x.receiveFailure(now)
 		return
 	}
 	x.recordAnswer(now, measured)
 	x.close()
-	s.state = sourceDenied
-	f.search.MarkAnswered(s.contact, *peers)
-	f.addProviders(now, peers.Contacts)
-	f.addRelayedTables(s.contact.ID, peers.Contacts)
-	if peers.Full {
-		f.copyRequest.recordRefusal(s)
-	}
+	f.locator.receivePeers(now, s, peers)
 }
 
 func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measured timing) {
 	f, s := x.fetch, x.source
-	f.addProviders(now, rejection.Alternatives)
-	f.search.Add(rejection.Closer)
+	f.locator.receiveReferrals(now, rejection)
 	if len(rejection.Authorization) > 0 {
 		f.offerAuthorization(rejection.Authorization)
 	}
@@ -213,12 +191,6 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 	}
 	x.recordAnswer(now, measured)
 	x.close()
-	if s.state == sourceProbing {
-		s.state = sourceUnconfirmed
-	}
-	if s == f.copyRequest.target {
-		s.isListed = true // It is busy with the start of its copy.
-	}
 	f.trace.RejectionCount++
 	f.engine.spendOverhead(rejectionCost)
 	s.streakCount = 0
@@ -232,7 +204,7 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 	} else {
 		x.backOff(now, rejection)
 	}
-	f.search.MarkBusy(s.contact, now, s.getRetryTime())
+	f.locator.receiveRejection(now, s)
 }
 
 func (x *exchange) backOff(now time.Time, rejection *wire.Reject) {
@@ -250,10 +222,6 @@ func (x *exchange) backOff(now time.Time, rejection *wire.Reject) {
 
 func (x *exchange) receiveFailure(now time.Time) {
 	x.close()
-	x.fetch.copyRequest.recordRefusal(x.source)
 	x.fetch.failSource(now, x.source, sourceUnreachable)
-	// An overloaded holder fails a dial too, and another dial costs far less than a search for a new route.
-	if s := x.source; s.isListed && !s.isRelayed() && s.failureCount == 1 {
-		s.state = sourceUnconfirmed
-	}
+	x.fetch.locator.receiveFailure(x.source)
 }

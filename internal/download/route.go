@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/placement"
@@ -48,54 +51,79 @@ func (r *routeSearch) getDelay(isUrgent bool) time.Duration {
 	return relayTrialTime << min(4*r.failureCount, 4)
 }
 
-func (e *engine) findRecentRoute(now time.Time, id identity.NodeID) (contact wire.Contact, isKnown bool) {
-	if search, hasSearch := e.routeSearches.Peek(id); hasSearch && now.Sub(search.foundAt) < routeTTL {
+// routeFinder remembers and rations the route searches of all fetches.
+type routeFinder struct {
+	searches *simplelru.LRU[identity.NodeID, *routeSearch]
+	limiter  *rate.Limiter
+	// connectCredit is how many holders behind NAT may be sought only for a direct session.
+	connectCredit int
+}
+
+func newRouteFinder() routeFinder {
+	return routeFinder{
+		searches:      newLRU[identity.NodeID, *routeSearch](maxRouteSearchCount),
+		limiter:       rate.NewLimiter(searchRate, searchBurst),
+		connectCredit: initialConnectCredit,
+	}
+}
+
+func (r *routeFinder) findRecentRoute(now time.Time, id identity.NodeID) (contact wire.Contact, isKnown bool) {
+	if search, hasSearch := r.searches.Peek(id); hasSearch && now.Sub(search.foundAt) < routeTTL {
 		return search.contact, true
 	}
 	return contact, false
 }
 
-func (e *engine) ensureRouteSearch(id identity.NodeID) *routeSearch {
-	search, hasSearch := e.routeSearches.Get(id)
+func (r *routeFinder) ensureSearch(id identity.NodeID) *routeSearch {
+	search, hasSearch := r.searches.Get(id)
 	if !hasSearch {
 		search = new(routeSearch)
-		e.routeSearches.Add(id, search)
+		r.searches.Add(id, search)
 	}
 	return search
+}
+
+// tryAdmitSearch takes a credit for a search that is not urgent or, with lacksSupply, a token. It reports whether it had one.
+func (r *routeFinder) tryAdmitSearch(now time.Time, lacksSupply bool) bool {
+	if r.connectCredit > 0 {
+		r.connectCredit--
+		return true
+	}
+	return lacksSupply && r.limiter.AllowN(now, 1)
 }
 
 // improveRoutes looks for routes to the replicas that are behind NAT or have moved, and tries to
 // replace relays with direct sessions. Those add uplinks that few readers can use, so a fetch with a
 // sufficient supply seeks them too while other readers wait for its sources.
-func (f *fetch) improveRoutes(now time.Time) {
-	e, isLarge := f.engine, f.getMissingBytes() >= minStripedBytes
-	if f.supply == supplySufficient && (!isLarge || e.host.dialDelay > 0 || !f.isContended()) {
+func (l *locator) improveRoutes(now time.Time) {
+	n, isLarge := l.network, l.demand.missingBytes >= minStripedBytes
+	if l.demand.supply.level == supplySufficient && (!isLarge || n.host.dialDelay > 0 || !l.isContended()) {
 		return
 	}
-	if !isLarge && f.supply == supplyLimited && f.directStallTime < f.request.Timeout/4 {
+	if !isLarge && l.demand.supply.level == supplyLimited && l.demand.clock.directStallTime < l.demand.clock.timeout/4 {
 		return // A search would cost about as much as the missing blocks.
 	}
-	for _, s := range f.sources {
+	for _, s := range l.sources {
 		if !isLarge || !s.isRelayed() || s.contact.Via.Version < 2 {
 			continue
 		}
-		if search := e.ensureRouteSearch(s.contact.ID); now.Sub(search.connectedAt) > routeTTL {
+		if search := n.routes.ensureSearch(s.contact.ID); now.Sub(search.connectedAt) > routeTTL {
 			search.connectedAt = now
-			e.emit(connectDirectly{s.contact})
+			n.emit(connectDirectly{s.contact})
 		}
 	}
 	freeCount := placement.ReplicaCount
-	if e.host.dialDelay > 0 && !f.risksTimeout() {
+	if n.host.dialDelay > 0 && !l.demand.clock.risksTimeout() {
 		freeCount = 1
 	}
-	isUrgent := f.supply == supplyNone && !slices.ContainsFunc(f.sources, f.canServe) || f.stallTime > f.request.Timeout/2
+	isUrgent := l.demand.supply.level == supplyNone && !slices.ContainsFunc(l.sources, l.transfer.canServe) || l.demand.clock.stallTime > l.demand.clock.timeout/2
 	var next identity.NodeID
 	var nextSearch *routeSearch
-	for _, id := range f.replicas {
-		if !f.needsRoute(id) {
+	for _, id := range l.replicas {
+		if !l.needsRoute(id) {
 			continue
 		}
-		search := e.ensureRouteSearch(id)
+		search := n.routes.ensureSearch(id)
 		if search.isRunning {
 			freeCount--
 		} else if now.Sub(search.endedAt) >= search.getDelay(isUrgent) && (nextSearch == nil || search.endedAt.Before(nextSearch.endedAt)) {
@@ -107,18 +135,18 @@ func (f *fetch) improveRoutes(now time.Time) {
 	if nextSearch == nil || freeCount <= 0 {
 		return
 	}
-	isFirstInStall := now.Sub(nextSearch.endedAt) > f.stallTime
-	if isUrgent || f.risksTimeout() && isFirstInStall || f.tryAdmitSearch(now) {
+	isFirstInStall := now.Sub(nextSearch.endedAt) > l.demand.clock.stallTime
+	if isUrgent || l.demand.clock.risksTimeout() && isFirstInStall || n.routes.tryAdmitSearch(now, l.demand.supply.level != supplySufficient) {
 		nextSearch.isRunning = true
-		e.emit(findRoute{id: next, knownRelays: f.listRelays(next), skippedIDs: f.listBackloggedHolders()})
+		n.emit(findRoute{id: next, knownRelays: l.listRelays(next), skippedIDs: l.listBackloggedHolders()})
 	}
 }
 
 // listBackloggedHolders returns the holders in whose queues a stalled fetch waits. All readers of a crowd
 // search for the same replicas, and the answers to that would take such a holder's uplink from its blocks.
-func (f *fetch) listBackloggedHolders() (ids []identity.NodeID) {
-	for _, x := range f.exchanges {
-		if f.isStalled() && x.isOverdue && x.isAdmitted() {
+func (l *locator) listBackloggedHolders() (ids []identity.NodeID) {
+	for _, x := range l.exchanges {
+		if l.demand.clock.isStalled() && x.isOverdue && x.isAdmitted() {
 			ids = append(ids, x.source.contact.ID)
 		}
 	}
@@ -126,9 +154,9 @@ func (f *fetch) listBackloggedHolders() (ids []identity.NodeID) {
 }
 
 // isContended reports whether the direct sources have more than one other waiting reader each.
-func (f *fetch) isContended() bool {
+func (l *locator) isContended() bool {
 	excessCount := 0.0
-	for _, s := range f.sources {
+	for _, s := range l.sources {
 		if s.state == sourceConfirmed && !s.isRelayed() {
 			excessCount += s.path.flowCount - 1
 		}
@@ -136,47 +164,37 @@ func (f *fetch) isContended() bool {
 	return excessCount > 0
 }
 
-// tryAdmitSearch takes a credit or a token for a search that is not urgent, and reports whether it had one.
-func (f *fetch) tryAdmitSearch(now time.Time) bool {
-	e := f.engine
-	if e.connectCredit > 0 {
-		e.connectCredit--
-		return true
-	}
-	return f.supply != supplySufficient && e.searchLimiter.AllowN(now, 1)
-}
-
 // needsRoute reports whether a search could add a useful source for the replica id. Its neighbors list
 // its address, and a search would ask them too, so that address is given until its dial fails, or
-// is overdue while f risks its timeout.
-func (f *fetch) needsRoute(id identity.NodeID) bool {
+// is overdue while the fetch risks its timeout.
+func (l *locator) needsRoute(id identity.NodeID) bool {
 	relayCount := 0
-	for _, s := range f.sources {
+	for _, s := range l.sources {
 		switch {
 		case s.contact.ID != id || s.state == sourceUnreachable:
 		case !s.isRelayed():
-			isSilent := s.state != sourceConfirmed && s.mayHaveChunk() && (s.failureCount > 0 || s.rejectionCount == 0 && f.isOverdue(s))
-			if !isSilent || !f.risksTimeout() {
+			isSilent := s.state != sourceConfirmed && s.mayHaveChunk() && (s.failureCount > 0 || s.rejectionCount == 0 && s.isOverdue())
+			if !isSilent || !l.demand.clock.risksTimeout() {
 				return false
 			}
-		case !s.mayHaveChunk() || f.isRedundant(s):
-		case s.state == sourceConfirmed || s.rejectionCount > 0 || f.isOverdue(s):
+		case !s.mayHaveChunk() || l.transfer.isRedundant(s):
+		case s.state == sourceConfirmed || s.rejectionCount > 0 || s.isOverdue():
 			relayCount++
 		default:
 			return false // This relay has not been tried yet.
 		}
 	}
-	if f.risksTimeout() {
+	if l.demand.clock.risksTimeout() {
 		return relayCount < nat.RelayCount
 	}
-	if f.supply == supplyNone && f.limitedTime > relayTrialTime {
+	if l.demand.supply.level == supplyNone && l.demand.supply.limitedTime > relayTrialTime {
 		return relayCount < maxRelayCount
 	}
 	return relayCount == 0
 }
 
-func (f *fetch) listRelays(id identity.NodeID) (relays []identity.NodeID) {
-	for _, s := range f.sources {
+func (l *locator) listRelays(id identity.NodeID) (relays []identity.NodeID) {
+	for _, s := range l.sources {
 		if s.contact.ID == id && s.isRelayed() {
 			relays = append(relays, s.contact.Via.ID)
 		}
@@ -186,7 +204,7 @@ func (f *fetch) listRelays(id identity.NodeID) (relays []identity.NodeID) {
 
 // receiveSearchResult takes the outcome of findRoute. contact has no route if the search failed.
 func (e *engine) receiveSearchResult(now time.Time, id identity.NodeID, contact wire.Contact) {
-	search := e.ensureRouteSearch(id)
+	search := e.routes.ensureSearch(id)
 	search.isRunning = false
 	search.endedAt = now
 	if contact.HasRoute() {
@@ -207,13 +225,13 @@ func (e *engine) receiveSearchResult(now time.Time, id identity.NodeID, contact 
 
 // receiveSession takes the success of connectDirectly.
 func (e *engine) receiveSession(now time.Time, contact wire.Contact) {
-	e.connectCredit = min(e.connectCredit+connectReward, maxConnectCredit)
+	e.routes.connectCredit = min(e.routes.connectCredit+connectReward, maxConnectCredit)
 	e.receiveRoute(now, contact)
 }
 
 // receiveRoute offers a route to every fetch that its node has a replica for.
 func (e *engine) receiveRoute(now time.Time, contact wire.Contact) {
-	search := e.ensureRouteSearch(contact.ID)
+	search := e.routes.ensureSearch(contact.ID)
 	search.contact = contact
 	search.foundAt = now
 	for _, f := range e.listFetches() {

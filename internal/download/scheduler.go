@@ -94,7 +94,7 @@ func (s *stream) chooseAssignment(now time.Time) (best assignment) {
 		}
 		unrequested := f.getUnrequested()
 		// A chunk with distant sources ends earlier, so that its retransmissions overlap other chunks' bytes.
-		leadBytes := f.engine.downlink.getRate() * (1 + retransmissionRounds) * f.roundTrip.Seconds()
+		leadBytes := f.engine.downlink.getRate() * (1 + retransmissionRounds) * f.supply.roundTrip.Seconds()
 		urgency := float64(max(unrequested.count(), 1)) / max(float64(f.dueBytes)-leadBytes, chunk.BlockSize)
 		if urgency <= bestUrgency {
 			continue
@@ -220,11 +220,31 @@ func (f *fetch) mayUse(s *source) bool {
 	if f.needsRelayedWitness(s) {
 		return !f.isRedundant(s)
 	}
-	if f.supply == supplySufficient || f.isRedundant(s) {
+	if f.supply.level == supplySufficient || f.isRedundant(s) {
 		return false
 	}
-	if f.supply == supplyNone || f.directStallTime > f.request.Timeout/4 {
+	if f.supply.level == supplyNone || f.clock.directStallTime > f.request.Timeout/4 {
 		return true // The budget never causes a timeout.
 	}
 	return f.engine.overheadBudget > 0 && !f.isThrottled()
+}
+
+// needsRelayedWitness reports whether relayed may be a witness, and every direct source that has sent data
+// has severe loss that the downlink does not explain. Those cost about as much as a relay, and count as sufficient
+// at a collapsed rate.
+func (f *fetch) needsRelayedWitness(relayed *source) (isNeeded bool) {
+	d := &f.engine.downlink
+	hasEvidence := d.isCollapsed() || f.clock.tickedAt.Sub(d.sourceLoss.witnessedAt) < refutationTTL
+	if !hasEvidence || f.isHot || f.isThrottled() || !d.mayWitness(f.clock.tickedAt, relayed.path) {
+		return false
+	}
+	for _, s := range f.sources {
+		if s.isRelayed() || s.state != sourceConfirmed || s.path.losses.packetCount == 0 {
+			continue
+		}
+		if isNeeded = s.path.hasSevereLoss(); !isNeeded {
+			break
+		}
+	}
+	return isNeeded
 }

@@ -81,23 +81,3 @@ func (p *path) isLossy() bool { return p.losses.exceedsRatio(maxRandomLossRatio)
 func (p *path) hasSevereLoss() bool {
 	return p.isLossy() && p.losses.missedCount > severeLossRatio*p.losses.packetCount
 }
-
-// needsRelayedWitness reports whether relayed may be a witness, and every direct source that has sent data
-// has severe loss that the downlink does not explain. Those cost about as much as a relay, and count as sufficient
-// at a collapsed rate.
-func (f *fetch) needsRelayedWitness(relayed *source) (isNeeded bool) {
-	d := &f.engine.downlink
-	hasEvidence := d.isCollapsed() || f.tickedAt.Sub(d.sourceLoss.witnessedAt) < refutationTTL
-	if !hasEvidence || f.isHot || f.isThrottled() || !d.mayWitness(f.tickedAt, relayed.path) {
-		return false
-	}
-	for _, s := range f.sources {
-		if s.isRelayed() || s.state != sourceConfirmed || s.path.losses.packetCount == 0 {
-			continue
-		}
-		if isNeeded = s.path.hasSevereLoss(); !isNeeded {
-			break
-		}
-	}
-	return isNeeded
-}

@@ -5,15 +5,26 @@ import (
 	"time"
 )
 
-// supply says whether the direct sources of a fetch can deliver it before it is due. Every costlier
+// supplyLevel says whether the direct sources of a fetch can deliver it before it is due. Every costlier
 // means depends on it: further caches, relays, requested copies and the caller's parity.
-type supply uint8
+type supplyLevel uint8
 
 const (
-	supplySufficient supply = iota // They can, or have not been measured yet.
-	supplyLimited                  // They are too slow, or busy.
-	supplyNone                     // There is none that answers.
+	supplySufficient supplyLevel = iota // They can, or have not been measured yet.
+	supplyLimited                       // They are too slow, or busy.
+	supplyNone                          // There is none that answers.
 )
+
+// supply is the scheduler's judgement of the sources of a fetch.
+type supply struct {
+	level supplyLevel
+	// limitedTime is how long the level has been below supplySufficient.
+	limitedTime time.Duration
+	// needsCopies is set if the level is supplyLimited, and no pending probe is likely to change that.
+	needsCopies bool
+	// roundTrip is the mean RTT of the direct sources, weighted by their rates.
+	roundTrip time.Duration
+}
 
 const (
 	// Sufficient sources need at most supplyRatio of the time that is left, since their rates vary.
@@ -23,9 +34,9 @@ const (
 )
 
 // updateSupply compares the time that the direct sources need with the time that f has.
-func (f *fetch) updateSupply(now time.Time) {
+func (f *fetch) updateSupply() {
 	var directRate, relayedRate, pipelineBytes float64
-	isAlive, isPending := false, len(f.replicas) == 0 && !f.isStalled()
+	isAlive, isPending := false, len(f.replicas) == 0 && !f.clock.isStalled()
 	for _, s := range f.sources {
 		switch {
 		case !s.mayHaveChunk() || !s.isListed && s.state != sourceConfirmed:
@@ -40,13 +51,13 @@ func (f *fetch) updateSupply(now time.Time) {
 			isAlive = true
 			directRate += s.path.rate
 			pipelineBytes += s.path.rate * s.path.roundTrip.Seconds()
-		case f.isThrottled() && !f.risksTimeout():
+		case f.isThrottled() && !f.clock.risksTimeout():
 			isAlive = true
-		case !f.isOverdue(s) || f.stallTime < limitedDelay+4*s.path.roundTrip:
+		case !s.isOverdue() || f.clock.stallTime < limitedDelay+4*s.path.roundTrip:
 			isPending = true
 		}
 	}
-	f.roundTrip = toDuration(pipelineBytes / max(directRate, 1))
+	f.supply.roundTrip = toDuration(pipelineBytes / max(directRate, 1))
 	// Another source takes about four round trips to find and to start.
 	roundTrip := f.engine.host.roundTrip
 	requiredRate := float64(f.getMissingBytes()) / max(supplyRatio*f.getDueTime().Seconds(), 4*(roundTrip+sourceQueueDelay).Seconds())
@@ -56,23 +67,23 @@ func (f *fetch) updateSupply(now time.Time) {
 		isUnmeasured = f.engine.host.isCPUBound()
 	}
 	switch {
-	case directRate >= requiredRate, isUnmeasured && !f.isStalled():
-		f.supply = supplySufficient
-		f.limitedTime = 0
+	case directRate >= requiredRate, isUnmeasured && !f.clock.isStalled():
+		f.supply.level = supplySufficient
+		f.supply.limitedTime = 0
 	case isAlive:
-		f.supply = supplyLimited
+		f.supply.level = supplyLimited
 	default:
-		f.supply = supplyNone
+		f.supply.level = supplyNone
 	}
-	f.seekCopies(now, f.supply == supplyLimited && (!isPending || f.limitedTime > 3*roundTrip))
-	if f.stallTime > limitedDelay+8*roundTrip+f.engine.host.dialDelay && !slices.ContainsFunc(f.sources, f.mayDeliver) {
+	f.supply.needsCopies = f.supply.level == supplyLimited && (!isPending || f.supply.limitedTime > 3*roundTrip)
+	if f.clock.stallTime > limitedDelay+8*roundTrip+f.engine.host.dialDelay && !slices.ContainsFunc(f.sources, f.mayDeliver) {
 		f.notifyWithFollowers(func(request *Request) { callOnce(&request.OnMissing) })
 	}
-	isLate := f.limitedTime >= limitedDelay+2*roundTrip && directRate+relayedRate < requiredRate/2
+	isLate := f.supply.limitedTime >= limitedDelay+2*roundTrip && directRate+relayedRate < requiredRate/2
 	if f.request.IsUnordered && isAlive {
 		// Its caller has the rest of the parity group, so a reconstruction takes only two round trips.
 		availableTime := f.getDueTime() + 2*(roundTrip+sourceQueueDelay)
-		isLate = f.limitedTime > 2*roundTrip && (directRate+relayedRate)*availableTime.Seconds() < float64(f.getMissingBytes())
+		isLate = f.supply.limitedTime > 2*roundTrip && (directRate+relayedRate)*availableTime.Seconds() < float64(f.getMissingBytes())
 	}
 	if isLate {
 		f.notifyWithFollowers(func(request *Request) { callOnce(&request.OnLate) })

@@ -1,0 +1,75 @@
+package download
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// classifyWait returns what f has been waiting for since the last tick.
+func (f *fetch) classifyWait(now time.Time) waitCause {
+	switch {
+	case f.isWaitingForTurn(now):
+		return waitForOwnRequests
+	case slices.ContainsFunc(f.sources, func(s *source) bool { return f.isQueuedAt(now, s) && !f.awaitsBodyFrom(s) }):
+		return waitForTurnAndLateSource
+	case f.isBehindBacklog(now):
+		return waitForDownlink
+	}
+	return waitForSources
+}
+
+// isBehindOwnStream reports whether a holder of the chunk has, since the given time, sent a block to a
+// fetch ahead of f in its stream. The caller's data then makes progress, and f's turn is still to come.
+// In an unordered stream, the scheduler may put any fetch ahead.
+func (f *fetch) isBehindOwnStream(since time.Time) bool {
+	return slices.ContainsFunc(f.sources, func(s *source) bool {
+		p := s.path
+		isAhead := p.deliveredStream == f.stream.id && (f.request.IsUnordered || p.deliveredSequence < f.sequence)
+		return isAhead && !p.deliveredAt.Before(since) && f.mayDeliver(s) && s.damagedAt.IsZero()
+	})
+}
+
+func (f *fetch) hasRequestToHolder() bool {
+	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source.state == sourceConfirmed })
+}
+
+func (f *fetch) awaitsBodyFrom(s *source) bool {
+	return slices.ContainsFunc(f.exchanges, func(x *exchange) bool { return x.source == s && x.expectedBytes > 0 })
+}
+
+// isBehindBacklog reports whether the responses to f may be waiting for others that fill the downlink.
+func (f *fetch) isBehindBacklog(now time.Time) bool {
+	return f.engine.isDownlinkFull && now.Sub(f.engine.downlink.progressAt) < stallThreshold && f.hasRequestToHolder()
+}
+
+// isWaitingForTurn reports whether only this node's other requests keep f from asking a source. That
+// suspends the timeout, and does not restart it: a source that always rejects has room after each backoff.
+func (f *fetch) isWaitingForTurn(now time.Time) bool {
+	if f.hasRequestToHolder() {
+		return false
+	}
+	return slices.ContainsFunc(f.sources, func(s *source) bool {
+		return f.isQueuedAt(now, s) || f.engine.isDownlinkFull && f.isUsable(s) && s.hasRoom(now)
+	})
+}
+
+func (f *fetch) isUsable(s *source) bool { return f.canServe(s) && f.mayDeliver(s) && f.mayUse(s) }
+
+// isQueuedAt reports whether s could serve f, and is busy serving this node's other requests.
+func (f *fetch) isQueuedAt(now time.Time, s *source) bool {
+	// A rejection is obsolete once the path has served another fetch after the backoff.
+	isAdmitting := s.rejectionCount == 0 || s.path.deliveredAt.After(s.getRetryTime())
+	return isAdmitting && !s.hasRoom(now) && now.Sub(s.path.deliveredAt) < f.request.Timeout/2 && f.isUsable(s)
+}
+
+func (f *fetch) createTimeoutError() error {
+	holderCount := max(len(f.replicas), f.countSources(func(s *source) bool { return s.state == sourceConfirmed }))
+	if holderCount > 0 {
+		return fmt.Errorf("%w: none of %d known holders sent data for %v (%d rejections)", ErrTimeout, holderCount, f.request.Timeout, f.trace.RejectionCount)
+	}
+	if f.locator.wasSearchEmpty && !f.locator.hasEvidence() && f.request.Size == UnknownSize {
+		return fmt.Errorf("%w after %v; check the CID for a typo, and if it is right, try again later", ErrNoRecord, f.request.Timeout)
+	}
+	return fmt.Errorf("%w: no holder found in %v, and too few nodes answered to rule one out", ErrTimeout, f.request.Timeout)
+}
