@@ -61,7 +61,7 @@ func (t tableDirectory) sortReferrers(window []wire.Contact) {
 
 func (t tableDirectory) predictHolders(key chunk.Key, size int, closest []wire.Contact) []wire.Contact {
 	if size >= placement.MinLargeChunkSize && t.table.Covers(identity.NodeID(key)) {
-		closest = t.findClosest(key, placement.SearchWidth)
+		return t.PredictHolders(key, size)
 	}
 	return placement.Predict(key, size, closest)
 }

@@ -35,6 +35,8 @@ type Record struct {
 	Families Families `cbor:"9,keyasint,omitempty"`
 	// NeedsFallback asks the node's neighbors to relay for callers that cannot reach Address.
 	NeedsFallback bool `cbor:"10,keyasint,omitempty"`
+	// Space is the node's capacity, and how full it is.
+	Space Space `cbor:"11,keyasint,omitempty"`
 	// HasTakedowns is false while the node knows none, which spares a new reader the question.
 	HasTakedowns bool `cbor:"16,keyasint,omitempty"`
 }

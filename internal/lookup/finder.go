@@ -10,6 +10,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -39,15 +40,26 @@ var ErrUnresolved = errors.New("no route to the node")
 type Finder struct {
 	endpoint  *rpc.Endpoint
 	bootstrap atomic.Pointer[[]wire.Contact]
+	// Map has the candidates for holders that the routing table knows.
+	Map *placement.Map
 	// FindAttachedRoute, if set before any lookup, returns the route to a node for which this one relays.
 	FindAttachedRoute func(identity.NodeID) (_ wire.Contact, isAttached bool)
 }
 
 // NewFinder returns a finder with no bootstrap peers.
 func NewFinder(endpoint *rpc.Endpoint) *Finder {
-	finder := &Finder{endpoint: endpoint}
+	finder := &Finder{endpoint: endpoint, Map: placement.NewMap(endpoint.Table)}
 	finder.bootstrap.Store(new([]wire.Contact))
 	return finder
+}
+
+// PredictHolders returns the likely holders of a chunk of size bytes, negative if unknown, and then the other nodes among
+// the 20 closest. One of the first 4 has the key's records. It returns nil unless the routing table covers key.
+func (f *Finder) PredictHolders(key chunk.Key, size int) []wire.Contact {
+	if !f.endpoint.Table.Covers(identity.NodeID(key)) {
+		return nil
+	}
+	return f.Map.Predict(key, size)
 }
 
 // SetBootstrapPeers sets the nodes to ask when the routing table is not enough.

@@ -28,6 +28,7 @@ type entry struct {
 	// address is the one that this node dials, and alternate the other one of a dual-stack node.
 	address, alternate packedAddress
 	uplinkRate         uint32
+	space              identity.Space
 	version, weight    uint8
 	isAlwaysOn         bool
 	// isReportedUnresponsive lasts until a later record arrives, despite any direct contact.
@@ -54,7 +55,10 @@ type entry struct {
 func (e *entry) getAddress() netip.AddrPort { return e.address.unpack() }
 
 func (e *entry) getContact() wire.Contact {
-	return wire.Contact{Key: e.key, ID: e.id, Address: e.getAddress(), Version: e.version, Weight: e.weight, AlwaysOn: e.isAlwaysOn, UplinkRate: e.uplinkRate}
+	return wire.Contact{
+		Key: e.key, ID: e.id, Address: e.getAddress(), Version: e.version,
+		Weight: e.weight, AlwaysOn: e.isAlwaysOn, UplinkRate: e.uplinkRate, Space: e.space,
+	}
 }
 
 // setAlive requires a contact with a valid address.
@@ -67,6 +71,7 @@ func (e *entry) setAlive(contact wire.Contact, alternate netip.AddrPort) {
 	e.weight = contact.Weight
 	e.isAlwaysOn = contact.AlwaysOn
 	e.uplinkRate = contact.UplinkRate
+	e.space = contact.Space
 	e.unresponsiveAt = 0
 }
 

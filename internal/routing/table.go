@@ -96,6 +96,9 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 	if e.roundTrip == 0 && roundTrip > 0 {
 		t.typicalRoundTrip += (roundTrip - t.typicalRoundTrip) / 8
 	}
+	if record.Sequence < e.sequence && e.space.IsKnown() {
+		contact.Space = e.space // A session keeps the record of its handshake.
+	}
 	e.setAlive(contact, alternate)
 	e.isOutdated = wire.IsOutdated(record.Capabilities)
 	e.lastSeenAt = now

@@ -171,6 +171,7 @@ func Decode(response transport.Response, err error, reply wire.Message) error {
 		ImportContacts(reply.Closer, response.Session)
 	case *wire.Peers:
 		ImportContacts(reply.Contacts, response.Session)
+		ImportContacts(reply.Distant, response.Session)
 	case *wire.Data:
 		ImportContacts(reply.Providers, response.Session)
 	case *wire.Accept:

@@ -38,6 +38,7 @@ func (r *Request) Reply(message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Peers:
 		r.ExportContacts(message.Contacts)
+		r.ExportContacts(message.Distant)
 	case *wire.Reject:
 		r.ExportContacts(message.Alternatives)
 		r.ExportContacts(message.Closer)

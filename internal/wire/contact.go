@@ -21,8 +21,11 @@ type Contact struct {
 	Version  uint8
 	Weight   uint8
 	AlwaysOn bool
-	// UplinkRate is that of the node's record, or 0 if unknown. Of the lists, only Peers and snapshots carry it.
+	// UplinkRate and Space are those of the node's record, or 0 if unknown. Of the lists, only Peers and snapshots carry them.
 	UplinkRate uint32
+	Space      identity.Space
+	// HostTag is that of a node behind NAT, as its relay sees it. Only Peers carries it.
+	HostTag HostTag
 	// Attached means that the node is behind NAT, and that the list's sender relays for it.
 	Attached bool
 	// Replica means that the list's sender has this node's receipt for the requested key.
@@ -36,8 +39,8 @@ type Contact struct {
 // NewContact returns the contact of the node that signed record.
 func NewContact(record identity.Record) Contact {
 	return Contact{
-		Key: record.Key, ID: record.Key.ID(), Address: record.Address,
-		Version: GetVersion(record.Capabilities), Weight: record.Weight, AlwaysOn: record.AlwaysOn, UplinkRate: record.UplinkRate,
+		Key: record.Key, ID: record.Key.ID(), Address: record.Address, Version: GetVersion(record.Capabilities),
+		Weight: record.Weight, AlwaysOn: record.AlwaysOn, UplinkRate: record.UplinkRate, Space: record.Space,
 	}
 }
 

@@ -6,7 +6,14 @@ import (
 )
 
 // Attach asks the receiver to relay for the caller, and is repeated as a keepalive. Accept answers it.
-type Attach struct{}
+type Attach struct {
+	// Space replaces that of the caller's record, which may be as old as its session.
+	Space identity.Space `cbor:"1,keyasint,omitempty"`
+	// PositionIndex, if not 0, asks the receiver only to list the caller and its Relay in Peers.Distant, because the
+	// caller's derived position with that index is near the receiver.
+	PositionIndex uint16   `cbor:"2,keyasint,omitempty"`
+	Relay         Contacts `cbor:"3,keyasint,omitempty"`
+}
 
 // Relay asks a relay to pass a request, with this message's body, to an attached node, and to
 // return that node's answer unchanged.

@@ -58,12 +58,13 @@ type SnapshotPage struct {
 	Alternates []netip.AddrPort `cbor:"-"`
 }
 
-// tableBody carries the Alternates and the uplink rates of each page separately, since released builds
+// tableBody carries the Alternates and the annotations of each page separately, since released builds
 // require pages of two elements.
 type tableBody struct {
 	TableChanges
 	Alternates  [][]netip.AddrPort `cbor:"4,keyasint,omitempty"`
 	UplinkRates [][]byte           `cbor:"5,keyasint,omitempty"`
+	Spaces      [][]byte           `cbor:"11,keyasint,omitempty"`
 }
 
 // UnresponsiveNode is an unsigned report, which any later record of the node refutes.
@@ -83,6 +84,10 @@ func (c *TableChanges) EncodeBody() []byte {
 	for _, page := range c.Snapshot {
 		content.Alternates = append(content.Alternates, page.Alternates)
 		content.UplinkRates = append(content.UplinkRates, page.Contacts.encodeUplinkRates())
+		content.Spaces = append(content.Spaces, encodeField(page.Contacts, getSpaceField))
+	}
+	if len(slices.Concat(content.Spaces...)) == 0 {
+		content.Spaces = nil
 	}
 	if len(slices.Concat(content.UplinkRates...)) == 0 {
 		content.UplinkRates = nil
@@ -109,6 +114,9 @@ func (c *TableChanges) DecodeBody(body []byte) error {
 	}
 	for index := range min(len(c.Snapshot), len(content.UplinkRates)) {
 		c.Snapshot[index].Contacts.decodeUplinkRates(content.UplinkRates[index])
+	}
+	for index := range min(len(c.Snapshot), len(content.Spaces)) {
+		decodeField(c.Snapshot[index].Contacts, getSpaceField, content.Spaces[index])
 	}
 	return nil
 }
