@@ -16,7 +16,7 @@ import (
 
 // A router keeps a NAT entry for up to 120 s after its last packet, so there are at most
 // burst + 120 × rate of them: 500 for a storage node, which runs for months behind the same router,
-// and 1,000 for a client, whose uploads contact 25 new nodes per chunk.
+// and 1,000 for a client, whose uploads contact 25 new nodes per chunk. The transport raises both behind a fast router.
 const (
 	nodeDialRate, nodeDialBurst     = 1.5, 320
 	clientDialRate, clientDialBurst = 3, 640

@@ -124,5 +124,8 @@ func (n *Node) ListPeers() []PeerStatus {
 	return peers
 }
 
-// DropSessions forgets every session, so that the testbed can measure requests that need a handshake.
-func (n *Node) DropSessions() { n.endpoint.Transport.DropSessions() }
+// DropSessions forgets every session, so that the testbed can measure requests that need a handshake and a NAT entry.
+func (n *Node) DropSessions() {
+	n.endpoint.Transport.DropSessions()
+	n.endpoint.Transport.ForgetDestinations()
+}

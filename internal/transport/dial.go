@@ -47,6 +47,8 @@ type dialState struct {
 	deadline         instant
 	hasRetriedOnData bool
 	isPresumedDown   bool
+	// hasTimedOut is set by the first timeout, and isLinkUp if packets had arrived since the first initiation.
+	hasTimedOut, isLinkUp bool
 	// forwardedAddress is the one of addresses for which the initiation has been broadcast, if any.
 	forwardedAddress netip.AddrPort
 }
@@ -92,11 +94,43 @@ func (d *dialer) getDelay(now instant) time.Duration {
 }
 
 // SetNewDestinationRate limits the entries that dials take in a router's NAT table: beyond about burst live
-// entries, dials start at rate a second. A rate of 0, the default, means no limit.
+// entries, dials start at rate a second. Both grow behind a fast router. A rate of 0, the default, means no limit.
 func (e *Endpoint) SetNewDestinationRate(rate float64, burst int) {
 	e.lock()
 	defer e.unlock()
-	e.dialer.mappings.setLimit(rate, burst)
+	e.dialer.mappings.setLimit(rate, burst, e.now)
+}
+
+// DialBudget is the state of the limit on new destinations.
+type DialBudget struct {
+	// FreeCount further dials can start without waiting for the limit. If it is negative, so many are waiting.
+	FreeCount int
+	// ReserveCount of those should be left to the dials that callers cannot do without.
+	ReserveCount int
+}
+
+// GetDialBudget returns a FreeCount near math.MaxInt if there is no limit.
+func (e *Endpoint) GetDialBudget() DialBudget {
+	e.lock()
+	defer e.mutex.Unlock()
+	mappings := &e.dialer.mappings
+	mappings.update(e.now, e.stats.ReceivedBytes)
+	return DialBudget{FreeCount: mappings.countFree() - e.dialer.queue.length, ReserveCount: mappings.getReserve()}
+}
+
+// ForgetDestinations makes every peer take a further entry of the limit, so that the testbed can show a
+// reader a larger network than it runs.
+func (e *Endpoint) ForgetDestinations() {
+	e.lock()
+	defer e.unlock()
+	e.dialer.mappings.generation++
+}
+
+// recordFirstInitiationLoss ignores a loss that an outage or a dead peer explains.
+func (e *Endpoint) recordFirstInitiationLoss(d *dialState) {
+	if d.isLinkUp && !d.isPresumedDown {
+		e.dialer.mappings.recordDialOutcome(true, e.now)
+	}
 }
 
 // getSessionForCall returns the session for a new call to peer, and queues a dial if needed.
@@ -153,6 +187,7 @@ func (s *session) addDialAddress(address netip.AddrPort) {
 
 func (e *Endpoint) startDials() {
 	d := &e.dialer
+	d.mappings.update(e.now, e.stats.ReceivedBytes)
 	for now := e.now; d.getDeadline() <= now; {
 		s := d.queue.popFront()
 		if len(s.calls) == 0 {
@@ -233,7 +268,12 @@ func (s *session) resetDialTimer() {
 func (s *session) handleDialTimer() {
 	e, d := s.endpoint, s.dial
 	limit := e.dialer.getDialLimit(e.now, s.key)
+	if !d.hasTimedOut {
+		d.hasTimedOut = true
+		d.isLinkUp = e.stats.ReceivedAt > d.attemptTimes[0]
+	}
 	if len(s.calls) == 0 || e.now >= d.attemptTimes[0]+limit {
+		e.recordFirstInitiationLoss(d)
 		e.dialer.recordExpiry(e.now, s)
 		s.close(ErrUnresponsive)
 		return
@@ -285,7 +325,7 @@ func (e *Endpoint) receiveResponse(datagram []byte, source netip.AddrPort, recei
 	}
 	end := 2 + int(binary.BigEndian.Uint16(rest))
 	if s := e.findDial(header); s != nil {
-		s.finishDial(rest[2:end], source, receivedAt-s.dial.attemptTimes[header.attempt])
+		s.finishDial(rest[2:end], source, header.attempt, receivedAt)
 	}
 	if s := e.sessionsByID[header.initiatorID]; s != nil && s.dial == nil {
 		e.receiveData(rest[end:], source, receivedAt)
@@ -295,8 +335,9 @@ func (e *Endpoint) receiveResponse(datagram []byte, source netip.AddrPort, recei
 	}
 }
 
-func (s *session) finishDial(message []byte, source netip.AddrPort, rtt time.Duration) {
+func (s *session) finishDial(message []byte, source netip.AddrPort, attempt byte, receivedAt instant) {
 	e, d := s.endpoint, s.dial
+	rtt := receivedAt - d.attemptTimes[attempt]
 	var (
 		payload           []byte
 		sending, arriving *noise.CipherState
@@ -325,6 +366,11 @@ func (s *session) finishDial(message []byte, source netip.AddrPort, rtt time.Dur
 		s.address, s.forwardedAddress = source, d.forwardedAddress
 	}
 	e.dialer.recordHandshake(e.now, rtt)
+	if attempt == 0 {
+		e.dialer.mappings.recordDialOutcome(false, e.now)
+	} else {
+		e.recordFirstInitiationLoss(d)
+	}
 	s.dial = nil
 	s.establish(peer, value, sending, arriving)
 	s.recovery.rtt.addSample(rtt, 0)

@@ -31,7 +31,7 @@ func (e *expander) addDownloads() {
 		for at := range drawArrivals(random, rate, interval) {
 			file := firstFile + findWeighted(cumulative, random.Float64())
 			e.addOperation(trace.Operation{
-				Kind: trace.Download, Trigger: trace.Trigger{At: at}, File: file, Label: label,
+				Kind: trace.Download, Trigger: trace.Trigger{At: at}, File: file, Label: label, NewSessions: e.Downloads.NewSessions,
 				Node:       e.assignReader(random, e.Downloads.NewShare, file, at),
 				Background: at < e.Timing.WarmUp || at >= e.Timing.GetEnd(),
 			})

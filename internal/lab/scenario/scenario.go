@@ -24,7 +24,7 @@ type Scenario struct {
 	Disk      trace.Disk    `json:"disk"`
 
 	Catalog      Catalog       `json:"catalog"`
-	Downloads    Arrivals      `json:"downloads"`
+	Downloads    Downloads     `json:"downloads"`
 	Surge        Surge         `json:"surge"`
 	Lookups      Lookups       `json:"lookups"`
 	Absent       Arrivals      `json:"absent"`
@@ -154,6 +154,13 @@ type Arrivals struct {
 	Rate float64 `json:"rate"`
 	// NewShare of the arrivals come from a new reader with no state.
 	NewShare float64 `json:"new_share"`
+}
+
+// Downloads describes the downloads of the catalog.
+type Downloads struct {
+	Arrivals
+	// NewSessions makes every holder new to a running reader and to its budget of NAT entries, as in a large network.
+	NewSessions bool `json:"new_sessions"`
 }
 
 // Surge multiplies the rate of downloads by Factor, from At for Duration.

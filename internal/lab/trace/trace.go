@@ -251,7 +251,7 @@ type Operation struct {
 	// Rate is a stream's requests per second, for Duration.
 	Rate     float64 `json:"rate,omitzero"`
 	Duration Seconds `json:"duration,omitzero"`
-	// NewSessions makes a stream's client forget its sessions before each request.
+	// NewSessions makes the client forget its sessions before a download, or before each request of a stream.
 	NewSessions bool `json:"new_sessions,omitzero"`
 	// Announce makes a stream's client offer the chunk after each fetch.
 	Announce bool `json:"announce,omitzero"`

@@ -15,6 +15,9 @@ import (
 func (w *worker) downloadFile(m *member, job Job, content trace.Content) history.Result {
 	ctx, cancel := context.WithDeadline(w.ctx, job.Scheduled.Add(job.Timeout.Duration()))
 	defer cancel()
+	if job.Operation.NewSessions {
+		m.node.DropSessions()
+	}
 	detail, writer := &history.Detail{}, &checkedOutput{content: content, deliveredBytes: &w.deliveredBytes}
 	var slowestLookup, slowestSearch time.Duration
 	var roundTripCount, requestCount, lastKeyPart int
