@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"math"
 	"math/bits"
 	"sync"
 	"time"
@@ -39,6 +40,8 @@ func (r *rangeRead) getBodySize() int {
 // shorten limits the range to blockCount blocks, which is positive.
 func (r *rangeRead) shorten(blockCount int) {
 	if int(r.get.BlockCount) > blockCount {
+		// Most repair rows cover the variance of the loss, and so shrink with the root of the size.
+		r.get.RepairRows = uint8(math.Ceil(float64(r.get.RepairRows) * math.Sqrt(float64(blockCount)/float64(r.get.BlockCount))))
 		r.get.BlockCount = uint16(blockCount)
 		r.data.BlockCount = uint16(blockCount)
 	}
@@ -77,6 +80,9 @@ func (s *Server) startRange(read *rangeRead) {
 		message := wire.EncodeWithBody(read.data, body, transport.ClassRead)
 		message.RemainingBytes = read.get.GetPriority()
 		message.IsCrowded = read.data.Hot || read.cached != nil && read.cached.Size > hotkey.MaxSmallSize
+		if !message.IsCrowded {
+			message.RepairRowCount = int(read.get.RepairRows)
+		}
 		message.Release = releaseAll
 		read.request.Send(message)
 	})

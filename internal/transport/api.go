@@ -64,6 +64,9 @@ type Message struct {
 	// IsCrowded says that many readers want the message's chunk. Its packets are then never sent twice
 	// to save a round trip.
 	IsCrowded bool
+	// RepairRowCount, in a response with a body, adds repair rows, each of which replaces any one lost packet.
+	// The caller must have asked for them. They are left out if the next hop cannot decode them.
+	RepairRowCount int
 	// Source, in a Call, is the request of this endpoint whose OpenBody returned Body. Each segment
 	// is sent once it has arrived. The call fails with ErrSourceAborted if the rest never does.
 	Source *Request
@@ -173,6 +176,8 @@ type Call struct {
 	Message Message
 	// MaxResponseBody fails the call, before anything is allocated, if the body is longer.
 	MaxResponseBody int
+	// AcceptsRepair keeps a copy of the response, so that its repair rows can be decoded. They are ignored otherwise.
+	AcceptsRepair bool
 	// CheckPeer, if set, receives Session.Value before a request outside Config.EarlyTypes is sent. It runs
 	// under the endpoint's mutex. Its error ends the call, and the request is not sent.
 	CheckPeer func(value any) error
@@ -232,6 +237,8 @@ type Stats struct {
 	MissedPackets int64
 	// RetransmittedBytes and DuplicateBytes count message bytes sent again and received again.
 	RetransmittedBytes, DuplicateBytes int64
+	// RepairBytes counts the bytes of repair rows sent, and RecoveredResponses the responses that received rows have completed.
+	RepairBytes, RecoveredResponses int64
 	// Handshakes counts completed key exchanges, and BusyRejections those refused for load.
 	Handshakes, BusyRejections int64
 	// SentInitiations includes retransmissions.

@@ -61,6 +61,7 @@ type Endpoint struct {
 	dialer        dialer
 	handshakeLoad pacer
 	lateness      latenessMeter
+	gaps          gapMeter
 	// unclaimedBytes is the memory reserved for requests that no handler has admitted yet.
 	unclaimedBytes int
 	granter        granter

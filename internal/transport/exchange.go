@@ -95,6 +95,9 @@ func (x *Exchange) attach(s *session) {
 	x.attachedAt = s.endpoint.now
 	x.session, x.id, x.request = s, s.nextExchangeID, nil
 	x.response = incomingMessage{bodyLimit: MaxBodySize}
+	if x.call.AcceptsRepair {
+		x.response.decoder = new(repairDecoder)
+	}
 	s.nextExchangeID++
 	if s.calls == nil {
 		s.calls = make(map[int]*Exchange)
@@ -187,16 +190,25 @@ func (s *session) receiveResponseFragment(f *fragment) error {
 		x.abort(fmt.Errorf("%w: response body of at least %d bytes, MaxResponseBody is %d", ErrTooLarge, size, x.call.MaxResponseBody))
 		return nil
 	}
-	var err error
-	if f.isHeader {
-		err = x.receiveHeaderFragment(f)
-	} else {
-		err = x.receiveBodyFragment(f)
+	err := x.receiveFragment(f)
+	if err == nil && x.response.decoder != nil && !x.response.isComplete() {
+		err = x.applyRepair(f)
 	}
 	if err == nil && !x.isIgnoring && x.response.isComplete() {
 		x.finish(x.buildResponse(), nil)
 	}
 	return err
+}
+
+func (x *Exchange) receiveFragment(f *fragment) error {
+	switch {
+	case f.isHeader:
+		return x.receiveHeaderFragment(f)
+	case f.isRepair:
+		return x.response.addEnvelope(f)
+	default:
+		return x.receiveBodyFragment(f)
+	}
 }
 
 func (x *Exchange) receiveHeaderFragment(f *fragment) error {

@@ -22,6 +22,8 @@ const (
 	frameHeader   frameType = 8
 	frameBody     frameType = 10
 	frameLastBody frameType = 12 // has no length and extends to the end of the packet
+	// frameRepair exists only with responseFlag, and is sent only to a peer that has set repairFlag.
+	frameRepair frameType = 14
 
 	responseFlag frameType = 1
 )
@@ -29,8 +31,8 @@ const (
 const (
 	// maxControlFrameSize is a type and two varints.
 	maxControlFrameSize = 1 + 2*5
-	// maxFragmentOverhead is the size of the largest header fragment without its data.
-	maxFragmentOverhead = 1 + 5 + 1 + 2 + 4 + 2 + 2
+	// maxFragmentOverhead is the size of the largest header or repair fragment without its data.
+	maxFragmentOverhead = 1 + 5 + 1 + 2 + 4 + 3 + 2
 	// maxAckRanges covers eight ACKs' worth of holes at 10% loss and 64 packets per ACK.
 	maxAckRanges = 64
 	// maxAckFrameSize bounds an encoded ACK; the oldest ranges are omitted beyond it.
@@ -49,24 +51,26 @@ func (f controlFrame) appendTo(buffer []byte) []byte {
 	return appendVarint(appendVarint(append(buffer, byte(f.frameType)), f.id), f.value)
 }
 
-// envelope describes a message. Every fragment of the message's header repeats it.
+// envelope describes a message. Every fragment of the message's header and repair rows repeats it.
 type envelope struct {
 	messageType          MessageType
 	headerSize, bodySize int
 }
 
-// fragment is a part of a message's header or body.
+// fragment is a part of a message's header, body or repair rows.
 type fragment struct {
-	isResponse, isHeader bool
-	exchangeID           int
-	envelope             envelope // only if isHeader
-	offset               int
-	data                 []byte
+	isResponse, isHeader, isRepair bool
+	exchangeID                     int
+	envelope                       envelope // only if hasEnvelope
+	offset                         int
+	data                           []byte
 }
 
-// getBodyEnd returns the offset after a body fragment's data, or 0 for a header fragment.
+func (f *fragment) hasEnvelope() bool { return f.isHeader || f.isRepair }
+
+// getBodyEnd returns the offset after a body fragment's data, or 0 for any other fragment.
 func (f *fragment) getBodyEnd() int {
-	if f.isHeader {
+	if f.hasEnvelope() {
 		return 0
 	}
 	return f.offset + len(f.data)
@@ -80,14 +84,19 @@ func (f *fragment) appendTo(buffer []byte, room int) ([]byte, int) {
 	if f.isResponse {
 		direction = responseFlag
 	}
-	buffer = appendVarint(appendVarint(append(buffer, byte(frameBody|direction)), f.exchangeID), f.offset)
+	baseType := frameBody
 	if f.isHeader {
-		buffer[start] = byte(frameHeader | direction)
+		baseType = frameHeader
+	} else if f.isRepair {
+		baseType = frameRepair
+	}
+	buffer = appendVarint(appendVarint(append(buffer, byte(baseType|direction)), f.exchangeID), f.offset)
+	if f.hasEnvelope() {
 		buffer = append(buffer, byte(f.envelope.messageType))
 		buffer = appendVarint(appendVarint(buffer, f.envelope.headerSize), f.envelope.bodySize)
 	}
 	room -= len(buffer) - start
-	if !f.isHeader && len(f.data) >= room {
+	if !f.hasEnvelope() && len(f.data) >= room {
 		buffer[start] = byte(frameLastBody | direction)
 		return append(buffer, f.data[:room]...), room
 	}
@@ -163,7 +172,7 @@ func (p *frameParser) parseFrame() (frameType, error) {
 		p.parseAck()
 	case parsedType <= frameChallengeEcho:
 		p.control = controlFrame{parsedType, p.readVarint(), p.readVarint()}
-	case parsedType <= frameLastBody|responseFlag:
+	case parsedType <= frameLastBody|responseFlag, parsedType == frameRepair|responseFlag:
 		p.parseFragment(parsedType)
 		parsedType = frameBody
 	default:
@@ -177,10 +186,14 @@ func (p *frameParser) parseFrame() (frameType, error) {
 
 func (p *frameParser) parseFragment(parsedType frameType) {
 	f, baseType := &p.fragment, parsedType&^responseFlag
-	*f = fragment{isResponse: parsedType != baseType, isHeader: baseType == frameHeader, exchangeID: p.readVarint(), offset: p.readVarint()}
+	*f = fragment{isResponse: parsedType != baseType, isHeader: baseType == frameHeader, isRepair: baseType == frameRepair}
+	f.exchangeID = p.readVarint()
+	f.offset = p.readVarint()
+	if f.hasEnvelope() {
+		f.envelope = envelope{MessageType(p.readByte()), p.readVarint(), p.readVarint()}
+	}
 	limit := MaxBodySize
 	if f.isHeader {
-		f.envelope = envelope{MessageType(p.readByte()), p.readVarint(), p.readVarint()}
 		limit = f.envelope.headerSize
 	}
 	size := len(p.input)

@@ -23,6 +23,7 @@ var frameVectors = []struct {
 	{"05 07 808001", controlFrame{frameGrant, 7, 16384}},
 	{"08 00 00 00 04 00 04 00000400", fragment{isHeader: true, envelope: envelope{0, 4, 0}, data: []byte{0, 0, 4, 0}}},
 	{"0b 07 e807 02 6869", fragment{isResponse: true, exchangeID: 7, offset: 1000, data: []byte("hi")}},
+	{"0f 07 00 02 00 02 02 dc21", fragment{isResponse: true, isRepair: true, exchangeID: 7, envelope: envelope{2, 0, 2}, data: []byte{0xdc, 0x21}}},
 }
 
 func decodeHex(text string) []byte {
@@ -75,6 +76,8 @@ func FuzzFrames(f *testing.F) {
 		f.Add(decodeHex(vector.encoded), decodeHex("09 01 00 02 00 05 00 0b 01 00 02 6869"))
 	}
 	f.Add(decodeHex("0c 09 05 aabbcc"), decodeHex("08 09 00 01 00 818001 00 03 09 00"))
+	f.Add(decodeHex("0b 01 01 01 69"), decodeHex("0f 01 00 02 00 02 02 dc21"))
+	f.Add(decodeHex("0f 01 c00b 02 01 02 02 aabb"), decodeHex("0f 01 00 02 01 02 03 aabbcc"))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 			a := n.addNode(newLink(50, 0), func(c *Config) {
@@ -83,6 +86,7 @@ func FuzzFrames(f *testing.F) {
 			b := n.addNode(newLink(50, 0))
 			a.mustCall(t, b.peer, newGet(1))
 			call := newPut(3 * SegmentSize)
+			call.AcceptsRepair = len(second)%4 != 3
 			if len(first)%2 == 0 {
 				call.OnSegment = func(int, []byte) {}
 			}

@@ -31,16 +31,26 @@ type incomingMessage struct {
 	// Body bytes go to body once it is allocated, and to pooled segments before that or instead.
 	body     []byte
 	segments [][]byte
+	// decoder is nil without Call.AcceptsRepair.
+	decoder *repairDecoder
 }
 
-// addHeaderFragment sets hasHeader when the header is complete.
-func (m *incomingMessage) addHeaderFragment(f *fragment, stats *Stats) error {
+// addEnvelope takes the envelope of a header or repair fragment.
+func (m *incomingMessage) addEnvelope(f *fragment) error {
 	if !m.hasEnvelope {
 		m.hasEnvelope, m.envelope, m.header = true, f.envelope, make([]byte, f.envelope.headerSize)
 		m.bodyLimit = min(m.bodyLimit, f.envelope.bodySize)
 	}
 	if count := len(m.bodyReceived); f.envelope != m.envelope || count > 0 && m.bodyReceived[count-1].end > m.bodyLimit {
 		return fmt.Errorf("%w: fragments of exchange %d disagree on the message's size", ErrProtocol, f.exchangeID)
+	}
+	return nil
+}
+
+// addHeaderFragment sets hasHeader when the header is complete.
+func (m *incomingMessage) addHeaderFragment(f *fragment, stats *Stats) error {
+	if err := m.addEnvelope(f); err != nil {
+		return err
 	}
 	if m.hasHeader {
 		stats.DuplicateBytes += int64(len(f.data))

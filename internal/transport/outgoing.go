@@ -7,11 +7,13 @@ import (
 
 // outgoingMessage is a request or response that the peer has not fully acknowledged.
 type outgoingMessage struct {
-	session        *session
-	exchangeID     int
-	isResponse     bool
-	envelope       envelope
-	header, body   outgoingPart
+	session      *session
+	exchangeID   int
+	isResponse   bool
+	envelope     envelope
+	header, body outgoingPart
+	// repair is nil without repair rows.
+	repair         *outgoingRepair
 	isStopped      bool
 	remainingBytes uint64
 	isCrowded      bool
@@ -19,7 +21,7 @@ type outgoingMessage struct {
 	onAcknowledged func()
 }
 
-// outgoingPart is the header or the body of an outgoingMessage.
+// outgoingPart is the header, the body or the repair rows of an outgoingMessage.
 type outgoingPart struct {
 	message *outgoingMessage
 	class   Class
@@ -79,6 +81,10 @@ func (o *outgoingMessage) stop() {
 	o.isStopped = true
 	o.session.addQueuedBytes(o.body.class, o.body.next-o.body.available)
 	o.header.data, o.body.data = nil, nil
+	if r := o.repair; r != nil {
+		o.session.addQueuedBytes(r.class, r.next-r.available)
+		r.data = nil
+	}
 }
 
 func (p *outgoingPart) hasData() bool {
@@ -123,7 +129,7 @@ func (p *outgoingPart) appendFragment(buffer []byte, room int, packet *sentPacke
 	if len(p.lost) > 0 {
 		pending = p.lost[0]
 	}
-	f := fragment{o.isResponse, p == &o.header, o.exchangeID, o.envelope, pending.start, p.data[pending.start:pending.end]}
+	f := fragment{o.isResponse, p == &o.header, p.isRepair(), o.exchangeID, o.envelope, pending.start, p.data[pending.start:pending.end]}
 	buffer, size := f.appendTo(buffer, room)
 	sent := span{pending.start, pending.start + size}
 	packet.frames = append(packet.frames, sentFrame{part: p, span: sent})
@@ -134,6 +140,9 @@ func (p *outgoingPart) appendFragment(buffer []byte, room int, packet *sentPacke
 		packet.isRetransmission = true
 	} else if p.next += size; !f.isHeader {
 		o.session.addQueuedBytes(p.class, -size)
+	}
+	if f.isRepair {
+		o.session.endpoint.stats.RepairBytes += int64(size)
 	}
 	return buffer
 }
@@ -146,6 +155,9 @@ func (p *outgoingPart) acknowledge(sent span) {
 	o := p.message
 	if o.isStopped || p.isComplete {
 		return
+	}
+	if p.isRepair() && sent.end == len(p.data) {
+		o.repair.endDeferral()
 	}
 	p.lost.remove(sent.start, sent.end)
 	p.needsEnvelope = false
@@ -163,6 +175,10 @@ func (p *outgoingPart) acknowledge(sent span) {
 // requeue marks the unacknowledged bytes of sent for retransmission.
 func (p *outgoingPart) requeue(sent span) {
 	if p.isAcknowledged(sent) {
+		return
+	}
+	if p.isRepair() {
+		p.message.repair.endDeferral()
 		return
 	}
 	p.needsEnvelope = len(p.data) == 0

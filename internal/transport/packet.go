@@ -70,21 +70,29 @@ func parseHandshakeHeader(datagram []byte) (header handshakeHeader, rest []byte)
 
 // parameters start the encrypted payload of both handshake messages.
 type parameters struct {
-	id         sessionID
-	types      TypeSet
-	hasAES     bool
-	resetToken resetToken
-	hello      []byte
+	id     sessionID
+	types  TypeSet
+	hasAES bool
+	// decodesRepair is only parsed: this build always sends it.
+	decodesRepair bool
+	resetToken    resetToken
+	hello         []byte
 }
+
+// The bits of the flags in parameters.
+const (
+	aesFlag    = 1 << 0
+	repairFlag = 1 << 1
+)
 
 const parametersFixedSize = 4 + 8 + 1 + len(resetToken{}) + 2
 
 func (p parameters) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.id))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(p.types))
-	var flags byte
+	flags := byte(repairFlag)
 	if p.hasAES {
-		flags = 1
+		flags |= aesFlag
 	}
 	buffer = append(append(buffer, flags), p.resetToken[:]...)
 	return append(binary.BigEndian.AppendUint16(buffer, uint16(len(p.hello))), p.hello...)
@@ -96,7 +104,8 @@ func parseParameters(payload []byte) (p parameters, rest []byte, ok bool) {
 	}
 	p.id = sessionID(binary.BigEndian.Uint32(payload))
 	p.types = TypeSet(binary.BigEndian.Uint64(payload[4:]))
-	p.hasAES = payload[12]&1 != 0
+	p.hasAES = payload[12]&aesFlag != 0
+	p.decodesRepair = payload[12]&repairFlag != 0
 	p.resetToken = resetToken(payload[13:])
 	helloSize, rest := int(binary.BigEndian.Uint16(payload[parametersFixedSize-2:])), payload[parametersFixedSize:]
 	if p.id > maxNumber || helloSize > min(len(rest), MaxHelloSize) {

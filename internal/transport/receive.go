@@ -80,7 +80,7 @@ func (e *Endpoint) receiveData(packet []byte, source netip.AddrPort, receivedAt 
 		s.closeForViolation(err)
 		return
 	}
-	e.stats.MissedPackets += int64(s.acks.updateMissedCount(number))
+	s.recordMissedPackets(s.acks.updateMissedCount(number))
 	s.acks.detectSharing(receivedAt, e.stats.ReceivedPackets)
 	s.acks.addPacket(number, receivedAt, isAckEliciting, ackNow, s.recovery.rtt.smoothed)
 	if s.acks.pendingCount >= maxPacketsPerAck {

@@ -206,7 +206,7 @@ func (s *session) detectLosses() {
 			return
 		}
 		r.bytesInFlight -= p.size
-		s.requeueFrames(p)
+		s.requeueLostFrames(p)
 		r.lost.addPacket(r.inFlight.removeAfter(nil))
 	}
 }
@@ -214,11 +214,15 @@ func (s *session) detectLosses() {
 // requeueFrames sends the unacknowledged content of p again.
 func (s *session) requeueFrames(p *sentPacket) {
 	for _, frame := range p.frames {
-		if frame.part != nil {
-			frame.part.requeue(frame.span)
-		} else {
-			s.queueControlFrame(frame.control)
-		}
+		s.requeueFrame(frame)
+	}
+}
+
+func (s *session) requeueFrame(frame sentFrame) {
+	if frame.part != nil {
+		frame.part.requeue(frame.span)
+	} else {
+		s.queueControlFrame(frame.control)
 	}
 }
 
@@ -265,6 +269,7 @@ func (s *session) sendProbes() {
 	}
 	var newest *sentPacket
 	for p := r.inFlight.first; p != nil; p = p.next {
+		p.endDeferrals()
 		if p.hasUnacknowledgedFrames() {
 			newest = p
 		}
@@ -301,7 +306,7 @@ func (s *session) sendProbes() {
 
 func (p *sentPacket) hasUnacknowledgedFrames() bool {
 	for _, frame := range p.frames {
-		if frame.part == nil || !frame.part.isAcknowledged(frame.span) {
+		if frame.part == nil || !frame.part.isRepair() && !frame.part.isAcknowledged(frame.span) {
 			return true
 		}
 	}

@@ -108,6 +108,7 @@ func (r *Request) ReadBody(ctx context.Context) ([]byte, error) {
 // Respond queues the response. After ErrUnadvertised or ErrTooLarge it may be called again.
 func (r *Request) Respond(message Message) error {
 	message.copyHeader()
+	repairRows := r.session.encodeRepair(&message)
 	e := r.session.endpoint
 	e.lock()
 	defer e.unlock()
@@ -122,6 +123,7 @@ func (r *Request) Respond(message Message) error {
 		e.queueCallback(message.Release)
 		return err
 	}
+	r.response.queueRepair(repairRows)
 	r.release = message.Release
 	r.response.onAcknowledged = func() { r.finish(errAlreadyResponded) }
 	r.stopReceiving(Answered)

@@ -44,6 +44,8 @@ type session struct {
 	value           any
 	isInbound       bool
 	isClosed        bool
+	// peerDecodesRepair is constant once the session can have requests.
+	peerDecodesRepair bool
 	// forwardedAddress is the public address of a peer that has answered a broadcast from address.
 	forwardedAddress netip.AddrPort
 	// dial is set until the handshake response arrives, and accept until the address is validated.
@@ -53,6 +55,7 @@ type session struct {
 
 	sealer, opener packetCipher
 	acks           ackState
+	gaps           gapMeter
 	recovery       recovery
 	congestion     congestion
 	mtu            mtuState

@@ -40,6 +40,11 @@ type Get struct {
 	MaxRate uint32 `cbor:"13,keyasint,omitempty"`
 	// Rewrite identifies a holder of a damaged replica, which may be served blocks that readers are not.
 	Rewrite *identity.RewriteRequest `cbor:"14,keyasint,omitempty"`
+	// RepairRows asks for this many repair rows after the body (transport.Message.RepairRowCount).
+	RepairRows uint8 `cbor:"15,keyasint,omitempty"`
+	// MaxDelayMs, if not 0, says that the caller has another source, and prefers a rejection to a range that
+	// waits longer than this for the disk or behind other readers.
+	MaxDelayMs uint16 `cbor:"16,keyasint,omitempty"`
 }
 
 // defaultRemainingBytes orders a Get without RemainingBytes. Such a reader has this much open at once.

@@ -48,7 +48,13 @@ type Reject struct {
 	Authorization []byte `cbor:"7,keyasint,omitempty"`
 	// IsTargetOutdated means that a relay has not passed the request on, because its target is outdated.
 	IsTargetOutdated bool `cbor:"8,keyasint,omitempty"`
+	// QueuePosition, if not 0, is the caller's position among those that wait for the sender's uplink, from 1 to
+	// MaxQueuePosition. The caller keeps it by asking again after RetryAfterMs.
+	QueuePosition uint32 `cbor:"9,keyasint,omitempty"`
 }
+
+// MaxQueuePosition is the highest valid Reject.QueuePosition.
+const MaxQueuePosition = 4096
 
 // NewBusy returns a rejection that asks the caller to retry after the given time.
 func NewBusy(retryAfter time.Duration) *Reject {
