@@ -16,7 +16,8 @@ import (
 const (
 	maxPathCount        = 1024
 	maxRouteSearchCount = 512
-	maxHintCount        = 128
+	// maxHintCount covers one chunk for each stream of a busy gateway.
+	maxHintCount = 4096
 )
 
 // action is I/O that the engine asks of its driver.
@@ -71,7 +72,7 @@ type engine struct {
 	downlink downlink
 	// isDownlinkFull says that the last step ended for lack of downlink, not of sources.
 	isDownlinkFull bool
-	streams        []*stream
+	streams        streamQueue
 	// overheadBudget is how many bytes may be hedged or relayed.
 	overheadBudget float64
 	// fetchCount is the sequence number of the latest fetch.
@@ -92,7 +93,7 @@ func newEngine(self identity.NodeID, directory directory, config Config) *engine
 	}
 }
 
-func (e *engine) isIdle() bool { return len(e.streams) == 0 }
+func (e *engine) isIdle() bool { return len(e.streams.all) == 0 }
 
 // resume must precede the first fetch after idle time.
 func (e *engine) resume(now time.Time, host hostState) {
@@ -107,17 +108,10 @@ func (e *engine) addFetch(now time.Time, request Request) *fetch {
 	f := newFetch(now, e, request)
 	e.fetchCount++
 	f.sequence = e.fetchCount
-	index := slices.IndexFunc(e.streams, func(s *stream) bool { return s.id == request.Stream })
-	if index < 0 {
-		// A new stream starts level with the least served one, not with credit for the past.
-		added := &stream{id: request.Stream, startedAt: now}
-		if !e.isIdle() {
-			added.requestedBytes = e.streams[0].requestedBytes
-		}
-		e.streams = slices.Insert(e.streams, 0, added)
-		index = 0
+	if e.streams.byID[request.Stream] == nil {
+		e.streams.add(&stream{id: request.Stream, startedAt: now})
 	}
-	e.streams[index].addFetch(f)
+	e.streams.byID[request.Stream].addFetch(f)
 	e.downlink.demandBytes += float64(f.getMissingBytes())
 	e.downlink.isSeeking = request.Length > 0 && request.Length < request.Size
 	e.downlink.followingBytes = float64(f.stream.followingBytes)
@@ -128,17 +122,19 @@ func (e *engine) addFetch(now time.Time, request Request) *fetch {
 
 func (e *engine) removeFetch(f *fetch) {
 	f.stream.fetches = slices.DeleteFunc(f.stream.fetches, func(other *fetch) bool { return other == f })
-	e.streams = slices.DeleteFunc(e.streams, func(s *stream) bool { return len(s.fetches) == 0 })
+	if len(f.stream.fetches) == 0 {
+		e.streams.remove(f.stream)
+	}
 }
 
 func (e *engine) listFetches() (fetches []*fetch) {
-	for _, s := range e.streams {
+	for _, s := range e.streams.all {
 		fetches = append(fetches, s.fetches...)
 	}
 	return fetches
 }
 
-// tick applies the passage of time to every fetch.
+// tick applies the passage of time to the fetches whose turn it is.
 func (e *engine) tick(now time.Time, host hostState) {
 	e.host = host
 	e.downlink.observeArrivals(now, host.arrivals)
@@ -146,10 +142,12 @@ func (e *engine) tick(now time.Time, host hostState) {
 	if host.isCPUBound() {
 		e.downlink.gain = min(e.downlink.gain, 1) // More outstanding bytes would only wait longer to be read.
 	}
-	for _, s := range e.streams {
+	var fetches []*fetch
+	for _, s := range e.streams.listDueForTick() {
 		s.updateDeadlines(now, e.downlink.getRate())
+		fetches = append(fetches, s.fetches...)
 	}
-	for _, f := range e.listFetches() {
+	for _, f := range fetches {
 		if f.phase != phaseDone {
 			f.tick(now)
 		}

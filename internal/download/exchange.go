@@ -99,6 +99,7 @@ func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
 	downlink.outstandingBytes += x.getOutstandingBytes()
 	downlink.chargedBytes += x.chargedBytes
 	downlink.chargedRate += x.charge
+	x.fetch.engine.streams.notifyPath(path)
 }
 
 // addProbePayload makes the lookup a part of the transfer: until a holder has answered, the probes of a
@@ -152,7 +153,7 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	s.path.maxRate = x.get.MaxRate
 	s.path.openCount++
 	f.addExchange(x)
-	f.stream.requestedBytes += int64(bodySize)
+	f.engine.streams.recordRequest(f.stream, bodySize)
 	f.trace.RequestCount++
 	if s.isRelayed() && f.supply.level != supplyNone {
 		f.engine.spendOverhead(bodySize)
@@ -183,6 +184,8 @@ func (x *exchange) close() {
 		path.rate = max(path.rate, minIdleRate)
 	}
 	x.fetch.removeExchange(x)
+	x.fetch.engine.streams.notifyPath(path)
+	x.fetch.engine.streams.wake(x.fetch.stream)
 }
 
 // cancel closes an exchange that is no longer needed.

@@ -112,6 +112,7 @@ func (f *fetch) advance(now time.Time) {
 	if f.phase != phaseRunning {
 		return
 	}
+	f.engine.streams.wake(f.stream)
 	if f.assembly != nil {
 		f.reconsiderSize()
 	}
@@ -191,6 +192,9 @@ func (f *fetch) reportBlocks(now time.Time) {
 			f.trace.FirstBlock = max(now.Sub(f.trace.Start), 1)
 		}
 		f.reportedBlocks.add(index)
+		if f.isHot {
+			f.engine.streams.wake(f.stream) // Each block lets a source ramp up.
+		}
 		if f.request.OnBlock != nil && !a.reused.has(index) {
 			f.request.OnBlock(Block{ChunkSize: a.size, Hashes: a.hashes, Index: index, Data: a.getBlock(index)})
 		}

@@ -24,7 +24,7 @@ const (
 // model drives an engine without a transport: a discrete-event simulation of nodes and one downlink,
 // which moves whole blocks and loses nothing.
 type model struct {
-	t      *testing.T
+	t      testing.TB
 	engine *engine
 	now    time.Time
 	// events are in order of time.
@@ -88,7 +88,7 @@ type modelNode struct {
 	sentBytes    int
 }
 
-func newModel(t *testing.T, downlinkRate float64, nodes ...*modelNode) *model {
+func newModel(t testing.TB, downlinkRate float64, nodes ...*modelNode) *model {
 	m := &model{
 		t: t, now: time.Unix(1e9, 0), nodes: nodes, downlinkRate: downlinkRate,
 		contents: make(map[chunk.Key]modelChunk), open: make(map[*exchange]bool), results: make(map[*fetch]Result),

@@ -66,6 +66,7 @@ type path struct {
 	retryAt time.Time
 	// isRejecting is set if its last answer was a rejection. It then gets one block's request at a time.
 	isRejecting bool
+	waiting     waitQueue
 }
 
 // getLatency returns how long a request takes while the window is full. A path so short that its

@@ -1,7 +1,6 @@
 package download
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -64,6 +63,7 @@ func (e *engine) assignRanges(now time.Time) {
 			e.isDownlinkFull = false
 			return
 		}
+		e.streams.recordTurn(next.fetch.stream)
 		x := next.fetch.openExchange(now, next.source, next.get)
 		if next.isHedge {
 			next.fetch.trace.HedgeCount++
@@ -72,15 +72,30 @@ func (e *engine) assignRanges(now time.Time) {
 	}
 }
 
-// chooseAssignment serves the least served stream that can use a source.
+// chooseAssignment serves the least served stream that can use a source, and parks those before it.
 func (e *engine) chooseAssignment(now time.Time) assignment {
-	slices.SortStableFunc(e.streams, func(a, b *stream) int { return cmp.Compare(a.requestedBytes, b.requestedBytes) })
-	for _, s := range e.streams {
+	for s := e.streams.chooseNext(); s != nil; s = e.streams.chooseNext() {
 		if next := s.chooseAssignment(now); next.source != nil {
 			return next
 		}
+		e.streams.park(s)
+		for _, f := range s.fetches {
+			f.waitForPaths()
+		}
 	}
 	return assignment{}
+}
+
+// waitForPaths queues the stream of f at the full paths that f needs. A hedge can wait for the next tick.
+func (f *fetch) waitForPaths() {
+	if f.assembly == nil || f.getUnrequested().isEmpty() {
+		return
+	}
+	for _, s := range f.sources {
+		if f.canServe(s) && !s.path.hasRoom() {
+			f.engine.streams.waitForPath(f.stream, s.path)
+		}
+	}
 }
 
 // chooseAssignment serves the first fetch that can use a source or, if their order does not matter,
@@ -88,7 +103,7 @@ func (e *engine) chooseAssignment(now time.Time) assignment {
 func (s *stream) chooseAssignment(now time.Time) (best assignment) {
 	bestUrgency := -1.0
 	for _, f := range s.fetches {
-		// This runs for every block that arrives, and in a busy network few sources have room.
+		// In a busy network few sources have room.
 		if !slices.ContainsFunc(f.sources, func(s *source) bool { return s.state == sourceConfirmed && s.path.hasRoom() }) {
 			continue
 		}

@@ -27,10 +27,10 @@ type stream struct {
 	startedAt  time.Time
 	// totalBytes counts the bytes of all its fetches so far, and followingBytes those still to start.
 	totalBytes, followingBytes int64
-	// requestedBytes decides which stream's turn it is.
-	requestedBytes int64
 	// isEndgame is set while no fetch that has a source has an unrequested block.
 	isEndgame bool
+
+	queueEntry
 }
 
 func (s *stream) addFetch(f *fetch) {
