@@ -45,7 +45,8 @@ Once the voters that do not answer as upgraded are fewer than 5, the leader expi
 An upgraded one is recruited again when it returns. The import needs a durable probe in which all active voters answer as upgraded, so at most 4 nodes have the earlier list, and they cannot recruit.
 Nodes of a5fea08 are now recruited only while fewer than 5 voters are upgraded, which replaces the cap and its rule about the first key.
 
-What remains, by analysis: a recruitment that an a5fea08 leader has begun before its seat closed can still add up to 4 seats. The next probe closes them, so harm needs an outage in that interval too.
+A recruitment that an a5fea08 leader has begun before its seat closed can still add up to 4 seats, and those could recruit more during an outage. So upgraded voters also answer no probe of that release
+once under 5 of its voters are active: the recruits then have no write quorum. Waiting for the list's first certificate would close that too, but delays the import by a minute, and forever while a closed voter is down.
 An upgrade that pauses with 5 or more voters of a5fea08 while a voter is down still has no catalog until that voter returns or expires.
 
 ## Results

@@ -19,7 +19,7 @@ func TestIPv6OnlyNodeIsEligibleOnlyForRepairAfterOutage(t *testing.T) {
 	state.condition, state.conditionTime = ConditionNoWriteQuorum, state.now
 	for _, isRepair := range []bool{false, true} {
 		var answer *wire.ShardAnswer
-		state.handleRequest(caller{isRepair: isRepair}, wire.ShardRequest{ListDigest: state.list.digest}, func(received *wire.ShardAnswer) { answer = received })
+		state.handleRequest(caller{isRepair: isRepair}, wire.ShardRequest{ListDigest: state.list.digest, UsesStatements: true}, func(received *wire.ShardAnswer) { answer = received })
 		if answer == nil || answer.IsEligible != isRepair {
 			t.Errorf("isRepair=%t: answer %+v, expected IsEligible=%[1]t", isRepair, answer)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // A voter of a5fea08 keeps marks, but no statements. A write quorum of them would acknowledge the entries of that
@@ -33,6 +34,20 @@ func (s *shard) recordReleases(probe *round) {
 			s.upgradeTime = s.now
 		}
 	}
+}
+
+// refusesEarlierRelease reports whether request must count in no quorum. That release takes answers to a probe for proof
+// that its listing is complete, and its voters recruit after one. Its storage nodes need them until the others can import.
+func (s *shard) refusesEarlierRelease(from caller, request wire.ShardRequest) bool {
+	if request.UsesStatements || request.Query != nil {
+		return false
+	}
+	if from.isClient || s.isEarlierRelease == nil {
+		return from.isClient || s.hasCompleteStatements()
+	}
+	active := s.list.listNodes(seat.isActive)
+	upgraded := slices.DeleteFunc(slices.Clone(active), func(p peer) bool { return s.isEarlierRelease[p.Key] })
+	return len(upgraded) >= s.quorumSize && len(active)-len(upgraded) < s.quorumSize
 }
 
 // acceptsEarlierRelease reports whether such a candidate may fill a vacancy of present, which is the case only while

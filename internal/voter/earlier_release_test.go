@@ -35,6 +35,15 @@ func TestImportBeginsOnlyAfterTheSeatsOfTheEarlierReleaseAreClosed(t *testing.T)
 			if edition, _ := m.resolveAt(upgraded[0]); edition != 1 {
 				t.Errorf("edition %d after the upgrade, expected 1", edition)
 			}
+			// F551, F563. An answer would let that release's node complete a listing, or recruit.
+			for _, h := range upgraded {
+				state := h.getShard()
+				state.handleRequest(caller{key: earlier[0].Key}, wire.ShardRequest{ListDigest: state.list.digest}, func(answer *wire.ShardAnswer) {
+					if answer != nil {
+						t.Errorf("voter %s answered the probe of a storage node of the earlier release", h.Key)
+					}
+				})
+			}
 			m.startHosts(earlier[:test.stoppedCount], false)
 			m.advanceTime(4 * probeInterval)
 			if active := m.mergeAllLists().listNodes(isActiveEarlier); len(active) > 0 || m.failure != nil {

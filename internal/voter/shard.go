@@ -128,9 +128,7 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 		return
 	}
 
-	// An earlier release takes answers to an empty request for proof that its listing of the catalog is complete.
-	isOutdatedProbe := from.isClient && !request.UsesStatements && request.Query == nil
-	if (s.isPreempted || isOutdatedProbe) && !from.isRepair {
+	if (s.isPreempted || s.refusesEarlierRelease(from, request)) && !from.isRepair {
 		reply(nil)
 		return
 	}
