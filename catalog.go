@@ -39,8 +39,8 @@ type CatalogIncompleteError = catalog.IncompleteError
 // CatalogCursor is opaque text that stands for the entries that a listing has yielded.
 type CatalogCursor = catalog.Cursor
 
-// CatalogProgress has the Cursor of a listing. LostCount chunks that may have been entries had lost all replicas
-// when the catalog was imported or rebuilt, and LostChunks has the keys of up to 1,000.
+// CatalogProgress has the Cursor of a listing. A listing fails while LostCount chunks that may be entries have had
+// no replica since the catalog was imported or rebuilt. LostChunks has the keys of up to 1,000.
 type CatalogProgress = catalog.Progress
 
 // NewCutoff returns a further argument for the Revoke method of a [Network] that revokes publisher. It
@@ -98,7 +98,7 @@ func (c *Client) ListCatalog(ctx context.Context, filter CatalogFilter) iter.Seq
 
 // ListCatalogSince is [Client.ListCatalog] for the entries that progress.Cursor, which may be empty, does not stand
 // for. It can repeat a few of the others. Unless the loop is left early, progress then covers all that it has yielded,
-// also after an error.
+// also after an error, except one with LostChunks.
 func (c *Client) ListCatalogSince(ctx context.Context, filter CatalogFilter, progress *CatalogProgress) iter.Seq2[CatalogEntry, error] {
 	const runLength = 1 << 14
 	return func(yield func(CatalogEntry, error) bool) {

@@ -98,14 +98,34 @@ On all 2,000, no answer differed from both the earlier one and that of a complet
 histories are dense in twins, other spellings, revocations and chunks that never return. Removing any one of six rules of the recovery fails a test.
 The test's first reference was wrong: it included offline chunks of publications that the marks show as unacknowledged, which get no placeholder and stay unlisted.
 
+### The listing in between
+
+Until the recovery, a listing exited 0 and only counted the chunk, and `catalog check` said nothing. Both now fail.
+
+| How the failure ends if the holders never return (F507) | Result |
+|---|---|
+| An option of the listing | Not built. The default would fail forever |
+| A timeout on the voters | Not built. It needs a shared clock, and the listing would then omit the entry by itself |
+| An element of the revocation list | Not built. A mass loss could use up its 15,360 elements |
+| **A takedown of the chunk** | Chosen. Voters leave its placeholder out of their pages, so an undo restores it. The name still times out |
+
+A listing of one name did not even count the chunk, since its placeholder has another subject. It now reads that subject first. A cursor stops before a placeholder.
+
+## Listings of a5fea08 through its own node (F551)
+
+That release confirms a listing by a probe of the voters. Upgraded voters refused it only from clients, because its voters need the same probe during an upgrade.
+They now refuse it from every caller once under 5 voters of that release remain, which precedes the import and so every new edition.
+Refusing publications while under 5 of a name's closest nodes are upgraded was not built: it would stop names in every paused upgrade.
+
 ## What remains
 
 - An entry that loses its voters, all replicas and all provider records leaves no trace.
 - A voter cannot write to another shard, so the placeholder of a format 1 chunk outside the shard of its folded name is never retracted.
 - A rebuild reads the inventories of all nodes over the whole key space, since an entry of format 1 can lie in another shard than its folded name.
   By calculation that is 4 GB for each shard at 5 million entries. It has run only on up to 32 nodes and about 50 entries.
-- After two total losses, what the import knew about an abandoned entry of a writer without reservations is gone, and that entry can be the latest.
-- a5fea08's listing of one name can still succeed through a local node of its own, if under 5 of that name's 20 tables are upgraded.
+- After two total losses, what the import knew about an abandoned entry of a writer without reservations is gone, and that entry can be the latest (F553).
+  The overruling publication wrote only marks, so the chunks equal those of a history in which the entry was acknowledged. A voter cannot save its verdict as a chunk,
+  having no publisher key, and an unsigned one would let anyone stop a name. Distrusting every imported head would stop all imported names after such a loss. A new publication ends the risk.
 
 ## Found by trial
 

@@ -51,11 +51,10 @@ type catalogListCommand struct {
 	fetchFlags
 }
 
-// listingSummary follows the entries in JSON.
-type listingSummary struct {
-	Cursor    lumen.CatalogCursor `json:"cursor"`
-	LostCount int                 `json:"unavailable_count,omitempty"`
-	LostCIDs  []lumen.CID         `json:"unavailable,omitempty"`
+// unavailableEntries accompanies the error of a listing in JSON.
+type unavailableEntries struct {
+	LostCount int         `json:"unavailable_count,omitempty"`
+	LostCIDs  []lumen.CID `json:"unavailable,omitempty"`
 }
 
 func (cmd *catalogListCommand) Run(ctx context.Context, c *console) error {
@@ -77,32 +76,33 @@ func (cmd *catalogListCommand) Run(ctx context.Context, c *console) error {
 		printEntries = printEntryList
 	}
 	if err := printEntries(c, client.ListCatalogSince(ctx, cmd.getFilter(), &progress)); err != nil {
+		reportUnavailableEntries(c, progress)
 		return err
 	}
 	if cmd.Since != "" {
 		c.printNote("Next cursor: %s", progress.Cursor)
 	}
 	// The cursor is saved last, so that a failed output skips no entry.
-	if err := c.printResult(summarizeListing(c, progress), ""); err != nil || cmd.CursorFile == "" {
+	if err := c.printResult(map[string]any{"cursor": progress.Cursor}, ""); err != nil || cmd.CursorFile == "" {
 		return err
 	}
 	return disk.WriteFileAtomic(disk.OS, cmd.CursorFile, []byte(progress.Cursor+"\n"))
 }
 
-// summarizeListing also names the lost chunks on standard error, even with --quiet.
-func summarizeListing(c *console, progress lumen.CatalogProgress) listingSummary {
+// reportUnavailableEntries names the chunks in the JSON error or on standard error, even with --quiet.
+func reportUnavailableEntries(c *console, progress lumen.CatalogProgress) {
 	const maxPrintedCount = 10
-	summary := listingSummary{Cursor: progress.Cursor, LostCount: progress.LostCount}
+	summary := unavailableEntries{LostCount: progress.LostCount}
 	for _, key := range progress.LostChunks {
 		summary.LostCIDs = append(summary.LostCIDs, lumen.CID{Key: key})
 	}
 	if summary.LostCount > 0 && !c.isJSON {
-		fmt.Fprintf(c.stderr, "Entries may be lost. Chunks of an entry's size that had no replica when the catalog was imported or rebuilt: %d\n", summary.LostCount)
+		fmt.Fprintf(c.stderr, "Chunks that may be entries, and have no replica: %d\n", summary.LostCount)
 		for _, cid := range summary.LostCIDs[:min(len(summary.LostCIDs), maxPrintedCount)] {
 			fmt.Fprintf(c.stderr, "  %s\n", cid)
 		}
 	}
-	return summary
+	c.errorFields = summary
 }
 
 // printEntryList leaves the JSON object open.

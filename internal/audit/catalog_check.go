@@ -77,8 +77,9 @@ type CatalogCheck struct {
 	CatalogTotals
 	// FilesAtRisk has the lost files first, and then the other unreadable ones.
 	FilesAtRisk []FileAtRisk `json:"files_at_risk"`
-	// IncompleteShards did not answer, so the complete check lacks their entries.
+	// The complete check lacks entries of IncompleteShards. They did not answer or, with HasPlaceholders, wait for chunks.
 	IncompleteShards []int `json:"incomplete_shards,omitempty"`
+	HasPlaceholders  bool  `json:"has_placeholders,omitempty"`
 	IsComplete       bool  `json:"complete"`
 	// The entries that Cursor stands for have been checked, and so have those in Checked. FinishedFraction is their approximate share.
 	Cursor           catalog.Cursor  `json:"cursor"`

@@ -27,11 +27,11 @@ func (c *Checker) resumePass(ctx context.Context, check *CatalogCheck, options C
 		finishedCount, err = k.checkPages(ctx, query)
 	}
 	if incomplete, isIncomplete := errors.AsType[*catalog.IncompleteError](err); isIncomplete && finishedCount > 0 {
-		check.IncompleteShards = incomplete.Shards
+		check.IncompleteShards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(check.IncompleteShards, incomplete.Shards))))
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(k.updateCheck(func() { check.IsComplete = true }), err)
+	return cmp.Or(k.updateCheck(func() { check.IsComplete = true }), err, check.getListingError())
 }
 
 // GetProgress returns the approximate share of the entries that the check has covered.
@@ -45,6 +45,9 @@ func (c *CatalogCheck) GetProgress() float64 {
 func (c *CatalogCheck) getListingError() error {
 	if len(c.IncompleteShards) == 0 {
 		return nil
+	}
+	if c.HasPlaceholders {
+		return &catalog.IncompleteError{Shards: c.IncompleteShards, Cause: catalog.ErrUnavailableEntries}
 	}
 	return &catalog.IncompleteError{Shards: c.IncompleteShards, Cause: download.ErrTimeout}
 }
@@ -64,6 +67,8 @@ func (k *catalogChecker) checkPages(ctx context.Context, query catalog.Query) (f
 	defer advanceCursor()
 	err = k.checker.Catalog.VisitPages(ctx, query, &progress, func(page catalog.Page) error {
 		advanceCursor()
+		check.IncompleteShards = page.AddLostShards(check.IncompleteShards)
+		check.HasPlaceholders = check.HasPlaceholders || len(page.LostChunks) > 0
 		err := k.checkEntries(ctx, page.Entries, func(ctx context.Context, result *entryCheck) error {
 			return k.checkEntryChunk(ctx, page.Statements[slices.Index(page.Entries, result.entry)], result)
 		})

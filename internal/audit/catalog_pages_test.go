@@ -17,6 +17,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
 // F502, F507.
@@ -48,6 +50,57 @@ func TestLostEntryChunkIsNoRiskAndIsSavedAgain(t *testing.T) {
 		if count := len(listReplicas()); count < lumen.ReplicaCount {
 			t.Errorf("the entry's chunk has %d replicas, expected %d", count, lumen.ReplicaCount)
 		}
+	})
+}
+
+// F552, F507. The voters lose their logs, and the holders of the only entry's chunk never return.
+func TestUnavailableEntryFailsChecksAndListingsUntilItIsTakenDown(t *testing.T) {
+	archivetest.Run(t, 11, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+		head := must(a.NewClient().Backend.ReadCatalogHead(t.Context(), catalog.HeadRequest{Publisher: "test", Name: "site"}))
+		cid := lumen.CID{Key: chunk.Sum(must(catalog.EncodeChunk(head.Statement)))}
+		time.Sleep(time.Minute)
+		var survivors []*nodetest.Member
+		network := *a.Network
+		network.Bootstrap = nil
+		for _, member := range a.Nodes {
+			must(0, member.Close())
+			directory := member.Options.Config.DataDirectory
+			for _, path := range must(filepath.Glob(filepath.Join(directory, "statements-*.log"))) {
+				must(0, os.Remove(path))
+			}
+			if len(must(filepath.Glob(filepath.Join(directory, "chunks", cid.Key.String()+"-*")))) == 0 {
+				survivors = append(survivors, member)
+				network.Bootstrap = append(network.Bootstrap, identity.BootstrapPeer{Key: member.Key.Public(), Address: member.GetAddress().String()})
+			}
+		}
+		a.Network = &network
+		for _, member := range survivors {
+			a.Start(member)
+		}
+		time.Sleep(time.Minute)
+		must(a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), lumen.NetworkRepairOptions{Publisher: a.Publisher, AssumeStopped: true}))
+		requireOutcome := func(expected error) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			client := a.NewClient()
+			for _, filter := range []lumen.CatalogFilter{{}, {Publisher: "test", Name: "site"}} {
+				_, listErr := client.SumCatalog(t.Context(), filter)
+				checkErr := client.CheckCatalog(t.Context(), new(lumen.CatalogCheck), lumen.CatalogCheckOptions{Filter: filter})
+				if !errors.Is(listErr, expected) || !errors.Is(checkErr, expected) {
+					t.Fatalf("filter %+v: the listing returned %v and the check %v, expected %v", filter, listErr, checkErr, expected)
+				}
+			}
+			if entry, err := client.ResolveName(t.Context(), "test", "site"); !errors.Is(err, lumen.ErrTimeout) {
+				t.Fatalf("resolved to %+v, %v; expected a timeout", entry, err)
+			}
+		}
+		requireOutcome(lumen.ErrCatalogIncomplete)
+		client := a.NewClient()
+		plan := must(client.PlanTakedown(t.Context(), cid, ""))
+		must(0, client.TakeDown(t.Context(), plan, a.Moderator))
+		requireOutcome(nil)
+		must(0, client.UndoTakedown(t.Context(), plan, a.Moderator))
+		requireOutcome(lumen.ErrCatalogIncomplete)
 	})
 }
 

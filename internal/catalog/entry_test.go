@@ -87,7 +87,7 @@ func TestOpenNetworkRequiresACertificateOnlyForNames(t *testing.T) {
 // K33: the key of a statement comes from its signer's certificate, and only voters supply what nobody has signed.
 func TestPublisherCannotWriteUnderAnotherName(t *testing.T) {
 	network, other := createPublisher(false, "other")
-	verify, victim := NewStatementRules(network).Verify, DeriveNameKey("Lucia", "letters")
+	verify, victim := NewStatementRules(network, nil).Verify, DeriveNameKey("Lucia", "letters")
 	entry := Entry{Publisher: "Lucia", Name: "letters", Edition: 2}
 	for _, magic := range []string{magicEntry2, magicReservation} {
 		if info := must(verify(entry.sign(magic, network.ID, other))); info.Subject == victim {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -22,6 +23,10 @@ const maxListedLostCount = 1000
 
 // ErrIncomplete is wrapped by every IncompleteError.
 var ErrIncomplete = fmt.Errorf("%w: the listing is incomplete", download.ErrTimeout)
+
+// ErrUnavailableEntries is the cause of an IncompleteError whose shards have placeholders.
+var ErrUnavailableEntries = errors.New("chunks that may be entries have had no replica since the catalog was imported or rebuilt; " +
+	"start their holders or, if those are lost, run `lumen takedown` on each chunk that `lumen catalog` names")
 
 // IncompleteError ends a listing that has delivered all entries of the shards other than Shards.
 type IncompleteError struct {
@@ -65,11 +70,20 @@ type Page struct {
 	IsLast     bool
 }
 
+// AddLostShards adds the shards of p.LostChunks to the sorted set shards.
+func (p Page) AddLostShards(shards []int) []int {
+	for _, key := range p.LostChunks {
+		shards = append(shards, int(getShard(key)))
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
 // Progress is the input and the result of a listing.
 type Progress struct {
 	// Cursor stands for the entries that have been delivered.
 	Cursor Cursor `json:"cursor"`
-	// LostCount chunks with the size of an entry had lost all replicas when their shard was imported or rebuilt.
+	// LostCount chunks with the size of an entry have had no replica since their shard was imported or rebuilt.
 	// LostChunks has the keys of up to 1,000.
 	LostCount  int         `json:"lost_count,omitempty"`
 	LostChunks []chunk.Key `json:"lost_chunks,omitempty"`
@@ -91,9 +105,22 @@ func (q Query) listRequests(cursors shardCursors) (requests []PageRequest) {
 	return requests
 }
 
+// listLossRequests asks for the placeholders that can be of the query's one name, which are not stored under its key.
+func (q Query) listLossRequests() (requests []PageRequest) {
+	if q.Publisher == "" || q.Name == "" {
+		return nil
+	}
+	for _, encoding := range (Entry{Publisher: q.Publisher, Name: q.Name}).listEncodings() {
+		lossKey := deriveNameLossKey(encoding.deriveAddress(lowerCase))
+		requests = append(requests, PageRequest{Query: q, Shard: getShard(lossKey), Subject: &lossKey})
+	}
+	return requests
+}
+
 // VisitPages passes the entries that progress.Cursor does not stand for to visit, and updates progress after each
 // call that returns nil. The shards share one downlink, so it returns an *IncompleteError only once none of them
-// has made progress for c.Timeout. With a slow visit, they finish one after the other.
+// has made progress for c.Timeout. With a slow visit, they finish one after the other. A page with LostChunks means
+// that entries may be missing, which the caller has to report.
 func (c Client) VisitPages(ctx context.Context, query Query, progress *Progress, visit func(Page) error) error {
 	if err := CheckFilter(query.CatalogFilter); err != nil {
 		return err
@@ -102,32 +129,64 @@ func (c Client) VisitPages(ctx context.Context, query Query, progress *Progress,
 	if err != nil {
 		return err
 	}
-	readers := startShardReaders(ctx, c.Backend, query.listRequests(cursors))
+	requests := query.listRequests(cursors)
+	progress.ShardCount, progress.FinishedShardCount = len(requests), 0
+	visitAndCount := func(_ int, page Page) error {
+		err := visit(page)
+		if err == nil {
+			progress.addLostChunks(page.LostChunks)
+		}
+		return err
+	}
+	// These go first: an entry is stored before its placeholder is retracted, so the listing has one of the two.
+	for _, request := range query.listLossRequests() {
+		if err := c.readPages(ctx, []PageRequest{request}, visitAndCount); err != nil {
+			return err
+		}
+	}
+	return c.readPages(ctx, requests, func(shard int, page Page) error {
+		if err := visitAndCount(shard, page); err != nil {
+			return err
+		}
+		cursors[shard] = page.Cursor
+		progress.Cursor = cursors.encode(c.Network, query)
+		if page.IsLast {
+			progress.FinishedShardCount++
+		}
+		return nil
+	})
+}
+
+// readPages takes at most one request for each shard.
+func (c Client) readPages(ctx context.Context, requests []PageRequest, visit func(shard int, page Page) error) error {
+	readers := startShardReaders(ctx, c.Backend, requests)
 	defer readers.stop()
-	progress.ShardCount = len(readers.unfinished)
-	progress.FinishedShardCount = 0
 	for len(readers.unfinished) > 0 {
 		shard, page, err := readers.waitForPage(ctx, c.getTimeout())
 		if err == nil {
-			err = visit(page)
+			err = visit(shard, page)
 		}
 		if err != nil {
 			return err
 		}
-		cursors[shard] = page.Cursor
-		progress.addPage(page, cursors.encode(c.Network, query))
 	}
 	return nil
 }
 
-func (p *Progress) addPage(page Page, cursor Cursor) {
-	p.Cursor = cursor
-	p.LostCount += len(page.LostChunks)
-	p.LostChunks = append(p.LostChunks, page.LostChunks...)
+func (p *Progress) addLostChunks(keys []chunk.Key) {
+	p.LostCount += len(keys)
+	p.LostChunks = append(p.LostChunks, keys...)
 	p.LostChunks = p.LostChunks[:min(len(p.LostChunks), maxListedLostCount)]
-	if page.IsLast {
-		p.FinishedShardCount++
-	}
+}
+
+// IsUnavailableEntry reports whether listings wait for the chunk with key.
+func (c Client) IsUnavailableEntry(ctx context.Context, key chunk.Key) (isUnavailable bool) {
+	// After an error, the answer is unknown.
+	_ = c.VisitPages(ctx, Query{Keys: keyspace.NewPrefix(keyspace.GetPosition(key), 64)}, new(Progress), func(page Page) error {
+		isUnavailable = isUnavailable || slices.Contains(page.LostChunks, key)
+		return nil
+	})
+	return isUnavailable
 }
 
 // List yields each entry that matches filter once, in no order. An error is the last element.
@@ -136,11 +195,19 @@ func (c Client) List(ctx context.Context, filter wire.CatalogFilter) iter.Seq2[E
 }
 
 // ListSince is List for the entries that progress.Cursor does not stand for. It updates progress, which may be nil,
-// after the last entry of each page.
+// after the last entry of each page. The cursor stops before a placeholder, so a listing from it fails too.
 func (c Client) ListSince(ctx context.Context, filter wire.CatalogFilter, progress *Progress) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		errStopped := errors.New("the caller has stopped the listing")
-		err := c.VisitPages(ctx, Query{CatalogFilter: filter}, cmp.Or(progress, new(Progress)), func(page Page) error {
+		progress := cmp.Or(progress, new(Progress))
+		progress.LostCount, progress.LostChunks = 0, nil
+		var lostShards []int
+		var cursorBeforeLoss Cursor
+		err := c.VisitPages(ctx, Query{CatalogFilter: filter}, progress, func(page Page) error {
+			if len(lostShards) == 0 {
+				cursorBeforeLoss = progress.Cursor
+			}
+			lostShards = page.AddLostShards(lostShards)
 			for _, entry := range page.Entries {
 				if !yield(entry, nil) {
 					return errStopped
@@ -148,6 +215,10 @@ func (c Client) ListSince(ctx context.Context, filter wire.CatalogFilter, progre
 			}
 			return nil
 		})
+		if len(lostShards) > 0 {
+			progress.Cursor = cursorBeforeLoss
+			err = cmp.Or[error](err, &IncompleteError{Shards: lostShards, Cause: ErrUnavailableEntries})
+		}
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(Entry{}, err)
 		}

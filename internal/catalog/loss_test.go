@@ -85,7 +85,7 @@ func TestEntriesSurviveTheLossOfAllVoters(t *testing.T) {
 
 		client = a.addClient()
 		var progress catalog.Progress
-		listed := must(a.list(client, wire.CatalogFilter{}, &progress))
+		listed := a.listIncomplete(wire.CatalogFilter{}, &progress)
 		isStolen := func(entry catalog.Entry) bool { return entry.IsRevoked }
 		stolenCount := len(listed) - len(slices.DeleteFunc(slices.Clone(listed), isStolen))
 		a.requireEqualEntries(slices.DeleteFunc(listed, isStolen), slices.DeleteFunc(slices.Clone(entries), func(entry catalog.Entry) bool { return slices.Contains(lost, entry) }))

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,16 @@ import (
 
 func listFiles(member *nodetest.Member, pattern string) []string {
 	return must(filepath.Glob(filepath.Join(member.Options.Config.DataDirectory, pattern)))
+}
+
+// listIncomplete returns the entries of a listing that has to fail for its placeholders.
+func (a archive) listIncomplete(filter wire.CatalogFilter, progress *catalog.Progress) []catalog.Entry {
+	a.t.Helper()
+	listed, err := a.list(a.addClient(), filter, progress)
+	if incomplete, isIncomplete := errors.AsType[*catalog.IncompleteError](err); !isIncomplete || !errors.Is(incomplete.Cause, catalog.ErrUnavailableEntries) {
+		a.t.Fatalf("the listing of %+v ended with %v, expected unavailable entries", filter, err)
+	}
+	return listed
 }
 
 // F552. The holders return only after every voter of the rebuild has restarted.
@@ -50,10 +61,14 @@ func TestEntryIsRecoveredWhenItsHoldersReturnAfterARebuild(t *testing.T) {
 		startNodes(others)
 		must(a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, AssumeStopped: true}))
 		var before, after catalog.Progress
-		listed := must(a.list(a.addClient(), wire.CatalogFilter{}, &before))
+		listed := a.listIncomplete(wire.CatalogFilter{}, &before)
 		if slices.Contains(listed, last) || before.LostCount != 2-len(listed) {
 			t.Fatalf("listed %+v and %d unavailable chunks, expected the last edition to be unavailable", listed, before.LostCount)
 		}
+		a.listIncomplete(wire.CatalogFilter{}, &before)
+		a.listIncomplete(wire.CatalogFilter{Search: "letters"}, nil)
+		a.listIncomplete(wire.CatalogFilter{Publisher: "TEST", Name: "Letters"}, nil)
+		a.requireListing(wire.CatalogFilter{Publisher: "test", Name: "diaries"})
 		for _, member := range others {
 			must(0, member.Close())
 		}

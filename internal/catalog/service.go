@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
@@ -53,16 +54,20 @@ func rejectTableQuery(request *rpc.Request, _ *wire.CatalogQuery) {
 }
 
 // NewStatementRules returns the rules by which the voters of network index and filter statements, except for Rebuild and Recover.
-func NewStatementRules(network *identity.Network) voter.StatementRules {
+// Listings do not wait for a chunk for which isTakenDown is true.
+func NewStatementRules(network *identity.Network, isTakenDown func(chunk.Key) bool) voter.StatementRules {
 	v := newVerifier(network)
 	verify := func(data []byte) (voter.StatementInfo, error) {
 		s, err := v.decodeStatement(data)
 		return s.getInfo(), err
 	}
-	return voter.StatementRules{Verify: verify, NewMatcher: newStatementMatcher}
+	newMatcher := func(encodedQuery []byte) (func([]byte) bool, error) {
+		return newStatementMatcher(encodedQuery, isTakenDown)
+	}
+	return voter.StatementRules{Verify: verify, NewMatcher: newMatcher}
 }
 
-func newStatementMatcher(encodedQuery []byte) (func([]byte) bool, error) {
+func newStatementMatcher(encodedQuery []byte, isTakenDown func(chunk.Key) bool) (func([]byte) bool, error) {
 	var query Query
 	if err := cbor.Unmarshal(encodedQuery, &query); err != nil {
 		return nil, fmt.Errorf("decode the filter: %w", err)
@@ -70,7 +75,7 @@ func newStatementMatcher(encodedQuery []byte) (func([]byte) bool, error) {
 	matches := query.newMatcher()
 	return func(data []byte) bool {
 		s, err := parseStatement(data)
-		return err == nil && matches(&s)
+		return err == nil && matches(&s) && (s.isEntry() || !isTakenDown(s.lostChunk))
 	}, CheckFilter(query.CatalogFilter)
 }
 
@@ -96,9 +101,7 @@ func (s *Service) ReadPage(ctx context.Context, request PageRequest) (Page, erro
 	if request.Subject != nil {
 		query.Shard = getShard(*request.Subject)
 	}
-	if request.Query != (Query{}) {
-		query.Filter, _ = cbor.Marshal(request.Query) // Strings and integers always encode.
-	}
+	query.Filter, _ = cbor.Marshal(request.Query) // Strings and integers always encode.
 	listed, err := s.Voters.ListPage(ctx, query)
 	if err != nil {
 		return Page{}, err

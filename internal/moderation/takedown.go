@@ -124,7 +124,7 @@ func (c *Client) PlanTakedown(ctx context.Context, cid manifest.CID, contentPath
 		plan.ranges, err = listRanges(ctx, c.Resolver, cid, plan.Path, plan.addCoveredFile)
 		if cid.IsManifest && plan.FileCount == 0 && c.Checker.RepairDenylistedRoot(ctx, cid, err) {
 			plan.ranges, err = listRanges(ctx, c.Resolver, cid, plan.Path, plan.addCoveredFile)
-		} else if !cid.IsManifest && plan.Path == "" && c.Checker.IsDenylistedRoot(ctx, cid, err) {
+		} else if !cid.IsManifest && plan.Path == "" && c.isUnreadableSubject(ctx, cid, err) {
 			plan.addFile("")
 			plan.ranges, err = takedown.Ranges{takedown.NewRange(cid.Key, 0, chunk.MaxSize)}, nil // No holder proves its size.
 		}
@@ -143,6 +143,11 @@ func (c *Client) PlanTakedown(ctx context.Context, cid manifest.CID, contentPath
 	plan.Size = plan.ranges.CountBytes()
 	plan.RangeCount = len(plan.ranges)
 	return plan, nil
+}
+
+// isUnreadableSubject reports whether a chunk whose read failed with readErr is known to exist, so that it can be taken down.
+func (c *Client) isUnreadableSubject(ctx context.Context, cid manifest.CID, readErr error) bool {
+	return readErr != nil && (c.Checker.IsDenylistedRoot(ctx, cid, readErr) || c.Catalog.IsUnavailableEntry(ctx, cid.Key))
 }
 
 // listRanges returns the bytes of the files at or below a path. A file's manifests have only hashes,

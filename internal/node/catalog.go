@@ -39,7 +39,7 @@ func (n *Node) createCatalog() {
 
 // newStatementRules is for the voter service, which is created before n.catalog and runs after it.
 func (n *Node) newStatementRules() voter.StatementRules {
-	rules := catalog.NewStatementRules(n.config.Network)
+	rules := catalog.NewStatementRules(n.config.Network, func(key chunk.Key) bool { return n.takedowns.IsTakenDown(key) })
 	rules.Rebuild = func(ctx context.Context, request voter.RebuildRequest) error { return n.catalog.Rebuild(ctx, request) }
 	rules.Recover = func(ctx context.Context, request voter.RecoveryRequest) error { return n.catalog.Recover(ctx, request) }
 	return rules
