@@ -21,7 +21,21 @@ const lightUploads = lightLoad + "uploads.uploader_count=3 uploads.rate=1.5 uplo
 
 func TestSmoke(t *testing.T) {
 	skipUnlessFullRun(t)
-	result := runScenario(t, 0, "smoke", "")
+	assertGoals(t, runScenario(t, 0, "smoke", ""))
+}
+
+// Virtual time makes the slowdown and the send ratio independent of the machine.
+func TestReadSpeed(t *testing.T) {
+	skipUnlessFullRun(t)
+	t.Parallel()
+	assertGoals(t, runScenario(t, 0, "reader-mix", "", "--virtual"))
+}
+
+func assertGoals(t *testing.T, result figures) {
+	t.Helper()
+	if len(result.Goals) == 0 {
+		t.Error("the scenario has no goals")
+	}
 	for _, goal := range result.Goals {
 		if !goal.IsMet {
 			t.Errorf("the goal for %s was missed", goal.Key)

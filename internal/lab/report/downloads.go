@@ -15,6 +15,7 @@ const recoveryTime = 60
 type Slowdowns struct {
 	Count        int    `json:"count"`
 	SuccessRatio Number `json:"success_ratio"`
+	Mean         Number `json:"slowdown_mean"`
 	P50          Number `json:"slowdown_p50"`
 	P90          Number `json:"slowdown_p90"`
 	P99          Number `json:"slowdown_p99"`
@@ -51,7 +52,7 @@ type Downloads struct {
 func summarizeSlowdowns(downloads []*history.Operation) Slowdowns {
 	d := newDistribution(downloads, measureSlowdown)
 	return Slowdowns{
-		Count: len(d), SuccessRatio: d.getSuccessRatio(),
+		Count: len(d), SuccessRatio: d.getSuccessRatio(), Mean: d.getMean(),
 		P50: d.getPercentile(50), P90: d.getPercentile(90), P99: d.getPercentile(99), Max: d.getPercentile(100),
 	}
 }

@@ -18,11 +18,8 @@ type Spread struct {
 }
 
 func summarizeSpread[T any](items []T, measure func(T) float64) Spread {
-	d, sum := newDistribution(items, measure), 0.0
-	for _, value := range d {
-		sum += value
-	}
-	return Spread{Count: len(d), Mean: divide(sum, float64(len(d))), P50: d.getPercentile(50), P99: d.getPercentile(99), Max: d.getPercentile(100)}
+	d := newDistribution(items, measure)
+	return Spread{Count: len(d), Mean: d.getMean(), P50: d.getPercentile(50), P99: d.getPercentile(99), Max: d.getPercentile(100)}
 }
 
 // Nodes describes the storage nodes, from the end of the warm-up.

@@ -45,6 +45,15 @@ func (d distribution) getPercentile(percent float64) Number {
 	return Number(d[max(int(math.Ceil(percent*float64(len(d))/100)), 1)-1])
 }
 
+// getMean returns 0 without samples.
+func (d distribution) getMean() Number {
+	sum := 0.0
+	for _, sample := range d {
+		sum += sample
+	}
+	return divide(sum, float64(len(d)))
+}
+
 // getShareWithin returns the share of the samples that are at most bound.
 func (d distribution) getShareWithin(bound float64) Number {
 	count, _ := slices.BinarySearch(d, math.Nextafter(bound, infinity))

@@ -54,13 +54,13 @@ func (r *Report) buildTables() []table {
 }
 
 func (r *Report) tabulateSlowdowns() table {
-	t := table{Header: []string{"Download slowdown", "count", "success", "p50", "p90", "p99", "max"}}
+	t := table{Header: []string{"Download slowdown", "count", "success", "mean", "p50", "p90", "p99", "max"}}
 	if r.Download == nil {
 		return t
 	}
 	addGroup := func(name string, s Slowdowns) {
 		if s.Count > 0 && (s.Count != r.Download.Count || name == "all") {
-			t.addRow(name, s.Count, formatPercent(s.SuccessRatio), s.P50, s.P90, s.P99, s.Max)
+			t.addRow(name, s.Count, formatPercent(s.SuccessRatio), s.Mean, s.P50, s.P90, s.P99, s.Max)
 		}
 	}
 	addGroup("all", r.Download.Slowdowns)
