@@ -24,9 +24,14 @@ func NewGate(limit, callerLimit int) *Gate {
 // Acquire takes amount units for caller, and returns the function that gives them back, or nil
 // if a limit would be passed.
 func (g *Gate) Acquire(caller identity.NodeID, amount int) (release func()) {
+	return g.AcquireWithin(caller, amount, g.limit, g.callerLimit)
+}
+
+// AcquireWithin is Acquire with other limits than the gate's.
+func (g *Gate) AcquireWithin(caller identity.NodeID, amount, limit, callerLimit int) (release func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.used+amount > g.limit || g.byCaller[caller]+amount > g.callerLimit {
+	if g.used+amount > limit || g.byCaller[caller]+amount > callerLimit {
 		return nil
 	}
 	g.used += amount

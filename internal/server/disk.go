@@ -1,6 +1,7 @@
 package server
 
 import (
+	"container/list"
 	"sync"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 // journal/read-order.md has the measurements behind these constants.
 const (
-	// diskReadTimeout is how long a request waits for the disk. A longer read counts as a stall.
+	// diskReadTimeout is the longest that a request waits for the disk. A longer read counts as a stall.
 	diskReadTimeout = 400 * time.Millisecond
 	// The disk counts as slow while over slowReadShare of the recent reads take seekDuration.
 	seekDuration  = 4 * time.Millisecond
@@ -49,10 +50,10 @@ type diskReader struct {
 	// slowShare is the moving average of whether a read took seekDuration.
 	slowShare float64
 	loadCount int
-	// stalledCount is the number of reads in progress that have outlasted diskReadTimeout. The last
-	// such read ended at stalledAt.
-	stalledCount int
-	stalledAt    time.Time
+	// readStarts holds the time.Time at which each read in progress began, the oldest first.
+	readStarts list.List
+	// stalledAt is the end of the last read that outlasted diskReadTimeout.
+	stalledAt time.Time
 }
 
 func newDiskReader(store ChunkReader) *diskReader {
@@ -62,17 +63,15 @@ func newDiskReader(store ChunkReader) *diskReader {
 
 // timeRead runs read, and learns from how long it takes.
 func (d *diskReader) timeRead(read func()) {
+	d.mu.Lock()
 	start := time.Now()
-	timer := time.AfterFunc(diskReadTimeout, func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.stalledCount++
-	})
+	element := d.readStarts.PushBack(start)
+	d.mu.Unlock()
 	read()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !timer.Stop() {
-		d.stalledCount--
+	d.readStarts.Remove(element)
+	if time.Since(start) >= diskReadTimeout {
 		d.stalledAt = time.Now()
 	}
 	const weight = 1.0 / 16
@@ -80,6 +79,20 @@ func (d *diskReader) timeRead(read func()) {
 	if time.Since(start) >= seekDuration {
 		d.slowShare += weight
 	}
+}
+
+// getDelay returns how long the oldest read in progress has taken, which is what a new one has to expect.
+func (d *diskReader) getDelay() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.getDelayLocked()
+}
+
+func (d *diskReader) getDelayLocked() time.Duration {
+	if oldest := d.readStarts.Front(); oldest != nil {
+		return time.Since(oldest.Value.(time.Time))
+	}
+	return 0
 }
 
 func (d *diskReader) readRange(key chunk.Key, first, count int, buffer []byte) (data []byte, err error) {
@@ -90,9 +103,11 @@ func (d *diskReader) readRange(key chunk.Key, first, count int, buffer []byte) (
 // diskChunk is the ChunkReader of one request. It fails with errNotReady instead of joining a stall.
 type diskChunk struct {
 	*diskReader
-	size                   int
-	usesExtents, isStalled bool
-	startLoad              func(func())
+	size        int
+	usesExtents bool
+	// isStalled is set if the disk's delay exceeds the request's timeout.
+	isStalled bool
+	startLoad func(func())
 	// hashes are those of an extent that the request has used.
 	hashes []byte
 }
@@ -101,7 +116,7 @@ type diskChunk struct {
 func (d *diskReader) openChunk(read *rangeRead, startLoad func(func())) *diskChunk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	c := &diskChunk{diskReader: d, size: int(read.data.Size), isStalled: d.stalledCount > 0, startLoad: startLoad}
+	c := &diskChunk{diskReader: d, size: int(read.data.Size), isStalled: d.getDelayLocked() >= read.getDiskTimeout(), startLoad: startLoad}
 	// A request for the hashes may be a check of the replica, which has to reach the disk if it can.
 	isSlow := d.slowShare > slowReadShare && !read.get.Hashes
 	c.usesExtents = isSlow || d.isStallingLocked()
@@ -109,6 +124,9 @@ func (d *diskReader) openChunk(read *rangeRead, startLoad func(func())) *diskChu
 }
 
 func (c *diskChunk) ReadBlocks(key chunk.Key, first, count int, buffer []byte) (data []byte, err error) {
+	if !c.usesExtents && c.isStalled {
+		return nil, errNotReady
+	}
 	if !c.usesExtents {
 		return c.readRange(key, first, count, buffer)
 	}
@@ -138,6 +156,9 @@ func (c *diskChunk) ReadHashes(key chunk.Key) ([]byte, error) {
 	}
 	if c.hashes != nil {
 		return c.hashes, nil
+	}
+	if c.isStalled && !c.usesExtents {
+		return nil, errNotReady
 	}
 	return c.store.ReadHashes(key)
 }
@@ -209,5 +230,5 @@ func (d *diskReader) isStalling() bool {
 }
 
 func (d *diskReader) isStallingLocked() bool {
-	return d.stalledCount > 0 || time.Since(d.stalledAt) < extentTTL/2
+	return d.getDelayLocked() >= diskReadTimeout || time.Since(d.stalledAt) < extentTTL/2
 }

@@ -144,3 +144,21 @@ func TestReadDuringAStallFailsAtOnceAndItsRetryNeedsNoDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestReadWithAMaxDelayFailsAtOnceBehindAShortStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := createFakeStore(300 * time.Millisecond)
+		d := newDiskReader(s)
+		go func() { _, _ = s.readRange(t, d, wire.Get{BlockCount: 1}) }()
+		time.Sleep(50 * time.Millisecond)
+		start := time.Now()
+		for _, get := range []wire.Get{{BlockCount: 1, MaxDelayMs: 30}, {Hashes: true, MaxDelayMs: 30}} {
+			if _, err := s.readRange(t, d, get); !errors.Is(err, errNotReady) || time.Since(start) > 0 {
+				t.Errorf("%+v ended with %v after %v, expected errNotReady at once", get, err, time.Since(start))
+			}
+		}
+		if _, err := s.readRange(t, d, wire.Get{BlockCount: 1}); err != nil {
+			t.Errorf("a read without MaxDelayMs ended with %v, expected it to wait", err)
+		}
+	})
+}

@@ -18,10 +18,6 @@ import (
 )
 
 const (
-	// These bound the buffers of ranges from admission to acknowledgement.
-	maxReadBytes       = 96 << 20
-	maxCallerReadBytes = 32 << 20
-
 	// From a backlog of answers of shortAnswerDelay on, a node that lacks a chunk names a few of its
 	// caches instead of its own neighbors. From maxAnswerDelay on, it rejects even if it knows none.
 	shortAnswerDelay = 35 * time.Millisecond
@@ -49,6 +45,7 @@ type ReadConfig struct {
 type readState struct {
 	readGate         *rpc.Gate
 	pendingReads     pendingReads
+	waitList         waitList
 	exemptionLimiter *rate.Limiter
 	servedBytes      atomic.Int64
 	// disk is nil in a client.
@@ -56,7 +53,7 @@ type readState struct {
 }
 
 func (s *Server) registerReadHandlers() {
-	s.readGate = rpc.NewGate(maxReadBytes, maxCallerReadBytes)
+	s.readGate = rpc.NewGate(baseBufferLimit, baseCallerBufferLimit)
 	s.exemptionLimiter = rate.NewLimiter(exemptionRate, 1)
 	s.pendingReads.byCaller = make(map[identity.NodeID]int)
 	if s.Storage != nil {
@@ -126,13 +123,17 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 		s.rejectRead(read, redirectRetryAfter)
 		return
 	}
-	decision := admitRead(position, load.ReadDelay, read.getBodySize(), shouldRedirect)
+	decision := s.waitList.admitRead(time.Now(), readRequest{
+		caller: request.Caller.ID, size: read.getBodySize(), maxDelay: get.GetMaxDelay(), canRedirect: shouldRedirect,
+	}, position, load.ReadDelay)
 	if decision.blockCount == 0 {
-		s.rejectRead(read, decision.retryAfter)
+		rejection := wire.NewBusy(decision.retryAfter)
+		rejection.QueuePosition = uint32(decision.queuePosition)
+		s.sendRejection(read, rejection)
 		return
 	}
 	read.shorten(decision.blockCount)
-	s.startRange(read)
+	s.startRange(read, load)
 }
 
 // inferPriority completes a request from a build that states no priority. Such a build asks for the
@@ -194,8 +195,8 @@ func (s *Server) sendRejection(read *rangeRead, rejection *wire.Reject) {
 		// The other replicas of such a chunk are as busy as this one.
 		rejection.Alternatives = s.sampleCaches(read.get.Key, redirectSampleSize)
 		rejection.Hot = true
-	} else if read.cached != nil && !read.get.Providers {
-		// A copy that is being filled rejects many ranges of a reader that has had the full list.
+	} else if (read.cached != nil || rejection.QueuePosition > 0) && !read.get.Providers {
+		// A copy that is being filled, or a full uplink, rejects many ranges of a reader that has had the full list.
 		rejection.Alternatives = s.sampleCaches(read.get.Key, rangeCacheSampleSize)
 	} else {
 		rejection.Alternatives = s.listProviders(read.get.Key)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/diskem"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -26,11 +27,17 @@ type savedChunk struct {
 	data              []byte
 	key               chunk.Key
 	holder, nonHolder wire.Contact
+	// disk is that of every node.
+	disk *diskem.Disk
 }
 
 func saveChunk(t *testing.T, size int, cacheSize int64) savedChunk {
-	c := savedChunk{Cluster: nodetest.NewCluster(t, 8, func(int) nodetest.Options {
-		return nodetest.Options{Link: netem.NewLink(2e6, 100e6, 40*time.Millisecond, 0), Config: node.Config{CacheSize: cacheSize}}
+	disk, err := diskem.Open(diskem.Config{SkipHostSync: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := savedChunk{disk: disk, Cluster: nodetest.NewCluster(t, 8, func(int) nodetest.Options {
+		return nodetest.Options{Link: netem.NewLink(2e6, 100e6, 40*time.Millisecond, 0), Config: node.Config{CacheSize: cacheSize, FS: disk}}
 	})}
 	c.data = c.MakeData(size)
 	result, signers := c.Save(c.AddClient(nodetest.Options{Config: node.Config{Version: 1}}), c.data)
@@ -127,6 +134,35 @@ func TestRequestForACopyIsDeclinedWithoutACache(t *testing.T) {
 		_, _, err := c.sendGet(t, c.startCaller(t), c.nonHolder, wire.Get{Providers: true, CopyRequested: true})
 		if rejection, isRejected := errors.AsType[*wire.Reject](err); !isRejected || rejection.Reason != wire.ReasonFull {
 			t.Errorf("the request ended with %v, expected a rejection with ReasonFull", err)
+		}
+	})
+}
+
+func TestStalledDiskRejectsWithinTheCallersMaxDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip, maxDelayMs = 40 * time.Millisecond, 30
+		c := saveChunk(t, 256<<10, 0)
+		caller := c.startCaller(t)
+		if _, _, err := c.sendGet(t, caller, c.holder, wire.Get{BlockCount: 1, MaxDelayMs: maxDelayMs}); err != nil {
+			t.Fatal(err)
+		}
+		c.disk.Stall(2 * time.Second)
+		// The first request finds the stall. A further range, and a request without a body, do not wait for it.
+		for index, get := range []wire.Get{{BlockCount: 1}, {BlockCount: 1}, {}} {
+			expected := roundTrip + 10*time.Millisecond
+			if index == 0 {
+				expected += maxDelayMs * time.Millisecond
+			}
+			get.MaxDelayMs = maxDelayMs
+			start := time.Now()
+			_, _, err := c.sendGet(t, caller, c.holder, get)
+			if _, isBusy := rpc.GetRetryAfter(err); !isBusy || time.Since(start) > expected {
+				t.Errorf("request %d ended with %v after %v, expected a busy rejection within %v", index, err, time.Since(start), expected)
+			}
+		}
+		time.Sleep(2 * time.Second)
+		if _, _, err := c.sendGet(t, caller, c.holder, wire.Get{BlockCount: 1, MaxDelayMs: maxDelayMs}); err != nil {
+			t.Errorf("after the stall: %v", err)
 		}
 	})
 }

@@ -37,6 +37,9 @@ func (r *rangeRead) getBodySize() int {
 	return blockBytes + hashBytes
 }
 
+// getDiskTimeout returns how long the request may wait for the disk.
+func (r *rangeRead) getDiskTimeout() time.Duration { return min(r.get.GetMaxDelay(), diskReadTimeout) }
+
 // shorten limits the range to blockCount blocks, which is positive.
 func (r *rangeRead) shorten(blockCount int) {
 	if int(r.get.BlockCount) > blockCount {
@@ -48,14 +51,19 @@ func (r *rangeRead) shorten(blockCount int) {
 }
 
 // startRange answers an admitted read, from a goroutine if the answer has a body.
-func (s *Server) startRange(read *rangeRead) {
+func (s *Server) startRange(read *rangeRead, load transport.Load) {
 	caller, size := read.request.Caller.ID, read.getBodySize()
+	if size == 0 && read.cached == nil && s.disk.getDelay() >= read.get.GetMaxDelay() {
+		s.rejectRead(read, maxRangeDuration) // The caller's ranges would be rejected, a round trip later.
+		return
+	}
 	if size == 0 {
 		s.describeChunk(read)
 		read.request.Reply(read.data)
 		return
 	}
-	release := s.readGate.Acquire(caller, max(size, chunk.BlockSize))
+	limit, callerLimit := getBufferLimits(load.SendRate, read.request.Session.MinRTT)
+	release := s.readGate.AcquireWithin(caller, max(size, chunk.BlockSize), limit, callerLimit)
 	if release == nil {
 		s.rejectRead(read, maxRangeDuration)
 		return
@@ -108,7 +116,7 @@ func (s *Server) readBody(read *rangeRead, buffer []byte) ([]byte, error) {
 	if read.cached == nil {
 		// The timer gets copies, because the read goes on and may shorten the range.
 		timedOut := &rangeRead{request: read.request, get: new(*read.get), data: new(*read.data)}
-		timer := time.AfterFunc(diskReadTimeout, func() { s.rejectRead(timedOut, diskReadTimeout) })
+		timer := time.AfterFunc(read.getDiskTimeout(), func() { s.rejectRead(timedOut, diskReadTimeout) })
 		body, err := read.readFrom(s.disk.openChunk(read, read.request.Go), buffer)
 		if !timer.Stop() {
 			return nil, errAnswered
@@ -116,7 +124,7 @@ func (s *Server) readBody(read *rangeRead, buffer []byte) ([]byte, error) {
 		return body, err
 	}
 	if blockBytes, _ := read.getLayout(); blockBytes > 0 {
-		timeout := missingBlockTimeout
+		timeout := min(missingBlockTimeout, read.get.GetMaxDelay())
 		// Two copies must not wait for each other, so only the one that is behind does.
 		if read.get.Copy && read.get.RemainingBytes <= uint64(read.cached.CountMissingBlocks()*chunk.BlockSize) {
 			timeout = 0

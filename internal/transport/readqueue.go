@@ -134,8 +134,8 @@ type ReadPosition struct {
 	Rate float64
 	// OwnBytes is what the session already has queued.
 	OwnBytes int
-	// Delay is the expected wait behind OwnBytes and the bodies that are at least as urgent.
-	Delay time.Duration
+	// DelayByOthers is the expected wait behind other sessions' bodies that are at least as urgent, and Delay adds that behind OwnBytes.
+	DelayByOthers, Delay time.Duration
 }
 
 // GetReadPosition returns the position of a response with the given Message.RemainingBytes.
@@ -161,7 +161,8 @@ func (r *Request) GetReadPosition(remainingBytes uint64) ReadPosition {
 		Rate:      min(uplinkRate/float64(1+aheadCount), pathRate),
 		OwnBytes:  r.session.queuedBytes[ClassRead],
 	}
-	position.Delay = e.getControlDelay() + getDuration(aheadBytes, uplinkRate) + getDuration(position.OwnBytes, pathRate)
+	position.DelayByOthers = e.getControlDelay() + getDuration(aheadBytes, uplinkRate)
+	position.Delay = position.DelayByOthers + getDuration(position.OwnBytes, pathRate)
 	if e.uplink.isKnown() {
 		position.UplinkRate = int64(uplinkRate)
 	}

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"cmp"
+	"math"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -45,6 +47,11 @@ type Get struct {
 	// MaxDelayMs, if not 0, says that the caller has another source, and prefers a rejection to a range that
 	// waits longer than this for the disk or behind other readers.
 	MaxDelayMs uint16 `cbor:"16,keyasint,omitempty"`
+}
+
+// GetMaxDelay returns MaxDelayMs, or the longest duration if that is not set.
+func (g *Get) GetMaxDelay() time.Duration {
+	return cmp.Or(time.Duration(g.MaxDelayMs)*time.Millisecond, math.MaxInt64)
 }
 
 // defaultRemainingBytes orders a Get without RemainingBytes. Such a reader has this much open at once.
