@@ -19,10 +19,13 @@ const lingerTime = 6 * time.Second
 
 func (a sendRequest) perform(d *Downloader) {
 	c := call{downloader: d, exchange: a.exchange}
+	if x := a.exchange; x.isUrgent {
+		x.get.RepairRows = d.config.Endpoint.ChooseRepairRows(x.source.contact, x.expectedBytes, d.engine.downlink.getRate())
+	}
 	message := wire.Encode(&a.exchange.get)
 	message.IsCrowded = a.exchange.fetch.isHot
 	d.calls[a.exchange] = d.config.Endpoint.Start(a.exchange.source.contact, transport.Call{
-		Message: message, MaxResponseBody: a.exchange.get.GetMaxBodySize(),
+		Message: message, MaxResponseBody: a.exchange.get.GetMaxBodySize(), AcceptsRepair: a.exchange.get.RepairRows > 0,
 		OnHeader: c.handleHeader, OnSegment: c.handleSegment, OnProgress: c.handleProgress, OnDone: c.handleEnd,
 	})
 }

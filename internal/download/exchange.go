@@ -20,6 +20,8 @@ type exchange struct {
 	get    wire.Get
 	// round is 1 more than that of the last answer before the request.
 	round int
+	// isUrgent is set if two rounds of retransmissions would delay the stream, so that the request asks for repair rows.
+	isUrgent bool
 
 	sentAt, progressAt time.Time
 	// dueAt is when the response should be complete. From overdueAt on, other sources may be asked for
@@ -147,6 +149,7 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 		blockBytes, hashBytes := get.GetBodyLayout(f.assembly.size)
 		bodySize = blockBytes + hashBytes
 	}
+	x.isUrgent = bodySize > 0 && !f.isHot && f.getDueTime() < 3*s.path.roundTrip
 	x.setDeadlines(now, bodySize)
 	x.setProgress(bodySize, 0)
 	x.get.MaxRate = f.engine.downlink.getSenderLimit(s.path)

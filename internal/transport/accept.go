@@ -93,7 +93,6 @@ func (e *Endpoint) acceptSession(initiation initiationID, header handshakeHeader
 	s := e.addSession(id, result.key, initiation.source)
 	s.isInbound, s.accept = true, &acceptState{initiation: initiation, response: result.response}
 	s.establish(result.peer, result.value, result.sending, result.arriving)
-	s.peerDecodesRepair = result.peer.decodesRepair
 	e.sessionsByInitiation[initiation] = s
 	if e.sessionsByKey[s.key] == nil {
 		e.sessionsByKey[s.key] = s

@@ -401,6 +401,7 @@ func (s *session) establish(peer parameters, value any, sending, arriving *noise
 	useAES := peer.hasAES && hasAESHardware
 	s.sealer, s.opener = newPacketCipher(sending.UnsafeKey(), useAES), newPacketCipher(arriving.UnsafeKey(), useAES)
 	s.peerID, s.peerTypes, s.peerToken, s.value = peer.id, peer.types, peer.resetToken, value
+	s.peerDecodesRepair = peer.decodesRepair
 	s.lastReceivedAt = s.endpoint.now
 	s.endpoint.stats.Handshakes++
 	if s.accept == nil {

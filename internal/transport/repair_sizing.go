@@ -81,7 +81,7 @@ func (s *session) estimateInboundLoss() fec.Loss {
 func (e *Endpoint) ChooseRepairRowCount(key [32]byte, size int, downlinkRate float64) int {
 	e.mutex.Lock()
 	s := e.sessionsByKey[key]
-	if s == nil || s.dial != nil || size == 0 {
+	if s == nil || !s.peerDecodesRepair || size == 0 {
 		e.mutex.Unlock()
 		return 0
 	}
