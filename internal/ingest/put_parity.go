@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/parity"
@@ -169,6 +170,9 @@ func (u *uploader) startParitySave(data []byte, children []manifest.Link) error 
 	return u.startTask(cap(data), func() error {
 		_, err := u.obtainReceipts(data, dependencies)
 		u.recordParity(len(data), err)
+		if err == nil {
+			chunkbuffer.Release(data)
+		}
 		return nil
 	})
 }

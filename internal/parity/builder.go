@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
@@ -51,7 +52,7 @@ func EstimateSize(size int64) int64 {
 
 func getMemberCost(size int) int64 { return int64(chunk.GetHashesSize(size) + memberOverhead) }
 
-// Builder computes the parity of the chunks below one manifest, in 44 MiB. The same chunks in the
+// Builder computes the parity of the chunks below one manifest, in 52 MiB. The same chunks in the
 // same order give the same parity, so a repeated upload adds nothing.
 type Builder struct {
 	// Authorize signs a chunk's key for the publisher.
@@ -71,7 +72,7 @@ type Builder struct {
 	// The open group.
 	members []Ref
 	hashes  []byte
-	sums    *rows
+	sums    *encoder
 	// deferred has the first chunks, until they are worth the memory of sums and the budget covers a
 	// parity chunk of any size.
 	deferred []deferredChunk
@@ -130,10 +131,10 @@ func (b *Builder) isAffordable(member deferredChunk) bool { return int64(len(mem
 
 func (b *Builder) encodeDeferred(shardSize int) {
 	if b.sums == nil {
-		b.sums = newRows(shardSize)
+		b.sums = newEncoder(shardSize)
 	}
 	for _, member := range b.deferred {
-		b.sums.addMember(len(b.members), 0, member.data)
+		b.sums.addMember(member.data)
 		_, hashes := chunk.HashBlocks(member.data)
 		b.hashes = append(b.hashes, hashes...)
 		b.members = append(b.members, Ref{Key: member.key, Size: len(member.data)})
@@ -224,7 +225,11 @@ func (b *Builder) SavePartialGroup(member Ref, data, hashes []byte, zeroedRanges
 func (b *Builder) SaveGroup(parityCount int) (group Group, err error) {
 	defer b.resetGroup()
 	group.Members = b.members
-	for _, row := range b.sums[:parityCount] {
+	sums := b.sums.finishRows()
+	for _, row := range sums[parityCount:] {
+		chunkbuffer.Release(row)
+	}
+	for _, row := range sums[:parityCount] {
 		ref, err := b.saveChunk(row[:group.getShardSize()])
 		if err != nil {
 			return Group{}, err

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -24,43 +23,15 @@ const (
 var ErrTooManyErasures = errors.New("too few chunks of the parity group are available")
 
 var getCode = sync.OnceValue(func() reedsolomon.Encoder {
-	code, err := reedsolomon.New(MaxMemberCount, MaxParityCount,
-		reedsolomon.WithCauchyMatrix(), reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
-	if err != nil {
-		panic(fmt.Sprintf("create the Reed-Solomon code: %v", err))
-	}
-	return code
+	return createCode(MaxMemberCount, reedsolomon.WithCauchyMatrix())
 })
 
-// rows holds the sum of the members that have been added, for each parity row.
-type rows [MaxParityCount][]byte
-
-func newRows(size int) *rows {
-	r := new(rows)
-	for index := range r {
-		r[index] = make([]byte, size)
+func createCode(memberCount int, matrix reedsolomon.Option) reedsolomon.Encoder {
+	code, err := reedsolomon.New(memberCount, MaxParityCount, matrix, reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
+	if err != nil {
+		panic(fmt.Sprintf("create the Reed-Solomon code of %d members: %v", memberCount, err))
 	}
-	return r
-}
-
-// addMember adds data, which is at offset in the member at index.
-func (r *rows) addMember(index, offset int, data []byte) {
-	// A tile stays in the processor's cache while it is added to each row. One core adds only about
-	// 1 GB/s, which would limit an upload on a fast link.
-	const tileSize, maxConcurrentTiles = 256 << 10, 4
-	var tiles errgroup.Group
-	tiles.SetLimit(maxConcurrentTiles)
-	for tile := range slices.Chunk(data, tileSize) {
-		var parts rows
-		for row := range r {
-			parts[row] = r[row][offset:][:len(tile)]
-		}
-		tiles.Go(func() error { return getCode().EncodeIdx(tile, index, parts[:]) })
-		offset += len(tile)
-	}
-	if err := tiles.Wait(); err != nil {
-		panic(fmt.Sprintf("encode member %d: %v", index, err))
-	}
+	return code
 }
 
 // Decoder reconstructs one range of a chunk from the same range of the rest of its group. It keeps
@@ -83,7 +54,7 @@ func NewDecoder(group Group, size int) *Decoder {
 func (d *Decoder) Add(index, offset int, data []byte) {
 	d.isAdded[index] = true
 	if index < d.memberCount {
-		d.sums.addMember(index, offset, data)
+		d.sums.addMembers(index, offset, data)
 		return
 	}
 	sum := d.sums[index-d.memberCount][offset:]
@@ -114,7 +85,7 @@ func (d *Decoder) Decode(index int) ([]byte, error) {
 	}
 	for member, isRequired := range required {
 		if isRequired {
-			d.sums.addMember(member, 0, shards[member])
+			d.sums.addMembers(member, 0, shards[member])
 		}
 	}
 	return d.sums[index-d.memberCount], nil
