@@ -58,7 +58,7 @@ func (a *archive) requireRefusedDirectory(binaryPath string, index int) {
 	directory := fmt.Sprint("node", index)
 	expectedHash := a.hashTree(directory)
 	_, stderr, exitCode := a.runBinary(binaryPath, "node", "--data-dir", directory, "--listen", a.addresses[index])
-	if exitCode != 1 || !strings.Contains(stderr, "format 2 is not supported") || a.hashTree(directory) != expectedHash {
+	if exitCode != 1 || !strings.Contains(stderr, "format 3 is not supported") || a.hashTree(directory) != expectedHash {
 		a.t.Fatalf("%s exited with %d, expected 1 for the format, and an unchanged directory:\n%s", binaryPath, exitCode, stderr)
 	}
 }

@@ -74,6 +74,9 @@ func (v *inventory) listChunks(query *wire.ListEntryChunks) (chunks []wire.Entry
 }
 
 func (v *inventory) listStored(query *wire.ListEntryChunks) (chunks []wire.EntryChunk, last uint64, err error) {
+	if err := v.store.GetIndexError(); err != nil {
+		return nil, 0, err
+	}
 	for key := range v.store.IterateKeys(keyspace.Range{First: query.First}.GetFirstKey()) {
 		size, _ := v.store.GetSize(key)
 		if !isEntrySize(size) {

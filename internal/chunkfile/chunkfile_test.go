@@ -77,8 +77,8 @@ func TestOpenFilesAreBoundedAndClosed(t *testing.T) {
 }
 
 func FuzzParseName(f *testing.F) {
-	f.Add(Entry{Key: chunk.Key{0xab}, Size: 10, Retired: true}.formatName())
-	f.Add(Entry{}.formatName())
+	f.Add(File{Entry: Entry{Key: chunk.Key{0xab}, Size: 10, Retired: true}}.formatName())
+	f.Add(File{Kind: ReplicaCountMarker, ReplicaCount: 7}.formatName())
 	f.Fuzz(func(t *testing.T, name string) {
 		if entry, ok := parseName(name); ok && entry.formatName() != name {
 			t.Fatalf("%q parsed as %q", name, entry.formatName())

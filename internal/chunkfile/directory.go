@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -26,57 +24,36 @@ func NewDirectory(fileSystem disk.FS, path string) *Directory {
 	return &Directory{fs: fileSystem, path: path}
 }
 
-func (d *Directory) getPath(entry Entry) string { return filepath.Join(d.path, entry.formatName()) }
+func (d *Directory) getPath(entry Entry) string { return d.getFilePath(File{Entry: entry}) }
 
-// Listing names the files of a Directory that are not chunks.
-type Listing struct {
-	// PartialPaths are the writes that a crash has interrupted.
-	PartialPaths []string
-	// Damaged are the entries that have a damage marker.
-	Damaged []Entry
-	// ReplicaCounts are the markers of SetReplicaCountMarker.
-	ReplicaCounts []ReplicaCountMarker
+func (d *Directory) getFilePath(file File) string {
+	return filepath.Join(d.getPartPath(file.Part), file.formatName())
 }
 
-// ReplicaCountMarker says that the chunk of Entry should have Count replicas.
-type ReplicaCountMarker struct {
-	Entry
-	Count uint8
-}
-
-// List calls visit for each chunk file. It ignores unknown names.
-func (d *Directory) List(visit func(Entry)) (listing Listing, err error) {
-	err = d.fs.ListDirectory(d.path, func(name string) {
-		baseName, isPartial := strings.CutSuffix(name, disk.TemporarySuffix)
-		baseName, isMarker := strings.CutSuffix(baseName, damagedSuffix)
-		baseName, countText, hasCount := strings.Cut(baseName, replicaCountInfix)
-		switch entry, ok := parseName(baseName); {
-		case !ok:
-		case hasCount:
-			if count, err := strconv.ParseUint(countText, 10, 8); err == nil {
-				listing.ReplicaCounts = append(listing.ReplicaCounts, ReplicaCountMarker{entry, uint8(count)})
-			}
-		case isPartial:
-			listing.PartialPaths = append(listing.PartialPaths, filepath.Join(d.path, name))
-		case isMarker:
-			listing.Damaged = append(listing.Damaged, entry)
-		default:
-			visit(entry)
-		}
+// List calls visit for each file of part, until visit returns false. It ignores unknown names.
+func (d *Directory) List(part Part, visit func(File) bool) error {
+	return d.fs.ListDirectory(d.getPartPath(part), func(name string) bool {
+		file, isKnown := parseName(name)
+		file.Part = part
+		return !isKnown || visit(file)
 	})
-	return listing, err
 }
 
-// SetDamageMarker records for List whether entry's file is damaged.
-func (d *Directory) SetDamageMarker(entry Entry, isDamaged bool) error {
-	entry.Retired = false
-	return disk.SetMarkerFile(d.fs, d.getPath(entry)+damagedSuffix, isDamaged)
-}
-
-// SetReplicaCountMarker creates or deletes marker, which List reports.
-func (d *Directory) SetReplicaCountMarker(marker ReplicaCountMarker, exists bool) error {
+// SetMarker creates or deletes the empty file marker.
+func (d *Directory) SetMarker(marker File, exists bool) error {
 	marker.Retired = false
-	return disk.SetMarkerFile(d.fs, d.getPath(marker.Entry)+replicaCountInfix+strconv.Itoa(int(marker.Count)), exists)
+	return disk.SetMarkerFile(d.fs, d.getFilePath(marker), exists)
+}
+
+// RemoveFile deletes a file that is not open, if it exists.
+func (d *Directory) RemoveFile(file File) error {
+	return disk.RemoveIfExists(d.fs, d.getFilePath(file))
+}
+
+// Stat looks up entry's file, which leaves its name and inode in the kernel's cache.
+func (d *Directory) Stat(entry Entry) error {
+	_, err := d.fs.Stat(d.getPath(entry))
+	return err
 }
 
 // Contents is what a chunk's file holds.
@@ -87,7 +64,7 @@ type Contents struct {
 	Authorization identity.Authorization
 }
 
-// Write creates or atomically replaces entry's file. The file is durable after the next Sync.
+// Write creates or atomically replaces entry's file. The file is durable after the next Sync of its part.
 func (d *Directory) Write(entry Entry, contents Contents) error {
 	metadata, err := encodeMetadata(entry.Key, contents)
 	if err != nil {
@@ -130,8 +107,8 @@ func (d *Directory) SyncFile(entry Entry) error {
 
 // ProbeSpace writes, syncs and deletes a file of size bytes, under the name of a partial write, which List
 // reports after a crash. Calls must not overlap.
-func (d *Directory) ProbeSpace(size int) error {
-	path := d.getPath(Entry{}) + disk.TemporarySuffix
+func (d *Directory) ProbeSpace(part Part, size int) error {
+	path := d.getFilePath(File{Entry: Entry{Part: part}, Kind: PartialWrite})
 	file, err := d.fs.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -158,8 +135,8 @@ func (d *Directory) change(entry Entry, apply func(path string) error) error {
 	return apply(d.getPath(entry))
 }
 
-// Sync makes the directory's entries durable.
-func (d *Directory) Sync() error { return d.fs.SyncDirectory(d.path) }
+// Sync makes the entries of part durable.
+func (d *Directory) Sync(part Part) error { return d.fs.SyncDirectory(d.getPartPath(part)) }
 
 // CloseFile closes entry's cached file handle.
 func (d *Directory) CloseFile(entry Entry) { d.handles.invalidate(entry) }

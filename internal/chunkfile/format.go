@@ -1,16 +1,13 @@
-// Package chunkfile keeps chunks as the files of one directory, and verifies what it reads. The
+// Package chunkfile keeps chunks as files, in one directory or in numbered parts of it, and verifies what it reads. The
 // store adds an index and a policy. docs/storage.md describes the format.
 package chunkfile
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -36,46 +33,11 @@ const (
 	trailerSize    = checksumOffset + 4
 	checksumOffset = 2 + identity.MaxAuthorizationSize
 
-	retiredSuffix = ".retired"
-	// damagedSuffix names an empty file beside a damaged one.
-	damagedSuffix = ".damaged"
-	// replicaCountInfix and a decimal count name an empty file beside a chunk that should have that many replicas.
-	replicaCountInfix = ".replicas-"
-
 	// allocationUnit is the block size of ext4, XFS, APFS and NTFS.
 	allocationUnit = 4096
-	// directoryEntrySize covers a file name in a half-full directory block.
+	// directoryEntrySize covers a file name in a half-full directory block, and in a saved listing.
 	directoryEntrySize = 256
 )
-
-// Entry is what the name of a chunk's file records.
-type Entry struct {
-	Key     chunk.Key
-	Size    int32
-	Retired bool
-}
-
-func (e Entry) formatName() string {
-	name := e.Key.String() + "-" + strconv.Itoa(int(e.Size))
-	if e.Retired {
-		name += retiredSuffix
-	}
-	return name
-}
-
-// parseName accepts exactly the results of formatName.
-func parseName(name string) (entry Entry, ok bool) {
-	name, entry.Retired = strings.CutSuffix(name, retiredSuffix)
-	keyText, sizeText, _ := strings.Cut(name, "-")
-	size, err := strconv.ParseUint(sizeText, 10, 32)
-	if err != nil || size > chunk.MaxSize || (sizeText[0] == '0' && sizeText != "0") ||
-		len(keyText) != hex.EncodedLen(len(entry.Key)) || keyText != strings.ToLower(keyText) {
-		return Entry{}, false
-	}
-	entry.Size = int32(size)
-	_, err = hex.Decode(entry.Key[:], []byte(keyText))
-	return entry, err == nil
-}
 
 func getFileSize(chunkSize int) int { return chunkSize + chunk.GetHashesSize(chunkSize) + trailerSize }
 

@@ -22,8 +22,8 @@ type FS interface {
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 	Mkdir(path string, mode fs.FileMode) error
-	// ListDirectory calls visit with the name of each entry, in no particular order.
-	ListDirectory(path string, visit func(name string)) error
+	// ListDirectory calls visit with the name of each entry, in no particular order, until visit returns false.
+	ListDirectory(path string, visit func(name string) bool) error
 	SyncDirectory(path string) error
 	// GetSpace returns the size of the file system that has path.
 	GetSpace(path string) (Space, error)

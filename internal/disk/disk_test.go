@@ -49,7 +49,11 @@ func TestListDirectoryCrossesBatches(t *testing.T) {
 		}
 	}
 	names := map[string]bool{}
-	if err := OS.ListDirectory(directory, func(name string) { names[name] = true }); err != nil || len(names) != fileCount {
+	addName := func(name string) bool {
+		names[name] = true
+		return true
+	}
+	if err := OS.ListDirectory(directory, addName); err != nil || len(names) != fileCount {
 		t.Errorf("listed %d names, %v; expected %d", len(names), err, fileCount)
 	}
 }

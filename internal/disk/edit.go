@@ -42,7 +42,7 @@ func EditFile(path string, mode fs.FileMode, edit func() ([]byte, error)) error 
 		return err
 	}
 	_ = file.Chmod(mode) // A file system without modes refuses; elsewhere a failure leaves 0600.
-	if err := writeAndRename(OS, file, file.Name(), path, true, data); err != nil {
+	if err := writeAndRename(OS, file, file.Name(), path, true, writeParts(data)); err != nil {
 		return err
 	}
 	return OS.SyncDirectory(filepath.Dir(path))

@@ -22,6 +22,15 @@ func ReadFile(fileSystem FS, path string) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 }
 
+// ListNames returns the names in the directory at path, in no particular order.
+func ListNames(fileSystem FS, path string) (names []string, err error) {
+	err = fileSystem.ListDirectory(path, func(name string) bool {
+		names = append(names, name)
+		return true
+	})
+	return names, err
+}
+
 // WriteOptions are the parameters of ReplaceFile.
 type WriteOptions struct {
 	Mode fs.FileMode
@@ -34,6 +43,22 @@ type WriteOptions struct {
 // The temporary name is fixed, so crashes leave at most one behind, and calls for the same path
 // must not overlap.
 func ReplaceFile(fileSystem FS, path string, options WriteOptions, parts ...[]byte) error {
+	return ReplaceFileWith(fileSystem, path, options, writeParts(parts...))
+}
+
+func writeParts(parts ...[]byte) func(io.Writer) error {
+	return func(output io.Writer) error {
+		for _, part := range parts {
+			if _, err := output.Write(part); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// ReplaceFileWith is ReplaceFile for contents that write produces. An error of write leaves path unchanged.
+func ReplaceFileWith(fileSystem FS, path string, options WriteOptions, write func(io.Writer) error) error {
 	temporaryPath := path + TemporarySuffix
 	const flag = os.O_WRONLY | os.O_CREATE | os.O_EXCL // An existing file would keep its mode and owner.
 	file, err := fileSystem.OpenFile(temporaryPath, flag, options.Mode)
@@ -45,16 +70,12 @@ func ReplaceFile(fileSystem FS, path string, options WriteOptions, parts ...[]by
 	if err != nil {
 		return err
 	}
-	return writeAndRename(fileSystem, file, temporaryPath, path, options.Sync, parts...)
+	return writeAndRename(fileSystem, file, temporaryPath, path, options.Sync, write)
 }
 
 // writeAndRename closes file, and removes it after a failure.
-func writeAndRename(fileSystem FS, file File, temporaryPath, path string, shouldSync bool, parts ...[]byte) (err error) {
-	for _, part := range parts {
-		if err == nil {
-			_, err = file.Write(part)
-		}
-	}
+func writeAndRename(fileSystem FS, file File, temporaryPath, path string, shouldSync bool, write func(io.Writer) error) error {
+	err := write(file)
 	if err == nil && shouldSync {
 		err = file.Sync()
 	}

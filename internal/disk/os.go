@@ -30,7 +30,7 @@ func (osFS) Rename(oldPath, newPath string) error      { return os.Rename(oldPat
 func (osFS) Remove(path string) error                  { return os.Remove(path) }
 func (osFS) Mkdir(path string, mode fs.FileMode) error { return os.Mkdir(path, mode) }
 
-func (osFS) ListDirectory(path string, visit func(name string)) error {
+func (osFS) ListDirectory(path string, visit func(name string) bool) error {
 	// Batches keep memory constant in a directory of a million entries.
 	const batchSize = 1024
 	directory, err := os.Open(path)
@@ -41,7 +41,9 @@ func (osFS) ListDirectory(path string, visit func(name string)) error {
 	for {
 		names, err := directory.Readdirnames(batchSize)
 		for _, name := range names {
-			visit(name)
+			if !visit(name) {
+				return nil
+			}
 		}
 		if errors.Is(err, io.EOF) {
 			return nil

@@ -153,7 +153,7 @@ func (n *Node) updateProfile(p *profile) {
 
 // saveProfile tolerates a full disk: a lost profile is measured again.
 func (n *Node) saveProfile(p profile) {
-	if n.store.Err() != nil {
+	if n.store.GetDiskError() != nil {
 		return // The file would be written under the mount point of a missing disk.
 	}
 	p.Version = profileVersion

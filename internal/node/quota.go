@@ -65,6 +65,9 @@ func getFileSize(fileSystem disk.FS, path string) int64 {
 
 // sumFileSizes returns 0 for a missing directory.
 func sumFileSizes(fileSystem disk.FS, directory string) (size int64) {
-	_ = fileSystem.ListDirectory(directory, func(name string) { size += getFileSize(fileSystem, filepath.Join(directory, name)) })
+	names, _ := disk.ListNames(fileSystem, directory)
+	for _, name := range names {
+		size += getFileSize(fileSystem, filepath.Join(directory, name))
+	}
 	return size
 }

@@ -21,7 +21,11 @@ func (n *Node) createRebuild() {
 		FetchShardMetadata: n.fetchShardMetadata, StoreChunk: n.storeRebuiltChunk,
 	})
 	if !n.config.Controls.DisableRebuild {
-		n.addWorker(func(ctx context.Context) { n.rebuild.Run(rpc.WithReplyCounter(ctx, &n.repairReplyBytes)) })
+		n.addWorker(func(ctx context.Context) {
+			if n.store.WaitForIndex(ctx) {
+				n.rebuild.Run(rpc.WithReplyCounter(ctx, &n.repairReplyBytes))
+			}
+		})
 	}
 }
 

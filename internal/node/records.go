@@ -29,7 +29,7 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 	config := &n.config
 	absenceTimeout := config.Repair.WithDefaults().AbsenceTimeout
 	n.providers, err = provider.Open(provider.Config{
-		FS: config.FS, Directory: n.getPath(RecordsDirectoryName), CheckParent: n.store.Err,
+		FS: config.FS, Directory: n.getPath(RecordsDirectoryName), CheckParent: n.store.GetDiskError,
 		Limit: budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
 		IsAuthorized: func(publisher identity.PublicKey) bool {
 			return config.Network.Open || publisher != identity.PublicKey{} && !n.authorizer.IsRevoked(publisher)

@@ -92,7 +92,7 @@ func (n *Node) addRevocationPusher(relay *nat.Relay) {
 func (n *Node) writeRevocations(set *identity.RevocationSet) error {
 	prepare := n.createPeerDirectory
 	if n.store != nil {
-		prepare = n.store.Err // Without its disk, the file would be written under the mount point.
+		prepare = n.store.GetDiskError // Without its disk, the file would be written under the mount point.
 	}
 	if err := prepare(); err != nil {
 		return err

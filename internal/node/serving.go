@@ -7,7 +7,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/server"
@@ -47,13 +46,13 @@ func (n *Node) openCache() (err error) {
 // removeDiskCache deletes the chunks that an earlier release cached, which the quota does not count.
 func (n *Node) removeDiskCache() error {
 	directory := chunkfile.NewDirectory(n.config.FS, n.getPath(cacheDirectoryName))
-	var entries []chunkfile.Entry
-	listing, err := directory.List(func(entry chunkfile.Entry) { entries = append(entries, entry) })
-	for _, path := range listing.PartialPaths {
-		err = errors.Join(err, disk.RemoveIfExists(n.config.FS, path))
-	}
-	for _, entry := range entries {
-		err = errors.Join(err, directory.Remove(entry))
+	var files []chunkfile.File
+	err := directory.List(chunkfile.RootPart, func(file chunkfile.File) bool {
+		files = append(files, file)
+		return true
+	})
+	for _, file := range files {
+		err = errors.Join(err, directory.RemoveFile(file))
 	}
 	return err
 }

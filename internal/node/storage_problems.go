@@ -25,7 +25,7 @@ func (n *Node) listStorageProblems() (problems []Problem) {
 	addProblem := func(code, format string, arguments ...any) {
 		problems = append(problems, Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
 	}
-	switch readErr, writeErr := n.store.Err(), n.store.GetDiskWriteError(); {
+	switch readErr, writeErr := n.store.GetDiskError(), n.store.GetDiskWriteError(); {
 	case readErr != nil:
 		addProblem(problemStorageUnavailable, "Check that the disk is connected and mounted: %v", readErr)
 	case errors.Is(writeErr, store.ErrDiskFull):
@@ -34,6 +34,9 @@ func (n *Node) listStorageProblems() (problems []Problem) {
 		addProblem(problemStorageUnwritable, "The file system is read-only, which often means that the disk is failing. Run `lumen drain`, or repair and remount it.")
 	case writeErr != nil:
 		addProblem(problemStorageUnwritable, "Writes fail: %v", writeErr)
+	}
+	if n.store.GetIndexError() != nil {
+		addProblem("storage_indexing", "The node is listing its chunk files. Until that ends by itself, it serves the %d that it has found, and accepts none.", n.store.GetUsage().ChunkCount)
 	}
 	if duplicate, _ := n.endpoint.Self.GetDuplicate(time.Now()); duplicate.IsConfirmed {
 		location := "behind NAT"

@@ -32,7 +32,7 @@ func (n *Node) createTakedowns() {
 	case n.store != nil:
 		config.SizeLimit = int(min(n.config.Quota/takedownQuotaRatio, takedown.MaxSetSize))
 		// Without its disk, the files would be written under the mount point.
-		config.Files = takedown.Files{FS: n.config.FS, Path: n.getPath(takedownsFileName), SegmentDirectory: n.getPath(takedownsDirectoryName), Prepare: n.store.Err}
+		config.Files = takedown.Files{FS: n.config.FS, Path: n.getPath(takedownsFileName), SegmentDirectory: n.getPath(takedownsDirectoryName), Prepare: n.store.GetDiskError}
 	case n.config.PeerDirectory != "":
 		config.Files = takedown.Files{FS: n.config.FS, Path: n.getPeerDirectoryPath(takedownsFileName), Prepare: n.createPeerDirectory}
 	}

@@ -132,7 +132,7 @@ func (n *Node) saveTraffic() error {
 	var err error
 	n.useLedger(func(ledger *traffic.Ledger) { data, err = ledger.Encode() })
 	// Without its disk, the file would be written under the mount point.
-	if err != nil || n.store.Err() != nil {
+	if err != nil || n.store.GetDiskError() != nil {
 		return err
 	}
 	path := n.getPath(trafficFileName)

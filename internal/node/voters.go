@@ -57,11 +57,14 @@ func (n *Node) getVoterRole() voter.Role {
 }
 
 func (n *Node) hasData() bool {
-	return n.store.GetUsage().ChunkCount > 0 || n.providers.CountRecords() > 0
+	return n.store.GetUsage().ChunkCount > 0 || n.store.GetIndexError() != nil || n.providers.CountRecords() > 0
 }
 
 // listKeyPositions returns the positions of the node's chunks and provider records that query selects.
 func (n *Node) listKeyPositions(query voter.InventoryQuery) (positions []uint64, err error) {
+	if err := n.store.GetIndexError(); err != nil {
+		return nil, err
+	}
 	remaining, limit := keyspace.Range{First: query.Start, Last: math.MaxUint64}, query.Limit
 	acceptsAnyRecord := !query.OmitsUnauthorized || n.config.Network.Open
 	err = n.providers.Scan(keyspace.Set{remaining}, func(entry *provider.IndexEntry) bool {

@@ -57,7 +57,7 @@ func (f faultyFS) SyncDirectory(path string) error {
 	return f.runOperation(true, func() error { return f.FS.SyncDirectory(path) })
 }
 
-func (f faultyFS) ListDirectory(path string, visit func(string)) error {
+func (f faultyFS) ListDirectory(path string, visit func(string) bool) error {
 	return f.runOperation(false, func() error { return f.FS.ListDirectory(path, visit) })
 }
 

@@ -32,20 +32,17 @@ func (t *Table) getPath(first chunk.Key) string {
 
 // listFiles returns the first key of each file, in ascending order, and removes temporary files.
 func (t *Table) listFiles() (firsts []chunk.Key, err error) {
-	var temporaryNames []string
-	err = t.config.FS.ListDirectory(t.config.Directory, func(name string) {
+	names, err := disk.ListNames(t.config.FS, t.config.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range names {
 		digits, isShard := strings.CutSuffix(name, fileSuffix)
 		if first, err := hex.DecodeString(digits); isShard && err == nil && len(first) == len(chunk.Key{}) {
 			firsts = append(firsts, chunk.Key(first))
 		} else if strings.HasSuffix(name, disk.TemporarySuffix) {
-			temporaryNames = append(temporaryNames, name)
+			_ = t.config.FS.Remove(filepath.Join(t.config.Directory, name)) // The disk may be read-only.
 		}
-	})
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	for _, name := range temporaryNames {
-		_ = t.config.FS.Remove(filepath.Join(t.config.Directory, name)) // The disk may be read-only.
 	}
 	slices.SortFunc(firsts, compareKeys)
 	return slices.Compact(firsts), nil

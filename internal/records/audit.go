@@ -60,6 +60,9 @@ func (s *Service) takeSuspect() keyspace.Set {
 
 // runAuditor keeps this node's own provider records equal to the contents of its store.
 func (s *Service) runAuditor(ctx context.Context) {
+	if !s.Store.WaitForIndex(ctx) {
+		return
+	}
 	dueAt, retryDelay, gap := time.Now().Add(min(s.addJitter(firstAuditDelay), s.AuditInterval)), minAuditGap, minAuditGap
 	for level := presuming; ; {
 		audit := s.auditAll
@@ -171,6 +174,9 @@ func (s *Service) getNearbyRegion() keyspace.Set {
 
 // dropOwnStaleReceipts corrects this node's own table, which no lookup returns.
 func (s *Service) dropOwnStaleReceipts() {
+	if s.Store.GetIndexError() != nil {
+		return
+	}
 	self := s.Endpoint.Self.KeyPair.Public()
 	isStale := func(key chunk.Key) bool {
 		_, isStored := s.Store.GetSize(key)

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 )
@@ -138,10 +137,7 @@ func (s *Service) restoreRetiredChunks() {
 	if err := s.Store.RestoreSetAside(); err != nil {
 		s.Logger.Warn("cannot restore the chunks that a drain has set aside", "error", err)
 	}
-	for key := range s.Store.IterateKeys(chunk.Key{}) {
-		if !s.Store.IsRetired(key) {
-			continue
-		}
+	for _, key := range s.Store.ListRetiredKeys() {
 		if err := s.Store.Unretire(key); err != nil {
 			s.Logger.Warn("cannot undo an interrupted handoff", "key", key, "error", err)
 		}

@@ -107,6 +107,8 @@ type Service struct {
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
 	marks   *markWriter
+	// hasUncheckedCoholders means that coholders was loaded before the store knew all its chunks.
+	hasUncheckedCoholders bool
 
 	rewriterMutex   sync.Mutex // Makes each update of rewriters atomic.
 	rewriters       *lru.Cache[chunk.Key, rewriterList]
@@ -127,9 +129,11 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.presence = newPresenceTracker(s.config)
 	s.coholders = newCoholderIndex(func(position uint64) bool {
-		_, isStored := findStoredKey(s.Store, position)
-		return isStored
+		isComplete := s.Store.GetIndexError() == nil
+		_, isStored := s.Store.FindKey(position)
+		return isStored || !isComplete
 	})
+	s.hasUncheckedCoholders = s.Store.GetIndexError() != nil
 	s.queue = newQueue()
 	s.budget = newBudget(s.getRate)
 	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
@@ -155,6 +159,12 @@ func New(config Config, dependencies Dependencies) *Service {
 
 // Run does a storage node's maintenance until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	if !s.Store.WaitForIndex(ctx) {
+		return
+	}
+	if s.hasUncheckedCoholders {
+		s.coholders.compactIndex(func(identity.PublicKey) bool { return false })
+	}
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context){
 		s.unretireChunks, s.runWatcher, s.runMonitor, s.runScrubber, s.runSaver, s.runRebalancer,

@@ -14,7 +14,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
@@ -110,18 +109,8 @@ func (w *watcher) removeChunk(key chunk.Key) []identity.PublicKey {
 	return w.index.removeChunk(key)
 }
 
-// findStoredKey returns the stored key that has the given position.
-func findStoredKey(chunks *store.Store, position uint64) (chunk.Key, bool) {
-	// The first key of a range ends in 192 zero bits, so no chunk has it.
-	keys := chunks.ListKeys(keyspace.Range{First: position}.GetFirstKey(), 1)
-	if len(keys) == 0 || keyspace.GetPosition(keys[0]) != position {
-		return chunk.Key{}, false
-	}
-	return keys[0], true
-}
-
 func (w *watcher) findStoredKey(position uint64) (chunk.Key, bool) {
-	return findStoredKey(w.store, position)
+	return w.store.FindKey(position)
 }
 
 func (w *watcher) newProbe() *wire.Repair {

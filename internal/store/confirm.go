@@ -67,7 +67,7 @@ func (s *Store) confirmLocked(key chunk.Key, offered identity.Authorization) err
 func (s *Store) syncLocked(stored replica) error {
 	err := s.files.SyncFile(stored.Entry)
 	if err == nil {
-		err = s.syncer.sync(s.syncer.getFailureCount(), s.files.Sync)
+		err = s.syncPart(stored.Part, s.syncer.getFailureCount())
 	}
 	switch {
 	case err == nil:

@@ -29,9 +29,8 @@ type countState struct {
 	deletionCount atomic.Int64
 }
 
-// reportMissingReplicas follows loadIndex. previousEpoch is the last epoch before this Open.
+// reportMissingReplicas needs the complete index. previousEpoch is the last epoch before this Open.
 func (s *Store) reportMissingReplicas(previousEpoch uint64) {
-	s.count.saved.Store(new(savedCount))
 	data, _ := disk.ReadFile(s.config.FS, s.getPath(countName)) // An unreadable file gives no bound.
 	if len(data) < 8 {
 		return

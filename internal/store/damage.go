@@ -73,13 +73,17 @@ func (s *Store) markDamagedLocked(stored replica, cause error) {
 	s.index.set(stored)
 	s.corruptCount.Add(1)
 	s.config.Logger.Error("a replica is damaged; it is kept, and will be rewritten from the other replicas", "key", stored.Key, "error", cause)
-	if err := s.files.SetDamageMarker(stored.Entry, true); err != nil {
+	if err := s.setDamageMarker(stored, true); err != nil {
 		s.config.Logger.Debug("cannot persist a damage marker; the next scrub finds the damage again", "key", stored.Key, "error", err)
 	}
 	select {
 	case s.damageFound <- struct{}{}:
 	default:
 	}
+}
+
+func (s *Store) setDamageMarker(stored replica, exists bool) error {
+	return s.files.SetMarker(chunkfile.File{Entry: stored.Entry, Kind: chunkfile.DamageMarker}, exists)
 }
 
 func (s *Store) reportGone(key chunk.Key) {

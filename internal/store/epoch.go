@@ -42,18 +42,16 @@ func (s *Store) AdvanceEpoch(minimum uint64) (uint64, error) {
 
 // loadEpoch moves past the stored epoch. The clock usually also moves it past the epochs that an
 // empty or restored disk has forgotten; if not, the node's neighbors supply the minimum.
-func (s *Store) loadEpoch() error {
+func (s *Store) loadEpoch() (previousEpoch uint64, err error) {
 	data, err := disk.ReadFile(s.config.FS, s.getPath(epochName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !isUnreadable(err) {
-		return err
+		return 0, err
 	}
-	var stored uint64
 	if len(data) >= 12 && crc32.ChecksumIEEE(data[:8]) == binary.BigEndian.Uint32(data[8:]) {
-		stored = binary.BigEndian.Uint64(data)
+		previousEpoch = binary.BigEndian.Uint64(data)
 	}
-	s.reportMissingReplicas(stored)
-	s.epoch.Store(max(stored+1, uint64(max(s.config.Now().UnixMicro(), 0))))
-	return nil
+	s.epoch.Store(max(previousEpoch+1, uint64(max(s.config.Now().UnixMicro(), 0))))
+	return previousEpoch, nil
 }
 
 func (s *Store) writeEpoch(epoch uint64) error {

@@ -274,8 +274,8 @@ func TestMarkersRepairEachOtherAndRefuseNewerFormats(t *testing.T) {
 		s = reopenStore(t, s)
 		expectStored(t, s, c)
 	}
-	expectError(t, errors.Join(s.Close(), os.WriteFile(s.getPath(outerMarkerName), []byte("format = 3"), 0o600)), nil)
-	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "format 3 is not supported") {
+	expectError(t, errors.Join(s.Close(), os.WriteFile(s.getPath(outerMarkerName), []byte("format = 4"), 0o600)), nil)
+	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "format 4 is not supported") {
 		t.Errorf("error %v", err)
 	}
 }

@@ -14,9 +14,18 @@ import (
 // firstFormat is that of e0607f3, f5e6ecf and a5fea08. Each service reads its files of that format.
 const firstFormat = 1
 
-// convertFirstFormatID returns the store ID in the present format. It differs from id, because a5fea08
+// isEarlierFormat is false for the zero marker. Format 2 differs from the present one only in having no parts.
+func (m marker) isEarlierFormat() bool { return m.Format >= firstFormat && m.Format < format }
+
+// getUpgradedID returns the store ID in the present format. Each format changes it, because a build
 // takes a marker that differs from its copy only in the format for a damaged one.
-func convertFirstFormatID(id int64) int64 { return id%math.MaxInt64 + 1 }
+func (m marker) getUpgradedID() int64 {
+	id := m.ID
+	for range format - m.Format {
+		id = id%math.MaxInt64 + 1
+	}
+	return id
+}
 
 // upgradingFS opens no file for writing before both markers have the present format, so an earlier release
 // never starts on files that it cannot read. While the markers cannot be written, the disk counts as read-only.
@@ -48,12 +57,12 @@ func (u *upgradingFS) upgradeMarkers() error {
 	return err
 }
 
-// scheduleFormatUpgrade makes the first write replace the markers, if one of them has firstFormat.
+// scheduleFormatUpgrade makes the first write replace the markers, if one of them has an earlier format.
 func (s *Store) scheduleFormatUpgrade() {
 	fileSystem := s.config.FS
 	var paths []string
 	for _, name := range []string{innerMarkerName, outerMarkerName} {
-		if stored, _ := decodeMarker(fileSystem, s.getPath(name)); stored.Format == firstFormat {
+		if stored, _ := decodeMarker(fileSystem, s.getPath(name)); stored.isEarlierFormat() {
 			paths = append(paths, s.getPath(name))
 		}
 	}

@@ -20,7 +20,7 @@ const firstFormatID = 12345
 func createFirstFormatStore(t *testing.T, config Config, c testChunk, markerNames ...string) *Store {
 	s := openStore(t, config)
 	expectError(t, errors.Join(commitChunk(s, c), s.Close()), nil)
-	s.id = uint64(convertFirstFormatID(firstFormatID))
+	s.id = uint64(marker{firstFormat, firstFormatID}.getUpgradedID())
 	expectError(t, errors.Join(s.writeMarker(innerMarkerName), s.writeMarker(outerMarkerName)), nil)
 	for _, name := range markerNames {
 		expectError(t, os.WriteFile(s.getPath(name), fmt.Appendf(nil, "format = 1\nid = %d\n", firstFormatID), 0o600), nil)

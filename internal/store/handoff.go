@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
@@ -33,7 +32,8 @@ func (s *Store) Unretire(key chunk.Key) error { return s.setRetired(key, false) 
 func (s *Store) setRetired(key chunk.Key, isRetired bool) error {
 	return s.changeReplica(key, func(stored replica) error {
 		failureCount := s.syncer.getFailureCount()
-		renamed := chunkfile.Entry{Key: key, Size: stored.Size, Retired: isRetired}
+		renamed := stored.Entry
+		renamed.Retired = isRetired
 		var renameErr error
 		if renamed != stored.Entry {
 			renameErr = s.files.Rename(stored.Entry, renamed)
@@ -50,7 +50,7 @@ func (s *Store) setRetired(key chunk.Key, isRetired bool) error {
 		// After a failed rename the state lasts until Close, which also ends the handoff.
 		stored.isRetired = isRetired
 		s.index.set(stored)
-		return ignoreReadOnly(s.syncer.sync(failureCount, s.files.Sync))
+		return ignoreReadOnly(s.syncPart(stored.Part, failureCount))
 	})
 }
 
@@ -62,10 +62,11 @@ func (s *Store) Delete(key chunk.Key) error {
 	return s.change(key, func() error {
 		_ = s.writeCount() // A failure can only make the next Open report this replica as missing.
 		failureCount := s.syncer.getFailureCount()
-		if stored, isStored := s.index.get(key); isStored {
+		stored, isStored := s.index.get(key)
+		if isStored {
 			s.removeLocked(stored)
 		}
-		return ignoreReadOnly(s.syncer.sync(failureCount, s.files.Sync))
+		return ignoreReadOnly(s.syncPart(stored.Part, failureCount))
 	})
 }
 
@@ -82,10 +83,7 @@ func (s *Store) removeLocked(stored replica) {
 }
 
 func (s *Store) forgetLocked(stored replica) {
-	if stored.condition == damaged {
-		_ = s.files.SetDamageMarker(stored.Entry, false) // Open removes a marker that has no chunk.
-	}
-	s.removeReplicaCountMarker(stored)
+	_ = s.setMarkers(stored, false) // Open removes a marker that has no chunk.
 	s.files.CloseFile(stored.Entry)
 	s.index.remove(stored.Key)
 	s.space.adjust(-chunkfile.GetFootprint(int(stored.Size)), 0)
@@ -110,23 +108,30 @@ func (s *Store) SetDrained(isDrained bool) error {
 	return nil
 }
 
-// loadDrained follows loadIndex.
 func (s *Store) loadDrained() error {
 	_, err := s.config.FS.Stat(s.getPath(drainedName))
+	s.isDrained.Store(err == nil)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	keys := slices.Collect(s.IterateKeys(chunk.Key{}))
-	if err == nil && slices.ContainsFunc(keys, func(key chunk.Key) bool { return !s.IsRetired(key) }) {
-		// The marker has outlasted a rollback or a restore, and the node has signed receipts since.
-		s.config.Logger.Warn("the node is no longer drained, because it holds replicas", "chunk_count", len(keys))
-		_ = disk.RemoveIfExists(s.config.FS, s.getPath(drainedName)) // The next Open tries again.
-		return nil
+	return err
+}
+
+// setAsideIfDrained needs the complete index.
+func (s *Store) setAsideIfDrained() {
+	if !s.IsDrained() {
+		return
 	}
-	for _, key := range keys {
+	retiredKeys := s.index.listRetired()
+	if len(retiredKeys) < s.index.count() {
+		// The marker has outlasted a rollback or a restore, and the node has signed receipts since.
+		s.config.Logger.Warn("the node is no longer drained, because it holds replicas", "chunk_count", s.index.count())
+		_ = disk.RemoveIfExists(s.config.FS, s.getPath(drainedName)) // The next Open tries again.
+		s.isDrained.Store(false)
+		return
+	}
+	for _, key := range retiredKeys {
 		stored, _ := s.index.get(key)
 		s.leaveFileLocked(stored, setAside)
 	}
-	s.isDrained.Store(true)
-	return err
 }

@@ -29,9 +29,12 @@ func (s *Store) setFault(f *fault, err error) {
 	}
 }
 
-// Err returns an error that wraps ErrUnavailable while the disk is missing, unreadable or hung, and
-// otherwise nil. Meanwhile the index is kept, but no replica may count as present. It does no I/O.
-func (s *Store) Err() error {
+// Err returns an error that wraps ErrUnavailable while the store cannot tell which chunks it has, and otherwise nil.
+// Meanwhile no replica may count as present or as missing. It does no I/O.
+func (s *Store) Err() error { return cmp.Or(s.GetDiskError(), s.GetIndexError()) }
+
+// GetDiskError is the case of Err in which the disk is missing, unreadable or hung. The index is kept. It does no I/O.
+func (s *Store) GetDiskError() error {
 	return cmp.Or(s.hangFault.get(), s.directoryFault.get(), s.readFault.get())
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"maps"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -13,6 +14,7 @@ type leftoverKind uint8
 const (
 	undeleted leftoverKind = iota + 1 // Its chunk is handed off, and its deletion has failed.
 	setAside                          // SetAside has kept it.
+	duplicate                         // The index has another file of its chunk.
 )
 
 // setLeftover records the kind of entry's file or, with kind 0, that it is no leftover any more.
@@ -92,6 +94,22 @@ func (s *Store) resolveLeftovers(kind leftoverKind, resolve func(chunkfile.Entry
 		}
 	}
 	return nil
+}
+
+// removeDuplicates deletes the second file of a chunk once the first is verified and durable.
+func (s *Store) removeDuplicates(ctx context.Context) error {
+	pace := newPacer()
+	return s.resolveLeftovers(duplicate, func(entry chunkfile.Entry) bool {
+		stored, isStored := s.index.get(entry.Key)
+		if !isStored || stored.condition == damaged || ctx.Err() != nil {
+			return false
+		}
+		defer pace.yieldDisk(ctx)
+		if _, err := s.files.Read(stored.Entry); err != nil {
+			return false
+		}
+		return s.syncLocked(stored) == nil && s.files.Remove(entry) == nil
+	})
 }
 
 // CountSetAside returns the number of files that SetAside has kept. It does no I/O.

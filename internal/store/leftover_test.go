@@ -65,7 +65,7 @@ func TestMarkerWithAFlippedFormatIsRestoredFromItsCopy(t *testing.T) {
 	expectError(t, commitChunk(s, c), nil)
 	flipFormat := func(name string) {
 		text, err := os.ReadFile(s.getPath(name))
-		expectError(t, errors.Join(err, os.WriteFile(s.getPath(name), []byte(strings.Replace(string(text), "format = 2", "format = 3", 1)), 0o600)), nil)
+		expectError(t, errors.Join(err, os.WriteFile(s.getPath(name), []byte(strings.Replace(string(text), "format = 3", "format = 4", 1)), 0o600)), nil)
 	}
 	for _, name := range []string{outerMarkerName, innerMarkerName, outerMarkerName} {
 		flipFormat(name)
@@ -76,8 +76,8 @@ func TestMarkerWithAFlippedFormatIsRestoredFromItsCopy(t *testing.T) {
 	expectError(t, s.Close(), nil)
 	flipFormat(innerMarkerName)
 	flipFormat(outerMarkerName)
-	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "format 3 is not supported") {
-		t.Errorf("Open with two markers of format 3: %v", err)
+	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "format 4 is not supported") {
+		t.Errorf("Open with two markers of format 4: %v", err)
 	}
 }
 

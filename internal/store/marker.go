@@ -11,13 +11,14 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/lumen-archive/lumen/internal/chunkfile"
 	"github.com/lumen-archive/lumen/internal/disk"
 )
 
 const (
 	// format is the version of the whole data directory. Raise it, and change the store ID, whenever the last
 	// release would misread or damage a file.
-	format = 2
+	format = 3
 
 	lockName   = "store.lock"
 	chunksName = "chunks"
@@ -65,8 +66,8 @@ func (s *Store) readMarker(name string) (uint64, error) {
 	path := s.getPath(name)
 	stored, err := decodeMarker(s.config.FS, path)
 	switch {
-	case stored.Format == firstFormat:
-		stored.ID = convertFirstFormatID(stored.ID)
+	case stored.isEarlierFormat():
+		stored.ID = stored.getUpgradedID()
 	case stored.Format > format:
 		err = fmt.Errorf("%s: format %d is not supported: a later release of Lumen has opened this directory, and this one reads formats up to %d. Run that release",
 			path, stored.Format, format)
@@ -170,7 +171,7 @@ func (s *Store) writeOuterMarker() error {
 	if err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	if err := errors.Join(s.files.Sync(), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
+	if err := errors.Join(s.files.Sync(chunkfile.RootPart), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
 		return err
 	}
 	return s.writeMarker(outerMarkerName)

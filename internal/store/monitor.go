@@ -28,6 +28,9 @@ const (
 func (s *Store) runMonitor(ctx context.Context) {
 	var cursor chunk.Key
 	probedAt := time.Now()
+	if !s.WaitForIndex(ctx) {
+		return
+	}
 	for interval := monitorInterval; sleep(ctx, interval); {
 		s.files.CloseFiles() // An open file keeps its space after it is deleted.
 		interval = monitorInterval
@@ -86,7 +89,7 @@ func (s *Store) ReopenRequired() <-chan struct{} { return s.reopenRequired }
 func (s *Store) probeWrites() error {
 	err := s.checkWritable()
 	if err == nil && s.writeFault.get() != nil {
-		err = s.files.ProbeSpace(chunk.MaxSize)
+		err = s.probeSpace()
 	}
 	if err != nil {
 		return s.recordWriteFailure(err)
@@ -96,6 +99,17 @@ func (s *Store) probeWrites() error {
 	}
 	s.setFault(&s.writeFault, nil)
 	return nil
+}
+
+func (s *Store) probeSpace() error {
+	part := s.getOpenPart()
+	if part != chunkfile.RootPart {
+		var err error
+		if part, err = s.prepareOpenPartAgain(); err != nil {
+			return err
+		}
+	}
+	return s.files.ProbeSpace(part, chunk.MaxSize)
 }
 
 func (s *Store) checkWritable() error {

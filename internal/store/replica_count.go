@@ -15,35 +15,20 @@ func (s *Store) GetReplicaCount(key chunk.Key) int {
 // until Close even if its marker cannot be written. The marker is not synced, because every other holder has one.
 func (s *Store) RaiseReplicaCount(key chunk.Key, count uint8) error {
 	return s.changeReplica(key, func(stored replica) error {
-		if count <= stored.replicaCount {
+		raised := stored
+		raised.replicaCount = min(count, maxReplicaCount)
+		if raised.replicaCount <= stored.replicaCount {
 			return nil
 		}
-		err := s.files.SetReplicaCountMarker(chunkfile.ReplicaCountMarker{Entry: stored.Entry, Count: count}, true)
-		if err == nil {
-			s.removeReplicaCountMarker(stored)
+		s.index.set(raised)
+		err := s.setReplicaCountMarker(raised, true)
+		if err == nil && stored.replicaCount > 0 {
+			_ = s.setReplicaCountMarker(stored, false) // The highest marker counts.
 		}
-		stored.replicaCount = count
-		s.index.set(stored)
 		return err
 	})
 }
 
-// removeReplicaCountMarker leaves a marker that it cannot delete to the next Open.
-func (s *Store) removeReplicaCountMarker(stored replica) {
-	if stored.replicaCount > 0 {
-		_ = s.files.SetReplicaCountMarker(chunkfile.ReplicaCountMarker{Entry: stored.Entry, Count: stored.replicaCount}, false)
-	}
-}
-
-// loadReplicaCounts applies the markers to the index, and deletes those that have no chunk.
-func (s *Store) loadReplicaCounts(markers []chunkfile.ReplicaCountMarker) {
-	for _, marker := range markers {
-		stored, isStored := s.index.get(marker.Key)
-		if !isStored {
-			_ = s.files.SetReplicaCountMarker(marker, false) // The next Open tries again.
-			continue
-		}
-		stored.replicaCount = max(stored.replicaCount, marker.Count)
-		s.index.set(stored)
-	}
+func (s *Store) setReplicaCountMarker(stored replica, exists bool) error {
+	return s.files.SetMarker(chunkfile.File{Entry: stored.Entry, Kind: chunkfile.ReplicaCountMarker, ReplicaCount: stored.replicaCount}, exists)
 }

@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
@@ -36,7 +38,7 @@ var (
 	ErrSuspended = errors.New("the node signs no receipts or withdrawals")
 	// ErrRetired means that the chunk is being handed off, so no receipt may be signed for it.
 	ErrRetired = errors.New("chunk is retired")
-	// ErrUnavailable means that the store's files cannot be read, as on an unmounted or hung disk.
+	// ErrUnavailable means that the store's files cannot be read, as on an unmounted or hung disk, or are not all known yet.
 	// The chunks may still exist, so a node must not answer that it lacks them.
 	ErrUnavailable = errors.New("the chunk directory is unavailable")
 	// ErrClosed means that Close was called.
@@ -52,6 +54,8 @@ type Config struct {
 	// Quota limits the disk space of replicas and reservations, in bytes. With 0, or
 	// less than is in use, the store serves what it has and accepts nothing.
 	Quota int64
+	// PartSize is the number of chunks after which a directory takes no more. It defaults to 32,768.
+	PartSize int
 	// OnCorrupt is optional. It is called once for each chunk whose file has disappeared, by the
 	// goroutine that noticed, with no lock held.
 	OnCorrupt func(chunk.Key)
@@ -81,7 +85,11 @@ type Store struct {
 	epochLock chan struct{} // Serializes AdvanceEpoch and writeCount.
 	count     countState
 
+	// opened is closed when Open succeeds, and indexed once the index has every chunk.
+	opened, indexed chan struct{}
+
 	index    *index
+	parts    partState
 	space    space
 	keyLocks keyLocks
 	syncer   directorySyncer
@@ -101,9 +109,10 @@ type Store struct {
 }
 
 // Open opens the store in config.Directory, or creates one. An existing store opens on a full or
-// read-only disk.
+// read-only disk. A large store may open before its index is complete; see GetIndexError.
 func Open(config Config) (*Store, error) {
 	config.FS = cmp.Or(config.FS, disk.OS)
+	config.PartSize = cmp.Or(config.PartSize, defaultPartSize)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		config.Now = time.Now
@@ -120,7 +129,11 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, index: newIndex(), epochLock: make(chan struct{}, 1),
 		damageFound: make(chan struct{}, 1), reopenRequired: make(chan struct{}),
+		opened: make(chan struct{}), indexed: make(chan struct{}),
 	}
+	s.parts.creationLock = make(chan struct{}, 1)
+	s.parts.moveGate = semaphore.NewWeighted(moveGateWeight)
+	s.count.saved.Store(new(savedCount))
 	s.requireReopen = sync.OnceFunc(func() { close(s.reopenRequired) })
 	s.files = chunkfile.NewDirectory(config.FS, s.getPath(chunksName))
 	s.space.limit = config.Quota
@@ -128,65 +141,87 @@ func Open(config Config) (*Store, error) {
 	if err := s.lockDirectory(); err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
-	if err := s.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open store in %s: %w", config.Directory, err), s.lock.Close())
-	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopMonitor = cancel
+	if err := s.load(ctx); err != nil {
+		cancel()
+		s.monitor.Wait()
+		return nil, errors.Join(fmt.Errorf("open store in %s: %w", config.Directory, err), s.lock.Close())
+	}
 	s.monitor.Go(func() { s.runMonitor(ctx) })
 	s.monitor.Go(func() { s.runWatchdog(ctx) })
-	s.monitor.Go(func() { s.runInventory(ctx) })
 	return s, nil
 }
 
 func (s *Store) getPath(name string) string { return filepath.Join(s.config.Directory, name) }
 
-func (s *Store) load() error {
+func (s *Store) load(ctx context.Context) error {
 	if err := s.loadMarkers(); err != nil {
 		return err
 	}
-	if err := s.loadIndex(); err != nil {
+	previousEpoch, epochErr := s.loadEpoch()
+	parts, partsErr := s.files.ListParts()
+	if err := errors.Join(epochErr, partsErr, s.loadDrained()); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadEpoch(), s.loadDrained()); err != nil {
-		return err
-	}
-	// The sync covers a process that crashed between a rename and its own sync.
-	syncErr := s.files.Sync()
+	s.parts.openPart.Store(uint32(parts[len(parts)-1]))
+	syncErr := s.syncLatestParts(parts)
 	s.hasSyncFailedAtOpen = ignoreReadOnly(syncErr) != nil
+
+	firstResult := make(chan error, 1)
+	s.monitor.Go(func() { s.loadIndex(ctx, parts, previousEpoch, firstResult) })
+	select {
+	case err := <-firstResult:
+		if err != nil {
+			return err
+		}
+	case <-time.After(loadTimeout):
+		s.config.Logger.Info("still listing the chunk files; until that ends, the node serves those that it has found, and accepts none")
+	}
 	if err := cmp.Or(s.checkWritable(), syncErr, s.writeEpoch(s.Epoch())); err != nil {
 		s.wasReadOnlyAtOpen = disk.IsReadOnly(err)
 		_ = s.recordWriteFailure(err) // Stored chunks are still served.
 	}
+	close(s.opened)
 	return nil
 }
 
-// loadIndex builds the index from file names alone, so there is no second copy to keep consistent.
-func (s *Store) loadIndex() error {
-	listing, err := s.files.List(func(entry chunkfile.Entry) {
-		s.space.used += chunkfile.GetFootprint(int(entry.Size))
-		// A restored backup can add a second name for a key. Retirement must survive that.
-		if !s.IsRetired(entry.Key) {
-			s.index.set(replica{Entry: entry, isRetired: entry.Retired})
-		}
-	})
+// syncLatestParts covers a process that crashed between a rename and its own sync. The destination of a move is
+// one of the two newest parts, and has to be synced before its source.
+func (s *Store) syncLatestParts(parts []chunkfile.Part) (err error) {
+	for _, part := range slices.Backward(parts[max(len(parts)-2, 1):]) {
+		err = cmp.Or(err, s.files.Sync(part))
+	}
+	return cmp.Or(err, s.files.Sync(chunkfile.RootPart))
+}
+
+// loadIndex sends the outcome of its first attempt to firstResult, and tries again until ctx ends.
+func (s *Store) loadIndex(ctx context.Context, parts []chunkfile.Part, previousEpoch uint64, firstResult chan<- error) {
+	l := &loader{store: s}
+	l.loadSavedListings(ctx, parts)
+	err := l.listRemainingParts(ctx)
 	if err != nil {
-		return err
+		firstResult <- err
+		firstResult = make(chan error, 1)
 	}
-	// A file that cannot be removed is tried again at the next Open.
-	for _, path := range listing.PartialPaths {
-		_ = disk.RemoveIfExists(s.config.FS, path)
-	}
-	for _, entry := range listing.Damaged {
-		if stored, isStored := s.index.get(entry.Key); isStored {
-			stored.condition = damaged
-			s.index.set(stored)
-		} else {
-			_ = s.files.SetDamageMarker(entry, false)
+	for ; err != nil; err = l.listRemainingParts(ctx) {
+		if !sleep(ctx, monitorInterval) {
+			return
 		}
+		s.config.Logger.Error("cannot list the chunk files", "error", err)
 	}
-	s.loadReplicaCounts(listing.ReplicaCounts)
-	return nil
+	s.reportMissingReplicas(previousEpoch)
+	s.setAsideIfDrained()
+	close(s.indexed)
+	firstResult <- nil
+	select {
+	case <-s.opened:
+	case <-ctx.Done():
+		return
+	}
+	s.monitor.Go(func() { newInventory(s, true, l.versions).runRounds(ctx) })
+	s.monitor.Go(func() { newInventory(s, false, l.versions).runRounds(ctx) })
+	mover{s}.runRounds(ctx)
 }
 
 // Close waits for running changes and unlocks the directory. Later changes fail with ErrClosed.
@@ -214,28 +249,4 @@ func (s *Store) GetSize(key chunk.Key) (size int, ok bool) {
 func (s *Store) IsRetired(key chunk.Key) bool {
 	entry, _ := s.index.get(key)
 	return entry.isRetired
-}
-
-// ListKeys returns, in ascending order, the first limit stored keys that are greater than after.
-// No chunk has the zero key, so it lists from the start. It does no I/O.
-func (s *Store) ListKeys(after chunk.Key, limit int) []chunk.Key {
-	return s.index.appendKeys(nil, after, limit)
-}
-
-// IterateKeys is ListKeys without a limit. It holds no lock while it yields.
-func (s *Store) IterateKeys(after chunk.Key) iter.Seq[chunk.Key] {
-	return func(yield func(chunk.Key) bool) {
-		var buffer [32]chunk.Key
-		for cursor := after; ; cursor = buffer[len(buffer)-1] {
-			page := s.index.appendKeys(buffer[:0], cursor, len(buffer))
-			for _, key := range page {
-				if !yield(key) {
-					return
-				}
-			}
-			if len(page) < len(buffer) {
-				return
-			}
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -82,6 +83,9 @@ func (r *Reservation) Commit(key chunk.Key, data []byte, authorization identity.
 			isReplacement = false
 		}
 		if !isReplacement {
+			if entry.Part, err = s.preparePart(); err != nil {
+				return s.recordWriteFailure(err)
+			}
 			stored = replica{Entry: entry}
 		}
 		contents := chunkfile.Contents{Data: data, Hashes: hashes, Authorization: authorization}
@@ -99,7 +103,7 @@ func (s *Store) writeLocked(stored replica, write func() error) error {
 	if err := write(); err != nil {
 		return s.recordWriteFailure(err)
 	}
-	if err := s.syncer.sync(failureCount, s.files.Sync); err != nil {
+	if err := s.syncPart(stored.Part, failureCount); err != nil {
 		// Without a sync, a replaced file is as durable as before, and a new one is discarded.
 		if _, isStored := s.index.get(stored.Key); isFailedOpen(err) && (isStored || s.files.Remove(stored.Entry) == nil) {
 			return s.recordWriteFailure(err)
@@ -110,7 +114,7 @@ func (s *Store) writeLocked(stored replica, write func() error) error {
 		return s.recordWriteFailure(err)
 	}
 	if stored.condition == damaged {
-		_ = s.files.SetDamageMarker(stored.Entry, false) // A stale marker costs one rewrite after a restart.
+		_ = s.setDamageMarker(stored, false) // A stale marker costs one rewrite after a restart.
 		s.config.Logger.Info("rewrote a damaged replica", "key", stored.Key)
 	}
 	stored.condition = durable
@@ -118,9 +122,9 @@ func (s *Store) writeLocked(stored replica, write func() error) error {
 	return nil
 }
 
-// change runs apply with key locked, and only if the store's directory is still in place.
+// change runs apply with key locked, and only if the store's directory is still in place and its index is complete.
 func (s *Store) change(key chunk.Key, apply func() error) (err error) {
-	if err := s.hangFault.get(); err != nil {
+	if err := cmp.Or(s.hangFault.get(), s.GetIndexError()); err != nil {
 		return err
 	}
 	if err := s.keyLocks.lock(key); err != nil {

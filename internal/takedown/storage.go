@@ -74,7 +74,8 @@ func (s *storage) load(certificates *identity.Authorizer) (err error) {
 	}
 	var names []string
 	if s.SegmentDirectory != "" {
-		err = ignoreAbsent(s.FS.ListDirectory(s.SegmentDirectory, func(name string) { names = append(names, name) }))
+		names, err = disk.ListNames(s.FS, s.SegmentDirectory)
+		err = ignoreAbsent(err)
 	}
 	for _, name := range names {
 		err = errors.Join(err, s.loadSegment(name))

@@ -219,7 +219,7 @@ func (d *Disk) Mkdir(path string, mode fs.FileMode) error {
 }
 
 // ListDirectory implements disk.FS.
-func (d *Disk) ListDirectory(path string, visit func(name string)) error {
+func (d *Disk) ListDirectory(path string, visit func(name string) bool) error {
 	d.waitForDevice(access{isLookup: true})
 	return disk.OS.ListDirectory(path, visit)
 }

@@ -42,10 +42,11 @@ func openDisk(t tester, config Config) *Disk {
 func readDirectory(t tester, directory string) map[string]string {
 	t.Helper()
 	contents := map[string]string{}
-	assertNoError(t, disk.OS.ListDirectory(directory, func(name string) {
+	assertNoError(t, disk.OS.ListDirectory(directory, func(name string) bool {
 		data, err := os.ReadFile(filepath.Join(directory, name))
 		assertNoError(t, err)
 		contents[name] = string(data)
+		return true
 	}))
 	return contents
 }
