@@ -54,7 +54,7 @@ func (l *locator) seekCopies(now time.Time) {
 		l.refreshProviders(now, interval)
 		isDue = now.Sub(c.sentAt) >= max(interval, min(l.demand.supply.limitedTime/2, maxCopyRequestInterval))
 	}
-	if isDue && !l.demand.isCopy && !slices.ContainsFunc(l.sources, l.canOfferCopies) {
+	if isDue && !l.demand.isCopy && !l.network.dials.isScarce() && !slices.ContainsFunc(l.sources, l.canOfferCopies) {
 		l.requestCopy(now)
 	}
 }
@@ -131,7 +131,7 @@ func (l *locator) probePathCache(now time.Time) {
 	}
 	l.copyRequest.pathProbedAt = now
 	contact, isFound := l.network.directory.ChoosePathCache(identity.NodeID(l.key), l.network.random)
-	if !isFound {
+	if !isFound || !l.mayDial(now, contact) {
 		return
 	}
 	contact.Cache = true

@@ -21,8 +21,7 @@ const (
 	maxSourceCount     = 16
 	// A session that was used within sessionTTL needs no handshake.
 	sessionTTL = time.Minute
-	// A chunk that longDownloadBytes follow has time to find sources one by one. Each is a dial, and the
-	// NAT table of a home router has room for only a few hundred.
+	// A chunk that longDownloadBytes follow has time to find sources one by one, which saves handshakes.
 	longDownloadBytes = 64 * chunk.MaxSize
 	// After freeLookupCount requests that have found no new provider, each further one waits lookupDelayStep
 	// longer than the last, up to maxLookupDelay.
@@ -102,7 +101,7 @@ func (l *locator) discoverSources(now time.Time) {
 func (l *locator) probeUntriedReplicas(now time.Time) {
 	for _, s := range l.sources {
 		isUntried := !s.isProbed || s.rejectionCount == 0 && now.Sub(s.path.deliveredAt) < stallThreshold
-		if isUntried && s.state == sourceUnconfirmed && slices.Contains(l.replicas, s.contact.ID) && l.mayProbe(now, s) {
+		if isUntried && s.state == sourceUnconfirmed && slices.Contains(l.replicas, s.contact.ID) && l.mayProbe(now, s) && l.mayDial(now, s.contact) {
 			l.sendProbe(now, s)
 		}
 	}
@@ -144,7 +143,7 @@ func (l *locator) chooseListedSource(now time.Time) (best *source) {
 	var bestCost time.Duration
 	for _, s := range l.sources {
 		isCandidate := s.isListed && s.state == sourceUnconfirmed
-		if !isCandidate || !l.mayProbe(now, s) || !l.transfer.mayUse(s) || l.transfer.isRedundant(s) {
+		if !isCandidate || !l.mayProbe(now, s) || !l.transfer.mayUse(s) || l.transfer.isRedundant(s) || !l.mayDial(now, s.contact) {
 			continue
 		}
 		if cost := l.estimateProbeCost(now, s); best == nil || cost < bestCost {
@@ -202,13 +201,17 @@ func (l *locator) probeClosest(now time.Time, count int) {
 	}
 	for count > 0 && len(l.predicted) > 0 {
 		contact := l.predicted[0]
+		isNew := l.findSource(contact) == nil
+		if isNew && !l.mayDial(now, contact) {
+			return
+		}
 		l.predicted = l.predicted[1:]
-		if l.findSource(contact) == nil && l.probeCandidate(now, contact) {
+		if isNew && l.probeCandidate(now, contact) {
 			count--
 		}
 	}
 	for _, contact := range append(window, l.search.ListBusy(now)...) {
-		if count > 0 && l.search.IsReady(contact, now) && l.probeCandidate(now, contact) {
+		if count > 0 && l.search.IsReady(contact, now) && l.mayDial(now, contact) && l.probeCandidate(now, contact) {
 			count--
 		}
 	}
@@ -243,6 +246,9 @@ func (l *locator) sendProbe(now time.Time, s *source) {
 	hedgeDelay := lookup.GetHedgeDelay(s.path.roundTrip)*time.Duration(min(1+max(l.unansweredCount, 0)/2, 12)) + l.network.host.dialDelay
 	if l.isThrottled() {
 		hedgeDelay += 2 * overloadDelay
+	}
+	if s.path.needsDial(now) {
+		l.network.dials.FreeCount--
 	}
 	s.state = sourceProbing
 	l.search.MarkAsked(s.contact, now, hedgeDelay)

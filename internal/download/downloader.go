@@ -124,6 +124,13 @@ func (d *Downloader) ListClosest(key chunk.Key) []wire.Contact {
 	return nil
 }
 
+// ForgetPaths discards what the downloader has measured of other nodes, for the testbed.
+func (d *Downloader) ForgetPaths() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.engine.paths.Purge()
+}
+
 // Close fails all fetches with transport.ErrClosed.
 func (d *Downloader) Close() {
 	d.handleEvent(func(now time.Time) {
@@ -172,6 +179,7 @@ func (d *Downloader) tick(now time.Time) {
 
 func (d *Downloader) measureHost() hostState {
 	endpoint := d.config.Endpoint
+	d.engine.dials.DialBudget = endpoint.Transport.GetDialBudget()
 	margin := endpoint.GetTimeoutMargin()
 	return hostState{
 		roundTrip:     endpoint.Table.EstimateRoundTrip(endpoint.Self.ID), // It has no entry, so this is the typical RTT.

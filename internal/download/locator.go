@@ -59,6 +59,8 @@ type locator struct {
 	cacheCount int
 	// hasFoundHolder is set by the first DATA, and isNotFound once the search has ruled the chunk out.
 	hasFoundHolder, isNotFound bool
+	// isWaitingForDial is set if the latest advance has left the fetch without a source for lack of dialAllowance.
+	isWaitingForDial bool
 	// predicted are the likely holders that have not been asked. It is nil until the search is exact.
 	predicted []wire.Contact
 	// unansweredCount counts the overdue probes less the answers, and answeredRound is the highest exchange.round answered.
@@ -87,6 +89,7 @@ func (l *locator) start(now time.Time, providers wire.Contacts) {
 // advance sends the probes and route searches that current calls for. It may set isNotFound.
 func (l *locator) advance(now time.Time, current demand) {
 	l.demand = current
+	l.isWaitingForDial = false
 	l.seekCopies(now)
 	l.discoverSources(now)
 	if !l.isNotFound {

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -136,8 +137,12 @@ func (l *locator) improveRoutes(now time.Time) {
 		return
 	}
 	isFirstInStall := now.Sub(nextSearch.endedAt) > l.demand.clock.stallTime
-	if isUrgent || l.demand.clock.risksTimeout() && isFirstInStall || n.routes.tryAdmitSearch(now, l.demand.supply.level != supplySufficient) {
+	isRequired := isUrgent || l.demand.clock.risksTimeout() && isFirstInStall
+	if isRequired && n.dials.isExhausted() {
+		l.isWaitingForDial = true
+	} else if isRequired || !n.dials.isScarce() && n.routes.tryAdmitSearch(now, l.demand.supply.level != supplySufficient) {
 		nextSearch.isRunning = true
+		n.dials.FreeCount -= lookup.Parallelism
 		n.emit(findRoute{id: next, knownRelays: l.listRelays(next), skippedIDs: l.listBackloggedHolders()})
 	}
 }

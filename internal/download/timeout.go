@@ -9,11 +9,11 @@ import (
 // classifyWait returns what f has been waiting for since the last tick.
 func (f *fetch) classifyWait(now time.Time) waitCause {
 	switch {
-	case f.isWaitingForTurn(now):
+	case f.isWaitingForTurn(now), f.locator.isWaitingForDial && len(f.exchanges) == 0:
 		return waitForOwnRequests
 	case slices.ContainsFunc(f.sources, func(s *source) bool { return f.isQueuedAt(now, s) && !f.awaitsBodyFrom(s) }):
 		return waitForTurnAndLateSource
-	case f.isBehindBacklog(now):
+	case f.isBehindBacklog(now), f.locator.isWaitingForDial:
 		return waitForDownlink
 	}
 	return waitForSources

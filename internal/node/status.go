@@ -124,8 +124,12 @@ func (n *Node) ListPeers() []PeerStatus {
 	return peers
 }
 
-// DropSessions forgets every session, so that the testbed can measure requests that need a handshake and a NAT entry.
-func (n *Node) DropSessions() {
-	n.endpoint.Transport.DropSessions()
+// DropSessions forgets every session, so that the testbed can measure requests that need a handshake.
+func (n *Node) DropSessions() { n.endpoint.Transport.DropSessions() }
+
+// ForgetPeers makes every peer as new as it is in a network much larger than the testbed's.
+func (n *Node) ForgetPeers() {
+	n.DropSessions()
 	n.endpoint.Transport.ForgetDestinations()
+	n.downloader.ForgetPaths()
 }

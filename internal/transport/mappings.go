@@ -35,8 +35,8 @@ type mappingBudget struct {
 	baseRate  float64
 	baseBurst int
 	router    routerEstimate
-	// interval is that of baseRate at the router's scale. extraBurst grows toward the same scale by one entry in
-	// each interval, so a table that is too small overflows only once its first entries are about to expire.
+	// interval is that of baseRate at the router's scale. extraBurst grows toward the same scale, and passes the base
+	// limit only once the first entries expire. A table that is too small then still admits dials as others leave.
 	interval   time.Duration
 	extraBurst float64
 	live       map[mappingKey]mapping
@@ -67,9 +67,18 @@ func (b *mappingBudget) applyScale(now instant, elapsed time.Duration) {
 	scale := b.router.getScale(now)
 	b.interval = getDuration(1, scale*b.baseRate)
 	if b.countFree() < 2*b.getReserve() {
-		b.extraBurst += float64(min(elapsed, maxGrowthStep)) / float64(b.interval)
+		growthRate := scale * b.baseRate
+		if pacedCount := b.getBaseLimit() - float64(b.baseBurst); b.extraBurst < pacedCount {
+			growthRate = min(growthRate, pacedCount/shortMappingTTL.Seconds())
+		}
+		b.extraBurst += growthRate * min(elapsed, maxGrowthStep).Seconds()
 	}
 	b.extraBurst = min(b.extraBurst, (scale-1)*float64(b.baseBurst))
+}
+
+// getBaseLimit returns the most entries that there can be at a scale of 1.
+func (b *mappingBudget) getBaseLimit() float64 {
+	return float64(b.baseBurst) + b.baseRate*streamMappingTTL.Seconds()
 }
 
 // getReserve returns the number of free entries that are kept for the dials that callers cannot do without.
@@ -107,8 +116,7 @@ func (b *mappingBudget) recordDial(address netip.AddrPort, now instant) {
 // recordDialOutcome takes whether a dial's first initiation was lost although the link was up.
 func (b *mappingBudget) recordDialOutcome(isLost bool, now instant) {
 	if b.isLimited() {
-		baseLimit := float64(b.baseBurst) + b.baseRate*streamMappingTTL.Seconds()
-		b.router.recordDialOutcome(now, isLost, float64(len(b.live))/baseLimit)
+		b.router.recordDialOutcome(now, isLost, float64(len(b.live))/b.getBaseLimit())
 	}
 }
 

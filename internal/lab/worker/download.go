@@ -16,7 +16,7 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 	ctx, cancel := context.WithDeadline(w.ctx, job.Scheduled.Add(job.Timeout.Duration()))
 	defer cancel()
 	if job.Operation.NewSessions {
-		m.node.DropSessions()
+		m.node.ForgetPeers()
 	}
 	detail, writer := &history.Detail{}, &checkedOutput{content: content, deliveredBytes: &w.deliveredBytes}
 	var slowestLookup, slowestSearch time.Duration
