@@ -130,6 +130,16 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
+// CountTimeouts returns the number of the node's chunk fetches that have timed out, for every cause, such
+// as "holders_busy". docs/reading.md lists the causes.
+func (n *Node) CountTimeouts() map[string]int64 {
+	counts := make(map[string]int64)
+	for cause, count := range n.node.CountTimeouts() {
+		counts[string(cause)] = count
+	}
+	return counts
+}
+
 func formatAddress(address netip.AddrPort) string {
 	if !address.IsValid() {
 		return ""

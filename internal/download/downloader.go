@@ -54,6 +54,8 @@ type Downloader struct {
 	callers map[*fetch]caller
 	calls   map[*exchange]*transport.Exchange
 	timer   *time.Timer
+	// timeoutCounts has every cause.
+	timeoutCounts map[TimeoutCause]int64
 }
 
 // caller is whoever waits for a fetch.
@@ -68,10 +70,11 @@ type caller struct {
 func NewDownloader(config Config) *Downloader {
 	endpoint := config.Endpoint
 	d := &Downloader{
-		config:  config,
-		engine:  newEngine(endpoint.Self.ID, tableDirectory{config.Finder, endpoint.Table, endpoint.Version}, config),
-		callers: make(map[*fetch]caller),
-		calls:   make(map[*exchange]*transport.Exchange),
+		config:        config,
+		engine:        newEngine(endpoint.Self.ID, tableDirectory{config.Finder, endpoint.Table, endpoint.Version}, config),
+		callers:       make(map[*fetch]caller),
+		calls:         make(map[*exchange]*transport.Exchange),
+		timeoutCounts: newTimeoutCounts(),
 	}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	return d

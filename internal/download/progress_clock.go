@@ -16,6 +16,10 @@ type waitCause uint8
 const (
 	// waitForOwnRequests does not count: only this node's other requests keep the fetch from asking a source.
 	waitForOwnRequests waitCause = iota
+	// waitForDial does not count: the fetch has no open request, and the dialAllowance admits none.
+	waitForDial
+	// waitForDialAndLateSource counts like waitForDownlink: the dialAllowance keeps the fetch from asking others.
+	waitForDialAndLateSource
 	// waitForTurnAndLateSource counts as a stall, but not toward the timeout: the fetch awaits its turn at one
 	// holder while another is late.
 	waitForTurnAndLateSource
@@ -32,8 +36,10 @@ type progressClock struct {
 	// The fetch has waited for its sources for stallTime since the last block, and for directStallTime since
 	// the last one without a relay.
 	stallTime, directStallTime time.Duration
-	// waitTime is the part of stallTime that counts toward the timeout, and backlogTime its part of waitForDownlink.
+	// waitTime is the part of stallTime that counts toward the timeout, and backlogTime its part that extends it.
 	waitTime, backlogTime time.Duration
+	// idleTime is all the time since the last block. cpuBoundTime and dialTime are the parts that explain a timeout.
+	idleTime, cpuBoundTime, dialTime time.Duration
 }
 
 // tick returns the time since the last tick that may count, and the time for which the process was paused.
@@ -43,12 +49,17 @@ func (c *progressClock) tick(now time.Time, isCPUBound bool) (elapsed, pauseTime
 	c.tickedAt = now
 	if isCPUBound {
 		elapsed /= 4 // The wait is mostly this process's own.
+		c.cpuBoundTime += elapsed
 	}
 	return elapsed, pauseTime
 }
 
 func (c *progressClock) addTime(elapsed time.Duration, cause waitCause) {
-	if cause == waitForOwnRequests {
+	c.idleTime += elapsed
+	if cause == waitForDial || cause == waitForDialAndLateSource {
+		c.dialTime += elapsed
+	}
+	if cause == waitForOwnRequests || cause == waitForDial {
 		return
 	}
 	c.stallTime += elapsed
@@ -56,7 +67,7 @@ func (c *progressClock) addTime(elapsed time.Duration, cause waitCause) {
 	if cause != waitForTurnAndLateSource {
 		c.waitTime += elapsed
 	}
-	if cause == waitForDownlink {
+	if cause == waitForDownlink || cause == waitForDialAndLateSource {
 		c.backlogTime += elapsed
 	}
 }
@@ -71,6 +82,9 @@ func (c *progressClock) recordBlock(isRelayed bool) {
 
 func (c *progressClock) restart() {
 	c.stallTime = 0
+	c.idleTime = 0
+	c.cpuBoundTime = 0
+	c.dialTime = 0
 	c.restartWait()
 }
 

@@ -149,4 +149,6 @@ type Trace struct {
 	RejectionCount int
 	HedgeCount     int // Requests for blocks that were already requested elsewhere.
 	DuplicateBytes int
+	// TimeoutCause is set if the fetch has failed in a stall, also by the caller's deadline.
+	TimeoutCause TimeoutCause `json:",omitempty"`
 }

@@ -130,6 +130,7 @@ func (x *exchange) receiveBlock(now time.Time, index int, block []byte) {
 		s.streakCount++
 		s.rejectionCount = 0
 		s.backoff = 0
+		s.queuePosition = 0
 		s.path.deliveredAt = now
 		s.path.deliveredStream = f.stream.id
 		s.path.deliveredSequence = f.sequence
@@ -192,6 +193,7 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 	x.recordAnswer(now, measured)
 	x.close()
 	f.trace.RejectionCount++
+	f.observeQueuePosition(s, rejection.QueuePosition)
 	f.engine.spendOverhead(rejectionCost)
 	s.streakCount = 0
 	f.isHot = f.isHot || rejection.Hot

@@ -155,6 +155,11 @@ func (l *locator) listBackloggedHolders() (ids []identity.NodeID) {
 			ids = append(ids, x.source.contact.ID)
 		}
 	}
+	for _, s := range l.sources {
+		if s.queuePosition > 0 && s.mayHaveChunk() {
+			ids = append(ids, s.contact.ID)
+		}
+	}
 	return ids
 }
 

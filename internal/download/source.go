@@ -43,6 +43,8 @@ type source struct {
 	// that other chunks get their turns.
 	rejectionCount int
 	backoff        time.Duration
+	// queuePosition is its lowest wire.Reject.QueuePosition since its last block, or 0.
+	queuePosition uint32
 	// streakCount counts its blocks since its last rejection.
 	streakCount int
 	// openCount counts the fetch's open exchanges with it, and overdueCount those of them that are overdue.

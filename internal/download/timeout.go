@@ -1,19 +1,24 @@
 package download
 
 import (
-	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // classifyWait returns what f has been waiting for since the last tick.
 func (f *fetch) classifyWait(now time.Time) waitCause {
 	switch {
-	case f.isWaitingForTurn(now), f.locator.isWaitingForDial && len(f.exchanges) == 0:
+	case f.locator.isWaitingForDial && len(f.exchanges) == 0:
+		return waitForDial
+	case f.isWaitingForTurn(now):
 		return waitForOwnRequests
 	case slices.ContainsFunc(f.sources, func(s *source) bool { return f.isQueuedAt(now, s) && !f.awaitsBodyFrom(s) }):
 		return waitForTurnAndLateSource
-	case f.isBehindBacklog(now), f.locator.isWaitingForDial:
+	case f.locator.isWaitingForDial:
+		return waitForDialAndLateSource
+	case f.isBehindBacklog(now):
 		return waitForDownlink
 	}
 	return waitForSources
@@ -63,13 +68,16 @@ func (f *fetch) isQueuedAt(now time.Time, s *source) bool {
 	return isAdmitting && !s.hasRoom(now) && now.Sub(s.path.deliveredAt) < f.request.Timeout/2 && f.isUsable(s)
 }
 
-func (f *fetch) createTimeoutError() error {
-	holderCount := max(len(f.replicas), f.countSources(func(s *source) bool { return s.state == sourceConfirmed }))
-	if holderCount > 0 {
-		return fmt.Errorf("%w: none of %d known holders sent data for %v (%d rejections)", ErrTimeout, holderCount, f.request.Timeout, f.trace.RejectionCount)
+// observeQueuePosition restarts the timeout if f has advanced in the queue of s. Only a new minimum since the last
+// block counts, so a holder can restart it at most wire.MaxQueuePosition times without sending one.
+func (f *fetch) observeQueuePosition(s *source, position uint32) {
+	if position == 0 || position > wire.MaxQueuePosition {
+		return
 	}
-	if f.locator.wasSearchEmpty && !f.locator.hasEvidence() && f.request.Size == UnknownSize {
-		return fmt.Errorf("%w after %v; check the CID for a typo, and if it is right, try again later", ErrNoRecord, f.request.Timeout)
+	if position < s.queuePosition {
+		f.clock.restartWait()
 	}
-	return fmt.Errorf("%w: no holder found in %v, and too few nodes answered to rule one out", ErrTimeout, f.request.Timeout)
+	if position < s.queuePosition || s.queuePosition == 0 {
+		s.queuePosition = position
+	}
 }

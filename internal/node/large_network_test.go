@@ -59,6 +59,17 @@ func getPercentile(times []time.Duration, percent int) time.Duration {
 	return slices.Sorted(slices.Values(times))[(len(times)*percent+99)/100-1].Round(time.Millisecond)
 }
 
+// With all their holders, the files take 1,000 dials within 12 s, well above the burst of the smallest router.
+func TestFastReaderBehindNATDoesNotWaitForDials(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		series := fileSeries{downlinkRate: 1000 * netem.Mbit, router: netem.NAT{Type: netem.NATStrict}, fileCount: 18, chunkCount: 12, chunkSize: 1 << 20}
+		times, stats := series.run(t)
+		if slowest := slices.Max(times); slowest > 2500*time.Millisecond || stats.PeakNATMappings > 1000 {
+			t.Errorf("the slowest file took %v with %d NAT entries, expected at most 2.5 s and 1,000", slowest, stats.PeakNATMappings)
+		}
+	})
+}
+
 func TestMeasureReadersInALargeNetwork(t *testing.T) {
 	if !*measuresLargeNetwork {
 		t.Skip("needs -large-network")
@@ -82,7 +93,6 @@ func TestMeasureReadersInALargeNetwork(t *testing.T) {
 				times, stats := series.run(t)
 				t.Logf("%s: p50 %v, p90 %v, max %v; at most %d NAT entries; %d packets found the table full", name,
 					getPercentile(times, 50), getPercentile(times, 90), getPercentile(times, 100), stats.PeakNATMappings, stats.NATTableDrops)
-				t.Log(times)
 			})
 		})
 	}

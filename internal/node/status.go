@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/membership"
 	"github.com/lumen-archive/lumen/internal/repair"
@@ -133,3 +134,6 @@ func (n *Node) ForgetPeers() {
 	n.endpoint.Transport.ForgetDestinations()
 	n.downloader.ForgetPaths()
 }
+
+// CountTimeouts returns the number of fetches that have timed out, for every cause.
+func (n *Node) CountTimeouts() map[download.TimeoutCause]int64 { return n.downloader.CountTimeouts() }

@@ -150,6 +150,8 @@ type Result struct {
 	Outcome Outcome       `json:"outcome"`
 	Error   string        `json:"error,omitzero"`
 	Elapsed trace.Seconds `json:"elapsed"`
+	// TimeoutCauses counts the download.TimeoutCause of the stalled chunks of a failed read.
+	TimeoutCauses map[download.TimeoutCause]int `json:"timeout_causes,omitempty"`
 	// SavedChunks are the acknowledged chunks of an upload, even of one that then failed.
 	SavedChunks []SavedChunk `json:"saved_chunks,omitzero"`
 	// ParityChunks have no signers, since the promises are about a file's own chunks.

@@ -33,6 +33,9 @@ type Report struct {
 	Warnings      []string            `json:"warnings,omitzero"`
 	Goals         []GoalResult        `json:"goals,omitzero"`
 
+	// TimeoutCauses counts the stalled chunks of all reads that timed out, background load included.
+	TimeoutCauses map[string]int `json:"timeout_causes,omitempty"`
+
 	Download *Downloads `json:"download,omitzero"`
 	Lookup   *Lookups   `json:"lookup,omitzero"`
 	Absent   *Absent    `json:"absent,omitzero"`
@@ -92,9 +95,19 @@ func Build(h *history.History) *Report {
 	b.addCaches()
 	b.addTimeline()
 	b.addRepair()
+	b.addTimeoutCauses()
 	b.addWarnings()
 	b.addGoals(header.Goals)
 	return b.Report
+}
+
+func (b *builder) addTimeoutCauses() {
+	b.TimeoutCauses = map[string]int{}
+	for _, operation := range b.history.Operations {
+		for cause, count := range operation.TimeoutCauses {
+			b.TimeoutCauses[string(cause)] += count
+		}
+	}
 }
 
 // excludeUnsavedReads leaves out the reads of files that a failed setup had not uploaded in time. That

@@ -31,6 +31,7 @@ func (b *builder) addWarnings() {
 	if b.Lookup != nil {
 		warnIf(b.Lookup.Count < minP99SampleCount, "lookup p99 rests on %d samples, fewer than %d", b.Lookup.Count, minP99SampleCount)
 	}
+	warnIf(len(b.TimeoutCauses) > 0, "chunks timed out: %s", formatCounts(b.TimeoutCauses))
 	counts := countOutcomes(b.history.Operations)
 	warnIf(counts[history.Interrupted] > 0, "%d operations were due while their machine was down", counts[history.Interrupted])
 	warnIf(counts[history.Skipped] > 0, "%d downloads were skipped because their upload failed", counts[history.Skipped])

@@ -22,6 +22,7 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 	var slowestLookup, slowestSearch time.Duration
 	var roundTripCount, requestCount, lastKeyPart int
 	var lastEnd time.Time
+	timeoutCauses := map[download.TimeoutCause]int{}
 	options := output.GetOptions{OnChunk: func(request download.Request, chunkTrace download.Trace) {
 		fetch := history.ChunkFetch{
 			Trace: chunkTrace, Start: trace.ToSeconds(chunkTrace.Start.Sub(job.Scheduled)), Size: request.Size,
@@ -36,6 +37,7 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 			lastEnd = end
 			lastKeyPart = history.GetKeyPart(request.Key)
 		}
+		countTimeoutCause(timeoutCauses, chunkTrace)
 		w.hedgedBytes.Add(int64(chunkTrace.DuplicateBytes))
 		detail.Chunks = append(detail.Chunks, fetch)
 	}}
@@ -48,7 +50,16 @@ func (w *worker) downloadFile(m *member, job Job, content trace.Content) history
 	result.RoundTripCount, result.RequestCount = roundTripCount, requestCount
 	result.ChunkCount = len(detail.Chunks)
 	result.LastKeyPart = lastKeyPart
+	if result.Outcome == history.Timeout {
+		result.TimeoutCauses = timeoutCauses
+	}
 	return result
+}
+
+func countTimeoutCause(counts map[download.TimeoutCause]int, chunkTrace download.Trace) {
+	if chunkTrace.TimeoutCause != "" {
+		counts[chunkTrace.TimeoutCause]++
+	}
 }
 
 // sampleReceivedBytes returns a function that stops it and returns the bytes of each interval.

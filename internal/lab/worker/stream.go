@@ -16,11 +16,12 @@ import (
 // are in progress.
 func (w *worker) runStream(m *member, job Job, content trace.Content) history.Result {
 	operation, stream := job.Operation, &history.Stream{Outcomes: map[history.Outcome]int{}}
+	timeoutCauses := map[download.TimeoutCause]int{}
 	random := trace.NewRandom(w.init.Seed, "stream", operation.ID)
 	var (
 		requests  sync.WaitGroup
 		openCount atomic.Int32
-		mutex     sync.Mutex // guards stream and lastErr
+		mutex     sync.Mutex // guards stream, timeoutCauses and lastErr
 		lastErr   error
 	)
 	for offset := time.Duration(0); w.ctx.Err() == nil; {
@@ -47,6 +48,9 @@ func (w *worker) runStream(m *member, job Job, content trace.Content) history.Re
 			if outcome == history.Timeout && chunkTrace.RejectionCount == 0 && chunkTrace.FirstHolder == 0 {
 				stream.UnansweredCount++
 			}
+			if outcome == history.Timeout {
+				countTimeoutCause(timeoutCauses, chunkTrace)
+			}
 			stream.Outcomes[outcome]++
 			stream.StartMilliseconds = append(stream.StartMilliseconds, start)
 			stream.LatencyMilliseconds = append(stream.LatencyMilliseconds, latency)
@@ -55,6 +59,7 @@ func (w *worker) runStream(m *member, job Job, content trace.Content) history.Re
 	requests.Wait()
 	result := w.buildResult(job.Scheduled, lastErr)
 	result.Stream = stream
+	result.TimeoutCauses = timeoutCauses
 	return result
 }
 
