@@ -174,25 +174,41 @@ func (s *session) recordSend(p *sentPacket, class Class) (isProbeStart bool) {
 		pathBacklog = s.getQueuedBytes()
 	}
 	isPathProbeStart := c.path.advanceInterval(start, rtt, pathBacklog) && c.path.current.gain > 1
-	cost := getDuration(p.size, u.getPacingRate(e.now))
-	p.pacedAt = u.pacer.charge(e.now, cost)
-	uplinkEnd := p.pacedAt + cost
+	s.chargePacers(p, isPaced)
+	// On a short path, an interval is acknowledged in full before this packet ends it.
+	s.evaluateIntervals(previousPath, previousUplink)
+	return isProbeStart || isPathProbeStart
+}
+
+// chargePacers shortens a run to what fits into the session's burst and the current intervals.
+func (s *session) chargePacers(p *sentPacket, isPaced bool) {
+	e, c, u := s.endpoint, &s.congestion, &s.endpoint.uplink
+	uplinkCost := getDuration(p.size, u.getPacingRate(e.now))
+	var pathCost time.Duration
 	if isPaced {
 		rate := min(c.path.getRate(e.now), c.getRateLimit(e.now), c.overflow.getRate())
 		if c.burstLeft <= 0 && c.pacer.next <= e.now {
 			c.burstLeft = c.getBurstSize(rate)
 		}
-		c.burstLeft -= p.size
-		cost = max(cost, getDuration(p.size, rate))
-		p.pacedAt = max(p.pacedAt, c.pacer.charge(e.now, getDuration(p.size, rate)))
-		c.pacer.isBacklogged = false
-		uplinkEnd = max(uplinkEnd, p.pacedAt+min(cost, intervalGap))
+		pathCost = getDuration(p.size, rate)
+		p.count = min(p.count, max(divideUp(c.burstLeft, p.size), 1))
 	}
-	p.uplinkInterval = u.addPacket(s.localID, p.size, p.pacedAt, uplinkEnd)
-	p.pathInterval = c.path.addPacket(s.localID, p.size, p.pacedAt, p.pacedAt+cost)
-	// On a short path, an interval is acknowledged in full before this packet ends it.
-	s.evaluateIntervals(previousPath, previousUplink)
-	return isProbeStart || isPathProbeStart
+	cost := max(uplinkCost, pathCost)
+	if rtt := s.recovery.rtt.smoothed; p.count > 1 {
+		p.count = min(p.count, u.current.getRoom(cost, u.getIntervalDuration(rtt)), c.path.current.getRoom(cost, c.path.getIntervalDuration(rtt)))
+	}
+	p.pacedAt = u.pacer.charge(e.now, time.Duration(p.count)*uplinkCost)
+	uplinkEnd, lastPacedAt := u.pacer.next, u.pacer.next-uplinkCost
+	if isPaced {
+		c.burstLeft -= p.getByteCount()
+		p.pacedAt = max(p.pacedAt, c.pacer.charge(e.now, time.Duration(p.count)*pathCost))
+		c.pacer.isBacklogged = false
+		lastPacedAt = max(lastPacedAt, c.pacer.next-pathCost)
+		uplinkEnd = max(uplinkEnd, lastPacedAt+min(cost, intervalGap))
+	}
+	p.spacing = (lastPacedAt - p.pacedAt) / time.Duration(max(p.count-1, 1))
+	p.uplinkInterval = u.addPackets(s.localID, p, uplinkEnd)
+	p.pathInterval = c.path.addPackets(s.localID, p, lastPacedAt+cost)
 }
 
 // getUplinkBacklog returns the bytes available for a probe of the uplink that starts with s.
@@ -236,8 +252,8 @@ func (s *session) recordArrival(acked packetList, ack *ackFrame) {
 	s.recovery.packetSpacing = getDuration(maxDatagramSize, min(c.getCapacity(e.now), e.uplink.capacity))
 
 	// A packet late in a burst waits for the earlier ones even if no queue stands.
-	burstDelay := max(p.pacedAt-p.sentAt, 0)
-	point := delayPoint{p.pacedAt, max(c.delay.queue-burstDelay, 0)}
+	burstDelay := max(p.getLastPacedAt()-p.sentAt, 0)
+	point := delayPoint{p.getLastPacedAt(), max(c.delay.queue-burstDelay, 0)}
 	for _, v := range [...]*interval{p.uplinkInterval, p.pathInterval} {
 		v.addDelay(s.localID, point)
 		v.isShared = ack.isShared
@@ -262,7 +278,7 @@ func (m *estimator) addQueueDelay(now, sentAt instant, pacedDelay, delay time.Du
 	}
 }
 
-// recordDelivery handles the acknowledgement or loss of p.
+// recordDelivery handles the acknowledgement or loss of p. Only an acknowledged p can be a run.
 func (s *session) recordDelivery(p *sentPacket, isAcked bool) {
 	e, c := s.endpoint, &s.congestion
 	if p.train != nil {
@@ -276,15 +292,15 @@ func (s *session) recordDelivery(p *sentPacket, isAcked bool) {
 	}
 	s.recordUplinkDelivery(p, isAcked)
 	if isAcked {
-		c.overflow.addDelivery(e.now, p.size, s.recovery.rtt.smoothed, e.uplink.capacity)
+		c.overflow.addDelivery(e.now, p.count, p.getByteCount(), s.recovery.rtt.smoothed, e.uplink.capacity)
 	} else if p.size >= baseDatagramSize && !p.isMTUProbe && !e.uplink.isSlow() {
 		c.overflow.addLoss(e.now, p.size, &s.recovery, min(c.getCapacity(e.now), e.uplink.capacity))
 	}
 	if !isAcked && p.number < s.recovery.outageEnd {
 		return
 	}
-	c.path.resolvePacket(e.now, p.pathInterval, isAcked)
-	e.uplink.resolvePacket(e.now, p.uplinkInterval, isAcked)
+	c.path.resolvePackets(e.now, p.pathInterval, p.count, isAcked)
+	e.uplink.resolvePackets(e.now, p.uplinkInterval, p.count, isAcked)
 	s.evaluateIntervals(p.pathInterval, p.uplinkInterval)
 }
 

@@ -51,7 +51,11 @@ func measureEarlyLoss(t *testing.T, n testNetwork, dropCount int, options ...fun
 		const offset = 20_000
 		_, number, _ := parseDataHeader(datagram)
 		for p := holder.sessionsByKey[reader.peer.Key].recovery.inFlight.first; p != nil && dropCount > 0; p = p.next {
-			if p.number == number && len(p.frames) > 0 && p.frames[0].span.start <= offset && offset < p.frames[0].span.end {
+			if len(p.frames) == 0 {
+				continue
+			}
+			sent := p.frames[0].span
+			if sent.start <= offset && offset < sent.end && number == p.number+(offset-sent.start)*p.count/(sent.end-sent.start) {
 				dropCount--
 				return true
 			}

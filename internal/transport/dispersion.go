@@ -22,7 +22,7 @@ func getElapsed(from, to uint32) time.Duration {
 
 func (l packetList) countBytes() (byteCount int) {
 	for p := l.first; p != nil; p = p.next {
-		byteCount += p.size
+		byteCount += p.getByteCount()
 	}
 	return byteCount
 }
@@ -90,7 +90,7 @@ func (t *packetTrain) addArrivals(acked packetList, receivedAt uint32) {
 }
 
 func (t *packetTrain) resolvePacket(isAcked bool) {
-	t.outcomes.addPacket(isAcked)
+	t.outcomes.addPackets(1, isAcked)
 	if t.outcomes.packetCount == t.packetCount {
 		t.onDone()
 	}

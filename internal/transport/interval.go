@@ -102,9 +102,9 @@ func (v *interval) findFlow(id sessionID) *intervalFlow {
 	return nil
 }
 
-func (v *interval) addPacket(id sessionID, size int, end instant) {
+func (v *interval) addPackets(id sessionID, count, size int, end instant) {
 	v.sentBytes += size
-	v.packetCount++
+	v.packetCount += count
 	v.end = max(v.end, end)
 	if flow := v.findFlow(id); flow != nil {
 		flow.sentBytes += size
@@ -137,6 +137,13 @@ func (v *interval) isOver(now instant, minDuration time.Duration) bool {
 		return true
 	}
 	return v.getDuration() >= maxIntervalDuration && v.isUsable() || v.packetCount >= fullIntervalPackets && v.getDuration() >= minDuration
+}
+
+// getRoom returns how many more packets, one in each spacing, certainly belong to the interval. The first always does.
+func (v *interval) getRoom(spacing, minDuration time.Duration) int {
+	spacing = max(spacing, 1)
+	untilFull := max(fullIntervalPackets-v.packetCount, divideUp(minDuration-v.getDuration(), spacing))
+	return max(min(untilFull, divideUp(maxIntervalDuration-v.getDuration(), spacing)), 1)
 }
 
 // isResolved does not wait for the last packets, whose loss takes a timeout to detect.

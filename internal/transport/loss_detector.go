@@ -21,10 +21,10 @@ const (
 // lossCount counts the packets whose outcome is known.
 type lossCount struct{ packetCount, lostCount int }
 
-func (c *lossCount) addPacket(isAcked bool) {
-	c.packetCount++
+func (c *lossCount) addPackets(count int, isAcked bool) {
+	c.packetCount += count
 	if !isAcked {
-		c.lostCount++
+		c.lostCount += count
 	}
 }
 
@@ -94,7 +94,7 @@ type sessionLosses struct {
 
 func (d *lossDetector) startWindow(now instant) { d.window = lossWindow{startAt: now, minDelay: never} }
 
-// addBytes counts any packet, and precedes addPacket.
+// addBytes counts any packet, and precedes addPackets.
 func (d *lossDetector) addBytes(now instant, ackedBytes int) {
 	if now > d.window.startAt+maxLossWindowDuration {
 		*d = lossDetector{validAt: d.validAt}
@@ -103,30 +103,30 @@ func (d *lossDetector) addBytes(now instant, ackedBytes int) {
 	d.window.ackedBytes += ackedBytes
 }
 
-// addPacket counts a full packet of the session that c belongs to, and reports whether the window is over.
-func (d *lossDetector) addPacket(now instant, c *congestion, isAcked, isOwnBottleneck bool) (isWindowOver bool) {
+// addPackets counts full packets of the session that c belongs to, and reports whether the window is over.
+func (d *lossDetector) addPackets(now instant, c *congestion, count int, isAcked, isOwnBottleneck bool) (isWindowOver bool) {
 	w := &d.window
-	w.addPacket(isAcked)
+	w.addPackets(count, isAcked)
 	if !isOwnBottleneck {
-		w.addOutcome(c, isAcked)
+		w.addOutcome(c, count, isAcked)
 	}
 	// A session that began behind a full queue sees no delay, but its packets are still dispersed.
 	w.hasQueue = w.hasQueue || c.delay.queue > sharedQueueLimit || c.dispersion.getRate() < 4*d.deliveredRate
 	return now >= w.startAt+lossWindowDuration && w.packetCount >= minLossWindowPackets
 }
 
-func (w *lossWindow) addOutcome(c *congestion, isAcked bool) {
+func (w *lossWindow) addOutcome(c *congestion, count int, isAcked bool) {
 	losses := &c.losses
 	if losses.startAt != w.startAt {
 		*losses = sessionLosses{startAt: w.startAt}
 	}
 	w.minDelay = min(w.minDelay, c.delay.queue)
 	w.hasUnpacedSession = w.hasUnpacedSession || !c.hasBottleneck()
-	w.total.addPacket(isAcked)
+	w.total.addPackets(count, isAcked)
 	if c.delayedAt < w.startAt-lossWindowDuration {
-		w.undelayed.addPacket(isAcked)
+		w.undelayed.addPackets(count, isAcked)
 	}
-	losses.addPacket(isAcked)
+	losses.addPackets(count, isAcked)
 	if losses.lostCount >= w.worst.lostCount {
 		w.worst = losses.lossCount
 	}

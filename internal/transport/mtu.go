@@ -59,7 +59,7 @@ func (m *mtuState) handleAck(p *sentPacket, memory *confirmedMTU, now instant) {
 	if m.index == len(mtuCandidates) || p.size < mtuCandidates[m.index] {
 		return
 	}
-	m.lossCount, m.largestAcked = 0, max(m.largestAcked, p.number)
+	m.lossCount, m.largestAcked = 0, max(m.largestAcked, p.getLastNumber())
 	if !m.isConfirmed && (now >= memory.expiresAt || m.index < memory.index) {
 		*memory = confirmedMTU{m.index, now + confirmedMTUTTL}
 	}

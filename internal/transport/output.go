@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/cipher"
 	"net/netip"
 	"sync"
 	"time"
@@ -21,8 +22,16 @@ type output struct {
 	buffer *[outputBufferSize]byte
 	used   int
 	trains []udp.Train
+	// unsealed are the datagrams of trains that are still plaintext.
+	unsealed []unsealedDatagram
 	// byteCount is the IP size of trains.
 	byteCount int
+	sealer    packetCipher
+}
+
+type unsealedDatagram struct {
+	plaintext []byte
+	aead      cipher.AEAD
 }
 
 // reserveDatagram returns an empty slice in which to build a datagram, with room for a repetition.
@@ -54,6 +63,12 @@ func (e *Endpoint) commitDatagram(address netip.AddrPort, datagram []byte) {
 	o.trains = append(o.trains, udp.Train{Address: address, Data: datagram, SegmentSize: len(datagram)})
 }
 
+// commitUnsealed is commitDatagram for a data packet that has no tag yet.
+func (e *Endpoint) commitUnsealed(address netip.AddrPort, plaintext []byte, aead cipher.AEAD) {
+	e.output.unsealed = append(e.output.unsealed, unsealedDatagram{plaintext, aead})
+	e.commitDatagram(address, plaintext[:len(plaintext)+tagSize])
+}
+
 // repeatDatagram queues a copy of the datagram that was just committed.
 func (e *Endpoint) repeatDatagram(address netip.AddrPort, datagram []byte) {
 	o := &e.output
@@ -73,6 +88,11 @@ func (e *Endpoint) sendUntracked(address netip.AddrPort, datagram []byte, burstT
 func (e *Endpoint) flushOutput() {
 	o := &e.output
 	if len(o.trains) > 0 {
+		for _, datagram := range o.unsealed {
+			o.sealer.aead = datagram.aead
+			o.sealer.sealPacket(datagram.plaintext)
+		}
+		clear(o.unsealed)
 		// A failed write is packet loss.
 		_ = e.config.Conn.Write(o.trains)
 		e.stats.SentBytes += int64(o.byteCount)
@@ -82,5 +102,5 @@ func (e *Endpoint) flushOutput() {
 	if o.buffer != nil {
 		outputPool.Put(o.buffer)
 	}
-	*o = output{trains: o.trains[:0]}
+	*o = output{trains: o.trains[:0], unsealed: o.unsealed[:0]}
 }

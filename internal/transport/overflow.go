@@ -53,9 +53,9 @@ func (l *overflowLimiter) addLoss(now instant, size int, r *recovery, pacingRate
 	}
 }
 
-// addDelivery ends a limit that has grown beyond uplinkRate.
-func (l *overflowLimiter) addDelivery(now instant, size int, rtt time.Duration, uplinkRate float64) {
-	l.excessLosses = max(l.excessLosses-toleratedLosses, -maxLossCredit)
+// addDelivery takes count packets of size bytes in all. It ends a limit that has grown beyond uplinkRate.
+func (l *overflowLimiter) addDelivery(now instant, count, size int, rtt time.Duration, uplinkRate float64) {
+	l.excessLosses = max(l.excessLosses-toleratedLosses*float64(count), -maxLossCredit)
 	l.deliveries.addBytes(now, size)
 	l.cleanWindowCount += float64(size) / l.getWindow(rtt)
 	switch {

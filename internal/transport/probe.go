@@ -77,22 +77,22 @@ func (m *estimator) closeInterval() {
 	v.isClosed = true
 }
 
-// addPacket counts a packet that occupies the pacer from start to end, and returns its interval.
-func (m *estimator) addPacket(id sessionID, size int, start, end instant) *interval {
+// addPackets counts the packets of p, which occupy the pacer until end, and returns their interval.
+func (m *estimator) addPackets(id sessionID, p *sentPacket, end instant) *interval {
 	v := m.current
 	if v.packetCount == 0 {
-		v.start = start
+		v.start = p.pacedAt
 	}
-	v.addPacket(id, size, end)
+	v.addPackets(id, p.count, p.getByteCount(), end)
 	return v
 }
 
-// resolvePacket records the outcome of a packet of v.
-func (m *estimator) resolvePacket(now instant, v *interval, isAcked bool) {
+// resolvePackets records the outcome of count packets of v.
+func (m *estimator) resolvePackets(now instant, v *interval, count int, isAcked bool) {
 	if isAcked {
-		v.ackedCount++
+		v.ackedCount += count
 	} else {
-		v.lostCount++
+		v.lostCount += count
 	}
 	if v == m.current && now-v.end > 2*intervalGap+maxPacerCredit && v.isUsable() {
 		m.closeInterval()

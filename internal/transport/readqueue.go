@@ -96,7 +96,7 @@ func (e *Endpoint) sendReadTurn(limit int) (sentBytes int) {
 	turnEnd := s.queuedBytes[ClassRead] - q.turnLeft
 	sentBytes = s.sendSandwich(ClassRead)
 	for sentBytes < limit && (sentBytes == 0 || s.queuedBytes[ClassRead] > turnEnd) && s.canSend(ClassRead) {
-		sentBytes += s.sendPacket(ClassRead, false)
+		sentBytes += s.sendRun(ClassRead, limit-sentBytes, s.queuedBytes[ClassRead]-turnEnd)
 	}
 	q.turnLeft = s.queuedBytes[ClassRead] - turnEnd
 	q.owedBytes += q.owedPerByte * float64(sentBytes)

@@ -71,7 +71,7 @@ func (r *recovery) addPacket(p *sentPacket, ackNow bool) {
 		r.progressAt = p.sentAt
 	}
 	r.inFlight.pushBack(p)
-	r.bytesInFlight += p.size
+	r.bytesInFlight += p.getByteCount()
 	r.lastSentAt, r.wasLastAckNow = p.sentAt, ackNow
 	r.isProbeQueued = false
 }
@@ -134,7 +134,7 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 	wasUnresponsive := r.probeCount >= unresponsiveProbeCount
 	if newest := acked.last; newest != nil {
 		r.progressAt, r.probeCount = e.now, 0
-		if newest.number == largest {
+		if newest.getLastNumber() == largest {
 			r.rtt.addSample(receivedAt-newest.sentAt, ack.delay)
 			s.recordArrival(acked, ack)
 		}
@@ -144,7 +144,7 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 	}
 	s.detectLosses()
 	for p := acked.first; p != nil; p = p.next {
-		r.bytesInFlight -= p.size
+		r.bytesInFlight -= p.getByteCount()
 		s.mtu.handleAck(p, &e.pathMTU, e.now)
 		s.recordDelivery(p, true)
 		p.acknowledgeFrames()
@@ -157,8 +157,10 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 // truncateAtFirstLoss keeps the ranges that a cumulative ACK could express.
 func (r *recovery) truncateAtFirstLoss(ranges rangeSet) rangeSet {
 	for p := r.inFlight.first; p != nil; p = p.next {
-		if !ranges.contains(p.number, p.number+1) {
-			return ranges[:ranges.findSpan(p.number+1)]
+		for number := p.number; number <= p.getLastNumber(); number++ {
+			if !ranges.contains(number, number+1) {
+				return ranges[:ranges.findSpan(number+1)]
+			}
 		}
 	}
 	return ranges
@@ -198,6 +200,9 @@ func (s *session) detectLosses() {
 		if r.largestAcked-p.number < r.packetThreshold && e.now < p.sentAt+lossDelay {
 			r.lossDeadline = p.sentAt + lossDelay
 			return
+		}
+		if p.count > 1 {
+			r.inFlight.split(p, 1)
 		}
 		s.mtu.handleLoss(p, &e.pathMTU, e.now)
 		s.recordDelivery(p, false)
@@ -273,6 +278,10 @@ func (s *session) sendProbes() {
 		if p.hasUnacknowledgedFrames() {
 			newest = p
 		}
+	}
+	if newest != nil && newest.count > 1 {
+		r.inFlight.split(newest, newest.count-1)
+		newest = newest.next
 	}
 	class := ClassControl
 	// On a slow link, the data is more likely to be in a queue, and a repeat would take longer than an ACK.

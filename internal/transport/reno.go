@@ -17,9 +17,9 @@ func (r *reno) recordDelivery(now instant, p *sentPacket, isAcked bool) {
 		r.window = max(r.window/2, 2*maxDatagramSize)
 		r.slowStartThreshold, r.recoveryAt = r.window, now
 	case r.window < r.slowStartThreshold:
-		r.window += p.size
+		r.window += p.getByteCount()
 	default:
-		if r.ackedBytes += p.size; r.ackedBytes >= r.window {
+		if r.ackedBytes += p.getByteCount(); r.ackedBytes >= r.window {
 			r.ackedBytes -= r.window
 			r.window = min(r.window+maxDatagramSize, maxNumber)
 		}

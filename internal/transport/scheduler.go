@@ -203,7 +203,7 @@ func (s *session) sendTrain(class Class, limit int) (sentBytes int) {
 		sentBytes = s.sendSandwich(class)
 	}
 	for sentBytes < limit && s.canSend(class) {
-		sentBytes += s.sendPacket(class, false)
+		sentBytes += s.sendRun(class, limit-sentBytes, MaxBodySize)
 	}
 	return sentBytes
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // sentFrame is what to do when a packet is acknowledged or lost: part's bytes in span, or, if part
@@ -13,14 +14,15 @@ type sentFrame struct {
 	control controlFrame
 }
 
-// sentPacket records an ack-eliciting packet.
+// sentPacket records an ack-eliciting packet, or a run of count packets from number on. A run has one frame.
 type sentPacket struct {
-	next   *sentPacket
-	number int
-	// size is in IP bytes.
+	next          *sentPacket
+	number, count int
+	// size is the IP bytes of each packet.
 	size int
-	// pacedAt is the pacer's virtual time, which spreads the packets of one burst.
+	// pacedAt is the pacer's virtual time, which spreads the packets of one burst. It grows by spacing along a run.
 	sentAt, pacedAt              instant
+	spacing                      time.Duration
 	uplinkInterval, pathInterval *interval
 	isAboveBaseSize, isMTUProbe  bool
 	isRetransmission             bool
@@ -35,9 +37,15 @@ var sentPacketPool = sync.Pool{New: func() any { return new(sentPacket) }}
 
 func newSentPacket(number int, now instant) *sentPacket {
 	p := sentPacketPool.Get().(*sentPacket)
-	p.number, p.sentAt = number, now
+	p.number, p.count, p.sentAt = number, 1, now
 	return p
 }
+
+func (p *sentPacket) getLastNumber() int { return p.number + p.count - 1 }
+
+func (p *sentPacket) getLastPacedAt() instant { return p.pacedAt + time.Duration(p.count-1)*p.spacing }
+
+func (p *sentPacket) getByteCount() int { return p.size * p.count }
 
 func (p *sentPacket) release() {
 	clear(p.frames)
@@ -48,7 +56,8 @@ func (p *sentPacket) release() {
 // packetList is a singly linked list in ascending order of packet number.
 type packetList struct {
 	first, last *sentPacket
-	length      int
+	// length counts a run once.
+	length int
 }
 
 func (l *packetList) pushBack(p *sentPacket) {
@@ -79,14 +88,18 @@ func (l *packetList) removeAfter(previous *sentPacket) *sentPacket {
 func (l *packetList) removeRanges(ranges rangeSet) (removed packetList) {
 	var previous *sentPacket
 	for p := l.first; p != nil && len(ranges) > 0; {
-		switch next := p.next; {
-		case p.number >= ranges[0].end:
+		switch current, next := ranges[0], p.next; {
+		case p.number >= current.end:
 			ranges = ranges[1:]
-		case p.number >= ranges[0].start:
+		case p.getLastNumber() < current.start:
+			previous, p = p, next
+		case p.number < current.start:
+			l.split(p, current.start-p.number)
+		case p.getLastNumber() >= current.end:
+			l.split(p, current.end-p.number)
+		default:
 			removed.pushBack(l.removeAfter(previous))
 			p = next
-		default:
-			previous, p = p, next
 		}
 	}
 	return removed

@@ -193,7 +193,7 @@ func (s *session) recordUplinkDelivery(p *sentPacket, isAcked bool) {
 	now, u, c := s.endpoint.now, &s.endpoint.uplink, &s.congestion
 	ackedBytes := 0
 	if isAcked {
-		ackedBytes = p.size
+		ackedBytes = p.getByteCount()
 	}
 	u.deliveryMeter.addBytes(now, ackedBytes)
 	u.losses.addBytes(now, ackedBytes)
@@ -201,7 +201,7 @@ func (s *session) recordUplinkDelivery(p *sentPacket, isAcked bool) {
 		u.apply(now, evidence{kind: evidenceSustained, rate: rate})
 	}
 	// A queue that drops full packets may still take small ones.
-	if p.size < baseDatagramSize || p.sentAt < u.losses.validAt || !u.losses.addPacket(now, c, isAcked, s.isOwnBottleneck()) {
+	if p.size < baseDatagramSize || p.sentAt < u.losses.validAt || !u.losses.addPackets(now, c, p.count, isAcked, s.isOwnBottleneck()) {
 		return
 	}
 	hasQueue := u.losses.window.hasQueue
