@@ -3,6 +3,7 @@
 //
 // Callbacks, the Handler and Message.Release run one at a time on an endpoint goroutine with no
 // transport lock held, and never inside Start, Cancel or Respond. They must not block.
+// The exception is a call with OnSegment: that and its OnDone can run at the same time as any other callback.
 package transport
 
 import (
@@ -183,8 +184,8 @@ type Call struct {
 	CheckPeer func(value any) error
 	// OnHeader, if set, receives the response without its Body, before any OnSegment.
 	OnHeader func(Response)
-	// OnSegment, if set, receives each SegmentSize-aligned part of the body once, in any order.
-	// data is valid during the call, and Response.Body stays nil.
+	// OnSegment, if set, receives each SegmentSize-aligned part of the body once, in any order, and
+	// possibly on several goroutines at once. data is valid during the call, and Response.Body stays nil.
 	OnSegment func(offset int, data []byte)
 	// OnProgress, if set, receives the count of distinct body bytes received so far, at most
 	// once per socket read.

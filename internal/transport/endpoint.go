@@ -19,7 +19,7 @@ import (
 // It has two goroutines, one that reads the socket and one that waits for the single timer.
 // Either runs a whole pass (input, timers, callbacks, output) by itself, so a packet costs one
 // wakeup; on a udp.AlarmConn the first does both. Calls from other goroutines send directly,
-// unless a pass is about to.
+// unless a pass is about to. Under load, receivers and outputQueue spread the work for each byte over more cores.
 type Endpoint struct {
 	// DownloadCap starts at Config.DownloadRate.
 	DownloadCap DownloadCap
@@ -29,6 +29,10 @@ type Endpoint struct {
 	epoch      time.Time
 	timer      *time.Timer
 	goroutines sync.WaitGroup
+	// outputQueue is nil if workerCount is 1.
+	workerCount int
+	receivers   receivers
+	outputQueue *outputQueue
 
 	// passMutex serializes passes, and with them callbacks. It is taken before mutex.
 	passMutex sync.Mutex
@@ -69,7 +73,7 @@ type Endpoint struct {
 	uplink         uplink
 	pathMTU        confirmedMTU
 	parser         frameParser
-	output         output
+	output         *output
 	stats          Stats
 }
 
@@ -100,6 +104,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		epoch:                time.Now().Add(-time.Hour),
 		timer:                time.NewTimer(never),
 		timerDeadline:        never,
+		workerCount:          countWorkers(config.Conn),
 		sessionsByID:         make(map[sessionID]*session),
 		sessionsByToken:      make(map[resetToken]*session),
 		sessionsByKey:        make(map[[32]byte]*session),
@@ -108,6 +113,9 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 	}
 	e.DownloadCap.SetRate(config.DownloadRate)
 	e.alarm, _ = config.Conn.(udp.AlarmConn)
+	if e.workerCount > 1 {
+		e.outputQueue = newOutputQueue(config.Conn)
+	}
 	e.goroutines.Go(e.runReader)
 	e.goroutines.Go(e.runTimer)
 	return e, nil
@@ -123,6 +131,7 @@ func (e *Endpoint) Close() error {
 	e.flushOutput()
 	e.timer.Reset(0)
 	e.mutex.Unlock()
+	e.outputQueue.waitUntilEmpty()
 	var err error
 	if !wasClosed {
 		err = e.config.Conn.Close()
@@ -174,15 +183,18 @@ func (e *Endpoint) lock() {
 
 // unlock ends a public method: it sends what the method queued and schedules its callbacks.
 func (e *Endpoint) unlock() {
+	var unsent *output
 	switch {
 	case e.isInPass:
 	case !e.isClosed:
 		e.sendPackets()
+		unsent = e.takeOutput()
 		e.armTimer()
 	case len(e.events) > 0:
-		go e.runPass(nil)
+		go e.runPass(new(input))
 	}
 	e.mutex.Unlock()
+	e.outputQueue.send(unsent)
 }
 
 // runUnlocked runs slow or foreign code from within a pass. Any state may change meanwhile.
@@ -193,13 +205,7 @@ func (e *Endpoint) runUnlocked(function func()) {
 }
 
 func (e *Endpoint) runReader() {
-	for {
-		trains, err := e.config.Conn.Read()
-		if err != nil {
-			break
-		}
-		e.runPass(trains)
-	}
+	e.runReceiver(e.config.Conn)
 	// Calls must still time out, although the alarm ended with the socket.
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -208,8 +214,9 @@ func (e *Endpoint) runReader() {
 }
 
 func (e *Endpoint) runTimer() {
+	noInput := new(input)
 	for range e.timer.C {
-		if isClosed := e.runPass(nil); isClosed {
+		if isClosed := e.runPass(noInput); isClosed {
 			return
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 )
 
 // Exchange is a call in progress.
@@ -29,6 +30,10 @@ type Exchange struct {
 	// Guarded by the endpoint's passMutex.
 	progress         int
 	isProgressQueued bool
+
+	// deferredSegmentCount is the OnSegment calls that receivers still have to make. runOnDone waits for them.
+	deferredSegmentCount atomic.Int32
+	runOnDone            func()
 }
 
 // Start sends a request to peer. Every failure is reported through call.OnDone.
@@ -170,7 +175,8 @@ func (x *Exchange) finish(response Response, err error) {
 	x.endpoint.queueCallback(x.call.Message.Release)
 	x.call.Message, x.response = Message{}, incomingMessage{}
 	if onDone := x.call.OnDone; onDone != nil {
-		x.endpoint.queueCallback(func() { onDone(response, err) })
+		x.runOnDone = func() { onDone(response, err) }
+		x.endpoint.queueCallback(x.releaseOnDone)
 	}
 }
 

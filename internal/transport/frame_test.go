@@ -122,7 +122,7 @@ func FuzzDatagram(f *testing.F) {
 		parseParameters(datagram)
 		runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 			node, sender := n.addNode(netem.Link{}), n.addHost(netem.HostConfig{})
-			node.runPass([]udp.Train{{Address: sender.LocalAddress(), Data: slices.Clone(datagram), SegmentSize: len(datagram)}})
+			node.runPass(&input{trains: []udp.Train{{Address: sender.LocalAddress(), Data: slices.Clone(datagram), SegmentSize: len(datagram)}}})
 			if stats := node.GetStats(); stats.Sessions != 0 || stats.SentBytes > stats.ReceivedBytes || len(datagram) > 0 && stats.Drops == (Drops{}) {
 				t.Errorf("stats = %+v", stats)
 			}

@@ -10,23 +10,25 @@ import (
 )
 
 const (
-	outputBufferSize = 128 << 10
+	// outputBufferSize holds two full trains, and stays in the CPU's cache from the copy to the write.
+	outputBufferSize = 2 * udp.MaxTrainSize
 	maxDatagramSize  = 1500
 )
 
 // outputPool shares buffers between the endpoints of a process, so that an idle one holds none.
-var outputPool = sync.Pool{New: func() any { return new([outputBufferSize]byte) }}
+var outputPool = sync.Pool{New: func() any { return &output{buffer: make([]byte, 0, outputBufferSize)} }}
 
 // output collects datagrams into trains for one socket write.
 type output struct {
-	buffer *[outputBufferSize]byte
-	used   int
+	buffer []byte
 	trains []udp.Train
 	// unsealed are the datagrams of trains that are still plaintext.
 	unsealed []unsealedDatagram
+	sealer   packetCipher
 	// byteCount is the IP size of trains.
 	byteCount int
-	sealer    packetCipher
+	// isSealed is guarded by the mutex of the outputQueue.
+	isSealed bool
 }
 
 type unsealedDatagram struct {
@@ -34,22 +36,36 @@ type unsealedDatagram struct {
 	aead      cipher.AEAD
 }
 
+func (o *output) sealDatagrams() {
+	for _, datagram := range o.unsealed {
+		o.sealer.aead = datagram.aead
+		o.sealer.sealPacket(datagram.plaintext)
+	}
+}
+
+// writeAndRelease follows sealDatagrams.
+func (o *output) writeAndRelease(conn udp.Conn) {
+	_ = conn.Write(o.trains) // A failed write is packet loss.
+	clear(o.unsealed)
+	*o = output{buffer: o.buffer[:0], trains: o.trains[:0], unsealed: o.unsealed[:0]}
+	outputPool.Put(o)
+}
+
 // reserveDatagram returns an empty slice in which to build a datagram, with room for a repetition.
 func (e *Endpoint) reserveDatagram() []byte {
-	o := &e.output
-	if o.used+2*maxDatagramSize > outputBufferSize {
+	if e.output != nil && len(e.output.buffer)+2*maxDatagramSize > outputBufferSize {
 		e.flushOutput()
 	}
-	if o.buffer == nil {
-		o.buffer = outputPool.Get().(*[outputBufferSize]byte)
+	if e.output == nil {
+		e.output = outputPool.Get().(*output)
 	}
-	return o.buffer[o.used:o.used]
+	return e.output.buffer[len(e.output.buffer):]
 }
 
 // commitDatagram queues a datagram that was built in the result of reserveDatagram.
 func (e *Endpoint) commitDatagram(address netip.AddrPort, datagram []byte) {
-	o := &e.output
-	o.used += len(datagram)
+	o := e.output
+	o.buffer = o.buffer[:len(o.buffer)+len(datagram)]
 	o.byteCount += len(datagram) + getIPOverhead(address)
 	e.stats.SentPackets++
 	if count := len(o.trains); count > 0 {
@@ -71,8 +87,7 @@ func (e *Endpoint) commitUnsealed(address netip.AddrPort, plaintext []byte, aead
 
 // repeatDatagram queues a copy of the datagram that was just committed.
 func (e *Endpoint) repeatDatagram(address netip.AddrPort, datagram []byte) {
-	o := &e.output
-	e.sendUntracked(address, append(o.buffer[o.used:o.used], datagram...), refusalBurstTime)
+	e.sendUntracked(address, append(e.output.buffer[len(e.output.buffer):], datagram...), refusalBurstTime)
 }
 
 // sendUntracked queues a datagram that is never acknowledged, and charges it to the uplink. It drops the
@@ -85,22 +100,32 @@ func (e *Endpoint) sendUntracked(address netip.AddrPort, datagram []byte, burstT
 	e.commitDatagram(address, datagram)
 }
 
+// takeOutput returns the queued datagrams, which the caller has to pass to outputQueue.send, or nil.
+// An endpoint without an outputQueue sends them here instead.
+func (e *Endpoint) takeOutput() *output {
+	o := e.output
+	if o == nil {
+		return nil
+	}
+	e.output = nil
+	if len(o.trains) == 0 {
+		outputPool.Put(o)
+		return nil
+	}
+	e.stats.SentBytes += int64(o.byteCount)
+	e.uplink.meter.addBytes(e.now, o.byteCount)
+	if e.outputQueue == nil {
+		o.sealDatagrams()
+		o.writeAndRelease(e.config.Conn)
+		return nil
+	}
+	e.outputQueue.add(o)
+	return o
+}
+
+// flushOutput sends the queued datagrams for a caller that keeps mutex.
 func (e *Endpoint) flushOutput() {
-	o := &e.output
-	if len(o.trains) > 0 {
-		for _, datagram := range o.unsealed {
-			o.sealer.aead = datagram.aead
-			o.sealer.sealPacket(datagram.plaintext)
-		}
-		clear(o.unsealed)
-		// A failed write is packet loss.
-		_ = e.config.Conn.Write(o.trains)
-		e.stats.SentBytes += int64(o.byteCount)
-		e.uplink.meter.addBytes(e.now, o.byteCount)
-		clear(o.trains)
+	if o := e.takeOutput(); o != nil {
+		go e.outputQueue.send(o)
 	}
-	if o.buffer != nil {
-		outputPool.Put(o.buffer)
-	}
-	*o = output{trains: o.trains[:0], unsealed: o.unsealed[:0]}
 }

@@ -1,9 +1,7 @@
 package transport
 
-import "github.com/lumen-archive/lumen/internal/udp"
-
-// event is a deferred callback: function if set, else OnSegment if segment is set, else
-// OnProgress. The last two are frequent, so they avoid a closure.
+// event is a deferred callback: OnSegment if segment is set, else function, else OnProgress. The first
+// and the last are frequent, so they avoid a closure.
 type event struct {
 	function func()
 	exchange *Exchange
@@ -17,32 +15,38 @@ func (e *Endpoint) queueCallback(function func()) {
 	}
 }
 
-// runPass processes trains and everything else that is due, and reports whether the endpoint is
-// closed. Callbacks precede sending, so that a prompt reply shares a datagram with the ACK or the
-// handshake response.
-func (e *Endpoint) runPass(trains []udp.Train) (isClosed bool) {
+// runPass processes in and everything else that is due, and reports whether the endpoint is closed.
+func (e *Endpoint) runPass(in *input) (isClosed bool) {
+	unsent, isClosed := e.runExclusivePass(in)
+	e.outputQueue.send(unsent)
+	return isClosed
+}
+
+// runExclusivePass is runPass up to the result of takeOutput. Callbacks precede sending, so that a prompt
+// reply shares a datagram with the ACK or the handshake response.
+func (e *Endpoint) runExclusivePass(in *input) (unsent *output, isClosed bool) {
 	e.passMutex.Lock()
 	defer e.passMutex.Unlock()
 	e.lock()
 	defer e.mutex.Unlock()
 	e.isInPass, e.passStartedAt = true, e.now
 	readAt, dueAt := e.now, e.timerDeadline
-	if len(trains) > 0 && !trains[0].ReceivedAt.IsZero() {
-		dueAt = min(dueAt, trains[0].ReceivedAt.Sub(e.epoch))
+	if len(in.trains) > 0 && !in.trains[0].ReceivedAt.IsZero() {
+		dueAt = min(dueAt, in.trains[0].ReceivedAt.Sub(e.epoch))
 	}
 	e.lateness.addSample(readAt, readAt-dueAt)
-	for _, train := range trains {
+	for _, train := range in.trains {
 		// Delay measurements would otherwise take a late wakeup of this process for a queue.
 		receivedAt := readAt
 		if !train.ReceivedAt.IsZero() {
 			receivedAt = min(train.ReceivedAt.Sub(e.epoch), readAt)
 		}
-		e.receiveTrain(train, receivedAt)
+		e.receiveTrain(train, receivedAt, in)
 	}
 	for round := 0; ; round++ {
 		e.runTimers()
 		if len(e.events) > 0 {
-			e.runEvents()
+			e.runEvents(in)
 			e.startDials()
 		}
 		e.sendPackets()
@@ -50,25 +54,29 @@ func (e *Endpoint) runPass(trains []udp.Train) (isClosed bool) {
 		if len(e.events) == 0 || round > 0 && e.now-readAt > minLateness && !e.isClosed {
 			break
 		}
+		e.flushOutput()
 	}
 	e.isInPass = false
+	unsent = e.takeOutput()
 	if !e.isClosed {
 		e.armTimer()
 	}
-	return e.isClosed
+	return unsent, e.isClosed
 }
 
-func (e *Endpoint) runEvents() {
+func (e *Endpoint) runEvents(in *input) {
 	events := e.events
 	e.events = e.spareEvents
 	e.runUnlocked(func() {
 		for _, event := range events {
 			switch x := event.exchange; {
+			case event.segment != nil && in.isParallel:
+				x.deferredSegmentCount.Add(1)
+				in.segments = append(in.segments, event)
+			case event.segment != nil:
+				x.deliverSegment(event)
 			case event.function != nil:
 				event.function()
-			case event.segment != nil:
-				x.call.OnSegment(event.offset, event.segment)
-				releaseSegment(event.segment)
 			default:
 				x.isProgressQueued = false
 				x.call.OnProgress(x.progress)
@@ -77,4 +85,9 @@ func (e *Endpoint) runEvents() {
 	})
 	clear(events)
 	e.spareEvents = events[:0]
+}
+
+func (x *Exchange) deliverSegment(segment event) {
+	x.call.OnSegment(segment.offset, segment.segment)
+	releaseSegment(segment.segment)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
-func (e *Endpoint) receiveTrain(train udp.Train, receivedAt instant) {
+func (e *Endpoint) receiveTrain(train udp.Train, receivedAt instant, in *input) {
 	e.stats.ReceivedAt = receivedAt
 	for data := train.Data; len(data) > 0 && !e.isClosed; {
 		size := len(data)
@@ -16,15 +16,16 @@ func (e *Endpoint) receiveTrain(train udp.Train, receivedAt instant) {
 		}
 		e.stats.ReceivedPackets++
 		e.stats.ReceivedBytes += int64(size + getIPOverhead(train.Address))
-		e.receiveDatagram(data[:size:size], train.Address, receivedAt)
+		e.receiveDatagram(data[:size:size], train.Address, receivedAt, in.takeOpener())
 		data = data[size:]
 	}
 }
 
-func (e *Endpoint) receiveDatagram(datagram []byte, source netip.AddrPort, receivedAt instant) {
+// receiveDatagram takes the session whose key has already decrypted the datagram, or nil.
+func (e *Endpoint) receiveDatagram(datagram []byte, source netip.AddrPort, receivedAt instant, openedBy *session) {
 	switch datagramType := datagram[0]; {
 	case datagramType&dataFlag != 0:
-		e.receiveData(datagram, source, receivedAt)
+		e.receiveOpenedData(datagram, source, receivedAt, openedBy)
 	case len(datagram) < handshakeHeaderSize:
 		e.stats.Drops.Malformed++
 	case datagramType == typeInitiation:
@@ -41,6 +42,10 @@ func (e *Endpoint) receiveDatagram(datagram []byte, source netip.AddrPort, recei
 }
 
 func (e *Endpoint) receiveData(packet []byte, source netip.AddrPort, receivedAt instant) {
+	e.receiveOpenedData(packet, source, receivedAt, nil)
+}
+
+func (e *Endpoint) receiveOpenedData(packet []byte, source netip.AddrPort, receivedAt instant, openedBy *session) {
 	if len(packet) <= packetOverhead {
 		e.stats.Drops.Malformed++
 		return
@@ -62,10 +67,16 @@ func (e *Endpoint) receiveData(packet []byte, source netip.AddrPort, receivedAt 
 		e.stats.Drops.Replayed++
 		return
 	}
-	frames, err := s.opener.openPacket(packet)
-	if err != nil {
-		e.stats.Drops.Unauthenticated++
-		return
+	if openedBy != s {
+		if _, err := s.opener.openPacket(packet); err != nil {
+			e.stats.Drops.Unauthenticated++
+			return
+		}
+	}
+	frames := packet[dataHeaderSize : len(packet)-tagSize]
+	if e.workerCount > 1 && !s.isOpenerPublished {
+		s.isOpenerPublished = true
+		e.receivers.openers.Store(s.localID, s)
 	}
 	s.touch()
 	if s.accept != nil {

@@ -118,7 +118,7 @@ func (s *session) schedule() {
 	}
 }
 
-// sendPackets sends what the pacer allows and the ACKs that are due, and updates the deadlines.
+// sendPackets adds to the output what the pacer allows and the ACKs that are due, and updates the deadlines.
 func (e *Endpoint) sendPackets() {
 	q, pacer := &e.scheduler, &e.uplink.pacer
 	q.deadline = never
@@ -165,7 +165,6 @@ func (e *Endpoint) sendPackets() {
 	}
 	clear(e.touched)
 	e.touched = e.touched[:0]
-	e.flushOutput()
 }
 
 // sendTurn sends about limit bytes of the first ready session of class, and returns the exact count.

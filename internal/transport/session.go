@@ -52,6 +52,8 @@ type session struct {
 	dial      *dialState
 	accept    *acceptState
 	migration *migration
+	// isOpenerPublished is set once the session is in receivers.openers.
+	isOpenerPublished bool
 
 	sealer, opener packetCipher
 	acks           ackState
@@ -262,6 +264,9 @@ func (s *session) close(cause error) {
 	e := s.endpoint
 	s.isClosed = true
 	delete(e.sessionsByID, s.localID)
+	if s.isOpenerPublished {
+		e.receivers.openers.Delete(s.localID)
+	}
 	if e.sessionsByKey[s.key] == s {
 		delete(e.sessionsByKey, s.key)
 	}

@@ -34,12 +34,17 @@ type Train struct {
 	ReceivedAt time.Time
 }
 
-// Conn is an unreliable datagram socket. IPv4 addresses are never in IPv4-mapped form.
-type Conn interface {
+// Reader receives a socket's datagrams.
+type Reader interface {
 	// Read blocks until datagrams arrive. One goroutine calls it. The result belongs to the
-	// Conn, may be modified by the caller, and is valid until the next Read. After Close it
+	// Reader, may be modified by the caller, and is valid until its next Read. After Close it
 	// returns net.ErrClosed.
 	Read() ([]Train, error)
+}
+
+// Conn is an unreliable datagram socket. IPv4 addresses are never in IPv4-mapped form.
+type Conn interface {
+	Reader
 	// Write sends trains and does not retain them. It is safe for concurrent use. A datagram
 	// that cannot be sent is dropped, and does not prevent the others from being sent.
 	Write(trains []Train) error
@@ -54,6 +59,13 @@ type AlarmConn interface {
 	// SetAlarm replaces the alarm. Once delay has passed, Read returns even without trains. It is
 	// safe for concurrent use.
 	SetAlarm(delay time.Duration)
+}
+
+// ParallelConn is a Conn that can be read again while the results of earlier reads are in use.
+type ParallelConn interface {
+	Conn
+	// NewReader returns a Reader with buffers of its own. Every Train.SegmentSize is positive.
+	NewReader() Reader
 }
 
 // HostConn is a Conn on the operating system's network stack.

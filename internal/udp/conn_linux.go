@@ -18,6 +18,8 @@ const (
 	batchSize = 16
 	// receiveBufferSize holds the largest train that GRO builds.
 	receiveBufferSize = 64 << 10
+	// maxReadSize keeps a read in the CPU's cache until it has been processed.
+	maxReadSize = 320 << 10
 	// maxSegments is UDP_MAX_SEGMENTS in kernels before 6.9.
 	maxSegments = 64
 )
@@ -89,11 +91,7 @@ type batchConn struct {
 	isIPv6  bool
 	sources *sourceTable
 
-	// Owned by the goroutine that calls Read. buffers grows only when a read fills it, so an
-	// idle socket holds two.
-	receive  *batch
-	buffers  [][]byte
-	received []Train
+	reader Reader
 
 	// Guarded by sendMutex.
 	send    *batch
@@ -108,7 +106,8 @@ type message struct {
 }
 
 func newPlatformConn(conn *portableConn) HostConn {
-	c := &batchConn{portableConn: conn, sources: newSourceTable(), receive: newBatch(unix.SYS_RECVMMSG), send: newBatch(unix.SYS_SENDMMSG)}
+	c := &batchConn{portableConn: conn, sources: newSourceTable(), send: newBatch(unix.SYS_SENDMMSG)}
+	c.reader = c.NewReader()
 	_ = c.raw.Control(func(descriptor uintptr) { c.configureSocket(int(descriptor)) })
 	return c
 }
@@ -145,35 +144,55 @@ func (c *batchConn) GetBufferStats() BufferStats {
 	return BufferStats{Size: int(values[unix.SK_MEMINFO_RCVBUF] / 2), DropCount: int64(values[unix.SK_MEMINFO_DROPS])}
 }
 
-func (c *batchConn) Read() ([]Train, error) {
-	b := c.receive
+// batchReader holds the results of recvmmsg.
+type batchReader struct {
+	conn    *batchConn
+	receive *batch
+	// buffers grows only when a read fills it, so an idle socket holds two.
+	buffers  [][]byte
+	received []Train
+	// trainLimit is the number of trains that fit maxReadSize, if they are like the latest.
+	trainLimit int
+}
+
+func (c *batchConn) NewReader() Reader {
+	return &batchReader{conn: c, receive: newBatch(unix.SYS_RECVMMSG), trainLimit: batchSize}
+}
+
+func (c *batchConn) Read() ([]Train, error) { return c.reader.Read() }
+
+func (r *batchReader) Read() ([]Train, error) {
+	b := r.receive
 	for {
-		if len(c.received) == len(c.buffers) && len(c.buffers) < batchSize {
-			c.buffers = append(c.buffers, make([]byte, receiveBufferSize))
+		if len(r.received) == len(r.buffers) && len(r.buffers) < r.trainLimit {
+			r.buffers = append(r.buffers, make([]byte, receiveBufferSize))
 		}
-		for index, buffer := range c.buffers {
+		b.end = min(len(r.buffers), r.trainLimit)
+		for index, buffer := range r.buffers[:b.end] {
 			header := b.setMessage(index, buffer, unix.SizeofSockaddrInet6)
 			header.Control = (*byte)(unsafe.Pointer(&b.controls[index]))
 			header.SetControllen(int(unsafe.Sizeof(controlBuffer{})))
 		}
-		b.end, c.received = len(c.buffers), c.received[:0]
-		if err := c.raw.Read(b.invoke); err != nil {
+		r.received = r.received[:0]
+		if err := r.conn.raw.Read(b.invoke); err != nil {
 			return nil, net.ErrClosed
 		}
-		now := time.Now()
+		now, byteCount := time.Now(), 0
 		for index := 0; b.errno == 0 && index < b.count; index++ {
 			size := int(b.headers[index].length)
-			train := Train{Address: decodeAddress(&b.addresses[index]), Data: c.buffers[index][:size], SegmentSize: size}
+			train := Train{Address: decodeAddress(&b.addresses[index]), Data: r.buffers[index][:size], SegmentSize: size}
 			header := &b.headers[index].header
 			if local := applyControls(&train, unsafe.Slice(header.Control, header.Controllen), now); local.IsValid() {
-				c.sources.recordArrival(train.Address, local, now)
+				r.conn.sources.recordArrival(train.Address, local, now)
 			}
 			if size > 0 {
-				c.received = append(c.received, train)
+				r.received = append(r.received, train)
+				byteCount += size
 			}
 		}
-		if len(c.received) > 0 {
-			return c.received, nil
+		if len(r.received) > 0 {
+			r.trainLimit = min(maxReadSize*len(r.received)/byteCount, batchSize)
+			return r.received, nil
 		}
 	}
 }
