@@ -21,6 +21,8 @@ const (
 	// Without further evidence of a limit, the capacity returns to the nominal rate after limitTTL times
 	// the ratio between them, or after maxLimitTTL.
 	maxLimitTTL = 30 * time.Second
+	// Above maxPreciseRate, a little over 1 Gbit/s, the longest train of MeasurePath is too short to time.
+	maxPreciseRate = 1.2e9 / 8
 	// nominalDecayTime is the time at a lower capacity over which the nominal rate follows it.
 	nominalDecayTime = 20 * time.Minute
 
@@ -115,10 +117,18 @@ func (m *estimator) getRate(now instant) float64 {
 
 func (m *estimator) getUsualRate() float64 { return cmp.Or(m.nominalRate, m.highestCapacity) }
 
+// getNominalLimit returns the nominal rate, or unlimitedRate if that is unknown or only a lower bound.
+func (m *estimator) getNominalLimit() float64 {
+	if m.nominalRate == 0 || m.nominalRate > maxPreciseRate {
+		return unlimitedRate
+	}
+	return m.nominalRate
+}
+
 // getCeiling bounds what evidence from behind busy downlinks can raise the capacity to. A nominal rate
 // that is too low still rises, a little every second, with what the link is seen to carry.
 func (m *estimator) getCeiling(now instant) float64 {
-	ceiling := cmp.Or(m.nominalRate, unlimitedRate)
+	ceiling := m.getNominalLimit()
 	if now > m.loweredAt+maxLimitTTL/3 {
 		ceiling *= fineStep * fineStep
 	}
@@ -140,7 +150,9 @@ func (m *estimator) apply(now instant, observed evidence) {
 	case evidenceNominal:
 		m.nominalRate = observed.rate
 		m.setCapacity(now, observed.rate)
-		m.probeStep = 0
+		if observed.rate <= maxPreciseRate {
+			m.probeStep = 0
+		}
 	case evidenceExpiry:
 		m.capacity = unlimitedRate
 		m.isMeasured = false
@@ -153,7 +165,7 @@ func (m *estimator) apply(now instant, observed evidence) {
 	case evidenceHeadroom:
 		step := congestionStep
 		isNearLimit := now < m.congestedAt+limitTTL && m.capacity > 0.75*m.congestedRate
-		if isNearLimit || m.nominalRate > 0 && m.capacity*congestionStep > m.nominalRate {
+		if isNearLimit || m.capacity*congestionStep > m.getNominalLimit() {
 			step = fineStep
 		}
 		m.setCapacity(now, min(m.capacity*step, m.getCeiling(now)))

@@ -176,3 +176,18 @@ func TestPeerRateLimitPacesOnlyItsSession(t *testing.T) {
 		}
 	})
 }
+
+func TestUplinkRisesAboveANominalRateThatIsOnlyALowerBound(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		const megabits, nominalMegabits, rtt = 4000, 1500, 2 * time.Millisecond
+		holder := n.addNode(netem.NewLink(megabits*netem.Mbit, 0, rtt, 0))
+		holder.SetNominalRate(nominalMegabits * netem.Mbit / 8)
+		for range 3 {
+			startDownload(t, n.addNode(netem.NewLink(0, 0, rtt, 0)), holder.peer, 16)
+		}
+		time.Sleep(100 * time.Millisecond)
+		if rate := holder.GetLoad().UplinkRate * 8 / netem.Mbit; rate < megabits*3/4 || rate > megabits*5/4 {
+			t.Errorf("UplinkRate = %d Mbit/s, expected about %d", rate, megabits)
+		}
+	})
+}

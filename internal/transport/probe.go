@@ -58,7 +58,7 @@ func (m *estimator) advanceInterval(now instant, rtt time.Duration, backlog int)
 		}
 	}
 	if gain == 1 && isProbeDue {
-		if now > m.nextProbeAt+maxLimitTTL && m.nominalRate == 0 {
+		if now > m.nextProbeAt+maxLimitTTL && m.getNominalLimit() == unlimitedRate {
 			m.probeStep = maxProbeStep
 		}
 		duration := max(getDuration(fullIntervalPackets*maxDatagramSize, m.capacity), min(rtt/2, 50*time.Millisecond))
