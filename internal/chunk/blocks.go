@@ -64,8 +64,12 @@ func VerifyBlock(key Key, hashes []byte, index int, block []byte) bool {
 	if index < 0 || index >= count || len(block) == 0 || (index < count-1 && len(block) != BlockSize) {
 		return false
 	}
-	return hashNode(compressBlock(index, block)) == [HashSize]byte(hashes[index*HashSize:])
+	return HashBlock(index, block) == [HashSize]byte(hashes[index*HashSize:])
 }
+
+// HashBlock returns the block hash of the block at index in a chunk of several blocks. Unlike VerifyBlock,
+// it leaves the check of the block's length, which is at most BlockSize, to the caller.
+func HashBlock(index int, block []byte) [HashSize]byte { return hashNode(compressBlock(index, block)) }
 
 func compressBlock(index int, block []byte) guts.Node {
 	// CompressSlice reads into spare capacity, which another goroutine may be writing.

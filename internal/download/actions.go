@@ -70,6 +70,7 @@ func (a deliverResult) perform(d *Downloader) {
 	if a.result.Err == nil && len(a.result.Data) == f.assembly.size {
 		d.config.OnChunk(f.request.Key, a.result.Data, f.isHot)
 	}
+	d.recordTimeout(f, &a.result)
 	delete(d.callers, f)
 	waiting.release()
 	// Lookups and tiny chunks are not paced, so their caller waits afterwards.
@@ -124,9 +125,22 @@ func (c call) handleHeader(response transport.Response) {
 	})
 }
 
+// handleSegment hashes and copies a block outside the lock. It can run on several goroutines at once.
 func (c call) handleSegment(offset int, data []byte) {
-	c.handleEvent(func(now time.Time, x *exchange) {
-		x.receiveSegment(now, offset, data)
+	d, x := c.downloader, c.exchange
+	d.mu.Lock()
+	w, isReserved := x.reserveSegment(offset)
+	d.mu.Unlock()
+	if !isReserved {
+		c.handleEvent(func(now time.Time, x *exchange) {
+			x.receiveSegment(now, offset, data)
+			x.fetch.reportProgress(now)
+		})
+		return
+	}
+	w.store(data)
+	d.handleEvent(func(now time.Time) {
+		x.commitBlock(now, w)
 		x.fetch.reportProgress(now)
 	})
 }

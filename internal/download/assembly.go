@@ -2,6 +2,7 @@ package download
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 )
@@ -20,8 +21,16 @@ type assembly struct {
 	// isResumed is set if data may already hold some blocks. reused are those that the hashes confirmed.
 	isResumed bool
 	reused    blockSet
-	// senders names who sent each block that is waiting for the hashes.
-	senders map[int]*source
+	// unverified are the received blocks that wait for the hashes.
+	unverified []unverifiedBlock
+	// reserved are the blocks that have a blockWrite. data must not be reused before stores is done.
+	reserved blockSet
+	stores   sync.WaitGroup
+}
+
+type unverifiedBlock struct {
+	blockWrite
+	sender *source
 }
 
 // newAssembly prepares to collect the bytes [offset, end) of a chunk of size bytes.
@@ -62,21 +71,73 @@ func (a *assembly) getRange(offset, end int) []byte {
 	return a.data[offset-start : end-start]
 }
 
-// addBlock stores a missing block. It returns false if the block is known to be wrong.
-func (a *assembly) addBlock(index int, block []byte, sender *source) bool {
-	if a.needsHashes() {
-		if a.senders == nil {
-			a.senders = make(map[int]*source)
-		}
-		a.senders[index] = sender
-	} else if chunk.VerifyBlock(a.key, a.hashes, index, block) {
-		a.verified.add(index)
-	} else {
-		return false
+// blockWrite is the exclusive right to fill one missing block.
+type blockWrite struct {
+	assembly *assembly
+	index    int
+	// hashes are those of the assembly at the reservation.
+	hashes []byte
+	hash   [chunk.HashSize]byte
+}
+
+// reserveBlock fails if the block is not missing, or is being written. Each success needs one store and one commitBlock.
+func (a *assembly) reserveBlock(index int) (_ blockWrite, isReserved bool) {
+	if !a.getMissing().subtract(a.reserved).has(index) {
+		return blockWrite{}, false
 	}
-	a.received.add(index)
-	copy(a.getBlock(index), block)
+	a.reserved.add(index)
+	a.stores.Add(1)
+	return blockWrite{assembly: a, index: index, hashes: a.hashes}, true
+}
+
+// store hashes block, and copies it unless it is known to be wrong. That is most of a download's CPU time,
+// so it may run concurrently with the engine's events.
+func (w *blockWrite) store(block []byte) {
+	a := w.assembly
+	defer a.stores.Done()
+	destination := a.getBlock(w.index)
+	switch {
+	case len(block) != len(destination):
+		return
+	case a.size <= chunk.BlockSize:
+		w.hash = chunk.Sum(block)
+	default:
+		w.hash = chunk.HashBlock(w.index, block)
+	}
+	if w.mayMatch(w.hashes) {
+		copy(destination, block)
+	}
+}
+
+// mayMatch reports whether the stored block is right according to hashes, or needs hashes that are nil.
+func (w *blockWrite) mayMatch(hashes []byte) bool {
+	if a := w.assembly; a.size <= chunk.BlockSize {
+		return w.hash == a.key
+	}
+	return hashes == nil || w.hash == [chunk.HashSize]byte(hashes[w.index*chunk.HashSize:])
+}
+
+// commitBlock ends the reservation of a stored block. It returns false if the block is known to be wrong.
+func (a *assembly) commitBlock(w blockWrite, sender *source) bool {
+	a.reserved = a.reserved.subtract(newBlockRange(w.index, 1))
+	switch {
+	case !w.mayMatch(a.hashes):
+		return false
+	case a.needsHashes():
+		a.unverified = append(a.unverified, unverifiedBlock{w, sender})
+	default:
+		a.verified.add(w.index)
+	}
+	a.received.add(w.index)
 	return true
+}
+
+// addBlock reserves, stores and commits a block.
+func (a *assembly) addBlock(index int, block []byte, sender *source) {
+	if w, isReserved := a.reserveBlock(index); isReserved {
+		w.store(block)
+		a.commitBlock(w, sender)
+	}
 }
 
 // addHashes stores the block hashes, and verifies the blocks that were waiting for them. It
@@ -86,20 +147,20 @@ func (a *assembly) addHashes(hashes []byte, sender *source) (faulty []*source) {
 		return []*source{sender}
 	}
 	a.hashes = bytes.Clone(hashes)
-	for index, blockSender := range a.senders {
-		if chunk.VerifyBlock(a.key, a.hashes, index, a.getBlock(index)) {
-			a.verified.add(index)
+	for _, block := range a.unverified {
+		if block.mayMatch(a.hashes) {
+			a.verified.add(block.index)
 		} else {
-			faulty = append(faulty, blockSender)
+			faulty = append(faulty, block.sender)
 		}
 	}
 	for index := 0; a.isResumed && index < maxBlocks; index++ {
-		if a.getMissing().has(index) && chunk.VerifyBlock(a.key, a.hashes, index, a.getBlock(index)) {
+		if a.getMissing().subtract(a.reserved).has(index) && chunk.VerifyBlock(a.key, a.hashes, index, a.getBlock(index)) {
 			a.reused.add(index)
 		}
 	}
 	a.verified = a.verified.union(a.reused)
 	a.received = a.verified
-	a.senders = nil
+	a.unverified = nil
 	return faulty
 }

@@ -70,6 +70,7 @@ func (f *fetch) getSize() int {
 // only the last block is fetched, because it alone proves a size.
 func (f *fetch) assumeSize(size int) {
 	request, previous := &f.request, f.assembly
+	f.waitForStores()
 	if request.Contradicts(size) {
 		f.assembly = newAssembly(request.Key, size, max(size-1, 0), size, nil)
 	} else {
@@ -79,6 +80,13 @@ func (f *fetch) assumeSize(size int) {
 	}
 	if previous != nil && !f.reportedBlocks.isEmpty() {
 		f.assembly.addHashes(previous.hashes, nil)
+	}
+}
+
+// waitForStores returns once no blockWrite touches Request.Buffer, which takes the time of one block's hash at most.
+func (f *fetch) waitForStores() {
+	if f.assembly != nil {
+		f.assembly.stores.Wait()
 	}
 }
 
@@ -204,6 +212,7 @@ func (f *fetch) reportBlocks(now time.Time) {
 // finish delivers the result, and cancels whatever could still carry data.
 func (f *fetch) finish(now time.Time, data []byte, err error) {
 	f.phase = phaseDone
+	f.waitForStores()
 	for _, x := range slices.Clone(f.exchanges) {
 		x.cancel(now)
 	}

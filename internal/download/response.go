@@ -118,23 +118,48 @@ func (x *exchange) receiveSegment(now time.Time, offset int, data []byte) {
 	}
 }
 
+// reserveSegment lets the driver store a segment that is one whole missing block outside its lock, for
+// commitBlock. Any other segment is for receiveSegment.
+func (x *exchange) reserveSegment(offset int) (_ blockWrite, isReserved bool) {
+	a := x.fetch.assembly
+	if x.isClosed || a == nil || a.size != x.size {
+		return blockWrite{}, false
+	}
+	if blockBytes, _ := x.get.GetBodyLayout(x.size); offset+chunk.BlockSize > blockBytes {
+		return blockWrite{}, false
+	}
+	return a.reserveBlock(int(x.get.FirstBlock) + offset/chunk.BlockSize)
+}
+
 func (x *exchange) receiveBlock(now time.Time, index int, block []byte) {
+	f := x.fetch
+	if f.assembly.size != x.size {
+		return
+	}
+	if w, isReserved := f.assembly.reserveBlock(index); isReserved {
+		w.store(block)
+		x.commitBlock(now, w)
+	} else {
+		f.trace.DuplicateBytes += len(block)
+	}
+}
+
+// commitBlock takes a stored block. x may have been closed since the reservation.
+func (x *exchange) commitBlock(now time.Time, w blockWrite) {
 	f, s := x.fetch, x.source
 	switch {
-	case f.assembly.size != x.size:
-	case !f.assembly.getMissing().has(index):
-		f.trace.DuplicateBytes += len(block)
-	case f.assembly.addBlock(index, block, s):
+	case f.phase == phaseDone || f.assembly != w.assembly:
+	case f.assembly.commitBlock(w, s):
 		f.clock.recordBlock(s.isRelayed())
 		s.hasDelivered = true
+		s.queuePosition = 0
 		s.streakCount++
 		s.rejectionCount = 0
 		s.backoff = 0
-		s.queuePosition = 0
 		s.path.deliveredAt = now
 		s.path.deliveredStream = f.stream.id
 		s.path.deliveredSequence = f.sequence
-		f.earnOverhead(len(block))
+		f.earnOverhead(len(f.assembly.getBlock(w.index)))
 	default:
 		f.failSource(now, s, sourceFaulty)
 	}
