@@ -120,6 +120,8 @@ type Neighborhood struct {
 	Closest []wire.Contact
 	// Attached are NAT nodes near the target, each with a relay, closest first.
 	Attached []wire.Contact
+	// Offered has a node behind NAT, with a relay, for each of its derived positions near the target.
+	Offered []wire.Contact
 	// Relays has the relays of each node in Attached that answered.
 	Relays map[identity.NodeID][]wire.Contact
 	// SpareRates has the Peers.SpareRate of each node that answered.
@@ -195,6 +197,9 @@ func (f *Finder) findClosestUntil(ctx context.Context, search *Search, count int
 	onReply := func(sender wire.Contact, reply *wire.Peers) {
 		if reply.Full {
 			result.Full[sender.ID] = true
+		}
+		if _, hasAnswered := result.SpareRates[sender.ID]; !hasAnswered && len(result.Offered) < maxCandidates {
+			result.Offered = append(result.Offered, reply.ListOffered()...)
 		}
 		result.SpareRates[sender.ID] = int64(reply.SpareRate)
 		for _, contact := range reply.Contacts {

@@ -102,7 +102,7 @@ func (n *testNetwork) start(node *testNode, options ...func(*Config)) *testNode 
 	config.Endpoint = endpoint
 	config.Finder = lookup.NewFinder(endpoint)
 	node.Service = New(config)
-	node.relay = nat.NewRelay(endpoint)
+	node.relay = nat.NewRelay(endpoint, lookup.NewFinder(endpoint).Map)
 	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
 	rpc.Handle(endpoint, func(request *rpc.Request, findNode *wire.FindNode) {
 		closest := table.FindClosest(routing.Query{Target: findNode.Target, After: findNode.After, Count: routing.NeighborhoodSize})

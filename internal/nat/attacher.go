@@ -56,6 +56,7 @@ func (a *Attacher) Run(ctx context.Context) {
 	neighbors, _ := a.Finder.FindOwnNeighbors(ctx) // After an error, hasDistantRelay causes another lookup.
 	roundEnded, lookupEnded := make(chan struct{}, 1), make(chan struct{}, 1)
 	a.calls.Go(func() { a.refreshNeighbors(ctx, neighbors, roundEnded, lookupEnded) })
+	a.calls.Go(func() { (&offerer{Attacher: a}).run(ctx) })
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -115,10 +116,11 @@ func (a *Attacher) hasDistantRelay(neighbors []identity.NodeID) bool {
 func (a *Attacher) attach(ctx context.Context, candidates []wire.Contact) []wire.Contact {
 	roundCtx, cancel := context.WithTimeout(ctx, keepaliveInterval)
 	defer cancel()
+	record, _ := a.Endpoint.Self.GetRecord()
 	attachToFirst := func(count int, candidates []wire.Contact) []wire.Contact {
 		options := rpc.HedgeOptions{Count: count, Delay: a.Endpoint.GetHedgeDelay(candidates, minAttachHedgeDelay), Workers: &a.calls}
 		return rpc.Hedge(roundCtx, candidates, options, func(candidate wire.Contact) (wire.Contact, error) {
-			return candidate, a.Endpoint.Call(ctx, candidate, &wire.Attach{}, &wire.Accept{})
+			return candidate, a.Endpoint.Call(ctx, candidate, &wire.Attach{Space: record.Space}, &wire.Accept{})
 		})
 	}
 	relays := attachToFirst(RelayCount, candidates)

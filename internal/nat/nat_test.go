@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -41,7 +42,7 @@ func startNode(t *testing.T, conn udp.Conn, listed ...*testNode) *testNode {
 	for _, other := range listed {
 		node.listed = append(node.listed, other.contact)
 	}
-	node.relay = NewRelay(endpoint)
+	node.relay = NewRelay(endpoint, placement.NewMap(endpoint.Table))
 	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
 	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) { request.Reply(&wire.Peers{Contacts: node.listed}) })
 	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Get) {

@@ -16,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -55,6 +56,8 @@ type attachment struct {
 type Relay struct {
 	endpoint       *rpc.Endpoint
 	gate, dialGate *rpc.Gate
+	holders        *placement.Map
+	offers         offerTable
 
 	mu          sync.Mutex
 	attachments map[identity.NodeID]attachment
@@ -63,11 +66,12 @@ type Relay struct {
 }
 
 // NewRelay registers the handlers of a relay.
-func NewRelay(endpoint *rpc.Endpoint) *Relay {
+func NewRelay(endpoint *rpc.Endpoint, holders *placement.Map) *Relay {
 	r := &Relay{
 		endpoint: endpoint, gate: rpc.NewGate(maxRelayedBytes, maxCallerRelayedBytes),
 		dialGate:    rpc.NewGate(maxConcurrentDials, maxConcurrentDials/2),
 		attachments: make(map[identity.NodeID]attachment),
+		holders:     holders, offers: offerTable{byPosition: make(map[uint64]offer)},
 	}
 	rpc.Handle(endpoint, r.handleAttach)
 	rpc.Handle(endpoint, r.handleRelay)
@@ -77,7 +81,14 @@ func NewRelay(endpoint *rpc.Endpoint) *Relay {
 	return r
 }
 
-func (r *Relay) handleAttach(request *rpc.Request, _ *wire.Attach) {
+func (r *Relay) handleAttach(request *rpc.Request, attach *wire.Attach) {
+	caller := request.Caller
+	caller.Space = cmp.Or(attach.Space, caller.Space)
+	caller.HostTag = wire.NewHostTag(caller.Address.Addr())
+	if attach.PositionIndex > 0 {
+		r.handleOffer(request, attach, caller)
+		return
+	}
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -86,7 +97,7 @@ func (r *Relay) handleAttach(request *rpc.Request, _ *wire.Attach) {
 		request.Reply(&wire.Reject{Reason: wire.ReasonFull})
 		return
 	}
-	r.attachments[request.Caller.ID] = attachment{contact: request.Caller, expiresAt: now.Add(attachmentTTL)}
+	r.attachments[request.Caller.ID] = attachment{contact: caller, expiresAt: now.Add(attachmentTTL)}
 	request.Reply(&wire.Accept{})
 }
 
@@ -114,7 +125,9 @@ func (r *Relay) findFallback(id identity.NodeID) attachment {
 	if !hasSession || !rpc.GetRecord(session).NeedsFallback {
 		return attachment{}
 	}
-	return attachment{contact: rpc.GetContact(session), expiresAt: known.LastSeenAt.Add(fallbackTTL)}
+	contact := rpc.GetContact(session)
+	contact.HostTag = wire.NewHostTag(contact.Address.Addr())
+	return attachment{contact: contact, expiresAt: known.LastSeenAt.Add(fallbackTTL)}
 }
 
 // findTarget returns the next hop of a relayed request: an attached node, or one of the table that has

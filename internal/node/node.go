@@ -97,7 +97,7 @@ func (n *Node) createServer() {
 	config := server.Config{Endpoint: n.endpoint, Authorizer: n.authorizer, Logger: n.config.Logger}
 	n.configureServing(&config)
 	if n.store != nil {
-		config.Storage = &server.Storage{StoreConfig: n.getStoreConfig(), RecordConfig: n.getRecordConfig(), Relay: nat.NewRelay(n.endpoint)}
+		config.Storage = &server.Storage{StoreConfig: n.getStoreConfig(), RecordConfig: n.getRecordConfig(), Map: n.finder.Map, Relay: nat.NewRelay(n.endpoint, n.finder.Map)}
 		n.finder.FindAttachedRoute = config.Storage.Relay.FindAttachedRoute
 		n.addRevocationPusher(config.Storage.Relay)
 	}

@@ -35,6 +35,7 @@ func (n *Node) createStorageServices() {
 		rpc.Handle(n.endpoint, n.handleMergeRevocations)
 		rpc.Handle(n.endpoint, n.handleDescribeNode)
 		n.addWorker(n.rewriteDamagedReplicas)
+		n.startSpaceAnnouncer()
 		n.addProblemSource(n.listStorageProblems)
 	}
 }

@@ -5,198 +5,143 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// pool groups candidates by what a replica on them costs readers, lowest first.
-type pool int
+// kindCounts counts holders by kind.
+type kindCounts struct{ primary, reachable, attached, home int }
 
-const (
-	// requiredPool stands for whichever kind of node the chunk lacks.
-	requiredPool pool = iota
-	nearPool
-	farPrimaryPool
-	attachedPool
-	farPool
-)
-
-// overlap orders candidates by the risk of failing together with a holder, lowest first.
-type overlap int
-
-const (
-	noOverlap overlap = iota
-	subnetOverlap
-	// unknownOverlap is that of a second node behind NAT, which may share a router with the first.
-	unknownOverlap
-	hostOverlap
-)
-
-// compareDomains returns the overlap of two directly reachable nodes.
-func compareDomains(a, b *wire.Contact) overlap {
-	switch subnet := subnetLevel.getDomain(a); {
-	case !subnet.IsValid() || subnet != subnetLevel.getDomain(b):
-		return noOverlap
-	case hostLevel.getDomain(a) == hostLevel.getDomain(b):
-		return hostOverlap
+func (k *kindCounts) add(contact *wire.Contact, isPrimary bool) {
+	if IsHomeNode(*contact) {
+		k.home++
 	}
-	return subnetOverlap
-}
-
-// computeOverlap returns the greatest overlap of contact with another of holders.
-func computeOverlap(contact *wire.Contact, holders []wire.Contact) (greatest overlap) {
 	if contact.Via != nil {
-		return unknownOverlap
+		k.attached++
+	} else {
+		k.reachable++
 	}
-	for index := range holders {
-		if holder := &holders[index]; holder.ID != contact.ID && holder.Via == nil {
-			greatest = max(greatest, compareDomains(contact, holder))
-		}
+	if isPrimary {
+		k.primary++
 	}
-	return greatest
 }
 
-type candidate struct {
-	contact *wire.Contact
-	pool    pool
-	// primaryScore applies while the chunk lacks a primary holder, and score otherwise.
-	primaryScore, score float64
-	isPrimary, isFull   bool
-
-	allocation netip.Prefix
-	overlap    overlap
-	// isAllocationUsed means that the holders in allocation have its share of the replicas.
-	isAllocationUsed bool
-}
-
-// selection is the state of choosing one chunk's targets.
+// selection is the state of choosing one chunk's targets. Each replica goes to the next node in the order by speed,
+// which depends on the key and on stable properties of the nodes. If that node is much fuller than the
+// others, the replica goes to the next in the order by space.
 type selection struct {
+	spaceRules
 	weights    weighting
 	candidates []candidate
 	// remaining are the candidates not chosen yet. It is a suffix of candidates.
 	remaining   []candidate
 	allocations []netip.Prefix
 
-	primaryCount, reachableCount, attachedCount, homeCount int
+	// holders counts those that exist or are chosen. turns also counts the deferred candidates.
+	holders, turns kindCounts
 	// primaryGoal and homeGoal are the holders of each kind that the chunk should have.
 	primaryGoal, homeGoal int
+	hasHomeNodes          bool
 }
 
-// buildPlan lists every usable node of input, in the order in which to add it to holders.
-func buildPlan(input *Input, holders []wire.Contact, copyCount int) Plan {
-	s := selection{weights: newWeighting(input.Size, input.Reachable, input.Farther)}
-	s.primaryGoal = PrimaryCount
+func newSelection(input *Input, holders []wire.Contact) *selection {
+	s := &selection{weights: newWeighting(input.Size, input.Reachable, input.Farther), primaryGoal: PrimaryCount, hasHomeNodes: HasHomeNodes(input.Reachable)}
 	if input.Goal.Count == UrgentReplicaCount {
 		// The absent holders are mostly home nodes. Replacing them by primary ones would in time leave no other kind.
 		s.primaryGoal = UrgentReplicaCount - 1
 	}
 	// A new chunk has no such goal, because readers predict its holders.
-	if len(holders) > 0 && HasHomeNodes(input.Reachable) {
+	if len(holders) > 0 && s.hasHomeNodes {
 		s.homeGoal = ReplicaCount - PrimaryCount
 	}
 	s.addCandidates(input)
 	s.remaining = s.candidates
+	s.initializeSpaceRules(input)
 	for index := range holders {
 		s.addHolder(&holders[index])
 	}
-	for count := len(holders); count < max(ReplicaCount, input.Goal.Count) && len(s.remaining) > 0; count++ {
-		for index := range s.remaining {
-			if s.compareCandidates(&s.remaining[index], &s.remaining[0]) < 0 {
-				s.remaining[0], s.remaining[index] = s.remaining[index], s.remaining[0]
-			}
-		}
-		chosen := s.remaining[0].contact
-		s.remaining = s.remaining[1:]
-		s.addHolder(chosen)
+	return s
+}
+
+// buildPlan lists every usable node of input, in the order in which to add it to holders.
+func buildPlan(input *Input, holders []wire.Contact, copyCount int) Plan {
+	s := newSelection(input, holders)
+	// A stage that ends below ReplicaCount takes only the first turns, whichever order fills them.
+	getPreference := s.chooseTargets(copyCount)
+	if laterCount := ReplicaCount - len(holders) - copyCount; laterCount > 0 {
+		getPreference = s.chooseTargets(laterCount)
 	}
-	slices.SortFunc(s.remaining, func(a, b candidate) int { return s.compareCandidates(&a, &b) })
-	targets := make([]wire.Contact, len(s.candidates))
+	slices.SortFunc(s.remaining, func(a, b candidate) int { return getPreference(&a).compare(getPreference(&b)) })
+	plan := Plan{CopyCount: copyCount, Targets: make([]wire.Contact, len(s.candidates)), weights: s.weights}
 	for index := range s.candidates {
-		targets[index] = *s.candidates[index].contact
+		c := &s.candidates[index]
+		plan.Targets[index] = *c.contact
+		if c.isFull {
+			plan.full = append(plan.full, c.contact.ID)
+		}
 	}
-	return Plan{CopyCount: copyCount, Targets: targets, weights: s.weights, full: input.Full}
+	return plan
 }
 
-// addCandidates lists a node that is both reachable and attached once.
-func (s *selection) addCandidates(input *Input) {
-	s.candidates = make([]candidate, 0, len(input.Reachable)+min(len(input.Farther), PrimaryChoiceCount)+len(input.Attached))
-	primaryCount := 0
-	admitPrimary := func(contact *wire.Contact) bool {
-		if input.Size < MinLargeChunkSize || primaryCount == PrimaryChoiceCount || !s.weights.isPrimary(contact) {
-			return false
-		}
-		primaryCount++
-		return true
-	}
-	for index := range input.Reachable {
-		contact := &input.Reachable[index]
-		isAdmitted := admitPrimary(contact)
-		switch {
-		case index < routing.NeighborhoodSize:
-			s.addCandidate(input, contact, nearPool)
-		case isAdmitted:
-			s.addCandidate(input, contact, farPrimaryPool)
-		default:
-			s.addCandidate(input, contact, farPool)
+// chooseTargets takes count candidates out of remaining, and returns the order that has chosen the last.
+func (s *selection) chooseTargets(count int) func(*candidate) preference {
+	deferredCount := 0
+	for range min(count, len(s.remaining)) {
+		if best := s.findBest(s.getSpeedPreference); s.keepsTurn(best) {
+			s.chooseCandidate(best)
+		} else {
+			best.isDeferred = true
+			s.turns.add(best.contact, best.isPrimary)
+			deferredCount++
 		}
 	}
-	for index := range input.Farther {
-		if contact := &input.Farther[index]; admitPrimary(contact) {
-			s.addCandidate(input, contact, farPrimaryPool)
-		}
+	if deferredCount == 0 {
+		return s.getSpeedPreference
 	}
-	for index := range input.Attached {
-		contact := &input.Attached[index]
-		if !slices.ContainsFunc(s.candidates, func(other candidate) bool { return other.contact.ID == contact.ID }) {
-			s.addCandidate(input, contact, attachedPool)
-		}
+	for range deferredCount {
+		s.chooseCandidate(s.findBest(s.getSpacePreference))
 	}
+	s.turns = s.holders
+	return s.getSpacePreference
 }
 
-// addCandidate leaves out holders. From attachedPool on, candidates keep the order of input.
-func (s *selection) addCandidate(input *Input, contact *wire.Contact, pool pool) {
-	if slices.ContainsFunc(input.Holders, func(holder Holder) bool { return holder.Contact.ID == contact.ID }) {
-		return
-	}
-	c := candidate{contact: contact, pool: pool, score: float64(len(s.candidates)), isFull: input.Full[contact.ID], allocation: allocationLevel.getDomain(contact)}
-	if pool < attachedPool {
-		variate := drawVariate(input.Key, contact)
-		c.isPrimary = s.weights.isPrimary(contact)
-		c.primaryScore = variate / s.weights.getPrimaryWeight(contact)
-		c.score = (variate + input.Group.countReplicas(contact)) / s.weights.getSecondaryWeight(contact)
-		if c.isPrimary {
-			c.score *= primaryDiscount
+func (s *selection) findBest(getPreference func(*candidate) preference) *candidate {
+	best := &s.remaining[0]
+	least := getPreference(best)
+	for index := 1; index < len(s.remaining); index++ {
+		if current := getPreference(&s.remaining[index]); current.compare(least) < 0 {
+			best = &s.remaining[index]
+			least = current
 		}
 	}
-	s.candidates = append(s.candidates, c)
+	return best
+}
+
+// chooseCandidate requires an element of remaining.
+func (s *selection) chooseCandidate(c *candidate) {
+	chosen := c.contact
+	s.remaining[0], *c = *c, s.remaining[0]
+	s.remaining = s.remaining[1:]
+	s.addHolder(chosen)
 }
 
 func (s *selection) addHolder(holder *wire.Contact) {
-	if IsHomeNode(*holder) {
-		s.homeCount++
+	isPrimary := holder.Via == nil && s.weights.isPrimary(holder)
+	s.holders.add(holder, isPrimary)
+	s.turns.add(holder, isPrimary)
+	allocation, isUsed := allocationLevel.getDomain(holder), false
+	if allocation.IsValid() {
+		s.allocations = append(s.allocations, allocation)
+		isUsed = s.isAllocationUsed(allocation, isPrimary)
 	}
-	if holder.Via != nil {
-		s.attachedCount++
-		return
-	}
-	s.reachableCount++
-	isPrimary := s.weights.isPrimary(holder)
-	if isPrimary {
-		s.primaryCount++
-	}
-	allocation := allocationLevel.getDomain(holder)
-	if !allocation.IsValid() {
-		return
-	}
-	s.allocations = append(s.allocations, allocation)
-	isUsed := s.isAllocationUsed(allocation, isPrimary)
 	for index := range s.remaining {
 		c := &s.remaining[index]
-		if c.allocation != allocation {
-			continue
+		isInAllocation := c.allocation == allocation && allocation.IsValid()
+		if isInAllocation {
+			c.isAllocationUsed = isUsed
 		}
-		c.isAllocationUsed = isUsed
-		c.overlap = max(c.overlap, compareDomains(c.contact, holder))
+		if isInAllocation || holder.Via != nil || c.contact.Via != nil {
+			c.overlap = max(c.overlap, compareDomains(c.contact, holder))
+		}
 	}
 }
 
@@ -222,35 +167,46 @@ func (s *selection) isAllocationUsed(allocation netip.Prefix, isPrimary bool) bo
 
 // preference is a candidate's sort key for the next replica, most significant field first.
 type preference struct {
-	overlap overlap
-	pool    pool
-	score   float64
+	isFull           bool
+	overlap          overlap
+	pool             pool
+	isAllocationUsed bool
+	score            float64
 }
 
-func (s *selection) getPreference(c *candidate) preference {
+func (p preference) compare(other preference) int {
 	switch {
-	case c.pool == attachedPool && s.attachedCount == 0 && s.reachableCount >= ReplicaCount-1:
-		// The score is negative so that this replica stays behind NAT whatever else the chunk lacks.
-		return preference{noOverlap, requiredPool, c.score - float64(len(s.candidates))}
-	case c.pool == attachedPool:
-		return preference{unknownOverlap, c.pool, c.score}
-	case c.isPrimary && s.primaryCount < s.primaryGoal:
-		return preference{c.overlap, requiredPool, c.primaryScore}
-	case c.pool == nearPool && c.contact.AlwaysOn && s.homeCount < s.homeGoal:
-		return preference{c.overlap, farPrimaryPool, c.score}
+	case p.isFull != other.isFull:
+		return compareBooleans(p.isFull, other.isFull)
+	case p.overlap != other.overlap:
+		return cmp.Compare(p.overlap, other.overlap)
+	case p.pool != other.pool:
+		return cmp.Compare(p.pool, other.pool)
+	case p.isAllocationUsed != other.isAllocationUsed:
+		return compareBooleans(p.isAllocationUsed, other.isAllocationUsed)
 	}
-	return preference{c.overlap, c.pool, c.score}
+	return cmp.Compare(p.score, other.score)
 }
 
-func (s *selection) compareCandidates(a, b *candidate) int {
-	first, second := s.getPreference(a), s.getPreference(b)
-	return cmp.Or(
-		compareBooleans(a.isFull, b.isFull),
-		cmp.Compare(first.overlap, second.overlap),
-		cmp.Compare(first.pool, second.pool),
-		compareBooleans(a.isAllocationUsed, b.isAllocationUsed),
-		cmp.Compare(first.score, second.score),
-	)
+func (s *selection) getSpeedPreference(c *candidate) preference {
+	p := preference{c.isFull, c.overlap, c.pool, c.isAllocationUsed, c.score}
+	isAttachedTurn := s.turns.attached == 0 && s.turns.reachable >= ReplicaCount-1
+	switch {
+	case c.isDeferred:
+		p.pool = farPool
+	case c.pool == attachedPool && isAttachedTurn:
+		// The score is negative so that this replica stays behind NAT whatever else the chunk lacks.
+		p.pool = requiredPool
+		p.score -= float64(len(s.candidates))
+	case c.contact.Via != nil:
+		p.overlap = max(p.overlap, unknownOverlap)
+	case c.pool < attachedPool && c.isPrimary && s.turns.primary < s.primaryGoal:
+		p.pool = requiredPool
+		p.score = c.primaryScore
+	case c.pool == nearPool && c.contact.AlwaysOn && s.turns.home < s.homeGoal:
+		p.pool = farPrimaryPool
+	}
+	return p
 }
 
 // compareBooleans orders false before true.

@@ -1,5 +1,5 @@
 // Package placement decides which nodes should hold a chunk. Writers and readers compute the same
-// order, so a reader's first request usually reaches a holder. Every function is pure.
+// order, so a reader's first request usually reaches a holder. Only Map has state.
 package placement
 
 import (
@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -59,7 +58,7 @@ func Rank(key chunk.Key, contacts []wire.Contact) []wire.Contact {
 
 // RankForSize is Rank for a chunk of size bytes.
 func RankForSize(key chunk.Key, size int, contacts []wire.Contact) []wire.Contact {
-	return PlanCopies(Input{Key: key, Size: size, Reachable: contacts, Goal: Goal{Count: ReplicaCount}}).Targets
+	return PlanCopies(Input{Key: key, Size: size, Reachable: contacts, IgnoresSpace: true, Goal: Goal{Count: ReplicaCount}}).Targets
 }
 
 // RankAttached orders contacts, which are behind NAT, by preference as holders of a chunk of size bytes.
@@ -71,33 +70,17 @@ func RankAttached(key chunk.Key, size int, contacts []wire.Contact, group Group)
 	return slices.SortedFunc(slices.Values(contacts), func(a, b wire.Contact) int { return cmp.Compare(computeScore(&a), computeScore(&b)) })
 }
 
-// Predict orders the nodes that a reader asks for a chunk of the given size, negative if unknown.
-// closest has up to SearchWidth nodes, closest first. The result has the 20 closest, and the likely
-// holders beyond them. One of its first two is the best of the 20 closest: it has the key's records,
-// and the chunk itself if the writer chose among those alone.
-func Predict(key chunk.Key, size int, closest []wire.Contact) []wire.Contact {
-	near := Rank(key, closest[:min(len(closest), routing.NeighborhoodSize)])
-	if size < MinLargeChunkSize || len(near) < ReplicaCount {
-		return near
-	}
-	planned := PlanCopies(Input{Key: key, Size: size, Reachable: closest[:len(near)], Farther: closest[len(near):], Goal: Goal{Count: ReplicaCount}}).Targets
-	predicted := make([]wire.Contact, 0, len(near)+ReplicaCount)
-	for _, contact := range slices.Concat(planned[:1], near[:1], planned[1:ReplicaCount-1], near[1:]) {
-		if !slices.ContainsFunc(predicted, func(other wire.Contact) bool { return other.ID == contact.ID }) {
-			predicted = append(predicted, contact)
-		}
-	}
-	return predicted
-}
-
 // drawVariate returns an exponential variate with mean 1. Divided by their weights, the lowest falls to
-// each node in proportion to its weight. The last 8 bytes of key and ID are independent of their
-// distance; the SplitMix64 finalizer mixes them.
+// each node in proportion to its weight. The last 8 bytes of key and ID are independent of their distance.
 func drawVariate(key chunk.Key, contact *wire.Contact) float64 {
-	mixed := binary.BigEndian.Uint64(key[24:]) ^ binary.BigEndian.Uint64(contact.ID[24:])
-	mixed = (mixed ^ mixed>>30) * 0xbf58476d1ce4e5b9
-	mixed = (mixed ^ mixed>>27) * 0x94d049bb133111eb
-	mixed ^= mixed >> 31
+	mixed := mixBits(binary.BigEndian.Uint64(key[24:]) ^ binary.BigEndian.Uint64(contact.ID[24:]))
 	uniform := float64(mixed>>11+1) / (1 << 53)
 	return -math.Log(uniform)
+}
+
+// mixBits is the SplitMix64 finalizer.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
 }

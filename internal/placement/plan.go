@@ -26,9 +26,22 @@ type Holder struct {
 	State   State
 }
 
+// Demand is how much a large chunk is expected to be read, which decides its claim on the space of fast nodes.
+type Demand uint8
+
+const (
+	// UnknownDemand is that of a repair. Its first primary replica may use the reserved space of fast nodes.
+	UnknownDemand Demand = iota
+	// HighDemand is that of a chunk that is new or being read. All of its primary replicas may.
+	HighDemand
+	// LowDemand is that of a replica that leaves a fast node to make room.
+	LowDemand
+)
+
 // Goal says when a chunk has enough replicas.
 type Goal struct {
-	Count int
+	Count  int
+	Demand Demand
 	// CountsUnknown lets Unknown holders count, so that background repair does not answer an
 	// overload with copies. Whoever acknowledges or deletes a replica must not set it.
 	CountsUnknown bool
@@ -48,12 +61,35 @@ type Input struct {
 	// Reachable starts with the 20 directly reachable nodes closest to Key. Farther ones follow in
 	// order of distance.
 	Reachable []wire.Contact
-	// Farther continues Reachable with nodes that are targets only if they are primary.
+	// Farther continues Reachable with nodes that are targets only if they are primary, or on a further host.
 	Farther []wire.Contact
 	// Attached are nodes behind NAT, in order of preference.
 	Attached []wire.Contact
+	// Distant has a node once for each of its derived positions among the 20 closest nodes, and then farther nodes
+	// with room if those have little. Only a large chunk has them.
+	Distant []wire.Contact
+	Scale   Scale
+	// IgnoresSpace gives the order by speed alone, on which nodes agree whatever they know of each other's fill.
+	IgnoresSpace bool
 	// Full has the nodes that report no room. They are asked last, not never: one may have the chunk.
 	Full map[identity.NodeID]bool
+}
+
+// listCounted returns the holders that count toward the goal.
+func (i *Input) listCounted() (counted []wire.Contact) {
+	for _, holder := range i.Holders {
+		if holder.State == Verified || holder.State == Unknown && i.Goal.CountsUnknown {
+			counted = append(counted, holder.Contact)
+		}
+	}
+	return counted
+}
+
+func (i *Input) isFull(contact *wire.Contact) bool {
+	if i.Size < MinLargeChunkSize {
+		return i.Full[contact.ID] && !contact.Space.HasSmallRoom()
+	}
+	return i.Full[contact.ID] || contact.Space.IsFull() && !i.IgnoresSpace
 }
 
 // Plan lists the copies that reach a Goal.
@@ -62,8 +98,11 @@ type Plan struct {
 	// Targets has the CopyCount nodes to ask, and then their substitutes. It is empty if CopyCount is 0.
 	Targets []wire.Contact
 	weights weighting
-	full    map[identity.NodeID]bool
+	full    []identity.NodeID
 }
+
+// IsFull reports whether target is among the last resorts.
+func (p Plan) IsFull(target wire.Contact) bool { return slices.Contains(p.full, target.ID) }
 
 // IsPrimary reports whether contact counts toward the chunk's PrimaryCount.
 func (p Plan) IsPrimary(contact wire.Contact) bool {
@@ -76,8 +115,15 @@ func (p Plan) SeparateTargets(holders, targets []wire.Contact, count int) {
 	for index := range min(count, len(targets)) {
 		chosen, best := slices.Concat(holders, targets[:index]), index
 		least := computeOverlap(&targets[index], chosen)
-		for other := index + 1; other < len(targets) && least > noOverlap && targets[index].Via == nil; other++ {
-			if current := computeOverlap(&targets[other], chosen); current < least && !p.full[targets[other].ID] {
+		if targets[index].Via != nil && least < hostOverlap {
+			continue
+		}
+		for other := index + 1; other < len(targets) && least > noOverlap; other++ {
+			current := computeOverlap(&targets[other], chosen)
+			if targets[other].Via != nil {
+				current = max(current, unknownOverlap)
+			}
+			if current < least && !p.IsFull(targets[other]) {
 				best, least = other, current
 			}
 		}
@@ -91,12 +137,7 @@ func (p Plan) SeparateTargets(holders, targets []wire.Contact, count int) {
 // exist toward 3 primary nodes, another directly reachable one and one behind NAT, in distinct
 // failure domains.
 func PlanCopies(input Input) Plan {
-	var counted []wire.Contact
-	for _, holder := range input.Holders {
-		if holder.State == Verified || holder.State == Unknown && input.Goal.CountsUnknown {
-			counted = append(counted, holder.Contact)
-		}
-	}
+	counted := input.listCounted()
 	if copyCount := input.Goal.Count - len(counted); copyCount > 0 {
 		return buildPlan(&input, counted, copyCount)
 	}

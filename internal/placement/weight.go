@@ -100,3 +100,14 @@ func (w weighting) isPrimary(contact *wire.Contact) bool {
 	}
 	return w.getPrimaryWeight(contact) >= w.minPrimaryWeight
 }
+
+// hasFastTier reports whether the primary nodes among contacts are few enough to be faster than the rest.
+func (w weighting) hasFastTier(contacts []wire.Contact) bool {
+	primaryCount := 0
+	for index := range contacts {
+		if w.isPrimary(&contacts[index]) {
+			primaryCount++
+		}
+	}
+	return keepsFastTier && 3*primaryCount <= 2*len(contacts)
+}

@@ -280,13 +280,13 @@ func TestCheckFindsOneFlippedBitAndADeletedFile(t *testing.T) {
 
 func TestCheckSpaceRefusesOnlyWhatCannotFit(t *testing.T) {
 	runNetwork(t, 7, 2, repair.Config{}, func(n *network) {
-		// Three nodes have room for everything, so the other four need room for two replicas. Uploads may use 45 MiB of each.
+		// Three nodes have room for everything, so the other four need room for two replicas. Uploads may use 46 MiB of each.
 		for _, member := range n.Nodes[3:] {
 			requireSuccess(n.t, member.Drain(n.t.Context(), 50<<20))
 		}
-		requireSuccess(n.t, n.client.CheckSpace(n.t.Context(), 90<<20))
-		err := n.client.CheckSpace(n.t.Context(), 91<<20)
-		if refusal, isRefused := errors.AsType[*upload.RefusedError](err); !isRefused || refusal.Cause != upload.CauseFull || !strings.Contains(err.Error(), "94371840") {
+		requireSuccess(n.t, n.client.CheckSpace(n.t.Context(), 92<<20))
+		err := n.client.CheckSpace(n.t.Context(), 93<<20)
+		if refusal, isRefused := errors.AsType[*upload.RefusedError](err); !isRefused || refusal.Cause != upload.CauseFull || !strings.Contains(err.Error(), "96468992") {
 			n.t.Errorf("CheckSpace = %v, expected a refusal that names the capacity", err)
 		}
 	})

@@ -155,7 +155,9 @@ func (p *rebalancePass) shouldMove(ctx context.Context, job upload.Job, coholder
 		return false
 	}
 	input := p.buildInput(job, coholders)
+	input.IgnoresSpace = true
 	ideal := placement.PlanCopies(input)
+	input.IgnoresSpace = false
 	preferred := ideal.Targets[:min(len(ideal.Targets), job.Goal.Count)]
 	if !p.isFull {
 		if !p.isSlowestOfSlowHolders(ideal, coholders) {
@@ -177,6 +179,10 @@ func (p *rebalancePass) shouldMove(ctx context.Context, job upload.Job, coholder
 			return true
 		}
 		if len(plan.Targets) == 0 || p.full[plan.Targets[0].ID] || !containsNode(preferred, plan.Targets[0].ID) {
+			return false
+		}
+		// Where all nodes are nearly full, a move would relieve nobody.
+		if p.isFull && job.Size >= placement.MinLargeChunkSize && plan.Targets[0].Space.GetFreeRatio() < 1-relievedRatio {
 			return false
 		}
 		if p.reserveRoom(ctx, plan.Targets[0], job.Size) {
@@ -209,6 +215,8 @@ func (p *rebalancePass) buildInput(job upload.Job, coholders []wire.Contact) pla
 	compareDistances := func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) }
 	input := placement.Input{Key: job.Key, Size: job.Size, Goal: job.Goal}
 	input.Reachable = p.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
+	input.Distant = p.Finder.Map.ListDistant(job.Key, input.Reachable)
+	input.Scale = p.Finder.Map.GetScale()
 	if p.self.Via == nil {
 		index, _ := slices.BinarySearchFunc(input.Reachable, p.self, compareDistances)
 		input.Reachable = slices.Insert(input.Reachable, index, p.self)

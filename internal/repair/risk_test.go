@@ -189,9 +189,10 @@ func TestUploadsLeaveSpaceForUrgentRepair(t *testing.T) {
 	config := node.Config{Quota: chunksPerNode * footprint, Repair: repair.Config{UrgentDelay: 2 * time.Minute}}
 	runMixedNetwork(t, nodeCount, config, func(n *mixedNetwork) {
 		keys := n.fillNetwork(1000)
-		if count := countReplicas(n.Nodes); count != nodeCount*chunksPerNode*9/10 {
-			n.t.Errorf("uploads have stored %d replicas, expected 90%% of %d", count, nodeCount*chunksPerNode)
+		if count := countReplicas(n.Nodes); count < nodeCount*chunksPerNode*9/10 {
+			n.t.Errorf("uploads have stored %d replicas, expected at least 90%% of %d", count, nodeCount*chunksPerNode)
 		}
+		founders := slices.Clone(n.Nodes)
 		n.replaceNodes(nodeCount * 2 / 5)
 		afterLoss := n.countByReplicas(keys)
 		time.Sleep(15 * time.Second)
@@ -204,7 +205,11 @@ func TestUploadsLeaveSpaceForUrgentRepair(t *testing.T) {
 		}
 		reserveCount := 0
 		for _, member := range n.Nodes {
-			reserveCount += max(member.GetStatus().ChunkCount-chunksPerNode*9/10, 0)
+			uploadLimit := chunksPerNode * 80 / 100
+			if slices.Contains(founders, member) {
+				uploadLimit = chunksPerNode * 97 / 100
+			}
+			reserveCount += max(member.GetStatus().ChunkCount-uploadLimit, 0)
 		}
 		// A holder that seems absent can make another repair urgent.
 		if urgentCount := 2*afterLoss[1] + afterLoss[2]; reserveCount > urgentCount*5/4 {
@@ -301,8 +306,8 @@ func TestRemainsOfRefusedUploadsAreNotRepairedIntoTheReserve(t *testing.T) {
 		}
 		time.Sleep(6 * config.Repair.UrgentDelay)
 		for _, member := range n.Nodes[:nodeCount] {
-			if count := member.GetStatus().ChunkCount; count > chunksPerNode*9/10 {
-				n.t.Errorf("a node has %d chunks, expected at most 90%% of %d", count, chunksPerNode)
+			if count := member.GetStatus().ChunkCount; count > chunksPerNode*97/100 {
+				n.t.Errorf("a node has %d chunks, expected at most 97%% of %d", count, chunksPerNode)
 			}
 		}
 	})

@@ -30,7 +30,13 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 	peers := s.describeNeighborhood(chunk.Key(findNode.Target))
 	peers.Contacts = s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, After: findNode.After, Count: routing.NeighborhoodSize})
 	if findNode.Primary {
-		peers.Contacts = placement.SelectPrimary(s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, Count: placement.SearchWidth}))
+		closest := s.Endpoint.Table.FindClosest(routing.Query{Target: findNode.Target, Count: placement.SearchWidth})
+		peers.Contacts = placement.SelectPrimary(closest)
+		if s.Storage != nil {
+			peers.Distant = s.Storage.Map.ListDistant(chunk.Key(findNode.Target), closest)
+		}
+	} else if s.Storage != nil {
+		peers.Distant = s.Storage.Relay.ListOffers(findNode.Target)
 	}
 	if s.Storage != nil {
 		attachedCount := attachedListSize + max(routing.NeighborhoodSize-len(peers.Contacts), 0)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
@@ -15,6 +16,7 @@ type Storage struct {
 	StoreConfig
 	RecordConfig
 	Relay *nat.Relay
+	Map   *placement.Map
 }
 
 // Config holds the parameters of New.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
@@ -41,10 +42,10 @@ func TestEachPriorityLeavesSpaceToTheHigherOnes(t *testing.T) {
 	}{
 		"one chunk":    {1, 1 << 20, [3]int{1, 0, 0}},
 		"three chunks": {3, 1 << 20, [3]int{2, 0, 1}},
-		"1.3 GB":       {300, 1 << 20, [3]int{270, 10, 20}},
-		"2.5 TB":       {600_000, 1 << 20, [3]int{540_000, 20_000, 40_000}},
+		"1.3 GB":       {300, 1 << 20, [3]int{289, 5, 6}},
+		"2.5 TB":       {600_000, 1 << 20, [3]int{579_000, 9000, 12_000}},
 		// Only the file system itself limits urgent repairs before the quota does.
-		"disk below the quota": {1000, 301, [3]int{270, 10, 720}},
+		"disk below the quota": {1000, 301, [3]int{289, 5, 706}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config, _ := newConfig(t)
@@ -65,12 +66,37 @@ func TestEachPriorityLeavesSpaceToTheHigherOnes(t *testing.T) {
 	}
 }
 
+func TestSmallChunksFitAfterLargeOnesAreRefused(t *testing.T) {
+	config, _ := newConfig(t)
+	config.Quota = 1000 * chunkfile.GetFootprint(chunk.MaxSize)
+	s := openStore(t, config)
+	reserveUntilFull(t, s, chunk.MaxSize, wire.PriorityOptional)
+	if space := s.DescribeSpace(); !space.HasSmallRoom() {
+		t.Errorf("space %#x, expected room for small chunks only", space)
+	}
+	if count := reserveUntilFull(t, s, chunk.BlockSize, wire.PriorityOptional); count < 1000 || s.DescribeSpace().HasSmallRoom() {
+		t.Errorf("%d small chunks fit, expected 1000 and then none", count)
+	}
+}
+
+func TestExtendedReserveEnds(t *testing.T) {
+	config, _ := newConfig(t)
+	config.Quota = 1000 * chunkfile.GetFootprint(chunk.MaxSize)
+	s := openStore(t, config)
+	s.ExtendReserve(time.Hour)
+	extendedCount := reserveUntilFull(t, s, chunk.MaxSize, wire.PriorityOptional)
+	s.ExtendReserve(0)
+	if laterCount := reserveUntilFull(t, s, chunk.MaxSize, wire.PriorityOptional); extendedCount != 795 || laterCount != 170 {
+		t.Errorf("%d chunks fit and then %d, expected 795 and 170", extendedCount, laterCount)
+	}
+}
+
 func TestFreeBytesExcludeTheReserve(t *testing.T) {
 	config, _ := newConfig(t)
 	config.Quota = 3_000_000
 	s := openStore(t, config)
 	expectError(t, commitWithPriority(s, generateChunk(1, 100), wire.PriorityOptional), nil)
-	for priority, limit := range map[wire.Priority]int64{0: 2_700_000, wire.PriorityOptional: 2_700_000, wire.PriorityRoutine: 2_800_000, wire.PriorityUrgent: 3_000_000} {
+	for priority, limit := range map[wire.Priority]int64{0: 2_910_000, wire.PriorityOptional: 2_910_000, wire.PriorityRoutine: 2_940_000, wire.PriorityUrgent: 3_000_000} {
 		if actual, expected := s.GetFreeBytes(priority), limit-chunkfile.GetFootprint(100); actual != expected {
 			t.Errorf("%d bytes are free at priority %d, expected %d", actual, priority, expected)
 		}

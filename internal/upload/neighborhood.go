@@ -49,35 +49,55 @@ func (u *Uploader) findHolders(ctx context.Context, job *Job) (lookup.Neighborho
 	return u.finder.FindHolders(ctx, job.Key)
 }
 
-// listPrimaryCandidates returns the nodes beyond closest that may be primary, from this node's table if
-// it is wide, and otherwise from that of the nearest version 3 node in closest.
-func (u *Uploader) listPrimaryCandidates(ctx context.Context, key chunk.Key, closest []wire.Contact) []wire.Contact {
+// fartherNodes are the candidates that the lookup of a key does not find. The fields are those of placement.Input.
+type fartherNodes struct{ farther, distant []wire.Contact }
+
+// listFartherNodes uses this node's table if it is wide, and otherwise that of the nearest version 3 node in closest.
+func (u *Uploader) listFartherNodes(ctx context.Context, job *Job, closest []wire.Contact) (nodes fartherNodes) {
+	isLarge := job.Size >= placement.MinLargeChunkSize
+	if u.controls.DisableSpillover || len(closest) == 0 || !isLarge && !placement.HasFewHosts(closest) {
+		return nodes
+	}
+	target, edge, table := identity.NodeID(job.Key), closest[len(closest)-1].ID, u.endpoint.Table
 	// An overloaded writer's lookup leaves out the nodes whose answers were late, so it can be short in any network.
-	if u.controls.DisableSpillover || len(closest) == 0 || max(len(closest), u.endpoint.Table.CountLive()) < routing.NeighborhoodSize {
-		return nil
-	}
-	target, edge, table := identity.NodeID(key), closest[len(closest)-1].ID, u.endpoint.Table
-	var listed []wire.Contact
-	if table.Covers(target) {
-		listed = table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
+	isSmallNetwork := max(len(closest), table.CountLive()) < routing.NeighborhoodSize
+	if table.Covers(target) || isSmallNetwork || !isLarge {
+		nodes.farther = table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
+		nodes.distant = u.finder.Map.ListDistant(job.Key, nodes.farther)
 	} else {
-		informant := slices.MinFunc(closest, func(a, b wire.Contact) int {
-			return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(table.EstimateRoundTrip(a.ID), table.EstimateRoundTrip(b.ID)))
-		})
-		ctx, cancel := context.WithTimeout(ctx, listTimeout+table.EstimateRoundTrip(informant.ID))
-		defer cancel()
-		// A node that ignores Primary lists the 20 nodes after the edge.
-		var peers wire.Peers
-		if u.endpoint.Call(ctx, informant, &wire.FindNode{Target: target, After: &edge, Primary: true}, &peers) != nil {
-			return nil
-		}
-		listed = peers.Contacts
-		slices.SortFunc(listed, func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) })
-		listed = slices.CompactFunc(listed, func(a, b wire.Contact) bool { return a.ID == b.ID })
+		nodes = u.askInformant(ctx, target, closest)
 	}
-	return slices.DeleteFunc(listed, func(contact wire.Contact) bool {
-		return routing.CompareDistance(target, contact.ID, edge) <= 0 || !contact.Address.IsValid() || contact.ID == u.endpoint.Self.ID
+	isUnusable := func(contact wire.Contact) bool { return !contact.Address.IsValid() || contact.ID == u.endpoint.Self.ID }
+	nodes.distant = slices.DeleteFunc(nodes.distant, func(contact wire.Contact) bool {
+		isUnanswered := routing.CompareDistance(target, contact.ID, edge) <= 0 && !slices.ContainsFunc(closest, func(near wire.Contact) bool { return near.ID == contact.ID })
+		return !isLarge || isUnusable(contact) || isUnanswered
 	})
+	nodes.farther = slices.DeleteFunc(nodes.farther, func(contact wire.Contact) bool {
+		return isSmallNetwork || isUnusable(contact) || routing.CompareDistance(target, contact.ID, edge) <= 0
+	})
+	return nodes
+}
+
+func (u *Uploader) askInformant(ctx context.Context, target identity.NodeID, closest []wire.Contact) fartherNodes {
+	table := u.endpoint.Table
+	rankInformant := func(contact wire.Contact) int {
+		if contact.Space.IsKnown() {
+			return 2*int(contact.Version) + 1
+		}
+		return 2 * int(contact.Version)
+	}
+	informant := slices.MinFunc(closest, func(a, b wire.Contact) int {
+		return cmp.Or(cmp.Compare(rankInformant(b), rankInformant(a)), cmp.Compare(table.EstimateRoundTrip(a.ID), table.EstimateRoundTrip(b.ID)))
+	})
+	ctx, cancel := context.WithTimeout(ctx, listTimeout+table.EstimateRoundTrip(informant.ID))
+	defer cancel()
+	// A node that ignores Primary lists the 20 nodes after the edge.
+	var peers wire.Peers
+	if u.endpoint.Call(ctx, informant, &wire.FindNode{Target: target, After: &closest[len(closest)-1].ID, Primary: true}, &peers) != nil {
+		return fartherNodes{}
+	}
+	slices.SortFunc(peers.Contacts, func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) })
+	return fartherNodes{slices.CompactFunc(peers.Contacts, func(a, b wire.Contact) bool { return a.ID == b.ID }), peers.Distant}
 }
 
 // listFarther returns the nodes that follow the 20 closest, in one request at most. A lookup would
@@ -102,16 +122,21 @@ func (u *Uploader) canWiden(neighborhood lookup.Neighborhood, width int) bool {
 	return !u.controls.DisableSpillover && width < lookup.MaxWidth && 2*len(neighborhood.Closest) > width
 }
 
-// queryFartherTargets learns the spare rate and room of the targets that the lookup did not ask.
-func (w *write) queryFartherTargets(ctx context.Context, targets []wire.Contact) {
+// queryFartherTargets learns the spare rate and room of the targets that the lookup did not ask, and whether the
+// offer of a node behind NAT still holds. It reports whether one of them is of no use.
+func (w *write) queryFartherTargets(ctx context.Context, targets []wire.Contact) (hasUnusable bool) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	replies := make([]*wire.Peers, len(targets))
 	var group sync.WaitGroup
 	for index, target := range targets {
-		if _, hasAnswered := w.neighborhood.SpareRates[target.ID]; !hasAnswered && w.canForward(target) {
+		asked, request := target, &wire.FindNode{Target: identity.NodeID(w.job.Key)}
+		if target.Via != nil {
+			asked, request = *target.Via, &wire.FindNode{Target: target.ID}
+		}
+		if w.needsQuery(target) {
 			group.Go(func() {
-				if reply := new(wire.Peers); w.uploader.endpoint.Call(ctx, target, &wire.FindNode{Target: identity.NodeID(w.job.Key)}, reply) == nil {
+				if reply := new(wire.Peers); w.uploader.endpoint.Call(ctx, asked, request, reply) == nil {
 					replies[index] = reply
 				}
 			})
@@ -119,9 +144,35 @@ func (w *write) queryFartherTargets(ctx context.Context, targets []wire.Contact)
 	}
 	group.Wait()
 	for index, reply := range replies {
-		if id := targets[index].ID; reply != nil {
-			w.neighborhood.SpareRates[id] = int64(reply.SpareRate)
-			w.neighborhood.Full[id] = reply.Full
+		switch target := targets[index]; {
+		case target.Via != nil && w.needsQuery(target):
+			w.recordOffer(target, reply)
+		case reply != nil:
+			w.neighborhood.SpareRates[target.ID] = int64(reply.SpareRate)
+			w.neighborhood.Full[target.ID] = reply.Full
+		default:
+			continue
 		}
+		hasUnusable = hasUnusable || w.neighborhood.Full[targets[index].ID]
+	}
+	return hasUnusable
+}
+
+func (w *write) needsQuery(target wire.Contact) bool {
+	if target.Via != nil {
+		return w.neighborhood.Relays[target.ID] == nil
+	}
+	_, hasAnswered := w.neighborhood.SpareRates[target.ID]
+	return !hasAnswered && w.canForward(target)
+}
+
+// recordOffer makes target a last resort unless reply, from its relay and nil after a failure, lists it with room.
+func (w *write) recordOffer(target wire.Contact, reply *wire.Peers) {
+	w.neighborhood.Relays[target.ID] = []wire.Contact{*target.Via}
+	w.neighborhood.Full[target.ID] = reply == nil || !slices.ContainsFunc(reply.Contacts, func(listed wire.Contact) bool {
+		return listed.ID == target.ID && listed.Attached && !listed.Space.IsFull()
+	})
+	if reply != nil {
+		w.neighborhood.SpareRates[target.Via.ID] = int64(reply.SpareRate)
 	}
 }

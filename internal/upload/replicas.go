@@ -100,7 +100,7 @@ func (w *write) attemptPlacement(ctx context.Context, isRetry bool) (isComplete 
 
 // sendCopies carries out plans on the current neighborhood, and reports whether the goal is reached.
 func (w *write) sendCopies(ctx context.Context) bool {
-	for w.updateStage(); w.planCopies(nil).CopyCount > 0; w.updateStage() {
+	for w.updateStage(); w.planCopies(fartherNodes{}).CopyCount > 0; w.updateStage() {
 		if !w.canSendCopies() {
 			return false
 		}
@@ -128,6 +128,9 @@ func (w *write) updateStage() {
 func (w *write) getStageGoal() placement.Goal {
 	goal := w.job.Goal
 	goal.Count = w.stage.ReplicaCount
+	if !w.job.IsRepair {
+		goal.Demand = placement.HighDemand
+	}
 	return goal
 }
 

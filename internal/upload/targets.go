@@ -18,6 +18,9 @@ const (
 	// maxRelayTime is the expected second hop from which a NAT node is asked only as a last resort.
 	maxRelayTime = 10 * time.Second
 
+	// maxQueryRounds bounds the round trips that a write spends on targets that turn out to be full.
+	maxQueryRounds = 3
+
 	// assumedRate stands in for a rate that is unknown. It is worth one copy at a time.
 	assumedRate = int64(chunk.MaxSize * time.Second / forwardLeadTime)
 )
@@ -51,52 +54,63 @@ func (w *write) estimateRelayRate(target wire.Contact) int64 {
 	return w.estimateSpareRate(*target.Via)
 }
 
-// planCopies applies the planner to the holders so far. farther is that of placement.Input.
-func (w *write) planCopies(farther []wire.Contact) placement.Plan {
-	attached, lastResorts := w.rankAttached(), make(map[identity.NodeID]bool)
-	maps.Copy(lastResorts, w.neighborhood.Full)
-	for _, contact := range attached {
+// planCopies applies the planner to the holders so far.
+func (w *write) planCopies(nodes fartherNodes) placement.Plan {
+	input := placement.Input{
+		Key: w.job.Key, Size: w.job.Size, Goal: w.getStageGoal(), Group: w.group, Holders: w.listHolders(),
+		Reachable: w.neighborhood.Closest, Farther: nodes.farther, Attached: w.rankAttached(), Full: make(map[identity.NodeID]bool),
+	}
+	if w.job.Size >= placement.MinLargeChunkSize {
+		input.Distant = slices.DeleteFunc(slices.Concat(nodes.distant, w.neighborhood.Offered), func(contact wire.Contact) bool {
+			return contact.ID == w.uploader.endpoint.Self.ID || contact.Via != nil && contact.Via.ID == w.uploader.endpoint.Self.ID
+		})
+		input.Scale = w.uploader.finder.Map.GetScale()
+	}
+	maps.Copy(input.Full, w.neighborhood.Full)
+	for _, contact := range slices.Concat(input.Attached, input.Distant) {
 		if w.estimateTransferTime(w.estimateRelayRate(contact)) > maxRelayTime {
-			lastResorts[contact.ID] = true
+			input.Full[contact.ID] = true
 		}
 	}
-	return placement.PlanCopies(placement.Input{
-		Key: w.job.Key, Size: w.job.Size, Goal: w.getStageGoal(), Group: w.group, Holders: w.listHolders(),
-		Reachable: w.neighborhood.Closest, Farther: farther, Attached: attached, Full: lastResorts,
-	})
+	return placement.PlanCopies(input)
 }
 
-// chooseTargets plans with the primary nodes beyond the lookup too, of which only those chosen
-// are contacted.
+// chooseTargets plans with the candidates beyond the lookup too, of which only those chosen are contacted.
 func (w *write) chooseTargets(ctx context.Context) placement.Plan {
+	nodes := w.uploader.listFartherNodes(ctx, &w.job, w.neighborhood.Closest)
 	if w.job.Size < placement.MinLargeChunkSize {
-		return w.planCopies(nil)
+		return w.planCopies(nodes)
 	}
-	farther := w.uploader.listPrimaryCandidates(ctx, w.job.Key, w.neighborhood.Closest)
-	plan := w.planInGroup(farther)
-	w.queryFartherTargets(ctx, plan.Targets[:min(len(plan.Targets), plan.CopyCount)])
-	return w.planCopies(farther)
+	plan := w.planInGroup(nodes)
+	for range maxQueryRounds {
+		hasUnusable := w.queryFartherTargets(ctx, plan.Targets[:min(len(plan.Targets), plan.CopyCount)])
+		plan = w.planCopies(nodes)
+		if !hasUnusable {
+			break
+		}
+	}
+	return plan
 }
 
 // planInGroup keeps a new chunk apart from the preceding ones. A repair has no group, so that two holders
 // that repair the same chunk choose the same target.
-func (w *write) planInGroup(farther []wire.Contact) placement.Plan {
+func (w *write) planInGroup(nodes fartherNodes) placement.Plan {
 	if w.job.IsRepair || len(w.receipts) > 0 {
-		return w.planCopies(farther)
+		return w.planCopies(nodes)
 	}
 	u := w.uploader
 	u.groupMutex.Lock()
 	defer u.groupMutex.Unlock()
 	w.group = u.group
-	plan := w.planCopies(farther)
+	plan := w.planCopies(nodes)
 	u.group = u.group.WithChunk(plan.Targets)
 	return plan
 }
 
 // promoteTarget moves the first target from index on that has room and is preferred to index.
-func (w *write) promoteTarget(targets []wire.Contact, index int, isPreferred func(wire.Contact) bool) {
+func (r *round) promoteTarget(targets []wire.Contact, index int, isPreferred func(wire.Contact) bool) {
 	spare := targets[min(index, len(targets)):]
-	if offset := slices.IndexFunc(spare, func(contact wire.Contact) bool { return isPreferred(contact) && !w.neighborhood.Full[contact.ID] }); offset > 0 {
+	if offset := slices.IndexFunc(spare, func(contact wire.Contact) bool { return isPreferred(contact) && !r.plan.IsFull(contact) }); offset > 0 {
 		promoted := spare[offset]
 		copy(spare[1:], spare[:offset])
 		spare[0] = promoted
@@ -115,20 +129,20 @@ func (w *write) findFastestForwarder(targets []wire.Contact) (bestIndex int, bes
 
 // promoteFastForwarder adds a much faster forwarder to the first count targets, at least 2, if they
 // have no fast one. It displaces the last reachable one, because readers ask the earlier ones first.
-func (w *write) promoteFastForwarder(targets []wire.Contact, count int) {
+func (r *round) promoteFastForwarder(targets []wire.Contact, count int) {
 	if len(targets) <= count {
 		return
 	}
-	_, currentRate := w.findFastestForwarder(targets[:count])
-	if w.countConcurrentCopies(currentRate) >= count-1 {
+	_, currentRate := r.findFastestForwarder(targets[:count])
+	if r.countConcurrentCopies(currentRate) >= count-1 {
 		return
 	}
 	if targets[count-1].Via != nil {
 		targets[count-2], targets[count-1] = targets[count-1], targets[count-2]
 	}
-	w.promoteTarget(targets, count-1, func(contact wire.Contact) bool {
-		rate := w.estimateSpareRate(contact)
-		return w.canForward(contact) && rate >= 2*currentRate && w.countConcurrentCopies(rate) >= count/2
+	r.promoteTarget(targets, count-1, func(contact wire.Contact) bool {
+		rate := r.estimateSpareRate(contact)
+		return r.canForward(contact) && rate >= 2*currentRate && r.countConcurrentCopies(rate) >= count/2
 	})
 }
 

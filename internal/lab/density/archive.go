@@ -29,13 +29,14 @@ type archive struct {
 	seed                 uint64
 	keyCount, ownerCount int
 	keyPairs             map[identity.NodeID]identity.KeyPair
+	records              map[identity.NodeID]identity.Record
 	reachable, behindNAT *routing.Table
 }
 
 func newArchive(t *trace.Trace, getAddress func(node int) netip.Addr) *archive {
 	a := &archive{
 		seed: t.Header.Seed, ownerCount: max(t.Header.Density.OwnerCount, minOwnerCount),
-		keyPairs:  map[identity.NodeID]identity.KeyPair{},
+		keyPairs: map[identity.NodeID]identity.KeyPair{}, records: map[identity.NodeID]identity.Record{},
 		reachable: routing.NewTable(identity.NodeID{}, routing.WideBucketWidth), behindNAT: routing.NewTable(identity.NodeID{}, routing.WideBucketWidth),
 	}
 	for _, node := range listFounders(t) {
@@ -44,10 +45,12 @@ func newArchive(t *trace.Trace, getAddress func(node int) netip.Addr) *archive {
 			table = a.behindNAT
 		}
 		a.keyPairs[keyPair.Public().ID()] = keyPair
-		table.ReportAlive(identity.Record{
+		record := identity.Record{
 			Key: keyPair.Public(), Address: netip.AddrPortFrom(getAddress(node.ID), 1),
-			Weight: placement.GetWeight(int64(node.Quota)), AlwaysOn: node.AlwaysOn,
-		}, nil, 0)
+			Weight: placement.GetWeight(int64(node.Quota)), AlwaysOn: node.AlwaysOn, UplinkRate: uint32(node.Link.Uplink / 8),
+		}
+		a.records[record.Key.ID()] = record
+		table.ReportAlive(record, nil, 0)
 	}
 	a.keyCount = len(a.keyPairs) * t.Header.Density.ChunksPerNode / placement.ReplicaCount
 	return a

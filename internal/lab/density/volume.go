@@ -2,16 +2,14 @@ package density
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
-	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/placement/placementtest"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -25,25 +23,23 @@ const (
 // volume plans chunks of the largest size, one after another, on disks that fill up.
 type volume struct {
 	*archive
-	// freeSlots is the number of further chunks that each node takes. isFull has those with none.
-	freeSlots   map[identity.NodeID]int
-	isFull      map[identity.NodeID]bool
-	uplinkRates map[identity.NodeID]int64
+	network *placementtest.Network
 	// goalCount chunks, with the preloaded files, use Density.FillRatio of the space.
 	goalCount int
 }
 
 func newVolume(a *archive, t *trace.Trace) *volume {
-	v := &volume{archive: a, freeSlots: map[identity.NodeID]int{}, isFull: map[identity.NodeID]bool{}, uplinkRates: map[identity.NodeID]int64{}}
+	var nodes []*placementtest.Node
 	footprint, goalBytes := chunkfile.GetFootprint(chunk.MaxSize), 0.0
 	for _, spec := range listFounders(t) {
-		id := trace.DeriveNodeKey(a.seed, spec.ID).Public().ID()
 		space := node.ComputeUploadSpace(int64(spec.Quota), spec.ProviderLimit)
-		v.freeSlots[id] = int(space.UploadBytes / footprint)
-		v.isFull[id] = v.freeSlots[id] == 0
-		v.uplinkRates[id] = int64(spec.Link.Uplink / 8)
+		nodes = append(nodes, &placementtest.Node{
+			Record: a.records[trace.DeriveNodeKey(a.seed, spec.ID).Public().ID()], IsBehindNAT: spec.NAT.Type != "",
+			SlotCount: int(min(space.UploadBytes, space.ChunkBytes-footprint) / footprint), // A store keeps room for one urgent repair.
+		})
 		goalBytes += t.Header.Density.FillRatio * float64(space.ChunkBytes)
 	}
+	v := &volume{archive: a, network: placementtest.NewNetwork(nodes)}
 	for _, file := range t.Files {
 		if file.Preloaded {
 			goalBytes -= preloadOverhead * float64(file.Size)
@@ -55,12 +51,20 @@ func newVolume(a *archive, t *trace.Trace) *volume {
 
 // placeChunks returns goalCount chunks, or fewer if the planner finds no room for them.
 func (v *volume) placeChunks() (placed []placedChunk) {
+	var uploaded []*placementtest.Chunk
 	for index := 0; len(placed) < v.goalCount && index < maxAttemptFactor*v.goalCount; {
 		for _, key := range v.computeKeys(index, v.goalCount-len(placed)) {
-			if holders := v.reserveHolders(key); holders != nil {
-				placed = append(placed, placedChunk{key: key, index: index, size: chunk.MaxSize, holders: holders, owners: v.findOwners(key)})
+			if c := v.network.Upload(key); c != nil {
+				v.network.EvictReplicas(c)
+				uploaded = append(uploaded, c)
+				placed = append(placed, placedChunk{key: key, index: index, size: chunk.MaxSize, owners: v.findOwners(key)})
 			}
 			index++
+		}
+	}
+	for rank, c := range uploaded {
+		for _, holder := range c.Holders {
+			placed[rank].holders = append(placed[rank].holders, wire.NewContact(holder.Record))
 		}
 	}
 	return placed
@@ -80,39 +84,4 @@ func (v *volume) computeKeys(firstIndex, count int) []chunk.Key {
 	}
 	workers.Wait()
 	return keys
-}
-
-// reserveHolders widens its search as a writer does. It returns nil for a chunk that would be refused.
-func (v *volume) reserveHolders(key chunk.Key) []wire.Contact {
-	reachable := v.findContacts(v.reachable, key, placement.SearchWidth)
-	for width := routing.NeighborhoodSize; width <= placement.SearchWidth; width *= 2 {
-		searchedCount := min(width, len(reachable))
-		attached := v.findContacts(v.behindNAT, key, natChoiceCount*width/routing.NeighborhoodSize)
-		choiceCount := min(len(attached), natChoiceCount)
-		plan := placement.PlanCopies(placement.Input{
-			Key: key, Size: chunk.MaxSize, Goal: placement.Goal{Count: placement.ReplicaCount}, Full: v.isFull,
-			Reachable: reachable[:searchedCount], Farther: reachable[searchedCount:],
-			Attached: append(placement.RankAttached(key, chunk.MaxSize, attached[:choiceCount], placement.Group{}), attached[choiceCount:]...),
-		})
-		targets := slices.DeleteFunc(plan.Targets, func(target wire.Contact) bool { return v.isFull[target.ID] })
-		if len(targets) < placement.ReplicaCount {
-			continue
-		}
-		holders := slices.Clone(targets[:placement.ReplicaCount])
-		for _, holder := range holders {
-			v.freeSlots[holder.ID]--
-			v.isFull[holder.ID] = v.freeSlots[holder.ID] == 0
-		}
-		return holders
-	}
-	return nil
-}
-
-// findContacts returns the closest nodes of table, with the uplinks that they would have measured.
-func (v *volume) findContacts(table *routing.Table, key chunk.Key, count int) []wire.Contact {
-	contacts := table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: count})
-	for index := range contacts {
-		contacts[index].UplinkRate = uint32(v.uplinkRates[contacts[index].ID])
-	}
-	return contacts
 }

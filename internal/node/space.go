@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+)
+
+const (
+	// spaceInterval is how often the store's space is compared with the peer record, since each change goes to all nodes.
+	spaceInterval = 20 * time.Second
+	// A node counts as empty from emptyFreeRatio on, and a network as filled once a third of its capacity is on nodes
+	// below filledFreeRatio. Below that, the usual reserve covers the urgent repairs after a loss of 40% of the nodes.
+	emptyFreeRatio, filledFreeRatio = 0.9, 0.5
+	// joinerSampleSize nodes of the table stand for the network.
+	joinerSampleSize = 256
+)
+
+// startSpaceAnnouncer states the store's space before the first handshake, and keeps it current.
+func (n *Node) startSpaceAnnouncer() {
+	n.announceSpace(n.store.DescribeSpace())
+	n.addWorker(n.runSpaceAnnouncer)
+}
+
+func (n *Node) announceSpace(space identity.Space) {
+	n.endpoint.Self.UpdateRecord(func(record *identity.Record) {
+		if !space.IsCloseTo(record.Space) {
+			record.Space = space
+		}
+	})
+}
+
+func (n *Node) runSpaceAnnouncer(ctx context.Context) {
+	// Every repair that a loss makes necessary is due by then.
+	joinDeadline := time.Now().Add(n.config.Repair.WithDefaults().AbsenceTimeout)
+	for delay := time.Second / 4; rpc.Sleep(ctx, delay); delay = min(delay*3/2, spaceInterval) {
+		// A later record would void the handover of a drained node.
+		if n.store.GetUsage().Quota == 0 {
+			continue
+		}
+		space := n.store.DescribeSpace()
+		if time.Now().Before(joinDeadline) && space.GetFreeRatio() >= emptyFreeRatio && isFilled(n.endpoint.Table) {
+			// The others have little room, so the repairs after a loss depend on the nodes that replace the lost ones.
+			n.store.ExtendReserve(time.Until(joinDeadline))
+			joinDeadline = time.Time{}
+		}
+		n.announceSpace(space)
+	}
+}
+
+func isFilled(table *routing.Table) bool {
+	peers := table.Sample(joinerSampleSize, func(peer routing.Peer) bool { return peer.IsLive() && peer.Space.IsKnown() })
+	var totalBytes, filledBytes float64
+	for _, peer := range peers {
+		totalBytes += peer.Space.GetCapacity()
+		if peer.Space.GetFreeRatio() < filledFreeRatio {
+			filledBytes += peer.Space.GetCapacity()
+		}
+	}
+	return 3*filledBytes > totalBytes
+}

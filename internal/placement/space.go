@@ -1,0 +1,121 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+// journal/unequal-disks.md has the measurements behind these constants.
+const (
+	// A node whose free ratio is below minRelativeFreeRatio of the candidates' mean is overfilled.
+	minRelativeFreeRatio = 0.95
+	// maxLag bounds the free ratio over the mean that still raises a node's weight.
+	maxLag = 2
+	// firstPrimaryBonus multiplies the weight of primary nodes for a chunk that has none.
+	firstPrimaryBonus = 8
+	// maxAttachedCount replicas go behind NAT before the other candidates are full.
+	maxAttachedCount = 2
+	// A node's space is reserved for the chunks in demand once its free ratio is below reservedFreeRatio.
+	reservedFreeRatio = 0.3
+)
+
+// spaceRules decides which replicas of a large chunk go by space.
+type spaceRules struct {
+	// meanFreeRatio is that of the capacity near the key, or 0 if it is unknown or full.
+	meanFreeRatio float64
+	// hasUnevenSpace means that some candidate is overfilled, so that chunks near the key have been placed by space.
+	hasUnevenSpace bool
+	// hasFastTier means that the primary nodes are a minority, whose space is worth more than that of the others.
+	hasFastTier bool
+	demand      Demand
+}
+
+func (s *selection) initializeSpaceRules(input *Input) {
+	s.demand = input.Goal.Demand
+	capacity, freeBytes := 0.0, 0.0
+	for index := range s.candidates {
+		if c := &s.candidates[index]; c.contact.Space.IsKnown() {
+			capacity += c.capacity
+			freeBytes += c.capacity * c.freeRatio
+		}
+	}
+	if capacity == 0 {
+		return
+	}
+	s.meanFreeRatio = freeBytes / capacity
+	for index := range s.candidates {
+		c := &s.candidates[index]
+		if !c.contact.Space.IsKnown() && !c.isFull {
+			c.freeRatio = cmp.Or(s.meanFreeRatio, 1)
+		}
+		// A full node that is tiny has never had a share.
+		isNegligible := c.isFull && c.contact.Space.GetCapacity() < input.Scale.unit/MaxPositionCount
+		s.hasUnevenSpace = s.hasUnevenSpace || !isNegligible && c.freeRatio < minRelativeFreeRatio
+	}
+	s.hasFastTier = s.weights.hasFastTier(input.Reachable[:min(len(input.Reachable), routing.NeighborhoodSize)])
+}
+
+// keepsFastTier lets new chunks use the space of fast nodes ahead of their share. It gains fast reads of new chunks, and
+// is off until those nodes can evict replicas; see journal/unequal-disks.md.
+const keepsFastTier = false
+
+// isReserved reports whether c keeps its remaining space from this chunk.
+func (s *selection) isReserved(c *candidate) bool {
+	return s.hasFastTier && c.isPrimary && c.freeRatio < reservedFreeRatio && s.demand != HighDemand
+}
+
+// keepsTurn reports whether c, which is next in the order by speed, gets the replica.
+func (s *selection) keepsTurn(c *candidate) bool {
+	switch {
+	case s.meanFreeRatio == 0:
+		return true
+	case c.isFull || c.isDeferred:
+		return false
+	case s.hasFastTier && c.isPrimary && s.demand == HighDemand && s.holders.primary < PrimaryCount:
+		return true
+	case s.hasFastTier && c.isPrimary && s.demand != LowDemand && s.holders.primary == 0:
+		return true
+	}
+	return c.freeRatio >= minRelativeFreeRatio*s.meanFreeRatio && !s.isReserved(c)
+}
+
+// getSpacePreference gives each node replicas in proportion to its free bytes, so all become full together.
+func (s *selection) getSpacePreference(c *candidate) preference {
+	p := preference{isFull: c.isFull, overlap: c.overlap, pool: nearPool, isAllocationUsed: c.isAllocationUsed, score: c.variate}
+	isLastAlwaysOn := s.hasHomeNodes && s.holders.home == 0 && s.holders.reachable >= ReplicaCount-1 && !IsHomeNode(*c.contact)
+	hasEnoughPrimaries := s.hasFastTier && s.holders.primary >= PrimaryCount && c.freeRatio < reservedFreeRatio
+	switch {
+	case c.capacity == 0 || c.isFull:
+		p.pool = farPool
+		return p
+	case c.contact.Via != nil && s.holders.attached >= maxAttachedCount:
+		p.overlap = max(p.overlap, unknownOverlap)
+	case isLastAlwaysOn, s.isReserved(c), c.isPrimary && hasEnoughPrimaries:
+		p.pool = farPrimaryPool
+	case c.isPrimary && s.holders.primary == 0:
+		p.score /= firstPrimaryBonus
+	}
+	// The square makes a node that lags catch up. Its bound keeps a new node from taking a replica of every chunk near it.
+	lag := min(c.freeRatio/s.meanFreeRatio, maxLag)
+	p.score /= c.capacity * c.freeRatio * lag * lag
+	return p
+}
+
+// listByCapacity returns the first count nodes of the order by space, had all been equally full. There are at least count.
+func (s *selection) listByCapacity(count int) []*wire.Contact {
+	best := make([]*candidate, 0, count+1)
+	for index := range s.candidates {
+		if c := &s.candidates[index]; c.capacity > 0 {
+			rank, _ := slices.BinarySearchFunc(best, c, func(a, b *candidate) int { return cmp.Compare(a.variate/a.capacity, b.variate/b.capacity) })
+			best = slices.Insert(best, rank, c)[:min(len(best)+1, count)]
+		}
+	}
+	contacts := make([]*wire.Contact, len(best))
+	for index, c := range best {
+		contacts[index] = c.contact
+	}
+	return contacts
+}
