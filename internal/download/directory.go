@@ -23,7 +23,9 @@ type directory interface {
 	ChoosePathCache(target identity.NodeID, random *rand.Rand) (_ wire.Contact, isFound bool)
 	estimateRoundTrip(id identity.NodeID) time.Duration
 	// sortReferrers orders the candidates of a search that is not exact yet, best first.
-	sortReferrers(window []wire.Contact)
+	sortReferrers(window []wire.Contact, size int)
+	// coversKey reports whether the routing table has all nodes near key.
+	coversKey(key chunk.Key) bool
 	// predictHolders returns the likely holders of a chunk, given the nodes closest to its key.
 	predictHolders(key chunk.Key, size int, closest []wire.Contact) []wire.Contact
 	// listCopyTargets returns the nodes that may be asked to cache a chunk.
@@ -45,8 +47,11 @@ func (t tableDirectory) estimateRoundTrip(id identity.NodeID) time.Duration {
 	return t.table.EstimateRoundTrip(id)
 }
 
-func (t tableDirectory) sortReferrers(window []wire.Contact) {
-	if t.version < 3 {
+func (t tableDirectory) coversKey(key chunk.Key) bool { return t.table.Covers(identity.NodeID(key)) }
+
+func (t tableDirectory) sortReferrers(window []wire.Contact, size int) {
+	// Only a wide table can predict the holders of a large chunk.
+	if t.version < 3 && size < placement.MinLargeChunkSize {
 		return
 	}
 	// Any wide table knows the closest nodes, so the nearest in time beats the nearest in ID.

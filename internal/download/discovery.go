@@ -186,7 +186,7 @@ func (l *locator) estimateProbeCost(now time.Time, s *source) time.Duration {
 
 // probeClosest sends up to count probes: to the predicted holders, and then in order of distance.
 func (l *locator) probeClosest(now time.Time, count int) {
-	if count <= 0 {
+	if count <= 0 || len(l.replicas) == 0 && l.probeSuggested(now, count) {
 		return
 	}
 	directory, window := l.network.directory, l.search.ListWindow(now)
@@ -195,7 +195,7 @@ func (l *locator) probeClosest(now time.Time, count int) {
 		window = l.search.ListWindow(now.Add(exchangeTimeout))
 	}
 	if !l.search.IsExact() {
-		directory.sortReferrers(window)
+		directory.sortReferrers(window, l.demand.statedSize)
 	} else if l.predicted == nil {
 		l.predicted = directory.predictHolders(l.key, l.demand.statedSize, window)
 	}
@@ -241,7 +241,7 @@ func (l *locator) probeCandidate(now time.Time, contact wire.Contact) bool {
 
 // sendProbe asks s whether it has the chunk, and for the other providers.
 func (l *locator) sendProbe(now time.Time, s *source) {
-	get := l.transfer.addProbePayload(s, wire.Get{Providers: true, After: l.search.GetAfter()})
+	get := l.transfer.addProbePayload(s, l.addSuggestionRequest(wire.Get{Providers: true, After: l.search.GetAfter()}))
 	// Each round of unanswered probes makes overload or a long path more likely than dead nodes.
 	hedgeDelay := lookup.GetHedgeDelay(s.path.roundTrip)*time.Duration(min(1+max(l.unansweredCount, 0)/2, 12)) + l.network.host.dialDelay
 	if l.isThrottled() {

@@ -70,6 +70,7 @@ type locator struct {
 	lookupAt             time.Time
 	redundantLookupCount int
 
+	suggestions   suggestions
 	relayedTables []relayedTable
 	copyRequest   copyRequest
 	absence       absenceCheck
@@ -84,6 +85,7 @@ type locator struct {
 func (l *locator) start(now time.Time, providers wire.Contacts) {
 	l.search = l.network.directory.StartSearch(identity.NodeID(l.key))
 	l.addProviders(now, providers)
+	l.suggestions.addContacts(l.network.holderHints.takeHolders(l.key))
 }
 
 // advance sends the probes and route searches that current calls for. It may set isNotFound.
@@ -121,6 +123,9 @@ func (l *locator) receiveData(now time.Time, x *exchange, data *wire.Data) {
 	l.hasFoundHolder = true
 	l.isHot = l.isHot || data.Hot
 	l.addProviders(now, data.Providers)
+	if x.get.HolderHints {
+		l.network.holderHints.addHints(data.HolderHints)
+	}
 }
 
 // receivePeers takes the denial of a direct source.
@@ -129,6 +134,7 @@ func (l *locator) receivePeers(now time.Time, s *source, peers *wire.Peers) {
 	l.search.MarkAnswered(s.contact, *peers)
 	l.addProviders(now, peers.Contacts)
 	l.addRelayedTables(s.contact.ID, peers.Contacts)
+	l.suggestions.addContacts(peers.Predicted)
 	if peers.Full {
 		l.copyRequest.recordRefusal(s)
 	}

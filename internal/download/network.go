@@ -24,6 +24,7 @@ type network struct {
 	arePeersOverloaded bool
 	paths              *simplelru.LRU[route, *path]
 	routes             routeFinder
+	holderHints        holderHints
 	dials              dialAllowance
 
 	actions []action
@@ -32,7 +33,7 @@ type network struct {
 func newNetwork(self identity.NodeID, directory directory, config Config) network {
 	return network{
 		self: self, directory: directory, random: config.Random, listRecordedReplicas: config.ListRecordedReplicas,
-		paths: newLRU[route, *path](maxPathCount), routes: newRouteFinder(), dials: newDialAllowance(),
+		paths: newLRU[route, *path](maxPathCount), routes: newRouteFinder(), dials: newDialAllowance(), holderHints: newHolderHints(),
 	}
 }
 

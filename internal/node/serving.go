@@ -63,8 +63,8 @@ func (n *Node) configureServing(serverConfig *server.Config) {
 	n.announcer = hotkey.NewAnnouncer(n.endpoint, n.finder, n.downloader, config.newRandom("announcer"))
 	n.cacheGate = rpc.NewGate(maxPendingCacheBytes, maxPendingCacheBytes)
 	serverConfig.ReadConfig = server.ReadConfig{
-		Takedowns: n.takedowns,
-		Cache:     n.cache, CacheRecords: hotkey.NewRecords(config.newRandom("cache records")), DisableSpreading: config.Controls.DisableSpreading,
+		Takedowns: n.takedowns, PredictHolders: n.finder.PredictHolders,
+		Cache: n.cache, CacheRecords: hotkey.NewRecords(config.newRandom("cache records")), DisableSpreading: config.Controls.DisableSpreading,
 	}
 	if n.store != nil {
 		n.startProfile()

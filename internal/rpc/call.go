@@ -172,8 +172,12 @@ func Decode(response transport.Response, err error, reply wire.Message) error {
 	case *wire.Peers:
 		ImportContacts(reply.Contacts, response.Session)
 		ImportContacts(reply.Distant, response.Session)
+		ImportContacts(reply.Predicted, response.Session)
 	case *wire.Data:
 		ImportContacts(reply.Providers, response.Session)
+		for _, hint := range reply.HolderHints {
+			ImportContacts(hint.Holders, response.Session)
+		}
 	case *wire.Accept:
 		ImportContacts(reply.Contacts, response.Session)
 	}

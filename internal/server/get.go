@@ -38,6 +38,8 @@ type ReadConfig struct {
 	Takedowns    *takedown.Service
 	// Spreader is nil in a client, and before version 3.
 	Spreader *hotkey.Spreader
+	// PredictHolders, if set, is lookup.Finder.PredictHolders.
+	PredictHolders func(key chunk.Key, size int) []wire.Contact
 	// DisableSpreading stops the node from naming caches, for control runs.
 	DisableSpreading bool
 }
@@ -47,6 +49,7 @@ type readState struct {
 	pendingReads     pendingReads
 	waitList         waitList
 	exemptionLimiter *rate.Limiter
+	predictor        holderPredictor
 	servedBytes      atomic.Int64
 	// disk is nil in a client.
 	disk *diskReader
@@ -59,6 +62,7 @@ func (s *Server) registerReadHandlers() {
 	if s.Storage != nil {
 		s.disk = newDiskReader(s.Storage.Store)
 	}
+	s.predictor = newHolderPredictor(s.PredictHolders)
 	rpc.Handle(s.Endpoint, s.handleGet)
 }
 

@@ -83,6 +83,7 @@ func (s *Server) startRange(read *rangeRead, load transport.Load) {
 			return
 		}
 		s.describeChunk(read)
+		s.predictor.addHolderHints(read, body)
 		blockBytes, _ := read.getLayout()
 		s.servedBytes.Add(int64(blockBytes))
 		message := wire.EncodeWithBody(read.data, body, transport.ClassRead)

@@ -29,6 +29,8 @@ type Peers struct {
 	Full bool `cbor:"6,keyasint,omitempty"`
 	// SpareRate is that of Data, in an answer to FindNode from version 2 on. Zero means unknown.
 	SpareRate uint32 `cbor:"7,keyasint,omitempty"`
+	// Predicted has the likely holders of a chunk of Get.ExpectedSize bytes, best first.
+	Predicted Contacts `cbor:"8,keyasint,omitempty"`
 	// Distant has large nodes that are far from the target of a FindNode, but have a derived position near it. A
 	// node behind NAT has no address, and is followed by its relay.
 	Distant Contacts `cbor:"12,keyasint,omitempty"`

@@ -42,6 +42,10 @@ type Get struct {
 	MaxRate uint32 `cbor:"13,keyasint,omitempty"`
 	// Rewrite identifies a holder of a damaged replica, which may be served blocks that readers are not.
 	Rewrite *identity.RewriteRequest `cbor:"14,keyasint,omitempty"`
+	// ExpectedSize, if not 0, asks a node that knows no holder for Peers.Predicted.
+	ExpectedSize uint32 `cbor:"20,keyasint,omitempty"`
+	// HolderHints asks for Data.HolderHints.
+	HolderHints bool `cbor:"21,keyasint,omitempty"`
 	// RepairRows asks for this many repair rows after the body (transport.Message.RepairRowCount).
 	RepairRows uint8 `cbor:"15,keyasint,omitempty"`
 	// MaxDelayMs, if not 0, says that the caller has another source, and prefers a rejection to a range that
@@ -84,6 +88,8 @@ type Data struct {
 	Authorization identity.Authorization `cbor:"6,keyasint,omitempty"`
 	// Damaged means that the sender's replica has blocks that fail verification, outside this range.
 	Damaged bool `cbor:"7,keyasint,omitempty"`
+	// HolderHints are for the first chunks that the body lists, if it is the manifest of a file.
+	HolderHints []HolderHint `cbor:"20,keyasint,omitempty"`
 	LoadReport
 }
 
