@@ -57,6 +57,7 @@ func (l *locator) discoverSources(now time.Time) {
 		}
 		l.sendProbe(now, s)
 	}
+	l.keepQueuePositions(now)
 	if l.demand.clock.risksTimeout() {
 		l.probeUntriedReplicas(now)
 	} else if l.isThrottled() && l.hasExchange(func(x *exchange) bool { return !x.isOverdue && x.source.isListed }) {
@@ -93,6 +94,15 @@ func (l *locator) discoverSources(now time.Time) {
 	l.probeClosest(now, freeCount)
 	if liveCount == 0 || l.demand.clock.isStalled() {
 		l.concludeSearch(now, liveCount > 0 && !l.demand.clock.risksTimeout())
+	}
+}
+
+// keepQueuePositions asks again when a holder has said so, whatever the source goal. The fetch would otherwise lose its position.
+func (l *locator) keepQueuePositions(now time.Time) {
+	for _, s := range l.sources {
+		if s.isQueued() && s.state == sourceUnconfirmed && l.demand.clock.isStalled() && l.mayProbe(now, s) {
+			l.sendProbe(now, s)
+		}
 	}
 }
 
@@ -242,6 +252,11 @@ func (l *locator) probeCandidate(now time.Time, contact wire.Contact) bool {
 // sendProbe asks s whether it has the chunk, and for the other providers.
 func (l *locator) sendProbe(now time.Time, s *source) {
 	get := l.transfer.addProbePayload(s, l.addSuggestionRequest(wire.Get{Providers: true, After: l.search.GetAfter()}))
+	if !s.isQueued() && l.demand.clock.isStalled() && !l.demand.isCopy && slices.ContainsFunc(l.sources, (*source).isQueued) {
+		// The block would count as requested, most likely from a dead node, and the live holder would not be asked in its turn.
+		get.BlockCount = 0
+		get.MaxSize = duplicateSizeLimit
+	}
 	// Each round of unanswered probes makes overload or a long path more likely than dead nodes.
 	hedgeDelay := lookup.GetHedgeDelay(s.path.roundTrip)*time.Duration(min(1+max(l.unansweredCount, 0)/2, 12)) + l.network.host.dialDelay
 	if l.isThrottled() {

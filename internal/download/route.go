@@ -156,7 +156,7 @@ func (l *locator) listBackloggedHolders() (ids []identity.NodeID) {
 		}
 	}
 	for _, s := range l.sources {
-		if s.queuePosition > 0 && s.mayHaveChunk() {
+		if s.isQueued() {
 			ids = append(ids, s.contact.ID)
 		}
 	}

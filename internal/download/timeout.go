@@ -81,3 +81,6 @@ func (f *fetch) observeQueuePosition(s *source, position uint32) {
 		s.queuePosition = position
 	}
 }
+
+// isQueued reports whether s has given its fetch a position in its queue.
+func (s *source) isQueued() bool { return s.queuePosition > 0 && s.mayHaveChunk() }
