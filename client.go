@@ -36,6 +36,9 @@ type ClientOptions struct {
 	// MemoryLimit is the budget in bytes that all transfers, open files and gateways of the client
 	// share with its cache. Zero is [DefaultMemoryLimit], and the minimum is [MinMemoryLimit].
 	MemoryLimit int
+	// CacheLimit, if positive, bounds the part of MemoryLimit that keeps bytes for later reads. A program that reads
+	// everything once then takes much memory only on a long, fast path.
+	CacheLimit int
 	// PeerDirectory, if set, is where the client remembers peers, so that a later one can join
 	// although every bootstrap peer is gone. Clients and networks can share it.
 	PeerDirectory string
@@ -91,6 +94,9 @@ func newClient(network *Network, backend backend.Backend, timeout time.Duration)
 
 func newClientWithOptions(network *Network, backend backend.Backend, options ClientOptions) *Client {
 	memory := files.NewMemory(max(cmp.Or(options.MemoryLimit, DefaultMemoryLimit), MinMemoryLimit))
+	if options.CacheLimit > 0 {
+		memory.LimitCache(options.CacheLimit)
+	}
 	return &Client{network: network, backend: backend, timeout: options.Timeout, memory: memory, resolver: memory.NewResolver(backend, options.Timeout)}
 }
 

@@ -18,7 +18,8 @@ type catCommand struct {
 
 func (cmd *catCommand) Run(ctx context.Context, c *console) error {
 	c.isStdoutData = true
-	cmd.memoryLimit = streamMemoryLimit
+	cmd.memoryLimit = catMemoryLimit
+	cmd.cacheLimit = catCacheLimit
 	client, err := cmd.openContent(ctx, c, &cmd.Content)
 	if err != nil {
 		return err

@@ -16,8 +16,11 @@ import (
 const (
 	// runtimeMemory is what the garbage collector allows beyond the client's memory limit.
 	runtimeMemory = 48 << 20
-	// streamMemoryLimit is the memory limit of a command that reads or writes one stream, in order.
+	// streamMemoryLimit is the memory limit of a command that writes one stream, in order.
 	streamMemoryLimit = 96 << 20
+	// catMemoryLimit holds the read-ahead for 10 Gbit/s at 50 ms, which slower paths do not use. catCacheLimit keeps
+	// the chunks that a reconstruction would otherwise fetch again.
+	catMemoryLimit, catCacheLimit = 384 << 20, 32 << 20
 	// minPeersForLocalUpload applies because a node never signs for its own upload, and a small
 	// network needs it as a signer.
 	minPeersForLocalUpload = 20
@@ -85,8 +88,8 @@ type clientFlags struct {
 	PeerDirectory string `name:"peer-dir" type:"path" default:"${default_peer_dir}" placeholder:"DIR" help:"Where peers are remembered, in case the bootstrap peers are gone (default: ${default})."`
 	LocalNode     bool   `negatable:"" default:"true" help:"Use the node in --data-dir if it is running (default: true)."`
 	LogLevel      string `enum:"debug,info,warn,error" default:"error" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
-	// memoryLimit is the command's lumen.ClientOptions.MemoryLimit.
-	memoryLimit int
+	// memoryLimit and cacheLimit are those of the command's lumen.ClientOptions.
+	memoryLimit, cacheLimit int
 }
 
 // fetchFlags are the flags of every command that fetches.
@@ -110,7 +113,7 @@ func (f clientFlags) connect(ctx context.Context, c *console, timeout time.Durat
 		debug.SetMemoryLimit(int64(cmp.Or(f.memoryLimit, lumen.DefaultMemoryLimit)) + runtimeMemory)
 	}
 	options := lumen.ClientOptions{
-		Timeout: timeout, UploadRate: int64(f.UploadRate), DownloadRate: int64(f.DownloadRate), MemoryLimit: f.memoryLimit,
+		Timeout: timeout, UploadRate: int64(f.UploadRate), DownloadRate: int64(f.DownloadRate), MemoryLimit: f.memoryLimit, CacheLimit: f.cacheLimit,
 		PeerDirectory: f.PeerDirectory, Logger: c.newLogger(f.LogLevel),
 	}
 	network, err := f.loadNetwork()

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -12,8 +13,12 @@ import (
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
-// segmentOverhead is the memory of a segment apart from its content, in bytes.
-const segmentOverhead = 2 << 10
+const (
+	// segmentOverhead is the memory of a segment apart from its content, in bytes.
+	segmentOverhead = 2 << 10
+	// A stream copies its part of a segment that is over oversizeFactor times its read-ahead.
+	oversizeFactor = 4
+)
 
 // segment is the unit of the cache: a decoded manifest, or consecutive blocks of a raw chunk.
 // Segments do not overlap, so everyone who needs a block shares one fetch of it. A segment that is
@@ -22,21 +27,33 @@ type segment struct {
 	// extent changes only when a chunk of unknown size arrives.
 	Extent
 	// sequence is Memory.segmentCount just after the creation, which precedes the fetch.
-	sequence uint64
-	cancel   context.CancelFunc
-	supply   supply
+	sequence  uint64
+	cancel    context.CancelFunc
+	supply    supply
+	createdAt time.Time
+	// buffer, if not nil, is the result of chunkbuffer.AcquireSized that the fetch fills. It is recycled once the fetch
+	// has ended, and the segment is neither pinned nor cached.
+	buffer []byte
 	// blocks has those that the fetch has verified.
-	blocks chunk.BlockTracker
+	blocks *chunk.BlockTracker
 	// awaited is set once a reader is blocked by the segment, and finished once content and err are set.
 	awaited, finished *latch
 	segmentContent
 	err error
+	// isCounted is set while a wait for the segment counts toward Memory.waitCount.
+	isCounted atomic.Bool
+	// isDetached marks a copy that only its one stream can find.
+	isDetached bool
 
 	// Guarded by Memory.mutex.
-	isLoaded bool
-	pinCount int
-	weight   int
-	element  *list.Element // Set while the segment is evictable.
+	isLoaded, hasEnded bool
+	pinCount           int
+	weight             int
+	// requestedBytes is the total of the ranges for which the segment was pinned.
+	requestedBytes int64
+	// element is the segment's entry in evictionList, while it is evictable.
+	element      *list.Element
+	evictionList *evictionList
 }
 
 type segmentContent struct {
@@ -55,17 +72,37 @@ func (c segmentContent) estimateWeight() int {
 	return segmentOverhead + c.chunkSize + elementSize*len(c.manifest.Offsets)
 }
 
+// isReadable reports whether the fetch has succeeded.
+func (s *segment) isReadable() bool { return s.finished.isSet() && s.err == nil }
+
+// outlasts reports whether duration passes before the fetch finishes, its chunk is missing or ctx ends.
+func (s *segment) outlasts(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-s.finished.done:
+	case <-s.supply.missing.done:
+	case <-ctx.Done():
+	}
+	return false
+}
+
 // contains reports whether the segment has the first byte of e. A caller whose manifest lists
 // another chunk size gets a segment of its own, so that a false size fails no other caller. So does one
 // whose parity the fetch of a missing chunk does not use, or that needs none of its missing blocks.
 func (s *segment) contains(e Extent) bool {
+	if e.Link.Size != download.UnknownSize && (e.Offset < s.Offset || s.Offset+s.Length <= e.Offset) {
+		return false
+	}
 	if !s.isLoaded && s.supply.missing.isSet() && (s.ignoresScope(e.Scope) || s.lacksOnlyOtherBlocks(e)) {
 		return false
 	}
 	if e.Link.Size == download.UnknownSize {
 		return s.Link == e.Link || (s.isLoaded && s.Offset+s.Length == s.Link.Size) // The last block proves the size.
 	}
-	return s.Link == e.Link && s.Offset <= e.Offset && e.Offset < s.Offset+s.Length
+	return s.Link == e.Link
 }
 
 // ignoresScope reports whether scope can have parity that the segment's fetch does not search.
@@ -94,6 +131,13 @@ func (m *Memory) findSegmentLocked(e Extent) *segment {
 	return nil
 }
 
+// hasSegment reports whether the first byte of e is cached or being fetched.
+func (m *Memory) hasSegment(e Extent) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.findSegmentLocked(e) != nil
+}
+
 // findLoaded returns the manifest and the size of a chunk, if the cache has them.
 func (m *Memory) findLoaded(link manifest.Link) (content segmentContent, isFound bool) {
 	m.mutex.Lock()
@@ -103,7 +147,7 @@ func (m *Memory) findLoaded(link manifest.Link) (content segmentContent, isFound
 		return segmentContent{}, false
 	}
 	if s.element != nil {
-		m.getEvictionList(s).order.MoveToFront(s.element)
+		s.evictionList.order.MoveToFront(s.element)
 	}
 	return s.segmentContent, true
 }
@@ -142,14 +186,39 @@ func (m *Memory) pin(ctx context.Context, e Extent) (s *segment, fetchCtx contex
 	defer m.mutex.Unlock()
 	s = m.findSegmentLocked(e)
 	if s == nil {
-		s = &segment{Extent: m.alignLocked(e), sequence: m.segmentCount.Add(1), supply: newSupply(), awaited: newLatch(), finished: newLatch()}
-		s.weight = segmentOverhead + s.Length
+		s = &segment{Extent: m.alignLocked(e), createdAt: time.Now(), sequence: m.segmentCount.Add(1), blocks: new(chunk.BlockTracker), supply: newSupply(), awaited: newLatch(), finished: newLatch()}
+		s.weight = segmentOverhead + chunkbuffer.GetSizedWeight(s.Length)
 		// The fetch can outlive this caller.
 		fetchCtx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 		m.segments[e.Link.CID] = append(m.segments[e.Link.CID], s)
 	}
+	s.requestedBytes += int64(min(e.Length, s.Offset+s.Length-e.Offset))
 	m.addPinLocked(s)
 	return s, fetchCtx
+}
+
+// addPin requires s to be pinned.
+func (m *Memory) addPin(s *segment) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addPinLocked(s)
+}
+
+// detachIfOversized returns pinned or, in its place, a copy. A slow reader would otherwise keep the whole
+// segment of a fast one from being evicted.
+func (m *Memory) detachIfOversized(pinned pinnedRange, readAhead int64) pinnedRange {
+	s := pinned.segment
+	if !s.isReadable() || int64(len(s.data)) <= oversizeFactor*max(readAhead, minReadAhead) {
+		return pinned
+	}
+	buffer := chunkbuffer.AcquireSized(pinned.Length)
+	copy(buffer, pinned.getData())
+	detached := &segment{Extent: pinned.Extent, finished: s.finished, isDetached: true, isLoaded: true, weight: segmentOverhead + cap(buffer)}
+	detached.buffer = buffer
+	detached.data = buffer
+	m.unpin(s)
+	m.addPin(detached)
+	return pinnedRange{segment: detached, Extent: pinned.Extent}
 }
 
 func (m *Memory) addPinLocked(s *segment) {
@@ -168,7 +237,7 @@ func (m *Memory) alignLocked(e Extent) Extent {
 	}
 	e = e.alignToBlocks()
 	for _, next := range m.segments[e.Link.CID] {
-		if next.Link == e.Link && next.Offset > e.Offset {
+		if next.Offset > e.Offset && next.Link.Size == e.Link.Size {
 			e.Length = min(e.Length, next.Offset-e.Offset)
 		}
 	}
@@ -182,20 +251,29 @@ func (m *Memory) complete(s *segment, content segmentContent, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s.err = err
+	s.hasEnded = true
 	if err != nil || s.pinCount == 0 {
 		m.removeFromIndexLocked(s)
+		if s.pinCount == 0 {
+			chunkbuffer.ReleaseSized(s.buffer)
+		}
 		return
 	}
 	s.segmentContent = content
 	s.isLoaded = true
+	m.recordFetchLocked(len(content.data), content.fetchTime)
 	if s.Link.Size == download.UnknownSize {
 		s.Link.Size, s.Length = content.chunkSize, content.chunkSize
 		if content.manifest == nil && len(content.data) < content.chunkSize { // The segment has only the size.
 			s.Offset, s.Length = content.chunkSize, 0
 		}
 	}
-	m.reservedBytes += content.estimateWeight() - s.weight
-	s.weight = content.estimateWeight()
+	weight := content.estimateWeight()
+	if len(s.buffer) > 0 && &s.buffer[0] != &content.data[0] { // A reconstruction has a buffer of its own.
+		weight += cap(s.buffer)
+	}
+	m.reservedBytes += weight - s.weight
+	s.weight = weight
 	m.evictLocked()
 }
 
@@ -210,38 +288,42 @@ func (m *Memory) unpin(s *segment) {
 	if !s.isLoaded {
 		s.cancel()
 		m.removeFromIndexLocked(s)
+		if s.hasEnded {
+			chunkbuffer.ReleaseSized(s.buffer)
+		}
 		return
 	}
-	evictable := m.getEvictionList(s)
-	s.element = evictable.order.PushFront(s)
-	evictable.weight += s.weight
+	if s.isDetached {
+		chunkbuffer.ReleaseSized(s.buffer)
+		return
+	}
+	s.evictionList = m.chooseEvictionList(s)
+	s.element = s.evictionList.order.PushFront(s)
+	s.evictionList.weight += s.weight
 	m.evictLocked()
 }
 
-// getChargedBytes divides the weight of each range's segment among those who have pinned it, so
-// that readers of the same bytes pool their shares.
-func (m *Memory) getChargedBytes(ranges ...pinnedRange) int {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	total := 0
-	for _, pinned := range ranges {
-		total += pinned.segment.weight / pinned.segment.pinCount
-	}
-	return total
-}
-
-func (m *Memory) getEvictionList(s *segment) *evictionList {
-	if s.Link.CID.IsManifest {
+func (m *Memory) chooseEvictionList(s *segment) *evictionList {
+	switch {
+	case s.Link.CID.IsManifest:
 		return &m.evictableManifests
+	case s.requestedBytes > 2*int64(s.Length): // A prefetch and its one reader request it twice.
+		return &m.evictablePopular
 	}
 	return &m.evictableData
 }
 
+func (m *Memory) getEvictableBytesLocked() int {
+	return m.evictableData.weight + m.evictablePopular.weight + m.evictableManifests.weight
+}
+
 func (m *Memory) evictLocked() {
-	for m.reservedBytes+m.evictableData.weight+m.evictableManifests.weight > m.limit {
+	for m.getEvictableBytesLocked() > min(m.limit-m.reservedBytes, m.cacheLimit) {
 		evictable := &m.evictableData
-		if m.evictableManifests.weight > m.limit/4 {
+		if m.evictableManifests.weight > m.cacheLimit/4 {
 			evictable = &m.evictableManifests
+		} else if m.evictablePopular.weight > m.evictableData.weight {
+			evictable = &m.evictablePopular
 		}
 		if evictable.weight == 0 {
 			return
@@ -249,7 +331,7 @@ func (m *Memory) evictLocked() {
 		oldest := evictable.order.Back().Value.(*segment)
 		m.removeEvictableLocked(oldest)
 		m.removeFromIndexLocked(oldest)
-		chunkbuffer.Release(oldest.data)
+		chunkbuffer.ReleaseSized(oldest.buffer)
 	}
 }
 
@@ -257,9 +339,8 @@ func (m *Memory) removeEvictableLocked(s *segment) {
 	if s.element == nil {
 		return
 	}
-	evictable := m.getEvictionList(s)
-	evictable.order.Remove(s.element)
-	evictable.weight -= s.weight
+	s.evictionList.order.Remove(s.element)
+	s.evictionList.weight -= s.weight
 	s.element = nil
 }
 

@@ -7,15 +7,15 @@ import (
 func (m *Memory) GetUsedBytes() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.reservedBytes + m.evictableData.weight + m.evictableManifests.weight
+	return m.reservedBytes + m.getEvictableBytesLocked()
 }
 
 func RequireNothingReserved(t *testing.T, m *Memory) {
 	t.Helper()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.reservedBytes != 0 || m.transferCount != 0 {
-		t.Fatalf("%d bytes are reserved by %d transfers", m.reservedBytes, m.transferCount)
+	if m.reservedBytes != 0 || m.windowCount != 0 || m.streamCount != 0 || m.waitCount.Load() != 0 {
+		t.Fatalf("%d bytes are reserved by %d windows and %d streams, with %d waits", m.reservedBytes, m.windowCount, m.streamCount, m.waitCount.Load())
 	}
 }
 
@@ -27,8 +27,8 @@ func (m *Memory) ExhaustParityBudget()                         { m.parityBudget.
 func (s sparseExtent) GetData() (data []byte, isComplete bool) { return s.data, s.isComplete() }
 
 const (
-	InitialReadAhead  = initialReadAhead
-	MinRangeSize      = minRangeSize
+	InitialReadAhead  = maxStartDebt
+	MinRangeSize      = minReadAhead
 	MinRunLength      = minRunLength
 	StreamIdleTimeout = streamIdleTimeout
 )

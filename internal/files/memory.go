@@ -2,7 +2,6 @@ package files
 
 import (
 	"container/list"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -19,8 +18,6 @@ const (
 	// MinMemoryLimit holds two chunks in flight and the manifests above them.
 	MinMemoryLimit = 16 << 20
 
-	// minRangeSize is what a stream requests at a time when the memory is exhausted.
-	minRangeSize = 4 * chunk.BlockSize
 	// maxReconstructions bounds the memory that decoding parity takes beyond the limit.
 	maxReconstructions = 2
 )
@@ -28,9 +25,9 @@ const (
 // Memory is the one budget of a client's transfers, read-ahead and cache. It is safe for concurrent
 // use.
 //
-// Transfers reserve up to two thirds of the limit, in equal shares, and the cache has whatever is
-// not reserved. Nothing waits for memory that another transfer holds, because that transfer's
-// caller can be stalled: each may exceed the limit by one request.
+// Downloads and uploads reserve up to two thirds of the limit, in equal shares, and streams up to three quarters,
+// by their rates. The cache has whatever is not reserved. Nothing waits for memory that another transfer holds,
+// because that transfer's caller can be stalled: each may exceed the limit by one request.
 type Memory struct {
 	limit               int
 	reconstructionSlots *semaphore.Weighted
@@ -38,13 +35,21 @@ type Memory struct {
 	parityBudget        parityBudget
 	// segmentCount is the number of segments that were ever created.
 	segmentCount atomic.Uint64
+	// latency is the result of getLatency.
+	latency atomic.Int64
+	// waitCount is the number of segments for which readers wait, less those whose chunks are missing.
+	waitCount atomic.Int32
 
 	mutex         sync.Mutex
+	cacheLimit    int
 	reservedBytes int // Buffers of transfers, and pinned segments.
-	transferCount int
-	segments      map[manifest.CID][]*segment
-	// Manifests have a list of their own, so that bulk data does not evict them.
-	evictableData, evictableManifests evictionList
+	// windowCount and streamCount are the numbers of those that hold memory.
+	windowCount, streamCount int
+	// recentBytes were read by streams and traversals, and fetchedBytes entered the cache.
+	recentBytes, fetchedBytes, startDebt decayingSum
+	segments                             map[manifest.CID][]*segment
+	// Manifests and popular data have lists of their own, so that data that is read once does not evict them.
+	evictableData, evictablePopular, evictableManifests evictionList
 }
 
 // evictionList holds the segments that nobody has pinned.
@@ -58,10 +63,18 @@ func NewMemory(limit int) *Memory {
 	searches, _ := lru.New[chunk.Key, *paritySearch](maxParitySearches) // The size is positive.
 	return &Memory{
 		limit:               limit,
+		cacheLimit:          limit,
 		reconstructionSlots: semaphore.NewWeighted(maxReconstructions),
 		paritySearches:      searches,
 		segments:            make(map[manifest.CID][]*segment),
 	}
+}
+
+// LimitCache bounds the bytes that are kept although no transfer needs them.
+func (m *Memory) LimitCache(limit int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cacheLimit = min(max(limit, MinMemoryLimit), m.limit)
 }
 
 // GetMemoryLimit returns the limit of the resolver's budget.
@@ -77,7 +90,10 @@ func EnsureMemory(memory *Memory) *Memory {
 
 func (m *Memory) getReservableBytes() int { return m.limit / 3 * 2 }
 
-func (m *Memory) getShareLocked() int { return m.getReservableBytes() / max(m.transferCount, 1) }
+// getShareLocked returns that of a Window. All streams together count as one.
+func (m *Memory) getShareLocked() int {
+	return m.getReservableBytes() / max(m.windowCount+min(m.streamCount, 1), 1)
+}
 
 func (m *Memory) hasCapacityLocked(ownBytes, size int) bool {
 	return m.reservedBytes+size <= m.getReservableBytes() && ownBytes+size <= m.getShareLocked()
@@ -90,18 +106,16 @@ func (m *Memory) hasCapacity(ownBytes, size int) bool {
 	return m.hasCapacityLocked(ownBytes, size)
 }
 
-// getRangeSize returns a power of two of which at least four fit in a transfer's share.
-func (m *Memory) getRangeSize() int {
+func (m *Memory) addWindows(count int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	size := min(max(m.getShareLocked()/4, minRangeSize), chunk.MaxSize)
-	return 1 << (bits.Len(uint(size)) - 1)
+	m.windowCount += count
 }
 
-func (m *Memory) addTransfers(count int) {
+func (m *Memory) addStreams(count int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.transferCount += count
+	m.streamCount += count
 }
 
 // reserve accounts for size bytes outside the cache. A negative size returns them.

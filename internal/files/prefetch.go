@@ -2,6 +2,8 @@ package files
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -9,44 +11,60 @@ import (
 // maxPrefetchEntries ends the search for the next bytes in a tree of many empty entries.
 const maxPrefetchEntries = 128 << 10
 
-// getMaxPrefetch is half of the memory that transfers cannot reserve, because prefetched segments
-// wait in the cache, where they age together with those that are being read.
-func (r *Resolver) getMaxPrefetch() int64 {
-	return int64(min((r.memory.limit-r.memory.getReservableBytes())/2, maxReadAhead))
-}
-
 // recordWholeRead prefetches the files after item if its tree is being read in order.
-func (r *Resolver) recordWholeRead(ctx context.Context, item Item) {
+func (r *Resolver) recordWholeRead(ctx context.Context, item Item, waitTime time.Duration) {
 	if item.Name == "" {
 		return
 	}
-	read := interval{start: item.treeOffset, end: item.treeOffset + item.Content.Size}
-	if next, isDue := r.traversals.recordRead(manifest.Content{Link: item.Root}, read, r.getMaxPrefetch()); isDue {
-		// The next files belong to later calls, so ctx does not cancel them.
-		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-		r.traversals.cancelWhenIdle(manifest.Content{Link: item.Root}, read, cancel)
-		go r.prefetchTree(ctx, item, next)
+	read := sourceRead{source: manifest.Content{Link: item.Root}, interval: interval{start: item.treeOffset, end: item.treeOffset + item.Content.Size}, waitTime: waitTime}
+	if next, _, isDue := r.traversals.recordRead(read); isDue {
+		r.prefetchForLaterCalls(ctx, read, r.prefetchStreamID, func(p *prefetcher) { p.addTree(item, next) })
 	}
 }
 
-// recordRangeRead prefetches the bytes after read if ranges of item are being read in order.
-func (r *Resolver) recordRangeRead(ctx context.Context, item Item, read interval) {
-	if next, isDue := r.traversals.recordRead(item.Content, read, r.getMaxPrefetch()); isDue {
-		go func() {
-			p := r.newPrefetcher(ctx)
-			p.addFile(item, next)
-			p.flush()
-		}()
+// recordRangeRead prefetches the bytes after read, within ctx, if ranges of item are being read in order.
+func (r *Resolver) recordRangeRead(ctx context.Context, item Item, read interval, waitTime time.Duration) {
+	if next, streamID, isDue := r.traversals.recordRead(sourceRead{source: item.Content, interval: read, waitTime: waitTime}); isDue {
+		go r.prefetch(ctx, streamID, func(p *prefetcher) { p.addFile(item, next) })
 	}
 }
 
-// prefetchTree fetches a range of the concatenated files of a tree, which lies after item.
-func (r *Resolver) prefetchTree(ctx context.Context, item Item, next interval) {
-	p := r.newPrefetcher(ctx)
-	defer p.flush()
+// recordTransfer is recordRangeRead for a caller whose next range has another context.
+func (r *Resolver) recordTransfer(ctx context.Context, item Item, sent interval, waitTime time.Duration) {
+	read := sourceRead{source: item.Content, interval: sent, waitTime: waitTime}
+	if next, streamID, isDue := r.traversals.recordRead(read); isDue && next.start < item.Content.Size {
+		r.prefetchForLaterCalls(ctx, read, streamID, func(p *prefetcher) { p.addFile(item, next) })
+	}
+}
+
+// prefetchForLaterCalls starts a prefetch that the end of the run of read cancels, and not ctx.
+func (r *Resolver) prefetchForLaterCalls(ctx context.Context, read sourceRead, streamID uint64, addExtents func(*prefetcher)) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	r.traversals.cancelWhenIdle(ctx, read, cancel)
+	go func() {
+		defer cancel()
+		r.prefetch(ctx, streamID, addExtents)
+	}()
+}
+
+// Prefetch loads length bytes of item from offset on into the cache, as far as the memory allows. It returns when they are
+// loaded or have failed.
+func (r *Resolver) Prefetch(ctx context.Context, item Item, offset, length int64) {
+	r.prefetch(ctx, r.prefetchStreamID, func(p *prefetcher) { p.addFile(item, interval{start: offset, end: offset + length}) })
+}
+
+func (r *Resolver) prefetch(ctx context.Context, streamID uint64, addExtents func(*prefetcher)) {
+	p := &prefetcher{resolver: r, ctx: ctx, streamID: streamID}
+	addExtents(p)
+	p.flush()
+	p.fetches.Wait()
+}
+
+// addTree queues a range of the concatenated files of a tree, which lies after item.
+func (p *prefetcher) addTree(item Item, next interval) {
 	entryCount := 0
 	isInRange := func(manifest.Position) bool { return entryCount < maxPrefetchEntries }
-	for file, err := range r.scan(ctx, item.GetRootDirectory(), item.Position, isInRange, ScanOptions{}) {
+	for file, err := range p.resolver.scan(p.ctx, item.GetRootDirectory(), item.Position, isInRange, ScanOptions{}) {
 		if err != nil || file.treeOffset >= next.end {
 			return
 		}
@@ -62,10 +80,7 @@ type prefetcher struct {
 	ctx      context.Context
 	streamID uint64
 	pending  Extent
-}
-
-func (r *Resolver) newPrefetcher(ctx context.Context) *prefetcher {
-	return &prefetcher{resolver: r, ctx: ctx, streamID: r.prefetchStreamID}
+	fetches  sync.WaitGroup
 }
 
 // addFile queues the part of next that is inside the file.
@@ -88,9 +103,9 @@ func (p *prefetcher) addFile(item Item, next interval) {
 }
 
 func (p *prefetcher) flush() {
-	for p.pending.Length > 0 && p.resolver.memory.hasCapacity(0, p.pending.Length) {
+	for p.pending.Length > 0 && p.resolver.memory.hasStreamCapacity(p.pending.Length) {
 		pinned := p.resolver.pinRange(p.ctx, p.pending, p.streamID)
-		go p.resolver.unpinWhenFinished(p.ctx, pinned.segment)
+		p.fetches.Go(func() { p.resolver.unpinWhenFinished(p.ctx, pinned.segment) })
 		p.pending.Offset += pinned.Length
 		p.pending.Length -= pinned.Length
 	}

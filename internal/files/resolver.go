@@ -30,8 +30,8 @@ type Resolver struct {
 	fetcher    Fetcher
 	timeout    time.Duration
 	memory     *Memory
-	traversals traversalDetector
-	// prefetchStreamID serves prefetches in order, with one share of the downlink for all of them.
+	traversals *traversalDetector
+	// prefetchStreamID serves the prefetches of trees in order, with one share of the downlink for all of them.
 	prefetchStreamID uint64
 	// fetchesWholeRoot is set for a download, which needs all of a raw root, and not only its size.
 	fetchesWholeRoot bool
@@ -48,7 +48,7 @@ func NewResolver(fetcher Fetcher, timeout time.Duration) *Resolver {
 // NewResolver returns a resolver whose fetches fail after timeout without progress. Zero selects
 // download.DefaultTimeout.
 func (m *Memory) NewResolver(fetcher Fetcher, timeout time.Duration) *Resolver {
-	return &Resolver{fetcher: fetcher, timeout: timeout, memory: m, prefetchStreamID: GenerateStreamID()}
+	return &Resolver{fetcher: fetcher, timeout: timeout, memory: m, traversals: newTraversalDetector(m), prefetchStreamID: GenerateStreamID()}
 }
 
 // GetTimeout returns how long a fetch may make no progress.
@@ -77,8 +77,23 @@ type pinnedRange struct {
 	Extent
 }
 
-// getData requires the segment to be loaded.
-func (p pinnedRange) getData() []byte { return p.segment.data[p.Offset-p.segment.Offset:][:p.Length] }
+// getData requires the segment to be loaded, or the range to be verified.
+func (p pinnedRange) getData() []byte {
+	data := p.segment.buffer
+	if p.segment.isReadable() {
+		data = p.segment.data
+	}
+	return data[p.Offset-p.segment.Offset:][:p.Length]
+}
+
+// countVerifiedPrefix returns how many of the first bytes of p a fetch in progress has verified.
+func (p pinnedRange) countVerifiedPrefix() int {
+	index := p.Offset / chunk.BlockSize
+	for index*chunk.BlockSize < p.Offset+p.Length && p.segment.blocks.IsVerified(index) {
+		index++
+	}
+	return min(max(index*chunk.BlockSize-p.Offset, 0), p.Length)
+}
 
 // pinRange returns the longest prefix of e that one segment has. The caller must unpin that segment.
 func (r *Resolver) pinRange(ctx context.Context, e Extent, streamID uint64) pinnedRange {
@@ -95,13 +110,14 @@ func (r *Resolver) pinSegment(ctx context.Context, e Extent, streamID uint64) *s
 	}
 	request := s.BuildRequest()
 	request.Stream = streamID
-	if s.Length == chunk.MaxSize {
-		request.Buffer = chunkbuffer.Acquire(s.Length)
-		touchPages(request.Buffer)
+	if s.Length > 0 && e.Link.CID.IsManifest {
+		request.Buffer = make([]byte, s.Length) // The decoded manifest can refer to it.
 	} else if s.Length > 0 {
-		request.Buffer = make([]byte, s.Length) // A pooled buffer would weigh as much as a whole chunk.
+		s.buffer = chunkbuffer.AcquireSized(s.Length)
+		touchPages(s.buffer)
+		request.Buffer = s.buffer
 	}
-	f, startTime := fetch{Extent: s.Extent, request: request, blocks: &s.blocks, awaited: s.awaited, supply: s.supply}, time.Now()
+	f := fetch{Extent: s.Extent, request: request, blocks: s.blocks, awaited: s.awaited, supply: s.supply}
 	var provenSize int
 	if e.Link.Size == download.UnknownSize && !e.Link.CID.IsManifest && !r.fetchesWholeRoot {
 		f.request.MaxWholeSize, f.chunkSize = maxWholeRootSize, &provenSize
@@ -116,12 +132,10 @@ func (r *Resolver) pinSegment(ctx context.Context, e Extent, streamID uint64) *s
 			if provenSize > len(data) {
 				content = segmentContent{chunkSize: provenSize}
 			}
-			content.fetchTime = time.Since(startTime)
+			content.fetchTime = time.Since(s.createdAt)
 			if content.manifest != nil {
 				r.prefetchBlocked(content.manifest)
 			}
-		} else {
-			chunkbuffer.Release(request.Buffer)
 		}
 		r.memory.complete(s, content, err)
 	}()
@@ -155,13 +169,13 @@ func (r *Resolver) pinWhole(ctx context.Context, link manifest.Link, scope manif
 // errStaleFailure means that the caller must fetch the segment's extent again. It reaches no user.
 var errStaleFailure = errors.New("a fetch that began before the call has failed")
 
-// waitForSegment returns the error of the segment's fetch, or the cause of ctx. callSequence is
+// waitForSegmentSince returns the error of the segment's fetch, or the cause of ctx. callSequence is
 // Memory.segmentCount at the start of the call. An older fetch's denial can predate an upload that the
 // caller knows of, and its other errors count only if the caller has spent most of its timeout on it.
 // A fetch in another scope than the caller's counts only until its chunk is missing, and so does one that
 // then has the blocks of required.
-func (r *Resolver) waitForSegment(ctx context.Context, s *segment, required Extent, callSequence uint64) error {
-	startTime, end, scope := time.Now(), s.finished, required.Scope
+func (r *Resolver) waitForSegmentSince(ctx context.Context, s *segment, required Extent, callSequence uint64, startTime time.Time) error {
+	end, scope := s.finished, required.Scope
 	s.waitUnless(ctx, s.supply.missing)
 	if s.ignoresScope(scope) || (!s.finished.isSet() && s.lacksOnlyOtherBlocks(required)) {
 		end = s.supply.missing
@@ -209,7 +223,7 @@ func (r *Resolver) load(ctx context.Context, link manifest.Link, scope manifest.
 // waitForWhole returns the content of s, which pinWhole has returned for link and scope, and unpins it.
 func (r *Resolver) waitForWhole(ctx context.Context, s *segment, link manifest.Link, scope manifest.CID, callSequence uint64) (segmentContent, error) {
 	s.awaited.set()
-	err := r.waitForSegment(ctx, s, NewScopedExtent(link, scope), callSequence)
+	err := r.waitForSegmentSince(ctx, s, NewScopedExtent(link, scope), callSequence, time.Now())
 	r.memory.unpin(s)
 	switch {
 	case errors.Is(err, errStaleFailure):

@@ -56,7 +56,7 @@ func (w *Window) acquire(weight int) {
 		w.taskEnded.Wait()
 	}
 	if w.reservedBytes == 0 {
-		w.memory.addTransfers(1)
+		w.memory.addWindows(1)
 	}
 	w.reservedBytes += weight
 	w.memory.reserve(weight)
@@ -68,7 +68,7 @@ func (w *Window) release(weight int) {
 	w.memory.reserve(-weight)
 	w.reservedBytes -= weight
 	if w.reservedBytes == 0 {
-		w.memory.addTransfers(-1)
+		w.memory.addWindows(-1)
 	}
 	w.taskEnded.Broadcast()
 }
