@@ -12,7 +12,8 @@ type GatewayOptions struct {
 	// Domain is the gateway's host name. Each tree is then also served at CID.lumen.Domain, an origin
 	// of its own in which scripts run. CID.lumen.localhost is always served.
 	Domain string
-	// MaxRequests limits the requests in progress; further ones get status 429. Zero is 128.
+	// MaxRequests limits the requests in progress; further ones get status 429. Zero admits one for each
+	// 128 KiB of [ClientOptions.MemoryLimit].
 	MaxRequests int
 	// MaxClientRequests limits those of one IPv4 address or IPv6 /64, except loopback. Zero is 32.
 	MaxClientRequests int

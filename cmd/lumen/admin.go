@@ -52,7 +52,7 @@ func startAdmin(ctx context.Context, listener net.Listener, node *lumen.Node, ne
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := serveHTTP(ctx, listener, handler, logger); err != nil {
+		if err := serveHTTP(ctx, listener, handler, maxAdminConnections, logger); err != nil {
 			logger.Error("the status page has stopped", "error", err)
 		}
 	}()

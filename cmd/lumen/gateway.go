@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/gateway"
 )
 
 var hostNamePattern = regexp.MustCompile(`^([A-Za-z0-9-]+\.?)*$`)
@@ -17,7 +19,7 @@ var hostNamePattern = regexp.MustCompile(`^([A-Za-z0-9-]+\.?)*$`)
 type gatewayCommand struct {
 	Listen            socketAddress `default:"127.0.0.1:8080" placeholder:"ADDRESS" help:"TCP address, as IP:PORT, or :PORT for every interface (default: ${default})."`
 	Domain            string        `placeholder:"NAME" help:"Host name of the gateway, such as example.org. Sites are then served at CID.lumen.NAME."`
-	MaxRequests       int           `default:"128" placeholder:"COUNT" help:"Requests in progress; further ones get status 429 (default: ${default})."`
+	MaxRequests       *int          `placeholder:"COUNT" help:"Requests in progress; further ones get status 429 (default: as many as the memory and the bandwidth allow)."`
 	MaxClientRequests int           `default:"32" placeholder:"COUNT" help:"Requests in progress from one address other than loopback (default: ${default})."`
 	Memory            byteSize      `default:"512MiB" placeholder:"SIZE" help:"Memory for the cache and for all downloads' read-ahead (default: ${default})."`
 	denylistFlag
@@ -29,20 +31,48 @@ const (
 	programMemory = 24 << 20
 	// baseMemory is the runtime's memory without requests, with room for garbage.
 	baseMemory = 8 << 20
-	// requestMemory is what a request takes beyond the client's budget, with the smallest buffer.
-	requestMemory = 128 << 10
+	// requestMemory is what a request and its share of the idle connections take beyond the client's budget.
+	requestMemory = 56 << 10
+	// garbageDivisor leaves the collector one in so many bytes of the client's budget. Content is in pooled buffers, and makes no garbage.
+	garbageDivisor = 4
+	// minGatewayConnections lets a small gateway keep the idle connections of a few dozen browsers.
+	minGatewayConnections = 512
 )
 
-// divideMemory returns the limits of the client and of the runtime that keep the process within twice --memory.
-func (cmd *gatewayCommand) divideMemory() (clientLimit, runtimeLimit int64) {
-	memory, overhead := int64(cmd.Memory), baseMemory+int64(min(cmd.MaxRequests, maxConnections))*requestMemory
-	runtimeLimit = max(min(memory/3*5, 2*memory-programMemory), lumen.MinMemoryLimit+overhead)
-	return max(min(memory, (runtimeLimit-overhead)/4*3), lumen.MinMemoryLimit), runtimeLimit
+// gatewayLimits divide --memory.
+type gatewayLimits struct {
+	clientMemory, runtimeMemory int64
+	connectionCount             int
+}
+
+// getMaxRequests returns 0 if the flag is not set.
+func (cmd *gatewayCommand) getMaxRequests() int { return *cmp.Or(cmd.MaxRequests, new(0)) }
+
+// computeLimits keeps the process within twice --memory, as far as the smallest client allows.
+func (cmd *gatewayCommand) computeLimits() gatewayLimits {
+	limits := gatewayLimits{clientMemory: int64(cmd.Memory)}
+	maxRuntimeMemory := 2*limits.clientMemory - limits.clientMemory/32 - programMemory
+	for {
+		requestCount := min(cmp.Or(cmd.getMaxRequests(), gateway.CountAdmissibleRequests(int(limits.clientMemory))), math.MaxInt32/2)
+		// Requests beyond the limit need connections too, to be refused.
+		limits.connectionCount = max(requestCount/2*3, minGatewayConnections)
+		// A --max-requests far above the load must not take the memory of the cache.
+		requestCount = min(requestCount, gateway.CountAdmissibleRequests(int(cmd.Memory)))
+		neededMemory := baseMemory + limits.clientMemory + limits.clientMemory/garbageDivisor + int64(requestCount)*requestMemory
+		if neededMemory <= maxRuntimeMemory || limits.clientMemory == lumen.MinMemoryLimit {
+			limits.runtimeMemory = max(neededMemory, maxRuntimeMemory)
+			return limits
+		}
+		limits.clientMemory = max(limits.clientMemory-1<<20, lumen.MinMemoryLimit)
+	}
 }
 
 func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
-	if min(cmd.MaxRequests, cmd.MaxClientRequests) < 1 {
-		return newUsageError("--max-requests is %d and --max-client-requests is %d, expected at least 1", cmd.MaxRequests, cmd.MaxClientRequests)
+	if cmd.MaxRequests != nil && *cmd.MaxRequests < 1 {
+		return newUsageError("--max-requests is %d, expected at least 1", *cmd.MaxRequests)
+	}
+	if cmd.MaxClientRequests < 1 {
+		return newUsageError("--max-client-requests is %d, expected at least 1", cmd.MaxClientRequests)
 	}
 	if !hostNamePattern.MatchString(cmd.Domain) {
 		return newUsageError("--domain is %q, expected a host name such as example.org, without a scheme or port", cmd.Domain)
@@ -50,18 +80,18 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if cmd.Memory < lumen.MinMemoryLimit || cmd.Memory > math.MaxInt/2 {
 		return newUsageError("--memory is %d bytes, expected %d to %d", int64(cmd.Memory), lumen.MinMemoryLimit, math.MaxInt/2)
 	}
-	clientLimit, runtimeLimit := cmd.divideMemory()
-	cmd.memoryLimit = int(clientLimit)
+	limits := cmd.computeLimits()
+	cmd.memoryLimit = int(limits.clientMemory)
 	client, err := cmd.openClient(ctx, c)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(runtimeLimit)
+		debug.SetMemoryLimit(limits.runtimeMemory)
 	}
 	logger := c.newLogger(cmd.LogLevel)
-	options := lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.MaxRequests, MaxClientRequests: cmd.MaxClientRequests, Logger: logger}
+	options := lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.getMaxRequests(), MaxClientRequests: cmd.MaxClientRequests, Logger: logger}
 	closeDenylist, err := cmd.applyDenylist(client, logger, func(denylist *lumen.Denylist) { options.Denylist = denylist })
 	if err != nil {
 		return err
@@ -81,7 +111,7 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 		}
 	}()
 	notifySupervisor(logger, daemon.SdNotifyReady)
-	if err := serveHTTP(serveCtx, listener, client.NewGateway(options), logger); err != nil || ctx.Err() != nil {
+	if err := serveHTTP(serveCtx, listener, client.NewGateway(options), limits.connectionCount, logger); err != nil || ctx.Err() != nil {
 		return err
 	}
 	return context.Cause(serveCtx)

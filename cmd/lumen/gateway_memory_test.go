@@ -5,13 +5,15 @@ import (
 	"testing"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/gateway"
 	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 )
 
 func checkMemoryDivision(memory byteSize) error {
-	command := gatewayCommand{Memory: memory, MaxRequests: 128}
-	clientLimit, runtimeLimit := command.divideMemory()
-	if clientLimit > int64(memory) || runtimeLimit < clientLimit+128*requestMemory || runtimeLimit+programMemory > 2*int64(memory) {
+	limits := (&gatewayCommand{Memory: memory}).computeLimits()
+	clientLimit, runtimeLimit := limits.clientMemory, limits.runtimeMemory
+	requestCount := gateway.CountAdmissibleRequests(int(clientLimit))
+	if clientLimit > int64(memory) || runtimeLimit < clientLimit+int64(requestCount)*requestMemory || runtimeLimit+programMemory > 2*int64(memory) {
 		return fmt.Errorf("--memory %d gives the client %d and the runtime %d, expected a process of at most twice that", int64(memory), clientLimit, runtimeLimit)
 	}
 	return nil
@@ -23,7 +25,7 @@ func TestGatewayRuntimeLimitIsBelowTwiceItsMemory(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	if clientLimit, _ := (&gatewayCommand{Memory: 128 << 20, MaxRequests: 128}).divideMemory(); clientLimit != 128<<20 {
+	if clientLimit := (&gatewayCommand{Memory: 128 << 20}).computeLimits().clientMemory; clientLimit != 128<<20 {
 		t.Errorf("the client gets %d bytes of 128 MiB", clientLimit)
 	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxConnections bounds the memory and file descriptors of idle and slow clients.
-	maxConnections = 4096
+	// maxAdminConnections bounds the memory and file descriptors of idle and slow clients.
+	maxAdminConnections = 4096
 	// shutdownTimeout lets short responses finish. A client resumes a long one with a range request.
 	shutdownTimeout = 2 * time.Second
 )
@@ -22,7 +22,7 @@ func listenHTTP(address socketAddress) (net.Listener, error) {
 func formatURL(listener net.Listener) string { return "http://" + listener.Addr().String() + "/" }
 
 // serveHTTP serves until ctx ends, and then returns nil.
-func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, maxConnections int, logger *slog.Logger) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			// The server would wait without a deadline for a body that no handler needs.

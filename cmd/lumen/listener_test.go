@@ -37,7 +37,7 @@ func TestTruncatedArchiveIsDetectableInHTTP10(t *testing.T) {
 	}
 	listener := must(listenHTTP(socketAddress{netip.MustParseAddrPort("127.0.0.1:0")}))
 	go func() {
-		must(0, serveHTTP(t.Context(), listener, gateway.New(gateway.Config{Resolver: files.NewResolver(store, 0)}), slog.New(slog.DiscardHandler)))
+		must(0, serveHTTP(t.Context(), listener, gateway.New(gateway.Config{Resolver: files.NewResolver(store, 0)}), minGatewayConnections, slog.New(slog.DiscardHandler)))
 	}()
 	conn := must(net.Dial("tcp", listener.Addr().String()))
 	defer conn.Close()

@@ -26,10 +26,16 @@ func (g *gateway) serveArchive(w *response, r *http.Request, t target, directory
 	if requestsPart(r, 0) {
 		return errArchiveResumption
 	}
+	w.Header().Set("Cache-Control", generatedCacheControl)
+	if isCurrent, err := evaluatePreconditions(w, r, ""); isCurrent || err != nil {
+		return err
+	}
+	if err := w.ticket.beginDownload(); err != nil {
+		return err
+	}
 	name := cmp.Or(directory.Name, t.root.String())
 	w.Header().Set("Content-Type", "application/x-tar")
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name + ".tar"}))
-	w.Header().Set("Cache-Control", generatedCacheControl)
 	return sendGenerated(w, r, func(output io.Writer) error {
 		archive := tar.NewWriter(output)
 		add := func(item files.Item) error {
@@ -50,7 +56,7 @@ func (g *gateway) serveArchive(w *response, r *http.Request, t target, directory
 			}
 			defer reader.Close()
 			reader.SetReadAheadLimit(header.Size)
-			if err := g.copyBody(archive, reader, header.Size-1); err != nil {
+			if _, err := reader.CopyTo(archive, header.Size-1); err != nil {
 				return err
 			}
 			// A stream that ends with a write then ends inside a member, which tar reports.
@@ -59,7 +65,8 @@ func (g *gateway) serveArchive(w *response, r *http.Request, t target, directory
 					return err
 				}
 			}
-			return g.copyBody(archive, reader, 1)
+			_, err = reader.CopyTo(archive, 1)
+			return err
 		}
 		if err := add(directory); err != nil {
 			return err

@@ -49,6 +49,7 @@ func needsImmutableURL(r *http.Request, t target) bool {
 func (g *gateway) redirectToCID(w *response, r *http.Request, root manifest.CID, item files.Item) {
 	location := url.URL{Path: path.Join(string(mirrorView), root.String(), item.Path()), RawQuery: r.URL.RawQuery}
 	w.Header().Set("Location", g.formatHomeURL(r)+location.String())
+	w.Header().Set("Vary", "User-Agent")
 	w.WriteHeader(http.StatusFound)
 }
 

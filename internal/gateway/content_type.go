@@ -76,13 +76,13 @@ func isOutsideASCII(b byte) bool { return b >= utf8.RuneSelf }
 func isASCII(text []byte) bool   { return !slices.ContainsFunc(text, isOutsideASCII) }
 
 // completeHead appends the rest of head's last character, if that is its only one outside ASCII.
-func completeHead(head []byte, file io.ReaderAt) ([]byte, error) {
+func completeHead(head []byte, file *files.Reader) ([]byte, error) {
 	count := countIncompleteBytes(head)
 	if count == 0 || !isASCII(head[:len(head)-count]) {
 		return head, nil
 	}
 	rest := make([]byte, utf8.UTFMax-count)
-	length, err := file.ReadAt(rest, int64(len(head)))
+	length, err := file.PeekAt(rest, int64(len(head)))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}

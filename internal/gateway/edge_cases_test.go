@@ -11,6 +11,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
@@ -119,4 +121,27 @@ func TestSevenBitEncodingsAreNotLabeledUTF8(t *testing.T) {
 			t.Errorf("%s has Content-Type %q, expected no charset", encoding, actual)
 		}
 	}
+}
+
+func TestListingResolvesLinksConcurrently(t *testing.T) {
+	const linkCount = 12
+	store, root := filestest.NewDelayedStore(), t.TempDir()
+	createErr := errors.Join(os.Mkdir(root+"/a", 0o755), os.Mkdir(root+"/z", 0o755))
+	for index := range linkCount * 1000 { // The targets are on different manifest pages.
+		name := fmt.Sprintf("z/%05d%s", index, strings.Repeat("x", 240))
+		if createErr = errors.Join(createErr, os.WriteFile(root+"/"+name, nil, 0o644)); index%1000 == 0 {
+			createErr = errors.Join(createErr, os.Symlink("../"+name, fmt.Sprintf("%s/a/%d", root, index)))
+		}
+	}
+	result, err := ingest.PutPath(t.Context(), store, root, ingest.PutOptions{OmitParity: true})
+	if err := errors.Join(createErr, err); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		body := sendRequest(New(Config{Resolver: files.NewResolver(store, 0)}), http.MethodGet, "/lumen/"+result.CID.String()+"/a/").Body.String()
+		if roundTripCount := time.Since(startTime) / filestest.TestRoundTrip; strings.Count(body, `<a href="`) != linkCount || roundTripCount > 4 {
+			t.Errorf("%d links took %d round trips, expected %d in at most 4", strings.Count(body, `<a href="`), roundTripCount, linkCount)
+		}
+	})
 }

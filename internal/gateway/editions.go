@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -35,29 +34,28 @@ var (
 
 // hasValidator reports whether r fails, or gets the whole file, if the file has changed.
 func hasValidator(r *http.Request) bool {
-	return r.Header.Get("If-Range") != "" || strings.Contains(r.Header.Get("If-Match"), `"`)
+	return joinHeader(r, "If-Range") != "" || joinHeader(r, "If-Match") != "" && !listsTag(joinHeader(r, "If-Match"), "", false)
 }
 
-// getUnvalidatedRange returns what follows "bytes=" in a GET without a validator, or "".
+// getUnvalidatedRange is getRangeSet for a request without a validator, and otherwise "".
 func getUnvalidatedRange(r *http.Request) string {
-	unit, byteRange, _ := strings.Cut(r.Header.Get("Range"), "=")
-	if r.Method != http.MethodGet || hasValidator(r) || !strings.EqualFold(unit, "bytes") {
+	if hasValidator(r) {
 		return ""
 	}
-	return strings.TrimSpace(byteRange)
+	return getRangeSet(r)
 }
 
-// requestsPart reports whether r has no validator, and asks for less than all of a body of size bytes.
+// requestsPart reports whether r has no validator, and asks for less than all of a body of size bytes, which is 0 if unknown.
 func requestsPart(r *http.Request, size int64) bool {
-	byteRange := getUnvalidatedRange(r)
-	lastText, startsAtZero := strings.CutPrefix(byteRange, "0-")
-	last, err := strconv.ParseInt(lastText, 10, 64)
-	return byteRange != "" && (!startsAtZero || err == nil && last < size-1)
+	rangeSet := getUnvalidatedRange(r)
+	first, isSingle := parseRange(rangeSet, max(size, 1))
+	isWhole := isSingle && strings.HasPrefix(rangeSet, "0-") && first.end >= size
+	return rangeSet != "" && !isWhole
 }
 
 // applyETagParameter makes the URLs of redirectToValidatedURL conditional.
 func applyETagParameter(r *http.Request) *http.Request {
-	if etag := r.URL.Query().Get(etagParameter); etag != "" {
+	if etag := getParameter(r, etagParameter); etag != "" {
 		r = r.Clone(r.Context())
 		r.Header.Set("If-Match", `"`+etag+`"`)
 	}

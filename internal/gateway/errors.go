@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"strings"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -34,7 +33,16 @@ func (f failure) isInconclusive() bool {
 }
 
 func describeError(err error) failure {
+	refusedRanges, isRangeError := errors.AsType[rangeError](err)
 	switch {
+	case refusedRanges.hasTooMany:
+		return failure{Status: http.StatusRequestedRangeNotSatisfiable, Cause: fmt.Sprintf("The request has more than %d ranges.", maxRangeCount),
+			NextStep: "Divide them among several requests."}
+	case isRangeError:
+		return failure{Status: http.StatusRequestedRangeNotSatisfiable, Cause: "The range is malformed, or starts past the end of the file.",
+			NextStep: "Content-Range has the file's size."}
+	case errors.Is(err, errPreconditionFailed):
+		return failure{Status: http.StatusPreconditionFailed, Cause: "The content is not the one that the request names.", NextStep: "Start the download again."}
 	case errors.Is(err, manifest.ErrInvalidCID):
 		return failure{Status: http.StatusBadRequest, Cause: "This is not a valid CID.",
 			NextStep: "A CID has 59 characters, and starts with bafkr4i or bafyr4i. Check that it was copied whole."}
@@ -66,7 +74,7 @@ func describeError(err error) failure {
 			NextStep: "Download the whole file, use the CID, or send If-Range."}
 	case errors.Is(err, errArchiveResumption):
 		return failure{Status: http.StatusPreconditionRequired, Cause: "The download of an archive cannot be resumed.", NextStep: "Download the whole archive."}
-	case errors.Is(err, errBusy):
+	case errors.Is(err, errBusy), errors.Is(err, files.ErrDownlinkFull):
 		return failure{Status: http.StatusTooManyRequests, Cause: "There are " + err.Error() + ".", NextStep: "Try again in a moment.", retryAfter: "1"}
 	case errors.Is(err, download.ErrNoRecord):
 		return failure{Status: http.StatusGatewayTimeout, Cause: "The nodes that answered have no record of this content.",
@@ -89,12 +97,23 @@ func (g *gateway) sendError(w *response, r *http.Request, err error) {
 	}
 	line := fmt.Sprintf("%d %s: %s %s", f.Status, http.StatusText(f.Status), f.Cause, f.NextStep)
 	w.Header().Set("Lumen-Error", line)
+	w.Header().Set("Vary", "Accept, User-Agent")
+	if f.Status == http.StatusTooManyRequests {
+		w.Header().Set("Connection", "close") // An idle connection takes about as much memory as a request.
+	}
+	if refused, isRangeError := errors.AsType[rangeError](err); isRangeError {
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", refused.size))
+		if savesErrorBodies(r) && !refused.hasTooMany {
+			w.Header().Set("Content-Length", "0") // Resuming a complete file adds nothing, and is no failure.
+			return
+		}
+	}
 	if savesErrorBodies(r) {
 		w.Header().Set("Content-Length", "1") // The server closes the connection, since that byte never follows.
 		return
 	}
 	// Either write fails only if the client is gone.
-	if strings.Contains(r.Header.Get("Accept"), "text/html") {
+	if prefersMediaType(r, "text/html", "text/plain") {
 		_ = g.sendPage(w, r, "error", map[string]any{"Failure": f, "Title": http.StatusText(f.Status), "Form": g.buildForm(r)})
 		return
 	}

@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"mime"
 	"net/http"
 	"path"
-	"regexp"
 	"strconv"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
@@ -20,9 +18,6 @@ import (
 
 // optionalHeadTimeout is how long a range waits for the bytes that only determine its content type.
 const optionalHeadTimeout = 5 * time.Second
-
-// overflowingPosition matches a byte position that may not fit an int64, which ServeContent refuses.
-var overflowingPosition = regexp.MustCompile(`[1-9]\d{18,}`)
 
 // serveFile sends item, whose content type follows from its name or else from its first bytes.
 func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.Item) error {
@@ -43,21 +38,21 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 		g.redirectToCID(w, r, t.root, item)
 		return nil
 	}
-	header := w.Header()
-	header.Set("Etag", formatETag(item))
+	header, etag := w.Header(), formatETag(item)
+	header.Set("Etag", etag)
 	header.Set("Cache-Control", "public, max-age=31536000, immutable")
-	offset, length := evaluateConditions(w, r, item.Content.Size)
-	if w.status >= http.StatusBadRequest {
-		return sendFailedCondition(w, r)
-	}
-	if w.status != http.StatusOK && w.status != http.StatusPartialContent {
-		return nil
-	}
 	if t.view == mirrorView {
 		header.Set("Vary", "User-Agent")
 	}
+	if isCurrent, err := evaluatePreconditions(w, r, etag); isCurrent || err != nil {
+		return err
+	}
+	ranges, err := selectRanges(w, r, etag, item.Content.Size)
+	if err != nil {
+		return err
+	}
 	if isRcloneMirror(r, t.view) {
-		header.Set("Last-Modified", formatContentTime(formatETag(item)))
+		header.Set("Last-Modified", formatContentTime(etag))
 	}
 	if isProbe(r, t.view) {
 		if g.needsSingleRequest(r.Context(), t, item) {
@@ -65,53 +60,103 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 		}
 		return nil // The content type can depend on a block that is unavailable.
 	}
+	return g.sendRanges(w, r, t, item, ranges)
+}
+
+// selectRanges returns the parts of a file of size bytes that are the body, and sets the status and the length of w.
+func selectRanges(w *response, r *http.Request, etag string, size int64) (ranges []byteRange, err error) {
+	header, rangeSet := w.Header(), getRangeSet(r)
+	header.Set("Accept-Ranges", "bytes")
+	if rangeSet == "" || size == 0 || !matchesIfRange(r, etag) {
+		header.Set("Content-Length", strconv.FormatInt(size, 10))
+		if r.Method == http.MethodHead || size == 0 {
+			return nil, nil
+		}
+		return []byteRange{{end: size}}, nil
+	}
+	if ranges, err = parseRanges(rangeSet, size); len(ranges) == 1 {
+		header.Set("Content-Range", ranges[0].formatContentRange(size))
+		header.Set("Content-Length", strconv.FormatInt(ranges[0].getLength(), 10))
+	}
+	w.WriteHeader(http.StatusPartialContent)
+	return ranges, err
+}
+
+func (g *gateway) sendRanges(w *response, r *http.Request, t target, item files.Item, ranges []byteRange) error {
 	reader, err := g.resolver.Open(r.Context(), item)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	if _, err := reader.Seek(offset, io.SeekStart); err != nil {
+	if err := g.startBody(r.Context(), w, item, reader, ranges); err != nil {
 		return err
 	}
-	reader.SetReadAheadLimit(offset + length)
+	if err := g.describeContent(w, r, t, item, reader, ranges); err != nil {
+		return err
+	}
+	switch len(ranges) {
+	case 0:
+		return nil
+	case 1:
+		_, err = reader.CopyTo(w, ranges[0].getLength())
+		return err
+	}
+	return g.sendParts(r.Context(), w, item, reader, ranges)
+}
 
-	name := cmp.Or(r.URL.Query().Get("filename"), t.path)
-	var head, bodyStart []byte
-	var isHeadUnknown bool
-	if needsHead(findMediaType(name)) && item.Content.Size > 0 {
-		head = make([]byte, min(headSize, item.Content.Size))
-		switch {
-		case offset == 0 && length >= int64(len(head)): // This saves a round trip.
-			bodyStart = head
-			if _, err = io.ReadFull(reader, head); err == nil {
-				head, err = completeHead(head, reader)
-			}
-			if err == nil && length == item.Content.Size {
-				head, err = g.extendASCIIHead(r.Context(), item, name, head)
-			}
-		case offset >= int64(len(head)):
-			head, err = g.readOptionalHead(r.Context(), item, head)
-		default:
-			head, err = readHead(reader, head)
-		}
-		if err != nil {
+// startBody admits the body, and starts to fetch it, so that the content type takes no round trip of its own.
+func (g *gateway) startBody(ctx context.Context, w *response, item files.Item, reader *files.Reader, ranges []byteRange) error {
+	var length int64
+	for _, part := range ranges {
+		length += part.getLength()
+	}
+	if length == 0 {
+		return nil
+	}
+	first := ranges[0]
+	if length > maxShortSize {
+		if err := w.ticket.beginDownload(); err != nil {
 			return err
 		}
-		if isHeadUnknown = head == nil; isHeadUnknown {
-			w.cacheControl = "no-store" // A later response can have the true content type.
-		}
-	}
-	describeFile(header, r, t, name, head, isHeadUnknown)
-	if len(bodyStart) > 0 {
-		if _, err := w.Write(bodyStart); err != nil {
+		if err := g.resolver.WaitForDownlink(ctx, item, first.start); err != nil {
 			return err
 		}
 	}
-	return g.copyBody(w, reader, length-int64(len(bodyStart)))
+	return reader.StartTransfer(first.start, first.getLength(), first.isOpen)
+}
+
+var headBuffers = sync.Pool{New: func() any { return new([headSize]byte) }}
+
+// describeContent sets the headers that follow from the file's name and, where that does not decide, its first bytes.
+func (g *gateway) describeContent(w *response, r *http.Request, t target, item files.Item, reader *files.Reader, ranges []byteRange) (err error) {
+	name, size := cmp.Or(getParameter(r, "filename"), t.path), item.Content.Size
+	if !needsHead(findMediaType(name)) || size == 0 {
+		describeFile(w.Header(), r, t, name, nil, false)
+		return nil
+	}
+	buffer := headBuffers.Get().(*[headSize]byte)
+	defer headBuffers.Put(buffer)
+	head := buffer[:min(headSize, size)]
+	if len(ranges) > 0 && ranges[0].start >= int64(len(head)) {
+		head, err = g.readOptionalHead(r.Context(), item, head)
+	} else {
+		head, err = readHead(reader, head)
+	}
+	if isWhole := len(ranges) == 0 || ranges[0].getLength() == size; isWhole && err == nil {
+		head, err = g.extendASCIIHead(r.Context(), item, name, head)
+	}
+	if err != nil {
+		return err
+	}
+	if head == nil {
+		w.cacheControl = "no-store" // A later response can have the true content type.
+	}
+	describeFile(w.Header(), r, t, name, head, head == nil)
+	return nil
 }
 
 func readHead(reader *files.Reader, buffer []byte) ([]byte, error) {
-	if _, err := reader.ReadAt(buffer, 0); err != nil {
+	if _, err := reader.PeekAt(buffer, 0); err != nil {
 		return nil, err
 	}
 	return completeHead(buffer, reader)
@@ -133,58 +178,6 @@ func (g *gateway) readOptionalHead(ctx context.Context, item files.Item, buffer 
 	return head, err
 }
 
-// headerWriter discards the body that ServeContent writes for an error.
-type headerWriter struct{ http.ResponseWriter }
-
-func (headerWriter) Write(data []byte) (int, error) { return len(data), nil }
-
-// sendFailedCondition completes a response whose status evaluateConditions has set to an error.
-func sendFailedCondition(w *response, r *http.Request) error {
-	line := fmt.Sprintf("%d %s", w.status, http.StatusText(w.status))
-	w.Header().Set("Lumen-Error", line)
-	switch {
-	case !savesErrorBodies(r):
-		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-		_, err := fmt.Fprintln(w, line)
-		return err
-	case w.status == http.StatusRequestedRangeNotSatisfiable:
-		w.Header().Set("Content-Length", "0") // Resuming a complete file adds nothing, and is no failure.
-	default:
-		w.Header().Set("Content-Length", "1") // As in sendError.
-	}
-	return nil
-}
-
-// evaluateConditions applies the preconditions and the range of r to a file of size bytes. It sets
-// the status and headers of w, and returns the part of the file that is the body.
-func evaluateConditions(w *response, r *http.Request, size int64) (offset, length int64) {
-	// ServeContent is told that this is a HEAD request, because it would copy the body through a
-	// small buffer and discard any error.
-	request := r.Clone(r.Context())
-	request.Method = http.MethodHead
-	request.Header.Del("Range")
-	// RFC 9110, section 14.2: only GET has ranges, and an unknown unit is ignored. So are several
-	// ranges, which would each cost a round trip, and any range of an empty file.
-	unit, ranges, _ := strings.Cut(r.Header.Get("Range"), "=")
-	if r.Method == http.MethodGet && strings.EqualFold(unit, "bytes") && !strings.Contains(ranges, ",") && size > 0 {
-		ranges = overflowingPosition.ReplaceAllLiteralString(ranges, strconv.FormatInt(size, 10))
-		if strings.TrimRight(strings.TrimSpace(ranges), "0") == "-" { // ServeContent takes the empty suffix for satisfiable.
-			ranges = fmt.Sprintf("%d-", size)
-		}
-		request.Header.Set("Range", "bytes="+ranges)
-	}
-	w.Header()["Content-Type"] = nil // ServeContent then reads nothing.
-	position := io.NewSectionReader(nil, 0, size)
-	http.ServeContent(headerWriter{w}, request, "", time.Time{}, position)
-	if r.Method == http.MethodHead {
-		return 0, 0
-	}
-	// Neither fails for a status that has a body.
-	offset, _ = position.Seek(0, io.SeekCurrent)
-	length, _ = strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64)
-	return offset, length
-}
-
 // describeFile sets the headers that follow from a file's name, which may be empty, and its head.
 func describeFile(header http.Header, r *http.Request, t target, name string, head []byte, isHeadUnknown bool) {
 	mediaType := findMediaType(name)
@@ -198,26 +191,22 @@ func describeFile(header http.Header, r *http.Request, t target, name string, he
 	}
 	header.Set("Content-Type", contentType)
 	restrictContent(header, t.view, mediaType)
-	parameters := map[string]string{"filename": path.Base(cmp.Or(name, t.root.String()+getMediaTypes().extensions[mediaType]))}
+	disposition := "inline"
 	if hasFlag(r, "download") {
-		header.Set("Content-Disposition", mime.FormatMediaType("attachment", parameters))
-	} else if name == "" || name != t.path {
-		header.Set("Content-Disposition", mime.FormatMediaType("inline", parameters))
+		disposition = "attachment"
+	} else if name != "" && name == t.path {
+		return
 	}
+	if name == "" {
+		name = t.root.String() + getMediaTypes().extensions[mediaType]
+	}
+	header.Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": path.Base(name)}))
 }
 
 // formatETag names the file's bytes: its CID, or its range of a chunk that it shares with others.
 func formatETag(item files.Item) string {
 	if cid, ok := item.GetCID(); ok {
-		return fmt.Sprintf(`"%s"`, cid)
+		return `"` + cid.String() + `"`
 	}
 	return fmt.Sprintf(`"%s.%d.%d"`, item.Content.Link.CID, item.Content.Offset, item.Content.Size)
-}
-
-// copyBody sends the next length bytes of reader.
-func (g *gateway) copyBody(output io.Writer, reader *files.Reader, length int64) error {
-	buffer := g.copyBuffers.Get().(*[]byte)
-	defer g.copyBuffers.Put(buffer)
-	_, err := io.CopyBuffer(output, io.LimitReader(reader, length), *buffer)
-	return err
 }

@@ -44,11 +44,10 @@ func (g *gateway) selectReading(w *response, r *http.Request, readings []catalog
 	if len(readings) == 1 {
 		return readings[0], nil
 	}
-	release, err := g.limiter.acquire(r.RemoteAddr)
+	r, err := w.admit(g.admission, r)
 	if err != nil {
 		return catalog.Reference{}, err
 	}
-	defer release()
 	for _, reading := range readings {
 		t, err := g.resolveTarget(w, r, pathView, []catalog.Reference{reading})
 		if err == nil {

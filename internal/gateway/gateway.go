@@ -10,7 +10,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,11 +20,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// Defaults of Config.
-const (
-	DefaultMaxRequests       = 128
-	DefaultMaxClientRequests = 32
-)
+// DefaultMaxClientRequests applies if Config.MaxClientRequests is zero.
+const DefaultMaxClientRequests = 32
 
 // Config holds the parameters of New.
 type Config struct {
@@ -36,7 +32,7 @@ type Config struct {
 	IsDenied func(catalog.Reference) bool
 	// Domain serves each tree at CID.lumen.Domain, as is always done for localhost.
 	Domain string
-	// MaxRequests limits the requests in progress.
+	// MaxRequests limits the requests in progress. Zero admits as many as fit the memory of Resolver.
 	MaxRequests int
 	// MaxClientRequests limits those of one IPv4 address or IPv6 /64. Loopback clients are exempt,
 	// because one of them may be a reverse proxy.
@@ -45,13 +41,11 @@ type Config struct {
 }
 
 type gateway struct {
-	resolver              *files.Resolver
-	limiter, probeLimiter *limiter
-	isDenied              func(catalog.Reference) bool
-	domain                string
-	logger                *slog.Logger
-
-	copyBuffers sync.Pool
+	resolver                  *files.Resolver
+	admission, probeAdmission *admission
+	isDenied                  func(catalog.Reference) bool
+	domain                    string
+	logger                    *slog.Logger
 
 	catalog     Catalog
 	names       *sharedCalls[chunk.Key, catalog.Entry]
@@ -61,18 +55,15 @@ type gateway struct {
 
 // New returns the gateway's handler.
 func New(config Config) http.Handler {
-	limit, clientLimit := cmp.Or(config.MaxRequests, DefaultMaxRequests), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)
+	memoryLimit, clientLimit := config.Resolver.GetMemoryLimit(), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)
 	g := &gateway{
-		resolver:     config.Resolver,
-		isDenied:     config.IsDenied,
-		limiter:      newLimiter(limit, clientLimit),
-		probeLimiter: newLimiter(probeLimitFactor*limit, probeLimitFactor*clientLimit),
-		domain:       normalizeHost(config.Domain),
-		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		resolver:       config.Resolver,
+		isDenied:       config.IsDenied,
+		admission:      newAdmission(config.MaxRequests, clientLimit, memoryLimit),
+		probeAdmission: newAdmission(probeLimitFactor*config.MaxRequests, probeLimitFactor*clientLimit, memoryLimit),
+		domain:         normalizeHost(config.Domain),
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
-	// The buffers of all requests add an eighth to the resolver's memory.
-	bufferSize := min(max(config.Resolver.GetMemoryLimit()/8/limit/chunk.BlockSize, 1)*chunk.BlockSize, writeSize)
-	g.copyBuffers.New = func() any { return new(make([]byte, bufferSize)) }
 	if config.Catalog != nil {
 		g.setCatalog(config.Catalog)
 	}
@@ -113,6 +104,7 @@ func cleanURLPath(escapedPath string) string {
 }
 
 func servePreflight(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Allow", "GET, HEAD, OPTIONS")
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Access-Control-Allow-Headers", "Range, If-Range, If-Match, If-None-Match")
 	w.WriteHeader(http.StatusNoContent)
@@ -127,6 +119,7 @@ func (g *gateway) adapt(respond func(*response, *http.Request) error) http.Handl
 		header.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag, Lumen-CID, Lumen-Error")
 		start := time.Now()
 		response := newResponse(w)
+		defer response.releaseTicket()
 		err := respond(response, r)
 		if err == nil {
 			err = response.sendHeld()
@@ -141,8 +134,10 @@ func (g *gateway) adapt(respond func(*response, *http.Request) error) http.Handl
 		if r.Context().Err() == nil && (isTruncated || response.status >= http.StatusInternalServerError) {
 			level = slog.LevelWarn
 		}
-		g.logger.Log(r.Context(), level, "gateway request", "method", r.Method, "host", r.Host, "url", r.URL.RequestURI(),
-			"status", response.status, "bytes", response.sentBytes, "duration", time.Since(start), "error", err)
+		if g.logger.Enabled(r.Context(), level) {
+			g.logger.Log(r.Context(), level, "gateway request", "method", r.Method, "host", r.Host, "url", r.URL.RequestURI(),
+				"status", response.status, "bytes", response.sentBytes, "duration", time.Since(start), "error", err)
+		}
 		if isTruncated {
 			panic(http.ErrAbortHandler)
 		}
@@ -152,9 +147,9 @@ func (g *gateway) adapt(respond func(*response, *http.Request) error) http.Handl
 func (g *gateway) handleContent(view view) http.Handler {
 	return g.adapt(func(w *response, r *http.Request) error {
 		if !isProbe(r, view) {
-			return g.serveReference(w, r, view, g.limiter)
+			return g.serveReference(w, r, view, g.admission)
 		}
-		err := g.serveReference(w, r, view, g.probeLimiter)
+		err := g.serveReference(w, r, view, g.probeAdmission)
 		if err == nil || !describeError(err).isInconclusive() {
 			return err
 		}
@@ -164,7 +159,7 @@ func (g *gateway) handleContent(view view) http.Handler {
 	})
 }
 
-func (g *gateway) serveReference(w *response, r *http.Request, view view, limiter *limiter) error {
+func (g *gateway) serveReference(w *response, r *http.Request, view view, admission *admission) error {
 	if r.Header.Get("Service-Worker") != "" {
 		return errServiceWorker
 	}
@@ -172,11 +167,9 @@ func (g *gateway) serveReference(w *response, r *http.Request, view view, limite
 	if err != nil {
 		return err
 	}
-	release, err := limiter.acquire(r.RemoteAddr)
-	if err != nil {
+	if r, err = w.admit(admission, r); err != nil {
 		return err
 	}
-	defer release()
 	t, err := g.resolveTarget(w, r, view, references)
 	if err != nil {
 		return err
@@ -209,12 +202,23 @@ func (g *gateway) serveContent(w *response, r *http.Request, t target) error {
 	}
 	// Links in the page are relative. So is the redirect, for a proxy that adds a prefix.
 	w.Header().Set("Location", strings.TrimSuffix(formatDirectoryURL(r)+"?"+r.URL.RawQuery, "?"))
+	w.Header().Set("Vary", "User-Agent")
 	w.WriteHeader(http.StatusMovedPermanently)
 	return nil
 }
 
+func getParameter(r *http.Request, name string) string {
+	if r.URL.RawQuery == "" {
+		return ""
+	}
+	return r.URL.Query().Get(name)
+}
+
 // hasFlag reports whether the query has the parameter name, with no value that means false.
 func hasFlag(r *http.Request, name string) bool {
+	if r.URL.RawQuery == "" {
+		return false
+	}
 	query := r.URL.Query()
 	return query.Has(name) && !slices.Contains([]string{"0", "false", "no", "off"}, strings.ToLower(query.Get(name)))
 }

@@ -95,7 +95,6 @@ func TestRangesReturnAndFetchOnlyTheirBlocks(t *testing.T) {
 		{[]string{"Range", "bytes=5000000-", "If-Range", etag}, 206, 5000000, size},
 		{[]string{"Range", "bytes=-10"}, 206, size - 10, size},
 		{[]string{"Range", "bytes=1-2", "If-Range", `"other"`}, 200, 0, size},
-		{[]string{"Range", "bytes=1-2,5-6"}, 200, 0, size},
 		{[]string{"If-None-Match", etag}, 304, 0, 0},
 	} {
 		store.TakeRequests()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"path"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
@@ -25,6 +27,8 @@ import (
 const (
 	indexName          = "index.html"
 	maxBreadcrumbCount = 32
+	// A listing resolves linkConcurrency symbolic links at a time, among the next rowBatchSize entries.
+	rowBatchSize, linkConcurrency = 512, 64
 	// generatedCacheControl is for listings and archives: their entries are immutable, but a later
 	// version may lay them out differently.
 	generatedCacheControl = "public, max-age=86400"
@@ -36,7 +40,7 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 	if err := g.preventMixedDirectories(r, t); err != nil {
 		return err
 	}
-	isJSON := strings.EqualFold(r.URL.Query().Get("format"), "json")
+	isJSON := strings.EqualFold(getParameter(r, "format"), "json")
 	if t.view != mirrorView && !hasFlag(r, "list") && !isJSON {
 		index := t
 		index.path = path.Join(directory.Path(), indexName)
@@ -53,7 +57,10 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 	if strings.Contains(r.URL.Path, ":") {
 		w.Header().Set("Vary", "Accept, User-Agent") // See listLinkPrefixes.
 	}
-	if isJSON || strings.HasPrefix(r.Header.Get("Accept"), "application/json") {
+	if isCurrent, err := evaluatePreconditions(w, r, ""); isCurrent || err != nil {
+		return err
+	}
+	if isJSON || prefersMediaType(r, "application/json", "text/html") {
 		w.Header().Set("Content-Type", "application/json")
 		return sendGenerated(w, r, func(output io.Writer) error { return g.writeJSONListing(r.Context(), output, directory) })
 	}
@@ -72,11 +79,10 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 		if err := getPages().ExecuteTemplate(output, "listing", heading); err != nil {
 			return err
 		}
-		for item, err := range g.resolver.List(r.Context(), directory) {
-			var row listingRow
-			if err == nil {
-				row, err = g.buildRow(r.Context(), t.root, item, heading.Query, followedLinks)
-			}
+		buildRow := func(ctx context.Context, item files.Item) (listingRow, error) {
+			return g.buildRow(ctx, t.root, item, heading.Query, followedLinks)
+		}
+		for row, err := range buildRows(r.Context(), g.resolver.List(r.Context(), directory), buildRow) {
 			if err == nil {
 				err = row.write(output, linkPrefixes)
 			}
@@ -147,6 +153,45 @@ func (row listingRow) write(output io.Writer, linkPrefixes []string) error {
 		}
 	}
 	return nil
+}
+
+// buildRows yields a row for each of items, in order. An error is the last element. The rows of symbolic links are
+// built concurrently, because each target can be on another page of the tree.
+func buildRows(ctx context.Context, items iter.Seq2[files.Item, error], buildRow func(context.Context, files.Item) (listingRow, error)) iter.Seq2[listingRow, error] {
+	return func(yield func(listingRow, error) bool) {
+		var batch []files.Item
+		flushBatch := func() bool {
+			rows := make([]listingRow, len(batch))
+			links, ctx := errgroup.WithContext(ctx)
+			links.SetLimit(linkConcurrency)
+			for index, item := range batch {
+				if item.Type != manifest.EntrySymlink {
+					rows[index], _ = buildRow(ctx, item) // Only a link can fail.
+					continue
+				}
+				links.Go(func() (err error) {
+					rows[index], err = buildRow(ctx, item)
+					return err
+				})
+			}
+			batch = batch[:0]
+			if err := links.Wait(); err != nil {
+				yield(listingRow{}, err)
+				return false
+			}
+			return !slices.ContainsFunc(rows, func(row listingRow) bool { return !yield(row, nil) })
+		}
+		for item, err := range items {
+			if err != nil {
+				yield(listingRow{}, err)
+				return
+			}
+			if batch = append(batch, item); len(batch) == rowBatchSize && !flushBatch() {
+				return
+			}
+		}
+		flushBatch()
+	}
 }
 
 // formatEntryURL returns a relative URL without a prefix or a need for entities, because programs such as fsspec take the

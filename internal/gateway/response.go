@@ -35,10 +35,28 @@ type response struct {
 	held     []byte
 	// writeCredit is how long the next write may block.
 	writeCredit time.Duration
+	// ticket is nil for a request that needs no admission.
+	ticket *ticket
 }
 
 func newResponse(writer http.ResponseWriter) *response {
 	return &response{writer: writer, header: http.Header{}, status: http.StatusOK, writeCredit: writeTimeout}
+}
+
+// admit returns request with a context that preemption ends.
+func (r *response) admit(admission *admission, request *http.Request) (*http.Request, error) {
+	ticket, ctx, err := admission.admit(request.Context(), request.RemoteAddr)
+	if err != nil {
+		return nil, err
+	}
+	r.ticket = ticket
+	return request.WithContext(ctx), nil
+}
+
+func (r *response) releaseTicket() {
+	if r.ticket != nil {
+		r.ticket.release()
+	}
 }
 
 func (r *response) Header() http.Header    { return r.header }
@@ -64,6 +82,11 @@ func (r *response) sendHeld() (err error) {
 }
 
 func (r *response) sendBody(data []byte) (count int, err error) {
+	if !r.isStarted && r.ticket != nil {
+		if err := r.ticket.markStarted(); err != nil {
+			return 0, err
+		}
+	}
 	r.sendHeader()
 	controller := http.NewResponseController(r.writer)
 	for part := range slices.Chunk(data, writeSize) {
