@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/lumen-archive/lumen/internal/localfs"
@@ -32,6 +33,9 @@ type outputFile struct {
 	// exists means that the entry has been created, with exactly this name. It is set before the
 	// file is shared between tasks.
 	exists bool
+	// writeMutex lets tasks wait without a thread. A file system admits one write to a file at a time, and the others
+	// would spin in the kernel.
+	writeMutex sync.Mutex
 }
 
 // create runs createEntry in the entry's parent directory.
@@ -102,6 +106,8 @@ func (o *outputFile) allocate(cursor *localfs.Cursor, size int64) error {
 }
 
 func (o *outputFile) writeAt(cursor *localfs.Cursor, data []byte, offset int64) error {
+	o.writeMutex.Lock()
+	defer o.writeMutex.Unlock()
 	return o.update(cursor, func(file *os.File) error {
 		_, err := file.WriteAt(data, offset)
 		return err
