@@ -53,14 +53,15 @@ func (a *ackState) getLargest() int {
 	return a.received[len(a.received)-1].end - 1
 }
 
-func (a *ackState) isDuplicate(number int) bool {
-	return number <= a.getLargest() && (number < a.floor || a.received.contains(number, number+1))
+// isDuplicate is false if one of numbers is new. The others can then only be in a run, which repeats bytes harmlessly.
+func (a *ackState) isDuplicate(numbers span) bool {
+	return numbers.start <= a.getLargest() && (numbers.start < a.floor || a.received.contains(numbers.start, numbers.end))
 }
 
-// updateMissedCount precedes addPacket, and returns the change of missedCount, which is -1 for a reordered
+// updateMissedCount precedes addPackets, and returns the change of missedCount, which is -1 for each reordered
 // packet. The limit on a gap keeps an outage, or one peer, from outweighing all other losses.
-func (a *ackState) updateMissedCount(number int) int {
-	change := min(max(number-a.getLargest()-1, -1, -a.missedCount), maxPacketsPerAck)
+func (a *ackState) updateMissedCount(numbers span) int {
+	change := min(max(numbers.start-a.getLargest()-1, numbers.start-numbers.end, -a.missedCount), maxPacketsPerAck)
 	a.missedCount += change
 	return change
 }
@@ -73,20 +74,20 @@ func (a *ackState) takeCounts() (packetCount, missedCount int64) {
 }
 
 // detectSharing notes when a train of another session arrives between two packets of one flight.
-func (a *ackState) detectSharing(now instant, totalPacketCount int64) {
+func (a *ackState) detectSharing(now instant, ownCount int, totalPacketCount int64) {
 	const minOtherPackets, maxFlightGap, lifetime = 4, 20 * time.Millisecond, 500 * time.Millisecond
-	if totalPacketCount-a.totalPacketCount > minOtherPackets && now-a.largestReceivedAt < maxFlightGap {
+	if totalPacketCount-a.totalPacketCount-int64(ownCount) >= minOtherPackets && now-a.largestReceivedAt < maxFlightGap {
 		a.sharedUntil = now + lifetime
 	}
 	a.totalPacketCount = totalPacketCount
 }
 
-func (a *ackState) addPacket(number int, now instant, isAckEliciting, ackNow bool, rtt time.Duration) {
-	largest := a.getLargest()
-	if number > largest {
+func (a *ackState) addPackets(numbers span, now instant, isAckEliciting, ackNow bool, rtt time.Duration) {
+	number, largest := numbers.start, a.getLargest()
+	if numbers.end-1 > largest {
 		a.largestReceivedAt = now
 	}
-	a.received.add(number, number+1)
+	a.received.add(numbers.start, numbers.end)
 	if len(a.received) > maxAckRanges {
 		a.floor = a.received[0].end
 		a.received = slices.Delete(a.received, 0, 1)
@@ -100,7 +101,7 @@ func (a *ackState) addPacket(number int, now instant, isAckEliciting, ackNow boo
 		*lowest, a.deadline = int32(number), now+min(max(rtt/4, minAckDelay), maxAckDelay)
 	}
 	*lowest = min(*lowest, int32(number))
-	a.pendingCount++
+	a.pendingCount += numbers.end - numbers.start
 	if ackNow || a.hasNewGap || a.pendingCount >= packetsPerAck {
 		a.deadline = now
 	}

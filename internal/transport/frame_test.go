@@ -122,7 +122,9 @@ func FuzzDatagram(f *testing.F) {
 		parseParameters(datagram)
 		runEmulated(t, 1, func(t *testing.T, n testNetwork) {
 			node, sender := n.addNode(netem.Link{}), n.addHost(netem.HostConfig{})
-			node.runPass(&input{trains: []udp.Train{{Address: sender.LocalAddress(), Data: slices.Clone(datagram), SegmentSize: len(datagram)}}})
+			in := new(input)
+			in.addTrains([]udp.Train{{Address: sender.LocalAddress(), Data: slices.Clone(datagram), SegmentSize: len(datagram)}}, &node.receivers.openers)
+			node.runPass(in)
 			if stats := node.GetStats(); stats.Sessions != 0 || stats.SentBytes > stats.ReceivedBytes || len(datagram) > 0 && stats.Drops == (Drops{}) {
 				t.Errorf("stats = %+v", stats)
 			}

@@ -31,17 +31,17 @@ func (e *Endpoint) runExclusivePass(in *input) (unsent *output, isClosed bool) {
 	defer e.mutex.Unlock()
 	e.isInPass, e.passStartedAt = true, e.now
 	readAt, dueAt := e.now, e.timerDeadline
-	if len(in.trains) > 0 && !in.trains[0].ReceivedAt.IsZero() {
-		dueAt = min(dueAt, in.trains[0].ReceivedAt.Sub(e.epoch))
+	if len(in.arrivals) > 0 && !in.arrivals[0].receivedAt.IsZero() {
+		dueAt = min(dueAt, in.arrivals[0].receivedAt.Sub(e.epoch))
 	}
 	e.lateness.addSample(readAt, readAt-dueAt)
-	for _, train := range in.trains {
+	for index := 0; index < len(in.arrivals) && !e.isClosed; index++ {
 		// Delay measurements would otherwise take a late wakeup of this process for a queue.
-		receivedAt := readAt
-		if !train.ReceivedAt.IsZero() {
-			receivedAt = min(train.ReceivedAt.Sub(e.epoch), readAt)
+		a, receivedAt := &in.arrivals[index], readAt
+		if !a.receivedAt.IsZero() {
+			receivedAt = min(a.receivedAt.Sub(e.epoch), readAt)
 		}
-		e.receiveTrain(train, receivedAt, in)
+		e.receiveArrival(a, receivedAt)
 	}
 	for round := 0; ; round++ {
 		e.runTimers()

@@ -3,29 +3,23 @@ package transport
 import (
 	"fmt"
 	"net/netip"
-
-	"github.com/lumen-archive/lumen/internal/udp"
 )
 
-func (e *Endpoint) receiveTrain(train udp.Train, receivedAt instant, in *input) {
+func (e *Endpoint) receiveArrival(a *arrival, receivedAt instant) {
 	e.stats.ReceivedAt = receivedAt
-	for data := train.Data; len(data) > 0 && !e.isClosed; {
-		size := len(data)
-		if train.SegmentSize > 0 {
-			size = min(size, train.SegmentSize)
-		}
-		e.stats.ReceivedPackets++
-		e.stats.ReceivedBytes += int64(size + getIPOverhead(train.Address))
-		e.receiveDatagram(data[:size:size], train.Address, receivedAt, in.takeOpener())
-		data = data[size:]
+	e.stats.ReceivedPackets += int64(a.count)
+	e.stats.ReceivedBytes += int64(a.byteCount)
+	if a.openedBy != nil {
+		e.receiveRun(a, receivedAt)
+	} else {
+		e.receiveDatagram(a.data, a.source, receivedAt)
 	}
 }
 
-// receiveDatagram takes the session whose key has already decrypted the datagram, or nil.
-func (e *Endpoint) receiveDatagram(datagram []byte, source netip.AddrPort, receivedAt instant, openedBy *session) {
+func (e *Endpoint) receiveDatagram(datagram []byte, source netip.AddrPort, receivedAt instant) {
 	switch datagramType := datagram[0]; {
 	case datagramType&dataFlag != 0:
-		e.receiveOpenedData(datagram, source, receivedAt, openedBy)
+		e.receiveData(datagram, source, receivedAt)
 	case len(datagram) < handshakeHeaderSize:
 		e.stats.Drops.Malformed++
 	case datagramType == typeInitiation:
@@ -41,11 +35,8 @@ func (e *Endpoint) receiveDatagram(datagram []byte, source netip.AddrPort, recei
 	}
 }
 
+// receiveData handles a data packet that is still encrypted.
 func (e *Endpoint) receiveData(packet []byte, source netip.AddrPort, receivedAt instant) {
-	e.receiveOpenedData(packet, source, receivedAt, nil)
-}
-
-func (e *Endpoint) receiveOpenedData(packet []byte, source netip.AddrPort, receivedAt instant, openedBy *session) {
 	if len(packet) <= packetOverhead {
 		e.stats.Drops.Malformed++
 		return
@@ -54,35 +45,57 @@ func (e *Endpoint) receiveOpenedData(packet []byte, source netip.AddrPort, recei
 	s := e.sessionsByID[id]
 	switch {
 	case s == nil:
-		e.stats.Drops.UnknownSession++
-		// One reset per flight is enough, and the last packet of every flight has ackNow set.
-		if ackNow && e.uplink.pacer.next-e.now <= maxControlDelay {
-			e.sendReset(id, source)
-		}
+		e.receiveUnknownSession(id, source, 1, ackNow)
 		return
 	case s.dial != nil:
 		s.handleDataBeforeResponse()
 		return
-	case s.acks.isDuplicate(number):
+	case s.acks.isDuplicate(span{number, number + 1}):
 		e.stats.Drops.Replayed++
 		return
 	}
-	if openedBy != s {
-		if _, err := s.opener.openPacket(packet); err != nil {
-			e.stats.Drops.Unauthenticated++
-			return
-		}
+	frames, err := s.opener.openPacket(packet)
+	if err != nil {
+		e.stats.Drops.Unauthenticated++
+		return
 	}
-	frames := packet[dataHeaderSize : len(packet)-tagSize]
-	if e.workerCount > 1 && !s.isOpenerPublished {
+	// A session that has had only short messages is not worth an entry.
+	if len(packet) >= baseDatagramSize && !s.isOpenerPublished {
 		s.isOpenerPublished = true
-		e.receivers.openers.Store(s.localID, s)
+		e.receivers.openers.Store(id, s)
 	}
+	s.receivePackets(span{number, number + 1}, frames, ackNow, source, receivedAt)
+}
+
+// receiveRun handles data packets that input.addTrains has decrypted.
+func (e *Endpoint) receiveRun(a *arrival, receivedAt instant) {
+	id, number, ackNow := parseDataHeader(a.data)
+	switch s, numbers := a.openedBy, (span{number, number + a.count}); {
+	case s.isClosed:
+		e.receiveUnknownSession(id, a.source, a.count, ackNow)
+	case s.acks.isDuplicate(numbers):
+		e.stats.Drops.Replayed += int64(a.count)
+	default:
+		s.receivePackets(numbers, a.data[dataHeaderSize:], ackNow, a.source, receivedAt)
+	}
+}
+
+func (e *Endpoint) receiveUnknownSession(id sessionID, source netip.AddrPort, packetCount int, ackNow bool) {
+	e.stats.Drops.UnknownSession += int64(packetCount)
+	// One reset per flight is enough, and the last packet of every flight has ackNow set.
+	if ackNow && e.uplink.pacer.next-e.now <= maxControlDelay {
+		e.sendReset(id, source)
+	}
+}
+
+// receivePackets handles the frames of authentic packets, of which at least one is new.
+func (s *session) receivePackets(numbers span, frames []byte, ackNow bool, source netip.AddrPort, receivedAt instant) {
+	e := s.endpoint
 	s.touch()
 	if s.accept != nil {
 		s.validateAddress()
 	}
-	if source != s.address && number > s.acks.getLargest() {
+	if source != s.address && numbers.end-1 > s.acks.getLargest() {
 		s.challengeAddress(source)
 	}
 	s.lastReceivedAt = e.now
@@ -91,9 +104,9 @@ func (e *Endpoint) receiveOpenedData(packet []byte, source netip.AddrPort, recei
 		s.closeForViolation(err)
 		return
 	}
-	s.recordMissedPackets(s.acks.updateMissedCount(number))
-	s.acks.detectSharing(receivedAt, e.stats.ReceivedPackets)
-	s.acks.addPacket(number, receivedAt, isAckEliciting, ackNow, s.recovery.rtt.smoothed)
+	s.recordMissedPackets(s.acks.updateMissedCount(numbers))
+	s.acks.detectSharing(receivedAt, numbers.end-numbers.start, e.stats.ReceivedPackets)
+	s.acks.addPackets(numbers, receivedAt, isAckEliciting, ackNow, s.recovery.rtt.smoothed)
 	if s.acks.pendingCount >= maxPacketsPerAck {
 		s.sendAck()
 	}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/lumen-archive/lumen/internal/udp"
@@ -33,7 +32,7 @@ func countWorkers(conn udp.Conn) int {
 //
 // The first large read starts all but the first receiver, so an idle node has only one.
 type receivers struct {
-	// openers maps the ID of each established session to it, for step 1. It is empty with one worker.
+	// openers maps the ID of each session that receives bodies to it, for input.addTrains.
 	openers sync.Map
 
 	// leaderMutex guards the fields below.
@@ -43,32 +42,12 @@ type receivers struct {
 	hasStarted bool
 }
 
-// input is one read of the socket.
-type input struct {
-	trains []udp.Train
-	// isParallel is set for a large read. Only then are the other fields used.
-	isParallel bool
-	// openedBy has an element for each datagram that the pass has not reached: the session whose key has decrypted it, or nil.
-	openedBy []*session
-	// segments are the OnSegment events that the pass has left to its receiver.
-	segments []event
-	opener   packetCipher
-}
-
-// takeOpener advances to the next datagram.
-func (in *input) takeOpener() (s *session) {
-	if in.isParallel {
-		s, in.openedBy = in.openedBy[0], in.openedBy[1:]
-	}
-	return s
-}
-
 func (e *Endpoint) runReceiver(reader udp.Reader) {
 	r, in := &e.receivers, new(input)
-	var openedBy []*session
 	for {
 		r.leaderMutex.Lock()
-		if !e.readUntilBacklog(reader, in) {
+		trains := e.readUntilBacklog(reader, in)
+		if trains == nil {
 			r.leaderMutex.Unlock()
 			return
 		}
@@ -77,8 +56,8 @@ func (e *Endpoint) runReceiver(reader udp.Reader) {
 		e.startReceivers()
 		r.leaderMutex.Unlock()
 
-		openedBy = r.openTrains(in, openedBy[:0])
-		in.openedBy, in.isParallel = openedBy, true
+		in.addTrains(trains, &r.openers)
+		in.isParallel = true
 		waitForPass(previousPass)
 		unsent, _ := e.runExclusivePass(in)
 		close(pass)
@@ -86,9 +65,8 @@ func (e *Endpoint) runReceiver(reader udp.Reader) {
 		for _, segment := range in.segments {
 			segment.exchange.deliverDeferredSegment(segment)
 		}
-		clear(openedBy)
 		clear(in.segments)
-		*in = input{segments: in.segments[:0]}
+		in.isParallel, in.segments = false, in.segments[:0]
 	}
 }
 
@@ -98,20 +76,21 @@ func waitForPass(pass chan struct{}) {
 	}
 }
 
-// readUntilBacklog handles reads until one is large, and leaves that one in in. It returns false once the socket is closed.
-func (e *Endpoint) readUntilBacklog(reader udp.Reader, in *input) (isOpen bool) {
+// readUntilBacklog handles reads until one is large, and returns that one. It returns nil once the socket is closed.
+func (e *Endpoint) readUntilBacklog(reader udp.Reader, in *input) []udp.Train {
 	for {
-		var err error
-		if in.trains, err = reader.Read(); err != nil {
-			return false
+		trains, err := reader.Read()
+		if err != nil {
+			return nil
 		}
 		byteCount := 0
-		for _, train := range in.trains {
+		for _, train := range trains {
 			byteCount += len(train.Data)
 		}
 		if e.workerCount > 1 && byteCount >= minParallelBytes {
-			return true
+			return trains
 		}
+		in.addTrains(trains, &e.receivers.openers)
 		waitForPass(e.receivers.latestPass)
 		e.runPass(in)
 	}
@@ -125,31 +104,6 @@ func (e *Endpoint) startReceivers() {
 	for range e.workerCount - 1 {
 		e.goroutines.Go(func() { e.runReceiver(e.config.Conn.(udp.ParallelConn).NewReader()) })
 	}
-}
-
-// openTrains decrypts data packets in place, and appends an element of input.openedBy for every datagram. A packet
-// that fails has been overwritten, so it fails again in the pass, which counts it.
-func (r *receivers) openTrains(in *input, openedBy []*session) []*session {
-	var s *session
-	for _, train := range in.trains {
-		for datagram := range slices.Chunk(train.Data, train.SegmentSize) {
-			openedBy = append(openedBy, nil)
-			if datagram[0]&dataFlag == 0 || len(datagram) <= packetOverhead {
-				continue
-			}
-			if id, _, _ := parseDataHeader(datagram); s == nil || s.localID != id {
-				found, _ := r.openers.Load(id)
-				if s, _ = found.(*session); s == nil {
-					continue
-				}
-				in.opener.aead = s.opener.aead
-			}
-			if _, err := in.opener.openPacket(datagram); err == nil {
-				openedBy[len(openedBy)-1] = s
-			}
-		}
-	}
-	return openedBy
 }
 
 // deliverDeferredSegment is step 3 for one segment.
