@@ -44,12 +44,6 @@ const (
 	minJitter, maxJitter = time.Millisecond, 64 * time.Millisecond
 	// A policer passes bursts of up to maxPolicerBurst at any rate, so heavy loss raises the jitter that far.
 	maxPolicerBurst = time.Second
-	// Until the link has been full without excess loss, its capacity rests on bursts, and a policer's burst can
-	// end at any time. What is then outstanding may be dropped, so it is at most unprovenShare of the
-	// demand or minUnprovenLimit, plus unprovenGain times the bytes received.
-	unprovenShare, unprovenGain = 0.06, 0.2
-	minUnprovenLimit            = 6 * chunk.BlockSize
-
 	// minGain is below 1 because the RTT of a session that began behind a queue includes that queue.
 	// Above maxGain, the requests that have waited at holders overflow the link once their turns come.
 	minGain, maxGain = 0.5, 1.8
@@ -74,6 +68,10 @@ func (a arrivals) computeRate(start arrivals, extraTime time.Duration) float64 {
 type downlink struct {
 	// capacity is in payload bytes per second.
 	capacity float64
+	rampUp   rampUp
+	flightLimit
+	// roundTrip is the expected RTT to a source.
+	roundTrip time.Duration
 	// provenRates are the rates of the latest intervals in which the link was the bottleneck, or the higher
 	// ones that it has sustained since.
 	provenRates    [12]float64
@@ -84,8 +82,8 @@ type downlink struct {
 	lossyCount int64
 	// jitter is added to the duration of a burst. It grows with congestion, so that a link that
 	// delivers in batches is not overestimated again and again.
-	jitter     time.Duration
-	burstStart arrivals
+	jitter time.Duration
+	burst  burstMeter
 	// queueDelay is the median of the last interval's samples, and standingDelay their lower quartile.
 	queueDelay, standingDelay time.Duration
 	// otherSample is the latest of another path than lastSample.
@@ -97,14 +95,8 @@ type downlink struct {
 	// chargedBytes is outstandingBytes, with those that are overdue discounted.
 	outstandingBytes, chargedBytes int
 	gain                           float64
-	// demandBytes and receivedBytes count the bytes of all fetches so far.
-	demandBytes, receivedBytes float64
-	// followingBytes is the Request.FollowingBytes of the latest fetch.
-	followingBytes float64
 	// progressAt is when bytes of a body last arrived, or when idle time ended.
 	progressAt time.Time
-	// isSeeking is set if that fetch is for a part of its chunk.
-	isSeeking bool
 	// limitedTime is how long the charges have held back requests.
 	limitedTime time.Duration
 
@@ -140,6 +132,11 @@ type interval struct {
 	isLimited bool
 	// excludedCount is its part of the missed packets that sourceLoss attributes to their sources.
 	excludedCount int64
+	pathCounts    pathPacketCounts
+}
+
+func newInterval(now time.Time, start arrivals) interval {
+	return interval{startedAt: now, start: start, pathCounts: pathPacketCounts{}}
 }
 
 func newDownlink() downlink {
@@ -170,8 +167,10 @@ func (d *downlink) resume(now time.Time, current arrivals, roundTrip time.Durati
 	if d.capacity == 0 {
 		d.capacity = initialWindow / (roundTrip + sourceQueueDelay).Seconds()
 	}
-	d.interval = interval{startedAt: now, start: current}
-	d.burstStart = current
+	d.interval = newInterval(now, current)
+	d.burst = burstMeter{current, current}
+	d.rampUp.burst = d.burst
+	d.roundTrip = roundTrip
 	d.progressAt = now
 	d.chargedRate = 0 // This drops the rounding errors.
 	d.queueDelay = 0
@@ -183,9 +182,18 @@ func (d *downlink) resume(now time.Time, current arrivals, roundTrip time.Durati
 // getRate returns the rate at which the node can download.
 func (d *downlink) getRate() float64 {
 	if d.rateLimit > 0 {
-		return min(d.capacity, d.rateLimit)
+		return min(d.getExpectedCapacity(), d.rateLimit)
 	}
-	return d.capacity
+	return d.getExpectedCapacity()
+}
+
+// getExpectedCapacity exceeds the measured capacity only during the ramp-up.
+func (d *downlink) getExpectedCapacity() float64 {
+	var firstRate float64
+	if firstWindow := min(firstWindowShare*d.getTotalDemand(), maxFirstWindow); d.receivedBytes < firstWindow {
+		firstRate = firstWindow / (d.roundTrip + sourceQueueDelay).Seconds()
+	}
+	return max(d.capacity, d.rampUp.predictCapacity(firstRate, d.sustainedRate > 0))
 }
 
 // getTransferTime returns how long size bytes occupy the downlink.
@@ -203,14 +211,15 @@ func (d *downlink) getLatency() float64 {
 
 // admitRequest reports whether the charges and the pacing allow another request.
 func (d *downlink) admitRequest(now time.Time) bool {
-	if d.chargedRate >= d.gain*d.capacity {
+	capacity := d.getExpectedCapacity()
+	if d.chargedRate >= d.gain*capacity {
 		d.interval.isLimited = true
 		return false
 	}
 	if float64(d.countFlightBytes(now)) >= d.getUnprovenLimit() {
 		return false
 	}
-	rate := d.capacity * (1 + min(pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain-1)*min(d.getBurstTolerance(), 1))
+	rate := capacity * (1 + min(pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain-1)*min(d.getBurstTolerance(), 1))
 	burst := d.getRate() * pacingBurst.Seconds()
 	if d.lossLimiter.isActive() {
 		rate = min(rate, safeRateShare*d.lossLimiter.linkRate)
@@ -235,21 +244,16 @@ func (d *downlink) countFlightBytes(now time.Time) int {
 	return max(d.chargedBytes, d.outstandingBytes/2, d.outstandingBytes-int(d.receivedBytes))
 }
 
-func (d *downlink) getTotalDemand() float64 { return d.demandBytes + d.followingBytes }
-
 // getUnprovenLimit stops growing with the first sign of a queue, two intervals before the capacity can fall.
 func (d *downlink) getUnprovenLimit() float64 {
 	if d.congestedCount > 0 && !d.hasOverflowed {
 		return math.MaxInt32
 	}
-	limit := max(minUnprovenLimit, unprovenShare*d.getTotalDemand())
-	if d.isSeeking && d.getTotalDemand() <= initialWindow {
-		limit = initialWindow
-	}
+	sustainedRate := min(d.sustainedRate, d.capacity)
 	if min(d.lastSample.delay, d.otherSample.delay) > maxQueueDelay {
-		return max(limit, maxGain*slices.Max(d.provenRates[:])*d.getLatency())
+		return max(d.getFirstWindow(), maxGain*max(slices.Max(d.provenRates[:]), sustainedRate)*d.getLatency())
 	}
-	return limit + unprovenGain*d.receivedBytes
+	return d.getRiskedBytes(d.hasOverflowed) + maxPacingGain*sustainedRate*d.getLatency()
 }
 
 // isOvercommitted reports whether far more is outstanding than the link can carry, as after a fall of
@@ -267,6 +271,7 @@ func (d *downlink) addQueueSample(origin *path, delay time.Duration) {
 	d.lastSample = queueSample{origin, delay}
 	if d.otherSample.origin != nil {
 		delay = min(delay, d.otherSample.delay)
+		d.rampUp.isOver = d.rampUp.isOver || delay > minQueueDelay
 	}
 	d.interval.queueDelays = append(d.interval.queueDelays, max(delay, 0))
 }

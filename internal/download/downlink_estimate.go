@@ -11,10 +11,14 @@ import (
 
 // observeArrivals takes the counters after some packets have been read.
 func (d *downlink) observeArrivals(now time.Time, current arrivals) {
-	if current.lastAt > d.burstStart.lastAt && current.computeRate(d.burstStart, 0) < d.capacity {
-		d.burstStart = current
+	d.updateSustainedRate(current)
+	d.capacity = max(d.capacity, d.burst.measureRate(current, d.capacity, d.jitter))
+	if d.congestedCount == 0 {
+		d.rampUp.observeArrivals(current)
+		if d.rampUp.isLinkMeasured() {
+			d.capacity = max(d.rampUp.peakRate, minCapacity)
+		}
 	}
-	d.capacity = max(d.capacity, current.computeRate(d.burstStart, d.jitter))
 
 	start, elapsed := d.interval.start, now.Sub(d.interval.startedAt)
 	missedCount := current.missedCount - start.missedCount - d.interval.excludedCount
@@ -22,6 +26,9 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	if elapsed < minIntervalDuration || packetCount < minIntervalPackets || d.isPoliced() && packetCount < lossWindowPackets/2 {
 		return
 	}
+	receivedCount := current.packetCount - start.packetCount
+	missedCount = d.interval.pathCounts.limitToCommonLoss(receivedCount, missedCount)
+	packetCount = receivedCount + max(missedCount, 0)
 	if delays := d.interval.queueDelays; len(delays) > 0 {
 		slices.Sort(delays)
 		d.queueDelay = delays[len(delays)/2]
@@ -45,12 +52,13 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	} else if d.jitter == minJitter {
 		d.lossyCount = 0
 	}
+	d.rampUp.isOver = d.rampUp.isOver || d.isCongested()
 	d.updateJitter(elapsed)
 	d.updateCapacity(rate, elapsed)
 	d.updateGain(rate, elapsed)
 	d.updateLossLimit(now, packetCount, missedCount, transport.PayloadRatio*float64(current.byteCount-start.byteCount), elapsed)
 	d.previousRate = rate
-	d.interval = interval{startedAt: now, start: current, queueDelays: d.interval.queueDelays[:0]}
+	d.interval = newInterval(now, current)
 }
 
 // isPoliced reports whether the loss has lasted too long to be that of the sources' uplinks, which adapt.

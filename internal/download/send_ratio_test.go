@@ -18,25 +18,31 @@ type sendCase struct {
 	queue, roundTrip time.Duration
 	loss             float64
 	size             int
+	// burstSize, if not 0, replaces the burst of a policer, in bytes.
+	burstSize int
 }
 
 func (c sendCase) String() string {
-	return fmt.Sprintf("%dk,queue=%v,rtt=%v,loss=%g,%dkB", c.kilobits, c.queue, c.roundTrip, c.loss, c.size/1000)
+	name := fmt.Sprintf("%dk,queue=%v,rtt=%v,loss=%g,%dkB", c.kilobits, c.queue, c.roundTrip, c.loss, c.size/1000)
+	if c.burstSize > 0 {
+		name += fmt.Sprintf(",burst=%dkB", c.burstSize/1000)
+	}
+	return name
 }
 
 func (c sendCase) buildLink() netem.Link {
 	direction := netem.Direction{Rate: 1000 * c.kilobits, Queue: c.queue.Abs(), Loss: c.loss}
 	link := netem.Link{Up: direction, Down: direction, Delay: c.roundTrip/2 - 10*time.Millisecond}
 	if c.queue < 0 {
-		link.Down.PolicerBurst = max(int(float64(direction.Rate/8)*direction.Queue.Seconds()), 6000)
+		link.Down.PolicerBurst = max(int(float64(direction.Rate/8)*direction.Queue.Seconds()), 6000, c.burstSize)
 	}
 	return link
 }
 
 var regressionCases = []sendCase{
-	{2000, -40 * time.Millisecond, 600 * time.Millisecond, 0, 8e6},
-	{2000, 12 * time.Millisecond, 2 * time.Second, 0, 8e6},
-	{8000, -40 * time.Millisecond, 2 * time.Second, 0, 20e6},
+	{2000, -40 * time.Millisecond, 600 * time.Millisecond, 0, 8e6, 0},
+	{2000, 12 * time.Millisecond, 2 * time.Second, 0, 8e6, 0},
+	{8000, -40 * time.Millisecond, 2 * time.Second, 0, 20e6, 0},
 }
 
 func listSweepCases() (cases []sendCase) {
@@ -49,8 +55,16 @@ func listSweepCases() (cases []sendCase) {
 		for _, queue := range []time.Duration{-40 * time.Millisecond, max(10*time.Millisecond, twoPackets), 200 * time.Millisecond, time.Second} {
 			for _, roundTrip := range []time.Duration{60 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second} {
 				for _, size := range sizes {
-					cases = append(cases, sendCase{kilobits, queue, roundTrip, 0, size}, sendCase{kilobits, queue, roundTrip, 0.05, size})
+					cases = append(cases, sendCase{kilobits, queue, roundTrip, 0, size, 0}, sendCase{kilobits, queue, roundTrip, 0.05, size, 0})
 				}
+			}
+		}
+	}
+	// These bursts end in the middle of the download.
+	for _, kilobits := range []int64{2000, 8000, 30000} {
+		for _, roundTrip := range []time.Duration{60 * time.Millisecond, 600 * time.Millisecond} {
+			for _, sizes := range [][2]int{{2e6, 1e6}, {5e6, 1e6}, {5e6, 2.5e6}, {20e6, 1e6}, {20e6, 3e6}} {
+				cases = append(cases, sendCase{kilobits, -time.Millisecond, roundTrip, 0.03, sizes[0], sizes[1]})
 			}
 		}
 	}

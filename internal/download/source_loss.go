@@ -34,6 +34,10 @@ type sourceLoss struct {
 func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCount int64) {
 	s := &d.sourceLoss
 	p.losses.addPackets(packetCount, missedCount)
+	d.interval.pathCounts.add(p, packetCount, missedCount)
+	if p.receivedBytes >= minTrainBytes {
+		d.rampUp.observeTrain(p.uplinkRate / (1 + p.flowCount))
+	}
 	hasWitness := now.Sub(s.witnessedAt) < witnessTTL
 	if p.isLossy() {
 		p.lossyAt = now

@@ -1,0 +1,58 @@
+package download
+
+import "github.com/lumen-archive/lumen/internal/chunk"
+
+const (
+	// maxBurstBytes is the longest burst of a policer that the limit allows for.
+	maxBurstBytes = 4 << 20
+	// The first window is firstFlightShare of the demand, or minFlightBytes.
+	firstFlightShare, minFlightBytes = 0.06, 6 * chunk.BlockSize
+	// It grows by slowFlightGain times the bytes received. From a demand of minLargeDemand on, and until an overflow,
+	// it grows by fastFlightGain times instead, up to maxFlightShare of the demand.
+	slowFlightGain, fastFlightGain = 0.2, 4
+	minLargeDemand, maxFlightShare = 4 * maxBurstBytes, 0.25
+)
+
+// flightLimit bounds the outstanding bytes, which a policer drops when its burst ends.
+type flightLimit struct {
+	// demandBytes and receivedBytes count the bytes of all fetches so far.
+	demandBytes, receivedBytes float64
+	// followingBytes is the Request.FollowingBytes of the latest fetch.
+	followingBytes float64
+	// isSeeking is set if that fetch is for a part of its chunk.
+	isSeeking bool
+
+	// sustainedRate is the highest rate over maxBurstBytes, which marks divide into equal parts.
+	sustainedRate float64
+	marks         [4]arrivals
+	markCount     int
+}
+
+func (l *flightLimit) getTotalDemand() float64 { return l.demandBytes + l.followingBytes }
+
+func (l *flightLimit) updateSustainedRate(current arrivals) {
+	oldest, newest := &l.marks[l.markCount%len(l.marks)], l.marks[(l.markCount+len(l.marks)-1)%len(l.marks)]
+	if current.byteCount-newest.byteCount < int64(maxBurstBytes/len(l.marks)) {
+		return
+	}
+	if current.byteCount-oldest.byteCount >= maxBurstBytes {
+		l.sustainedRate = max(l.sustainedRate, current.computeRate(*oldest, 0))
+	}
+	*oldest = current
+	l.markCount++
+}
+
+func (l *flightLimit) getFirstWindow() float64 {
+	if l.isSeeking && l.getTotalDemand() <= initialWindow {
+		return initialWindow
+	}
+	return max(minFlightBytes, firstFlightShare*l.getTotalDemand())
+}
+
+// getRiskedBytes returns how many bytes may be outstanding beyond those of the sustained rate.
+func (l *flightLimit) getRiskedBytes(hasOverflowed bool) float64 {
+	if hasOverflowed || l.getTotalDemand() < minLargeDemand {
+		return l.getFirstWindow() + slowFlightGain*l.receivedBytes
+	}
+	return min(l.getFirstWindow()+fastFlightGain*l.receivedBytes, maxFlightShare*l.getTotalDemand())
+}

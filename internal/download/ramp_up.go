@@ -1,0 +1,79 @@
+package download
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/transport"
+)
+
+const (
+	// minTrainBytes of one path show how the link spaces a source's packets.
+	minTrainBytes = 4 * 1500
+	// A train that arrives below dispersedRatio of its source's rate has been spaced by a slower link.
+	dispersedRatio = 0.7
+	// Before any train has arrived, firstWindowShare of the demand is requested, up to maxFirstWindow bytes.
+	firstWindowShare, maxFirstWindow = 0.03, 2 << 20
+	// The capacity is expected to be earlyRampGain times the peak rate, and lateRampGain times once a rate has been
+	// sustained, since the last step overshoots by that factor.
+	earlyRampGain, lateRampGain = 3, 2
+)
+
+// burstMeter follows the latest run of packets that arrive faster than a given rate.
+type burstMeter struct{ start, previous arrivals }
+
+// measureRate returns the rate of that run, had it taken jitter longer.
+func (m *burstMeter) measureRate(current arrivals, minRate float64, jitter time.Duration) float64 {
+	switch {
+	case current.lastAt == m.previous.lastAt:
+	case current.computeRate(m.start, 0) < minRate:
+		m.start = current
+	case current.computeRate(m.previous, jitter) > current.computeRate(m.start, jitter):
+		m.start = m.previous // The run began with a pause.
+	}
+	m.previous = current
+	return current.computeRate(m.start, jitter)
+}
+
+// rampUp predicts the capacity of a link that has never been full, from the first trains of packets.
+//
+// A source sends a range at the rate that it reports. If no train arrives nearly that fast, the link has spaced the
+// packets, and their rate is its capacity. Otherwise that rate is only a lower bound, and the capacity is expected to
+// be a multiple of it until a queue or loss appears.
+type rampUp struct {
+	burst burstMeter
+	// peakRate is the highest rate of a burst with an allowance for jitter, and trainRate that burst's exact rate.
+	peakRate, trainRate float64
+	// sourceRate is the highest reported rate among the sources that have delivered a train.
+	sourceRate float64
+	// isOver is set from the first sign of a full link on.
+	isOver bool
+}
+
+func (r *rampUp) observeArrivals(current arrivals) {
+	if rate := r.burst.measureRate(current, r.peakRate, minJitter); rate > r.peakRate {
+		r.peakRate = rate
+		r.trainRate = current.computeRate(r.burst.start, 0)
+	}
+}
+
+// observeTrain takes the rate that the source of a train has reported, in IP bytes per second, or 0.
+func (r *rampUp) observeTrain(reportedRate float64) {
+	r.sourceRate = max(r.sourceRate, transport.PayloadRatio*reportedRate)
+}
+
+// isLinkMeasured reports whether peakRate is the capacity, and not only a lower bound.
+func (r *rampUp) isLinkMeasured() bool { return r.trainRate < dispersedRatio*r.sourceRate }
+
+// predictCapacity returns what the link may carry beyond what has been measured, or 0. firstRate
+// applies before the first train.
+func (r *rampUp) predictCapacity(firstRate float64, isLate bool) float64 {
+	switch {
+	case r.isOver || r.isLinkMeasured():
+		return 0
+	case r.sourceRate == 0:
+		return firstRate
+	case isLate:
+		return lateRampGain * r.peakRate
+	}
+	return max(earlyRampGain*r.peakRate, firstRate)
+}
