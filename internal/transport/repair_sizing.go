@@ -2,6 +2,7 @@ package transport
 
 import (
 	"math"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/fec"
 )
@@ -10,9 +11,12 @@ import (
 const (
 	// repairPrice is how many times its time on the downlink a repair row has to save. A download ends with dozens of
 	// responses, and the round trip is saved only if none of them needs it.
-	repairPrice = 20
-	// A link on which rows would stop paying at a higher failure ratio than maxRepairFailureRatio gets none.
+	repairPrice                                  = 20
 	minRepairFailureRatio, maxRepairFailureRatio = 0.001, 0.1
+	// A path gets rows if the downlink carries minRepairWindow in its RTT, and in maxRepairRoundTrip: from 60 Mbit/s on.
+	// A slower link reads in short ranges, whose rows are up to half of their size, and has no send ratio to spare.
+	minRepairWindow    = 512 * fec.PacketSize
+	maxRepairRoundTrip = 100 * time.Millisecond
 
 	// gapMemory is the number of packets over which a gapMeter averages.
 	gapMemory = 4096
@@ -88,11 +92,12 @@ func (e *Endpoint) ChooseRepairRowCount(key [32]byte, size int, downlinkRate flo
 	loss, roundTrip := s.estimateInboundLoss(), s.recovery.rtt.minimum
 	e.mutex.Unlock()
 
-	code := fec.NewCode(size)
-	breakEvenRatio := repairPrice * float64(code.GetRowSize()) / (downlinkRate * roundTrip.Seconds())
+	isSlow := downlinkRate*min(roundTrip, maxRepairRoundTrip).Seconds() < minRepairWindow
 	// Loss above the random loss is congestion, which more packets would only increase.
-	if breakEvenRatio > maxRepairFailureRatio || loss.Ratio > 1.5*maxRandomLoss {
+	if isSlow || loss.Ratio > 1.5*maxRandomLoss {
 		return 0
 	}
-	return code.ChooseRowCount(loss, max(breakEvenRatio, minRepairFailureRatio))
+	code := fec.NewCode(size)
+	breakEvenRatio := repairPrice * float64(code.GetRowSize()) / (downlinkRate * roundTrip.Seconds())
+	return code.ChooseRowCount(loss, min(max(breakEvenRatio, minRepairFailureRatio), maxRepairFailureRatio))
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"testing"
 	"time"
 
@@ -144,7 +143,7 @@ func TestRepairRowsFollowTheMeasuredLoss(t *testing.T) {
 				if rowCount < test.minRows || rowCount > test.maxRows || delayedCount > 2 {
 					t.Errorf("%d rows, and %d calls with a second round trip; expected %d to %d, and at most 2", rowCount, delayedCount, test.minRows, test.maxRows)
 				}
-				for _, slowRate := range []float64{0, math.SmallestNonzeroFloat64, 10e6 / 8} {
+				for _, slowRate := range []float64{0, 10e6 / 8, 50e6 / 8} {
 					if slowCount := reader.ChooseRepairRowCount(holder.peer.Key, size, slowRate); slowCount != 0 {
 						t.Errorf("a downlink of %v bytes/s gets %d rows, expected 0", slowRate, slowCount)
 					}
