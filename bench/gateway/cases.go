@@ -33,19 +33,20 @@ var (
 	oneScan     = clientGroup{Count: 1, Pattern: scanPattern}
 )
 
-func newMixedClients(count int) clientGroup {
-	return clientGroup{Count: count, Pattern: streamPattern, MinRate: 128e3, MaxRate: 1e9}
+func newMixedClients(count int, p pattern) []clientGroup {
+	return []clientGroup{{Count: count, Pattern: p, MinRate: 128e3, MaxRate: 1e9}}
 }
 
 var cases = []loadCase{
 	{name: "one", groups: []clientGroup{oneScan}, warmUp: time.Second},
-	{name: "fast-200", groups: []clientGroup{{Count: 200, Pattern: streamPattern}}, warmUp: 2 * time.Second},
-	{name: "fast-2000", groups: []clientGroup{{Count: 2000, Pattern: streamPattern}}, warmUp: 4 * time.Second},
-	{name: "mixed-2000", groups: []clientGroup{newMixedClients(2000)}, warmUp: 4 * time.Second},
-	{name: "mixed-2000-50ms", groups: []clientGroup{newMixedClients(2000)}, warmUp: 4 * time.Second, link: longLink},
-	{name: "mixed-2000-100mbit", groups: []clientGroup{newMixedClients(2000)}, warmUp: 8 * time.Second, link: narrowLink},
+	{name: "fast-200", groups: []clientGroup{{Count: 200, Pattern: uncachedPattern}}, warmUp: 2 * time.Second},
+	{name: "fast-2000", groups: []clientGroup{{Count: 2000, Pattern: uncachedPattern}}, warmUp: 4 * time.Second},
+	{name: "mixed-2000", groups: newMixedClients(2000, uncachedPattern), warmUp: 4 * time.Second},
+	{name: "mixed-2000-shared", groups: newMixedClients(2000, streamPattern), warmUp: 4 * time.Second},
+	{name: "mixed-2000-50ms", groups: newMixedClients(2000, uncachedPattern), warmUp: 4 * time.Second, link: longLink},
+	{name: "mixed-2000-100mbit", groups: newMixedClients(2000, streamPattern), warmUp: 8 * time.Second, link: narrowLink},
 	// The load generator may have 20,000 descriptors.
-	{name: "overload-19000", groups: []clientGroup{newMixedClients(19000)}, warmUp: 6 * time.Second},
+	{name: "overload-19000", groups: newMixedClients(19000, streamPattern), warmUp: 6 * time.Second},
 	{name: "slow-2000", groups: []clientGroup{{Count: 2000, Pattern: streamPattern, MinRate: 128e3, MaxRate: 128e3}}, warmUp: 20 * time.Second},
 	{name: "one-50ms", groups: []clientGroup{oneScan}, warmUp: 2 * time.Second, link: longLink},
 	{name: "one-50ms-gigabit", groups: []clientGroup{oneScan}, warmUp: 2 * time.Second, link: gigabitLink},

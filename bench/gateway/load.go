@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,9 @@ type pattern string
 const (
 	// streamPattern reads whole random files. The first starts at a random offset, so that clients are out of step.
 	streamPattern pattern = "stream"
+	// uncachedPattern divides the content among the clients. Each takes the part that was read longest ago, so the
+	// cache never helps, as it would where the clients of one file catch up with each other.
+	uncachedPattern pattern = "uncached"
 	// scanPattern reads all files in order.
 	scanPattern pattern = "scan"
 	// rangePattern reads random ranges of rangeSize bytes.
@@ -92,10 +96,11 @@ func (loadCommand) Run() error {
 	start := time.Now().Add(plan.WarmUp)
 	end := start.Add(plan.MeasuredTime)
 	var clients errgroup.Group
+	var partSequence atomic.Int64
 	var reports []*clientReport
 	for groupIndex, group := range plan.Groups {
 		for index := range group.Count {
-			c := &client{plan: &plan, group: group, source: content.Data, start: start, end: end}
+			c := &client{plan: &plan, group: group, source: content.Data, start: start, end: end, partSequence: &partSequence}
 			c.Group = groupIndex
 			if group.MinRate > 0 {
 				c.Rate = group.MinRate * math.Pow(group.MaxRate/group.MinRate, (float64(index)+0.5)/float64(group.Count))
@@ -117,6 +122,8 @@ type client struct {
 	group      clientGroup
 	source     []byte
 	start, end time.Time
+	// partSequence counts the requests of uncachedPattern, for all clients.
+	partSequence *atomic.Int64
 
 	conn   net.Conn
 	reader *bufio.Reader
@@ -134,6 +141,9 @@ func (c *client) chooseRequest(sequence int) request {
 		index := rand.IntN(len(c.plan.SmallURLs))
 		return request{url: c.plan.SmallURLs[index], expected: getSmallFile(c.source, index)}
 	}
+	if c.group.Pattern == uncachedPattern {
+		return c.chooseUncachedPart()
+	}
 	fileCount, size := len(c.plan.LargeURLs), c.plan.LargeSize
 	if c.group.FileCount > 0 {
 		fileCount = c.group.FileCount
@@ -150,6 +160,15 @@ func (c *client) chooseRequest(sequence int) request {
 		return request{url, fmt.Sprintf("%d-", offset), file[offset:]}
 	}
 	return request{url: url, expected: file}
+}
+
+func (c *client) chooseUncachedPart() request {
+	fileCount, fileSize := len(c.plan.LargeURLs), c.plan.LargeSize
+	partCount, sequence := (c.group.Count+fileCount-1)/fileCount, int(c.partSequence.Add(1))
+	// Parts descend, so that none continues another.
+	index, partSize := sequence%fileCount, fileSize/partCount
+	offset := (partCount - 1 - sequence/fileCount%partCount) * partSize
+	return request{c.plan.LargeURLs[index], fmt.Sprintf("%d-%d", offset, offset+partSize-1), c.source[index*fileSize+offset:][:partSize]}
 }
 
 // sendRequests fails only for wrong bytes.
