@@ -146,7 +146,12 @@ func (a *assembly) addHashes(hashes []byte, sender *source) (faulty []*source) {
 	if len(hashes) != chunk.GetHashesSize(a.size) || !chunk.VerifyHashes(a.key, hashes) {
 		return []*source{sender}
 	}
-	a.hashes = bytes.Clone(hashes)
+	return a.addVerifiedHashes(bytes.Clone(hashes))
+}
+
+// addVerifiedHashes is addHashes for a list of the right length that has passed chunk.VerifyHashes. It keeps the list.
+func (a *assembly) addVerifiedHashes(hashes []byte) (faulty []*source) {
+	a.hashes = hashes
 	for _, block := range a.unverified {
 		if block.mayMatch(a.hashes) {
 			a.verified.add(block.index)

@@ -49,6 +49,9 @@ type Downloader struct {
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 
+	// startMutex lets one new fetch at a time wait for mu. Arriving blocks would otherwise queue behind all of a gateway's clients.
+	startMutex sync.Mutex
+
 	mu      sync.Mutex
 	engine  *engine
 	callers map[*fetch]caller
@@ -83,6 +86,8 @@ func NewDownloader(config Config) *Downloader {
 // StartFetch begins a fetch, and returns the channel that receives its one Result.
 func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Result {
 	result := make(chan Result, 1)
+	d.startMutex.Lock()
+	defer d.startMutex.Unlock()
 	d.handleEvent(func(now time.Time) {
 		if err := cmp.Or(context.Cause(d.ctx), request.Validate(), context.Cause(ctx)); err != nil {
 			result <- Result{Err: err, Trace: Trace{Start: now}}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -72,8 +73,8 @@ func (f *fetch) applyHint(now time.Time, h hint) {
 	if f.assembly == nil {
 		f.assumeSize(h.size)
 	}
-	if h.hashes != nil {
-		f.assembly.addHashes(h.hashes, nil)
+	if h.hashes != nil && len(h.hashes) == chunk.GetHashesSize(f.assembly.size) {
+		f.assembly.addVerifiedHashes(h.hashes)
 	}
 	for _, id := range h.replicas {
 		f.locator.addReplica(now, id)
