@@ -23,6 +23,8 @@ const (
 	sessionTTL = time.Minute
 	// A chunk that longDownloadBytes follow has time to find sources one by one, which saves handshakes.
 	longDownloadBytes = 64 * chunk.MaxSize
+	// Any wide table names the holders of a large chunk, so a second request only guards against a loss.
+	wideReferrerCount = 2
 	// After freeLookupCount requests that have found no new provider, each further one waits lookupDelayStep
 	// longer than the last, up to maxLookupDelay.
 	freeLookupCount                 = 4
@@ -206,6 +208,9 @@ func (l *locator) probeClosest(now time.Time, count int) {
 	}
 	if !l.search.IsExact() {
 		directory.sortReferrers(window, l.demand.statedSize)
+		if len(window) > 0 && window[0].Version >= 3 && l.demand.statedSize >= placement.MinLargeChunkSize {
+			count = min(count, wideReferrerCount-l.search.CountActive(now))
+		}
 	} else if l.predicted == nil {
 		l.predicted = directory.predictHolders(l.key, l.demand.statedSize, window)
 	}

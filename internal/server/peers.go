@@ -108,6 +108,9 @@ func (s *Server) replyCloser(request *rpc.Request, get *wire.Get) {
 		neighborCount = lookup.NeighborsWithProviders
 	}
 	providers := peers.Contacts
+	if len(providers) == 0 {
+		peers.Predicted = s.predictor.predictHolders(request, get.Key, int(get.ExpectedSize))
+	}
 	for _, contact := range s.listCloser(get, neighborCount) {
 		if !slices.ContainsFunc(providers, func(other wire.Contact) bool { return other.ID == contact.ID }) {
 			peers.Contacts = append(peers.Contacts, contact)
