@@ -33,6 +33,7 @@ func startAdmin(ctx context.Context, listener net.Listener, node *lumen.Node, ne
 	handler := admin.New(admin.Config{
 		Version:           getVersion(),
 		GetStatus:         node.GetStatus,
+		CountTimeouts:     node.CountTimeouts,
 		CountPeerVersions: func() map[int]int { return countVersions(node.ListPeers()) },
 		Describe:          describeStatus,
 		GetTrafficHistory: node.GetTrafficHistory,

@@ -31,6 +31,8 @@ type Config struct {
 	GetStatus func() lumen.Status
 	// CountPeerVersions counts the live peers by protocol version.
 	CountPeerVersions func() map[int]int
+	// CountTimeouts counts the fetches that have timed out, by cause.
+	CountTimeouts func() map[string]int64
 	// Describe returns the labels and texts of the status page.
 	Describe          func(status lumen.Status, peerVersions map[int]int) [][2]string
 	GetTrafficHistory func() lumen.TrafficHistory

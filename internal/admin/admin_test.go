@@ -23,6 +23,7 @@ func newConfig(status lumen.Status) Config {
 		GetTrafficHistory: new(traffic.Ledger).GetHistory,
 		Version:           "1.2.3",
 		GetStatus:         func() lumen.Status { return status },
+		CountTimeouts:     func() map[string]int64 { return map[string]int64{"holders_busy": 3} },
 		CountPeerVersions: func() map[int]int { return map[int]int{1: 4, 200: 1, 201: 2} },
 		Describe:          func(s lumen.Status, _ map[int]int) [][2]string { return [][2]string{{"State", s.StorageError}} },
 	}
@@ -91,6 +92,7 @@ func TestMetricsHaveTheStatusValuesAndAreDocumented(t *testing.T) {
 	text := sendRequest(newHandler(status), newLocalRequest("/metrics")).Body.String()
 	for _, line := range []string{
 		`lumen_problem{code="duplicate_identity",critical="true"} 1`,
+		`lumen_fetch_timeouts_total{cause="holders_busy"} 3`,
 		"lumen_joined 1", "lumen_caught_up 0", "lumen_stored_chunks 7", "lumen_served_bytes_total 9",
 		`lumen_peers{protocol_version="1"} 4`, `lumen_peers{protocol_version="2"} 0`, `lumen_peers{protocol_version="newer"} 3`,
 	} {

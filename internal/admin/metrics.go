@@ -88,6 +88,9 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("traffic_budget_bytes", "The monthly traffic budget, or 0.", s.Traffic.MonthlyBudget)
 	addCounter("requests", "Requests received from peers.", s.RequestCount)
 	addCounter("rejected_requests", "Requests answered with a rejection.", s.RejectionCount)
+	for cause, count := range c.config.CountTimeouts() {
+		add(prometheus.CounterValue, "fetch_timeouts_total", "Chunk fetches of this node that timed out.", count, prometheus.Labels{"cause": cause})
+	}
 	addCounter("served_bytes", "Chunk bytes served to readers.", s.ServedBytes)
 	addCounter("sent_bytes", "IP bytes sent.", s.SentBytes)
 	addCounter("received_bytes", "IP bytes received.", s.ReceivedBytes)

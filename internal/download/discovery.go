@@ -201,6 +201,7 @@ func (l *locator) probeClosest(now time.Time, count int) {
 	if count <= 0 || len(l.replicas) == 0 && l.probeSuggested(now, count) {
 		return
 	}
+	l.beginSearch()
 	directory, window := l.network.directory, l.search.ListWindow(now)
 	if l.absence != absenceUnasked && l.search.CountActive(now) == 0 {
 		// The successors of the overdue nodes are asked now, or each dead one would add its own wait.

@@ -55,8 +55,10 @@ type locator struct {
 	// demand is the argument of the latest advance.
 	demand demand
 
-	search     *lookup.Search
-	cacheCount int
+	// search is empty until isSearching. The ranges of a chunk whose sources are known never need the routing table.
+	search      *lookup.Search
+	isSearching bool
+	cacheCount  int
 	// hasFoundHolder is set by the first DATA, and isNotFound once the search has ruled the chunk out.
 	hasFoundHolder, isNotFound bool
 	// isWaitingForDial is set if the latest advance has left the fetch without a source for lack of dialAllowance.
@@ -81,17 +83,27 @@ type locator struct {
 	restartCount int
 }
 
-// start begins the search. providers are Request.Providers.
+// start prepares the search. providers are Request.Providers.
 func (l *locator) start(now time.Time, providers wire.Contacts) {
-	l.search = l.network.directory.StartSearch(identity.NodeID(l.key))
+	l.search = lookup.NewSearch(identity.NodeID(l.key), l.network.self)
 	l.addProviders(now, providers)
 	l.suggestions.addContacts(l.network.holderHints.takeHolders(l.key))
+}
+
+func (l *locator) beginSearch() {
+	if !l.isSearching {
+		l.isSearching = true
+		l.search = l.network.directory.StartSearch(identity.NodeID(l.key))
+	}
 }
 
 // advance sends the probes and route searches that current calls for. It may set isNotFound.
 func (l *locator) advance(now time.Time, current demand) {
 	l.demand = current
 	l.isWaitingForDial = false
+	if !l.isSearching && (current.clock.isStalled() || !slices.ContainsFunc(l.sources, l.transfer.isServing)) {
+		l.beginSearch()
+	}
 	l.seekCopies(now)
 	l.discoverSources(now)
 	if !l.isNotFound {
