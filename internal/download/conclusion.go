@@ -67,6 +67,7 @@ func (l *locator) concludeSearch(now time.Time, hasLiveHolder bool) {
 func (l *locator) restartSearch() {
 	l.restartAt = time.Time{}
 	l.restartCount++
+	l.relayedSearch.extensionCount = 0
 	if l.absence == absenceUnconfirmed {
 		l.absence = absenceUnasked
 	}

@@ -73,7 +73,7 @@ type locator struct {
 	redundantLookupCount int
 
 	suggestions   suggestions
-	relayedTables []relayedTable
+	relayedSearch relayedSearch
 	copyRequest   copyRequest
 	absence       absenceCheck
 	// wasSearchEmpty means that a search has reached the closest nodes, and found no receipt.
@@ -145,7 +145,7 @@ func (l *locator) receivePeers(now time.Time, s *source, peers *wire.Peers) {
 	s.state = sourceDenied
 	l.search.MarkAnswered(s.contact, *peers)
 	l.addProviders(now, peers.Contacts)
-	l.addRelayedTables(s.contact.ID, peers.Contacts)
+	l.relayedSearch.addTables(identity.NodeID(l.key), peers.Contacts)
 	l.suggestions.addContacts(peers.Predicted)
 	if peers.Full {
 		l.copyRequest.recordRefusal(s)

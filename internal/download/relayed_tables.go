@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -12,59 +13,90 @@ import (
 // relayedTable is a node near the key that a search cannot ask, because it has only another address family.
 type relayedTable struct {
 	id identity.NodeID
-	// routes has one contact for each relay whose last answer lists the table.
-	routes []wire.Contact
-	isRead bool
+	// routes has one contact for each relay that has listed the table. They take turns.
+	routes     []wire.Contact
+	probeCount int
+	isRead     bool
 }
 
-func (l *locator) findRelayedTable(id identity.NodeID) int {
-	return slices.IndexFunc(l.relayedTables, func(table relayedTable) bool { return table.id == id })
+// relayedSearch is the search among those nodes. Like lookup.Search, it widens by one neighborhood at a time.
+type relayedSearch struct {
+	// tables are the lookup.MaxWidth closest, closest first.
+	tables         []relayedTable
+	extensionCount int
 }
 
-// addRelayedTables keeps the 20 closest. In an answer to GET, only they and providers are attached.
-// A table is dropped only once every relay that has listed it answers without it.
-func (l *locator) addRelayedTables(relay identity.NodeID, contacts wire.Contacts) {
-	for index, table := range l.relayedTables {
-		if !slices.ContainsFunc(contacts, func(listed wire.Contact) bool { return listed.ID == table.id }) {
-			l.relayedTables[index].routes = slices.DeleteFunc(table.routes, func(route wire.Contact) bool { return route.Via.ID == relay })
-		}
-	}
-	l.relayedTables = slices.DeleteFunc(l.relayedTables, func(table relayedTable) bool { return len(table.routes) == 0 })
+func (r *relayedSearch) findTable(id identity.NodeID) int {
+	return slices.IndexFunc(r.tables, func(table relayedTable) bool { return table.id == id })
+}
+
+func (r *relayedSearch) getWidth() int { return (1 + r.extensionCount) * routing.NeighborhoodSize }
+
+// addTables takes an answer to GET, in which only such tables and providers are attached.
+func (r *relayedSearch) addTables(target identity.NodeID, contacts wire.Contacts) {
 	for _, contact := range contacts {
 		if contact.Via == nil || contact.Replica || contact.Cache {
 			continue
 		}
-		if index := l.findRelayedTable(contact.ID); index < 0 {
-			l.relayedTables = append(l.relayedTables, relayedTable{id: contact.ID, routes: []wire.Contact{contact}})
-		} else if table := &l.relayedTables[index]; !slices.ContainsFunc(table.routes, func(route wire.Contact) bool { return route.Via.ID == contact.Via.ID }) {
+		index := r.findTable(contact.ID)
+		if index < 0 {
+			index = len(r.tables)
+			r.tables = append(r.tables, relayedTable{id: contact.ID})
+		}
+		table := &r.tables[index]
+		isKnown := slices.ContainsFunc(table.routes, func(route wire.Contact) bool { return route.Via.ID == contact.Via.ID })
+		if !isKnown && len(table.routes) < maxRouteCount {
 			table.routes = append(table.routes, contact)
 		}
 	}
-	slices.SortFunc(l.relayedTables, func(a, b relayedTable) int {
-		return routing.CompareDistance(identity.NodeID(l.key), a.id, b.id)
-	})
-	l.relayedTables = l.relayedTables[:min(len(l.relayedTables), routing.NeighborhoodSize)]
+	slices.SortFunc(r.tables, func(a, b relayedTable) int { return routing.CompareDistance(target, a.id, b.id) })
+	r.tables = r.tables[:min(len(r.tables), lookup.MaxWidth)]
 }
 
-// probeRelayedTables asks the tables that have not answered.
+// probeRelayedTables asks the tables that have not answered. Once each has had its chance, it asks a relay for the next
+// ones, over which the records may have spilled.
 func (l *locator) probeRelayedTables(now time.Time) {
-	for _, table := range l.relayedTables {
-		if table.isRead {
-			continue
-		}
-		if s := l.ensureSource(table.routes[0]); s.state != sourceProbing && now.Sub(s.failedAt) > maxRestartDelay && l.mayProbe(now, s) {
-			l.sendProbe(now, s)
+	r := &l.relayedSearch
+	window, isSettled := r.tables[:min(len(r.tables), r.getWidth())], true
+	for index := range window {
+		if table := &window[index]; !table.isRead && !l.probeRelayedTable(now, table) {
+			isSettled = false
 		}
 	}
+	isLastPage := len(window) <= r.getWidth()-routing.NeighborhoodSize || r.getWidth() == lookup.MaxWidth
+	if !isSettled || isLastPage || len(l.replicas) > 0 {
+		return
+	}
+	farthest := window[len(window)-1]
+	if relay := l.ensureSource(*farthest.routes[0].Via); (relay.state == sourceDenied || relay.state == sourceUnconfirmed) && l.mayProbe(now, relay) {
+		relay.state = sourceProbing
+		l.transfer.openExchange(now, relay, wire.Get{Providers: true, After: &farthest.id})
+		r.extensionCount++
+	}
+}
+
+// probeRelayedTable reports whether table has had its chance to answer.
+func (l *locator) probeRelayedTable(now time.Time, table *relayedTable) bool {
+	if table.probeCount > 0 {
+		last := l.ensureSource(table.routes[(table.probeCount-1)%len(table.routes)])
+		if last.state == sourceProbing || now.Sub(last.failedAt) <= maxRestartDelay {
+			return last.state != sourceProbing || last.isOverdue()
+		}
+	}
+	if s := l.ensureSource(table.routes[table.probeCount%len(table.routes)]); s.state != sourceProbing && l.mayProbe(now, s) {
+		table.probeCount++
+		l.sendProbe(now, s)
+	}
+	return table.probeCount > 1
 }
 
 // receiveRelayedTable takes only the holders' IDs, because their routes are those of the relay.
 func (l *locator) receiveRelayedTable(now time.Time, id identity.NodeID, contacts wire.Contacts) {
-	index := l.findRelayedTable(id)
+	index := l.relayedSearch.findTable(id)
 	if index < 0 {
 		return
 	}
-	l.relayedTables[index].isRead = true
+	l.relayedSearch.tables[index].isRead = true
 	for _, contact := range contacts {
 		if contact.Replica && contact.ID != l.network.self {
 			l.addReplica(now, contact.ID)

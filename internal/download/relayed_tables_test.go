@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -25,7 +25,10 @@ func findHolderInFarthestTable(t *testing.T, tableCount int) error {
 		table.isRelayed, table.isUnknown = true, true
 		contacts = append(contacts, wire.Contact{ID: table.contact.ID, Via: &m.nodes[0].contact})
 	}
-	m.nodes[0].listContacts = func(wire.Get) wire.Contacts { return contacts }
+	m.nodes[0].listContacts = func(get wire.Get) wire.Contacts {
+		first := 1 + slices.IndexFunc(contacts, func(listed wire.Contact) bool { return get.After != nil && listed.ID == *get.After })
+		return contacts[first:min(first+routing.NeighborhoodSize, len(contacts))]
+	}
 	farthest := tables[tableCount-1]
 	farthest.listContacts = func(wire.Get) wire.Contacts { return wire.Contacts{{ID: holderID, Replica: true}} }
 	f := m.startFetch(request)
@@ -45,5 +48,9 @@ func TestFetchOfASavedChunkReadsTheTablesOfAnotherAddressFamily(t *testing.T) {
 }
 
 func TestFetchReadsRecordsThatSpilledInAnotherAddressFamily(t *testing.T) {
-	knownbug.ExpectFailure(t, "F405", findHolderInFarthestTable(t, routing.NeighborhoodSize+1))
+	for _, tableCount := range []int{routing.NeighborhoodSize + 1, lookup.MaxWidth} {
+		if err := findHolderInFarthestTable(t, tableCount); err != nil {
+			t.Errorf("tableCount %d: %v", tableCount, err)
+		}
+	}
 }
