@@ -71,11 +71,9 @@ func TestCrowdIsServedByTheLastSignerAfterItsUplinkFalls(t *testing.T) {
 
 func TestCrowdThatOutlastsItsTimeoutIsServedByTheLastSigner(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		var violation error
 		if failureCount := countFailuresOnTheLastSigner(t, 120); failureCount > 0 {
-			violation = fmt.Errorf("%d of 120 fetches failed", failureCount)
+			t.Errorf("%d of 120 fetches failed, expected 0", failureCount)
 		}
-		knownbug.ExpectFailure(t, "K23", violation)
 	})
 }
 

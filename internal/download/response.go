@@ -153,6 +153,7 @@ func (x *exchange) commitBlock(now time.Time, w blockWrite) {
 		f.clock.recordBlock(s.isRelayed())
 		s.hasDelivered = true
 		s.queuePosition = 0
+		s.partialBytes = 0
 		s.streakCount++
 		s.rejectionCount = 0
 		s.backoff = 0
@@ -176,6 +177,7 @@ func (x *exchange) receiveProgress(now time.Time, receivedBytes int) {
 	x.fetch.engine.downlink.receivedBytes += float64(receivedBytes - x.receivedBytes)
 	x.fetch.engine.downlink.progressAt = now
 	x.progressAt = now
+	x.fetch.observePartialBlock(x.source, receivedBytes)
 	x.setProgress(x.expectedBytes, receivedBytes)
 	// The last fifth may be waiting for retransmissions, which say nothing about the rate.
 	if x.needsSample && 5*receivedBytes >= 4*x.expectedBytes {

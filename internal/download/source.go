@@ -45,6 +45,8 @@ type source struct {
 	backoff        time.Duration
 	// queuePosition is its lowest wire.Reject.QueuePosition since its last block, or 0.
 	queuePosition uint32
+	// partialBytes is the most that a response has brought since its last block, up to the size of one.
+	partialBytes int
 	// streakCount counts its blocks since its last rejection.
 	streakCount int
 	// openCount counts the fetch's open exchanges with it, and overdueCount those of them that are overdue.

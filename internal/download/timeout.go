@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -84,3 +85,13 @@ func (f *fetch) observeQueuePosition(s *source, position uint32) {
 
 // isQueued reports whether s has given its fetch a position in its queue.
 func (s *source) isQueued() bool { return s.queuePosition > 0 && s.mayHaveChunk() }
+
+// observePartialBlock restarts the timeout for each minPartialProgress of the first block of a response: a holder that
+// a crowd shares can need longer than the timeout for one. Further unverified bytes do not count.
+func (f *fetch) observePartialBlock(s *source, receivedBytes int) {
+	const minPartialProgress = 1 << 10
+	if receivedBytes = min(receivedBytes, chunk.BlockSize); receivedBytes >= s.partialBytes+minPartialProgress {
+		s.partialBytes = receivedBytes
+		f.clock.restartWait()
+	}
+}

@@ -64,3 +64,21 @@ func TestOnlyAnAdvancingQueuePositionIsProgress(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialBlockIsProgressOnlyWhileItGrows(t *testing.T) {
+	m := newModel(t, 100*megabit)
+	f, s, restartCount := m.startFetch(m.addChunk(chunk.MaxSize)), new(source), 0
+	// The second response repeats the bytes of the first.
+	for range 2 {
+		for receivedBytes := 0; receivedBytes <= chunk.MaxSize; receivedBytes += 128 {
+			f.clock.waitTime = time.Second
+			f.observePartialBlock(s, receivedBytes)
+			if f.clock.waitTime == 0 {
+				restartCount++
+			}
+		}
+	}
+	if restartCount != 16 {
+		t.Errorf("%d restarts of the timeout without a verified block, expected 16", restartCount)
+	}
+}
