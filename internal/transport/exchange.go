@@ -242,7 +242,12 @@ func (x *Exchange) receiveHeaderFragment(f *fragment) error {
 
 func (x *Exchange) receiveBodyFragment(f *fragment) error {
 	e, m := x.endpoint, &x.response
-	if err := m.addBodyFragment(f, &e.stats); err != nil {
+	isDelivering := m.hasHeader && x.call.OnSegment != nil
+	var onWholeSegment func(offset int, segment []byte)
+	if isDelivering {
+		onWholeSegment = x.queueBorrowedSegment
+	}
+	if err := m.addBodyFragment(f, &e.stats, onWholeSegment); err != nil {
 		return err
 	}
 	x.bodySession = x.session
@@ -252,10 +257,15 @@ func (x *Exchange) receiveBodyFragment(f *fragment) error {
 			e.events = append(e.events, event{exchange: x})
 		}
 	}
-	if m.hasHeader && x.call.OnSegment != nil {
+	if isDelivering {
 		x.deliverSegments(f.offset, f.getBodyEnd())
 	}
 	return nil
+}
+
+// queueBorrowedSegment delivers a segment from the socket's buffer, which stays valid until the events of its read have run.
+func (x *Exchange) queueBorrowedSegment(offset int, segment []byte) {
+	x.endpoint.events = append(x.endpoint.events, event{exchange: x, offset: offset, segment: segment, isBorrowed: true})
 }
 
 // deliverSegments queues the complete segments that overlap [start, end).

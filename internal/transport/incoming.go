@@ -67,7 +67,8 @@ func (m *incomingMessage) addHeaderFragment(f *fragment, stats *Stats) error {
 	return nil
 }
 
-func (m *incomingMessage) addBodyFragment(f *fragment, stats *Stats) error {
+// addBodyFragment passes each new segment that lies wholly in f to onWholeSegment instead of copying it, unless that is nil.
+func (m *incomingMessage) addBodyFragment(f *fragment, stats *Stats, onWholeSegment func(offset int, segment []byte)) error {
 	if end := f.offset + len(f.data); end > m.bodyLimit || len(m.bodyReceived) >= maxFragmentRanges {
 		return fmt.Errorf("%w: body fragment of exchange %d ends at %d (limit %d), with %d holes",
 			ErrProtocol, f.exchangeID, end, m.bodyLimit, len(m.bodyReceived))
@@ -77,7 +78,9 @@ func (m *incomingMessage) addBodyFragment(f *fragment, stats *Stats) error {
 		addedCount := m.bodyReceived.add(offset, offset+len(segmentData))
 		m.receivedCount += addedCount
 		stats.DuplicateBytes += int64(len(segmentData) - addedCount)
-		if addedCount > 0 {
+		if addedCount == SegmentSize && onWholeSegment != nil {
+			onWholeSegment(offset, segmentData)
+		} else if addedCount > 0 {
 			copy(m.getDestination(offset), segmentData)
 		}
 		offset, data = offset+len(segmentData), data[len(segmentData):]

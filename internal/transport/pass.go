@@ -7,6 +7,8 @@ type event struct {
 	exchange *Exchange
 	offset   int
 	segment  []byte
+	// isBorrowed is set if segment is not from segmentPool.
+	isBorrowed bool
 }
 
 func (e *Endpoint) queueCallback(function func()) {
@@ -89,5 +91,7 @@ func (e *Endpoint) runEvents(in *input) {
 
 func (x *Exchange) deliverSegment(segment event) {
 	x.call.OnSegment(segment.offset, segment.segment)
-	releaseSegment(segment.segment)
+	if !segment.isBorrowed {
+		releaseSegment(segment.segment)
+	}
 }

@@ -226,7 +226,7 @@ func (s *session) receiveRequestFragment(f *fragment) (err error) {
 	if f.isHeader {
 		err = m.addHeaderFragment(f, &e.stats)
 	} else {
-		err = m.addBodyFragment(f, &e.stats)
+		err = m.addBodyFragment(f, &e.stats, nil)
 		e.resumeGrants(r)
 		r.notifySubscribers()
 	}
