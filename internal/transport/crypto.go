@@ -9,8 +9,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"io"
 
+	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/flynn/noise"
 	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/sys/cpu"
@@ -20,32 +22,32 @@ import (
 // instructions and 14 times slower without.
 var hasAESHardware = cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ || cpu.ARM64.HasAES && cpu.ARM64.HasPMULL
 
-// keyAgreement is a noise.DHFunc for one handshake. The library's own derives the public key
-// again in every DH call, which doubles the cost of a handshake.
-type keyAgreement struct {
-	static, ephemeral *ecdh.PrivateKey
+var errLowOrderKey = errors.New("the X25519 public key has a low order")
+
+// keyAgreement is a noise.DHFunc that takes a third less time than crypto/ecdh. The noise library's own
+// derives the public key again in every DH call, which doubles the cost of a handshake.
+type keyAgreement struct{}
+
+func (keyAgreement) GenerateKeypair(random io.Reader) (noise.DHKey, error) {
+	var private, public x25519.Key
+	if _, err := io.ReadFull(random, private[:]); err != nil {
+		return noise.DHKey{}, err
+	}
+	x25519.KeyGen(&public, &private)
+	return noise.DHKey{Private: private[:], Public: public[:]}, nil
 }
 
-func (k *keyAgreement) GenerateKeypair(io.Reader) (key noise.DHKey, err error) {
-	if k.ephemeral, err = ecdh.X25519().GenerateKey(rand.Reader); err != nil {
-		return key, err
+// DH requires keys of DHLen bytes.
+func (keyAgreement) DH(privateKey, publicKey []byte) ([]byte, error) {
+	var shared x25519.Key
+	if !x25519.Shared(&shared, (*x25519.Key)(privateKey), (*x25519.Key)(publicKey)) {
+		return nil, errLowOrderKey
 	}
-	return convertKey(k.ephemeral), nil
+	return shared[:], nil
 }
 
-func (k *keyAgreement) DH(privateKey, publicKey []byte) ([]byte, error) {
-	peer, err := ecdh.X25519().NewPublicKey(publicKey)
-	if err != nil {
-		return nil, err
-	}
-	if hmac.Equal(privateKey, k.static.Bytes()) {
-		return k.static.ECDH(peer)
-	}
-	return k.ephemeral.ECDH(peer)
-}
-
-func (*keyAgreement) DHLen() int     { return 32 }
-func (*keyAgreement) DHName() string { return "25519" }
+func (keyAgreement) DHLen() int     { return x25519.Size }
+func (keyAgreement) DHName() string { return "25519" }
 
 func convertKey(key *ecdh.PrivateKey) noise.DHKey {
 	return noise.DHKey{Private: key.Bytes(), Public: key.PublicKey().Bytes()}
@@ -54,7 +56,7 @@ func convertKey(key *ecdh.PrivateKey) noise.DHKey {
 // newHandshake starts Noise_IK_25519_ChaChaPoly_SHA256, as the initiator if peerKey is not nil.
 func (e *Endpoint) newHandshake(peerKey []byte) (*noise.HandshakeState, error) {
 	return noise.NewHandshakeState(noise.Config{
-		CipherSuite:   noise.NewCipherSuite(&keyAgreement{static: e.privateKey}, noise.CipherChaChaPoly, noise.HashSHA256),
+		CipherSuite:   noise.NewCipherSuite(keyAgreement{}, noise.CipherChaChaPoly, noise.HashSHA256),
 		Pattern:       noise.HandshakeIK,
 		Initiator:     peerKey != nil,
 		Prologue:      append([]byte("lumen/transport/1\x00"), e.config.Prologue...),
