@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Handshakes may use half of one core. maxHandshakeBacklog is the burst allowance, and
+	// Handshakes may use half of the endpoint's cores. maxHandshakeBacklog is the burst allowance, and
 	// maxHandshakeCost keeps a descheduled thread from counting as load, unless that is the rule:
 	// a process that is short of CPU spends half of what it gets.
 	maxHandshakeBacklog = 250 * time.Millisecond
@@ -52,56 +52,71 @@ func (e *Endpoint) receiveInitiation(datagram []byte, source netip.AddrPort) {
 	}
 	header, message := parseHandshakeHeader(datagram)
 	initiation := initiationID{[echoSize]byte(message), source}
-	s := e.sessionsByInitiation[initiation]
-	if s != nil {
+	if s := e.sessionsByInitiation[initiation]; s != nil {
 		s.requeuePacketsInFlight()
-	} else if s = e.acceptSession(initiation, header, message); s == nil {
+		s.queueResponse(header)
 		return
 	}
+	if e.keyExchanges.pending[initiation] {
+		return
+	}
+	id, hasID := sessionID(0), false
+	hasCPU := e.handshakeLoad.next-e.now <= maxHandshakeBacklog && len(e.keyExchanges.pending) < maxPendingKeyExchanges
+	if hasCPU && e.getControlDelay() <= maxControlDelay {
+		id, hasID = e.allocateSessionID()
+	}
+	if !hasID {
+		e.sendBusy(initiation, header)
+		return
+	}
+	e.startKeyExchange(&keyExchange{initiation: initiation, header: header, id: id, message: message})
+}
+
+// queueResponse answers one copy of the initiation.
+func (s *session) queueResponse(header handshakeHeader) {
 	s.accept.header, s.accept.isResponsePending = header, true
 	s.accept.allowance += amplificationFactor * baseDatagramSize
-	s.accept.expiresAt = min(e.now+ackTimeout, s.createdAt+maxHandshakeTime)
+	s.accept.expiresAt = min(s.endpoint.now+ackTimeout, s.createdAt+maxHandshakeTime)
 	s.needsPing = true
 	s.schedule()
 }
 
-// acceptSession runs the key exchange and the early requests. It returns nil if it refuses.
-func (e *Endpoint) acceptSession(initiation initiationID, header handshakeHeader, message []byte) *session {
-	id, hasID := sessionID(0), false
-	if e.handshakeLoad.next-e.now <= maxHandshakeBacklog && e.getControlDelay() <= maxControlDelay {
-		id, hasID = e.allocateSessionID()
-	}
-	if !hasID {
-		e.stats.BusyRejections++
-		busy := append(header.appendTo(e.reserveDatagram(), typeBusy), initiation.ephemeralPrefix[:]...)
-		e.sendUntracked(initiation.source, binary.BigEndian.AppendUint16(busy, uint16((busyRetryAfter+e.getTimeoutMargin()).Milliseconds())), refusalBurstTime)
-		return nil
-	}
-	var result acceptedHandshake
-	var err error
-	startedAt := e.now
-	e.runUnlocked(func() { result, err = e.answerInitiation(id, message) })
-	e.handshakeLoad.charge(startedAt, 2*min(e.now-startedAt, maxHandshakeCost+e.getTimeoutMargin()))
-	if err != nil {
+func (e *Endpoint) sendBusy(initiation initiationID, header handshakeHeader) {
+	e.stats.BusyRejections++
+	busy := append(header.appendTo(e.reserveDatagram(), typeBusy), initiation.ephemeralPrefix[:]...)
+	e.sendUntracked(initiation.source, binary.BigEndian.AppendUint16(busy, uint16((busyRetryAfter+e.getTimeoutMargin()).Milliseconds())), refusalBurstTime)
+}
+
+// finishKeyExchange opens the session, and handles the early requests.
+func (e *Endpoint) finishKeyExchange(x *keyExchange) {
+	delete(e.keyExchanges.pending, x.initiation)
+	e.handshakeLoad.charge(e.now-x.duration, 2*min(x.duration, maxHandshakeCost+e.getTimeoutMargin())/time.Duration(e.workerCount))
+	if x.err != nil {
 		e.stats.Drops.Unauthenticated++
-		e.config.Logger.Debug("handshake refused", "address", initiation.source, "error", err)
-		return nil
+		e.config.Logger.Debug("handshake refused", "address", x.initiation.source, "error", x.err)
+		return
 	}
-	if e.isClosed || e.sessionsByID[id] != nil {
-		return nil
+	if e.isClosed || e.sessionsByID[x.id] != nil {
+		return
 	}
-	s := e.addSession(id, result.key, initiation.source)
-	s.isInbound, s.accept = true, &acceptState{initiation: initiation, response: result.response}
+	// Other sessions may have taken the room since the admission.
+	if !e.makeRoomForSession() {
+		e.sendBusy(x.initiation, x.header)
+		return
+	}
+	result := &x.result
+	s := e.addSession(x.id, result.key, x.initiation.source)
+	s.isInbound, s.accept = true, &acceptState{initiation: x.initiation, response: result.response}
 	s.establish(result.peer, result.value, result.sending, result.arriving)
-	e.sessionsByInitiation[initiation] = s
+	e.sessionsByInitiation[x.initiation] = s
 	if e.sessionsByKey[s.key] == nil {
 		e.sessionsByKey[s.key] = s
 	}
 	if _, err := s.receiveFrames(result.frames, e.now); err != nil {
 		s.closeForViolation(err)
-		return nil
+		return
 	}
-	return s
+	s.queueResponse(x.header)
 }
 
 type acceptedHandshake struct {

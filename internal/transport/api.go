@@ -99,6 +99,8 @@ type Config struct {
 	// EarlyTypes are the replay-safe requests, which may travel in a session's first packet.
 	EarlyTypes TypeSet
 
+	// Hello and Authenticate may run on several goroutines at once.
+	//
 	// Hello returns up to MaxHelloSize bytes to send in each handshake message.
 	Hello func() []byte
 	// Authenticate checks a peer's hello. An error refuses the session; the value becomes

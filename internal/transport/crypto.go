@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/ecdh"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -49,10 +48,6 @@ func (keyAgreement) DH(privateKey, publicKey []byte) ([]byte, error) {
 func (keyAgreement) DHLen() int     { return x25519.Size }
 func (keyAgreement) DHName() string { return "25519" }
 
-func convertKey(key *ecdh.PrivateKey) noise.DHKey {
-	return noise.DHKey{Private: key.Bytes(), Public: key.PublicKey().Bytes()}
-}
-
 // newHandshake starts Noise_IK_25519_ChaChaPoly_SHA256, as the initiator if peerKey is not nil.
 func (e *Endpoint) newHandshake(peerKey []byte) (*noise.HandshakeState, error) {
 	return noise.NewHandshakeState(noise.Config{
@@ -60,7 +55,7 @@ func (e *Endpoint) newHandshake(peerKey []byte) (*noise.HandshakeState, error) {
 		Pattern:       noise.HandshakeIK,
 		Initiator:     peerKey != nil,
 		Prologue:      append([]byte("lumen/transport/1\x00"), e.config.Prologue...),
-		StaticKeypair: convertKey(e.privateKey),
+		StaticKeypair: e.staticKey,
 		PeerStatic:    bytes.Clone(peerKey),
 	})
 }

@@ -1,15 +1,17 @@
 package transport
 
 import (
+	"bytes"
 	"container/heap"
 	"container/list"
-	"crypto/ecdh"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/flynn/noise"
 
 	"github.com/lumen-archive/lumen/internal/udp"
 )
@@ -25,7 +27,7 @@ type Endpoint struct {
 	DownloadCap DownloadCap
 
 	config     Config
-	privateKey *ecdh.PrivateKey
+	staticKey  noise.DHKey
 	epoch      time.Time
 	timer      *time.Timer
 	goroutines sync.WaitGroup
@@ -64,6 +66,7 @@ type Endpoint struct {
 
 	dialer        dialer
 	handshakeLoad pacer
+	keyExchanges  keyExchangeQueue
 	lateness      latenessMeter
 	gaps          gapMeter
 	// unclaimedBytes is the memory reserved for requests that no handler has admitted yet.
@@ -88,7 +91,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 	if err := checkController(config.Controls.Controller); err != nil {
 		return nil, err
 	}
-	privateKey, err := ecdh.X25519().NewPrivateKey(config.PrivateKey[:])
+	staticKey, err := keyAgreement{}.GenerateKeypair(bytes.NewReader(config.PrivateKey[:]))
 	if err != nil {
 		return nil, fmt.Errorf("transport: Config.PrivateKey: %w", err)
 	}
@@ -100,7 +103,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 	}
 	e := &Endpoint{
 		config:               config,
-		privateKey:           privateKey,
+		staticKey:            staticKey,
 		epoch:                time.Now().Add(-time.Hour),
 		timer:                time.NewTimer(never),
 		timerDeadline:        never,

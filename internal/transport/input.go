@@ -10,9 +10,10 @@ import (
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
-// input is what a pass has to process: one read of the socket, or nothing.
+// input is what a pass has to process: one read of the socket, a computed key exchange, or nothing.
 type input struct {
-	arrivals []arrival
+	arrivals    []arrival
+	keyExchange *keyExchange
 	// isParallel makes the pass leave its OnSegment events in segments, for its receiver.
 	isParallel bool
 	segments   []event

@@ -45,6 +45,9 @@ func (e *Endpoint) runExclusivePass(in *input) (unsent *output, isClosed bool) {
 		}
 		e.receiveArrival(a, receivedAt)
 	}
+	if in.keyExchange != nil {
+		e.finishKeyExchange(in.keyExchange)
+	}
 	for round := 0; ; round++ {
 		e.runTimers()
 		if len(e.events) > 0 {

@@ -87,14 +87,19 @@ type session struct {
 	heapIndex                            int
 }
 
-// allocateSessionID returns an unused ID. It returns false if every session is in use.
-func (e *Endpoint) allocateSessionID() (sessionID, bool) {
+// makeRoomForSession evicts an idle session if necessary. It returns false if every session is in use.
+func (e *Endpoint) makeRoomForSession() bool {
 	for index := range e.idleSessions {
 		if front := e.idleSessions[index].Front(); front != nil && len(e.sessionsByID) >= maxSessions {
 			front.Value.(*session).close(ErrReset)
 		}
 	}
-	for len(e.sessionsByID) < maxSessions {
+	return len(e.sessionsByID) < maxSessions
+}
+
+// allocateSessionID returns an unused ID. It returns false if every session is in use.
+func (e *Endpoint) allocateSessionID() (sessionID, bool) {
+	for e.makeRoomForSession() {
 		if id := sessionID(generateNumber()); e.sessionsByID[id] == nil {
 			return id, true
 		}
