@@ -59,6 +59,10 @@ func (t tableDirectory) sortReferrers(window []wire.Contact, size int) {
 		if contact.Version < 3 {
 			return time.Hour
 		}
+		known, _ := t.table.Find(contact.ID)
+		if known.RoundTrip == 0 && slices.ContainsFunc(t.NearPeers, func(near wire.Contact) bool { return near.ID == contact.ID }) {
+			return 0
+		}
 		return t.estimateRoundTrip(contact.ID)
 	}
 	slices.SortStableFunc(window, func(a, b wire.Contact) int { return cmp.Compare(estimateDelay(a), estimateDelay(b)) })

@@ -40,6 +40,8 @@ var ErrUnresolved = errors.New("no route to the node")
 type Finder struct {
 	endpoint  *rpc.Endpoint
 	bootstrap atomic.Pointer[[]wire.Contact]
+	// NearPeers, if set before any lookup, are the nodes with a wide table that were nearest in an earlier run.
+	NearPeers []wire.Contact
 	// Map has the candidates for holders that the routing table knows.
 	Map *placement.Map
 	// FindAttachedRoute, if set before any lookup, returns the route to a node for which this one relays.
@@ -79,6 +81,7 @@ func (f *Finder) StartSearch(target identity.NodeID) *Search {
 	search.hasTablePeers = len(search.candidates) > 0
 	search.isExact = f.endpoint.Table.Covers(target)
 	if len(search.candidates) < routing.NeighborhoodSize {
+		search.Add(f.NearPeers)
 		search.Add(f.SampleBootstrapPeers(routing.NeighborhoodSize / 2))
 	}
 	return search

@@ -55,6 +55,7 @@ func (s *Service) loadBootstrapPeers() {
 	b := &s.bootstrap
 	b.self = s.Endpoint.Self.ID
 	b.remembered = s.loadRememberedPeers()
+	s.Finder.NearPeers = s.selectDialable(b.remembered[:min(len(b.remembered), nearPeerCount)])
 	b.listed = make([][]wire.Contact, len(s.Network.Bootstrap))
 	for index, peer := range s.Network.Bootstrap {
 		if address, err := netip.ParseAddrPort(peer.Address); err == nil {

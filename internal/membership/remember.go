@@ -1,12 +1,15 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -16,6 +19,10 @@ import (
 
 // peersFormatVersion starts the file of remembered peers. A list of contacts in their wire format follows.
 const peersFormatVersion = 1
+
+// The list starts with the nearPeerCount nearest nodes that have a wide table. One round trip to them takes the place of a
+// remembered table, which has 900 kB in a large network and ages (journal/first-block.md).
+const nearPeerCount = 2
 
 func (s *Service) getPeersPath() string {
 	if s.isStorageNode() {
@@ -90,10 +97,27 @@ func (s *Service) rememberFirstPeers() {
 	}
 }
 
-// selectRememberedPeers prefers always-on nodes, then those that have answered. A short run meets few
+// selectNearPeers prefers always-on nodes, which the next run is likelier to find.
+func (s *Service) selectNearPeers() (contacts wire.Contacts) {
+	peers := s.Endpoint.Table.Sample(math.MaxInt, func(peer routing.Peer) bool { return isWidePeer(peer) && peer.RoundTrip > 0 })
+	computeCost := func(peer routing.Peer) time.Duration {
+		if peer.AlwaysOn {
+			return peer.RoundTrip
+		}
+		return 2 * peer.RoundTrip
+	}
+	slices.SortFunc(peers, func(a, b routing.Peer) int { return cmp.Compare(computeCost(a), computeCost(b)) })
+	for _, peer := range peers[:min(len(peers), nearPeerCount)] {
+		contacts = append(contacts, peer.Contact)
+	}
+	return contacts
+}
+
+// selectRememberedPeers prefers the near peers, then always-on nodes, then those that have answered. A short run meets few
 // peers, so earlier and referred ones that it has not tried fill the list.
 func (s *Service) selectRememberedPeers() (contacts wire.Contacts) {
 	table := s.Endpoint.Table
+	contacts = s.selectNearPeers()
 	addSample := func(limit int, accept func(routing.Peer) bool) {
 		contacts = append(contacts, table.SampleContacts(limit-len(contacts), func(peer routing.Peer) bool {
 			return peer.IsLive() && accept(peer) && !slices.Contains(contacts, peer.Contact)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -49,6 +50,35 @@ func TestNewReaderReachesTheHoldersOfTheFirstChunksInOneRoundTrip(t *testing.T) 
 			if result := <-pending; result.Err != nil || result.Trace.RoundTripCount != 1 {
 				t.Errorf("chunk %d: %d round trips and error %v, expected 1", index, result.Trace.RoundTripCount, result.Err)
 			}
+		}
+	})
+}
+
+func TestLaterRunOfAClientAsksItsNearestPeersFirst(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const nodeCount, farRoundTrip, nearRoundTrip = 40, 200 * time.Millisecond, 10 * time.Millisecond
+		nearLink := netem.NewLink(100e6, 100e6, nearRoundTrip, 0)
+		cluster := nodetest.NewCluster(t, nodeCount, func(index int) nodetest.Options {
+			if index == nodeCount-1 {
+				return nodetest.Options{Link: nearLink}
+			}
+			return nodetest.Options{Link: netem.NewLink(100e6, 100e6, 2*farRoundTrip-nearRoundTrip, 0)}
+		})
+		options, writer := nodetest.Options{Link: nearLink, Config: node.Config{PeerDirectory: t.TempDir()}}, cluster.AddClient(nodetest.Options{})
+		// The lookups of absent keys stand for the chunks of a download, which meet most nodes of this network.
+		firstRun := cluster.AddClient(options)
+		for index := range 8 {
+			firstRun.Fetch(chunk.Sum([]byte{byte(index)}))
+		}
+		_ = firstRun.Close() // The cluster's cleanup reports the error.
+		for range 5 {
+			data := cluster.MakeData(100)
+			cluster.Save(writer, data)
+			reader := cluster.AddClient(options)
+			if result := reader.Fetch(chunk.Sum(data)); result.Err != nil || result.Trace.Finish > farRoundTrip+3*nearRoundTrip {
+				t.Errorf("the fetch took %v with error %v, expected one near and one far round trip", result.Trace.Finish, result.Err)
+			}
+			_ = reader.Close()
 		}
 	})
 }
