@@ -67,6 +67,9 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 	}
 	x.setProgress(bodySize, x.receivedBytes)
 	f.locator.receiveData(now, x, data)
+	if bodySize > 0 {
+		f.observeAdmission(s)
+	}
 
 	if f.trace.FirstHolder == 0 {
 		f.trace.FirstHolder = max(now.Sub(f.trace.Start), 1)
@@ -153,6 +156,7 @@ func (x *exchange) commitBlock(now time.Time, w blockWrite) {
 		f.clock.recordBlock(s.isRelayed())
 		s.hasDelivered = true
 		s.queuePosition = 0
+		s.wasAdmitted = false
 		s.partialBytes = 0
 		s.streakCount++
 		s.rejectionCount = 0

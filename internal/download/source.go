@@ -45,6 +45,8 @@ type source struct {
 	backoff        time.Duration
 	// queuePosition is its lowest wire.Reject.QueuePosition since its last block, or 0.
 	queuePosition uint32
+	// wasAdmitted is set if it has sent the header of a body since it stated that position.
+	wasAdmitted bool
 	// partialBytes is the most that a response has brought since its last block, up to the size of one.
 	partialBytes int
 	// streakCount counts its blocks since its last rejection.

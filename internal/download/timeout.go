@@ -83,6 +83,14 @@ func (f *fetch) observeQueuePosition(s *source, position uint32) {
 	}
 }
 
+// observeAdmission restarts the timeout when s admits f from its queue, once for each block.
+func (f *fetch) observeAdmission(s *source) {
+	if s.queuePosition > 0 && !s.wasAdmitted {
+		s.wasAdmitted = true
+		f.clock.restartWait()
+	}
+}
+
 // isQueued reports whether s has given its fetch a position in its queue.
 func (s *source) isQueued() bool { return s.queuePosition > 0 && s.mayHaveChunk() }
 
