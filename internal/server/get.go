@@ -115,6 +115,9 @@ func (s *Server) handleGet(request *rpc.Request, get *wire.Get) {
 	if get.RemainingBytes == 0 {
 		inferPriority(get, size)
 	}
+	if get.RemainingBytes == chunk.BlockSize && size < chunk.BlockSize {
+		get.RemainingBytes = uint64(max(size, 2)) // The caller may not know the size. Only a copy has priority 1.
+	}
 	position := request.GetReadPosition(get.GetPriority())
 	position.OwnBytes += s.pendingReads.getBytes(request.Caller.ID)
 	read := &rangeRead{request: request, get: get, cached: cached, data: &wire.Data{
