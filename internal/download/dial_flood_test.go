@@ -1,14 +1,12 @@
 package download_test
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -63,10 +61,8 @@ func TestLastSignerServesReadersDuringAFloodOfDials(t *testing.T) {
 		}
 		startDialFlood(t, cluster, signers[0], chunk.Sum(hotData), dialRate)
 		time.Sleep(3 * time.Second)
-		var violation error
 		if failureCount, _ := runCrowd(t, cluster, data, readerCount, time.Second); failureCount > 0 {
-			violation = fmt.Errorf("%d of %d fetches failed", failureCount, readerCount)
+			t.Errorf("%d of %d fetches failed, expected 0", failureCount, readerCount)
 		}
-		knownbug.ExpectFailure(t, "K21", violation)
 	})
 }

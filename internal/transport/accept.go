@@ -62,14 +62,16 @@ func (e *Endpoint) receiveInitiation(datagram []byte, source netip.AddrPort) {
 	}
 	id, hasID := sessionID(0), false
 	hasCPU := e.handshakeLoad.next-e.now <= maxHandshakeBacklog && len(e.keyExchanges.pending) < maxPendingKeyExchanges
-	if hasCPU && e.getControlDelay() <= maxControlDelay {
+	hasUplink := e.getControlDelay() <= maxControlDelay
+	isRedial := hasCPU && !hasUplink && e.refusals.admitRedial(e.now, source, header.initiatorID, e.uplink.getCapacity())
+	if hasCPU && hasUplink || isRedial {
 		id, hasID = e.allocateSessionID()
 	}
 	if !hasID {
 		e.sendBusy(initiation, header)
 		return
 	}
-	e.startKeyExchange(&keyExchange{initiation: initiation, header: header, id: id, message: message})
+	e.startKeyExchange(&keyExchange{initiation: initiation, header: header, id: id, message: message, isRedial: isRedial})
 }
 
 // queueResponse answers one copy of the initiation.
@@ -117,6 +119,9 @@ func (e *Endpoint) finishKeyExchange(x *keyExchange) {
 		return
 	}
 	s.queueResponse(x.header)
+	if ready := &e.scheduler.ready[ClassControl]; x.isRedial && s.isScheduled[ClassControl] {
+		ready.moveToFront(ready.length - 1) // The backlog can outlast a dial.
+	}
 }
 
 type acceptedHandshake struct {

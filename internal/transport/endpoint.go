@@ -66,6 +66,7 @@ type Endpoint struct {
 
 	dialer        dialer
 	handshakeLoad pacer
+	refusals      refusalLog
 	keyExchanges  keyExchangeQueue
 	lateness      latenessMeter
 	gaps          gapMeter

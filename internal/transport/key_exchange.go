@@ -10,6 +10,8 @@ const maxPendingKeyExchanges = 256
 
 // keyExchange is an admitted initiation, and then the result of answering it.
 type keyExchange struct {
+	// isRedial is set if refusalLog has admitted the caller.
+	isRedial   bool
 	initiation initiationID
 	header     handshakeHeader
 	id         sessionID

@@ -156,7 +156,9 @@ func (u *uplink) getReaderQueue(isShared bool) time.Duration {
 // mayRise is false while a slow uplink drops packets, or may be about to. Its queue can be too short to measure.
 func (u *uplink) mayRise(now instant) bool {
 	isAtLimit := now < u.losses.validAt+limitTTL && u.capacity*fineStep > u.overflowRate
-	return !isAtLimit && !u.losses.isOverflowing()
+	// Short flows report their losses seconds late or never, but what they acknowledge shows what the link carries.
+	isUnproven := u.capacity < 2*timingNoiseRate && u.capacity*(1-u.randomLoss.ratio) > congestionStep*u.sustained.rate
+	return !isAtLimit && !isUnproven && !u.losses.isOverflowing()
 }
 
 func (u *uplink) addDelaySample(now instant, trend *delayTrend, sample delaySample) {
@@ -235,6 +237,8 @@ func (s *session) recordUplinkDelivery(p *sentPacket, isAcked bool) {
 type sustainedMeter struct {
 	startAt   instant
 	byteCount int
+	// rate is that of the last period.
+	rate float64
 }
 
 // addBytes returns the rate of the period that ends now, or 0.
@@ -242,7 +246,7 @@ func (m *sustainedMeter) addBytes(now instant, byteCount int) (rate float64) {
 	m.byteCount += byteCount
 	if elapsed := now - m.startAt; elapsed >= time.Second {
 		rate = float64(m.byteCount) / elapsed.Seconds()
-		*m = sustainedMeter{startAt: now}
+		*m = sustainedMeter{startAt: now, rate: rate}
 	}
 	return rate
 }
