@@ -267,9 +267,9 @@ func simulateLookups(nodeCount, bucketWidth, readerCount int, knowsRoundTrips bo
 }
 
 func TestLookupBeyondTheEntryCapTakesFewHops(t *testing.T) {
-	figures := simulateLookups(100_000, routing.WideBucketWidth, 2, false)
-	if figures.meanRoundTrips > 2.5 || figures.tableSize > routing.WideBucketWidth+500 {
-		t.Errorf("figures are %+v, expected at most 2.5 round trips from a table near its cap", figures)
+	figures := simulateLookups(2*routing.WideBucketWidth, routing.WideBucketWidth, 2, false)
+	if figures.meanRoundTrips > 2.5 || figures.tableSize > routing.WideBucketWidth+500 || figures.tableSize < routing.WideBucketWidth {
+		t.Errorf("figures are %+v, expected at most 2.5 round trips from a table at its cap", figures)
 	}
 }
 
@@ -277,7 +277,7 @@ func TestSimulateScale(t *testing.T) {
 	if !*simulatesScale {
 		t.Skip("takes minutes; run with -simulate")
 	}
-	for _, nodeCount := range []int{1000, 5000, 20_000, 50_000, 200_000} {
+	for _, nodeCount := range []int{1000, 5000, 20_000, 50_000, 100_000, 400_000} {
 		for _, design := range []struct {
 			bucketWidth     int
 			knowsRoundTrips bool

@@ -19,7 +19,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-var measuresScale = flag.Bool("measure", false, "print the cost of the wide routing table in networks of up to 20,000 nodes")
+var measuresScale = flag.Bool("measure", false, "print the cost of the wide routing table in networks of up to 100,000 nodes")
 
 // listedNode exists only in routing tables. It has version 1, so nobody pulls from it.
 type listedNode struct {
@@ -80,12 +80,16 @@ func TestMeasureTableSync(t *testing.T) {
 	if !*measuresScale {
 		t.Skip("run with -measure")
 	}
-	for _, nodeCount := range []int{1000, 5000, 20_000} {
-		synctest.Test(t, func(t *testing.T) { measureTableSync(t, nodeCount) })
+	for _, nodeCount := range []int{1000, 5000, 20_000, 50_000, 100_000} {
+		for _, isAlwaysOn := range []bool{false, true} {
+			t.Run(fmt.Sprintf("nodes=%d/always-on=%t", nodeCount, isAlwaysOn), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { measureTableSync(t, nodeCount, isAlwaysOn) })
+			})
+		}
 	}
 }
 
-func measureTableSync(t *testing.T, nodeCount int) {
+func measureTableSync(t *testing.T, nodeCount int, isAlwaysOn bool) {
 	const measuredTime = 15 * time.Minute
 	links := netem.NewTestNetwork(t)
 	follower, followerContact := startEndpoint(t, links)
@@ -94,6 +98,7 @@ func measureTableSync(t *testing.T, nodeCount int) {
 		source, contact := startEndpoint(t, links)
 		source.Self.UpdateRecord(func(record *identity.Record) {
 			record.Address, record.Weight, record.Capabilities = contact.Address, 1, uint64(wire.GetTypes(3))
+			record.AlwaysOn = true
 		})
 		newTableSync(&Service{Config: Config{Random: newRandom(), Endpoint: source}})
 		source.Serve()
@@ -102,7 +107,8 @@ func measureTableSync(t *testing.T, nodeCount int) {
 		sources = append(sources, source)
 	}
 	nodes := makeListedNodes(nodeCount * 7 / 10)
-	for _, n := range nodes {
+	for index, n := range nodes {
+		n.record.AlwaysOn = index >= nodeCount/2
 		n.announce(sources...)
 	}
 	homeNodes := nodes[:nodeCount/2]
@@ -110,7 +116,10 @@ func measureTableSync(t *testing.T, nodeCount int) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	service := &Service{Config: Config{Random: newRandom(), Endpoint: follower}}
-	follower.Self.UpdateRecord(func(record *identity.Record) { record.Address = followerContact.Address })
+	follower.Self.UpdateRecord(func(record *identity.Record) {
+		record.Address = followerContact.Address
+		record.AlwaysOn = isAlwaysOn
+	})
 	sync := newTableSync(service)
 	follower.Serve()
 	if err := sync.fetchWholeTable(ctx); err != nil {
@@ -123,6 +132,7 @@ func measureTableSync(t *testing.T, nodeCount int) {
 	runChurn(measuredTime, homeNodes, sources)
 	cancel()
 	service.workers.Wait()
+	fmt.Printf("%d nodes are live in its table, and %d in a partner's\n", follower.Table.CountLive(), sources[0].Table.CountLive())
 	stats, entryCount := follower.Transport.GetStats(), follower.Table.CountEntries()
 	_ = follower.Close() // No callback may use the table from here on.
 	follower.Table.Prune()

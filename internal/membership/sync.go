@@ -3,6 +3,8 @@ package membership
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,6 +40,9 @@ const (
 	maxSyncBytes = 2 * transport.MaxBodySize
 	// snapshotEntryCost is the memory that one node takes while a snapshot is built.
 	snapshotEntryCost = 200
+	// snapshotPartLength nodes have about 750 kB, which pass 128 kbit/s within syncTimeout. A released build gets one answer,
+	// and keeps at most releasedTableLength.
+	snapshotPartLength, releasedTableLength = 16 << 10, 24_000
 )
 
 var errBulkNotDue = errors.New("a whole table was fetched recently")
@@ -51,6 +56,7 @@ type tableSync struct {
 	startTime  time.Time
 	cursorBase uint64
 	nextBulkAt atomic.Int64 // Nanoseconds since startTime.
+	role       syncRole
 }
 
 func newTableSync(service *Service) *tableSync {
@@ -78,6 +84,9 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 	liveCount, cost := table.CountLive(), transport.SegmentSize
 	if since.IsZero() || now.Sub(since) > routing.MaxChangeAge {
 		since, cost = time.Time{}, min(max(snapshotEntryCost*liveCount, cost), transport.MaxBodySize)
+	} else if s.isLeaf() {
+		request.Reply(wire.NewBusy(maxPartnerLifetime))
+		return
 	}
 	release := s.gate.Acquire(request.Caller.ID, cost)
 	if release == nil {
@@ -85,15 +94,7 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 		return
 	}
 	request.Go(func() {
-		var changes wire.TableChanges
-		if since.IsZero() {
-			// A storage node passes alternate addresses on. A client needs them only without IPv4.
-			caller := rpc.GetRecord(request.Session)
-			changes.Snapshot = table.GetSnapshot(caller.Weight > 0 || caller.Families == identity.FamilyIPv6)
-		} else {
-			changes = table.ListChanges(since)
-			changes.Records = omitKnown(changes.Records, message.Known)
-		}
+		changes, next := s.listRequested(message, since, rpc.GetRecord(request.Session))
 		body := changes.EncodeBody()
 		// The size of the changes is known only now, and can be that of the whole table.
 		if len(body) > cost {
@@ -103,11 +104,30 @@ func (s *tableSync) handleSyncTable(request *rpc.Request, message *wire.SyncTabl
 				return
 			}
 		}
-		header := &wire.Table{Cursor: s.cursorBase + uint64(now.Sub(s.startTime)), LiveCount: uint32(liveCount)}
+		header := &wire.Table{Cursor: s.cursorBase + uint64(now.Sub(s.startTime)), LiveCount: uint32(liveCount), Next: next}
 		answer := wire.EncodeWithBody(header, body, transport.ClassMaintenance)
 		answer.Release = release
 		request.Send(answer)
 	})
+}
+
+// listRequested returns the changes after since or, if that is zero, a snapshot and the position of its next part.
+func (s *tableSync) listRequested(message *wire.SyncTable, since time.Time, caller identity.Record) (changes wire.TableChanges, next uint64) {
+	table := s.service.Endpoint.Table
+	// A storage node passes alternate addresses on. A client needs them only without IPv4.
+	includesAlternates := caller.Weight > 0 || caller.Families == identity.FamilyIPv6
+	switch {
+	case since.IsZero() && message.First != nil:
+		changes.Snapshot, next = table.GetSnapshot(*message.First, snapshotPartLength, includesAlternates)
+	case since.IsZero():
+		changes.Snapshot, _ = table.GetSnapshot(0, releasedTableLength, includesAlternates)
+	case message.IsCompact:
+		changes = table.ListCompactChanges(since, includesAlternates)
+	default:
+		changes = table.ListChanges(since)
+	}
+	changes.Records = omitKnown(changes.Records, message.Known)
+	return changes, next
 }
 
 func omitKnown(records []identity.SignedRecord, tags []byte) []identity.SignedRecord {
@@ -129,7 +149,16 @@ func (s *tableSync) listKnown(maxAge time.Duration) (tags []byte) {
 }
 
 func (s *tableSync) mayBePulledFrom() bool {
-	return s.service.isStorageNode() && s.service.hasAddress()
+	return s.service.isStorageNode() && s.service.hasAddress() && !s.isLeaf()
+}
+
+// isLeaf reports whether the node leaves the passing on of changes to distributors.
+func (s *tableSync) isLeaf() bool {
+	if !s.role.hasDistributors.Load() {
+		return false
+	}
+	record, _ := s.service.Endpoint.Self.GetRecord()
+	return !record.Address.IsValid() || !isDistributor(wire.NewContact(record))
 }
 
 // countPartners returns how many partners the node needs now.
@@ -157,22 +186,26 @@ func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 			continue
 		}
 		if !table.IsSynced() || time.Since(syncedAt) > maxCatchUp {
+			startTime := time.Now()
 			if s.fetchWholeTable(ctx) != nil && !table.IsSynced() {
 				continue
 			}
-			syncedAt = time.Now()
+			// The first part of the table is as old as the fetch.
+			syncedAt = time.Now().Add(-min(time.Since(startTime), maxCatchUp/2))
 		}
-		partners := table.SampleContacts(1, isWidePeer)
+		s.role.updateRole(table)
+		partners := table.SampleContacts(1, s.role.isPartner)
 		if len(partners) == 0 {
 			rpc.Sleep(ctx, syncInterval)
 			continue
 		}
 		maxAge := time.Since(syncedAt) + partnerOverlap
 		request := wire.SyncTable{MaxAgeMs: uint32(maxAge.Milliseconds()), Known: s.listKnown(maxAge)}
-		for endTime := time.Now().Add(lifetime); time.Now().Before(endTime); {
+		for endTime := time.Now().Add(lifetime); time.Now().Before(endTime) && partnerIndex < s.countPartners(); {
 			if request.Cursor != 0 && s.countPartners() > 1 {
 				request.Known = s.listKnown(knownAge)
 			}
+			request.IsCompact = s.isLeaf()
 			reply, recordCount, err := s.pull(ctx, partners[0], request)
 			if err != nil {
 				break
@@ -214,14 +247,29 @@ func (s *tableSync) fetchWholeTable(ctx context.Context) error {
 	sources := table.SampleContacts(1, func(peer routing.Peer) bool { return isWidePeer(peer) && peer.AlwaysOn })
 	sources = append(sources, table.SampleContacts(1, isWidePeer)...)
 	now, dueAt := int64(time.Since(s.startTime)), s.nextBulkAt.Load()
-	if len(sources) == 0 || now < dueAt || !s.nextBulkAt.CompareAndSwap(dueAt, now+int64(minBulkInterval)) {
+	// No other fetch starts while this one runs.
+	if len(sources) == 0 || now < dueAt || !s.nextBulkAt.CompareAndSwap(dueAt, math.MaxInt64) {
 		return errBulkNotDue
 	}
-	if _, _, err := s.pull(ctx, sources[0], wire.SyncTable{}); err != nil {
+	if err := s.pullParts(ctx, sources[0]); err != nil {
 		s.nextBulkAt.Store(int64(time.Since(s.startTime) + syncInterval))
 		return err
 	}
+	s.nextBulkAt.Store(now + int64(minBulkInterval))
 	return nil
+}
+
+func (s *tableSync) pullParts(ctx context.Context, source wire.Contact) error {
+	const maxPartCount = routing.WideBucketWidth/snapshotPartLength + 1
+	var first uint64
+	for range maxPartCount {
+		reply, _, err := s.pull(ctx, source, wire.SyncTable{First: &first})
+		if err != nil || reply.Next == 0 {
+			return err
+		}
+		first = reply.Next
+	}
+	return fmt.Errorf("the table of %s has more than %d parts", source.ID, maxPartCount)
 }
 
 func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire.SyncTable) (reply wire.Table, recordCount int, err error) {
@@ -240,8 +288,10 @@ func (s *tableSync) pull(ctx context.Context, partner wire.Contact, request wire
 	isUsable := func(contact wire.Contact) bool {
 		return contact.Weight > 0 && rpc.IsDialable(contact.Address, response.Session.Address.Addr())
 	}
-	if request.Cursor == 0 && request.MaxAgeMs == 0 || len(changes.Snapshot) > 0 {
+	if isWholeTable := request.Cursor == 0 && request.MaxAgeMs == 0; isWholeTable && reply.Next == 0 {
 		endpoint.Table.MergeSnapshot(changes.Snapshot, isUsable)
+	} else {
+		endpoint.Table.MergeContacts(changes.Snapshot, isUsable)
 	}
 	endpoint.Table.MergeRecords(endpoint.Self.Network, changes.Records, s.mayBePulledFrom(), func(record *identity.Record) bool {
 		return record.Weight > 0 && rpc.IsRecordDialable(record, response.Session.Address.Addr())

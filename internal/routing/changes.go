@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxEntries bounds the table. In a network of more reachable nodes the table is a sample, buckets
+	// maxEntries bounds the table to about 25 MB. In a network of more reachable nodes the table is a sample, buckets
 	// grow only to the width of version 1, and most lookups take a second hop.
-	maxEntries = 24_000
+	maxEntries = 1 << 17
 	// WideBucketWidth leaves maxEntries as the only limit of version 3.
 	WideBucketWidth = maxEntries
 	// MaxChangeAge is how far back ListChanges reaches.
@@ -36,7 +36,15 @@ func (t *Table) Covers(target identity.NodeID) bool {
 }
 
 // ListChanges returns what changed after since, which is at most MaxChangeAge ago.
-func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
+func (t *Table) ListChanges(since time.Time) wire.TableChanges { return t.listChanges(since, nil) }
+
+// ListCompactChanges is ListChanges for a node that passes nothing on, and so needs no signatures. It has
+// unsigned contacts in place of the records from which MergeContacts learns as much, at a third of their size.
+func (t *Table) ListCompactChanges(since time.Time, includesAlternates bool) wire.TableChanges {
+	return t.listChanges(since, &pageBuilder{includesAlternates: includesAlternates})
+}
+
+func (t *Table) listChanges(since time.Time, unsigned *pageBuilder) (changes wire.TableChanges) {
 	after := max(since.Sub(t.epoch), 0)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -45,9 +53,15 @@ func (t *Table) ListChanges(since time.Time) (changes wire.TableChanges) {
 		case e.changedAt <= after:
 		case e.isReportedUnresponsive:
 			changes.Unresponsive = append(changes.Unresponsive, wire.UnresponsiveNode{Position: keyspace.GetPosition(e.id), Sequence: e.sequence})
-		case e.signed != nil:
+		case e.signed == nil:
+		case unsigned == nil || e.hasMoved || e.isOutdated:
 			changes.Records = append(changes.Records, e.signed)
+		default:
+			unsigned.addEntry(e)
 		}
+	}
+	if unsigned != nil {
+		changes.Snapshot = unsigned.finishPages()
 	}
 	return changes
 }

@@ -35,6 +35,8 @@ type entry struct {
 	isReportedUnresponsive bool
 	// isAuthentic is set if sequence came from the node itself, or from a verified record.
 	isAuthentic bool
+	// hasMoved means that the address has changed lately, of which only a signed record convinces other tables.
+	hasMoved bool
 	// isOutdated is false until a record of the node has been seen.
 	isOutdated bool
 
@@ -63,6 +65,7 @@ func (e *entry) getContact() wire.Contact {
 
 // setAlive requires a contact with a valid address.
 func (e *entry) setAlive(contact wire.Contact, alternate netip.AddrPort) {
+	e.hasMoved = e.hasMoved || e.getAddress().IsValid() && e.getAddress() != contact.Address
 	e.id = contact.ID
 	e.key = contact.Key
 	e.address = packAddress(contact.Address)

@@ -5,35 +5,70 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// GetSnapshot returns every live node, in order of ID. Few callers need alternate addresses.
-func (t *Table) GetSnapshot(includesAlternates bool) (pages []wire.SnapshotPage) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for entries := range slices.Chunk(t.entries, wire.MaxContacts) {
-		page := wire.SnapshotPage{Contacts: make(wire.Contacts, 0, len(entries)), Sequences: make([]uint64, 0, len(entries))}
-		alternates := make([]netip.AddrPort, 0, wire.MaxContacts)
-		for index := range entries {
-			if e := &entries[index]; e.isLive() && !e.isReportedUnresponsive {
-				page.Contacts = append(page.Contacts, e.getContact())
-				page.Sequences = append(page.Sequences, e.sequence)
-				alternates = append(alternates, e.alternate.unpack())
-			}
-		}
-		if includesAlternates && slices.ContainsFunc(alternates, netip.AddrPort.IsValid) {
-			page.Alternates = slices.Clone(alternates)
-		}
-		pages = append(pages, page)
-	}
-	return pages
+// pageBuilder divides entries into pages. Few receivers need alternate addresses.
+type pageBuilder struct {
+	includesAlternates bool
+	pages              []wire.SnapshotPage
 }
 
-// MergeSnapshot adds the nodes of another node's table for which isUsable is true. They are
+func (b *pageBuilder) addEntry(e *entry) {
+	if len(b.pages) == 0 || len(b.pages[len(b.pages)-1].Contacts) == wire.MaxContacts {
+		b.pages = append(b.pages, wire.SnapshotPage{Contacts: make(wire.Contacts, 0, wire.MaxContacts), Sequences: make([]uint64, 0, wire.MaxContacts)})
+	}
+	page := &b.pages[len(b.pages)-1]
+	page.Contacts = append(page.Contacts, e.getContact())
+	page.Sequences = append(page.Sequences, e.sequence)
+	if b.includesAlternates {
+		page.Alternates = append(page.Alternates, e.alternate.unpack())
+	}
+}
+
+func (b *pageBuilder) finishPages() []wire.SnapshotPage {
+	for index := range b.pages {
+		if page := &b.pages[index]; !slices.ContainsFunc(page.Alternates, netip.AddrPort.IsValid) {
+			page.Alternates = nil
+		}
+	}
+	return b.pages
+}
+
+// GetSnapshot returns up to limit live nodes in order of ID, from position first on. next is the position of the
+// following one, or 0 if there is none.
+func (t *Table) GetSnapshot(first uint64, limit int, includesAlternates bool) (_ []wire.SnapshotPage, next uint64) {
+	builder := pageBuilder{includesAlternates: includesAlternates}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	index, _ := t.findLocked(keyspace.Range{First: first}.GetFirstKey())
+	for ; index < len(t.entries); index++ {
+		e := &t.entries[index]
+		if !e.isLive() || e.isReportedUnresponsive {
+			continue
+		}
+		if limit == 0 {
+			return builder.finishPages(), keyspace.GetPosition(e.id)
+		}
+		limit--
+		builder.addEntry(e)
+	}
+	return builder.finishPages(), 0
+}
+
+// MergeSnapshot is MergeContacts for the last part of another node's whole table.
+func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Contact) bool) {
+	t.MergeContacts(pages, isUsable)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isSynced = true
+}
+
+// MergeContacts adds the nodes of another node's table for which isUsable is true. They are
 // unverified: the handshake before a node's first use proves its key, and until then it is never
 // passed on as a change, displaces no entry, and changes the address of no live one.
-func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Contact) bool) {
+func (t *Table) MergeContacts(pages []wire.SnapshotPage, isUsable func(wire.Contact) bool) {
 	var entries []entry
 	for _, page := range pages {
 		for index := range min(len(page.Contacts), len(page.Sequences)) {
@@ -50,9 +85,6 @@ func (t *Table) MergeSnapshot(pages []wire.SnapshotPage, isUsable func(wire.Cont
 		}
 	}
 	t.mergeUnverified(entries)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.isSynced = true
 }
 
 func compareEntries(a, b entry) int { return bytes.Compare(a.id[:], b.id[:]) }

@@ -17,7 +17,8 @@ func makeSnapshot(t *testing.T, records ...identity.Record) []wire.SnapshotPage 
 	for _, record := range records {
 		source.ReportAlive(record, nil, 0)
 	}
-	sent, received := wire.TableChanges{Snapshot: source.GetSnapshot(true)}, wire.TableChanges{}
+	pages, _ := source.GetSnapshot(0, maxEntries, true)
+	sent, received := wire.TableChanges{Snapshot: pages}, wire.TableChanges{}
 	if err := received.DecodeBody(sent.EncodeBody()); err != nil {
 		t.Fatal(err)
 	}

@@ -184,7 +184,9 @@ func (t *Table) Prune() {
 			isExpired[e.id] = true
 			t.bucketSizes[CountCommonBits(t.self, e.id)]--
 		}
-		if now-e.changedAt > MaxChangeAge && liveCount > nearBucketWidth {
+		isNews := now-e.changedAt <= MaxChangeAge
+		e.hasMoved = e.hasMoved && isNews
+		if !isNews && liveCount > nearBucketWidth {
 			e.signed = nil
 		}
 		return true

@@ -19,6 +19,10 @@ type SyncTable struct {
 	MaxAgeMs uint32 `cbor:"2,keyasint,omitempty"`
 	// Known has the concatenated tags of recent records that the sender has. They are left out.
 	Known []byte `cbor:"3,keyasint,omitempty"`
+	// First, if set, asks for a part of the whole table, from that position on. Released builds send all of theirs.
+	First *uint64 `cbor:"4,keyasint,omitempty"`
+	// IsCompact allows a Snapshot in place of the changed Records.
+	IsCompact bool `cbor:"5,keyasint,omitempty"`
 }
 
 // RecordTagSize is the size of a RecordTag.
@@ -38,10 +42,12 @@ type Table struct {
 	Cursor uint64 `cbor:"1,keyasint"`
 	// LiveCount is the number of live nodes in the sender's table.
 	LiveCount uint32 `cbor:"2,keyasint"`
+	// Next is the SyncTable.First of the following part, or 0 after the last.
+	Next uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // TableChanges has either a Snapshot, or the nodes that have signed a new record and those that their
-// neighbors have found unresponsive.
+// neighbors have found unresponsive. With SyncTable.IsCompact, most of the former are in Snapshot.
 type TableChanges struct {
 	Records      []identity.SignedRecord `cbor:"1,keyasint,omitempty"`
 	Unresponsive []UnresponsiveNode      `cbor:"2,keyasint,omitempty"`
